@@ -157,6 +157,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [K51: viewers with a live path heard no teacher](k51-silence.md)
 - [K54: a viewer who lost both relays missed a speaker's whole turn](k54-search-behind-cores.md)
 - [K55, K57 and K59: speech and video on a full, lossy link](k55-full-links.md)
+- [K56: a mass reconnect sustained its own overload](k56-mass-reconnect.md)
 - [A speaker's last words played after the first of the next turn](turns-out-of-order.md)
 - [Nobody heard a speaker whose class clock was ahead](speaker-clock-lead.md)
 - [Full disks despite the reserve](k24-full-disks.md)

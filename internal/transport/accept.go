@@ -99,6 +99,10 @@ func (l *Loop) admitSession(username []byte) *connection {
 		l.countDrop(DropBadTicket)
 		return nil
 	}
+	if !l.backlog.hasRoomFor(&admission.Identity) {
+		l.countDrop(DropHandshakeLimit)
+		return nil
+	}
 	password := stun.NewShortTermIntegrity(admission.Password)
 	if password.Check(&l.stunInbound) != nil {
 		l.countDrop(DropUnauthenticated)
@@ -114,6 +118,7 @@ func (l *Loop) admitSession(username []byte) *connection {
 	case nil:
 		l.countDrop(DropSessionLimit)
 	case c:
+		l.backlog.computingCount++
 		l.addConnection(l.acceptor, c)
 		verifyPeer := l.server.newClientVerifier(&admission)
 		if admission.Identity.Role == link.RoleNode {
@@ -150,6 +155,7 @@ func (l *Loop) answerCheck(c *connection, packet *udp.Packet) {
 	l.addAddress(c, packet.Remote)
 	if c.state != stateOpen {
 		c.setup.sendBudget += amplificationFactor*len(packet.Payload) - len(reply.Raw)
+		l.backlog.addCheck(c.setup)
 	} else if request.Contains(stun.AttrUseCandidate) && l.now.Sub(c.lastSRTP) >= stunMigrationSilence {
 		// STUN has no replay window, so it never takes a connection from an address that sends SRTP.
 		l.migrateConnection(c, packet)

@@ -45,6 +45,10 @@ const (
 	// A loop runs at most this many handshakes. Others wait, and their peers retransmit.
 	maxAcceptedHandshakeCount = 512
 	maxDialedHandshakeCount   = 256
+	// A loop answers no new student while maxBacklogCount sessions wait for its computation, which takes a CPU about 100 ms.
+	// A new session counts as one of them for helloTimeout, in which most peers' ClientHello arrives.
+	maxBacklogCount = 64
+	helloTimeout    = 200 * time.Millisecond
 	// handshakeQueueSize bounds the datagrams that wait for one handshake.
 	handshakeQueueSize = 8
 	// maxSessionsPerHolder bounds one person's or node's sessions in one class on a server. A session

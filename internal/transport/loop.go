@@ -47,6 +47,7 @@ type Loop struct {
 	// The numbers of running DTLS handshakes.
 	acceptedHandshakeCount, dialedHandshakeCount int
 	setupTimeout, idleTimeout                    time.Duration
+	backlog                                      setupBacklog
 
 	// server, listener and acceptor are set on a server's worker.
 	server   *Server
@@ -112,6 +113,7 @@ func (l *Loop) Run(ctx context.Context) error {
 		}
 		l.counters.busyMicroseconds.Add(uint64(udp.Now() - busySince))
 		busySince = 0
+		l.backlog.beginPoll()
 		err = l.poller.Poll(deadline, receive)
 	}
 	if err = errors.Join(err, l.releaseResources()); err != nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pion/dtls/v3/pkg/protocol"
@@ -25,6 +26,8 @@ type handshakePipe struct {
 
 	// lastOffered belongs to the loop's goroutine.
 	lastOffered []byte
+	// isWaitingForPeer is set while the handshake has answered every datagram that it was offered.
+	isWaitingForPeer atomic.Bool
 
 	mutex             sync.Mutex
 	hasSlot, isClosed bool
@@ -87,8 +90,10 @@ func (p *handshakePipe) releaseSlot() {
 // ReadFrom implements net.PacketConn.
 func (p *handshakePipe) ReadFrom(buffer []byte) (int, net.Addr, error) {
 	p.releaseSlot()
+	p.isWaitingForPeer.Store(true)
 	select {
 	case datagram := <-p.inbound:
+		p.isWaitingForPeer.Store(false)
 		if p.acquireSlot() {
 			if !p.isServer {
 				p.captureServerRandom(datagram)

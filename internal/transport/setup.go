@@ -33,10 +33,12 @@ type setup struct {
 	sendBudget int
 	// repeatCount counts the repeats of the final flight.
 	repeatCount int
+	// pollNumber is that of the poll that last delivered a check.
+	pollNumber uint64
 }
 
 func (l *Loop) beginSetup(c *connection, s *setup) {
-	s.deadline = l.now.Add(l.setupTimeout)
+	s.deadline, s.pollNumber = l.now.Add(l.setupTimeout), l.backlog.pollNumber
 	c.setup = s
 	l.maintenance.pending = append(l.maintenance.pending, c)
 }

@@ -26,7 +26,8 @@ const (
 	DropReplayed
 	// DropSessionLimit is a STUN request of a ticket holder who has too many sessions.
 	DropSessionLimit
-	// DropHandshakeLimit is DTLS that found the handshake pool or its handshake's queue full.
+	// DropHandshakeLimit is DTLS that found the handshake pool or its handshake's queue full, or a student's first
+	// STUN request that found the backlog full.
 	DropHandshakeLimit
 	// DropAmplificationLimit is a DTLS flight withheld from an address that has not proved itself.
 	DropAmplificationLimit

@@ -50,6 +50,7 @@ func TestKnownMisses(t *testing.T) {
 		{bugID: "K55", path: directory + "speaker-audio-behind-strokes.yaml", metric: "narrow_speaker_audio_on_time"},
 		{bugID: "K55", path: directory + "stage-at-100-kbits.yaml", metric: "stage_teacher_audio_on_time"},
 		{bugID: "K56", path: directory + "relay-death-in-storm.yaml", metric: "hand_answer_p99"},
+		{bugID: "K56", path: directory + "mass-reconnect-beyond-handshake-rate.yaml", metric: "viewers_refused_audio"},
 		{bugID: "K57", path: directory + "handoff-skip-lossy-downlink.yaml", metric: "narrow_handoffs_without_skip"},
 		{bugID: "K59", path: directory + "teacher-video-lossy-downlink.yaml", metric: "teacher_video_frozen"},
 		{bugID: "K59", path: directory + "speaker-video-lossy-downlink.yaml", metric: "student_video_frozen"},
