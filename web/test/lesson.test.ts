@@ -66,7 +66,7 @@ test("a lesson", browserTestOptions, async (t) => {
 
   await t.test("a mute discards the speech that waits for a stalled output", async () => {
     await teacher.page.evaluate(() => probe.outputContext?.suspend());
-    await student.waitUntilHeard("teacher", 3);
+    await listener.waitUntilHeard("student", 3);
     await teacher.clickButton("Mute {name}", student);
     await teacher.page.waitForSelector("#stage .muted:visible");
     await student.waitUntilText("#own-state", /has muted you/);
