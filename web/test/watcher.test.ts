@@ -15,17 +15,16 @@ test("the WHEP page", browserTestOptions, async (t) => {
     missingApis: ["VideoDecoder"],
     ...(isFirefox ? {} : { profile: await launchTabbedProfile(t) }),
   });
-  let eventsUrl = "";
-  student.page.on("request", (request) => {
-    if (request.url().endsWith("/events")) eventsUrl = request.url();
-  });
   await student.click("#join");
   if (!isFirefox) {
     await (await student.page.context().newPage()).bringToFront();
     await waitUntil("the tab is hidden", () => student.page.evaluate(() => document.hidden));
   }
   await fixture.createClass("physics");
-  const teacher = await fixture.enterClass("teacher", "teacher", { voice: "teacher" });
+  const teacher = await fixture.enterClass("teacher", "teacher", {
+    voice: "teacher",
+    camera: { width: 320, frameRate: 10, isNumbered: true, paletteIndex: 0 },
+  });
 
   await t.test("joins from a hidden tab, and adds the video when that is shown", async () => {
     await student.waitUntilText("#phase", "Live");
@@ -33,12 +32,32 @@ test("the WHEP page", browserTestOptions, async (t) => {
     await student.page.waitForSelector("#teacher.has-video");
   });
 
-  await t.test("shows no video while its event stream reconnects", async () => {
-    const hidden = student.page.waitForSelector("#teacher:not(.has-video)");
-    // A session has one stream, so this ends the page's.
-    await student.page.evaluate(async (url) => (await fetch(url)).body?.cancel(), eventsUrl);
-    await hidden;
-    await student.page.waitForSelector("#teacher.has-video");
+  const countPictures = () =>
+    student.page.$eval("#teacher video", async (video: HTMLVideoElement) => {
+      const previousCount = video.getVideoPlaybackQuality().totalVideoFrames;
+      await new Promise((resolve) => setTimeout(resolve, 1000));
+      return video.getVideoPlaybackQuality().totalVideoFrames - previousCount;
+    });
+
+  await t.test("gets strokes and video while a reverse proxy's connections stall", async () => {
+    student.front.setConnectionsStalled(true);
+    await teacher.drawStroke([0.2, 0.3], [0.2, 0.7]);
+    await student.waitUntilStrokeCount(1);
+    await waitUntil("the video plays", async () => (await countPictures()) > 1);
+    student.front.setConnectionsStalled(false);
+  });
+
+  await t.test("gets no video before it has acknowledged an earlier stroke", async () => {
+    const send = await student.page.evaluateHandle(() => {
+      const { send } = RTCDataChannel.prototype;
+      RTCDataChannel.prototype.send = () => {};
+      return send;
+    });
+    await teacher.drawStroke([0.4, 0.3], [0.4, 0.7]);
+    await waitUntil("the video stops", async () => (await countPictures()) === 0);
+    await send.evaluate((send) => void Object.assign(RTCDataChannel.prototype, { send }));
+    await teacher.drawStroke([0.6, 0.3], [0.6, 0.7]);
+    await waitUntil("the video plays", async () => (await countPictures()) > 1);
   });
 
   await t.test("keeps its sound if the offer for the data saver is refused", async () => {

@@ -40,7 +40,8 @@ type offer struct {
 	query  url.Values
 	text   string
 	// audio and video are the offer's media sections of each kind.
-	audio, video []*sdp.MediaDescription
+	audio, video   []*sdp.MediaDescription
+	hasDataChannel bool
 }
 
 type handlerFunc func(w http.ResponseWriter, request *http.Request) error
@@ -162,6 +163,8 @@ func (s *Server) readOffer(request *http.Request) (*offer, error) {
 			received.audio = append(received.audio, section)
 		case "video":
 			received.video = append(received.video, section)
+		case "application":
+			received.hasDataChannel = true
 		}
 	}
 	// Some players offer a data channel.
@@ -272,13 +275,18 @@ func (s *Server) findViewer(request *http.Request) (*viewer, error) {
 	return found.viewer, nil
 }
 
-// streamEvents sends the stage and the board as server-sent events, starting with their whole state.
+// streamEvents sends the stage and the board as server-sent events, starting with their whole state. For a session with a data
+// channel it sends only the end.
 func (s *Server) streamEvents(w http.ResponseWriter, request *http.Request) error {
 	v, err := s.findViewer(request)
 	if err != nil {
 		return err
 	}
-	stream := v.feed.subscribeEvents(v)
+	subscribe := v.feed.subscribeEvents
+	if channel := v.channel.Load(); channel != nil {
+		subscribe = channel.subscribeEnd
+	}
+	stream := subscribe(v)
 	if stream == nil {
 		return newError(http.StatusTooManyRequests, api.CodeRateLimited, "the session opens an event stream more than once in %v",
 			subscriptionCost)

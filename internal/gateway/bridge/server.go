@@ -24,6 +24,7 @@ import (
 	"github.com/pion/webrtc/v4"
 	"golang.org/x/net/netutil"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"zuhra.academy/classroom/client"
 	"zuhra.academy/classroom/internal/api"
@@ -92,6 +93,7 @@ type Server struct {
 	settings webrtc.SettingEngine
 	// answerSlots leaves half of the cores to the media, whatever offers cost.
 	answerSlots *semaphore.Weighted
+	bulkLimiter *rate.Limiter
 	// ctx is the parent of every session and feed, and tasks counts their goroutines.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -134,6 +136,7 @@ func Listen(config Config) (*Server, error) {
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.mux, s.answerSlots = s.newMux(), semaphore.NewWeighted(max(int64(s.load.coreCount)/2, 1))
+	s.bulkLimiter = rate.NewLimiter(rate.Limit(s.load.coreCount*bulkRatePerCore), channelWindowSize)
 
 	settings := webrtc.SettingEngine{LoggerFactory: loggers}
 	settings.SetLite(true)
@@ -145,6 +148,9 @@ func Listen(config Config) (*Server, error) {
 	settings.SetICEMulticastDNSMode(ice.MulticastDNSModeDisabled)
 	settings.SetICETimeouts(disconnectedTimeout, failedTimeout, keepaliveInterval)
 	settings.SetDTLSRetransmissionInterval(flightInterval)
+	settings.SetSCTPRTOMax(maxRetransmissionTimeout)
+	settings.SetSCTPMinCwnd(minCongestionWindow)
+	settings.SetSCTPFastRtxWnd(minCongestionWindow)
 	s.settings = settings
 	if err := errors.Join(socket.SetReadBuffer(socketBufferSize), socket.SetWriteBuffer(socketBufferSize)); err != nil {
 		return nil, errors.Join(fmt.Errorf("configure WebRTC: %w", err), s.Close())

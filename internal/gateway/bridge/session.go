@@ -51,6 +51,8 @@ type session struct {
 	// One of these is set before the session is listed.
 	viewer    *viewer
 	publisher *publisher
+	// channel is nil unless a viewer has asked for its events on a data channel.
+	channel atomic.Pointer[eventChannel]
 }
 
 // openSession returns a session that is not yet listed.
@@ -94,6 +96,9 @@ func (s *Server) openSession(claims auth.Claims, isPublisher bool) (*session, er
 		<-opened.ctx.Done()
 		timer.Stop()
 		s.removeSession(opened)
+		if channel := opened.channel.Load(); channel != nil {
+			<-channel.ctx.Done()
+		}
 		log := s.config.Logger.Debug
 		if isPublisher {
 			log = s.config.Logger.Info

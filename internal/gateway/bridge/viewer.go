@@ -94,6 +94,11 @@ func (s *Server) startViewer(ctx context.Context, opened *session, received *off
 		return "", newError(http.StatusBadRequest, api.CodeInvalidRequest, `parameter "layer" is %q, expected 0 to %d`,
 			received.query.Get("layer"), client.LayerCount-1)
 	}
+	hasChannel := received.query.Has("events")
+	if hasChannel && (received.query.Get("events") != "channel" || !received.hasDataChannel) {
+		return "", newError(http.StatusBadRequest, api.CodeInvalidRequest,
+			`parameter "events" is %.40q, expected "channel" and an offer with a data channel`, received.query.Get("events"))
+	}
 	running, err := s.config.Gateway.FindClass(ctx, received.claims.Class)
 	if err != nil {
 		return "", err
@@ -109,6 +114,13 @@ func (s *Server) startViewer(ctx context.Context, opened *session, received *off
 	if err := v.addTracks(len(received.audio), len(received.video) > 0); err != nil {
 		return "", fmt.Errorf("add tracks: %w", err)
 	}
+	if hasChannel {
+		channel, err := createEventChannel(opened, s.bulkLimiter)
+		if err != nil {
+			return "", fmt.Errorf("create data channel: %w", err)
+		}
+		opened.channel.Store(channel)
+	}
 	answer, err := s.answerOffer(ctx, opened.peer, received.text)
 	if err != nil {
 		return "", err
@@ -116,6 +128,10 @@ func (s *Server) startViewer(ctx context.Context, opened *session, received *off
 	go v.writeFrames()
 	if err := v.feed.addViewer(ctx, v); err != nil {
 		return "", err
+	}
+	if channel := opened.channel.Load(); channel != nil {
+		stream := v.feed.subscribeEvents(v)
+		go func() { v.cancel(channel.sendEvents(v, stream)) }()
 	}
 	if source := v.feed.source.Load(); v.isStudent && source != nil {
 		v.sessionNumber = s.config.Gateway.NumberSession()

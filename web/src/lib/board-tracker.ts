@@ -45,11 +45,6 @@ export class BoardTracker<Event extends Report> {
     this.#timer ??= setTimeout(() => this.flushEvents());
   }
 
-  /** Reports that the page may be outdated until the next "board" event. */
-  markLoading(): void {
-    if (this.#page?.isLoading === false) this.handleEvent({ ...this.#page, type: "boardChange", isLoading: true });
-  }
-
   flushEvents(): void {
     clearTimeout(this.#timer);
     this.#timer = undefined;

@@ -4,6 +4,7 @@ import { SLOT_COUNT } from "../shared/generated";
 import type { BoardChange } from "../shared/messages";
 import type { ClassEvent, EndReason } from "../shared/types";
 import { BoardTracker } from "./board-tracker";
+import { createEventChannel, readEvents } from "./event-channel";
 import { type Gateways, listGatewayUrls, selectGateway } from "./gateways";
 import { checkResponse, getApiUrl, isFinalError, JOIN_TIMEOUT_MS, JoinError } from "./join";
 import { startTimeout } from "./timeout";
@@ -60,10 +61,11 @@ export async function watchClass({ token, layer, handleEvent, ...gateways }: Wat
     const videoTracks = layer === undefined ? [] : [addReceiver("video")];
     const teacherStream = new MediaStream([...videoTracks, addReceiver("audio")]);
     const speakerStreams = Array.from({ length: SLOT_COUNT - 1 }, () => new MediaStream([addReceiver("audio")]));
+    const channel = createEventChannel(connection);
     const offer = await connection.createOffer();
     await connection.setLocalDescription(offer);
     const headers = { Authorization: `Bearer ${token}` };
-    const response = await sendOffer(gateways, `/v1/whep?layer=${layer ?? 0}`, {
+    const response = await sendOffer(gateways, `/v1/whep?layer=${layer ?? 0}&events=channel`, {
       method: "POST",
       headers: { ...headers, "Content-Type": "application/sdp" },
       body: offer.sdp ?? "",
@@ -71,6 +73,7 @@ export async function watchClass({ token, layer, handleEvent, ...gateways }: Wat
     const resourceUrl = new URL(response.headers.get("Location") ?? "", response.url).href;
     const sdp = await response.text();
 
+    // This stream has only the end event. A restarted gateway refuses it long before ICE fails.
     const events = new EventSource(`${resourceUrl}/events`);
     const close = () => {
       if (connection.signalingState === "closed") return;
@@ -90,7 +93,7 @@ export async function watchClass({ token, layer, handleEvent, ...gateways }: Wat
       if (event.type === "board") slides.setShownSlide(event.slide?.id);
       handleEvent(event);
     });
-    events.onmessage = ({ data }) => {
+    const handleMessage = (data: string) => {
       const event: GatewayEvent = JSON.parse(data);
       if (event.type === "slide" || event.type === "encryptedSlide") return slides.handleAnnouncement(event);
       if (event.type !== "end") return board.handleEvent(event);
@@ -99,9 +102,10 @@ export async function watchClass({ token, layer, handleEvent, ...gateways }: Wat
       close();
       handleEvent({ type: "ended", reason: event.reason });
     };
+    readEvents(channel, handleMessage);
+    events.onmessage = ({ data }) => handleMessage(data);
     events.onerror = () => {
       if (events.readyState === EventSource.CLOSED) disconnect();
-      else board.markLoading();
     };
     connection.oniceconnectionstatechange = () => {
       if (connection.iceConnectionState === "connected") handleEvent({ type: "connected" });

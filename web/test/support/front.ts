@@ -31,6 +31,8 @@ export interface Front {
   getSentSize(): number;
   /** Leaves every further request unanswered, as a machine that has died. */
   stopAnswering(): void;
+  /** Holds or releases the data for the browser's open connections. The gateway's TCP still gets its acknowledgments. */
+  setConnectionsStalled(isStalled: boolean): void;
   /** Pauses or resumes the media paths of the joins so far, which need a Link. A later join gets a working one. */
   setMediaPaused(isPaused: boolean): void;
 }
@@ -107,6 +109,9 @@ export async function startFront(scope: Scope, cluster: Cluster, link?: Link): P
     paths,
     stopAnswering() {
       isAnswering = false;
+    },
+    setConnectionsStalled(isStalled) {
+      for (const socket of sockets) socket[isStalled ? "cork" : "uncork"]();
     },
     setMediaPaused(isPaused) {
       for (const proxy of proxies) proxy.sendSignal(isPaused ? "SIGSTOP" : "SIGCONT");
