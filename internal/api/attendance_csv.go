@@ -12,23 +12,13 @@ import (
 // byteOrderMark makes Excel read a file as UTF-8.
 const byteOrderMark = "\uFEFF"
 
-var (
-	// formulaStart matches what a spreadsheet evaluates at the start of a cell. A cell also starts after a separator or
-	// line break within the text, if the file is opened with another separator than it was written with.
-	formulaStart = regexp.MustCompile(`(^|[,;\t\r\n])([\s\pZ"]*[=+\-@＝＋－＠])`)
-	// A spreadsheet converts numericText to a number, a date or a time. That preserves only a shortInteger.
-	numericText  = regexp.MustCompile(`^[\s$(.]*\d[\d\s.,:/%eET+\-)]*$`)
-	shortInteger = regexp.MustCompile(`^[1-9]\d{0,10}$`)
-	// dateWords matches the English words that can accompany the digits of a date or a time.
-	dateWords = regexp.MustCompile(`(?i)(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t(ember)?)?|` +
-		`oct(ober)?|(nov|dec)(ember)?)[-/,]?|[ap]m\s*$`)
-	// constantText is a boolean or an error value.
-	constantText = regexp.MustCompile(`(?i)^\s*(true|false|#n/a|#[a-z/0]+[!?])\s*$`)
-)
+// formulaStart matches what a spreadsheet evaluates at the start of a cell. A cell also starts after a separator or
+// line break within the text, if the file is opened with another separator than it was written with.
+var formulaStart = regexp.MustCompile(`(^|[,;\t\r\n])([\s\pZ"]*[=+\-@＝＋－＠])`)
 
 // escapeCell inserts an apostrophe wherever a spreadsheet would otherwise not keep a user's text as text.
 func escapeCell(text string) string {
-	if constantText.MatchString(text) || numericText.MatchString(dateWords.ReplaceAllString(text, " ")) && !shortInteger.MatchString(text) {
+	if isConvertible(text) {
 		text = "'" + text
 	}
 	return formulaStart.ReplaceAllString(strings.ToValidUTF8(text, "\uFFFD"), "$1'$2")
