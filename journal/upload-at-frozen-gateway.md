@@ -12,3 +12,6 @@ A test of that fix started 70 uploads at once. The browser queued the probes beh
 **Cost.** One health request for every 5 s of an upload.
 
 **Test.** `web/test/gateways.test.ts`.
+
+An independent, model-run test read that a queued upload ignored its abort signal until its turn, which `web/test/gateways.test.ts` reproduced.
+It now rejects at once, and is never sent.

@@ -91,3 +91,28 @@ test("concurrent uploads over a narrow link all complete", async (t) => {
   }
   assert.equal((await results).filter(({ status }) => status === "rejected").length, 0);
 });
+
+test("a queued upload rejects when it is aborted, is never sent, and lets no later one overtake", async (t) => {
+  t.mock.timers.enable({ apis: ["setInterval"] });
+  const paths: string[] = [];
+  let finishUpload = () => {};
+  t.mock.method(globalThis, "fetch", (url: URL) => {
+    paths.push(url.pathname.split("/pages/")[1] ?? "");
+    return new Promise((resolve) => {
+      finishUpload = () => resolve(Response.json({}));
+    });
+  });
+  const slides = new SlideStore({ gatewayUrl: "http://gateway" }, () => ({ token: "" }), "physics", 7, "3");
+  const controller = new AbortController();
+  const errorNames: string[] = [];
+  for (const [page, signal] of [undefined, controller.signal, AbortSignal.abort(), undefined].entries())
+    slides.setSlide(page, new Blob(), signal).catch((error) => errorNames.push(error.name));
+  await setImmediate();
+  controller.abort();
+  await setImmediate();
+  assert.deepEqual([errorNames, paths], [["AbortError", "AbortError"], ["0/slide"]]);
+  finishUpload();
+  while (paths.length < 2) await setImmediate();
+  assert.deepEqual(paths, ["0/slide", "3/slide"]);
+  finishUpload();
+});

@@ -34,10 +34,16 @@ export class SlideStore {
   }
 
   /** Sends one request at a time. Many would make the browser queue the probes of `runWhileResponsive` behind them. */
-  #queueRequest(page: number, options: RequestInit, signal?: AbortSignal) {
-    const request = this.#lastRequest.then(() => this.#sendRequest(page, options, signal));
-    this.#lastRequest = request.catch(() => {});
-    return request;
+  #queueRequest(page: number, options: RequestInit, signal?: AbortSignal): Promise<Slide> {
+    return new Promise((resolve, reject) => {
+      const handleAbort = () => reject(signal?.reason);
+      if (signal?.aborted) return handleAbort();
+      signal?.addEventListener("abort", handleAbort);
+      this.#lastRequest = this.#lastRequest.then(async () => {
+        if (!signal?.aborted) await this.#sendRequest(page, options, signal).then(resolve, reject);
+        signal?.removeEventListener("abort", handleAbort);
+      });
+    });
   }
 
   async #sendRequest(page: number, options: RequestInit, signal?: AbortSignal) {
