@@ -187,6 +187,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [Delete page showed a solution after a reload](delete-page-shows-upload.md)
 - [End class dropped the slides for which it waited](end-class-after-failed-upload.md)
 - [A rotation of the ticket key blocked uploads and End class](session-token-after-rotation.md)
+- [Replicas archived different bytes for one board](archived-board-header.md)
 - [End class never tried the page's own gateway after a hedged join](own-gateway-as-fallback.md)
 - [The undo of an eraser's sweep silenced the teacher](undo-of-sweep-blocks-audio.md)
 - [K60, in part: the checker excused more than the targets do](k60-exemptions.md)

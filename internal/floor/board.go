@@ -150,13 +150,21 @@ func (c *classState) prepareFinalState(prefix []byte) Encoding {
 
 // prepareHeadState returns the function, for any goroutine, that encodes the state with every committed event.
 func (c *classState) prepareHeadState() func() []byte {
-	board := *c.finalBoard
+	// Only a restored head has stamps, so the header derives from final, which is the same on every replica.
+	header, board := requireDecoded(class.DecodeState(class.AppendState(nil, &c.final))), *c.finalBoard
 	board.events = slices.Clip(board.events)
 	for i := range c.unstamped {
 		if event := &c.unstamped[i].Event.Event; event.Kind == class.EventBoard {
 			board.addEvent(event)
+			header.Index = event.Index
+		} else {
+			header.Apply(event)
 		}
 	}
-	appendState := c.prepareState(c.encodeHeadHeader(), board)
+	encodedHeader := class.AppendState(nil, &header)
+	if !c.shard.conditions.HasRules(RulesOfFormat6) {
+		encodedHeader = c.encodeHeadHeader()
+	}
+	appendState := c.prepareState(encodedHeader, board)
 	return func() []byte { return appendState(nil) }
 }
