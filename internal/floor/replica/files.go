@@ -83,41 +83,44 @@ func (g *group) queueFileChanges() {
 		// The log and the class's stored part still hold the deleted data.
 		g.snapshots.isRequired = g.snapshots.isRequired || change.DeleteBelow != 0
 		if change.EncodeChunks == nil {
-			g.runAfterFileChanges(func(timeline.Instant) { store.putMutations(encodeFileChange(g.id, &change)) })
+			g.runAfterClassFileChanges(change.Class, func(timeline.Instant) { store.putMutations(encodeFileChange(g.id, &change)) })
 			continue
 		}
-		g.node.fileJobs.addJob(g, func(timeline.Instant) (func(), func(timeline.Instant)) {
+		start := func(timeline.Instant) (func(), func(timeline.Instant)) {
 			var mutations []link.Mutation
-			return func() { mutations = encodeFileChange(g.id, &change) }, func(timeline.Instant) { g.storeChunks(mutations) }
-		})
+			return func() { mutations = encodeFileChange(g.id, &change) }, func(timeline.Instant) { g.storeChunks(change.Class, mutations) }
+		}
+		g.node.fileJobs.addJob(job{group: g, owner: change.Class, isBulk: true, start: start})
 	}
 }
 
-// storeChunks ends a job of fileJobs, and keeps the next one waiting while it spreads mutations over writes of maxBulkWriteSize.
-func (g *group) storeChunks(mutations []link.Mutation) {
-	if g.isDiscarded.Load() {
-		mutations = nil
-	}
-	count := min(len(mutations), maxBulkWriteSize/floor.ChunkSize)
-	g.node.storage.putMutations(mutations[:count])
-	g.node.fileJobs.isRunning = count < len(mutations)
-	if g.node.fileJobs.isRunning {
-		g.node.storage.runWhenDurable(func(timeline.Instant) { g.storeChunks(mutations[count:]) })
-	}
-}
-
-// runAfterFileChanges calls callback once the storage has every change of files so far. A part or a snapshot that
-// callback stores is therefore never durable without its files.
-func (g *group) runAfterFileChanges(callback func(timeline.Instant)) {
-	g.node.fileJobs.addJob(g, func(now timeline.Instant) (func(), func(timeline.Instant)) {
-		callback(now)
-		return nil, nil
+// storeChunks spreads mutations over writes of maxBulkWriteSize.
+func (g *group) storeChunks(owner class.ID, mutations []link.Mutation) {
+	g.runBulkWrite(owner, func() bool {
+		count := min(len(mutations), maxBulkWriteSize/floor.ChunkSize)
+		g.node.storage.putMutations(mutations[:count])
+		mutations = mutations[count:]
+		return len(mutations) > 0
 	})
 }
 
-// queueFileRead runs read in the background once the disk has every change of files so far, and then finish unless
+// runAfterFileChanges calls callback once the storage has every change of files so far. A part or a snapshot that
+// callback stores is therefore never durable without its files. Later changes of files can precede it.
+func (g *group) runAfterFileChanges(callback func(timeline.Instant)) {
+	g.runAfterClassFileChanges(0, callback)
+}
+
+// runAfterClassFileChanges calls callback in order with the changes of the files of owner, which is as in job.
+func (g *group) runAfterClassFileChanges(owner class.ID, callback func(timeline.Instant)) {
+	g.node.fileJobs.addJob(job{group: g, owner: owner, start: func(now timeline.Instant) (func(), func(timeline.Instant)) {
+		callback(now)
+		return nil, nil
+	}})
+}
+
+// queueFileRead runs read in the background once the disk has every change of the files of owner so far, and then finish unless
 // read has failed.
-func (g *group) queueFileRead(read func() error, finish func(timeline.Instant)) {
+func (g *group) queueFileRead(owner class.ID, read func() error, finish func(timeline.Instant)) {
 	start := func(timeline.Instant) (func(), func(timeline.Instant)) {
 		var err error
 		return func() { err = read() }, func(now timeline.Instant) {
@@ -128,8 +131,8 @@ func (g *group) queueFileRead(read func() error, finish func(timeline.Instant)) 
 			finish(now)
 		}
 	}
-	g.runAfterFileChanges(func(timeline.Instant) {
-		g.node.storage.runWhenDurable(func(timeline.Instant) { g.node.fileJobs.addJob(g, start) })
+	g.runAfterClassFileChanges(owner, func(timeline.Instant) {
+		g.node.storage.runWhenDurable(func(timeline.Instant) { g.node.fileJobs.addJob(job{group: g, owner: owner, start: start}) })
 	})
 }
 
@@ -217,10 +220,12 @@ func (s *service) sendResultWithData(to link.Address, result floor.Result) {
 	if source.First >= floor.FirstAuditFile {
 		read = readAuditFiles
 	}
-	g.queueFileRead(func() (err error) {
+	g.queueFileRead(result.Key.Class, func() (err error) {
 		result.Data, err = read(disk, g.id, result.Key.Class, source.First, source.End)
 		return err
-	}, func(timeline.Instant) { g.node.fileJobs.addJob(g, startReply) })
+	}, func(timeline.Instant) {
+		g.node.fileJobs.addJob(job{group: g, owner: result.Key.Class, start: startReply})
+	})
 }
 
 // handleSlideRead reports whether body was well-formed. A slide never changes, so a follower answers too.
@@ -238,7 +243,7 @@ func (s *service) handleSlideRead(from link.Address, body []byte) bool {
 	}
 	disk := g.node.storage.disk
 	key := newChunkKey(g.id, chunk.Read.Class, floor.FileID(chunk.Read.Slide), uint16(chunk.Read.Offset/floor.ChunkSize))
-	g.queueFileRead(func() error {
+	g.queueFileRead(chunk.Read.Class, func() error {
 		return scanChunks(disk, key, slices.Concat(key, []byte{0}), func(stored *storedChunk) error {
 			chunk.Data = slices.Clone(stored.Data)
 			return nil

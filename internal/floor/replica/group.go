@@ -21,7 +21,8 @@ import (
 const (
 	maxAppendSize      = 1 << 20
 	maxInflightAppends = 1024
-	maxInflightSize    = 16 << 20
+	// maxInflightSize bounds what a follower that catches up stores in one write, and what heartbeats wait behind.
+	maxInflightSize = maxBulkWriteSize
 	// maxUncommittedSize bounds a leader's memory while it cannot commit.
 	maxUncommittedSize = 32 << 20
 	// entryOverhead is added to an entry's size when it counts toward the next snapshot.

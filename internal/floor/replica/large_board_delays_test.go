@@ -7,7 +7,6 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/harness/sim/kernel"
 	"zuhra.academy/classroom/internal/link"
 )
@@ -36,21 +35,36 @@ func TestArchivalOfALargeBoardDelaysNoFileOfAnotherClass(t *testing.T) {
 	c.waitUntil(2*EndedClassLifetime, "the first chunk of the board's file", func() bool {
 		return c.disks[1].Pairs[string(newChunkKey(0, testRoute.ID, floor.BoardFile, 0))] != nil
 	})
-	knownbug.ExpectFailure(t, "K50", checkReadLatency())
+	requireSuccess(t, checkReadLatency())
 }
 
 // The logs of all groups wait behind each write.
 func TestTransferStoresALargeBoardInSeveralWrites(t *testing.T) {
 	t.Parallel()
+	t.Run("from the log", func(t *testing.T) { checkCatchUpWrites(t, 1) })
+	t.Run("from a snapshot", func(t *testing.T) { checkCatchUpWrites(t, 2) })
+}
+
+// storeLargeBoard draws a board of 4 MB. The second snapshot removes its entries from memory.
+func (c *testCluster) storeLargeBoard(snapshotCount uint64) {
+	const strokeCount = 4000
+	teacher := c.addPerson(link.RoleTeacher, "teacher", c.cores[0])
+	teacher.drawLongStrokes(c, 1, strokeCount)
+	for number := range snapshotCount {
+		teacher.requireAccepted(newDraw(strokeCount + 1 + number))
+		for _, node := range c.nodes {
+			node.groups[0].snapshots.isRequired = true
+		}
+		c.kernel.RunFor(5 * time.Second)
+	}
+}
+
+func checkCatchUpWrites(t *testing.T, snapshotCount uint64) {
 	maxSize := 0
 	c := newTestCluster(t, 47, 3, 0, func(c *testCluster) {
 		c.wrapDisk = func(disk *kernel.Disk) link.Disk { return sizeRecordingDisk{disk, &maxSize} }
 	})
-	c.addPerson(link.RoleTeacher, "teacher", c.cores[0]).drawLongStrokes(c, 1, 4000)
-	for _, node := range c.nodes {
-		node.groups[0].snapshots.isRequired = true
-	}
-	c.kernel.RunFor(5 * time.Second)
+	c.storeLargeBoard(snapshotCount)
 	checkWriteSize := func() error {
 		if maxSize > 2*maxBulkWriteSize {
 			return fmt.Errorf("the largest write has %d bytes, expected at most %d", maxSize, 2*maxBulkWriteSize)
@@ -60,5 +74,5 @@ func TestTransferStoresALargeBoardInSeveralWrites(t *testing.T) {
 	requireSuccess(t, checkWriteSize())
 	c.restartEmpty(c.findLeader()%3 + 1)
 	c.requireEqualReplicas()
-	knownbug.ExpectFailure(t, "K50", checkWriteSize())
+	requireSuccess(t, checkWriteSize())
 }

@@ -230,9 +230,14 @@ func TestEmptyReplicaCountsAsLostUntilItHasCaughtUp(t *testing.T) {
 	c := newTestCluster(t, 25, 3, 1)
 	c.killNode(3)
 	c.addLargeClasses(3)
+	// Slow jobs keep node 3 from completing its own transfer first.
+	c.jobDuration = 100 * time.Millisecond
 	c.restartEmpty(2)
 	c.startNode(3)
 	c.waitUntil(time.Second, "admission", func() bool { return c.nodes[2].groups[0].transfer.offer != nil })
+	if c.nodes[3].groups[0].lastPosition.Index >= c.getShardStatus(1).SnapshotIndex {
+		t.Fatal("node 3 has already caught up")
+	}
 	c.restartEmpty(1)
 	c.kernel.RunFor(3 * time.Second)
 	if status := c.getShardStatus(1); status.State != StateMajorityLost || c.findLeader() != 0 {

@@ -7,9 +7,10 @@ import (
 
 	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
 )
 
-// The logs of all groups wait behind each write. So a snapshot first stores the later segments of a large part in several writes,
+// The logs of all groups wait behind each write. So the later segments of a large part are first stored in several writes,
 // under a random generation that no reader knows. One more write replaces the first segment, and names that generation.
 const (
 	maxBulkWriteSize = 1 << 20
@@ -53,6 +54,28 @@ func (s *storage) putStagedPart(id floor.Group, write *stagedWrite) {
 		link.Mutation{Key: slices.Concat(write.prefix, []byte{0xFF}), End: newPartEndKey(id, part.ID)},
 		newFirstSegment(id, part),
 		link.Mutation{Key: write.prefix[:generationKeySize], Value: write.prefix[generationKeySize:]})
+}
+
+// queuePartWrite stores a part of a transfer after its files. The group's later writes of parts wait for it.
+func (g *group) queuePartWrite(part floor.Part) {
+	if len(part.Data) <= maxBulkWriteSize {
+		g.runAfterFileChanges(func(timeline.Instant) { g.storePart(part) })
+		return
+	}
+	g.node.fileJobs.addJob(job{group: g, isBulk: true, start: func(timeline.Instant) (func(), func(timeline.Instant)) {
+		// A snapshot's staged write starts again, as after storePart.
+		g.snapshots.staged = nil
+		write := newStagedWrite(g.id, []floor.Part{part}, g.node.random.Uint64())
+		g.runBulkWrite(0, func() bool {
+			if g.node.storage.putStagedSegments(write) {
+				return true
+			}
+			g.node.storage.putStagedPart(g.id, write)
+			g.releaseBoardWhenDurable(part)
+			return false
+		})
+		return nil, nil
+	}})
 }
 
 // partReader is loadPartPair for a store that may hold staged segments. It skips those of an unfinished write.

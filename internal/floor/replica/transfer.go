@@ -115,7 +115,7 @@ func (t *transfer) handleRequest(_ timeline.Instant, peer link.NodeID, request *
 	sendMessage := func(timeline.Instant) { send(link.Address{Node: peer}, message) }
 	if len(request.Classes) > 0 {
 		disk := g.node.storage.disk
-		g.queueFileRead(func() error {
+		g.queueFileRead(0, func() error {
 			err := response.readChunks(disk, g.id)
 			message = floor.EncodeMessage(floor.MessageParts, g.id, response)
 			return err
@@ -212,11 +212,11 @@ func (t *transfer) handleResponse(response *partResponse, parts []stagedPart) {
 	default:
 		incompleteClass = floor.PartID(requested[len(requested)-1]) + 1
 	}
-	g.runAfterFileChanges(func(timeline.Instant) {
-		for _, pair := range response.Chunks {
+	for _, pair := range response.Chunks {
+		g.runAfterClassFileChanges(getKeyClass(pair.Key), func(timeline.Instant) {
 			g.node.storage.putMutations([]link.Mutation{{Key: pair.Key, Value: pair.Value}})
-		}
-	})
+		})
+	}
 	for len(t.staged) > 0 && (t.staged[0].ID < incompleteClass || !t.needsFiles(&t.staged[0].Part)) {
 		if !t.installFirstPart() {
 			return
@@ -254,7 +254,7 @@ func (t *transfer) installFirstPart() bool {
 	t.staged[0], t.staged, t.request.First = stagedPart{}, t.staged[1:], part.ID+1
 	if isRestored {
 		g.queueFileChanges()
-		g.runAfterFileChanges(func(timeline.Instant) { g.storePart(part.Part) })
+		g.queuePartWrite(part.Part)
 	}
 	return true
 }
