@@ -569,6 +569,8 @@ type Prompts = class.Prompts
 //	    NeedsStart bool
 //	    // TeacherName is that of the newest teacher.
 //	    TeacherName string
+//	    // IsExclusionPending is set while nodes withhold the class for a removal or ban, and cannot learn whether it still applies.
+//	    IsExclusionPending bool
 //	}
 type Lifecycle = participant.Lifecycle
 

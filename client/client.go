@@ -119,7 +119,8 @@ func Join(ctx context.Context, gatewayURL, token string, options Options) (*Clie
 }
 
 // Connect is Join for a caller that reaches the gateway by its own means. requestJoin returns the reply
-// to a join request with fingerprint. The options for gateways, and Options.Region, are not used.
+// to a join request with fingerprint. The options for gateways, and Options.Region, are not used. Such a client takes
+// the replacement of the ticket key for an outage, unless a node reports it.
 func Connect(options Options, requestJoin func(fingerprint Fingerprint) (*JoinReply, error)) (*Client, error) {
 	return connectClient(options, nil, requestJoin)
 }
@@ -165,6 +166,9 @@ func connectClient(options Options, gateways []*api.Client, requestJoin func(Fin
 
 func (c *Client) startParticipant() {
 	config := c.rejoin.reply.GetParticipantConfig(c.rejoin.video)
+	if joinTicket := c.rejoin.reply.Ticket; len(c.gateways) > 0 {
+		config.CheckTicket = func() { c.checkTicket(joinTicket) }
+	}
 	if c.options.OnSlide != nil {
 		config.HandleSlide = output{c}.handleSlide
 	}

@@ -22,18 +22,20 @@ serves it for 5 s after that notice (`TestRevocationEndsASessionOnlyIfNoNodeServ
 Signing tickets by their issuer was rejected: the signature does not fit in an ICE username, and relays must be able to renew any ticket.
 
 Another test of the operator's tools showed that a teacher went on sending audio to a revoked core, if the cluster had no spare. Only nodes closed connections.
-A notice lists such a core without an address, and a client now drops it until another node gives one. It does not drop its primary, so a modified core
-that forges heartbeats keeps a teacher until that teacher joins again. Dropping it would not help: a client trusts every node alike, so that core could
-revoke the others first. No notice lists a core that has already been replaced. `TestTeacherClosesARevokedCoreThatRanksBest` is expected to fail.
+The first fix took a core without an address in a notice as revoked. That missed a replaced core, which no notice lists, and the client's primary. And a node that had not
+loaded an added core reported it as revoked. A notice now lists the revoked nodes: the issued IDs that the cluster file lacks. `export` includes `last-node-id`, so that a
+restarted node knows those too. A client disconnects them, its primary included, until a notice gives them an address.
 
-**Open.** A client that has no connection at the key's replacement gets no notice, and waits as in an outage. A node cannot sign its refusal of a ticket that it cannot open,
-so the client would have to ask a gateway. That was not tried. And a node that has not loaded an added core cannot tell it from a deleted one, so it reports it as revoked.
+**A client that got no notice of the key's replacement waited for ever,** as two independent, model-run tests found. It had been offline, or its last nodes had restarted.
+A node cannot sign its refusal of a ticket that it cannot open. So a client asks a gateway once its heartbeats have shown neither a quorum nor, for a viewer, a teacher for 3 s.
+A revoked node shows no quorum. A publisher also asks after any notice of a revocation, because a modified core can forge heartbeats. A refusal ends a session without heartbeats
+at once, and any other after 90 s, in which a routine rotation renews the ticket. The request has the join's ticket too, so a gateway that missed a rotation ends no session.
+
+**Open.** Without a gateway the client still waits (`TestRevocationByRestartEndsASessionWithoutAGateway`). Ending it after a timeout would end every session in a long outage.
 
 **Cost.** Two map lookups a second for each connection between nodes. After a revocation the operator must replace the key, and everybody must join again.
 A node that misses the reload of `key use` closes its people's connections at that of `key retire`.
+While a class has no cores, each viewer sends a gateway one request every 10 s, which slows to one a minute.
 
-**Tests.** `TestConnectionToARevokedNodeCloses`, `TestTeacherDisconnectsFromARevokedCore`, `TestReplacingTheTicketKeyEndsEveryAdmissionOfTheOldOne`.
-
-**Forgetting a mistaken revocation also forgets a true one,** as an independent, model-run test of that fix found. A client moves to nodes that still have the old key,
-and waits without a dismissal once they restart with the new one. The fix stays, because without it a missed reload in a routine rotation can end a teacher's
-session. `TestRevocationEndsASessionWhoseLastNodesRestartWithTheNewKey` is expected to fail.
+**Tests.** `TestConnectionToARevokedNodeCloses`, `TestTeacherDisconnectsFromARevokedCore`, `TestReplacingTheTicketKeyEndsEveryAdmissionOfTheOldOne`,
+`TestFaultClientEndsAfterMissingTheReplacementOfTheTicketKey`, `participant/revoked_core_test.go`, `classtest/revocation_test.go`, `web/test/revocation.test.ts`.

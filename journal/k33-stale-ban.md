@@ -14,6 +14,9 @@ also trusted cores that all hear each other. An independent, model-run test refu
 
 **Cost.** A banned student is told 1 s later, and not during an outage of floor control.
 
+That wait looked like a failed connection. A node now sends a notice that ends no session, and after 2 s without service the client's
+`Lifecycle.IsExclusionPending` and the page say why (`TestStudentWhoseBanCannotBeCheckedIsToldWhy`).
+
 **Open.** Without a quorum, a node gets the same messages whether the ban stands or a majority behind a partition has lifted it. Dismissing is wrong in
 the second case, and admitting in the first, so the student must wait. Where only the cores are cut off, a relay could read the ban from floor control itself.
 `experiments/relay-reads-unbans.patch` does so: a relay watches the log while a student has waited for 1.5 s. The unbanned student then hears the teacher, and a second ban

@@ -9,10 +9,10 @@
 
 **Rejected.** Sending a searching teacher the addresses only after a reload: a further test showed that a restarted relay has new ones too. A new join: the token may have expired, and it could take the class from a later session.
 
-**Open.** If one distribution changes every core's port, the cores refuse that reload while the relays adopt it. On real processes the rolling restart then
-silenced a student twice for 8 to 10 s, and a speaker was released. Relays renew no inactive connection, so the speaker lacks the new addresses
-(`TestRelayRenewsASpeakerWhoHasLostEveryCoreAfterAReload`). Renewing a speaker who returns to a relay was tried, and did not prevent the release. By the
-code, a dial that is in progress keeps the old address until its timeout.
+If one distribution changes every core's port, the cores refuse that reload while the relays adopt it. On real processes the rolling restart then
+silenced a student twice for 8 to 10 s, and a speaker was released. Renewing a speaker who returns to a relay did not prevent that by itself, because a dial in progress
+kept the old address for 10 s. A new address now also restarts an unanswered dial
+(`TestRelayRenewsASpeakerWhoHasLostEveryCoreAfterAReload`, `TestNewAddressOfACoreRestartsItsDial`).
 
 **Cost.** About 200 bytes in each person's renewal, once a minute. A notice can list cores with generation 0.
 

@@ -40,7 +40,7 @@ var (
 var _ = []any{
 	reserveInput, setClass, setRole, setPerson, addRelay, start, advance, handleOpen, handleDatagram, handleClose,
 	setBoardOperation, addPoint, submit, accept, setMuted, resumeMute, publishAudio, publishVideo, setVideoPreference, emitStatus,
-	closeParticipant,
+	closeParticipant, handleTicketStatus,
 }
 
 // main is not called in a reactor module.
@@ -100,6 +100,7 @@ func start(layerCount int32, students bool) {
 	config.HandleSlide = func(_ timeline.Instant, id class.SlideID, image []byte) {
 		emitFrameEvent(view.EncodeSlideEvent(id), image)
 	}
+	config.CheckTicket = func() { emitEvent(beginEvent("checkTicket").EndEvent()) }
 	machine = participant.New(config, &network{}, &sink)
 }
 
@@ -131,6 +132,17 @@ func handleDatagram(now float64, conn, size uint32) {
 //go:wasmexport handleClose
 func handleClose(now float64, conn uint32) {
 	machine.HandleClose(timeline.Instant(now), link.ConnID(conn))
+}
+
+// handleTicketStatus reads the revoked nodes from the first size bytes of the input, as little-endian 16-bit integers.
+//
+//go:wasmexport handleTicketStatus
+func handleTicketStatus(now float64, isAccepted bool, size uint32) {
+	var revokedNodes []link.NodeID
+	for encoded := range slices.Chunk(input[:size], 2) {
+		revokedNodes = append(revokedNodes, link.NodeID(encoded[0])|link.NodeID(encoded[1])<<8)
+	}
+	machine.HandleTicketStatus(timeline.Instant(now), isAccepted, revokedNodes)
 }
 
 // setBoardOperation begins the board operation of the next submit.
@@ -188,9 +200,9 @@ func setMuted(now float64, isMuted bool, user string) bool {
 }
 
 //go:wasmexport resumeMute
-func resumeMute(slot, invitation uint32, version, teacherStamp float64, isMuted bool) {
+func resumeMute(slot, invitation uint32, version, teacherStamp, joinedAt float64, isMuted bool) {
 	mute := class.Mute{Invitation: class.EventIndex(invitation), Version: timeline.ClassTime(version), IsMuted: isMuted}
-	mute.TeacherStamp = timeline.ClassTime(teacherStamp)
+	mute.TeacherStamp, mute.JoinedAt = timeline.ClassTime(teacherStamp), timeline.ClassTime(joinedAt)
 	machine.ResumeMute(class.Slot(slot), mute)
 }
 

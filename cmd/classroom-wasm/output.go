@@ -139,6 +139,7 @@ func (o *output) emitStatus(now timeline.Instant, status participant.Status) {
 			w.WriteInt("invitation", int64(mute.Invitation))
 			w.WriteInt("version", int64(mute.Version))
 			w.WriteInt("teacherStamp", int64(mute.TeacherStamp))
+			w.WriteInt("joinedAt", int64(mute.JoinedAt))
 			w.WriteBool("isMuted", mute.IsMuted)
 			w.EndObject()
 		}

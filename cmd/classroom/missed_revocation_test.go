@@ -10,7 +10,6 @@ import (
 	"zuhra.academy/classroom/client"
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/config"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/harness/namespace"
 )
 
@@ -32,5 +31,5 @@ func TestFaultClientEndsAfterMissingTheReplacementOfTheTicketKey(t *testing.T) {
 	reloadNodes(t, cluster)
 	ctx, cancel := context.WithTimeout(ctx, 15*time.Second)
 	defer cancel()
-	knownbug.ExpectFailure(t, "K18", student.WaitForPhase(ctx, client.PhaseEnded))
+	requireSuccess(t, student.WaitForPhase(ctx, client.PhaseEnded))
 }

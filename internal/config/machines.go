@@ -200,6 +200,9 @@ func ExportMachine(path, machine, directory string) ([]Node, error) {
 			return nil, err
 		}
 	}
+	if err := cluster.exportLastNodeID(secretsDirectory); err != nil {
+		return nil, err
+	}
 	return nodes, ReplaceFile(filepath.Join(directory, FileName), data, 0o644)
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/link"
@@ -14,9 +15,8 @@ import (
 // lastNodeIDFile, in the secrets directory, outlasts the deletion of a revoked node's key.
 const lastNodeIDFile = "last-node-id"
 
-// findLastIssuedID returns the highest ID in lastNodeIDFile and in the node certificates. Those of removed nodes count,
-// because running classes and clients may still name them.
-func (c *Cluster) findLastIssuedID() (lastID link.NodeID, err error) {
+// readLastNodeID returns 0 without lastNodeIDFile.
+func (c *Cluster) readLastNodeID() (lastID link.NodeID, err error) {
 	path := c.getSecretPath(lastNodeIDFile)
 	recorded, err := os.ReadFile(path)
 	if err == nil {
@@ -24,6 +24,15 @@ func (c *Cluster) findLastIssuedID() (lastID link.NodeID, err error) {
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return 0, fmt.Errorf("read the highest issued node ID from %s: %w", path, err)
+	}
+	return lastID, nil
+}
+
+// findLastIssuedID returns the highest ID in lastNodeIDFile and in the node certificates. Those of removed nodes count,
+// because running classes and clients may still name them.
+func (c *Cluster) findLastIssuedID() (lastID link.NodeID, err error) {
+	if lastID, err = c.readLastNodeID(); err != nil {
+		return 0, err
 	}
 	// The pattern is valid.
 	names, _ := fs.Glob(os.DirFS(c.SecretsDirectory), "*"+nodeFileExtension)
@@ -45,4 +54,13 @@ func encodeLastNodeID(nodes []Node) []byte {
 		lastID = max(lastID, node.ID)
 	}
 	return fmt.Appendf(nil, "%d\n", lastID)
+}
+
+// exportLastNodeID lets the nodes of secretsDirectory tell a revoked node from one that was added after their cluster file.
+func (c *Cluster) exportLastNodeID(secretsDirectory string) error {
+	lastID, err := c.readLastNodeID()
+	if err != nil {
+		return err
+	}
+	return ReplaceFile(filepath.Join(secretsDirectory, lastNodeIDFile), fmt.Appendf(nil, "%d\n", lastID), 0o600)
 }

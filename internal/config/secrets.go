@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/link"
 )
 
 // Files in the secrets directory. A node's own file holds its certificate and private key.
@@ -43,6 +44,8 @@ const (
 type Secrets struct {
 	Authority   *x509.CertPool
 	Certificate tls.Certificate
+	// LastNodeID is the highest ID that has been issued, or 0 if the secrets directory does not say.
+	LastNodeID link.NodeID
 	// Tickets is nil on a floor node.
 	Tickets *auth.TicketSealer
 	// TokenKeys verify the cluster's own tokens, and ForeignTokenKeys those of other signers. PublicCertificate is presented
@@ -73,6 +76,8 @@ func (c *Cluster) LoadSecrets(node *Node) (*Secrets, error) {
 		return nil, err
 	}
 	secrets := &Secrets{Authority: authority}
+	// A node works without it.
+	secrets.LastNodeID, _ = c.readLastNodeID()
 
 	path := c.getSecretPath(node.Name + nodeFileExtension)
 	data, err := readPrivateFile(path)

@@ -27,9 +27,10 @@ type Config struct {
 	// GetUnixTime converts a local instant to wall-clock time. It only seeds a class clock that no
 	// core is running.
 	GetUnixTime func(timeline.Instant) time.Time
-	// Renew and GetEndpoint are optional. See fanout.Admission.
-	Renew       func(*link.Identity) []wire.Notice
-	GetEndpoint func(link.NodeID) wire.Endpoint
+	// Renew, GetEndpoint and GetRevokedNodes are optional. See fanout.Admission.
+	Renew           func(*link.Identity) []wire.Notice
+	GetEndpoint     func(link.NodeID) wire.Endpoint
+	GetRevokedNodes func() []link.NodeID
 	// GetGateways, if set, returns the gateways, which replace a core that they do not hear.
 	GetGateways func() []link.NodeID
 	// RunJob is optional. See feed.Buffer.
@@ -70,7 +71,7 @@ func New(config Config, network link.Network, mesh link.Mesh) *Core {
 	c.server, c.retainedMutes = fanout.NewServer(c.host), map[class.ID]*retainedMutes{}
 	c.mesh, c.server.Admission.Renew, c.server.Admission.GetEndpoint = mesh, config.Renew, config.GetEndpoint
 	c.floor = floorclient.New(config.Floor, mesh, floorSink{c})
-	c.server.Admission.Visits = c.floor
+	c.server.Admission.Visits, c.server.Admission.GetRevokedNodes = c.floor, config.GetRevokedNodes
 	return c
 }
 

@@ -27,6 +27,8 @@ type Admission struct {
 	Renew func(identity *link.Identity) []wire.Notice
 	// GetEndpoint returns a core's addresses.
 	GetEndpoint func(link.NodeID) wire.Endpoint
+	// GetRevokedNodes returns wire.Notice.RevokedNodes.
+	GetRevokedNodes func() []link.NodeID
 	// Visits records the students' attendance.
 	Visits VisitRecorder
 	// hasReloaded is set by RenewAll, after which the addresses of a join reply can be outdated.

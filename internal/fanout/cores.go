@@ -57,6 +57,9 @@ func (s *Server) queueCoresNotice(subscriber *Subscriber) {
 		return
 	}
 	notice := wire.Notice{Generation: state.generation}
+	if s.Admission.GetRevokedNodes != nil {
+		notice.RevokedNodes = s.Admission.GetRevokedNodes()
+	}
 	for _, core := range state.cores {
 		endpoint := wire.Endpoint{Node: core}
 		if core != 0 && s.Admission.GetEndpoint != nil {

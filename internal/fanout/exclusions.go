@@ -9,6 +9,7 @@ import (
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/fanout/presence"
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
@@ -103,17 +104,22 @@ func (s *Server) enforceExclusion(now timeline.Instant, subscriber *Subscriber) 
 	exclusion, isExcluded := r.exclusions[subscriber.Identity.User]
 	isExcluded = isExcluded && subscriber.Identity.Role == link.RoleStudent &&
 		(!clock.IsSet() || exclusion.IsActive(clock.GetClassTime(now)))
-	if isExcluded != subscriber.isExcluded {
+	hasChanged := isExcluded != subscriber.isExcluded
+	if hasChanged {
 		subscriber.isExcluded = isExcluded
 		subscriber.applySubscription(now)
 		s.Wake(now, subscriber)
 	}
-	if !isExcluded || !clock.IsSet() {
+	if !isExcluded {
 		return
 	}
 	isConfirmed := r.completeAt.Sub(max(r.completeSince, subscriber.openedAt)) >= partitionDetectionDelay
 	switch {
-	case !isConfirmed && exclusion.Since < clock.GetClassTime(subscriber.openedAt):
+	case !clock.IsSet() || !isConfirmed && exclusion.Since < clock.GetClassTime(subscriber.openedAt):
+		if hasChanged {
+			notice := wire.AppendNotice(nil, &wire.Notice{Dismissal: wire.DismissalPending})
+			subscriber.Session.QueueChunk(stream.MessageQueue, notice, stream.OriginControl)
+		}
 	case exclusion.IsBan:
 		s.Dismiss(now, subscriber, wire.DismissalBanned)
 	default:

@@ -39,6 +39,17 @@ func (s *Subscriber) scheduleRenewal(now timeline.Instant) {
 	}
 }
 
+// isSpeakerWithoutCores reports whether a student with a grant takes the class from this relay. The cores' addresses may have changed.
+func (s *Subscriber) isSpeakerWithoutCores(now timeline.Instant) bool {
+	isPrimary := s.Subscription.Active && !s.Subscription.IsBackup
+	if s.channel.ingest != nil || s.Identity.Role != link.RoleStudent || s.isDismissed || !isPrimary {
+		return false
+	}
+	stage := &s.channel.GetState(now).Stage
+	slot, hasSlot := stage.FindUser(s.Identity.User)
+	return hasSlot && stage[slot].Grant != 0
+}
+
 // DismissRevokedPeople dismisses everybody whose Identity.KeyGeneration is below keyGeneration.
 func (s *Server) DismissRevokedPeople(now timeline.Instant, keyGeneration uint32) {
 	for _, subscriber := range s.subscribers {

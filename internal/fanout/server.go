@@ -176,7 +176,7 @@ func (s *Server) HandleDatagram(now timeline.Instant, conn link.ConnID, datagram
 		s.host.Stats.RateLimitedConnections++
 		s.Disconnect(now, subscriber)
 	case subscriber.Subscription.Version != version:
-		if subscriber.Identity.NeedsRenewal && subscriber.Subscription.Active {
+		if subscriber.Identity.NeedsRenewal && subscriber.Subscription.Active || subscriber.isSpeakerWithoutCores(now) {
 			subscriber.Identity.NeedsRenewal, subscriber.reviewAt = false, min(subscriber.reviewAt, now.Add(renewalSpread))
 		}
 		s.Wake(now, subscriber)

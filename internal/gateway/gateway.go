@@ -35,6 +35,8 @@ type Config struct {
 	QueryNode QueryNode
 	// GetLogEpoch, if set, returns the last epoch that a shard has confirmed. The directory's copy can be a second older.
 	GetLogEpoch func(shard uint8) (epoch link.LogEpoch, isCurrent bool)
+	// GetRevokedNodes, if set, returns api.TicketStatus.RevokedNodes.
+	GetRevokedNodes func() []link.NodeID
 	// Web serves every path outside the API.
 	Web http.Handler
 }

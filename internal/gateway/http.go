@@ -29,7 +29,7 @@ const maxClassReportCount = 2
 
 // crossOriginPaths lets an academy embed the client in its own pages. The credential is a token, never a cookie.
 var crossOriginPaths = []string{
-	api.JoinPath, api.HealthPath, classPath, slidePath, attendancePath, attendanceCSVPath, boardPDFPath, encoderPath,
+	api.JoinPath, api.TicketStatusPath, api.HealthPath, classPath, slidePath, attendancePath, attendanceCSVPath, boardPDFPath, encoderPath,
 }
 
 //go:embed openapi.yaml
@@ -134,6 +134,8 @@ func (g *Gateway) getOperations() map[string]apiHandler {
 		"GET " + attendancePath:    g.requireClassRole(limitReplies(g.getAttendance), auth.RoleTeacher, auth.RoleModerator),
 		"GET " + attendanceCSVPath: g.requireClassRole(limitReplies(g.getAttendanceCSV), auth.RoleTeacher, auth.RoleModerator),
 		"DELETE " + attendancePath: g.requireAdmin(g.deleteAttendance),
+
+		"POST " + api.TicketStatusPath: decodeBody(g.getTicketStatus),
 
 		"GET " + encoderPath: g.requireClassRole(g.getEncoder, auth.RoleTeacher, auth.RoleModerator),
 

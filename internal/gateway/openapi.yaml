@@ -17,6 +17,15 @@ paths:
       responses:
         "200": {description: Admitted, content: {application/json: {schema: {$ref: "#/components/schemas/JoinReply"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/ticket-status:
+    post:
+      operationId: getTicketStatus
+      summary: Tell an outage from the end of a session's ticket, and list the revoked nodes
+      security: []
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/TicketStatusRequest"}}}}
+      responses:
+        "200": {description: The status, content: {application/json: {schema: {$ref: "#/components/schemas/TicketStatus"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/health:
     get:
       operationId: getHealth
@@ -270,6 +279,17 @@ components:
         fingerprint: {$ref: "#/components/schemas/Fingerprint"}
         region: {type: string, description: Defaults to the gateway's}
         rejoin_ticket: {type: string, description: "The ticket of a dismissal after a rollback. The new session then ends none that the person has started since, and the token may have expired"}
+    TicketStatusRequest:
+      type: object
+      required: [ticket]
+      properties:
+        ticket: {type: string, description: The session's newest}
+        join_ticket: {type: string, description: "That of the join, for a gateway that has missed a key rotation"}
+    TicketStatus:
+      type: object
+      properties:
+        accepted: {type: boolean, description: Either ticket is valid. Otherwise the person must join again}
+        revoked_nodes: {type: array, items: {type: integer}, description: At most 64 nodes that have left the cluster file}
     JoinReply:
       type: object
       properties:

@@ -48,8 +48,8 @@ func TestOpenAPIDescribesEveryOperationAndField(t *testing.T) {
 	}
 	types := map[string]any{
 		"Error": api.Error{}, "JoinRequest": api.Request{}, "JoinReply": api.Reply{}, "Identity": api.Identity{},
-		"Endpoint": api.Endpoint{},
-		"Slide":    api.Slide{}, "Health": api.Health{}, "TokenRequest": api.TokenRequest{}, "TokenReply": api.TokenReply{},
+		"Endpoint": api.Endpoint{}, "TicketStatusRequest": api.TicketStatusRequest{}, "TicketStatus": api.TicketStatus{},
+		"Slide": api.Slide{}, "Health": api.Health{}, "TokenRequest": api.TokenRequest{}, "TokenReply": api.TokenReply{},
 		"CreateClassRequest": api.CreateClassRequest{},
 		"Class":              api.Class{}, "ClassList": api.ClassList{}, "ClusterStatus": api.ClusterStatus{},
 		"ClassStatus": api.ClassStatus{},

@@ -45,14 +45,15 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 		logEpochs: make(logEpochTable, len(p.getCluster().Floor.Shards)),
 	}
 	server := gateway.New(gateway.Config{
-		Cluster:     p.getCluster(),
-		Self:        p.self,
-		Tokens:      &p.tokens,
-		Tickets:     p.secrets.Tickets,
-		Directory:   directory,
-		QueryNode:   p.queryNode,
-		GetLogEpoch: directory.logEpochs.getEpoch,
-		Web:         web.NewHandler(),
+		Cluster:         p.getCluster(),
+		Self:            p.self,
+		Tokens:          &p.tokens,
+		Tickets:         p.secrets.Tickets,
+		Directory:       directory,
+		QueryNode:       p.queryNode,
+		GetLogEpoch:     directory.logEpochs.getEpoch,
+		GetRevokedNodes: p.getRevokedNodes,
+		Web:             web.NewHandler(),
 	})
 	port := p.mesh.GetPort(directoryPort)
 	directory.sessionClock = server.SessionClock

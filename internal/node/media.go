@@ -62,8 +62,9 @@ func (p *process) startCore(ctx context.Context) (role, error) {
 	newMachine := func(_ link.Address, network *transport.Endpoint, mesh link.Mesh) mediaMachine[core.Stats] {
 		return core.New(core.Config{
 			Self: p.self.ID, Floor: p.getFloorConfig(), GetUnixTime: udp.ToTime, Renew: p.renewAdmission, GetEndpoint: p.getEndpoint,
-			GetGateways: func() []link.NodeID { return p.getCluster().GetNodeIDs(config.RoleGateway) },
-			RunJob:      newJobRunner(ctx, network),
+			GetRevokedNodes: p.getRevokedNodes,
+			GetGateways:     func() []link.NodeID { return p.getCluster().GetNodeIDs(config.RoleGateway) },
+			RunJob:          newJobRunner(ctx, network),
 		}, network, mesh)
 	}
 	media, err := startMediaServer(ctx, p, coreWakeInterval, newMachine)
@@ -76,14 +77,15 @@ func (p *process) startCore(ctx context.Context) (role, error) {
 func (p *process) startRelay(ctx context.Context) (role, error) {
 	newMachine := func(self link.Address, network *transport.Endpoint, mesh link.Mesh) mediaMachine[relay.Stats] {
 		return relay.NewWorker(relay.Config{
-			Self:        self,
-			Renew:       p.renewAdmission,
-			GetEndpoint: p.getEndpoint,
-			WorkerCount: p.self.GetWorkerCount(),
-			EgressLimit: p.getEgressLimit() / congestion.Rate(p.self.GetWorkerCount()),
-			Floor:       p.getFloorConfig(),
-			GetParents:  func(route link.ClassRoute) []link.NodeID { return p.getTopology().GetParents(p.self.ID, route) },
-			RunJob:      newJobRunner(ctx, network),
+			Self:            self,
+			Renew:           p.renewAdmission,
+			GetEndpoint:     p.getEndpoint,
+			GetRevokedNodes: p.getRevokedNodes,
+			WorkerCount:     p.self.GetWorkerCount(),
+			EgressLimit:     p.getEgressLimit() / congestion.Rate(p.self.GetWorkerCount()),
+			Floor:           p.getFloorConfig(),
+			GetParents:      func(route link.ClassRoute) []link.NodeID { return p.getTopology().GetParents(p.self.ID, route) },
+			RunJob:          newJobRunner(ctx, network),
 		}, network, mesh)
 	}
 	media, err := startMediaServer(ctx, p, relayWakeInterval, newMachine)

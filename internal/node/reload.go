@@ -23,6 +23,8 @@ type settings struct {
 	topology *placement.Topology
 	domains  map[link.NodeID]link.Domain
 	nodes    map[link.NodeID]*config.Node
+	// revokedNodes is wire.Notice.RevokedNodes.
+	revokedNodes []link.NodeID
 	// gateways and floors spare the periodic tasks a search of all nodes.
 	gateways, floors []*config.Node
 	// digest covers what all copies of the cluster file share about the nodes.
@@ -57,6 +59,7 @@ func newSettings(cluster *config.Cluster, secrets *config.Secrets) *settings {
 	}
 	fmt.Fprintln(digest, cluster.RetentionDays, cluster.Floor, cluster.Tokens)
 	s.digest, s.tokenKeyDigest = fmt.Sprintf("%08x", digest.Sum32()), secrets.GetTokenKeyDigest()
+	s.revokedNodes = s.findRevokedNodes(nil, secrets.LastNodeID)
 	return s
 }
 
@@ -154,6 +157,7 @@ func (p *process) applyCluster(ctx context.Context, cluster *config.Cluster) err
 		p.adoptTicketKeys(secrets.Tickets)
 	}
 	next := newSettings(cluster, secrets)
+	next.revokedNodes = next.findRevokedNodes(p.settings.Load(), secrets.LastNodeID)
 	p.settings.Store(next)
 	p.mesh.SetPeers(next.getPeers())
 	if p.handleReload != nil {

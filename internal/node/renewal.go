@@ -32,6 +32,7 @@ func (p *process) renewAdmission(identity *link.Identity) []wire.Notice {
 		notices[0].Cores = append(notices[0].Cores, p.getEndpoint(core))
 	}
 	current := p.settings.Load()
+	notices[0].RevokedNodes = current.revokedNodes
 	var relays []wire.Endpoint
 	for _, id := range current.topology.SampleRelays(p.self.Region, identity.Session, wire.MaxNoticeRelayCount) {
 		relays = append(relays, p.getEndpoint(id))

@@ -29,6 +29,8 @@ type Config struct {
 	EpochStore stamping.Store
 	// HandleRenewal, if set, receives a fresh ticket or relay list. The driver uses it for later dials.
 	HandleRenewal func(notice *wire.Notice)
+	// CheckTicket, if set, asks a gateway about the session. The driver later passes any answer to HandleTicketStatus.
+	CheckTicket func()
 	// HandleSlide, if set, receives the image of each slide once, when its key has arrived, and may
 	// retain it. It must not call back into the Participant.
 	HandleSlide func(now timeline.Instant, id class.SlideID, image []byte)

@@ -35,8 +35,9 @@ type candidateState struct {
 	cores       link.Cores
 	generation  uint32
 	teacherCore link.NodeID
-	// revokedCores holds those that the cluster file lacks, according to the last notice.
-	revokedCores []link.NodeID
+	// coreEndpoints are those of the last notice, and revokedCores those that no later notice has given an address.
+	coreEndpoints [link.MaxCoreCount]wire.Endpoint
+	revokedCores  []link.NodeID
 	// expectsCores is set by the owner, and opens idle connections to the cores.
 	expectsCores bool
 	// The cores are candidates while hasCores is set, and were last needed at coresNeededAt.
@@ -101,7 +102,7 @@ func (r *routes) updateCoreCandidates(now timeline.Instant, needsCores bool) {
 		r.coresNeededAt = now
 	}
 	if len(r.revokedCores) > 0 {
-		// A primary is removed once it has been left, which follows from its loss of every other node.
+		// A primary stays disconnected until another has taken over.
 		r.selector.RemoveCandidates(func(c *selection.Candidate) bool { return slices.Contains(r.revokedCores, c.Address.Node) })
 	}
 	switch isExpected := needsCores || r.expectsCores; {
@@ -122,22 +123,6 @@ func (r *routes) addCoreCandidates() {
 		}
 	}
 	r.updateCoreCosts()
-}
-
-// updateRevokedCores takes those of cores that have no address as revoked, unless none has one.
-func (r *routes) updateRevokedCores(cores []wire.Endpoint) {
-	if !slices.ContainsFunc(cores, func(core wire.Endpoint) bool { return core.Address != "" }) {
-		return
-	}
-	r.revokedCores = nil
-	for _, core := range cores {
-		if core.Node != 0 && core.Address == "" {
-			r.revokedCores = append(r.revokedCores, core.Node)
-		}
-	}
-	if r.hasCores {
-		r.addCoreCandidates()
-	}
 }
 
 // followTeacher makes a student prefer core, unless that is 0.

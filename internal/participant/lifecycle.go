@@ -36,6 +36,8 @@ type Lifecycle struct {
 	NeedsStart bool
 	// TeacherName is that of the newest teacher.
 	TeacherName string
+	// IsExclusionPending is set while nodes withhold the class for a removal or ban, and cannot learn whether it still applies.
+	IsExclusionPending bool
 }
 
 // evidence holds what the log says about the class, and when each of its sources last proved to be alive. The log alone
@@ -46,6 +48,8 @@ type evidence struct {
 	// heartbeatAt, watermarkAt and teacherFrameAt are when those times last advanced. The others are when the fact was last observed.
 	heartbeatAt, watermarkAt, teacherFrameAt timeline.Instant
 	teacherCoreAt, quorumAt                  timeline.Instant
+	// exclusionAt is when wire.DismissalPending first arrived, or 0 once a node has served the session since.
+	exclusionAt timeline.Instant
 	// unackedSince is when the first frame was published after which no core has acknowledged anything, or 0.
 	unackedSince timeline.Instant
 	// hasRequestedStart is set once this session has submitted class.RequestStart.
@@ -57,6 +61,9 @@ func (e *evidence) recordHeartbeat(now timeline.Instant, heartbeat *wire.Heartbe
 		return
 	}
 	e.heartbeatTime, e.heartbeatAt = heartbeat.Time, now
+	if !isRecent(now, e.exclusionAt) {
+		e.exclusionAt = 0
+	}
 	if heartbeat.Watermark.Time > e.watermarkTime {
 		e.watermarkTime, e.watermarkAt = heartbeat.Watermark.Time, now
 	}
@@ -157,6 +164,7 @@ func (p *Participant) getClassState(now timeline.Instant) ClassState {
 
 func (p *Participant) addLifecycleStatus(now timeline.Instant, status *Status) {
 	status.Lifecycle = Lifecycle{State: p.getClassState(now), NeedsStart: p.needsStart(), TeacherName: p.evidence.lifecycle.TeacherName}
+	status.Lifecycle.IsExclusionPending = p.evidence.exclusionAt != 0 && !isRecent(now, p.evidence.exclusionAt) && p.dismissal == 0
 	status.HasQuorum, status.HasGrant = isRecent(now, p.evidence.quorumAt), p.handoff.holder.Grant != 0
 }
 

@@ -1,6 +1,7 @@
 package participant
 
 import (
+	"cmp"
 	"time"
 
 	"zuhra.academy/classroom/internal/timeline"
@@ -23,8 +24,12 @@ func (p *Participant) confirmRevocation(now timeline.Instant) {
 
 // handleNotice ends the session at the next Advance, or passes a renewal to the driver.
 func (p *Participant) handleNotice(now timeline.Instant, notice *wire.Notice) {
+	if notice.Dismissal == wire.DismissalPending {
+		p.evidence.exclusionAt = cmp.Or(p.evidence.exclusionAt, now)
+		return
+	}
 	if notice.Dismissal == wire.DismissalRevoked {
-		p.revokedAt = now
+		p.revokedAt, p.ticketChecker.hasRevocationNotice = now, true
 		return
 	}
 	if notice.Dismissal != 0 {
@@ -36,7 +41,10 @@ func (p *Participant) handleNotice(now timeline.Instant, notice *wire.Notice) {
 	if notice.Generation > p.routes.generation {
 		p.routes.changeCores(notice)
 	}
-	p.routes.updateRevokedCores(notice.Cores)
+	p.routes.updateCoreAddresses(now, notice.Cores)
+	if p.routes.revokeCores(now, notice.RevokedNodes) {
+		p.ticketChecker.hasRevocationNotice = true
+	}
 	if p.config.HandleRenewal == nil {
 		return
 	}

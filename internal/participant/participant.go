@@ -66,10 +66,11 @@ type Participant struct {
 	phase     Phase
 	dismissal wire.Dismissal
 	// revokedAt is when the last wire.DismissalRevoked arrived, or 0 once another node has served the session.
-	revokedAt timeline.Instant
-	isClosed  bool
-	downlink  downlinkMeter
-	handCount uint32
+	revokedAt     timeline.Instant
+	ticketChecker ticketChecker
+	isClosed      bool
+	downlink      downlinkMeter
+	handCount     uint32
 }
 
 // New returns a participant that connects at its first Advance.
@@ -123,6 +124,7 @@ func (p *Participant) Advance(now timeline.Instant) timeline.Instant {
 		p.publisher, p.handoff.releaseStamp = nil, 0
 	}
 	p.confirmRevocation(now)
+	p.checkTicketIfDue(now)
 	p.applyMutes(now)
 	p.player.SetEpochInDoubt(p.routes.selector.IsFirstPrimaryInDoubt(now))
 	goal := p.getGoal(now)

@@ -32,9 +32,10 @@ type Config struct {
 	GetParents func(link.ClassRoute) []link.NodeID
 	// EgressLimit is this worker's share of the relay's bandwidth, or 0 if it is unlimited.
 	EgressLimit congestion.Rate
-	// Renew and GetEndpoint are optional. See fanout.Admission.
-	Renew       func(*link.Identity) []wire.Notice
-	GetEndpoint func(link.NodeID) wire.Endpoint
+	// Renew, GetEndpoint and GetRevokedNodes are optional. See fanout.Admission.
+	Renew           func(*link.Identity) []wire.Notice
+	GetEndpoint     func(link.NodeID) wire.Endpoint
+	GetRevokedNodes func() []link.NodeID
 }
 
 // Stats describes a worker.
@@ -68,7 +69,7 @@ func NewWorker(config Config, network link.Network, mesh link.Mesh) *Worker {
 	w.server.EgressLimit = config.EgressLimit
 	config.Floor.IsRelay = true
 	w.floor = floorclient.New(config.Floor, mesh, answerSink{server: w.server})
-	w.server.Admission.Visits = w.floor
+	w.server.Admission.Visits, w.server.Admission.GetRevokedNodes = w.floor, config.GetRevokedNodes
 	return w
 }
 

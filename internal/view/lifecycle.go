@@ -72,6 +72,9 @@ func (p *Presence) encodeLifecycle() []byte {
 	w.BeginEvent("lifecycle").WriteString("state", GetName(classStateNames, p.lifecycle.State))
 	w.WriteBool("needsStart", p.lifecycle.NeedsStart)
 	w.WriteString("teacherName", p.lifecycle.TeacherName)
+	if p.lifecycle.IsExclusionPending {
+		w.WriteBool("isExclusionPending", true)
+	}
 	return w.EndEvent()
 }
 

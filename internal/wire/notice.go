@@ -20,11 +20,14 @@ const (
 	DismissalRolledBack
 	// DismissalRevoked follows the replacement of the ticket key. A person joins again.
 	DismissalRevoked
+	// DismissalPending ends no session. The node withholds the class for a removal or ban that may have been lifted.
+	DismissalPending
 )
 
 // Limits of a notice. Either a ticket or MaxNoticeRelayCount relays fit in MaxBodySize.
 const (
 	MaxNoticeRelayCount = 6
+	MaxRevokedNodeCount = 64
 	MaxSessionTokenSize = MaxBodySize - 8
 	maxCredentialSize   = 255
 	maxAddressSize      = 56
@@ -44,6 +47,8 @@ type Notice struct {
 	// Cores replaces the class's link.Cores, position by position, if Generation is higher than any before. Its addresses always apply.
 	Generation uint32
 	Cores      []Endpoint
+	// RevokedNodes accompanies Cores, and lists nodes that have left the cluster file.
+	RevokedNodes []link.NodeID
 }
 
 // Endpoint is a relay or a core as clients reach it. Addresses have the form "IP:port", and TCPAddress can be empty.
@@ -62,6 +67,9 @@ func AppendNotice(dst []byte, notice *Notice) []byte {
 	}
 	if body = appendEndpoints(body, notice.Relays); len(notice.Cores) > 0 || notice.SessionToken != "" {
 		body = appendEndpoints(codec.AppendUint(body, notice.Generation), notice.Cores)
+		for _, node := range notice.RevokedNodes {
+			body = codec.AppendUint(body, node)
+		}
 	}
 	if notice.SessionToken != "" {
 		body = codec.AppendBytes(body, notice.SessionToken)
@@ -96,7 +104,7 @@ func readEndpoints(r *codec.Reader, maxCount uint64) (endpoints []Endpoint) {
 func DecodeNotice(body []byte) (Notice, error) {
 	r := codec.NewReader(body)
 	notice := Notice{
-		Dismissal: Dismissal(r.ReadUint(uint64(DismissalRevoked))),
+		Dismissal: Dismissal(r.ReadUint(uint64(DismissalPending))),
 		Ticket:    string(r.ReadBytes(maxCredentialSize)), Password: string(r.ReadBytes(maxCredentialSize)),
 	}
 	if notice.Dismissal == DismissalRolledBack {
@@ -110,6 +118,9 @@ func DecodeNotice(body []byte) (Notice, error) {
 		}
 		if len(notice.Cores) != link.MaxCoreCount && notice.SessionToken == "" {
 			r.Fail()
+		}
+		for len(notice.Cores) > 0 && r.Len() > 0 && len(notice.RevokedNodes) < MaxRevokedNodeCount {
+			notice.RevokedNodes = append(notice.RevokedNodes, link.NodeID(r.ReadUint(math.MaxUint16)))
 		}
 	}
 	if r.Err() != nil || r.Len() > 0 {

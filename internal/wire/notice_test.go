@@ -2,10 +2,12 @@ package wire
 
 import (
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
 	"zuhra.academy/classroom/internal/codec"
+	"zuhra.academy/classroom/internal/link"
 )
 
 func decodeNoticeChunk(encoded []byte) (Notice, error) {
@@ -24,6 +26,10 @@ func getLargestNotices() []Notice {
 	return []Notice{
 		{Dismissal: DismissalBanned}, {Ticket: strings.Repeat("t", 255), Password: strings.Repeat("p", 24)}, list,
 		{Generation: 1<<32 - 1, Cores: list.Relays[:3]},
+		{
+			Ticket: strings.Repeat("t", 255), Password: strings.Repeat("p", 24), Cores: list.Relays[:3],
+			RevokedNodes: slices.Repeat([]link.NodeID{65535}, MaxRevokedNodeCount),
+		},
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/harness/knownbug"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/participant"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
@@ -40,7 +42,19 @@ func TestRevocationEndsASessionOnlyIfNoNodeServesIt(t *testing.T) {
 }
 
 func TestRevocationEndsASessionWhoseLastNodesRestartWithTheNewKey(t *testing.T) {
+	c, _, _, _ := startSettledClass(t, clusterOptions{})
+	viewer, _ := c.joinWithGateway(link.RoleStudent, false)
+	if err := c.checkRevocationByRestart(viewer); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestRevocationByRestartEndsASessionWithoutAGateway(t *testing.T) {
 	c, _, _, viewer := startSettledClass(t, clusterOptions{})
+	knownbug.ExpectFailure(t, "K18", c.checkRevocationByRestart(viewer))
+}
+
+func (c *cluster) checkRevocationByRestart(viewer *person) error {
 	c.gateway.Call(func(now timeline.Instant) {
 		c.cores[0].DismissRevokedPeople(now, 1)
 		c.relays[0].DismissRevokedPeople(now, 1)
@@ -49,9 +63,43 @@ func TestRevocationEndsASessionWhoseLastNodesRestartWithTheNewKey(t *testing.T) 
 	// A restarted node refuses tickets of the replaced key without a notice.
 	c.setPartition(true, viewer.process, firstCore, secondCore, firstRelay, secondRelay)
 	c.RunFor(20 * time.Second)
-	var err error
 	if dismissal := viewer.readStatus().Dismissal; dismissal != wire.DismissalRevoked {
-		err = fmt.Errorf("the dismissal is %v, expected DismissalRevoked", dismissal)
+		return fmt.Errorf("the dismissal is %v, expected DismissalRevoked", dismissal)
 	}
-	knownbug.ExpectFailure(t, "K18", err)
+	return nil
+}
+
+// joinWithGateway returns a person whose gateway answers each check of the ticket with isAccepted, and the number of checks.
+func (c *cluster) joinWithGateway(role link.Role, isAccepted bool) (p *person, checkCount *int) {
+	checkCount = new(0)
+	config := participant.Config{Relays: []link.NodeID{firstRelay, secondRelay}, CheckTicket: func() {
+		*checkCount++
+		p.HandleTicketStatus(p.host.GetInstant(), isAccepted, nil)
+	}}
+	p = c.joinWithConfig(role, "checked", cleanLink, config)
+	c.RunFor(6 * time.Second)
+	return p, checkCount
+}
+
+func TestOutagesCauseFewChecksOfTheTicketAndEndNoSession(t *testing.T) {
+	c, teacher := startClass(t, clusterOptions{})
+	viewer, checkCount := c.joinWithGateway(link.RoleStudent, true)
+	c.processes[floorNode].Kill()
+	c.processes[firstRelay].Kill()
+	c.RunFor(20 * time.Second)
+	viewer.failIf(*checkCount != 0, "asked a gateway while the teacher was heard", *checkCount)
+	viewer.cutLink(35 * time.Second)
+	c.RunFor(15 * time.Second)
+	viewer.failIf(*checkCount < 3 || *checkCount > 5, "did not ask a gateway every 10 s", *checkCount)
+	viewer.checkHears(teacher)
+}
+
+func TestRefusedTicketEndsATeacherWhomOneCoreGoesOnServing(t *testing.T) {
+	c := startCluster(t, clusterOptions{})
+	teacher, _ := c.joinWithGateway(link.RoleTeacher, false)
+	c.gateway.Call(func(now timeline.Instant) { c.cores[1].DismissRevokedPeople(now, 1) })
+	c.RunFor(time.Minute)
+	teacher.failIf(teacher.readStatus().Dismissal != 0, "has ended before a renewal was due", teacher.readStatus().Dismissal)
+	c.RunFor(time.Minute)
+	teacher.failIf(teacher.readStatus().Dismissal != wire.DismissalRevoked, "has not ended as revoked", teacher.readStatus().Dismissal)
 }

@@ -1,11 +1,9 @@
 package classtest
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
 	"zuhra.academy/classroom/internal/wire"
@@ -25,9 +23,7 @@ func TestRelayRenewsASpeakerWhoHasLostEveryCoreAfterAReload(t *testing.T) {
 	c.RunFor(3 * time.Second)
 	isRenewed = false
 	c.setPartition(true, speaker.process, firstCore, secondCore)
-	var err error
 	if c.RunFor(4 * time.Second); !isRenewed {
-		err = errors.New("the speaker got no renewal with the cores' addresses within 4 s")
+		t.Error("the speaker got no renewal with the cores' addresses within 4 s")
 	}
-	knownbug.ExpectFailure(t, "K23", err)
 }

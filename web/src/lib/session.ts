@@ -11,6 +11,7 @@ import { getSupport } from "./devices";
 import { type Gateways, listGatewayUrls } from "./gateways";
 import { type Admission, JoinError, requestAdmission } from "./join";
 import { SlideStore } from "./slides";
+import { fetchTicketStatus } from "./ticket-status";
 
 export interface JoinOptions extends Gateways {
   /** The JWT that the academy signed for this person and class. */
@@ -102,6 +103,7 @@ export class Session {
   readonly slides: SlideStore;
   readonly #handleEvent: (event: SessionEvent) => void;
   readonly #admission: Admission;
+  readonly #fetchTicketStatus: () => ReturnType<typeof fetchTicketStatus>;
   readonly #worker: Worker;
   readonly #audio: AudioGraph;
   /** Tells this browser's other tabs of a new session at once, whatever the state of their connections. */
@@ -131,6 +133,8 @@ export class Session {
     this.slides = new SlideStore(gateways, getTokens, this.className, this.classId, admission.config.session);
     this.#handleEvent = options.handleEvent;
     this.#admission = admission;
+    const joinTicket = this.getTicket();
+    this.#fetchTicketStatus = () => fetchTicketStatus(listGatewayUrls(gateways), this.getTicket(), joinTicket);
     this.#worker = worker;
     this.#audio = audio;
     this.#carrier = new Carrier(worker, admission.certificate, audio.context, {
@@ -310,6 +314,13 @@ export class Session {
           const others = this.#admission.config.cores.filter((node) => node !== endpoint.node);
           this.#admission.config.cores = report.cores.includes(endpoint) ? [...others, endpoint.node] : others;
         }
+        return;
+      case "checkTicket":
+        this.#fetchTicketStatus().then(
+          (status) => this.#postCommand({ type: "handleTicketStatus", ...status }),
+          // The participant asks again.
+          () => {},
+        );
         return;
       case "setFrameSupply":
         this.#carrier.setFrameSupply(report.connectionId, report.isSupplying);

@@ -82,6 +82,7 @@ export class ClassStateView {
 
   #describeState(): string | undefined {
     const isTeacher = this.#role === "teacher";
+    if (this.lifecycle.isExclusionPending) return getString("notice.exclusionPending");
     switch (this.lifecycle.state) {
       case "connecting":
         return performance.now() - this.#createdAtMs > SLOW_CONNECT_MS ? getString("notice.connecting") : undefined;

@@ -12,6 +12,8 @@ export interface Lifecycle {
   needsStart: boolean;
   /** That of the newest teacher, or "". */
   teacherName: string;
+  /** Set while nodes withhold the class for a removal or ban, and cannot learn whether it still applies. */
+  isExclusionPending?: boolean;
 }
 
 export type LifecycleEvent =

@@ -88,6 +88,7 @@ export type ModuleEvent =
   | Exclude<SessionEvent, { type: "slide" }>
   | { type: "slide"; id: number; payload: Uint8Array<ArrayBuffer> }
   | Renewal
+  | { type: "checkTicket" }
   | ({ type: "audio" } & DueAudio)
   | ({ type: "video" } & DueVideo);
 
@@ -97,6 +98,7 @@ export type Command =
   | { type: "handleAnswer" | "handleOpen" | "handleClose"; connectionId: number }
   | ({ type: "attachStreams"; options: TransformOptions } & ReadableWritablePair)
   | { type: "submit"; callId: number; request: FloorRequest }
+  | { type: "handleTicketStatus"; isAccepted: boolean; revokedNodes: number[] }
   | { type: "accept" }
   | { type: "setMuted"; user: string; isMuted: boolean }
   | { type: "resumeMutes"; mutes: PendingMute[] }
@@ -113,6 +115,7 @@ export type Report =
   | SessionEvent
   | BoardChange
   | Renewal
+  | { type: "checkTicket" }
   | { type: "dial"; connectionId: number; node: number }
   | { type: "setFrameSupply"; connectionId: number; isSupplying: boolean }
   | { type: "closeConnection"; connectionId: number }

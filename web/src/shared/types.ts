@@ -117,6 +117,7 @@ export interface PendingMute {
   invitation: number;
   version: number;
   teacherStamp?: number;
+  joinedAt?: number;
   isMuted: boolean;
 }
 

@@ -161,6 +161,9 @@ function executeCommand(command: Command): void {
       for (const mute of command.mutes) participant.resumeMute(mute);
       participant.emitStatus();
       break;
+    case "handleTicketStatus":
+      participant.handleTicketStatus(command.isAccepted, command.revokedNodes);
+      break;
     case "attachStreams":
       attachTransform(command.options, command);
       break;

@@ -75,7 +75,15 @@ interface Exports {
   ): number;
   accept(now: number): void;
   setMuted(now: number, isMuted: boolean, ...user: Span): number;
-  resumeMute(slot: number, invitation: number, version: number, teacherStamp: number, isMuted: boolean): void;
+  resumeMute(
+    slot: number,
+    invitation: number,
+    version: number,
+    teacherStamp: number,
+    joinedAt: number,
+    isMuted: boolean,
+  ): void;
+  handleTicketStatus(now: number, isAccepted: boolean, size: number): void;
   publishAudio(now: number, capture: number, isSilent: boolean, size: number): number;
   publishVideo(
     now: number,
@@ -229,8 +237,13 @@ export class Participant {
     if (!isSet) throw new InvalidRequestError(this.#lastError);
   }
 
-  resumeMute({ slot, invitation, version, teacherStamp = 0, isMuted }: PendingMute): void {
-    this.#exports.resumeMute(slot, invitation, version, teacherStamp, isMuted);
+  resumeMute({ slot, invitation, version, teacherStamp = 0, joinedAt = 0, isMuted }: PendingMute): void {
+    this.#exports.resumeMute(slot, invitation, version, teacherStamp, joinedAt, isMuted);
+  }
+
+  handleTicketStatus(isAccepted: boolean, revokedNodes: number[]): void {
+    const [, size] = this.#writeBytes(new Uint8Array(Uint16Array.from(revokedNodes).buffer));
+    this.#exports.handleTicketStatus(getNow(), isAccepted, size);
   }
 
   publishAudio({ captureMs, isSilent, payload }: AudioInput): void {

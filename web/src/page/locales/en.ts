@@ -72,6 +72,8 @@ export const en = {
   "quality.poor": "Poor connection",
   "quality.detail": "Delay {delay} ms, packet loss {loss}",
   "notice.connecting": "The class cannot be reached yet. If this goes on, try another network.",
+  "notice.exclusionPending":
+    "You were removed or banned from this class, and the servers cannot check now whether that still applies. This page keeps trying.",
   "notice.unreachable": "The connection to the class is lost. Stay on this page: it reconnects by itself.",
   "notice.teacherUnreachable": "The students cannot hear you. Stay on this page: it reconnects by itself.",
   "notice.away": "The teacher is away or reconnecting. Stay on this page.",

@@ -1,0 +1,26 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"zuhra.academy/classroom/internal/api"
+)
+
+// ticketStatusTimeout ends a request before the participant asks for the next.
+const ticketStatusTimeout = 10 * time.Second
+
+// checkTicket implements participant.Config.CheckTicket.
+func (c *Client) checkTicket(joinTicket string) {
+	requester, request := c.participant.Participant, api.TicketStatusRequest{Ticket: c.rejoin.reply.Ticket, JoinTicket: joinTicket}
+	go func() {
+		ctx, cancel := context.WithTimeout(c.session, ticketStatusTimeout)
+		defer cancel()
+		if status, err := api.GetTicketStatus(ctx, c.gateways, request); err == nil {
+			// The call fails only if the client has closed.
+			_ = c.callParticipant(c.session, func(now Instant) {
+				requester.HandleTicketStatus(now, status.IsAccepted, status.RevokedNodes)
+			})
+		}
+	}()
+}

@@ -1,0 +1,75 @@
+package participant
+
+import (
+	"cmp"
+	"time"
+
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+const (
+	// ticketCheckDelay outlasts a failover, which must cause no request to a gateway.
+	ticketCheckDelay = 3 * time.Second
+	// Within these limits, the interval is the time since the first check was needed, divided by ticketCheckBackoffDivisor.
+	minTicketCheckInterval, maxTicketCheckInterval = 10 * time.Second, time.Minute
+	ticketCheckBackoffDivisor                      = 4
+	// ticketCheckPhaseCount is prime, so that session numbers spread evenly over minTicketCheckInterval.
+	ticketCheckPhaseCount = 997
+	// refusedTicketTimeout lets a node that serves the session renew its ticket, at the end of a key rotation.
+	refusedTicketTimeout = 90 * time.Second
+)
+
+// ticketChecker decides when to ask a gateway about the session. A node cannot authenticate its refusal of a ticket that it
+// cannot open, so that refusal looks like an outage. And a revoked node does not report its own revocation.
+type ticketChecker struct {
+	// neededSince, dueAt and refusedSince are 0 while no check is needed.
+	neededSince, dueAt, refusedSince timeline.Instant
+	// hasRevocationNotice is set once a node has reported the revocation of the ticket key or of one of the session's cores.
+	hasRevocationNotice bool
+}
+
+// needsTicketCheck relies on a revoked node reaching no quorum. A viewer who has the teacher never asks, because an outage of
+// floor control would otherwise send every viewer to the gateways.
+func (p *Participant) needsTicketCheck(now timeline.Instant) bool {
+	confirmedAt := p.evidence.quorumAt
+	if !p.isTeacher() {
+		confirmedAt = max(confirmedAt, p.evidence.teacherCoreAt)
+	}
+	return now.Sub(confirmedAt) > time.Second || p.needsCores() && p.ticketChecker.hasRevocationNotice
+}
+
+func (p *Participant) checkTicketIfDue(now timeline.Instant) {
+	c := &p.ticketChecker
+	if p.config.CheckTicket == nil || !p.needsTicketCheck(now) {
+		c.neededSince, c.dueAt, c.refusedSince = 0, 0, 0
+		return
+	}
+	if c.neededSince == 0 {
+		phase := time.Duration(p.config.Identity.Session%ticketCheckPhaseCount) * minTicketCheckInterval / ticketCheckPhaseCount
+		c.neededSince, c.dueAt = now, now.Add(ticketCheckDelay)
+		if !p.needsCores() {
+			c.dueAt = c.dueAt.Add(phase)
+		}
+	}
+	if now >= c.dueAt {
+		c.dueAt = now.Add(min(max(now.Sub(c.neededSince)/ticketCheckBackoffDivisor, minTicketCheckInterval), maxTicketCheckInterval))
+		p.config.CheckTicket()
+	}
+}
+
+// HandleTicketStatus takes a gateway's answer after Config.CheckTicket.
+func (p *Participant) HandleTicketStatus(now timeline.Instant, isAccepted bool, revokedNodes []link.NodeID) {
+	c := &p.ticketChecker
+	p.networkDueAt = 0
+	p.routes.revokeCores(now, revokedNodes)
+	if isAccepted || c.neededSince == 0 {
+		c.refusedSince = 0
+		return
+	}
+	c.refusedSince = cmp.Or(c.refusedSince, now)
+	if now.Sub(p.evidence.heartbeatAt) > ticketCheckDelay || now.Sub(c.refusedSince) > refusedTicketTimeout {
+		p.dismissal = cmp.Or(p.dismissal, wire.DismissalRevoked)
+	}
+}
