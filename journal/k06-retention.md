@@ -30,8 +30,10 @@ Each replica sends each peer four small reports a second.
 
 **Tests.** `TestLeaderWithASlowClockDatesAnEndByTheMajority`, `TestRetentionOfAnUndatedClassStartsAtTheFirstCheck`, `TestIntegerFieldsAreDecimal`, and `internal/gateway/retention_test.go`.
 
-## A deletion of disk format 2 is not listed, open
+## A deletion of disk format 2 was not listed
 
-An independent, model-run reading of the upgrade found that the directory of format 2 has no record of deletions. The data is gone, but the class is
-listed as not deleted until `class delete` or the retention repeats the deletion. Gateways compare the directory with the shards only after a
-rollback. No fix was tried. `TestDeletionOfFormat2IsListed` is expected to fail.
+An independent, model-run reading of the upgrade found that the directory of format 2 has no record of deletions. The data was gone, but the class was
+listed as not deleted, because gateways compared the directory with the shards only after a rollback.
+
+Each gateway now makes one such pass after its start. Without a rollback it passes on only the deletions, so it adopts no class as lost.
+That costs two log entries for each shard and 4,096 ended classes. The test is `TestDeletionOfFormat2IsListed`.

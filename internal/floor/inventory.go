@@ -23,7 +23,7 @@ type InventoryRead struct {
 type Inventory struct {
 	Running []class.ID `cbor:"1,keyasint,omitempty"`
 	Ended   []class.ID `cbor:"2,keyasint,omitempty"`
-	// Deleted is a subset of Ended.
+	// Deleted is a subset of Ended, unless a DirectoryCommand omits the other lists so that it adopts no class.
 	Deleted []class.ID `cbor:"3,keyasint,omitempty"`
 }
 
@@ -53,6 +53,10 @@ func (s *Shard) readInventory(after class.ID) *Inventory {
 // adoptClasses gives an ended record to each class of inventory that has none. A class gets its record before its first command, so
 // a rollback has lost that one. It returns the records whose end or deletion shard has lost.
 func (d *Directory) adoptClasses(entryIndex uint64, shard uint8, inventory *Inventory, conditions Conditions) (ended []ClassRecord) {
+	markDeleted := func(record *ClassRecord) {
+		d.version.admitEntry(entryIndex)
+		d.changeRecord(&DirectoryCommand{Operation: DirectoryMarkDeleted, Route: record.Route}, conditions)
+	}
 	for position, id := range slices.Concat(inventory.Running, inventory.Ended) {
 		if _, exists := d.indexByID[id]; !exists {
 			record := ClassRecord{
@@ -69,10 +73,18 @@ func (d *Directory) adoptClasses(entryIndex uint64, shard uint8, inventory *Inve
 		switch record := &d.entries[d.indexByID[id]].Record; {
 		case record.Route.Shard != shard || isDeleted && record.IsDeleted:
 		case isDeleted:
-			d.version.admitEntry(entryIndex)
-			d.changeRecord(&DirectoryCommand{Operation: DirectoryMarkDeleted, Route: record.Route}, conditions)
+			markDeleted(record)
 		case record.IsDeleted || record.Ended && position < len(inventory.Running):
 			ended = append(ended, *record)
+		}
+	}
+	for _, id := range inventory.Deleted {
+		index, exists := d.indexByID[id]
+		if !exists || !conditions.HasRules(RulesOfFormat6) {
+			continue
+		}
+		if record := &d.entries[index].Record; record.Route.Shard == shard && !record.IsDeleted {
+			markDeleted(record)
 		}
 	}
 	return ended[:min(len(ended), EndedPageLength)]

@@ -23,8 +23,10 @@ type inventoryCheck struct {
 	lastEnded                  class.ID
 }
 
+func (c *inventoryCheck) followsRollback() bool { return c.directoryEpoch != 0 || c.shardEpoch != 0 }
+
 // reconcileShards restores what a rollback of one side breaks: each class of a shard has a record, and is as ended or deleted as that.
-// The next check repeats what fails.
+// Without a rollback, one pass finds the deletions of disk format 2, whose directory has none. The next check repeats what fails.
 func (d *Directory) reconcileShards(now timeline.Instant) {
 	directoryEpoch := d.trackers[d.getShardCount()].getLogEpoch()
 	for shard := range d.inventoryChecks {
@@ -32,7 +34,7 @@ func (d *Directory) reconcileShards(now timeline.Instant) {
 		if check.directoryEpoch != directoryEpoch || check.shardEpoch != shardEpoch {
 			*check = inventoryCheck{directoryEpoch: directoryEpoch, shardEpoch: shardEpoch}
 		}
-		if now >= check.nextCheck && (directoryEpoch != 0 || shardEpoch != 0) {
+		if now >= check.nextCheck && (check.followsRollback() || check.lastEnded != math.MaxUint32) {
 			check.nextCheck = now.Add(inventoryInterval)
 			d.reconcileShard(now, link.ClassRoute{Shard: uint8(shard)}, check)
 		}
@@ -49,6 +51,9 @@ func (d *Directory) reconcileShard(now timeline.Instant, route link.ClassRoute, 
 			return
 		}
 		command := floor.DirectoryCommand{Operation: floor.DirectoryAdopt, Route: route, Inventory: *read.Inventory}
+		if !started.followsRollback() {
+			command.Inventory = floor.Inventory{Deleted: read.Inventory.Deleted}
+		}
 		d.proposeCommand(now, command, func(now timeline.Instant, result *floor.DirectoryResult, err error) {
 			if err == nil && *check == started && len(result.Records) == 0 {
 				check.lastEnded = math.MaxUint32

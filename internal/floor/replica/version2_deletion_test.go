@@ -8,7 +8,6 @@ import (
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -33,7 +32,6 @@ func TestDeletionOfFormat2IsListed(t *testing.T) {
 	}
 	record, err = upgraded.runByName(upgraded.LookupClass, "physics")
 	if requireSuccess(t, err); !record.IsDeleted {
-		err = errors.New("the record lacks IsDeleted")
+		t.Error("the record lacks IsDeleted")
 	}
-	knownbug.ExpectFailure(t, "K6", err)
 }
