@@ -29,3 +29,11 @@ teacher's join also marked the whole lesson (`TestRelaysDeathBeforeTheTeacherJoi
 
 **Tests.** `TestRelayReportsAGatewayThatServesStudentsWithoutReporting`, `TestTeacherReportsACoreThatDiesWhileCutOff`, `TestTeacherWhoLeavesWithoutAQuorumLeavesAGap`,
 `TestPartitionThatLosesNoVisitIsAGapOnlyWhileItLasts`, `TestOutageIsNoGapOnceEveryCoreHasReportedOnIt`.
+
+## An idle class stayed marked although its cores had survived the outage
+
+Cores reported on an outage only at the next lesson, so any restart in the days between marked the report. For a minute after an outage, gateways now ask them
+to host the class, which was rejected above (`TestCoresReportOnTheOutageOfAnIdleClass`). Each idle class then costs its cores heartbeats for 90 s.
+
+A core that is down in the outage remains undecidable, since cores store nothing. Ignoring outages before a scheduled start would hide a lesson that
+was started early without a quorum, which `TestOutageIsAGapUnlessTheClassHasEnded` forbids.

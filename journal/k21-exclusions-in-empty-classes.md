@@ -14,3 +14,16 @@ took the newest stamp or frame as the class time.
 In that last case it applies at the next check after a core's return.
 
 **Tests.** `TestRemovalFromAnEmptyClassEndsAfterItsMinute`, `TestBanIsAnsweredAtItsStampOrTheTimeout`, `TestRemovalExpiresInAClassWithoutMedia`.
+
+## A removal without cores outlasted its minute
+
+**Found by** an independent, model-run test of that fix: with all cores down for 62 s, the minute began only at their return.
+
+**Fix.** If a gateway removes an absent student from a class without a teacher, and the stamp is over 4 s late, a tick ends the removal with an unban
+event a minute after its commit. It is an optional field of format 6.
+
+**Failed attempt.** Doing so for every removal lets a student who attends behind a partition escape it, because the removal and its end then arrive
+together (`TestRemovalOutlastsAPartitionBehindWhichItsStudentAttends` fails). Floor control cannot tell dead cores from cut-off ones, so in a class that may be
+going on, the minute still begins at the stamp. `TestRemovalEndsAfterItsMinuteAlthoughALiveClassHasLostItsCores` is expected to fail.
+
+**Test.** `TestRemovalWithoutCoresEndsAfterItsMinute`.

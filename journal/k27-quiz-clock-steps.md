@@ -23,4 +23,14 @@ and `TestPauseOfItsOnlyCoreExtendsNoQuiz` show both sides. The first version cha
 
 **Two expected failures were removed too early,** as an independent, model-run review of the changed tests found. Seeds 60200936, 60200938 and 60200941 of
 `answer-after-clock-step.yaml` accept a tap after the close that clients first saw, because a new epoch stamps the opening again. And without a student, no relay
-sees the only core's step. Both are marked again, and no fix was tried.
+sees the only core's step.
+
+**The new stamp.** The core still had the first stamp, but the teacher's claim overtook its periodic report. A claim now carries the stamps that are not final
+(`TestTeachersRejoinKeepsTheCloseThatStudentsSaw`, and those seeds in `TestTeachersRejoinAdmitsNoLateQuizAnswer`).
+
+If no core with that stamp reaches floor control, the log is the same whether or not anyone saw the quiz, and an earlier close would shorten an unseen one.
+So it is still stamped again (`TestQuizKeepsItsCloseAlthoughTheCoresLoseItsStamp` is expected to fail). But `EventQuizExtend` now gives every client that close;
+before, only those who reloaded had it (`TestClientWithAnEarlierStampLearnsTheFinalClose`).
+
+**The step without a student.** In format 6 the log's clock is a second witness. A jump of over 2 s is a step if the quiz has lasted that much longer in class time than
+between its entries (`TestQuizWithoutStudentsKeepsItsDurationThroughAStepOfItsOnlyCore`).

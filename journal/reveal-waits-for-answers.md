@@ -23,3 +23,9 @@ with the extended close. It now recognizes such positions, and has lost its gene
 **Cost.** A few small log entries for each worker and quiz, and up to 200 ms before the reveal. After a relay's death, one student who does not return delays it by up to 10 s.
 
 **Tests.** `TestRevealWaitsForAnAnswerAtACutOffRelay`, `TestRevealWaitsOnlyForAStudentWhoIsMissing`, `TestExtensionExcusesOnlyARefusalAfterTheOldClose`.
+
+## The reveal waited after an outage although no answer was missing
+
+An independent, model-run test saw waits of 12 s with every relay running. After an outage the reveal waited for each recorder that had fallen silent in the
+last minute, also one that had merely dropped the class. In format 6 it does not once the cores, and every relay that a parent has seen, have reported on the quiz's
+time (`TestRevealAfterAnOutageWaitsForNoRelayThatMissedTheQuiz`). Dropping that wait altogether refuses a timely answer in `TestRevealWaitsForAnAnswerAtACutOffRelay`.

@@ -27,7 +27,7 @@ const (
 	EventQuestionHide
 	// EventQuizCancel withdraws a quiz that is not revealed.
 	EventQuizCancel
-	// EventQuizExtend moves the close of an open quiz to ClosesAt, after a step of the class clock.
+	// EventQuizExtend moves the close of an open quiz to ClosesAt, after a step of the class clock or a new stamp of its opening.
 	EventQuizExtend
 	// EventQuizRecount carries Counts that include the timely answers which were committed after the reveal.
 	EventQuizRecount

@@ -12,6 +12,7 @@ func (c *classState) startExclusion(command *Command, output Output) (class.Even
 	request := &command.Request.Request
 	event := class.Event{Kind: exclusionEvents[request.Kind], User: request.User}
 	c.scans.bans = nil
+	c.lifecycle.discardIdleRemoval(request.User)
 	current, isListed := c.head.Exclusions[request.User]
 	switch {
 	case request.Kind == class.RequestUnban && isListed:
@@ -50,6 +51,9 @@ func (c *classState) applyNodeExclusion(command *Command, output Output) class.A
 	}
 	if event.Kind != 0 {
 		c.appendEvent(event, nil, output)
+	}
+	if event.Kind == class.EventRemove {
+		c.recordIdleRemoval(event.User)
 	}
 	return class.Answer{Outcome: class.OutcomeAccepted}
 }

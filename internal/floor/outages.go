@@ -20,6 +20,8 @@ const (
 	maxOutageCount = 64
 	// ConfirmingReportCount reports of a core must follow an outage, because the first may have waited through it.
 	ConfirmingReportCount = 2
+	// confirmationSeconds bounds the time for which cores host an idle class after an outage, because one of them may be dead.
+	confirmationSeconds = 60
 )
 
 // Outage is a period, on the leaders' wall clocks, in which a shard committed nothing. It is a Gap until every core has reported what it
@@ -93,6 +95,13 @@ func (c *classState) confirmOutages(origin link.NodeID, report *VisitReport) {
 	history.Unconfirmed = remaining
 }
 
+// awaitsReports reports whether the cores should host the class, so that they confirm a recent outage before any of them stops.
+func (h *outageHistory) awaitsReports(unixSeconds uint32) bool {
+	return slices.ContainsFunc(h.Unconfirmed, func(pending unconfirmedOutage) bool {
+		return pending.Outage.StartUnixSeconds != 0 && unixSeconds <= pending.Outage.EndUnixSeconds+confirmationSeconds
+	})
+}
+
 // HasRunningClass reports whether any class has not ended.
 func (s *Shard) HasRunningClass() bool {
 	for _, state := range s.classes {
@@ -103,11 +112,12 @@ func (s *Shard) HasRunningClass() bool {
 	return false
 }
 
-func (s *Shard) applyTick(index uint64) {
+func (s *Shard) applyTick(index uint64, output Output) {
 	for _, state := range s.classes {
 		// A class that no entry has changed is in no snapshot, so only some replicas have it.
 		if state.version.changedIndex != 0 && !state.head.Ended && state.version.admitEntry(index) {
 			state.recordAvailability()
+			state.expireIdleRemovals(output)
 		}
 	}
 }

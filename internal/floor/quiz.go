@@ -41,6 +41,9 @@ func (c *classState) startQuiz(request *class.Request) (class.Event, class.Refus
 	c.quizzes = append(c.quizzes, QuizRecord{
 		ID: c.head.Index + 1, Text: request.Quiz.Text, Options: request.Quiz.Options, Correct: request.Choice,
 	})
+	if c.shard.conditions.HasRules(RulesOfFormat6) {
+		c.quizzes[len(c.quizzes)-1].Timing.OpenedUnixSeconds = c.shard.conditions.UnixSeconds
+	}
 	return class.Event{Kind: class.EventQuizOpen, Quiz: request.Quiz}, 0
 }
 

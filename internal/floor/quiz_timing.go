@@ -13,6 +13,8 @@ const (
 	ReceiptTimeout = 30 * time.Second
 	// stepPropagationTime bounds the time for which the holder of the epoch stamps on the old clock after a core has stepped.
 	stepPropagationTime = time.Second
+	// maxEntryTimeError bounds the error of a duration between two entries, whose times are whole seconds.
+	maxEntryTimeError = 2 * time.Second
 )
 
 // ClockStep is the class time that a core's clock has skipped.
@@ -51,6 +53,8 @@ type quizTiming struct {
 	SkippedAfterClose time.Duration `cbor:"5,keyasint,omitempty"`
 	// ObservedStep is the newest VisitReport.Step.
 	ObservedStep *ClockStep `cbor:"6,keyasint,omitempty"`
+	// OpenedUnixSeconds dates the commit of the EventQuizOpen, or is 0.
+	OpenedUnixSeconds uint32 `cbor:"7,keyasint,omitempty"`
 }
 
 // getArrivalDeadline returns the class time from which an answer that reaches a node may have been chosen with the result known.
@@ -147,14 +151,36 @@ func (c *classState) recordObservedStep(step *ClockStep) {
 	}
 }
 
-// listSteps returns a core's steps, and its jump if another node has observed that as a step.
+// listSteps returns a core's steps, and its jump if another node or the log's clock shows that to be a step.
 func (c *classState) listSteps(timing *CommandTiming) []ClockStep {
-	observed, jump := c.quizzes[len(c.quizzes)-1].Timing.ObservedStep, timing.Jump
-	if observed == nil || jump == nil || observed.To <= jump.From ||
-		(observed.To.Sub(observed.From)-jump.To.Sub(jump.From)).Abs() > timeline.StepThreshold {
+	if timing.Jump == nil || !c.isJumpObserved(timing.Jump) && !c.isJumpMissingFromLog(timing) {
 		return timing.Steps
 	}
-	return append(slices.Clip(timing.Steps), *jump)
+	return append(slices.Clip(timing.Steps), *timing.Jump)
+}
+
+func (c *classState) isJumpObserved(jump *ClockStep) bool {
+	observed := c.quizzes[len(c.quizzes)-1].Timing.ObservedStep
+	return observed != nil && observed.To > jump.From &&
+		(observed.To.Sub(observed.From)-jump.To.Sub(jump.From)).Abs() <= timeline.StepThreshold
+}
+
+// isJumpMissingFromLog reports whether the open quiz has lasted longer in class time than in the log, by as much as timing.Jump.
+func (c *classState) isJumpMissingFromLog(timing *CommandTiming) bool {
+	quiz, openedAt := &c.final.Prompts.Quiz, c.quizzes[len(c.quizzes)-1].Timing.OpenedUnixSeconds
+	logged := time.Duration(int64(c.shard.conditions.UnixSeconds)-int64(openedAt)) * time.Second
+	excess := timing.ArrivedAt.Sub(quiz.ClosesAt.Add(-quiz.Quiz.Duration)) - logged
+	return openedAt != 0 && quiz.Phase == class.QuizOpen && excess > maxEntryTimeError &&
+		(excess-timing.Jump.To.Sub(timing.Jump.From)).Abs() <= maxEntryTimeError
+}
+
+// announceQuizClose precedes an epoch with stamp. A client that has applied the opening with an earlier stamp would keep an earlier close.
+func (c *classState) announceQuizClose(stamp timeline.ClassTime, output Output) {
+	quiz := &c.head.Prompts.Quiz
+	if c.shard.conditions.HasRules(RulesOfFormat6) && quiz.Phase == class.QuizOpen && c.isQuizTimeUnknown(quiz.ID) {
+		closesAt := min(max(stamp, c.final.Stamp).Add(quiz.Quiz.Duration), class.MaxStamp)
+		c.appendEvent(class.Event{Kind: class.EventQuizExtend, ClosesAt: closesAt}, nil, output)
+	}
 }
 
 // hasFinalQuizClose reports whether a quiz is in progress, and has a close that no unstamped event changes.

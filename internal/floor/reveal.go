@@ -1,10 +1,12 @@
 package floor
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
@@ -44,7 +46,7 @@ func (c *classState) mayLackAnswers(command *Command, deadline timeline.ClassTim
 	if h.hasCutOffNode(now.Add(-maxPeriodAge), deadline) {
 		return true
 	}
-	isAwaited := make([]bool, len(c.recorders))
+	isAwaited, mayLackStudents := make([]bool, len(c.recorders)), !c.isQuizReported(command.Cores, deadline)
 	for index, r := range c.recorders {
 		isAwaited[index] = !h.hasForwardedAnswers(index, deadline) && c.final.Prompts.Quiz.ClosesAt.Sub(r.Through) <= maxFailoverGap &&
 			!hasTimedOut(r.Through.Add(VisitCheckpointInterval))
@@ -53,7 +55,7 @@ func (c *classState) mayLackAnswers(command *Command, deadline timeline.ClassTim
 		if slices.Contains(command.Cores[:], r.Origin.Node) {
 			knownThrough = r.Through.Add(MaxReportDelay)
 		}
-		if isAwaited[index] && knownThrough < resumedAt && !hasTimedOut(resumedAt) {
+		if isAwaited[index] && mayLackStudents && knownThrough < resumedAt && !hasTimedOut(resumedAt) {
 			return true
 		}
 	}
@@ -62,6 +64,21 @@ func (c *classState) mayLackAnswers(command *Command, deadline timeline.ClassTim
 			return isAwaited[visit.RecorderIndex] && !c.hasRepeatedAnswers(student, visit, deadline)
 		})
 	})
+}
+
+// isQuizReported reports whether cores, and every relay that a parent has seen, have reported on the quiz's time up to deadline.
+// A silent recorder then had no part in the quiz: it had stopped, or had dropped the class.
+func (c *classState) isQuizReported(cores link.Cores, deadline timeline.ClassTime) bool {
+	h, quiz := &c.lifecycle, &c.final.Prompts.Quiz
+	period := interval{Start: max(quiz.ClosesAt.Add(-cmp.Or(quiz.Quiz.Duration, maxFailoverGap)), 0), End: deadline}
+	lacksCore := slices.ContainsFunc(cores.GetNodes(), func(core link.NodeID) bool {
+		index, isFound := h.findNode(core)
+		return !isFound || len(subtractIntervals([]interval{period}, h.Nodes[index].Reported)) > 0
+	})
+	lacksRelay := slices.ContainsFunc(h.Nodes, func(n nodeCoverage) bool {
+		return !n.IsGateway && measureOverlap(n.Unreported, period) > 0
+	})
+	return c.shard.conditions.HasRules(RulesOfFormat6) && !lacksCore && !lacksRelay
 }
 
 func (h *lifecycleHistory) hasForwardedAnswers(recorderIndex int, through timeline.ClassTime) bool {

@@ -112,6 +112,7 @@ func (c *classState) openEpoch(claim *EpochClaim, output Output) {
 		if claim.IsScheduled {
 			c.scheduleStart(output)
 		}
+		c.announceQuizClose(claim.Time, output)
 		event := class.Event{Kind: class.EventEpoch, Holder: claim.Holder, FinalIndex: c.final.Index, User: claim.User, Name: claim.Name}
 		c.appendEvent(event, nil, output)
 	}

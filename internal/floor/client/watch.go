@@ -82,9 +82,10 @@ func (c *Client) HasQuorum(now timeline.Instant, id class.ID) bool {
 }
 
 // SendClaim proposes claim for a watched class. It neither waits for a quorum nor retries, because the claim may soon be needless.
+// The stamps that are not final go with it, so that the new epoch changes none with which this core has forwarded an event.
 func (c *Client) SendClaim(now timeline.Instant, claim floor.EpochClaim) {
 	if watched := c.watches[claim.Class]; c.HasQuorum(now, claim.Class) && watched.claimLimit.Take(now, claimCost, claimBurst) {
-		watched.shard.tracker.sendProposal(now, &floor.Batch{Claims: []floor.EpochClaim{claim}})
+		watched.shard.tracker.sendProposal(now, &floor.Batch{Stamps: watched.appendReports(nil), Claims: []floor.EpochClaim{claim}})
 	}
 }
 
@@ -145,6 +146,10 @@ func (w *watch) appendDueReports(now timeline.Instant, due []floor.StampReport) 
 		return due
 	}
 	w.reportAt = now.Add(reportInterval)
+	return w.appendReports(due)
+}
+
+func (w *watch) appendReports(due []floor.StampReport) []floor.StampReport {
 	for _, stamp := range w.stamps.Recent {
 		if stamp.Index > w.finalIndex {
 			due = append(due, floor.StampReport{Class: w.position.Class, Epoch: w.stamps.Epoch, Index: stamp.Index, Stamp: stamp.Time})

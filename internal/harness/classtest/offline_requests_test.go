@@ -1,16 +1,11 @@
 package classtest
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/harness/knownbug"
-	"zuhra.academy/classroom/internal/link"
-	"zuhra.academy/classroom/internal/participant"
-	"zuhra.academy/classroom/internal/timeline"
 )
 
 func (p *person) setOffline(isOffline bool) {
@@ -84,27 +79,4 @@ func TestQuestionsKeepTheirOrderAfterALateOne(t *testing.T) {
 	if !slices.EqualFunc(listed, expected, func(question class.Question, text string) bool { return question.Text == text }) {
 		t.Errorf("questions are %v, expected %v", listed, expected)
 	}
-}
-
-func TestRemovalWithoutCoresEndsAfterItsMinute(t *testing.T) {
-	c := startCluster(t, clusterOptions{})
-	c.setPartition(true, c.processes[floorNode], firstCore, secondCore)
-	c.gateway.Call(func(now timeline.Instant) {
-		c.directory.SubmitRequest(now, c.route, class.Request{Kind: class.RequestRemove, User: "student"}, func(err error) {
-			if err != nil {
-				t.Error(err)
-			}
-		})
-	})
-	c.RunFor(class.RemovalDuration)
-	c.setPartition(false, c.processes[floorNode], firstCore, secondCore)
-	c.join(link.RoleTeacher, "teacher", cleanLink).waitUntilPlaying()
-	c.RunFor(5 * time.Second)
-	student := c.join(link.RoleStudent, "student", cleanLink)
-	c.RunFor(3 * time.Second)
-	var err error
-	if student.phase != participant.PhaseAudience {
-		err = errors.New("the student is refused over a minute after the removal")
-	}
-	knownbug.ExpectFailure(t, "K21", err)
 }

@@ -1,13 +1,11 @@
 package classtest
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
 )
@@ -58,8 +56,8 @@ func TestQuizKeepsItsDurationThroughAClockStep(t *testing.T) {
 }
 
 // stepOnlyCoreDuringQuiz returns 15 s into a quiz of 20 s.
-func stepOnlyCoreDuringQuiz(t *testing.T, studentCount int) (*cluster, *person) {
-	c, teacher := startClass(t, clusterOptions{})
+func stepOnlyCoreDuringQuiz(t *testing.T, options clusterOptions, studentCount int) (*cluster, *person) {
+	c, teacher := startClass(t, options)
 	c.joinStudents(studentCount, cleanLink)
 	c.processes[secondCore].Kill()
 	teacher.openQuiz(20 * time.Second)
@@ -70,22 +68,21 @@ func stepOnlyCoreDuringQuiz(t *testing.T, studentCount int) (*cluster, *person) 
 }
 
 func TestQuizWithoutStudentsKeepsItsDurationThroughAStepOfItsOnlyCore(t *testing.T) {
-	var err error
-	if _, teacher := stepOnlyCoreDuringQuiz(t, 0); teacher.state.Prompts.Quiz.Phase != class.QuizOpen {
-		err = errors.New("a quiz of 20 s has closed within 15 s")
-	}
-	knownbug.ExpectFailure(t, "K27", err)
+	c, teacher := stepOnlyCoreDuringQuiz(t, withWallClock, 0)
+	teacher.failIf(teacher.state.Prompts.Quiz.Phase != class.QuizOpen, "a quiz of 20 s has closed within 15 s", teacher.state.Prompts)
+	c.RunFor(7 * time.Second)
+	teacher.failIf(teacher.state.Prompts.Quiz.Phase == class.QuizOpen, "a quiz of 20 s is open after 22 s", teacher.state.Prompts)
 }
 
 func TestQuizKeepsItsDurationThroughAStepOfItsOnlyCore(t *testing.T) {
-	c, teacher := stepOnlyCoreDuringQuiz(t, 1)
+	c, teacher := stepOnlyCoreDuringQuiz(t, clusterOptions{}, 1)
 	teacher.failIf(teacher.state.Prompts.Quiz.Phase != class.QuizOpen, "a quiz of 20 s has closed within 15 s", teacher.state.Prompts)
 	c.RunFor(7 * time.Second)
 	teacher.failIf(teacher.state.Prompts.Quiz.Phase == class.QuizOpen, "a quiz of 20 s is open after 22 s", teacher.state.Prompts)
 }
 
 func TestPauseOfItsOnlyCoreExtendsNoQuiz(t *testing.T) {
-	c, teacher := startClass(t, clusterOptions{})
+	c, teacher := startClass(t, withWallClock)
 	c.joinStudents(1, cleanLink)
 	c.processes[secondCore].Kill()
 	teacher.openQuiz(10 * time.Second)

@@ -39,7 +39,6 @@ func TestKnownMisses(t *testing.T) {
 		seed        uint64
 		viewerCount int
 	}{
-		{bugID: "K27", path: directory + "answer-after-clock-step.yaml", metric: "quiz_answer_errors"},
 		{bugID: "K41", path: directory + "simultaneous-teacher-joins.yaml", metric: "lost_events"},
 		{bugID: "K41", path: directory + "earlier-device-joins-last.yaml", metric: "unconverged_stage"},
 		{bugID: "K51", path: directory + "downloads-fill-deep-queue.yaml", metric: "path_recovery_violations"},
