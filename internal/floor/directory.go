@@ -77,6 +77,9 @@ const (
 	DirectorySetLogEpoch
 	// DirectoryAdopt adds the missing records of Inventory, which is that of Route.Shard.
 	DirectoryAdopt
+	// DirectoryMatchLink adds LinkID to the class Route.ID, if that has Name. It then reads the newest EndedPageLength classes with
+	// Name and LinkID, oldest first.
+	DirectoryMatchLink
 )
 
 // EndedQuery selects ended classes. A zero field selects all.
@@ -113,6 +116,8 @@ type DirectoryCommand struct {
 	// SessionTime, in DirectoryList, is that of the gateway's newest session.
 	SessionTime time.Duration `cbor:"111,keyasint,omitempty"`
 	Inventory   Inventory     `cbor:"160,keyasint,omitzero"`
+	// LinkID is a digest of a teacher's or moderator's token.
+	LinkID uint64 `cbor:"170,keyasint,omitempty"`
 	// Fence belongs to DirectoryCreate.
 	Fence *WriteFence `cbor:"110,keyasint,omitzero"`
 }
@@ -139,6 +144,7 @@ type DirectoryResult struct {
 type directoryEntry struct {
 	Record      ClassRecord `cbor:"1,keyasint"`
 	CreateToken uint64      `cbor:"2,keyasint"`
+	LinkIDs     []uint64    `cbor:"170,keyasint,omitempty"`
 }
 
 type directorySnapshot struct {
@@ -195,6 +201,10 @@ func (d *Directory) Apply(entryIndex uint64, origin link.Address, proposal []byt
 		}
 	case DirectoryLookup:
 		result.Records = d.lookupClass(command.Name, command.Route.ID)
+	case DirectoryMatchLink:
+		if conditions.HasRules(RulesOfFormat6) {
+			result.Records = d.matchLink(entryIndex, &command)
+		}
 	case DirectoryList:
 		result.Records, result.Digest = d.listRunningClasses(command.Digest)
 		if command.SessionTime > d.sessionTime {

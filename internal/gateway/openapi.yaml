@@ -159,6 +159,21 @@ paths:
       responses:
         "200": {description: The session, content: {application/json: {schema: {$ref: "#/components/schemas/Encoder"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/classes/{name}/joined:
+    parameters: [$ref: "#/components/parameters/Name"]
+    get:
+      operationId: listJoinedClasses
+      summary: List the classes with this name that a teacher's or moderator's token has recorded
+      security: [person: []]
+      responses:
+        "200": {description: "The IDs of the newest 100, oldest first", content: {application/json: {schema: {type: array, items: {type: integer}}}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: addJoinedClass
+      summary: Record that the token has joined a class, which keeps its newest 32 tokens
+      parameters: [{name: id, in: query, required: true, schema: {type: integer}}]
+      security: [person: []]
+      responses: *done
   /v1/classes/{name}/audit:
     parameters: [$ref: "#/components/parameters/Name", $ref: "#/components/parameters/ClassID", {name: page, in: query, schema: {type: integer}}]
     get:

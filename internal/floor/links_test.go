@@ -1,0 +1,44 @@
+package floor
+
+import (
+	"slices"
+	"testing"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
+)
+
+func TestDirectoryRemembersTheLinksOfEachClass(t *testing.T) {
+	d := testDirectory{Directory: NewDirectory(), t: t, conditions: Conditions{RuleVersion: CurrentRules}}
+	checkMatch := func(name string, linkID uint64, joinedID class.ID, expected ...class.ID) {
+		t.Helper()
+		var actual []class.ID
+		command := DirectoryCommand{Operation: DirectoryMatchLink, Name: name, LinkID: linkID, Route: link.ClassRoute{ID: joinedID}}
+		for _, record := range d.applyCommand(command) {
+			actual = append(actual, record.Route.ID)
+		}
+		if !slices.Equal(actual, expected) {
+			t.Fatalf("link %d has the classes %v, expected %v", linkID, actual, expected)
+		}
+	}
+	for _, id := range []class.ID{9000, 5000, 7000} {
+		d.applyCommand(DirectoryCommand{Operation: DirectoryCreate, Name: "physics", Route: link.ClassRoute{ID: id}})
+		d.applyCommand(DirectoryCommand{Operation: DirectoryEnd, Route: link.ClassRoute{ID: id}})
+	}
+	checkMatch("physics", 1, 5000, 5000)
+	checkMatch("physics", 1, 9000, 9000, 5000)
+	changedIndex := d.lastIndex
+	checkMatch("physics", 1, 9000, 9000, 5000)
+	checkMatch("chemistry", 1, 7000)
+	checkMatch("physics", 2, 0)
+	part := d.EncodePart(0)
+	d.Directory = NewDirectory()
+	if _, err := d.RestorePart(&part); err != nil || part.Index != changedIndex {
+		t.Fatalf("the part has index %d and error %v, expected %d", part.Index, err, changedIndex)
+	}
+	checkMatch("physics", 1, 0, 9000, 5000)
+	for linkID := range uint64(maxLinkCount) {
+		checkMatch("physics", 2+linkID, 9000, 9000)
+	}
+	checkMatch("physics", 1, 0, 5000)
+}

@@ -1,0 +1,45 @@
+package gateway
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"net/http"
+	"slices"
+	"strings"
+
+	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/class"
+)
+
+const joinedPath = classPath + "/joined"
+
+// matchLink identifies a link by its whole token, because an academy can issue the same claims for each class with one name.
+func (g *Gateway) matchLink(ctx context.Context, request *http.Request, joinedID class.ID) ([]class.ID, error) {
+	_, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+	digest := sha256.Sum256([]byte(token))
+	ids, err := g.config.Directory.MatchLink(ctx, request.PathValue("name"), binary.BigEndian.Uint64(digest[:]), joinedID)
+	if err != nil {
+		return nil, newUnavailableError(err)
+	}
+	return append([]class.ID{}, ids...), nil
+}
+
+// listJoinedClasses has the timeout of getClassInfo, because a page waits for both.
+func (g *Gateway) listJoinedClasses(ctx context.Context, request *http.Request) (any, error) {
+	ctx, cancel := context.WithTimeout(ctx, lifecycleTimeout)
+	defer cancel()
+	return g.matchLink(ctx, request, 0)
+}
+
+func (g *Gateway) addJoinedClass(ctx context.Context, request *http.Request) (any, error) {
+	id, err := parseParameter(request, "id", 32, "the ID of a class")
+	if err != nil {
+		return nil, err
+	}
+	ids, err := g.matchLink(ctx, request, class.ID(id))
+	if err == nil && !slices.Contains(ids, class.ID(id)) {
+		err = newError(http.StatusNotFound, api.CodeNotFound, "no class has the name %q and the ID %d", request.PathValue("name"), id)
+	}
+	return struct{}{}, err
+}
