@@ -28,3 +28,26 @@ for (const isStalled of [false, true]) {
     assert.equal(await result, isStalled ? "TimeoutError" : 20);
   });
 }
+
+for (const isFrozen of [false, true]) {
+  test(`without answers to probes, a download ${isFrozen ? "without data fails in 40 s" : "with data goes on"}`, async (t) => {
+    Object.defineProperty(globalThis, "location", { value: new URL("http://gateway"), configurable: true });
+    t.mock.timers.enable({ apis: ["setTimeout", "setInterval"] });
+    let source: ReadableStreamDefaultController | undefined;
+    t.mock.method(globalThis, "fetch", async ({ pathname }: URL, { signal }: RequestInit) => {
+      if (pathname === "/v1/health") await new Promise((_, reject) => signal?.addEventListener("abort", reject));
+      signal?.addEventListener("abort", () => source?.error(signal.reason));
+      return new Response(new ReadableStream({ start: (controller) => (source = controller) }));
+    });
+    let errorName: string | undefined;
+    fetchBoardPdf({ gatewayUrl: "http://gateway", token: "", className: "physics" }).catch(
+      ({ name }) => (errorName = name),
+    );
+    for (let second = 0; second < 40; second++) {
+      if (!isFrozen && second % 8 === 0) source?.enqueue(new Uint8Array(1));
+      await setImmediate();
+      t.mock.timers.tick(1000);
+    }
+    assert.equal(errorName, isFrozen ? "TimeoutError" : undefined);
+  });
+}

@@ -2,7 +2,7 @@
 
 import type { Person } from "../shared/types";
 import { fetchAuthorized, type Tokens } from "./authorization";
-import { type Gateways, listGatewayUrls, selectGateway } from "./gateways";
+import { type Gateways, listGatewayUrls, runWhileResponsive, selectGateway } from "./gateways";
 import { askAny, getApiUrl } from "./join";
 import { startTimeout } from "./timeout";
 
@@ -49,11 +49,21 @@ async function downloadFile(options: ClassOptions, path: string): Promise<Blob> 
   const controller = new AbortController();
   const abortDownload = () => controller.abort(new DOMException(`no data for ${FILE_TIMEOUT_MS} ms`, "TimeoutError"));
   let timer = setTimeout(abortDownload, FILE_TIMEOUT_MS);
+  // Each chunk has its own probes, because a probe can wait behind a download that still makes progress.
+  const awaitGateway = <T>(step: Promise<T>) =>
+    runWhileResponsive(gatewayUrl, (signal) => {
+      const forwardAbort = () => controller.abort(signal.reason);
+      signal.addEventListener("abort", forwardAbort);
+      return step.finally(() => signal.removeEventListener("abort", forwardAbort));
+    });
   try {
-    const { body, headers } = await sendRequest({ ...options, gatewayUrl }, "GET", path, controller.signal);
+    const { body, headers } = await awaitGateway(
+      sendRequest({ ...options, gatewayUrl }, "GET", path, controller.signal),
+    );
     const reader = body?.getReader();
+    const readChunk = () => reader && awaitGateway(reader.read());
     const chunks: BlobPart[] = [];
-    for (let chunk = await reader?.read(); chunk?.value; chunk = await reader?.read()) {
+    for (let chunk = await readChunk(); chunk?.value; chunk = await readChunk()) {
       chunks.push(chunk.value);
       clearTimeout(timer);
       timer = setTimeout(abortDownload, FILE_TIMEOUT_MS);
