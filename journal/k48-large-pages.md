@@ -32,6 +32,12 @@ After 6 s, the shown page took 60% of the link ahead of the speakers. It now kee
 In `late-join-large-page.yaml`, speech on time rose from 88.3 to 99.7%. The page takes about a quarter longer. Giving it 60% ahead of only
 the less urgent copies kept its speed, but lost 0.8% of the speech. `TestNarrowJoinerLoadsALargePageBesideSpeakers` now asserts T1.
 
+## A wide link loaded no faster than 2 Mbit/s
+
+An independent, model-run test needed 65 s for a shown page of 15 MB on loopback. A visit sends at most 24 fragments, and a clean viewer gets one in 80 or 120 ms.
+A clean, wide link is now served every 20 ms while its shown page loads, unless the server lags. Larger bursts would leave a batch no room for the heartbeat.
+Simulated, 3.6 MB take 3.8 s instead of 12.3 at 20 Mbit/s, and 6.9 s at 5 Mbit/s (`TestShownPageLoadsAtTheRateOfAWideLink`). It costs more sends while such a link is full.
+
 ## Still open
 
 `late-join-large-page.yaml` fills its link. A trace shows no restart and no stall: the page of 900 KB gets about 120 kbit/s beside four voices, and so

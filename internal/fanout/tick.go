@@ -13,6 +13,8 @@ import (
 const (
 	// lossyTick divides the other ticks, so one phase staggers them all.
 	lossyTick = feed.CleanTick / 2
+	// pageTick lets a shown page load at up to 10 Mbit/s, because one visit sends only a burst of its fragments.
+	pageTick = lossyTick / 2
 	// phasePeriod is a multiple of every tick but saturatedTick.
 	phasePeriod = 2 * wire.LongTick
 	// saturatedTick replaces the long tick while the server lacks CPU time. It spends the viewers' tolerance for
@@ -70,9 +72,12 @@ func (s *Subscriber) getDeadline(now timeline.Instant, lag time.Duration) timeli
 		// Returning to the phase would add sends while the server lacks the time for them.
 		return now.Add(tick - relaxedLag)
 	}
-	if s.needsEarlyVisit() {
+	switch {
+	case s.needsPageTick():
+		tick = pageTick
+	case s.needsEarlyVisit():
 		tick = lossyTick
-	} else if tick == saturatedTick {
+	case tick == saturatedTick:
 		return now.Add(tick - lag)
 	}
 	return s.alignToPhase(now, tick)
@@ -97,6 +102,11 @@ func (s *Subscriber) hasSpareRepairRounds() bool {
 // needsEarlyVisit reports whether a repair or the rest of a keyframe would otherwise wait for a long tick.
 func (s *Subscriber) needsEarlyVisit() bool {
 	return s.Session.Policy.Tick == wire.LongTick && (s.Session.HasNewLoss() || s.Session.Path.IsLimitingVideo)
+}
+
+// needsPageTick reports whether the tick, and not the link or the server, would decide for how long the viewer waits for video.
+func (s *Subscriber) needsPageTick() bool {
+	return s.Feed.IsQueueingShownPage() && !s.isServerSaturated && !s.Session.IsLossy() && !s.Session.IsNarrow()
 }
 
 // alignToPhase returns the subscriber's next instant in a series with this period.

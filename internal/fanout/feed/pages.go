@@ -185,6 +185,13 @@ type pageSender struct {
 	pacer         timeline.Bucket
 	// isShownInFlight is set from the last fragment of a shown page until all are acknowledged.
 	isShownInFlight bool
+	// isShown is set if the viewer's video waits for the transfer in progress.
+	isShown bool
+}
+
+// IsQueueingShownPage reports whether fragments of the shown page were left at the last Update.
+func (f *Feed) IsQueueingShownPage() bool {
+	return f.hasPagesToQueue && !f.isTeacherOnly && f.pages.isShown && f.pages.image != nil
 }
 
 func (s *pageSender) isBusy() bool { return !s.request.Pages.IsEmpty() || s.isShownInFlight }
@@ -244,6 +251,7 @@ func (f *Feed) queuePages(now timeline.Instant) {
 	}
 	for range maxFragmentBurst {
 		isShown, queueID := f.choosePage(now) && !s.request.IsBackground, stream.BulkQueue
+		s.isShown = isShown
 		if isShown {
 			queueID = stream.CatchUpQueue
 		}
