@@ -23,8 +23,6 @@ did not help seed 92400653, whose connections had all started behind the queue.
 
 - In seed 102239, two downloads fill a queue of 1.6 s within 125 ms of a cut of the cap, while the class sends 34 kbit/s. No sender can be on
   time there. The seed passes without the downloads. The oracle still counts that path as alive, so the seed is an expected failure.
-- In seeds 30042670 and 61100057 (intensity 5), a relay's parents deliver heartbeats but lose audio, and its viewers stay. Reporting a hole in the audio as staleness was not
-  tried: a hole from the teacher's uplink would make every viewer search.
 
 **Cost.** On a path that is really longer than 280 ms, a joiner's video and pages start one and a half round trips later, and its audio has
 no copies until then. At 620 ms, that raised the teacher's loss in a run of 35 s from 0.03 to 0.11%. Sending those copies anyway left 5 of the 128
@@ -33,4 +31,26 @@ joiners above silent. A failover does not drain the link again.
 **Tests.** In `TestRegressionScenarios`: those two files, `slow-search-after-restarts` (481), `clock-step-during-pause` (60100980) and
 `clock-step-before-reconnect` (92400653, shrunk). `congestion/step_test.go`.
 
-Seed 62001040 (open, simulated) needs only an MTU of 300 bytes toward the hubs: a viewer then misses 1.2 s of audio. It also fails with a single relay. No fix was tried.
+## Parents that pass heartbeats but lose audio
+
+Seeds 30042670, 61100057 and 62001040 lower the MTU toward a relay. A heartbeat alone still fitted, but a repair shared its datagram with other repairs. So the
+relay looked healthy, and its viewers stayed.
+
+**Fix.** A heartbeat must prove a path for audio. A parent withholds it from a relay while a frame of the teacher has been unacknowledged for a round trip plus 400 ms. The usual
+failover follows. Only the sender can tell that from a hole in the teacher's uplink. The queue's length would serve too, but a new subscription or a burst from the teacher also fills it.
+
+Simulated, 15 seeds of 24 s with 10 s of the fault: the clean viewers' audio that was not on time, in percent.
+
+| Fault | Teacher, before | After | Speakers, before | After |
+|---|---|---|---|---|
+| MTU of 300 toward one region | 0.34 | 0.03 | 0.30 | 0.03 |
+| MTU of 576 toward every relay | 0.42 | 0.06 | 0.79 | 0.24 |
+| 100 kbit/s toward one region | 0.10 | 0.00 | 1.27 | 0.09 |
+| 40% loss and 80 ms at every relay | 0.01 | 0.01 | 0.02 | 0.01 |
+| 30% loss in bursts of 200 ms at every relay | 0 | 0 | 0 | 0 |
+
+The three seeds pass, and so do 500 others, as before. `relays-with-lossy-input.yaml`, which is 61100057's scenario, still misses on a later seed, and remains an expected failure.
+
+**Cost.** In the last two rows, video froze for 0.1 to 0.2 points longer.
+
+**Test.** `TestViewersLeaveARelayWhoseParentsPassHeartbeatsButLoseAudio`.

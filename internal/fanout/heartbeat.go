@@ -12,6 +12,25 @@ import (
 // maxUnackedAudioCount is 200 ms of audio, which exceeds the round trip between any two regions.
 const maxUnackedAudioCount = 10
 
+// maxRepairDuration is the time beyond a round trip after which a relay's viewers stall for an audio frame.
+const maxRepairDuration = 400 * time.Millisecond
+
+// audioProgress times the delivery of the teacher's audio from its first transmission. Capture times would count a backlog.
+type audioProgress struct {
+	// The first queuedCount frames were queued at queuedAt or earlier.
+	queuedCount uint32
+	queuedAt    timeline.Instant
+}
+
+// detectStall reports whether a frame has been unacknowledged for a round trip plus maxRepairDuration.
+func (p *audioProgress) detectStall(now timeline.Instant, session *stream.Session) bool {
+	queuedCount := session.GetQueuedCount(stream.TeacherAudioQueue)
+	if queuedCount-p.queuedCount >= uint32(session.GetQueueLength(stream.TeacherAudioQueue)) {
+		*p = audioProgress{queuedCount, now}
+	}
+	return now.Sub(p.queuedAt) > session.Path.GetRoundTripTime()+maxRepairDuration
+}
+
 // HasLiveNode reports whether a node subscribes to the channel, is heard, and acknowledges its audio.
 func (c *Channel) HasLiveNode(now timeline.Instant) bool {
 	return slices.ContainsFunc(c.immediate, func(s *Subscriber) bool {
@@ -41,10 +60,12 @@ func (s *Subscriber) takeAnnotations(now timeline.Instant) stream.Annotations {
 	if hasLostUplink != s.isUncounted {
 		s.setUncounted(hasLostUplink)
 	}
+	// Likewise a relay, from one that passes a heartbeat but not the larger datagrams with audio.
+	isLosingAudio := s.Session.Policy.HasLazyAcks && s.audioProgress.detectStall(now, &s.Session)
 	// An idle child learns the state of its standby from the answers to its pings, which costs no datagram.
 	answersPing := !s.Subscription.Active && !s.isSuspended && !s.isRefused() && s.Session.IsAckDue(now)
 	heartbeat, heartbeatCount := s.channel.GetHeartbeat()
-	if answersPing || s.needsHeartbeat || s.Feed.IsActive() && s.heartbeatCount != heartbeatCount && !hasLostUplink {
+	if answersPing || s.needsHeartbeat || s.Feed.IsActive() && s.heartbeatCount != heartbeatCount && !hasLostUplink && !isLosingAudio {
 		annotations.Heartbeat, s.heartbeatCount, s.needsHeartbeat = heartbeat, heartbeatCount, false
 	}
 	return annotations

@@ -73,6 +73,7 @@ type Subscriber struct {
 	// isPacedByHeartbeat marks a core's hub, which gets one send per heartbeat. No frame reaches the stage
 	// through it, and the tree below forwards those batches at once (journal/node-link-pacing.md).
 	isPacedByHeartbeat bool
+	audioProgress      audioProgress
 	// isSuspended overrides Subscription.Active.
 	isSuspended    bool
 	needsHeartbeat bool

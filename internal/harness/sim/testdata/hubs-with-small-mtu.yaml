@@ -1,4 +1,4 @@
-# The hubs receive no datagram over 300 bytes for 8 s, and their viewers miss audio.
+# The hubs receive no datagram over 300 bytes for 8 s, and their viewers must move.
 seed: 62001040
 duration: 30s
 cluster: {regions: [west, east], floors: 5, cores: 4, shards: 1, relays_per_region: 2, gateways_per_region: 2}

@@ -1,4 +1,4 @@
-# A relay's links to its parents pass heartbeats but lose audio, and its viewers stay.
+# A relay's links to its parents pass heartbeats but lose audio, and its viewers must move.
 seed: 30042670
 duration: 59s
 cluster: {regions: [west], floors: 3, cores: 6, shards: 1, relays_per_region: 5}

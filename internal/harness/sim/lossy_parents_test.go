@@ -1,0 +1,15 @@
+package sim_test
+
+import "testing"
+
+func TestViewersLeaveARelayWhoseParentsPassHeartbeatsButLoseAudio(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"hubs-with-small-mtu.yaml", "relay-with-lossy-parents.yaml"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if err := findMiss(t, loadPlan(t, "testdata/"+name).Scenario, 1, "unconverged_audio"); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
