@@ -146,8 +146,12 @@ func findProblems(cluster *api.ClusterStatus) []string {
 			addProblem("%s has no quorum: %d of %d replicas are serving", group.Name, group.ServingCount, len(group.Replicas))
 		}
 	}
-	// references holds the first node that reports each value which all nodes should share.
-	references := make(map[string][2]string)
+	mismatches := []map[string]string{
+		findMismatches(cluster.Nodes, "version", func(r *status.Report) string { return r.Version }),
+		findMismatches(cluster.Nodes, "cluster file", func(r *status.Report) string { return r.Configuration }),
+		findMismatches(cluster.Nodes, "ticket keys", func(r *status.Report) string { return r.TicketKeys }),
+		findMismatches(cluster.Nodes, "token keys", func(r *status.Report) string { return r.TokenKeys }),
+	}
 	for _, node := range cluster.Nodes {
 		report := node.Report
 		if node.IsDrained {
@@ -177,14 +181,9 @@ func findProblems(cluster *api.ClusterStatus) []string {
 		} else if len(report.Replicas) == 0 && !report.IsReady {
 			addProblem("%s is not ready", node.Name)
 		}
-		for _, field := range [][2]string{
-			{"version", report.Version}, {"cluster file", report.Configuration},
-			{"ticket keys", report.TicketKeys}, {"token keys", report.TokenKeys},
-		} {
-			if reference, isSet := references[field[0]]; field[1] != "" && !isSet {
-				references[field[0]] = [2]string{node.Name, field[1]}
-			} else if field[1] != "" && field[1] != reference[1] {
-				addProblem("%s has %s %s, but %s has %s", node.Name, field[0], field[1], reference[0], reference[1])
+		for _, problemByName := range mismatches {
+			if problem := problemByName[node.Name]; problem != "" {
+				problems = append(problems, problem)
 			}
 		}
 	}
