@@ -33,3 +33,5 @@ Later independent, model-run tests found more:
 | `status` and `/ready` passed while a replica was 115 MB behind after a partition, so the operator stopped another | Only a start made a replica catch up | A heartbeat names the commit index. A replica that lacks it is catching up | `TestReplicaThatLacksCommittedEntriesIsNotServing` |
 | With the first gateway cut off, `status` said that no group had a quorum | The command took any answer | It then asks the others, and shows the most complete view. So does `student show`. During a real outage that takes longer | `TestCommandsPreferAGatewayThatIsNotCutOff` |
 | The first fix missed a replica behind a slow link | The heartbeats waited behind the entries | The leader names followers that are a second behind, and `status` takes its word. It also tells the follower, on the connection for large messages | `TestFollowerLearnsThatItsEntriesArriveLate`, `TestLeaderNamesAFollowerWhoseEntriesArriveLate`, `TestProblemsNameAReplicaThatOnlyItsLeaderKnowsToLag` |
+| Both commands passed with an unreachable `webrtc_address` | Neither used it | `selftest` connects over TCP, and opens a WHEP session over UDP. `status` has no class, so it tries only TCP. It excuses a NAT's address at which no core or relay answers either, because it must work inside a NAT without hairpinning | `TestStatusNamesAnUnreachableWebRTCAddress` |
+| `status` named a healthy gateway beside a node with another cluster file, and every other node if that gateway's differed | The first node was the reference | The most common value is | `TestProblemsNameOnlyTheNodeWithAnotherClusterFile` |

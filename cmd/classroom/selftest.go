@@ -70,6 +70,11 @@ func testGateway(
 	}
 	ctx, cancel := context.WithTimeout(ctx, selftestTimeout)
 	defer cancel()
+	if gateway.WebRTCAddress.IsValid() {
+		if err := probeWebRTC(ctx, gateway, apiClient, name); err != nil {
+			return "", fmt.Errorf("connect to webrtc_address %s: %w", gateway.WebRTCAddress, err)
+		}
+	}
 	user, startedAt := client.UserID(fmt.Sprint("student-", strokeID)), time.Now()
 	student, err := joinSelftest(ctx, apiClient, name, auth.RoleStudent, user)
 	if err != nil {

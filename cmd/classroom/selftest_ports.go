@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -47,7 +48,7 @@ func probeMediaPorts(ctx context.Context, cluster *config.Cluster, admin *api.Cl
 			continue
 		}
 		probes.Go(func() error {
-			if err := errors.Join(probeUDP(ctx, *reply, certificate, &node), probeTCP(ctx, &node)); err != nil {
+			if err := errors.Join(probeUDP(ctx, *reply, certificate, &node), probeTCP(ctx, node.GetPublicMediaAddress())); err != nil {
 				failures[index] = fmt.Errorf("%s is unreachable at %s: %w", node.Name, node.GetPublicMediaAddress(), err)
 			}
 			return nil
@@ -57,8 +58,8 @@ func probeMediaPorts(ctx context.Context, cluster *config.Cluster, admin *api.Cl
 	return errors.Join(failures...)
 }
 
-func probeTCP(ctx context.Context, node *config.Node) error {
-	connection, err := (&net.Dialer{Timeout: probeTimeout}).DialContext(ctx, "tcp", node.GetPublicMediaAddress().String())
+func probeTCP(ctx context.Context, address netip.AddrPort) error {
+	connection, err := (&net.Dialer{Timeout: probeTimeout}).DialContext(ctx, "tcp", address.String())
 	if err != nil {
 		return err
 	}

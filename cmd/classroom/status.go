@@ -12,6 +12,7 @@ import (
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/api/status"
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/node"
 )
@@ -25,8 +26,13 @@ type statusCommand struct {
 }
 
 func (c *statusCommand) Run(ctx context.Context) error {
+	clusterFile, err := config.Load(c.Config)
+	if err != nil {
+		return err
+	}
 	getStatus := func(apiClient *api.Client) (api.ClusterStatus, error) { return apiClient.GetStatus(ctx) }
 	cluster, err := queryBestGateway(&c.configFlag, getStatus, countLeaderlessGroups)
+	cluster.Problems = append(cluster.Problems, findWebRTCProblems(ctx, clusterFile, &cluster)...)
 	if err == nil && c.JSON {
 		err = json.NewEncoder(os.Stdout).Encode(cluster)
 	} else if err == nil {

@@ -2,13 +2,13 @@ package main
 
 import (
 	"fmt"
+	"net"
 	"net/netip"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"zuhra.academy/classroom/internal/config"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 )
 
 func TestStatusNamesAnUnreachableWebRTCAddress(t *testing.T) {
@@ -29,5 +29,21 @@ func TestStatusNamesAnUnreachableWebRTCAddress(t *testing.T) {
 		}
 		return err == nil || strings.Contains(output, "webrtc_address")
 	})
-	knownbug.ExpectFailure(t, "K36", failure)
+	requireSuccess(t, failure)
+
+	current, translated := requireValue(cluster.GetAdminClient().GetStatus(t.Context())), cluster.Config.Clone()
+	relay := translated.GetNodes(config.RoleRelay)[0]
+	relay.PublicMediaAddress = netip.AddrPortFrom(gateway.WebRTCAddress.Addr(), relay.MediaAddress.Port())
+	if problems := findWebRTCProblems(t.Context(), translated, &current); len(problems) > 0 {
+		t.Errorf("behind a NAT without hairpinning, problems = %q, expected none", problems)
+	}
+
+	// Now only UDP is blocked.
+	listener := requireValue(net.ListenTCP("tcp", net.TCPAddrFromAddrPort(gateway.WebRTCAddress)))
+	defer listener.Close()
+	output, err := runCommand(t, filepath.Dir(cluster.ConfigPath), "selftest")
+	expected := fmt.Sprintf("webrtc_address %v: no handshake over UDP", gateway.WebRTCAddress)
+	if err == nil || !strings.Contains(output, expected) || strings.Count(output, "webrtc_address") != 1 {
+		t.Errorf("selftest: error = %v, output = %q, expected only %q", err, output, expected)
+	}
 }

@@ -1,0 +1,124 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/pion/ice/v4"
+	"github.com/pion/logging"
+	"github.com/pion/webrtc/v4"
+
+	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/config"
+)
+
+// findWebRTCProblems connects over TCP to the webrtc_address of each gateway that has answered in current.
+func findWebRTCProblems(ctx context.Context, cluster *config.Cluster, current *api.ClusterStatus) []string {
+	var probes sync.WaitGroup
+	problems := make([]string, len(cluster.Nodes))
+	for index, node := range cluster.Nodes {
+		hasAnswered := slices.ContainsFunc(current.Nodes, func(n api.NodeStatus) bool { return n.ID == node.ID && n.Report != nil })
+		if !hasAnswered || !node.WebRTCAddress.IsValid() {
+			continue
+		}
+		probes.Go(func() {
+			if err := probeTCP(ctx, node.WebRTCAddress); err != nil && !mayLackHairpinning(ctx, cluster, &node) {
+				problems[index] = fmt.Sprintf("the webrtc_address of %s is unreachable from this machine: %s", node.Name, err)
+			}
+		})
+	}
+	probes.Wait()
+	return slices.DeleteFunc(problems, func(problem string) bool { return problem == "" })
+}
+
+// mayLackHairpinning reports whether the IP of the gateway's webrtc_address is that of a NAT, at which no core or relay
+// answers either. Some NATs forward nothing from inside, and status must work there.
+func mayLackHairpinning(ctx context.Context, cluster *config.Cluster, gateway *config.Node) (isNAT bool) {
+	for _, node := range cluster.Nodes {
+		if public := node.GetPublicMediaAddress(); public.Addr() == gateway.WebRTCAddress.Addr() && public != node.MediaAddress {
+			if probeTCP(ctx, public) == nil {
+				return false
+			}
+			isNAT = true
+		}
+	}
+	return isNAT
+}
+
+// probeWebRTC connects to the gateway's webrtc_address over TCP, and opens a WHEP session of the class name over UDP.
+func probeWebRTC(ctx context.Context, gateway *config.Node, admin *api.Client, name string) error {
+	token, err := admin.IssueToken(ctx, api.TokenRequest{Class: name, Role: auth.RoleStudent, User: class.UserID("probe-" + gateway.Name)})
+	if err := errors.Join(err, probeTCP(ctx, gateway.WebRTCAddress)); err != nil {
+		return err
+	}
+	settings := webrtc.SettingEngine{LoggerFactory: &logging.DefaultLoggerFactory{DefaultLogLevel: logging.LogLevelDisabled}}
+	settings.SetIncludeLoopbackCandidate(true)
+	settings.SetIPFilter(func(ip net.IP) bool { return ip.IsLoopback() == gateway.WebRTCAddress.Addr().IsLoopback() })
+	settings.SetNetworkTypes([]webrtc.NetworkType{webrtc.NetworkTypeUDP4, webrtc.NetworkTypeUDP6})
+	settings.SetICEMulticastDNSMode(ice.MulticastDNSModeDisabled)
+	peer, err := webrtc.NewAPI(webrtc.WithSettingEngine(settings)).NewPeerConnection(webrtc.Configuration{})
+	if err != nil {
+		return err
+	}
+	// The gateway ends the session when its DTLS connection closes, or does not open in time.
+	defer peer.Close()
+	connected := make(chan struct{})
+	signalConnection := sync.OnceFunc(func() { close(connected) })
+	peer.OnConnectionStateChange(func(state webrtc.PeerConnectionState) {
+		if state == webrtc.PeerConnectionStateConnected {
+			signalConnection()
+		}
+	})
+	if err := negotiateWHEP(ctx, peer, admin, token); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	select {
+	case <-connected:
+		return nil
+	case <-ctx.Done():
+		return errors.New("no handshake over UDP")
+	}
+}
+
+func negotiateWHEP(ctx context.Context, peer *webrtc.PeerConnection, gateway *api.Client, token string) error {
+	direction := webrtc.RTPTransceiverInit{Direction: webrtc.RTPTransceiverDirectionRecvonly}
+	if _, err := peer.AddTransceiverFromKind(webrtc.RTPCodecTypeAudio, direction); err != nil {
+		return err
+	}
+	offer, err := peer.CreateOffer(nil)
+	if err != nil {
+		return err
+	}
+	url := strings.TrimSuffix(gateway.GatewayURL, "/") + api.WHEPPath
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, strings.NewReader(offer.SDP))
+	if err := errors.Join(err, peer.SetLocalDescription(offer)); err != nil {
+		return err
+	}
+	request.Header.Set("Content-Type", "application/sdp")
+	request.Header.Set("Authorization", "Bearer "+token)
+	response, err := cmp.Or(gateway.HTTPClient, http.DefaultClient).Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	answer, err := io.ReadAll(response.Body)
+	if err != nil {
+		return err
+	}
+	if response.StatusCode != http.StatusCreated {
+		return fmt.Errorf("POST %s: status %s: %s", url, response.Status, answer)
+	}
+	return peer.SetRemoteDescription(webrtc.SessionDescription{Type: webrtc.SDPTypeAnswer, SDP: string(answer)})
+}
