@@ -13,7 +13,10 @@ Binding tokens to class IDs was rejected: academies issue links before the class
 
 **Cost.** One tap for a teacher who reuses a link, and the field `ended_at`.
 
-**Open.** Another browser has no such memory and shows the newest class; the API's `?id=` reaches the others. The page cannot fix that, because an old and a
-new link can have the same claims. Floor control would have to store the links that have joined each class, which was not attempted.
+**Another browser** had no such memory, and showed the newest class. An old and a new link can have the same claims, so the page of a teacher or moderator now records
+its link with `PUT CLASS/joined`, and reads that list when it opens. The directory keeps 8 bytes of each token's SHA-256 digest, for a class's newest 32 links.
+Recording it in the join was rejected, because a join must not wait for a quorum, and only the page can repeat the request after a gateway's death.
+It costs one log entry for each such page load and join, and one optional stored field. While the directory does not answer within 1 s,
+and for classes before this version, the page has only its browser's memory.
 
-**Test.** `web/test/class-end.test.ts`.
+**Tests.** `web/test/class-end.test.ts`, `TestDirectoryRemembersTheLinksOfEachClass`.

@@ -6,7 +6,6 @@ import { test } from "node:test";
 import { browserTestOptions } from "./support/browser";
 import { CORNER_COLORS, takePhoto } from "./support/files";
 import { CLEAN_LINK } from "./support/front";
-import { expectFailure } from "./support/known-bug";
 import { describePdf } from "./support/pdf";
 import { Fixture } from "./support/person";
 import { waitUntil } from "./support/process";
@@ -79,7 +78,7 @@ test("the end of a class", browserTestOptions, async (t) => {
     await other.goto(teacher.page.url());
     const title = await other.getByRole("heading", { name: /Tuesday|has ended/ }).innerText();
     await other.close();
-    await expectFailure("K37", () => assert.equal(title, "The earlier class has ended"));
+    assert.equal(title, "The earlier class has ended");
   });
 
   await t.test("the old link leads to its own class's attendance, and on to the newer class", async () => {

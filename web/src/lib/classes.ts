@@ -121,3 +121,14 @@ export async function fetchBoardPdf(options: ClassOptions): Promise<Blob> {
 export async function fetchEncoderProblems(options: ClassOptions): Promise<string[]> {
   return (await readClass(options, "/encoder", CHANGE_TIMEOUT_MS)).problems ?? [];
 }
+
+/** Returns the IDs of the classes that `addJoinedClass` has recorded for the token, oldest first. Not for students. */
+export function fetchJoinedClasses(options: ClassOptions): Promise<number[]> {
+  return readClass(options, "/joined", INFO_TIMEOUT_MS);
+}
+
+/** Records that the token has joined the class `classId`. Repeating the call is safe. */
+export async function addJoinedClass(options: ClassOptions, classId: number): Promise<void> {
+  const gatewayUrl = await selectGateway(options);
+  await sendRequest({ ...options, gatewayUrl, classId }, "PUT", "/joined", startTimeout(CHANGE_TIMEOUT_MS).signal);
+}

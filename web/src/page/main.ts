@@ -9,7 +9,7 @@ import { createElement } from "./dom";
 import { createDownloadButton } from "./downloads";
 import { pollEncoderProblems } from "./encoder-problems";
 import { createEarlierButtons, describeEndedClass, type ExitReason, showEarlierClass, showEnd } from "./end-screen";
-import { listJoinedClasses, recordJoinedClass } from "./joined-classes";
+import { listJoinedClasses, loadJoinedClasses, recordJoinedClass } from "./joined-classes";
 import { fetchFallbackGatewayUrls, type Link, parseLink, pollClassEnd, pollClassInfo, readClassInfo } from "./link";
 import { Lobby, showMessage } from "./lobby";
 import { Moderation } from "./moderation";
@@ -146,7 +146,7 @@ async function openLink(link: Link): Promise<void> {
   void fetchFallbackGatewayUrls().then((urls) => {
     link.fallbackGatewayUrls = urls;
   });
-  const info = await readClassInfo(link);
+  const [info] = await Promise.all([readClassInfo(link), loadJoinedClasses(link)]);
   const openNewest = () => openClass(link, info);
   if (
     info === undefined ||
