@@ -42,16 +42,24 @@ function getVersion(name) {
   return createHash("sha256").update(assets.get(name)).digest("hex").slice(0, 12);
 }
 
-/** PDF.js has no API for a file's decrypted streams, so this makes its parser pass them to src/worker/pdf.ts. */
+/** PDF.js has no API for a file's decrypted streams or overlong JPEG blocks, so this makes it pass them to src/worker/pdf.ts. */
 const decryptedStreamPlugin = {
   name: "decrypted-streams",
   setup({ onLoad }) {
     onLoad({ filter: /pdf\.worker\.mjs$/ }, ({ path }) => {
       const statement = "stream = cipherTransform.createStream(stream, length);";
       const copy = "cipherTransform.createStream(lexer.stream.makeSubStream(startPos, length, dict), length)";
-      const parts = readFileSync(path, "utf8").split(statement);
-      if (parts.length !== 2) throw new Error(`${path} has ${parts.length - 1} statements "${statement}", expected 1`);
-      return { contents: parts.join(`${statement} recordEncryptedStream(startPos, dict, () => ${copy}.getBytes());`) };
+      const additions = {
+        [statement]: `recordEncryptedStream(startPos, dict, () => ${copy}.getBytes());`,
+        "component.blockData[blockOffset + z] = receiveAndExtend(s);": "if (k > 63) recordJpegOverrun();",
+      };
+      let contents = readFileSync(path, "utf8");
+      for (const [existing, added] of Object.entries(additions)) {
+        const parts = contents.split(existing);
+        if (parts.length !== 2) throw new Error(`${path} has ${parts.length - 1} statements "${existing}", expected 1`);
+        contents = parts.join(`${existing} ${added}`);
+      }
+      return { contents };
     });
   },
 };

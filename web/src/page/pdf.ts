@@ -16,6 +16,8 @@ export async function openPdf(file: Blob): Promise<SlideSource> {
   const task = getDocument({
     data,
     worker: PDFWorker.create({ port }),
+    // The browser's JPEG decoder reports no damage.
+    isImageDecoderSupported: false,
     cMapUrl: getDataUrl("cmaps"),
     iccUrl: getDataUrl("iccs"),
     standardFontDataUrl: getDataUrl("standard_fonts"),

@@ -22,7 +22,10 @@ console.warn = (...values: unknown[]) => {
 const decryptors = new Map<number, () => Uint8Array<ArrayBuffer>>();
 type Filter = { name?: string } | undefined;
 Object.assign(globalThis, {
-  /** build.mjs adds the call. */
+  // build.mjs adds the calls.
+  recordJpegOverrun() {
+    hasSkippedContent = true;
+  },
   recordEncryptedStream(
     offset: number,
     dictionary: { getArray(key: string): Filter | Filter[] },
