@@ -25,3 +25,7 @@ An offer also replaced the teacher, and started a scheduled class, before its me
 **Tests.** `internal/gateway/bridge/publisher_test.go`, `TestSessionFollowsANATRebinding`, `TestWHIPOutlivesAnOfferWithoutMediaAndItsGateway`.
 
 An independent, model-run test also lost 16 to 19 frames of a backlog that drained at 1.5 times the rate in bursts of 60 ms, as before these fixes.
+The wrong premise was that a packet 400 ms late misses its playout, so that 100 ms had to decide. Viewers play up to 975 ms late. Packets up to 800 ms late now leave at once,
+and the clock steps only after 600 ms without a catch-up. On real processes, stalls of 600 and 780 ms that drained at 1.1 to 1.5 times the rate, in bursts of up to 120 ms,
+lost nothing, nor did pauses of 440 to 780 ms (`TestSlowlyDrainingBacklogLosesNoSpeech`). The cost is that after such a pause, 600 ms of speech have less time for repairs.
+Beyond 800 ms the choice remains: waiting longer loses a pause's speech, and holding a mistaken backlog delays it beyond a second.

@@ -29,10 +29,12 @@ const (
 	maxClockSlew       = 2 * time.Millisecond
 	clockStepThreshold = 200 * time.Millisecond
 	clockStepDelay     = 5 * time.Second
-	// Packets that are urgentStepThreshold late would miss their playout, so the clock steps after urgentStepDelay. That tells
+	// Packets that are backlogStepThreshold late still play, but leave little time for repairs. backlogStepDelay is enough to tell
 	// an RTP clock that has paused from a stall of the network, whose backlog arrives ever less late.
-	urgentStepThreshold, urgentStepDelay = 400 * time.Millisecond, 100 * time.Millisecond
-	// urgentStepDelay restarts when the lateness has fallen by over minCatchUp. Jitter can cause one restart.
+	backlogStepThreshold, backlogStepDelay = 400 * time.Millisecond, 600 * time.Millisecond
+	// Packets that are urgentStepThreshold late would miss playout.MaxDelay, so they wait for a step after urgentStepDelay.
+	urgentStepThreshold, urgentStepDelay = 800 * time.Millisecond, 100 * time.Millisecond
+	// Each of these delays restarts when the lateness has fallen by over minCatchUp. Jitter can cause one restart.
 	// It always falls within a burst of packets, so the first maxBurstDuration does not count.
 	minCatchUp, maxBurstDuration = 20 * time.Millisecond, 10 * time.Millisecond
 )
@@ -87,8 +89,8 @@ type captureClock struct {
 	// origin is the local time of the first timestamp, and 0 before it. windowOrigin is the earliest
 	// origin that a packet since windowStart implies.
 	origin, windowOrigin, windowStart client.Instant
-	// The packets of late exceed clockStepThreshold, and those of urgent urgentStepThreshold.
-	late, urgent latePeriod
+	// The packets of these periods exceed clockStepThreshold, backlogStepThreshold and urgentStepThreshold.
+	late, backlog, urgent latePeriod
 }
 
 // addArrival adjusts the clock by a packet that arrived at now.
@@ -107,6 +109,9 @@ func (c *captureClock) addArrival(now client.Instant, timestamp uint32) {
 	// The later packets of a large frame are late by its transmission.
 	if advance != 0 {
 		c.late.addArrival(now, implied, implied.Sub(c.origin) > clockStepThreshold)
+		c.late.restartAfterCatchUp()
+		c.backlog.addArrival(now, implied, implied.Sub(c.origin) > backlogStepThreshold)
+		c.backlog.restartAfterCatchUp()
 		c.urgent.addArrival(now, implied, implied.Sub(c.origin) > urgentStepThreshold)
 		c.urgent.restartAfterCatchUp()
 	}
@@ -118,12 +123,14 @@ func (c *captureClock) decideStep(now client.Instant) (isDecided bool) {
 	switch {
 	case c.urgent.hasLasted(now, urgentStepDelay):
 		c.origin = c.urgent.origin
+	case c.backlog.hasLasted(c.backlog.lastAt, backlogStepDelay):
+		c.origin = c.backlog.origin
 	case c.late.hasLasted(c.late.lastAt, clockStepDelay):
 		c.origin = c.late.origin
 	default:
 		return c.urgent.since == 0 || c.urgent.restartCount > 1
 	}
-	c.windowOrigin, c.windowStart, c.late, c.urgent = c.origin, now, latePeriod{}, latePeriod{}
+	c.windowOrigin, c.windowStart, c.late, c.backlog, c.urgent = c.origin, now, latePeriod{}, latePeriod{}, latePeriod{}
 	return true
 }
 

@@ -11,6 +11,8 @@ const (
 	// An encoder sends a picture's upper layers after its lowest: by less than a frame interval, and at most maxLayerLag.
 	// Jitter can make them seem maxLayerLead earlier.
 	maxLayerLag, maxLayerLead = 100 * time.Millisecond, 4 * time.Millisecond
+	// maxStartLead is below the interval of 30 frames a second, by which a layer that lacks the first picture starts later.
+	maxStartLead = 25 * time.Millisecond
 	// samePictureTolerance is below half of any frame interval.
 	samePictureTolerance = 5 * time.Millisecond
 	// recentPictureCount covers videoReorderTimeout.
@@ -34,6 +36,8 @@ type layerClock struct {
 	pictures []recentPicture
 	// lag is the time by which the layer follows the lowest.
 	lag time.Duration
+	// startsWithKeyframe is false if the encoder ran before the session.
+	startsWithKeyframe bool
 }
 
 // alignPicture returns the capture time of the layer's picture with timestamp. clock is the layer's own.
@@ -42,6 +46,9 @@ func (c *layerClocks) alignPicture(index int, clock captureClock, timestamp uint
 	defer c.mutex.Unlock()
 	layer := &c.layers[index]
 	layer.clock = clock
+	if len(layer.pictures) == 0 {
+		layer.startsWithKeyframe = clock.getCapture(timestamp) == clock.origin
+	}
 	layer.pictures = append(layer.pictures[max(len(layer.pictures)-recentPictureCount, 0):], recentPicture{timestamp: timestamp})
 	if index > 0 {
 		layer.measureLag(&c.layers[0])
@@ -63,6 +70,11 @@ func (l *layerClock) measureLag(lowest *layerClock) {
 	minLag, shortest := -maxLayerLead, maxLayerLag
 	if l.lag < 0 {
 		minLag *= 2 // Hysteresis.
+	}
+	// An upper layer whose first keyframe precedes the lowest's shows that the encoder sends it first.
+	startLag := l.clock.origin.Sub(lowest.clock.origin)
+	if l.startsWithKeyframe && lowest.startsWithKeyframe && startLag > -maxStartLead {
+		minLag = min(minLag, startLag-maxLayerLead)
 	}
 	for _, own := range l.pictures {
 		for _, other := range lowest.pictures {

@@ -155,7 +155,8 @@ func TestAudioSurvivesPausesStallsAndDelays(t *testing.T) {
 }
 
 // checkLayerAlignment sends three layers of 30 frames a second, each lag after the one below. The lowest has every second picture.
-func checkLayerAlignment(lag time.Duration, timestampOffset uint32) error {
+// The pictures before firstIndex lack their keyframe.
+func checkLayerAlignment(lag time.Duration, timestampOffset uint32, firstIndex int) error {
 	const pictureCount, settledIndex = 600, 30
 	var aligned layerClocks
 	var clocks [client.LayerCount]captureClock
@@ -170,7 +171,9 @@ func checkLayerAlignment(lag time.Duration, timestampOffset uint32) error {
 			timestamp := uint32(index*3000) + uint32(layer)*timestampOffset
 			clocks[layer].clockRate = videoClockRate
 			clocks[layer].addArrival(origin.Add(time.Duration(index)*time.Second/30+time.Duration(layer)*lag+jitter), timestamp)
-			captures = append(captures, aligned.alignPicture(layer, clocks[layer], timestamp))
+			if index >= firstIndex {
+				captures = append(captures, aligned.alignPicture(layer, clocks[layer], timestamp))
+			}
 		}
 		if index >= settledIndex && slices.Min(captures) != slices.Max(captures) {
 			return fmt.Errorf("with a lag of %v, the layers of picture %d have the capture times %v", lag, index, captures)
@@ -181,9 +184,9 @@ func checkLayerAlignment(lag time.Duration, timestampOffset uint32) error {
 
 func TestSimulcastLayersOfAPictureHaveOneCaptureTime(t *testing.T) {
 	for _, lag := range []time.Duration{-time.Millisecond, 0, 10 * time.Millisecond} {
-		requireSuccess(t, checkLayerAlignment(lag, 0x7654321))
+		requireSuccess(t, checkLayerAlignment(lag, 0x7654321, 0))
 	}
-	requireSuccess(t, checkLayerAlignment(-10*time.Millisecond, 0))
+	requireSuccess(t, checkLayerAlignment(-10*time.Millisecond, 0, 0))
 }
 
 func TestSlicesThatEachHaveAMarkerAreJoinedOrReported(t *testing.T) {
@@ -265,5 +268,9 @@ func TestLayerThatCannotPlayIsReported(t *testing.T) {
 }
 
 func TestSimulcastLayersThatLeaveHighestFirstHaveOneCaptureTime(t *testing.T) {
-	knownbug.ExpectFailure(t, "K58", checkLayerAlignment(-10*time.Millisecond, 0x7654321))
+	requireSuccess(t, checkLayerAlignment(-10*time.Millisecond, 0x7654321, 0))
+}
+
+func TestRunningEncodersLayersThatLeaveHighestFirstHaveOneCaptureTime(t *testing.T) {
+	knownbug.ExpectFailure(t, "K58", checkLayerAlignment(-10*time.Millisecond, 0x7654321, 10))
 }

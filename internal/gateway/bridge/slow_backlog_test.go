@@ -9,26 +9,63 @@ import (
 
 	"zuhra.academy/classroom/client"
 	"zuhra.academy/classroom/internal/harness/knownbug"
+	"zuhra.academy/classroom/internal/participant/playout"
 )
 
-func TestSlowlyDrainingBacklogLosesNoSpeech(t *testing.T) {
-	const frameCount, stallIndex, stallDuration, catchUpPerFrame = 1000, 200, 600 * time.Millisecond, 2 * time.Millisecond
+// checkBacklog stalls an uplink, which then delivers once in each burstInterval. Each frame is catchUpPerFrame less late.
+func checkBacklog(stallDuration, catchUpPerFrame, burstInterval time.Duration) (err error) {
+	const frameCount, stallIndex = 1000, 200
 	var pacer audioPacer
-	var err error
+	var now client.Instant
+	getSendTime := func(index int) client.Instant { return origin.Add(time.Duration(index) * client.AudioFrameDuration) }
 	sequencer := packetSequencer{clock: captureClock{clockRate: audioClockRate}}
 	sequencer.handle = func(packet *rtp.Packet, clock *captureClock, _ int) {
-		if !pacer.scheduleFrame(&client.AudioInput{Capture: clock.getCapture(packet.Timestamp)}) {
-			err = fmt.Errorf("frame %d was dropped", packet.SequenceNumber)
+		if !pacer.scheduleFrame(&client.AudioInput{Capture: clock.getCapture(packet.Timestamp)}) ||
+			now.Sub(getSendTime(int(packet.SequenceNumber))) > playout.MaxDelay {
+			err = fmt.Errorf("frame %d was lost after a stall of %v, with %v a frame and bursts of %v", packet.SequenceNumber,
+				stallDuration, catchUpPerFrame, burstInterval)
 		}
 	}
 	for index := range frameCount {
-		now := origin.Add(time.Duration(index) * client.AudioFrameDuration)
-		if index >= stallIndex {
-			now = now.Add(max(stallDuration-time.Duration(index-stallIndex)*catchUpPerFrame, 0))
+		if now = getSendTime(index); index >= stallIndex {
+			stallEnd := getSendTime(stallIndex).Add(stallDuration)
+			elapsed := time.Duration(index-stallIndex) * (client.AudioFrameDuration - catchUpPerFrame)
+			now = max(now, stallEnd.Add(elapsed.Truncate(burstInterval)))
 		}
 		header := rtp.Header{SequenceNumber: uint16(index), Timestamp: uint32(index * 960)}
+		sequencer.releasePackets(now)
 		sequencer.addPacket(now, &rtp.Packet{Header: header, Payload: []byte{0xfc}})
 		sequencer.releasePackets(now)
 	}
-	knownbug.ExpectFailure(t, "K58", err)
+	return err
+}
+
+func TestSlowlyDrainingBacklogLosesNoSpeech(t *testing.T) {
+	for _, stallMs := range []time.Duration{300, 450, 600, 800} {
+		for _, catchUpMs := range []time.Duration{2, 5, 7, 10, 20} {
+			for _, burstMs := range []time.Duration{0, 40, 60, 120} {
+				if err := checkBacklog(stallMs*1e6, catchUpMs*1e6, burstMs*1e6); err != nil {
+					t.Error(err)
+				}
+			}
+		}
+	}
+}
+
+func TestLongBacklogLosesNoSpeech(t *testing.T) {
+	knownbug.ExpectFailure(t, "K58", checkBacklog(950*time.Millisecond, 2*time.Millisecond, 0))
+}
+
+func TestCaptureClockStepsAfterAShortPause(t *testing.T) {
+	const pauseIndex, pauseDuration = 100, 600 * time.Millisecond
+	clock := captureClock{clockRate: audioClockRate}
+	for index := range 2 * pauseIndex {
+		sincePause := time.Duration(index-pauseIndex) * client.AudioFrameDuration
+		now := origin.Add(time.Minute + sincePause + time.Duration(index/pauseIndex)*pauseDuration)
+		clock.addArrival(now, uint32(index*960))
+		lateness := now.Sub(clock.getCapture(uint32(index * 960)))
+		if !clock.decideStep(now) || sincePause >= backlogStepDelay && lateness > 0 {
+			t.Fatalf("%v after the pause a packet waits, or is %v late", sincePause, lateness)
+		}
+	}
 }
