@@ -14,6 +14,9 @@ silenced a student twice for 8 to 10 s, and a speaker was released. Renewing a s
 kept the old address for 10 s. A new address now also restarts an unanswered dial
 (`TestRelayRenewsASpeakerWhoHasLostEveryCoreAfterAReload`, `TestNewAddressOfACoreRestartsItsDial`).
 
+Students still lost 8 s, because relays dialed the new address of a core that had yet to restart. For an hour after a reload, a node's unanswered dial now alternates
+with the previous address (`TestRelayReachesCoresThatHaveYetToRestartAtTheirNewAddresses`). After a reload, a relay also renews a speaker's idle connection.
+
 **Cost.** About 200 bytes in each person's renewal, once a minute. A notice can list cores with generation 0.
 
 **Tests.** `TestReplacedCoreGivesItsTeacherTheNewCores`, `TestConnectedTeacherLearnsTheNewAddressOfACore`.

@@ -139,7 +139,7 @@ func handleClose(now float64, conn uint32) {
 //go:wasmexport handleTicketStatus
 func handleTicketStatus(now float64, isAccepted bool, size uint32) {
 	var revokedNodes []link.NodeID
-	for encoded := range slices.Chunk(input[:size], 2) {
+	for encoded := input[:size]; len(encoded) >= 2; encoded = encoded[2:] {
 		revokedNodes = append(revokedNodes, link.NodeID(encoded[0])|link.NodeID(encoded[1])<<8)
 	}
 	machine.HandleTicketStatus(timeline.Instant(now), isAccepted, revokedNodes)

@@ -41,3 +41,16 @@ func TestRestartedRelaysGiveATeacherTheNewAddressesOfAllCores(t *testing.T) {
 	}
 	joinClass(t, cluster, "north", auth.RoleStudent, "student").waitForAudio(t, teacherAuthor)
 }
+
+func TestRelayReachesCoresThatHaveYetToRestartAtTheirNewAddresses(t *testing.T) {
+	_, cluster, _ := startClass(t)
+	for _, core := range cluster.Config.GetNodes(config.RoleCore) {
+		core.MediaAddress = netip.AddrPortFrom(core.MediaAddress.Addr().Next(), core.MediaAddress.Port())
+	}
+	requireSuccess(t, cluster.Config.Save(cluster.ConfigPath))
+	for _, relay := range cluster.Config.GetNodes(config.RoleRelay) {
+		requireSuccess(t, cluster.ReloadNode(relay.ID))
+		waitUntil(t, "the relay has reloaded", func() bool { return readMetric(t, relay, "classroom_config_reloads_total") > 0 })
+	}
+	joinClass(t, cluster, "north", auth.RoleStudent, "student").waitForAudio(t, teacherAuthor)
+}

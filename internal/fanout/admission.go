@@ -157,7 +157,7 @@ func (s *Server) reviewAdmission(now timeline.Instant, subscriber *Subscriber) b
 	}
 	subscriber.reviewAt = now.Add(presence.AnnounceInterval)
 	s.announceSession(now, subscriber)
-	if subscriber.Feed.IsActive() {
+	if subscriber.Feed.IsActive() || s.Admission.hasReloaded && subscriber.isSpeakerAtRelay(now) {
 		s.Renew(subscriber)
 	} else if subscriber.dependsOnCores() {
 		s.queueCoresNotice(subscriber)

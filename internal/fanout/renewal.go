@@ -39,10 +39,13 @@ func (s *Subscriber) scheduleRenewal(now timeline.Instant) {
 	}
 }
 
-// isSpeakerWithoutCores reports whether a student with a grant takes the class from this relay. The cores' addresses may have changed.
+// isSpeakerWithoutCores reports whether a speaker takes the class from this relay. The cores' addresses may have changed.
 func (s *Subscriber) isSpeakerWithoutCores(now timeline.Instant) bool {
-	isPrimary := s.Subscription.Active && !s.Subscription.IsBackup
-	if s.channel.ingest != nil || s.Identity.Role != link.RoleStudent || s.isDismissed || !isPrimary {
+	return s.Subscription.Active && !s.Subscription.IsBackup && s.isSpeakerAtRelay(now)
+}
+
+func (s *Subscriber) isSpeakerAtRelay(now timeline.Instant) bool {
+	if s.channel.ingest != nil || s.Identity.Role != link.RoleStudent || s.isDismissed {
 		return false
 	}
 	stage := &s.channel.GetState(now).Stage

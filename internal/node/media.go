@@ -236,5 +236,8 @@ func (p *process) resolveNode(target link.Address, route link.ClassRoute) (trans
 		Expiry:      now.Add(auth.TicketLifetime),
 		Certificate: p.self.Fingerprint.GetPrefix(),
 	})
-	return transport.DialTarget{Address: peer.MediaAddress, Ticket: ticket, Password: p.secrets.Tickets.GetICEPassword(ticket)}, err
+	return transport.DialTarget{
+		Address: peer.MediaAddress, FallbackAddress: p.settings.Load().getPreviousAddress(peer.ID, now),
+		Ticket: ticket, Password: p.secrets.Tickets.GetICEPassword(ticket),
+	}, err
 }

@@ -19,10 +19,11 @@ import (
 
 // settings is what a reload replaces. It is never modified.
 type settings struct {
-	cluster  *config.Cluster
-	topology *placement.Topology
-	domains  map[link.NodeID]link.Domain
-	nodes    map[link.NodeID]*config.Node
+	cluster           *config.Cluster
+	topology          *placement.Topology
+	domains           map[link.NodeID]link.Domain
+	nodes             map[link.NodeID]*config.Node
+	previousAddresses map[link.NodeID]previousAddress
 	// revokedNodes is wire.Notice.RevokedNodes.
 	revokedNodes []link.NodeID
 	// gateways and floors spare the periodic tasks a search of all nodes.
@@ -158,6 +159,7 @@ func (p *process) applyCluster(ctx context.Context, cluster *config.Cluster) err
 	}
 	next := newSettings(cluster, secrets)
 	next.revokedNodes = next.findRevokedNodes(p.settings.Load(), secrets.LastNodeID)
+	next.recordPreviousAddresses(p.settings.Load(), time.Now())
 	p.settings.Store(next)
 	p.mesh.SetPeers(next.getPeers())
 	if p.handleReload != nil {

@@ -19,6 +19,8 @@ import (
 // DialTarget is where a node listens, and the credentials for it.
 type DialTarget struct {
 	Address netip.AddrPort
+	// FallbackAddress, if valid, alternates with Address until either answers.
+	FallbackAddress netip.AddrPort
 	// Ticket is the server's ICE username fragment, and Password its ICE password.
 	Ticket, Password string
 	// Fingerprint is the SHA-256 digest of the server's certificate. If it is zero,
@@ -56,6 +58,9 @@ var (
 
 // clientFragmentSize gives 60 random bits, which keep the sessions of one ticket apart.
 const clientFragmentSize = 12
+
+// addressSwitchInterval exceeds the round trip between any two nodes.
+const addressSwitchInterval = 500 * time.Millisecond
 
 // Dial implements link.Network.
 func (e *Endpoint) Dial(target link.Address, route link.ClassRoute) link.ConnID {
@@ -103,8 +108,19 @@ func (l *Loop) dialRemote(c *connection, address link.Address, route link.ClassR
 		return verifyNode(config.VerifyNode, chain, address.Node)
 	})
 	l.beginSetup(c, &setup{certificate: config.Certificate, verifyPeer: verifyPeer})
+	c.setup.otherAddress, c.setup.switchAt = target.FallbackAddress, l.now.Add(addressSwitchInterval)
 	l.sendCheck(c)
 	return nil
+}
+
+// switchAddress continues the unanswered dial c at its other address.
+func (l *Loop) switchAddress(c *connection) {
+	s := c.setup
+	c.remote, s.otherAddress, s.switchAt = s.otherAddress, c.remote, l.now.Add(addressSwitchInterval)
+	if l.openDialedSocket(c) != nil {
+		c.remote, s.otherAddress = s.otherAddress, c.remote
+	}
+	l.sendCheck(c)
 }
 
 // openDialedSocket gives c a new socket, and closes its previous one only if that succeeds.

@@ -3,6 +3,7 @@ package transport
 import (
 	"crypto/tls"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 
 	"github.com/pion/dtls/v3/pkg/protocol"
@@ -24,6 +25,9 @@ type setup struct {
 	isCheckAnswered bool
 	// mappedAddress is where the server saw a dialer before its ClientHello.
 	mappedAddress string
+	// An unanswered dial moves to otherAddress at switchAt, if that address is valid.
+	otherAddress netip.AddrPort
+	switchAt     timeline.Instant
 	// The last flight was first sent at flightStart, and is sent again at nextRepeat.
 	flightStart, nextRepeat timeline.Instant
 
@@ -65,6 +69,8 @@ func (l *Loop) advanceSetup(c *connection) {
 		l.closeConnection(c, notifyMachine)
 	case c.state == stateChecking && s.isCheckAnswered:
 		l.startHandshake(c)
+	case c.state == stateChecking && s.otherAddress.IsValid() && l.now >= s.switchAt:
+		l.switchAddress(c)
 	case c.kind == kindDialed && l.now >= c.nextCheck:
 		l.sendCheck(c)
 	}

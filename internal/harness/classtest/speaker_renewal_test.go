@@ -21,6 +21,7 @@ func TestRelayRenewsASpeakerWhoHasLostEveryCoreAfterAReload(t *testing.T) {
 	c.RunFor(3 * time.Second)
 	c.reloadNodes()
 	c.RunFor(3 * time.Second)
+	speaker.failIf(!isRenewed, "got no renewal on the idle connection after the reload", isRenewed)
 	isRenewed = false
 	c.setPartition(true, speaker.process, firstCore, secondCore)
 	if c.RunFor(4 * time.Second); !isRenewed {
