@@ -13,3 +13,6 @@ reloaded speaker wait for a quorum.
 **Cost.** Two optional fields of format 4.
 
 **Test.** `TestDelayedLeaveSparesTheSlotOfALaterVisit`.
+
+**A hole, found by reading.** A student's first reported visit replaced no session. So the Leave still executed, however late, if the older session's relay was cut
+off before it reported. In format 6 every open visit counts (`TestLeaveFromACutOffRelaySparesTheSlotOfALaterSession`).

@@ -113,19 +113,26 @@ func (c *classState) isReplaced(author *member, current *session) bool {
 	if current.Role == link.RoleTeacher {
 		return c.teacherSession != 0 && current.ID != c.teacherSession && !c.head.Ended
 	}
-	if current.Role == link.RoleStudent && author.VisitSession > current.ID && c.isVisitSessionPresent(author) {
+	if current.Role == link.RoleStudent && c.isVisitSessionPresent(author, current.ID) {
 		return true
 	}
 	return slices.ContainsFunc(author.Sessions, func(other *session) bool { return other.ID > current.ID && other.Role == current.Role })
 }
 
-// isVisitSessionPresent reports whether student.VisitSession has an open visit at a recorder that has not fallen silent.
-func (c *classState) isVisitSessionPresent(student *member) bool {
+// isVisitSessionPresent reports whether a later session than afterSession has an open visit, other than over WHEP, at a recorder that
+// has not fallen silent.
+func (c *classState) isVisitSessionPresent(student *member, afterSession uint64) bool {
 	return slices.ContainsFunc(student.Visits.Open, func(visit openVisit) bool {
 		isFarAhead := func(other recorder) bool {
 			return other.Through.Sub(c.recorders[visit.RecorderIndex].Through) > maxFailoverGap
 		}
-		return visit.Session == student.VisitSession && !slices.ContainsFunc(c.recorders, isFarAhead)
+		canReplace := visit.Session == student.VisitSession
+		// VisitSession lacks a student's first reported visit, which can overtake that of an earlier session.
+		index, isFound := c.lifecycle.findNode(c.recorders[visit.RecorderIndex].Origin.Node)
+		if isFound && c.shard.conditions.HasRules(RulesOfFormat6) {
+			canReplace = !c.lifecycle.Nodes[index].IsGateway
+		}
+		return canReplace && visit.Session > afterSession && !slices.ContainsFunc(c.recorders, isFarAhead)
 	})
 }
 
