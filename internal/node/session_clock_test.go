@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/floor"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
 	"zuhra.academy/classroom/internal/gateway"
@@ -36,18 +37,17 @@ func (l *localDirectory) Send(to link.Address, data []byte) {
 }
 
 func TestSessionsGrowAcrossARestartWithAnEarlierWallClock(t *testing.T) {
-	// runGateway reads the list once, after a session at sessionTime, from a directory that is restored from stored.
-	runGateway := func(stored floor.Part, clock *gateway.SessionClock, sessionTime time.Duration) floor.Part {
+	// runGateway reads the list once from a directory that is restored from stored.
+	runGateway := func(stored floor.Part, clock *gateway.SessionClock) floor.Part {
 		driver := &directoryDriver{sessionClock: clock, calls: make(chan func(timeline.Instant), directoryQueueLength)}
 		directory := &localDirectory{machine: floor.NewDirectory(), lastIndex: stored.Index, driver: driver}
 		if _, err := directory.machine.RestorePart(&stored); err != nil {
 			t.Fatal(err)
 		}
-		config := floorclient.Config{Directory: []link.NodeID{1}}
+		floorConfig := floorclient.Config{Directory: []link.NodeID{1}}
 		getLayout := func() (*placement.Topology, []placement.Node) { return &placement.Topology{}, nil }
-		driver.client = reroute.NewMonitor(floorclient.NewDirectory(config, directory, 1), directory, getLayout)
-		driver.visits = floorclient.New(config, directory, discardingSink{})
-		driver.client.MergeSessionTime(sessionTime)
+		driver.client = reroute.NewMonitor(floorclient.NewDirectory(floorConfig, directory, 1), directory, getLayout)
+		driver.visits = floorclient.New(floorConfig, directory, discardingSink{})
 		go func() { _ = driver.run(t.Context()) }()
 		if _, err := driver.ListClasses(t.Context()); err != nil {
 			t.Fatal(err)
@@ -57,9 +57,10 @@ func TestSessionsGrowAcrossARestartWithAnEarlierWallClock(t *testing.T) {
 		})
 		return part
 	}
-	before, after := gateway.NewSessionClock(time.Now()), gateway.NewSessionClock(time.Now().Add(-time.Hour))
-	sessionTime := before.Merge(0)
-	runGateway(runGateway(floor.NewDirectory().EncodePart(0), before, sessionTime), after, 0)
+	first := gateway.New(gateway.Config{Cluster: &config.Cluster{}, Self: &config.Node{}})
+	before, after := first.SessionClock, gateway.NewSessionClock(time.Now().Add(-time.Hour))
+	sessionTime := link.GetSessionTime(first.NumberSession())
+	runGateway(runGateway(floor.NewDirectory().EncodePart(0), before), after)
 	if reading := after.Merge(0); reading < sessionTime {
 		t.Fatalf("the restarted gateway's session clock is %v behind its last session", sessionTime-reading)
 	}
