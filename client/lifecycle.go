@@ -46,7 +46,7 @@ func (c *Client) IsHandRaised(ctx context.Context) (bool, error) {
 }
 
 // FindStudents returns the first students who have joined and whose name or ID contains query, in any letter case. Only the
-// teacher or a moderator may call it.
+// teacher or a moderator may call it. A query that is blank, or exceeds the 255 bytes of an ID, is an error.
 func (c *Client) FindStudents(ctx context.Context, query string) (students []Hand, hasMore bool, err error) {
 	answer, err := c.submitRequest(ctx, class.Request{Kind: class.RequestFindStudents, Text: query})
 	return answer.Hands, answer.RemainingHands.After != 0, err

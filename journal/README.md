@@ -127,6 +127,8 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [A quiz could be answered after its close](k20-late-quiz-answers.md)
 - [A clock step shortened a quiz, and its histogram lacked answers](k27-quiz-clock-steps.md)
 - [A quiz was revealed while its answers waited in a partition](reveal-waits-for-answers.md)
+- [A joiner got an open quiz only after the shown page](quiz-behind-the-shown-page.md)
+- [A search refused a student's whole ID](search-for-a-long-id.md)
 - [A question that had waited was refused as too frequent](k42-waiting-questions.md)
 - [Requests were never answered](k45-unanswered-requests.md)
 - [A replaced teacher's request erased the next session's strokes](replaced-teacher-requests.md)

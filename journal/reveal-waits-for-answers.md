@@ -29,3 +29,7 @@ with the extended close. It now recognizes such positions, and has lost its gene
 An independent, model-run test saw waits of 12 s with every relay running. After an outage the reveal waited for each recorder that had fallen silent in the
 last minute, also one that had merely dropped the class. In format 6 it does not once the cores, and every relay that a parent has seen, have reported on the quiz's
 time (`TestRevealAfterAnOutageWaitsForNoRelayThatMissedTheQuiz`). Dropping that wait altogether refuses a timely answer in `TestRevealWaitsForAnAnswerAtACutOffRelay`.
+
+**Seeds 62000299, 62000794 and 62001107 still fail.** A region is cut off during the quiz, the reveal does not wait, and the next quiz opens before a recount.
+Waiting for students whose last visit has just ended changed none of them. Waiting for every silent recorder passes all three, but would delay the reveal after
+each death of a node, also when every student has failed over, which `TestRevealWaitsOnlyForAStudentWhoIsMissing` forbids.

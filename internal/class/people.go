@@ -3,7 +3,7 @@ package class
 import "errors"
 
 // ErrQuery is an error of Request.Validate.
-var ErrQuery = errors.New("request field Text must be plain text of 1 to 200 bytes, and User must have at most 255")
+var ErrQuery = errors.New("request field Text must be plain text of 1 to 255 bytes, and User must have at most 255")
 
 // Request kinds that read people into Answer.Hands. Answer.RemainingHands is not zero if more people follow.
 const (
@@ -19,7 +19,7 @@ const (
 func (k RequestKind) IsPeopleRead() bool { return k >= RequestReadHand && k <= RequestListBans }
 
 func (r *Request) validatePeopleRead() error {
-	if len(r.User) > MaxUserIDSize || r.Kind == RequestFindStudents && (len(r.Text) > MaxNameSize || !isPlainText(r.Text)) {
+	if len(r.User) > MaxUserIDSize || r.Kind == RequestFindStudents && (len(r.Text) > MaxUserIDSize || !isPlainText(r.Text)) {
 		return ErrQuery
 	}
 	return nil

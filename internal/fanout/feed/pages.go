@@ -258,6 +258,11 @@ func (f *Feed) queuePages(now timeline.Instant) {
 		if s.image == nil {
 			return
 		}
+		origin := stream.OriginBulk
+		if s.image.Page == class.PromptsPage && !s.request.IsBackground {
+			// The prompts are as urgent as the events that they replace.
+			queueID, origin = stream.EventQueue, stream.OriginControl
+		}
 		// A backlog of events can fill the queue for longer than imageTimeout, and a newer image would repeat those events.
 		s.markRead(now)
 		if f.session.GetQueueLength(queueID) >= pageWindow {
@@ -275,7 +280,7 @@ func (f *Feed) queuePages(now timeline.Instant) {
 			Transfer: s.transfer, Page: s.image.Page, EventIndex: max(s.image.Index, s.request.Since),
 			TotalSize: s.image.getSize(), DeltaSize: s.image.getSize() - len(s.image.getBase().Data),
 			Index: s.fragmentIndex, ResumedRequest: s.getResumedRequest(), Data: data,
-		}), stream.OriginBulk)
+		}), origin)
 		s.fragmentIndex = max(s.fragmentIndex, s.omittedCount) + 1
 		if isLast {
 			s.request.Pages.Remove(s.image.Page)
@@ -302,15 +307,16 @@ func (f *Feed) choosePage(now timeline.Instant) (isShown bool) {
 	if s.image != nil && s.image.isReleased() {
 		s.image = nil
 	}
-	// A node starts no student's media before it has the exclusions.
-	if f.mode == ModeNode && (s.image != nil && s.image.Page == class.ExclusionsPage || f.startTransfer(now, class.ExclusionsPage)) {
+	selectPage := func(page uint16) bool { return s.image != nil && s.image.Page == page || f.startTransfer(now, page) }
+	// A node starts no student's media before it has the exclusions, and a quiz's time runs while the prompts are missing.
+	if f.mode == ModeNode && selectPage(class.ExclusionsPage) || selectPage(class.PromptsPage) {
 		return false
 	}
 	shown := [...]uint16{l.state.Board.CurrentPage, l.pages.newestShown}
 	if s.image != nil && slices.Contains(shown[:], s.image.Page) || f.startTransfer(now, shown[0]) || f.startTransfer(now, shown[1]) {
 		return true
 	}
-	// The extra pages come next, then the recent pages, to which a teacher most likely returns.
+	// The exclusions come next, then the recent pages, to which a teacher most likely returns.
 	if s.image == nil {
 		for page := range s.request.Pages.IterateBackward() {
 			if f.startTransfer(now, page) {
