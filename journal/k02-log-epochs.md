@@ -24,10 +24,19 @@ Reading that fix showed that one wrong clock brought the loss back, and the simu
 
 With two clocks that disagree, neither the earlier nor the later is safe, so the price of the first rule is an operator's correction of a clock.
 
-**Open.** A majority's clocks are wrong alike at a rollback, another rollback knows nothing of it, and the survivor returns while the group has no leader
-(`TestRestartedMajorityOverrulesASurvivorAfterWrongClocks`). Two replicas then hold one history, and the third an unrelated one. The same three disks result
-if the third's history is the later one, and one of the two has an old disk, which the group must survive. Only a clock tells those cases apart, so
-preferring the majority would lose acknowledged writes with right clocks. `replica restore` orders backups by the same epochs.
+**Conflicting histories.** A majority's clocks are wrong alike at a rollback, another rollback knows nothing of it, and the survivor returns while the group has no leader.
+Two replicas then hold one history, and the third an unrelated one. The same three disks result if the third's history is the later one, and one of the two has an old disk.
+So preferring the majority would lose acknowledged writes with right clocks.
+
+That was first taken to rule out a fix, but it rules out only an automatic choice. The state itself is evident: a majority of intact replicas has a term below the epoch of another's log, although a
+majority has voted there. A replica that starts into it now waits, and its status tells the operator to stop the outdated nodes and force the recovery
+(`TestOperatorChoosesBetweenConflictingLogEpochs`). The price is that the case of the old disk needs the operator too (`TestOperatorKeepsTheLaterLogEpochAfterAnOldDisk`).
+Preferring the majority if the survivor's epoch lies in the future was rejected: it misses slow clocks at the second rollback, and loses writes if the clocks are slow now.
+
+**Open.** A survivor that was only cut off or paused needs no admission, and wins the vote of a running replica without a leader (`TestRunningSurvivorLosesAnElectionAfterWrongClocks`).
+That voter sees what any replica sees that has missed a forced recovery. To be safe it would have to hear from the third replica first, so every group would lose its fault tolerance
+from a forced recovery until the absent replica has caught up. In one attempt, replicas without a leader ignored all of a higher epoch's messages but a leader's. That passed this test, and
+blocked the forced recovery in seven others, where an answer to a pre-vote passes the new epoch on. `replica restore` orders backups by the same epochs.
 
 **Cost.** A rollback ends every session of the shard, also if nothing was lost. Teachers must join again. Tickets hold four bytes less of a person.
 Gateways probe every shard all the time.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
 
@@ -85,6 +86,8 @@ type recovery struct {
 	isMajorityLost bool
 	// awaitsClocks is set from a rollback that has found no majority of wall clocks that agree, until there is one.
 	awaitsClocks bool
+	// hasEpochConflict is set while the reports show a log in an epoch that a majority of intact replicas has not reached.
+	hasEpochConflict bool
 
 	// round changes when a peer has a new incarnation, which invalidates all earlier reports.
 	round        uint64
@@ -285,17 +288,16 @@ func (r *recovery) evaluateReports(now timeline.Instant) {
 	if missingCount > 0 && (!isForced || missingCount > minority) {
 		return
 	}
-	reports := []*recoveryReport{r.newReport(now, recoveryQuery{})}
-	for _, report := range r.reports {
-		reports = append(reports, report)
-	}
-	summary := summarizeReports(reports)
+	summary := summarizeReports(slices.AppendSeq([]*recoveryReport{r.newReport(now, recoveryQuery{})}, maps.Values(r.reports)))
 	term, newest := summary.term, summary.newest
 	mayHaveLostEntries := summary.lostCount > minority || summary.lacksMarker
 	r.isMajorityLost = mayHaveLostEntries && !isForced
 	isRollback := missingCount > 0 || mayHaveLostEntries || !r.isAdmitted && summary.lostCount+summary.restoredCount > minority
+	// A majority has voted in the newest log's epoch. So either one of them has an old disk, or a later rollback has drawn a lower
+	// epoch after wrong clocks. The disks do not tell which, and either choice can lose acknowledged writes.
+	r.hasEpochConflict = !r.isAdmitted && summary.lowerEpochCount > minority
 	switch {
-	case r.isMajorityLost:
+	case r.isMajorityLost || r.hasEpochConflict:
 	case missingCount > 0 && newest == initialPosition:
 		// An empty log would replace the only one that may exist.
 	case isRollback && !isTimeAgreed:
@@ -315,6 +317,8 @@ type reportSummary struct {
 	term                     uint64
 	newest                   logPosition
 	lostCount, restoredCount int
+	// lowerEpochCount counts the other replicas whose term precedes the epoch of newest.
+	lowerEpochCount int
 	// lacksMarker is set if no log reaches a marker of the current epoch, which proves the loss of committed entries.
 	lacksMarker bool
 }
@@ -331,6 +335,8 @@ func summarizeReports(reports []*recoveryReport) (summary reportSummary) {
 			summary.lostCount++
 		} else if report.IsRestored {
 			summary.restoredCount++
+		} else if report.Term < getEpochStart(summary.newest.Term) {
+			summary.lowerEpochCount++
 		}
 		if report.Marker.Term >= getEpochStart(summary.term) && comparePositions(report.Marker, summary.newest) > 0 {
 			summary.lacksMarker = true
@@ -353,7 +359,7 @@ func (r *recovery) applyOverride(now timeline.Instant, term uint64, required log
 
 func (r *recovery) admitReplica(now timeline.Instant, term uint64, required logPosition) {
 	g := r.group
-	r.isAdmitted, r.required = true, required
+	r.isAdmitted, r.required, r.hasEpochConflict = true, required, false
 	if g.hardState.GetTerm() == initialPosition.Term && required != initialPosition {
 		// The new term would hide that the disk was empty.
 		r.hasLostData = true

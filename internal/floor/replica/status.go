@@ -21,6 +21,8 @@ const (
 	StateMajorityLost State = "majority_lost"
 	// StateClocksDiffer cannot start the log epoch of a restore or a forced recovery.
 	StateClocksDiffer State = "clocks_differ"
+	// StateEpochConflict waits for an operator to choose between the histories of two rollbacks.
+	StateEpochConflict State = "epoch_conflict"
 	// StateCatchingUp lacks entries that it may have acknowledged before, and cannot lead.
 	StateCatchingUp State = "catching_up"
 	// StateLagging has fallen behind since it caught up, so that its leader cannot commit with it.
@@ -55,6 +57,9 @@ func (s *GroupStatus) DescribeState() string {
 		return fmt.Sprintf("waiting for a leader, or for nodes %v", s.WaitingFor)
 	case s.State == StateMajorityLost:
 		return "waiting for an operator: a majority of the replicas has lost its data"
+	case s.State == StateEpochConflict:
+		return "waiting for an operator: the histories conflict; stop the nodes that missed the last restore or force-recovery, " +
+			"and run force-recovery"
 	case s.State == StateClocksDiffer:
 		return fmt.Sprintf("waiting for an operator: the replicas' wall clocks differ by over %d s", maxClockLagSeconds)
 	case s.State == StateCatchingUp || s.State == StateWaiting || s.State == StateLagging:
@@ -108,6 +113,8 @@ func (g *group) getStatus() GroupStatus {
 	case r.isCaughtUp && status.Leader != 0 && g.leaderCommit.Term == status.Term && g.lastPosition.Index < g.leaderCommit.Index:
 		status.State = StateLagging
 	case r.isCaughtUp:
+	case r.hasEpochConflict:
+		status.State = StateEpochConflict
 	case r.awaitsClocks && status.Leader == 0:
 		status.State = StateClocksDiffer
 	case r.isMajorityLost && status.Leader == 0:

@@ -92,12 +92,70 @@ func TestOneWrongClockDoesNotMisorderLogEpochs(t *testing.T) {
 	}
 }
 
-func TestRestartedMajorityOverrulesASurvivorAfterWrongClocks(t *testing.T) {
+func TestOperatorChoosesBetweenConflictingLogEpochs(t *testing.T) {
+	t.Parallel()
+	for _, replicaCount := range []int{3, 5} {
+		offsets := map[link.NodeID]time.Duration{1: wrongClockError, 2: wrongClockError, 3: wrongClockError}
+		c := newClusterWithClocks(t, replicaCount, offsets)
+		lookUp := c.restoreTwice(t, offsets, c.killNode)
+		c.restartAllNodes()
+		// An override does not choose while both histories answer.
+		c.forceRecovery(2)
+		c.kernel.RunFor(3 * forceLifetime)
+		for _, id := range c.config.Directory {
+			if status := c.getShardStatus(id); status.State != StateEpochConflict {
+				t.Fatalf("node %d of %d has status %+v, expected %s", id, replicaCount, status, StateEpochConflict)
+			}
+		}
+		c.killNode(1)
+		c.kernel.RunFor(2 * time.Second)
+		c.forceRecovery(2)
+		c.kernel.RunFor(2 * forceLifetime)
+		c.startNode(1)
+		requireSuccess(t, lookUp())
+	}
+}
+
+func TestOperatorKeepsTheLaterLogEpochAfterAnOldDisk(t *testing.T) {
+	t.Parallel()
+	c := newClusterWithClocks(t, 3, nil)
+	gateway := c.addGateway(50)
+	_, err := gateway.createClass("earlier")
+	requireSuccess(t, err)
+	overrideWithout := func(id link.NodeID) {
+		c.killNode(id)
+		c.kernel.RunFor(2 * time.Second)
+		c.forceRecovery(1)
+		c.kernel.RunFor(2 * forceLifetime)
+	}
+	oldCopy := c.disks[2].TakeCopy()
+	c.restartAllNodes()
+	overrideWithout(3)
+	_, err = gateway.createClass("acknowledged")
+	requireSuccess(t, err)
+	c.killNode(2)
+	c.disks[2].RestoreCopy(oldCopy)
+	c.restartAllNodes()
+	if c.kernel.RunFor(2 * time.Second); c.getShardStatus(1).State != StateEpochConflict {
+		t.Fatalf("status = %+v, expected %s", c.getShardStatus(1), StateEpochConflict)
+	}
+	overrideWithout(3)
+	c.startNode(3)
+	c.requireEqualReplicas()
+	_, err = gateway.runByName(gateway.LookupClass, "acknowledged")
+	requireSuccess(t, err)
+}
+
+func TestRunningSurvivorLosesAnElectionAfterWrongClocks(t *testing.T) {
 	t.Parallel()
 	offsets := map[link.NodeID]time.Duration{1: wrongClockError, 2: wrongClockError}
 	c := newClusterWithClocks(t, 3, offsets)
-	lookUp := c.restoreTwice(t, offsets, c.killNode)
-	c.restartAllNodes()
+	lookUp := c.restoreTwice(t, offsets, func(id link.NodeID) { c.setIsolated(id, true, true) })
+	c.setIsolated(2, true, true)
+	c.kernel.RunFor(time.Second)
+	c.setIsolated(1, false, false)
+	c.kernel.RunFor(5 * time.Second)
+	c.setIsolated(2, false, false)
 	knownbug.ExpectFailure(t, "K2", lookUp())
 }
 
