@@ -283,6 +283,28 @@ test("a full storage is reported, and leaves no outdated record", async (t) => {
   assert.deepEqual(new PageModel(floor).queue.entries, []);
 });
 
+test("a crash that loses the newest writes of the storage neither repeats an operation nor enlarges an undo", async () => {
+  for (const isRecovering of [false, true]) {
+    let [floor, page] = startClass();
+    page.drawStrokes(1, 2, 3);
+    await page.saveChanges();
+    if (isRecovering) page = new PageModel(floor);
+    page.drawStrokes(4);
+    page.eraseStrokes((label) => label < 4);
+    await runPendingTasks();
+    const flushedItems = { ...localStorage };
+    page.drawStrokes(5, 6, 7);
+    await page.saveChanges();
+    resetStorage();
+    Object.assign(localStorage, flushedItems);
+    const restarted = new PageModel(floor);
+    await restarted.saveChanges();
+    restarted.history.undoGesture(0);
+    await restarted.saveChanges();
+    assert.deepEqual(floor.listLabels(), [4, 5, 6], `isRecovering is ${isRecovering}`);
+  }
+});
+
 test("the operations from before a restore are discarded", async () => {
   startClass()[1].drawStrokes(1);
   await runPendingTasks();

@@ -56,6 +56,7 @@ export class BoardChanges {
   }
 
   handleEvent(event: SessionEvent): void {
+    this.queue.storeLastSequence();
     if (event.type === "event" || event.type === "snapshot") {
       this.queue.setAppliedIndex(event.index);
     } else if (event.type === "board") {

@@ -34,6 +34,11 @@ export interface StoredQueue {
   /** The last session of this browser that could send operations. The sequences are its own. */
   session: string;
   entries: readonly QueueEntry[];
+  /**
+   * The last sequence that `session` and each later session had used at this write. A browser that crashes loses its
+   * newest writes, so a session that floor control has seen go further may have changed the board in any way.
+   */
+  lastSequences: Record<string, number>;
 }
 
 export interface QueueObserver {
@@ -59,6 +64,7 @@ export class BoardQueue {
   readonly #observer: QueueObserver;
   /** Nothing is sent while this is an earlier session. */
   #sendingSession: string;
+  #lastSequences: StoredQueue["lastSequences"];
   #appliedIndex = 0;
   #isFlushScheduled = false;
   #isClosed = false;
@@ -70,6 +76,7 @@ export class BoardQueue {
     const stored = storage.loadRecord("boardQueue");
     this.entries = stored?.entries ?? [];
     this.#sendingSession = stored?.session ?? session.id;
+    this.#lastSequences = stored?.lastSequences ?? {};
     if (this.isRecovering()) void this.#closeEarlierSession();
   }
 
@@ -95,6 +102,12 @@ export class BoardQueue {
     if (this.entries.length > 0) this.#scheduleFlush();
   }
 
+  /** Stores the sequences that the session's other requests have used since the last write. */
+  storeLastSequence(): void {
+    const lastSequence = this.#lastSequences[this.#session.id] ?? 0;
+    if (this.#session.getNextSequence() > lastSequence + 1) this.#scheduleFlush();
+  }
+
   /** Stores the unsaved operations for the next page. Call it in the task that closes the session. */
   close(): void {
     this.#storeEntries();
@@ -106,16 +119,19 @@ export class BoardQueue {
     let session = this.#sendingSession;
     let supersededSession: string | undefined;
     while (session !== this.#session.id) {
-      const answer = await this.#session.submitRequest({ kind: "closeSession", session }).catch(() => undefined);
+      const answerPromise = this.#session.submitRequest({ kind: "closeSession", session });
+      this.storeLastSequence();
+      const answer = await answerPromise.catch(() => undefined);
       if (this.#isClosed || answer?.refusal === "classEnded") return;
       const closed = answer?.closedSession;
       if (closed !== undefined && session === this.#sendingSession) this.#settleSentEntries(closed);
-      if (closed?.isSuperseded === false) break;
+      if (closed?.isSuperseded === false && closed.lastSequence <= (this.#lastSequences[session] ?? 0)) break;
       supersededSession = session;
       session = this.entries[this.#countEntriesThrough(session)]?.authorSession ?? this.#session.id;
     }
     if (supersededSession !== undefined) this.#discardObsoleteEntries(this.#countEntriesThrough(supersededSession));
     this.#sendingSession = this.#session.id;
+    this.#lastSequences = {};
     this.#scheduleFlush();
   }
 
@@ -162,13 +178,15 @@ export class BoardQueue {
     const window = this.listUnsavedEntries().slice(0, this.isRecovering() ? 0 : MAX_IN_FLIGHT_COUNT);
     const unsent = window.filter(({ sequence }) => sequence === undefined);
     for (const [offset, entry] of unsent.entries()) entry.sequence = this.#session.getNextSequence() + offset;
-    this.#storeEntries();
+    this.#storeEntries(unsent.length);
     for (const entry of unsent) void this.#sendEntry(entry);
     this.#observer.handleChange();
   }
 
-  #storeEntries(): void {
-    const record = { session: this.#sendingSession, entries: this.entries };
+  /** `unsentCount` entries have a sequence that the session is about to use. */
+  #storeEntries(unsentCount = 0): void {
+    this.#lastSequences[this.#session.id] = this.#session.getNextSequence() - 1 + unsentCount;
+    const record = { session: this.#sendingSession, entries: this.entries, lastSequences: this.#lastSequences };
     this.isStored = this.#storage.storeRecord("boardQueue", record);
   }
 
