@@ -2,7 +2,7 @@ package class
 
 import "zuhra.academy/classroom/internal/codec"
 
-// RequestCloseSession keeps every further ordered request of the teacher's earlier Session from taking
+// RequestCloseSession keeps every further ordered request of its author's earlier Session from taking
 // effect. Its answer tells which of that session's unanswered requests must be made again. It is refused as
 // RefusalInvalid if floor control no longer knows that.
 const RequestCloseSession RequestKind = 96
@@ -13,7 +13,7 @@ type ClosedSession struct {
 	LastSequence uint32
 	// LastIndex is at least the index of every event that the session has caused.
 	LastIndex EventIndex
-	// IsSuperseded reports that a session between the closed one and the author's has changed the board.
+	// IsSuperseded reports that a session between the closed one and the author's has changed the board or, for a student, the hand.
 	IsSuperseded bool
 }
 

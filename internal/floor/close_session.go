@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
 )
 
 // closeSession carries out class.RequestCloseSession. A repetition gets the same LastSequence.
@@ -17,8 +18,12 @@ func (c *classState) closeSession(command *Command) class.Answer {
 		return newRefusal(class.RefusalInvalid)
 	}
 	closed.discardBelow(math.MaxUint32)
+	lastWriter := c.boardSession
+	if command.Role == link.RoleStudent {
+		lastWriter = c.members[command.User].HandSession
+	}
 	return class.Answer{Outcome: class.OutcomeAccepted, ClosedSession: &class.ClosedSession{
-		LastSequence: closed.Last, LastIndex: c.head.Index, IsSuperseded: c.boardSession > id && c.boardSession != command.Session,
+		LastSequence: closed.Last, LastIndex: c.head.Index, IsSuperseded: lastWriter > id && lastWriter != command.Session,
 	}}
 }
 

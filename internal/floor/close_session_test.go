@@ -60,3 +60,18 @@ func TestOnlyARetainedEarlierSessionIsClosed(t *testing.T) {
 		s.requireAnswer(newTeacherSession(teacher.User, newest), request, class.RefusalInvalid)
 	}
 }
+
+func TestClosedSessionOfAStudentIsSupersededOnlyByALaterHandRequest(t *testing.T) {
+	s := newTestShard(t)
+	newSession := func(session uint64) link.Identity {
+		return link.Identity{Class: testRoute, Role: link.RoleStudent, User: "student", Session: session}
+	}
+	s.requireAnswer(newSession(2), class.Request{Kind: class.RequestRaiseHand}, 0)
+	s.requireAnswer(newTeacherSession(teacher.User, 3), newDraw(1, 0, 1), 0)
+	for index, expected := range []bool{true, false} {
+		request := class.Request{Kind: class.RequestCloseSession, Session: uint64(index + 1)}
+		if closed := s.requireAnswer(newSession(request.Session+3), request, 0).ClosedSession; closed.IsSuperseded != expected {
+			t.Errorf("IsSuperseded of session %d = %t, expected %t", request.Session, closed.IsSuperseded, expected)
+		}
+	}
+}

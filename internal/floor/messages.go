@@ -124,6 +124,8 @@ func isPermitted(role link.Role, kind class.RequestKind) bool {
 		return role == link.RoleNode
 	case class.RequestStart:
 		return role == link.RoleTeacher || role == link.RoleNode
+	case class.RequestCloseSession:
+		return role == link.RoleTeacher || role == link.RoleStudent
 	case class.RequestReadQuiz:
 		return role != link.RoleNode
 	case class.RequestRemove, class.RequestBan, class.RequestUnban, class.RequestCloseQuiz:

@@ -71,6 +71,21 @@ test("pending actions", browserTestOptions, async (t) => {
     });
   });
 
+  await t.test("an unanswered tap on the hand is not repeated after a later one on another device", async () => {
+    await asker.waitUntilText("#hand", "Lower hand");
+    asker.front.setMediaPaused(true);
+    await asker.click("#hand");
+    await asker.page.reload();
+    const phone = await fixture.enterClass("student", "asker", { isUnobserved: true });
+    for (const label of ["Lower hand", "Raise hand"]) await phone.clickButton(label);
+    await phone.waitUntilText("#hand", "Lower hand");
+    await asker.joinClass();
+    await asker.waitUntilText("#hand", / hand$/);
+    assert.equal(await asker.readText("#hand"), "Lower hand");
+    assert.equal(await teacher.readText(".hand .name"), "asker");
+    await phone.close();
+  });
+
   await t.test("the dismissal of a question that has been shown is refused", async () => {
     await asker.click("#ask");
     await asker.page.fill("dialog[open] textarea", "Why?");

@@ -23,8 +23,8 @@ interface ClassRecords {
   pendingReleases: number[];
   /** The names of the files that an upload has not finished. */
   pendingFiles: string[];
-  /** The student's hand as it was last known or, with `isPending`, asked for. */
-  hand: { isRaised: boolean; isPending: boolean };
+  /** The student's hand as it was last known or, if `pendingSession` has no answer, as that session asked for it. */
+  hand: { isRaised: boolean; pendingSession?: string };
 }
 
 export class ClassStorage {

@@ -22,7 +22,22 @@ export class OwnHand {
     this.#storage = storage;
     this.#handleChange = handleChange;
     const stored = storage.loadRecord("hand");
-    this.isRaised = stored !== undefined && stored.isRaised !== stored.isPending;
+    this.isRaised = stored !== undefined && stored.isRaised !== (stored.pendingSession !== undefined);
+  }
+
+  /** Resolves with whether an earlier page has left an unanswered request that no later one, on any device, has superseded. */
+  async shouldRepeatRequest(): Promise<boolean> {
+    const session = this.#storage.loadRecord("hand")?.pendingSession;
+    if (session === undefined) return false;
+    this.isPending = true;
+    const answer = await this.#session.submitRequest({ kind: "closeSession", session }).catch(() => undefined);
+    if (this.#storage.loadRecord("hand")?.pendingSession === this.#session.id) return false;
+    this.isPending = false;
+    const isNewest = answer?.closedSession?.isSuperseded === false;
+    if (isNewest && this.#storage.loadRecord("hand")?.pendingSession === session) return true;
+    this.#storeHand();
+    this.#handleChange();
+    return false;
   }
 
   /** Returns whether floor control may have lowered the hand since it was last known to be raised. */
@@ -56,7 +71,7 @@ export class OwnHand {
   async setRaised(isRaised: boolean): Promise<string | undefined> {
     const generation = ++this.#generation;
     this.isPending = true;
-    this.#storage.storeRecord("hand", { isRaised, isPending: true });
+    this.#storage.storeRecord("hand", { isRaised, pendingSession: this.#session.id });
     this.#handleChange();
     const refusal = await describeRefusal(
       this.#session.submitRequest(isRaised ? { kind: "raiseHand", lowersWhenAbsent: true } : { kind: "lowerHand" }),
@@ -69,7 +84,7 @@ export class OwnHand {
   }
 
   #storeHand(): void {
-    this.#storage.storeRecord("hand", { isRaised: this.isRaised, isPending: false });
+    this.#storage.storeRecord("hand", { isRaised: this.isRaised });
   }
 
   async #readHand(): Promise<void> {

@@ -85,7 +85,7 @@ export class StudentControls implements RoleControls {
     room.actions.prepend(this.#deviceButton);
     room.controls.append(this.#statusText, this.#invitation, this.#audienceRow, this.#stageRow);
     devices.microphone.observe(() => this.#render());
-    if (storage.loadRecord("hand")?.isPending) void this.#toggleHand();
+    void this.#hand.shouldRepeatRequest().then((shouldRepeat) => (shouldRepeat ? this.#toggleHand() : undefined));
   }
 
   handleEvent(event: SessionEvent): void {

@@ -97,7 +97,7 @@ export interface ClosedSession {
   lastSequence: number;
   /** At least the index of every event that the session has caused. */
   lastIndex: number;
-  /** Whether a session between that one and this one has changed the board. */
+  /** Whether a session between that one and this one has changed the board or, for a student, the hand. */
   isSuperseded: boolean;
 }
 
