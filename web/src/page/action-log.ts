@@ -21,7 +21,7 @@ export class ActionLog {
     this.#list,
   );
   readonly #storage: ClassStorage;
-  readonly #pendingDescriptions = new Map<Promise<Answer>, string>();
+  readonly #pendingDescriptions = new Map<Promise<unknown>, string>();
 
   constructor(storage: ClassStorage, notices: Notices) {
     this.#storage = storage;
@@ -43,13 +43,18 @@ export class ActionLog {
   }
 
   /** Is `showRequest`, and tells the next page if this one closes before the answer. */
-  async trackRequest(description: string, answerPromise: Promise<Answer>): Promise<boolean> {
-    this.#pendingDescriptions.set(answerPromise, description);
+  trackRequest(description: string, answerPromise: Promise<Answer>): Promise<boolean> {
+    return this.trackAction(description, this.showRequest(description, answerPromise));
+  }
+
+  /** Tells the next page if this one closes before `action` settles. */
+  trackAction<Result>(description: string, action: Promise<Result>): Promise<Result> {
+    this.#pendingDescriptions.set(action, description);
     this.#storeDescriptions();
-    const isAccepted = await this.showRequest(description, answerPromise);
-    this.#pendingDescriptions.delete(answerPromise);
-    this.#storeDescriptions();
-    return isAccepted;
+    return action.finally(() => {
+      this.#pendingDescriptions.delete(action);
+      this.#storeDescriptions();
+    });
   }
 
   /** Shows the progress of a request, and resolves with whether it was accepted. */

@@ -25,6 +25,9 @@ export class BoardEditor {
   readonly toolbar = createElement("div", { class: "toolbar", role: "group", "aria-label": getString("board.tools") });
   readonly changes: BoardChanges;
   readonly pages: BoardPages;
+  /** The numbers of the slides' removals that have no answer yet, and of those that have failed. */
+  pendingRemovalCount = 0;
+  failedRemovalCount = 0;
   readonly #session: Session;
   readonly #log: ActionLog;
   readonly #pen: BoardPen;
@@ -101,10 +104,15 @@ export class BoardEditor {
     if (!(await confirmAction(title, getString("slides.removalHint"), label))) return;
     const setState = this.#log.addEntry(label);
     setState("pending", getString("action.pending"));
-    this.#blankPage(page, slide).then(
-      () => setState("saved", getString("action.saved")),
-      (error) => setState("refused", describeError(error)),
-    );
+    this.pendingRemovalCount++;
+    try {
+      await this.#log.trackAction(label, this.#blankPage(page, slide));
+      setState("saved", getString("action.saved"));
+    } catch (error) {
+      this.failedRemovalCount++;
+      setState("refused", describeError(error));
+    }
+    this.pendingRemovalCount--;
   }
 
   /** A page without a slide has the ratio BOARD_ASPECT. Where that would stretch strokes, a white slide keeps the shape. */

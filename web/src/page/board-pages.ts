@@ -31,6 +31,8 @@ export class BoardPages {
   #reservedStart = 0;
   /** The page after the last one that an upload has filled, which runs ahead of `#pageCount`. */
   #filledEnd = 0;
+  /** The page after the last one that an unanswered upload may have filled. */
+  #unconfirmedEnd = 0;
   #hasShownSlide = false;
   #hasStarted = false;
 
@@ -111,6 +113,11 @@ export class BoardPages {
     this.#filledEnd = Math.max(this.#filledEnd, page + 1);
   }
 
+  /** Keeps `page` from being taken for a new one, because it may hold a slide that the class must not see yet. */
+  recordUnconfirmedPage(page: number): void {
+    this.#unconfirmedEnd = Math.max(this.#unconfirmedEnd, page + 1);
+  }
+
   releasePages(): void {
     this.#reservedEnd = 0;
     this.#render();
@@ -153,7 +160,8 @@ export class BoardPages {
     const { page } = this;
     const { ids, isExact } = this.#changes.history.predictStrokeIds(page);
     const isBlank = ids.size === 0 && (page >= this.#pageCount || (isExact && !this.#hasShownSlide));
-    return isBlank && page === this.#getEnd() - 1 && page >= Math.max(this.#reservedEnd, this.#filledEnd);
+    const uploadEnd = Math.max(this.#reservedEnd, this.#filledEnd, this.#unconfirmedEnd);
+    return isBlank && page === this.#getEnd() - 1 && page >= uploadEnd;
   }
 
   #getPageCount(): number {
@@ -169,7 +177,7 @@ export class BoardPages {
   }
 
   #getEnd(): number {
-    return Math.max(this.#getPageCount(), this.#reservedEnd);
+    return Math.max(this.#getPageCount(), this.#reservedEnd, this.#unconfirmedEnd);
   }
 
   #render(): void {

@@ -195,14 +195,16 @@ export class SlideUpload {
   }
 
   async #uploadImage(page: number, image: Blob, signal: AbortSignal): Promise<void> {
+    signal.throwIfAborted();
     for (let attempt = 0; ; attempt++) {
       try {
         const { id } = await this.#session.slides.setSlide(page, image, signal);
         return this.#room.boardArea.addSlide(id, image);
       } catch (error) {
         const delayMs = RETRY_DELAYS_MS[attempt];
-        if (signal.aborted || delayMs === undefined || (error instanceof JoinError && error.code !== "unavailable"))
-          throw error;
+        if (error instanceof JoinError && error.code !== "unavailable") throw error;
+        this.#pages.recordUnconfirmedPage(page);
+        if (signal.aborted || delayMs === undefined) throw error;
         await sleep(delayMs);
       }
     }

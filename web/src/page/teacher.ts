@@ -83,7 +83,8 @@ export class TeacherControls implements RoleControls {
   }
 
   hasUnsavedChanges(): boolean {
-    return this.#editor.changes.queue.listUnsavedEntries().length > 0 || this.#upload.isUploading();
+    const { changes, pendingRemovalCount } = this.#editor;
+    return changes.queue.listUnsavedEntries().length > 0 || pendingRemovalCount > 0 || this.#upload.isUploading();
   }
 
   close(): void {
@@ -116,6 +117,7 @@ export class TeacherControls implements RoleControls {
 
   async #endClass(): Promise<void> {
     const { problemCount } = this.#upload;
+    const { failedRemovalCount } = this.#editor;
     if (!(await confirmAction(getString("end.title"), getString("end.hint"), getString("end.button")))) return;
     const { notices } = this.#room;
     await runBusy(this.#endButton, async () => {
@@ -123,6 +125,8 @@ export class TeacherControls implements RoleControls {
       // A failure ends an upload too. The last screen would hide its report, and warns only of changes that are still unsaved.
       if (this.#upload.problemCount > problemCount && !this.hasUnsavedChanges())
         return notices.showMessage("end", getString("end.uploadFailed"));
+      if (this.#editor.failedRemovalCount > failedRemovalCount && !this.hasUnsavedChanges())
+        return notices.showMessage("end", getString("end.removalFailed"));
       notices.show("end", getString("end.pending"));
       await endClass(this.#link, this.#session.id);
       // A session without a connection would not learn of the end.
