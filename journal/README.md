@@ -218,3 +218,9 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [`status` passed while no browser could join](status-credentials.md)
 - [One gateway's wrong clock misdated a class](misdated-creation.md)
 - [A browser played a muted speaker for another second](muted-speech-in-the-output-queue.md)
+- [After a browser's crash, one Undo removed several strokes](undo-after-a-browser-crash.md)
+- [New page showed a hidden slide after an unanswered upload](new-page-after-an-unanswered-upload.md)
+- [End class overtook a pending removal of a slide](end-overtakes-slide-removal.md)
+- [The page rounded a numeric user ID](numeric-user-id-in-the-page.md)
+- [People ignored a search's text after 20 characters](people-search-truncated.md)
+- [An earlier device lowered an acknowledged hand](hand-from-an-earlier-device.md)

@@ -31,6 +31,7 @@ func generateTypeScript() string {
 		"MAX_OPTION_COUNT":          class.MaxOptionCount,
 		"MAX_PAGE_COUNT":            class.MaxPageCount,
 		"MAX_QUESTION_SIZE":         class.MaxQuestionSize,
+		"MAX_USER_ID_SIZE":          class.MaxUserIDSize,
 		"MAX_QUIZ_SIZE":             class.MaxQuizSize,
 		"MAX_REQUEST_WINDOW":        class.MaxRequestWindow,
 		"MAX_SLIDE_LENGTH":          class.MaxSlideLength,

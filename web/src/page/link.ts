@@ -19,7 +19,10 @@ export function parseLink(token: string): Link {
   const link: Link = { gatewayUrl: location.origin, token, className: "", role: "student", user: "", name: "" };
   try {
     const text = atob((token.split(".")[1] ?? "").replace(/-/g, "+").replace(/_/g, "/"));
-    const claims = JSON.parse(new TextDecoder().decode(Uint8Array.from(text, (char) => char.charCodeAt(0))));
+    const json = new TextDecoder().decode(Uint8Array.from(text, (char) => char.charCodeAt(0)));
+    // Numbers are quoted, because JSON.parse would round a user ID above 2^53.
+    const quoteNumber = (literal: string) => (literal.startsWith('"') ? literal : `"${literal}"`);
+    const claims = JSON.parse(json.replace(/"(?:[^"\\]|\\.)*"|-?\d[\d.eE+-]*/g, quoteNumber));
     const role = claims.role === "teacher" || claims.role === "moderator" ? claims.role : "student";
     const user = String(claims.sub ?? "");
     return { ...link, role, user, name: String(claims.name ?? user), className: String(claims.class ?? "") };

@@ -1,6 +1,7 @@
 /** Finds any student by name, and lists the bans. */
 
 import type { Person, Session, SessionEvent } from "../lib";
+import { MAX_USER_ID_SIZE } from "../shared/generated";
 import { deferActivation, runBusy } from "./activation";
 import { createButton, createElement, setText } from "./dom";
 import { describeRefusal } from "./errors";
@@ -9,8 +10,6 @@ import { getString } from "./strings";
 
 /** Each search is an entry in floor control's log, so it waits for a pause in the typing. */
 const SEARCH_DELAY_MS = 300;
-/** In UTF-16 code units, of which any 20 fit in class.MaxNameSize. */
-const MAX_QUERY_LENGTH = 20;
 
 export class PeoplePanel {
   readonly element: HTMLElement;
@@ -50,10 +49,14 @@ export class PeoplePanel {
   /** Shows the students who match the search field, or else the banned ones. */
   async refresh(): Promise<void> {
     const generation = ++this.#generation;
-    const text = this.#input.value.trim().slice(0, MAX_QUERY_LENGTH);
+    const text = this.#input.value.trim();
     const title = getString(text ? "people.matches" : "people.banned");
     if (title !== this.#title.textContent) this.#list.textContent = "";
     setText(this.#title, title);
+    if (new TextEncoder().encode(text).length > MAX_USER_ID_SIZE) {
+      this.#list.textContent = "";
+      return setText(this.#hint, getString("people.tooLong"));
+    }
     setText(this.#hint, getString("list.loading"));
     const people: Person[] = [];
     for (;;) {

@@ -9,6 +9,7 @@ export const MAX_QUIZ_SIZE = 940;
 export const MAX_REQUEST_WINDOW = 1024;
 export const MAX_SLIDE_LENGTH = 4096;
 export const MAX_UNDO_DEPTH = 100;
+export const MAX_USER_ID_SIZE = 255;
 export const MIN_OPTION_COUNT = 2;
 export const NODE_SSRC = 1514689089;
 export const PAGE_WIDTH = 1600;
