@@ -50,6 +50,8 @@ const (
 	keepaliveInterval = 2 * time.Second
 	// silenceTimeout is the time from a write without a progress report until the sender redials.
 	silenceTimeout = 600 * time.Millisecond
+	// bulkSilenceTimeout outlasts TCP's repeated retransmissions, because a redial restarts a large message from its first byte.
+	bulkSilenceTimeout = receiveTimeout
 	// A new dial starts every dialInterval even while earlier ones are pending. Recovery after a
 	// partition then takes one interval, and a slow handshake still has dialTimeout to complete.
 	dialInterval = 150 * time.Millisecond
@@ -242,10 +244,10 @@ func (m *Mesh) getSender(key senderKey) *peerSender {
 	}
 	l := &peerSender{
 		mesh: m, node: key.node, capacity: orderedQueueSize, wake: make(chan struct{}, 1), redial: make(chan struct{}, 1),
-		usedAt: time.Now(),
+		usedAt: time.Now(), silenceTimeout: silenceTimeout,
 	}
 	if key.bulk {
-		l.capacity = bulkQueueSize
+		l.capacity, l.silenceTimeout = bulkQueueSize, bulkSilenceTimeout
 	}
 	m.senders[key] = l
 	ctx, stop := context.WithCancel(m.ctx)

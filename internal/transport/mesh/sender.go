@@ -23,11 +23,12 @@ type message struct {
 
 // peerSender is a bounded queue of messages to one node and the goroutine that keeps a connection for it.
 type peerSender struct {
-	mesh         *Mesh
-	node         link.NodeID
-	capacity     int
-	wake, redial chan struct{}
-	stop         context.CancelFunc
+	mesh           *Mesh
+	node           link.NodeID
+	capacity       int
+	silenceTimeout time.Duration
+	wake, redial   chan struct{}
+	stop           context.CancelFunc
 	// usedAt is guarded by the mesh's mutex.
 	usedAt time.Time
 	// isPermanent is set by Connect, and heldUntil by KeepConnected.
@@ -173,7 +174,7 @@ func (l *peerSender) useConnection(ctx context.Context, connection *tls.Conn) er
 	ctx, cancel := context.WithCancelCause(ctx)
 	// Closing the TCP connection interrupts a blocked write; closing the TLS one would write an alert.
 	context.AfterFunc(ctx, func() { connection.NetConn().Close() })
-	monitor := &progressMonitor{connection: connection, keepalive: time.NewTimer(0)}
+	monitor := &progressMonitor{connection: connection, keepalive: time.NewTimer(0), silenceTimeout: l.silenceTimeout}
 	defer monitor.keepalive.Stop()
 	l.mesh.group.Go(func() { cancel(monitor.readReports()) })
 	cancel(l.writeMessages(ctx, connection, monitor))
@@ -182,8 +183,9 @@ func (l *peerSender) useConnection(ctx context.Context, connection *tls.Conn) er
 
 // progressMonitor fails a connection on which a write is not followed by a progress report.
 type progressMonitor struct {
-	connection *tls.Conn
-	keepalive  *time.Timer
+	connection     *tls.Conn
+	keepalive      *time.Timer
+	silenceTimeout time.Duration
 
 	mutex             sync.Mutex
 	isReportRequested bool
@@ -200,7 +202,7 @@ func (m *progressMonitor) readReports() error {
 		m.isReportRequested = false
 		_ = m.connection.SetReadDeadline(time.Time{})
 		// A long write needs further reports.
-		_ = m.connection.SetWriteDeadline(time.Now().Add(silenceTimeout))
+		_ = m.connection.SetWriteDeadline(time.Now().Add(m.silenceTimeout))
 		m.keepalive.Reset(keepaliveInterval)
 		m.mutex.Unlock()
 	}
@@ -212,7 +214,7 @@ func (m *progressMonitor) requestReport() {
 	defer m.mutex.Unlock()
 	if !m.isReportRequested {
 		m.isReportRequested = true
-		_ = m.connection.SetDeadline(time.Now().Add(silenceTimeout))
+		_ = m.connection.SetDeadline(time.Now().Add(m.silenceTimeout))
 		m.keepalive.Reset(reminderDelay)
 	}
 }
