@@ -130,3 +130,6 @@ func (s *Shard) HasArchive(part *Part) bool {
 	archived, isArchived := s.archives[class.ID(part.ID)]
 	return isArchived && archived.version.changedIndex >= part.Index && archived.auditCount == part.auditCount
 }
+
+// HasDeletedFiles reports whether a deletion has removed files of the class id.
+func (s *Shard) HasDeletedFiles(id PartID) bool { return s.archives[class.ID(id)].firstFile != 0 }

@@ -36,6 +36,7 @@ type shardMachine interface {
 	HasRunningClass() bool
 	ReleaseBoard(part *floor.Part)
 	HasArchive(part *floor.Part) bool
+	HasDeletedFiles(id floor.PartID) bool
 	TakeFileChanges() []floor.FileChange
 	GetSlideSize(read floor.SlideRead) int
 }

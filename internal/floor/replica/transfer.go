@@ -32,6 +32,8 @@ type partRequest struct {
 	StoredIndex uint64     `cbor:"3,keyasint,omitempty"`
 	Classes     []class.ID `cbor:"4,keyasint,omitempty"`
 	FirstKey    []byte     `cbor:"5,keyasint,omitempty"`
+	// IsForDeletions selects only deleted classes. They come first, because the requester's disk may have no space for the others.
+	IsForDeletions bool `cbor:"6,keyasint,omitempty"`
 }
 
 type partResponse struct {
@@ -81,6 +83,7 @@ func (t *transfer) handleOffer(now timeline.Instant, offer *raftpb.Message) {
 	default:
 		*t = transfer{group: t.group, offer: offer, nextRequest: now, timeout: partTimeout}
 		t.request = partRequest{MinIndex: t.getSnapshotIndex(), StoredIndex: t.group.snapshots.metadata.GetIndex()}
+		t.request.IsForDeletions = t.group.id != floor.DirectoryGroup && t.group.appliedIndex > initialPosition.Index
 	}
 }
 
@@ -124,6 +127,9 @@ func (t *transfer) handleRequest(_ timeline.Instant, peer link.NodeID, request *
 	}
 	g.queueJob(func(timeline.Instant) (work func(), finish func(timeline.Instant)) {
 		ids := g.machine.ListParts(request.StoredIndex)
+		if shard, isShard := g.machine.(shardMachine); isShard && request.IsForDeletions {
+			ids = slices.DeleteFunc(ids, func(id floor.PartID) bool { return !shard.HasDeletedFiles(id) })
+		}
 		start, _ := slices.BinarySearch(ids, request.First)
 		batch := g.prepareParts(ids[start:])
 		work = func() {
@@ -222,6 +228,9 @@ func (t *transfer) handleResponse(response *partResponse, parts []stagedPart) {
 			return
 		}
 	}
+	if t.request.IsForDeletions && len(t.staged) == 0 && !t.hasMoreParts {
+		t.request.IsForDeletions, t.request.First, t.hasMoreParts = false, 0, true
+	}
 	t.request = t.newNextRequest(response.NextKey)
 	// The next request starts with the timeout that has sufficed for this one.
 	t.nextRequest, t.timeout = timeline.Never, max(t.timeout/2, partTimeout)
@@ -261,6 +270,7 @@ func (t *transfer) installFirstPart() bool {
 
 func (t *transfer) newNextRequest(firstKey []byte) partRequest {
 	request := partRequest{MinIndex: t.getSnapshotIndex(), First: t.request.First, StoredIndex: t.request.StoredIndex, FirstKey: firstKey}
+	request.IsForDeletions = t.request.IsForDeletions
 	for i := 0; i < len(t.staged) && len(request.Classes) < maxScanClassCount; i++ {
 		if part := &t.staged[i].Part; t.needsFiles(part) {
 			request.MinIndex, request.Classes = max(request.MinIndex, part.Index), append(request.Classes, class.ID(part.ID))
