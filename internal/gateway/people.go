@@ -29,6 +29,8 @@ const (
 
 	// staleAgeMs is the age at which a heartbeat, audio or a client's last packet explains a silence.
 	staleAgeMs = 2000
+
+	silentTeacherDiagnosis = "The teacher is connected but sends no audio. Check the teacher's microphone and uplink."
 )
 
 // ErrRefused is the error of Directory.SubmitRequest for a request that floor control refused.
@@ -119,6 +121,11 @@ func (g *Gateway) findPerson(ctx context.Context, request *http.Request) (any, e
 		}
 	}
 	person.Diagnosis = diagnosePerson(&person, nodes, describeClass(running, nodes).HasTeacher)
+	if person.Diagnosis == silentTeacherDiagnosis {
+		if report, err := g.readLifecycle(ctx, running); err == nil && report.Lifecycle.NeedsStart {
+			person.Diagnosis = "The teacher is connected but has not started the class, so students hear nothing yet."
+		}
+	}
 	if index := slices.IndexFunc(person.Connections, func(c status.Connection) bool { return c.State == status.StateWHEP }); index >= 0 {
 		person.Diagnosis = "The page watches over WHEP through " + person.Connections[index].Node + ", which does not measure its link."
 	}
@@ -155,7 +162,7 @@ func diagnosePerson(person *api.PersonStatus, nodes []api.NodeStatus, hasTeacher
 	case !hasTeacher:
 		return "The teacher is not connected to a core."
 	case isStale(branch.TeacherAudioAgeMs):
-		return "The teacher is connected but sends no audio. Check the teacher's microphone and uplink."
+		return silentTeacherDiagnosis
 	case isStale(active.SilenceMs):
 		return fmt.Sprintf("The client has sent nothing to %s for %d ms: its network is down, or its device is asleep.", active.Node,
 			active.SilenceMs)
