@@ -22,3 +22,6 @@ does a step of 10 s between leaders' wall clocks.
 
 **Tests.** `TestVisitThatIsLostInAnOutageLeavesAGap`, `TestOutageIsAGapUnlessTheClassHasEnded`, `TestLessonOfATeacherWhoJoinsWithoutAQuorumIsAttended`,
 `TestAbsenceBeyondTheLivePeriodLimitIsAGap`, `TestWaitingVisitsAreReportedAfterARelayLosesTheClassClock`.
+
+**The open case, read again.** A gateway could log each join, but a cut-off region has its own. Cores, relays and gateways store nothing. So the survivors of
+a lesson that no node or client outlives see only a dead region, and a fix needs durable state at the cores.

@@ -15,3 +15,19 @@ An answer that arrives late is refused only at the reveal. Optional fields of fo
 
 **Tests.** `TestAnswerBeforePlayoutCountsFromTheJoin`, `TestBackdatedAnswerIsRefusedAlthoughTheRevealIsLate`, `TestReceiptAloneDoesNotCountAfterTheReveal`,
 `TestNodeRetainsOnlyTheFirstAnswerToAQuiz`, `TestAnswerThatMayFollowTheCloseWaitsForItsStamp`.
+
+## A timely answer was refused after its relay's death
+
+**Found by** a second reading of [the argument](reveal-waits-for-answers.md) that no receipt can count after the reveal. It assumed that the student chooses
+which dead node's receipt to present.
+
+**Fix.** Floor control chooses, at the reveal: the recorder of the student's newest visit at a silent node. Each recorder names itself in only one receipt for
+a student and a quiz. So at most one choice can count, and it was made before the result was public. Withholding it earns no point.
+
+**Rejected.** Choosing the visit when the receipt arrives would let a modified client select among several, by ending visits after the reveal.
+
+**Still open.** If the log lacks the visit, nothing binds the student to one node, and the old argument holds. `TestTimelyAnswerCountsAfterItsSignerHasDied` shows that case.
+
+**Cost.** An optional field in receipts and in format 6, and one map entry at the relay for each student who answers.
+
+**Tests.** `TestAnswerCountsAfterTheRevealAlthoughItsRelayHasDied`, `TestOnlyTheReceiptOfTheLastVisitBeforeTheRevealCounts`, `TestNodeNamesItselfInOneReceiptForEachQuiz`.

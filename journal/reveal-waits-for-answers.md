@@ -13,7 +13,7 @@ without an answer was last seen there, or it fell silent before an outage. It wa
 by the end of the outage. An undecided answer to the previous quiz held back the next. With 15 s, one of 150 swarm runs ended before its reveal. An independent, model-run test
 found that the reveal also waited for WHEP gateways, which hold no answers (`TestRevealWaitsForNoGateway`).
 
-**No safe fix remains** for a student who is away for longer. A receipt proves an arrival, but a modified client can hold one for each option from several
+**No safe fix seemed to remain** for a student who is away for longer, but [there is one](k20-late-quiz-answers.md). A receipt proves an arrival, but a modified client can hold one for each option from several
 workers that have died. Floor control then sees exactly what it sees of an honest student, and the right option is public.
 Nor can a histogram be complete after a longer partition (seed 511), unless a dead relay holds the class for ever. Such answers count in the scores.
 

@@ -18,18 +18,29 @@ const RevealDelay = 3 * time.Second
 type Receipt struct {
 	Time      timeline.ClassTime
 	Signature uint64
+	// Signer identifies the node's recorder of visits, or is 0. Each names itself in only one receipt for a student and a quiz.
+	Signer uint64
 }
 
 // HasReceipt reports whether a request of this kind gets a Receipt.
 func (k RequestKind) HasReceipt() bool { return k == RequestAnswerQuiz || k == RequestAskQuestion }
 
+// appendReceipt omits a Signer of 0, so a receipt must be the last field of an encoding.
 func appendReceipt(dst []byte, receipt Receipt) []byte {
-	return codec.AppendUint(codec.AppendUint(dst, receipt.Time), receipt.Signature)
+	dst = codec.AppendUint(codec.AppendUint(dst, receipt.Time), receipt.Signature)
+	if receipt.Signer == 0 {
+		return dst
+	}
+	return codec.AppendUint(dst, receipt.Signer)
 }
 
 func readReceipt(reader *codec.Reader) Receipt {
 	receipt := Receipt{Time: readStamp(reader), Signature: reader.ReadUint(math.MaxUint64)}
-	if receipt.Time == 0 {
+	hasSigner := reader.Len() > 0
+	if hasSigner {
+		receipt.Signer = reader.ReadUint(math.MaxUint64)
+	}
+	if receipt.Time == 0 || hasSigner && receipt.Signer == 0 {
 		reader.Fail()
 	}
 	return receipt

@@ -83,6 +83,8 @@ type member struct {
 	HandTimeToLive uint8 `cbor:"60,keyasint,omitempty"`
 	// LateQuiz is the newest quiz for which an answer was refused after the reveal.
 	LateQuiz class.EventIndex `cbor:"51,keyasint,omitempty"`
+	// Signer is nil unless a reveal has found the student at a silent node.
+	Signer *answerSigner `cbor:"52,keyasint,omitempty"`
 	// RefusedSession and RefusedSequence are the highest counter among the unordered requests that were refused for a ban.
 	RefusedSession  uint64 `cbor:"110,keyasint,omitempty"`
 	RefusedSequence uint32 `cbor:"111,keyasint,omitempty"`

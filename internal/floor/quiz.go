@@ -72,6 +72,7 @@ func (c *classState) decideQuizPhase(command *Command) class.Event {
 		}
 		return class.Event{Kind: class.EventQuizClose}
 	case request.Kind == class.RequestRevealQuiz && quiz.Phase == class.QuizClosed:
+		c.selectSigners()
 		return class.Event{Kind: class.EventQuizReveal, Results: new(c.quizzes[len(c.quizzes)-1].getResults())}
 	}
 	return class.Event{}

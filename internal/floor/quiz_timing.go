@@ -69,7 +69,7 @@ const (
 	answerArrivedLate
 	// answerTimely has a timely receipt. That does not bind the student, who may hold one for each option.
 	answerTimely
-	// answerRetained comes from a node that has retained it since a timely arrival.
+	// answerRetained comes from a node that has retained it since a timely arrival, or has the receipt of the student's answerSigner.
 	answerRetained
 )
 
@@ -82,7 +82,8 @@ func (c *classState) classifyAnswer(quizIndex int, command *Command) answerTimel
 		return answerChosenLate
 	case command.Request.Receipt.Time >= deadline:
 		return answerArrivedLate
-	case command.Timing.IsRetained && command.Timing.ArrivedAt < deadline:
+	case command.Timing.IsRetained && command.Timing.ArrivedAt < deadline,
+		c.members[command.User].Signer.hasSigned(&command.Request.Request):
 		return answerRetained
 	default:
 		return answerTimely

@@ -8,7 +8,6 @@ import (
 	"zuhra.academy/classroom/internal/codec"
 	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/link"
-	"zuhra.academy/classroom/internal/timeline"
 )
 
 // maxRetainedAnswerCount bounds the quizzes for which a node retains an answer of one student.
@@ -31,18 +30,31 @@ func (c *Client) recordArrival(command *floor.Command, logEpoch link.LogEpoch) {
 // getReceipt returns the receipt that a request carries if a node has signed it, and otherwise a new one.
 func (c *Client) getReceipt(command *floor.Command, logEpoch link.LogEpoch) class.Receipt {
 	request := &command.Request
-	sign := func(arrival timeline.ClassTime) []uint64 {
+	sign := func(receipt class.Receipt) []uint64 {
 		message := codec.AppendBytes(codec.AppendUint(codec.AppendUint(nil, command.Class), logEpoch), command.User)
 		if request.Kind == class.RequestAskQuestion {
 			// The QuizID of an answer is never 0.
 			message = codec.AppendUint(codec.AppendUint(append(message, 0), command.Session), request.Sequence)
 		}
-		return c.sign(codec.AppendUint(codec.AppendUint(codec.AppendUint(message, request.QuizID), request.Choice), arrival))
+		message = codec.AppendUint(codec.AppendUint(message, request.QuizID), request.Choice)
+		return c.sign(codec.AppendUint(codec.AppendUint(message, receipt.Time), receipt.Signer))
 	}
-	if presented := request.Receipt; presented.Time != 0 && slices.Contains(sign(presented.Time), presented.Signature) {
+	if presented := request.Receipt; presented.Time != 0 && slices.Contains(sign(presented), presented.Signature) {
 		return presented
 	}
-	return class.Receipt{Time: request.ArrivalTime, Signature: sign(request.ArrivalTime)[0]}
+	receipt := class.Receipt{Time: request.ArrivalTime, Signer: c.takeSigner(command)}
+	receipt.Signature = sign(receipt)[0]
+	return receipt
+}
+
+// takeSigner returns class.Receipt.Signer, which is 0 unless command is its student's first answer to a quiz at this node.
+func (c *Client) takeSigner(command *floor.Command) uint64 {
+	recorder, request := c.visits.findRecorder(command.Class), &command.Request
+	if recorder == nil || request.Kind != class.RequestAnswerQuiz || request.QuizID <= recorder.signedQuizzes[command.User] {
+		return 0
+	}
+	recorder.signedQuizzes[command.User] = request.QuizID
+	return recorder.id
 }
 
 // retainedAnswers lists the quizzes of each student's calls with floor.CommandTiming.IsRetained. A key has only Class and User.

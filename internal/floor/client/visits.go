@@ -52,6 +52,8 @@ type visitRecorder struct {
 	hostedAt  timeline.Instant
 	classTime timeline.ClassTime
 	step      *floor.ClockStep
+	// signedQuizzes holds the newest quiz for which each student has got a receipt with id as its Signer.
+	signedQuizzes map[class.UserID]class.EventIndex
 }
 
 // visitRecorders is a Client's share of attendance.
@@ -111,7 +113,7 @@ func (c *Client) HasUnreportedVisits() bool {
 func (v *visitRecorders) getOrCreateRecorder(route link.ClassRoute, clock *timeline.Clock) *visitRecorder {
 	recorder := v.findRecorder(route.ID)
 	if recorder == nil {
-		recorder = &visitRecorder{route: route, clock: clock, reportAt: timeline.Never}
+		recorder = &visitRecorder{route: route, clock: clock, reportAt: timeline.Never, signedQuizzes: map[class.UserID]class.EventIndex{}}
 		v.recorders = append(v.recorders, recorder)
 	}
 	recorder.nextClock = clock
