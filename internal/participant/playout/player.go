@@ -67,6 +67,8 @@ type Player struct {
 	startPosition timeline.ClassTime
 	firstDueAt    timeline.Instant
 	hasStarted    bool
+	// subscribedAt is the first Advance after a heartbeat, or 0.
+	subscribedAt timeline.ClassTime
 	// Frames captured before measuredFrom may have come by the audience's path, so their ages do not count.
 	measuredFrom timeline.ClassTime
 	// followsVoicesFrom is settleDuration after the last Advance on stage.

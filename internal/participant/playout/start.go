@@ -22,7 +22,15 @@ func (p *Player) chooseStart(now timeline.Instant) {
 	if p.goal.IsLossy {
 		timeout = lossyStartTimeout
 	}
+	if p.subscribedAt == 0 && p.gate.hasWatermark {
+		p.subscribedAt = p.classNow
+	}
 	for !p.hasStarted && teacher.frames.Len() > 0 && teacher.frames.Front().Capture <= p.lead.position {
+		if p.firstDueAt == 0 && p.subscribedAt != 0 && teacher.frames.Front().Capture > p.subscribedAt {
+			// The teacher has begun to speak after the join, so every frame has had its full time.
+			p.hasStarted = true
+			return
+		}
 		if p.firstDueAt == 0 {
 			p.firstDueAt = now
 		}
