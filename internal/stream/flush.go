@@ -64,7 +64,8 @@ func (s *Session) GetTick() time.Duration {
 
 // LacksRoomForStageTick reports whether a datagram for each audio frame would keep the link between a person and a core full.
 func (s *Session) LacksRoomForStageTick() bool {
-	return s.Policy.IsUrgent && (s.IsOverfilled() || s.host.IsNode && s.Path.GetLinkCapacity(s.flushedAt) < minStageTickCapacity)
+	return s.Policy.IsUrgent && (s.IsOverfilled() || s.host.IsNode && s.Path.GetLinkCapacity(s.flushedAt) < minStageTickCapacity ||
+		s.Policy.IsPublisher && s.Path.GetCapacity() < minStageTickCapacity)
 }
 
 // GetDeadline returns when Flush is due if nothing more is queued.

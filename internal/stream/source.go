@@ -251,10 +251,11 @@ func (s *Source) flushSession(now timeline.Instant) timeline.Instant {
 	return min(s.getPingDeadline(now), s.Session.GetDeadline())
 }
 
-// getMinFlushInterval groups the datagrams of all sources while the uplink that they share is overfilled.
+// getMinFlushInterval groups the datagrams of all sources while the uplink that they share is overfilled, or too narrow
+// for their headers.
 func (s *Source) getMinFlushInterval() time.Duration {
 	switch primary := s.upstream.getPrimarySession(); {
-	case primary == nil || !primary.IsOverfilled():
+	case primary == nil || !primary.IsOverfilled() && !primary.LacksRoomForStageTick():
 		return 0
 	case s.demand.Active:
 		return overfilledTick
