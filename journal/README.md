@@ -160,6 +160,9 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [K54: a viewer who lost both relays missed a speaker's whole turn](k54-search-behind-cores.md)
 - [K55, K57 and K59: speech and video on a full, lossy link](k55-full-links.md)
 - [K56: a mass reconnect sustained its own overload](k56-mass-reconnect.md)
+- [The teacher's first words were dropped while a speaker's microphone was off](first-words-dropped.md)
+- [A teacher who drew on a narrow uplink overloaded it](audio-only-uplink.md)
+- [Slides freeze the video on a link that just carries it](slides-freeze-video.md)
 - [A speaker's last words played after the first of the next turn](turns-out-of-order.md)
 - [Nobody heard a speaker whose class clock was ahead](speaker-clock-lead.md)
 - [Full disks despite the reserve](k24-full-disks.md)
