@@ -83,3 +83,10 @@ The module also keeps the stage and the whiteboard and tells the page what to dr
   1.64.1 can, and is pinned.
 - The first test of lowering a hand took 30 s, because the demo teacher had invited the student in between. That test
   now uses a class whose teacher the test controls.
+
+## The runtime without inlining
+
+Bug fixes took the module to 1,031,596 compressed bytes, beyond its budget of 1,030,000. Compiling Go's runtime without inlining gives 998,408.
+Under Node, the tests of `stream` and `playout` then take the same CPU time within the noise of a shared machine (5.8 to 7.4 s against 5.9 to 7.7 s, and 1.3 to 2.0 s against
+1.5 to 1.8 s). Those of `feed` take 15 to 70% more. No phone was measured. Other packages without inlining, and Brotli's parameters, changed
+the size by -3 to +12 KB. The previous garbage collector saves 7 KB.

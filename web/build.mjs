@@ -12,6 +12,8 @@ process.chdir(import.meta.dirname);
 const wasmPath = "../bin/classroom.wasm";
 // These packages do little or nothing for each packet. Without inlining, the download is over 30 KB smaller.
 const coldPackages = [
+  // A packet causes few allocations, and the runtime saves another 30 KB (journal/browser-carrier.md).
+  "runtime",
   ...["encoding/binary", "flag", "fmt", "os", "reflect", "strconv", "strings", "syscall", "time"],
   ...["bisect", "byteorder", "fmtsort", "godebug", "poll", "strconv"].map((name) => `internal/${name}`),
   ...["../cmd/classroom-wasm", "../internal/class", "../internal/codec", "../internal/view", "../internal/wire"],
