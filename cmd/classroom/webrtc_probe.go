@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/netip"
 	"slices"
 	"strings"
 	"sync"
@@ -61,9 +62,16 @@ func probeWebRTC(ctx context.Context, gateway *config.Node, admin *api.Client, n
 	if err := errors.Join(err, probeTCP(ctx, gateway.WebRTCAddress)); err != nil {
 		return err
 	}
-	settings := webrtc.SettingEngine{LoggerFactory: &logging.DefaultLoggerFactory{DefaultLogLevel: logging.LogLevelDisabled}}
+	socket, err := listenToward(gateway.WebRTCAddress)
+	if err != nil {
+		return err
+	}
+	loggers := &logging.DefaultLoggerFactory{DefaultLogLevel: logging.LogLevelDisabled}
+	mux := webrtc.NewICEUDPMux(loggers.NewLogger("udp"), socket)
+	defer mux.Close()
+	settings := webrtc.SettingEngine{LoggerFactory: loggers}
 	settings.SetIncludeLoopbackCandidate(true)
-	settings.SetIPFilter(func(ip net.IP) bool { return ip.IsLoopback() == gateway.WebRTCAddress.Addr().IsLoopback() })
+	settings.SetICEUDPMux(mux)
 	settings.SetNetworkTypes([]webrtc.NetworkType{webrtc.NetworkTypeUDP4, webrtc.NetworkTypeUDP6})
 	settings.SetICEMulticastDNSMode(ice.MulticastDNSModeDisabled)
 	peer, err := webrtc.NewAPI(webrtc.WithSettingEngine(settings)).NewPeerConnection(webrtc.Configuration{})
@@ -90,6 +98,16 @@ func probeWebRTC(ctx context.Context, gateway *config.Node, admin *api.Client, n
 	case <-ctx.Done():
 		return errors.New("no handshake over UDP")
 	}
+}
+
+// listenToward binds a UDP port at the source address of the route to remote. pion's own choice omits some, such as ::1.
+func listenToward(remote netip.AddrPort) (*net.UDPConn, error) {
+	route, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(remote))
+	if err != nil {
+		return nil, err
+	}
+	defer route.Close()
+	return net.ListenUDP("udp", &net.UDPAddr{IP: route.LocalAddr().(*net.UDPAddr).IP})
 }
 
 func negotiateWHEP(ctx context.Context, peer *webrtc.PeerConnection, gateway *api.Client, token string) error {
