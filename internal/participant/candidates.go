@@ -102,8 +102,7 @@ func (r *routes) updateCoreCandidates(now timeline.Instant, needsCores bool) {
 		r.coresNeededAt = now
 	}
 	if len(r.revokedCores) > 0 {
-		// A primary stays disconnected until another has taken over.
-		r.selector.RemoveCandidates(func(c *selection.Candidate) bool { return slices.Contains(r.revokedCores, c.Address.Node) })
+		r.disconnectRevokedCores(now)
 	}
 	switch isExpected := needsCores || r.expectsCores; {
 	case isExpected && !r.hasCores:

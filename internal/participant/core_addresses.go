@@ -5,6 +5,7 @@ import (
 
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/selection"
+	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
@@ -29,8 +30,8 @@ func (r *routes) updateCoreAddresses(now timeline.Instant, cores []wire.Endpoint
 	}
 }
 
-// revokeCores disconnects the present and replaced cores among nodes, and reports whether there are any.
-func (r *routes) revokeCores(now timeline.Instant, nodes []link.NodeID) (hasRevoked bool) {
+// revokeCores records the present and replaced cores among nodes, and reports whether there are any.
+func (r *routes) revokeCores(nodes []link.NodeID) (hasRevoked bool) {
 	for _, node := range nodes {
 		isCandidate := func(c *selection.Candidate) bool { return c.Address.Node == node && c.Tier == selection.TierStage }
 		if node == 0 || !slices.Contains(r.cores[:], node) && !slices.ContainsFunc(r.selector.GetCandidates(), isCandidate) {
@@ -39,11 +40,14 @@ func (r *routes) revokeCores(now timeline.Instant, nodes []link.NodeID) (hasRevo
 		if hasRevoked = true; !slices.Contains(r.revokedCores, node) {
 			r.revokedCores = append(r.revokedCores, node)
 		}
-		for _, source := range r.upstream.GetSources() {
-			if source.GetTarget().Node == node {
-				source.Disconnect(now)
-			}
-		}
 	}
 	return hasRevoked
+}
+
+// disconnectRevokedCores must not run while a source handles a datagram. A primary stays a candidate until another has taken over.
+func (r *routes) disconnectRevokedCores(now timeline.Instant) {
+	r.selector.RemoveCandidates(func(c *selection.Candidate) bool { return slices.Contains(r.revokedCores, c.Address.Node) })
+	if primary := r.selector.GetPrimary(); primary != nil && slices.Contains(r.revokedCores, primary.Address.Node) {
+		stream.GetSource(primary).Disconnect(now)
+	}
 }

@@ -42,7 +42,7 @@ func (p *Participant) handleNotice(now timeline.Instant, notice *wire.Notice) {
 		p.routes.changeCores(notice)
 	}
 	p.routes.updateCoreAddresses(now, notice.Cores)
-	if p.routes.revokeCores(now, notice.RevokedNodes) {
+	if p.routes.revokeCores(notice.RevokedNodes) {
 		p.ticketChecker.hasRevocationNotice = true
 	}
 	if p.config.HandleRenewal == nil {

@@ -94,3 +94,16 @@ func TestNewAddressOfACoreRestartsItsDial(t *testing.T) {
 		}
 	}
 }
+
+func TestCoreThatRevokesItselfCannotCrashTheClient(t *testing.T) {
+	network, now := dialRecorder{}, timeline.Instant(1)
+	teacher := startTeacher(network, link.Cores{1})
+	teacher.HandleOpen(now, 1, nil)
+	notice := wire.Notice{Cores: []wire.Endpoint{{Node: 1}, {}, {}}, RevokedNodes: []link.NodeID{1}}
+	datagram := wire.AppendNotice(wire.AppendHeader(nil, wire.Header{PacketNumber: 1}), &notice)
+	// The malformed chunk is counted on the connection's session.
+	teacher.HandleDatagram(now, 1, wire.AppendBody(datagram, wire.ChunkNotice, []byte{0xff}))
+	if teacher.Advance(now); network[1] {
+		t.Error("the revoked core is not closed")
+	}
+}

@@ -63,7 +63,7 @@ func (p *Participant) checkTicketIfDue(now timeline.Instant) {
 func (p *Participant) HandleTicketStatus(now timeline.Instant, isAccepted bool, revokedNodes []link.NodeID) {
 	c := &p.ticketChecker
 	p.networkDueAt = 0
-	p.routes.revokeCores(now, revokedNodes)
+	p.routes.revokeCores(revokedNodes)
 	if isAccepted || c.neededSince == 0 {
 		c.refusedSince = 0
 		return
