@@ -18,7 +18,7 @@ const (
 	minReclaimSize = 4 * floor.ChunkSize
 )
 
-// spaceReclaimer compacts the ranges of deleted files in the background. Pebble compacts only in response to writes, and a
+// spaceReclaimer compacts the ranges of deleted classes in the background. Pebble compacts only in response to writes, and a
 // cluster with full disks refuses the large ones.
 type spaceReclaimer struct {
 	ballast *ballast
@@ -28,15 +28,26 @@ type spaceReclaimer struct {
 
 	mutex     sync.Mutex
 	deletions []link.Mutation
+	// deletedParts holds the end key of each deleted class's part, which has its board until the next snapshot replaces it.
+	deletedParts map[string]bool
 }
 
 // addDeletions takes the committed mutations of one write. Calls must not overlap each other or stopCompactions.
 func (r *spaceReclaimer) addDeletions(database *pebble.DB, mutations []link.Mutation) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if r.deletedParts == nil {
+		r.deletedParts = make(map[string]bool)
+	}
 	for _, mutation := range mutations {
-		if mutation.End != nil && mutation.Key[0] == keyFile {
+		isFileRange := mutation.End != nil && mutation.Key[0] == keyFile
+		if isFileRange || r.deletedParts[string(mutation.End)] {
 			r.deletions = append(r.deletions, mutation)
+			delete(r.deletedParts, string(mutation.End))
+		}
+		// The range of a whole group has no class.
+		if isFileRange && len(mutation.Key) >= partKeySize {
+			r.deletedParts[string(newPartEndKey(floor.Group(mutation.Key[1]), floor.PartID(getKeyClass(mutation.Key))))] = true
 		}
 	}
 	if len(r.deletions) > 0 && r.cancel == nil {
