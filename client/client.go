@@ -178,11 +178,15 @@ func (c *Client) startParticipant() {
 	}
 }
 
+// runCallbacks returns at a nil callback, which follows the last one.
 func (c *Client) runCallbacks() {
 	defer close(c.callbackDone)
 	for c.session.Err() == nil {
 		select {
 		case callback := <-c.callbacks:
+			if callback == nil {
+				return
+			}
 			callback()
 		case <-c.session.Done():
 		}
@@ -202,8 +206,13 @@ func (c *Client) Close() {
 // Done returns a channel that is closed once the session has ended and its last callback has returned.
 func (c *Client) Done() <-chan struct{} { return c.callbackDone }
 
-// Err returns the reason why the session ended, or nil while it lasts.
-func (c *Client) Err() error { return context.Cause(c.session) }
+// Err returns the reason why the session ended, or nil while it lasts. From PhaseEnded until Close, it is ErrClassEnded.
+func (c *Client) Err() error {
+	if phase, _ := c.watchPhase(); phase == PhaseEnded && c.session.Err() == nil {
+		return ErrClassEnded
+	}
+	return context.Cause(c.session)
+}
 
 // GetIdentity returns the person that the token named.
 func (c *Client) GetIdentity() Identity {
