@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { browserTestOptions } from "./support/browser";
 import { CLEAN_LINK } from "./support/front";
 import { Fixture, type Person } from "./support/person";
@@ -106,6 +107,13 @@ test("pending actions", browserTestOptions, async (t) => {
     assert.match(await teacher.readText(".notice"), /before the servers confirmed this: Hide the question\./);
   });
 
+  await t.test("the next page names a quiz whose opening had no answer", async () => {
+    teacher.front.setMediaPaused(true);
+    await teacher.openQuiz();
+    await teacher.reloadAndJoin();
+    assert.match(await teacher.readText(".notice"), /before the servers confirmed this: Open quiz\./);
+  });
+
   await t.test("the close of a quiz that has been discarded is refused", async () => {
     await teacher.openQuiz();
     await moderator.click("#tab-quiz");
@@ -126,6 +134,21 @@ test("pending actions", browserTestOptions, async (t) => {
     asker.front.setMediaPaused(false);
     await asker.waitUntilText("#quiz .quiz-state", /The correct answer is A/);
     assert.match(await asker.readText("#quiz .quiz-state"), /^Your answer did not arrive in time/);
+  });
+
+  await t.test("another student on that device is not told of a late answer", async () => {
+    const joinAs = async (user: string) => {
+      const token = fixture.cluster.issueToken("student", user, user, fixture.className);
+      await asker.page.goto("about:blank");
+      await asker.page.goto(`${asker.front.origin}/#token=${token}`);
+      await asker.joinClass();
+    };
+    await joinAs("sibling");
+    await sleep(1000);
+    const state = await asker.readText("#quiz .quiz-state");
+    await joinAs("asker");
+    await asker.waitUntilText("#quiz .quiz-state", /^Your answer did not arrive in time/);
+    assert.equal(state, "");
   });
 
   await t.test("the invitation of a student who has been removed is refused", async () => {

@@ -4,6 +4,9 @@ import type { Session, SessionEvent } from "../lib";
 import type { ClassStorage } from "./class-storage";
 import { describeRefusal } from "./errors";
 
+/** A longer time between two statuses means that the page was frozen, and may have missed a lost connection. */
+const MAX_STATUS_INTERVAL_MS = 5000;
+
 export class OwnHand {
   isRaised = false;
   isPending = false;
@@ -16,6 +19,7 @@ export class OwnHand {
   #isStale = true;
   #isReading = false;
   #isUnreachable = false;
+  #lastStatusMs = Infinity;
 
   constructor(session: Session, storage: ClassStorage, handleChange: () => void) {
     this.#session = session;
@@ -49,7 +53,14 @@ export class OwnHand {
     // Floor control lowers the hand of a student who stays disconnected.
     const hasReconnected = event.type === "lifecycle" && this.#isUnreachable && event.state !== "unreachable";
     if (event.type === "lifecycle") this.#isUnreachable = event.state === "unreachable";
-    if (hasReconnected || event.type === "snapshot" || (event.type === "event" && event.kind === "handsLowered")) {
+    const hasResumed = event.type === "status" && Date.now() - this.#lastStatusMs > MAX_STATUS_INTERVAL_MS;
+    if (event.type === "status") this.#lastStatusMs = Date.now();
+    if (
+      hasReconnected ||
+      hasResumed ||
+      event.type === "snapshot" ||
+      (event.type === "event" && event.kind === "handsLowered")
+    ) {
       this.#isStale ||= this.isRaised || this.isPending;
       this.#generation++;
     } else if (event.type === "status" && this.#isStale && !this.isPending && !this.#isReading) {

@@ -57,7 +57,7 @@ class QuizCard {
   async #sendAnswer(): Promise<void> {
     if (this.#session === undefined || this.#isSending) return;
     this.#isSending = this.hasSentAnswer = true;
-    storeValue("answeredQuiz", { classId: this.#session.classId, quizId: this.view.quiz.id });
+    storeValue("answeredQuiz", { classId: this.#session.classId, user: this.#session.user, quizId: this.view.quiz.id });
     this.render();
     const request = { kind: "answerQuiz", quiz: this.view.quiz.id, choice: this.view.choice } as const;
     this.#refusal = await describeRefusal(this.#session.submitRequest(request).then(this.#showRecorded));
@@ -115,7 +115,8 @@ export function showQuizzes(container: HTMLElement, session?: Session): (event: 
     }
     if (event.type !== "quiz") return;
     const answered = loadValue("answeredQuiz");
-    const awaitsResult = answered?.quizId === event.id && answered.classId === session?.classId;
+    const awaitsResult =
+      answered?.quizId === event.id && answered.classId === session?.classId && answered.user === session.user;
     if (event.id !== card?.view.quiz.id) {
       card?.element.remove();
       // Of those who join after the result, only a student who answered has a use for it.

@@ -2,6 +2,7 @@
 
 import type { Session } from "../lib";
 import { MAX_OPTION_COUNT, MAX_QUIZ_SIZE, MIN_OPTION_COUNT } from "../shared/generated";
+import type { ActionLog } from "./action-log";
 import { createButton, createElement, createIconButton, setText } from "./dom";
 import { describeRefusal } from "./errors";
 import { getOptionLetter } from "./quiz-view";
@@ -14,6 +15,7 @@ const DEFAULT_DURATION_S = 60;
 export class QuizEditor {
   readonly dialog: HTMLDialogElement;
   readonly #session: Session;
+  readonly #log: ActionLog;
   readonly #text = createElement("textarea", { rows: "2", dir: "auto", placeholder: getString("quiz.defaultText") });
   readonly #duration = createElement("select");
   readonly #errorText = createElement("p", { class: "error", role: "alert" });
@@ -31,7 +33,8 @@ export class QuizEditor {
   });
   #optionCount = DEFAULT_OPTION_COUNT;
 
-  constructor(session: Session) {
+  constructor(session: Session, log: ActionLog) {
+    this.#log = log;
     this.#session = session;
     for (const seconds of DURATIONS_S) {
       const isDefault = seconds === DEFAULT_DURATION_S;
@@ -100,7 +103,10 @@ export class QuizEditor {
     setText(this.#errorText, "");
     this.#openButton.setAttribute("aria-busy", "true");
     const request = { kind: "openQuiz", text, options, correct, durationMs: Number(this.#duration.value) } as const;
-    const refusal = await describeRefusal(this.#session.submitRequest(request));
+    const answerPromise = this.#session.submitRequest(request);
+    // The request outlives the dialog, which Cancel only closes.
+    void this.#log.trackRequest(getString("quiz.open"), answerPromise);
+    const refusal = await describeRefusal(answerPromise);
     this.#openButton.removeAttribute("aria-busy");
     if (refusal !== undefined) return setText(this.#errorText, refusal);
     this.dialog.close();

@@ -29,7 +29,7 @@ export class QuizPanel {
   constructor(session: Session, log: ActionLog, dialogParent: HTMLElement) {
     this.#session = session;
     this.#log = log;
-    const editor = new QuizEditor(session);
+    const editor = new QuizEditor(session, log);
     if (session.role === "teacher") dialogParent.append(editor.dialog);
     this.#newButton = createButton("small", getString("quiz.new"), () => editor.dialog.showModal(), "plus");
     this.#closeButton = createButton("small", getString("quiz.close"), () => this.#closeQuiz());

@@ -14,7 +14,7 @@ interface StoredValues {
   microphone: DeviceChoice;
   camera: DeviceChoice;
   /** The quiz that the student has answered, until its result has been shown. */
-  answeredQuiz: { classId: number; quizId: number };
+  answeredQuiz: { classId: number; user: string; quizId: number };
   /** By the class's ID and the teacher's. Earlier versions wrote these, without the sequences that a replay needs. */
   [key: `pendingOperations/${string}`]: BoardOperation[];
   /** The classes that a teacher or moderator has joined with each link, oldest first. */
