@@ -255,6 +255,8 @@ type ReleaseReason = class.ReleaseReason
 //	    Width  uint8
 //	    Slide  Slide
 //	    Points []Point
+//	    // ExtendsSweep joins an erase to the page's newest undo step, if that is an erase too.
+//	    ExtendsSweep bool
 //	}
 type BoardOperation = class.BoardOperation
 
@@ -517,7 +519,7 @@ type SlideID = class.SlideID
 type ClassState = participant.ClassState
 
 // Board is the whiteboard. The zero value is empty and shows page 0. The cost of an operation does
-// not depend on the number of strokes.
+// not depend on the number of strokes that it leaves unchanged.
 //
 //	type Board struct {
 //	    CurrentPage uint16

@@ -231,3 +231,8 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [The page rounded a numeric user ID](numeric-user-id-in-the-page.md)
 - [People ignored a search's text after 20 characters](people-search-truncated.md)
 - [An earlier device lowered an acknowledged hand](hand-from-an-earlier-device.md)
+- [A tab that had been frozen showed a lowered hand as raised](hand-after-a-frozen-tab.md)
+- [One delayed answer could discard a backlog of strokes](board-queue-exceeds-the-window.md)
+- [A second student on a device was told of a late answer](quiz-result-of-another-student.md)
+- [An unanswered Open quiz was not shown as pending](unanswered-quiz-opening.md)
+- [The Go client's `Done` stayed open after the class](go-client-done-after-the-end.md)

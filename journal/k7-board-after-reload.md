@@ -22,11 +22,14 @@ a gesture's undo records in memory, without the board's limit of 100, and withou
 **Rejected.** Treating any other teacher session as intervening would discard the strokes after two reloads in one outage. Taking the sequence
 from the worker leaves a moment in which a request is sent and not stored, so the main thread predicts it.
 
-**Open.** Only the browser that made a sweep knows its strokes. In another, Undo restores them one at a time, and at most 100, because the board frees older
-ones. A fix needs gestures in the replicated board and in its page images, which was not attempted.
+**Sweeps in the board.** At first only the browser that made a sweep knew its strokes, and only on the last four edited pages, as a later model-run
+test of the pages showed. Elsewhere Undo restored them one at a time, and at most 100. Storing more pages' sweeps worked, but only moved the limit, and was dropped.
+Now an erase with `ExtendsSweep` joins the page's newest undo step, so a sweep is one step for every client. Older logs cannot hold its kind, 130, and replay as before.
+The page still draws a stroke again if it was erased behind a pending undo whose effect it did not know.
 
-**Cost.** One request kind, one field in a class's part, and one round trip before a reloaded page's first stroke leaves. The gestures of only
-the last four edited pages survive a reload, in the same browser. Elsewhere Undo reverts one record at a time, up to 100.
+**Cost.** One request kind, one field in a class's part, and one round trip before a reloaded page's first stroke leaves. One kind of operation and
+of undo record, on the wire and in disk format 6. Undoing a sweep redraws the page.
 
 **Tests.** `web/test/board-outage.test.ts` has the six cases. `web/test/board-recovery.test.ts` runs random orders of gestures, commits,
 answers and crashes against a model. `internal/floor/close_session_test.go` covers the request.
+`TestSweepIsOneUndoStep` and `TestUndoOfASweepEmitsAllOfItsStrokes` cover sweeps. Two expected values of the model's tests changed, because a sweep is one record.

@@ -9,6 +9,6 @@
 **Fix.** The stored queue names the last sequence of each of its sessions. If `CloseSession` returns a later one, the record is obsolete,
 as after another device's change. That also keeps stored operations from being sent twice.
 
-**Cost.** One write of the storage for each request. After such a crash, Undo reverts one record at a time, as in another browser (K7).
+**Cost.** One write of the storage for each request.
 
 **Test.** "a crash that loses the newest writes…" in `web/test/board-recovery.test.ts`.

@@ -148,13 +148,14 @@ func handleTicketStatus(now float64, isAccepted bool, size uint32) {
 // setBoardOperation begins the board operation of the next submit.
 //
 //go:wasmexport setBoardOperation
-func setBoardOperation(page uint32, strokeID uint64, color, width uint32, kind string) {
+func setBoardOperation(page uint32, strokeID uint64, color, width uint32, extendsSweep bool, kind string) {
 	boardOperation = class.BoardOperation{
-		Kind:     view.FindValue[class.BoardOperationKind](view.BoardOperationNames, kind),
-		Page:     uint16(page),
-		StrokeID: strokeID,
-		Color:    color,
-		Width:    uint8(width),
+		Kind:         view.FindValue[class.BoardOperationKind](view.BoardOperationNames, kind),
+		Page:         uint16(page),
+		StrokeID:     strokeID,
+		Color:        color,
+		Width:        uint8(width),
+		ExtendsSweep: extendsSweep,
 	}
 }
 

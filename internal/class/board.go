@@ -54,6 +54,8 @@ type undoRecord struct {
 	kind     BoardOperationKind
 	strokeID uint64
 	layer    *layer
+	// sweptIDs are the strokes that were erased after strokeID with ExtendsSweep.
+	sweptIDs []uint64
 }
 
 type page struct {
@@ -66,7 +68,7 @@ type page struct {
 }
 
 // Board is the whiteboard. The zero value is empty and shows page 0. The cost of an operation does
-// not depend on the number of strokes.
+// not depend on the number of strokes that it leaves unchanged.
 type Board struct {
 	CurrentPage uint16
 
@@ -157,9 +159,7 @@ func (b *Board) Apply(operation *BoardOperation) {
 	case BoardDraw:
 		b.drawStroke(target, operation)
 	case BoardErase:
-		if target.current.setErased(operation.StrokeID, true) {
-			b.pushRecord(target, BoardErase, operation.StrokeID)
-		}
+		b.eraseStroke(target, operation)
 	case BoardUndo:
 		b.revertRecord(target)
 	case BoardClear:
@@ -218,6 +218,17 @@ func (b *Board) drawStroke(target *page, operation *BoardOperation) {
 	}
 }
 
+func (b *Board) eraseStroke(target *page, operation *BoardOperation) {
+	if !target.current.setErased(operation.StrokeID, true) {
+		return
+	}
+	if last := len(target.history) - 1; operation.ExtendsSweep && last >= 0 && target.history[last].kind == BoardErase {
+		target.history[last].sweptIDs = append(target.history[last].sweptIDs, operation.StrokeID)
+		return
+	}
+	b.pushRecord(target, BoardErase, operation.StrokeID)
+}
+
 func (b *Board) pushRecord(target *page, kind BoardOperationKind, strokeID uint64) {
 	if len(target.history) == MaxUndoDepth {
 		b.discardOldestRecord(target)
@@ -231,6 +242,9 @@ func (b *Board) discardOldestRecord(target *page) {
 	target.history = slices.Delete(target.history, 0, 1)
 	if record.kind == BoardErase {
 		b.size -= record.layer.removeStroke(record.strokeID)
+	}
+	for _, id := range record.sweptIDs {
+		b.size -= record.layer.removeStroke(id)
 	}
 	if record.kind == BoardClear {
 		b.size -= record.layer.size
@@ -249,6 +263,9 @@ func (b *Board) revertRecord(target *page) {
 		b.size -= record.layer.removeStroke(record.strokeID)
 	case BoardErase:
 		record.layer.setErased(record.strokeID, false)
+		for _, id := range record.sweptIDs {
+			record.layer.setErased(id, false)
+		}
 	case BoardClear:
 		b.size -= target.current.size
 		target.current = record.layer

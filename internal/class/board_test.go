@@ -73,6 +73,40 @@ func TestUndoDepthIsBounded(t *testing.T) {
 	}
 }
 
+func TestSweepIsOneUndoStep(t *testing.T) {
+	const strokeCount = MaxUndoDepth + 20
+	for laterCount, expectedCount := range map[int]int{0: strokeCount - 1, MaxUndoDepth - 1: strokeCount - 1, MaxUndoDepth: 0} {
+		var state State
+		applyEncoded := func(operation BoardOperation) {
+			event, err := DecodeEvent(AppendEvent(nil, &Event{Index: state.Index + 1, Stamp: 5, Kind: EventBoard, Board: operation}))
+			if err != nil {
+				t.Fatal(err)
+			}
+			state.Apply(&event)
+			size := state.Board.size
+			if state, err = DecodeState(AppendState(nil, &state)); err != nil || state.Board.size != size {
+				t.Fatalf("decoded size is %d, expected %d: %v", state.Board.size, size, err)
+			}
+		}
+		for id := range uint64(strokeCount) {
+			applyEncoded(newDraw(0, id, 1))
+		}
+		// Stroke 0 finds no sweep to extend, and stroke 1 starts another.
+		for id := range uint64(strokeCount) {
+			applyEncoded(BoardOperation{Kind: BoardErase, StrokeID: id, ExtendsSweep: id != 1})
+		}
+		for index := range laterCount {
+			applyEncoded(newDraw(0, uint64(strokeCount+index), 1))
+		}
+		for range laterCount + 1 {
+			applyEncoded(BoardOperation{Kind: BoardUndo})
+		}
+		if count := len(listStrokeIDs(&state.Board, 0)); count != expectedCount || count == 0 && state.Board.size != 0 {
+			t.Errorf("laterCount %d: %d strokes of size %d remain, expected %d", laterCount, count, state.Board.size, expectedCount)
+		}
+	}
+}
+
 func TestFullBoardAcceptsDrawsAfterErase(t *testing.T) {
 	var board Board
 	draw := newDraw(0, 0, MaxOperationPointCount)

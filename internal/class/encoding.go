@@ -269,9 +269,15 @@ func DecodeAnswer(data []byte) (Answer, error) {
 	return answer, nil
 }
 
+// encodedSweep stands for BoardErase in an operation with ExtendsSweep, and in an undo record of several strokes.
+const encodedSweep = BoardErase | 0x80
+
 func appendOperation(dst []byte, operation *BoardOperation) []byte {
-	dst = append(dst, byte(operation.Kind))
-	dst = codec.AppendUint(dst, operation.Page)
+	kind := operation.Kind
+	if kind == BoardErase && operation.ExtendsSweep {
+		kind = encodedSweep
+	}
+	dst = codec.AppendUint(append(dst, byte(kind)), operation.Page)
 	if operation.Kind == BoardErase {
 		dst = codec.AppendUint(dst, operation.StrokeID)
 	}
@@ -286,6 +292,9 @@ func appendOperation(dst []byte, operation *BoardOperation) []byte {
 
 func readOperation(reader *codec.Reader) BoardOperation {
 	operation := BoardOperation{Kind: BoardOperationKind(reader.ReadByteValue()), Page: uint16(reader.ReadUint(math.MaxUint16))}
+	if operation.Kind == encodedSweep {
+		operation.Kind, operation.ExtendsSweep = BoardErase, true
+	}
 	if operation.Kind == BoardErase {
 		operation.StrokeID = reader.ReadUint(math.MaxUint64)
 	}

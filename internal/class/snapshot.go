@@ -187,11 +187,16 @@ func appendPage(dst []byte, source *page) []byte {
 	}
 	for i := len(source.history) - 1; i >= 0; i-- {
 		record := source.history[i]
-		dst = append(dst, byte(record.kind))
-		if record.kind == BoardClear {
-			dst = appendLayer(dst, record.layer)
-		} else {
-			dst = codec.AppendUint(dst, record.strokeID)
+		switch {
+		case record.kind == BoardClear:
+			dst = appendLayer(append(dst, byte(record.kind)), record.layer)
+		case len(record.sweptIDs) == 0:
+			dst = codec.AppendUint(append(dst, byte(record.kind)), record.strokeID)
+		default:
+			dst = codec.AppendUint(codec.AppendUint(append(dst, byte(encodedSweep)), record.strokeID), len(record.sweptIDs))
+			for _, id := range record.sweptIDs {
+				dst = codec.AppendUint(dst, id)
+			}
 		}
 	}
 	return dst
@@ -212,6 +217,11 @@ func (b *Board) readPage(reader *codec.Reader) {
 		switch record.kind {
 		case BoardClear:
 			recordLayer = b.readLayer(reader)
+		case encodedSweep:
+			record.kind, record.strokeID = BoardErase, reader.ReadUint(math.MaxUint64)
+			for range readCount(reader, 1) {
+				record.sweptIDs = append(record.sweptIDs, reader.ReadUint(math.MaxUint64))
+			}
 		case BoardDraw, BoardErase:
 			record.strokeID = reader.ReadUint(math.MaxUint64)
 		default:

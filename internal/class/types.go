@@ -143,6 +143,8 @@ type BoardOperation struct {
 	Width  uint8
 	Slide  Slide
 	Points []Point
+	// ExtendsSweep joins an erase to the page's newest undo step, if that is an erase too.
+	ExtendsSweep bool
 }
 
 // RequestKind discriminates Request.

@@ -10,9 +10,9 @@ import (
 func (m *Model) applyBoardEvent(event *class.Event) {
 	board, operation := &m.State.Board, &event.Board
 	page, previousPageCount, fits := board.CurrentPage, board.GetPageCount(), board.HasCapacity(operation)
-	targetKind, strokeID := operation.Kind, operation.StrokeID
+	targetKind, strokeID, restoresSweep := operation.Kind, operation.StrokeID, false
 	if operation.Kind == class.BoardUndo {
-		targetKind, strokeID = class.GetUndoTarget(board, operation.Page)
+		targetKind, strokeID, restoresSweep = class.GetUndoTarget(board, operation.Page)
 	}
 	previousStroke := board.FindVisibleStroke(page, strokeID)
 	m.applyAndAnnounceEvent(event)
@@ -22,7 +22,7 @@ func (m *Model) applyBoardEvent(event *class.Event) {
 		// The shown page and the page count are unchanged.
 	case operation.Kind == class.BoardDraw && operation.Page == page:
 		m.emitDraw(operation)
-	case board.CurrentPage != page || (targetKind == class.BoardClear && operation.Page == page):
+	case board.CurrentPage != page || ((targetKind == class.BoardClear || restoresSweep) && operation.Page == page):
 		m.emitBoard()
 	default:
 		m.emitBoardChange(previousStroke, board.FindVisibleStroke(page, strokeID))

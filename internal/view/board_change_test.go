@@ -103,3 +103,21 @@ func TestChangesYieldThePageThatAJoinerGets(t *testing.T) {
 		}
 	}
 }
+
+func TestUndoOfASweepEmitsAllOfItsStrokes(t *testing.T) {
+	var shown shownPage
+	model := &Model{Emit: func(event []byte) {
+		if err := json.Unmarshal(event, &shown); err != nil {
+			t.Fatal(err)
+		}
+	}}
+	for _, kind := range []class.BoardOperationKind{class.BoardDraw, class.BoardErase} {
+		for id := range uint64(3) {
+			applyOperation(model, class.BoardOperation{Kind: kind, StrokeID: id, Points: make([]class.Point, 1), ExtendsSweep: true})
+		}
+	}
+	shown = shownPage{}
+	if applyOperation(model, class.BoardOperation{Kind: class.BoardUndo}); len(shown.Strokes) != 3 {
+		t.Errorf("the undo emitted %d strokes, expected 3", len(shown.Strokes))
+	}
+}

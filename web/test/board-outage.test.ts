@@ -182,7 +182,7 @@ test("the board", browserTestOptions, async (t) => {
     },
   );
 
-  await testInNewClass("one undo restores a sweep over 120 strokes, after a reload", async (teacher, student) => {
+  await testInNewClass("one undo restores a sweep over 120 strokes, in any browser", async (teacher, student) => {
     const strokeCount = 120;
     const { x, y, width, height } = (await teacher.page.locator("#board").boundingBox()) as DOMRect;
     for (let index = 0; index < strokeCount; index++)
@@ -191,6 +191,13 @@ test("the board", browserTestOptions, async (t) => {
     await eraseLetters(teacher, "A", "G");
     await student.waitUntilStrokeCount(0);
     await teacher.reloadAndJoin();
+    await teacher.clickButton("Undo");
+    await student.waitUntilStrokeCount(strokeCount);
+    await eraseLetters(teacher, "A", "G");
+    await student.waitUntilStrokeCount(0);
+    await teacher.page.reload();
+    await teacher.page.evaluate(() => localStorage.clear());
+    await teacher.joinClass();
     await teacher.clickButton("Undo");
     await student.waitUntilStrokeCount(strokeCount);
   });

@@ -8,7 +8,6 @@ import { BoardHistory, createStrokeId } from "../src/page/board-history";
 import { BoardQueue } from "../src/page/board-queue";
 import { ClassStorage } from "../src/page/class-storage";
 import { MAX_REQUEST_WINDOW, MAX_UNDO_DEPTH } from "../src/shared/generated";
-import { expectFailure } from "./support/known-bug";
 
 function resetStorage(maxValueLength = Infinity): void {
   const localStorage: Record<string, string> = Object.create({
@@ -27,8 +26,8 @@ class FloorModel {
   strokes: Stroke[] = [];
   index = 0;
   sessionCount = 0;
-  /** The page before each revertible operation. */
-  #records: Stroke[][] = [];
+  /** The page before each undo step. */
+  #records: { previous: Stroke[]; kind: string }[] = [];
   #boardSession = 0;
   readonly #lastSequences = new Map<number, number>();
   readonly #closedSessions = new Set<number>();
@@ -59,8 +58,11 @@ class FloorModel {
     if (operation.kind === "draw") this.strokes = [...previous, operation.stroke];
     if (operation.kind === "erase") this.strokes = previous.filter(({ id }) => id !== operation.strokeId);
     if (operation.kind === "clear") this.strokes = [];
-    if (this.strokes.length !== previous.length) this.#records = [...this.#records, previous].slice(-MAX_UNDO_DEPTH);
-    if (operation.kind === "undo") this.strokes = this.#records.pop() ?? previous;
+    const { kind } = operation;
+    const extendsRecord = kind === "erase" && operation.extendsSweep && this.#records.at(-1)?.kind === kind;
+    if (this.strokes.length !== previous.length && !extendsRecord)
+      this.#records = [...this.#records, { previous, kind }].slice(-MAX_UNDO_DEPTH);
+    if (operation.kind === "undo") this.strokes = this.#records.pop()?.previous ?? previous;
   }
 }
 
@@ -203,7 +205,7 @@ test("any order of gestures, commits, answers and crashes gives the board of the
   }
 });
 
-test("an undo restores a whole sweep, whichever of its records the board has discarded", async () => {
+test("an undo restores a whole sweep of any size, as the oldest step too", async () => {
   for (const [erasedCount, laterCount] of [
     [3, 0],
     [100, 0],
@@ -220,7 +222,7 @@ test("an undo restores a whole sweep, whichever of its records the board has dis
     const reloaded = new PageModel(floor);
     for (let count = 0; count <= laterCount; count++) reloaded.history.undoGesture(0);
     // The board has no earlier record, so a further undo must change nothing.
-    if (erasedCount + laterCount >= MAX_UNDO_DEPTH) reloaded.history.undoGesture(0);
+    if (1 + laterCount >= MAX_UNDO_DEPTH) reloaded.history.undoGesture(0);
     await reloaded.saveChanges();
     assert.deepEqual(floor.listLabels(), listIntegers(erasedCount), `${erasedCount} erased, ${laterCount} later`);
   }
@@ -231,6 +233,39 @@ test("an outage loses no operation beyond the session's request window", async (
   page.drawStrokes(...listIntegers(MAX_REQUEST_WINDOW + 100));
   await page.saveChanges();
   assert.equal(floor.strokes.length, MAX_REQUEST_WINDOW + 100);
+});
+
+test("one delayed answer does not overflow the session's request window", async () => {
+  resetStorage();
+  let lastSequence = 0;
+  const session = {
+    id: "1",
+    getNextSequence: () => lastSequence + 1,
+    submitRequest: () =>
+      new Promise<Answer>((resolve) => {
+        if (++lastSequence > 1) resolve({ outcome: "accepted", index: lastSequence } as Answer);
+      }),
+  };
+  const storage = new ClassStorage({ id: "1", classId: 1, logEpoch: 0, role: "teacher", user: "teacher" });
+  const queue = new BoardQueue(session, storage, { handleChange() {}, handleResult() {}, handleObsoleteBoard() {} });
+  for (const page of listIntegers(MAX_REQUEST_WINDOW + 100)) queue.addOperation({ kind: "showPage", page: page % 2 });
+  await runPendingTasks();
+  assert.equal(lastSequence, MAX_REQUEST_WINDOW / 2);
+});
+
+test("an undo restores a whole sweep after changes of many other pages and a reload", async () => {
+  const [floor, page] = startClass();
+  page.drawStrokes(...listIntegers(120));
+  page.eraseStrokes(() => true);
+  await page.saveChanges();
+  // The model has one page, so the operations for the others are not sent.
+  page.queue.addOperation = () => {};
+  for (const otherPage of listIntegers(30, 1))
+    page.history.startStroke(otherPage, { id: createStrokeId(), color: 0, width: 4, points: [[0, 0, 0]] });
+  const reloaded = new PageModel(floor);
+  reloaded.history.undoGesture(0);
+  await reloaded.saveChanges();
+  assert.deepEqual(floor.listLabels(), listIntegers(120));
 });
 
 test("after another session's change, neither the stored operations nor the stored gestures are used", async () => {
@@ -244,7 +279,7 @@ test("after another session's change, neither the stored operations nor the stor
   const returned = new PageModel(floor);
   returned.history.undoGesture(0);
   await returned.saveChanges();
-  assert.deepEqual([floor.listLabels(), returned.discardedCount], [[1, 2, 3, 4], 4]);
+  assert.deepEqual([floor.listLabels(), returned.discardedCount], [[1, 2, 3, 4], 3]);
 });
 
 test("the undo of a sweep over a stroke that a pending undo removes takes no other stroke", async () => {
@@ -389,5 +424,5 @@ test("another browser's undo restores a whole sweep", async () => {
   const other = new PageModel(floor);
   other.history.undoGesture(0);
   await other.saveChanges();
-  await expectFailure("K7", () => assert.deepEqual(floor.listLabels(), labels));
+  assert.deepEqual(floor.listLabels(), labels);
 });

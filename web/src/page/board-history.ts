@@ -1,6 +1,6 @@
 /**
  * Turns the teacher's gestures into operations, and reverts each gesture as a whole. The class's board keeps one undo record
- * for each new stroke, erased stroke and clear, and only a page's newest MAX_UNDO_DEPTH. This history mirrors those records.
+ * for each new stroke, sweep and clear, and only a page's newest MAX_UNDO_DEPTH. This history mirrors those records.
  */
 
 import type { Stroke } from "../lib";
@@ -8,7 +8,7 @@ import { MAX_OPERATION_POINT_COUNT, MAX_UNDO_DEPTH } from "../shared/generated";
 import type { BoardQueue, UndoEffect } from "./board-queue";
 import type { ClassStorage } from "./class-storage";
 
-/** Bounds the stored erased strokes. On the pages that were edited before these, a reloaded page reverts one record at a time. */
+/** Bounds the stored erased strokes. On the pages that were edited before these, a reloaded page cannot predict an undo. */
 const MAX_STORED_PAGE_COUNT = 4;
 
 interface Gesture {
@@ -98,10 +98,12 @@ export class BoardHistory {
     for (const stroke of erased) {
       this.#sweep.erasedStrokes.push(structuredClone(stroke));
       // The erasure of a stroke that is already gone leaves no record, so an undo for it would revert something else.
-      if (!uncertainIds.has(stroke.id))
-        this.#addRecord(page, this.#sweep, { removedIds: [], restoredIds: [stroke.id] });
-      else this.#sweep.records = [];
-      this.#queue.addOperation({ kind: "erase", page, strokeId: stroke.id });
+      const isUncertain = uncertainIds.has(stroke.id);
+      if (isUncertain) this.#sweep.records = [];
+      const [effect] = this.#sweep.records;
+      if (effect) effect.restoredIds.push(stroke.id);
+      else if (!isUncertain) this.#addRecord(page, this.#sweep, { removedIds: [], restoredIds: [stroke.id] });
+      this.#queue.addOperation({ kind: "erase", page, strokeId: stroke.id, extendsSweep: effect !== undefined });
     }
     this.#storePages();
   }
@@ -126,7 +128,7 @@ export class BoardHistory {
       erasedStrokes: [],
     };
     for (const effect of [...records].reverse()) this.#queue.addOperation({ kind: "undo", page }, effect ?? undefined);
-    const unrestored = erasedStrokes.slice(0, erasedStrokes.length - records.length);
+    const unrestored = erasedStrokes.slice(0, erasedStrokes.length - (records[0]?.restoredIds.length ?? 0));
     for (const stroke of unrestored) this.drawPoints(page, { ...stroke, id: createStrokeId() });
     // A further undo would take the drawn strokes away again.
     if (unrestored.length > 0) this.#pages.set(page, { gestures: [], isComplete: true });

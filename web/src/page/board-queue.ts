@@ -175,8 +175,11 @@ export class BoardQueue {
     // Answers can overtake each other. An entry that stayed without its successors would seem to be the last change.
     const firstUnapplied = this.entries.findIndex(({ index = Infinity }) => index > this.#appliedIndex);
     this.entries = firstUnapplied < 0 ? [] : this.entries.slice(firstUnapplied);
-    const window = this.listUnsavedEntries().slice(0, this.isRecovering() ? 0 : MAX_IN_FLIGHT_COUNT);
-    const unsent = window.filter(({ sequence }) => sequence === undefined);
+    const unsaved = this.listUnsavedEntries();
+    // The session's window spans all sequences from its oldest unanswered one.
+    const spanLength = this.#session.getNextSequence() - (unsaved[0]?.sequence ?? this.#session.getNextSequence());
+    const freeCount = this.isRecovering() ? 0 : Math.max(MAX_IN_FLIGHT_COUNT - spanLength, 0);
+    const unsent = unsaved.filter(({ sequence }) => sequence === undefined).slice(0, freeCount);
     for (const [offset, entry] of unsent.entries()) entry.sequence = this.#session.getNextSequence() + offset;
     this.#storeEntries(unsent.length);
     for (const entry of unsent) void this.#sendEntry(entry);

@@ -11,8 +11,12 @@ function cancelRevertedEntries(entries: readonly QueueEntry[]): QueueEntry[] {
       operation.page === page && ["draw", "erase", "clear"].includes(operation.kind);
     const reverted = kind === "undo" ? remaining.findLast(isRevertible)?.operation : undefined;
     if (reverted === undefined) remaining.push(entry);
-    else if (reverted.kind !== "draw") remaining = remaining.filter(({ operation }) => operation !== reverted);
-    else
+    else if (reverted.kind !== "draw") {
+      const firstIndex = remaining.findLastIndex(
+        (other) => isRevertible(other) && !(other.operation.kind === "erase" && other.operation.extendsSweep),
+      );
+      remaining = remaining.filter((other, index) => index < firstIndex || !isRevertible(other));
+    } else
       remaining = remaining.filter(
         ({ operation }) => operation.kind !== "draw" || operation.stroke.id !== reverted.stroke.id,
       );

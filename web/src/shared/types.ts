@@ -50,7 +50,8 @@ export interface Slide {
 export type BoardOperation = WithKinds<
   BoardOperationKind,
   | { kind: "draw"; page: number; stroke: Stroke }
-  | { kind: "erase"; page: number; strokeId: string }
+  /** `extendsSweep` joins it to the page's newest undo step, if that is an erase too. */
+  | { kind: "erase"; page: number; strokeId: string; extendsSweep?: boolean }
   | { kind: "undo" | "clear" | "showPage" | "deletePage"; page: number }
 >;
 

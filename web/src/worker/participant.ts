@@ -61,7 +61,14 @@ interface Exports {
   handleOpen(now: number, connectionId: number): void;
   handleDatagram(now: number, connectionId: number, size: number): void;
   handleClose(now: number, connectionId: number): void;
-  setBoardOperation(page: number, strokeId: bigint, color: number, width: number, ...kind: Span): void;
+  setBoardOperation(
+    page: number,
+    strokeId: bigint,
+    color: number,
+    width: number,
+    extendsSweep: boolean,
+    ...kind: Span
+  ): void;
   addPoint(x: number, y: number, pressure: number): void;
   setPromptFields(quiz: number, choice: number, question: number, durationMs: number, ...text: Span): void;
   addQuizOption(...text: Span): void;
@@ -205,6 +212,7 @@ export class Participant {
         parseId("stroke ID", operation.kind === "erase" ? operation.strokeId : (stroke?.id ?? "0")),
         checkRange("color", stroke?.color ?? 0, 0xffffff),
         checkRange("width", stroke?.width ?? 0, 0xff),
+        operation.kind === "erase" && operation.extendsSweep === true,
         ...this.#writeBytes(encoder.encode(operation.kind)),
       );
       for (const [x, y, pressure] of stroke?.points ?? []) {
