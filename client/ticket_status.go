@@ -13,6 +13,7 @@ const ticketStatusTimeout = 10 * time.Second
 // checkTicket implements participant.Config.CheckTicket.
 func (c *Client) checkTicket(joinTicket string) {
 	requester, request := c.participant.Participant, api.TicketStatusRequest{Ticket: c.rejoin.reply.Ticket, JoinTicket: joinTicket}
+	request.Session = c.rejoin.reply.Identity.Session
 	go func() {
 		ctx, cancel := context.WithTimeout(c.session, ticketStatusTimeout)
 		defer cancel()

@@ -29,7 +29,10 @@ restarted node knows those too. A client disconnects them, its primary included,
 **A client that got no notice of the key's replacement waited for ever,** as two independent, model-run tests found. It had been offline, or its last nodes had restarted.
 A node cannot sign its refusal of a ticket that it cannot open. So a client asks a gateway once its heartbeats have shown neither a quorum nor, for a viewer, a teacher for 3 s.
 A revoked node shows no quorum. A publisher also asks after any notice of a revocation, because a modified core can forge heartbeats. A refusal ends a session without heartbeats
-at once, and any other after 90 s, in which a routine rotation renews the ticket. The request has the join's ticket too, so a gateway that missed a rotation ends no session.
+at once, and any other after 90 s, in which a routine rotation renews the ticket.
+An independent, model-run test found a regression of that: a gateway that had missed `key add` ended sessions of the new key. Sending the join's ticket too had covered only earlier
+joins. A gateway now refuses only a key that it has had: it remembers that key, or it admitted the session before a restart. Otherwise the client asks the next
+(`TestGatewayRefusesOnlyATicketWhoseKeyItHasHad`).
 
 **Open.** Without a gateway the client still waits (`TestRevocationByRestartEndsASessionWithoutAGateway`). Ending it after a timeout would end every session in a long outage.
 

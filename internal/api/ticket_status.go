@@ -16,6 +16,8 @@ type TicketStatusRequest struct {
 	Ticket string `json:"ticket"`
 	// JoinTicket is that of the join reply. A gateway that has missed a key rotation can open only this one.
 	JoinTicket string `json:"join_ticket,omitempty"`
+	// Session ends with the ID of the gateway that issued JoinTicket.
+	Session uint64 `json:"session,string,omitempty"`
 }
 
 // TicketStatus is the reply to a TicketStatusRequest.

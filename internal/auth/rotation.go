@@ -2,7 +2,9 @@ package auth
 
 import (
 	"crypto/hmac"
+	"errors"
 	"slices"
+	"time"
 )
 
 // AcceptsTicketsOf reports whether s has the key with which other seals.
@@ -14,4 +16,23 @@ func (s *TicketSealer) AcceptsTicketsOf(other *TicketSealer) bool {
 // HasSealingKey reports whether the valid ticket sealed has the key with which s seals.
 func (s *TicketSealer) HasSealingKey(sealed string) bool {
 	return s.findKey(sealed).id == (*s.keys.Load())[0].id
+}
+
+func (s *TicketSealer) recordPreviousKeys(next *TicketSealer) {
+	if !slices.EqualFunc(*s.keys.Load(), *next.keys.Load(), func(a, b ticketKey) bool { return hmac.Equal(a.passwordKey, b.passwordKey) }) {
+		previous := &TicketSealer{}
+		previous.keys.Store(s.keys.Load())
+		previous.previous.Store(s.previous.Load())
+		s.previous.Store(previous)
+	}
+}
+
+// HasHadKeyOf reports whether s has or has had the key of sealed. Any other key may be newer than those of s.
+func (s *TicketSealer) HasHadKeyOf(sealed string) bool {
+	for ; s != nil; s = s.previous.Load() {
+		if _, err := s.Open(sealed, time.Time{}); !errors.Is(err, ErrTicketInvalid) {
+			return true
+		}
+	}
+	return false
 }

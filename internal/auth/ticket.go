@@ -74,6 +74,8 @@ type ticketHeader struct {
 // TicketSealer seals tickets with its first key and opens them with any. It is safe for concurrent use.
 type TicketSealer struct {
 	keys atomic.Pointer[[]ticketKey]
+	// previous has the keys from before their last change.
+	previous atomic.Pointer[TicketSealer]
 }
 
 type ticketKey struct {
@@ -123,7 +125,10 @@ func deriveTicketKey(key []byte) (ticketKey, error) {
 }
 
 // AdoptKeys replaces the keys of s with those of other.
-func (s *TicketSealer) AdoptKeys(other *TicketSealer) { s.keys.Store(other.keys.Load()) }
+func (s *TicketSealer) AdoptKeys(other *TicketSealer) {
+	s.recordPreviousKeys(other)
+	s.keys.Store(other.keys.Load())
+}
 
 // findKey returns the key that the first byte of sealed names, or else the sealing key, which cannot open it.
 func (s *TicketSealer) findKey(sealed string) *ticketKey {

@@ -300,6 +300,7 @@ components:
       properties:
         ticket: {type: string, description: The session's newest}
         join_ticket: {type: string, description: "That of the join, for a gateway that has missed a key rotation"}
+        session: {type: string, description: "That of the join. Any other gateway than the join's answers 503 if it has never had the ticket's key"}
     TicketStatus:
       type: object
       properties:

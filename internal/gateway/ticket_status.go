@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/link"
 )
 
 // getTicketStatus needs neither floor control nor a token, which may have expired since the join.
@@ -18,8 +19,17 @@ func (g *Gateway) getTicketStatus(_ context.Context, request api.TicketStatusReq
 		_, err := g.config.Tickets.Open(sealed, time.Now())
 		return err == nil
 	})
+	if !status.IsAccepted && !g.config.Tickets.HasHadKeyOf(request.Ticket) && !g.hasLostJoinKey(&request) {
+		return status, newError(http.StatusServiceUnavailable, api.CodeUnavailable,
+			"this gateway has never had the ticket's key, and may have missed a reload; ask another")
+	}
 	if g.config.GetRevokedNodes != nil {
 		status.RevokedNodes = g.config.GetRevokedNodes()
 	}
 	return status, nil
+}
+
+// hasLostJoinKey reports whether this gateway admitted the session, and has since restarted without that key.
+func (g *Gateway) hasLostJoinKey(request *api.TicketStatusRequest) bool {
+	return link.NodeID(request.Session) == g.config.Self.ID && !g.config.Tickets.HasHadKeyOf(request.JoinTicket)
 }

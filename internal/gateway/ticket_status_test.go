@@ -18,10 +18,27 @@ func TestTicketStatusAcceptsASessionWithEitherTicket(t *testing.T) {
 	foreign := sealTicket(requireValue(auth.NewTicketSealer(bytes.Repeat([]byte{1}, auth.TicketKeySize))), time.Hour)
 	for request, expected := range map[api.TicketStatusRequest]bool{
 		{Ticket: valid, JoinTicket: foreign}: true, {Ticket: foreign, JoinTicket: valid}: true,
-		{Ticket: foreign, JoinTicket: foreign}: false, {Ticket: expired}: false,
+		{Ticket: foreign, JoinTicket: foreign, Session: 1<<16 | uint64(f.config.Self.ID)}: false, {Ticket: expired}: false,
 	} {
 		if status := requireValue(api.GetTicketStatus(t.Context(), []*api.Client{f.api}, request)); status.IsAccepted != expected {
 			t.Errorf("for %+v, IsAccepted = %t, expected %t", request, status.IsAccepted, expected)
 		}
+	}
+}
+
+func TestGatewayRefusesOnlyATicketWhoseKeyItHasHad(t *testing.T) {
+	stale, current := newFixture(t), newFixture(t)
+	replaceKey := func(fill byte) {
+		current.config.Tickets.AdoptKeys(requireValue(auth.NewTicketSealer(bytes.Repeat([]byte{fill}, auth.TicketKeySize))))
+	}
+	replaceKey(1)
+	ticket := requireValue(current.config.Tickets.Seal(auth.Ticket{Expiry: time.Now().Add(time.Hour)}))
+	request := api.TicketStatusRequest{Ticket: ticket, JoinTicket: ticket}
+	for _, expected := range []bool{true, false} {
+		status, err := api.GetTicketStatus(t.Context(), []*api.Client{stale.api, current.api}, request)
+		if err != nil || status.IsAccepted != expected {
+			t.Errorf("IsAccepted = %t with error %v, expected %t", status.IsAccepted, err, expected)
+		}
+		replaceKey(2)
 	}
 }

@@ -134,7 +134,7 @@ export class Session {
     this.#handleEvent = options.handleEvent;
     this.#admission = admission;
     const joinTicket = this.getTicket();
-    this.#fetchTicketStatus = () => fetchTicketStatus(listGatewayUrls(gateways), this.getTicket(), joinTicket);
+    this.#fetchTicketStatus = () => fetchTicketStatus(listGatewayUrls(gateways), this.getTicket(), joinTicket, this.id);
     this.#worker = worker;
     this.#audio = audio;
     this.#carrier = new Carrier(worker, admission.certificate, audio.context, {

@@ -10,9 +10,10 @@ export async function fetchTicketStatus(
   gatewayUrls: readonly (string | URL)[],
   ticket: string,
   joinTicket: string,
+  session: string,
 ): Promise<{ isAccepted: boolean; revokedNodes: number[] }> {
   const headers = { "Content-Type": "application/json" };
-  const body = JSON.stringify({ ticket, join_ticket: joinTicket });
+  const body = JSON.stringify({ ticket, join_ticket: joinTicket, session });
   const askGateway = async (gatewayUrl: string | URL, signal: AbortSignal) => {
     const response = await fetch(getApiUrl(gatewayUrl, "/v1/ticket-status"), { method: "POST", headers, body, signal });
     await checkResponse(response);
