@@ -40,6 +40,31 @@ test("a WHEP session fetches the shown slide again after a failure", async (t) =
   assert.equal(fetchSlide.mock.callCount(), 2);
 });
 
+test("a WHEP session gets the shown slide once, although its prefetch and its first fetch stall", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  Object.assign(globalThis, { isSecureContext: true });
+  const replies: (() => void)[] = [];
+  t.mock.method(
+    globalThis,
+    "fetch",
+    () => new Promise((resolve) => replies.push(() => resolve(new Response("image")))),
+  );
+  const deliveredIds: number[] = [];
+  const loader = new SlideLoader("http://live/session", (id) => deliveredIds.push(id));
+  loader.handleAnnouncement({ type: "encryptedSlide", id: 3 });
+  loader.handleAnnouncement({ type: "slide", id: 3, key: btoa("k".repeat(16)) });
+  loader.setShownSlide(3);
+  for (let second = 0; second < 60; second++) {
+    if (second === 40) replies[2]?.();
+    await setImmediate();
+    t.mock.timers.tick(1000);
+  }
+  assert.deepEqual([deliveredIds, replies.length], [[3], 3]);
+  replies[1]?.();
+  for (let step = 0; step < 10; step++) await setImmediate();
+  assert.deepEqual(deliveredIds, [3]);
+});
+
 test("the page's own gateway is a fallback after another has answered the join", async (t) => {
   Object.defineProperty(globalThis, "location", { value: new URL("http://own"), configurable: true });
   t.mock.method(globalThis, "fetch", async (url: string | URL) => {

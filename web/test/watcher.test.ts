@@ -34,9 +34,11 @@ test("the WHEP page", browserTestOptions, async (t) => {
 
   const countPictures = () =>
     student.page.$eval("#teacher video", async (video: HTMLVideoElement) => {
-      const previousCount = video.getVideoPlaybackQuality().totalVideoFrames;
-      await new Promise((resolve) => setTimeout(resolve, 1000));
-      return video.getVideoPlaybackQuality().totalVideoFrames - previousCount;
+      const timeout = new Promise((resolve) => setTimeout(resolve, 1000));
+      let pictureCount = 0;
+      while (await Promise.race([timeout, new Promise((resolve) => video.requestVideoFrameCallback(resolve))]))
+        pictureCount++;
+      return pictureCount;
     });
 
   await t.test("gets strokes and video while a reverse proxy's connections stall", async () => {
@@ -79,4 +81,32 @@ test("the WHEP page", browserTestOptions, async (t) => {
     await student.waitUntilText("body", /has ended/);
     assert.deepEqual(fixture.errors, []);
   });
+});
+
+test("a WHEP page that has missed its class's end shows the next class's slides", browserTestOptions, async (t) => {
+  const fixture = await Fixture.start(t);
+  await fixture.createClass("physics");
+  const student = await fixture.openLobby("student", "watcher", { missingApis: ["VideoDecoder"] });
+  const token = fixture.cluster.issueToken("teacher", "teacher", "Teacher", "physics");
+  async function uploadSlide(width: number): Promise<void> {
+    const image = await student.page.screenshot({ clip: { x: 0, y: 0, width, height: 100 }, scale: "css" });
+    const request = { method: "PUT", headers: { Authorization: `Bearer ${token}` }, body: new Uint8Array(image) };
+    assert.ok((await fetch(`${fixture.cluster.gateway_url}/v1/classes/physics/pages/0/slide`, request)).ok);
+  }
+  const waitForSlide = (width: number) =>
+    student.page.waitForFunction(
+      (width) => document.querySelector<HTMLImageElement>("#slide img")?.naturalWidth === width,
+      width,
+    );
+  await uploadSlide(200);
+  const eventsRequest = student.page.waitForRequest(/\/events$/);
+  await student.click("#join");
+  await waitForSlide(200);
+  await student.page.route(/v1\/whep\?/, (route) => route.abort());
+  await fetch((await eventsRequest).url().replace("/events", ""), { method: "DELETE" });
+  await fixture.cluster.requestAsAdmin("DELETE", "/v1/classes/physics");
+  await fixture.createClass("physics");
+  await uploadSlide(300);
+  await student.page.unrouteAll();
+  await waitForSlide(300);
 });

@@ -4,6 +4,8 @@
 export type SlideAnnouncement = { type: "encryptedSlide"; id: number } | { type: "slide"; id: number; key: string };
 
 const RETRY_DELAY_MS = 2000;
+/** After this time a further attempt runs beside one that may have stalled. It doubles with each such attempt. */
+const STALL_TIMEOUT_MS = 10_000;
 
 async function decryptSlide(encrypted: ArrayBuffer, base64Key: string): Promise<Blob> {
   const keyBytes = Uint8Array.from(atob(base64Key), (character) => character.charCodeAt(0));
@@ -19,6 +21,8 @@ export class SlideLoader {
   readonly #encrypted = new Map<number, Promise<ArrayBuffer | undefined>>();
   /** Whether each slide has been delivered, or is still being loaded. */
   readonly #states = new Map<number, Promise<boolean>>();
+  readonly #deliveredIds = new Set<number>();
+  readonly #stallCounts = new Map<number, number>();
   /** Identifies the newest call of `setShownSlide`. */
   #generation = 0;
 
@@ -57,13 +61,25 @@ export class SlideLoader {
   loadSlide(id: number, key?: string): void {
     const deliverImage = async () => {
       const image = (await this.#takePrefetched(id, key)) ?? (await this.#fetchImage(id));
-      if (image !== undefined) this.#handleSlide(id, image);
-      return image !== undefined;
+      if (image === undefined || this.#deliveredIds.has(id)) return;
+      this.#deliveredIds.add(id);
+      this.#handleSlide(id, image);
     };
+    const runAttempt = () =>
+      new Promise<void>((resolve, reject) => {
+        const stallCount = this.#stallCounts.get(id) ?? 0;
+        const timer = setTimeout(() => {
+          this.#stallCounts.set(id, stallCount + 1);
+          resolve();
+        }, STALL_TIMEOUT_MS << stallCount);
+        void deliverImage()
+          .then(resolve, reject)
+          .finally(() => clearTimeout(timer));
+      }).then(() => this.#deliveredIds.has(id));
     const previous = this.#states.get(id) ?? Promise.resolve(false);
     this.#states.set(
       id,
-      previous.then((isDelivered) => isDelivered || deliverImage()).catch(() => false),
+      previous.then(() => this.#deliveredIds.has(id) || runAttempt()).catch(() => false),
     );
   }
 

@@ -87,7 +87,9 @@ export async function watchClass({ token, layer, handleEvent, ...gateways }: Wat
       close();
       handleEvent({ type: "disconnected" });
     };
-    const slides = new SlideLoader(resourceUrl, (id, image) => handleEvent({ type: "slide", id, image }));
+    const slides = new SlideLoader(resourceUrl, (id, image) => {
+      if (connection.signalingState !== "closed") handleEvent({ type: "slide", id, image });
+    });
     const board = new BoardTracker<ClassEvent>((event) => {
       if (connection.signalingState === "closed") return;
       if (event.type === "board") slides.setShownSlide(event.slide?.id);

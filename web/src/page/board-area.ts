@@ -65,6 +65,12 @@ export class BoardArea {
     this.#render();
   }
 
+  discardSlides(): void {
+    for (const image of this.#images.values()) URL.revokeObjectURL(image.src);
+    this.#images.clear();
+    this.#render();
+  }
+
   showPage(page: Page): void {
     const isTurn = page.page !== this.#page.page;
     this.#page = page;

@@ -101,6 +101,8 @@ export async function startWatching(lobby: Lobby): Promise<void> {
       watch?.close();
       watch = undefined;
       hasPage = false;
+      // A later class with the name, or a restored one, uses the same IDs for other slides.
+      room.boardArea.discardSlides();
     };
     // The gateway's events can arrive although its media cannot.
     let heldLifecycle: SessionEvent | undefined;
