@@ -107,6 +107,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [K38: pages dropped actions silently, or claimed what did not happen](k38-pages-say-what-happened.md)
 - [K43: the teacher's page hung if the class ended while it reconnected](k43-end-in-the-page.md)
 - [K42: a PDF that is damaged in part went unnoticed](k42-damaged-pdf.md)
+- [A PDF's slides lacked annotations, and figures after a gateway's death](pdf-missing-content.md)
 - [K53: the echo suppressor silenced a new speaker for half a minute](k53-echo-suppressor.md)
 - [The teacher's tools acted on a board that was not current](board-tools-on-a-stale-board.md)
 - [A browser stayed silent long after an outage](browser-dial-timeout.md)

@@ -104,6 +104,10 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	header.Set("Content-Type", contentType)
 	header.Set("Content-Security-Policy", header.Get("Content-Security-Policy")+contentSecurityPolicy)
 	header.Set("X-Content-Type-Options", "nosniff")
+	// A page whose own gateway has died takes the data files of PDF.js from another.
+	if strings.HasPrefix(name, "/pdf/") {
+		header.Set("Access-Control-Allow-Origin", "*")
+	}
 	header.Set("Vary", "Accept-Encoding")
 	// A gateway of another release must not store its content under this version's URL.
 	if version := r.URL.Query().Get("v"); len(version) == versionSize && strings.HasPrefix(h[name].etag, `"`+version) {

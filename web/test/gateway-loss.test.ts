@@ -5,6 +5,7 @@ import { browserTestOptions } from "./support/browser";
 import { startFront } from "./support/front";
 import { publishGatewayUrl } from "./support/gateways";
 import { Fixture, Person } from "./support/person";
+import { waitUntil } from "./support/process";
 
 test("a student in the lobby joins through another gateway when the page's own dies", browserTestOptions, async (t) => {
   const { cluster, browser } = await Fixture.start(t, []);
@@ -16,4 +17,10 @@ test("a student in the lobby joins through another gateway when the page's own d
   });
   front.stopAnswering();
   await new Person(page, front, "Zuhra").joinClass();
+});
+
+test("a browser without AudioDecoder has the Opus decoder before it joins", browserTestOptions, async (t) => {
+  const fixture = await Fixture.start(t);
+  const { front } = await fixture.openLobby("student", "zuhra", { missingApis: ["AudioDecoder"] });
+  await waitUntil("the page requests opus.js", () => front.paths.includes("/opus.js"));
 });

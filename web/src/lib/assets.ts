@@ -16,14 +16,21 @@ export function getAssetUrl(name: AssetName): URL {
   return new URL(`${name}?v=${ASSET_VERSIONS[name]}`, import.meta.url);
 }
 
-/** Downloads and compiles the WebAssembly client, once. Call it early to overlap that with the wait for a tap. */
-export function loadModule(): Promise<WebAssembly.Module> {
-  const fetchModule = () => fetch(getAssetUrl("classroom.wasm"), { signal: startTimeout(MODULE_TIMEOUT_MS).signal });
-  // With these in the browser's cache, a join needs nothing more from a gateway that has died meanwhile.
-  for (const name of modulePromise ? [] : (["worker.js", "worklet.js"] as const)) {
+/** Puts files in the browser's cache, so that their use needs nothing from a gateway that has died meanwhile. */
+export function prefetchAssets(...names: AssetName[]): void {
+  for (const name of names) {
     fetch(getAssetUrl(name))
       .then((response) => response.blob())
       .catch(() => {});
+  }
+}
+
+/** Downloads and compiles the WebAssembly client, once. Call it early to overlap that with the wait for a tap. */
+export function loadModule(): Promise<WebAssembly.Module> {
+  const fetchModule = () => fetch(getAssetUrl("classroom.wasm"), { signal: startTimeout(MODULE_TIMEOUT_MS).signal });
+  if (modulePromise === undefined) {
+    prefetchAssets("worker.js", "worklet.js");
+    if (!("AudioDecoder" in globalThis)) prefetchAssets("opus.js");
   }
   modulePromise ??= WebAssembly.compileStreaming(fetchModule()).catch((error) => {
     modulePromise = undefined;

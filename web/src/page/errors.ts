@@ -10,7 +10,8 @@ export function describeError(error: unknown): string {
     return getString(isStringKey(key) ? key : "error.unexpected");
   }
   // fetch rejects with a TypeError if the network fails.
-  const isNetworkFailure = error instanceof Error && ["TypeError", "TimeoutError", "AbortError"].includes(error.name);
+  const isNetworkFailure =
+    error instanceof Error && ["TypeError", "TimeoutError", "AbortError", "NetworkError"].includes(error.name);
   return getString(isNetworkFailure ? "error.network" : "error.unexpected");
 }
 

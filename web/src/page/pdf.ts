@@ -1,17 +1,27 @@
-/** Renders the pages of a PDF with PDF.js. It is a bundle of its own, which only a teacher who opens a PDF loads. */
+/** Renders the pages of a PDF with PDF.js. It is a bundle of its own, which only a teacher loads. */
 
 import { getDocument, PDFWorker } from "pdfjs-dist/legacy/build/pdf.mjs";
 import { getAssetUrl } from "../lib/assets";
+import { type Gateways, listGatewayUrls, selectGateway } from "../lib/gateways";
+import { getApiUrl } from "../lib/join";
 import type { DamageQuery } from "../shared/messages";
 import type { SlideSource } from "./slide-source";
 
 /** Rejects with an error whose name is "PasswordException" if the file needs a password. */
-export async function openPdf(file: Blob): Promise<SlideSource> {
-  const getDataUrl = (name: string) => new URL(`pdf/${name}/`, import.meta.url).href;
+export async function openPdf(file: Blob, gateways: Gateways): Promise<SlideSource> {
+  const gatewayUrl = await selectGateway(
+    { gatewayUrl: location.origin, fallbackGatewayUrls: listGatewayUrls(gateways) },
+    false,
+  );
+  const getDataUrl = (name: string) => getApiUrl(gatewayUrl, `/pdf/${name}/`).href;
   const data = await file.arrayBuffer();
   const port = new Worker(getAssetUrl("pdf-worker.js"), { type: "module" });
   const failure = new Promise<never>((_, reject) => {
     port.onerror = () => reject(new TypeError("pdf-worker.js failed to load"));
+  });
+  let failedUrl: string | undefined;
+  port.addEventListener("message", ({ data }) => {
+    failedUrl ??= data.failedUrl;
   });
   const task = getDocument({
     data,
@@ -34,9 +44,11 @@ export async function openPdf(file: Blob): Promise<SlideSource> {
       const page = await pdf.getPage(index + 1);
       const { width, height } = page.getViewport({ scale: 1 });
       const canvas = createCanvas(width, height, Infinity);
-      // The display intent waits for animation frames, which a hidden tab does not get.
-      await page.render({ canvas, viewport: page.getViewport({ scale: canvas.width / width }), intent: "print" })
-        .promise;
+      const rendering = page.render({ canvas, viewport: page.getViewport({ scale: canvas.width / width }) });
+      // A hidden tab gets no animation frames. The print intent needs none, but shows other annotations and layers than a viewer.
+      Object(rendering._internalRenderTask)._useRequestAnimationFrame = false;
+      await rendering.promise;
+      if (failedUrl !== undefined) throw new DOMException(`cannot fetch ${failedUrl}`, "NetworkError");
       page.cleanup();
       return canvas;
     },

@@ -1,6 +1,7 @@
 /** Turns the files that a teacher opens into one image for each page, sized for a phone's link. */
 
 import { getAssetUrl } from "../lib/assets";
+import type { Gateways } from "../lib/gateways";
 import { MAX_SLIDE_LENGTH } from "../shared/generated";
 import { getString } from "./strings";
 
@@ -66,7 +67,7 @@ async function openImage(file: Blob): Promise<SlideSource> {
 }
 
 /** Opens a PDF or an image, whatever its name says. Rejects with a SlideError. */
-export async function openSlideSource(file: File): Promise<SlideSource> {
+export async function openSlideSource(file: File, gateways: Gateways): Promise<SlideSource> {
   const { name } = file;
   if (file.size > MAX_FILE_MEBIBYTES * 2 ** 20) {
     const size = Math.ceil(file.size / 2 ** 20);
@@ -79,7 +80,7 @@ export async function openSlideSource(file: File): Promise<SlideSource> {
     });
   }
   const { openPdf }: typeof import("./pdf") = await import(getAssetUrl("pdf.js").href);
-  return openPdf(file).catch((error: Error) => {
+  return openPdf(file, gateways).catch((error: Error) => {
     // PDF.js reports the faults of a file as its own types.
     if (error instanceof TypeError) throw error;
     const key = error.name === "PasswordException" ? "slides.password" : "slides.damaged";

@@ -1,6 +1,8 @@
 /** The teacher's button that adds the pages of PDFs and images to the board, one at a time. */
 
 import { JoinError, type Session, type SessionEvent } from "../lib";
+import { prefetchAssets } from "../lib/assets";
+import type { Gateways } from "../lib/gateways";
 import { MAX_PAGE_COUNT } from "../shared/generated";
 import { deferActivation } from "./activation";
 import type { BoardPages } from "./board-pages";
@@ -24,6 +26,7 @@ export class SlideUpload {
   readonly element = createElement("div", { class: "group slide-upload" });
   /** Counts the reports of missing or damaged slides. */
   problemCount = 0;
+  readonly #gateways: Gateways;
   readonly #session: Session;
   readonly #room: Room;
   readonly #pages: BoardPages;
@@ -45,7 +48,9 @@ export class SlideUpload {
   /** The page that the notice "addedSlides" names. */
   #offeredPage: number | undefined;
 
-  constructor(session: Session, room: Room, pages: BoardPages, storage: ClassStorage) {
+  constructor(gateways: Gateways, session: Session, room: Room, pages: BoardPages, storage: ClassStorage) {
+    prefetchAssets("pdf.js", "pdf-worker.js");
+    this.#gateways = gateways;
     this.#session = session;
     this.#room = room;
     this.#pages = pages;
@@ -160,7 +165,7 @@ export class SlideUpload {
     setText(this.#progress, getString("slides.opening"));
     const { name } = file;
     while (!this.#isBoardCurrent() && !signal.aborted) await sleep(BOARD_POLL_INTERVAL_MS);
-    const source = await openSlideSource(file);
+    const source = await openSlideSource(file, this.#gateways);
     try {
       const count = source.pageCount;
       const blankPages: number[] = [];
@@ -170,6 +175,7 @@ export class SlideUpload {
       for (let index = 0; index < count; index++) {
         setText(this.#progress, getString("slides.progress", { page: index + 1, count }));
         const { image, isBlank } = await renderSlide(source, index).catch((error) => {
+          if (error.name === "NetworkError") throw error;
           console.warn(error);
           throw new SlideError(getString("slides.damagedPage", { name, page: index + 1 }));
         });

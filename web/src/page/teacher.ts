@@ -45,7 +45,7 @@ export class TeacherControls implements RoleControls {
     this.#moderation = new Moderation(session, room, storage);
     this.#editor = new BoardEditor(session, room, this.#moderation.log, storage);
     this.#screenShare = new ScreenShare(session, room, (isShared) => this.#editor.setEnabled(!isShared));
-    this.#upload = new SlideUpload(session, room, this.#editor.pages, storage);
+    this.#upload = new SlideUpload(link, session, room, this.#editor.pages, storage);
     this.#upload.element.prepend(this.#screenShare.button);
     this.#editor.toolbar.append(this.#upload.element);
     room.content.prepend(this.#editor.toolbar);

@@ -18,6 +18,20 @@ console.warn = (...values: unknown[]) => {
   hasSkippedContent ||= DAMAGE_PATTERN.test(String(values[0]));
 };
 
+/** PDF.js also goes on without a font or a decoder that it cannot fetch. A file can name one that does not exist. */
+const fetchData = fetch;
+self.fetch = async (url, options) => {
+  try {
+    const response = await fetchData(url, options);
+    if (!response.ok && response.status !== 404) throw new TypeError(`${url} has status ${response.status}`);
+    await response.clone().arrayBuffer();
+    return response;
+  } catch (error) {
+    self.postMessage({ failedUrl: String(url) });
+    throw error;
+  }
+};
+
 /** Decrypts the streams that PDF.js has used and whose first filter is FlateDecode, by their offset in the file. */
 const decryptors = new Map<number, () => Uint8Array<ArrayBuffer>>();
 type Filter = { name?: string } | undefined;

@@ -1,0 +1,67 @@
+/** What a PDF's slides show, also without animation frames and without the page's gateway. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { browserTestOptions } from "./support/browser";
+import { type TestFile, writeDrawing } from "./support/files";
+import { startFront } from "./support/front";
+import { publishGatewayUrl } from "./support/gateways";
+import { Fixture, Person } from "./support/person";
+
+function writePage(name: string, commands: string, pageEntries: string): TestFile {
+  const file = writeDrawing(name, commands);
+  return { ...file, buffer: Buffer.from(String(file.buffer).replace("/Contents", `${pageEntries} /Contents`)) };
+}
+
+/** PDF.js fetches this font, in which "n" is a square. */
+const SYMBOL_FILE = writePage(
+  "symbol.pdf",
+  "1 0 0 rg BT /F 600 Tf 70 200 Td (n) Tj ET",
+  "/Resources <</Font <</F <</Type /Font /Subtype /Type1 /BaseFont /ZapfDingbats>>>>>>",
+);
+
+test("a PDF's slides", browserTestOptions, async (t) => {
+  const { cluster, browser } = await Fixture.start(t);
+  await publishGatewayUrl(cluster);
+  const front = await startFront(t, cluster);
+  // The fixture's own pages intercept requests, which disables the browser's cache.
+  const page = await browser.newPage();
+  await page.goto(`${front.origin}/#token=${cluster.issueToken("teacher", "zuhra", "Zuhra")}`);
+  const teacher = new Person(page, front, "Zuhra");
+  await teacher.joinClass();
+
+  /** Returns which of red, green and blue are bright in the center of the file's slide. */
+  async function readCenter(file: TestFile): Promise<boolean[]> {
+    const previousUrl = await page.evaluate(() => document.querySelector<HTMLImageElement>("#slide img")?.src);
+    await teacher.showSlides(file);
+    return page.locator(`#slide img:not([src="${previousUrl}"])`).evaluate(async (image: HTMLImageElement) => {
+      await image.decode();
+      const context = document.createElement("canvas").getContext("2d") as CanvasRenderingContext2D;
+      context.drawImage(image, 0, 0, 20, 20);
+      return [...context.getImageData(10, 10, 1, 1).data].slice(0, 3).map((value) => value > 128);
+    });
+  }
+
+  await t.test("have an annotation that is not for printing", async () => {
+    await page.evaluate("void (window.requestAnimationFrame = () => 0)");
+    const cover = "/Annots [<</Type /Annot /Subtype /Square /Rect [100 200 500 600] /IC [0 0 1] /C [0 0 1] /F 0>>]";
+    const file = writePage("covered.pdf", "1 0 0 rg 200 300 200 200 re f", cover);
+    assert.deepEqual(await readCenter(file), [false, false, true]);
+  });
+
+  await t.test("get their fonts from another gateway", async () => {
+    front.stopAnswering();
+    assert.deepEqual(await readCenter(SYMBOL_FILE), [true, false, false]);
+  });
+
+  await t.test("are neither stored nor called damaged if a font cannot be fetched", async () => {
+    const other = await startFront(t, cluster);
+    await page.context().route(/standard_fonts/, (route) => route.abort());
+    const prefetch = page.waitForResponse(/pdf-worker\.js/);
+    await page.goto(page.url().replace(front.origin, other.origin));
+    await teacher.joinClass();
+    await prefetch;
+    await teacher.addSlides(SYMBOL_FILE);
+    await teacher.waitUntilText('[data-key="slides"]', /symbol\.pdf.*internet connection/);
+  });
+});
