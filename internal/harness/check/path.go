@@ -19,6 +19,8 @@ type PathState struct {
 	IsAlive, IsClean bool
 	// IsOwnLinkClean is IsClean without the teacher's link.
 	IsOwnLinkClean bool
+	// LacksOnlyTeacherLink is set if IsAlive would hold without the teacher's link.
+	LacksOnlyTeacherLink bool
 	// IsDisturbed is set if a fault of a core or a relay started, or an access link changed. The path in use may
 	// have broken then, so the time to find another starts again.
 	IsDisturbed bool
@@ -56,9 +58,13 @@ func (r *Recorder) findSteadyPath(teacherStart, start, end timeline.Instant) (st
 	return state, since >= teacherStart && state.IsAlive && !state.IsDisturbed
 }
 
-// lacksPath reports whether no path lasted for the deliveryTimeout from start.
+// lacksPath reports whether no path to the nodes lasted for the deliveryTimeout from start.
 func (r *Recorder) lacksPath(start timeline.Instant) bool {
-	return r.config.DescribePath != nil && !r.config.DescribePath(start, start.Add(deliveryTimeout)).IsAlive
+	if r.config.DescribePath == nil {
+		return false
+	}
+	state := r.config.DescribePath(start, start.Add(deliveryTimeout))
+	return !state.IsAlive && !state.LacksOnlyTeacherLink
 }
 
 // findDeliveryLimit returns the latest time at which a message for the client is sure to arrive before Leave. It needs the

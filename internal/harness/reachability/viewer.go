@@ -129,7 +129,9 @@ func (v *Viewer) DescribePath(start, end time.Duration) check.PathState {
 	}
 	v.link.limitState(&state, start, end)
 	state.IsOwnLinkClean = state.IsClean
+	reachesNodes := state.IsAlive
 	teacher.link.limitState(&state, start, end)
+	state.LacksOnlyTeacherLink = reachesNodes && !state.IsAlive
 	return state
 }
 
