@@ -163,6 +163,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [K56: a mass reconnect sustained its own overload](k56-mass-reconnect.md)
 - [The teacher's first words were dropped while a speaker's microphone was off](first-words-dropped.md)
 - [A teacher who drew on a narrow uplink overloaded it](audio-only-uplink.md)
+- [A viewer whose downlink collapses loses up to 0.7 s of the teacher](downlink-collapse.md)
 - [Slides freeze the video on a link that just carries it](slides-freeze-video.md)
 - [A speaker's last words played after the first of the next turn](turns-out-of-order.md)
 - [Nobody heard a speaker whose class clock was ahead](speaker-clock-lead.md)

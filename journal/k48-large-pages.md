@@ -36,12 +36,12 @@ the less urgent copies kept its speed, but lost 0.8% of the speech. `TestNarrowJ
 
 An independent, model-run test needed 65 s for a shown page of 15 MB on loopback. A visit sends at most 24 fragments, and a clean viewer gets one in 80 or 120 ms.
 A clean, wide link is now served every 20 ms while its shown page loads, unless the server lags. Larger bursts would leave a batch no room for the heartbeat.
-Simulated, 3.6 MB take 3.8 s instead of 12.3 at 20 Mbit/s, and 6.9 s at 5 Mbit/s (`TestShownPageLoadsAtTheRateOfAWideLink`). It costs more sends while such a link is full.
+Simulated, 3.6 MB take 3.8 s instead of 12.3 at 20 Mbit/s, and 6.9 s at 5 Mbit/s (`TestShownPageLoadsAtTheRateOfAWideLink`). The original case now takes 26 s. It costs more sends while such a link is full.
 
 ## Still open
 
 `late-join-large-page.yaml` fills its link. A trace shows no restart and no stall: the page of 900 KB gets about 120 kbit/s beside four voices, and so
-takes about 50 s. Only a smaller encoding of points would help.
+takes about 50 s. Sending no video meanwhile lowered the frozen time only from 38 to 37% (5 seeds). Only a smaller encoding of points would help.
 
 **Cost.** A person decodes and encodes such a page once more. Ordinary fragments keep their size.
 

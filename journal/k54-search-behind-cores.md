@@ -11,6 +11,9 @@ fault, and the speaker left 2.2 s after it.
 **Remains.** A new connection at 40% loss still takes more than T15's second. The late returns of video are on links that the speakers'
 copies fill, as in [link-sharing.md](link-sharing.md).
 
+Seeds 8040 to 8059 still have 1,079 ms for a speaker and 4.7 s for video. In the traces, a burst delayed a stage failover by 200 ms, and a core died during a handoff
+on a full link of 570 kbit/s. No further fix was tried.
+
 **Cost.** None known.
 
 **Test.** `TestSearchForARelayDoesNotWaitForTheCores`.

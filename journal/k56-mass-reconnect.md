@@ -23,6 +23,8 @@ Measured, one run each. The generator's timers were 0.2 to 1.2% late where that 
 | | 99% on time again, after | 28 s | 19 s |
 | 1,320, which that CPU cannot serve | On time in the run's last 10 s | 2% | 44 to 79% |
 
+With 1,200 viewers and relays that already shed video, a pause of all relays and one of all cores were each over for clean viewers within 2 s.
+
 **Failed attempts.**
 
 - Counting only the handshakes that wait for computation gave 13 to 33% in the last row. The queue was in the socket, ahead of them.
@@ -32,6 +34,13 @@ Measured, one run each. The generator's timers were 0.2 to 1.2% late where that 
 because its viewers then try their standbys. The simulator does not model the refusal.
 
 **Cost.** A worker starts at most 64 students' handshakes in each round trip, or 320 a second if all are slow. A refused student takes the relay for dead, and dials the next too.
+With spare CPU time (600 viewers, two relays on two CPUs, three seeds, alternately), clean viewers hear again after 1.5 to 1.6 s at p99, instead of 1.3 to 1.4. Bystanders lost nothing either way.
 
 **Tests.** `transport/backlog_test.go`, on real sockets. Simulated, `regressions/mass-reconnect.yaml` guards the recovery and the events, and passed before too.
 `mass-reconnect-beyond-handshake-rate.yaml` is the expected failure.
+
+## Hands at a relay's death (open)
+
+A tap just before the death waits 200 to 250 ms until the relay counts as late, and then needs a whole exchange on the standby. Sending a lossy viewer's requests there after half of that
+time changed the p99 from 610 / 685 / 739 ms to 490 / 657 / 497 ms on fair, poor and bad links (simulated, 16 seeds). That still misses 500 ms, and would repeat the
+requests in most ordinary bursts, after which a node can no longer refuse them by itself. It was not kept. Using a standby that is silent too changed nothing.

@@ -46,6 +46,7 @@ func TestKnownMisses(t *testing.T) {
 		{bugID: "K54", path: "../../../scenarios/node-faults.yaml", metric: "speaker_heard_again_max", seed: 8049, viewerCount: 27},
 		{bugID: "K55", path: directory + "speaker-audio-behind-strokes.yaml", metric: "narrow_speaker_audio_on_time"},
 		{bugID: "K55", path: directory + "stage-at-100-kbits.yaml", metric: "stage_teacher_audio_on_time"},
+		{bugID: "K55", path: directory + "downlink-collapse.yaml", metric: "teacher_audio_on_time"},
 		{bugID: "K56", path: directory + "relay-death-in-storm.yaml", metric: "hand_answer_p99"},
 		{bugID: "K56", path: directory + "mass-reconnect-beyond-handshake-rate.yaml", metric: "viewers_refused_audio"},
 		{bugID: "K57", path: directory + "handoff-skip-lossy-downlink.yaml", metric: "narrow_handoffs_without_skip"},

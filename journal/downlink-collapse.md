@@ -1,0 +1,24 @@
+# A viewer whose downlink collapses loses up to 0.7 s of the teacher (open)
+
+**Found by** an independent, model-run check of clients' records, with a fall from 5 Mbit/s to 100 kbit/s and a queue of 200 ms. A fall to 150 kbit/s lost nothing.
+
+**Cause.** On a wide link, the audio and the heartbeat fill the last datagram of a batch, so that the batch takes one segmented send. The full queue drops exactly
+that datagram. The standby's small ones pass, so the viewer fails over, and the new relay floods the link at the inherited estimate.
+
+Simulated, 30 seeds of 18 s:
+
+| Option | Teacher lost, % | Viewers who lose over 1%, % |
+|---|---|---|
+| None (kept) | 0.54 | 21 |
+| A batch with a repair starts with the audio | 0.45 | 17 |
+| No video while a frame is 500 ms old and undelivered | 0.50 | 21 |
+| A batch with late audio starts with it | 0.31 | 11 |
+| Video without heartbeats makes the next parent start at 200 kbit/s | 0.25 | 6 |
+| The last two together | 0.23 | 5 |
+| Every batch starts with the audio | 0 | 0 |
+
+Only the last is a fix: `Flush` would use `writeSegments` for nodes alone. It takes a second send for each batch. Measured twice with 800 viewers, a relay then
+used 10.7 s of CPU time instead of 8.4 to 8.9. It was not adopted, because a relay without spare CPU time [loses far more audio](k56-mass-reconnect.md).
+Padding the first datagram would keep one send, at up to 11% more bytes by calculation, and was not tried.
+
+**Test.** `downlink-collapse.yaml` is an expected failure of `TestKnownMisses`.
