@@ -355,6 +355,7 @@ type Fingerprint = auth.Fingerprint
 //	    Cores []Endpoint
 //	    // IsProvisional is set if the gateway does not reach the class's shard, so that Class.LogEpoch may be outdated.
 //	    IsProvisional bool
+//	    // contains filtered or unexported fields
 //	}
 //	func (r *Reply) FindEndpoint(node link.NodeID) (Endpoint, bool)
 //	func (r *Reply) FindTCPAddress(udpAddress netip.AddrPort) netip.AddrPort

@@ -195,6 +195,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [End class dropped the slides for which it waited](end-class-after-failed-upload.md)
 - [A rotation of the ticket key blocked uploads and End class](session-token-after-rotation.md)
 - [Replicas archived different bytes for one board](archived-board-header.md)
+- [WHIP and WHEP failed behind a NAT without hairpinning](whep-behind-a-nat.md)
 - [A deleted board kept its disk space](deleted-board-keeps-space.md)
 - [The diagnosis blamed the microphone before a class's start](diagnosis-before-the-start.md)
 - [A replica with a full disk never took the deletions](deletions-before-files.md)

@@ -35,3 +35,4 @@ Later independent, model-run tests found more:
 | The first fix missed a replica behind a slow link | The heartbeats waited behind the entries | The leader names followers that are a second behind, and `status` takes its word. It also tells the follower, on the connection for large messages | `TestFollowerLearnsThatItsEntriesArriveLate`, `TestLeaderNamesAFollowerWhoseEntriesArriveLate`, `TestProblemsNameAReplicaThatOnlyItsLeaderKnowsToLag` |
 | Both commands passed with an unreachable `webrtc_address` | Neither used it | `selftest` connects over TCP, and opens a WHEP session over UDP. `status` has no class, so it tries only TCP. It excuses a NAT's address at which no core or relay answers either, because it must work inside a NAT without hairpinning | `TestStatusNamesAnUnreachableWebRTCAddress` |
 | `status` named a healthy gateway beside a node with another cluster file, and every other node if that gateway's differed | The first node was the reference | The most common value is | `TestProblemsNameOnlyTheNodeWithAnotherClusterFile` |
+| The probe failed at `::1`, and raised a false alarm for a NAT's machine with only a gateway | pion gathers no such candidate, and only a core or relay revealed a NAT | It binds the route's source address. Any IP but the gateway's own can be a NAT's, so only `selftest` checks such a machine | `TestClassRunsOverIPv6AndHTTPSWhoseCertificateIsReloaded`, `TestStatusExcusesTheNATOfAMachineWithOnlyAGateway` |

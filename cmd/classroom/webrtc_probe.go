@@ -44,7 +44,8 @@ func findWebRTCProblems(ctx context.Context, cluster *config.Cluster, current *a
 
 // mayLackHairpinning reports whether the IP of the gateway's webrtc_address is that of a NAT, at which no core or relay
 // answers either. Some NATs forward nothing from inside, and status must work there.
-func mayLackHairpinning(ctx context.Context, cluster *config.Cluster, gateway *config.Node) (isNAT bool) {
+func mayLackHairpinning(ctx context.Context, cluster *config.Cluster, gateway *config.Node) bool {
+	isNAT := gateway.WebRTCAddress.Addr() != gateway.ControlAddress.Addr() && !gateway.WebRTCAddress.Addr().IsLoopback()
 	for _, node := range cluster.Nodes {
 		if public := node.GetPublicMediaAddress(); public.Addr() == gateway.WebRTCAddress.Addr() && public != node.MediaAddress {
 			if probeTCP(ctx, public) == nil {

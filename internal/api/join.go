@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"crypto/tls"
 	"fmt"
 	"net/netip"
@@ -46,6 +47,14 @@ type Reply struct {
 	Cores []Endpoint `json:"cores"`
 	// IsProvisional is set if the gateway does not reach the class's shard, so that Class.LogEpoch may be outdated.
 	IsProvisional bool `json:"provisional,omitempty"`
+
+	findNodeAddress func(link.NodeID) netip.AddrPort
+}
+
+// UseNodeAddresses makes the client of reply dial the result of findAddress, unless that is zero, instead of a node's public address.
+// A client inside the cluster needs that, because a NAT may forward nothing from inside.
+func UseNodeAddresses(reply *Reply, findAddress func(link.NodeID) netip.AddrPort) {
+	reply.findNodeAddress = findAddress
 }
 
 // Identity is the person that a token names.
@@ -160,6 +169,9 @@ func (r *Reply) GetDialConfig(certificate tls.Certificate) transport.DialConfig 
 			endpoint, found := r.FindEndpoint(target.Node)
 			if !found {
 				return transport.DialTarget{}, fmt.Errorf("the join reply does not list node %d", target.Node)
+			}
+			if r.findNodeAddress != nil {
+				endpoint.Address = cmp.Or(r.findNodeAddress(target.Node), endpoint.Address)
 			}
 			return transport.DialTarget{
 				Address: endpoint.Address, Ticket: r.Ticket, Password: r.ICEPassword, Fingerprint: endpoint.Fingerprint,

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"net/http"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -230,6 +231,7 @@ func (g *Gateway) AdmitPerson(ctx context.Context, claims auth.Claims, request a
 	identity := reply.GetIdentity()
 	if request.IsProxied {
 		identity.Node = g.config.Self.ID
+		api.UseNodeAddresses(reply, g.findMediaAddress)
 	}
 	reply.Ticket, err = g.config.Tickets.Seal(auth.Ticket{
 		Identity:    identity,
@@ -242,6 +244,14 @@ func (g *Gateway) AdmitPerson(ctx context.Context, claims auth.Claims, request a
 	reply.ICEPassword = g.config.Tickets.GetICEPassword(reply.Ticket)
 	g.joins.Add(1)
 	return reply, nil
+}
+
+// findMediaAddress returns zero for a node that the cluster file lacks.
+func (g *Gateway) findMediaAddress(id link.NodeID) netip.AddrPort {
+	if node := g.layout.Load().cluster.GetNode(id); node != nil {
+		return node.MediaAddress
+	}
+	return netip.AddrPort{}
 }
 
 // assignSession returns a new session number and the relays.
