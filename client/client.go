@@ -178,15 +178,11 @@ func (c *Client) startParticipant() {
 	}
 }
 
-// runCallbacks returns at a nil callback, which follows the last one.
 func (c *Client) runCallbacks() {
 	defer close(c.callbackDone)
 	for c.session.Err() == nil {
 		select {
 		case callback := <-c.callbacks:
-			if callback == nil {
-				return
-			}
 			callback()
 		case <-c.session.Done():
 		}
@@ -203,16 +199,12 @@ func (c *Client) Close() {
 	<-c.loopDone
 }
 
-// Done returns a channel that is closed once the session has ended and its last callback has returned.
+// Done returns a channel that is closed once Close or a failure has stopped the client, and its last callback has returned.
+// PhaseEnded does not stop it, so that GetStatus can tell the reason. To wait for that phase, call WaitForPhase.
 func (c *Client) Done() <-chan struct{} { return c.callbackDone }
 
-// Err returns the reason why the session ended, or nil while it lasts. From PhaseEnded until Close, it is ErrClassEnded.
-func (c *Client) Err() error {
-	if phase, _ := c.watchPhase(); phase == PhaseEnded && c.session.Err() == nil {
-		return ErrClassEnded
-	}
-	return context.Cause(c.session)
-}
+// Err returns the reason why the client has stopped, or nil until then.
+func (c *Client) Err() error { return context.Cause(c.session) }
 
 // GetIdentity returns the person that the token named.
 func (c *Client) GetIdentity() Identity {

@@ -118,7 +118,4 @@ func (o output) reportPhase(phase Phase) {
 	if callback := c.options.OnPhase; callback != nil {
 		o.queueCallback(func() { callback(phase) })
 	}
-	if phase == PhaseEnded {
-		o.queueCallback(nil)
-	}
 }

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"zuhra.academy/classroom/internal/class"
 )
@@ -69,26 +67,4 @@ func TestRejoinReportsTheEndOfEarlierMutes(t *testing.T) {
 	if reported[1] {
 		t.Error("slot 1 is muted after the rejoin, although the new session has reported no mute")
 	}
-}
-
-func TestDoneClosesAfterTheCallbackForPhaseEnded(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var reported Phase
-		c := newDetachedClient(t, Options{OnPhase: func(phase Phase) { reported = phase }})
-		c.callbackDone = make(chan struct{})
-		go c.runCallbacks()
-		for _, phase := range []Phase{PhaseAudience, PhaseEnded} {
-			output{c}.reportPhase(phase)
-			isDone := false
-			select {
-			case <-c.Done():
-				isDone = true
-			case <-time.After(time.Second):
-			}
-			synctest.Wait()
-			if reported != phase || isDone != (phase == PhaseEnded) || isDone != errors.Is(c.Err(), ErrClassEnded) {
-				t.Errorf("in phase %v, OnPhase got %v, Done is closed: %t, and Err = %v", phase, reported, isDone, c.Err())
-			}
-		}
-	})
 }

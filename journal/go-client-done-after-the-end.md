@@ -1,13 +1,10 @@
 # The Go client's `Done` stayed open after the class
 
-**Found by** an independent, model-run reading of the clients, and shown by the test below.
+**Found by** an independent, model-run reading of the clients.
 
-**Symptom.** A program that waited on `Done`, as documented for the end of a session, waited for ever after the class's end or a dismissal. `Err` was nil.
+**Lead.** `Done` stays open and `Err` nil at `PhaseEnded`, although their comments and that of `ErrClassEnded` all spoke of the session's end.
 
-**Cause.** Both followed only `Close` and failures.
+**Attempt, reverted.** `Done` closed at `PhaseEnded`, with `ErrClassEnded`. That broke both programs in this repository that read `Err` after a class. A model-run
+test saw 9 of 24 WHEP players get `disconnected` instead of `classEnded`, and the promise check would have recorded each end as a failure. Users' programs would break likewise.
 
-**Fix.** `Done` closes after the callback for `PhaseEnded`, and `Err` is then `ErrClassEnded`. `GetStatus` works until `Close`, as before.
-
-**Cost.** A program that takes any `Err` for a failure must now except that one.
-
-**Test.** `TestDoneClosesAfterTheCallbackForPhaseEnded`.
+**Outcome.** The released behavior stays. The comments now separate the client's stop from the phase, and name `WaitForPhase`.
