@@ -42,9 +42,11 @@ An unmute of a session without an epoch now has the class time of that session's
 (`TestUnmuteBehindAPartitionOutlivesItsSession`, `TestSessionWithoutAnEpochCannotLiftAMuteOfItsSuccessor`). That costs up to 8 bytes in stream protocol 5, and nothing in the log.
 Letting the next session repeat the decisions that it finds was tried and undone: an independent, model-run test made it repeat a replaced session's unmute.
 Using the start as the stamp itself was rejected: the log's teacher would then seem replaced, and could not unmute.
-A session that takes the epoch after the unmute and before the partition ends sees the mute, and keeps it.
 
-**Open.** A mute without a quorum is lost if every node and client restarts, and the teacher returns in another browser or a Go client. Nothing that
+**Open.** A session that takes the epoch after the unmute and before the partition ends sees the mute, and keeps it, as an independent, model-run test showed
+(`TestUnmuteBehindAPartitionOutlastsAJoinOutsideIt`). Keeping every unmute from before the newest stamp would admit that of a session which an intermediate one had replaced.
+
+A mute without a quorum is lost if every node and client restarts, and the teacher returns in another browser or a Go client. Nothing that
 had the mute then remains. Confirming it only once it is durable would make mutes need a quorum.
 `TestMuteWithoutAQuorumOutlivesTheTeachersBrowserStorageToo` is expected to fail.
 

@@ -30,10 +30,15 @@ was replaced before its teacher joined there. While no core has the teacher, a c
 
 **Open.** A partition within a region looks like a dead machine, so it still has the second hole
 (`TestViewerFindsATeacherWhoJoinsAtACoreThatWasReplacedEarlier`). Never replacing a core without a teacher would close it. But one dead core would then make every
-waiting student of its classes connect to all candidates, which is ten times the connections for an ordinary fault.
+waiting student of its classes connect to all candidates, which is ten times the connections for an ordinary fault. Letting no path count as complete after a replacement was tried. It passes that test, and was
+not adopted, because it starts the same search after every death of a core.
 
 If all cores are replaced alive, and only the teacher or only the relays reach the successors, video or speakers stop. An independent, model-run test showed
-that, and that a reload of the teacher then stops the audio too. The teacher sends video to one core, and prefers the one with a quorum. No fix was tried.
+that, and that a reload of the teacher then stops the audio too. The teacher sends video to one core, and prefers the one with a quorum.
+The speakers stopped because a relay passed on only its video parent's watermark, which a cut-off core cannot renew. While that parent has no quorum, a relay now sends the newest
+of any parent (`TestSpeakerGoesOnWhileTheTeacherReachesNoSuccessorOfALiveCore`). A teacher who reaches only the old core still lacks it. Keeping a successor from claiming the epoch until it
+has seen the teacher passed that test too. It was not adopted: after the loss of the cores and the teacher, nobody would then renew the watermark.
+No fix was tried for the video (`TestVideoGoesOnWhileTheRelaysReachNoSuccessorOfALiveCore`).
 
 **Rejected.** Renewed tickets name the new cores, but they have no generation, so a node could not tell a newer ticket from an older one.
 

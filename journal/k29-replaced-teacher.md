@@ -23,4 +23,7 @@ The first viewer to reach both sides carries that across, and the others then tr
 **Open.** That first viewer still needs its 7 s, which shows in a class with very few. Before it, the cut-off side gets the same messages as when a core and floor
 control are down, and then every viewer of the cluster would dial at once. `TestOnlyViewerLeavesAReplacedTeacherWithinThreeSeconds` is expected to fail.
 
+`experiments/few-viewers-probe.patch` lets every viewer of a class with at most 16 search at once. It passes that test, and was not adopted. In 20 simulated runs in which a core and
+the quorum are lost, its handshakes raised the frozen share of the video from 0.9% to 2.6% on `poor` links, and from 3.4% to 5.8% on `bad` ones. That fault is far more common.
+
 **Tests.** `TestViewerLeavesAReplacedTeacherDuringAPartition`, `TestViewerWhoseStandbyIsCutOffLeavesAReplacedTeacherWithinThreeSeconds`.

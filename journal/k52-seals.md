@@ -28,3 +28,4 @@ An independent, model-run test of that fix found that no core replaces a first e
 epoch of its own earlier process now claims a new one, for one more event (`TestFirstTeacherIsSeenAfterTheFirstEpochsCoreHasCrashed`).
 Letting any core replace a silent one was rejected. If the holder is only cut off, a teacher who joins there continues its epoch, and a newer one would hide that video.
 That would trade a bug of two faults for a bug of one.
+So the bug remains if that core stays down or is replaced, as an independent, model-run test confirmed (`TestFirstTeacherIsSeenAfterTheFirstEpochsCoreIsLostForGood`).

@@ -17,6 +17,10 @@ kept the old address for 10 s. A new address now also restarts an unanswered dia
 Students still lost 8 s, because relays dialed the new address of a core that had yet to restart. For an hour after a reload, a node's unanswered dial now alternates
 with the previous address (`TestRelayReachesCoresThatHaveYetToRestartAtTheirNewAddresses`). After a reload, a relay also renews a speaker's idle connection.
 
+**Open.** Another independent, model-run test showed two remainders, which `cmd/classroom/new_addresses_test.go` expects to fail. Joiners and restarted nodes know only the new
+address. And if the relays' addresses change too, clients stay with nodes that have refused the reload, and learn none. No fix was tried. Addresses from
+`POST /v1/ticket-status` would let a gateway that has missed a reload overwrite correct ones. A node that listened on both addresses from the reload on would fix both.
+
 **Cost.** About 200 bytes in each person's renewal, once a minute. A notice can list cores with generation 0.
 
 **Tests.** `TestReplacedCoreGivesItsTeacherTheNewCores`, `TestConnectedTeacherLearnsTheNewAddressOfACore`.

@@ -122,6 +122,11 @@ func (s *parentSet) mergeHeartbeat(now timeline.Instant, newest *wire.Heartbeat)
 	for _, parent := range s.selector.GetParents() {
 		if source := stream.GetSource(parent); source.IsDelivering(now, lateAge) {
 			merged.TeacherAge = min(merged.TeacherAge, source.GetHeartbeat().TeacherAge)
+			// A core without a quorum may be cut off from the holder, and viewers play speakers only with a fresh watermark.
+			watermark := &source.GetHeartbeat().Watermark
+			if !merged.HasQuorum && watermark.Epoch >= merged.Watermark.Epoch && watermark.Time > merged.Watermark.Time {
+				merged.Watermark = *watermark
+			}
 		}
 	}
 	return merged

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -38,4 +39,17 @@ func TestFirstTeacherIsSeenAfterARaceWithACoresClaim(t *testing.T) {
 			teacher.commitRequest(makeDraw(1, 0, 4))
 		})
 	}
+}
+
+func TestFirstTeacherIsSeenAfterTheFirstEpochsCoreIsLostForGood(t *testing.T) {
+	c := startCluster(t, clusterOptions{})
+	viewer := c.join(link.RoleStudent, "viewer", cleanLink)
+	c.RunFor(5 * time.Second)
+	c.processes[link.NodeID(viewer.state.Epoch.Holder)].Kill()
+	c.RunFor(10 * time.Second)
+	c.processes[floorNode].Kill()
+	teacher := c.join(link.RoleTeacher, "teacher", cleanLink)
+	c.RunFor(5 * time.Second)
+	viewer.checkHears(teacher)
+	knownbug.ExpectFailure(t, "K52", checkZero(max(10-len(viewer.shown), 0), "video frames are missing"))
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -192,4 +193,23 @@ func TestSessionWithoutAnEpochCannotLiftAMuteOfItsSuccessor(t *testing.T) {
 	c.setFirstCoreCutOff(false, speaker)
 	c.RunFor(8 * time.Second)
 	viewer.checkMuted(speaker)
+}
+
+func TestUnmuteBehindAPartitionOutlastsAJoinOutsideIt(t *testing.T) {
+	c, teacher, speaker, viewer := startSettledClass(t, clusterOptions{})
+	teacher.setMuted(speaker, true)
+	c.RunFor(time.Second)
+	c.setFirstCoreCutOff(true, speaker)
+	c.setPartition(true, teacher.process, secondCore, firstRelay, secondRelay)
+	c.RunFor(3 * time.Second)
+	teacher.setMuted(speaker, false)
+	c.RunFor(time.Second)
+	slot, _ := viewer.state.Stage.FindUser(speaker.identity.User)
+	teacher.failIf(teacher.muted[slot], "the unmute is not confirmed", teacher.muted)
+	teacher.host.Call(teacher.Close)
+	c.setPartition(true, c.join(link.RoleTeacher, "teacher", cleanLink).process, firstCore)
+	c.RunFor(5 * time.Second)
+	c.setFirstCoreCutOff(false, speaker)
+	c.RunFor(8 * time.Second)
+	knownbug.ExpectFailure(t, "K8", checkZero(max(39-viewer.countHeard(time.Second, speaker)[0], 0), "audio frames are missing"))
 }

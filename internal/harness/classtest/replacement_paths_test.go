@@ -65,6 +65,25 @@ func TestViewerFindsATeacherWhoJoinsAtACoreThatWasReplacedEarlier(t *testing.T) 
 	knownbug.ExpectFailure(t, "K23", checkZero(max(39-viewer.countHeard(time.Second, teacher)[0], 0), "audio frames are missing"))
 }
 
+func TestVideoGoesOnWhileTheRelaysReachNoSuccessorOfALiveCore(t *testing.T) {
+	c := startCluster(t, clusterOptions{hasThirdCore: true})
+	c.route.Cores = link.Cores{firstCore, thirdCore + 1}
+	teacher := c.join(link.RoleTeacher, "teacher", cleanLink)
+	viewer := c.joinStudents(1, cleanLink)[0]
+	c.RunFor(3 * time.Second)
+	c.setPartition(true, c.processes[firstCore], floorNode)
+	for _, node := range []link.NodeID{firstCore, firstRelay, secondRelay} {
+		c.setPartition(true, c.processes[node], secondCore, thirdCore)
+	}
+	c.RunFor(3 * time.Second)
+	viewer.checkShowsVideo(teacher)
+	c.attestReplacement(firstRelay, link.Cores{secondCore, thirdCore})
+	c.RunFor(8 * time.Second)
+	shownCount := len(viewer.shown)
+	viewer.checkHears(teacher)
+	knownbug.ExpectFailure(t, "K23", checkZero(max(shownCount+10-len(viewer.shown), 0), "video frames are missing"))
+}
+
 func TestSpeakerGoesOnWhileTheTeacherReachesNoSuccessorOfALiveCore(t *testing.T) {
 	c := startCluster(t, clusterOptions{hasThirdCore: true})
 	c.route.Cores = link.Cores{firstCore}
@@ -78,5 +97,7 @@ func TestSpeakerGoesOnWhileTheTeacherReachesNoSuccessorOfALiveCore(t *testing.T)
 	c.attestReplacement(firstRelay, link.Cores{thirdCore})
 	c.RunFor(8 * time.Second)
 	viewer.checkHears(teacher)
-	knownbug.ExpectFailure(t, "K23", checkZero(max(39-viewer.countHeard(time.Second, speaker)[0], 0), "audio frames are missing"))
+	if err := checkZero(max(39-viewer.countHeard(time.Second, speaker)[0], 0), "audio frames are missing"); err != nil {
+		t.Error(err)
+	}
 }
