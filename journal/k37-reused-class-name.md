@@ -16,7 +16,10 @@ Binding tokens to class IDs was rejected: academies issue links before the class
 **Another browser** had no such memory, and showed the newest class. An old and a new link can have the same claims, so the page of a teacher or moderator now records
 its link with `PUT CLASS/joined`, and reads that list when it opens. The directory keeps 8 bytes of each token's SHA-256 digest, for a class's newest 32 links.
 Recording it in the join was rejected, because a join must not wait for a quorum, and only the page can repeat the request after a gateway's death.
-It costs one log entry for each such page load and join, and one optional stored field. While the directory does not answer within 1 s,
-and for classes before this version, the page has only its browser's memory.
+It costs one log entry for each such page load and join, and one optional stored field. For classes before this version, the page has only its browser's memory.
+A link that only an encoder or a program has used is not recorded.
+
+At first a read that failed within 1 s counted as an empty list, and an independent, model-run test got the newer class's attendance after a pause of floor control.
+The page now repeats its reads. Meanwhile it offers no ended class's files, but does open the lobby, which the earlier class's screen then replaces.
 
 **Tests.** `web/test/class-end.test.ts`, `TestDirectoryRemembersTheLinksOfEachClass`.

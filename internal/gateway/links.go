@@ -25,10 +25,7 @@ func (g *Gateway) matchLink(ctx context.Context, request *http.Request, joinedID
 	return append([]class.ID{}, ids...), nil
 }
 
-// listJoinedClasses has the timeout of getClassInfo, because a page waits for both.
 func (g *Gateway) listJoinedClasses(ctx context.Context, request *http.Request) (any, error) {
-	ctx, cancel := context.WithTimeout(ctx, lifecycleTimeout)
-	defer cancel()
 	return g.matchLink(ctx, request, 0)
 }
 

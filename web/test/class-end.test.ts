@@ -81,6 +81,32 @@ test("the end of a class", browserTestOptions, async (t) => {
     assert.equal(title, "The earlier class has ended");
   });
 
+  async function openDuringOutage(expectedTitles: string[]): Promise<void> {
+    const other = await fixture.browser.newPage({ ignoreHTTPSErrors: true });
+    let refusalCount = 0;
+    await other.route(/\/joined$/, (route) => {
+      refusalCount++;
+      return route.fulfill({ status: 503, json: { code: "unavailable" } });
+    });
+    await other.goto(teacher.page.url());
+    await waitUntil("the page asks again", () => refusalCount > 1);
+    if (expectedTitles.length > 0) await other.waitForSelector("#join");
+    assert.deepEqual(await other.locator("h1").allInnerTexts(), expectedTitles);
+    await other.unrouteAll();
+    // Once the newer class has ended, the link has joined both.
+    if (expectedTitles.length === 0) await other.getByRole("button", { name: "Earlier class with this name" }).click();
+    await other.getByRole("heading", { name: "The earlier class has ended" }).waitFor();
+    for (const name of expectedTitles) {
+      await other.getByRole("button", { name: "Go to the newer class" }).click();
+      await other.getByRole("heading", { name }).waitFor();
+    }
+    await other.close();
+  }
+
+  await t.test("without floor control the lobby opens, until the link's class is known", () =>
+    openDuringOutage(["Tuesday"]),
+  );
+
   await t.test("the old link leads to its own class's attendance, and on to the newer class", async () => {
     await teacher.page.reload();
     await teacher.waitUntilText("h1", "The earlier class has ended");
@@ -99,6 +125,8 @@ test("the end of a class", browserTestOptions, async (t) => {
     await teacher.clickButton("Earlier class with this name");
     await teacher.waitUntilText("#class-state", /^Monday ended: /);
   });
+
+  await t.test("no ended class's files are offered until the link's class is known", () => openDuringOutage([]));
 
   await t.test("slides, the attendance and End class work after the link has expired", async () => {
     const headers = { Authorization: `Bearer ${expiring.page.url().split("#token=")[1]}` };

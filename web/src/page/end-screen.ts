@@ -49,9 +49,14 @@ export function describeEndedClass({ title, endedAt }: ClassInfo): HTMLElement {
  * Shows the files of the class that `link` led to before class `classId`, and resolves with whether there is one.
  * `openNewest` leaves that screen.
  */
-export async function showEarlierClass(link: Link, classId: number, openNewest: () => void): Promise<boolean> {
+export async function showEarlierClass(
+  link: Link,
+  classId: number,
+  openNewest: () => void,
+  readInfo = readClassInfo,
+): Promise<boolean> {
   const earlierId = findEarlierClass(link, classId);
-  const earlier = earlierId === undefined ? undefined : await readClassInfo({ ...link, classId: earlierId });
+  const earlier = earlierId === undefined ? undefined : await readInfo({ ...link, classId: earlierId });
   if (earlier === undefined) return false;
   showMessage(
     getString("ended.earlier"),

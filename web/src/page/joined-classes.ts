@@ -8,7 +8,7 @@ import { loadValue, storeValue } from "./storage";
 const MAX_RECORD_COUNT = 200;
 /** So much of a token's signature tells links apart, and admits nobody. */
 const LINK_ID_LENGTH = 16;
-const RETRY_DELAY_MS = 5000;
+const RETRY_DELAY_MS = 2000;
 
 /** The classes that the page's link has joined in any browser, as far as floor control knows, oldest first. */
 let reportedIds: number[] = [];
@@ -17,8 +17,20 @@ function getLinkId({ token }: Link): string {
   return token.slice(-LINK_ID_LENGTH);
 }
 
+/** Repeats `request` until a gateway answers it. Resolves with undefined after a final refusal. */
+export async function repeatRequest<T>(request: () => Promise<T>): Promise<T | undefined> {
+  for (;;) {
+    try {
+      return await request();
+    } catch (error) {
+      if (isFinalError(error)) return undefined;
+    }
+    await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS));
+  }
+}
+
 export async function loadJoinedClasses(link: Link): Promise<void> {
-  if (link.role !== "student") reportedIds = await fetchJoinedClasses(link).catch(() => []);
+  if (link.role !== "student") reportedIds = (await repeatRequest(() => fetchJoinedClasses(link))) ?? [];
 }
 
 function listStoredClasses(link: Link): number[] {
@@ -38,14 +50,8 @@ export function listJoinedClasses(link: Link): number[] {
   return ids;
 }
 
-function reportJoinedClass(link: Link, classId: number): void {
-  addJoinedClass(link, classId).catch((error) => {
-    if (!isFinalError(error)) setTimeout(reportJoinedClass, RETRY_DELAY_MS, link, classId);
-  });
-}
-
 export function recordJoinedClass(link: Link, classId: number): void {
-  reportJoinedClass(link, classId);
+  void repeatRequest(() => addJoinedClass(link, classId));
   if (listStoredClasses(link).includes(classId)) return;
   const records = [...(loadValue("joinedClasses") ?? []), { linkId: getLinkId(link), classId }];
   storeValue("joinedClasses", records.slice(-MAX_RECORD_COUNT));

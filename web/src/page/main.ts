@@ -1,15 +1,23 @@
 /** The page's entry point: it leads from the link over the lobby into the class, and out of it. */
 
-import { type ClassInfo, getSupport, joinClass, loadModule, type Session, type SessionEvent } from "../lib";
+import {
+  type ClassInfo,
+  fetchClassInfo,
+  getSupport,
+  joinClass,
+  loadModule,
+  type Session,
+  type SessionEvent,
+} from "../lib";
 import { isFinalError } from "../lib/join";
 import { guardActivation } from "./activation";
 import { type CaptureDevices, createCaptureDevices } from "./capture";
 import { ClassStorage } from "./class-storage";
-import { createElement } from "./dom";
+import { createElement, showScreen } from "./dom";
 import { createDownloadButton } from "./downloads";
 import { pollEncoderProblems } from "./encoder-problems";
 import { createEarlierButtons, describeEndedClass, type ExitReason, showEarlierClass, showEnd } from "./end-screen";
-import { listJoinedClasses, loadJoinedClasses, recordJoinedClass } from "./joined-classes";
+import { listJoinedClasses, loadJoinedClasses, recordJoinedClass, repeatRequest } from "./joined-classes";
 import { fetchFallbackGatewayUrls, type Link, parseLink, pollClassEnd, pollClassInfo, readClassInfo } from "./link";
 import { Lobby, showMessage } from "./lobby";
 import { Moderation } from "./moderation";
@@ -26,6 +34,8 @@ const INITIAL_PICTURE_WIDTH = 320;
 const MAX_REJOIN_DELAY_MS = 2000;
 /** The mean time between two checks of a student whether a new class has the name of one that has ended. */
 const SUCCESSOR_POLL_INTERVAL_MS = 20_000;
+/** After this time the lobby opens, until the link's earlier class is known. */
+const EARLIER_CLASS_TIMEOUT_MS = 1000;
 
 /** Adds the controls of the session's role to `room`. */
 function startRole(
@@ -146,14 +156,24 @@ async function openLink(link: Link): Promise<void> {
   void fetchFallbackGatewayUrls().then((urls) => {
     link.fallbackGatewayUrls = urls;
   });
-  const [info] = await Promise.all([readClassInfo(link), loadJoinedClasses(link)]);
-  const openNewest = () => openClass(link, info);
-  if (
-    info === undefined ||
-    listJoinedClasses(link).includes(info.id) ||
-    !(await showEarlierClass(link, info.id, openNewest))
-  )
-    openNewest();
+  const loading = loadJoinedClasses(link);
+  const timeout = new Promise<undefined>((resolve) => setTimeout(resolve, EARLIER_CLASS_TIMEOUT_MS));
+  const info = await readClassInfo(link);
+  let lobbyScreen: HTMLElement | null = null;
+  const openNewest = () => (lobbyScreen ? showScreen(lobbyScreen) : openClass(link, info));
+  const readInfo = async (selected: Link) => {
+    const result = await repeatRequest(() => fetchClassInfo(selected));
+    return lobbyScreen?.isConnected === false ? undefined : result;
+  };
+  const isEarlierShown = loading.then(async () => {
+    const ids = listJoinedClasses(link);
+    const newest = ids.length === 0 ? undefined : (info ?? (await readInfo(link)));
+    return newest !== undefined && !ids.includes(newest.id) && showEarlierClass(link, newest.id, openNewest, readInfo);
+  });
+  // A join must not wait for floor control. An ended class's files do, because they may be another link's.
+  if (await (info?.state === "ended" ? isEarlierShown : Promise.race([isEarlierShown, timeout]))) return;
+  openClass(link, info);
+  lobbyScreen = document.querySelector("main");
 }
 
 function openClass(link: Link, info: ClassInfo | undefined): void {
