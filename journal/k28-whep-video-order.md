@@ -34,6 +34,9 @@ Those runs limited SCTP's retransmission timeout to 1 s. Between two pion peers,
 and 26 of 797 with 500 ms. But 500 ms made a page at 100 kbit/s 29% slower, and is below a satellite's round trip, so it is 700 ms. A minimum window of 12 KiB
 loaded 0.8 MB at that loss in 12 s, and one of 6 KiB in 23 s.
 
+An independent, model-run test found a regression: `/events` was aborted 3 s after the session's end, just when the channel gave up and queued the end there.
+A page that was offline then missed its replacement, and replaced the newer session in turn. The stream's 3 s now start when its end is queued.
+
 **Open.** Other players that read `/events` keep both defects: a reverse proxy acknowledges in their place, and their video waits for a stalled connection.
 Ending such a session after a timeout would also end its sound in ordinary outages, since TCP's backoff makes 3 s into 6.
 

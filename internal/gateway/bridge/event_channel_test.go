@@ -119,6 +119,19 @@ func TestChannelRepeatsTheStateAfterAnOverflow(t *testing.T) {
 }
 
 func TestChannelAndEventStreamHaveTheEnd(t *testing.T) {
+	checkSessionEnd(t, true)
+}
+
+// The sessions run together, because a race of two timers once decided each.
+func TestEventStreamHasTheEndThatTheChannelCannotDeliver(t *testing.T) {
+	var sessions sync.WaitGroup
+	for range 8 {
+		sessions.Go(func() { t.Run("session", func(t *testing.T) { checkSessionEnd(t, false) }) })
+	}
+	sessions.Wait()
+}
+
+func checkSessionEnd(t *testing.T, isAcknowledged bool) {
 	v := connectChannelViewer(t)
 	server := httptest.NewServer(v.server)
 	defer server.Close()
@@ -127,7 +140,9 @@ func TestChannelAndEventStreamHaveTheEnd(t *testing.T) {
 	defer response.Body.Close()
 	v.sendEventsAndPicture(1, bytes.Repeat([]byte("a"), 2*channelWindowSize))
 	v.cancel(errBanned)
-	requireSuccess(t, v.remoteChannel.SendText(v.waitForID(t, `"reason":"banned"`)))
+	if id := v.waitForID(t, `"reason":"banned"`); isAcknowledged {
+		requireSuccess(t, v.remoteChannel.SendText(id))
+	}
 	var body bytes.Buffer
 	requireValue(body.ReadFrom(response.Body))
 	if actual, expected := strings.TrimLeft(body.String(), ":\n"), string(encodeEvent(getEndEvent(errBanned))); actual != expected {

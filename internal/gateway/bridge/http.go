@@ -282,9 +282,10 @@ func (s *Server) streamEvents(w http.ResponseWriter, request *http.Request) erro
 	if err != nil {
 		return err
 	}
-	subscribe := v.feed.subscribeEvents
+	// The last event is queued once endCtx is done.
+	subscribe, endCtx := v.feed.subscribeEvents, v.ctx
 	if channel := v.channel.Load(); channel != nil {
-		subscribe = channel.subscribeEnd
+		subscribe, endCtx = channel.subscribeEnd, channel.ctx
 	}
 	stream := subscribe(v)
 	if stream == nil {
@@ -297,7 +298,7 @@ func (s *Server) streamEvents(w http.ResponseWriter, request *http.Request) erro
 	w.Header().Set("Cache-Control", "no-store, no-transform")
 	defer v.feed.unsubscribeEvents(v, stream)
 	defer context.AfterFunc(request.Context(), stream.abort)()
-	defer context.AfterFunc(v.ctx, func() { time.AfterFunc(endTimeout, stream.abort) })()
+	defer context.AfterFunc(endCtx, func() { time.AfterFunc(endTimeout, stream.abort) })()
 	socket, _ := request.Context().Value(socketKey{}).(syscall.RawConn)
 	stream.writeMessages(w, socket)
 	return nil
