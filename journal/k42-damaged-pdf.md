@@ -22,7 +22,8 @@ complete fix: the test's damaged quantization table is a valid one, so the same 
 
 Damage to the scan data often breaks its structure, though. PDF.js warns of a wrong number of blocks, and the build now adds a check for a baseline block with over 64 coefficients.
 Of 200 offsets in two generated pictures, the misses fell from 61 to 34 with 32 overwritten bytes, from 2 to 1 with 512 zeros, and from 121 to 116 with one flipped bit.
-By its source, PDF.js gave the images to Firefox's and Safari's own decoder where there is one, which reports nothing. It no longer does; neither browser was run.
+By its source, PDF.js gave the images to Firefox's and Safari's own decoder where there is one, which reports nothing. It no longer does; Safari was not run.
+An independent, model-run test found intact files reported for a fill byte before a marker. That warning is now ignored.
 
 Only PDF.js has an encrypted file's streams, and no API for them. The build therefore adds one call to its parser, and fails if an update changes that statement.
 A second PDF library for the decryption would be far more code. Of nine AES files from qpdf, exactly the three damaged ones were reported.

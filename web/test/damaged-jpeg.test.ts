@@ -6,14 +6,14 @@ import { browserTestOptions } from "./support/browser";
 import { writeDrawing } from "./support/files";
 import { Fixture } from "./support/person";
 
-/** The gray image has one block. Its DC code is 0. Of its AC codes, 00 ends the block, and 01 is 15 zeros and a value of one bit. */
+/** The gray image has one block, then a fill byte. Its DC code is 0. Of its AC codes, 00 ends the block, and 01 is 15 zeros and a value of one bit. */
 function writePhoto(name: string, scanBits: string) {
   const segments = [
     `ffd8 ffdb 0043 00 ${"10".repeat(64)}`,
     "ffc0 000b 08 0008 0008 01 011100",
     `ffc4 0014 00 01${"00".repeat(15)} 00`,
     `ffc4 0015 10 0002${"00".repeat(14)} 00f1`,
-    `ffda 0008 01 0100 003f00 ${Number.parseInt(scanBits.padEnd(16, "1"), 2).toString(16)} ffd9`,
+    `ffda 0008 01 0100 003f00 ${Number.parseInt(scanBits.padEnd(16, "1"), 2).toString(16)} ff ffd9`,
   ];
   const image = `/W 8 /H 8 /BPC 8 /CS /G /F [/AHx /DCT] ID ${segments.join(" ")}>`;
   return writeDrawing(name, `10 10 100 100 re f 99 0 0 99 200 200 cm BI ${image} EI`);

@@ -7,9 +7,9 @@ import "pdfjs-dist/legacy/build/pdf.worker.mjs";
 import type { DamageQuery } from "../shared/messages";
 import { hasDamagedStream } from "./pdf-checksums";
 
-/** Other warnings concern defects that PDF.js repairs, which many intact files have. */
+/** Other warnings concern defects that PDF.js repairs, which many intact files have. The marker ffff is a JPEG fill byte. */
 const DAMAGE_PATTERN =
-  /getOperatorList - ignoring (errors|XObject|Shading)|ignoring sub-stream|Invalid stream|Unable to decode image|decodeScan|Unknown command|Skipping command|Unterminated (hex )?string|(translate|preEvaluate)Font failed|translateFont - fetching|while parsing scan data -- ignoring/;
+  /getOperatorList - ignoring (errors|XObject|Shading)|ignoring sub-stream|Invalid stream|Unable to decode image|decodeScan(?!.*marker is: ffff)|Unknown command|Skipping command|Unterminated (hex )?string|(translate|preEvaluate)Font failed|translateFont - fetching|while parsing scan data -- ignoring/;
 
 let hasSkippedContent = false;
 const printWarning = console.warn;
