@@ -105,8 +105,9 @@ test("a WHEP page that has missed its class's end shows the next class's slides"
   await student.page.route(/v1\/whep\?/, (route) => route.abort());
   await fetch((await eventsRequest).url().replace("/events", ""), { method: "DELETE" });
   await fixture.cluster.requestAsAdmin("DELETE", "/v1/classes/physics");
-  await fixture.createClass("physics");
+  await fixture.createClass("physics", { title: "Tuesday" });
   await uploadSlide(300);
   await student.page.unrouteAll();
   await waitForSlide(300);
+  await student.waitUntilText("h1", "Tuesday");
 });

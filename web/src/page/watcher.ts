@@ -1,7 +1,7 @@
 /** The fallback for a browser that cannot run the client: stock WebRTC playback with the whiteboard. */
 
 import { fetchClassInfo, JoinError, type SessionEvent, type Watch, watchClass } from "../lib";
-import { createElement } from "./dom";
+import { createElement, setText } from "./dom";
 import { type ExitReason, showEnd } from "./end-screen";
 import { describeError } from "./errors";
 import { hasErrorCode, readClassInfo } from "./link";
@@ -92,6 +92,14 @@ export async function startWatching(lobby: Lobby): Promise<void> {
     handleEvent({ ...room.state.lifecycle, type: "lifecycle", state: "unreachable" });
   }
 
+  /** A new session can belong to a later class with the name. */
+  async function updateTitle(): Promise<void> {
+    const info = await readClassInfo(link);
+    if (info === undefined || isStopped) return;
+    document.title = info.title;
+    setText(room.element.querySelector("h1 bdi") as HTMLElement, info.title);
+  }
+
   /** Opens a session. The previous one plays until a gateway has accepted the offer, because the token may have expired. */
   async function connect(): Promise<void> {
     let isAccepted = false;
@@ -116,6 +124,7 @@ export async function startWatching(lobby: Lobby): Promise<void> {
         if (event.type === "connected") {
           isConnected = true;
           room.notices.hide("failure");
+          void updateTitle();
           if (heldLifecycle) handleEvent(heldLifecycle);
           heldLifecycle = undefined;
         } else if (
