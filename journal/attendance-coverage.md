@@ -30,10 +30,13 @@ teacher's join also marked the whole lesson (`TestRelaysDeathBeforeTheTeacherJoi
 **Tests.** `TestRelayReportsAGatewayThatServesStudentsWithoutReporting`, `TestTeacherReportsACoreThatDiesWhileCutOff`, `TestTeacherWhoLeavesWithoutAQuorumLeavesAGap`,
 `TestPartitionThatLosesNoVisitIsAGapOnlyWhileItLasts`, `TestOutageIsNoGapOnceEveryCoreHasReportedOnIt`.
 
-## An idle class stayed marked although its cores had survived the outage
+## An idle class stays marked although its cores survived the outage, open
 
-Cores reported on an outage only at the next lesson, so any restart in the days between marked the report. For a minute after an outage, gateways now ask them
-to host the class, which was rejected above (`TestCoresReportOnTheOutageOfAnIdleClass`). Each idle class then costs its cores heartbeats for 90 s.
+Cores report on an outage only at the next lesson, so any restart in the days between marks the report.
+
+**Failed attempt.** For a minute after an outage, gateways asked the cores to host each idle class. That cleared the mark, but an independent, model-run test
+showed the load that was feared above: cores read the slides of 200 scheduled classes at once, and a live class's strokes waited up to 13 s. Skipping the slides
+would leave the boards and heartbeats, so it was undone (`TestOutageMakesNoCoreHostAnIdleClass`). A fix needs one report of each core for all classes that it has not hosted.
 
 A core that is down in the outage remains undecidable, since cores store nothing. Ignoring outages before a scheduled start would hide a lesson that
 was started early without a quorum, which `TestOutageIsAGapUnlessTheClassHasEnded` forbids.

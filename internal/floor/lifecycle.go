@@ -29,7 +29,7 @@ type LifecycleReport struct {
 	// Index is that of the newest event. The events through FinalIndex have final stamps.
 	Index      class.EventIndex `cbor:"81,keyasint,omitempty"`
 	FinalIndex class.EventIndex `cbor:"82,keyasint,omitempty"`
-	// NeedsCore is set while an event waits for a stamp or an Outage for the cores' reports, or a teacher, a slot or a quiz can time out.
+	// NeedsCore is set while an event waits for a stamp, or the class has a teacher, a slot or a quiz that can time out.
 	NeedsCore bool `cbor:"83,keyasint,omitempty"`
 }
 
@@ -75,8 +75,7 @@ func (c *classState) readLifecycle() LifecycleReport {
 
 func (c *classState) needsCore() bool {
 	hasTakenSlot := slices.ContainsFunc(c.head.Stage[:], func(slot class.SlotState) bool { return slot.User != "" })
-	canTimeOut := c.head.Lifecycle.HasTeacher || hasTakenSlot || c.head.Prompts.Quiz.IsInProgress()
-	return !c.head.Ended && (len(c.unstamped) > 0 || canTimeOut || c.lifecycle.Outages.awaitsReports(c.shard.conditions.UnixSeconds))
+	return !c.head.Ended && (len(c.unstamped) > 0 || c.head.Lifecycle.HasTeacher || hasTakenSlot || c.head.Prompts.Quiz.IsInProgress())
 }
 
 // recordTeacher takes each new event.

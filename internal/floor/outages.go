@@ -20,8 +20,6 @@ const (
 	maxOutageCount = 64
 	// ConfirmingReportCount reports of a core must follow an outage, because the first may have waited through it.
 	ConfirmingReportCount = 2
-	// confirmationSeconds bounds the time for which cores host an idle class after an outage, because one of them may be dead.
-	confirmationSeconds = 60
 )
 
 // Outage is a period, on the leaders' wall clocks, in which a shard committed nothing. It is a Gap until every core has reported what it
@@ -93,13 +91,6 @@ func (c *classState) confirmOutages(origin link.NodeID, report *VisitReport) {
 		}
 	}
 	history.Unconfirmed = remaining
-}
-
-// awaitsReports reports whether the cores should host the class, so that they confirm a recent outage before any of them stops.
-func (h *outageHistory) awaitsReports(unixSeconds uint32) bool {
-	return slices.ContainsFunc(h.Unconfirmed, func(pending unconfirmedOutage) bool {
-		return pending.Outage.StartUnixSeconds != 0 && unixSeconds <= pending.Outage.EndUnixSeconds+confirmationSeconds
-	})
 }
 
 // HasRunningClass reports whether any class has not ended.
