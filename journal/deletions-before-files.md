@@ -10,3 +10,17 @@ that node's `ballast/`. It stalled again, without a reserve.
 **Cost.** One more round trip in a transfer, and deleted classes' small parts travel twice. A catch-up from the log keeps the log's order, and shards catch up independently of each other.
 
 **Test.** `TestTransferTakesDeletionsBeforeFiles`.
+
+## Deletions during the transfer
+
+**Found by** an independent, model-run test of that fix. The transfer itself filled the disk, and the operator deleted classes afterwards. The node kept them all.
+
+**Cause.** A transfer looked for deletions only at its start.
+
+**Fix.** Each response names the index of the sender's last deletion. A later one than the transfer has covered suspends it for another pass over the deleted classes.
+A deletion frees its space only after a compaction, which needs space itself. So while one is pending and less than a full ballast is free, no transfer of the node requests anything else.
+The original case serves 7 s after the removal of `ballast/`.
+
+**Cost.** Key 6 in a transfer's response. Each pass repeats the small parts of all classes deleted since the replica's snapshot. On an almost full disk, transfers wait for as long as that compaction fails.
+
+**Tests.** `TestTransferTakesDeletionsThatFollowItsStart`, `TestTransferLeavesScarceSpaceToADeletion`, `TestOnlyAPendingDeletionNeedsSpace`.

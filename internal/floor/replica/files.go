@@ -80,8 +80,10 @@ func (g *group) queueFileChanges() {
 	}
 	store := g.node.storage
 	for _, change := range shard.TakeFileChanges() {
-		// The log and the class's stored part still hold the deleted data.
-		g.snapshots.isRequired = g.snapshots.isRequired || change.DeleteBelow != 0
+		if change.DeleteBelow != 0 {
+			// The log and the class's stored part still hold the deleted data.
+			g.snapshots.isRequired, g.deletionIndex = true, max(g.deletionIndex, change.Index)
+		}
 		if change.EncodeChunks == nil {
 			g.runAfterClassFileChanges(change.Class, func(timeline.Instant) { store.putMutations(encodeFileChange(g.id, &change)) })
 			continue

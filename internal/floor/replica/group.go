@@ -58,6 +58,8 @@ type group struct {
 	leaderCommit logPosition
 	// transferEpochStart is the epoch of the last transfer that began from the empty state, whose parts cannot have diverged.
 	transferEpochStart uint64
+	// deletionIndex is at least the index of the last entry that has deleted files.
+	deletionIndex uint64
 	// candidate is the incarnation of the sender of the MsgVote that is being answered.
 	candidate []byte
 
@@ -114,6 +116,7 @@ func newGroup(node *Node, id floor.Group, replicas []link.NodeID, stored *stored
 	}
 	g.peers = slices.DeleteFunc(slices.Clone(g.replicas), func(replica link.NodeID) bool { return replica == node.config.Self })
 	g.recovery, g.service, g.election.group, g.snapshots.group = newRecovery(g), newService(g), g, g
+	g.deletionIndex = stored.snapshot.GetMetadata().GetIndex()
 	g.transfer.group, g.capacity = g, capacity{group: g, reports: make(map[link.NodeID]capacityReport)}
 	g.recovery.hasLostData, g.recovery.isRestored = stored.hasLostData, stored.isRestored
 	if err := g.restoreLog(stored); err != nil {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,7 +23,7 @@ const (
 // cluster with full disks refuses the large ones.
 type spaceReclaimer struct {
 	ballast *ballast
-	// cancel is nil until the first deletion.
+	// cancel is nil until startCompactions.
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 
@@ -51,19 +52,40 @@ func (r *spaceReclaimer) addDeletions(database *pebble.DB, mutations []link.Muta
 		}
 	}
 	if len(r.deletions) > 0 && r.cancel == nil {
-		var ctx context.Context
-		ctx, r.cancel = context.WithCancel(context.Background())
-		r.running.Go(func() { r.runCompactions(ctx, database) })
+		r.startCompactions(database, nil)
 	}
 }
 
-func (r *spaceReclaimer) runCompactions(ctx context.Context, database *pebble.DB) {
-	var due []link.Mutation
+// startCompactions first queues those of deletedRanges whose compaction an earlier process has not finished.
+func (r *spaceReclaimer) startCompactions(database *pebble.DB, deletedRanges []link.Mutation) {
+	var ctx context.Context
+	ctx, r.cancel = context.WithCancel(context.Background())
+	r.running.Go(func() {
+		r.runCompactions(ctx, database, slices.DeleteFunc(deletedRanges, func(deletion link.Mutation) bool {
+			return ctx.Err() != nil || !hasUnreclaimedSpace(ctx, database, deletion)
+		}))
+	})
+}
+
+// needsSpaceForDeletions reports whether a deletion waits for its compaction, and less than a full ballast is free.
+func (d *pebbleDisk) needsSpaceForDeletions() bool {
+	r := &d.reclaimer
+	r.mutex.Lock()
+	hasDeletions := len(r.deletions) > 0 || r.ballast.isReclaiming.Load()
+	r.mutex.Unlock()
+	if !hasDeletions {
+		return false
+	}
+	usage, err := d.files.GetDiskUsage(d.directory)
+	return err == nil && usage.AvailBytes < uint64(r.ballast.maxSize)
+}
+
+func (r *spaceReclaimer) runCompactions(ctx context.Context, database *pebble.DB, due []link.Mutation) {
 	for {
 		r.mutex.Lock()
 		due, r.deletions = append(due, r.deletions...), nil
-		r.mutex.Unlock()
 		r.ballast.isReclaiming.Store(len(due) > 0)
+		r.mutex.Unlock()
 		select {
 		case <-ctx.Done():
 			return

@@ -78,6 +78,7 @@ func openServer(config Config, files vfs.FS, dataDirectory string, mesh link.Mes
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("floor data directory %s: %w", dataDirectory, err), disk.closeDatabase())
 	}
+	disk.reclaimer.resumeDeletions(disk.database, node.listDeletedRanges())
 	return &Server{
 		node: node, disk: disk, inbox: make(chan inboundMessage, inboxSize), forceRequests: make(chan struct{}, 1),
 		finishedJobs: finishedJobs, runningJobs: runningJobs, status: node.GetStatus(), calls: make(chan func()),

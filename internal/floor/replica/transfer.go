@@ -43,6 +43,8 @@ type partResponse struct {
 	Chunks  []storedPair `cbor:"4,keyasint,omitempty"`
 	// NextKey is the first key of Request.Classes that the sender has not read, if there is one.
 	NextKey []byte `cbor:"5,keyasint,omitempty"`
+	// DeletionIndex is the sender's group.deletionIndex.
+	DeletionIndex uint64 `cbor:"6,keyasint,omitempty"`
 }
 
 // stagedPart is a decoded part that waits for its files.
@@ -51,17 +53,31 @@ type stagedPart struct {
 	install func() (isRestored bool, err error)
 }
 
+// transferPass is the position in one iteration over the sender's parts.
+type transferPass struct {
+	// staged is in order of ID. Unless hasMoreParts is set, no part follows it.
+	staged       []stagedPart
+	hasMoreParts bool
+	request      partRequest
+}
+
+// reclaimingDisk is a Disk that frees the space of a deletion in the background, and needs free space to do so.
+type reclaimingDisk interface {
+	needsSpaceForDeletions() bool
+}
+
 // transfer fetches the state of a snapshot that the leader offers: a few parts, then their files, then the next parts.
 // A part is installed only when its files are stored, because the entries that it includes will not be applied.
 type transfer struct {
 	group *group
 	// offer is the leader's MsgSnap. Raft gets it when all parts are installed.
 	offer *raftpb.Message
-	// staged is in order of ID. Unless hasMoreParts is set, no part follows it.
-	staged       []stagedPart
-	hasMoreParts bool
+	transferPass
+	// suspended is the pass over all parts while one over the deleted classes runs.
+	suspended transferPass
+	// deletionIndex is the index up to which the passes so far cover the sender's deletions. It is at least the offer's.
+	deletionIndex uint64
 
-	request     partRequest
 	nextRequest timeline.Instant
 	timeout     time.Duration
 }
@@ -83,8 +99,22 @@ func (t *transfer) handleOffer(now timeline.Instant, offer *raftpb.Message) {
 	default:
 		*t = transfer{group: t.group, offer: offer, nextRequest: now, timeout: partTimeout}
 		t.request = partRequest{MinIndex: t.getSnapshotIndex(), StoredIndex: t.group.snapshots.metadata.GetIndex()}
-		t.request.IsForDeletions = t.group.id != floor.DirectoryGroup && t.group.appliedIndex > initialPosition.Index
+		t.hasMoreParts, t.deletionIndex = true, t.getSnapshotIndex()
+		if t.group.appliedIndex > initialPosition.Index {
+			t.startDeletionPass(t.deletionIndex)
+		}
 	}
+}
+
+// startDeletionPass suspends the current pass, whose request must not have been sent: a response from before a deletion would
+// bring back its files.
+func (t *transfer) startDeletionPass(deletionIndex uint64) {
+	if t.group.id == floor.DirectoryGroup {
+		return
+	}
+	t.suspended, t.deletionIndex = t.transferPass, deletionIndex
+	request := partRequest{MinIndex: deletionIndex, StoredIndex: t.request.StoredIndex, IsForDeletions: true}
+	t.transferPass = transferPass{hasMoreParts: true, request: request}
 }
 
 // runTimers returns the next deadline.
@@ -97,6 +127,11 @@ func (t *transfer) runTimers(now timeline.Instant) timeline.Instant {
 		return timeline.Never
 	}
 	if now >= t.nextRequest {
+		disk, canReclaim := g.node.storage.disk.(reclaimingDisk)
+		if canReclaim && !t.request.IsForDeletions && disk.needsSpaceForDeletions() {
+			t.nextRequest = now.Add(partTimeout)
+			return t.nextRequest
+		}
 		g.sendMessage(link.NodeID(t.offer.GetFrom()), floor.MessagePartRequest, &t.request)
 		t.nextRequest, t.timeout = now.Add(t.timeout), min(2*t.timeout, maxPartTimeout)
 	}
@@ -109,7 +144,7 @@ func (t *transfer) handleRequest(_ timeline.Instant, peer link.NodeID, request *
 		return
 	}
 	var message []byte
-	response := &partResponse{Request: *request}
+	response := &partResponse{Request: *request, DeletionIndex: g.deletionIndex}
 	send := g.node.mesh.Send
 	if mesh, hasBulk := g.node.mesh.(link.BulkMesh); hasBulk {
 		// A response would otherwise delay the heartbeats of all groups.
@@ -228,13 +263,11 @@ func (t *transfer) handleResponse(response *partResponse, parts []stagedPart) {
 			return
 		}
 	}
-	if t.request.IsForDeletions && len(t.staged) == 0 && !t.hasMoreParts {
-		t.request.IsForDeletions, t.request.First, t.hasMoreParts = false, 0, true
-	}
 	t.request = t.newNextRequest(response.NextKey)
+	t.selectPass(response.DeletionIndex)
 	// The next request starts with the timeout that has sufficed for this one.
 	t.nextRequest, t.timeout = timeline.Never, max(t.timeout/2, partTimeout)
-	offer, isComplete := t.offer, len(t.staged) == 0 && !t.hasMoreParts
+	offer, isComplete := t.offer, t.isPassComplete()
 	g.runAfterFileChanges(func(now timeline.Instant) {
 		switch {
 		case t.offer != offer:
@@ -245,6 +278,19 @@ func (t *transfer) handleResponse(response *partResponse, parts []stagedPart) {
 			g.node.storage.runWhenDurable(func(now timeline.Instant) { t.nextRequest = now })
 		}
 	})
+}
+
+func (p *transferPass) isPassComplete() bool { return len(p.staged) == 0 && !p.hasMoreParts }
+
+// selectPass lets the sender's deletions up to deletionIndex precede all further files. At least one response of the suspended
+// pass lies between two passes over the deletions, so the transfer ends even if they do not.
+func (t *transfer) selectPass(deletionIndex uint64) {
+	switch {
+	case t.request.IsForDeletions && t.isPassComplete():
+		t.transferPass, t.suspended = t.suspended, transferPass{}
+	case !t.request.IsForDeletions && !t.isPassComplete() && deletionIndex > t.deletionIndex:
+		t.startDeletionPass(deletionIndex)
+	}
 }
 
 func (t *transfer) needsFiles(part *floor.Part) bool {
@@ -269,7 +315,7 @@ func (t *transfer) installFirstPart() bool {
 }
 
 func (t *transfer) newNextRequest(firstKey []byte) partRequest {
-	request := partRequest{MinIndex: t.getSnapshotIndex(), First: t.request.First, StoredIndex: t.request.StoredIndex, FirstKey: firstKey}
+	request := partRequest{MinIndex: t.deletionIndex, First: t.request.First, StoredIndex: t.request.StoredIndex, FirstKey: firstKey}
 	request.IsForDeletions = t.request.IsForDeletions
 	for i := 0; i < len(t.staged) && len(request.Classes) < maxScanClassCount; i++ {
 		if part := &t.staged[i].Part; t.needsFiles(part) {
