@@ -4,10 +4,11 @@ import "testing"
 
 func TestViewersLeaveARelayWhoseParentsPassHeartbeatsButLoseAudio(t *testing.T) {
 	t.Parallel()
+	const seedCount = 8
 	for _, name := range []string{"hubs-with-small-mtu.yaml", "relay-with-lossy-parents.yaml"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if err := findMiss(t, loadPlan(t, "testdata/"+name).Scenario, 1, "unconverged_audio"); err != nil {
+			if err := findMiss(t, loadPlan(t, "testdata/"+name).Scenario, seedCount, "unconverged_audio"); err != nil {
 				t.Error(err)
 			}
 		})
