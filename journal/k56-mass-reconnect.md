@@ -33,7 +33,12 @@ With 1,200 viewers and relays that already shed video, a pause of all relays and
 **Remains.** A handshake takes about 2 ms of CPU time, and standbys take their share while others are still silent. A relay without spare CPU time loses audio, the more
 because its viewers then try their standbys. The simulator does not model the refusal.
 
-**Cost.** A worker starts at most 64 students' handshakes in each round trip, or 320 a second if all are slow. A refused student takes the relay for dead, and dials the next too.
+**A regression.** At first, sessions that awaited their ClientHello always counted. An independent, model-run test showed that 150 simultaneous joins at an idle worker
+then missed T16. They now count only for 2 s after a refusal, and 256 are admitted otherwise. Measured three times at a round trip of 120 ms, the p99 was 0.63 s without any limit,
+0.91 s with the first rule, and is 0.64 s now. Two runs with 1,000 viewers still recovered, with 90 and 99.6% for bystanders. Never counting them did not recover
+within a run, on a busy host. The other figures here are those of the first rule.
+
+**Cost.** After a refusal, a worker starts at most 64 students' handshakes in each round trip, or 320 a second if all are slow. A refused student takes the relay for dead, and dials the next too.
 With spare CPU time (600 viewers, two relays on two CPUs, three seeds, alternately), clean viewers hear again after 1.5 to 1.6 s at p99, instead of 1.3 to 1.4. Bystanders lost nothing either way.
 
 **Tests.** `transport/backlog_test.go`, on real sockets. Simulated, `regressions/mass-reconnect.yaml` guards the recovery and the events, and passed before too.

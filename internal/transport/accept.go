@@ -99,7 +99,7 @@ func (l *Loop) admitSession(username []byte) *connection {
 		l.countDrop(DropBadTicket)
 		return nil
 	}
-	if !l.backlog.hasRoomFor(&admission.Identity) {
+	if !l.backlog.admitIdentity(l.now, &admission.Identity) {
 		l.countDrop(DropHandshakeLimit)
 		return nil
 	}
@@ -118,7 +118,7 @@ func (l *Loop) admitSession(username []byte) *connection {
 	case nil:
 		l.countDrop(DropSessionLimit)
 	case c:
-		l.backlog.computingCount++
+		l.backlog.newCount++
 		l.addConnection(l.acceptor, c)
 		verifyPeer := l.server.newClientVerifier(&admission)
 		if admission.Identity.Role == link.RoleNode {

@@ -90,16 +90,17 @@ func (p *batchPoller) Poll(deadline timeline.Instant, receive func(*udp.Packet))
 	return nil
 }
 
-func TestLoopWithABacklogOfChecksAdmitsNoStudent(t *testing.T) {
+// countAdmittedSessions delivers a batch of checks for each of studentCounts, which ascend. Each repeats the students before it.
+func countAdmittedSessions(t *testing.T, studentCounts ...int) int {
 	poller := &batchPoller{Poller: newPoller(t, udp.Options{})}
 	server := newTestServer(t, ServerConfig{NewPoller: func() (udp.Poller, error) { return poller, nil }})
 	remote := dialRaw(t, server.address).LocalAddr().(*net.UDPAddr).AddrPort()
 	var targets []DialTarget
-	for range 2 * maxBacklogCount {
+	for range studentCounts[len(studentCounts)-1] {
 		target, _ := server.issueTicket([32]byte{1})
 		targets = append(targets, target)
 	}
-	for _, count := range []int{maxBacklogCount, len(targets)} {
+	for _, count := range studentCounts {
 		var batch []udp.Packet
 		for _, target := range targets[:count] {
 			batch = append(batch, udp.Packet{Socket: server.loops[0].listener, Remote: remote, Payload: buildCheck(target, "peer")})
@@ -108,7 +109,28 @@ func TestLoopWithABacklogOfChecksAdmitsNoStudent(t *testing.T) {
 	}
 	runInBackground(t, server.Run)
 	waitUntil(t, "the batches are delivered", func() bool { return int(poller.deliveredCount.Load()) == len(poller.batches) })
-	if count := server.GetStats().ConnectionCount; count != maxBacklogCount {
+	return server.GetStats().ConnectionCount
+}
+
+func TestLoopWithABacklogOfChecksAdmitsNoStudent(t *testing.T) {
+	if count := countAdmittedSessions(t, maxBacklogCount, 2*maxBacklogCount); count != maxBacklogCount {
 		t.Errorf("the server has %d sessions, expected %d", count, maxBacklogCount)
+	}
+}
+
+func TestIdleLoopAdmitsABurstAtOnce(t *testing.T) {
+	const expected = 256
+	if count := countAdmittedSessions(t, expected+10); count != expected {
+		t.Errorf("the server has %d sessions, expected %d", count, expected)
+	}
+}
+
+func TestLoopThatHasRefusedStudentsAdmitsNoSecondBurst(t *testing.T) {
+	student, now := &link.Identity{Role: link.RoleStudent}, udp.Now()
+	backlog := setupBacklog{computingCount: maxBacklogCount}
+	backlog.admitIdentity(now, student)
+	backlog.computingCount, backlog.newCount = 0, maxBacklogCount
+	if backlog.admitIdentity(now, student) || !backlog.admitIdentity(now.Add(contentionTimeout), student) {
+		t.Error("new sessions must count as backlog for exactly contentionTimeout after a refusal")
 	}
 }

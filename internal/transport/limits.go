@@ -46,9 +46,12 @@ const (
 	maxAcceptedHandshakeCount = 512
 	maxDialedHandshakeCount   = 256
 	// A loop answers no new student while maxBacklogCount sessions wait for its computation, which takes a CPU about 100 ms.
-	// A new session counts as one of them for helloTimeout, in which most peers' ClientHello arrives.
 	maxBacklogCount = 64
-	helloTimeout    = 200 * time.Millisecond
+	// A session's cost shows only with its ClientHello, which mostly arrives within helloTimeout. A loop admits a burst of
+	// maxNewSessionCount before that, but counts them as backlog for contentionTimeout after a refusal.
+	contentionTimeout  = 2 * time.Second
+	maxNewSessionCount = 256
+	helloTimeout       = 200 * time.Millisecond
 	// handshakeQueueSize bounds the datagrams that wait for one handshake.
 	handshakeQueueSize = 8
 	// maxSessionsPerHolder bounds one person's or node's sessions in one class on a server. A session
