@@ -28,7 +28,8 @@ Now an erase with `ExtendsSweep` joins the page's newest undo step, so a sweep i
 The page still draws a stroke again if it was erased behind a pending undo whose effect it did not know.
 
 **Cost.** One request kind, one field in a class's part, and one round trip before a reloaded page's first stroke leaves. One kind of operation and
-of undo record, on the wire and in disk format 6. Undoing a sweep redraws the page.
+of undo record, on the wire and in disk format 6. At first the undo of any sweep sent WHEP viewers the whole page, which froze their video for 8 s at
+700 kbit/s in a model-run test of the fix. Now only a sweep of over 100 strokes does.
 
 **Tests.** `web/test/board-outage.test.ts` has the six cases. `web/test/board-recovery.test.ts` runs random orders of gestures, commits,
 answers and crashes against a model. `internal/floor/close_session_test.go` covers the request.

@@ -1,18 +1,22 @@
 package view
 
 import (
+	"slices"
 	"strconv"
 
 	"zuhra.academy/classroom/internal/class"
 )
 
-// applyBoardEvent emits the shown page's strokes only if event replaces all of them. Otherwise the output does not grow with them.
+// maxChangeCount bounds the events for the undo of one sweep.
+const maxChangeCount = 100
+
+// applyBoardEvent emits the shown page's strokes only if event replaces many of them. Otherwise the output does not grow with them.
 func (m *Model) applyBoardEvent(event *class.Event) {
 	board, operation := &m.State.Board, &event.Board
 	page, previousPageCount, fits := board.CurrentPage, board.GetPageCount(), board.HasCapacity(operation)
-	targetKind, strokeID, restoresSweep := operation.Kind, operation.StrokeID, false
+	targetKind, strokeID, sweptIDs := operation.Kind, operation.StrokeID, []uint64(nil)
 	if operation.Kind == class.BoardUndo {
-		targetKind, strokeID, restoresSweep = class.GetUndoTarget(board, operation.Page)
+		targetKind, strokeID, sweptIDs = class.GetUndoTarget(board, operation.Page)
 	}
 	previousStroke := board.FindVisibleStroke(page, strokeID)
 	m.applyAndAnnounceEvent(event)
@@ -22,8 +26,15 @@ func (m *Model) applyBoardEvent(event *class.Event) {
 		// The shown page and the page count are unchanged.
 	case operation.Kind == class.BoardDraw && operation.Page == page:
 		m.emitDraw(operation)
-	case board.CurrentPage != page || ((targetKind == class.BoardClear || restoresSweep) && operation.Page == page):
+	case board.CurrentPage != page || ((targetKind == class.BoardClear || len(sweptIDs) >= maxChangeCount) && operation.Page == page):
 		m.emitBoard()
+	case len(sweptIDs) > 0 && operation.Page == page:
+		// In drawing order, each stroke's index counts only strokes that the receiver has.
+		for stroke := range board.GetStrokes(page) {
+			if stroke.ID == strokeID || slices.Contains(sweptIDs, stroke.ID) {
+				m.emitBoardChange(nil, stroke)
+			}
+		}
 	default:
 		m.emitBoardChange(previousStroke, board.FindVisibleStroke(page, strokeID))
 	}

@@ -105,19 +105,25 @@ func TestChangesYieldThePageThatAJoinerGets(t *testing.T) {
 }
 
 func TestUndoOfASweepEmitsAllOfItsStrokes(t *testing.T) {
-	var shown shownPage
-	model := &Model{Emit: func(event []byte) {
-		if err := json.Unmarshal(event, &shown); err != nil {
-			t.Fatal(err)
+	const strokeCount = 400
+	for sweptCount, maxSize := range map[uint64]int{3: 3000, 150: 1000 * strokeCount} {
+		var shown shownPage
+		emittedSize := 0
+		model := &Model{Emit: func(event []byte) {
+			emittedSize += len(event)
+			shown.applyEvent(t, event)
+		}}
+		for id := range uint64(strokeCount) {
+			applyOperation(model, class.BoardOperation{Kind: class.BoardDraw, StrokeID: id, Points: make([]class.Point, 50)})
 		}
-	}}
-	for _, kind := range []class.BoardOperationKind{class.BoardDraw, class.BoardErase} {
-		for id := range uint64(3) {
-			applyOperation(model, class.BoardOperation{Kind: kind, StrokeID: id, Points: make([]class.Point, 1), ExtendsSweep: true})
+		expected := slices.Clone(shown.Strokes)
+		for index := range sweptCount {
+			applyOperation(model, class.BoardOperation{Kind: class.BoardErase, StrokeID: (index + 1) * 277 % strokeCount, ExtendsSweep: true})
 		}
-	}
-	shown = shownPage{}
-	if applyOperation(model, class.BoardOperation{Kind: class.BoardUndo}); len(shown.Strokes) != 3 {
-		t.Errorf("the undo emitted %d strokes, expected 3", len(shown.Strokes))
+		emittedSize = 0
+		applyOperation(model, class.BoardOperation{Kind: class.BoardUndo})
+		if !reflect.DeepEqual(shown.Strokes, expected) || emittedSize > maxSize {
+			t.Errorf("sweptCount %d: %d strokes from %d bytes, expected all in order from %d", sweptCount, len(shown.Strokes), emittedSize, maxSize)
+		}
 	}
 }
