@@ -23,6 +23,6 @@ test("People searches for the whole text, or says that it is too long", browserT
   await teacher.waitUntilCount("#people-list li", 1);
   await teacher.page.fill("#people input", "zuhra-academy-2027-00982");
   await teacher.waitUntilText("#people .empty", /^No student/);
-  await teacher.page.fill("#people input", "я".repeat(101));
+  await teacher.page.fill("#people input", "я".repeat(128));
   await teacher.waitUntilText("#people .empty", /too long/);
 });

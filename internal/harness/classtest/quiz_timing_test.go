@@ -82,7 +82,13 @@ func TestQuizKeepsItsDurationThroughAStepOfItsOnlyCore(t *testing.T) {
 }
 
 func TestPauseOfItsOnlyCoreExtendsNoQuiz(t *testing.T) {
-	c, teacher := startClass(t, withWallClock)
+	for name, options := range map[string]clusterOptions{"no wall clock": {}, "wall clock": withWallClock} {
+		t.Run(name, func(t *testing.T) { checkQuizThroughCorePause(t, options) })
+	}
+}
+
+func checkQuizThroughCorePause(t *testing.T, options clusterOptions) {
+	c, teacher := startClass(t, options)
 	c.joinStudents(1, cleanLink)
 	c.processes[secondCore].Kill()
 	teacher.openQuiz(10 * time.Second)
