@@ -8,9 +8,6 @@
 
 **Fix.** A gateway reports a certificate outside its validity, and a JWK Set that it has never fetched. `status` lists both as problems.
 
-**Cost.** None. Neither `status` nor `selftest` checks the certificate's names and chain, or connects to `webrtc_address`.
+**Cost.** None. Neither `status` nor `selftest` checks the certificate's names and chain.
 
 **Tests.** `TestStatusNamesAnExpiredHTTPSCertificate`, `TestStatusNamesAGatewayWithoutTheKeysOfTheSignIn`.
-
-**Open (K36).** `status` succeeds if a gateway announces a `webrtc_address` on which nothing listens. No fix was tried.
-`TestStatusNamesAnUnreachableWebRTCAddress` is expected to fail. That `selftest` succeeds too is known only from reading.

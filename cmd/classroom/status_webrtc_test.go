@@ -9,19 +9,18 @@ import (
 	"testing"
 
 	"zuhra.academy/classroom/internal/config"
+	localcluster "zuhra.academy/classroom/internal/dev/cluster"
 )
 
-func TestStatusNamesAnUnreachableWebRTCAddress(t *testing.T) {
-	cluster := startIdleCluster(t)
+// checkStatusWithWrongWebRTCAddress lets the gateway announce address, on which it does not listen.
+func checkStatusWithWrongWebRTCAddress(t *testing.T, cluster *localcluster.Cluster, address netip.Addr) (failure error) {
 	gateway := cluster.Config.GetNodes(config.RoleGateway)[0]
-	// The gateway binds its port on another loopback address than the one that it announces.
 	gateway.WebRTCListenAddress = gateway.WebRTCAddress
-	gateway.WebRTCAddress = netip.AddrPortFrom(gateway.WebRTCAddress.Addr().Next(), gateway.WebRTCAddress.Port())
+	gateway.WebRTCAddress = netip.AddrPortFrom(address, gateway.WebRTCAddress.Port())
 	requireSuccess(t, cluster.Config.Save(cluster.ConfigPath))
 	requireSuccess(t, cluster.RestartNode(gateway.ID))
 	requireSuccess(t, cluster.WaitUntilReady(t.Context(), gateway.ID))
 	reloadNodes(t, cluster)
-	var failure error
 	waitUntil(t, "status reports no other problem", func() bool {
 		output, err := runCommand(t, filepath.Dir(cluster.ConfigPath), "status")
 		if err == nil {
@@ -29,7 +28,13 @@ func TestStatusNamesAnUnreachableWebRTCAddress(t *testing.T) {
 		}
 		return err == nil || strings.Contains(output, "webrtc_address")
 	})
-	requireSuccess(t, failure)
+	return failure
+}
+
+func TestStatusNamesAnUnreachableWebRTCAddress(t *testing.T) {
+	cluster := startIdleCluster(t)
+	gateway := cluster.Config.GetNodes(config.RoleGateway)[0]
+	requireSuccess(t, checkStatusWithWrongWebRTCAddress(t, cluster, gateway.WebRTCAddress.Addr().Next()))
 
 	current, translated := requireValue(cluster.GetAdminClient().GetStatus(t.Context())), cluster.Config.Clone()
 	relay := translated.GetNodes(config.RoleRelay)[0]

@@ -118,12 +118,14 @@ func TestUndoOfASweepEmitsAllOfItsStrokes(t *testing.T) {
 		}
 		expected := slices.Clone(shown.Strokes)
 		for index := range sweptCount {
-			applyOperation(model, class.BoardOperation{Kind: class.BoardErase, StrokeID: (index + 1) * 277 % strokeCount, ExtendsSweep: true})
+			id := (index + 1) * 277 % strokeCount
+			applyOperation(model, class.BoardOperation{Kind: class.BoardErase, StrokeID: id, ExtendsSweep: true})
 		}
 		emittedSize = 0
 		applyOperation(model, class.BoardOperation{Kind: class.BoardUndo})
 		if !reflect.DeepEqual(shown.Strokes, expected) || emittedSize > maxSize {
-			t.Errorf("sweptCount %d: %d strokes from %d bytes, expected all in order from %d", sweptCount, len(shown.Strokes), emittedSize, maxSize)
+			t.Errorf("sweptCount %d: %d strokes from %d bytes, expected all in order from %d",
+				sweptCount, len(shown.Strokes), emittedSize, maxSize)
 		}
 	}
 }
