@@ -13,7 +13,7 @@ const ticketStatusTimeout = 10 * time.Second
 // checkTicket implements participant.Config.CheckTicket.
 func (c *Client) checkTicket(joinTicket string) {
 	requester, request := c.participant.Participant, api.TicketStatusRequest{Ticket: c.rejoin.reply.Ticket, JoinTicket: joinTicket}
-	request.Session = c.rejoin.reply.Identity.Session
+	request.Session, request.Nodes = c.rejoin.reply.Identity.Session, api.ListNodes(c.rejoin.reply)
 	go func() {
 		ctx, cancel := context.WithTimeout(c.session, ticketStatusTimeout)
 		defer cancel()
@@ -21,6 +21,9 @@ func (c *Client) checkTicket(joinTicket string) {
 			// The call fails only if the client has closed.
 			_ = c.callParticipant(c.session, func(now Instant) {
 				requester.HandleTicketStatus(now, status.IsAccepted, status.RevokedNodes)
+				if api.AddAlternateAddresses(c.rejoin.reply, status.Addresses) {
+					requester.RestartUnansweredDials(now)
+				}
 			})
 		}
 	}()

@@ -17,10 +17,30 @@ kept the old address for 10 s. A new address now also restarts an unanswered dia
 Students still lost 8 s, because relays dialed the new address of a core that had yet to restart. For an hour after a reload, a node's unanswered dial now alternates
 with the previous address (`TestRelayReachesCoresThatHaveYetToRestartAtTheirNewAddresses`). After a reload, a relay also renews a speaker's idle connection.
 
-**Open.** Another independent, model-run test showed two remainders, which `cmd/classroom/new_addresses_test.go` expects to fail. Joiners and restarted nodes know only the new
-address. And if the relays' addresses change too, clients stay with nodes that have refused the reload, and learn none. No fix was tried. Addresses from
-`POST /v1/ticket-status` would let a gateway that has missed a reload overwrite correct ones. A node that listened on both addresses from the reload on would fix both.
-
 **Cost.** About 200 bytes in each person's renewal, once a minute. A notice can list cores with generation 0.
 
 **Tests.** `TestReplacedCoreGivesItsTeacherTheNewCores`, `TestConnectedTeacherLearnsTheNewAddressOfACore`.
+
+## All addresses in one distribution
+
+**Found by** another independent, model-run test. After new core ports were distributed, joining teachers, new speakers and restarted relays reached no core until the cores
+restarted. If the relays' ports changed too, the rolling restart left every connected client without a node, for good.
+
+**Cause.** A node refused a reload with its own new address, so nothing listened where the others sent newcomers. Connected clients learned addresses only from
+nodes, and moved to those that had yet to restart, which announced the old ones.
+
+**Fix.**
+
+- A reload binds the new `media_address`, over UDP and TCP, beside the old one (`udp.AliasPoller`). The node then adopts the file, and renews its clients. It refuses the reload if it cannot bind.
+- `POST /v1/ticket-status` returns the addresses of the nodes that the client names. A gateway can have missed a reload, so the Go client and the page do not overwrite
+  a known address: their dials alternate between both until a renewal lists the node.
+
+With both, the original rolling restart left the class audible. With only the second, as after refused reloads, all clients returned, after up to 12 s of silence.
+
+**Cost.** A node keeps its earlier addresses bound until it restarts. Until then, a packet at the new address costs a string concatenation and table look-ups, which were not measured.
+After a stale gateway's answer, every second dial of a moved node times out.
+
+**Open.** If every core misses or refuses the reload, newcomers still dial unbound addresses (`TestFaultTeacherJoinsBeforeTheCoresRestartAtNewAddresses`). A core refuses if the address is in use,
+as when nodes swap ports, or if its other ports change too. A client from `client.Connect` has no gateway to ask, and depends on the renewal.
+
+**Tests.** `TestReloadedNodesServeAtTheirOldAndNewMediaAddresses`, `TestFaultStudentFollowsAllCoresAndRelaysToNewAddresses`, `TestDialsAlternateWithAGatewaysAddressUntilARenewal`, `web/test/new-addresses.test.ts`.

@@ -137,12 +137,15 @@ func handleClose(now float64, conn uint32) {
 // handleTicketStatus reads the revoked nodes from the first size bytes of the input, as little-endian 16-bit integers.
 //
 //go:wasmexport handleTicketStatus
-func handleTicketStatus(now float64, isAccepted bool, size uint32) {
+func handleTicketStatus(now float64, isAccepted, hasNewAddress bool, size uint32) {
 	var revokedNodes []link.NodeID
 	for encoded := input[:size]; len(encoded) >= 2; encoded = encoded[2:] {
 		revokedNodes = append(revokedNodes, link.NodeID(encoded[0])|link.NodeID(encoded[1])<<8)
 	}
 	machine.HandleTicketStatus(timeline.Instant(now), isAccepted, revokedNodes)
+	if hasNewAddress {
+		machine.RestartUnansweredDials(timeline.Instant(now))
+	}
 }
 
 // setBoardOperation begins the board operation of the next submit.

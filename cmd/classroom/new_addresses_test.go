@@ -17,7 +17,7 @@ import (
 	"zuhra.academy/classroom/internal/harness/namespace"
 )
 
-// changeMediaAddresses reloads only the other gateways and relays, because each of nodes would refuse its own new address.
+// changeMediaAddresses reloads only the other gateways and relays, as if each of nodes had missed or refused the reload.
 func changeMediaAddresses(t *testing.T, cluster *localcluster.Cluster, nodes []*config.Node) {
 	for _, node := range nodes {
 		node.MediaAddress = netip.AddrPortFrom(node.MediaAddress.Addr(), 2000+uint16(node.ID))
@@ -59,5 +59,5 @@ func TestFaultStudentFollowsAllCoresAndRelaysToNewAddresses(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, 15*time.Second)
 	defer cancel()
-	knownbug.ExpectFailure(t, "K23", student.RaiseHand(ctx))
+	requireSuccess(t, student.RaiseHand(ctx))
 }

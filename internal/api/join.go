@@ -49,6 +49,8 @@ type Reply struct {
 	IsProvisional bool `json:"provisional,omitempty"`
 
 	findNodeAddress func(link.NodeID) netip.AddrPort
+	// alternates has the endpoint of the next dial for each node with two known addresses.
+	alternates map[link.NodeID]Endpoint
 }
 
 // UseNodeAddresses makes the client of reply dial the result of findAddress, unless that is zero, instead of a node's public address.
@@ -110,6 +112,7 @@ func (r *Reply) applyRenewal(notice *wire.Notice) {
 	if notice.SessionToken != "" {
 		r.SessionToken = notice.SessionToken
 	}
+	r.removeAlternates(notice)
 	// A removed node's ID can return with the other role.
 	r.Relays = mergeEndpoints(removeEndpoints(r.Relays, notice.Cores), notice.Relays)
 	r.Cores = mergeEndpoints(removeEndpoints(r.Cores, notice.Relays), notice.Cores)
@@ -166,6 +169,7 @@ func (r *Reply) GetDialConfig(certificate tls.Certificate) transport.DialConfig 
 	return transport.DialConfig{
 		Certificate: certificate,
 		Resolve: func(target link.Address, _ link.ClassRoute) (transport.DialTarget, error) {
+			r.swapAlternate(target.Node)
 			endpoint, found := r.FindEndpoint(target.Node)
 			if !found {
 				return transport.DialTarget{}, fmt.Errorf("the join reply does not list node %d", target.Node)

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"net/http"
+	"net/netip"
 
 	"zuhra.academy/classroom/internal/link"
 )
@@ -18,6 +19,8 @@ type TicketStatusRequest struct {
 	JoinTicket string `json:"join_ticket,omitempty"`
 	// Session ends with the ID of the gateway that issued JoinTicket.
 	Session uint64 `json:"session,string,omitempty"`
+	// Nodes selects TicketStatus.Addresses.
+	Nodes []link.NodeID `json:"nodes,omitempty"`
 }
 
 // TicketStatus is the reply to a TicketStatusRequest.
@@ -25,6 +28,8 @@ type TicketStatus struct {
 	// IsAccepted is set if either ticket is valid.
 	IsAccepted   bool          `json:"accepted"`
 	RevokedNodes []link.NodeID `json:"revoked_nodes,omitempty"`
+	// Addresses has the UDP and TCP address of each requested core and relay, if IsAccepted.
+	Addresses map[link.NodeID]netip.AddrPort `json:"addresses,omitempty"`
 }
 
 // GetTicketStatus returns the first answer of any of gateways, which it asks as JoinAny does.

@@ -137,7 +137,6 @@ func (n *Node) FindFixedDifference(running *Node) string {
 		{"name", n.Name == running.Name}, {"role", n.Role == running.Role}, {"region", n.Region == running.Region},
 		{"fingerprint", n.Fingerprint == running.Fingerprint}, {"worker_count", n.WorkerCount == running.WorkerCount},
 		{"control_address", n.GetControlListenAddress() == running.GetControlListenAddress()},
-		{"media_address", n.GetMediaListenAddress() == running.GetMediaListenAddress()},
 		{"http_address", n.GetHTTPListenAddress() == running.GetHTTPListenAddress()},
 		{"webrtc_address", n.WebRTCAddress == running.WebRTCAddress},
 		{"webrtc_listen_address", n.WebRTCListenAddress == running.WebRTCListenAddress},

@@ -301,11 +301,13 @@ components:
         ticket: {type: string, description: The session's newest}
         join_ticket: {type: string, description: "That of the join, for a gateway that has missed a key rotation"}
         session: {type: string, description: "That of the join. Any other gateway than the join's answers 503 if it has never had the ticket's key"}
+        nodes: {type: array, items: {type: integer}, description: The cores and relays that the client knows}
     TicketStatus:
       type: object
       properties:
         accepted: {type: boolean, description: Either ticket is valid. Otherwise the person must join again}
         revoked_nodes: {type: array, items: {type: integer}, description: At most 64 nodes that have left the cluster file}
+        addresses: {type: object, additionalProperties: {type: string}, description: "If accepted, the UDP and TCP address of each requested node. A gateway can have missed a reload, so also keep dialing the known address"}
     JoinReply:
       type: object
       properties:

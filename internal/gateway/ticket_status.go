@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"net/http"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -25,6 +26,12 @@ func (g *Gateway) getTicketStatus(_ context.Context, request api.TicketStatusReq
 	}
 	if g.config.GetRevokedNodes != nil {
 		status.RevokedNodes = g.config.GetRevokedNodes()
+	}
+	if status.IsAccepted {
+		status.Addresses = make(map[link.NodeID]netip.AddrPort)
+		for _, endpoint := range g.getEndpoints(request.Nodes) {
+			status.Addresses[endpoint.Node] = endpoint.Address
+		}
 	}
 	return status, nil
 }

@@ -16,11 +16,11 @@ func TestTicketStatusAcceptsASessionWithEitherTicket(t *testing.T) {
 	}
 	valid, expired := sealTicket(f.config.Tickets, time.Hour), sealTicket(f.config.Tickets, -time.Second)
 	foreign := sealTicket(requireValue(auth.NewTicketSealer(bytes.Repeat([]byte{1}, auth.TicketKeySize))), time.Hour)
-	for request, expected := range map[api.TicketStatusRequest]bool{
+	for request, expected := range map[*api.TicketStatusRequest]bool{
 		{Ticket: valid, JoinTicket: foreign}: true, {Ticket: foreign, JoinTicket: valid}: true,
 		{Ticket: foreign, JoinTicket: foreign, Session: 1<<16 | uint64(f.config.Self.ID)}: false, {Ticket: expired}: false,
 	} {
-		if status := requireValue(api.GetTicketStatus(t.Context(), []*api.Client{f.api}, request)); status.IsAccepted != expected {
+		if status := requireValue(api.GetTicketStatus(t.Context(), []*api.Client{f.api}, *request)); status.IsAccepted != expected {
 			t.Errorf("for %+v, IsAccepted = %t, expected %t", request, status.IsAccepted, expected)
 		}
 	}

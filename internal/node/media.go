@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"time"
 
 	"zuhra.academy/classroom/internal/api/status"
@@ -46,6 +47,9 @@ type mediaServer[Stats any] struct {
 	server   *transport.Server
 	tcp      *icetcp.Listener
 	machines []mediaMachine[Stats]
+	pollers  []*udp.AliasPoller
+	// addresses are those that the server listens on.
+	addresses []netip.AddrPort
 }
 
 // newJobRunner returns the runner of the machine on endpoint.
@@ -112,6 +116,7 @@ func startMediaServer[Stats any](
 	if err != nil {
 		return nil, fmt.Errorf("bind media address: %w", err)
 	}
+	var pollers []*udp.AliasPoller
 	server, err := transport.Listen(transport.ServerConfig{
 		Node:             p.self.ID,
 		Address:          p.self.GetMediaListenAddress(),
@@ -124,13 +129,15 @@ func startMediaServer[Stats any](
 		Resolve:          p.resolveNode,
 		NewPoller: func() (udp.Poller, error) {
 			poller, err := udp.NewPoller(udp.Options{WakeInterval: wakeInterval})
-			return tcp.WrapPoller(poller), err
+			pollers = append(pollers, udp.NewAliasPoller(poller))
+			return tcp.WrapPoller(pollers[len(pollers)-1]), err
 		},
 	})
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("bind media address: %w", err), tcp.Close())
 	}
-	media := &mediaServer[Stats]{server: server, tcp: tcp}
+	media := &mediaServer[Stats]{server: server, tcp: tcp, pollers: pollers, addresses: []netip.AddrPort{p.self.GetMediaListenAddress()}}
+	p.bindMediaAddress = func(address netip.AddrPort) error { return media.bindAddress(ctx, p, address) }
 	for index := range p.self.GetWorkerCount() {
 		self, endpoint := link.Address{Node: p.self.ID, Port: uint8(index)}, server.GetEndpoint(index)
 		machine := newMachine(self, endpoint, p.mesh.GetPort(self.Port))

@@ -46,6 +46,8 @@ type process struct {
 	startDrain func(context.Context) (isDrained bool, err error)
 	// endVisits is nil on a node that records no attendance. It may be called repeatedly.
 	endVisits func(context.Context) (hasUnreported bool, err error)
+	// bindMediaAddress is nil except on a core or a relay. Only a reload calls it.
+	bindMediaAddress func(netip.AddrPort) error
 
 	// settings, tokens and the keys of secrets.Tickets follow reloads. handleReload, if set, is called after one.
 	settings        atomic.Pointer[settings]

@@ -149,6 +149,12 @@ func (p *process) applyCluster(ctx context.Context, cluster *config.Cluster) err
 	if !secrets.Authority.Equal(p.secrets.Authority) {
 		return errors.New("the authority's certificate ca.crt changed, which needs a restart")
 	}
+	// This is the last step that can fail, so that a refused reload binds nothing.
+	if p.bindMediaAddress != nil {
+		if err := p.bindMediaAddress(self.GetMediaListenAddress()); err != nil {
+			return fmt.Errorf("field media_address of this node changed, and the running node cannot bind it: %w", err)
+		}
+	}
 	if p.self.Role == config.RoleGateway {
 		p.tokens.SetProvider(ctx, cluster.Tokens, p.logger)
 		p.tokens.SetKeys(secrets.TokenKeys...)

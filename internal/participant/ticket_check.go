@@ -73,3 +73,13 @@ func (p *Participant) HandleTicketStatus(now timeline.Instant, isAccepted bool, 
 		p.dismissal = cmp.Or(p.dismissal, wire.DismissalRevoked)
 	}
 }
+
+// RestartUnansweredDials follows a gateway's answer that has given the driver a new address.
+func (p *Participant) RestartUnansweredDials(now timeline.Instant) {
+	p.networkDueAt = 0
+	for _, source := range p.routes.upstream.GetSources() {
+		if !source.Observe(now).IsAnswered {
+			source.RestartDial(now)
+		}
+	}
+}

@@ -40,16 +40,25 @@ type Listener struct {
 
 // Listen binds address. Pass each worker's poller through WrapPoller, then call Run or Close.
 func Listen(ctx context.Context, address netip.AddrPort) (*Listener, error) {
+	listener, err := BindAddress(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	return &Listener{
+		listener: listener, admissionTimeout: defaultAdmissionTimeout, queueDelay: maxQueueDelay,
+		maxConnectionCount: defaultMaxConnectionCount,
+	}, nil
+}
+
+// BindAddress returns a socket for Listener.AcceptConnections.
+func BindAddress(ctx context.Context, address netip.AddrPort) (net.Listener, error) {
 	config := net.ListenConfig{Control: limitUnsentBytes, KeepAlive: -1}
 	config.SetMultipathTCP(false)
 	listener, err := config.Listen(ctx, "tcp", address.String())
 	if err != nil {
 		return nil, fmt.Errorf("icetcp: %w", err)
 	}
-	return &Listener{
-		listener: listener, admissionTimeout: defaultAdmissionTimeout, queueDelay: maxQueueDelay,
-		maxConnectionCount: defaultMaxConnectionCount,
-	}, nil
+	return listener, nil
 }
 
 // GetAddress returns the bound address.
@@ -64,12 +73,15 @@ func (l *Listener) WrapPoller(poller udp.Poller) udp.Poller {
 }
 
 // Run accepts connections until ctx is done, and then closes them. The workers' sockets must be open.
-func (l *Listener) Run(ctx context.Context) error {
+func (l *Listener) Run(ctx context.Context) error { return l.AcceptConnections(ctx, l.listener) }
+
+// AcceptConnections is Run for socket, which it closes. It may run for several sockets at once.
+func (l *Listener) AcceptConnections(ctx context.Context, socket net.Listener) error {
 	var connections sync.WaitGroup
 	defer connections.Wait()
-	context.AfterFunc(ctx, func() { l.listener.Close() })
+	context.AfterFunc(ctx, func() { socket.Close() })
 	for index := 0; ctx.Err() == nil; index++ {
-		conn, err := l.listener.Accept()
+		conn, err := socket.Accept()
 		switch {
 		case err != nil:
 			time.Sleep(acceptRetryInterval)

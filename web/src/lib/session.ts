@@ -2,6 +2,7 @@
 
 import type { BoardChange, Command, Report } from "../shared/messages";
 import type { Answer, FloorRequest, PendingMute, Role, SessionEvent, VideoPreference } from "../shared/types";
+import { AlternateAddresses } from "./alternate-addresses";
 import { getAssetUrl, loadModule } from "./assets";
 import { AudioGraph } from "./audio";
 import { BoardTracker } from "./board-tracker";
@@ -103,6 +104,7 @@ export class Session {
   readonly slides: SlideStore;
   readonly #handleEvent: (event: SessionEvent) => void;
   readonly #admission: Admission;
+  readonly #alternateAddresses = new AlternateAddresses();
   readonly #fetchTicketStatus: () => ReturnType<typeof fetchTicketStatus>;
   readonly #worker: Worker;
   readonly #audio: AudioGraph;
@@ -134,7 +136,10 @@ export class Session {
     this.#handleEvent = options.handleEvent;
     this.#admission = admission;
     const joinTicket = this.getTicket();
-    this.#fetchTicketStatus = () => fetchTicketStatus(listGatewayUrls(gateways), this.getTicket(), joinTicket, this.id);
+    this.#fetchTicketStatus = () =>
+      fetchTicketStatus(listGatewayUrls(gateways), this.getTicket(), joinTicket, this.id, [
+        ...this.#admission.endpoints.keys(),
+      ]);
     this.#worker = worker;
     this.#audio = audio;
     this.#carrier = new Carrier(worker, admission.certificate, audio.context, {
@@ -293,6 +298,7 @@ export class Session {
     }
     switch (report.type) {
       case "dial": {
+        this.#alternateAddresses.swapAlternate(this.#admission.endpoints, report.node);
         const endpoint = this.#admission.endpoints.get(report.node);
         if (endpoint === undefined) {
           this.#failConnection(report.connectionId, `node ${report.node} is not in the join reply`);
@@ -310,6 +316,7 @@ export class Session {
         for (const endpoint of [...report.relays, ...report.cores]) {
           if (endpoint.address === "") continue;
           this.#admission.endpoints.set(endpoint.node, endpoint);
+          this.#alternateAddresses.removeAlternate(endpoint.node);
           // A replaced core stays listed, because it is dialed again behind a partition.
           const others = this.#admission.config.cores.filter((node) => node !== endpoint.node);
           this.#admission.config.cores = report.cores.includes(endpoint) ? [...others, endpoint.node] : others;
@@ -317,7 +324,10 @@ export class Session {
         return;
       case "checkTicket":
         this.#fetchTicketStatus().then(
-          (status) => this.#postCommand({ type: "handleTicketStatus", ...status }),
+          ({ addresses, ...status }) => {
+            const hasNewAddress = this.#alternateAddresses.addAddresses(this.#admission.endpoints, addresses);
+            this.#postCommand({ type: "handleTicketStatus", hasNewAddress, ...status });
+          },
           // The participant asks again.
           () => {},
         );

@@ -11,14 +11,20 @@ export async function fetchTicketStatus(
   ticket: string,
   joinTicket: string,
   session: string,
-): Promise<{ isAccepted: boolean; revokedNodes: number[] }> {
+  nodes: number[],
+): Promise<{ isAccepted: boolean; revokedNodes: number[]; addresses: Record<number, string> }> {
   const headers = { "Content-Type": "application/json" };
-  const body = JSON.stringify({ ticket, join_ticket: joinTicket, session });
+  const body = JSON.stringify({ ticket, join_ticket: joinTicket, session, nodes });
   const askGateway = async (gatewayUrl: string | URL, signal: AbortSignal) => {
     const response = await fetch(getApiUrl(gatewayUrl, "/v1/ticket-status"), { method: "POST", headers, body, signal });
     await checkResponse(response);
-    const reply: { accepted?: boolean; revoked_nodes?: number[] } = await response.json();
-    return { isAccepted: reply.accepted !== false, revokedNodes: reply.revoked_nodes ?? [] };
+    const reply: { accepted?: boolean; revoked_nodes?: number[]; addresses?: Record<number, string> } =
+      await response.json();
+    return {
+      isAccepted: reply.accepted !== false,
+      revokedNodes: reply.revoked_nodes ?? [],
+      addresses: reply.addresses ?? {},
+    };
   };
   return (await askAny(gatewayUrls, askGateway, startTimeout(TIMEOUT_MS))).reply;
 }

@@ -98,7 +98,7 @@ export type Command =
   | { type: "handleAnswer" | "handleOpen" | "handleClose"; connectionId: number }
   | ({ type: "attachStreams"; options: TransformOptions } & ReadableWritablePair)
   | { type: "submit"; callId: number; request: FloorRequest }
-  | { type: "handleTicketStatus"; isAccepted: boolean; revokedNodes: number[] }
+  | { type: "handleTicketStatus"; isAccepted: boolean; hasNewAddress: boolean; revokedNodes: number[] }
   | { type: "accept" }
   | { type: "setMuted"; user: string; isMuted: boolean }
   | { type: "resumeMutes"; mutes: PendingMute[] }

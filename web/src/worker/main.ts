@@ -162,7 +162,7 @@ function executeCommand(command: Command): void {
       participant.emitStatus();
       break;
     case "handleTicketStatus":
-      participant.handleTicketStatus(command.isAccepted, command.revokedNodes);
+      participant.handleTicketStatus(command.isAccepted, command.hasNewAddress, command.revokedNodes);
       break;
     case "attachStreams":
       attachTransform(command.options, command);

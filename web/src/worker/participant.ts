@@ -90,7 +90,7 @@ interface Exports {
     joinedAt: number,
     isMuted: boolean,
   ): void;
-  handleTicketStatus(now: number, isAccepted: boolean, size: number): void;
+  handleTicketStatus(now: number, isAccepted: boolean, hasNewAddress: boolean, size: number): void;
   publishAudio(now: number, capture: number, isSilent: boolean, size: number): number;
   publishVideo(
     now: number,
@@ -249,9 +249,9 @@ export class Participant {
     this.#exports.resumeMute(slot, invitation, version, teacherStamp, joinedAt, isMuted);
   }
 
-  handleTicketStatus(isAccepted: boolean, revokedNodes: number[]): void {
+  handleTicketStatus(isAccepted: boolean, hasNewAddress: boolean, revokedNodes: number[]): void {
     const [, size] = this.#writeBytes(new Uint8Array(Uint16Array.from(revokedNodes).buffer));
-    this.#exports.handleTicketStatus(getNow(), isAccepted, size);
+    this.#exports.handleTicketStatus(getNow(), isAccepted, hasNewAddress, size);
   }
 
   publishAudio({ captureMs, isSilent, payload }: AudioInput): void {

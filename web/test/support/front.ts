@@ -93,6 +93,10 @@ export async function startFront(scope: Scope, cluster: Cluster, link?: Link): P
       proxies.push(await impairEndpoints(scope, cluster, [...(body.relays ?? []), ...body.cores], link));
       return void response.end(JSON.stringify(body));
     }
+    if (link && url.pathname === "/v1/ticket-status" && reply.statusCode === 200) {
+      // The nodes' own addresses would bypass the proxy.
+      return void response.end(JSON.stringify({ ...((await json(reply)) as object), addresses: {} }));
+    }
     reply.pipe(response.writeHead(reply.statusCode as number, reply.headers));
     response.once("close", () => reply.destroy());
   }

@@ -1,0 +1,40 @@
+package api
+
+import (
+	"crypto/tls"
+	"net/netip"
+	"testing"
+
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+func TestDialsAlternateWithAGatewaysAddressUntilARenewal(t *testing.T) {
+	known, reported := netip.MustParseAddrPort("192.0.2.1:7000"), netip.MustParseAddrPort("192.0.2.1:8000")
+	reply := &Reply{Relays: []Endpoint{{Node: 1, Address: known, TCPAddress: known}}}
+	checkDials := func(addresses ...netip.AddrPort) {
+		t.Helper()
+		for index, expected := range addresses {
+			target, err := reply.GetDialConfig(tls.Certificate{}).Resolve(link.Address{Node: 1}, link.ClassRoute{})
+			if err != nil || target.Address != expected || reply.FindTCPAddress(expected) != expected {
+				t.Fatalf("dial %d has address %v and error %v, expected %v over UDP and TCP", index, target.Address, err, expected)
+			}
+		}
+	}
+	addAddress := func(address netip.AddrPort, expected bool) {
+		t.Helper()
+		if isNew := AddAlternateAddresses(reply, map[link.NodeID]netip.AddrPort{1: address, 2: address}); isNew != expected {
+			t.Fatalf("AddAlternateAddresses(%v) returned %t, expected %t", address, isNew, expected)
+		}
+	}
+	addAddress(known, false)
+	checkDials(known, known)
+	addAddress(reported, true)
+	checkDials(reported)
+	addAddress(reported, false)
+	checkDials(known)
+	addAddress(reported, false)
+	checkDials(reported)
+	reply.applyRenewal(&wire.Notice{Relays: []wire.Endpoint{{Node: 1, Address: known.String(), TCPAddress: known.String()}}})
+	checkDials(known, known)
+}
