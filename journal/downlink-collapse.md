@@ -19,6 +19,8 @@ Simulated, 30 seeds of 18 s:
 
 Only the last is a fix: `Flush` would use `writeSegments` for nodes alone. It takes a second send for each batch. Measured twice with 800 viewers, a relay then
 used 10.7 s of CPU time instead of 8.4 to 8.9. It was not adopted, because a relay without spare CPU time [loses far more audio](k56-mass-reconnect.md).
+By extrapolation, it would also lower T17's ratio from 7.3 to 5.9, below the promised 6.5. And it fails five tests: half of the video is late in `TestNoFrameIsLostWhenTheMTUFalls`,
+two count sends and datagrams, and two narrow joiners' scenarios miss speech or an event. Those failures were not traced.
 Padding the first datagram would keep one send, at up to 11% more bytes by calculation, and was not tried.
 
 **Test.** `downlink-collapse.yaml` is an expected failure of `TestKnownMisses`.
