@@ -7,6 +7,7 @@
 **Cause.** K38's fix repeats a stored, unanswered tap under the new session, which outranks every request made since.
 
 **Fix.** The page first closes the session of that tap, as the teacher's page does. For a student, `CloseSession` reports whether a later session has changed the hand.
+A model-run reading of that fix saw that a raise which had taken effect was still repeated, even after all hands were lowered. The answer now also has the last hand request's sequence.
 Media nodes refused that request of a student before proposing it, so no older log holds one.
 
 **Cost.** One round trip before the tap is repeated.

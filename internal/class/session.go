@@ -10,6 +10,7 @@ const RequestCloseSession RequestKind = 96
 // ClosedSession answers RequestCloseSession.
 type ClosedSession struct {
 	// LastSequence is that of the session's last ordered request that floor control has decided, or 0.
+	// For a student, it is that of the newest hand request, if the session made it.
 	LastSequence uint32
 	// LastIndex is at least the index of every event that the session has caused.
 	LastIndex EventIndex

@@ -18,12 +18,15 @@ func (c *classState) closeSession(command *Command) class.Answer {
 		return newRefusal(class.RefusalInvalid)
 	}
 	closed.discardBelow(math.MaxUint32)
-	lastWriter := c.boardSession
-	if command.Role == link.RoleStudent {
-		lastWriter = c.members[command.User].HandSession
+	lastWriter, lastSequence := c.boardSession, closed.Last
+	if author := c.members[command.User]; command.Role == link.RoleStudent {
+		lastWriter, lastSequence = author.HandSession, 0
+		if lastWriter == id {
+			lastSequence = author.HandSequence
+		}
 	}
 	return class.Answer{Outcome: class.OutcomeAccepted, ClosedSession: &class.ClosedSession{
-		LastSequence: closed.Last, LastIndex: c.head.Index, IsSuperseded: lastWriter > id && lastWriter != command.Session,
+		LastSequence: lastSequence, LastIndex: c.head.Index, IsSuperseded: lastWriter > id && lastWriter != command.Session,
 	}}
 }
 

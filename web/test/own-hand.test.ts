@@ -10,7 +10,7 @@ test("a page that was frozen learns that its hand has been lowered", async (t) =
   Object.defineProperty(globalThis, "navigator", { value: { languages: ["en"] } });
   const { OwnHand } = await import("../src/page/own-hand");
   t.mock.timers.enable({ apis: ["Date"] });
-  const session = { submitRequest: async () => ({ outcome: "accepted", hands: [] }) };
+  const session = { getNextSequence: () => 1, submitRequest: async () => ({ outcome: "accepted", hands: [] }) };
   const storage = { loadRecord() {}, storeRecord() {} };
   const hand = new OwnHand(session as unknown as Session, storage as unknown as ClassStorage, () => {});
   await hand.setRaised(true);

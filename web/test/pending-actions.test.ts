@@ -60,6 +60,20 @@ test("pending actions", browserTestOptions, async (t) => {
     fixture.enterClass("moderator", "moderator", { isUnobserved: true }),
   ]);
 
+  await t.test("a raise that took effect without an answer is not repeated after all hands were lowered", async () => {
+    await fixture.pauseNodes(["floor"], async () => {
+      await asker.click("#hand");
+      await asker.waitUntilText("#own-state", /./);
+      asker.front.setMediaPaused(true);
+    });
+    await teacher.waitUntilText(".hand .name", "asker");
+    await teacher.clickAndConfirm("Lower all", "Lower all hands");
+    await teacher.waitUntilCount(".hand .name", 0);
+    await asker.reloadAndJoin();
+    await asker.waitUntilText("#hand", / hand$/);
+    assert.equal(await asker.readText("#hand"), "Raise hand");
+  });
+
   await t.test("a hand is raised through a reload, and shows so after another without quorum", async () => {
     asker.front.setMediaPaused(true);
     await asker.click("#hand");

@@ -24,7 +24,7 @@ interface ClassRecords {
   /** The names of the files that an upload has not finished. */
   pendingFiles: string[];
   /** The student's hand as it was last known or, if `pendingSession` has no answer, as that session asked for it. */
-  hand: { isRaised: boolean; pendingSession?: string };
+  hand: { isRaised: boolean; pendingSession?: string; pendingSequence?: number };
 }
 
 export class ClassStorage {

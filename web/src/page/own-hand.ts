@@ -29,16 +29,17 @@ export class OwnHand {
     this.isRaised = stored !== undefined && stored.isRaised !== (stored.pendingSession !== undefined);
   }
 
-  /** Resolves with whether an earlier page has left an unanswered request that no later one, on any device, has superseded. */
+  /** Resolves with whether an earlier page has left an undecided request that no later one, on any device, has superseded. */
   async shouldRepeatRequest(): Promise<boolean> {
-    const session = this.#storage.loadRecord("hand")?.pendingSession;
+    const { pendingSession: session, pendingSequence = 0 } = this.#storage.loadRecord("hand") ?? {};
     if (session === undefined) return false;
     this.isPending = true;
     const answer = await this.#session.submitRequest({ kind: "closeSession", session }).catch(() => undefined);
     if (this.#storage.loadRecord("hand")?.pendingSession === this.#session.id) return false;
     this.isPending = false;
-    const isNewest = answer?.closedSession?.isSuperseded === false;
-    if (isNewest && this.#storage.loadRecord("hand")?.pendingSession === session) return true;
+    const closed = answer?.closedSession;
+    const isUndecided = closed?.isSuperseded === false && closed.lastSequence < pendingSequence;
+    if (isUndecided && this.#storage.loadRecord("hand")?.pendingSession === session) return true;
     this.#storeHand();
     this.#handleChange();
     return false;
@@ -82,7 +83,11 @@ export class OwnHand {
   async setRaised(isRaised: boolean): Promise<string | undefined> {
     const generation = ++this.#generation;
     this.isPending = true;
-    this.#storage.storeRecord("hand", { isRaised, pendingSession: this.#session.id });
+    this.#storage.storeRecord("hand", {
+      isRaised,
+      pendingSession: this.#session.id,
+      pendingSequence: this.#session.getNextSequence(),
+    });
     this.#handleChange();
     const refusal = await describeRefusal(
       this.#session.submitRequest(isRaised ? { kind: "raiseHand", lowersWhenAbsent: true } : { kind: "lowerHand" }),

@@ -94,7 +94,7 @@ export interface Answer extends PromptAnswer {
 
 /** The result of "closeSession". */
 export interface ClosedSession {
-  /** Floor control has decided the session's board requests up to this sequence, and will execute no later one. */
+  /** Floor control has decided the session's board or hand requests up to this sequence, and will execute no later board request. */
   lastSequence: number;
   /** At least the index of every event that the session has caused. */
   lastIndex: number;
