@@ -78,3 +78,9 @@ this run, whose samples pass it.
 The limit was 45 minutes at first. A second run, on `c8671a6`, was stopped after 44, and five of its series would fail even the new rule. Three are the
 disks, whose last third held no compaction. Two are relays' heaps, which fell at minute 15, probably during a pause of the test, and filled again.
 Every core and relay held just the two running classes at three inspections. No run of 75 minutes has been made.
+
+### A run of 75 minutes
+
+One run near 89e51b2, on a heavily shared machine, had 28,932 visits, none silent, and 37 ended classes. It failed the rule on one series of 65: floor-1's disk
+peaked at 180, 220 and 273 MiB in its thirds. That series is a sawtooth, which fell to 103, 118 and 120 MiB after those peaks, so it suggests compactions and no leak.
+Memory, goroutines and descriptors were flat. The rule is unchanged, and the run was not repeated after the changes to how deleted classes free their space.

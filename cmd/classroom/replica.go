@@ -119,8 +119,8 @@ func (c *forceRecoveryCommand) Run(ctx context.Context) error {
 		return errors.New("--accept-data-loss is false, expected true")
 	}
 	return c.callNode(ctx, http.MethodPost, node.ForceRecoveryPath, func(io.Reader) error {
-		_, err := fmt.Println("The override lasts 10 s. It needs all replicas, or a majority that has some data. " +
-			"Check the result with `classroom replica status`.")
+		_, err := fmt.Println("The override lasts 10 s. It needs all replicas, or a majority that has some data, " +
+			"and resolves no epoch_conflict. Check the result with `classroom replica status`.")
 		return err
 	})
 }
