@@ -16,3 +16,6 @@ Found by an independent, model-run test of the clients, in Chromium.
 After a reconnection the shown slide is blank until it has loaded again.
 
 **Tests.** `web/test/watcher.test.ts`, `web/test/gateways.test.ts`.
+
+The first timeout for a stalled slide counted time alone, so a model-run test on 128 kbit/s saw a slide fetched three times, and the next one 18 s late. It now
+runs only while no bytes arrive (`web/test/gateways.test.ts`).

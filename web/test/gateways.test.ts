@@ -65,6 +65,25 @@ test("a WHEP session gets the shown slide once, although its prefetch and its fi
   assert.deepEqual(deliveredIds, [3]);
 });
 
+test("a WHEP session fetches a slide once while its bytes arrive slowly", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const bodies: ReadableStreamDefaultController[] = [];
+  t.mock.method(
+    globalThis,
+    "fetch",
+    async () => new Response(new ReadableStream({ start: (body) => void bodies.push(body) })),
+  );
+  const sizes: number[] = [];
+  new SlideLoader("http://live/session", (_, image) => sizes.push(image.size)).setShownSlide(3);
+  for (let second = 0; second < 60; second++) {
+    await setImmediate();
+    if (second < 40) bodies[0]?.enqueue(new Uint8Array(1));
+    if (second === 40) bodies[0]?.close();
+    t.mock.timers.tick(1000);
+  }
+  assert.deepEqual([sizes, bodies.length], [[40], 1]);
+});
+
 test("the page's own gateway is a fallback after another has answered the join", async (t) => {
   Object.defineProperty(globalThis, "location", { value: new URL("http://own"), configurable: true });
   t.mock.method(globalThis, "fetch", async (url: string | URL) => {

@@ -4,7 +4,7 @@
 export type SlideAnnouncement = { type: "encryptedSlide"; id: number } | { type: "slide"; id: number; key: string };
 
 const RETRY_DELAY_MS = 2000;
-/** After this time a further attempt runs beside one that may have stalled. It doubles with each such attempt. */
+/** After this time without any bytes, a further attempt runs beside one that may have stalled. It doubles with each such attempt. */
 const STALL_TIMEOUT_MS = 10_000;
 
 async function decryptSlide(encrypted: ArrayBuffer, base64Key: string): Promise<Blob> {
@@ -25,6 +25,8 @@ export class SlideLoader {
   readonly #stallCounts = new Map<number, number>();
   /** Identifies the newest call of `setShownSlide`. */
   #generation = 0;
+  /** Counts the bytes of all slides, because they share a link. */
+  #receivedSize = 0;
 
   constructor(resourceUrl: string | URL, handleSlide: (id: number, image: Blob) => void) {
     this.#resourceUrl = resourceUrl;
@@ -36,10 +38,7 @@ export class SlideLoader {
       this.loadSlide(event.id, event.key);
       return;
     }
-    const fetchEncrypted = async () => {
-      const response = await fetch(`${this.#resourceUrl}/slides/${event.id}/encrypted`);
-      return response.ok ? response.arrayBuffer() : undefined;
-    };
+    const fetchEncrypted = async () => (await this.#fetchImage(`${event.id}/encrypted`))?.arrayBuffer();
     this.#encrypted.set(
       event.id,
       fetchEncrypted().catch(() => undefined),
@@ -68,10 +67,16 @@ export class SlideLoader {
     const runAttempt = () =>
       new Promise<void>((resolve, reject) => {
         const stallCount = this.#stallCounts.get(id) ?? 0;
-        const timer = setTimeout(() => {
+        let timer: ReturnType<typeof setTimeout>;
+        const checkProgress = (previousSize: number) => {
+          if (this.#receivedSize > previousSize) {
+            timer = setTimeout(checkProgress, STALL_TIMEOUT_MS << stallCount, this.#receivedSize);
+            return;
+          }
           this.#stallCounts.set(id, stallCount + 1);
           resolve();
-        }, STALL_TIMEOUT_MS << stallCount);
+        };
+        checkProgress(-1);
         void deliverImage()
           .then(resolve, reject)
           .finally(() => clearTimeout(timer));
@@ -91,8 +96,15 @@ export class SlideLoader {
     return encrypted && decryptSlide(encrypted, key);
   }
 
-  async #fetchImage(id: number): Promise<Blob | undefined> {
-    const response = await fetch(`${this.#resourceUrl}/slides/${id}`);
-    return response.ok ? response.blob() : undefined;
+  async #fetchImage(path: number | string): Promise<Blob | undefined> {
+    const { ok, body, headers } = await fetch(`${this.#resourceUrl}/slides/${path}`);
+    if (!ok || body === null) return undefined;
+    const reader = body.getReader();
+    const chunks: BlobPart[] = [];
+    for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
+      chunks.push(chunk.value);
+      this.#receivedSize += chunk.value.length;
+    }
+    return new Blob(chunks, { type: headers.get("Content-Type") ?? "" });
   }
 }
