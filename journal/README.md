@@ -239,3 +239,4 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [A second student on a device was told of a late answer](quiz-result-of-another-student.md)
 - [An unanswered Open quiz was not shown as pending](unanswered-quiz-opening.md)
 - [The Go client's `Done` stayed open after the class](go-client-done-after-the-end.md)
+- [Without a quorum, a second teacher took over unasked](takeover-without-a-quorum.md)

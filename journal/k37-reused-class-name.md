@@ -21,5 +21,6 @@ A link that only an encoder or a program has used is not recorded.
 
 At first a read that failed within 1 s counted as an empty list, and an independent, model-run test got the newer class's attendance after a pause of floor control.
 The page now repeats its reads. Meanwhile it offers no ended class's files, but does open the lobby, which the earlier class's screen then replaces.
+A further test found that a tap in that lobby still led to the newer class's files, and that the replaced lobby left the camera on. The lobby's exit now waits too, and its devices close.
 
 **Tests.** `web/test/class-end.test.ts`, `TestDirectoryRemembersTheLinksOfEachClass`.

@@ -83,6 +83,14 @@ test("the end of a class", browserTestOptions, async (t) => {
 
   async function openDuringOutage(expectedTitles: string[]): Promise<void> {
     const other = await fixture.browser.newPage({ ignoreHTTPSErrors: true });
+    await other.addInitScript(`globalThis.tracks = [];
+      navigator.mediaDevices.getUserMedia = async ({ audio }) => {
+        const stream = audio ? new AudioContext().createMediaStreamDestination().stream : document.createElement("canvas").captureStream();
+        tracks.push(...stream.getTracks());
+        return stream;
+      };`);
+    const countLiveTracks = () =>
+      other.evaluate<number>('tracks.filter((track) => track.readyState === "live").length');
     let refusalCount = 0;
     await other.route(/\/joined$/, (route) => {
       refusalCount++;
@@ -90,12 +98,13 @@ test("the end of a class", browserTestOptions, async (t) => {
     });
     await other.goto(teacher.page.url());
     await waitUntil("the page asks again", () => refusalCount > 1);
-    if (expectedTitles.length > 0) await other.waitForSelector("#join");
+    if (expectedTitles.length > 0) await waitUntil("the lobby captures", async () => (await countLiveTracks()) > 0);
     assert.deepEqual(await other.locator("h1").allInnerTexts(), expectedTitles);
     await other.unrouteAll();
     // Once the newer class has ended, the link has joined both.
     if (expectedTitles.length === 0) await other.getByRole("button", { name: "Earlier class with this name" }).click();
     await other.getByRole("heading", { name: "The earlier class has ended" }).waitFor();
+    assert.equal(await countLiveTracks(), 0);
     for (const name of expectedTitles) {
       await other.getByRole("button", { name: "Go to the newer class" }).click();
       await other.getByRole("heading", { name }).waitFor();
@@ -127,6 +136,25 @@ test("the end of a class", browserTestOptions, async (t) => {
   });
 
   await t.test("no ended class's files are offered until the link's class is known", () => openDuringOutage([]));
+
+  await t.test("a join that finds the newer class ended offers its files no earlier", async () => {
+    const other = await fixture.browser.newPage({ ignoreHTTPSErrors: true });
+    const [joinedUrl, classUrl] = [/\/joined$/, /\/v1\/classes\/[^/]+$/];
+    for (const url of [joinedUrl, classUrl])
+      await other.route(url, (route) => route.fulfill({ status: 503, json: { code: "unavailable" } }));
+    await other.goto(teacher.page.url());
+    await other.waitForSelector("#join");
+    await other.unroute(classUrl);
+    await Promise.all([
+      other.waitForResponse((reply) => classUrl.test(reply.url()) && reply.ok()),
+      other.click("#join"),
+    ]);
+    await other.waitForTimeout(500);
+    assert.equal(await other.getByRole("button", { name: "Attendance" }).count(), 0);
+    await other.unrouteAll();
+    await other.getByRole("button", { name: "Earlier class with this name" }).waitFor();
+    await other.close();
+  });
 
   await t.test("slides, the attendance and End class work after the link has expired", async () => {
     const headers = { Authorization: `Bearer ${expiring.page.url().split("#token=")[1]}` };

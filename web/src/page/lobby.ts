@@ -8,6 +8,7 @@ import { confirmAction } from "./dialog";
 import { createButton, createElement, createIcon, setButtonText, setText, showScreen } from "./dom";
 import { pollEncoderProblems } from "./encoder-problems";
 import { describeError } from "./errors";
+import { listJoinedClasses } from "./joined-classes";
 import { ClassEndedError, type Link, pollClassInfo, readClassInfo } from "./link";
 import { isSavingData, setSavingData } from "./reception";
 import { formatTime, getString } from "./strings";
@@ -112,6 +113,12 @@ export class Lobby {
   /** Another teacher can have joined while this one checked the devices, so the gateway is asked again. */
   async #confirmTakeover(): Promise<boolean> {
     this.info = (await readClassInfo(this.link)) ?? this.info;
+    if (this.info?.state === "unknown" && !listJoinedClasses(this.link).includes(this.info.id))
+      return confirmAction(
+        getString("takeover.unknownTitle"),
+        getString("takeover.unknownHint"),
+        getString("takeover.join"),
+      );
     const name = this.#getOtherTeacher();
     if (name === undefined) return true;
     const [title, hint] = [getString("takeover.title", { name }), getString("takeover.hint", { name })];

@@ -13,7 +13,7 @@ import { isFinalError } from "../lib/join";
 import { guardActivation } from "./activation";
 import { type CaptureDevices, createCaptureDevices } from "./capture";
 import { ClassStorage } from "./class-storage";
-import { createElement, showScreen } from "./dom";
+import { createElement } from "./dom";
 import { createDownloadButton } from "./downloads";
 import { pollEncoderProblems } from "./encoder-problems";
 import { createEarlierButtons, describeEndedClass, type ExitReason, showEarlierClass, showEnd } from "./end-screen";
@@ -160,7 +160,8 @@ async function openLink(link: Link): Promise<void> {
   const timeout = new Promise<undefined>((resolve) => setTimeout(resolve, EARLIER_CLASS_TIMEOUT_MS));
   const info = await readClassInfo(link);
   let lobbyScreen: HTMLElement | null = null;
-  const openNewest = () => (lobbyScreen ? showScreen(lobbyScreen) : openClass(link, info));
+  let endedInfo: ClassInfo | undefined;
+  const openNewest = () => void openClass(link, endedInfo ?? info);
   const readInfo = async (selected: Link) => {
     const result = await repeatRequest(() => fetchClassInfo(selected));
     return lobbyScreen?.isConnected === false ? undefined : result;
@@ -172,24 +173,34 @@ async function openLink(link: Link): Promise<void> {
   });
   // A join must not wait for floor control. An ended class's files do, because they may be another link's.
   if (await (info?.state === "ended" ? isEarlierShown : Promise.race([isEarlierShown, timeout]))) return;
-  openClass(link, info);
+  const devices = openClass(link, info, async (ended) => {
+    endedInfo = ended;
+    if (!(await isEarlierShown)) showEndedClass(link, ended);
+  });
   lobbyScreen = document.querySelector("main");
+  if ((await isEarlierShown) && devices) for (const device of Object.values(devices)) device.close();
 }
 
-function openClass(link: Link, info: ClassInfo | undefined): void {
+/** Returns the devices of the lobby, if it opens one. */
+function openClass(
+  link: Link,
+  info: ClassInfo | undefined,
+  handleEndInLobby = (ended: ClassInfo) => showEndedClass(link, ended),
+): CaptureDevices | undefined {
   const { canJoin } = getSupport();
   document.title = info?.title || link.className || getString("title");
   if (info?.state === "ended") {
     showEndedClass(link, info);
-    return;
+    return undefined;
   }
   // The download overlaps the time that the person takes to tap. joinClass reports a failure.
   if (canJoin) loadModule().catch(() => {});
   const devices = createCaptureDevices(link.role);
   new Lobby(link, info, devices, {
     enterClass: (lobby) => (canJoin ? enterClass(lobby, devices) : startWatching(lobby)),
-    showEndedClass: (ended) => showEndedClass(link, ended),
+    showEndedClass: handleEndInLobby,
   });
+  return devices;
 }
 
 document.documentElement.lang = language;

@@ -1,0 +1,19 @@
+/** A teacher's join while floor control cannot say who teaches. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { browserTestOptions } from "./support/browser";
+import { Fixture } from "./support/person";
+
+test("without a quorum, a second teacher is asked before the join", browserTestOptions, async (t) => {
+  const fixture = await Fixture.start(t);
+  await fixture.enterClass("teacher", "teacher", { isUnobserved: true });
+  await fixture.pauseNodes(["floor"], async () => {
+    const second = await fixture.openLobby("teacher", "second", { isUnobserved: true });
+    await second.click("#join");
+    await second.page.waitForSelector("dialog[open], #phase");
+    assert.match(await second.readText("dialog[open]"), /Another teacher may be in this class/);
+    await second.confirm("Join anyway");
+    await second.waitUntilText("#phase", "Live");
+  });
+});
