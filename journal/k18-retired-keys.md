@@ -20,3 +20,7 @@ than its own 2 s after the connection becomes active (`TestTicketOfAnotherKeyIsR
 **Cost.** One TLS handshake for each fetch: one a minute, and at most one a second. An added key can no longer be discarded with `retire`.
 
 **Tests.** `TestTokenKeyRotationKeepsTheKeysOfOtherSigners`, `TestDigestsCoverWhatAdmitsPeopleOrDeletesData`, `TestEachFetchHasItsOwnConnection`.
+
+**Open.** An independent, model-run test of the ticket check restarted a gateway between two rotations and withheld the second. From the retired key of the join's
+ticket, that gateway concluded that the newest ticket's unknown key was retired too, and ended the session. No fix was tried.
+`TestGatewayThatRestartedBetweenTwoRotationsEndsNoValidSession` is expected to fail.

@@ -2,11 +2,13 @@ package gateway
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 )
 
 func TestTicketStatusAcceptsASessionWithEitherTicket(t *testing.T) {
@@ -41,4 +43,18 @@ func TestGatewayRefusesOnlyATicketWhoseKeyItHasHad(t *testing.T) {
 		}
 		replaceKey(2)
 	}
+}
+
+func TestGatewayThatRestartedBetweenTwoRotationsEndsNoValidSession(t *testing.T) {
+	restarted, current := newFixture(t), newFixture(t)
+	sealTicket := func(fill byte) string {
+		current.config.Tickets.AdoptKeys(requireValue(auth.NewTicketSealer(bytes.Repeat([]byte{fill}, auth.TicketKeySize))))
+		return requireValue(current.config.Tickets.Seal(auth.Ticket{Expiry: time.Now().Add(time.Hour)}))
+	}
+	request := api.TicketStatusRequest{JoinTicket: sealTicket(1), Ticket: sealTicket(2), Session: 1<<16 | uint64(restarted.config.Self.ID)}
+	var err error
+	if !requireValue(api.GetTicketStatus(t.Context(), []*api.Client{restarted.api, current.api}, request)).IsAccepted {
+		err = errors.New("a ticket of the current key is refused")
+	}
+	knownbug.ExpectFailure(t, "K18", err)
 }
