@@ -1,10 +1,12 @@
 package classtest
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
@@ -27,5 +29,34 @@ func TestOutageMakesNoCoreHostAnIdleClass(t *testing.T) {
 	c.pollLifecycleFor(20 * time.Second)
 	if count := c.cores[0].GetStats().ClassCount; count != 0 {
 		t.Errorf("a core hosts %d classes, expected none", count)
+	}
+}
+
+func TestCoresReportOnTheOutageOfAnIdleClass(t *testing.T) {
+	for name, losesCore := range map[string]bool{"every core runs": false, "dead core": true} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, withWallClock)
+			if c.pollLifecycleFor(10 * time.Second); c.cores[0].GetStats().ClassCount != 0 {
+				t.Error("a core hosts the idle class before the outage")
+			}
+			if c.processes[floorNode].Pause(); losesCore {
+				c.processes[secondCore].Kill()
+			}
+			c.RunFor(30 * time.Second)
+			c.processes[floorNode].Resume()
+			if c.pollLifecycleFor(2 * time.Minute); c.cores[0].GetStats().ClassCount != 0 {
+				t.Error("a core still hosts the idle class")
+			}
+			c.restartNodes(firstCore, secondCore)
+			var err error
+			if duration := c.readGapDuration(); (duration > 0) != losesCore {
+				err = fmt.Errorf("the gaps last %v, expected a gap: %v", duration, losesCore)
+			}
+			if !losesCore {
+				knownbug.ExpectFailure(t, "K32", err)
+			} else if err != nil {
+				t.Error(err)
+			}
+		})
 	}
 }
