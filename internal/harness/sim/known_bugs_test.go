@@ -39,10 +39,14 @@ func TestKnownMisses(t *testing.T) {
 		seed        uint64
 		viewerCount int
 	}{
+		{bugID: "K27", path: directory + "unobserved-clock-step.yaml", metric: "quiz_answer_errors"},
+		{bugID: "K27", path: directory + "clock-step-of-all-nodes.yaml", metric: "quiz_answer_errors"},
+		{bugID: "K27", path: directory + "next-quiz-before-recount.yaml", metric: "quiz_histogram_errors"},
 		{bugID: "K41", path: directory + "simultaneous-teacher-joins.yaml", metric: "lost_events"},
 		{bugID: "K41", path: directory + "earlier-device-joins-last.yaml", metric: "unconverged_stage"},
 		{bugID: "K51", path: directory + "downloads-fill-deep-queue.yaml", metric: "path_recovery_violations"},
 		{bugID: "K51", path: directory + "relays-with-lossy-input.yaml", metric: "unconverged_audio"},
+		{bugID: "K51", path: directory + "failover-to-delayed-relay.yaml", metric: "unconverged_audio"},
 		{bugID: "K54", path: "../../../scenarios/node-faults.yaml", metric: "speaker_heard_again_max", seed: 8049, viewerCount: 27},
 		{bugID: "K55", path: directory + "speaker-audio-behind-strokes.yaml", metric: "narrow_speaker_audio_on_time"},
 		{bugID: "K55", path: directory + "stage-at-100-kbits.yaml", metric: "stage_teacher_audio_on_time"},
@@ -54,6 +58,7 @@ func TestKnownMisses(t *testing.T) {
 		{bugID: "K59", path: directory + "speaker-video-lossy-downlink.yaml", metric: "student_video_frozen"},
 		{bugID: "K59", path: directory + "speaker-video-lossy-uplink.yaml", metric: "student_video_frozen"},
 		{bugID: "K60", path: "testdata/regressions/joiner-without-board.yaml", metric: "teacher_audio_on_time"},
+		{bugID: "K60", path: directory + "answer-in-outage-after-clock-step.yaml", metric: "quiz_answer_errors"},
 		{bugID: "K61", path: directory + "floor-kill-restart.yaml", metric: "unconverged_requests"},
 	} {
 		t.Run(test.bugID+"/"+filepath.Base(test.path), func(t *testing.T) {
