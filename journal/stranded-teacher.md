@@ -33,14 +33,25 @@ nodes, and moved to those that had yet to restart, which announced the old ones.
 
 - A reload binds the new `media_address`, over UDP and TCP, beside the old one (`udp.AliasPoller`). The node then adopts the file, and renews its clients. It refuses the reload if it cannot bind.
 - `POST /v1/ticket-status` returns the addresses of the nodes that the client names. A gateway can have missed a reload, so the Go client and the page do not overwrite
-  a known address: their dials alternate between both until a renewal lists the node.
+  a known address: each dial tries both until a renewal lists the node.
 
 With both, the original rolling restart left the class audible. With only the second, as after refused reloads, all clients returned, after up to 12 s of silence.
 
 **Cost.** A node keeps its earlier addresses bound until it restarts. Until then, a packet at the new address costs a string concatenation and table look-ups, which were not measured.
-After a stale gateway's answer, every second dial of a moved node times out.
+After a stale gateway's answer, a Go client's dial of a moved node takes 0.5 s longer.
 
 **Open.** If every core misses or refuses the reload, newcomers still dial unbound addresses (`TestFaultTeacherJoinsBeforeTheCoresRestartAtNewAddresses`). A core refuses if the address is in use,
 as when nodes swap ports, or if its other ports change too. A client from `client.Connect` has no gateway to ask, and depends on the renewal.
 
 **Tests.** `TestReloadedNodesServeAtTheirOldAndNewMediaAddresses`, `TestFaultStudentFollowsAllCoresAndRelaysToNewAddresses`, `TestDialsAlternateWithAGatewaysAddressUntilARenewal`, `web/test/new-addresses.test.ts`.
+
+## A gateway's wrong addresses
+
+**Found by** an independent, model-run test of the fix above. If a gateway listed unbound addresses, audio returned up to 9.9 s after a student's path did.
+
+**Cause.** The first version alternated between dials, and each dial kept its one address until its timeout.
+
+**Fix.** The page puts both addresses in one ICE session. The Go client sets `DialTarget.FallbackAddress`. A dial now keeps a socket for each address until either answers,
+because a new socket at each switch would lose answers later than 0.5 s, and never reach the fallback to TCP. In the original test, audio now returns within 1 s.
+
+**Tests.** `TestDialsAlternateWithAGatewaysAddressUntilARenewal`, `TestDialAcceptsALateAnswerFromEitherAddress`, `web/test/new-addresses.test.ts`.

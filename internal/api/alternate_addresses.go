@@ -17,7 +17,7 @@ func ListNodes(reply *Reply) (nodes []link.NodeID) {
 }
 
 // AddAlternateAddresses takes TicketStatus.Addresses, and reports whether any is new. Either the client or the gateway can have
-// missed a change, so the dials of a node alternate between both addresses until a renewal lists it.
+// missed a change, so each dial of a node tries both addresses until a renewal lists it.
 func AddAlternateAddresses(reply *Reply, addresses map[link.NodeID]netip.AddrPort) (hasNewAddress bool) {
 	for node, address := range addresses {
 		endpoint, found := reply.FindEndpoint(node)
@@ -31,19 +31,6 @@ func AddAlternateAddresses(reply *Reply, addresses map[link.NodeID]netip.AddrPor
 		reply.alternates[node], hasNewAddress = endpoint, true
 	}
 	return hasNewAddress
-}
-
-// swapAlternate exchanges the listed endpoint of node with its alternate, if it has one.
-func (r *Reply) swapAlternate(node link.NodeID) {
-	alternate, exists := r.alternates[node]
-	if !exists {
-		return
-	}
-	for _, endpoints := range [][]Endpoint{r.Relays, r.Cores} {
-		if index := slices.IndexFunc(endpoints, func(known Endpoint) bool { return known.Node == node }); index >= 0 {
-			endpoints[index], r.alternates[node] = alternate, endpoints[index]
-		}
-	}
 }
 
 // removeAlternates removes the alternate of each node whose address notice has.

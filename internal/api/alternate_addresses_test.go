@@ -12,12 +12,14 @@ import (
 func TestDialsAlternateWithAGatewaysAddressUntilARenewal(t *testing.T) {
 	known, reported := netip.MustParseAddrPort("192.0.2.1:7000"), netip.MustParseAddrPort("192.0.2.1:8000")
 	reply := &Reply{Relays: []Endpoint{{Node: 1, Address: known, TCPAddress: known}}}
-	checkDials := func(addresses ...netip.AddrPort) {
+	checkDials := func(address, fallbackAddress netip.AddrPort) {
 		t.Helper()
-		for index, expected := range addresses {
+		for index := range 2 {
 			target, err := reply.GetDialConfig(tls.Certificate{}).Resolve(link.Address{Node: 1}, link.ClassRoute{})
-			if err != nil || target.Address != expected || reply.FindTCPAddress(expected) != expected {
-				t.Fatalf("dial %d has address %v and error %v, expected %v over UDP and TCP", index, target.Address, err, expected)
+			if err != nil || target.Address != address || target.FallbackAddress != fallbackAddress ||
+				reply.FindTCPAddress(address) != address || reply.FindTCPAddress(fallbackAddress) != fallbackAddress {
+				t.Fatalf("dial %d has target %v and error %v, expected %v and %v over UDP and TCP",
+					index, target, err, address, fallbackAddress)
 			}
 		}
 	}
@@ -28,13 +30,12 @@ func TestDialsAlternateWithAGatewaysAddressUntilARenewal(t *testing.T) {
 		}
 	}
 	addAddress(known, false)
-	checkDials(known, known)
+	checkDials(known, netip.AddrPort{})
 	addAddress(reported, true)
-	checkDials(reported)
+	checkDials(reported, known)
 	addAddress(reported, false)
-	checkDials(known)
-	addAddress(reported, false)
-	checkDials(reported)
+	addAddress(known, false)
+	checkDials(reported, known)
 	reply.applyRenewal(&wire.Notice{Relays: []wire.Endpoint{{Node: 1, Address: known.String(), TCPAddress: known.String()}}})
-	checkDials(known, known)
+	checkDials(known, netip.AddrPort{})
 }

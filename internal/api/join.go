@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/tls"
 	"fmt"
+	"maps"
 	"net/netip"
 	"slices"
 
@@ -49,7 +50,7 @@ type Reply struct {
 	IsProvisional bool `json:"provisional,omitempty"`
 
 	findNodeAddress func(link.NodeID) netip.AddrPort
-	// alternates has the endpoint of the next dial for each node with two known addresses.
+	// alternates has a gateway's endpoint for each node whose listed address differs.
 	alternates map[link.NodeID]Endpoint
 }
 
@@ -155,7 +156,7 @@ func (r *Reply) FindEndpoint(node link.NodeID) (Endpoint, bool) {
 
 // FindTCPAddress returns the TCPAddress of the listed node with udpAddress, or the zero value.
 func (r *Reply) FindTCPAddress(udpAddress netip.AddrPort) netip.AddrPort {
-	for _, endpoint := range slices.Concat(r.Relays, r.Cores) {
+	for _, endpoint := range slices.AppendSeq(slices.Concat(r.Relays, r.Cores), maps.Values(r.alternates)) {
 		if endpoint.Address == udpAddress {
 			return endpoint.TCPAddress
 		}
@@ -169,16 +170,20 @@ func (r *Reply) GetDialConfig(certificate tls.Certificate) transport.DialConfig 
 	return transport.DialConfig{
 		Certificate: certificate,
 		Resolve: func(target link.Address, _ link.ClassRoute) (transport.DialTarget, error) {
-			r.swapAlternate(target.Node)
 			endpoint, found := r.FindEndpoint(target.Node)
 			if !found {
 				return transport.DialTarget{}, fmt.Errorf("the join reply does not list node %d", target.Node)
+			}
+			var fallbackAddress netip.AddrPort
+			if alternate, exists := r.alternates[target.Node]; exists {
+				endpoint.Address, fallbackAddress = alternate.Address, endpoint.Address
 			}
 			if r.findNodeAddress != nil {
 				endpoint.Address = cmp.Or(r.findNodeAddress(target.Node), endpoint.Address)
 			}
 			return transport.DialTarget{
-				Address: endpoint.Address, Ticket: r.Ticket, Password: r.ICEPassword, Fingerprint: endpoint.Fingerprint,
+				Address: endpoint.Address, FallbackAddress: fallbackAddress,
+				Ticket: r.Ticket, Password: r.ICEPassword, Fingerprint: endpoint.Fingerprint,
 			}, nil
 		},
 	}

@@ -166,12 +166,13 @@ func (l *Loop) closeConnection(c *connection, notify notification) {
 		l.sendCopies(c, c.alertKeys.sealCloseNotify(), notificationCopyCount)
 	}
 	l.stopHandshake(c)
+	l.closeOtherSocket(c)
 	c.state, c.setup = stateClosed, nil
 	switch c.kind {
 	case kindAccepted:
 		l.removeSession(c)
 	case kindDialed:
-		l.closeDialedSocket(c)
+		l.closeDialedSocket(c.socket)
 	case kindInProcess:
 		closeInProcessPeer(c)
 	}

@@ -59,7 +59,7 @@ var (
 // clientFragmentSize gives 60 random bits, which keep the sessions of one ticket apart.
 const clientFragmentSize = 12
 
-// addressSwitchInterval exceeds the round trip between any two nodes.
+// addressSwitchInterval is how long a dial with two addresses sends its checks to each.
 const addressSwitchInterval = 500 * time.Millisecond
 
 // Dial implements link.Network.
@@ -98,7 +98,12 @@ func (l *Loop) dialRemote(c *connection, address link.Address, route link.ClassR
 	c.remote = target.Address
 	c.username = target.Ticket + ":" + rand.Text()[:clientFragmentSize]
 	c.password = stun.NewShortTermIntegrity(target.Password)
-	if err := l.openDialedSocket(c); err != nil {
+	err = l.openDialedSocket(c)
+	if err != nil && target.FallbackAddress.IsValid() {
+		c.remote, target.FallbackAddress = target.FallbackAddress, c.remote
+		err = l.openDialedSocket(c)
+	}
+	if err != nil {
 		return err
 	}
 	verifyPeer := c.recordCredential(address.Node, func(chain [][]byte) error {
@@ -115,12 +120,17 @@ func (l *Loop) dialRemote(c *connection, address link.Address, route link.ClassR
 
 // switchAddress continues the unanswered dial c at its other address.
 func (l *Loop) switchAddress(c *connection) {
-	s := c.setup
-	c.remote, s.otherAddress, s.switchAt = s.otherAddress, c.remote, l.now.Add(addressSwitchInterval)
-	if l.openDialedSocket(c) != nil {
-		c.remote, s.otherAddress = s.otherAddress, c.remote
+	c.setup.switchAt = l.now.Add(addressSwitchInterval)
+	c.swapAddresses()
+	if c.socket == 0 && l.openDialedSocket(c) != nil {
+		c.swapAddresses()
 	}
 	l.sendCheck(c)
+}
+
+func (c *connection) swapAddresses() {
+	c.remote, c.setup.otherAddress = c.setup.otherAddress, c.remote
+	c.socket, c.setup.otherSocket = c.setup.otherSocket, c.socket
 }
 
 // openDialedSocket gives c a new socket, and closes its previous one only if that succeeds.
@@ -133,16 +143,23 @@ func (l *Loop) openDialedSocket(c *connection) error {
 		l.counters.localDialErrors.Add(1)
 		return fmt.Errorf("transport: dial %v: %w", c.remote, err)
 	}
-	l.closeDialedSocket(c)
+	l.closeDialedSocket(c.socket)
 	c.socket, l.bySocket[socket] = socket, c
 	return nil
 }
 
-func (l *Loop) closeDialedSocket(c *connection) {
-	if c.socket != 0 {
+func (l *Loop) closeDialedSocket(socket udp.SocketID) {
+	if socket != 0 {
 		l.flushBatch()
-		l.poller.CloseSocket(c.socket)
-		delete(l.bySocket, c.socket)
+		l.poller.CloseSocket(socket)
+		delete(l.bySocket, socket)
+	}
+}
+
+func (l *Loop) closeOtherSocket(c *connection) {
+	if c.setup != nil {
+		l.closeDialedSocket(c.setup.otherSocket)
+		c.setup.otherSocket = 0
 	}
 }
 
@@ -159,6 +176,7 @@ func (e *Endpoint) Rebind() error {
 			result = errors.Join(result, err)
 			continue
 		}
+		l.closeOtherSocket(c)
 		l.sendCheck(c)
 		if c.state == stateOpen {
 			var emptyDatagrams [notificationCopyCount][]byte
@@ -193,8 +211,8 @@ func (l *Loop) sendCheck(c *connection) {
 	l.sendCopies(c, request.Raw, 1)
 }
 
-// receiveCheckResponse handles the STUN message in l.stunInbound on a dialed connection.
-func (l *Loop) receiveCheckResponse(c *connection) {
+// receiveCheckResponse handles the STUN message in l.stunInbound from a socket of a dialed connection.
+func (l *Loop) receiveCheckResponse(c *connection, socket udp.SocketID) {
 	if l.stunInbound.Type != stun.BindingSuccess || c.password.Check(&l.stunInbound) != nil {
 		l.countDrop(DropUnauthenticated)
 		return
@@ -206,6 +224,10 @@ func (l *Loop) receiveCheckResponse(c *connection) {
 	case mapped.GetFrom(&l.stunInbound) != nil:
 		l.countDrop(DropMalformed)
 	case c.state == stateChecking:
+		if socket != c.socket {
+			c.swapAddresses()
+		}
+		l.closeOtherSocket(c)
 		c.setup.isCheckAnswered, c.setup.mappedAddress = true, mapped.String()
 		c.nextCheck = l.now.Add(handshakeCheckInterval)
 		l.startHandshake(c)

@@ -92,7 +92,7 @@ func (l *Loop) receiveOnConnection(c *connection, kind packetType, packet *udp.P
 	case !l.decodeSTUN(packet.Payload):
 		l.countDrop(DropMalformed)
 	case c.kind == kindDialed:
-		l.receiveCheckResponse(c)
+		l.receiveCheckResponse(c, packet.Socket)
 	default:
 		l.answerCheck(c, packet)
 	}

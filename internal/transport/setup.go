@@ -28,6 +28,8 @@ type setup struct {
 	// An unanswered dial moves to otherAddress at switchAt, if that address is valid.
 	otherAddress netip.AddrPort
 	switchAt     timeline.Instant
+	// otherSocket, unless 0, stays open for a late answer from otherAddress, and for its fallback to TCP.
+	otherSocket udp.SocketID
 	// The last flight was first sent at flightStart, and is sent again at nextRepeat.
 	flightStart, nextRepeat timeline.Instant
 

@@ -8,6 +8,8 @@ export interface Endpoint {
   address: string;
   /** The address of ICE-TCP, which the browser uses if UDP is blocked. */
   tcp_address?: string;
+  /** A second address for UDP and ICE-TCP, which the browser checks in the same dial. */
+  alternateAddress?: string | undefined;
   /** The SHA-256 digest of the node's DTLS certificate, as colon-separated hexadecimal bytes. */
   fingerprint: string;
 }
@@ -68,6 +70,13 @@ export function buildAnswer(offer: string, endpoint: Endpoint, credentials: Cred
   const candidates = [`a=candidate:1 1 udp 2130706431 ${formatAddress(endpoint.address)} typ host`];
   if (endpoint.tcp_address) {
     candidates.push(`a=candidate:2 1 tcp 1518280447 ${formatAddress(endpoint.tcp_address)} typ host tcptype passive`);
+  }
+  if (endpoint.alternateAddress) {
+    const address = formatAddress(endpoint.alternateAddress);
+    candidates.push(
+      `a=candidate:3 1 udp 2130706175 ${address} typ host`,
+      `a=candidate:4 1 tcp 1518280191 ${address} typ host tcptype passive`,
+    );
   }
   return [
     "v=0",

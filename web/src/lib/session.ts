@@ -298,7 +298,6 @@ export class Session {
     }
     switch (report.type) {
       case "dial": {
-        this.#alternateAddresses.swapAlternate(this.#admission.endpoints, report.node);
         const endpoint = this.#admission.endpoints.get(report.node);
         if (endpoint === undefined) {
           this.#failConnection(report.connectionId, `node ${report.node} is not in the join reply`);
@@ -306,7 +305,8 @@ export class Session {
           const rtpSenderCount = this.#admission.config.cores.includes(report.node)
             ? CORE_RTP_SENDER_COUNTS[this.role]
             : 1;
-          this.#carrier.dial(report.connectionId, endpoint, this.#admission.credentials, rtpSenderCount);
+          const target = { ...endpoint, alternateAddress: this.#alternateAddresses.getAlternate(report.node) };
+          this.#carrier.dial(report.connectionId, target, this.#admission.credentials, rtpSenderCount);
         }
         return;
       }
