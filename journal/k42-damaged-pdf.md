@@ -31,3 +31,5 @@ A second PDF library for the decryption would be far more code. Of nine AES file
 **Cost.** The worker reads and decompresses the file once more.
 
 **Tests.** `web/test/slide-upload.test.ts`, `web/test/damaged-jpeg.test.ts`.
+
+Excusing fill bytes has a cost, which a model-run test showed: an image that is overwritten with 0xFF from a restart marker onward is no longer reported.
