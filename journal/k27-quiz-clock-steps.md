@@ -38,13 +38,14 @@ between its entries (`TestQuizWithoutStudentsKeepsItsDurationThroughAStepOfItsOn
 **Still open: a jump without a witness.** The swarm's seeds 64000135 and 64002153 refuse timely answers, because floor control takes a core's jump for a pause
 and closes the quiz early. In the first, the other cores are drained or paused and a relay restarts. The nodes that resume report a step that is shorter by their
 pause and begins after the close. In the second, all nodes step together. Both scenarios also failed before the log's clock was a witness, the first on
-neighboring seeds. No fix was tried. `TestKnownMisses/K27` has the shrunk files.
+neighboring seeds. No fix was tried. `TestKnownMisses/K27` has the shrunk files. Seeds 64100592 and 64101370 at intensity 5 also lose a jump.
 
 The simulator's floor nodes have no wall clock, so it never uses that witness. In an experiment that gave each its own, both seeds still failed,
 but the shrunk `unobserved-clock-step.yaml` passed. With exact wall clocks both passed, but four of the first's next seven seeds failed.
 
 **Seed 64001561 is the checker's error,** and is in `TestKnownMisses/K60`. An uplink outage holds answers until after the reveal, so their refusal is correct.
 But `getAnswerTime` starts from the last played frame's clock, which has not stepped yet. With the tap's position as its lower bound the seed passes. That
-would widen an exemption of a safety check, so it needs a review first.
+would widen an exemption of a safety check, so it needs a review first. In seed 64100597 at intensity 5, a resumed client taps after the close on its old clock,
+and the checker compares that position with the extended close.
 
 **Seed 64000665** is a [reveal without an answer](reveal-waits-for-answers.md) that a partition holds. The next quiz opens before the answer arrives, so there is no recount.
