@@ -42,3 +42,8 @@ With all five floor nodes returned to disks that were 4 s old, which the product
 
 The finding of seed 42 was reproduced in the simulator: a fresh joiner has no standby yet. It now dials one at once while its parent lacks the teacher's video,
 which returns after 1.0 s instead of 4.0 (simulated).
+
+## A false alarm for a demotion before a ban
+
+Seed 9302 failed `durable-changes` once, although the log had the demotion's release. The next event banned that student, so the rule took the release for the ban's own.
+Now such a release can match a demotion if its stamp is earlier than the ban's. The same recording then passes. `TestReleaseBeforeABanIsADemotionsOnlyWithAnEarlierStamp` covers it.

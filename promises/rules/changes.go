@@ -53,7 +53,8 @@ func checkChanges(c *class, r *result) {
 	}
 	indexes, possible, accepted := map[change][]client.EventIndex{}, map[change][]bounds{}, map[change][]bounds{}
 	for event := range c.iterateLog() {
-		if cause := findCause(event); cause != "" && !c.isReleaseByBan(event) {
+		// A release with an earlier stamp than the ban after it can also be that of a demotion.
+		if cause := findCause(event); cause != "" && (!c.isReleaseByBan(event) || event.Stamp < c.log[event.Index+1].Stamp) {
 			key := change{cause, event.User}
 			indexes[key] = append(indexes[key], event.Index)
 		}
@@ -78,7 +79,8 @@ func checkChanges(c *class, r *result) {
 	for key, events := range indexes {
 		_, unmatched := matchRequests(possible[key], events)
 		for _, index := range events {
-			r.expectTrue(!slices.Contains(unmatched, index), "event %+v has no accepted or unanswered %s", c.log[index], key.operation)
+			r.expectTrue(!slices.Contains(unmatched, index) || c.isReleaseByBan(c.log[index]),
+				"event %+v has no accepted or unanswered %s", c.log[index], key.operation)
 		}
 	}
 }
