@@ -24,3 +24,7 @@ The original case serves 7 s after the removal of `ballast/`.
 **Cost.** Key 6 in a transfer's response. Each pass repeats the small parts of all classes deleted since the replica's snapshot. On an almost full disk, transfers wait for as long as that compaction fails.
 
 **Tests.** `TestTransferTakesDeletionsThatFollowItsStart`, `TestTransferLeavesScarceSpaceToADeletion`, `TestOnlyAPendingDeletionNeedsSpace`.
+
+**Open (K24).** An independent, model-run test of these fixes restarted a replaced replica whose first transfer had filled its disk. It stayed full in 3 of 6 runs.
+`handleOffer` skips the deletions for a replica that has applied nothing, although it can have files. Removing that condition passes the package's tests and
+`TestRestartedFirstTransferTakesDeletionsBeforeFiles`. It is not adopted yet, because six parallel runs on real processes timed out without a verdict.

@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/harness/netem"
 	"zuhra.academy/classroom/internal/link"
 )
@@ -59,6 +61,31 @@ func TestTransferTakesDeletionsThatFollowItsStart(t *testing.T) {
 		t.Error("node 3 stores the last missed slide, and still has a deleted one")
 	}
 	c.requireEqualFiles()
+}
+
+func TestRestartedFirstTransferTakesDeletionsBeforeFiles(t *testing.T) {
+	t.Parallel()
+	const classCount = 12
+	c := newTestCluster(t, 56, 3, 1)
+	gateway, deleted := c.addGateway(100), link.ClassRoute{ID: testRoute.ID + classCount - 2}
+	c.killNode(3)
+	clear(c.disks[3].Pairs)
+	c.addLargeClasses(classCount)
+	c.kernel.GetNodePath(1, 3).SetParams(c.kernel.GetTime(), netem.Params{Delay: 100 * time.Millisecond})
+	c.startNode(3)
+	hasSlide := func(id class.ID) bool { return c.disks[3].Pairs[string(newChunkKey(0, id, 1, 0))] != nil }
+	c.waitUntil(30*time.Second, "the slide that will be deleted", func() bool { return hasSlide(deleted.ID) })
+	c.killNode(3)
+	gateway.commitRequest(deleted, class.Request{Kind: class.RequestEnd})
+	gateway.commitRequest(deleted, class.Request{Kind: class.RequestDeleteAttendance})
+	gateway.uploadSlide(testRoute, 0, func() {})
+	c.startNode(3)
+	c.waitUntil(30*time.Second, "a missed slide", func() bool { return hasSlide(testRoute.ID) })
+	var err error
+	if hasSlide(deleted.ID) {
+		err = errors.New("node 3 stores a missed slide, and still has the deleted one")
+	}
+	knownbug.ExpectFailure(t, "K24", err)
 }
 
 type fakeReclaimingDisk struct {
