@@ -46,4 +46,4 @@ which returns after 1.0 s instead of 4.0 (simulated).
 ## A false alarm for a demotion before a ban
 
 Seed 9302 failed `durable-changes` once, although the log had the demotion's release. The next event banned that student, so the rule took the release for the ban's own.
-Now such a release can match a demotion if its stamp is earlier than the ban's. The same recording then passes. `TestReleaseBeforeABanIsADemotionsOnlyWithAnEarlierStamp` covers it.
+Now such a release can match a demotion if its final stamp is earlier than the ban's. An independent, model-run review showed that comparing the first observed stamps could hide a loss. The same recording then passes. `TestReleaseBeforeABanIsADemotionsOnlyWithAnEarlierStamp` covers it.

@@ -52,10 +52,15 @@ func checkChanges(c *class, r *result) {
 		user      client.UserID
 	}
 	indexes, possible, accepted := map[change][]client.EventIndex{}, map[change][]bounds{}, map[change][]bounds{}
+	required, collected := map[change][]client.EventIndex{}, c.collectStamps()
 	for event := range c.iterateLog() {
-		// A release with an earlier stamp than the ban after it can also be that of a demotion.
-		if cause := findCause(event); cause != "" && (!c.isReleaseByBan(event) || event.Stamp < c.log[event.Index+1].Stamp) {
-			key := change{cause, event.User}
+		key := change{findCause(event), event.User}
+		switch {
+		case key.operation == "":
+		case !c.isReleaseByBan(event):
+			indexes[key], required[key] = append(indexes[key], event.Index), append(required[key], event.Index)
+		case collected[event.Index].final < collected[event.Index+1].final:
+			// A ban's own release has the ban's stamp, so this one can be a demotion's.
 			indexes[key] = append(indexes[key], event.Index)
 		}
 	}
@@ -76,11 +81,10 @@ func checkChanges(c *class, r *result) {
 				"%+v has no event between indexes %d and %d", found.request, found.after, found.before)
 		}
 	}
-	for key, events := range indexes {
+	for key, events := range required {
 		_, unmatched := matchRequests(possible[key], events)
 		for _, index := range events {
-			r.expectTrue(!slices.Contains(unmatched, index) || c.isReleaseByBan(c.log[index]),
-				"event %+v has no accepted or unanswered %s", c.log[index], key.operation)
+			r.expectTrue(!slices.Contains(unmatched, index), "event %+v has no accepted or unanswered %s", c.log[index], key.operation)
 		}
 	}
 }
