@@ -15,8 +15,10 @@ const (
 	RulesOfFormat5 RuleVersion = 5
 	// RulesOfFormat6 is the version of the entries of disk format 6.
 	RulesOfFormat6 RuleVersion = 6
+	// RulesOfFormat7 is the version of the entries of disk format 7.
+	RulesOfFormat7 RuleVersion = 7
 	// CurrentRules is the version that a leader gives to new entries.
-	CurrentRules = RulesOfFormat6
+	CurrentRules = RulesOfFormat7
 )
 
 // Conditions is what a leader observes when it appends a proposal to the log. It follows the proposal in the entry,
