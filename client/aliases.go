@@ -355,6 +355,8 @@ type Fingerprint = auth.Fingerprint
 //	    Cores []Endpoint
 //	    // IsProvisional is set if the gateway does not reach the class's shard, so that Class.LogEpoch may be outdated.
 //	    IsProvisional bool
+//	    // GatewayURLs has the first of Health.GatewayURLs, for a client that knows no gateway to ask for its TicketStatus.
+//	    GatewayURLs []string
 //	    // contains filtered or unexported fields
 //	}
 //	func (r *Reply) FindEndpoint(node link.NodeID) (Endpoint, bool)

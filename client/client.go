@@ -82,10 +82,12 @@ type Client struct {
 	identity Identity
 	class    Class
 	// gateways have the person's token. There are none after Connect.
-	gateways  []*api.Client
-	options   Options
-	endpoint  *transport.Endpoint
-	callbacks chan func()
+	gateways []*api.Client
+	// statusGateways answer checkTicket.
+	statusGateways []*api.Client
+	options        Options
+	endpoint       *transport.Endpoint
+	callbacks      chan func()
 	// session is canceled, with the reason as its cause, when the client closes.
 	session      context.Context
 	endSession   context.CancelCauseFunc
@@ -119,8 +121,8 @@ func Join(ctx context.Context, gatewayURL, token string, options Options) (*Clie
 }
 
 // Connect is Join for a caller that reaches the gateway by its own means. requestJoin returns the reply
-// to a join request with fingerprint. The options for gateways, and Options.Region, are not used. Such a client takes
-// the replacement of the ticket key for an outage, unless a node reports it.
+// to a join request with fingerprint. Options.Region is not used. While no node serves the client, it asks
+// Options.FallbackGatewayURLs, or else the reply's GatewayURLs, for new addresses and whether its ticket is still valid.
 func Connect(options Options, requestJoin func(fingerprint Fingerprint) (*JoinReply, error)) (*Client, error) {
 	return connectClient(options, nil, requestJoin)
 }
@@ -154,6 +156,7 @@ func connectClient(options Options, gateways []*api.Client, requestJoin func(Fin
 	c.session, c.endSession = context.WithCancelCause(context.Background())
 	video := cmp.Or(options.Video, &VideoPreference{LayerCount: LayerCount, Students: true})
 	c.rejoin = rejoinState{reply: reply, fingerprint: fingerprint, video: *video}
+	c.statusGateways = c.listStatusGateways(reply)
 	c.startParticipant()
 	c.endpoint.Attach(&c.participant)
 	go func() {
@@ -166,7 +169,7 @@ func connectClient(options Options, gateways []*api.Client, requestJoin func(Fin
 
 func (c *Client) startParticipant() {
 	config := c.rejoin.reply.GetParticipantConfig(c.rejoin.video)
-	if joinTicket := c.rejoin.reply.Ticket; len(c.gateways) > 0 {
+	if joinTicket := c.rejoin.reply.Ticket; len(c.statusGateways) > 0 {
 		config.CheckTicket = func() { c.checkTicket(joinTicket) }
 	}
 	if c.options.OnSlide != nil {

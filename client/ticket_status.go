@@ -17,7 +17,7 @@ func (c *Client) checkTicket(joinTicket string) {
 	go func() {
 		ctx, cancel := context.WithTimeout(c.session, ticketStatusTimeout)
 		defer cancel()
-		if status, err := api.GetTicketStatus(ctx, c.gateways, request); err == nil {
+		if status, err := api.GetTicketStatus(ctx, c.statusGateways, request); err == nil {
 			// The call fails only if the client has closed.
 			_ = c.callParticipant(c.session, func(now Instant) {
 				requester.HandleTicketStatus(now, status.IsAccepted, status.RevokedNodes)
@@ -27,4 +27,18 @@ func (c *Client) checkTicket(joinTicket string) {
 			})
 		}
 	}()
+}
+
+func (c *Client) listStatusGateways(reply *JoinReply) (gateways []*api.Client) {
+	if len(c.gateways) > 0 {
+		return c.gateways
+	}
+	urls := c.options.FallbackGatewayURLs
+	if len(urls) == 0 {
+		urls = reply.GatewayURLs
+	}
+	for _, url := range urls {
+		gateways = append(gateways, &api.Client{GatewayURL: url, HTTPClient: c.options.HTTPClient})
+	}
+	return gateways
 }

@@ -21,6 +21,20 @@ than its own 2 s after the connection becomes active (`TestTicketOfAnotherKeyIsR
 
 **Tests.** `TestTokenKeyRotationKeepsTheKeysOfOtherSigners`, `TestDigestsCoverWhatAdmitsPeopleOrDeletesData`, `TestEachFetchHasItsOwnConnection`.
 
-**Open.** An independent, model-run test of the ticket check restarted a gateway between two rotations and withheld the second. From the retired key of the join's
-ticket, that gateway concluded that the newest ticket's unknown key was retired too, and ended the session. No fix was tried.
-`TestGatewayThatRestartedBetweenTwoRotationsEndsNoValidSession` is expected to fail.
+## A restarted gateway forgot the retired keys
+
+An independent, model-run test of the ticket check restarted a gateway between two rotations and withheld the second. From the retired key of the join's
+ticket, that gateway concluded that the newest ticket's unknown key was retired too, and ended the session. Any other restarted gateway had no answer, so a
+client of a retired key waited.
+
+**Cause.** An unknown key can be older or newer than a gateway's own, and only the gateway's memory told which.
+
+**Fix.** A gateway refuses a ticket only with evidence about that ticket's key. `key retire ticket` records the key's one-byte ID in the PEM header `Retired` of
+`ticket.key`, which keeps the last 128. `key add` draws keys until one has the next ID, so a new key is in no stale gateway's list. The join's ticket counts only if the newest has its key.
+
+**Rejected.** A generation in the ticket does not fit in an ICE username. With random IDs, one new key in 256 would match each listed one.
+
+**Cost.** One optional header, and 256 key derivations on average for `key add`. Keys that an earlier release has retired are not listed.
+
+**Tests.** `TestGatewayThatRestartedBetweenTwoRotationsEndsNoValidSession`, `TestKeyFileTellsRetiredTicketKeysFromNewerOnes`,
+`TestFaultRestartedGatewayEndsAnotherGatewaysSessionOfARetiredKey`.

@@ -32,7 +32,10 @@ A revoked node shows no quorum. A publisher also asks after any notice of a revo
 at once, and any other after 90 s, in which a routine rotation renews the ticket.
 An independent, model-run test found a regression of that: a gateway that had missed `key add` ended sessions of the new key. Sending the join's ticket too had covered only earlier
 joins. A gateway now refuses only a key that it has had: it remembers that key, or it admitted the session before a restart. Otherwise the client asks the next
-(`TestGatewayRefusesOnlyATicketWhoseKeyItHasHad`).
+(`TestGatewayRefusesOnlyATicketWhoseKeyItHasHad`). The key file now [lists the retired keys](k18-retired-keys.md) too.
+
+A client from `client.Connect` asked no gateway. It now asks its `FallbackGatewayURLs`, or else up to three gateways with a `public_url`, which the join reply lists.
+Calling its `requestJoin` again was rejected: callers expect one call, and the token may have expired.
 
 **Open.** Without a gateway the client still waits (`TestRevocationByRestartEndsASessionWithoutAGateway`). Ending it after a timeout would end every session in a long outage.
 

@@ -41,7 +41,8 @@ With both, the original rolling restart left the class audible. With only the se
 After a stale gateway's answer, a Go client's dial of a moved node takes 0.5 s longer.
 
 **Open.** If every core misses or refuses the reload, newcomers still dial unbound addresses (`TestFaultTeacherJoinsBeforeTheCoresRestartAtNewAddresses`). A core refuses if the address is in use,
-as when nodes swap ports, or if its other ports change too. A client from `client.Connect` has no gateway to ask, and depends on the renewal.
+as when nodes swap ports, or if its other ports change too. A client from `client.Connect` depends on the renewal unless it
+[knows a gateway](k18-revoked-node.md) (`TestFaultClientOfConnectFollowsAllNodesToNewAddresses`).
 
 **Tests.** `TestReloadedNodesServeAtTheirOldAndNewMediaAddresses`, `TestFaultStudentFollowsAllCoresAndRelaysToNewAddresses`, `TestDialsAlternateWithAGatewaysAddressUntilARenewal`, `web/test/new-addresses.test.ts`.
 

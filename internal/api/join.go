@@ -48,6 +48,8 @@ type Reply struct {
 	Cores []Endpoint `json:"cores"`
 	// IsProvisional is set if the gateway does not reach the class's shard, so that Class.LogEpoch may be outdated.
 	IsProvisional bool `json:"provisional,omitempty"`
+	// GatewayURLs has the first of Health.GatewayURLs, for a client that knows no gateway to ask for its TicketStatus.
+	GatewayURLs []string `json:"gateway_urls,omitempty"`
 
 	findNodeAddress func(link.NodeID) netip.AddrPort
 	// alternates has a gateway's endpoint for each node whose listed address differs.

@@ -27,8 +27,11 @@ func (s *TicketSealer) recordPreviousKeys(next *TicketSealer) {
 	}
 }
 
-// HasHadKeyOf reports whether s has or has had the key of sealed. Any other key may be newer than those of s.
+// HasHadKeyOf reports whether s or its key file has or has had the key of sealed. Any other key may be newer than those of s.
 func (s *TicketSealer) HasHadKeyOf(sealed string) bool {
+	if s.hasRetiredKeyOf(sealed) {
+		return true
+	}
 	for ; s != nil; s = s.previous.Load() {
 		if _, err := s.Open(sealed, time.Time{}); !errors.Is(err, ErrTicketInvalid) {
 			return true

@@ -76,6 +76,8 @@ type TicketSealer struct {
 	keys atomic.Pointer[[]ticketKey]
 	// previous has the keys from before their last change.
 	previous atomic.Pointer[TicketSealer]
+	// retiredIDs comes from the key file, so unlike previous it outlasts a restart.
+	retiredIDs atomic.Pointer[[]byte]
 }
 
 type ticketKey struct {
@@ -128,13 +130,14 @@ func deriveTicketKey(key []byte) (ticketKey, error) {
 func (s *TicketSealer) AdoptKeys(other *TicketSealer) {
 	s.recordPreviousKeys(other)
 	s.keys.Store(other.keys.Load())
+	s.retiredIDs.Store(other.retiredIDs.Load())
 }
 
 // findKey returns the key that the first byte of sealed names, or else the sealing key, which cannot open it.
 func (s *TicketSealer) findKey(sealed string) *ticketKey {
 	keys := *s.keys.Load()
-	if start, err := ticketEncoding.DecodeString(sealed[:min(4, len(sealed))]); err == nil && len(start) > 0 {
-		return &keys[max(0, slices.IndexFunc(keys, func(key ticketKey) bool { return key.id == start[0] }))]
+	if id, isValid := readKeyID(sealed); isValid {
+		return &keys[max(0, slices.IndexFunc(keys, func(key ticketKey) bool { return key.id == id }))]
 	}
 	return &keys[0]
 }

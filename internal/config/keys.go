@@ -2,7 +2,6 @@ package config
 
 import (
 	"crypto/ed25519"
-	"crypto/rand"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
@@ -52,14 +51,12 @@ func (c *Cluster) AddKey(kind KeyKind) error {
 			der, err := x509.MarshalPKCS8PrivateKey(private)
 			return append(keys, newSecondKey(pemPrivateKey, der, rotationNext)), err
 		}
-		for {
-			key := make([]byte, auth.TicketKeySize)
-			rand.Read(key)
-			// One key in 256 has the ID of the current one.
-			if _, err := auth.NewTicketSealer(keys[0].Bytes, key); !errors.Is(err, auth.ErrTicketKeyID) {
-				return append(keys, newSecondKey(pemTicketKey, key, rotationNext)), err
-			}
+		retiredIDs, err := readRetiredKeyIDs(keys[0])
+		if err != nil {
+			return nil, err
 		}
+		key, err := auth.GenerateNextTicketKey(keys[0].Bytes, retiredIDs)
+		return append(keys, newSecondKey(pemTicketKey, key, rotationNext)), err
 	})
 }
 
@@ -72,7 +69,11 @@ func (c *Cluster) UseKey(kind KeyKind) error {
 		if keys[1].Headers[rotationHeader] == rotationPrevious {
 			return keys, nil
 		}
-		return []*pem.Block{{Type: keys[1].Type, Bytes: keys[1].Bytes}, newSecondKey(keys[0].Type, keys[0].Bytes, rotationPrevious)}, nil
+		keyInUse := &pem.Block{Type: keys[1].Type, Bytes: keys[1].Bytes}
+		if retiredIDs, exists := keys[0].Headers[retiredHeader]; exists {
+			keyInUse.Headers = map[string]string{retiredHeader: retiredIDs}
+		}
+		return []*pem.Block{keyInUse, newSecondKey(keys[0].Type, keys[0].Bytes, rotationPrevious)}, nil
 	})
 }
 
@@ -81,6 +82,9 @@ func (c *Cluster) RetireKeys(kind KeyKind) error {
 	return c.editKeys(kind, func(keys []*pem.Block) ([]*pem.Block, error) {
 		if len(keys) > 1 && keys[1].Headers[rotationHeader] == rotationNext {
 			return nil, fmt.Errorf("the old %s key is still in use; the step use precedes retire", kind)
+		}
+		if kind == KeyTicket {
+			return retireTicketKeys(keys)
 		}
 		return keys[:1], nil
 	})

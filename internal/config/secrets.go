@@ -99,14 +99,9 @@ func (c *Cluster) LoadSecrets(node *Node) (*Secrets, error) {
 	}
 
 	if node.Role != RoleFloor {
-		path := c.getSecretPath(ticketKeyFile)
-		keys, err := readPEMFile(path, pemTicketKey)
+		secrets.Tickets, err = loadTicketSealer(c.getSecretPath(ticketKeyFile))
 		if err != nil {
 			return nil, err
-		}
-		secrets.Tickets, err = auth.NewTicketSealer(keys...)
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 	}
 	if node.Role == RoleGateway {

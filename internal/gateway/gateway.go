@@ -26,6 +26,9 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 )
 
+// maxReplyGatewayCount bounds api.Reply.GatewayURLs.
+const maxReplyGatewayCount = 3
+
 // Config describes a gateway.
 type Config struct {
 	Cluster   *config.Cluster
@@ -183,7 +186,12 @@ func (g *Gateway) joinClass(ctx context.Context, request api.Request) (*api.Repl
 		return nil, err
 	}
 	reply, err := g.AdmitPerson(ctx, claims, request)
-	if err == nil && claims.Role != auth.RoleStudent {
+	if err != nil {
+		return nil, err
+	}
+	urls := g.listPublicURLs()
+	reply.GatewayURLs = urls[:min(len(urls), maxReplyGatewayCount)]
+	if claims.Role != auth.RoleStudent {
 		reply.SessionToken, err = g.issueSessionToken(claims, reply.Class.ID)
 	}
 	return reply, err

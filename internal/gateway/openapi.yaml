@@ -316,6 +316,7 @@ components:
         ticket: {type: string, description: The ICE username fragment of every node}
         ice_password: {type: string}
         provisional: {type: boolean, description: "The gateway does not reach floor control, so the ticket's log epoch may be outdated. Prefer another gateway's reply"}
+        gateway_urls: {type: array, items: {type: string}, description: "Up to three gateways with a public_url, for /v1/ticket-status"}
         session_token: {type: string, description: "For a teacher or moderator, a bearer token of 24 hours for requests whose parameter id names this class. It cannot join"}
         relays: {type: array, items: {$ref: "#/components/schemas/Endpoint"}, description: "The active relay, the standby, then candidates"}
         cores: {type: array, items: {$ref: "#/components/schemas/Endpoint"}}

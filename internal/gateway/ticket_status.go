@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -36,7 +37,9 @@ func (g *Gateway) getTicketStatus(_ context.Context, request api.TicketStatusReq
 	return status, nil
 }
 
-// hasLostJoinKey reports whether this gateway admitted the session, and has since restarted without that key.
+// hasLostJoinKey reports whether this gateway admitted the session with the key of its newest ticket, and has since restarted
+// with a key file that does not mention that key.
 func (g *Gateway) hasLostJoinKey(request *api.TicketStatusRequest) bool {
-	return link.NodeID(request.Session) == g.config.Self.ID && !g.config.Tickets.HasHadKeyOf(request.JoinTicket)
+	return link.NodeID(request.Session) == g.config.Self.ID && auth.HaveSameKeyID(request.Ticket, request.JoinTicket) &&
+		!g.config.Tickets.HasHadKeyOf(request.JoinTicket)
 }

@@ -2,13 +2,11 @@ package gateway
 
 import (
 	"bytes"
-	"errors"
 	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 )
 
 func TestTicketStatusAcceptsASessionWithEitherTicket(t *testing.T) {
@@ -52,9 +50,7 @@ func TestGatewayThatRestartedBetweenTwoRotationsEndsNoValidSession(t *testing.T)
 		return requireValue(current.config.Tickets.Seal(auth.Ticket{Expiry: time.Now().Add(time.Hour)}))
 	}
 	request := api.TicketStatusRequest{JoinTicket: sealTicket(1), Ticket: sealTicket(2), Session: 1<<16 | uint64(restarted.config.Self.ID)}
-	var err error
 	if !requireValue(api.GetTicketStatus(t.Context(), []*api.Client{restarted.api, current.api}, request)).IsAccepted {
-		err = errors.New("a ticket of the current key is refused")
+		t.Error("a ticket of the current key is refused")
 	}
-	knownbug.ExpectFailure(t, "K18", err)
 }
