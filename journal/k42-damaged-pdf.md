@@ -32,4 +32,5 @@ A second PDF library for the decryption would be far more code. Of nine AES file
 
 **Tests.** `web/test/slide-upload.test.ts`, `web/test/damaged-jpeg.test.ts`.
 
-Excusing fill bytes has a cost, which a model-run test showed: an image that is overwritten with 0xFF from a restart marker onward is no longer reported.
+Excusing fill bytes caused a regression, which a model-run test showed: an image that was overwritten with 0xFF from a restart marker onward was no longer reported.
+The warning had caught that only by accident, because PDF.js accepts any scan that ends at a restart interval. The build now adds a check that a scan has all of its blocks.

@@ -44,7 +44,7 @@ function getVersion(name) {
   return createHash("sha256").update(assets.get(name)).digest("hex").slice(0, 12);
 }
 
-/** PDF.js has no API for a file's decrypted streams or overlong JPEG blocks, so this makes it pass them to src/worker/pdf.ts. */
+/** PDF.js has no API for a file's decrypted streams or malformed JPEG scans, so this makes it pass them to src/worker/pdf.ts. */
 const decryptedStreamPlugin = {
   name: "decrypted-streams",
   setup({ onLoad }) {
@@ -53,7 +53,10 @@ const decryptedStreamPlugin = {
       const copy = "cipherTransform.createStream(lexer.stream.makeSubStream(startPos, length, dict), length)";
       const additions = {
         [statement]: `recordEncryptedStream(startPos, dict, () => ${copy}.getBytes());`,
-        "component.blockData[blockOffset + z] = receiveAndExtend(s);": "if (k > 63) recordJpegOverrun();",
+        "component.blockData[blockOffset + z] = receiveAndExtend(s);": "if (k > 63) recordJpegDamage();",
+        // Only a restart marker, or ffdc with a corrected height, may precede a scan's last block.
+        "bitsCount = 0;\n    fileMarker = findNextFileMarker(data, offset);":
+          "if (mcu < mcuExpected && !/ffd[0-7c]/.test(fileMarker?.marker.toString(16))) recordJpegDamage();",
       };
       let contents = readFileSync(path, "utf8");
       for (const [existing, added] of Object.entries(additions)) {

@@ -37,7 +37,7 @@ const decryptors = new Map<number, () => Uint8Array<ArrayBuffer>>();
 type Filter = { name?: string } | undefined;
 Object.assign(globalThis, {
   // build.mjs adds the calls.
-  recordJpegOverrun() {
+  recordJpegDamage() {
     hasSkippedContent = true;
   },
   recordEncryptedStream(
