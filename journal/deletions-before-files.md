@@ -25,6 +25,12 @@ The original case serves 7 s after the removal of `ballast/`.
 
 **Tests.** `TestTransferTakesDeletionsThatFollowItsStart`, `TestTransferLeavesScarceSpaceToADeletion`, `TestOnlyAPendingDeletionNeedsSpace`.
 
-**Open (K24).** An independent, model-run test of these fixes restarted a replaced replica whose first transfer had filled its disk. It stayed full in 3 of 6 runs.
-`handleOffer` skips the deletions for a replica that has applied nothing, although it can have files. Removing that condition passes the package's tests and
-`TestRestartedFirstTransferTakesDeletionsBeforeFiles`. It is not adopted yet, because six parallel runs on real processes timed out without a verdict.
+## A restart during the first transfer
+
+An independent, model-run test of these fixes restarted a replaced replica whose first transfer had filled its disk. It stayed full in 3 of 6 runs.
+`handleOffer` skipped the deletions for a replica that had applied nothing, although it can have files. Every transfer now starts with them.
+The original case passes five runs of five. An earlier check, six runs in parallel, had timed out without a verdict.
+
+**Cost.** An empty replica gets the small parts of all deleted classes twice.
+
+**Test.** `TestRestartedFirstTransferTakesDeletionsBeforeFiles`.

@@ -100,9 +100,8 @@ func (t *transfer) handleOffer(now timeline.Instant, offer *raftpb.Message) {
 		*t = transfer{group: t.group, offer: offer, nextRequest: now, timeout: partTimeout}
 		t.request = partRequest{MinIndex: t.getSnapshotIndex(), StoredIndex: t.group.snapshots.metadata.GetIndex()}
 		t.hasMoreParts, t.deletionIndex = true, t.getSnapshotIndex()
-		if t.group.appliedIndex > initialPosition.Index {
-			t.startDeletionPass(t.deletionIndex)
-		}
+		// A replica that has applied nothing can have files too, from an interrupted transfer.
+		t.startDeletionPass(t.deletionIndex)
 	}
 }
 

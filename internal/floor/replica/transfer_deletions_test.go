@@ -1,12 +1,10 @@
 package replica
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/harness/netem"
 	"zuhra.academy/classroom/internal/link"
 )
@@ -81,11 +79,9 @@ func TestRestartedFirstTransferTakesDeletionsBeforeFiles(t *testing.T) {
 	gateway.uploadSlide(testRoute, 0, func() {})
 	c.startNode(3)
 	c.waitUntil(30*time.Second, "a missed slide", func() bool { return hasSlide(testRoute.ID) })
-	var err error
 	if hasSlide(deleted.ID) {
-		err = errors.New("node 3 stores a missed slide, and still has the deleted one")
+		t.Error("node 3 stores a missed slide, and still has the deleted one")
 	}
-	knownbug.ExpectFailure(t, "K24", err)
 }
 
 type fakeReclaimingDisk struct {
