@@ -40,8 +40,7 @@ With both, the original rolling restart left the class audible. With only the se
 **Cost.** A node keeps its earlier addresses bound until it restarts. Until then, a packet at the new address costs a string concatenation and table look-ups, which were not measured.
 After a stale gateway's answer, a Go client's dial of a moved node takes 0.5 s longer.
 
-**Open.** If every core misses or refuses the reload, newcomers still dial unbound addresses (`TestFaultTeacherJoinsBeforeTheCoresRestartAtNewAddresses`). A core refuses if the address is in use,
-as when nodes swap ports, or if its other ports change too. A client from `client.Connect` depends on the renewal unless it
+[Reported addresses](k23-reported-addresses.md) cover nodes that miss or refuse the reload. A client from `client.Connect` depends on the renewal unless it
 [knows a gateway](k18-revoked-node.md) (`TestFaultClientOfConnectFollowsAllNodesToNewAddresses`).
 
 **Tests.** `TestReloadedNodesServeAtTheirOldAndNewMediaAddresses`, `TestFaultStudentFollowsAllCoresAndRelaysToNewAddresses`, `TestDialsAlternateWithAGatewaysAddressUntilARenewal`, `web/test/new-addresses.test.ts`.

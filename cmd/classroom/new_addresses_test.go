@@ -13,7 +13,6 @@ import (
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/config"
 	localcluster "zuhra.academy/classroom/internal/dev/cluster"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/harness/namespace"
 )
 
@@ -40,7 +39,7 @@ func TestFaultTeacherJoinsBeforeTheCoresRestartAtNewAddresses(t *testing.T) {
 	teacher := joinClass(t, cluster, "north", auth.RoleTeacher, "teacher")
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
-	knownbug.ExpectFailure(t, "K23", teacher.LowerAllHands(ctx))
+	requireSuccess(t, teacher.LowerAllHands(ctx))
 }
 
 func TestFaultStudentFollowsAllCoresAndRelaysToNewAddresses(t *testing.T) {

@@ -33,6 +33,8 @@ type Admission struct {
 	Visits VisitRecorder
 	// hasReloaded is set by RenewAll, after which the addresses of a join reply can be outdated.
 	hasReloaded bool
+	// Until renewsNewcomersUntil, a person who connects may have missed the last RenewAll's change at another node.
+	renewsNewcomersUntil timeline.Instant
 }
 
 // admissionState is a channel's share of admission.
@@ -72,6 +74,9 @@ func (s *Server) admitPerson(now timeline.Instant, subscriber *Subscriber) {
 		state.cores = route.Cores
 	}
 	subscriber.reviewAt = now.Add(presence.AnnounceInterval)
+	if now < s.Admission.renewsNewcomersUntil {
+		subscriber.reviewAt = now.Add(renewalSpread)
+	}
 	subscriber.Session.Budget = s.findBudget(person)
 	s.people[person] = append(s.people[person], subscriber)
 	subscriber.openedAt = now

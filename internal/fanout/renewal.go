@@ -3,6 +3,7 @@ package fanout
 import (
 	"time"
 
+	"zuhra.academy/classroom/internal/fanout/presence"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
@@ -26,7 +27,7 @@ func (s *Server) Renew(subscriber *Subscriber) {
 
 // RenewAll renews every person within renewalSpread and a tick, after a change of keys or relays.
 func (s *Server) RenewAll(now timeline.Instant) {
-	s.Admission.hasReloaded = true
+	s.Admission.hasReloaded, s.Admission.renewsNewcomersUntil = true, now.Add(presence.AnnounceInterval)
 	for _, subscriber := range s.subscribers {
 		subscriber.scheduleRenewal(now)
 	}

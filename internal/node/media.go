@@ -137,6 +137,7 @@ func startMediaServer[Stats any](
 		return nil, errors.Join(fmt.Errorf("bind media address: %w", err), tcp.Close())
 	}
 	media := &mediaServer[Stats]{server: server, tcp: tcp, pollers: pollers, addresses: []netip.AddrPort{p.self.GetMediaListenAddress()}}
+	p.getBoundAddresses = func() []netip.AddrPort { return media.addresses }
 	p.bindMediaAddress = func(address netip.AddrPort) error { return media.bindAddress(ctx, p, address) }
 	for index := range p.self.GetWorkerCount() {
 		self, endpoint := link.Address{Node: p.self.ID, Port: uint8(index)}, server.GetEndpoint(index)
@@ -151,6 +152,7 @@ func startMediaServer[Stats any](
 			server.GetEndpoint(index).Post(func(now timeline.Instant) {
 				machine.DismissRevokedPeople(now, p.keyGeneration.Load())
 				machine.RenewAll(now)
+				server.GetEndpoint(index).FailUnansweredDials()
 			})
 		}
 	}
@@ -233,7 +235,8 @@ func (p *process) verifyNode(chain [][]byte, expected link.NodeID) error {
 
 // resolveNode seals this node's own ticket for a connection to target.
 func (p *process) resolveNode(target link.Address, route link.ClassRoute) (transport.DialTarget, error) {
-	peer := p.getCluster().GetNode(target.Node)
+	current := p.settings.Load()
+	peer := current.nodes[target.Node]
 	if peer == nil || !peer.MediaAddress.IsValid() {
 		return transport.DialTarget{}, fmt.Errorf("the cluster file has no core or relay with ID %d", target.Node)
 	}
@@ -244,7 +247,7 @@ func (p *process) resolveNode(target link.Address, route link.ClassRoute) (trans
 		Certificate: p.self.Fingerprint.GetPrefix(),
 	})
 	return transport.DialTarget{
-		Address: peer.MediaAddress, FallbackAddress: p.settings.Load().getPreviousAddress(peer.ID, now),
+		Address: current.applyAddressOverride(peer).MediaAddress, FallbackAddress: current.getPreviousAddress(peer.ID, now),
 		Ticket: ticket, Password: p.secrets.Tickets.GetICEPassword(ticket),
 	}, err
 }

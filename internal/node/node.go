@@ -48,8 +48,11 @@ type process struct {
 	endVisits func(context.Context) (hasUnreported bool, err error)
 	// bindMediaAddress is nil except on a core or a relay. Only a reload calls it.
 	bindMediaAddress func(netip.AddrPort) error
+	// getBoundAddresses is nil except on a core or a relay. Only the goroutine of the reloads calls it.
+	getBoundAddresses func() []netip.AddrPort
+	addressExchange   addressExchange
 
-	// settings, tokens and the keys of secrets.Tickets follow reloads. handleReload, if set, is called after one.
+	// settings, tokens and the keys of secrets.Tickets follow reloads. handleReload, if set, is called after each change of settings.
 	settings        atomic.Pointer[settings]
 	tokens          auth.TokenVerifier
 	handleReload    func(*config.Cluster)
@@ -100,6 +103,7 @@ func Run(
 	}
 	defer p.mesh.Close()
 	p.registerQueryPorts()
+	p.registerAddressPort()
 
 	// The tasks outlive the request to stop by the drain.
 	stop := ctx

@@ -24,6 +24,8 @@ type settings struct {
 	domains           map[link.NodeID]link.Domain
 	nodes             map[link.NodeID]*config.Node
 	previousAddresses map[link.NodeID]previousAddress
+	// addressOverrides is the result of findAddressOverrides.
+	addressOverrides map[link.NodeID]mediaAddresses
 	// revokedNodes is wire.Notice.RevokedNodes.
 	revokedNodes []link.NodeID
 	// gateways and floors spare the periodic tasks a search of all nodes.
@@ -105,12 +107,20 @@ func (p *process) getConfigStats() configStats {
 }
 
 // applyReloads reads the cluster file and the secrets again for each value from reloads. Invalid files
-// change nothing.
+// change nothing. In between, it follows the addresses that nodes report.
 func (p *process) applyReloads(ctx context.Context, reloads <-chan func() (*config.Cluster, error)) error {
+	ticker := time.NewTicker(addressReportInterval)
+	defer ticker.Stop()
+	p.publishAddresses()
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
+		case <-ticker.C:
+			p.updateAddressOverrides()
+			p.publishAddresses()
+		case <-p.addressExchange.replies:
+			p.updateAddressOverrides()
 		case loadCluster := <-reloads:
 			started := time.Now()
 			cluster, err := loadCluster()
@@ -124,6 +134,7 @@ func (p *process) applyReloads(ctx context.Context, reloads <-chan func() (*conf
 			} else {
 				p.logger.Info("configuration reloaded", "node_count", len(cluster.Nodes), "duration", time.Since(started))
 			}
+			p.publishAddresses()
 		}
 	}
 }
@@ -166,10 +177,15 @@ func (p *process) applyCluster(ctx context.Context, cluster *config.Cluster) err
 	next := newSettings(cluster, secrets)
 	next.revokedNodes = next.findRevokedNodes(p.settings.Load(), secrets.LastNodeID)
 	next.recordPreviousAddresses(p.settings.Load(), time.Now())
+	next.addressOverrides = findAddressOverrides(next.nodes, p.addressExchange.known.listReports(time.Now()))
+	p.storeSettings(next)
+	return nil
+}
+
+func (p *process) storeSettings(next *settings) {
 	p.settings.Store(next)
 	p.mesh.SetPeers(next.getPeers())
 	if p.handleReload != nil {
-		p.handleReload(cluster)
+		p.handleReload(next.getEffectiveCluster())
 	}
-	return nil
 }

@@ -15,7 +15,9 @@ const (
 	// Within these limits, the interval is the time since the first check was needed, divided by ticketCheckBackoffDivisor.
 	minTicketCheckInterval, maxTicketCheckInterval = 10 * time.Second, time.Minute
 	ticketCheckBackoffDivisor                      = 4
-	// ticketCheckPhaseCount is prime, so that session numbers spread evenly over minTicketCheckInterval.
+	// ticketCheckSpread spreads the first checks of the viewers who lose the same nodes.
+	ticketCheckSpread = 5 * time.Second
+	// ticketCheckPhaseCount is prime, so that session numbers spread evenly over ticketCheckSpread.
 	ticketCheckPhaseCount = 997
 	// refusedTicketTimeout lets a node that serves the session renew its ticket, at the end of a key rotation.
 	refusedTicketTimeout = 90 * time.Second
@@ -47,7 +49,7 @@ func (p *Participant) checkTicketIfDue(now timeline.Instant) {
 		return
 	}
 	if c.neededSince == 0 {
-		phase := time.Duration(p.config.Identity.Session%ticketCheckPhaseCount) * minTicketCheckInterval / ticketCheckPhaseCount
+		phase := time.Duration(p.config.Identity.Session%ticketCheckPhaseCount) * ticketCheckSpread / ticketCheckPhaseCount
 		c.neededSince, c.dueAt = now, now.Add(ticketCheckDelay)
 		if !p.needsCores() {
 			c.dueAt = c.dueAt.Add(phase)
