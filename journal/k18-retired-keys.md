@@ -37,4 +37,4 @@ client of a retired key waited.
 **Cost.** One optional header, and 256 key derivations on average for `key add`. Keys that an earlier release has retired are not listed.
 
 **Tests.** `TestGatewayThatRestartedBetweenTwoRotationsEndsNoValidSession`, `TestKeyFileTellsRetiredTicketKeysFromNewerOnes`,
-`TestFaultRestartedGatewayEndsAnotherGatewaysSessionOfARetiredKey`.
+`TestFaultRestartedGatewayEndsARenewedSessionOfARetiredKey`.

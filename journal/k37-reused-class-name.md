@@ -17,10 +17,16 @@ Binding tokens to class IDs was rejected: academies issue links before the class
 its link with `PUT CLASS/joined`, and reads that list when it opens. The directory keeps 8 bytes of each token's SHA-256 digest, for a class's newest 32 links.
 Recording it in the join was rejected, because a join must not wait for a quorum, and only the page can repeat the request after a gateway's death.
 It costs one log entry for each such page load and join, and one optional stored field. For classes before this version, the page has only its browser's memory.
-A link that only an encoder or a program has used is not recorded.
 
 At first a read that failed within 1 s counted as an empty list, and an independent, model-run test got the newer class's attendance after a pause of floor control.
 The page now repeats its reads. Meanwhile it offers no ended class's files, but does open the lobby, which the earlier class's screen then replaces.
 A further test found that a tap in that lobby still led to the newer class's files, and that the replaced lobby left the camera on. The lobby's exit now waits too, and its devices close.
 
-**Tests.** `web/test/class-end.test.ts`, `TestDirectoryRemembersTheLinksOfEachClass`.
+**A link that only an encoder or a program had used** was not recorded. A gateway now queues each teacher's join, over WHIP too, and repeats the write until the
+directory has it. The join waits for nothing. In format 7 a class keeps 256 links. That costs one more log entry for each teacher's join, and at most 2.3 KB for a class.
+
+**Open.** The queue is in memory, so a program's link is lost if its gateway stops before a quorum returns (`TestFaultProgramsLinkOutlivesItsGatewayWithoutAQuorum`).
+Gateways have no disk, an encoder repeats nothing, and a join must work without a quorum. Nothing can supply the links from before format 6.
+A moderator's join through a program is not recorded, because one that joins often with new tokens would displace the teacher's link.
+
+**Tests.** `web/test/class-end.test.ts`, `TestDirectoryRemembersTheLinksOfEachClass`, `TestLinkThatOnlyAProgramHasUsedLeadsToItsClass`, `TestLinksOfAnOutageAreRecordedAfterIt`.

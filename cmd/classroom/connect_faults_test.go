@@ -15,22 +15,20 @@ import (
 	"zuhra.academy/classroom/internal/harness/namespace"
 )
 
-// connectStudents returns two clients of client.Connect that the first gateway has admitted. They know only the last gateway: one
-// from its options, and one from the join reply.
+// connectStudents returns two clients of client.Connect. One knows the gateway from its options, and one from the join reply.
 func connectStudents(t *testing.T) (context.Context, *localcluster.Cluster, []*client.Client) {
 	ctx, cluster, issueToken := startEmptyClass(t)
-	gateways := cluster.Config.GetNodes(config.RoleGateway)
-	first, last := gateways[0], gateways[len(gateways)-1]
+	gateway := cluster.Config.GetNodes(config.RoleGateway)[0]
 	connectStudent := func(token string, options client.Options) *client.Client {
 		student := requireValue(client.Connect(options, func(fingerprint client.Fingerprint) (*client.JoinReply, error) {
-			return (&api.Client{GatewayURL: first.GetURL()}).Join(ctx, api.Request{Token: token, Fingerprint: fingerprint})
+			return (&api.Client{GatewayURL: gateway.GetURL()}).Join(ctx, api.Request{Token: token, Fingerprint: fingerprint})
 		}))
 		t.Cleanup(student.Close)
 		requireSuccess(t, student.WaitForPhase(ctx, client.PhaseAudience))
 		return student
 	}
-	configured := connectStudent(issueToken(auth.RoleStudent, "configured"), client.Options{FallbackGatewayURLs: []string{last.GetURL()}})
-	last.PublicURL = last.GetURL()
+	configured := connectStudent(issueToken(auth.RoleStudent, "options"), client.Options{FallbackGatewayURLs: []string{gateway.GetURL()}})
+	gateway.PublicURL = gateway.GetURL()
 	requireSuccess(t, cluster.Config.Save(cluster.ConfigPath))
 	reloadNodes(t, cluster)
 	return ctx, cluster, []*client.Client{configured, connectStudent(issueToken(auth.RoleStudent, "default"), client.Options{})}
@@ -59,12 +57,20 @@ func TestFaultClientOfConnectFollowsAllNodesToNewAddresses(t *testing.T) {
 	}
 }
 
-func TestFaultRestartedGatewayEndsAnotherGatewaysSessionOfARetiredKey(t *testing.T) {
+func TestFaultRestartedGatewayEndsARenewedSessionOfARetiredKey(t *testing.T) {
 	if !namespace.Enter(t) {
 		return
 	}
 	ctx, cluster, students := connectStudents(t)
-	for _, step := range []string{"add", "use", "retire"} {
+	steps := []string{"add", "use", "retire"}
+	for _, step := range steps {
+		requireOutput(t, cluster, "key "+step+" ticket", "reload")
+		reloadNodes(t, cluster)
+		if step == "use" {
+			time.Sleep(4 * time.Second) // Nodes renew the tickets within 3 s.
+		}
+	}
+	for _, step := range steps {
 		requireOutput(t, cluster, "key "+step+" ticket", "reload")
 	}
 	killAndRestartNodes(ctx, t, cluster, append(cluster.Config.GetNodes(config.RoleGateway), cluster.Config.GetNodes(config.RoleRelay)...))

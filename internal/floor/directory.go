@@ -203,7 +203,7 @@ func (d *Directory) Apply(entryIndex uint64, origin link.Address, proposal []byt
 		result.Records = d.lookupClass(command.Name, command.Route.ID)
 	case DirectoryMatchLink:
 		if conditions.HasRules(RulesOfFormat6) {
-			result.Records = d.matchLink(entryIndex, &command)
+			result.Records = d.matchLink(entryIndex, &command, conditions)
 		}
 	case DirectoryList:
 		result.Records, result.Digest = d.listRunningClasses(command.Digest)

@@ -3,14 +3,18 @@ package floor
 import "slices"
 
 // maxLinkCount bounds the links that a class remembers. The oldest is dropped.
-const maxLinkCount = 32
+const maxLinkCount, maxLinkCountOfFormat6 = 256, 32
 
 // matchLink applies DirectoryMatchLink.
-func (d *Directory) matchLink(entryIndex uint64, command *DirectoryCommand) (records []ClassRecord) {
+func (d *Directory) matchLink(entryIndex uint64, command *DirectoryCommand, conditions Conditions) (records []ClassRecord) {
+	maxCount := maxLinkCountOfFormat6
+	if conditions.HasRules(RulesOfFormat7) {
+		maxCount = maxLinkCount
+	}
 	if index, isFound := d.indexByID[command.Route.ID]; isFound {
 		if entry := &d.entries[index]; entry.Record.Name == command.Name && !slices.Contains(entry.LinkIDs, command.LinkID) {
 			d.version.admitEntry(entryIndex)
-			entry.LinkIDs = append(entry.LinkIDs[max(len(entry.LinkIDs)+1-maxLinkCount, 0):], command.LinkID)
+			entry.LinkIDs = append(entry.LinkIDs[max(len(entry.LinkIDs)+1-maxCount, 0):], command.LinkID)
 		}
 	}
 	for index := len(d.entries) - 1; index >= 0 && len(records) < EndedPageLength; index-- {

@@ -42,3 +42,17 @@ func TestDirectoryRemembersTheLinksOfEachClass(t *testing.T) {
 	}
 	checkMatch("physics", 1, 0, 5000)
 }
+
+func TestEntriesOfFormat6KeepOnly32Links(t *testing.T) {
+	for version, expected := range map[RuleVersion]int{RulesOfFormat6: 0, RulesOfFormat7: 1} {
+		d := testDirectory{Directory: NewDirectory(), t: t, conditions: Conditions{RuleVersion: version}}
+		route := link.ClassRoute{ID: 5000}
+		d.applyCommand(DirectoryCommand{Operation: DirectoryCreate, Name: "physics", Route: route})
+		for linkID := range uint64(33) {
+			d.applyCommand(DirectoryCommand{Operation: DirectoryMatchLink, Name: "physics", LinkID: 1 + linkID, Route: route})
+		}
+		if count := len(d.applyCommand(DirectoryCommand{Operation: DirectoryMatchLink, Name: "physics", LinkID: 1})); count != expected {
+			t.Errorf("with rules %d, the first of 33 links has %d classes, expected %d", version, count, expected)
+		}
+	}
+}

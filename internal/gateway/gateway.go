@@ -67,6 +67,7 @@ type Gateway struct {
 	uploads     *uploadLimits
 	infos       infoCache
 	stampReads  stampReads
+	queuedLinks chan joinedLink
 	// Tests shorten these.
 	bodyTimeout, replyTimeout time.Duration
 	// renderings admits one PDF at a time, because a full board takes hundreds of megabytes.
@@ -91,6 +92,7 @@ func New(gatewayConfig Config) *Gateway {
 		creation:     make(chan struct{}, 1),
 		uploads:      newUploadLimits(),
 		infos:        infoCache{entries: map[string]infoEntry{}},
+		queuedLinks:  make(chan joinedLink, maxQueuedLinkCount),
 		bodyTimeout:  bodyTimeout,
 		replyTimeout: replyTimeout,
 		exports:      newExportLimits(),
@@ -136,6 +138,7 @@ func (g *Gateway) SetCluster(cluster *config.Cluster) {
 func (g *Gateway) Run(ctx context.Context) {
 	go g.enforceRetention(ctx)
 	go g.endAbandonedClasses(ctx)
+	go g.writeQueuedLinks(ctx)
 	g.classes.run(ctx)
 }
 
@@ -188,6 +191,9 @@ func (g *Gateway) joinClass(ctx context.Context, request api.Request) (*api.Repl
 	reply, err := g.AdmitPerson(ctx, claims, request)
 	if err != nil {
 		return nil, err
+	}
+	if claims.Role == auth.RoleTeacher {
+		g.RecordLink(request.Token, reply.Class)
 	}
 	urls := g.listPublicURLs()
 	reply.GatewayURLs = urls[:min(len(urls), maxReplyGatewayCount)]

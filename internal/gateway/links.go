@@ -14,11 +14,15 @@ import (
 
 const joinedPath = classPath + "/joined"
 
-// matchLink identifies a link by its whole token, because an academy can issue the same claims for each class with one name.
+// getLinkID identifies a link by its whole token, because an academy can issue the same claims for each class with one name.
+func getLinkID(token string) uint64 {
+	digest := sha256.Sum256([]byte(token))
+	return binary.BigEndian.Uint64(digest[:])
+}
+
 func (g *Gateway) matchLink(ctx context.Context, request *http.Request, joinedID class.ID) ([]class.ID, error) {
 	_, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
-	digest := sha256.Sum256([]byte(token))
-	ids, err := g.config.Directory.MatchLink(ctx, request.PathValue("name"), binary.BigEndian.Uint64(digest[:]), joinedID)
+	ids, err := g.config.Directory.MatchLink(ctx, request.PathValue("name"), getLinkID(token), joinedID)
 	if err != nil {
 		return nil, newUnavailableError(err)
 	}

@@ -170,7 +170,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     put:
       operationId: addJoinedClass
-      summary: Record that the token has joined a class, which keeps its newest 32 tokens
+      summary: Record that the token has joined a class, which keeps its newest 256 tokens. A teacher's join also records its token, asynchronously
       parameters: [{name: id, in: query, required: true, schema: {type: integer}}]
       security: [person: []]
       responses: *done
