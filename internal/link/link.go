@@ -76,6 +76,8 @@ type CoreChange struct {
 	Class      class.ID
 	Generation uint32
 	Cores      Cores
+	// ReplacedCores holds the last core that each position had before, or 0 if the gateways have seen none.
+	ReplacedCores Cores
 }
 
 // Identity is the authenticated content of a peer's ticket. Every connection belongs to one class.

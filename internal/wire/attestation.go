@@ -17,7 +17,7 @@ type AttestationKind uint8
 
 // Kinds of attestations.
 const (
-	// AttestationCores has a generation as its version, and that generation's cores as its value.
+	// AttestationCores has a generation as its version, and that generation's cores and the replaced ones as its value.
 	AttestationCores AttestationKind = iota
 	// AttestationStart states that the teacher has started a scheduled class.
 	AttestationStart
@@ -28,6 +28,8 @@ const (
 	AttestationGap
 	// AttestationTeacherEpoch has as its version a teacher's epoch that opened while a core was missing.
 	AttestationTeacherEpoch
+	// AttestationReplacedCore states that a replaced core has the teacher. Its version is its expiry.
+	AttestationReplacedCore
 	AttestationKindCount
 )
 
@@ -72,7 +74,8 @@ func FindAttestation(datagram []byte, kind AttestationKind) *Attestation {
 
 // NewCoresAttestation returns change without a signature.
 func NewCoresAttestation(change link.CoreChange) Attestation {
-	return Attestation{Kind: AttestationCores, Version: change.Generation, Value: appendCores(nil, change.Cores)}
+	value := appendCores(appendCores(nil, change.Cores), change.ReplacedCores)
+	return Attestation{Kind: AttestationCores, Version: change.Generation, Value: value}
 }
 
 func appendCores(dst []byte, cores link.Cores) []byte {
@@ -92,7 +95,7 @@ func readCores(reader *codec.Reader) (cores link.Cores) {
 // DecodeCoreChange decodes an AttestationCores of the class of route.
 func (a *Attestation) DecodeCoreChange(route link.ClassRoute) link.CoreChange {
 	reader := codec.NewReader(a.Value)
-	return link.CoreChange{Class: route.ID, Generation: a.Version, Cores: readCores(&reader)}
+	return link.CoreChange{Class: route.ID, Generation: a.Version, Cores: readCores(&reader), ReplacedCores: readCores(&reader)}
 }
 
 // NewSealAttestation returns sealed stamps without a signature.

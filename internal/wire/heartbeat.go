@@ -38,6 +38,13 @@ type Heartbeat struct {
 	HopCount uint8
 	// HasChildren is set by a core that serves anyone but the other cores.
 	HasChildren bool
+
+	// These are zero unless a core of the class has been replaced.
+
+	// LacksRelays is set by a core that sends the class to no relay.
+	LacksRelays bool
+	// SearchLevel, unless 0, asks one in 2^(SearchLevel-1) viewers to search for a teacher at a replaced core.
+	SearchLevel uint8
 }
 
 // MayLackEvents reports whether events may have been stamped behind a partition, without reaching the sender.
@@ -62,6 +69,9 @@ const HeartbeatInterval = 20 * time.Millisecond
 
 const hopCountShift, reachShift, reachMask, missesCoreShift = 2, 5, 3, 7
 
+// extendedReach, as the reach in the path's byte, says that a second byte has the Reach, LacksRelays and SearchLevel.
+const extendedReach, lacksRelaysShift, searchLevelShift = 3, 2, 3
+
 // AppendHeartbeat appends a ChunkHeartbeat.
 func AppendHeartbeat(dst []byte, h *Heartbeat) []byte {
 	dst = codec.AppendUint(append(dst, byte(ChunkHeartbeat)), h.Time)
@@ -70,7 +80,11 @@ func AppendHeartbeat(dst []byte, h *Heartbeat) []byte {
 	dst = codec.AppendUint(dst, h.TeacherCore)
 	dst = codec.AppendUint(appendMilliseconds(dst, h.TeacherAge), h.Epoch)
 	flags := packFlags(h.MissesCore)<<missesCoreShift | packFlags(h.HasChildren, h.HasQuorum)
-	return append(dst, byte(h.Reach)<<reachShift|h.HopCount<<hopCountShift|flags)
+	flags |= h.HopCount << hopCountShift
+	if extension := h.SearchLevel<<searchLevelShift | packFlags(h.LacksRelays)<<lacksRelaysShift; extension != 0 {
+		return append(dst, extendedReach<<reachShift|flags, extension|byte(h.Reach))
+	}
+	return append(dst, byte(h.Reach)<<reachShift|flags)
 }
 
 func readHeartbeat(r *codec.Reader) Heartbeat {
@@ -86,6 +100,11 @@ func readHeartbeat(r *codec.Reader) Heartbeat {
 	path := r.ReadByteValue()
 	heartbeat.Reach, heartbeat.HopCount = Reach(path>>reachShift&reachMask), path>>hopCountShift&MaxHopCount
 	heartbeat.HasChildren, heartbeat.HasQuorum, heartbeat.MissesCore = path&1 != 0, path&2 != 0, path>>missesCoreShift != 0
+	if heartbeat.Reach == extendedReach {
+		extension := r.ReadByteValue()
+		heartbeat.Reach, heartbeat.SearchLevel = Reach(extension&reachMask), extension>>searchLevelShift
+		heartbeat.LacksRelays = extension>>lacksRelaysShift&1 != 0
+	}
 	if heartbeat.Reach > ReachCores {
 		r.Fail()
 	}
