@@ -30,13 +30,17 @@ teacher's join also marked the whole lesson (`TestRelaysDeathBeforeTheTeacherJoi
 **Tests.** `TestRelayReportsAGatewayThatServesStudentsWithoutReporting`, `TestTeacherReportsACoreThatDiesWhileCutOff`, `TestTeacherWhoLeavesWithoutAQuorumLeavesAGap`,
 `TestPartitionThatLosesNoVisitIsAGapOnlyWhileItLasts`, `TestOutageIsNoGapOnceEveryCoreHasReportedOnIt`.
 
-## An idle class stays marked although its cores survived the outage, open
+## An idle class stayed marked although its cores survived the outage
 
-Cores report on an outage only at the next lesson, so any restart in the days between marks the report.
+Cores reported on an outage only at the next lesson, so any restart in the days between marked the report.
 
 **Failed attempt.** For a minute after an outage, gateways asked the cores to host each idle class. That cleared the mark, but an independent, model-run test
 showed the load that was feared above: cores read the slides of 200 scheduled classes at once, and a live class's strokes waited up to 13 s. Skipping the slides
-would leave the boards and heartbeats, so it was undone (`TestOutageMakesNoCoreHostAnIdleClass`). A fix needs one report of each core for all classes that it has not hosted.
+would leave the boards and heartbeats, so it was undone (`TestOutageMakesNoCoreHostAnIdleClass`).
+
+**Fix.** A core's [status](k11-unflagged-attendance.md) confirms an outage for every class on which it has nothing to report, without hosting any
+(`TestCoresReportOnTheOutageOfAnIdleClass`, `TestOnlyAStatusThatSpansTheOutageConfirmsIt`). Doing so for a class that has had students failed
+`TestVisitThatIsLostInAnOutageLeavesAGap`, so such a class still waits for reports.
 
 A core that is down in the outage remains undecidable, since cores store nothing. Ignoring outages before a scheduled start would hide a lesson that
 was started early without a quorum, which `TestOutageIsAGapUnlessTheClassHasEnded` forbids.

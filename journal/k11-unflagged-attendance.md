@@ -23,5 +23,21 @@ does a step of 10 s between leaders' wall clocks.
 **Tests.** `TestVisitThatIsLostInAnOutageLeavesAGap`, `TestOutageIsAGapUnlessTheClassHasEnded`, `TestLessonOfATeacherWhoJoinsWithoutAQuorumIsAttended`,
 `TestAbsenceBeyondTheLivePeriodLimitIsAGap`, `TestWaitingVisitsAreReportedAfterARelayLosesTheClassClock`.
 
-**The open case, read again.** A gateway could log each join, but a cut-off region has its own. Cores, relays and gateways store nothing. So the survivors of
-a lesson that no node or client outlives see only a dead region, and a fix needs durable state at the cores.
+## A lesson that no node or client outlives
+
+**Cause.** An idle core sent nothing, so floor control could not tell it from one that served a lesson behind a partition and died.
+
+**Fix.** A report says that nobody attended only if every core accounts for the time. At each tick a shard's leader queries its classes' cores, also the
+replaced ones that are silent, and the next tick carries their uptimes. A silence of over 15 s is a gap until the same process answers.
+
+**Failed attempts.** Counting those gaps in every report marks a complete lesson after the death of one core, even days earlier, which
+`TestCoresDeathBeforeARecordedLessonIsNoGap` shows. So they count only while no student has time attended. A teacher who joins to read the report does not
+clear them. A paused leader once dated a waiting status 30 s late, so a tick ignores one that is over 4 s old.
+
+**Still open.** If the class goes on with new clients, the lost part is unmarked (`TestLostPartOfALessonStaysAGap` is expected to fail). That history equals a
+core's crash before the lesson. Only durable state at the cores could tell them apart.
+
+**Cost.** Two small messages a second for each shard and core, and optional fields of format 7. A report without time attended is marked if a core was down
+for over about 13 s, also after a drain.
+
+**Tests.** `TestLessonThatNoNodeOrClientOutlivesLeavesAGap`, `TestSilentCoreMarksAnEmptyReportUntilItsProcessAnswers`, `TestQuickRestartOfCoresMarksNoEmptyReport`.

@@ -23,7 +23,17 @@ In that last case it applies at the next check after a core's return.
 event a minute after its commit. It is an optional field of format 6.
 
 **Failed attempt.** Doing so for every removal lets a student who attends behind a partition escape it, because the removal and its end then arrive
-together (`TestRemovalOutlastsAPartitionBehindWhichItsStudentAttends` fails). Floor control cannot tell dead cores from cut-off ones, so in a class that may be
-going on, the minute still begins at the stamp. `TestRemovalEndsAfterItsMinuteAlthoughALiveClassHasLostItsCores` is expected to fail.
+together (`TestRemovalOutlastsAPartitionBehindWhichItsStudentAttends` fails).
 
 **Test.** `TestRemovalWithoutCoresEndsAfterItsMinute`.
+
+## The same in a class that was going on
+
+**Fix.** The cores' [statuses](k11-unflagged-attendance.md) tell dead from cut-off afterwards. If the stamp is over 4 s late, a core has restarted since the
+commit, and none that answers has run throughout, the removal ends a minute after its commit. It lasts at least 5 s from its stamp, so that a student who has
+stayed connected is dismissed.
+
+**Cost.** An optional field of format 7. If the cores were only cut off or paused, or a running core replaces them, the minute still begins at the stamp,
+because the student may have attended until then.
+
+**Tests.** `TestRemovalEndsAfterItsMinuteAlthoughALiveClassHasLostItsCores`, `TestLateRemovalDismissesAStudentWhoHasStayedConnected`.

@@ -83,7 +83,7 @@ func (c *classState) readAttendancePage(pageIndex int) []byte {
 	}
 	page := AttendancePage{PageCount: uint32(c.getAttendancePageCount()), IsEndUnstamped: c.head.Ended && !c.final.Ended}
 	if pageIndex == 0 {
-		page.Quizzes, page.Gaps, page.Outages = quizzes, c.listGaps(), c.getOutageHistory().Outages
+		page.Quizzes, page.Gaps, page.Outages = quizzes, c.listGaps(), slices.Concat(c.getOutageHistory().Outages, c.listCoreSilences())
 	}
 	page.DatedPeriods = c.lifecycle.DatedPeriods
 	first, taught := pageIndex*attendancePageLength, c.listTaughtPeriods()

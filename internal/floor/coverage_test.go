@@ -39,6 +39,7 @@ func checkOutageIsNoGap(t *testing.T, recovery outageRecovery) error {
 		}
 		recovery.reportCount, recovery.startSeconds = ConfirmingReportCount, 0
 	}
+	s.applyBatchAt(50, newStatusTick(50))
 	data := s.applyBatchAt(50, Batch{Read: &FileRead{Class: testRoute.ID, File: FirstAttendanceFile}})[0].Data
 	page, err := DecodeAttendancePage(data, creationUnixSeconds)
 	if err != nil {

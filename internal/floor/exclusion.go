@@ -13,6 +13,7 @@ func (c *classState) startExclusion(command *Command, output Output) (class.Even
 	event := class.Event{Kind: exclusionEvents[request.Kind], User: request.User}
 	c.scans.bans = nil
 	c.lifecycle.discardIdleRemoval(request.User)
+	c.lifecycle.discardDelayedRemoval(request.User)
 	current, isListed := c.head.Exclusions[request.User]
 	switch {
 	case request.Kind == class.RequestUnban && isListed:
@@ -35,6 +36,8 @@ func (c *classState) startExclusion(command *Command, output Output) (class.Even
 		if c.head.Prompts.Question.User == request.User && c.shard.conditions.HasRules(RulesOfFormat3) {
 			c.appendEvent(class.Event{Kind: class.EventQuestionHide}, nil, output)
 		}
+	} else {
+		c.recordDelayedRemoval(request.User)
 	}
 	return event, 0
 }

@@ -61,8 +61,10 @@ type lifecycleHistory struct {
 	// RelayedTeacherPeriods is for relays what TeacherPeriods is for cores.
 	RelayedTeacherPeriods []interval `cbor:"14,keyasint,omitempty"`
 	// DatedPeriods is in the order of the log.
-	DatedPeriods []DatedPeriod `cbor:"15,keyasint,omitempty"`
-	IdleRemovals []idleRemoval `cbor:"16,keyasint,omitempty"`
+	DatedPeriods    []DatedPeriod    `cbor:"15,keyasint,omitempty"`
+	IdleRemovals    []idleRemoval    `cbor:"16,keyasint,omitempty"`
+	Cores           coreHistory      `cbor:"17,keyasint,omitzero"`
+	DelayedRemovals []delayedRemoval `cbor:"18,keyasint,omitempty"`
 }
 
 func (c *classState) readLifecycle() LifecycleReport {

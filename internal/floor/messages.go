@@ -47,6 +47,9 @@ const (
 	MessageCommit MessageKind = 22
 	// MessageHostRequest carries, from a gateway to a core, the link.ClassRoute of a class with LifecycleReport.NeedsCore.
 	MessageHostRequest MessageKind = 30
+	// MessageCoreQuery carries a CoreQuery from a shard's leader to a core, and MessageCoreStatus the answer.
+	MessageCoreQuery  MessageKind = 31
+	MessageCoreStatus MessageKind = 32
 )
 
 // Key identifies a request in a shard.
@@ -151,6 +154,8 @@ type Batch struct {
 	Archivals []class.ID `cbor:"60,keyasint,omitempty"`
 	// IsTick marks a leader's periodic entry, by whose absence the running classes learn of an Outage.
 	IsTick bool `cbor:"80,keyasint,omitempty"`
+	// CoreStatuses belongs to a tick.
+	CoreStatuses []CoreStatus `cbor:"81,keyasint,omitempty"`
 	// Only logs of format version 2 have these. Some replicas may have carried them out before the upgrade.
 	Version2BoardDeletions  []class.ID `cbor:"3,keyasint,omitempty"`
 	Version2ReportDeletions []class.ID `cbor:"4,keyasint,omitempty"`

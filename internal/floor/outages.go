@@ -64,6 +64,7 @@ func (c *classState) recordCores(command *Command) {
 		history.Unconfirmed = []unconfirmedOutage{{Outage: history.Outages[0], Cores: command.Cores}}
 	}
 	history.Cores, history.LogEpoch = command.Cores, c.shard.conditions.LogEpoch
+	c.watchCores(command.Cores)
 }
 
 // confirmOutages applies a new report from origin, and removes the outages through which every core has run and reported.
@@ -85,12 +86,16 @@ func (c *classState) confirmOutages(origin link.NodeID, report *VisitReport) {
 		switch {
 		case hasRestarted || conditions.LogEpoch != pending.LogEpoch:
 		case pending.Cores == link.Cores{}:
-			history.Outages = slices.DeleteFunc(history.Outages, func(outage Outage) bool { return outage == pending.Outage })
+			history.removeOutage(pending.Outage)
 		default:
 			remaining = append(remaining, pending)
 		}
 	}
 	history.Unconfirmed = remaining
+}
+
+func (h *outageHistory) removeOutage(removed Outage) {
+	h.Outages = slices.DeleteFunc(h.Outages, func(outage Outage) bool { return outage == removed })
 }
 
 // HasRunningClass reports whether any class has not ended.
@@ -103,12 +108,23 @@ func (s *Shard) HasRunningClass() bool {
 	return false
 }
 
-func (s *Shard) applyTick(index uint64, output Output) {
+func (s *Shard) applyTick(index uint64, statuses []CoreStatus, output Output) {
+	statuses = slices.DeleteFunc(statuses, func(status CoreStatus) bool {
+		return subtractSeconds(s.conditions.UnixSeconds, status.Query.UnixSeconds).Abs() > maxStatusAge
+	})
 	for _, state := range s.classes {
 		// A class that no entry has changed is in no snapshot, so only some replicas have it.
-		if state.version.changedIndex != 0 && !state.head.Ended && state.version.admitEntry(index) {
-			state.recordAvailability()
+		if state.version.changedIndex == 0 || state.head.Ended && len(state.lifecycle.Cores.Watched) == 0 ||
+			!state.version.admitEntry(index) {
+			continue
+		}
+		state.recordAvailability()
+		for i := range statuses {
+			state.applyCoreStatus(&statuses[i])
+		}
+		if !state.head.Ended {
 			state.expireIdleRemovals(output)
+			state.expireDelayedRemovals(statuses, output)
 		}
 	}
 }

@@ -48,6 +48,7 @@ func TestOutageIsAGapUnlessTheClassHasEnded(t *testing.T) {
 		s := newTestShard(t)
 		s.applyBatchAt(0, newBatch(class.RequestReadLifecycle))
 		s.applyBatchAt(10, tick)
+		s.applyBatchAt(20, newStatusTick(20))
 		s.applyBatchAt(20, test.before)
 		s.applyBatchAt(50, test.after)
 		data := s.applyBatchAt(50, Batch{Read: &FileRead{Class: testRoute.ID, File: FirstAttendanceFile}})[0].Data

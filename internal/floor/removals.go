@@ -26,6 +26,7 @@ func (c *classState) recordIdleRemoval(user class.UserID) {
 	if conditions.HasRules(RulesOfFormat6) && conditions.UnixSeconds != 0 && !mayAttend {
 		added := idleRemoval{User: user, Index: c.head.Index, UnixSeconds: conditions.UnixSeconds}
 		c.lifecycle.IdleRemovals = append(c.lifecycle.IdleRemovals, added)
+		c.lifecycle.discardDelayedRemoval(user)
 	}
 }
 

@@ -71,7 +71,7 @@ func (s *Shard) Apply(index uint64, origin link.Address, proposal []byte, output
 	}
 	s.conditions = conditions
 	if batch.IsTick {
-		s.applyTick(index, output)
+		s.applyTick(index, batch.CoreStatuses, output)
 	}
 	s.applyStamping(index, origin, &batch, output)
 	for i := range batch.Commands {

@@ -182,6 +182,9 @@ func (c *Client) deliverAnswer(now timeline.Instant, origin link.ConnID, key flo
 
 // HandleMessage implements link.MessageHandler.
 func (c *Client) HandleMessage(now timeline.Instant, from link.Address, message []byte) {
+	if c.answerCoreQuery(now, from, message) {
+		return
+	}
 	group, reply, isValid := decodeReply(message)
 	if !isValid || int(group) >= len(c.shards) || !c.shards[group].tracker.isReplica(from.Node) {
 		c.stats.MalformedMessages++

@@ -219,6 +219,8 @@ func (g *group) handleMessage(now timeline.Instant, from link.Address, message f
 		return g.handleClientMessage(now, from, message)
 	case floor.MessageForwarded:
 		return g.handleForwarded(now, from, isPeer, message.Body)
+	case floor.MessageCoreStatus:
+		return dispatchBody(now, from.Node, message.Body, g.service.handleCoreStatus)
 	case floor.MessageSlideRead:
 		return g.service.handleSlideRead(from, message.Body)
 	default:

@@ -34,6 +34,7 @@ type shardMachine interface {
 	DecodePart(part *floor.Part) (install func() bool, err error)
 	ListEndedClasses() []class.ID
 	HasRunningClass() bool
+	ListWatchedCores() []link.NodeID
 	ReleaseBoard(part *floor.Part)
 	HasArchive(part *floor.Part) bool
 	HasDeletedFiles(id floor.PartID) bool
@@ -62,6 +63,8 @@ type service struct {
 	// endTimes holds the instant at which this replica first saw each ended class.
 	endTimes                    map[class.ID]timeline.Instant
 	nextArchivalCheck, nextTick timeline.Instant
+	// coreStatuses go with the next tick.
+	coreStatuses []floor.CoreStatus
 
 	// dataRequests holds the instant until which repetitions of each are ignored.
 	dataRequests map[dataRequest]timeline.Instant
@@ -256,9 +259,15 @@ func (s *service) proposeTick(now timeline.Instant) {
 		return
 	}
 	s.nextTick = now.Add(floor.TickInterval)
-	if shard.HasRunningClass() && s.group.capacity.getGroupConditions(now).UnixSeconds != 0 {
-		s.group.handleProposal(now, link.Address{Node: s.group.node.config.Self}, floor.EncodeBody(&floor.Batch{IsTick: true}))
+	unixSeconds := s.group.capacity.getGroupConditions(now).UnixSeconds
+	if unixSeconds == 0 {
+		return
 	}
+	if tick := (floor.Batch{IsTick: true, CoreStatuses: s.coreStatuses}); len(tick.CoreStatuses) > 0 || shard.HasRunningClass() {
+		s.group.handleProposal(now, link.Address{Node: s.group.node.config.Self}, floor.EncodeBody(&tick))
+	}
+	s.coreStatuses = nil
+	s.queryCores(shard, unixSeconds)
 }
 
 func (s *service) proposeArchivals(now timeline.Instant) {

@@ -126,8 +126,7 @@ func TestLessonInACutOffRegionIsAGap(t *testing.T) {
 }
 
 // checkLostRegion lets a region serve a student while it is cut off, and die. The teacher then leaves.
-func checkLostRegion(t *testing.T, isTeacherCutOff bool) error {
-	c := startCluster(t, clusterOptions{})
+func (c *cluster) checkLostRegion(isTeacherCutOff bool) error {
 	teacher, student := c.join(link.RoleTeacher, "teacher", cleanLink), c.join(link.RoleStudent, "student", cleanLink)
 	if c.setFirstRegionCutOff(true, student); isTeacherCutOff {
 		c.setFirstRegionCutOff(true, teacher)
@@ -146,13 +145,36 @@ func checkLostRegion(t *testing.T, isTeacherCutOff bool) error {
 }
 
 func TestTeacherReportsACoreThatDiesWhileCutOff(t *testing.T) {
-	if err := checkLostRegion(t, false); err != nil {
+	if err := startCluster(t, clusterOptions{}).checkLostRegion(false); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestLessonThatNoNodeOrClientOutlivesLeavesAGap(t *testing.T) {
-	knownbug.ExpectFailure(t, "K11", checkLostRegion(t, true))
+	c := startCluster(t, withWallClock)
+	c.pollLifecycleFor(time.Second)
+	if err := c.checkLostRegion(true); err != nil {
+		t.Error(err)
+	}
+	c.join(link.RoleTeacher, "teacher", cleanLink).waitUntilPlaying()
+	if c.RunFor(floor.MaxReportDelay); c.readGapDuration() < 20*time.Second {
+		t.Error("the gap does not cover the lesson after the teacher has joined to read the report")
+	}
+}
+
+func TestLostPartOfALessonStaysAGap(t *testing.T) {
+	c := startCluster(t, withWallClock)
+	c.pollLifecycleFor(time.Second)
+	if err := c.checkLostRegion(true); err != nil {
+		t.Fatal(err)
+	}
+	c.join(link.RoleTeacher, "teacher", cleanLink).waitUntilPlaying()
+	c.joinStudents(1, cleanLink)
+	var err error
+	if c.RunFor(floor.MaxReportDelay); c.readGapDuration() == 0 {
+		err = errors.New("the report has neither the first part of the lesson nor a gap")
+	}
+	knownbug.ExpectFailure(t, "K11", err)
 }
 
 func TestRelayReportsAGatewayThatServesStudentsWithoutReporting(t *testing.T) {

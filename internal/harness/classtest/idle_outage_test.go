@@ -1,12 +1,10 @@
 package classtest
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/floor"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
@@ -48,14 +46,8 @@ func TestCoresReportOnTheOutageOfAnIdleClass(t *testing.T) {
 				t.Error("a core still hosts the idle class")
 			}
 			c.restartNodes(firstCore, secondCore)
-			var err error
 			if duration := c.readGapDuration(); (duration > 0) != losesCore {
-				err = fmt.Errorf("the gaps last %v, expected a gap: %v", duration, losesCore)
-			}
-			if !losesCore {
-				knownbug.ExpectFailure(t, "K32", err)
-			} else if err != nil {
-				t.Error(err)
+				t.Errorf("the gaps last %v, expected a gap: %v", duration, losesCore)
 			}
 		})
 	}

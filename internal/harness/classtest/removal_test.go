@@ -1,12 +1,10 @@
 package classtest
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
 	"zuhra.academy/classroom/internal/timeline"
@@ -90,9 +88,31 @@ func TestRemovalEndsAfterItsMinuteAlthoughALiveClassHasLostItsCores(t *testing.T
 	c.RunFor(class.RemovalDuration)
 	c.restartNodes(firstCore, secondCore)
 	c.RunFor(10 * time.Second)
-	var err error
 	if !c.canStudentJoin() {
-		err = errors.New("the student is refused over a minute after the removal")
+		t.Error("the student is refused over a minute after the removal")
 	}
-	knownbug.ExpectFailure(t, "K21", err)
+}
+
+func TestLateRemovalDismissesAStudentWhoHasStayedConnected(t *testing.T) {
+	for name, restarted := range map[string][]link.NodeID{"dead cores": {firstCore, secondCore}, "one cut-off core": {secondCore}} {
+		t.Run(name, func(t *testing.T) {
+			c, _ := startClass(t, withWallClock)
+			student := c.join(link.RoleStudent, "student", cleanLink)
+			c.RunFor(4 * time.Second)
+			c.setFloorCutOff(true)
+			for _, node := range restarted {
+				c.processes[node].Kill()
+			}
+			c.excludeThroughGateway(class.RequestRemove)
+			c.RunFor(class.RemovalDuration)
+			c.restartNodes(restarted...)
+			c.setFloorCutOff(false)
+			if c.RunFor(15 * time.Second); student.phase == participant.PhaseAudience {
+				t.Error("the student is not dismissed")
+			}
+			if isAdmitted := c.canStudentJoin(); isAdmitted != (len(restarted) == 2) {
+				t.Errorf("15 s after the stamp, the student's admission is %v", isAdmitted)
+			}
+		})
+	}
 }

@@ -1,0 +1,71 @@
+package classtest
+
+import (
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+func TestSilentCoreMarksAnEmptyReportUntilItsProcessAnswers(t *testing.T) {
+	for name, endsClass := range map[string]bool{"running class": false, "ended class": true} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, withWallClock)
+			c.pollLifecycleFor(time.Second)
+			c.setFirstRegionCutOff(true)
+			if c.RunFor(30 * time.Second); endsClass {
+				c.gateway.Call(func(now timeline.Instant) {
+					c.directory.SubmitRequest(now, c.route, class.Request{Kind: class.RequestEnd}, func(error) {})
+				})
+			}
+			if c.RunFor(5 * time.Second); c.readGapDuration() < 30*time.Second {
+				t.Error("no gap covers the partition")
+			}
+			c.setFirstRegionCutOff(false)
+			if c.RunFor(3 * time.Second); c.readGapDuration() > 0 {
+				t.Error("the gap outlasts the partition")
+			}
+		})
+	}
+}
+
+func TestQuickRestartOfCoresMarksNoEmptyReport(t *testing.T) {
+	c := startCluster(t, withWallClock)
+	c.pollLifecycleFor(time.Minute)
+	c.restartNodes(firstCore, secondCore)
+	if c.pollLifecycleFor(time.Minute); c.readGapDuration() > 0 {
+		t.Error("the report has a gap")
+	}
+}
+
+func TestCoresDeathBeforeARecordedLessonIsNoGap(t *testing.T) {
+	c := startCluster(t, withWallClock)
+	c.pollLifecycleFor(time.Second)
+	c.processes[secondCore].Kill()
+	c.pollLifecycleFor(time.Minute)
+	c.join(link.RoleTeacher, "teacher", cleanLink).waitUntilPlaying()
+	c.joinStudents(1, cleanLink)
+	if c.RunFor(3 * time.Second); c.readGapDuration() > 0 {
+		t.Error("the report has a gap")
+	}
+}
+
+// The status of a core that has served a lesson in the outage must not stand in for its reports.
+func TestLessonThatEndsWithinAnOutageStaysAGap(t *testing.T) {
+	c := startCluster(t, withWallClock)
+	c.pollLifecycleFor(time.Second)
+	c.processes[floorNode].Pause()
+	teacher := c.join(link.RoleTeacher, "teacher", cleanLink)
+	c.RunFor(20 * time.Second)
+	teacher.process.Kill()
+	c.RunFor(time.Minute)
+	c.processes[floorNode].Resume()
+	for end := c.GetTime() + floor.MaxReportDelay; c.GetTime() < end; c.RunFor(500 * time.Millisecond) {
+		if c.readGapDuration() == 0 {
+			t.Fatalf("at %v: the report has no gap", c.GetTime())
+		}
+	}
+}
