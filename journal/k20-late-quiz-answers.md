@@ -26,7 +26,12 @@ a student and a quiz. So at most one choice can count, and it was made before th
 
 **Rejected.** Choosing the visit when the receipt arrives would let a modified client select among several, by ending visits after the reveal.
 
-**Still open.** If the log lacks the visit, nothing binds the student to one node, and the old argument holds. `TestTimelyAnswerCountsAfterItsSignerHasDied` shows that case.
+**Without the visit.** In format 7 the reveal also names the relay's recorder that fell silent last, for all students who have never had a signer of their
+own (`TestOnlyTheLastSilentRecorderSignsForAStudentWithoutAVisit`). That is still one choice, made before the result is public.
+
+**Still open.** That helps neither the students of a dead relay's other workers, nor those of a worker that has never reported, as in the swarm's seed 9100239 at
+intensity 5. Accepting any first receipt would let a modified client collect one for each option from the workers of one relay.
+`TestTimelyAnswerCountsAfterItsSignerHasDied` shows that case.
 
 **Cost.** An optional field in receipts and in format 6, and one map entry at the relay for each student who answers.
 

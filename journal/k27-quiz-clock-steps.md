@@ -35,17 +35,34 @@ before, only those who reloaded had it (`TestClientWithAnEarlierStampLearnsTheFi
 **The step without a student.** In format 6 the log's clock is a second witness. A jump of over 2 s is a step if the quiz has lasted that much longer in class time than
 between its entries (`TestQuizWithoutStudentsKeepsItsDurationThroughAStepOfItsOnlyCore`).
 
-**Still open: a jump without a witness.** The swarm's seeds 64000135 and 64002153 refuse timely answers, because floor control takes a core's jump for a pause
-and closes the quiz early. In the first, the other cores are drained or paused and a relay restarts. The nodes that resume report a step that is shorter by their
-pause and begins after the close. In the second, all nodes step together. Both scenarios also failed before the log's clock was a witness, the first on
-neighboring seeds. No fix was tried. `TestKnownMisses/K27` has the shrunk files. Seeds 64100592 and 64101370 at intensity 5 also lose a jump.
+## A jump without a witness
 
-The simulator's floor nodes have no wall clock, so it never uses that witness. In an experiment that gave each its own, both seeds still failed,
-but the shrunk `unobserved-clock-step.yaml` passed. With exact wall clocks both passed, but four of the first's next seven seeds failed.
+**Found by** the swarm's seeds 64000135 and 64002153, and 64100592 and 64101370 at intensity 5. Floor control took a core's jump for a pause, closed the quiz
+early and refused timely answers. In the first, the other cores were drained or paused. In the second, all nodes stepped together.
 
-**Seed 64001561 is the checker's error,** and is in `TestKnownMisses/K60`. An uplink outage holds answers until after the reveal, so their refusal is correct.
-But `getAnswerTime` starts from the last played frame's clock, which has not stepped yet. With the tap's position as its lower bound the seed passes. That
-would widen an exemption of a safety check, so it needs a review first. In seed 64100597 at intensity 5, a resumed client taps after the close on its old clock,
-and the checker compares that position with the extended close.
+**Fix.** In format 7 a quiz sums the intervals between the log's entries. If a core has skipped time, and the quiz is over 2 s older in class time than in the
+log, the close is postponed by the difference. A jump that floor control and every core share is a step too. It may have been a pause of all of them, but then
+the class stood still, and the time is also due. The simulator's floor nodes had no wall clock, and now get one if a scenario has a quiz and a forward step.
 
-**Seed 64000665** is a [reveal without an answer](reveal-waits-for-answers.md) that a partition holds. The next quiz opens before the answer arrives, so there is no recount.
+**Still open.** In seed 64101370 the floor nodes step with two cores while the third is cut off. A majority of the cores cannot decide, because the log is the
+same if two machines were paused while the third ran the quiz to its end. `TestKnownMisses/K27` has that case.
+
+**Cost.** Optional fields of format 7. A quiz that only the log's clock extends can last up to 2 s too long.
+
+**Tests.** `TestQuizKeepsItsDurationThroughTwoStepsThatNoNodeConfirms`, `TestOnlyAPauseOfFloorControlAndEveryCoreExtendsAQuiz`, and the scenarios
+`unobserved-clock-step.yaml` and `clock-step-of-all-nodes.yaml`.
+
+## The checker failed correct refusals
+
+In seed 64001561 an uplink outage holds answers until after the reveal. `getAnswerTime` started from the last played frame's clock, which had not stepped yet.
+The tap's position is now its lower bound (`answer-in-outage-after-clock-step.yaml`). In seed 64100597 at intensity 5, a resumed client taps after the close on
+its old clock, at a position that is timely on the new. A tap after the quiz's true time is now compared with the old close
+(`TestAmbiguousPositionIsOnTheOldClockOnlyAfterTheQuizsTrueTime`).
+
+## The histogram of a student who has just joined, open
+
+In seeds 64000665, 62000299 and 62000794, the [reveal does not wait](reveal-waits-for-answers.md) because the log has no visit of the student, and no parent that
+reports sees the relay. In the last two the log has never heard of that relay. The next quiz opens before the answer arrives, so there is no recount.
+
+**Failed attempt.** Waiting while both a core and a relay are silent changed none of these seeds, nor 62001107, nor 64100097 at intensity 5. The log shows only
+a dead core or only dead relays, so any rule that waits here also delays the reveal after each such death.

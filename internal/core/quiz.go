@@ -63,6 +63,9 @@ func (h *hostedClass) advanceQuiz(now timeline.Instant, classNow timeline.ClassT
 	command := h.newCommand(&class.Request{Kind: kind, Sequence: uint32(kind), QuizID: quiz.ID})
 	command.Timing = floor.CommandTiming{ArrivedAt: classNow, Steps: timer.steps, Jump: timer.jump, IsReportOnly: !isDue}
 	command.Timing.ResumedAt = classNow.Add(timer.earliestRevealAt.Sub(now))
+	if timer.jump != nil {
+		command.Timing.Rank = uint8(h.rank)
+	}
 	if h.core.floor.SendTimeout(now, &command) {
 		timer.retryAt = now.Add(quizRetryInterval)
 	}

@@ -130,7 +130,10 @@ func (s *Shard) applyTick(index uint64, statuses []CoreStatus, output Output) {
 }
 
 // recordAvailability precedes the other effects of an entry on the class.
-func (c *classState) recordAvailability() { c.lifecycle.Outages = c.getOutageHistory() }
+func (c *classState) recordAvailability() {
+	c.advanceQuizLogClock(c.lifecycle.Outages.AvailableUnixSeconds)
+	c.lifecycle.Outages = c.getOutageHistory()
+}
 
 // getOutageHistory includes the outage that the entry being applied ends.
 func (c *classState) getOutageHistory() outageHistory {

@@ -44,6 +44,9 @@ func (c *classState) startQuiz(request *class.Request) (class.Event, class.Refus
 	if c.shard.conditions.HasRules(RulesOfFormat6) {
 		c.quizzes[len(c.quizzes)-1].Timing.OpenedUnixSeconds = c.shard.conditions.UnixSeconds
 	}
+	if c.shard.conditions.HasRules(RulesOfFormat7) && c.shard.conditions.UnixSeconds != 0 {
+		c.quizzes[len(c.quizzes)-1].Timing.LogClock = &quizLogClock{}
+	}
 	return class.Event{Kind: class.EventQuizOpen, Quiz: request.Quiz}, 0
 }
 

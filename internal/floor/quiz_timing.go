@@ -1,6 +1,7 @@
 package floor
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -39,6 +40,8 @@ type CommandTiming struct {
 	ResumedAt timeline.ClassTime `cbor:"7,keyasint,omitempty"`
 	// Jump is the last time in which a core did not run. It was paused, or its own clock has stepped.
 	Jump *ClockStep `cbor:"8,keyasint,omitempty"`
+	// Rank accompanies Jump, and is the core's index in Command.Cores.
+	Rank uint8 `cbor:"9,keyasint,omitempty"`
 }
 
 // quizTiming is what floor control knows of a quiz's close beside class.QuizState.
@@ -55,6 +58,10 @@ type quizTiming struct {
 	ObservedStep *ClockStep `cbor:"6,keyasint,omitempty"`
 	// OpenedUnixSeconds dates the commit of the EventQuizOpen, or is 0.
 	OpenedUnixSeconds uint32 `cbor:"7,keyasint,omitempty"`
+	// LogClock is nil without OpenedUnixSeconds, and for a quiz from before disk format 7.
+	LogClock *quizLogClock `cbor:"8,keyasint,omitempty"`
+	// DefaultSigner applies to the students who have never had a member.Signer.
+	DefaultSigner *answerSigner `cbor:"9,keyasint,omitempty"`
 }
 
 // getArrivalDeadline returns the class time from which an answer that reaches a node may have been chosen with the result known.
@@ -83,7 +90,7 @@ func (c *classState) classifyAnswer(quizIndex int, command *Command) answerTimel
 	case command.Request.Receipt.Time >= deadline:
 		return answerArrivedLate
 	case command.Timing.IsRetained && command.Timing.ArrivedAt < deadline,
-		c.members[command.User].Signer.hasSigned(&command.Request.Request):
+		cmp.Or(c.members[command.User].Signer, c.quizzes[quizIndex].Timing.DefaultSigner).hasSigned(&command.Request.Request):
 		return answerRetained
 	default:
 		return answerTimely
@@ -127,7 +134,7 @@ func (c *classState) applyQuizTimer(command *Command, output Output) {
 		if c.head.Prompts.Quiz.ID != command.Request.QuizID || !c.hasFinalQuizClose() {
 			return
 		}
-		closesAt := c.applySteps(c.listSteps(&command.Timing))
+		closesAt := c.applyUnreportedStep(c.applySteps(c.listSteps(command)), &command.Timing)
 		if closesAt != c.final.Prompts.Quiz.ClosesAt {
 			extension := class.Event{Kind: class.EventQuizExtend, ClosesAt: closesAt}
 			c.quizzes[len(c.quizzes)-1].Timing.ExtensionIndex = c.appendEvent(extension, nil, output)
@@ -153,8 +160,9 @@ func (c *classState) recordObservedStep(step *ClockStep) {
 }
 
 // listSteps returns a core's steps, and its jump if another node or the log's clock shows that to be a step.
-func (c *classState) listSteps(timing *CommandTiming) []ClockStep {
-	if timing.Jump == nil || !c.isJumpObserved(timing.Jump) && !c.isJumpMissingFromLog(timing) {
+func (c *classState) listSteps(command *Command) []ClockStep {
+	timing, logClock := &command.Timing, c.quizzes[len(c.quizzes)-1].Timing.LogClock
+	if timing.Jump == nil || !logClock.recordJump(command) && !c.isJumpObserved(timing.Jump) && !c.isJumpMissingFromLog(timing) {
 		return timing.Steps
 	}
 	return append(slices.Clip(timing.Steps), *timing.Jump)

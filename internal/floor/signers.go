@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/timeline"
 )
 
 // answerSigner names the only recorder whose class.Receipt proves a student's answer after the reveal of FirstQuiz or a later quiz.
@@ -22,6 +23,9 @@ func (c *classState) selectSigners() {
 	quizIndex := len(c.quizzes) - 1
 	quiz := &c.quizzes[quizIndex]
 	deadline := quiz.Timing.getArrivalDeadline(c.getQuizClose(quizIndex))
+	if c.shard.conditions.HasRules(RulesOfFormat7) {
+		quiz.Timing.DefaultSigner = c.selectDefaultSigner(quiz.ID, deadline)
+	}
 	for _, student := range c.students {
 		for _, visit := range slices.Backward(student.Visits.Open) {
 			if student.getChoice(quizIndex) != 0 || c.lifecycle.hasForwardedAnswers(visit.RecorderIndex, deadline) {
@@ -33,6 +37,18 @@ func (c *classState) selectSigners() {
 			break
 		}
 	}
+}
+
+// selectDefaultSigner returns the relay's recorder that fell silent last before deadline, or nil. It may have had unreported visits.
+func (c *classState) selectDefaultSigner(quizID class.EventIndex, deadline timeline.ClassTime) (signer *answerSigner) {
+	var newest timeline.ClassTime
+	for index, r := range c.recorders {
+		isCore := slices.Contains(c.lifecycle.Outages.Cores[:], r.Origin.Node)
+		if !isCore && !c.lifecycle.hasForwardedAnswers(index, deadline) && r.Through > newest {
+			signer, newest = &answerSigner{RecorderID: r.ID, FirstQuiz: quizID}, r.Through
+		}
+	}
+	return signer
 }
 
 // hasSigned is false for a nil signer.

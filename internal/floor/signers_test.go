@@ -29,3 +29,28 @@ func TestOnlyTheReceiptOfTheLastVisitBeforeTheRevealCounts(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTheLastSilentRecorderSignsForAStudentWithoutAVisit(t *testing.T) {
+	const earlier, last, live = 21, 22, 23
+	for user, expected := range map[string]uint64{"known": earlier, "unknown": last} {
+		for _, signer := range []uint64{0, earlier, last, live} {
+			s, request := newShardWithTimedQuiz(t), newQuizAnswer(timedQuiz, 2, toClassTime(15))
+			reportVisits := func(node link.NodeID, throughSeconds int, changes ...VisitChange) {
+				batch := newVisitBatch(1, throughSeconds, changes...)
+				batch.Commands[0].Session = uint64(node)
+				s.applyBatch(node, batch)
+			}
+			reportVisits(last, 13)
+			reportVisits(earlier, 12, newVisitStart("known", 1, 11))
+			reportVisits(live, 39)
+			s.applyQuizTimeout(class.RequestCloseQuiz, 20)
+			s.applyQuizTimeout(class.RequestRevealQuiz, 40)
+			request.Receipt = class.Receipt{Time: toClassTime(15), Signer: signer}
+			timing := CommandTiming{ArrivedAt: toClassTime(45), RepeatedAt: toClassTime(45).Add(ReceiptTimeout)}
+			answer := s.applyTimedRequest(newStudent(user), request, timing)[0].Answer
+			if isAccepted := answer.Outcome == class.OutcomeAccepted; isAccepted != (signer == expected) {
+				t.Errorf("isAccepted = %t for the %s student's receipt of signer %d", isAccepted, user, signer)
+			}
+		}
+	}
+}

@@ -43,9 +43,9 @@ func (c *quizCall) mayFollowReveal(quiz *class.QuizState) bool {
 	return quiz.IsLate(c.getAnswerTime().Add(-class.RevealDelay))
 }
 
-// getAnswerTime returns the class time of Answered.
+// getAnswerTime returns the class time of Answered. SentClassTime follows the last played frame, so it lags Position after a step.
 func (c *quizCall) getAnswerTime() timeline.ClassTime {
-	return cmp.Or(c.SentClassTime, c.Position.Add(liveDeadline)).Add(c.Answered.Sub(c.Sent))
+	return max(cmp.Or(c.SentClassTime, c.Position.Add(liveDeadline)), c.Position).Add(c.Answered.Sub(c.Sent))
 }
 
 func (r *Recorder) newQuizCall(now timeline.Instant, request *class.Request) *quizCall {
@@ -137,11 +137,18 @@ func (a *audit) auditQuizzes() {
 }
 
 // markTapsOnTheOldClock precedes the extension of quiz to closesAt. A position before the quiz's opening on the
-// new clock was read before the client's clock stepped.
+// new clock was read before the client's clock stepped. So was one that seems timely although the quiz's true time was over.
 func (a *audit) markTapsOnTheOldClock(quiz *class.QuizState, closesAt timeline.ClassTime) {
+	overAt := timeline.Never
+	for _, call := range a.QuizCalls {
+		// The opening has its final stamp before any call is accepted.
+		if call.Quiz == quiz.ID && call.Kind != class.RequestReadQuiz && call.isAccepted() {
+			overAt = min(overAt, call.Answered.Add(quiz.Quiz.Duration+liveDeadline))
+		}
+	}
 	for index := range a.QuizCalls {
 		call := &a.QuizCalls[index]
-		if call.Quiz == quiz.ID && call.oldClosesAt == 0 && call.Position < closesAt.Add(-quiz.Quiz.Duration) {
+		if call.Quiz == quiz.ID && call.oldClosesAt == 0 && (call.Position < closesAt.Add(-quiz.Quiz.Duration) || call.Sent > overAt) {
 			call.oldClosesAt = quiz.ClosesAt
 		}
 	}

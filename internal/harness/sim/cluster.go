@@ -40,9 +40,9 @@ var workerCost = kernel.CPUCost{
 type node struct {
 	scenario.Node
 	process *kernel.Process
-	// wallClockOffset is the sum of the backward clock steps.
-	wallClockOffset time.Duration
-	isDraining      bool
+	// wallClockOffset is the sum of the backward clock steps, and forwardStepSum that of the others.
+	wallClockOffset, forwardStepSum time.Duration
+	isDraining                      bool
 	// diskCopies is keyed by the index of the fault that restores the copy.
 	diskCopies map[int]*kernel.Disk
 
@@ -141,8 +141,9 @@ func (c *cluster) startFloor(n *node) error {
 	}
 	host := n.process.AddHost(0)
 	var err error
-	n.replica, err = replica.NewNode(replica.Config{Self: n.ID, Shards: c.floor.Shards, Directory: c.floor.Directory},
-		n.disk, host.GetMesh(), rand.New(rand.NewPCG(c.random.Uint64(), uint64(n.ID))))
+	replicaConfig := replica.Config{Self: n.ID, Shards: c.floor.Shards, Directory: c.floor.Directory}
+	replicaConfig.ObserveConditions = c.newFloorWallClock(n)
+	n.replica, err = replica.NewNode(replicaConfig, n.disk, host.GetMesh(), rand.New(rand.NewPCG(c.random.Uint64(), uint64(n.ID))))
 	if err != nil {
 		return fmt.Errorf("start floor node %d: %w", n.ID, err)
 	}

@@ -162,6 +162,7 @@ func (c faultCluster) SetDiskFull(id link.NodeID, isFull bool) error {
 func (c faultCluster) StepClock(id link.NodeID, step time.Duration) error {
 	if n := c.getNode(id); step > 0 {
 		n.process.StepClock(step)
+		n.forwardStepSum += step
 	} else {
 		n.wallClockOffset += step
 	}

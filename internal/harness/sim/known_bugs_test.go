@@ -39,8 +39,7 @@ func TestKnownMisses(t *testing.T) {
 		seed        uint64
 		viewerCount int
 	}{
-		{bugID: "K27", path: directory + "unobserved-clock-step.yaml", metric: "quiz_answer_errors"},
-		{bugID: "K27", path: directory + "clock-step-of-all-nodes.yaml", metric: "quiz_answer_errors"},
+		{bugID: "K27", path: directory + "clock-step-with-a-dead-core.yaml", metric: "quiz_answer_errors"},
 		{bugID: "K27", path: directory + "next-quiz-before-recount.yaml", metric: "quiz_histogram_errors"},
 		{bugID: "K41", path: directory + "simultaneous-teacher-joins.yaml", metric: "lost_events"},
 		{bugID: "K41", path: directory + "earlier-device-joins-last.yaml", metric: "unconverged_stage"},
@@ -59,7 +58,6 @@ func TestKnownMisses(t *testing.T) {
 		{bugID: "K59", path: directory + "speaker-video-lossy-downlink.yaml", metric: "student_video_frozen"},
 		{bugID: "K59", path: directory + "speaker-video-lossy-uplink.yaml", metric: "student_video_frozen"},
 		{bugID: "K60", path: "testdata/regressions/joiner-without-board.yaml", metric: "teacher_audio_on_time"},
-		{bugID: "K60", path: directory + "answer-in-outage-after-clock-step.yaml", metric: "quiz_answer_errors"},
 		{bugID: "K61", path: directory + "floor-kill-restart.yaml", metric: "unconverged_requests"},
 	} {
 		t.Run(test.bugID+"/"+filepath.Base(test.path), func(t *testing.T) {

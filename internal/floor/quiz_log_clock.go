@@ -1,0 +1,63 @@
+package floor
+
+import (
+	"math/bits"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// This file measures a quiz's age by the times of the log's entries, which no step of the class clock affects.
+
+// quizLogClock belongs to the quiz in progress.
+type quizLogClock struct {
+	// AgeSeconds is the sum of the intervals between the entries since the opening. A step of a wall clock only adds to it.
+	AgeSeconds uint32 `cbor:"1,keyasint,omitempty"`
+	// OutageSeconds is the last of those intervals that exceeded maxEntryInterval.
+	OutageSeconds uint32 `cbor:"2,keyasint,omitempty"`
+	// JumpedRanks has a bit for each core that has reported a jump of OutageSeconds.
+	JumpedRanks uint8 `cbor:"3,keyasint,omitempty"`
+}
+
+// advanceQuizLogClock takes the time of the class's previous entry.
+func (c *classState) advanceQuizLogClock(previousUnixSeconds uint32) {
+	if !c.head.Prompts.Quiz.IsInProgress() || c.head.Ended {
+		return
+	}
+	if clock := c.quizzes[len(c.quizzes)-1].Timing.LogClock; clock != nil {
+		interval := subtractSeconds(c.shard.conditions.UnixSeconds, previousUnixSeconds).Abs()
+		clock.AgeSeconds += uint32(interval / time.Second)
+		if interval > maxEntryInterval {
+			clock.OutageSeconds, clock.JumpedRanks = uint32(interval/time.Second), 0
+		}
+	}
+}
+
+// recordJump reports whether floor control and every core have skipped the jump of command. Their clocks have stepped together, or
+// they were paused together. The class has stood still in either case.
+func (l *quizLogClock) recordJump(command *Command) (isSharedByAll bool) {
+	jump := command.Timing.Jump.To.Sub(command.Timing.Jump.From)
+	if l == nil || jump <= maxEntryTimeError || (jump-time.Duration(l.OutageSeconds)*time.Second).Abs() > maxEntryTimeError {
+		return false
+	}
+	l.JumpedRanks |= 1 << command.Timing.Rank
+	return bits.OnesCount8(l.JumpedRanks) == len(command.Cores.GetNodes())
+}
+
+// applyUnreportedStep postpones closesAt by the time that a core's clock has skipped, if neither the log's clock nor an applied step
+// accounts for it.
+func (c *classState) applyUnreportedStep(closesAt timeline.ClassTime, reading *CommandTiming) timeline.ClassTime {
+	quiz, timing := &c.final.Prompts.Quiz, &c.quizzes[len(c.quizzes)-1].Timing
+	if timing.LogClock == nil || quiz.Phase != class.QuizOpen || reading.Jump == nil && len(reading.Steps) == 0 {
+		return closesAt
+	}
+	age := time.Duration(timing.LogClock.AgeSeconds) * time.Second
+	skipped := reading.ArrivedAt.Sub(closesAt) + quiz.Quiz.Duration - timing.SkippedAfterClose - age
+	if skipped <= maxEntryTimeError {
+		return closesAt
+	}
+	timing.SteppedTo = max(timing.SteppedTo, reading.ArrivedAt)
+	// The rounding of age must not shorten the quiz.
+	return min(closesAt.Add(skipped+time.Second), class.MaxStamp)
+}
