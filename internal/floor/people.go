@@ -39,6 +39,10 @@ func (c *classState) readPeople(author *member, request *class.Request) class.An
 	case request.Kind == class.RequestListBans:
 		people = c.listBans(request.User)
 	case author.HandNumber != 0:
+		if author.HandTimeToLive != 0 && c.shard.conditions.HasRules(RulesOfFormat7) {
+			// The read proves a presence that no node may have reported yet, and the student reads only once.
+			author.HandTimeToLive = handTimeToLive
+		}
 		people = slices.Values([]class.Hand{{User: author.User, Name: author.Name}})
 	default:
 		return answer

@@ -1,0 +1,30 @@
+package floor
+
+import (
+	"testing"
+
+	"zuhra.academy/classroom/internal/class"
+)
+
+func TestReadOfAHandPostponesItsExpiry(t *testing.T) {
+	s := newTestShard(t)
+	for _, user := range []string{"absent", "returned"} {
+		s.requireAnswer(newStudent(user), class.Request{Kind: class.RequestRaiseHand, LowersWhenAbsent: true}, 0)
+	}
+	s.requireAnswer(newStudent("kept"), class.Request{Kind: class.RequestRaiseHand}, 0)
+	sequence := 0
+	runChecks := func(count int) {
+		for range count {
+			sequence++
+			s.applyBatch(21, newVisitBatch(uint32(sequence), 10*sequence))
+		}
+	}
+	runChecks(handTimeToLive - 1)
+	for _, user := range []string{"returned", "kept"} {
+		s.requireAnswer(newStudent(user), class.Request{Kind: class.RequestReadHand}, 0)
+	}
+	runChecks(handTimeToLive - 1)
+	s.requireHands("returned", "kept")
+	runChecks(1)
+	s.requireHands("kept")
+}
