@@ -43,11 +43,16 @@ An unmute of a session without an epoch now has the class time of that session's
 Letting the next session repeat the decisions that it finds was tried and undone: an independent, model-run test made it repeat a replaced session's unmute.
 Using the start as the stamp itself was rejected: the log's teacher would then seem replaced, and could not unmute.
 
-**Open.** A session that takes the epoch after the unmute and before the partition ends sees the mute, and keeps it, as an independent, model-run test showed
+**A takeover during the partition.** A session that took the epoch after the unmute and before the partition ended saw the mute, and kept it, as an independent, model-run test showed
 (`TestUnmuteBehindAPartitionOutlastsAJoinOutsideIt`). Keeping every unmute from before the newest stamp would admit that of a session which an intermediate one had replaced.
+An unmute is valid if no other session had taken over when it was decided, and only the log knows that. In format 7 a class keeps the stamps of its last 32 takeovers, and
+floor control gives a valid late decision the current stamp (`TestLastDecisionBeforeATakeoverOutlastsAPartition`, `TestLateUnmuteNeedsItsSessionsTakeover`). The new session thus sees
+the speaker unmuted when the partition ends, unless it has muted again. That costs up to 300 bytes for a class. Carrying the previous stamp in an inherited mute was rejected, because it covers only one takeover.
 
-A mute without a quorum is lost if every node and client restarts, and the teacher returns in another browser or a Go client. Nothing that
+**Open.** A mute without a quorum is lost if every node and client restarts, and the teacher returns in another browser or a Go client. Nothing that
 had the mute then remains. Confirming it only once it is durable would make mutes need a quorum.
+After those restarts every disk and every message is the same as if nobody had been muted, so any rule that silences this speaker also silences one whom the teacher never muted.
+Only a disk on the cores could tell the two apart. They have none, and the replacement of a core would lose it too.
 `TestMuteWithoutAQuorumOutlivesTheTeachersBrowserStorageToo` is expected to fail.
 
 **Rejected.** Recovery from relays alone fails the third case when the relays restart too. Resending until the echo is unnecessary

@@ -8,7 +8,8 @@
 
 **Limit.** A visit is reported a second after it starts, so a request that is less delayed still executes. No answer is then wrong: the student
 asked to leave, the request was still unanswered, and floor control has acknowledged no ordered request of the newer session. Closing that second would make a
-reloaded speaker wait for a quorum.
+reloaded speaker wait for a quorum. An earlier report would only shorten it, because the report and the Leave take different paths.
+`TestLeaveOfAReplacedSessionSparesASuccessorInItsFirstSecond` reproduces it, and is expected to fail.
 
 **Cost.** Two optional fields of format 4.
 

@@ -39,6 +39,8 @@ type classState struct {
 	scans     peopleScans
 	// teacherSession is head.Epoch.Teacher, or 0 if its epoch precedes format 4.
 	teacherSession uint64
+	// takeovers holds the stamps of the newest epochs that changed Epoch.Teacher, in ascending order.
+	takeovers []timeline.ClassTime
 
 	slides  []slideRecord
 	members map[class.UserID]*member
@@ -193,9 +195,9 @@ func (c *classState) applyNodeRequest(command *Command, output Output) {
 	case request.Kind.IsQuiz():
 		c.applyQuizTimer(command, output)
 	case request.Kind == class.RequestMute:
-		holder := &c.head.Stage[request.Slot]
-		if holder.Invitation == request.Mute.Invitation && request.Mute.IsNewerThan(c.head.Mutes[request.Slot]) {
-			c.appendEvent(class.Event{Kind: class.EventMute, Slot: request.Slot, User: holder.User, Name: holder.Name, Mute: request.Mute},
+		holder, mute := &c.head.Stage[request.Slot], c.restampLateMute(request.Slot, request.Mute)
+		if holder.Invitation == mute.Invitation && mute.IsNewerThan(c.head.Mutes[request.Slot]) {
+			c.appendEvent(class.Event{Kind: class.EventMute, Slot: request.Slot, User: holder.User, Name: holder.Name, Mute: mute},
 				nil, output)
 		}
 	case c.head.Stage[request.Slot].GetFence() == request.Fence:

@@ -7,6 +7,7 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
 )
 
 // PartID names a part of a StateMachine: a class's ID in a shard, and 0 in the directory.
@@ -70,6 +71,8 @@ type classSnapshot struct {
 
 	Writes         writeHistory `cbor:"110,keyasint,omitzero"`
 	TeacherSession uint64       `cbor:"111,keyasint,omitempty"`
+
+	Takeovers []timeline.ClassTime `cbor:"190,keyasint,omitempty"`
 }
 
 // ListParts implements StateMachine.
@@ -146,7 +149,7 @@ func (c *classState) takeSnapshot() classSnapshot {
 		IsArchived: c.isArchived, FirstFile: c.firstFile, AuditCount: c.auditCount, Gaps: c.gaps, Lifecycle: c.lifecycle,
 	}
 	snapshot.Members, snapshot.LastHandNumber, snapshot.Writes = slices.Clone(c.hands), c.lastHandNumber, c.writes
-	snapshot.TeacherSession = c.teacherSession
+	snapshot.TeacherSession, snapshot.Takeovers = c.teacherSession, c.takeovers
 	// Sorting the students too would take a third of the time for a large class.
 	var others []*member
 	for _, listed := range c.members {
@@ -167,7 +170,7 @@ func (s *Shard) restoreClass(snapshot *classSnapshot, final []byte) (*classState
 	state := s.newClassState(snapshot.ID, snapshot.Cores)
 	state.legacy, state.lastReleases = snapshot.legacyStamping, snapshot.LastReleases
 	state.slides, state.lifecycle, state.writes = snapshot.Slides, snapshot.Lifecycle, snapshot.Writes
-	state.teacherSession = snapshot.TeacherSession
+	state.teacherSession, state.takeovers = snapshot.TeacherSession, snapshot.Takeovers
 	state.quizzes, state.questions, state.lastQuestionID = snapshot.Quizzes, snapshot.Questions, snapshot.LastQuestionID
 	state.recorders, state.gaps = snapshot.Recorders, snapshot.Gaps
 	state.isArchived, state.firstFile, state.auditCount = snapshot.IsArchived, snapshot.FirstFile, snapshot.AuditCount

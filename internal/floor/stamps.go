@@ -104,7 +104,7 @@ func (s *Shard) applyStamping(index uint64, origin link.Address, batch *Batch, o
 func (c *classState) openEpoch(claim *EpochClaim, output Output) {
 	c.recordAvailability()
 	c.estimateEnd(claim.Time)
-	wasScheduled := c.final.Lifecycle.NeedsStart
+	wasScheduled, previousTeacher := c.final.Lifecycle.NeedsStart, c.final.Epoch.Teacher
 	if !c.head.Ended {
 		if claim.User != "" && c.shard.conditions.HasRules(RulesOfFormat4) {
 			c.teacherSession = claim.Holder
@@ -117,6 +117,7 @@ func (c *classState) openEpoch(claim *EpochClaim, output Output) {
 		c.appendEvent(event, nil, output)
 	}
 	c.finalizeEvents(c.head.Index, claim.Time, output)
+	c.recordTakeover(previousTeacher)
 	if claim.Wait > 0 && c.final.IsLive() && !wasScheduled {
 		c.lifecycle.backdateLiveness(claim.Time.Add(-claim.Wait))
 	}

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -211,5 +210,7 @@ func TestUnmuteBehindAPartitionOutlastsAJoinOutsideIt(t *testing.T) {
 	c.RunFor(5 * time.Second)
 	c.setFirstCoreCutOff(false, speaker)
 	c.RunFor(8 * time.Second)
-	knownbug.ExpectFailure(t, "K8", checkZero(max(39-viewer.countHeard(time.Second, speaker)[0], 0), "audio frames are missing"))
+	if err := checkZero(max(39-viewer.countHeard(time.Second, speaker)[0], 0), "audio frames are missing"); err != nil {
+		t.Error(err)
+	}
 }
