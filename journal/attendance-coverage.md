@@ -44,3 +44,11 @@ would leave the boards and heartbeats, so it was undone (`TestOutageMakesNoCoreH
 
 A core that is down in the outage remains undecidable, since cores store nothing. Ignoring outages before a scheduled start would hide a lesson that
 was started early without a quorum, which `TestOutageIsAGapUnlessTheClassHasEnded` forbids.
+
+## An outage stayed marked for 10 s after its end
+
+**Found by** `TestFaultOutageThatLosesNothingLeavesTheAttendanceComplete`. On a loaded machine, 4 of 12 runs had that delay.
+
+**Cause.** Two new reports of each core confirm an outage. If the one that waited had been committed, and only its answer was lost, the second came a whole interval later.
+
+**Fix.** A recorder follows a late report with another at once (`TestOutageIsConfirmedAtOnceAfterAReportHasLostItsAnswer`). That costs one small entry for each recorder and outage.

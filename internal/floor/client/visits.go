@@ -248,6 +248,11 @@ func (r *visitRecorder) sendReport(now timeline.Instant, shard *shardClient) {
 		// The recorder was idle or paused, or report.Periods covers the time.
 		r.unreportedSince = now.Add(-visitReportDelay)
 	}
+	nextDelay := floor.VisitCheckpointInterval
+	if r.unanswered != nil && now.Sub(r.sentAt) > nextDelay+visitReportDelay && shard.client.GetUnixSeconds(now) != 0 {
+		// A floor.Outage needs floor.ConfirmingReportCount new reports, and the one that has waited may have been committed before it.
+		nextDelay = visitPollInterval
+	}
 	r.gap, r.periods, r.sentAt = floor.Gap{}, nil, now
 	r.sequence++
 	if r.sequence == 1 {
@@ -257,7 +262,7 @@ func (r *visitRecorder) sendReport(now timeline.Instant, shard *shardClient) {
 	if len(r.changes) > 0 {
 		r.reportAt, report.Through = now.Add(visitPollInterval), r.clock.GetClassTime(timeline.Instant(r.changes[0].Time))
 	} else {
-		r.reportAt, r.changes, report.UnixSeconds = now.Add(floor.VisitCheckpointInterval), nil, shard.client.GetUnixSeconds(now)
+		r.reportAt, r.changes, report.UnixSeconds = now.Add(nextDelay), nil, shard.client.GetUnixSeconds(now)
 	}
 	command := floor.NewCommand(&link.Identity{Class: r.route, Role: link.RoleNode},
 		&class.Request{Kind: class.RequestRecordAttendance, Sequence: r.sequence})
