@@ -18,10 +18,18 @@ that never learn of each other.
 
 **Tests.** `TestTeacherSessionsOfOneGatewayHaveDistinctStreams`, `TestSessionsGrowAcrossARestartWithAnEarlierWallClock`.
 
-**Open.** Swarm seed 60200351 with `--intensity 5` fails `lost_events`, on a7ea9ab too. Two sessions of a teacher wait for the gateways, join at the
-same moment, and the newer one ends. In the trace, the device that began first repeats its request 129 ms after the other, and so takes the epoch from it.
-For every node that is an ordinary second join, which must win. No event is lost: the checker goes on expecting events at the session that ended.
+## Two devices that wait for a gateway
 
-Ordering sessions by their first attempt was rejected by reasoning. A gateway that backdated session numbers would break their use as times in a rollback.
-Cores that compared the devices' waits would decide outside the log, so one could dismiss a session while another forwards its claim, and both would end.
-A safe fix must store that time with each epoch, and was not tried. `TestKnownMisses/K41` has the shrunk scenario.
+Swarm seeds 60200351, 62100597, 64100229 and 9100674 failed at `--intensity 5`: the device that began first repeated its join last, and took the class.
+
+**Cause.** The simulator was wrong. Neither the Go client nor the teacher's page repeats a failed join, so each repetition is a new join, which gets a higher number
+and must win. The simulator admitted the waiting devices in any order, but numbered and judged them in the order of the plan. Two requests that overlap can be ordered either way.
+
+**Fix.** It now admits a person's waiting devices in the order of the plan, at the same instant if need be. They still race for the epoch, and no check has changed.
+
+**Rejected.** Ordering sessions by their first attempt. Backdated numbers would break their use as times in a rollback, and cores that compared the waits would decide outside the log.
+
+Seed 9100674 also failed `inconsistent_snapshots`. About 1,050 strokes became final between two of the checker's reads, and floor control retains 1,024, so it could not
+verify two snapshots. It now fills such a gap with the committed strokes that its watch has delivered. Seed 81000096 was [a bug of the product](events-at-a-third-core.md).
+
+**Tests.** `simultaneous-teacher-joins.yaml` and `earlier-device-joins-last.yaml` in `TestRegressionScenarios`.

@@ -18,12 +18,14 @@ const logReadInterval = time.Second
 type logReader struct {
 	events []class.Event
 	next   class.EventIndex
+	// unstamped holds the committed board events from next on, because a burst can exceed what floor control retains.
+	unstamped map[class.EventIndex]class.Event
 }
 
 // startLogReaders returns a reader for each of routes.
 func (c *cluster) startLogReaders(routes []link.ClassRoute) (readers []*logReader) {
 	for _, route := range routes {
-		reader := &logReader{next: 1}
+		reader := &logReader{next: 1, unstamped: map[class.EventIndex]class.Event{}}
 		readers = append(readers, reader)
 		host := c.kernel.AddNode(link.NodeID(len(c.nodes)+len(readers)), 0, kernel.Clock{}).AddHost(0)
 		client := floorclient.New(c.floor, host.GetMesh(), reader)
@@ -42,11 +44,19 @@ func (c *cluster) startLogReaders(routes []link.ClassRoute) (readers []*logReade
 func (r *logReader) HandleEvent(_ timeline.Instant, _ class.ID, event *class.Event) {
 	if event.Index == r.next && event.Stamp != 0 {
 		r.events, r.next = append(r.events, event.Clone()), r.next+1
+		delete(r.unstamped, event.Index)
+	} else if event.Index >= r.next && event.Kind == class.EventBoard {
+		r.unstamped[event.Index] = event.Clone()
 	}
 }
 
 func (r *logReader) HandleSnapshot(_ timeline.Instant, _ class.ID, snapshot []byte) {
 	if state, err := class.DecodeStateHeader(snapshot); err == nil {
+		for index := r.next; index <= state.Index; index++ {
+			if event, exists := r.unstamped[index]; exists {
+				r.events = append(r.events, event)
+			}
+		}
 		r.next = state.Index + 1
 	}
 }

@@ -61,6 +61,8 @@ type simulation struct {
 	// routes and generations are indexed like Plan.Classes, and follow the directory's changes of cores.
 	routes      []link.ClassRoute
 	generations []uint32
+	// waitingActors have found no gateway, and are in the order of their first attempts.
+	waitingActors []*actor.Actor
 	// err ends the run.
 	err error
 }
@@ -100,7 +102,10 @@ func (s *simulation) runScenario(ctx context.Context) (*Result, error) {
 	actors := make([]*actor.Actor, len(s.plan.Clients))
 	for index := range actors {
 		actors[index] = s.group.NewActor(&s.plan.Clients[index])
-		s.kernel.Schedule(s.plan.Clients[index].JoinAt, func() { s.joinClass(actors[index]) })
+		s.kernel.Schedule(s.plan.Clients[index].JoinAt, func() {
+			s.waitingActors = append(s.waitingActors, actors[index])
+			s.joinClass(actors[index])
+		})
 	}
 	for _, index := range s.options.DebugClients {
 		s.logClient(actors[index])
@@ -140,14 +145,25 @@ func (s *simulation) recordCoreChanges(records []floor.ClassRecord) {
 	}
 }
 
-// joinClass stands for the join request, which takes no virtual time.
+// joinClass stands for the join request, which takes no virtual time. A person's sessions are admitted in the order of the plan,
+// because their numbers come from it, and a gateway's numbers grow with each admission.
 func (s *simulation) joinClass(a *actor.Actor) {
+	index := slices.Index(s.waitingActors, a)
+	if index < 0 {
+		return
+	}
 	client := a.GetClient()
 	region := s.plan.Scenario.Cluster.Regions[client.RegionIndex]
 	g := s.cluster.findGateway(region)
 	if g == nil {
 		s.kernel.Schedule(s.kernel.GetTime()+joinRetryInterval, func() { s.joinClass(a) })
 		return
+	}
+	s.waitingActors = slices.Delete(s.waitingActors, index, index+1)
+	for _, earlier := range slices.Clone(s.waitingActors[:index]) {
+		if other := earlier.GetClient(); other.ClassIndex == client.ClassIndex && other.User == client.User {
+			s.joinClass(earlier)
+		}
 	}
 	identity := link.Identity{
 		Class: g.getRoute(s.routes[client.ClassIndex].ID), Role: client.Role, User: client.User, Name: string(client.User),
