@@ -28,4 +28,10 @@ An independent, model-run test of that fix found that no core replaces a first e
 epoch of its own earlier process now claims a new one, for one more event (`TestFirstTeacherIsSeenAfterTheFirstEpochsCoreHasCrashed`).
 Letting any core replace a silent one was rejected. If the holder is only cut off, a teacher who joins there continues its epoch, and a newer one would hide that video.
 That would trade a bug of two faults for a bug of one.
-So the bug remains if that core stays down or is replaced, as an independent, model-run test confirmed (`TestFirstTeacherIsSeenAfterTheFirstEpochsCoreIsLostForGood`).
+
+The bug remained if that core stayed down. A holder cannot seal after its crash, so it now seals beforehand: while the class waits for its first teacher, with an empty stage,
+2 s after the last event (`TestFirstTeacherIsSeenAfterTheFirstEpochsCoreIsLostForGood`). The next event then needs a new epoch, which costs one event and about 250 ms
+(`TestModeratorActsAfterTheFirstEpochWasSealed`). A crash within those 2 s is that of any holder.
+
+No fix exists for a class that nobody has attended with a quorum. Its cores, relays and clients have exactly the state that they have in a class
+whose acknowledged board survives only in floor control. Whatever shows video in the first shows it without that board in the second.

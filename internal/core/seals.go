@@ -12,6 +12,9 @@ import (
 // sealRetention spans the time from a class's preparation to its lesson.
 const sealRetention = 14 * 24 * time.Hour
 
+// idleSealDelay keeps one epoch for a series of events, such as the pages of an upload.
+const idleSealDelay = 2 * time.Second
+
 // retainedSeal is the last seal of a class that the core hosts no longer.
 type retainedSeal struct {
 	attestation wire.Attestation
@@ -33,6 +36,16 @@ func (h *hostedClass) sealOwnEpoch() {
 		s.stamper.SealEpoch()
 		s.AddStamps(&s.stamper.Output.Stamps)
 		h.exchangeSeal()
+	}
+}
+
+// sealIdleEpoch seals this core's epoch while the class waits for its first teacher with nothing to stamp, because the core
+// cannot do so after a crash.
+func (h *hostedClass) sealIdleEpoch(classNow timeline.ClassTime) {
+	s := &h.stamping
+	isIdle := s.Head.Grants == wire.Grants{} && s.Stamps.Index == s.Head.Index && classNow.Sub(s.lastStamp) > idleSealDelay
+	if isIdle && s.Head.Epoch.Teacher == 0 && !s.Stamps.IsSealed {
+		h.sealOwnEpoch()
 	}
 }
 

@@ -99,6 +99,7 @@ func (h *hostedClass) advanceStamping(now timeline.Instant) {
 		s.stamper.MergeState(&s.StampingState)
 		s.stamper.Advance(classNow)
 		s.AddStamps(&s.stamper.Output.Stamps)
+		h.sealIdleEpoch(classNow)
 	}
 	h.exchangeSeal()
 	h.mergeTeacherMutes()

@@ -88,7 +88,8 @@ func (s *Sequencer) NeedsHolder(now timeline.Instant, classNow, heardAt timeline
 	switch {
 	case s.waiting.Len() > 0:
 		s.stalledAt = cmp.Or(s.stalledAt, now)
-		return silence > holderTimeout || now.Sub(s.stalledAt) > stampTimeout
+		hasCoreSealed := s.Stamps.IsSealed && !s.Head.Epoch.IsHeldByTeacher()
+		return hasCoreSealed || silence > holderTimeout || now.Sub(s.stalledAt) > stampTimeout
 	case s.Head.Grants != wire.Grants{}:
 		return silence > holderTimeout
 	default:

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"zuhra.academy/classroom/internal/harness/knownbug"
+	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -51,5 +51,26 @@ func TestFirstTeacherIsSeenAfterTheFirstEpochsCoreIsLostForGood(t *testing.T) {
 	teacher := c.join(link.RoleTeacher, "teacher", cleanLink)
 	c.RunFor(5 * time.Second)
 	viewer.checkHears(teacher)
-	knownbug.ExpectFailure(t, "K52", checkZero(max(10-len(viewer.shown), 0), "video frames are missing"))
+	if err := checkZero(max(10-len(viewer.shown), 0), "video frames are missing"); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestModeratorActsAfterTheFirstEpochWasSealed(t *testing.T) {
+	c := startCluster(t, clusterOptions{})
+	moderator := c.join(link.RoleModerator, "moderator", cleanLink)
+	students := []*person{c.join(link.RoleStudent, "speaker", cleanLink), c.join(link.RoleStudent, "viewer", cleanLink)}
+	c.RunFor(6 * time.Second)
+	startedAt := c.GetTime()
+	moderator.commitRequest(class.Request{Kind: class.RequestBan, User: "absent"})
+	moderator.failIf(c.GetTime()-startedAt > 500*time.Millisecond, "waited too long for the answer", c.GetTime()-startedAt)
+	moderator.promoteStudent(students[0])
+	c.RunFor(6 * time.Second)
+	students[1].checkHears(students[0])
+	moderator.commitRequest(class.Request{Kind: class.RequestDemote, User: students[0].identity.User})
+	c.RunFor(6 * time.Second)
+	teacher := c.join(link.RoleTeacher, "teacher", cleanLink)
+	c.RunFor(1500 * time.Millisecond)
+	students[1].checkShowsVideo(teacher)
+	teacher.commitRequest(makeDraw(1, 0, 4))
 }
