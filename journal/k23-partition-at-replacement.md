@@ -28,17 +28,23 @@ An independent, model-run test of these rules found two holes. When all three co
 told the teacher. A path with a teacher and no quorum now yields only to another teacher, and a replaced core always names its successors. And the core of an empty class
 was replaced before its teacher joined there. While no core has the teacher, a core is now also kept if no relay of its region reports.
 
-**Open.** A partition within a region looks like a dead machine, so it still has the second hole
-(`TestViewerFindsATeacherWhoJoinsAtACoreThatWasReplacedEarlier`). Never replacing a core without a teacher would close it. But one dead core would then make every
-waiting student of its classes connect to all candidates, which is ten times the connections for an ordinary fault. Letting no path count as complete after a replacement was tried. It passes that test, and was
-not adopted, because it starts the same search after every death of a core.
+**A teacher at a replaced core.** A partition within a region looks like a dead machine, so it still had the second hole. Never replacing a core without a teacher, or letting
+no path count as complete afterwards, would keep every waiting student connected to all candidates after any core's death. The search is now bounded instead:
+
+- In a class with a replaced core, about 8 to 16 of the viewers who wait for the teacher dial each of their relays once. They stay connected only to those that show no quorum.
+- Gateways and attestations name the replaced cores, which a relay keeps as its last candidates. A new ticket lacks them.
+- A replaced core with a teacher attests that. One viewer carries it across, and the others then search too.
+
+That costs one byte in such a class's heartbeats, and protocol version 6. Gateways keep the replaced cores only in memory
+(`TestViewerFindsATeacherWhoJoinsAtACoreThatWasReplacedEarlier`, `classtest/replaced_core_test.go`).
 
 If all cores are replaced alive, and only the teacher or only the relays reach the successors, video or speakers stop. An independent, model-run test showed
 that, and that a reload of the teacher then stops the audio too. The teacher sends video to one core, and prefers the one with a quorum.
 The speakers stopped because a relay passed on only its video parent's watermark, which a cut-off core cannot renew. While that parent has no quorum, a relay now sends the newest
 of any parent (`TestSpeakerGoesOnWhileTheTeacherReachesNoSuccessorOfALiveCore`). A teacher who reaches only the old core still lacks it. Keeping a successor from claiming the epoch until it
 has seen the teacher passed that test too. It was not adopted: after the loss of the cores and the teacher, nobody would then renew the watermark.
-No fix was tried for the video (`TestVideoGoesOnWhileTheRelaysReachNoSuccessorOfALiveCore`).
+The video stopped because successors that heard each other counted as having an audience. Each core of such a class now says whether it has a relay, and the teacher
+stays with the group that has one (`TestVideoGoesOnWhileTheRelaysReachNoSuccessorOfALiveCore`).
 
 **Rejected.** Renewed tickets name the new cores, but they have no generation, so a node could not tell a newer ticket from an older one.
 

@@ -62,6 +62,7 @@ func (h *hostedClass) sendHeartbeat(now timeline.Instant, classNow timeline.Clas
 		HasQuorum: summary.hasQuorum, Reach: summary.reach, HasChildren: h.subscriberCount > 0, Watermark: h.stamping.Stamps.Watermark,
 		MissesCore: summary.livePeerCount < len(h.peers),
 	}
+	h.describeReplacement(now, &heartbeat)
 	hasNewEpoch := h.path.summary.epoch != 0 && summary.epoch > h.path.summary.epoch
 	if heartbeat.MissesCore && hasNewEpoch && h.stamping.Head.Epoch.IsHeldByTeacher() {
 		// One viewer who reaches both sides of a partition thereby tells all who are still with the previous teacher.

@@ -46,8 +46,9 @@ func (h *hostedClass) recoverState(now timeline.Instant) {
 	h.recoverFromRelay(now, relay, nextEvent)
 	isCutOff, merger := h.isCutOffFromQuorum(now), &h.upstream.Merger
 	for _, p := range h.teachers {
-		isAhead := p.Subscription.From.NextEvent > max(merger.GetNextEvent(), nextEvent)
-		isActive := isCutOff && p.carriesMedia() && (isAhead || !merger.GetMissingPages().IsEmpty())
+		// The teacher can get further events at any time, from a core on the quorum's side.
+		mayBeAhead := nextEvent <= merger.GetNextEvent() || nextEvent < p.Subscription.From.NextEvent
+		isActive := isCutOff && p.carriesMedia() && (mayBeAhead || !merger.GetMissingPages().IsEmpty())
 		p.Restorer.Update(&p.Session, isActive, p.Subscription.From.NextEvent)
 	}
 	if h.core.floor.HasLostQuorum(now, h.route) {

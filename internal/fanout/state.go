@@ -58,6 +58,16 @@ func (c *Channel) ExchangeState(now timeline.Instant, upstream *stream.Upstream,
 	upstream.ReportState(primary, c.audience.reported, c.ingest != nil)
 }
 
+// GetViewerCount returns a core's count of the students in the class.
+func (c *Channel) GetViewerCount() uint32 { return c.audience.total.ViewerCount }
+
+// HasLiveRelay reports whether a core sends the class to a relay.
+func (c *Channel) HasLiveRelay(now timeline.Instant) bool {
+	return slices.ContainsFunc(c.immediate, func(s *Subscriber) bool {
+		return s.Identity.Role == link.RoleNode && !s.Feed.IsLocalOnly && s.Feed.IsActive() && !s.Session.HasLostUplink(now)
+	})
+}
+
 // setAudience replaces the subscriber's part of its channel's sums. A student counts as one at most.
 func (s *Subscriber) setAudience(audience wire.Audience) {
 	if s.channel.ingest == nil && s.Identity.Role == link.RoleNode && slices.Contains(s.Identity.Class.Cores[:], s.Identity.Node) {

@@ -57,6 +57,9 @@ type routes struct {
 	// for the standby that has become the primary core.
 	cutOffSince, missedSince timeline.Instant
 	delay                    time.Duration
+	// searchRank and hasHadTeacher belong to searchesTeacher.
+	searchRank    uint64
+	hasHadTeacher bool
 }
 
 // getSource returns the source that carries the audio, or nil before one has delivered.
@@ -150,7 +153,7 @@ func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoS
 func (r *routes) getConditions(now timeline.Instant, needsCores bool) selection.Conditions {
 	conditions := selection.Conditions{
 		MaxAge: relayMaxAge, MoveDelay: relayMoveDelay, MaxBackoffCount: maxRelayBackoffCount, LossRate: r.upstream.GetLossRate(),
-		AttestedEpoch: r.upstream.Attestations[wire.AttestationTeacherEpoch].Version,
+		AttestedEpoch: r.upstream.Attestations[wire.AttestationTeacherEpoch].Version, SearchesTeacher: r.searchesTeacher(),
 	}
 	if needsCores {
 		conditions.Tier = selection.TierStage
@@ -241,6 +244,10 @@ func (r *routes) getDemand(now timeline.Instant, parent *selection.Parent, video
 		// On a lossy link most suspicions are mistaken, and a narrow one has no room for them.
 		isUnconfirmed := r.isLossy() && r.upstream.GetCapacity() < congestion.WideCapacity && !r.selector.IsChallengerLeading()
 		backup.TeacherOnly = (!r.selector.IsPrimaryFailing() || isUnconfirmed) && !r.selector.IsPrimaryIsolated()
+		return backup
+	case r.isTeacher && stream.GetSource(parent) == r.requestSource && !r.current.GetHeartbeat().HasQuorum:
+		// Only that core has the events that answer the requests. The primary core then restores them from the teacher.
+		backup.Delay = stream.MaxAudioAge
 		return backup
 	default:
 		return stream.Demand{}

@@ -139,6 +139,7 @@ func (w *Worker) changeCores(now timeline.Instant, change link.CoreChange) {
 			// Any other worker keeps the cores of its first ticket, which its home worker may lack as candidates.
 			if c.parents.ownHopCount > 0 {
 				c.parents.selector.ReplaceCores(c.upstream.SwapCores(change.Cores), change.Cores)
+				c.parents.selector.AddReplacedCores(change.ReplacedCores)
 			}
 			w.server.ChangeCores(now, c.channel, change)
 		}

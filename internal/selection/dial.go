@@ -31,7 +31,7 @@ func (s *Selector) maintainConnections(now timeline.Instant) {
 	s.hasLongQueue = queueDelay > maxLag || s.hasLongQueue && queueDelay > drainedQueueDelay
 	first, second := s.findTreeParents()
 	s.planMove(now)
-	standby := cmp.Or(s.planStandby(now, first, second), s.planProbe(now))
+	standby := cmp.Or(s.planStandby(now, first, second), s.planProbe(now), s.planTeacherSearch(now))
 	// A core serves a student only for some seconds after a release, so the return cannot wait for a dead relay's dial.
 	needsTree := first == nil && s.conditions.Tier == TierTree
 	if needsTree {
@@ -271,7 +271,7 @@ func (s *Selector) isSurplus(now timeline.Instant, p *Parent) bool {
 		return true
 	case p.IsPinned || p == s.primary || p == s.GetTrial():
 		return false
-	case p.Candidate == s.moveTarget || s.isNeededForQuorum(now, p):
+	case p.Candidate == s.moveTarget || s.isNeededForQuorum(now, p) || s.mayHaveTeacher(p.Candidate):
 		return false
 	case isDialing(now, p):
 		// Of the dials that a search has left, only the one that may become the standby goes on.

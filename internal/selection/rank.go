@@ -13,7 +13,7 @@ import (
 type defects uint16
 
 const (
-	// lacksPeers and lacksAudience describe a core that exchanges media with no other core, or with no node at all.
+	// lacksPeers and lacksAudience describe a core that exchanges media with no other core, or has no path to a relay.
 	lacksPeers defects = 1 << iota
 	lacksQuorum
 	lacksAudience
@@ -114,7 +114,7 @@ func (s *Selector) findDefects(now timeline.Instant, p *Parent, best *evidence) 
 		includeIf(s.lacksTeacher(heartbeat), isStale) |
 		includeIf(best.hasNewerEpoch(heartbeat), hasOldEpoch) |
 		includeIf(heartbeat.TeacherCore == 0, lacksTeacherVideo) |
-		includeIf(heartbeat.Reach == wire.ReachNone, lacksAudience) |
+		includeIf(heartbeat.Reach == wire.ReachNone || s.lacksRelays(now, p), lacksAudience) |
 		includeIf(!heartbeat.HasQuorum, lacksQuorum) |
 		includeIf(heartbeat.Reach != wire.ReachCores, lacksPeers)
 }

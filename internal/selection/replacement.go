@@ -36,6 +36,24 @@ func (s *Selector) ReplaceCores(previous, cores link.Cores) {
 	}
 }
 
+// AddReplacedCores appends those of cores that are no candidates, because a relay's first ticket may name only their successors.
+func (s *Selector) AddReplacedCores(cores link.Cores) {
+	for _, node := range cores {
+		if node != 0 && !slices.ContainsFunc(s.candidates, func(c *Candidate) bool { return c.Address.Node == node }) {
+			s.AddCandidate(Candidate{Address: link.Address{Node: node}, isReplaced: true})
+			s.hasReplacedCores = true
+		}
+	}
+}
+
+// lacksRelays reports whether neither the core p nor any of its peers has a relay. Replaced cores are no peers of the present ones.
+func (s *Selector) lacksRelays(now timeline.Instant, p *Parent) bool {
+	return s.hasReplacedCores && !slices.ContainsFunc(s.parents, func(peer *Parent) bool {
+		return peer.Tier == p.Tier && peer.isReplaced == p.isReplaced && peer.hasHeartbeatWithin(now, observationPeriod) &&
+			!peer.observed.Heartbeat.LacksRelays
+	})
+}
+
 // removeReplacedCores removes those that do not answer, while the primary is none of them and reaches the quorum, as the successors do.
 func (s *Selector) removeReplacedCores(now timeline.Instant) {
 	p := s.primary

@@ -67,6 +67,8 @@ type Conditions struct {
 	LossRate float64
 	// AttestedEpoch is a teacher's epoch that is known to exist on some path, or 0.
 	AttestedEpoch uint32
+	// SearchesTeacher is set while a teacher may be at a replaced core, of which the primary would show nothing.
+	SearchesTeacher bool
 	// IsFinished ends the dialing of candidates that are not pinned.
 	IsFinished bool
 }
@@ -96,6 +98,7 @@ type Selector struct {
 
 	dialer
 	quorumSearch
+	teacherSearch
 }
 
 // New returns a selector without candidates.

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
 )
@@ -62,7 +61,9 @@ func TestViewerFindsATeacherWhoJoinsAtACoreThatWasReplacedEarlier(t *testing.T) 
 	c.setPartition(true, teacher.process, secondCore, thirdCore, secondRelay)
 	teacher.waitUntilPlaying()
 	c.RunFor(5 * time.Second)
-	knownbug.ExpectFailure(t, "K23", checkZero(max(39-viewer.countHeard(time.Second, teacher)[0], 0), "audio frames are missing"))
+	if err := checkZero(max(39-viewer.countHeard(time.Second, teacher)[0], 0), "audio frames are missing"); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestVideoGoesOnWhileTheRelaysReachNoSuccessorOfALiveCore(t *testing.T) {
@@ -81,7 +82,9 @@ func TestVideoGoesOnWhileTheRelaysReachNoSuccessorOfALiveCore(t *testing.T) {
 	c.RunFor(8 * time.Second)
 	shownCount := len(viewer.shown)
 	viewer.checkHears(teacher)
-	knownbug.ExpectFailure(t, "K23", checkZero(max(shownCount+10-len(viewer.shown), 0), "video frames are missing"))
+	if err := checkZero(max(shownCount+10-len(viewer.shown), 0), "video frames are missing"); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestSpeakerGoesOnWhileTheTeacherReachesNoSuccessorOfALiveCore(t *testing.T) {

@@ -11,7 +11,11 @@ import (
 
 // attestReplacement tells only node that the class has these cores.
 func (c *cluster) attestReplacement(node link.NodeID, cores link.Cores) {
-	attestation := wire.NewCoresAttestation(link.CoreChange{Generation: 1, Cores: cores})
+	c.attestChange(node, link.CoreChange{Generation: 1, Cores: cores})
+}
+
+func (c *cluster) attestChange(node link.NodeID, change link.CoreChange) {
+	attestation := wire.NewCoresAttestation(change)
 	raw := connectRaw(c.addClient(link.RoleNode, "", cleanLink), node)
 	raw.sendChunks(wire.AppendAttestation(nil, &attestation))
 	c.RunFor(time.Second)

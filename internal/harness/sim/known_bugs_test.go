@@ -41,8 +41,6 @@ func TestKnownMisses(t *testing.T) {
 	}{
 		{bugID: "K27", path: directory + "clock-step-with-a-dead-core.yaml", metric: "quiz_answer_errors"},
 		{bugID: "K27", path: directory + "next-quiz-before-recount.yaml", metric: "quiz_histogram_errors"},
-		{bugID: "K41", path: directory + "simultaneous-teacher-joins.yaml", metric: "lost_events"},
-		{bugID: "K41", path: directory + "earlier-device-joins-last.yaml", metric: "unconverged_stage"},
 		{bugID: "K48", path: directory + "board-after-lossy-reconnect.yaml", metric: "unconverged_board"},
 		{bugID: "K51", path: directory + "downloads-fill-deep-queue.yaml", metric: "path_recovery_violations"},
 		{bugID: "K51", path: directory + "relays-with-lossy-input.yaml", metric: "unconverged_audio"},

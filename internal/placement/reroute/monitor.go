@@ -47,6 +47,8 @@ type Monitor struct {
 	// otherwise undo each other's changes at once.
 	changedAt map[class.ID]timeline.Instant
 	sendAt    timeline.Instant
+	// changes holds what sendChanges last derived from each record.
+	changes map[class.ID]link.CoreChange
 }
 
 // NewMonitor returns a Monitor that uses directory, and sends changes on mesh.
@@ -191,13 +193,21 @@ func (m *Monitor) updateRecord(now timeline.Instant, changed floor.ClassRecord) 
 // sendChanges repeats every running class's change, for nodes that have restarted and for tickets from before it.
 func (m *Monitor) sendChanges() {
 	var message []byte
+	changes := make(map[class.ID]link.CoreChange, len(m.records))
 	for _, record := range m.records {
-		if record.Generation > 0 {
-			message = appendChange(message, link.CoreChange{
-				Class: record.Route.ID, Generation: record.Generation, Cores: record.Route.Cores,
-			})
+		change := m.changes[record.Route.ID]
+		for index, core := range change.Cores {
+			if core != record.Route.Cores[index] {
+				change.ReplacedCores[index] = core
+			}
+		}
+		change.Class, change.Generation, change.Cores = record.Route.ID, record.Generation, record.Route.Cores
+		changes[change.Class] = change
+		if change.Generation > 0 {
+			message = appendChange(message, change)
 		}
 	}
+	m.changes = changes
 	if len(message) == 0 {
 		return
 	}

@@ -3,8 +3,10 @@
 package reroute
 
 import (
+	"cmp"
 	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
@@ -26,7 +28,7 @@ func appendChange(message []byte, change link.CoreChange) []byte {
 		message = append(message, changesMarker)
 	}
 	message = codec.AppendUint(codec.AppendUint(message, change.Class), change.Generation)
-	for _, core := range change.Cores {
+	for _, core := range slices.Concat(change.Cores[:], change.ReplacedCores[:]) {
 		message = codec.AppendUint(message, core)
 	}
 	return message
@@ -51,8 +53,10 @@ func (t *Table) HandleMessage(now timeline.Instant, message []byte, applyChange 
 	maps.DeleteFunc(t.entries, func(_ class.ID, entry tableEntry) bool { return now.Sub(entry.heardAt) > entryLifetime })
 	for reader.Len() > 0 {
 		change := link.CoreChange{Class: class.ID(reader.ReadUint(math.MaxUint32)), Generation: uint32(reader.ReadUint(math.MaxUint32))}
-		for index := range change.Cores {
-			change.Cores[index] = link.NodeID(reader.ReadUint(math.MaxUint16))
+		for _, cores := range []*link.Cores{&change.Cores, &change.ReplacedCores} {
+			for index := range cores {
+				cores[index] = link.NodeID(reader.ReadUint(math.MaxUint16))
+			}
 		}
 		if reader.Err() == nil && t.addChange(now, change) {
 			applyChange(now, change)
@@ -68,6 +72,8 @@ func (t *Table) addChange(now timeline.Instant, change link.CoreChange) (isNew b
 	}
 	known := t.entries[change.Class]
 	if change.Generation >= known.Generation {
+		// A gateway that has restarted knows no replaced core.
+		change.ReplacedCores = cmp.Or(change.ReplacedCores, known.ReplacedCores)
 		t.entries[change.Class] = tableEntry{change, now}
 	}
 	return change.Generation > known.Generation
