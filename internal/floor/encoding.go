@@ -1,7 +1,6 @@
 package floor
 
 import (
-	"errors"
 	"fmt"
 	"math"
 
@@ -13,14 +12,14 @@ import (
 )
 
 // A message starts with messageMarker, its MessageKind and its Group. The marker doubles as the
-// protocol version.
+// protocol version. It changes with the rules, because a replica would apply an entry of later rules wrongly.
 const (
-	messageMarker     = 0xF3
+	messageMarker     = 0xF0 + byte(CurrentRules)
 	messageHeaderSize = 3
 )
 
 // ErrMessageHeader reports a message of another protocol or version.
-var ErrMessageHeader = errors.New("message does not start with the header of floor protocol version 3")
+var ErrMessageHeader = fmt.Errorf("message does not start with the header of floor protocol version %d", CurrentRules)
 
 // decodeMode accepts names that are not UTF-8, and lists as long as a snapshot's.
 var decodeMode = func() cbor.DecMode {
