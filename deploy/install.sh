@@ -9,15 +9,27 @@ fi
 deploy=$(dirname "$0")
 state=/var/lib/classroom
 
+# install_files DIRECTORY OWNER MODE FILE... renames a synced copy of each file into DIRECTORY. So a power failure
+# leaves the old or the new content, and running nodes keep their executable.
+install_files() {
+	directory=$1 owner=$2 mode=$3
+	shift 3
+	for source; do
+		install -D -o "$owner" -g "$owner" -m "$mode" "$source" "$directory/.classroom-install"
+		sync "$directory/.classroom-install"
+		mv -f "$directory/.classroom-install" "$directory/${source##*/}"
+	done
+	sync "$directory" "$(dirname "$directory")"
+}
+
 id classroom >/dev/null 2>&1 || useradd --system --user-group --home-dir $state --shell /usr/sbin/nologin classroom
-# install replaces the file, so running nodes keep their executable.
-install -D -m 755 -t /usr/local/bin "$deploy/../bin/classroom" "$deploy/../bin/classroom-bench"
+install_files /usr/local/bin root 755 "$deploy/../bin/classroom" "$deploy/../bin/classroom-bench"
 install -d -o classroom -g classroom -m 750 $state
 install -d -o classroom -g classroom -m 700 $state/secrets
-install -o classroom -g classroom -m 600 -t $state/secrets "$1"/secrets/*
-install -o classroom -g classroom -m 644 -t $state "$1/cluster.yaml"
-install -D -m 644 -t /etc/sysctl.d "$deploy/60-classroom.conf"
-install -D -m 644 -t /etc/systemd/system "$deploy/classroom@.service"
+install_files $state/secrets classroom 600 "$1"/secrets/*
+install_files $state classroom 644 "$1/cluster.yaml"
+install_files /etc/sysctl.d root 644 "$deploy/60-classroom.conf"
+install_files /etc/systemd/system root 644 "$deploy/classroom@.service"
 sysctl -q -p /etc/sysctl.d/60-classroom.conf || echo "warning: socket buffers stay small, so a busy relay drops packets" >&2
 if [ -d /run/systemd/system ]; then
 	systemctl daemon-reload
