@@ -30,8 +30,13 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	digests, err := clusterFile.LoadDigests()
+	if err != nil {
+		return err
+	}
 	getStatus := func(apiClient *api.Client) (api.ClusterStatus, error) { return apiClient.GetStatus(ctx) }
 	cluster, err := queryBestGateway(&c.configFlag, getStatus, countLeaderlessGroups)
+	reportStaleNodes(&cluster, digests)
 	cluster.Problems = append(cluster.Problems, findWebRTCProblems(ctx, clusterFile, &cluster)...)
 	if err == nil && c.JSON {
 		err = json.NewEncoder(os.Stdout).Encode(cluster)

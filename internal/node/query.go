@@ -185,9 +185,7 @@ func (p *process) fillReport(ctx context.Context, started role, query status.Que
 	report.HasFailedReload, report.Configuration = p.hasFailedReload.Load(), p.settings.Load().digest
 	report.TokenKeys, report.ExpiryUnixSeconds = p.settings.Load().tokenKeyDigest, p.getCluster().GetExpiryUnixSeconds(time.Now())
 	report.CredentialProblems = p.findCredentialProblems(time.Now())
-	if p.secrets.Tickets != nil {
-		report.TicketKeys = fmt.Sprintf("%x", p.secrets.Tickets.GetKeyIDs())
-	}
+	report.TicketKeys = p.secrets.GetTicketKeyDigest()
 	if started.inspect == nil {
 		return nil
 	}

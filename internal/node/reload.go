@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"net/netip"
 	"reflect"
 	"time"
@@ -53,15 +52,11 @@ func newSettings(cluster *config.Cluster, secrets *config.Secrets) *settings {
 	}
 	s.domains = s.topology.GetDomains()
 	s.gateways, s.floors = cluster.GetNodes(config.RoleGateway), cluster.GetNodes(config.RoleFloor)
-	digest := crc32.NewIEEE()
 	for index := range cluster.Nodes {
 		node := &cluster.Nodes[index]
 		s.nodes[node.ID] = node
-		fmt.Fprintln(digest, node.ID, node.Role, node.Region, node.Machine, node.Fingerprint, node.GetWorkerCount(), node.EgressMbps,
-			node.PublicURL, node.GetPublicMediaAddress())
 	}
-	fmt.Fprintln(digest, cluster.RetentionDays, cluster.Floor, cluster.Tokens)
-	s.digest, s.tokenKeyDigest = fmt.Sprintf("%08x", digest.Sum32()), secrets.GetTokenKeyDigest()
+	s.digest, s.tokenKeyDigest = cluster.GetDigest(), secrets.GetTokenKeyDigest()
 	s.revokedNodes = s.findRevokedNodes(nil, secrets.LastNodeID)
 	return s
 }

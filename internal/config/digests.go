@@ -1,0 +1,43 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+)
+
+// Digests identify the configuration that all nodes should share. Those of keys are empty without such keys.
+type Digests struct{ ClusterFile, TicketKeys, TokenKeys string }
+
+// GetDigest covers what all copies of the cluster file share.
+func (c *Cluster) GetDigest() string {
+	digest := crc32.NewIEEE()
+	for index := range c.Nodes {
+		node := &c.Nodes[index]
+		fmt.Fprintln(digest, node.ID, node.Role, node.Region, node.Machine, node.Fingerprint, node.GetWorkerCount(), node.EgressMbps,
+			node.PublicURL, node.GetPublicMediaAddress())
+	}
+	fmt.Fprintln(digest, c.RetentionDays, c.Floor, c.Tokens)
+	return fmt.Sprintf("%08x", digest.Sum32())
+}
+
+// GetTicketKeyDigest returns the IDs of the ticket keys, the sealing one first.
+func (s *Secrets) GetTicketKeyDigest() string {
+	if s.Tickets == nil {
+		return ""
+	}
+	return fmt.Sprintf("%x", s.Tickets.GetKeyIDs())
+}
+
+// LoadDigests returns what a gateway reports once it has loaded c and its secrets.
+func (c *Cluster) LoadDigests() (digests Digests, err error) {
+	var secrets Secrets
+	if secrets.Tickets, err = loadTicketSealer(c.getSecretPath(ticketKeyFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return digests, err
+	}
+	if secrets.TokenKeys, secrets.ForeignTokenKeys, err = c.loadTokenKeys(); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return digests, err
+	}
+	return Digests{c.GetDigest(), secrets.GetTicketKeyDigest(), secrets.GetTokenKeyDigest()}, nil
+}
