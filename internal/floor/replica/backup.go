@@ -10,6 +10,7 @@ import (
 	"os"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/fxamacker/cbor/v2"
@@ -28,7 +29,7 @@ const (
 var errStopped = errors.New("the node has stopped")
 
 // storedPair is one key of a store. A backup is a gzip stream of them in CBOR, in key order, so it has
-// the store's format version and gzip's checksum.
+// the store's format version and gzip's checksum and time.
 type storedPair struct {
 	Key   []byte `cbor:"1,keyasint"`
 	Value []byte `cbor:"2,keyasint"`
@@ -65,6 +66,7 @@ func writeBackup(output io.Writer, disk link.Disk) error {
 	if err != nil {
 		return err
 	}
+	compressor.ModTime = time.Now()
 	encoder := cbor.NewEncoder(compressor)
 	encodePair := func(key, value []byte) error { return encoder.Encode(storedPair{key, value}) }
 	if err := disk.Scan(nil, []byte{keyFile + 1}, encodePair); err != nil {
@@ -137,34 +139,6 @@ func RestoreBackups(ctx context.Context, config Config, dataDirectory string, ba
 		return errors.Join(err, os.RemoveAll(*path))
 	}
 	return err
-}
-
-// selectBackups returns the index of the backup with each group's most recent log. It does not read a single one, which may be a pipe.
-func selectBackups(backups []io.ReadSeeker) (map[floor.Group]int, error) {
-	sources, positions := make(map[floor.Group]int), make(map[floor.Group]logPosition)
-	for index := 0; len(backups) > 1 && index < len(backups); index++ {
-		var logs map[floor.Group]*storedLog
-		err := readBackup(backups[index], func(_ storedPair, loader *logLoader) error {
-			logs = loader.logs
-			return nil
-		})
-		if err == nil {
-			_, err = backups[index].Seek(0, io.SeekStart)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("read backup %d: %w", index+1, err)
-		}
-		for id, log := range logs {
-			last := logPosition{Term: log.snapshot.GetMetadata().GetTerm(), Index: log.snapshot.GetMetadata().GetIndex()}
-			if count := len(log.entries); count > 0 {
-				last = logPosition{Term: log.entries[count-1].GetTerm(), Index: log.entries[count-1].GetIndex()}
-			}
-			if comparePositions(last, positions[id]) > 0 {
-				sources[id], positions[id] = index, last
-			}
-		}
-	}
-	return sources, nil
 }
 
 // restoreGroups commits the header last, so that no node starts on the store of an interrupted restore.

@@ -2,7 +2,10 @@ package replica
 
 import (
 	"bytes"
+	"encoding/binary"
+	"errors"
 	"io"
+	"maps"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/harness/sim/kernel"
 	"zuhra.academy/classroom/internal/link"
 )
@@ -44,6 +48,45 @@ func TestRestoreTakesTheMostRecentBackup(t *testing.T) {
 	c.startNode(1)
 	_, err = gateway.runByName(gateway.LookupClass, "algebra")
 	requireSuccess(t, err)
+}
+
+// setBackupTime overwrites the MTIME field of the gzip header.
+func setBackupTime(backup []byte, unixSeconds int64) {
+	binary.LittleEndian.PutUint32(backup[4:], uint32(unixSeconds))
+}
+
+func TestRestoreRefusesBackupsWhoseLogsContradictTheirTimes(t *testing.T) {
+	c := newTestCluster(t, 1, 1, 0)
+	shorter := c.takeBackup(1)
+	_, err := c.addGateway(50).createClass("abandoned")
+	requireSuccess(t, err)
+	longer := c.takeBackup(1)
+	setBackupTime(longer, time.Now().Add(-time.Hour).Unix())
+	for _, backups := range [][][]byte{{longer, shorter}, {shorter, longer}} {
+		if _, err := restoreSingleReplica(2, backups...); err == nil || !strings.Contains(err.Error(), "pass only one of them") {
+			t.Errorf("error = %v, expected a refusal", err)
+		}
+	}
+	// Earlier releases wrote no time.
+	setBackupTime(longer, 0)
+	_, err = restoreSingleReplica(2, shorter, longer)
+	requireSuccess(t, err)
+}
+
+func TestRestoreTakesNoAbandonedBackupOfAnotherNode(t *testing.T) {
+	abandoned, current := newTestCluster(t, 1, 3, 0), newTestCluster(t, 1, 3, 0)
+	_, err := abandoned.addGateway(50).createClass("abandoned")
+	requireSuccess(t, err)
+	abandoned.kernel.RunFor(time.Second)
+	older, newer := abandoned.takeBackup(1), current.takeBackup(2)
+	setBackupTime(older, time.Now().Add(-time.Hour).Unix())
+	expected, err := restoreSingleReplica(2, newer)
+	requireSuccess(t, err)
+	var failure error
+	if actual, err := restoreSingleReplica(2, older, newer); err == nil && !maps.EqualFunc(actual.Pairs, expected.Pairs, bytes.Equal) {
+		failure = errors.New("the restore succeeds with the older backup")
+	}
+	knownbug.ExpectFailure(t, "K4", failure)
 }
 
 func TestRestoreRefusesAShardThatTheClusterLacks(t *testing.T) {

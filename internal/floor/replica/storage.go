@@ -73,7 +73,8 @@ type storage struct {
 
 // logLoader reads the pairs of the store of node self, which may be empty, in key order.
 type logLoader struct {
-	self link.NodeID
+	// owner is the node that the header names.
+	self, owner link.NodeID
 	// omitsParts keeps the memory of a reader that only checks or copies a store small.
 	omitsParts bool
 	// version is the format of the parts, and 0 until the header is read.
@@ -104,8 +105,8 @@ func (l *logLoader) loadHeader(key, value []byte) error {
 	if l.version < 1 || l.version > formatVersion {
 		return fmt.Errorf("format version %d is not one of the supported versions 1 to %d", l.version, formatVersion)
 	}
-	if owner := link.NodeID(binary.BigEndian.Uint16(value[2:])); owner != l.self && l.self != anyNode {
-		return fmt.Errorf("the data belongs to node %d, not to node %d", owner, l.self)
+	if l.owner = link.NodeID(binary.BigEndian.Uint16(value[2:])); l.owner != l.self && l.self != anyNode {
+		return fmt.Errorf("the data belongs to node %d, not to node %d", l.owner, l.self)
 	}
 	if len(value) >= 6 {
 		l.version = binary.BigEndian.Uint16(value[4:])
