@@ -28,3 +28,25 @@ func TestReplacedReplicaGetsAFreeDebugPort(t *testing.T) {
 		t.Errorf("the four nodes of m7 have the debug addresses %v", addresses)
 	}
 }
+
+func TestReplacedReplicaGetsADebugAddressOfItsNewMachine(t *testing.T) {
+	for _, test := range []struct{ debugIP, controlIP, expected string }{
+		{"10.0.0.3", "10.0.0.7", "10.0.0.7"},
+		{"10.0.0.3", "192.0.2.7", "127.0.0.1"},
+		{"10.0.0.3", "127.0.9.3", "10.0.0.3"},
+		{"127.0.0.1", "10.0.0.7", "127.0.0.1"},
+		{"0.0.0.0", "10.0.0.7", "0.0.0.0"},
+	} {
+		directory := t.TempDir()
+		path := filepath.Join(directory, config.FileName)
+		requireValue(runCommand(t, directory, "init m1,north,127.0.9.1 m2,south,127.0.9.2 m3,east,127.0.9.3"))
+		cluster := requireValue(config.Load(path))
+		requireValue(cluster.FindNode(config.RoleFloor, "floor-3")).DebugAddress = netip.MustParseAddrPort(test.debugIP + ":7950")
+		requireSuccess(t, cluster.Save(path))
+		requireValue(runCommand(t, directory, "replica replace floor-3 --machine m7 --address "+test.controlIP+":7900"))
+		actual := requireValue(requireValue(config.Load(path)).FindNode(config.RoleFloor, "floor-3")).DebugAddress
+		if actual.String() != test.expected+":7950" {
+			t.Errorf("%+v: debug_address = %s", test, actual)
+		}
+	}
+}

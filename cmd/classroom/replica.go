@@ -211,9 +211,10 @@ func (c *replaceCommand) Run() error {
 	if target.ControlListenAddress.IsValid() {
 		fields["control_listen_address"] = netip.AddrPortFrom(netip.IPv6Unspecified(), c.Address.Port()).String()
 	}
-	if address := findFreeDebugAddress(cluster, target, c.Machine, c.Address.Port()); address != target.DebugAddress {
+	port := findFreeDebugAddress(cluster, target, c.Machine, c.Address.Port()).Port()
+	if address := netip.AddrPortFrom(selectDebugIP(target, c.Address.Addr()), port); address != target.DebugAddress {
 		fields["debug_address"] = address.String()
-		fmt.Printf("On %s the port of debug_address %s is in use, so %s gets %s.\n", c.Machine, target.DebugAddress, target.Name, address)
+		fmt.Printf("On %s debug_address %s is not available, so %s gets %s.\n", c.Machine, target.DebugAddress, target.Name, address)
 	}
 	// A new fingerprint revokes the key that the old machine holds.
 	writeKeyFile, err := cluster.ReissueCertificate(target)
@@ -230,6 +231,19 @@ func (c *replaceCommand) Run() error {
 	fmt.Printf("Updated %s and the node's key. Export them to the machines, and send SIGHUP to every node. "+
 		"Then run `classroom floor %s` on %s.\n", c.Config, target.Name, c.Machine)
 	return nil
+}
+
+// selectDebugIP returns an IP that moved can bind on the machine with controlIP. The debug server has no authentication, so it
+// never moves to a public one.
+func selectDebugIP(moved *config.Node, controlIP netip.Addr) netip.Addr {
+	switch ip := moved.DebugAddress.Addr(); {
+	case !ip.IsValid() || ip.IsLoopback() || ip.IsUnspecified() || controlIP == moved.ControlAddress.Addr():
+		return ip
+	case controlIP.IsPrivate() && !moved.ControlListenAddress.IsValid():
+		return controlIP
+	default:
+		return netip.MustParseAddr("127.0.0.1")
+	}
 }
 
 // findFreeDebugAddress returns the debug address of moved with the first port, from its own, that no other node on machine binds.
