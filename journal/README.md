@@ -243,3 +243,9 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [An unanswered Open quiz was not shown as pending](unanswered-quiz-opening.md)
 - [The Go client's `Done` stayed open after the class](go-client-done-after-the-end.md)
 - [Without a quorum, a second teacher took over unasked](takeover-without-a-quorum.md)
+- [A floor node with an older program dropped quiz answers](floor-protocol-version.md)
+- [A power failure after an installation left empty files](installer-power-failure.md)
+- [`status` succeeded although no node had a change](status-against-the-cluster-directory.md)
+- [A restore took the backup of an abandoned upgrade](abandoned-backups.md)
+- [A replaced floor node kept the old machine's debug IP](replaced-debug-ip.md)
+- [Students do not rejoin after a key rotation and a rollback](rejoin-after-a-rotation.md)
