@@ -33,10 +33,12 @@ func (s *Secrets) GetTicketKeyDigest() string {
 // LoadDigests returns what a gateway reports once it has loaded c and its secrets.
 func (c *Cluster) LoadDigests() (digests Digests, err error) {
 	var secrets Secrets
-	if secrets.Tickets, err = loadTicketSealer(c.getSecretPath(ticketKeyFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	secrets.Tickets, err = loadTicketSealer(c.getSecretPath(ticketKeyFile))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return digests, err
 	}
-	if secrets.TokenKeys, secrets.ForeignTokenKeys, err = c.loadTokenKeys(); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	secrets.TokenKeys, secrets.ForeignTokenKeys, err = c.loadTokenKeys()
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return digests, err
 	}
 	return Digests{c.GetDigest(), secrets.GetTicketKeyDigest(), secrets.GetTokenKeyDigest()}, nil

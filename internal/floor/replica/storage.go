@@ -105,7 +105,8 @@ func (l *logLoader) loadHeader(key, value []byte) error {
 	if l.version < 1 || l.version > formatVersion {
 		return fmt.Errorf("format version %d is not one of the supported versions 1 to %d", l.version, formatVersion)
 	}
-	if l.owner = link.NodeID(binary.BigEndian.Uint16(value[2:])); l.owner != l.self && l.self != anyNode {
+	l.owner = link.NodeID(binary.BigEndian.Uint16(value[2:]))
+	if l.owner != l.self && l.self != anyNode {
 		return fmt.Errorf("the data belongs to node %d, not to node %d", l.owner, l.self)
 	}
 	if len(value) >= 6 {
