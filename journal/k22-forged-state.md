@@ -29,9 +29,13 @@ request now gives every page the background rate. A first version also dropped t
 Mutes and attestations kept their first signature, so restarted nodes refused the students' copies after a rotation, and a mute without a quorum was lost (simulated).
 A node now signs and sends them again with each renewal of a person's ticket. That costs up to five small chunks a minute.
 
-**Open.** Pages that the teacher has yet to load again are useless once the old key is retired. Signing the old pages anew without a transfer was not tried.
+Pages and events that the teacher had yet to load again were useless once the old key was retired. They are now signed with a key that derives from the ticket key, the class and its log epoch.
+During a rotation, a teacher's node attests both such keys, each encrypted with the other. A restarted core that has only the new ticket key gets that attestation from any client,
+and verifies the old signatures. A replacement in one step gives no node both keys, so it still voids them all. The attestation adds about 135 bytes to each person's renewal for the
+rest of that class, and each signature costs two more HMACs. It covers one rotation, so the teacher still loads the board again before the next `key add`.
+Signing each item anew by its digest was rejected: the board is mostly small events, whose digests are as large as they are.
 
 **Cost.** 8 bytes for each event toward the teacher, a snapshot a minute, and a SHA-256 of each page that a teacher loads. Signatures have 56 secret bits.
-Joiners wait for the upload of up to 16 MiB of strokes. After `key use`, the teacher needs as long as a joiner to get the board under the new key.
+Joiners wait for the upload of up to 16 MiB of strokes.
 
-**Tests.** `classtest/forged_state_test.go`, `TestJoinerGetsTheBoardFromTheTeacherOfAVeryLongSession`, `classtest/key_rotation_test.go`.
+**Tests.** `classtest/forged_state_test.go`, `TestJoinerGetsTheBoardFromTheTeacherOfAVeryLongSession`, `classtest/key_rotation_test.go`, `TestStateSignatureOutlivesOnlyARotation`.

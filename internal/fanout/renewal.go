@@ -15,6 +15,9 @@ const renewalSpread = 2 * time.Second
 // Renew queues fresh signatures, and a fresh ticket and relay list for a person who has not been dismissed.
 func (s *Server) Renew(subscriber *Subscriber) {
 	subscriber.Feed.RequestSnapshotRenewal()
+	if subscriber.Identity.Role == link.RoleTeacher {
+		subscriber.channel.attestStateKeys()
+	}
 	subscriber.channel.renewSignatures()
 	subscriber.Session.RepeatAttestations()
 	if s.Admission.Renew == nil || subscriber.isDismissed {

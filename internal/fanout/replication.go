@@ -26,11 +26,6 @@ func (s Signer) signMessage(message []byte) []uint64 {
 	return s.Sign(append(s.getPrefix(), message...))
 }
 
-// VerifyMessage reports whether a node has signed message for the class.
-func (s Signer) VerifyMessage(message []byte, signature uint64) bool {
-	return slices.Contains(s.signMessage(message), signature)
-}
-
 func (s Signer) signMutes(signed wire.SignedMutes) []uint64 {
 	signed.Signature = 0
 	return s.signMessage(wire.AppendMutes(nil, &signed))
@@ -65,7 +60,7 @@ func (c *Channel) ReplicateState(upstream *stream.Upstream, signer Signer) {
 
 // NewRestorer returns the Restorer for a teacher's connection.
 func (c *Channel) NewRestorer() *stream.Restorer {
-	return stream.NewRestorer(c.replication.upstream, c.replication.VerifyMessage)
+	return stream.NewRestorer(c.replication.upstream, c.verifyState)
 }
 
 // SignAttestation passes attestation to every parent and subscriber, if it is the newest of its kind.

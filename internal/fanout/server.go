@@ -116,7 +116,7 @@ func (s *Server) AddSubscriber(now timeline.Instant, conn link.ConnID, identity 
 	subscriber.Feed = feed.NewFeed(mode, channel.Buffer, &subscriber.Session)
 	if identity.Role == link.RoleTeacher {
 		subscriber.TeacherMutes = &class.Mutes{}
-		subscriber.Feed.Sign = func(message []byte) uint64 { return channel.replication.signMessage(message)[0] }
+		subscriber.Feed.Sign = channel.signState
 	}
 	if subscriber.isImmediate() {
 		channel.immediate = append(channel.immediate, subscriber)

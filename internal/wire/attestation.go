@@ -30,6 +30,8 @@ const (
 	AttestationTeacherEpoch
 	// AttestationReplacedCore states that a replaced core has the teacher. Its version is its expiry.
 	AttestationReplacedCore
+	// AttestationStateKeys has the two keys that sign a teacher's state during a rotation, each encrypted with the other.
+	AttestationStateKeys
 	AttestationKindCount
 )
 

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
@@ -17,7 +16,7 @@ func installSigningKeys(t *testing.T) *[]uint64 {
 	t.Cleanup(func() { floorConfig.Sign = signMessage })
 	floorConfig.Sign = func(message []byte) (signatures []uint64) {
 		for _, keyID := range keyIDs {
-			signatures = append(signatures, keyID<<56|signMessage(message)[0])
+			signatures = append(signatures, keyID<<56|signMessage(append([]byte{byte(keyID)}, message...))[0])
 		}
 		return signatures
 	}
@@ -131,8 +130,7 @@ func TestTeacherRestoresTheClassAfterAKeyRotation(t *testing.T) {
 			if strokeCount > 30 {
 				// The teacher has not loaded that board under the new key yet.
 				c.RunFor(20 * time.Second)
-				knownbug.ExpectFailure(t, "K22", checkZero(joiner.readStatus().MissingPageCount, "pages are missing"))
-				return
+				joiner.failIf(joiner.readStatus().MissingPageCount > 0, "lacks pages", joiner.readStatus())
 			}
 			joiner.failIf(!joiner.hasStateOf(teacher), "the board differs from the teacher's", joiner.state.Index)
 		})
