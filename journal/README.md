@@ -106,6 +106,11 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [K47: uploads and downloads hung over HTTPS, and a slow upload failed](k47-http-limits.md)
 - [K8: the page showed a mute as applied that no core had](k8-mute-in-the-page.md)
 - [A returned student's hand expired just after its read](hand-expires-after-its-read.md)
+- [A new session took an uploaded page for a free one](page-count-before-takeover.md)
+- [Start class overtook a page turn after a reload](start-overtakes-queued-turn.md)
+- [A tab with another class kept the stamping state from being saved](epoch-store-of-another-tab.md)
+- [End class overtook a pending action](end-overtakes-actions.md)
+- [A gateway without the sign-in's keys was healthy](health-without-keys.md)
 - [K37: with a reused name, a link led to the wrong class](k37-reused-class-name.md)
 - [K38: pages dropped actions silently, or claimed what did not happen](k38-pages-say-what-happened.md)
 - [K43: the teacher's page hung if the class ended while it reconnected](k43-end-in-the-page.md)

@@ -40,7 +40,7 @@ var (
 var _ = []any{
 	reserveInput, setClass, setRole, setPerson, addRelay, start, advance, handleOpen, handleDatagram, handleClose,
 	setBoardOperation, addPoint, submit, accept, setMuted, resumeMute, publishAudio, publishVideo, setVideoPreference, emitStatus,
-	closeParticipant, handleTicketStatus,
+	closeParticipant, handleTicketStatus, announceStart,
 }
 
 // main is not called in a reactor module.
@@ -191,6 +191,9 @@ func submit(now float64, offset, afterHand uint32, session uint64, lowersWhenAbs
 
 //go:wasmexport accept
 func accept(now float64) { machine.Accept(timeline.Instant(now)) }
+
+//go:wasmexport announceStart
+func announceStart() { machine.AnnounceStart() }
 
 // setMuted mutes or unmutes a speaker, or calls setError and returns false.
 //

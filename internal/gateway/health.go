@@ -20,12 +20,16 @@ func (h unreadyHealth) writeReply(w http.ResponseWriter) {
 	_ = json.NewEncoder(w).Encode(h)
 }
 
-// checkHealth fails while the gateway admits nobody, so that a load balancer selects another.
+// checkHealth fails while the gateway cannot admit people, so that a load balancer selects another.
 func (g *Gateway) checkHealth(context.Context, *http.Request) (any, error) {
-	if g.IsReady() {
+	var problem string
+	switch {
+	case !g.IsReady():
+		problem = "the gateway has not read the class directory since its start, and admits nobody"
+	case g.config.Tokens.LacksKeySet():
+		problem = "the gateway has fetched no key from jwks_url, and admits nobody with the sign-in's tokens"
+	default:
 		return g.getHealth(), nil
 	}
-	return unreadyHealth{g.getHealth(), api.Error{
-		Code: api.CodeUnavailable, Message: "the gateway has not read the class directory since its start, and admits nobody",
-	}}, nil
+	return unreadyHealth{g.getHealth(), api.Error{Code: api.CodeUnavailable, Message: problem}}, nil
 }

@@ -2,12 +2,14 @@ package gateway
 
 import (
 	"encoding/json"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"slices"
 	"testing"
 
 	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/auth"
 )
 
 func TestHealthFailsWhileTheGatewayAdmitsNobody(t *testing.T) {
@@ -28,4 +30,9 @@ func TestHealthFailsWhileTheGatewayAdmitsNobody(t *testing.T) {
 	requireStatus(http.StatusServiceUnavailable)
 	restarted.classes.readDirectory(t.Context())
 	requireStatus(http.StatusOK)
+
+	signIn := httptest.NewServer(http.NotFoundHandler())
+	defer signIn.Close()
+	gatewayConfig.Tokens.SetProvider(t.Context(), auth.Provider{KeySetURL: signIn.URL}, slog.New(slog.DiscardHandler))
+	requireStatus(http.StatusServiceUnavailable)
 }

@@ -52,8 +52,10 @@ type evidence struct {
 	exclusionAt timeline.Instant
 	// unackedSince is when the first frame was published after which no core has acknowledged anything, or 0.
 	unackedSince timeline.Instant
-	// hasRequestedStart is set once this session has submitted class.RequestStart.
+	// hasRequestedStart is set once this session has submitted or announced class.RequestStart.
 	hasRequestedStart bool
+	// isStartDeferred is set from AnnounceStart until that request is submitted.
+	isStartDeferred bool
 }
 
 func (e *evidence) recordHeartbeat(now timeline.Instant, heartbeat *wire.Heartbeat) {
@@ -119,6 +121,12 @@ func (p *Participant) needsStart() bool {
 		p.upstream.Attestations.GetStart().Kind < required
 }
 
+// AnnounceStart lets the teacher be heard without a quorum, while the caller holds back class.RequestStart behind changes of the board.
+func (p *Participant) AnnounceStart() {
+	p.networkDueAt = 0
+	p.evidence.hasRequestedStart, p.evidence.isStartDeferred = true, true
+}
+
 // attestStart lets the teacher's next session be heard even if no running node has the class's events. Without those or a
 // quorum, the teacher's own request stands for the event, because audio never waits for floor control.
 func (p *Participant) attestStart(now timeline.Instant) {
@@ -135,7 +143,7 @@ func (p *Participant) attestStart(now timeline.Instant) {
 	mayReplace := own == start.Session || own > start.Session && start.Kind != wire.StartAfterBoardChange
 	if e.lifecycle.HasStarted || e.hasRequestedStart && lacksQuorum && mayReplace {
 		start.Kind, start.Session = wire.StartUnconditional, own
-		if !e.lifecycle.HasStarted && p.outbox.HasBoardChangeBeforeStart() {
+		if !e.lifecycle.HasStarted && (e.isStartDeferred || p.outbox.HasBoardChangeBeforeStart()) {
 			start.Kind = wire.StartAfterBoardChange
 		}
 	}

@@ -177,7 +177,9 @@ func (p *Participant) Submit(now timeline.Instant, request class.Request) (seque
 	p.networkDueAt = 0
 	if sequence, err = p.questions.addRequest(now, &p.outbox, request); err == nil {
 		p.hand.handleRequest(request.Kind, sequence)
-		p.evidence.hasRequestedStart = p.evidence.hasRequestedStart || request.Kind == class.RequestStart
+		if request.Kind == class.RequestStart {
+			p.evidence.hasRequestedStart, p.evidence.isStartDeferred = true, false
+		}
 	}
 	return sequence, err
 }

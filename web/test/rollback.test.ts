@@ -19,7 +19,8 @@ test("pages follow a rollback", browserTestOptions, async (t) => {
     await teacher.joinClass();
     const readSavedState = () =>
       teacher.page.evaluate(async () => {
-        const handle = await (await navigator.storage.getDirectory()).getFileHandle("classroom-epoch");
+        const directory = await navigator.storage.getDirectory();
+        const handle = await directory.getFileHandle((await directory.keys().next()).value as string);
         return [...new Uint8Array(await (await handle.getFile()).arrayBuffer())];
       });
     let state: number[] = [];

@@ -201,6 +201,11 @@ export class Session {
     this.#postCommand({ type: "accept" });
   }
 
+  /** Lets the teacher be heard without a quorum, while the caller holds back "startClass" behind changes of the board. */
+  announceStart(): void {
+    this.#postCommand({ type: "announceStart" });
+  }
+
   /**
    * Sets the microphone, which is published while the phase is "onStage". The caller owns `track`, and
    * mutes it by clearing its `enabled`. `openMicrophone` returns one with echo cancellation.

@@ -57,6 +57,10 @@ export class ActionLog {
     });
   }
 
+  hasPendingActions(): boolean {
+    return this.#pendingDescriptions.size > 0;
+  }
+
   /** Shows the progress of a request, and resolves with whether it was accepted. */
   async showRequest(description: string, answerPromise: Promise<Answer>): Promise<boolean> {
     const setState = this.addEntry(description);

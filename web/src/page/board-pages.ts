@@ -21,6 +21,7 @@ export class BoardPages {
   readonly #previousButton = createIconButton("previous", getString("board.previous"), () => this.turnPage(-1));
   readonly #nextButton = createIconButton("next", getString("board.next"), () => this.turnPage(1));
   readonly #numberInput = createElement("input", { id: "page-number", type: "number", min: "1", placeholder: "#" });
+  readonly #addButton = createIconButton("plus", getString("board.new"), () => this.#addPage());
   readonly #deleteButton = createIconButton("minus", getString("board.delete"), () => this.#deletePage());
   #pageCount = 1;
   #deletedPages: number[] = [];
@@ -35,6 +36,8 @@ export class BoardPages {
   #unconfirmedEnd = 0;
   #hasShownSlide = false;
   #hasStarted = false;
+  /** Until this is set, the page after `#pageCount` can hold a slide that an earlier session has uploaded. */
+  #hasTakenOver = false;
 
   constructor(changes: BoardChanges, storage: ClassStorage) {
     this.#storage = storage;
@@ -49,13 +52,12 @@ export class BoardPages {
       const pages = this.#listPages();
       this.showPage(pages[Math.min(Math.max(number, 1), pages.length) - 1] as number);
     };
-    const addButton = createIconButton("plus", getString("board.new"), () => this.#addPage());
     this.controls = [
       this.#previousButton,
       this.#label,
       this.#nextButton,
       this.#numberInput,
-      addButton,
+      this.#addButton,
       this.#deleteButton,
     ];
     changes.handleChange = () => this.#render();
@@ -71,6 +73,10 @@ export class BoardPages {
     if (event.type === "lifecycle") {
       this.#hasStarted = event.state === "live" || event.state === "away";
       this.#recordShownPage();
+    }
+    if (event.type === "status" && event.hasTakenOver !== this.#hasTakenOver) {
+      this.#hasTakenOver = event.hasTakenOver;
+      this.#render();
     }
     if (event.type !== "board") return;
     this.shownPage = event.page;
@@ -98,7 +104,7 @@ export class BoardPages {
 
   /** An earlier page's requests can add pages until its session is closed. */
   isPageCountKnown(): boolean {
-    return this.hasBoard && !this.#changes.queue.isRecovering();
+    return this.hasBoard && this.#hasTakenOver && !this.#changes.queue.isRecovering();
   }
 
   /** Returns the first of `count` pages after all others, so the class sees none of them. "New page" skips them. */
@@ -187,7 +193,8 @@ export class BoardPages {
     this.#nextButton.disabled = page === count;
     // A slide that is uploaded to a deleted page would never be shown.
     const awaitsSlide = this.page >= Math.max(this.#reservedStart, this.#filledEnd) && this.page < this.#reservedEnd;
-    this.#deleteButton.disabled = count === 1 || awaitsSlide || this.page !== this.shownPage;
+    this.#addButton.disabled = !this.#hasTakenOver;
+    this.#deleteButton.disabled = !this.#hasTakenOver || count === 1 || awaitsSlide || this.page !== this.shownPage;
     this.handleChange();
   }
 }

@@ -88,6 +88,13 @@ export class BoardQueue {
     return this.entries.filter(({ index }) => index === undefined);
   }
 
+  /** Returns whether a request could overtake an operation that hides something from the class. */
+  hasUnsentChange(): boolean {
+    return this.listUnsavedEntries().some(
+      ({ operation, sequence }) => operation.kind !== "draw" && (sequence === undefined || this.isRecovering()),
+    );
+  }
+
   addOperation(operation: BoardOperation, undoEffect?: UndoEffect): void {
     this.entries = [
       ...this.entries,

@@ -1,6 +1,6 @@
 /** The teacher's screen. */
 
-import { endClass, getSupport, type Session, type SessionEvent, type Status } from "../lib";
+import { type Answer, endClass, getSupport, type Session, type SessionEvent, type Status } from "../lib";
 import { deferActivation, runBusy } from "./activation";
 import { BoardEditor } from "./board-editor";
 import type { CaptureDevices } from "./capture";
@@ -36,6 +36,8 @@ export class TeacherControls implements RoleControls {
   readonly #endButton = createButton("danger", getString("end.button"), () => this.#endClass());
   /** Ends the wait of End class for unsaved changes, with whether to go on. */
   #resolveSaving: ((isEnding: boolean) => void) | undefined;
+  /** Ends the wait of Start class for unsent changes. */
+  #resolveSending: (() => void) | undefined;
 
   constructor(link: Link, session: Session, room: Room, devices: CaptureDevices, storage: ClassStorage) {
     this.#link = link;
@@ -66,6 +68,7 @@ export class TeacherControls implements RoleControls {
     this.#upload.handleEvent(event);
     if (event.type === "status") this.#showAudience(event);
     if (event.type === "status" && !this.hasUnsavedChanges()) this.#resolveSaving?.(true);
+    if (event.type === "status" && !this.#editor.changes.queue.hasUnsentChange()) this.#resolveSending?.();
     if (event.type === "lifecycle" && event.needsStart === this.#startButton.hidden) {
       this.#startButton.hidden = !event.needsStart;
       this.#endButton.hidden = event.needsStart;
@@ -84,7 +87,12 @@ export class TeacherControls implements RoleControls {
 
   hasUnsavedChanges(): boolean {
     const { changes, pendingRemovalCount } = this.#editor;
-    return changes.queue.listUnsavedEntries().length > 0 || pendingRemovalCount > 0 || this.#upload.isUploading();
+    return (
+      changes.queue.listUnsavedEntries().length > 0 ||
+      pendingRemovalCount > 0 ||
+      this.#upload.isUploading() ||
+      this.#moderation.log.hasPendingActions()
+    );
   }
 
   close(): void {
@@ -110,9 +118,18 @@ export class TeacherControls implements RoleControls {
   async #startClass(): Promise<void> {
     const label = getString("start.button");
     if (!(await confirmAction(getString("start.title"), getString("start.hint"), label, "primary"))) return;
-    await runBusy(this.#startButton, () =>
-      this.#moderation.log.trackRequest(label, this.#session.submitRequest({ kind: "startClass" })),
-    );
+    await runBusy(this.#startButton, () => this.#moderation.log.trackRequest(label, this.#submitStart()));
+  }
+
+  /** The start reveals the board, so it follows the changes that the queue still holds. */
+  async #submitStart(): Promise<Answer> {
+    if (this.#editor.changes.queue.hasUnsentChange()) {
+      this.#session.announceStart();
+      await new Promise<void>((resolve) => {
+        this.#resolveSending = resolve;
+      });
+    }
+    return this.#session.submitRequest({ kind: "startClass" });
   }
 
   async #endClass(): Promise<void> {

@@ -100,6 +100,7 @@ export type Command =
   | { type: "submit"; callId: number; request: FloorRequest }
   | { type: "handleTicketStatus"; isAccepted: boolean; hasNewAddress: boolean; revokedNodes: number[] }
   | { type: "accept" }
+  | { type: "announceStart" }
   | { type: "setMuted"; user: string; isMuted: boolean }
   | { type: "resumeMutes"; mutes: PendingMute[] }
   | { type: "setMicrophoneOn"; isOn: boolean }

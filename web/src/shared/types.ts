@@ -142,6 +142,8 @@ export interface Status {
   hasQuorum: boolean;
   /** Whether the class has this student as a speaker. In the phase "invited", `acceptInvitation` then continues an earlier session's turn. */
   hasGrant: boolean;
+  /** Whether the applied events make this session the teacher's. The board then has every change of earlier sessions. */
+  hasTakenOver: boolean;
   /** The size of the audience and the number in it that hears on time. Only the teacher gets them. */
   viewerCount: number;
   onTimeCount: number;

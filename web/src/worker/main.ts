@@ -148,6 +148,9 @@ function executeCommand(command: Command): void {
     case "accept":
       participant.accept();
       break;
+    case "announceStart":
+      participant.announceStart();
+      break;
     case "setMuted":
       try {
         participant.setMuted(command.user, command.isMuted);

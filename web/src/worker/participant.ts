@@ -81,6 +81,7 @@ interface Exports {
     ...kindAndUser: [...Span, ...Span]
   ): number;
   accept(now: number): void;
+  announceStart(): void;
   setMuted(now: number, isMuted: boolean, ...user: Span): number;
   resumeMute(
     slot: number,
@@ -142,7 +143,7 @@ export class Participant {
     const getBuffer = () => this.#exports.memory.buffer;
     const copyBytes = (pointer: number, size: number) => getBuffer().slice(pointer, pointer + size);
     const readText = (pointer: number, size: number) => decoder.decode(new Uint8Array(getBuffer(), pointer, size));
-    const epochStore = new EpochStore();
+    const epochStore = new EpochStore(config.classId);
     const instance = new WebAssembly.Instance(module, {
       wasi_snapshot_preview1: createWasiImports(getBuffer),
       classroom: {
@@ -233,6 +234,10 @@ export class Participant {
     const sequence = this.#exports.submit(getNow(), offset, after, session, lowersWhenAbsent, ...kindAndUser);
     if (sequence === 0) throw new InvalidRequestError(this.#lastError);
     return sequence;
+  }
+
+  announceStart(): void {
+    this.#exports.announceStart();
   }
 
   accept(): void {

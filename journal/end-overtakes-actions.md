@@ -1,0 +1,13 @@
+# End class overtook a pending action
+
+**Found by** an independent, model-run test of the pages in Chromium.
+
+**Symptom.** With the media path down, the teacher discarded a quiz and ended the class. The quiz was scored, without a warning.
+
+**Cause.** End class goes over HTTP, and waited only for the board and slides.
+
+**Fix.** It also waits for the pending actions that a reload would report. Leave warns of them.
+
+**Cost.** None.
+
+**Test.** `web/test/reload-without-quorum.test.ts`.

@@ -1,0 +1,13 @@
+# Start class overtook a page turn after a reload
+
+**Found by** an independent, model-run test of the pages in Chromium.
+
+**Symptom.** Without a quorum, the teacher reloaded, turned away from a solution and started the class. When the quorum returned, students saw the solution for 0.8 s.
+
+**Cause.** The page holds changes of the board until it has closed the earlier session, and sent the start at once.
+
+**Fix.** The start waits behind those changes. Meanwhile `AnnounceStart` lets the teacher be heard, as after a start behind any unanswered change. Only waiting would have made the audio need a quorum.
+
+**Cost.** Such a start is committed up to 250 ms after those changes are sent.
+
+**Test.** `web/test/reload-without-quorum.test.ts`.
