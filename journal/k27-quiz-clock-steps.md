@@ -28,8 +28,11 @@ sees the only core's step.
 **The new stamp.** The core still had the first stamp, but the teacher's claim overtook its periodic report. A claim now carries the stamps that are not final
 (`TestTeachersRejoinKeepsTheCloseThatStudentsSaw`, and those seeds in `TestTeachersRejoinAdmitsNoLateQuizAnswer`).
 
-If no core with that stamp reaches floor control, the log is the same whether or not anyone saw the quiz, and an earlier close would shorten an unseen one.
-So it is still stamped again (`TestQuizKeepsItsCloseAlthoughTheCoresLoseItsStamp` is expected to fail). But `EventQuizExtend` now gives every client that close;
+A core that restarts without a quorum recovers the quiz from a relay, and serves it to all. In format 7 its claim carries that close
+(`TestQuizKeepsItsCloseAlthoughTheCoresLoseItsStamp`).
+
+If no core with that stamp or close reaches floor control, the log is the same whether or not anyone saw the quiz, and an earlier close would shorten an unseen one.
+So it is still stamped again (`TestQuizKeepsItsCloseAlthoughNoCoreRecoversIt` is expected to fail). But `EventQuizExtend` now gives every client that close;
 before, only those who reloaded had it (`TestClientWithAnEarlierStampLearnsTheFinalClose`).
 
 **The step without a student.** In format 6 the log's clock is a second witness. A jump of over 2 s is a step if the quiz has lasted that much longer in class time than

@@ -88,6 +88,9 @@ func (h *hostedClass) HandleStampingState(now timeline.Instant, sender *link.Ide
 
 func (h *hostedClass) sendClaim(now timeline.Instant, claim floor.EpochClaim) {
 	claim.Class, claim.Time = h.route.ID, h.upstream.Clock.GetClassTime(now)
+	if quiz := &h.channel.GetState(now).Prompts.Quiz; quiz.Phase == class.QuizOpen && quiz.ID > h.stamping.Head.FinalIndex {
+		claim.QuizID, claim.QuizClosesAt = quiz.ID, quiz.ClosesAt
+	}
 	h.core.floor.SendClaim(now, claim)
 }
 

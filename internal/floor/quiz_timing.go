@@ -183,11 +183,14 @@ func (c *classState) isJumpMissingFromLog(timing *CommandTiming) bool {
 		(excess-timing.Jump.To.Sub(timing.Jump.From)).Abs() <= maxEntryTimeError
 }
 
-// announceQuizClose precedes an epoch with stamp. A client that has applied the opening with an earlier stamp would keep an earlier close.
-func (c *classState) announceQuizClose(stamp timeline.ClassTime, output Output) {
+// announceQuizClose precedes claim's epoch. A client that has applied the opening with an earlier stamp would keep an earlier close.
+func (c *classState) announceQuizClose(claim *EpochClaim, output Output) {
 	quiz := &c.head.Prompts.Quiz
 	if c.shard.conditions.HasRules(RulesOfFormat6) && quiz.Phase == class.QuizOpen && c.isQuizTimeUnknown(quiz.ID) {
-		closesAt := min(max(stamp, c.final.Stamp).Add(quiz.Quiz.Duration), class.MaxStamp)
+		closesAt := min(max(claim.Time, c.final.Stamp).Add(quiz.Quiz.Duration), class.MaxStamp)
+		if c.shard.conditions.HasRules(RulesOfFormat7) && claim.QuizID == quiz.ID && claim.QuizClosesAt > 0 {
+			closesAt = min(closesAt, claim.QuizClosesAt)
+		}
 		c.appendEvent(class.Event{Kind: class.EventQuizExtend, ClosesAt: closesAt}, nil, output)
 	}
 }

@@ -30,6 +30,10 @@ type EpochClaim struct {
 	Wait time.Duration `cbor:"80,keyasint,omitempty"`
 	// IsScheduled stands for the class.RequestSchedule that an interrupted creation has not sent.
 	IsScheduled bool `cbor:"110,keyasint,omitempty"`
+	// QuizID is a quiz that the core serves with QuizClosesAt, although its opening has no final stamp. A restarted core recovers
+	// that close from a relay, but not the stamp.
+	QuizID       class.EventIndex   `cbor:"120,keyasint,omitempty"`
+	QuizClosesAt timeline.ClassTime `cbor:"121,keyasint,omitempty"`
 }
 
 // StampReport is the stamp that the holder of Epoch has given to the events through Index. A batch has a class's reports in
@@ -112,7 +116,7 @@ func (c *classState) openEpoch(claim *EpochClaim, output Output) {
 		if claim.IsScheduled {
 			c.scheduleStart(output)
 		}
-		c.announceQuizClose(claim.Time, output)
+		c.announceQuizClose(claim, output)
 		event := class.Event{Kind: class.EventEpoch, Holder: claim.Holder, FinalIndex: c.final.Index, User: claim.User, Name: claim.Name}
 		c.appendEvent(event, nil, output)
 	}

@@ -149,7 +149,7 @@ func (a *audit) markTapsOnTheOldClock(quiz *class.QuizState, closesAt timeline.C
 	for index := range a.QuizCalls {
 		call := &a.QuizCalls[index]
 		if call.Quiz == quiz.ID && call.oldClosesAt == 0 && (call.Position < closesAt.Add(-quiz.Quiz.Duration) || call.Sent > overAt) {
-			call.oldClosesAt = quiz.ClosesAt
+			call.oldClosesAt = min(quiz.ClosesAt, closesAt)
 		}
 	}
 }

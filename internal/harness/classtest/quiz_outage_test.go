@@ -48,10 +48,11 @@ func openQuizWithoutFinalStamp(t *testing.T) (*cluster, *person) {
 	return c, student
 }
 
-func checkCloseAfterRejoin(t *testing.T, restartedCores ...link.NodeID) error {
+func checkCloseAfterRejoin(t *testing.T, hasQuorumAtRestart bool, restartedCores ...link.NodeID) error {
 	c, student := openQuizWithoutFinalStamp(t)
 	expected := student.state.Prompts.Quiz.ClosesAt
 	c.restartNodes(restartedCores...)
+	c.setFloorCutOff(!hasQuorumAtRestart)
 	c.join(link.RoleTeacher, "teacher", cleanLink)
 	c.RunFor(3 * time.Second)
 	c.setFloorCutOff(false)
@@ -63,11 +64,17 @@ func checkCloseAfterRejoin(t *testing.T, restartedCores ...link.NodeID) error {
 }
 
 func TestTeachersRejoinKeepsTheCloseThatStudentsSaw(t *testing.T) {
-	if err := checkCloseAfterRejoin(t); err != nil {
+	if err := checkCloseAfterRejoin(t, false); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestQuizKeepsItsCloseAlthoughTheCoresLoseItsStamp(t *testing.T) {
-	knownbug.ExpectFailure(t, "K27", checkCloseAfterRejoin(t, firstCore, secondCore))
+	if err := checkCloseAfterRejoin(t, false, firstCore, secondCore); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestQuizKeepsItsCloseAlthoughNoCoreRecoversIt(t *testing.T) {
+	knownbug.ExpectFailure(t, "K27", checkCloseAfterRejoin(t, true, firstCore, secondCore))
 }
