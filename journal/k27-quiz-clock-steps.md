@@ -44,8 +44,11 @@ between its entries (`TestQuizWithoutStudentsKeepsItsDurationThroughAStepOfItsOn
 early and refused timely answers. In the first, the other cores were drained or paused. In the second, all nodes stepped together.
 
 **Fix.** In format 7 a quiz sums the intervals between the log's entries. If a core has skipped time, and the quiz is over 2 s older in class time than in the
-log, the close is postponed by the difference. A jump that floor control and every core share is a step too. It may have been a pause of all of them, but then
-the class stood still, and the time is also due. The simulator's floor nodes had no wall clock, and now get one if a scenario has a quiz and a forward step.
+log, the close is postponed by the difference. A jump that floor control and every core share is a step too, if it passes the close.
+A pause of all of them would also refuse timely answers. The simulator's floor nodes had no wall clock, and now get one if a scenario has a quiz and a forward step.
+
+**Failed attempt.** Extending for every shared jump made a quiz of 10 s last 14 s after a pause of the whole cluster, which an independent, model-run
+test of pauses refuses (`TestPauseOfAllNodesThatEndsBeforeTheCloseExtendsNoQuiz`). So a shared step that ends before the close still shortens the quiz.
 
 **Still open.** In seed 64101370 the floor nodes step with two cores while the third is cut off. A majority of the cores cannot decide, because the log is the
 same if two machines were paused while the third ran the quiz to its end. `TestKnownMisses/K27` has that case.

@@ -34,11 +34,12 @@ func (c *classState) advanceQuizLogClock(previousUnixSeconds uint32) {
 	}
 }
 
-// recordJump reports whether floor control and every core have skipped the jump of command. Their clocks have stepped together, or
-// they were paused together. The class has stood still in either case.
-func (l *quizLogClock) recordJump(command *Command) (isSharedByAll bool) {
+// recordJump reports whether floor control and every core have jumped past closesAt, as in command. Their clocks have stepped
+// together, or they were paused together. Timely answers would be refused in either case.
+func (l *quizLogClock) recordJump(command *Command, closesAt timeline.ClassTime) (isSharedByAll bool) {
 	jump := command.Timing.Jump.To.Sub(command.Timing.Jump.From)
-	if l == nil || jump <= maxEntryTimeError || (jump-time.Duration(l.OutageSeconds)*time.Second).Abs() > maxEntryTimeError {
+	if l == nil || jump <= maxEntryTimeError || command.Timing.Jump.To < closesAt ||
+		(jump-time.Duration(l.OutageSeconds)*time.Second).Abs() > maxEntryTimeError {
 		return false
 	}
 	l.JumpedRanks |= 1 << command.Timing.Rank

@@ -162,7 +162,8 @@ func (c *classState) recordObservedStep(step *ClockStep) {
 // listSteps returns a core's steps, and its jump if another node or the log's clock shows that to be a step.
 func (c *classState) listSteps(command *Command) []ClockStep {
 	timing, logClock := &command.Timing, c.quizzes[len(c.quizzes)-1].Timing.LogClock
-	if timing.Jump == nil || !logClock.recordJump(command) && !c.isJumpObserved(timing.Jump) && !c.isJumpMissingFromLog(timing) {
+	if timing.Jump == nil ||
+		!logClock.recordJump(command, c.final.Prompts.Quiz.ClosesAt) && !c.isJumpObserved(timing.Jump) && !c.isJumpMissingFromLog(timing) {
 		return timing.Steps
 	}
 	return append(slices.Clip(timing.Steps), *timing.Jump)

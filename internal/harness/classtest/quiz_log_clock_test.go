@@ -53,3 +53,18 @@ func TestQuizKeepsItsDurationThroughTwoStepsThatNoNodeConfirms(t *testing.T) {
 	c.RunFor(4 * time.Second)
 	teacher.failIf(teacher.state.Prompts.Quiz.Phase == class.QuizOpen, "a quiz of 20 s is open after 23 s", teacher.state.Prompts)
 }
+
+func TestPauseOfAllNodesThatEndsBeforeTheCloseExtendsNoQuiz(t *testing.T) {
+	c, teacher := startClass(t, withWallClock)
+	teacher.openQuiz(10 * time.Second)
+	nodes := []link.NodeID{floorNode, firstCore, secondCore}
+	for _, node := range nodes {
+		c.processes[node].Pause()
+	}
+	c.RunFor(5 * time.Second)
+	for _, node := range nodes {
+		c.processes[node].Resume()
+	}
+	c.RunFor(6 * time.Second)
+	teacher.failIf(teacher.state.Prompts.Quiz.Phase == class.QuizOpen, "a quiz of 10 s is open after 11 s", teacher.state.Prompts)
+}
