@@ -24,6 +24,31 @@ and are [rightly refused](hand-backlog.md).
 |---|---|
 | Granted by the targets | Any fault explains an epoch. Restamped events. The converged delay of 650 ms. Insufficient rows. A cold cohort is owed only audio. Pooled final video |
 | The strict form would fail a correct system | Holes in the play rate. A hand during an unanswered invitation. A leaving client. A phone's one rise in delay. T19's shares just after a fault. A tap that reached no node before the reveal |
-| Still an excuse, in the checker | A released speaker's 1.5 s without any fault. Links with over 120 ms. T2, T3 and T8 in the last 7 s of T15's window |
-| Still an excuse, in the swarm | No floor kill is combined with a restart. Cases with one fault ignore T11 to T15. Requests that a client rejects |
-| Still an excuse, in `promises/` | Bans, answers, stage delay, hands and joins are spared for everybody throughout a fault, and lossy students are not timed |
+
+**Removed or narrowed after that review.**
+
+| Where | Now | Test |
+|---|---|---|
+| Checker | T2, T3 and T8 hold in a further window, from 3 s after a fault of T15 | `TestVideoIsEnforcedFromThreeSecondsAfterAFault` |
+| Checker | A lossless link between nodes is alive up to 200 ms | The swarm |
+| Simulator | No speaker plays after its release on clean links without a fault | `TestNoSpeakerPlaysAfterItsReleaseWithoutAFault` |
+| Swarm | A floor kill is combined with restarts, within a minority | `TestFloorKillAndRestartAreCombinedWithinAMinority` |
+| Swarm | A request that a client rejects fails the case | The swarm |
+| `promises/` | Joins and handoffs count throughout a tolerated fault or a loss of the quorum. Bans count from 3.5 s after its start, and the stage's delay from 6.5 s. With a quorum, so do hands from 3.5 s. Lossy students' requests are timed | `TestToleratedFaultAndLossyLinkExcuseNoViolation` |
+
+With these rules, every promise held in a run of 6 minutes with 30 students and 28 faults (seed 41).
+
+**The excuses that remain,** beside those of the first table:
+
+| Where | Excuse | Why |
+|---|---|---|
+| Checker, `promises/` | The safety row allows a released speaker 1.5 s | It is the product's rule, K63, which has an expected failure |
+| Checker | Other links are dead above 120 ms, and all below an MTU of 1,280 | The oracle judges each link alone, and three slower hops exceed T1's second. Datagrams need that MTU |
+| Checker | There is no further window while the windows of two faults overlap | The other fault can replace the same targets. The whole run's rows still count those samples |
+| Swarm | No floor kill while half or more of the floor nodes are killed or restarted | K61, which has an expected failure |
+| Swarm | Requests that a full outbox rejects | The strict form fails a correct system: seed 71000248 draws 60 strokes a second through 21 s without a quorum |
+| Swarm | The times of T11 to T15 | Not tried. Its links and media exceed the reference workload, on which K54 and K56 already miss them |
+| `promises/` | Bystanders share the first 3.5 or 6.5 s of a fault | The rules do not work out which clients a fault has hit |
+| `promises/` | Lossy students' stage delay and handoffs | Their limits need the excuses and the recovery rule that only the simulator's checker has |
+| `promises/` | `audio-only` and worse faults waive video, speakers, joins, hands, bans and the stage's delay. `any-path` and worse also waive handoffs, writes and quiz refusals | The fault log does not say when such a fault leaves a quorum, or which paths |
+| `promises/` | A joiner is owed only its first audio for 3 or 5 s | Not tried |

@@ -66,9 +66,9 @@ func checkPromotionRefusals(c *class, r *result) {
 }
 
 func checkHandLatency(c *class, r *result) {
-	faults := c.listFaults(history.Tolerated, recoveryTime)
+	faults := c.listDisturbances(history.NoQuorum, recoveryTime)
 	for _, request := range c.selectOwed(answerDeadline, history.RaiseHand, history.LowerHand) {
-		if !c.Sessions[request.Session].IsLossy && !faults.containsTime(request.Start) {
+		if !faults.containsTime(request.Start) {
 			r.expectTrue(request.Outcome == history.Accepted && request.End-request.Start <= answerDeadline, "%+v", request)
 		}
 	}
@@ -77,7 +77,7 @@ func checkHandLatency(c *class, r *result) {
 func checkWriteLatency(c *class, r *result) {
 	exemptions := slices.Concat(c.teacherChanges, c.listFaults(history.NoQuorum, 0), c.listFaults(history.AnyPath, recoveryTime))
 	for _, request := range c.selectOwed(recoveryTime, writes...) {
-		if !c.Sessions[request.Session].IsLossy && !exemptions.overlapsRange(request.Start, min(request.End, request.Start+recoveryTime)) {
+		if !exemptions.overlapsRange(request.Start, min(request.End, request.Start+recoveryTime)) {
 			c.expectAnswer(r, request, request.Outcome != history.Unknown, recoveryTime)
 		}
 	}

@@ -12,6 +12,8 @@ import (
 const (
 	stageDeadline = 300 * time.Millisecond
 	handoffTime   = 5 * time.Second
+	// stageRecoveryTime is the time in which the clients of a failed core must have caught up.
+	stageRecoveryTime = 6 * time.Second
 )
 
 type audioID struct {
@@ -115,7 +117,7 @@ func checkSpeakerAudio(c *class, r *result) {
 }
 
 func checkStageDelay(c *class, r *result) {
-	exemptions := slices.Concat(c.teacherChanges, c.listFaults(history.Tolerated, recoveryTime))
+	exemptions := slices.Concat(c.teacherChanges, c.listDisturbances(history.AudioOnly, stageRecoveryTime))
 	for listener, frame := range c.iterateFrames() {
 		isClean := !listener.IsLossy && !c.Sessions[frame.Publisher].IsLossy
 		// A speaker who reloads is on stage at once, and reaches the stage's delay like any handoff.
@@ -128,7 +130,7 @@ func checkStageDelay(c *class, r *result) {
 
 // checkHandoffs takes the handoffTime after each invitation and release of a student on a clean link as one sample.
 func checkHandoffs(c *class, r *result) {
-	teacherSpeech, faults := c.listTeacherSpeech(), c.listFaults(history.Tolerated, recoveryTime)
+	teacherSpeech, faults := c.listTeacherSpeech(), c.listFaults(history.AnyPath, recoveryTime)
 	for _, listener := range c.Sessions {
 		timely, absences := collectTimelyAudio(listener), c.listAbsences(listener)
 		for _, event := range listener.Events {
@@ -155,7 +157,7 @@ func checkJoinLatency(c *class, r *result) {
 		if session.IsLossy {
 			deadline = session.Joined + recoveryTime
 		}
-		exemptions := slices.Concat(c.teacherChanges, c.listFaults(history.Tolerated, recoveryTime), c.listPossibleBans(session.User))
+		exemptions := slices.Concat(c.teacherChanges, c.listFaults(history.AudioOnly, recoveryTime), c.listPossibleBans(session.User))
 		if session.Role == history.Teacher || session.Ended < deadline || exemptions.overlapsRange(session.Joined, deadline) {
 			continue
 		}

@@ -31,7 +31,7 @@ func checkBans(c *class, r *result) {
 // acknowledged during a fault binds after the repair. The teacher's audio is open to anyone while no node has the bans.
 func checkMediaOfBan(c *class, r *result, ban *history.Request, end history.Time) {
 	start := ban.End + playoutDeadline
-	for _, fault := range c.listFaults(history.Tolerated, recoveryTime) {
+	for _, fault := range c.listDisturbances(history.AudioOnly, recoveryTime) {
 		if fault.from <= ban.End {
 			start = max(start, fault.to)
 		}

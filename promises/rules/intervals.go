@@ -84,6 +84,11 @@ func (c *class) listFailovers(duration time.Duration) (failovers intervals) {
 	return failovers
 }
 
+// listDisturbances returns the first duration of each fault below impact, and the whole of the others with their recovery.
+func (c *class) listDisturbances(impact history.Impact, duration time.Duration) intervals {
+	return slices.Concat(c.listFailovers(injectionTime+duration), c.listFaults(impact, recoveryTime))
+}
+
 // listPathSearches returns the intervals of AnyPath faults in which listener need not hear publisher. A listener may stay with
 // a replaced session of the teacher until the repair.
 func (c *class) listPathSearches(publisher, listener *history.Session) (searches intervals) {

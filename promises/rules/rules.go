@@ -47,7 +47,7 @@ var allRules = []rule{
 	{"speakers-stay-on", "speakers play within 1 s, from 1 s after a fault and without a quorum", 0.999, true, checkSpeakerAudio},
 	{"stage-delay", "speech between clean links on stage plays within 300 ms", 0.999, true, checkStageDelay},
 	{"handoff", "a handoff on a clean link skips none of the teacher's speech", 1, true, checkHandoffs},
-	{"hand-latency", "a hand is answered within 500 ms on a clean link", 0.99, true, checkHandLatency},
+	{"hand-latency", "a hand is answered within 500 ms", 0.99, true, checkHandLatency},
 	{"write-latency", "with a quorum, a request is answered within 3 s", 1, true, checkWriteLatency},
 	{"join-latency", "a joiner hears the teacher within 1 s, or 3 s on a lossy link", 0.99, true, checkJoinLatency},
 }

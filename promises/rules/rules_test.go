@@ -166,6 +166,25 @@ func TestEveryRuleReportsPlantedViolations(t *testing.T) {
 	}
 }
 
+func TestToleratedFaultAndLossyLinkExcuseNoViolation(t *testing.T) {
+	violations := map[string]string{
+		"bans": "media", "stage-delay": "late", "handoff": "skipped speech", "hand-latency": "late", "write-latency": "late",
+		"join-latency": "late",
+	}
+	for name, violation := range violations {
+		f := newFixture()
+		f.record.Faults = slices.Insert(f.record.Faults, 0, history.Fault{Impact: history.Tolerated, Start: 2, Repair: 30, End: 30})
+		f.Sessions[viewerID].IsLossy, f.Sessions[teacherID].IsLossy = true, name == "write-latency"
+		plantedViolations[name][violation](f)
+		current := &result{groups: map[string]*group{}}
+		current.rule = allRules[slices.IndexFunc(allRules, func(r rule) bool { return r.name == name })]
+		current.check(newClass(f.record, f.Class), current)
+		if len(current.listFailedGroups()) == 0 {
+			t.Errorf("the rule %s held: expected a failure", name)
+		}
+	}
+}
+
 func TestLateRecorderMakesOnlyTimedFailuresInconclusive(t *testing.T) {
 	f := newFixture()
 	f.record.TimerLag = history.Lag{Count: 1000, LateCount: 2}

@@ -8,6 +8,7 @@ package actor
 
 import (
 	"cmp"
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -233,6 +234,9 @@ func (a *Actor) submitRequest(now timeline.Instant, request class.Request) uint3
 	sequence, err := a.participant.Submit(a.clock.toLocal(now), request)
 	if err != nil {
 		a.group.counters.RejectedRequestCount++
+		if errors.Is(err, class.ErrOutboxFull) {
+			a.group.counters.FullOutboxCount++
+		}
 		return 0
 	}
 	a.group.counters.AddStart(a.group.getLag(now, a.actionDue))

@@ -19,8 +19,9 @@ type Counters struct {
 	// PromotionCounts and DemotionCounts are the stage changes that teachers saw, by the student's link class.
 	PromotionCounts [netem.ClassCount]int `json:"promotions_by_link"`
 	DemotionCounts  [netem.ClassCount]int `json:"demotions_by_link"`
-	// RejectedRequestCount counts the errors of Participant.Submit.
+	// RejectedRequestCount counts the errors of Participant.Submit, and FullOutboxCount those that are class.ErrOutboxFull.
 	RejectedRequestCount int `json:"rejected_requests"`
+	FullOutboxCount      int `json:"full_outbox_requests"`
 	// FailedInterruptionCount counts the interruptions within a session that the driver could not perform.
 	InterruptionCount       int `json:"interruptions"`
 	FailedInterruptionCount int `json:"failed_interruptions"`
@@ -69,6 +70,7 @@ func (c *Counters) Add(other *Counters) {
 	c.SlideCount += other.SlideCount
 	c.ForgedFrameCount += other.ForgedFrameCount
 	c.RejectedRequestCount += other.RejectedRequestCount
+	c.FullOutboxCount += other.FullOutboxCount
 	c.StartCount += other.StartCount
 	c.LateStartCount += other.LateStartCount
 	c.EgressBytes += other.EgressBytes

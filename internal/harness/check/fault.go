@@ -24,6 +24,8 @@ const (
 	CohortBystanders = "bystanders"
 	// CohortNoQuorum is the whole class, for as long as its shard has no quorum.
 	CohortNoQuorum = "no quorum"
+	// cohortResumed is every client from writeDeadline after a fault of T15, when T2, T3 and T8 hold again.
+	cohortResumed = "resumed"
 )
 
 // Window is an interval whose samples are reported a second time. It starts with a fault.

@@ -321,3 +321,20 @@ func TestWindowEnforcesEveryTargetThatItsFaultDoesNotReplace(t *testing.T) {
 		}
 	}
 }
+
+func TestVideoIsEnforcedFromThreeSecondsAfterAFault(t *testing.T) {
+	for freezeStart, expected := range map[float64]bool{nodeFaultTime + 1: false, nodeFaultTime + 5: true} {
+		l := newLesson()
+		l.viewer.faults = []Window{{
+			Name: "kill", Cohort: CohortAffected, Targets: []string{"T15"},
+			Start: getInstant(nodeFaultTime), End: getInstant(nodeFaultTime + 10),
+		}}
+		l.viewer.deleteSteps(matchVideo(0, freezeStart, freezeStart+1.5))
+		isMissed := slices.ContainsFunc(Evaluate(l.computeSummary(), Policy{Enforce: []Rule{{Target: "T2"}}}), func(c Check) bool {
+			return c.Metric == "teacher_video_frozen" && c.Window != "" && c.Enforced && !c.Passed
+		})
+		if isMissed != expected {
+			t.Errorf("freeze from %v s: an enforced row of a window missed its limit = %t, expected %t", freezeStart, isMissed, expected)
+		}
+	}
+}

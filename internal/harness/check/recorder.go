@@ -126,6 +126,28 @@ func NewRecorder(config RecorderConfig) *Recorder {
 // AddWindow also reports this client's frames captured and requests made in w. Clients that share its
 // Name and Cohort are reported together. Call it at w.Start.
 func (r *Recorder) AddWindow(w Window) {
+	overlapsFault := r.endResumedWindows(w.Start)
+	r.appendWindow(w)
+	isOwedVideo := w.Cohort == CohortBystanders || w.Cohort == CohortAffected && !slices.Contains(w.Targets, "T13")
+	if slices.Contains(w.Targets, "T15") && !overlapsFault && isOwedVideo {
+		r.appendWindow(Window{Name: w.Name, Cohort: cohortResumed, Start: w.Start.Add(writeDeadline), End: w.End})
+	}
+}
+
+// endResumedWindows ends the windows of cohortResumed before the frames that a fault at faultStart can affect. It reports
+// whether the window of another fault contains faultStart.
+func (r *Recorder) endResumedWindows(faultStart timeline.Instant) (overlapsFault bool) {
+	for index := 1; index < len(r.windows); index++ {
+		if w := &r.windows[index]; w.group.Scope.Cohort == cohortResumed {
+			w.end = max(w.start, min(w.end, faultStart.Add(-liveDeadline)))
+		} else if w.containsTime(faultStart) {
+			overlapsFault = true
+		}
+	}
+	return overlapsFault
+}
+
+func (r *Recorder) appendWindow(w Window) {
 	scope := Scope{Link: r.config.Link.Class, Window: w.Name, Cohort: w.Cohort, Targets: strings.Join(w.Targets, " ")}
 	if w.Cohort != "" {
 		scope.Window += ": " + w.Cohort

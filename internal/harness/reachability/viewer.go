@@ -26,12 +26,17 @@ const (
 	audioOverhead = 32_000
 	// backboneBitrate, in bit/s, is the lowest cap of the reference workload.
 	backboneBitrate = 400_000
+	// Three hops of maxLosslessBackboneDelay, two access links and a relay's tick take just under T1's second.
+	maxLosslessBackboneDelay = 200 * time.Millisecond
 )
 
 // IsBackboneAlive reports whether a link between two nodes is part of a path after edit.
 func IsBackboneAlive(edit *scenario.LinkParams) bool {
 	var params netem.Params
 	edit.ApplyTo(&params)
+	if params.GetMeanLossRate() == 0 && params.Delay+params.Jitter <= maxLosslessBackboneDelay {
+		params.Delay, params.Jitter = 0, 0
+	}
 	return isAccessAlive(&params, backboneBitrate)
 }
 

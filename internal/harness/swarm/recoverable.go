@@ -99,7 +99,7 @@ func losesData(f *scenario.Fault) bool { return f.Disk != "" && f.Disk != scenar
 // validateSurvivors requires that kills leave a node of each role, and that a majority of floor nodes keeps its data.
 func validateSurvivors(faults []scenario.Fault, nodes []scenario.Node) error {
 	totalCounts, lostCounts := map[scenario.NodeRole]int{}, map[scenario.NodeRole]int{}
-	var killsFloor, restartsFloor bool
+	var killsFloor bool
 	for _, node := range nodes {
 		isLost := false
 		for index := range faults {
@@ -110,7 +110,6 @@ func validateSurvivors(faults []scenario.Fault, nodes []scenario.Node) error {
 			isKilled, isFloor := f.Action == scenario.ActionKill, node.Role == scenario.RoleFloor
 			isLost = isLost || isKilled || losesData(f)
 			killsFloor = killsFloor || isFloor && isKilled
-			restartsFloor = restartsFloor || isFloor && slices.Contains(restartingActions, f.Action)
 		}
 		totalCounts[node.Role]++
 		if isLost {
@@ -123,10 +122,24 @@ func validateSurvivors(faults []scenario.Fault, nodes []scenario.Node) error {
 			return fmt.Errorf("%d of %d nodes of the role %q are lost", lostCount, totalCounts[role], role)
 		}
 	}
-	if killsFloor && restartsFloor {
+	if killsFloor && stopsFloorMajority(faults, nodes) {
 		return errors.New("after a majority has restarted, a Raft group waits for its killed member")
 	}
 	return nil
+}
+
+// stopsFloorMajority reports whether faults kill or restart at least half of the floor nodes.
+func stopsFloorMajority(faults []scenario.Fault, nodes []scenario.Node) bool {
+	floors, stoppedCount := findTargetNodes(&scenario.Target{Role: scenario.RoleFloor}, nodes), 0
+	for _, node := range floors {
+		if slices.ContainsFunc(faults, func(f scenario.Fault) bool {
+			isHit := f.Target.MatchesNode(node) || f.Target.WholeMachine
+			return isHit && (f.Action == scenario.ActionKill || slices.Contains(restartingActions, f.Action))
+		}) {
+			stoppedCount++
+		}
+	}
+	return 2*stoppedCount >= len(floors)
 }
 
 var restartingActions = []scenario.Action{scenario.ActionRestart, scenario.ActionDrain, scenario.ActionFullDisk}

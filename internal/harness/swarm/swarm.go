@@ -62,6 +62,10 @@ func RunCase(ctx context.Context, c Case) (*Outcome, error) {
 			outcome.Failures = append(outcome.Failures, Failure{row.Metric, fmt.Sprintf("%s: %s", row.Scope, row.Note)})
 		}
 	}
+	// A long outage rightly fills the outbox.
+	if count := result.Counters.RejectedRequestCount - result.Counters.FullOutboxCount; count > 0 {
+		outcome.Failures = append(outcome.Failures, Failure{"rejected_requests", fmt.Sprintf("clients rejected %d requests", count)})
+	}
 	return outcome, nil
 }
 

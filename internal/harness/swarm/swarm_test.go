@@ -54,6 +54,21 @@ func TestUnrecoverableScenarioIsRejected(t *testing.T) {
 	}
 }
 
+func TestFloorKillAndRestartAreCombinedWithinAMinority(t *testing.T) {
+	t.Parallel()
+	s, err := scenario.Parse([]byte(`
+duration: 30s
+cluster: {floors: 5}
+classes: [{viewers: 1}]
+faults: [{at: 5s, action: kill, target: {name: floor-1}}, {at: 6s, action: restart, duration: 1s, target: {name: floor-2}}]`))
+	if err == nil {
+		err = validateRecoverable(s)
+	}
+	if err != nil {
+		t.Error(err)
+	}
+}
+
 // A fault that is not optional fails the run if an earlier one has taken its node.
 func TestShrinkingKeepsOnlyTheCause(t *testing.T) {
 	t.Parallel()
