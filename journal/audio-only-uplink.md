@@ -18,6 +18,9 @@ or sending fewer copies, gained nothing more. Simulated, 10 seeds, the audio on 
 
 Students on lossy links from 450 kbit/s on had the same results as before in 30 seeds.
 
+**Remains.** An independent, model-run test lost 1.3% at 100 kbit/s, with late packets in its proxy. Three repeats without late packets lost nothing, and 20 simulated seeds 0.01%.
+Behind a queue of 600 ms they lose 0.2%: video fills it within 40 ms of the fall, and the speech that it then drops cannot be repaired in time. `strokes-at-100-kbits.yaml` is that expected failure.
+
 **Cost.** Speech and strokes leave such an uplink up to 80 ms later.
 
 **Tests.** The regressions `strokes-on-audio-only-uplink.yaml` and `speaker-on-audio-only-uplink.yaml`.

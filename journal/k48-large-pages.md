@@ -38,6 +38,29 @@ An independent, model-run test needed 65 s for a shown page of 15 MB on loopback
 A clean, wide link is now served every 20 ms while its shown page loads, unless the server lags. Larger bursts would leave a batch no room for the heartbeat.
 Simulated, 3.6 MB take 3.8 s instead of 12.3 at 20 Mbit/s, and 6.9 s at 5 Mbit/s (`TestShownPageLoadsAtTheRateOfAWideLink`). The original case now takes 26 s. It costs more sends while such a link is full.
 
+## A page behind a lossy policer
+
+Swarm seed 64101372 at intensity 5 left a student without the board for 30 s. The reconnect was incidental. The student was on stage behind a policer of 507 kbit/s with 39% loss,
+and the core sent 0.5 to 2.5 Mbit/s. An empty token bucket drops the largest datagrams, which are the page's.
+
+**Cause.** A known policer that passed under a quarter of the offered bytes counted as a broken path, whose bound lasts a second. Random loss made that the usual case.
+The test now discounts it, and the seed passes (`TestRandomLossDoesNotMakeAPolicerABrokenPath`).
+
+**It is in part a regression.** That rule is as in a7ea9ab, but the page then had 60% of the link, and not 15%. Simulated, `board-behind-lossy-policer.yaml` run for 40 s, 60 students:
+
+| Version | Students without the board | Speakers' speech on time, % |
+|---|---|---|
+| a7ea9ab | 1 | 62 |
+| Before | 23 | 69 |
+| Random loss is discounted (kept) | 13 | 69 |
+| With that, a loss rate above 45% is also forgotten, or counts as an overflow | 17 to 23 | 63 to 68 |
+| With that, the page also has 60% behind a policer | 1 | 36 |
+| The page has 60% above 45% loss | 8 | 54 |
+| A queue in place of the policer | 1 | 65 |
+
+Of 120 further students, 37 lacked the board before and 29 now. In a run of 60 s, all have it. The rest stays open, because speech precedes the board. Each handoff starts a connection that must find the policer again.
+The file lasts 32 s, and is an expected failure that shows on each of 8 seeds.
+
 ## Still open
 
 `late-join-large-page.yaml` fills its link. A trace shows no restart and no stall: the page of 900 KB gets about 120 kbit/s beside four voices, and so

@@ -54,3 +54,15 @@ The three seeds pass, and so do 500 others, as before. `relays-with-lossy-input.
 **Cost.** In the last two rows, video froze for 0.1 to 0.2 points longer.
 
 **Test.** `TestViewersLeaveARelayWhoseParentsPassHeartbeatsButLoseAudio`.
+
+## A core whose peers are late
+
+In seed 64000153, viewers fail over to a region whose links to the others take 836 ms. The first guess blamed their choice of relay, but that relay had a live path: its region's core, which the teacher reached directly.
+
+**Cause.** A publisher feeds a third core only while that lacks the primary's stream. Once the late heartbeats arrived, the core reported the stream again, and the teacher stopped its copy.
+
+**Fix.** A core reports that it reaches another only if that one's heartbeats take at most 300 ms, and publishers feed a core that reaches none.
+Reporting no teacher's core instead worked equally, but that field also moves viewers and decides on replacements.
+Simulated over 8 seeds, the longest silence on a live path fell from 1,700 to 420 ms. With the teacher's region 500 ms away, or all cores 270 to 330 ms, clean viewers lose no audio, as before.
+
+**Cost.** A third copy of the audio on the uplink during such a delay. **Test.** `failover-to-delayed-relay.yaml` in `TestRegressionScenarios`.

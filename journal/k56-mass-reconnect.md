@@ -44,6 +44,12 @@ With spare CPU time (600 viewers, two relays on two CPUs, three seeds, alternate
 **Tests.** `transport/backlog_test.go`, on real sockets. Simulated, `regressions/mass-reconnect.yaml` guards the recovery and the events, and passed before too.
 `mass-reconnect-beyond-handshake-rate.yaml` is the expected failure.
 
+## A burst of joins at one worker (open)
+
+An independent, model-run test joined 800 Go clients at once, and over 10% had no audio after 30 s. That time is the generator's: in repeats on five shared CPUs it took over three,
+and the relay got 4 s of CPU time in 18 s of being busy. With `classroom-bench` on the same CPUs, all 800 heard the teacher within 2.5 s (measured once, at a round trip of 120 ms).
+That still misses T16, because 800 handshakes take a worker about 2 s. No fix was tried. `join-burst-at-one-worker.yaml` is the expected failure.
+
 ## Hands at a relay's death (open)
 
 A tap just before the death waits 200 to 250 ms until the relay counts as late, and then needs a whole exchange on the standby. Sending a lossy viewer's requests there after half of that

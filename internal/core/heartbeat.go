@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
@@ -54,7 +55,7 @@ func (h *hostedClass) sendHeartbeat(now timeline.Instant, classNow timeline.Clas
 	}
 	summary := pathSummary{teacherCore: h.getTeacherCore(now), epoch: h.getEpoch(), hasQuorum: h.core.floor.ReachesQuorum(now, h.route)}
 	summary.livePeerCount = h.countPeers(now, inputTimeout)
-	summary.reach = h.getReach(now, summary.livePeerCount)
+	summary.reach = h.getReach(now, classNow)
 	h.hasSeenTeacher = h.hasSeenTeacher || summary.teacherCore != 0
 	heartbeat := wire.Heartbeat{
 		Time: classNow, EventIndex: h.channel.GetEventIndexAt(classNow), HandCount: h.handCount,
@@ -107,10 +108,14 @@ func (h *hostedClass) getTeacherCore(now timeline.Instant) link.NodeID {
 	return 0
 }
 
-// getReach relies on a peer withholding its heartbeats from a core that it does not hear.
-func (h *hostedClass) getReach(now timeline.Instant, livePeerCount int) wire.Reach {
+// getReach relies on a peer withholding its heartbeats from a core that it does not hear. A peer whose heartbeats take
+// longer than stream.TransitAllowance does not count, because the publishers' own copies of their audio arrive sooner.
+func (h *hostedClass) getReach(now timeline.Instant, classNow timeline.ClassTime) wire.Reach {
+	isTimely := func(p peer) bool {
+		return p.IsDelivering(now, inputTimeout) && classNow.Sub(p.GetHeartbeat().Time) <= stream.TransitAllowance
+	}
 	switch {
-	case livePeerCount > 0:
+	case slices.ContainsFunc(h.peers, isTimely):
 		return wire.ReachCores
 	case h.channel.HasLiveNode(now):
 		return wire.ReachRelays

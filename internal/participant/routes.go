@@ -86,7 +86,7 @@ func (r *routes) getPrimaryCore() *stream.Source { return r.primaryCore }
 // uplink has no room for the latter.
 func (r *routes) getBackupCores() []*stream.Source { return r.backupCores }
 
-// isCutOffFromPrimary reports whether core lacks the stream from the primary core, so that
+// isCutOffFromPrimary reports whether core lacks the stream from the primary core or gets it too late, so that
 // its viewers depend on the publisher's own copy.
 func (r *routes) isCutOffFromPrimary(core *stream.Source) bool {
 	primary, other := r.primaryCore.GetHeartbeat(), core.GetHeartbeat()
@@ -94,7 +94,7 @@ func (r *routes) isCutOffFromPrimary(core *stream.Source) bool {
 		// The teacher may have left that core already.
 		return true
 	}
-	return other.Time != 0 && primary.TeacherCore != 0 && other.TeacherCore != primary.TeacherCore
+	return other.Time != 0 && primary.TeacherCore != 0 && (other.TeacherCore != primary.TeacherCore || other.Reach != wire.ReachCores)
 }
 
 // getMissedDuration returns for how long before now the primary core may have missed the video that the previous

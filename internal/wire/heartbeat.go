@@ -57,7 +57,7 @@ type Reach uint8
 const (
 	ReachNone Reach = iota
 	ReachRelays
-	// ReachCores includes at least one other core.
+	// ReachCores includes at least one other core whose heartbeats arrive in time for live audio.
 	ReachCores
 )
 

@@ -159,9 +159,10 @@ func (e *Estimator) handleOverflow(now timeline.Instant, packet *SendRecord) {
 	passedSize := max(e.getPassedSize(run.sentSize, run.deliveredSize), minPassedShare*float64(run.sentSize))
 	rate := getRate(passedSize, packet.SentAt.Sub(run.start)) * overflowShare
 	e.peak = e.getConfirmedPeak()
-	// A bound that doubles meets its policer again at less than twice the rate. Far more loss is that of a broken path.
+	// A bound that doubles meets its policer again at less than twice the rate. Far more loss, beyond the random loss, is that
+	// of a broken path.
 	isRepeated := d.policer.until != 0 && now.Sub(d.policer.until) < maxPolicerDuration
-	isBroken := isRepeated && 4*run.deliveredSize < run.sentSize
+	isBroken := isRepeated && 4*passedSize < float64(run.sentSize)
 	isPolicer := run.maxDelay-run.minDelay < minQueueSpread+3*e.jitter && run.maxDelay < ownQueueDelay+2*e.jitter
 	if isBroken || isPolicer && min(rate, e.capacity) < minLastingRate {
 		d.policer, d.policerDuration = bound{min(rate, e.capacity), now.Add(time.Second), time.Second}, 0

@@ -26,3 +26,18 @@ func TestLossThatDependsOnTheSizeIsAnOverflow(t *testing.T) {
 		}
 	}
 }
+
+func TestRandomLossDoesNotMakeAPolicerABrokenPath(t *testing.T) {
+	for lossRate, expectsPolicer := range map[float64]bool{0: false, 0.4: true} {
+		e, now := NewEstimator(), timeline.Instant(1).Add(time.Minute)
+		e.AssumeCapacity(1500 * Kbps)
+		d := &e.overflow
+		d.earlierLosses[0].Assume(lossRate)
+		d.policer, d.policerDuration = bound{1500 * Kbps, now, policerDoublingTime}, minPolicerDuration
+		d.run = overflowRun{start: now.Add(-time.Second), sentSize: uint32(1500 * Kbps), deliveredSize: uint32(300 * Kbps)}
+		e.handleOverflow(now, &SendRecord{SentAt: now})
+		if duration := d.policer.until.Sub(now); duration >= minPolicerDuration != expectsPolicer {
+			t.Errorf("loss rate %v: the bound lasts %v, expected a policer's duration = %t", lossRate, duration, expectsPolicer)
+		}
+	}
+}

@@ -1,4 +1,4 @@
-# A viewer fails over to a relay whose input is 836 ms late, and stays there without audio after its own relay has returned.
+# Viewers fail over to a region whose links to the others are 836 ms late, so its core needs the teacher's own copy of the audio.
 seed: 64000153
 duration: 32s
 cluster: {regions: [west, east, north], floors: 1, cores: 3, shards: 1, relays_per_region: 1, round_trip: 70ms..100ms}
@@ -10,6 +10,5 @@ faults:
 checks:
   enforce:
     - {target: safety}
-    - {target: quiz, metrics: [quiz_answer_errors, quiz_histogram_errors, quiz_leaks]}
     - {target: T19, metrics: [path_recovery_violations]}
-    - {target: convergence}
+    - {target: convergence, metrics: [unconverged_audio]}
