@@ -36,3 +36,16 @@ loses time, within a gap, if every core and relay of the class dies in an outage
 
 **Tests.** `TestTeachersAbsenceWithoutAQuorumIsNotAttended`, `TestTeachersAbsenceWithoutCoresIsNotAttended`, `TestLessonCountsAlthoughItsCoresDieBeforeTheyReport`,
 `TestTimeIsAttendedUntilTheTeachersCoreIsOverdue`, `TestTimeWhoseReportsARollbackDropsIsAttended`.
+
+## Short outages were deducted over ICE-TCP
+
+**Found by** an independent, model-run test of a record of clients: five outages of 4 to 5.5 s cost 21 to 31 s.
+
+**Cause.** An outage counted as attended only if its connection survived. A stalled TCP connection is in backoff, so a new one replaces it.
+
+**Fix.** A recorder marks the end of a visit whose connection had fallen silent. If the same session starts another within 8 s, the time between counts. Those
+students now lose at most 0.4 s.
+
+**Cost.** An outage of up to 8 s may count as attended. An optional field of format 7.
+
+**Tests.** `TestShortOutageThatEndsOnAnotherConnectionIsAttended`, `TestOnlyAShortLossOfASessionsConnectionIsAttended`.

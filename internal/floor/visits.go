@@ -29,7 +29,7 @@ type VisitChange struct {
 	User  class.UserID
 	Time  timeline.ClassTime
 	IsEnd bool
-	// Name and Session are zero in an end.
+	// Name is zero in an end. So is Session, unless the connection had fallen silent.
 	Name    string
 	Session uint64
 }
@@ -99,6 +99,8 @@ type visitHistory struct {
 	Intervals []interval `cbor:"2,keyasint,omitempty"`
 	// Absence is the sum of measureAbsence over the gaps that were closed to keep Intervals within maxIntervalCount.
 	Absence time.Duration `cbor:"3,keyasint,omitempty"`
+	// Loss is the newest that no visit has followed, or nil.
+	Loss *connectionLoss `cbor:"4,keyasint,omitempty"`
 }
 
 // recordVisits applies a report once.
@@ -184,6 +186,7 @@ func (c *classState) startVisit(recorderIndex int, change *VisitChange, isWHEP b
 			earlier.ResumedAt = change.Time
 		}
 	}
+	student.Visits.recordReconnection(change.Session, change.Time)
 	student.Visits.Open = append(student.Visits.Open,
 		openVisit{RecorderIndex: recorderIndex, Visit: change.Visit, Session: change.Session, Start: change.Time})
 }
@@ -196,6 +199,9 @@ func (c *classState) endVisit(h *visitHistory, recorderIndex int, change *VisitC
 		return
 	}
 	h.Intervals = addInterval(h.Intervals, interval{Start: h.Open[index].Start, End: change.Time})
+	if change.Session != 0 && c.shard.conditions.HasRules(RulesOfFormat7) {
+		h.recordLoss(h.Open[index], change)
+	}
 	h.Open = slices.Delete(h.Open, index, index+1)
 	if len(h.Intervals) > maxIntervalCount {
 		c.closeShortestGap(h)

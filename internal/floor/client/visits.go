@@ -26,6 +26,8 @@ const (
 	// datagrams that were queued meanwhile are read within backlogDuration.
 	minPause        = 7 * time.Second
 	backlogDuration = 2 * time.Second
+	// minLossSilence tells a lost connection from one that its client has closed.
+	minLossSilence = time.Second
 )
 
 // visitRecorder reports the visits of one class. While none starts or ends, it sends one report of constant
@@ -91,7 +93,11 @@ func (c *Client) EndVisit(now timeline.Instant, conn link.ConnID, student *link.
 	}
 	recorder := v.findRecorder(student.Class.ID)
 	recorder.openCount--
-	v.addChange(now, recorder, floor.VisitChange{Visit: uint64(conn), User: student.User, Time: timeline.ClassTime(heardAt), IsEnd: true})
+	end := floor.VisitChange{Visit: uint64(conn), User: student.User, Time: timeline.ClassTime(heardAt), IsEnd: true}
+	if now.Sub(heardAt) >= minLossSilence {
+		end.Session = student.Session
+	}
+	v.addChange(now, recorder, end)
 }
 
 // FindOpenGap returns since when the visits of the class id have been unreported, if that is at least floor.MaxReportDelay.
