@@ -42,6 +42,7 @@ class QuizCard {
 
   /** Reads the answer that an earlier session of the student may have given. */
   loadAnswer(): void {
+    if (this.#recordedChoice !== 0) return;
     this.#isLoading = this.#session !== undefined;
     // Without it the student can still answer, and then learns the recorded choice.
     this.#session?.submitRequest({ kind: "readQuiz", quiz: this.view.quiz.id }).then(this.#showRecorded, () => {});
@@ -125,6 +126,9 @@ export function showQuizzes(container: HTMLElement, session?: Session): (event: 
       card.hasSentAnswer = awaitsResult;
       container.prepend(card.element);
       if (event.id !== openedId) card.loadAnswer();
+    } else if (event.id !== openedId && event.phase === "revealed") {
+      // An earlier session's answer can be recorded after the first read. The result or a recount follows it.
+      card.loadAnswer();
     }
     const { element } = card;
     card.view.quiz = event;
