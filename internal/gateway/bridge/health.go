@@ -88,7 +88,26 @@ func (p *publisher) describeEncoder(now client.Instant) status.Encoder {
 			encoder.Problems = append(encoder.Problems, problem)
 		}
 	}
+	if p.isCutOff.Load() {
+		encoder.Problems = append(encoder.Problems, fmt.Sprintf("the encoder's gateway has reached no core for %v", outageTimeout))
+	}
 	return encoder
+}
+
+// monitorCores maintains isCutOff until the teacher's client closes. That client accepts frames whether or not a core gets them.
+func (p *publisher) monitorCores() {
+	for reachedAt, ticks := client.ReadClock(), time.Tick(healthInterval); ; {
+		select {
+		case <-ticks:
+		case <-p.ctx.Done():
+			return
+		}
+		if current, err := p.teacher.GetStatus(); err == nil && current.Lifecycle.State != client.ClassConnecting &&
+			current.Lifecycle.State != client.ClassUnreachable {
+			reachedAt = client.ReadClock()
+		}
+		p.isCutOff.Store(client.ReadClock().Sub(reachedAt) > outageTimeout)
+	}
 }
 
 // logProblems logs each change of the encoder's problems, until the session ends.

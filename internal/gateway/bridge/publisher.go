@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/pion/rtcp"
@@ -39,6 +40,8 @@ type publisher struct {
 	audio  *trackHealth
 	video  []*trackHealth
 	clocks layerClocks
+	// isCutOff is set while no core receives the stream.
+	isCutOff atomic.Bool
 }
 
 func (s *Server) startPublisher(ctx context.Context, opened *session, received *offer) (string, error) {
@@ -111,6 +114,7 @@ func (p *publisher) joinClass(claims auth.Claims) (err error) {
 		return err
 	}
 	context.AfterFunc(p.ctx, p.teacher.Close)
+	p.server.tasks.Go(p.monitorCores)
 	if !p.teacher.GetClass().ScheduledStart.IsZero() {
 		// An encoder has no Start button. The request is repeated until it is answered or the session ends.
 		p.server.tasks.Go(func() { _ = p.teacher.StartClass(p.ctx) })

@@ -1,0 +1,49 @@
+package main
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pion/webrtc/v4"
+	"github.com/pion/webrtc/v4/pkg/media"
+
+	"zuhra.academy/classroom/client"
+	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/config"
+)
+
+func TestWHIPStreamThatReachesNoCoreHasAProblem(t *testing.T) {
+	ctx, cluster, issueToken := startEmptyClass(t)
+	peer := newPeer(t)
+	audio := requireValue(webrtc.NewTrackLocalStaticSample(webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypeOpus}, "audio", "teacher"))
+	requireValue(peer.AddTrack(audio))
+	negotiateSession(t, peer, cluster.GetGatewayURL("")+api.WHIPPath, issueToken(auth.RoleTeacher, "teacher"))
+	go func() {
+		for ticks := time.Tick(client.AudioFrameDuration); t.Context().Err() == nil; <-ticks {
+			// A write fails only when the test has ended.
+			_ = audio.WriteSample(media.Sample{Data: []byte{0xfc, 1, 2, 3}, Duration: client.AudioFrameDuration})
+		}
+	}()
+	waitForProblems := func(expected ...string) {
+		t.Helper()
+		waitUntil(t, "the encoder has the expected problems", func() bool {
+			return slices.ContainsFunc(requireValue(cluster.GetAdminClient().GetStatus(ctx)).Nodes, func(node api.NodeStatus) bool {
+				return node.Report != nil && len(node.Report.Encoders) == 1 && slices.Equal(node.Report.Encoders[0].Problems, expected)
+			})
+		})
+	}
+	waitUntil(t, "the cores have the teacher", func() bool {
+		classes := requireValue(cluster.GetAdminClient().GetStatus(ctx)).Classes
+		return len(classes) > 0 && classes[0].HasTeacher
+	})
+	for _, core := range cluster.Config.GetNodes(config.RoleCore) {
+		requireSuccess(t, cluster.KillNode(core.ID))
+	}
+	waitForProblems("the encoder's gateway has reached no core for 4s")
+	for _, core := range cluster.Config.GetNodes(config.RoleCore) {
+		requireSuccess(t, cluster.StartNode(core.ID))
+	}
+	waitForProblems()
+}
