@@ -84,6 +84,18 @@ test("a WHEP session fetches a slide once while its bytes arrive slowly", async 
   assert.deepEqual([sizes, bodies.length], [[40], 1]);
 });
 
+test("a WHEP session fetches a slide again 10 s after its last byte", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const createBody = () => new ReadableStream({ start: (body) => body.enqueue(new Uint8Array(1)) });
+  const { mock } = t.mock.method(globalThis, "fetch", async () => new Response(createBody()));
+  new SlideLoader("http://live/session", () => {}).setShownSlide(3);
+  for (let second = 0; second < 14; second++) {
+    await setImmediate();
+    t.mock.timers.tick(1000);
+  }
+  assert.equal(mock.callCount(), 2);
+});
+
 test("the page's own gateway is a fallback after another has answered the join", async (t) => {
   Object.defineProperty(globalThis, "location", { value: new URL("http://own"), configurable: true });
   t.mock.method(globalThis, "fetch", async (url: string | URL) => {

@@ -25,8 +25,8 @@ export class SlideLoader {
   readonly #stallCounts = new Map<number, number>();
   /** Identifies the newest call of `setShownSlide`. */
   #generation = 0;
-  /** Counts the bytes of all slides, because they share a link. */
-  #receivedSize = 0;
+  /** Signals the bytes of any slide, because they share a link. */
+  readonly #progress = new EventTarget();
 
   constructor(resourceUrl: string | URL, handleSlide: (id: number, image: Blob) => void) {
     this.#resourceUrl = resourceUrl;
@@ -67,19 +67,22 @@ export class SlideLoader {
     const runAttempt = () =>
       new Promise<void>((resolve, reject) => {
         const stallCount = this.#stallCounts.get(id) ?? 0;
-        let timer: ReturnType<typeof setTimeout>;
-        const checkProgress = (previousSize: number) => {
-          if (this.#receivedSize > previousSize) {
-            timer = setTimeout(checkProgress, STALL_TIMEOUT_MS << stallCount, this.#receivedSize);
-            return;
-          }
-          this.#stallCounts.set(id, stallCount + 1);
-          resolve();
+        let timer: ReturnType<typeof setTimeout> | undefined;
+        const stopTimer = () => {
+          clearTimeout(timer);
+          this.#progress.removeEventListener("data", restartTimer);
         };
-        checkProgress(-1);
-        void deliverImage()
-          .then(resolve, reject)
-          .finally(() => clearTimeout(timer));
+        const restartTimer = () => {
+          clearTimeout(timer);
+          timer = setTimeout(() => {
+            stopTimer();
+            this.#stallCounts.set(id, stallCount + 1);
+            resolve();
+          }, STALL_TIMEOUT_MS << stallCount);
+        };
+        restartTimer();
+        this.#progress.addEventListener("data", restartTimer);
+        void deliverImage().then(resolve, reject).finally(stopTimer);
       }).then(() => this.#deliveredIds.has(id));
     const previous = this.#states.get(id) ?? Promise.resolve(false);
     this.#states.set(
@@ -103,7 +106,7 @@ export class SlideLoader {
     const chunks: BlobPart[] = [];
     for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
       chunks.push(chunk.value);
-      this.#receivedSize += chunk.value.length;
+      this.#progress.dispatchEvent(new Event("data"));
     }
     return new Blob(chunks, { type: headers.get("Content-Type") ?? "" });
   }
