@@ -254,3 +254,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [A restore took the backup of an abandoned upgrade](abandoned-backups.md)
 - [A replaced floor node kept the old machine's debug IP](replaced-debug-ip.md)
 - [Students do not rejoin after a key rotation and a rollback](rejoin-after-a-rotation.md)
+- [A scored answer was shown as late](answer-recorded-after-a-reload.md)
+- [A WHIP stream that reached no core was reported as playing](encoder-without-a-core.md)
+- [A teacher went live with closed devices, or replaced another unasked](join-during-the-earlier-class-check.md)
+- [A WHEP page waited 20 s for a stalled slide](whep-slide-stall-timer.md)

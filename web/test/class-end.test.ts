@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
+import type { Route } from "playwright-core";
 import { browserTestOptions } from "./support/browser";
 import { CORNER_COLORS, takePhoto } from "./support/files";
 import { CLEAN_LINK } from "./support/front";
@@ -115,6 +116,24 @@ test("the end of a class", browserTestOptions, async (t) => {
   await t.test("without floor control the lobby opens, until the link's class is known", () =>
     openDuringOutage(["Tuesday"]),
   );
+
+  await t.test("the earlier class waits for the result of a join in progress", async () => {
+    const other = await fixture.browser.newPage({ ignoreHTTPSErrors: true });
+    await other.route(/\/joined$/, (route) => route.fulfill({ status: 503, json: { code: "unavailable" } }));
+    const joins: Route[] = [];
+    await other.route("**/v1/join", (route) => joins.push(route));
+    await other.goto(teacher.page.url());
+    await other.click("#join");
+    await waitUntil("the join request", () => joins.length > 0);
+    await Promise.all([other.waitForResponse(/physics\?id=/), other.unroute(/\/joined$/)]);
+    await other.waitForTimeout(500);
+    assert.deepEqual(await other.locator("h1").allInnerTexts(), ["Tuesday"]);
+    const refuseJoin = (route: Route) => route.fulfill({ status: 403, json: { code: "forbidden" } });
+    await other.route("**/v1/join", refuseJoin);
+    await Promise.all(joins.map(refuseJoin));
+    await other.getByRole("heading", { name: "The earlier class has ended" }).waitFor();
+    await other.close();
+  });
 
   await t.test("the old link leads to its own class's attendance, and on to the newer class", async () => {
     await teacher.page.reload();

@@ -17,3 +17,13 @@ test("without a quorum, a second teacher is asked before the join", browserTestO
     await second.waitUntilText("#phase", "Live");
   });
 });
+
+test("a second teacher is asked if no gateway says who teaches", browserTestOptions, async (t) => {
+  const fixture = await Fixture.start(t);
+  const second = await fixture.openLobby("teacher", "second", { isUnobserved: true });
+  await second.page.waitForSelector("#join");
+  await second.page.route(/\/v1\/classes\/[^/]+$/, (route) => route.abort());
+  await second.click("#join");
+  await second.page.waitForSelector("dialog[open], #phase");
+  assert.match(await second.readText("dialog[open]"), /Another teacher may be in this class/);
+});

@@ -1,6 +1,7 @@
 /** The screen before the class, and the frame of those that hold only a message. */
 
-import type { ClassInfo } from "../lib";
+import { type ClassInfo, fetchClassInfo } from "../lib";
+import { isFinalError } from "../lib/join";
 import { deferActivation, runBusy } from "./activation";
 import type { CaptureDevices } from "./capture";
 import { DeviceCheck } from "./device-check";
@@ -45,6 +46,8 @@ export class Lobby {
   readonly link: Link;
   /** Undefined if the class does not exist yet, or the gateway did not answer. */
   info: ClassInfo | undefined;
+  /** Resolves once the newest confirmed join has replaced the screen or has failed. */
+  joinAttempt: Promise<void> = Promise.resolve();
   readonly #actions: LobbyActions;
   readonly #devices: CaptureDevices;
   readonly #check: DeviceCheck | undefined;
@@ -88,6 +91,11 @@ export class Lobby {
     if (this.info.state === "ended") throw new ClassEndedError();
   }
 
+  closeDevices(): void {
+    this.#check?.close();
+    for (const device of Object.values(this.#devices)) device.close();
+  }
+
   #getOtherTeacher(): string | undefined {
     const teacher = this.info?.teacher;
     return this.#check && teacher && teacher.user !== this.link.user ? teacher.name : undefined;
@@ -112,8 +120,15 @@ export class Lobby {
 
   /** Another teacher can have joined while this one checked the devices, so the gateway is asked again. */
   async #confirmTakeover(): Promise<boolean> {
-    this.info = (await readClassInfo(this.link)) ?? this.info;
-    if (this.info?.state === "unknown" && !listJoinedClasses(this.link).includes(this.info.id))
+    let isKnown: boolean;
+    try {
+      this.info = await fetchClassInfo(this.link);
+      isKnown = this.info.state !== "unknown";
+    } catch (error) {
+      isKnown = isFinalError(error);
+    }
+    if (!this.#joinButton.isConnected) return false;
+    if (!isKnown && !listJoinedClasses(this.link).some((id) => id === this.info?.id))
       return confirmAction(
         getString("takeover.unknownTitle"),
         getString("takeover.unknownHint"),
@@ -130,12 +145,14 @@ export class Lobby {
     setText(this.#errorText, "");
     try {
       if (this.#check && !(await this.#confirmTakeover())) return;
-      await this.#actions.enterClass(this);
+      if (!this.#joinButton.isConnected) return;
+      const joining = this.#actions.enterClass(this);
+      this.joinAttempt = joining.catch(() => {});
+      await joining;
       this.#check?.close();
     } catch (error) {
       if (!(error instanceof ClassEndedError)) return setText(this.#errorText, describeError(error));
-      this.#check?.close();
-      for (const device of Object.values(this.#devices)) device.close();
+      this.closeDevices();
       this.#actions.showEndedClass(this.info as ClassInfo);
     } finally {
       setText(this.#waitText, "");

@@ -159,11 +159,13 @@ async function openLink(link: Link): Promise<void> {
   const loading = loadJoinedClasses(link);
   const timeout = new Promise<undefined>((resolve) => setTimeout(resolve, EARLIER_CLASS_TIMEOUT_MS));
   const info = await readClassInfo(link);
+  let lobby: Lobby | undefined;
   let lobbyScreen: HTMLElement | null = null;
   let endedInfo: ClassInfo | undefined;
   const openNewest = () => void openClass(link, endedInfo ?? info);
   const readInfo = async (selected: Link) => {
     const result = await repeatRequest(() => fetchClassInfo(selected));
+    await lobby?.joinAttempt;
     return lobbyScreen?.isConnected === false ? undefined : result;
   };
   const isEarlierShown = loading.then(async () => {
@@ -173,20 +175,20 @@ async function openLink(link: Link): Promise<void> {
   });
   // A join must not wait for floor control. An ended class's files do, because they may be another link's.
   if (await (info?.state === "ended" ? isEarlierShown : Promise.race([isEarlierShown, timeout]))) return;
-  const devices = openClass(link, info, async (ended) => {
+  lobby = openClass(link, info, async (ended) => {
     endedInfo = ended;
     if (!(await isEarlierShown)) showEndedClass(link, ended);
   });
   lobbyScreen = document.querySelector("main");
-  if ((await isEarlierShown) && devices) for (const device of Object.values(devices)) device.close();
+  if (await isEarlierShown) lobby?.closeDevices();
 }
 
-/** Returns the devices of the lobby, if it opens one. */
+/** Returns the lobby, if it opens one. */
 function openClass(
   link: Link,
   info: ClassInfo | undefined,
   handleEndInLobby = (ended: ClassInfo) => showEndedClass(link, ended),
-): CaptureDevices | undefined {
+): Lobby | undefined {
   const { canJoin } = getSupport();
   document.title = info?.title || link.className || getString("title");
   if (info?.state === "ended") {
@@ -196,11 +198,10 @@ function openClass(
   // The download overlaps the time that the person takes to tap. joinClass reports a failure.
   if (canJoin) loadModule().catch(() => {});
   const devices = createCaptureDevices(link.role);
-  new Lobby(link, info, devices, {
+  return new Lobby(link, info, devices, {
     enterClass: (lobby) => (canJoin ? enterClass(lobby, devices) : startWatching(lobby)),
     showEndedClass: handleEndInLobby,
   });
-  return devices;
 }
 
 document.documentElement.lang = language;
