@@ -258,3 +258,4 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [A WHIP stream that reached no core was reported as playing](encoder-without-a-core.md)
 - [A teacher went live with closed devices, or replaced another unasked](join-during-the-earlier-class-check.md)
 - [A WHEP page waited 20 s for a stalled slide](whep-slide-stall-timer.md)
+- [`status` succeeded with every relay drained](all-relays-drained.md)

@@ -146,6 +146,14 @@ func findProblems(cluster *api.ClusterStatus) []string {
 			addProblem("%s has no quorum: %d of %d replicas are serving", group.Name, group.ServingCount, len(group.Replicas))
 		}
 	}
+	hasRelay := func(isDrained bool) bool {
+		return slices.ContainsFunc(cluster.Nodes, func(n api.NodeStatus) bool {
+			return n.Role == string(config.RoleRelay) && n.IsDrained == isDrained
+		})
+	}
+	if hasRelay(true) && !hasRelay(false) {
+		addProblem("every relay is drained, so no student can attend")
+	}
 	mismatches := []map[string]string{
 		findMismatches(cluster.Nodes, "version", func(r *status.Report) string { return r.Version }),
 		findMismatches(cluster.Nodes, "cluster file", func(r *status.Report) string { return r.Configuration }),
