@@ -55,3 +55,7 @@ After a stale gateway's answer, a Go client's dial of a moved node takes 0.5 s l
 because a new socket at each switch would lose answers later than 0.5 s, and never reach the fallback to TCP. In the original test, audio now returns within 1 s.
 
 **Tests.** `TestDialsAlternateWithAGatewaysAddressUntilARenewal`, `TestDialAcceptsALateAnswerFromEitherAddress`, `web/test/new-addresses.test.ts`.
+
+Another independent, model-run test found that this fix left a client disconnected if another node had taken the preferred address. Every node answers a ticket's checks, so each dial
+failed on that node's certificate. Go's transport now starts at the other address after an unfinished handshake, and the page changes its preference with each dial
+(`TestRedialAvoidsAnAddressAtWhichAnotherNodeAnswered`, `web/test/alternate-addresses.test.ts`). In the original test, the page returns after 0.6 to 2.6 s, instead of 40 s or more.

@@ -95,6 +95,9 @@ func (l *Loop) dialRemote(c *connection, address link.Address, route link.ClassR
 	if err != nil {
 		return fmt.Errorf("resolve node %d: %w", address.Node, err)
 	}
+	if target.FallbackAddress.IsValid() && target.Address == c.endpoint.unprovenAddresses[address.Node] {
+		target.Address, target.FallbackAddress = target.FallbackAddress, target.Address
+	}
 	c.remote = target.Address
 	c.username = target.Ticket + ":" + rand.Text()[:clientFragmentSize]
 	c.password = stun.NewShortTermIntegrity(target.Password)
@@ -131,6 +134,16 @@ func (l *Loop) switchAddress(c *connection) {
 func (c *connection) swapAddresses() {
 	c.remote, c.setup.otherAddress = c.setup.otherAddress, c.remote
 	c.socket, c.setup.otherSocket = c.setup.otherSocket, c.socket
+}
+
+func (c *connection) recordUnprovenAddress() {
+	if !c.setup.otherAddress.IsValid() {
+		return
+	}
+	if c.endpoint.unprovenAddresses == nil {
+		c.endpoint.unprovenAddresses = make(map[link.NodeID]netip.AddrPort)
+	}
+	c.endpoint.unprovenAddresses[c.credential.node] = c.remote
 }
 
 // openDialedSocket gives c a new socket, and closes its previous one only if that succeeds.
@@ -228,6 +241,7 @@ func (l *Loop) receiveCheckResponse(c *connection, socket udp.SocketID) {
 			c.swapAddresses()
 		}
 		l.closeOtherSocket(c)
+		c.recordUnprovenAddress()
 		c.setup.isCheckAnswered, c.setup.mappedAddress = true, mapped.String()
 		c.nextCheck = l.now.Add(handshakeCheckInterval)
 		l.startHandshake(c)

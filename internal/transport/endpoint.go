@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"net/netip"
 
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
@@ -18,6 +19,9 @@ type Endpoint struct {
 	machine link.Machine
 	// firstConnection heads the list of the endpoint's connections.
 	firstConnection *connection
+	// unprovenAddresses holds, for a node with two addresses, the one that last answered a dial without completing its handshake.
+	// Every node answers a ticket's checks, so another node may have that address.
+	unprovenAddresses map[link.NodeID]netip.AddrPort
 
 	deadline    timeline.Instant
 	timerIndex  int

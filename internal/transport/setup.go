@@ -212,6 +212,7 @@ func (l *Loop) completeHandshake(c *connection, keys *sessionKeys) {
 		l.advanceSetup(c)
 	} else {
 		c.setup, c.nextCheck = nil, l.now.Add(consentInterval)
+		delete(c.endpoint.unprovenAddresses, c.credential.node)
 		c.sender.ssrc = rand.Uint32()
 	}
 	l.openConnection(c, identity)

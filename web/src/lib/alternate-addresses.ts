@@ -6,6 +6,8 @@ import type { Endpoint } from "./sdp";
 export class AlternateAddresses {
   /** A gateway's address for each node whose listed address differs. */
   readonly #alternates = new Map<number, string>();
+  /** The nodes whose last dial preferred the alternate. */
+  readonly #swappedNodes = new Set<number>();
 
   /** Returns whether any of `addresses` is new. */
   addAddresses(endpoints: Map<number, Endpoint>, addresses: Record<number, string>): boolean {
@@ -19,8 +21,12 @@ export class AlternateAddresses {
     return hasNewAddress;
   }
 
-  getAlternate(node: number): string | undefined {
-    return this.#alternates.get(node);
+  /** Each call prefers the other address, because another node can answer at either, and then fails the handshake. */
+  takeDialTarget(node: number, endpoint: Endpoint): Endpoint {
+    const address = this.#alternates.get(node);
+    if (address === undefined || this.#swappedNodes.delete(node)) return { ...endpoint, alternateAddress: address };
+    this.#swappedNodes.add(node);
+    return { ...endpoint, address, tcp_address: address, alternateAddress: endpoint.address };
   }
 
   /** Follows a renewal that has the address of `node`. */

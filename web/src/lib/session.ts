@@ -310,7 +310,7 @@ export class Session {
           const rtpSenderCount = this.#admission.config.cores.includes(report.node)
             ? CORE_RTP_SENDER_COUNTS[this.role]
             : 1;
-          const target = { ...endpoint, alternateAddress: this.#alternateAddresses.getAlternate(report.node) };
+          const target = this.#alternateAddresses.takeDialTarget(report.node, endpoint);
           this.#carrier.dial(report.connectionId, target, this.#admission.credentials, rtpSenderCount);
         }
         return;
