@@ -96,6 +96,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [The teacher's count of students doubled while cores recovered](audience-during-recovery.md)
 - [Planned changes of the cores left the teacher without any](stranded-teacher.md)
 - [Nodes gave out addresses at which nothing listened](k23-reported-addresses.md)
+- [A core's stop made every waiting student and relay search](waiting-room-search.md)
 - [A teacher's acknowledged strokes appeared on no board during a partition](events-at-a-third-core.md)
 - [Without a quorum, video and speakers stopped although no device crashed](k52-seals.md)
 - [The upgrade from disk format 2 erased quizzes and scores](upgrade-replay-rules.md)

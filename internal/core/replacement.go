@@ -1,7 +1,6 @@
 package core
 
 import (
-	"math/bits"
 	"slices"
 	"time"
 
@@ -15,9 +14,6 @@ import (
 // handoverTimeout bounds the time in which the people of a replaced core get the new cores and move there.
 const handoverTimeout = 3 * time.Second
 
-// From half of maxSearcherCount to that many viewers are expected to search for a teacher at a replaced core.
-const maxSearcherCount = 16
-
 // describeReplacement completes the heartbeat of a class whose cores have changed. A replaced core may still run behind a partition.
 func (h *hostedClass) describeReplacement(now timeline.Instant, heartbeat *wire.Heartbeat) {
 	attestation := &h.upstream.Attestations[wire.AttestationCores]
@@ -25,12 +21,11 @@ func (h *hostedClass) describeReplacement(now timeline.Instant, heartbeat *wire.
 		return
 	}
 	heartbeat.LacksRelays = !h.channel.HasLiveRelay(now)
-	if heartbeat.TeacherCore == 0 {
-		heartbeat.SearchLevel = uint8(1 + bits.Len32(h.channel.GetViewerCount()/maxSearcherCount))
-	} else if h.replacedAt == 0 && !h.core.isAttestedCore(attestation) {
-		if next := wire.NewReplacedCoreAttestation(heartbeat.Time); next.Version > h.upstream.Attestations[next.Kind].Version {
-			h.channel.SignAttestation(next)
-		}
+	if heartbeat.TeacherCore == 0 && !heartbeat.MissesCore {
+		heartbeat.SearchLevel = h.getSearchLevel()
+	}
+	if heartbeat.TeacherCore != 0 && h.replacedAt == 0 && !h.core.isAttestedCore(attestation) {
+		h.attestTeacher(heartbeat.Time)
 	}
 }
 

@@ -61,6 +61,9 @@ func (c *Channel) ExchangeState(now timeline.Instant, upstream *stream.Upstream,
 // GetViewerCount returns a core's count of the students in the class.
 func (c *Channel) GetViewerCount() uint32 { return c.audience.total.ViewerCount }
 
+// HasViewers reports whether a student takes the class from this node, or from a relay below it.
+func (c *Channel) HasViewers() bool { return c.audience.below.ViewerCount > 0 }
+
 // HasLiveRelay reports whether a core sends the class to a relay.
 func (c *Channel) HasLiveRelay(now timeline.Instant) bool {
 	return slices.ContainsFunc(c.immediate, func(s *Subscriber) bool {

@@ -31,6 +31,8 @@ type relayedClass struct {
 
 	subscriberCount int
 	idleSince       timeline.Instant
+	// searchNeededAt belongs to limitSearch.
+	searchNeededAt timeline.Instant
 	// demandCounts holds, for each track, the number of active children that accept it.
 	demandCounts [class.SlotCount * wire.LayerCount]int
 	demand       wire.VideoSet
@@ -57,6 +59,7 @@ func newRelayedClass(w *Worker, route link.ClassRoute) *relayedClass {
 }
 
 func (c *relayedClass) advance(now timeline.Instant) timeline.Instant {
+	c.limitSearch(now)
 	deadline := c.parents.updateDemand(now, c.demand)
 	c.expireHeartbeat(now)
 	if source := c.parents.getVideoSource(); source != nil {

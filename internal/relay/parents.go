@@ -31,6 +31,8 @@ type parentSet struct {
 	// hasEnded stops the dialing of fallbacks. Each dial keeps the class on another relay, so hubs whose
 	// heartbeats are sometimes late would otherwise keep an ended class alive on each other.
 	hasEnded bool
+	// isUnattended is set by limitSearch.
+	isUnattended bool
 }
 
 // newParentSet takes the candidates in order of preference.
@@ -72,6 +74,7 @@ func (s *parentSet) updateDemand(now timeline.Instant, video wire.VideoSet) time
 		s.updateCosts()
 		s.selector.Update(now, selection.Conditions{
 			MaxAge: lateAge, LateAge: lateAge, MoveDelay: moveDelay, IsFinished: s.hasEnded,
+			AcceptsStaleParents: s.isUnattended, NeedsNoStandby: s.isUnattended,
 		})
 	} else if source := s.getVideoSource(); source == nil || source.GetDemand().Video == video {
 		return now.Add(wire.HeartbeatInterval * 3 / 2)

@@ -75,6 +75,9 @@ func (s *Selector) findTreeParents() (first, second *Parent) {
 	if first = s.FindBestInTier(TierTree, nil); first == nil || first != s.primary && !first.isUsable() {
 		return nil, nil
 	}
+	if s.conditions.NeedsNoStandby {
+		return first, nil
+	}
 	isOther := func(p *Parent) bool { return p != first && p.Tier == TierTree && p.isUsable() }
 	if second = s.findBest(func(p *Parent) bool { return isOther(p) && !p.isInDomainOf(first.Candidate) }); second == nil {
 		second = s.findBest(isOther)
@@ -85,7 +88,7 @@ func (s *Selector) findTreeParents() (first, second *Parent) {
 // planStandby returns the candidate to dial now for a missing standby, or nil.
 func (s *Selector) planStandby(now timeline.Instant, first, second *Parent) *Candidate {
 	delay := s.config.StandbyDelay
-	isWorking := second != nil || s.config.TreeParentCount < 2 && first != nil
+	isWorking := second != nil || (s.config.TreeParentCount < 2 || s.conditions.NeedsNoStandby) && first != nil
 	if s.config.TreeParentCount == 0 || isWorking && (second == nil || !second.isInDomainOf(first.Candidate)) {
 		s.standbyAt = 0
 		return nil

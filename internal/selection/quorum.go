@@ -38,7 +38,7 @@ func (s *Selector) IsFirstPrimaryInDoubt(now timeline.Instant) bool {
 func (s *Selector) planProbe(now timeline.Instant) *Candidate {
 	heartbeat := s.primary.observed.Heartbeat
 	s.quorumParent = nil
-	if heartbeat.MissesCore && !s.conditions.IsFinished {
+	if heartbeat.MissesCore && !s.conditions.IsFinished && !s.conditions.NeedsNoStandby {
 		s.quorumParent = s.findBest(func(p *Parent) bool {
 			return p != s.primary && p.defects&(isDown|isInOtherTier) == 0 && p.observed.Heartbeat.HasQuorum
 		})

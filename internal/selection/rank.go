@@ -111,7 +111,7 @@ func (s *Selector) findDefects(now timeline.Instant, p *Parent, best *evidence) 
 	isLagging := best.getLag(p) > maxLag && (!best.isStale || s.lacksTeacher(heartbeat))
 	return found |
 		includeIf(isLagging || heartbeat.HopCount > s.config.MaxHopCount, isDown) |
-		includeIf(s.lacksTeacher(heartbeat), isStale) |
+		includeIf(s.lacksTeacher(heartbeat) && !s.conditions.AcceptsStaleParents, isStale) |
 		includeIf(best.hasNewerEpoch(heartbeat), hasOldEpoch) |
 		includeIf(heartbeat.TeacherCore == 0, lacksTeacherVideo) |
 		includeIf(heartbeat.Reach == wire.ReachNone || s.lacksRelays(now, p), lacksAudience) |

@@ -69,6 +69,10 @@ type Conditions struct {
 	AttestedEpoch uint32
 	// SearchesTeacher is set while a teacher may be at a replaced core, of which the primary would show nothing.
 	SearchesTeacher bool
+	// AcceptsStaleParents suspends the search for a path that has the teacher or hears every core.
+	AcceptsStaleParents bool
+	// NeedsNoStandby overrides Config.TreeParentCount.
+	NeedsNoStandby bool
 	// IsFinished ends the dialing of candidates that are not pinned.
 	IsFinished bool
 }

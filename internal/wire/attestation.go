@@ -28,8 +28,8 @@ const (
 	AttestationGap
 	// AttestationTeacherEpoch has as its version a teacher's epoch that opened while a core was missing.
 	AttestationTeacherEpoch
-	// AttestationReplacedCore states that a replaced core has the teacher. Its version is its expiry.
-	AttestationReplacedCore
+	// AttestationCutOffTeacher states that a core has a teacher unknown to others. Its version is its expiry.
+	AttestationCutOffTeacher
 	// AttestationStateKeys has the two keys that sign a teacher's state during a rotation, each encrypted with the other.
 	AttestationStateKeys
 	AttestationKindCount

@@ -39,11 +39,9 @@ type Heartbeat struct {
 	// HasChildren is set by a core that serves anyone but the other cores.
 	HasChildren bool
 
-	// These are zero unless a core of the class has been replaced.
-
-	// LacksRelays is set by a core that sends the class to no relay.
+	// LacksRelays is set by a core that sends the class to no relay, once any of its cores has been replaced.
 	LacksRelays bool
-	// SearchLevel, unless 0, asks one in 2^(SearchLevel-1) viewers to search for a teacher at a replaced core.
+	// SearchLevel, unless 0, asks one in 2^(SearchLevel-1) viewers to search for a teacher at a replaced or missing core.
 	SearchLevel uint8
 }
 

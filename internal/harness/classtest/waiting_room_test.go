@@ -1,0 +1,61 @@
+package classtest
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/participant"
+)
+
+// startWaitingClass returns viewers without a teacher, who are not connected to spareRelay.
+func startWaitingClass(t *testing.T, viewerCount int) (c *cluster, viewers []*person) {
+	c = startCluster(t, clusterOptions{})
+	c.addRelay(spareRelay)
+	config := participant.Config{Relays: []link.NodeID{firstRelay, secondRelay, spareRelay}}
+	for index := range viewerCount {
+		viewers = append(viewers, c.joinWithConfig(link.RoleStudent, class.UserID(fmt.Sprint("viewer-", index)), cleanLink, config))
+	}
+	c.RunFor(8 * time.Second)
+	return c, viewers
+}
+
+func TestFewWaitingViewersDialWhenACoreRestarts(t *testing.T) {
+	const viewerCount, maxSearcherCount = 70, 20
+	c, viewers := startWaitingClass(t, viewerCount)
+	c.crashNodes(3*time.Second, secondCore)
+	if count := c.relays[2].GetStats().ConnectionCount; count > maxSearcherCount {
+		t.Errorf("%d viewers have connected to the spare relay, expected at most %d", count, maxSearcherCount)
+	}
+	teacher := c.join(link.RoleTeacher, "teacher", cleanLink)
+	c.RunFor(2 * time.Second)
+	viewers[0].checkHears(teacher)
+}
+
+func TestEveryWaitingViewerFindsATeacherWhoJoinsBehindAPartition(t *testing.T) {
+	c, viewers := startWaitingClass(t, 40)
+	for _, node := range []link.NodeID{firstCore, spareRelay} {
+		c.setPartition(true, c.processes[node], floorNode, secondCore, firstRelay, secondRelay)
+	}
+	c.RunFor(2 * time.Second)
+	teacher := c.joinWithConfig(link.RoleTeacher, "teacher", cleanLink, participant.Config{})
+	c.setPartition(true, teacher.process, secondCore)
+	c.RunFor(3 * time.Second)
+	for _, viewer := range viewers {
+		viewer.failIf(len(viewer.played) == 0, "hears no teacher at node", viewer.getNode())
+	}
+}
+
+func TestRelaysDropAnEmptyClassWhoseCoreIsDead(t *testing.T) {
+	c := startCluster(t, clusterOptions{hasFallbackParents: true})
+	viewer := c.join(link.RoleStudent, "viewer", cleanLink)
+	c.RunFor(6 * time.Second)
+	c.processes[secondCore].Kill()
+	c.RunFor(5 * time.Second)
+	viewer.process.Kill()
+	c.waitUntil("the relays have dropped the class", time.Minute, func() bool {
+		return c.relays[0].GetStats().ClassCount+c.relays[1].GetStats().ClassCount == 0
+	})
+}
