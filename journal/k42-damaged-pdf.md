@@ -34,3 +34,5 @@ A second PDF library for the decryption would be far more code. Of nine AES file
 
 Excusing fill bytes caused a regression, which a model-run test showed: an image that was overwritten with 0xFF from a restart marker onward was no longer reported.
 The warning had caught that only by accident, because PDF.js accepts any scan that ends at a restart interval. The build now adds a check that a scan has all of its blocks.
+A first version excused a scan that ends with a corrected height, but a model-run test showed that PDF.js ignores that height there, and renders the image wrongly.
+The same test erased the last of three scans, which is still not reported.

@@ -54,9 +54,9 @@ const decryptedStreamPlugin = {
       const additions = {
         [statement]: `recordEncryptedStream(startPos, dict, () => ${copy}.getBytes());`,
         "component.blockData[blockOffset + z] = receiveAndExtend(s);": "if (k > 63) recordJpegDamage();",
-        // Only a restart marker, or ffdc with a corrected height, may precede a scan's last block.
+        // Only a restart marker may precede a scan's last block.
         "bitsCount = 0;\n    fileMarker = findNextFileMarker(data, offset);":
-          "if (mcu < mcuExpected && !/ffd[0-7c]/.test(fileMarker?.marker.toString(16))) recordJpegDamage();",
+          "if (mcu < mcuExpected && !/ffd[0-7]/.test(fileMarker?.marker.toString(16))) recordJpegDamage();",
       };
       let contents = readFileSync(path, "utf8");
       for (const [existing, added] of Object.entries(additions)) {
