@@ -9,3 +9,14 @@ Once the class had only that core, the connected teacher's Go client delivered 0
 earlier removals. An operator may delete that certificate, so the client also drops an endpoint whose ID returns in the other role. There is no cost.
 
 **Tests.** `TestAddedNodeGetsNoRemovedNodesID`, `TestRenewalReplacesTheEndpointOfAReusedID`.
+
+## Stored cores that are relays
+
+**Found by** another independent, model-run test of the operator's tools. After a restore into a new cluster directory, a class's core IDs belonged to relays.
+A teacher who joined before their replacement published to those relays for good, and nobody heard.
+
+**Cause.** Nothing checked the role of a stored ID, and a relay accepts any person.
+
+**Fix.** A gateway replaces such an ID with an unused one, in each join and at once in the directory. The class then recovers as from a deleted core. There is no cost.
+
+**Test.** `TestFaultTeacherJoinsAClassWhoseStoredCoreIsARelay`.

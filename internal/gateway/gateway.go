@@ -230,6 +230,7 @@ func (g *Gateway) AdmitPerson(ctx context.Context, claims auth.Claims, request a
 	if err != nil {
 		return nil, err
 	}
+	joined.Cores = g.layout.Load().topology.MaskRelays(joined.Cores)
 	session, relays := g.assignSession(joined, cmp.Or(request.Region, g.config.Self.Region))
 	reply := &api.Reply{
 		Class:    joined,

@@ -129,6 +129,7 @@ func (m *Monitor) replaceLostCores(now timeline.Instant) {
 		return
 	}
 	isLive := func(core link.NodeID) bool { return m.heardAt[core] != 0 && now.Sub(m.heardAt[core]) <= liveTimeout }
+	topology, _ := m.getLayout()
 	var running []link.ClassRoute
 	for _, record := range m.records {
 		if m.endedAt[record.Route.ID] == 0 {
@@ -144,11 +145,11 @@ func (m *Monitor) replaceLostCores(now timeline.Instant) {
 		lost := slices.DeleteFunc(nodes, func(core link.NodeID) bool {
 			return !hasOutage && (!isSilentFor(core, lossTimeout) || m.isCoreRequired(now, record.Route, core))
 		})
-		if len(lost) == 0 {
-			continue
+		cores := record.Route.Cores
+		if len(lost) > 0 {
+			cores = topology.ReplaceCores(cores, lost, isLive, running)
 		}
-		topology, _ := m.getLayout()
-		cores := topology.ReplaceCores(record.Route.Cores, lost, isLive, running)
+		cores = topology.MaskRelays(cores)
 		if index < len(running) {
 			running[index].Cores = cores
 		}
@@ -193,6 +194,7 @@ func (m *Monitor) updateRecord(now timeline.Instant, changed floor.ClassRecord) 
 // sendChanges repeats every running class's change, for nodes that have restarted and for tickets from before it.
 func (m *Monitor) sendChanges() {
 	var message []byte
+	topology, relays := m.getLayout()
 	changes := make(map[class.ID]link.CoreChange, len(m.records))
 	for _, record := range m.records {
 		change := m.changes[record.Route.ID]
@@ -202,6 +204,7 @@ func (m *Monitor) sendChanges() {
 			}
 		}
 		change.Class, change.Generation, change.Cores = record.Route.ID, record.Generation, record.Route.Cores
+		change.ReplacedCores = topology.MaskRelays(change.ReplacedCores)
 		changes[change.Class] = change
 		if change.Generation > 0 {
 			message = appendChange(message, change)
@@ -211,7 +214,6 @@ func (m *Monitor) sendChanges() {
 	if len(message) == 0 {
 		return
 	}
-	topology, relays := m.getLayout()
 	for _, core := range topology.Cores {
 		m.mesh.Send(link.Address{Node: core.ID}, slices.Clone(message))
 	}

@@ -1,0 +1,36 @@
+package reroute
+
+import (
+	"testing"
+
+	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/placement"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// tableMesh delivers every message to its Table.
+type tableMesh struct{ Table }
+
+func (m *tableMesh) Send(_ link.Address, message []byte) {
+	m.HandleMessage(1, message, func(timeline.Instant, link.CoreChange) {})
+}
+
+func TestNodesKeepTheReplacedCoresAfterAGatewaysRestart(t *testing.T) {
+	mesh := &tableMesh{}
+	getLayout := func() (*placement.Topology, []placement.Node) {
+		return &placement.Topology{Cores: []placement.Node{{ID: 3}}}, nil
+	}
+	sendRecord := func(monitor *Monitor, generation uint32, cores link.Cores) {
+		monitor.setRecords(1, []floor.ClassRecord{{Route: link.ClassRoute{ID: 7, Cores: cores}, Generation: generation}})
+		monitor.sendChanges()
+	}
+	expected := link.CoreChange{Class: 7, Generation: 1, Cores: link.Cores{1, 3}, ReplacedCores: link.Cores{0, 2}}
+	monitor := NewMonitor(nil, mesh, getLayout)
+	sendRecord(monitor, 0, link.Cores{1, 2})
+	sendRecord(monitor, 1, expected.Cores)
+	sendRecord(NewMonitor(nil, mesh, getLayout), 1, expected.Cores)
+	if change := mesh.GetChange(7); change != expected {
+		t.Errorf("change = %+v, expected %+v", change, expected)
+	}
+}
