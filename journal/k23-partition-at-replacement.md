@@ -46,6 +46,10 @@ has seen the teacher passed that test too. It was not adopted: after the loss of
 The video stopped because successors that heard each other counted as having an audience. Each core of such a class now says whether it has a relay, and the teacher
 stays with the group that has one (`TestVideoGoesOnWhileTheRelaysReachNoSuccessorOfALiveCore`).
 
+**Open.** A teacher who reloads in that state knows only the successors (`TestTeacherReloadsWhileTheRelaysReachNoSuccessorOfALiveCore`). `experiments/teacher-dials-replaced-cores.patch` dials
+the replaced cores while the teacher's own has no relay, and passes that test. It was not adopted: a teacher who prepares an empty class, whose replaced core has since returned, made 183 refused
+handshakes in a minute (simulated). Real clients would also need those cores' addresses.
+
 **Rejected.** Renewed tickets name the new cores, but they have no generation, so a node could not tell a newer ticket from an older one.
 
 **Cost.** One chunk of about 20 bytes on each connection of a class whose cores have changed. A core that dies with its region, or while students wait for their teacher,

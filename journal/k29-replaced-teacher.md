@@ -26,4 +26,7 @@ control are down, and then every viewer of the cluster would dial at once. `Test
 `experiments/few-viewers-probe.patch` lets every viewer of a class with at most 16 search at once. It passes that test, and was not adopted. In 20 simulated runs in which a core and
 the quorum are lost, its handshakes raised the frozen share of the video from 0.9% to 2.6% on `poor` links, and from 3.4% to 5.8% on `bad` ones. That fault is far more common.
 
+Letting only viewers on clean links search at once passes the test too, and moves the cost to the relays. With many small classes on busy relays, the frozen share in that fault rose from
+51% to 71% (`experiments/small-classes-without-a-quorum.yaml`, simulated, one seed). It was not adopted either.
+
 **Tests.** `TestViewerLeavesAReplacedTeacherDuringAPartition`, `TestViewerWhoseStandbyIsCutOffLeavesAReplacedTeacherWithinThreeSeconds`.
