@@ -112,6 +112,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [A tab with another class kept the stamping state from being saved](epoch-store-of-another-tab.md)
 - [End class overtook a pending action](end-overtakes-actions.md)
 - [A gateway without the sign-in's keys was healthy](health-without-keys.md)
+- [A WHEP page stayed with a gateway that had lost the class](whep-page-at-a-cut-off-gateway.md)
 - [K37: with a reused name, a link led to the wrong class](k37-reused-class-name.md)
 - [K38: pages dropped actions silently, or claimed what did not happen](k38-pages-say-what-happened.md)
 - [K43: the teacher's page hung if the class ended while it reconnected](k43-end-in-the-page.md)

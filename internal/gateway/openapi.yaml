@@ -95,6 +95,7 @@ paths:
     delete:
       operationId: removeStudent
       summary: Disconnect a student, who can return after a minute
+      parameters: [$ref: "#/components/parameters/ClassID"]
       responses: *done
   /v1/classes/{name}/people/{user}/ban:
     parameters: [$ref: "#/components/parameters/Name", $ref: "#/components/parameters/ClassID", $ref: "#/components/parameters/User"]
@@ -115,6 +116,7 @@ paths:
     put:
       operationId: setSlide
       summary: Store a JPEG, PNG or WebP image of at most 25 MiB under the strokes of a page. The class's teacher may call it too
+      description: A deleted page stays out of the board and its PDF until it is shown again
       security: [admin: [], person: []]
       requestBody: {required: true, content: {application/octet-stream: {schema: {type: string, format: binary}}}}
       responses:
@@ -362,7 +364,7 @@ components:
       type: object
       required: [name]
       properties:
-        name: {type: string, maxLength: 128, description: "Letters, digits, spaces and ._:-"}
+        name: {type: string, maxLength: 128, description: "At least one letter or digit; no slash, backslash, invisible character, or space at either end"}
         <<: &schedule
           title: {type: string, description: "Replaces the name in the pages, in at most 256 bytes"}
           scheduled_start: {type: string, format: date-time, description: A class that has one is not live until its teacher starts it}

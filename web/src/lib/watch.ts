@@ -27,6 +27,8 @@ export interface WatchOptions extends Gateways {
 }
 
 export interface Watch {
+  /** The gateway that has the session. */
+  gatewayUrl: string | URL;
   /** The teacher's audio and video. */
   teacherStream: MediaStream;
   /** One audio stream for each student slot. */
@@ -35,7 +37,11 @@ export interface Watch {
 }
 
 /** Sends the offer to one gateway at a time, because each answer is a session. */
-async function sendOffer(gateways: Gateways, path: string, request: RequestInit): Promise<Response> {
+async function sendOffer(
+  gateways: Gateways,
+  path: string,
+  request: RequestInit,
+): Promise<{ response: Response; gatewayUrl: string | URL }> {
   const selectedUrl = await selectGateway(gateways, false);
   try {
     const response = await fetch(getApiUrl(selectedUrl, path), {
@@ -43,7 +49,7 @@ async function sendOffer(gateways: Gateways, path: string, request: RequestInit)
       signal: startTimeout(JOIN_TIMEOUT_MS).signal,
     });
     await checkResponse(response);
-    return response;
+    return { response, gatewayUrl: selectedUrl };
   } catch (error) {
     const [gatewayUrl, ...fallbackGatewayUrls] = listGatewayUrls(gateways).filter((url) => url !== selectedUrl);
     // A gateway without a WebRTC address answers "not_found".
@@ -65,7 +71,7 @@ export async function watchClass({ token, layer, handleEvent, ...gateways }: Wat
     const offer = await connection.createOffer();
     await connection.setLocalDescription(offer);
     const headers = { Authorization: `Bearer ${token}` };
-    const response = await sendOffer(gateways, `/v1/whep?layer=${layer ?? 0}&events=channel`, {
+    const { response, gatewayUrl } = await sendOffer(gateways, `/v1/whep?layer=${layer ?? 0}&events=channel`, {
       method: "POST",
       headers: { ...headers, "Content-Type": "application/sdp" },
       body: offer.sdp ?? "",
@@ -118,7 +124,7 @@ export async function watchClass({ token, layer, handleEvent, ...gateways }: Wat
       close();
       throw error;
     });
-    return { teacherStream, speakerStreams, close };
+    return { gatewayUrl, teacherStream, speakerStreams, close };
   } catch (error) {
     connection.close();
     throw error;

@@ -1,11 +1,12 @@
 /** The fallback for a browser that cannot run the client: stock WebRTC playback with the whiteboard. */
 
 import { fetchClassInfo, JoinError, type SessionEvent, type Watch, watchClass } from "../lib";
+import { type Gateways, listGatewayUrls } from "../lib/gateways";
 import { createElement, setText } from "./dom";
 import { type ExitReason, showEnd } from "./end-screen";
 import { describeError } from "./errors";
 import { hasErrorCode, readClassInfo } from "./link";
-import type { Lobby } from "./lobby";
+import { type Lobby, showMessage } from "./lobby";
 import { showPrompts } from "./prompts";
 import { manageReception } from "./reception";
 import { Room } from "./room";
@@ -13,6 +14,9 @@ import { getString } from "./strings";
 
 /** The mean delay before another attempt. It is jittered, because a gateway's viewers lose it together. */
 const RETRY_DELAY_MS = 2000;
+/** The mean time before the page leaves a gateway that does not reach the class. It doubles, because no gateway may reach it. */
+const MIN_FAILOVER_DELAY_MS = 8000;
+const MAX_FAILOVER_DELAY_MS = 64_000;
 
 export async function startWatching(lobby: Lobby): Promise<void> {
   const { link } = lobby;
@@ -30,6 +34,8 @@ export async function startWatching(lobby: Lobby): Promise<void> {
   let isConnecting = false;
   let isStopped = false;
   let retryTimer: ReturnType<typeof setTimeout> | undefined;
+  let failoverTimer: ReturnType<typeof setTimeout> | undefined;
+  let failoverDelayMs = MIN_FAILOVER_DELAY_MS;
   const room = new Room({ link, info: lobby.info, leave: () => stop("left") });
   room.notices.showMessage("watchOnly", getString("notice.watchOnly"));
   const handlePromptEvent = showPrompts(room);
@@ -63,6 +69,11 @@ export async function startWatching(lobby: Lobby): Promise<void> {
     const wasScreenShared = room.isScreenShared;
     const hadPage = hasPage;
     if (event.type === "board") hasPage = !event.isLoading;
+    if (event.type === "lifecycle" && event.state === "unreachable") scheduleFailover();
+    else if (event.type === "lifecycle") {
+      clearTimeout(failoverTimer);
+      [failoverTimer, failoverDelayMs] = [undefined, MIN_FAILOVER_DELAY_MS];
+    }
     room.handleEvent(event);
     handlePromptEvent(event);
     if (room.isScreenShared !== wasScreenShared || hasPage !== hadPage) showVideo();
@@ -75,7 +86,10 @@ export async function startWatching(lobby: Lobby): Promise<void> {
     if (hasErrorCode(error, "banned")) stop("banned");
     else if (hasErrorCode(error, "removed")) stop("removed");
     else if (info?.state === "ended") stop("classEnded");
-    else room.notices.show("failure", describeError(error));
+    else if (watch === undefined && hasErrorCode(error, "invalid_token")) {
+      isStopped = true;
+      showMessage(getString("ended.error"), describeError(error));
+    } else room.notices.show("failure", describeError(error));
     return (
       info !== undefined ||
       !(error instanceof JoinError) ||
@@ -86,6 +100,26 @@ export async function startWatching(lobby: Lobby): Promise<void> {
   function scheduleRetry(): void {
     clearTimeout(retryTimer);
     retryTimer = setTimeout(updateSession, RETRY_DELAY_MS * (0.5 + Math.random()));
+  }
+
+  function scheduleFailover(): void {
+    if (!isStopped) failoverTimer ??= setTimeout(tryOtherGateways, failoverDelayMs * (0.5 + Math.random()));
+  }
+
+  /** Asks the gateways that follow the session's. The session stays unless one of them accepts. */
+  async function tryOtherGateways(): Promise<void> {
+    failoverTimer = undefined;
+    const urls = listGatewayUrls(link);
+    const index = urls.indexOf(watch?.gatewayUrl ?? link.gatewayUrl);
+    const [gatewayUrl, ...fallbackGatewayUrls] = [...urls.slice(index + 1), ...urls.slice(0, index)];
+    if (watch !== undefined && gatewayUrl !== undefined && !isConnecting && !isStopped) {
+      failoverDelayMs = Math.min(2 * failoverDelayMs, MAX_FAILOVER_DELAY_MS);
+      isConnecting = true;
+      await connect({ gatewayUrl, fallbackGatewayUrls }).catch(() => {});
+      isConnecting = false;
+      void updateSession();
+    }
+    if (room.state.lifecycle.state === "unreachable") scheduleFailover();
   }
 
   function showUnreachable(): void {
@@ -101,7 +135,7 @@ export async function startWatching(lobby: Lobby): Promise<void> {
   }
 
   /** Opens a session. The previous one plays until a gateway has accepted the offer, because the token may have expired. */
-  async function connect(): Promise<void> {
+  async function connect(gateways?: Gateways): Promise<void> {
     let isAccepted = false;
     const closePrevious = () => {
       if (isAccepted) return;
@@ -118,6 +152,7 @@ export async function startWatching(lobby: Lobby): Promise<void> {
     let isLost = false;
     const opened = await watchClass({
       ...link,
+      ...gateways,
       layer: layerCount ? layerCount - 1 : undefined,
       handleEvent(event) {
         closePrevious();
