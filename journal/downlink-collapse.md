@@ -21,6 +21,7 @@ Only the last is a fix: `Flush` would use `writeSegments` for nodes alone. It ta
 used 10.7 s of CPU time instead of 8.4 to 8.9. It was not adopted, because a relay without spare CPU time [loses far more audio](k56-mass-reconnect.md).
 By extrapolation, it would also lower T17's ratio from 7.3 to 5.9, below the promised 6.5. And it fails five tests: half of the video is late in `TestNoFrameIsLostWhenTheMTUFalls`,
 two count sends and datagrams, and two narrow joiners' scenarios miss speech or an event. Those failures were not traced.
-Padding the first datagram would keep one send, at up to 11% more bytes by calculation, and was not tried.
+Starting each batch of over two shards with a padded datagram of audio would keep one send, and also lost nothing in 15 seeds. But a clean audience then
+takes 7% more bytes (1.20 for each media byte instead of 1.12), where the targets allow 1% to save CPU time. It was not kept.
 
 **Test.** `downlink-collapse.yaml` is an expected failure of `TestKnownMisses`.

@@ -66,3 +66,8 @@ Reporting no teacher's core instead worked equally, but that field also moves vi
 Simulated over 8 seeds, the longest silence on a live path fell from 1,700 to 420 ms. With the teacher's region 500 ms away, or all cores 270 to 330 ms, clean viewers lose no audio, as before.
 
 **Cost.** A third copy of the audio on the uplink during such a delay. **Test.** `failover-to-delayed-relay.yaml` in `TestRegressionScenarios`.
+
+## Long bursts between nodes (open)
+
+Seed 72100107 at intensity 5 loses a second of the teacher, with or without that fix. Shrunk, its relays' links lose 39% in bursts of 609 ms on average. The checker counts such a link as alive,
+and excuses only an access link's blackouts, so part of the miss is unavoidable. That part was not measured, and no fix was tried. `long-bursts-between-nodes.yaml` is the expected failure.
