@@ -41,3 +41,12 @@ core's crash before the lesson. Only durable state at the cores could tell them 
 for over about 13 s, also after a drain.
 
 **Tests.** `TestLessonThatNoNodeOrClientOutlivesLeavesAGap`, `TestSilentCoreMarksAnEmptyReportUntilItsProcessAnswers`, `TestQuickRestartOfCoresMarksNoEmptyReport`.
+
+## A lesson that the restore of a format 3 backup dropped
+
+**Found by** an independent, model-run test of the operator's tools: the report was empty and unmarked.
+
+**Cause.** A restore shows as an outage since the class's last entry, but entries before format 4 have no time.
+
+**Fix.** If such a class gets its first command in a new log epoch, the time since its creation is a gap. A plain upgrade marks nothing
+(`TestClassOfFormat3HasAGapAfterARestoreButNotAfterAnUpgrade`).

@@ -41,6 +41,8 @@ type outageHistory struct {
 	LogEpoch link.LogEpoch `cbor:"5,keyasint,omitempty"`
 	// Unconfirmed lists those of Outages that the cores' reports can still remove.
 	Unconfirmed []unconfirmedOutage `cbor:"6,keyasint,omitempty"`
+	// HasUndatedEntries marks a class from disk formats 1 to 3, unless an Outage covers that time.
+	HasUndatedEntries bool `cbor:"7,keyasint,omitempty"`
 }
 
 // unconfirmedOutage has the cores and the log epoch from before Outage, and counts each core's reports after it.
@@ -149,6 +151,12 @@ func (c *classState) getOutageHistory() outageHistory {
 	// A class from disk formats 1 to 3 has had entries without a time.
 	if start == 0 && end != 0 && c.head.Index == 0 && len(c.recorders) == 0 {
 		history.Outages = []Outage{{EndUnixSeconds: end}}
+	} else if start == 0 && c.shard.conditions.HasRules(RulesOfFormat7) {
+		history.HasUndatedEntries = end != 0
+	}
+	// Nothing dates the backup of such a class, so a restore may have dropped any part of its earlier time.
+	if history.HasUndatedEntries && c.shard.conditions.LogEpoch != 0 && history.Cores == (link.Cores{}) {
+		history.Outages, history.HasUndatedEntries = []Outage{{EndUnixSeconds: end}}, false
 	}
 	if start == 0 || duration <= maxEntryInterval {
 		return history
