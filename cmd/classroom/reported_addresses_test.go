@@ -12,6 +12,7 @@ import (
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/config"
 	localcluster "zuhra.academy/classroom/internal/dev/cluster"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/harness/namespace"
 )
 
@@ -67,6 +68,17 @@ func TestFaultRestartedRelayReachesACoreThatMissedItsNewAddress(t *testing.T) {
 	if !namespace.Enter(t) {
 		return
 	}
+	requireSuccess(t, checkRestartedRelayReachesCore(t, true))
+}
+
+func TestFaultRestartedRelayFindsACoresOldAddressWithoutAGateway(t *testing.T) {
+	if !namespace.Enter(t) {
+		return
+	}
+	knownbug.ExpectFailure(t, "K23", checkRestartedRelayReachesCore(t, false))
+}
+
+func checkRestartedRelayReachesCore(t *testing.T, resumesGateway bool) error {
 	ctx, cluster, _ := startEmptyClass(t)
 	gateway, relay := cluster.Config.GetNodes(config.RoleGateway)[0], cluster.Config.GetNodes(config.RoleRelay)[0]
 	changeMediaAddresses(t, cluster, cluster.Config.GetNodes(config.RoleCore))
@@ -77,8 +89,10 @@ func TestFaultRestartedRelayReachesACoreThatMissedItsNewAddress(t *testing.T) {
 	requireSuccess(t, cluster.StartNode(relay.ID))
 	requireSuccess(t, cluster.WaitUntilReady(ctx, relay.ID))
 	waitUntil(t, "the relay has the class", func() bool { return readMetric(t, relay, "classroom_relay_class_count") > 0 })
-	requireSuccess(t, cluster.ResumeNode(gateway.ID))
+	if resumesGateway {
+		requireSuccess(t, cluster.ResumeNode(gateway.ID))
+	}
 	ctx, cancel := context.WithTimeout(ctx, 8*time.Second)
 	defer cancel()
-	requireSuccess(t, student.WaitForPhase(ctx, client.PhaseAudience))
+	return student.WaitForPhase(ctx, client.PhaseAudience)
 }

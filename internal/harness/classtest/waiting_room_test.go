@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
 )
@@ -58,4 +59,11 @@ func TestRelaysDropAnEmptyClassWhoseCoreIsDead(t *testing.T) {
 	c.waitUntil("the relays have dropped the class", time.Minute, func() bool {
 		return c.relays[0].GetStats().ClassCount+c.relays[1].GetStats().ClassCount == 0
 	})
+}
+
+func TestWaitingViewerKeepsTwoConnectionsWhileACoreIsDown(t *testing.T) {
+	c, _ := startWaitingClass(t, 1)
+	c.processes[secondCore].Kill()
+	c.RunFor(30 * time.Second)
+	knownbug.ExpectFailure(t, "K23", checkZero(c.relays[2].GetStats().ConnectionCount, "connections are open at the spare relay"))
 }
