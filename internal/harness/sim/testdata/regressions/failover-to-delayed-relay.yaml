@@ -11,4 +11,4 @@ checks:
   enforce:
     - {target: safety}
     - {target: T19, metrics: [path_recovery_violations]}
-    - {target: convergence, metrics: [unconverged_audio]}
+    - {target: convergence}
