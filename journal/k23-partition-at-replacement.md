@@ -35,8 +35,12 @@ no path count as complete afterwards, would keep every waiting student connected
 - Gateways and attestations name the replaced cores, which a relay keeps as its last candidates. A new ticket lacks them.
 - A replaced core with a teacher attests that. One viewer carries it across, and the others then search too.
 
-That costs one byte in such a class's heartbeats, and protocol version 6. Gateways keep the replaced cores only in memory
+That costs one byte in such a class's heartbeats, and protocol version 6
 (`TestViewerFindsATeacherWhoJoinsAtACoreThatWasReplacedEarlier`, `classtest/replaced_core_test.go`).
+
+Gateways first kept the replaced cores only in memory. An independent, model-run review of the changed tests showed that viewers hear no teacher without them, as after
+a restart of the gateways and nodes. The class's record in the directory now has them, as an optional field of format 7, so a replacement from before the upgrade names none
+(`TestDirectoryStoresTheReplacedCores`, `TestNodesKeepTheReplacedCoresAfterAGatewaysRestart`).
 
 If all cores are replaced alive, and only the teacher or only the relays reach the successors, video or speakers stop. An independent, model-run test showed
 that, and that a reload of the teacher then stops the audio too. The teacher sends video to one core, and prefers the one with a quorum.

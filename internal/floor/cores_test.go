@@ -21,3 +21,18 @@ func TestDirectoryIgnoresACoreChangeFromAnOlderGeneration(t *testing.T) {
 		t.Errorf("record = %+v", record)
 	}
 }
+
+func TestDirectoryStoresTheReplacedCores(t *testing.T) {
+	for rules, expected := range map[RuleVersion]link.Cores{RulesOfFormat6: {}, RulesOfFormat7: {13, 12}} {
+		d := testDirectory{Directory: NewDirectory(), t: t, conditions: Conditions{RuleVersion: rules}}
+		route := link.ClassRoute{ID: 1, Cores: link.Cores{11, 12}}
+		route = d.applyCommand(DirectoryCommand{Operation: DirectoryCreate, Name: "physics", Route: route})[0].Route
+		for generation, cores := range []link.Cores{{13, 12}, {13, 14}, {15, 14}} {
+			route.Cores = cores
+			d.applyCommand(DirectoryCommand{Operation: DirectoryChangeCores, Route: route, Generation: uint32(generation)})
+		}
+		if record := d.applyCommand(DirectoryCommand{Operation: DirectoryList})[0]; record.ReplacedCores != expected {
+			t.Errorf("rules %d: ReplacedCores = %v, expected %v", rules, record.ReplacedCores, expected)
+		}
+	}
+}

@@ -36,6 +36,17 @@ type ClassRecord struct {
 	// MayHaveEnded and MayBeDeleted are set before the shard is asked for that change.
 	MayHaveEnded bool `cbor:"110,keyasint,omitempty"`
 	MayBeDeleted bool `cbor:"111,keyasint,omitempty"`
+	// ReplacedCores holds the last core that each position of Route.Cores has lost since disk format 7, or 0.
+	ReplacedCores link.Cores `cbor:"8,keyasint,omitzero"`
+}
+
+func (r *ClassRecord) changeCores(cores link.Cores, conditions Conditions) {
+	for index, core := range r.Route.Cores {
+		if core != cores[index] && conditions.HasRules(RulesOfFormat7) {
+			r.ReplacedCores[index] = core
+		}
+	}
+	r.Route.Cores, r.Generation = cores, r.Generation+1
 }
 
 // HasPendingChange reports whether the class's shard may be ahead of Ended or IsDeleted.
@@ -284,7 +295,7 @@ func (d *Directory) changeRecord(command *DirectoryCommand, conditions Condition
 	switch {
 	case command.Operation == DirectoryChangeCores:
 		if record.Generation == command.Generation {
-			record.Route.Cores, record.Generation = command.Route.Cores, record.Generation+1
+			record.changeCores(command.Route.Cores, conditions)
 		}
 	case command.Operation == DirectoryPrepareEnd:
 		record.MayHaveEnded = true

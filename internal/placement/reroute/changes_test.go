@@ -21,16 +21,22 @@ func TestNodesKeepTheReplacedCoresAfterAGatewaysRestart(t *testing.T) {
 	getLayout := func() (*placement.Topology, []placement.Node) {
 		return &placement.Topology{Cores: []placement.Node{{ID: 3}}}, nil
 	}
-	sendRecord := func(monitor *Monitor, generation uint32, cores link.Cores) {
-		monitor.setRecords(1, []floor.ClassRecord{{Route: link.ClassRoute{ID: 7, Cores: cores}, Generation: generation}})
+	sendRecord := func(monitor *Monitor, generation uint32, cores, replacedCores link.Cores) {
+		record := floor.ClassRecord{Route: link.ClassRoute{ID: 7, Cores: cores}, Generation: generation, ReplacedCores: replacedCores}
+		monitor.setRecords(1, []floor.ClassRecord{record})
 		monitor.sendChanges()
 	}
 	expected := link.CoreChange{Class: 7, Generation: 1, Cores: link.Cores{1, 3}, ReplacedCores: link.Cores{0, 2}}
 	monitor := NewMonitor(nil, mesh, getLayout)
-	sendRecord(monitor, 0, link.Cores{1, 2})
-	sendRecord(monitor, 1, expected.Cores)
-	sendRecord(NewMonitor(nil, mesh, getLayout), 1, expected.Cores)
+	sendRecord(monitor, 0, link.Cores{1, 2}, link.Cores{})
+	sendRecord(monitor, 1, expected.Cores, expected.ReplacedCores)
+	sendRecord(NewMonitor(nil, mesh, getLayout), 1, expected.Cores, link.Cores{})
 	if change := mesh.GetChange(7); change != expected {
 		t.Errorf("change = %+v, expected %+v", change, expected)
+	}
+	mesh.Table = Table{}
+	sendRecord(NewMonitor(nil, mesh, getLayout), 1, expected.Cores, expected.ReplacedCores)
+	if change := mesh.GetChange(7); change != expected {
+		t.Errorf("after the node's restart too, change = %+v, expected %+v", change, expected)
 	}
 }

@@ -47,8 +47,6 @@ type Monitor struct {
 	// otherwise undo each other's changes at once.
 	changedAt map[class.ID]timeline.Instant
 	sendAt    timeline.Instant
-	// changes holds what sendChanges last derived from each record.
-	changes map[class.ID]link.CoreChange
 }
 
 // NewMonitor returns a Monitor that uses directory, and sends changes on mesh.
@@ -195,22 +193,14 @@ func (m *Monitor) updateRecord(now timeline.Instant, changed floor.ClassRecord) 
 func (m *Monitor) sendChanges() {
 	var message []byte
 	topology, relays := m.getLayout()
-	changes := make(map[class.ID]link.CoreChange, len(m.records))
 	for _, record := range m.records {
-		change := m.changes[record.Route.ID]
-		for index, core := range change.Cores {
-			if core != record.Route.Cores[index] {
-				change.ReplacedCores[index] = core
-			}
-		}
-		change.Class, change.Generation, change.Cores = record.Route.ID, record.Generation, record.Route.Cores
-		change.ReplacedCores = topology.MaskRelays(change.ReplacedCores)
-		changes[change.Class] = change
-		if change.Generation > 0 {
-			message = appendChange(message, change)
+		if record.Generation > 0 {
+			message = appendChange(message, link.CoreChange{
+				Class: record.Route.ID, Generation: record.Generation, Cores: record.Route.Cores,
+				ReplacedCores: topology.MaskRelays(record.ReplacedCores),
+			})
 		}
 	}
-	m.changes = changes
 	if len(message) == 0 {
 		return
 	}

@@ -72,7 +72,7 @@ func (t *Table) addChange(now timeline.Instant, change link.CoreChange) (isNew b
 	}
 	known := t.entries[change.Class]
 	if change.Generation >= known.Generation {
-		// A gateway that has restarted knows no replaced core.
+		// A directory that was restored may know no replaced core.
 		change.ReplacedCores = cmp.Or(change.ReplacedCores, known.ReplacedCores)
 		t.entries[change.Class] = tableEntry{change, now}
 	}
