@@ -40,7 +40,10 @@ would leave the boards and heartbeats, so it was undone (`TestOutageMakesNoCoreH
 
 **Fix.** A core's [status](k11-unflagged-attendance.md) confirms an outage for every class on which it has nothing to report, without hosting any
 (`TestCoresReportOnTheOutageOfAnIdleClass`, `TestOnlyAStatusThatSpansTheOutageConfirmsIt`). Doing so for a class that has had students failed
-`TestVisitThatIsLostInAnOutageLeavesAGap`, so such a class still waits for reports.
+`TestVisitThatIsLostInAnOutageLeavesAGap`, so such a class still waits for a report.
+
+An independent, model-run test of attendance reports found that one early visitor therefore kept the bug: a core's restart after the outage marked the report for good.
+Such a class now keeps the statuses' confirmations, and the next report of any of its cores removes the outage (`TestOnlyARestartWithinTheOutageMarksAVisitedClass`).
 
 A core that is down in the outage remains undecidable, since cores store nothing. Ignoring outages before a scheduled start would hide a lesson that
 was started early without a quorum, which `TestOutageIsAGapUnlessTheClassHasEnded` forbids.

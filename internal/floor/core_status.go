@@ -90,23 +90,22 @@ func (c *classState) applyCoreStatus(status *CoreStatus) {
 		return
 	}
 	// A relay that has had students keeps the class clock, and can record visits while no core hosts the class.
-	if len(c.students) == 0 {
-		outages.confirmByStatus(status, startedAt)
-	}
+	outages.confirmByStatus(status, startedAt, len(c.students) > 0)
 	if !slices.Contains(outages.Cores[:], status.Node) || c.head.Ended && status.Query.UnixSeconds >= outages.AvailableUnixSeconds {
 		h.Watched = slices.Delete(h.Watched, index, index+1)
 	}
 }
 
 // confirmByStatus is confirmOutages for a core that has nothing to report, and whose process has run since startUnixSeconds.
-func (h *outageHistory) confirmByStatus(status *CoreStatus, startUnixSeconds uint32) {
+// With needsReport, an outage that every core has confirmed remains until confirmOutages gets a core's report.
+func (h *outageHistory) confirmByStatus(status *CoreStatus, startUnixSeconds uint32, needsReport bool) {
 	var remaining []unconfirmedOutage
 	for _, pending := range h.Unconfirmed {
 		hasRunThroughout := status.Query.UnixSeconds >= pending.Outage.EndUnixSeconds &&
 			subtractSeconds(startUnixSeconds, pending.Outage.StartUnixSeconds) <= VisitCheckpointInterval
 		if rank := slices.Index(pending.Cores[:], status.Node); rank >= 0 && hasRunThroughout && status.Query.LogEpoch == pending.LogEpoch {
 			pending.Cores[rank] = 0
-			if pending.Cores == (link.Cores{}) {
+			if pending.Cores == (link.Cores{}) && !needsReport {
 				h.removeOutage(pending.Outage)
 				continue
 			}

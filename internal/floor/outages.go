@@ -74,6 +74,11 @@ func (c *classState) confirmOutages(origin link.NodeID, report *VisitReport) {
 	history, conditions := &c.lifecycle.Outages, c.shard.conditions
 	var remaining []unconfirmedOutage
 	for _, pending := range history.Unconfirmed {
+		if conditions.HasRules(RulesOfFormat7) && pending.Cores == (link.Cores{}) && slices.Contains(history.Cores[:], origin) {
+			// confirmByStatus has had every core's status.
+			history.removeOutage(pending.Outage)
+			continue
+		}
 		rank := slices.Index(pending.Cores[:], origin)
 		if rank >= 0 {
 			pending.ReportCounts[rank]++
