@@ -34,6 +34,7 @@ commit, and none that answers has run throughout, the removal ends a minute afte
 stayed connected is dismissed.
 
 **Cost.** An optional field of format 7. If the cores were only cut off or paused, or a running core replaces them, the minute still begins at the stamp,
-because the student may have attended until then.
+because the student may have attended until then. An independent, model-run review found that the known issues lacked this case
+(`TestRemovalEndsAfterItsMinuteAlthoughTheCoresArePaused` is expected to fail).
 
 **Tests.** `TestRemovalEndsAfterItsMinuteAlthoughALiveClassHasLostItsCores`, `TestLateRemovalDismissesAStudentWhoHasStayedConnected`.

@@ -58,6 +58,29 @@ same if two machines were paused while the third ran the quiz to its end. `TestK
 **Tests.** `TestQuizKeepsItsDurationThroughTwoStepsThatNoNodeConfirms`, `TestOnlyAPauseOfFloorControlAndEveryCoreExtendsAQuiz`, and the scenarios
 `unobserved-clock-step.yaml` and `clock-step-of-all-nodes.yaml`.
 
+## A shared jump within a longer outage
+
+**Found by** an independent, model-run review of the changed tests. After a step of 10 min, 4 or 5 of 6 timely answers were refused if floor control was then down for 4 s,
+if its wall clock stepped back instead, or if a core was paused.
+
+**Cause.** The log's last outage had to be as long as the jump. And the 3 s in which cores report their jumps also passed without a quorum, so the first report closed the quiz.
+
+**Fix.** An outage may also contain the jump, and consecutive outages count as one. A core that lacks a quorum in those 3 s closes no quiz until it has had one for 2 s.
+
+**Failed attempt.** The rule for outages alone fixed only the step back.
+
+**Still open.** The paused core is the case of the cut-off one (`clock-step-with-a-paused-core.yaml` is expected to fail).
+
+**Cost.** An optional field of format 7. A pause of all cores across the close, within an outage of floor control, now extends the quiz by that pause.
+
+**Tests.** `TestPauseOfTheCoresExtendsAQuizOnlyWithinAnOutage`, `clock-step-before-floor-restart.yaml`, `clock-steps-in-both-directions.yaml`.
+
+## The checker missed an early close
+
+The same review found a seed in which `quiz_answer_errors` passed five refusals of timely answers. It compared a tap only with the close in the product's events, so it needed
+a tap that still had the old clock. A refusal now also fails if the tap was sent within the quiz's duration of the request to open it, in true time
+(`TestEarlyCloseFailsAlthoughTheTapHasTheSteppedClock`).
+
 ## The checker failed correct refusals
 
 In seed 64001561 an uplink outage holds answers until after the reveal. `getAnswerTime` started from the last played frame's clock, which had not stepped yet.

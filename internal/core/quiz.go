@@ -51,6 +51,10 @@ func (h *hostedClass) advanceQuiz(now timeline.Instant, classNow timeline.ClassT
 	}
 	if h.core.floor.HasLostQuorum(now, h.route) {
 		timer.earliestRevealAt = max(timer.earliestRevealAt, now.Add(revealQuorumDuration))
+		if now < timer.earliestCloseAt {
+			// The other cores cannot report their jumps without a quorum either.
+			timer.earliestCloseAt = timer.earliestRevealAt
+		}
 	}
 	kind, isDue := class.RequestCloseQuiz, quiz.IsLate(classNow) && now >= timer.earliestCloseAt
 	if quiz.Phase == class.QuizClosed {

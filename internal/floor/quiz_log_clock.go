@@ -14,10 +14,12 @@ import (
 type quizLogClock struct {
 	// AgeSeconds is the sum of the intervals between the entries since the opening. A step of a wall clock only adds to it.
 	AgeSeconds uint32 `cbor:"1,keyasint,omitempty"`
-	// OutageSeconds is the last of those intervals that exceeded maxEntryInterval.
+	// OutageSeconds is the last of those intervals that exceeded maxEntryInterval. It includes those that directly preceded it.
 	OutageSeconds uint32 `cbor:"2,keyasint,omitempty"`
-	// JumpedRanks has a bit for each core that has reported a jump of OutageSeconds.
+	// JumpedRanks has a bit for each core that has reported a jump within that outage.
 	JumpedRanks uint8 `cbor:"3,keyasint,omitempty"`
+	// RecoveryAgeSeconds is the AgeSeconds of that outage's end.
+	RecoveryAgeSeconds uint32 `cbor:"4,keyasint,omitempty"`
 }
 
 // advanceQuizLogClock takes the time of the class's previous entry.
@@ -29,21 +31,36 @@ func (c *classState) advanceQuizLogClock(previousUnixSeconds uint32) {
 		interval := subtractSeconds(c.shard.conditions.UnixSeconds, previousUnixSeconds).Abs()
 		clock.AgeSeconds += uint32(interval / time.Second)
 		if interval > maxEntryInterval {
-			clock.OutageSeconds, clock.JumpedRanks = uint32(interval/time.Second), 0
+			clock.recordOutage(clock.AgeSeconds - uint32(interval/time.Second))
 		}
 	}
+}
+
+// recordOutage records the outage from startAgeSeconds to AgeSeconds.
+func (l *quizLogClock) recordOutage(startAgeSeconds uint32) {
+	if l.OutageSeconds != 0 && subtractSeconds(startAgeSeconds, l.RecoveryAgeSeconds) <= maxEntryInterval {
+		startAgeSeconds = l.RecoveryAgeSeconds - l.OutageSeconds
+	}
+	l.OutageSeconds, l.RecoveryAgeSeconds, l.JumpedRanks = l.AgeSeconds-startAgeSeconds, l.AgeSeconds, 0
 }
 
 // recordJump reports whether floor control and every core have jumped past closesAt, as in command. Their clocks have stepped
 // together, or they were paused together. Timely answers would be refused in either case.
 func (l *quizLogClock) recordJump(command *Command, closesAt timeline.ClassTime) (isSharedByAll bool) {
 	jump := command.Timing.Jump.To.Sub(command.Timing.Jump.From)
-	if l == nil || jump <= maxEntryTimeError || command.Timing.Jump.To < closesAt ||
-		(jump-time.Duration(l.OutageSeconds)*time.Second).Abs() > maxEntryTimeError {
+	if l == nil || jump <= maxEntryTimeError || command.Timing.Jump.To < closesAt || !l.isJumpWithinOutage(&command.Timing) {
 		return false
 	}
 	l.JumpedRanks |= 1 << command.Timing.Rank
 	return bits.OnesCount8(l.JumpedRanks) == len(command.Cores.GetNodes())
+}
+
+// isJumpWithinOutage reports whether the last outage is as long as timing.Jump, or contains it, as after a restart or an election.
+func (l *quizLogClock) isJumpWithinOutage(timing *CommandTiming) bool {
+	outage, sinceRecovery := time.Duration(l.OutageSeconds)*time.Second, subtractSeconds(l.AgeSeconds, l.RecoveryAgeSeconds)
+	containsStart := timing.ArrivedAt.Sub(timing.Jump.From)-sinceRecovery-outage <= maxEntryTimeError
+	containsEnd := sinceRecovery-timing.ArrivedAt.Sub(timing.Jump.To) <= maxEntryTimeError
+	return (outage-timing.Jump.To.Sub(timing.Jump.From)).Abs() <= maxEntryTimeError || containsStart && containsEnd
 }
 
 // applyUnreportedStep postpones closesAt by the time that a core's clock has skipped, if neither the log's clock nor an applied step

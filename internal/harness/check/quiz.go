@@ -34,6 +34,8 @@ type quizCall struct {
 	IsExcused bool `json:",omitempty"`
 	// oldClosesAt is the quiz's close on the clock of Position, if a step has moved it since. The audit sets it.
 	oldClosesAt timeline.ClassTime
+	// earliestCloseAt is the true time before which the quiz must be open, or 0 if that is unknown. The audit sets it.
+	earliestCloseAt timeline.Instant
 }
 
 func (c *quizCall) isAccepted() bool { return c.Answered != timeline.Never && c.Refusal == 0 }
@@ -41,6 +43,11 @@ func (c *quizCall) isAccepted() bool { return c.Answered != timeline.Never && c.
 // mayFollowReveal reports whether the call was still unanswered when the reveal of quiz was due.
 func (c *quizCall) mayFollowReveal(quiz *class.QuizState) bool {
 	return quiz.IsLate(c.getAnswerTime().Add(-class.RevealDelay))
+}
+
+// isTimelyInTrueTime reports whether the tap must count, whatever the class clock and the quiz's events say.
+func (c *quizCall) isTimelyInTrueTime() bool {
+	return c.Sent < c.earliestCloseAt && (!c.IsExcused || c.Answered < c.earliestCloseAt.Add(class.RevealDelay))
 }
 
 // getAnswerTime returns the class time of Answered. SentClassTime follows the last played frame, so it lags Position after a step.
@@ -200,14 +207,30 @@ func (a *audit) collectEvidence(
 	return evidence, recorded
 }
 
+// findEarliestClose returns a lower bound of the true time of quiz's close, or 0 if calls lack its opening.
+func findEarliestClose(quiz *class.QuizState, calls []*quizCall) timeline.Instant {
+	expiresAt, requestedAt := timeline.Instant(0), timeline.Never
+	for _, call := range calls {
+		switch call.Kind {
+		case class.RequestOpenQuiz:
+			expiresAt = call.Sent.Add(quiz.Quiz.Duration)
+		case class.RequestCloseQuiz:
+			requestedAt = min(requestedAt, call.Sent)
+		}
+	}
+	return min(expiresAt, requestedAt)
+}
+
 func (a *audit) auditQuiz(id class.EventIndex, quiz *class.QuizState, calls []*quizCall) {
 	evidence, recorded := a.collectEvidence(quiz, calls)
+	earliestCloseAt := findEarliestClose(quiz, calls)
 	var correct class.Choice
 	for _, call := range calls {
 		switch call.Kind {
 		case class.RequestOpenQuiz:
 			correct = call.Choice
 		case class.RequestAnswerQuiz:
+			call.earliestCloseAt = earliestCloseAt
 			a.auditQuizAnswer(quiz, call, recorded[call.User], evidence[studentChoice{call.User, call.Choice}].sent)
 		}
 	}
@@ -254,6 +277,9 @@ func (a *audit) auditQuizAnswer(quiz *class.QuizState, call *quizCall, recorded 
 	case class.RefusalAlreadyAnswered:
 		v = failIf(call.Status == nil || call.Status.Choice != recorded || recorded == call.Choice)
 	case class.RefusalQuizClosed:
+		if call.isTimelyInTrueTime() {
+			break
+		}
 		quiz = &class.QuizState{ClosesAt: cmp.Or(call.oldClosesAt, quiz.ClosesAt)}
 		if v = verdictPassed; !quiz.IsLate(call.Position) {
 			// No playout is further behind than liveDeadline, so a later tap is that of a suspended or disconnected client.

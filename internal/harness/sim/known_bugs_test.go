@@ -40,6 +40,7 @@ func TestKnownMisses(t *testing.T) {
 		viewerCount int
 	}{
 		{bugID: "K27", path: directory + "clock-step-with-a-dead-core.yaml", metric: "quiz_answer_errors"},
+		{bugID: "K27", path: directory + "clock-step-with-a-paused-core.yaml", metric: "quiz_answer_errors"},
 		{bugID: "K27", path: directory + "next-quiz-before-recount.yaml", metric: "quiz_histogram_errors"},
 		{bugID: "K48", path: directory + "board-behind-lossy-policer.yaml", metric: "unconverged_board"},
 		{bugID: "K51", path: directory + "downloads-fill-deep-queue.yaml", metric: "path_recovery_violations"},
