@@ -49,6 +49,9 @@ An unmute is valid if no other session had taken over when it was decided, and o
 floor control gives a valid late decision the current stamp (`TestLastDecisionBeforeATakeoverOutlastsAPartition`, `TestLateUnmuteNeedsItsSessionsTakeover`). The new session thus sees
 the speaker unmuted when the partition ends, unless it has muted again. That costs up to 300 bytes for a class. Carrying the previous stamp in an inherited mute was rejected, because it covers only one takeover.
 
+The original case still failed on real processes. There the unmuting session had joined behind the partition, after a takeover that it never learned of, and so seemed replaced by it.
+The core's request now carries that session's start, and floor control counts only later takeovers. Events do not have the field, and earlier requests have 0, so they replay as before.
+
 **Open.** A mute without a quorum is lost if every node and client restarts, and the teacher returns in another browser or a Go client. Nothing that
 had the mute then remains. Confirming it only once it is durable would make mutes need a quorum.
 After those restarts every disk and every message is the same as if nobody had been muted, so any rule that silences this speaker also silences one whom the teacher never muted.

@@ -39,7 +39,6 @@ func (h *hostedClass) recordMutes(now timeline.Instant) {
 	mutes, _ := h.upstream.Merger.GetMutes()
 	recorder := &h.muteRecorder
 	for slot, mute := range mutes {
-		mute.JoinedAt = 0
 		if mute.Invitation != 0 && mute.Invitation == h.stage[slot].Invitation && mute != recorder.submitted[slot] {
 			recorder.submitted[slot] = mute
 			recorder.requestCount++

@@ -8,10 +8,11 @@ import (
 )
 
 func TestLastDecisionBeforeATakeoverOutlastsAPartition(t *testing.T) {
-	// The first session unmutes (u) or mutes (m) behind the partition. Outside it, a session joins (J), unmutes (U) or mutes (M).
+	// Behind the partition, a session joins (j), unmutes (u), mutes (m) or closes (c). Outside it, one joins (J), unmutes (U) or mutes (M).
 	for steps, expected := range map[string]bool{
 		"uJ": false, "uJJJ": false, "umuJ": false, "umJU": false,
 		"umJ": true, "uJm": true, "uJM": true, "uJMJ": true, "Ju": true, "JuJ": true, "JMuJ": true, "umJuJ": true,
+		"JjucJ": false, "JMjucJJ": false, "jucJ": false, "JjucJM": true, "JjJucJ": true, "jJucJ": true, "JjumcJ": true,
 	} {
 		t.Run(steps, func(t *testing.T) {
 			c, first, speaker, viewer := startSettledClass(t, clusterOptions{})
@@ -26,6 +27,13 @@ func TestLastDecisionBeforeATakeoverOutlastsAPartition(t *testing.T) {
 					last = c.join(link.RoleTeacher, "teacher", cleanLink)
 					c.setPartition(true, last.process, firstCore)
 					c.RunFor(3 * time.Second)
+				case 'j':
+					first.host.Call(first.Close)
+					first = c.join(link.RoleTeacher, "teacher", cleanLink)
+					c.setPartition(true, first.process, secondCore, firstRelay, secondRelay)
+					c.RunFor(3 * time.Second)
+				case 'c':
+					first.host.Call(first.Close)
 				case 'u', 'm':
 					first.setMuted(speaker, step == 'm')
 				default:
