@@ -68,7 +68,8 @@ func RejoinAny(ctx context.Context, gateways []*Client, request Request, rolledB
 	return reply, gateway, err
 }
 
-// SelectGateway returns the gateway for one write: the first of gateways that answers and reaches floor control, or else the first.
+// SelectGateway returns the gateway for one write: the first of gateways that is healthy and reaches floor control,
+// or else the first that answers, or else the first.
 // The write itself must not be hedged, because a slow gateway could carry out its copy after the caller's next write.
 func SelectGateway(ctx context.Context, gateways []*Client) *Client {
 	if len(gateways) == 1 {
@@ -76,13 +77,22 @@ func SelectGateway(ctx context.Context, gateways []*Client) *Client {
 	}
 	ctx, cancel := context.WithTimeout(ctx, selectionTimeout)
 	defer cancel()
+	var responders sync.Map
 	_, selected, _ := askAny(ctx, gateways, func(ctx context.Context, gateway *Client) (Health, error) {
 		health, err := gateway.GetHealth(ctx)
+		if refusal, isRefusal := errors.AsType[*Error](err); err == nil || isRefusal && refusal.Status == http.StatusServiceUnavailable {
+			responders.Store(gateway, true)
+		}
 		if err == nil && !health.DirectoryReachable {
 			err = errDirectoryUnreachable
 		}
 		return health, err
 	})
+	for _, gateway := range gateways {
+		if _, hasAnswered := responders.Load(gateway); hasAnswered {
+			selected = cmp.Or(selected, gateway)
+		}
+	}
 	return cmp.Or(selected, gateways[0])
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -33,6 +34,10 @@ func (scriptedTransport) RoundTrip(request *http.Request) (*http.Response, error
 	case "epoch1", "epoch2":
 		return respond(http.StatusOK, fmt.Sprintf(`{"ticket": %q, "provisional": true, "class": {"log_epoch": %s}}`,
 			request.URL.Host, strings.TrimPrefix(request.URL.Host, "epoch")))
+	case "healthy":
+		return respond(http.StatusOK, `{"directory_reachable": true}`)
+	case "proxy":
+		return respond(http.StatusBadGateway, "")
 	case "slow":
 		time.Sleep(time.Second)
 	}
@@ -85,5 +90,23 @@ func TestRejoinRefusesAProvisionalReplyOfTheRolledBackEpoch(t *testing.T) {
 		if reply, _, err := api.RejoinAny(t.Context(), gateways, api.Request{}, &rolledBackEpoch); (err == nil) != expectsReply {
 			t.Errorf("rolledBackEpoch %d: reply = %+v and error = %v", rolledBackEpoch, reply, err)
 		}
+	}
+}
+
+func TestSelectGatewayPrefersOneThatAnswersToADeadOne(t *testing.T) {
+	for hosts, expectedIndex := range map[string]int{
+		"closed unavailable": 1, "silent proxy isolated": 2, "unavailable isolated healthy": 2, "slow isolated": 0, "closed silent": 0,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var gateways []*api.Client
+			for host := range strings.FieldsSeq(hosts) {
+				gateways = append(gateways, &api.Client{
+					GatewayURL: "http://" + host, HTTPClient: &http.Client{Transport: scriptedTransport{}},
+				})
+			}
+			if index := slices.Index(gateways, api.SelectGateway(t.Context(), gateways)); index != expectedIndex {
+				t.Errorf("%s: index = %d, expected %d", hosts, index, expectedIndex)
+			}
+		})
 	}
 }

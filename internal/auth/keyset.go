@@ -59,8 +59,13 @@ func startKeySet(ctx context.Context, url string, logger *slog.Logger) *keySet {
 func (s *keySet) refreshKeys(ctx context.Context) {
 	var earliestFetch time.Time
 	for ctx.Err() == nil {
+		interval := keySetRefreshInterval
+		if s.isEmpty() {
+			// The gateway fails its health check meanwhile, so no token may arrive to cause a fetch.
+			interval = minFetchInterval
+		}
 		select {
-		case <-time.After(keySetRefreshInterval):
+		case <-time.After(interval):
 		case <-s.wake:
 			time.Sleep(time.Until(earliestFetch))
 		case <-ctx.Done():
@@ -68,6 +73,11 @@ func (s *keySet) refreshKeys(ctx context.Context) {
 		earliestFetch = time.Now().Add(minFetchInterval)
 		s.runFetch(ctx)
 	}
+}
+
+func (s *keySet) isEmpty() bool {
+	keys, err := s.storage.KeyReadAll(context.Background())
+	return err != nil || len(keys) == 0
 }
 
 func (s *keySet) runFetch(ctx context.Context) {

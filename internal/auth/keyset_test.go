@@ -194,3 +194,18 @@ func TestForeignKeyNeedsAudienceAndIssuer(t *testing.T) {
 	checkToken(2, jwt.MapClaims{"iss": "other"}, "issuer")
 	checkToken(1, jwt.MapClaims{"aud": nil, "iss": nil}, "")
 }
+
+func TestFailedFirstFetchIsRetriedWithoutAToken(t *testing.T) {
+	t.Parallel()
+	p := startProvider(t)
+	p.body.Store(formatKeySet(formatKey(1, "")))
+	for deadline := time.Now().Add(10 * time.Second); p.LacksKeySet(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("LacksKeySet = true 10 s after the provider's recovery")
+		}
+	}
+	time.Sleep(2 * minFetchInterval)
+	if count := p.fetchCount.Load(); count != 2 {
+		t.Errorf("%d fetches, expected 2", count)
+	}
+}

@@ -80,11 +80,7 @@ func (v *TokenVerifier) SetProvider(ctx context.Context, provider Provider, logg
 // LacksKeySet reports whether the provider has a KeySetURL of which no fetch has succeeded.
 func (v *TokenVerifier) LacksKeySet() bool {
 	provider := v.provider.Load()
-	if provider == nil || provider.keys == nil {
-		return false
-	}
-	keys, err := provider.keys.storage.KeyReadAll(context.Background())
-	return err != nil || len(keys) == 0
+	return provider != nil && provider.keys != nil && provider.keys.isEmpty()
 }
 
 // Verify checks the algorithm, signature, expiry and claims of token and, unless the cluster has signed it, its

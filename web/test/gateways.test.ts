@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setImmediate } from "node:timers/promises";
 import { endClass, fetchClassInfo } from "../src/lib/classes";
+import { selectGateway } from "../src/lib/gateways";
 import { SlideStore } from "../src/lib/slides";
 import { SlideLoader } from "../src/lib/watch-slides";
 import { fetchFallbackGatewayUrls } from "../src/page/link";
@@ -24,6 +25,17 @@ test("a write goes to one gateway that reaches floor control, below its path pre
     "DELETE http://live/prefix/v1/classes/physics/pages/1/slide?id=7&session=3",
     "DELETE http://live/prefix/v1/classes/physics",
   ]);
+});
+
+test("a gateway that answers is preferred to a dead one", async (t) => {
+  t.mock.method(globalThis, "fetch", async ({ host }: URL) => {
+    if (host === "closed") throw new TypeError("Failed to fetch");
+    return Response.json({}, { status: { proxy: 502, unavailable: 503 }[host] ?? 200 });
+  });
+  for (const expected of ["http://unavailable", "http://isolated"]) {
+    const fallbackGatewayUrls = ["http://proxy", expected];
+    assert.equal(await selectGateway({ gatewayUrl: "http://closed", fallbackGatewayUrls }), expected);
+  }
 });
 
 test("a WHEP session fetches the shown slide again after a failure", async (t) => {

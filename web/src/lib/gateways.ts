@@ -23,17 +23,23 @@ export function listGatewayUrls({ gatewayUrl, fallbackGatewayUrls = [] }: Gatewa
   return [...new Set([gatewayUrl, ...fallbackGatewayUrls])];
 }
 
-/** Resolves with the first gateway that answers, and reaches floor control if `needsQuorum` is set, or else with the first. */
+/**
+ * Resolves with the first gateway that is healthy, and reaches floor control if `needsQuorum` is set, or else with the first that
+ * answers, or else with the first.
+ */
 export async function selectGateway(gateways: Gateways, needsQuorum = true): Promise<string | URL> {
   const gatewayUrls = listGatewayUrls(gateways);
   if (gatewayUrls.length === 1) return gateways.gatewayUrl;
+  const responders = new Set<string | URL>();
   const checkHealth = async (gatewayUrl: string | URL, signal: AbortSignal) => {
     const response = await fetchHealth(gatewayUrl, signal);
+    if (response.ok || response.status === 503) responders.add(gatewayUrl);
     await checkResponse(response);
     const health: { directory_reachable: boolean } = await response.json();
     if (needsQuorum && !health.directory_reachable) throw new Error("the gateway does not reach floor control");
   };
-  return (await askAny(gatewayUrls, checkHealth, startTimeout(SELECTION_TIMEOUT_MS)).catch(() => gateways)).gatewayUrl;
+  const selected = await askAny(gatewayUrls, checkHealth, startTimeout(SELECTION_TIMEOUT_MS)).catch(() => undefined);
+  return selected?.gatewayUrl ?? gatewayUrls.find((url) => responders.has(url)) ?? gateways.gatewayUrl;
 }
 
 /**
