@@ -9,3 +9,6 @@
 **Cost.** One status call a second for each encoder.
 
 **Test.** `TestWHIPStreamThatReachesNoCoreHasAProblem`.
+
+**A regression.** In the next such test the teacher continued with a client. The cut-off session could not learn of that, and `status` counted no viewer as on time.
+Such a session, which now reports `is_cut_off`, is left out while a core has a teacher (`TestCutOffEncoderIsNoProblemOfAClassWithATeacher`).

@@ -12,25 +12,25 @@ import (
 
 const encoderPath = api.ClassesPath + "/{name}/encoder"
 
-// findEncoder returns the WHIP session of the class with id, or nil.
-func findEncoder(id class.ID, nodes []api.NodeStatus) *status.Encoder {
+// findEncoder returns the WHIP session of the class with id, or nil. It prefers one that reaches a core.
+func findEncoder(id class.ID, nodes []api.NodeStatus) (found *status.Encoder) {
 	for _, node := range nodes {
 		if node.Report == nil {
 			continue
 		}
 		for _, encoder := range node.Report.Encoders {
-			if encoder.Class == id {
-				return &encoder
+			if encoder.Class == id && (found == nil || found.IsCutOff) {
+				found = &encoder
 			}
 		}
 	}
-	return nil
+	return found
 }
 
 // findEncoderProblems returns why the viewers of a class lack the sound or the picture of its WHIP session.
 func findEncoderProblems(described *api.ClassStatus, nodes []api.NodeStatus) []string {
 	switch encoder := findEncoder(described.ID, nodes); {
-	case encoder == nil:
+	case encoder == nil || encoder.IsCutOff && described.HasTeacher:
 		return nil
 	case len(encoder.Problems) == 0 && encoder.HasVideo && described.ViewerCount > 0 && described.LayerCounts[0] == described.ViewerCount:
 		return []string{"no viewer receives the video; its bitrate may exceed their links"}
@@ -51,7 +51,11 @@ func (g *Gateway) getEncoder(ctx context.Context, request *http.Request) (any, e
 	} else if id != 0 && class.ID(id) != running.ID {
 		return nil, newClassNotFoundError(running.Name)
 	}
-	if encoder := findEncoder(running.ID, g.queryNodes(ctx, g.layout.Load().cluster, status.Query{}, config.RoleGateway)); encoder != nil {
+	cluster := g.layout.Load().cluster
+	encoder := findEncoder(running.ID, g.queryNodes(ctx, cluster, status.Query{}, config.RoleGateway))
+	isReplaced := encoder != nil && encoder.IsCutOff &&
+		describeClass(api.Class{ID: running.ID}, g.queryNodes(ctx, cluster, status.Query{}, config.RoleCore)).HasTeacher
+	if encoder != nil && !isReplaced {
 		return encoder, nil
 	}
 	return nil, newError(http.StatusNotFound, api.CodeNotFound, "no gateway that answers has a WHIP session of class %q", running.Name)

@@ -462,6 +462,7 @@ components:
       properties:
         class: {type: integer}
         has_video: {type: boolean}
+        is_cut_off: {type: boolean, description: Its gateway reaches no core}
         problems: {type: array, items: {type: string}, description: Empty while the stream plays}
     Report:
       type: object

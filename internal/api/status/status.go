@@ -112,6 +112,8 @@ type Replica struct {
 type Encoder struct {
 	Class    class.ID `json:"class"`
 	HasVideo bool     `json:"has_video"`
+	// IsCutOff is set while its gateway reaches no core, and so cannot learn of a successor.
+	IsCutOff bool `json:"is_cut_off,omitempty"`
 	// Problems says why its audio or video does not play.
 	Problems []string `json:"problems"`
 }

@@ -88,7 +88,8 @@ func (p *publisher) describeEncoder(now client.Instant) status.Encoder {
 			encoder.Problems = append(encoder.Problems, problem)
 		}
 	}
-	if p.isCutOff.Load() {
+	encoder.IsCutOff = p.isCutOff.Load()
+	if encoder.IsCutOff {
 		encoder.Problems = append(encoder.Problems, fmt.Sprintf("the encoder's gateway has reached no core for %v", outageTimeout))
 	}
 	return encoder
