@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** `web/test/reload-without-quorum.test.ts`.
+
+**A refused action.** The next such test let the quiz expire first, and the class ended as if the discard had been saved. A refusal during the wait now cancels End class with a message
+(`web/test/end-after-refusal.test.ts`).

@@ -10,3 +10,6 @@ The class went live without sound or picture. With a paused gateway instead, a s
 **Cost.** A teacher's first join needs a confirmation if no gateway answers within 4 s.
 
 **Tests.** "the earlier class waits for the result of a join in progress" in `web/test/class-end.test.ts`, and `web/test/unknown-teacher.test.ts`.
+
+**A returning teacher.** The next such test took the class over unasked with a link that had joined it before. A failed read now always leads to the question.
+Such a link stays exempt if a gateway answers without a quorum, because every reload in an outage would otherwise wait for a dialog. `web/test/unknown-teacher.test.ts` has that as an expected failure.

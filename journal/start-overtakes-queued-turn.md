@@ -11,3 +11,7 @@
 **Cost.** Such a start is committed up to 250 ms after those changes are sent.
 
 **Test.** `web/test/reload-without-quorum.test.ts`.
+
+**A regression.** The next such test reloaded during that wait. The start was lost, and students stayed live while the teacher read "Not started".
+The next page now repeats the start behind the stored changes, if this browser had requested it and the nodes have its attestation. The stored request alone would start a class
+that nobody had seen start. The attestation alone would let another device, which lacks the page turn, reveal the solution. That device still needs a second start.

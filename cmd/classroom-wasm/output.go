@@ -130,6 +130,7 @@ func (o *output) emitStatus(now timeline.Instant, status participant.Status) {
 	w.WriteBool("hasQuorum", status.HasQuorum)
 	w.WriteBool("hasGrant", status.HasGrant)
 	w.WriteBool("hasTakenOver", o.model.State.Epoch.Teacher == config.Identity.Session)
+	w.WriteBool("hasInterruptedStart", machine.HasInterruptedStart())
 	w.WriteInt("viewerCount", int64(status.ViewerCount))
 	w.WriteInt("onTimeCount", int64(status.OnTimeCount))
 	w.BeginArray("pendingMutes")

@@ -127,6 +127,11 @@ func (p *Participant) AnnounceStart() {
 	p.evidence.hasRequestedStart, p.evidence.isStartDeferred = true, true
 }
 
+// HasInterruptedStart reports whether students are live through a start that an earlier session of the teacher has left uncommitted.
+func (p *Participant) HasInterruptedStart() bool {
+	return p.needsStart() && p.upstream.Attestations.GetStart().Kind == wire.StartAfterBoardChange
+}
+
 // attestStart lets the teacher's next session be heard even if no running node has the class's events. Without those or a
 // quorum, the teacher's own request stands for the event, because audio never waits for floor control.
 func (p *Participant) attestStart(now timeline.Instant) {

@@ -95,3 +95,38 @@ test("a teacher's new session without a quorum", browserTestOptions, async (t) =
 
   assert.deepEqual(fixture.errors, []);
 });
+
+test("a reload continues a start only if students have learned of it", browserTestOptions, async (t) => {
+  const fixture = await Fixture.start(t);
+  const teacher = await fixture.openLobby("teacher", "teacher", { isUnobserved: true });
+  await fixture.createClass("physics", { scheduled_start: new Date(Date.now() + 1_200_000).toISOString() });
+  const token = fixture.cluster.issueToken("teacher", "teacher", "teacher", "physics");
+  const { href } = new URL(`#token=${token}`, teacher.page.url());
+  const rejoinClass = async (expectedPhase: string) => {
+    await teacher.page.goto("about:blank");
+    await teacher.page.goto(href);
+    await teacher.click("#join");
+    await teacher.waitUntilText("#phase", expectedPhase);
+  };
+  await rejoinClass("Not started");
+  await teacher.showSlides(writePdf("solution.pdf", 1));
+  await teacher.waitUntilText("#page", "Page 2 of 2");
+
+  await teacher.page.evaluate("Worker.prototype.postMessage = () => {}; undefined");
+  await teacher.clickAndConfirm("Start class");
+  await rejoinClass("Not started");
+  await sleep(1000);
+  assert.equal(await teacher.readText("#phase"), "Not started");
+
+  await fixture.pauseNodes(["floor"], async () => {
+    await rejoinClass("Not started");
+    await teacher.clickButton("Previous page");
+    await teacher.clickAndConfirm("Start class");
+    await teacher.waitUntilText("#phase", "Live");
+    await sleep(2000);
+    await rejoinClass("Live");
+  });
+  await teacher.waitUntilText(".actions", /Start class\s+Saved/);
+  await teacher.waitUntilText("#page", "Page 1 of 2");
+  assert.deepEqual(fixture.errors, []);
+});

@@ -20,6 +20,7 @@ export class ActionLog {
     createElement("h2", { id: "actions-title" }, getString("action.title")),
     this.#list,
   );
+  refusedRequestCount = 0;
   readonly #storage: ClassStorage;
   readonly #pendingDescriptions = new Map<Promise<unknown>, string>();
 
@@ -68,6 +69,7 @@ export class ActionLog {
     const timerId = setTimeout(() => setState("pending", getString("action.delayed")), DELAY_NOTICE_MS);
     const refusal = await describeRefusal(answerPromise);
     clearTimeout(timerId);
+    if (refusal !== undefined) this.refusedRequestCount++;
     setState(refusal === undefined ? "saved" : "refused", refusal ?? getString("action.saved"));
     return refusal === undefined;
   }

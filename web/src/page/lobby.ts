@@ -120,15 +120,16 @@ export class Lobby {
 
   /** Another teacher can have joined while this one checked the devices, so the gateway is asked again. */
   async #confirmTakeover(): Promise<boolean> {
-    let isKnown: boolean;
+    let needsConfirmation: boolean;
     try {
       this.info = await fetchClassInfo(this.link);
-      isKnown = this.info.state !== "unknown";
+      // A reload without a quorum must not keep the class waiting for a dialog.
+      needsConfirmation = this.info.state === "unknown" && !listJoinedClasses(this.link).includes(this.info.id);
     } catch (error) {
-      isKnown = isFinalError(error);
+      needsConfirmation = !isFinalError(error);
     }
     if (!this.#joinButton.isConnected) return false;
-    if (!isKnown && !listJoinedClasses(this.link).some((id) => id === this.info?.id))
+    if (needsConfirmation)
       return confirmAction(
         getString("takeover.unknownTitle"),
         getString("takeover.unknownHint"),

@@ -24,6 +24,7 @@ export class TeacherControls implements RoleControls {
   readonly #link: Link;
   readonly #session: Session;
   readonly #room: Room;
+  readonly #storage: ClassStorage;
   readonly #moderation: Moderation;
   readonly #editor: BoardEditor;
   readonly #screenShare: ScreenShare;
@@ -38,11 +39,17 @@ export class TeacherControls implements RoleControls {
   #resolveSaving: ((isEnding: boolean) => void) | undefined;
   /** Ends the wait of Start class for unsent changes. */
   #resolveSending: (() => void) | undefined;
+  /** Ends the wait of Start class for the removal of slides, with whether to go on. */
+  #resolveRemoval: ((isStarting: boolean) => void) | undefined;
+  /** Whether the queue has the changes that an earlier page's start has to follow. */
+  #mayResumeStart: boolean;
 
   constructor(link: Link, session: Session, room: Room, devices: CaptureDevices, storage: ClassStorage) {
     this.#link = link;
     this.#session = session;
     this.#room = room;
+    this.#storage = storage;
+    this.#mayResumeStart = storage.loadRecord("hasRequestedStart") ?? false;
     session.setVideoPreference({ layerCount: 0, students: true });
     this.#moderation = new Moderation(session, room, storage);
     this.#editor = new BoardEditor(session, room, this.#moderation.log, storage);
@@ -69,6 +76,8 @@ export class TeacherControls implements RoleControls {
     if (event.type === "status") this.#showAudience(event);
     if (event.type === "status" && !this.hasUnsavedChanges()) this.#resolveSaving?.(true);
     if (event.type === "status" && !this.#editor.changes.queue.hasUnsentChange()) this.#resolveSending?.();
+    if (event.type === "status" && this.#editor.pendingRemovalCount === 0) this.#resolveRemoval?.(true);
+    if (event.type === "status" && event.hasInterruptedStart && this.#mayResumeStart) void this.#requestStart();
     if (event.type === "lifecycle" && event.needsStart === this.#startButton.hidden) {
       this.#startButton.hidden = !event.needsStart;
       this.#endButton.hidden = event.needsStart;
@@ -117,7 +126,35 @@ export class TeacherControls implements RoleControls {
 
   async #startClass(): Promise<void> {
     const label = getString("start.button");
+    const { failedRemovalCount } = this.#editor;
     if (!(await confirmAction(getString("start.title"), getString("start.hint"), label, "primary"))) return;
+    const { notices } = this.#room;
+    const isStarting =
+      this.#editor.pendingRemovalCount === 0 || (await runBusy(this.#startButton, () => this.#waitUntilRemoved()));
+    notices.hide("start");
+    if (!isStarting) return;
+    if (this.#editor.failedRemovalCount > failedRemovalCount)
+      notices.showMessage("start", getString("start.removalFailed"));
+    else await this.#requestStart();
+  }
+
+  /** A slide's removal goes through a gateway, so the start would overtake it. Resolves with whether to go on. */
+  #waitUntilRemoved(): Promise<boolean> {
+    return new Promise((resolve) => {
+      this.#resolveRemoval = resolve;
+      this.#room.notices.show(
+        "start",
+        getString("start.removalPending"),
+        { label: getString("start.now"), handleClick: () => resolve(true) },
+        { label: getString("cancel"), handleClick: () => resolve(false) },
+      );
+    });
+  }
+
+  async #requestStart(): Promise<void> {
+    const label = getString("start.button");
+    this.#mayResumeStart = false;
+    this.#storage.storeRecord("hasRequestedStart", this.#editor.changes.queue.isStored);
     await runBusy(this.#startButton, () => this.#moderation.log.trackRequest(label, this.#submitStart()));
   }
 
@@ -134,6 +171,7 @@ export class TeacherControls implements RoleControls {
 
   async #endClass(): Promise<void> {
     const { problemCount } = this.#upload;
+    const { refusedRequestCount } = this.#moderation.log;
     const { failedRemovalCount } = this.#editor;
     if (!(await confirmAction(getString("end.title"), getString("end.hint"), getString("end.button")))) return;
     const { notices } = this.#room;
@@ -144,6 +182,8 @@ export class TeacherControls implements RoleControls {
         return notices.showMessage("end", getString("end.uploadFailed"));
       if (this.#editor.failedRemovalCount > failedRemovalCount && !this.hasUnsavedChanges())
         return notices.showMessage("end", getString("end.removalFailed"));
+      if (this.#moderation.log.refusedRequestCount > refusedRequestCount && !this.hasUnsavedChanges())
+        return notices.showMessage("end", getString("end.actionRefused"));
       notices.show("end", getString("end.pending"));
       await endClass(this.#link, this.#session.id);
       // A session without a connection would not learn of the end.
