@@ -32,8 +32,12 @@ A node now signs and sends them again with each renewal of a person's ticket. Th
 Pages and events that the teacher had yet to load again were useless once the old key was retired. They are now signed with a key that derives from the ticket key, the class and its log epoch.
 During a rotation, a teacher's node attests both such keys, each encrypted with the other. A restarted core that has only the new ticket key gets that attestation from any client,
 and verifies the old signatures. A replacement in one step gives no node both keys, so it still voids them all. The attestation adds about 135 bytes to each person's renewal for the
-rest of that class, and each signature costs two more HMACs. It covers one rotation, so the teacher still loads the board again before the next `key add`.
+rest of that class, and each signature costs two more HMACs.
 Signing each item anew by its digest was rejected: the board is mostly small events, whose digests are as large as they are.
+
+An independent, model-run test of failovers found that the next `key add` dropped the first key from that attestation. It now keeps one retired key, for 61 more bytes, until
+the key that encrypts it is retired too. A teacher who has not loaded the board again by then still has useless pages (`classtest/next_rotation_test.go`). Keeping the whole chain
+was rejected: the attestation would outgrow a datagram, and a leaked key would stay valid for the class's life.
 
 **Cost.** 8 bytes for each event toward the teacher, a snapshot a minute, and a SHA-256 of each page that a teacher loads. Signatures have 56 secret bits.
 Joiners wait for the upload of up to 16 MiB of strokes.

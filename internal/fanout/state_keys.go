@@ -110,7 +110,20 @@ func (c *Channel) attestStateKeys() {
 	}
 	slices.SortFunc(keys, func(a, b stateKey) int { return cmp.Compare(a.id, b.id) })
 	value := slices.Concat(keys[0].wrapKey(&keys[1]), keys[1].wrapKey(&keys[0]))
-	if known := &c.Attestations[wire.AttestationStateKeys]; !bytes.Equal(known.Value, value) {
+	if known := &c.Attestations[wire.AttestationStateKeys]; !bytes.HasPrefix(known.Value, value) {
+		value = append(value, findRetiredKey(known.Value, keys)...)
 		c.SignAttestation(wire.Attestation{Kind: wire.AttestationStateKeys, Version: known.Version + 1, Value: value})
 	}
+}
+
+// findRetiredKey returns the first of wrappedKeys that is none of acceptedKeys and that one of those unwraps, or nil.
+func findRetiredKey(wrappedKeys []byte, acceptedKeys []stateKey) []byte {
+	for wrapped := range slices.Chunk(wrappedKeys, wrappedKeySize) {
+		for _, key := range acceptedKeys {
+			if unwrapped := key.unwrapKey(wrapped); unwrapped != nil && !slices.Contains(acceptedKeys, *unwrapped) {
+				return wrapped
+			}
+		}
+	}
+	return nil
 }
