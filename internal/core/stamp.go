@@ -146,9 +146,18 @@ func (h *hostedClass) hasAbandonedEpoch(now timeline.Instant) bool {
 	return isOfEarlierProcess && !s.Stamps.IsSealed && len(h.teachers) == 0 && now.Sub(s.startedAt) > firstEpochDelay
 }
 
+// lacksIdleSeal reports whether a core's epoch before the first teacher is unsealed, and its holder absent. A holder that is only cut
+// off seals such an epoch, and any relay or viewer that reaches both sides brings that seal.
+func (h *hostedClass) lacksIdleSeal(now timeline.Instant, classNow timeline.ClassTime) bool {
+	s := &h.stamping
+	startTime := classNow.Add(-now.Sub(s.startedAt))
+	return s.Head.Epoch.Teacher == 0 && !s.Stamps.IsSealed && len(h.teachers) == 0 && s.IsHolderAbsent(classNow, max(s.heardAt, startTime))
+}
+
 func (h *hostedClass) claimEpochIfNeeded(now timeline.Instant, classNow timeline.ClassTime) {
 	s, hasEnded := &h.stamping, h.channel.GetState(now).Ended
-	needsHolder := s.NeedsHolder(now, classNow, s.heardAt, hasEnded) || !hasEnded && (h.needsFirstEpoch(now) || h.hasAbandonedEpoch(now))
+	needsHolder := s.NeedsHolder(now, classNow, s.heardAt, hasEnded) ||
+		!hasEnded && (h.needsFirstEpoch(now) || h.hasAbandonedEpoch(now) || h.lacksIdleSeal(now, classNow))
 	switch {
 	case !needsHolder || !h.core.floor.HasQuorum(now, h.route.ID):
 		s.claimAt = 0

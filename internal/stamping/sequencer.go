@@ -93,6 +93,11 @@ func (s *Sequencer) NeedsHolder(now timeline.Instant, classNow, heardAt timeline
 	case s.Head.Grants != wire.Grants{}:
 		return silence > holderTimeout
 	default:
-		return silence > absenceTimeout && s.Head.Epoch.IsHeldByTeacher() && !hasEnded
+		return s.IsHolderAbsent(classNow, heardAt) && s.Head.Epoch.IsHeldByTeacher() && !hasEnded
 	}
+}
+
+// IsHolderAbsent reports whether the holder's last watermark and heardAt are both older than absenceTimeout.
+func (s *Sequencer) IsHolderAbsent(classNow, heardAt timeline.ClassTime) bool {
+	return classNow.Sub(max(s.Stamps.Time, heardAt)) > absenceTimeout
 }
