@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
 )
 
 // unattendedSearchTimeout is far longer than a search of all candidates.
@@ -15,5 +16,11 @@ func (c *relayedClass) limitSearch(now timeline.Instant) {
 	if c.searchNeededAt == 0 || c.channel.HasViewers() || !c.heartbeat.MissesCore || c.heartbeat.TeacherAge < lateAge {
 		c.searchNeededAt = now
 	}
-	c.parents.isUnattended = now.Sub(c.searchNeededAt) > unattendedSearchTimeout
+	var distance uint8
+	if now.Sub(c.searchNeededAt) > unattendedSearchTimeout {
+		// A child counts its viewers only at its primary, but may find the teacher through any parent.
+		distance = min(c.channel.GetChildViewerDistance(c.subscriberCount)+1, wire.MaxViewerDistance)
+	}
+	c.channel.SetViewerDistance(distance)
+	c.parents.isUnattended = distance == wire.MaxViewerDistance
 }

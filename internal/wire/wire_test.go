@@ -67,6 +67,7 @@ var (
 		{Kind: ChunkSnapshot, Body: []byte{3}},
 		{Kind: ChunkMutes, Body: []byte{4}},
 		{Kind: ChunkAudience, Audience: Audience{Version: math.MaxUint32, ViewerCount: 30_000, OnTimeCount: 29_000}},
+		{Kind: ChunkAudience, Audience: Audience{Version: 1, ViewerDistance: MaxViewerDistance}},
 		{Kind: ChunkPageRequest, PageRequest: PageRequest{Version: 1, Since: 2, Pages: class.PageSet{1, 0, 0x80}}},
 		{
 			Kind: ChunkPageFragment, Fragment: PageFragment{
