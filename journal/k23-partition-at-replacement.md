@@ -42,6 +42,10 @@ Gateways first kept the replaced cores only in memory. An independent, model-run
 a restart of the gateways and nodes. The class's record in the directory now has them, as an optional field of format 7, so a replacement from before the upgrade names none
 (`TestDirectoryStoresTheReplacedCores`, `TestNodesKeepTheReplacedCoresAfterAGatewaysRestart`).
 
+An independent, model-run test of failovers found that viewers who had once had a teacher were never sampled again. The sample now searches anew in each absence of the teacher,
+which costs about 16 dials of each relay, the first after a second. A relay that has a quorum still forgets an unreachable replaced core, and so misses a teacher there if the
+partition then moves (`classtest/teacher_search_test.go`). Keeping it would make every relay dial a dead core in each search.
+
 If all cores are replaced alive, and only the teacher or only the relays reach the successors, video or speakers stop. An independent, model-run test showed
 that, and that a reload of the teacher then stops the audio too. The teacher sends video to one core, and prefers the one with a quorum.
 The speakers stopped because a relay passed on only its video parent's watermark, which a cut-off core cannot renew. While that parent has no quorum, a relay now sends the newest

@@ -39,7 +39,6 @@ type pathState struct {
 	frameTime, teacherTime timeline.ClassTime
 	// completeAt is the last time at which this core missed nothing of the teacher.
 	completeAt timeline.ClassTime
-	waitingState
 }
 
 // recordFrame receives every merged frame.
@@ -65,7 +64,6 @@ func (h *hostedClass) sendHeartbeat(now timeline.Instant, classNow timeline.Clas
 		MissesCore: summary.livePeerCount < len(h.peers),
 	}
 	h.describeReplacement(now, &heartbeat)
-	h.describeWaiting(now, &heartbeat)
 	hasNewEpoch := h.path.summary.epoch != 0 && summary.epoch > h.path.summary.epoch
 	if heartbeat.MissesCore && hasNewEpoch && h.stamping.Head.Epoch.IsHeldByTeacher() {
 		// One viewer who reaches both sides of a partition thereby tells all who are still with the previous teacher.

@@ -57,7 +57,8 @@ type routes struct {
 	// for the standby that has become the primary core.
 	cutOffSince, missedSince timeline.Instant
 	delay                    time.Duration
-	teacherSearchState
+	// searchRank belongs to searchesTeacher.
+	searchRank uint64
 }
 
 // getSource returns the source that carries the audio, or nil before one has delivered.
@@ -152,7 +153,6 @@ func (r *routes) getConditions(now timeline.Instant, needsCores bool) selection.
 	conditions := selection.Conditions{
 		MaxAge: relayMaxAge, MoveDelay: relayMoveDelay, MaxBackoffCount: maxRelayBackoffCount, LossRate: r.upstream.GetLossRate(),
 		AttestedEpoch: r.upstream.Attestations[wire.AttestationTeacherEpoch].Version, SearchesTeacher: r.searchesTeacher(),
-		AcceptsStaleParents: r.defersSearch(now),
 	}
 	if needsCores {
 		conditions.Tier = selection.TierStage

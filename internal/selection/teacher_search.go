@@ -12,7 +12,7 @@ import (
 const teacherSearchInterval = time.Second
 
 // teacherSearch finds a teacher who joins at a replaced core behind a partition. The class's present cores hear each other,
-// so their heartbeats show no defect. Only a relay without a quorum can have such a teacher, so the search dials each
+// so their heartbeats show no defect. Only a relay without a quorum can have such a teacher, so a search dials each
 // relay once, and stays connected to those that have not shown a quorum.
 type teacherSearch struct {
 	// teacherSearchAt is the time of the next dial, or 0 without a search.
@@ -23,7 +23,7 @@ type teacherSearch struct {
 // planTeacherSearch returns the candidate to dial now, or nil.
 func (s *Selector) planTeacherSearch(now timeline.Instant) *Candidate {
 	if !s.conditions.SearchesTeacher {
-		s.teacherSearchAt = 0
+		s.teacherSearch = teacherSearch{}
 		return nil
 	}
 	for _, p := range s.parents {

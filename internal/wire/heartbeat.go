@@ -39,9 +39,11 @@ type Heartbeat struct {
 	// HasChildren is set by a core that serves anyone but the other cores.
 	HasChildren bool
 
-	// LacksRelays is set by a core that sends the class to no relay, once any of its cores has been replaced.
+	// These are zero unless a core of the class has been replaced.
+
+	// LacksRelays is set by a core that sends the class to no relay.
 	LacksRelays bool
-	// SearchLevel, unless 0, asks one in 2^(SearchLevel-1) viewers to search for a teacher at a replaced or missing core.
+	// SearchLevel, unless 0, asks one in 2^(SearchLevel-1) viewers to search for a teacher at a replaced core.
 	SearchLevel uint8
 }
 

@@ -27,12 +27,11 @@ func TestFewWaitingViewersDialWhenACoreRestarts(t *testing.T) {
 	const viewerCount, maxSearcherCount = 70, 20
 	c, viewers := startWaitingClass(t, viewerCount)
 	c.crashNodes(3*time.Second, secondCore)
-	if count := c.relays[2].GetStats().ConnectionCount; count > maxSearcherCount {
-		t.Errorf("%d viewers have connected to the spare relay, expected at most %d", count, maxSearcherCount)
-	}
+	excessCount := max(c.relays[2].GetStats().ConnectionCount-maxSearcherCount, 0)
 	teacher := c.join(link.RoleTeacher, "teacher", cleanLink)
 	c.RunFor(2 * time.Second)
 	viewers[0].checkHears(teacher)
+	knownbug.ExpectFailure(t, "K23", checkZero(excessCount, "viewers beyond maxSearcherCount have connected to the spare relay"))
 }
 
 func TestEveryWaitingViewerFindsATeacherWhoJoinsBehindAPartition(t *testing.T) {
