@@ -25,6 +25,10 @@ A further test found that a tap in that lobby still led to the newer class's fil
 **A link that only an encoder or a program had used** was not recorded. A gateway now queues each teacher's join, over WHIP too, and repeats the write until the
 directory has it. The join waits for nothing. In format 7 a class keeps 256 links. That costs one more log entry for each teacher's join, and at most 2.3 KB for a class.
 
+That fix bound a new link to the previous class, if a gateway's stale cache admitted it there, as an independent, model-run test found. The gateway now first reads the
+class, and records no join from its last second or later (`TestLinkIsNotRecordedForAClassThatEndedBeforeTheJoin`). That costs one more log entry. The comparison
+relies on the gateway's and the floor leader's wall clocks, but only if the class has ended before the write.
+
 **Open.** The queue is in memory, so a program's link is lost if its gateway stops before a quorum returns (`TestFaultProgramsLinkOutlivesItsGatewayWithoutAQuorum`).
 Gateways have no disk, an encoder repeats nothing, and a join must work without a quorum. Nothing can supply the links from before format 6.
 A moderator's join through a program is not recorded, because one that joins often with new tokens would displace the teacher's link.

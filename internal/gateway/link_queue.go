@@ -2,10 +2,12 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/class"
+	floorclient "zuhra.academy/classroom/internal/floor/client"
 )
 
 const (
@@ -14,17 +16,18 @@ const (
 	linkRetryInterval  = time.Second
 )
 
-// joinedLink holds the arguments of Directory.MatchLink.
+// joinedLink holds the arguments of Directory.MatchLink, and the time of the join.
 type joinedLink struct {
-	className string
-	linkID    uint64
-	classID   class.ID
+	className   string
+	linkID      uint64
+	classID     class.ID
+	unixSeconds int64
 }
 
 // RecordLink notes that a teacher's token has joined a class. It does not wait, because a join needs no quorum.
 func (g *Gateway) RecordLink(token string, joined api.Class) {
 	select {
-	case g.queuedLinks <- joinedLink{joined.Name, getLinkID(token), joined.ID}:
+	case g.queuedLinks <- joinedLink{joined.Name, getLinkID(token), joined.ID, time.Now().Unix()}:
 	default:
 	}
 }
@@ -48,6 +51,16 @@ func (g *Gateway) writeQueuedLinks(ctx context.Context) {
 func (g *Gateway) writeLink(ctx context.Context, queued joinedLink) error {
 	ctx, cancel := context.WithTimeout(ctx, directoryTimeout)
 	defer cancel()
-	_, err := g.config.Directory.MatchLink(ctx, queued.className, queued.linkID, queued.classID)
+	record, err := g.config.Directory.LookupClass(ctx, queued.className, queued.classID)
+	switch {
+	case errors.Is(err, floorclient.ErrClassNotFound):
+		return nil
+	case err != nil:
+		return err
+	case record.Ended && int64(record.EndUnixSeconds) <= queued.unixSeconds:
+		// A stale cache has admitted the join, so the link may be that of a newer class with the same name.
+		return nil
+	}
+	_, err = g.config.Directory.MatchLink(ctx, queued.className, queued.linkID, queued.classID)
 	return err
 }
