@@ -33,8 +33,20 @@ together (`TestRemovalOutlastsAPartitionBehindWhichItsStudentAttends` fails).
 commit, and none that answers has run throughout, the removal ends a minute after its commit. It lasts at least 5 s from its stamp, so that a student who has
 stayed connected is dismissed.
 
-**Cost.** An optional field of format 7. If the cores were only cut off or paused, or a running core replaces them, the minute still begins at the stamp,
+**Cost.** An optional field of format 7. If the cores were only cut off, or a running core replaces them, the minute still begins at the stamp,
 because the student may have attended until then. An independent, model-run review found that the known issues lacked this case
-(`TestRemovalEndsAfterItsMinuteAlthoughTheCoresArePaused` is expected to fail).
+(`TestRemovalEndsAfterItsMinuteAlthoughTheCoresAreCutOff` is expected to fail).
 
 **Tests.** `TestRemovalEndsAfterItsMinuteAlthoughALiveClassHasLostItsCores`, `TestLateRemovalDismissesAStudentWhoHasStayedConnected`.
+
+## The same with paused cores
+
+**Found by** that review, and on real processes by an independent, model-run test: after a pause of 70 s, the student was refused for over 130 s.
+
+**Cause.** A paused core's uptime includes the pause, so it counted as one that may have served the student.
+
+**Fix.** A status also dates the core's last pause of over 7 s. A pause in which the stamp was due counts as a restart. A later one does not, because the student may have attended until then.
+
+**Cost.** Two optional fields of the status. A pause that the machine's monotonic clock does not show is still taken for a partition.
+
+**Tests.** `TestRemovalEndsAfterItsMinuteAlthoughTheCoresArePaused`, `TestOnlyAPauseAtTheRemovalCountsTowardsItsMinute`.

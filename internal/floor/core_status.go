@@ -27,6 +27,9 @@ type CoreStatus struct {
 	UnreportedClasses []class.ID `cbor:"3,keyasint,omitempty"`
 	// Node is set by the leader.
 	Node link.NodeID `cbor:"4,keyasint,omitempty"`
+	// PauseAgeSeconds and ResumeAgeSeconds are the times since the start and the end of the process's last pause, or 0.
+	PauseAgeSeconds  uint32 `cbor:"5,keyasint,omitempty"`
+	ResumeAgeSeconds uint32 `cbor:"6,keyasint,omitempty"`
 }
 
 // getStartUnixSeconds returns the latest time at which the core's process can have started, given that of the status's entry.

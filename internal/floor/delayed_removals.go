@@ -59,13 +59,18 @@ func (c *classState) expireDelayedRemovals(statuses []CoreStatus, output Output)
 	c.lifecycle.DelayedRemovals = remaining
 }
 
-// applyStatuses reports whether one of cores has run from before the removal until its stamp was due.
+// applyStatuses reports whether one of cores has run from before the removal until its stamp was due. A pause counts as a restart.
 func (r *delayedRemoval) applyStatuses(statuses []CoreStatus, cores coreHistory, nowUnixSeconds uint32) (hasSurvivor bool) {
 	for _, status := range statuses {
 		if cores.findCore(status.Node) >= 0 && subtractSeconds(status.Query.UnixSeconds, r.UnixSeconds) > maxRemovalStampDelay {
-			hasRestarted := status.getStartUnixSeconds(nowUnixSeconds) > r.UnixSeconds
+			hasRestarted := status.getStartUnixSeconds(nowUnixSeconds) > r.UnixSeconds || r.isStampDueInPause(&status, nowUnixSeconds)
 			r.HasCoreRestarted, hasSurvivor = r.HasCoreRestarted || hasRestarted, hasSurvivor || !hasRestarted
 		}
 	}
 	return hasSurvivor
+}
+
+func (r *delayedRemoval) isStampDueInPause(status *CoreStatus, nowUnixSeconds uint32) bool {
+	age := subtractSeconds(nowUnixSeconds, r.UnixSeconds) - maxRemovalStampDelay
+	return age > time.Duration(status.ResumeAgeSeconds)*time.Second && age <= time.Duration(status.PauseAgeSeconds)*time.Second
 }

@@ -67,6 +67,8 @@ type visitRecorders struct {
 	reportAt timeline.Instant
 	// The process first ran at startedAt, and last at runningAt. It did not run from pausedAt to resumedAt.
 	startedAt, runningAt, pausedAt, resumedAt timeline.Instant
+	// lastPauseStart and lastPauseEnd also cover a pause without open visits.
+	lastPauseStart, lastPauseEnd timeline.Instant
 }
 
 // StartVisit records that the connection conn of student takes media from now on. clock is the class's. It
@@ -150,6 +152,9 @@ func (v *visitRecorders) detectPause(now timeline.Instant) {
 		return r.openCount > 0 && r.changedAt <= v.runningAt
 	}) {
 		v.pausedAt, v.resumedAt = v.runningAt, now
+	}
+	if v.runningAt != 0 && now.Sub(v.runningAt) > minPause {
+		v.lastPauseStart, v.lastPauseEnd = v.runningAt, now
 	}
 	v.startedAt, v.runningAt = cmp.Or(v.startedAt, now), now
 }
