@@ -17,6 +17,9 @@ A teacher who joined before their replacement published to those relays for good
 
 **Cause.** Nothing checked the role of a stored ID, and a relay accepts any person.
 
-**Fix.** A gateway replaces such an ID with an unused one, in each join and at once in the directory. The class then recovers as from a deleted core. There is no cost.
+**Fix.** A gateway replaces such an ID with an unused one, in each join and at once in the directory. The class then recovers as from a deleted core.
+
+**Open.** Without a spare, the class keeps that ID, so its waiting students connect to all their relays, as an independent, model-run test found (`TestClassDropsADeletedCoreWithoutASpare`).
+Emptying the position was not tried: nothing fills it again, so one gateway with an outdated cluster file would cost the class a core for good.
 
 **Test.** `TestFaultTeacherJoinsAClassWhoseStoredCoreIsARelay`.

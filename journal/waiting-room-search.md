@@ -13,7 +13,7 @@ count up to 16. A relay then keeps only its primary and its two pinned parents, 
 
 **Cost.** Up to 16 small chunks on each connection between such relays. The distance takes the place of a count that is 0.
 
-**Open.** The students' handshakes remain. Without any search, nobody would find a teacher behind a partition.
+**Open.** The students' handshakes remain. A teacher's reload causes them too while a core is down. Without any search, nobody would find a teacher behind a partition.
 
 **Failed attempts.** An independent, model-run test broke the second and the third on real processes.
 
