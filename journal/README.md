@@ -262,3 +262,4 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [A teacher went live with closed devices, or replaced another unasked](join-during-the-earlier-class-check.md)
 - [A WHEP page waited 20 s for a stalled slide](whep-slide-stall-timer.md)
 - [`status` succeeded with every relay drained](all-relays-drained.md)
+- [A replaced floor node and its successor both served](two-replicas-with-one-id.md)

@@ -228,7 +228,7 @@ func (r *recovery) handleReport(now timeline.Instant, peer link.NodeID, report *
 	}
 	switch {
 	case report.IsMarker:
-		if !r.isAdmitted {
+		if !r.isAdmitted && !r.mayHaveActivePredecessor() {
 			// The reports so far precede the marker.
 			r.marker = report.Position
 			r.startRound(now)
@@ -240,6 +240,12 @@ func (r *recovery) handleReport(now timeline.Instant, peer link.NodeID, report *
 	case report.Query.Round == r.round:
 		r.reports[peer] = report
 	}
+}
+
+// mayHaveActivePredecessor reports whether this replica is empty, and a machine that it replaces could still form a quorum. A peer
+// accepts one certificate for each ID, so only those that have never answered can belong to that quorum.
+func (r *recovery) mayHaveActivePredecessor() bool {
+	return r.group.lastPosition == initialPosition && len(r.incarnations) <= len(r.group.replicas)/2
 }
 
 func (r *recovery) startRound(now timeline.Instant) {
