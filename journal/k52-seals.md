@@ -36,6 +36,7 @@ The bug remained if that core stayed down. A holder cannot seal after its crash,
 An independent, model-run test of failovers then lost that seal: it restarted the cores of an empty class, and left the holder down. A crash before the seal had the same result.
 Before the first teacher, any core now replaces an unsealed epoch whose holder has been silent for 5 s. The early seal makes that acceptable: a holder that is only cut off seals too,
 and the waiting viewers' search carries the seal across. If nobody reaches both sides in those 5 s, viewers who get the new epoch will not see a teacher who joins at the holder.
+That is a regression (`TestFirstTeacherIsSeenAtACoreWhoseSealReachedNobody`). The rule stays, because that case needs a partition within the 2 s before the seal.
 A quorum that fails in those 5 s leaves the bug (`classtest/lost_seal_test.go`).
 
 No fix exists for a class that nobody has attended with a quorum. Its cores, relays and clients have exactly the state that they have in a class

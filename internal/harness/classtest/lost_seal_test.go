@@ -52,6 +52,27 @@ func TestFirstTeacherIsSeenAtACoreThatIsCutOffAroundItsSeal(t *testing.T) {
 	}
 }
 
+func TestFirstTeacherIsSeenAtACoreWhoseSealReachedNobody(t *testing.T) {
+	c := startCluster(t, clusterOptions{})
+	c.addRelay(spareRelay)
+	config := participant.Config{Relays: []link.NodeID{firstRelay, secondRelay, spareRelay}}
+	viewer := c.joinWithConfig(link.RoleStudent, "viewer", cleanLink, config)
+	c.waitUntil("the first epoch opens", 4*time.Second, func() bool { return viewer.state.Epoch.Index != 0 })
+	holder := link.NodeID(viewer.state.Epoch.Holder)
+	otherCore := firstCore + secondCore - holder
+	for _, node := range []link.NodeID{holder, spareRelay} {
+		c.setPartition(true, c.processes[node], floorNode, otherCore, firstRelay, secondRelay)
+	}
+	c.setPartition(true, viewer.process, spareRelay)
+	c.RunFor(12 * time.Second)
+	c.setPartition(false, viewer.process, spareRelay)
+	teacher := c.joinWithConfig(link.RoleTeacher, "teacher", cleanLink, participant.Config{})
+	c.setPartition(true, teacher.process, otherCore)
+	c.RunFor(12 * time.Second)
+	viewer.checkHears(teacher)
+	knownbug.ExpectFailure(t, "K52", checkZero(max(10-len(viewer.shown), 0), "video frames are missing"))
+}
+
 func TestFirstTeacherIsSeenAfterTheFirstEpochsCoreCrashesBeforeItsSeal(t *testing.T) {
 	for _, quorumDuration := range []time.Duration{8 * time.Second, 40 * time.Second} {
 		t.Run(quorumDuration.String(), func(t *testing.T) {
