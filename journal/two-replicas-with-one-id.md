@@ -5,9 +5,15 @@ floor node returned from a partition. Nine of 15 acknowledged bans of one class 
 
 **Cause.** The leader's marker admitted the new node, although the other peer still accepted only the old one. Each peer then formed a quorum with the node that it accepted.
 
-**Fix.** An empty replica takes a marker only once a majority of the group, not counting itself, has answered it. A peer accepts one certificate for each ID, so the old node then has no quorum.
-In the original case, the new node's status names the peer that it waits for, and nothing is lost.
+**Fix.** `replica replace` sets `has_predecessor` in the node's entry. While such a replica is empty, it waits until every peer has answered it, and every other new replacement
+has been answered too. A peer accepts one certificate for each ID, so none can then count the old node. The new node's status names the peer that it waits for.
+The original case loses nothing, and neither does one with five replicas.
 
-**Cost.** An empty replica that reaches only the leader waits. The rule does not cover a successor that starts with a copy of the old disk, which the manual excludes, or a peer that goes back to an older cluster file.
+**Failed attempts.** The first rule waited only for a majority's answers. A model-run test replaced two of five replicas, which confirmed each other, and lost 54 of 65 bans.
+A single peer that accepts the old node is enough, because it can lead. The second made every empty replica wait for all peers, which stopped a wiped disk's
+recovery while another of five nodes was down (`TestWipedReplicaRejoinsWhileAnotherIsDown`).
 
-**Test.** `TestEmptyReplicaWaitsForAPeerThatMayAcceptItsPredecessor`.
+**Cost.** With two of five machines dead, neither replacement serves until both run. One optional field in the cluster file. The rule does not cover a successor that starts with a copy
+of the old disk, which the manual excludes, or a peer that goes back to an older cluster file.
+
+**Tests.** `replica/replacement_test.go`, `TestOnlyAReplacedReplicaHasAPredecessor`.

@@ -2,8 +2,11 @@ package main
 
 import (
 	"net/netip"
+	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/goccy/go-yaml"
 
 	"zuhra.academy/classroom/internal/config"
 )
@@ -47,6 +50,25 @@ func TestReplacedReplicaGetsADebugAddressOfItsNewMachine(t *testing.T) {
 		actual := requireValue(requireValue(config.Load(path)).FindNode(config.RoleFloor, "floor-3")).DebugAddress
 		if actual.String() != test.expected+":7950" {
 			t.Errorf("%+v: debug_address = %s", test, actual)
+		}
+	}
+}
+
+func TestOnlyAReplacedReplicaHasAPredecessor(t *testing.T) {
+	for _, isFlowStyle := range []bool{false, true} {
+		directory := t.TempDir()
+		path := filepath.Join(directory, config.FileName)
+		requireValue(runCommand(t, directory, "init m1,north,127.0.9.1 m2,south,127.0.9.2 m3,east,127.0.9.3"))
+		if isFlowStyle {
+			requireSuccess(t, os.WriteFile(path, requireValue(yaml.YAMLToJSON(requireValue(os.ReadFile(path)))), 0o644))
+		}
+		for _, address := range []string{"127.0.9.7:7900", "127.0.9.8:7900"} {
+			requireValue(runCommand(t, directory, "replica replace floor-3 --machine m7 --address "+address))
+			for _, node := range requireValue(config.Load(path)).Nodes {
+				if node.HasPredecessor != (node.Name == "floor-3") {
+					t.Errorf("%s has has_predecessor %t", node.Name, node.HasPredecessor)
+				}
+			}
 		}
 	}
 }

@@ -222,7 +222,7 @@ func (c *replaceCommand) Run() error {
 		return err
 	}
 	fields["fingerprint"] = target.Fingerprint.String()
-	if err := replaceNodeFields(c.Config, index, fields); err != nil {
+	if err := replaceNodeFields(c.Config, index, fields, "has_predecessor"); err != nil {
 		return err
 	}
 	if err := writeKeyFile(); err != nil {
@@ -262,9 +262,9 @@ func findFreeDebugAddress(cluster *config.Cluster, moved *config.Node, machine s
 	return address
 }
 
-// replaceNodeFields sets the non-empty fields of a node. It keeps the rest of the file, with its comments
+// replaceNodeFields sets the non-empty fields of a node, and its flags to true. It keeps the rest of the file, with its comments
 // and relative paths, and changes nothing if the result is invalid.
-func replaceNodeFields(path string, nodeIndex int, fields map[string]string) error {
+func replaceNodeFields(path string, nodeIndex int, fields map[string]string, flags ...string) error {
 	document, err := config.ParseDocument(path)
 	if err != nil {
 		return err
@@ -276,6 +276,12 @@ func replaceNodeFields(path string, nodeIndex int, fields map[string]string) err
 		field := (&yaml.PathBuilder{}).Root().Child("nodes").Index(uint(nodeIndex)).Child(name).Build()
 		if err := field.ReplaceWithReader(document, strings.NewReader(strconv.Quote(value))); err != nil {
 			return fmt.Errorf("set %s: %w", field, err)
+		}
+	}
+	entry := (&yaml.PathBuilder{}).Root().Child("nodes").Index(uint(nodeIndex)).Build()
+	for _, name := range flags {
+		if err := entry.MergeFromReader(document, strings.NewReader(name+": true")); err != nil {
+			return fmt.Errorf("set %s of %s: %w", name, entry, err)
 		}
 	}
 	temporaryPath := filepath.Clean(path) + ".new"

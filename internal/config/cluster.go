@@ -62,6 +62,8 @@ type Node struct {
 	Machine string      `yaml:"machine"`
 	// Fingerprint identifies the node's certificate to clients.
 	Fingerprint auth.Fingerprint `yaml:"fingerprint"`
+	// HasPredecessor is set for a floor node whose ID another machine has had, which may still run.
+	HasPredecessor bool `yaml:"has_predecessor,omitempty"`
 
 	// ControlAddress is the TCP address of the mesh.
 	ControlAddress       netip.AddrPort `yaml:"control_address"`

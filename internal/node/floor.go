@@ -34,6 +34,7 @@ func (p *process) startFloor(ctx context.Context) (role, error) {
 		Directory: p.getCluster().Floor.Directory,
 		Logger:    p.logger,
 
+		HasPredecessor:    p.self.HasPredecessor,
 		ObserveConditions: capacity.observeConditions,
 	}, dataDirectory, p.mesh.GetPort(0))
 	if err != nil {

@@ -21,6 +21,8 @@ const defaultSnapshotLogSize = 8 << 20
 // Config describes one floor node. Every node and client must have the same Shards and Directory.
 type Config struct {
 	Self link.NodeID
+	// HasPredecessor is set if another machine has had the ID Self.
+	HasPredecessor bool
 	// Shards lists the replicas of each shard, and Directory those of the directory.
 	Shards    [][]link.NodeID
 	Directory []link.NodeID

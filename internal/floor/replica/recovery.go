@@ -62,6 +62,8 @@ type recoveryReport struct {
 	UnixSeconds uint32      `cbor:"11,keyasint,omitempty"`
 	// AnsweringPeers is recovery.answeringPeers during an override. A replica that has restarted since its start has no other source.
 	AnsweringPeers []link.NodeID `cbor:"12,keyasint,omitempty"`
+	// IsUnconfirmedReplacement is set by a new replacement that some peer has never answered.
+	IsUnconfirmedReplacement bool `cbor:"13,keyasint,omitempty"`
 }
 
 // recovery makes a restart safe whatever the disk holds. An old disk looks healthy, so after every start
@@ -167,6 +169,7 @@ func (r *recovery) newReport(now timeline.Instant, query recoveryQuery) *recover
 		Query: query, Incarnation: g.node.incarnation, Term: g.hardState.GetTerm(), Position: g.lastPosition,
 		HasLostData: r.hasLostData, IsForced: now < r.commandedUntil, HasQuorum: g.election.hasQuorum(now),
 		IsRestored: r.isRestored, Marker: r.marker, UnixSeconds: g.capacity.observeConditions().UnixSeconds,
+		IsUnconfirmedReplacement: r.isUnconfirmedReplacement(),
 	}
 	// A replica that has caught up sends no queries, and so does not know who answers.
 	if report.IsForced && !r.isCaughtUp {
@@ -242,12 +245,6 @@ func (r *recovery) handleReport(now timeline.Instant, peer link.NodeID, report *
 	}
 }
 
-// mayHaveActivePredecessor reports whether this replica is empty, and a machine that it replaces could still form a quorum. A peer
-// accepts one certificate for each ID, so only those that have never answered can belong to that quorum.
-func (r *recovery) mayHaveActivePredecessor() bool {
-	return r.group.lastPosition == initialPosition && len(r.incarnations) <= len(r.group.replicas)/2
-}
-
 func (r *recovery) startRound(now timeline.Instant) {
 	r.round++
 	r.nextQuery = now
@@ -303,13 +300,14 @@ func (r *recovery) evaluateReports(now timeline.Instant) {
 	// epoch after wrong clocks. The disks do not tell which, and either choice can lose acknowledged writes.
 	r.hasEpochConflict = !r.isAdmitted && summary.lowerEpochCount > minority
 	switch {
-	case r.isMajorityLost || r.hasEpochConflict:
+	case r.isMajorityLost, r.hasEpochConflict:
 	case missingCount > 0 && newest == initialPosition:
 		// An empty log would replace the only one that may exist.
 	case isRollback && !isTimeAgreed:
 		r.awaitsClocks = true
 	case isRollback:
 		r.applyOverride(now, g.node.drawEpochStart(term, unixSeconds), newest)
+	case r.mayHaveActivePredecessor():
 	case !r.isAdmitted:
 		r.admitReplica(now, term, newest)
 	case comparePositions(newest, r.required) < 0:
@@ -385,9 +383,9 @@ func (r *recovery) canSupport(position logPosition) bool {
 	return r.isCaughtUp || (r.isAdmitted && comparePositions(position, r.required) >= 0)
 }
 
-// listMissingPeers returns the peers without a report, or without a recent one.
+// listMissingPeers returns the peers without a report, or without a recent one, and those that wait as a replacement.
 func (r *recovery) listMissingPeers() []link.NodeID {
 	return slices.DeleteFunc(slices.Clone(r.group.peers), func(peer link.NodeID) bool {
-		return r.reports[peer] != nil && r.unansweredCounts[peer] <= maxUnansweredCount
+		return r.reports[peer] != nil && !r.mayAcceptPredecessor(peer) && r.unansweredCounts[peer] <= maxUnansweredCount
 	})
 }

@@ -8,20 +8,41 @@ import (
 	"zuhra.academy/classroom/internal/link"
 )
 
+func (c *testCluster) setPairBlocked(first, second link.NodeID, isBlocked bool) {
+	c.kernel.SetBlocked(c.kernel.GetNode(first), c.kernel.GetNode(second), isBlocked)
+	c.kernel.SetBlocked(c.kernel.GetNode(second), c.kernel.GetNode(first), isBlocked)
+}
+
 func TestEmptyReplicaWaitsForAPeerThatMayAcceptItsPredecessor(t *testing.T) {
 	c := newTestCluster(t, 57, 3, 1)
 	follower := c.findLeader()%3 + 1
 	replaced := follower%3 + 1
-	setBlocked := func(isBlocked bool) {
-		c.kernel.SetBlocked(c.kernel.GetNode(follower), c.kernel.GetNode(replaced), isBlocked)
-		c.kernel.SetBlocked(c.kernel.GetNode(replaced), c.kernel.GetNode(follower), isBlocked)
-	}
-	setBlocked(true)
+	c.setPairBlocked(follower, replaced, true)
+	c.config.HasPredecessor = true
 	c.restartEmpty(replaced)
 	c.kernel.RunFor(5 * time.Second)
 	if status := c.getShardStatus(replaced); status.State != StateWaiting || !slices.Equal(status.WaitingFor, []link.NodeID{follower}) {
 		t.Errorf("status = %+v, expected a wait for node %d", status, follower)
 	}
-	setBlocked(false)
+	c.setPairBlocked(follower, replaced, false)
 	c.waitUntil(3*time.Second, "the empty replica serves", func() bool { return c.isServing(replaced) })
+}
+
+// A predecessor needs only one peer that accepts it, because that peer can lead with the votes of others.
+func TestEmptyReplicaOfFiveWaitsUntilNoPeerMayAcceptAPredecessor(t *testing.T) {
+	for _, replacedCount := range []link.NodeID{1, 2} {
+		c := newTestCluster(t, 58, 5, 1)
+		stale := c.findLeader()%5 + 1
+		refused, last := stale%5+1, (stale+replacedCount-1)%5+1
+		c.setPairBlocked(stale, refused, true)
+		c.config.HasPredecessor = true
+		c.restartEmpty(refused)
+		c.restartEmpty(last)
+		c.kernel.RunFor(5 * time.Second)
+		if status := c.getShardStatus(last); status.State != StateWaiting || len(status.WaitingFor) != 1 {
+			t.Errorf("with %d empty replicas, status = %+v, expected a wait for one node", replacedCount, status)
+		}
+		c.setPairBlocked(stale, refused, false)
+		c.waitUntil(3*time.Second, "the empty replicas serve", func() bool { return c.isServing(refused) && c.isServing(last) })
+	}
 }
