@@ -30,6 +30,9 @@ func checkRemovalEndsOnTime(t *testing.T, setFault func(c *cluster, isActive boo
 	c.RunFor(class.RemovalDuration)
 	setFault(c, false)
 	if c.RunFor(10 * time.Second); !c.canStudentJoin() {
+		if c.RunFor(class.RemovalDuration); !c.canStudentJoin() {
+			t.Fatal("the student is refused 70 s after the fault's end")
+		}
 		return errors.New("the student is refused 70 s after the removal")
 	}
 	return nil
