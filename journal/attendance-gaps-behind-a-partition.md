@@ -20,5 +20,5 @@ with each reload of the teacher; a test showed the missing seconds.
 **Cost.** More reports are marked although they lack nothing: after an outage days before a scheduled start, and if the creating gateway's wall clock is over
 10 s behind the shard leader's. One more log entry for each creation. One more kind of attestation.
 
-**Tests.** `TestOutageIsAGapUnlessTheClassHasEnded`, `TestTimeBeforeTheFirstEntryIsAnOutage`, `TestIsolationOfARelayWithStudentsIsAGap`,
+**Tests.** `TestOutageIsAGapUnlessTheClassHasEnded`, `TestTimeBeforeTheFirstEntryIsAnOutage`, `TestPartitionThatLosesNoVisitIsAGapOnlyWhileItLasts`,
 `TestLessonThatNoCoreCouldCommitIsAGap`, `TestCoresReportTheGapOfARelayThatDiesWhileCutOff`.

@@ -13,7 +13,7 @@ A mute must work without quorum, be immediate, and survive every reconnect (F2).
 | Who writes the log | The teacher's client; the cores | The cores. A page that closes during an outage of floor control would take its request with it, and an ordered request would also hold up later strokes |
 
 The log matters in one case only: both cores, the relays and every client lose their state. Removing the write fails exactly
-that one of the ten paths of `TestF2EveryReconnectPathKeepsAMute`.
+that one of the ten paths of `TestEveryReconnectPathKeepsAMute`.
 
 The checker does not know about mutes, and scenarios do not mute. The tests in `internal/harness/classtest` judge them.
 

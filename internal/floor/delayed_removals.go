@@ -11,7 +11,7 @@ import (
 const minRemovalEnforcement = 5 * time.Second
 
 // delayedRemoval is a removal from a class that may be going on, whose stamp may be late. Its minute counts from the commit if the
-// class's cores prove to have been down, and from the stamp if one has kept running, because the student may have attended there.
+// class's cores prove to have been down or paused, and from the stamp if one has kept running, because the student may have attended there.
 type delayedRemoval struct {
 	_     struct{} `cbor:",toarray"`
 	User  class.UserID

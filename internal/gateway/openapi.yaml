@@ -34,7 +34,7 @@ paths:
       responses:
         "200": {description: The gateway admits people, content: {application/json: {schema: {$ref: "#/components/schemas/Health"}}}}
         "503":
-          description: It has not read the class directory since its start
+          description: It has not read the class directory since its start or has no key from jwks_url
           content: {application/json: {schema: {allOf: [$ref: "#/components/schemas/Health", $ref: "#/components/schemas/Error"]}}}
   /v1/tokens:
     post:

@@ -76,7 +76,7 @@ type CoreChange struct {
 	Class      class.ID
 	Generation uint32
 	Cores      Cores
-	// ReplacedCores holds the last core that each position had before, or 0 if the gateways have seen none.
+	// ReplacedCores holds the last core that each position had before, or 0 if the directory has recorded none.
 	ReplacedCores Cores
 }
 

@@ -28,9 +28,10 @@ const (
 	AttestationGap
 	// AttestationTeacherEpoch has as its version a teacher's epoch that opened while a core was missing.
 	AttestationTeacherEpoch
-	// AttestationCutOffTeacher states that a core has a teacher unknown to others. Its version is its expiry.
+	// AttestationCutOffTeacher states that a replaced core has a teacher. Its version is its expiry.
 	AttestationCutOffTeacher
 	// AttestationStateKeys has the two keys that sign a teacher's state during a rotation, each encrypted with the other.
+	// The key that the previous rotation retired may follow.
 	AttestationStateKeys
 	AttestationKindCount
 )

@@ -58,6 +58,7 @@ func TestKnownMisses(t *testing.T) {
 		{bugID: "K59", path: directory + "teacher-video-lossy-downlink.yaml", metric: "teacher_video_frozen"},
 		{bugID: "K59", path: directory + "speaker-video-lossy-downlink.yaml", metric: "student_video_frozen"},
 		{bugID: "K59", path: directory + "speaker-video-lossy-uplink.yaml", metric: "student_video_frozen"},
+		{bugID: "K60", path: directory + "late-tap-without-playout.yaml", metric: "quiz_answer_errors"},
 		{bugID: "K60", path: "testdata/regressions/joiner-without-board.yaml", metric: "teacher_audio_on_time"},
 		{bugID: "K61", path: directory + "floor-kill-restart.yaml", metric: "unconverged_requests"},
 	} {

@@ -1,0 +1,26 @@
+package mesh
+
+import (
+	"fmt"
+	"net"
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/harness/knownbug"
+)
+
+func TestPausedPeerGetsOneHandshakeAtATime(t *testing.T) {
+	t.Parallel()
+	listener := listenTCP(t).(*net.TCPListener)
+	newTestCluster(t).startSender(listener.Addr().(*net.TCPAddr).AddrPort()).Connect(2)
+	defer requireValue(listener.Accept()).Close()
+	if err := listener.SetDeadline(time.Now().Add(dialTimeout - dialInterval)); err != nil {
+		t.Fatal(err)
+	}
+	var failure error
+	if second, err := listener.Accept(); err == nil {
+		defer second.Close()
+		failure = fmt.Errorf("a second handshake starts within the first one's timeout of %v", dialTimeout)
+	}
+	knownbug.ExpectFailure(t, "K56", failure)
+}
