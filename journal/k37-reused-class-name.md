@@ -32,5 +32,7 @@ relies on the gateway's and the floor leader's wall clocks, but only if the clas
 **Open.** The queue is in memory, so a program's link is lost if its gateway stops before a quorum returns (`TestFaultProgramsLinkOutlivesItsGatewayWithoutAQuorum`).
 Gateways have no disk, an encoder repeats nothing, and a join must work without a quorum. Nothing can supply the links from before format 6.
 A moderator's join through a program is not recorded, because one that joins often with new tokens would displace the teacher's link.
+A page that a stale cache admits still records the previous class, in the browser and with `PUT /joined`, as an independent, model-run test found (`web/test/stale-join.test.ts`).
+That request lacks the time of the join, and refusing every ended class would lose the link of a moderator who joined just before the end.
 
 **Tests.** `web/test/class-end.test.ts`, `TestDirectoryRemembersTheLinksOfEachClass`, `TestLinkThatOnlyAProgramHasUsedLeadsToItsClass`, `TestLinksOfAnOutageAreRecordedAfterIt`.

@@ -13,5 +13,8 @@
 **Test.** `web/test/reload-without-quorum.test.ts`.
 
 **A regression.** The next such test reloaded during that wait. The start was lost, and students stayed live while the teacher read "Not started".
-The next page now repeats the start behind the stored changes, if this browser had requested it and the nodes have its attestation. The stored request alone would start a class
-that nobody had seen start. The attestation alone would let another device, which lacks the page turn, reveal the solution. That device still needs a second start.
+A page that finds the attestation of such a start now says that students already see the board, and asks for Start class. The second start remains a known issue (K62).
+
+**A failed attempt.** The next page repeated the start by itself, if its browser had stored the request. A further such test found two leaks. "Enter and prepare" sent the
+teacher's camera. And after another device had drawn, the page discarded its stored page turn but submitted the start, which revealed the solution.
+The rule is now that a page submits a start only after a tap on Start class in that page.

@@ -96,7 +96,7 @@ test("a teacher's new session without a quorum", browserTestOptions, async (t) =
   assert.deepEqual(fixture.errors, []);
 });
 
-test("a reload continues a start only if students have learned of it", browserTestOptions, async (t) => {
+test("a page reports an interrupted start, and waits for Start class", browserTestOptions, async (t) => {
   const fixture = await Fixture.start(t);
   const teacher = await fixture.openLobby("teacher", "teacher", { isUnobserved: true });
   await fixture.createClass("physics", { scheduled_start: new Date(Date.now() + 1_200_000).toISOString() });
@@ -117,6 +117,7 @@ test("a reload continues a start only if students have learned of it", browserTe
   await rejoinClass("Not started");
   await sleep(1000);
   assert.equal(await teacher.readText("#phase"), "Not started");
+  assert.match(await teacher.readText('[data-key="state"]'), /do not see or hear you yet/);
 
   await fixture.pauseNodes(["floor"], async () => {
     await rejoinClass("Not started");
@@ -124,8 +125,17 @@ test("a reload continues a start only if students have learned of it", browserTe
     await teacher.clickAndConfirm("Start class");
     await teacher.waitUntilText("#phase", "Live");
     await sleep(2000);
-    await rejoinClass("Live");
+    await rejoinClass("Not started");
+    await teacher.waitUntilText('[data-key="state"]', /Students already see the board/);
   });
+  await teacher.waitUntilText("#save-state", "Saved");
+  await sleep(1000);
+  assert.equal(await teacher.readText("#phase"), "Not started");
+  await rejoinClass("Not started");
+  await teacher.waitUntilText('[data-key="state"]', /Students already see the board/);
+  await teacher.clickAndConfirm("Start class");
+  await teacher.waitUntilText("#phase", "Live");
+  assert.doesNotMatch(await teacher.readText("body"), /Students already see the board/);
   await teacher.waitUntilText(".actions", /Start class\s+Saved/);
   await teacher.waitUntilText("#page", "Page 1 of 2");
   assert.deepEqual(fixture.errors, []);

@@ -26,6 +26,7 @@ export class ClassStateView {
   readonly #waitingTitle = createElement("h2");
   readonly #createdAtMs = performance.now();
   #phase: Phase = "connecting";
+  #hasInterruptedStart = false;
 
   constructor(role: Role, info: ClassInfo | undefined, notices: Notices) {
     this.#role = role;
@@ -46,8 +47,10 @@ export class ClassStateView {
   handleEvent(event: SessionEvent): void {
     if (event.type === "lifecycle") this.lifecycle = event;
     else if (event.type === "phase") this.#phase = event.phase;
-    else if (event.type === "status") this.#showQuality(event);
-    else return;
+    else if (event.type === "status") {
+      this.#hasInterruptedStart = event.hasInterruptedStart;
+      this.#showQuality(event);
+    } else return;
     this.#render();
   }
 
@@ -91,7 +94,8 @@ export class ClassStateView {
       case "away":
         return getString("notice.away");
       case "waiting":
-        return isTeacher ? getString("notice.preparing") : undefined;
+        if (!isTeacher) return undefined;
+        return getString(this.#hasInterruptedStart ? "notice.interruptedStart" : "notice.preparing");
       case "live":
         return undefined;
     }

@@ -16,8 +16,6 @@ interface ClassRecords {
   boardHistory: [page: number, history: PageHistory][];
   /** The pages that the class has been shown, the most recent last. */
   shownPages: number[];
-  /** Set once the teacher has chosen Start class, if `boardQueue` then had all preceding changes. */
-  hasRequestedStart: boolean;
   pendingMutes: PendingMute[];
   /** The descriptions of the unanswered actions that the next page does not repeat. */
   pendingActions: string[];

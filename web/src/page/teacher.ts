@@ -24,7 +24,6 @@ export class TeacherControls implements RoleControls {
   readonly #link: Link;
   readonly #session: Session;
   readonly #room: Room;
-  readonly #storage: ClassStorage;
   readonly #moderation: Moderation;
   readonly #editor: BoardEditor;
   readonly #screenShare: ScreenShare;
@@ -41,15 +40,11 @@ export class TeacherControls implements RoleControls {
   #resolveSending: (() => void) | undefined;
   /** Ends the wait of Start class for the removal of slides, with whether to go on. */
   #resolveRemoval: ((isStarting: boolean) => void) | undefined;
-  /** Whether the queue has the changes that an earlier page's start has to follow. */
-  #mayResumeStart: boolean;
 
   constructor(link: Link, session: Session, room: Room, devices: CaptureDevices, storage: ClassStorage) {
     this.#link = link;
     this.#session = session;
     this.#room = room;
-    this.#storage = storage;
-    this.#mayResumeStart = storage.loadRecord("hasRequestedStart") ?? false;
     session.setVideoPreference({ layerCount: 0, students: true });
     this.#moderation = new Moderation(session, room, storage);
     this.#editor = new BoardEditor(session, room, this.#moderation.log, storage);
@@ -77,7 +72,6 @@ export class TeacherControls implements RoleControls {
     if (event.type === "status" && !this.hasUnsavedChanges()) this.#resolveSaving?.(true);
     if (event.type === "status" && !this.#editor.changes.queue.hasUnsentChange()) this.#resolveSending?.();
     if (event.type === "status" && this.#editor.pendingRemovalCount === 0) this.#resolveRemoval?.(true);
-    if (event.type === "status" && event.hasInterruptedStart && this.#mayResumeStart) void this.#requestStart();
     if (event.type === "lifecycle" && event.needsStart === this.#startButton.hidden) {
       this.#startButton.hidden = !event.needsStart;
       this.#endButton.hidden = event.needsStart;
@@ -135,7 +129,7 @@ export class TeacherControls implements RoleControls {
     if (!isStarting) return;
     if (this.#editor.failedRemovalCount > failedRemovalCount)
       notices.showMessage("start", getString("start.removalFailed"));
-    else await this.#requestStart();
+    else await runBusy(this.#startButton, () => this.#moderation.log.trackRequest(label, this.#submitStart()));
   }
 
   /** A slide's removal goes through a gateway, so the start would overtake it. Resolves with whether to go on. */
@@ -149,13 +143,6 @@ export class TeacherControls implements RoleControls {
         { label: getString("cancel"), handleClick: () => resolve(false) },
       );
     });
-  }
-
-  async #requestStart(): Promise<void> {
-    const label = getString("start.button");
-    this.#mayResumeStart = false;
-    this.#storage.storeRecord("hasRequestedStart", this.#editor.changes.queue.isStored);
-    await runBusy(this.#startButton, () => this.#moderation.log.trackRequest(label, this.#submitStart()));
   }
 
   /** The start reveals the board, so it follows the changes that the queue still holds. */

@@ -86,6 +86,8 @@ export const en = {
   "notice.teacherUnreachable": "The students cannot hear you. Stay on this page: it reconnects by itself.",
   "notice.away": "The teacher is away or reconnecting. Stay on this page.",
   "notice.preparing": "Students do not see or hear you yet. Add your slides, then choose Start class.",
+  "notice.interruptedStart":
+    "The start was interrupted. Students already see the board, but do not see or hear you until you choose Start class.",
   "notice.dismiss": "Dismiss",
   "notice.audioPaused": "The sound is paused.",
   "notice.resumeAudio": "Turn sound on",
