@@ -65,3 +65,6 @@ is replaced only once the teacher has joined, or the other cores have died too. 
 
 **Tests.** `partition-at-replacement.yaml` in `TestRegressionScenarios`, `TestPersonCannotAttestAChangeOfCores`,
 `TestClassHearsATeacherWhoseCoreIsReplacedBehindAPartition` (rule 1) and `TestReplacedCoreServesItsSideOfAPartitionUntilThatEnds` (rule 2).
+
+**Open: the search is slow.** An independent, model-run test measured 3.9 to 9.1 s until students heard a teacher at a replaced core, with six relays. The search dials one relay
+every 1 to 3 s. No faster one was tried (`TestViewerFindsATeacherAtAReplacedCoreWithinThreeSeconds`).

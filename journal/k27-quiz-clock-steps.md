@@ -95,3 +95,6 @@ reports sees the relay. In the last two the log has never heard of that relay. T
 
 **Failed attempt.** Waiting while both a core and a relay are silent changed none of these seeds, nor 62001107, nor 64100097 at intensity 5. The log shows only
 a dead core or only dead relays, so any rule that waits here also delays the reveal after each such death.
+
+**A regression that stays.** Floor control takes a pause of all cores within its own outage for a shared clock jump. An independent, model-run test of that rule got answers accepted
+7 s after the first close, before the reveal. Without the rule, such a jump refuses timely answers, which is worse.
