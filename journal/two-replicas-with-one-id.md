@@ -13,7 +13,10 @@ The original case loses nothing, and neither does one with five replicas.
 A single peer that accepts the old node is enough, because it can lead. The second made every empty replica wait for all peers, which stopped a wiped disk's
 recovery while another of five nodes was down (`TestWipedReplicaRejoinsWhileAnotherIsDown`).
 
-**Cost.** With two of five machines dead, neither replacement serves until both run. One optional field in the cluster file. The rule does not cover a successor that starts with a copy
+A further model-run test lost writes through a replacement that was restored from a backup, which now waits too, and through a copy of the cluster file without the flag, which `status` now names.
+It also made `replica replace` fail on a quoted flag, and panic on a trailing `---`. Both are fixed, and three other layouts still get an error (K49).
+
+**Cost.** The flag stays until the operator deletes it, so a later wipe waits for every peer too (K61). With two of five machines dead, neither replacement serves until both run. One optional field in the cluster file. The rule does not cover a successor that starts with a copy
 of the old disk, which the manual excludes, or a peer that goes back to an older cluster file.
 
 **Tests.** `replica/replacement_test.go`, `TestOnlyAReplacedReplicaHasAPredecessor`.

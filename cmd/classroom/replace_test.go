@@ -9,6 +9,7 @@ import (
 	"github.com/goccy/go-yaml"
 
 	"zuhra.academy/classroom/internal/config"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 )
 
 func TestReplacedReplicaGetsAFreeDebugPort(t *testing.T) {
@@ -59,10 +60,10 @@ func TestOnlyAReplacedReplicaHasAPredecessor(t *testing.T) {
 		directory := t.TempDir()
 		path := filepath.Join(directory, config.FileName)
 		requireValue(runCommand(t, directory, "init m1,north,127.0.9.1 m2,south,127.0.9.2 m3,east,127.0.9.3"))
-		if isFlowStyle {
-			requireSuccess(t, os.WriteFile(path, requireValue(yaml.YAMLToJSON(requireValue(os.ReadFile(path)))), 0o644))
-		}
 		for _, address := range []string{"127.0.9.7:7900", "127.0.9.8:7900"} {
+			if isFlowStyle {
+				requireSuccess(t, os.WriteFile(path, requireValue(yaml.YAMLToJSON(requireValue(os.ReadFile(path)))), 0o644))
+			}
 			requireValue(runCommand(t, directory, "replica replace floor-3 --machine m7 --address "+address))
 			for _, node := range requireValue(config.Load(path)).Nodes {
 				if node.HasPredecessor != (node.Name == "floor-3") {
@@ -70,5 +71,26 @@ func TestOnlyAReplacedReplicaHasAPredecessor(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestReplacementAcceptsDocumentMarkers(t *testing.T) {
+	replaceNode := func(prefix, suffix string) error {
+		directory := t.TempDir()
+		path := filepath.Join(directory, config.FileName)
+		requireValue(runCommand(t, directory, "init m1,north,127.0.9.1 m2,south,127.0.9.2 m3,east,127.0.9.3"))
+		requireSuccess(t, os.WriteFile(path, []byte(prefix+string(requireValue(os.ReadFile(path)))+suffix), 0o644))
+		_, err := runCommand(t, directory, "replica replace floor-3 --machine m7 --address 127.0.9.7:7900")
+		requireValue(config.Load(path))
+		return err
+	}
+	requireSuccess(t, replaceNode("---\n", "---\n"))
+	knownbug.ExpectFailure(t, "K49", replaceNode("# Production\n---\n", ""))
+}
+
+func TestDigestCoversHasPredecessor(t *testing.T) {
+	plain, flagged := config.Cluster{Nodes: []config.Node{{}}}, config.Cluster{Nodes: []config.Node{{HasPredecessor: true}}}
+	if plain.GetDigest() == flagged.GetDigest() {
+		t.Error("status cannot tell a cluster file without has_predecessor")
 	}
 }

@@ -222,7 +222,11 @@ func (c *replaceCommand) Run() error {
 		return err
 	}
 	fields["fingerprint"] = target.Fingerprint.String()
-	if err := replaceNodeFields(c.Config, index, fields, "has_predecessor"); err != nil {
+	var flags []string
+	if !target.HasPredecessor {
+		flags = append(flags, "has_predecessor")
+	}
+	if err := replaceNodeFields(c.Config, index, fields, flags...); err != nil {
 		return err
 	}
 	if err := writeKeyFile(); err != nil {

@@ -16,7 +16,7 @@ func (c *Cluster) GetDigest() string {
 	for index := range c.Nodes {
 		node := &c.Nodes[index]
 		fmt.Fprintln(digest, node.ID, node.Role, node.Region, node.Machine, node.Fingerprint, node.GetWorkerCount(), node.EgressMbps,
-			node.PublicURL, node.GetPublicMediaAddress())
+			node.PublicURL, node.GetPublicMediaAddress(), node.HasPredecessor)
 	}
 	fmt.Fprintln(digest, c.RetentionDays, c.Floor, c.Tokens)
 	return fmt.Sprintf("%08x", digest.Sum32())

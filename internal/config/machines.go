@@ -99,7 +99,12 @@ func ParseDocument(path string) (*ast.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return parser.ParseBytes([]byte(invisibleCharacters.Replace(string(data))), parser.ParseComments)
+	file, err := parser.ParseBytes([]byte(invisibleCharacters.Replace(string(data))), parser.ParseComments)
+	if err == nil {
+		// The library's path operations panic on an empty document.
+		file.Docs = slices.DeleteFunc(file.Docs, func(document *ast.DocumentNode) bool { return document.Body == nil })
+	}
+	return file, err
 }
 
 func appendNodes(path string, nodes []Node) ([]byte, error) {

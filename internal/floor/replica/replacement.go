@@ -6,11 +6,11 @@ import (
 	"zuhra.academy/classroom/internal/link"
 )
 
-// The machine that an empty replica replaces may still run, with the same ID. A peer accepts one certificate for each ID, so one that
+// The machine that a replica replaces may still run, with the same ID. A peer accepts one certificate for each ID, so one that
 // has never answered the replacement may still count the predecessor's votes, and lead a second quorum with them.
 
 func (r *recovery) isNewReplacement() bool {
-	return r.group.node.config.HasPredecessor && r.group.lastPosition == initialPosition && !r.isAdmitted
+	return r.group.node.config.HasPredecessor && (r.group.lastPosition == initialPosition || r.isRestored) && !r.isAdmitted
 }
 
 func (r *recovery) isUnconfirmedReplacement() bool {

@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -14,12 +16,38 @@ func (c *testCluster) setPairBlocked(first, second link.NodeID, isBlocked bool) 
 }
 
 func TestEmptyReplicaWaitsForAPeerThatMayAcceptItsPredecessor(t *testing.T) {
+	checkReplacementWaits(t, (*testCluster).restartEmpty)
+}
+
+func TestRestoredReplicaWaitsForAPeerThatMayAcceptItsPredecessor(t *testing.T) {
+	checkReplacementWaits(t, func(c *testCluster, id link.NodeID) { c.restoreNodes(c.takeBackup(id), id) })
+}
+
+func TestReplacementServesWhileAnotherOfFiveIsDown(t *testing.T) {
+	c := newTestCluster(t, 59, 5, 1)
+	dead := c.findLeader()%5 + 1
+	replaced := dead%5 + 1
+	c.killNode(dead)
+	c.config.HasPredecessor = true
+	c.restartEmpty(replaced)
+	c.kernel.RunFor(5 * time.Second)
+	var err error
+	if !c.isServing(replaced) {
+		err = errors.New(c.getShardStatus(replaced).DescribeState())
+	}
+	c.config.HasPredecessor = false
+	c.restartEmpty(replaced)
+	c.waitUntil(3*time.Second, "the replica serves without the flag", func() bool { return c.isServing(replaced) })
+	knownbug.ExpectFailure(t, "K61", err)
+}
+
+func checkReplacementWaits(t *testing.T, startReplacement func(*testCluster, link.NodeID)) {
 	c := newTestCluster(t, 57, 3, 1)
 	follower := c.findLeader()%3 + 1
 	replaced := follower%3 + 1
 	c.setPairBlocked(follower, replaced, true)
 	c.config.HasPredecessor = true
-	c.restartEmpty(replaced)
+	startReplacement(c, replaced)
 	c.kernel.RunFor(5 * time.Second)
 	if status := c.getShardStatus(replaced); status.State != StateWaiting || !slices.Equal(status.WaitingFor, []link.NodeID{follower}) {
 		t.Errorf("status = %+v, expected a wait for node %d", status, follower)
