@@ -576,6 +576,8 @@ type Prompts = class.Prompts
 //	    TeacherName string
 //	    // IsExclusionPending is set while nodes withhold the class for a removal or ban, and cannot learn whether it still applies.
 //	    IsExclusionPending bool
+//	    // AwaitsBoardChange is set, except for the teacher, while an uncommitted start follows an unanswered page turn or erasure.
+//	    AwaitsBoardChange bool
 //	}
 type Lifecycle = participant.Lifecycle
 

@@ -109,6 +109,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [A returned student's hand expired just after its read](hand-expires-after-its-read.md)
 - [A new session took an uploaded page for a free one](page-count-before-takeover.md)
 - [Start class overtook a page turn after a reload](start-overtakes-queued-turn.md)
+- [Start class revealed a page that the teacher had left](start-reveals-another-page.md)
 - [Start class overtook the removal of a slide](start-overtakes-removal.md)
 - [A tab with another class kept the stamping state from being saved](epoch-store-of-another-tab.md)
 - [End class overtook a pending action](end-overtakes-actions.md)

@@ -118,7 +118,7 @@ func (o *output) HandlePhase(_ timeline.Instant, phase participant.Phase) {
 }
 
 func (o *output) emitStatus(now timeline.Instant, status participant.Status) {
-	o.presence.Update(now, status.Lifecycle, &o.model.State.Stage, emitEvent)
+	o.presence.Update(now, status.Lifecycle, &o.model.State, emitEvent)
 	w := beginEvent("status")
 	w.WriteString("phase", view.GetName(view.PhaseNames, status.Phase))
 	w.WriteDecimal("delayMs", status.Delay.Seconds()*1000)

@@ -38,6 +38,8 @@ type Lifecycle struct {
 	TeacherName string
 	// IsExclusionPending is set while nodes withhold the class for a removal or ban, and cannot learn whether it still applies.
 	IsExclusionPending bool
+	// AwaitsBoardChange is set, except for the teacher, while an uncommitted start follows an unanswered page turn or erasure.
+	AwaitsBoardChange bool
 }
 
 // evidence holds what the log says about the class, and when each of its sources last proved to be alive. The log alone
@@ -178,6 +180,8 @@ func (p *Participant) getClassState(now timeline.Instant) ClassState {
 func (p *Participant) addLifecycleStatus(now timeline.Instant, status *Status) {
 	status.Lifecycle = Lifecycle{State: p.getClassState(now), NeedsStart: p.needsStart(), TeacherName: p.evidence.lifecycle.TeacherName}
 	status.Lifecycle.IsExclusionPending = p.evidence.exclusionAt != 0 && !isRecent(now, p.evidence.exclusionAt) && p.dismissal == 0
+	status.Lifecycle.AwaitsBoardChange = !p.isTeacher() && !p.evidence.lifecycle.HasStarted &&
+		p.upstream.Attestations.GetStart().Kind == wire.StartAfterBoardChange
 	status.HasQuorum, status.HasGrant = isRecent(now, p.evidence.quorumAt), p.handoff.holder.Grant != 0
 }
 

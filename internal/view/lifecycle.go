@@ -27,6 +27,9 @@ var classStateNames = []string{
 // Presence follows who can be heard: the class's state, and the microphones that are off.
 type Presence struct {
 	lifecycle participant.Lifecycle
+	// isBoardWithheld is set from Lifecycle.AwaitsBoardChange until the start is voided or played.
+	// The start's receipt can precede the change's playout.
+	isBoardWithheld bool
 	// heardAt is when each slot's microphone was last played, or when it could first have been.
 	heardAt [class.SlotCount]timeline.Instant
 	isOff   [class.SlotCount]bool
@@ -40,11 +43,12 @@ func (p *Presence) RecordAudio(now timeline.Instant, frame *wire.Frame) {
 }
 
 // Update emits "lifecycle" and "microphones" if they have changed. Call it several times a second.
-func (p *Presence) Update(now timeline.Instant, lifecycle participant.Lifecycle, stage *class.Stage, emit func(event []byte)) {
+func (p *Presence) Update(now timeline.Instant, lifecycle participant.Lifecycle, played *class.State, emit func(event []byte)) {
 	previous := *p
 	p.lifecycle = lifecycle
+	p.isBoardWithheld = (p.isBoardWithheld || lifecycle.AwaitsBoardChange) && !lifecycle.NeedsStart && !played.Lifecycle.HasStarted
 	for slot := range p.heardAt {
-		isExpected := stage[slot].Grant != 0 && lifecycle.State != participant.ClassUnreachable
+		isExpected := played.Stage[slot].Grant != 0 && lifecycle.State != participant.ClassUnreachable
 		if class.Slot(slot) == class.TeacherSlot {
 			isExpected = lifecycle.State == participant.ClassLive
 		}
@@ -53,7 +57,7 @@ func (p *Presence) Update(now timeline.Instant, lifecycle participant.Lifecycle,
 		}
 		p.isOff[slot] = now.Sub(p.heardAt[slot]) > microphoneTimeout
 	}
-	if p.lifecycle != previous.lifecycle {
+	if p.lifecycle != previous.lifecycle || p.isBoardWithheld != previous.isBoardWithheld {
 		emit(p.encodeLifecycle())
 	}
 	if p.isOff != previous.isOff {
@@ -72,6 +76,9 @@ func (p *Presence) encodeLifecycle() []byte {
 	w.BeginEvent("lifecycle").WriteString("state", GetName(classStateNames, p.lifecycle.State))
 	w.WriteBool("needsStart", p.lifecycle.NeedsStart)
 	w.WriteString("teacherName", p.lifecycle.TeacherName)
+	if p.isBoardWithheld {
+		w.WriteBool("isBoardWithheld", true)
+	}
 	if p.lifecycle.IsExclusionPending {
 		w.WriteBool("isExclusionPending", true)
 	}

@@ -217,7 +217,7 @@ func (f *feed) exchangeStatus(source statusSource) {
 	var studentCount, onTimeCount int
 	f.modelMutex.Lock()
 	f.mutex.Lock()
-	f.presence.Update(now, status.Lifecycle, &f.model.State.Stage, f.broadcastEvent)
+	f.presence.Update(now, status.Lifecycle, &f.model.State, f.broadcastEvent)
 	f.modelMutex.Unlock()
 	if status.Position != 0 {
 		// The class clock can step back.

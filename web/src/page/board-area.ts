@@ -37,6 +37,7 @@ export class BoardArea {
   readonly #followsPen: boolean;
   #page: Page = { page: 0, pageCount: 1, deletedPages: [], isLoading: false, strokes: [] };
   #isScreenShared = false;
+  #isWithheld = false;
   #screenAspect = BOARD_ASPECT;
 
   /** `followsPen` scrolls a magnified page to where the teacher writes. */
@@ -85,6 +86,14 @@ export class BoardArea {
     if (this.#followsPen && !this.#isScreenShared) this.#zoom.followPoint(x / MAX_COORDINATE, y / MAX_COORDINATE);
   }
 
+  /** Hides the slide and the strokes, but not a shared screen. */
+  setWithheld(isWithheld: boolean): void {
+    if (isWithheld === this.#isWithheld) return;
+    this.#isWithheld = isWithheld;
+    for (const { style } of [this.#slideHolder, this.board.canvas]) style.visibility = isWithheld ? "hidden" : "";
+    this.#render();
+  }
+
   setScreenShared(isShared: boolean): void {
     this.#isScreenShared = isShared;
     if (!isShared) this.screenTile.showStream(undefined);
@@ -105,7 +114,8 @@ export class BoardArea {
   }
 
   #render(): void {
-    const { page, pageCount, deletedPages, isLoading, slide } = this.#page;
+    const { page, pageCount, deletedPages, slide } = this.#page;
+    const isLoading = this.#page.isLoading || this.#isWithheld;
     const image = slide && this.#images.get(slide.id);
     if (this.#slideHolder.firstChild !== image) this.#slideHolder.replaceChildren(...(image ? [image] : []));
     const pageAspect = slide ? slide.width / slide.height : BOARD_ASPECT;

@@ -59,6 +59,8 @@ export class BoardQueue {
   isStored = true;
   /** Undefined until the board has arrived. */
   shownPage: number | undefined;
+  /** The number of entries that this page has dropped as obsolete. */
+  droppedEntryCount = 0;
   readonly #session: QueueSession;
   readonly #storage: ClassStorage;
   readonly #observer: QueueObserver;
@@ -164,6 +166,7 @@ export class BoardQueue {
       this.entries.slice(obsoleteCount),
       this.shownPage,
     );
+    this.droppedEntryCount += this.entries.length - entries.length;
     this.entries = entries;
     this.#observer.handleObsoleteBoard(discardedCount);
   }

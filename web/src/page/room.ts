@@ -125,6 +125,7 @@ export class Room {
         this.#showTeacher();
         break;
       case "lifecycle":
+        this.boardArea.setWithheld(event.isBoardWithheld === true);
         this.#showTeacher();
         break;
     }

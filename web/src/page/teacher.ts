@@ -40,6 +40,8 @@ export class TeacherControls implements RoleControls {
   #resolveSending: (() => void) | undefined;
   /** Ends the wait of Start class for the removal of slides, with whether to go on. */
   #resolveRemoval: ((isStarting: boolean) => void) | undefined;
+  /** Set while Start class needs another tap, because changes that preceded the last one were dropped. */
+  #isStartCancelled = false;
 
   constructor(link: Link, session: Session, room: Room, devices: CaptureDevices, storage: ClassStorage) {
     this.#link = link;
@@ -72,11 +74,7 @@ export class TeacherControls implements RoleControls {
     if (event.type === "status" && !this.hasUnsavedChanges()) this.#resolveSaving?.(true);
     if (event.type === "status" && !this.#editor.changes.queue.hasUnsentChange()) this.#resolveSending?.();
     if (event.type === "status" && this.#editor.pendingRemovalCount === 0) this.#resolveRemoval?.(true);
-    if (event.type === "lifecycle" && event.needsStart === this.#startButton.hidden) {
-      this.#startButton.hidden = !event.needsStart;
-      this.#endButton.hidden = event.needsStart;
-      deferActivation(this.#room.actions);
-    }
+    if (event.type === "lifecycle") this.#renderActions(event.needsStart);
   }
 
   prepareLeave(): Promise<boolean> {
@@ -118,9 +116,25 @@ export class TeacherControls implements RoleControls {
     setText(this.#onTimeText, getString("audience.onTime", { share: formatShare(share) }));
   }
 
+  #renderActions(needsStart: boolean): void {
+    const isStartHidden = !needsStart && !this.#isStartCancelled;
+    if (this.#startButton.hidden === isStartHidden && this.#endButton.hidden === needsStart) return;
+    this.#startButton.hidden = isStartHidden;
+    this.#endButton.hidden = needsStart;
+    deferActivation(this.#room.actions);
+  }
+
+  #setStartCancelled(isCancelled: boolean): void {
+    this.#isStartCancelled = isCancelled;
+    if (isCancelled) this.#room.notices.show("startCancelled", getString("start.boardChanged"));
+    else this.#room.notices.hide("startCancelled");
+    this.#renderActions(this.#room.state.lifecycle.needsStart);
+  }
+
   async #startClass(): Promise<void> {
     const label = getString("start.button");
     const { failedRemovalCount } = this.#editor;
+    const { droppedEntryCount } = this.#editor.changes.queue;
     if (!(await confirmAction(getString("start.title"), getString("start.hint"), label, "primary"))) return;
     const { notices } = this.#room;
     const isStarting =
@@ -129,7 +143,10 @@ export class TeacherControls implements RoleControls {
     if (!isStarting) return;
     if (this.#editor.failedRemovalCount > failedRemovalCount)
       notices.showMessage("start", getString("start.removalFailed"));
-    else await runBusy(this.#startButton, () => this.#moderation.log.trackRequest(label, this.#submitStart()));
+    else
+      await runBusy(this.#startButton, () =>
+        this.#moderation.log.trackRequest(label, this.#submitStart(droppedEntryCount)),
+      );
   }
 
   /** A slide's removal goes through a gateway, so the start would overtake it. Resolves with whether to go on. */
@@ -145,14 +162,20 @@ export class TeacherControls implements RoleControls {
     });
   }
 
-  /** The start reveals the board, so it follows the changes that the queue still holds. */
-  async #submitStart(): Promise<Answer> {
+  /**
+   * The start reveals the board, so it follows the changes that the queue still holds. Rejects if the queue's
+   * `droppedEntryCount` is no longer `expectedDroppedCount`, its value at the tap.
+   */
+  async #submitStart(expectedDroppedCount: number): Promise<Answer> {
     if (this.#editor.changes.queue.hasUnsentChange()) {
       this.#session.announceStart();
       await new Promise<void>((resolve) => {
         this.#resolveSending = resolve;
       });
     }
+    this.#setStartCancelled(this.#editor.changes.queue.droppedEntryCount !== expectedDroppedCount);
+    if (this.#isStartCancelled)
+      throw new Error("startClass was not submitted: preceding board operations were dropped");
     return this.#session.submitRequest({ kind: "startClass" });
   }
 

@@ -14,6 +14,8 @@ export interface Lifecycle {
   teacherName: string;
   /** Set while nodes withhold the class for a removal or ban, and cannot learn whether it still applies. */
   isExclusionPending?: boolean;
+  /** Set while the board may lack a page turn or erasure that preceded the start. A page must hide the board meanwhile. */
+  isBoardWithheld?: boolean;
 }
 
 export type LifecycleEvent =

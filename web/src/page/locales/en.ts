@@ -44,6 +44,7 @@ export const en = {
   "start.removalPending": "A slide is not removed yet. The class starts as soon as it is.",
   "start.now": "Start now",
   "start.removalFailed": "The class has not started, because a slide may not have been removed.",
+  "start.boardChanged": "The board has changed, so students do not see it yet. Check it, then choose Start class.",
   "end.button": "End class",
   "end.title": "End the class for everyone?",
   "end.hint": "It cannot be opened again. You can still save the attendance and the board.",
@@ -87,7 +88,7 @@ export const en = {
   "notice.away": "The teacher is away or reconnecting. Stay on this page.",
   "notice.preparing": "Students do not see or hear you yet. Add your slides, then choose Start class.",
   "notice.interruptedStart":
-    "The start was interrupted. Students already see the board, but do not see or hear you until you choose Start class.",
+    "The start was interrupted. Students do not see the board, or see or hear you, until you choose Start class.",
   "notice.dismiss": "Dismiss",
   "notice.audioPaused": "The sound is paused.",
   "notice.resumeAudio": "Turn sound on",
