@@ -578,6 +578,8 @@ type Prompts = class.Prompts
 //	    IsExclusionPending bool
 //	    // AwaitsBoardChange is set, except for the teacher, while an uncommitted start follows an unanswered page turn or erasure.
 //	    AwaitsBoardChange bool
+//	    // IsStartCommitted is set once the start of a scheduled class has been received, which precedes its playout.
+//	    IsStartCommitted bool
 //	}
 type Lifecycle = participant.Lifecycle
 

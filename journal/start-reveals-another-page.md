@@ -21,3 +21,16 @@ Queuing the turn again at the tap was rejected: the other device may have delete
 memory, as in the waiting room. A page that is still connecting does not hide the board.
 
 **Tests.** `web/test/start-after-discard.test.ts` and `web/test/start-during-turn.test.ts`.
+
+## The waiting room
+
+An independent, model-run test of that fix found three older leaks of prepared strokes: for 130 to 200 ms at a plain join, throughout a stall of the student's link, and for up to 300 ms
+if a turn and the start arrived together. It also found a regression: a cancelled start took effect at the next loss of the quorum.
+
+**Cause.** The page hid the board only in the state `waiting`, and a start acted at its receipt, but the turn at its playout. Nothing reverted `AnnounceStart`.
+
+**Fix.** A scheduled class's board is hidden until the start is known and, if it is committed, played. A cancellation calls `WithdrawStart`.
+
+**Cost.** A joiner of a scheduled class sees the board and the teacher up to 250 ms later.
+
+**Test.** `web/test/waiting-room.test.ts`. That test found no way to make floor control refuse a turn or an erasure.

@@ -40,7 +40,7 @@ var (
 var _ = []any{
 	reserveInput, setClass, setRole, setPerson, addRelay, start, advance, handleOpen, handleDatagram, handleClose,
 	setBoardOperation, addPoint, submit, accept, setMuted, resumeMute, publishAudio, publishVideo, setVideoPreference, emitStatus,
-	closeParticipant, handleTicketStatus, announceStart,
+	closeParticipant, handleTicketStatus, announceStart, withdrawStart,
 }
 
 // main is not called in a reactor module.
@@ -194,6 +194,9 @@ func accept(now float64) { machine.Accept(timeline.Instant(now)) }
 
 //go:wasmexport announceStart
 func announceStart() { machine.AnnounceStart() }
+
+//go:wasmexport withdrawStart
+func withdrawStart() { machine.WithdrawStart() }
 
 // setMuted mutes or unmutes a speaker, or calls setError and returns false.
 //

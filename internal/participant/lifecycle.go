@@ -40,6 +40,8 @@ type Lifecycle struct {
 	IsExclusionPending bool
 	// AwaitsBoardChange is set, except for the teacher, while an uncommitted start follows an unanswered page turn or erasure.
 	AwaitsBoardChange bool
+	// IsStartCommitted is set once the start of a scheduled class has been received, which precedes its playout.
+	IsStartCommitted bool
 }
 
 // evidence holds what the log says about the class, and when each of its sources last proved to be alive. The log alone
@@ -129,6 +131,13 @@ func (p *Participant) AnnounceStart() {
 	p.evidence.hasRequestedStart, p.evidence.isStartDeferred = true, true
 }
 
+// WithdrawStart reverts AnnounceStart, if the caller will not submit class.RequestStart.
+func (p *Participant) WithdrawStart() {
+	if p.evidence.isStartDeferred {
+		p.evidence.hasRequestedStart, p.evidence.isStartDeferred = false, false
+	}
+}
+
 // HasInterruptedStart reports whether students are live through a start that an earlier session of the teacher has left uncommitted.
 func (p *Participant) HasInterruptedStart() bool {
 	return p.needsStart() && p.upstream.Attestations.GetStart().Kind == wire.StartAfterBoardChange
@@ -182,6 +191,7 @@ func (p *Participant) addLifecycleStatus(now timeline.Instant, status *Status) {
 	status.Lifecycle.IsExclusionPending = p.evidence.exclusionAt != 0 && !isRecent(now, p.evidence.exclusionAt) && p.dismissal == 0
 	status.Lifecycle.AwaitsBoardChange = !p.isTeacher() && !p.evidence.lifecycle.HasStarted &&
 		p.upstream.Attestations.GetStart().Kind == wire.StartAfterBoardChange
+	status.Lifecycle.IsStartCommitted = p.config.IsScheduled && p.evidence.lifecycle.HasStarted
 	status.HasQuorum, status.HasGrant = isRecent(now, p.evidence.quorumAt), p.handoff.holder.Grant != 0
 }
 

@@ -206,6 +206,11 @@ export class Session {
     this.#postCommand({ type: "announceStart" });
   }
 
+  /** Reverts `announceStart`, if no `startClass` will follow. */
+  withdrawStart(): void {
+    this.#postCommand({ type: "withdrawStart" });
+  }
+
   /**
    * Sets the microphone, which is published while the phase is "onStage". The caller owns `track`, and
    * mutes it by clearing its `enabled`. `openMicrophone` returns one with echo cancellation.

@@ -80,6 +80,7 @@ export class Room {
     this.#main = createElement("main", { tabindex: "0" }, this.content, this.side, this.#announcer);
     const footer = createElement("footer", {}, this.notices.element, this.controls);
     this.element = createElement("div", { class: `room ${link.role}` }, header, this.#main, footer);
+    this.#withholdBoard({ needsStart: info === undefined || info.scheduledStart !== undefined });
     showScreen(this.element);
     title.focus();
   }
@@ -125,10 +126,17 @@ export class Room {
         this.#showTeacher();
         break;
       case "lifecycle":
-        this.boardArea.setWithheld(event.isBoardWithheld === true);
+        this.#withholdBoard(event);
         this.#showTeacher();
         break;
     }
+  }
+
+  /** Hides the board in every connection state until the start is known, and with it the picture, which must not precede it. */
+  #withholdBoard({ needsStart, isBoardWithheld = false }: { needsStart: boolean; isBoardWithheld?: boolean }): void {
+    if (this.#link.role === "teacher") return;
+    this.boardArea.setWithheld(needsStart || isBoardWithheld);
+    this.teacherTile.element.classList.toggle("needs-start", needsStart);
   }
 
   /** Returns the slot that this person holds. */

@@ -174,8 +174,10 @@ export class TeacherControls implements RoleControls {
       });
     }
     this.#setStartCancelled(this.#editor.changes.queue.droppedEntryCount !== expectedDroppedCount);
-    if (this.#isStartCancelled)
+    if (this.#isStartCancelled) {
+      this.#session.withdrawStart();
       throw new Error("startClass was not submitted: preceding board operations were dropped");
+    }
     return this.#session.submitRequest({ kind: "startClass" });
   }
 

@@ -101,6 +101,7 @@ export type Command =
   | { type: "handleTicketStatus"; isAccepted: boolean; hasNewAddress: boolean; revokedNodes: number[] }
   | { type: "accept" }
   | { type: "announceStart" }
+  | { type: "withdrawStart" }
   | { type: "setMuted"; user: string; isMuted: boolean }
   | { type: "resumeMutes"; mutes: PendingMute[] }
   | { type: "setMicrophoneOn"; isOn: boolean }

@@ -151,6 +151,9 @@ function executeCommand(command: Command): void {
     case "announceStart":
       participant.announceStart();
       break;
+    case "withdrawStart":
+      participant.withdrawStart();
+      break;
     case "setMuted":
       try {
         participant.setMuted(command.user, command.isMuted);

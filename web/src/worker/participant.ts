@@ -82,6 +82,7 @@ interface Exports {
   ): number;
   accept(now: number): void;
   announceStart(): void;
+  withdrawStart(): void;
   setMuted(now: number, isMuted: boolean, ...user: Span): number;
   resumeMute(
     slot: number,
@@ -238,6 +239,10 @@ export class Participant {
 
   announceStart(): void {
     this.#exports.announceStart();
+  }
+
+  withdrawStart(): void {
+    this.#exports.withdrawStart();
   }
 
   accept(): void {

@@ -1,0 +1,148 @@
+/** What a waiting student must not see or hear before Start class. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { browserTestOptions } from "./support/browser";
+import { writePdf } from "./support/files";
+import { CLEAN_LINK } from "./support/front";
+import { Fixture, type Person } from "./support/person";
+
+/** Appends to `strokeTimesMs` the time of each animation frame in which a stroke is visible. */
+const RECORDER_SCRIPT = `window.strokeTimesMs = [];
+requestAnimationFrame(function recordFrame(timeMs) {
+  const board = document.querySelector("#board");
+  if (board?.checkVisibility({ visibilityProperty: true }) && board.width > 0 && probe.countStrokes() > 0)
+    strokeTimesMs.push(Math.round(timeMs));
+  requestAnimationFrame(recordFrame);
+})`;
+
+async function joinBeforeStart(person: Person): Promise<Person> {
+  await person.click("#join");
+  await person.waitUntilText("#phase", "Not started");
+  return person;
+}
+
+test("a connecting page reveals no strokes before Start class", browserTestOptions, async (t) => {
+  const fixture = await Fixture.start(t);
+  await fixture.createClass("physics", { scheduled_start: new Date(Date.now() + 1_200_000).toISOString() });
+  const teacher = await joinBeforeStart(await fixture.openLobby("teacher", "teacher", { isUnobserved: true }));
+  await teacher.waitUntilText("#page", "Page 1 of 1");
+  await teacher.drawStroke([0.5, 0.4], [0.5, 0.6]);
+  await teacher.waitUntilStrokeCount(1);
+  await sleep(1500);
+
+  const student = await fixture.openLobby("student", "student", { isUnobserved: true });
+  let strokeTimesMs: number[] = [];
+  // The snapshot races with the status timer of 250 ms.
+  for (let attempt = 0; attempt < 4 && strokeTimesMs.length === 0; attempt++) {
+    await student.page.reload();
+    await student.page.evaluate(RECORDER_SCRIPT);
+    await joinBeforeStart(student);
+    strokeTimesMs = await student.page.evaluate<number[]>("strokeTimesMs");
+  }
+  assert.deepEqual(strokeTimesMs, []);
+});
+
+test("a lost connection reveals no strokes before Start class", browserTestOptions, async (t) => {
+  const fixture = await Fixture.start(t);
+  await fixture.createClass("physics", { scheduled_start: new Date(Date.now() + 1_200_000).toISOString() });
+  const teacher = await joinBeforeStart(await fixture.openLobby("teacher", "teacher", { isUnobserved: true }));
+  const student = await joinBeforeStart(
+    await fixture.openLobby("student", "student", { isUnobserved: true, link: CLEAN_LINK }),
+  );
+  await teacher.waitUntilText("#page", "Page 1 of 1");
+  await teacher.drawStroke([0.5, 0.4], [0.5, 0.6]);
+  await teacher.waitUntilStrokeCount(1);
+  await sleep(1500);
+  assert.ok(!(await student.page.locator("#board").isVisible()), "the connected student sees the board");
+
+  student.front.setMediaPaused(true);
+  await student.page.waitForSelector('#phase[data-phase="unreachable"]');
+  await sleep(500);
+  const isVisible = await student.page.locator("#board").isVisible();
+  const visibleStrokeCount = isVisible ? await student.page.evaluate("probe.countStrokes()") : 0;
+  student.front.setMediaPaused(false);
+  assert.equal(visibleStrokeCount, 0);
+});
+
+test("a connecting page reveals no strokes of a withheld board", browserTestOptions, async (t) => {
+  const fixture = await Fixture.start(t);
+  await fixture.createClass("physics", { scheduled_start: new Date(Date.now() + 1_200_000).toISOString() });
+  const teacher = await joinBeforeStart(await fixture.openLobby("teacher", "teacher", { isUnobserved: true }));
+  await teacher.waitUntilText("#page", "Page 1 of 1");
+  await teacher.drawStroke([0.5, 0.4], [0.5, 0.6]);
+  await teacher.waitUntilStrokeCount(1);
+  await sleep(1500);
+
+  const student = await fixture.openLobby("student", "student", { isUnobserved: true });
+  let strokeTimesMs: number[] = [];
+  await fixture.pauseNodes(["floor"], async () => {
+    await teacher.clickButton("New page");
+    await teacher.clickAndConfirm("Start class");
+    await student.joinClass();
+    // The snapshot races with the status timer of 250 ms.
+    for (let attempt = 0; attempt < 4 && strokeTimesMs.length === 0; attempt++) {
+      await student.page.reload();
+      await student.page.evaluate(RECORDER_SCRIPT);
+      await student.joinClass();
+      strokeTimesMs = await student.page.evaluate<number[]>("strokeTimesMs");
+    }
+  });
+  assert.deepEqual(strokeTimesMs, []);
+});
+
+test("Start class reveals no previous page after a stall of the teacher's link", browserTestOptions, async (t) => {
+  const fixture = await Fixture.start(t);
+  await fixture.createClass("physics", { scheduled_start: new Date(Date.now() + 1_200_000).toISOString() });
+  const teacher = await joinBeforeStart(
+    await fixture.openLobby("teacher", "teacher", { isUnobserved: true, link: CLEAN_LINK }),
+  );
+  const student = await joinBeforeStart(await fixture.openLobby("student", "student", { isUnobserved: true }));
+  await teacher.waitUntilText("#page", "Page 1 of 1");
+  await teacher.drawStroke([0.5, 0.4], [0.5, 0.6]);
+  await teacher.waitUntilStrokeCount(1);
+  await sleep(1500);
+  await student.page.evaluate(RECORDER_SCRIPT);
+
+  teacher.front.setMediaPaused(true);
+  await teacher.clickButton("New page");
+  await teacher.clickAndConfirm("Start class");
+  teacher.front.setMediaPaused(false);
+  await student.waitUntilText("#phase", "Live");
+  await student.waitUntilText("#page", "Page 2 of 2");
+  const strokeTimesMs = await student.page.evaluate<number[]>("strokeTimesMs");
+  assert.deepEqual(strokeTimesMs, []);
+});
+
+test("a cancelled start stays cancelled when the quorum is lost", browserTestOptions, async (t) => {
+  const fixture = await Fixture.start(t);
+  await fixture.createClass("physics", { scheduled_start: new Date(Date.now() + 1_200_000).toISOString() });
+  const student = await joinBeforeStart(await fixture.openLobby("student", "student", { isUnobserved: true }));
+  const teacher = await joinBeforeStart(await fixture.openLobby("teacher", "teacher", { isUnobserved: true }));
+  await teacher.showSlides(writePdf("solution.pdf", 1));
+  await teacher.waitUntilText("#page", "Page 2 of 2");
+  // The turn is stored but not sent, as on a lost connection.
+  await teacher.page.evaluate("Worker.prototype.postMessage = () => {}; undefined");
+  await teacher.clickButton("Previous page");
+  await teacher.page.reload();
+
+  const other = await joinBeforeStart(await fixture.openLobby("teacher", "teacher", { isUnobserved: true }));
+  await other.page.waitForSelector("#slide img");
+  await other.drawStroke([0.5, 0.1], [0.5, 0.6]);
+  await other.waitUntilStrokeCount(1);
+  await other.close();
+
+  await Promise.all([teacher.page.waitForResponse("**/v1/join"), teacher.click("#join")]);
+  // This pause is too short for the page to consider the quorum lost.
+  await fixture.pauseNodes(["floor"], () => teacher.clickAndConfirm("Start class"));
+  await teacher.waitUntilText('[data-key="startCancelled"]', /choose Start class/);
+  await sleep(2000);
+  assert.equal(await student.readText("#phase"), "Not started");
+  assert.match(await teacher.readText("body"), /Students do not see or hear you yet/);
+
+  await fixture.pauseNodes(["floor"], () => sleep(6000));
+  await sleep(2000);
+  const phase = await student.readText("#phase");
+  assert.equal(phase, "Not started");
+});
