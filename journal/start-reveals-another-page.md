@@ -31,6 +31,9 @@ if a turn and the start arrived together. It also found a regression: a cancelle
 
 **Fix.** A scheduled class's board is hidden until the start is known and, if it is committed, played. A cancellation calls `WithdrawStart`.
 
-**Cost.** A joiner of a scheduled class sees the board and the teacher up to 250 ms later.
+A model-run test of the first version saw the picture up to 188 ms before the board, and a revealed board vanish for 0.5 s when the quorum returned.
+The picture is now hidden with the board, and a committed start withholds only a board that was hidden.
+
+**Cost.** A joiner of a scheduled class sees the board and the teacher up to 250 ms later. After a start behind a page turn without a quorum, students only hear the teacher until it commits.
 
 **Test.** `web/test/waiting-room.test.ts`. That test found no way to make floor control refuse a turn or an erasure.

@@ -46,7 +46,7 @@ func (p *Presence) RecordAudio(now timeline.Instant, frame *wire.Frame) {
 func (p *Presence) Update(now timeline.Instant, lifecycle participant.Lifecycle, played *class.State, emit func(event []byte)) {
 	previous := *p
 	p.lifecycle = lifecycle
-	p.isBoardWithheld = (p.isBoardWithheld || lifecycle.AwaitsBoardChange || lifecycle.IsStartCommitted) &&
+	p.isBoardWithheld = (p.isBoardWithheld || lifecycle.AwaitsBoardChange || lifecycle.IsStartCommitted && previous.lifecycle.NeedsStart) &&
 		!lifecycle.NeedsStart && !played.Lifecycle.HasStarted
 	for slot := range p.heardAt {
 		isExpected := played.Stage[slot].Grant != 0 && lifecycle.State != participant.ClassUnreachable

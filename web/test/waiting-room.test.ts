@@ -81,6 +81,10 @@ test("a connecting page reveals no strokes of a withheld board", browserTestOpti
     await teacher.clickButton("New page");
     await teacher.clickAndConfirm("Start class");
     await student.joinClass();
+    const visibility = await student.page
+      .locator("#teacher video")
+      .evaluate((video) => getComputedStyle(video).visibility);
+    assert.equal(visibility, "hidden", "the picture precedes the board");
     // The snapshot races with the status timer of 250 ms.
     for (let attempt = 0; attempt < 4 && strokeTimesMs.length === 0; attempt++) {
       await student.page.reload();

@@ -136,7 +136,7 @@ export class Room {
   #withholdBoard({ needsStart, isBoardWithheld = false }: { needsStart: boolean; isBoardWithheld?: boolean }): void {
     if (this.#link.role === "teacher") return;
     this.boardArea.setWithheld(needsStart || isBoardWithheld);
-    this.teacherTile.element.classList.toggle("needs-start", needsStart);
+    this.teacherTile.element.classList.toggle("is-withheld", needsStart || isBoardWithheld);
   }
 
   /** Returns the slot that this person holds. */
