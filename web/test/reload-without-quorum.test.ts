@@ -66,6 +66,7 @@ test("a teacher's new session without a quorum", browserTestOptions, async (t) =
       if (/\/pages\/\d+\/slide/.test(request.url())) uploadUrls.push(request.url());
     });
     await fixture.pauseNodes(["floor"], async () => {
+      await fixture.waitUntilStateUnknown();
       await other.click("#join");
       await other.confirm("Join anyway");
       await other.waitUntilText("#page", "Page 1 of 2");

@@ -10,6 +10,7 @@ test("without a quorum, a second teacher is asked before the join", browserTestO
   const fixture = await Fixture.start(t);
   await fixture.enterClass("teacher", "teacher", { isUnobserved: true });
   await fixture.pauseNodes(["floor"], async () => {
+    await fixture.waitUntilStateUnknown();
     const second = await fixture.openLobby("teacher", "second", { isUnobserved: true });
     await second.click("#join");
     await second.page.waitForSelector("dialog[open], #phase");

@@ -69,6 +69,14 @@ export class Fixture {
     }
   }
 
+  /** Waits until the gateway's cached description of the class, from before the quorum's loss, has expired. */
+  waitUntilStateUnknown(): Promise<unknown> {
+    return waitUntil("the class's state is unknown", async () => {
+      const reply = await this.cluster.requestAsAdmin("GET", `/v1/classes/${this.className}`);
+      return (await reply.json()).state === "unknown";
+    });
+  }
+
   /** Opens the lobby of `user`. */
   async openLobby(role: Role, user: string, options: PersonOptions = {}): Promise<Person> {
     const {
