@@ -17,8 +17,10 @@ const (
 	RulesOfFormat6 RuleVersion = 6
 	// RulesOfFormat7 is the version of the entries of disk format 7.
 	RulesOfFormat7 RuleVersion = 7
+	// RulesOfFormat8 is the version of the entries of disk format 8.
+	RulesOfFormat8 RuleVersion = 8
 	// CurrentRules is the version that a leader gives to new entries.
-	CurrentRules = RulesOfFormat7
+	CurrentRules = RulesOfFormat8
 )
 
 // Conditions is what a leader observes when it appends a proposal to the log. It follows the proposal in the entry,

@@ -265,7 +265,7 @@ func TestBackupOfEveryFormatVersionOpens(t *testing.T) {
 
 func TestForeignStoreIsRefused(t *testing.T) {
 	for expected, damage := range map[string]func(pairs map[string][]byte){
-		"format version 8 is not": func(pairs map[string][]byte) { pairs[string(keyHeader)][1] = 8 },
+		"format version 9 is not": func(pairs map[string][]byte) { pairs[string(keyHeader)][1] = 9 },
 		"no floor header":         func(pairs map[string][]byte) { delete(pairs, string(keyHeader)) },
 	} {
 		disk := readDiskSample(t, 1)
