@@ -9,14 +9,14 @@ import (
 )
 
 var (
-	knownIssuePattern      = regexp.MustCompile(`(?m)^\| (K\d+) \|`)
+	knownIssuePattern      = regexp.MustCompile(`(?m)^\*\*(K\d+)\.`)
 	expectedFailurePattern = regexp.MustCompile(`[eE]xpectFailure\(`)
 	quotedBugPattern       = regexp.MustCompile(`"(K\d+)"`)
 )
 
 func TestKnownIssuesAreTheExpectedFailures(t *testing.T) {
 	listed, marked := make(map[string]bool), make(map[string]bool)
-	for _, text := range readDocuments(t, moduleRoot+"/README.md") {
+	for _, text := range readDocuments(t, moduleRoot+"/docs/known-issues.md") {
 		for _, match := range knownIssuePattern.FindAllStringSubmatch(text, -1) {
 			listed[match[1]] = true
 		}
@@ -35,6 +35,6 @@ func TestKnownIssuesAreTheExpectedFailures(t *testing.T) {
 		}
 	}
 	if !maps.Equal(listed, marked) {
-		t.Errorf("README.md lists %v, but tests expect failures of %v", slices.Sorted(maps.Keys(listed)), slices.Sorted(maps.Keys(marked)))
+		t.Errorf("docs/known-issues.md lists %v, but tests expect failures of %v", slices.Sorted(maps.Keys(listed)), slices.Sorted(maps.Keys(marked)))
 	}
 }

@@ -1,4 +1,4 @@
-// Package knownbug marks an assertion as expected to fail while a bug of the README's known issues is open.
+// Package knownbug marks an assertion as expected to fail while a bug of docs/known-issues.md is open.
 package knownbug
 
 import "testing"
@@ -8,7 +8,7 @@ import "testing"
 func ExpectFailure(t testing.TB, bugID string, err error) {
 	t.Helper()
 	if err == nil {
-		t.Errorf("known bug %s did not occur: make this a plain assertion, and update the README's known issues", bugID)
+		t.Errorf("known bug %s did not occur: make this a plain assertion, and update docs/known-issues.md", bugID)
 		return
 	}
 	t.Logf("expected failure of known bug %s: %v", bugID, err)
