@@ -97,6 +97,7 @@ func (c *classState) archiveClass(firstFile FileID, output Output) {
 		c.changeFiles(FileChange{EncodeChunks: func() (chunks []Chunk) {
 			if firstFile <= BoardFile {
 				chunks = appendChunks(chunks, BoardFile, encodeBoard())
+				chunks = appendChunks(chunks, ShownPagesFile, content.encodeShownPages())
 			}
 			for index := 0; firstFile <= FirstAttendanceFile && index < content.getAttendancePageCount(); index++ {
 				chunks = appendChunks(chunks, FirstAttendanceFile+FileID(index), content.readAttendancePage(index))

@@ -42,6 +42,8 @@ type classState struct {
 	// takeovers holds the stamps of the newest epochs that changed Epoch.Teacher, in ascending order.
 	takeovers []timeline.ClassTime
 
+	shownPages ShownPages
+
 	slides  []slideRecord
 	members map[class.UserID]*member
 	// hands holds the members whose hands are raised, in ascending order of HandNumber.

@@ -14,6 +14,8 @@ type FileID uint32
 const (
 	// BoardFile is an encoded class.State with every committed event.
 	BoardFile FileID = 1 << 16
+	// ShownPagesFile is an encoded ShownPages. A class that started or was archived before disk format 8 lacks it.
+	ShownPagesFile = BoardFile + 1
 	// FirstAttendanceFile plus a page index is an encoded AttendancePage.
 	FirstAttendanceFile FileID = 2 << 16
 	// FirstAuditFile plus a record index is an encoded AuditRecord.
@@ -94,6 +96,8 @@ func (s *Shard) applyFileRead(index uint64, origin link.Address, read *FileRead,
 		result.Source = &DataSource{First: file, End: file + 1}
 	case file == BoardFile:
 		result.Source = &DataSource{Encode: c.prepareHeadState()}
+	case file == ShownPagesFile:
+		result.Data = c.encodeShownPages()
 	case file >= FirstAttendanceFile:
 		result.Data = c.readAttendancePage(int(file - FirstAttendanceFile))
 	}

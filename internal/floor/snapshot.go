@@ -73,6 +73,8 @@ type classSnapshot struct {
 	TeacherSession uint64       `cbor:"111,keyasint,omitempty"`
 
 	Takeovers []timeline.ClassTime `cbor:"190,keyasint,omitempty"`
+
+	ShownPages ShownPages `cbor:"200,keyasint,omitzero"`
 }
 
 // ListParts implements StateMachine.
@@ -150,6 +152,7 @@ func (c *classState) takeSnapshot() classSnapshot {
 	}
 	snapshot.Members, snapshot.LastHandNumber, snapshot.Writes = slices.Clone(c.hands), c.lastHandNumber, c.writes
 	snapshot.TeacherSession, snapshot.Takeovers = c.teacherSession, c.takeovers
+	snapshot.ShownPages = c.shownPages
 	// Sorting the students too would take a third of the time for a large class.
 	var others []*member
 	for _, listed := range c.members {
@@ -172,7 +175,7 @@ func (s *Shard) restoreClass(snapshot *classSnapshot, final []byte) (*classState
 	state.slides, state.lifecycle, state.writes = snapshot.Slides, snapshot.Lifecycle, snapshot.Writes
 	state.teacherSession, state.takeovers = snapshot.TeacherSession, snapshot.Takeovers
 	state.quizzes, state.questions, state.lastQuestionID = snapshot.Quizzes, snapshot.Questions, snapshot.LastQuestionID
-	state.recorders, state.gaps = snapshot.Recorders, snapshot.Gaps
+	state.recorders, state.gaps, state.shownPages = snapshot.Recorders, snapshot.Gaps, snapshot.ShownPages
 	state.isArchived, state.firstFile, state.auditCount = snapshot.IsArchived, snapshot.FirstFile, snapshot.AuditCount
 	state.recent, state.unstamped, state.boardSession = snapshot.Recent, snapshot.Unstamped, snapshot.BoardSession
 	if err := state.restoreStates(final); err != nil {

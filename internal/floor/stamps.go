@@ -66,7 +66,11 @@ func (c *classState) appendEvent(event class.Event, author *waiter, output Outpu
 	if event.Kind == class.EventRelease && c.head.Epoch.Index != 0 {
 		c.lastReleases[event.Slot] = event.Index
 	}
+	tracksShownPages := c.tracksShownPages()
 	c.head.Apply(&event)
+	if tracksShownPages {
+		c.shownPages.recordEvent(&event, &c.head)
+	}
 	c.recordBoardSession(&event, author)
 	c.lifecycle.recordTeacher(&event)
 	c.unstamped = append(c.unstamped, unstampedEvent{Event: Event{event}, Waiter: author})
