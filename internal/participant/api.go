@@ -6,8 +6,10 @@ package participant
 import (
 	"time"
 
+	"zuhra.academy/classroom/internal/bufferpool"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/participant/playout"
 	"zuhra.academy/classroom/internal/stamping"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
@@ -25,6 +27,10 @@ type Config struct {
 	IsScheduled bool
 	// OutputDelay is the time that the driver's codecs and audio queue add. The limits of the delay include it.
 	OutputDelay time.Duration
+	// Buffers and Payloads, if set, replace the participant's own memory for received media, so that many participants can
+	// share it. Those that share Buffers must run on one goroutine.
+	Buffers  *bufferpool.Pool
+	Payloads playout.PayloadStore
 	// EpochStore, if set, lets a teacher who reloads while floor control has no quorum keep the video and the speakers.
 	EpochStore stamping.Store
 	// HandleRenewal, if set, receives a fresh ticket or relay list. The driver uses it for later dials.

@@ -76,7 +76,12 @@ type Participant struct {
 // New returns a participant that connects at its first Advance.
 func New(config Config, network link.Network, output Output) *Participant {
 	p := &Participant{config: config, output: output, player: playout.NewPlayer(output, config.Identity.User)}
-	p.upstream = stream.NewUpstream(stream.NewHost(network), config.Identity.Class, upstreamOwner{p})
+	if config.Payloads != nil {
+		p.player.SetPayloadStore(config.Payloads)
+	}
+	host := stream.NewHost(network)
+	host.Buffers = cmp.Or(config.Buffers, host.Buffers)
+	p.upstream = stream.NewUpstream(host, config.Identity.Class, upstreamOwner{p})
 	p.upstream.HandleNotice, p.upstream.Slides.HandleSlide = p.handleNotice, config.HandleSlide
 	if !config.Identity.FitsTicket() {
 		p.upstream.IdentityChunk = wire.AppendIdentity(nil, &config.Identity)

@@ -3,6 +3,7 @@ package stream
 import (
 	"slices"
 
+	"zuhra.academy/classroom/internal/bufferpool"
 	"zuhra.academy/classroom/internal/stream/erasure"
 	"zuhra.academy/classroom/internal/wire"
 )
@@ -33,8 +34,8 @@ func (a *blockAssembler) findBlock(number uint32) int {
 	return slices.IndexFunc(a.partial, func(block partialBlock) bool { return block.number == number })
 }
 
-// addShard returns the block that shard completes, or nil. The block's memory is never reused.
-func (a *blockAssembler) addShard(shard *wire.Shard) []byte {
+// addShard returns the block that shard completes, or nil. The caller owns the block, and releases it to buffers.
+func (a *blockAssembler) addShard(buffers *bufferpool.Pool, shard *wire.Shard) []byte {
 	number := a.getBlockNumber(shard)
 	if !a.completed.isNew(number) {
 		return nil
@@ -44,12 +45,13 @@ func (a *blockAssembler) addShard(shard *wire.Shard) []byte {
 	if index < 0 {
 		for len(a.partial) >= maxBlockCount || a.partialSize > maxPartialSize ||
 			len(a.partial) > 0 && !a.completed.isNew(a.partial[0].number) {
+			a.partial[0].decoder.ReleaseBuffer()
 			a.removeBlock(0)
 		}
 		size := int(shard.SourceCount) * shardSize
 		a.partialSize += size
 		index = len(a.partial)
-		a.partial = append(a.partial, partialBlock{number, size, erasure.NewDecoder(int(shard.SourceCount), shardSize)})
+		a.partial = append(a.partial, partialBlock{number, size, erasure.NewDecoder(buffers, int(shard.SourceCount), shardSize)})
 	}
 	decoder := &a.partial[index].decoder
 	if !decoder.HasShape(int(shard.SourceCount), shardSize) {

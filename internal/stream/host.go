@@ -4,6 +4,7 @@
 package stream
 
 import (
+	"zuhra.academy/classroom/internal/bufferpool"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
@@ -42,6 +43,9 @@ type Stats struct {
 type Host struct {
 	Network link.Network
 	Stats   Stats
+	// Buffers supplies the memory of incomplete blocks and of frames that wait for a reference. Hosts on one
+	// goroutine may share it, if it is replaced before the first session or Upstream.
+	Buffers *bufferpool.Pool
 	// State is reported to every child.
 	State wire.ParentState
 	// IsNode marks a host whose peers include other nodes. receivedAt is the time of the last datagram from any peer.
@@ -85,7 +89,7 @@ type bufferedShard struct {
 // NewHost returns a Host that sends on network.
 func NewHost(network link.Network) *Host {
 	prefetcher, _ := network.(link.Prefetcher)
-	return &Host{Network: network, prefetcher: prefetcher, upstreams: map[link.ConnID]*Upstream{}}
+	return &Host{Network: network, Buffers: new(bufferpool.Pool), prefetcher: prefetcher, upstreams: map[link.ConnID]*Upstream{}}
 }
 
 // HandleParentDatagram passes datagram to the Upstream that has conn, if any.

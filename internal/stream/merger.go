@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"zuhra.academy/classroom/internal/bufferpool"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
@@ -27,8 +28,8 @@ const (
 
 // Sink receives the merged stream of a class.
 type Sink interface {
-	// HandleFrame receives each frame once: audio on arrival, video after the frame it depends on. An
-	// audio payload is valid only during the call.
+	// HandleFrame receives each frame once: audio on arrival, video after the frame it depends on. Its
+	// payload is valid only during the call.
 	HandleFrame(now timeline.Instant, frame *wire.Frame)
 	// HandleEvent receives events in order without gaps, after a snapshot.
 	HandleEvent(now timeline.Instant, event *class.Event)
@@ -46,13 +47,14 @@ type streamState struct {
 	// forgottenUntil follows the newest capture time of the track's streams that were displaced. This stream may have
 	// been one of those, so its earlier frames may be duplicates. Cores would pass such frames around for ever.
 	forgottenUntil timeline.ClassTime
-	// waiting is sorted by sequence number.
+	// waiting is sorted by sequence number. It owns its payloads, which are from Merger.buffers.
 	waiting []wire.Frame
 }
 
 // Merger turns the frames and events from any number of parents into one stream.
 type Merger struct {
-	sink Sink
+	sink    Sink
+	buffers *bufferpool.Pool
 	// Each track keeps two streams, because repairs of one grant overlap the start of the next.
 	streams [class.SlotCount][1 + wire.LayerCount][2]*streamState
 	// nextEvent is 0 until the first snapshot.
@@ -68,13 +70,13 @@ type Merger struct {
 
 // NewMerger returns a Merger that delivers to sink.
 func NewMerger(sink Sink) Merger {
-	return Merger{sink: sink, heldEvents: map[class.EventIndex]*class.Event{}}
+	return Merger{sink: sink, buffers: new(bufferpool.Pool), heldEvents: map[class.EventIndex]*class.Event{}}
 }
 
 // GetNextEvent returns the index of the first event not yet delivered, or 0 before the first snapshot.
 func (m *Merger) GetNextEvent() class.EventIndex { return m.nextEvent }
 
-// AddFrame merges frame. It retains the payload of a video frame that arrives before its reference.
+// AddFrame merges frame. It copies the payload of a video frame that arrives before its reference.
 func (m *Merger) AddFrame(now timeline.Instant, frame *wire.Frame) {
 	stream := m.getStream(frame.Stream)
 	if !stream.accepted.isNew(frame.Sequence) || frame.Capture < stream.forgottenUntil {
@@ -86,7 +88,11 @@ func (m *Merger) AddFrame(now timeline.Instant, frame *wire.Frame) {
 		})
 		if !isDuplicate {
 			stream.waiting = slices.Insert(stream.waiting, index, *frame)
-			stream.waiting = slices.Delete(stream.waiting, 0, max(len(stream.waiting)-maxWaitingFrameCount, 0))
+			stream.waiting[index].Payload = m.buffers.CopyBytes(frame.Payload)
+		}
+		if len(stream.waiting) > maxWaitingFrameCount {
+			m.buffers.ReleaseBuffer(stream.waiting[0].Payload)
+			stream.waiting = slices.Delete(stream.waiting, 0, 1)
 		}
 		return
 	}
@@ -94,12 +100,15 @@ func (m *Merger) AddFrame(now timeline.Instant, frame *wire.Frame) {
 	// A frame follows its reference in the list, so one pass releases whole chains.
 	keptCount := 0
 	for index := range stream.waiting {
-		if waiting := &stream.waiting[index]; stream.isDecodable(waiting) {
+		waiting := &stream.waiting[index]
+		if stream.isDecodable(waiting) {
 			m.deliverFrame(now, stream, waiting)
 		} else if stream.newestCapture.Sub(waiting.Capture) < 2*MaxAudioAge {
 			stream.waiting[keptCount] = *waiting
 			keptCount++
+			continue
 		}
+		m.buffers.ReleaseBuffer(waiting.Payload)
 	}
 	stream.waiting = slices.Delete(stream.waiting, keptCount, len(stream.waiting))
 }

@@ -44,8 +44,8 @@ type Handler interface {
 	// allocates anything for a shard or a page.
 	AcceptsChunk(kind wire.ChunkKind) bool
 	// HandleChunk receives every accepted chunk except pings and acknowledgements, possibly more than
-	// once. A completed block arrives as one ChunkFrame for each frame, whose payload may be retained,
-	// and a completed page as its last ChunkPageFragment with the whole in Body.
+	// once. A completed block arrives as one ChunkFrame for each frame, and a completed page as its last
+	// ChunkPageFragment with the whole in Body. A frame's payload is valid only during the call.
 	HandleChunk(now timeline.Instant, chunk *wire.Chunk)
 }
 
@@ -222,7 +222,7 @@ func (s *Session) handleChunk(now timeline.Instant, chunk *wire.Chunk, handler H
 	case chunk.Kind == wire.ChunkSegment:
 		return !s.AdmitWork(now, time.Duration(len(s.segments))*elementCost) || s.handleSegment(now, &chunk.Segment, handler)
 	case chunk.Kind == wire.ChunkShard:
-		return !s.admitShard(now, &chunk.Shard) || s.handleBlock(now, s.assembler.addShard(&chunk.Shard), handler)
+		return !s.admitShard(now, &chunk.Shard) || s.handleShard(now, &chunk.Shard, handler)
 	case chunk.Kind == wire.ChunkPageFragment:
 		if !s.admitFragment(now, &chunk.Fragment) {
 			break
@@ -235,6 +235,15 @@ func (s *Session) handleChunk(now timeline.Instant, chunk *wire.Chunk, handler H
 		handler.HandleChunk(now, chunk)
 	}
 	return true
+}
+
+func (s *Session) handleShard(now timeline.Instant, shard *wire.Shard, handler Handler) (isValid bool) {
+	block := s.assembler.addShard(s.host.Buffers, shard)
+	if block == nil {
+		return true
+	}
+	defer s.host.Buffers.ReleaseBuffer(block)
+	return s.handleBlock(now, block, handler)
 }
 
 func (s *Session) handleBlock(now timeline.Instant, block []byte, handler Handler) (isValid bool) {

@@ -2,6 +2,7 @@ package stream
 
 import (
 	"errors"
+	"math"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/codec"
@@ -124,6 +125,11 @@ func (s *Source) sendPageRequest(pages class.PageSet, since class.EventIndex) {
 func (u *Upstream) mergeChunk(now timeline.Instant, chunk *wire.Chunk) error {
 	switch chunk.Kind {
 	case wire.ChunkEvent:
+		// An event starts with its index. A lossy link gets several copies, and decoding one allocates.
+		reader := codec.NewReader(chunk.Body)
+		if index := reader.ReadUint(math.MaxUint32); reader.Err() == nil && index < uint64(u.Merger.nextEvent) {
+			return nil
+		}
 		event, err := class.DecodeEvent(chunk.Body)
 		if err != nil {
 			return err

@@ -62,7 +62,9 @@ type Upstream struct {
 
 // NewUpstream returns an Upstream without sources.
 func NewUpstream(host *Host, route link.ClassRoute, owner UpstreamOwner) *Upstream {
-	return &Upstream{Merger: NewMerger(owner), host: host, route: route, owner: owner}
+	u := &Upstream{Merger: NewMerger(owner), host: host, route: route, owner: owner}
+	u.Merger.buffers = host.Buffers
+	return u
 }
 
 // AddSource adds an inactive source that dials target until it is removed. policy applies to what the

@@ -104,6 +104,7 @@ func (a *Actor) GetStatus(now timeline.Instant) (status participant.Status, isPr
 // Start hands the actor its join reply and its network. The driver calls Advance next.
 func (a *Actor) Start(now timeline.Instant, config participant.Config, network link.Network) {
 	config.Video = getVideoPreference(a.client)
+	config.Buffers, config.Payloads = &a.group.buffers, &a.group.population.payloads[a.client.ClassIndex]
 	config.HandleSlide = func(timeline.Instant, class.SlideID, []byte) { a.group.counters.SlideCount++ }
 	a.network, a.route = observedNetwork{Network: network}, config.Identity.Class
 	a.participant = participant.New(config, &a.network, &output{Recorder: a.recorder, actor: a})

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"zuhra.academy/classroom/internal/bufferpool"
 	"zuhra.academy/classroom/internal/harness/check"
 	"zuhra.academy/classroom/internal/harness/netem"
 	"zuhra.academy/classroom/internal/harness/reachability"
@@ -21,14 +22,15 @@ type Population struct {
 	plan    *scenario.Plan
 	records []*check.ClassRecord
 	groups  []*Group
-	// actorCounts is indexed like records.
+	// actorCounts and payloads are indexed like records.
+	payloads    []sharedPayloads
 	actorCounts []int
 	clockError  time.Duration
 }
 
 // NewPopulation returns a population without actors.
 func NewPopulation(plan *scenario.Plan) *Population {
-	p := &Population{plan: plan, actorCounts: make([]int, len(plan.Classes))}
+	p := &Population{plan: plan, actorCounts: make([]int, len(plan.Classes)), payloads: make([]sharedPayloads, len(plan.Classes))}
 	for index := range plan.Classes {
 		p.records = append(p.records, check.NewClassRecord(plan.Classes[index].Name, plan.Classes[index].Media))
 	}
@@ -53,6 +55,8 @@ type Group struct {
 	counters   Counters
 	actors     []*Actor
 	paths      *reachability.Graph
+	// buffers is shared by the actors, so the next block is restored in memory that is still cached.
+	buffers bufferpool.Pool
 	// armedFaults lists the indexes in Plan.Faults whose trigger has not occurred in this group.
 	armedFaults   []int
 	handleTrigger func(index int, at time.Duration)

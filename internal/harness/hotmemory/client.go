@@ -6,6 +6,7 @@ import (
 	"time"
 	"unsafe"
 
+	"zuhra.academy/classroom/internal/bufferpool"
 	"zuhra.academy/classroom/internal/ring"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
@@ -51,12 +52,12 @@ func (c *Client) ListMemory(list *List, root any, duration time.Duration) {
 	}
 }
 
-// scanValue follows no interface or map, and only slices of pointers, which keeps it within one client.
+// scanValue follows no interface, map or buffer pool, and only slices of pointers, which keeps it within one client.
 func (c *Client) scanValue(value reflect.Value) {
 	switch value.Kind() {
 	case reflect.Pointer:
 		found := object{value.UnsafePointer(), value.Type().Elem().Size()}
-		if !value.IsNil() && !slices.Contains(c.objects, found) {
+		if !value.IsNil() && value.Type() != reflect.TypeFor[*bufferpool.Pool]() && !slices.Contains(c.objects, found) {
 			c.objects = append(c.objects, found)
 			c.scanValue(value.Elem())
 		}

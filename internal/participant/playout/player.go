@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/ring"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
@@ -46,9 +45,10 @@ const (
 
 // Player buffers frames and events and presents them on time. It implements stream.Sink.
 type Player struct {
-	output Output
-	gate   gate
-	step   stepFilter
+	output   Output
+	payloads PayloadStore
+	gate     gate
+	step     stepFilter
 
 	// The arguments of the last Advance.
 	updatedAt timeline.Instant
@@ -79,7 +79,7 @@ type Player struct {
 
 // NewPlayer returns a player that never plays the frames of the user self.
 func NewPlayer(output Output, self class.UserID) *Player {
-	return &Player{output: output, gate: gate{output: output, self: self}}
+	return &Player{output: output, payloads: new(pooledStore), gate: gate{output: output, self: self}}
 }
 
 // GetPosition returns the class time of the teacher's voice and the events, or 0 before playout has started.
@@ -123,7 +123,7 @@ func (p *Player) Rewind() {
 			p.playedBeforeRewind[slot] = playedStream{v.lastStream, v.lastCapture}
 		}
 	}
-	*p = Player{output: p.output, gate: p.gate, playedBeforeRewind: p.playedBeforeRewind}
+	*p = Player{output: p.output, payloads: p.payloads, gate: p.gate, playedBeforeRewind: p.playedBeforeRewind}
 }
 
 // playedStream is how far the audio and the video of one publisher have played.
@@ -138,16 +138,16 @@ func (s *playedStream) containsFrame(frame *wire.Frame) bool {
 	return frame.Stream.Grant == s.stream.Grant && frame.Stream.Incarnation == s.stream.Incarnation && age >= 0 && age < maxResentAge
 }
 
-// HandleFrame queues frame.
+// HandleFrame queues a copy of frame.
 func (p *Player) HandleFrame(now timeline.Instant, frame *wire.Frame) {
 	if !p.gate.recordFrame(frame) || p.playedBeforeRewind[frame.Stream.Slot].containsFrame(frame) {
 		return
 	}
 	v := &p.voices[frame.Stream.Slot]
 	if frame.IsAudio() {
-		v.addFrame(frame)
+		p.addAudioFrame(v, frame)
 	} else {
-		p.pictures[frame.Stream.Slot].addFrame(frame)
+		p.addVideoFrame(&p.pictures[frame.Stream.Slot], frame)
 	}
 	if p.position != 0 && frame.Capture >= p.measuredFrom {
 		age := p.classNow.Add(now.Sub(p.updatedAt)).Sub(frame.Capture)
@@ -259,13 +259,4 @@ func (p *Player) getWait() time.Duration {
 		includeDue(&cursor{p.position, p.lead.rate}, due)
 	}
 	return wait
-}
-
-// insertFrame keeps frames sorted by capture time, and equal times in arrival order.
-func insertFrame(frames *ring.Queue[wire.Frame], frame *wire.Frame) {
-	index := frames.End()
-	frames.Push(*frame)
-	for ; index != frames.Start() && frames.At(index-1).Capture > frame.Capture; index-- {
-		*frames.At(index), *frames.At(index - 1) = *frames.At(index - 1), *frames.At(index)
-	}
 }

@@ -38,7 +38,7 @@ func (p *Player) chooseStart(now timeline.Instant) {
 		isOnTime := p.goal.IsStage || p.lead.position.Sub(p.startPosition) <= wire.AudioFrameDuration/2 && p.areSpeakersBuffered()
 		p.hasStarted = isOnTime && teacher.hasContiguousStart(p.classNow.Sub(p.startPosition)) || now.Sub(p.firstDueAt) > timeout
 		if !p.hasStarted {
-			teacher.frames.Pop()
+			p.removeFrame(&teacher.frames)
 		}
 	}
 }

@@ -64,9 +64,9 @@ type videoQueue struct {
 	shownCapture, shownAt timeline.ClassTime
 }
 
-func (v *videoQueue) addFrame(frame *wire.Frame) {
+func (p *Player) addVideoFrame(v *videoQueue, frame *wire.Frame) {
 	if v.frames.Len() < maxQueueLength {
-		insertFrame(&v.frames, frame)
+		p.insertFrame(&v.frames, frame)
 		v.newestCapture = max(v.newestCapture, frame.Capture)
 	}
 }
@@ -74,7 +74,7 @@ func (v *videoQueue) addFrame(frame *wire.Frame) {
 // advancePicture passes on the video frames of slot that its voice has reached.
 func (p *Player) advancePicture(now timeline.Instant, slot class.Slot) {
 	picture, position := &p.pictures[slot], p.voices[slot].position
-	for ; picture.frames.Len() > 0 && picture.frames.Front().Capture <= position; picture.frames.Pop() {
+	for ; picture.frames.Len() > 0 && picture.frames.Front().Capture <= position; p.removeFrame(&picture.frames) {
 		frame := picture.frames.Front()
 		decision, lateness := p.gate.admitFrame(now, frame), position.Sub(frame.Capture)
 		if decision == admissionWait {

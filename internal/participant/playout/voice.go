@@ -1,7 +1,6 @@
 package playout
 
 import (
-	"bytes"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
@@ -52,20 +51,18 @@ type audioQueue struct {
 	missedCount uint32
 }
 
-func (v *audioQueue) addFrame(frame *wire.Frame) {
+func (p *Player) addAudioFrame(v *audioQueue, frame *wire.Frame) {
 	if frame.Capture > v.lastCapture && v.frames.Len() < maxQueueLength {
 		if !frame.Silent {
 			v.newestSpeech = max(v.newestSpeech, frame.Capture)
 		}
-		stored := *frame
-		stored.Payload = bytes.Clone(frame.Payload)
-		insertFrame(&v.frames, &stored)
+		p.insertFrame(&v.frames, frame)
 	}
 }
 
-func (v *audioQueue) dropFramesBefore(capture timeline.ClassTime) {
+func (p *Player) dropFramesBefore(v *audioQueue, capture timeline.ClassTime) {
 	for v.frames.Len() > 0 && v.frames.Front().Capture < capture {
-		v.frames.Pop()
+		p.removeFrame(&v.frames)
 	}
 }
 
@@ -83,15 +80,15 @@ func (v *audioQueue) getLateness(capture, classNow timeline.ClassTime) time.Dura
 	return classNow.Sub(capture) - v.delays[getHistoryIndex(capture)]
 }
 
-// popFrame removes the first frame, which begins at classNow.
-func (v *audioQueue) popFrame(classNow timeline.ClassTime) {
+// popFrame removes the first frame of v, which begins at p.classNow.
+func (p *Player) popFrame(v *audioQueue) {
 	frame := v.frames.Front()
-	v.delays[getHistoryIndex(frame.Capture)] = classNow.Sub(frame.Capture)
+	v.delays[getHistoryIndex(frame.Capture)] = p.classNow.Sub(frame.Capture)
 	if frame.Stream == v.lastStream && v.lastCapture != 0 {
 		v.missedCount += uint32(max(int32(frame.Sequence-v.lastSequence-1), 0))
 	}
 	v.lastStream, v.lastSequence, v.lastCapture, v.mayTrim = frame.Stream, frame.Sequence, frame.Capture, false
-	v.frames.Pop()
+	p.removeFrame(&v.frames)
 }
 
 // lacksSilentFrame reports whether the voice's next frame is missing, and is known to be silent.
@@ -111,12 +108,12 @@ func (v *audioQueue) passSilentFrame(classNow timeline.ClassTime) {
 }
 
 // trimFrame skips the next frame, which is silent. Speech that waits behind a student's pause ends it at once.
-func (v *audioQueue) trimFrame(classNow timeline.ClassTime) {
+func (p *Player) trimFrame(v *audioQueue) {
 	mayTrim := v.lastStream.Slot != class.TeacherSlot && v.newestSpeech > v.lastCapture
 	if v.lacksSilentFrame() {
-		v.passSilentFrame(classNow)
+		v.passSilentFrame(p.classNow)
 	} else {
-		v.popFrame(classNow)
+		p.popFrame(v)
 	}
 	v.position, v.mayTrim = v.position.Add(wire.AudioFrameDuration), mayTrim
 	if v.frames.Len() == 0 {
@@ -212,12 +209,12 @@ func (p *Player) getReach(v *audioQueue, elapsed time.Duration) timeline.ClassTi
 // advanceVoice moves the voice of slot by elapsed, and plays the frames that it reaches.
 func (p *Player) advanceVoice(now timeline.Instant, slot class.Slot, elapsed time.Duration) {
 	v, oldest := &p.voices[slot], p.classNow.Add(-p.goal.Limit)
-	v.dropFramesBefore(max(p.startPosition, oldest.Add(-expiryTolerance)))
+	p.dropFramesBefore(v, max(p.startPosition, oldest.Add(-expiryTolerance)))
 	reach := max(p.getReach(v, elapsed), oldest)
 	for v.frames.Len() > 0 {
 		frame := v.frames.Front()
 		if v.isReplaced(frame) {
-			v.frames.Pop()
+			p.removeFrame(&v.frames)
 			continue
 		}
 		if p.expectsFrameBefore(frame, max(oldest, p.startPosition)) {
@@ -242,7 +239,7 @@ func (p *Player) advanceVoice(now timeline.Instant, slot class.Slot, elapsed tim
 			p.output.PlayAudio(now, frame, v.rate)
 		}
 		mayTrim := isPlayed && frame.Silent
-		v.popFrame(p.classNow)
+		p.popFrame(v)
 		v.mayTrim = mayTrim
 	}
 	if p.expectsAudio(slot, oldest) {
@@ -282,7 +279,7 @@ func (p *Player) trimSilence() {
 	}
 	for slot := range p.voices {
 		for v := &p.voices[slot]; v.canTrim() && p.getTargetPosition(v).Sub(v.position) >= wire.AudioFrameDuration; {
-			v.trimFrame(p.classNow)
+			p.trimFrame(v)
 		}
 	}
 }

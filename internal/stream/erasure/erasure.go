@@ -3,7 +3,11 @@
 // them. journal/erasure-code.md explains why this uses the library's field kernels and not its encoder.
 package erasure
 
-import "github.com/klauspost/reedsolomon"
+import (
+	"github.com/klauspost/reedsolomon"
+
+	"zuhra.academy/classroom/internal/bufferpool"
+)
 
 // ShardIndexCount is the number of distinct shards of a block, source shards included.
 const ShardIndexCount = 256
@@ -63,22 +67,29 @@ func (e *Encoder) GetShard(index int) []byte {
 
 // Decoder restores one block from its shards.
 type Decoder struct {
-	source      []byte
+	buffers *bufferpool.Pool
+	// storage has one row of shardSize bytes for each source shard, and then one byte for each row. That byte is the index of the
+	// parity shard that occupies the row in place of its missing source shard, or 0.
+	storage     []byte
 	shardSize   int
 	sourceCount int
 	shardCount  int
+	parityCount int
 	received    [ShardIndexCount / 64]uint64
-	parity      []parityShard
 }
 
-type parityShard struct {
-	index int
-	data  []byte
+// NewDecoder returns a decoder of a block of sourceCount shards of shardSize bytes. It takes one buffer from buffers.
+// The caller returns that once: with ReleaseBuffer, or by passing the completed block to the pool.
+func NewDecoder(buffers *bufferpool.Pool, sourceCount, shardSize int) Decoder {
+	d := Decoder{buffers: buffers, storage: buffers.TakeBuffer(sourceCount * (shardSize + 1)), shardSize: shardSize, sourceCount: sourceCount}
+	clear(d.getParityIndexes())
+	return d
 }
 
-// NewDecoder returns a decoder of a block of sourceCount shards of shardSize bytes.
-func NewDecoder(sourceCount, shardSize int) Decoder {
-	return Decoder{source: make([]byte, sourceCount*shardSize), shardSize: shardSize, sourceCount: sourceCount}
+// ReleaseBuffer returns the decoder's memory to its pool. The decoder and its block are invalid afterwards.
+func (d *Decoder) ReleaseBuffer() {
+	d.buffers.ReleaseBuffer(d.storage)
+	d.storage = nil
 }
 
 // HasShape reports whether the decoder was created with these parameters.
@@ -95,61 +106,77 @@ func (d *Decoder) AddShard(index int, data []byte) []byte {
 	if d.hasShard(index) || d.shardCount == d.sourceCount {
 		return nil
 	}
+	row, parityIndexes := index, d.getParityIndexes()
+	if index >= d.sourceCount {
+		row = d.findFreeRow()
+		parityIndexes[row] = byte(index)
+		d.parityCount++
+	} else if d.parityCount > 0 && parityIndexes[row] != 0 {
+		freeRow := d.findFreeRow()
+		copy(d.getRow(freeRow), d.getRow(row))
+		parityIndexes[freeRow], parityIndexes[row] = parityIndexes[row], 0
+	}
+	shard := d.getRow(row)
+	clear(shard[copy(shard, data):])
 	d.received[index/64] |= 1 << (index % 64)
 	d.shardCount++
-	if index < d.sourceCount {
-		copy(d.getSourceShard(index), data)
-	} else {
-		shard := make([]byte, d.shardSize)
-		copy(shard, data)
-		d.parity = append(d.parity, parityShard{index, shard})
-	}
 	if d.shardCount < d.sourceCount {
 		return nil
 	}
-	if len(d.parity) > 0 {
+	if d.parityCount > 0 {
 		d.restoreMissingShards()
 	}
-	return d.source
+	return d.storage[:d.sourceCount*d.shardSize]
 }
 
 func (d *Decoder) hasShard(index int) bool { return d.received[index/64]>>(index%64)&1 != 0 }
 
-func (d *Decoder) getSourceShard(index int) []byte { return d.source[index*d.shardSize:][:d.shardSize] }
+func (d *Decoder) getRow(row int) []byte { return d.storage[row*d.shardSize:][:d.shardSize] }
 
-// restoreMissingShards solves the system of the missing source shards by Gauss-Jordan elimination.
+func (d *Decoder) getParityIndexes() []byte { return d.storage[d.sourceCount*d.shardSize:] }
+
+// findFreeRow returns the first row without a shard. An incomplete block has one.
+func (d *Decoder) findFreeRow() (row int) {
+	for d.hasShard(row) || d.getParityIndexes()[row] != 0 {
+		row++
+	}
+	return row
+}
+
+// restoreMissingShards turns each parity shard into the source shard of its row by Gauss-Jordan elimination.
 // Every leading minor of a Cauchy matrix is non-zero, so no row exchange is needed.
 func (d *Decoder) restoreMissingShards() {
-	size := len(d.parity)
-	missing := make([]int, 0, size)
-	for index := range d.sourceCount {
-		if !d.hasShard(index) {
-			missing = append(missing, index)
-			continue
-		}
-		for _, parity := range d.parity {
-			field.GalMulSliceXor(getCoefficient(parity.index, index), d.getSourceShard(index), parity.data)
+	size, parityIndexes := d.parityCount, d.getParityIndexes()
+	scratch := d.buffers.TakeBuffer(size + size*size)
+	defer d.buffers.ReleaseBuffer(scratch)
+	missing, matrix := scratch[:0], scratch[size:]
+	for row, parityIndex := range parityIndexes {
+		if parityIndex != 0 {
+			missing = append(missing, byte(row))
 		}
 	}
-	matrix := make([]byte, size*size)
-	getRow := func(row int) []byte { return matrix[row*size:][:size] }
-	for row, parity := range d.parity {
+	getFactors := func(equation int) []byte { return matrix[equation*size:][:size] }
+	getShard := func(equation int) []byte { return d.getRow(int(missing[equation])) }
+	for equation, row := range missing {
+		parityIndex := int(parityIndexes[row])
+		for index := range d.sourceCount {
+			if d.hasShard(index) {
+				field.GalMulSliceXor(getCoefficient(parityIndex, index), d.getRow(index), getShard(equation))
+			}
+		}
 		for column, index := range missing {
-			getRow(row)[column] = getCoefficient(parity.index, index)
+			getFactors(equation)[column] = getCoefficient(parityIndex, int(index))
 		}
 	}
 	for pivot := range size {
-		inverse := reedsolomon.Inv(getRow(pivot)[pivot])
-		field.GalMulSlice(inverse, getRow(pivot), getRow(pivot))
-		field.GalMulSlice(inverse, d.parity[pivot].data, d.parity[pivot].data)
-		for row := range size {
-			if factor := getRow(row)[pivot]; row != pivot {
-				field.GalMulSliceXor(factor, getRow(pivot), getRow(row))
-				field.GalMulSliceXor(factor, d.parity[pivot].data, d.parity[row].data)
+		inverse := reedsolomon.Inv(getFactors(pivot)[pivot])
+		field.GalMulSlice(inverse, getFactors(pivot), getFactors(pivot))
+		field.GalMulSlice(inverse, getShard(pivot), getShard(pivot))
+		for equation := range size {
+			if factor := getFactors(equation)[pivot]; equation != pivot {
+				field.GalMulSliceXor(factor, getFactors(pivot), getFactors(equation))
+				field.GalMulSliceXor(factor, getShard(pivot), getShard(equation))
 			}
 		}
-	}
-	for row, index := range missing {
-		copy(d.getSourceShard(index), d.parity[row].data)
 	}
 }

@@ -9,8 +9,12 @@ import (
 
 	"github.com/klauspost/reedsolomon"
 
+	"zuhra.academy/classroom/internal/bufferpool"
 	"zuhra.academy/classroom/internal/wire"
 )
+
+// testBuffers gives each decoder the stale bytes of earlier ones.
+var testBuffers bufferpool.Pool
 
 func makeSource(size int) []byte {
 	source := make([]byte, size)
@@ -20,7 +24,8 @@ func makeSource(size int) []byte {
 
 func checkDecoding(t *testing.T, source []byte, encoder *Encoder, indexes []int) {
 	t.Helper()
-	decoder := NewDecoder(encoder.GetSourceCount(), encoder.GetShardSize())
+	decoder := NewDecoder(&testBuffers, encoder.GetSourceCount(), encoder.GetShardSize())
+	defer decoder.ReleaseBuffer()
 	for position, index := range indexes {
 		block := decoder.AddShard(index, encoder.GetShard(index))
 		if isLast := position == len(indexes)-1; isLast && !bytes.Equal(block, source) || !isLast && block != nil {
@@ -134,10 +139,11 @@ func BenchmarkDecode(b *testing.B) {
 		name := fmt.Sprintf("k=%d/erased=%d/", sourceCount, erasedCount)
 		b.Run(name+"own", func(b *testing.B) {
 			for b.Loop() {
-				decoder := NewDecoder(sourceCount, wire.MaxShardSize)
+				decoder := NewDecoder(&testBuffers, sourceCount, wire.MaxShardSize)
 				for index := erasedCount; index < sourceCount+erasedCount; index++ {
 					decoder.AddShard(index, encoder.GetShard(index))
 				}
+				decoder.ReleaseBuffer()
 			}
 		})
 		for _, hasCache := range []bool{false, true} {
