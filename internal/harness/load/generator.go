@@ -84,6 +84,7 @@ type generator struct {
 	cluster  *config.Cluster
 	clients  []assignedClient
 	gateways *gatewayClient
+	heap     *heapManager
 	// backboneDelays gives, for each region of the plan, the one-way delay to every media node.
 	backboneDelays []map[netip.AddrPort]time.Duration
 	loops          []*clientLoop
@@ -107,7 +108,7 @@ func RunGenerator(ctx context.Context, plan *scenario.Plan, options GeneratorOpt
 	if err := growDescriptorTable(len(message.Clients)); err != nil {
 		return err
 	}
-	manageHeap(ctx, plan, message.Clients)
+	heap := manageHeap(ctx, len(message.Clients))
 	// Each loop raises this by two. More processors would only let the collector take CPUs from other processes.
 	runtime.GOMAXPROCS(1)
 	cluster, err := config.Load(options.Cluster)
@@ -116,6 +117,7 @@ func RunGenerator(ctx context.Context, plan *scenario.Plan, options GeneratorOpt
 	}
 	g := &generator{
 		plan:           plan,
+		heap:           heap,
 		options:        options,
 		cluster:        cluster,
 		clients:        message.Clients,
@@ -365,6 +367,8 @@ func (g *generator) collectAttachments(ctx context.Context) (attachments []actor
 // monitorLoops reports progress, and fills in the outcome's health and usage at the end of the run.
 func (g *generator) monitorLoops(ctx context.Context, encoder *json.Encoder, outcome *generatorOutcome) (err error) {
 	end := g.start.Add(g.plan.Scenario.Duration - healthMargin)
+	lagCauses := make(chan LagCauses, 1)
+	go func() { lagCauses <- g.measureLagCauses(ctx, end) }()
 	for next := g.start; next.Before(end) && sleepUntil(ctx, next); next = next.Add(progressInterval) {
 		if next.After(g.start) {
 			outcome.Health.closeSecond(g.loops)
@@ -387,6 +391,7 @@ func (g *generator) monitorLoops(ctx context.Context, encoder *json.Encoder, out
 		}
 		outcome.Health.add(health)
 	}
+	outcome.Health.LagCauses = <-lagCauses
 	outcome.Usage, err = readOwnUsage()
 	outcome.Usage.Name = g.options.Name
 	return err

@@ -31,7 +31,8 @@ type Health struct {
 	LateTimerCount uint64        `json:"late_timer_count"`
 	MaxLag         time.Duration `json:"max_lag_nanoseconds"`
 	// LateCountsBySecond divides LateTimerCount by the second of the run.
-	LateCountsBySecond []uint64 `json:"late_counts_by_second"`
+	LateCountsBySecond []uint64  `json:"late_counts_by_second"`
+	LagCauses          LagCauses `json:"lag_causes"`
 	// MaxStageLag is that of the teachers and volunteers. It shows whether an audio gap can be the generator's.
 	MaxStageLag time.Duration `json:"max_stage_lag_nanoseconds"`
 	// MaxProxyLag is that of the proxies between the nodes.
@@ -45,6 +46,7 @@ type Health struct {
 func (h *Health) add(other Health) {
 	h.TimerCount += other.TimerCount
 	h.LateTimerCount += other.LateTimerCount
+	h.LagCauses.addCounts(&other.LagCauses)
 	h.MaxLag = max(h.MaxLag, other.MaxLag)
 	h.MaxStageLag = max(h.MaxStageLag, other.MaxStageLag)
 	h.MaxProxyLag = max(h.MaxProxyLag, other.MaxProxyLag)

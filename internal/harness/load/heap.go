@@ -7,36 +7,26 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"zuhra.academy/classroom/internal/harness/scenario"
 )
 
 const (
-	// A client with video keeps about 200 KB alive, and allocates as much each second. Its share of the heap
-	// thus allows three seconds between collections.
-	videoClientHeapSize = 1 << 20
-	audioClientHeapSize = 256 << 10
-	baseHeapSize        = 64 << 20
-	heapPollInterval    = 100 * time.Millisecond
+	// clientHeapSize is about twice what a client keeps alive (journal/generator-allocation.md).
+	clientHeapSize   = 256 << 10
+	baseHeapSize     = 64 << 20
+	heapPollInterval = 100 * time.Millisecond
 )
 
 // manageHeap maps the heap that the clients need before the run, and until ctx ends collects it
 // whenever it is nearly full. The runtime's own pacing would make the loops help to mark and sweep, which
 // stalled them for up to 100 ms (journal/load-generator.md).
-func manageHeap(ctx context.Context, plan *scenario.Plan, clients []assignedClient) {
-	size := 0
-	for _, assigned := range clients {
-		if plan.Clients[assigned.Index].LayerCount > 0 {
-			size += videoClientHeapSize
-		} else {
-			size += audioClientHeapSize
-		}
-	}
+func manageHeap(ctx context.Context, clientCount int) *heapManager {
+	manager := new(heapManager)
 	// With equal sizes, all generators of a machine would collect at once.
-	size = baseHeapSize + int(float64(size)*(0.75+rand.Float64()/2)) //nolint:gosec // No secret.
+	size := baseHeapSize + int(float64(clientCount*clientHeapSize)*(0.75+rand.Float64()/2)) //nolint:gosec // No secret.
 	debug.SetGCPercent(-1)
 	_ = populateHeap(size) // Without it the generator is only slower.
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
@@ -46,10 +36,23 @@ func manageHeap(ctx context.Context, plan *scenario.Plan, clients []assignedClie
 	go func() {
 		for sleepUntil(ctx, time.Now().Add(heapPollInterval)) {
 			if metrics.Read(samples); samples[1].Value.Uint64() > max(threshold, 2*samples[0].Value.Uint64()) {
-				runtime.GC()
+				manager.collectGarbage()
 			}
 		}
 	}()
+	return manager
+}
+
+// heapManager runs all garbage collections of a generator.
+type heapManager struct {
+	// phase counts the starts and the ends of collections, so it is odd during one.
+	phase atomic.Uint64
+}
+
+func (m *heapManager) collectGarbage() {
+	m.phase.Add(1)
+	defer m.phase.Add(1)
+	runtime.GC()
 }
 
 // populateHeap maps the next size bytes of the heap on huge pages now. The runtime returns the memory to the kernel

@@ -33,6 +33,7 @@ func (r *Report) PrintTable(w io.Writer, showsDetails bool) error {
 		r.printControl(table)
 		fmt.Fprintf(table, "generator: %.3f%% of timers %v late; the largest lag was %v\n",
 			p.Health.getLateTimerPercent(), lateTimerLag, p.Health.MaxLag.Round(time.Millisecond))
+		fmt.Fprint(table, p.Health.LagCauses.describeCauses())
 		r.printUsage(table, slices.Concat(p.Servers, p.Generators))
 		if len(p.Machines) > 1 {
 			p.printMachines(table)
