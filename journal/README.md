@@ -265,3 +265,4 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [`status` succeeded with every relay drained](all-relays-drained.md)
 - [A replaced floor node and its successor both served](two-replicas-with-one-id.md)
 - [Redials sustained an overload after a pause of floor control](mesh-redial-overload.md)
+- [Allocation in the client and the load generator](generator-allocation.md)

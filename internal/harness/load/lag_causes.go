@@ -153,7 +153,7 @@ func (g *generator) readLagSample() (*lagSample, error) {
 		stats := loop.GetStats()
 		_, lateCount := countTimers(&stats)
 		sample.lateTimerCount += lateCount
-		sample.loopBusyTimes = append(sample.loopBusyTimes, time.Duration(stats.BusyMicroseconds)*time.Microsecond) //nolint:gosec // It fits.
+		sample.loopBusyTimes = append(sample.loopBusyTimes, time.Duration(stats.BusyMicroseconds)*time.Microsecond) //nolint:gosec // Small.
 	}
 	return sample, nil
 }

@@ -10,7 +10,8 @@ import (
 
 // The condition holds in the second of four intervals, and seven timers run late in the third.
 func TestLateTimersCountForTheConditionsBeforeThem(t *testing.T) {
-	const collection, full = "  7 late timers with garbage collection, in 50% of the run\n", "  7 late timers with full CPUs, in 50% of the run\n"
+	const collection = "  7 late timers with garbage collection, in 50% of the run\n"
+	const full = "  7 late timers with full CPUs, in 50% of the run\n"
 	for name, test := range map[string]struct {
 		phaseCount   uint64
 		cpu          procfs.CPUStat

@@ -81,7 +81,8 @@ type Decoder struct {
 // NewDecoder returns a decoder of a block of sourceCount shards of shardSize bytes. It takes one buffer from buffers.
 // The caller returns that once: with ReleaseBuffer, or by passing the completed block to the pool.
 func NewDecoder(buffers *bufferpool.Pool, sourceCount, shardSize int) Decoder {
-	d := Decoder{buffers: buffers, storage: buffers.TakeBuffer(sourceCount * (shardSize + 1)), shardSize: shardSize, sourceCount: sourceCount}
+	storage := buffers.TakeBuffer(sourceCount * (shardSize + 1))
+	d := Decoder{buffers: buffers, storage: storage, shardSize: shardSize, sourceCount: sourceCount}
 	clear(d.getParityIndexes())
 	return d
 }
