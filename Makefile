@@ -14,10 +14,11 @@ ARCHIVE = $(DIST)/classroom-$(shell go env GOOS)-$(shell go env GOARCH).tar.gz
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT ?= $(CURDIR)/.tools/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangci-lint
 
-# These packages run whole classes. Under the race detector they would miss real-time deadlines or take
-# minutes, so they run without it, and one at a time.
-SYSTEM_PACKAGES := ./cmd/... ./internal/harness/classtest ./internal/harness/load/... ./internal/harness/sim
-UNIT_PACKAGES = $(filter-out $(shell go list $(SYSTEM_PACKAGES)),$(shell go list ./...))
+# These packages run whole classes, on real processes and in virtual time. Under the race detector they would miss
+# real-time deadlines or take minutes, so they run without it, and one at a time.
+SYSTEM_PACKAGES := ./cmd/... ./internal/harness/load/...
+SIMULATION_PACKAGES := ./internal/harness/classtest ./internal/harness/sim
+UNIT_PACKAGES = $(filter-out $(shell go list $(SYSTEM_PACKAGES) $(SIMULATION_PACKAGES)),$(shell go list ./...))
 # The race detector makes a test about eight times as slow, so it runs only on packages that use goroutines or locks.
 CONCURRENCY_PATTERN := '^\s*go \w|\.Go\b|"sync|httptest|synctest'
 RACE_PACKAGES = $(filter $(UNIT_PACKAGES),$(shell go list $(sort $(dir \
@@ -25,8 +26,7 @@ RACE_PACKAGES = $(filter $(UNIT_PACKAGES),$(shell go list $(sort $(dir \
 # This package runs both ways, because -short skips its simulations.
 REPLICA_PACKAGE := ./internal/floor/replica
 
-.PHONY: build install dist dist-files run test test-unit test-system test-swarm test-browser test-faults test-alerts check-promises bench bench-clean bench-peers update-pgo lint clean
-.NOTPARALLEL:
+.PHONY: build install dist dist-files run test test-unit test-system test-simulations test-swarm test-browser test-faults test-alerts check-promises bench bench-clean bench-peers update-pgo lint clean
 
 build: web-build
 	$(GO_BUILD) -o bin/ ./cmd/classroom ./cmd/classroom-bench
@@ -48,7 +48,11 @@ dist-files:
 run: build
 	exec $(BINARY) dev $(ARGS)
 
-test: test-unit test-system test-swarm test-browser
+# With --jobs the parts run in parallel. Those in virtual time run under nice, so that they delay none in real time.
+test: test-unit test-system test-simulations test-swarm test-browser
+
+# web-build rewrites the files that these targets embed, so it has to finish first.
+test-unit test-system test-simulations test-faults web-lint: web-build
 
 test-unit:
 	$(GO_TEST) $(filter-out $(RACE_PACKAGES),$(UNIT_PACKAGES)) $(REPLICA_PACKAGE)
@@ -57,9 +61,12 @@ test-unit:
 test-system:
 	$(GO_TEST) -p 1 $(SYSTEM_PACKAGES)
 
+test-simulations:
+	nice $(GO_TEST) -p 1 -timeout 30m $(SIMULATION_PACKAGES)
+
 # About one CPU-minute. Pass flags as in `make test-swarm ARGS="--seed 1000 --seeds 5000"`.
 test-swarm: build
-	bin/classroom-bench swarm --seed 1 --seeds 50 --shrink 0 $(ARGS)
+	nice bin/classroom-bench swarm --seed 1 --seeds 50 --shrink 0 $(ARGS)
 
 test-browser: build web-test
 
@@ -99,11 +106,11 @@ update-pgo: web-build
 	go tool pprof -proto -output $(PGO) $$(find .local/profiles -name '*.pprof' ! -name 'generator*')
 
 lint: $(GOLANGCI_LINT) web-lint
-	go vet ./...
-	$(GOLANGCI_LINT) run ./...
+	nice go vet ./...
+	nice $(GOLANGCI_LINT) run ./...
 
 $(CURDIR)/.tools/golangci-lint-%/golangci-lint:
-	GOBIN=$(@D) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$*
+	GOBIN=$(@D) nice go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$*
 
 clean:
 	rm -rf bin dist .tools

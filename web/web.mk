@@ -1,7 +1,6 @@
 # Targets of the browser client. The Makefile in the repository's root includes this file.
 
 BINARY ?= bin/classroom
-GOLANGCI_LINT ?= golangci-lint
 
 .PHONY: web-build web-lint web-test bench-browser
 
@@ -12,7 +11,7 @@ web/node_modules/.package-lock.json: web/package.json web/package-lock.json
 web-build: web/node_modules/.package-lock.json
 	node web/build.mjs
 
-web-lint: web/node_modules/.package-lock.json
+web-lint: web/node_modules/.package-lock.json $(GOLANGCI_LINT)
 	cd web && npm run --silent lint
 	GOOS=wasip1 GOARCH=wasm go vet ./cmd/classroom-wasm
 	GOOS=wasip1 GOARCH=wasm $(GOLANGCI_LINT) run ./cmd/classroom-wasm
