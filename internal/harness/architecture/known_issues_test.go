@@ -35,6 +35,7 @@ func TestKnownIssuesAreTheExpectedFailures(t *testing.T) {
 		}
 	}
 	if !maps.Equal(listed, marked) {
-		t.Errorf("docs/known-issues.md lists %v, but tests expect failures of %v", slices.Sorted(maps.Keys(listed)), slices.Sorted(maps.Keys(marked)))
+		t.Errorf("docs/known-issues.md lists %v, but tests expect failures of %v",
+			slices.Sorted(maps.Keys(listed)), slices.Sorted(maps.Keys(marked)))
 	}
 }

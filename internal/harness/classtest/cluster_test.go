@@ -97,20 +97,25 @@ func startSerialCluster(t *testing.T, options clusterOptions) *cluster {
 		}
 		return c.processes[id].AddHost(0)
 	}
-	host := addHost(floorNode)
 	config := replica.Config{Self: floorNode, Shards: floorConfig.Shards, Directory: floorConfig.Directory}
 	if options.startUnixSeconds != 0 {
 		config.ObserveConditions = func() floor.Conditions {
 			return floor.Conditions{UnixSeconds: options.startUnixSeconds + uint32(c.GetTime()/time.Second)}
 		}
 	}
-	node, err := replica.NewNode(config, kernel.NewDisk(time.Millisecond), host.GetMesh(), rand.New(rand.NewPCG(1, 1)))
-	if err != nil {
-		t.Fatal(err)
+	disk := kernel.NewDisk(time.Millisecond)
+	var host *kernel.Host
+	c.starters[floorNode] = func() {
+		host = addHost(floorNode)
+		node, err := replica.NewNode(config, disk, host.GetMesh(), rand.New(rand.NewPCG(1, 1)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		host.Start(node)
+		c.floor = node
+		c.floorNode = node
 	}
-	host.Start(node)
-	c.floor = node
-	c.floorNode = node
+	c.starters[floorNode]()
 	origin := host.GetInstant()
 	getUnixTime := func(now timeline.Instant) time.Time {
 		return time.Unix(int64(options.startUnixSeconds), 0).Add(options.age + c.wallClockStep + now.Sub(origin))

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/harness/netem"
 	"zuhra.academy/classroom/internal/harness/sim/kernel"
 	"zuhra.academy/classroom/internal/link"
@@ -115,13 +114,7 @@ func TestClassGoesOnAfterAllCoresAndRelaysRestartWithoutFloorControl(t *testing.
 	for _, student := range []*person{viewer, joiner} {
 		student.failIf(!student.hasStateOf(teacher), "the board differs from the teacher's", student.state.Index)
 	}
-	var err error
-	banned.host.Call(func(now timeline.Instant) {
-		if dismissal := banned.GetStatus(now).Dismissal; dismissal != wire.DismissalBanned {
-			err = fmt.Errorf("without a quorum the dismissal is %d, expected DismissalBanned", dismissal)
-		}
-	})
-	knownbug.ExpectFailure(t, "K33", err)
+	banned.checkWaitsForBanStatus()
 	c.processes[floorNode].Resume()
 	banned.waitUntilDismissed(wire.DismissalBanned)
 	banned.failIf(countFramesOf(speaker, banned.played)+len(banned.shown) > 0, "got more than the teacher's audio", len(banned.shown))

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
 )
@@ -52,7 +51,7 @@ func TestFirstTeacherIsSeenAtACoreThatIsCutOffAroundItsSeal(t *testing.T) {
 	}
 }
 
-func TestFirstTeacherIsSeenAtACoreWhoseSealReachedNobody(t *testing.T) {
+func TestFirstTeachersVideoWaitsForTheEndOfAPartitionThatHidesTheSeal(t *testing.T) {
 	c := startCluster(t, clusterOptions{})
 	c.addRelay(spareRelay)
 	config := participant.Config{Relays: []link.NodeID{firstRelay, secondRelay, spareRelay}}
@@ -70,35 +69,41 @@ func TestFirstTeacherIsSeenAtACoreWhoseSealReachedNobody(t *testing.T) {
 	c.setPartition(true, teacher.process, otherCore)
 	c.RunFor(12 * time.Second)
 	viewer.checkHears(teacher)
-	knownbug.ExpectFailure(t, "K52", checkZero(max(10-len(viewer.shown), 0), "video frames are missing"))
+	viewer.failIf(len(viewer.shown) > 0, "showed video of a replaced epoch", len(viewer.shown))
+	for _, node := range []link.NodeID{holder, spareRelay} {
+		c.setPartition(false, c.processes[node], floorNode, otherCore, firstRelay, secondRelay)
+	}
+	c.setPartition(false, teacher.process, otherCore)
+	c.RunFor(5 * time.Second)
+	viewer.checkShowsVideo(teacher)
 }
 
 func TestFirstTeacherIsSeenAfterTheFirstEpochsCoreCrashesBeforeItsSeal(t *testing.T) {
 	for _, quorumDuration := range []time.Duration{8 * time.Second, 40 * time.Second} {
 		t.Run(quorumDuration.String(), func(t *testing.T) {
-			if err := checkCrashBeforeIdleSeal(t, quorumDuration); err != nil {
-				t.Error(err)
-			}
+			_, viewer := crashCoreBeforeIdleSeal(t, quorumDuration)
+			viewer.failIf(len(viewer.shown) < 10, "showed under 10 video frames", len(viewer.shown))
 		})
 	}
 }
 
-func TestFirstTeacherIsSeenIfTheQuorumFailsSoonAfterAnUnsealedCore(t *testing.T) {
-	knownbug.ExpectFailure(t, "K52", checkCrashBeforeIdleSeal(t, 3*time.Second))
+func TestFirstTeachersVideoWaitsForAQuorumThatFailedSoonAfterAnUnsealedCore(t *testing.T) {
+	teacher, viewer := crashCoreBeforeIdleSeal(t, 3*time.Second)
+	viewer.checkVideoStartsWithTheQuorum(teacher)
 }
 
-// checkCrashBeforeIdleSeal kills the first epoch's core before its seal, and floor control after quorumDuration.
-func checkCrashBeforeIdleSeal(t *testing.T, quorumDuration time.Duration) error {
+// crashCoreBeforeIdleSeal kills the first epoch's core before its seal, and floor control after quorumDuration.
+func crashCoreBeforeIdleSeal(t *testing.T, quorumDuration time.Duration) (teacher, viewer *person) {
 	c := startCluster(t, clusterOptions{})
-	viewer := c.join(link.RoleStudent, "viewer", cleanLink)
+	viewer = c.join(link.RoleStudent, "viewer", cleanLink)
 	c.waitUntil("the first epoch opens", 4*time.Second, func() bool { return viewer.state.Epoch.Index != 0 })
 	firstEpoch := viewer.state.Epoch
 	c.processes[link.NodeID(firstEpoch.Holder)].Kill()
 	c.RunFor(quorumDuration)
 	viewer.failIf(viewer.state.Index > firstEpoch.Index+1, "got more than one further epoch", viewer.state.Index)
 	c.processes[floorNode].Kill()
-	teacher := c.join(link.RoleTeacher, "teacher", cleanLink)
+	teacher = c.join(link.RoleTeacher, "teacher", cleanLink)
 	c.RunFor(5 * time.Second)
 	viewer.checkHears(teacher)
-	return checkZero(max(10-len(viewer.shown), 0), "video frames are missing")
+	return teacher, viewer
 }

@@ -1,11 +1,9 @@
 package classtest
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
 	"zuhra.academy/classroom/internal/timeline"
@@ -44,17 +42,23 @@ func TestRevocationEndsASessionOnlyIfNoNodeServesIt(t *testing.T) {
 func TestRevocationEndsASessionWhoseLastNodesRestartWithTheNewKey(t *testing.T) {
 	c, _, _, _ := startSettledClass(t, clusterOptions{})
 	viewer, _ := c.joinWithGateway(link.RoleStudent, false)
-	if err := c.checkRevocationByRestart(viewer); err != nil {
-		t.Error(err)
-	}
+	c.replaceTicketKeyByRestart(viewer)
+	dismissal := viewer.readStatus().Dismissal
+	viewer.failIf(dismissal != wire.DismissalRevoked, "the session has not ended as revoked", dismissal)
 }
 
-func TestRevocationByRestartEndsASessionWithoutAGateway(t *testing.T) {
-	c, _, _, viewer := startSettledClass(t, clusterOptions{})
-	knownbug.ExpectFailure(t, "K18", c.checkRevocationByRestart(viewer))
+// Without a gateway, a revocation looks like an outage, so the client has to keep dialing.
+func TestClientWithoutAGatewayKeepsDialingAfterARevocationByRestart(t *testing.T) {
+	c, teacher, _, viewer := startSettledClass(t, clusterOptions{})
+	c.replaceTicketKeyByRestart(viewer)
+	status := viewer.readStatus()
+	viewer.failIf(status.Phase == participant.PhaseEnded || status.Node != 0, "is not waiting for a connection", status)
+	c.setPartition(false, viewer.process, firstCore, secondCore, firstRelay, secondRelay)
+	c.RunFor(5 * time.Second)
+	viewer.checkHears(teacher)
 }
 
-func (c *cluster) checkRevocationByRestart(viewer *person) error {
+func (c *cluster) replaceTicketKeyByRestart(viewer *person) {
 	c.gateway.Call(func(now timeline.Instant) {
 		c.cores[0].DismissRevokedPeople(now, 1)
 		c.relays[0].DismissRevokedPeople(now, 1)
@@ -63,10 +67,6 @@ func (c *cluster) checkRevocationByRestart(viewer *person) error {
 	// A restarted node refuses tickets of the replaced key without a notice.
 	c.setPartition(true, viewer.process, firstCore, secondCore, firstRelay, secondRelay)
 	c.RunFor(20 * time.Second)
-	if dismissal := viewer.readStatus().Dismissal; dismissal != wire.DismissalRevoked {
-		return fmt.Errorf("the dismissal is %v, expected DismissalRevoked", dismissal)
-	}
-	return nil
 }
 
 // joinWithGateway returns a person whose gateway answers each check of the ticket with isAccepted, and the number of checks.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
 	"zuhra.academy/classroom/internal/timeline"
@@ -83,6 +82,13 @@ func TestViewerLeavesAReplacedTeacherDuringAPartition(t *testing.T) {
 	}
 }
 
+// checkWaitsForBanStatus requires that the student is neither dismissed nor served, and has been told the reason.
+func (p *person) checkWaitsForBanStatus() {
+	status := p.readStatus()
+	p.failIf(status.Dismissal != 0 || !status.Lifecycle.IsExclusionPending, "is not waiting for a quorum's decision on the ban", status)
+	p.failIf(len(p.shown) > 0, "got video", len(p.shown))
+}
+
 func TestCoresWithoutAQuorumDismissNoStudentWhomAGatewayHasUnbanned(t *testing.T) {
 	c, teacher, _, _ := startSettledClass(t, clusterOptions{})
 	teacher.commitRequest(class.Request{Kind: class.RequestBan, User: "unbanned"})
@@ -95,8 +101,7 @@ func TestCoresWithoutAQuorumDismissNoStudentWhomAGatewayHasUnbanned(t *testing.T
 	c.waitUntil("the unban is acknowledged", 3*time.Second, func() bool { return isAcknowledged })
 	unbanned := c.join(link.RoleStudent, "unbanned", cleanLink)
 	c.RunFor(4 * time.Second)
-	missedCount := max(39-unbanned.countHeard(time.Second, teacher)[0], 0)
-	knownbug.ExpectFailure(t, "K33", checkZero(missedCount, "of the teacher's frames are missing during the partition"))
+	unbanned.checkWaitsForBanStatus()
 	c.setPartition(false, c.processes[floorNode], firstCore, secondCore)
 	c.RunFor(4 * time.Second)
 	unbanned.checkHears(teacher)

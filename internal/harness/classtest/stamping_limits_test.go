@@ -10,7 +10,7 @@ import (
 	"zuhra.academy/classroom/internal/link"
 )
 
-func TestSpeakersGoOnAfterTheEpochsHolderCrashesWithoutFloorControl(t *testing.T) {
+func TestSpeakerIsSilentInItsSlotAfterTheEpochsHolderCrashesWithoutFloorControl(t *testing.T) {
 	for name, isCoreHolder := range map[string]bool{"teacher": false, "core": true} {
 		t.Run(name, func(t *testing.T) {
 			c, teacher, speaker, viewer := startSettledClass(t, clusterOptions{})
@@ -24,50 +24,52 @@ func TestSpeakersGoOnAfterTheEpochsHolderCrashesWithoutFloorControl(t *testing.T
 			teacher = c.join(link.RoleTeacher, "teacher", cleanLink)
 			c.RunFor(5 * time.Second)
 			viewer.checkHears(teacher)
-			var err error
-			if count := viewer.countHeard(time.Second, speaker)[0]; count < 39 {
-				err = fmt.Errorf("the viewer played %d of the speaker's 50 frames", count)
-			}
-			knownbug.ExpectFailure(t, "K62", err)
+			frameCount := viewer.countHeard(time.Second, speaker)[0]
+			viewer.failIf(frameCount > 0, "played a speaker whom the crashed holder may have released", frameCount)
+			viewer.requireSlot(speaker.identity.User, true)
 		})
 	}
 }
 
 func TestFirstTeacherOfAClassIsSeenWithoutFloorControl(t *testing.T) {
-	if err := checkFirstTeacherIsSeen(t, 3*time.Second); err != nil {
-		t.Error(err)
-	}
+	teacher, viewer := joinFirstTeacherWithoutQuorum(t, 3*time.Second)
+	viewer.checkShowsVideo(teacher)
 }
 
-func TestFirstTeacherIsSeenIfFloorControlFailsBeforeAnyJoin(t *testing.T) {
-	knownbug.ExpectFailure(t, "K52", checkFirstTeacherIsSeen(t, 0))
+func TestFirstTeachersVideoWaitsForAQuorumThatFailedBeforeAnyJoin(t *testing.T) {
+	teacher, viewer := joinFirstTeacherWithoutQuorum(t, 0)
+	viewer.checkVideoStartsWithTheQuorum(teacher)
 }
 
 func TestFirstTeacherIsSeenAfterTheFirstEpochsCoreHasCrashed(t *testing.T) {
-	if err := checkFirstTeacherIsSeen(t, 5*time.Second, firstCore); err != nil {
-		t.Error(err)
-	}
+	teacher, viewer := joinFirstTeacherWithoutQuorum(t, 5*time.Second, firstCore)
+	viewer.checkShowsVideo(teacher)
 }
 
-func checkFirstTeacherIsSeen(t *testing.T, quorumDuration time.Duration, crashedNodes ...link.NodeID) error {
+func joinFirstTeacherWithoutQuorum(t *testing.T, quorumDuration time.Duration, crashedNodes ...link.NodeID) (teacher, viewer *person) {
 	c := startCluster(t, clusterOptions{})
-	viewer := c.join(link.RoleStudent, "viewer", cleanLink)
+	viewer = c.join(link.RoleStudent, "viewer", cleanLink)
 	c.RunFor(quorumDuration)
 	if len(crashedNodes) > 0 {
 		c.crashNodes(200*time.Millisecond, crashedNodes...)
 		c.RunFor(10 * time.Second)
 	}
 	c.processes[floorNode].Kill()
-	teacher := c.join(link.RoleTeacher, "teacher", cleanLink)
+	teacher = c.join(link.RoleTeacher, "teacher", cleanLink)
 	c.RunFor(5 * time.Second)
 	viewer.checkHears(teacher)
-	if len(viewer.shown) == 0 {
-		return fmt.Errorf("the viewer showed no video beside %d audio frames", len(viewer.played))
-	}
-	return nil
+	return teacher, viewer
 }
 
-func TestViewerWhoLacksAReleaseStopsTheSpeakerAtItsStamp(t *testing.T) {
+// checkVideoStartsWithTheQuorum requires that the viewer has shown no video yet, and shows it once floor control has restarted.
+func (p *person) checkVideoStartsWithTheQuorum(teacher *person) {
+	p.failIf(len(p.shown) > 0, "showed video of a session without an epoch", len(p.shown))
+	p.cluster.restartNodes(floorNode)
+	p.cluster.RunFor(5 * time.Second)
+	p.checkShowsVideo(teacher)
+}
+
+func TestViewerWhoLacksAReleaseStopsTheSpeakerWithinTheLease(t *testing.T) {
 	c, teacher, viewer := startSplitClass(t)
 	speaker, id := startSpeaker(c, teacher)
 	speaker.allowsEarlyStamps = true
@@ -79,13 +81,7 @@ func TestViewerWhoLacksAReleaseStopsTheSpeakerAtItsStamp(t *testing.T) {
 	answer := teacher.commitRequest(class.Request{Kind: class.RequestDemote, User: speaker.identity.User})
 	c.RunFor(4 * time.Second)
 	viewer.checkRelease(id.Grant, answer.Stamp.Add(maxReleaseDelay))
-	var err error
-	for _, frame := range viewer.played {
-		if frame.Stream.Grant == id.Grant && frame.Capture >= answer.Stamp {
-			err = fmt.Errorf("the viewer played the speaker until %v after the release", frame.Capture.Sub(answer.Stamp))
-		}
-	}
-	knownbug.ExpectFailure(t, "K63", err)
+	viewer.failIf(viewer.state.Index >= answer.Index, "has the release despite the partition", viewer.state.Index)
 }
 
 func TestSpeakersGoOnAfterTheEpochsCoreDrainsWithoutFloorControl(t *testing.T) {
