@@ -253,6 +253,9 @@ func (g *Gateway) createClass(ctx context.Context, request api.CreateClassReques
 			"class %q is running, and %q differs from it only in %s; use that name, or another",
 			created.Name, request.Name, foldedDifferences)
 	}
+	if err := checkSameSettings(created, ConvertRecord(floor.ClassRecord{Schedule: schedule}).Schedule); err != nil {
+		return api.Class{}, err
+	}
 	if !created.ScheduledStart.IsZero() {
 		if err := g.config.Directory.SubmitRequest(ctx, created.GetRoute(), class.Request{Kind: class.RequestSchedule}); err != nil {
 			return api.Class{}, newUnavailableError(err)

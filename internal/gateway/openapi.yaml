@@ -47,7 +47,7 @@ paths:
   /v1/classes:
     post:
       operationId: createClass
-      summary: Create a class, or return the running one with that name
+      summary: Create a class, or return the running one with that name. If any setting but region differs, the answer is 409
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/CreateClassRequest"}}}}
       responses:
         "200": {description: Running, content: {application/json: {schema: {$ref: "#/components/schemas/Class"}}}}
