@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"net/url"
 	"strconv"
 	"strings"
 
@@ -17,16 +16,7 @@ import (
 
 // parseParameter returns an unsigned parameter of the query, or 0 if it is absent.
 func parseParameter(request *http.Request, name string, bitCount int, expected string) (uint64, error) {
-	// URL.Query would drop a malformed pair, and a write without its id reaches the newest class.
-	query, err := url.ParseQuery(request.URL.RawQuery)
-	if err != nil {
-		return 0, newError(http.StatusBadRequest, api.CodeInvalidRequest, "invalid query %q: %s", request.URL.RawQuery, err)
-	}
-	for key := range query {
-		if (request.Method == http.MethodPut || request.Method == http.MethodDelete) && key != "id" && key != "session" {
-			return 0, newError(http.StatusBadRequest, api.CodeInvalidRequest, `parameter %q is unknown, expected "id" or "session"`, key)
-		}
-	}
+	query := request.URL.Query()
 	if !query.Has(name) {
 		return 0, nil
 	}
@@ -62,6 +52,27 @@ func (g *Gateway) listEndedClasses(ctx context.Context, request *http.Request) (
 		page.NextBefore = records[len(records)-1].Route.ID
 	}
 	return page, nil
+}
+
+// checkNoEarlierClass returns a 409 error if an undeleted class precedes newest and has its name.
+func (g *Gateway) checkNoEarlierClass(ctx context.Context, newest floor.ClassRecord) error {
+	for query := (floor.EndedQuery{Name: newest.Name, Before: newest.Route.ID}); ; {
+		records, err := g.config.Directory.ListEndedClasses(ctx, query)
+		if err != nil {
+			return newUnavailableError(err)
+		}
+		for _, record := range records {
+			if !record.IsDeleted {
+				return newError(http.StatusConflict, api.CodeRefused,
+					"several classes have the name %q, including those with the IDs %d and %d; select one by its ID",
+					newest.Name, newest.Route.ID, record.Route.ID)
+			}
+			query.Before = record.Route.ID
+		}
+		if len(records) < floor.EndedPageLength {
+			return nil
+		}
+	}
 }
 
 // readFile reads a file of a running or ended class. description names the file in an error.

@@ -152,6 +152,12 @@ func (g *Gateway) deleteAttendance(ctx context.Context, request *http.Request) (
 	if err != nil {
 		return nil, err
 	}
+	// findReportedClass has validated the parameter.
+	if id, _ := parseParameter(request, "id", 32, "the ID of a class"); id == 0 {
+		if err := g.checkNoEarlierClass(ctx, record); err != nil {
+			return nil, err
+		}
+	}
 	err = g.config.Directory.DeleteClass(ctx, record)
 	if errors.Is(err, ErrRefused) {
 		return nil, newError(http.StatusConflict, api.CodeRefused, "class %q is running; end it before deleting its attendance",

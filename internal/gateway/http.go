@@ -98,6 +98,7 @@ func (g *Gateway) newMux() *http.ServeMux {
 	}
 	mux.Handle("/v1/", g.encodeReply(refuseUnknownOperation))
 	for pattern, handler := range g.getOperations() {
+		handler = requireKnownParameters(pattern, handler)
 		mux.Handle(pattern, g.encodeReply(handler))
 		g.handleSlashUser(mux, pattern, handler)
 	}
@@ -106,7 +107,6 @@ func (g *Gateway) newMux() *http.ServeMux {
 
 // getOperations returns the JSON operations by their pattern. openapi.yaml describes each.
 func (g *Gateway) getOperations() map[string]apiHandler {
-	const personPath = api.ClassesPath + "/{name}/people/{user}"
 	limitReplies := newClassLimiter(maxClassReportCount).limitReplies
 	limitBoards := newClassLimiter(maxClassReportCount).limitReplies
 	return map[string]apiHandler{

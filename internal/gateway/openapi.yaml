@@ -3,7 +3,7 @@ info:
   title: Classroom gateway
   version: "1"
   description: >-
-    Every gateway serves this API. Bodies are JSON of at most 16 KiB, and unknown fields are refused.
+    Every gateway serves this API. Bodies are JSON of at most 16 KiB, and unknown fields and query parameters are refused.
     Repeating a request after a 503 is safe.
 security:
   - admin: []
@@ -138,7 +138,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: deleteAttendance
-      summary: Delete the report, board and slides of an ended class
+      summary: Delete the report, board and slides of an ended class. Without id, the answer is 409 if an earlier class with the name is still stored
       responses: *done
   /v1/classes/{name}/attendance.csv:
     parameters:
@@ -210,6 +210,7 @@ paths:
   /v1/whip:
     post:
       operationId: publishByWHIP
+      parameters: [{name: layers, in: query, schema: {type: string}}]
       summary: Publish a teacher's audio and video (RFC 9725). DELETE on the Location ends the session
       <<: &offer
         security: [person: []]
@@ -220,6 +221,7 @@ paths:
   /v1/whep:
     post:
       operationId: watchByWHEP
+      parameters: [{name: layer, in: query, schema: {type: integer}}, {name: events, in: query, schema: {type: string, enum: [channel]}}]
       summary: Watch a class. Location + "/events" streams the stage and the board, + "/slides/ID" is an image, and DELETE on it ends the session
       <<: *offer
 components:

@@ -29,3 +29,15 @@ func TestTokenWithALongNameFitsAJoinRequest(t *testing.T) {
 		t.Errorf("the token has %d bytes, expected at most %d", len(token), maxBodySize/2)
 	}
 }
+
+func TestEveryOperationRefusesAnUnknownParameter(t *testing.T) {
+	f := newFixture(t)
+	for pattern := range f.getOperations() {
+		method, path, _ := strings.Cut(strings.NewReplacer("{", "", "}", "").Replace(pattern), " ")
+		response := httptest.NewRecorder()
+		f.ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), method, path+"?state=live", nil))
+		if response.Code != http.StatusBadRequest || !strings.Contains(response.Body.String(), `\"state\" is unknown`) {
+			t.Errorf("%s: status %d, body %s, expected 400 with the parameter's name", pattern, response.Code, response.Body)
+		}
+	}
+}

@@ -45,6 +45,9 @@ type offer struct {
 	hasDataChannel bool
 }
 
+// queryParameters lists the parameters of each endpoint by its path. A session's URLs take none.
+var queryParameters = map[string][]string{api.WHIPPath: {"layers"}, api.WHEPPath: {"layer", "events"}}
+
 type handlerFunc func(w http.ResponseWriter, request *http.Request) error
 
 // ServeHTTP implements http.Handler. Credentials are bearer tokens, so any origin may call.
@@ -74,7 +77,15 @@ func (s *Server) newMux() *http.ServeMux {
 	mux := http.NewServeMux()
 	for pattern, handler := range handlers {
 		mux.HandleFunc(pattern, func(w http.ResponseWriter, request *http.Request) {
-			if err := handler(w, request); err != nil {
+			var err error
+			// A browser hides the error of a request whose preflight has failed.
+			if request.Method != http.MethodOptions {
+				err = api.ValidateQuery(request.URL.RawQuery, queryParameters[request.URL.Path])
+			}
+			if err == nil {
+				err = handler(w, request)
+			}
+			if err != nil {
 				s.refusedRequests.Add(1)
 				refusal := &api.Error{Status: http.StatusInternalServerError, Code: api.CodeInternal, Message: err.Error()}
 				errors.As(err, &refusal)

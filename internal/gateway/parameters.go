@@ -1,0 +1,40 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+
+	"zuhra.academy/classroom/internal/api"
+)
+
+const personPath = classPath + "/people/{user}"
+
+// queryParameters lists the parameters of each operation by its pattern. Other operations take none.
+var queryParameters = map[string][]string{
+	"GET " + classPath:              {"id"},
+	"DELETE " + classPath:           {"id", "session"},
+	"GET " + boardPDFPath:           {"id"},
+	"DELETE " + personPath:          {"id"},
+	"PUT " + personPath + "/ban":    {"id"},
+	"DELETE " + personPath + "/ban": {"id"},
+	"PUT " + slidePath:              {"id", "session"},
+	"DELETE " + slidePath:           {"id", "session"},
+	"GET " + attendancePath:         {"id"},
+	"GET " + attendanceCSVPath:      {"id", "separator"},
+	"DELETE " + attendancePath:      {"id"},
+	"GET " + encoderPath:            {"id"},
+	"GET " + joinedPath:             {"id"},
+	"PUT " + joinedPath:             {"id"},
+	"GET " + auditPath:              {"id", "page"},
+	"GET " + api.EndedClassesPath:   {"name", "before"},
+}
+
+// requireKnownParameters calls handler only if the query fits the operation with pattern.
+func requireKnownParameters(pattern string, handler apiHandler) apiHandler {
+	return func(ctx context.Context, request *http.Request) (any, error) {
+		if err := api.ValidateQuery(request.URL.RawQuery, queryParameters[pattern]); err != nil {
+			return nil, err
+		}
+		return handler(ctx, request)
+	}
+}
