@@ -28,6 +28,10 @@ const (
 // ErrKeySetUnavailable reports a token whose key is unknown while the provider does not answer. The token may be valid.
 var ErrKeySetUnavailable = errors.New("the token's key is unknown, and the JWK Set could not be fetched")
 
+// keySetClient reuses no connection, also after a redirect. A timeout leaves an HTTP/2 connection in the pool, so one that a
+// firewall has dropped would fail every later fetch.
+var keySetClient = &http.Client{Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true}}
+
 // keySet is a copy of a provider's signing keys. The library parses them. Its own HTTP client refuses all but
 // one of the tokens that wait for a fetch, and replaces the keys with whatever a reply holds.
 type keySet struct {
@@ -99,9 +103,7 @@ func (s *keySet) fetchKeys(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// A timeout leaves an HTTP/2 connection in the pool, so one that a firewall has dropped would fail every later fetch.
-	request.Close = true
-	response, err := http.DefaultClient.Do(request)
+	response, err := keySetClient.Do(request)
 	if err != nil {
 		return err
 	}

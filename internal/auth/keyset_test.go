@@ -152,8 +152,12 @@ func TestEachFetchHasItsOwnConnection(t *testing.T) {
 		}
 	}))
 	defer server.Close()
-	if err := startKeySet(t.Context(), server.URL, slog.New(slog.DiscardHandler)).fetchKeys(t.Context()); err != nil {
-		t.Errorf("the second fetch, from a provider that serves a connection once: %v", err)
+	redirector := httptest.NewServer(http.RedirectHandler(server.URL, http.StatusFound))
+	defer redirector.Close()
+	for name, url := range map[string]string{"direct": server.URL, "redirected": redirector.URL} {
+		if err := startKeySet(t.Context(), url, slog.New(slog.DiscardHandler)).fetchKeys(t.Context()); err != nil {
+			t.Errorf("the second %s fetch, from a provider that serves a connection once: %v", name, err)
+		}
 	}
 }
 

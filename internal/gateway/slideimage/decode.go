@@ -5,11 +5,16 @@ import (
 	"encoding/binary"
 	"image"
 	"io"
+	"iter"
+	"math"
 
 	"github.com/bep/imagemeta"
 	"github.com/disintegration/imaging"
 	"golang.org/x/image/riff"
 )
+
+// exifPrefix precedes the TIFF structure in a JPEG file's EXIF segment.
+const exifPrefix = "Exif\x00\x00"
 
 // uprightTransforms maps each EXIF orientation to the transformation that makes its image upright.
 var uprightTransforms = map[uint16]func(image.Image) *image.NRGBA{
@@ -41,17 +46,28 @@ func Decode(file []byte) (image.Image, error) {
 func readOrientation(file []byte, format string) (orientation uint16) {
 	// This excludes arrays of pointers, with which a small file makes the library visit one directory thousands of times.
 	const maxTagSize = 4
-	if format == "webp" {
+	metadataFormat := imagemeta.TIFF
+	switch format {
+	case "jpeg":
+		file = readJPEGMetadata(file)
+	case "webp":
 		file = readWebPMetadata(file)
+	case "png":
+		metadataFormat = imagemeta.PNG
 	}
 	_, _ = imagemeta.Decode(imagemeta.Options{
 		R:               bytes.NewReader(file),
-		ImageFormat:     map[string]imagemeta.ImageFormat{"jpeg": imagemeta.JPEG, "png": imagemeta.PNG, "webp": imagemeta.TIFF}[format],
+		ImageFormat:     metadataFormat,
 		LimitTagSize:    maxTagSize,
 		Sources:         imagemeta.EXIF,
 		ShouldHandleTag: func(tag imagemeta.TagInfo) bool { return tag.Namespace == "IFD0" && tag.Tag == "Orientation" },
 		HandleTag: func(tag imagemeta.TagInfo) error {
-			orientation, _ = tag.Value.(uint16)
+			switch value := tag.Value.(type) {
+			case uint16:
+				orientation = value
+			case uint32: // Some encoders write the type LONG in place of SHORT.
+				orientation = uint16(min(value, math.MaxUint16))
+			}
 			return imagemeta.ErrStopWalking
 		},
 	})
@@ -66,7 +82,7 @@ func readWebPMetadata(file []byte) []byte {
 		var chunk io.Reader
 		if id, _, chunk, err = chunks.Next(); err == nil && string(id[:]) == "EXIF" {
 			data, _ := io.ReadAll(chunk) // A truncated chunk may still hold the orientation.
-			return bytes.TrimPrefix(data, []byte("Exif\x00\x00"))
+			return bytes.TrimPrefix(data, []byte(exifPrefix))
 		}
 	}
 	return nil
@@ -85,22 +101,46 @@ func expandRange(video *image.YCbCr) {
 	expandSamples(video.Cr, 128, 128, 224)
 }
 
-// countScans returns the number of scans in a JPEG file (ITU-T T.81, annex B). image/jpeg visits every block for each, and has
-// no limit of its own. Like that decoder, countScans skips whatever lies between two segments.
+// readJPEGMetadata returns the TIFF structure in the first EXIF segment of file, or nil.
+func readJPEGMetadata(file []byte) []byte {
+	const application1 = 0xE1
+	for marker, content := range iterateSegments(file) {
+		if metadata, isEXIF := bytes.CutPrefix(content, []byte(exifPrefix)); isEXIF && marker == application1 {
+			return metadata
+		}
+	}
+	return nil
+}
+
+// countScans returns the number of scans in a JPEG file. image/jpeg visits every block for each, and has no limit of its own.
 func countScans(file []byte) (scanCount int) {
-	const markerPrefix, firstRestart, lastRestart, endOfImage, startOfScan = 0xFF, 0xD0, 0xD7, 0xD9, 0xDA
-	for offset := 2; offset+4 <= len(file); {
-		switch marker := file[offset+1]; {
-		case file[offset] != markerPrefix, marker == markerPrefix, marker == 0, marker >= firstRestart && marker <= lastRestart:
-			offset++
-		case marker == endOfImage:
-			return scanCount
-		default:
-			if marker == startOfScan {
-				scanCount++
-			}
-			offset += 2 + int(binary.BigEndian.Uint16(file[offset+2:]))
+	const startOfScan = 0xDA
+	for marker := range iterateSegments(file) {
+		if marker == startOfScan {
+			scanCount++
 		}
 	}
 	return scanCount
+}
+
+// iterateSegments yields the marker and the content of each segment of a JPEG file (ITU-T T.81, annex B). Like image/jpeg, it
+// skips whatever lies between two segments.
+func iterateSegments(file []byte) iter.Seq2[byte, []byte] {
+	const markerPrefix, firstRestart, lastRestart, endOfImage = 0xFF, 0xD0, 0xD7, 0xD9
+	return func(yield func(byte, []byte) bool) {
+		for offset := 2; offset+4 <= len(file); {
+			switch marker := file[offset+1]; {
+			case file[offset] != markerPrefix, marker == markerPrefix, marker == 0, marker >= firstRestart && marker <= lastRestart:
+				offset++
+			case marker == endOfImage:
+				return
+			default:
+				end := min(offset+2+int(binary.BigEndian.Uint16(file[offset+2:])), len(file))
+				if !yield(marker, file[min(offset+4, end):end]) {
+					return
+				}
+				offset = end
+			}
+		}
+	}
 }

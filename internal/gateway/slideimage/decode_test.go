@@ -28,6 +28,25 @@ func TestPNGIsTurnedUpright(t *testing.T) {
 	}
 }
 
+func TestJPEGWithUnusualEXIFIsTurnedUpright(t *testing.T) {
+	const start, end = "\xFF\xE1\x00\x22Exif\x00\x00MM\x00\x2A\x00\x00\x00\x08\x00\x01\x01\x12", "\x00\x00\x00\x00"
+	const shortValue, longValue = "\x00\x03\x00\x00\x00\x01\x00\x06\x00\x00", "\x00\x04\x00\x00\x00\x01\x00\x00\x00\x06"
+	var plain bytes.Buffer
+	if err := jpeg.Encode(&plain, newPage(80, 60), nil); err != nil {
+		t.Fatal(err)
+	}
+	for name, segment := range map[string]string{
+		"a fill byte": "\xFF" + start + shortValue + end,
+		"stray bytes": "\x00\x01\x02" + start + shortValue + end,
+		"type LONG":   start + longValue + end,
+	} {
+		photo := slices.Concat(plain.Bytes()[:2], []byte(segment), plain.Bytes()[2:])
+		if converted, _ := convertFile(t, photo); converted.Width != 60 {
+			t.Errorf("with %s, width = %d, expected 60", name, converted.Width)
+		}
+	}
+}
+
 func TestJPEGWithXMPBeforeEXIFIsTurnedUpright(t *testing.T) {
 	const xmp = "http://ns.adobe.com/xap/1.0/\x00<x:xmpmeta/>"
 	photo := slices.Insert(encodeFile(t, encodePhoto, newPage(80, 60)), 2, append([]byte{0xFF, 0xE1, 0, byte(len(xmp) + 2)}, xmp...)...)
