@@ -66,6 +66,19 @@ test("uploads", browserTestOptions, async (t) => {
     assert.deepEqual(await student.readProbe("slideIds"), [1]);
   });
 
+  await t.test("an SVG image without a width and a height is rendered at the full resolution", async () => {
+    const svg = '<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 1600 900"><path d="M100 800H1400V300Z"/></svg>';
+    const previousUrl = await teacher.page.getAttribute("#slide img", "src");
+    await teacher.showSlides({ name: "diagram.svg", mimeType: "image/svg+xml", buffer: Buffer.from(svg) });
+    const size = await teacher.page
+      .locator(`#slide img:not([src="${previousUrl}"])`)
+      .evaluate(async (image: HTMLImageElement) => {
+        await image.decode();
+        return [image.naturalWidth, image.naturalHeight];
+      });
+    assert.deepEqual(size, [1979, 1112]);
+  });
+
   assert.deepEqual(fixture.errors, []);
 });
 

@@ -44,8 +44,9 @@ const createCanvas: CanvasFactory = (width, height, maxScale) => {
 
 /** The element applies the EXIF orientation. */
 async function openImage(file: Blob): Promise<SlideSource> {
+  const isVector = file.type === "image/svg+xml";
   // The element loads a truncated file without an error, and shows its missing part as blank.
-  if (file.type !== "image/svg+xml") (await createImageBitmap(file)).close();
+  if (!isVector) (await createImageBitmap(file)).close();
   const image = new Image();
   const close = () => URL.revokeObjectURL(image.src);
   await new Promise((resolve, reject) => {
@@ -56,7 +57,7 @@ async function openImage(file: Blob): Promise<SlideSource> {
   return {
     pageCount: 1,
     async renderPage(_, createCanvas) {
-      const canvas = createCanvas(image.naturalWidth, image.naturalHeight, 1);
+      const canvas = createCanvas(image.naturalWidth, image.naturalHeight, isVector ? Infinity : 1);
       const context = canvas.getContext("2d") as CanvasRenderingContext2D;
       context.imageSmoothingQuality = "high";
       context.drawImage(image, 0, 0, canvas.width, canvas.height);
