@@ -64,4 +64,25 @@ test("a PDF's slides", browserTestOptions, async (t) => {
     await teacher.addSlides(SYMBOL_FILE);
     await teacher.waitUntilText('[data-key="slides"]', /symbol\.pdf.*internet connection/);
   });
+
+  for (const [assetName, status] of [
+    ["qcms_bg.wasm"],
+    ["qcms_bg.wasm", 404],
+    ["micro.icc", 503],
+    ["Dingbats.pfb", 404],
+  ] as const) {
+    await t.test(
+      `are not stored if the request for ${assetName} fails with ${status ?? "a network error"}`,
+      async () => {
+        await page.context().unrouteAll();
+        await page
+          .context()
+          .route(new RegExp(assetName), (route) => (status ? route.fulfill({ status }) : route.abort()));
+        const name = `${assetName}-${status ?? "aborted"}.pdf`;
+        const buffer = Buffer.from(String(SYMBOL_FILE.buffer).replace("1 0 0 rg BT ", "0 1 1 0 k BT"));
+        await teacher.addSlides({ ...SYMBOL_FILE, name, buffer });
+        await teacher.waitUntilText('[data-key="slides"]', new RegExp(`${name}.*internet connection`));
+      },
+    );
+  }
 });

@@ -18,17 +18,36 @@ console.warn = (...values: unknown[]) => {
   hasSkippedContent ||= DAMAGE_PATTERN.test(String(values[0]));
 };
 
-/** PDF.js also goes on without a font or a decoder that it cannot fetch. A file can name one that does not exist. */
+/** PDF.js also goes on without a font or a decoder that it cannot fetch. A file can name a CMap that does not exist. */
 const fetchData = fetch;
 self.fetch = async (url, options) => {
   try {
     const response = await fetchData(url, options);
-    if (!response.ok && response.status !== 404) throw new TypeError(`${url} has status ${response.status}`);
+    const isUnknownCMap = response.status === 404 && String(url).endsWith(".bcmap");
+    if (!response.ok && !isUnknownCMap) throw new TypeError(`${url} has status ${response.status}`);
     await response.clone().arrayBuffer();
     return response;
   } catch (error) {
     self.postMessage({ failedUrl: String(url) });
     throw error;
+  }
+};
+
+/** PDF.js loads its color converter and CMYK profile with synchronous requests, and uses other colors if one fails. */
+self.XMLHttpRequest = class extends XMLHttpRequest {
+  #url = "";
+
+  override open(method: string, url: string | URL): void {
+    this.#url = String(url);
+    super.open(method, url, false);
+  }
+
+  override send(): void {
+    try {
+      super.send();
+    } finally {
+      if (this.status !== 200) self.postMessage({ failedUrl: this.#url });
+    }
   }
 };
 
