@@ -60,8 +60,10 @@ export class BoardPen {
       this.overlay.setAspect(event.slide ? event.slide.width / event.slide.height : BOARD_ASPECT);
   }
 
-  /** Shows the pending strokes of the page that is drawn on, without those that a later operation removes. */
+  /** Shows the pending strokes of the page that is drawn on, and hides every stroke that a queued operation removes. */
   renderOverlay(): void {
+    const remainingIds = this.#changes.history.predictStrokeIds(this.#pages.shownPage).ids;
+    this.#board.setHiddenStrokes(this.#board.listStrokeIds().filter((id) => !remainingIds.has(id)));
     const { page } = this.#pages;
     const { ids } = this.#changes.history.predictStrokeIds(page);
     if (this.#gesture?.stroke !== undefined && this.#gesture.page === page) ids.add(this.#gesture.stroke.id);

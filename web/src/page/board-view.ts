@@ -35,6 +35,8 @@ export class BoardView {
   /** In drawing order. */
   readonly #strokes = new Map<string, Stroke>();
 
+  /** The strokes that are kept, but not drawn. */
+  #hiddenIds = new Set<string>();
   #aspect = BOARD_ASPECT;
   #screenWidth = 0;
 
@@ -63,6 +65,13 @@ export class BoardView {
     this.#strokes.set(stroke.id, stroke);
     stroke.points.push(...points);
     this.#drawStroke(stroke, stroke.points.length - points.length);
+  }
+
+  /** Hides the strokes with `ids`, and shows all others. */
+  setHiddenStrokes(ids: string[]): void {
+    if (ids.length === this.#hiddenIds.size && ids.every((id) => this.#hiddenIds.has(id))) return;
+    this.#hiddenIds = new Set(ids);
+    this.#redraw();
   }
 
   getStroke(id: string): Stroke | undefined {
@@ -102,7 +111,8 @@ export class BoardView {
   }
 
   /** Draws the segments that end at the points from `firstIndex`. Half pressure gives the stroke's width. */
-  #drawStroke({ color, width, points }: Stroke, firstIndex: number): void {
+  #drawStroke({ id, color, width, points }: Stroke, firstIndex: number): void {
+    if (this.#hiddenIds.has(id)) return;
     const context = this.#context;
     context.strokeStyle = formatColor(color);
     context.lineJoin = "round";

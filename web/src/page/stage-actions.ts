@@ -1,10 +1,15 @@
 /** Mutes speakers and removes them from the stage. What is pending when the page closes is continued by the next one. */
 
-import type { PendingMute, Session, SessionEvent, StageSlot } from "../lib";
+import type { Answer, PendingMute, Session, SessionEvent, StageSlot } from "../lib";
 import type { ActionLog, StateSetter } from "./action-log";
 import type { ClassStorage } from "./class-storage";
 import type { Room } from "./room";
 import { getString } from "./strings";
+
+/** A removal has succeeded once the student is off the stage, also through the request of an earlier page or a moderator. */
+function acceptCompletedRelease(answer: Answer): Answer {
+  return answer.refusal === "notOnStage" ? { ...answer, outcome: "accepted", refusal: "" } : answer;
+}
 
 export class StageActions {
   readonly #session: Session;
@@ -56,7 +61,7 @@ export class StageActions {
     this.#storeReleases();
     await this.#log.showRequest(
       getString("stage.demote", { name }),
-      this.#session.submitRequest({ kind: "demote", user }),
+      this.#session.submitRequest({ kind: "demote", user }).then(acceptCompletedRelease),
     );
     this.#pendingReleases.delete(invitation);
     this.#storeReleases();
