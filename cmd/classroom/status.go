@@ -25,6 +25,13 @@ type statusCommand struct {
 	JSON bool `name:"json" help:"Print the API's reply."`
 }
 
+// statusOutput is the JSON that the status command prints.
+type statusOutput struct {
+	api.ClusterStatus
+	// Unverified lists the checks that this machine cannot decide. They do not affect the exit code.
+	Unverified []string `json:"unverified"`
+}
+
 func (c *statusCommand) Run(ctx context.Context) error {
 	clusterFile, err := config.Load(c.Config)
 	if err != nil {
@@ -37,11 +44,15 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	getStatus := func(apiClient *api.Client) (api.ClusterStatus, error) { return apiClient.GetStatus(ctx) }
 	cluster, err := queryBestGateway(&c.configFlag, getStatus, countLeaderlessGroups)
 	reportStaleNodes(&cluster, digests)
-	cluster.Problems = append(cluster.Problems, findWebRTCProblems(ctx, clusterFile, &cluster)...)
+	problems, unverified := findWebRTCProblems(ctx, clusterFile, &cluster)
+	cluster.Problems = append(cluster.Problems, problems...)
 	if err == nil && c.JSON {
-		err = json.NewEncoder(os.Stdout).Encode(cluster)
+		err = json.NewEncoder(os.Stdout).Encode(statusOutput{cluster, unverified})
 	} else if err == nil {
 		err = printStatus(&cluster)
+		for _, line := range unverified {
+			fmt.Println(line)
+		}
 	}
 	if err == nil && len(cluster.Problems) > 0 {
 		return fmt.Errorf("the cluster has problems:\n%s", strings.Join(cluster.Problems, "\n"))

@@ -5,9 +5,10 @@ package main
 import (
 	"net/netip"
 	"os/exec"
+	"path/filepath"
+	"strings"
 	"testing"
 
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/harness/namespace"
 )
 
@@ -17,5 +18,16 @@ func TestFaultStatusNamesAnUnreachablePublicWebRTCAddress(t *testing.T) {
 	}
 	address := netip.MustParseAddr("192.0.2.9")
 	requireSuccess(t, exec.CommandContext(t.Context(), "ip", "address", "add", address.String(), "dev", "lo").Run())
-	knownbug.ExpectFailure(t, "K36", checkStatusWithWrongWebRTCAddress(t, startIdleCluster(t), address))
+	cluster := startIdleCluster(t)
+	if checkStatusWithWrongWebRTCAddress(t, cluster, address) == nil {
+		t.Error("status fails, expected exit code 0 for an address that may be a NAT's")
+	}
+	for flag, expected := range map[string]string{
+		"--json=false": "unverified from this machine; run selftest", "--json": `"unverified":["the webrtc_address of`,
+	} {
+		output, err := runCommand(t, filepath.Dir(cluster.ConfigPath), "status "+flag)
+		if err != nil || !strings.Contains(output, expected) {
+			t.Errorf("status %s: error = %v, output = %q, expected %q", flag, err, output, expected)
+		}
+	}
 }

@@ -39,8 +39,8 @@ func TestStatusNamesAnUnreachableWebRTCAddress(t *testing.T) {
 	current, translated := requireValue(cluster.GetAdminClient().GetStatus(t.Context())), cluster.Config.Clone()
 	relay := translated.GetNodes(config.RoleRelay)[0]
 	relay.PublicMediaAddress = netip.AddrPortFrom(gateway.WebRTCAddress.Addr(), relay.MediaAddress.Port())
-	if problems := findWebRTCProblems(t.Context(), translated, &current); len(problems) > 0 {
-		t.Errorf("behind a NAT without hairpinning, problems = %q, expected none", problems)
+	if problems, unverified := findWebRTCProblems(t.Context(), translated, &current); len(problems) > 0 || len(unverified) != 1 {
+		t.Errorf("behind a NAT without hairpinning, problems = %q, unverified = %q, expected none and one", problems, unverified)
 	}
 
 	// Now only UDP is blocked.

@@ -24,22 +24,26 @@ import (
 )
 
 // findWebRTCProblems connects over TCP to the webrtc_address of each gateway that has answered in current.
-func findWebRTCProblems(ctx context.Context, cluster *config.Cluster, current *api.ClusterStatus) []string {
+// A failure that a NAT may cause is returned in unverified.
+func findWebRTCProblems(ctx context.Context, cluster *config.Cluster, current *api.ClusterStatus) (problems, unverified []string) {
 	var probes sync.WaitGroup
-	problems := make([]string, len(cluster.Nodes))
+	problems, unverified = make([]string, len(cluster.Nodes)), make([]string, len(cluster.Nodes))
 	for index, node := range cluster.Nodes {
 		hasAnswered := slices.ContainsFunc(current.Nodes, func(n api.NodeStatus) bool { return n.ID == node.ID && n.Report != nil })
 		if !hasAnswered || !node.WebRTCAddress.IsValid() {
 			continue
 		}
 		probes.Go(func() {
-			if err := probeTCP(ctx, node.WebRTCAddress); err != nil && !mayLackHairpinning(ctx, cluster, &node) {
+			if err := probeTCP(ctx, node.WebRTCAddress); err != nil && mayLackHairpinning(ctx, cluster, &node) {
+				unverified[index] = fmt.Sprintf("the webrtc_address of %s is unverified from this machine; run selftest", node.Name)
+			} else if err != nil {
 				problems[index] = fmt.Sprintf("the webrtc_address of %s is unreachable from this machine: %s", node.Name, err)
 			}
 		})
 	}
 	probes.Wait()
-	return slices.DeleteFunc(problems, func(problem string) bool { return problem == "" })
+	isEmpty := func(text string) bool { return text == "" }
+	return slices.DeleteFunc(problems, isEmpty), slices.DeleteFunc(unverified, isEmpty)
 }
 
 // mayLackHairpinning reports whether the IP of the gateway's webrtc_address is that of a NAT, at which no core or relay

@@ -197,7 +197,7 @@ paths:
   /v1/status:
     get:
       operationId: getStatus
-      summary: Ask every node for its report, waiting at most 2 s
+      summary: Ask every node for its report, waiting at most 2 s for each
       responses:
         "200": {description: The cluster, content: {application/json: {schema: {$ref: "#/components/schemas/ClusterStatus"}}}}
         default: {$ref: "#/components/responses/Error"}

@@ -19,6 +19,10 @@ import (
 const (
 	// queryTimeout covers a handshake with a node in another region.
 	queryTimeout = 2 * time.Second
+	// querySlotCount bounds the queries that start together, because each can need two TLS handshakes, which share the CPU.
+	querySlotCount = 32
+	// querySlotTimeout frees the slot of a query that still waits, so that dead nodes delay the others little.
+	querySlotTimeout = 150 * time.Millisecond
 	// settleDelay covers a handover of leadership, and a relay's first connection to a parent.
 	settleDelay = 500 * time.Millisecond
 	// minOnTimeShare is the share of a class's viewers on time below which the status lists a problem.
@@ -28,10 +32,9 @@ const (
 // QueryNode asks one node for its report. It fails once ctx is canceled.
 type QueryNode func(ctx context.Context, node link.NodeID, query status.Query) (*status.Report, error)
 
-// queryNodes asks the nodes that have one of roles, at the same time.
+// queryNodes asks the nodes that have one of roles. Each gets the whole queryTimeout from the start of its own query,
+// whatever the deadline of ctx, because a missing report is shown as a dead node.
 func (g *Gateway) queryNodes(ctx context.Context, cluster *config.Cluster, query status.Query, roles ...config.Role) []api.NodeStatus {
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
-	defer cancel()
 	var nodes []api.NodeStatus
 	for _, role := range roles {
 		for _, n := range cluster.GetNodes(role) {
@@ -41,9 +44,18 @@ func (g *Gateway) queryNodes(ctx context.Context, cluster *config.Cluster, query
 		}
 	}
 	var group sync.WaitGroup
+	slots := make(chan struct{}, querySlotCount)
 	for index := range nodes {
-		// The only error is silence, which a nil report expresses.
-		group.Go(func() { nodes[index].Report, _ = g.config.QueryNode(ctx, nodes[index].ID, query) })
+		slots <- struct{}{}
+		group.Go(func() {
+			releaseSlot := sync.OnceFunc(func() { <-slots })
+			defer releaseSlot()
+			defer time.AfterFunc(querySlotTimeout, releaseSlot).Stop()
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), queryTimeout)
+			defer cancel()
+			// The only error is silence, which a nil report expresses.
+			nodes[index].Report, _ = g.config.QueryNode(ctx, nodes[index].ID, query)
+		})
 	}
 	group.Wait()
 	return nodes

@@ -1,0 +1,42 @@
+package gateway
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"zuhra.academy/classroom/internal/api/status"
+	"zuhra.academy/classroom/internal/config"
+	"zuhra.academy/classroom/internal/link"
+)
+
+func TestOnlyDeadNodesOfALargeClusterLackAReport(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const nodeCount, deadCount, handshakeCPUTime = 1000, 200, 5 * time.Millisecond
+		var cluster config.Cluster
+		for id := range link.NodeID(nodeCount) {
+			cluster.Nodes = append(cluster.Nodes, config.Node{ID: id + 1, Role: config.RoleRelay})
+		}
+		var handshakeCount atomic.Int64
+		g := &Gateway{config: Config{QueryNode: func(ctx context.Context, id link.NodeID, _ status.Query) (*status.Report, error) {
+			if id <= deadCount {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			// Concurrent handshakes share one CPU.
+			defer handshakeCount.Add(-1)
+			time.Sleep(time.Duration(handshakeCount.Add(1)) * handshakeCPUTime)
+			if ctx.Err() != nil {
+				return nil, ctx.Err()
+			}
+			return &status.Report{}, nil
+		}}}
+		for _, node := range g.queryNodes(t.Context(), &cluster, status.Query{}, config.RoleRelay) {
+			if hasReport := node.Report != nil; hasReport != (node.ID > deadCount) {
+				t.Fatalf("node %d: hasReport = %t, expected a report from exactly the nodes above %d", node.ID, hasReport, deadCount)
+			}
+		}
+	})
+}
