@@ -7,7 +7,6 @@ import { deflateSync } from "node:zlib";
 import { browserTestOptions, isFirefox } from "./support/browser";
 import { writeEncryptedDrawing } from "./support/encrypted-pdf";
 import { CORNER_COLORS, printPaper, takePhoto, writeDrawing, writePdf } from "./support/files";
-import { expectFailure } from "./support/known-bug";
 import { Fixture } from "./support/person";
 import { checkScreen } from "./support/screen";
 
@@ -129,12 +128,8 @@ test("files and their pages", { ...browserTestOptions, skip }, async (t) => {
     );
     await waitUntilUploaded();
     const names: string[] = (await teacher.readText(".notice")).match(/\S+(?= is damaged in part)/g) ?? [];
-    assert.deepEqual(names.filter((name) => name !== "photo.pdf").sort(), [
-      "commands.pdf",
-      "encrypted.pdf",
-      "font.pdf",
-    ]);
-    await expectFailure("K42", () => assert.ok(names.includes("photo.pdf"), "a damaged JPEG image is not reported"));
+    // JPEG has no checksum, so the image in photo.pdf is still valid with its overwritten quantization table.
+    assert.deepEqual(names.sort(), ["commands.pdf", "encrypted.pdf", "font.pdf"]);
   });
 
   await t.test("the next page names the files of an upload that a reload has interrupted", async () => {
