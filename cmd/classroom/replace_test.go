@@ -4,6 +4,8 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/goccy/go-yaml"
@@ -75,17 +77,30 @@ func TestOnlyAReplacedReplicaHasAPredecessor(t *testing.T) {
 }
 
 func TestReplacementAcceptsDocumentMarkers(t *testing.T) {
-	replaceNode := func(prefix, suffix string) error {
+	replaceNode := func(pattern, replacement string) error {
 		directory := t.TempDir()
 		path := filepath.Join(directory, config.FileName)
 		requireValue(runCommand(t, directory, "init m1,north,127.0.9.1 m2,south,127.0.9.2 m3,east,127.0.9.3"))
-		requireSuccess(t, os.WriteFile(path, []byte(prefix+string(requireValue(os.ReadFile(path)))+suffix), 0o644))
+		original := requireValue(os.ReadFile(path))
+		if strings.Contains(pattern, "}") {
+			original = requireValue(yaml.YAMLToJSON(original))
+		}
+		expression := regexp.MustCompile(pattern)
+		if !expression.Match(original) {
+			t.Fatalf("%s matches nothing in %s", pattern, original)
+		}
+		requireSuccess(t, os.WriteFile(path, expression.ReplaceAll(original, []byte(replacement)), 0o644))
 		_, err := runCommand(t, directory, "replica replace floor-3 --machine m7 --address 127.0.9.7:7900")
-		requireValue(config.Load(path))
+		node := requireValue(requireValue(config.Load(path)).FindNode(config.RoleFloor, "floor-3"))
+		if isReplaced := node.Machine == "m7" && node.HasPredecessor; isReplaced != (err == nil) {
+			t.Errorf("with %q the error is %v, and the node is %+v", replacement, err, node)
+		}
 		return err
 	}
-	requireSuccess(t, replaceNode("---\n", "---\n"))
-	knownbug.ExpectFailure(t, "K49", replaceNode("# Production\n---\n", ""))
+	requireSuccess(t, replaceNode(`(?s).+`, "---\n$0---\n"))
+	requireSuccess(t, replaceNode(`(?s).+`, "# Production\n---\n$0"))
+	requireSuccess(t, replaceNode(`(?m)^( *)- (\w+): ([\w-]+)$`, "$1- &node$3\n$1  $2: $3"))
+	knownbug.ExpectFailure(t, "K49", replaceNode(`("floor-3"[^}]*)}`, "$1 # Rack 4\n  }"))
 }
 
 func TestDigestCoversHasPredecessor(t *testing.T) {

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/goccy/go-yaml"
+	"github.com/goccy/go-yaml/ast"
 
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/floor"
@@ -273,19 +274,28 @@ func replaceNodeFields(path string, nodeIndex int, fields map[string]string, fla
 	if err != nil {
 		return err
 	}
+	entryPath := (&yaml.PathBuilder{}).Root().Child("nodes").Index(uint(nodeIndex)).Build()
+	entry, err := entryPath.FilterFile(config.SelectContent(document))
+	if err != nil {
+		return fmt.Errorf("find %s: %w", entryPath, err)
+	}
+	// The library's paths do not pass through an anchor.
+	if anchor, isAnchor := entry.(*ast.AnchorNode); isAnchor {
+		entry = anchor.Value
+	}
+	entryFile := &ast.File{Docs: []*ast.DocumentNode{ast.Document(nil, entry)}}
 	for name, value := range fields {
 		if value == "" {
 			continue
 		}
-		field := (&yaml.PathBuilder{}).Root().Child("nodes").Index(uint(nodeIndex)).Child(name).Build()
-		if err := field.ReplaceWithReader(document, strings.NewReader(strconv.Quote(value))); err != nil {
-			return fmt.Errorf("set %s: %w", field, err)
+		field := (&yaml.PathBuilder{}).Root().Child(name).Build()
+		if err := field.ReplaceWithReader(entryFile, strings.NewReader(strconv.Quote(value))); err != nil {
+			return fmt.Errorf("set %s of %s: %w", name, entryPath, err)
 		}
 	}
-	entry := (&yaml.PathBuilder{}).Root().Child("nodes").Index(uint(nodeIndex)).Build()
 	for _, name := range flags {
-		if err := entry.MergeFromReader(document, strings.NewReader(name+": true")); err != nil {
-			return fmt.Errorf("set %s of %s: %w", name, entry, err)
+		if err := (&yaml.PathBuilder{}).Root().Build().MergeFromReader(entryFile, strings.NewReader(name+": true")); err != nil {
+			return fmt.Errorf("set %s of %s: %w", name, entryPath, err)
 		}
 	}
 	temporaryPath := filepath.Clean(path) + ".new"

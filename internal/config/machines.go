@@ -107,6 +107,12 @@ func ParseDocument(path string) (*ast.File, error) {
 	return file, err
 }
 
+// SelectContent returns the last document of a file from ParseDocument. Edits of the result change file too. Comments before
+// the first "---" form a document of their own, on which the library's path operations fail.
+func SelectContent(file *ast.File) *ast.File {
+	return &ast.File{Docs: file.Docs[max(len(file.Docs)-1, 0):]}
+}
+
 func appendNodes(path string, nodes []Node) ([]byte, error) {
 	document, err := ParseDocument(path)
 	if err != nil {
@@ -114,7 +120,7 @@ func appendNodes(path string, nodes []Node) ([]byte, error) {
 	}
 	added, err := encodeYAML(nodes)
 	if err == nil {
-		err = (&yaml.PathBuilder{}).Root().Child("nodes").Build().MergeFromReader(document, bytes.NewReader(added))
+		err = (&yaml.PathBuilder{}).Root().Child("nodes").Build().MergeFromReader(SelectContent(document), bytes.NewReader(added))
 	}
 	return []byte(document.String()), err
 }
