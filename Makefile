@@ -68,7 +68,8 @@ test-simulations:
 test-swarm: build
 	nice bin/classroom-bench swarm --seed 1 --seeds 50 --shrink 0 $(ARGS)
 
-test-browser: build web-test
+test-browser: build
+	$(MAKE) web-test
 
 # Real processes under partitions and disk faults, each test in its own namespaces. Needs unshare, ip, nft and strace.
 test-faults:

@@ -266,3 +266,4 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [A replaced floor node and its successor both served](two-replicas-with-one-id.md)
 - [Redials sustained an overload after a pause of floor control](mesh-redial-overload.md)
 - [Allocation in the client and the load generator](generator-allocation.md)
+- [Slides were small or had other colors, without a warning](slide-conversion.md)
