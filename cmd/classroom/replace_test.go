@@ -11,7 +11,6 @@ import (
 	"github.com/goccy/go-yaml"
 
 	"zuhra.academy/classroom/internal/config"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 )
 
 func TestReplacedReplicaGetsAFreeDebugPort(t *testing.T) {
@@ -95,12 +94,15 @@ func TestReplacementAcceptsDocumentMarkers(t *testing.T) {
 		if isReplaced := node.Machine == "m7" && node.HasPredecessor; isReplaced != (err == nil) {
 			t.Errorf("with %q the error is %v, and the node is %+v", replacement, err, node)
 		}
+		if comment := regexp.MustCompile("#.*").FindString(replacement); !strings.Contains(string(requireValue(os.ReadFile(path))), comment) {
+			t.Errorf("the comment %q is missing", comment)
+		}
 		return err
 	}
 	requireSuccess(t, replaceNode(`(?s).+`, "---\n$0---\n"))
 	requireSuccess(t, replaceNode(`(?s).+`, "# Production\n---\n$0"))
 	requireSuccess(t, replaceNode(`(?m)^( *)- (\w+): ([\w-]+)$`, "$1- &node$3\n$1  $2: $3"))
-	knownbug.ExpectFailure(t, "K49", replaceNode(`("floor-3"[^}]*)}`, "$1 # Rack 4\n  }"))
+	requireSuccess(t, replaceNode(`("floor-3"[^}]*)}`, "$1 # Rack 4\n  }"))
 }
 
 func TestDigestCoversHasPredecessor(t *testing.T) {

@@ -16,8 +16,6 @@ import (
 	"time"
 
 	"github.com/goccy/go-yaml"
-	"github.com/goccy/go-yaml/ast"
-	"github.com/goccy/go-yaml/parser"
 
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/link"
@@ -91,26 +89,6 @@ func (c *Cluster) newNode(lastID link.NodeID, machine Machine, role Role, firstP
 		return netip.AddrPortFrom(machine.Address, nextPort-1)
 	})
 	return node, nil
-}
-
-// ParseDocument returns the cluster file at path with its comments, for a command to edit.
-func ParseDocument(path string) (*ast.File, error) {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	file, err := parser.ParseBytes([]byte(invisibleCharacters.Replace(string(data))), parser.ParseComments)
-	if err == nil {
-		// The library's path operations panic on an empty document.
-		file.Docs = slices.DeleteFunc(file.Docs, func(document *ast.DocumentNode) bool { return document.Body == nil })
-	}
-	return file, err
-}
-
-// SelectContent returns the last document of a file from ParseDocument. Edits of the result change file too. Comments before
-// the first "---" form a document of their own, on which the library's path operations fail.
-func SelectContent(file *ast.File) *ast.File {
-	return &ast.File{Docs: file.Docs[max(len(file.Docs)-1, 0):]}
 }
 
 func appendNodes(path string, nodes []Node) ([]byte, error) {
