@@ -1,0 +1,194 @@
+package recorder
+
+import (
+	"slices"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/recording"
+	"zuhra.academy/classroom/internal/stream"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+const (
+	// settleDelay keeps a segment open after its end, for repairs, releases and mutes. What comes later gets an object of its own.
+	settleDelay = 1500 * time.Millisecond
+	// maxHeartbeatGap is the longest silence that counts as covered. Parents buffer audio for twice as long.
+	maxHeartbeatGap = stream.MaxAudioAge / 2
+	// endTimeout bounds the wait for the last events and slides of a class that the directory no longer lists.
+	endTimeout = time.Minute
+)
+
+// openSegment collects the content of one object until closeAt. Its track decides which of the slices it uses.
+type openSegment struct {
+	key       recording.Key
+	closeAt   timeline.Instant
+	frames    []wire.Frame
+	entries   []recording.Entry
+	intervals []recording.Interval
+}
+
+// capture records one class in one log epoch. It implements stream.UpstreamOwner.
+type capture struct {
+	recorder *Recorder
+	route    link.ClassRoute
+	upstream *stream.Upstream
+	speakers speakerFilter
+	log      eventLog
+	segments []*openSegment
+	// heartbeatTime is that of the newest heartbeat whose path had the teacher's stream, and heartbeatAt its arrival.
+	heartbeatTime timeline.ClassTime
+	heartbeatAt   timeline.Instant
+	// unlistedAt is when the directory stopped listing the class as running, or timeline.Never.
+	unlistedAt timeline.Instant
+	// finalIndex is the newest event that floor control has reported as final.
+	finalIndex class.EventIndex
+	// missingSlides have been shown and are not loaded yet. shownSlides holds the loaded ones too.
+	missingSlides []class.SlideID
+	shownSlides   map[class.SlideID]bool
+	hasFrames     bool
+}
+
+func newCapture(now timeline.Instant, r *Recorder, route link.ClassRoute) *capture {
+	c := &capture{recorder: r, route: route, unlistedAt: timeline.Never, shownSlides: map[class.SlideID]bool{}}
+	c.upstream = stream.NewUpstream(r.host, route, c)
+	source := c.upstream.AddSource(link.Address{Node: r.config.Self, Port: RelayPort}, stream.Policy{IsProvisioned: true})
+	source.SetDemand(stream.Demand{Active: true, Delay: stream.MaxAudioAge, Video: wire.GetSlotVideo(class.TeacherSlot)})
+	r.floor.Watch(now, route, 1)
+	return c
+}
+
+func (c *capture) handleTick(now timeline.Instant) {
+	if c.finalIndex > c.log.state.Index {
+		// A watch delivers each event once, mostly before its stamp is final. A new one repeats it with the stamp.
+		c.recorder.floor.Watch(now, c.route, c.log.state.Index+1)
+		c.finalIndex = 0
+	}
+	if len(c.missingSlides) > 0 {
+		c.recorder.floor.ReadSlide(now, c.route.ID, c.missingSlides[0], c)
+	}
+	c.flushSegments(now)
+}
+
+func (c *capture) isFinished(now timeline.Instant) bool {
+	if c.unlistedAt == timeline.Never {
+		return false
+	}
+	elapsed := now.Sub(c.unlistedAt)
+	return elapsed > endTimeout || elapsed > settleDelay && c.log.state.Ended && len(c.missingSlides) == 0
+}
+
+func (c *capture) getKey(track recording.Track, number uint32) recording.Key {
+	return recording.Key{Class: c.route.ID, LogEpoch: c.route.LogEpoch, Track: track, Number: number}
+}
+
+// getSegment returns the open segment of track that contains classTime. Its deadline is local, so a step of the class clock delays none.
+func (c *capture) getSegment(now timeline.Instant, track recording.Track, classTime timeline.ClassTime) *openSegment {
+	key := c.getKey(track, recording.GetSegmentNumber(classTime))
+	for _, segment := range slices.Backward(c.segments) {
+		if segment.key == key {
+			return segment
+		}
+	}
+	segment := &openSegment{key: key, closeAt: now.Add(recording.GetSegmentStart(key.Number+1).Sub(classTime) + settleDelay)}
+	c.segments = append(c.segments, segment)
+	return segment
+}
+
+// flushSegments passes the segments that are due at now to the archive.
+func (c *capture) flushSegments(now timeline.Instant) {
+	c.segments = slices.DeleteFunc(c.segments, func(segment *openSegment) bool {
+		if now < segment.closeAt {
+			return false
+		}
+		frames := slices.DeleteFunc(segment.frames, func(frame wire.Frame) bool { return !c.speakers.admitsFrame(&frame) })
+		switch {
+		case len(frames) > 0:
+			slices.SortFunc(frames, recording.CompareFrames)
+			c.storeObject(segment.key, recording.EncodeFrames(frames))
+		case len(segment.entries) > 0:
+			c.storeObject(segment.key, recording.EncodeEntries(segment.entries))
+		case len(segment.intervals) > 0 && (c.hasFrames || c.log.state.Lifecycle.HasStarted):
+			// A class can wait days for its start, and stores no coverage meanwhile.
+			c.storeObject(segment.key, recording.EncodeIntervals(segment.intervals))
+		}
+		return true
+	})
+}
+
+func (c *capture) storeObject(key recording.Key, data []byte) {
+	c.recorder.config.Archive.AddObject(key.Class, recording.NewObject(key, data))
+}
+
+// HandleFrame implements stream.Sink.
+func (c *capture) HandleFrame(now timeline.Instant, frame *wire.Frame) {
+	if !frame.IsAudio() && frame.Stream.Slot != class.TeacherSlot {
+		return
+	}
+	segment, copied := c.getSegment(now, recording.GetTrack(frame.Stream), frame.Capture), *frame
+	copied.Payload = slices.Clone(frame.Payload)
+	segment.frames, c.hasFrames = append(segment.frames, copied), true
+}
+
+// HandleHeartbeat implements stream.UpstreamOwner.
+func (c *capture) HandleHeartbeat(now timeline.Instant, _ *stream.Source, heartbeat *wire.Heartbeat) {
+	c.speakers.addWatermark(&heartbeat.Watermark)
+	c.speakers.addMutes(c.upstream.Merger.GetMutes())
+	if heartbeat.TeacherAge <= maxHeartbeatGap {
+		c.extendCoverage(now, heartbeat.Time)
+	}
+}
+
+// extendCoverage notes that the stream has arrived through the class time end.
+func (c *capture) extendCoverage(now timeline.Instant, end timeline.ClassTime) {
+	for start := c.heartbeatTime; start < end && end.Sub(start) <= maxHeartbeatGap; {
+		segment := c.getSegment(now, recording.TrackCoverage, start)
+		if count := len(segment.intervals); count == 0 || segment.intervals[count-1].End != start {
+			segment.intervals = append(segment.intervals, recording.Interval{Start: start})
+		}
+		start = min(end, recording.GetSegmentStart(segment.key.Number+1))
+		segment.intervals[len(segment.intervals)-1].End = start
+	}
+	c.heartbeatTime, c.heartbeatAt = max(c.heartbeatTime, end), now
+}
+
+// HandleEvent implements stream.Sink. The stream's events decide on speakers as they do for viewers, also without floor control.
+func (c *capture) HandleEvent(now timeline.Instant, event *class.Event) {
+	c.speakers.applyEvent(event)
+	if event.Kind == class.EventEnd {
+		c.extendCoverage(now, event.Stamp)
+	}
+}
+
+// HandleSnapshot implements stream.Sink.
+func (c *capture) HandleSnapshot(_ timeline.Instant, header *class.State, _ []byte) {
+	c.speakers.setStage(&header.Stage)
+}
+
+// HandlePage implements stream.Sink. The board comes from floor control instead.
+func (c *capture) HandlePage(timeline.Instant, *class.PageImage) {}
+
+// HandleAnswer implements stream.UpstreamOwner. A recorder makes no request.
+func (c *capture) HandleAnswer(timeline.Instant, *class.Answer) {}
+
+// GetOldestNeeded implements stream.UpstreamOwner.
+func (c *capture) GetOldestNeeded(now timeline.Instant) timeline.ClassTime {
+	return c.upstream.GetOldestPlayable(now)
+}
+
+// addEntry stores an entry of c.log, and requests the slide that students then see.
+func (c *capture) addEntry(now timeline.Instant, entry recording.Entry) {
+	segment := c.getSegment(now, recording.TrackEvents, entry.Stamp)
+	segment.entries = append(segment.entries, entry)
+	if id := c.log.getShownSlide(); id != 0 && !c.shownSlides[id] {
+		c.shownSlides[id], c.missingSlides = true, append(c.missingSlides, id)
+	}
+}
+
+// AddSlide implements floorclient.SlideSink.
+func (c *capture) AddSlide(_ timeline.Instant, id class.SlideID, image []byte) {
+	c.missingSlides = slices.DeleteFunc(c.missingSlides, func(other class.SlideID) bool { return other == id })
+	c.storeObject(c.getKey(recording.TrackSlides, uint32(id)), image)
+}

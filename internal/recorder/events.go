@@ -1,0 +1,99 @@
+package recorder
+
+import (
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/recording"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// checkpointSegmentCount segments share a checkpoint at most, which bounds the objects that a seek reads.
+const checkpointSegmentCount = 15
+
+// eventLog turns finally stamped events into entries that hold only what students saw. An entry depends only on its event and the
+// class's state, so the entries of two recorders can be interleaved.
+type eventLog struct {
+	// state is the whole class, with its unshown pages.
+	state class.State
+}
+
+// applyEvent returns the entry of the event after l.state.Index.
+func (l *eventLog) applyEvent(event *class.Event) recording.Entry {
+	board, operation := &l.state.Board, &event.Board
+	entry := recording.Entry{Index: event.Index, Stamp: event.Stamp, Event: new(event.Clone())}
+	getPeriod := func(stamp timeline.ClassTime) uint32 { return recording.GetSegmentNumber(stamp) / checkpointSegmentCount }
+	needsCheckpoint, hadStarted := getPeriod(event.Stamp) != getPeriod(l.state.Stamp), l.state.Lifecycle.HasStarted
+	isBoard, revealsStrokes := event.Kind == class.EventBoard, operation.Kind == class.BoardShowPage
+	if isBoard && operation.Kind == class.BoardUndo {
+		// A checkpoint has no undo history, because that can hold strokes which were erased before anyone saw the page.
+		kind, strokeID, _ := class.GetUndoTarget(board, operation.Page)
+		if revealsStrokes = kind != class.BoardDraw; !revealsStrokes {
+			entry.Event.Board = class.BoardOperation{Kind: class.BoardErase, Page: operation.Page, StrokeID: strokeID}
+		}
+	}
+	l.state.Apply(event)
+	if isBoard && !l.isVisible(operation) {
+		entry.Event, revealsStrokes = nil, false
+	}
+	if needsCheckpoint || revealsStrokes || hadStarted != l.state.Lifecycle.HasStarted {
+		entry.Checkpoint = l.encodeCheckpoint()
+	}
+	return entry
+}
+
+// isVisible reports whether students saw the operation that has just been applied.
+func (l *eventLog) isVisible(operation *class.BoardOperation) bool {
+	board := &l.state.Board
+	return l.state.Lifecycle.HasStarted && operation.Page == board.CurrentPage &&
+		(operation.Kind != class.BoardDraw || board.FindVisibleStroke(operation.Page, operation.StrokeID) != nil)
+}
+
+// getShownSlide returns the slide that students see, or 0.
+func (l *eventLog) getShownSlide() class.SlideID {
+	if !l.state.Lifecycle.HasStarted {
+		return 0
+	}
+	return l.state.Board.GetSlide(l.state.Board.CurrentPage).ID
+}
+
+// encodeCheckpoint encodes the state without the exclusions, and with only the visible part of the board.
+func (l *eventLog) encodeCheckpoint() []byte {
+	shown, board := l.state, &l.state.Board
+	shown.Board, shown.Exclusions = class.Board{}, nil
+	if page := board.CurrentPage; shown.Lifecycle.HasStarted {
+		shown.Board.Apply(&class.BoardOperation{Kind: class.BoardShowPage, Page: page})
+		shown.Board.Apply(&class.BoardOperation{Kind: class.BoardSetSlide, Page: page, Slide: board.GetSlide(page)})
+		for stroke := range board.GetStrokes(page) {
+			shown.Board.Apply(&class.BoardOperation{
+				Kind: class.BoardDraw, Page: page, StrokeID: stroke.ID, Color: stroke.Color, Width: stroke.Width, Points: stroke.Points,
+			})
+		}
+	}
+	return class.AppendState(nil, &shown)
+}
+
+// floorSink passes floor control's updates to the captures. It implements floorclient.Sink.
+type floorSink struct{ recorder *Recorder }
+
+func (s floorSink) HandleEvent(now timeline.Instant, id class.ID, event *class.Event) {
+	if c := s.recorder.findCapture(id); event.Stamp != 0 && event.Index == c.log.state.Index+1 {
+		c.addEntry(now, c.log.applyEvent(event))
+	}
+}
+
+func (s floorSink) HandleSnapshot(now timeline.Instant, id class.ID, snapshot []byte) {
+	c := s.recorder.findCapture(id)
+	// After an error the log stays behind, so the next tick asks again.
+	if state, err := class.DecodeState(snapshot); err == nil && state.Index > c.log.state.Index {
+		c.log.state = state
+		c.addEntry(now, recording.Entry{Index: state.Index, Stamp: state.Stamp, Checkpoint: c.log.encodeCheckpoint(), IsSnapshot: true})
+	}
+}
+
+func (s floorSink) HandleProgress(_ timeline.Instant, update *floor.Update) {
+	s.recorder.findCapture(update.Class).finalIndex = update.Head.FinalIndex
+}
+
+func (floorSink) HandleAnswer(timeline.Instant, link.ConnID, *class.Answer) {}
+func (floorSink) HandleHandCount(timeline.Instant, class.ID, uint32)        {}

@@ -1,0 +1,205 @@
+// Package recorder turns the classes that were created with is_recorded into the objects of package recording. It has no I/O: it
+// takes frames from a relay worker in its own process, takes events with their final stamps from floor control, and passes the
+// objects to an Archive. No class ever waits for it.
+package recorder
+
+import (
+	"slices"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor"
+	floorclient "zuhra.academy/classroom/internal/floor/client"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/recording"
+	"zuhra.academy/classroom/internal/stream"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// Mesh ports of a recorder's process. The first two are also the indexes of its transport's workers.
+const (
+	RelayPort = iota
+	CapturePort
+	DirectoryPort
+	ArchivePort
+)
+
+const (
+	// runningPollInterval lets a recorder subscribe to a new class while the cores still buffer its first audio.
+	runningPollInterval = 250 * time.Millisecond
+	// endedPollInterval separates two pages of the ended classes, from which a recorder learns of deletions.
+	endedPollInterval = time.Second
+	// tickInterval is the resolution of the recorder's own timers.
+	tickInterval = 100 * time.Millisecond
+)
+
+// Archive keeps recordings. Its methods never block.
+type Archive interface {
+	// AddObject takes ownership of object.
+	AddObject(id class.ID, object recording.Object)
+	// SetClassState passes on what the directory says about a recorded class.
+	SetClassState(id class.ID, isDeleted bool)
+}
+
+// Config describes a recorder.
+type Config struct {
+	Self    link.NodeID
+	Floor   floorclient.Config
+	Archive Archive
+	// Incarnation differs between the runs of the process.
+	Incarnation uint64
+}
+
+// Recorder records every recorded class of the cluster. It implements link.Machine.
+type Recorder struct {
+	config    Config
+	host      *stream.Host
+	floor     *floorclient.Client
+	directory *floorclient.Directory
+	captures  []*capture
+	// listRunningAt and listEndedAt are the times of the next reads of the directory, or timeline.Never during one.
+	listRunningAt, listEndedAt timeline.Instant
+	// endedCursor is the last class of the previous page of ended classes, or 0 before the first page.
+	endedCursor class.ID
+	tickAt      timeline.Instant
+}
+
+// New returns a recorder without classes. The two meshes send from CapturePort and DirectoryPort.
+func New(config Config, network link.Network, captureMesh, directoryMesh link.Mesh) *Recorder {
+	r := &Recorder{config: config, host: stream.NewHost(network)}
+	r.floor = floorclient.New(config.Floor, captureMesh, floorSink{r})
+	r.directory = floorclient.NewDirectory(config.Floor, directoryMesh, config.Incarnation)
+	return r
+}
+
+// HandleOpen implements link.Machine.
+func (r *Recorder) HandleOpen(now timeline.Instant, conn link.ConnID, _ *link.Identity) {
+	_ = slices.ContainsFunc(r.captures, func(c *capture) bool { return c.upstream.HandleOpen(now, conn) })
+}
+
+// HandleDatagram implements link.Machine.
+func (r *Recorder) HandleDatagram(now timeline.Instant, conn link.ConnID, datagram []byte) {
+	r.host.HandleParentDatagram(now, conn, datagram)
+}
+
+// HandleClose implements link.Machine.
+func (r *Recorder) HandleClose(now timeline.Instant, conn link.ConnID) {
+	_ = slices.ContainsFunc(r.captures, func(c *capture) bool { return c.upstream.HandleClose(now, conn) })
+}
+
+// GetMessageHandler returns the receiver of the messages for CapturePort or DirectoryPort.
+func (r *Recorder) GetMessageHandler(port uint8) link.MessageHandler {
+	if port == DirectoryPort {
+		return r.directory
+	}
+	return r.floor
+}
+
+// Advance implements link.Machine.
+func (r *Recorder) Advance(now timeline.Instant) timeline.Instant {
+	if now >= r.tickAt {
+		r.tickAt = now.Add(tickInterval)
+		r.pollRunningClasses(now)
+		r.pollEndedClasses(now)
+		// Closing calls into the floor client, whose sink searches r.captures.
+		for _, c := range slices.Clone(r.captures) {
+			if c.handleTick(now); c.isFinished(now) {
+				r.closeCapture(c)
+			}
+		}
+	}
+	deadline := min(r.tickAt, r.directory.Advance(now), r.floor.Advance(now))
+	for _, c := range r.captures {
+		deadline = min(deadline, c.upstream.Advance(now))
+	}
+	return deadline
+}
+
+// FlushSegments passes every incomplete segment to the archive, before the process stops.
+func (r *Recorder) FlushSegments() {
+	for _, c := range r.captures {
+		c.flushSegments(timeline.Never)
+	}
+}
+
+// ListReceivedClasses returns the classes whose stream is arriving.
+func (r *Recorder) ListReceivedClasses(now timeline.Instant) (ids []class.ID) {
+	for _, c := range r.captures {
+		if c.heartbeatTime != 0 && now.Sub(c.heartbeatAt) < stream.MaxAudioAge {
+			ids = append(ids, c.route.ID)
+		}
+	}
+	return ids
+}
+
+func (r *Recorder) findCapture(id class.ID) *capture {
+	if index := slices.IndexFunc(r.captures, func(c *capture) bool { return c.route.ID == id }); index >= 0 {
+		return r.captures[index]
+	}
+	return nil
+}
+
+func (r *Recorder) closeCapture(c *capture) {
+	c.flushSegments(timeline.Never)
+	c.upstream.Close()
+	r.floor.Unwatch(c.route.ID)
+	r.captures = slices.DeleteFunc(r.captures, func(other *capture) bool { return other == c })
+}
+
+func (r *Recorder) pollRunningClasses(now timeline.Instant) {
+	if now < r.listRunningAt {
+		return
+	}
+	r.listRunningAt = timeline.Never
+	r.directory.ListClasses(now, func(records []floor.ClassRecord, err error) {
+		// Without a quorum, the known classes go on.
+		if r.listRunningAt = now.Add(runningPollInterval); err == nil {
+			r.updateCaptures(now, records)
+		}
+	})
+}
+
+// updateCaptures takes the directory's list of running classes.
+func (r *Recorder) updateCaptures(now timeline.Instant, records []floor.ClassRecord) {
+	isRunning := map[class.ID]bool{}
+	for _, record := range records {
+		if !record.Schedule.IsRecorded {
+			continue
+		}
+		isRunning[record.Route.ID] = true
+		if c := r.findCapture(record.Route.ID); c != nil && c.route.LogEpoch != record.Route.LogEpoch {
+			r.closeCapture(c)
+		}
+		if r.findCapture(record.Route.ID) == nil {
+			r.config.Archive.SetClassState(record.Route.ID, false)
+			r.captures = append(r.captures, newCapture(now, r, record.Route))
+		}
+	}
+	for _, c := range r.captures {
+		if isRunning[c.route.ID] {
+			c.unlistedAt = timeline.Never
+		} else {
+			c.unlistedAt = min(c.unlistedAt, now)
+		}
+	}
+}
+
+// pollEndedClasses cycles through all ended classes, so a recorder that was down needs no message to learn of a deletion.
+func (r *Recorder) pollEndedClasses(now timeline.Instant) {
+	if now < r.listEndedAt {
+		return
+	}
+	r.listEndedAt = timeline.Never
+	r.directory.ListEndedClasses(now, floor.EndedQuery{Before: r.endedCursor}, func(records []floor.ClassRecord, _ error) {
+		// An error comes with no records, and restarts the cycle.
+		r.listEndedAt, r.endedCursor = now.Add(endedPollInterval), 0
+		for _, record := range records {
+			if record.Schedule.IsRecorded {
+				r.config.Archive.SetClassState(record.Route.ID, record.IsDeleted)
+			}
+		}
+		if len(records) == floor.EndedPageLength {
+			r.endedCursor = records[len(records)-1].Route.ID
+		}
+	})
+}

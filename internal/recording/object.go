@@ -1,0 +1,115 @@
+// Package recording is the stored format of a recorded class, which docs/recording.md specifies. A recording is a set of immutable
+// objects, each named after its content. So two copies merge by union, and a name is enough to detect damage.
+package recording
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"regexp"
+	"strconv"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+const (
+	// SegmentDuration is the class time that one segment spans.
+	SegmentDuration = 4 * time.Second
+	// groupLength consecutive values of Key.Number share a directory, which is the unit in which copies are compared.
+	groupLength = 8
+	hashSize    = 16
+)
+
+// Track names a series of objects: one of the constants, or a result of GetTrack.
+type Track string
+
+// Tracks with fixed names.
+const (
+	// TrackAudio holds the teacher's audio frames.
+	TrackAudio Track = "audio"
+	// TrackEvents holds entries.
+	TrackEvents Track = "events"
+	// TrackCoverage holds the intervals in which a recorder was receiving the class.
+	TrackCoverage Track = "coverage"
+	// TrackSlides holds images as they were shown.
+	TrackSlides Track = "slide"
+)
+
+// GetTrack returns the track of a teacher's stream, or of a speaker's audio. Each grant has its own, so that one voice can be erased.
+func GetTrack(stream wire.StreamID) Track {
+	switch {
+	case stream.Slot != class.TeacherSlot:
+		return Track("voice" + strconv.FormatUint(uint64(stream.Grant), 10))
+	case stream.Track == wire.TrackAudio:
+		return TrackAudio
+	default:
+		return Track("video" + strconv.Itoa(stream.Track.GetLayer()))
+	}
+}
+
+// Key is the position of an object. Recorders that received different parts of a segment write several objects with one Key.
+type Key struct {
+	Class class.ID
+	// LogEpoch separates the histories before and after a restore of floor control, which reuse event indexes and slide IDs.
+	LogEpoch link.LogEpoch
+	Track    Track
+	// Number is a result of GetSegmentNumber or, in TrackSlides, a slide's ID.
+	Number uint32
+}
+
+// GetSegmentNumber returns the number of the segment that contains classTime.
+func GetSegmentNumber(classTime timeline.ClassTime) uint32 {
+	return uint32(classTime.Sub(0) / SegmentDuration)
+}
+
+// GetSegmentStart returns the first class time of a segment.
+func GetSegmentStart(number uint32) timeline.ClassTime {
+	return timeline.ClassTime(0).Add(time.Duration(number) * SegmentDuration)
+}
+
+// Object is a stored segment or slide. Path has the form CLASS/GROUP/NAME.
+type Object struct {
+	Path string
+	Data []byte
+}
+
+// GetClassDirectory returns the first element of the paths of a class's objects.
+func GetClassDirectory(id class.ID) string { return strconv.FormatUint(uint64(id), 10) }
+
+// NewObject returns the object with data at key.
+func NewObject(key Key, data []byte) Object {
+	hash := sha256.Sum256(data)
+	return Object{Data: data, Path: fmt.Sprintf("%d/%d/%d-%d-%s-%s",
+		key.Class, key.Number/groupLength, key.LogEpoch, key.Number, key.Track, hex.EncodeToString(hash[:hashSize]))}
+}
+
+var pathPattern = regexp.MustCompile(`^(\d+)/\d+/(\d+)-(\d+)-([a-z]+\d*)-[0-9a-f]{32}$`)
+
+// ParsePath returns the key in an Object.Path.
+func ParsePath(path string) (Key, error) {
+	match := pathPattern.FindStringSubmatch(path)
+	if match == nil {
+		return Key{}, fmt.Errorf("path %q does not match %s", path, pathPattern)
+	}
+	var numbers [3]uint64
+	for index := range numbers {
+		var err error
+		if numbers[index], err = strconv.ParseUint(match[index+1], 10, 32); err != nil {
+			return Key{}, fmt.Errorf("path %q: %w", path, err)
+		}
+	}
+	return Key{Class: class.ID(numbers[0]), LogEpoch: link.LogEpoch(numbers[1]), Number: uint32(numbers[2]), Track: Track(match[4])}, nil
+}
+
+// VerifyContent returns the key of o, or an error if Data is not what Path names.
+func (o Object) VerifyContent() (Key, error) {
+	key, err := ParsePath(o.Path)
+	if err == nil && NewObject(key, o.Data).Path != o.Path {
+		err = fmt.Errorf("object %s is damaged: its %d bytes have another hash", o.Path, len(o.Data))
+	}
+	return key, err
+}
