@@ -86,3 +86,8 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"
+      - alert: ClassroomClassNotRecorded
+        expr: max by (class) (classroom_recording_interrupted) == 1
+        labels: {severity: page}
+        annotations:
+          summary: "Class {{ $labels.class }} is not being recorded"

@@ -109,6 +109,7 @@ type createClassCommand struct {
 	Start        time.Time     `help:"Start time, such as 2027-01-06T18:00:00+05:00. Students wait until the teacher starts the class."`
 	AwayTimeout  time.Duration `help:"The teacher's absence after which the class ends. The default is 30m."`
 	StartTimeout time.Duration `help:"The same before the class has started. The default is 3h after --start, or else none."`
+	IsRecorded   bool          `name:"record" help:"Record the class. Its pages then say so."`
 }
 
 func (c *createClassCommand) Run(ctx context.Context, parent *classCommand) error {
@@ -121,7 +122,7 @@ func (c *createClassCommand) Run(ctx context.Context, parent *classCommand) erro
 		}
 	}
 	schedule := api.Schedule{
-		Title: c.Title, ScheduledStart: c.Start,
+		Title: c.Title, ScheduledStart: c.Start, IsRecorded: c.IsRecorded,
 		AwayTimeoutSeconds: uint32(c.AwayTimeout.Seconds()), StartTimeoutSeconds: uint32(c.StartTimeout.Seconds()),
 	}
 	return parent.callGateway(func(apiClient *api.Client) error {

@@ -47,6 +47,7 @@ type devLinks struct {
 func (c *devCommand) Run(ctx context.Context, logger *slog.Logger, level slog.Level) (err error) {
 	options := localcluster.Options{Directory: c.Directory, Nodes: localcluster.GetDefaultNodes(), LogLevel: level.String()}
 	options.Nodes[0].HTTPPort = c.Port
+	options.Nodes = append(options.Nodes, localcluster.GetRecorderNodes()...)
 	options.Binary, err = os.Executable()
 	if err != nil {
 		return err
@@ -71,7 +72,8 @@ func (c *devCommand) Run(ctx context.Context, logger *slog.Logger, level slog.Le
 	if err := cluster.Start(ctx); err != nil {
 		return err
 	}
-	if _, err := cluster.GetAdminClient().CreateClass(ctx, api.CreateClassRequest{Name: demoClassName}); err != nil {
+	request := api.CreateClassRequest{Name: demoClassName, Schedule: api.Schedule{IsRecorded: true}}
+	if _, err := cluster.GetAdminClient().CreateClass(ctx, request); err != nil {
 		return fmt.Errorf("create class %q: %w", demoClassName, err)
 	}
 	teacherToken, err := cluster.IssueToken(demoClassName, auth.RoleTeacher, "teacher", "Teacher")

@@ -61,7 +61,7 @@ func (c *configFlag) lockDirectory() (*os.File, error) {
 type addCommand struct {
 	configFlag
 	Machine      string        `arg:"" help:"The machine as NAME,REGION,IP[,PUBLIC_IP]."`
-	Roles        []config.Role `default:"relay" enum:"gateway,core,relay" help:"Nodes to add, from ${enum}."`
+	Roles        []config.Role `default:"relay" enum:"gateway,core,relay,recorder" help:"Nodes to add, from ${enum}."`
 	FirstPort    uint16        `default:"7000" help:"First of the consecutive ports that the machine uses."`
 	RelayWorkers int           `default:"2" help:"Event loops of the relay. Use one per CPU core."`
 }

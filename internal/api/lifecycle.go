@@ -21,6 +21,8 @@ type Schedule struct {
 	AwayTimeoutSeconds uint32 `json:"away_timeout_seconds,omitempty"`
 	// StartTimeoutSeconds is the time in StateWaiting without a teacher after which the class ends. 0 selects a default.
 	StartTimeoutSeconds uint32 `json:"start_timeout_seconds,omitempty"`
+	// IsRecorded makes the cluster's recorders store the class.
+	IsRecorded bool `json:"is_recorded,omitempty"`
 }
 
 // DefaultAwayTimeout outlasts a power cut at the teacher's home and a change of device.
@@ -74,6 +76,8 @@ type ClassInfo struct {
 	EndedAt time.Time `json:"ended_at,omitzero"`
 	// Teacher is the one who is in the class now. Students are not told the ID.
 	Teacher *Teacher `json:"teacher,omitempty"`
+	// IsRecordingInterrupted is set while no recorder is recording a running class that has IsRecorded.
+	IsRecordingInterrupted bool `json:"is_recording_interrupted,omitempty"`
 }
 
 // Teacher is a person in the teacher's role.

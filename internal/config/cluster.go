@@ -25,25 +25,28 @@ type Role string
 
 // Roles.
 const (
-	RoleGateway Role = "gateway"
-	RoleFloor   Role = "floor"
-	RoleCore    Role = "core"
-	RoleRelay   Role = "relay"
+	RoleGateway  Role = "gateway"
+	RoleFloor    Role = "floor"
+	RoleCore     Role = "core"
+	RoleRelay    Role = "relay"
+	RoleRecorder Role = "recorder"
 )
 
 // Cluster is the content of a cluster file. Nodes may hold different copies of it, as long as the
 // copies differ only in addresses and directories.
 type Cluster struct {
-	// SecretsDirectory holds keys and certificates, and DataDirectory a subdirectory per floor node. In
+	// SecretsDirectory holds keys and certificates, and DataDirectory a subdirectory per floor node and recorder. In
 	// the file they may be relative to the file's own directory; Load resolves them.
 	SecretsDirectory string `yaml:"secrets_directory"`
 	DataDirectory    string `yaml:"data_directory"`
 	// Tokens names a sign-in service whose tokens gateways accept, besides the cluster's own.
 	Tokens auth.Provider `yaml:"tokens,omitzero"`
-	// RetentionDays, if set, is the time after its end at which a class's slides, board and attendance are deleted.
-	RetentionDays int    `yaml:"retention_days,omitempty"`
-	Floor         Floor  `yaml:"floor"`
-	Nodes         []Node `yaml:"nodes"`
+	// RetentionDays, if set, is the time after its end at which a class's slides, board, attendance and recording are deleted.
+	RetentionDays int `yaml:"retention_days,omitempty"`
+	// RecordingBucket, if set, holds the recordings in place of the recorders' data directories. A recorder reads it only at its start.
+	RecordingBucket Bucket `yaml:"recording_bucket,omitzero"`
+	Floor           Floor  `yaml:"floor"`
+	Nodes           []Node `yaml:"nodes"`
 }
 
 // Floor lists the replicas of each Raft group.
@@ -207,7 +210,7 @@ func (c *Cluster) GetNodes(role Role) []*Node {
 	return nodes
 }
 
-// GetDataDirectory returns the directory of a floor node's log.
+// GetDataDirectory returns the directory of a floor node's log, or of a recorder's recordings.
 func (c *Cluster) GetDataDirectory(node *Node) string {
 	return filepath.Join(c.DataDirectory, node.Name)
 }

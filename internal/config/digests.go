@@ -18,7 +18,7 @@ func (c *Cluster) GetDigest() string {
 		fmt.Fprintln(digest, node.ID, node.Role, node.Region, node.Machine, node.Fingerprint, node.GetWorkerCount(), node.EgressMbps,
 			node.PublicURL, node.GetPublicMediaAddress(), node.HasPredecessor)
 	}
-	fmt.Fprintln(digest, c.RetentionDays, c.Floor, c.Tokens)
+	fmt.Fprintln(digest, c.RetentionDays, c.Floor, c.Tokens, c.RecordingBucket)
 	return fmt.Sprintf("%08x", digest.Sum32())
 }
 

@@ -13,6 +13,9 @@ import (
 // maxReplicaCount is the size of a Raft group in a cluster that has enough floor nodes.
 const maxReplicaCount = 5
 
+// recorderCount recorders keep a recording through the loss of one.
+const recorderCount = 2
+
 // machinesPerCore follows from the planned evening: 300 machines carry 40 classes, each on three core nodes of five classes.
 const machinesPerCore = 12.5
 
@@ -25,7 +28,7 @@ type Machine struct {
 }
 
 // LayOutNodes returns the nodes of a cluster on machines: a relay on each machine, a gateway in each region,
-// cores for the classes that those relays carry, and three floor nodes, or five given five machines. Nodes of one
+// cores for the classes that those relays carry, two recorders, and three floor nodes, or five given five machines. Nodes of one
 // role are spread over regions, then machines. Each machine's ports count up from firstPort.
 func LayOutNodes(machines []Machine, firstPort uint16, relayWorkerCount int) []Node {
 	machines = interleaveRegions(machines, func(m Machine) string { return m.Region })
@@ -60,6 +63,7 @@ func LayOutNodes(machines []Machine, firstPort uint16, relayWorkerCount int) []N
 	addNodes(RoleFloor, floorCount)
 	addNodes(RoleCore, getCoreCount(len(machines), len(regions)))
 	addNodes(RoleRelay, len(machines))
+	addNodes(RoleRecorder, recorderCount)
 	return nodes
 }
 

@@ -24,7 +24,7 @@ const (
 // namePattern keeps names usable as file names and metric labels, and distinct from node IDs.
 var namePattern = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9._-]{0,62}$`)
 
-var roles = []Role{RoleGateway, RoleFloor, RoleCore, RoleRelay}
+var roles = []Role{RoleGateway, RoleFloor, RoleCore, RoleRelay, RoleRecorder}
 
 // fieldError names an invalid field by its YAML path.
 type fieldError struct{ path, value, problem string }
@@ -48,6 +48,9 @@ func (c *Cluster) Validate() error {
 	if c.DataDirectory == "" {
 		return newFieldError("data_directory", "", "the field is required")
 	}
+	if err := c.RecordingBucket.validateFields("recording_bucket."); err != nil {
+		return err
+	}
 	if err := validateProvider(c.Tokens); err != nil {
 		return err
 	}
@@ -59,7 +62,7 @@ func (c *Cluster) Validate() error {
 		}
 	}
 	for _, role := range roles {
-		if len(c.GetNodes(role)) == 0 {
+		if len(c.GetNodes(role)) == 0 && role != RoleRecorder {
 			return newFieldError("nodes", "", "expected at least one node with role %s", role)
 		}
 	}

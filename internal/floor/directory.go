@@ -60,6 +60,7 @@ type Schedule struct {
 	StartUnixSeconds    int64  `cbor:"2,keyasint,omitempty"`
 	AwayTimeoutSeconds  uint32 `cbor:"3,keyasint,omitempty"`
 	StartTimeoutSeconds uint32 `cbor:"4,keyasint,omitempty"`
+	IsRecorded          bool   `cbor:"230,keyasint,omitempty"`
 }
 
 // DirectoryOperation discriminates DirectoryCommand.

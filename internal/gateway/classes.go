@@ -14,6 +14,7 @@ import (
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/floor"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
 	"zuhra.academy/classroom/internal/link"
@@ -223,6 +224,10 @@ func (g *Gateway) createClass(ctx context.Context, request api.CreateClassReques
 	}
 	if err := g.validateRegion(request.Region); err != nil {
 		return api.Class{}, err
+	}
+	if request.IsRecorded && len(g.layout.Load().cluster.GetNodes(config.RoleRecorder)) == 0 {
+		return api.Class{}, newError(http.StatusBadRequest, api.CodeInvalidRequest,
+			`field "is_recorded" is true, but the cluster has no recorder; add two with "classroom add --roles recorder"`)
 	}
 	schedule, err := parseSchedule(request.Schedule)
 	if err != nil {

@@ -67,6 +67,7 @@ type Gateway struct {
 	uploads     *uploadLimits
 	infos       infoCache
 	stampReads  stampReads
+	recordings  recordingMonitor
 	queuedLinks chan joinedLink
 	// Tests shorten these.
 	bodyTimeout, replyTimeout time.Duration
@@ -137,6 +138,7 @@ func (g *Gateway) SetCluster(cluster *config.Cluster) {
 // Run keeps the gateway's copy of the directory current, ends abandoned classes and deletes expired ones, until ctx is canceled.
 func (g *Gateway) Run(ctx context.Context) {
 	go g.enforceRetention(ctx)
+	go g.pollRecorders(ctx)
 	go g.endAbandonedClasses(ctx)
 	go g.writeQueuedLinks(ctx)
 	g.classes.run(ctx)

@@ -113,6 +113,7 @@ func (g *Gateway) readClassInfo(ctx context.Context, described api.Class, hasEnd
 	default:
 		info.State = api.StateWaiting
 	}
+	info.IsRecordingInterrupted = g.recordings.isInterrupted(described.ID)
 	if report.Lifecycle.HasTeacher {
 		info.Teacher = &api.Teacher{User: report.Teacher, Name: report.Lifecycle.TeacherName}
 	}

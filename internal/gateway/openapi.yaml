@@ -371,6 +371,7 @@ components:
           title: {type: string, description: "Replaces the name in the pages, in at most 256 bytes"}
           scheduled_start: {type: string, format: date-time, description: A class that has one is not live until its teacher starts it}
           away_timeout_seconds: {type: integer, default: 1800, description: The teacher's absence after which the class ends}
+          is_recorded: {type: boolean, description: "Makes the recorders store the class. It is refused in a cluster without one"}
           start_timeout_seconds: {type: integer, description: "The same in the state waiting. The default is 3 hours, or none without scheduled_start"}
         region: {type: string, description: "The teacher's region, which gets the primary core"}
     Class:
@@ -414,6 +415,7 @@ components:
         id: {type: integer}
         <<: *schedule
         state: {type: string, enum: [scheduled, waiting, live, away, ended, unknown]}
+        is_recording_interrupted: {type: boolean, description: No recorder is recording this recorded class}
         ended_at: {type: string, format: date-time}
         teacher: {$ref: "#/components/schemas/Teacher"}
     Teacher:
@@ -453,12 +455,24 @@ components:
       properties:
         id: {type: integer}
         name: {type: string}
-        role: {type: string, enum: [gateway, floor, core, relay]}
+        role: {type: string, enum: [gateway, floor, core, relay, recorder]}
         region: {type: string}
         machine: {type: string}
         worker_count: {type: integer}
         is_drained: {type: boolean, description: Set from a drain until the node runs again}
         report: {$ref: "#/components/schemas/Report"}
+    Recorder:
+      type: object
+      properties:
+        received_classes: {type: array, items: {type: integer}, description: The classes whose stream is arriving}
+        write_error: {type: string, description: Present while the store refuses writes}
+        unsaved_classes: {type: array, items: {$ref: "#/components/schemas/UnsavedClass"}, description: The oldest 100}
+    UnsavedClass:
+      type: object
+      description: A recording of which a part is not yet confirmed by every recorder, or by the object store
+      properties:
+        class: {type: integer}
+        age_seconds: {type: integer}
     Encoder:
       type: object
       properties:
@@ -482,6 +496,7 @@ components:
         reaches_no_core: {type: boolean, description: A relay without a class can connect to no core}
         full_resource: {type: string, enum: [memory, disk]}
         whep_refusal: {type: string, description: Why a gateway takes no more WHEP viewers}
+        recorder: {$ref: "#/components/schemas/Recorder"}
         encoders: {type: array, items: {$ref: "#/components/schemas/Encoder"}}
         configuration: {type: string, description: A digest of what all copies of the cluster file share}
         token_keys: {type: string, description: "A digest of a gateway's token keys"}

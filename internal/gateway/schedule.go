@@ -23,7 +23,7 @@ func ConvertRecord(record floor.ClassRecord) api.Class {
 	converted := api.NewClass(record.Name, record.Route)
 	converted.Schedule = api.Schedule{
 		Title: record.Schedule.Title, AwayTimeoutSeconds: record.Schedule.AwayTimeoutSeconds,
-		StartTimeoutSeconds: record.Schedule.StartTimeoutSeconds,
+		StartTimeoutSeconds: record.Schedule.StartTimeoutSeconds, IsRecorded: record.Schedule.IsRecorded,
 	}
 	if start := record.Schedule.StartUnixSeconds; start != 0 {
 		// A store of format 3 can hold a time outside the range.
@@ -36,7 +36,7 @@ func ConvertRecord(record floor.ClassRecord) api.Class {
 func parseSchedule(schedule api.Schedule) (floor.Schedule, error) {
 	parsed := floor.Schedule{
 		Title: strings.TrimSpace(schedule.Title), AwayTimeoutSeconds: schedule.AwayTimeoutSeconds,
-		StartTimeoutSeconds: schedule.StartTimeoutSeconds,
+		StartTimeoutSeconds: schedule.StartTimeoutSeconds, IsRecorded: schedule.IsRecorded,
 	}
 	if len(parsed.Title) > maxTitleSize || strings.ContainsFunc(parsed.Title, unicode.IsControl) {
 		return parsed, newError(http.StatusBadRequest, api.CodeInvalidRequest,

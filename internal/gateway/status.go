@@ -63,7 +63,7 @@ func (g *Gateway) queryNodes(ctx context.Context, cluster *config.Cluster, query
 
 // querySettledNodes asks every node, and once more after settleDelay if one lacks a leader or a parent.
 func (g *Gateway) querySettledNodes(ctx context.Context, cluster *config.Cluster) []api.NodeStatus {
-	roles := []config.Role{config.RoleGateway, config.RoleFloor, config.RoleCore, config.RoleRelay}
+	roles := []config.Role{config.RoleGateway, config.RoleFloor, config.RoleCore, config.RoleRelay, config.RoleRecorder}
 	nodes := g.queryNodes(ctx, cluster, status.Query{}, roles...)
 	markLaggingReplicas(nodes)
 	if !slices.ContainsFunc(nodes, func(node api.NodeStatus) bool {
@@ -93,7 +93,7 @@ func (g *Gateway) getStatus(ctx context.Context) (any, error) {
 			reply.Classes = append(reply.Classes, describeClass(running, nodes))
 		}
 		slices.SortFunc(reply.Classes, func(a, b api.ClassStatus) int { return strings.Compare(a.Name, b.Name) })
-		reply.Problems = findProblems(&reply)
+		reply.Problems = append(findProblems(&reply), g.findRecordingProblems(nodes)...)
 		return reply, nil
 	})
 	return reply, err

@@ -59,5 +59,5 @@ func (p *process) getNodeMetrics() []prometheus.Metric {
 			metrics = append(metrics, newMetric("classroom_node_drained", "A node that an operator has drained.", node.Name))
 		}
 	}
-	return metrics
+	return append(metrics, p.getRecordingMetrics()...)
 }

@@ -55,6 +55,7 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 		GetRevokedNodes: p.getRevokedNodes,
 		Web:             web.NewHandler(),
 	})
+	p.listInterruptedRecordings = server.ListInterruptedRecordings
 	port := p.mesh.GetPort(directoryPort)
 	directory.sessionClock = server.SessionClock
 	directory.client = reroute.NewMonitor(floorclient.NewDirectory(p.getFloorConfig(), port, rand.Uint64()), port, server.GetLayout)

@@ -46,6 +46,10 @@ type process struct {
 	startDrain func(context.Context) (isDrained bool, err error)
 	// endVisits is nil on a node that records no attendance. It may be called repeatedly.
 	endVisits func(context.Context) (hasUnreported bool, err error)
+	// flushRecordings is nil except on a recorder.
+	flushRecordings func(context.Context)
+	// listInterruptedRecordings is nil except on a gateway.
+	listInterruptedRecordings func() []string
 	// bindMediaAddress is nil except on a core or a relay. Only a reload calls it.
 	bindMediaAddress func(netip.AddrPort) error
 	// getBoundAddresses is nil except on a core or a relay. Only the goroutine of the reloads calls it.
@@ -122,6 +126,9 @@ func Run(
 		p.waitUntilDrained(ctx)
 		cancel()
 	case <-stop.Done():
+		if p.flushRecordings != nil {
+			p.flushRecordings(ctx)
+		}
 		if !errors.Is(context.Cause(stop), ErrSkipDrain) {
 			p.waitUntilDrained(ctx)
 		}
@@ -136,10 +143,11 @@ func Run(
 
 func (p *process) startRole(ctx context.Context) error {
 	started, err := map[config.Role]func(context.Context) (role, error){
-		config.RoleGateway: p.startGateway,
-		config.RoleFloor:   p.startFloor,
-		config.RoleCore:    p.startCore,
-		config.RoleRelay:   p.startRelay,
+		config.RoleGateway:  p.startGateway,
+		config.RoleFloor:    p.startFloor,
+		config.RoleCore:     p.startCore,
+		config.RoleRelay:    p.startRelay,
+		config.RoleRecorder: p.startRecorder,
 	}[p.self.Role](ctx)
 	if err != nil {
 		return err
@@ -207,5 +215,5 @@ func (p *process) startHTTPServer(
 
 func (p *process) getFloorConfig() floorclient.Config {
 	groups := &p.getCluster().Floor
-	return floorclient.Config{Shards: groups.Shards, Directory: groups.Directory, Sign: p.secrets.Tickets.SignMessage}
+	return floorclient.Config{Shards: groups.Shards, Directory: groups.Directory, Sign: p.secrets.Tickets.SignMessage, HasNoAudience: p.isRecorder}
 }

@@ -135,7 +135,8 @@ func (c *capture) HandleFrame(now timeline.Instant, frame *wire.Frame) {
 // HandleHeartbeat implements stream.UpstreamOwner.
 func (c *capture) HandleHeartbeat(now timeline.Instant, _ *stream.Source, heartbeat *wire.Heartbeat) {
 	c.speakers.addWatermark(&heartbeat.Watermark)
-	c.speakers.addMutes(c.upstream.Merger.GetMutes())
+	mutes, _ := c.upstream.Merger.GetMutes()
+	c.speakers.addMutes(mutes)
 	if heartbeat.TeacherAge <= maxHeartbeatGap {
 		c.extendCoverage(now, heartbeat.Time)
 	}

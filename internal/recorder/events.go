@@ -22,15 +22,15 @@ type eventLog struct {
 func (l *eventLog) applyEvent(event *class.Event) recording.Entry {
 	board, operation := &l.state.Board, &event.Board
 	entry := recording.Entry{Index: event.Index, Stamp: event.Stamp, Event: new(event.Clone())}
-	getPeriod := func(stamp timeline.ClassTime) uint32 { return recording.GetSegmentNumber(stamp) / checkpointSegmentCount }
+	getPeriod := func(stamp timeline.ClassTime) uint32 {
+		return recording.GetSegmentNumber(stamp) / checkpointSegmentCount
+	}
 	needsCheckpoint, hadStarted := getPeriod(event.Stamp) != getPeriod(l.state.Stamp), l.state.Lifecycle.HasStarted
 	isBoard, revealsStrokes := event.Kind == class.EventBoard, operation.Kind == class.BoardShowPage
 	if isBoard && operation.Kind == class.BoardUndo {
-		// A checkpoint has no undo history, because that can hold strokes which were erased before anyone saw the page.
-		kind, strokeID, _ := class.GetUndoTarget(board, operation.Page)
-		if revealsStrokes = kind != class.BoardDraw; !revealsStrokes {
-			entry.Event.Board = class.BoardOperation{Kind: class.BoardErase, Page: operation.Page, StrokeID: strokeID}
-		}
+		// A checkpoint's history has only the draws of its strokes. The real one can hold strokes that nobody saw.
+		kind, _, _ := class.GetUndoTarget(board, operation.Page)
+		revealsStrokes = kind != class.BoardDraw
 	}
 	l.state.Apply(event)
 	if isBoard && !l.isVisible(operation) {

@@ -161,6 +161,8 @@ type Report struct {
 	WHEPRefusal string    `json:"whep_refusal,omitempty"`
 	Encoders    []Encoder `json:"encoders,omitempty"`
 
+	Recorder *Recorder `json:"recorder,omitempty"`
+
 	Branches    []Branch     `json:"branches,omitempty"`
 	Replicas    []Replica    `json:"replicas,omitempty"`
 	Connections []Connection `json:"connections,omitempty"`

@@ -81,6 +81,11 @@ func GetDefaultNodes() []NodeSpec {
 	return nodes
 }
 
+// GetRecorderNodes returns a recorder for each region of GetDefaultNodes.
+func GetRecorderNodes() []NodeSpec {
+	return []NodeSpec{{Role: config.RoleRecorder, Region: "north"}, {Role: config.RoleRecorder, Region: "south"}}
+}
+
 // Cluster is a configured cluster and its processes. Its methods are safe for concurrent use, except
 // that calls that start and stop the same node must not overlap.
 type Cluster struct {

@@ -22,6 +22,8 @@ const (
 
 // Config lists the replicas of each group.
 type Config struct {
+	// HasNoAudience, if set, names the nodes that serve no student. No attendance report or quiz waits for theirs.
+	HasNoAudience func(link.NodeID) bool
 	// Shards is indexed by link.ClassRoute.Shard.
 	Shards [][]link.NodeID
 	// Directory is needed only by NewDirectory.
@@ -59,6 +61,9 @@ type Stats struct {
 
 // Client is the connection of one relay worker or core to all shards.
 type Client struct {
+	// hasNoAudience is Config.HasNoAudience.
+	hasNoAudience func(link.NodeID) bool
+
 	sink    Sink
 	sign    func(message []byte) []uint64
 	shards  []*shardClient
@@ -83,7 +88,7 @@ type cachedAnswer struct {
 // New returns a Client that sends on mesh.
 func New(config Config, mesh link.Mesh, sink Sink) *Client {
 	client := &Client{sink: sink, sign: config.Sign, watches: make(map[class.ID]*watch), answers: make(map[floor.Key]*cachedAnswer)}
-	client.visits.isWHEP, client.visits.isRelay = config.IsWHEP, config.IsRelay
+	client.visits.isWHEP, client.visits.isRelay, client.hasNoAudience = config.IsWHEP, config.IsRelay, config.HasNoAudience
 	for index, replicas := range config.Shards {
 		client.shards = append(client.shards, &shardClient{
 			client:  client,

@@ -12,6 +12,9 @@ import (
 
 // RequestReport makes the node report on the class of route within maxDelay, also without visits. clock is the class's.
 func (c *Client) RequestReport(now timeline.Instant, route link.ClassRoute, clock *timeline.Clock, maxDelay time.Duration) {
+	if int(route.Shard) >= len(c.shards) {
+		return
+	}
 	recorder := c.visits.getOrCreateRecorder(route, clock)
 	if recorder.sequence < floor.ConfirmingReportCount || recorder.unanswered == nil {
 		maxDelay = min(maxDelay, visitReportDelay)
@@ -37,6 +40,9 @@ func (c *Client) FlushVisits(now timeline.Instant) (hasUnreported bool) {
 
 // RecordPeriod adds a floor.NodePeriod to the next report on the class of route. The caller also calls RequestReport.
 func (c *Client) RecordPeriod(route link.ClassRoute, clock *timeline.Clock, node link.NodeID, start, end timeline.Instant) {
+	if int(route.Shard) >= len(c.shards) || c.hasNoAudience != nil && c.hasNoAudience(node) {
+		return
+	}
 	c.visits.getOrCreateRecorder(route, clock).addPeriod(node, start, end)
 }
 

@@ -20,17 +20,17 @@ const (
 // Packages are named by their directory, without "internal/". Each name includes its subdirectories.
 var (
 	// Roles talk only through messages.
-	roles = []string{"core", "relay", "floor/replica", "gateway"}
+	roles = []string{"core", "relay", "floor/replica", "gateway", "recorder"}
 	// logicPackages run in the simulator, so they have no goroutine, socket, file or global randomness.
 	logicPackages = []string{
 		"api/status", "class", "codec", "core", "fanout", "floor", "-floor/replica", "link", "participant", "placement", "relay",
-		"selection", "stamping", "stream", "timeline", "view", "wire",
+		"recorder", "-recorder/archive", "recording", "selection", "stamping", "stream", "timeline", "view", "wire",
 	}
 	ioPackages = []string{
 		"net", "os", "sync", "syscall", "context", "crypto/rand", "golang.org/x/sys", "golang.org/x/net", "golang.org/x/sync",
 	}
 	// driverPackages do I/O on behalf of logic.
-	driverPackages     = []string{"transport", "node", "floor/replica", "gateway", "config", "auth", "dev/cluster", "client"}
+	driverPackages     = []string{"transport", "node", "floor/replica", "gateway", "config", "auth", "dev/cluster", "client", "recorder/archive"}
 	productionPackages = []string{"cmd/classroom", "cmd/classroom-wasm", "client"}
 )
 

@@ -57,7 +57,9 @@ func OpenDirectory(root string) (DirectoryStore, error) {
 		syncDirectory(filepath.Dir(root)))
 }
 
-func (s DirectoryStore) resolvePath(relative string) string { return filepath.Join(string(s), relative) }
+func (s DirectoryStore) resolvePath(relative string) string {
+	return filepath.Join(string(s), relative)
+}
 
 func syncDirectory(directory string) error {
 	file, err := os.Open(directory)

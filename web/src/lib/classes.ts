@@ -25,6 +25,9 @@ export interface ClassInfo {
   endedAt: Date | undefined;
   /** The teacher who is in the class now. */
   teacher: Person | undefined;
+  isRecorded: boolean;
+  /** Set while no recorder is recording a running class that has `isRecorded`. */
+  isRecordingInterrupted: boolean;
 }
 
 /** Each timeout exceeds the gateway's own for that request. */
@@ -92,6 +95,8 @@ export async function fetchClassInfo(options: ClassOptions): Promise<ClassInfo> 
     state: reply.state,
     endedAt: reply.ended_at && new Date(reply.ended_at),
     teacher: reply.teacher,
+    isRecorded: reply.is_recorded ?? false,
+    isRecordingInterrupted: reply.is_recording_interrupted ?? false,
   };
 }
 

@@ -9,6 +9,7 @@ interface Reply {
   class: {
     name: string;
     id: number;
+    is_recorded?: boolean;
     log_epoch?: number;
     shard: number;
     cores: number[];
@@ -31,6 +32,7 @@ export interface Admission {
   /** The ticket is bound to this certificate, so every connection presents it. */
   certificate: RTCCertificate;
   className: string;
+  isRecorded: boolean;
   /** For HTTP requests about the class. */
   token: string;
   credentials: Credentials;
@@ -177,6 +179,7 @@ export async function requestAdmission(
     gatewayUrl,
     certificate,
     className: reply.class.name,
+    isRecorded: reply.class.is_recorded ?? false,
     token: reply.session_token ?? token,
     credentials: { ticket: reply.ticket, password: reply.ice_password },
     endpoints: new Map([...relays, ...reply.cores].map((endpoint) => [endpoint.node, endpoint])),

@@ -97,6 +97,8 @@ export class Session {
   readonly role: Role;
   readonly className: string;
   readonly classId: number;
+  /** A page must show this to everyone, and repeat it before a student's microphone opens. */
+  readonly isRecorded: boolean;
   /** Changes when a restore rolls the class back, after which its event indexes are used again. */
   readonly logEpoch: number;
   /** The gateway that admitted the session. */
@@ -128,6 +130,7 @@ export class Session {
     ({ session: this.id, user: this.user, name: this.name, role: this.role } = config);
     this.className = admission.className;
     this.classId = config.classId;
+    this.isRecorded = admission.isRecorded;
     this.logEpoch = config.logEpoch;
     this.gatewayUrl = admission.gatewayUrl;
     const gateways = { gatewayUrl: admission.gatewayUrl, fallbackGatewayUrls: listGatewayUrls(options) };

@@ -69,6 +69,7 @@ export class Lobby {
       createElement("p", { class: "greeting" }, link.name && getString("lobby.greeting", { name: link.name })),
       createElement("p", { id: "class-state" }, this.#describeClass()),
       createElement("p", {}, getString(this.#isPreparing() ? "lobby.prepareHint" : `lobby.${link.role}Hint`)),
+      ...(info?.isRecorded ? [createElement("p", { id: "recorded" }, getString("recording.lobbyHint"))] : []),
       this.#check?.form ?? createDataSaverOption(),
       this.#joinButton,
       // Text that appears under the button does not move it.

@@ -22,6 +22,7 @@ import { fetchFallbackGatewayUrls, type Link, parseLink, pollClassEnd, pollClass
 import { Lobby, showMessage } from "./lobby";
 import { Moderation } from "./moderation";
 import { getVideoPreference, manageReception } from "./reception";
+import { pollRecordingState } from "./recording-notice";
 import { type RoleControls, Room } from "./room";
 import { getString, language } from "./strings";
 import { StudentControls } from "./student";
@@ -91,9 +92,10 @@ async function enterClass(lobby: Lobby, devices: CaptureDevices, rolledBackSessi
     },
     fallbackToken: lobby.link.token,
   };
-  const room = new Room({ link, info: lobby.info, leave: confirmAndLeave });
+  const room = new Room({ link, info: lobby.info, isRecorded: session.isRecorded, leave: confirmAndLeave });
   const storage = new ClassStorage(session);
   const controls = startRole(link, session, room, devices, storage);
+  if (session.isRecorded && link.role !== "student") void pollRecordingState(link, room);
   addEventListener("pagehide", () => leaveClass("left"));
   room.handleClassEnd = () => leaveClass("classEnded");
   if (link.role !== "student") {

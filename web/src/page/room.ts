@@ -14,6 +14,7 @@ import { Tile } from "./tile";
 export interface RoomOptions {
   link: Link;
   info: ClassInfo | undefined;
+  isRecorded: boolean;
   leave(): void;
 }
 
@@ -61,7 +62,7 @@ export class Room {
   #silentSlots: number[] = [];
   #page = 0;
 
-  constructor({ link, info, leave }: RoomOptions) {
+  constructor({ link, info, isRecorded, leave }: RoomOptions) {
     this.#link = link;
     this.info = info;
     this.state = new ClassStateView(link.role, info, this.notices);
@@ -76,6 +77,7 @@ export class Room {
     this.actions.append(createIconButton("leave", getString("leave"), leave));
     const { pill, quality } = this.state;
     const header = createElement("header", { class: "bar" }, title, pill, quality, this.facts, this.actions);
+    if (isRecorded) pill.after(createElement("span", { id: "recorded", class: "pill" }, getString("recording.label")));
     // It can scroll, so the keyboard must reach it.
     this.#main = createElement("main", { tabindex: "0" }, this.content, this.side, this.#announcer);
     const footer = createElement("footer", {}, this.notices.element, this.controls);

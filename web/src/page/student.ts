@@ -65,6 +65,7 @@ export class StudentControls implements RoleControls {
     const title = createElement("h2", { id: "invitation-title" }, getString("invitation.title"));
     const hintText = getString(getSupport().canSpeak ? "invitation.hint" : "notice.cannotSpeak");
     const hint = createElement("p", { id: "invitation-hint" }, hintText);
+    if (session.isRecorded && getSupport().canSpeak) hint.append(" ", getString("recording.invitationHint"));
     const declineButton = createButton("secondary", getString("invitation.decline"), () => this.#leaveSlot());
     this.#invitation = createElement(
       "div",

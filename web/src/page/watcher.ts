@@ -36,7 +36,12 @@ export async function startWatching(lobby: Lobby): Promise<void> {
   let retryTimer: ReturnType<typeof setTimeout> | undefined;
   let failoverTimer: ReturnType<typeof setTimeout> | undefined;
   let failoverDelayMs = MIN_FAILOVER_DELAY_MS;
-  const room = new Room({ link, info: lobby.info, leave: () => stop("left") });
+  const room = new Room({
+    link,
+    info: lobby.info,
+    isRecorded: lobby.info?.isRecorded ?? false,
+    leave: () => stop("left"),
+  });
   room.notices.showMessage("watchOnly", getString("notice.watchOnly"));
   const handlePromptEvent = showPrompts(room);
   const players: HTMLAudioElement[] = [];

@@ -1,0 +1,28 @@
+package status
+
+import (
+	"slices"
+
+	"zuhra.academy/classroom/internal/class"
+)
+
+// Recorder is a recorder's part of a Report.
+type Recorder struct {
+	// ReceivedClasses lists the classes whose stream is arriving.
+	ReceivedClasses []class.ID `json:"received_classes,omitempty"`
+	// WriteError is set while the recorder's store refuses writes.
+	WriteError string `json:"write_error,omitempty"`
+	// UnsavedClasses lists the recordings that have waited longest to be saved, oldest first.
+	UnsavedClasses []UnsavedClass `json:"unsaved_classes,omitempty"`
+}
+
+// UnsavedClass is a recording of which a part is not yet confirmed by every recorder, or by the object store.
+type UnsavedClass struct {
+	Class      class.ID `json:"class"`
+	AgeSeconds int      `json:"age_seconds"`
+}
+
+// IsRecording reports whether the recorder receives and stores the class.
+func (r *Recorder) IsRecording(id class.ID) bool {
+	return r.WriteError == "" && slices.Contains(r.ReceivedClasses, id)
+}

@@ -1,0 +1,102 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/api/status"
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/config"
+)
+
+const (
+	recorderPollInterval = time.Second
+	// recordingTimeout covers a recorder's first subscription to a class, and a failover.
+	recordingTimeout = 3 * time.Second
+	// maxUnsavedSeconds exceeds the time for which the recorders of a running class keep adding to one group of objects.
+	maxUnsavedSeconds = 60
+)
+
+// recordingMonitor tracks the recorded classes that no recorder is recording. It is safe for concurrent use.
+type recordingMonitor struct {
+	mutex           sync.Mutex
+	unrecordedSince map[class.ID]time.Time
+}
+
+func (m *recordingMonitor) updateClasses(recorded []api.Class, recorders []api.NodeStatus) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	previous := m.unrecordedSince
+	m.unrecordedSince = map[class.ID]time.Time{}
+	for _, running := range recorded {
+		if slices.ContainsFunc(recorders, func(node api.NodeStatus) bool { return getRecorder(node).IsRecording(running.ID) }) {
+			continue
+		}
+		since, isListed := previous[running.ID]
+		if !isListed {
+			since = time.Now()
+		}
+		m.unrecordedSince[running.ID] = since
+	}
+}
+
+func (m *recordingMonitor) isInterrupted(id class.ID) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	since, isListed := m.unrecordedSince[id]
+	return isListed && time.Since(since) > recordingTimeout
+}
+
+// getRecorder returns an empty report for a silent node, and for another role.
+func getRecorder(node api.NodeStatus) *status.Recorder {
+	if node.Report == nil || node.Report.Recorder == nil {
+		return &status.Recorder{}
+	}
+	return node.Report.Recorder
+}
+
+// pollRecorders sends no query while no recorded class runs.
+func (g *Gateway) pollRecorders(ctx context.Context) {
+	for ticks := time.Tick(recorderPollInterval); ; {
+		select {
+		case <-ticks:
+			classes := slices.Collect(maps.Values(g.classes.getSnapshot().classes))
+			if recorded := slices.DeleteFunc(classes, func(c api.Class) bool { return !c.IsRecorded }); len(recorded) > 0 {
+				g.recordings.updateClasses(recorded, g.queryNodes(ctx, g.layout.Load().cluster, status.Query{}, config.RoleRecorder))
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// ListInterruptedRecordings returns the names of the recorded classes that no recorder is recording.
+func (g *Gateway) ListInterruptedRecordings() (names []string) {
+	for name, running := range g.classes.getSnapshot().classes {
+		if g.recordings.isInterrupted(running.ID) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+func (g *Gateway) findRecordingProblems(nodes []api.NodeStatus) (problems []string) {
+	for _, name := range g.ListInterruptedRecordings() {
+		problems = append(problems, fmt.Sprintf("class %q is not being recorded", name))
+	}
+	for _, node := range nodes {
+		if recorder := getRecorder(node); recorder.WriteError != "" {
+			problems = append(problems, fmt.Sprintf("%s cannot write recordings: %s", node.Name, recorder.WriteError))
+		} else if unsaved := recorder.UnsavedClasses; len(unsaved) > 0 && unsaved[0].AgeSeconds > maxUnsavedSeconds {
+			problems = append(problems, fmt.Sprintf("%s may have the only copy of a part of the recording of class ID %d, since %d s",
+				node.Name, unsaved[0].Class, unsaved[0].AgeSeconds))
+		}
+	}
+	return problems
+}

@@ -1,0 +1,167 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"zuhra.academy/classroom/internal/api/status"
+	"zuhra.academy/classroom/internal/config"
+	floorclient "zuhra.academy/classroom/internal/floor/client"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/recorder"
+	"zuhra.academy/classroom/internal/recorder/archive"
+	"zuhra.academy/classroom/internal/relay"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/transport"
+	"zuhra.academy/classroom/internal/transport/udp"
+)
+
+const (
+	archiveInterval = time.Second
+	// maxReportedUnsavedCount bounds status.Recorder.UnsavedClasses.
+	maxReportedUnsavedCount = 100
+	// fallbackRelayCount relays of each region serve a recorder that reaches no core.
+	fallbackRelayCount = 2
+)
+
+// recorderProcess holds the parts of a recorder. Only the goroutine of endpoint uses machine.
+type recorderProcess struct {
+	machine  *recorder.Recorder
+	endpoint *transport.Endpoint
+	archive  *archive.Archive
+}
+
+// startRecorder runs the recorder behind a relay worker of its own, so that it gets the stream with a relay's redundancy and failover.
+func (p *process) startRecorder(ctx context.Context) (role, error) {
+	recordings, err := p.openArchive()
+	if err != nil {
+		return role{}, fmt.Errorf("open the store of recordings: %w", err)
+	}
+	server, err := transport.Listen(transport.ServerConfig{
+		Node: p.self.ID, Address: netip.AddrPortFrom(p.self.GetControlListenAddress().Addr(), 0), WorkerCount: recorder.CapturePort + 1,
+		Certificate: p.secrets.Certificate, VerifyNode: p.verifyNode, IsMember: p.isMember, Resolve: p.resolveNode,
+		OpenTicket: func(string) (transport.Admission, error) {
+			return transport.Admission{}, errors.New("a recorder accepts no connection")
+		},
+		NewPoller: func() (udp.Poller, error) { return udp.NewPoller(udp.Options{WakeInterval: relayWakeInterval}) },
+	})
+	if err != nil {
+		return role{}, err
+	}
+	relayEndpoint := server.GetEndpoint(recorder.RelayPort)
+	worker := relay.NewWorker(relay.Config{
+		Self: link.Address{Node: p.self.ID}, WorkerCount: 1, GetParents: p.getRecorderParents, RunJob: newJobRunner(ctx, relayEndpoint),
+		// Without shards the worker reports no attendance, so floor control never waits for it.
+		Floor: floorclient.Config{Sign: p.secrets.Tickets.SignMessage},
+	}, relayEndpoint, p.mesh.GetPort(recorder.RelayPort))
+	relayEndpoint.Attach(worker)
+	r := &recorderProcess{endpoint: server.GetEndpoint(recorder.CapturePort), archive: recordings}
+	r.machine = recorder.New(recorder.Config{Self: p.self.ID, Floor: p.getFloorConfig(), Archive: recordings, Incarnation: rand.Uint64()},
+		r.endpoint, p.mesh.GetPort(recorder.CapturePort), p.mesh.GetPort(recorder.DirectoryPort))
+	r.endpoint.Attach(r.machine)
+	p.flushRecordings = r.flushRecordings
+	p.mesh.Start(func(from link.Address, port uint8, message []byte) bool {
+		if port == recorder.ArchivePort {
+			return recordings.HandleMessage(from, message)
+		}
+		return (port == recorder.CapturePort || port == recorder.DirectoryPort) &&
+			r.endpoint.Post(func(now timeline.Instant) { r.machine.GetMessageHandler(port).HandleMessage(now, from, message) })
+	})
+	p.startTask(ctx, server.Run)
+	p.startTask(ctx, recordings.Run)
+	return role{
+		isReady: func() bool { return true },
+		inspect: r.fillReport,
+		getStats: func(context.Context) (map[string]any, error) {
+			return map[string]any{"recorder": recordings.GetStatus().Stats}, nil
+		},
+		getStatus: func(context.Context) (any, error) { return flattenStats(recordings.GetStatus().Stats), nil },
+	}, nil
+}
+
+func (p *process) openArchive() (_ *archive.Archive, err error) {
+	bucket := p.getCluster().RecordingBucket
+	options := archive.Config{
+		IsShared: bucket != config.Bucket{}, Mesh: p.mesh.GetPort(recorder.ArchivePort), Interval: archiveInterval, Logger: p.logger,
+		GetPeers: func() (peers []link.Address) {
+			for _, id := range p.getCluster().GetNodeIDs(config.RoleRecorder) {
+				if id != p.self.ID {
+					peers = append(peers, link.Address{Node: id, Port: recorder.ArchivePort})
+				}
+			}
+			return peers
+		},
+	}
+	if options.IsShared {
+		options.Store, err = archive.OpenBucket(bucket.Endpoint, bucket.Region, bucket.Name)
+	} else {
+		options.Store, err = archive.OpenDirectory(p.getCluster().GetDataDirectory(p.self))
+	}
+	return archive.New(options), err
+}
+
+func (p *process) isRecorder(id link.NodeID) bool {
+	node := p.settings.Load().nodes[id]
+	return node != nil && node.Role == config.RoleRecorder
+}
+
+func (p *process) getRecorderParents(route link.ClassRoute) []link.NodeID {
+	parents, relayCounts := route.Cores.GetNodes(), map[string]int{}
+	for _, node := range p.getTopology().Relays {
+		if relayCounts[node.Region]++; relayCounts[node.Region] <= fallbackRelayCount {
+			parents = append(parents, node.ID)
+		}
+	}
+	return parents
+}
+
+// flushRecordings writes the open segments, or gives up after DrainTimeout.
+func (r *recorderProcess) flushRecordings(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, DrainTimeout)
+	defer cancel()
+	// This fails only if ctx ends, which ends the loop too.
+	_ = r.endpoint.Call(ctx, func(timeline.Instant) { r.machine.FlushSegments() })
+	for r.archive.GetStatus().QueuedBytes > 0 && ctx.Err() == nil {
+		time.Sleep(drainPollInterval)
+	}
+}
+
+func (r *recorderProcess) fillReport(ctx context.Context, _ status.Query, report *status.Report) error {
+	stored, described := r.archive.GetStatus(), &status.Recorder{}
+	if err := r.endpoint.Call(ctx, func(now timeline.Instant) { described.ReceivedClasses = r.machine.ListReceivedClasses(now) }); err != nil {
+		return err
+	}
+	if stored.WriteError != nil {
+		described.WriteError = stored.WriteError.Error()
+	}
+	for _, id := range slices.Sorted(maps.Keys(stored.UnsavedSince)) {
+		described.UnsavedClasses = append(described.UnsavedClasses,
+			status.UnsavedClass{Class: id, AgeSeconds: int(time.Since(stored.UnsavedSince[id]).Seconds())})
+	}
+	slices.SortStableFunc(described.UnsavedClasses, func(a, b status.UnsavedClass) int { return b.AgeSeconds - a.AgeSeconds })
+	described.UnsavedClasses = described.UnsavedClasses[:min(len(described.UnsavedClasses), maxReportedUnsavedCount)]
+	report.Recorder = described
+	return nil
+}
+
+// getRecordingMetrics names the classes that are not being recorded. Gateways export it, because the recorders may be down.
+func (p *process) getRecordingMetrics() (metrics []prometheus.Metric) {
+	if p.listInterruptedRecordings == nil {
+		return nil
+	}
+	description := prometheus.NewDesc("classroom_recording_interrupted", "A class that no recorder is recording.", []string{"class"}, nil)
+	// The series without a class lets a rule find the metric in a healthy cluster.
+	metrics = append(metrics, prometheus.MustNewConstMetric(description, prometheus.GaugeValue, 0, ""))
+	for _, name := range p.listInterruptedRecordings() {
+		metrics = append(metrics, prometheus.MustNewConstMetric(description, prometheus.GaugeValue, 1, name))
+	}
+	return metrics
+}
