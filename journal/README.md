@@ -267,3 +267,5 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [Redials sustained an overload after a pause of floor control](mesh-redial-overload.md)
 - [Allocation in the client and the load generator](generator-allocation.md)
 - [Slides were small or had other colors, without a warning](slide-conversion.md)
+- [The format of a recording](recording-format.md)
+- [Two recorders that merge by union](recording-replication.md)
