@@ -42,7 +42,9 @@ func startRecordedClass(t *testing.T) *recordedClass {
 	t.Cleanup(func() { requireSuccess(t, cluster.Stop()) })
 	requireSuccess(t, cluster.Start(t.Context()))
 	requireValue(runCommand(t, filepath.Dir(cluster.ConfigPath), "class create --record "+className))
-	c := &recordedClass{cluster: cluster, recorders: cluster.Config.GetNodes(config.RoleRecorder), published: map[recording.Track][][]byte{}}
+	c := &recordedClass{
+		cluster: cluster, recorders: cluster.Config.GetNodes(config.RoleRecorder), published: map[recording.Track][][]byte{},
+	}
 	c.teacher = joinClass(t, cluster, "north", auth.RoleTeacher, "teacher")
 	requireSuccess(t, c.teacher.WaitForPhase(t.Context(), client.PhaseOnStage))
 	c.waitUntilReceived(t)
@@ -70,7 +72,9 @@ func (c *recordedClass) publishFrames(ctx context.Context) {
 			continue
 		}
 		for _, frame := range video.GenerateFrames() {
-			input := client.VideoInput{Capture: frame.Capture, Layer: int(frame.Layer), Keyframe: frame.IsKeyframe(), Payload: frame.Payload}
+			input := client.VideoInput{
+				Capture: frame.Capture, Layer: int(frame.Layer), Keyframe: frame.IsKeyframe(), Payload: frame.Payload,
+			}
 			if isSent, _ := c.teacher.PublishVideo(input); isSent {
 				track := recording.GetTrack(wire.StreamID{Track: wire.GetVideoTrack(input.Layer)})
 				c.published[track] = append(c.published[track], slices.Clone(frame.Payload))
@@ -95,7 +99,9 @@ func (c *recordedClass) waitForRecorders(t *testing.T, description string, condi
 
 func (c *recordedClass) waitUntilReceived(t *testing.T) {
 	t.Helper()
-	c.waitForRecorders(t, "both receive the class", func(node api.NodeStatus) bool { return len(node.Report.Recorder.ReceivedClasses) == 1 })
+	c.waitForRecorders(t, "both receive the class", func(node api.NodeStatus) bool {
+		return len(node.Report.Recorder.ReceivedClasses) == 1
+	})
 }
 
 func (c *recordedClass) readObjects(t *testing.T, index int) []recording.Object {
@@ -118,7 +124,8 @@ func (c *recordedClass) endAndVerify(t *testing.T, tracks ...recording.Track) *r
 			return entry.Event != nil && entry.Event.Kind == class.EventEnd
 		})
 		report := node.Report.Recorder
-		return hasEnd && len(report.ReceivedClasses)+len(report.UnsavedClasses) == 0 && reflect.DeepEqual(c.readObjects(t, 0), c.readObjects(t, 1))
+		return hasEnd && len(report.ReceivedClasses)+len(report.UnsavedClasses) == 0 &&
+			reflect.DeepEqual(c.readObjects(t, 0), c.readObjects(t, 1))
 	})
 	part := requireValue(recording.MergeObjects(c.readObjects(t, 0)))[0]
 	for _, track := range tracks {
@@ -186,7 +193,8 @@ func TestRecordingHoldsWhatStudentsSawAndHeard(t *testing.T) {
 		t.Errorf("the recording has slides %v, expected only the shown one", slices.Collect(maps.Keys(part.Slides)))
 	}
 	grant := viewer.events[slices.IndexFunc(viewer.events, func(event client.Event) bool { return event.Kind == class.EventGrant })]
-	voice, mutedAt := part.Frames[recording.GetTrack(wire.StreamID{Slot: grant.Slot, Grant: grant.Index})], viewer.state.Mutes[grant.Slot].Version
+	voice := part.Frames[recording.GetTrack(wire.StreamID{Slot: grant.Slot, Grant: grant.Index})]
+	mutedAt := viewer.state.Mutes[grant.Slot].Version
 	if len(voice) < 25 || slices.ContainsFunc(voice, func(frame wire.Frame) bool { return !frame.IsAudio() || frame.Capture >= mutedAt }) {
 		t.Errorf("the speaker's track has %d frames, expected at least 25, and only audio from before the mute", len(voice))
 	}
@@ -259,12 +267,16 @@ func TestUnrecordedTimeIsReportedAndMarkedAndSparesTheClass(t *testing.T) {
 		t.Errorf("problems = %q", problems)
 	}
 	waitUntil(t, "audio is stored", func() bool {
-		return slices.ContainsFunc(c.readObjects(t, 0), func(object recording.Object) bool { return strings.Contains(object.Path, "audio") })
+		return slices.ContainsFunc(c.readObjects(t, 0), func(object recording.Object) bool {
+			return strings.Contains(object.Path, "audio")
+		})
 	})
 	for _, node := range c.recorders {
 		requireSuccess(t, c.cluster.KillNode(node.ID))
 	}
-	waitUntil(t, "the teacher can be told", func() bool { return requireValue(admin.GetClassInfo(t.Context(), className)).IsRecordingInterrupted })
+	waitUntil(t, "the teacher can be told", func() bool {
+		return requireValue(admin.GetClassInfo(t.Context(), className)).IsRecordingInterrupted
+	})
 	if problems := c.getStatus(t).Problems; !slices.Contains(problems, fmt.Sprintf("class %q is not being recorded", className)) {
 		t.Errorf("problems = %q, expected the class", problems)
 	}
@@ -274,7 +286,9 @@ func TestUnrecordedTimeIsReportedAndMarkedAndSparesTheClass(t *testing.T) {
 	for _, node := range c.recorders {
 		requireSuccess(t, c.cluster.StartNode(node.ID))
 	}
-	waitUntil(t, "the recording resumes", func() bool { return !requireValue(admin.GetClassInfo(t.Context(), className)).IsRecordingInterrupted })
+	waitUntil(t, "the recording resumes", func() bool {
+		return !requireValue(admin.GetClassInfo(t.Context(), className)).IsRecordingInterrupted
+	})
 	viewer.waitForAudio(t, teacherAuthor)
 
 	part := c.endAndVerify(t)

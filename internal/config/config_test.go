@@ -49,7 +49,7 @@ func TestParseAppliesAddressDefaults(t *testing.T) {
 
 func TestParseErrorsNameLineFieldAndValue(t *testing.T) {
 	for _, test := range []struct{ original, replacement, expected string }{
-		{"role: relay", "role: hub", `line 12: nodes[3].role is "hub": expected one of [gateway floor core relay]`},
+		{"role: relay", "role: hub", `line 12: nodes[3].role is "hub": expected one of [gateway floor core relay recorder]`},
 		{"id: 4", "id: 3", `line 10: nodes[3].id is "3": duplicates nodes[2].id`},
 		{"id: 4", "id: four", `line 10: nodes[3].id: at "four"`},
 		{"id: 4", "id: 70000", `line 10: nodes[3].id: at "70000"`},

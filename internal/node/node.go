@@ -215,5 +215,7 @@ func (p *process) startHTTPServer(
 
 func (p *process) getFloorConfig() floorclient.Config {
 	groups := &p.getCluster().Floor
-	return floorclient.Config{Shards: groups.Shards, Directory: groups.Directory, Sign: p.secrets.Tickets.SignMessage, HasNoAudience: p.isRecorder}
+	return floorclient.Config{
+		Shards: groups.Shards, Directory: groups.Directory, Sign: p.secrets.Tickets.SignMessage, HasNoAudience: p.isRecorder,
+	}
 }

@@ -116,7 +116,8 @@ func (p *process) isRecorder(id link.NodeID) bool {
 func (p *process) getRecorderParents(route link.ClassRoute) []link.NodeID {
 	parents, relayCounts := route.Cores.GetNodes(), map[string]int{}
 	for _, node := range p.getTopology().Relays {
-		if relayCounts[node.Region]++; relayCounts[node.Region] <= fallbackRelayCount {
+		relayCounts[node.Region]++
+		if relayCounts[node.Region] <= fallbackRelayCount {
 			parents = append(parents, node.ID)
 		}
 	}
@@ -136,7 +137,9 @@ func (r *recorderProcess) flushRecordings(ctx context.Context) {
 
 func (r *recorderProcess) fillReport(ctx context.Context, _ status.Query, report *status.Report) error {
 	stored, described := r.archive.GetStatus(), &status.Recorder{}
-	if err := r.endpoint.Call(ctx, func(now timeline.Instant) { described.ReceivedClasses = r.machine.ListReceivedClasses(now) }); err != nil {
+	if err := r.endpoint.Call(ctx, func(now timeline.Instant) {
+		described.ReceivedClasses = r.machine.ListReceivedClasses(now)
+	}); err != nil {
 		return err
 	}
 	if stored.WriteError != nil {

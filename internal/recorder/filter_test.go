@@ -46,7 +46,9 @@ func TestReplayShowsTheCurrentPageAndNothingUnshown(t *testing.T) {
 		var replayed class.State
 		wasShown := map[string]bool{describePage(&replayed.Board, 0): true}
 		for index := 1; index <= 200; index++ {
-			event := class.Event{Index: class.EventIndex(index), Stamp: getTime(1000 * index), Kind: class.EventBoard, Board: drawOperation(random)}
+			event := class.Event{
+				Index: class.EventIndex(index), Stamp: getTime(1000 * index), Kind: class.EventBoard, Board: drawOperation(random),
+			}
 			if index == 20 {
 				event.Kind, event.Board = class.EventStart, class.BoardOperation{}
 			}
@@ -60,7 +62,8 @@ func TestReplayShowsTheCurrentPageAndNothingUnshown(t *testing.T) {
 			}
 			if page := log.state.Board.CurrentPage; index >= 20 {
 				actual, expected := describePage(&replayed.Board, replayed.Board.CurrentPage), describePage(&log.state.Board, page)
-				if wasShown[expected] = true; actual != expected || replayed.Board.CurrentPage != page {
+				wasShown[expected] = true
+				if actual != expected || replayed.Board.CurrentPage != page {
 					t.Fatalf("seed %d, event %d (%+v): the replay shows %s, expected %s", seed, index, event.Board, actual, expected)
 				}
 			}

@@ -153,7 +153,8 @@ func (r *Recorder) pollRunningClasses(now timeline.Instant) {
 	r.listRunningAt = timeline.Never
 	r.directory.ListClasses(now, func(records []floor.ClassRecord, err error) {
 		// Without a quorum, the known classes go on.
-		if r.listRunningAt = now.Add(runningPollInterval); err == nil {
+		r.listRunningAt = now.Add(runningPollInterval)
+		if err == nil {
 			r.updateCaptures(now, records)
 		}
 	})

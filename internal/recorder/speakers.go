@@ -25,12 +25,15 @@ type speakerFilter struct {
 }
 
 func (f *speakerFilter) setStage(stage *class.Stage) {
-	if f.stage = *stage; f.turns == nil {
+	f.stage = *stage
+	if f.turns == nil {
 		f.turns = map[class.EventIndex]*turn{}
 	}
 	for _, holder := range stage {
 		if holder.Grant != 0 && f.turns[holder.Grant] == nil {
-			f.turns[holder.Grant] = &turn{invitation: holder.Invitation, start: holder.Since, end: holder.Since.Add(class.WatermarkLifetime)}
+			f.turns[holder.Grant] = &turn{
+				invitation: holder.Invitation, start: holder.Since, end: holder.Since.Add(class.WatermarkLifetime),
+			}
 		}
 	}
 }

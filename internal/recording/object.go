@@ -98,7 +98,8 @@ func ParsePath(path string) (Key, error) {
 	var numbers [3]uint64
 	for index := range numbers {
 		var err error
-		if numbers[index], err = strconv.ParseUint(match[index+1], 10, 32); err != nil {
+		numbers[index], err = strconv.ParseUint(match[index+1], 10, 32)
+		if err != nil {
 			return Key{}, fmt.Errorf("path %q: %w", path, err)
 		}
 	}

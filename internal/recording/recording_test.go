@@ -132,7 +132,8 @@ func requireStableDecoding[T any](t *testing.T, data []byte, decode func([]byte)
 
 func FuzzDecodeSegment(f *testing.F) {
 	f.Add(EncodeFrames(newAudioFrames(3, 4)))
-	f.Add(EncodeEntries([]Entry{{Index: 1, Stamp: 2, Event: &class.Event{Index: 1, Stamp: 2, Kind: class.EventEnd}, Checkpoint: []byte{1}}}))
+	event := &class.Event{Index: 1, Stamp: 2, Kind: class.EventEnd}
+	f.Add(EncodeEntries([]Entry{{Index: 1, Stamp: 2, Event: event, Checkpoint: []byte{1}}}))
 	f.Add(EncodeIntervals([]Interval{{1, 2}}))
 	f.Add([]byte(NewObject(Key{Track: TrackAudio}, nil).Path))
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -144,7 +144,8 @@ func DecodeEntries(data []byte) ([]Entry, error) {
 		entry := Entry{IsSnapshot: reader.ReadUint(1) == 1, Index: class.EventIndex(readUint32(reader)), Stamp: readTimeAfter(reader, 0)}
 		if encoded := reader.ReadBytes(len(data)); len(encoded) > 0 {
 			event, err := class.DecodeEvent(encoded)
-			if entry.Event = &event; err != nil {
+			entry.Event = &event
+			if err != nil {
 				reader.Fail()
 			}
 		}

@@ -85,7 +85,8 @@ type Archive struct {
 func New(config Config) *Archive {
 	return &Archive{
 		config: config, writes: make(chan *queuedObject, maxQueueLength), messages: make(chan receivedMessage, messageQueueLength),
-		index: map[class.ID]classIndex{}, isDeleted: map[class.ID]bool{}, queued: map[string]*queuedObject{}, changedGroups: map[groupID]bool{},
+		index: map[class.ID]classIndex{}, isDeleted: map[class.ID]bool{},
+		queued: map[string]*queuedObject{}, changedGroups: map[groupID]bool{},
 	}
 }
 
@@ -177,7 +178,8 @@ func (a *Archive) tryWrite(ctx context.Context, object *queuedObject) bool {
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.status.WriteError = err; err != nil {
+	a.status.WriteError = err
+	if err != nil {
 		a.status.FailedWrites++
 		return false
 	}

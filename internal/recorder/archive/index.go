@@ -182,7 +182,8 @@ func (a *Archive) publishUnsavedClasses() {
 	}
 	for id, groups := range a.index {
 		for _, g := range groups {
-			if len(peers) > 0 && !slices.ContainsFunc(peers, func(peer link.Address) bool { return !slices.Contains(g.confirmedBy, peer) }) {
+			if len(peers) > 0 &&
+				!slices.ContainsFunc(peers, func(peer link.Address) bool { return !slices.Contains(g.confirmedBy, peer) }) {
 				g.unsavedSince = time.Time{}
 				continue
 			}

@@ -94,7 +94,8 @@ func (a *Archive) answerMessage(ctx context.Context, from link.Address, received
 
 // setConfirmation notes whether peer has the same objects in g.
 func (g *group) setConfirmation(peer link.Address, isEqual bool) {
-	if g.confirmedBy = slices.DeleteFunc(g.confirmedBy, func(other link.Address) bool { return other == peer }); isEqual {
+	g.confirmedBy = slices.DeleteFunc(g.confirmedBy, func(other link.Address) bool { return other == peer })
+	if isEqual {
 		g.confirmedBy = append(g.confirmedBy, peer)
 	}
 }
@@ -144,9 +145,14 @@ func getGroupID(objectPath string) (groupID, error) {
 	return groupID{key.Class, path.Dir(objectPath)}, err
 }
 
+func (a *Archive) hasRoomForCopies() bool {
+	status := a.GetStatus()
+	return status.QueuedBytes <= maxQueueSize/8 && status.WriteError == nil
+}
+
 func (a *Archive) requestObjects(ctx context.Context, peer link.Address, offered []string) error {
 	// The peer keeps its objects, so they leave the queue to those of running classes.
-	if status := a.GetStatus(); status.QueuedBytes > maxQueueSize/8 || status.WriteError != nil {
+	if !a.hasRoomForCopies() {
 		return nil
 	}
 	var missing []string

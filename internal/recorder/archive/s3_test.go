@@ -21,7 +21,8 @@ func startSeaweedFS(t *testing.T) string {
 	var ports localcluster.PortAllocator
 	t.Cleanup(ports.Release)
 	address := ports.AllocateAddress()
-	command := exec.CommandContext(t.Context(), "weed", "server", "-dir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false",
+	command := exec.CommandContext(t.Context(), "weed", "server", "-dir=.",
+		"-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false",
 		"-master.peers=none", "-master.volumeSizeLimitMB=8", "-volume.max=32", "-s3", "-s3.port.iceberg=0",
 		fmt.Sprint("-s3.port=", address.Port()))
 	for _, name := range []string{
@@ -38,7 +39,9 @@ func startSeaweedFS(t *testing.T) string {
 func TestBucketKeepsAndDeletesRecordings(t *testing.T) {
 	store, err := OpenBucket(startSeaweedFS(t), "us-east-1", "recordings")
 	requireSuccess(t, err)
-	waitUntil(t, "the bucket exists", func() bool { return store.client.MakeBucket(t.Context(), store.bucket, minio.MakeBucketOptions{}) == nil })
+	waitUntil(t, "the bucket exists", func() bool {
+		return store.client.MakeBucket(t.Context(), store.bucket, minio.MakeBucketOptions{}) == nil
+	})
 	pair, objects := []*Archive{newArchive(store, nil), newArchive(store, nil)}, newObjects(classID, 10)
 	// This class's directory starts with the other's.
 	const otherID = 10 * classID
