@@ -23,7 +23,7 @@ test("the operator's page shows the cluster, and markup stays text", browserTest
   await page.getByText("token has role teacher, expected admin").waitFor();
 
   await page.goto(cluster.operator_url);
-  await page.locator("#totals").getByText("13 of 13").waitFor();
+  await page.locator("#totals").getByText("15 of 15").waitFor();
   await page.locator("#tree").getByText("teacher").first().waitFor();
   assert.ok(!page.url().includes("token"));
   await page.getByLabel("User ID").fill(MARKUP);
