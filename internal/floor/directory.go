@@ -38,6 +38,8 @@ type ClassRecord struct {
 	MayBeDeleted bool `cbor:"111,keyasint,omitempty"`
 	// ReplacedCores holds the last core that each position of Route.Cores has lost since disk format 7, or 0.
 	ReplacedCores link.Cores `cbor:"8,keyasint,omitzero"`
+	// Recording applies if Schedule.IsRecorded is set.
+	Recording RecordingSettings `cbor:"230,keyasint,omitzero"`
 }
 
 func (r *ClassRecord) changeCores(cores link.Cores, conditions Conditions) {
@@ -92,6 +94,8 @@ const (
 	// DirectoryMatchLink adds LinkID to the class Route.ID, if that has Name. It then reads the newest EndedPageLength classes with
 	// Name and LinkID, oldest first.
 	DirectoryMatchLink
+	// DirectorySetRecording gives Recording to the class Route.ID, if that has the previous revision.
+	DirectorySetRecording
 )
 
 // EndedQuery selects ended classes. A zero field selects all.
@@ -130,6 +134,8 @@ type DirectoryCommand struct {
 	Inventory   Inventory     `cbor:"160,keyasint,omitzero"`
 	// LinkID is a digest of a teacher's or moderator's token.
 	LinkID uint64 `cbor:"170,keyasint,omitempty"`
+	// Recording holds the new settings of DirectorySetRecording.
+	Recording RecordingSettings `cbor:"230,keyasint,omitzero"`
 	// Fence belongs to DirectoryCreate.
 	Fence *WriteFence `cbor:"110,keyasint,omitzero"`
 }
@@ -216,6 +222,10 @@ func (d *Directory) Apply(entryIndex uint64, origin link.Address, proposal []byt
 	case DirectoryMatchLink:
 		if conditions.HasRules(RulesOfFormat6) {
 			result.Records = d.matchLink(entryIndex, &command, conditions)
+		}
+	case DirectorySetRecording:
+		if conditions.HasRules(RulesOfFormat8) {
+			result.Records = d.setRecording(entryIndex, &command)
 		}
 	case DirectoryList:
 		result.Records, result.Digest = d.listRunningClasses(command.Digest)
