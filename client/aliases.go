@@ -496,6 +496,8 @@ type QuizSummary = api.QuizSummary
 //	    AttendedSeconds int
 //	    // Answers holds the chosen option of each of Attendance.Quizzes, or 0.
 //	    Answers []int
+//	    // UnverifiedQuizzes holds the IDs of the quizzes that the student answered in time at a node that then failed. They are not scored.
+//	    UnverifiedQuizzes []class.EventIndex
 //	    // Score is the number of correct answers.
 //	    Score         int
 //	    QuestionCount int

@@ -90,6 +90,7 @@ const (
 
 	RefusalQuizInProgress   = class.RefusalQuizInProgress
 	RefusalQuizClosed       = class.RefusalQuizClosed
+	RefusalAnswerUnverified = class.RefusalAnswerUnverified
 	RefusalAlreadyAnswered  = class.RefusalAlreadyAnswered
 	RefusalTooManyQuestions = class.RefusalTooManyQuestions
 	RefusalLimitReached     = class.RefusalLimitReached

@@ -22,10 +22,10 @@ type Attendance struct {
 	Students []StudentAttendance `json:"students"`
 }
 
-// AttendanceGap is a period in which a node could not report who came and went.
+// AttendanceGap is a period in which a node could not report who came and went. Its times are zero if the class has no known date.
 type AttendanceGap struct {
-	Start time.Time `json:"start"`
-	End   time.Time `json:"end"`
+	Start time.Time `json:"start,omitzero"`
+	End   time.Time `json:"end,omitzero"`
 }
 
 // QuizSummary is a quiz and its results. Options are numbered from 1.
@@ -48,6 +48,8 @@ type StudentAttendance struct {
 	AttendedSeconds int       `json:"attended_seconds"`
 	// Answers holds the chosen option of each of Attendance.Quizzes, or 0.
 	Answers []int `json:"answers"`
+	// UnverifiedQuizzes holds the IDs of the quizzes that the student answered in time at a node that then failed. They are not scored.
+	UnverifiedQuizzes []class.EventIndex `json:"unverified_quizzes,omitempty"`
 	// Score is the number of correct answers.
 	Score         int `json:"score"`
 	QuestionCount int `json:"question_count"`

@@ -4,6 +4,7 @@ import (
 	"encoding/csv"
 	"io"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -43,11 +44,14 @@ func (a *Attendance) getAttendedHeader() string {
 	if len(a.Gaps) == 0 {
 		return "Seconds attended"
 	}
+	if a.Gaps[0].End.IsZero() {
+		return "Seconds attended (UNVERIFIED: visits may be missing)"
+	}
 	periods := make([]string, len(a.Gaps))
 	for index, gap := range a.Gaps {
 		periods[index] = "from " + formatTime(gap.Start) + " to " + formatTime(gap.End)
 	}
-	return "Seconds attended (INCOMPLETE: visits may be missing " + strings.Join(periods, " and ") + " UTC)"
+	return "Seconds attended (UNVERIFIED: visits may be missing " + strings.Join(periods, " and ") + " UTC)"
 }
 
 // WriteCSV writes a header and one row for each student, as RFC 4180 with separator and a byte order mark.
@@ -81,8 +85,12 @@ func (a *Attendance) WriteCSV(output io.Writer, separator rune) error {
 			strconv.Itoa(student.Score),
 			strconv.Itoa(len(a.Quizzes)),
 		}
-		for _, answer := range student.Answers {
-			row = append(row, formatOption(answer))
+		for index, answer := range student.Answers {
+			cell := formatOption(answer)
+			if index < len(a.Quizzes) && slices.Contains(student.UnverifiedQuizzes, a.Quizzes[index].ID) {
+				cell = "UNVERIFIED"
+			}
+			row = append(row, cell)
 		}
 		rows = append(rows, row)
 	}

@@ -279,6 +279,9 @@ const (
 	RefusalLimitReached
 	// RefusalStorageFull refuses a draw or a slide while floor control is out of memory or disk space.
 	RefusalStorageFull
+	// RefusalAnswerUnverified refuses an answer that reached a node in time, but floor control only after the reveal and without
+	// proof that it was the student's only choice.
+	RefusalAnswerUnverified
 	// refusalEnd is above every refusal.
 	refusalEnd
 )

@@ -41,6 +41,14 @@ type AttendancePage struct {
 	Outages []Outage `cbor:"6,keyasint,omitempty"`
 	// DatedPeriods is in every page.
 	DatedPeriods []DatedPeriod `cbor:"7,keyasint,omitempty"`
+	// UnverifiedAnswers belong to Students. A StudentRecord is stored as an array of fixed length, so it cannot hold them.
+	UnverifiedAnswers []UnverifiedAnswer `cbor:"200,keyasint,omitempty"`
+}
+
+// UnverifiedAnswer names an answer that got class.RefusalAnswerUnverified.
+type UnverifiedAnswer struct {
+	User   class.UserID     `cbor:"1,keyasint"`
+	QuizID class.EventIndex `cbor:"2,keyasint"`
 }
 
 // enrollStudent gives student a row in the attendance report.
@@ -94,6 +102,9 @@ func (c *classState) readAttendancePage(pageIndex int) []byte {
 		}
 		c.summarizeVisits(&student.Visits, taught, &record)
 		page.Students = append(page.Students, record)
+		for _, id := range student.UnverifiedQuizzes {
+			page.UnverifiedAnswers = append(page.UnverifiedAnswers, UnverifiedAnswer{User: student.User, QuizID: id})
+		}
 	}
 	return EncodeBody(&page)
 }

@@ -87,6 +87,8 @@ type member struct {
 	HandTimeToLive uint8 `cbor:"60,keyasint,omitempty"`
 	// LateQuiz is the newest quiz for which an answer was refused after the reveal.
 	LateQuiz class.EventIndex `cbor:"51,keyasint,omitempty"`
+	// UnverifiedQuizzes holds the IDs of the quizzes whose answers got class.RefusalAnswerUnverified.
+	UnverifiedQuizzes []class.EventIndex `cbor:"200,keyasint,omitempty"`
 	// Signer is nil unless a reveal has found the student at a silent node.
 	Signer *answerSigner `cbor:"52,keyasint,omitempty"`
 	// RefusedSession and RefusedSequence are the highest counter among the unordered requests that were refused for a ban.

@@ -118,15 +118,15 @@ func (h *outageHistory) confirmByStatus(status *CoreStatus, startUnixSeconds uin
 	h.Unconfirmed = remaining
 }
 
-// listCoreSilences returns the periods that may hide the class's lesson. A dead core cannot be told from a cut-off one, so they
-// count only until a student has time attended. Otherwise the death of one core would mark every class on its timetable.
+// listCoreSilences returns the periods that may hide a part of the class's lesson. A dead core cannot be told from one that
+// serves the class behind a partition, so every silence counts. Before disk format 8, a report with any time attended omitted them.
 func (c *classState) listCoreSilences() []Outage {
 	h := &c.lifecycle.Cores
 	silences, end := slices.Clone(h.Losses), c.getOutageHistory().AvailableUnixSeconds
 	for _, watched := range h.Watched {
 		silences = appendSilence(silences, watched.ThroughUnixSeconds, end)
 	}
-	if len(silences) == 0 || c.hasTimeAttended() {
+	if len(silences) == 0 || !c.shard.conditions.HasRules(RulesOfFormat8) && c.hasTimeAttended() {
 		return nil
 	}
 	return silences

@@ -154,7 +154,7 @@ func (c *classState) recordChoice(student *member, quizIndex int, command *Comma
 	case c.head.Ended:
 		return class.RefusalClassEnded
 	case !c.admitChoice(student, quizIndex, command):
-		return class.RefusalQuizClosed
+		return c.refuseChoice(student, quizIndex, command)
 	}
 	c.enrollStudent(student)
 	student.Choices = append(student.Choices, make([]class.Choice, max(quizIndex+1-len(student.Choices), 0))...)
@@ -162,6 +162,22 @@ func (c *classState) recordChoice(student *member, quizIndex int, command *Comma
 	c.quizzes[quizIndex].Counts[request.Choice-1]++
 	c.scheduleRecount(request.QuizID)
 	return 0
+}
+
+// refuseChoice returns the refusal of an answer that admitChoice has rejected. An answer with a timely receipt was not late, but
+// the student may hold a receipt for each option. So it is not scored, and the attendance report lists it as unverified.
+func (c *classState) refuseChoice(student *member, quizIndex int, command *Command) class.Refusal {
+	id := command.Request.QuizID
+	if slices.Contains(student.UnverifiedQuizzes, id) {
+		return class.RefusalAnswerUnverified
+	}
+	hasTimelyReceipt := command.Request.Receipt.Time != 0 && c.classifyAnswer(quizIndex, command) >= answerTimely
+	if !hasTimelyReceipt || !c.shard.conditions.HasRules(RulesOfFormat8) {
+		return class.RefusalQuizClosed
+	}
+	c.enrollStudent(student)
+	student.UnverifiedQuizzes = append(student.UnverifiedQuizzes, id)
+	return class.RefusalAnswerUnverified
 }
 
 func (m *member) getChoice(quizIndex int) class.Choice {

@@ -159,10 +159,11 @@ func (c *classState) recordObservedStep(step *ClockStep) {
 	}
 }
 
-// listSteps returns a core's steps, and its jump if another node or the log's clock shows that to be a step.
+// listSteps returns a core's steps and its jump. A pause of the core cannot be told from a step of its clock, which would shorten the
+// quiz, so every jump extends it. Before disk format 8, a jump counted only if another node or the log's clock showed it to be a step.
 func (c *classState) listSteps(command *Command) []ClockStep {
 	timing, logClock := &command.Timing, c.quizzes[len(c.quizzes)-1].Timing.LogClock
-	if timing.Jump == nil ||
+	if timing.Jump == nil || !c.shard.conditions.HasRules(RulesOfFormat8) &&
 		!logClock.recordJump(command, c.final.Prompts.Quiz.ClosesAt) && !c.isJumpObserved(timing.Jump) && !c.isJumpMissingFromLog(timing) {
 		return timing.Steps
 	}
@@ -216,7 +217,8 @@ func (c *classState) applySteps(steps []ClockStep) timeline.ClassTime {
 		}
 		skipped := step.To.Sub(max(step.From, phaseStart.Add(-stepPropagationTime), timing.SteppedTo))
 		timing.SteppedTo = step.To
-		if quiz.Phase == class.QuizOpen && step.From < closesAt {
+		// A core that was cut off can take a step after closesAt that other nodes, and their students, took before it.
+		if quiz.Phase == class.QuizOpen && (step.From < closesAt || c.shard.conditions.HasRules(RulesOfFormat8)) {
 			closesAt = min(closesAt.Add(skipped), class.MaxStamp)
 		} else if step.From < timing.getArrivalDeadline(closesAt) {
 			timing.SkippedAfterClose += skipped

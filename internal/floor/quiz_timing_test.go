@@ -1,12 +1,10 @@
 package floor
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -93,17 +91,26 @@ func TestStepAfterTheCloseMakesNoAnswerInTransitLate(t *testing.T) {
 	s.requireQuizOutcome("late", 84, CommandTiming{ArrivedAt: toClassTime(84), IsRetained: true}, class.OutcomeRefused)
 }
 
-func TestTimelyAnswerCountsAfterItsSignerHasDied(t *testing.T) {
+func TestTimelyAnswerIsUnverifiedAfterItsSignerHasDied(t *testing.T) {
 	s, request := newShardWithTimedQuiz(t), newQuizAnswer(timedQuiz, 2, toClassTime(15))
 	s.applyQuizTimeout(class.RequestCloseQuiz, 20)
 	s.applyQuizTimeout(class.RequestRevealQuiz, 23)
-	request.Receipt.Time = toClassTime(15)
 	timing := CommandTiming{ArrivedAt: toClassTime(25), RepeatedAt: toClassTime(25).Add(ReceiptTimeout), IsRetained: true}
-	var err error
-	if s.applyTimedRequest(newStudent("a"), request, timing)[0].Answer.Outcome != class.OutcomeAccepted {
-		err = errors.New("an answer with a timely receipt is refused")
+	for _, test := range []struct {
+		user           string
+		receiptSeconds int
+		expected       class.Refusal
+	}{{"a", 15, class.RefusalAnswerUnverified}, {"a", 25, class.RefusalAnswerUnverified}, {"b", 25, class.RefusalQuizClosed}} {
+		request.Receipt.Time = toClassTime(test.receiptSeconds)
+		if refusal := s.applyTimedRequest(newStudent(test.user), request, timing)[0].Answer.Refusal; refusal != test.expected {
+			t.Errorf("%+v: the refusal is %d", test, refusal)
+		}
 	}
-	knownbug.ExpectFailure(t, "K20", err)
+	page, err := DecodeAttendancePage(s.readFile(FirstAttendanceFile), creationUnixSeconds)
+	if err != nil || len(page.Students) != 1 || len(page.Students[0].Choices) != 0 || page.Quizzes[0].Counts[1] != 0 ||
+		len(page.UnverifiedAnswers) != 1 || page.UnverifiedAnswers[0] != (UnverifiedAnswer{User: "a", QuizID: timedQuiz}) {
+		t.Errorf("the report is %+v with error %v, expected one unscored and unverified answer of user a", page, err)
+	}
 }
 
 func TestAbandonedCopyEndsWithoutRefusingTheAnswer(t *testing.T) {

@@ -36,11 +36,14 @@ type csvReply struct {
 }
 
 func (r csvReply) writeReply(w http.ResponseWriter) {
-	date := time.Unix(int64(r.report.Class.StartUnixSeconds), 0).UTC().Format(time.DateOnly)
+	name := r.report.Class.Name
+	if start := r.report.Class.StartUnixSeconds; start != 0 {
+		name += " " + time.Unix(int64(start), 0).UTC().Format(time.DateOnly)
+	}
 	w.Header().Set("Content-Type", "text/csv; charset=utf-8")
 	w.Header().Set(
 		"Content-Disposition",
-		mime.FormatMediaType("attachment", map[string]string{"filename": r.report.Class.Name + " " + date + ".csv"}),
+		mime.FormatMediaType("attachment", map[string]string{"filename": name + ".csv"}),
 	)
 	// Writing fails only if the client has gone.
 	_ = r.report.WriteCSV(w, r.separator)
@@ -90,18 +93,24 @@ func (g *Gateway) readAttendance(ctx context.Context, request *http.Request) (*a
 		time.Sleep(endStampInterval)
 		page, err = g.readAttendancePage(ctx, record, 0)
 	}
-	quizzes, gaps, students := page.Quizzes, page.Gaps, page.Students
+	merged := page
 	for index := uint32(1); err == nil && index < page.PageCount; index++ {
 		page, err = g.readAttendancePage(ctx, record, index)
-		students = append(students, page.Students...)
+		merged.Students = append(merged.Students, page.Students...)
+		merged.UnverifiedAnswers = append(merged.UnverifiedAnswers, page.UnverifiedAnswers...)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return newAttendance(record, quizzes, gaps, students), nil
+	return newAttendance(record, &merged), nil
 }
 
-func newAttendance(record floor.ClassRecord, quizzes []floor.QuizRecord, gaps []floor.Gap, students []floor.StudentRecord) *api.Attendance {
+func newAttendance(record floor.ClassRecord, merged *floor.AttendancePage) *api.Attendance {
+	quizzes, gaps, students := merged.Quizzes, merged.Gaps, merged.Students
+	unverifiedQuizzes := make(map[class.UserID][]class.EventIndex)
+	for _, answer := range merged.UnverifiedAnswers {
+		unverifiedQuizzes[answer.User] = append(unverifiedQuizzes[answer.User], answer.QuizID)
+	}
 	report := &api.Attendance{
 		Class: api.NewClass(record.Name, record.Route), HasEnded: record.Ended, IsIncomplete: len(gaps) > 0,
 		Quizzes: make([]api.QuizSummary, len(quizzes)), Students: make([]api.StudentAttendance, len(students)),
@@ -116,7 +125,8 @@ func newAttendance(record floor.ClassRecord, quizzes []floor.QuizRecord, gaps []
 		}
 	}
 	getWallTime := func(classTime timeline.ClassTime) time.Time {
-		if classTime == 0 {
+		// A class that a rollback has dropped from the directory has no time of creation, from which class times count.
+		if classTime == 0 || record.Route.StartUnixSeconds == 0 {
 			return time.Time{}
 		}
 		return time.Unix(int64(record.Route.StartUnixSeconds), 0).Add(classTime.Sub(timeline.ClassOrigin)).Round(time.Second).UTC()
@@ -126,13 +136,14 @@ func newAttendance(record floor.ClassRecord, quizzes []floor.QuizRecord, gaps []
 	}
 	for index, student := range students {
 		row := api.StudentAttendance{
-			User:            student.User,
-			Name:            student.Name,
-			FirstJoined:     getWallTime(student.JoinedAt),
-			LastSeen:        getWallTime(student.LeftAt),
-			AttendedSeconds: int(student.Attended.Round(time.Second).Seconds()),
-			Answers:         make([]int, len(quizzes)),
-			QuestionCount:   int(student.QuestionCount),
+			User:              student.User,
+			Name:              student.Name,
+			FirstJoined:       getWallTime(student.JoinedAt),
+			LastSeen:          getWallTime(student.LeftAt),
+			AttendedSeconds:   int(student.Attended.Round(time.Second).Seconds()),
+			Answers:           make([]int, len(quizzes)),
+			QuestionCount:     int(student.QuestionCount),
+			UnverifiedQuizzes: unverifiedQuizzes[student.User],
 		}
 		// A later page can have the answers to a quiz that was revealed after the first page was read.
 		for quizIndex, choice := range student.Choices[:min(len(student.Choices), len(quizzes))] {

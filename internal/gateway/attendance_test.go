@@ -80,7 +80,7 @@ func TestReportWithAGapSaysSo(t *testing.T) {
 		t.Errorf("is_incomplete = %t with the gaps %v", report.IsIncomplete, report.Gaps)
 	}
 	var file strings.Builder
-	const expected = "Seconds attended (INCOMPLETE: visits may be missing from 2027-01-06 11:02:00 to 2027-01-06 11:03:00 UTC)"
+	const expected = "Seconds attended (UNVERIFIED: visits may be missing from 2027-01-06 11:02:00 to 2027-01-06 11:03:00 UTC)"
 	if err := report.WriteCSV(&file, ','); err != nil || !strings.Contains(file.String(), expected) {
 		t.Errorf("the file is %q, expected the header %q: %v", file.String(), expected, err)
 	}

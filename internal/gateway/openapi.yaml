@@ -288,6 +288,7 @@ components:
         last_seen: {type: string, format: date-time}
         attended_seconds: {type: integer}
         answers: {type: array, items: {type: integer}, description: "The option chosen in each quiz, or 0"}
+        unverified_quizzes: {type: array, items: {type: integer}, description: "IDs of the quizzes whose timely answer could not be verified, and is not scored"}
         score: {type: integer, description: The number of correct answers}
         question_count: {type: integer}
     JoinRequest:

@@ -86,6 +86,7 @@ var (
 
 		class.RefusalQuizInProgress:   "quizInProgress",
 		class.RefusalQuizClosed:       "quizClosed",
+		class.RefusalAnswerUnverified: "answerUnverified",
 		class.RefusalAlreadyAnswered:  "alreadyAnswered",
 		class.RefusalTooManyQuestions: "tooManyQuestions",
 		class.RefusalLimitReached:     "limitReached",

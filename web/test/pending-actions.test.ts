@@ -147,7 +147,7 @@ test("pending actions", browserTestOptions, async (t) => {
     await teacher.waitUntilText("#quiz h2", "Result");
     asker.front.setMediaPaused(false);
     await asker.waitUntilText("#quiz .quiz-state", /The correct answer is A/);
-    assert.match(await asker.readText("#quiz .quiz-state"), /^Your answer did not arrive in time/);
+    assert.match(await asker.readText("#quiz .quiz-state"), /^The quiz closed before your answer arrived/);
   });
 
   await t.test("another student on that device is not told of a late answer", async () => {
@@ -161,7 +161,7 @@ test("pending actions", browserTestOptions, async (t) => {
     await sleep(1000);
     const state = await asker.readText("#quiz .quiz-state");
     await joinAs("asker");
-    await asker.waitUntilText("#quiz .quiz-state", /^Your answer did not arrive in time/);
+    await asker.waitUntilText("#quiz .quiz-state", /^Your answer has not been counted/);
     assert.equal(state, "");
   });
 

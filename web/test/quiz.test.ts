@@ -92,7 +92,7 @@ test("quizzes, questions and attendance", browserTestOptions, async (t) => {
     await student.waitUntilText("#quiz .quiz-state", /Your answer B is saved/);
     await teacher.waitUntilText("#quiz .figure", "0\n1\n0\n0");
     await addClassmates(fixture, student);
-    await teacher.waitUntilText("#quiz-summary", "Answers: 4 · correct: 75%");
+    await teacher.waitUntilText("#quiz-summary", "Answers received so far: 4 · correct: 75%");
     await checkScreen(teacher, "teacher-quiz-open");
   });
 

@@ -180,6 +180,7 @@ func (a *audit) collectEvidence(
 	calls []*quizCall,
 ) (map[studentChoice]choiceEvidence, map[class.UserID]class.Choice) {
 	evidence, recorded := map[studentChoice]choiceEvidence{}, map[class.UserID]class.Choice{}
+	nextOpenedAt := a.findNextOpening(quiz.ID)
 	for _, call := range calls {
 		if call.Kind != class.RequestAnswerQuiz {
 			continue
@@ -197,7 +198,8 @@ func (a *audit) collectEvidence(
 		}
 		if call.isAccepted() || key.choice != call.Choice {
 			known.acknowledged = min(known.acknowledged, call.Answered)
-			known.isInResults = known.isInResults || !call.mayFollowReveal(quiz) || call.getAnswerTime() < a.End.Add(-2*writeDeadline)
+			isRecounted := call.Answered < nextOpenedAt && call.getAnswerTime() < a.End.Add(-2*writeDeadline)
+			known.isInResults = known.isInResults || !call.mayFollowReveal(quiz) || isRecounted
 			if recorded[call.User] == 0 {
 				recorded[call.User] = key.choice
 			}
@@ -205,6 +207,17 @@ func (a *audit) collectEvidence(
 		evidence[key] = known
 	}
 	return evidence, recorded
+}
+
+// findNextOpening returns a lower bound of the true time at which the quiz after id opened and ended its recounts, or Never.
+func (a *audit) findNextOpening(id class.EventIndex) timeline.Instant {
+	openedAt := timeline.Never
+	for index := range a.QuizCalls {
+		if call := &a.QuizCalls[index]; call.Kind == class.RequestOpenQuiz && call.Quiz > id {
+			openedAt = min(openedAt, call.Sent)
+		}
+	}
+	return openedAt
 }
 
 // findEarliestClose returns a lower bound of the true time of quiz's close, or 0 if calls lack its opening.
@@ -276,7 +289,7 @@ func (a *audit) auditQuizAnswer(quiz *class.QuizState, call *quizCall, recorded 
 		v = failIf(recorded != call.Choice || isLate && !isRepetition)
 	case class.RefusalAlreadyAnswered:
 		v = failIf(call.Status == nil || call.Status.Choice != recorded || recorded == call.Choice)
-	case class.RefusalQuizClosed:
+	case class.RefusalQuizClosed, class.RefusalAnswerUnverified:
 		if call.isTimelyInTrueTime() {
 			break
 		}
@@ -284,7 +297,8 @@ func (a *audit) auditQuizAnswer(quiz *class.QuizState, call *quizCall, recorded 
 		if v = verdictPassed; !quiz.IsLate(call.Position) {
 			// No playout is further behind than liveDeadline, so a later tap is that of a suspended or disconnected client.
 			isStale := quiz.IsLate(call.SentClassTime.Add(-liveDeadline))
-			v = excuseIf(call.mayFollowReveal(quiz) && (call.IsExcused || isStale))
+			// A client that has played nothing has no known class time, so its refusal cannot be checked.
+			v = excuseIf(call.SentClassTime == 0 && call.earliestCloseAt != 0 || call.mayFollowReveal(quiz) && (call.IsExcused || isStale))
 		}
 	}
 	a.measures[metricQuizAnswerErrors].addVerdict(v, sample)

@@ -7,7 +7,6 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
 	"zuhra.academy/classroom/internal/timeline"
@@ -170,11 +169,9 @@ func TestLostPartOfALessonStaysAGap(t *testing.T) {
 	}
 	c.join(link.RoleTeacher, "teacher", cleanLink).waitUntilPlaying()
 	c.joinStudents(1, cleanLink)
-	var err error
 	if c.RunFor(floor.MaxReportDelay); c.readGapDuration() == 0 {
-		err = errors.New("the report has neither the first part of the lesson nor a gap")
+		t.Error("the report has neither the first part of the lesson nor a gap")
 	}
-	knownbug.ExpectFailure(t, "K11", err)
 }
 
 func TestRelayReportsAGatewayThatServesStudentsWithoutReporting(t *testing.T) {

@@ -41,15 +41,17 @@ func TestQuickRestartOfCoresMarksNoEmptyReport(t *testing.T) {
 	}
 }
 
-func TestCoresDeathBeforeARecordedLessonIsNoGap(t *testing.T) {
+// Floor control sees the same entries as in TestLostPartOfALessonStaysAGap.
+func TestCoresDeathBeforeARecordedLessonIsAGap(t *testing.T) {
 	c := startCluster(t, withWallClock)
 	c.pollLifecycleFor(time.Second)
 	c.processes[secondCore].Kill()
 	c.pollLifecycleFor(time.Minute)
 	c.join(link.RoleTeacher, "teacher", cleanLink).waitUntilPlaying()
 	c.joinStudents(1, cleanLink)
-	if c.RunFor(3 * time.Second); c.readGapDuration() > 0 {
-		t.Error("the report has a gap")
+	c.RunFor(3 * time.Second)
+	if duration := c.readGapDuration(); duration < time.Minute {
+		t.Errorf("the gaps last %v, expected the minute of the core's silence", duration)
 	}
 }
 

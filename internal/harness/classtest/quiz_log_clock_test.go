@@ -8,15 +8,15 @@ import (
 	"zuhra.academy/classroom/internal/link"
 )
 
-func TestOnlyAPauseOfFloorControlAndEveryCoreExtendsAQuiz(t *testing.T) {
+func TestOnlyAPauseOfACoreExtendsAQuiz(t *testing.T) {
 	for name, test := range map[string]struct {
 		paused   []link.NodeID
 		expected class.QuizPhase
 	}{
 		"floor control and every core": {[]link.NodeID{floorNode, firstCore, secondCore}, class.QuizOpen},
-		"floor control and one core":   {[]link.NodeID{floorNode, firstCore}, class.QuizRevealed},
+		"floor control and one core":   {[]link.NodeID{floorNode, firstCore}, class.QuizOpen},
 		"floor control":                {[]link.NodeID{floorNode}, class.QuizRevealed},
-		"every core":                   {[]link.NodeID{firstCore, secondCore}, class.QuizRevealed},
+		"every core":                   {[]link.NodeID{firstCore, secondCore}, class.QuizOpen},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, teacher := startClass(t, withWallClock)
@@ -54,7 +54,7 @@ func TestQuizKeepsItsDurationThroughTwoStepsThatNoNodeConfirms(t *testing.T) {
 	teacher.failIf(teacher.state.Prompts.Quiz.Phase == class.QuizOpen, "a quiz of 20 s is open after 23 s", teacher.state.Prompts)
 }
 
-func TestPauseOfAllNodesThatEndsBeforeTheCloseExtendsNoQuiz(t *testing.T) {
+func TestPauseOfAllNodesThatEndsBeforeTheCloseExtendsAQuiz(t *testing.T) {
 	c, teacher := startClass(t, withWallClock)
 	teacher.openQuiz(10 * time.Second)
 	nodes := []link.NodeID{floorNode, firstCore, secondCore}
@@ -65,6 +65,8 @@ func TestPauseOfAllNodesThatEndsBeforeTheCloseExtendsNoQuiz(t *testing.T) {
 	for _, node := range nodes {
 		c.processes[node].Resume()
 	}
-	c.RunFor(6 * time.Second)
-	teacher.failIf(teacher.state.Prompts.Quiz.Phase == class.QuizOpen, "a quiz of 10 s is open after 11 s", teacher.state.Prompts)
+	c.RunFor(9 * time.Second)
+	teacher.failIf(teacher.state.Prompts.Quiz.Phase != class.QuizOpen, "the pause has not extended the quiz", teacher.state.Prompts)
+	c.RunFor(2 * time.Second)
+	teacher.failIf(teacher.state.Prompts.Quiz.Phase == class.QuizOpen, "the extension exceeds the pause", teacher.state.Prompts)
 }

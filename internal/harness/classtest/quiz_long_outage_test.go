@@ -7,15 +7,14 @@ import (
 	"zuhra.academy/classroom/internal/link"
 )
 
-func TestPauseOfTheCoresExtendsAQuizOnlyWithinAnOutage(t *testing.T) {
+func TestPauseOfTheCoresExtendsAQuizRegardlessOfAnOutage(t *testing.T) {
 	// The quiz lasts 30 s, and the cores are paused from 25 s to 33 s.
 	for name, test := range map[string]struct {
 		startSeconds, endSeconds int
-		expectsExtension         bool
 	}{
-		"enclosing outage": {24, 38, true},
-		"earlier outage":   {2, 16, false},
-		"later outage":     {33, 47, false},
+		"enclosing outage": {24, 38},
+		"earlier outage":   {2, 16},
+		"later outage":     {33, 47},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, teacher := startClass(t, withWallClock)
@@ -37,8 +36,8 @@ func TestPauseOfTheCoresExtendsAQuizOnlyWithinAnOutage(t *testing.T) {
 				c.RunFor(time.Second)
 			}
 			extension := teacher.state.Prompts.Quiz.ClosesAt.Sub(closesAt)
-			if (extension > 0) != test.expectsExtension || extension > 9*time.Second {
-				t.Errorf("the close has moved by %v, expected an extension by the pause: %v", extension, test.expectsExtension)
+			if extension < 8*time.Second || extension > 9*time.Second {
+				t.Errorf("the close has moved by %v, expected an extension by the pause of 8 s", extension)
 			}
 		})
 	}

@@ -81,7 +81,7 @@ func TestQuizKeepsItsDurationThroughAStepOfItsOnlyCore(t *testing.T) {
 	teacher.failIf(teacher.state.Prompts.Quiz.Phase == class.QuizOpen, "a quiz of 20 s is open after 22 s", teacher.state.Prompts)
 }
 
-func TestPauseOfItsOnlyCoreExtendsNoQuiz(t *testing.T) {
+func TestPauseOfItsOnlyCoreExtendsAQuiz(t *testing.T) {
 	for name, options := range map[string]clusterOptions{"no wall clock": {}, "wall clock": withWallClock} {
 		t.Run(name, func(t *testing.T) { checkQuizThroughCorePause(t, options) })
 	}
@@ -95,8 +95,10 @@ func checkQuizThroughCorePause(t *testing.T, options clusterOptions) {
 	c.processes[firstCore].Pause()
 	c.RunFor(5 * time.Second)
 	c.processes[firstCore].Resume()
-	c.RunFor(6 * time.Second)
-	teacher.failIf(teacher.state.Prompts.Quiz.Phase == class.QuizOpen, "a quiz of 10 s is open after 11 s", teacher.state.Prompts)
+	c.RunFor(9 * time.Second)
+	teacher.failIf(teacher.state.Prompts.Quiz.Phase != class.QuizOpen, "the pause has not extended the quiz", teacher.state.Prompts)
+	c.RunFor(2 * time.Second)
+	teacher.failIf(teacher.state.Prompts.Quiz.Phase == class.QuizOpen, "the extension exceeds the pause", teacher.state.Prompts)
 }
 
 func TestAnswerBeforePlayoutCountsFromTheJoin(t *testing.T) {

@@ -39,9 +39,6 @@ func TestKnownMisses(t *testing.T) {
 		seed        uint64
 		viewerCount int
 	}{
-		{bugID: "K27", path: directory + "clock-step-with-a-dead-core.yaml", metric: "quiz_answer_errors"},
-		{bugID: "K27", path: directory + "clock-step-with-a-paused-core.yaml", metric: "quiz_answer_errors"},
-		{bugID: "K27", path: directory + "next-quiz-before-recount.yaml", metric: "quiz_histogram_errors"},
 		{bugID: "K48", path: directory + "board-behind-lossy-policer.yaml", metric: "unconverged_board"},
 		{bugID: "K51", path: directory + "downloads-fill-deep-queue.yaml", metric: "path_recovery_violations"},
 		{bugID: "K51", path: directory + "relays-with-lossy-input.yaml", metric: "unconverged_audio"},
@@ -58,7 +55,6 @@ func TestKnownMisses(t *testing.T) {
 		{bugID: "K59", path: directory + "teacher-video-lossy-downlink.yaml", metric: "teacher_video_frozen"},
 		{bugID: "K59", path: directory + "speaker-video-lossy-downlink.yaml", metric: "student_video_frozen"},
 		{bugID: "K59", path: directory + "speaker-video-lossy-uplink.yaml", metric: "student_video_frozen"},
-		{bugID: "K60", path: directory + "late-tap-without-playout.yaml", metric: "quiz_answer_errors"},
 		{bugID: "K60", path: "testdata/regressions/joiner-without-board.yaml", metric: "teacher_audio_on_time"},
 		{bugID: "K61", path: directory + "floor-kill-restart.yaml", metric: "unconverged_requests"},
 	} {

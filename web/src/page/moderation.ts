@@ -25,7 +25,7 @@ export class Moderation implements RoleControls {
   readonly #actions: PersonActions;
   readonly #queue: HandQueue;
   readonly #questions: QuestionPanel;
-  readonly #quiz: QuizPanel;
+  readonly quiz: QuizPanel;
   readonly #people: PeoplePanel;
   readonly #tabs = new Tabs<(typeof TAB_KEYS)[number]>();
   /** By slot. */
@@ -45,9 +45,9 @@ export class Moderation implements RoleControls {
     });
     const showCount = (count: number) => this.#tabs.showCount("questions", count);
     this.#questions = new QuestionPanel(session, { ...this.#actions, log: this.log, showCount });
-    this.#quiz = new QuizPanel(session, this.log, room.element);
+    this.quiz = new QuizPanel(session, this.log, room.element);
     this.#people = new PeoplePanel(session, this.#actions);
-    const panels = { hands: this.#queue, questions: this.#questions, quiz: this.#quiz, people: this.#people };
+    const panels = { hands: this.#queue, questions: this.#questions, quiz: this.quiz, people: this.#people };
     for (const key of TAB_KEYS) this.#tabs.addTab(key, getString(`tab.${key}`), panels[key].element);
     this.#tabs.handleSelect = (key) => key === "people" && this.#people.refresh();
     room.side.append(this.#tabs.element, ...TAB_KEYS.map((key) => panels[key].element), this.log.element);
@@ -55,7 +55,7 @@ export class Moderation implements RoleControls {
 
   handleEvent(event: SessionEvent): void {
     this.#questions.handleEvent(event);
-    this.#quiz.handleEvent(event);
+    this.quiz.handleEvent(event);
     this.#people.handleEvent(event);
     this.#stageActions.handleEvent(event);
     if (event.type === "status") {

@@ -17,6 +17,7 @@ class QuizCard {
   hasSentAnswer = false;
   readonly #session: Session | undefined;
   readonly #statusText = createElement("p", { class: "quiz-state", role: "status" });
+  readonly #resultsLabel = createElement("p", { class: "hint" }, getString("quiz.receivedSoFar"));
   readonly #sendButton = createButton("primary", "", () => this.#sendAnswer());
   readonly #closeButton = createIconButton("close", getString("close"), () => this.element.remove());
   /** The answer that floor control has recorded, or 0. */
@@ -35,6 +36,7 @@ class QuizCard {
       { id: "quiz", class: "prompt", "aria-labelledby": title.id },
       createElement("header", {}, title, this.view.timer, this.#closeButton),
       this.view.element,
+      this.#resultsLabel,
       this.#sendButton,
       this.#statusText,
     );
@@ -74,7 +76,7 @@ class QuizCard {
     if (!canAnswer && !this.#isSending) view.choice = this.#recordedChoice;
     if (results !== undefined) view.showResults(results, "share");
     view.element.disabled = !canAnswer || this.#isSending;
-    this.#closeButton.hidden = results === undefined;
+    this.#closeButton.hidden = this.#resultsLabel.hidden = results === undefined;
     this.#sendButton.hidden = !canAnswer && (!this.#isSending || this.#recordedChoice !== 0);
     this.#sendButton.disabled = view.choice === 0;
     this.#sendButton.setAttribute("aria-busy", String(this.#isSending));
@@ -92,7 +94,8 @@ class QuizCard {
     if (results !== undefined) {
       const state = letter === "" ? "unanswered" : results.correct === this.#recordedChoice ? "right" : "wrong";
       const key = state === "unanswered" && this.hasSentAnswer ? "uncounted" : state;
-      return [state, getString(`quiz.${key}`, { letter, correct: getOptionLetter(results.correct - 1) })];
+      const reason = this.#refusal ?? getString("quiz.notCounted");
+      return [state, getString(`quiz.${key}`, { letter, reason, correct: getOptionLetter(results.correct - 1) })];
     }
     if (letter !== "") return ["saved", getString("quiz.saved", { letter })];
     if (this.#refusal !== undefined) return ["wrong", this.#refusal];

@@ -51,6 +51,16 @@ export class QuizPanel {
     if (!this.#isReading && performance.now() - this.#readAtMs >= READ_INTERVAL_MS) void this.#readResults();
   }
 
+  /** Asks whether an open quiz is to count, and discards it if not. Resolves with whether the class may end. */
+  async resolveOpenQuiz(): Promise<boolean> {
+    if (!this.#view?.isOpen()) return true;
+    const quiz = this.#view.quiz.id;
+    const labels = { discard: getString("quiz.discard"), count: getString("quiz.count") };
+    const choice = await chooseAction(getString("quiz.endTitle"), getString("quiz.endHint"), labels, "count");
+    if (choice !== "discard") return choice === "count";
+    return this.#log.trackRequest(labels.discard, this.#session.submitRequest({ kind: "cancelQuiz", quiz }));
+  }
+
   async #closeQuiz(): Promise<void> {
     const quiz = this.#view?.quiz.id ?? 0;
     const labels = { cancelQuiz: getString("quiz.discard"), closeQuiz: getString("quiz.reveal") };

@@ -186,6 +186,7 @@ export class TeacherControls implements RoleControls {
     const { refusedRequestCount } = this.#moderation.log;
     const { failedRemovalCount } = this.#editor;
     if (!(await confirmAction(getString("end.title"), getString("end.hint"), getString("end.button")))) return;
+    if (!(await this.#moderation.quiz.resolveOpenQuiz())) return;
     const { notices } = this.#room;
     await runBusy(this.#endButton, async () => {
       if (this.hasUnsavedChanges() && !(await this.#waitUntilSaved())) return notices.hide("end");

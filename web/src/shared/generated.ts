@@ -94,7 +94,8 @@ export type Refusal =
   | "alreadyAnswered"
   | "tooManyQuestions"
   | "limitReached"
-  | "storageFull";
+  | "storageFull"
+  | "answerUnverified";
 
 export type ReleaseReason =
   | "demoted"

@@ -47,7 +47,7 @@ export type PromptRequest =
 
 export type PromptRefusal = Extract<
   Refusal,
-  "quizInProgress" | "quizClosed" | "alreadyAnswered" | "tooManyQuestions" | "limitReached"
+  "quizInProgress" | "quizClosed" | "answerUnverified" | "alreadyAnswered" | "tooManyQuestions" | "limitReached"
 >;
 
 export interface PromptAnswer {

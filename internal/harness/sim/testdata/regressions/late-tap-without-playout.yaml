@@ -1,4 +1,4 @@
-# A student who has played nothing taps 4.8 s after the close. The refusal is right, but the check takes the tap for timely.
+# A student who has played nothing taps 4.8 s after the close. The refusal is right, and must not fail the check.
 seed: 75004195
 duration: 29s
 cluster: {regions: [west, east, north], floors: 3, cores: 1, shards: 1, relays_per_region: 3, round_trip: 70ms..100ms}

@@ -1,4 +1,4 @@
-# All clocks step past the close of a quiz, and one core closes it while the other is paused.
+# All clocks step past the close of a quiz while one core is paused. Timely answers must count.
 seed: 1
 duration: 34s
 cluster: {floors: 1, cores: 2, shards: 1, relays_per_region: 1}

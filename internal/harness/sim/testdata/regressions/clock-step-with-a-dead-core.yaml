@@ -1,4 +1,4 @@
-# The clocks of all nodes step together while a core is down, and a timely answer is refused.
+# The clocks of all nodes step together while a core is down. Timely answers must count.
 seed: 64002153
 duration: 27s
 cluster: {floors: 1, cores: 2, shards: 1, relays_per_region: 1}
