@@ -171,6 +171,8 @@ type ParentState struct {
 	IsDraining bool
 	// IsOverloaded asks the child not to move here unless it must.
 	IsOverloaded bool
+	// IsFull tells a viewer that the relay has no CPU time for its audio. An active subscription waits there, and gets no media.
+	IsFull bool
 }
 
 // appendOffset appends a difference between two clocks, biased by maxTime to make it unsigned.
@@ -186,15 +188,15 @@ func readOffset(r *codec.Reader) time.Duration {
 func AppendReport(dst []byte, report Report) []byte {
 	dst = appendOffset(append(dst, byte(ChunkReport)), report.ClockOffset)
 	dst = codec.AppendUint(codec.AppendUint(dst, report.CapacityKbps), report.EssentialKbps)
-	return append(dst, packFlags(report.IsDraining, report.IsOverloaded))
+	return append(dst, packFlags(report.IsDraining, report.IsOverloaded, report.IsFull))
 }
 
 func readReport(r *codec.Reader) Report {
 	report := Report{
 		ClockOffset: readOffset(r), CapacityKbps: uint32(r.ReadUint(math.MaxUint32)), EssentialKbps: uint32(r.ReadUint(math.MaxUint32)),
 	}
-	flags := r.ReadUint(3)
-	report.IsDraining, report.IsOverloaded = flags&1 != 0, flags&2 != 0
+	flags := r.ReadUint(7)
+	report.IsDraining, report.IsOverloaded, report.IsFull = flags&1 != 0, flags&2 != 0, flags&4 != 0
 	return report
 }
 

@@ -173,6 +173,7 @@ func (a *Actor) Advance(driverTime timeline.Instant) timeline.Instant {
 			a.actionAt = min(a.actionAt, deadline)
 		}
 		deadline := a.participant.Advance(a.clock.toLocal(now))
+		a.network.reportDials(now, a.recorder)
 		if now < a.actionAt {
 			return a.group.toDriver(min(a.actionAt, a.clock.toTrue(deadline), a.advanceForger(now), a.advanceCompetitions(now)))
 		}

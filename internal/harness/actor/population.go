@@ -119,6 +119,11 @@ func (g *Group) NewActor(client *scenario.Client) *Actor {
 			return a.clock.toTrue(local).Add(g.population.clockError)
 		},
 	})
+	for _, surge := range plan.Scenario.Checks.Surges {
+		a.recorder.AddSurge(check.Surge{
+			Name: surge.Name, Start: toTrueTime(surge.At), End: toTrueTime(surge.Until), IsAffected: surge.AffectsClass(a.classPlan.Name),
+		})
+	}
 	if client.Role == link.RoleTeacher {
 		a.behavior = newTeacher(a)
 	} else {

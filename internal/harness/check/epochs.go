@@ -76,7 +76,7 @@ func (r *Recorder) evaluateEpochChange(now timeline.Instant, event *class.Event)
 	}
 	recent := interval{now.Add(-epochChangeDelay), now}
 	overlapsRecent := func(i interval) bool { return i.start <= recent.end && i.end >= recent.start }
-	hasFault := slices.ContainsFunc(r.windows[1:], func(w window) bool { return overlapsRecent(w.interval) })
+	hasFault := slices.ContainsFunc(r.windows[1:], func(w window) bool { return !w.hasTarget(surgeTarget) && overlapsRecent(w.interval) })
 	isExplained := event.User != "" && event.Holder != r.events.epoch.Holder || recent.containsTime(r.config.Start) ||
 		slices.ContainsFunc(r.pauses, overlapsRecent) || hasFault
 	if !isExplained && r.config.DescribePath != nil {

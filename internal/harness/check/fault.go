@@ -261,6 +261,7 @@ var (
 		{"T13", "bystander_", CohortBystanders, bystanderMetrics},
 		{"T14", "unaffected_", CohortBystanders, bystanderMetrics},
 		{"T15", "failure_", "", audioMetrics},
+		{surgeTarget, "other_class_", CohortBystanders, audioMetrics},
 	}
 )
 

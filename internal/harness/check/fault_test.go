@@ -17,7 +17,7 @@ const (
 	lastSequence   = 10_000
 )
 
-var faultRules = []Rule{{Target: "T11"}, {Target: "T12"}, {Target: "T13"}, {Target: "T14"}, {Target: "T15"}}
+var faultRules = []Rule{{Target: "T11"}, {Target: "T12"}, {Target: "T13"}, {Target: "T14"}, {Target: "T15"}, {Target: surgeTarget}}
 
 // newFaultLesson returns a lesson that meets T11 to T15. The viewer is in the given cohort, and is also
 // displaced and cold after an earlier fault.
@@ -37,6 +37,7 @@ func newFaultLesson(cohort string) *lesson {
 		l.viewer.faults,
 		makeWindow("first", CohortAffected, 4, 8, "T13"),
 		makeWindow("first", CohortCold, 4, 8, "T14"),
+		makeWindow("surge", CohortBystanders, 9, 12, surgeTarget),
 	)
 	for index := range l.teacher.steps {
 		if s := &l.teacher.steps[index]; s.answer != nil && s.isBetween(quorumLossTime, quorumBackTime) {
@@ -229,6 +230,9 @@ func TestFaultViolationFailsItsChecks(t *testing.T) {
 			release := l.teacher.findStep(func(s *step) bool { return s.event != nil && s.event.Kind == class.EventRelease })
 			release.event.Reason = class.ReleaseDisconnected
 		}, []string{"speakers_dropped"}, nil},
+		{"four handshakes", CohortBystanders, func(l *lesson) {
+			l.viewer.steps = append(l.viewer.steps, slices.Repeat([]step{{time: getInstant(11), isHandshake: true}}, 4)...)
+		}, []string{"handshakes_per_viewer", "dials_per_viewer"}, nil},
 	}
 	var covered []string
 	for _, testCase := range testCases {

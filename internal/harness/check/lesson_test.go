@@ -52,6 +52,7 @@ type step struct {
 	hands     []class.Hand
 
 	forbiddenSequence uint32
+	isHandshake       bool
 
 	rate float64
 	// mark is the EventIndex of frame, and captureShift is added to its Capture.
@@ -290,6 +291,9 @@ func (s *step) replayStep(r *Recorder) {
 		r.HandleAnswer(local, s.answer)
 	case s.forbiddenSequence != 0:
 		r.RecordForbiddenRequest(s.time, s.forbiddenSequence)
+	case s.isHandshake:
+		r.RecordDial(s.time)
+		r.RecordHandshake(s.time)
 	case s.hands != nil:
 		r.RecordHandQueue(s.time, s.hands)
 	default:

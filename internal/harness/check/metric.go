@@ -106,6 +106,8 @@ const (
 	metricPathViewers
 	metricPathOutages
 	metricPathSilence
+	metricHandshakes
+	metricDials
 	metricUnconvergedAudio
 	metricUnconvergedVoices
 	metricUnconvergedVideo
@@ -134,6 +136,8 @@ const (
 	reduceQuantile
 	// reduceRatio is (Total + Failed) / Total.
 	reduceRatio
+	// reduceMean is Failed / Total, where Failed counts events and Total viewers.
+	reduceMean
 )
 
 // sampling names the independent samples of a metric.
@@ -368,6 +372,14 @@ var metrics = [metricCount]metric{
 	metricPathOutages: {target: "T19", name: "path_recovery_violations"},
 	metricPathSilence: makeQuantile("T19", "path_silence_max", 1, 1000, metric{reportOnly: true}),
 
+	metricHandshakes: {
+		target: surgeTarget, name: "handshakes_per_viewer", reduction: reduceMean, limit: repeatLimit(3),
+		isFaultMetric: true, poolsLinks: true,
+	},
+	metricDials: {
+		target: surgeTarget, name: "dials_per_viewer", reduction: reduceMean, limit: repeatLimit(3), isFaultMetric: true, reportOnly: true,
+	},
+
 	metricUnconvergedAudio:    {target: convergenceTarget, name: "unconverged_audio", mayLackSamples: true},
 	metricUnconvergedVoices:   {target: convergenceTarget, name: "unconverged_voices", mayLackSamples: true},
 	metricUnconvergedDelay:    {target: convergenceTarget, name: "unconverged_delay", mayLackSamples: true},
@@ -426,6 +438,8 @@ func (m *metric) computeValue(measure *Measure) float64 {
 		return measure.Durations.getQuantile(m.quantile)
 	case reduceRatio:
 		return (evaluated + failed) / evaluated
+	case reduceMean:
+		return failed / evaluated
 	default:
 		return failed
 	}

@@ -102,6 +102,7 @@ type window struct {
 	frameCounts [verdictExcused + 1]uint64
 	tallies     []tally
 	faultState
+	surgeState
 }
 
 // evaluationLag is the age at which Flush evaluates a frame. By then its publisher has recorded it, and the
@@ -140,7 +141,7 @@ func (r *Recorder) endResumedWindows(faultStart timeline.Instant) (overlapsFault
 	for index := 1; index < len(r.windows); index++ {
 		if w := &r.windows[index]; w.group.Scope.Cohort == cohortResumed {
 			w.end = max(w.start, min(w.end, faultStart.Add(-liveDeadline)))
-		} else if w.containsTime(faultStart) {
+		} else if w.containsTime(faultStart) && !w.hasTarget(surgeTarget) {
 			overlapsFault = true
 		}
 	}
@@ -354,6 +355,7 @@ func (r *Recorder) Finish() {
 	for index := range r.windows {
 		r.windows[index].group.ViewerCounts[r.config.Link.getKind(r.config.Start)]++
 		r.windows[index].evaluateViewer(r.config.User)
+		r.finishSurge(&r.windows[index])
 	}
 	r.evaluateCreep()
 	r.evaluateJoin()

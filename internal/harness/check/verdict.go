@@ -95,7 +95,7 @@ func getVerdict(hasPassed bool) Verdict {
 }
 
 var reductionUnits = map[reduction]string{
-	reduceCount: "", reducePassedPercent: "%", reduceFailedPercent: "%", reduceQuantile: "ms", reduceRatio: "x",
+	reduceCount: "", reducePassedPercent: "%", reduceFailedPercent: "%", reduceQuantile: "ms", reduceRatio: "x", reduceMean: "x",
 }
 
 // makeCheck compares measure with limit.

@@ -66,7 +66,7 @@ func TestErrorsNameLineAndValue(t *testing.T) {
 		"unknown region":  {oneClass + "    region: north\n", []string{"line 3", `"north"`}},
 		"unknown link":    {oneClass + "links:\n  awful: 1\n", []string{"line 4", "awful"}},
 		"not a number":    {oneClass + "links:\n  clean: .nan\n", []string{"line 4", "NaN"}},
-		"unknown target":  {oneClass + "checks:\n  enforce:\n    - target: T20\n", []string{"line 5", "T20"}},
+		"unknown target":  {oneClass + "checks:\n  enforce:\n    - target: T99\n", []string{"line 5", "T99"}},
 		"late fault":      {oneClass + "faults:\n  - action: kill\n    at: 41s\n", []string{"line 5", "41s"}},
 		"endless pause":   {oneClass + "faults:\n  - {action: pause, at: 1s}\n", []string{"line 4", "faults[0].duration"}},
 		"ignored key":     {oneClass + "faults:\n  - {action: kill, direction: inbound}\n", []string{"line 4", "direction", "kill"}},

@@ -181,6 +181,8 @@ type Checks struct {
 	// MinPromotions and MinDemotions fail a run that exercised too few stage changes.
 	MinPromotions int `yaml:"min_promotions"`
 	MinDemotions  int `yaml:"min_demotions"`
+	// Surges lists the intervals in which T20 is evaluated.
+	Surges []Surge `yaml:"surges"`
 }
 
 // getDefaultScenario returns the reference workload without classes. Parse fills in Links,

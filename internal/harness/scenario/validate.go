@@ -221,6 +221,9 @@ func (v *validator) validateChecks(c *Checks) {
 	}
 	requireValid("checks.limits", check.Policy{Limits: c.Limits})
 	requireValid("checks.optional", check.Policy{Optional: c.Optional})
+	for index := range c.Surges {
+		v.validateSurge(fmt.Sprintf("checks.surges[%d]", index), &c.Surges[index])
+	}
 	requireRange(v, "checks.min_promotions", c.MinPromotions, 0, MaxViewerCount)
 	requireRange(v, "checks.min_demotions", c.MinDemotions, 0, MaxViewerCount)
 }

@@ -1,0 +1,52 @@
+package check
+
+import "zuhra.academy/classroom/internal/timeline"
+
+// surgeTarget is the target of the windows that AddSurge adds. Unlike a fault, a surge replaces no other target.
+const surgeTarget = "T20"
+
+// Surge is the interval from one trigger of T20, such as a flash crowd, until its effects have ended.
+type Surge struct {
+	Name       string
+	Start, End timeline.Instant
+	// IsAffected is false for a client of a class that the trigger does not concern.
+	IsAffected bool
+}
+
+// surgeState counts one client's connection attempts in a window.
+type surgeState struct{ dialCount, handshakeCount uint64 }
+
+// AddSurge reports the client's handshakes and audio during surge apart. Call it before the client joins.
+func (r *Recorder) AddSurge(surge Surge) {
+	w := Window{Name: surge.Name, Cohort: CohortBystanders, Targets: []string{surgeTarget}, Start: surge.Start, End: surge.End}
+	if surge.IsAffected {
+		w.Cohort = CohortAffected
+	}
+	r.appendWindow(w)
+}
+
+// RecordDial notes that the client has dialed a node, which may be dead.
+func (r *Recorder) RecordDial(now timeline.Instant) {
+	for index := range r.windows {
+		if w := &r.windows[index]; w.containsTime(now) {
+			w.dialCount++
+		}
+	}
+}
+
+// RecordHandshake notes that a node has answered one of the client's dials, whether or not the connection then opened.
+func (r *Recorder) RecordHandshake(now timeline.Instant) {
+	for index := range r.windows {
+		if w := &r.windows[index]; w.containsTime(now) {
+			w.handshakeCount++
+		}
+	}
+}
+
+// finishSurge adds a viewer who was present during w to the means of its cohort.
+func (r *Recorder) finishSurge(w *window) {
+	if w.hasTarget(surgeTarget) && r.config.Start < w.end && r.end > w.start {
+		w.group.Measures[metricHandshakes].mergeMeasure(&Measure{Total: 1, Failed: w.handshakeCount})
+		w.group.Measures[metricDials].mergeMeasure(&Measure{Total: 1, Failed: w.dialCount})
+	}
+}
