@@ -9,7 +9,7 @@ import (
 // gatewayKeyID is the "kid" of the tokens that gateways issue.
 const gatewayKeyID = "classroom-gateway"
 
-// Every holder of the ticket key can already admit anyone to a class, so tokens signed with a key derived
+// Every holder of the whole ticket key can already admit anyone to a class, so tokens signed with a key derived
 // from it grant nothing new, provided that they cannot have role admin.
 var errGatewayAdmin = errors.New("a token that a gateway issues cannot have role admin")
 
@@ -18,7 +18,11 @@ func (s *TicketSealer) SignToken(claims Claims) (string, error) {
 	if claims.Role == RoleAdmin {
 		return "", errGatewayAdmin
 	}
-	return signToken((*s.keys.Load())[0].tokenKey, gatewayKeyID, claims)
+	key := (*s.keys.Load())[0].signingKey
+	if key == nil {
+		return "", ErrRelayKey
+	}
+	return signToken(key, gatewayKeyID, claims)
 }
 
 // GetKeyIDs returns one byte for each key, the sealing key's first.
@@ -35,7 +39,7 @@ func (s *TicketSealer) getTokenKeys(token *jwt.Token) (any, error) {
 	}
 	var set jwt.VerificationKeySet
 	for _, key := range *s.keys.Load() {
-		set.Keys = append(set.Keys, key.tokenKey.Public())
+		set.Keys = append(set.Keys, key.verifyingKey)
 	}
 	return set, nil
 }

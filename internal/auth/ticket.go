@@ -85,11 +85,15 @@ type ticketKey struct {
 	id          byte
 	aead        cipher.AEAD
 	passwordKey []byte
-	// tokenKey signs the tokens that gateways issue.
-	tokenKey ed25519.PrivateKey
+	// signingKey signs teachers' and moderators' tickets, and the tokens that gateways issue. It is nil in a relay key.
+	signingKey   ed25519.PrivateKey
+	verifyingKey ed25519.PublicKey
+	// encoded is the key as NewTicketSealer got it, and relayKey its form without signingKey.
+	encoded, relayKey []byte
+	verified          *signatureCache
 }
 
-// NewTicketSealer returns a sealer for one or more keys of TicketKeySize bytes.
+// NewTicketSealer returns a sealer for one or more keys of TicketKeySize bytes, or for the relay keys that EncodeKeys derives from them.
 func NewTicketSealer(keys ...[]byte) (*TicketSealer, error) {
 	var derivedKeys []ticketKey
 	for _, key := range keys {
@@ -111,19 +115,25 @@ func NewTicketSealer(keys ...[]byte) (*TicketSealer, error) {
 }
 
 func deriveTicketKey(key []byte) (ticketKey, error) {
-	if len(key) != TicketKeySize {
+	derived := ticketKey{encoded: key, relayKey: key, verified: new(signatureCache)}
+	if len(key) == TicketKeySize {
+		expanded, err := hkdf.Key(sha256.New, key, nil, "classroom ticket", symmetricKeySize+ed25519.SeedSize)
+		if err != nil {
+			return ticketKey{}, err
+		}
+		derived.signingKey = ed25519.NewKeyFromSeed(expanded[symmetricKeySize:])
+		derived.relayKey = slices.Concat(expanded[:symmetricKeySize], []byte(derived.signingKey.Public().(ed25519.PublicKey)))
+	} else if len(key) != relayKeySize {
 		return ticketKey{}, fmt.Errorf("ticket key has %d bytes, expected %d", len(key), TicketKeySize)
 	}
-	derived, err := hkdf.Key(sha256.New, key, nil, "classroom ticket", 32+32+1+ed25519.SeedSize)
+	derived.passwordKey, derived.id = derived.relayKey[32:64], derived.relayKey[64]
+	derived.verifyingKey = derived.relayKey[symmetricKeySize:]
+	block, err := aes.NewCipher(derived.relayKey[:32])
 	if err != nil {
 		return ticketKey{}, err
 	}
-	block, err := aes.NewCipher(derived[:32])
-	if err != nil {
-		return ticketKey{}, err
-	}
-	aead, err := cipher.NewGCMWithRandomNonce(block)
-	return ticketKey{aead: aead, passwordKey: derived[32:64], id: derived[64], tokenKey: ed25519.NewKeyFromSeed(derived[65:])}, err
+	derived.aead, err = cipher.NewGCMWithRandomNonce(block)
+	return derived, err
 }
 
 // AdoptKeys replaces the keys of s with those of other.
@@ -143,7 +153,7 @@ func (s *TicketSealer) findKey(sealed string) *ticketKey {
 }
 
 // Seal encrypts ticket into at most MaxTicketLength characters. It replaces a user ID and a name that do not fit with
-// their digest.
+// their digest. With a relay key, it returns ErrRelayKey for a teacher or a moderator.
 func (s *TicketSealer) Seal(ticket Ticket) (string, error) {
 	identity := ticket.Identity
 	if len(identity.User) > class.MaxUserIDSize {
@@ -167,6 +177,11 @@ func (s *TicketSealer) Seal(ticket Ticket) (string, error) {
 	}
 	plaintext = append(plaintext, person...)
 	key := &(*s.keys.Load())[0]
+	if identity.Role.NeedsSignedTicket() {
+		if plaintext, err = key.appendSignature(plaintext); err != nil {
+			return "", err
+		}
+	}
 	return ticketEncoding.EncodeToString(key.aead.Seal([]byte{key.id}, nil, plaintext, nil)), nil
 }
 
@@ -187,6 +202,9 @@ func (s *TicketSealer) Open(sealed string, now time.Time) (Ticket, error) {
 	}
 	var header ticketHeader
 	headerSize, err := binary.Decode(plaintext, binary.BigEndian, &header)
+	if err == nil && header.Role.NeedsSignedTicket() {
+		plaintext, err = key.verifySignature(plaintext)
+	}
 	isDigest := header.UserSize == digestUserSize
 	if isDigest {
 		header.UserSize = sha256.Size

@@ -84,7 +84,7 @@ func TestGatewayTokensCannotHaveRoleAdmin(t *testing.T) {
 	}
 	// A relay has the ticket key, and so could sign anything with the derived key.
 	for _, keyID := range []string{gatewayKeyID, ""} {
-		admin := signWithHeader(jwt.SigningMethodEdDSA, (*sealer.keys.Load())[0].tokenKey, keyID, jwt.MapClaims{"role": "admin"})
+		admin := signWithHeader(jwt.SigningMethodEdDSA, (*sealer.keys.Load())[0].signingKey, keyID, jwt.MapClaims{"role": "admin"})
 		if _, err := verifier.Verify(t.Context(), admin, testTime); err == nil {
 			t.Errorf("an admin token with key ID %q was accepted", keyID)
 		}

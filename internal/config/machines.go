@@ -172,6 +172,9 @@ func ExportMachine(path, machine, directory string) ([]Node, error) {
 	for index := range nodes {
 		for _, name := range nodes[index].getSecretFiles() {
 			content, err := os.ReadFile(cluster.getSecretPath(name))
+			if err == nil && name == ticketKeyFile && !needsTicketSigningKey(nodes) && !cluster.isOperatorDirectory(secretsDirectory) {
+				content, err = cluster.encodeRelayKeyFile()
+			}
 			if err == nil {
 				err = ReplaceFile(filepath.Join(secretsDirectory, name), content, 0o600)
 			}
@@ -198,14 +201,9 @@ func ExportMachine(path, machine, directory string) ([]Node, error) {
 // removeForeignSecrets deletes the copies of the cluster's secrets that an earlier export left in directory, and that none of
 // nodes needs. It leaves the cluster's own directory, and any other with the authority's key, as it is.
 func (c *Cluster) removeForeignSecrets(directory string, nodes []Node) error {
-	source, sourceErr := os.Stat(c.SecretsDirectory)
-	target, targetErr := os.Stat(directory)
 	entries, err := os.ReadDir(c.SecretsDirectory)
-	if err := errors.Join(sourceErr, targetErr, err); err != nil {
+	if err != nil || c.isOperatorDirectory(directory) {
 		return err
-	}
-	if _, err := os.Stat(filepath.Join(directory, authorityKeyFile)); err == nil || os.SameFile(source, target) {
-		return nil
 	}
 	for _, entry := range entries {
 		if entry.IsDir() || slices.ContainsFunc(nodes, func(n Node) bool { return slices.Contains(n.getSecretFiles(), entry.Name()) }) {
@@ -216,6 +214,14 @@ func (c *Cluster) removeForeignSecrets(directory string, nodes []Node) error {
 		}
 	}
 	return nil
+}
+
+// isOperatorDirectory reports whether directory is the cluster's own secrets directory, or another with the authority's key.
+func (c *Cluster) isOperatorDirectory(directory string) bool {
+	source, sourceErr := os.Stat(c.SecretsDirectory)
+	target, targetErr := os.Stat(directory)
+	_, keyErr := os.Stat(filepath.Join(directory, authorityKeyFile))
+	return keyErr == nil || sourceErr == nil && targetErr == nil && os.SameFile(source, target)
 }
 
 func (n *Node) getSecretFiles() []string {

@@ -49,7 +49,10 @@ func TestAddedMachineIsExportedWithOnlyItsOwnSecrets(t *testing.T) {
 		}
 		exported := requireValue(Load(filepath.Join(output, FileName)))
 		for _, node := range nodes {
-			requireValue(exported.LoadSecrets(exported.GetNode(node.ID)))
+			secrets := requireValue(exported.LoadSecrets(exported.GetNode(node.ID)))
+			if secrets.Tickets.CanSign() == (node.Role == RoleRelay) {
+				t.Errorf("CanSign = %t for the exported ticket key of %s", secrets.Tickets.CanSign(), node.Name)
+			}
 		}
 	}
 	cluster := requireValue(Load(path))

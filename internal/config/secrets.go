@@ -104,6 +104,9 @@ func (c *Cluster) LoadSecrets(node *Node) (*Secrets, error) {
 			return nil, err
 		}
 	}
+	if needsTicketSigningKey([]Node{*node}) && !secrets.Tickets.CanSign() {
+		return nil, fmt.Errorf("%s was exported for a machine without a gateway or core; export this machine again", ticketKeyFile)
+	}
 	if node.Role == RoleGateway {
 		secrets.TokenKeys, secrets.ForeignTokenKeys, err = c.loadTokenKeys()
 		if err != nil {

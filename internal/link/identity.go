@@ -10,8 +10,20 @@ import (
 // MaxTicketPersonSize is the room for a user ID and a name in a ticket, which is an ICE username.
 const MaxTicketPersonSize = 111
 
+// TicketSignatureSize is the part of MaxTicketPersonSize that an Ed25519 signature takes, in a ticket that has one.
+const TicketSignatureSize = 64
+
+// NeedsSignedTicket reports whether a ticket with role r must have a signature, which a relay can verify but not create.
+func (r Role) NeedsSignedTicket() bool { return r != RoleStudent && r != RoleNode }
+
 // FitsTicket reports whether a ticket holds User and Name themselves, and not their digest.
-func (i *Identity) FitsTicket() bool { return len(i.User)+len(i.Name) <= MaxTicketPersonSize }
+func (i *Identity) FitsTicket() bool {
+	size := len(i.User) + len(i.Name)
+	if i.Role.NeedsSignedTicket() {
+		size += TicketSignatureSize
+	}
+	return size <= MaxTicketPersonSize
+}
 
 // GetDigest returns the digest of User and Name.
 func (i *Identity) GetDigest() class.UserID {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"time"
 
 	"zuhra.academy/classroom/internal/auth"
@@ -11,23 +12,12 @@ import (
 // renewAdmission returns a ticket and a session token of the current key, and relays and the cores' addresses from the current
 // cluster file. It needs no gateway, so renewals go on while the control plane is down.
 func (p *process) renewAdmission(identity *link.Identity) []wire.Notice {
-	ticket, err := p.secrets.Tickets.Seal(auth.Ticket{
-		Identity: *identity, Expiry: time.Now().Add(auth.TicketLifetime), Certificate: identity.Certificate,
-	})
-	if err != nil {
-		p.logger.Error("cannot renew a ticket", "class", identity.Class.ID, "error", err)
-		return nil
-	}
-	token, err := p.secrets.Tickets.RenewSessionToken(identity, time.Now())
-	if err != nil || len(token) > wire.MaxSessionTokenSize {
-		p.logger.Error("cannot renew a session token", "class", identity.Class.ID, "size", len(token), "error", err)
-		token = ""
-	}
+	credentials, token := p.renewCredentials(identity)
 	// This follows the uses of the key, so that a replaced key's admission never gets a ticket or token of the new one.
 	if identity.KeyGeneration != p.keyGeneration.Load() {
 		return nil
 	}
-	notices := []wire.Notice{{Ticket: ticket, Password: p.secrets.Tickets.GetICEPassword(ticket)}}
+	notices := []wire.Notice{credentials}
 	for _, core := range identity.Class.Cores {
 		notices[0].Cores = append(notices[0].Cores, p.getEndpoint(core))
 	}
@@ -42,6 +32,26 @@ func (p *process) renewAdmission(identity *link.Identity) []wire.Notice {
 		notices = append(notices, wire.Notice{SessionToken: token})
 	}
 	return notices
+}
+
+// renewCredentials returns a notice with a new ticket and password, and a session token. A relay key signs neither for a teacher
+// or a moderator, who then keeps those from the gateway or from a core.
+func (p *process) renewCredentials(identity *link.Identity) (credentials wire.Notice, sessionToken string) {
+	ticket, err := p.secrets.Tickets.Seal(auth.Ticket{
+		Identity: *identity, Expiry: time.Now().Add(auth.TicketLifetime), Certificate: identity.Certificate,
+	})
+	if err != nil {
+		if !errors.Is(err, auth.ErrRelayKey) {
+			p.logger.Error("cannot renew a ticket", "class", identity.Class.ID, "error", err)
+		}
+		return wire.Notice{}, ""
+	}
+	token, err := p.secrets.Tickets.RenewSessionToken(identity, time.Now())
+	if err != nil || len(token) > wire.MaxSessionTokenSize {
+		p.logger.Error("cannot renew a session token", "class", identity.Class.ID, "size", len(token), "error", err)
+		token = ""
+	}
+	return wire.Notice{Ticket: ticket, Password: p.secrets.Tickets.GetICEPassword(ticket)}, token
 }
 
 // getEndpoint has no address for a node that the cluster file lacks.
