@@ -20,7 +20,6 @@ import (
 	"github.com/goccy/go-yaml/ast"
 
 	"zuhra.academy/classroom/internal/config"
-	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/floor/replica"
 	"zuhra.academy/classroom/internal/node"
 )
@@ -99,12 +98,8 @@ func (c *replicaStatusCommand) Run(ctx context.Context) error {
 		}
 		rows := []string{"GROUP\tLEADER\tTERM\tAPPLIED\tSTATE"}
 		for _, group := range status.Floor {
-			name := fmt.Sprint("shard ", group.Group)
-			if group.Group == floor.DirectoryGroup {
-				name = "directory"
-			}
-			rows = append(rows, fmt.Sprintf("%s\t%d\t%d\t%d\t%s", name, group.Leader, group.Term, group.AppliedIndex,
-				group.DescribeState()))
+			rows = append(rows, fmt.Sprintf("%s\t%d\t%d\t%d\t%s", replica.FormatGroupName(group.Group), group.Leader, group.Term,
+				group.AppliedIndex, group.DescribeState()))
 		}
 		return printTable(rows)
 	})
@@ -171,7 +166,8 @@ func (r timerResetter) Write(data []byte) (int, error) {
 
 type restoreCommand struct {
 	floorNodeArgument
-	Files []*os.File `arg:"" name:"file" help:"Backups of any nodes. Each group comes from the most recent that holds it."`
+	Files        []*os.File `arg:"" name:"file" help:"Backups of any nodes."`
+	UseFileOrder bool       `help:"Take each group from the first file that holds it. Required if several files hold one group."`
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
@@ -182,6 +178,16 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	var backups []io.ReadSeeker
 	for _, file := range c.Files {
 		backups = append(backups, file)
+	}
+	if !c.UseFileOrder {
+		overlaps, err := replica.DescribeBackupOverlaps(backups)
+		if err != nil {
+			return err
+		}
+		if len(overlaps) > 0 {
+			return fmt.Errorf("several backups hold the same group; pass only one of them, "+
+				"or pass --use-file-order to take each group from the first file that holds it:\n%s", strings.Join(overlaps, "\n"))
+		}
 	}
 	replicas := replica.Config{Self: target.ID, Shards: cluster.Floor.Shards, Directory: cluster.Floor.Directory}
 	return replica.RestoreBackups(ctx, replicas, cluster.GetDataDirectory(target), backups...)

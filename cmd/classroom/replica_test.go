@@ -72,7 +72,8 @@ func TestReplicaCommands(t *testing.T) {
 		requireSuccess(t, os.RemoveAll(cluster.Config.GetDataDirectory(lost)))
 	}
 	for _, restored := range floors[:2] {
-		requireOutput("replica restore "+restored.Name+" floor.backup", "", false)
+		requireOutput("replica restore "+restored.Name+" floor.backup floor.backup", "directory in backup 2", true)
+		requireOutput("replica restore "+restored.Name+" floor.backup floor.backup --use-file-order", "", false)
 		requireSuccess(t, cluster.StartNode(restored.ID))
 	}
 	waitForState("floor-1", fmt.Sprint("waiting for its last member, node ", floors[2].ID))

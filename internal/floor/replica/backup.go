@@ -105,7 +105,7 @@ func VerifyBackup(input io.Reader) error {
 }
 
 // RestoreBackups creates the store of a stopped node in dataDirectory, which must hold none. Each of the
-// node's groups comes from the backup with its most recent log.
+// node's groups comes from the first backup that holds it.
 //
 // Pebble cannot abandon a write. So after a full disk or the end of ctx the store stays open, and the process must exit.
 func RestoreBackups(ctx context.Context, config Config, dataDirectory string, backups ...io.ReadSeeker) error {
@@ -143,10 +143,6 @@ func RestoreBackups(ctx context.Context, config Config, dataDirectory string, ba
 
 // restoreGroups commits the header last, so that no node starts on the store of an interrupted restore.
 func restoreGroups(config Config, commit func([]link.Mutation) error, backups []io.ReadSeeker) error {
-	sources, err := selectBackups(backups)
-	if err != nil {
-		return err
-	}
 	var (
 		batch     storage
 		batchSize int
@@ -165,7 +161,7 @@ func restoreGroups(config Config, commit func([]link.Mutation) error, backups []
 			if id != floor.DirectoryGroup && int(id) >= len(config.Shards) {
 				return fmt.Errorf("it holds shard %d, but floor.shards of the cluster file ends with shard %d", id, len(config.Shards)-1)
 			}
-			if pair.Key[0] == keySnapshot && missing[id] != nil && sources[id] == index {
+			if pair.Key[0] == keySnapshot && missing[id] != nil {
 				snapshot := loader.logs[id].snapshot
 				if snapshot.GetMetadata().GetConfState() == nil {
 					return fmt.Errorf("the snapshot of group %d lists no replicas", id)

@@ -3,7 +3,7 @@ package replica
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"strings"
@@ -13,7 +13,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"zuhra.academy/classroom/internal/floor"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/harness/sim/kernel"
 	"zuhra.academy/classroom/internal/link"
 )
@@ -34,20 +33,21 @@ func restoreSingleReplica(shardCount int, backups ...[]byte) (*kernel.Disk, erro
 	}, readers)
 }
 
-func TestRestoreTakesTheMostRecentBackup(t *testing.T) {
-	c := newTestCluster(t, 1, 1, 0)
-	gateway := c.addGateway(50)
-	var older, newer bytes.Buffer
-	requireSuccess(t, writeBackup(&older, c.disks[1]))
-	_, err := gateway.createClass("algebra")
+func TestRestoreTakesEachGroupFromTheFirstBackupThatHoldsIt(t *testing.T) {
+	abandoned, current := newTestCluster(t, 1, 3, 0), newTestCluster(t, 1, 3, 0)
+	_, err := abandoned.addGateway(50).createClass("abandoned")
 	requireSuccess(t, err)
-	requireSuccess(t, writeBackup(&newer, c.disks[1]))
-	c.killNode(1)
-	c.disks[1], err = restoreSingleReplica(2, older.Bytes(), newer.Bytes(), older.Bytes())
-	requireSuccess(t, err)
-	c.startNode(1)
-	_, err = gateway.runByName(gateway.LookupClass, "algebra")
-	requireSuccess(t, err)
+	abandoned.kernel.RunFor(time.Second)
+	longer, shorter := abandoned.takeBackup(1), current.takeBackup(2)
+	for index, backups := range [][][]byte{{longer, shorter}, {shorter, longer}} {
+		expected, err := restoreSingleReplica(2, backups[0])
+		requireSuccess(t, err)
+		actual, err := restoreSingleReplica(2, backups...)
+		requireSuccess(t, err)
+		if !maps.EqualFunc(actual.Pairs, expected.Pairs, bytes.Equal) {
+			t.Errorf("order %d: the store differs from a restore of the first backup", index)
+		}
+	}
 }
 
 // setBackupTime overwrites the MTIME field of the gzip header.
@@ -55,38 +55,23 @@ func setBackupTime(backup []byte, unixSeconds int64) {
 	binary.LittleEndian.PutUint32(backup[4:], uint32(unixSeconds))
 }
 
-func TestRestoreRefusesBackupsWhoseLogsContradictTheirTimes(t *testing.T) {
-	c := newTestCluster(t, 1, 1, 0)
-	shorter := c.takeBackup(1)
-	_, err := c.addGateway(50).createClass("abandoned")
+func TestBackupOverlapsNameEachCopyOfAGroup(t *testing.T) {
+	c := newTestCluster(t, 1, 3, 0)
+	undated := c.takeBackup(1)
+	_, err := c.addGateway(50).createClass("algebra")
 	requireSuccess(t, err)
-	longer := c.takeBackup(1)
-	setBackupTime(longer, time.Now().Add(-time.Hour).Unix())
-	for _, backups := range [][][]byte{{longer, shorter}, {shorter, longer}} {
-		if _, err := restoreSingleReplica(2, backups...); err == nil || !strings.Contains(err.Error(), "pass only one of them") {
-			t.Errorf("error = %v, expected a refusal", err)
-		}
+	c.kernel.RunFor(time.Second)
+	dated, last := c.takeBackup(2), c.nodes[2].groups[len(c.config.Shards)].lastPosition
+	setBackupTime(undated, 0)
+	setBackupTime(dated, testUnixSeconds)
+	lines, err := DescribeBackupOverlaps([]io.ReadSeeker{bytes.NewReader(undated), bytes.NewReader(dated)})
+	requireSuccess(t, err)
+	expected := fmt.Sprintf("directory in backup 2: written by node 2 at 2030-03-17T17:46:40Z, ends at term %d, index %d",
+		last.Term, last.Index)
+	if len(lines) != 6 || lines[5] != expected ||
+		!strings.HasPrefix(lines[0], "shard 0 in backup 1: written by node 1 at an unknown time") {
+		t.Errorf("lines = %q, expected 6 that start with the undated backup and end with %q", lines, expected)
 	}
-	// Earlier releases wrote no time.
-	setBackupTime(longer, 0)
-	_, err = restoreSingleReplica(2, shorter, longer)
-	requireSuccess(t, err)
-}
-
-func TestRestoreTakesNoAbandonedBackupOfAnotherNode(t *testing.T) {
-	abandoned, current := newTestCluster(t, 1, 3, 0), newTestCluster(t, 1, 3, 0)
-	_, err := abandoned.addGateway(50).createClass("abandoned")
-	requireSuccess(t, err)
-	abandoned.kernel.RunFor(time.Second)
-	older, newer := abandoned.takeBackup(1), current.takeBackup(2)
-	setBackupTime(older, time.Now().Add(-time.Hour).Unix())
-	expected, err := restoreSingleReplica(2, newer)
-	requireSuccess(t, err)
-	var failure error
-	if actual, err := restoreSingleReplica(2, older, newer); err == nil && !maps.EqualFunc(actual.Pairs, expected.Pairs, bytes.Equal) {
-		failure = errors.New("the restore succeeds with the older backup")
-	}
-	knownbug.ExpectFailure(t, "K4", failure)
 }
 
 func TestRestoreRefusesAShardThatTheClusterLacks(t *testing.T) {

@@ -48,6 +48,14 @@ type GroupStatus struct {
 	Term, AppliedIndex, SnapshotIndex uint64
 }
 
+// FormatGroupName returns "directory" or "shard N".
+func FormatGroupName(id floor.Group) string {
+	if id == floor.DirectoryGroup {
+		return "directory"
+	}
+	return fmt.Sprint("shard ", id)
+}
+
 // DescribeState returns the state as a phrase for an operator.
 func (s *GroupStatus) DescribeState() string {
 	switch {

@@ -4,6 +4,8 @@ import (
 	"compress/gzip"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"time"
 
 	"zuhra.academy/classroom/internal/floor"
@@ -46,41 +48,34 @@ func summarizeBackup(backup io.ReadSeeker) (summary backupSummary, err error) {
 	return summary, err
 }
 
-// hasRegressedFrom reports whether the same node wrote s after earlier, with a log that ends before earlier's. A restore by a
-// program of format 3 or older can cause that, because it starts no log epoch.
-func (s backupSummary) hasRegressedFrom(earlier backupSummary) bool {
-	if s.owner != earlier.owner || earlier.writeTime.IsZero() || !s.writeTime.After(earlier.writeTime) {
-		return false
+// describeGroup returns the backup's node and time, and the last entry of group id.
+func (s backupSummary) describeGroup(id floor.Group) string {
+	writeTime := "an unknown time"
+	if !s.writeTime.IsZero() {
+		writeTime = s.writeTime.UTC().Format(time.RFC3339)
 	}
-	for id, last := range s.positions {
-		if comparePositions(last, earlier.positions[id]) < 0 {
-			return true
-		}
-	}
-	return false
+	return fmt.Sprintf("written by node %d at %s, ends at term %d, index %d",
+		s.owner, writeTime, s.positions[id].Term, s.positions[id].Index)
 }
 
-// selectBackups returns the index of the backup with each group's most recent log. It does not read a single one, which may be a pipe.
-func selectBackups(backups []io.ReadSeeker) (map[floor.Group]int, error) {
-	sources, positions := make(map[floor.Group]int), make(map[floor.Group]logPosition)
-	var summaries []backupSummary
+// DescribeBackupOverlaps returns one line for each copy of a group that several backups hold. Neither times nor log positions
+// order the histories before and after a rollback, so only an operator can choose. A single backup is not read, so it may be a pipe.
+func DescribeBackupOverlaps(backups []io.ReadSeeker) ([]string, error) {
+	copies := make(map[floor.Group][]string)
 	for index := 0; len(backups) > 1 && index < len(backups); index++ {
 		summary, err := summarizeBackup(backups[index])
 		if err != nil {
 			return nil, fmt.Errorf("read backup %d: %w", index+1, err)
 		}
-		for otherIndex, other := range summaries {
-			if summary.hasRegressedFrom(other) || other.hasRegressedFrom(summary) {
-				return nil, fmt.Errorf("node %d wrote backup %d at %s and backup %d at %s, but the later one's log ends earlier, "+
-					"as after a rollback; pass only one of them", summary.owner, otherIndex+1, other.writeTime, index+1, summary.writeTime)
-			}
-		}
-		summaries = append(summaries, summary)
-		for id, last := range summary.positions {
-			if comparePositions(last, positions[id]) > 0 {
-				sources[id], positions[id] = index, last
-			}
+		for id := range summary.positions {
+			copies[id] = append(copies[id], fmt.Sprintf("%s in backup %d: %s", FormatGroupName(id), index+1, summary.describeGroup(id)))
 		}
 	}
-	return sources, nil
+	var lines []string
+	for _, id := range slices.Sorted(maps.Keys(copies)) {
+		if len(copies[id]) > 1 {
+			lines = append(lines, copies[id]...)
+		}
+	}
+	return lines, nil
 }
