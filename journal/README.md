@@ -272,3 +272,4 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [Quizzes and attendance claim only what is known](quiz-and-attendance-uncertainty.md)
 - [Which board pages were shown](shown-pages.md)
 - [A restore never chooses between backups](restore-file-order.md)
+- [A rollback needs every replica](rollback-needs-every-replica.md)

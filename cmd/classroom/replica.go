@@ -29,7 +29,7 @@ const floorNodeTimeout = 5 * time.Second
 
 type replicaCommand struct {
 	Status        replicaStatusCommand `cmd:"" help:"Show the groups of a running floor node, and what they wait for."`
-	ForceRecovery forceRecoveryCommand `cmd:"" help:"Continue with the reachable majority. Acknowledged writes can be lost."`
+	ForceRecovery forceRecoveryCommand `cmd:"" help:"Continue after a majority has lost its data. Acknowledged writes can be lost."`
 	Backup        backupCommand        `cmd:"" help:"Copy a running floor node's data to a new file."`
 	Restore       restoreCommand       `cmd:"" help:"Create a stopped floor node's data from backups."`
 	Replace       replaceCommand       `cmd:"" help:"Move a stopped floor node to another machine for good."`
@@ -107,7 +107,7 @@ func (c *replicaStatusCommand) Run(ctx context.Context) error {
 
 type forceRecoveryCommand struct {
 	floorNodeArgument
-	AcceptDataLoss bool `required:"" help:"Confirm that writes which only the absent replicas hold may be lost."`
+	AcceptDataLoss bool `required:"" help:"Confirm that writes which only the lost disks held are lost."`
 }
 
 func (c *forceRecoveryCommand) Run(ctx context.Context) error {
@@ -115,8 +115,8 @@ func (c *forceRecoveryCommand) Run(ctx context.Context) error {
 		return errors.New("--accept-data-loss is false, expected true")
 	}
 	return c.callNode(ctx, http.MethodPost, node.ForceRecoveryPath, func(io.Reader) error {
-		_, err := fmt.Println("The override lasts 10 s. It needs all replicas, or a majority that has some data, " +
-			"and resolves no epoch_conflict. Check the result with `classroom replica status`.")
+		_, err := fmt.Println("The override lasts 10 s. It needs every replica to run, so replace a dead one first. " +
+			"Check the result with `classroom replica status`.")
 		return err
 	})
 }

@@ -66,7 +66,7 @@ func TestReplicaCommands(t *testing.T) {
 		t.Errorf("a backup without authorization has status %d", response.StatusCode)
 	}
 
-	// Every disk is lost, and two of the three nodes return from the backup.
+	// Every disk is lost, and two of the three nodes return from the backup. They wait for the third, which returns empty.
 	for _, lost := range floors {
 		requireSuccess(t, cluster.KillNode(lost.ID))
 		requireSuccess(t, os.RemoveAll(cluster.Config.GetDataDirectory(lost)))
@@ -80,6 +80,7 @@ func TestReplicaCommands(t *testing.T) {
 	requireOutput("replica backup floor-1 other.backup", "may lack data", true)
 	requireOutput("replica force-recovery floor-1", "--accept-data-loss", true)
 	requireOutput("replica force-recovery floor-1 --accept-data-loss", "override", false)
+	requireSuccess(t, cluster.StartNode(floors[2].ID))
 	waitForState("floor-2", "serving")
 	requireOutput("class create chemistry", "chemistry", false)
 	requireOutput("class list", "physics", false)

@@ -52,7 +52,7 @@ func (c *capacity) runTimers(now timeline.Instant) {
 		g.logger.Warn("capacity changed", slog.Bool("is_memory_full", own.IsMemoryFull), slog.Bool("is_disk_full", own.IsDiskFull))
 	}
 	c.wasFull = own.IsFull()
-	c.agreedUnixSeconds, _ = g.findAgreedWallTime(now)
+	c.agreedUnixSeconds = g.findAgreedWallTime(now)
 	for i := 0; own != (floor.Conditions{}) && i < len(g.peers); i++ {
 		g.sendMessage(g.peers[i], floor.MessageCapacity, &own)
 	}

@@ -28,8 +28,8 @@ const (
 
 // drawEpochStart returns the first term of a new epoch. It skips the one after that of term, for adoptPartialSnapshot.
 //
-// The replicas of one rollback may not know of an earlier one, whose survivors would win with a higher epoch. So epochs follow the
-// time on which a majority's wall clocks agree. If that is evidently wrong, a random step at least keeps them distinct.
+// After a restore, no replica may know of an earlier rollback whose epoch clients still hold. So epochs follow unixSeconds, the time on
+// which a majority's wall clocks agree. If that is 0 or evidently wrong, a random step at least keeps them distinct.
 func (n *Node) drawEpochStart(term uint64, unixSeconds uint32) uint64 {
 	lowest, clockEpoch := int64(floor.GetLogEpoch(term))+2, (int64(unixSeconds)-epochOriginUnixSeconds)*epochsPerSecond
 	if clockEpoch+maxEpochLead < lowest || clockEpoch > maxClockEpoch {

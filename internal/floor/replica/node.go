@@ -140,14 +140,13 @@ func (n *Node) addGroups(logs map[floor.Group]*storedLog, hasLostData bool) erro
 	return nil
 }
 
-// ForceRecovery lets the groups of this node that wait for a member, or that have lost a majority's
-// data, continue with the newest log among a reachable majority. Acknowledged writes can be lost.
+// ForceRecovery lets the groups of this node that have lost a majority's data continue with the newest log, once all their
+// replicas answer. Acknowledged writes can be lost.
 func (n *Node) ForceRecovery(now timeline.Instant) {
 	n.config.Logger.Warn("an operator has forced the recovery")
 	for _, g := range n.groups {
 		g.recovery.commandedUntil = now.Add(forceLifetime)
 		g.recovery.startOverride(now)
-		g.recovery.renewOverride(now)
 	}
 }
 

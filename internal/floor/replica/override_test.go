@@ -45,7 +45,7 @@ func TestOverrideKeepsTheLogOfAReplicaThatPauses(t *testing.T) {
 	}
 }
 
-func TestRepeatedOverrideOmitsAReplicaThatHasDiedSinceTheFirst(t *testing.T) {
+func TestRepeatedOverrideIncludesAReplicaThatWasReplacedSinceTheFirst(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 32, 3, 0)
 	c.restartEmpty(2)
@@ -55,6 +55,8 @@ func TestRepeatedOverrideOmitsAReplicaThatHasDiedSinceTheFirst(t *testing.T) {
 	c.forceRecovery(2)
 	c.kernel.RunFor(forceLifetime - forceDelay/2)
 	c.forceRecovery(2)
+	c.kernel.RunFor(forceDelay)
+	c.restartEmpty(3)
 	c.enterNewLogEpoch()
 }
 

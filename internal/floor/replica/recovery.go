@@ -20,8 +20,8 @@ const (
 	maxUnansweredCount = 20
 	// markerInterval is the least time between two markers for one incarnation of a peer.
 	markerInterval = 250 * time.Millisecond
-	// forceLifetime is how long an operator's override lasts, and forceDelay how long it first waits
-	// for the reports of the replicas that are reachable.
+	// forceLifetime is how long an operator's override lasts, and forceDelay how long it first waits, so that every replica
+	// learns of it before one acts on it.
 	forceLifetime, forceDelay = 10 * time.Second, time.Second
 	// waitingLogDelay is the duration of a recovery after which its cause is logged.
 	waitingLogDelay = 5 * time.Second
@@ -60,8 +60,6 @@ type recoveryReport struct {
 	// Marker is the committed entry that admitted the replica, which it may not hold yet.
 	Marker      logPosition `cbor:"10,keyasint,omitzero"`
 	UnixSeconds uint32      `cbor:"11,keyasint,omitempty"`
-	// AnsweringPeers is recovery.answeringPeers during an override. A replica that has restarted since its start has no other source.
-	AnsweringPeers []link.NodeID `cbor:"12,keyasint,omitempty"`
 	// IsUnconfirmedReplacement is set by a new replacement that some peer has never answered.
 	IsUnconfirmedReplacement bool `cbor:"13,keyasint,omitempty"`
 }
@@ -86,8 +84,6 @@ type recovery struct {
 	hasLostData, isRestored, isClearingFlag bool
 	// isMajorityLost is set while the reports show that too many replicas have lost their data.
 	isMajorityLost bool
-	// awaitsClocks is set from a rollback that has found no majority of wall clocks that agree, until there is one.
-	awaitsClocks bool
 	// hasEpochConflict is set while the reports show a log in an epoch that a majority of intact replicas has not reached.
 	hasEpochConflict bool
 
@@ -102,8 +98,6 @@ type recovery struct {
 
 	// commandedUntil is set on the node that got the operator's command, and the others on every replica.
 	commandedUntil, forcedFrom, forcedUntil timeline.Instant
-	// answeringPeers have answered since shortly before the override, which therefore does not omit them.
-	answeringPeers []link.NodeID
 
 	// markers holds the last marker that this replica proposed, as a leader, for each peer.
 	markers map[link.NodeID]proposedMarker
@@ -165,17 +159,12 @@ func (r *recovery) sendQuery(peer link.NodeID) {
 // newReport includes what is not durable yet, because a leader has already sent that to its followers.
 func (r *recovery) newReport(now timeline.Instant, query recoveryQuery) *recoveryReport {
 	g := r.group
-	report := &recoveryReport{
+	return &recoveryReport{
 		Query: query, Incarnation: g.node.incarnation, Term: g.hardState.GetTerm(), Position: g.lastPosition,
 		HasLostData: r.hasLostData, IsForced: now < r.commandedUntil, HasQuorum: g.election.hasQuorum(now),
 		IsRestored: r.isRestored, Marker: r.marker, UnixSeconds: g.capacity.observeConditions().UnixSeconds,
 		IsUnconfirmedReplacement: r.isUnconfirmedReplacement(),
 	}
-	// A replica that has caught up sends no queries, and so does not know who answers.
-	if report.IsForced && !r.isCaughtUp {
-		report.AnsweringPeers = r.answeringPeers
-	}
-	return report
 }
 
 func (r *recovery) handleQuery(now timeline.Instant, peer link.NodeID, query *recoveryQuery) {
@@ -223,11 +212,8 @@ func (r *recovery) handleReport(now timeline.Instant, peer link.NodeID, report *
 	}
 	r.unansweredCounts[peer] = 0
 	r.group.clocks.recordReading(now, peer, report.UnixSeconds)
-	if report.IsForced {
+	if report.IsForced && now >= r.forcedUntil {
 		r.startOverride(now)
-	}
-	if !slices.Contains(r.answeringPeers, peer) {
-		r.answeringPeers = append(r.answeringPeers, peer)
 	}
 	switch {
 	case report.IsMarker:
@@ -251,61 +237,44 @@ func (r *recovery) startRound(now timeline.Instant) {
 	clear(r.reports)
 }
 
-// startOverride discards the reports of replicas that may have died since.
+// startOverride starts or extends an override. A new one discards the reports of replicas that may have died since.
 func (r *recovery) startOverride(now timeline.Instant) {
 	if now >= r.forcedUntil {
 		r.forcedFrom = now.Add(forceDelay)
 		r.startRound(now)
-		r.renewOverride(now)
 	}
-}
-
-// renewOverride lets the override omit the peers that are silent at now, and no others.
-func (r *recovery) renewOverride(now timeline.Instant) {
-	r.forcedUntil, r.answeringPeers = now.Add(forceLifetime), nil
-	for _, peer := range r.group.peers {
-		if r.incarnations[peer] != 0 && r.unansweredCounts[peer] <= maxUnansweredCount {
-			r.answeringPeers = append(r.answeringPeers, peer)
-		} else {
-			delete(r.reports, peer)
-		}
-	}
+	r.forcedUntil = now.Add(forceLifetime)
 }
 
 func (r *recovery) isForced(now timeline.Instant) bool {
-	lacksReport := func(id link.NodeID) bool { return id != r.group.node.config.Self && r.reports[id] == nil }
 	for _, report := range r.reports {
-		if report.HasQuorum || slices.ContainsFunc(report.AnsweringPeers, lacksReport) {
+		if report.HasQuorum {
 			return false
 		}
 	}
-	return now >= r.forcedFrom && now < r.forcedUntil && !slices.ContainsFunc(r.answeringPeers, lacksReport)
+	return now >= r.forcedFrom && now < r.forcedUntil
 }
 
+// evaluateReports needs the report of every replica, also for a rollback. Only then does the rollback's epoch exceed every term
+// that can still vote, whatever the wall clocks show.
 func (r *recovery) evaluateReports(now timeline.Instant) {
 	g := r.group
-	isForced, minority := r.isForced(now), (len(g.replicas)-1)/2
-	unixSeconds, isTimeAgreed := g.findAgreedWallTime(now)
-	r.awaitsClocks = r.awaitsClocks && !isTimeAgreed
-	missingCount := len(g.peers) - len(r.reports)
-	if missingCount > 0 && (!isForced || missingCount > minority) {
+	if len(r.reports) < len(g.peers) {
 		return
 	}
+	isForced, minority := r.isForced(now), (len(g.replicas)-1)/2
 	summary := summarizeReports(slices.AppendSeq([]*recoveryReport{r.newReport(now, recoveryQuery{})}, maps.Values(r.reports)))
 	term, newest := summary.term, summary.newest
 	mayHaveLostEntries := summary.lostCount > minority || summary.lacksMarker
 	r.isMajorityLost = mayHaveLostEntries && !isForced
-	isRollback := missingCount > 0 || mayHaveLostEntries || !r.isAdmitted && summary.lostCount+summary.restoredCount > minority
-	// A majority has voted in the newest log's epoch. So either one of them has an old disk, or a later rollback has drawn a lower
-	// epoch after wrong clocks. The disks do not tell which, and either choice can lose acknowledged writes.
+	isRollback := mayHaveLostEntries || !r.isAdmitted && summary.lostCount+summary.restoredCount > minority
+	// A majority has voted in the newest log's epoch. So either one of them has an old disk, or a rollback by an earlier release has
+	// omitted that log and drawn a lower epoch. The disks do not tell which, and either choice can lose acknowledged writes.
 	r.hasEpochConflict = !r.isAdmitted && summary.lowerEpochCount > minority
 	switch {
 	case r.isMajorityLost, r.hasEpochConflict:
-	case missingCount > 0 && newest == initialPosition:
-		// An empty log would replace the only one that may exist.
-	case isRollback && !isTimeAgreed:
-		r.awaitsClocks = true
 	case isRollback:
+		unixSeconds := g.findAgreedWallTime(now)
 		r.applyOverride(now, g.node.drawEpochStart(term, unixSeconds), newest)
 	case r.mayHaveActivePredecessor():
 	case !r.isAdmitted:

@@ -98,7 +98,7 @@ func TestRestartWithIntactDiskCausesNoElection(t *testing.T) {
 	}
 }
 
-func TestOverrideEndsWaitForLastMember(t *testing.T) {
+func TestReplacementEndsWaitForLastMember(t *testing.T) {
 	c := newTestCluster(t, 5, 5, 0)
 	teacher := c.addPerson(link.RoleTeacher, "teacher", c.cores[0])
 	teacher.requireAccepted(newDraw(1))
@@ -107,23 +107,20 @@ func TestOverrideEndsWaitForLastMember(t *testing.T) {
 	}
 	c.startNode(2)
 	c.startNode(3)
-	c.forceRecovery(2)
-	c.kernel.RunFor(forceLifetime + time.Second)
 	c.startNode(4)
+	c.forceRecovery(2)
 	c.kernel.RunFor(3 * time.Second)
 	if status := c.getShardStatus(2); status.State != StateWaiting {
-		t.Fatalf("an override of a minority has led to status %+v", status)
+		t.Fatalf("an override without all replicas has led to status %+v", status)
 	}
-	c.forceRecovery(2)
+	c.restartEmpty(1)
+	c.restartEmpty(5)
 	groups := slices.Clone(c.nodes[3].groups)
 	c.requireWithin(5*time.Second, func() {
-		c.enterNewLogEpoch()
 		if index := teacher.requireAccepted(newDraw(2)).answer.Index; index != 3 || !slices.Equal(groups, c.nodes[3].groups) {
 			t.Errorf("the next stroke has index %d, or node 3 has discarded its state", index)
 		}
 	})
-	c.startNode(1)
-	c.startNode(5)
 	c.requireEqualReplicas()
 }
 
@@ -180,46 +177,37 @@ func TestFullDisks(t *testing.T) {
 }
 
 // TestReplicaAheadOfOverrideRejoins loses an acknowledged stroke through an override. Its only holder then
-// returns, and must adopt the group's history.
+// returns with its old disk, and must adopt the group's history.
 func TestReplicaAheadOfOverrideRejoins(t *testing.T) {
-	for _, isPaused := range []bool{false, true} {
-		for _, snapshotLogSize := range []int{0, 1} {
-			c := newTestCluster(t, 8, 3, snapshotLogSize)
-			teacher := c.addPerson(link.RoleTeacher, "teacher", c.cores[0])
-			teacher.requireAccepted(newDraw(1))
-			c.setIsolated(3, true, true)
-			for i := range uint64(5) {
-				teacher.requireAccepted(newDraw(2 + i))
-			}
-			if isPaused {
-				c.kernel.GetNode(1).Pause()
-			} else {
-				c.killNode(1)
-			}
-			c.killNode(2)
-			c.disks[2].Wipe()
-			c.startNode(2)
-			c.setIsolated(3, false, false)
-			c.forceRecovery(2)
-			c.requireWithin(5*time.Second, func() {
-				c.enterNewLogEpoch()
-				c.addPerson(link.RoleStudent, "student", c.cores[0]).requireAccepted(class.Request{Kind: class.RequestRaiseHand})
-			})
-			if isPaused {
-				c.kernel.GetNode(1).Resume()
-			} else {
-				c.startNode(1)
-			}
-			c.kernel.RunFor(time.Second)
-			c.requireEqualReplicas()
-			c.killNode(1)
-			c.startNode(1)
-			c.requireEqualReplicas()
+	for _, snapshotLogSize := range []int{0, 1} {
+		c := newTestCluster(t, 8, 3, snapshotLogSize)
+		teacher := c.addPerson(link.RoleTeacher, "teacher", c.cores[0])
+		teacher.requireAccepted(newDraw(1))
+		c.setIsolated(3, true, true)
+		for i := range uint64(5) {
+			teacher.requireAccepted(newDraw(2 + i))
 		}
+		oldCopy := c.disks[1].TakeCopy()
+		c.restartEmpty(1)
+		c.restartEmpty(2)
+		c.setIsolated(3, false, false)
+		c.forceRecovery(2)
+		c.requireWithin(5*time.Second, func() {
+			c.enterNewLogEpoch()
+			c.addPerson(link.RoleStudent, "student", c.cores[0]).requireAccepted(class.Request{Kind: class.RequestRaiseHand})
+		})
+		c.killNode(1)
+		c.disks[1].RestoreCopy(oldCopy)
+		c.startNode(1)
+		c.kernel.RunFor(time.Second)
+		c.requireEqualReplicas()
+		c.killNode(1)
+		c.startNode(1)
+		c.requireEqualReplicas()
 	}
 }
 
-func TestOverrideEndsWaitForLostEntry(t *testing.T) {
+func TestReplacementEndsWaitForLostEntry(t *testing.T) {
 	c := newTestCluster(t, 9, 3, 0)
 	c.killNode(2)
 	c.killNode(3)
@@ -236,12 +224,8 @@ func TestOverrideEndsWaitForLostEntry(t *testing.T) {
 	if status := c.getShardStatus(2); status.DescribeState() != "waiting for its last member, node 1" {
 		t.Fatalf("status without the holder of the newest log is %q", status.DescribeState())
 	}
-	c.forceRecovery(3)
-	c.requireWithin(3*time.Second, func() {
-		c.enterNewLogEpoch()
-		c.waitUntil(3*time.Second, "answer", teacher.isIdle)
-	})
-	c.startNode(1)
+	c.restartEmpty(1)
+	c.waitUntil(3*time.Second, "answer", teacher.isIdle)
 	c.requireEqualReplicas()
 }
 

@@ -150,7 +150,7 @@ func TestRollbackToAPartialSnapshotServesEveryClass(t *testing.T) {
 	for name, rollBack := range map[string]func(*testCluster){
 		"restore": func(c *testCluster) { c.restoreNodes(c.takeBackup(3), 1, 2, 3) },
 		"forced recovery": func(c *testCluster) {
-			c.killNode(1)
+			c.restartEmpty(1)
 			c.restartEmpty(2)
 			c.forceRecovery(2)
 		},

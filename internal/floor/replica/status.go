@@ -19,8 +19,6 @@ const (
 	StateWaiting State = "waiting"
 	// StateMajorityLost waits for an operator, because acknowledged writes may be gone.
 	StateMajorityLost State = "majority_lost"
-	// StateClocksDiffer cannot start the log epoch of a restore or a forced recovery.
-	StateClocksDiffer State = "clocks_differ"
 	// StateEpochConflict waits for an operator to choose between the histories of two rollbacks.
 	StateEpochConflict State = "epoch_conflict"
 	// StateCatchingUp lacks entries that it may have acknowledged before, and cannot lead.
@@ -66,10 +64,8 @@ func (s *GroupStatus) DescribeState() string {
 	case s.State == StateMajorityLost:
 		return "waiting for an operator: a majority of the replicas has lost its data"
 	case s.State == StateEpochConflict:
-		return "waiting for an operator: the histories conflict; stop the nodes that missed the last restore or force-recovery, " +
-			"and run force-recovery"
-	case s.State == StateClocksDiffer:
-		return fmt.Sprintf("waiting for an operator: the replicas' wall clocks differ by over %d s", maxClockLagSeconds)
+		return "waiting for an operator: the histories conflict; restart the nodes that missed the last restore or force-recovery " +
+			"with an empty data directory"
 	case s.State == StateCatchingUp || s.State == StateWaiting || s.State == StateLagging:
 		return "catching up"
 	case s.State == StateDiskStalled:
@@ -123,8 +119,6 @@ func (g *group) getStatus() GroupStatus {
 	case r.isCaughtUp:
 	case r.hasEpochConflict:
 		status.State = StateEpochConflict
-	case r.awaitsClocks && status.Leader == 0:
-		status.State = StateClocksDiffer
 	case r.isMajorityLost && status.Leader == 0:
 		status.State = StateMajorityLost
 	case r.isAdmitted:

@@ -8,7 +8,7 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 )
 
-// The members of a rollback may not know of an earlier one, so after wrong clocks its survivor can return with the higher epoch.
+// Restored replicas may not know of an earlier rollback, so after wrong clocks an old disk, its survivor, can have the higher epoch.
 // Raft would then replace the serving majority's log with the survivor's. But a majority has voted in the survivor's epoch, and no
 // replica is admitted to a lower one except through a rollback. So a majority that serves in a lower epoch has overruled that log.
 

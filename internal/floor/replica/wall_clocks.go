@@ -45,14 +45,13 @@ func (g *group) getWallTimeBounds(now timeline.Instant) (lower, upper uint32) {
 	return times[len(times)-g.getMajority()], times[g.getMajority()-1]
 }
 
-// findAgreedWallTime returns the latest time on which a majority's clocks agree within maxClockLagSeconds. A replica without a wall
-// clock needs no agreement, and gets 0.
-func (g *group) findAgreedWallTime(now timeline.Instant) (unixSeconds uint32, isAgreed bool) {
+// findAgreedWallTime returns the latest time on which a majority's clocks agree within maxClockLagSeconds, or 0.
+func (g *group) findAgreedWallTime(now timeline.Instant) uint32 {
 	times := g.listWallTimes(now)
 	for last := len(times) - 1; last+1 >= g.getMajority(); last-- {
 		if times[last]-times[last+1-g.getMajority()] <= maxClockLagSeconds {
-			return times[last], true
+			return times[last]
 		}
 	}
-	return 0, times[0] == 0
+	return 0
 }

@@ -1,12 +1,11 @@
 package replica
 
 import (
-	"strings"
 	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/floor"
-	"zuhra.academy/classroom/internal/harness/knownbug"
+	"zuhra.academy/classroom/internal/harness/sim/kernel"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -27,20 +26,21 @@ func newClusterWithClocks(t *testing.T, replicaCount int, offsets map[link.NodeI
 	})
 }
 
-// restoreTwice restores one backup on all nodes, corrects the clocks, and restores it again without node 1, which stop takes away.
-// It returns a lookup of a class that is created afterwards.
-func (c *testCluster) restoreTwice(t *testing.T, offsets map[link.NodeID]time.Duration, stop func(link.NodeID)) (lookUp func() error) {
-	backup, gateway := c.takeBackup(1), c.addGateway(50)
+// restoreWithWrongClocks restores a backup on all nodes, corrects the clocks, and returns the backup.
+func (c *testCluster) restoreWithWrongClocks(t *testing.T, offsets map[link.NodeID]time.Duration) []byte {
+	backup := c.takeBackup(1)
 	c.restoreNodes(backup, c.config.Directory...)
-	_, err := gateway.createClass("overruled")
+	_, err := c.addGateway(49).createClass("overruled")
 	requireSuccess(t, err)
 	c.kernel.RunFor(5 * time.Second)
 	clear(offsets)
-	stop(1)
-	c.restoreNodes(backup, c.config.Directory[1:]...)
-	c.forceRecovery(2)
-	c.kernel.RunFor(2 * forceLifetime)
-	_, err = gateway.createClass("acknowledged")
+	return backup
+}
+
+// acknowledgeClass creates a class, and returns its lookup.
+func (c *testCluster) acknowledgeClass(t *testing.T) (lookUp func() error) {
+	gateway := c.addGateway(50)
+	_, err := gateway.createClass("acknowledged")
 	requireSuccess(t, err)
 	return func() error {
 		c.kernel.RunFor(5 * time.Second)
@@ -48,6 +48,20 @@ func (c *testCluster) restoreTwice(t *testing.T, offsets map[link.NodeID]time.Du
 		_, err := gateway.runByName(gateway.LookupClass, "acknowledged")
 		return err
 	}
+}
+
+// restoreTwice follows restoreWithWrongClocks with a second restore and acknowledgeClass. It leaves node 1 stopped, with its disk from
+// before the second restore.
+func (c *testCluster) restoreTwice(t *testing.T, offsets map[link.NodeID]time.Duration) (lookUp func() error) {
+	backup := c.restoreWithWrongClocks(t, offsets)
+	oldCopy := c.disks[1].TakeCopy()
+	c.restoreNodes(backup, c.config.Directory...)
+	lookUp = c.acknowledgeClass(t)
+	c.requireEqualReplicas()
+	c.killNode(1)
+	c.disks[1].RestoreCopy(oldCopy)
+	c.kernel.RunFor(2 * time.Second)
+	return lookUp
 }
 
 func (c *testCluster) restartAllNodes() {
@@ -60,21 +74,12 @@ func (c *testCluster) restartAllNodes() {
 func TestServingMajorityOverrulesASurvivorWithAHigherLogEpoch(t *testing.T) {
 	t.Parallel()
 	for _, replicaCount := range []int{3, 5} {
-		for _, absence := range []string{"stopped", "paused", "isolated"} {
-			offsets := map[link.NodeID]time.Duration{1: wrongClockError, 2: wrongClockError, 3: wrongClockError}
-			c := newClusterWithClocks(t, replicaCount, offsets)
-			stop, resume := c.killNode, func() { c.startNode(1) }
-			switch absence {
-			case "paused":
-				stop, resume = func(id link.NodeID) { c.kernel.GetNode(id).Pause() }, c.kernel.GetNode(1).Resume
-			case "isolated":
-				stop, resume = func(id link.NodeID) { c.setIsolated(id, true, true) }, func() { c.setIsolated(1, false, false) }
-			}
-			lookUp := c.restoreTwice(t, offsets, stop)
-			resume()
-			if err := lookUp(); err != nil {
-				t.Errorf("%d replicas, one %s: %v", replicaCount, absence, err)
-			}
+		offsets := map[link.NodeID]time.Duration{1: wrongClockError, 2: wrongClockError, 3: wrongClockError}
+		c := newClusterWithClocks(t, replicaCount, offsets)
+		lookUp := c.restoreTwice(t, offsets)
+		c.startNode(1)
+		if err := lookUp(); err != nil {
+			t.Errorf("%d replicas: %v", replicaCount, err)
 		}
 	}
 }
@@ -84,7 +89,7 @@ func TestOneWrongClockDoesNotMisorderLogEpochs(t *testing.T) {
 	for wrong := range link.NodeID(3) {
 		offsets := map[link.NodeID]time.Duration{wrong + 1: wrongClockError}
 		c := newClusterWithClocks(t, 3, offsets)
-		lookUp := c.restoreTwice(t, offsets, c.killNode)
+		lookUp := c.restoreTwice(t, offsets)
 		c.restartAllNodes()
 		if err := lookUp(); err != nil {
 			t.Errorf("with a wrong clock on node %d: %v", wrong+1, err)
@@ -97,7 +102,7 @@ func TestOperatorChoosesBetweenConflictingLogEpochs(t *testing.T) {
 	for _, replicaCount := range []int{3, 5} {
 		offsets := map[link.NodeID]time.Duration{1: wrongClockError, 2: wrongClockError, 3: wrongClockError}
 		c := newClusterWithClocks(t, replicaCount, offsets)
-		lookUp := c.restoreTwice(t, offsets, c.killNode)
+		lookUp := c.restoreTwice(t, offsets)
 		c.restartAllNodes()
 		// An override does not choose while both histories answer.
 		c.forceRecovery(2)
@@ -107,11 +112,7 @@ func TestOperatorChoosesBetweenConflictingLogEpochs(t *testing.T) {
 				t.Fatalf("node %d of %d has status %+v, expected %s", id, replicaCount, status, StateEpochConflict)
 			}
 		}
-		c.killNode(1)
-		c.kernel.RunFor(2 * time.Second)
-		c.forceRecovery(2)
-		c.kernel.RunFor(2 * forceLifetime)
-		c.startNode(1)
+		c.restartEmpty(1)
 		requireSuccess(t, lookUp())
 	}
 }
@@ -122,57 +123,76 @@ func TestOperatorKeepsTheLaterLogEpochAfterAnOldDisk(t *testing.T) {
 	gateway := c.addGateway(50)
 	_, err := gateway.createClass("earlier")
 	requireSuccess(t, err)
-	overrideWithout := func(id link.NodeID) {
-		c.killNode(id)
-		c.kernel.RunFor(2 * time.Second)
-		c.forceRecovery(1)
-		c.kernel.RunFor(2 * forceLifetime)
-	}
-	oldCopy := c.disks[2].TakeCopy()
-	c.restartAllNodes()
-	overrideWithout(3)
+	c.requireEqualReplicas()
+	oldCopies := map[link.NodeID]*kernel.Disk{2: c.disks[2].TakeCopy(), 3: c.disks[3].TakeCopy()}
+	c.restoreNodes(c.takeBackup(1), 1, 2, 3)
 	_, err = gateway.createClass("acknowledged")
 	requireSuccess(t, err)
-	c.killNode(2)
-	c.disks[2].RestoreCopy(oldCopy)
+	c.requireEqualReplicas()
+	for _, id := range c.config.Directory[1:] {
+		c.killNode(id)
+		c.disks[id].RestoreCopy(oldCopies[id])
+	}
 	c.restartAllNodes()
 	if c.kernel.RunFor(2 * time.Second); c.getShardStatus(1).State != StateEpochConflict {
 		t.Fatalf("status = %+v, expected %s", c.getShardStatus(1), StateEpochConflict)
 	}
-	overrideWithout(3)
-	c.startNode(3)
+	c.restartEmpty(2)
+	c.restartEmpty(3)
+	c.forceRecovery(1)
 	c.requireEqualReplicas()
 	_, err = gateway.runByName(gateway.LookupClass, "acknowledged")
 	requireSuccess(t, err)
 }
 
-func TestRunningSurvivorLosesAnElectionAfterWrongClocks(t *testing.T) {
+func TestRollbackAcknowledgesNothingWithoutARunningSurvivor(t *testing.T) {
 	t.Parallel()
-	offsets := map[link.NodeID]time.Duration{1: wrongClockError, 2: wrongClockError}
-	c := newClusterWithClocks(t, 3, offsets)
-	lookUp := c.restoreTwice(t, offsets, func(id link.NodeID) { c.setIsolated(id, true, true) })
-	c.setIsolated(2, true, true)
-	c.kernel.RunFor(time.Second)
-	c.setIsolated(1, false, false)
-	c.kernel.RunFor(5 * time.Second)
-	c.setIsolated(2, false, false)
-	knownbug.ExpectFailure(t, "K2", lookUp())
+	for _, replicaCount := range []int{3, 5} {
+		for _, absence := range []string{"stopped", "paused", "isolated", "replaced"} {
+			offsets := map[link.NodeID]time.Duration{1: wrongClockError, 2: wrongClockError, 4: wrongClockError}
+			c := newClusterWithClocks(t, replicaCount, offsets)
+			backup, resume := c.restoreWithWrongClocks(t, offsets), func() { c.startNode(1) }
+			switch absence {
+			case "stopped":
+				c.killNode(1)
+			case "paused":
+				c.kernel.GetNode(1).Pause()
+				resume = c.kernel.GetNode(1).Resume
+			case "isolated":
+				c.setIsolated(1, true, true)
+				resume = func() { c.setIsolated(1, false, false) }
+			case "replaced":
+				c.killNode(1)
+				resume = func() { c.restartEmpty(1) }
+			}
+			c.restoreNodes(backup, c.config.Directory[1:]...)
+			c.forceRecovery(2)
+			if _, err := c.addGateway(51).createClass("early"); err == nil {
+				t.Errorf("%d replicas: a write was acknowledged while one was %s", replicaCount, absence)
+			}
+			c.setIsolated(2, true, true)
+			c.kernel.RunFor(time.Second)
+			resume()
+			c.kernel.RunFor(5 * time.Second)
+			c.setIsolated(2, false, false)
+			lookUp := c.acknowledgeClass(t)
+			c.restartAllNodes()
+			if err := lookUp(); err != nil {
+				t.Errorf("%d replicas, one %s: %v", replicaCount, absence, err)
+			}
+		}
+	}
 }
 
-func TestRollbackWaitsUntilAMajorityOfClocksAgree(t *testing.T) {
+func TestRollbackNeedsNoAgreementOfClocks(t *testing.T) {
 	t.Parallel()
-	offsets := map[link.NodeID]time.Duration{3: -wrongClockError}
-	c := newClusterWithClocks(t, 3, offsets)
-	c.killNode(1)
-	c.restoreNodes(c.takeBackup(2), 2, 3)
-	c.forceRecovery(2)
-	c.kernel.RunFor(3 * forceLifetime)
-	if state := c.getShardStatus(2).DescribeState(); !strings.Contains(state, "clocks") || c.findLeader() != 0 {
-		t.Fatalf("state = %q and leader = %d, expected a wait for the clocks", state, c.findLeader())
+	c := newClusterWithClocks(t, 3, map[link.NodeID]time.Duration{2: wrongClockError, 3: -wrongClockError})
+	backup := c.takeBackup(2)
+	for range 2 {
+		c.restoreNodes(backup, 1, 2, 3)
+		c.enterNewLogEpoch()
 	}
-	clear(offsets)
-	c.forceRecovery(2)
-	c.enterNewLogEpoch()
+	requireSuccess(t, c.acknowledgeClass(t)())
 }
 
 func TestRetentionStartsNoEarlierThanTheEndWhileAReplicaIsDown(t *testing.T) {
