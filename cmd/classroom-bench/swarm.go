@@ -88,6 +88,7 @@ func (c *swarmCommand) Run(ctx context.Context) error {
 		fmt.Printf("%s: %s %s (%s) is %.3f%% of %d, limit %v%%\n",
 			row.Verdict, row.Target, row.Metric, row.Scope, row.Value, row.SampleCount, row.Limit)
 	}
+	fmt.Println("unchecked:", swarm.UncheckedDescription)
 	fmt.Printf("%d of %d seeds passed\n", c.Seeds-failedCount, c.Seeds)
 	if failedCount == 0 && check.HavePassed(shares) {
 		return nil

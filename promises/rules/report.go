@@ -7,6 +7,16 @@ import (
 	"zuhra.academy/classroom/promises/history"
 )
 
+// waivers lists what the rules leave out of the promises. journal/k60-exemptions.md has the reasons.
+var waivers = []string{
+	"a speaker's frames in the 1.5 s after its release",
+	"bystanders' hands and bans in the first 3.5 s of a fault, and their stage delay in the first 6.5 s",
+	"the stage delay and handoffs of students on lossy links",
+	"video, speakers, joins, hands, bans and the stage delay during audio-only and worse faults",
+	"handoffs, writes and quiz refusals during any-path and worse faults",
+	"everything but the first audio in a joiner's first 3 s, or 5 s on a lossy link",
+}
+
 // WriteReport checks record and writes the verdict on each promise. It returns an error if any failed or is inconclusive.
 func WriteReport(output io.Writer, record *history.History) error {
 	writeSummary(output, record)
@@ -32,6 +42,9 @@ func WriteReport(output io.Writer, record *history.History) error {
 				fmt.Fprintf(output, "        %s\n", example)
 			}
 		}
+	}
+	for _, description := range waivers {
+		fmt.Fprintf(output, "%-12s %s\n", "unchecked", description)
 	}
 	if len(failedNames) > 0 {
 		return fmt.Errorf("seed %d: rules failed or are inconclusive: %v", record.Seed, failedNames)

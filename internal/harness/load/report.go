@@ -34,6 +34,8 @@ type Report struct {
 	Workload                 actor.Counters `json:"workload"`
 	EgressBytesPerViewerHour float64        `json:"egress_bytes_per_viewer_hour"`
 	Series                   []check.Series `json:"series"`
+	// Unchecked describes the parts of the enforced targets that a pass does not show.
+	Unchecked []string `json:"unchecked"`
 	// Processes is nil for a simulated run.
 	Processes *ProcessReport `json:"processes,omitempty"`
 
@@ -125,7 +127,7 @@ func (p *ProcessReport) addOwnChecks(checks []check.Check, workload *actor.Count
 func newReport(s *scenario.Scenario, checks []check.Check, counters actor.Counters, processes *ProcessReport) *Report {
 	r := &Report{
 		Scenario: s.Name, Seed: s.Seed, ViewerCount: s.GetViewerCount(), Seconds: s.Duration.Seconds(),
-		Workload: counters, Processes: processes,
+		Workload: counters, Processes: processes, Unchecked: check.ListUnchecked(checks),
 	}
 	if processes != nil {
 		checks = processes.addOwnChecks(checks, &counters)

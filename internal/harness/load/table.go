@@ -50,6 +50,9 @@ func (r *Report) PrintTable(w io.Writer, showsDetails bool) error {
 			fmt.Fprintln(table, p.NodeFailure)
 		}
 	}
+	for _, description := range r.Unchecked {
+		fmt.Fprintln(table, "unchecked:", description)
+	}
 	fmt.Fprintf(table, "egress: %.0f MB per viewer-hour\n%s\n", r.EgressBytesPerViewerHour/1e6, r.FormatVerdict())
 	return table.Flush()
 }
