@@ -4,7 +4,7 @@
 // big-endian, source port, destination port) and a payload; an empty payload is a keepalive,
 // whose destination port is 1 if the receiver is to keep its connection to the sender open too. The
 // receiver writes back a byte whenever it has made progress, and a sender that misses those bytes
-// redials instead of waiting for TCP's exponential backoff.
+// dials a successor instead of waiting for TCP's exponential backoff.
 package mesh
 
 import (
@@ -51,22 +51,24 @@ const (
 	// silenceTimeout is the time from a write without a progress report until the sender redials.
 	silenceTimeout = 600 * time.Millisecond
 	// bulkSilenceTimeout outlasts TCP's repeated retransmissions, because a redial restarts a large message from its first byte.
-	bulkSilenceTimeout = receiveTimeout
-	// A new dial starts every dialInterval even while earlier ones are pending. Recovery after a
-	// partition then takes one interval, and a slow handshake still has dialTimeout to complete.
-	dialInterval = 150 * time.Millisecond
-	dialTimeout  = 2 * time.Second
-	// A node that has been unreachable for some time is dialed at that time divided by dialBackoffDivisor, so
-	// that hundreds of nodes do not flood it. That does not apply after Connect.
-	dialBackoffDivisor = 4
-	maxDialInterval    = time.Second
+	bulkSilenceTimeout = 5 * time.Second
+	// A node that has been unreachable for some time is dialed at that time divided by dialBackoffDivisor, so that hundreds of nodes do
+	// not flood it. The interval is at least dialInterval, and at most maxDialInterval, or maxPermanentDialInterval after Connect.
+	dialBackoffDivisor       = 4
+	dialInterval             = 150 * time.Millisecond
+	maxPermanentDialInterval = 300 * time.Millisecond
+	maxDialInterval          = time.Second
+	// dialTimeout limits a TCP connect, and the first handshake of an outage. A later handshake may take as long as the outage has
+	// lasted, up to maxHandshakeTimeout, so that it completes at an overloaded peer.
+	dialTimeout         = 2 * time.Second
+	maxHandshakeTimeout = 8 * time.Second
 	// defaultIdleTimeout exceeds the period of a relay's announcements to a core.
 	defaultIdleTimeout = 90 * time.Second
 	idleCheckCount     = 8
 	// queueTimeout is how long a message waits for a connection. By then its sender has repeated it.
 	queueTimeout = time.Second
-	// receiveTimeout frees the connection of a sender that has gone.
-	receiveTimeout = 5 * time.Second
+	// receiveTimeout frees the connection of a sender that has gone. It is long so that connections outlast a pause of either node.
+	receiveTimeout = defaultIdleTimeout
 )
 
 // Config describes a node's end of the mesh.
@@ -95,9 +97,11 @@ type Stats struct {
 	ConnectionCount          int
 	// InvalidDrops counts messages that were empty, too large or for an unknown node.
 	InvalidDrops, QueueFullDrops, ExpiredDrops, HandlerDrops uint64
-	// Disconnections counts dialed connections that failed, and RejectedConnections accepted ones that
+	// Disconnections counts dialed connections that failed or became silent, and RejectedConnections accepted ones that
 	// did not authenticate.
 	Disconnections, RejectedConnections uint64
+	// Handshakes counts those in both directions for which this node has computed a key.
+	Handshakes uint64
 }
 
 type senderKey struct {
@@ -113,6 +117,8 @@ type Mesh struct {
 	cancel       context.CancelFunc
 	group        sync.WaitGroup
 	portHandlers [1 << 8]Handler
+	// handshakeSlot is the semaphore of handshakeConn.
+	handshakeSlot chan struct{}
 
 	// mutex guards senders and certificates, and orders the start of a peerSender's goroutine before Close waits for group.
 	mutex   sync.Mutex
@@ -125,7 +131,7 @@ type Mesh struct {
 	sentBytes, receivedBytes                                 atomic.Uint64
 	connectionCount                                          atomic.Int64
 	invalidDrops, queueFullDrops, expiredDrops, handlerDrops atomic.Uint64
-	disconnections, rejectedConnections                      atomic.Uint64
+	disconnections, rejectedConnections, handshakes          atomic.Uint64
 }
 
 // Listen binds the node's address. The mesh can send at once, and receives after Start.
@@ -137,6 +143,7 @@ func Listen(config Config) (*Mesh, error) {
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, defaultIdleTimeout)
 	m := &Mesh{config: config, listener: listener, senders: make(map[senderKey]*peerSender)}
 	m.certificates = make(map[*tls.Conn]*x509.Certificate)
+	m.handshakeSlot = make(chan struct{}, 1)
 	m.peers.Store(&config.Peers)
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	return m, nil
@@ -164,9 +171,11 @@ func (m *Mesh) Close() {
 func (m *Mesh) GetAddress() netip.AddrPort { return m.listener.Addr().(*net.TCPAddr).AddrPort() }
 
 // Connect keeps the connections to and from node open for good, so that no message waits for a handshake.
+// Their handshakes have priority over those of other connections.
 func (m *Mesh) Connect(node link.NodeID) {
 	if l := m.getSender(senderKey{node: node}); l != nil {
 		l.isPermanent.Store(true)
+		l.hasPriority.Store(true)
 	}
 }
 
@@ -252,7 +261,7 @@ func (m *Mesh) getSender(key senderKey) *peerSender {
 	m.senders[key] = l
 	ctx, stop := context.WithCancel(m.ctx)
 	l.stop = stop
-	m.group.Go(func() { l.run(ctx) })
+	m.group.Go(func() { l.keepConnection(ctx) })
 	return l
 }
 
@@ -293,7 +302,7 @@ func (m *Mesh) GetStats() Stats {
 		SentBytes: m.sentBytes.Load(), ReceivedBytes: m.receivedBytes.Load(), ConnectionCount: int(m.connectionCount.Load()),
 		InvalidDrops: m.invalidDrops.Load(), QueueFullDrops: m.queueFullDrops.Load(),
 		ExpiredDrops: m.expiredDrops.Load(), HandlerDrops: m.handlerDrops.Load(),
-		Disconnections: m.disconnections.Load(), RejectedConnections: m.rejectedConnections.Load(),
+		Disconnections: m.disconnections.Load(), RejectedConnections: m.rejectedConnections.Load(), Handshakes: m.handshakes.Load(),
 	}
 }
 

@@ -1,12 +1,9 @@
 package mesh
 
 import (
-	"fmt"
 	"net"
 	"testing"
 	"time"
-
-	"zuhra.academy/classroom/internal/harness/knownbug"
 )
 
 func TestPausedPeerGetsOneHandshakeAtATime(t *testing.T) {
@@ -17,10 +14,8 @@ func TestPausedPeerGetsOneHandshakeAtATime(t *testing.T) {
 	if err := listener.SetDeadline(time.Now().Add(dialTimeout - dialInterval)); err != nil {
 		t.Fatal(err)
 	}
-	var failure error
 	if second, err := listener.Accept(); err == nil {
 		defer second.Close()
-		failure = fmt.Errorf("a second handshake starts within the first one's timeout of %v", dialTimeout)
+		t.Errorf("a second handshake starts within the first one's timeout of %v", dialTimeout)
 	}
-	knownbug.ExpectFailure(t, "K56", failure)
 }

@@ -65,3 +65,14 @@ func transferBytes(wait func(func(fd uintptr) bool) error, trap uintptr, buffer 
 	}
 	return int(size), nil
 }
+
+// hasPeerClosed reports whether the peer has closed or reset connection, even if unread bytes precede that.
+func hasPeerClosed(connection net.Conn) (isClosed bool) {
+	if raw, isRaw := useRawIO(connection).(*rawConn); isRaw {
+		_ = raw.descriptor.Control(func(fd uintptr) {
+			readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0)
+			isClosed = readyCount > 0
+		})
+	}
+	return isClosed
+}

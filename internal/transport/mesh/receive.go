@@ -15,9 +15,8 @@ import (
 )
 
 func (m *Mesh) acceptConnections(handler Handler) {
-	config := m.newTLSConfig("")
 	for {
-		connection, err := m.listener.Accept()
+		tcp, err := m.listener.Accept()
 		if m.ctx.Err() != nil && err != nil {
 			return
 		}
@@ -26,18 +25,24 @@ func (m *Mesh) acceptConnections(handler Handler) {
 			time.Sleep(dialInterval)
 			continue
 		}
-		connection = m.wrapConnection(connection)
+		connection := m.newHandshakeConn(tcp)
 		m.group.Go(func() {
 			defer connection.Close()
 			defer context.AfterFunc(m.ctx, func() { connection.Close() })()
-			err := m.serveConnection(tls.Server(connection, config), handler)
+			err := m.serveConnection(connection, handler)
 			m.config.Logger.Debug("accepted control connection ended", "address", connection.RemoteAddr(), "error", err)
 		})
 	}
 }
 
-func (m *Mesh) serveConnection(connection *tls.Conn, handler Handler) error {
-	peer, err := m.authenticatePeer(connection)
+func (m *Mesh) serveConnection(plain *handshakeConn, handler Handler) error {
+	ctx, cancel := context.WithTimeout(m.ctx, maxHandshakeTimeout)
+	connection, hasPriority, err := plain.runServerHandshake(ctx, m.newTLSConfig(""))
+	cancel()
+	var peer link.NodeID
+	if err == nil {
+		peer, err = m.identifyPeer(connection)
+	}
 	if err != nil {
 		m.rejectedConnections.Add(1)
 		return err
@@ -58,7 +63,9 @@ func (m *Mesh) serveConnection(connection *tls.Conn, handler Handler) error {
 		}
 		if len(received.payload) == 0 {
 			if received.destinationPort == holdPort {
-				m.getSender(senderKey{node: peer})
+				if l := m.getSender(senderKey{node: peer}); l != nil && hasPriority {
+					l.hasPriority.Store(true)
+				}
 			}
 			continue
 		}
@@ -73,12 +80,7 @@ func (m *Mesh) serveConnection(connection *tls.Conn, handler Handler) error {
 	}
 }
 
-func (m *Mesh) authenticatePeer(connection *tls.Conn) (link.NodeID, error) {
-	ctx, cancel := context.WithTimeout(m.ctx, dialTimeout)
-	defer cancel()
-	if err := connection.HandshakeContext(ctx); err != nil {
-		return 0, err
-	}
+func (m *Mesh) identifyPeer(connection *tls.Conn) (link.NodeID, error) {
 	peer, err := auth.GetNodeID(connection.ConnectionState().PeerCertificates[0])
 	if err == nil && !m.isPeer(peer) {
 		err = fmt.Errorf("node %d is not in the cluster file", peer)

@@ -1,0 +1,159 @@
+package mesh
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"sync"
+	"time"
+)
+
+// outbound is a dialed connection. It is silent from silenceTimeout after a write without a progress report until the next report.
+// A silent connection takes no messages, so that they expire in the queue and a paused peer finds no backlog of repetitions.
+type outbound struct {
+	sender     *peerSender
+	connection *tls.Conn
+	// ctx ends with the connection, and writerDone is closed once the connection takes no more messages from the queue.
+	ctx                context.Context
+	cancel             context.CancelCauseFunc
+	writerDone         chan struct{}
+	keepalive, silence *time.Timer
+
+	mutex                                   sync.Mutex
+	isReportRequested, isWriting, hasReport bool
+	// cancelDial ends the dial of a successor. It is set only while the connection is silent.
+	cancelDial context.CancelFunc
+}
+
+// startOutbound sends the queued messages on connection until it fails or ctx is canceled.
+func (l *peerSender) startOutbound(ctx context.Context, connection *tls.Conn) *outbound {
+	o := &outbound{
+		sender: l, connection: connection, writerDone: make(chan struct{}),
+		keepalive: time.NewTimer(0), silence: time.NewTimer(l.silenceTimeout),
+	}
+	o.ctx, o.cancel = context.WithCancelCause(ctx)
+	// Closing the TCP connection interrupts a blocked write; closing the TLS one would write an alert.
+	context.AfterFunc(o.ctx, func() { connection.NetConn().Close() })
+	l.mesh.group.Go(func() { o.cancel(o.readReports()) })
+	l.mesh.group.Go(func() {
+		defer close(o.writerDone)
+		defer l.mesh.trackConnection(connection)()
+		o.cancel(o.writeMessages())
+	})
+	return o
+}
+
+// waitForOutage returns once the connection is silent or has ended. A later report calls cancelDial.
+// hasWorked reports whether the peer has reported progress since the previous call.
+func (o *outbound) waitForOutage(cancelDial context.CancelFunc) (hasWorked bool, cause error) {
+	select {
+	case <-o.silence.C:
+		cause = errSilent
+	case <-o.ctx.Done():
+		cause = context.Cause(o.ctx)
+	}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	hasWorked, o.hasReport, o.cancelDial = o.hasReport, false, cancelDial
+	// A report can have arrived since the timer fired. The keepalive requests the one that ends the silence.
+	o.keepalive.Reset(reminderDelay)
+	return hasWorked, cause
+}
+
+func (o *outbound) closeConnection() {
+	o.cancel(nil)
+	<-o.writerDone
+}
+
+func (o *outbound) readReports() error {
+	var reports [64]byte
+	for {
+		if _, err := o.connection.Read(reports[:]); err != nil {
+			return err
+		}
+		o.handleReport()
+	}
+}
+
+func (o *outbound) handleReport() {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.hasReport, o.isReportRequested = true, false
+	o.keepalive.Reset(keepaliveInterval)
+	if o.isWriting {
+		// A long write needs further reports.
+		o.silence.Reset(o.sender.silenceTimeout)
+	} else {
+		o.silence.Stop()
+	}
+	if o.cancelDial != nil {
+		o.cancelDial()
+		o.cancelDial = nil
+		notify(o.sender.wake)
+	}
+}
+
+func (o *outbound) isSilent() bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.cancelDial != nil
+}
+
+func (o *outbound) startWrite() {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.isWriting = true
+	if !o.isReportRequested {
+		o.isReportRequested = true
+		o.silence.Reset(o.sender.silenceTimeout)
+		o.keepalive.Reset(reminderDelay)
+	}
+}
+
+func (o *outbound) finishWrite() {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.isWriting = false
+	if !o.isReportRequested {
+		o.silence.Stop()
+	}
+}
+
+func (o *outbound) writeMessages() error {
+	l, writer := o.sender, bufio.NewWriterSize(o.connection, bufferSize)
+	// The first keepalive makes the peer dial back at once. A bufio.Writer keeps its first error for Flush.
+	writeMessage(writer, l.newKeepalive())
+	var batch []message
+	for {
+		clear(batch)
+		if batch = batch[:0]; !o.isSilent() {
+			batch = l.takeQueue(batch)
+		}
+		l.mesh.sentMessages.Add(uint64(len(batch)))
+		if len(batch) == 0 {
+			select {
+			case <-l.wake:
+				continue
+			case <-o.keepalive.C:
+				batch = append(batch, l.newKeepalive())
+			case <-o.ctx.Done():
+				return o.ctx.Err()
+			}
+		}
+		o.startWrite()
+		for _, m := range batch {
+			writeMessage(writer, m)
+		}
+		if err := writer.Flush(); err != nil {
+			return err
+		}
+		o.finishWrite()
+	}
+}
+
+func writeMessage(writer *bufio.Writer, m message) {
+	header := binary.BigEndian.AppendUint32(writer.AvailableBuffer(), uint32(len(m.payload)))
+	_, _ = writer.Write(append(header, m.sourcePort, m.destinationPort))
+	_, _ = writer.Write(m.payload)
+}
