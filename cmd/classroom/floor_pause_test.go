@@ -116,11 +116,12 @@ func startOutageCluster(b *testing.B) *localcluster.Cluster {
 func timeStrokes(b *testing.B, teachers []*client.Client, strokeID uint64) time.Duration {
 	ctx, cancel := context.WithTimeout(b.Context(), time.Minute)
 	defer cancel()
+	stroke := client.BoardOperation{Kind: client.BoardDraw, StrokeID: strokeID, Points: make([]client.Point, 2)}
 	var group errgroup.Group
 	startedAt := time.Now()
 	for _, teacher := range teachers {
 		group.Go(func() error {
-			_, err := teacher.UpdateBoard(ctx, client.BoardOperation{Kind: client.BoardDraw, StrokeID: strokeID, Points: make([]client.Point, 2)})
+			_, err := teacher.UpdateBoard(ctx, stroke)
 			return err
 		})
 	}
@@ -137,7 +138,8 @@ func BenchmarkWritesAfterAFloorOutage(b *testing.B) {
 	var classes []api.Class
 	var teachers []*client.Client
 	for index := range outageShardCount {
-		created := requireValue(cluster.GetAdminClient().CreateClass(b.Context(), api.CreateClassRequest{Name: fmt.Sprint("class ", index)}))
+		request := api.CreateClassRequest{Name: fmt.Sprint("class ", index)}
+		created := requireValue(cluster.GetAdminClient().CreateClass(b.Context(), request))
 		token := requireValue(cluster.IssueToken(created.Name, auth.RoleTeacher, "teacher", ""))
 		teacher := requireValue(client.Join(b.Context(), cluster.GetGatewayURL("north"), token, client.Options{}))
 		defer teacher.Close()
