@@ -2,9 +2,11 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"mime"
 	"net/http"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -12,6 +14,7 @@ import (
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
+	floorclient "zuhra.academy/classroom/internal/floor/client"
 	"zuhra.academy/classroom/internal/gateway/boardpdf"
 )
 
@@ -47,11 +50,16 @@ func (r pdfReply) writeReply(w http.ResponseWriter) {
 }
 
 func (g *Gateway) getBoardPDF(ctx context.Context, request *http.Request) (any, error) {
+	pages := request.URL.Query()["pages"]
+	isShownOnly := slices.Equal(pages, []string{"shown"})
+	if pages != nil && !isShownOnly && !slices.Equal(pages, []string{"all"}) {
+		return nil, newError(http.StatusBadRequest, api.CodeInvalidRequest, `parameter "pages" is %q, expected "all" or "shown"`, pages)
+	}
 	record, err := g.findReportedClass(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	data, err := g.renderBoard(ctx, record)
+	data, err := g.renderBoard(ctx, record, isShownOnly)
 	if err != nil {
 		return nil, err
 	}
@@ -60,13 +68,15 @@ func (g *Gateway) getBoardPDF(ctx context.Context, request *http.Request) (any, 
 }
 
 // renderBoard takes turns with other classes for each slide, because converting the slides is nearly all of the work.
-func (g *Gateway) renderBoard(ctx context.Context, record floor.ClassRecord) ([]byte, error) {
+func (g *Gateway) renderBoard(ctx context.Context, record floor.ClassRecord, isShownOnly bool) ([]byte, error) {
 	release, err := g.exports.classes.acquireSlot(ctx, record.Name)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
-	slides, err := runLimited(ctx, g.renderings, 1, func() (map[class.SlideID][]byte, error) { return g.listSlides(ctx, record) })
+	slides, err := runLimited(ctx, g.renderings, 1, func() (map[class.SlideID][]byte, error) {
+		return g.listSlides(ctx, record, isShownOnly)
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -80,19 +90,57 @@ func (g *Gateway) renderBoard(ctx context.Context, record floor.ClassRecord) ([]
 				return nil, fmt.Errorf("slide %d: %w", id, err)
 			}
 		}
-		return runLimited(ctx, g.renderings, 1, func() ([]byte, error) { return g.assemblePDF(ctx, record, slides) })
+		return runLimited(ctx, g.renderings, 1, func() ([]byte, error) { return g.assemblePDF(ctx, record, isShownOnly, slides) })
 	})
 }
 
-// listSlides returns a key for each slide on the board.
-func (g *Gateway) listSlides(ctx context.Context, record floor.ClassRecord) (map[class.SlideID][]byte, error) {
+// selectPages returns the board and the indexes of the pages to export, in ascending order.
+// isShownOnly omits the blank pages, and those that students never saw.
+func (g *Gateway) selectPages(ctx context.Context, record floor.ClassRecord, isShownOnly bool) (*class.State, []uint16, error) {
 	state, err := g.readBoard(ctx, record)
+	if err != nil {
+		return nil, nil, err
+	}
+	var shown floor.ShownPages
+	if isShownOnly {
+		// This read follows the board's, so that a page whose slide is replaced between them is omitted.
+		data, err := g.config.Directory.ReadFile(ctx, record.Route, floor.ShownPagesFile)
+		if errors.Is(err, floorclient.ErrNoFile) {
+			return nil, nil, newError(http.StatusConflict, api.CodeRefused,
+				"class %q started under a version that did not record which pages were shown", record.Name)
+		} else if err != nil {
+			return nil, nil, newUnavailableError(err)
+		}
+		if err := floor.DecodeBody(data, &shown); err != nil {
+			return nil, nil, fmt.Errorf("decode the shown pages of class %d: %w", record.Route.ID, err)
+		}
+	}
+	var pageIndexes []uint16
+	for page := range uint16(state.Board.GetPageCount()) {
+		if !state.Board.IsPageDeleted(page) && (!isShownOnly || shown.Contains(page, state.Index) && hasContent(&state.Board, page)) {
+			pageIndexes = append(pageIndexes, page)
+		}
+	}
+	return state, pageIndexes, nil
+}
+
+// hasContent reports whether the page has a slide or a stroke.
+func hasContent(board *class.Board, pageIndex uint16) bool {
+	for range board.GetStrokes(pageIndex) {
+		return true
+	}
+	return board.GetSlide(pageIndex).ID != 0
+}
+
+// listSlides returns a key for each slide on the exported pages.
+func (g *Gateway) listSlides(ctx context.Context, record floor.ClassRecord, isShownOnly bool) (map[class.SlideID][]byte, error) {
+	state, pageIndexes, err := g.selectPages(ctx, record, isShownOnly)
 	if err != nil {
 		return nil, err
 	}
 	slides := make(map[class.SlideID][]byte)
-	for page := range uint16(state.Board.GetPageCount()) {
-		if id := state.Board.GetSlide(page).ID; id != 0 && !state.Board.IsPageDeleted(page) {
+	for _, page := range pageIndexes {
+		if id := state.Board.GetSlide(page).ID; id != 0 {
 			slides[id] = nil
 		}
 	}
@@ -100,12 +148,14 @@ func (g *Gateway) listSlides(ctx context.Context, record floor.ClassRecord) (map
 }
 
 // assemblePDF empties converted, of which the PDF makes copies. The board of a running class can have newer slides.
-func (g *Gateway) assemblePDF(ctx context.Context, record floor.ClassRecord, converted map[class.SlideID][]byte) ([]byte, error) {
-	state, err := g.readBoard(ctx, record)
+func (g *Gateway) assemblePDF(
+	ctx context.Context, record floor.ClassRecord, isShownOnly bool, converted map[class.SlideID][]byte,
+) ([]byte, error) {
+	state, pageIndexes, err := g.selectPages(ctx, record, isShownOnly)
 	if err != nil {
 		return nil, err
 	}
-	return boardpdf.Render(ConvertRecord(record).GetTitle(), &state.Board, func(id class.SlideID) ([]byte, error) {
+	return boardpdf.Render(ConvertRecord(record).GetTitle(), &state.Board, pageIndexes, func(id class.SlideID) ([]byte, error) {
 		file, isConverted := converted[id]
 		if !isConverted {
 			return g.readSlide(ctx, record, id)

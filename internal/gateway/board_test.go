@@ -2,12 +2,15 @@ package gateway
 
 import (
 	"context"
+	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
+	floorclient "zuhra.academy/classroom/internal/floor/client"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -38,7 +41,7 @@ func TestExportDoesNotWaitForAnotherClassSlides(t *testing.T) {
 		for name, slideCount := range map[string]class.ID{"large": 100, "small": 2} {
 			go func() {
 				start, expected := time.Now(), time.Duration(slideCount)*time.Second
-				_, err := g.renderBoard(t.Context(), floor.ClassRecord{Name: name, Route: link.ClassRoute{ID: slideCount}})
+				_, err := g.renderBoard(t.Context(), floor.ClassRecord{Name: name, Route: link.ClassRoute{ID: slideCount}}, false)
 				if err != nil || time.Since(start) != expected {
 					t.Errorf("the export of the %s board took %v, expected %v: %v", name, time.Since(start), expected, err)
 				}
@@ -46,4 +49,43 @@ func TestExportDoesNotWaitForAnotherClassSlides(t *testing.T) {
 		}
 		time.Sleep(time.Hour)
 	})
+}
+
+// fileDirectory gives every class the same files.
+type fileDirectory struct {
+	Directory
+	files map[floor.FileID][]byte
+}
+
+func (d fileDirectory) ReadFile(_ context.Context, _ link.ClassRoute, file floor.FileID) ([]byte, error) {
+	if d.files[file] == nil {
+		return nil, floorclient.ErrNoFile
+	}
+	return d.files[file], nil
+}
+
+func TestExportForStudentsHasOnlyShownPagesWithContent(t *testing.T) {
+	// Page 0 is blank, 1 has a slide, 2 a stroke, 3 was never shown, 4 is deleted, and 5 was shown after the board was read.
+	state, slide := class.State{Index: 20}, class.Slide{ID: 1, Width: 16, Height: 9}
+	for _, page := range []uint16{1, 3, 4, 5} {
+		state.Board.Apply(&class.BoardOperation{Kind: class.BoardSetSlide, Page: page, Slide: slide})
+	}
+	state.Board.Apply(&class.BoardOperation{Kind: class.BoardDraw, Page: 2, StrokeID: 1, Points: []class.Point{{X: 1}}})
+	state.Board.Apply(&class.BoardOperation{Kind: class.BoardDeletePage, Page: 4})
+	files := map[floor.FileID][]byte{
+		floor.BoardFile:      class.AppendState(nil, &state),
+		floor.ShownPagesFile: floor.EncodeBody(&floor.ShownPages{FirstEvents: []class.EventIndex{1, 2, 3, 0, 4, 21}}),
+	}
+	gatewayConfig := newFixture(t).config
+	gatewayConfig.Directory = fileDirectory{files: files}
+	g := New(gatewayConfig)
+	for isShownOnly, expected := range map[bool][]uint16{false: {0, 1, 2, 3, 5}, true: {1, 2}} {
+		if _, actual, err := g.selectPages(t.Context(), floor.ClassRecord{}, isShownOnly); !slices.Equal(actual, expected) {
+			t.Errorf("with isShownOnly=%t the pages are %v, expected %v: %v", isShownOnly, actual, expected, err)
+		}
+	}
+	delete(files, floor.ShownPagesFile)
+	if _, _, err := g.selectPages(t.Context(), floor.ClassRecord{}, true); err == nil || !strings.Contains(err.Error(), "did not record") {
+		t.Errorf("without ShownPagesFile, err = %v, expected a refusal", err)
+	}
 }

@@ -248,6 +248,7 @@ func TestBadRequestsGetJSONErrors(t *testing.T) {
 		{"DELETE /v1/classes/physics", student, "", 403, "role student"},
 		{"GET /v1/classes/physics", f.signToken("algebra", auth.RoleStudent), "", 403, "role student"},
 		{"GET /v1/classes/physics/board.pdf", student, "", 403, "role student"},
+		{"GET /v1/classes/physics/board.pdf?pages=seen", admin, "", 400, "shown"},
 		{"POST /v1/classes", admin, `{"name":"x","title":"a\nb"}`, 400, `"title" is "a\nb"`},
 		{"POST /v1/classes", admin, `{"name":"x","scheduled_start":"18:00"}`, 400, `parsing time "18:00"`},
 		{"POST /v1/classes", admin, `{"name":"a/b"}`, 400, `"name" is "a/b"`},

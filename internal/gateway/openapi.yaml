@@ -79,6 +79,7 @@ paths:
     parameters: [$ref: "#/components/parameters/Name", $ref: "#/components/parameters/ClassID"]
     get:
       operationId: getBoardPDF
+      parameters: [{name: pages, in: query, description: "shown omits blank pages and those that students never saw, or gets 409 if those are unknown", schema: {type: string, enum: [all, shown], default: all}}]
       summary: Read every page with its slide and strokes, also after the end. The class's teacher and moderators may call it too
       security: [admin: [], person: []]
       responses:

@@ -13,7 +13,7 @@ const personPath = classPath + "/people/{user}"
 var queryParameters = map[string][]string{
 	"GET " + classPath:              {"id"},
 	"DELETE " + classPath:           {"id", "session"},
-	"GET " + boardPDFPath:           {"id"},
+	"GET " + boardPDFPath:           {"id", "pages"},
 	"DELETE " + personPath:          {"id"},
 	"PUT " + personPath + "/ban":    {"id"},
 	"DELETE " + personPath + "/ban": {"id"},

@@ -181,11 +181,15 @@ test("the end of a class", browserTestOptions, async (t) => {
     await waitUntil("the link has expired", async () => (await fetch(classUrl, { headers })).status === 401);
     await expiring.showSlides(await takePhoto(expiring.page, "page.jpg", CORNER_COLORS[0]));
     await expiring.page.waitForSelector("#slide img");
+    await expiring.addSlides(await takePhoto(expiring.page, "solution.jpg", CORNER_COLORS[1]));
+    await expiring.waitUntilText("#page", "Page 2 of 3");
     await expiring.saveFile("Attendance");
     await expiring.clickAndConfirm("End class");
     await expiring.waitUntilText("h1", ENDED_TITLE);
-    const pages = await describePdf(await expiring.saveFile("Board and slides (PDF)"));
-    assert.deepEqual(pages, ["wide, 0 images, 0 paths", "tall, 1 images, 0 paths"], "a blank page keeps its number");
+    const shownPages = await describePdf(await expiring.saveFile("Board and slides (PDF)"));
+    assert.deepEqual(shownPages, ["tall, 1 images, 0 paths"], "the PDF for students has no blank or unshown page");
+    const pages = await describePdf(await expiring.saveFile("All pages, also unshown (PDF)"));
+    assert.deepEqual(pages, ["wide, 0 images, 0 paths", ...shownPages, ...shownPages], "a blank page keeps its number");
   });
 
   assert.deepEqual(fixture.errors, []);

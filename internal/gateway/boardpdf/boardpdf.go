@@ -26,8 +26,8 @@ const (
 	jpegQuality = 80
 )
 
-// Render returns the pages of board, blank ones too, so that each keeps its number. readSlide returns a JPEG, PNG or WebP file.
-func Render(title string, board *class.Board, readSlide func(class.SlideID) ([]byte, error)) ([]byte, error) {
+// Render returns a PDF of the pages of board with pageIndexes. readSlide returns a JPEG, PNG or WebP image.
+func Render(title string, board *class.Board, pageIndexes []uint16, readSlide func(class.SlideID) ([]byte, error)) ([]byte, error) {
 	document := fpdf.New("P", "pt", "A4", "")
 	// fpdf's own conversion garbles the characters above U+FFFF.
 	encodedTitle, err := unicode.UTF16(unicode.BigEndian, unicode.UseBOM).NewEncoder().String(title)
@@ -37,11 +37,8 @@ func Render(title string, board *class.Board, readSlide func(class.SlideID) ([]b
 	document.SetTitle(encodedTitle, false)
 	document.SetLineCapStyle("round")
 	document.SetLineJoinStyle("round")
-	for pageIndex := range uint16(board.GetPageCount()) {
+	for _, pageIndex := range pageIndexes {
 		slide, strokes := board.GetSlide(pageIndex), slices.Collect(board.GetStrokes(pageIndex))
-		if board.IsPageDeleted(pageIndex) {
-			continue
-		}
 		size := getPageSize(slide)
 		document.AddPageFormat("P", size)
 		if slide.ID != 0 {

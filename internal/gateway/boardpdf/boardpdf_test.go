@@ -22,13 +22,12 @@ func newBoard() *class.Board {
 	board.Apply(&class.BoardOperation{Kind: class.BoardDraw, Page: 2, StrokeID: 1, Points: []class.Point{{X: 1}, {X: 9, Pressure: 9}}})
 	board.Apply(&class.BoardOperation{Kind: class.BoardSetSlide, Page: 3, Slide: slide})
 	board.Apply(&class.BoardOperation{Kind: class.BoardSetSlide, Page: 4, Slide: slide})
-	board.Apply(&class.BoardOperation{Kind: class.BoardDeletePage, Page: 4})
 	return board
 }
 
-func TestRenderOmitsOnlyDeletedPagesAndStoresASlideOnce(t *testing.T) {
-	for expectedPageCount, board := range map[int]*class.Board{1: {}, 4: newBoard()} {
-		file, err := Render("الفيزياء", board, func(class.SlideID) ([]byte, error) { return whiteWebP, nil })
+func TestRenderHasTheSelectedPagesAndStoresASlideOnce(t *testing.T) {
+	for expectedPageCount, pageIndexes := range map[int][]uint16{1: nil, 4: {0, 1, 2, 3}} {
+		file, err := Render("الفيزياء", newBoard(), pageIndexes, func(class.SlideID) ([]byte, error) { return whiteWebP, nil })
 		pageCount, imageCount := bytes.Count(file, []byte("/Type /Page\n")), bytes.Count(file, []byte("/Subtype /Image"))
 		if err != nil || pageCount != expectedPageCount || imageCount > 1 {
 			t.Errorf("%d pages and %d images, expected %d and at most 1: %v", pageCount, imageCount, expectedPageCount, err)
@@ -37,11 +36,11 @@ func TestRenderOmitsOnlyDeletedPagesAndStoresASlideOnce(t *testing.T) {
 }
 
 func TestRenderFailsWithoutAReadableSlide(t *testing.T) {
-	_, err := Render("", newBoard(), func(class.SlideID) ([]byte, error) { return nil, fs.ErrNotExist })
+	_, err := Render("", newBoard(), []uint16{0}, func(class.SlideID) ([]byte, error) { return nil, fs.ErrNotExist })
 	if !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("err = %v, expected that of readSlide", err)
 	}
-	if _, err := Render("", newBoard(), func(class.SlideID) ([]byte, error) { return whiteWebP[:24], nil }); err == nil {
+	if _, err := Render("", newBoard(), []uint16{0}, func(class.SlideID) ([]byte, error) { return whiteWebP[:24], nil }); err == nil {
 		t.Error("a truncated slide causes no error")
 	}
 }
@@ -67,14 +66,14 @@ func TestRenderAcceptsAJPEGInRGB(t *testing.T) {
 	}
 	// Transform 0 of the Adobe segment declares the components to be red, green and blue.
 	slide := slices.Insert(plain.Bytes(), 2, []byte("\xFF\xEE\x00\x0EAdobe\x00\x64\x00\x00\x00\x00\x00")...)
-	file, err := Render("", newBoard(), func(class.SlideID) ([]byte, error) { return slide, nil })
+	file, err := Render("", newBoard(), []uint16{0}, func(class.SlideID) ([]byte, error) { return slide, nil })
 	if err != nil || !bytes.Contains(file, []byte("/Subtype /Image")) {
 		t.Errorf("the PDF has no image: %v", err)
 	}
 }
 
 func TestTitleKeepsSupplementaryCharacters(t *testing.T) {
-	if file, err := Render("\U0001F4D0", &class.Board{}, nil); !bytes.Contains(file, []byte("/Title (\xFE\xFF\xD8\x3D\xDC\xD0)")) {
+	if file, err := Render("\U0001F4D0", &class.Board{}, nil, nil); !bytes.Contains(file, []byte("/Title (\xFE\xFF\xD8\x3D\xDC\xD0)")) {
 		t.Errorf("the PDF lacks the title in UTF-16: %v", err)
 	}
 }

@@ -117,9 +117,9 @@ export async function fetchAttendance(options: ClassOptions): Promise<Blob> {
   return downloadFile(options, path);
 }
 
-/** Returns the slides and strokes of an ended class as a PDF file. */
-export async function fetchBoardPdf(options: ClassOptions): Promise<Blob> {
-  return downloadFile(options, "/board.pdf");
+/** Returns the slides and strokes of an ended class as a PDF file. "shown" omits blank pages and those that students never saw. */
+export async function fetchBoardPdf(options: ClassOptions, pages: "all" | "shown" = "all"): Promise<Blob> {
+  return downloadFile(options, `/board.pdf?pages=${pages}`);
 }
 
 /** Returns why the class's WHIP encoder does not play. Rejects with the code "not_found" if the class has none. Not for students. */

@@ -11,8 +11,9 @@ import { getString } from "./strings";
 const FILE_LIFETIME_MS = 60_000;
 
 const FILES = {
-  attendance: { fetchFile: fetchAttendance, extension: "csv" },
-  board: { fetchFile: fetchBoardPdf, extension: "pdf" },
+  attendance: { fetchFile: fetchAttendance, suffix: ".csv" },
+  board: { fetchFile: (options: ClassOptions) => fetchBoardPdf(options, "shown"), suffix: ".pdf" },
+  allPages: { fetchFile: fetchBoardPdf, suffix: " all pages.pdf" },
 };
 
 /** `showError` gets an empty message at the start of each attempt. */
@@ -30,9 +31,10 @@ export function createDownloadButton(
     try {
       const href = URL.createObjectURL(await FILES[kind].fetchFile(options));
       const date = new Date().toISOString().slice(0, 10);
-      createElement("a", { href, download: `${options.className} ${date}.${FILES[kind].extension}` }).click();
+      createElement("a", { href, download: `${options.className} ${date}${FILES[kind].suffix}` }).click();
       setTimeout(() => URL.revokeObjectURL(href), FILE_LIFETIME_MS);
     } catch (error) {
+      if (kind === "board" && hasErrorCode(error, "refused")) return showError(getString("download.shownUnknown"));
       showError(hasErrorCode(error, "not_found") ? getString("download.missing") : describeError(error));
     }
   }

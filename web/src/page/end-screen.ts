@@ -13,7 +13,7 @@ export type ExitReason = EndReason | "left" | "error";
 function createDownloads(link: Link, hasEnded: boolean): HTMLElement[] {
   if (link.role === "student") return [];
   const errorText = createElement("p", { class: "error", role: "alert" });
-  const kinds = hasEnded ? (["attendance", "board"] as const) : (["attendance"] as const);
+  const kinds = hasEnded ? (["attendance", "board", "allPages"] as const) : (["attendance"] as const);
   const showError = (text: string) => setText(errorText, text);
   return [...kinds.map((kind) => createDownloadButton(kind, "secondary", link, showError)), errorText];
 }

@@ -113,7 +113,7 @@ export const en = {
   "ended.error": "The class stopped on this device",
   "ended.errorHint": "Join again. If it stops again, try another browser.",
   "ended.teacher.classEndedHint":
-    "Save the attendance, and a PDF of the board and slides that you can send to your students. It includes pages that you did not show.",
+    "Save the attendance, and a PDF of the board and slides that you can send to your students.",
   "ended.teacher.replaced": "The class was taken over",
   "ended.teacher.replacedHint":
     "Another teacher has joined, or you did on another device. Students no longer see or hear this one.",
@@ -357,7 +357,10 @@ export const en = {
   "download.attendance": "Attendance",
   "download.attendanceHint": "Save the attendance and scores as a spreadsheet",
   "download.board": "Board and slides (PDF)",
-  "download.boardHint": "Save every page with its slide and your writing",
+  "download.boardHint": "Save the pages that students saw, with their slides and your writing",
+  "download.allPages": "All pages, also unshown (PDF)",
+  "download.allPagesHint": "Save every page, including those that students never saw",
+  "download.shownUnknown": "This older class has no record of which pages were shown. You can still save all pages.",
   "download.missing": "This file is no longer stored. Ask your academy whether it kept a copy.",
 
   "action.dismissAll": "Dismiss all questions",
