@@ -9,6 +9,7 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/membership"
 )
 
 // MaxClassNameSize bounds a class name, in bytes.
@@ -62,6 +63,7 @@ type Schedule struct {
 	StartUnixSeconds    int64  `cbor:"2,keyasint,omitempty"`
 	AwayTimeoutSeconds  uint32 `cbor:"3,keyasint,omitempty"`
 	StartTimeoutSeconds uint32 `cbor:"4,keyasint,omitempty"`
+	ExpectedViewerCount uint32 `cbor:"241,keyasint,omitempty"`
 	IsRecorded          bool   `cbor:"230,keyasint,omitempty"`
 }
 
@@ -136,6 +138,8 @@ type DirectoryCommand struct {
 	LinkID uint64 `cbor:"170,keyasint,omitempty"`
 	// Recording holds the new settings of DirectorySetRecording.
 	Recording RecordingSettings `cbor:"230,keyasint,omitzero"`
+	// Membership belongs to DirectoryMembership.
+	Membership *membership.Command `cbor:"240,keyasint,omitzero"`
 	// Fence belongs to DirectoryCreate.
 	Fence *WriteFence `cbor:"110,keyasint,omitzero"`
 }
@@ -155,6 +159,8 @@ type DirectoryResult struct {
 	Digest uint64 `cbor:"5,keyasint,omitempty"`
 	// SessionTime is the highest of all commands, so that session numbers grow across a restart with an earlier wall clock.
 	SessionTime time.Duration `cbor:"111,keyasint,omitempty"`
+	// Membership answers DirectoryMembership.
+	Membership *membership.Result `cbor:"240,keyasint,omitzero"`
 	// Fence is that of Result for DirectoryCreate. DirectoryList returns one for later creations.
 	Fence *WriteFence `cbor:"110,keyasint,omitzero"`
 }
@@ -166,10 +172,11 @@ type directoryEntry struct {
 }
 
 type directorySnapshot struct {
-	LogEpoch    link.LogEpoch    `cbor:"100,keyasint,omitempty"`
-	SessionTime time.Duration    `cbor:"111,keyasint,omitempty"`
-	Entries     []directoryEntry `cbor:"1,keyasint,omitempty"`
-	Writes      writeHistory     `cbor:"110,keyasint,omitzero"`
+	Roster      membership.Roster `cbor:"240,keyasint,omitzero"`
+	LogEpoch    link.LogEpoch     `cbor:"100,keyasint,omitempty"`
+	SessionTime time.Duration     `cbor:"111,keyasint,omitempty"`
+	Entries     []directoryEntry  `cbor:"1,keyasint,omitempty"`
+	Writes      writeHistory      `cbor:"110,keyasint,omitzero"`
 }
 
 // Directory maps class names to routes.
@@ -189,6 +196,7 @@ type Directory struct {
 	sessionTime time.Duration
 	// logEpoch is that of the directory's own log.
 	logEpoch link.LogEpoch
+	roster   membership.Roster
 }
 
 // NewDirectory returns an empty directory.
@@ -206,6 +214,8 @@ func (d *Directory) Apply(entryIndex uint64, origin link.Address, proposal []byt
 	d.enterLogEpoch(entryIndex, conditions)
 	result := DirectoryResult{Token: command.Token}
 	switch command.Operation {
+	case DirectoryMembership:
+		result.Membership = d.applyMembershipCommand(entryIndex, &command, conditions)
 	case DirectorySetLogEpoch:
 		d.setShardLogEpoch(entryIndex, command.Route)
 	case DirectoryAdopt:

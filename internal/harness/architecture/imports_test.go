@@ -24,13 +24,14 @@ var (
 	// logicPackages run in the simulator, so they have no goroutine, socket, file or global randomness.
 	logicPackages = []string{
 		"api/status", "class", "codec", "core", "fanout", "floor", "-floor/replica", "link", "participant", "placement", "relay",
-		"recorder", "-recorder/archive", "recording", "selection", "stamping", "stream", "timeline", "view", "wire",
+		"recorder", "-recorder/archive", "recording", "membership", "selection", "stamping", "stream", "timeline", "view", "wire",
 	}
 	ioPackages = []string{
 		"net", "os", "sync", "syscall", "context", "crypto/rand", "golang.org/x/sys", "golang.org/x/net", "golang.org/x/sync",
 	}
 	// driverPackages do I/O on behalf of logic.
-	driverPackages     = []string{"transport", "node", "floor/replica", "gateway", "config", "auth", "dev/cluster", "client", "recorder/archive"}
+	driverPackages = []string{"transport", "node", "floor/replica", "gateway", "config", "auth", "dev/cluster", "client",
+		"recorder/archive"}
 	productionPackages = []string{"cmd/classroom", "cmd/classroom-wasm", "client"}
 )
 
