@@ -273,3 +273,4 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [Which board pages were shown](shown-pages.md)
 - [A restore never chooses between backups](restore-file-order.md)
 - [A rollback needs every replica](rollback-needs-every-replica.md)
+- [`lost_events` failed for lossy phones whose pages were still loading](hidden-page-timeout.md)

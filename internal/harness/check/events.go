@@ -159,7 +159,8 @@ func (r *Recorder) evaluateLostEvents() {
 	record.mutex.RLock()
 	defer record.mutex.RUnlock()
 	v := excuseIf(r.config.Link.isDeliveryExcused(due, r.end))
-	if !r.events.missingPages.IsEmpty() && due.Add(deliveryTimeout).Sub(r.events.loadedAt) > pageTimeout {
+	pageWait := due.Add(deliveryTimeout).Sub(r.events.loadedAt)
+	if missing := &r.events.missingPages; !missing.IsEmpty() && pageWait > record.data.getPageTimeout(missing) {
 		r.addVerdict(metricLostEvents, r.events.loadedAt, v)
 	}
 	for index := int(r.events.index) + 1; index < len(record.data.Events); index++ {

@@ -7,8 +7,23 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 )
 
-// pageTimeout is the time without a further page after which a client's missing pages count as lost.
-const pageTimeout = 30 * time.Second
+const (
+	minPageTimeout = 30 * time.Second
+	// minPageBytesPerSecond is the rate at which hidden pages load on a link that the media fill (docs/media.md).
+	minPageBytesPerSecond = 2000
+)
+
+// getPageTimeout returns the time without a further page after which the pages in missing count as lost.
+func (d *classData) getPageTimeout(missing *class.PageSet) time.Duration {
+	sizes, largestSize := map[uint16]int{}, 0
+	for index := range d.Events {
+		if event := d.Events[index].Event; event != nil && event.Kind == class.EventBoard && missing.Contains(event.Board.Page) {
+			sizes[event.Board.Page] += len(class.AppendEvent(nil, event))
+			largestSize = max(largestSize, sizes[event.Board.Page])
+		}
+	}
+	return max(minPageTimeout, time.Duration(largestSize)*time.Second/minPageBytesPerSecond)
+}
 
 // ApplyPage implements participant.Output. The audit compares the page with the replayed events.
 func (r *Recorder) ApplyPage(local timeline.Instant, page *class.PageImage) {
