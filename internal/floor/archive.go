@@ -4,13 +4,14 @@ import (
 	"slices"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/replicated"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
 // archivedClass is all that memory holds of an archived class.
 type archivedClass struct {
-	version    partVersion
+	version    replicated.Version
 	endIndex   class.EventIndex
 	endStamp   timeline.ClassTime
 	firstFile  FileID
@@ -26,14 +27,14 @@ func (c *classState) getArchive() archivedClass {
 		endStamp:   c.final.Stamp,
 		firstFile:  c.firstFile,
 		auditCount: c.auditCount,
-		writeIndex: c.writes.getLastIndex(),
+		writeIndex: c.writes.GetLastIndex(),
 	}
 }
 
 // expandArchive returns the state that answers late requests and watches.
 func (s *Shard) expandArchive(id class.ID, archived *archivedClass) *classState {
 	state, ended := s.newClassState(id, link.Cores{}), class.State{Index: archived.endIndex, Stamp: archived.endStamp, Ended: true}
-	state.isArchived, state.final, state.head = true, ended, ended
+	state.isArchived, *state.final, *state.head = true, ended, ended
 	state.version, state.firstFile, state.auditCount = archived.version, archived.firstFile, archived.auditCount
 	state.writes.DiscardedIndex = archived.writeIndex
 	return state
@@ -77,7 +78,7 @@ func (s *Shard) ListEndedClasses() []class.ID {
 func (s *Shard) applyArchivals(index uint64, batch *Batch, output Output) {
 	archiveAll := func(ids []class.ID, firstFile FileID) {
 		for _, id := range ids {
-			if state := s.findClass(id); state != nil && state.head.Ended && state.version.admitEntry(index) {
+			if state := s.findClass(id); state != nil && state.head.Ended && state.version.AdmitEntry(index) {
 				state.archiveClass(firstFile, output)
 			}
 		}
@@ -91,16 +92,16 @@ func (s *Shard) applyArchivals(index uint64, batch *Batch, output Output) {
 // recreating it.
 func (c *classState) archiveClass(firstFile FileID, output Output) {
 	if !c.isArchived {
-		// Nothing modifies what the copy refers to any more, so another goroutine can read it.
-		content, encodeBoard := *c, c.prepareHeadState()
-		content.shard = &Shard{conditions: c.shard.conditions}
+		// Nothing modifies the replaced components any more, so another goroutine can read them.
+		source, encodeBoard, shownPages := c.getReportSource(), c.prepareHeadState(), c.encodeShownPages()
+		c.state.Conditions = new(c.shard.conditions)
 		c.changeFiles(FileChange{EncodeChunks: func() (chunks []Chunk) {
 			if firstFile <= BoardFile {
 				chunks = appendChunks(chunks, BoardFile, encodeBoard())
-				chunks = appendChunks(chunks, ShownPagesFile, content.encodeShownPages())
+				chunks = appendChunks(chunks, ShownPagesFile, shownPages)
 			}
-			for index := 0; firstFile <= FirstAttendanceFile && index < content.getAttendancePageCount(); index++ {
-				chunks = appendChunks(chunks, FirstAttendanceFile+FileID(index), content.readAttendancePage(index))
+			for index := 0; firstFile <= FirstAttendanceFile && index < source.GetPageCount(); index++ {
+				chunks = appendChunks(chunks, FirstAttendanceFile+FileID(index), source.EncodePage(index))
 			}
 			return chunks
 		}})
@@ -129,7 +130,7 @@ func (c *classState) deleteContent(command *Command, output Output) class.Answer
 // HasArchive reports whether this replica has archived the class of part, and has every file that part refers to.
 func (s *Shard) HasArchive(part *Part) bool {
 	archived, isArchived := s.archives[class.ID(part.ID)]
-	return isArchived && archived.version.changedIndex >= part.Index && archived.auditCount == part.auditCount
+	return isArchived && archived.version.ChangedIndex >= part.Index && archived.auditCount == part.auditCount
 }
 
 // HasDeletedFiles reports whether a deletion has removed files of the class id.

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/attendance"
+	"zuhra.academy/classroom/internal/floor/report"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -18,26 +20,26 @@ func toClassTime(seconds int) timeline.ClassTime {
 }
 
 // newVisitStart returns the start of the one visit that user's session has at a recorder.
-func newVisitStart(user class.UserID, session uint64, seconds int) VisitChange {
-	return VisitChange{Visit: session, User: user, Name: "Name of " + string(user), Session: session, Time: toClassTime(seconds)}
+func newVisitStart(user class.UserID, session uint64, seconds int) attendance.VisitChange {
+	return attendance.VisitChange{Visit: session, User: user, Name: "Name of " + string(user), Session: session, Time: toClassTime(seconds)}
 }
 
-func newVisitEnd(user class.UserID, session uint64, seconds int) VisitChange {
-	return VisitChange{Visit: session, User: user, IsEnd: true, Time: toClassTime(seconds)}
+func newVisitEnd(user class.UserID, session uint64, seconds int) attendance.VisitChange {
+	return attendance.VisitChange{Visit: session, User: user, IsEnd: true, Time: toClassTime(seconds)}
 }
 
 func newVisitBatch(sequence uint32, throughSeconds int, changes ...VisitChange) Batch {
 	command := NewCommand(&core, &class.Request{Kind: class.RequestRecordAttendance, Sequence: sequence})
-	command.Visits = &VisitReport{Changes: changes, Through: toClassTime(throughSeconds)}
+	command.Visits = &attendance.VisitReport{Changes: changes, Through: toClassTime(throughSeconds)}
 	return Batch{Commands: []Command{command}}
 }
 
 // readAttendance joins the pages of the report. It returns nil if there is none.
-func (s *testShard) readAttendance() *AttendancePage {
+func (s *testShard) readAttendance() *report.Page {
 	s.t.Helper()
-	report := &AttendancePage{PageCount: 1}
-	for index := uint32(0); index < report.PageCount; index++ {
-		var page AttendancePage
+	joined := &report.Page{PageCount: 1}
+	for index := uint32(0); index < joined.PageCount; index++ {
+		var page report.Page
 		encoded := s.readFile(FirstAttendanceFile + FileID(index))
 		if encoded == nil {
 			return nil
@@ -45,11 +47,11 @@ func (s *testShard) readAttendance() *AttendancePage {
 		if err := DecodeBody(encoded, &page); err != nil {
 			s.t.Fatal(err)
 		}
-		report.Gaps = append(report.Gaps, page.Gaps...)
-		report.PageCount, report.Quizzes, report.Students = page.PageCount, append(report.Quizzes, page.Quizzes...),
-			append(report.Students, page.Students...)
+		joined.Gaps = append(joined.Gaps, page.Gaps...)
+		joined.PageCount, joined.Quizzes, joined.Students = page.PageCount, append(joined.Quizzes, page.Quizzes...),
+			append(joined.Students, page.Students...)
 	}
-	return report
+	return joined
 }
 
 func (s *testShard) requireAttended(expected map[class.UserID]int) {
@@ -105,15 +107,16 @@ func TestAttendedTimeEqualsTheUnionOfRandomVisits(t *testing.T) {
 		}
 	}
 	s.requireAttended(map[class.UserID]int{"a": len(slices.DeleteFunc(isPresent[:], func(isSet bool) bool { return !isSet }))})
-	if count := len(s.classes[testRoute.ID].members["a"].Visits.Intervals); count != maxIntervalCount {
-		t.Errorf("%d intervals are kept, expected %d", count, maxIntervalCount)
+	student := s.classes[testRoute.ID].register.GetStudent(s.findMember("a"))
+	if count := len(student.Visits.Intervals); count != attendance.MaxIntervalCount {
+		t.Errorf("%d intervals are kept, expected %d", count, attendance.MaxIntervalCount)
 	}
 }
 
 func TestAttendanceOutlivesTheClass(t *testing.T) {
 	s, expected := newTestShard(t), map[class.UserID]int{"dead relay": 10, "stayed": 90, "closed late": 90}
-	var starts []VisitChange
-	for index := range 2 * attendancePageLength {
+	var starts []attendance.VisitChange
+	for index := range 2 * report.PageLength {
 		starts = append(starts, newVisitStart(class.UserID(fmt.Sprint(index)), 1, 40))
 		expected[starts[index].User] = 60
 	}
@@ -149,7 +152,7 @@ func BenchmarkAttendance(b *testing.B) {
 	const studentCount, reportLength = 30_000, 500
 	var proposals [][]byte
 	for sequence := range uint32(studentCount / reportLength) {
-		changes := make([]VisitChange, reportLength)
+		changes := make([]attendance.VisitChange, reportLength)
 		for index := range changes {
 			changes[index] = newVisitStart(class.UserID(fmt.Sprintf("student-%d-%d", sequence, index)), 1<<62, 3600)
 		}
@@ -168,7 +171,7 @@ func BenchmarkAttendance(b *testing.B) {
 	})
 	b.Run("ReadPage", func(b *testing.B) {
 		for b.Loop() {
-			b.ReportMetric(float64(len(shard.classes[testRoute.ID].readAttendancePage(0)))/attendancePageLength, "bytes/student")
+			b.ReportMetric(float64(len(shard.classes[testRoute.ID].getReportSource().EncodePage(0)))/report.PageLength, "bytes/student")
 		}
 	})
 	b.Run("EncodePart", func(b *testing.B) {

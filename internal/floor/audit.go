@@ -2,6 +2,7 @@ package floor
 
 import (
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/replicated"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -27,13 +28,8 @@ var exclusionActions = map[class.RequestKind]AuditAction{
 	class.RequestRemove: AuditRemove, class.RequestBan: AuditBan, class.RequestUnban: AuditUnban,
 }
 
-// Actor is the subject and the role of the token behind an action. The cluster's own actions have no User.
-type Actor struct {
-	User class.UserID `cbor:"1,keyasint,omitempty"`
-	Role string       `cbor:"2,keyasint,omitempty"`
-	// Session is the teacher's session that a request to end the class names, or 0.
-	Session uint64 `cbor:"3,keyasint,omitempty"`
-}
+// Actor is the person behind an audited action.
+type Actor = replicated.Actor
 
 // AuditRecord is written by the log entry that carries out its action.
 type AuditRecord struct {
@@ -56,7 +52,7 @@ func (c *Command) getActor() Actor {
 }
 
 func (c *classState) recordAudit(action AuditAction, command *Command) {
-	if !c.shard.conditions.HasRules(RulesOfFormat3) {
+	if !c.shard.conditions.HasRules(replicated.RulesOfFormat3) {
 		return
 	}
 	record := AuditRecord{
@@ -73,7 +69,7 @@ func (c *classState) recordAudit(action AuditAction, command *Command) {
 func DecodeAuditRecords(data []byte) (records []AuditRecord, err error) {
 	for len(data) > 0 && err == nil {
 		records = append(records, AuditRecord{})
-		data, err = decodeMode.UnmarshalFirst(data, &records[len(records)-1])
+		data, err = replicated.DecodeFirst(data, &records[len(records)-1])
 	}
 	return records, err
 }

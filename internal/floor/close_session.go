@@ -4,25 +4,27 @@ import (
 	"math"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/replicated"
+	"zuhra.academy/classroom/internal/floor/roster"
 	"zuhra.academy/classroom/internal/link"
 )
 
 // closeSession carries out class.RequestCloseSession. A repetition gets the same LastSequence.
-func (c *classState) closeSession(command *Command) class.Answer {
+func (c *classState) closeSession(author roster.Index, command *Command) class.Answer {
 	id := command.Request.Session
 	if id >= command.Session {
 		return newRefusal(class.RefusalInvalid)
 	}
-	closed := c.members[command.User].getSession(id, command.Role)
+	closed := c.sessions.Modify(author).getSession(id, command.Role)
 	if closed == nil {
 		return newRefusal(class.RefusalInvalid)
 	}
 	closed.discardBelow(math.MaxUint32)
 	lastWriter, lastSequence := c.boardSession, closed.Last
-	if author := c.members[command.User]; command.Role == link.RoleStudent {
-		lastWriter, lastSequence = author.HandSession, 0
+	if newest := c.hands.GetHand(author).Newest; command.Role == link.RoleStudent {
+		lastWriter, lastSequence = newest.Session, 0
 		if lastWriter == id {
-			lastSequence = author.HandSequence
+			lastSequence = newest.Sequence
 		}
 	}
 	return class.Answer{Outcome: class.OutcomeAccepted, ClosedSession: &class.ClosedSession{
@@ -32,7 +34,7 @@ func (c *classState) closeSession(command *Command) class.Answer {
 
 // recordBoardSession attributes a change of the board to its author or, for an upload, to the newest teacher.
 func (c *classState) recordBoardSession(event *class.Event, author *waiter) {
-	if event.Kind != class.EventBoard || !c.shard.conditions.HasRules(RulesOfFormat4) {
+	if event.Kind != class.EventBoard || !c.shard.conditions.HasRules(replicated.RulesOfFormat4) {
 		return
 	}
 	id := c.head.Epoch.Teacher

@@ -4,17 +4,17 @@ import (
 	"slices"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/replicated"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
 // checkConflict refuses an ordered request whose effect another teacher's or moderator's request has made impossible.
 func (c *classState) checkConflict(command *Command) class.Refusal {
 	request := &command.Request.Request
-	isRequestedQuiz := func(quiz QuizRecord) bool { return quiz.ID == request.QuizID }
 	switch {
-	case !c.shard.conditions.HasRules(RulesOfFormat4):
+	case !c.shard.conditions.HasRules(replicated.RulesOfFormat4):
 	case request.Kind == class.RequestDismissQuestion && request.Question == c.head.Prompts.Question.ID,
-		request.Kind == class.RequestCloseQuiz && !slices.ContainsFunc(c.quizzes, isRequestedQuiz):
+		request.Kind == class.RequestCloseQuiz && !c.quizzes.HasQuiz(request.QuizID):
 		return class.RefusalInvalid
 	case request.Kind == class.RequestInvite && c.isRemoved(request.User, command.ArrivalTime):
 		return class.RefusalForbidden

@@ -4,29 +4,34 @@ import (
 	"testing"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/availability"
+	"zuhra.academy/classroom/internal/floor/report"
 )
 
 // newStatusTick returns a tick that shows every core running at seconds, and confirms no outage.
 func newStatusTick(seconds uint32) Batch {
-	tick, query := Batch{IsTick: true}, CoreQuery{UnixSeconds: creationUnixSeconds + seconds}
+	tick, query := Batch{IsTick: true}, availability.CoreQuery{UnixSeconds: creationUnixSeconds + seconds}
 	for _, node := range testRoute.Cores.GetNodes() {
-		status := CoreStatus{Query: query, UptimeSeconds: seconds, UnreportedClasses: []class.ID{testRoute.ID}, Node: node}
+		status := availability.CoreStatus{Query: query, UptimeSeconds: seconds, UnreportedClasses: []class.ID{testRoute.ID}, Node: node}
 		tick.CoreStatuses = append(tick.CoreStatuses, status)
 	}
 	return tick
 }
 
 func TestOnlyAStatusThatSpansTheOutageConfirmsIt(t *testing.T) {
-	after := CoreQuery{UnixSeconds: creationUnixSeconds + 22}
+	after := availability.CoreQuery{UnixSeconds: creationUnixSeconds + 22}
 	for name, test := range map[string]struct {
-		first      CoreStatus
+		first      availability.CoreStatus
 		expectsGap bool
 	}{
-		"idle throughout":         {CoreStatus{Query: after, UptimeSeconds: 100}, false},
-		"restarted":               {CoreStatus{Query: after, UptimeSeconds: 1}, true},
-		"unreported class":        {CoreStatus{Query: after, UptimeSeconds: 100, UnreportedClasses: []class.ID{testRoute.ID}}, true},
-		"query before the outage": {CoreStatus{Query: CoreQuery{UnixSeconds: creationUnixSeconds + 10}, UptimeSeconds: 100}, true},
-		"restore":                 {CoreStatus{Query: CoreQuery{UnixSeconds: after.UnixSeconds, LogEpoch: 1}, UptimeSeconds: 100}, true},
+		"idle throughout": {availability.CoreStatus{Query: after, UptimeSeconds: 100}, false},
+		"restarted":       {availability.CoreStatus{Query: after, UptimeSeconds: 1}, true},
+		"unreported class": {availability.CoreStatus{Query: after, UptimeSeconds: 100,
+			UnreportedClasses: []class.ID{testRoute.ID}}, true},
+		"query before the outage": {availability.CoreStatus{Query: availability.CoreQuery{UnixSeconds: creationUnixSeconds + 10},
+			UptimeSeconds: 100}, true},
+		"restore": {availability.CoreStatus{Query: availability.CoreQuery{UnixSeconds: after.UnixSeconds, LogEpoch: 1},
+			UptimeSeconds: 100}, true},
 	} {
 		s, tick := newTestShard(t), Batch{IsTick: true}
 		s.applyBatchAt(10, Batch{Commands: []Command{NewCommand(&core, &class.Request{Kind: class.RequestReadLifecycle})}})
@@ -34,11 +39,11 @@ func TestOnlyAStatusThatSpansTheOutageConfirmsIt(t *testing.T) {
 		status := test.first
 		for _, node := range testRoute.Cores.GetNodes() {
 			status.Node = node
-			tick.CoreStatuses, status = append(tick.CoreStatuses, status), CoreStatus{Query: after, UptimeSeconds: 100}
+			tick.CoreStatuses, status = append(tick.CoreStatuses, status), availability.CoreStatus{Query: after, UptimeSeconds: 100}
 		}
 		s.applyBatchAt(23, tick)
 		data := s.applyBatchAt(23, Batch{Read: &FileRead{Class: testRoute.ID, File: FirstAttendanceFile}})[0].Data
-		if page, err := DecodeAttendancePage(data, creationUnixSeconds); err != nil || (len(page.Gaps) > 0) != test.expectsGap {
+		if page, err := report.DecodePage(data, creationUnixSeconds); err != nil || (len(page.Gaps) > 0) != test.expectsGap {
 			t.Errorf("%s: the gaps are %v with error %v, expected a gap: %v", name, page.Gaps, err, test.expectsGap)
 		}
 	}

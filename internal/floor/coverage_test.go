@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/availability"
+	"zuhra.academy/classroom/internal/floor/report"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -36,11 +38,11 @@ func checkOutageIsNoGap(t *testing.T, recovery outageRecovery) error {
 			}
 			s.applyBatchAt(50, Batch{IsTick: true})
 		}
-		recovery.reportCount, recovery.startSeconds = ConfirmingReportCount, 0
+		recovery.reportCount, recovery.startSeconds = availability.ConfirmingReportCount, 0
 	}
 	s.applyBatchAt(50, newStatusTick(50))
 	data := s.applyBatchAt(50, Batch{Read: &FileRead{Class: testRoute.ID, File: FirstAttendanceFile}})[0].Data
-	page, err := DecodeAttendancePage(data, creationUnixSeconds)
+	page, err := report.DecodePage(data, creationUnixSeconds)
 	if err != nil {
 		t.Fatal(err)
 	}

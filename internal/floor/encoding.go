@@ -2,12 +2,12 @@ package floor
 
 import (
 	"fmt"
-	"math"
 
 	"github.com/fxamacker/cbor/v2"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/codec"
+	"zuhra.academy/classroom/internal/floor/replicated"
 	"zuhra.academy/classroom/internal/wire"
 )
 
@@ -20,15 +20,6 @@ const (
 
 // ErrMessageHeader reports a message of another protocol or version.
 var ErrMessageHeader = fmt.Errorf("message does not start with the header of floor protocol version %d", CurrentRules)
-
-// decodeMode accepts names that are not UTF-8, and lists as long as a snapshot's.
-var decodeMode = func() cbor.DecMode {
-	mode, err := cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid, MaxArrayElements: math.MaxInt32}.DecMode()
-	if err != nil {
-		panic(fmt.Sprintf("floor: invalid CBOR decoding options: %v", err))
-	}
-	return mode
-}()
 
 // Message is a parsed message header and the body that follows it.
 type Message struct {
@@ -55,8 +46,11 @@ func EncodeMessage(kind MessageKind, group Group, body any) []byte {
 	return append(NewMessageHeader(kind, group), EncodeBody(body)...)
 }
 
+// EncodeBody returns the body of a message.
+func EncodeBody(value any) []byte { return replicated.Encode(value) }
+
 // DecodeBody decodes the body of a message into the value that target points to.
-func DecodeBody(body []byte, target any) error { return decodeMode.Unmarshal(body, target) }
+func DecodeBody(body []byte, target any) error { return replicated.Decode(body, target) }
 
 // DecodeReply decodes the body of a MessageReply. It omits a malformed result, which must not cost other classes theirs.
 func DecodeReply(body []byte) (*Reply, error) {
@@ -72,16 +66,6 @@ func DecodeReply(body []byte) (*Reply, error) {
 		}
 	}
 	return &partial.Reply, err
-}
-
-// EncodeBody returns the body of a message. It cannot fail for the types of floor control. None of them holds a map, so equal values have
-// equal encodings.
-func EncodeBody(value any) []byte {
-	data, err := cbor.Marshal(value)
-	if err != nil {
-		panic(fmt.Sprintf("floor: cannot encode a value of type %T: %v", value, err))
-	}
-	return data
 }
 
 // Request embeds a class.Request in CBOR as a byte string in its own strict encoding.

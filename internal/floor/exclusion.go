@@ -1,6 +1,11 @@
 package floor
 
-import "zuhra.academy/classroom/internal/class"
+import (
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/questions"
+	"zuhra.academy/classroom/internal/floor/replicated"
+	"zuhra.academy/classroom/internal/floor/roster"
+)
 
 var exclusionEvents = map[class.RequestKind]class.EventKind{
 	class.RequestRemove: class.EventRemove, class.RequestBan: class.EventBan, class.RequestUnban: class.EventUnban,
@@ -12,8 +17,7 @@ func (c *classState) startExclusion(command *Command, output Output) (class.Even
 	request := &command.Request.Request
 	event := class.Event{Kind: exclusionEvents[request.Kind], User: request.User}
 	c.scans.bans = nil
-	c.lifecycle.discardIdleRemoval(request.User)
-	c.lifecycle.discardDelayedRemoval(request.User)
+	c.removals.CancelRemoval(request.User)
 	current, isListed := c.head.Exclusions[request.User]
 	switch {
 	case request.Kind == class.RequestUnban && isListed:
@@ -28,16 +32,16 @@ func (c *classState) startExclusion(command *Command, output Output) (class.Even
 	if slot, isOnStage := c.head.Stage.FindUser(request.User); isOnStage {
 		c.appendEvent(c.newRelease(slot, class.ReleaseDemoted), nil, output)
 	}
-	if student := c.members[request.User]; student != nil {
-		c.lowerHand(student)
+	if student, isMember := c.members.FindMember(request.User); isMember {
+		c.hands.LowerHand(student)
 	}
 	if request.Kind == class.RequestBan {
-		c.removeQuestions(func(waiting waitingQuestion) bool { return waiting.User == request.User })
-		if c.head.Prompts.Question.User == request.User && c.shard.conditions.HasRules(RulesOfFormat3) {
+		c.questions.RemoveQuestions(func(waiting questions.Waiting) bool { return waiting.User == request.User })
+		if c.head.Prompts.Question.User == request.User && c.shard.conditions.HasRules(replicated.RulesOfFormat3) {
 			c.appendEvent(class.Event{Kind: class.EventQuestionHide}, nil, output)
 		}
 	} else {
-		c.recordDelayedRemoval(request.User)
+		c.removals.RecordRemoval(c.state, request.User)
 	}
 	return event, 0
 }
@@ -55,8 +59,27 @@ func (c *classState) applyNodeExclusion(command *Command, output Output) class.A
 	if event.Kind != 0 {
 		c.appendEvent(event, nil, output)
 	}
-	if event.Kind == class.EventRemove {
-		c.recordIdleRemoval(event.User)
+	if event.Kind == class.EventRemove && !c.mayAttend(event.User) {
+		c.removals.RecordIdleRemoval(c.state, event.User)
 	}
 	return class.Answer{Outcome: class.OutcomeAccepted}
+}
+
+// mayAttend reports whether the class has a teacher, or user may be connected to it.
+func (c *classState) mayAttend(user class.UserID) bool {
+	student, isMember := c.members.FindMember(user)
+	return c.head.Lifecycle.HasTeacher || isMember && c.register.MayBePresent(student, c.register.GetNewestThrough())
+}
+
+// refuseForBan reports whether an unordered command of author is refused for a ban, now or when an earlier copy arrived.
+func (c *classState) refuseForBan(author roster.Index, command *Command) bool {
+	counter := roster.Counter{Session: command.Session, Sequence: command.Request.Sequence}
+	if !counter.IsAfter(c.banRefusals.Get(author)) {
+		return true
+	}
+	isBanned := c.head.Exclusions[command.User].IsBan
+	if isBanned && c.shard.conditions.HasRules(replicated.RulesOfFormat4) {
+		*c.banRefusals.Modify(author) = counter
+	}
+	return isBanned
 }

@@ -14,9 +14,9 @@ type FileID uint32
 const (
 	// BoardFile is an encoded class.State with every committed event.
 	BoardFile FileID = 1 << 16
-	// ShownPagesFile is an encoded ShownPages. A class that started or was archived before disk format 8 lacks it.
+	// ShownPagesFile is an encoded board.ShownPages. A class that started or was archived before disk format 8 lacks it.
 	ShownPagesFile = BoardFile + 1
-	// FirstAttendanceFile plus a page index is an encoded AttendancePage.
+	// FirstAttendanceFile plus a page index is an encoded report.Page.
 	FirstAttendanceFile FileID = 2 << 16
 	// FirstAuditFile plus a record index is an encoded AuditRecord.
 	FirstAuditFile FileID = 3 << 16
@@ -62,7 +62,7 @@ func (s *Shard) TakeFileChanges() (changes []FileChange) {
 }
 
 func (c *classState) changeFiles(change FileChange) {
-	change.Class, change.Index = c.id, c.version.changedIndex
+	change.Class, change.Index = c.id, c.version.ChangedIndex
 	c.shard.fileChanges = append(c.shard.fileChanges, change)
 }
 
@@ -84,7 +84,7 @@ type DataSource struct {
 
 func (s *Shard) applyFileRead(index uint64, origin link.Address, read *FileRead, output Output) {
 	c := s.readClass(read.Class)
-	if index <= c.version.restoredIndex {
+	if index <= c.version.RestoredIndex {
 		return
 	}
 	result := Result{Key: Key{Class: read.Class, Session: read.Token}}
@@ -99,7 +99,7 @@ func (s *Shard) applyFileRead(index uint64, origin link.Address, read *FileRead,
 	case file == ShownPagesFile:
 		result.Data = c.encodeShownPages()
 	case file >= FirstAttendanceFile:
-		result.Data = c.readAttendancePage(int(file - FirstAttendanceFile))
+		result.Data = c.getReportSource().EncodePage(int(file - FirstAttendanceFile))
 	}
 	output.SendResult(origin, result)
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -15,7 +16,7 @@ func FuzzRestorePart(f *testing.F) {
 	}
 	proposal := EncodeBody(&Batch{Commands: commands, Stamps: []StampReport{{Class: 1, Index: 1, Stamp: 5, legacyConfirmation: confirmed}}})
 	for machine, seed := range map[StateMachine][]byte{
-		NewShard(): proposal, NewDirectory(): EncodeBody(&DirectoryCommand{Token: 1, Operation: DirectoryCreate, Name: "a"}),
+		NewShard(): proposal, NewDirectory(): EncodeBody(&directory.Command{Token: 1, Operation: directory.OperationCreate, Name: "a"}),
 	} {
 		for index := range uint64(2) {
 			if err := machine.Apply(index+1, link.Address{Node: 11}, seed, &recordedOutput{}); err != nil {

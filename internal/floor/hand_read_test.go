@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/hands"
 )
 
 func TestReadOfAHandPostponesItsExpiry(t *testing.T) {
@@ -19,11 +20,11 @@ func TestReadOfAHandPostponesItsExpiry(t *testing.T) {
 			s.applyBatch(21, newVisitBatch(uint32(sequence), 10*sequence))
 		}
 	}
-	runChecks(handTimeToLive - 1)
+	runChecks(hands.TimeToLive - 1)
 	for _, user := range []string{"returned", "kept"} {
 		s.requireAnswer(newStudent(user), class.Request{Kind: class.RequestReadHand}, 0)
 	}
-	runChecks(handTimeToLive - 1)
+	runChecks(hands.TimeToLive - 1)
 	s.requireHands("returned", "kept")
 	runChecks(1)
 	s.requireHands("kept")

@@ -16,7 +16,7 @@ func TestLateUnmuteNeedsItsSessionsTakeover(t *testing.T) {
 			claim.User = teacher.User
 			s.applyBatch(11, Batch{Claims: []EpochClaim{claim}})
 		}
-		head := &s.readClass(testRoute.ID).head
+		head := s.readClass(testRoute.ID).head
 		slot, _ := head.Stage.FindUser("a")
 		for _, mute := range []class.Mute{
 			{Version: toClassTime(101), TeacherStamp: toClassTime(100 * takeoverCount), IsMuted: true},

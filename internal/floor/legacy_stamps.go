@@ -53,19 +53,19 @@ type legacyStamping struct {
 func (s *Shard) applyLegacyStamping(index uint64, origin link.Address, batch *Batch, output Output) {
 	for _, change := range batch.CoreChanges {
 		state := s.classes[change.Class]
-		if state != nil && state.version.admitEntry(index) && change.Generation > state.legacy.Generation {
+		if state != nil && state.version.AdmitEntry(index) && change.Generation > state.legacy.Generation {
 			state.cores, state.legacy.Generation, state.legacy.NeedsConfirmation = change.Cores, change.Generation, true
 		}
 	}
 	for _, barrier := range batch.Barriers {
-		if barrier.Class != 0 && s.getOrCreateClass(barrier.Class, barrier.Cores).version.admitEntry(index) {
+		if barrier.Class != 0 && s.getOrCreateClass(barrier.Class, barrier.Cores).version.AdmitEntry(index) {
 			legacy := &s.classes[barrier.Class].legacy
 			legacy.TeacherSession = max(legacy.TeacherSession, barrier.TeacherSession)
 		}
 	}
 	for _, report := range batch.Stamps {
 		state := s.classes[report.Class]
-		if state != nil && report.Epoch == 0 && state.head.Epoch.Index == 0 && state.version.admitEntry(index) {
+		if state != nil && report.Epoch == 0 && state.head.Epoch.Index == 0 && state.version.AdmitEntry(index) {
 			state.recordLegacyReport(slices.Index(state.cores[:], origin.Node), report, output)
 		}
 	}

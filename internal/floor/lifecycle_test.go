@@ -34,7 +34,8 @@ func TestCanceledQuizLeavesNoAnswer(t *testing.T) {
 	s.finishQuiz(id)
 	s.requireAnswer(teacher, class.Request{Kind: class.RequestCancelQuiz, QuizID: id}, class.RefusalInvalid)
 	expected := class.QuizResults{Correct: 2, Counts: [class.MaxOptionCount]uint32{0, 1}}
-	if results, quizzes := s.getPrompts().Quiz.Results, s.classes[testRoute.ID].quizzes; results != expected || len(quizzes) != 1 {
+	results, quizzes := s.getPrompts().Quiz.Results, s.classes[testRoute.ID].quizzes.TakeSnapshot()
+	if results != expected || len(quizzes) != 1 {
 		t.Errorf("the results are %+v of %d quizzes, expected %+v of 1", results, len(quizzes), expected)
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/board"
+	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -22,16 +24,16 @@ func measureLiveHeap() int {
 // directoryOutput keeps the last result.
 type directoryOutput struct {
 	recordedOutput
-	result DirectoryResult
+	result directory.Result
 }
 
-func (o *directoryOutput) SendDirectoryResult(_ link.Address, result DirectoryResult) {
+func (o *directoryOutput) SendDirectoryResult(_ link.Address, result directory.Result) {
 	o.result = result
 }
 
 func TestHistoryCostsLittleMemoryAndNoTraffic(t *testing.T) {
-	before, directory, shard, index := measureLiveHeap(), NewDirectory(), NewShard(), uint64(0)
-	apply := func(machine StateMachine, proposal any) DirectoryResult {
+	before, classes, shard, index := measureLiveHeap(), NewDirectory(), NewShard(), uint64(0)
+	apply := func(machine StateMachine, proposal any) directory.Result {
 		var output directoryOutput
 		index++
 		entry := AppendConditions(EncodeBody(proposal), Conditions{UnixSeconds: uint32(index), RuleVersion: CurrentRules})
@@ -42,31 +44,32 @@ func TestHistoryCostsLittleMemoryAndNoTraffic(t *testing.T) {
 	}
 	const runningCount = 40
 	for id := range *endedClassCount + runningCount {
-		creation := &DirectoryCommand{Token: index + 1, Operation: DirectoryCreate, Name: fmt.Sprint("Mathematics, lecture ", id)}
-		if route := apply(directory, creation).Records[0].Route; id >= runningCount {
+		creation := &directory.Command{Token: index + 1, Operation: directory.OperationCreate,
+			Name: fmt.Sprint("Mathematics, lecture ", id)}
+		if route := apply(classes, creation).Records[0].Route; id >= runningCount {
 			end := NewCommand(&link.Identity{Class: route, Role: link.RoleNode}, &class.Request{Kind: class.RequestEnd})
 			apply(shard, &Batch{Commands: []Command{end}, Archivals: []class.ID{route.ID}})
-			apply(directory, &DirectoryCommand{Operation: DirectoryEnd, Route: route})
+			apply(classes, &directory.Command{Operation: directory.OperationEnd, Route: route})
 			shard.TakeFileChanges()
 		}
 	}
 	classSize := (measureLiveHeap() - before) / *endedClassCount
-	first := apply(directory, &DirectoryCommand{Operation: DirectoryList})
-	repeated := apply(directory, &DirectoryCommand{Operation: DirectoryList, Digest: first.Digest})
+	first := apply(classes, &directory.Command{Operation: directory.OperationList})
+	repeated := apply(classes, &directory.Command{Operation: directory.OperationList, Digest: first.Digest})
 	t.Logf("%d bytes of memory per ended class; the first poll has %d bytes and the next %d",
 		classSize, len(EncodeBody(&first)), len(EncodeBody(&repeated)))
 	if classSize > 1000 || len(first.Records) != runningCount || len(repeated.Records) != 0 || repeated.Digest != first.Digest {
 		t.Errorf("%d bytes per ended class, and polls with %d and %d records", classSize, len(first.Records), len(repeated.Records))
 	}
-	apply(directory, &DirectoryCommand{Operation: DirectoryChangeCores, Route: link.ClassRoute{ID: 1, Cores: link.Cores{7}}})
-	changed := apply(directory, &DirectoryCommand{Operation: DirectoryList, Digest: first.Digest})
+	apply(classes, &directory.Command{Operation: directory.OperationChangeCores, Route: link.ClassRoute{ID: 1, Cores: link.Cores{7}}})
+	changed := apply(classes, &directory.Command{Operation: directory.OperationList, Digest: first.Digest})
 	if changed.Records[0].Route.Cores[0] != 7 {
 		t.Errorf("the poll after a change has %+v", changed.Records[0])
 	}
 
-	expired := &DirectoryCommand{Operation: DirectoryListEnded, Ended: EndedQuery{ExpiryUnixSeconds: runningCount + 7}}
-	apply(directory, &DirectoryCommand{Operation: DirectoryMarkDeleted, Route: link.ClassRoute{ID: runningCount + 1}})
-	if records := apply(directory, expired).Records; len(records) != 1 || records[0].Route.ID != runningCount+2 {
+	expired := &directory.Command{Operation: directory.OperationListEnded, Ended: directory.EndedQuery{ExpiryUnixSeconds: runningCount + 7}}
+	apply(classes, &directory.Command{Operation: directory.OperationMarkDeleted, Route: link.ClassRoute{ID: runningCount + 1}})
+	if records := apply(classes, expired).Records; len(records) != 1 || records[0].Route.ID != runningCount+2 {
 		t.Errorf("expired classes = %+v, expected the second to end, because the first is deleted", records)
 	}
 	runtime.KeepAlive(shard)
@@ -96,7 +99,7 @@ func TestFullClassHoldsNoPointAndNoSlideInMemory(t *testing.T) {
 		}
 		state.head.Board.Apply(&class.BoardOperation{Kind: class.BoardUndo})
 		shard.conditions.IsMemoryFull = true
-		if _, refusal := state.decideBoardEvent(&draw); refusal != class.RefusalStorageFull {
+		if _, refusal := board.DecideEvent(state.state, &draw); refusal != class.RefusalStorageFull {
 			t.Errorf("a draw on a large board has refusal %d while memory is full", refusal)
 		}
 	}

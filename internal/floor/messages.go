@@ -1,12 +1,14 @@
-// Package floor is the replicated logic of floor control: the state machines of a shard of classes
-// and of the class directory, and the messages that reach them. It has no clock and no I/O, so every
-// replica derives the same state and the same results from the same log.
 package floor
 
 import (
 	"cmp"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/attendance"
+	"zuhra.academy/classroom/internal/floor/availability"
+	"zuhra.academy/classroom/internal/floor/directory"
+	"zuhra.academy/classroom/internal/floor/fence"
+	"zuhra.academy/classroom/internal/floor/quizzes"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
@@ -25,7 +27,7 @@ type MessageKind uint8
 const (
 	// MessageRaft carries a Raft message between replicas, as a protocol buffer.
 	MessageRaft MessageKind = iota + 1
-	// MessageProposal carries a Batch to a shard, or a DirectoryCommand to the directory.
+	// MessageProposal carries a Batch to a shard, or a directory.Command to the directory.
 	MessageProposal
 	// MessageProbe carries a Probe.
 	MessageProbe
@@ -47,7 +49,7 @@ const (
 	MessageCommit MessageKind = 22
 	// MessageHostRequest carries, from a gateway to a core, the link.ClassRoute of a class with LifecycleReport.NeedsCore.
 	MessageHostRequest MessageKind = 30
-	// MessageCoreQuery carries a CoreQuery from a shard's leader to a core, and MessageCoreStatus the answer.
+	// MessageCoreQuery carries a availability.CoreQuery from a shard's leader to a core, and MessageCoreStatus the answer.
 	MessageCoreQuery  MessageKind = 31
 	MessageCoreStatus MessageKind = 32
 )
@@ -70,15 +72,15 @@ type Command struct {
 	Session uint64       `cbor:"6,keyasint,omitempty"`
 	Request Request      `cbor:"7,keyasint"`
 	// Visits belongs to class.RequestRecordAttendance. Session is then the ID of the recorder.
-	Visits *VisitReport `cbor:"8,keyasint,omitempty"`
+	Visits *attendance.VisitReport `cbor:"8,keyasint,omitempty"`
 	// Timing belongs to the requests about a quiz.
-	Timing CommandTiming `cbor:"80,keyasint,omitzero"`
+	Timing quizzes.CommandTiming `cbor:"80,keyasint,omitzero"`
 	// Actor is the person on whose behalf a node makes the request.
 	Actor Actor `cbor:"60,keyasint,omitzero"`
 	// ArrivalTime is that of a class.RequestInvite, whose encoding lacks it.
 	ArrivalTime timeline.ClassTime `cbor:"96,keyasint,omitempty"`
 	// Fence belongs to a gateway's requests for which NeedsFence is true. Session is then the write's token.
-	Fence *WriteFence `cbor:"110,keyasint,omitzero"`
+	Fence *fence.Fence `cbor:"110,keyasint,omitzero"`
 	// ExpectedLifecycle makes class.RequestEnd conditional, so that a timeout spares a class whose teacher has returned.
 	ExpectedLifecycle *class.Lifecycle `cbor:"111,keyasint,omitzero"`
 }
@@ -152,10 +154,10 @@ type Batch struct {
 	LogEpoch link.LogEpoch `cbor:"100,keyasint,omitempty"`
 	// Archivals names ended classes that are to move from memory to files. The leader proposes them.
 	Archivals []class.ID `cbor:"60,keyasint,omitempty"`
-	// IsTick marks a leader's periodic entry, by whose absence the running classes learn of an Outage.
+	// IsTick marks a leader's periodic entry, by whose absence the running classes learn of an outage.
 	IsTick bool `cbor:"80,keyasint,omitempty"`
 	// CoreStatuses belongs to a tick.
-	CoreStatuses []CoreStatus `cbor:"81,keyasint,omitempty"`
+	CoreStatuses []availability.CoreStatus `cbor:"81,keyasint,omitempty"`
 	// Only logs of format version 2 have these. Some replicas may have carried them out before the upgrade.
 	Version2BoardDeletions  []class.ID `cbor:"3,keyasint,omitempty"`
 	Version2ReportDeletions []class.ID `cbor:"4,keyasint,omitempty"`
@@ -176,14 +178,14 @@ type Result struct {
 	// Slide replaces Answer for a SlideWrite that was not refused.
 	Slide *SlideProgress `cbor:"8,keyasint,omitempty"`
 	// Inventory answers an InventoryRead.
-	Inventory *Inventory `cbor:"160,keyasint,omitzero"`
+	Inventory *directory.Inventory `cbor:"160,keyasint,omitzero"`
 	// Lifecycle and IsDeleted replace Answer for class.RequestReadLifecycle.
 	Lifecycle LifecycleReport `cbor:"70,keyasint,omitzero"`
 	IsDeleted bool            `cbor:"112,keyasint,omitempty"`
 	// Fence replaces Answer for a gateway's write that has had no effect, and will have none. The gateway proposes it again, with
 	// Fence and a new token. IsOutcomeUnknown does so for a write of which an earlier copy may have taken effect.
-	Fence            *WriteFence `cbor:"110,keyasint,omitzero"`
-	IsOutcomeUnknown bool        `cbor:"111,keyasint,omitempty"`
+	Fence            *fence.Fence `cbor:"110,keyasint,omitzero"`
+	IsOutcomeUnknown bool         `cbor:"111,keyasint,omitempty"`
 }
 
 // Watch subscribes the sender of a Probe to a class's events for a limited time.
@@ -243,9 +245,9 @@ type Reply struct {
 	// Sender is set if the reply takes a ForwardedMessage.
 	Sender link.NodeID `cbor:"30,keyasint,omitempty"`
 	// HasQuorum reports that the leader has recently heard from a majority.
-	HasQuorum bool              `cbor:"3,keyasint,omitempty"`
-	Updates   []Update          `cbor:"4,keyasint,omitempty"`
-	Results   []Result          `cbor:"5,keyasint,omitempty"`
-	Directory []DirectoryResult `cbor:"6,keyasint,omitempty"`
-	Slides    []SlideChunk      `cbor:"8,keyasint,omitempty"`
+	HasQuorum bool               `cbor:"3,keyasint,omitempty"`
+	Updates   []Update           `cbor:"4,keyasint,omitempty"`
+	Results   []Result           `cbor:"5,keyasint,omitempty"`
+	Directory []directory.Result `cbor:"6,keyasint,omitempty"`
+	Slides    []SlideChunk       `cbor:"8,keyasint,omitempty"`
 }

@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/attendance"
+	"zuhra.academy/classroom/internal/floor/board"
+	"zuhra.academy/classroom/internal/floor/report"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -34,10 +37,10 @@ func TestOutageIsAGapUnlessTheClassHasEnded(t *testing.T) {
 		return Batch{Commands: []Command{NewCommand(&core, &class.Request{Kind: kind})}}
 	}
 	tick, end := Batch{IsTick: true}, newBatch(class.RequestEnd)
-	gaps := []Gap{{Start: timeline.ClassOrigin.Add(20 * time.Second), End: timeline.ClassOrigin.Add(50 * time.Second)}}
+	gaps := []attendance.Gap{{Start: timeline.ClassOrigin.Add(20 * time.Second), End: timeline.ClassOrigin.Add(50 * time.Second)}}
 	for name, test := range map[string]struct {
 		before, after Batch
-		expected      []Gap
+		expected      []attendance.Gap
 	}{
 		"running":                {tick, tick, gaps},
 		"read before a tick":     {tick, Batch{}, gaps},
@@ -52,7 +55,7 @@ func TestOutageIsAGapUnlessTheClassHasEnded(t *testing.T) {
 		s.applyBatchAt(20, test.before)
 		s.applyBatchAt(50, test.after)
 		data := s.applyBatchAt(50, Batch{Read: &FileRead{Class: testRoute.ID, File: FirstAttendanceFile}})[0].Data
-		if page, err := DecodeAttendancePage(data, creationUnixSeconds); err != nil || !slices.Equal(page.Gaps, test.expected) {
+		if page, err := report.DecodePage(data, creationUnixSeconds); err != nil || !slices.Equal(page.Gaps, test.expected) {
 			t.Errorf("%s: the gaps are %v with error %v, expected %v", name, page.Gaps, err, test.expected)
 		}
 	}
@@ -89,8 +92,10 @@ func (s *testShard) claimEpochAs(user class.UserID, seconds int) {
 func TestAbsenceBeyondTheLivePeriodLimitIsAGap(t *testing.T) {
 	s := newTestShard(t)
 	s.claimEpochAs("teacher", 10)
-	history := &s.classes[testRoute.ID].lifecycle
-	history.LivePeriods = append(make([]interval, maxLivePeriodCount-1), history.LivePeriods...)
+	state := s.classes[testRoute.ID]
+	snapshot := state.register.TakeSnapshot()
+	snapshot.Liveness.LivePeriods = append(make([]attendance.Interval, attendance.MaxLivePeriodCount-1), snapshot.Liveness.LivePeriods...)
+	*state.register = *attendance.New(state.state, state.members, state.tracker, &snapshot)
 	s.claimEpochAs("", 20)
 	s.claimEpochAs("teacher", 30)
 	if gaps := s.readAttendance().Gaps; len(gaps) != 1 || gaps[0].Start > toClassTime(20) || gaps[0].End != toClassTime(30) {
@@ -99,7 +104,7 @@ func TestAbsenceBeyondTheLivePeriodLimitIsAGap(t *testing.T) {
 }
 
 func TestManyReconnectsDeductOnlyMissedLiveTime(t *testing.T) {
-	const visitCount = 3 * maxIntervalCount
+	const visitCount = 3 * attendance.MaxIntervalCount
 	s, sequence := newTestShard(t), uint32(0)
 	reportVisits := func(throughSeconds int, changes ...VisitChange) {
 		sequence++
@@ -141,15 +146,15 @@ func TestHandOfADeadRelaysStudentIsLowered(t *testing.T) {
 
 func TestTimeBeforeTheFirstEntryIsAnOutage(t *testing.T) {
 	read := Batch{Commands: []Command{NewCommand(&core, &class.Request{Kind: class.RequestReadLifecycle})}}
-	slide := Batch{Slide: &SlideWrite{Class: testRoute.ID, Image: SlideImage{Size: 1, Width: 1, Height: 1}, Data: []byte{1}}}
+	slide := Batch{Slide: &SlideWrite{Class: testRoute.ID, Image: board.SlideImage{Size: 1, Width: 1, Height: 1}, Data: []byte{1}}}
 	for name, first := range map[string]Batch{"none": {}, "command": read, "slide": slide} {
-		for seconds, expected := range map[uint32][]Gap{
+		for seconds, expected := range map[uint32][]attendance.Gap{
 			10: nil, 40: {{Start: timeline.ClassOrigin, End: timeline.ClassOrigin.Add(40 * time.Second)}},
 		} {
 			s := newTestShard(t)
 			s.applyBatchAt(seconds, first)
 			data := s.applyBatchAt(seconds, Batch{Read: &FileRead{Class: testRoute.ID, File: FirstAttendanceFile}})[0].Data
-			if page, err := DecodeAttendancePage(data, creationUnixSeconds); err != nil || !slices.Equal(page.Gaps, expected) {
+			if page, err := report.DecodePage(data, creationUnixSeconds); err != nil || !slices.Equal(page.Gaps, expected) {
 				t.Errorf("%s at %d s: the gaps are %v with error %v, expected %v", name, seconds, page.Gaps, err, expected)
 			}
 		}

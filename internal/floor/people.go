@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/replicated"
+	"zuhra.academy/classroom/internal/floor/roster"
 )
 
 // maxScanCount is the number of people after which a class's searches and listings wait for the next second. They run on the
@@ -30,20 +32,20 @@ func (c *classState) canScan(kind class.RequestKind) bool {
 }
 
 // readPeople answers a request for which class.RequestKind.IsPeopleRead is true.
-func (c *classState) readPeople(author *member, request *class.Request) class.Answer {
-	answer := class.Answer{Outcome: class.OutcomeAccepted, HandCount: c.getHandCount()}
+func (c *classState) readPeople(author roster.Index, request *class.Request) class.Answer {
+	answer := class.Answer{Outcome: class.OutcomeAccepted, HandCount: c.hands.GetCount()}
 	var people iter.Seq[class.Hand]
 	switch {
 	case request.Kind == class.RequestFindStudents:
 		people = c.findStudents(request.Text)
 	case request.Kind == class.RequestListBans:
 		people = c.listBans(request.User)
-	case author.HandNumber != 0:
-		if author.HandTimeToLive != 0 && c.shard.conditions.HasRules(RulesOfFormat7) {
+	case c.hands.GetHand(author).Number != 0:
+		if c.shard.conditions.HasRules(replicated.RulesOfFormat7) {
 			// The read proves a presence that no node may have reported yet, and the student reads only once.
-			author.HandTimeToLive = handTimeToLive
+			c.hands.ConfirmPresence(author)
 		}
-		people = slices.Values([]class.Hand{{User: author.User, Name: author.Name}})
+		people = slices.Values([]class.Hand{class.Hand(c.members.GetPerson(author))})
 	default:
 		return answer
 	}
@@ -62,7 +64,8 @@ func (c *classState) findStudents(query string) iter.Seq[class.Hand] {
 	query = strings.ToLower(query)
 	isMatch := func(text string) bool { return strings.Contains(strings.ToLower(text), query) }
 	return func(yield func(class.Hand) bool) {
-		for _, student := range c.students {
+		for _, member := range c.register.GetRows() {
+			student := c.members.GetPerson(member)
 			c.scans.scanCount++
 			if (isMatch(student.Name) || isMatch(string(student.User))) && !yield(class.Hand{User: student.User, Name: student.Name}) {
 				return
@@ -92,8 +95,8 @@ func (c *classState) listBans(after class.UserID) iter.Seq[class.Hand] {
 		for _, user := range bans[first:] {
 			// A student who has never joined can be banned, and an ID can be longer than a name.
 			banned := class.Hand{User: user, Name: strings.ToValidUTF8(string(user[:min(len(user), class.MaxNameSize)]), "")}
-			if student := c.members[user]; student != nil {
-				banned.Name = student.Name
+			if student, isMember := c.members.FindMember(user); isMember {
+				banned.Name = c.members.GetPerson(student).Name
 			}
 			if user != after && !yield(banned) {
 				return

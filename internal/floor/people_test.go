@@ -7,6 +7,7 @@ import (
 	"unicode/utf8"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/roster"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -26,7 +27,7 @@ func TestSearchesOfAClassAreBoundedInEachSecond(t *testing.T) {
 	shard := NewShard()
 	state := shard.getOrCreateClass(testRoute.ID, testRoute.Cores)
 	for index := range studentCount {
-		state.enrollStudent(state.admitMember(class.UserID(fmt.Sprint(index)), "", link.RoleStudent))
+		state.register.EnrollStudent(state.members.AddMember(roster.Person{User: class.UserID(fmt.Sprint(index))}))
 	}
 	var batch Batch
 	for sequence := range uint32(100) {

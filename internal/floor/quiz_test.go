@@ -8,6 +8,9 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/questions"
+	"zuhra.academy/classroom/internal/floor/quizzes"
+	"zuhra.academy/classroom/internal/floor/roster"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -82,7 +85,7 @@ func TestQuizClosesOnTheTimeline(t *testing.T) {
 			s.requireAnswer(newStudent("backdated"), newQuizAnswer(id, 2, testStamp), class.RefusalQuizClosed)
 			s.requireAnswer(teacher, newOpenQuiz(0, 1), 0)
 			s.requireAnswer(newStudent("backdated"), newQuizAnswer(id, 2, testStamp), class.RefusalQuizClosed)
-			if counts := s.classes[testRoute.ID].quizzes[0].Counts; counts != [class.MaxOptionCount]uint32{1, 1} {
+			if counts := s.classes[testRoute.ID].quizzes.TakeSnapshot()[0].Counts; counts != [class.MaxOptionCount]uint32{1, 1} {
 				t.Errorf("counts are %v, expected one for each of options 1 and 2", counts)
 			}
 		})
@@ -126,7 +129,7 @@ func TestOutputBeforeTheRevealDoesNotDependOnTheCorrectOption(t *testing.T) {
 		s.requireAnswer(teacher, class.Request{Kind: class.RequestCloseQuiz, QuizID: id}, 0)
 		return EncodeBody(append(output,
 			Answer{s.requireAnswer(student, class.Request{Kind: class.RequestReadQuiz, QuizID: id}, 0)},
-			class.AppendState(nil, &s.classes[testRoute.ID].final), s.ReadUpdate(testRoute.ID, 0), s.ReadUpdate(testRoute.ID, 1),
+			class.AppendState(nil, s.classes[testRoute.ID].final), s.ReadUpdate(testRoute.ID, 0), s.ReadUpdate(testRoute.ID, 1),
 			s.readAttendance(),
 		))
 	}
@@ -169,7 +172,8 @@ func TestQuizAndQuestionRoles(t *testing.T) {
 func TestQuizCountIsLimited(t *testing.T) {
 	s := newTestShard(t)
 	s.requireAnswer(teacher, class.Request{Kind: class.RequestListHands}, 0)
-	s.classes[testRoute.ID].quizzes = make([]QuizRecord, MaxQuizCount-1)
+	state := s.classes[testRoute.ID]
+	state.quizzes = quizzes.New(state.state, state.members, state.register, make([]quizzes.Record, quizzes.MaxCount-1))
 	s.finishQuiz(s.requireAnswer(teacher, newOpenQuiz(0, 1), 0).Index)
 	s.requireAnswer(teacher, newOpenQuiz(0, 1), class.RefusalLimitReached)
 }
@@ -204,7 +208,7 @@ func TestQuestionsArePrivateUntilPublished(t *testing.T) {
 		s.requireAnswer(newStudent(user), request, 0)
 	}
 	if listed, update := s.listQuestions(), s.ReadUpdate(testRoute.ID, 0); listed != "1A 2B 3C 4D 5E 6F " || update.First != 1 ||
-		len(update.Events) > 0 || bytes.Contains(class.AppendState(nil, &s.classes[testRoute.ID].final), []byte("я")) {
+		len(update.Events) > 0 || bytes.Contains(class.AppendState(nil, s.classes[testRoute.ID].final), []byte("я")) {
 		t.Fatalf("questions are %q, and cores get %+v", listed, update)
 	}
 	s.requireAnswer(teacher, class.Request{Kind: class.RequestPublishQuestion, Question: 1}, 0)
@@ -223,18 +227,18 @@ func TestQuestionsArePrivateUntilPublished(t *testing.T) {
 
 func TestQuestionLimitsHoldAcrossSessions(t *testing.T) {
 	s, student := newTestShard(t), newStudent("a")
-	for at := time.Duration(0); at < MaxStudentQuestionCount*QuestionInterval; at += QuestionInterval {
+	for at := time.Duration(0); at < questions.MaxStudentCount*class.QuestionInterval; at += class.QuestionInterval {
 		s.requireAnswer(student, newQuestion("why?", at), 0)
 		student.Session++
-		s.requireAnswer(student, newQuestion("why?", at+QuestionInterval-time.Millisecond), class.RefusalTooManyQuestions)
+		s.requireAnswer(student, newQuestion("why?", at+class.QuestionInterval-time.Millisecond), class.RefusalTooManyQuestions)
 	}
 	s.requireAnswer(student, newQuestion("why?", time.Hour), class.RefusalTooManyQuestions)
 	s.requireAnswer(teacher, class.Request{Kind: class.RequestDismissQuestion, Question: 2}, 0)
 	s.requireAnswer(student, newQuestion("why?", time.Hour), 0)
 
-	for state := s.classes[testRoute.ID]; len(state.questions) < MaxQuestionCount; {
-		state.lastQuestionID++
-		state.questions = append(state.questions, waitingQuestion{ID: state.lastQuestionID, User: "a", Text: "why?"})
+	for state := s.classes[testRoute.ID]; len(state.questions.TakeSnapshot().Questions) < questions.MaxCount; {
+		author := state.members.AddMember(roster.Person{User: class.UserID(fmt.Sprint(state.members.GetCount()))})
+		state.questions.AddQuestion(author, new(newQuestion("why?", 0)))
 	}
 	s.requireAnswer(newStudent("b"), newQuestion("why?", 0), class.RefusalLimitReached)
 }

@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/attendance"
+	"zuhra.academy/classroom/internal/floor/quizzes"
+	"zuhra.academy/classroom/internal/floor/report"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -20,7 +23,7 @@ func newShardWithTimedQuiz(t *testing.T) *testShard {
 	return s
 }
 
-func (s *testShard) applyTimedRequest(author link.Identity, request class.Request, timing CommandTiming) []Result {
+func (s *testShard) applyTimedRequest(author link.Identity, request class.Request, timing quizzes.CommandTiming) []Result {
 	request.Sequence, request.QuizID = 1, timedQuiz
 	command := NewCommand(&author, &request)
 	command.Timing = timing
@@ -29,12 +32,12 @@ func (s *testShard) applyTimedRequest(author link.Identity, request class.Reques
 
 // applyQuizTimeout applies a core's request of kind, and stamps its event.
 func (s *testShard) applyQuizTimeout(kind class.RequestKind, seconds int, steps ...ClockStep) {
-	s.applyTimedRequest(core, class.Request{Kind: kind}, CommandTiming{ArrivedAt: toClassTime(seconds), Steps: steps})
+	s.applyTimedRequest(core, class.Request{Kind: kind}, quizzes.CommandTiming{ArrivedAt: toClassTime(seconds), Steps: steps})
 	s.reportStamp(11, s.classes[testRoute.ID].head.Index, toClassTime(seconds), true)
 }
 
 // requireQuizOutcome applies an answer that was chosen at 15 s. An expected outcome of 0 means no result.
-func (s *testShard) requireQuizOutcome(user string, receiptSeconds int, timing CommandTiming, expected class.Outcome) {
+func (s *testShard) requireQuizOutcome(user string, receiptSeconds int, timing quizzes.CommandTiming, expected class.Outcome) {
 	s.t.Helper()
 	request := newQuizAnswer(timedQuiz, 2, toClassTime(15))
 	request.Receipt.Time = toClassTime(receiptSeconds)
@@ -48,7 +51,7 @@ func (s *testShard) requireQuizOutcome(user string, receiptSeconds int, timing C
 }
 
 func TestBackdatedAnswerIsRefusedAlthoughTheRevealIsLate(t *testing.T) {
-	s, timing := newShardWithTimedQuiz(t), CommandTiming{ArrivedAt: toClassTime(40), IsRetained: true}
+	s, timing := newShardWithTimedQuiz(t), quizzes.CommandTiming{ArrivedAt: toClassTime(40), IsRetained: true}
 	s.requireQuizOutcome("backdated", 40, timing, 0)
 	s.applyQuizTimeout(class.RequestCloseQuiz, 41)
 	s.requireQuizOutcome("backdated", 40, timing, 0)
@@ -61,41 +64,41 @@ func TestReceiptAloneDoesNotCountAfterTheReveal(t *testing.T) {
 	s := newShardWithTimedQuiz(t)
 	s.applyQuizTimeout(class.RequestCloseQuiz, 20)
 	s.applyQuizTimeout(class.RequestRevealQuiz, 23)
-	retained := CommandTiming{ArrivedAt: toClassTime(15), IsRetained: true}
-	presented := CommandTiming{ArrivedAt: toClassTime(25), IsRetained: true}
+	retained := quizzes.CommandTiming{ArrivedAt: toClassTime(15), IsRetained: true}
+	presented := quizzes.CommandTiming{ArrivedAt: toClassTime(25), IsRetained: true}
 	s.requireQuizOutcome("moved", 15, presented, 0)
 	s.requireQuizOutcome("moved", 15, retained, class.OutcomeAccepted)
 	s.requireQuizOutcome("moved", 15, presented, class.OutcomeAccepted)
-	s.requireQuizOutcome("second option", 15, CommandTiming{ArrivedAt: toClassTime(15)}, 0)
-	presented.RepeatedAt = presented.ArrivedAt.Add(ReceiptTimeout)
+	s.requireQuizOutcome("second option", 15, quizzes.CommandTiming{ArrivedAt: toClassTime(15)}, 0)
+	presented.RepeatedAt = presented.ArrivedAt.Add(quizzes.ReceiptTimeout)
 	s.requireQuizOutcome("second option", 15, presented, class.OutcomeRefused)
 	s.requireQuizOutcome("second option", 15, retained, class.OutcomeRefused)
 }
 
 func TestAnswerThatMayFollowTheCloseWaitsForItsStamp(t *testing.T) {
 	s := newShardWithTimedQuiz(t)
-	s.applyTimedRequest(moderator, class.Request{Kind: class.RequestCloseQuiz}, CommandTiming{ArrivedAt: toClassTime(13)})
-	s.requireQuizOutcome("late", 15, CommandTiming{}, 0)
+	s.applyTimedRequest(moderator, class.Request{Kind: class.RequestCloseQuiz}, quizzes.CommandTiming{ArrivedAt: toClassTime(13)})
+	s.requireQuizOutcome("late", 15, quizzes.CommandTiming{}, 0)
 	s.reportStamp(11, timedQuiz+1, toClassTime(14), true)
-	s.requireQuizOutcome("late", 15, CommandTiming{}, class.OutcomeRefused)
+	s.requireQuizOutcome("late", 15, quizzes.CommandTiming{}, class.OutcomeRefused)
 }
 
 func TestStepAfterTheCloseMakesNoAnswerInTransitLate(t *testing.T) {
 	s := newShardWithTimedQuiz(t)
 	s.applyQuizTimeout(class.RequestCloseQuiz, 20)
 	for range 2 {
-		s.applyQuizTimeout(class.RequestRevealQuiz, 81, ClockStep{From: toClassTime(21), To: toClassTime(81)})
+		s.applyQuizTimeout(class.RequestRevealQuiz, 81, attendance.ClockStep{From: toClassTime(21), To: toClassTime(81)})
 	}
-	s.requireQuizOutcome("in transit", 82, CommandTiming{}, class.OutcomeAccepted)
+	s.requireQuizOutcome("in transit", 82, quizzes.CommandTiming{}, class.OutcomeAccepted)
 	s.applyQuizTimeout(class.RequestRevealQuiz, 84)
-	s.requireQuizOutcome("late", 84, CommandTiming{ArrivedAt: toClassTime(84), IsRetained: true}, class.OutcomeRefused)
+	s.requireQuizOutcome("late", 84, quizzes.CommandTiming{ArrivedAt: toClassTime(84), IsRetained: true}, class.OutcomeRefused)
 }
 
 func TestTimelyAnswerIsUnverifiedAfterItsSignerHasDied(t *testing.T) {
 	s, request := newShardWithTimedQuiz(t), newQuizAnswer(timedQuiz, 2, toClassTime(15))
 	s.applyQuizTimeout(class.RequestCloseQuiz, 20)
 	s.applyQuizTimeout(class.RequestRevealQuiz, 23)
-	timing := CommandTiming{ArrivedAt: toClassTime(25), RepeatedAt: toClassTime(25).Add(ReceiptTimeout), IsRetained: true}
+	timing := quizzes.CommandTiming{ArrivedAt: toClassTime(25), RepeatedAt: toClassTime(25).Add(quizzes.ReceiptTimeout), IsRetained: true}
 	for _, test := range []struct {
 		user           string
 		receiptSeconds int
@@ -106,9 +109,9 @@ func TestTimelyAnswerIsUnverifiedAfterItsSignerHasDied(t *testing.T) {
 			t.Errorf("%+v: the refusal is %d", test, refusal)
 		}
 	}
-	page, err := DecodeAttendancePage(s.readFile(FirstAttendanceFile), creationUnixSeconds)
+	page, err := report.DecodePage(s.readFile(FirstAttendanceFile), creationUnixSeconds)
 	if err != nil || len(page.Students) != 1 || len(page.Students[0].Choices) != 0 || page.Quizzes[0].Counts[1] != 0 ||
-		len(page.UnverifiedAnswers) != 1 || page.UnverifiedAnswers[0] != (UnverifiedAnswer{User: "a", QuizID: timedQuiz}) {
+		len(page.UnverifiedAnswers) != 1 || page.UnverifiedAnswers[0] != (report.UnverifiedAnswer{User: "a", QuizID: timedQuiz}) {
 		t.Errorf("the report is %+v with error %v, expected one unscored and unverified answer of user a", page, err)
 	}
 }
@@ -118,7 +121,7 @@ func TestAbandonedCopyEndsWithoutRefusingTheAnswer(t *testing.T) {
 	s.applyQuizTimeout(class.RequestCloseQuiz, 20)
 	s.applyQuizTimeout(class.RequestRevealQuiz, 23)
 	request.Receipt.Time = toClassTime(15)
-	timing := CommandTiming{ArrivedAt: toClassTime(25), IsRetained: true, IsAbandoned: true}
+	timing := quizzes.CommandTiming{ArrivedAt: toClassTime(25), IsRetained: true, IsAbandoned: true}
 	if results := s.applyTimedRequest(newStudent("left"), request, timing); len(results) != 1 || results[0].Answer != nil {
 		t.Errorf("the results are %+v, expected one without an answer", results)
 	}

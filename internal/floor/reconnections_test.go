@@ -4,10 +4,11 @@ import (
 	"testing"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/attendance"
 )
 
 func TestOnlyAShortLossOfASessionsConnectionIsAttended(t *testing.T) {
-	newLoss := func(user class.UserID) VisitChange {
+	newLoss := func(user class.UserID) attendance.VisitChange {
 		end := newVisitEnd(user, 1, 20)
 		end.Session = 1
 		return end

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/attendance"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -23,7 +24,8 @@ func TestVisitWhoseEndARecoveryDropsIsNotExtended(t *testing.T) {
 		}
 	}
 	s.requireAttended(map[class.UserID]int{"left": 5, "stayed": 80})
-	if gaps, expected := s.readAttendance().Gaps, []Gap{{Start: toClassTime(15), End: toClassTime(25)}}; !slices.Equal(gaps, expected) {
+	if gaps, expected := s.readAttendance().Gaps,
+		[]attendance.Gap{{Start: toClassTime(15), End: toClassTime(25)}}; !slices.Equal(gaps, expected) {
 		t.Errorf("the gaps are %v, expected %v", gaps, expected)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"compress/gzip"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -12,6 +13,7 @@ import (
 	"testing"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/replicated"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -36,8 +38,12 @@ func readSampleLogs(t *testing.T, path string) (logs []sampleLog) {
 	}
 	defer file.Close()
 	decompressor, err := gzip.NewReader(file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	data, err := io.ReadAll(decompressor)
 	if err == nil {
-		err = decodeMode.NewDecoder(decompressor).Decode(&logs)
+		err = DecodeBody(data, &logs)
 	}
 	if err != nil || len(logs) == 0 {
 		t.Fatalf("%s has %d logs: %v", path, len(logs), err)
@@ -90,16 +96,18 @@ func TestReleasedLogsReplayToTheSameState(t *testing.T) {
 // describeClass returns each field of the class's part. It leaves out what those formats did not store or computed otherwise,
 // and what no later entry refers to: the numbers of hands, the start of a grant, and whether an empty report is deleted.
 func describeClass(c *classState) map[string]string {
-	snapshot := c.takeSnapshot()
+	var snapshot classSnapshot
+	replicated.RequireDecoded(replicated.DecodeFirst(c.shard.EncodePart(PartID(c.id)).Data, &snapshot))
 	snapshot.LastHandNumber, snapshot.FirstFile = 0, min(snapshot.FirstFile, FirstAttendanceFile)
 	for slot := range c.final.Stage {
 		c.final.Stage[slot].Since = 0
 	}
-	for _, student := range c.hands {
-		student.HandNumber = 0
+	for index := range snapshot.Members {
+		snapshot.Members[index].HandNumber = 0
 	}
-	fields := map[string]string{"final state": fmt.Sprintf("%x", c.prepareFinalState(nil).Encode())}
-	for field, value := range reflect.ValueOf(snapshot).Fields() {
+	fields := map[string]string{"final state": fmt.Sprintf("%x", c.prepareFinalState().Encode())}
+	for _, field := range reflect.VisibleFields(reflect.TypeOf(snapshot)) {
+		value := reflect.ValueOf(snapshot).FieldByIndex(field.Index)
 		if field.IsExported() && !value.IsZero() && (value.Kind() != reflect.Slice || value.Len() > 0) {
 			fields[field.Name] = fmt.Sprintf("%x", EncodeBody(value.Interface()))
 		} else {

@@ -2,34 +2,10 @@ package floor
 
 import (
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/replicated"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/wire"
 )
-
-// Output receives the effects of applying log entries. Only a leader passes them on.
-type Output interface {
-	// SendResult addresses the result of a command to the client that last proposed the command.
-	SendResult(to link.Address, result Result)
-	// SendDirectoryResult does the same for a DirectoryCommand.
-	SendDirectoryResult(to link.Address, result DirectoryResult)
-	// NotifyEvent reports that a class has a new event.
-	NotifyEvent(id class.ID)
-}
-
-// StateMachine is the replicated state of one group: a *Shard or a *Directory. It consists of
-// independent parts. A part that was restored from a later point of the log ignores the entries that it
-// already includes, so the parts of one snapshot can be encoded, stored and sent at different times.
-type StateMachine interface {
-	// Apply applies the log entry at index: the body of a MessageProposal from the client at origin. A
-	// malformed proposal changes nothing.
-	Apply(index uint64, origin link.Address, proposal []byte, output Output) error
-	// ListParts returns, in ascending order, the parts that an entry after afterIndex has changed.
-	ListParts(afterIndex uint64) []PartID
-	// EncodePart returns a listed part. Equal states have equal encodings.
-	EncodePart(id PartID) Part
-	// RestorePart replaces a part unless the current one is newer, and reports whether it did.
-	RestorePart(part *Part) (bool, error)
-}
 
 // Shard holds the classes of one group. A class comes into existence with its first command.
 type Shard struct {
@@ -65,7 +41,7 @@ func (s *Shard) getOrCreateClass(id class.ID, cores link.Cores) *classState {
 // Apply implements StateMachine for an encoded Batch: its stamps, claims, commands and archivals, in that order.
 func (s *Shard) Apply(index uint64, origin link.Address, proposal []byte, output Output) error {
 	var batch Batch
-	conditions, err := decodeProposal(proposal, &batch)
+	conditions, err := replicated.DecodeProposal(proposal, &batch)
 	if err != nil || batch.LogEpoch != conditions.LogEpoch {
 		return err
 	}
@@ -99,11 +75,11 @@ func (s *Shard) applyRoutedCommand(index uint64, call *routedCommand, output Out
 	}
 	state := s.getOrCreateClass(call.Command.Class, call.Command.Cores)
 	s.recordRemnant(index, state, &call.Command)
-	if !state.version.admitEntry(index) {
+	if !state.version.AdmitEntry(index) {
 		return
 	}
 	state.recordAvailability()
-	state.recordCores(&call.Command)
+	state.tracker.RecordCores(call.Command.Cores, call.Command.Request.Kind)
 	switch command := &call.Command; {
 	case command.Fence != nil && command.Role == link.RoleNode && NeedsFence(command.Request.Kind):
 		state.applyFencedCommand(call, output)
@@ -113,7 +89,7 @@ func (s *Shard) applyRoutedCommand(index uint64, call *routedCommand, output Out
 }
 
 // PrepareSnapshot returns the Encoding of the Snapshot that ReadUpdate leaves out.
-func (s *Shard) PrepareSnapshot(id class.ID) Encoding { return s.readClass(id).prepareFinalState(nil) }
+func (s *Shard) PrepareSnapshot(id class.ID) Encoding { return s.readClass(id).prepareFinalState() }
 
 func (s *Shard) readClass(id class.ID) *classState {
 	if state := s.classes[id]; state != nil {
@@ -129,8 +105,8 @@ func (s *Shard) readClass(id class.ID) *classState {
 // retained, First is higher, and the update needs a Snapshot.
 func (s *Shard) ReadUpdate(id class.ID, next class.EventIndex) Update {
 	state := s.readClass(id)
-	update := Update{Class: id, First: next, HandCount: state.getHandCount()}
-	update.Head.Head = wire.NewHead(&state.head, &state.final)
+	update := Update{Class: id, First: next, HandCount: state.hands.GetCount()}
+	update.Head.Head = wire.NewHead(state.head, state.final)
 	firstRetained := state.final.Index + 1 - class.EventIndex(len(state.recent))
 	if next < firstRetained {
 		update.First = state.final.Index + 1

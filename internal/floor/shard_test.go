@@ -8,6 +8,9 @@ import (
 	"testing"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/directory"
+	"zuhra.academy/classroom/internal/floor/replicated"
+	"zuhra.academy/classroom/internal/floor/roster"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -28,7 +31,7 @@ func (o *recordedOutput) SendResult(_ link.Address, result Result) {
 	o.results = append(o.results, result)
 }
 
-func (*recordedOutput) SendDirectoryResult(link.Address, DirectoryResult) {}
+func (*recordedOutput) SendDirectoryResult(link.Address, directory.Result) {}
 
 func (*recordedOutput) NotifyEvent(class.ID) {}
 
@@ -254,7 +257,7 @@ func TestSessionStateIsBounded(t *testing.T) {
 			s.applyRequest(student, class.Request{Sequence: 1000 + sequence, After: 999, Kind: class.RequestLeave})
 		}
 	}
-	sessions := s.classes[testRoute.ID].members["a"].Sessions
+	sessions := s.classes[testRoute.ID].sessions.Get(s.findMember("a"))
 	if len(sessions) != maxSessionCount || len(sessions[0].Answers) != maxStudentWindow || len(sessions[0].Held) != maxStudentWindow {
 		t.Errorf("%d sessions, the first with %d answers and %d held commands", len(sessions), len(sessions[0].Answers),
 			len(sessions[0].Held))
@@ -305,7 +308,7 @@ func TestEndIsLastEvent(t *testing.T) {
 	s.requireAnswer(teacher, invite, 0)
 	s.requireAnswer(teacher, newDraw(11, 0, 0), class.RefusalClassEnded)
 	s.requireAnswer(newStudent("a"), class.Request{Kind: class.RequestRaiseHand}, class.RefusalClassEnded)
-	if final := &s.classes[testRoute.ID].final; !final.Ended || final.Index != 2 || final.Stage != (class.Stage{}) {
+	if final := s.classes[testRoute.ID].final; !final.Ended || final.Index != 2 || final.Stage != (class.Stage{}) {
 		t.Errorf("final state is %+v", final)
 	}
 }
@@ -360,7 +363,7 @@ func TestDrawIsRefusedOnFullBoardAndWaitsForStamps(t *testing.T) {
 		}
 		applyDraw(sequence)
 	}
-	final := requireDecoded(class.DecodeState(shard.PrepareSnapshot(testRoute.ID).Encode()))
+	final := replicated.RequireDecoded(class.DecodeState(shard.PrepareSnapshot(testRoute.ID).Encode()))
 	strokeCount := len(slices.Collect(final.Board.GetStrokes(0)))
 	if last := output.results[len(output.results)-1].Answer; last.Refusal != class.RefusalBoardFull ||
 		strokeCount != int(state.final.Index) {
@@ -375,7 +378,7 @@ func FuzzApply(f *testing.F) {
 		stamps, claims := []StampReport{{Class: 1, Epoch: 1, Index: 2, Stamp: 5}}, []EpochClaim{{Class: 1, Holder: 1, Time: 3}}
 		f.Add(EncodeBody(&Batch{Commands: []Command{NewCommand(&teacher, &request)}, Stamps: stamps, Claims: claims}))
 	}
-	f.Add(EncodeBody(&DirectoryCommand{Token: 1, Operation: DirectoryCreate, Name: "a"}))
+	f.Add(EncodeBody(&directory.Command{Token: 1, Operation: directory.OperationCreate, Name: "a"}))
 	f.Fuzz(func(t *testing.T, proposal []byte) {
 		for _, machine := range []StateMachine{NewShard(), NewDirectory()} {
 			// The second application finds the events that its stamps name.
@@ -389,4 +392,24 @@ func FuzzApply(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestShardIgnoresABatchOfAnotherLogEpoch(t *testing.T) {
+	for epoch, expectedPartCount := range map[link.LogEpoch]int{0: 0, 12: 1, 13: 0} {
+		shard, batch := NewShard(), Batch{Claims: []EpochClaim{{Class: 7, Holder: 1, Time: 1}}, LogEpoch: epoch}
+		entry := AppendConditions(EncodeBody(&batch), Conditions{RuleVersion: CurrentRules, LogEpoch: 12})
+		err := shard.Apply(2, link.Address{Node: 1}, entry, &recordedOutput{})
+		if err != nil || len(shard.ListParts(0)) != expectedPartCount {
+			t.Errorf("a batch of epoch %d has changed the parts %v: %v", epoch, shard.ListParts(0), err)
+		}
+	}
+}
+
+// findMember returns the index of user in the class of testRoute.
+func (s *testShard) findMember(user class.UserID) roster.Index {
+	member, isFound := s.classes[testRoute.ID].members.FindMember(user)
+	if !isFound {
+		s.t.Fatalf("user %q is not a member", user)
+	}
+	return member
 }

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/board"
+	"zuhra.academy/classroom/internal/floor/replicated"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -18,7 +20,7 @@ func (s *testShard) showPage(pageIndex uint16) class.EventIndex {
 // requireShownPages checks the pages that ShownPagesFile contains for the state with stateIndex.
 func (s *testShard) requireShownPages(stateIndex class.EventIndex, expected ...uint16) {
 	s.t.Helper()
-	var shown ShownPages
+	var shown board.ShownPages
 	if err := DecodeBody(s.readFile(ShownPagesFile), &shown); err != nil {
 		s.t.Fatalf("decode the shown pages: %v", err)
 	}
@@ -58,7 +60,7 @@ func TestNewSlideOnAnEarlierPageIsNotShown(t *testing.T) {
 	s.requireAnswer(teacher, class.Request{Kind: class.RequestStart}, 0)
 	s.requireShownPages(s.showPage(1), 0, 1)
 	data := []byte("solution")
-	image := SlideImage{Digest: sha256.Sum256(data), Size: len(data), Width: 16, Height: 9}
+	image := board.SlideImage{Digest: sha256.Sum256(data), Size: len(data), Width: 16, Height: 9}
 	for pageIndex := range uint16(2) {
 		s.applyBatch(30, Batch{Slide: &SlideWrite{Class: testRoute.ID, Page: pageIndex, Image: image, Data: data}})
 		s.reportStamp(11, s.readClass(testRoute.ID).head.Index, 100, true)
@@ -73,7 +75,7 @@ func TestShownPagesOfAClassThatStartedInFormat7AreUnknown(t *testing.T) {
 	s := newTestShard(t)
 	s.sequences[teacher.User], s.lastIndex = 1, 1
 	batch := Batch{Commands: []Command{NewCommand(&teacher, &class.Request{Sequence: 1, Kind: class.RequestStart})}}
-	entry := AppendConditions(EncodeBody(&batch), Conditions{RuleVersion: RulesOfFormat7})
+	entry := AppendConditions(EncodeBody(&batch), Conditions{RuleVersion: replicated.RulesOfFormat7})
 	if err := s.Apply(s.lastIndex, link.Address{Node: 20}, entry, &recordedOutput{}); err != nil {
 		t.Fatal(err)
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/quizzes"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -22,7 +23,7 @@ func TestOnlyTheReceiptOfTheLastVisitBeforeTheRevealCounts(t *testing.T) {
 		s.applyQuizTimeout(class.RequestRevealQuiz, 40)
 		reportVisit(afterReveal)
 		request.Receipt = class.Receipt{Time: toClassTime(15), Signer: signer}
-		timing := CommandTiming{ArrivedAt: toClassTime(45), RepeatedAt: toClassTime(45).Add(ReceiptTimeout)}
+		timing := quizzes.CommandTiming{ArrivedAt: toClassTime(45), RepeatedAt: toClassTime(45).Add(quizzes.ReceiptTimeout)}
 		answer := s.applyTimedRequest(newStudent("a"), request, timing)[0].Answer
 		if isAccepted := answer.Outcome == class.OutcomeAccepted; isAccepted != (signer == last) {
 			t.Errorf("isAccepted = %t for the receipt of signer %d", isAccepted, signer)
@@ -46,7 +47,7 @@ func TestOnlyTheLastSilentRecorderSignsForAStudentWithoutAVisit(t *testing.T) {
 			s.applyQuizTimeout(class.RequestCloseQuiz, 20)
 			s.applyQuizTimeout(class.RequestRevealQuiz, 40)
 			request.Receipt = class.Receipt{Time: toClassTime(15), Signer: signer}
-			timing := CommandTiming{ArrivedAt: toClassTime(45), RepeatedAt: toClassTime(45).Add(ReceiptTimeout)}
+			timing := quizzes.CommandTiming{ArrivedAt: toClassTime(45), RepeatedAt: toClassTime(45).Add(quizzes.ReceiptTimeout)}
 			answer := s.applyTimedRequest(newStudent(user), request, timing)[0].Answer
 			if isAccepted := answer.Outcome == class.OutcomeAccepted; isAccepted != (signer == expected) {
 				t.Errorf("isAccepted = %t for the %s student's receipt of signer %d", isAccepted, user, signer)

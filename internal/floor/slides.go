@@ -1,10 +1,9 @@
 package floor
 
 import (
-	"crypto/sha256"
-	"slices"
-
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/board"
+	"zuhra.academy/classroom/internal/floor/fence"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -14,26 +13,18 @@ type SlideWrite struct {
 	Class class.ID   `cbor:"1,keyasint"`
 	Cores link.Cores `cbor:"2,keyasint"`
 	// Token returns as Key.Session of the Result.
-	Token uint64     `cbor:"3,keyasint"`
-	Page  uint16     `cbor:"4,keyasint,omitempty"`
-	Image SlideImage `cbor:"5,keyasint"`
+	Token uint64           `cbor:"3,keyasint"`
+	Page  uint16           `cbor:"4,keyasint,omitempty"`
+	Image board.SlideImage `cbor:"5,keyasint"`
 	// Data is the image's Chunk at Offset.
 	Offset int    `cbor:"6,keyasint,omitempty"`
 	Data   []byte `cbor:"7,keyasint,omitempty"`
 	// Fence is nil in the logs of disk formats 1 to 3, in which the last chunk changes the page.
-	Fence *WriteFence `cbor:"8,keyasint,omitzero"`
+	Fence *fence.Fence `cbor:"8,keyasint,omitzero"`
 	// IsScheduled is as in EpochClaim. Without class.EventSchedule, students would get the slide before the start.
 	IsScheduled bool `cbor:"9,keyasint,omitempty"`
 	// Session is the teacher's session that selected Page, or 0. A later session may have put other content there.
 	Session uint64 `cbor:"96,keyasint,omitempty"`
-}
-
-// SlideImage identifies an image by its content.
-type SlideImage struct {
-	Digest [sha256.Size]byte `cbor:"1,keyasint"`
-	Size   int               `cbor:"2,keyasint,omitempty"`
-	Width  uint16            `cbor:"3,keyasint,omitempty"`
-	Height uint16            `cbor:"4,keyasint,omitempty"`
 }
 
 // SlideProgress answers a SlideWrite that was not refused.
@@ -57,17 +48,12 @@ type SlideChunk struct {
 	Data []byte    `cbor:"3,keyasint"`
 }
 
-// slideRecord describes the image with ID index+1, whose bytes are in the file with that ID.
-type slideRecord struct {
-	Image      SlideImage `cbor:"1,keyasint"`
-	StoredSize int        `cbor:"2,keyasint,omitempty"`
-}
-
 func (w *SlideWrite) isValid() bool {
 	slide := class.Slide{Width: w.Image.Width, Height: w.Image.Height}
 	hasValidImage := w.Image.Size > 0 && w.Image.Size <= class.MaxSlideSize && slide.HasValidSize()
 	hasValidChunk := w.Offset >= 0 && w.Offset%ChunkSize == 0 && len(w.Data) == min(w.Image.Size-w.Offset, ChunkSize)
-	return w.Class != 0 && w.Page < class.MaxPageCount && (hasValidImage || w.Image == SlideImage{}) && (hasValidChunk || w.isFenced())
+	return w.Class != 0 && w.Page < class.MaxPageCount && (hasValidImage || w.Image == board.SlideImage{}) &&
+		(hasValidChunk || w.isFenced())
 }
 
 func (w *SlideWrite) isFenced() bool { return w.Fence != nil && w.Fence.Index != 0 }
@@ -85,7 +71,7 @@ func (s *Shard) applySlideWrite(index uint64, origin link.Address, write *SlideW
 		return
 	}
 	state := s.getOrCreateClass(write.Class, write.Cores)
-	if state.version.admitEntry(index) {
+	if state.version.AdmitEntry(index) {
 		state.recordAvailability()
 		if write.IsScheduled && !state.head.Ended {
 			state.scheduleStart(output)
@@ -102,7 +88,7 @@ func (s *Shard) applySlideWrite(index uint64, origin link.Address, write *SlideW
 		}
 	}
 	// In a store of format version 2, a class's part can list a chunk that only the log holds.
-	if id := state.findSlide(write.Image); id != 0 && !write.isFenced() && write.Offset < state.slides[id-1].StoredSize {
+	if id, storedSize := state.slides.FindSlide(write.Image); id != 0 && !write.isFenced() && write.Offset < storedSize {
 		chunk := Chunk{File: FileID(id), Number: uint16(write.Offset / ChunkSize), Data: write.Data}
 		chunk.IsLast = write.Offset+len(write.Data) == write.Image.Size
 		s.fileChanges = append(s.fileChanges, FileChange{Class: state.id, Index: index, Chunks: []Chunk{chunk}})
@@ -110,22 +96,19 @@ func (s *Shard) applySlideWrite(index uint64, origin link.Address, write *SlideW
 }
 
 func (c *classState) applyFencedSlide(write *SlideWrite, output Output) Result {
-	id := c.findSlide(write.Image)
-	result := c.applyFencedWrite(Key{Class: c.id, Session: write.Token}, write.Fence, getPageTarget(write.Page), func() class.Refusal {
-		if !c.head.Ended && write.Image.Size > 0 && (id == 0 || c.slides[id-1].StoredSize < write.Image.Size) {
-			return class.RefusalInvalid
-		}
-		_, refusal := c.recordSlideWrite(write, output)
-		return refusal
-	})
+	id, storedSize := c.slides.FindSlide(write.Image)
+	result := c.applyFencedWrite(Key{Class: c.id, Session: write.Token}, write.Fence, fence.GetPageTarget(write.Page),
+		func() class.Refusal {
+			if !c.head.Ended && storedSize < write.Image.Size {
+				return class.RefusalInvalid
+			}
+			_, refusal := c.recordSlideWrite(write, output)
+			return refusal
+		})
 	if result.Answer != nil && result.Answer.Outcome == class.OutcomeAccepted {
 		result.Answer, result.Slide = nil, &SlideProgress{ID: id, StoredSize: write.Image.Size}
 	}
 	return result
-}
-
-func (c *classState) findSlide(image SlideImage) class.SlideID {
-	return class.SlideID(slices.IndexFunc(c.slides, func(record slideRecord) bool { return record.Image == image }) + 1)
 }
 
 // recordSlideWrite is answered before its event has a stamp, because a class that nobody attends has no
@@ -142,22 +125,10 @@ func (c *classState) recordSlideWrite(write *SlideWrite, output Output) (SlidePr
 	}
 	var progress SlideProgress
 	if write.Image.Size > 0 {
-		progress.ID = c.findSlide(write.Image)
-		if progress.ID == 0 {
-			if c.shard.conditions.IsFull() {
-				return SlideProgress{}, class.RefusalStorageFull
-			}
-			if !c.hasSlideCapacity(write.Image.Size) {
-				return SlideProgress{}, class.RefusalBoardFull
-			}
-			c.slides = append(c.slides, slideRecord{Image: write.Image})
-			progress.ID = class.SlideID(len(c.slides))
+		if refusal := c.slides.RecordChunk(write.Image, write.Offset, len(write.Data), c.shard.conditions.IsFull()); refusal != 0 {
+			return SlideProgress{}, refusal
 		}
-		record := &c.slides[progress.ID-1]
-		if record.StoredSize == write.Offset {
-			record.StoredSize += len(write.Data)
-		}
-		progress.StoredSize = record.StoredSize
+		progress.ID, progress.StoredSize = c.slides.FindSlide(write.Image)
 	}
 	slide := class.Slide{ID: progress.ID, Width: write.Image.Width, Height: write.Image.Height}
 	if (write.Fence == nil || write.isFenced()) && progress.StoredSize == write.Image.Size && c.head.Board.GetSlide(write.Page) != slide {
@@ -165,13 +136,6 @@ func (c *classState) recordSlideWrite(write *SlideWrite, output Output) (SlidePr
 		c.appendEvent(class.Event{Kind: class.EventBoard, Board: operation}, nil, output)
 	}
 	return progress, 0
-}
-
-func (c *classState) hasSlideCapacity(size int) bool {
-	for _, record := range c.slides {
-		size += record.Image.Size
-	}
-	return len(c.slides) < class.MaxSlideCount && size <= class.MaxTotalSlideSize
 }
 
 // GetSlideSize returns the size of the slide that read names, or 0 if this replica lacks that chunk of it.

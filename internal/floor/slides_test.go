@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/board"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -19,7 +20,7 @@ func newImage(seed byte, size int) []byte {
 }
 
 func newSlideWrites(page uint16, image []byte) (writes []SlideWrite) {
-	description := SlideImage{Digest: sha256.Sum256(image), Size: len(image), Width: 1240, Height: 1754}
+	description := board.SlideImage{Digest: sha256.Sum256(image), Size: len(image), Width: 1240, Height: 1754}
 	for data := range slices.Chunk(image, ChunkSize) {
 		writes = append(writes, SlideWrite{
 			Class: testRoute.ID, Cores: testRoute.Cores, Page: page, Image: description, Offset: len(writes) * ChunkSize, Data: data,
@@ -43,7 +44,7 @@ func TestPageGetsItsSlideOnceWithTheLastChunk(t *testing.T) {
 		{0, len(image), 1},
 	} {
 		result := s.applyWrite(writes[step.write])
-		if head := &s.classes[testRoute.ID].head; *result.Slide != (SlideProgress{ID: 1, StoredSize: step.storedSize}) ||
+		if head := s.classes[testRoute.ID].head; *result.Slide != (SlideProgress{ID: 1, StoredSize: step.storedSize}) ||
 			head.Index != step.eventCount {
 			t.Fatalf("step %+v: progress = %+v with %d events", step, result.Slide, head.Index)
 		}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/replicated"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -69,23 +70,15 @@ func (c *classState) appendEvent(event class.Event, author *waiter, output Outpu
 	tracksShownPages := c.tracksShownPages()
 	c.head.Apply(&event)
 	if tracksShownPages {
-		c.shownPages.recordEvent(&event, &c.head)
+		c.shownPages.RecordEvent(&event, c.head)
 	}
 	c.recordBoardSession(&event, author)
-	c.lifecycle.recordTeacher(&event)
+	if event.Kind == class.EventEpoch && event.User != "" {
+		c.teacher = event.User
+	}
 	c.unstamped = append(c.unstamped, unstampedEvent{Event: Event{event}, Waiter: author})
 	output.NotifyEvent(c.id)
 	return event.Index
-}
-
-// findFreeSlot returns the slot that has been free longest, because a grant cannot start soon after a release in its slot.
-func (c *classState) findFreeSlot() (found class.Slot, isFound bool) {
-	for slot := class.Slot(1); slot < class.SlotCount; slot++ {
-		if c.head.Stage[slot].User == "" && (found == 0 || c.lastReleases[slot] < c.lastReleases[found]) {
-			found = slot
-		}
-	}
-	return found, found != 0
 }
 
 // applyStamping applies the claims and the stamps of the entry at index.
@@ -93,7 +86,7 @@ func (s *Shard) applyStamping(index uint64, origin link.Address, batch *Batch, o
 	s.applyLegacyStamping(index, origin, batch, output)
 	for _, report := range batch.Stamps {
 		state := s.classes[report.Class]
-		if state != nil && report.Epoch != 0 && report.Epoch == state.head.Epoch.Index && state.version.admitEntry(index) {
+		if state != nil && report.Epoch != 0 && report.Epoch == state.head.Epoch.Index && state.version.AdmitEntry(index) {
 			state.finalizeEvents(report.Index, report.Stamp, output)
 		}
 	}
@@ -102,7 +95,7 @@ func (s *Shard) applyStamping(index uint64, origin link.Address, batch *Batch, o
 			continue
 		}
 		state := s.getOrCreateClass(claim.Class, link.Cores{})
-		if claim.Previous == state.head.Epoch.Index && state.version.admitEntry(index) {
+		if claim.Previous == state.head.Epoch.Index && state.version.AdmitEntry(index) {
 			state.openEpoch(&claim, output)
 		}
 	}
@@ -111,23 +104,25 @@ func (s *Shard) applyStamping(index uint64, origin link.Address, batch *Batch, o
 // openEpoch stamps every waiting event, so that the new holder inherits none. After the class's end it does only that.
 func (c *classState) openEpoch(claim *EpochClaim, output Output) {
 	c.recordAvailability()
-	c.estimateEnd(claim.Time)
+	c.register.EstimateEnd(claim.Time)
 	wasScheduled, previousTeacher := c.final.Lifecycle.NeedsStart, c.final.Epoch.Teacher
 	if !c.head.Ended {
-		if claim.User != "" && c.shard.conditions.HasRules(RulesOfFormat4) {
+		if claim.User != "" && c.shard.conditions.HasRules(replicated.RulesOfFormat4) {
 			c.teacherSession = claim.Holder
 		}
 		if claim.IsScheduled {
 			c.scheduleStart(output)
 		}
-		c.announceQuizClose(claim, output)
+		if extension := c.quizzes.AnnounceClose(claim.Time, claim.QuizID, claim.QuizClosesAt); extension.Kind != 0 {
+			c.appendEvent(extension, nil, output)
+		}
 		event := class.Event{Kind: class.EventEpoch, Holder: claim.Holder, FinalIndex: c.final.Index, User: claim.User, Name: claim.Name}
 		c.appendEvent(event, nil, output)
 	}
 	c.finalizeEvents(c.head.Index, claim.Time, output)
 	c.recordTakeover(previousTeacher)
 	if claim.Wait > 0 && c.final.IsLive() && !wasScheduled {
-		c.lifecycle.backdateLiveness(claim.Time.Add(-claim.Wait))
+		c.register.BackdateLiveness(claim.Time.Add(-claim.Wait))
 	}
 }
 
@@ -151,12 +146,13 @@ func (c *classState) finalizeEvents(last class.EventIndex, stamp timeline.ClassT
 func (c *classState) answerWaiter(author *waiter, event *class.Event, output Output) {
 	key := author.Key
 	answer := Answer{class.Answer{Sequence: key.Sequence, Outcome: class.OutcomeAccepted, Index: event.Index, Stamp: event.Stamp}}
-	if sessionIndex, isRetained := c.members[key.User].findSession(key.Session); isRetained {
-		current := c.members[key.User].Sessions[sessionIndex]
+	sessions := c.modifySessions(key.User)
+	if sessionIndex, isRetained := sessions.findSession(key.Session); isRetained {
+		current := (*sessions)[sessionIndex]
 		if index, isFound := current.findAnswer(key.Sequence); isFound {
 			current.Answers[index] = answer
 		}
 	}
-	answer.HandCount = c.getHandCount()
+	answer.HandCount = c.hands.GetCount()
 	output.SendResult(author.Origin, Result{Key: key, Answer: &answer})
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/attendance"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -12,7 +13,7 @@ func newTeacherBatch(sequence uint32, startSeconds, throughSeconds int) Batch {
 	batch := newVisitBatch(sequence, throughSeconds)
 	report := batch.Commands[0].Visits
 	report.CountsLiveOnly = true
-	report.Periods = []NodePeriod{{Node: TeacherNode, Start: toClassTime(startSeconds), End: report.Through}}
+	report.Periods = []attendance.NodePeriod{{Node: attendance.TeacherNode, Start: toClassTime(startSeconds), End: report.Through}}
 	return batch
 }
 
@@ -39,9 +40,9 @@ func TestTimeIsAttendedUntilTheTeachersCoreIsOverdue(t *testing.T) {
 func TestTimeWhoseReportsARollbackDropsIsAttended(t *testing.T) {
 	s, node := newLiveShard(t), testRoute.Cores[0]
 	before, after := newTeacherBatch(1, 10, 20), newTeacherBatch(5, 50, 60)
-	before.Commands[0].Visits.Changes = []VisitChange{newVisitStart("a", 1, 10)}
+	before.Commands[0].Visits.Changes = []attendance.VisitChange{newVisitStart("a", 1, 10)}
 	s.applyBatch(node, before)
-	after.LogEpoch, after.Commands[0].Visits.Changes = 1, []VisitChange{newVisitEnd("a", 1, 60)}
+	after.LogEpoch, after.Commands[0].Visits.Changes = 1, []attendance.VisitChange{newVisitEnd("a", 1, 60)}
 	s.lastIndex++
 	entry := AppendConditions(EncodeBody(&after), Conditions{RuleVersion: CurrentRules, LogEpoch: 1})
 	if err := s.Apply(s.lastIndex, link.Address{Node: node}, entry, &recordedOutput{}); err != nil {

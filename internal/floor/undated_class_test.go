@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/replicated"
+	"zuhra.academy/classroom/internal/floor/report"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -18,12 +20,12 @@ func TestClassOfFormat3HasAGapAfterARestoreButNotAfterAnUpgrade(t *testing.T) {
 			}
 		}
 		schedule := []Command{NewCommand(&core, &class.Request{Kind: class.RequestSchedule})}
-		applyEntry(Batch{Commands: schedule}, Conditions{RuleVersion: RulesOfFormat3})
+		applyEntry(Batch{Commands: schedule}, Conditions{RuleVersion: replicated.RulesOfFormat3})
 		s.applyBatchAt(100, Batch{IsTick: true})
 		applyEntry(Batch{Commands: schedule, LogEpoch: logEpoch},
 			Conditions{RuleVersion: CurrentRules, UnixSeconds: creationUnixSeconds + 101, LogEpoch: logEpoch})
 		data := s.applyBatchAt(101, Batch{Read: &FileRead{Class: testRoute.ID, File: FirstAttendanceFile}})[0].Data
-		if page, err := DecodeAttendancePage(data, creationUnixSeconds); err != nil || (len(page.Gaps) > 0) != (logEpoch != 0) {
+		if page, err := report.DecodePage(data, creationUnixSeconds); err != nil || (len(page.Gaps) > 0) != (logEpoch != 0) {
 			t.Errorf("in log epoch %d, the gaps are %v with error %v", logEpoch, page.Gaps, err)
 		}
 	}

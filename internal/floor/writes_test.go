@@ -4,12 +4,13 @@ import (
 	"testing"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/fence"
 )
 
 // prepareWrite returns a gateway's command with a current fence.
 func (s *testShard) prepareWrite(request class.Request) Command {
 	command := NewCommand(&core, &request)
-	command.Session, command.Fence = s.lastIndex+1, &WriteFence{}
+	command.Session, command.Fence = s.lastIndex+1, &fence.Fence{}
 	command.Fence = s.applyCopy(command).Fence
 	command.Fence.LifetimeSeconds = 5
 	return command
@@ -52,18 +53,5 @@ func TestCopyGetsTheFirstAnswerUntilThatIsDiscarded(t *testing.T) {
 	s.applyCopy(deletion)
 	if result := s.applyCopy(ban); !result.IsOutcomeUnknown || s.readClass(testRoute.ID).firstFile != 0 {
 		t.Fatalf("result after the archival is %+v, expected an unknown outcome and no deletion", result)
-	}
-}
-
-func TestWriteHistoryIsBoundedAndDecidesNoOlderFence(t *testing.T) {
-	var history writeHistory
-	for index := range uint64(2 * maxWriteRecordCount) {
-		history.addRecord(writeRecord{Index: index + 1})
-	}
-	canDecide := func(index uint64) bool {
-		return history.canDecide(1<<20, fencedWrite{fence: &WriteFence{Index: index}})
-	}
-	if len(history.Records) != maxWriteRecordCount || canDecide(maxWriteRecordCount-1) || !canDecide(maxWriteRecordCount) {
-		t.Fatalf("the history has %d records after index %d", len(history.Records), history.DiscardedIndex)
 	}
 }

@@ -1,0 +1,64 @@
+package attendance
+
+import (
+	"math"
+	"time"
+
+	"zuhra.academy/classroom/internal/floor/replicated"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// This file dates class times. They count from the class's creation, unless the class clock has stepped, or a core with a wrong wall
+// clock has started it without floor control.
+
+const (
+	// MaxWallClockSkew is the difference up to which two wall clocks count as equal.
+	MaxWallClockSkew = replicated.MaxClockSkewSeconds * time.Second
+	// maxDatedPeriodCount bounds the memory of a class whose nodes keep different class clocks.
+	maxDatedPeriodCount = 64
+)
+
+// DatedPeriod is a range of class time in which timeline.ClassOrigin corresponded to the wall time OriginUnixSeconds.
+type DatedPeriod struct {
+	_                 struct{} `cbor:",toarray"`
+	Start, End        timeline.ClassTime
+	OriginUnixSeconds int64
+}
+
+// recordDate ignores a report whose UnixSeconds the entry's time does not confirm. It was delayed, or its sender was paused.
+func (a *Register) recordDate(report *VisitReport) {
+	if report.UnixSeconds == 0 || !isWithinSkew(int64(report.UnixSeconds), int64(a.state.UnixSeconds)) {
+		return
+	}
+	periods := a.history.DatedPeriods
+	origin := int64(report.UnixSeconds) - int64(report.Through.Sub(timeline.ClassOrigin).Round(time.Second)/time.Second)
+	if count := len(periods); count > 0 && isWithinSkew(origin, periods[count-1].OriginUnixSeconds) {
+		// A node's reading of the replicas' time errs only by being old, so the latest origin is the best.
+		last := &periods[count-1]
+		last.End, last.OriginUnixSeconds = max(last.End, report.Through), max(last.OriginUnixSeconds, origin)
+	} else if count < maxDatedPeriodCount {
+		a.history.DatedPeriods = append(a.history.DatedPeriods,
+			DatedPeriod{Start: report.Through, End: report.Through, OriginUnixSeconds: origin})
+	}
+}
+
+func isWithinSkew(firstUnixSeconds, secondUnixSeconds int64) bool {
+	return max(firstUnixSeconds-secondUnixSeconds, secondUnixSeconds-firstUnixSeconds) <= replicated.MaxClockSkewSeconds
+}
+
+// GetDatedPeriods returns the argument for CorrectTime, which is valid until the register's next change.
+func (a *Register) GetDatedPeriods() []DatedPeriod { return a.history.DatedPeriods }
+
+// CorrectTime makes classTime count from the class's creation at startUnixSeconds, by the nearest of periods.
+func CorrectTime(classTime timeline.ClassTime, periods []DatedPeriod, startUnixSeconds uint32) timeline.ClassTime {
+	origin, minDistance := int64(startUnixSeconds), timeline.ClassTime(math.MaxInt64)
+	for _, period := range periods {
+		if distance := max(period.Start-classTime, classTime-period.End, 0); distance <= minDistance {
+			origin, minDistance = period.OriginUnixSeconds, distance
+		}
+	}
+	if classTime == 0 || isWithinSkew(origin, int64(startUnixSeconds)) {
+		return classTime
+	}
+	return classTime.Add(time.Duration(origin-int64(startUnixSeconds)) * time.Second)
+}

@@ -1,0 +1,68 @@
+package attendance
+
+import (
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// This file finds the time that counts as attended. Only a core with a quorum ends a live period, so the log can have a teacher who
+// has left. But each core and relay reports, together with its visits, when it had the teacher.
+
+// recordRelayedTeacher applies a new report. Nothing is known of the time before the first of a relay, which therefore counts.
+func (h *History) recordRelayedTeacher(report *VisitReport) {
+	if !report.IsRelay {
+		return
+	}
+	if len(h.RelayedTeacherPeriods) == 0 {
+		h.RelayedTeacherPeriods = []Interval{{End: report.Through}}
+	}
+	for _, period := range report.Periods {
+		if period.Node == TeacherNode {
+			h.RelayedTeacherPeriods = addBoundedInterval(h.RelayedTeacherPeriods, Interval{Start: period.Start, End: period.End})
+		}
+	}
+}
+
+// ListTaughtPeriods returns the live periods without the times in which no node had the teacher. The first maxCommitDelay of such a
+// time counts, as it does with a quorum. So does a recorded Gap, in which a rollback may have dropped the reports.
+func (a *Register) ListTaughtPeriods() []Interval {
+	h := &a.history
+	if !a.liveness.CountsLiveOnly {
+		return []Interval{{Start: -class.MaxStamp, End: class.MaxStamp}}
+	}
+	if len(h.RelayedTeacherPeriods) == 0 {
+		return a.liveness.LivePeriods
+	}
+	absences := subtractIntervals(a.liveness.LivePeriods, []Interval{{Start: h.getReportedThrough(), End: class.MaxStamp}})
+	for _, union := range [][]Interval{h.TeacherPeriods, h.RelayedTeacherPeriods, a.gaps} {
+		absences = subtractIntervals(absences, union)
+	}
+	var deducted []Interval
+	for _, absence := range absences {
+		absence.Start = absence.Start.Add(maxCommitDelay)
+		if absence.Start < absence.End {
+			deducted = append(deducted, absence)
+		}
+	}
+	return subtractIntervals(a.liveness.LivePeriods, deducted)
+}
+
+// getReportedThrough returns the time through which every core and relay has reported, unless its report is overdue.
+func (h *History) getReportedThrough() timeline.ClassTime {
+	var (
+		ends   []timeline.ClassTime
+		newest timeline.ClassTime
+	)
+	for _, n := range h.Nodes {
+		if count := len(n.Reported); count > 0 && !n.IsGateway {
+			ends, newest = append(ends, n.Reported[count-1].End), max(newest, n.Reported[count-1].End)
+		}
+	}
+	through := newest
+	for _, end := range ends {
+		if newest.Sub(end) <= MaxReportDelay {
+			through = min(through, end)
+		}
+	}
+	return through
+}

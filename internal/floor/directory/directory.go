@@ -1,0 +1,188 @@
+// Package directory is the state machine of the Raft group that lists all classes. It maps a class's name to its ID, its shard and its
+// cores, and remembers which classes have ended or were deleted. Everything that happens inside a class is in the class's shard.
+package directory
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/fence"
+	"zuhra.academy/classroom/internal/floor/replicated"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/membership"
+)
+
+type classEntry struct {
+	Record      ClassRecord `cbor:"1,keyasint"`
+	CreateToken uint64      `cbor:"2,keyasint"`
+	LinkIDs     []uint64    `cbor:"170,keyasint,omitempty"`
+}
+
+// Directory maps class names to routes.
+type Directory struct {
+	version replicated.Version
+	// entries is in order of creation.
+	entries   []classEntry
+	indexByID map[class.ID]int
+	// indexByName points to the newest entry of each name.
+	indexByName  map[string]int
+	indexByToken map[uint64]int
+	// running holds the indexes of the entries that have not ended, in ascending order.
+	running []int
+	// digest is that of their records, or 0 if one has changed since it was computed.
+	digest      uint64
+	writes      fence.History
+	sessionTime time.Duration
+	// logEpoch is that of the directory's own log.
+	logEpoch link.LogEpoch
+	roster   membership.Roster
+}
+
+// New returns an empty directory.
+func New() *Directory {
+	return &Directory{indexByID: make(map[class.ID]int), indexByName: make(map[string]int), indexByToken: make(map[uint64]int)}
+}
+
+// Apply applies the log entry at entryIndex, which is an encoded Command. The result is nil if a restored snapshot includes the entry.
+func (d *Directory) Apply(entryIndex uint64, proposal []byte) (*Result, error) {
+	var command Command
+	conditions, err := replicated.DecodeProposal(proposal, &command)
+	if err != nil || entryIndex <= d.version.RestoredIndex {
+		return nil, err
+	}
+	d.enterLogEpoch(entryIndex, conditions)
+	result := Result{Token: command.Token}
+	switch command.Operation {
+	case OperationMembership:
+		result.Membership = d.applyMembershipCommand(entryIndex, &command, conditions)
+	case OperationSetLogEpoch:
+		d.setShardLogEpoch(entryIndex, command.Route)
+	case OperationAdopt:
+		result.Records = d.adoptClasses(entryIndex, command.Route.Shard, &command.Inventory, conditions)
+	case OperationCreate:
+		d.version.AdmitEntry(entryIndex)
+		if command.Fence != nil {
+			d.applyFencedCreation(&command, conditions, &result)
+		} else {
+			d.createClass(&command, conditions, &result)
+		}
+	case OperationLookup:
+		result.Records = d.lookupClass(command.Name, command.Route.ID)
+	case OperationMatchLink:
+		if conditions.HasRules(replicated.RulesOfFormat6) {
+			result.Records = d.matchLink(entryIndex, &command, conditions)
+		}
+	case OperationSetRecording:
+		if conditions.HasRules(replicated.RulesOfFormat8) {
+			result.Records = d.setRecording(entryIndex, &command)
+		}
+	case OperationList:
+		result.Records, result.Digest = d.listRunningClasses(command.Digest)
+		if command.SessionTime > d.sessionTime {
+			d.version.AdmitEntry(entryIndex)
+			d.sessionTime = command.SessionTime
+		}
+		result.Fence, result.SessionTime = fence.New(entryIndex, conditions), d.sessionTime
+	case OperationListEnded:
+		if command.Ended.ExpiryUnixSeconds != 0 && conditions.HasRules(replicated.RulesOfFormat4) {
+			d.startUndatedRetentions(entryIndex, max(conditions.UnixSeconds, conditions.GetRetentionStart()))
+		}
+		result.Records, result.IsBeforeUnknown = d.listEndedClasses(&command.Ended)
+	case OperationEnd, OperationChangeCores, OperationMarkDeleted, OperationPrepareEnd, OperationPrepareDeletion:
+		d.version.AdmitEntry(entryIndex)
+		result.Records = d.changeRecord(&command, conditions)
+	default:
+		return nil, fmt.Errorf("directory operation %d is unknown", command.Operation)
+	}
+	return &result, nil
+}
+
+func (d *Directory) lookupClass(name string, id class.ID) []ClassRecord {
+	index, isFound := d.indexByName[name]
+	if id != 0 {
+		index, isFound = d.indexByID[id]
+		isFound = isFound && d.entries[index].Record.Name == name
+	}
+	if !isFound {
+		return nil
+	}
+	return []ClassRecord{d.entries[index].Record}
+}
+
+func (d *Directory) listRunningClasses(knownDigest uint64) (records []ClassRecord, digest uint64) {
+	if d.digest != 0 && d.digest == knownDigest {
+		return nil, d.digest
+	}
+	for _, index := range d.running {
+		records = append(records, d.entries[index].Record)
+	}
+	sum := sha256.Sum256(replicated.Encode(records))
+	d.digest = binary.BigEndian.Uint64(sum[:]) | 1
+	return records, d.digest
+}
+
+func (d *Directory) startUndatedRetentions(entryIndex uint64, unixSeconds uint32) {
+	for index := range d.entries {
+		if record := &d.entries[index].Record; record.Ended && record.EndUnixSeconds == 0 && record.RetentionUnixSeconds == 0 {
+			d.version.AdmitEntry(entryIndex)
+			record.RetentionUnixSeconds = unixSeconds
+		}
+	}
+}
+
+func (d *Directory) listEndedClasses(query *EndedQuery) (records []ClassRecord, isBeforeUnknown bool) {
+	end, isFound := d.indexByID[query.Before]
+	if query.Before == 0 {
+		end = len(d.entries)
+	} else if !isFound {
+		return nil, true
+	}
+	for index := end - 1; index >= 0 && len(records) < EndedPageLength; index-- {
+		if record := &d.entries[index].Record; query.matches(record) {
+			records = append(records, *record)
+		}
+	}
+	return records, false
+}
+
+func (d *Directory) changeRecord(command *Command, conditions replicated.Conditions) []ClassRecord {
+	index, isFound := d.indexByID[command.Route.ID]
+	if !isFound {
+		return nil
+	}
+	record := &d.entries[index].Record
+	switch {
+	case command.Operation == OperationChangeCores:
+		if record.Generation == command.Generation {
+			record.changeCores(command.Route.Cores, conditions)
+		}
+	case command.Operation == OperationPrepareEnd:
+		record.MayHaveEnded = true
+	case command.Operation == OperationPrepareDeletion:
+		record.MayBeDeleted = true
+	case !record.Ended:
+		if conditions.HasRules(replicated.RulesOfFormat4) {
+			d.writes.AddRecord(fence.Record{Index: d.version.ChangedIndex, Target: getNameTarget(record.Name)})
+		}
+		// A deletion proves the end too, whose own command a gateway may have failed to send.
+		record.Ended, record.EndUnixSeconds, record.RetentionUnixSeconds = true, conditions.UnixSeconds, conditions.GetRetentionStart()
+		d.running = slices.DeleteFunc(d.running, func(other int) bool { return other == index })
+	}
+	record.IsDeleted = record.IsDeleted || command.Operation == OperationMarkDeleted
+	d.digest = 0
+	return []ClassRecord{*record}
+}
+
+func (d *Directory) addEntry(entry classEntry) {
+	d.indexByID[entry.Record.Route.ID] = len(d.entries)
+	d.indexByName[entry.Record.Name] = len(d.entries)
+	d.indexByToken[entry.CreateToken] = len(d.entries)
+	if !entry.Record.Ended {
+		d.running, d.digest = append(d.running, len(d.entries)), 0
+	}
+	d.entries = append(d.entries, entry)
+}

@@ -1,0 +1,58 @@
+package directory
+
+import (
+	"zuhra.academy/classroom/internal/floor/replicated"
+	"zuhra.academy/classroom/internal/link"
+)
+
+// MaxClassNameSize bounds a class name, in bytes.
+const MaxClassNameSize = 128
+
+// ClassRecord is the directory's entry for a class.
+type ClassRecord struct {
+	Name  string          `cbor:"1,keyasint"`
+	Route link.ClassRoute `cbor:"2,keyasint"`
+	Ended bool            `cbor:"3,keyasint,omitempty"`
+	// Generation grows with each change of Route.Cores.
+	Generation uint32           `cbor:"4,keyasint,omitempty"`
+	Schedule   Schedule         `cbor:"20,keyasint,omitzero"`
+	Creator    replicated.Actor `cbor:"5,keyasint,omitzero"`
+	// EndUnixSeconds is 0 for a class that ended before format version 3.
+	EndUnixSeconds uint32 `cbor:"6,keyasint,omitempty"`
+	// RetentionUnixSeconds replaces an unknown end in the retention. It is the time of the first check for expired classes, or
+	// replicated.Conditions.MaxUnixSeconds of the end.
+	RetentionUnixSeconds uint32 `cbor:"150,keyasint,omitempty"`
+	// IsDeleted applies to the slides, the board and the attendance.
+	IsDeleted bool `cbor:"7,keyasint,omitempty"`
+	// MayHaveEnded and MayBeDeleted are set before the shard is asked for that change.
+	MayHaveEnded bool `cbor:"110,keyasint,omitempty"`
+	MayBeDeleted bool `cbor:"111,keyasint,omitempty"`
+	// ReplacedCores holds the last core that each position of Route.Cores has lost since disk format 7, or 0.
+	ReplacedCores link.Cores `cbor:"8,keyasint,omitzero"`
+	// Recording applies if Schedule.IsRecorded is set.
+	Recording RecordingSettings `cbor:"230,keyasint,omitzero"`
+}
+
+func (r *ClassRecord) changeCores(cores link.Cores, conditions replicated.Conditions) {
+	for index, core := range r.Route.Cores {
+		if core != cores[index] && conditions.HasRules(replicated.RulesOfFormat7) {
+			r.ReplacedCores[index] = core
+		}
+	}
+	r.Route.Cores, r.Generation = cores, r.Generation+1
+}
+
+// HasPendingChange reports whether the class's shard may be ahead of Ended or IsDeleted.
+func (r *ClassRecord) HasPendingChange() bool {
+	return r.MayHaveEnded && !r.Ended || r.MayBeDeleted && !r.IsDeleted
+}
+
+// Schedule is stored for the gateways. api.Schedule documents its fields.
+type Schedule struct {
+	Title               string `cbor:"1,keyasint,omitempty"`
+	StartUnixSeconds    int64  `cbor:"2,keyasint,omitempty"`
+	AwayTimeoutSeconds  uint32 `cbor:"3,keyasint,omitempty"`
+	StartTimeoutSeconds uint32 `cbor:"4,keyasint,omitempty"`
+	ExpectedViewerCount uint32 `cbor:"241,keyasint,omitempty"`
+	IsRecorded          bool   `cbor:"230,keyasint,omitempty"`
+}

@@ -1,0 +1,32 @@
+package directory
+
+import "zuhra.academy/classroom/internal/class"
+
+// RecordingSettings holds the decisions about a class's recording. They are in the directory, and not beside the recording, so
+// that they also bind a recorder that was down when they were made.
+type RecordingSettings struct {
+	// Revision counts the changes.
+	Revision uint32 `cbor:"1,keyasint,omitempty"`
+	// IsUnpublished closes the recording to students.
+	IsUnpublished bool `cbor:"2,keyasint,omitempty"`
+	// IsDeleted has the recording removed. The class's board and attendance stay.
+	IsDeleted bool `cbor:"3,keyasint,omitempty"`
+	// ErasedUsers lists the students whose voices are removed.
+	ErasedUsers []class.UserID `cbor:"4,keyasint,omitempty"`
+	// CaptionsPath, if set, is the path of the recording's object that holds its captions.
+	CaptionsPath string `cbor:"5,keyasint,omitempty"`
+}
+
+// setRecording applies OperationSetRecording, and returns the class's record whether or not the revision has matched.
+func (d *Directory) setRecording(entryIndex uint64, command *Command) []ClassRecord {
+	index, isFound := d.indexByID[command.Route.ID]
+	if !isFound {
+		return nil
+	}
+	record := &d.entries[index].Record
+	if command.Recording.Revision == record.Recording.Revision+1 {
+		d.version.AdmitEntry(entryIndex)
+		record.Recording, d.digest = command.Recording, 0
+	}
+	return []ClassRecord{*record}
+}

@@ -1,0 +1,83 @@
+package floor
+
+import (
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/quizzes"
+	"zuhra.academy/classroom/internal/floor/roster"
+	"zuhra.academy/classroom/internal/link"
+)
+
+// applyMemberCommand passes the command of a person to the component that decides it.
+func (c *classState) applyMemberCommand(author roster.Index, call *routedCommand, output Output) {
+	switch request := &call.Command.Request.Request; {
+	case request.Kind.IsOrdered():
+		c.applyOrderedCommand(author, call, output)
+	case request.Kind.IsQuiz():
+		c.applyQuizRequest(author, call, output)
+	case request.Kind.IsPeopleRead():
+		// Without an answer, the node repeats the request.
+		if c.canScan(request.Kind) {
+			call.sendAnswer(output, c.readPeople(author, request))
+		}
+	case request.Kind == class.RequestListQuestions:
+		call.sendAnswer(output, class.Answer{Outcome: class.OutcomeAccepted, Questions: c.questions.ReadPage(request.Question)})
+	default:
+		call.sendAnswer(output, c.applyHandRequest(author, &call.Command))
+	}
+}
+
+// applyHandRequest sets the author's hand if the request has the highest counter so far. An earlier request
+// of the same session is accepted too: it counts as having taken effect before its successor.
+func (c *classState) applyHandRequest(author roster.Index, command *Command) class.Answer {
+	newest, counter := c.hands.GetHand(author).Newest, roster.Counter{Session: command.Session, Sequence: command.Request.Sequence}
+	switch {
+	case counter.Session < newest.Session:
+		return class.Answer{Outcome: class.OutcomeReplaced}
+	case !counter.IsAfter(newest):
+	case c.head.Ended:
+		return newRefusal(class.RefusalClassEnded)
+	case c.refuseForBan(author, command):
+		return newRefusal(class.RefusalForbidden)
+	default:
+		c.hands.ApplyRequest(author, command.Session, &command.Request.Request, c.register)
+	}
+	return class.Answer{Outcome: class.OutcomeAccepted, HandCount: c.hands.GetCount()}
+}
+
+func newQuizCommand(command *Command, author roster.Index) *quizzes.Command {
+	return &quizzes.Command{Request: &command.Request.Request, Timing: command.Timing, Cores: command.Cores, Author: author}
+}
+
+// applyQuizRequest applies class.RequestAnswerQuiz or class.RequestReadQuiz.
+func (c *classState) applyQuizRequest(author roster.Index, call *routedCommand, output Output) {
+	answer, neededRecount := class.Answer{Outcome: class.OutcomeAccepted}, c.quizzes.NeedsRecount()
+	switch command := newQuizCommand(&call.Command, author); {
+	case call.Command.Role != link.RoleStudent:
+		answer.Quiz, answer.Refusal = c.quizzes.ReadResults(command.Request)
+	case command.Request.Kind == class.RequestAnswerQuiz && c.quizzes.IsAnswerUndecided(command):
+		// The node repeats the request until it gets a result.
+		if c.quizzes.IsAnswerAbandoned(*command) {
+			output.SendResult(call.Origin, Result{Key: call.Command.GetKey()})
+		}
+		return
+	default:
+		answer.Quiz, answer.Refusal = c.quizzes.ApplyStudentRequest(command, func() bool { return c.refuseForBan(author, &call.Command) })
+	}
+	if answer.Refusal != 0 {
+		answer.Outcome = class.OutcomeRefused
+	}
+	if c.quizzes.NeedsRecount() && !neededRecount {
+		c.shard.recounted = append(c.shard.recounted, c)
+	}
+	call.sendAnswer(output, answer)
+}
+
+// appendRecounts appends one event for all of an entry's answers to a revealed quiz.
+func (s *Shard) appendRecounts(output Output) {
+	for _, c := range s.recounted {
+		if event := c.quizzes.TakeRecount(); event.Kind != 0 {
+			c.appendEvent(event, nil, output)
+		}
+	}
+	s.recounted = nil
+}

@@ -1,0 +1,150 @@
+package quizzes
+
+import (
+	"cmp"
+	"slices"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/replicated"
+)
+
+// ReadResults answers the class.RequestReadQuiz of a teacher or a moderator.
+func (b *Book) ReadResults(request *class.Request) (*class.QuizStatus, class.Refusal) {
+	quizIndex := b.findQuiz(request.QuizID)
+	if quizIndex < 0 {
+		return nil, class.RefusalInvalid
+	}
+	return &class.QuizStatus{Results: b.records[quizIndex].getResults()}, 0
+}
+
+// ApplyStudentRequest applies a student's class.RequestAnswerQuiz or class.RequestReadQuiz. It calls isForbidden only for an answer
+// that could still be recorded.
+func (b *Book) ApplyStudentRequest(command *Command, isForbidden func() bool) (status *class.QuizStatus, refusal class.Refusal) {
+	quizIndex := b.findQuiz(command.Request.QuizID)
+	switch {
+	case quizIndex < 0 || int(command.Request.Choice) > len(b.records[quizIndex].Options):
+		return nil, class.RefusalInvalid
+	case command.Request.Kind != class.RequestAnswerQuiz:
+	case b.choices[quizIndex].Get(command.Author) == 0 && !b.state.Head.Ended && isForbidden():
+		refusal = class.RefusalForbidden
+	default:
+		refusal = b.recordChoice(quizIndex, command)
+	}
+	return &class.QuizStatus{Choice: b.choices[quizIndex].Get(command.Author)}, refusal
+}
+
+// recordChoice keeps a student's first answer. A copy of it is accepted at any later time, from any
+// session, so its outcome does not depend on which transmission is answered.
+func (b *Book) recordChoice(quizIndex int, command *Command) class.Refusal {
+	request := command.Request
+	switch recorded := b.choices[quizIndex].Get(command.Author); {
+	case recorded == request.Choice:
+		return 0
+	case recorded != 0:
+		return class.RefusalAlreadyAnswered
+	case b.state.Head.Ended:
+		return class.RefusalClassEnded
+	case !b.admitChoice(quizIndex, command):
+		return b.refuseChoice(quizIndex, command)
+	}
+	b.register.EnrollStudent(command.Author)
+	*b.choices[quizIndex].Modify(command.Author) = request.Choice
+	b.records[quizIndex].Counts[request.Choice-1]++
+	b.scheduleRecount(request.QuizID)
+	return 0
+}
+
+// admitChoice reports whether an answer was chosen before the close, and reached a node before anyone could know the result.
+func (b *Book) admitChoice(quizIndex int, command *Command) bool {
+	id, timeliness := command.Request.QuizID, b.classifyAnswer(quizIndex, command)
+	if current := &b.state.Head.Prompts.Quiz; timeliness == answerChosenLate || current.ID == id && current.IsInProgress() {
+		// Only in a log of formats 1 to 3 does an answer that has arrived late get here.
+		return timeliness != answerChosenLate
+	}
+	isProven := timeliness == answerRetained || timeliness == answerTimely && !b.state.HasRules(replicated.RulesOfFormat4)
+	if isProven && b.getQuizClose(quizIndex) != 0 && command.Request.Receipt.Time != 0 && b.sheets.Get(command.Author).LateQuiz < id {
+		return true
+	}
+	// A refusal is final, although another node may still hold a copy with an earlier receipt.
+	if b.state.HasRules(replicated.RulesOfFormat3) {
+		sheet := b.sheets.Modify(command.Author)
+		sheet.LateQuiz = max(sheet.LateQuiz, id)
+	}
+	return false
+}
+
+// refuseChoice returns the refusal of an answer that admitChoice has rejected. An answer with a timely receipt was not late, but
+// the student may hold a receipt for each option. So it is not scored, and the attendance report lists it as unverified.
+func (b *Book) refuseChoice(quizIndex int, command *Command) class.Refusal {
+	id := command.Request.QuizID
+	if slices.Contains(b.sheets.Get(command.Author).UnverifiedQuizzes, id) {
+		return class.RefusalAnswerUnverified
+	}
+	hasTimelyReceipt := command.Request.Receipt.Time != 0 && b.classifyAnswer(quizIndex, command) >= answerTimely
+	if !hasTimelyReceipt || !b.state.HasRules(replicated.RulesOfFormat8) {
+		return class.RefusalQuizClosed
+	}
+	b.register.EnrollStudent(command.Author)
+	sheet := b.sheets.Modify(command.Author)
+	sheet.UnverifiedQuizzes = append(sheet.UnverifiedQuizzes, id)
+	return class.RefusalAnswerUnverified
+}
+
+type answerTimeliness uint8
+
+const (
+	answerChosenLate answerTimeliness = iota
+	answerArrivedLate
+	// answerTimely has a timely receipt. That does not bind the student, who may hold one for each option.
+	answerTimely
+	// answerRetained comes from a node that has retained it since a timely arrival, or has the receipt of the student's Signer.
+	answerRetained
+)
+
+func (b *Book) classifyAnswer(quizIndex int, command *Command) answerTimeliness {
+	closesAt := b.getQuizClose(quizIndex)
+	switch deadline := b.records[quizIndex].Timing.getArrivalDeadline(closesAt); {
+	case closesAt == 0:
+		return answerTimely
+	case command.Request.Time >= closesAt:
+		return answerChosenLate
+	case command.Request.Receipt.Time >= deadline:
+		return answerArrivedLate
+	case command.Timing.IsRetained && command.Timing.ArrivedAt < deadline,
+		cmp.Or(b.sheets.Get(command.Author).Signer, b.records[quizIndex].Timing.DefaultSigner).hasSigned(command.Request):
+		return answerRetained
+	default:
+		return answerTimely
+	}
+}
+
+// IsAnswerUndecided reports whether a later entry can still change the outcome of a student's answer.
+func (b *Book) IsAnswerUndecided(command *Command) bool {
+	id := command.Request.QuizID
+	if !b.state.HasRules(replicated.RulesOfFormat4) {
+		return b.isQuizTimeUnknown(id)
+	}
+	quizIndex := b.findQuiz(id)
+	if quizIndex < 0 || b.state.Head.Ended || b.choices[quizIndex].Get(command.Author) != 0 || b.sheets.Get(command.Author).LateQuiz >= id {
+		return false
+	}
+	timing, current, timeliness := &b.records[quizIndex].Timing, &b.state.Head.Prompts.Quiz, b.classifyAnswer(quizIndex, command)
+	mayFollowClose := timing.CloseIndex > b.state.Final.Index && b.state.Head.Epoch.Index != 0 &&
+		command.Request.Time >= timing.CloseRequestedAt
+	switch {
+	case b.isQuizTimeUnknown(id) || timing.ExtensionIndex > b.state.Final.Index || mayFollowClose:
+		return true
+	case current.ID == id && current.IsInProgress():
+		// The answer may only seem late because of a step that no core has reported yet.
+		return timeliness == answerArrivedLate || timeliness == answerChosenLate && current.Phase == class.QuizOpen
+	default:
+		return timeliness == answerTimely && command.Request.Receipt.Time != 0 &&
+			command.Timing.RepeatedAt.Sub(command.Timing.ArrivedAt) < ReceiptTimeout
+	}
+}
+
+// IsAnswerAbandoned reports whether an undecided answer has no author to refuse, and waits only for the copy of the node that signed it.
+func (b *Book) IsAnswerAbandoned(command Command) bool {
+	command.Timing.RepeatedAt = command.Timing.ArrivedAt.Add(ReceiptTimeout)
+	return command.Timing.IsAbandoned && !b.IsAnswerUndecided(&command)
+}

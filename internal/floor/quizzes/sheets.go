@@ -1,0 +1,66 @@
+package quizzes
+
+import (
+	"fmt"
+	"slices"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/roster"
+)
+
+// Sheet is what the book remembers of one student beside the choices. It is zero unless an answer was delayed past a reveal.
+type Sheet struct {
+	// LateQuiz is the newest quiz for which an answer was refused after the reveal.
+	LateQuiz class.EventIndex `cbor:"51,keyasint,omitempty"`
+	// UnverifiedQuizzes holds the IDs of the quizzes whose answers got class.RefusalAnswerUnverified.
+	UnverifiedQuizzes []class.EventIndex `cbor:"200,keyasint,omitempty"`
+	// Signer is nil unless a reveal has found the student at a silent node.
+	Signer *Signer `cbor:"52,keyasint,omitempty"`
+}
+
+func cloneSheet(sheet Sheet) Sheet {
+	sheet.UnverifiedQuizzes = slices.Clone(sheet.UnverifiedQuizzes)
+	return sheet
+}
+
+// View reads the students' answers.
+type View struct {
+	// choices is in the order of the quizzes.
+	choices []roster.Column[class.Choice]
+	sheets  roster.Column[Sheet]
+}
+
+// CopyView returns a read-only view, if it is called as roster.Roster.Freeze describes.
+func (v *View) CopyView() View { return View{choices: slices.Clone(v.choices), sheets: v.sheets} }
+
+// GetSheet returns the sheet of member.
+func (v *View) GetSheet(member roster.Index) Sheet { return v.sheets.Get(member) }
+
+// ListChoices returns the choices of member in the first quizCount quizzes, up to the last that was answered.
+func (v *View) ListChoices(member roster.Index, quizCount int) (choices []class.Choice) {
+	for index := min(quizCount, len(v.choices)) - 1; index >= 0; index-- {
+		if choice := v.choices[index].Get(member); choice != 0 {
+			if choices == nil {
+				choices = make([]class.Choice, index+1)
+			}
+			choices[index] = choice
+		}
+	}
+	return choices
+}
+
+// RestoreAnswers sets the choices and the sheet of member from a snapshot.
+func (b *Book) RestoreAnswers(member roster.Index, choices []class.Choice, sheet Sheet) error {
+	if len(choices) > len(b.choices) {
+		return fmt.Errorf("%d answers exceed the %d quizzes", len(choices), len(b.choices))
+	}
+	for index, choice := range choices {
+		if choice != 0 {
+			*b.choices[index].Modify(member) = choice
+		}
+	}
+	if sheet.LateQuiz != 0 || sheet.Signer != nil || len(sheet.UnverifiedQuizzes) > 0 {
+		*b.sheets.Modify(member) = sheet
+	}
+	return nil
+}

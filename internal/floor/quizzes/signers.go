@@ -1,0 +1,51 @@
+package quizzes
+
+import (
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/attendance"
+	"zuhra.academy/classroom/internal/floor/replicated"
+	"zuhra.academy/classroom/internal/floor/roster"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// Signer names the only recorder whose class.Receipt proves a student's answer after the reveal of FirstQuiz or a later quiz.
+// It is fixed before the result is public, and signs one choice for each quiz, so the student has nothing left to choose.
+type Signer struct {
+	_          struct{} `cbor:",toarray"`
+	RecorderID uint64
+	FirstQuiz  class.EventIndex
+}
+
+// selectSigners precedes a reveal. It gives each student without an answer the recorder of the newest visit that may hold one.
+func (b *Book) selectSigners() {
+	if !b.state.HasRules(replicated.RulesOfFormat6) {
+		return
+	}
+	quiz := b.getNewest()
+	deadline := quiz.Timing.getArrivalDeadline(b.getQuizClose(len(b.records) - 1))
+	if id, isFound := b.register.FindDefaultAnswerHolder(deadline); isFound && b.state.HasRules(replicated.RulesOfFormat7) {
+		quiz.Timing.DefaultSigner = &Signer{RecorderID: id, FirstQuiz: quiz.ID}
+	}
+	for member, id := range b.register.ListAnswerHolders(deadline, b.hasAnsweredNewest) {
+		if signer := b.sheets.Get(member).Signer; signer == nil || signer.RecorderID != id {
+			b.sheets.Modify(member).Signer = &Signer{RecorderID: id, FirstQuiz: quiz.ID}
+		}
+	}
+}
+
+func (b *Book) hasAnsweredNewest(member roster.Index) bool {
+	return b.choices[len(b.choices)-1].Get(member) != 0
+}
+
+// mayLackAnswers reports whether the reveal that command requests must wait for answers that reached a node before deadline.
+func (b *Book) mayLackAnswers(command *Command, deadline timeline.ClassTime) bool {
+	return b.register.MayLackAnswers(&attendance.RevealQuery{
+		Cores: command.Cores, Now: command.Timing.ArrivedAt, ResumedAt: command.Timing.ResumedAt,
+		Deadline: deadline, HasAnswered: b.hasAnsweredNewest,
+	})
+}
+
+// hasSigned is false for a nil signer.
+func (s *Signer) hasSigned(request *class.Request) bool {
+	return s != nil && request.Receipt.Signer != 0 && request.Receipt.Signer == s.RecorderID && request.QuizID >= s.FirstQuiz
+}

@@ -1,0 +1,81 @@
+package removals
+
+import (
+	"slices"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/availability"
+	"zuhra.academy/classroom/internal/floor/replicated"
+	"zuhra.academy/classroom/internal/link"
+)
+
+// minRemovalEnforcement is the time in which relays find a restarted core, and dismiss a student who has stayed connected.
+const minRemovalEnforcement = 5 * time.Second
+
+// DelayedRemoval is a removal from a class that may be going on, whose stamp may be late. Its minute counts from the commit if the
+// class's cores prove to have been down or paused, and from the stamp if one has kept running, because the student may have attended there.
+type DelayedRemoval struct {
+	_     struct{} `cbor:",toarray"`
+	User  class.UserID
+	Index class.EventIndex
+	// UnstampedUnixSeconds dates the last tick at which the event had no final stamp.
+	UnixSeconds, UnstampedUnixSeconds uint32
+	HasCoreRestarted                  bool
+}
+
+// RecordRemoval precedes a class.EventRemove for user.
+func (t *Timers) RecordRemoval(state *replicated.Class, user class.UserID) {
+	if now := state.UnixSeconds; state.HasRules(replicated.RulesOfFormat7) && now != 0 {
+		t.Delayed = append(t.Delayed, DelayedRemoval{User: user, Index: state.Head.Index + 1, UnixSeconds: now, UnstampedUnixSeconds: now})
+	}
+}
+
+func (t *Timers) discardDelayedRemoval(user class.UserID) {
+	t.Delayed = append([]DelayedRemoval(nil),
+		slices.DeleteFunc(t.Delayed, func(removal DelayedRemoval) bool { return removal.User == user })...)
+}
+
+// expireDelayedRemovals applies a tick with statuses.
+func (t *Timers) expireDelayedRemovals(
+	state *replicated.Class, statuses []availability.CoreStatus, watchedCores []link.NodeID,
+) (expired []class.UserID) {
+	var remaining []DelayedRemoval
+	now := state.UnixSeconds
+	for _, removal := range t.Delayed {
+		isStamped := removal.Index <= state.Final.Index
+		if !isStamped {
+			removal.UnstampedUnixSeconds = now
+		}
+		hasSurvivor := removal.applyStatuses(statuses, watchedCores, now)
+		sinceStamp := replicated.SubtractSeconds(now, removal.UnstampedUnixSeconds)
+		switch {
+		case hasSurvivor || sinceStamp > class.RemovalDuration:
+		case isStamped && replicated.SubtractSeconds(removal.UnstampedUnixSeconds, removal.UnixSeconds) < maxRemovalStampDelay:
+		case removal.HasCoreRestarted && sinceStamp > minRemovalEnforcement &&
+			replicated.SubtractSeconds(now, removal.UnixSeconds) > class.RemovalDuration:
+			expired = append(expired, removal.User)
+		default:
+			remaining = append(remaining, removal)
+		}
+	}
+	t.Delayed = remaining
+	return expired
+}
+
+// applyStatuses reports whether one of cores has run from before the removal until its stamp was due. A pause counts as a restart.
+func (r *DelayedRemoval) applyStatuses(statuses []availability.CoreStatus, cores []link.NodeID, nowUnixSeconds uint32) (hasSurvivor bool) {
+	for _, status := range statuses {
+		if slices.Contains(cores, status.Node) &&
+			replicated.SubtractSeconds(status.Query.UnixSeconds, r.UnixSeconds) > maxRemovalStampDelay {
+			hasRestarted := status.GetStartUnixSeconds(nowUnixSeconds) > r.UnixSeconds || r.isStampDueInPause(&status, nowUnixSeconds)
+			r.HasCoreRestarted, hasSurvivor = r.HasCoreRestarted || hasRestarted, hasSurvivor || !hasRestarted
+		}
+	}
+	return hasSurvivor
+}
+
+func (r *DelayedRemoval) isStampDueInPause(status *availability.CoreStatus, nowUnixSeconds uint32) bool {
+	age := replicated.SubtractSeconds(nowUnixSeconds, r.UnixSeconds) - maxRemovalStampDelay
+	return age > time.Duration(status.ResumeAgeSeconds)*time.Second && age <= time.Duration(status.PauseAgeSeconds)*time.Second
+}

@@ -1,0 +1,91 @@
+package floor
+
+import (
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/attendance"
+	"zuhra.academy/classroom/internal/floor/availability"
+	"zuhra.academy/classroom/internal/floor/board"
+	"zuhra.academy/classroom/internal/floor/fence"
+	"zuhra.academy/classroom/internal/floor/questions"
+	"zuhra.academy/classroom/internal/floor/quizzes"
+	"zuhra.academy/classroom/internal/floor/removals"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// classSnapshot starts a class's part. The encoded class.State of the finally stamped events follows it,
+// outside CBOR, so that a large board is not copied. Applying Unstamped to that gives the head state.
+type classSnapshot struct {
+	snapshotPrefix
+	// Members has the HandCount raised hands in queue order, then the other students by row, then everyone else by user ID.
+	Members []memberRecord `cbor:"6,keyasint,omitempty"`
+	snapshotSuffix
+}
+
+// membersKey is the CBOR key of classSnapshot.Members.
+const membersKey = 6
+
+// snapshotPrefix holds the fields of a classSnapshot that precede its members.
+type snapshotPrefix struct {
+	ID        class.ID         `cbor:"1,keyasint"`
+	Cores     link.Cores       `cbor:"2,keyasint"`
+	Recent    []Event          `cbor:"4,keyasint,omitempty"`
+	Unstamped []unstampedEvent `cbor:"5,keyasint,omitempty"`
+	legacyStamping
+	LastReleases [class.SlotCount]class.EventIndex `cbor:"31,keyasint,omitzero"`
+	BoardSession uint64                            `cbor:"96,keyasint,omitempty"`
+}
+
+// snapshotSuffix holds the fields of a classSnapshot that follow its members.
+type snapshotSuffix struct {
+	HandCount int              `cbor:"7,keyasint,omitempty"`
+	Quizzes   []quizzes.Record `cbor:"9,keyasint,omitempty"`
+	questions.Snapshot
+	Recorders      []attendance.Recorder `cbor:"12,keyasint,omitempty"`
+	LastHandNumber uint32                `cbor:"50,keyasint,omitempty"`
+	Slides         board.Slides          `cbor:"20,keyasint,omitempty"`
+
+	// The keys 8 and 13 belong to version2Class.
+	IsArchived bool             `cbor:"60,keyasint,omitempty"`
+	FirstFile  FileID           `cbor:"61,keyasint,omitempty"`
+	AuditCount uint32           `cbor:"62,keyasint,omitempty"`
+	Gaps       []attendance.Gap `cbor:"63,keyasint,omitempty"`
+
+	Lifecycle           lifecycleSnapshot    `cbor:"70,keyasint,omitzero"`
+	Writes              fence.History        `cbor:"110,keyasint,omitzero"`
+	EpochTeacherSession uint64               `cbor:"111,keyasint,omitempty"`
+	Takeovers           []timeline.ClassTime `cbor:"190,keyasint,omitempty"`
+	ShownPages          board.ShownPages     `cbor:"200,keyasint,omitzero"`
+}
+
+// lifecycleSnapshot holds what a classSnapshot stores about the time in which the class ran.
+type lifecycleSnapshot struct {
+	Teacher class.UserID `cbor:"1,keyasint,omitempty"`
+	attendance.Liveness
+	Outages availability.OutageHistory `cbor:"4,keyasint,omitzero"`
+	attendance.History
+	IdleRemovals    []removals.IdleRemoval    `cbor:"16,keyasint,omitempty"`
+	Cores           availability.CoreHistory  `cbor:"17,keyasint,omitzero"`
+	DelayedRemovals []removals.DelayedRemoval `cbor:"18,keyasint,omitempty"`
+}
+
+// memberRecord holds what all components store about one member. The components document the fields.
+type memberRecord struct {
+	User                 class.UserID            `cbor:"1,keyasint"`
+	Name                 string                  `cbor:"2,keyasint,omitempty"`
+	HandSession          uint64                  `cbor:"3,keyasint,omitempty"`
+	HandSequence         uint32                  `cbor:"4,keyasint,omitempty"`
+	Sessions             sessionList             `cbor:"5,keyasint,omitempty"`
+	Row                  int                     `cbor:"6,keyasint,omitempty"`
+	Visits               attendance.VisitHistory `cbor:"7,keyasint,omitzero"`
+	Choices              []class.Choice          `cbor:"8,keyasint,omitempty"`
+	AskedAt              timeline.ClassTime      `cbor:"9,keyasint,omitempty"`
+	QuestionCount        uint32                  `cbor:"10,keyasint,omitempty"`
+	WaitingQuestionCount uint32                  `cbor:"11,keyasint,omitempty"`
+	HandNumber           uint32                  `cbor:"50,keyasint,omitempty"`
+	HandTimeToLive       uint8                   `cbor:"60,keyasint,omitempty"`
+	quizzes.Sheet
+	RefusedSession  uint64 `cbor:"110,keyasint,omitempty"`
+	RefusedSequence uint32 `cbor:"111,keyasint,omitempty"`
+	VisitSession    uint64 `cbor:"12,keyasint,omitempty"`
+}
