@@ -2,7 +2,7 @@
 
 BINARY ?= bin/classroom
 
-.PHONY: web-build web-lint web-test bench-browser
+.PHONY: web-build web-lint web-test bench-browser bench-phone
 
 web/node_modules/.package-lock.json: web/package.json web/package-lock.json
 	cd web && npm ci --ignore-scripts --no-audit --no-fund
@@ -23,3 +23,13 @@ web-test: web/node_modules/.package-lock.json
 # Measures what real pages play. Name parts as in `make bench-browser ARGS="loss40 join"` (web/test/benchmark.ts lists them).
 bench-browser: build
 	cd web && CLASSROOM_BINARY="$(abspath $(BINARY))" node --import tsx test/benchmark.ts $(ARGS)
+
+# Debian's ffmpeg lacks libvmaf. Only bench-phone uses this build, and FFPROBE=PATH selects another.
+FFPROBE ?= $(CURDIR)/.tools/node_modules/@ffprobe-installer/linux-x64/ffprobe
+$(CURDIR)/.tools/node_modules/%/ffprobe:
+	npm install --prefix .tools --ignore-scripts --no-audit --no-fund $*@5.2.0 && chmod +x $@
+
+# Measures T24 and T25, as in `make bench-phone ARGS="--baseline PATH"`. docs/performance.md lists what it needs.
+bench-phone: build $(FFPROBE)
+	cd web && CLASSROOM_BINARY="$(abspath $(BINARY))" unshare --net --map-root-user sh -ec \
+		'ip link set lo up; exec node --import tsx test/phone/benchmark.ts --ffprobe $(FFPROBE) $(ARGS)'

@@ -7,7 +7,7 @@ import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Browser } from "playwright-core";
 import type { VoiceName } from "./probe/speech";
-import { binary, type Scope } from "./support/cluster";
+import { binary, runInScope, type Scope } from "./support/cluster";
 import type { Link } from "./support/front";
 import { runLesson } from "./support/lesson";
 import { DESKTOP, Fixture, type Person, PHONE } from "./support/person";
@@ -20,15 +20,6 @@ const CROWD_SIZE = 5000;
 const CPU_INTERVAL_MS = 10_000;
 const CAMERA = { width: 1280, frameRate: 30, isNumbered: true, paletteIndex: 0 };
 const seed = Number(process.env.SEED ?? 1);
-
-async function runInScope(measure: (scope: Scope) => Promise<void>): Promise<void> {
-  const cleanUps: (() => unknown)[] = [];
-  try {
-    await measure({ after: (cleanUp) => cleanUps.unshift(cleanUp) });
-  } finally {
-    for (const cleanUp of cleanUps) await cleanUp();
-  }
-}
 
 async function reportLesson(title: string, fixture: Fixture, teacher: Person, student: Person): Promise<void> {
   const { speech, ...rest } = await runLesson({ fixture, teacher, student, syllableCount: SYLLABLE_COUNT });

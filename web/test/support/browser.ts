@@ -56,7 +56,12 @@ async function startProcess(
       },
     });
   }
-  return chromium.launch({
+  return chromium.launch(getChromiumOptions(extraArgs, audioEnvironment));
+}
+
+export function getChromiumOptions(extraArgs: string[], audioEnvironment?: Record<string, string>) {
+  if (executablePath === undefined) throw new Error(missingMessage);
+  return {
     executablePath,
     env: { ...process.env, ...audioEnvironment },
     // A hidden tab is throttled, as for users.
@@ -75,7 +80,7 @@ async function startProcess(
       "--disable-features=WebRtcHideLocalIpsWithMdns,MediaRouter,OptimizationHints,Translate",
       "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1, EXCLUDE localhost",
     ],
-  });
+  };
 }
 
 /** Returns a Chromium profile whose tabs can be hidden. Playwright keeps the tabs of its own profiles visible. */

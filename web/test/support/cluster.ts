@@ -17,6 +17,16 @@ export interface Scope {
   after(cleanUp: () => unknown): void;
 }
 
+/** Runs `action` outside a test, and then its clean-up functions in reverse order. */
+export async function runInScope<Result>(action: (scope: Scope) => Promise<Result>): Promise<Result> {
+  const cleanUps: (() => unknown)[] = [];
+  try {
+    return await action({ after: (cleanUp) => cleanUps.unshift(cleanUp) });
+  } finally {
+    for (const cleanUp of cleanUps) await cleanUp();
+  }
+}
+
 /** The line that `classroom dev --json` prints. */
 interface ClusterDescription {
   gateway_url: string;
@@ -35,17 +45,17 @@ export interface Cluster extends ClusterDescription {
 }
 
 /** Runs `classroom dev`, without its own teacher, until the end of `scope`. */
-export async function startCluster(scope: Scope, flags = ["--no-teacher"]): Promise<Cluster> {
+export async function startCluster(scope: Scope, flags = ["--no-teacher"], binaryPath = binary): Promise<Cluster> {
   const directory = mkdtempSync(join(tmpdir(), "classroom-web-"));
   const args = ["dev", "--port", "0", "--json", "--directory", directory, ...flags];
-  const { description, pid, stop } = await startServer<ClusterDescription>(binary, args);
+  const { description, pid, stop } = await startServer<ClusterDescription>(binaryPath, args);
   scope.after(async () => {
     await stop();
     rmSync(directory, { recursive: true });
   });
   const issueToken: Cluster["issueToken"] = (role, user, name, className = description.class, lifetime = "12h") => {
     const claims = ["--class", className, "--role", role, "--user", user, "--name", name, "--lifetime", lifetime];
-    return execFileSync(binary, ["token", "--config", description.config, ...claims], { encoding: "utf8" }).trim();
+    return execFileSync(binaryPath, ["token", "--config", description.config, ...claims], { encoding: "utf8" }).trim();
   };
   return {
     ...description,
