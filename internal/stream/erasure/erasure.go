@@ -3,21 +3,15 @@
 // them. journal/erasure-code.md explains why this uses the library's field kernels and not its encoder.
 package erasure
 
-import (
-	"github.com/klauspost/reedsolomon"
-
-	"zuhra.academy/classroom/internal/bufferpool"
-)
+import "zuhra.academy/classroom/internal/bufferpool"
 
 // ShardIndexCount is the number of distinct shards of a block, source shards included.
 const ShardIndexCount = 256
 
-var field reedsolomon.LowLevel
-
 // getCoefficient returns an element of a Cauchy matrix, whose square submatrices are all invertible.
 // parityIndex >= sourceCount > sourceIndex, so the divisor is not zero.
 func getCoefficient(parityIndex, sourceIndex int) byte {
-	return reedsolomon.Inv(byte(parityIndex ^ sourceIndex))
+	return invertElement(byte(parityIndex ^ sourceIndex))
 }
 
 // Encoder produces the shards of one block.
@@ -170,7 +164,7 @@ func (d *Decoder) restoreMissingShards() {
 		}
 	}
 	for pivot := range size {
-		inverse := reedsolomon.Inv(getFactors(pivot)[pivot])
+		inverse := invertElement(getFactors(pivot)[pivot])
 		field.GalMulSlice(inverse, getFactors(pivot), getFactors(pivot))
 		field.GalMulSlice(inverse, getShard(pivot), getShard(pivot))
 		for equation := range size {
