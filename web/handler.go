@@ -5,7 +5,9 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"embed"
+	"encoding/base64"
 	"encoding/hex"
+	"fmt"
 	"io/fs"
 	"net/http"
 	"net/url"
@@ -20,8 +22,8 @@ import (
 //go:embed all:dist
 var embedded embed.FS
 
-// contentSecurityPolicy keeps the page to its own origin. It does not restrict WebRTC.
-const contentSecurityPolicy = "default-src 'self'; script-src 'self' 'wasm-unsafe-eval'; img-src 'self' data: blob:; base-uri 'none'"
+// policyFormat keeps the page to its own origin and to the inline script with this digest. It does not restrict WebRTC.
+const policyFormat = "default-src 'self'; script-src 'self' 'wasm-unsafe-eval' 'sha256-%s'; img-src 'self' data: blob:; base-uri 'none'"
 
 // contentTypes lists the extensions that are served. It is explicit because the host's MIME table
 // varies, and browsers refuse scripts and WebAssembly of another type.
@@ -41,7 +43,7 @@ var contentTypes = map[string]string{
 // on localhost.
 var encodings = []struct{ name, suffix string }{{"br", ".br"}, {"gzip", ".gz"}}
 
-// versionSize is the number of hexadecimal digits of an asset's SHA-256 digest that build.mjs puts in
+// versionSize is the number of hexadecimal digits of an asset's SHA-256 digest that build/main.ts puts in
 // the query parameter "v".
 const versionSize = 12
 
@@ -51,15 +53,18 @@ type asset struct {
 	etag    string
 }
 
-// handler maps a URL path to its asset.
-type handler map[string]asset
+type handler struct {
+	// assets is keyed by URL path.
+	assets                map[string]asset
+	contentSecurityPolicy string
+}
 
 // NewHandler returns a handler of the page at "/" and of its assets. It answers 503 if the binary was
 // built without them. Directives that the caller has put in Content-Security-Policy precede its own.
 func NewHandler() http.Handler { return loadAssets(embedded) }
 
 func loadAssets(files fs.FS) handler {
-	assets := handler{}
+	assets := map[string]asset{}
 	// An embedded file system cannot fail to read what it lists.
 	_ = fs.WalkDir(files, "dist", func(name string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() {
@@ -69,7 +74,10 @@ func loadAssets(files fs.FS) handler {
 		}
 		return err
 	})
-	return assets
+	_, script, _ := bytes.Cut(assets["/index.html"].content, []byte("<script>"))
+	script, _, _ = bytes.Cut(script, []byte("</script>"))
+	digest := sha256.Sum256(script)
+	return handler{assets: assets, contentSecurityPolicy: fmt.Sprintf(policyFormat, base64.StdEncoding.EncodeToString(digest[:]))}
 }
 
 func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -82,7 +90,7 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if name == "/" {
 		name = "/index.html"
 	}
-	selected, exists := h[name]
+	selected, exists := h.assets[name]
 	if !exists && name == "/index.html" {
 		http.Error(w, "this binary was built without the browser client: build it with `make build`", http.StatusServiceUnavailable)
 		return
@@ -95,14 +103,14 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	header := w.Header()
 	accepted := strings.Split(strings.ReplaceAll(r.Header.Get("Accept-Encoding"), " ", ""), ",")
 	for _, encoding := range encodings {
-		if variant, ok := h[name+encoding.suffix]; ok && slices.Contains(accepted, encoding.name) {
+		if variant, ok := h.assets[name+encoding.suffix]; ok && slices.Contains(accepted, encoding.name) {
 			selected = variant
 			header.Set("Content-Encoding", encoding.name)
 			break
 		}
 	}
 	header.Set("Content-Type", contentType)
-	header.Set("Content-Security-Policy", header.Get("Content-Security-Policy")+contentSecurityPolicy)
+	header.Set("Content-Security-Policy", header.Get("Content-Security-Policy")+h.contentSecurityPolicy)
 	header.Set("X-Content-Type-Options", "nosniff")
 	// A page whose own gateway has died takes the data files of PDF.js from another.
 	if strings.HasPrefix(name, "/pdf/") {
@@ -110,7 +118,7 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	header.Set("Vary", "Accept-Encoding")
 	// A gateway of another release must not store its content under this version's URL.
-	if version := r.URL.Query().Get("v"); len(version) == versionSize && strings.HasPrefix(h[name].etag, `"`+version) {
+	if version := r.URL.Query().Get("v"); len(version) == versionSize && strings.HasPrefix(h.assets[name].etag, `"`+version) {
 		header.Set("Cache-Control", "public, max-age=31536000, immutable")
 	} else {
 		header.Set("Cache-Control", "no-cache")

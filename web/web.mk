@@ -9,7 +9,7 @@ web/node_modules/.package-lock.json: web/package.json web/package-lock.json
 
 # Compiles the assets into web/dist, which the next `go build` embeds.
 web-build: web/node_modules/.package-lock.json
-	node web/build.mjs
+	cd web && npm run --silent build
 
 web-lint: web/node_modules/.package-lock.json $(GOLANGCI_LINT)
 	cd web && npm run --silent lint

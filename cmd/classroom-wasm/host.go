@@ -9,7 +9,7 @@ import (
 )
 
 //go:wasmimport classroom dial
-func dial(conn, node uint32)
+func dial(node uint32) (conn uint32)
 
 //go:wasmimport classroom isAnswered
 func isAnswered(conn uint32) bool
@@ -36,15 +36,11 @@ func emitFrame(json *byte, size uint32, payload *byte, payloadSize uint32)
 func setError(message string)
 
 // network implements link.Network on the host's peer connections.
-type network struct {
-	lastConn uint32
-}
+type network struct{}
 
 // Dial ignores the route, because the host's ticket already names the class.
 func (n *network) Dial(target link.Address, _ link.ClassRoute) link.ConnID {
-	n.lastConn++
-	dial(n.lastConn, uint32(target.Node))
-	return link.ConnID(n.lastConn)
+	return link.ConnID(dial(uint32(target.Node)))
 }
 
 func (n *network) IsAnswered(conn link.ConnID) bool { return isAnswered(uint32(conn)) }

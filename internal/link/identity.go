@@ -1,10 +1,9 @@
 package link
 
 import (
-	"crypto/sha256"
-
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/codec"
+	"zuhra.academy/classroom/internal/primitive"
 )
 
 // MaxTicketPersonSize is the room for a user ID and a name in a ticket, which is an ICE username.
@@ -27,6 +26,6 @@ func (i *Identity) FitsTicket() bool {
 
 // GetDigest returns the digest of User and Name.
 func (i *Identity) GetDigest() class.UserID {
-	digest := sha256.Sum256(codec.AppendBytes(codec.AppendBytes(nil, i.User), i.Name))
+	digest := primitive.SumSHA256(codec.AppendBytes(codec.AppendBytes(nil, i.User), i.Name))
 	return class.UserID(digest[:])
 }

@@ -1,12 +1,12 @@
 package wire
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/codec"
+	"zuhra.academy/classroom/internal/primitive"
 )
 
 // Between a node and a teacher, each snapshot, event and page ends with the node's signature. In a page it is part of the delta.
@@ -15,7 +15,7 @@ import (
 const SignatureSize = 8
 
 // EncodePageMessage returns what the signature of a page covers. The digests are those of the image's two parts.
-func EncodePageMessage(page uint16, index class.EventIndex, baseDigest, deltaDigest [sha256.Size]byte) []byte {
+func EncodePageMessage(page uint16, index class.EventIndex, baseDigest, deltaDigest [primitive.DigestSize]byte) []byte {
 	return slices.Concat(codec.AppendUint(codec.AppendUint([]byte{byte(ChunkPageFragment)}, page), index), baseDigest[:], deltaDigest[:])
 }
 
@@ -48,5 +48,6 @@ func (c *Chunk) EncodeSignedMessage() []byte {
 		return AppendBody(nil, c.Kind, c.Body)
 	}
 	baseSize := len(c.Body) - c.Fragment.DeltaSize
-	return EncodePageMessage(c.Fragment.Page, c.Fragment.EventIndex, sha256.Sum256(c.Body[:baseSize]), sha256.Sum256(c.Body[baseSize:]))
+	baseDigest, deltaDigest := primitive.SumSHA256(c.Body[:baseSize]), primitive.SumSHA256(c.Body[baseSize:])
+	return EncodePageMessage(c.Fragment.Page, c.Fragment.EventIndex, baseDigest, deltaDigest)
 }

@@ -1,14 +1,12 @@
 package wire
 
 import (
-	"crypto/aes"
-	"crypto/cipher"
-	"crypto/sha256"
 	"math"
 	"slices"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/codec"
+	"zuhra.academy/classroom/internal/primitive"
 )
 
 // ChunkSlideRequest carries a SlideRequest from a child.
@@ -22,18 +20,15 @@ const (
 
 // SlideKey is the digest of an image. Every node therefore derives the same key and the same encrypted image, and nobody
 // derives it without the image.
-type SlideKey [sha256.Size]byte
+type SlideKey [primitive.DigestSize]byte
 
 // DeriveSlideKey returns the key of image.
-func DeriveSlideKey(image []byte) SlideKey { return sha256.Sum256(image) }
+func DeriveSlideKey(image []byte) SlideKey { return primitive.SumSHA256(image) }
 
 // ApplyCipher encrypts or decrypts an image with AES-256-CTR. The counter starts at 0, because a key has only one image.
 // The connection authenticates the bytes.
 func (k *SlideKey) ApplyCipher(input []byte) []byte {
-	block, _ := aes.NewCipher(k[:]) // It fails only for a key of another size.
-	output := make([]byte, len(input))
-	cipher.NewCTR(block, make([]byte, aes.BlockSize)).XORKeyStream(output, input)
-	return output
+	return primitive.ApplyCTR((*[primitive.KeySize]byte)(k), input)
 }
 
 // SlideSet is a set of slides: bit id%8 of byte id/8. The zero value is empty.

@@ -2,13 +2,13 @@ package feed
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"hash/crc32"
 	"math/bits"
 	"slices"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/primitive"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/stream/congestion"
 	"zuhra.academy/classroom/internal/timeline"
@@ -40,7 +40,7 @@ type encodedPage struct {
 	// checksums[n] covers the fragments from 1 to n. It is shared, so that requests cannot make a node hash a page repeatedly.
 	checksums []uint32
 	// digest is that of Data, or nil until a signature needs it.
-	digest *[sha256.Size]byte
+	digest *[primitive.DigestSize]byte
 	// base is set in a delta, whose Data holds the chunks of the events since base. newestDelta is set in a base.
 	base, newestDelta *encodedPage
 	isCharged         bool

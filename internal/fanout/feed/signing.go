@@ -1,10 +1,9 @@
 package feed
 
 import (
-	"crypto/sha256"
-
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/codec"
+	"zuhra.academy/classroom/internal/primitive"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
@@ -71,9 +70,9 @@ func (f *Feed) signImage(image *encodedPage, index class.EventIndex) *encodedPag
 	return &encodedPage{PageImage: class.PageImage{Page: image.Page, Index: index, Data: data}, base: delta.base}
 }
 
-func (p *encodedPage) getDigest() [sha256.Size]byte {
+func (p *encodedPage) getDigest() [primitive.DigestSize]byte {
 	if p.digest == nil {
-		p.digest = new(sha256.Sum256(p.Data))
+		p.digest = new(primitive.SumSHA256(p.Data))
 	}
 	return *p.digest
 }

@@ -26,9 +26,15 @@ export class AudioGraph {
   #microphone: MediaStreamAudioSourceNode | undefined;
   #isRecording = false;
 
-  /** Starts the output, and returns the port that takes decoded frames. */
-  async startPlayer(): Promise<MessagePort> {
+  /** Starts the output. Call it from a user gesture. */
+  start(): void {
     if (audioSession?.type === "auto") setAudioSessionType("playback");
+    // It rejects only if the context closes first.
+    this.context.resume().catch(() => {});
+  }
+
+  /** Adds the player, and returns the port that takes decoded frames. */
+  async startPlayer(): Promise<MessagePort> {
     await this.context.audioWorklet.addModule(getAssetUrl("worklet.js"));
     const player = new AudioWorkletNode(this.context, "classroom-player", {
       numberOfInputs: 0,

@@ -12,6 +12,9 @@ import { buildAnswer, type Credentials, type Endpoint } from "./sdp";
  */
 const DIAL_TIMEOUT_MS = 12_000;
 
+/** The local addresses of an older prepared connection may belong to a network that the phone has left. */
+const MAX_PREPARED_AGE_MS = 30_000;
+
 /** Chrome's API before RTCRtpScriptTransform. */
 type EncodedStreamSource = (RTCRtpSender | RTCRtpReceiver) & { createEncodedStreams(): ReadableWritablePair };
 
@@ -35,14 +38,18 @@ interface Entry {
   isSupplying: boolean;
   /** The `performance.now()` until which the node must answer, or Infinity once it has. */
   answerDeadlineMs: number;
+  /** Resolves once the connection has its local description. */
+  offer: Promise<string>;
+  /** Wall-clock time, which also advances while a phone sleeps. */
+  createdMs: number;
 }
 
 /** Owns the peer connections of one session, and the certificate and audio clock that they share. */
 export class Carrier {
+  listener: CarrierListener;
   readonly #connections = new Map<number, Entry>();
   readonly #worker: Worker;
   readonly #certificate: RTCCertificate;
-  readonly #listener: CarrierListener;
   readonly #audioContext: AudioContext;
   /** The silence that each connection's track encodes. The encoded frames are the containers of upstream datagrams. */
   readonly #silence: ConstantSourceNode;
@@ -50,7 +57,7 @@ export class Carrier {
   constructor(worker: Worker, certificate: RTCCertificate, audioContext: AudioContext, listener: CarrierListener) {
     this.#worker = worker;
     this.#certificate = certificate;
-    this.#listener = listener;
+    this.listener = listener;
     this.#audioContext = audioContext;
     this.#silence = new ConstantSourceNode(audioContext, { offset: 0 });
     this.#silence.start();
@@ -58,10 +65,10 @@ export class Carrier {
 
   /**
    * Connects to `endpoint`, with an upstream of 100 datagrams a second for each of `rtpSenderCount` RTP senders.
-   * The listener's `handleOpen` or `handleClose` follows.
+   * The listener's `handleOpen` or `handleClose` follows. It resolves once the connection knows the node.
    */
-  dial(connectionId: number, endpoint: Endpoint, credentials: Credentials, rtpSenderCount = 1): void {
-    this.#connect(connectionId, endpoint, credentials, rtpSenderCount).catch((error) =>
+  dial(connectionId: number, endpoint: Endpoint, credentials: Credentials, rtpSenderCount = 1): Promise<void> {
+    return this.#connect(connectionId, endpoint, credentials, rtpSenderCount).catch((error) =>
       this.#fail(connectionId, String(error)),
     );
   }
@@ -100,6 +107,18 @@ export class Carrier {
     credentials: Credentials,
     rtpSenderCount: number,
   ): Promise<void> {
+    const prepared = this.#connections.get(connectionId);
+    if (prepared !== undefined && Date.now() - prepared.createdMs > MAX_PREPARED_AGE_MS) this.close(connectionId);
+    if (!this.#connections.has(connectionId)) this.prepareConnection(connectionId, rtpSenderCount);
+    const entry = this.#connections.get(connectionId) as Entry;
+    entry.answerDeadlineMs = performance.now() + DIAL_TIMEOUT_MS;
+    this.setFrameSupply(connectionId, true);
+    const sdp = buildAnswer(await entry.offer, endpoint, credentials);
+    await entry.connection.setRemoteDescription({ type: "answer", sdp });
+  }
+
+  /** Does the part of a later `dial` that depends on no node, which is most of its CPU time. */
+  prepareConnection(connectionId: number, rtpSenderCount = 1): void {
     const connection = new RTCPeerConnection({
       certificates: [this.#certificate],
       bundlePolicy: "max-bundle",
@@ -111,20 +130,21 @@ export class Carrier {
       connection,
       destination,
       isSupplying: false,
-      answerDeadlineMs: performance.now() + DIAL_TIMEOUT_MS,
+      answerDeadlineMs: Infinity,
+      offer: Promise.resolve(""),
+      createdMs: Date.now(),
     };
     this.#connections.set(connectionId, entry);
-    this.setFrameSupply(connectionId, true);
     connection.oniceconnectionstatechange = () => {
       if (connection.iceConnectionState !== "connected") return;
       entry.answerDeadlineMs = Infinity;
-      this.#listener.handleAnswer?.(connectionId);
+      this.listener.handleAnswer?.(connectionId);
     };
     connection.onconnectionstatechange = () => {
       // "disconnected" is ignored: a working connection flickers to it under heavy loss.
       if (connection.connectionState === "connected") {
         entry.answerDeadlineMs = Infinity;
-        this.#listener.handleOpen(connectionId);
+        this.listener.handleOpen(connectionId);
       } else if (connection.connectionState === "failed") {
         this.#fail(connectionId, "ICE or DTLS failed");
       }
@@ -141,9 +161,7 @@ export class Carrier {
       this.#attachTransform(transceiver.sender, { connectionId, direction: "send" });
     }
 
-    const offer = await connection.createOffer();
-    await connection.setLocalDescription(offer);
-    await connection.setRemoteDescription({ type: "answer", sdp: buildAnswer(offer.sdp ?? "", endpoint, credentials) });
+    entry.offer = connection.setLocalDescription().then(() => connection.localDescription?.sdp ?? "");
   }
 
   #attachTransform(target: RTCRtpSender | RTCRtpReceiver, options: TransformOptions): void {
@@ -161,6 +179,6 @@ export class Carrier {
   #fail(connectionId: number, reason: string): void {
     if (!this.#connections.has(connectionId)) return;
     this.close(connectionId);
-    this.#listener.handleClose(connectionId, reason);
+    this.listener.handleClose(connectionId, reason);
   }
 }

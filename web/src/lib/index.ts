@@ -3,7 +3,6 @@
 export type * from "../shared/lifecycle";
 export type * from "../shared/prompts";
 export type * from "../shared/types";
-export { loadModule } from "./assets";
 export type { CameraSource } from "./camera";
 export {
   type ClassInfo,
@@ -17,6 +16,7 @@ export {
 } from "./classes";
 export { getSupport, openCamera, openMicrophone, openScreen, type Support } from "./devices";
 export { JoinError } from "./join";
-export { type JoinOptions, joinClass, type Session } from "./session";
+export type { JoinOptions, Session } from "./session";
 export type { SlideStore } from "./slides";
+export { joinClass, loadModule } from "./startup";
 export { type Watch, type WatchOptions, watchClass } from "./watch";

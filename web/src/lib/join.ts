@@ -60,10 +60,18 @@ export async function checkResponse(response: Response): Promise<void> {
   throw new JoinError(body.code ?? "unavailable", body.message ?? `the gateway answered HTTP ${response.status}`);
 }
 
-/** Generates a certificate, and reads its fingerprint from an offer, which works in every browser. */
-export async function generateCertificate(): Promise<{ certificate: RTCCertificate; fingerprint: string }> {
+/** What a ticket is bound to. */
+export interface ClientCertificate {
+  certificate: RTCCertificate;
+  fingerprint: string;
+}
+
+export async function generateCertificate(): Promise<ClientCertificate> {
   const algorithm: EcKeyGenParams = { name: "ECDSA", namedCurve: "P-256" };
   const certificate = await RTCPeerConnection.generateCertificate(algorithm);
+  const fingerprint = certificate.getFingerprints?.().find(({ algorithm }) => algorithm === "sha-256")?.value;
+  if (fingerprint !== undefined) return { certificate, fingerprint: fingerprint.toUpperCase() };
+  // Firefox reveals the fingerprint only in an offer.
   const connection = new RTCPeerConnection({ certificates: [certificate] });
   try {
     connection.createDataChannel("fingerprint");
@@ -165,9 +173,9 @@ export async function joinAny(
 export async function requestAdmission(
   gatewayUrls: readonly (string | URL)[],
   token: string,
+  { certificate, fingerprint }: ClientCertificate,
   rolledBackSession?: { getTicket(): string; logEpoch: number },
 ): Promise<Admission> {
-  const { certificate, fingerprint } = await generateCertificate();
   const { gatewayUrl, reply } = await joinAny(
     gatewayUrls,
     JSON.stringify({ token, fingerprint, rejoin_ticket: rolledBackSession?.getTicket() }),

@@ -1,16 +1,15 @@
 /** A person's presence in one class. */
 
-import type { BoardChange, Command, Report } from "../shared/messages";
+import { type BoardChange, type Command, EARLY_CONNECTION_ID, type Report } from "../shared/messages";
 import type { Answer, FloorRequest, PendingMute, Role, SessionEvent, VideoPreference } from "../shared/types";
 import { AlternateAddresses } from "./alternate-addresses";
-import { getAssetUrl, loadModule } from "./assets";
-import { AudioGraph } from "./audio";
+import type { AudioGraph } from "./audio";
 import { BoardTracker } from "./board-tracker";
 import { type CameraSource, startCamera } from "./camera";
-import { Carrier } from "./carrier";
+import type { Carrier } from "./carrier";
 import { getSupport } from "./devices";
 import { type Gateways, listGatewayUrls } from "./gateways";
-import { type Admission, JoinError, requestAdmission } from "./join";
+import type { Admission } from "./join";
 import { SlideStore } from "./slides";
 import { fetchTicketStatus } from "./ticket-status";
 
@@ -26,6 +25,13 @@ export interface JoinOptions extends Gateways {
    * Without it, the join fails with the code "not_found".
    */
   waitForClass?(): Promise<void>;
+  /**
+   * Joins and connects to a relay during the last seconds of the download. The join then ends the person's previous session
+   * even if the download fails, so it suits students and not teachers.
+   */
+  joinsWhileLoading?: boolean;
+  /** Receives the downloaded share of the client, from 0 to 1. */
+  handleProgress?(share: number): void;
   /** For an automatic rejoin, the session that ended as "rolledBack". The join then ends no later one of the person. */
   rolledBackSession?: Session | undefined;
 }
@@ -35,53 +41,6 @@ const CLOSE_DELAY_MS = 100;
 
 /** The upstream RTP senders to a core, of 100 datagrams a second each: for the teacher's simulcast, and for a speaker. */
 const CORE_RTP_SENDER_COUNTS: Record<Role, number> = { teacher: 6, student: 2, moderator: 1 };
-
-async function waitForAdmission({
-  gatewayUrl,
-  fallbackGatewayUrls = [],
-  token,
-  waitForClass,
-  rolledBackSession,
-}: JoinOptions): Promise<Admission> {
-  for (;;) {
-    try {
-      return await requestAdmission([gatewayUrl, ...fallbackGatewayUrls], token, rolledBackSession);
-    } catch (error) {
-      if (!(error instanceof JoinError && error.code === "not_found") || waitForClass === undefined) throw error;
-      await waitForClass();
-    }
-  }
-}
-
-/**
- * Joins a class. Call it from a user gesture: without one the AudioContext stays suspended, and the
- * session can neither play nor send. It loads its other files from the directory of this script.
- */
-export async function joinClass(options: JoinOptions): Promise<Session> {
-  if (!getSupport().canJoin) {
-    throw new JoinError("unsupported", "this browser lacks encoded transforms, AudioWorklet or VideoDecoder");
-  }
-  const audio = new AudioGraph();
-  const worker = new Worker(getAssetUrl("worker.js"), { type: "module" });
-  try {
-    const workerPromise = new Promise((resolve, reject) => {
-      worker.onmessage = resolve;
-      worker.onerror = () => reject(new Error("worker.js failed to load"));
-    });
-    // Admission replaces the person's previous session, so it waits until this one can start.
-    const [module, playerPort] = await Promise.all([loadModule(), audio.startPlayer(), workerPromise]);
-    const admission = await waitForAdmission(options);
-    const { video = { layerCount: 3, students: true } } = options;
-    const config = { ...admission.config, video };
-    const command: Command = { type: "start", module, config, playerPort, opusUrl: getAssetUrl("opus.js").href };
-    worker.postMessage(command, [playerPort]);
-    return new Session(options, admission, worker, audio);
-  } catch (error) {
-    worker.terminate();
-    audio.close();
-    throw error;
-  }
-}
 
 interface PendingRequest {
   resolve(answer: Answer): void;
@@ -125,7 +84,7 @@ export class Session {
   #screen: CameraSource | undefined;
   #stopCamera: (() => void) | undefined;
 
-  constructor(options: JoinOptions, admission: Admission, worker: Worker, audio: AudioGraph) {
+  constructor(options: JoinOptions, admission: Admission, worker: Worker, audio: AudioGraph, carrier: Carrier) {
     const { config } = admission;
     ({ session: this.id, user: this.user, name: this.name, role: this.role } = config);
     this.className = admission.className;
@@ -145,11 +104,8 @@ export class Session {
       ]);
     this.#worker = worker;
     this.#audio = audio;
-    this.#carrier = new Carrier(worker, admission.certificate, audio.context, {
-      handleAnswer: (connectionId) => this.#postCommand({ type: "handleAnswer", connectionId }),
-      handleOpen: (connectionId) => this.#postCommand({ type: "handleOpen", connectionId }),
-      handleClose: (connectionId, reason) => this.#failConnection(connectionId, reason),
-    });
+    this.#carrier = carrier;
+    carrier.listener.handleClose = (connectionId, reason) => this.#failConnection(connectionId, reason);
     const board = new BoardTracker<Exclude<Report, BoardChange>>((report) => this.#handleReport(report));
     worker.onmessage = ({ data }: MessageEvent<Report[]>) => {
       for (const report of data) board.handleEvent(report);
@@ -311,6 +267,7 @@ export class Session {
     }
     switch (report.type) {
       case "dial": {
+        if (report.connectionId === EARLY_CONNECTION_ID) return;
         const endpoint = this.#admission.endpoints.get(report.node);
         if (endpoint === undefined) {
           this.#failConnection(report.connectionId, `node ${report.node} is not in the join reply`);
@@ -319,7 +276,7 @@ export class Session {
             ? CORE_RTP_SENDER_COUNTS[this.role]
             : 1;
           const target = this.#alternateAddresses.takeDialTarget(report.node, endpoint);
-          this.#carrier.dial(report.connectionId, target, this.#admission.credentials, rtpSenderCount);
+          void this.#carrier.dial(report.connectionId, target, this.#admission.credentials, rtpSenderCount);
         }
         return;
       }

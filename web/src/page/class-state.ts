@@ -77,7 +77,10 @@ export class ClassStateView {
     this.waitingRoom.hidden = state !== "waiting" || this.#role === "teacher";
     const start = this.#scheduledStart;
     const isEarly = start !== undefined && start.getTime() > Date.now();
-    setText(this.#waitingTitle, getString(isEarly ? "class.startsAt" : "class.waiting", { time: formatTime(start) }));
+    setText(
+      this.#waitingTitle,
+      isEarly ? getString("class.startsAt", { time: formatTime(start) }) : getString("class.waiting"),
+    );
     const notice = this.#describeState();
     if (notice === undefined) this.#notices.hide("state");
     else this.#notices.show("state", notice);

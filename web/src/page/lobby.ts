@@ -53,6 +53,7 @@ export class Lobby {
   readonly #check: DeviceCheck | undefined;
   readonly #errorText = createElement("p", { id: "error", class: "error", role: "alert" });
   readonly #waitText = createElement("p", { id: "wait", role: "status" });
+  readonly #progress = createElement("progress", { hidden: "", "aria-label": getString("lobby.loading") });
   readonly #joinButton = createButton("primary", "", () => runBusy(this.#joinButton, () => this.#joinClass()));
 
   constructor(link: Link, info: ClassInfo | undefined, devices: CaptureDevices, actions: LobbyActions) {
@@ -73,7 +74,7 @@ export class Lobby {
       this.#check?.form ?? createDataSaverOption(),
       this.#joinButton,
       // Text that appears under the button does not move it.
-      createElement("div", { class: "outcome" }, this.#errorText, this.#waitText, encoderText),
+      createElement("div", { class: "outcome" }, this.#progress, this.#errorText, this.#waitText, encoderText),
     );
     const preview = this.#check ? [this.#check.preview.element] : [];
     showScreen(createElement("main", { class: this.#check ? "lobby with-preview" : "lobby" }, ...preview, card));
@@ -90,6 +91,12 @@ export class Lobby {
       this.info = await pollClassInfo(this.link, () => true);
     }
     if (this.info.state === "ended") throw new ClassEndedError();
+  }
+
+  /** Shows the downloaded `share` of the client, from 0 to 1. */
+  showProgress(share: number): void {
+    this.#progress.hidden = share === 0 || share === 1 || this.#joinButton.ariaBusy !== "true";
+    this.#progress.value = share;
   }
 
   closeDevices(): void {
@@ -158,6 +165,7 @@ export class Lobby {
       this.#actions.showEndedClass(this.info as ClassInfo);
     } finally {
       setText(this.#waitText, "");
+      this.#progress.hidden = true;
       this.#showJoinLabel();
     }
   }

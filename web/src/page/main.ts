@@ -1,14 +1,6 @@
 /** The page's entry point: it leads from the link over the lobby into the class, and out of it. */
 
-import {
-  type ClassInfo,
-  fetchClassInfo,
-  getSupport,
-  joinClass,
-  loadModule,
-  type Session,
-  type SessionEvent,
-} from "../lib";
+import { type ClassInfo, fetchClassInfo, getSupport, joinClass, type Session, type SessionEvent } from "../lib";
 import { isFinalError } from "../lib/join";
 import { guardActivation } from "./activation";
 import { type CaptureDevices, createCaptureDevices } from "./capture";
@@ -21,6 +13,8 @@ import { listJoinedClasses, loadJoinedClasses, recordJoinedClass, repeatRequest 
 import { fetchFallbackGatewayUrls, type Link, parseLink, pollClassEnd, pollClassInfo, readClassInfo } from "./link";
 import { Lobby, showMessage } from "./lobby";
 import { Moderation } from "./moderation";
+import { reloadIfOutdated } from "./offline";
+import { cancelPreload, continuePreload } from "./preload";
 import { getVideoPreference, manageReception } from "./reception";
 import { pollRecordingState } from "./recording-notice";
 import { type RoleControls, Room } from "./room";
@@ -82,6 +76,8 @@ async function enterClass(lobby: Lobby, devices: CaptureDevices, rolledBackSessi
     video: getVideoPreference(INITIAL_PICTURE_WIDTH),
     waitForClass: () => lobby.waitForClass(),
     rolledBackSession,
+    joinsWhileLoading: lobby.link.role === "student",
+    handleProgress: (share) => lobby.showProgress(share),
   });
   const link = {
     ...lobby.link,
@@ -140,6 +136,7 @@ async function enterClass(lobby: Lobby, devices: CaptureDevices, rolledBackSessi
 
 /** An academy can give each day's class the same name, so an early student's link can find yesterday's. */
 function showEndedClass(link: Link, ended: ClassInfo): void {
+  cancelPreload();
   const reloadPage = () => location.reload();
   const notes = [describeEndedClass(ended), createElement("p", {}, getString("ended.successorHint"))];
   showEnd({ ...link, classId: ended.id }, "classEnded", ...notes, ...createEarlierButtons(link, ended.id, reloadPage));
@@ -197,8 +194,6 @@ function openClass(
     showEndedClass(link, info);
     return undefined;
   }
-  // The download overlaps the time that the person takes to tap. joinClass reports a failure.
-  if (canJoin) loadModule().catch(() => {});
   const devices = createCaptureDevices(link.role);
   return new Lobby(link, info, devices, {
     enterClass: (lobby) => (canJoin ? enterClass(lobby, devices) : startWatching(lobby)),
@@ -209,9 +204,12 @@ function openClass(
 document.documentElement.lang = language;
 document.documentElement.dir = getString("direction");
 guardActivation();
+reloadIfOutdated().catch(() => {});
 // The token is in the fragment, which a browser sends to no server and in no Referer header.
 const token = new URLSearchParams(location.hash.slice(1)).get("token");
 if (token) void openLink(parseLink(token));
 else showMessage(getString("link.missing"), getString("link.missingHint"));
+if (token && getSupport().canJoin) continuePreload();
+else cancelPreload();
 // Another join link differs only in the fragment, so opening it does not load the page again.
 addEventListener("hashchange", () => location.reload());

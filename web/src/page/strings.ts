@@ -10,16 +10,19 @@ const CATALOGS: Record<string, Record<StringKey, string>> = { en };
 export const language =
   navigator.languages.map((tag) => tag.split("-")[0] as string).find((subtag) => subtag in CATALOGS) ?? "en";
 const catalog = CATALOGS[language] ?? en;
-const numberFormat = new Intl.NumberFormat(language, { maximumFractionDigits: 0 });
-const shareFormat = new Intl.NumberFormat(language, { style: "percent", maximumFractionDigits: 1 });
+/** Created at its first use, because loading locale data takes a phone 50 ms. */
+let numberFormat: Intl.NumberFormat | undefined;
 
 export function formatNumber(value: number): string {
+  numberFormat ??= new Intl.NumberFormat(language, { maximumFractionDigits: 0 });
   return numberFormat.format(value);
 }
 
 /** Rounds down, so that 100% means everyone. */
 export function formatShare(share: number): string {
-  return shareFormat.format(Math.floor(share * 1000) / 1000);
+  return new Intl.NumberFormat(language, { style: "percent", maximumFractionDigits: 1 }).format(
+    Math.floor(share * 1000) / 1000,
+  );
 }
 
 export function formatDuration(seconds: number): string {

@@ -2,6 +2,9 @@
 
 import type { FloorRequest, PendingMute, Role, SessionEvent, Stroke, VideoPreference } from "./types";
 
+/** The connection that the main thread dials before the module runs. The worker numbers the others from 2. */
+export const EARLY_CONNECTION_ID = 1;
+
 /** Identifies an encoded transform to the worker. */
 export interface TransformOptions {
   connectionId: number;
@@ -94,7 +97,9 @@ export type ModuleEvent =
 
 /** A message to the worker. */
 export type Command =
-  | { type: "start"; module: WebAssembly.Module; config: ParticipantConfig; playerPort: MessagePort; opusUrl: string }
+  | { type: "loadModule"; packed: Uint8Array }
+  | { type: "handleEarlyDial"; node: number }
+  | { type: "start"; config: ParticipantConfig; playerPort: MessagePort; opusUrl: string }
   | { type: "handleAnswer" | "handleOpen" | "handleClose"; connectionId: number }
   | ({ type: "attachStreams"; options: TransformOptions } & ReadableWritablePair)
   | { type: "submit"; callId: number; request: FloorRequest }

@@ -3,10 +3,11 @@
  * a busy page delays neither acknowledgements nor playout.
  */
 
-import type { Command, Report, TransformOptions } from "../shared/messages";
+import { type Command, EARLY_CONNECTION_ID, type Report, type TransformOptions } from "../shared/messages";
 import { Channel } from "./channel";
 import { Media } from "./media";
 import { type Host, InvalidRequestError, Participant } from "./participant";
+import { unpackModule } from "./unpack";
 
 declare const self: DedicatedWorkerGlobalScope;
 
@@ -16,7 +17,14 @@ const MAX_TIMER_DELAY_MS = 1000;
 /** A frame of digital silence. Listeners tell from its size that the teacher's microphone is off (internal/view/lifecycle.go). */
 const OPUS_SILENCE = Uint8Array.of(0xf8, 0xff, 0xfe);
 
-const channels = new Map<number, Channel>();
+/** A node closes a connection on which nothing has arrived for 6 s, so the participant is not given one that is close to that. */
+const MAX_EARLY_IDLE_DURATION_MS = 4500;
+
+const channels = new Map([[EARLY_CONNECTION_ID, createChannel(EARLY_CONNECTION_ID)]]);
+let lastConnectionId = EARLY_CONNECTION_ID;
+/** The dial that the main thread made while the module was loading, until the participant's first dial. */
+let earlyDial: { node: number; openedMs: number } | undefined;
+let module: WebAssembly.Module;
 /** The reports of the current task. */
 let reports: Report[] = [];
 /** Undefined before "start", and after "close" or an error. */
@@ -32,12 +40,28 @@ function closeChannel(connectionId: number): void {
   channels.delete(connectionId);
 }
 
+function createChannel(connectionId: number): Channel {
+  return new Channel((isSupplying) =>
+    self.postMessage([{ type: "setFrameSupply", connectionId, isSupplying }] satisfies Report[]),
+  );
+}
+
+/** Reports whether the early connection leads to `node` and is usable. Otherwise it is closed. */
+function adoptEarlyConnection(node: number): boolean {
+  if (earlyDial === undefined) return false;
+  const isUsable = earlyDial.node === node && performance.now() - earlyDial.openedMs < MAX_EARLY_IDLE_DURATION_MS;
+  if (!isUsable) host.close(EARLY_CONNECTION_ID);
+  else if (earlyDial.openedMs !== Infinity) queueMicrotask(() => runStep(() => openChannel(EARLY_CONNECTION_ID)));
+  earlyDial = undefined;
+  return isUsable;
+}
+
 const host: Host = {
-  dial(connectionId, node) {
-    const setFrameSupply = (isSupplying: boolean) =>
-      self.postMessage([{ type: "setFrameSupply", connectionId, isSupplying }] satisfies Report[]);
-    channels.set(connectionId, new Channel(setFrameSupply));
+  dial(node) {
+    const connectionId = adoptEarlyConnection(node) ? EARLY_CONNECTION_ID : ++lastConnectionId;
+    if (connectionId !== EARLY_CONNECTION_ID) channels.set(connectionId, createChannel(connectionId));
     reports.push({ type: "dial", connectionId, node });
+    return connectionId;
   },
   isAnswered(connectionId) {
     return channels.get(connectionId)?.isAnswered ?? false;
@@ -98,7 +122,7 @@ function runStep(action?: () => void): void {
   reports = [];
 }
 
-function startParticipant({ module, config, playerPort, opusUrl }: Command & { type: "start" }): void {
+function startParticipant({ config, playerPort, opusUrl }: Command & { type: "start" }): void {
   media = new Media(config.role === "teacher", playerPort, opusUrl, {
     // An encoder can fail inside a step, and steps do not nest.
     emit: (event) => queueMicrotask(() => runStep(() => reports.push(event))),
@@ -121,8 +145,19 @@ function startParticipant({ module, config, playerPort, opusUrl }: Command & { t
 
 function executeCommand(command: Command): void {
   if (command.type === "start") startParticipant(command);
-  if (participant === undefined) return;
+  else if (command.type === "loadModule") module = new WebAssembly.Module(unpackModule(command.packed));
+  else if (!executeCarrierCommand(command)) executeParticipantCommand(command);
+}
+
+/** Returns false if `command` is not about a connection. These commands can precede the participant. */
+function executeCarrierCommand(command: Command): boolean {
   switch (command.type) {
+    case "handleEarlyDial":
+      earlyDial = { node: command.node, openedMs: Infinity };
+      break;
+    case "attachStreams":
+      attachTransform(command.options, command);
+      break;
     case "handleAnswer": {
       const channel = channels.get(command.connectionId);
       if (channel !== undefined) channel.isAnswered = true;
@@ -135,8 +170,18 @@ function executeCommand(command: Command): void {
       // The participant may have closed the connection while this command was in transit.
       if (!channels.has(command.connectionId)) break;
       closeChannel(command.connectionId);
-      participant.handleClose(command.connectionId);
+      if (earlyDial === undefined) participant?.handleClose(command.connectionId);
+      earlyDial = undefined;
       break;
+    default:
+      return false;
+  }
+  return true;
+}
+
+function executeParticipantCommand(command: Command): void {
+  if (participant === undefined) return;
+  switch (command.type) {
     case "submit":
       try {
         reports.push({ type: "submitted", callId: command.callId, sequence: participant.submit(command.request) });
@@ -170,9 +215,6 @@ function executeCommand(command: Command): void {
     case "handleTicketStatus":
       participant.handleTicketStatus(command.isAccepted, command.hasNewAddress, command.revokedNodes);
       break;
-    case "attachStreams":
-      attachTransform(command.options, command);
-      break;
     case "setMicrophoneOn":
       isMicrophoneOn = command.isOn;
       break;
@@ -201,7 +243,8 @@ function executeCommand(command: Command): void {
 /** Reports a connection as open, once. The peer connection reports "connected" again after each "disconnected". */
 function openChannel(connectionId: number): void {
   const channel = channels.get(connectionId);
-  if (channel === undefined || channel.isOpen) return;
+  if (earlyDial !== undefined) earlyDial.openedMs = Math.min(earlyDial.openedMs, performance.now());
+  if (earlyDial !== undefined || channel === undefined || channel.isOpen) return;
   channel.isOpen = true;
   participant?.handleOpen(connectionId);
 }

@@ -1,5 +1,7 @@
 /** A typed binding of cmd/classroom-wasm. Times are microseconds of the worker's monotonic clock. */
 
+import { ctr } from "@noble/ciphers/aes.js";
+import { sha256 } from "@noble/hashes/sha2.js";
 import type { ModuleEvent, ParticipantConfig } from "../shared/messages";
 import type { FloorRequest, PendingMute, VideoPreference } from "../shared/types";
 import { EpochStore } from "./epoch-store";
@@ -7,7 +9,8 @@ import { createWasiImports } from "./wasi";
 
 /** What the module calls. Implementations must not call back into the Participant. */
 export interface Host {
-  dial(connectionId: number, node: number): void;
+  /** Returns the ID of a new connection. */
+  dial(node: number): number;
   /** Whether the node of a dial has answered a connectivity check. */
   isAnswered(connectionId: number): boolean;
   /** Takes ownership of `datagram`. */
@@ -108,6 +111,9 @@ interface Exports {
   close(now: number): void;
 }
 
+const AES_KEY_SIZE = 32;
+const AES_BLOCK_SIZE = 16;
+
 const encoder = new TextEncoder();
 const decoder = new TextDecoder();
 
@@ -148,7 +154,7 @@ export class Participant {
     const instance = new WebAssembly.Instance(module, {
       wasi_snapshot_preview1: createWasiImports(getBuffer),
       classroom: {
-        dial: (connectionId: number, node: number) => host.dial(connectionId, node),
+        dial: (node: number) => host.dial(node),
         isAnswered: (connectionId: number) => host.isAnswered(connectionId),
         send: (connectionId: number, ...datagram: Span) => host.send(connectionId, copyBytes(...datagram)),
         close: (connectionId: number) => host.close(connectionId),
@@ -160,6 +166,12 @@ export class Participant {
         },
         loadEpochState: (...buffer: Span) => epochStore.load(new Uint8Array(getBuffer(), ...buffer)),
         saveEpochState: (...state: Span) => epochStore.save(new Uint8Array(getBuffer(), ...state)),
+        sumSha256: (pointer: number, size: number, digestPointer: number) =>
+          new Uint8Array(getBuffer()).set(sha256(new Uint8Array(getBuffer(), pointer, size)), digestPointer),
+        applyCtr: (keyPointer: number, pointer: number, size: number, outputPointer: number) => {
+          const cipher = ctr(new Uint8Array(copyBytes(keyPointer, AES_KEY_SIZE)), new Uint8Array(AES_BLOCK_SIZE));
+          new Uint8Array(getBuffer()).set(cipher.encrypt(new Uint8Array(copyBytes(pointer, size))), outputPointer);
+        },
         setError: (...message: Span) => {
           this.#lastError = readText(...message);
         },

@@ -55,7 +55,7 @@ self.XMLHttpRequest = class extends XMLHttpRequest {
 const decryptors = new Map<number, () => Uint8Array<ArrayBuffer>>();
 type Filter = { name?: string } | undefined;
 Object.assign(globalThis, {
-  // build.mjs adds the calls.
+  // build/main.ts adds the calls.
   recordJpegDamage() {
     hasSkippedContent = true;
   },

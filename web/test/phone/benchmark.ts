@@ -6,7 +6,7 @@ import { join, resolve } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { parseArgs } from "node:util";
 import { launchBrowser } from "../support/browser";
-import { binary, runInScope, type Scope, startCluster } from "../support/cluster";
+import { binary, type Cluster, runInScope, type Scope, startCluster } from "../support/cluster";
 import { DESKTOP } from "../support/person";
 import { Phone } from "./phone";
 import { prepareSources, type Sources, scorePictures } from "./pictures";
@@ -55,8 +55,8 @@ function resolvePath(path: string): string {
   return resolve("..", path);
 }
 
-/** Starts a cluster whose teacher is a real page that speaks and writes, and returns a function that makes students' links. */
-async function startLesson(scope: Scope, binaryPath: string, sources: Sources): Promise<(user: string) => string> {
+/** Starts a cluster whose teacher is a real page that speaks and writes. */
+async function startLesson(scope: Scope, binaryPath: string, sources: Sources): Promise<Cluster> {
   const cluster = await startCluster(scope, undefined, binaryPath);
   const extraArgs = [
     "--use-fake-device-for-media-stream",
@@ -83,14 +83,24 @@ async function startLesson(scope: Scope, binaryPath: string, sources: Sources): 
   };
   // It rejects when the browser closes.
   drawStrokes().catch(() => {});
-  return (user) => `${cluster.gateway_url}/#token=${cluster.issueToken("student", user, user)}`;
+  return cluster;
 }
 
-async function measureJoins(getLink: (user: string) => string): Promise<Figures> {
+function createLink(cluster: Cluster, user: string): string {
+  return `${cluster.gateway_url}/#token=${cluster.issueToken("student", user, user)}`;
+}
+
+/** The teacher is that of `classroom dev`, because a page's encoders would take CPUs from the phone. */
+async function measureJoins(scope: Scope, binaryPath: string): Promise<Figures> {
+  const cluster = await startCluster(scope, [], binaryPath);
   const figures: Figures = {};
   const measureJoin = async (phone: Phone, name: string) => {
-    const { page, milestones } = await phone.openLink(getLink(`join-${Object.keys(figures).length}`), THROTTLING_RATE);
-    console.log(`  ${name}: ${JSON.stringify(milestones)}`);
+    const { page, milestones } = await phone.openLink(
+      createLink(cluster, `join-${Object.keys(figures).length}`),
+      THROTTLING_RATE,
+    );
+    const steps = Object.entries(milestones).sort((a, b) => a[1] - b[1]);
+    console.log(`  ${name}: ${steps.map((step) => step.join(" ")).join(", ")}`);
     figures[`${name} (ms)`] = milestones.audio as number;
     return page;
   };
@@ -105,7 +115,8 @@ async function measureJoins(getLink: (user: string) => string): Promise<Figures>
   return figures;
 }
 
-async function measureBytes(scope: Scope, link: string, sources: Sources): Promise<Figures> {
+async function measureBytes(scope: Scope, binaryPath: string, sources: Sources): Promise<Figures> {
+  const link = createLink(await startLesson(scope, binaryPath, sources), "student");
   const phone = await Phone.start(scope, 10_000_000);
   const { page } = await phone.openLink(link);
   const figures: Figures = {};
@@ -163,7 +174,8 @@ await runInScope(async (scope) => {
       .filter((name) => name.endsWith(".wav"))
       .map((name) => join(DEFAULT_SPEECH_DIRECTORY, name));
   const crop = flags.video ? "iw:iw*9/16" : DEFAULT_CROP;
-  const sources = prepareSources(directory, resolvePath(flags.video ?? DEFAULT_VIDEO), crop, speechPaths);
+  const sources =
+    flags.only !== "join" && prepareSources(directory, resolvePath(flags.video ?? DEFAULT_VIDEO), crop, speechPaths);
   const runs = { baseline: [] as Figures[], current: [] as Figures[] };
   const binaryPaths = { baseline: flags.baseline && resolvePath(flags.baseline), current: binary };
   for (let runNumber = 1; runNumber <= Number(flags.runs); runNumber++) {
@@ -171,12 +183,9 @@ await runInScope(async (scope) => {
       const binaryPath = binaryPaths[version];
       if (binaryPath === undefined) continue;
       console.log(`${version}, run ${runNumber}`);
-      await runInScope(async (scope) => {
-        const getLink = await startLesson(scope, binaryPath, sources);
-        runs[version].push({
-          ...(flags.only !== "bytes" && (await measureJoins(getLink))),
-          ...(flags.only !== "join" && (await measureBytes(scope, getLink("viewer"), sources))),
-        });
+      runs[version].push({
+        ...(flags.only !== "bytes" && (await runInScope((scope) => measureJoins(scope, binaryPath)))),
+        ...(sources && (await runInScope((scope) => measureBytes(scope, binaryPath, sources)))),
       });
     }
   }

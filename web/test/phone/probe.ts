@@ -67,6 +67,26 @@ globalThis.Worker = class extends Worker {
   }
 };
 
+new PerformanceObserver((entries) => {
+  for (const { name, startTime, duration } of entries.getEntries()) {
+    const step = /page\.js|classroom\.wasm|worker\.js|classes|join/.exec(name)?.[0];
+    if (step === undefined) continue;
+    phoneProbe.milestones[`${step} requested`] ??= Math.round(startTime);
+    phoneProbe.milestones[step] ??= Math.round(startTime + duration);
+  }
+}).observe({ type: "resource" });
+
+globalThis.RTCPeerConnection = class extends RTCPeerConnection {
+  constructor(configuration?: RTCConfiguration) {
+    super(configuration);
+    this.addEventListener("iceconnectionstatechange", () => recordMilestone(`ICE ${this.iceConnectionState}`));
+    this.addEventListener(
+      "connectionstatechange",
+      () => this.connectionState === "connected" && recordMilestone("DTLS"),
+    );
+  }
+};
+
 globalThis.AudioWorkletNode = class extends AudioWorkletNode {
   constructor(context: BaseAudioContext, name: string, options?: AudioWorkletNodeOptions) {
     super(context, name, options);

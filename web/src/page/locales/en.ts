@@ -17,6 +17,7 @@ export const en = {
   "lobby.waitHint": "The class is not open yet. Stay on this page, and you will join as soon as it opens.",
   "lobby.join": "Join class",
   "lobby.start": "Start teaching",
+  "lobby.loading": "Loading the classroom",
   "lobby.joining": "Joining…",
   "lobby.level": "Microphone level",
   "lobby.testSound": "Play a test sound",

@@ -1,51 +1,51 @@
 // Builds the browser client into dist, which the Go package in this directory embeds.
 
-import { execFileSync } from "node:child_process";
 import { createHash } from "node:crypto";
 import { cpSync, existsSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
-import { basename } from "node:path";
+import { basename, dirname } from "node:path";
 import { brotliCompressSync, constants, gzipSync } from "node:zlib";
-import { build } from "esbuild";
+import { type BuildOptions, build, buildSync, type Plugin } from "esbuild";
+import { compileGoModule } from "./compile";
 
-process.chdir(import.meta.dirname);
+process.chdir(dirname(import.meta.dirname));
 
+/** The module with its symbols, for looking up the function indexes of a stack trace. */
 const wasmPath = "../bin/classroom.wasm";
 // These packages do little or nothing for each packet. Without inlining, the download is over 30 KB smaller.
 const coldPackages = [
   // A packet causes few allocations, and the runtime saves another 30 KB (journal/browser-carrier.md).
   "runtime",
-  ...["encoding/binary", "flag", "fmt", "os", "reflect", "strconv", "strings", "syscall", "time"],
-  ...["bisect", "byteorder", "fmtsort", "godebug", "poll", "strconv"].map((name) => `internal/${name}`),
+  ...["encoding/binary", "reflect", "strconv", "strings", "syscall", "time"],
+  ...["bisect", "byteorder", "godebug", "strconv"].map((name) => `internal/${name}`),
   ...["../cmd/classroom-wasm", "../internal/class", "../internal/codec", "../internal/view", "../internal/wire"],
 ];
-execFileSync(
-  "go",
-  [
-    "build",
-    "-buildmode=c-shared",
-    "-trimpath",
-    "-buildvcs=false",
-    "-ldflags=-s -w",
-    ...coldPackages.map((name) => `-gcflags=${name}=-l`),
-    "-o",
-    wasmPath,
-    "../cmd/classroom-wasm",
-  ],
-  {
-    env: { ...process.env, GOOS: "wasip1", GOARCH: "wasm", CGO_ENABLED: "0" },
-    stdio: "inherit",
-  },
-);
+const goFlags = ["-buildmode=c-shared", ...coldPackages.map((name) => `-gcflags=${name}=-l`)];
+const packedModule = compileGoModule("../cmd/classroom-wasm", wasmPath, goFlags);
+const assets = new Map<string, Uint8Array>([["classroom.wasm", packedModule]]);
 
-const assets = new Map([["classroom.wasm", readFileSync(wasmPath)]]);
+const moduleShares = measureCompressedShares(packedModule);
+
+/** Returns the shares that src/lib/module-download.ts describes. The parts of the module compress very unequally. */
+function measureCompressedShares(content: Uint8Array, partCount = 24): number[] {
+  const partSize = Math.ceil(content.length / partCount);
+  let totalSize = 0;
+  const sizes = Array.from({ length: partCount }, (_, index) => {
+    totalSize += gzipSync(content.subarray(index * partSize, (index + 1) * partSize)).length;
+    return totalSize;
+  });
+  return [0, ...sizes].map((size) => Number((size / totalSize).toFixed(3)));
+}
 
 /** Returns the prefix of an asset's ETag in handler.go. */
-function getVersion(name) {
-  return createHash("sha256").update(assets.get(name)).digest("hex").slice(0, 12);
+function getVersion(name: string): string {
+  return createHash("sha256")
+    .update(assets.get(name) as Uint8Array)
+    .digest("hex")
+    .slice(0, 12);
 }
 
 /** PDF.js has no API for a file's decrypted streams or malformed JPEG scans, so this makes it pass them to src/worker/pdf.ts. */
-const decryptedStreamPlugin = {
+const decryptedStreamPlugin: Plugin = {
   name: "decrypted-streams",
   setup({ onLoad }) {
     onLoad({ filter: /pdf\.worker\.mjs$/ }, ({ path }) => {
@@ -70,12 +70,16 @@ const decryptedStreamPlugin = {
 };
 
 /** Bundles `entryPoints`, which can refer to the versions of the assets that were built before. */
-async function bundle(entryPoints) {
+async function bundle(entryPoints: NonNullable<BuildOptions["entryPoints"]>): Promise<void> {
   const versions = Object.fromEntries([...assets.keys()].map((name) => [name, getVersion(name)]));
   const { outputFiles } = await build({
     entryPoints,
-    absWorkingDir: import.meta.dirname,
-    define: { ASSET_VERSIONS: JSON.stringify(versions) },
+    absWorkingDir: process.cwd(),
+    define: {
+      ASSET_VERSIONS: JSON.stringify(versions),
+      MODULE_SIZE: String(packedModule.length),
+      MODULE_SHARES: JSON.stringify(moduleShares),
+    },
     outdir: "dist",
     bundle: true,
     minify: true,
@@ -97,15 +101,25 @@ await bundle([
   { in: "src/page/main.ts", out: "page" },
   { in: "src/page/styles/main.css", out: "page" },
 ]);
-const html = readFileSync("src/page/index.html", "utf8");
-assets.set("index.html", Buffer.from(html.replace(/page\.(css|js)/g, (name) => `${name}?v=${getVersion(name)}`)));
+await bundle({ "service-worker": "src/service-worker/main.ts" });
+const bootScript = buildSync({
+  entryPoints: ["src/page/boot.ts"],
+  bundle: true,
+  minify: true,
+  write: false,
+}).outputFiles[0]?.text;
+const html = readFileSync("src/page/index.html", "utf8").replace("<script>", `<script>${bootScript}`);
+assets.set(
+  "index.html",
+  Buffer.from(html.replace(/\w+\.(css|js|wasm)(?=")/g, (name) => `${name}?v=${getVersion(name)}`)),
+);
 
 for (const name of readdirSync("dist")) {
   if (name !== ".gitignore" && !assets.has(name.replace(/\.(br|gz)$/, ""))) rmSync(`dist/${name}`, { recursive: true });
 }
 // PDF.js fetches these fonts, character maps and image decoders when a file needs them. They include their licences.
 for (const name of ["cmaps", "iccs", "standard_fonts", "wasm"]) {
-  const filter = (path) => !path.endsWith(".js");
+  const filter = (path: string) => !path.endsWith(".js");
   cpSync(`node_modules/pdfjs-dist/${name}`, `dist/pdf/${name}`, { recursive: true, filter });
 }
 for (const [name, content] of assets) {

@@ -1,0 +1,145 @@
+/** Starts a session. The download, the join request and the first handshake overlap (journal/phone-join.md). */
+
+import { type Command, EARLY_CONNECTION_ID } from "../shared/messages";
+import { getAssetUrl, prefetchAssets } from "./assets";
+import { AudioGraph } from "./audio";
+import { Carrier } from "./carrier";
+import { getSupport } from "./devices";
+import { type Admission, generateCertificate, JoinError, requestAdmission } from "./join";
+import { ModuleDownload, type ModuleRequest } from "./module-download";
+import { type JoinOptions, Session } from "./session";
+
+/** The duration of the join request and the handshake, on a link whose queue the download fills. */
+const CONNECTION_DURATION_MS = 3500;
+
+/** The parts of a session that need neither a user gesture nor admission. */
+class Preparation {
+  readonly certificate = generateCertificate();
+  readonly worker = new Worker(getAssetUrl("worker.js"), { type: "module" });
+  /** Its AudioContext is suspended until `joinClass`. */
+  readonly audio: AudioGraph;
+  readonly download: ModuleDownload;
+  /** Resolves with the player's port, once the worker has been given the module. */
+  readonly loading: Promise<MessagePort>;
+  /** Resolves once the worker runs. Its connection EARLY_CONNECTION_ID is prepared. */
+  readonly carrier: Promise<Carrier>;
+
+  constructor(request?: ModuleRequest) {
+    const workerPromise = new Promise((resolve, reject) => {
+      this.worker.onmessage = resolve;
+      this.worker.onerror = () => reject(new Error("worker.js failed to load"));
+    });
+    this.download = new ModuleDownload(request);
+    this.audio = new AudioGraph();
+    if (!("AudioDecoder" in globalThis)) prefetchAssets("opus.js");
+    this.carrier = Promise.all([this.certificate, workerPromise]).then(([{ certificate }]) => {
+      const carrier = new Carrier(this.worker, certificate, this.audio.context, {
+        handleAnswer: (connectionId) => this.postCommand({ type: "handleAnswer", connectionId }),
+        handleOpen: (connectionId) => this.postCommand({ type: "handleOpen", connectionId }),
+        handleClose: (connectionId) => this.postCommand({ type: "handleClose", connectionId }),
+      });
+      carrier.prepareConnection(EARLY_CONNECTION_ID);
+      return carrier;
+    });
+    const posting = this.download.bytes.then((packed) =>
+      this.postCommand({ type: "loadModule", packed }, [packed.buffer]),
+    );
+    this.loading = Promise.all([this.audio.startPlayer(), this.carrier, posting]).then(([playerPort]) => playerPort);
+  }
+
+  postCommand(command: Command, transfer: Transferable[] = []): void {
+    this.worker.postMessage(command, transfer);
+  }
+
+  close(): void {
+    this.carrier.then((carrier) => carrier.closeAll()).catch(() => {});
+    this.worker.terminate();
+    this.audio.close();
+  }
+}
+
+/** The preparation that the next `joinClass` takes. */
+let sparePreparation: Preparation | undefined;
+
+/**
+ * Downloads and compiles the WebAssembly client for the next `joinClass`. Call it early to overlap that with the wait for a
+ * tap. `request` is for a page that has requested classroom.wasm before this script has loaded.
+ */
+export async function loadModule(request?: ModuleRequest): Promise<void> {
+  sparePreparation ??= new Preparation(request);
+  const preparation = sparePreparation;
+  try {
+    await preparation.loading;
+  } catch (error) {
+    preparation.close();
+    if (sparePreparation === preparation) sparePreparation = undefined;
+    throw error;
+  }
+}
+
+async function waitForAdmission(
+  options: JoinOptions,
+  { download, loading, certificate }: Preparation,
+): Promise<Admission> {
+  const { gatewayUrl, fallbackGatewayUrls = [], token, waitForClass, rolledBackSession } = options;
+  // Admission replaces the person's previous session, so by default it waits until this one can start.
+  if (options.joinsWhileLoading)
+    await Promise.race([loading, download.waitUntilNearlyComplete(CONNECTION_DURATION_MS)]);
+  else await loading;
+  for (;;) {
+    try {
+      return await requestAdmission([gatewayUrl, ...fallbackGatewayUrls], token, await certificate, rolledBackSession);
+    } catch (error) {
+      if (!(error instanceof JoinError && error.code === "not_found") || waitForClass === undefined) throw error;
+      await Promise.all([loading, waitForClass()]);
+    }
+  }
+}
+
+/** Dials the relay that the participant will choose first. A teacher starts with the cores, which need other connections. */
+async function dialEarly(
+  preparation: Preparation,
+  carrier: Carrier,
+  { config, endpoints, credentials }: Admission,
+): Promise<void> {
+  const node = config.relays[0]?.node ?? 0;
+  const endpoint = endpoints.get(node);
+  if (endpoint === undefined || config.role === "teacher") {
+    carrier.close(EARLY_CONNECTION_ID);
+    return;
+  }
+  preparation.postCommand({ type: "handleEarlyDial", node });
+  // The caller builds its screen next, which would delay the dial.
+  await carrier.dial(EARLY_CONNECTION_ID, endpoint, credentials);
+}
+
+/**
+ * Joins a class. Call it from a user gesture: without one the AudioContext stays suspended, and the
+ * session can neither play nor send. It loads its other files from the directory of this script.
+ */
+export async function joinClass(options: JoinOptions): Promise<Session> {
+  if (!getSupport().canJoin) {
+    throw new JoinError("unsupported", "this browser lacks encoded transforms, AudioWorklet or VideoDecoder");
+  }
+  const { handleProgress, video = { layerCount: 3, students: true } } = options;
+  const preparation = sparePreparation ?? new Preparation();
+  sparePreparation = undefined;
+  if (handleProgress !== undefined) preparation.download.observeProgress(handleProgress);
+  const { audio } = preparation;
+  audio.start();
+  try {
+    const connecting = Promise.all([preparation.carrier, waitForAdmission(options, preparation)]).then(
+      async ([carrier, admission]) => {
+        await dialEarly(preparation, carrier, admission);
+        return { carrier, admission };
+      },
+    );
+    const [{ carrier, admission }, playerPort] = await Promise.all([connecting, preparation.loading]);
+    const config = { ...admission.config, video };
+    preparation.postCommand({ type: "start", config, playerPort, opusUrl: getAssetUrl("opus.js").href }, [playerPort]);
+    return new Session(options, admission, preparation.worker, audio, carrier);
+  } catch (error) {
+    preparation.close();
+    throw error;
+  }
+}

@@ -1,0 +1,23 @@
+/** Inlined in index.html. It requests the module two round trips before page.js could. build/main.ts adds the versions. */
+
+import type { ModuleRequest } from "../lib/module-download";
+
+declare global {
+  var moduleController: AbortController | undefined;
+  var moduleRequest: ModuleRequest | undefined;
+}
+
+// A browser without VideoDecoder watches through WHEP, and needs no module.
+if ("VideoDecoder" in globalThis && location.hash !== "") {
+  // These go first, because the module overflows a slow link's queue, and a later request waits for retransmissions.
+  for (const url of ["worker.js", "worklet.js"])
+    fetch(url)
+      .then((response) => response.blob())
+      .catch(() => {});
+  globalThis.moduleController = new AbortController();
+  globalThis.moduleRequest = {
+    response: fetch("classroom.wasm", { priority: "low", signal: globalThis.moduleController.signal }),
+    startMs: performance.now(),
+  };
+  globalThis.moduleRequest.response.catch(() => {});
+}

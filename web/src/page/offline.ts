@@ -1,0 +1,25 @@
+/** The page's side of its service worker. Without one, as in a private window, the page works from the network. */
+
+import type { ServiceWorkerCommand } from "../shared/service-worker";
+
+/** Reloads a page that came from the cache if the gateway has another. That is known about when the lobby appears. */
+export async function reloadIfOutdated(): Promise<void> {
+  const { serviceWorker } = navigator;
+  if (!serviceWorker?.controller) return;
+  serviceWorker.controller.postMessage({ type: "checkPage" } satisfies ServiceWorkerCommand);
+  await new Promise((resolve) => {
+    serviceWorker.onmessage = resolve;
+  });
+  location.reload();
+}
+
+/** Keeps the page, the assets that it has loaded and `extraUrls` for later visits. Call it once the link has spare capacity. */
+export async function storePage(extraUrls: URL[] = []): Promise<void> {
+  await navigator.serviceWorker.register("service-worker.js");
+  const loadedUrls = performance.getEntriesByType("resource").map(({ name }) => new URL(name));
+  const urls = [...loadedUrls, ...extraUrls].filter((url) => url.searchParams.has("v")).map(String);
+  (await navigator.serviceWorker.ready).active?.postMessage({
+    type: "storeAssets",
+    urls,
+  } satisfies ServiceWorkerCommand);
+}

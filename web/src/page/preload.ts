@@ -1,0 +1,29 @@
+/** Takes over the request for the module that boot.ts has made. */
+
+import { loadModule } from "../lib";
+import { getAssetUrl } from "../lib/assets";
+import type { ModuleRequest } from "../lib/module-download";
+import { storePage } from "./offline";
+
+/** Keeps the service worker's installation from competing with the first seconds of the class for a phone's CPU. */
+const STORE_DELAY_MS = 2000;
+
+function takeRequest(): ModuleRequest | undefined {
+  const request = globalThis.moduleRequest;
+  globalThis.moduleRequest = undefined;
+  return request;
+}
+
+/** The download overlaps the time that the person takes to tap. `joinClass` reports its failure. */
+export function continuePreload(): void {
+  const storeAssets = () => storePage([getAssetUrl("worker.js"), getAssetUrl("worklet.js")]).catch(() => {});
+  loadModule(takeRequest()).then(
+    () => setTimeout(storeAssets, STORE_DELAY_MS),
+    () => {},
+  );
+}
+
+/** Frees the link for a screen that needs no module. */
+export function cancelPreload(): void {
+  globalThis.moduleController?.abort();
+}
