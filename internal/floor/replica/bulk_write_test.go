@@ -11,24 +11,17 @@ import (
 )
 
 func TestOnlyIndependentJobsPassABulkWrite(t *testing.T) {
-	first, second := &group{}, &group{}
-	node, queue := &Node{groups: []*group{first, second}}, &jobQueue{bulk: jobScope{first, 1}}
+	g, queue := &group{}, &jobQueue{bulkOwner: 1, hasBulkWrite: true}
 	var started []int
-	for index, added := range []job{
-		0: {group: first, owner: 1}, 1: {group: first}, 2: {group: first, owner: 2}, 3: {group: second},
-		4: {group: second, owner: 3, isBulk: true}, 5: {group: second, owner: 3}, 6: {group: second}, 7: {group: second, owner: 4},
-	} {
-		added.start = func(timeline.Instant) (func(), func(timeline.Instant)) {
-			started = append(started, index)
-			return nil, nil
-		}
+	for index, added := range []job{0: {owner: 1}, 1: {}, 2: {owner: 2}, 3: {owner: 3, isBulk: true}, 4: {owner: 3}, 5: {}, 6: {owner: 4}} {
+		added.finish = func(timeline.Instant) { started = append(started, index) }
 		queue.addJob(added)
 	}
-	for _, expected := range [][]int{{2, 3, 7}, {0, 1, 4, 5, 6}} {
-		if node.startJobs(0, queue); !slices.Equal(started, expected) {
+	for _, expected := range [][]int{{2, 6}, {0, 1, 3, 4, 5}} {
+		if g.startJobs(0, queue); !slices.Equal(started, expected) {
 			t.Errorf("started jobs = %v, expected %v", started, expected)
 		}
-		started, queue.bulk = nil, jobScope{}
+		started, queue.hasBulkWrite = nil, false
 	}
 }
 
@@ -39,7 +32,7 @@ func TestTransferSurvivesARestartBetweenTheWritesOfAPart(t *testing.T) {
 	follower := c.findLeader()%3 + 1
 	c.restartEmpty(follower)
 	c.disks[follower].SetSyncLatency(tickInterval)
-	c.waitUntil(10*time.Second, "staged segments", func() bool { return c.nodes[follower].fileJobs.bulk.group != nil })
+	c.waitUntil(10*time.Second, "staged segments", func() bool { return c.nodes[follower].groups[0].fileJobs.hasBulkWrite })
 	c.kernel.RunFor(2 * tickInterval)
 	for range 2 {
 		c.killNode(follower)

@@ -65,6 +65,8 @@ type testCluster struct {
 	logEpoch link.LogEpoch
 	// jobDuration is the least time that a node's background job takes.
 	jobDuration time.Duration
+	// machineDelays holds the time that each batch of a group's state machine takes.
+	machineDelays map[floor.Group]time.Duration
 	// releases holds the requests of cores, by sequence.
 	releases []*trackedRequest
 }
@@ -121,7 +123,7 @@ func (c *testCluster) startNode(id link.NodeID) {
 	config := c.config
 	config.Self = id
 	var node *Node
-	config.RunJob = func(work func(), finish func(timeline.Instant)) {
+	runAfter := func(delay time.Duration, work func(), finish func(timeline.Instant)) {
 		// The work sees the entries that were applied meanwhile, as it would on another goroutine.
 		var finishJob func()
 		finishJob = func() {
@@ -136,7 +138,22 @@ func (c *testCluster) startNode(id link.NodeID) {
 				c.kernel.Schedule(c.kernel.GetTime()+tickInterval, finishJob)
 			}
 		}
-		c.kernel.Schedule(c.kernel.GetTime()+c.jobDuration+time.Duration(c.random.Int64N(int64(syncLatency))), finishJob)
+		c.kernel.Schedule(c.kernel.GetTime()+delay, finishJob)
+	}
+	config.RunJob = func(work func(), finish func(timeline.Instant)) {
+		runAfter(c.jobDuration+time.Duration(c.random.Int64N(int64(syncLatency))), work, finish)
+	}
+	config.RunStateMachine = func(id floor.Group, work func(), finish func(timeline.Instant)) {
+		delay := c.machineDelays[id]
+		if c.faultRate > 0 && c.random.Float64() < c.faultRate {
+			delay += time.Duration(c.random.Int64N(int64(2 * campaignTimeout)))
+			if c.random.IntN(2) == 0 {
+				// Only the node's notice of the work is late.
+				work()
+				work = func() {}
+			}
+		}
+		runAfter(delay, work, finish)
 	}
 	var disk link.Disk = c.disks[id]
 	if c.wrapDisk != nil {

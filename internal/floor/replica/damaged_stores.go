@@ -19,8 +19,8 @@ type damagedStores struct {
 	isRedundant atomic.Bool
 }
 
-func (d *damagedStores) observeStatus(groups []GroupStatus) {
-	if !d.isRedundant.Load() && !slices.ContainsFunc(groups, func(status GroupStatus) bool { return status.Leader == 0 }) {
+func (d *damagedStores) observeStatus(getStatus func() []GroupStatus) {
+	if !d.isRedundant.Load() && !slices.ContainsFunc(getStatus(), func(status GroupStatus) bool { return status.Leader == 0 }) {
 		d.isRedundant.Store(true)
 	}
 }

@@ -186,7 +186,7 @@ func (e *election) observeRole(now timeline.Instant, state *raft.SoftState) {
 		e.followers[uint64(peer)] = &followerState{activeUntil: now.Add(tickInterval), unansweredTicks: -checkQuorumTicks}
 	}
 	e.restartTimeout(now)
-	e.group.service.announceRole(now)
+	e.group.clients.announceRole(now)
 	e.group.logger.Info("leadership changed", slog.Bool("is_leader", isLeader), slog.Uint64("term", e.group.raft.BasicStatus().GetTerm()))
 }
 

@@ -66,7 +66,7 @@ func (g *group) mayHaveDiverged(message *raftpb.Message) bool {
 
 // hasPartialSnapshot reports whether an unfinished snapshot or transfer has left parts that are ahead of the commit index.
 func (g *group) hasPartialSnapshot() bool {
-	return len(g.machine.ListParts(g.hardState.GetCommit())) > 0
+	return g.restoredIndex > g.hardState.GetCommit()
 }
 
 // resetGroup replaces a replica with an empty one that follows the leader of term. It counts as lost until it has an entry of that
@@ -91,21 +91,20 @@ func (n *Node) resetGroup(now timeline.Instant, old *group, term uint64) {
 // snapshot, and campaigns again.
 func (g *group) adoptPartialSnapshot() {
 	g.logger.Warn("completing a partial snapshot that a restore or a forced recovery has left")
-	if g.appliedIndex < g.lastPosition.Index {
-		entries, err := g.log.Entries(g.appliedIndex+1, g.lastPosition.Index+1, math.MaxUint64)
+	if g.queuedIndex < g.lastPosition.Index {
+		entries, err := g.log.Entries(g.queuedIndex+1, g.lastPosition.Index+1, math.MaxUint64)
 		g.requireSuccess(err)
-		g.applyEntries(entries)
+		g.queueEntries(entries, nil)
 	}
 	term := g.hardState.GetTerm()
 	g.hardState = &raftpb.HardState{Term: &term, Vote: g.hardState.Vote, Commit: new(g.appliedIndex)}
 	g.recovery.isAdmitted = false
 	g.requireSuccess(g.startRaft())
-	g.runAfterFileChanges(func(now timeline.Instant) {
+	var batch *partBatch
+	storeAll := func(now timeline.Instant) {
 		// No other replica has won term, so none has another snapshot with this position.
-		position := logPosition{Term: term - epochTermCount, Index: g.lastPosition.Index + 1}
-		for _, id := range g.machine.ListParts(g.snapshots.metadata.GetIndex()) {
-			part := g.machine.EncodePart(id)
-			position.Index = max(position.Index, part.Index)
+		position := logPosition{Term: term - epochTermCount, Index: max(g.lastPosition.Index+1, g.restoredIndex)}
+		for _, part := range batch.parts {
 			g.storePart(part)
 		}
 		snapshot := newSnapshot(g.replicas, position)
@@ -113,5 +112,11 @@ func (g *group) adoptPartialSnapshot() {
 		g.requireSuccess(g.installSnapshot(snapshot))
 		g.hardState.Commit = &position.Index
 		g.recovery.admitReplica(now, term, position)
+	}
+	storedIndex := g.snapshots.metadata.GetIndex()
+	g.jobs.addJob(job{
+		prepare: func() { batch = g.prepareParts(g.machine.ListParts(storedIndex), math.MaxInt) },
+		work:    func() { batch.encodeParts() },
+		finish:  func(timeline.Instant) { g.runAfterFileChanges(storeAll) },
 	})
 }

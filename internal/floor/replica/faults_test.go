@@ -324,7 +324,7 @@ func (s *faultSchedule) requireCompleteLeader() {
 	last := class.EventIndex(len(s.events))
 	if node := s.nodes[s.findLeader()]; node != nil && last > 0 {
 		g := node.groups[0]
-		if !g.service.isCurrent || g.hardState.GetTerm() != s.maxLeaderTerm {
+		if !g.isCurrentLeader() || g.hardState.GetTerm() != s.maxLeaderTerm {
 			return
 		}
 		events, expected := s.findCommittedState(g).ReadUpdate(testRoute.ID, last).Events, s.events[last]

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
 
@@ -72,28 +73,30 @@ func encodeFileChange(id floor.Group, change *floor.FileChange) (mutations []lin
 	return mutations
 }
 
-// queueFileChanges passes the machine's changes of files to the storage.
-func (g *group) queueFileChanges() {
-	shard, isShard := g.machine.(shardMachine)
-	if !isShard {
+// takeFileChanges passes the machine's changes of files to the node. It runs on the state machine's goroutine.
+func (g *group) takeFileChanges() {
+	if shard, isShard := g.machine.(shardMachine); isShard {
+		for _, change := range shard.TakeFileChanges() {
+			g.runOnNode(func(timeline.Instant) { g.queueFileChange(&change) })
+		}
+	}
+}
+
+func (g *group) queueFileChange(change *floor.FileChange) {
+	if change.DeleteBelow != 0 {
+		// The log and the class's stored part still hold the deleted data.
+		g.snapshots.isRequired, g.deletionIndex = true, max(g.deletionIndex, change.Index)
+	}
+	if change.EncodeChunks == nil {
+		g.runAfterClassFileChanges(change.Class, func(timeline.Instant) { g.node.storage.putMutations(encodeFileChange(g.id, change)) })
 		return
 	}
-	store := g.node.storage
-	for _, change := range shard.TakeFileChanges() {
-		if change.DeleteBelow != 0 {
-			// The log and the class's stored part still hold the deleted data.
-			g.snapshots.isRequired, g.deletionIndex = true, max(g.deletionIndex, change.Index)
-		}
-		if change.EncodeChunks == nil {
-			g.runAfterClassFileChanges(change.Class, func(timeline.Instant) { store.putMutations(encodeFileChange(g.id, &change)) })
-			continue
-		}
-		start := func(timeline.Instant) (func(), func(timeline.Instant)) {
-			var mutations []link.Mutation
-			return func() { mutations = encodeFileChange(g.id, &change) }, func(timeline.Instant) { g.storeChunks(change.Class, mutations) }
-		}
-		g.node.fileJobs.addJob(job{group: g, owner: change.Class, isBulk: true, start: start})
-	}
+	var mutations []link.Mutation
+	g.fileJobs.addJob(job{
+		owner: change.Class, isBulk: true,
+		work:   func() { mutations = encodeFileChange(g.id, change) },
+		finish: func(timeline.Instant) { g.storeChunks(change.Class, mutations) },
+	})
 }
 
 // storeChunks spreads mutations over writes of maxBulkWriteSize.
@@ -114,27 +117,22 @@ func (g *group) runAfterFileChanges(callback func(timeline.Instant)) {
 
 // runAfterClassFileChanges calls callback in order with the changes of the files of owner, which is as in job.
 func (g *group) runAfterClassFileChanges(owner class.ID, callback func(timeline.Instant)) {
-	g.node.fileJobs.addJob(job{group: g, owner: owner, start: func(now timeline.Instant) (func(), func(timeline.Instant)) {
-		callback(now)
-		return nil, nil
-	}})
+	g.fileJobs.addJob(job{owner: owner, finish: callback})
 }
 
 // queueFileRead runs read in the background once the disk has every change of the files of owner so far, and then finish unless
 // read has failed.
 func (g *group) queueFileRead(owner class.ID, read func() error, finish func(timeline.Instant)) {
-	start := func(timeline.Instant) (func(), func(timeline.Instant)) {
-		var err error
-		return func() { err = read() }, func(now timeline.Instant) {
-			if err != nil && !errors.Is(err, errScanComplete) {
-				g.logger.Error("cannot read the files of a class", slog.Any("error", err))
-				return
-			}
-			finish(now)
+	var err error
+	reading := job{owner: owner, work: func() { err = read() }, finish: func(now timeline.Instant) {
+		if err != nil && !errors.Is(err, errScanComplete) {
+			g.logger.Error("cannot read the files of a class", slog.Any("error", err))
+			return
 		}
-	}
+		finish(now)
+	}}
 	g.runAfterClassFileChanges(owner, func(timeline.Instant) {
-		g.node.storage.runWhenDurable(func(timeline.Instant) { g.node.fileJobs.addJob(job{group: g, owner: owner, start: start}) })
+		g.node.storage.runWhenDurable(func(timeline.Instant) { g.fileJobs.addJob(reading) })
 	})
 }
 
@@ -186,36 +184,39 @@ type dataRequest struct {
 	key    floor.Key
 }
 
+// queueResultWithData is a function of its own so that other results do not escape to the heap.
+func (s *service) queueResultWithData(to link.Address, result floor.Result) {
+	s.group.runOnNode(func(now timeline.Instant) { s.group.sendResultWithData(now, to, result) })
+}
+
 // sendResultWithData completes a result that has a Source, and sends it in a reply of its own.
-func (s *service) sendResultWithData(to link.Address, result floor.Result) {
-	g, request, source := s.group, dataRequest{to, result.Key}, result.Source
-	if s.dataRequests[request] != 0 {
+func (g *group) sendResultWithData(now timeline.Instant, to link.Address, result floor.Result) {
+	maps.DeleteFunc(g.dataRequests, func(_ dataRequest, expiry timeline.Instant) bool { return now >= expiry })
+	request, source, encoder := dataRequest{to, result.Key}, result.Source, g.clients.newReplyEncoder(now)
+	if g.dataRequests[request] != 0 {
 		return
 	}
-	s.dataRequests[request] = timeline.Never
-	startReply := func(now timeline.Instant) (func(), func(timeline.Instant)) {
-		reply := &floor.Reply{Results: []floor.Result{result}}
-		encodeReply := s.addressReply(now, to, reply)
-		var (
-			nextHop link.Address
-			message []byte
-		)
-		work := func() {
-			if source.Encode != nil {
-				reply.Results[0].Data = source.Encode()
-			}
-			nextHop, message = encodeReply()
+	g.dataRequests[request] = timeline.Never
+	var (
+		nextHop link.Address
+		message []byte
+	)
+	reply := job{owner: result.Key.Class}
+	reply.work = func() {
+		if source.Encode != nil {
+			result.Data = source.Encode()
 		}
-		return work, func(now timeline.Instant) {
-			// Without data, the class was archived during the encoding, and a repetition reads its file.
-			if source.Encode == nil || reply.Results[0].Data != nil {
-				g.node.mesh.Send(nextHop, message)
-			}
-			s.dataRequests[request] = now.Add(resendDelay + getTransferTimeout(len(message)))
+		nextHop, message = encoder.encodeReply(to, &floor.Reply{Results: []floor.Result{result}})
+	}
+	reply.finish = func(now timeline.Instant) {
+		// Without data, the class was archived during the encoding, and a repetition reads its file.
+		if source.Encode == nil || result.Data != nil {
+			g.node.mesh.Send(nextHop, message)
 		}
+		g.dataRequests[request] = now.Add(resendDelay + getTransferTimeout(len(message)))
 	}
 	if source.Encode != nil {
-		g.queueJob(startReply)
+		g.jobs.addJob(reply)
 		return
 	}
 	disk, read := g.node.storage.disk, readFiles
@@ -225,24 +226,27 @@ func (s *service) sendResultWithData(to link.Address, result floor.Result) {
 	g.queueFileRead(result.Key.Class, func() (err error) {
 		result.Data, err = read(disk, g.id, result.Key.Class, source.First, source.End)
 		return err
-	}, func(timeline.Instant) {
-		g.node.fileJobs.addJob(job{group: g, owner: result.Key.Class, start: startReply})
-	})
+	}, func(timeline.Instant) { g.fileJobs.addJob(reply) })
 }
 
 // handleSlideRead reports whether body was well-formed. A slide never changes, so a follower answers too.
-func (s *service) handleSlideRead(from link.Address, body []byte) bool {
-	g := s.group
+func (g *group) handleSlideRead(from link.Address, body []byte) bool {
 	var chunk floor.SlideChunk
 	shard, isShard := g.machine.(shardMachine)
 	if !isShard || floor.DecodeBody(body, &chunk.Read) != nil {
 		return false
 	}
 	g.node.stats.SlideReads++
-	chunk.Size = shard.GetSlideSize(chunk.Read)
-	if chunk.Size == 0 {
-		return true
-	}
+	g.runOnMachine(func(timeline.Instant) {
+		if chunk.Size = shard.GetSlideSize(chunk.Read); chunk.Size > 0 {
+			g.runOnNode(func(timeline.Instant) { g.sendSlideChunk(from, chunk) })
+		}
+	})
+	return true
+}
+
+// sendSlideChunk reads the Data of chunk.
+func (g *group) sendSlideChunk(to link.Address, chunk floor.SlideChunk) {
 	disk := g.node.storage.disk
 	key := newChunkKey(g.id, chunk.Read.Class, floor.FileID(chunk.Read.Slide), uint16(chunk.Read.Offset/floor.ChunkSize))
 	g.queueFileRead(chunk.Read.Class, func() error {
@@ -250,11 +254,9 @@ func (s *service) handleSlideRead(from link.Address, body []byte) bool {
 			chunk.Data = slices.Clone(stored.Data)
 			return nil
 		})
-	}, func(timeline.Instant) {
-		if chunk.Data != nil {
-			reply := s.getReply(from)
-			reply.Slides = append(reply.Slides, chunk)
+	}, func(now timeline.Instant) {
+		if encoder := g.clients.newReplyEncoder(now); chunk.Data != nil {
+			g.node.mesh.Send(encoder.encodeReply(to, &floor.Reply{Slides: []floor.SlideChunk{chunk}}))
 		}
 	})
-	return true
 }

@@ -73,7 +73,7 @@ func TestFullDiskDeletesADamagedStoreOnlyOnceEveryGroupHasALeader(t *testing.T) 
 	requireSuccess(t, os.Mkdir(damagedPath, 0o700))
 	disk.StartWrite(0, encodeNoiseFile(1, 0))
 	for leader, timeout := range []time.Duration{3 * fullDiskRetryInterval, time.Minute} {
-		disk.files.damagedStores.observeStatus([]GroupStatus{{Leader: 1}, {Leader: link.NodeID(leader)}})
+		disk.files.damagedStores.observeStatus(func() []GroupStatus { return []GroupStatus{{Leader: 1}, {Leader: link.NodeID(leader)}} })
 		isWritten := false
 		select {
 		case err := <-disk.completions:

@@ -63,19 +63,30 @@ type group struct {
 	// candidate is the incarnation of the sender of the MsgVote that is being answered.
 	candidate []byte
 
-	machine                   floor.StateMachine
-	appliedIndex, appliedTerm uint64
+	// machine and service belong to the applier's tasks.
+	machine floor.StateMachine
+	service service
+	applier applier
+	// queuedIndex is the last entry that the applier has got, and appliedIndex the last that it has finished.
+	queuedIndex, appliedIndex, appliedTerm uint64
+	// restoredIndex is the highest index of a part that has come from the disk or from a transfer.
+	restoredIndex uint64
+	// jobs encodes and decodes parts and snapshots. fileJobs orders the reads and changes of files, and the writes that depend on them.
+	jobs, fileJobs jobQueue
+	// dataRequests holds the instant until which repetitions of each are ignored.
+	dataRequests map[dataRequest]timeline.Instant
 	// isDiscarded tells the jobs that still run that resetGroup has replaced this replica.
 	isDiscarded atomic.Bool
 
-	recovery  recovery
-	snapshots snapshots
-	transfer  transfer
-	capacity  capacity
-	election  election
-	service   service
-	barrier   readBarrier
-	clocks    wallClocks
+	recovery    recovery
+	snapshots   snapshots
+	transfer    transfer
+	capacity    capacity
+	election    election
+	clients     clientTable
+	maintenance maintenance
+	barrier     readBarrier
+	clocks      wallClocks
 }
 
 func getVoters(replicas []link.NodeID) (voters []uint64) {
@@ -116,6 +127,8 @@ func newGroup(node *Node, id floor.Group, replicas []link.NodeID, stored *stored
 	}
 	g.peers = slices.DeleteFunc(slices.Clone(g.replicas), func(replica link.NodeID) bool { return replica == node.config.Self })
 	g.recovery, g.service, g.election.group, g.snapshots.group = newRecovery(g), newService(g), g, g
+	g.maintenance.group, g.dataRequests = g, make(map[dataRequest]timeline.Instant)
+	g.clients = clientTable{group: g, expiries: map[link.Address]timeline.Instant{}, forwardingPaths: map[link.Address]forwardingPath{}}
 	g.deletionIndex = stored.snapshot.GetMetadata().GetIndex()
 	g.transfer.group, g.capacity = g, capacity{group: g, reports: make(map[link.NodeID]capacityReport)}
 	g.recovery.hasLostData, g.recovery.isRestored = stored.hasLostData, stored.isRestored
@@ -131,7 +144,7 @@ func (g *group) startRaft() (err error) {
 		return err
 	}
 	g.raft, err = raft.NewRawNode(&raft.Config{
-		ID: uint64(g.node.config.Self), Storage: g.log, Applied: g.appliedIndex, Logger: libraryLogger{g.logger},
+		ID: uint64(g.node.config.Self), Storage: g.log, Applied: g.queuedIndex, Logger: libraryLogger{g.logger},
 		ElectionTick: checkQuorumTicks, HeartbeatTick: 1, PreVote: true, CheckQuorum: true,
 		AsyncStorageWrites: true, DisableProposalForwarding: true,
 		MaxSizePerMsg: maxAppendSize, MaxInflightMsgs: maxInflightAppends, MaxInflightBytes: maxInflightSize,
@@ -145,7 +158,7 @@ func (g *group) restoreLog(stored *storedLog) error {
 		if _, err := g.machine.RestorePart(&stored.parts[i]); err != nil {
 			return err
 		}
-		stored.parts[i].Data = nil
+		stored.parts[i].Data, g.restoredIndex = nil, max(g.restoredIndex, stored.parts[i].Index)
 		if shard, isShard := g.machine.(shardMachine); isShard {
 			// The disk has the board and the files of its own part.
 			shard.ReleaseBoard(&stored.parts[i])
@@ -169,7 +182,9 @@ func (g *group) restoreLog(stored *storedLog) error {
 
 // installSnapshot restarts the log at a snapshot whose parts the machine already has.
 func (g *group) installSnapshot(snapshot *raftpb.Snapshot) error {
-	g.appliedIndex, g.appliedTerm = snapshot.GetMetadata().GetIndex(), snapshot.GetMetadata().GetTerm()
+	metadata := snapshot.GetMetadata()
+	g.queuedIndex, g.appliedIndex, g.appliedTerm = metadata.GetIndex(), metadata.GetIndex(), metadata.GetTerm()
+	g.runOnMachine(func(timeline.Instant) { g.service.setAppliedTerm(metadata.GetTerm()) })
 	return g.log.ApplySnapshot(snapshot)
 }
 
@@ -215,27 +230,17 @@ func (g *group) handleMessage(now timeline.Instant, from link.Address, message f
 		}
 		return isPeer
 	case floor.MessageProposal, floor.MessageProbe:
-		g.service.observeDirectMessage(now, from)
+		g.clients.observeDirectMessage(now, from)
 		return g.handleClientMessage(now, from, message)
 	case floor.MessageForwarded:
 		return g.handleForwarded(now, from, isPeer, message.Body)
 	case floor.MessageCoreStatus:
-		return dispatchBody(now, from.Node, message.Body, g.service.handleCoreStatus)
+		return dispatchBody(now, from.Node, message.Body, g.maintenance.handleCoreStatus)
 	case floor.MessageSlideRead:
-		return g.service.handleSlideRead(from, message.Body)
+		return g.handleSlideRead(from, message.Body)
 	default:
 		return false
 	}
-}
-
-// handleClientMessage reports whether a proposal or a probe was well-formed.
-func (g *group) handleClientMessage(now timeline.Instant, client link.Address, message floor.Message) bool {
-	if message.Kind == floor.MessageProbe {
-		return g.service.handleProbe(now, client, message.Body)
-	}
-	g.service.recordClient(now, client)
-	g.handleProposal(now, client, message.Body)
-	return true
 }
 
 func dispatchBody[T any](now timeline.Instant, peer link.NodeID, body []byte, handle func(timeline.Instant, link.NodeID, *T)) bool {
@@ -319,7 +324,7 @@ func (g *group) stepMessage(now timeline.Instant, message *raftpb.Message) bool 
 // replica leads when it commits can answer.
 func (g *group) handleProposal(now timeline.Instant, from link.Address, proposal []byte) {
 	if !g.election.isLeader {
-		g.service.getReply(from)
+		g.clients.recipients = append(g.clients.recipients, from)
 		return
 	}
 	conditions := g.capacity.getGroupConditions(now)
@@ -337,9 +342,16 @@ func (g *group) queueProposal(from link.Address, proposal []byte) {
 func (g *group) runTimers(now timeline.Instant) {
 	g.election.runTimers(now)
 	g.capacity.runTimers(now)
-	g.service.proposeTick(now)
-	g.service.proposeArchivals(now)
+	g.maintenance.runTimers(now)
+}
+
+// runPendingWork returns the next deadline, and whether it did anything that can cause more work.
+func (g *group) runPendingWork(now timeline.Instant) (deadline timeline.Instant, hasWorked bool) {
 	g.stepProposals()
+	deadline = min(g.recovery.runTimers(now), g.snapshots.runTimers(now), g.transfer.runTimers(now))
+	hasWorked = g.processReady(now)
+	hasWorked = g.startJobs(now, &g.jobs) || hasWorked
+	return deadline, g.startJobs(now, &g.fileJobs) || hasWorked
 }
 
 func (g *group) stepProposals() {
@@ -376,8 +388,7 @@ func (g *group) routeMessages(now timeline.Instant, messages []*raftpb.Message) 
 		case raft.LocalAppendThread:
 			g.writeLog(now, message)
 		case raft.LocalApplyThread:
-			g.applyEntries(message.GetEntries())
-			g.routeMessages(now, message.GetResponses())
+			g.queueEntries(message.GetEntries(), message.GetResponses())
 		case uint64(g.node.config.Self):
 			g.requireSuccess(g.raft.Step(message))
 		default:
@@ -467,26 +478,6 @@ func (g *group) storeSnapshot(snapshot *raftpb.Snapshot) {
 	g.node.storage.putSnapshot(g.id, snapshot)
 	g.snapshots.adoptMetadata(metadata)
 	g.lastPosition = logPosition{Term: metadata.GetTerm(), Index: metadata.GetIndex()}
-}
-
-func (g *group) applyEntries(entries []*raftpb.Entry) {
-	for _, entry := range entries {
-		data := entry.GetData()
-		g.appliedIndex, g.appliedTerm = entry.GetIndex(), entry.GetTerm()
-		g.snapshots.appliedSize += entryOverhead + len(data)
-		g.snapshots.windowSize += entryOverhead + len(data)
-		// A new leader's first entry is empty.
-		if len(data) < entryHeaderSize {
-			continue
-		}
-		origin := link.Address{Node: link.NodeID(binary.BigEndian.Uint16(data)), Port: data[2]}
-		if origin.Node == 0 {
-			g.recovery.applyMarker(entry, data[entryHeaderSize:])
-		} else if g.machine.Apply(entry.GetIndex(), origin, data[entryHeaderSize:], &g.service) != nil {
-			g.node.stats.MalformedMessages++
-		}
-	}
-	g.queueFileChanges()
 }
 
 // requireSuccess stops the process on a broken invariant, because a replica that went on could diverge.

@@ -31,6 +31,8 @@ type Config struct {
 	// RunJob runs work in the background, then calls finish and Advance on the node's goroutine. If it is nil,
 	// the node runs both itself.
 	RunJob func(work func(), finish func(now timeline.Instant))
+	// RunStateMachine is RunJob for the work of the state machine of group id, of which one runs at a time. work sends on the mesh.
+	RunStateMachine func(id floor.Group, work func(), finish func(now timeline.Instant))
 	// ObserveConditions, if set, returns the wall clock and whether this node is full. It must not block.
 	ObserveConditions func() floor.Conditions
 	// Logger may be nil.
@@ -57,9 +59,7 @@ type Node struct {
 	random  *rand.Rand
 	storage *storage
 	groups  []*group
-	// fileJobs orders the reads and changes of files, and the writes that depend on them.
-	jobs, fileJobs jobQueue
-	stats          Stats
+	stats   Stats
 	// incarnation tells this run of the node from all others. It is random, because the disk may be old.
 	incarnation uint64
 	isStalled   bool
@@ -183,20 +183,19 @@ func (n *Node) Advance(now timeline.Instant) timeline.Instant {
 	for hasWork := true; hasWork; {
 		hasWork, deadline = false, timeline.Never
 		for _, g := range n.groups {
-			deadline = min(deadline, g.recovery.runTimers(now), g.snapshots.runTimers(now), g.transfer.runTimers(now))
-			hasWork = g.processReady(now) || hasWork
+			next, hasWorked := g.runPendingWork(now)
+			deadline, hasWork = min(deadline, next), hasWork || hasWorked
 		}
-		hasWork = n.startJobs(now, &n.jobs) || hasWork
-		hasWork = n.startJobs(now, &n.fileJobs) || hasWork
 		hasWork = n.storage.runCompletions(now) || hasWork
+		// The state machines come last, so that a batch holds all tasks of this call.
+		for i := 0; !hasWork && i < len(n.groups); i++ {
+			hasWork = n.groups[i].startTasks(now)
+		}
 	}
 	deadline = min(deadline, n.storage.flushWrites(now))
 	for _, g := range n.groups {
-		g.service.sendReplies(now)
+		g.clients.sendRoles(now)
 		deadline = min(deadline, g.election.getDeadline())
-	}
-	if n.jobs.canStartJob() || n.fileJobs.canStartJob() {
-		return now
 	}
 	return deadline
 }

@@ -12,15 +12,22 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
+// maxGroupJobCount covers a group's state machine and its two queues of jobs.
+const maxGroupJobCount = 3
+
 // inboxSize bounds the messages that wait for the node's goroutine.
 const inboxSize = 1 << 14
 
-// Server drives a Node with the process's clock and a Pebble store.
+// Server drives a Node with the process's clock and a Pebble store. One goroutine runs Raft for all groups, and each group's state
+// machine has its own.
 type Server struct {
+	// nodeMutex guards node. Its holder never waits for a state machine, a job or the disk.
+	nodeMutex     sync.Mutex
 	node          *Node
 	disk          *pebbleDisk
 	inbox         chan inboundMessage
@@ -28,18 +35,16 @@ type Server struct {
 	// calls is unbuffered, so the node's goroutine runs each function that is sent.
 	calls        chan func()
 	barrierCount atomic.Uint64
-	// finishedJobs has room for the one job of each queue that runs at a time. Jobs read the disk, so it closes after them.
-	runningJobs  *sync.WaitGroup
+	// machineQueues feed the goroutines of the state machines.
+	machineQueues map[floor.Group]chan func()
+	// finishedJobs has room for all jobs that can run at a time. Jobs read the disk, so it closes after them.
+	runningJobs  sync.WaitGroup
 	finishedJobs chan func(timeline.Instant)
 	// diskMutex keeps the disk open during a backup.
 	diskMutex sync.RWMutex
 	isClosed  bool
 
 	overflowCount atomic.Uint64
-	// mutex guards the copies that other goroutines read.
-	mutex  sync.Mutex
-	status []GroupStatus
-	stats  Stats
 }
 
 type inboundMessage struct {
@@ -54,7 +59,7 @@ type ServerStats struct {
 	OverflowMessages uint64
 }
 
-// Open loads or creates the store in dataDirectory. The caller must call Run, which closes it.
+// Open loads or creates the store in dataDirectory. The caller must call Run, which closes it. mesh must be safe for concurrent use.
 func Open(config Config, dataDirectory string, mesh link.Mesh) (*Server, error) {
 	return openServer(config, vfs.Default, dataDirectory, mesh)
 }
@@ -67,22 +72,28 @@ func openServer(config Config, files vfs.FS, dataDirectory string, mesh link.Mes
 	if err != nil {
 		return nil, err
 	}
-	finishedJobs, runningJobs := make(chan func(timeline.Instant), 2), &sync.WaitGroup{}
-	config.RunJob = func(work func(), finish func(timeline.Instant)) {
-		runningJobs.Go(func() {
-			work()
-			finishedJobs <- finish
-		})
+	s := &Server{
+		disk: disk, inbox: make(chan inboundMessage, inboxSize), forceRequests: make(chan struct{}, 1), calls: make(chan func()),
+		machineQueues: make(map[floor.Group]chan func()),
 	}
-	node, err := NewNode(config, disk, mesh, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
+	for id := range config.listGroups() {
+		s.machineQueues[id] = make(chan func(), 1)
+	}
+	s.finishedJobs = make(chan func(timeline.Instant), maxGroupJobCount*len(s.machineQueues))
+	runJob := func(work func(), finish func(timeline.Instant)) {
+		work()
+		s.finishedJobs <- finish
+	}
+	config.RunJob = func(work func(), finish func(timeline.Instant)) { s.runningJobs.Go(func() { runJob(work, finish) }) }
+	config.RunStateMachine = func(id floor.Group, work func(), finish func(timeline.Instant)) {
+		s.machineQueues[id] <- func() { runJob(work, finish) }
+	}
+	s.node, err = NewNode(config, disk, mesh, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("floor data directory %s: %w", dataDirectory, err), disk.closeDatabase())
 	}
-	disk.reclaimer.resumeDeletions(disk.database, node.listDeletedRanges())
-	return &Server{
-		node: node, disk: disk, inbox: make(chan inboundMessage, inboxSize), forceRequests: make(chan struct{}, 1),
-		finishedJobs: finishedJobs, runningJobs: runningJobs, status: node.GetStatus(), calls: make(chan func()),
-	}, nil
+	disk.reclaimer.resumeDeletions(disk.database, s.node.listDeletedRanges())
+	return s, nil
 }
 
 // Deliver queues a mesh message and takes ownership of it. It never blocks, and is safe for concurrent use.
@@ -99,8 +110,18 @@ func (s *Server) Deliver(from link.Address, message []byte) {
 func (s *Server) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	s.runningJobs.Go(func() { s.disk.files.ballast.run(ctx, s.disk.getStorePath()) })
+	for _, queue := range s.machineQueues {
+		s.runningJobs.Go(func() {
+			for work := range queue {
+				work()
+			}
+		})
+	}
 	err := s.runLoop(ctx)
 	cancel()
+	for _, queue := range s.machineQueues {
+		close(queue)
+	}
 	s.runningJobs.Wait()
 	s.diskMutex.Lock()
 	defer s.diskMutex.Unlock()
@@ -122,18 +143,18 @@ func (s *Server) runLoop(ctx context.Context) error {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
+		var handleEvent func(now timeline.Instant)
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-timer.C:
 		case <-s.forceRequests:
-			s.node.ForceRecovery(getNow())
+			handleEvent = s.node.ForceRecovery
 		case call := <-s.calls:
-			call()
-		case finish := <-s.finishedJobs:
-			finish(getNow())
+			handleEvent = func(timeline.Instant) { call() }
+		case handleEvent = <-s.finishedJobs:
 		case message := <-s.inbox:
-			s.node.HandleMessage(getNow(), message.from, message.data)
+			handleEvent = func(now timeline.Instant) { s.node.HandleMessage(now, message.from, message.data) }
 		case err := <-s.disk.corruptions:
 			return fmt.Errorf("read floor data; the next start recovers it from the other replicas: %w", err)
 		case err := <-s.disk.completions:
@@ -142,6 +163,13 @@ func (s *Server) runLoop(ctx context.Context) error {
 			}
 			s.disk.isDurable = true
 		}
+		s.nodeMutex.Lock()
+		if handleEvent != nil {
+			handleEvent(getNow())
+		}
+		for range len(s.finishedJobs) {
+			(<-s.finishedJobs)(getNow())
+		}
 		// Waiting messages come before timers, so that a stall of this process starts no election.
 		for range len(s.inbox) {
 			message := <-s.inbox
@@ -149,23 +177,21 @@ func (s *Server) runLoop(ctx context.Context) error {
 		}
 		deadline := s.node.Advance(getNow())
 		timer.Reset(deadline.Sub(getNow()))
-		s.mutex.Lock()
-		s.status, s.stats = s.node.GetStatus(), s.node.GetStats()
-		s.mutex.Unlock()
-		s.disk.files.damagedStores.observeStatus(s.status)
+		s.disk.files.damagedStores.observeStatus(s.node.GetStatus)
+		s.nodeMutex.Unlock()
 	}
 }
 
-// GetStatus describes the replicas. It is safe for concurrent use, and callers must not modify the result.
+// GetStatus describes the replicas. It is safe for concurrent use.
 func (s *Server) GetStatus() []GroupStatus {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.status
+	s.nodeMutex.Lock()
+	defer s.nodeMutex.Unlock()
+	return s.node.GetStatus()
 }
 
 // GetStats returns the counters. It is safe for concurrent use.
 func (s *Server) GetStats() ServerStats {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return ServerStats{Stats: s.stats, OverflowMessages: s.overflowCount.Load()}
+	s.nodeMutex.Lock()
+	defer s.nodeMutex.Unlock()
+	return ServerStats{Stats: s.node.GetStats(), OverflowMessages: s.overflowCount.Load()}
 }

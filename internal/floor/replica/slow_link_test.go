@@ -62,10 +62,10 @@ func TestTransferResumesAtOnceAfterItsLeadersReelection(t *testing.T) {
 	pending := &c.nodes[3].groups[0].transfer
 	c.waitUntil(10*time.Second, "an offer", func() bool { return pending.offer != nil })
 	// Requests back off while the leader's jobs are suspended.
-	c.nodes[1].jobs.isRunning = true
+	c.nodes[1].groups[0].jobs.isRunning = true
 	c.waitUntil(time.Minute, "the longest timeout", func() bool { return pending.timeout == maxPartTimeout })
 	c.setIsolated(3, true, true)
-	c.nodes[1].jobs = jobQueue{}
+	c.nodes[1].groups[0].jobs = jobQueue{}
 	c.kernel.RunFor(1500 * time.Millisecond)
 	c.setIsolated(3, false, false)
 	c.waitUntil(3*time.Second, "the end of the transfer", func() bool { return pending.offer == nil })

@@ -37,14 +37,16 @@ type snapshots struct {
 	windowSize          int
 	windowEnd, burstEnd timeline.Instant
 
-	// targetIndex is the index of the snapshot in progress, or 0. It still has to write dirtyParts.
+	// targetIndex is the index of the snapshot in progress, or 0. After its first write, it still has to write dirtyParts.
 	targetIndex uint64
 	dirtyParts  []floor.PartID
 	nextWrite   timeline.Instant
 	// staged, if set, holds the first of dirtyParts.
 	staged *stagedWrite
 	// isRequired starts the next snapshot at once.
-	isRequired          bool
+	isRequired bool
+	// remnantIndex is the result of floor.Shard.GetRemnantIndex after the last entry.
+	remnantIndex        uint64
 	nextRemnantSnapshot timeline.Instant
 }
 
@@ -63,7 +65,7 @@ func (s *snapshots) runTimers(now timeline.Instant) timeline.Instant {
 		if !s.isRequired && now < s.burstEnd && excessSize/2 < g.node.config.SnapshotLogSize {
 			return s.burstEnd
 		}
-		s.targetIndex, s.dirtyParts = g.appliedIndex, g.machine.ListParts(s.metadata.GetIndex())
+		s.targetIndex = g.appliedIndex
 		s.appliedSize, s.writtenSize, s.isRequired = 0, 0, false
 	}
 	if now < s.nextWrite {
@@ -72,7 +74,7 @@ func (s *snapshots) runTimers(now timeline.Instant) timeline.Instant {
 	s.nextWrite = timeline.Never
 	switch {
 	case s.staged == nil:
-		g.queueJob(s.startWrite)
+		g.jobs.addJob(s.newWriteJob())
 	case g.node.storage.putStagedSegments(s.staged):
 		s.scheduleWrite(maxBulkWriteSize)
 	default:
@@ -88,8 +90,7 @@ func (s *snapshots) scheduleWrite(size int) {
 
 // checkRemnants requires a snapshot if the log holds requests or visits that have followed their class's deletion.
 func (s *snapshots) checkRemnants(now timeline.Instant) {
-	shard, isShard := s.group.machine.(*floor.Shard)
-	if isShard && shard.GetRemnantIndex() > s.metadata.GetIndex() && now >= s.nextRemnantSnapshot {
+	if s.remnantIndex > s.metadata.GetIndex() && now >= s.nextRemnantSnapshot {
 		s.isRequired, s.nextRemnantSnapshot = true, now.Add(remnantSnapshotInterval)
 	}
 }
@@ -104,22 +105,30 @@ func (s *snapshots) detectBurst(now timeline.Instant) {
 	}
 }
 
-// startWrite is the job that stores the next of dirtyParts.
-func (s *snapshots) startWrite(timeline.Instant) (work func(), finish func(timeline.Instant)) {
-	g, batch, targetIndex := s.group, s.group.prepareParts(s.dirtyParts), s.targetIndex
-	return batch.encodeParts, func(timeline.Instant) {
-		g.runAfterFileChanges(func(now timeline.Instant) {
-			switch count := len(batch.parts); {
-			case targetIndex == 0 || targetIndex != s.targetIndex:
-				// A transfer has ended this snapshot meanwhile.
-				s.nextWrite = now
-			case count > 0 && len(batch.parts[count-1].Data) > maxBulkWriteSize:
-				s.staged, s.nextWrite = newStagedWrite(g.id, batch.parts, g.node.random.Uint64()), now
-			default:
-				s.storeParts(batch.parts, nil)
-			}
-		})
+// newWriteJob returns the job that stores the next of dirtyParts. The first one of a snapshot lists them.
+func (s *snapshots) newWriteJob() job {
+	var batch *partBatch
+	g, ids, storedIndex, targetIndex := s.group, s.dirtyParts, s.metadata.GetIndex(), s.targetIndex
+	prepare := func() {
+		if len(ids) == 0 {
+			ids = g.machine.ListParts(storedIndex)
+		}
+		batch = g.prepareParts(ids, partBatchSize)
 	}
+	storeBatch := func(now timeline.Instant) {
+		if targetIndex != s.targetIndex {
+			// A transfer has ended this snapshot meanwhile.
+			s.nextWrite = now
+			return
+		}
+		s.dirtyParts = ids
+		if count := len(batch.parts); count > 0 && len(batch.parts[count-1].Data) > maxBulkWriteSize {
+			s.staged, s.nextWrite = newStagedWrite(g.id, batch.parts, g.node.random.Uint64()), now
+		} else {
+			s.storeParts(batch.parts, nil)
+		}
+	}
+	return job{prepare: prepare, work: func() { batch.encodeParts() }, finish: func(timeline.Instant) { g.runAfterFileChanges(storeBatch) }}
 }
 
 // storeParts takes the last part's segments from staged, if that is set.
@@ -153,7 +162,7 @@ func (g *group) storePart(part floor.Part) {
 func (g *group) releaseBoardWhenDurable(part floor.Part) {
 	part.Data = nil
 	if shard, isShard := g.machine.(shardMachine); isShard {
-		g.node.storage.runWhenDurable(func(timeline.Instant) { shard.ReleaseBoard(&part) })
+		g.node.storage.runWhenDurable(func(timeline.Instant) { g.runOnMachine(func(timeline.Instant) { shard.ReleaseBoard(&part) }) })
 	}
 }
 
@@ -191,10 +200,10 @@ type partBatch struct {
 	encodings []floor.Encoding
 }
 
-// prepareParts takes a prefix of ids.
-func (g *group) prepareParts(ids []floor.PartID) *partBatch {
+// prepareParts takes ids until their size reaches maxSize. It runs on the state machine's goroutine.
+func (g *group) prepareParts(ids []floor.PartID, maxSize int) *partBatch {
 	batch := &partBatch{}
-	for size := 0; size < partBatchSize && len(batch.parts) < len(ids); {
+	for size := 0; size < maxSize && len(batch.parts) < len(ids); {
 		var (
 			part     floor.Part
 			encoding floor.Encoding

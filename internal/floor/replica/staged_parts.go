@@ -62,7 +62,7 @@ func (g *group) queuePartWrite(part floor.Part) {
 		g.runAfterFileChanges(func(timeline.Instant) { g.storePart(part) })
 		return
 	}
-	g.node.fileJobs.addJob(job{group: g, isBulk: true, start: func(timeline.Instant) (func(), func(timeline.Instant)) {
+	g.fileJobs.addJob(job{isBulk: true, finish: func(timeline.Instant) {
 		// A snapshot's staged write starts again, as after storePart.
 		g.snapshots.staged = nil
 		write := newStagedWrite(g.id, []floor.Part{part}, g.node.random.Uint64())
@@ -74,7 +74,6 @@ func (g *group) queuePartWrite(part floor.Part) {
 			g.releaseBoardWhenDurable(part)
 			return false
 		})
-		return nil, nil
 	}})
 }
 

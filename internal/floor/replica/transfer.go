@@ -50,7 +50,9 @@ type partResponse struct {
 // stagedPart is a decoded part that waits for its files.
 type stagedPart struct {
 	floor.Part
-	install func() (isRestored bool, err error)
+	// install runs on the state machine's goroutine.
+	install    func() (isRestored bool, err error)
+	needsFiles bool
 }
 
 // transferPass is the position in one iteration over the sender's parts.
@@ -159,20 +161,21 @@ func (t *transfer) handleRequest(_ timeline.Instant, peer link.NodeID, request *
 		}, sendMessage)
 		return
 	}
-	g.queueJob(func(timeline.Instant) (work func(), finish func(timeline.Instant)) {
+	var batch *partBatch
+	prepare := func() {
 		ids := g.machine.ListParts(request.StoredIndex)
 		if shard, isShard := g.machine.(shardMachine); isShard && request.IsForDeletions {
 			ids = slices.DeleteFunc(ids, func(id floor.PartID) bool { return !shard.HasDeletedFiles(id) })
 		}
 		start, _ := slices.BinarySearch(ids, request.First)
-		batch := g.prepareParts(ids[start:])
-		work = func() {
-			batch.encodeParts()
-			response.Parts, response.HasMore = batch.parts, start+len(batch.parts) < len(ids)
-			message = floor.EncodeMessage(floor.MessageParts, g.id, response)
-		}
-		return work, sendMessage
-	})
+		batch = g.prepareParts(ids[start:], partBatchSize)
+		response.Parts, response.HasMore = batch.parts, start+len(batch.parts) < len(ids)
+	}
+	work := func() {
+		batch.encodeParts()
+		message = floor.EncodeMessage(floor.MessageParts, g.id, response)
+	}
+	g.jobs.addJob(job{prepare: prepare, work: work, finish: sendMessage})
 }
 
 func (r *partResponse) readChunks(disk link.Disk, id floor.Group) error {
@@ -201,23 +204,28 @@ func (r *partResponse) readChunks(disk link.Disk, id floor.Group) error {
 // queueResponse decodes the body of a MessageParts in a job.
 func (t *transfer) queueResponse(body []byte) {
 	g := t.group
-	g.queueJob(func(timeline.Instant) (work func(), finish func(timeline.Instant)) {
-		if t.offer == nil {
-			return nil, nil
+	if t.offer == nil {
+		return
+	}
+	var (
+		response partResponse
+		parts    []stagedPart
+		err      error
+	)
+	g.jobs.addJob(job{work: func() { parts, err = g.decodeResponse(body, &response) }})
+	checkArchives := func() {
+		shard, isShard := g.machine.(shardMachine)
+		for i := range parts {
+			parts[i].needsFiles = isShard && !shard.HasArchive(&parts[i].Part)
 		}
-		var (
-			response partResponse
-			parts    []stagedPart
-			err      error
-		)
-		return func() { parts, err = g.decodeResponse(body, &response) }, func(now timeline.Instant) {
-			if err != nil {
-				g.node.stats.MalformedMessages++
-			} else if t.isOfferCurrent() && reflect.DeepEqual(response.Request, t.request) {
-				t.handleResponse(&response, parts)
-			}
+	}
+	g.jobs.addJob(job{prepare: checkArchives, finish: func(timeline.Instant) {
+		if err != nil {
+			g.node.stats.MalformedMessages++
+		} else if t.isOfferCurrent() && reflect.DeepEqual(response.Request, t.request) {
+			t.handleResponse(&response, parts)
 		}
-	})
+	}})
 }
 
 // decodeResponse may run on any goroutine.
@@ -235,7 +243,7 @@ func (g *group) decodeResponse(body []byte, response *partResponse) (parts []sta
 			installDecoded, err = shard.DecodePart(part)
 			install = func() (bool, error) { return installDecoded(), nil }
 		}
-		parts = append(parts, stagedPart{*part, install})
+		parts = append(parts, stagedPart{Part: *part, install: install})
 	}
 	return parts, err
 }
@@ -257,17 +265,15 @@ func (t *transfer) handleResponse(response *partResponse, parts []stagedPart) {
 			g.node.storage.putMutations([]link.Mutation{{Key: pair.Key, Value: pair.Value}})
 		})
 	}
-	for len(t.staged) > 0 && (t.staged[0].ID < incompleteClass || !t.needsFiles(&t.staged[0].Part)) {
-		if !t.installFirstPart() {
-			return
-		}
+	for len(t.staged) > 0 && (t.staged[0].ID < incompleteClass || !t.staged[0].needsFiles) {
+		t.installFirstPart()
 	}
 	t.request = t.newNextRequest(response.NextKey)
 	t.selectPass(response.DeletionIndex)
 	// The next request starts with the timeout that has sufficed for this one.
 	t.nextRequest, t.timeout = timeline.Never, max(t.timeout/2, partTimeout)
 	offer, isComplete := t.offer, t.isPassComplete()
-	g.runAfterFileChanges(func(now timeline.Instant) {
+	continueTransfer := func(now timeline.Instant) {
 		switch {
 		case t.offer != offer:
 		case isComplete && t.isOfferCurrent():
@@ -276,6 +282,10 @@ func (t *transfer) handleResponse(response *partResponse, parts []stagedPart) {
 		default:
 			g.node.storage.runWhenDurable(func(now timeline.Instant) { t.nextRequest = now })
 		}
+	}
+	// The state machine first installs the parts, and queues their writes.
+	g.runOnMachine(func(timeline.Instant) {
+		g.runOnNode(func(timeline.Instant) { g.runAfterFileChanges(continueTransfer) })
 	})
 }
 
@@ -292,32 +302,30 @@ func (t *transfer) selectPass(deletionIndex uint64) {
 	}
 }
 
-func (t *transfer) needsFiles(part *floor.Part) bool {
-	shard, isShard := t.group.machine.(shardMachine)
-	return isShard && !shard.HasArchive(part)
-}
-
-// installFirstPart reports whether the part was well-formed.
-func (t *transfer) installFirstPart() bool {
+// installFirstPart abandons the transfer if the part is malformed.
+func (t *transfer) installFirstPart() {
 	g, part := t.group, t.staged[0]
-	isRestored, err := part.install()
-	if err != nil {
-		g.node.stats.MalformedMessages++
-		return false
-	}
 	t.staged[0], t.staged, t.request.First = stagedPart{}, t.staged[1:], part.ID+1
-	if isRestored {
-		g.queueFileChanges()
-		g.queuePartWrite(part.Part)
-	}
-	return true
+	g.restoredIndex = max(g.restoredIndex, part.Index)
+	g.runOnMachine(func(timeline.Instant) {
+		isRestored, err := part.install()
+		g.takeFileChanges()
+		g.runOnNode(func(timeline.Instant) {
+			if err != nil {
+				g.node.stats.MalformedMessages++
+				*t = transfer{group: g}
+			} else if isRestored {
+				g.queuePartWrite(part.Part)
+			}
+		})
+	})
 }
 
 func (t *transfer) newNextRequest(firstKey []byte) partRequest {
 	request := partRequest{MinIndex: t.deletionIndex, First: t.request.First, StoredIndex: t.request.StoredIndex, FirstKey: firstKey}
 	request.IsForDeletions = t.request.IsForDeletions
 	for i := 0; i < len(t.staged) && len(request.Classes) < maxScanClassCount; i++ {
-		if part := &t.staged[i].Part; t.needsFiles(part) {
+		if part := &t.staged[i]; part.needsFiles {
 			request.MinIndex, request.Classes = max(request.MinIndex, part.Index), append(request.Classes, class.ID(part.ID))
 		}
 	}

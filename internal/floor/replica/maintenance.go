@@ -1,0 +1,107 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+const (
+	// EndedClassLifetime is how long a class stays in memory after its end, for late requests and reports. Every replica
+	// measures it, so a change of leader does not start it again.
+	EndedClassLifetime    = 15 * time.Minute
+	archivalCheckInterval = 10 * time.Second
+	// fullEndedClassLifetime applies while memory is full. It still covers the last reports of visits.
+	fullEndedClassLifetime = 2 * floor.MaxReportDelay
+)
+
+// maintenance proposes the entries of a shard that no client asks for: ticks, and the archival of ended classes.
+type maintenance struct {
+	group *group
+	// leaderTerm is the last term in which this replica has led with a current state.
+	leaderTerm uint64
+	// endTimes holds the instant at which this replica first saw each ended class.
+	endTimes                    map[class.ID]timeline.Instant
+	nextArchivalCheck, nextTick timeline.Instant
+	// coreStatuses go with the next tick.
+	coreStatuses []floor.CoreStatus
+}
+
+// isCurrentLeader reports whether this replica leads, and has applied an entry of its own term.
+func (g *group) isCurrentLeader() bool {
+	return g.election.isLeader && g.appliedTerm == g.hardState.GetTerm()
+}
+
+func (m *maintenance) runTimers(now timeline.Instant) {
+	g := m.group
+	shard, isShard := g.machine.(shardMachine)
+	if !isShard {
+		return
+	}
+	if g.isCurrentLeader() && m.leaderTerm != g.appliedTerm {
+		// The reports of visits that have waited for a leader precede the archival of their class.
+		m.leaderTerm, m.nextArchivalCheck = g.appliedTerm, now.Add(archivalCheckInterval)
+	}
+	if g.isCurrentLeader() && now >= m.nextTick {
+		m.nextTick = now.Add(floor.TickInterval)
+		g.runOnMachine(func(timeline.Instant) {
+			hasRunningClass, cores := shard.HasRunningClass(), shard.ListWatchedCores()
+			g.runOnNode(func(now timeline.Instant) { m.proposeTick(now, hasRunningClass, cores) })
+		})
+	}
+	if now >= m.nextArchivalCheck {
+		m.nextArchivalCheck = now.Add(archivalCheckInterval)
+		g.runOnMachine(func(timeline.Instant) {
+			ended := shard.ListEndedClasses()
+			g.runOnNode(func(now timeline.Instant) { m.proposeArchivals(now, ended) })
+		})
+	}
+}
+
+// proposeTick also asks cores for the statuses that the next tick carries. It proposes nothing on a node without a wall clock,
+// because a tick carries only that.
+func (m *maintenance) proposeTick(now timeline.Instant, hasRunningClass bool, cores []link.NodeID) {
+	g := m.group
+	unixSeconds := g.capacity.getGroupConditions(now).UnixSeconds
+	if unixSeconds == 0 || !g.isCurrentLeader() {
+		return
+	}
+	if tick := (floor.Batch{IsTick: true, CoreStatuses: m.coreStatuses}); len(tick.CoreStatuses) > 0 || hasRunningClass {
+		g.handleProposal(now, link.Address{Node: g.node.config.Self}, floor.EncodeBody(&tick))
+	}
+	m.coreStatuses = nil
+	query := floor.CoreQuery{UnixSeconds: unixSeconds, LogEpoch: floor.GetLogEpoch(g.hardState.GetTerm())}
+	for _, core := range cores {
+		g.sendMessage(core, floor.MessageCoreQuery, &query)
+	}
+}
+
+// handleCoreStatus keeps the newest status of each core.
+func (m *maintenance) handleCoreStatus(_ timeline.Instant, core link.NodeID, status *floor.CoreStatus) {
+	status.Node = core
+	m.coreStatuses = append(slices.DeleteFunc(m.coreStatuses, func(older floor.CoreStatus) bool { return older.Node == core }), *status)
+}
+
+func (m *maintenance) proposeArchivals(now timeline.Instant, ended []class.ID) {
+	g, lifetime := m.group, EndedClassLifetime
+	if g.capacity.getGroupConditions(now).IsMemoryFull {
+		lifetime = fullEndedClassLifetime
+	}
+	var batch floor.Batch
+	endTimes := make(map[class.ID]timeline.Instant)
+	for _, id := range ended {
+		endTimes[id] = cmp.Or(m.endTimes[id], now)
+		if g.isCurrentLeader() && m.leaderTerm == g.appliedTerm && now.Sub(endTimes[id]) >= lifetime {
+			batch.Archivals = append(batch.Archivals, id)
+		}
+	}
+	m.endTimes = endTimes
+	if len(batch.Archivals) > 0 {
+		g.handleProposal(now, link.Address{Node: g.node.config.Self}, floor.EncodeBody(&batch))
+	}
+}
