@@ -17,3 +17,13 @@ After wrong clocks, the omitted replica won an election and erased acknowledged 
 
 **What remains.** A disk from before a restore can still come back with a higher epoch. A serving majority overrules it, and a group that starts
 with it waits in `epoch_conflict`. Epochs still follow the clocks where those agree, because clients prefer the higher epoch while floor control is down.
+
+## A session without a snapshot after a second restore
+
+A script restored and restarted all floor nodes in 130 to 180 ms, and the next teacher and student had no snapshot 2 s later (8 of 14 restores, measured).
+A gateway takes a confirmed log epoch for current for 400 ms, so it issued tickets of the old epoch. Both sessions were dismissed as rolled back.
+The student rejoins after a random delay of up to 2 s, and a teacher never does.
+
+A rollback now waits 500 ms from the replica's start. That alone left 4 of 14, because the gateway also ignored a new leader's epoch until
+its next probe had confirmed it. It now uses that epoch at once, which leaves 0 of 14 (`TestGatewayHasNoOutdatedLogEpochAfterAQuickRestore`). A join that is admitted while no gateway reaches
+floor control still has the old epoch, and is dismissed like every session from before the rollback.

@@ -53,9 +53,10 @@ func (c *Client) GetLogEpochConflict(route link.ClassRoute) (confirmedAt timelin
 // FollowLogEpochs makes d probe every shard, also without a call in progress, and keep the directory's records in their epochs.
 func (d *Directory) FollowLogEpochs() { d.followsLogEpochs = true }
 
-// GetLogEpoch returns the last epoch that a leader of shard has confirmed, or 0, and whether that was recent.
+// GetLogEpoch returns the newest known epoch of shard, or 0, and whether a leader has recently confirmed it. The election of a leader
+// in a later epoch has already ended the confirmed one.
 func (d *Directory) GetLogEpoch(now timeline.Instant, shard uint8) (epoch link.LogEpoch, isCurrent bool) {
-	return d.trackers[shard].confirmedEpoch, d.trackers[shard].isLogEpochCurrent(now)
+	return max(d.trackers[shard].confirmedEpoch, d.trackers[shard].getLogEpoch()), d.trackers[shard].isLogEpochCurrent(now)
 }
 
 // storeLogEpochs corrects the running classes in the directory. The next list repeats a correction that has failed.

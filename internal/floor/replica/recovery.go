@@ -23,6 +23,9 @@ const (
 	// forceLifetime is how long an operator's override lasts, and forceDelay how long it first waits, so that every replica
 	// learns of it before one acts on it.
 	forceLifetime, forceDelay = 10 * time.Second, time.Second
+	// rollbackDelay, from a replica's start, outlasts the time for which clients take the last leader's log epoch for current. A
+	// gateway would otherwise issue tickets of that epoch after the rollback.
+	rollbackDelay = 500 * time.Millisecond
 	// waitingLogDelay is the duration of a recovery after which its cause is logged.
 	waitingLogDelay = 5 * time.Second
 )
@@ -92,9 +95,9 @@ type recovery struct {
 	incarnations map[link.NodeID]uint64
 	reports      map[link.NodeID]*recoveryReport
 	// unansweredCounts holds the number of queries since each peer's last report, for the status.
-	unansweredCounts map[link.NodeID]int
-	nextQuery        timeline.Instant
-	logAt            timeline.Instant
+	unansweredCounts  map[link.NodeID]int
+	nextQuery         timeline.Instant
+	logAt, rollbackAt timeline.Instant
 
 	// commandedUntil is set on the node that got the operator's command, and the others on every replica.
 	commandedUntil, forcedFrom, forcedUntil timeline.Instant
@@ -136,7 +139,7 @@ func (r *recovery) runTimers(now timeline.Instant) timeline.Instant {
 		return timeline.Never
 	}
 	if r.logAt == 0 {
-		r.logAt = now.Add(waitingLogDelay)
+		r.logAt, r.rollbackAt = now.Add(waitingLogDelay), now.Add(rollbackDelay)
 	} else if now >= r.logAt {
 		r.logAt = timeline.Never
 		status := g.getStatus()
@@ -273,6 +276,7 @@ func (r *recovery) evaluateReports(now timeline.Instant) {
 	r.hasEpochConflict = !r.isAdmitted && summary.lowerEpochCount > minority
 	switch {
 	case r.isMajorityLost, r.hasEpochConflict:
+	case isRollback && (r.rollbackAt == 0 || now < r.rollbackAt):
 	case isRollback:
 		unixSeconds := g.findAgreedWallTime(now)
 		r.applyOverride(now, g.node.drawEpochStart(term, unixSeconds), newest)

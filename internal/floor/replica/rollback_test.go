@@ -281,3 +281,33 @@ func TestBarrierWaitsForEveryAcknowledgedWrite(t *testing.T) {
 		t.Errorf("the barrier has passed at index %d, expected at least %d", index, acknowledgedIndex)
 	}
 }
+
+func TestGatewayHasNoOutdatedLogEpochAfterAQuickRestore(t *testing.T) {
+	c := newTestCluster(t, 28, 3, 0)
+	gateway := c.addGateway(50)
+	gateway.host.Call(func(timeline.Instant) { gateway.FollowLogEpochs() })
+	c.kernel.RunFor(time.Second)
+	// The gateway has yet to connect to the new processes.
+	for _, id := range c.config.Directory {
+		c.setPairBlocked(50, id, true)
+	}
+	c.restoreNodes(c.takeBackup(1), 1, 2, 3)
+	c.waitUntil(2*time.Second, "a leader", func() bool { return c.findLeader() != 0 })
+	gateway.host.Call(func(now timeline.Instant) {
+		if epoch, isCurrent := gateway.GetLogEpoch(now, 0); isCurrent {
+			t.Errorf("the gateway takes log epoch %d for current", epoch)
+		}
+	})
+	for _, id := range c.config.Directory {
+		c.setPairBlocked(50, id, false)
+	}
+	c.kernel.RunFor(time.Second)
+	c.restoreNodes(c.takeBackup(1), 1, 2, 3)
+	c.waitUntil(2*time.Second, "a leader", func() bool { return c.findLeader() != 0 })
+	c.kernel.RunFor(oneWayDelay + syncLatency)
+	gateway.host.Call(func(now timeline.Instant) {
+		if epoch, _ := gateway.GetLogEpoch(now, 0); epoch != floor.GetLogEpoch(c.getShardStatus(c.findLeader()).Term) {
+			t.Errorf("the gateway has log epoch %d after the announcement of a later epoch's leader", epoch)
+		}
+	})
+}
