@@ -238,7 +238,8 @@ func (g *group) handleSlideRead(from link.Address, body []byte) bool {
 	}
 	g.node.stats.SlideReads++
 	g.runOnMachine(func(timeline.Instant) {
-		if chunk.Size = shard.GetSlideSize(chunk.Read); chunk.Size > 0 {
+		chunk.Size = shard.GetSlideSize(chunk.Read)
+		if chunk.Size > 0 {
 			g.runOnNode(func(timeline.Instant) { g.sendSlideChunk(from, chunk) })
 		}
 	})

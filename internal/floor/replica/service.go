@@ -81,7 +81,8 @@ func newService(g *group) service {
 func (s *service) updateRole() {
 	s.encoder.logEpoch = floor.GetLogEpoch(s.appliedTerm)
 	wasCurrent := s.isCurrent
-	if s.isCurrent = s.encoder.isLeader && s.appliedTerm == s.encoder.term; s.isCurrent && !wasCurrent {
+	s.isCurrent = s.encoder.isLeader && s.appliedTerm == s.encoder.term
+	if s.isCurrent && !wasCurrent {
 		s.changedClasses = slices.Sorted(maps.Keys(s.watchers))
 	}
 }
