@@ -79,6 +79,7 @@ func (e *frameEvaluator) evaluateTeacherFrame(f *expectedFrame, isOnStage, isInH
 	for index := range e.windows {
 		if w := &e.windows[index]; w.containsTime(f.Capture) {
 			w.frameCounts[v]++
+			w.silence.addFrame(f.mark.isPlayed(), f.mark.getDelay(), v)
 			w.group.addToSeries(f.Capture, v, f.mark.getDelay())
 		}
 	}

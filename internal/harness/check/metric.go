@@ -31,6 +31,8 @@ const (
 	metricTeacherAudio metricID = iota
 	metricStageTeacherAudio
 	metricViewers
+	metricSilence
+	metricPlainSilence
 	metricSpeakerAudio
 	metricNarrowSpeakerAudio
 	metricCorruptFrames
@@ -248,6 +250,9 @@ var metrics = [metricCount]metric{
 	metricStageTeacherAudio: makeShare("T1", "stage_teacher_audio_on_time", repeatLimit(99.9),
 		metric{goal: repeatLimit(99.99), sampling: perViewer, grouping: byStageListener, mayLackSamples: true}),
 	metricViewers: makeShare("T1", "viewers_on_time", repeatLimit(99.5), metric{poolsLinks: true}),
+	metricSilence: makeShare("T1", "viewers_without_silence", repeatLimit(99.9), metric{poolsLinks: true, reportOnly: true}),
+	metricPlainSilence: makeShare("T1", "plain_viewers_without_silence", repeatLimit(99.9),
+		metric{poolsLinks: true, reportOnly: true}),
 	metricSpeakerAudio: makeShare("T1", "speaker_audio_on_time", repeatLimit(99.9),
 		metric{sampling: perViewer, grouping: byPair, kinds: wideLinks}),
 	metricNarrowSpeakerAudio: makeShare("T1", "narrow_speaker_audio_on_time", repeatLimit(99.5),

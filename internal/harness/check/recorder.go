@@ -100,6 +100,7 @@ type window struct {
 	group *Group
 	// The teacher's audio frames of this client alone, for metricViewers.
 	frameCounts [verdictExcused + 1]uint64
+	silence     silenceMeter
 	tallies     []tally
 	faultState
 	surgeState
@@ -380,6 +381,7 @@ func (w *window) evaluateViewer(user class.UserID) {
 	if allowed := maxFailedPerPassed * float64(passed); float64(failed+excused) > allowed {
 		v = excuseIf(float64(failed) <= allowed)
 	}
+	w.silence.addVerdicts(w.group, user)
 	w.group.Measures[metricViewers].addVerdict(v, Sample{User: user, Duration: time.Duration(failed) * wire.AudioFrameDuration})
 }
 

@@ -96,7 +96,9 @@ var violations = []violation{
 		l.viewer.deleteSteps(matchAnyStep)
 		l.viewer.hasTicket = false
 	}},
-	{"viewer stops playing", []metricID{metricTeacherAudio, metricViewers, metricTeacherFreeze, metricLostEvents}, func(l *lesson) {
+	{"viewer stops playing", []metricID{
+		metricTeacherAudio, metricViewers, metricSilence, metricPlainSilence, metricTeacherFreeze, metricLostEvents,
+	}, func(l *lesson) {
 		l.viewer.deleteSteps(func(s *step) bool { return s.isBetween(26, 2*endTime) })
 	}},
 	{"speaker's last words lost", []metricID{metricSpeakerAudio}, func(l *lesson) { l.viewer.deleteSteps(matchAudio(1, 18.6, 19)) }},
