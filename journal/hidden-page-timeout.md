@@ -15,4 +15,5 @@ A page of 1,200 strokes has about 100 KB, which takes 50 s at that rate. The loa
 **Wrong guesses.** A client never repeats a request to one parent, and a parent forgets a page after its last fragment. Neither lost a page in these runs.
 
 **Decision.** The row's timeout is now the time that the largest missing page takes at 16 kbit/s, and still at least 30 s. No fixed timeout suits pages of every size.
+A missing shown page keeps the 30 s. The first version scaled its timeout too, and so hid the slow loads of K48.
 A higher minimum rate would take from the video of exactly the links that have least, for pages that nobody is looking at.

@@ -15,12 +15,19 @@ const (
 
 // getPageTimeout returns the time without a further page after which the pages in missing count as lost.
 func (d *classData) getPageTimeout(missing *class.PageSet) time.Duration {
-	sizes, largestSize := map[uint16]int{}, 0
+	sizes, largestSize, shownPage := map[uint16]int{}, 0, uint16(0)
 	for index := range d.Events {
-		if event := d.Events[index].Event; event != nil && event.Kind == class.EventBoard && missing.Contains(event.Board.Page) {
+		switch event := d.Events[index].Event; {
+		case event == nil || event.Kind != class.EventBoard:
+		case event.Board.Kind == class.BoardShowPage:
+			shownPage = event.Board.Page
+		case missing.Contains(event.Board.Page):
 			sizes[event.Board.Page] += len(class.AppendEvent(nil, event))
 			largestSize = max(largestSize, sizes[event.Board.Page])
 		}
+	}
+	if missing.Contains(shownPage) {
+		return minPageTimeout
 	}
 	return max(minPageTimeout, time.Duration(largestSize)*time.Second/minPageBytesPerSecond)
 }

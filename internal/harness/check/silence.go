@@ -26,7 +26,8 @@ func (m *silenceMeter) addFrame(isPlayed bool, delay time.Duration, v verdict) {
 	if isPlayed {
 		missed = delay - cmp.Or(m.delay, delay)
 	}
-	if m.current += missed; v == verdictExcused {
+	m.current += missed
+	if v == verdictExcused {
 		m.excused += missed
 	}
 	if isPlayed {
