@@ -143,6 +143,9 @@ type Phase = participant.Phase
 //	    IsMuted bool
 //	    // PendingMutes holds the teacher's mutes and unmutes that no core has confirmed. The other elements are zero.
 //	    PendingMutes class.Mutes
+//	    // UnsavedMutes holds the mutes and unmutes that a core enforces, and that floor control is not known to have stored.
+//	    // A restart of every node and client can lose them. The other elements are zero.
+//	    UnsavedMutes class.Mutes
 //	    // MissingPageCount is the number of the board's pages that are still loading.
 //	    MissingPageCount int
 //	}

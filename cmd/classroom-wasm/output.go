@@ -133,20 +133,24 @@ func (o *output) emitStatus(now timeline.Instant, status participant.Status) {
 	w.WriteBool("hasInterruptedStart", machine.HasInterruptedStart())
 	w.WriteInt("viewerCount", int64(status.ViewerCount))
 	w.WriteInt("onTimeCount", int64(status.OnTimeCount))
-	w.BeginArray("pendingMutes")
-	for slot, mute := range &status.PendingMutes {
-		if mute.Invitation != 0 {
-			w.BeginObject("")
-			w.WriteInt("slot", int64(slot))
-			w.WriteInt("invitation", int64(mute.Invitation))
-			w.WriteInt("version", int64(mute.Version))
-			w.WriteInt("teacherStamp", int64(mute.TeacherStamp))
-			w.WriteInt("joinedAt", int64(mute.JoinedAt))
-			w.WriteBool("isMuted", mute.IsMuted)
-			w.EndObject()
+	writeMutes := func(key string, mutes *class.Mutes) {
+		w.BeginArray(key)
+		for slot, mute := range mutes {
+			if mute.Invitation != 0 {
+				w.BeginObject("")
+				w.WriteInt("slot", int64(slot))
+				w.WriteInt("invitation", int64(mute.Invitation))
+				w.WriteInt("version", int64(mute.Version))
+				w.WriteInt("teacherStamp", int64(mute.TeacherStamp))
+				w.WriteInt("joinedAt", int64(mute.JoinedAt))
+				w.WriteBool("isMuted", mute.IsMuted)
+				w.EndObject()
+			}
 		}
+		w.EndArray()
 	}
-	w.EndArray()
+	writeMutes("pendingMutes", &status.PendingMutes)
+	writeMutes("unsavedMutes", &status.UnsavedMutes)
 	emitEvent(w.EndEvent())
 }
 

@@ -73,6 +73,18 @@ func (p *Participant) getPendingMutes() (pending class.Mutes) {
 	return pending
 }
 
+// getUnsavedMutes returns the enforced mutes of the slots' present holders whose effect differs from that of the stored ones.
+// It ignores versions, because a new session of the teacher gives a stored mute its own epoch.
+func (p *Participant) getUnsavedMutes() (unsaved class.Mutes) {
+	enforced, _ := p.upstream.Merger.GetMutes()
+	for slot, mute := range enforced {
+		if invitation := p.handoff.stage[slot].Invitation; mute.Silences(invitation) != p.savedMutes[slot].Silences(invitation) {
+			unsaved[slot] = mute
+		}
+	}
+	return unsaved
+}
+
 func (p *Participant) getNewestMutes() class.Mutes {
 	mutes := p.getPendingMutes()
 	confirmed, _ := p.upstream.Merger.GetMutes()

@@ -48,6 +48,8 @@ type Participant struct {
 	mutesVersion uint32
 	// requestedMutes are the teacher's own decisions. The merger has only those that a core has echoed.
 	requestedMutes class.Mutes
+	// savedMutes are those of the snapshot and the events that have arrived, so floor control has stored them.
+	savedMutes class.Mutes
 	// epoch is that of the events that have arrived.
 	epoch class.Epoch
 	// Until networkDueAt, a viewer's Advance may only play. Any input resets it to 0. networkPolledAt is the
@@ -265,6 +267,7 @@ func (o upstreamOwner) HandleEvent(now timeline.Instant, event *class.Event) {
 	if event.Kind != class.EventBoard {
 		o.evidence.lifecycle.Apply(event)
 		o.epoch.Apply(event)
+		o.savedMutes.Apply(event)
 		o.handoff.stage.Apply(event)
 		o.handoff.findSlot(now, &o.config.Identity, event.Stamp)
 	}
@@ -273,6 +276,7 @@ func (o upstreamOwner) HandleEvent(now timeline.Instant, event *class.Event) {
 func (o upstreamOwner) HandleSnapshot(now timeline.Instant, header *class.State, snapshot []byte) {
 	o.player.HandleSnapshot(now, header, snapshot)
 	o.handoff.stage, o.evidence.lifecycle, o.epoch = header.Stage, header.Lifecycle, header.Epoch
+	o.savedMutes = header.Mutes
 	o.handoff.findSlot(now, &o.config.Identity, header.Stamp)
 }
 

@@ -49,7 +49,7 @@ func (p *Participant) reportState(now timeline.Instant) {
 }
 
 func (p *Participant) addStateStatus(status *Status) {
-	status.PendingMutes = p.getPendingMutes()
+	status.PendingMutes, status.UnsavedMutes = p.getPendingMutes(), p.getUnsavedMutes()
 	status.IsMuted, status.MissingPageCount = p.isMuted(), p.upstream.Merger.GetMissingPages().Len()
 	if source := p.routes.getSource(); source != nil {
 		status.ViewerCount, status.OnTimeCount = source.GetAudience().ViewerCount, source.GetAudience().OnTimeCount

@@ -244,7 +244,7 @@ test("the pages", browserTestOptions, async (t) => {
     await moderator.clickButton("More options for {name}", student);
     await checkScreen(moderator, "moderator-dialog");
     await moderator.clickButton("Ban");
-    await student.waitUntilText("h1", "You can no longer join this class");
+    await student.waitUntilText("h1", "You were banned from this class");
     await checkScreen(student, "student-banned");
     await moderator.clickButton("Leave");
     await moderator.waitUntilText("h1", "You left the class");
@@ -256,8 +256,7 @@ test("the pages", browserTestOptions, async (t) => {
     await checkScreen(teacher, "class-ended");
     const visitor = new Person(await student.page.context().newPage(), student.front, "visitor");
     await visitor.page.goto(`${student.front.origin}/#token=invalid`);
-    await visitor.click("#join");
-    await visitor.waitUntilText("#error", /expired or is not valid/);
+    await visitor.waitUntilText("main", /expired or is not valid/);
     await checkScreen(visitor, "invalid-link");
     await visitor.page.goto(student.front.origin);
     await visitor.waitUntilText("h1", "This link is incomplete");

@@ -16,7 +16,7 @@ test("a teacher's new session without a quorum", browserTestOptions, async (t) =
   const token = fixture.cluster.issueToken("teacher", "teacher", "teacher", "physics");
   await teacher.page.goto(new URL(`#token=${token}`, otherTab.page.url()).href);
   const joinBeforeStart = async () => {
-    await teacher.click("#join");
+    await teacher.submitJoin();
     await teacher.waitUntilText("#phase", "Not started");
   };
   await joinBeforeStart();
@@ -106,7 +106,7 @@ test("a page reports an interrupted start, and waits for Start class", browserTe
   const rejoinClass = async (expectedPhase: string) => {
     await teacher.page.goto("about:blank");
     await teacher.page.goto(href);
-    await teacher.click("#join");
+    await teacher.submitJoin();
     await teacher.waitUntilText("#phase", expectedPhase);
   };
   await rejoinClass("Not started");

@@ -8,7 +8,7 @@ import { writePdf } from "./support/files";
 import { Fixture, type Person } from "./support/person";
 
 async function joinBeforeStart(person: Person): Promise<Person> {
-  await person.click("#join");
+  await person.submitJoin();
   await person.waitUntilText("#phase", "Not started");
   return person;
 }

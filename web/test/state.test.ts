@@ -66,10 +66,10 @@ test("the class's state in the pages", browserTestOptions, async (t) => {
     const third = await fixture.enterClass("student", "third", { missingApis: ["VideoDecoder"], isUnobserved: true });
     await teacher.waitUntilText("#viewer-count", "4 watching");
     await fixture.cluster.requestAsAdmin("PUT", `/v1/classes/${fixture.className}/people/third/ban`);
-    await third.waitUntilText("h1", "You can no longer join this class");
+    await third.waitUntilText("h1", "You were banned from this class");
     await third.page.reload();
     await third.click("#join");
-    await third.waitUntilText("h1", "You can no longer join this class");
+    await third.waitUntilText("h1", "You were banned from this class");
     await teacher.waitUntilText("#viewer-count", "3 watching");
     for (const person of [moderator, second, third]) await person.close();
   });

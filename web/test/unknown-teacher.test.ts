@@ -3,7 +3,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { browserTestOptions } from "./support/browser";
-import { expectFailure } from "./support/known-bug";
 import { Fixture } from "./support/person";
 
 test("without a quorum, a second teacher is asked before the join", browserTestOptions, async (t) => {
@@ -50,5 +49,5 @@ test("a returning teacher is asked while nobody can say who teaches", browserTes
   await requireQuestion();
   await returning.confirm("Cancel");
   await returning.page.unrouteAll();
-  await fixture.pauseNodes(["floor"], () => expectFailure("K38", requireQuestion));
+  await fixture.pauseNodes(["floor"], requireQuestion);
 });

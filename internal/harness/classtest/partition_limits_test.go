@@ -25,16 +25,30 @@ func TestMuteWithoutAQuorumOutlivesEveryNodeAndClient(t *testing.T) {
 	}
 }
 
-func TestMuteWithoutAQuorumOutlivesTheTeachersBrowserStorageToo(t *testing.T) {
-	knownbug.ExpectFailure(t, "K8", checkMuteAfterRestarts(t, false))
+func TestMuteThatIsReportedAsSavedOutlivesTheTeachersBrowserStorageToo(t *testing.T) {
+	if err := checkMuteAfterRestarts(t, false); err != nil {
+		t.Error(err)
+	}
 }
 
+// checkMuteAfterRestarts mutes a speaker without a quorum, and restarts every core, relay and client. Unless keepsStore
+// is set, the teacher loses the browser's storage, and the restart follows as soon as Status.UnsavedMutes is empty.
 func checkMuteAfterRestarts(t *testing.T, keepsStore bool) error {
 	c, teacher, speaker, viewer := startSettledClass(t, clusterOptions{})
 	c.setPartition(true, c.processes[floorNode], firstCore, secondCore)
 	teacher.setMuted(speaker, true)
 	c.RunFor(time.Second)
 	teacher.checkMuted(speaker)
+	isSaved := func() bool { return teacher.readStatus().UnsavedMutes == class.Mutes{} }
+	teacher.failIf(isSaved(), "the mute is reported as saved without a quorum", teacher.muted)
+	if !keepsStore {
+		c.setPartition(false, c.processes[floorNode], firstCore, secondCore)
+		for elapsed := time.Duration(0); !isSaved(); elapsed += time.Millisecond {
+			if c.RunFor(time.Millisecond); elapsed > 10*time.Second {
+				t.Fatal("the mute is unsaved 10 s after the partition's end")
+			}
+		}
+	}
 	for _, p := range []*person{teacher, speaker, viewer} {
 		p.process.Kill()
 	}

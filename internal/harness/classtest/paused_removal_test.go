@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
 )
@@ -44,8 +43,11 @@ func TestRemovalEndsAfterItsMinuteAlthoughTheCoresArePaused(t *testing.T) {
 	}
 }
 
-func TestRemovalEndsAfterItsMinuteAlthoughTheCoresAreCutOff(t *testing.T) {
-	knownbug.ExpectFailure(t, "K21", checkRemovalEndsOnTime(t, (*cluster).setFloorCutOff))
+func TestRemovalWhileTheCoresAreCutOffEndsAMinuteAfterTheirReturn(t *testing.T) {
+	// checkRemovalEndsOnTime itself fails the test if the removal outlasts that minute.
+	if checkRemovalEndsOnTime(t, (*cluster).setFloorCutOff) == nil {
+		t.Error("the student is admitted 10 s after the cores have learned of the removal")
+	}
 }
 
 func TestOnlyAPauseAtTheRemovalCountsTowardsItsMinute(t *testing.T) {

@@ -29,7 +29,7 @@ export function chooseAction<Key extends string>(
       createButton(getStyle(key), label, () => dialog.close(key)),
     ),
   );
-  const dialog = showDialog(title, createElement("p", { class: "user-text" }, hint), buttons);
+  const dialog = showDialog(title, createElement("p", { class: "user-text", dir: "auto" }, hint), buttons);
   return new Promise((resolve) =>
     dialog.addEventListener("close", () => resolve((dialog.returnValue || undefined) as Key | undefined)),
   );

@@ -20,7 +20,7 @@ function createDownloads(link: Link, hasEnded: boolean): HTMLElement[] {
 
 export function showEnd(link: Link, reason: ExitReason, ...notes: HTMLElement[]): void {
   const elements = [...notes];
-  if (reason !== "classEnded" && reason !== "banned")
+  if (reason !== "classEnded")
     elements.push(createButton("primary", getString("ended.rejoin"), () => location.reload()));
   const getText = (suffix: "" | "Hint") => {
     const roleKey = `ended.${link.role}.${reason}${suffix}`;

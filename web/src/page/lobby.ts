@@ -9,7 +9,6 @@ import { confirmAction } from "./dialog";
 import { createButton, createElement, createIcon, setButtonText, setText, showScreen } from "./dom";
 import { pollEncoderProblems } from "./encoder-problems";
 import { describeError } from "./errors";
-import { listJoinedClasses } from "./joined-classes";
 import { ClassEndedError, type Link, pollClassInfo, readClassInfo } from "./link";
 import { isSavingData, setSavingData } from "./reception";
 import { formatTime, getString } from "./strings";
@@ -131,8 +130,7 @@ export class Lobby {
     let needsConfirmation: boolean;
     try {
       this.info = await fetchClassInfo(this.link);
-      // A reload without a quorum must not keep the class waiting for a dialog.
-      needsConfirmation = this.info.state === "unknown" && !listJoinedClasses(this.link).includes(this.info.id);
+      needsConfirmation = this.info.state === "unknown";
     } catch (error) {
       needsConfirmation = !isFinalError(error);
     }

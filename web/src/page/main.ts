@@ -10,7 +10,7 @@ import { createDownloadButton } from "./downloads";
 import { pollEncoderProblems } from "./encoder-problems";
 import { createEarlierButtons, describeEndedClass, type ExitReason, showEarlierClass, showEnd } from "./end-screen";
 import { listJoinedClasses, loadJoinedClasses, recordJoinedClass, repeatRequest } from "./joined-classes";
-import { fetchFallbackGatewayUrls, type Link, parseLink, pollClassEnd, pollClassInfo, readClassInfo } from "./link";
+import { fetchFallbackGatewayUrls, hasErrorCode, type Link, parseLink, pollClassEnd, pollClassInfo } from "./link";
 import { Lobby, showMessage } from "./lobby";
 import { Moderation } from "./moderation";
 import { reloadIfOutdated } from "./offline";
@@ -157,7 +157,16 @@ async function openLink(link: Link): Promise<void> {
   });
   const loading = loadJoinedClasses(link);
   const timeout = new Promise<undefined>((resolve) => setTimeout(resolve, EARLIER_CLASS_TIMEOUT_MS));
-  const info = await readClassInfo(link);
+  let info: ClassInfo | undefined;
+  try {
+    info = await fetchClassInfo(link);
+  } catch (error) {
+    // After any other failure, a person can join without the information.
+    if (hasErrorCode(error, "invalid_token")) {
+      showMessage(getString("link.invalid"), getString("error.invalid_token"));
+      return;
+    }
+  }
   let lobby: Lobby | undefined;
   let lobbyScreen: HTMLElement | null = null;
   let endedInfo: ClassInfo | undefined;

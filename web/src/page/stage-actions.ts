@@ -38,7 +38,7 @@ export class StageActions {
       if (JSON.stringify(event.pendingMutes) !== JSON.stringify(this.#pendingMutes))
         this.#storage.storeRecord("pendingMutes", event.pendingMutes);
       this.#pendingMutes = event.pendingMutes;
-      this.#logMutes();
+      this.#logMutes(event.unsavedMutes);
     } else if (event.type === "stage" && !this.#hasStage) {
       this.#hasStage = true;
       const speakers = event.slots.filter(({ invitation }) => this.#pendingReleases.has(invitation));
@@ -75,11 +75,17 @@ export class StageActions {
     return this.#room.slots.find((speaker) => speaker.invitation === invitation);
   }
 
-  #logMutes(): void {
+  #logMutes(unsavedMutes: PendingMute[]): void {
     for (const [slot, { mute, setState }] of this.#loggedMutes) {
       if (this.#pendingMutes.some((pending) => pending.slot === slot && pending.version === mute.version)) continue;
+      const isUnsaved = unsavedMutes.some((unsaved) => unsaved.slot === slot && unsaved.version === mute.version);
+      if (isUnsaved && !this.isMutePending(slot)) {
+        setState("pending", getString(mute.isMuted ? "action.mutedUnsaved" : "action.unmutedUnsaved"));
+        continue;
+      }
       this.#loggedMutes.delete(slot);
       if (this.#findSpeaker(mute) === undefined) setState("refused", getString("refusal.notOnStage"));
+      else if (isUnsaved) setState("saved", getString("action.superseded"));
       else if (this.#room.mutedSlots.includes(slot) === mute.isMuted) setState("saved", getString("action.applied"));
       else setState("refused", getString("refusal.invalid"));
     }

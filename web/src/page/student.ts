@@ -177,6 +177,7 @@ export class StudentControls implements RoleControls {
     if ((this.#hand.isPending || this.#hand.isUnconfirmed()) && !this.#hasQuorum) return "handPending";
     if (this.#phase !== "onStage") return this.#hand.isRaised && !this.#hasSlot() ? "handRaised" : "";
     if (this.#room.state.lifecycle.state === "unreachable") return "unreachable";
+    if (this.#room.state.lifecycle.state === "away") return "teacherAway";
     if (this.#room.mutedSlots.includes(this.#room.findOwnSlot() ?? -1)) return "muted";
     return this.#devices.microphone.track ? "live" : "microphoneOff";
   }

@@ -150,6 +150,8 @@ export interface Status {
   viewerCount: number;
   onTimeCount: number;
   pendingMutes: PendingMute[];
+  /** The mutes and unmutes that are in effect, and that floor control is not known to have stored. */
+  unsavedMutes: PendingMute[];
 }
 
 /** A decoded video frame that is due. The receiver must close `frame`. */

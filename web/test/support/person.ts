@@ -119,8 +119,15 @@ export class Person {
     this.name = name;
   }
 
-  async joinClass(): Promise<void> {
+  /** Leaves the lobby. Without a quorum, a teacher must confirm that once the gateway's cached description has expired. */
+  async submitJoin(): Promise<void> {
     await this.click("#join");
+    await this.page.waitForFunction(() => !document.querySelector("#join") || document.querySelector("dialog[open]"));
+    if (await this.page.getByRole("button", { name: "Join anyway" }).isVisible()) await this.confirm("Join anyway");
+  }
+
+  async joinClass(): Promise<void> {
+    await this.submitJoin();
     await this.waitUntilText("#phase", "Live");
   }
 
