@@ -19,7 +19,7 @@ test("a teacher who reloads without quorum keeps the video and the speakers", br
   fixture.cluster.signalNodes("floor", "SIGSTOP");
   try {
     await teacher.page.reload();
-    await teacher.click("#join");
+    await teacher.submitJoin();
     const rejoinMs = Date.now();
     // Twenty pictures take 2 s, which outlasts the last watermark of the session before.
     const readNewFrames = async () =>

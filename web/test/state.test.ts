@@ -144,7 +144,7 @@ test("the class's state in the pages", browserTestOptions, async (t) => {
       await teacher.drawStroke([0.4, 0.3], [0.4, 0.7]);
       await teacher.drawStroke([0.6, 0.3], [0.6, 0.7]);
       await teacher.page.reload();
-      await teacher.click("#join");
+      await teacher.submitJoin();
       await teacher.waitUntilText("#save-state", /^Pending: waiting/);
       await teacher.waitUntilText("#tab-hands .badge", "1");
       await teacher.waitUntilText(".hands .empty", "Loading…");
