@@ -8,7 +8,7 @@ import { Fixture } from "./support/person";
 test("the page states only what it knows", browserTestOptions, async (t) => {
   const fixture = await Fixture.start(t);
   const teacher = await fixture.enterClass("teacher", "teacher", { isUnobserved: true });
-  const student = await fixture.enterClass("student", "student", { isUnobserved: true });
+  const student = await fixture.enterClass("student", "student", { voice: "student", isUnobserved: true });
   const studentPath = `/v1/classes/${fixture.className}/people/student`;
 
   await t.test("a dialog shows a question in the question's own direction", async () => {

@@ -11,7 +11,7 @@ declare const probe: Probe;
 
 async function reloadPage(person: Person, expectedPhase = "Live"): Promise<void> {
   await person.page.reload();
-  await person.click("#join");
+  await person.submitJoin();
   await person.waitUntilText("#phase", expectedPhase);
 }
 

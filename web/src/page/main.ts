@@ -162,7 +162,7 @@ async function openLink(link: Link): Promise<void> {
     info = await fetchClassInfo(link);
   } catch (error) {
     // After any other failure, a person can join without the information.
-    if (hasErrorCode(error, "invalid_token")) {
+    if (link.className === "" || hasErrorCode(error, "invalid_token")) {
       showMessage(getString("link.invalid"), getString("error.invalid_token"));
       return;
     }
