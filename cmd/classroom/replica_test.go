@@ -40,6 +40,11 @@ func TestReplicaCommands(t *testing.T) {
 	}
 	requireOutput("class create physics", "physics", false)
 
+	damagedStore := filepath.Join(cluster.Config.GetDataDirectory(floors[0]), "damaged-1")
+	requireSuccess(t, os.Mkdir(damagedStore, 0o700))
+	requireOutput("status", "floor-1 keeps the damaged store "+damagedStore, true)
+	requireSuccess(t, os.Remove(damagedStore))
+
 	// A replacement starts with an empty disk at another address.
 	listener := requireValue(net.Listen("tcp", "127.0.0.1:0"))
 	replace := fmt.Sprintf("replica replace floor-3 --machine spare --address %s", listener.Addr())

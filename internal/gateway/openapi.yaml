@@ -497,6 +497,7 @@ components:
         credential_problems: {type: array, items: {type: string}}
         reaches_no_core: {type: boolean, description: A relay without a class can connect to no core}
         full_resource: {type: string, enum: [memory, disk]}
+        damaged_stores: {type: array, items: {type: string}}
         whep_refusal: {type: string, description: Why a gateway takes no more WHEP viewers}
         recorder: {$ref: "#/components/schemas/Recorder"}
         encoders: {type: array, items: {$ref: "#/components/schemas/Encoder"}}

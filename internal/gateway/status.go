@@ -184,6 +184,9 @@ func findProblems(cluster *api.ClusterStatus) []string {
 		if report.FullResource != "" {
 			addProblem("the %s of %s is full, so new classes and slides may be refused", report.FullResource, node.Name)
 		}
+		for _, path := range report.DamagedStores {
+			addProblem("%s keeps the damaged store %s, which can hold deleted classes; remove it once the node serves", node.Name, path)
+		}
 		if report.ReachesNoCore {
 			addProblem("%s cannot connect to the media address of any core", node.Name)
 		}

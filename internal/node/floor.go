@@ -51,6 +51,7 @@ func (p *process) startFloor(ctx context.Context) (role, error) {
 		floorCommands: newFloorCommandHandler(server, authorization, p.logger),
 		inspect: func(_ context.Context, _ status.Query, report *status.Report) error {
 			report.FullResource = capacity.getFullResource()
+			report.DamagedStores = replica.ListDamagedStores(dataDirectory)
 			for _, group := range server.GetStatus() {
 				report.Replicas = append(report.Replicas, status.Replica{
 					Group:     uint8(group.Group),

@@ -146,6 +146,8 @@ type Report struct {
 	ReachesNoCore bool `json:"reaches_no_core,omitempty"`
 	// FullResource is "memory" or "disk" while a floor node has too little of it.
 	FullResource string `json:"full_resource,omitempty"`
+	// DamagedStores holds the paths of the stores that a floor node has set aside.
+	DamagedStores []string `json:"damaged_stores,omitempty"`
 	// Configuration is a digest of what all copies of the cluster file share, and TokenKeys one of a gateway's token keys.
 	// TicketKeys holds the IDs of the node's ticket keys, the sealing one first. They show whether a change has reached every node.
 	Configuration string `json:"configuration"`

@@ -34,3 +34,14 @@ func (d *damagedStores) removeIfRedundant(files vfs.FS, logger *slog.Logger) {
 		}
 	}
 }
+
+// ListDamagedStores returns the paths of the stores that have been set aside in dataDirectory. No deletion of a class reaches them.
+func ListDamagedStores(dataDirectory string) (paths []string) {
+	names, _ := vfs.Default.List(dataDirectory)
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		if strings.HasPrefix(name, damagedStorePrefix) {
+			paths = append(paths, filepath.Join(dataDirectory, name))
+		}
+	}
+	return paths
+}
