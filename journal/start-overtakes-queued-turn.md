@@ -13,8 +13,11 @@
 **Test.** `web/test/reload-without-quorum.test.ts`.
 
 **A regression.** The next such test reloaded during that wait. The start was lost, and students stayed live while the teacher read "Not started".
-A page that finds the attestation of such a start now says that it was interrupted, and asks for Start class. The second start remains a known issue (K62).
+A page that finds the attestation of such a start now says that it was interrupted, and asks for Start class.
 
 **A failed attempt.** The next page repeated the start by itself, if its browser had stored the request. A further such test found two leaks. "Enter and prepare" sent the
 teacher's camera. And after another device had drawn, the page discarded its stored page turn but submitted the start, which revealed the solution.
 The rule is now that a page submits a start only after a tap on Start class in that page.
+
+**The second start.** The lobby of a browser with an unanswered start now offers "Enter and start class", so that the consent is given in the new page. That start
+waits until the earlier session is closed, and is cancelled if another device has changed the board. This avoids both leaks (`web/test/start-resumption.test.ts`).

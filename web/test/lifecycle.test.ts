@@ -44,8 +44,9 @@ test("a class's lifecycle", browserTestOptions, async (t) => {
     await checkScreen(teacher, "teacher-lobby-scheduled");
     await teacher.clickButton("Enter and prepare");
     await teacher.waitUntilText("#viewer-count", "1 waiting");
-    await teacher.drawStroke([0.2, 0.3], [0.2, 0.7]);
-    await student.waitUntilStrokeCount(1);
+    // The student's device would receive this stroke. The PDF at the end shows that it was not drawn.
+    await teacher.drawStroke([0.4, 0.3], [0.4, 0.7]);
+    assert.ok(await teacher.page.getByRole("button", { name: "Pen", exact: true }).isDisabled());
     await checkScreen(teacher, "teacher-preparing");
     assert.ok(await student.page.locator("#board").isHidden());
     assert.deepEqual(
@@ -58,6 +59,8 @@ test("a class's lifecycle", browserTestOptions, async (t) => {
     await student.waitUntilText("#teacher .caption", "Zuhra Rahimi");
     await student.page.waitForSelector("#teacher.has-video");
     await teacher.waitUntilText("#viewer-count", "1 watching");
+    await teacher.drawStroke([0.2, 0.3], [0.2, 0.7]);
+    await student.waitUntilStrokeCount(1);
   });
 
   const substitute = await fixture.openLobby("teacher", "substitute", {

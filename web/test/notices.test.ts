@@ -46,6 +46,13 @@ test("the page states only what it knows", browserTestOptions, async (t) => {
     });
   });
 
+  await t.test("the notice of the teacher's absence ends with it", async () => {
+    await student.waitUntilText(".notices", /turn ended while the teacher was away/);
+    await teacher.joinClass();
+    await student.waitUntilText("#phase", "Live");
+    assert.doesNotMatch(await student.readText(".notices"), /away/);
+  });
+
   await t.test("a cut link shows its error instead of a lobby", async () => {
     const visitor = await fixture.openLobby("student", "visitor", { isUnobserved: true });
     const cutUrl = visitor.page.url().slice(0, -10);
@@ -61,7 +68,6 @@ test("the page states only what it knows", browserTestOptions, async (t) => {
     await fixture.cluster.requestAsAdmin("PUT", `${studentPath}/ban`);
     await student.waitUntilText(".card", /banned/);
     assert.ok(await student.page.getByRole("button", { name: "Join again" }).isVisible());
-    await teacher.joinClass();
     assert.ok((await fixture.cluster.requestAsAdmin("DELETE", `${studentPath}/ban`)).ok);
     await student.clickButton("Join again");
     await student.joinClass();

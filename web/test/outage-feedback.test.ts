@@ -27,7 +27,7 @@ test("Undo, the eraser and Clear page remove saved strokes without a quorum", br
   assert.deepEqual(fixture.errors, []);
 });
 
-test("a removal from the stage that a reloaded page repeats is shown as saved", browserTestOptions, async (t) => {
+test("the end of a turn takes effect without a quorum, and survives a reload", browserTestOptions, async (t) => {
   const fixture = await Fixture.start(t);
   const [teacher, student] = await Promise.all([
     fixture.enterClass("teacher", "teacher", { isUnobserved: true }),
@@ -37,10 +37,22 @@ test("a removal from the stage that a reloaded page repeats is shown as saved", 
   const stateSelector = ".actions p:first-child .state";
   await fixture.pauseNodes(["floor"], async () => {
     await teacher.clickButton("Remove {name} from the stage", student);
+    await student.waitUntilText("#own-state", /the teacher has muted you/);
     await teacher.waitUntilText(stateSelector, /^Pending: waiting/);
     await teacher.reloadAndJoin();
     await teacher.waitUntilText(stateSelector, /^Pending/);
   });
   await teacher.waitUntilText(stateSelector, /^(?!Pending)./);
   assert.equal(await teacher.readText(stateSelector), "Saved");
+
+  await student.waitUntilText("#phase", "Live");
+  await teacher.promoteStudent(student);
+  await student.waitUntilText("#own-state", /everyone can hear you/);
+  await fixture.pauseNodes(["floor"], async () => {
+    await student.clickAndConfirm("Leave stage");
+    await student.page.reload();
+    await student.click("#join");
+    await student.waitUntilText("#phase", "Leaving the stage…");
+  });
+  await student.waitUntilText("#phase", "Live");
 });

@@ -14,8 +14,9 @@ test("Delete page shows no prepared page after a start on another device", brows
     await person.waitUntilText("#phase", "Not started");
     return person;
   };
+  await fixture.drawInAdvance();
   const teacher = await joinTeacher();
-  await teacher.drawStroke([0.5, 0.5], [0.6, 0.5]);
+  await teacher.waitUntilStrokeCount(1);
   await teacher.clickButton("New page");
   await teacher.waitUntilText("#page", "Page 2 of 2");
   await teacher.clickButton("Previous page");

@@ -47,7 +47,7 @@ test("uploads", browserTestOptions, async (t) => {
     await teacher.showSlides(await takePhoto(teacher.page, "solution.jpg", GREEN));
     await teacher.page.waitForSelector("#slide img");
     await teacher.clickButton("Previous page");
-    await teacher.drawStroke([0.5, 0.1], [0.5, 0.2]);
+    await teacher.waitUntilText("#page", "Page 2 of 3");
     await teacher.waitUntilText("#save-state", "Saved");
     await teacher.clickButton("Start class");
     assert.deepEqual(await student.readProbe("slideIds"), []);

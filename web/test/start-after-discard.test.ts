@@ -25,11 +25,7 @@ test("Start class reveals no slide if the preceding page turn is discarded", bro
   await teacher.clickButton("Previous page");
   await teacher.page.reload();
 
-  const other = await joinBeforeStart(await fixture.openLobby("teacher", "teacher", { isUnobserved: true }));
-  await other.page.waitForSelector("#slide img");
-  await other.drawStroke([0.5, 0.1], [0.5, 0.6]);
-  await other.waitUntilStrokeCount(1);
-  await other.close();
+  await fixture.drawInAdvance(1);
 
   await fixture.pauseNodes(["floor"], async () => {
     await joinBeforeStart(teacher);

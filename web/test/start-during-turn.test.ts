@@ -9,6 +9,7 @@ import { Fixture } from "./support/person";
 test("Start class reveals no strokes of a page that the teacher has left", browserTestOptions, async (t) => {
   const fixture = await Fixture.start(t);
   await fixture.createClass("physics", { scheduled_start: new Date(Date.now() + 1_200_000).toISOString() });
+  await fixture.drawInAdvance();
   const teacher = await fixture.openLobby("teacher", "teacher", { isUnobserved: true });
   const student = await fixture.openLobby("student", "student", { isUnobserved: true });
   const moderator = await fixture.openLobby("moderator", "moderator", { isUnobserved: true });
@@ -20,24 +21,24 @@ test("Start class reveals no strokes of a page that the teacher has left", brows
     await person.waitUntilText("#phase", "Not started");
   }
   await teacher.waitUntilText("#page", "Page 1 of 1");
-  await teacher.drawStroke([0.5, 0.4], [0.5, 0.6]);
   await teacher.waitUntilStrokeCount(1);
 
   await fixture.pauseNodes(["floor"], async () => {
     await teacher.clickButton("New page");
     await teacher.waitUntilText("body", /Turning to page 2/);
     await teacher.clickAndConfirm("Start class");
-    await student.waitUntilText("#phase", "Live");
+    await student.waitUntilText("#phase", "Starting…");
     await sleep(1000);
     await lateStudent.click("#join");
     for (const [index, viewer] of viewers.entries()) {
-      await viewer.waitUntilText("#phase", "Live");
+      await viewer.waitUntilText("#phase", "Starting…");
       assert.ok(!(await viewer.page.locator("#board").isVisible()), `viewer ${index} sees the stroke of page 1`);
     }
   });
   await Promise.all(
     viewers.map(async (viewer) => {
       await viewer.page.locator("#board").waitFor();
+      await viewer.waitUntilText("#phase", "Live");
       assert.equal(await viewer.page.getAttribute("#board", "aria-label"), "Whiteboard, page 2 of 2");
     }),
   );

@@ -18,7 +18,7 @@ requestAnimationFrame(function recordFrame(timeMs) {
 })`;
 
 async function joinBeforeStart(person: Person): Promise<Person> {
-  await person.click("#join");
+  await person.submitJoin();
   await person.waitUntilText("#phase", "Not started");
   return person;
 }
@@ -26,9 +26,9 @@ async function joinBeforeStart(person: Person): Promise<Person> {
 test("a connecting page reveals no strokes before Start class", browserTestOptions, async (t) => {
   const fixture = await Fixture.start(t);
   await fixture.createClass("physics", { scheduled_start: new Date(Date.now() + 1_200_000).toISOString() });
+  await fixture.drawInAdvance();
   const teacher = await joinBeforeStart(await fixture.openLobby("teacher", "teacher", { isUnobserved: true }));
   await teacher.waitUntilText("#page", "Page 1 of 1");
-  await teacher.drawStroke([0.5, 0.4], [0.5, 0.6]);
   await teacher.waitUntilStrokeCount(1);
   await sleep(1500);
 
@@ -47,12 +47,12 @@ test("a connecting page reveals no strokes before Start class", browserTestOptio
 test("a lost connection reveals no strokes before Start class", browserTestOptions, async (t) => {
   const fixture = await Fixture.start(t);
   await fixture.createClass("physics", { scheduled_start: new Date(Date.now() + 1_200_000).toISOString() });
+  await fixture.drawInAdvance();
   const teacher = await joinBeforeStart(await fixture.openLobby("teacher", "teacher", { isUnobserved: true }));
   const student = await joinBeforeStart(
     await fixture.openLobby("student", "student", { isUnobserved: true, link: CLEAN_LINK }),
   );
   await teacher.waitUntilText("#page", "Page 1 of 1");
-  await teacher.drawStroke([0.5, 0.4], [0.5, 0.6]);
   await teacher.waitUntilStrokeCount(1);
   await sleep(1500);
   assert.ok(!(await student.page.locator("#board").isVisible()), "the connected student sees the board");
@@ -69,9 +69,9 @@ test("a lost connection reveals no strokes before Start class", browserTestOptio
 test("a connecting page reveals no strokes of a withheld board", browserTestOptions, async (t) => {
   const fixture = await Fixture.start(t);
   await fixture.createClass("physics", { scheduled_start: new Date(Date.now() + 1_200_000).toISOString() });
+  await fixture.drawInAdvance();
   const teacher = await joinBeforeStart(await fixture.openLobby("teacher", "teacher", { isUnobserved: true }));
   await teacher.waitUntilText("#page", "Page 1 of 1");
-  await teacher.drawStroke([0.5, 0.4], [0.5, 0.6]);
   await teacher.waitUntilStrokeCount(1);
   await sleep(1500);
 
@@ -80,7 +80,8 @@ test("a connecting page reveals no strokes of a withheld board", browserTestOpti
   await fixture.pauseNodes(["floor"], async () => {
     await teacher.clickButton("New page");
     await teacher.clickAndConfirm("Start class");
-    await student.joinClass();
+    await student.click("#join");
+    await student.waitUntilText("#phase", "Starting…");
     const visibility = await student.page
       .locator("#teacher video")
       .evaluate((video) => getComputedStyle(video).visibility);
@@ -89,7 +90,8 @@ test("a connecting page reveals no strokes of a withheld board", browserTestOpti
     for (let attempt = 0; attempt < 4 && strokeTimesMs.length === 0; attempt++) {
       await student.page.reload();
       await student.page.evaluate(RECORDER_SCRIPT);
-      await student.joinClass();
+      await student.click("#join");
+      await student.waitUntilText("#phase", "Starting…");
       strokeTimesMs = await student.page.evaluate<number[]>("strokeTimesMs");
     }
   });
@@ -99,12 +101,12 @@ test("a connecting page reveals no strokes of a withheld board", browserTestOpti
 test("Start class reveals no previous page after a stall of the teacher's link", browserTestOptions, async (t) => {
   const fixture = await Fixture.start(t);
   await fixture.createClass("physics", { scheduled_start: new Date(Date.now() + 1_200_000).toISOString() });
+  await fixture.drawInAdvance();
   const teacher = await joinBeforeStart(
     await fixture.openLobby("teacher", "teacher", { isUnobserved: true, link: CLEAN_LINK }),
   );
   const student = await joinBeforeStart(await fixture.openLobby("student", "student", { isUnobserved: true }));
   await teacher.waitUntilText("#page", "Page 1 of 1");
-  await teacher.drawStroke([0.5, 0.4], [0.5, 0.6]);
   await teacher.waitUntilStrokeCount(1);
   await sleep(1500);
   await student.page.evaluate(RECORDER_SCRIPT);
@@ -131,11 +133,7 @@ test("a cancelled start stays cancelled when the quorum is lost", browserTestOpt
   await teacher.clickButton("Previous page");
   await teacher.page.reload();
 
-  const other = await joinBeforeStart(await fixture.openLobby("teacher", "teacher", { isUnobserved: true }));
-  await other.page.waitForSelector("#slide img");
-  await other.drawStroke([0.5, 0.1], [0.5, 0.6]);
-  await other.waitUntilStrokeCount(1);
-  await other.close();
+  await fixture.drawInAdvance(1);
 
   await Promise.all([teacher.page.waitForResponse("**/v1/join"), teacher.click("#join")]);
   // This pause is too short for the page to consider the quorum lost.

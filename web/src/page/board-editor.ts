@@ -37,8 +37,11 @@ export class BoardEditor {
   readonly #clearButton = createIconButton("trash", getString("board.clear"), () => this.#pen.clearPage());
   readonly #removeSlideButton = createIconButton("slides", getString("slides.remove"), () => this.#removeSlide());
   readonly #groups: HTMLFieldSetElement[];
+  /** Those of `#groups` that select the tool and its color. */
+  readonly #penGroups: HTMLFieldSetElement[];
   #slide: Slide | undefined;
   #isEnabled = true;
+  #isPublic = false;
 
   constructor(session: Session, room: Room, log: ActionLog, storage: ClassStorage) {
     this.#session = session;
@@ -48,12 +51,11 @@ export class BoardEditor {
     this.#pen = new BoardPen(room.boardArea.board, this.changes, this.pages);
     this.#pen.overlay.canvas.before(this.#turnCover);
     this.#removeSlideButton.id = "remove-slide";
-    const controls = [
-      ...this.#createTools(),
-      [this.#undoButton, this.#clearButton, this.#removeSlideButton],
-      this.pages.controls,
-    ];
-    this.#groups = controls.map((group) => allowRepeats(createElement("fieldset", { class: "group" }, ...group)));
+    const createGroup = (controls: HTMLElement[]) =>
+      allowRepeats(createElement("fieldset", { class: "group" }, ...controls));
+    this.#penGroups = this.#createTools().map(createGroup);
+    const pageButtons = [this.#undoButton, this.#clearButton, this.#removeSlideButton];
+    this.#groups = [...this.#penGroups, createGroup(pageButtons), createGroup(this.pages.controls)];
     this.toolbar.append(...this.#groups);
     // In the toolbar, its changing width could add a row and move the board under the pen.
     room.facts.prepend(this.changes.saveState);
@@ -75,6 +77,12 @@ export class BoardEditor {
     this.#render();
   }
 
+  /** Enables the pen. Students' devices receive every stroke at once, so nothing is written before they are meant to see the board. */
+  setPublic(isPublic: boolean): void {
+    this.#isPublic = isPublic;
+    this.#render();
+  }
+
   /** Stores the unsaved changes for the next page. */
   close(): void {
     this.#pen.finishGesture();
@@ -84,11 +92,17 @@ export class BoardEditor {
   #render(): void {
     const { page, shownPage, hasBoard } = this.pages;
     for (const group of this.#groups) group.disabled = !this.#isEnabled || !hasBoard;
+    for (const group of this.#penGroups) group.disabled ||= !this.#isPublic;
     const isTurning = page !== shownPage;
+    // The cover hides the content of an existing page, among which a stroke would land.
+    const isContentHidden = isTurning && !this.pages.isOnNewPage();
+    this.#pen.setEnabled(this.#isPublic && hasBoard && !isContentHidden);
     this.#turnCover.hidden = hasBoard && !isTurning;
     setText(
       this.#turnCover,
-      getString(hasBoard ? "board.turning" : "board.loading", { page: this.pages.getPageNumber() }),
+      getString(!hasBoard ? "board.loading" : isContentHidden ? "board.turningPenWaits" : "board.turning", {
+        page: this.pages.getPageNumber(),
+      }),
     );
     this.#undoButton.disabled = this.#clearButton.disabled = isTurning;
     this.#removeSlideButton.disabled = isTurning || this.#slide === undefined;

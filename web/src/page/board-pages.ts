@@ -93,6 +93,11 @@ export class BoardPages {
     if (page !== undefined) this.showPage(page);
   }
 
+  /** Returns whether `page` exists only through a queued turn, and so has no saved content. */
+  isOnNewPage(): boolean {
+    return this.page >= Math.max(this.#pageCount, this.#filledEnd, this.#reservedEnd, this.#unconfirmedEnd);
+  }
+
   /** Returns the number by which people know `page`, or 0 if it is deleted. */
   getPageNumber(page = this.page): number {
     return this.#listPages().indexOf(page) + 1;

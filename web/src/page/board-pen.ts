@@ -41,6 +41,7 @@ export class BoardPen {
   /** By ID, the whole of each stroke of which the board lacks some points. */
   #pendingStrokes = new Map<string, Stroke>();
   #gesture: Gesture | undefined;
+  #isEnabled = false;
   #timerId: number | undefined;
 
   constructor(board: BoardView, changes: BoardChanges, pages: BoardPages) {
@@ -58,6 +59,12 @@ export class BoardPen {
   handleEvent(event: SessionEvent): void {
     if (event.type === "board")
       this.overlay.setAspect(event.slide ? event.slide.width / event.slide.height : BOARD_ASPECT);
+  }
+
+  /** A disabled pen starts no gesture. */
+  setEnabled(isEnabled: boolean): void {
+    this.#isEnabled = isEnabled;
+    this.overlay.canvas.classList.toggle("is-disabled", !isEnabled);
   }
 
   /** Shows the pending strokes of the page that is drawn on, and hides every stroke that a queued operation removes. */
@@ -106,7 +113,7 @@ export class BoardPen {
 
   #startGesture(event: PointerEvent): void {
     // Button 5 is the eraser end of a pen. A second contact is usually the palm.
-    if (this.#gesture !== undefined || (event.button !== 0 && event.button !== 5) || !this.#pages.hasBoard) return;
+    if (this.#gesture !== undefined || (event.button !== 0 && event.button !== 5) || !this.#isEnabled) return;
     this.overlay.canvas.setPointerCapture(event.pointerId);
     const { color, width, isErasing } = this.style;
     const stroke = isErasing || event.button === 5 ? undefined : { id: createStrokeId(), color, width, points: [] };

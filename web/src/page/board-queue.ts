@@ -61,6 +61,8 @@ export class BoardQueue {
   shownPage: number | undefined;
   /** The number of entries that this page has dropped as obsolete. */
   droppedEntryCount = 0;
+  /** Set if the board is as this browser's earlier page left it. It is final once `isRecovering` is false. */
+  continuesEarlierPage: boolean;
   readonly #session: QueueSession;
   readonly #storage: ClassStorage;
   readonly #observer: QueueObserver;
@@ -79,6 +81,7 @@ export class BoardQueue {
     this.entries = stored?.entries ?? [];
     this.#sendingSession = stored?.session ?? session.id;
     this.#lastSequences = stored?.lastSequences ?? {};
+    this.continuesEarlierPage = this.isRecovering();
     if (this.isRecovering()) void this.#closeEarlierSession();
   }
 
@@ -166,6 +169,7 @@ export class BoardQueue {
       this.entries.slice(obsoleteCount),
       this.shownPage,
     );
+    this.continuesEarlierPage = false;
     this.droppedEntryCount += this.entries.length - entries.length;
     this.entries = entries;
     this.#observer.handleObsoleteBoard(discardedCount);

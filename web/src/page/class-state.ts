@@ -27,6 +27,7 @@ export class ClassStateView {
   readonly #createdAtMs = performance.now();
   #phase: Phase = "connecting";
   #hasInterruptedStart = false;
+  #isLeavingStage = false;
 
   constructor(role: Role, info: ClassInfo | undefined, notices: Notices) {
     this.#role = role;
@@ -54,6 +55,12 @@ export class ClassStateView {
     this.#render();
   }
 
+  /** A student who has asked to leave the stage is shown as neither invited nor on stage. */
+  setLeavingStage(isLeaving: boolean): void {
+    this.#isLeavingStage = isLeaving;
+    this.#render();
+  }
+
   isConnected(): boolean {
     return this.lifecycle.state !== "connecting" && this.lifecycle.state !== "unreachable";
   }
@@ -68,8 +75,11 @@ export class ClassStateView {
 
   #render(): void {
     const { state } = this.lifecycle;
+    const classKey =
+      state === "live" && this.lifecycle.isBoardWithheld && this.#role !== "teacher" ? "starting" : state;
     const hasSlot = this.#role === "student" && (this.#phase === "invited" || this.#phase === "onStage");
-    const key = hasSlot && state !== "unreachable" && state !== "connecting" ? (this.#phase as "invited") : state;
+    const slotKey = this.#isLeavingStage ? "leaving" : (this.#phase as "invited" | "onStage");
+    const key = hasSlot && this.isConnected() ? slotKey : classKey;
     this.pill.dataset.phase = key;
     setText(this.pill, getString(`phase.${key}`));
     // The last measurements of a lost connection say nothing about it.

@@ -16,6 +16,8 @@ interface ClassRecords {
   boardHistory: [page: number, history: PageHistory][];
   /** The pages that the class has been shown, the most recent last. */
   shownPages: number[];
+  /** Set while Start class has no answer. */
+  hasPendingStart: true;
   pendingMutes: PendingMute[];
   /** The descriptions of the unanswered actions that the next page does not repeat. */
   pendingActions: string[];
@@ -27,6 +29,17 @@ interface ClassRecords {
   hand: { isRaised: boolean; pendingSession?: string; pendingSequence?: number };
 }
 
+type Owner = Pick<Session, "classId" | "role" | "user">;
+
+function getKeyPrefix({ classId, role, user }: Owner): `class/${string}/` {
+  return `class/${classId}/${role}/${encodeURIComponent(user)}/`;
+}
+
+/** Reads a record before the join, which takes the records over. */
+export function peekRecord<Name extends keyof ClassRecords>(owner: Owner, name: Name): ClassRecords[Name] | undefined {
+  return loadValue(`${getKeyPrefix(owner)}${name}` as `class/${string}`)?.value as ClassRecords[Name] | undefined;
+}
+
 export class ClassStorage {
   /** Whether unsaved operations on the board were discarded, because the class has been restored from a backup. */
   readonly hasDiscardedOperations: boolean = false;
@@ -35,7 +48,7 @@ export class ClassStorage {
   #isClosed = false;
 
   constructor({ id, classId, logEpoch, role, user }: Pick<Session, "id" | "classId" | "logEpoch" | "role" | "user">) {
-    this.#prefix = `class/${classId}/${role}/${encodeURIComponent(user)}/`;
+    this.#prefix = getKeyPrefix({ classId, role, user });
     this.#sessionId = id;
     for (const key of listKeys("class/"))
       if (Date.now() - (loadValue(key)?.storedAtMs ?? 0) > RECORD_LIFETIME_MS) storeValue(key, undefined);

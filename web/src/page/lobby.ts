@@ -4,6 +4,7 @@ import { type ClassInfo, fetchClassInfo } from "../lib";
 import { isFinalError } from "../lib/join";
 import { deferActivation, runBusy } from "./activation";
 import type { CaptureDevices } from "./capture";
+import { peekRecord } from "./class-storage";
 import { DeviceCheck } from "./device-check";
 import { confirmAction } from "./dialog";
 import { createButton, createElement, createIcon, setButtonText, setText, showScreen } from "./dom";
@@ -47,13 +48,15 @@ export class Lobby {
   info: ClassInfo | undefined;
   /** Resolves once the newest confirmed join has replaced the screen or has failed. */
   joinAttempt: Promise<void> = Promise.resolve();
+  /** Whether the teacher has chosen to resume the start that an earlier page left unanswered. */
+  resumesStart = false;
   readonly #actions: LobbyActions;
   readonly #devices: CaptureDevices;
   readonly #check: DeviceCheck | undefined;
   readonly #errorText = createElement("p", { id: "error", class: "error", role: "alert" });
   readonly #waitText = createElement("p", { id: "wait", role: "status" });
   readonly #progress = createElement("progress", { hidden: "", "aria-label": getString("lobby.loading") });
-  readonly #joinButton = createButton("primary", "", () => runBusy(this.#joinButton, () => this.#joinClass()));
+  readonly #joinButton = createButton("primary", "", () => runBusy(this.#joinButton, () => this.#joinClass(false)));
 
   constructor(link: Link, info: ClassInfo | undefined, devices: CaptureDevices, actions: LobbyActions) {
     this.link = link;
@@ -72,6 +75,7 @@ export class Lobby {
       ...(info?.isRecorded ? [createElement("p", { id: "recorded" }, getString("recording.lobbyHint"))] : []),
       this.#check?.form ?? createDataSaverOption(),
       this.#joinButton,
+      ...this.#createResumeButtons(),
       // Text that appears under the button does not move it.
       createElement("div", { class: "outcome" }, this.#progress, this.#errorText, this.#waitText, encoderText),
     );
@@ -101,6 +105,14 @@ export class Lobby {
   closeDevices(): void {
     this.#check?.close();
     for (const device of Object.values(this.#devices)) device.close();
+  }
+
+  #createResumeButtons(): HTMLElement[] {
+    const { info, link } = this;
+    if (info === undefined || !(this.#isPreparing() || info.state === "unknown")) return [];
+    if (!peekRecord({ ...link, classId: info.id }, "hasPendingStart")) return [];
+    const resumeStart = () => runBusy(this.#joinButton, () => this.#joinClass(true));
+    return [createButton("secondary", getString("lobby.resumeStart"), resumeStart)];
   }
 
   #getOtherTeacher(): string | undefined {
@@ -147,7 +159,8 @@ export class Lobby {
     return confirmAction(title, hint, getString("takeover.confirm"));
   }
 
-  async #joinClass(): Promise<void> {
+  async #joinClass(resumesStart: boolean): Promise<void> {
+    this.resumesStart = resumesStart;
     setButtonText(this.#joinButton, getString("lobby.joining"));
     setText(this.#errorText, "");
     try {

@@ -39,12 +39,13 @@ function startRole(
   room: Room,
   devices: CaptureDevices,
   storage: ClassStorage,
+  resumesStart: boolean,
 ): RoleControls {
   if (session.role !== "student") {
     const showError = (text: string) => (text ? room.notices.showMessage("files", text) : room.notices.hide("files"));
     room.facts.append(createDownloadButton("attendance", "quiet", link, showError));
   }
-  if (session.role === "teacher") return new TeacherControls(link, session, room, devices, storage);
+  if (session.role === "teacher") return new TeacherControls(link, session, room, devices, storage, resumesStart);
   const dataSaverButton = manageReception(room, (preference) => session.setVideoPreference(preference));
   if (session.role === "student") return new StudentControls(session, room, devices, dataSaverButton, storage);
   room.teacherTile.element.after(createElement("div", { class: "toggles" }, dataSaverButton));
@@ -90,7 +91,7 @@ async function enterClass(lobby: Lobby, devices: CaptureDevices, rolledBackSessi
   };
   const room = new Room({ link, info: lobby.info, isRecorded: session.isRecorded, leave: confirmAndLeave });
   const storage = new ClassStorage(session);
-  const controls = startRole(link, session, room, devices, storage);
+  const controls = startRole(link, session, room, devices, storage, lobby.resumesStart);
   if (session.isRecorded && link.role !== "student") void pollRecordingState(link, room);
   addEventListener("pagehide", () => leaveClass("left"));
   room.handleClassEnd = () => leaveClass("classEnded");

@@ -20,12 +20,12 @@ const TAB_KEYS = ["hands", "questions", "quiz", "people"] as const;
 
 export class Moderation implements RoleControls {
   readonly log: ActionLog;
+  readonly quiz: QuizPanel;
   readonly #session: Session;
   readonly #room: Room;
   readonly #actions: PersonActions;
   readonly #queue: HandQueue;
   readonly #questions: QuestionPanel;
-  readonly quiz: QuizPanel;
   readonly #people: PeoplePanel;
   readonly #tabs = new Tabs<(typeof TAB_KEYS)[number]>();
   /** By slot. */

@@ -23,6 +23,7 @@ export class QuizPanel {
   readonly #newButton: HTMLButtonElement;
   readonly #closeButton: HTMLButtonElement;
   #view: QuizView | undefined;
+  #closingId: number | undefined;
   #readAtMs = 0;
   #isReading = false;
 
@@ -51,21 +52,23 @@ export class QuizPanel {
     if (!this.#isReading && performance.now() - this.#readAtMs >= READ_INTERVAL_MS) void this.#readResults();
   }
 
-  /** Asks whether an open quiz is to count, and discards it if not. Resolves with whether the class may end. */
-  async resolveOpenQuiz(): Promise<boolean> {
-    if (!this.#view?.isOpen()) return true;
-    const quiz = this.#view.quiz.id;
-    const labels = { discard: getString("quiz.discard"), count: getString("quiz.count") };
-    const choice = await chooseAction(getString("quiz.endTitle"), getString("quiz.endHint"), labels, "count");
-    if (choice !== "discard") return choice === "count";
-    return this.#log.trackRequest(labels.discard, this.#session.submitRequest({ kind: "cancelQuiz", quiz }));
+  /** Returns the ID of the quiz that takes answers, unless this page has asked to close it. */
+  findOpenQuiz(): number | undefined {
+    return this.#view?.isOpen() && this.#view.quiz.id !== this.#closingId ? this.#view.quiz.id : undefined;
+  }
+
+  async submitClose(kind: "cancelQuiz" | "closeQuiz", quiz: number): Promise<void> {
+    this.#closingId = quiz;
+    const label = getString(kind === "cancelQuiz" ? "quiz.discard" : "quiz.reveal");
+    if (!(await this.#log.trackRequest(label, this.#session.submitRequest({ kind, quiz }))))
+      this.#closingId = undefined;
   }
 
   async #closeQuiz(): Promise<void> {
     const quiz = this.#view?.quiz.id ?? 0;
     const labels = { cancelQuiz: getString("quiz.discard"), closeQuiz: getString("quiz.reveal") };
     const kind = await chooseAction(getString("quiz.closeTitle"), getString("quiz.closeHint"), labels, "closeQuiz");
-    if (kind !== undefined) await this.#log.trackRequest(labels[kind], this.#session.submitRequest({ kind, quiz }));
+    if (kind !== undefined) await this.submitClose(kind, quiz);
   }
 
   #removeQuiz(): void {

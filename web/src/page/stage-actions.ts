@@ -20,6 +20,8 @@ export class StageActions {
   readonly #loggedMutes = new Map<number, { mute: PendingMute; setState: StateSetter }>();
   /** The invitations of the speakers whose removal is unanswered. */
   readonly #pendingReleases: Set<number>;
+  /** The invitations whose mute is part of a removal, and so has no entry of its own in the log. */
+  readonly #demotedInvitations = new Set<number>();
   #pendingMutes: PendingMute[];
   #hasStage = false;
 
@@ -56,7 +58,12 @@ export class StageActions {
     if (!this.isMutePending(slot)) this.#session.setMuted(user, !this.#room.mutedSlots.includes(slot));
   }
 
+  /** The removal needs a quorum and a mute does not, so the teacher's removal mutes the speaker too. */
   async demoteSpeaker({ user, name, invitation }: StageSlot): Promise<void> {
+    if (this.#session.role === "teacher") {
+      this.#demotedInvitations.add(invitation);
+      this.#session.setMuted(user, true);
+    }
     this.#pendingReleases.add(invitation);
     this.#storeReleases();
     await this.#log.showRequest(
@@ -91,7 +98,12 @@ export class StageActions {
     }
     for (const mute of this.#pendingMutes) {
       const name = this.#findSpeaker(mute)?.name;
-      if (name === undefined || this.#loggedMutes.has(mute.slot)) continue;
+      if (
+        name === undefined ||
+        this.#loggedMutes.has(mute.slot) ||
+        (mute.isMuted && this.#demotedInvitations.has(mute.invitation))
+      )
+        continue;
       const setState = this.#log.addEntry(getString(mute.isMuted ? "stage.mute" : "stage.unmute", { name }));
       setState("pending", getString("action.pending"));
       this.#loggedMutes.set(mute.slot, { mute, setState });

@@ -93,6 +93,7 @@ export class StudentControls implements RoleControls {
     this.#questionEditor.handleEvent(event);
     this.#handlePromptEvent(event);
     this.#hand.handleEvent(event);
+    if (event.type === "lifecycle" && event.state === "live") this.#room.notices.hide("teacherAway");
     if (event.type === "phase") this.#changePhase(event.phase);
     else if (event.type === "status") this.#handleStatus(event);
     else if (event.type === "event") this.#explainRelease(event);
@@ -129,7 +130,7 @@ export class StudentControls implements RoleControls {
 
   #explainRelease({ user, reason }: SessionEvent & { type: "event" }): void {
     if (user === this.#session.user && reason !== undefined && reason !== "left" && reason !== "unknown")
-      this.#room.notices.showMessage("request", getString(`release.${reason}`));
+      this.#room.notices.showMessage(reason === "teacherAway" ? reason : "request", getString(`release.${reason}`));
   }
 
   #changePhase(phase: Phase): void {
@@ -141,7 +142,7 @@ export class StudentControls implements RoleControls {
     this.#pending = undefined;
     if (!hadSlot) {
       this.#hand.handleInvitation();
-      this.#room.notices.hide("request");
+      for (const key of ["request", "teacherAway"]) this.#room.notices.hide(key);
     }
     if (phase !== "onStage") for (const device of Object.values(this.#devices)) device.close();
     this.#render();
@@ -166,6 +167,7 @@ export class StudentControls implements RoleControls {
     const isAccepting = this.#pending === "accept";
     setButtonText(this.#acceptButton, getString(isAccepting ? "invitation.preparing" : "invitation.accept"));
     this.#acceptButton.setAttribute("aria-busy", String(isAccepting));
+    this.#room.state.setLeavingStage(this.#pending === "leave");
     const state = this.#getOwnState();
     this.#room.element.dataset.speaker = isOnStage ? state : "";
     setText(this.#statusText, state && getString(`own.${state}`));

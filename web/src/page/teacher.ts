@@ -6,7 +6,7 @@ import { BoardEditor } from "./board-editor";
 import type { CaptureDevices } from "./capture";
 import type { ClassStorage } from "./class-storage";
 import { createDeviceButton } from "./device-check";
-import { confirmAction } from "./dialog";
+import { chooseAction, confirmAction } from "./dialog";
 import { createButton, createElement, createIcon, setText } from "./dom";
 import { describeError } from "./errors";
 import type { Link } from "./link";
@@ -24,6 +24,7 @@ export class TeacherControls implements RoleControls {
   readonly #link: Link;
   readonly #session: Session;
   readonly #room: Room;
+  readonly #storage: ClassStorage;
   readonly #moderation: Moderation;
   readonly #editor: BoardEditor;
   readonly #screenShare: ScreenShare;
@@ -40,10 +41,24 @@ export class TeacherControls implements RoleControls {
   #resolveSending: (() => void) | undefined;
   /** Ends the wait of Start class for the removal of slides, with whether to go on. */
   #resolveRemoval: ((isStarting: boolean) => void) | undefined;
+  #isStartPending = false;
   /** Set while Start class needs another tap, because changes that preceded the last one were dropped. */
   #isStartCancelled = false;
+  /** Whether the teacher chose "Enter and start class" in the lobby. */
+  readonly #resumesStart: boolean;
+  #hasConnected = false;
 
-  constructor(link: Link, session: Session, room: Room, devices: CaptureDevices, storage: ClassStorage) {
+  constructor(
+    link: Link,
+    session: Session,
+    room: Room,
+    devices: CaptureDevices,
+    storage: ClassStorage,
+    resumesStart: boolean,
+  ) {
+    this.#storage = storage;
+    this.#resumesStart = resumesStart;
+    storage.storeRecord("hasPendingStart", undefined);
     this.#link = link;
     this.#session = session;
     this.#room = room;
@@ -72,9 +87,15 @@ export class TeacherControls implements RoleControls {
     this.#upload.handleEvent(event);
     if (event.type === "status") this.#showAudience(event);
     if (event.type === "status" && !this.hasUnsavedChanges()) this.#resolveSaving?.(true);
-    if (event.type === "status" && !this.#editor.changes.queue.hasUnsentChange()) this.#resolveSending?.();
+    if (event.type === "status" && this.#isBoardSettled()) this.#resolveSending?.();
     if (event.type === "status" && this.#editor.pendingRemovalCount === 0) this.#resolveRemoval?.(true);
     if (event.type === "lifecycle") this.#renderActions(event.needsStart);
+    if (event.type === "lifecycle" && !this.#hasConnected && this.#room.state.isConnected()) {
+      this.#hasConnected = true;
+      // The teacher has not seen the board in this page, so it must be the one that the earlier page left.
+      if (this.#resumesStart && event.needsStart)
+        void this.#requestStart(() => !this.#editor.changes.queue.continuesEarlierPage);
+    }
   }
 
   prepareLeave(): Promise<boolean> {
@@ -91,6 +112,7 @@ export class TeacherControls implements RoleControls {
     return (
       changes.queue.listUnsavedEntries().length > 0 ||
       pendingRemovalCount > 0 ||
+      this.#isStartPending ||
       this.#upload.isUploading() ||
       this.#moderation.log.hasPendingActions()
     );
@@ -118,6 +140,7 @@ export class TeacherControls implements RoleControls {
 
   #renderActions(needsStart: boolean): void {
     const isStartHidden = !needsStart && !this.#isStartCancelled;
+    this.#editor.setPublic(isStartHidden);
     if (this.#startButton.hidden === isStartHidden && this.#endButton.hidden === needsStart) return;
     this.#startButton.hidden = isStartHidden;
     this.#endButton.hidden = needsStart;
@@ -143,10 +166,18 @@ export class TeacherControls implements RoleControls {
     if (!isStarting) return;
     if (this.#editor.failedRemovalCount > failedRemovalCount)
       notices.showMessage("start", getString("start.removalFailed"));
-    else
-      await runBusy(this.#startButton, () =>
-        this.#moderation.log.trackRequest(label, this.#submitStart(droppedEntryCount)),
-      );
+    else await this.#requestStart(() => this.#editor.changes.queue.droppedEntryCount !== droppedEntryCount);
+  }
+
+  /** If this page closes first, the next lobby offers to resume the start. */
+  async #requestStart(hasBoardChanged: () => boolean): Promise<void> {
+    this.#isStartPending = true;
+    this.#storage.storeRecord("hasPendingStart", true);
+    await runBusy(this.#startButton, () =>
+      this.#moderation.log.showRequest(getString("start.button"), this.#submitStart(hasBoardChanged)),
+    );
+    this.#isStartPending = false;
+    this.#storage.storeRecord("hasPendingStart", undefined);
   }
 
   /** A slide's removal goes through a gateway, so the start would overtake it. Resolves with whether to go on. */
@@ -163,17 +194,17 @@ export class TeacherControls implements RoleControls {
   }
 
   /**
-   * The start reveals the board, so it follows the changes that the queue still holds. Rejects if the queue's
-   * `droppedEntryCount` is no longer `expectedDroppedCount`, its value at the tap.
+   * The start reveals the board, so it follows the changes that the queue still holds. Rejects if `hasBoardChanged`
+   * then finds another board than the one that the teacher has confirmed.
    */
-  async #submitStart(expectedDroppedCount: number): Promise<Answer> {
-    if (this.#editor.changes.queue.hasUnsentChange()) {
+  async #submitStart(hasBoardChanged: () => boolean): Promise<Answer> {
+    if (!this.#isBoardSettled()) {
       this.#session.announceStart();
       await new Promise<void>((resolve) => {
         this.#resolveSending = resolve;
       });
     }
-    this.#setStartCancelled(this.#editor.changes.queue.droppedEntryCount !== expectedDroppedCount);
+    this.#setStartCancelled(hasBoardChanged());
     if (this.#isStartCancelled) {
       this.#session.withdrawStart();
       throw new Error("startClass was not submitted: preceding board operations were dropped");
@@ -181,12 +212,27 @@ export class TeacherControls implements RoleControls {
     return this.#session.submitRequest({ kind: "startClass" });
   }
 
+  #isBoardSettled(): boolean {
+    const { queue } = this.#editor.changes;
+    return !queue.hasUnsentChange() && !(this.#resumesStart && queue.isRecovering());
+  }
+
+  /** Resolves with whether to end the class. An open quiz counts, unless the teacher discards it here. */
+  async #confirmEnd(): Promise<boolean> {
+    const { quiz } = this.#moderation;
+    const [title, hint, quizId] = [getString("end.title"), getString("end.hint"), quiz.findOpenQuiz()];
+    if (quizId === undefined) return confirmAction(title, hint, getString("end.button"));
+    const labels = { count: getString("end.countQuiz"), discard: getString("end.discardQuiz") };
+    const choice = await chooseAction(title, `${getString("end.quizHint")} ${hint}`, labels);
+    if (choice === "discard") void quiz.submitClose("cancelQuiz", quizId);
+    return choice !== undefined;
+  }
+
   async #endClass(): Promise<void> {
     const { problemCount } = this.#upload;
     const { refusedRequestCount } = this.#moderation.log;
     const { failedRemovalCount } = this.#editor;
-    if (!(await confirmAction(getString("end.title"), getString("end.hint"), getString("end.button")))) return;
-    if (!(await this.#moderation.quiz.resolveOpenQuiz())) return;
+    if (!(await this.#confirmEnd())) return;
     const { notices } = this.#room;
     await runBusy(this.#endButton, async () => {
       if (this.hasUnsavedChanges() && !(await this.#waitUntilSaved())) return notices.hide("end");

@@ -2,7 +2,7 @@
 
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Browser, BrowserContext, Locator, Page } from "playwright-core";
-import type { Role } from "../../src/lib";
+import type { Role, Stroke } from "../../src/lib";
 import type { Probe, ProbeOptions } from "../probe/inject";
 import type { VoiceName } from "../probe/speech";
 import { launchBrowser } from "./browser";
@@ -100,6 +100,32 @@ export class Fixture {
     return new Person(page, front, name);
   }
 
+  /** Draws a stroke across the middle row of `page` through the library, which needs no Start class. It replaces the teacher. */
+  async drawInAdvance(page = 0): Promise<void> {
+    const host = await this.openLobby("student", "host", { isUnobserved: true });
+    const token = this.cluster.issueToken("teacher", "teacher", "teacher", this.className);
+    await host.page.evaluate(
+      async ({ token, page }) => {
+        const library: typeof import("../../src/lib") = await import(`${location.origin}/classroom.js`);
+        const session = await library.joinClass({ token, gatewayUrl: location.origin, handleEvent: Object });
+        const stroke: Stroke = {
+          id: "1",
+          color: 0,
+          width: 4,
+          points: [
+            [32768, 6000, 128],
+            [32768, 40000, 128],
+          ],
+        };
+        await session.submitRequest({ kind: "board", operation: { kind: "draw", page, stroke } });
+        session.close();
+        await new Promise((resolve) => setTimeout(resolve, 200));
+      },
+      { token, page },
+    );
+    await host.close();
+  }
+
   async enterClass(role: Role, user: string, options: PersonOptions = {}): Promise<Person> {
     const person = await this.openLobby(role, user, options);
     await person.joinClass();
@@ -120,8 +146,8 @@ export class Person {
   }
 
   /** Leaves the lobby. Without a quorum, a teacher must confirm that once the gateway's cached description has expired. */
-  async submitJoin(): Promise<void> {
-    await this.click("#join");
+  async submitJoin(button: string | Locator = "#join"): Promise<void> {
+    await this.click(button);
     await this.page.waitForFunction(() => !document.querySelector("#join") || document.querySelector("dialog[open]"));
     if (await this.page.getByRole("button", { name: "Join anyway" }).isVisible()) await this.confirm("Join anyway");
   }
@@ -247,6 +273,7 @@ export class Person {
 
   /** Drags the mouse through `points`, which are fractions of the board's size. */
   async drawStroke(...points: [x: number, y: number][]): Promise<void> {
+    await this.page.locator("#turn-cover", { hasText: "You can write once" }).waitFor({ state: "hidden" });
     const box = await this.page.locator("#board").boundingBox();
     if (box === null) throw new Error("the board is not visible");
     for (const [index, [x, y]] of points.entries()) {

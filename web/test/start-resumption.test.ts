@@ -1,0 +1,58 @@
+/** The lobby's offer to resume a start that the teacher's earlier page left unanswered. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { browserTestOptions } from "./support/browser";
+import { writePdf } from "./support/files";
+import { Fixture, type Person } from "./support/person";
+
+test("a start that a reload has interrupted", browserTestOptions, async (t) => {
+  const fixture = await Fixture.start(t);
+
+  /** Returns the teacher, who looks at a solution on page 2, and a waiting student. */
+  async function prepareClass(name: string): Promise<[Person, Person]> {
+    await fixture.createClass(name, { scheduled_start: new Date(Date.now() + 1_200_000).toISOString() });
+    const teacher = await fixture.openLobby("teacher", "teacher", { isUnobserved: true });
+    const student = await fixture.openLobby("student", "student", { isUnobserved: true });
+    for (const person of [teacher, student]) {
+      await person.submitJoin();
+      await person.waitUntilText("#phase", "Not started");
+    }
+    await teacher.showSlides(writePdf("solution.pdf", 1));
+    await teacher.waitUntilText("#page", "Page 2 of 2");
+    return [teacher, student];
+  }
+
+  const resumeStart = (teacher: Person) =>
+    teacher.submitJoin(teacher.page.getByRole("button", { name: "Enter and start class" }));
+
+  await t.test("is resumed from the lobby without a quorum, behind its page turn", async () => {
+    const [teacher, student] = await prepareClass("resumed");
+    await fixture.pauseNodes(["floor"], async () => {
+      await teacher.clickButton("Previous page");
+      await teacher.clickAndConfirm("Start class");
+      await student.waitUntilText("#phase", "Starting…");
+      await teacher.page.reload();
+      await resumeStart(teacher);
+      await teacher.waitUntilText("#phase", "Live");
+    });
+    await student.waitUntilText("#phase", "Live");
+    await teacher.waitUntilText(".actions", /Start class\s+Saved/);
+    assert.deepEqual([await student.readText("#page"), await student.readProbe("slideIds")], ["Page 1 of 2", []]);
+    assert.doesNotMatch(await teacher.readText(".notices"), /repeat it|interrupted/);
+    await Promise.all([teacher.close(), student.close()]);
+  });
+
+  await t.test("is not resumed on a board that another device has changed", async () => {
+    const [teacher, student] = await prepareClass("changed");
+    await teacher.page.evaluate("Worker.prototype.postMessage = () => {}; undefined");
+    await teacher.clickAndConfirm("Start class");
+    await teacher.page.reload();
+    await fixture.drawInAdvance(1);
+    await resumeStart(teacher);
+    await teacher.waitUntilText('[data-key="startCancelled"]', /choose Start class/);
+    for (const person of [teacher, student]) assert.equal(await person.readText("#phase"), "Not started");
+  });
+
+  assert.deepEqual(fixture.errors, []);
+});
