@@ -40,7 +40,7 @@ var (
 var _ = []any{
 	reserveInput, setClass, setRole, setPerson, addRelay, start, advance, handleOpen, handleDatagram, handleClose,
 	setBoardOperation, addPoint, submit, accept, setMuted, resumeMute, publishAudio, publishVideo, setVideoPreference, emitStatus,
-	closeParticipant, handleTicketStatus, announceStart, withdrawStart,
+	closeParticipant, handleTicketStatus, announceStart, withdrawStart, emitUndoHistory,
 }
 
 // main is not called in a reactor module.
@@ -197,6 +197,9 @@ func announceStart() { machine.AnnounceStart() }
 
 //go:wasmexport withdrawStart
 func withdrawStart() { machine.WithdrawStart() }
+
+//go:wasmexport emitUndoHistory
+func emitUndoHistory(page uint32) { sink.model.EmitUndoHistory(uint16(page)) }
 
 // setMuted mutes or unmutes a speaker, or calls setError and returns false.
 //

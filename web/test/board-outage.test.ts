@@ -36,6 +36,22 @@ async function readLetters({ page }: Person, selector = "#board"): Promise<strin
   return [...LETTERS].filter((_, index) => alphas[index]).join("");
 }
 
+/** Waits until the board and its overlay together show `expected`. */
+async function waitUntilShown(teacher: Person, expected: string): Promise<void> {
+  await waitUntil(`the teacher sees "${expected}"`, async () => {
+    const letters = (await readLetters(teacher)) + (await readLetters(teacher, ".overlay"));
+    return [...new Set(letters)].sort().join("") === expected;
+  });
+}
+
+/** Clicks the button `label` once for each of `expectedBoards`. */
+async function stepThrough(teacher: Person, label: string, ...expectedBoards: string[]): Promise<void> {
+  for (const expected of expectedBoards) {
+    await teacher.page.getByRole("button", { name: label }).click();
+    await waitUntilShown(teacher, expected);
+  }
+}
+
 /** Draws a marker after everything else, so that the comparison sees no intermediate state. */
 async function assertLetters(teacher: Person, student: Person, expected: string): Promise<void> {
   await teacher.waitUntilText("#save-state", "Saved");
@@ -129,6 +145,48 @@ test("the board", browserTestOptions, async (t) => {
     await teacher.waitUntilText('[data-key="recovery"] span', /^Your last changes on this device/);
     await teacher.clickButton("Previous page");
     await student.waitUntilText("#page", "Page 1 of 2");
+    await assertLetters(teacher, student, "A");
+  });
+
+  for (const author of ["this browser", "another browser"]) {
+    await testInNewClass(
+      `Undo and Redo show their effect in an outage, on gestures of ${author}`,
+      async (teacher, student) => {
+        await drawLetters(teacher, "ABCD");
+        await eraseLetters(teacher, "C", "D");
+        await teacher.clickButton("Clear page");
+        await drawLetters(teacher, "E");
+        await waitUntil("the student has E", async () => (await readLetters(student)) === "E");
+        if (author === "another browser") {
+          await teacher.page.reload();
+          await teacher.page.evaluate(() => localStorage.clear());
+          await teacher.joinClass();
+        }
+        await waitUntilShown(teacher, "E");
+        await fixture.pauseNodes(["floor"], async () => {
+          await stepThrough(teacher, "Undo", "", "AB", "ABCD", "ABC", "AB");
+          await stepThrough(teacher, "Redo", "ABC", "ABCD", "AB", "", "E");
+          await stepThrough(teacher, "Undo", "", "AB", "ABCD", "ABC");
+          await drawLetters(teacher, "F");
+          assert.ok(await teacher.page.getByRole("button", { name: "Redo" }).isDisabled());
+          await teacher.reloadAndJoin();
+          await waitUntilShown(teacher, "ABCF");
+        });
+        await assertLetters(teacher, student, "ABCF");
+      },
+    );
+  }
+
+  await testInNewClass("the pen waits while a cover hides the writing of the next page", async (teacher, student) => {
+    await drawLetters(teacher, "A");
+    await teacher.clickButton("New page");
+    await student.waitUntilText("#page", "Page 2 of 2");
+    await fixture.pauseNodes(["floor"], async () => {
+      await teacher.clickButton("Previous page");
+      await teacher.waitUntilText("#turn-cover", /You can write once/);
+      const { x, y, width, height } = (await teacher.page.locator("#board").boundingBox()) as DOMRect;
+      await teacher.page.mouse.click(x + width * getColumn("B"), y + height / 2);
+    });
     await assertLetters(teacher, student, "A");
   });
 

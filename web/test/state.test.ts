@@ -135,13 +135,16 @@ test("the class's state in the pages", browserTestOptions, async (t) => {
     await teacher.drawStroke([0.2, 0.3], [0.2, 0.7]);
     await teacher.clickButton("New page");
     await student.waitUntilText("#page", "Page 2 of 2");
+    await teacher.clickButton("Previous page");
+    await student.waitUntilText("#page", "Page 1 of 2");
     await student.click("#hand");
     await teacher.waitUntilText("#hand-count", "1");
     await freezeNodes("floor", async () => {
-      await teacher.clickButton("Previous page");
-      await teacher.waitUntilText("#turn-cover", "Turning to page 1…");
-      assert.ok(await teacher.page.getByRole("button", { name: "Clear page" }).isDisabled());
       await teacher.drawStroke([0.4, 0.3], [0.4, 0.7]);
+      await teacher.clickButton("Next page");
+      await teacher.waitUntilText("#turn-cover", /^Turning to page 2…/);
+      assert.ok(await teacher.page.getByRole("button", { name: "Clear page" }).isDisabled());
+      await teacher.clickButton("Previous page");
       await teacher.drawStroke([0.6, 0.3], [0.6, 0.7]);
       await teacher.page.reload();
       await teacher.submitJoin();

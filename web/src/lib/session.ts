@@ -1,7 +1,7 @@
 /** A person's presence in one class. */
 
 import { type BoardChange, type Command, EARLY_CONNECTION_ID, type Report } from "../shared/messages";
-import type { Answer, FloorRequest, PendingMute, Role, SessionEvent, VideoPreference } from "../shared/types";
+import type { Answer, FloorRequest, PendingMute, Role, SessionEvent, UndoStep, VideoPreference } from "../shared/types";
 import { AlternateAddresses } from "./alternate-addresses";
 import type { AudioGraph } from "./audio";
 import { BoardTracker } from "./board-tracker";
@@ -75,6 +75,8 @@ export class Session {
   /** A request is keyed by its call ID until the worker has assigned its sequence number. */
   readonly #requestsByCallId = new Map<number, PendingRequest>();
   readonly #requestsBySequence = new Map<number, PendingRequest>();
+  /** The callers of `readUndoHistory`, whom the worker answers in order. */
+  readonly #historyReaders: ((steps: UndoStep[] | undefined) => void)[] = [];
   #nextCallId = 1;
   #lastSequence = 0;
   #isClosed = false;
@@ -155,6 +157,16 @@ export class Session {
     return this.#lastSequence + this.#requestsByCallId.size + 1;
   }
 
+  /**
+   * Resolves with the effects of successive undos on `page`, the next one first, from the session's own copy of the board.
+   * Resolves with undefined if that page has not loaded, or the session is closed.
+   */
+  readUndoHistory(page: number): Promise<UndoStep[] | undefined> {
+    if (this.#isClosed) return Promise.resolve(undefined);
+    this.#postCommand({ type: "readUndoHistory", page });
+    return new Promise((resolve) => this.#historyReaders.push(resolve));
+  }
+
   /** Consents to the current invitation. */
   acceptInvitation(): void {
     this.#postCommand({ type: "accept" });
@@ -229,6 +241,7 @@ export class Session {
     this.setScreen(undefined);
     this.#tabChannel.close();
     this.#postCommand({ type: "close" });
+    for (const resolve of this.#historyReaders) resolve(undefined);
     for (const request of [...this.#requestsByCallId.values(), ...this.#requestsBySequence.values()]) {
       request.reject(new Error("the session closed before the request was answered"));
     }
@@ -307,6 +320,9 @@ export class Session {
         return;
       case "closeConnection":
         this.#carrier.close(report.connectionId);
+        return;
+      case "undoHistory":
+        this.#historyReaders.shift()?.(report.steps);
         return;
       case "submitted":
         this.#lastSequence = report.sequence;

@@ -1,9 +1,10 @@
 /** Takes the teacher's changes of the board, and shows whether they are saved. */
 
-import type { Answer, Session, SessionEvent, Status } from "../lib";
+import type { Answer, Session, SessionEvent, Status, Stroke } from "../lib";
 import type { ActionLog } from "./action-log";
 import { BoardHistory } from "./board-history";
 import { BoardQueue } from "./board-queue";
+import { BoardUndo } from "./board-undo";
 import type { ClassStorage } from "./class-storage";
 import { createElement, setText } from "./dom";
 import { describeRefusal } from "./errors";
@@ -18,6 +19,9 @@ export class BoardChanges {
   readonly saveState = createElement("span", { id: "save-state", class: "state" });
   readonly queue: BoardQueue;
   readonly history: BoardHistory;
+  readonly undo: BoardUndo;
+  /** By ID, the whole of each stroke of which the board lacks some points. The pen maintains it. */
+  pendingStrokes = new Map<string, Stroke>();
   /** Called when the queue's entries have changed. */
   handleChange: () => void = () => {};
   readonly #log: ActionLog;
@@ -38,17 +42,21 @@ export class BoardChanges {
         this.handleChange();
       },
       handleResult: ({ page }, answerPromise, isAccepted) => {
-        if (!isAccepted) this.history.discardGestures(page);
+        if (!isAccepted) this.#discardGestures(page);
         void this.#showResult(answerPromise);
       },
       handleObsoleteBoard: (discardedCount) => {
-        this.history.discardGestures();
+        this.#discardGestures();
         if (discardedCount > 0) reportLoss();
       },
     });
     this.history = new BoardHistory(this.queue, storage, (page) => {
       if (page >= this.#pageCount) return [];
       return page === this.#loadedPage ? room.boardArea.board.listStrokeIds() : undefined;
+    });
+    this.undo = new BoardUndo(session, this.queue, this.history, {
+      findStroke: (id) => this.pendingStrokes.get(id) ?? room.boardArea.board.getStroke(id),
+      handleChange: () => this.handleChange(),
     });
     const unnumberedKey = `pendingOperations/${session.classId}/${session.user}` as const;
     if (storage.hasDiscardedOperations || loadValue(unnumberedKey) !== undefined) reportLoss();
@@ -67,6 +75,11 @@ export class BoardChanges {
       this.#status = event;
       this.#renderState();
     }
+  }
+
+  #discardGestures(page?: number): void {
+    this.history.discardGestures(page);
+    this.undo.discardRedoSteps(page);
   }
 
   async #showResult(answerPromise: Promise<Answer>): Promise<void> {

@@ -34,6 +34,7 @@ export class BoardEditor {
   /** Covers the previous page while a turn is pending. */
   readonly #turnCover = createElement("div", { id: "turn-cover", hidden: "" });
   readonly #undoButton = createIconButton("undo", getString("board.undo"), () => this.#pen.undoGesture());
+  readonly #redoButton = createIconButton("redo", getString("board.redo"), () => this.#pen.redoGesture());
   readonly #clearButton = createIconButton("trash", getString("board.clear"), () => this.#pen.clearPage());
   readonly #removeSlideButton = createIconButton("slides", getString("slides.remove"), () => this.#removeSlide());
   readonly #groups: HTMLFieldSetElement[];
@@ -54,7 +55,7 @@ export class BoardEditor {
     const createGroup = (controls: HTMLElement[]) =>
       allowRepeats(createElement("fieldset", { class: "group" }, ...controls));
     this.#penGroups = this.#createTools().map(createGroup);
-    const pageButtons = [this.#undoButton, this.#clearButton, this.#removeSlideButton];
+    const pageButtons = [this.#undoButton, this.#redoButton, this.#clearButton, this.#removeSlideButton];
     this.#groups = [...this.#penGroups, createGroup(pageButtons), createGroup(this.pages.controls)];
     this.toolbar.append(...this.#groups);
     // In the toolbar, its changing width could add a row and move the board under the pen.
@@ -105,6 +106,7 @@ export class BoardEditor {
       }),
     );
     this.#undoButton.disabled = this.#clearButton.disabled = isTurning;
+    this.#redoButton.disabled = isTurning || !this.changes.undo.canRedo(page);
     this.#removeSlideButton.disabled = isTurning || this.#slide === undefined;
     this.#pen.renderOverlay();
   }
@@ -146,9 +148,11 @@ export class BoardEditor {
     if (step !== undefined) {
       event.preventDefault();
       this.pages.turnPage(step);
-    } else if (hasModifier && !event.shiftKey && event.code === "KeyZ") {
+    } else if (hasModifier && (event.code === "KeyZ" || event.code === "KeyY")) {
       event.preventDefault();
-      this.#undoButton.click();
+      // The letter decides where a layout swaps the two keys, and the key's position in other scripts.
+      const letter = /^[yz]$/i.test(event.key) ? event.key.toUpperCase() : event.code.at(-1);
+      (letter === "Y" || event.shiftKey ? this.#redoButton : this.#undoButton).click();
     }
   }
 

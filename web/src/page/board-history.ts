@@ -88,11 +88,11 @@ export class BoardHistory {
     }
   }
 
-  /** Erases those of `strokes` that no queued operation removes. They join the sweep that lasts until `endSweep`. */
-  eraseStrokes(page: number, strokes: readonly Stroke[]): void {
+  /** Erases those of `strokes` that no queued operation removes, and returns whether there are any. A sweep lasts until `endSweep`. */
+  eraseStrokes(page: number, strokes: readonly Stroke[]): boolean {
     const { ids, uncertainIds } = this.predictStrokeIds(page);
     const erased = strokes.filter(({ id }) => ids.delete(id));
-    if (erased.length === 0) return;
+    if (erased.length === 0) return false;
     if (this.#sweep === undefined || this.#sweep !== this.#pages.get(page)?.gestures.at(-1))
       this.#sweep = this.#addGesture(page);
     for (const stroke of erased) {
@@ -106,19 +106,22 @@ export class BoardHistory {
       this.#queue.addOperation({ kind: "erase", page, strokeId: stroke.id, extendsSweep: effect !== undefined });
     }
     this.#storePages();
+    return true;
   }
 
   endSweep(): void {
     this.#sweep = undefined;
   }
 
-  clearPage(page: number): void {
+  /** Returns false if the page is known to be empty. */
+  clearPage(page: number): boolean {
     const { ids, isExact } = this.predictStrokeIds(page);
     // The board keeps no record for the clearing of an empty page.
-    if (isExact && ids.size === 0) return;
+    if (isExact && ids.size === 0) return false;
     this.#addRecord(page, this.#addGesture(page), isExact ? { removedIds: [], restoredIds: [...ids] } : null);
     this.#queue.addOperation({ kind: "clear", page });
     this.#storePages();
+    return true;
   }
 
   undoGesture(page: number): void {

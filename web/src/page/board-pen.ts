@@ -38,8 +38,6 @@ export class BoardPen {
   readonly #board: BoardView;
   readonly #changes: BoardChanges;
   readonly #pages: BoardPages;
-  /** By ID, the whole of each stroke of which the board lacks some points. */
-  #pendingStrokes = new Map<string, Stroke>();
   #gesture: Gesture | undefined;
   #isEnabled = false;
   #timerId: number | undefined;
@@ -67,27 +65,35 @@ export class BoardPen {
     this.overlay.canvas.classList.toggle("is-disabled", !isEnabled);
   }
 
-  /** Shows the pending strokes of the page that is drawn on, and hides every stroke that a queued operation removes. */
+  /** Shows the pending and restored strokes of the page that is drawn on, and hides every stroke that a queued operation removes. */
   renderOverlay(): void {
     const remainingIds = this.#changes.history.predictStrokeIds(this.#pages.shownPage).ids;
     this.#board.setHiddenStrokes(this.#board.listStrokeIds().filter((id) => !remainingIds.has(id)));
     const { page } = this.#pages;
-    const { ids } = this.#changes.history.predictStrokeIds(page);
+    const { ids, isExact } = this.#changes.history.predictStrokeIds(page);
     if (this.#gesture?.stroke !== undefined && this.#gesture.page === page) ids.add(this.#gesture.stroke.id);
-    this.#pendingStrokes = this.#collectPendingStrokes();
-    const strokes = [...this.#pendingStrokes.values()].filter(({ id }) => ids.has(id));
+    this.#changes.pendingStrokes = this.#collectPendingStrokes();
+    const restored = isExact
+      ? this.#changes.undo.listRestoredStrokes(page).filter(({ id }) => !this.#board.getStroke(id))
+      : [];
+    const strokes = [...this.#changes.pendingStrokes.values(), ...restored].filter(({ id }) => ids.delete(id));
     if (String(strokes.map(({ id }) => id)) !== String(this.overlay.listStrokeIds()))
       this.overlay.replaceStrokes(structuredClone(strokes));
   }
 
   clearPage(): void {
     this.finishGesture();
-    this.#changes.history.clearPage(this.#pages.page);
+    if (this.#changes.history.clearPage(this.#pages.page)) this.#changes.undo.discardRedoSteps(this.#pages.page);
   }
 
   undoGesture(): void {
     this.finishGesture();
-    this.#changes.history.undoGesture(this.#pages.page);
+    this.#changes.undo.undoGesture(this.#pages.page);
+  }
+
+  redoGesture(): void {
+    this.finishGesture();
+    this.#changes.undo.redoGesture(this.#pages.page);
   }
 
   /** Ends the gesture in progress, if there is one. */
@@ -105,7 +111,7 @@ export class BoardPen {
     for (const { operation } of this.#changes.queue.entries) {
       if (operation.kind !== "draw") continue;
       const { id, points } = operation.stroke;
-      const known = this.#pendingStrokes.get(id);
+      const known = this.#changes.pendingStrokes.get(id);
       strokes.set(id, known ?? { ...operation.stroke, points: [...(strokes.get(id)?.points ?? []), ...points] });
     }
     return active === undefined ? strokes : strokes.set(active.id, active);
@@ -123,7 +129,7 @@ export class BoardPen {
     this.#gesture = gesture;
     this.#addPoint(gesture, lastPoint);
     if (stroke === undefined) return;
-    this.#pendingStrokes.set(stroke.id, stroke);
+    this.#changes.pendingStrokes.set(stroke.id, stroke);
     this.#timerId = setInterval(() => this.#sendPoints(gesture), SEND_INTERVAL_MS);
   }
 
@@ -160,13 +166,14 @@ export class BoardPen {
         for (const id of view.findStrokes(point, ERASER_RADIUS))
           strokes.push(this.overlay.getStroke(id) ?? (view.getStroke(id) as Stroke));
     }
-    this.#changes.history.eraseStrokes(page, strokes);
+    if (this.#changes.history.eraseStrokes(page, strokes)) this.#changes.undo.discardRedoSteps(page);
   }
 
   #sendPoints(gesture: Gesture): void {
     const { page, stroke, sentCount } = gesture;
     if (stroke === undefined) return;
     gesture.sentCount = stroke.points.length;
+    this.#changes.undo.discardRedoSteps(page);
     if (sentCount === 0) this.#changes.history.startStroke(page, stroke);
     else this.#changes.history.drawPoints(page, { ...stroke, points: stroke.points.slice(sentCount) });
   }

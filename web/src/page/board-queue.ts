@@ -108,6 +108,11 @@ export class BoardQueue {
     this.#scheduleFlush();
   }
 
+  /** Stores the entries again, after the caller has set an `undoEffect`. */
+  storeChangedEntries(): void {
+    this.#scheduleFlush();
+  }
+
   /** Takes the index of the last event that the board on this page has. */
   setAppliedIndex(index: number): void {
     this.#appliedIndex = index;

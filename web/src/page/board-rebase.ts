@@ -3,7 +3,7 @@
 import type { QueueEntry } from "./board-queue";
 
 /** Returns `entries` without each undo that reverts one of them, and without what it reverts. */
-function cancelRevertedEntries(entries: readonly QueueEntry[]): QueueEntry[] {
+export function cancelRevertedEntries(entries: readonly QueueEntry[]): QueueEntry[] {
   let remaining: QueueEntry[] = [];
   for (const entry of entries) {
     const { kind, page } = entry.operation;

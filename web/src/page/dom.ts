@@ -9,6 +9,7 @@ const ICON_PATHS = {
   eraser: "M9 20l-5.5-5.5L14 4l7 7-9 9zM8.5 9.5l7 7M12 20h8",
   thick: "M4 6h16M4 13h16v5H4zM4 15.5h16",
   undo: "M8 5L4 9l4 4M4 9h10.5a5.5 5.5 0 0 1 0 11H10",
+  redo: "M16 5l4 4-4 4M20 9H9.5a5.5 5.5 0 0 0 0 11H14",
   trash: "M4 7h16M9.5 7V4h5v3M6 7l1 13h10l1-13",
   previous: "M14.5 6l-6 6 6 6",
   next: "M9.5 6l6 6-6 6",

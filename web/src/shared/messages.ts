@@ -1,6 +1,6 @@
 /** The private protocol between the main thread, the worker and the WebAssembly module. */
 
-import type { FloorRequest, PendingMute, Role, SessionEvent, Stroke, VideoPreference } from "./types";
+import type { FloorRequest, PendingMute, Role, SessionEvent, Stroke, UndoStep, VideoPreference } from "./types";
 
 /** The connection that the main thread dials before the module runs. The worker numbers the others from 2. */
 export const EARLY_CONNECTION_ID = 1;
@@ -92,6 +92,7 @@ export type ModuleEvent =
   | { type: "slide"; id: number; payload: Uint8Array<ArrayBuffer> }
   | Renewal
   | { type: "checkTicket" }
+  | { type: "undoHistory"; steps?: UndoStep[] }
   | ({ type: "audio" } & DueAudio)
   | ({ type: "video" } & DueVideo);
 
@@ -107,6 +108,7 @@ export type Command =
   | { type: "accept" }
   | { type: "announceStart" }
   | { type: "withdrawStart" }
+  | { type: "readUndoHistory"; page: number }
   | { type: "setMuted"; user: string; isMuted: boolean }
   | { type: "resumeMutes"; mutes: PendingMute[] }
   | { type: "setMicrophoneOn"; isOn: boolean }
@@ -123,6 +125,7 @@ export type Report =
   | BoardChange
   | Renewal
   | { type: "checkTicket" }
+  | { type: "undoHistory"; steps?: UndoStep[] }
   | { type: "dial"; connectionId: number; node: number }
   | { type: "setFrameSupply"; connectionId: number; isSupplying: boolean }
   | { type: "closeConnection"; connectionId: number }

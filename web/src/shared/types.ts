@@ -219,3 +219,9 @@ export type SessionEvent =
   /** The session has closed. "replaced" means that the same person has joined again elsewhere. */
   | { type: "ended"; reason: EndReason }
   | { type: "error"; message: string };
+
+/** What one undo does to a page. */
+export interface UndoStep {
+  removedIds: string[];
+  restoredStrokes: Stroke[];
+}

@@ -199,6 +199,9 @@ function executeParticipantCommand(command: Command): void {
     case "withdrawStart":
       participant.withdrawStart();
       break;
+    case "readUndoHistory":
+      participant.emitUndoHistory(command.page);
+      break;
     case "setMuted":
       try {
         participant.setMuted(command.user, command.isMuted);

@@ -86,6 +86,7 @@ interface Exports {
   accept(now: number): void;
   announceStart(): void;
   withdrawStart(): void;
+  emitUndoHistory(page: number): void;
   setMuted(now: number, isMuted: boolean, ...user: Span): number;
   resumeMute(
     slot: number,
@@ -255,6 +256,10 @@ export class Participant {
 
   withdrawStart(): void {
     this.#exports.withdrawStart();
+  }
+
+  emitUndoHistory(page: number): void {
+    this.#exports.emitUndoHistory(page);
   }
 
   accept(): void {

@@ -157,6 +157,7 @@ export const en = {
   "board.scroll": "Scroll and zoom by touch",
   "board.thick": "Thick line",
   "board.undo": "Undo",
+  "board.redo": "Redo",
   "board.clear": "Clear page",
   "board.previous": "Previous page",
   "board.next": "Next page",
