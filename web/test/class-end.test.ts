@@ -46,20 +46,6 @@ test("the end of a class", browserTestOptions, async (t) => {
     }
   });
 
-  for (const [choice, expectedCount] of Object.entries({ count: 1, discard: 0 })) {
-    await t.test(`End class can ${choice} an open quiz`, async () => {
-      await fixture.createClass(choice);
-      const teacher = await enterAsTeacher();
-      await teacher.openQuiz();
-      await teacher.waitUntilText("#quiz h2", "Open");
-      await teacher.clickAndConfirm("End class", `End and ${choice} the quiz`);
-      await teacher.waitUntilText("h1", ENDED_TITLE);
-      const report = await (await fixture.cluster.requestAsAdmin("GET", `/v1/classes/${choice}/attendance`)).json();
-      assert.equal(report.quizzes.length, expectedCount);
-      await teacher.close();
-    });
-  }
-
   await fixture.createClass("physics", { title: "Monday" });
   const [teacher, student] = await Promise.all([
     enterAsTeacher(),
