@@ -36,3 +36,10 @@ A page that a stale cache admits still records the previous class, in the browse
 That request lacks the time of the join, and refusing every ended class would lose the link of a moderator who joined just before the end.
 
 **Tests.** `web/test/class-end.test.ts`, `TestDirectoryRemembersTheLinksOfEachClass`, `TestLinkThatOnlyAProgramHasUsedLeadsToItsClass`, `TestLinksOfAnOutageAreRecordedAfterIt`.
+
+## Superseded: the person selects the class
+
+Every attempt above kept a history of which link had joined which class. A join needs no quorum, so that history could always be incomplete or stale, and
+the page then offered another class's attendance. The history is deleted, with about 350 lines. A link opens the newest class, and "Earlier classes" lists the
+name's ended classes by title and date. That costs one tap. Binding tokens to class IDs was rejected, because academies send links before the class exists.
+`web/test/class-end.test.ts` replaces the tests named above.

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
@@ -28,14 +29,25 @@ func parseParameter(request *http.Request, name string, bitCount int, expected s
 	return value, nil
 }
 
+// listEndedClasses gives a person the classes that the token authorizes by their name. A session token authorizes only one.
 func (g *Gateway) listEndedClasses(ctx context.Context, request *http.Request) (any, error) {
+	claims, err := g.verifyBearer(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	name := request.URL.Query().Get("name")
+	if claims.Role != auth.RoleAdmin && (claims.Role.GetLinkRole() == 0 || claims.SessionClass != 0 || claims.Class != name) {
+		return nil, newError(http.StatusForbidden, api.CodeForbidden,
+			`token has role %s in class %q, expected %s or a person of the class in parameter "name", %q`,
+			claims.Role, claims.Class, auth.RoleAdmin, name)
+	}
 	before, err := parseParameter(request, "before", 32, "the ID of a class")
 	if err != nil {
 		return nil, err
 	}
 	records, err := g.config.Directory.ListEndedClasses(
 		ctx,
-		floor.EndedQuery{Name: request.URL.Query().Get("name"), Before: class.ID(before)},
+		floor.EndedQuery{Name: name, Before: class.ID(before)},
 	)
 	if errors.Is(err, floorclient.ErrClassNotFound) {
 		return nil, newError(http.StatusNotFound, api.CodeNotFound, `parameter "before" is %d, but no class has that ID`, before)

@@ -46,8 +46,6 @@ type Directory interface {
 	LookupClass(ctx context.Context, name string, id class.ID) (floor.ClassRecord, error)
 	// ListEndedClasses returns one page, the newest first.
 	ListEndedClasses(ctx context.Context, query floor.EndedQuery) ([]floor.ClassRecord, error)
-	// MatchLink returns the classes with name that linkID has joined, oldest first. It first adds joinedID, unless that is 0.
-	MatchLink(ctx context.Context, name string, linkID uint64, joinedID class.ID) ([]class.ID, error)
 	// DeleteClass deletes the slides, board and attendance of an ended class, or returns ErrRefused.
 	DeleteClass(ctx context.Context, record floor.ClassRecord) error
 	// ReadFile makes a floor.FileRead, or returns floorclient.ErrNoFile.

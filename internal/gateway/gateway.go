@@ -68,7 +68,6 @@ type Gateway struct {
 	infos       infoCache
 	stampReads  stampReads
 	recordings  recordingMonitor
-	queuedLinks chan joinedLink
 	// Tests shorten these.
 	bodyTimeout, replyTimeout time.Duration
 	// renderings admits one PDF at a time, because a full board takes hundreds of megabytes.
@@ -93,7 +92,6 @@ func New(gatewayConfig Config) *Gateway {
 		creation:     make(chan struct{}, 1),
 		uploads:      newUploadLimits(),
 		infos:        infoCache{entries: map[string]infoEntry{}},
-		queuedLinks:  make(chan joinedLink, maxQueuedLinkCount),
 		bodyTimeout:  bodyTimeout,
 		replyTimeout: replyTimeout,
 		exports:      newExportLimits(),
@@ -140,7 +138,6 @@ func (g *Gateway) Run(ctx context.Context) {
 	go g.enforceRetention(ctx)
 	go g.pollRecorders(ctx)
 	go g.endAbandonedClasses(ctx)
-	go g.writeQueuedLinks(ctx)
 	g.classes.run(ctx)
 }
 
@@ -193,9 +190,6 @@ func (g *Gateway) joinClass(ctx context.Context, request api.Request) (*api.Repl
 	reply, err := g.AdmitPerson(ctx, claims, request)
 	if err != nil {
 		return nil, err
-	}
-	if claims.Role == auth.RoleTeacher {
-		g.RecordLink(request.Token, reply.Class)
 	}
 	urls := g.listPublicURLs()
 	reply.GatewayURLs = urls[:min(len(urls), maxReplyGatewayCount)]

@@ -30,7 +30,7 @@ const maxClassReportCount = 2
 // crossOriginPaths lets an academy embed the client in its own pages. The credential is a token, never a cookie.
 var crossOriginPaths = []string{
 	api.JoinPath, api.TicketStatusPath, api.HealthPath, classPath, slidePath, attendancePath, attendanceCSVPath, boardPDFPath, encoderPath,
-	joinedPath,
+	api.EndedClassesPath,
 }
 
 //go:embed openapi.yaml
@@ -140,10 +140,7 @@ func (g *Gateway) getOperations() map[string]apiHandler {
 
 		"GET " + encoderPath: g.requireClassRole(g.getEncoder, auth.RoleTeacher, auth.RoleModerator),
 
-		"GET " + joinedPath: g.requireClassRole(g.listJoinedClasses, auth.RoleTeacher, auth.RoleModerator),
-		"PUT " + joinedPath: g.requireClassRole(g.addJoinedClass, auth.RoleTeacher, auth.RoleModerator),
-
-		"GET " + api.EndedClassesPath: g.requireAdmin(g.listEndedClasses),
+		"GET " + api.EndedClassesPath: g.listEndedClasses,
 		"GET " + auditPath:            g.requireAdmin(g.getAuditPage),
 	}
 }

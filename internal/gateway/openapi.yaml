@@ -162,21 +162,6 @@ paths:
       responses:
         "200": {description: The session, content: {application/json: {schema: {$ref: "#/components/schemas/Encoder"}}}}
         default: {$ref: "#/components/responses/Error"}
-  /v1/classes/{name}/joined:
-    parameters: [$ref: "#/components/parameters/Name"]
-    get:
-      operationId: listJoinedClasses
-      summary: List the classes with this name that a teacher's or moderator's token has recorded
-      security: [person: []]
-      responses:
-        "200": {description: "The IDs of the newest 100, oldest first", content: {application/json: {schema: {type: array, items: {type: integer}}}}}
-        default: {$ref: "#/components/responses/Error"}
-    put:
-      operationId: addJoinedClass
-      summary: Record that the token has joined a class, which keeps its newest 256 tokens. A teacher's join also records its token, asynchronously
-      parameters: [{name: id, in: query, required: true, schema: {type: integer}}]
-      security: [person: []]
-      responses: *done
   /v1/classes/{name}/audit:
     parameters: [$ref: "#/components/parameters/Name", $ref: "#/components/parameters/ClassID", {name: page, in: query, schema: {type: integer}}]
     get:
@@ -191,7 +176,8 @@ paths:
       - {name: before, in: query, description: Selects the classes that were created before the existing one with this ID, schema: {type: integer}}
     get:
       operationId: listEndedClasses
-      summary: List up to 100 ended classes, the newest first
+      summary: List up to 100 ended classes, the newest first. A person must pass the token's class as name
+      security: [admin: [], person: []]
       responses:
         "200": {description: One page, content: {application/json: {schema: {$ref: "#/components/schemas/EndedClassPage"}}}}
         default: {$ref: "#/components/responses/Error"}

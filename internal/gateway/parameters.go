@@ -23,8 +23,6 @@ var queryParameters = map[string][]string{
 	"GET " + attendanceCSVPath:      {"id", "separator"},
 	"DELETE " + attendancePath:      {"id"},
 	"GET " + encoderPath:            {"id"},
-	"GET " + joinedPath:             {"id"},
-	"PUT " + joinedPath:             {"id"},
 	"GET " + auditPath:              {"id", "page"},
 	"GET " + api.EndedClassesPath:   {"name", "before"},
 }

@@ -3,12 +3,11 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import type { Route } from "playwright-core";
 import { browserTestOptions } from "./support/browser";
 import { CORNER_COLORS, takePhoto } from "./support/files";
 import { CLEAN_LINK } from "./support/front";
 import { describePdf } from "./support/pdf";
-import { Fixture } from "./support/person";
+import { Fixture, type Person } from "./support/person";
 import { waitUntil } from "./support/process";
 import { checkScreen } from "./support/screen";
 
@@ -74,74 +73,36 @@ test("the end of a class", browserTestOptions, async (t) => {
     await early.close();
   });
 
-  await t.test("in another browser too, the old link leads to its own class", async () => {
-    const other = await fixture.browser.newPage({ ignoreHTTPSErrors: true });
-    await other.goto(teacher.page.url());
-    const title = await other.getByRole("heading", { name: /Tuesday|has ended/ }).innerText();
-    await other.close();
-    assert.equal(title, "The earlier class has ended");
-  });
-
-  async function openDuringOutage(expectedTitles: string[]): Promise<void> {
-    const other = await fixture.browser.newPage({ ignoreHTTPSErrors: true });
-    await other.addInitScript(`globalThis.tracks = [];
-      navigator.mediaDevices.getUserMedia = async ({ audio }) => {
-        const stream = audio ? new AudioContext().createMediaStreamDestination().stream : document.createElement("canvas").captureStream();
-        tracks.push(...stream.getTracks());
-        return stream;
-      };`);
-    const countLiveTracks = () =>
-      other.evaluate<number>('tracks.filter((track) => track.readyState === "live").length');
-    let refusalCount = 0;
-    await other.route(/\/joined$/, (route) => {
-      refusalCount++;
-      return route.fulfill({ status: 503, json: { code: "unavailable" } });
-    });
-    await other.goto(teacher.page.url());
-    await waitUntil("the page asks again", () => refusalCount > 1);
-    if (expectedTitles.length > 0) await waitUntil("the lobby captures", async () => (await countLiveTracks()) > 0);
-    assert.deepEqual(await other.locator("h1").allInnerTexts(), expectedTitles);
-    await other.unrouteAll();
-    // Once the newer class has ended, the link has joined both.
-    if (expectedTitles.length === 0) await other.getByRole("button", { name: "Earlier class with this name" }).click();
-    await other.getByRole("heading", { name: "The earlier class has ended" }).waitFor();
-    assert.equal(await countLiveTracks(), 0);
-    for (const name of expectedTitles) {
-      await other.getByRole("button", { name: "Go to the newer class" }).click();
-      await other.getByRole("heading", { name }).waitFor();
-    }
-    await other.close();
+  /** Returns the attendance of the class `title` from the list of earlier classes. */
+  async function readEarlierAttendance(person: Person, title: string): Promise<string> {
+    await person.clickButton("Earlier classes");
+    const row = person.page.locator("#earlier-classes li", { hasText: title });
+    await row.waitFor();
+    await checkScreen(person, "teacher-earlier-classes");
+    const [download] = await Promise.all([
+      person.page.waitForEvent("download"),
+      person.click(row.getByRole("button", { name: "Attendance" })),
+    ]);
+    await person.confirm("Close");
+    return readFileSync(await download.path(), "utf8");
   }
 
-  await t.test("without floor control the lobby opens, until the link's class is known", () =>
-    openDuringOutage(["Tuesday"]),
-  );
-
-  await t.test("the earlier class waits for the result of a join in progress", async () => {
-    const other = await fixture.browser.newPage({ ignoreHTTPSErrors: true });
-    await other.route(/\/joined$/, (route) => route.fulfill({ status: 503, json: { code: "unavailable" } }));
-    const joins: Route[] = [];
-    await other.route("**/v1/join", (route) => joins.push(route));
-    await other.goto(teacher.page.url());
-    await other.click("#join");
-    await waitUntil("the join request", () => joins.length > 0);
-    await Promise.all([other.waitForResponse(/physics\?id=/), other.unroute(/\/joined$/)]);
-    await other.waitForTimeout(500);
-    assert.deepEqual(await other.locator("h1").allInnerTexts(), ["Tuesday"]);
-    const refuseJoin = (route: Route) => route.fulfill({ status: 403, json: { code: "forbidden" } });
-    await other.route("**/v1/join", refuseJoin);
-    await Promise.all(joins.map(refuseJoin));
-    await other.getByRole("heading", { name: "The earlier class has ended" }).waitFor();
+  await t.test("any link opens the running class, and lists the earlier ones once floor control answers", async () => {
+    const other = await fixture.openLobby("moderator", "newcomer", { isUnobserved: true });
+    await other.waitUntilText("h1", "Tuesday");
+    await other.page.route(/ended-classes/, (route) => route.fulfill({ status: 503, json: { code: "unavailable" } }));
+    await other.clickButton("Earlier classes");
+    await other.waitUntilText("dialog [role=status]", /busy or restarting/);
+    await other.page.unrouteAll();
+    await other.confirm("Try again");
+    await other.waitUntilText("#earlier-classes h3", /^Monday ended: [^\n]*$/);
+    await other.confirm("Close");
+    assert.match(await readEarlierAttendance(other, "Monday"), /\namina,/);
     await other.close();
   });
 
-  await t.test("the old link leads to its own class's attendance, and on to the newer class", async () => {
-    await teacher.page.reload();
-    await teacher.waitUntilText("h1", "The earlier class has ended");
-    await checkScreen(teacher, "teacher-earlier-class");
-    assert.match(readFileSync(await teacher.saveFile("Attendance"), "utf8"), /\namina,/);
-    await teacher.clickButton("Go to the newer class");
-    await teacher.joinClass();
+  await t.test("each of two ended classes with one name has its own attendance", async () => {
+    await teacher.reloadAndJoin();
     await teacher.clickAndConfirm("End class");
     await teacher.waitUntilText("h1", ENDED_TITLE);
     assert.doesNotMatch(readFileSync(await teacher.saveFile("Attendance"), "utf8"), /\namina,/);
@@ -150,29 +111,9 @@ test("the end of a class", browserTestOptions, async (t) => {
       return (await reply.json()).state === "ended";
     });
     await teacher.page.reload();
-    await teacher.clickButton("Earlier class with this name");
-    await teacher.waitUntilText("#class-state", /^Monday ended: /);
-  });
-
-  await t.test("no ended class's files are offered until the link's class is known", () => openDuringOutage([]));
-
-  await t.test("a join that finds the newer class ended offers its files no earlier", async () => {
-    const other = await fixture.browser.newPage({ ignoreHTTPSErrors: true });
-    const [joinedUrl, classUrl] = [/\/joined$/, /\/v1\/classes\/[^/]+$/];
-    for (const url of [joinedUrl, classUrl])
-      await other.route(url, (route) => route.fulfill({ status: 503, json: { code: "unavailable" } }));
-    await other.goto(teacher.page.url());
-    await other.waitForSelector("#join");
-    await other.unroute(classUrl);
-    await Promise.all([
-      other.waitForResponse((reply) => classUrl.test(reply.url()) && reply.ok()),
-      other.click("#join"),
-    ]);
-    await other.waitForTimeout(500);
-    assert.equal(await other.getByRole("button", { name: "Attendance" }).count(), 0);
-    await other.unrouteAll();
-    await other.getByRole("button", { name: "Earlier class with this name" }).waitFor();
-    await other.close();
+    await teacher.waitUntilText("#class-state", /^Tuesday ended: /);
+    assert.match(await readEarlierAttendance(teacher, "Monday"), /\namina,/);
+    assert.doesNotMatch(await readEarlierAttendance(teacher, "Tuesday"), /\namina,/);
   });
 
   await t.test("slides, the attendance and End class work after the link has expired", async () => {

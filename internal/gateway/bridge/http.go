@@ -36,7 +36,6 @@ const (
 
 // offer is an authorized request for a session.
 type offer struct {
-	token  string
 	claims auth.Claims
 	query  url.Values
 	text   string
@@ -168,7 +167,7 @@ func (s *Server) readOffer(request *http.Request) (*offer, error) {
 	if err != nil {
 		return nil, newError(http.StatusBadRequest, api.CodeInvalidRequest, "invalid SDP offer: %s", err)
 	}
-	received := &offer{token: token, claims: claims, query: request.URL.Query(), text: string(body)}
+	received := &offer{claims: claims, query: request.URL.Query(), text: string(body)}
 	for _, section := range description.MediaDescriptions {
 		switch section.MediaName.Media {
 		case "audio":

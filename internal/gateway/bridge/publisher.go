@@ -78,8 +78,6 @@ func (s *Server) startPublisher(ctx context.Context, opened *session, received *
 		defer close(joined)
 		if err := p.joinClass(received.claims); err != nil {
 			opened.cancel(err)
-		} else if s.config.RecordLink != nil {
-			s.config.RecordLink(received.token, running)
 		}
 	})
 	opened.peer.OnTrack(func(track *webrtc.TrackRemote, receiver *webrtc.RTPReceiver) {

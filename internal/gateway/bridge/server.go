@@ -69,8 +69,6 @@ type Config struct {
 	Logger                 *slog.Logger
 	// Mesh reaches the cores, and is safe for concurrent use. Pass their replies to HandleMessage.
 	Mesh link.Mesh
-	// RecordLink, if set, is called once an encoder's token has joined a class.
-	RecordLink func(token string, joined api.Class)
 	// GetCPUTime returns the CPU time that the process has used.
 	GetCPUTime func() time.Duration
 }

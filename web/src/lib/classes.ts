@@ -127,13 +127,26 @@ export async function fetchEncoderProblems(options: ClassOptions): Promise<strin
   return (await readClass(options, "/encoder", CHANGE_TIMEOUT_MS)).problems ?? [];
 }
 
-/** Returns the IDs of the classes that `addJoinedClass` has recorded for the token, oldest first. Not for students. */
-export function fetchJoinedClasses(options: ClassOptions): Promise<number[]> {
-  return readClass(options, "/joined", INFO_TIMEOUT_MS);
+export interface EndedClass extends Pick<ClassInfo, "id" | "title" | "endedAt"> {
+  /** Set if its files are no longer stored. */
+  isDeleted: boolean;
 }
 
-/** Records that the token has joined the class `classId`. Repeating the call is safe. */
-export async function addJoinedClass(options: ClassOptions, classId: number): Promise<void> {
-  const gatewayUrl = await selectGateway(options);
-  await sendRequest({ ...options, gatewayUrl, classId }, "PUT", "/joined", startTimeout(CHANGE_TIMEOUT_MS).signal);
+/** Returns up to 100 ended classes named `className`, the newest first. Pass `nextBefore` as `before` for the next ones. */
+export async function fetchEndedClasses(
+  options: ClassOptions,
+  before = 0,
+): Promise<{ classes: EndedClass[]; nextBefore: number | undefined }> {
+  const readJson = async (gatewayUrl: string | URL, signal: AbortSignal) => {
+    const url = getApiUrl(
+      gatewayUrl,
+      `/v1/ended-classes?name=${encodeURIComponent(options.className)}&before=${before}`,
+    );
+    return (await fetchAuthorized(url, options, { signal })).json();
+  };
+  const { reply } = await askAny(listGatewayUrls(options), readJson, startTimeout(CHANGE_TIMEOUT_MS));
+  const classes: EndedClass[] = [];
+  for (const { id, name, title = name, ended_at, is_deleted } of reply.classes)
+    classes.push({ id, title, endedAt: ended_at && new Date(ended_at), isDeleted: is_deleted });
+  return { classes, nextBefore: reply.next_before };
 }

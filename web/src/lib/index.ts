@@ -8,11 +8,13 @@ export {
   type ClassInfo,
   type ClassOptions,
   type ClassOptions as AttendanceOptions,
+  type EndedClass,
   endClass,
   fetchAttendance,
   fetchBoardPdf,
   fetchClassInfo,
   fetchEncoderProblems,
+  fetchEndedClasses,
 } from "./classes";
 export { getSupport, openCamera, openMicrophone, openScreen, type Support } from "./devices";
 export { JoinError } from "./join";

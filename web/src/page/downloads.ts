@@ -2,9 +2,9 @@
 
 import { type ClassOptions, fetchAttendance, fetchBoardPdf } from "../lib";
 import { runBusy } from "./activation";
-import { createButton, createElement } from "./dom";
+import { createButton, createElement, setText } from "./dom";
 import { describeError } from "./errors";
-import { hasErrorCode } from "./link";
+import { hasErrorCode, type Link } from "./link";
 import { getString } from "./strings";
 
 /** The browser reads the file after the click has returned. */
@@ -20,7 +20,7 @@ const FILES = {
 export function createDownloadButton(
   kind: keyof typeof FILES,
   style: string,
-  options: ClassOptions,
+  options: Link,
   showError: (message: string) => void,
 ): HTMLButtonElement {
   const button = createButton(style, getString(`download.${kind}`), () => runBusy(button, saveFile), "download");
@@ -30,7 +30,7 @@ export function createDownloadButton(
     showError("");
     try {
       const href = URL.createObjectURL(await FILES[kind].fetchFile(options));
-      const date = new Date().toISOString().slice(0, 10);
+      const date = (options.endedAt ?? new Date()).toISOString().slice(0, 10);
       createElement("a", { href, download: `${options.className} ${date}${FILES[kind].suffix}` }).click();
       setTimeout(() => URL.revokeObjectURL(href), FILE_LIFETIME_MS);
     } catch (error) {
@@ -40,4 +40,13 @@ export function createDownloadButton(
   }
 
   return button;
+}
+
+/** Returns the buttons for the files of the link's class, and the element that shows their errors. */
+export function createDownloads(link: Link, hasEnded: boolean): HTMLElement[] {
+  if (link.role === "student") return [];
+  const errorText = createElement("p", { class: "error", role: "alert" });
+  const kinds = hasEnded ? (["attendance", "board", "allPages"] as const) : (["attendance"] as const);
+  const showError = (text: string) => setText(errorText, text);
+  return [...kinds.map((kind) => createDownloadButton(kind, "secondary", link, showError)), errorText];
 }

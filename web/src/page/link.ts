@@ -11,6 +11,8 @@ export interface Link extends ClassOptions {
   user: string;
   name: string;
   fallbackGatewayUrls?: string[];
+  /** The end of the class `classId`, which dates its files. */
+  endedAt?: Date | undefined;
 }
 
 export class ClassEndedError extends Error {}

@@ -8,6 +8,7 @@ import { peekRecord } from "./class-storage";
 import { DeviceCheck } from "./device-check";
 import { confirmAction } from "./dialog";
 import { createButton, createElement, createIcon, setButtonText, setText, showScreen } from "./dom";
+import { createEarlierClassesButton } from "./earlier-classes";
 import { pollEncoderProblems } from "./encoder-problems";
 import { describeError } from "./errors";
 import { ClassEndedError, type Link, pollClassInfo, readClassInfo } from "./link";
@@ -46,8 +47,6 @@ export class Lobby {
   readonly link: Link;
   /** Undefined if the class does not exist yet, or the gateway did not answer. */
   info: ClassInfo | undefined;
-  /** Resolves once the newest confirmed join has replaced the screen or has failed. */
-  joinAttempt: Promise<void> = Promise.resolve();
   /** Whether the teacher has chosen to resume the start that an earlier page left unanswered. */
   resumesStart = false;
   readonly #actions: LobbyActions;
@@ -78,6 +77,7 @@ export class Lobby {
       ...this.#createResumeButtons(),
       // Text that appears under the button does not move it.
       createElement("div", { class: "outcome" }, this.#progress, this.#errorText, this.#waitText, encoderText),
+      createEarlierClassesButton(link),
     );
     const preview = this.#check ? [this.#check.preview.element] : [];
     showScreen(createElement("main", { class: this.#check ? "lobby with-preview" : "lobby" }, ...preview, card));
@@ -102,7 +102,7 @@ export class Lobby {
     this.#progress.value = share;
   }
 
-  closeDevices(): void {
+  #closeDevices(): void {
     this.#check?.close();
     for (const device of Object.values(this.#devices)) device.close();
   }
@@ -166,13 +166,11 @@ export class Lobby {
     try {
       if (this.#check && !(await this.#confirmTakeover())) return;
       if (!this.#joinButton.isConnected) return;
-      const joining = this.#actions.enterClass(this);
-      this.joinAttempt = joining.catch(() => {});
-      await joining;
+      await this.#actions.enterClass(this);
       this.#check?.close();
     } catch (error) {
       if (!(error instanceof ClassEndedError)) return setText(this.#errorText, describeError(error));
-      this.closeDevices();
+      this.#closeDevices();
       this.#actions.showEndedClass(this.info as ClassInfo);
     } finally {
       setText(this.#waitText, "");

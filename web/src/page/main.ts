@@ -7,9 +7,9 @@ import { type CaptureDevices, createCaptureDevices } from "./capture";
 import { ClassStorage } from "./class-storage";
 import { createElement } from "./dom";
 import { createDownloadButton } from "./downloads";
+import { createEarlierClassesButton } from "./earlier-classes";
 import { pollEncoderProblems } from "./encoder-problems";
-import { createEarlierButtons, describeEndedClass, type ExitReason, showEarlierClass, showEnd } from "./end-screen";
-import { listJoinedClasses, loadJoinedClasses, recordJoinedClass, repeatRequest } from "./joined-classes";
+import { describeEndedClass, type ExitReason, showEnd } from "./end-screen";
 import { fetchFallbackGatewayUrls, hasErrorCode, type Link, parseLink, pollClassEnd, pollClassInfo } from "./link";
 import { Lobby, showMessage } from "./lobby";
 import { Moderation } from "./moderation";
@@ -29,8 +29,6 @@ const INITIAL_PICTURE_WIDTH = 320;
 const MAX_REJOIN_DELAY_MS = 2000;
 /** The mean time between two checks of a student whether a new class has the name of one that has ended. */
 const SUCCESSOR_POLL_INTERVAL_MS = 20_000;
-/** After this time the lobby opens, until the link's earlier class is known. */
-const EARLIER_CLASS_TIMEOUT_MS = 1000;
 
 /** Adds the controls of the session's role to `room`. */
 function startRole(
@@ -96,7 +94,6 @@ async function enterClass(lobby: Lobby, devices: CaptureDevices, rolledBackSessi
   addEventListener("pagehide", () => leaveClass("left"));
   room.handleClassEnd = () => leaveClass("classEnded");
   if (link.role !== "student") {
-    recordJoinedClass(lobby.link, session.classId);
     void pollClassEnd(link, room.element, room.handleClassEnd, () => !room.state.isConnected());
   }
 
@@ -140,7 +137,8 @@ function showEndedClass(link: Link, ended: ClassInfo): void {
   cancelPreload();
   const reloadPage = () => location.reload();
   const notes = [describeEndedClass(ended), createElement("p", {}, getString("ended.successorHint"))];
-  showEnd({ ...link, classId: ended.id }, "classEnded", ...notes, ...createEarlierButtons(link, ended.id, reloadPage));
+  const card = showEnd({ ...link, classId: ended.id, endedAt: ended.endedAt }, "classEnded", ...notes);
+  card.append(createEarlierClassesButton(link));
   const intervalMs = link.role === "student" ? SUCCESSOR_POLL_INTERVAL_MS : undefined;
   // An expired link can lead to no later class.
   pollClassInfo(link, ({ id }) => id !== ended.id, intervalMs).then(reloadPage, () => {});
@@ -156,8 +154,6 @@ async function openLink(link: Link): Promise<void> {
   void fetchFallbackGatewayUrls().then((urls) => {
     link.fallbackGatewayUrls = urls;
   });
-  const loading = loadJoinedClasses(link);
-  const timeout = new Promise<undefined>((resolve) => setTimeout(resolve, EARLIER_CLASS_TIMEOUT_MS));
   let info: ClassInfo | undefined;
   try {
     info = await fetchClassInfo(link);
@@ -168,46 +164,15 @@ async function openLink(link: Link): Promise<void> {
       return;
     }
   }
-  let lobby: Lobby | undefined;
-  let lobbyScreen: HTMLElement | null = null;
-  let endedInfo: ClassInfo | undefined;
-  const openNewest = () => void openClass(link, endedInfo ?? info);
-  const readInfo = async (selected: Link) => {
-    const result = await repeatRequest(() => fetchClassInfo(selected));
-    await lobby?.joinAttempt;
-    return lobbyScreen?.isConnected === false ? undefined : result;
-  };
-  const isEarlierShown = loading.then(async () => {
-    const ids = listJoinedClasses(link);
-    const newest = ids.length === 0 ? undefined : (info ?? (await readInfo(link)));
-    return newest !== undefined && !ids.includes(newest.id) && showEarlierClass(link, newest.id, openNewest, readInfo);
-  });
-  // A join must not wait for floor control. An ended class's files do, because they may be another link's.
-  if (await (info?.state === "ended" ? isEarlierShown : Promise.race([isEarlierShown, timeout]))) return;
-  lobby = openClass(link, info, async (ended) => {
-    endedInfo = ended;
-    if (!(await isEarlierShown)) showEndedClass(link, ended);
-  });
-  lobbyScreen = document.querySelector("main");
-  if (await isEarlierShown) lobby?.closeDevices();
-}
-
-/** Returns the lobby, if it opens one. */
-function openClass(
-  link: Link,
-  info: ClassInfo | undefined,
-  handleEndInLobby = (ended: ClassInfo) => showEndedClass(link, ended),
-): Lobby | undefined {
-  const { canJoin } = getSupport();
   document.title = info?.title || link.className || getString("title");
   if (info?.state === "ended") {
     showEndedClass(link, info);
-    return undefined;
+    return;
   }
   const devices = createCaptureDevices(link.role);
-  return new Lobby(link, info, devices, {
+  new Lobby(link, info, devices, {
     enterClass: (lobby) => (canJoin ? enterClass(lobby, devices) : startWatching(lobby)),
-    showEndedClass: handleEndInLobby,
+    showEndedClass: (ended) => showEndedClass(link, ended),
   });
 }
 

@@ -17,8 +17,6 @@ interface StoredValues {
   answeredQuiz: { classId: number; user: string; quizId: number };
   /** By the class's ID and the teacher's. Earlier versions wrote these, without the sequences that a replay needs. */
   [key: `pendingOperations/${string}`]: BoardOperation[];
-  /** The classes that a teacher or moderator has joined with each link, oldest first. */
-  joinedClasses: { linkId: string; classId: number }[];
   /** The records of ClassStorage. */
   [key: `class/${string}`]: { storedAtMs: number; value: unknown };
 }
