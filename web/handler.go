@@ -97,7 +97,7 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	contentType, isServed := contentTypes[path.Ext(name)]
 	if !exists || !isServed {
-		http.NotFound(w, r)
+		http.Error(w, "There is no page at this address. Open the whole link that your academy sent you.", http.StatusNotFound)
 		return
 	}
 	header := w.Header()

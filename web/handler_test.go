@@ -3,6 +3,7 @@ package web
 import (
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"testing/fstest"
 )
@@ -42,8 +43,8 @@ func TestHandlerSelectsAssetAndEncoding(t *testing.T) {
 		}
 	}
 	for _, target := range []string{"/.gitignore", "/classroom.wasm.br", "/missing.js"} {
-		if code := requestAsset(t, h, target, nil).Code; code != http.StatusNotFound {
-			t.Errorf("GET %s: status = %d, expected 404", target, code)
+		if reply := requestAsset(t, h, target, nil); reply.Code != http.StatusNotFound || !strings.Contains(reply.Body.String(), "link") {
+			t.Errorf("GET %s: status = %d and body = %q, expected 404 with advice", target, reply.Code, reply.Body)
 		}
 	}
 }

@@ -173,6 +173,10 @@ export class BoardEditor {
     const pen = createIconButton("pen", getString("board.pen"), () => selectTool("pen"));
     const eraser = createIconButton("eraser", getString("board.eraser"), () => selectTool("eraser"));
     const scroll = createIconButton("hand", getString("board.scroll"), () => selectTool("scroll"));
+    // A teacher who has put the stylus away selects a tool with a finger.
+    pen.onpointerdown = eraser.onpointerdown = ({ pointerType }) => {
+      this.#pen.ignoresTouch &&= pointerType !== "touch";
+    };
     scroll.id = "scroll-tool";
     const thick = createIconButton("thick", getString("board.thick"), () =>
       selectWidth(style.width === THIN_WIDTH ? THICK_WIDTH : THIN_WIDTH),

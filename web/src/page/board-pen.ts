@@ -13,6 +13,9 @@ const SEND_INTERVAL_MS = 60;
 /** The movement of one pointer from contact to release. */
 interface Gesture {
   pointerId: number;
+  isTouch: boolean;
+  /** Whether the gesture has queued an operation. */
+  hasChangedBoard: boolean;
   page: number;
   /** Undefined for the eraser. */
   stroke: Stroke | undefined;
@@ -35,6 +38,8 @@ function readPoint({ clientX, clientY, pressure, pointerType }: PointerEvent, bo
 export class BoardPen {
   readonly overlay = new BoardView();
   style = { color: 0, width: 0, isErasing: false };
+  /** Set once a stylus has touched the board, after which a touch counts as the palm. */
+  ignoresTouch = false;
   readonly #board: BoardView;
   readonly #changes: BoardChanges;
   readonly #pages: BoardPages;
@@ -51,6 +56,8 @@ export class BoardPen {
     board.canvas.after(canvas);
     canvas.onpointerdown = (event) => this.#startGesture(event);
     canvas.onpointermove = (event) => this.#continueGesture(event);
+    // The system cancels a touch that it has recognized as a palm.
+    canvas.onpointercancel = ({ pointerId }) => this.#gesture?.pointerId === pointerId && this.#revertTouch();
     canvas.onlostpointercapture = (event) => this.#endGesture(event);
   }
 
@@ -118,19 +125,48 @@ export class BoardPen {
   }
 
   #startGesture(event: PointerEvent): void {
-    // Button 5 is the eraser end of a pen. A second contact is usually the palm.
-    if (this.#gesture !== undefined || (event.button !== 0 && event.button !== 5) || !this.#isEnabled) return;
+    // Button 5 is the eraser end of a stylus.
+    if ((event.button !== 0 && event.button !== 5) || !this.#isEnabled) return;
+    if (event.pointerType === "pen") {
+      this.ignoresTouch = true;
+      this.#revertTouch();
+    }
+    const isTouch = event.pointerType === "touch";
+    if (this.#gesture !== undefined || (isTouch && this.ignoresTouch)) return;
     this.overlay.canvas.setPointerCapture(event.pointerId);
     const { color, width, isErasing } = this.style;
     const stroke = isErasing || event.button === 5 ? undefined : { id: createStrokeId(), color, width, points: [] };
     const bounds = this.overlay.canvas.getBoundingClientRect();
     const lastPoint = readPoint(event, bounds);
-    const gesture = { pointerId: event.pointerId, page: this.#pages.page, stroke, sentCount: 0, bounds, lastPoint };
+    const gesture = {
+      pointerId: event.pointerId,
+      isTouch,
+      hasChangedBoard: false,
+      page: this.#pages.page,
+      stroke,
+      sentCount: 0,
+      bounds,
+      lastPoint,
+    };
     this.#gesture = gesture;
     this.#addPoint(gesture, lastPoint);
     if (stroke === undefined) return;
     this.#changes.pendingStrokes.set(stroke.id, stroke);
     this.#timerId = setInterval(() => this.#sendPoints(gesture), SEND_INTERVAL_MS);
+  }
+
+  /** Ends the gesture in progress and reverts it, if it is a touch. */
+  #revertTouch(): void {
+    const gesture = this.#gesture;
+    if (!gesture?.isTouch) return;
+    this.#gesture = undefined;
+    if (gesture.hasChangedBoard) this.#changes.history.undoGesture(gesture.page);
+    this.finishGesture();
+  }
+
+  #recordChange(gesture: Gesture): void {
+    gesture.hasChangedBoard = true;
+    this.#changes.undo.discardRedoSteps(gesture.page);
   }
 
   #continueGesture(event: PointerEvent): void {
@@ -155,7 +191,9 @@ export class BoardPen {
   }
 
   /** Erases along the path from the previous sample, so that a fast movement skips no stroke. */
-  #erasePath({ page, lastPoint: [startX, startY] }: Gesture, [endX, endY]: Point): void {
+  #erasePath(gesture: Gesture, [endX, endY]: Point): void {
+    const { page } = gesture;
+    const [startX, startY] = gesture.lastPoint;
     const views = page === this.#pages.shownPage ? [this.#board, this.overlay] : [this.overlay];
     const stepCount = Math.ceil(Math.hypot(endX - startX, endY - startY) / (MAX_COORDINATE / 100)) || 1;
     const strokes: Stroke[] = [];
@@ -166,14 +204,14 @@ export class BoardPen {
         for (const id of view.findStrokes(point, ERASER_RADIUS))
           strokes.push(this.overlay.getStroke(id) ?? (view.getStroke(id) as Stroke));
     }
-    if (this.#changes.history.eraseStrokes(page, strokes)) this.#changes.undo.discardRedoSteps(page);
+    if (this.#changes.history.eraseStrokes(page, strokes)) this.#recordChange(gesture);
   }
 
   #sendPoints(gesture: Gesture): void {
     const { page, stroke, sentCount } = gesture;
     if (stroke === undefined) return;
     gesture.sentCount = stroke.points.length;
-    this.#changes.undo.discardRedoSteps(page);
+    this.#recordChange(gesture);
     if (sentCount === 0) this.#changes.history.startStroke(page, stroke);
     else this.#changes.history.drawPoints(page, { ...stroke, points: stroke.points.slice(sentCount) });
   }

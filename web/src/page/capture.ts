@@ -2,16 +2,20 @@
 
 import { openCamera, openMicrophone, type Role } from "../lib";
 import { createButton, setPressed } from "./dom";
+import { mayLackPermission } from "./embedding";
 import { type DeviceChoice, loadValue, storeValue } from "./storage";
 import { getString } from "./strings";
 
 export type DeviceKind = "microphone" | "camera";
 
+/** A replacement that ends sooner than this is not replaced again, so that a failing device causes no loop. */
+const MIN_REPLACEMENT_LIFETIME_MS = 1000;
+
 export class CaptureDevice {
   readonly kind: DeviceKind;
   /** Undefined while the device is off, which releases it and turns its light off. */
   track: MediaStreamTrack | undefined;
-  /** The cause of the last failure, for the person, or "". */
+  /** The cause of the last failure or replacement, for the person, or "". */
   errorText = "";
   /** What the person last chose, also in an earlier page. */
   choice: DeviceChoice;
@@ -33,15 +37,25 @@ export class CaptureDevice {
     handleChange();
   }
 
-  async open(): Promise<void> {
+  open(): Promise<void> {
+    return this.#openDevice(false);
+  }
+
+  /** A replacement is the default device, in place of one that has been unplugged. The person's choice stays stored. */
+  async #openDevice(isReplacement: boolean): Promise<void> {
     // A phone cannot open a second camera while the first is in use.
     this.track?.stop();
     const generation = ++this.#generation;
     try {
-      const track = await this.#openTrack(this.choice.deviceId);
+      const track = await this.#openTrack(isReplacement ? undefined : this.choice.deviceId);
       if (generation !== this.#generation) return track.stop();
-      track.onended = () => this.reportFailure(new Error(`${track.label} has ended`));
-      this.#setTrack(track, "");
+      const replaceableAtMs = isReplacement ? performance.now() + MIN_REPLACEMENT_LIFETIME_MS : 0;
+      track.onended = () =>
+        performance.now() >= replaceableAtMs
+          ? this.#openDevice(true)
+          : this.reportFailure(new Error(`${track.label} has ended`));
+      const values = { device: getString(`device.${this.kind}`), name: track.label };
+      this.#setTrack(track, isReplacement ? getString("device.replaced", values) : "");
     } catch (error) {
       if (generation === this.#generation) this.reportFailure(error);
     }
@@ -62,7 +76,8 @@ export class CaptureDevice {
   reportFailure(error: unknown): void {
     console.warn(error);
     const name = error instanceof Error ? error.name : "";
-    const key = name === "NotAllowedError" ? "denied" : name === "NotFoundError" ? "missing" : "failed";
+    const denial = mayLackPermission(this.kind) ? "embedded" : "denied";
+    const key = name === "NotAllowedError" ? denial : name === "NotFoundError" ? "missing" : "failed";
     this.close(getString(`device.${key}`, { device: getString(`device.${this.kind}`) }));
   }
 

@@ -18,6 +18,8 @@ interface ClassRecords {
   shownPages: number[];
   /** Set while Start class has no answer. */
   hasPendingStart: true;
+  /** When a speaker's page closed without leaving the stage. */
+  turnInterruptedAtMs: number;
   pendingMutes: PendingMute[];
   /** The descriptions of the unanswered actions that the next page does not repeat. */
   pendingActions: string[];

@@ -15,6 +15,9 @@ import { ClassEndedError, type Link, pollClassInfo, readClassInfo } from "./link
 import { isSavingData, setSavingData } from "./reception";
 import { formatTime, getString } from "./strings";
 
+/** Floor control keeps the slot of a disconnected speaker for this time. */
+const TURN_HOLD_MS = 15_000;
+
 export interface LobbyActions {
   /** Runs inside a student's tap, and replaces the screen unless it rejects. */
   enterClass(lobby: Lobby): Promise<void>;
@@ -70,6 +73,7 @@ export class Lobby {
       info?.title || link.className || getString("title"),
       createElement("p", { class: "greeting" }, link.name && getString("lobby.greeting", { name: link.name })),
       createElement("p", { id: "class-state" }, this.#describeClass()),
+      ...this.#createTurnHints(),
       createElement("p", {}, getString(this.#isPreparing() ? "lobby.prepareHint" : `lobby.${link.role}Hint`)),
       ...(info?.isRecorded ? [createElement("p", { id: "recorded" }, getString("recording.lobbyHint"))] : []),
       this.#check?.form ?? createDataSaverOption(),
@@ -90,7 +94,7 @@ export class Lobby {
     this.info = await readClassInfo(this.link);
     if (this.info?.state !== "ended") {
       setButtonText(this.#joinButton, getString("lobby.waiting"));
-      setText(this.#waitText, getString("lobby.waitHint"));
+      setText(this.#waitText, getString("lobby.waitHint", { name: this.link.className }));
       this.info = await pollClassInfo(this.link, () => true);
     }
     if (this.info.state === "ended") throw new ClassEndedError();
@@ -105,6 +109,17 @@ export class Lobby {
   #closeDevices(): void {
     this.#check?.close();
     for (const device of Object.values(this.#devices)) device.close();
+  }
+
+  /** Returns the hint for a speaker who has reloaded, which lasts as long as the turn is held. */
+  #createTurnHints(): HTMLElement[] {
+    const interruptedAtMs = this.info && peekRecord({ ...this.link, classId: this.info.id }, "turnInterruptedAtMs");
+    const remainingMs = (interruptedAtMs ?? 0) + TURN_HOLD_MS - Date.now();
+    if (remainingMs <= 0) return [];
+    const hint = createElement("p", { id: "turn-hint" }, getString("lobby.turnHeld", { seconds: TURN_HOLD_MS / 1000 }));
+    // Its removal would move the join button.
+    setTimeout(() => hint.style.setProperty("visibility", "hidden"), remainingMs);
+    return [hint];
   }
 
   #createResumeButtons(): HTMLElement[] {

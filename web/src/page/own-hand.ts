@@ -10,6 +10,8 @@ const MAX_STATUS_INTERVAL_MS = 5000;
 export class OwnHand {
   isRaised = false;
   isPending = false;
+  /** Called when a raised hand turns out to be lowered, without a request of this page. */
+  handleLoss: () => void = () => {};
   readonly #session: Session;
   readonly #storage: ClassStorage;
   readonly #handleChange: () => void;
@@ -110,6 +112,7 @@ export class OwnHand {
     const answer = await this.#session.submitRequest({ kind: "readHand" }).catch(() => undefined);
     this.#isReading = false;
     if (answer?.outcome !== "accepted" || generation !== this.#generation) return;
+    if (this.isRaised && answer.hands.length === 0) this.handleLoss();
     [this.isRaised, this.#isStale] = [answer.hands.length > 0, false];
     this.#storeHand();
     this.#handleChange();

@@ -1,6 +1,6 @@
 /** Finds any student by name, and lists the bans. */
 
-import type { Person, Session, SessionEvent } from "../lib";
+import type { FloorRequest, Person, Session, SessionEvent } from "../lib";
 import { MAX_USER_ID_SIZE } from "../shared/generated";
 import { deferActivation, runBusy } from "./activation";
 import { createButton, createElement, setText } from "./dom";
@@ -43,7 +43,7 @@ export class PeoplePanel {
 
   handleEvent(event: SessionEvent): void {
     const isBanChange = event.type === "event" && (event.kind === "ban" || event.kind === "unban");
-    if (isBanChange && !this.element.hidden && this.#input.value.trim() === "") void this.refresh();
+    if (isBanChange && !this.element.hidden) void this.refresh();
   }
 
   /** Shows the students who match the search field, or else the banned ones. */
@@ -58,22 +58,26 @@ export class PeoplePanel {
       return setText(this.#hint, getString("people.tooLong"));
     }
     setText(this.#hint, getString("list.loading"));
-    const people: Person[] = [];
-    for (;;) {
-      const user = people[people.length - 1]?.user ?? "";
-      const answerPromise = this.#session.submitRequest(
-        text ? { kind: "findStudents", text } : { kind: "listBans", user },
-      );
+    const readPage = async (request: FloorRequest) => {
+      const answerPromise = this.#session.submitRequest(request);
       const refusal = await describeRefusal(answerPromise);
-      if (generation !== this.#generation) return;
-      if (refusal !== undefined) return setText(this.#hint, refusal);
-      const { hands, nextAfter } = await answerPromise;
-      people.push(...hands);
-      if (text || nextAfter === 0) return this.#render(people, text !== "", nextAfter !== 0);
+      if (generation !== this.#generation) return undefined;
+      if (refusal !== undefined) setText(this.#hint, refusal);
+      return refusal === undefined ? answerPromise : undefined;
+    };
+    const bans: Person[] = [];
+    for (let hasMore = true; hasMore; ) {
+      const page = await readPage({ kind: "listBans", user: bans.at(-1)?.user ?? "" });
+      if (page === undefined) return;
+      bans.push(...page.hands);
+      hasMore = page.nextAfter !== 0;
     }
+    const page = text ? await readPage({ kind: "findStudents", text }) : { hands: bans, nextAfter: 0 };
+    if (page !== undefined)
+      this.#render(page.hands, new Set(bans.map(({ user }) => user)), text !== "", page.nextAfter !== 0);
   }
 
-  #render(people: Person[], isSearch: boolean, hasMore: boolean): void {
+  #render(people: Person[], bannedUsers: Set<string>, isSearch: boolean, hasMore: boolean): void {
     if (this.#list.contains(document.activeElement)) this.#input.focus();
     const rows = people.map((person) =>
       createElement(
@@ -85,7 +89,9 @@ export class PeoplePanel {
           createElement("bdi", {}, person.name),
           createElement("small", {}, person.user),
         ),
-        ...(isSearch ? createPersonButtons(person, this.#actions) : [this.#createUnbanButton(person)]),
+        ...(bannedUsers.has(person.user)
+          ? [this.#createUnbanButton(person)]
+          : createPersonButtons(person, this.#actions)),
       ),
     );
     this.#list.replaceChildren(...rows);

@@ -6,6 +6,7 @@ import { createElement } from "./dom";
 import { showPublishedQuestion } from "./question-view";
 import { showQuizzes } from "./quiz-card";
 import type { Room } from "./room";
+import { getString } from "./strings";
 
 /** Returns the event handler. A browser that only watches has no `session`. */
 export function showPrompts(room: Room, session?: Session): (event: SessionEvent) => void {
@@ -16,6 +17,9 @@ export function showPrompts(room: Room, session?: Session): (event: SessionEvent
   new MutationObserver(() => deferActivation(container)).observe(container, { childList: true });
   const handlers = [showQuizzes(container, session), showPublishedQuestion(container, session?.user ?? "")];
   return (event) => {
+    if (event.type === "event" && event.kind === "quizCancel")
+      room.notices.showBriefly("quiz", getString("quiz.discarded"));
+    if (event.type === "event" && event.kind === "quizOpen") room.notices.hide("quiz");
     for (const handleEvent of handlers) handleEvent(event);
   };
 }

@@ -137,9 +137,7 @@ export function showQuizzes(container: HTMLElement, session?: Session): (event: 
     card.view.quiz = event;
     card.render();
     if (event.phase !== "revealed") return;
-    setTimeout(() => {
-      element.remove();
-      if (loadValue("answeredQuiz")?.quizId === event.id) storeValue("answeredQuiz", undefined);
-    }, RESULT_DURATION_MS);
+    if (awaitsResult) storeValue("answeredQuiz", undefined);
+    setTimeout(() => element.remove(), RESULT_DURATION_MS);
   };
 }

@@ -2,6 +2,7 @@
 
 import { getSupport, openScreen, type Session, type SessionEvent } from "../lib";
 import { createButton, setPressed } from "./dom";
+import { mayLackPermission } from "./embedding";
 import type { Room } from "./room";
 import { getString } from "./strings";
 
@@ -68,9 +69,11 @@ export class ScreenShare {
       if (this.#room.element.isConnected) this.#setTrack(track);
       else track.stop();
     } catch (error) {
-      // Closing the browser's dialog and a block by the operating system both give NotAllowedError.
+      // Closing the browser's dialog, and a block by the operating system or an iframe, all give NotAllowedError.
       const isCancelled = error instanceof Error && error.name === "NotAllowedError" && !/system/i.test(error.message);
       if (!isCancelled) this.#reportFailure(error);
+      else if (mayLackPermission("display-capture"))
+        this.#room.notices.showMessage("screen", getString("screen.embedded"));
     }
   }
 }

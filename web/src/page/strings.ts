@@ -18,10 +18,10 @@ export function formatNumber(value: number): string {
   return numberFormat.format(value);
 }
 
-/** Rounds down, so that 100% means everyone. */
+/** Never rounds up to 100%, so that 100% means everyone. */
 export function formatShare(share: number): string {
   return new Intl.NumberFormat(language, { style: "percent", maximumFractionDigits: 1 }).format(
-    Math.floor(share * 1000) / 1000,
+    share < 1 ? Math.min(share, 0.999) : share,
   );
 }
 

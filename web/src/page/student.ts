@@ -29,6 +29,7 @@ export class StudentControls implements RoleControls {
   readonly #statusText = createElement("p", { id: "own-state", role: "status" });
   readonly #handButton = createButton("primary", "", () => this.#toggleHand(), "hand");
   readonly #acceptButton = createButton("primary", "", () => this.#acceptInvitation(), "microphone");
+  readonly #dataSaverButton: HTMLElement;
   readonly #deviceButton: HTMLElement;
   readonly #questionEditor: QuestionEditor;
   readonly #handlePromptEvent: (event: SessionEvent) => void;
@@ -54,8 +55,12 @@ export class StudentControls implements RoleControls {
     this.#room = room;
     this.#devices = devices;
     this.#storage = storage;
+    this.#dataSaverButton = dataSaverButton;
     this.#inheritedReleases = storage.loadRecord("pendingReleases") ?? [];
     this.#hand = new OwnHand(session, storage, () => this.#render());
+    this.#hand.handleLoss = () => {
+      if (!this.#hasSlot()) room.notices.showMessage("request", getString("hand.lowered"));
+    };
     this.#questionEditor = new QuestionEditor(session, room);
     this.#handlePromptEvent = showPrompts(room, session);
     this.#handButton.id = "hand";
@@ -111,6 +116,11 @@ export class StudentControls implements RoleControls {
     return true;
   }
 
+  close(): void {
+    const keepsTurn = this.#phase === "onStage" && this.#pending !== "leave";
+    this.#storage.storeRecord("turnInterruptedAtMs", keepsTurn ? Date.now() : undefined);
+  }
+
   #hasSlot(): boolean {
     return this.#phase === "invited" || this.#phase === "onStage";
   }
@@ -158,6 +168,9 @@ export class StudentControls implements RoleControls {
     const isSpeaker = this.#room.slots.some(({ user, isSpeaking }) => isSpeaking && user === this.#session.user);
     this.#invitation.hidden = this.#phase !== "invited" || this.#pending === "leave" || isSpeaker;
     this.#audienceRow.hidden = isOnStage;
+    // A speaker needs the data saver's button only to see a shared screen, and a phone has little room for it.
+    const saverRow = isOnStage && this.#room.isScreenShared ? this.#stageRow : this.#audienceRow;
+    if (this.#dataSaverButton.parentElement !== saverRow) saverRow.prepend(this.#dataSaverButton);
     this.#stageRow.hidden = this.#deviceButton.hidden = !isOnStage;
     for (const button of this.#stageRow.querySelectorAll("button")) button.disabled = this.#pending === "leave";
     setButtonText(this.#handButton, getString(isPending ? "hand.sending" : isRaised ? "hand.lower" : "hand.raise"));

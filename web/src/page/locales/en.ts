@@ -15,7 +15,9 @@ export const en = {
   "lobby.resumeStart": "Enter and start class",
   "lobby.takeOver": "Take over the class",
   "lobby.waiting": "Waiting for the class…",
-  "lobby.waitHint": "The class is not open yet. Stay on this page, and you will join as soon as it opens.",
+  "lobby.waitHint":
+    "The class is not open yet. Stay on this page, and you will join as soon as it opens. If it should be open by now, check your link with your academy: it is for the class {name}.",
+  "lobby.turnHeld": "Your turn on stage is held for {seconds} seconds. Join now to keep it.",
   "lobby.join": "Join class",
   "lobby.start": "Start teaching",
   "lobby.loading": "Loading the classroom",
@@ -126,7 +128,7 @@ export const en = {
     "Save the attendance, and a PDF of the board and slides that you can send to your students.",
   "ended.teacher.replaced": "The class was taken over",
   "ended.teacher.replacedHint":
-    "Another teacher has joined, or you did on another device. Students no longer see or hear this one.",
+    "Another teacher has joined, or you did in another tab or on another device. Students no longer see or hear this one.",
   "ended.teacher.leftHint": "The class has not ended, and the students are waiting for a teacher.",
   "ended.time": "{title} ended: {time}.",
   "ended.successorHint": "If you have come for a later class with this name, stay on this page.",
@@ -143,6 +145,9 @@ export const en = {
   "device.camera": "Camera",
   "device.choose": "Microphone and camera",
   "device.denied": "{device}: access is blocked. Allow it in this site's settings, then try again.",
+  "device.embedded":
+    "{device}: access is blocked. The site around this class may not allow it. Open the class in its own tab, or tell your academy.",
+  "device.replaced": "{device}: it was disconnected, so {name} is used now.",
   "device.missing": "{device}: none was found. Connect one, then turn it on.",
   "device.failed": "{device}: it has stopped. Close other programs that use it, then turn it on again.",
 
@@ -219,6 +224,8 @@ export const en = {
   "screen.sharing": "Students see your screen in place of the board and your camera.",
   "screen.unseen": "Students will see your screen once the class is live.",
   "screen.failed": "The screen cannot be shared. Check this browser's permission to record it.",
+  "screen.embedded":
+    "The screen is not shared. The site around this class may not allow it. Open the class in its own tab, or tell your academy.",
   "screen.shared": "Sharing the screen",
   "screen.loading": "Loading the teacher's screen…",
   "screen.saver": "The teacher is sharing the screen. Turn off the data saver to see it.",
@@ -251,6 +258,8 @@ export const en = {
 
   "hand.raise": "Raise hand",
   "hand.lower": "Lower hand",
+  "hand.lowered":
+    "Your hand was lowered, by the teacher or because you were away. Raise it again if you still want to speak.",
   "hand.sending": "Sending…",
   "own.handPending": "Your hand is waiting for the servers",
   "own.acceptPending": "Waiting for the servers: nobody hears you yet",
@@ -329,6 +338,7 @@ export const en = {
   "quiz.closeHint": "A discarded quiz shows no result, and does not count in the scores.",
   "quiz.reveal": "Show the result",
   "quiz.discard": "Discard",
+  "quiz.discarded": "The quiz was discarded, and does not count.",
   "quiz.new": "New quiz",
   "quiz.question": "Question",
   "quiz.defaultText": "Choose the correct answer",

@@ -1,0 +1,94 @@
+/** A palm on the board, a device that is unplugged, and an iframe that denies devices. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import type { Probe } from "./probe/inject";
+import { browserTestOptions, isFirefox } from "./support/browser";
+import { DESKTOP, Fixture } from "./support/person";
+
+declare const probe: Probe;
+
+const skip = browserTestOptions.skip || (isFirefox && "only Chromium emulates a stylus");
+
+test("the teacher's devices", { ...browserTestOptions, skip }, async (t) => {
+  const fixture = await Fixture.start(t);
+  const profile = await fixture.browser.newContext({ viewport: DESKTOP, hasTouch: true });
+  const teacher = await fixture.enterClass("teacher", "teacher", { profile, voice: "teacher", isUnobserved: true });
+
+  await t.test("a palm leaves no mark and blocks no stylus, whichever touches first", async () => {
+    await teacher.page.waitForSelector("#turn-cover", { state: "hidden" });
+    const input = await profile.newCDPSession(teacher.page);
+    const box = (await teacher.page.locator("#board").boundingBox()) as DOMRect;
+    const getPosition = (x: number) => ({ x: box.x + x * box.width, y: box.y + box.height / 2 });
+    const tapStylus = async (x: number) => {
+      for (const type of ["mousePressed", "mouseReleased"] as const)
+        await input.send("Input.dispatchMouseEvent", {
+          type,
+          ...getPosition(x),
+          pointerType: "pen",
+          button: "left",
+          force: 1,
+        });
+    };
+    const startTouch = (x: number) =>
+      input.send("Input.dispatchTouchEvent", { type: "touchStart", touchPoints: [getPosition(x)] });
+    const endTouch = () => input.send("Input.dispatchTouchEvent", { type: "touchEnd", touchPoints: [] });
+    await startTouch(0.9);
+    await teacher.waitUntilStrokeCount(1);
+    for (const x of [0.1, 0.2]) await tapStylus(x);
+    await endTouch();
+    await startTouch(0.8);
+    await endTouch();
+    await teacher.page.getByRole("button", { name: "Pen", exact: true }).tap();
+    await startTouch(0.3);
+    await endTouch();
+    const hasInk = (x: number) => `{
+      const board = document.querySelector("#board");
+      board.getContext("2d").getImageData(board.width * ${x} - 9, board.height / 2 - 9, 18, 18).data.some(Boolean);
+    }`;
+    await teacher.page.waitForFunction(() => probe.countStrokes() >= 3);
+    await teacher.waitUntilText("#save-state", "Saved");
+    const marks = await Promise.all([0.1, 0.2, 0.3, 0.8, 0.9].map((x) => teacher.page.evaluate(hasInk(x))));
+    assert.deepEqual(marks, [true, true, true, false, false]);
+  });
+
+  await t.test("the default microphone replaces one whose track has ended", async () => {
+    const student = await fixture.enterClass("student", "student");
+    const unplugMicrophone = (deviceError: string) =>
+      teacher.page.evaluate((deviceError) => {
+        probe.deviceError = deviceError;
+        const track = probe.tracks.find(({ readyState }) => readyState === "live");
+        track?.stop();
+        track?.dispatchEvent(new Event("ended"));
+      }, deviceError);
+    await unplugMicrophone("");
+    await teacher.waitUntilText('[data-key="microphone"]', /disconnected, so Generated audio is used/);
+    await student.waitUntilHeard("teacher", 8);
+    await unplugMicrophone("NotFoundError");
+    await teacher.waitUntilText('[data-key="microphone"]', /none was found/);
+    await student.close();
+  });
+
+  await t.test("an iframe's denial of the screen and the microphone is explained", async () => {
+    const url = teacher.page.url();
+    await teacher.close();
+    const page = await profile.newPage();
+    await page.route("**/course", (route) =>
+      route.fulfill({
+        contentType: "text/html",
+        body: `<iframe width="1300" height="740" allow="display-capture 'none'; microphone 'none'" src="${url}"></iframe>`,
+      }),
+    );
+    await page.addInitScript(
+      'addEventListener("readystatechange", () => (probe.deviceError = "NotAllowedError"), true)',
+    );
+    await page.goto(new URL("/course", url).href);
+    const frame = page.frameLocator("iframe");
+    await frame.getByText(/Microphone.*The site around this class/).waitFor();
+    await frame.locator("#join").click();
+    await frame.getByRole("button", { name: "Share screen" }).click();
+    await frame.locator('[data-key="screen"]', { hasText: "The site around this class" }).waitFor();
+  });
+
+  assert.deepEqual(fixture.errors, []);
+});
