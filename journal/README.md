@@ -67,6 +67,8 @@ One file for each key decision, with its options, numbers and failures. `experim
 - [Wake-ups, and the collapse under overload](wake-ups.md), [fixed costs](fixed-costs.md)
 - [Warm standby against cold reconnect](warm-standby.md)
 - [An independent check of the promises](promise-check.md)
+- [Students' notes come from the gateways](student-notes.md)
+- [Undo and the pen before floor control has answered](undo-in-an-outage.md)
 
 ## Bugs
 

@@ -88,6 +88,10 @@ func (g *Gateway) readAttendance(ctx context.Context, request *http.Request) (*a
 	if err != nil {
 		return nil, err
 	}
+	return g.readClassAttendance(ctx, record)
+}
+
+func (g *Gateway) readClassAttendance(ctx context.Context, record floor.ClassRecord) (*api.Attendance, error) {
 	page, err := g.readAttendancePage(ctx, record, 0)
 	for attempt := 1; err == nil && page.IsEndUnstamped && attempt < endStampAttemptCount; attempt++ {
 		time.Sleep(endStampInterval)

@@ -30,10 +30,14 @@ const (
 type exportLimits struct {
 	classes                 *classLimiter
 	heldSlides, conversions *semaphore.Weighted
+	// notesReads bounds the boards that are being read for students' notes.
+	notesReads *semaphore.Weighted
 }
 
 func newExportLimits() exportLimits {
-	return exportLimits{newClassLimiter(1), semaphore.NewWeighted(maxHeldSlideCount), semaphore.NewWeighted(1)}
+	return exportLimits{
+		newClassLimiter(1), semaphore.NewWeighted(maxHeldSlideCount), semaphore.NewWeighted(1), semaphore.NewWeighted(maxNotesReadCount),
+	}
 }
 
 // pdfReply is a reply that is sent as a file to save, not as JSON.
@@ -63,8 +67,12 @@ func (g *Gateway) getBoardPDF(ctx context.Context, request *http.Request) (any, 
 	if err != nil {
 		return nil, err
 	}
+	return newPDFReply(record, data), nil
+}
+
+func newPDFReply(record floor.ClassRecord, data []byte) pdfReply {
 	date := time.Unix(int64(record.Route.StartUnixSeconds), 0).UTC().Format(time.DateOnly)
-	return pdfReply{fileName: record.Name + " " + date + ".pdf", data: data}, nil
+	return pdfReply{fileName: record.Name + " " + date + ".pdf", data: data}
 }
 
 // renderBoard takes turns with other classes for each slide, because converting the slides is nearly all of the work.

@@ -11,11 +11,11 @@ import (
 )
 
 // sendGetRequest requests path with a token of user in the class "physics".
-func (f *fixture) sendGetRequest(t *testing.T, role auth.Role, user class.UserID, path string) *httptest.ResponseRecorder {
-	token := requireValue(f.api.IssueToken(t.Context(), api.TokenRequest{Class: "physics", Role: role, User: user}))
+func sendGetRequest(t *testing.T, g *Gateway, role auth.Role, user class.UserID, path string) *httptest.ResponseRecorder {
+	token := requireValue(g.issueToken(t.Context(), api.TokenRequest{Class: "physics", Role: role, User: user})).Token
 	request, response := httptest.NewRequestWithContext(t.Context(), http.MethodGet, path, nil), httptest.NewRecorder()
 	request.Header.Set("Authorization", "Bearer "+token)
-	f.ServeHTTP(response, request)
+	g.ServeHTTP(response, request)
 	return response
 }
 
@@ -25,7 +25,7 @@ func TestPersonListsOnlyTheEndedClassesOfTheTokensName(t *testing.T) {
 		for query, expectedStatus := range map[string]int{
 			"?name=physics": http.StatusOK, "?name=chemistry": http.StatusForbidden, "?name=": http.StatusForbidden, "": http.StatusForbidden,
 		} {
-			if response := f.sendGetRequest(t, role, "user", api.EndedClassesPath+query); response.Code != expectedStatus {
+			if response := sendGetRequest(t, f.Gateway, role, "user", api.EndedClassesPath+query); response.Code != expectedStatus {
 				t.Errorf("role %s, query %q: the status is %d, expected %d", role, query, response.Code, expectedStatus)
 			}
 		}

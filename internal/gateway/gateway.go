@@ -68,6 +68,7 @@ type Gateway struct {
 	infos       infoCache
 	stampReads  stampReads
 	recordings  recordingMonitor
+	notes       *readCache
 	// Tests shorten these.
 	bodyTimeout, replyTimeout time.Duration
 	// renderings admits one PDF at a time, because a full board takes hundreds of megabytes.
@@ -95,6 +96,7 @@ func New(gatewayConfig Config) *Gateway {
 		bodyTimeout:  bodyTimeout,
 		replyTimeout: replyTimeout,
 		exports:      newExportLimits(),
+		notes:        newReadCache(maxNotesCacheSize),
 		renderings:   semaphore.NewWeighted(1),
 	}
 	g.joinLimiter.seed = maphash.MakeSeed()

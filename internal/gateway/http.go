@@ -30,7 +30,7 @@ const maxClassReportCount = 2
 // crossOriginPaths lets an academy embed the client in its own pages. The credential is a token, never a cookie.
 var crossOriginPaths = []string{
 	api.JoinPath, api.TicketStatusPath, api.HealthPath, classPath, slidePath, attendancePath, attendanceCSVPath, boardPDFPath, encoderPath,
-	api.EndedClassesPath,
+	api.EndedClassesPath, notesPath, notesPagePath, notesSlidePath, notesPDFPath, ownResultsPath,
 }
 
 //go:embed openapi.yaml
@@ -109,13 +109,14 @@ func (g *Gateway) newMux() *http.ServeMux {
 func (g *Gateway) getOperations() map[string]apiHandler {
 	limitReplies := newClassLimiter(maxClassReportCount).limitReplies
 	limitBoards := newClassLimiter(maxClassReportCount).limitReplies
+	personRoles := []auth.Role{auth.RoleTeacher, auth.RoleModerator, auth.RoleStudent}
 	return map[string]apiHandler{
 		"POST " + api.JoinPath:    decodeBody(g.joinClass),
 		"POST " + api.ClassesPath: g.requireAdmin(decodeBody(g.createClass)),
 		"GET " + api.ClassesPath: g.requireAdmin(func(ctx context.Context, _ *http.Request) (any, error) {
 			return g.listClasses(ctx)
 		}),
-		"GET " + classPath:      g.requireClassRole(g.getClassInfo, auth.RoleTeacher, auth.RoleModerator, auth.RoleStudent),
+		"GET " + classPath:      g.requireClassRole(g.getClassInfo, personRoles...),
 		"DELETE " + classPath:   g.requireClassRole(g.deleteClass, auth.RoleTeacher),
 		"GET " + boardPDFPath:   g.requireClassRole(limitBoards(g.getBoardPDF), auth.RoleTeacher, auth.RoleModerator),
 		"GET " + api.HealthPath: g.checkHealth,
@@ -137,6 +138,12 @@ func (g *Gateway) getOperations() map[string]apiHandler {
 		"DELETE " + attendancePath: g.requireAdmin(g.deleteAttendance),
 
 		"POST " + api.TicketStatusPath: decodeBody(g.getTicketStatus),
+
+		"GET " + notesPath:      g.requireClassRole(g.listNotes, personRoles...),
+		"GET " + notesPagePath:  g.requireClassRole(g.getNotesPage, personRoles...),
+		"GET " + notesSlidePath: g.requireClassRole(g.getNotesSlide, personRoles...),
+		"GET " + notesPDFPath:   g.requireClassRole(g.getNotesPDF, personRoles...),
+		"GET " + ownResultsPath: g.requireClassRole(g.getOwnResults, auth.RoleStudent),
 
 		"GET " + encoderPath: g.requireClassRole(g.getEncoder, auth.RoleTeacher, auth.RoleModerator),
 
@@ -174,11 +181,14 @@ func getRequestLimits(request *http.Request) (bodySize int64, timeout time.Durat
 	if request.Pattern == "PUT "+slidePath {
 		return slideimage.MaxFileSize, uploadTimeout
 	}
-	if strings.HasPrefix(request.Pattern, "GET "+attendancePath) {
+	if strings.HasPrefix(request.Pattern, "GET "+attendancePath) || request.Pattern == "GET "+ownResultsPath {
 		return maxBodySize, attendanceTimeout
 	}
-	if request.Pattern == "GET "+boardPDFPath {
+	if request.Pattern == "GET "+boardPDFPath || request.Pattern == "GET "+notesPDFPath {
 		return maxBodySize, boardPDFTimeout
+	}
+	if strings.HasPrefix(request.Pattern, "GET "+notesPath) {
+		return maxBodySize, notesTimeout
 	}
 	return maxBodySize, directoryTimeout
 }

@@ -162,6 +162,51 @@ paths:
       responses:
         "200": {description: The session, content: {application/json: {schema: {$ref: "#/components/schemas/Encoder"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/classes/{name}/notes:
+    parameters: [$ref: "#/components/parameters/Name", $ref: "#/components/parameters/ClassID"]
+    get:
+      operationId: listNotes
+      summary: List the pages that were shown and are not blank. A banned student gets 403 for all notes
+      security: [admin: [], person: []]
+      responses:
+        "200": {description: The pages, content: {application/json: {schema: {$ref: "#/components/schemas/Notes"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/classes/{name}/notes/{page}:
+    parameters: [$ref: "#/components/parameters/Name", $ref: "#/components/parameters/ClassID", {name: page, in: path, required: true, schema: {type: integer}}]
+    get:
+      operationId: getNotesPage
+      summary: Read a page that was shown
+      security: [admin: [], person: []]
+      responses:
+        "200": {description: The page, content: {application/json: {schema: {$ref: "#/components/schemas/NotesPage"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/classes/{name}/notes/{page}/slides/{slide}:
+    parameters: [$ref: "#/components/parameters/Name", $ref: "#/components/parameters/ClassID", {name: page, in: path, required: true, schema: {type: integer}}, {name: slide, in: path, required: true, schema: {type: integer}}]
+    get:
+      operationId: getNotesSlide
+      summary: Read the slide of a page that was shown
+      security: [admin: [], person: []]
+      responses:
+        "200": {description: The image, content: {"image/*": {}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/classes/{name}/notes.pdf:
+    parameters: [$ref: "#/components/parameters/Name", $ref: "#/components/parameters/ClassID"]
+    get:
+      operationId: getNotesPDF
+      summary: Read the shown pages of an ended class
+      security: [admin: [], person: []]
+      responses:
+        "200": {description: The file, content: {application/pdf: {}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/classes/{name}/results/me:
+    parameters: [$ref: "#/components/parameters/Name", $ref: "#/components/parameters/ClassID"]
+    get:
+      operationId: getOwnResults
+      summary: Read the quizzes of an ended class, with the answers of the token's student
+      security: [admin: [], person: []]
+      responses:
+        "200": {description: The results, content: {application/json: {schema: {$ref: "#/components/schemas/OwnResults"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/classes/{name}/audit:
     parameters: [$ref: "#/components/parameters/Name", $ref: "#/components/parameters/ClassID", {name: page, in: query, schema: {type: integer}}]
     get:
@@ -461,6 +506,36 @@ components:
       properties:
         class: {type: integer}
         age_seconds: {type: integer}
+    Notes:
+      type: object
+      properties:
+        pages: {type: array, items: {type: object, properties: {page: {type: integer, description: The index}, number: {type: integer, description: What people see}}}}
+    NotesPage:
+      type: object
+      properties:
+        slide: {type: object, properties: {id: {type: integer}, width: {type: integer}, height: {type: integer}}}
+        strokes:
+          type: array
+          items:
+            type: object
+            properties:
+              id: {type: string}
+              color: {type: integer}
+              width: {type: integer}
+              points: {type: array, items: {type: array, description: "x and y up to 65535, and the pressure up to 255", items: {type: integer}}}
+    OwnResults:
+      type: object
+      properties:
+        quizzes: {type: array, items: {$ref: "#/components/schemas/OwnQuizResult"}}
+        score: {type: integer}
+    OwnQuizResult:
+      type: object
+      properties:
+        text: {type: string}
+        options: {type: array, items: {type: string}}
+        correct: {type: integer, description: Options are numbered from 1}
+        answer: {type: integer, description: 0 without an answer}
+        is_unverified: {type: boolean}
     Encoder:
       type: object
       properties:

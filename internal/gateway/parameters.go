@@ -23,6 +23,11 @@ var queryParameters = map[string][]string{
 	"GET " + attendanceCSVPath:      {"id", "separator"},
 	"DELETE " + attendancePath:      {"id"},
 	"GET " + encoderPath:            {"id"},
+	"GET " + notesPath:              {"id"},
+	"GET " + notesPagePath:          {"id"},
+	"GET " + notesSlidePath:         {"id"},
+	"GET " + notesPDFPath:           {"id"},
+	"GET " + ownResultsPath:         {"id"},
 	"GET " + auditPath:              {"id", "page"},
 	"GET " + api.EndedClassesPath:   {"name", "before"},
 }

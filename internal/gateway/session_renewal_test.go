@@ -63,7 +63,7 @@ func TestRenewedSessionTokenServesOnlyItsRoleAndClass(t *testing.T) {
 	}
 	for _, route := range []string{
 		"GET ", "DELETE ", "GET /board.pdf", "GET /attendance", "GET /attendance.csv", "GET /encoder", "GET /audit",
-		"PUT /pages/0/slide", "DELETE /pages/0/slide",
+		"PUT /pages/0/slide", "DELETE /pages/0/slide", "GET /notes", "GET /notes/0", "GET /notes.pdf", "GET /results/me",
 	} {
 		for _, requestedID := range []class.ID{0, id, other.ID} {
 			method, suffix, _ := strings.Cut(route, " ")

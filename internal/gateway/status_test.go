@@ -57,6 +57,7 @@ func TestOpenAPIDescribesEveryOperationAndField(t *testing.T) {
 		"Attendance": api.Attendance{}, "QuizSummary": api.QuizSummary{}, "StudentAttendance": api.StudentAttendance{},
 		"AttendanceGap": api.AttendanceGap{}, "EndedClass": api.EndedClass{}, "EndedClassPage": api.EndedClassPage{},
 		"AuditRecord": api.AuditRecord{}, "AuditPage": api.AuditPage{}, "Encoder": status.Encoder{},
+		"Notes": api.Notes{}, "NotesPage": api.NotesPage{}, "OwnResults": api.OwnResults{}, "OwnQuizResult": api.OwnQuizResult{},
 		"Report": status.Report{}, "Branch": status.Branch{}, "Replica": status.Replica{}, "Connection": status.Connection{},
 	}
 	for name, value := range types {

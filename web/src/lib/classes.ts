@@ -47,7 +47,7 @@ function sendRequest(
 }
 
 /** Downloads from one gateway. That takes as long as the link needs, so the timeout restarts with each chunk. */
-async function downloadFile(options: ClassOptions, path: string): Promise<Blob> {
+export async function downloadFile(options: ClassOptions, path: string): Promise<Blob> {
   const gatewayUrl = await selectGateway(options);
   const controller = new AbortController();
   const abortDownload = () => controller.abort(new DOMException(`no data for ${FILE_TIMEOUT_MS} ms`, "TimeoutError"));

@@ -22,3 +22,4 @@ export type { JoinOptions, Session } from "./session";
 export type { SlideStore } from "./slides";
 export { joinClass, loadModule } from "./startup";
 export { type Watch, type WatchOptions, watchClass } from "./watch";
+export * from "./notes";

@@ -28,8 +28,10 @@ export class BoardArea {
   readonly board = new BoardView();
   readonly screenTile = new Tile(true);
   readonly element: HTMLElement;
-  readonly #slideHolder = createElement("div", { id: "slide", class: "slide" });
-  readonly #pageLabel = createElement("span", { id: "page", class: "page-badge", "aria-hidden": "true" });
+  /** By slide ID. */
+  readonly slideFiles = new Map<number, Blob>();
+  readonly #slideHolder = createElement("div", { class: "slide" });
+  readonly #pageLabel = createElement("span", { class: "page-badge", "aria-hidden": "true" });
   readonly #viewport: HTMLElement;
   readonly #zoom: Zoom;
   /** By slide ID. The browser keeps the files, and only some of them decoded. */
@@ -40,13 +42,15 @@ export class BoardArea {
   #isWithheld = false;
   #screenAspect = BOARD_ASPECT;
 
-  /** `followsPen` scrolls a magnified page to where the teacher writes. */
-  constructor(followsPen: boolean) {
+  /** `followsPen` scrolls a magnified page to where the teacher writes. `idPrefix` keeps the element IDs of two areas apart. */
+  constructor(followsPen: boolean, idPrefix = "") {
+    this.#slideHolder.id = `${idPrefix}slide`;
+    this.#pageLabel.id = `${idPrefix}page`;
     this.#followsPen = followsPen;
-    this.board.canvas.id = "board";
+    this.board.canvas.id = `${idPrefix}board`;
     this.board.canvas.setAttribute("role", "img");
     const { element: screen, video } = this.screenTile;
-    screen.id = "screen";
+    screen.id = `${idPrefix}screen`;
     video.onresize = () => this.#setScreenSize(video.videoWidth, video.videoHeight);
     const content = createElement("div", { class: "board" }, this.#slideHolder, this.board.canvas, screen);
     this.#viewport = createElement(
@@ -61,6 +65,7 @@ export class BoardArea {
 
   addSlide(id: number, file: Blob): void {
     if (this.#images.has(id)) return;
+    this.slideFiles.set(id, file);
     // A synchronous decode keeps the slide from appearing after its strokes.
     this.#images.set(id, createElement("img", { alt: "", decoding: "sync", src: URL.createObjectURL(file) }));
     this.#render();
@@ -69,6 +74,7 @@ export class BoardArea {
   discardSlides(): void {
     for (const image of this.#images.values()) URL.revokeObjectURL(image.src);
     this.#images.clear();
+    this.slideFiles.clear();
     this.#render();
   }
 
@@ -78,6 +84,10 @@ export class BoardArea {
     this.#render();
     this.board.replaceStrokes(page.strokes);
     if (isTurn && !this.#isScreenShared) this.#viewport.scrollTo(0, 0);
+  }
+
+  countPages(): number {
+    return this.#page.pageCount - this.#page.deletedPages.length;
   }
 
   appendPoints(stroke: Stroke): void {

@@ -1,6 +1,7 @@
 /** The buttons with which a teacher or moderator saves the attendance and the board. */
 
 import { type ClassOptions, fetchAttendance, fetchBoardPdf } from "../lib";
+import { fetchNotesPdf } from "../lib/notes";
 import { runBusy } from "./activation";
 import { createButton, createElement, setText } from "./dom";
 import { describeError } from "./errors";
@@ -14,7 +15,28 @@ const FILES = {
   attendance: { fetchFile: fetchAttendance, suffix: ".csv" },
   board: { fetchFile: (options: ClassOptions) => fetchBoardPdf(options, "shown"), suffix: ".pdf" },
   allPages: { fetchFile: fetchBoardPdf, suffix: " all pages.pdf" },
+  notes: { fetchFile: fetchNotesPdf, suffix: ".pdf" },
 };
+
+function describeFailure(error: unknown, { role }: Link): string {
+  if (hasErrorCode(error, "refused"))
+    return getString(role === "student" ? "download.noNotes" : "download.shownUnknown");
+  return hasErrorCode(error, "not_found") ? getString("download.missing") : describeError(error);
+}
+
+function createResultsButton(link: Link, showError: (message: string) => void): HTMLElement {
+  const showResults = async () => {
+    showError("");
+    await (await import("./own-results")).showOwnResults(link);
+  };
+  const button: HTMLElement = createButton(
+    "secondary",
+    getString("results.open"),
+    () => runBusy(button, showResults).catch((error) => showError(describeFailure(error, link))),
+    "check",
+  );
+  return button;
+}
 
 /** `showError` gets an empty message at the start of each attempt. */
 export function createDownloadButton(
@@ -34,8 +56,7 @@ export function createDownloadButton(
       createElement("a", { href, download: `${options.className} ${date}${FILES[kind].suffix}` }).click();
       setTimeout(() => URL.revokeObjectURL(href), FILE_LIFETIME_MS);
     } catch (error) {
-      if (kind === "board" && hasErrorCode(error, "refused")) return showError(getString("download.shownUnknown"));
-      showError(hasErrorCode(error, "not_found") ? getString("download.missing") : describeError(error));
+      showError(describeFailure(error, options));
     }
   }
 
@@ -44,9 +65,12 @@ export function createDownloadButton(
 
 /** Returns the buttons for the files of the link's class, and the element that shows their errors. */
 export function createDownloads(link: Link, hasEnded: boolean): HTMLElement[] {
-  if (link.role === "student") return [];
   const errorText = createElement("p", { class: "error", role: "alert" });
   const kinds = hasEnded ? (["attendance", "board", "allPages"] as const) : (["attendance"] as const);
   const showError = (text: string) => setText(errorText, text);
+  if (link.role === "student")
+    return hasEnded
+      ? [createDownloadButton("notes", "secondary", link, showError), createResultsButton(link, showError), errorText]
+      : [];
   return [...kinds.map((kind) => createDownloadButton(kind, "secondary", link, showError)), errorText];
 }

@@ -10,9 +10,7 @@ import type { Link } from "./link";
 import { formatTime, getString } from "./strings";
 
 export function createEarlierClassesButton(link: Link): HTMLElement {
-  const button = createButton("quiet", getString("earlier.open"), () => showEarlierClasses(link));
-  button.hidden = link.role === "student";
-  return button;
+  return createButton("quiet", getString("earlier.open"), () => showEarlierClasses(link));
 }
 
 function createRow(link: Link, { id, title, endedAt }: EndedClass): HTMLElement {

@@ -2,11 +2,12 @@
 
 import type { ClassInfo, SessionEvent, StageSlot } from "../lib";
 import { SLOT_COUNT } from "../shared/generated";
-import { deferActivation } from "./activation";
+import { deferActivation, runBusy } from "./activation";
 import { BoardArea } from "./board-area";
 import { ClassStateView } from "./class-state";
-import { createElement, createIconButton, setText, showScreen } from "./dom";
+import { createButton, createElement, createIconButton, setText, showScreen } from "./dom";
 import type { Link } from "./link";
+import type { NotesBrowser } from "./notes-browser";
 import { Notices } from "./notices";
 import { getString } from "./strings";
 import { Tile } from "./tile";
@@ -44,6 +45,12 @@ export class Room {
   readonly content = createElement("div", { class: "content" });
   readonly side = createElement("div", { class: "side" }, this.teacherTile.element);
   readonly element: HTMLElement;
+  readonly notesButton: HTMLElement = createButton(
+    "quiet notes-button",
+    getString("notes.open"),
+    () => runBusy(this.notesButton, () => this.#openNotes()),
+    "previous",
+  );
   slots: StageSlot[] = [];
   /** The slots that the teacher has muted. */
   mutedSlots: number[] = [];
@@ -61,6 +68,7 @@ export class Room {
   #isOwnMicrophoneOn = false;
   #silentSlots: number[] = [];
   #page = 0;
+  #notesBrowser: NotesBrowser | undefined;
 
   constructor({ link, info, isRecorded, leave }: RoomOptions) {
     this.#link = link;
@@ -72,6 +80,8 @@ export class Room {
     this.#showStage([]);
     this.notices.handleResize = () => deferActivation(this.#stage);
     this.content.append(this.state.waitingRoom, this.boardArea.element);
+    this.notesButton.hidden = true;
+    if (link.role === "student") this.content.append(this.notesButton);
     (link.role === "student" ? this.side : this.content).append(this.#stage);
     const title = createElement("h1", { tabindex: "-1" }, createElement("bdi", {}, info?.title ?? link.className));
     this.actions.append(createIconButton("leave", getString("leave"), leave));
@@ -116,6 +126,7 @@ export class Room {
         if (event.page !== this.#page && this.#link.role === "student") this.#main.scrollTo(0, 0);
         this.#page = event.page;
         this.boardArea.showPage(event);
+        this.notesButton.hidden = this.boardArea.countPages() < 2;
         break;
       case "draw":
         this.boardArea.appendPoints(event.stroke);
@@ -132,6 +143,13 @@ export class Room {
         this.#showTeacher();
         break;
     }
+  }
+
+  async #openNotes(): Promise<void> {
+    const module = await import("./notes-browser").catch(() => undefined);
+    if (module === undefined) return this.notices.showMessage("notes", getString("error.network"));
+    this.#notesBrowser ??= new module.NotesBrowser(this.#link, this);
+    await this.#notesBrowser.open(this.#page);
   }
 
   /** Hides the board in every connection state until the start is known, and with it the picture, which must not precede it. */

@@ -49,7 +49,7 @@ export async function startWatching(lobby: Lobby): Promise<void> {
   function stop(reason: ExitReason): void {
     isStopped = true;
     watch?.close();
-    showEnd(link, reason);
+    showEnd({ ...link, classId: lobby.info?.id }, reason);
   }
 
   function startPlayers(): void {

@@ -1,0 +1,57 @@
+package api
+
+// Notes is the reply to GET /v1/classes/NAME/notes.
+type Notes struct {
+	// Pages lists the pages that the class has been shown and that are not blank, in the board's order.
+	Pages []NotesEntry `json:"pages"`
+}
+
+// NotesEntry names a page of Notes.
+type NotesEntry struct {
+	// Page is the index that requests name, from 0.
+	Page uint16 `json:"page"`
+	// Number is what people see. It counts from 1, and skips deleted pages.
+	Number int `json:"number"`
+}
+
+// NotesPage is the reply to GET /v1/classes/NAME/notes/PAGE.
+type NotesPage struct {
+	Slide *NotesSlide `json:"slide,omitempty"`
+	// Strokes is in drawing order.
+	Strokes []NotesStroke `json:"strokes"`
+}
+
+// NotesSlide describes the image at GET /v1/classes/NAME/notes/PAGE/slides/ID.
+type NotesSlide struct {
+	ID     uint16 `json:"id"`
+	Width  uint16 `json:"width"`
+	Height uint16 `json:"height"`
+}
+
+// NotesStroke has the form of a stroke in the browser library's events.
+type NotesStroke struct {
+	ID    string `json:"id"`
+	Color uint32 `json:"color"`
+	Width uint8  `json:"width"`
+	// Points holds x and y from 0 to 65535, and the pressure from 0 to 255.
+	Points [][3]uint16 `json:"points"`
+}
+
+// OwnResults is the reply to GET /v1/classes/NAME/results/me.
+type OwnResults struct {
+	// Quizzes is in order of opening.
+	Quizzes []OwnQuizResult `json:"quizzes"`
+	// Score is the number of correct answers.
+	Score int `json:"score"`
+}
+
+// OwnQuizResult is a quiz and one student's answer. Options are numbered from 1.
+type OwnQuizResult struct {
+	Text    string   `json:"text"`
+	Options []string `json:"options"`
+	Correct int      `json:"correct"`
+	// Answer is the chosen option, or 0.
+	Answer int `json:"answer"`
+	// IsUnverified is set if the student answered, but a node's failure kept the answer from being scored.
+	IsUnverified bool `json:"is_unverified"`
+}

@@ -1,0 +1,216 @@
+package gateway
+
+import (
+	"bytes"
+	"compress/gzip"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor"
+)
+
+// The notes are what a student can read of a class's board: the pages that were shown.
+const (
+	notesPath      = classPath + "/notes"
+	notesPagePath  = notesPath + "/{page}"
+	notesSlidePath = notesPagePath + "/slides/{slide}"
+	notesPDFPath   = notesPath + ".pdf"
+
+	// changingNotesLifetime bounds the age of a running class's notes, and the delay of a ban or a deletion.
+	changingNotesLifetime = 2 * time.Second
+	// finalNotesLifetime applies to what no longer changes.
+	finalNotesLifetime = 10 * time.Minute
+	maxNotesCacheSize  = 256 << 20
+	maxNotesReadCount  = 4
+	// notesTimeout covers the transfer of the largest board.
+	notesTimeout = 30 * time.Second
+)
+
+// classNotes is a class's state at one time. Requests share it, and must not modify it.
+type classNotes struct {
+	record floor.ClassRecord
+	state  *class.State
+	// pageIndexes holds the shown pages with content, in ascending order.
+	pageIndexes []uint16
+}
+
+// getCacheKey includes the log epoch, because a restore reuses the IDs of slides and the indexes of events.
+func getCacheKey(record floor.ClassRecord, parts ...any) string {
+	return fmt.Sprint(record.Route.ID, record.Route.StartUnixSeconds, record.Route.LogEpoch, parts)
+}
+
+// loadNotes returns the notes of the class that request names, unless the request is from a student whom that class has banned.
+func (g *Gateway) loadNotes(ctx context.Context, request *http.Request) (*classNotes, error) {
+	id, err := parseParameter(request, "id", 32, "the ID of a class")
+	if err != nil {
+		return nil, err
+	}
+	record, err := loadCached(ctx, g.notes, fmt.Sprint("class/", id, "/", request.PathValue("name")), directoryTimeout,
+		func(ctx context.Context) (readResult[floor.ClassRecord], error) {
+			record, err := g.findReportedClass(ctx, request)
+			return readResult[floor.ClassRecord]{value: record, lifetime: changingNotesLifetime}, err
+		})
+	if err != nil {
+		return nil, err
+	} else if record.IsDeleted {
+		return nil, newError(http.StatusNotFound, api.CodeNotFound, "class %q with ID %d has been deleted", record.Name, record.Route.ID)
+	}
+	notes, err := loadCached(ctx, g.notes, getCacheKey(record, "board"), notesTimeout,
+		func(ctx context.Context) (readResult[*classNotes], error) { return g.readNotes(ctx, record) })
+	if actor := GetActor(ctx); err == nil && actor.Role == string(auth.RoleStudent) && notes.state.Exclusions[actor.User].IsBan {
+		return nil, newError(http.StatusForbidden, api.CodeForbidden, "student %q is banned from class %q", actor.User, record.Name)
+	}
+	return notes, err
+}
+
+func (g *Gateway) readNotes(ctx context.Context, record floor.ClassRecord) (readResult[*classNotes], error) {
+	return runLimited(ctx, g.exports.notesReads, 1, func() (result readResult[*classNotes], err error) {
+		state, pageIndexes, err := g.selectPages(ctx, record, true)
+		if err != nil {
+			return result, err
+		}
+		result = readResult[*classNotes]{&classNotes{record, state, pageIndexes}, state.Board.GetSize(), changingNotesLifetime}
+		if state.Ended {
+			result.lifetime = finalNotesLifetime
+		}
+		return result, nil
+	})
+}
+
+// loadFinalNotes is loadNotes for a class that has ended. A student can learn of the end before the cache does, so it looks twice.
+func (g *Gateway) loadFinalNotes(ctx context.Context, request *http.Request) (*classNotes, error) {
+	notes, err := g.loadNotes(ctx, request)
+	if err == nil && !notes.state.Ended {
+		time.Sleep(changingNotesLifetime + changingNotesLifetime/10)
+		notes, err = g.loadNotes(ctx, request)
+	}
+	if err == nil && !notes.state.Ended {
+		return nil, newError(http.StatusConflict, api.CodeRefused, "class %q is running; repeat the request after its end", notes.record.Name)
+	}
+	return notes, err
+}
+
+// loadNotesPage is loadNotes that also returns the index of the shown page that request names.
+func (g *Gateway) loadNotesPage(ctx context.Context, request *http.Request) (*classNotes, uint16, error) {
+	notes, err := g.loadNotes(ctx, request)
+	if err != nil {
+		return nil, 0, err
+	}
+	page, err := strconv.ParseUint(request.PathValue("page"), 10, 16)
+	if err != nil || !slices.Contains(notes.pageIndexes, uint16(page)) {
+		return nil, 0, newError(http.StatusNotFound, api.CodeNotFound, "the notes have no page %q", request.PathValue("page"))
+	}
+	return notes, uint16(page), nil
+}
+
+func (g *Gateway) listNotes(ctx context.Context, request *http.Request) (any, error) {
+	notes, err := g.loadNotes(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	reply, number := api.Notes{Pages: []api.NotesEntry{}}, 0
+	for page := range uint16(notes.state.Board.GetPageCount()) {
+		if !notes.state.Board.IsPageDeleted(page) {
+			number++
+		}
+		if _, isListed := slices.BinarySearch(notes.pageIndexes, page); isListed {
+			reply.Pages = append(reply.Pages, api.NotesEntry{Page: page, Number: number})
+		}
+	}
+	return reply, nil
+}
+
+// encodedReply is a reply whose bytes many requests share.
+type encodedReply struct {
+	contentType  string
+	isCompressed bool
+	data         []byte
+}
+
+func (r encodedReply) writeReply(w http.ResponseWriter) {
+	w.Header().Set("Content-Type", r.contentType)
+	w.Header().Add("Vary", "Accept-Encoding")
+	if r.isCompressed {
+		w.Header().Set("Content-Encoding", "gzip")
+	}
+	// Writing fails only if the client has gone.
+	_, _ = w.Write(r.data)
+}
+
+func (g *Gateway) getNotesPage(ctx context.Context, request *http.Request) (any, error) {
+	notes, page, err := g.loadNotesPage(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	acceptsGzip := strings.Contains(request.Header.Get("Accept-Encoding"), "gzip")
+	return loadCached(ctx, g.notes, getCacheKey(notes.record, "page", notes.state.Index, page, acceptsGzip), notesTimeout,
+		func(context.Context) (readResult[encodedReply], error) {
+			data, err := encodeJSON(convertPage(&notes.state.Board, page), acceptsGzip)
+			return readResult[encodedReply]{encodedReply{"application/json", acceptsGzip, data}, len(data), changingNotesLifetime}, err
+		})
+}
+
+func encodeJSON(value any, isCompressed bool) ([]byte, error) {
+	if !isCompressed {
+		return json.Marshal(value)
+	}
+	var data bytes.Buffer
+	compressor := gzip.NewWriter(&data)
+	err := errors.Join(json.NewEncoder(compressor).Encode(value), compressor.Close())
+	return data.Bytes(), err
+}
+
+func convertPage(board *class.Board, pageIndex uint16) api.NotesPage {
+	page := api.NotesPage{Strokes: []api.NotesStroke{}}
+	if slide := board.GetSlide(pageIndex); slide.ID != 0 {
+		page.Slide = &api.NotesSlide{ID: uint16(slide.ID), Width: slide.Width, Height: slide.Height}
+	}
+	for stroke := range board.GetStrokes(pageIndex) {
+		converted := api.NotesStroke{ID: strconv.FormatUint(stroke.ID, 10), Color: stroke.Color, Width: stroke.Width}
+		converted.Points = make([][3]uint16, len(stroke.Points))
+		for index, point := range stroke.Points {
+			converted.Points[index] = [3]uint16{point.X, point.Y, uint16(point.Pressure)}
+		}
+		page.Strokes = append(page.Strokes, converted)
+	}
+	return page
+}
+
+func (g *Gateway) getNotesSlide(ctx context.Context, request *http.Request) (any, error) {
+	notes, page, err := g.loadNotesPage(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	id := notes.state.Board.GetSlide(page).ID
+	if id == 0 || strconv.Itoa(int(id)) != request.PathValue("slide") {
+		return nil, newError(http.StatusNotFound, api.CodeNotFound, "page %d has no slide %q", page, request.PathValue("slide"))
+	}
+	return loadCached(ctx, g.notes, getCacheKey(notes.record, "slide", id), notesTimeout,
+		func(ctx context.Context) (readResult[encodedReply], error) {
+			image, err := g.readSlide(ctx, notes.record, id)
+			reply := encodedReply{contentType: http.DetectContentType(image), data: image}
+			return readResult[encodedReply]{reply, len(image), finalNotesLifetime}, err
+		})
+}
+
+func (g *Gateway) getNotesPDF(ctx context.Context, request *http.Request) (any, error) {
+	notes, err := g.loadFinalNotes(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return loadCached(ctx, g.notes, getCacheKey(notes.record, "pdf"), boardPDFTimeout,
+		func(ctx context.Context) (readResult[pdfReply], error) {
+			data, err := g.renderBoard(ctx, notes.record, true)
+			return readResult[pdfReply]{newPDFReply(notes.record, data), len(data), finalNotesLifetime}, err
+		})
+}

@@ -1,0 +1,136 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/link"
+)
+
+// notesDirectory adds a board to fakeDirectory's attendance. Page 0 is deleted, 1 was shown, and 2 was not.
+type notesDirectory struct {
+	Directory
+	slide               []byte
+	hasEnded, isDeleted bool
+	readCount           atomic.Int32
+}
+
+func (d *notesDirectory) LookupClass(ctx context.Context, name string, id class.ID) (floor.ClassRecord, error) {
+	d.readCount.Add(1)
+	record, err := d.Directory.LookupClass(ctx, name, id)
+	record.Ended, record.IsDeleted = d.hasEnded, d.isDeleted
+	return record, err
+}
+
+func (d *notesDirectory) ReadFile(ctx context.Context, route link.ClassRoute, file floor.FileID) ([]byte, error) {
+	d.readCount.Add(1)
+	switch {
+	case file < floor.BoardFile:
+		return d.slide, nil
+	case file == floor.ShownPagesFile:
+		return floor.EncodeBody(&floor.ShownPages{FirstEvents: []class.EventIndex{1, 2}}), nil
+	case file != floor.BoardFile:
+		return d.Directory.ReadFile(ctx, route, file)
+	}
+	state := class.State{Index: 9, Ended: d.hasEnded, Exclusions: class.Exclusions{"banned": {IsBan: true}}}
+	for _, page := range []uint16{2, 1} {
+		slide := class.Slide{ID: class.SlideID(page), Width: 16, Height: 9}
+		state.Board.Apply(&class.BoardOperation{Kind: class.BoardSetSlide, Page: page, Slide: slide})
+		state.Board.Apply(&class.BoardOperation{Kind: class.BoardDraw, Page: page, StrokeID: 5, Points: []class.Point{{X: 1, Y: 2, Pressure: 3}}})
+		state.Board.Apply(&class.BoardOperation{Kind: class.BoardShowPage, Page: page})
+	}
+	state.Board.Apply(&class.BoardOperation{Kind: class.BoardDeletePage})
+	return class.AppendState(nil, &state), nil
+}
+
+func TestStudentsReadOnlyShownPagesAndTheirOwnResults(t *testing.T) {
+	f := newFixture(t)
+	directory, gatewayConfig := &notesDirectory{Directory: f.config.Directory, slide: encodePaddedImage(t, 0)}, f.config
+	gatewayConfig.Directory = directory
+	synctest.Test(t, func(t *testing.T) {
+		g := New(gatewayConfig)
+		checkReply := func(user class.UserID, path string, expectedStatus int, expectedText string) {
+			t.Helper()
+			reply := sendGetRequest(t, g, auth.RoleStudent, user, api.ClassesPath+path)
+			if reply.Code != expectedStatus || !strings.Contains(reply.Body.String(), expectedText) {
+				t.Errorf("%s gets %s with status %d and %.200q, expected %d and %q", user, path, reply.Code, reply.Body, expectedStatus, expectedText)
+			}
+		}
+		checkReply("a", "/physics/notes", http.StatusOK, `{"pages":[{"page":1,"number":1}]}`)
+		checkReply("a", "/physics/notes/1", http.StatusOK, `"points":[[1,2,3]]`)
+		checkReply("a", "/physics/notes/1/slides/1", http.StatusOK, string(directory.slide))
+		for _, suffix := range []string{"/0", "/2", "/65537", "/first", "/2/slides/2", "/1/slides/2"} {
+			checkReply("a", "/physics/notes"+suffix, http.StatusNotFound, "")
+		}
+		checkReply("a", "/physics/notes.pdf", http.StatusConflict, "running")
+		checkReply("a", "/physics/results/me", http.StatusConflict, "running")
+
+		directory.hasEnded = true
+		checkReply("a", "/physics/results/me", http.StatusOK, `"correct":2,"answer":2,"is_unverified":false}],"score":1}`)
+		checkReply("b", "/physics/results/me", http.StatusOK, `"correct":2,"answer":0,"is_unverified":false}],"score":0}`)
+		checkReply("a", "/physics/notes.pdf", http.StatusOK, "%PDF")
+
+		suffixes, readCount := []string{"/notes", "/notes/1", "/notes/1/slides/1", "/notes.pdf", "/results/me"}, directory.readCount.Load()
+		var requests sync.WaitGroup
+		for _, suffix := range suffixes {
+			checkReply("banned", "/physics"+suffix, http.StatusForbidden, "banned")
+			checkReply("a", "/chemistry"+suffix, http.StatusForbidden, "")
+			for index := range 100 {
+				requests.Go(func() { checkReply(class.UserID(fmt.Sprint("u", index)), "/physics"+suffix, http.StatusOK, "") })
+			}
+		}
+		if requests.Wait(); directory.readCount.Load() != readCount {
+			t.Errorf("500 further requests caused %d reads of floor control, expected 0", directory.readCount.Load()-readCount)
+		}
+
+		directory.isDeleted = true
+		time.Sleep(changingNotesLifetime + time.Millisecond)
+		for _, suffix := range suffixes {
+			checkReply("a", "/physics"+suffix, http.StatusNotFound, "deleted")
+		}
+	})
+}
+
+func TestReadCacheSharesReadsAndBoundsItsSize(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cache, readCounts := newReadCache(100), map[string]int{}
+		checkReadCount := func(key string, expected int) {
+			t.Helper()
+			var requests sync.WaitGroup
+			for range 10 {
+				requests.Go(func() {
+					_, _ = loadCached(t.Context(), cache, key, time.Minute, func(context.Context) (result readResult[int], err error) {
+						time.Sleep(time.Millisecond)
+						if readCounts[key]++; key == "failing" {
+							err = errors.New("injected")
+						}
+						return readResult[int]{size: 50, lifetime: time.Minute}, err
+					})
+				})
+			}
+			if requests.Wait(); readCounts[key] != expected {
+				t.Errorf("key %q has been read %d times, expected %d", key, readCounts[key], expected)
+			}
+		}
+		for _, key := range []string{"a", "b", "a", "c", "b", "failing", "failing"} {
+			checkReadCount(key, 1)
+		}
+		checkReadCount("a", 2)
+		time.Sleep(failedReadLifetime)
+		checkReadCount("failing", 2)
+		time.Sleep(time.Minute)
+		checkReadCount("c", 2)
+	})
+}

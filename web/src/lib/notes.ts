@@ -1,0 +1,57 @@
+/** What a student can read of a class through a gateway (docs/api.md): the pages that were shown, and the own quiz results. */
+
+import type { Slide, Stroke } from "../shared/types";
+import { type ClassOptions, downloadFile } from "./classes";
+
+export interface NotesEntry {
+  /** The page's index. */
+  page: number;
+  /** The number by which people know the page. */
+  number: number;
+}
+
+export interface NotesPage {
+  slide?: Slide & { image: Blob };
+  strokes: Stroke[];
+}
+
+export interface OwnResults {
+  score: number;
+  /** Options are numbered from 1, and `answer` is 0 if there is none. An unverified answer could not be scored. */
+  quizzes: { text: string; options: string[]; correct: number; answer: number; isUnverified: boolean }[];
+}
+
+async function downloadJson(options: ClassOptions, path: string) {
+  return JSON.parse(await (await downloadFile(options, path)).text());
+}
+
+/** Lists the pages that the class has been shown and that are not blank. The list can be 2 s old. */
+export async function fetchNotes(options: ClassOptions): Promise<NotesEntry[]> {
+  return (await downloadJson(options, "/notes")).pages;
+}
+
+/** Returns a page of `fetchNotes`. `images` holds slides by their ID: a missing one is downloaded, and added to it. */
+export async function fetchNotesPage(
+  options: ClassOptions,
+  page: number,
+  images = new Map<number, Blob>(),
+): Promise<NotesPage> {
+  const { slide, strokes } = await downloadJson(options, `/notes/${page}`);
+  if (slide === undefined) return { strokes };
+  const image = images.get(slide.id) ?? (await downloadFile(options, `/notes/${page}/slides/${slide.id}`));
+  images.set(slide.id, image);
+  return { slide: { ...slide, image }, strokes };
+}
+
+/** Returns the pages of `fetchNotes` as a PDF file. Rejects with the code "refused" until the class has ended. */
+export function fetchNotesPdf(options: ClassOptions): Promise<Blob> {
+  return downloadFile(options, "/notes.pdf");
+}
+
+/** Returns the quizzes with the answers of the token's student. Rejects with the code "refused" until the class has ended. */
+export async function fetchOwnResults(options: ClassOptions): Promise<OwnResults> {
+  const reply = await downloadJson(options, "/results/me");
+  const quizzes: OwnResults["quizzes"] = [];
+  for (const { is_unverified, ...quiz } of reply.quizzes) quizzes.push({ ...quiz, isUnverified: is_unverified });
+  return { score: reply.score, quizzes };
+}
