@@ -94,7 +94,8 @@ func TestReplacementAcceptsDocumentMarkers(t *testing.T) {
 		if isReplaced := node.Machine == "m7" && node.HasPredecessor; isReplaced != (err == nil) {
 			t.Errorf("with %q the error is %v, and the node is %+v", replacement, err, node)
 		}
-		if comment := regexp.MustCompile("#.*").FindString(replacement); !strings.Contains(string(requireValue(os.ReadFile(path))), comment) {
+		comment := regexp.MustCompile("#.*").FindString(replacement)
+		if !strings.Contains(string(requireValue(os.ReadFile(path))), comment) {
 			t.Errorf("the comment %q is missing", comment)
 		}
 		return err

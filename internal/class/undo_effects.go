@@ -26,7 +26,8 @@ func ListUndoEffects(b *Board, pageIndex uint16) (effects []UndoEffect) {
 				}
 			}
 		case BoardClear:
-			effect.Restored = slices.DeleteFunc(slices.Collect(record.layer.getStrokes()), func(stroke *Stroke) bool { return stroke.erased })
+			cleared := slices.Collect(record.layer.getStrokes())
+			effect.Restored = slices.DeleteFunc(cleared, func(stroke *Stroke) bool { return stroke.erased })
 		case BoardUndo, BoardShowPage, BoardSetSlide, BoardDeletePage:
 		}
 		effects = append(effects, effect)

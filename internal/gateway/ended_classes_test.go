@@ -23,7 +23,8 @@ func TestPersonListsOnlyTheEndedClassesOfTheTokensName(t *testing.T) {
 	f := newFixture(t)
 	for _, role := range []auth.Role{auth.RoleTeacher, auth.RoleModerator, auth.RoleStudent} {
 		for query, expectedStatus := range map[string]int{
-			"?name=physics": http.StatusOK, "?name=chemistry": http.StatusForbidden, "?name=": http.StatusForbidden, "": http.StatusForbidden,
+			"?name=physics": http.StatusOK, "?name=chemistry": http.StatusForbidden,
+			"?name=": http.StatusForbidden, "": http.StatusForbidden,
 		} {
 			if response := sendGetRequest(t, f.Gateway, role, "user", api.EndedClassesPath+query); response.Code != expectedStatus {
 				t.Errorf("role %s, query %q: the status is %d, expected %d", role, query, response.Code, expectedStatus)

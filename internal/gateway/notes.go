@@ -95,7 +95,8 @@ func (g *Gateway) loadFinalNotes(ctx context.Context, request *http.Request) (*c
 		notes, err = g.loadNotes(ctx, request)
 	}
 	if err == nil && !notes.state.Ended {
-		return nil, newError(http.StatusConflict, api.CodeRefused, "class %q is running; repeat the request after its end", notes.record.Name)
+		return nil, newError(http.StatusConflict, api.CodeRefused,
+			"class %q is running; repeat the request after its end", notes.record.Name)
 	}
 	return notes, err
 }

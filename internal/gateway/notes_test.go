@@ -48,7 +48,7 @@ func (d *notesDirectory) ReadFile(ctx context.Context, route link.ClassRoute, fi
 	for _, page := range []uint16{2, 1} {
 		slide := class.Slide{ID: class.SlideID(page), Width: 16, Height: 9}
 		state.Board.Apply(&class.BoardOperation{Kind: class.BoardSetSlide, Page: page, Slide: slide})
-		state.Board.Apply(&class.BoardOperation{Kind: class.BoardDraw, Page: page, StrokeID: 5, Points: []class.Point{{X: 1, Y: 2, Pressure: 3}}})
+		state.Board.Apply(&class.BoardOperation{Kind: class.BoardDraw, Page: page, Points: []class.Point{{X: 1, Y: 2, Pressure: 3}}})
 		state.Board.Apply(&class.BoardOperation{Kind: class.BoardShowPage, Page: page})
 	}
 	state.Board.Apply(&class.BoardOperation{Kind: class.BoardDeletePage})
@@ -65,7 +65,8 @@ func TestStudentsReadOnlyShownPagesAndTheirOwnResults(t *testing.T) {
 			t.Helper()
 			reply := sendGetRequest(t, g, auth.RoleStudent, user, api.ClassesPath+path)
 			if reply.Code != expectedStatus || !strings.Contains(reply.Body.String(), expectedText) {
-				t.Errorf("%s gets %s with status %d and %.200q, expected %d and %q", user, path, reply.Code, reply.Body, expectedStatus, expectedText)
+				t.Errorf("%s gets %s with status %d and %.200q, expected %d and %q",
+					user, path, reply.Code, reply.Body, expectedStatus, expectedText)
 			}
 		}
 		checkReply("a", "/physics/notes", http.StatusOK, `{"pages":[{"page":1,"number":1}]}`)
@@ -113,7 +114,8 @@ func TestReadCacheSharesReadsAndBoundsItsSize(t *testing.T) {
 				requests.Go(func() {
 					_, _ = loadCached(t.Context(), cache, key, time.Minute, func(context.Context) (result readResult[int], err error) {
 						time.Sleep(time.Millisecond)
-						if readCounts[key]++; key == "failing" {
+						readCounts[key]++
+						if key == "failing" {
 							err = errors.New("injected")
 						}
 						return readResult[int]{size: 50, lifetime: time.Minute}, err

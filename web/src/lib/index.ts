@@ -18,8 +18,8 @@ export {
 } from "./classes";
 export { getSupport, openCamera, openMicrophone, openScreen, type Support } from "./devices";
 export { JoinError } from "./join";
+export * from "./notes";
 export type { JoinOptions, Session } from "./session";
 export type { SlideStore } from "./slides";
 export { joinClass, loadModule } from "./startup";
 export { type Watch, type WatchOptions, watchClass } from "./watch";
-export * from "./notes";

@@ -58,6 +58,7 @@ export class NotesBrowser {
       const content = await fetchNotesPage(this.#options, entry.page, boardArea.slideFiles);
       if (generation !== this.#generation) return;
       this.#page = entry.page;
+      this.#area.discardSlides();
       if (content.slide) this.#area.addSlide(content.slide.id, content.slide.image);
       const pageCount = Math.max(boardArea.countPages(), entry.number);
       this.#area.showPage({ ...content, page: entry.number - 1, pageCount, deletedPages: [], isLoading: false });

@@ -36,8 +36,10 @@ export async function startWatching(lobby: Lobby): Promise<void> {
   let retryTimer: ReturnType<typeof setTimeout> | undefined;
   let failoverTimer: ReturnType<typeof setTimeout> | undefined;
   let failoverDelayMs = MIN_FAILOVER_DELAY_MS;
+  /** Selects the notes of the class that is being watched. */
+  const classLink = { ...link, classId: lobby.info?.id };
   const room = new Room({
-    link,
+    link: classLink,
     info: lobby.info,
     isRecorded: lobby.info?.isRecorded ?? false,
     leave: () => stop("left"),
@@ -49,7 +51,7 @@ export async function startWatching(lobby: Lobby): Promise<void> {
   function stop(reason: ExitReason): void {
     isStopped = true;
     watch?.close();
-    showEnd({ ...link, classId: lobby.info?.id }, reason);
+    showEnd(classLink, reason);
   }
 
   function startPlayers(): void {
@@ -135,6 +137,7 @@ export async function startWatching(lobby: Lobby): Promise<void> {
   async function updateTitle(): Promise<void> {
     const info = await readClassInfo(link);
     if (info === undefined || isStopped) return;
+    classLink.classId = info.id;
     document.title = info.title;
     setText(room.element.querySelector("h1 bdi") as HTMLElement, info.title);
   }
