@@ -26,7 +26,7 @@ RACE_PACKAGES = $(filter $(UNIT_PACKAGES),$(shell go list $(sort $(dir \
 # This package runs both ways, because -short skips its simulations.
 REPLICA_PACKAGE := ./internal/floor/replica
 
-.PHONY: build install dist dist-files run test test-unit test-system test-simulations test-swarm test-browser test-faults test-alerts check-promises bench bench-clean bench-peers update-pgo lint clean
+.PHONY: build install dist dist-files run test test-unit test-system test-simulations test-swarm test-browser test-faults test-alerts check-promises bench bench-clean bench-floor bench-peers update-pgo lint clean
 
 build: web-build
 	$(GO_BUILD) -o bin/ ./cmd/classroom ./cmd/classroom-bench
@@ -91,6 +91,10 @@ bench: build
 # The same on clean links without a fault. Pass flags as in `make bench-clean ARGS=--no-gro`.
 bench-clean: build
 	bin/classroom-bench capacity scenarios/bench-clean.yaml $(ARGS)
+
+# T22: a class of 250,000 in floor control. It needs 24 CPUs, or `ARGS=--runs=storms,failover`.
+bench-floor: build
+	bin/classroom-bench floor $(ARGS)
 
 # Needs mediamtx and janus on the PATH. The network namespace has no route out, and an interface for Janus.
 bench-peers: build

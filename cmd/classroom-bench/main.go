@@ -29,6 +29,7 @@ type commandLine struct {
 	Capacity capacityCommand `cmd:"" help:"Find the largest audience per server core at which a scenario passes."`
 	Peers    peersCommand    `cmd:"" help:"Compare viewers per core with MediaMTX and Janus."`
 	Soak     soakCommand     `cmd:"" help:"Run classes with churn for a long time, and check that no node leaks."`
+	Floor    floorCommand    `cmd:"" help:"Check that floor control carries a very large class without delaying others."`
 	Generate generateCommand `cmd:"" help:"Run one share of a scenario's clients. The run command starts it." hidden:""`
 }
 

@@ -1,0 +1,81 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime"
+	"time"
+
+	"zuhra.academy/classroom/internal/harness/floorbench"
+	"zuhra.academy/classroom/internal/harness/load"
+)
+
+type floorCommand struct {
+	Runs          []string      `default:"storms,failover,scaling" enum:"storms,failover,scaling" help:"Scaling needs 24 CPUs."`
+	Students      int           `default:"250000" help:"Students of the large class."`
+	StormDuration time.Duration `default:"5s" help:"Time in which all students make one request."`
+	RoundTrip     time.Duration `default:"70ms" help:"Round trip between any two of the three regions."`
+	Seed          uint64        `help:"Selects the students' order and choices, and the storm with the failover. By default it is random."`
+}
+
+func (c *floorCommand) Run(ctx context.Context) error {
+	if c.Students < 1000 || c.StormDuration <= 0 || c.RoundTrip < 0 {
+		return errors.New("expected at least 1000 for --students, a positive --storm-duration, and no negative --round-trip")
+	}
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	options := &floorbench.Options{
+		Binary: filepath.Join(filepath.Dir(executable), "classroom"), Seed: cmp.Or(c.Seed, uint64(rand.Uint32())),
+		StudentCount: c.Students, StormDuration: c.StormDuration, RoundTrip: c.RoundTrip,
+	}
+	if runtime.NumCPU() >= 2*floorbench.FloorCPUCount {
+		options.FloorCPUs, err = load.ReserveServerCPUs(floorbench.FloorCPUCount)
+		if err != nil {
+			return err
+		}
+	}
+	fmt.Printf("seed %d, CPUs reserved for floor nodes: %v\n", options.Seed, options.FloorCPUs)
+	var verdict error
+	for _, run := range c.Runs {
+		var rows []floorbench.Row
+		if run == "scaling" {
+			rows, err = floorbench.MeasureScaling(ctx, options)
+		} else {
+			rows, err = floorbench.MeasureStorms(ctx, options, run == "failover")
+		}
+		for _, row := range rows {
+			fmt.Println(formatFloorRow(run, row))
+			if !row.HasPassed() {
+				verdict = errNotPassed
+			}
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", run, err)
+		}
+	}
+	return verdict
+}
+
+func formatFloorRow(run string, row floorbench.Row) string {
+	verdict, limit := "pass", ""
+	switch {
+	case !math.IsInf(row.Max, 0):
+		limit = fmt.Sprintf(" (at most %g)", row.Max)
+	case !math.IsInf(row.Min, 0):
+		limit = fmt.Sprintf(" (at least %g)", row.Min)
+	default:
+		verdict = ""
+	}
+	if !row.HasPassed() {
+		verdict = "FAIL"
+	}
+	return fmt.Sprintf("%-8s %-4s %s: %.2f%s", run, verdict, row.Name, row.Value, limit)
+}

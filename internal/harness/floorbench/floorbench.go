@@ -1,0 +1,91 @@
+// Package floorbench measures floor control on real processes against targets T22 and T11. The students and their relays' workers
+// run in this process, with the product's floor client and mesh, and without connections or media.
+package floorbench
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"time"
+)
+
+// FloorCPUCount is the length of Options.FloorCPUs: four for each floor node.
+const FloorCPUCount = 4 * floorNodeCount
+
+// Options describes the load.
+type Options struct {
+	// Binary is the classroom executable.
+	Binary string
+	Seed   uint64
+	// StudentCount is the size of the large class. Each of its four storms lasts StormDuration.
+	StudentCount  int
+	StormDuration time.Duration
+	// RoundTrip applies between any two of the three regions.
+	RoundTrip time.Duration
+	// FloorCPUs, if set, are reserved for the floor nodes.
+	FloorCPUs []int
+}
+
+// Row is one measurement and its limits, which may be infinite.
+type Row struct {
+	Name            string
+	Value, Min, Max float64
+}
+
+// HasPassed reports whether Value is within the limits.
+func (r Row) HasPassed() bool { return r.Value >= r.Min && r.Value <= r.Max }
+
+func newRow(name string, value float64) Row { return newLimitedRow(name, value, math.Inf(1)) }
+
+func newLimitedRow(name string, value, limit float64) Row {
+	return Row{Name: name, Value: value, Min: math.Inf(-1), Max: limit}
+}
+
+const (
+	minScalingRatio = 2.5
+	// scalingPendingCount requests are in flight, which keeps four CPUs busy, and stays within the first retry on one.
+	scalingPendingCount = 32_000
+	scalingClassCount   = 100
+)
+
+// MeasureScaling saturates all shards with hands, without delay between nodes, with one CPU for each floor node and then with four.
+// The last row is the latter's rate.
+func MeasureScaling(ctx context.Context, options *Options) ([]Row, error) {
+	if len(options.FloorCPUs) == 0 {
+		return nil, fmt.Errorf("the scaling run needs %d CPUs, half of them for the floor nodes", 2*FloorCPUCount)
+	}
+	var rates [2]float64
+	for index, cpuCount := range []int{1, 4} {
+		err := runCluster(ctx, clusterOptions{Options: options, floorCPUCount: cpuCount}, func(c *cluster) (err error) {
+			rates[index], err = c.measureRate(ctx, options)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return []Row{
+		newRow("requests/s with 1 CPU", rates[0]),
+		{Name: "ratio of 4 CPUs to 1", Value: rates[1] / rates[0], Min: minScalingRatio, Max: math.Inf(1)},
+		newRow("requests/s with 4 CPUs", rates[1]),
+	}, nil
+}
+
+func (c *cluster) measureRate(ctx context.Context, options *Options) (float64, error) {
+	members := make(audience, len(c.workers))
+	for index := range scalingClassCount {
+		// The sizes follow a triangle, whose sum is StudentCount.
+		size := 2 * options.StudentCount * (index + 1) / (scalingClassCount * (scalingClassCount + 1))
+		if _, err := c.addClass(ctx, fmt.Sprint("class-", index), size, members); err != nil {
+			return 0, err
+		}
+	}
+	hands := c.startLoad(members, toggleHand, func(s *schedule) { s.maxPendingCount = scalingPendingCount / len(c.workers) })
+	time.Sleep(options.StormDuration / 2)
+	start, initialCount := time.Now(), hands.countAnswers()
+	time.Sleep(2 * options.StormDuration)
+	rate := float64(hands.countAnswers()-initialCount) / time.Since(start).Seconds()
+	hands.stopRequests()
+	_, err := hands.waitForSamples(ctx)
+	return rate, err
+}
