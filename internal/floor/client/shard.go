@@ -19,8 +19,9 @@ const (
 	writingTimeout = 150 * time.Millisecond
 	// maxBatchCommandCount keeps a log entry below about 300 KB.
 	maxBatchCommandCount = 256
-	// retryInterval repeats a proposal that was lost although the leader did not change.
-	retryInterval = 500 * time.Millisecond
+	// retryInterval repeats a proposal that was lost although the leader did not change. For the batched kinds, which come in
+	// storms, it doubles up to maxRetryBackoff times, so that repetitions do not keep an overloaded shard busy.
+	retryInterval, maxRetryBackoff = 500 * time.Millisecond, 3
 	// promotionTimeout is the time within which a promotion is answered, if only as pending. It leaves
 	// 200 ms of the promised 500 for the round trip of an author in another region, and one repeat.
 	promotionTimeout = 280 * time.Millisecond
@@ -40,6 +41,8 @@ type call struct {
 	logEpoch link.LogEpoch
 	// retryAt is Never while the call is in the queue.
 	retryAt, expiry timeline.Instant
+	// sendCount stays 0 for a call that does not back off.
+	sendCount int
 	// repeatedAt is when the author's last attempt arrived.
 	repeatedAt timeline.Instant
 	// answerAt is the instant at which the request is answered without the log, or Never.
@@ -127,7 +130,7 @@ func (s *shardClient) repeatCall(now timeline.Instant, repeated *call, origin li
 	}
 	hasNewPredecessor := request.After != stored.After
 	stored.Attempt, stored.After, stored.Oldest = request.Attempt, request.After, request.Oldest
-	if hasNewPredecessor {
+	if hasNewPredecessor || repeated.command.Timing.IsAbandoned {
 		s.enqueueCall(repeated)
 	}
 }
@@ -141,6 +144,16 @@ func (s *shardClient) enqueueCall(queued *call) {
 	s.hasUrgentCall = s.hasUrgentCall || !queued.command.Request.Kind.IsBatched()
 }
 
+// restartCalls queues the calls that have been sent at least minSendCount times, and resets their backoff.
+func (s *shardClient) restartCalls(minSendCount int) {
+	for _, unanswered := range s.order {
+		if unanswered.sendCount >= minSendCount {
+			unanswered.sendCount = 0
+			s.enqueueCall(unanswered)
+		}
+	}
+}
+
 func (s *shardClient) finishCall(finished *call) {
 	finished.isFinished = true
 	s.retained.releaseAnswer(&finished.command)
@@ -148,14 +161,16 @@ func (s *shardClient) finishCall(finished *call) {
 }
 
 func (s *shardClient) handleReply(now timeline.Instant, from link.NodeID, reply *floor.Reply) {
+	hadQuorum := s.tracker.hasQuorum(now)
 	if s.tracker.handleReply(now, from, reply) {
 		s.writingUntil = 0
-		for _, unanswered := range s.order {
-			s.enqueueCall(unanswered)
-		}
+		s.restartCalls(0)
 		for _, watched := range s.watches {
 			watched.reportAt = 0
 		}
+	} else if !hadQuorum && s.tracker.hasQuorum(now) {
+		// An outage, and no overload, has made these calls back off.
+		s.restartCalls(2)
 	}
 	// Updates and results describe committed state, so they are valid from any replica in the same log epoch.
 	for i := range reply.Updates {
@@ -248,7 +263,10 @@ func (s *shardClient) sendBatches(now timeline.Instant) timeline.Instant {
 			// Once a promotion has left, it can no longer be refused.
 			withheld = append(withheld, queued)
 		default:
-			queued.isRefusable, queued.retryAt = false, now.Add(retryInterval)
+			queued.isRefusable, queued.retryAt = false, now.Add(retryInterval<<min(queued.sendCount, maxRetryBackoff))
+			if queued.command.Request.Kind.IsBatched() {
+				queued.sendCount++
+			}
 			timing := &queued.command.Timing
 			timing.IsAbandoned = timing.IsRetained && now.Sub(queued.repeatedAt) > floor.ReceiptTimeout
 			target := &batch

@@ -84,6 +84,8 @@ type followerState struct {
 	hasAccepted bool
 	// largeAppendIndex precedes the entries of the last append above maxRepeatedAppendSize, and is 0 if they were lost.
 	largeAppendIndex uint64
+	// backlogIndex ends the last append of a backlog, and is 0 once the follower has acknowledged it.
+	backlogIndex uint64
 }
 
 func (e *election) getDeadline() timeline.Instant {

@@ -398,7 +398,11 @@ func (g *group) routeMessages(now timeline.Instant, messages []*raftpb.Message) 
 			g.prepareSend(now, message)
 			data, err := proto.MarshalOptions{}.MarshalAppend(floor.NewMessageHeader(floor.MessageRaft, g.id), message)
 			g.requireSuccess(err)
-			g.node.mesh.Send(link.Address{Node: link.NodeID(message.GetTo())}, data)
+			send := g.node.mesh.Send
+			if g.election.isLeader && message.GetType() == raftpb.MsgApp && g.election.followers[message.GetTo()].selectsBulk(message) {
+				send = g.node.sendBulk
+			}
+			send(link.Address{Node: link.NodeID(message.GetTo())}, data)
 		}
 	}
 }

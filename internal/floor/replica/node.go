@@ -200,6 +200,15 @@ func (n *Node) Advance(now timeline.Instant) timeline.Instant {
 	return deadline
 }
 
+// sendBulk sends a message that must not delay heartbeats.
+func (n *Node) sendBulk(to link.Address, message []byte) {
+	if mesh, hasBulk := n.mesh.(link.BulkMesh); hasBulk {
+		mesh.SendBulk(to, message)
+	} else {
+		n.mesh.Send(to, message)
+	}
+}
+
 // GetStatus describes the node's replicas.
 func (n *Node) GetStatus() []GroupStatus {
 	statuses := make([]GroupStatus, len(n.groups))

@@ -5,15 +5,28 @@ import "go.etcd.io/raft/v3/raftpb"
 // maxRepeatedAppendSize is the size up to which a repetition of entries costs less than the round trip that asks for them.
 const maxRepeatedAppendSize = 16 << 10
 
-// omitRepeatedEntries empties a large MsgApp that starts where the last one did. While Raft probes a follower, it repeats the
-// append for each answer to a heartbeat, and many of those precede the answer to a large append. The empty append gets an answer too.
-func (f *followerState) omitRepeatedEntries(message *raftpb.Message) {
+func isLargeAppend(message *raftpb.Message) bool {
 	size := 0
 	for _, entry := range message.GetEntries() {
 		size += len(entry.GetData())
 	}
+	return size > maxRepeatedAppendSize
+}
+
+// selectsBulk reports whether a MsgApp takes the bulk connection. A backlog of committed entries does, because on a slow link it would
+// delay the heartbeats of all groups. Later appends follow it there until it is acknowledged, so that they do not overtake it.
+func (f *followerState) selectsBulk(message *raftpb.Message) bool {
+	if message.GetIndex() < message.GetCommit() && isLargeAppend(message) {
+		f.backlogIndex = message.GetIndex() + uint64(len(message.GetEntries()))
+	}
+	return f.backlogIndex != 0
+}
+
+// omitRepeatedEntries empties a large MsgApp that starts where the last one did. While Raft probes a follower, it repeats the
+// append for each answer to a heartbeat, and many of those precede the answer to a large append. The empty append gets an answer too.
+func (f *followerState) omitRepeatedEntries(message *raftpb.Message) {
 	switch {
-	case size <= maxRepeatedAppendSize:
+	case !isLargeAppend(message):
 	case message.GetIndex() == f.largeAppendIndex:
 		message.Entries = nil
 	default:
@@ -26,5 +39,8 @@ func (f *followerState) observeAppendResponse(response *raftpb.Message) {
 	f.hasAccepted = !response.GetReject()
 	if f.hasAccepted && response.GetIndex() <= f.largeAppendIndex {
 		f.largeAppendIndex = 0
+	}
+	if f.hasAccepted && response.GetIndex() >= f.backlogIndex {
+		f.backlogIndex = 0
 	}
 }

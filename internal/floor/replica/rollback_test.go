@@ -108,7 +108,7 @@ func (c *testCluster) waitForPartialSnapshot(id link.NodeID) {
 	c.t.Helper()
 	c.waitUntil(10*time.Second, "a stored part of a transfer", func() bool {
 		g := c.nodes[id].groups[0]
-		return g.transfer.offer != nil && g.hasPartialSnapshot() && len(g.transfer.request.Classes) == 1
+		return g.transfer.offer != nil && g.hasPartialSnapshot() && len(g.transfer.staged) == 1
 	})
 }
 

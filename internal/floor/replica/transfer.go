@@ -21,6 +21,9 @@ const (
 	// One response holds about chunkBatchSize bytes of chunks, out of at most maxScanSize that the sender has read, and of
 	// at most maxScanClassCount classes.
 	chunkBatchSize, maxScanSize, maxScanClassCount = maxAppendSize, 16 << 20, 256
+	// One request asks for as many responses as the link and the disk take in windowDuration, so that its round trip is a small share
+	// of that time. maxWindow bounds the memory.
+	windowDuration, maxWindow = 600 * time.Millisecond, 64
 )
 
 // partRequest asks a replica that has applied the entry at MinIndex for the parts from First or, if Classes is set, for
@@ -34,6 +37,17 @@ type partRequest struct {
 	FirstKey    []byte     `cbor:"5,keyasint,omitempty"`
 	// IsForDeletions selects only deleted classes. They come first, because the requester's disk may have no space for the others.
 	IsForDeletions bool `cbor:"6,keyasint,omitempty"`
+	// DeletionIndex is that of the last pass over the deletions. The sender only echoes it.
+	DeletionIndex uint64 `cbor:"301,keyasint,omitempty"`
+	// Window is the number of responses with chunks, or the size of the one with parts in units of partBatchSize. Each further
+	// response answers this request with FirstKey advanced and Window reduced by 1.
+	Window uint8 `cbor:"300,keyasint,omitempty"`
+}
+
+// hasSameRange compares all fields but Window.
+func (r *partRequest) hasSameRange(other partRequest) bool {
+	other.Window = r.Window
+	return reflect.DeepEqual(*r, other)
 }
 
 type partResponse struct {
@@ -60,7 +74,9 @@ type transferPass struct {
 	// staged is in order of ID. Unless hasMoreParts is set, no part follows it.
 	staged       []stagedPart
 	hasMoreParts bool
-	request      partRequest
+	// nextPart follows the last installed part.
+	nextPart floor.PartID
+	request  partRequest
 }
 
 // reclaimingDisk is a Disk that frees the space of a deletion in the background, and needs free space to do so.
@@ -82,6 +98,12 @@ type transfer struct {
 
 	nextRequest timeline.Instant
 	timeout     time.Duration
+	// window is that of the next request. The current one was first sent at requestedAt, and has brought receivedSize bytes.
+	window       uint8
+	requestedAt  timeline.Instant
+	receivedSize int
+	// queuedSize is the size of the writes since the last wait for the disk.
+	queuedSize int
 }
 
 func (t *transfer) getSnapshotIndex() uint64 { return t.offer.GetSnapshot().GetMetadata().GetIndex() }
@@ -107,8 +129,7 @@ func (t *transfer) handleOffer(now timeline.Instant, offer *raftpb.Message) {
 	}
 }
 
-// startDeletionPass suspends the current pass, whose request must not have been sent: a response from before a deletion would
-// bring back its files.
+// startDeletionPass suspends the current pass.
 func (t *transfer) startDeletionPass(deletionIndex uint64) {
 	if t.group.id == floor.DirectoryGroup {
 		return
@@ -133,6 +154,12 @@ func (t *transfer) runTimers(now timeline.Instant) timeline.Instant {
 			t.nextRequest = now.Add(partTimeout)
 			return t.nextRequest
 		}
+		if t.requestedAt == 0 {
+			t.requestedAt = now
+		} else {
+			t.window = 1
+		}
+		t.request.Window = t.window
 		g.sendMessage(link.NodeID(t.offer.GetFrom()), floor.MessagePartRequest, &t.request)
 		t.nextRequest, t.timeout = now.Add(t.timeout), min(2*t.timeout, maxPartTimeout)
 	}
@@ -146,19 +173,20 @@ func (t *transfer) handleRequest(_ timeline.Instant, peer link.NodeID, request *
 	}
 	var message []byte
 	response := &partResponse{Request: *request, DeletionIndex: g.deletionIndex}
-	send := g.node.mesh.Send
-	if mesh, hasBulk := g.node.mesh.(link.BulkMesh); hasBulk {
-		// A response would otherwise delay the heartbeats of all groups.
-		send = mesh.SendBulk
-	}
-	sendMessage := func(timeline.Instant) { send(link.Address{Node: peer}, message) }
+	sendMessage := func(timeline.Instant) { g.node.sendBulk(link.Address{Node: peer}, message) }
 	if len(request.Classes) > 0 {
 		disk := g.node.storage.disk
 		g.queueFileRead(0, func() error {
 			err := response.readChunks(disk, g.id)
 			message = floor.EncodeMessage(floor.MessageParts, g.id, response)
 			return err
-		}, sendMessage)
+		}, func(now timeline.Instant) {
+			sendMessage(now)
+			if response.hasSuccessor() {
+				request.FirstKey, request.Window = response.NextKey, request.Window-1
+				t.handleRequest(now, peer, request)
+			}
+		})
 		return
 	}
 	var batch *partBatch
@@ -168,7 +196,7 @@ func (t *transfer) handleRequest(_ timeline.Instant, peer link.NodeID, request *
 			ids = slices.DeleteFunc(ids, func(id floor.PartID) bool { return !shard.HasDeletedFiles(id) })
 		}
 		start, _ := slices.BinarySearch(ids, request.First)
-		batch = g.prepareParts(ids[start:], partBatchSize)
+		batch = g.prepareParts(ids[start:], partBatchSize*int(max(request.Window, 1)))
 		response.Parts, response.HasMore = batch.parts, start+len(batch.parts) < len(ids)
 	}
 	work := func() {
@@ -177,6 +205,8 @@ func (t *transfer) handleRequest(_ timeline.Instant, peer link.NodeID, request *
 	}
 	g.jobs.addJob(job{prepare: prepare, work: work, finish: sendMessage})
 }
+
+func (r *partResponse) hasSuccessor() bool { return r.NextKey != nil && r.Request.Window > 1 }
 
 func (r *partResponse) readChunks(disk link.Disk, id floor.Group) error {
 	var batchSize, scanSize int
@@ -219,11 +249,12 @@ func (t *transfer) queueResponse(body []byte) {
 			parts[i].needsFiles = isShard && !shard.HasArchive(&parts[i].Part)
 		}
 	}
-	g.jobs.addJob(job{prepare: checkArchives, finish: func(timeline.Instant) {
+	g.jobs.addJob(job{prepare: checkArchives, finish: func(now timeline.Instant) {
 		if err != nil {
 			g.node.stats.MalformedMessages++
-		} else if t.isOfferCurrent() && reflect.DeepEqual(response.Request, t.request) {
-			t.handleResponse(&response, parts)
+		} else if t.isOfferCurrent() && t.request.hasSameRange(response.Request) {
+			t.receivedSize += len(body)
+			t.handleResponse(now, &response, parts)
 		}
 	}})
 }
@@ -248,7 +279,7 @@ func (g *group) decodeResponse(body []byte, response *partResponse) (parts []sta
 	return parts, err
 }
 
-func (t *transfer) handleResponse(response *partResponse, parts []stagedPart) {
+func (t *transfer) handleResponse(now timeline.Instant, response *partResponse, parts []stagedPart) {
 	g, requested := t.group, t.request.Classes
 	// The files of the classes below incompleteClass have arrived.
 	var incompleteClass floor.PartID
@@ -260,13 +291,20 @@ func (t *transfer) handleResponse(response *partResponse, parts []stagedPart) {
 	default:
 		incompleteClass = floor.PartID(requested[len(requested)-1]) + 1
 	}
+	chunkSize := 0
 	for _, pair := range response.Chunks {
-		g.runAfterClassFileChanges(getKeyClass(pair.Key), func(timeline.Instant) {
+		chunkSize += len(pair.Value)
+		g.runAfterFileChanges(func(timeline.Instant) {
 			g.node.storage.putMutations([]link.Mutation{{Key: pair.Key, Value: pair.Value}})
 		})
 	}
+	t.limitWriteSize(chunkSize)
 	for len(t.staged) > 0 && (t.staged[0].ID < incompleteClass || !t.staged[0].needsFiles) {
 		t.installFirstPart()
+	}
+	if response.hasSuccessor() && response.DeletionIndex <= t.deletionIndex {
+		t.request.FirstKey, t.nextRequest = response.NextKey, now.Add(t.timeout)
+		return
 	}
 	t.request = t.newNextRequest(response.NextKey)
 	t.selectPass(response.DeletionIndex)
@@ -280,13 +318,42 @@ func (t *transfer) handleResponse(response *partResponse, parts []stagedPart) {
 			*t = transfer{group: g}
 			g.stepMessage(now, offer)
 		default:
-			g.node.storage.runWhenDurable(func(now timeline.Instant) { t.nextRequest = now })
+			g.node.storage.runWhenDurable(t.finishRequest)
 		}
 	}
 	// The state machine first installs the parts, and queues their writes.
 	g.runOnMachine(func(timeline.Instant) {
 		g.runOnNode(func(timeline.Instant) { g.runAfterFileChanges(continueTransfer) })
 	})
+}
+
+// limitWriteSize follows each queued write of size bytes. After partBatchSize, the transfer's further writes wait for the disk, because
+// the logs of all groups wait behind each write.
+func (t *transfer) limitWriteSize(size int) {
+	g := t.group
+	t.queuedSize += size
+	if t.queuedSize < partBatchSize {
+		return
+	}
+	t.queuedSize = 0
+	g.fileJobs.addJob(job{isBulk: true, finish: func(timeline.Instant) {
+		writeCount := 0
+		g.runBulkWrite(0, func() bool {
+			writeCount++
+			return writeCount == 1
+		})
+	}})
+}
+
+// finishRequest runs once all that a request has brought is durable. A quick request does not reduce the window, because the sender
+// may have had little to send.
+func (t *transfer) finishRequest(now timeline.Instant) {
+	duration := max(now.Sub(t.requestedAt), time.Millisecond)
+	measured := uint8(min(float64(t.receivedSize)/chunkBatchSize*windowDuration.Seconds()/duration.Seconds(), maxWindow))
+	if duration > windowDuration || measured > t.window {
+		t.window = measured
+	}
+	t.nextRequest, t.requestedAt, t.receivedSize = now, 0, 0
 }
 
 func (p *transferPass) isPassComplete() bool { return len(p.staged) == 0 && !p.hasMoreParts }
@@ -297,6 +364,8 @@ func (t *transfer) selectPass(deletionIndex uint64) {
 	switch {
 	case t.request.IsForDeletions && t.isPassComplete():
 		t.transferPass, t.suspended = t.suspended, transferPass{}
+		// A response from before the deletions would bring back their files, so none may match the request.
+		t.request.DeletionIndex = t.deletionIndex
 	case !t.request.IsForDeletions && !t.isPassComplete() && deletionIndex > t.deletionIndex:
 		t.startDeletionPass(deletionIndex)
 	}
@@ -305,7 +374,7 @@ func (t *transfer) selectPass(deletionIndex uint64) {
 // installFirstPart abandons the transfer if the part is malformed.
 func (t *transfer) installFirstPart() {
 	g, part := t.group, t.staged[0]
-	t.staged[0], t.staged, t.request.First = stagedPart{}, t.staged[1:], part.ID+1
+	t.staged[0], t.staged, t.nextPart = stagedPart{}, t.staged[1:], part.ID+1
 	g.restoredIndex = max(g.restoredIndex, part.Index)
 	g.runOnMachine(func(timeline.Instant) {
 		isRestored, err := part.install()
@@ -316,14 +385,15 @@ func (t *transfer) installFirstPart() {
 				*t = transfer{group: g}
 			} else if isRestored {
 				g.queuePartWrite(part.Part)
+				t.limitWriteSize(len(part.Data))
 			}
 		})
 	})
 }
 
 func (t *transfer) newNextRequest(firstKey []byte) partRequest {
-	request := partRequest{MinIndex: t.deletionIndex, First: t.request.First, StoredIndex: t.request.StoredIndex, FirstKey: firstKey}
-	request.IsForDeletions = t.request.IsForDeletions
+	request := partRequest{MinIndex: t.deletionIndex, First: t.nextPart, StoredIndex: t.request.StoredIndex, FirstKey: firstKey}
+	request.IsForDeletions, request.DeletionIndex = t.request.IsForDeletions, t.request.DeletionIndex
 	for i := 0; i < len(t.staged) && len(request.Classes) < maxScanClassCount; i++ {
 		if part := &t.staged[i]; part.needsFiles {
 			request.MinIndex, request.Classes = max(request.MinIndex, part.Index), append(request.Classes, class.ID(part.ID))

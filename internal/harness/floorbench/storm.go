@@ -226,6 +226,10 @@ func (r *stormRun) addFailoverRows(otherSamples []sample) {
 
 // checkAttendance requires the report to have each student's visit and choice.
 func (r *stormRun) checkAttendance(ctx context.Context) error {
+	// The end reveals the quiz, which the report omits until then.
+	if err := r.GetAdminClient().EndClass(ctx, largeClassName); err != nil {
+		return fmt.Errorf("end class: %w", err)
+	}
 	start := time.Now()
 	report, err := r.GetAdminClient().GetAttendance(ctx, largeClassName, r.route.ID)
 	if err != nil {
