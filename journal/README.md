@@ -271,6 +271,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [Slides were small or had other colors, without a warning](slide-conversion.md)
 - [The format of a recording](recording-format.md)
 - [Two recorders that merge by union](recording-replication.md)
+- [Replay, rewind and export](recording-replay.md)
 - [Quizzes and attendance claim only what is known](quiz-and-attendance-uncertainty.md)
 - [Which board pages were shown](shown-pages.md)
 - [A restore never chooses between backups](restore-file-order.md)

@@ -24,5 +24,4 @@ The undo of a draw is now stored as it is, and every other undo carries a checkp
 
 ## Open
 
-There is no index for seeking, and no monotonic time across a step of the class clock. Both can be derived from the objects. The size of a real
-lecture's board has not been measured. A recorder that falls more than 1,024 events behind gets a snapshot, which is a gap unless the other has those events.
+A recorder that falls more than 1,024 events behind gets a snapshot, which is a gap unless the other has those events.

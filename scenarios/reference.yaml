@@ -17,6 +17,7 @@ cluster:
   relays_per_region: 4       # two of them are a class's hubs
   relays: {west: 3}          # example: replaces relays_per_region
   gateways_per_region: 1
+  recorders: 0               # If positive, every class is recorded, and T26 is evaluated.
   machines_per_region: 0     # a region's nodes take the machines in turn; 0 gives each its own
   node_cpus: {relay: 1}      # example: confines each real process of a role to that many of the servers' CPUs
   workers_per_relay: 1
@@ -133,7 +134,7 @@ classes:
 # A target is chosen when the fault fires, among the running nodes that no other fault holds. A partition or
 # impairment of names, or with select: all, may overlap others.
 #   name, names    as in relay-3; each role's nodes are numbered from 1, and take the regions in turn
-#   role, region   gateway, floor, core or relay, and a region's name
+#   role, region   gateway, floor, core, relay or recorder, and a region's name
 #   class          the class that the next keys refer to, by default the first; floor nodes must be replicas of its shard
 #   tier           hub, edge, primary_core or second_core, as placed when the class was created
 #   serves         nodes from which the teacher, speakers or viewers get the teacher's audio

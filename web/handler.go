@@ -23,7 +23,8 @@ import (
 var embedded embed.FS
 
 // policyFormat keeps the page to its own origin and to the inline script with this digest. It does not restrict WebRTC.
-const policyFormat = "default-src 'self'; script-src 'self' 'wasm-unsafe-eval' 'sha256-%s'; img-src 'self' data: blob:; base-uri 'none'"
+const policyFormat = "default-src 'self'; script-src 'self' 'wasm-unsafe-eval' 'sha256-%s'; img-src 'self' data: blob:; " +
+	"media-src blob:; base-uri 'none'"
 
 // contentTypes lists the extensions that are served. It is explicit because the host's MIME table
 // varies, and browsers refuse scripts and WebAssembly of another type.

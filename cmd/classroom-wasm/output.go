@@ -25,6 +25,7 @@ func (o *output) PlayAudio(now timeline.Instant, frame *wire.Frame, rate float64
 	}
 	w := o.beginFrame("audio", frame)
 	w.WriteDecimal("rate", rate)
+	w.WriteBool("isSilent", frame.Silent)
 	emitFrameEvent(w.EndEvent(), frame.Payload)
 }
 

@@ -66,7 +66,7 @@ type classCommand struct {
 	Attendance attendanceCommand   `cmd:"" help:"Print the time attended and the scores of a running or ended class as CSV."`
 	Ended      endedClassesCommand `cmd:"" help:"List the ended classes, the newest first."`
 	Audit      auditCommand        `cmd:"" help:"Show who created, ended or deleted a class, and who excluded or readmitted students."`
-	Delete     deleteClassCommand  `cmd:"" help:"Delete the slides, board and attendance of an ended class."`
+	Delete     deleteClassCommand  `cmd:"" help:"Delete the slides, board, attendance and recording of an ended class."`
 }
 
 func newAdminClient(cluster *config.Cluster, gateway *config.Node) (*api.Client, error) {

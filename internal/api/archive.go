@@ -20,6 +20,8 @@ type EndedClass struct {
 	EndedAt time.Time `json:"ended_at,omitzero"`
 	// IsDeleted applies to the slides, the board and the attendance.
 	IsDeleted bool `json:"is_deleted"`
+	// Recording is empty for a class that was not recorded.
+	Recording RecordingState `json:"recording,omitempty"`
 }
 
 // EndedClassPage is the reply to GET /v1/ended-classes. The newest class is first.

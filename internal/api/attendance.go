@@ -16,6 +16,8 @@ type Attendance struct {
 	// IsIncomplete reports that visits may be missing during Gaps, so that a time attended can be too short.
 	IsIncomplete bool            `json:"is_incomplete"`
 	Gaps         []AttendanceGap `json:"gaps,omitempty"`
+	// IsReplayIncomplete reports that a recorder has not answered, so that a time replayed can be too short.
+	IsReplayIncomplete bool `json:"is_replay_incomplete,omitempty"`
 	// Quizzes is in order of opening. It omits a quiz that can still be answered.
 	Quizzes []QuizSummary `json:"quizzes"`
 	// Students is in order of user ID.
@@ -46,6 +48,8 @@ type StudentAttendance struct {
 	FirstJoined     time.Time `json:"first_joined,omitzero"`
 	LastSeen        time.Time `json:"last_seen,omitzero"`
 	AttendedSeconds int       `json:"attended_seconds"`
+	// ReplaySeconds is the length of what the student has played of the recording.
+	ReplaySeconds int `json:"replay_seconds"`
 	// Answers holds the chosen option of each of Attendance.Quizzes, or 0.
 	Answers []int `json:"answers"`
 	// UnverifiedQuizzes holds the IDs of the quizzes that the student answered in time at a node that then failed. They are not scored.

@@ -73,6 +73,11 @@ func (a *Attendance) WriteCSV(output io.Writer, separator rune) error {
 		text := strings.Join(strings.Fields(quiz.Text), " ")
 		header = append(header, escapeCell("Quiz "+strconv.Itoa(index+1)+" (correct: "+formatOption(quiz.Correct)+"): "+text))
 	}
+	if a.IsReplayIncomplete {
+		header = append(header, "Seconds replayed (INCOMPLETE: a recorder has not answered)")
+	} else if a.Class.IsRecorded {
+		header = append(header, "Seconds replayed")
+	}
 	rows := [][]string{header}
 	for _, student := range a.Students {
 		row := []string{
@@ -91,6 +96,9 @@ func (a *Attendance) WriteCSV(output io.Writer, separator rune) error {
 				cell = "UNVERIFIED"
 			}
 			row = append(row, cell)
+		}
+		if a.Class.IsRecorded {
+			row = append(row, strconv.Itoa(student.ReplaySeconds))
 		}
 		rows = append(rows, row)
 	}

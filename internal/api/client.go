@@ -111,6 +111,10 @@ func (c *Client) sendBytes(ctx context.Context, method, path, contentType string
 		}
 		return refusal
 	}
+	if file, isFile := reply.(*[]byte); isFile {
+		*file = data
+		return nil
+	}
 	if err := json.Unmarshal(data, reply); err != nil {
 		return fmt.Errorf("%s %s: decode reply: %w", method, request.URL, err)
 	}

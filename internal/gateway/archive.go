@@ -58,6 +58,7 @@ func (g *Gateway) listEndedClasses(ctx context.Context, request *http.Request) (
 	for index, record := range records {
 		page.Classes[index] = api.EndedClass{
 			Class: ConvertRecord(record), EndedAt: convertUnixSeconds(record.EndUnixSeconds), IsDeleted: record.IsDeleted,
+			Recording: getRecordingState(&record),
 		}
 	}
 	if len(records) == floor.EndedPageLength {

@@ -106,7 +106,11 @@ func (g *Gateway) readClassAttendance(ctx context.Context, record floor.ClassRec
 	if err != nil {
 		return nil, err
 	}
-	return newAttendance(record, &merged), nil
+	report := newAttendance(record, &merged)
+	if record.Schedule.IsRecorded {
+		g.addReplaySeconds(ctx, report)
+	}
+	return report, nil
 }
 
 func newAttendance(record floor.ClassRecord, merged *floor.AttendancePage) *api.Attendance {
@@ -167,11 +171,8 @@ func (g *Gateway) deleteAttendance(ctx context.Context, request *http.Request) (
 	if err != nil {
 		return nil, err
 	}
-	// findReportedClass has validated the parameter.
-	if id, _ := parseParameter(request, "id", 32, "the ID of a class"); id == 0 {
-		if err := g.checkNoEarlierClass(ctx, record); err != nil {
-			return nil, err
-		}
+	if err := g.checkSelection(ctx, request, record); err != nil {
+		return nil, err
 	}
 	err = g.config.Directory.DeleteClass(ctx, record)
 	if errors.Is(err, ErrRefused) {

@@ -48,6 +48,8 @@ type Directory interface {
 	ListEndedClasses(ctx context.Context, query floor.EndedQuery) ([]floor.ClassRecord, error)
 	// DeleteClass deletes the slides, board and attendance of an ended class, or returns ErrRefused.
 	DeleteClass(ctx context.Context, record floor.ClassRecord) error
+	// SetRecording stores record.Recording if its revision follows the stored one, and returns the stored record.
+	SetRecording(ctx context.Context, record floor.ClassRecord) (floor.ClassRecord, error)
 	// ReadFile makes a floor.FileRead, or returns floorclient.ErrNoFile.
 	ReadFile(ctx context.Context, route link.ClassRoute, file floor.FileID) ([]byte, error)
 	ReadLifecycle(ctx context.Context, route link.ClassRoute) (floor.LifecycleReport, error)

@@ -21,6 +21,7 @@ import (
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/config"
+	"zuhra.academy/classroom/internal/gateway/replay"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/placement"
 	"zuhra.academy/classroom/internal/timeline"
@@ -37,6 +38,7 @@ type Config struct {
 	Tickets   *auth.TicketSealer
 	Directory Directory
 	QueryNode QueryNode
+	Recorders *replay.Recorders
 	// GetLogEpoch, if set, returns the last epoch that a shard has confirmed. The directory's copy can be a second older.
 	GetLogEpoch func(shard uint8) (epoch link.LogEpoch, isCurrent bool)
 	// GetRevokedNodes, if set, returns api.TicketStatus.RevokedNodes.
@@ -69,6 +71,9 @@ type Gateway struct {
 	stampReads  stampReads
 	recordings  recordingMonitor
 	notes       *readCache
+	// These caches have goroutines, so the first replay creates them.
+	getLibrary func() *replay.Library
+	getAccess  func() accessCache
 	// Tests shorten these.
 	bodyTimeout, replyTimeout time.Duration
 	// renderings admits one PDF at a time, because a full board takes hundreds of megabytes.
@@ -92,6 +97,8 @@ func New(gatewayConfig Config) *Gateway {
 		balancer:     placement.NewBalancer(gatewayConfig.Cluster.GetTopology()),
 		creation:     make(chan struct{}, 1),
 		uploads:      newUploadLimits(),
+		getLibrary:   sync.OnceValue(func() *replay.Library { return replay.NewLibrary(gatewayConfig.Recorders) }),
+		getAccess:    sync.OnceValue(newAccessCache),
 		infos:        infoCache{entries: map[string]infoEntry{}},
 		bodyTimeout:  bodyTimeout,
 		replyTimeout: replyTimeout,
@@ -195,7 +202,8 @@ func (g *Gateway) joinClass(ctx context.Context, request api.Request) (*api.Repl
 	}
 	urls := g.listPublicURLs()
 	reply.GatewayURLs = urls[:min(len(urls), maxReplyGatewayCount)]
-	if claims.Role != auth.RoleStudent {
+	// A student needs it only to rewind.
+	if claims.Role != auth.RoleStudent || reply.Class.IsRecorded {
 		reply.SessionToken, err = g.issueSessionToken(claims, reply.Class.ID)
 	}
 	return reply, err

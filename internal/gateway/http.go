@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"regexp"
 	"slices"
@@ -18,6 +19,7 @@ import (
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/gateway/operator"
+	"zuhra.academy/classroom/internal/gateway/replay"
 	"zuhra.academy/classroom/internal/gateway/slideimage"
 )
 
@@ -31,6 +33,7 @@ const maxClassReportCount = 2
 var crossOriginPaths = []string{
 	api.JoinPath, api.TicketStatusPath, api.HealthPath, classPath, slidePath, attendancePath, attendanceCSVPath, boardPDFPath, encoderPath,
 	api.EndedClassesPath, notesPath, notesPagePath, notesSlidePath, notesPDFPath, ownResultsPath,
+	recordingPath, recordingFilePath, recordingAccessPath, viewsPath,
 }
 
 //go:embed openapi.yaml
@@ -110,7 +113,7 @@ func (g *Gateway) getOperations() map[string]apiHandler {
 	limitReplies := newClassLimiter(maxClassReportCount).limitReplies
 	limitBoards := newClassLimiter(maxClassReportCount).limitReplies
 	personRoles := []auth.Role{auth.RoleTeacher, auth.RoleModerator, auth.RoleStudent}
-	return map[string]apiHandler{
+	operations := map[string]apiHandler{
 		"POST " + api.JoinPath:    decodeBody(g.joinClass),
 		"POST " + api.ClassesPath: g.requireAdmin(decodeBody(g.createClass)),
 		"GET " + api.ClassesPath: g.requireAdmin(func(ctx context.Context, _ *http.Request) (any, error) {
@@ -150,6 +153,8 @@ func (g *Gateway) getOperations() map[string]apiHandler {
 		"GET " + api.EndedClassesPath: g.listEndedClasses,
 		"GET " + auditPath:            g.requireAdmin(g.getAuditPage),
 	}
+	maps.Copy(operations, g.getRecordingOperations())
+	return operations
 }
 
 func (g *Gateway) getHealth() api.Health {
@@ -189,6 +194,12 @@ func getRequestLimits(request *http.Request) (bodySize int64, timeout time.Durat
 	}
 	if strings.HasPrefix(request.Pattern, "GET "+notesPath) {
 		return maxBodySize, notesTimeout
+	}
+	if request.Pattern == "PUT "+captionsPath {
+		return maxCaptionsSize, uploadTimeout
+	}
+	if strings.Contains(request.Pattern, recordingPath) {
+		return maxBodySize, replay.ReadTimeout
 	}
 	return maxBodySize, directoryTimeout
 }

@@ -256,6 +256,81 @@ paths:
       parameters: [{name: layer, in: query, schema: {type: integer}}, {name: events, in: query, schema: {type: string, enum: [channel]}}]
       summary: Watch a class. Location + "/events" streams the stage and the board, + "/slides/ID" is an image, and DELETE on it ends the session
       <<: *offer
+  /v1/classes/{name}/recording:
+    parameters: [$ref: "#/components/parameters/Name", $ref: "#/components/parameters/ClassID"]
+    get:
+      operationId: getRecording
+      summary: Read the manifest of a recording, also while the class runs. Everyone in the class may call it, except banned students
+      security: [admin: [], person: []]
+      responses:
+        "200": {description: The manifest, content: {application/json: {schema: {$ref: "#/components/schemas/Recording"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    patch:
+      operationId: setRecordingState
+      summary: Close a recording to students, or open it again. The class's teacher may call it too
+      security: [admin: [], person: []]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [state], properties: {state: {type: string, enum: [published, unpublished]}}}}}
+      responses: *done
+    delete:
+      operationId: deleteRecording
+      summary: Remove every copy of an ended class's recording, and keep its board and attendance
+      responses: *done
+  /v1/classes/{name}/recording/files/{file}:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+      - {name: file, in: path, required: true, schema: {type: string}}
+      - {name: id, in: query, required: true, description: The ID in the manifest, schema: {type: integer}}
+      - $ref: "#/components/parameters/Revision"
+    get:
+      operationId: getRecordingFile
+      summary: Read a file of a recording, as docs/recording.md specifies it
+      security: [admin: [], person: []]
+      responses:
+        "200": {description: The file, content: {"*/*": {}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/classes/{name}/recording/access:
+    parameters: [$ref: "#/components/parameters/Name", $ref: "#/components/parameters/ClassID", $ref: "#/components/parameters/Revision"]
+    get:
+      operationId: checkRecordingAccess
+      summary: Tell a caching proxy whether the token may read the files of a recording
+      security: [admin: [], person: []]
+      responses: *done
+  /v1/classes/{name}/recording/views:
+    parameters: [$ref: "#/components/parameters/Name", $ref: "#/components/parameters/ClassID"]
+    post:
+      operationId: reportView
+      summary: Report how much of a recording one of a student's devices has played in all
+      security: [person: []]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [device, seconds]
+              properties: {device: {type: integer, minimum: 0, maximum: 1023}, seconds: {type: integer, minimum: 1, maximum: 1000000}}
+      responses: *done
+  /v1/classes/{name}/recording/voices/{user}:
+    parameters: [$ref: "#/components/parameters/Name", $ref: "#/components/parameters/ClassID", $ref: "#/components/parameters/User"]
+    delete:
+      operationId: eraseVoice
+      summary: Remove a student's voice from every copy of a recording
+      responses: *done
+  /v1/classes/{name}/recording/captions:
+    parameters: [$ref: "#/components/parameters/Name", $ref: "#/components/parameters/ClassID"]
+    put:
+      operationId: setCaptions
+      summary: Replace a recording's captions with a WebVTT file of at most 2 MiB. The class's teacher may call it too
+      security: [admin: [], person: []]
+      requestBody: {required: true, content: {text/vtt: {}}}
+      responses: *done
+    delete:
+      operationId: deleteCaptions
+      summary: Stop serving a recording's captions. The class's teacher may call it too
+      security: [admin: [], person: []]
+      responses: *done
 components:
   securitySchemes:
     admin: {type: http, scheme: bearer, bearerFormat: JWT, description: A token with role admin}
@@ -264,6 +339,7 @@ components:
     Session: {name: session, in: query, schema: {type: string}, description: "The session of the join reply. The change is forbidden once a newer teacher's session has taken over"}
     Name: {name: name, in: path, required: true, schema: {type: string}}
     ClassID: {name: id, in: query, description: Selects one of the classes with the same name, schema: {type: integer}}
+    Revision: {name: revision, in: query, description: "That of the manifest. The gateway ignores it, and a cache does not", schema: {type: integer}}
     User: {name: user, in: path, required: true, schema: {$ref: "#/components/schemas/User"}}
   responses:
     Done: {description: Done, content: {application/json: {schema: {type: object}}}}
@@ -281,6 +357,38 @@ components:
       properties:
         code: {type: string, enum: [invalid_request, invalid_token, forbidden, banned, removed, not_found, refused, too_large, rate_limited, unavailable, internal]}
         message: {type: string}
+    Recording:
+      type: object
+      description: Positions count the seconds of the 4 s segments in ranges
+      required: [name, id, title, state, revision, has_captions, is_final, duration_seconds, ranges, chapters, gaps, slides, download_size]
+      properties:
+        name: {type: string}
+        id: {type: integer}
+        title: {type: string}
+        state: {type: string, enum: [published, unpublished]}
+        revision: {type: integer}
+        has_captions: {type: boolean}
+        erased_voice_count: {type: integer}
+        session_token: {type: string, description: Lets a student finish a replay after the link has expired}
+        is_final: {type: boolean, description: False while the recording can grow}
+        duration_seconds: {type: number}
+        ranges:
+          type: array
+          items: {type: object, properties: {log_epoch: {type: integer}, first: {type: integer}, count: {type: integer}, has_screen: {type: boolean}}}
+        chapters:
+          type: array
+          items: {type: object, properties: {start_seconds: {type: number}, page: {type: integer}, quiz: {type: string}}}
+        gaps:
+          type: array
+          items:
+            type: object
+            properties:
+              track: {type: string, enum: [audio, events, coverage], description: "With coverage, any track may lack something"}
+              start_seconds: {type: number}
+              end_seconds: {type: number}
+              missing_seconds: {type: number, description: The length of the gap in the class}
+        slides: {type: array, items: {type: string}, description: The names of their files}
+        download_size: {type: integer, description: "An estimate of the bytes of the audio, the board, the slides and a shared screen"}
     Slide:
       type: object
       description: The image as it is stored, which can be scaled down and turned upright
@@ -294,6 +402,7 @@ components:
       properties:
         class: {$ref: "#/components/schemas/Class"}
         has_ended: {type: boolean}
+        is_replay_incomplete: {type: boolean, description: "A recorder has not answered, so replay_seconds can be too low"}
         is_incomplete: {type: boolean, description: Visits may be missing during the gaps}
         gaps: {type: array, items: {$ref: "#/components/schemas/AttendanceGap"}}
         quizzes: {type: array, items: {$ref: "#/components/schemas/QuizSummary"}, description: "In order of opening, without one that can still be answered"}
@@ -319,6 +428,7 @@ components:
         first_joined: {type: string, format: date-time}
         last_seen: {type: string, format: date-time}
         attended_seconds: {type: integer}
+        replay_seconds: {type: integer, description: The length of what the student has played of the recording}
         answers: {type: array, items: {type: integer}, description: "The option chosen in each quiz, or 0"}
         unverified_quizzes: {type: array, items: {type: integer}, description: "IDs of the quizzes whose timely answer could not be verified, and is not scored"}
         score: {type: integer, description: The number of correct answers}
@@ -423,6 +533,7 @@ components:
         <<: *class
         ended_at: {type: string, format: date-time}
         is_deleted: {type: boolean, description: "Applies to the slides, the board and the attendance"}
+        recording: {type: string, enum: [published, unpublished, deleted], description: Absent if the class was not recorded}
     EndedClassPage:
       type: object
       properties:

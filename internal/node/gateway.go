@@ -13,9 +13,11 @@ import (
 	"zuhra.academy/classroom/internal/floor"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
 	"zuhra.academy/classroom/internal/gateway"
+	"zuhra.academy/classroom/internal/gateway/replay"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/placement"
 	"zuhra.academy/classroom/internal/placement/reroute"
+	"zuhra.academy/classroom/internal/recording"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/transport/udp"
 	"zuhra.academy/classroom/web"
@@ -44,6 +46,7 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 		calls:     make(chan func(timeline.Instant), directoryQueueLength),
 		logEpochs: make(logEpochTable, len(p.getCluster().Floor.Shards)),
 	}
+	recorders := replay.NewRecorders(p.mesh.GetPort(recording.QueryPort), p.listRecordersByDistance)
 	server := gateway.New(gateway.Config{
 		Cluster:         p.getCluster(),
 		Self:            p.self,
@@ -51,6 +54,7 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 		Tickets:         p.secrets.Tickets,
 		Directory:       directory,
 		QueryNode:       p.queryNode,
+		Recorders:       recorders,
 		GetLogEpoch:     directory.logEpochs.getEpoch,
 		GetRevokedNodes: p.getRevokedNodes,
 		Web:             web.NewHandler(),
@@ -76,6 +80,8 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 		switch port {
 		case directoryPort:
 			return directory.deliverMessage(directory.client, from, message)
+		case recording.QueryPort:
+			return recorders.HandleReply(from.Node, message)
 		case sessionClockPort:
 			return mergeSessionClock(server.SessionClock, message)
 		case presencePort:

@@ -15,9 +15,11 @@ import (
 	"zuhra.academy/classroom/internal/api/status"
 	"zuhra.academy/classroom/internal/config"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
+	floordirectory "zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/recorder"
 	"zuhra.academy/classroom/internal/recorder/archive"
+	"zuhra.academy/classroom/internal/recording"
 	"zuhra.academy/classroom/internal/relay"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/transport"
@@ -28,8 +30,6 @@ const (
 	archiveInterval = time.Second
 	// maxReportedUnsavedCount bounds status.Recorder.UnsavedClasses.
 	maxReportedUnsavedCount = 100
-	// fallbackRelayCount relays of each region serve a recorder that reaches no core.
-	fallbackRelayCount = 2
 )
 
 // recorderProcess holds the parts of a recorder. Only the goroutine of endpoint uses machine.
@@ -69,6 +69,10 @@ func (p *process) startRecorder(ctx context.Context) (role, error) {
 	r.endpoint.Attach(r.machine)
 	p.flushRecordings = r.flushRecordings
 	p.mesh.Start(func(from link.Address, port uint8, message []byte) bool {
+		if port == recording.QueryPort {
+			sender := p.settings.Load().nodes[from.Node]
+			return sender != nil && sender.Role == config.RoleGateway && recordings.HandleQuery(from, message)
+		}
 		if port == recorder.ArchivePort {
 			return recordings.HandleMessage(from, message)
 		}
@@ -114,14 +118,7 @@ func (p *process) isRecorder(id link.NodeID) bool {
 }
 
 func (p *process) getRecorderParents(route link.ClassRoute) []link.NodeID {
-	parents, relayCounts := route.Cores.GetNodes(), map[string]int{}
-	for _, node := range p.getTopology().Relays {
-		relayCounts[node.Region]++
-		if relayCounts[node.Region] <= fallbackRelayCount {
-			parents = append(parents, node.ID)
-		}
-	}
-	return parents
+	return recorder.ListParents(p.getTopology(), route)
 }
 
 // flushRecordings writes the open segments, or gives up after DrainTimeout.
@@ -167,4 +164,22 @@ func (p *process) getRecordingMetrics() (metrics []prometheus.Metric) {
 		metrics = append(metrics, prometheus.MustNewConstMetric(description, prometheus.GaugeValue, 1, name))
 	}
 	return metrics
+}
+
+// listRecordersByDistance starts with the recorders of this node's region.
+func (p *process) listRecordersByDistance() (ids []link.NodeID) {
+	for _, node := range p.getCluster().GetNodes(config.RoleRecorder) {
+		if node.Region == p.self.Region {
+			ids = slices.Insert(ids, 0, node.ID)
+		} else {
+			ids = append(ids, node.ID)
+		}
+	}
+	return ids
+}
+
+func (d *directoryDriver) SetRecording(ctx context.Context, record floordirectory.ClassRecord) (floordirectory.ClassRecord, error) {
+	return callDirectory(ctx, d, func(now timeline.Instant, done func(floordirectory.ClassRecord, error)) {
+		d.getWriter(ctx, now).SetRecording(now, record, done)
+	})
 }

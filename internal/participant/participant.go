@@ -33,7 +33,7 @@ type Participant struct {
 	outbox    class.Outbox
 	questions questionQueue
 	hearing   hearingMeter
-	pictures  pictureJoiner
+	pictures  PictureJoiner
 	evidence  evidence
 	// proxied counts the students who watch through a moderator's participant.
 	proxied wire.Audience
@@ -254,7 +254,7 @@ func (o upstreamOwner) HandleFrame(now timeline.Instant, frame *wire.Frame) {
 	if o.isTeacher() && frame.Stream.Slot == class.TeacherSlot {
 		return
 	}
-	if frame = o.pictures.joinFrame(frame); frame != nil {
+	if frame = o.pictures.JoinFrame(frame); frame != nil {
 		o.player.HandleFrame(now, frame)
 	}
 }

@@ -6,12 +6,12 @@ import (
 	"zuhra.academy/classroom/internal/wire"
 )
 
-// pictureJoiner holds, for each of the teacher's layers, the parts so far of a picture that no single frame holds.
-type pictureJoiner [wire.LayerCount]*wire.Frame
+// PictureJoiner holds, for each of the teacher's layers, the parts so far of a picture that no single frame holds.
+type PictureJoiner [wire.LayerCount]*wire.Frame
 
-// joinFrame takes frames in dependency order, and returns nil until one ends a picture. A joined picture has the sequence
+// JoinFrame takes frames in dependency order, and returns nil until one ends a picture. A joined picture has the sequence
 // number of its last part, to which later frames refer.
-func (j *pictureJoiner) joinFrame(frame *wire.Frame) *wire.Frame {
+func (j *PictureJoiner) JoinFrame(frame *wire.Frame) *wire.Frame {
 	if frame.IsAudio() {
 		return frame
 	}

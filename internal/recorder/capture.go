@@ -15,6 +15,8 @@ import (
 const (
 	// settleDelay keeps a segment open after its end, for repairs, releases and mutes. What comes later gets an object of its own.
 	settleDelay = 1500 * time.Millisecond
+	// MaxStoreDelay is the time from the arrival of a frame until its object is on a healthy disk.
+	MaxStoreDelay = recording.SegmentDuration + settleDelay + time.Second
 	// maxHeartbeatGap is the longest silence that counts as covered. Parents buffer audio for twice as long.
 	maxHeartbeatGap = stream.MaxAudioAge / 2
 	// endTimeout bounds the wait for the last events and slides of a class that the directory no longer lists.
@@ -36,7 +38,7 @@ type capture struct {
 	route    link.ClassRoute
 	upstream *stream.Upstream
 	speakers speakerFilter
-	log      eventLog
+	log      EventLog
 	segments []*openSegment
 	// heartbeatTime is that of the newest heartbeat whose path had the teacher's stream, and heartbeatAt its arrival.
 	heartbeatTime timeline.ClassTime
@@ -87,12 +89,17 @@ func (c *capture) getKey(track recording.Track, number uint32) recording.Key {
 // getSegment returns the open segment of track that contains classTime. Its deadline is local, so a step of the class clock delays none.
 func (c *capture) getSegment(now timeline.Instant, track recording.Track, classTime timeline.ClassTime) *openSegment {
 	key := c.getKey(track, recording.GetSegmentNumber(classTime))
+	closeAt := now.Add(recording.GetSegmentStart(key.Number+1).Sub(classTime) + settleDelay)
 	for _, segment := range slices.Backward(c.segments) {
 		if segment.key == key {
 			return segment
 		}
+		// The tracks of one number close together, so that a replay of the running class gets all or none.
+		if segment.key.Number == key.Number {
+			closeAt = segment.closeAt
+		}
 	}
-	segment := &openSegment{key: key, closeAt: now.Add(recording.GetSegmentStart(key.Number+1).Sub(classTime) + settleDelay)}
+	segment := &openSegment{key: key, closeAt: closeAt}
 	c.segments = append(c.segments, segment)
 	return segment
 }

@@ -11,15 +11,15 @@ import (
 // checkpointSegmentCount segments share a checkpoint at most, which bounds the objects that a seek reads.
 const checkpointSegmentCount = 15
 
-// eventLog turns finally stamped events into entries that hold only what students saw. An entry depends only on its event and the
+// EventLog turns finally stamped events into entries that hold only what students saw. An entry depends only on its event and the
 // class's state, so the entries of two recorders can be interleaved.
-type eventLog struct {
+type EventLog struct {
 	// state is the whole class, with its unshown pages.
 	state class.State
 }
 
-// applyEvent returns the entry of the event after l.state.Index.
-func (l *eventLog) applyEvent(event *class.Event) recording.Entry {
+// ApplyEvent returns the entry of the event after l.state.Index.
+func (l *EventLog) ApplyEvent(event *class.Event) recording.Entry {
 	board, operation := &l.state.Board, &event.Board
 	entry := recording.Entry{Index: event.Index, Stamp: event.Stamp, Event: new(event.Clone())}
 	getPeriod := func(stamp timeline.ClassTime) uint32 {
@@ -43,14 +43,14 @@ func (l *eventLog) applyEvent(event *class.Event) recording.Entry {
 }
 
 // isVisible reports whether students saw the operation that has just been applied.
-func (l *eventLog) isVisible(operation *class.BoardOperation) bool {
+func (l *EventLog) isVisible(operation *class.BoardOperation) bool {
 	board := &l.state.Board
 	return l.state.Lifecycle.HasStarted && operation.Page == board.CurrentPage &&
 		(operation.Kind != class.BoardDraw || board.FindVisibleStroke(operation.Page, operation.StrokeID) != nil)
 }
 
 // getShownSlide returns the slide that students see, or 0.
-func (l *eventLog) getShownSlide() class.SlideID {
+func (l *EventLog) getShownSlide() class.SlideID {
 	if !l.state.Lifecycle.HasStarted {
 		return 0
 	}
@@ -58,7 +58,7 @@ func (l *eventLog) getShownSlide() class.SlideID {
 }
 
 // encodeCheckpoint encodes the state without the exclusions, and with only the visible part of the board.
-func (l *eventLog) encodeCheckpoint() []byte {
+func (l *EventLog) encodeCheckpoint() []byte {
 	shown, board := l.state, &l.state.Board
 	shown.Board, shown.Exclusions = class.Board{}, nil
 	if page := board.CurrentPage; shown.Lifecycle.HasStarted {
@@ -78,7 +78,7 @@ type floorSink struct{ recorder *Recorder }
 
 func (s floorSink) HandleEvent(now timeline.Instant, id class.ID, event *class.Event) {
 	if c := s.recorder.findCapture(id); event.Stamp != 0 && event.Index == c.log.state.Index+1 {
-		c.addEntry(now, c.log.applyEvent(event))
+		c.addEntry(now, c.log.ApplyEvent(event))
 	}
 }
 

@@ -42,7 +42,7 @@ func drawOperation(random *rand.Rand) class.BoardOperation {
 func TestReplayShowsTheCurrentPageAndNothingUnshown(t *testing.T) {
 	for seed := range uint64(300) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		var log eventLog
+		var log EventLog
 		var replayed class.State
 		wasShown := map[string]bool{describePage(&replayed.Board, 0): true}
 		for index := 1; index <= 200; index++ {
@@ -52,7 +52,7 @@ func TestReplayShowsTheCurrentPageAndNothingUnshown(t *testing.T) {
 			if index == 20 {
 				event.Kind, event.Board = class.EventStart, class.BoardOperation{}
 			}
-			if entry := log.applyEvent(&event); entry.Checkpoint != nil {
+			if entry := log.ApplyEvent(&event); entry.Checkpoint != nil {
 				var err error
 				if replayed, err = class.DecodeState(entry.Checkpoint); err != nil {
 					t.Fatal(err)

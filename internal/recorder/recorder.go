@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/floor"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
+	floordirectory "zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/recording"
 	"zuhra.academy/classroom/internal/stream"
@@ -37,8 +37,9 @@ const (
 type Archive interface {
 	// AddObject takes ownership of object.
 	AddObject(id class.ID, object recording.Object)
-	// SetClassState passes on what the directory says about a recorded class.
+	// SetClassState and SetRecordingSettings pass on what the directory says about a recorded class.
 	SetClassState(id class.ID, isDeleted bool)
+	SetRecordingSettings(id class.ID, settings floordirectory.RecordingSettings)
 }
 
 // Config describes a recorder.
@@ -151,7 +152,7 @@ func (r *Recorder) pollRunningClasses(now timeline.Instant) {
 		return
 	}
 	r.listRunningAt = timeline.Never
-	r.directory.ListClasses(now, func(records []floor.ClassRecord, err error) {
+	r.directory.ListClasses(now, func(records []floordirectory.ClassRecord, err error) {
 		// Without a quorum, the known classes go on.
 		r.listRunningAt = now.Add(runningPollInterval)
 		if err == nil {
@@ -161,13 +162,14 @@ func (r *Recorder) pollRunningClasses(now timeline.Instant) {
 }
 
 // updateCaptures takes the directory's list of running classes.
-func (r *Recorder) updateCaptures(now timeline.Instant, records []floor.ClassRecord) {
+func (r *Recorder) updateCaptures(now timeline.Instant, records []floordirectory.ClassRecord) {
 	isRunning := map[class.ID]bool{}
 	for _, record := range records {
 		if !record.Schedule.IsRecorded {
 			continue
 		}
 		isRunning[record.Route.ID] = true
+		r.config.Archive.SetRecordingSettings(record.Route.ID, record.Recording)
 		if c := r.findCapture(record.Route.ID); c != nil && c.route.LogEpoch != record.Route.LogEpoch {
 			r.closeCapture(c)
 		}
@@ -191,16 +193,21 @@ func (r *Recorder) pollEndedClasses(now timeline.Instant) {
 		return
 	}
 	r.listEndedAt = timeline.Never
-	r.directory.ListEndedClasses(now, floor.EndedQuery{Before: r.endedCursor}, func(records []floor.ClassRecord, _ error) {
-		// An error comes with no records, and restarts the cycle.
-		r.listEndedAt, r.endedCursor = now.Add(endedPollInterval), 0
-		for _, record := range records {
-			if record.Schedule.IsRecorded {
-				r.config.Archive.SetClassState(record.Route.ID, record.IsDeleted)
+	r.directory.ListEndedClasses(
+		now,
+		floordirectory.EndedQuery{Before: r.endedCursor},
+		func(records []floordirectory.ClassRecord, _ error) {
+			// An error comes with no records, and restarts the cycle.
+			r.listEndedAt, r.endedCursor = now.Add(endedPollInterval), 0
+			for _, record := range records {
+				if record.Schedule.IsRecorded {
+					r.config.Archive.SetClassState(record.Route.ID, record.IsDeleted)
+					r.config.Archive.SetRecordingSettings(record.Route.ID, record.Recording)
+				}
 			}
-		}
-		if len(records) == floor.EndedPageLength {
-			r.endedCursor = records[len(records)-1].Route.ID
-		}
-	})
+			if len(records) == floordirectory.EndedPageLength {
+				r.endedCursor = records[len(records)-1].Route.ID
+			}
+		},
+	)
 }

@@ -8,7 +8,6 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
-	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
 
@@ -44,6 +43,8 @@ func MergeObjects(objects []Object) ([]*Part, error) {
 
 func (p *Part) addObject(key Key, data []byte) error {
 	switch key.Track {
+	case TrackCaptions, TrackViews:
+		return nil
 	case TrackSlides:
 		p.Slides[class.SlideID(key.Number)] = data
 		return nil
@@ -75,49 +76,4 @@ func (p *Part) removeDuplicates() {
 	p.Entries = slices.CompactFunc(p.Entries, func(a, b Entry) bool { return compareEntries(a, b) == 0 })
 	slices.SortFunc(p.Coverage, func(a, b Interval) int { return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(a.End, b.End)) })
 	p.Coverage = slices.Compact(p.Coverage)
-}
-
-// Gap is an interval in which a recording lacks frames of TrackAudio or entries of TrackEvents. With TrackCoverage, no recorder was
-// receiving the class, so any track may lack something.
-type Gap struct {
-	Track Track
-	Interval
-}
-
-// FindGaps returns what a whole part lacks up to its last entry or frame.
-func (p *Part) FindGaps() (gaps []Gap) {
-	newest := map[wire.StreamID]wire.Frame{}
-	for _, frame := range p.Frames[TrackAudio] {
-		if previous, isFound := newest[frame.Stream]; isFound && frame.Sequence != previous.Sequence+1 {
-			gaps = append(gaps, Gap{TrackAudio, Interval{previous.Capture, frame.Capture}})
-		}
-		newest[frame.Stream] = frame
-	}
-	var last Entry
-	for _, entry := range p.Entries {
-		if entry.Index > last.Index+1 || entry.IsSnapshot && entry.Index > last.Index {
-			gaps = append(gaps, Gap{TrackEvents, Interval{last.Stamp, entry.Stamp}})
-		}
-		last = entry
-	}
-	if covered, hasStarted := p.findStart(); hasStarted {
-		for _, interval := range append(slices.Clip(p.Coverage), Interval{last.Stamp, last.Stamp}) {
-			if interval.Start > covered {
-				gaps = append(gaps, Gap{TrackCoverage, Interval{covered, interval.Start}})
-			}
-			covered = max(covered, interval.End)
-		}
-	}
-	return gaps
-}
-
-// findStart returns the stamp of the first entry after which the class has started.
-func (p *Part) findStart() (stamp timeline.ClassTime, hasStarted bool) {
-	for _, entry := range p.Entries {
-		// That entry has a checkpoint.
-		if state, err := class.DecodeStateHeader(entry.Checkpoint); err == nil && state.Lifecycle.HasStarted {
-			return entry.Stamp, true
-		}
-	}
-	return 0, false
 }

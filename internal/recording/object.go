@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"regexp"
 	"strconv"
+	"strings"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
@@ -37,17 +38,48 @@ const (
 	TrackCoverage Track = "coverage"
 	// TrackSlides holds images as they were shown.
 	TrackSlides Track = "slide"
+	// TrackCaptions holds WebVTT files, and TrackViews holds Views. Their keys have the log epoch 0 and the number 0.
+	TrackCaptions Track = "captions"
+	TrackViews    Track = "views"
+	// TrackVoices is the prefix of the speakers' tracks.
+	TrackVoices Track = "voice"
 )
+
+const videoTrackPrefix = "video"
+
+// GetLayerTrack returns the track of one of the teacher's video layers.
+func GetLayerTrack(layer int) Track { return Track(videoTrackPrefix + strconv.Itoa(layer)) }
+
+// GetLayer is the inverse of GetLayerTrack.
+func (t Track) GetLayer() (layer int, isVideo bool) {
+	number, isVideo := t.parseSuffix(videoTrackPrefix)
+	return int(number), isVideo && number < wire.LayerCount
+}
+
+// GetGrant returns the grant of a speaker's track.
+func (t Track) GetGrant() (grant class.EventIndex, isVoice bool) {
+	number, isVoice := t.parseSuffix(string(TrackVoices))
+	return class.EventIndex(number), isVoice
+}
+
+func (t Track) parseSuffix(prefix string) (number uint64, isMatch bool) {
+	suffix, hasPrefix := strings.CutPrefix(string(t), prefix)
+	if !hasPrefix {
+		return 0, false
+	}
+	number, err := strconv.ParseUint(suffix, 10, 32)
+	return number, err == nil
+}
 
 // GetTrack returns the track of a teacher's stream, or of a speaker's audio. Each grant has its own, so that one voice can be erased.
 func GetTrack(stream wire.StreamID) Track {
 	switch {
 	case stream.Slot != class.TeacherSlot:
-		return Track("voice" + strconv.FormatUint(uint64(stream.Grant), 10))
+		return TrackVoices + Track(strconv.FormatUint(uint64(stream.Grant), 10))
 	case stream.Track == wire.TrackAudio:
 		return TrackAudio
 	default:
-		return Track("video" + strconv.Itoa(stream.Track.GetLayer()))
+		return GetLayerTrack(stream.Track.GetLayer())
 	}
 }
 
@@ -80,11 +112,16 @@ type Object struct {
 // GetClassDirectory returns the first element of the paths of a class's objects.
 func GetClassDirectory(id class.ID) string { return strconv.FormatUint(uint64(id), 10) }
 
+// GetGroupDirectory returns the directory of a class's objects whose Key.Number is number.
+func GetGroupDirectory(id class.ID, number uint32) string {
+	return fmt.Sprintf("%d/%d", id, number/groupLength)
+}
+
 // NewObject returns the object with data at key.
 func NewObject(key Key, data []byte) Object {
 	hash := sha256.Sum256(data)
-	return Object{Data: data, Path: fmt.Sprintf("%d/%d/%d-%d-%s-%s",
-		key.Class, key.Number/groupLength, key.LogEpoch, key.Number, key.Track, hex.EncodeToString(hash[:hashSize]))}
+	return Object{Data: data, Path: fmt.Sprintf("%s/%d-%d-%s-%s",
+		GetGroupDirectory(key.Class, key.Number), key.LogEpoch, key.Number, key.Track, hex.EncodeToString(hash[:hashSize]))}
 }
 
 var pathPattern = regexp.MustCompile(`^(\d+)/\d+/(\d+)-(\d+)-([a-z]+\d*)-[0-9a-f]{32}$`)

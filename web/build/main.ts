@@ -97,6 +97,10 @@ await bundle({ worker: "src/worker/main.ts", worklet: "src/worklet/main.ts", opu
 await bundle({ "pdf-worker": "src/worker/pdf.ts" });
 await bundle({ pdf: "src/page/pdf.ts" });
 await bundle([
+  { in: "src/replay/main.ts", out: "replay" },
+  { in: "src/replay/replay.css", out: "replay" },
+]);
+await bundle([
   { in: "src/lib/index.ts", out: "classroom" },
   { in: "src/page/main.ts", out: "page" },
   { in: "src/page/styles/main.css", out: "page" },

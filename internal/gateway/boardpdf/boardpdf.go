@@ -104,7 +104,7 @@ func drawStroke(document *fpdf.Fpdf, stroke *class.Stroke, size fpdf.SizeType) {
 	document.SetDrawColor(int(stroke.Color>>16), int(stroke.Color>>8&0xFF), int(stroke.Color&0xFF))
 	for index := 0; index < len(stroke.Points); {
 		pressure := stroke.Points[index].Pressure
-		document.SetLineWidth(max(1.5, float64(stroke.Width)*(0.3+1.4*float64(pressure)/math.MaxUint8)) * size.Wd / class.PageWidth)
+		document.SetLineWidth(class.GetLineWidth(float64(stroke.Width), pressure) * size.Wd / class.PageWidth)
 		document.MoveTo(convertPoint(stroke.Points[max(index-1, 0)]))
 		for ; index < len(stroke.Points) && stroke.Points[index].Pressure == pressure; index++ {
 			document.LineTo(convertPoint(stroke.Points[index]))

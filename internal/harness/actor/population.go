@@ -104,7 +104,8 @@ func (g *Group) NewActor(client *scenario.Client) *Actor {
 	}
 	a.competitions, a.paths = listCompetitions(client, a.link), g.paths.NewViewer(client, a.link)
 	a.recorder = check.NewRecorder(check.RecorderConfig{
-		Class: g.population.records[client.ClassIndex], Summary: g.summary,
+		IsClassRecorded: g.population.plan.Scenario.Cluster.RecorderCount > 0,
+		Class:           g.population.records[client.ClassIndex], Summary: g.summary,
 		User: client.User, Author: getAuthor(client), Teacher: client.Role == link.RoleTeacher,
 		Link: check.Link{
 			Class: client.LinkName, Base: client.LinkClass.String(), Uplink: pathTrace{&a.link.Up}, Downlink: pathTrace{&a.link.Down},

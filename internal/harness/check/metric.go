@@ -123,6 +123,13 @@ const (
 	metricQuizAnswerErrors
 	metricQuizHistogram
 	metricQuizLeaks
+	metricRecordingAudio
+	metricRecordingEvents
+	metricRecordingContent
+	metricRecordingGaps
+	metricRecordingDelay
+	metricRecordingVideo
+	metricRecordingSpeech
 	metricCount
 )
 
@@ -401,6 +408,15 @@ var metrics = [metricCount]metric{
 	metricQuizAnswerErrors:   {target: quizTarget, name: "quiz_answer_errors", isSafety: true, classWide: true},
 	metricQuizHistogram:      {target: quizTarget, name: "quiz_histogram_errors", isSafety: true, classWide: true},
 	metricQuizLeaks:          {target: quizTarget, name: "quiz_leaks", isSafety: true, classWide: true},
+
+	metricRecordingAudio:   {target: "T26", name: "recording_missing_audio", classWide: true},
+	metricRecordingEvents:  {target: "T26", name: "recording_missing_events", classWide: true},
+	metricRecordingContent: {target: "T26", name: "recording_wrong_content", isSafety: true, classWide: true},
+	metricRecordingGaps:    {target: "T26", name: "recording_unmarked_gaps", isSafety: true, classWide: true},
+	// A gateway's cache of the manifest adds half a second to T26's 10 s.
+	metricRecordingDelay:  makeQuantile("T26", "recording_delay_max", 1, 9500, metric{classWide: true}),
+	metricRecordingVideo:  makeShare("T26", "recording_video", repeatLimit(99), metric{classWide: true, reportOnly: true}),
+	metricRecordingSpeech: makeShare("T26", "recording_speaker_audio", repeatLimit(95), metric{classWide: true, reportOnly: true}),
 }
 
 func (m *metric) isSafetyMetric() bool {

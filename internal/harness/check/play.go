@@ -220,6 +220,9 @@ func (r *Recorder) PlayAudio(local timeline.Instant, frame *wire.Frame, rate flo
 		r.audioStart = min(r.audioStart, header.Capture)
 		r.observeHandoffFrame(t, &current, concealedCount)
 		r.observeCreep(current.getDelay())
+		if r.config.IsClassRecorded {
+			r.observeHeardFrame(&header, frame.Capture)
+		}
 	} else if r.config.Teacher && t.played.Heard == 0 {
 		t.played.Heard = frame.Capture.Add(current.getDelay())
 	}

@@ -53,6 +53,8 @@ type classData struct {
 	HandsLowered timeline.Instant
 
 	QuizCalls []quizCall
+	// HeardRuns is empty unless the class is recorded.
+	HeardRuns []heardRun
 }
 
 // publication is the audio or the video of one synth.Origin, from its first sent frame.
@@ -239,6 +241,7 @@ func (d *classData) mergeData(other *classData) {
 	}
 	d.HandsLowered = max(d.HandsLowered, other.HandsLowered)
 	d.QuizCalls = append(d.QuizCalls, other.QuizCalls...)
+	d.HeardRuns = append(d.HeardRuns, other.HeardRuns...)
 }
 
 func (d *classData) addPlayedRange(key uint64, played playedRange) {

@@ -15,9 +15,11 @@ import (
 
 // RecorderConfig describes one session of one client.
 type RecorderConfig struct {
-	Class   *ClassRecord
-	Summary *Summary
-	User    class.UserID
+	// IsClassRecorded keeps what the client plays of the teacher, for Summary.AddRecordingAudit.
+	IsClassRecorded bool
+	Class           *ClassRecord
+	Summary         *Summary
+	User            class.UserID
 	// Author is the synth.Origin.Author of the client's own frames.
 	Author  uint32
 	Teacher bool
@@ -44,9 +46,10 @@ type Recorder struct {
 	// windows starts with the whole run.
 	windows []window
 	// end is the time of Leave, or timeline.Never.
-	end      timeline.Instant
-	finished bool
-	pauses   []interval
+	end       timeline.Instant
+	finished  bool
+	pauses    []interval
+	heardRuns []heardRun
 
 	ticketTime, firstAudioTime timeline.Instant
 	// audioStart and videoStart are the capture times from which frames are expected.
@@ -314,6 +317,7 @@ func (r *Recorder) Leave(now timeline.Instant) {
 		for _, t := range r.tracks {
 			t.reportPlayedRange(data)
 		}
+		data.HeardRuns = append(data.HeardRuns, r.heardRuns...)
 		r.events.reportDisplayed(data)
 		if r.hasClockOffset {
 			data.End = max(data.End, timeline.ClassTime(now)+r.clockOffset)

@@ -29,6 +29,9 @@ const (
 )
 
 func (c *ownedCluster) getStoreDirectory(id link.NodeID) string {
+	if node := c.Config.GetNode(id); node.Role == config.RoleRecorder {
+		return c.Config.GetDataDirectory(node)
+	}
 	return filepath.Join(c.Config.GetDataDirectory(c.Config.GetNode(id)), "store")
 }
 

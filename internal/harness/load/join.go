@@ -102,7 +102,9 @@ func (c *gatewayClient) createClasses(ctx context.Context) ([]link.ClassRoute, e
 		var created api.Class
 		admin, region, err := c.getAdminClient(index)
 		if err == nil {
-			created, err = admin.CreateClass(ctx, api.CreateClassRequest{Name: c.getClassName(index), Region: region})
+			created, err = admin.CreateClass(ctx, api.CreateClassRequest{
+				Name: c.getClassName(index), Region: region, Schedule: api.Schedule{IsRecorded: c.plan.Scenario.Cluster.RecorderCount > 0},
+			})
 		}
 		if err != nil {
 			return nil, fmt.Errorf("create class %s: %w", c.getClassName(index), err)

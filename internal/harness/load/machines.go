@@ -26,6 +26,7 @@ var machineRoles = []string{
 	string(scenario.RoleFloor),
 	string(scenario.RoleCore),
 	string(scenario.RoleRelay),
+	string(scenario.RoleRecorder),
 	roleTeachers,
 	roleViewers,
 }

@@ -81,6 +81,7 @@ func (c *coordinator) collectOutcomes(ctx context.Context, generatorRecords []cl
 		for classIndex := range c.plan.Classes {
 			result.Summary.AddAudit(merged[classIndex])
 		}
+		err = c.auditRecordings(ctx, result.Summary, merged)
 	}
-	return result, nil
+	return result, err
 }

@@ -70,10 +70,11 @@ type NodeRole string
 
 // Node roles.
 const (
-	RoleFloor   NodeRole = "floor"
-	RoleCore    NodeRole = "core"
-	RoleRelay   NodeRole = "relay"
-	RoleGateway NodeRole = "gateway"
+	RoleFloor    NodeRole = "floor"
+	RoleCore     NodeRole = "core"
+	RoleRelay    NodeRole = "relay"
+	RoleRecorder NodeRole = "recorder"
+	RoleGateway  NodeRole = "gateway"
 )
 
 // Tier is a node's position in the tree of a class.

@@ -173,6 +173,7 @@ func layOutNodes(c *Cluster) []Node {
 			}
 		}
 	}
+	addNodes(RoleRecorder, c.RecorderCount)
 	nodeCounts, roleCounts := map[string]int{}, map[NodeRole]int{}
 	for index := range nodes {
 		node := &nodes[index]

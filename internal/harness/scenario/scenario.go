@@ -45,6 +45,8 @@ type Cluster struct {
 	// FloorCount and CoreCount are totals, which are spread over the regions.
 	FloorCount int `yaml:"floors"`
 	CoreCount  int `yaml:"cores"`
+	// RecorderCount, if positive, has every class recorded by that many recorders, which are spread over the regions.
+	RecorderCount int `yaml:"recorders"`
 	// ShardCount is the number of Raft groups over which floor control spreads the classes.
 	ShardCount int `yaml:"shards"`
 	// RelaysPerRegion includes the hubs: placement makes two of a region's relays the hubs of each class.

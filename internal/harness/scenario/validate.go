@@ -107,6 +107,7 @@ func (v *validator) validateCluster(c *Cluster) {
 	}
 	requireRange(v, "cluster.floors", c.FloorCount, 1, MaxNodeCount)
 	requireRange(v, "cluster.cores", c.CoreCount, 1, MaxNodeCount)
+	requireRange(v, "cluster.recorders", c.RecorderCount, 0, MaxNodeCount)
 	requireRange(v, "cluster.shards", c.ShardCount, 1, maxShardCount)
 	requireRange(v, "cluster.relays_per_region", c.RelaysPerRegion, 1, MaxNodeCount)
 	for _, region := range slices.Sorted(maps.Keys(c.Relays)) {
@@ -115,7 +116,7 @@ func (v *validator) validateCluster(c *Cluster) {
 	}
 	requireRange(v, "cluster.machines_per_region", c.MachinesPerRegion, 0, MaxNodeCount)
 	for _, role := range slices.Sorted(maps.Keys(c.NodeCPUs)) {
-		requireOneOf(v, "cluster.node_cpus", role, RoleFloor, RoleCore, RoleRelay, RoleGateway)
+		requireOneOf(v, "cluster.node_cpus", role, RoleFloor, RoleCore, RoleRelay, RoleGateway, RoleRecorder)
 		requireRange(v, "cluster.node_cpus."+string(role), c.NodeCPUs[role], 1, 1024)
 	}
 	requireRange(v, "cluster.gateways_per_region", c.GatewaysPerRegion, 1, MaxNodeCount)

@@ -98,7 +98,8 @@ func (v *validator) validateFault(path string, f *Fault) {
 
 // validateFaultSelection checks the keys that choose a fault's nodes and its time.
 func (v *validator) validateFaultSelection(path string, f *Fault) {
-	if (f.Disk != "" || f.Action == ActionSlowDisk || f.Action == ActionFullDisk) && f.Target.Role != RoleFloor {
+	wipesRecorder := f.Disk == DiskWiped && f.Target.Role == RoleRecorder
+	if (f.Disk != "" || f.Action == ActionSlowDisk || f.Action == ActionFullDisk) && f.Target.Role != RoleFloor && !wipesRecorder {
 		v.reject(path+".target.role", "a disk fault requires the role %q, not %q", RoleFloor, f.Target.Role)
 	}
 	if t := f.Target; f.Action == ActionAdd {
@@ -146,7 +147,7 @@ func (v *validator) validateNodeNames(path string, t *Target) {
 
 func (v *validator) validateTarget(path string, t *Target) {
 	v.validateNodeNames(path, t)
-	requireOptional(v, path+".role", t.Role, RoleFloor, RoleCore, RoleRelay, RoleGateway)
+	requireOptional(v, path+".role", t.Role, RoleFloor, RoleCore, RoleRelay, RoleGateway, RoleRecorder)
 	requireOptional(v, path+".region", t.Region, v.scenario.Cluster.Regions...)
 	v.requireClassName(path+".class", t.Class)
 	requireOptional(v, path+".tier", t.Tier, TierHub, TierEdge, TierPrimaryCore, TierSecondCore)

@@ -46,11 +46,12 @@ type node struct {
 	// diskCopies is keyed by the index of the fault that restores the copy.
 	diskCopies map[int]*kernel.Disk
 
-	disk    *kernel.Disk
-	replica *replica.Node
-	core    *core.Core
-	workers []*relay.Worker
-	gateway *gateway
+	disk       *kernel.Disk
+	replica    *replica.Node
+	core       *core.Core
+	workers    []*relay.Worker
+	gateway    *gateway
+	recordings *recorderDisk
 }
 
 // cluster builds the nodes of a plan, as cmd/classroom builds them from a configuration.
@@ -88,6 +89,9 @@ func startCluster(k *kernel.Kernel, plan *scenario.Plan) (*cluster, error) {
 	c.topology, c.gateways = configuration.GetTopology(), configuration.GetNodeIDs(config.RoleGateway)
 	c.domains = c.topology.GetDomains()
 	c.floor = floorclient.Config{Shards: configuration.Floor.Shards, Directory: configuration.Floor.Directory}
+	c.floor.HasNoAudience = func(id link.NodeID) bool {
+		return int(id-1) < len(c.nodes) && c.nodes[id-1].Role == scenario.RoleRecorder
+	}
 	// Simulated connections are not encrypted either, so a checksum stands in for a signature.
 	c.floor.Sign = func(message []byte) []uint64 { return []uint64{uint64(crc32.ChecksumIEEE(message))} }
 	for _, n := range c.nodes {
@@ -129,6 +133,8 @@ func (c *cluster) startNode(n *node) error {
 		host.Start(n.core)
 	case scenario.RoleRelay:
 		c.startRelay(n)
+	case scenario.RoleRecorder:
+		c.startRecorder(n)
 	case scenario.RoleGateway:
 		n.gateway = c.startGateway(n.process.AddHost(0))
 	}

@@ -10,6 +10,7 @@ import (
 
 // failoverViewerCounts scales the committed failover scenarios down.
 var failoverViewerCounts = map[string]int{
+	"recording":  16,
 	"relay-loss": 33, "cold-reconnect": 33, "rolling-restart": 16, "node-faults": 14, "core-replacement": 10, "region-isolation": 12,
 }
 

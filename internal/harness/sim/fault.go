@@ -140,7 +140,11 @@ func (c faultCluster) DamageDisk(id link.NodeID, damage scenario.DiskDamage, fau
 	case scenario.DiskCorrupt:
 		n.disk.Corrupt()
 	case scenario.DiskWiped:
-		n.disk.Wipe()
+		if n.recordings != nil {
+			clear(n.recordings.objects)
+		} else {
+			n.disk.Wipe()
+		}
 	case scenario.DiskRestored:
 		n.disk.RestoreCopy(n.diskCopies[faultIndex])
 	default:

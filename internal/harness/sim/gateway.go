@@ -107,7 +107,9 @@ func (c *cluster) createClasses() ([]link.ClassRoute, error) {
 		setResult(floorclient.ErrTimeout)
 		g := c.findGateway(classPlan.Region)
 		g.host.Call(func(now timeline.Instant) {
-			g.directory.CreateClass(now, classPlan.Name, routes[index], func(record floor.ClassRecord, err error) {
+			requested := floor.ClassRecord{Name: classPlan.Name, Route: routes[index]}
+			requested.Schedule.IsRecorded = c.plan.Scenario.Cluster.RecorderCount > 0
+			g.directory.CreateRecord(now, requested, func(record floor.ClassRecord, err error) {
 				routes[index] = record.Route
 				setResult(err)
 			})

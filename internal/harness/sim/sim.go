@@ -20,6 +20,7 @@ import (
 	"zuhra.academy/classroom/internal/harness/sim/kernel"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
+	"zuhra.academy/classroom/internal/recorder"
 )
 
 const (
@@ -63,6 +64,7 @@ type simulation struct {
 	generations []uint32
 	// waitingActors have found no gateway, and are in the order of their first attempts.
 	waitingActors []*actor.Actor
+	clients       []*kernel.Process
 	// err ends the run.
 	err error
 }
@@ -131,7 +133,17 @@ func (s *simulation) runScenario(ctx context.Context) (*Result, error) {
 	for classIndex, record := range population.Leave() {
 		record.AddCommittedEvents(logReaders[classIndex].events)
 	}
-	return &Result{Result: population.Finish(), TraceHash: s.kernel.GetTraceHash(), Kernel: s.kernel.GetStats(), Faults: faults}, nil
+	result := &Result{Result: population.Finish(), TraceHash: s.kernel.GetTraceHash(), Kernel: s.kernel.GetStats(), Faults: faults}
+	if s.plan.Scenario.Cluster.RecorderCount > 0 {
+		for _, client := range s.clients {
+			client.Kill()
+		}
+		s.kernel.RunUntil(s.kernel.GetTime() + recorder.MaxStoreDelay)
+		for classIndex, record := range result.Records {
+			result.Summary.AddRecordingAudit(record, s.cluster.readRecording(s.routes[classIndex].ID))
+		}
+	}
+	return result, nil
 }
 
 func (s *simulation) recordCoreChanges(records []floor.ClassRecord) {
@@ -171,7 +183,8 @@ func (s *simulation) joinClass(a *actor.Actor) {
 	}
 	relays := g.balancer.AssignRelays(g.host.GetInstant(), identity.Class.ID, region, identity.Session)
 	// The actor skews its own clock.
-	host := s.kernel.AddClient(client.RegionIndex, kernel.Clock{}, a.GetLink(), identity).AddHost(0)
+	s.clients = append(s.clients, s.kernel.AddClient(client.RegionIndex, kernel.Clock{}, a.GetLink(), identity))
+	host := s.clients[len(s.clients)-1].AddHost(0)
 	a.Start(host.GetInstant(), participant.Config{Identity: identity, Relays: relays, RelayDomains: s.cluster.domains}, host.GetNetwork())
 	host.Start(a)
 }

@@ -13,6 +13,8 @@ const (
 	randomStream = 1 << 33
 	// limitProbability is that of each feature that a seed has to be pushed to its limit.
 	limitProbability = 0.2
+	// recordingProbability is that of a seed to have recorders.
+	recordingProbability = 0.25
 	// firstChangeTime lets some faults meet a class that is still starting.
 	firstChangeTime = time.Second
 	// faultsPerIntensity about doubles the mean number of faults.
@@ -58,6 +60,9 @@ func DrawCase(seed uint64, intensity int) Case {
 	s := c.mustParseScenario()
 	g.nodes = scenario.Expand(s).Nodes
 	c.root = addKeys(c.root, "faults", g.drawFaults(cluster))
+	if g.drawBool(recordingProbability) {
+		g.addRecorders(c.root)
+	}
 	duration := g.chaosEnd.Truncate(time.Second) + settleDuration
 	// The clients' links depend on the duration, and the time for the board on the links.
 	for s = c.mustParseScenario(); s.Duration != duration; {

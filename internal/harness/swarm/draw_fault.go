@@ -194,3 +194,18 @@ func (g *generator) drawClockStep() object {
 func (g *generator) drawAddition() object {
 	return newObject("action", "add", "target", newObject("role", drawElement(g, "core", "relay", "relay")))
 }
+
+// addRecorders gives the cluster of root one or two recorders, and adds up to two faults of them.
+func (g *generator) addRecorders(root object) {
+	for index, item := range root {
+		switch item.Key {
+		case "cluster":
+			root[index].Value = addKeys(item.Value.(object), "recorders", drawElement(g, 1, 2, 2))
+		case "faults":
+			root[index].Value = append(item.Value.(list), g.drawList(2, func() object {
+				action, target := drawElement(g, "restart", "pause", "partition"), newObject("role", scenario.RoleRecorder)
+				return g.addTiming(append(newObject("action", action, "target", target), g.drawLastingKeys()...))
+			})...)
+		}
+	}
+}

@@ -112,7 +112,7 @@ func validateSurvivors(faults []scenario.Fault, nodes []scenario.Node) error {
 			killsFloor = killsFloor || isFloor && isKilled
 		}
 		totalCounts[node.Role]++
-		if isLost {
+		if isLost && node.Role != scenario.RoleRecorder {
 			lostCounts[node.Role]++
 		}
 	}

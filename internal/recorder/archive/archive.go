@@ -1,5 +1,5 @@
 // Package archive keeps a recorder's objects: it writes them to a Store, exchanges missing ones with the other recorders, replaces
-// damaged ones, and removes those of deleted classes. Unlike package recorder, it does I/O and has goroutines.
+// damaged ones, removes erased ones, and answers the gateways' queries. Unlike package recorder, it does I/O and has goroutines.
 package archive
 
 import (
@@ -9,7 +9,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/maypok86/otter/v2"
+
 	"zuhra.academy/classroom/internal/class"
+	floordirectory "zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/recording"
 )
@@ -68,6 +71,9 @@ type Archive struct {
 	config   Config
 	writes   chan *queuedObject
 	messages chan receivedMessage
+	queries  chan receivedQuery
+	// catalog describes the groups that queries have read, by directory.
+	catalog *otter.Cache[string, *catalogEntry]
 	// index and scrubQueue belong to the goroutine of Run. scrubQueue holds the groups that the current pass has yet to verify.
 	index      map[class.ID]classIndex
 	scrubQueue []groupID
@@ -79,6 +85,9 @@ type Archive struct {
 	// queued has the unwritten objects by path, and changedGroups the groups whose entry in index is outdated.
 	queued        map[string]*queuedObject
 	changedGroups map[groupID]bool
+	// erasures has the settings that erase something, and uncheckedErasures the classes that may still have such objects.
+	erasures          map[class.ID]floordirectory.RecordingSettings
+	uncheckedErasures map[class.ID]bool
 }
 
 // New returns an Archive, which works while Run does.
@@ -87,6 +96,8 @@ func New(config Config) *Archive {
 		config: config, writes: make(chan *queuedObject, maxQueueLength), messages: make(chan receivedMessage, messageQueueLength),
 		index: map[class.ID]classIndex{}, isDeleted: map[class.ID]bool{},
 		queued: map[string]*queuedObject{}, changedGroups: map[groupID]bool{},
+		queries: make(chan receivedQuery, messageQueueLength), catalog: newCatalog(),
+		erasures: map[class.ID]floordirectory.RecordingSettings{}, uncheckedErasures: map[class.ID]bool{},
 	}
 }
 
@@ -102,6 +113,7 @@ func (a *Archive) AddObject(id class.ID, object recording.Object) {
 		a.queued[object.Path] = &queuedObject{Object: object, classID: id, queuedAt: time.Now()}
 		a.status.QueuedBytes += len(object.Data)
 		a.writes <- a.queued[object.Path]
+		a.catalog.Invalidate(path.Dir(object.Path))
 	}
 }
 
@@ -129,11 +141,15 @@ func (a *Archive) GetStatus() (status Status) {
 
 // Run works until ctx is canceled.
 func (a *Archive) Run(ctx context.Context) error {
-	var writers sync.WaitGroup
-	defer writers.Wait()
+	var workers sync.WaitGroup
+	defer workers.Wait()
 	for range writerCount {
-		writers.Go(func() { a.writeObjects(ctx) })
+		workers.Go(func() { a.writeObjects(ctx) })
 	}
+	for range answererCount {
+		workers.Go(func() { a.answerQueries(ctx) })
+	}
+	workers.Go(func() { a.enforceErasures(ctx) })
 	for ticks := time.Tick(a.config.Interval); ; {
 		var err error
 		select {
@@ -188,6 +204,9 @@ func (a *Archive) tryWrite(ctx context.Context, object *queuedObject) bool {
 	if !isDeleted {
 		a.status.WrittenObjects++
 		a.status.WrittenBytes += uint64(len(object.Data))
+		if _, hasErasure := a.erasures[object.classID]; hasErasure {
+			a.uncheckedErasures[object.classID] = true
+		}
 		if !a.config.IsShared {
 			a.changedGroups[groupID{object.classID, path.Dir(object.Path)}] = true
 		}

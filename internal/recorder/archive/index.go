@@ -152,22 +152,21 @@ func (a *Archive) scrubGroups(ctx context.Context) (err error) {
 	return err
 }
 
-// readVerifiedObject removes an object that turns out to be damaged, and then returns an error.
+// readVerifiedObject removes an object that turns out to be damaged, and then returns an error that wraps fs.ErrNotExist.
 func (a *Archive) readVerifiedObject(ctx context.Context, objectPath string) (recording.Object, error) {
 	id, err := getGroupID(objectPath)
 	if err != nil {
 		return recording.Object{}, err
 	}
 	object, err := a.config.Store.ReadObject(ctx, objectPath)
-	isLost := errors.Is(err, fs.ErrNotExist)
 	if err == nil {
 		if _, err = object.VerifyContent(); err != nil {
-			isLost, err = true, errors.Join(err, a.config.Store.RemoveAll(ctx, objectPath))
+			err = errors.Join(err, fs.ErrNotExist, a.config.Store.RemoveAll(ctx, objectPath))
 			a.runLocked(func() { a.status.DamagedObjects++ })
 		}
 	}
-	if isLost {
-		a.runLocked(func() { a.changedGroups[id] = true })
+	if errors.Is(err, fs.ErrNotExist) {
+		a.recordRemoval(id)
 	}
 	return object, err
 }

@@ -51,8 +51,8 @@ func (a *Archive) HandleMessage(from link.Address, data []byte) bool {
 	}
 }
 
-func (a *Archive) sendMessage(to link.Address, sent *message) {
-	// Every value of the type can be encoded.
+func (a *Archive) sendMessage(to link.Address, sent any) {
+	// Every message and every recording.Reply can be encoded.
 	data, _ := cbor.Marshal(sent)
 	a.config.Mesh.Send(to, data)
 }
@@ -83,7 +83,7 @@ func (a *Archive) answerMessage(ctx context.Context, from link.Address, received
 		return err
 	case received.MissingPaths != nil:
 		return a.sendObjects(ctx, from, received.MissingPaths)
-	case received.OfferedPaths != nil:
+	case len(received.OfferedPaths) > 0:
 		return a.requestObjects(ctx, from, received.OfferedPaths)
 	case received.Class != 0:
 		return a.offerObjects(ctx, from, received.Class, received.GroupDigests)
@@ -157,7 +157,16 @@ func (a *Archive) requestObjects(ctx context.Context, peer link.Address, offered
 	}
 	var missing []string
 	stored := map[groupID][]string{}
-	for _, objectPath := range offered {
+	// An offer is about one class.
+	first, err := getGroupID(offered[0])
+	if err != nil {
+		return err
+	}
+	isErased, err := a.newErasureFilter(ctx, first.classID)
+	if err != nil {
+		return err
+	}
+	for _, objectPath := range selectPaths(offered, func(key recording.Key) bool { return !isErased(key) }) {
 		id, err := getGroupID(objectPath)
 		if _, isListed := stored[id]; err == nil && !isListed {
 			stored[id], err = a.indexGroup(ctx, id)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/url"
 	"slices"
 	"strings"
@@ -50,6 +51,9 @@ func (s *BucketStore) ReadObject(ctx context.Context, objectPath string) (record
 		return recording.Object{}, err
 	}
 	data, err := io.ReadAll(reader)
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		err = fs.ErrNotExist
+	}
 	return recording.Object{Path: objectPath, Data: data}, errors.Join(err, reader.Close())
 }
 

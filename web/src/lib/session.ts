@@ -1,7 +1,7 @@
 /** A person's presence in one class. */
 
 import { type BoardChange, type Command, EARLY_CONNECTION_ID, type Report } from "../shared/messages";
-import type { Answer, FloorRequest, PendingMute, Role, SessionEvent, UndoStep, VideoPreference } from "../shared/types";
+import type { Answer, Diversion, FloorRequest, PendingMute, Role, SessionEvent, UndoStep, VideoPreference } from "../shared/types";
 import { AlternateAddresses } from "./alternate-addresses";
 import type { AudioGraph } from "./audio";
 import { BoardTracker } from "./board-tracker";
@@ -231,6 +231,11 @@ export class Session {
 
   setVideoPreference(preference: VideoPreference): void {
     this.#postCommand({ type: "setVideoPreference", preference });
+  }
+
+  /** Silences the class while the person plays its recording. Events and requests go on. */
+  divertMedia(diversion: Diversion): void {
+    this.#postCommand({ type: "divertMedia", diversion });
   }
 
   /** Leaves the class. No event follows. */

@@ -13,6 +13,8 @@ export interface Link extends ClassOptions {
   fallbackGatewayUrls?: string[];
   /** The end of the class `classId`, which dates its files. */
   endedAt?: Date | undefined;
+  /** Set once the class is known to have a recording. */
+  isRecorded?: boolean | undefined;
 }
 
 export class ClassEndedError extends Error {}

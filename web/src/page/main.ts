@@ -16,8 +16,10 @@ import { Moderation } from "./moderation";
 import { reloadIfOutdated } from "./offline";
 import { cancelPreload, continuePreload } from "./preload";
 import { getVideoPreference, manageReception } from "./reception";
+import { offerRewind, openReplay, refreshOfflinePlayer } from "./recording";
 import { pollRecordingState } from "./recording-notice";
 import { type RoleControls, Room } from "./room";
+import { getDownloadsKey, loadValue } from "./storage";
 import { getString, language } from "./strings";
 import { StudentControls } from "./student";
 import { TeacherControls } from "./teacher";
@@ -82,6 +84,7 @@ async function enterClass(lobby: Lobby, devices: CaptureDevices, rolledBackSessi
     ...lobby.link,
     gatewayUrl: session.gatewayUrl,
     classId: session.classId,
+    isRecorded: session.isRecorded,
     get token() {
       return session.token;
     },
@@ -91,6 +94,7 @@ async function enterClass(lobby: Lobby, devices: CaptureDevices, rolledBackSessi
   const storage = new ClassStorage(session);
   const controls = startRole(link, session, room, devices, storage, lobby.resumesStart);
   if (session.isRecorded && link.role !== "student") void pollRecordingState(link, room);
+  const updateRewind = session.isRecorded && link.role === "student" ? offerRewind(link, session, room) : undefined;
   addEventListener("pagehide", () => leaveClass("left"));
   room.handleClassEnd = () => leaveClass("classEnded");
   if (link.role !== "student") {
@@ -113,6 +117,7 @@ async function enterClass(lobby: Lobby, devices: CaptureDevices, rolledBackSessi
   }
 
   function handleEvent(event: SessionEvent): void {
+    updateRewind?.(event);
     room.handleEvent(event);
     controls.handleEvent(event);
     if (event.type === "ended") {
@@ -137,7 +142,7 @@ function showEndedClass(link: Link, ended: ClassInfo): void {
   cancelPreload();
   const reloadPage = () => location.reload();
   const notes = [describeEndedClass(ended), createElement("p", {}, getString("ended.successorHint"))];
-  const card = showEnd({ ...link, classId: ended.id, endedAt: ended.endedAt }, "classEnded", ...notes);
+  const card = showEnd({ ...link, classId: ended.id, endedAt: ended.endedAt, isRecorded: ended.isRecorded }, "classEnded", ...notes);
   card.append(createEarlierClassesButton(link));
   const intervalMs = link.role === "student" ? SUCCESSOR_POLL_INTERVAL_MS : undefined;
   // An expired link can lead to no later class.
@@ -158,6 +163,7 @@ async function openLink(link: Link): Promise<void> {
   try {
     info = await fetchClassInfo(link);
   } catch (error) {
+    if (loadValue(getDownloadsKey(link))) return openReplay(link);
     // After any other failure, a person can join without the information.
     if (link.className === "" || hasErrorCode(error, "invalid_token")) {
       showMessage(getString("link.invalid"), getString("error.invalid_token"));
@@ -179,10 +185,13 @@ async function openLink(link: Link): Promise<void> {
 document.documentElement.lang = language;
 document.documentElement.dir = getString("direction");
 guardActivation();
+refreshOfflinePlayer();
 reloadIfOutdated().catch(() => {});
 // The token is in the fragment, which a browser sends to no server and in no Referer header.
-const token = new URLSearchParams(location.hash.slice(1)).get("token");
-if (token) void openLink(parseLink(token));
+const parameters = new URLSearchParams(location.hash.slice(1));
+const [token, recordingId] = [parameters.get("token"), Number(parameters.get("recording"))];
+if (token && recordingId) void openReplay({ ...parseLink(token), classId: recordingId });
+else if (token) void openLink(parseLink(token));
 else showMessage(getString("link.missing"), getString("link.missingHint"));
 if (token && getSupport().canJoin) continuePreload();
 else cancelPreload();

@@ -9,6 +9,19 @@ export interface DeviceChoice {
   isOff?: boolean;
 }
 
+/** What this device has played of a recording: the seconds in all, and the class time at which it stopped. */
+export interface ReplayProgress {
+  device: number;
+  seconds: number;
+  reportedSeconds: number;
+  logEpoch: number;
+  timeUs: number;
+}
+
+export function getDownloadsKey({ className, user }: { className: string; user: string }): `downloads/${string}` {
+  return `downloads/${JSON.stringify([className, user])}`;
+}
+
 interface StoredValues {
   dataSaver: boolean;
   microphone: DeviceChoice;
@@ -17,6 +30,12 @@ interface StoredValues {
   answeredQuiz: { classId: number; user: string; quizId: number };
   /** By the class's ID and the teacher's. Earlier versions wrote these, without the sequences that a replay needs. */
   [key: `pendingOperations/${string}`]: BoardOperation[];
+  /** The class time up to which a student has heard a recorded class. */
+  lastHeard: { classId: number; user: string; logEpoch: number; timeUs: number };
+  /** By the class's ID and the person's. */
+  [key: `replay/${string}`]: ReplayProgress;
+  /** The IDs of the classes whose recordings are downloaded, oldest first. */
+  [key: `downloads/${string}`]: number[];
   /** The records of ClassStorage. */
   [key: `class/${string}`]: { storedAtMs: number; value: unknown };
 }

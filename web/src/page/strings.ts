@@ -38,9 +38,13 @@ export function formatTime(time = new Date()): string {
   return time.toLocaleString(language, { timeStyle: "short", ...(isToday ? {} : { dateStyle: "medium" }) });
 }
 
-/** Returns the string `key` with its placeholders filled. Text is isolated, because a name may run right to left. */
 export function getString(key: StringKey, values: Record<string, string | number> = {}): string {
-  return catalog[key].replace(/\{(\w+)\}/g, (_, name: string) => {
+  return fillTemplate(catalog[key], values);
+}
+
+/** Fills the placeholders of `template`. Text is isolated, because a name may run right to left. */
+export function fillTemplate(template: string, values: Record<string, string | number>): string {
+  return template.replace(/\{(\w+)\}/g, (_, name: string) => {
     const value = values[name] ?? "";
     return typeof value === "number" ? formatNumber(value) : `\u2068${value}\u2069`;
   });

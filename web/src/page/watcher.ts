@@ -51,7 +51,7 @@ export async function startWatching(lobby: Lobby): Promise<void> {
   function stop(reason: ExitReason): void {
     isStopped = true;
     watch?.close();
-    showEnd(classLink, reason);
+    showEnd({ ...classLink, isRecorded: lobby.info?.isRecorded }, reason);
   }
 
   function startPlayers(): void {

@@ -1,6 +1,6 @@
 /** The private protocol between the main thread, the worker and the WebAssembly module. */
 
-import type { FloorRequest, PendingMute, Role, SessionEvent, Stroke, UndoStep, VideoPreference } from "./types";
+import type { Diversion, FloorRequest, PendingMute, Role, SessionEvent, Stroke, UndoStep, VideoPreference } from "./types";
 
 /** The connection that the main thread dials before the module runs. The worker numbers the others from 2. */
 export const EARLY_CONNECTION_ID = 1;
@@ -65,6 +65,7 @@ interface DueFrame {
 export interface DueAudio extends DueFrame {
   /** The frame is time-scaled to last 20 ms / rate. */
   rate: number;
+  isSilent: boolean;
 }
 
 export interface DueVideo extends DueFrame {
@@ -117,6 +118,7 @@ export type Command =
   | { type: "encodeCameraFrame"; frame: VideoFrame }
   | { type: "setOutputLatency"; latencyMs: number }
   | { type: "setVideoPreference"; preference: VideoPreference }
+  | { type: "divertMedia"; diversion: Diversion }
   | { type: "close" };
 
 /** A message from the worker, which posts arrays of them. */

@@ -11,6 +11,7 @@ import type {
   RequestKind,
 } from "./generated";
 import type { LifecycleEvent, LifecycleRequest } from "./lifecycle";
+import type { DueAudio, DueVideo } from "./messages";
 import type { PromptAnswer, PromptEvent, PromptRequest } from "./prompts";
 
 export type { EndReason, Phase, Role } from "./generated";
@@ -25,6 +26,9 @@ export interface VideoPreference {
   /** Enables the speakers' video. */
   students: boolean;
 }
+
+/** The frames that a session reports as events in place of playing any. With "audio", it receives no video. */
+export type Diversion = "none" | "audio" | "audioAndVideo";
 
 /** A pen sample: x and y from 0 to 65535, and pressure from 0 to 255. */
 export type Point = [x: number, y: number, pressure: number];
@@ -203,6 +207,9 @@ export type ClassEvent =
 export type SessionEvent =
   | ClassEvent
   | ({ type: "picture" } & Picture)
+  /** The encoded frames that `divertMedia` asks for. */
+  | ({ type: "divertedAudio" } & DueAudio)
+  | ({ type: "divertedVideo" } & DueVideo)
   /** The peak amplitude that each slot played in the last 250 ms, from 0 to 1. */
   | { type: "levels"; levels: number[] }
   /** The slots that the teacher has muted, once a core enforces that. */

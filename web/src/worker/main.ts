@@ -4,6 +4,7 @@
  */
 
 import { type Command, EARLY_CONNECTION_ID, type Report, type TransformOptions } from "../shared/messages";
+import type { Diversion, VideoPreference } from "../shared/types";
 import { Channel } from "./channel";
 import { Media } from "./media";
 import { type Host, InvalidRequestError, Participant } from "./participant";
@@ -31,6 +32,8 @@ let reports: Report[] = [];
 let participant: Participant | undefined;
 let media: Media;
 let isMicrophoneOn = false;
+let diversion: Diversion = "none";
+let videoPreference: VideoPreference;
 let lastDatagramMs = 0;
 let timerId: number | undefined;
 let timerDeadlineMs = Infinity;
@@ -76,8 +79,10 @@ const host: Host = {
   emit(event) {
     switch (event.type) {
       case "audio":
+        if (diversion !== "none") return void reports.push({ ...event, type: "divertedAudio" });
         return media.playAudio(event, Math.max(performance.now() - timerDeadlineMs, 0));
       case "video":
+        if (diversion !== "none") return void (event.slot === 0 && reports.push({ ...event, type: "divertedVideo" }));
         return media.playVideo(event);
       case "slide":
         // An image element reads the format from the content.
@@ -136,6 +141,7 @@ function startParticipant({ config, playerPort, opusUrl }: Command & { type: "st
       return isSent;
     },
   });
+  videoPreference = config.video;
   participant = new Participant(module, config, host);
   setInterval(() => {
     media.videoDecoders.closeIdleStreams();
@@ -234,13 +240,26 @@ function executeParticipantCommand(command: Command): void {
       media.outputLatencyMs = command.latencyMs;
       break;
     case "setVideoPreference":
-      participant.setVideoPreference(command.preference);
+      videoPreference = command.preference;
+      applyVideoPreference();
+      break;
+    case "divertMedia":
+      diversion = command.diversion;
+      applyVideoPreference();
       break;
     case "close":
       participant.close();
       participant = undefined;
       break;
   }
+}
+
+function applyVideoPreference(): void {
+  const { layerCount, students } = videoPreference;
+  participant?.setVideoPreference({
+    layerCount: diversion === "audio" ? 0 : layerCount,
+    students: students && diversion === "none",
+  });
 }
 
 /** Reports a connection as open, once. The peer connection reports "connected" again after each "disconnected". */

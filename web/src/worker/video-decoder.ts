@@ -70,6 +70,10 @@ export class VideoDecoders {
     }
   }
 
+  close(): void {
+    for (const key of this.#streams.keys()) this.#closeStream(key);
+  }
+
   #decodeFrame(frame: QueuedVideo, nowMs: number): void {
     const key = `${frame.slot}/${frame.grant}/${frame.incarnation}/${frame.layer}`;
     let stream = this.#streams.get(key);

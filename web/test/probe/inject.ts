@@ -37,6 +37,9 @@ declare const probeOptions: ProbeOptions;
 const probe = {
   spoken: [] as Observation[],
   heard: [] as Observation[],
+  /** The sound of `replayElements`, of which the first has the teacher's. */
+  replayed: [] as Observation[],
+  replayElements: [] as HTMLAudioElement[],
   shown: [] as ShownFrame[],
   status: undefined as Status | undefined,
   /** The wall-clock times at which floor control acknowledged an event of this page. */
@@ -128,12 +131,17 @@ if (!probeOptions.isUnobserved) {
     }
     return connect.call(this, destination);
   } as AudioNode["connect"];
-  // The WHEP page plays through media elements.
+  // The WHEP page and a replay play through media elements.
   const play = HTMLAudioElement.prototype.play;
   let context: AudioContext | undefined;
   HTMLAudioElement.prototype.play = function () {
     context ??= new AudioContext({ sampleRate: 48000 });
-    void observeNode(context.createMediaStreamSource(this.srcObject as MediaStream), probe.heard);
+    void context.resume();
+    if (this.srcObject) void observeNode(context.createMediaStreamSource(this.srcObject as MediaStream), probe.heard);
+    else if (!probe.replayElements.includes(this)) {
+      probe.replayElements.push(this);
+      void observeNode(context.createMediaElementSource(this), probe.replayed);
+    }
     return play.call(this);
   };
 }

@@ -1,0 +1,138 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"reflect"
+	"regexp"
+	"slices"
+	"unicode/utf8"
+
+	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/class"
+	floordirectory "zuhra.academy/classroom/internal/floor/directory"
+	"zuhra.academy/classroom/internal/recording"
+)
+
+const (
+	// maxCaptionsSize is ten times the captions of a two-hour lecture.
+	maxCaptionsSize = 2 << 20
+	// maxErasedUserCount bounds the size of a class's record in the directory.
+	maxErasedUserCount = 256
+)
+
+// captionsPattern matches the signature of a WebVTT file, and the timings of at least one cue.
+var captionsPattern = regexp.MustCompile(`(?s)^\x{FEFF}?WEBVTT([ \t\r\n].*)?[\r\n](\d+:)?\d\d:\d\d\.\d{3}[ \t]*-->`)
+
+// changeRecording applies change to the settings of the class that request names, and again after a concurrent change.
+func (g *Gateway) changeRecording(ctx context.Context, request *http.Request, change func(*floordirectory.ClassRecord) error) (any, error) {
+	defer g.getAccess().records.InvalidateAll()
+	record, err := g.findReportedClass(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkRecordingExists(&record); err != nil {
+		return nil, err
+	}
+	for {
+		changed := record
+		if err := change(&changed); err != nil || reflect.DeepEqual(changed.Recording, record.Recording) {
+			return struct{}{}, err
+		}
+		changed.Recording.Revision++
+		if record, err = g.config.Directory.SetRecording(ctx, changed); err != nil {
+			return nil, newUnavailableError(err)
+		}
+	}
+}
+
+// checkSelection refuses an irreversible change to the newest of several classes with one name, unless request has its ID.
+func (g *Gateway) checkSelection(ctx context.Context, request *http.Request, record floordirectory.ClassRecord) error {
+	// findReportedClass has validated the parameter.
+	if id, _ := parseParameter(request, "id", 32, "the ID of a class"); id != 0 {
+		return nil
+	}
+	return g.checkNoEarlierClass(ctx, record)
+}
+
+func (g *Gateway) setRecordingState(ctx context.Context, request *http.Request) (any, error) {
+	return decodeBody(func(ctx context.Context, change api.RecordingChange) (any, error) {
+		if change.State != api.RecordingPublished && change.State != api.RecordingUnpublished {
+			return nil, newError(http.StatusBadRequest, api.CodeInvalidRequest, `field "state" is %q, expected %q or %q`, change.State,
+				api.RecordingPublished, api.RecordingUnpublished)
+		}
+		return g.changeRecording(ctx, request, func(record *floordirectory.ClassRecord) error {
+			record.Recording.IsUnpublished = change.State == api.RecordingUnpublished
+			return nil
+		})
+	})(ctx, request)
+}
+
+func (g *Gateway) deleteRecording(ctx context.Context, request *http.Request) (any, error) {
+	return g.changeRecording(ctx, request, func(record *floordirectory.ClassRecord) error {
+		if !record.Ended {
+			return newError(http.StatusConflict, api.CodeRefused, "class %q is running; end it before deleting its recording", record.Name)
+		}
+		record.Recording = floordirectory.RecordingSettings{Revision: record.Recording.Revision, IsDeleted: true}
+		return g.checkSelection(ctx, request, *record)
+	})
+}
+
+func (g *Gateway) eraseVoice(ctx context.Context, request *http.Request) (any, error) {
+	user := class.UserID(request.PathValue("user"))
+	return g.changeRecording(ctx, request, func(record *floordirectory.ClassRecord) error {
+		erased := record.Recording.ErasedUsers
+		if err := g.checkSelection(ctx, request, *record); err != nil || slices.Contains(erased, user) {
+			return err
+		}
+		// A mistyped ID must not pass for an erasure.
+		switch isSpeaker, err := g.getLibrary().HasSpeaker(ctx, record, user); {
+		case err != nil:
+			return convertReplayError(err)
+		case !isSpeaker:
+			return newError(
+				http.StatusNotFound,
+				api.CodeNotFound,
+				"the recording of class %q has no voice of student %q",
+				record.Name,
+				user,
+			)
+		case len(erased) == maxErasedUserCount:
+			return newError(
+				http.StatusConflict,
+				api.CodeRefused,
+				"%d voices are erased, which is the limit; delete the recording",
+				len(erased),
+			)
+		}
+		record.Recording.ErasedUsers = append(slices.Clip(erased), user)
+		return nil
+	})
+}
+
+func (g *Gateway) setCaptions(ctx context.Context, request *http.Request) (any, error) {
+	data, err := io.ReadAll(request.Body)
+	switch _, isTooLarge := errors.AsType[*http.MaxBytesError](err); {
+	case isTooLarge:
+		return nil, newError(http.StatusRequestEntityTooLarge, api.CodeTooLarge, "captions exceed %d bytes", maxCaptionsSize)
+	case err != nil:
+		return nil, newError(http.StatusBadRequest, api.CodeInvalidRequest, "read the captions: %s", err)
+	case !utf8.Valid(data) || !captionsPattern.Match(data):
+		return nil, newError(http.StatusBadRequest, api.CodeInvalidRequest,
+			`expected WebVTT captions in UTF-8: the line "WEBVTT", then cues with timings such as "00:01.000 --> 00:04.000"`)
+	}
+	return g.changeRecording(ctx, request, func(record *floordirectory.ClassRecord) error {
+		object := recording.NewObject(recording.Key{Class: record.Route.ID, Track: recording.TrackCaptions}, data)
+		record.Recording.CaptionsPath = object.Path
+		return convertReplayError(g.config.Recorders.WriteObject(ctx, object))
+	})
+}
+
+func (g *Gateway) deleteCaptions(ctx context.Context, request *http.Request) (any, error) {
+	return g.changeRecording(ctx, request, func(record *floordirectory.ClassRecord) error {
+		record.Recording.CaptionsPath = ""
+		return nil
+	})
+}

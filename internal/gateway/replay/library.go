@@ -1,0 +1,136 @@
+// Package replay derives what a player reads from the objects at the recorders: a manifest, and small files that a cache can hold.
+// docs/recording.md specifies both.
+package replay
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+	"golang.org/x/sync/semaphore"
+
+	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/class"
+	floordirectory "zuhra.academy/classroom/internal/floor/directory"
+	"zuhra.academy/classroom/internal/recording"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+const (
+	// ReadTimeout covers a recorder's first read of a long recording from an object store.
+	ReadTimeout = 20 * time.Second
+	// FileLifetime bounds the time for which a cached file or manifest lacks what a recorder has received late.
+	FileLifetime = time.Minute
+	// changingIndexLifetime applies while a recording grows, or a recorder is silent.
+	changingIndexLifetime = 500 * time.Millisecond
+	// settleDuration is the time after the end of a class in which recorders can still store its last segments.
+	settleDuration = 10 * time.Second
+
+	maxIndexCount, maxFileCacheSize = 1024, 256 << 20
+	// maxBuildCount files are built at once, which keeps their objects within the mesh's queue.
+	maxBuildCount = 32
+)
+
+// index is what a Library knows about a recording. It is never modified.
+type index struct {
+	summaries recording.Summaries
+	timeline  api.RecordingTimeline
+	lifetime  time.Duration
+}
+
+type fileKey struct {
+	classID  class.ID
+	revision uint32
+	name     string
+}
+
+// Library serves the recordings of a cluster. It is safe for concurrent use.
+type Library struct {
+	recorders *Recorders
+	indexes   *otter.Cache[class.ID, *index]
+	files     *otter.Cache[fileKey, File]
+	builds    *semaphore.Weighted
+	views     viewBatches
+}
+
+// NewLibrary returns a Library with empty caches.
+func NewLibrary(recorders *Recorders) *Library {
+	return &Library{
+		recorders: recorders, builds: semaphore.NewWeighted(maxBuildCount), views: viewBatches{open: map[class.ID]*viewBatch{}},
+		indexes: otter.Must(&otter.Options[class.ID, *index]{
+			MaximumSize: maxIndexCount,
+			ExpiryCalculator: otter.ExpiryWritingFunc(
+				func(entry otter.Entry[class.ID, *index]) time.Duration { return entry.Value.lifetime },
+			),
+		}),
+		files: otter.Must(&otter.Options[fileKey, File]{
+			MaximumWeight: maxFileCacheSize, Weigher: func(_ fileKey, file File) uint32 { return uint32(len(file.Data)) + 256 },
+			ExpiryCalculator: otter.ExpiryWriting[fileKey, File](FileLifetime),
+		}),
+	}
+}
+
+// LoadShared returns the value of key in cache, and calls load if there is none. Concurrent callers share that call, so it ends only
+// after timeout, and not with ctx.
+func LoadShared[Key comparable, Value any](
+	ctx context.Context, cache *otter.Cache[Key, Value], key Key, timeout time.Duration, load func(context.Context) (Value, error),
+) (Value, error) {
+	return cache.Get(ctx, key, otter.LoaderFunc[Key, Value](func(ctx context.Context, _ Key) (Value, error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
+		defer cancel()
+		return load(ctx)
+	}))
+}
+
+func (l *Library) loadIndex(ctx context.Context, record *floordirectory.ClassRecord) (*index, error) {
+	return LoadShared(ctx, l.indexes, record.Route.ID, ReadTimeout, func(ctx context.Context) (*index, error) {
+		var classEnd timeline.ClassTime
+		if endedAt := time.Unix(int64(record.EndUnixSeconds), 0); record.Ended && time.Since(endedAt).Abs() > settleDuration {
+			classEnd = timeline.ClassOrigin.Add(max(endedAt.Sub(time.Unix(int64(record.Route.StartUnixSeconds), 0)), 0))
+		}
+		summaries, isComplete, err := l.recorders.readSummaries(ctx, record.Route.ID, recording.QuerySummaries)
+		loaded := &index{summaries: summaries, timeline: buildTimeline(summaries, classEnd), lifetime: changingIndexLifetime}
+		if loaded.timeline.IsFinal && isComplete {
+			loaded.lifetime = FileLifetime
+		}
+		return loaded, err
+	})
+}
+
+// ReadTimeline returns what the recording of a class holds so far. The caller must not modify its slices.
+func (l *Library) ReadTimeline(ctx context.Context, record *floordirectory.ClassRecord) (api.RecordingTimeline, error) {
+	loaded, err := l.loadIndex(ctx, record)
+	if err != nil {
+		return api.RecordingTimeline{}, err
+	}
+	return loaded.timeline, nil
+}
+
+// HasSpeaker reports whether user has had a turn on the stage of a class.
+func (l *Library) HasSpeaker(ctx context.Context, record *floordirectory.ClassRecord, user class.UserID) (bool, error) {
+	summaries, _, err := l.recorders.readSummaries(ctx, record.Route.ID, recording.QuerySummaries)
+	for _, summary := range summaries {
+		if slices.Contains(slices.Collect(maps.Values(summary.Speakers)), user) {
+			return true, nil
+		}
+	}
+	return false, err
+}
+
+// ReadFile returns a file of the recording of a class, or ErrNoFile.
+func (l *Library) ReadFile(ctx context.Context, record *floordirectory.ClassRecord, name string) (File, error) {
+	key := fileKey{record.Route.ID, record.Recording.Revision, name}
+	return LoadShared(ctx, l.files, key, ReadTimeout, func(ctx context.Context) (File, error) {
+		loaded, err := l.loadIndex(ctx, record)
+		if err != nil {
+			return File{}, err
+		}
+		if l.builds.Acquire(ctx, 1) != nil {
+			return File{}, ErrUnavailable
+		}
+		defer l.builds.Release(1)
+		return (&fileBuilder{l.recorders, record, loaded}).buildFile(ctx, name)
+	})
+}

@@ -1,0 +1,93 @@
+package replay
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/recording"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// minChapterSeconds omits the pages that a teacher only turns past.
+const minChapterSeconds = 2
+
+// buildTimeline joins the segments that have content, so that it skips a teacher's absence, a step of the class clock and a restore.
+// classEnd is the class time at which the class has ended, or 0 while the recording can grow.
+func buildTimeline(summaries recording.Summaries, classEnd timeline.ClassTime) api.RecordingTimeline {
+	isFinal := classEnd != 0
+	built := api.RecordingTimeline{
+		IsFinal: isFinal, Ranges: []api.SegmentRange{}, Chapters: []api.Chapter{}, Gaps: []api.RecordingGap{}, Slides: []string{},
+	}
+	epochs := slices.Sorted(maps.Keys(summaries))
+	for index, epoch := range epochs {
+		summary := summaries[epoch]
+		appendRanges(&built, epoch, summary, isFinal || index < len(epochs)-1)
+		appendChapters(&built, epoch, summary)
+		for _, id := range slices.Sorted(maps.Keys(summary.SlideSizes)) {
+			built.Slides = append(built.Slides, api.GetRecordingFileName(epoch, uint32(id), api.FileSlide))
+			built.DownloadSize += summary.SlideSizes[id]
+		}
+		gaps := summary.FindGaps()
+		if covered := summary.GetCoverageEnd(); index == len(epochs)-1 && !summary.HasEnded && covered < classEnd {
+			gaps = append(gaps, recording.Gap{Track: recording.TrackCoverage, Interval: recording.Interval{Start: covered, End: classEnd}})
+		}
+		for _, gap := range gaps {
+			appendGap(&built, epoch, gap)
+		}
+	}
+	slices.SortStableFunc(built.Gaps, func(a, b api.RecordingGap) int { return cmp.Compare(a.StartSeconds, b.StartSeconds) })
+	return built
+}
+
+func appendGap(built *api.RecordingTimeline, epoch link.LogEpoch, gap recording.Gap) {
+	// The newest events of a running class precede their coverage.
+	if built.GetPosition(epoch, gap.Start) < built.DurationSeconds || built.IsFinal {
+		built.Gaps = append(built.Gaps, api.RecordingGap{
+			Track: string(gap.Track), StartSeconds: built.GetPosition(epoch, gap.GetFirstCapture()),
+			EndSeconds: built.GetPosition(epoch, gap.End), MissingSeconds: gap.End.Sub(gap.Start).Seconds(),
+		})
+	}
+}
+
+// appendRanges lists only segments that a recorder has received to their end, unless isFinal is set.
+func appendRanges(built *api.RecordingTimeline, epoch link.LogEpoch, summary *recording.Summary, isFinal bool) {
+	covered := summary.GetCoverageEnd()
+	for _, number := range slices.Sorted(maps.Keys(summary.Segments)) {
+		segment, end := summary.Segments[number], recording.GetSegmentStart(number+1)
+		hasStarted := summary.Start != 0 && end > summary.Start
+		if !hasStarted && segment.Flags&recording.HasAudio == 0 || end > covered && !isFinal && !summary.HasEnded {
+			continue
+		}
+		next := api.SegmentRange{LogEpoch: epoch, First: number, HasScreen: segment.Flags&recording.HasScreen != 0}
+		if count := len(built.Ranges); count == 0 || !continuesRange(built.Ranges[count-1], next) {
+			built.Ranges = append(built.Ranges, next)
+		}
+		built.Ranges[len(built.Ranges)-1].Count++
+		built.DurationSeconds += recording.SegmentDuration.Seconds()
+		built.DownloadSize += segment.Size
+	}
+}
+
+func continuesRange(last, next api.SegmentRange) bool {
+	return last.LogEpoch == next.LogEpoch && last.First+last.Count == next.First && last.HasScreen == next.HasScreen
+}
+
+func appendChapters(built *api.RecordingTimeline, epoch link.LogEpoch, summary *recording.Summary) {
+	for _, index := range slices.Sorted(maps.Keys(summary.Chapters)) {
+		source := summary.Chapters[index]
+		chapter := api.Chapter{StartSeconds: built.GetPosition(epoch, source.Stamp), Quiz: source.Quiz}
+		if source.Quiz == "" {
+			chapter.Page = int(source.Page) + 1
+		}
+		if last := len(built.Chapters) - 1; last >= 0 && built.Chapters[last].Page != 0 && chapter.Page != 0 &&
+			chapter.StartSeconds-built.Chapters[last].StartSeconds < minChapterSeconds {
+			built.Chapters = built.Chapters[:last]
+		}
+		if chapter.StartSeconds < built.DurationSeconds {
+			built.Chapters = append(built.Chapters, chapter)
+		}
+	}
+}

@@ -1,0 +1,43 @@
+package load
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"zuhra.academy/classroom/internal/config"
+	"zuhra.academy/classroom/internal/harness/check"
+	"zuhra.academy/classroom/internal/recorder"
+	"zuhra.academy/classroom/internal/recorder/archive"
+)
+
+// auditRecordings adds T26 from the disks of this machine's recorders that no fault has killed. It adds nothing if the machine has none.
+func (c *coordinator) auditRecordings(ctx context.Context, summary *check.Summary, records classRecords) error {
+	nodes := slices.DeleteFunc(c.cluster.GetNodes(config.RoleRecorder), func(node *config.Node) bool {
+		return c.owned == nil || !c.isOwnNode(node.ID) || slices.Contains(c.owned.killedNodes, node.ID)
+	})
+	if len(nodes) == 0 {
+		return nil
+	}
+	sleepUntil(ctx, c.processes.Start.Add(c.plan.Scenario.Duration+recorder.MaxStoreDelay))
+	for classIndex, route := range c.routes {
+		var stored []check.StoredObject
+		for _, node := range nodes {
+			directory := c.cluster.GetDataDirectory(node)
+			objects, err := archive.ReadClass(ctx, archive.DirectoryStore(directory), route.ID)
+			if err != nil {
+				return err
+			}
+			for _, object := range objects {
+				info, err := os.Stat(filepath.Join(directory, object.Path))
+				if err != nil {
+					return err
+				}
+				stored = append(stored, check.StoredObject{Object: object, StoredAt: info.ModTime().Sub(c.processes.Start)})
+			}
+		}
+		summary.AddRecordingAudit(records[classIndex], stored)
+	}
+	return nil
+}

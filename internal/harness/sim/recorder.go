@@ -1,0 +1,81 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	floorclient "zuhra.academy/classroom/internal/floor/client"
+	floordirectory "zuhra.academy/classroom/internal/floor/directory"
+	"zuhra.academy/classroom/internal/harness/check"
+	"zuhra.academy/classroom/internal/harness/sim/kernel"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/recorder"
+	"zuhra.academy/classroom/internal/recording"
+	"zuhra.academy/classroom/internal/relay"
+)
+
+// copyInterval is that of the archives' exchange.
+const copyInterval = time.Second
+
+// recorderDisk stands in for package archive, which has goroutines. A write is durable at once. It implements recorder.Archive.
+type recorderDisk struct {
+	kernel *kernel.Kernel
+	// objects is indexed by path.
+	objects map[string]check.StoredObject
+}
+
+func (d *recorderDisk) AddObject(_ class.ID, object recording.Object) {
+	if _, isStored := d.objects[object.Path]; !isStored {
+		d.objects[object.Path] = check.StoredObject{Object: object, StoredAt: d.kernel.GetTime()}
+	}
+}
+
+func (*recorderDisk) SetClassState(class.ID, bool)                                    {}
+func (*recorderDisk) SetRecordingSettings(class.ID, floordirectory.RecordingSettings) {}
+
+// startRecorder builds the machines of node.startRecorder.
+func (c *cluster) startRecorder(n *node) {
+	if n.recordings == nil {
+		n.recordings = &recorderDisk{kernel: c.kernel, objects: map[string]check.StoredObject{}}
+		c.copyObjects(n)
+	}
+	relayHost := n.process.AddHost(recorder.RelayPort)
+	relayHost.Start(relay.NewWorker(relay.Config{
+		Self: link.Address{Node: n.ID}, WorkerCount: 1, Floor: floorclient.Config{Sign: c.floor.Sign},
+		GetParents: func(route link.ClassRoute) []link.NodeID { return recorder.ListParents(c.topology, route) },
+	}, relayHost.GetNetwork(), relayHost.GetMesh()))
+	captureHost, directoryHost := n.process.AddHost(recorder.CapturePort), n.process.AddHost(recorder.DirectoryPort)
+	machine := recorder.New(recorder.Config{Self: n.ID, Floor: c.floor, Archive: n.recordings, Incarnation: c.random.Uint64()},
+		captureHost.GetNetwork(), captureHost.GetMesh(), directoryHost.GetMesh())
+	type port struct {
+		link.Machine
+		link.MessageHandler
+	}
+	captureHost.Start(port{machine, machine.GetMessageHandler(recorder.CapturePort)})
+	directoryHost.Start(port{machine, machine.GetMessageHandler(recorder.DirectoryPort)})
+}
+
+// copyObjects gives the recorder n the objects of the other running recorders after each copyInterval, also through a partition.
+func (c *cluster) copyObjects(n *node) {
+	for _, other := range c.nodes {
+		if other != n && other.recordings != nil && other.isResponsive() && n.isResponsive() {
+			maps.Copy(n.recordings.objects, other.recordings.objects)
+		}
+	}
+	c.kernel.Schedule(c.kernel.GetTime()+copyInterval, func() { c.copyObjects(n) })
+}
+
+// readRecording returns the objects of a class at the recorders that still run.
+func (c *cluster) readRecording(id class.ID) (objects []check.StoredObject) {
+	for _, n := range c.nodes {
+		if n.recordings != nil && n.isResponsive() {
+			objects = slices.AppendSeq(objects, maps.Values(n.recordings.objects))
+		}
+	}
+	return slices.DeleteFunc(objects, func(object check.StoredObject) bool {
+		return !strings.HasPrefix(object.Path, recording.GetClassDirectory(id)+"/")
+	})
+}

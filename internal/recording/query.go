@@ -1,0 +1,98 @@
+package recording
+
+import (
+	"encoding/json"
+	"slices"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
+)
+
+// QueryPort is the mesh port at which a recorder receives a Query, and a gateway its Reply. Both are encoded as CBOR.
+const QueryPort = 230
+
+// QueryKind discriminates Query.
+type QueryKind uint8
+
+// Query kinds. Each is idempotent.
+const (
+	// QuerySummaries reads Reply.Summaries, and QueryStrokes reads them with their StrokeTimes.
+	QuerySummaries QueryKind = iota + 1
+	QueryStrokes
+	// QueryObjects reads the objects of Selection, and QueryPaths reads them without their data.
+	QueryObjects
+	QueryPaths
+	// QueryViews reads Reply.Views.
+	QueryViews
+	// QueryWrite stores Object, and is answered once that is durable.
+	QueryWrite
+)
+
+// Query is a gateway's request about the recording of Class.
+type Query struct {
+	ID        uint64
+	Kind      QueryKind
+	Class     class.ID
+	Selection Selection
+	Object    Object
+}
+
+// Selection names the objects that have LogEpoch, one of Numbers and one of Tracks. TrackVoices selects every voice.
+type Selection struct {
+	LogEpoch link.LogEpoch
+	Numbers  []uint32
+	Tracks   []Track
+	// KnownPaths are left out.
+	KnownPaths []string
+}
+
+// MatchesPath reports whether s selects the object at objectPath.
+func (s *Selection) MatchesPath(objectPath string) bool {
+	key, err := ParsePath(objectPath)
+	if _, isVoice := key.Track.GetGrant(); isVoice {
+		key.Track = TrackVoices
+	}
+	return err == nil && key.LogEpoch == s.LogEpoch && slices.Contains(s.Numbers, key.Number) && slices.Contains(s.Tracks, key.Track) &&
+		!slices.Contains(s.KnownPaths, objectPath)
+}
+
+// Reply answers the Query with the same ID from one recorder's copy.
+type Reply struct {
+	ID        uint64
+	Error     string
+	Summaries Summaries
+	Objects   []Object
+	Views     Views
+}
+
+// View is the time for which one page of a student has played a recording.
+type View struct {
+	User    class.UserID `json:"user"`
+	Name    string       `json:"name"`
+	Seconds int          `json:"seconds"`
+}
+
+// Views holds views by a key that is unique to the student's page. An object of TrackViews is its JSON encoding.
+type Views map[string]View
+
+// AddViews keeps the longer report of each view, so a repeated report counts once.
+func (v Views) AddViews(other Views) {
+	for key, view := range other {
+		if view.Seconds > v[key].Seconds {
+			v[key] = view
+		}
+	}
+}
+
+// MergeViews decodes objects of TrackViews.
+func MergeViews(objects []Object) (Views, error) {
+	merged := Views{}
+	for _, object := range objects {
+		var views Views
+		if err := json.Unmarshal(object.Data, &views); err != nil {
+			return nil, err
+		}
+		merged.AddViews(views)
+	}
+	return merged, nil
+}

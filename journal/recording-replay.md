@@ -1,0 +1,36 @@
+# Replay, rewind and export
+
+## Problem
+
+A recording is many small objects at two recorders, either of which can be incomplete. A phone must seek in it within 1 s, play it at 0.75× to 2×,
+keep it offline, and pass from it into the live class without losing or repeating a word.
+
+## Options
+
+Only the chosen options were built. The others were rejected by reasoning, and have no measurements. In particular, the live player was not
+compared with the media element on a phone.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Who derives the files | The gateway, from the union of the recorders' objects. The nearest recorder sends data, and the others only names | One recorder: after an empty restart it would answer with half a lecture |
+| The index | A summary of each 32 s, which a recorder derives and caches. Summaries merge by union | A stored index, which every late object and every erasure would outdate |
+| Audio | One media element for each slot, fed with WebM that the page wraps around the Opus frames | The live player. It needs the WebAssembly module, and its time scaling is made for 0.8× to 1.25× |
+| Video | The live page's WebCodecs decoders, timed by the audio element | A video element, which needs one container for VP8 and another for H.264 |
+| The last seconds of a rewind | The session diverts its frames to the player, which returns in a pause of the speech | Shorter segments. Any length leaves a jump, and 4 s segments arrive up to 5.5 s late |
+| Caching | Private responses, and a proxy that asks the gateway about each token | Signed public URLs, which a banned student keeps until they expire |
+| Unpublishing and erasure | Settings in floor control's directory | Marker objects. A recorder that was down would serve the recording again if the other then died |
+| Time replayed | Each device reports its total, and objects merge by maximum | Increments, which a retry doubles; floor control, whose log would grow for weeks after a class |
+| The board in an export | Raw pictures in IVF, only at changes | A picture for each frame: 373 GB through a pipe for 90 minutes, by calculation |
+
+## Results
+
+`docs/performance.md` has the current figures. In a rewind test, 213 replayed syllables of 100 ms and the live ones after them had no skip and no repeat.
+
+## Wrong guesses
+
+- The first estimate of a download was 26.7 MB, and the files had 29.1 MB. It had left out the states and the index of strokes.
+- The demo's "32 kbit/s" speech has 42 kbit/s, and 90 minutes of it took 35.4 MB. T26's 30 MB holds only at the reference bit rate. Its goal of 15 MB
+  needs transcoding.
+- The swarm failed `recording_unmarked_gaps` in 3 of 400 seeds, by one to three frames each. Coverage is in heartbeat time, and a frame is captured
+  before it arrives, so a gap now starts one second earlier for captures.
+- A recording whose recorders died before the end of the class had no gap, because no later entry bounded one. The directory's end time now does.

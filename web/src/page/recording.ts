@@ -1,0 +1,88 @@
+/** The ways into a class's recording. The player is a bundle of its own, so that joining a class does not download it. */
+
+import type { Session, SessionEvent, Status } from "../lib";
+import { getAssetUrl } from "../lib/assets";
+import type { Rewind } from "../replay/main";
+import { createButton, createElement } from "./dom";
+import { describeError } from "./errors";
+import type { Link } from "./link";
+import { showMessage } from "./lobby";
+import type { Room } from "./room";
+import { listKeys, loadValue, storeValue } from "./storage";
+import { formatDuration, getString } from "./strings";
+
+const REWIND_US = 30e6;
+/** A student who has missed more is offered a rewind, to RESUME_LEAD_US before the interruption. */
+const MIN_MISSED_US = 10e6;
+const RESUME_LEAD_US = 3e6;
+
+const styleSheet = createElement("link", { rel: "stylesheet", href: getAssetUrl("replay.css").href });
+
+async function loadPlayer(): Promise<typeof import("../replay/main")> {
+  const [module] = await Promise.all([import(getAssetUrl("replay.js").href), fetch(styleSheet.href)]);
+  if (!styleSheet.isConnected) document.head.append(styleSheet);
+  return module;
+}
+
+/** Gives the service worker the player of this release, without which earlier downloads would not open offline. */
+export function refreshOfflinePlayer(): void {
+  if (listKeys("downloads/").length > 0) loadPlayer().catch(() => {});
+}
+
+export async function openReplay(link: Link): Promise<void> {
+  const reloadButton = createButton("primary", getString("recording.watch"), () => location.reload());
+  await loadPlayer().then(
+    ({ showReplay }) => showReplay(link, showMessage),
+    (error) => showMessage(getString("recording.watch"), describeError(error), reloadButton),
+  );
+}
+
+/** Adds the rewind button to `room`, and returns the handler of the session's events. */
+export function offerRewind(link: Link, session: Session, room: Room): (event: SessionEvent) => void {
+  const { classId, logEpoch, user } = session;
+  const stored = loadValue("lastHeard");
+  const isStored = stored?.classId === classId && stored.logEpoch === logEpoch && stored.user === user;
+  let heardUs = isStored ? stored.timeUs : 0;
+  let rewind: Rewind | undefined;
+
+  async function rewindTo(timeUs: number): Promise<void> {
+    room.notices.hide("rewind");
+    let describeFailure = describeError;
+    try {
+      const player = await loadPlayer();
+      describeFailure = player.describeReplayError;
+      const source = rewind?.isBehind ? undefined : await player.openRecording(link);
+      if (rewind?.isBehind) rewind.seekTo({ logEpoch, timeUs });
+      else if (source && !button.hidden)
+        rewind = new player.Rewind({ session, room, rewindTo }, source, { logEpoch, timeUs });
+    } catch (error) {
+      room.notices.showBriefly("rewind", describeFailure(error));
+    }
+  }
+
+  function recordPosition({ phase, positionUs }: Status): void {
+    const { state } = room.state.lifecycle;
+    button.hidden = phase !== "audience" || state === "waiting" || state === "connecting";
+    if ((state !== "live" && state !== "away") || positionUs < heardUs + 1e6) return;
+    if (heardUs > 0 && positionUs - heardUs > MIN_MISSED_US && !rewind?.isBehind) {
+      const resumeUs = heardUs - RESUME_LEAD_US;
+      const text = getString("recording.missed", { duration: formatDuration((positionUs - heardUs) / 1e6) });
+      room.notices.showMessage("rewind", text, {
+        label: getString("recording.resume"),
+        handleClick: () => rewindTo(resumeUs),
+      });
+    }
+    heardUs = positionUs;
+    storeValue("lastHeard", { classId, user, logEpoch, timeUs: getPlayedTime() });
+  }
+
+  const getPlayedTime = () => (rewind?.isBehind ? rewind.getClassTime().timeUs : heardUs);
+  const button = createButton("quiet", getString("recording.back"), () => rewindTo(getPlayedTime() - REWIND_US));
+  button.id = "rewind";
+  button.hidden = true;
+  room.side.append(button);
+  return (event) => {
+    rewind?.handleEvent(event);
+    if (event.type === "status") recordPosition(event);
+  };
+}

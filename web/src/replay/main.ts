@@ -1,0 +1,75 @@
+/** The entry point of replay.js, which the page loads when a person opens a recording or rewinds. */
+
+import { createButton, createElement, createIconButton, showScreen } from "../page/dom";
+import type { Link } from "../page/link";
+import type { showMessage } from "../page/lobby";
+import { Notices } from "../page/notices";
+import { getString } from "../page/strings";
+import { canPlayAudio } from "./audio";
+import { Controls } from "./controls";
+import { createDownloadButton } from "./download";
+import { Player } from "./player";
+import { Progress } from "./progress";
+import { RecordingSource } from "./source";
+import { describeReplayError, getReplayString, ReplayError } from "./strings";
+
+export { Rewind } from "./rewind";
+export { describeReplayError };
+
+/** Rejects if the recording cannot be played. */
+export async function openRecording(link: Link): Promise<RecordingSource> {
+  if (!canPlayAudio()) throw new ReplayError(getReplayString("error.unsupported"));
+  const source = await RecordingSource.openRecording(link);
+  if (source.timeline.durationSeconds === 0) throw new ReplayError(getReplayString("error.empty"));
+  return source;
+}
+
+function showPlayer(source: RecordingSource): void {
+  const player = new Player(source);
+  const [controls, notices] = [new Controls(player, matchMedia("(min-height: 30rem)").matches), new Notices()];
+  const showError = (text: string) => (text ? notices.showMessage("download", text) : notices.hide("download"));
+  controls.options.append(createDownloadButton(player, showError));
+  document.title = source.timeline.manifest.title;
+  const title = createElement("h1", { tabindex: "-1" }, createElement("bdi", {}, document.title));
+  const leaveButton = createIconButton("leave", getString("leave"), () => location.reload());
+  const hint = createElement("p", { class: "replay-hint" }, getReplayString("strokeHint"));
+  const content = createElement("div", { class: "content" }, player.scene.boardArea.element);
+  showScreen(
+    createElement(
+      "div",
+      { id: "replay", class: "room student" },
+      createElement("header", { class: "bar" }, title, createElement("div", { class: "facts" }), leaveButton),
+      createElement(
+        "main",
+        { tabindex: "0" },
+        content,
+        createElement("div", { class: "side" }, player.scene.side, hint),
+      ),
+      createElement("footer", {}, notices.element, controls.element),
+    ),
+  );
+  title.focus();
+  player.seekTo(new Progress(player).getStoredPosition());
+  player.setPaused(false);
+  // The browser's own handler would move the element to a position that has no frames.
+  navigator.mediaSession?.setActionHandler("seekto", ({ seekTime = 0 }) => player.seekTo(seekTime));
+  for (const [action, seconds] of [
+    ["seekbackward", -10],
+    ["seekforward", 10],
+  ] as const)
+    navigator.mediaSession?.setActionHandler(action, () => player.seekTo(player.position + seconds));
+  setInterval(() => {
+    const duration = player.timeline.durationSeconds;
+    navigator.mediaSession?.setPositionState({ duration, position: Math.min(player.position, duration) });
+  }, 1000);
+}
+
+/** Replaces the page with the player, or with the reason why there is none. */
+export async function showReplay(link: Link, showFailure: typeof showMessage): Promise<void> {
+  try {
+    showPlayer(await openRecording(link));
+  } catch (error) {
+    const retryButton = createButton("primary", getReplayString("retry"), () => void showReplay(link, showFailure));
+    showFailure(getReplayString("unavailable"), describeReplayError(error), retryButton);
+  }
+}

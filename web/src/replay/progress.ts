@@ -1,0 +1,68 @@
+/** Remembers a person's position in a recording, and reports how much a student has played (docs/recording.md). */
+
+import { loadValue, type ReplayProgress, storeValue } from "../page/storage";
+import type { Player } from "./player";
+
+const STORE_INTERVAL_MS = 1000;
+const REPORT_INTERVAL_MS = 60_000;
+const DEVICE_COUNT = 1024;
+
+export class Progress {
+  readonly #player: Player;
+  readonly #key: `replay/${string}`;
+  readonly #timers: ReturnType<typeof setInterval>[];
+  readonly #handleVisibilityChange = () => void this.#reportSeconds();
+  #stored: ReplayProgress;
+  #countedSeconds = 0;
+
+  constructor(player: Player) {
+    this.#player = player;
+    this.#key = `replay/${player.timeline.manifest.id}/${player.source.link.user}`;
+    const device = Math.floor(Math.random() * DEVICE_COUNT);
+    this.#stored = loadValue(this.#key) ?? { device, seconds: 0, reportedSeconds: 0, logEpoch: 0, timeUs: 0 };
+    this.#timers = [
+      setInterval(() => this.#storeProgress(), STORE_INTERVAL_MS),
+      setInterval(() => void this.#reportSeconds(), REPORT_INTERVAL_MS),
+      // An earlier page may have played without a network.
+      setTimeout(() => void this.#reportSeconds(), STORE_INTERVAL_MS),
+    ];
+    document.addEventListener("visibilitychange", this.#handleVisibilityChange);
+  }
+
+  /** Returns where the person stopped, or 0 after the end. */
+  getStoredPosition(): number {
+    return this.#player.timeline.getPosition(this.#stored);
+  }
+
+  close(): void {
+    for (const timer of this.#timers) clearInterval(timer);
+    document.removeEventListener("visibilitychange", this.#handleVisibilityChange);
+    void this.#reportSeconds();
+  }
+
+  /** Reads the record first, because another tab may have changed it. */
+  #updateRecord(getChange: (stored: ReplayProgress) => Partial<ReplayProgress>): void {
+    const stored = loadValue(this.#key) ?? this.#stored;
+    this.#stored = { ...stored, ...getChange(stored) };
+    storeValue(this.#key, this.#stored);
+  }
+
+  #storeProgress(): void {
+    const { timeline, position, playedSeconds, isLive } = this.#player;
+    const classTime = timeline.getClassTime(isLive || this.#player.isAtEnd() ? 0 : position);
+    this.#updateRecord(({ seconds }) => ({ ...classTime, seconds: seconds + playedSeconds - this.#countedSeconds }));
+    this.#countedSeconds = playedSeconds;
+  }
+
+  /** Each report has the device's total, so the next one makes up for a failure. */
+  async #reportSeconds(): Promise<void> {
+    this.#storeProgress();
+    const [{ source }, seconds] = [this.#player, Math.floor(this.#stored.seconds)];
+    if (source.link.role !== "student" || seconds <= this.#stored.reportedSeconds) return;
+    const body = JSON.stringify({ device: this.#stored.device, seconds });
+    await source.sendRequest("/views", { method: "POST", body, keepalive: true }).then(
+      () => this.#updateRecord(() => ({ reportedSeconds: seconds })),
+      () => {},
+    );
+  }
+}

@@ -1,0 +1,155 @@
+/**
+ * Plays the recording of a running class in its room, faster, until it reaches the live class. The session stays connected, and
+ * diverts its frames to the player.
+ */
+
+import type { Session, SessionEvent } from "../lib";
+import { createButton, createElement } from "../page/dom";
+import type { Room } from "../page/room";
+import { Controls } from "./controls";
+import { LiveTail } from "./live-tail";
+import { BUFFER_SECONDS, Player } from "./player";
+import { Progress } from "./progress";
+import type { RecordingSource } from "./source";
+import { getReplayString } from "./strings";
+import { type ClassTime, SEGMENT_US } from "./timeline";
+
+const CATCH_UP_RATE = 1.5;
+/** This long before the end of the recording, the player continues with the live session's frames. */
+const BRIDGE_LEAD_SECONDS = 1;
+/** The session receives video while the player is within this time of the recording's end. */
+const LIVE_VIDEO_LEAD_SECONDS = 12;
+/** The least audio with which an element plays on. */
+const MIN_LAG_SECONDS = 0.35;
+/** The live audio resumes after this much silence, which the player's remaining audio then overlaps, or after the timeout. */
+const PAUSE_US = 160_000;
+const PAUSE_TIMEOUT_MS = 5000;
+/** Without live audio for this long, the teacher or the connection has gone. */
+const SILENCE_TIMEOUT_MS = 1000;
+/** Frames of different slots arrive out of order by less than this. */
+const REORDER_US = 100_000;
+/** The time in which the worker stops diverting, and that in which the player finishes. */
+const COMMAND_DELAY_MS = 100;
+const DRAIN_DURATION_MS = 800;
+
+export interface RewindHost {
+  session: Session;
+  room: Room;
+  /** Starts a rewind at a class time. */
+  rewindTo(timeUs: number): void;
+}
+
+export class Rewind {
+  /** False once the room shows the live class again. */
+  isBehind = true;
+  readonly #host: RewindHost;
+  readonly #player: Player;
+  readonly #progress: Progress;
+  readonly #controls: Controls;
+  readonly #tail = new LiveTail();
+  readonly #label = createElement("span", { id: "behind", class: "pill" }, getReplayString("rewind.label"));
+  #hasLiveVideo = false;
+  #caughtUpAtMs = Infinity;
+
+  constructor(host: RewindHost, source: RecordingSource, start: ClassTime) {
+    const { session, room } = host;
+    this.#host = host;
+    const player = new Player(source);
+    this.#player = player;
+    this.#progress = new Progress(player);
+    this.#controls = new Controls(player, matchMedia("(min-width: 60rem)").matches);
+    const liveButton = createButton("danger", getReplayString("rewind.live"), () => this.close());
+    liveButton.id = "go-live";
+    const startButton = createButton("secondary", getReplayString("rewind.start"), () => player.seekTo(0));
+    this.#controls.options.append(startButton);
+    this.#controls.buttons.append(liveButton);
+    session.divertMedia("audio");
+    for (const [live, recorded] of this.#listReplacements()) live.replaceWith(recorded);
+    room.controls.before(this.#controls.element);
+    room.element.classList.add("is-behind");
+    player.observers.push(() => this.#handleTick());
+    this.seekTo(start);
+  }
+
+  getClassTime(): ClassTime {
+    return this.#player.timeline.getClassTime(this.#player.position);
+  }
+
+  seekTo(start: ClassTime): void {
+    this.#player.rate = CATCH_UP_RATE;
+    this.#player.seekTo(this.#player.timeline.getPosition(start));
+    this.#player.setPaused(false);
+  }
+
+  handleEvent(event: SessionEvent): void {
+    if (this.isBehind || event.type === "divertedAudio") this.#tail.handleEvent(event);
+    const needsStudent =
+      event.type === "phase" ? event.phase === "invited" : event.type === "event" && event.kind === "quizOpen";
+    if (!needsStudent || !this.isBehind) return;
+    const { timeUs } = this.getClassTime();
+    this.close();
+    const action = { label: getReplayString("rewind.resume"), handleClick: () => this.#host.rewindTo(timeUs) };
+    this.#host.room.notices.showMessage("rewind", getReplayString("rewind.interrupted"), action);
+  }
+
+  /** Returns to the live class at once. */
+  close(): void {
+    this.#showLiveClass();
+    this.#player.close();
+  }
+
+  #listReplacements(): [live: Element, recorded: Element][] {
+    const [{ room }, { scene }] = [this.#host, this.#player];
+    return [
+      [room.boardArea.element, scene.boardArea.element],
+      [room.teacherTile.element, scene.side],
+      [room.state.pill, this.#label],
+    ];
+  }
+
+  #showLiveClass(): void {
+    if (!this.isBehind) return;
+    this.isBehind = false;
+    this.#host.session.divertMedia("none");
+    for (const [live, recorded] of this.#listReplacements()) recorded.replaceWith(live);
+    this.#controls.element.remove();
+    this.#host.room.element.classList.remove("is-behind");
+    this.#progress.close();
+  }
+
+  #handleTick(): void {
+    const [player, tail] = [this.#player, this.#tail];
+    const { lastSegment, position } = player;
+    if (!this.#host.room.element.isConnected) this.close();
+    if (!this.isBehind || lastSegment === undefined) return;
+    const remainingSeconds = player.timeline.durationSeconds - position;
+    const needsVideo = remainingSeconds < LIVE_VIDEO_LEAD_SECONDS;
+    if (needsVideo !== this.#hasLiveVideo) this.#host.session.divertMedia(needsVideo ? "audioAndVideo" : "audio");
+    this.#hasLiveVideo = needsVideo;
+    const bridgeUs = (lastSegment.number + 1) * SEGMENT_US;
+    const isSilent = performance.now() - tail.receivedAtMs > SILENCE_TIMEOUT_MS;
+    if (player.isLive || (player.isEndLoaded() && remainingSeconds < BRIDGE_LEAD_SECONDS && tail.startUs <= bridgeUs)) {
+      player.addLiveContent(tail.takeContent(bridgeUs), tail.newestUs - REORDER_US);
+      this.#approachLiveClass(tail.newestUs / 1e6 + lastSegment.offsetSeconds - position, isSilent);
+    } else if (player.isAtEnd() && isSilent && this.#host.room.state.isConnected()) {
+      this.close();
+    }
+  }
+
+  #approachLiveClass(lagSeconds: number, isSilent: boolean): void {
+    const [player, tail] = [this.#player, this.#tail];
+    // After a long pause, the recording has these frames too.
+    if (lagSeconds > BUFFER_SECONDS) player.seekTo(player.position);
+    if (lagSeconds > 2 * MIN_LAG_SECONDS) this.#caughtUpAtMs = Infinity;
+    if (lagSeconds <= MIN_LAG_SECONDS && !player.isPaused)
+      this.#caughtUpAtMs = Math.min(this.#caughtUpAtMs, performance.now());
+    if (this.#caughtUpAtMs === Infinity) return;
+    player.rate = 1;
+    const isPause = isSilent || tail.newestUs - tail.speechUs >= PAUSE_US;
+    if (!isPause && performance.now() - this.#caughtUpAtMs < PAUSE_TIMEOUT_MS) return;
+    this.#showLiveClass();
+    // The silence after the last frames pushes them through the element.
+    setTimeout(() => player.addLiveContent(tail.takeContent(0), tail.newestUs + SEGMENT_US), COMMAND_DELAY_MS);
+    setTimeout(() => player.close(), DRAIN_DURATION_MS);
+  }
+}

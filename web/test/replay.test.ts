@@ -1,0 +1,202 @@
+/** One real lesson: rewound while it runs, replayed after its end, through a cache, and without a network. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { browserTestOptions } from "./support/browser";
+import { writePdf } from "./support/files";
+import { Fixture } from "./support/person";
+import { waitUntil } from "./support/process";
+import { findDiscontinuities, readPosition, seekTo, startNginx, waitUntilReplayed } from "./support/replay";
+import { checkScreen } from "./support/screen";
+import { findSyllables } from "./support/syllables";
+
+const CAMERA = { width: 320, frameRate: 10, isNumbered: true, paletteIndex: 0 };
+const CAPTIONS = "WEBVTT\n\n00:00.000 --> 00:05.000\n<b>Force</b> &lt; friction\n\n00:05.000 --> 10:00.000\nLater\n";
+
+test("a lesson is rewound and replayed", browserTestOptions, async (t) => {
+  const fixture = await Fixture.start(t);
+  const { cluster } = fixture;
+  const recordingPath = `/v1/classes/${fixture.className}/recording`;
+  const readManifest = async () => (await cluster.requestAsAdmin("GET", recordingPath)).json();
+  const teacher = await fixture.enterClass("teacher", "teacher", { voice: "teacher", camera: CAMERA });
+  const student = await fixture.enterClass("student", "student", { voice: "student" });
+  await teacher.drawStroke([0.2, 0.4], [0.2, 0.6]);
+  await waitUntil("8 s are recorded", async () => (await readManifest()).duration_seconds >= 8, 500);
+  await teacher.drawStroke([0.6, 0.4], [0.6, 0.6]);
+  await student.waitUntilStrokeCount(2);
+
+  await t.test("a rewind catches up, and returns to the live class without a gap or a repeat", async () => {
+    await student.clickButton("Back 30 s");
+    await student.waitUntilText("#behind", "Behind live");
+    await student.waitUntilStrokeCount(1);
+    await student.waitUntilCount("#teacher.has-video", 1);
+    await waitUntilReplayed(student, "teacher", 6);
+    const startMs = Date.now();
+    await student.waitUntilStrokeCount(2);
+    // The player gets this stroke from the live session.
+    await teacher.drawStroke([0.8, 0.4], [0.8, 0.6]);
+    await student.waitUntilStrokeCount(3);
+    await student.waitUntilText("#phase", "Live");
+    await student.waitUntilHeard("teacher", 12);
+    const readSyllables = async (key: "replayed" | "heard") =>
+      findSyllables(await student.readProbe(key), "teacher").filter((syllable) => syllable.startMs > startMs);
+    const [replayed, live] = [await readSyllables("replayed"), await readSyllables("heard")];
+    // A stall of the test's machine makes the teacher lose speech, which the manifest then lists.
+    const gapCount = (await readManifest()).gaps.length;
+    assert.deepEqual(findDiscontinuities([...replayed, ...live.slice(0, 6)]).slice(gapCount), []);
+    const pauseMs = (live[0]?.startMs ?? NaN) - (replayed.at(-1)?.startMs ?? NaN);
+    assert.ok(pauseMs > -300 && pauseMs < 1000, `the live audio follows the last replayed syllable by ${pauseMs} ms`);
+    t.diagnostic(`${replayed.length} syllables replayed, then ${pauseMs} ms to the first live one`);
+  });
+
+  await t.test("a student who is behind gets a quiz and an invitation at once", async () => {
+    await teacher.showSlides(writePdf("paper.pdf", 1));
+    await student.clickButton("Back 30 s");
+    await student.clickButton("Pause");
+    await checkScreen(student, "rewind");
+    await teacher.openQuiz();
+    await student.waitUntilCount(".prompts .quiz-options:enabled", 1);
+    await student.clickButton("Resume where you were");
+    await student.clickButton("Pause");
+    await teacher.click("#tab-hands");
+    await teacher.promoteStudent(student);
+    await student.waitUntilCount("#behind", 0);
+    await teacher.waitUntilHeard("student", 24);
+    await teacher.clickButton("Remove {name} from the stage", student);
+  });
+
+  await t.test("a student who returns can resume where they dropped out", async () => {
+    await student.waitUntilText("#phase", "Live");
+    await student.clickButton("Back 30 s");
+    await student.clickButton("Pause");
+    await teacher.page.waitForTimeout(1500);
+    await student.reloadAndJoin();
+    await student.clickButton("Resume where you dropped out");
+    await student.waitUntilText("#behind", "Behind live");
+    await student.waitUntilCount("#slide img", 0);
+    await student.clickButton("Go live");
+    await student.waitUntilCount("#slide img", 1);
+    await student.waitUntilHeard("teacher", 3);
+  });
+
+  assert.ok((await cluster.requestAsAdmin("PUT", `/v1/classes/${fixture.className}/people/banned/ban`)).ok);
+  await teacher.clickAndConfirm("End class");
+  await teacher.confirm("Count it");
+  await teacher.waitUntilText("h1", "The class has ended");
+  await teacher.close();
+  const headers = { Authorization: `Bearer ${cluster.issueToken("teacher", "teacher", "teacher")}` };
+  assert.ok(
+    (await fetch(`${cluster.gateway_url}${recordingPath}/captions`, { method: "PUT", headers, body: CAPTIONS })).ok,
+  );
+  const absent = await fixture.openLobby("student", "absent");
+
+  await t.test("the link opens the replay, which keeps the pitch at every speed", async () => {
+    await absent.clickButton("Watch the recording");
+    await absent.waitUntilText("#captions", "Force < friction");
+    await absent.waitUntilCount("#teacher.has-video", 1);
+    for (const rate of [0.75, 2, 1]) {
+      await absent.page.selectOption("#speed", String(rate));
+      await seekTo(absent, 6);
+      const syllables = await waitUntilReplayed(absent, "teacher", 14);
+      assert.deepEqual(findDiscontinuities(syllables), []);
+      const durationMs = syllables.map((syllable) => syllable.durationMs).sort((a, b) => a - b)[7] ?? NaN;
+      assert.ok(Math.abs(durationMs - 100 / rate) <= 20, `a syllable takes ${durationMs} ms at rate ${rate}`);
+    }
+  });
+
+  await waitUntil("the recording is final", async () => (await readManifest()).is_final, 500);
+  const manifest = await readManifest();
+  await absent.waitUntilCount("#download:visible", 1);
+  const [pageChapter, quizChapter] = manifest.chapters;
+
+  await t.test("seeks, chapters and strokes lead to the right board", async () => {
+    await absent.clickButton("Pause");
+    await absent.page.selectOption("#chapters", { index: 2 });
+    await absent.waitUntilCount("#recorded-quiz", 1);
+    await absent.waitUntilCount("#slide img", 1);
+    await absent.waitUntilStrokeCount(0);
+    await checkScreen(absent, "replay");
+    await seekTo(absent, pageChapter.start_seconds - 0.1);
+    await absent.waitUntilStrokeCount(3);
+    assert.equal(await absent.page.locator("#slide img, #recorded-quiz").count(), 0);
+    await absent.drawStroke([0.6, 0.5]);
+    await absent.waitUntilStrokeCount(1);
+    await seekTo(absent, (await readPosition(absent)) + 1.9);
+    await absent.waitUntilStrokeCount(2);
+  });
+
+  await t.test("the position is remembered, and the attendance has the time replayed", async () => {
+    const position = await readPosition(absent);
+    await absent.page.reload();
+    await absent.clickButton("Watch the recording");
+    await absent.waitUntilCount("#replay", 1);
+    assert.ok((await readPosition(absent)) >= position - 0.01);
+    const row = await waitUntil("the view is reported", async () => {
+      const report = await (await cluster.requestAsAdmin("GET", `/v1/classes/${fixture.className}/attendance`)).json();
+      return report.students.find(({ user }: { user: string }) => user === "absent");
+    });
+    assert.ok(row.replay_seconds >= 5 && row.attended_seconds === 0, JSON.stringify(row));
+  });
+
+  await t.test("nginx caches the files, and refuses strangers and banned students", async (t) => {
+    const origin = await startNginx(t, cluster);
+    const page = await fixture.browser.newPage();
+    t.after(() => page.close());
+    const responsePromise = page.waitForResponse(/-main\?/);
+    await page.goto(`${origin}/#token=${cluster.issueToken("student", "first", "First")}&recording=${manifest.id}`);
+    const url = (await responsePromise).url();
+    await page.selectOption("#chapters", { index: 1 });
+    await page.waitForSelector("#slide img");
+    const requestAs = async (token: string) => {
+      const sent = { Authorization: `Bearer ${token}`, "Accept-Encoding": "gzip, deflate, br, zstd" };
+      const response = await fetch(url, { headers: sent });
+      return response.ok ? response.headers.get("X-Cache") : (await response.json()).code;
+    };
+    assert.equal(await requestAs(cluster.issueToken("student", "second", "Second")), "HIT");
+    assert.equal(await requestAs(""), "invalid_token");
+    assert.equal(await requestAs(cluster.issueToken("student", "second", "Second", "other")), "forbidden");
+    assert.equal(await requestAs(cluster.issueToken("student", "banned", "Banned")), "banned");
+    assert.equal((await fetch(url, { method: "OPTIONS" })).status, 204);
+  });
+
+  await t.test("a download resumes, and plays without a network", async () => {
+    await absent.clickButton("Pause");
+    const context = absent.page.context();
+    const lastRange = manifest.ranges.at(-1);
+    const isLastFile = ({ pathname }: URL) => pathname.endsWith(`-${lastRange.first + lastRange.count - 1}-main`);
+    await context.route(isLastFile, (route) => route.abort());
+    await absent.clickButton("Download (1 MB)");
+    await absent.waitUntilText("#download", /Pause download \(9\d%\)/);
+    await absent.page.reload();
+    await context.unroute(isLastFile);
+    absent.front.paths.length = 0;
+    await absent.clickButton("Watch the recording");
+    await absent.clickButton("Resume download (1 MB)");
+    await absent.waitUntilText("#download", "Downloaded. Remove");
+    assert.ok(!absent.front.paths.some((path) => /strokes|slide/.test(path)), String(absent.front.paths));
+
+    await context.setOffline(true);
+    absent.front.setConnectionsStalled(true);
+    await absent.page.reload();
+    await absent.page.selectOption("#speed", "2");
+    if ((await absent.readText("#play")) === "Play") await absent.click("#play");
+    await seekTo(absent, pageChapter.start_seconds - 2);
+    await absent.waitUntilStrokeCount(3);
+    await seekTo(absent, quizChapter.start_seconds);
+    await absent.waitUntilCount("#slide img", 1);
+    await waitUntilReplayed(absent, "student", 6);
+    await context.setOffline(false);
+    absent.front.setConnectionsStalled(false);
+  });
+
+  await t.test("the erasure of a voice removes the download", async () => {
+    assert.ok((await cluster.requestAsAdmin("DELETE", `${recordingPath}/voices/student`)).ok);
+    await absent.page.reload();
+    await absent.clickButton("Watch the recording");
+    await absent.waitUntilText("#download", "Download (1 MB)");
+    assert.ok((await cluster.requestAsAdmin("PATCH", recordingPath, { state: "unpublished" })).ok);
+    await student.clickButton("Watch the recording");
+    await student.waitUntilText("main", /has not published/);
+  });
+  assert.deepEqual(fixture.errors, []);
+});
