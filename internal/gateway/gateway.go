@@ -71,9 +71,10 @@ type Gateway struct {
 	stampReads  stampReads
 	recordings  recordingMonitor
 	notes       *readCache
-	// These caches have goroutines, so the first replay creates them.
+	// The library's caches have goroutines, so the first replay creates it.
 	getLibrary func() *replay.Library
-	getAccess  func() accessCache
+	// recordChangeCount outdates the cached records of classes whenever this gateway changes one.
+	recordChangeCount atomic.Uint64
 	// Tests shorten these.
 	bodyTimeout, replyTimeout time.Duration
 	// renderings admits one PDF at a time, because a full board takes hundreds of megabytes.
@@ -98,7 +99,6 @@ func New(gatewayConfig Config) *Gateway {
 		creation:     make(chan struct{}, 1),
 		uploads:      newUploadLimits(),
 		getLibrary:   sync.OnceValue(func() *replay.Library { return replay.NewLibrary(gatewayConfig.Recorders) }),
-		getAccess:    sync.OnceValue(newAccessCache),
 		infos:        infoCache{entries: map[string]infoEntry{}},
 		bodyTimeout:  bodyTimeout,
 		replyTimeout: replyTimeout,

@@ -49,17 +49,23 @@ func getCacheKey(record floor.ClassRecord, parts ...any) string {
 	return fmt.Sprint(record.Route.ID, record.Route.StartUnixSeconds, record.Route.LogEpoch, parts)
 }
 
-// loadNotes returns the notes of the class that request names, unless the request is from a student whom that class has banned.
-func (g *Gateway) loadNotes(ctx context.Context, request *http.Request) (*classNotes, error) {
+// loadClassRecord is findReportedClass for requests that a whole audience makes.
+func (g *Gateway) loadClassRecord(ctx context.Context, request *http.Request) (floor.ClassRecord, error) {
 	id, err := parseParameter(request, "id", 32, "the ID of a class")
 	if err != nil {
-		return nil, err
+		return floor.ClassRecord{}, err
 	}
-	record, err := loadCached(ctx, g.notes, fmt.Sprint("class/", id, "/", request.PathValue("name")), directoryTimeout,
+	key := fmt.Sprint("class/", g.recordChangeCount.Load(), id, "/", request.PathValue("name"))
+	return loadCached(ctx, g.notes, key, directoryTimeout,
 		func(ctx context.Context) (readResult[floor.ClassRecord], error) {
 			record, err := g.findReportedClass(ctx, request)
 			return readResult[floor.ClassRecord]{value: record, lifetime: changingNotesLifetime}, err
 		})
+}
+
+// loadNotes returns the notes of the class that request names, unless the request is from a student whom that class has banned.
+func (g *Gateway) loadNotes(ctx context.Context, request *http.Request) (*classNotes, error) {
+	record, err := g.loadClassRecord(ctx, request)
 	if err != nil {
 		return nil, err
 	} else if record.IsDeleted {

@@ -28,7 +28,7 @@ var captionsPattern = regexp.MustCompile(`(?s)^\x{FEFF}?WEBVTT([ \t\r\n].*)?[\r\
 
 // changeRecording applies change to the settings of the class that request names, and again after a concurrent change.
 func (g *Gateway) changeRecording(ctx context.Context, request *http.Request, change func(*floordirectory.ClassRecord) error) (any, error) {
-	defer g.getAccess().records.InvalidateAll()
+	defer g.recordChangeCount.Add(1)
 	record, err := g.findReportedClass(ctx, request)
 	if err != nil {
 		return nil, err

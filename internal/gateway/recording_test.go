@@ -36,7 +36,7 @@ func (d *contendedDirectory) SetRecording(_ context.Context, record floordirecto
 
 func TestConcurrentChangesOfARecordingBothApply(t *testing.T) {
 	directory := &contendedDirectory{}
-	g := &Gateway{config: Config{Directory: directory}, getAccess: newAccessCache}
+	g := &Gateway{config: Config{Directory: directory}}
 	_, err := g.changeRecording(
 		t.Context(),
 		httptest.NewRequestWithContext(t.Context(), "PUT", "/", nil),

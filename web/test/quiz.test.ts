@@ -191,8 +191,8 @@ test("quizzes, questions and attendance", browserTestOptions, async (t) => {
     await checkScreen(teacher, "teacher-class-ended");
     const rows = (await downloadAttendance(teacher)).trimEnd().split("\r\n");
     assert.equal(rows.length, 7);
-    assert.match(rows[1] as string, /^'=other,'=1\+1 زهرة,[\d :,-]+,0,0,2,A,$/);
-    assert.match(rows[2] as string, /^student,Amina Sadiq,[\d :,-]+,[1-9]\d+,1,1,2,B,$/);
+    assert.match(rows[1] as string, /^'=other,'=1\+1 زهرة,[\d :,-]+,0,0,2,A,,0$/);
+    assert.match(rows[2] as string, /^student,Amina Sadiq,[\d :,-]+,[1-9]\d+,1,1,2,B,,0$/);
     assert.match(rows[6] as string, /^watcher,watcher,/);
     await student.waitUntilText("h1", "The class has ended");
     assert.equal(await student.page.getByRole("button").count(), 0);

@@ -72,9 +72,9 @@ func NewLibrary(recorders *Recorders) *Library {
 	}
 }
 
-// LoadShared returns the value of key in cache, and calls load if there is none. Concurrent callers share that call, so it ends only
+// loadShared returns the value of key in cache, and calls load if there is none. Concurrent callers share that call, so it ends only
 // after timeout, and not with ctx.
-func LoadShared[Key comparable, Value any](
+func loadShared[Key comparable, Value any](
 	ctx context.Context, cache *otter.Cache[Key, Value], key Key, timeout time.Duration, load func(context.Context) (Value, error),
 ) (Value, error) {
 	return cache.Get(ctx, key, otter.LoaderFunc[Key, Value](func(ctx context.Context, _ Key) (Value, error) {
@@ -85,7 +85,7 @@ func LoadShared[Key comparable, Value any](
 }
 
 func (l *Library) loadIndex(ctx context.Context, record *floordirectory.ClassRecord) (*index, error) {
-	return LoadShared(ctx, l.indexes, record.Route.ID, ReadTimeout, func(ctx context.Context) (*index, error) {
+	return loadShared(ctx, l.indexes, record.Route.ID, ReadTimeout, func(ctx context.Context) (*index, error) {
 		var classEnd timeline.ClassTime
 		if endedAt := time.Unix(int64(record.EndUnixSeconds), 0); record.Ended && time.Since(endedAt).Abs() > settleDuration {
 			classEnd = timeline.ClassOrigin.Add(max(endedAt.Sub(time.Unix(int64(record.Route.StartUnixSeconds), 0)), 0))
@@ -122,7 +122,7 @@ func (l *Library) HasSpeaker(ctx context.Context, record *floordirectory.ClassRe
 // ReadFile returns a file of the recording of a class, or ErrNoFile.
 func (l *Library) ReadFile(ctx context.Context, record *floordirectory.ClassRecord, name string) (File, error) {
 	key := fileKey{record.Route.ID, record.Recording.Revision, name}
-	return LoadShared(ctx, l.files, key, ReadTimeout, func(ctx context.Context) (File, error) {
+	return loadShared(ctx, l.files, key, ReadTimeout, func(ctx context.Context) (File, error) {
 		loaded, err := l.loadIndex(ctx, record)
 		if err != nil {
 			return File{}, err

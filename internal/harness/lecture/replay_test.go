@@ -145,7 +145,7 @@ func TestTimelineSkipsAndMarksAnOutageAndJoinsLogEpochs(t *testing.T) {
 	built := c.readTimeline(t)
 	if built.DurationSeconds != 12 || len(built.Gaps) != 3 ||
 		!slices.Equal(built.Chapters, []api.Chapter{{Page: 1}, {StartSeconds: 8, Page: 1}}) ||
-		built.Gaps[2] != (api.RecordingGap{Track: "coverage", StartSeconds: 4, EndSeconds: 4, MissingSeconds: 4}) {
+		built.Gaps[0] != (api.RecordingGap{Track: "coverage", StartSeconds: 3, EndSeconds: 4, MissingSeconds: 4}) {
 		t.Errorf("timeline = %+v", built)
 	}
 	for _, name := range []string{"0-6-main", "1-5-main", "0-05-main", "0-5-audio", "0-5-video3", "0-9-slide", api.FileCaptions, ""} {
@@ -161,7 +161,7 @@ func TestMissingEndIsMarked(t *testing.T) {
 	}))
 	// The class was created 10 s before its first segment.
 	c.Record.EndUnixSeconds = 22
-	expected := []api.RecordingGap{{Track: "coverage", StartSeconds: 4, EndSeconds: 4, MissingSeconds: 8}}
+	expected := []api.RecordingGap{{Track: "coverage", StartSeconds: 3, EndSeconds: 4, MissingSeconds: 8}}
 	if gaps := c.readTimeline(t).Gaps; !slices.Equal(gaps, expected) {
 		t.Errorf("gaps = %+v, expected %+v", gaps, expected)
 	}

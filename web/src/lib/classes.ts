@@ -130,6 +130,8 @@ export async function fetchEncoderProblems(options: ClassOptions): Promise<strin
 export interface EndedClass extends Pick<ClassInfo, "id" | "title" | "endedAt"> {
   /** Set if its files are no longer stored. */
   isDeleted: boolean;
+  /** False again once the recording has been deleted. */
+  isRecorded: boolean;
 }
 
 /** Returns up to 100 ended classes named `className`, the newest first. Pass `nextBefore` as `before` for the next ones. */
@@ -146,7 +148,13 @@ export async function fetchEndedClasses(
   };
   const { reply } = await askAny(listGatewayUrls(options), readJson, startTimeout(CHANGE_TIMEOUT_MS));
   const classes: EndedClass[] = [];
-  for (const { id, name, title = name, ended_at, is_deleted } of reply.classes)
-    classes.push({ id, title, endedAt: ended_at && new Date(ended_at), isDeleted: is_deleted });
+  for (const { id, name, title = name, ended_at, is_deleted, recording = "deleted" } of reply.classes)
+    classes.push({
+      id,
+      title,
+      endedAt: ended_at && new Date(ended_at),
+      isDeleted: is_deleted,
+      isRecorded: recording !== "deleted",
+    });
   return { classes, nextBefore: reply.next_before };
 }

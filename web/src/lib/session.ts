@@ -1,7 +1,16 @@
 /** A person's presence in one class. */
 
 import { type BoardChange, type Command, EARLY_CONNECTION_ID, type Report } from "../shared/messages";
-import type { Answer, Diversion, FloorRequest, PendingMute, Role, SessionEvent, UndoStep, VideoPreference } from "../shared/types";
+import type {
+  Answer,
+  Diversion,
+  FloorRequest,
+  PendingMute,
+  Role,
+  SessionEvent,
+  UndoStep,
+  VideoPreference,
+} from "../shared/types";
 import { AlternateAddresses } from "./alternate-addresses";
 import type { AudioGraph } from "./audio";
 import { BoardTracker } from "./board-tracker";

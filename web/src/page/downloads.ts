@@ -6,6 +6,7 @@ import { runBusy } from "./activation";
 import { createButton, createElement, setText } from "./dom";
 import { describeError } from "./errors";
 import { hasErrorCode, type Link } from "./link";
+import { openReplay } from "./recording";
 import { getString } from "./strings";
 
 /** The browser reads the file after the click has returned. */
@@ -68,9 +69,20 @@ export function createDownloads(link: Link, hasEnded: boolean): HTMLElement[] {
   const errorText = createElement("p", { class: "error", role: "alert" });
   const kinds = hasEnded ? (["attendance", "board", "allPages"] as const) : (["attendance"] as const);
   const showError = (text: string) => setText(errorText, text);
+  const replayButtons =
+    hasEnded && link.isRecorded ? [createButton("primary", getString("recording.watch"), () => openReplay(link))] : [];
   if (link.role === "student")
     return hasEnded
-      ? [createDownloadButton("notes", "secondary", link, showError), createResultsButton(link, showError), errorText]
+      ? [
+          ...replayButtons,
+          createDownloadButton("notes", "secondary", link, showError),
+          createResultsButton(link, showError),
+          errorText,
+        ]
       : [];
-  return [...kinds.map((kind) => createDownloadButton(kind, "secondary", link, showError)), errorText];
+  return [
+    ...replayButtons,
+    ...kinds.map((kind) => createDownloadButton(kind, "secondary", link, showError)),
+    errorText,
+  ];
 }

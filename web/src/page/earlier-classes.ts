@@ -13,13 +13,13 @@ export function createEarlierClassesButton(link: Link): HTMLElement {
   return createButton("quiet", getString("earlier.open"), () => showEarlierClasses(link));
 }
 
-function createRow(link: Link, { id, title, endedAt }: EndedClass): HTMLElement {
+function createRow(link: Link, { id, title, endedAt, isRecorded }: EndedClass): HTMLElement {
   const label = endedAt ? getString("ended.time", { title, time: formatTime(endedAt) }) : title;
   return createElement(
     "li",
     {},
     createElement("h3", {}, label),
-    ...createDownloads({ ...link, classId: id, endedAt }, true),
+    ...createDownloads({ ...link, classId: id, endedAt, isRecorded }, true),
   );
 }
 

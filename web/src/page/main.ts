@@ -142,7 +142,11 @@ function showEndedClass(link: Link, ended: ClassInfo): void {
   cancelPreload();
   const reloadPage = () => location.reload();
   const notes = [describeEndedClass(ended), createElement("p", {}, getString("ended.successorHint"))];
-  const card = showEnd({ ...link, classId: ended.id, endedAt: ended.endedAt, isRecorded: ended.isRecorded }, "classEnded", ...notes);
+  const card = showEnd(
+    { ...link, classId: ended.id, endedAt: ended.endedAt, isRecorded: ended.isRecorded },
+    "classEnded",
+    ...notes,
+  );
   card.append(createEarlierClassesButton(link));
   const intervalMs = link.role === "student" ? SUCCESSOR_POLL_INTERVAL_MS : undefined;
   // An expired link can lead to no later class.

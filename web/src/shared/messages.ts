@@ -1,6 +1,15 @@
 /** The private protocol between the main thread, the worker and the WebAssembly module. */
 
-import type { Diversion, FloorRequest, PendingMute, Role, SessionEvent, Stroke, UndoStep, VideoPreference } from "./types";
+import type {
+  Diversion,
+  FloorRequest,
+  PendingMute,
+  Role,
+  SessionEvent,
+  Stroke,
+  UndoStep,
+  VideoPreference,
+} from "./types";
 
 /** The connection that the main thread dials before the module runs. The worker numbers the others from 2. */
 export const EARLY_CONNECTION_ID = 1;
