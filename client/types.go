@@ -91,6 +91,7 @@ const (
 	RefusalQuizInProgress   = class.RefusalQuizInProgress
 	RefusalQuizClosed       = class.RefusalQuizClosed
 	RefusalAnswerUnverified = class.RefusalAnswerUnverified
+	RefusalClassFull        = class.RefusalClassFull
 	RefusalAlreadyAnswered  = class.RefusalAlreadyAnswered
 	RefusalTooManyQuestions = class.RefusalTooManyQuestions
 	RefusalLimitReached     = class.RefusalLimitReached

@@ -282,6 +282,8 @@ const (
 	// RefusalAnswerUnverified refuses an answer that reached a node in time, but floor control only after the reveal and without
 	// proof that it was the student's only choice.
 	RefusalAnswerUnverified
+	// RefusalClassFull refuses every request of a student who is beyond the number of people that a class can hold.
+	RefusalClassFull
 	// refusalEnd is above every refusal.
 	refusalEnd
 )

@@ -35,7 +35,7 @@ func (c *classState) recordVisits(call *routedCommand) {
 	if !isNew {
 		return
 	}
-	if c.shard.conditions.HasRules(replicated.RulesOfFormat5) {
+	if c.state.HasRules(replicated.RulesOfFormat5) {
 		c.quizzes.RecordObservedStep(visits.Step)
 	}
 	for i := range visits.Changes {
@@ -46,6 +46,8 @@ func (c *classState) recordVisits(call *routedCommand) {
 			}
 		} else if student, isAdmitted := c.admitMember(change.User, change.Name, link.RoleStudent); isAdmitted {
 			c.register.StartVisit(student, recorderIndex, change, visits.IsWHEP)
+		} else if c.state.HasRules(replicated.RulesOfFormat8) {
+			c.register.RecordOmittedVisit(change.Time, visits.Through)
 		}
 	}
 	c.hands.LowerAbsentHands(previous, visits.Through, c.register)

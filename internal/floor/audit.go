@@ -52,7 +52,7 @@ func (c *Command) getActor() Actor {
 }
 
 func (c *classState) recordAudit(action AuditAction, command *Command) {
-	if !c.shard.conditions.HasRules(replicated.RulesOfFormat3) {
+	if !c.state.HasRules(replicated.RulesOfFormat3) {
 		return
 	}
 	record := AuditRecord{

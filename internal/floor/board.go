@@ -77,7 +77,7 @@ func (c *classState) prepareHeadState() func() []byte {
 		}
 	}
 	encodedHeader := class.AppendState(nil, &header)
-	if !c.shard.conditions.HasRules(replicated.RulesOfFormat6) {
+	if !c.state.HasRules(replicated.RulesOfFormat6) {
 		encodedHeader = c.encodeHeadHeader()
 	}
 	appendState := c.prepareState(encodedHeader, content)
@@ -86,7 +86,7 @@ func (c *classState) prepareHeadState() func() []byte {
 
 // tracksShownPages reports whether shownPages covers all events through head, and the entry being applied maintains it.
 func (c *classState) tracksShownPages() bool {
-	return c.shard.conditions.HasRules(replicated.RulesOfFormat8) && c.shownPages.IsKnown(c.head.Lifecycle.HasStarted)
+	return c.state.HasRules(replicated.RulesOfFormat8) && c.shownPages.IsKnown(c.head.Lifecycle.HasStarted)
 }
 
 // encodeShownPages returns the content of ShownPagesFile, or nil if the shown pages are unknown.

@@ -16,8 +16,12 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 )
 
-// MaxMemberCount bounds the students of one class who have attended or have made a request.
-const MaxMemberCount = 200_000
+const (
+	// MaxMemberCount is the number of members at which a class admits no further student. It holds a million students and their staff.
+	MaxMemberCount = 1_000_000 + 1000
+	// maxMemberCountOfFormat7 applies to the entries of earlier disk formats.
+	maxMemberCountOfFormat7 = 200_000
+)
 
 // classState is the state machine of one class. It passes each request to the components that it concerns, and appends the events
 // that they decide on.
@@ -120,7 +124,7 @@ func (c *classState) applyCommand(call *routedCommand, output Output) {
 	if author, isAdmitted := c.admitMember(command.User, command.Name, command.Role); isAdmitted {
 		c.applyMemberCommand(author, call, output)
 	} else {
-		call.sendAnswer(output, newRefusal(class.RefusalForbidden))
+		call.sendAnswer(output, newRefusal(class.RefusalClassFull))
 	}
 }
 
@@ -130,7 +134,11 @@ func (c *classState) admitMember(user class.UserID, name string, role link.Role)
 		c.members.SetName(member, name)
 		return member, true
 	}
-	if role == link.RoleStudent && c.members.GetCount() >= MaxMemberCount {
+	maxCount := MaxMemberCount
+	if !c.state.HasRules(replicated.RulesOfFormat8) {
+		maxCount = maxMemberCountOfFormat7
+	}
+	if role == link.RoleStudent && c.members.GetCount() >= maxCount {
 		return 0, false
 	}
 	return c.members.AddMember(roster.Person{User: user, Name: name}), true

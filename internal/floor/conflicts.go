@@ -12,7 +12,7 @@ import (
 func (c *classState) checkConflict(command *Command) class.Refusal {
 	request := &command.Request.Request
 	switch {
-	case !c.shard.conditions.HasRules(replicated.RulesOfFormat4):
+	case !c.state.HasRules(replicated.RulesOfFormat4):
 	case request.Kind == class.RequestDismissQuestion && request.Question == c.head.Prompts.Question.ID,
 		request.Kind == class.RequestCloseQuiz && !c.quizzes.HasQuiz(request.QuizID):
 		return class.RefusalInvalid

@@ -37,7 +37,7 @@ func (c *classState) startExclusion(command *Command, output Output) (class.Even
 	}
 	if request.Kind == class.RequestBan {
 		c.questions.RemoveQuestions(func(waiting questions.Waiting) bool { return waiting.User == request.User })
-		if c.head.Prompts.Question.User == request.User && c.shard.conditions.HasRules(replicated.RulesOfFormat3) {
+		if c.head.Prompts.Question.User == request.User && c.state.HasRules(replicated.RulesOfFormat3) {
 			c.appendEvent(class.Event{Kind: class.EventQuestionHide}, nil, output)
 		}
 	} else {
@@ -78,7 +78,7 @@ func (c *classState) refuseForBan(author roster.Index, command *Command) bool {
 		return true
 	}
 	isBanned := c.head.Exclusions[command.User].IsBan
-	if isBanned && c.shard.conditions.HasRules(replicated.RulesOfFormat4) {
+	if isBanned && c.state.HasRules(replicated.RulesOfFormat4) {
 		*c.banRefusals.Modify(author) = counter
 	}
 	return isBanned

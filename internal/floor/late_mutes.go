@@ -12,7 +12,7 @@ const maxTakeoverCount = 32
 
 // recordTakeover follows the final stamp of an epoch. previousTeacher is Epoch.Teacher from before it.
 func (c *classState) recordTakeover(previousTeacher uint64) {
-	if epoch := &c.final.Epoch; epoch.Teacher != previousTeacher && c.shard.conditions.HasRules(replicated.RulesOfFormat7) {
+	if epoch := &c.final.Epoch; epoch.Teacher != previousTeacher && c.state.HasRules(replicated.RulesOfFormat7) {
 		c.takeovers = append(c.takeovers[max(len(c.takeovers)+1-maxTakeoverCount, 0):], epoch.TeacherStamp)
 	}
 }
@@ -23,7 +23,7 @@ func (c *classState) restampLateMute(slot class.Slot, mute class.Mute) class.Mut
 	// A session without an epoch is the successor of every takeover before its start, even if it has learned of none.
 	recorded, sessionStamp := c.head.Mutes[slot], max(mute.TeacherStamp, mute.JoinedAt)
 	mute.JoinedAt = 0
-	if !c.shard.conditions.HasRules(replicated.RulesOfFormat7) || mute.Invitation != recorded.Invitation ||
+	if !c.state.HasRules(replicated.RulesOfFormat7) || mute.Invitation != recorded.Invitation ||
 		mute.Version <= recorded.Version {
 		return mute
 	}

@@ -40,7 +40,7 @@ func (c *classState) isInvitationOfAbsentTeacher(command *Command) bool {
 // applyOrderedCommand executes a command at most once, after its predecessor.
 func (c *classState) applyOrderedCommand(author roster.Index, call *routedCommand, output Output) {
 	request := &call.Command.Request
-	role, hasCurrentRules := call.Command.Role, c.shard.conditions.HasRules(replicated.RulesOfFormat4)
+	role, hasCurrentRules := call.Command.Role, c.state.HasRules(replicated.RulesOfFormat4)
 	if !hasCurrentRules {
 		role = 0
 	}
@@ -112,7 +112,7 @@ func (c *classState) executeRequest(author roster.Index, call *routedCommand, ou
 	switch request := &call.Command.Request.Request; {
 	case request.Kind.IsExclusion():
 		if event, refusal = c.startExclusion(&call.Command, output); refusal == 0 &&
-			c.shard.conditions.HasRules(replicated.RulesOfFormat4) {
+			c.state.HasRules(replicated.RulesOfFormat4) {
 			c.writes.AddRecord(fence.Record{Index: c.version.ChangedIndex, Target: fence.GetUserTarget(request.User)})
 		}
 	case request.Kind == class.RequestOpenQuiz:
@@ -123,7 +123,7 @@ func (c *classState) executeRequest(author roster.Index, call *routedCommand, ou
 		event.Kind = class.EventStart
 	case request.Kind == class.RequestLowerAllHands && c.hands.GetCount() > 0:
 		c.hands.LowerAllHands()
-		if c.shard.conditions.HasRules(replicated.RulesOfFormat3) {
+		if c.state.HasRules(replicated.RulesOfFormat3) {
 			event.Kind = class.EventHandsLowered
 		}
 	case request.Kind.IsQuestion():

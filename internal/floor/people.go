@@ -41,7 +41,7 @@ func (c *classState) readPeople(author roster.Index, request *class.Request) cla
 	case request.Kind == class.RequestListBans:
 		people = c.listBans(request.User)
 	case c.hands.GetHand(author).Number != 0:
-		if c.shard.conditions.HasRules(replicated.RulesOfFormat7) {
+		if c.state.HasRules(replicated.RulesOfFormat7) {
 			// The read proves a presence that no node may have reported yet, and the student reads only once.
 			c.hands.ConfirmPresence(author)
 		}

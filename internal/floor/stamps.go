@@ -107,7 +107,7 @@ func (c *classState) openEpoch(claim *EpochClaim, output Output) {
 	c.register.EstimateEnd(claim.Time)
 	wasScheduled, previousTeacher := c.final.Lifecycle.NeedsStart, c.final.Epoch.Teacher
 	if !c.head.Ended {
-		if claim.User != "" && c.shard.conditions.HasRules(replicated.RulesOfFormat4) {
+		if claim.User != "" && c.state.HasRules(replicated.RulesOfFormat4) {
 			c.teacherSession = claim.Holder
 		}
 		if claim.IsScheduled {

@@ -87,6 +87,7 @@ var (
 		class.RefusalQuizInProgress:   "quizInProgress",
 		class.RefusalQuizClosed:       "quizClosed",
 		class.RefusalAnswerUnverified: "answerUnverified",
+		class.RefusalClassFull:        "classFull",
 		class.RefusalAlreadyAnswered:  "alreadyAnswered",
 		class.RefusalTooManyQuestions: "tooManyQuestions",
 		class.RefusalLimitReached:     "limitReached",

@@ -80,3 +80,9 @@ func (a *Register) hasTimeAttended() bool {
 		return a.SummarizeVisits(member, taught).Attended > 0
 	})
 }
+
+// RecordOmittedVisit marks the report as incomplete for a visit from start, reported at through, whose student the full class has
+// refused. The gap lasts until the next report is due, so that the gaps of many such visits merge.
+func (a *Register) RecordOmittedVisit(start, through timeline.ClassTime) {
+	a.recordGap(Gap{Start: start, End: through.Add(MaxReportDelay)})
+}

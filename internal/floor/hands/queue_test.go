@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/attendance"
 	"zuhra.academy/classroom/internal/floor/replicated"
 	"zuhra.academy/classroom/internal/floor/roster"
 	"zuhra.academy/classroom/internal/timeline"
@@ -88,4 +89,53 @@ func TestListingHasEveryHandThatStaysRaised(t *testing.T) {
 			len(actual), roundTripCount, len(expected), maxRoundTripCount)
 	}
 	t.Logf("%d round trips", roundTripCount)
+}
+
+func TestCheckOfSuspectsEqualsACheckOfAllHands(t *testing.T) {
+	const memberCount = 20
+	random, queue := rand.New(rand.NewPCG(3, 4)), newTestQueue(memberCount)
+	presence := testPresence{isOpen: map[roster.Index]bool{}, isOverdue: map[roster.Index]bool{}}
+	// expected holds the time to live of each raised hand.
+	expected, now := map[roster.Index]uint8{}, timeline.ClassTime(0)
+	for step := range 20_000 {
+		member := roster.Index(random.IntN(memberCount))
+		switch random.IntN(6) {
+		case 0:
+			request := class.Request{Kind: class.RequestRaiseHand, LowersWhenAbsent: random.IntN(5) > 0}
+			queue.ApplyRequest(member, 1, &request, presence)
+			expected[member] = map[bool]uint8{true: TimeToLive}[request.LowersWhenAbsent]
+		case 1:
+			presence.isOpen[member] = true
+		case 2:
+			delete(presence.isOpen, member)
+			queue.SuspectAbsence(member)
+		case 3:
+			presence.isOverdue[member] = true
+		case 4:
+			delete(presence.isOverdue, member)
+		default:
+			queue.LowerAbsentHands(now, now.Add(attendance.VisitCheckpointInterval), presence)
+			now = now.Add(attendance.VisitCheckpointInterval)
+			checkAllHands(expected, presence)
+		}
+		timeToLive, isRaised := expected[member]
+		hand := queue.GetHand(member)
+		if int(queue.GetCount()) != len(expected) || (hand.Number != 0) != isRaised || isRaised && hand.TimeToLive != timeToLive {
+			t.Fatalf("step %d: member %d has %+v among %d hands, expected %v", step, member, hand, queue.GetCount(), expected)
+		}
+	}
+}
+
+func checkAllHands(timesToLive map[roster.Index]uint8, presence Presence) {
+	for member, remaining := range timesToLive {
+		switch {
+		case remaining == 0:
+		case presence.MayBePresent(member, 0):
+			timesToLive[member] = TimeToLive
+		case remaining > 1:
+			timesToLive[member]--
+		default:
+			delete(timesToLive, member)
+		}
+	}
 }

@@ -95,7 +95,8 @@ export type Refusal =
   | "tooManyQuestions"
   | "limitReached"
   | "storageFull"
-  | "answerUnverified";
+  | "answerUnverified"
+  | "classFull";
 
 export type ReleaseReason =
   | "demoted"

@@ -424,6 +424,7 @@ export const en = {
   "refusal.classEnded": "The class has ended.",
   "refusal.rateLimited": "There were too many requests. Wait a moment, then try again.",
   "refusal.storageFull": "The servers have no space left. Tell your academy.",
+  "refusal.classFull": "This class is full. You can only watch it.",
   "refusal.boardFull": "The whiteboard is full. Clear a page to go on.",
   "refusal.quizInProgress": "The previous quiz has no result yet. Wait for it, then try again.",
   "refusal.answerUnverified": "You answered in time, but a server failed, so your answer is not scored.",
