@@ -157,7 +157,7 @@ func (c *endClassCommand) Run(ctx context.Context, parent *classCommand) error {
 func printClasses(classes ...api.Class) error {
 	rows := []string{"NAME\tID\tSHARD\tCORES\tCREATED"}
 	for _, c := range classes {
-		created := time.Unix(int64(c.StartUnixSeconds), 0).Format(time.RFC3339)
+		created := c.GetCreationTime().Format(time.RFC3339)
 		rows = append(rows, fmt.Sprintf("%s\t%d\t%d\t%v\t%s", c.Name, c.ID, c.Shard, c.Cores.GetNodes(), created))
 	}
 	return printTable(rows)

@@ -53,7 +53,7 @@ func (c *endedClassesCommand) Run(ctx context.Context, parent *classCommand) err
 		}
 		rows := []string{"NAME\tID\tCREATED\tENDED\tDELETED"}
 		for _, ended := range page.Classes {
-			created := formatInstant(time.Unix(int64(ended.StartUnixSeconds), 0))
+			created := formatInstant(ended.GetCreationTime())
 			rows = append(
 				rows,
 				fmt.Sprintf("%s\t%d\t%s\t%s\t%t", ended.Name, ended.ID, created, formatInstant(ended.EndedAt), ended.IsDeleted),

@@ -105,6 +105,9 @@ func printStatus(cluster *api.ClusterStatus) error {
 		rows = append(rows, fmt.Sprintf("%s\t%t\t%d\t%s\t%v", c.Name, c.HasTeacher, c.ViewerCount,
 			formatShare(c.OnTimeCount, c.ViewerCount), c.LayerCounts))
 	}
+	if cluster.FutureClassCount > 0 {
+		rows = append(rows, "", fmt.Sprint("Future classes without cores: ", cluster.FutureClassCount))
+	}
 	return printTable(rows)
 }
 

@@ -1,17 +1,26 @@
 package api
 
 import (
+	"cmp"
+	"time"
+
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
 )
 
 // Class is a class's name and route.
 type Class struct {
-	Name             string     `json:"name"`
-	ID               class.ID   `json:"id"`
-	Shard            uint8      `json:"shard"`
-	Cores            link.Cores `json:"cores"`
-	StartUnixSeconds uint32     `json:"start_unix_seconds"`
+	Name  string   `json:"name"`
+	ID    class.ID `json:"id"`
+	Shard uint8    `json:"shard"`
+	// Cores is empty until the class is placed, which is shortly before its scheduled start or at its first use.
+	Cores link.Cores `json:"cores"`
+	// StartUnixSeconds is the origin of the class clock: the time of the placement, or of the creation before that.
+	StartUnixSeconds uint32 `json:"start_unix_seconds"`
+	// CreatedUnixSeconds is set if it differs from StartUnixSeconds.
+	CreatedUnixSeconds uint32 `json:"created_unix_seconds,omitempty"`
+	// Region is CreateClassRequest.Region until the class is placed.
+	Region string `json:"region,omitempty"`
 	// LogEpoch changes when a restore or a forced recovery may have removed events of the class.
 	LogEpoch uint32 `json:"log_epoch,omitempty"`
 	Schedule
@@ -23,6 +32,14 @@ func NewClass(name string, route link.ClassRoute) Class {
 		Name: name, ID: route.ID, Shard: route.Shard, Cores: route.Cores, StartUnixSeconds: route.StartUnixSeconds,
 		LogEpoch: uint32(route.LogEpoch),
 	}
+}
+
+// IsPlaced is false for a scheduled class that has no cores yet.
+func (c Class) IsPlaced() bool { return c.Cores != link.Cores{} || c.ScheduledStart.IsZero() }
+
+// GetCreationTime returns when the class was created.
+func (c Class) GetCreationTime() time.Time {
+	return time.Unix(int64(cmp.Or(c.CreatedUnixSeconds, c.StartUnixSeconds)), 0)
 }
 
 // GetRoute returns the route of c.

@@ -13,7 +13,7 @@ import (
 )
 
 // maxReplySize bounds the memory that a gateway can make a client allocate. It holds the attendance of the largest class.
-const maxReplySize = 256 << 20
+const maxReplySize = 1 << 30
 
 // Client calls one gateway. It is safe for concurrent use. A refusal is returned as an *Error.
 type Client struct {

@@ -38,7 +38,7 @@ func (g *Gateway) endAbandonedClasses(ctx context.Context) {
 		}
 		previous := watches
 		watches = map[class.ID]absenceWatch{}
-		for _, running := range g.classes.getSnapshot().classes {
+		for _, running := range g.classes.getSnapshot().listPlacedClasses() {
 			watches[running.ID] = g.checkAbsence(ctx, running, previous[running.ID])
 		}
 	}

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
@@ -19,7 +21,9 @@ import (
 const (
 	attendancePath    = api.ClassesPath + "/{name}/attendance"
 	attendanceCSVPath = attendancePath + ".csv"
-	// attendanceTimeout covers the 200 pages of the largest class at a round trip of 140 ms.
+	// maxPageReadCount pages are read at a time, which is about 2 MB.
+	maxPageReadCount = 32
+	// attendanceTimeout covers the 1,000 pages of the largest class at a round trip of 300 ms.
 	attendanceTimeout = 30 * time.Second
 	// A read right after the end of a class waits this often and this long for the end's stamp, which a class
 	// without a core never gets.
@@ -97,20 +101,42 @@ func (g *Gateway) readClassAttendance(ctx context.Context, record floor.ClassRec
 		time.Sleep(endStampInterval)
 		page, err = g.readAttendancePage(ctx, record, 0)
 	}
-	merged := page
-	for index := uint32(1); err == nil && index < page.PageCount; index++ {
-		page, err = g.readAttendancePage(ctx, record, index)
-		merged.Students = append(merged.Students, page.Students...)
-		merged.UnverifiedAnswers = append(merged.UnverifiedAnswers, page.UnverifiedAnswers...)
+	if err == nil {
+		err = g.appendLaterPages(ctx, record, &page)
 	}
 	if err != nil {
 		return nil, err
 	}
-	report := newAttendance(record, &merged)
+	if !record.MayHaveRun() {
+		page.Gaps = nil
+	}
+	report := newAttendance(record, &page)
 	if record.Schedule.IsRecorded {
 		g.addReplaySeconds(ctx, report)
 	}
 	return report, nil
+}
+
+// appendLaterPages adds the students of all other pages to the first page, merged.
+func (g *Gateway) appendLaterPages(ctx context.Context, record floor.ClassRecord, merged *floor.AttendancePage) error {
+	pages := make([]floor.AttendancePage, merged.PageCount)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxPageReadCount)
+	for index := uint32(1); index < merged.PageCount; index++ {
+		group.Go(func() (err error) {
+			if err = ctx.Err(); err != nil {
+				return newUnavailableError(err)
+			}
+			pages[index], err = g.readAttendancePage(ctx, record, index)
+			return err
+		})
+	}
+	err := group.Wait()
+	for _, page := range pages {
+		merged.Students = append(merged.Students, page.Students...)
+		merged.UnverifiedAnswers = append(merged.UnverifiedAnswers, page.UnverifiedAnswers...)
+	}
+	return err
 }
 
 func newAttendance(record floor.ClassRecord, merged *floor.AttendancePage) *api.Attendance {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -53,7 +54,8 @@ func (g *Gateway) getAuditPage(ctx context.Context, request *http.Request) (any,
 		page.NextPage = int(pageIndex) + 1
 	}
 	if pageIndex == 0 {
-		creation := floor.AuditRecord{Action: floor.AuditCreate, Actor: record.Creator, UnixSeconds: record.Route.StartUnixSeconds}
+		creation := floor.AuditRecord{Action: floor.AuditCreate, Actor: record.Creator,
+			UnixSeconds: cmp.Or(record.CreatedUnixSeconds, record.Route.StartUnixSeconds)}
 		records = slices.Insert(records, 0, creation)
 	}
 	for _, r := range records {

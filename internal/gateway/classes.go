@@ -35,6 +35,8 @@ type Directory interface {
 	// CreateClass stores record under the first free ID from that of its route, or returns the running class that has its name.
 	CreateClass(ctx context.Context, record floor.ClassRecord) (api.Class, error)
 	ListClasses(ctx context.Context) ([]api.Class, error)
+	// PlaceClass gives the class with name and route.ID the cores and the start of route, unless it has cores or has ended.
+	PlaceClass(ctx context.Context, name string, route link.ClassRoute) (floor.ClassRecord, error)
 	// EndClass selects the class as LookupClass does.
 	EndClass(ctx context.Context, name string, id class.ID) (found bool, err error)
 	// EndAbandonedClass ends a class only if it still has lifecycle.
@@ -156,7 +158,7 @@ func (c *classCache) findClass(ctx context.Context, name string) (api.Class, err
 }
 
 // findChangedClass returns the running class that the request's path and its parameter "id" name. Unlike the cache, it never
-// returns the predecessor of a class that was created before the call.
+// returns the predecessor of a class that was created before the call. The class is placed, because a change needs a stamp.
 func (g *Gateway) findChangedClass(ctx context.Context, request *http.Request) (api.Class, error) {
 	name := request.PathValue("name")
 	id, err := parseParameter(request, "id", 32, "the ID of a class")
@@ -164,8 +166,8 @@ func (g *Gateway) findChangedClass(ctx context.Context, request *http.Request) (
 		return api.Class{}, err
 	}
 	if cached, isCached := g.classes.getSnapshot().classes[name]; isCached && cached.ID == class.ID(id) {
-		return cached, nil
-	} else if isCached && id == 0 {
+		return g.ensurePlaced(ctx, cached)
+	} else if cached.IsPlaced() && id == 0 {
 		if report, err := g.config.Directory.ReadLifecycle(ctx, cached.GetRoute()); err != nil {
 			return api.Class{}, newUnavailableError(err)
 		} else if !report.HasEnded {
@@ -181,7 +183,7 @@ func (g *Gateway) findChangedClass(ctx context.Context, request *http.Request) (
 	case id != 0 && running.ID != class.ID(id):
 		return api.Class{}, newError(http.StatusNotFound, api.CodeNotFound, "no running class has the name %q and the ID %d", name, id)
 	default:
-		return running, nil
+		return g.ensurePlaced(ctx, running)
 	}
 }
 
@@ -233,44 +235,39 @@ func (g *Gateway) createClass(ctx context.Context, request api.CreateClassReques
 	if err != nil {
 		return api.Class{}, err
 	}
-	select {
-	case g.creation <- struct{}{}:
-		defer func() { <-g.creation }()
-	case <-ctx.Done():
-		return api.Class{}, newUnavailableError(ctx.Err())
+	record := floor.ClassRecord{Name: request.Name, Schedule: schedule, Creator: GetActor(ctx)}
+	if !isPlacementDue(request.ScheduledStart) {
+		record.Route.Shard, record.TeacherRegion = g.futureShards.chooseShard(g.layout.Load().topology, request.Region), request.Region
+		return g.storeClass(ctx, record)
 	}
-	var running []link.ClassRoute
-	for _, entry := range g.classes.getSnapshot().classes {
-		running = append(running, entry.GetRoute())
-	}
-	route := link.ClassRoute{ID: floor.NewClassID(rand.Uint64()), StartUnixSeconds: uint32(time.Now().Unix())}
-	route.Shard, route.Cores = g.layout.Load().topology.PlaceClass(request.Region, running)
-	route.LogEpoch, _ = g.selectLogEpoch(route)
-	created, err := g.config.Directory.CreateClass(ctx,
-		floor.ClassRecord{Name: request.Name, Route: route, Schedule: schedule, Creator: GetActor(ctx)})
+	return g.commitPlacement(ctx, request.Region, func(shard uint8, cores link.Cores) (api.Class, error) {
+		record.Route.Shard, record.Route.Cores = shard, cores
+		return g.storeClass(ctx, record)
+	})
+}
+
+// storeClass completes the route of record, and adds record to the directory unless an equal class is running.
+func (g *Gateway) storeClass(ctx context.Context, record floor.ClassRecord) (api.Class, error) {
+	record.Route.ID, record.Route.StartUnixSeconds = floor.NewClassID(rand.Uint64()), uint32(time.Now().Unix())
+	record.Route.LogEpoch, _ = g.selectLogEpoch(record.Route)
+	created, err := g.config.Directory.CreateClass(ctx, record)
 	if errors.Is(err, floorclient.ErrFull) {
 		return api.Class{}, newStorageFullError()
 	} else if err != nil {
 		return api.Class{}, newUnavailableError(err)
 	}
-	if created.Name != request.Name {
+	if created.Name != record.Name {
 		return api.Class{}, newError(http.StatusConflict, api.CodeRefused,
 			"class %q is running, and %q differs from it only in %s; use that name, or another",
-			created.Name, request.Name, foldedDifferences)
+			created.Name, record.Name, foldedDifferences)
 	}
-	if err := checkSameSettings(created, ConvertRecord(floor.ClassRecord{Schedule: schedule}).Schedule); err != nil {
+	if err := checkSameSettings(created, ConvertRecord(record).Schedule); err != nil {
 		return api.Class{}, err
 	}
-	if !created.ScheduledStart.IsZero() {
-		if err := g.config.Directory.SubmitRequest(ctx, created.GetRoute(), class.Request{Kind: class.RequestSchedule}); err != nil {
-			return api.Class{}, newUnavailableError(err)
-		}
-	} else {
-		// The time until the shard's first entry counts as a floor.Outage. checkAbsence repeats a read that fails.
-		go func() { _, _ = g.readLifecycle(context.WithoutCancel(ctx), created) }()
+	if cached, isCached := g.classes.getSnapshot().classes[created.Name]; isCached && cached.ID != created.ID {
+		// A missing name causes a refresh by itself, but an ended predecessor would be served until the periodic one.
+		_, _ = g.classes.refreshClasses(ctx)
 	}
-	// The class exists even if this refresh fails, and the periodic one then finds it.
-	_, _ = g.classes.refreshClasses(ctx)
 	return created, nil
 }
 

@@ -63,14 +63,16 @@ type Gateway struct {
 	classes   *classCache
 	mux       *http.ServeMux
 	startedAt time.Time
-	// creation admits one CreateClass at a time, so that each placement accounts for the previous one.
-	creation    chan struct{}
-	statusCalls singleflight.Group
-	uploads     *uploadLimits
-	infos       infoCache
-	stampReads  stampReads
-	recordings  recordingMonitor
-	notes       *readCache
+	// placement admits one commitPlacement at a time.
+	placement      chan struct{}
+	placementCalls singleflight.Group
+	futureShards   futureShards
+	statusCalls    singleflight.Group
+	uploads        *uploadLimits
+	infos          infoCache
+	stampReads     stampReads
+	recordings     recordingMonitor
+	notes          *readCache
 	// The library's caches have goroutines, so the first replay creates it.
 	getLibrary func() *replay.Library
 	// recordChangeCount outdates the cached records of classes whenever this gateway changes one.
@@ -96,7 +98,7 @@ func New(gatewayConfig Config) *Gateway {
 		classes:      newClassCache(gatewayConfig.Directory),
 		startedAt:    time.Now(),
 		balancer:     placement.NewBalancer(gatewayConfig.Cluster.GetTopology()),
-		creation:     make(chan struct{}, 1),
+		placement:    make(chan struct{}, 1),
 		uploads:      newUploadLimits(),
 		getLibrary:   sync.OnceValue(func() *replay.Library { return replay.NewLibrary(gatewayConfig.Recorders) }),
 		infos:        infoCache{entries: map[string]infoEntry{}},
@@ -147,6 +149,7 @@ func (g *Gateway) Run(ctx context.Context) {
 	go g.enforceRetention(ctx)
 	go g.pollRecorders(ctx)
 	go g.endAbandonedClasses(ctx)
+	go g.placeDueClasses(ctx)
 	g.classes.run(ctx)
 }
 

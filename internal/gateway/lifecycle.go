@@ -87,6 +87,10 @@ func (g *Gateway) getClassInfo(ctx context.Context, request *http.Request) (any,
 }
 
 func (g *Gateway) readLifecycle(ctx context.Context, running api.Class) (floor.LifecycleReport, error) {
+	if !running.IsPlaced() {
+		// Nothing has happened in the class, and a read would create it in its shard.
+		return floor.LifecycleReport{}, nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, lifecycleTimeout)
 	defer cancel()
 	return g.config.Directory.ReadLifecycle(ctx, running.GetRoute())

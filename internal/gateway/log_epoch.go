@@ -33,7 +33,7 @@ func (g *Gateway) findJoinedClass(ctx context.Context, name string) (joined api.
 			cancel()
 		}
 	}
-	if joined, err = g.classes.findClass(ctx, name); err != nil {
+	if joined, err = g.FindClass(ctx, name); err != nil {
 		return joined, false, err
 	}
 	epoch, isEpochCurrent := g.selectLogEpoch(joined.GetRoute())

@@ -524,7 +524,9 @@ components:
         id: {type: integer}
         shard: {type: integer}
         cores: {$ref: "#/components/schemas/NodeIDs"}
-        start_unix_seconds: {type: integer}
+        start_unix_seconds: {type: integer, description: "When the class got its cores, or was created if it has none yet"}
+        created_unix_seconds: {type: integer, description: "Present if it differs from start_unix_seconds"}
+        region: {type: string, description: "The teacher's region, until the class has cores"}
         log_epoch: {type: integer, description: "Changes with each restore or forced recovery, and is absent before the first"}
         <<: *schedule
     EndedClass:
@@ -578,6 +580,7 @@ components:
         nodes: {type: array, items: {$ref: "#/components/schemas/NodeStatus"}}
         groups: {type: array, items: {$ref: "#/components/schemas/GroupStatus"}}
         classes: {type: array, items: {$ref: "#/components/schemas/ClassStatus"}}
+        future_class_count: {type: integer, description: "Scheduled classes without cores, which classes omits"}
         problems: {type: array, items: {type: string}, description: Empty for a healthy cluster}
     ClassStatus:
       type: object

@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -65,7 +64,7 @@ func (g *Gateway) pollRecorders(ctx context.Context) {
 	for ticks := time.Tick(recorderPollInterval); ; {
 		select {
 		case <-ticks:
-			classes := slices.Collect(maps.Values(g.classes.getSnapshot().classes))
+			classes := g.classes.getSnapshot().listPlacedClasses()
 			if recorded := slices.DeleteFunc(classes, func(c api.Class) bool { return !c.IsRecorded }); len(recorded) > 0 {
 				g.recordings.updateClasses(recorded, g.queryNodes(ctx, g.layout.Load().cluster, status.Query{}, config.RoleRecorder))
 			}

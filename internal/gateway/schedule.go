@@ -25,6 +25,10 @@ func ConvertRecord(record floor.ClassRecord) api.Class {
 		Title: record.Schedule.Title, AwayTimeoutSeconds: record.Schedule.AwayTimeoutSeconds,
 		StartTimeoutSeconds: record.Schedule.StartTimeoutSeconds, IsRecorded: record.Schedule.IsRecorded,
 	}
+	converted.CreatedUnixSeconds = record.CreatedUnixSeconds
+	if !record.IsPlaced() {
+		converted.Region = record.TeacherRegion
+	}
 	if start := record.Schedule.StartUnixSeconds; start != 0 {
 		// A store of format 3 can hold a time outside the range.
 		converted.ScheduledStart = time.Unix(min(max(start, minScheduledStart), maxScheduledStart), 0).UTC()

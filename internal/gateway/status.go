@@ -89,9 +89,11 @@ func (g *Gateway) getStatus(ctx context.Context) (any, error) {
 			reply.Groups = append(reply.Groups, describeGroup(fmt.Sprint("shard ", shard), floor.Group(shard), replicas, nodes))
 		}
 		reply.Groups = append(reply.Groups, describeGroup("directory", floor.DirectoryGroup, cluster.Floor.Directory, nodes))
-		for _, running := range g.classes.getSnapshot().classes {
+		snapshot := g.classes.getSnapshot()
+		for _, running := range snapshot.listPlacedClasses() {
 			reply.Classes = append(reply.Classes, describeClass(running, nodes))
 		}
+		reply.FutureClassCount = len(snapshot.classes) - len(reply.Classes)
 		slices.SortFunc(reply.Classes, func(a, b api.ClassStatus) int { return strings.Compare(a.Name, b.Name) })
 		reply.Problems = append(findProblems(&reply), g.findRecordingProblems(nodes)...)
 		return reply, nil

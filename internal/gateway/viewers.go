@@ -7,9 +7,13 @@ import (
 	"zuhra.academy/classroom/internal/class"
 )
 
-// FindClass returns the running class with name, and its current cores.
+// FindClass returns the running class with name, and its current cores. It places a class that has none.
 func (g *Gateway) FindClass(ctx context.Context, name string) (api.Class, error) {
-	return g.classes.findClass(ctx, name)
+	running, err := g.classes.findClass(ctx, name)
+	if err != nil {
+		return running, err
+	}
+	return g.ensurePlaced(ctx, running)
 }
 
 // NumberSession returns the number of a session that needs no ticket.

@@ -193,6 +193,12 @@ func (d *directoryDriver) CreateClass(ctx context.Context, requested floor.Class
 	return gateway.ConvertRecord(record), err
 }
 
+func (d *directoryDriver) PlaceClass(ctx context.Context, name string, route link.ClassRoute) (floor.ClassRecord, error) {
+	return callDirectory(ctx, d, func(now timeline.Instant, done func(floor.ClassRecord, error)) {
+		d.getWriter(ctx, now).PlaceClass(now, name, route, done)
+	})
+}
+
 func (d *directoryDriver) ListClasses(ctx context.Context) ([]api.Class, error) {
 	records, err := callDirectory(ctx, d, func(now timeline.Instant, done func([]floor.ClassRecord, error)) {
 		d.client.MergeSessionTime(d.sessionClock.GetLastSessionTime())

@@ -59,7 +59,7 @@ func (d *Directory) findSimilarClass(name string, conditions replicated.Conditio
 		foldName = FoldClassName
 	}
 	folded := foldName(name)
-	for _, index := range d.running {
+	for _, index := range d.runningByName[FoldClassName(name)] {
 		if foldName(d.entries[index].Record.Name) == folded {
 			return index, true
 		}

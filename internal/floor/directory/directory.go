@@ -33,6 +33,8 @@ type Directory struct {
 	indexByToken map[uint64]int
 	// running holds the indexes of the entries that have not ended, in ascending order.
 	running []int
+	// runningByName holds the same indexes by the FoldClassName of their names.
+	runningByName map[string][]int
 	// digest is that of their records, or 0 if one has changed since it was computed.
 	digest      uint64
 	writes      fence.History
@@ -44,7 +46,10 @@ type Directory struct {
 
 // New returns an empty directory.
 func New() *Directory {
-	return &Directory{indexByID: make(map[class.ID]int), indexByName: make(map[string]int), indexByToken: make(map[uint64]int)}
+	return &Directory{
+		indexByID: make(map[class.ID]int), indexByName: make(map[string]int), indexByToken: make(map[uint64]int),
+		runningByName: make(map[string][]int),
+	}
 }
 
 // Apply applies the log entry at entryIndex, which is an encoded Command. The result is nil if a restored snapshot includes the entry.
@@ -59,6 +64,8 @@ func (d *Directory) Apply(entryIndex uint64, proposal []byte) (*Result, error) {
 	switch command.Operation {
 	case OperationMembership:
 		result.Membership = d.applyMembershipCommand(entryIndex, &command, conditions)
+	case OperationPlace:
+		result.Records = d.placeClass(entryIndex, &command, conditions)
 	case OperationSetLogEpoch:
 		d.setShardLogEpoch(entryIndex, command.Route)
 	case OperationAdopt:
@@ -170,7 +177,7 @@ func (d *Directory) changeRecord(command *Command, conditions replicated.Conditi
 		}
 		// A deletion proves the end too, whose own command a gateway may have failed to send.
 		record.Ended, record.EndUnixSeconds, record.RetentionUnixSeconds = true, conditions.UnixSeconds, conditions.GetRetentionStart()
-		d.running = slices.DeleteFunc(d.running, func(other int) bool { return other == index })
+		d.removeRunning(index)
 	}
 	record.IsDeleted = record.IsDeleted || command.Operation == OperationMarkDeleted
 	d.digest = 0
@@ -183,6 +190,16 @@ func (d *Directory) addEntry(entry classEntry) {
 	d.indexByToken[entry.CreateToken] = len(d.entries)
 	if !entry.Record.Ended {
 		d.running, d.digest = append(d.running, len(d.entries)), 0
+		folded := FoldClassName(entry.Record.Name)
+		d.runningByName[folded] = append(d.runningByName[folded], len(d.entries))
 	}
 	d.entries = append(d.entries, entry)
+}
+
+func (d *Directory) removeRunning(index int) {
+	isRemoved, folded := func(other int) bool { return other == index }, FoldClassName(d.entries[index].Record.Name)
+	d.running, d.runningByName[folded] = slices.DeleteFunc(d.running, isRemoved), slices.DeleteFunc(d.runningByName[folded], isRemoved)
+	if len(d.runningByName[folded]) == 0 {
+		delete(d.runningByName, folded)
+	}
 }

@@ -29,6 +29,10 @@ type ClassRecord struct {
 	MayBeDeleted bool `cbor:"111,keyasint,omitempty"`
 	// ReplacedCores holds the last core that each position of Route.Cores has lost since disk format 7, or 0.
 	ReplacedCores link.Cores `cbor:"8,keyasint,omitzero"`
+	// TeacherRegion is the region that gets the primary core of a class that was created without cores.
+	TeacherRegion string `cbor:"270,keyasint,omitempty"`
+	// CreatedUnixSeconds is set if Route.StartUnixSeconds is the time of the placement, and not of the creation.
+	CreatedUnixSeconds uint32 `cbor:"271,keyasint,omitempty"`
 	// Recording applies if Schedule.IsRecorded is set.
 	Recording RecordingSettings `cbor:"230,keyasint,omitzero"`
 }

@@ -61,7 +61,7 @@ func NewMonitor(directory *floorclient.Directory, mesh link.Mesh, getLayout func
 func (m *Monitor) ListClasses(now timeline.Instant, done func([]floor.ClassRecord, error)) {
 	m.Directory.ListClasses(now, func(records []floor.ClassRecord, err error) {
 		if err == nil {
-			m.setRecords(now, records)
+			m.setRecords(now, slices.DeleteFunc(slices.Clone(records), func(record floor.ClassRecord) bool { return !record.IsPlaced() }))
 		}
 		done(records, err)
 	})

@@ -88,6 +88,7 @@ function renderTotals() {
     Viewers: formatCount(audience.viewer_count),
     "On time": renderOnTime(audience),
     Classes: formatCount(cluster.classes.length),
+    ...(cluster.future_class_count && { "Future classes": formatCount(cluster.future_class_count) }),
     "Nodes answering": renderRatio(cluster.nodes.filter((node) => !node.is_drained), (node) => node.report),
     "Groups with a quorum": renderRatio(cluster.groups, (group) => group.leader),
   };
