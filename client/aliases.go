@@ -306,17 +306,25 @@ type Refusal = class.Refusal
 // Class is a class's name and route.
 //
 //	type Class struct {
-//	    Name             string
-//	    ID               class.ID
-//	    Shard            uint8
-//	    Cores            link.Cores
+//	    Name  string
+//	    ID    class.ID
+//	    Shard uint8
+//	    // Cores is empty until the class is placed, which is shortly before its scheduled start or at its first use.
+//	    Cores link.Cores
+//	    // StartUnixSeconds is the origin of the class clock: the time of the placement, or of the creation before that.
 //	    StartUnixSeconds uint32
+//	    // CreatedUnixSeconds is set if it differs from StartUnixSeconds.
+//	    CreatedUnixSeconds uint32
+//	    // Region is CreateClassRequest.Region until the class is placed.
+//	    Region string
 //	    // LogEpoch changes when a restore or a forced recovery may have removed events of the class.
 //	    LogEpoch uint32
 //	    Schedule
 //	}
+//	func (c Class) GetCreationTime() time.Time
 //	func (c Class) GetRoute() link.ClassRoute
 //	func (c Class) GetTitle() string
+//	func (c Class) IsPlaced() bool
 type Class = api.Class
 
 // Identity is the person that a token names.

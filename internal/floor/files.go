@@ -75,10 +75,11 @@ type FileRead struct {
 	File  FileID `cbor:"3,keyasint"`
 }
 
-// DataSource tells the leader how to complete Result.Data away from the goroutine that applies entries.
+// DataSource tells the leader how to complete a Result away from the goroutine that applies entries.
 type DataSource struct {
-	// Encode, if set, returns the data. Otherwise it is the concatenation of the files from First to End-1.
-	Encode     func() []byte
+	// Complete, if set, fills in the result. It returns false if the class has meanwhile been archived, and the request must be
+	// repeated. Without Complete, Result.Data is the concatenation of the files from First to End-1.
+	Complete   func(result *Result) (isComplete bool)
 	First, End FileID
 }
 
@@ -95,7 +96,11 @@ func (s *Shard) applyFileRead(index uint64, origin link.Address, read *FileRead,
 	case c.isArchived || file < BoardFile:
 		result.Source = &DataSource{First: file, End: file + 1}
 	case file == BoardFile:
-		result.Source = &DataSource{Encode: c.prepareHeadState()}
+		encodeState := c.prepareHeadState()
+		result.Source = &DataSource{Complete: func(result *Result) bool {
+			result.Data = encodeState()
+			return result.Data != nil
+		}}
 	case file == ShownPagesFile:
 		result.Data = c.encodeShownPages()
 	case file >= FirstAttendanceFile:

@@ -26,8 +26,9 @@ func (s *testShard) readFile(file FileID) []byte {
 	if result.Source == nil {
 		return result.Data
 	}
-	if result.Source.Encode != nil {
-		return result.Source.Encode()
+	if result.Source.Complete != nil {
+		result.Source.Complete(&result)
+		return result.Data
 	}
 	var data []byte
 	for _, key := range slices.SortedFunc(maps.Keys(s.files), func(a, b [2]uint32) int { return slices.Compare(a[:], b[:]) }) {

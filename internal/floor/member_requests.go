@@ -15,10 +15,7 @@ func (c *classState) applyMemberCommand(author roster.Index, call *routedCommand
 	case request.Kind.IsQuiz():
 		c.applyQuizRequest(author, call, output)
 	case request.Kind.IsPeopleRead():
-		// Without an answer, the node repeats the request.
-		if c.canScan(request.Kind) {
-			call.sendAnswer(output, c.readPeople(author, request))
-		}
+		c.applyPeopleRead(author, call, output)
 	case request.Kind == class.RequestListQuestions:
 		call.sendAnswer(output, class.Answer{Outcome: class.OutcomeAccepted, Questions: c.questions.ReadPage(request.Question)})
 	default:

@@ -172,7 +172,7 @@ type Result struct {
 	Key Key `cbor:"1,keyasint"`
 	// Answer is nil for a late copy of a request whose answer has been discarded.
 	Answer *Answer `cbor:"2,keyasint,omitempty"`
-	// Data answers a FileRead, and is empty if the file does not exist. The leader derives it from Source, if that is set.
+	// Data answers a FileRead, and is empty if the file does not exist. If Source is set, the leader completes the result.
 	Data   []byte      `cbor:"3,keyasint,omitempty"`
 	Source *DataSource `cbor:"-"`
 	// Slide replaces Answer for a SlideWrite that was not refused.

@@ -10,9 +10,12 @@ import (
 	"zuhra.academy/classroom/internal/floor/roster"
 )
 
-// maxScanCount is the number of people after which a class's searches and listings wait for the next second. They run on the
-// goroutine of all classes, where that many take about 10 ms.
-const maxScanCount = 100_000
+const (
+	// maxScanCount is the number of people after which a class's searches and listings wait for the next second.
+	maxScanCount = 100_000
+	// maxInlineScanCount is the number of students that a search examines on the shard's goroutine, in about 0.3 ms.
+	maxInlineScanCount = 2000
+)
 
 // peopleScans affects only the time of answers to reads, so it is not replicated.
 type peopleScans struct {
@@ -31,47 +34,77 @@ func (c *classState) canScan(kind class.RequestKind) bool {
 	return kind == class.RequestReadHand || c.scans.scanCount < maxScanCount
 }
 
-// readPeople answers a request for which class.RequestKind.IsPeopleRead is true.
-func (c *classState) readPeople(author roster.Index, request *class.Request) class.Answer {
-	answer := class.Answer{Outcome: class.OutcomeAccepted, HandCount: c.hands.GetCount()}
-	var people iter.Seq[class.Hand]
-	switch {
+// applyPeopleRead answers a request for which class.RequestKind.IsPeopleRead is true.
+func (c *classState) applyPeopleRead(author roster.Index, call *routedCommand, output Output) {
+	page := peoplePage{answer: class.Answer{Outcome: class.OutcomeAccepted, HandCount: c.hands.GetCount()}}
+	switch request := &call.Command.Request; {
+	case !c.canScan(request.Kind):
+		// The node repeats the request.
+		return
 	case request.Kind == class.RequestFindStudents:
-		people = c.findStudents(request.Text)
+		c.findStudents(page, call, output)
+		return
 	case request.Kind == class.RequestListBans:
-		people = c.listBans(request.User)
+		c.listBans(request.User)(page.addPerson)
 	case c.hands.GetHand(author).Number != 0:
 		if c.state.HasRules(replicated.RulesOfFormat7) {
 			// The read proves a presence that no node may have reported yet, and the student reads only once.
 			c.hands.ConfirmPresence(author)
 		}
-		people = slices.Values([]class.Hand{class.Hand(c.members.GetPerson(author))})
-	default:
-		return answer
+		page.addPerson(class.Hand(c.members.GetPerson(author)))
 	}
-	size := 0
-	for person := range people {
-		if size += person.GetEncodedSize(); size > class.MaxHandPageSize {
-			answer.RemainingHands.After = uint32(len(answer.Hands))
-			break
-		}
-		answer.Hands = append(answer.Hands, person)
-	}
-	return answer
+	call.sendAnswer(output, page.answer)
 }
 
-func (c *classState) findStudents(query string) iter.Seq[class.Hand] {
+// peoplePage collects as many people as fit in answer.
+type peoplePage struct {
+	answer class.Answer
+	size   int
+}
+
+// addPerson reports whether the page had room for person.
+func (p *peoplePage) addPerson(person class.Hand) bool {
+	p.size += person.GetEncodedSize()
+	if p.isFull() {
+		p.answer.RemainingHands.After = uint32(len(p.answer.Hands))
+		return false
+	}
+	p.answer.Hands = append(p.answer.Hands, person)
+	return true
+}
+
+func (p *peoplePage) isFull() bool { return p.size > class.MaxHandPageSize }
+
+// addMatches adds the students whose name or ID contains query in any letter case, and returns the number that it has examined.
+func (p *peoplePage) addMatches(members *roster.Roster, students []roster.Index, query string) (scanCount int) {
 	query = strings.ToLower(query)
 	isMatch := func(text string) bool { return strings.Contains(strings.ToLower(text), query) }
-	return func(yield func(class.Hand) bool) {
-		for _, member := range c.register.GetRows() {
-			student := c.members.GetPerson(member)
-			c.scans.scanCount++
-			if (isMatch(student.Name) || isMatch(string(student.User))) && !yield(class.Hand{User: student.User, Name: student.Name}) {
-				return
-			}
+	for index, member := range students {
+		student := members.GetPerson(member)
+		if (isMatch(student.Name) || isMatch(string(student.User))) && !p.addPerson(class.Hand(student)) {
+			return index + 1
 		}
 	}
+	return len(students)
+}
+
+// findStudents answers class.RequestFindStudents. In a large class, the leader finishes the search on a view of the roster.
+func (c *classState) findStudents(page peoplePage, call *routedCommand, output Output) {
+	students, query := c.register.GetRows(), call.Command.Request.Text
+	scanCount := page.addMatches(c.members, students[:min(len(students), maxInlineScanCount)], query)
+	if page.isFull() || scanCount == len(students) {
+		c.scans.scanCount += scanCount
+		call.sendAnswer(output, page.answer)
+		return
+	}
+	c.scans.scanCount += len(students)
+	members := c.members.Freeze()
+	page.answer.Sequence = call.Command.Request.Sequence
+	output.SendResult(call.Origin, Result{Key: call.Command.GetKey(), Source: &DataSource{Complete: func(result *Result) bool {
+		page.addMatches(members, students[scanCount:], query)
+		result.Answer = &Answer{page.answer}
+		return true
+	}}})
 }
 
 func (c *classState) getSortedBans() []class.UserID {

@@ -2,6 +2,7 @@ package floor
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"unicode/utf8"
@@ -48,5 +49,23 @@ func TestMalformedResultSparesTheRestOfItsReply(t *testing.T) {
 	reply, err := DecodeReply(EncodeBody(&sent))
 	if err != nil || reply.Term != 7 || len(reply.Results) != 1 || reply.Results[0].Key.Class != 2 {
 		t.Fatalf("reply is %+v with error %v, expected only the second result", reply, err)
+	}
+}
+
+func TestSearchOfALargeClassFinishesOnAView(t *testing.T) {
+	c := &largeClass{Shard: NewShard(), tb: t, studentCount: 2 * maxInlineScanCount, seconds: 1}
+	c.reportVisits(newVisitStart)
+	result := c.applyRequest(teacher, class.Request{Kind: class.RequestFindStudents, Text: "999"})[0]
+	if result.Source == nil {
+		t.Fatalf("the result is %+v, expected one with a source", result)
+	}
+	// This changes the student's name after the search's entry.
+	c.applyRequest(newStudent("student-3999"), class.Request{Kind: class.RequestRaiseHand})
+	var expected []class.Hand
+	for _, user := range []class.UserID{"student-999", "student-1999", "student-2999", "student-3999"} {
+		expected = append(expected, class.Hand{User: user, Name: "Name of " + string(user)})
+	}
+	if !result.Source.Complete(&result) || !slices.Equal(result.Answer.Hands, expected) || result.Answer.Sequence != result.Key.Sequence {
+		t.Errorf("the answer is %+v, expected sequence %d and the students %v", result.Answer, result.Key.Sequence, expected)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"zuhra.academy/classroom/internal/api"
@@ -123,4 +124,34 @@ func TestAttendanceIsAuthorizedAndValidated(t *testing.T) {
 				response.Body, test.status, test.text)
 		}
 	}
+}
+
+// distantDirectory serves a report of pageCount pages, each after roundTrip.
+type distantDirectory struct {
+	Directory
+	pageCount uint32
+	roundTrip time.Duration
+}
+
+func (d distantDirectory) ReadFile(_ context.Context, _ link.ClassRoute, file floor.FileID) ([]byte, error) {
+	time.Sleep(d.roundTrip)
+	students := []floor.StudentRecord{{QuestionCount: uint32(file - floor.FirstAttendanceFile)}}
+	return floor.EncodeBody(floor.AttendancePage{PageCount: d.pageCount, Students: students}), nil
+}
+
+func TestAttendancePagesAreReadConcurrently(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		distant := distantDirectory{pageCount: 251, roundTrip: 140 * time.Millisecond}
+		g, start := &Gateway{config: Config{Directory: distant}}, time.Now()
+		merged := floor.AttendancePage{PageCount: distant.pageCount, Students: make([]floor.StudentRecord, 1)}
+		err := g.appendLaterPages(t.Context(), floor.ClassRecord{}, &merged)
+		if elapsed := time.Since(start); err != nil || elapsed > 2*time.Second || len(merged.Students) != int(distant.pageCount) {
+			t.Fatalf("read %d pages in %v with error %v, expected %d within 2 s", len(merged.Students), elapsed, err, distant.pageCount)
+		}
+		for index, student := range merged.Students {
+			if student.QuestionCount != uint32(index) {
+				t.Fatalf("student %d is from page %d", index, student.QuestionCount)
+			}
+		}
+	})
 }

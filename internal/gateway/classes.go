@@ -167,7 +167,7 @@ func (g *Gateway) findChangedClass(ctx context.Context, request *http.Request) (
 	}
 	if cached, isCached := g.classes.getSnapshot().classes[name]; isCached && cached.ID == class.ID(id) {
 		return g.ensurePlaced(ctx, cached)
-	} else if cached.IsPlaced() && id == 0 {
+	} else if isCached && cached.IsPlaced() && id == 0 {
 		if report, err := g.config.Directory.ReadLifecycle(ctx, cached.GetRoute()); err != nil {
 			return api.Class{}, newUnavailableError(err)
 		} else if !report.HasEnded {

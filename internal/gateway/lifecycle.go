@@ -87,10 +87,6 @@ func (g *Gateway) getClassInfo(ctx context.Context, request *http.Request) (any,
 }
 
 func (g *Gateway) readLifecycle(ctx context.Context, running api.Class) (floor.LifecycleReport, error) {
-	if !running.IsPlaced() {
-		// Nothing has happened in the class, and a read would create it in its shard.
-		return floor.LifecycleReport{}, nil
-	}
 	ctx, cancel := context.WithTimeout(ctx, lifecycleTimeout)
 	defer cancel()
 	return g.config.Directory.ReadLifecycle(ctx, running.GetRoute())
@@ -102,7 +98,14 @@ func (g *Gateway) readClassInfo(ctx context.Context, described api.Class, hasEnd
 	if hasEnded {
 		return info
 	}
-	report, err := g.readLifecycle(ctx, described)
+	var (
+		report floor.LifecycleReport
+		err    error
+	)
+	// Nothing has happened in a class without cores, and a read would create it in its shard.
+	if described.IsPlaced() {
+		report, err = g.readLifecycle(ctx, described)
+	}
 	switch lifecycle := &report.Lifecycle; {
 	case err != nil:
 		info.State = api.StateUnknown

@@ -94,7 +94,7 @@ func (d *Directory) CreateRecord(now timeline.Instant, record floor.ClassRecord,
 		return
 	}
 	command := floor.DirectoryCommand{Operation: floor.DirectoryCreate, Name: record.Name, Route: record.Route, Schedule: record.Schedule}
-	command.Creator, command.IsNameFolded = record.Creator, true
+	command.Creator, command.TeacherRegion, command.IsNameFolded = record.Creator, record.TeacherRegion, true
 	command.Fence = new(d.listFence)
 	d.limitFence(now, d.listedAt, command.Fence)
 	d.proposeForClass(now, command, func(now timeline.Instant, existing floor.ClassRecord, err error) {

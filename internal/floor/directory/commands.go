@@ -86,8 +86,9 @@ type Command struct {
 	Recording RecordingSettings `cbor:"230,keyasint,omitzero"`
 	// Membership belongs to OperationMembership.
 	Membership *membership.Command `cbor:"240,keyasint,omitzero"`
-	// Fence belongs to OperationCreate.
-	Fence *fence.Fence `cbor:"110,keyasint,omitzero"`
+	// TeacherRegion and Fence belong to OperationCreate.
+	TeacherRegion string       `cbor:"270,keyasint,omitempty"`
+	Fence         *fence.Fence `cbor:"110,keyasint,omitzero"`
 }
 
 // Result answers the Command with the same Token.

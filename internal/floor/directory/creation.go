@@ -46,7 +46,7 @@ func (d *Directory) createClass(command *Command, conditions replicated.Conditio
 	if !exists {
 		index = len(d.entries)
 		record := ClassRecord{Name: command.Name, Route: command.Route, Schedule: command.Schedule, Creator: command.Creator}
-		record.Route.ID = d.assignID(command.Route.ID, conditions)
+		record.Route.ID, record.TeacherRegion = d.assignID(command.Route.ID, conditions), command.TeacherRegion
 		record.Route.StartUnixSeconds = selectCreationTime(conditions, command.Route.StartUnixSeconds)
 		d.addEntry(classEntry{Record: record, CreateToken: command.Token})
 	}

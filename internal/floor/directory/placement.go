@@ -10,7 +10,9 @@ import (
 const OperationPlace Operation = 50
 
 // IsPlaced is false for a scheduled class that has no cores yet. Nobody can join such a class.
-func (r *ClassRecord) IsPlaced() bool { return r.Route.Cores != link.Cores{} || r.Schedule.StartUnixSeconds == 0 }
+func (r *ClassRecord) IsPlaced() bool {
+	return r.Route.Cores != link.Cores{} || r.Schedule.StartUnixSeconds == 0
+}
 
 // MayHaveRun is false if nobody can have joined the class. A rollback, which raises Generation, may have dropped a placement.
 func (r *ClassRecord) MayHaveRun() bool {

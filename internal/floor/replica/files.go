@@ -203,19 +203,17 @@ func (g *group) sendResultWithData(now timeline.Instant, to link.Address, result
 	)
 	reply := job{owner: result.Key.Class}
 	reply.work = func() {
-		if source.Encode != nil {
-			result.Data = source.Encode()
+		if source.Complete == nil || source.Complete(&result) {
+			nextHop, message = encoder.encodeReply(to, &floor.Reply{Results: []floor.Result{result}})
 		}
-		nextHop, message = encoder.encodeReply(to, &floor.Reply{Results: []floor.Result{result}})
 	}
 	reply.finish = func(now timeline.Instant) {
-		// Without data, the class was archived during the encoding, and a repetition reads its file.
-		if source.Encode == nil || result.Data != nil {
+		if message != nil {
 			g.node.mesh.Send(nextHop, message)
 		}
 		g.dataRequests[request] = now.Add(resendDelay + getTransferTimeout(len(message)))
 	}
-	if source.Encode != nil {
+	if source.Complete != nil {
 		g.jobs.addJob(reply)
 		return
 	}
