@@ -372,9 +372,7 @@ type Fingerprint = auth.Fingerprint
 //	}
 //	func (r *Reply) FindEndpoint(node link.NodeID) (Endpoint, bool)
 //	func (r *Reply) FindTCPAddress(udpAddress netip.AddrPort) netip.AddrPort
-//	func (r *Reply) GetDialConfig(certificate tls.Certificate) transport.DialConfig
 //	func (r *Reply) GetIdentity() link.Identity
-//	func (r *Reply) GetParticipantConfig(video participant.VideoPreference) participant.Config
 type JoinReply = api.Reply
 
 // GatewayError is the body of every reply whose status is not 2xx.
@@ -507,7 +505,8 @@ type QuizSummary = api.QuizSummary
 //	    AttendedSeconds int
 //	    // Answers holds the chosen option of each of Attendance.Quizzes, or 0.
 //	    Answers []int
-//	    // UnverifiedQuizzes holds the IDs of the quizzes that the student answered in time at a node that then failed. They are not scored.
+//	    // UnverifiedQuizzes holds the IDs of the quizzes that the student answered in time at a node that then failed.
+//	    // They are not scored.
 //	    UnverifiedQuizzes []class.EventIndex
 //	    // Score is the number of correct answers.
 //	    Score         int

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/api/dial"
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/participant"
@@ -147,7 +148,7 @@ func connectClient(options Options, gateways []*api.Client, requestJoin func(Fin
 		class:        reply.Class,
 		gateways:     gateways,
 		options:      options,
-		endpoint:     loop.NewEndpoint(reply.GetDialConfig(certificate)),
+		endpoint:     loop.NewEndpoint(dial.NewTransportConfig(reply, certificate)),
 		callbacks:    make(chan func(), callbackQueueLength),
 		loopDone:     make(chan struct{}),
 		callbackDone: make(chan struct{}),
@@ -168,7 +169,7 @@ func connectClient(options Options, gateways []*api.Client, requestJoin func(Fin
 }
 
 func (c *Client) startParticipant() {
-	config := c.rejoin.reply.GetParticipantConfig(c.rejoin.video)
+	config := dial.NewParticipantConfig(c.rejoin.reply, c.rejoin.video)
 	if joinTicket := c.rejoin.reply.Ticket; len(c.statusGateways) > 0 {
 		config.CheckTicket = func() { c.checkTicket(joinTicket) }
 	}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/api/dial"
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/link"
@@ -75,7 +76,7 @@ func probeUDP(ctx context.Context, reply api.Reply, certificate tls.Certificate,
 	defer cancel()
 	reply.Relays = []api.Endpoint{{Node: node.ID, Address: node.GetPublicMediaAddress(), Fingerprint: node.Fingerprint}}
 	loop := transport.NewLoop(poller)
-	endpoint := loop.NewEndpoint(reply.GetDialConfig(certificate))
+	endpoint := loop.NewEndpoint(dial.NewTransportConfig(&reply, certificate))
 	probe := &handshakeProbe{network: endpoint, target: link.Address{Node: node.ID}, route: reply.Class.GetRoute(), stopLoop: cancel}
 	endpoint.Attach(probe)
 	if err := loop.Run(ctx); ctx.Err() == nil {

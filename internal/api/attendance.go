@@ -52,7 +52,8 @@ type StudentAttendance struct {
 	ReplaySeconds int `json:"replay_seconds"`
 	// Answers holds the chosen option of each of Attendance.Quizzes, or 0.
 	Answers []int `json:"answers"`
-	// UnverifiedQuizzes holds the IDs of the quizzes that the student answered in time at a node that then failed. They are not scored.
+	// UnverifiedQuizzes holds the IDs of the quizzes that the student answered in time at a node that then failed.
+	// They are not scored.
 	UnverifiedQuizzes []class.EventIndex `json:"unverified_quizzes,omitempty"`
 	// Score is the number of correct answers.
 	Score         int `json:"score"`

@@ -2,8 +2,6 @@ package api
 
 import (
 	"cmp"
-	"crypto/tls"
-	"fmt"
 	"maps"
 	"net/netip"
 	"slices"
@@ -11,8 +9,6 @@ import (
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
-	"zuhra.academy/classroom/internal/participant"
-	"zuhra.academy/classroom/internal/transport"
 	"zuhra.academy/classroom/internal/wire"
 )
 
@@ -94,31 +90,18 @@ func (r *Reply) GetIdentity() link.Identity {
 	}
 }
 
-// GetParticipantConfig returns the configuration of the client's state machine, which then writes
-// renewals to r on its goroutine.
-func (r *Reply) GetParticipantConfig(video participant.VideoPreference) participant.Config {
-	config := participant.Config{Identity: r.GetIdentity(), Video: video, HandleRenewal: r.applyRenewal}
-	config.IsScheduled = !r.Class.ScheduledStart.IsZero()
-	config.RelayDomains = make(map[link.NodeID]link.Domain, len(r.Relays))
-	for _, relay := range r.Relays {
-		config.Relays = append(config.Relays, relay.Node)
-		config.RelayDomains[relay.Node] = relay.Domain
-	}
-	return config
-}
-
-// applyRenewal replaces the ticket and the session token, and adds or updates relays and cores.
-func (r *Reply) applyRenewal(notice *wire.Notice) {
+// ApplyRenewal replaces the ticket and the session token, and adds or updates relays and cores.
+func ApplyRenewal(reply *Reply, notice *wire.Notice) {
 	if notice.Ticket != "" {
-		r.Ticket, r.ICEPassword = notice.Ticket, notice.Password
+		reply.Ticket, reply.ICEPassword = notice.Ticket, notice.Password
 	}
 	if notice.SessionToken != "" {
-		r.SessionToken = notice.SessionToken
+		reply.SessionToken = notice.SessionToken
 	}
-	r.removeAlternates(notice)
+	reply.removeAlternates(notice)
 	// A removed node's ID can return with the other role.
-	r.Relays = mergeEndpoints(removeEndpoints(r.Relays, notice.Cores), notice.Relays)
-	r.Cores = mergeEndpoints(removeEndpoints(r.Cores, notice.Relays), notice.Cores)
+	reply.Relays = mergeEndpoints(removeEndpoints(reply.Relays, notice.Cores), notice.Relays)
+	reply.Cores = mergeEndpoints(removeEndpoints(reply.Cores, notice.Relays), notice.Cores)
 }
 
 func removeEndpoints(endpoints []Endpoint, removed []wire.Endpoint) []Endpoint {
@@ -166,27 +149,14 @@ func (r *Reply) FindTCPAddress(udpAddress netip.AddrPort) netip.AddrPort {
 	return netip.AddrPort{}
 }
 
-// GetDialConfig returns the transport's configuration for a client that joined with the fingerprint
-// of certificate.
-func (r *Reply) GetDialConfig(certificate tls.Certificate) transport.DialConfig {
-	return transport.DialConfig{
-		Certificate: certificate,
-		Resolve: func(target link.Address, _ link.ClassRoute) (transport.DialTarget, error) {
-			endpoint, found := r.FindEndpoint(target.Node)
-			if !found {
-				return transport.DialTarget{}, fmt.Errorf("the join reply does not list node %d", target.Node)
-			}
-			var fallbackAddress netip.AddrPort
-			if alternate, exists := r.alternates[target.Node]; exists {
-				endpoint.Address, fallbackAddress = alternate.Address, endpoint.Address
-			}
-			if r.findNodeAddress != nil {
-				endpoint.Address = cmp.Or(r.findNodeAddress(target.Node), endpoint.Address)
-			}
-			return transport.DialTarget{
-				Address: endpoint.Address, FallbackAddress: fallbackAddress,
-				Ticket: r.Ticket, Password: r.ICEPassword, Fingerprint: endpoint.Fingerprint,
-			}, nil
-		},
+// FindDialEndpoint returns the endpoint of node with the address that the client of reply dials, and a second address to try, or zero.
+func FindDialEndpoint(reply *Reply, node link.NodeID) (endpoint Endpoint, fallbackAddress netip.AddrPort, isListed bool) {
+	endpoint, isListed = reply.FindEndpoint(node)
+	if alternate, exists := reply.alternates[node]; exists {
+		endpoint.Address, fallbackAddress = alternate.Address, endpoint.Address
 	}
+	if reply.findNodeAddress != nil {
+		endpoint.Address = cmp.Or(reply.findNodeAddress(node), endpoint.Address)
+	}
+	return endpoint, fallbackAddress, isListed
 }

@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"zuhra.academy/classroom/internal/api/dial"
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/harness/actor"
 	"zuhra.academy/classroom/internal/harness/netem/impair"
@@ -277,13 +278,13 @@ func (g *generator) startActor(ctx context.Context, a loopActor) {
 		delays := g.backboneDelays[client.RegionIndex]
 		access.GetBackboneDelay = func(remote netip.AddrPort) time.Duration { return delays[remote] }
 	}
-	dialConfig := reply.GetDialConfig(certificate)
+	dialConfig := dial.NewTransportConfig(reply, certificate)
 	dialConfig.Tag = access
 	if address := reply.Cores[0].Address.Addr(); address.Is4() && address.IsLoopback() {
 		// An address for each client lifts the limit of about 28,000 ephemeral ports.
 		dialConfig.LocalAddress = netip.AddrFrom4([4]byte{127, byte(1 + client.Index>>16), byte(client.Index >> 8), byte(client.Index)})
 	}
-	loop, participantConfig := a.loop, reply.GetParticipantConfig(participant.VideoPreference{})
+	loop, participantConfig := a.loop, dial.NewParticipantConfig(reply, participant.VideoPreference{})
 	endpoint := loop.NewEndpoint(dialConfig)
 	loop.Post(func(now timeline.Instant) {
 		if isOnStageLoop(client) || !a.CanBatch() {

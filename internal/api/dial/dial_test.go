@@ -1,21 +1,22 @@
-package api
+package dial
 
 import (
 	"crypto/tls"
 	"net/netip"
 	"testing"
 
+	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/wire"
 )
 
 func TestDialsAlternateWithAGatewaysAddressUntilARenewal(t *testing.T) {
 	known, reported := netip.MustParseAddrPort("192.0.2.1:7000"), netip.MustParseAddrPort("192.0.2.1:8000")
-	reply := &Reply{Relays: []Endpoint{{Node: 1, Address: known, TCPAddress: known}}}
+	reply := &api.Reply{Relays: []api.Endpoint{{Node: 1, Address: known, TCPAddress: known}}}
 	checkDials := func(address, fallbackAddress netip.AddrPort) {
 		t.Helper()
 		for index := range 2 {
-			target, err := reply.GetDialConfig(tls.Certificate{}).Resolve(link.Address{Node: 1}, link.ClassRoute{})
+			target, err := NewTransportConfig(reply, tls.Certificate{}).Resolve(link.Address{Node: 1}, link.ClassRoute{})
 			if err != nil || target.Address != address || target.FallbackAddress != fallbackAddress ||
 				reply.FindTCPAddress(address) != address || reply.FindTCPAddress(fallbackAddress) != fallbackAddress {
 				t.Fatalf("dial %d has target %v and error %v, expected %v and %v over UDP and TCP",
@@ -25,8 +26,8 @@ func TestDialsAlternateWithAGatewaysAddressUntilARenewal(t *testing.T) {
 	}
 	addAddress := func(address netip.AddrPort, expected bool) {
 		t.Helper()
-		if isNew := AddAlternateAddresses(reply, map[link.NodeID]netip.AddrPort{1: address, 2: address}); isNew != expected {
-			t.Fatalf("AddAlternateAddresses(%v) returned %t, expected %t", address, isNew, expected)
+		if isNew := api.AddAlternateAddresses(reply, map[link.NodeID]netip.AddrPort{1: address, 2: address}); isNew != expected {
+			t.Fatalf("api.AddAlternateAddresses(%v) returned %t, expected %t", address, isNew, expected)
 		}
 	}
 	addAddress(known, false)
@@ -36,6 +37,6 @@ func TestDialsAlternateWithAGatewaysAddressUntilARenewal(t *testing.T) {
 	addAddress(reported, false)
 	addAddress(known, false)
 	checkDials(reported, known)
-	reply.applyRenewal(&wire.Notice{Relays: []wire.Endpoint{{Node: 1, Address: known.String(), TCPAddress: known.String()}}})
+	api.ApplyRenewal(reply, &wire.Notice{Relays: []wire.Endpoint{{Node: 1, Address: known.String(), TCPAddress: known.String()}}})
 	checkDials(known, netip.AddrPort{})
 }
