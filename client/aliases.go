@@ -474,6 +474,8 @@ type ClassID = class.ID
 //	    // IsIncomplete reports that visits may be missing during Gaps, so that a time attended can be too short.
 //	    IsIncomplete bool
 //	    Gaps         []AttendanceGap
+//	    // IsReplayIncomplete reports that a recorder has not answered, so that a time replayed can be too short.
+//	    IsReplayIncomplete bool
 //	    // Quizzes is in order of opening. It omits a quiz that can still be answered.
 //	    Quizzes []QuizSummary
 //	    // Students is in order of user ID.
@@ -503,6 +505,8 @@ type QuizSummary = api.QuizSummary
 //	    FirstJoined     time.Time
 //	    LastSeen        time.Time
 //	    AttendedSeconds int
+//	    // ReplaySeconds is the length of what the student has played of the recording.
+//	    ReplaySeconds int
 //	    // Answers holds the chosen option of each of Attendance.Quizzes, or 0.
 //	    Answers []int
 //	    // UnverifiedQuizzes holds the IDs of the quizzes that the student answered in time at a node that then failed.

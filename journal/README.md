@@ -277,3 +277,5 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [A restore never chooses between backups](restore-file-order.md)
 - [A rollback needs every replica](rollback-needs-every-replica.md)
 - [`lost_events` failed for lossy phones whose pages were still loading](hidden-page-timeout.md)
+- [A class's state at 250,000 students](class-state-at-scale.md)
+- [A future class costs nothing](future-classes.md)
