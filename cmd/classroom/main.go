@@ -28,6 +28,8 @@ type commandLine struct {
 	Status    statusCommand    `cmd:"" help:"Show every node, Raft group and class. Fails if there is a problem."`
 	Selftest  selftestCommand  `cmd:"" help:"Hold a short class through every gateway."`
 	Drain     drainCommand     `cmd:"" help:"Make a core or relay hand over its viewers and exit."`
+	JoinToken joinTokenCommand `cmd:"" help:"Create, list and revoke the tokens with which cores and relays enrol."`
+	Member    memberCommand    `cmd:"" help:"List and revoke the cluster's members."`
 	Student   studentCommand   `cmd:"" help:"Look up, remove and ban students."`
 	Token     tokenCommand     `cmd:"" help:"Print a signed token."`
 	Class     classCommand     `cmd:"" help:"Create, list and end classes."`
@@ -37,8 +39,8 @@ type commandLine struct {
 	Node     nodeCommand `cmd:"" group:"Nodes:" help:"Run a node of any role."`
 	Gateway  nodeCommand `cmd:"" group:"Nodes:" help:"Serve the web client and the HTTP API."`
 	Floor    nodeCommand `cmd:"" group:"Nodes:" help:"Run a replica of floor control."`
-	Core     nodeCommand `cmd:"" group:"Nodes:" help:"Forward the teacher and the stage."`
-	Relay    nodeCommand `cmd:"" group:"Nodes:" help:"Fan classes out to viewers."`
+	Core     mediaNodeCommand `cmd:"" group:"Nodes:" help:"Forward the teacher and the stage."`
+	Relay    mediaNodeCommand `cmd:"" group:"Nodes:" help:"Fan classes out to viewers."`
 	Recorder nodeCommand `cmd:"" group:"Nodes:" help:"Store the classes that are created with --record."`
 }
 

@@ -3,7 +3,10 @@ package auth
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
+	"slices"
 	"sync/atomic"
 )
 
@@ -80,4 +83,19 @@ func (k *ticketKey) verifySignature(signed []byte) ([]byte, error) {
 		slot.Store(&signed)
 	}
 	return signed[:size], nil
+}
+
+// GetKeyDigest identifies the keys and their order. Whole keys and their relay keys have the same digest.
+func (s *TicketSealer) GetKeyDigest() uint64 {
+	digest := sha256.New()
+	for _, key := range *s.keys.Load() {
+		digest.Write(key.verifyingKey)
+	}
+	return binary.BigEndian.Uint64(digest.Sum(nil))
+}
+
+// HasRetiredAnyKeyOf reports whether other is older than s by a whole rotation.
+func (s *TicketSealer) HasRetiredAnyKeyOf(other *TicketSealer) bool {
+	retiredIDs := s.EncodeKeys(false).RetiredIDs
+	return slices.ContainsFunc(other.GetKeyIDs(), func(id byte) bool { return slices.Contains(retiredIDs, id) })
 }

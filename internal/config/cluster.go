@@ -43,6 +43,8 @@ type Cluster struct {
 	Tokens auth.Provider `yaml:"tokens,omitzero"`
 	// RetentionDays, if set, is the time after its end at which a class's slides, board, attendance and recording are deleted.
 	RetentionDays int `yaml:"retention_days,omitempty"`
+	// MemberTimeoutSeconds, if set, is the silence after which an enrolled node is removed.
+	MemberTimeoutSeconds uint32 `yaml:"member_timeout_seconds,omitempty"`
 	// RecordingBucket, if set, holds the recordings in place of the recorders' data directories. A recorder reads it only at its start.
 	RecordingBucket Bucket `yaml:"recording_bucket,omitzero"`
 	Floor           Floor  `yaml:"floor"`
@@ -65,6 +67,8 @@ type Node struct {
 	Machine string      `yaml:"machine"`
 	// Fingerprint identifies the node's certificate to clients.
 	Fingerprint auth.Fingerprint `yaml:"fingerprint"`
+	// KeyDigest identifies the public key of an enrolled node, and is zero for any other.
+	KeyDigest [32]byte `yaml:"-"`
 	// HasPredecessor is set for a floor node whose ID another machine has had, which may still run.
 	HasPredecessor bool `yaml:"has_predecessor,omitempty"`
 
@@ -227,13 +231,17 @@ func (c *Cluster) GetNodeIDs(role Role) (ids []link.NodeID) {
 func (c *Cluster) GetTopology() *placement.Topology {
 	convertNodes := func(role Role) (nodes []placement.Node) {
 		for _, n := range c.GetNodes(role) {
-			nodes = append(nodes, placement.Node{ID: n.ID, Region: n.Region, Machine: n.Machine, WorkerCount: n.WorkerCount})
+			nodes = append(nodes, placement.Node{
+				ID: n.ID, Region: n.Region, Machine: n.Machine, WorkerCount: n.WorkerCount, IsEnrolled: n.IsEnrolled(),
+			})
 		}
 		return nodes
 	}
 	topology := &placement.Topology{Cores: convertNodes(RoleCore), Relays: convertNodes(RoleRelay), ShardCount: len(c.Floor.Shards)}
 	for shard, replicas := range c.Floor.Shards {
-		topology.LeaderRegions = append(topology.LeaderRegions, c.GetNode(floor.RankReplicas(floor.Group(shard), replicas)[0]).Region)
+		// An enrolled node knows only the floor nodes that have registered.
+		leader := cmp.Or(c.GetNode(floor.RankReplicas(floor.Group(shard), replicas)[0]), &Node{})
+		topology.LeaderRegions = append(topology.LeaderRegions, leader.Region)
 	}
 	return topology
 }

@@ -10,15 +10,15 @@ import (
 // Digests identify the configuration that all nodes should share. Those of keys are empty without such keys.
 type Digests struct{ ClusterFile, TicketKeys, TokenKeys string }
 
-// GetDigest covers what all copies of the cluster file share.
+// GetDigest covers the settings that all copies of the cluster file share. The nodes themselves come from the directory.
 func (c *Cluster) GetDigest() string {
 	digest := crc32.NewIEEE()
 	for index := range c.Nodes {
-		node := &c.Nodes[index]
-		fmt.Fprintln(digest, node.ID, node.Role, node.Region, node.Machine, node.Fingerprint, node.GetWorkerCount(), node.EgressMbps,
-			node.PublicURL, node.GetPublicMediaAddress(), node.HasPredecessor)
+		if node := &c.Nodes[index]; node.PublicURL != "" || node.HasPredecessor {
+			fmt.Fprintln(digest, node.ID, node.Fingerprint, node.PublicURL, node.HasPredecessor)
+		}
 	}
-	fmt.Fprintln(digest, c.RetentionDays, c.Floor, c.Tokens, c.RecordingBucket)
+	fmt.Fprintln(digest, c.RetentionDays, c.MemberTimeoutSeconds, c.Floor, c.Tokens, c.RecordingBucket)
 	return fmt.Sprintf("%08x", digest.Sum32())
 }
 

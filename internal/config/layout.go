@@ -67,6 +67,16 @@ func LayOutNodes(machines []Machine, firstPort uint16, relayWorkerCount int) []N
 	return nodes
 }
 
+// LayOutEnrolledNode returns a node without an ID on machine. A relay gets a worker for each of cpuCount CPU cores.
+func LayOutEnrolledNode(role Role, machine Machine, firstPort uint16, cpuCount int) Node {
+	node, port := Node{Role: role}, firstPort-1
+	node.assignMachine(machine, min(cpuCount, maxWorkerCount), func() netip.AddrPort {
+		port++
+		return netip.AddrPortFrom(machine.Address, port)
+	})
+	return node
+}
+
 // getCoreCount gives every region the same number of cores, and the cluster at least two.
 func getCoreCount(machineCount, regionCount int) int {
 	return max(2, regionCount*int(math.Ceil(float64(machineCount)/machinesPerCore/float64(regionCount))))

@@ -192,9 +192,6 @@ func ExportMachine(path, machine, directory string) ([]Node, error) {
 			return nil, err
 		}
 	}
-	if err := cluster.exportLastNodeID(secretsDirectory); err != nil {
-		return nil, err
-	}
 	return nodes, ReplaceFile(filepath.Join(directory, FileName), data, 0o644)
 }
 

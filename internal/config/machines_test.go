@@ -35,8 +35,8 @@ func TestAddedMachineIsExportedWithOnlyItsOwnSecrets(t *testing.T) {
 		t.Errorf("the file lost its comment or its relative path:\n%s", text)
 	}
 	for machine, expected := range map[string][]string{
-		"nat": {"ca.crt", "last-node-id", "relay-2.pem", "ticket.key"},
-		"six": {"ca.crt", "core-3.pem", "gateway-2.pem", "last-node-id", "ticket.key", "token.own.pub", "token.pub"},
+		"nat": {"ca.crt", "relay-2.pem", "ticket.key"},
+		"six": {"ca.crt", "core-3.pem", "gateway-2.pem", "ticket.key", "token.own.pub", "token.pub"},
 	} {
 		output := t.TempDir()
 		nodes := requireValue(ExportMachine(path, machine, output))

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/link"
@@ -54,13 +53,4 @@ func encodeLastNodeID(nodes []Node) []byte {
 		lastID = max(lastID, node.ID)
 	}
 	return fmt.Appendf(nil, "%d\n", lastID)
-}
-
-// exportLastNodeID lets the nodes of secretsDirectory tell a revoked node from one that was added after their cluster file.
-func (c *Cluster) exportLastNodeID(secretsDirectory string) error {
-	lastID, err := c.readLastNodeID()
-	if err != nil {
-		return err
-	}
-	return ReplaceFile(filepath.Join(secretsDirectory, lastNodeIDFile), fmt.Appendf(nil, "%d\n", lastID), 0o600)
 }

@@ -18,7 +18,6 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/auth"
-	"zuhra.academy/classroom/internal/link"
 )
 
 // Files in the secrets directory. A node's own file holds its certificate and private key.
@@ -44,8 +43,8 @@ const (
 type Secrets struct {
 	Authority   *x509.CertPool
 	Certificate tls.Certificate
-	// LastNodeID is the highest ID that has been issued, or 0 if the secrets directory does not say.
-	LastNodeID link.NodeID
+	// AuthorityCertificate is the first certificate of Authority, in DER.
+	AuthorityCertificate []byte
 	// Tickets is nil on a floor node.
 	Tickets *auth.TicketSealer
 	// TokenKeys verify the cluster's own tokens, and ForeignTokenKeys those of other signers. PublicCertificate is presented
@@ -75,9 +74,11 @@ func (c *Cluster) LoadSecrets(node *Node) (*Secrets, error) {
 	if err != nil {
 		return nil, err
 	}
-	secrets := &Secrets{Authority: authority}
-	// A node works without it.
-	secrets.LastNodeID, _ = c.readLastNodeID()
+	certificates, err := readPEMFile(c.getSecretPath(authorityCertificateFile), pemCertificate)
+	if err != nil {
+		return nil, err
+	}
+	secrets := &Secrets{Authority: authority, AuthorityCertificate: certificates[0]}
 
 	path := c.getSecretPath(node.Name + nodeFileExtension)
 	data, err := readPrivateFile(path)

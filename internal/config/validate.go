@@ -74,6 +74,9 @@ func (c *Cluster) Validate() error {
 			return err
 		}
 	}
+	if c.MemberTimeoutSeconds != 0 && c.MemberTimeoutSeconds < minMemberTimeoutSeconds {
+		return newFieldError("member_timeout_seconds", c.MemberTimeoutSeconds, "expected at least %d", minMemberTimeoutSeconds)
+	}
 	if c.RetentionDays < 0 {
 		return newFieldError("retention_days", c.RetentionDays, "expected a positive number, or 0 to keep ended classes")
 	}

@@ -22,6 +22,7 @@ import (
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/gateway/replay"
+	"zuhra.academy/classroom/internal/enrolment"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/placement"
 	"zuhra.academy/classroom/internal/timeline"
@@ -39,6 +40,9 @@ type Config struct {
 	Directory Directory
 	QueryNode QueryNode
 	Recorders *replay.Recorders
+	// Members and Secrets serve enrolments and the operations on the membership.
+	Members *enrolment.Registrar
+	Secrets *config.Secrets
 	// GetLogEpoch, if set, returns the last epoch that a shard has confirmed. The directory's copy can be a second older.
 	GetLogEpoch func(shard uint8) (epoch link.LogEpoch, isCurrent bool)
 	// GetRevokedNodes, if set, returns api.TicketStatus.RevokedNodes.

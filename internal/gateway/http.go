@@ -18,6 +18,7 @@ import (
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/enrolment"
 	"zuhra.academy/classroom/internal/gateway/operator"
 	"zuhra.academy/classroom/internal/gateway/replay"
 	"zuhra.academy/classroom/internal/gateway/slideimage"
@@ -139,6 +140,13 @@ func (g *Gateway) getOperations() map[string]apiHandler {
 		"GET " + attendancePath:    g.requireClassRole(limitReplies(g.getAttendance), auth.RoleTeacher, auth.RoleModerator),
 		"GET " + attendanceCSVPath: g.requireClassRole(limitReplies(g.getAttendanceCSV), auth.RoleTeacher, auth.RoleModerator),
 		"DELETE " + attendancePath: g.requireAdmin(g.deleteAttendance),
+
+		"POST " + enrolment.Path:                   decodeBody(g.enrolNode),
+		"POST " + api.JoinTokensPath:               g.requireAdmin(decodeBody(g.createJoinToken)),
+		"DELETE " + api.JoinTokensPath + "/{name}": g.requireAdmin(g.revokeJoinToken),
+		"GET " + api.MembersPath:                   g.requireAdmin(g.getMembership),
+		"DELETE " + api.MembersPath + "/{name}":    g.requireAdmin(g.revokeMember),
+		"POST " + api.ConfirmationPath:             g.requireAdmin(g.confirmMembership),
 
 		"POST " + api.TicketStatusPath: decodeBody(g.getTicketStatus),
 

@@ -239,6 +239,63 @@ paths:
       operationId: drainNode
       summary: Make a core or relay hand over its children and exit, without waiting for that
       responses: *done
+  /v1/join-tokens:
+    post:
+      operationId: createJoinToken
+      summary: Create a token with which any number of cores or relays can enrol
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [role, lifetime_seconds]
+              properties: {role: {type: string, enum: [relay, core]}, lifetime_seconds: {type: integer, minimum: 1, maximum: 31622400}}
+      responses:
+        "200": {description: The token with its secret, content: {application/json: {schema: {$ref: "#/components/schemas/JoinToken"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/join-tokens/{name}:
+    parameters: [$ref: "#/components/parameters/Name"]
+    delete:
+      operationId: revokeJoinToken
+      summary: Refuse further enrolments with the token that has this ID
+      responses: *done
+  /v1/members:
+    get:
+      operationId: listMembers
+      summary: List the members, the nodes that have lately left, and the join tokens
+      responses:
+        "200":
+          description: The membership
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [members, tokens]
+                properties:
+                  members: {type: array, items: {$ref: "#/components/schemas/Member"}}
+                  tokens: {type: array, items: {$ref: "#/components/schemas/JoinToken"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/members/{name}:
+    parameters: [$ref: "#/components/parameters/Name"]
+    delete:
+      operationId: revokeMember
+      summary: Disconnect an enrolled node and refuse its key. Revoke its token too, or the machine can enrol again
+      responses:
+        "200": {description: The revoked node, content: {application/json: {schema: {$ref: "#/components/schemas/Member"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/members/confirmation:
+    post:
+      operationId: confirmMembers
+      summary: Confirm the members and join tokens after a restore
+      responses: *done
+  /v1/enrolments:
+    post:
+      operationId: enrolNode
+      summary: Enrol a node, renew its certificate or remove it. Only nodes call this, with a signed request
+      security: []
+      requestBody: {required: true, content: {application/json: {schema: {type: object}}}}
+      responses: *done
   /v1/whip:
     post:
       operationId: publishByWHIP
@@ -345,6 +402,27 @@ components:
     Done: {description: Done, content: {application/json: {schema: {type: object}}}}
     Error: {description: Refused, content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}}
   schemas:
+    JoinToken:
+      type: object
+      required: [id, role, expires_at, is_revoked]
+      properties:
+        id: {type: string}
+        role: {type: string}
+        expires_at: {type: string, format: date-time}
+        is_revoked: {type: boolean}
+        secret: {type: string, description: "The content of a token file, only in the reply to the creation"}
+    Member:
+      type: object
+      required: [id, name, role, region, machine, status, changed_at]
+      properties:
+        id: {type: integer}
+        name: {type: string}
+        role: {type: string}
+        region: {type: string}
+        machine: {type: string}
+        status: {type: string, enum: [active, expired, left, revoked]}
+        changed_at: {type: string, format: date-time}
+        token_id: {type: string, description: Absent for a node of the cluster file}
     User: {type: string, minLength: 1, maxLength: 255, description: "The academy's ID of a person, in at most 255 bytes"}
     Role: {type: string, enum: [student, teacher, moderator]}
     Session: {type: string, pattern: "^[0-9]+$", description: Larger for a later join}

@@ -96,6 +96,7 @@ func (g *Gateway) getStatus(ctx context.Context) (any, error) {
 		reply.FutureClassCount = len(snapshot.classes) - len(reply.Classes)
 		slices.SortFunc(reply.Classes, func(a, b api.ClassStatus) int { return strings.Compare(a.Name, b.Name) })
 		reply.Problems = append(findProblems(&reply), g.findRecordingProblems(nodes)...)
+		reply.Problems = append(reply.Problems, g.findMembershipProblems(cluster)...)
 		return reply, nil
 	})
 	return reply, err

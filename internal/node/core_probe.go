@@ -26,7 +26,7 @@ type coreProbe struct {
 
 // reachesCore tries one of cores, which depends on self, and then all of them.
 func (p *coreProbe) reachesCore(ctx context.Context, self *config.Node, cores []*config.Node) bool {
-	if time.Now().After(p.expiry) {
+	if len(cores) > 0 && time.Now().After(p.expiry) {
 		first := int(self.ID) % len(cores)
 		p.isReachable = connectToAny(ctx, cores[first:first+1]) || connectToAny(ctx, cores)
 		p.expiry = time.Now().Add(coreProbeLifetime)

@@ -49,6 +49,8 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 	recorders := replay.NewRecorders(p.mesh.GetPort(recording.QueryPort), p.listRecordersByDistance)
 	server := gateway.New(gateway.Config{
 		Cluster:         p.getCluster(),
+		Members:         p.startMembershipService(ctx, directory),
+		Secrets:         p.secrets,
 		Self:            p.self,
 		Tokens:          &p.tokens,
 		Tickets:         p.secrets.Tickets,
@@ -69,7 +71,7 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 		return role{}, err
 	}
 	var keyGeneration uint32
-	p.handleReload = func(cluster *config.Cluster) {
+	p.handleReload = func(cluster *config.Cluster, _ bool) {
 		server.SetCluster(cluster)
 		if current := p.keyGeneration.Load(); current != keyGeneration {
 			keyGeneration = current

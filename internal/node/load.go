@@ -9,6 +9,7 @@ import (
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/gateway"
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/membership"
 	"zuhra.academy/classroom/internal/placement"
 	"zuhra.academy/classroom/internal/relay"
 	"zuhra.academy/classroom/internal/stream/congestion"
@@ -16,6 +17,9 @@ import (
 
 // utilizationWeight averages a relay's utilization over about two seconds, one keyframe interval.
 const utilizationWeight = 0.125
+
+// propagationDelay lets a change of the membership pass from the directory to every gateway, and from those to every node.
+const propagationDelay = 5 * membership.SyncInterval / 2
 
 // repeatUntilDone calls action at once, and again after the interval that it returns, until ctx is canceled.
 func repeatUntilDone(ctx context.Context, action func() time.Duration) error {
@@ -39,6 +43,10 @@ func (p *process) reportLoad(ctx context.Context, media *mediaServer[relay.Stats
 		busyMicroseconds, sentBytes uint64
 		timeShare, egressShare      float64
 	)
+	if p.enrolled != nil {
+		// Reports attract viewers, whom the relay cannot serve until its parents have learned of it.
+		sleepUnlessCanceled(ctx, time.Until(p.enrolled.enrolledAt.Add(propagationDelay)))
+	}
 	port, sampledAt := p.mesh.GetPort(0), time.Now()
 	return repeatUntilDone(ctx, func() time.Duration {
 		workers, err := media.getMachineStats(ctx)

@@ -137,7 +137,6 @@ func startMediaServer[Stats any](
 		return nil, errors.Join(fmt.Errorf("bind media address: %w", err), tcp.Close())
 	}
 	media := &mediaServer[Stats]{server: server, tcp: tcp, pollers: pollers, addresses: []netip.AddrPort{p.self.GetMediaListenAddress()}}
-	p.getBoundAddresses = func() []netip.AddrPort { return media.addresses }
 	p.bindMediaAddress = func(address netip.AddrPort) error { return media.bindAddress(ctx, p, address) }
 	for index := range p.self.GetWorkerCount() {
 		self, endpoint := link.Address{Node: p.self.ID, Port: uint8(index)}, server.GetEndpoint(index)
@@ -146,13 +145,15 @@ func startMediaServer[Stats any](
 		endpoint.Attach(machine)
 	}
 	p.startDrain, p.endVisits = media.startDrain, media.endVisits
-	p.handleReload = func(*config.Cluster) {
+	p.handleReload = func(_ *config.Cluster, needsRenewal bool) {
 		for index, machine := range media.machines {
 			// If the worker's queue is full, the periodic renewal follows within a minute.
 			server.GetEndpoint(index).Post(func(now timeline.Instant) {
 				machine.DismissRevokedPeople(now, p.keyGeneration.Load())
-				machine.RenewAll(now)
-				server.GetEndpoint(index).FailUnansweredDials()
+				if needsRenewal {
+					machine.RenewAll(now)
+					server.GetEndpoint(index).FailUnansweredDials()
+				}
 			})
 		}
 	}
@@ -207,8 +208,8 @@ func (p *process) openTicket(sealed string) (transport.Admission, error) {
 	if err != nil {
 		return transport.Admission{}, err
 	}
-	if node := ticket.Identity.Node; node != 0 && p.settings.Load().nodes[node] == nil {
-		return transport.Admission{}, fmt.Errorf("the ticket is that of node %d, which the cluster file lacks", node)
+	if err := p.checkTicketNodes(&ticket.Identity); err != nil {
+		return transport.Admission{}, err
 	}
 	ticket.Identity.Certificate, ticket.Identity.KeyGeneration = ticket.Certificate, keyGeneration
 	ticket.Identity.NeedsRenewal = ticket.Identity.Role != link.RoleNode && !p.secrets.Tickets.HasSealingKey(sealed)
@@ -219,26 +220,12 @@ func (p *process) openTicket(sealed string) (transport.Admission, error) {
 	}, nil
 }
 
-func (p *process) verifyNode(chain [][]byte, expected link.NodeID) error {
-	if len(chain) == 0 {
-		return errors.New("peer sent no certificate")
-	}
-	node, err := auth.VerifyNodeCertificate(p.secrets.Authority, chain[0], time.Now())
-	if err == nil && node != expected {
-		err = fmt.Errorf("certificate names node %d, expected %d", node, expected)
-	}
-	if err == nil {
-		err = p.verifyMember(node, chain[0])
-	}
-	return err
-}
-
 // resolveNode seals this node's own ticket for a connection to target.
 func (p *process) resolveNode(target link.Address, route link.ClassRoute) (transport.DialTarget, error) {
 	current := p.settings.Load()
 	peer := current.nodes[target.Node]
 	if peer == nil || !peer.MediaAddress.IsValid() {
-		return transport.DialTarget{}, fmt.Errorf("the cluster file has no core or relay with ID %d", target.Node)
+		return transport.DialTarget{}, fmt.Errorf("the cluster has no core or relay with ID %d", target.Node)
 	}
 	now := time.Now()
 	ticket, err := p.secrets.Tickets.Seal(auth.Ticket{
@@ -247,7 +234,7 @@ func (p *process) resolveNode(target link.Address, route link.ClassRoute) (trans
 		Certificate: p.self.Fingerprint.GetPrefix(),
 	})
 	return transport.DialTarget{
-		Address: current.applyAddressOverride(peer).MediaAddress, FallbackAddress: current.getPreviousAddress(peer.ID, now),
+		Address: peer.MediaAddress, FallbackAddress: current.getFallbackAddress(peer),
 		Ticket: ticket, Password: p.secrets.Tickets.GetICEPassword(ticket),
 	}, err
 }

@@ -19,6 +19,7 @@ import (
 	"zuhra.academy/classroom/internal/api/status"
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/config"
+	"zuhra.academy/classroom/internal/enrolment"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
 	"zuhra.academy/classroom/internal/gateway"
 	"zuhra.academy/classroom/internal/gateway/bridge"
@@ -52,14 +53,19 @@ type process struct {
 	listInterruptedRecordings func() []string
 	// bindMediaAddress is nil except on a core or a relay. Only a reload calls it.
 	bindMediaAddress func(netip.AddrPort) error
-	// getBoundAddresses is nil except on a core or a relay. Only the goroutine of the reloads calls it.
-	getBoundAddresses func() []netip.AddrPort
-	addressExchange   addressExchange
+
+	// enrolled is nil on a node of the cluster file.
+	enrolled *enrolledNode
+	members  *enrolment.Follower
+	sync     syncState
+	// cacheChanges asks for a write of the membershipCache to cachePath.
+	cacheChanges chan struct{}
+	cachePath    string
 
 	// settings, tokens and the keys of secrets.Tickets follow reloads. handleReload, if set, is called after each change of settings.
 	settings        atomic.Pointer[settings]
 	tokens          auth.TokenVerifier
-	handleReload    func(*config.Cluster)
+	handleReload    func(cluster *config.Cluster, needsRenewal bool)
 	reloadCount     atomic.Uint64
 	hasFailedReload atomic.Bool
 	// minKeyGeneration follows keyGeneration after revocationDelay.
@@ -87,33 +93,52 @@ func Run(
 	ctx context.Context, cluster *config.Cluster, self *config.Node, logger *slog.Logger, reloads <-chan func() (*config.Cluster, error),
 ) error {
 	p := &process{self: self, logger: logger.With("node", self.Name)}
-	p.configureScheduling()
 	var err error
 	p.secrets, err = cluster.LoadSecrets(self)
 	if err != nil {
 		return fmt.Errorf("load secrets: %w", err)
 	}
-	p.settings.Store(newSettings(cluster, p.secrets))
-	p.mesh, err = mesh.Listen(mesh.Config{
+	p.cachePath = cluster.GetDataDirectory(self) + ".membership"
+	cache := p.loadCache()
+	return p.runProcess(ctx, newFileSettings(cluster, p.secrets, cache.ListedRoles), cache, reloads)
+}
+
+func (p *process) runProcess(
+	ctx context.Context, files fileSettings, cache *membershipCache, reloads <-chan func() (*config.Cluster, error),
+) (err error) {
+	self := p.self
+	p.configureScheduling()
+	p.members, p.cacheChanges = enrolment.NewFollower(&cache.Roster), make(chan struct{}, 1)
+	p.sync.ticketKeys = make(chan *auth.TicketSealer, 1)
+	p.settings.Store(p.mergeSettings(files))
+	meshConfig := mesh.Config{
 		ListenAddress: self.GetControlListenAddress(),
 		Peers:         p.settings.Load().getPeers(),
 		VerifyMember:  p.verifyMember,
+		IsPermitted:   p.isMessagePermitted,
 		Authority:     p.secrets.Authority,
 		Certificate:   p.secrets.Certificate,
 		Logger:        p.logger,
-	})
+	}
+	if p.enrolled != nil {
+		meshConfig.GetCertificate = p.enrolled.meshCertificate.Load
+	}
+	p.mesh, err = mesh.Listen(meshConfig)
 	if err != nil {
 		return err
 	}
 	defer p.mesh.Close()
 	p.registerQueryPorts()
-	p.registerAddressPort()
 
 	// The tasks outlive the request to stop by the drain.
 	stop := ctx
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	p.tasks, ctx = errgroup.WithContext(ctx)
+	if !p.startMembership(stop, ctx) {
+		cancel()
+		return p.tasks.Wait()
+	}
 	if err := p.startRole(ctx); err != nil {
 		cancel()
 		return errors.Join(err, p.tasks.Wait())

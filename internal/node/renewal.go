@@ -61,6 +61,6 @@ func (p *process) getEndpoint(id link.NodeID) wire.Endpoint {
 	if node == nil {
 		return wire.Endpoint{Node: id}
 	}
-	address := current.applyAddressOverride(node).GetPublicMediaAddress().String()
+	address := node.GetPublicMediaAddress().String()
 	return wire.Endpoint{Node: id, Domain: current.domains[id], Address: address, TCPAddress: address, Fingerprint: node.Fingerprint}
 }

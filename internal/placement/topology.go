@@ -23,9 +23,11 @@ type Node struct {
 	Region, Machine string
 	// WorkerCount is a relay's capacity relative to the others. 0 counts as 1.
 	WorkerCount int
+	// IsEnrolled is set for a node that is in no cluster file, and may leave at any time.
+	IsEnrolled bool
 }
 
-// Topology is the static layout of a cluster. It has at least one core and one shard.
+// Topology is the layout of a cluster. It has at least one core and one shard. Enrolled nodes are in the order of their enrolment.
 type Topology struct {
 	Cores, Relays []Node
 	ShardCount    int
@@ -157,19 +159,33 @@ func (t *Topology) GetRegions() []string {
 	return regions
 }
 
-// splitRegion ranks a region's relays for a class by rendezvous hashing. The hubs are the first relay
+// splitRegion ranks a region's relays for a class by rendezvous hashing. The hubs are the first relay of selectStablePool
 // and the next one on another machine. A region with at most hubCount relays has no edges.
 func (t *Topology) splitRegion(id class.ID, region string) (hubs, edges []*Node) {
-	ranked := filterNodes(getPointers(t.Relays), func(n *Node) bool { return n.Region == region })
-	slices.SortFunc(ranked, func(a, b *Node) int {
+	compareRanks := func(a, b *Node) int {
 		return cmp.Compare(hashPair(uint64(id), uint64(a.ID)), hashPair(uint64(id), uint64(b.ID)))
-	})
-	if len(ranked) <= hubCount {
-		return ranked, nil
 	}
-	second := max(1, slices.IndexFunc(ranked, func(n *Node) bool { return n.Machine != ranked[0].Machine }))
-	hubs = []*Node{ranked[0], ranked[second]}
-	return hubs, slices.Delete(ranked, second, second+1)[1:]
+	edges = filterNodes(getPointers(t.Relays), func(n *Node) bool { return n.Region == region })
+	hubs = selectStablePool(edges)
+	slices.SortFunc(hubs, compareRanks)
+	if len(hubs) > hubCount {
+		hubs = []*Node{hubs[0], hubs[max(1, slices.IndexFunc(hubs, func(n *Node) bool { return n.Machine != hubs[0].Machine }))]}
+	}
+	edges = slices.DeleteFunc(edges, func(n *Node) bool { return slices.Contains(hubs, n) })
+	slices.SortFunc(edges, compareRanks)
+	return hubs, edges
+}
+
+// selectStablePool returns the fixed ones of a region's relays, and as many of the oldest enrolled ones as complete hubCount. An
+// enrolment therefore replaces no hub.
+func selectStablePool(relays []*Node) []*Node {
+	pool := filterNodes(relays, func(n *Node) bool { return !n.IsEnrolled })
+	for _, relay := range relays {
+		if relay.IsEnrolled && len(pool) < hubCount {
+			pool = append(pool, relay)
+		}
+	}
+	return pool
 }
 
 // getIndependentNodes returns the nodes that are least likely to fail together with any of references,

@@ -97,6 +97,7 @@ type Cluster struct {
 	ports      *PortAllocator
 	signingKey ed25519.PrivateKey
 	adminToken string
+	members    []*Member
 
 	mutex     sync.Mutex
 	processes map[link.NodeID]*process
@@ -267,6 +268,11 @@ func (c *Cluster) Stop() error {
 	var group sync.WaitGroup
 	for index, node := range c.Config.Nodes {
 		group.Go(func() { failures[index] = c.stopNode(node.ID, syscall.SIGINT) })
+	}
+	for _, member := range c.members {
+		member.SendSignal(syscall.SIGKILL)
+		// Whoever started the member checks its exit status.
+		_ = member.WaitForExit(context.Background())
 	}
 	group.Wait()
 	c.ports.Release()

@@ -189,11 +189,11 @@ func (c *Cluster) getFailure(id link.NodeID) error {
 	if p == nil || !p.hasExited() || p.killed.Load() || p.exitErr == nil {
 		return nil
 	}
-	return fmt.Errorf("node %s failed: %w; its log ends with:\n%s", c.Config.GetNode(id).Name, p.exitErr, c.readLogTail(id))
+	return fmt.Errorf("node %s failed: %w; its log ends with:\n%s", c.Config.GetNode(id).Name, p.exitErr, readLogTail(c.GetLogPath(id)))
 }
 
-func (c *Cluster) readLogTail(id link.NodeID) string {
-	log, err := os.ReadFile(c.GetLogPath(id))
+func readLogTail(path string) string {
+	log, err := os.ReadFile(path)
 	if err != nil {
 		return err.Error()
 	}
@@ -239,7 +239,7 @@ func (c *Cluster) pollNode(ctx context.Context, id link.NodeID, probe func(conte
 		select {
 		case <-ctx.Done():
 			return fmt.Errorf("node %s is not ready: %w (%w); its log ends with:\n%s",
-				c.Config.GetNode(id).Name, err, ctx.Err(), c.readLogTail(id))
+				c.Config.GetNode(id).Name, err, ctx.Err(), readLogTail(c.GetLogPath(id)))
 		case <-time.After(pollInterval):
 		}
 	}

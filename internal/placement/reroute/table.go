@@ -104,3 +104,6 @@ func (t *Table) UpdateIdentity(identity *link.Identity) *link.Identity {
 	updated.Class.Cores = change.Cores
 	return &updated
 }
+
+// IsChangeMessage reports whether message is a list of changes, which only a gateway may send.
+func IsChangeMessage(message []byte) bool { return len(message) > 0 && message[0] == changesMarker }

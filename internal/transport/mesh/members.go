@@ -3,14 +3,43 @@ package mesh
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
+	"fmt"
+	"time"
 
 	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/link"
 )
+
+// verifyChain checks the peer's name too, unless expectedName is empty.
+func (m *Mesh) verifyChain(chain []*x509.Certificate, expectedName string) error {
+	if err := auth.VerifyMeshChain(m.config.Authority, chain, time.Now()); err != nil {
+		return err
+	}
+	if name := chain[0].Subject.CommonName; expectedName != "" && name != expectedName {
+		return fmt.Errorf("the certificate names %q, expected %q", name, expectedName)
+	}
+	if len(chain) > 1 && m.config.VerifyMember == nil {
+		return errors.New("a node has signed the certificate, and VerifyMember is nil")
+	}
+	return m.verifyCertificate(chain[0])
+}
+
+// deliverMessage returns false if it dropped the message.
+func (m *Mesh) deliverMessage(from link.Address, port uint8, message []byte) bool {
+	if m.config.IsPermitted != nil && !m.config.IsPermitted(from.Node, port, message) {
+		return false
+	}
+	if handler := m.portHandlers[port]; handler != nil {
+		return handler(from, port, message)
+	}
+	return (*m.handler.Load())(from, port, message)
+}
 
 func (m *Mesh) verifyCertificate(certificate *x509.Certificate) error {
 	peer, err := auth.GetNodeID(certificate)
 	if err == nil && m.config.VerifyMember != nil {
-		err = m.config.VerifyMember(peer, certificate.Raw)
+		err = m.config.VerifyMember(peer, certificate)
 	}
 	return err
 }

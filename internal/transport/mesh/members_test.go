@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"crypto/x509"
 	"errors"
 	"sync/atomic"
 	"testing"
@@ -15,7 +16,7 @@ func TestConnectionEndsWhenItsNodeGetsAnotherCertificate(t *testing.T) {
 			t.Parallel()
 			var isRevoked atomic.Bool
 			c := newTestCluster(t)
-			c.verifyMember = func(node link.NodeID, _ []byte) error {
+			c.verifyMember = func(node link.NodeID, _ *x509.Certificate) error {
 				if node == revoked && isRevoked.Load() {
 					return errors.New("the fingerprint differs")
 				}

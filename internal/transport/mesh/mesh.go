@@ -78,9 +78,13 @@ type Config struct {
 	Peers       map[link.NodeID]netip.AddrPort
 	Authority   *x509.CertPool
 	Certificate tls.Certificate
-	// VerifyMember, if set, further checks a peer's certificate once it has chained to Authority.
-	VerifyMember func(node link.NodeID, der []byte) error
-	Logger       *slog.Logger
+	// VerifyMember, if set, further checks a peer's certificate once it has chained to Authority. Enrolled nodes need it.
+	VerifyMember func(node link.NodeID, certificate *x509.Certificate) error
+	// GetCertificate, if set, replaces Certificate for each handshake.
+	GetCertificate func() *tls.Certificate
+	// IsPermitted, if set, decides whether a received message reaches its Handler.
+	IsPermitted func(from link.NodeID, port uint8, message []byte) bool
+	Logger      *slog.Logger
 	// IdleTimeout closes a connection without messages. 0 selects 90 s.
 	IdleTimeout time.Duration
 }
@@ -117,6 +121,7 @@ type Mesh struct {
 	cancel       context.CancelFunc
 	group        sync.WaitGroup
 	portHandlers [1 << 8]Handler
+	handler      atomic.Pointer[Handler]
 	// handshakeSlot is the semaphore of handshakeConn.
 	handshakeSlot chan struct{}
 
@@ -152,9 +157,12 @@ func Listen(config Config) (*Mesh, error) {
 // HandlePort gives the messages for one port to handler, and not to that of Start, which it must precede.
 func (m *Mesh) HandlePort(port uint8, handler Handler) { m.portHandlers[port] = handler }
 
-// Start passes received messages to handler until Close.
+// Start passes received messages to handler until Close. A further call only replaces the handler.
 func (m *Mesh) Start(handler Handler) {
-	m.group.Go(func() { m.acceptConnections(handler) })
+	if m.handler.Swap(&handler) != nil {
+		return
+	}
+	m.group.Go(m.acceptConnections)
 	m.group.Go(m.closeIdleSenders)
 }
 
@@ -306,18 +314,20 @@ func (m *Mesh) GetStats() Stats {
 	}
 }
 
-// newTLSConfig returns the settings of both sides, each of which trusts only the cluster's authority.
+// newTLSConfig returns the settings of both sides, each of which trusts only the cluster's authority. verifyChain replaces the
+// library's verification, which accepts no certificate that a gateway has signed.
 func (m *Mesh) newTLSConfig(serverName string) *tls.Config {
+	certificate := &m.config.Certificate
+	if m.config.GetCertificate != nil {
+		certificate = m.config.GetCertificate()
+	}
 	return &tls.Config{
 		MinVersion:             tls.VersionTLS13,
-		Certificates:           []tls.Certificate{m.config.Certificate},
-		RootCAs:                m.config.Authority,
-		ClientCAs:              m.config.Authority,
-		ClientAuth:             tls.RequireAndVerifyClientCert,
+		Certificates:           []tls.Certificate{*certificate},
+		InsecureSkipVerify:     true,
+		ClientAuth:             tls.RequireAnyClientCert,
 		ServerName:             serverName,
 		SessionTicketsDisabled: true,
-		VerifyConnection: func(state tls.ConnectionState) error {
-			return m.verifyCertificate(state.PeerCertificates[0])
-		},
+		VerifyConnection:       func(state tls.ConnectionState) error { return m.verifyChain(state.PeerCertificates, serverName) },
 	}
 }

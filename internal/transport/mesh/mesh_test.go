@@ -56,7 +56,7 @@ type testCluster struct {
 	authority    tls.Certificate
 	blackHole    netip.AddrPort
 	idleTimeout  time.Duration
-	verifyMember func(link.NodeID, []byte) error
+	verifyMember func(link.NodeID, *x509.Certificate) error
 }
 
 func newTestCluster(t *testing.T) *testCluster {

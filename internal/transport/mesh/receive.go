@@ -14,7 +14,7 @@ import (
 	"zuhra.academy/classroom/internal/link"
 )
 
-func (m *Mesh) acceptConnections(handler Handler) {
+func (m *Mesh) acceptConnections() {
 	for {
 		tcp, err := m.listener.Accept()
 		if m.ctx.Err() != nil && err != nil {
@@ -29,13 +29,13 @@ func (m *Mesh) acceptConnections(handler Handler) {
 		m.group.Go(func() {
 			defer connection.Close()
 			defer context.AfterFunc(m.ctx, func() { connection.Close() })()
-			err := m.serveConnection(connection, handler)
+			err := m.serveConnection(connection)
 			m.config.Logger.Debug("accepted control connection ended", "address", connection.RemoteAddr(), "error", err)
 		})
 	}
 }
 
-func (m *Mesh) serveConnection(plain *handshakeConn, handler Handler) error {
+func (m *Mesh) serveConnection(plain *handshakeConn) error {
 	ctx, cancel := context.WithTimeout(m.ctx, maxHandshakeTimeout)
 	connection, hasPriority, err := plain.runServerHandshake(ctx, m.newTLSConfig(""))
 	cancel()
@@ -59,7 +59,7 @@ func (m *Mesh) serveConnection(plain *handshakeConn, handler Handler) error {
 			return err
 		}
 		if !m.isPeer(peer) {
-			return fmt.Errorf("node %d has left the cluster file", peer)
+			return fmt.Errorf("node %d has left the cluster", peer)
 		}
 		if len(received.payload) == 0 {
 			if received.destinationPort == holdPort {
@@ -70,11 +70,7 @@ func (m *Mesh) serveConnection(plain *handshakeConn, handler Handler) error {
 			continue
 		}
 		m.receivedMessages.Add(1)
-		deliver := m.portHandlers[received.destinationPort]
-		if deliver == nil {
-			deliver = handler
-		}
-		if !deliver(link.Address{Node: peer, Port: received.sourcePort}, received.destinationPort, received.payload) {
+		if !m.deliverMessage(link.Address{Node: peer, Port: received.sourcePort}, received.destinationPort, received.payload) {
 			m.handlerDrops.Add(1)
 		}
 	}
@@ -83,7 +79,7 @@ func (m *Mesh) serveConnection(plain *handshakeConn, handler Handler) error {
 func (m *Mesh) identifyPeer(connection *tls.Conn) (link.NodeID, error) {
 	peer, err := auth.GetNodeID(connection.ConnectionState().PeerCertificates[0])
 	if err == nil && !m.isPeer(peer) {
-		err = fmt.Errorf("node %d is not in the cluster file", peer)
+		err = fmt.Errorf("node %d is no member", peer)
 	}
 	return peer, err
 }

@@ -1,0 +1,127 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/config"
+	"zuhra.academy/classroom/internal/enrolment"
+	"zuhra.academy/classroom/internal/membership"
+)
+
+// describeRefusal returns nil for 0.
+func describeRefusal(refusal membership.Refusal) error {
+	refuseToken := func(message string) error {
+		return newError(http.StatusUnauthorized, api.CodeInvalidToken, "%s", message)
+	}
+	switch refusal {
+	case 0:
+		return nil
+	case membership.RefusalTokenUnknown:
+		return refuseToken("this cluster has no such join token; create one with `classroom join-token create`")
+	case membership.RefusalTokenExpired:
+		return refuseToken("the join token has expired")
+	case membership.RefusalTokenRevoked:
+		return refuseToken("the join token has been revoked")
+	case membership.RefusalTokenRole:
+		return refuseToken("the join token is for nodes of another role")
+	case membership.RefusalMemberRevoked:
+		return newError(http.StatusForbidden, api.CodeForbidden, "this node has been revoked")
+	case membership.RefusalMemberLeft:
+		return newError(http.StatusForbidden, api.CodeRemoved, "a node with this key has left the cluster; enrol with a new key")
+	case membership.RefusalMemberUnknown:
+		return newError(http.StatusNotFound, api.CodeNotFound, "the node is no member of this cluster")
+	case membership.RefusalFull:
+		return newError(http.StatusConflict, api.CodeRefused, "the directory has reached its limit of nodes or join tokens")
+	}
+	return newError(http.StatusBadRequest, api.CodeInvalidRequest, "the directory refused the change as invalid")
+}
+
+// commitMembership without changes makes the gateway's roster current.
+func (g *Gateway) commitMembership(ctx context.Context, changes ...membership.Change) error {
+	refusal, err := g.config.Members.CommitChanges(ctx, changes...)
+	if err != nil {
+		return newError(http.StatusServiceUnavailable, api.CodeUnavailable, "the membership needs a quorum of floor control: %s", err)
+	}
+	return describeRefusal(refusal)
+}
+
+// enrolNode renews the certificate of an unchanged member without floor control.
+func (g *Gateway) enrolNode(ctx context.Context, request enrolment.Request) (reply enrolment.Reply, err error) {
+	statement, publicKey, err := request.OpenStatement()
+	if err != nil {
+		return reply, newError(http.StatusBadRequest, api.CodeInvalidRequest, "invalid enrolment: %s", err)
+	}
+	requested := membership.Member{Description: statement.Description, TokenID: statement.TokenID}
+	if statement.IsLeaving {
+		return reply, g.removeLeavingNode(ctx, &requested)
+	}
+	member := g.config.Members.GetRoster().FindMemberByKey(requested.KeyDigest)
+	if member == nil || member.Status != membership.StatusActive || member.Description != requested.Description {
+		if member, err = g.admitNode(ctx, &request, &requested); err != nil {
+			return reply, err
+		}
+	}
+	cluster, secrets := g.layout.Load().cluster, g.config.Secrets
+	reply = enrolment.Reply{ID: member.ID, Authority: secrets.AuthorityCertificate, Floor: cluster.Floor}
+	reply.Revision = g.config.Members.GetRoster().Revision
+	for _, node := range cluster.GetNodes(config.RoleGateway) {
+		reply.Gateways = append(reply.Gateways, membership.Member{ID: node.ID, Description: node.GetDescription()})
+	}
+	reply.Chain, err = auth.IssueMemberChain(&secrets.Certificate, member.ID, member.Role, publicKey, time.Now())
+	return reply, err
+}
+
+func (g *Gateway) removeLeavingNode(ctx context.Context, leaving *membership.Member) error {
+	if _, err := g.readRoster(ctx); err != nil || g.config.Members.GetRoster().FindMemberByKey(leaving.KeyDigest) == nil {
+		return err
+	}
+	return g.commitMembership(ctx, membership.Change{Kind: membership.ChangeLeave, Member: *leaving})
+}
+
+// readRoster returns a roster with every change that was committed before the call. Concurrent callers share their reads, so
+// unauthenticated requests cannot fill the directory's log.
+func (g *Gateway) readRoster(ctx context.Context) (*membership.Roster, error) {
+	// The first read may have begun before the call.
+	for range 2 {
+		if _, err, _ := g.statusCalls.Do("roster", func() (any, error) {
+			return nil, g.commitMembership(context.WithoutCancel(ctx))
+		}); err != nil {
+			return nil, err
+		}
+	}
+	return g.config.Members.GetRoster(), nil
+}
+
+// admitNode requires the signature of a token, unless the node's own key is in the roster.
+func (g *Gateway) admitNode(ctx context.Context, request *enrolment.Request, requested *membership.Member) (*membership.Member, error) {
+	change := membership.Change{Kind: membership.ChangeEnrol, Member: *requested}
+	if !request.HasTokenSignature(g.config.Members.GetRoster().GetToken(requested.TokenID)) {
+		roster, err := g.readRoster(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if !request.HasTokenSignature(roster.GetToken(requested.TokenID)) {
+			if roster.FindMemberByKey(requested.KeyDigest) == nil {
+				return nil, describeRefusal(membership.RefusalTokenUnknown)
+			}
+			change.Member.TokenID = 0
+		}
+	}
+	for _, node := range g.layout.Load().cluster.Nodes {
+		if !node.IsEnrolled() && node.ID >= membership.FirstEnrolledID {
+			change.ReservedIDs = append(change.ReservedIDs, node.ID)
+		}
+	}
+	if err := g.commitMembership(ctx, change); err != nil {
+		return nil, err
+	}
+	member := g.config.Members.GetRoster().FindMemberByKey(requested.KeyDigest)
+	if member == nil {
+		return nil, newError(http.StatusServiceUnavailable, api.CodeUnavailable, "the directory has lost the enrolment; repeat the request")
+	}
+	return member, describeRefusal(member.CheckReturn(requested.Role))
+}

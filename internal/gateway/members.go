@@ -1,0 +1,124 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+
+	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/config"
+	"zuhra.academy/classroom/internal/enrolment"
+	"zuhra.academy/classroom/internal/membership"
+)
+
+const maxJoinTokenLifetimeSeconds = uint32(api.MaxJoinTokenLifetime / time.Second)
+
+func (g *Gateway) createJoinToken(ctx context.Context, request api.JoinTokenRequest) (api.JoinToken, error) {
+	if role := config.Role(request.Role); role != config.RoleRelay && role != config.RoleCore {
+		return api.JoinToken{}, newError(http.StatusBadRequest, api.CodeInvalidRequest, `field "role" is %q, expected relay or core`, role)
+	}
+	if request.LifetimeSeconds == 0 || request.LifetimeSeconds > maxJoinTokenLifetimeSeconds {
+		return api.JoinToken{}, newError(http.StatusBadRequest, api.CodeInvalidRequest,
+			`field "lifetime_seconds" is %d, expected 1 to %d`, request.LifetimeSeconds, maxJoinTokenLifetimeSeconds)
+	}
+	secret := enrolment.NewToken(auth.GetFingerprint(g.config.Secrets.AuthorityCertificate))
+	token := membership.Token{
+		ID: enrolment.GetTokenID(secret.GetPublicKey()), Role: request.Role, PublicKey: secret.GetPublicKey(),
+		ExpiryUnixSeconds: uint32(time.Now().Unix()) + request.LifetimeSeconds,
+	}
+	created := describeJoinToken(&token)
+	created.Secret = secret.Encode()
+	return created, g.commitMembership(ctx, membership.Change{Kind: membership.ChangeCreateToken, Token: token})
+}
+
+func describeJoinToken(token *membership.Token) api.JoinToken {
+	return api.JoinToken{
+		ID: enrolment.FormatTokenID(token.ID), Role: token.Role, IsRevoked: token.IsRevoked,
+		ExpiresAt: time.Unix(int64(token.ExpiryUnixSeconds), 0).UTC(),
+	}
+}
+
+func describeMember(member *membership.Member) api.Member {
+	described := api.Member{
+		ID: member.ID, Name: config.ConvertMember(member).Name, Role: member.Role, Region: member.Region, Machine: member.Machine,
+		Status: member.Status.String(), ChangedAt: time.Unix(int64(member.ChangedUnixSeconds), 0).UTC(),
+	}
+	if member.IsEnrolled() {
+		described.TokenID = enrolment.FormatTokenID(member.TokenID)
+	}
+	return described
+}
+
+func (g *Gateway) revokeJoinToken(ctx context.Context, request *http.Request) (any, error) {
+	roster, err := g.readRoster(ctx)
+	if err != nil {
+		return nil, err
+	}
+	id, err := strconv.ParseUint(request.PathValue("name"), 16, 64)
+	if err != nil || roster.GetToken(id) == nil {
+		return nil, newError(http.StatusNotFound, api.CodeNotFound, "the cluster has no join token with the ID %.20q",
+			request.PathValue("name"))
+	}
+	return struct{}{}, g.commitMembership(ctx, membership.Change{Kind: membership.ChangeRevokeToken, Token: membership.Token{ID: id}})
+}
+
+func (g *Gateway) getMembership(ctx context.Context, _ *http.Request) (any, error) {
+	roster, err := g.readRoster(ctx)
+	if err != nil {
+		return nil, err
+	}
+	list := api.Membership{Members: []api.Member{}, Tokens: []api.JoinToken{}}
+	for index := range roster.Members {
+		list.Members = append(list.Members, describeMember(&roster.Members[index]))
+	}
+	for index := range roster.Tokens {
+		list.Tokens = append(list.Tokens, describeJoinToken(&roster.Tokens[index]))
+	}
+	return list, nil
+}
+
+func (g *Gateway) revokeMember(ctx context.Context, request *http.Request) (any, error) {
+	name := request.PathValue("name")
+	if node, err := g.layout.Load().cluster.FindNode("", name); err == nil && !node.IsEnrolled() {
+		return nil, newError(http.StatusBadRequest, api.CodeInvalidRequest, "%s is in the cluster file; delete its entry to revoke it",
+			name)
+	}
+	roster, err := g.readRoster(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, member := range roster.Members {
+		if member.IsEnrolled() && (config.ConvertMember(&member).Name == name || strconv.Itoa(int(member.ID)) == name) {
+			member.Status = membership.StatusRevoked
+			return describeMember(&member), g.commitMembership(ctx, membership.Change{Kind: membership.ChangeRevoke, Member: member})
+		}
+	}
+	return nil, newError(http.StatusNotFound, api.CodeNotFound, "the cluster has no enrolled node %q", name)
+}
+
+func (g *Gateway) confirmMembership(ctx context.Context, _ *http.Request) (any, error) {
+	return struct{}{}, g.commitMembership(ctx, membership.Change{Kind: membership.ChangeConfirm})
+}
+
+// findMembershipProblems reports an unconfirmed restore, and the fixed members that this gateway's cluster file lacks.
+func (g *Gateway) findMembershipProblems(cluster *config.Cluster) (problems []string) {
+	if g.config.Members == nil {
+		return nil
+	}
+	roster := g.config.Members.GetRoster()
+	if roster.UnconfirmedUnixSeconds != 0 {
+		problems = append(problems, fmt.Sprintf("the directory was rolled back, so revocations after %s may be lost; "+
+			"check `classroom member list`, then run `classroom member confirm`",
+			time.Unix(int64(roster.UnconfirmedUnixSeconds), 0).UTC().Format(time.RFC3339)))
+	}
+	for index := range roster.Members {
+		if member := &roster.Members[index]; !member.IsEnrolled() && member.Status == membership.StatusActive &&
+			cluster.GetNode(member.ID) == nil {
+			problems = append(problems, fmt.Sprintf("%s is a member, but the cluster file of %s lacks it", member.Name, g.config.Self.Name))
+		}
+	}
+	return problems
+}

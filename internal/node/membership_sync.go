@@ -1,0 +1,122 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/config"
+	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/membership"
+)
+
+// membershipPort, like queryPort, is above the highest worker index.
+const membershipPort = 252
+
+// syncRequest is what a node sends to one gateway at each membership.SyncInterval. It also shows that the node is alive.
+type syncRequest struct {
+	Known membership.Version `cbor:"1,keyasint,omitzero"`
+	// Description is set by a fixed node whose record is missing or outdated.
+	Description *membership.Description `cbor:"2,keyasint,omitzero"`
+	// TicketKeyDigest identifies the keys of an enrolled node.
+	TicketKeyDigest uint64 `cbor:"3,keyasint,omitempty"`
+	// Contacts is the only field between gateways. It lists the nodes that the sender has heard since its last message.
+	Contacts []link.NodeID `cbor:"4,keyasint,omitempty"`
+}
+
+// syncReply holds only what the node lacks.
+type syncReply struct {
+	// IsCurrent reports that the gateway has just read the directory.
+	IsCurrent  bool               `cbor:"1,keyasint,omitempty"`
+	Update     *membership.Update `cbor:"2,keyasint,omitzero"`
+	TicketKeys *auth.TicketKeys   `cbor:"3,keyasint,omitzero"`
+}
+
+// syncState is a node's side of that exchange.
+type syncState struct {
+	// unansweredCount counts the seconds since any reply, and outdatedCount the requests since one with IsCurrent.
+	unansweredCount, outdatedCount atomic.Int32
+	// ticketKeys passes an enrolled node's new keys to the goroutine of the reloads.
+	ticketKeys chan *auth.TicketSealer
+}
+
+// startMembership precedes the start of the role. It returns false if stop or ctx is canceled before the node can serve.
+func (p *process) startMembership(stop, ctx context.Context) bool {
+	if p.self.Role != config.RoleGateway {
+		p.mesh.HandlePort(membershipPort, p.handleSyncReply)
+		p.startTask(ctx, p.followMembership)
+	}
+	if p.enrolled != nil {
+		p.startTask(ctx, p.maintainEnrolment)
+		if p.waitForMembership(stop, ctx) != nil {
+			return false
+		}
+	}
+	sendSignal(p.cacheChanges)
+	p.startTask(ctx, p.saveCacheOnChange)
+	return true
+}
+
+func (p *process) handleSyncReply(from link.Address, _ uint8, message []byte) bool {
+	var reply syncReply
+	if !p.hasRole(from.Node, config.RoleGateway) || floor.DecodeBody(message, &reply) != nil {
+		return false
+	}
+	if p.sync.unansweredCount.Store(0); reply.IsCurrent {
+		p.sync.outdatedCount.Store(0)
+	}
+	p.members.ApplyUpdate(reply.Update)
+	if reply.TicketKeys == nil || p.enrolled == nil {
+		return true
+	}
+	sealer, err := reply.TicketKeys.NewSealer()
+	if err == nil {
+		select {
+		case p.sync.ticketKeys <- sealer:
+		default:
+		}
+	}
+	return err == nil
+}
+
+// followMembership asks one gateway for changes, and moves on to the next when that one is silent or reaches no quorum.
+func (p *process) followMembership(ctx context.Context) error {
+	const maxOutdatedCount = 2
+	port, targetIndex := p.mesh.GetPort(membershipPort), 0
+	return repeatUntilDone(ctx, func() time.Duration {
+		current, roster := p.settings.Load(), p.members.GetRoster()
+		request := syncRequest{Known: roster.Version}
+		if p.enrolled != nil {
+			request.TicketKeyDigest = p.enrolled.ticketKeyDigest.Load()
+		} else {
+			request.Description = p.findUnregisteredDescription(roster)
+		}
+		if p.sync.outdatedCount.Add(1) > maxOutdatedCount {
+			p.sync.outdatedCount.Store(1)
+			targetIndex++
+		}
+		// A relay is already connected to the targets of its load reports.
+		targets := selectReportTargets(current.gateways, p.self)
+		for _, gateway := range current.gateways {
+			if !slices.Contains(targets, gateway.ID) {
+				targets = append(targets, gateway.ID)
+			}
+		}
+		if len(targets) > 0 {
+			port.Send(link.Address{Node: targets[targetIndex%len(targets)], Port: membershipPort}, floor.EncodeBody(&request))
+		}
+		return membership.SyncInterval
+	})
+}
+
+// findUnregisteredDescription returns the description of this fixed node, or nil if roster has it.
+func (p *process) findUnregisteredDescription(roster *membership.Roster) *membership.Description {
+	described := p.settings.Load().file.GetNode(p.self.ID).GetDescription()
+	if member := roster.GetMember(p.self.ID); member != nil && member.Status == membership.StatusActive && member.Description == described {
+		return nil
+	}
+	return &described
+}

@@ -1,0 +1,159 @@
+package node
+
+import (
+	"cmp"
+	"crypto/tls"
+	"maps"
+	"math"
+	"net/netip"
+	"slices"
+
+	"zuhra.academy/classroom/internal/config"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/membership"
+	"zuhra.academy/classroom/internal/placement"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+// fileSettings is what a node has read from its own files. An enrolled node has it from its enrolment.
+type fileSettings struct {
+	file *config.Cluster
+	// listedRoles holds every node that the cluster file lists or has ever listed. One that it now lacks has been revoked.
+	listedRoles map[link.NodeID]config.Role
+	// digest covers the settings that all copies of the cluster file share.
+	digest         string
+	tokenKeyDigest string
+	// publicCertificate is nil unless the node is a gateway with one.
+	publicCertificate *tls.Certificate
+}
+
+// settings is a node's view of the cluster, which a reload or a change of the membership replaces. It is never modified.
+type settings struct {
+	fileSettings
+	roster *membership.Roster
+	// cluster is file merged with roster.
+	cluster  *config.Cluster
+	topology *placement.Topology
+	domains  map[link.NodeID]link.Domain
+	nodes    map[link.NodeID]*config.Node
+	// revokedNodes is wire.Notice.RevokedNodes.
+	revokedNodes []link.NodeID
+	// gateways and floors spare the periodic tasks a search of all nodes.
+	gateways, floors []*config.Node
+}
+
+func newFileSettings(file *config.Cluster, secrets *config.Secrets, formerRoles map[link.NodeID]config.Role) fileSettings {
+	listedRoles := map[link.NodeID]config.Role{}
+	maps.Copy(listedRoles, formerRoles)
+	for index := range file.Nodes {
+		listedRoles[file.Nodes[index].ID] = file.Nodes[index].Role
+	}
+	return fileSettings{
+		file: file, listedRoles: listedRoles, digest: file.GetDigest(), tokenKeyDigest: secrets.GetTokenKeyDigest(),
+		publicCertificate: secrets.PublicCertificate,
+	}
+}
+
+// newSettings gives a gateway only the fixed nodes of its own file, because it vouches for them to the directory.
+func newSettings(ownRole config.Role, files fileSettings, roster *membership.Roster) *settings {
+	cluster := files.file.MergeRoster(roster,
+		func(id link.NodeID) bool { return ownRole != config.RoleGateway && files.listedRoles[id] == "" })
+	s := &settings{
+		fileSettings: files, roster: roster, cluster: cluster, topology: cluster.GetTopology(),
+		nodes:    make(map[link.NodeID]*config.Node, len(cluster.Nodes)),
+		gateways: cluster.GetNodes(config.RoleGateway), floors: cluster.GetNodes(config.RoleFloor),
+	}
+	for index := range cluster.Nodes {
+		s.nodes[cluster.Nodes[index].ID] = &cluster.Nodes[index]
+	}
+	s.domains, s.revokedNodes = s.topology.GetDomains(), s.findRevokedCores()
+	return s
+}
+
+// findRevokedCores returns the cores that an operator has revoked or deleted from the cluster file. If there are more than
+// wire.MaxRevokedNodeCount, it returns the latest, to which clients may still be connected.
+func (s *settings) findRevokedCores() []link.NodeID {
+	revisions := map[link.NodeID]uint64{}
+	for id, role := range s.listedRoles {
+		if role == config.RoleCore && s.nodes[id] == nil {
+			revisions[id] = 0
+		}
+	}
+	for index := range s.roster.Members {
+		switch member := &s.roster.Members[index]; {
+		case member.Role != string(config.RoleCore) || s.nodes[member.ID] != nil:
+		case member.Status == membership.StatusActive && s.listedRoles[member.ID] != "":
+			// The directory has yet to learn of the deletion.
+			revisions[member.ID] = math.MaxUint64
+		case member.Status == membership.StatusRevoked || !member.IsEnrolled() && member.Status != membership.StatusActive:
+			revisions[member.ID] = member.Revision
+		}
+	}
+	revoked := slices.SortedFunc(maps.Keys(revisions), func(a, b link.NodeID) int {
+		return cmp.Or(cmp.Compare(revisions[b], revisions[a]), cmp.Compare(b, a))
+	})
+	return revoked[:min(len(revoked), wire.MaxRevokedNodeCount)]
+}
+
+// outdatesEndpointsOf reports whether clients may hold an endpoint from previous that is no longer valid.
+func (s *settings) outdatesEndpointsOf(previous *settings) bool {
+	for id, old := range previous.nodes {
+		if node := s.nodes[id]; node == nil || node.GetPublicMediaAddress() != old.GetPublicMediaAddress() {
+			return true
+		}
+	}
+	return !slices.Equal(s.revokedNodes, previous.revokedNodes) || len(s.topology.Cores) != len(previous.topology.Cores)
+}
+
+func (s *settings) getPeers() map[link.NodeID]netip.AddrPort {
+	peers := make(map[link.NodeID]netip.AddrPort, len(s.nodes))
+	for id, node := range s.nodes {
+		peers[id] = node.ControlAddress
+	}
+	return peers
+}
+
+// getFallbackAddress returns the cluster file's media address of node, if the node has registered another. Without a quorum, a
+// node that restarts at a new address cannot register it.
+func (s *settings) getFallbackAddress(node *config.Node) netip.AddrPort {
+	if listed := s.file.GetNode(node.ID); listed != nil && listed.MediaAddress != node.MediaAddress {
+		return listed.MediaAddress
+	}
+	return netip.AddrPort{}
+}
+
+// getCluster returns the cluster file of the last reload, merged with the membership.
+func (p *process) getCluster() *config.Cluster { return p.settings.Load().cluster }
+
+func (p *process) getTopology() *placement.Topology { return p.settings.Load().topology }
+
+// getRevokedNodes returns a slice that the caller must not modify.
+func (p *process) getRevokedNodes() []link.NodeID { return p.settings.Load().revokedNodes }
+
+// mergeSettings combines files with the newest roster. An enrolled node has no files, and ignores the argument.
+func (p *process) mergeSettings(files fileSettings) *settings {
+	roster := p.members.GetRoster()
+	if p.enrolled != nil {
+		files = p.enrolled.getFileSettings(roster)
+	}
+	return newSettings(p.self.Role, files, roster)
+}
+
+// storeSettings applies the result of mergeSettings. After the start, only the goroutine of the reloads calls it.
+func (p *process) storeSettings(files fileSettings, hasNewFiles bool) {
+	next := p.mergeSettings(files)
+	previous := p.settings.Swap(next)
+	p.mesh.SetPeers(next.getPeers())
+	if p.handleReload != nil {
+		p.handleReload(next.cluster, hasNewFiles || next.outdatesEndpointsOf(previous))
+	}
+	sendSignal(p.cacheChanges)
+}
+
+// sendSignal does nothing if channel already holds a signal.
+func sendSignal(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
