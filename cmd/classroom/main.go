@@ -36,12 +36,12 @@ type commandLine struct {
 	Recording recordingCommand `cmd:"" help:"List, export, unpublish and delete recordings."`
 	Replica   replicaCommand   `cmd:"" help:"Inspect, recover, back up, restore and replace floor nodes."`
 
-	Node     nodeCommand `cmd:"" group:"Nodes:" help:"Run a node of any role."`
-	Gateway  nodeCommand `cmd:"" group:"Nodes:" help:"Serve the web client and the HTTP API."`
-	Floor    nodeCommand `cmd:"" group:"Nodes:" help:"Run a replica of floor control."`
+	Node     nodeCommand      `cmd:"" group:"Nodes:" help:"Run a node of any role."`
+	Gateway  nodeCommand      `cmd:"" group:"Nodes:" help:"Serve the web client and the HTTP API."`
+	Floor    nodeCommand      `cmd:"" group:"Nodes:" help:"Run a replica of floor control."`
 	Core     mediaNodeCommand `cmd:"" group:"Nodes:" help:"Forward the teacher and the stage."`
 	Relay    mediaNodeCommand `cmd:"" group:"Nodes:" help:"Fan classes out to viewers."`
-	Recorder nodeCommand `cmd:"" group:"Nodes:" help:"Store the classes that are created with --record."`
+	Recorder nodeCommand      `cmd:"" group:"Nodes:" help:"Store the classes that are created with --record."`
 }
 
 // configFlag is the flag of every command that reads the cluster file.

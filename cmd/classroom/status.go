@@ -124,7 +124,8 @@ func (c *drainCommand) Run(ctx context.Context) error {
 	}); err != nil {
 		return err
 	}
-	for deadline := time.Now().Add(2 * node.DrainTimeout); time.Now().Before(deadline); time.Sleep(drainPollInterval) {
+	const timeout = node.EvacuationTimeout + 2*node.DrainTimeout
+	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); time.Sleep(drainPollInterval) {
 		cluster, err := gateway.GetStatus(ctx)
 		if err != nil {
 			return err
@@ -134,7 +135,7 @@ func (c *drainCommand) Run(ctx context.Context) error {
 			return nil
 		}
 	}
-	return fmt.Errorf("%s still answers after %s; its supervisor may have restarted it", c.Node, 2*node.DrainTimeout)
+	return fmt.Errorf("%s still answers after %s; its supervisor may have restarted it", c.Node, timeout)
 }
 
 type studentCommand struct {

@@ -54,7 +54,9 @@ type Subscriber struct {
 	requestSequence uint32
 	duplicates      class.DuplicateFilter
 	// reviewAt is when a person is next announced and renewed, or disconnected if isDismissed is set.
-	reviewAt    timeline.Instant
+	reviewAt timeline.Instant
+	// movableAt is the earliest time at which MoveViewers asks this viewer to move, or 0 if it never has.
+	movableAt   timeline.Instant
 	isDismissed bool
 	// isExcluded is set while the channel's exclusions apply to the student, who connected at openedAt.
 	isExcluded bool

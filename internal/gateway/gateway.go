@@ -21,8 +21,8 @@ import (
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/config"
-	"zuhra.academy/classroom/internal/gateway/replay"
 	"zuhra.academy/classroom/internal/enrolment"
+	"zuhra.academy/classroom/internal/gateway/replay"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/placement"
 	"zuhra.academy/classroom/internal/timeline"
@@ -169,6 +169,13 @@ func (g *Gateway) HandleLoadReports(sender link.NodeID, reports ...placement.Rep
 	} else {
 		g.balancer.HandleSummary(g.readClock(), reports)
 	}
+}
+
+// PlanMoves is placement.Balancer.PlanMoves.
+func (g *Gateway) PlanMoves(relay link.NodeID) []link.NodeID {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.balancer.PlanMoves(g.readClock(), relay)
 }
 
 // TakeLoadSummary returns the new loads of the relays that report to this gateway.

@@ -69,6 +69,9 @@ func (p *process) waitUntilDrained(ctx context.Context) {
 		return
 	}
 	p.queries.isDraining.Store(true)
+	if p.prepareDrain != nil {
+		p.prepareDrain(ctx)
+	}
 	ctx, cancel := context.WithTimeout(ctx, DrainTimeout)
 	defer cancel()
 	for startedAt, pollCount := time.Now(), 0; ; pollCount++ {

@@ -47,9 +47,10 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 		logEpochs: make(logEpochTable, len(p.getCluster().Floor.Shards)),
 	}
 	recorders := replay.NewRecorders(p.mesh.GetPort(recording.QueryPort), p.listRecordersByDistance)
+	members := p.startMembershipService(ctx, directory)
 	server := gateway.New(gateway.Config{
 		Cluster:         p.getCluster(),
-		Members:         p.startMembershipService(ctx, directory),
+		Members:         members.registrar,
 		Secrets:         p.secrets,
 		Self:            p.self,
 		Tokens:          &p.tokens,
@@ -62,6 +63,7 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 		Web:             web.NewHandler(),
 	})
 	p.listInterruptedRecordings = server.ListInterruptedRecordings
+	members.planMoves = server.PlanMoves
 	port := p.mesh.GetPort(directoryPort)
 	directory.sessionClock = server.SessionClock
 	directory.client = reroute.NewMonitor(floorclient.NewDirectory(p.getFloorConfig(), port, rand.Uint64()), port, server.GetLayout)

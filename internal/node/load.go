@@ -64,7 +64,7 @@ func (p *process) reportLoad(ctx context.Context, media *mediaServer[relay.Stats
 		}
 		busyMicroseconds, sentBytes, sampledAt = busyTotal, sentTotal, time.Now()
 		report := placement.Report{Relay: p.self.ID, Load: relay.GetLoad(workers)}
-		report.Utilization = max(timeShare, egressShare)
+		report.Utilization, report.IsDraining = max(timeShare, egressShare), p.queries.isDraining.Load()
 		current := p.settings.Load()
 		for _, target := range selectReportTargets(current.gateways, p.self) {
 			port.Send(link.Address{Node: target, Port: loadReportPort}, placement.AppendReports(nil, report))

@@ -81,15 +81,16 @@ func (p *process) startCore(ctx context.Context) (role, error) {
 func (p *process) startRelay(ctx context.Context) (role, error) {
 	newMachine := func(self link.Address, network *transport.Endpoint, mesh link.Mesh) mediaMachine[relay.Stats] {
 		return relay.NewWorker(relay.Config{
-			Self:            self,
-			Renew:           p.renewAdmission,
-			GetEndpoint:     p.getEndpoint,
-			GetRevokedNodes: p.getRevokedNodes,
-			WorkerCount:     p.self.GetWorkerCount(),
-			EgressLimit:     p.getEgressLimit() / congestion.Rate(p.self.GetWorkerCount()),
-			Floor:           p.getFloorConfig(),
-			GetParents:      func(route link.ClassRoute) []link.NodeID { return p.getTopology().GetParents(p.self.ID, route) },
-			RunJob:          newJobRunner(ctx, network),
+			Self:             self,
+			Renew:            p.renewAdmission,
+			GetEndpoint:      p.getEndpoint,
+			GetRevokedNodes:  p.getRevokedNodes,
+			WorkerCount:      p.self.GetWorkerCount(),
+			EgressLimit:      p.getEgressLimit() / congestion.Rate(p.self.GetWorkerCount()),
+			Floor:            p.getFloorConfig(),
+			HasRelayDeparted: p.hasRelayDeparted,
+			GetParents:       func(route link.ClassRoute) []link.NodeID { return p.getTopology().GetParents(p.self.ID, route) },
+			RunJob:           newJobRunner(ctx, network),
 		}, network, mesh)
 	}
 	media, err := startMediaServer(ctx, p, relayWakeInterval, newMachine)
@@ -97,6 +98,10 @@ func (p *process) startRelay(ctx context.Context) (role, error) {
 		return role{}, err
 	}
 	p.startTask(ctx, func(ctx context.Context) error { return p.reportLoad(ctx, media) })
+	p.startTask(ctx, func(ctx context.Context) error { return p.applyMovePlans(ctx, media) })
+	if p.enrolled != nil {
+		p.prepareDrain = func(ctx context.Context) { p.evacuateViewers(ctx, media) }
+	}
 	started, probe := media.getRole(p.self.Role), &coreProbe{}
 	started.inspect = func(ctx context.Context, query status.Query, report *status.Report) error {
 		err := media.inspectMachines(ctx, query, report)

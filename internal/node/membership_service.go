@@ -20,6 +20,8 @@ import (
 type membershipService struct {
 	process   *process
 	registrar *enrolment.Registrar
+	// planMoves is gateway.Gateway.PlanMoves. It is set before the mesh starts.
+	planMoves func(relay link.NodeID) []link.NodeID
 
 	mutex    sync.Mutex
 	liveness membership.Liveness
@@ -29,7 +31,7 @@ type membershipService struct {
 }
 
 // startMembershipService must precede the start of the mesh.
-func (p *process) startMembershipService(ctx context.Context, directory *directoryDriver) *enrolment.Registrar {
+func (p *process) startMembershipService(ctx context.Context, directory *directoryDriver) *membershipService {
 	propose := func(ctx context.Context, known *membership.Roster, changes []membership.Change) (membership.Result, error) {
 		return callDirectory(ctx, directory, func(now timeline.Instant, done func(membership.Result, error)) {
 			directory.getWriter(ctx, now).ChangeMembership(now, known, changes, done)
@@ -47,7 +49,7 @@ func (p *process) startMembershipService(ctx context.Context, directory *directo
 			return membership.SyncInterval
 		})
 	})
-	return s.registrar
+	return s
 }
 
 func (s *membershipService) handleRequest(from link.Address, _ uint8, message []byte) bool {
@@ -60,7 +62,7 @@ func (s *membershipService) handleRequest(from link.Address, _ uint8, message []
 	if sender.Role == config.RoleGateway {
 		return true
 	}
-	reply.Update = p.members.GetRoster().NewUpdate(request.Known)
+	reply.Update, reply.Moves = p.members.GetRoster().NewUpdate(request.Known), s.planMoves(sender.ID)
 	if sender.IsEnrolled() && request.TicketKeyDigest != p.secrets.Tickets.GetKeyDigest() {
 		reply.TicketKeys = new(p.secrets.Tickets.EncodeKeys(sender.Role == config.RoleCore))
 	}

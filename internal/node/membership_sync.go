@@ -33,6 +33,8 @@ type syncReply struct {
 	IsCurrent  bool               `cbor:"1,keyasint,omitempty"`
 	Update     *membership.Update `cbor:"2,keyasint,omitzero"`
 	TicketKeys *auth.TicketKeys   `cbor:"3,keyasint,omitzero"`
+	// Moves is the result of placement.Balancer.PlanMoves for a relay.
+	Moves []link.NodeID `cbor:"4,keyasint,omitempty"`
 }
 
 // syncState is a node's side of that exchange.
@@ -41,6 +43,9 @@ type syncState struct {
 	unansweredCount, outdatedCount atomic.Int32
 	// ticketKeys passes an enrolled node's new keys to the goroutine of the reloads.
 	ticketKeys chan *auth.TicketSealer
+	// movePlans passes syncReply.Moves to a relay's workers. plannedAt is the time of the last.
+	movePlans chan []link.NodeID
+	plannedAt atomic.Pointer[time.Time]
 }
 
 // startMembership precedes the start of the role. It returns false if stop or ctx is canceled before the node can serve.
@@ -69,15 +74,15 @@ func (p *process) handleSyncReply(from link.Address, _ uint8, message []byte) bo
 		p.sync.outdatedCount.Store(0)
 	}
 	p.members.ApplyUpdate(reply.Update)
+	if len(reply.Moves) > 0 {
+		sendUnlessFull(p.sync.movePlans, reply.Moves)
+	}
 	if reply.TicketKeys == nil || p.enrolled == nil {
 		return true
 	}
 	sealer, err := reply.TicketKeys.NewSealer()
 	if err == nil {
-		select {
-		case p.sync.ticketKeys <- sealer:
-		default:
-		}
+		sendUnlessFull(p.sync.ticketKeys, sealer)
 	}
 	return err == nil
 }

@@ -23,6 +23,7 @@ import (
 	floorclient "zuhra.academy/classroom/internal/floor/client"
 	"zuhra.academy/classroom/internal/gateway"
 	"zuhra.academy/classroom/internal/gateway/bridge"
+	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/transport/mesh"
 )
 
@@ -45,6 +46,8 @@ type process struct {
 	tasks *errgroup.Group
 	// startDrain is nil except on a core or a relay. It may be called repeatedly.
 	startDrain func(context.Context) (isDrained bool, err error)
+	// prepareDrain is nil except on an enrolled relay.
+	prepareDrain func(context.Context)
 	// endVisits is nil on a node that records no attendance. It may be called repeatedly.
 	endVisits func(context.Context) (hasUnreported bool, err error)
 	// flushRecordings is nil except on a recorder.
@@ -109,7 +112,7 @@ func (p *process) runProcess(
 	self := p.self
 	p.configureScheduling()
 	p.members, p.cacheChanges = enrolment.NewFollower(&cache.Roster), make(chan struct{}, 1)
-	p.sync.ticketKeys = make(chan *auth.TicketSealer, 1)
+	p.sync.ticketKeys, p.sync.movePlans = make(chan *auth.TicketSealer, 1), make(chan []link.NodeID, 1)
 	p.settings.Store(p.mergeSettings(files))
 	meshConfig := mesh.Config{
 		ListenAddress: self.GetControlListenAddress(),

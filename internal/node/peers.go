@@ -21,6 +21,12 @@ func (p *process) hasRole(id link.NodeID, role config.Role) bool {
 	return node != nil && node.Role == role
 }
 
+func (p *process) hasRelayDeparted(id link.NodeID) bool {
+	current := p.settings.Load()
+	member := current.roster.GetMember(id)
+	return current.nodes[id] == nil && member != nil && member.Role == string(config.RoleRelay)
+}
+
 func (p *process) isMember(id link.NodeID, fingerprint [sha256.Size]byte) bool {
 	node := p.settings.Load().nodes[id]
 	return node != nil && (node.Fingerprint == fingerprint || fingerprint == [sha256.Size]byte{})

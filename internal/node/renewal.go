@@ -24,7 +24,8 @@ func (p *process) renewAdmission(identity *link.Identity) []wire.Notice {
 	current := p.settings.Load()
 	notices[0].RevokedNodes = current.revokedNodes
 	var relays []wire.Endpoint
-	for _, id := range current.topology.SampleRelays(p.self.Region, identity.Session, wire.MaxNoticeRelayCount) {
+	sample := current.topology.SampleRelays(p.self.Region, identity.Session, wire.MaxNoticeRelayCount)
+	for _, id := range current.topology.IncludeFixedRelay(sample, p.self.Region, identity.Session) {
 		relays = append(relays, p.getEndpoint(id))
 	}
 	notices = append(notices, wire.Notice{Relays: relays})

@@ -150,10 +150,12 @@ func (p *process) storeSettings(files fileSettings, hasNewFiles bool) {
 	sendSignal(p.cacheChanges)
 }
 
-// sendSignal does nothing if channel already holds a signal.
-func sendSignal(channel chan<- struct{}) {
+func sendUnlessFull[T any](channel chan<- T, value T) {
 	select {
-	case channel <- struct{}{}:
+	case channel <- value:
 	default:
 	}
 }
+
+// sendSignal does nothing if channel already holds a signal.
+func sendSignal(channel chan<- struct{}) { sendUnlessFull(channel, struct{}{}) }

@@ -89,7 +89,7 @@ func (r *routes) addRelay(node link.NodeID, domain link.Domain) {
 // earlier renewals unless they are in use, which bounds the list.
 func (r *routes) renewRelays(relays []wire.Endpoint) {
 	r.selector.RemoveCandidates(func(c *selection.Candidate) bool {
-		return c.Tier == selection.TierTree && !c.IsDialed() && !slices.Contains(r.joinRelays, c.Address.Node)
+		return c.Tier == selection.TierTree && !c.IsDialed() && c.Cost != costHome && !slices.Contains(r.joinRelays, c.Address.Node)
 	})
 	for _, relay := range relays {
 		r.addRelay(relay.Node, relay.Domain)

@@ -49,7 +49,9 @@ func (p *Participant) handleNotice(now timeline.Instant, notice *wire.Notice) {
 		return
 	}
 	p.config.HandleRenewal(notice)
-	if len(notice.Relays) > 0 {
+	if notice.IsMove {
+		p.routes.changeHome(now, &notice.Relays[0])
+	} else if len(notice.Relays) > 0 {
 		p.routes.renewRelays(notice.Relays)
 	}
 }

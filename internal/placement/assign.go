@@ -66,7 +66,7 @@ func (b *Balancer) AssignRelays(now timeline.Instant, id class.ID, region string
 			hasMore = appendRelay(sides[len(relays)%2]) || appendRelay(takePool(ranked.all, isListed))
 		}
 	}
-	return relays
+	return b.topology.IncludeFixedRelay(relays, active.Region, session)
 }
 
 // takePool returns the first standbyPoolSize relays that match, for the first filter that any matches.

@@ -18,11 +18,12 @@ func (w *Worker) Inspect(now timeline.Instant, query status.Query) status.Report
 	return w.server.Inspect(now, w.config.Self.Node, query, classes)
 }
 
-// RenewAll sends every person a fresh ticket and relay list soon, and lets each class use added relays as parents.
+// RenewAll sends every person a fresh ticket and relay list soon, and updates each class's candidate parents.
 func (w *Worker) RenewAll(now timeline.Instant) {
 	w.server.RenewAll(now)
 	for _, served := range w.classes {
 		if served.parents.ownHopCount > 0 {
+			served.parents.removeDepartedRelays(w.config.HasRelayDeparted)
 			// The route's cores may have been replaced since.
 			served.parents.addFallbacks(slices.DeleteFunc(w.config.GetParents(served.route), func(node link.NodeID) bool {
 				return slices.Contains(served.route.Cores[:], node)
@@ -43,4 +44,9 @@ func (w *Worker) EndVisits(now timeline.Instant) (hasUnreported bool) {
 // DismissRevokedPeople is fanout.Server.DismissRevokedPeople.
 func (w *Worker) DismissRevokedPeople(now timeline.Instant, keyGeneration uint32) {
 	w.server.DismissRevokedPeople(now, keyGeneration)
+}
+
+// MoveViewers is fanout.Server.MoveViewers.
+func (w *Worker) MoveViewers(now timeline.Instant, targets []link.NodeID) {
+	w.server.MoveViewers(now, targets)
 }

@@ -64,6 +64,11 @@ func (s *parentSet) addFallbacks(nodes []link.NodeID) {
 	}
 }
 
+// removeDepartedRelays spares a later search the dials of relays that are gone. hasDeparted may be nil.
+func (s *parentSet) removeDepartedRelays(hasDeparted func(link.NodeID) bool) {
+	s.selector.RemoveCandidates(func(c *selection.Candidate) bool { return hasDeparted != nil && hasDeparted(c.Address.Node) })
+}
+
 // getVideoSource returns nil before the first updateDemand, and without candidates.
 func (s *parentSet) getVideoSource() *stream.Source { return stream.GetSource(s.selector.GetPrimary()) }
 

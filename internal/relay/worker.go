@@ -30,6 +30,8 @@ type Config struct {
 	Floor       floorclient.Config
 	// GetParents returns the relay's parents for a class: two to use, then fallbacks.
 	GetParents func(link.ClassRoute) []link.NodeID
+	// HasRelayDeparted, if set, reports whether a relay is no longer a member.
+	HasRelayDeparted func(link.NodeID) bool
 	// EgressLimit is this worker's share of the relay's bandwidth, or 0 if it is unlimited.
 	EgressLimit congestion.Rate
 	// Renew, GetEndpoint and GetRevokedNodes are optional. See fanout.Admission.

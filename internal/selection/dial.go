@@ -141,6 +141,14 @@ func (s *Selector) planMove(now timeline.Instant) {
 	}
 }
 
+// StartMove skips the delay before a move to a candidate of TierTree without a cost.
+func (s *Selector) StartMove(now timeline.Instant) {
+	if s.primary != nil && s.primary.Tier == TierTree {
+		s.moveTarget = s.chooseMoveTarget(func(c *Candidate) bool { return c.Tier == TierTree && c.Cost == 0 })
+		s.moveAt, s.moveCount = now.Add(observationPeriod), 0
+	}
+}
+
 // chooseMoveTarget prefers a candidate that has not failed, and then one that needs no handshake. It breaks ties at
 // random, so that the viewers of an overloaded relay spread out.
 func (s *Selector) chooseMoveTarget(matches func(*Candidate) bool) (best *Candidate) {

@@ -33,6 +33,9 @@ const (
 	maxAddressSize      = 56
 )
 
+// moveFlag encodes Notice.IsMove in the byte of the Dismissal.
+const moveFlag = 0x40
+
 // Notice tells a person about its admission. A field that is zero has not changed.
 type Notice struct {
 	Dismissal Dismissal
@@ -44,10 +47,12 @@ type Notice struct {
 	SessionToken string
 	// Relays lists current relays that the person can connect to.
 	Relays []Endpoint
+	// IsMove asks a viewer to make the first of Relays its home, and to move there now.
+	IsMove bool
 	// Cores replaces the class's link.Cores, position by position, if Generation is higher than any before. Its addresses always apply.
 	Generation uint32
 	Cores      []Endpoint
-	// RevokedNodes accompanies Cores, and lists nodes that have left the cluster file.
+	// RevokedNodes accompanies Cores, and lists cores that an operator has revoked.
 	RevokedNodes []link.NodeID
 }
 
@@ -62,6 +67,9 @@ type Endpoint struct {
 // AppendNotice appends a ChunkNotice.
 func AppendNotice(dst []byte, notice *Notice) []byte {
 	body := codec.AppendBytes(codec.AppendBytes([]byte{byte(notice.Dismissal)}, notice.Ticket), notice.Password)
+	if notice.IsMove {
+		body[0] |= moveFlag
+	}
 	if notice.Dismissal == DismissalRolledBack {
 		body = codec.AppendUint(body, notice.LogEpoch)
 	}
@@ -103,9 +111,10 @@ func readEndpoints(r *codec.Reader, maxCount uint64) (endpoints []Endpoint) {
 // DecodeNotice decodes the body of a ChunkNotice. The result does not alias body.
 func DecodeNotice(body []byte) (Notice, error) {
 	r := codec.NewReader(body)
+	first := r.ReadByteValue()
 	notice := Notice{
-		Dismissal: Dismissal(r.ReadUint(uint64(DismissalPending))),
-		Ticket:    string(r.ReadBytes(maxCredentialSize)), Password: string(r.ReadBytes(maxCredentialSize)),
+		Dismissal: Dismissal(first &^ moveFlag), IsMove: first&moveFlag != 0,
+		Ticket: string(r.ReadBytes(maxCredentialSize)), Password: string(r.ReadBytes(maxCredentialSize)),
 	}
 	if notice.Dismissal == DismissalRolledBack {
 		notice.LogEpoch = link.LogEpoch(r.ReadUint(math.MaxUint32))
@@ -123,7 +132,7 @@ func DecodeNotice(body []byte) (Notice, error) {
 			notice.RevokedNodes = append(notice.RevokedNodes, link.NodeID(r.ReadUint(math.MaxUint16)))
 		}
 	}
-	if r.Err() != nil || r.Len() > 0 {
+	if r.Err() != nil || r.Len() > 0 || notice.Dismissal > DismissalPending || notice.IsMove && len(notice.Relays) == 0 {
 		return Notice{}, codec.ErrMalformed
 	}
 	return notice, nil

@@ -99,7 +99,7 @@ func (in *Injector) selectStandbys(
 			return includesPrimaries
 		}
 		return isCandidate(n) && n.Role == scenario.RoleRelay && slices.ContainsFunc(attachments, func(a actor.Attachment) bool {
-			return a.Standby == n.ID && a.Node != 0 && slices.Contains(primaries, &in.nodes[a.Node-1])
+			return a.Standby == n.ID && a.Node != 0 && int(a.Node) <= len(in.nodes) && slices.Contains(primaries, &in.nodes[a.Node-1])
 		})
 	})
 }

@@ -67,6 +67,8 @@ type ProcessReport struct {
 	Health    Health         `json:"generator_health"`
 	Joins     JoinStats      `json:"join_requests"`
 	Faults    []fault.Record `json:"faults"`
+	// Fleet has a result for each step of scenario.Scenario.Fleet.
+	Fleet []FleetResult `json:"fleet,omitempty"`
 	// NodeFailure describes the nodes that exited without a fault, or did not shut down cleanly.
 	NodeFailure string `json:"node_failure,omitempty"`
 }
@@ -76,6 +78,7 @@ func NewReport(plan *scenario.Plan, result *actor.Result, processes *ProcessRepo
 	checks := result.Evaluate(plan)
 	if processes != nil {
 		checks = append(checks, result.Counters.CheckSlides()...)
+		checks = append(checks, getFleetChecks(plan.Scenario.Fleet, processes.Fleet)...)
 	}
 	r := newReport(plan.Scenario, checks, result.Counters, processes)
 	r.Series, r.result = result.Summary.GetSeries(), result

@@ -22,6 +22,7 @@ type Scenario struct {
 	Classes      []Class            `yaml:"classes"`
 	Faults       []Fault            `yaml:"faults"`
 	RandomFaults RandomFaults       `yaml:"random_faults"`
+	Fleet        []FleetStep        `yaml:"fleet,omitempty"`
 	Checks       Checks             `yaml:"checks"`
 	Suite        Suite              `yaml:"suite"`
 }

@@ -222,6 +222,7 @@ func (v *validator) validateChecks(c *Checks) {
 	}
 	requireValid("checks.limits", check.Policy{Limits: c.Limits})
 	requireValid("checks.optional", check.Policy{Optional: c.Optional})
+	v.validateFleet()
 	for index := range c.Surges {
 		v.validateSurge(fmt.Sprintf("checks.surges[%d]", index), &c.Surges[index])
 	}
