@@ -63,6 +63,7 @@ type classCommand struct {
 	List   listClassesCommand `cmd:"" help:"List the running classes."`
 	End    endClassCommand    `cmd:"" help:"End a class."`
 
+	Usage      usageCommand        `cmd:"" help:"Print the bytes and viewer-minutes of a running or ended class."`
 	Attendance attendanceCommand   `cmd:"" help:"Print the time attended and the scores of a running or ended class as CSV."`
 	Ended      endedClassesCommand `cmd:"" help:"List the ended classes, the newest first."`
 	Audit      auditCommand        `cmd:"" help:"Show who created, ended or deleted a class, and who excluded or readmitted students."`
@@ -107,6 +108,7 @@ type createClassCommand struct {
 
 	Title        string        `help:"Title that the pages show in place of the name."`
 	Start        time.Time     `help:"Start time, such as 2027-01-06T18:00:00+05:00. Students wait until the teacher starts the class."`
+	ExpectedViewers uint32        `help:"Audience for which 'classroom capacity' plans."`
 	AwayTimeout  time.Duration `help:"The teacher's absence after which the class ends. The default is 30m."`
 	StartTimeout time.Duration `help:"The same before the class has started. The default is 3h after --start, or else none."`
 	IsRecorded   bool          `name:"record" help:"Record the class. Its pages then say so."`
@@ -122,7 +124,7 @@ func (c *createClassCommand) Run(ctx context.Context, parent *classCommand) erro
 		}
 	}
 	schedule := api.Schedule{
-		Title: c.Title, ScheduledStart: c.Start, IsRecorded: c.IsRecorded,
+		Title: c.Title, ScheduledStart: c.Start, ExpectedViewerCount: c.ExpectedViewers, IsRecorded: c.IsRecorded,
 		AwayTimeoutSeconds: uint32(c.AwayTimeout.Seconds()), StartTimeoutSeconds: uint32(c.StartTimeout.Seconds()),
 	}
 	return parent.callGateway(func(apiClient *api.Client) error {

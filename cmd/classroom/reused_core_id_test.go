@@ -26,6 +26,8 @@ func TestFaultTeacherJoinsAClassWhoseStoredCoreIsARelay(t *testing.T) {
 	}
 	core.Role, relay.Role, relay.WorkerCount = config.RoleRelay, config.RoleCore, 0
 	requireSuccess(t, cluster.Config.Save(cluster.ConfigPath))
+	// A floor node takes no stamp from a node that its cluster file calls a relay.
+	reloadNodes(t, cluster)
 	for _, node := range nodes {
 		requireSuccess(t, cluster.StartNode(node.ID))
 		requireSuccess(t, cluster.WaitUntilReady(ctx, node.ID))

@@ -21,6 +21,8 @@ type Schedule struct {
 	AwayTimeoutSeconds uint32 `json:"away_timeout_seconds,omitempty"`
 	// StartTimeoutSeconds is the time in StateWaiting without a teacher after which the class ends. 0 selects a default.
 	StartTimeoutSeconds uint32 `json:"start_timeout_seconds,omitempty"`
+	// ExpectedViewerCount enters the Capacity. It limits nothing.
+	ExpectedViewerCount uint32 `json:"expected_viewer_count,omitempty"`
 	// IsRecorded makes the cluster's recorders store the class.
 	IsRecorded bool `json:"is_recorded,omitempty"`
 }

@@ -45,6 +45,8 @@ type Cluster struct {
 	RetentionDays int `yaml:"retention_days,omitempty"`
 	// MemberTimeoutSeconds, if set, is the silence after which an enrolled node is removed.
 	MemberTimeoutSeconds uint32 `yaml:"member_timeout_seconds,omitempty"`
+	// ViewersPerWorker, if set, is the load for which the capacity plans each relay worker.
+	ViewersPerWorker uint32 `yaml:"viewers_per_worker,omitempty"`
 	// RecordingBucket, if set, holds the recordings in place of the recorders' data directories. A recorder reads it only at its start.
 	RecordingBucket Bucket `yaml:"recording_bucket,omitzero"`
 	Floor           Floor  `yaml:"floor"`

@@ -80,7 +80,7 @@ func parseCluster(data []byte) (*Cluster, error) {
 
 // The decoder would read 1.825 as 1, and 0365 as the octal 245, in these fields.
 var (
-	integerFields  = []string{"retention_days", "member_timeout_seconds", "id", "worker_count", "egress_mbps"}
+	integerFields  = []string{"retention_days", "member_timeout_seconds", "viewers_per_worker", "id", "worker_count", "egress_mbps"}
 	decimalPattern = regexp.MustCompile(`^[-+]?(0|[1-9][0-9_]*)$`)
 )
 

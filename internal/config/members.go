@@ -23,6 +23,14 @@ func (c *Cluster) GetMemberTimeout() time.Duration {
 	return cmp.Or(time.Duration(c.MemberTimeoutSeconds)*time.Second, defaultMemberTimeout)
 }
 
+// defaultViewersPerWorker leaves half of a worker's time for the viewers of a failed relay.
+const defaultViewersPerWorker = 900
+
+// GetViewersPerWorker returns ViewersPerWorker or its default.
+func (c *Cluster) GetViewersPerWorker() int {
+	return cmp.Or(int(c.ViewersPerWorker), defaultViewersPerWorker)
+}
+
 // IsEnrolled reports whether the node joined with a token, and so is in no cluster file.
 func (n *Node) IsEnrolled() bool { return n.KeyDigest != [32]byte{} }
 

@@ -50,7 +50,8 @@ func (s *Server) Inspect(now timeline.Instant, self link.NodeID, query status.Qu
 }
 
 func (c *InspectedClass) describeBranch(now timeline.Instant, self link.NodeID) status.Branch {
-	branch := status.Branch{Class: c.ID, Parents: []link.NodeID{}, HeartbeatAgeMs: -1, TeacherAudioAgeMs: -1}
+	branch := status.Branch{Class: c.ID, SentBytes: c.Channel.sentBytes, Parents: []link.NodeID{}, HeartbeatAgeMs: -1,
+		TeacherAudioAgeMs: -1}
 	for _, source := range c.Upstream.GetSources() {
 		if !source.IsDelivering(now, stream.SilenceTimeout) {
 			continue
@@ -104,4 +105,12 @@ func (s *Subscriber) describeConnection(now timeline.Instant) status.Connection 
 		connection.DelayMs, connection.CapacityKbps = s.Subscription.Delay.Milliseconds(), int(path.GetCapacity()/congestion.Kbps)
 	}
 	return connection
+}
+
+// flushSubscriber sends what is due, and counts a person's bytes for the class.
+func (s *Server) flushSubscriber(now timeline.Instant, subscriber *Subscriber) {
+	previousBytes := s.host.Stats.SentBytes
+	if subscriber.flush(now); subscriber.Identity.Role != link.RoleNode {
+		subscriber.channel.sentBytes += s.host.Stats.SentBytes - previousBytes
+	}
 }

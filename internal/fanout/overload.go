@@ -138,7 +138,7 @@ func (s *Server) serveViewer(now timeline.Instant, lag time.Duration, subscriber
 	subscriber.isServerSaturated = now < g.saturatedUntil && !load.isMinor
 	subscriber.Session.Policy.MaxShardCount = subscriber.getMaxShardCount(lag)
 	sentBytes := s.host.Stats.SentBytes
-	subscriber.flush(now)
+	s.flushSubscriber(now, subscriber)
 	s.wheel.schedule(now, subscriber.getDeadline(now, lag), subscriber)
 	load.cost += sendCost + s.host.Stats.SentBytes - sentBytes
 }

@@ -58,7 +58,9 @@ type Channel struct {
 	immediate                           []*Subscriber
 	servedVersion, servedHeartbeatCount uint32
 	audience                            audienceSums
-	replication                         replication
+	// sentBytes is status.Branch.SentBytes.
+	sentBytes   uint64
+	replication replication
 	// nodes holds the subscribers that are nodes, or a gateway's feeds. They are next recorded at recordAt.
 	nodes    []*Subscriber
 	recordAt timeline.Instant
@@ -285,6 +287,6 @@ func (s *Server) Advance(now timeline.Instant) timeline.Instant {
 }
 
 func (s *Server) serveSubscriber(now timeline.Instant, subscriber *Subscriber) {
-	subscriber.flush(now)
+	s.flushSubscriber(now, subscriber)
 	s.wheel.schedule(now, subscriber.getDeadline(now, 0), subscriber)
 }

@@ -20,9 +20,11 @@ import (
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/enrolment"
 	"zuhra.academy/classroom/internal/gateway/replay"
+	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/placement"
 	"zuhra.academy/classroom/internal/timeline"
@@ -43,6 +45,8 @@ type Config struct {
 	// Members and Secrets serve enrolments and the operations on the membership.
 	Members *enrolment.Registrar
 	Secrets *config.Secrets
+	// ReadUsage returns the stored total of a class.
+	ReadUsage func(ctx context.Context, id class.ID) (directory.Usage, error)
 	// GetLogEpoch, if set, returns the last epoch that a shard has confirmed. The directory's copy can be a second older.
 	GetLogEpoch func(shard uint8) (epoch link.LogEpoch, isCurrent bool)
 	// GetRevokedNodes, if set, returns api.TicketStatus.RevokedNodes.

@@ -141,6 +141,9 @@ func (g *Gateway) getOperations() map[string]apiHandler {
 		"GET " + attendanceCSVPath: g.requireClassRole(limitReplies(g.getAttendanceCSV), auth.RoleTeacher, auth.RoleModerator),
 		"DELETE " + attendancePath: g.requireAdmin(g.deleteAttendance),
 
+		"GET " + api.CapacityPath: g.requireAdmin(g.serveCapacity),
+		"GET " + usagePath:        g.requireAdmin(g.getClassUsage),
+
 		"POST " + enrolment.Path:                   decodeBody(g.enrolNode),
 		"POST " + api.JoinTokensPath:               g.requireAdmin(decodeBody(g.createJoinToken)),
 		"DELETE " + api.JoinTokensPath + "/{name}": g.requireAdmin(g.revokeJoinToken),

@@ -239,6 +239,48 @@ paths:
       operationId: drainNode
       summary: Make a core or relay hand over its children and exit, without waiting for that
       responses: *done
+  /v1/capacity:
+    get:
+      operationId: getCapacity
+      summary: Get the relay workers that each region needs, with the reserve for another region's loss
+      parameters: [{name: within_seconds, in: query, description: Plans for the classes that start within this time, schema: {type: integer, default: 3600}}]
+      responses:
+        "200":
+          description: The regions
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [regions]
+                properties:
+                  regions:
+                    type: array
+                    items:
+                      type: object
+                      required: [region, worker_count, viewer_count, needed_worker_count, planned_viewer_count, planned_worker_count]
+                      properties:
+                        region: {type: string}
+                        worker_count: {type: integer}
+                        viewer_count: {type: integer}
+                        needed_worker_count: {type: integer}
+                        planned_viewer_count: {type: integer}
+                        planned_worker_count: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/classes/{name}/usage:
+    parameters: [$ref: "#/components/parameters/Name", $ref: "#/components/parameters/ClassID"]
+    get:
+      operationId: getClassUsage
+      summary: Get the bytes sent to a running or ended class's people, and its viewer-minutes
+      responses:
+        "200":
+          description: The usage
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [sent_bytes, viewer_minutes]
+                properties: {sent_bytes: {type: integer}, viewer_minutes: {type: number}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/join-tokens:
     post:
       operationId: createJoinToken
@@ -531,7 +573,7 @@ components:
       type: object
       properties:
         accepted: {type: boolean, description: Either ticket is valid. Otherwise the person must join again}
-        revoked_nodes: {type: array, items: {type: integer}, description: At most 64 nodes that have left the cluster file}
+        revoked_nodes: {type: array, items: {type: integer}, description: At most 64 cores that an operator has revoked}
         addresses: {type: object, additionalProperties: {type: string}, description: "If accepted, the UDP and TCP address of each requested node. A gateway can have missed a reload, so also keep dialing the known address"}
     JoinReply:
       type: object
@@ -593,6 +635,7 @@ components:
           scheduled_start: {type: string, format: date-time, description: A class that has one is not live until its teacher starts it}
           away_timeout_seconds: {type: integer, default: 1800, description: The teacher's absence after which the class ends}
           is_recorded: {type: boolean, description: "Makes the recorders store the class. It is refused in a cluster without one"}
+          expected_viewer_count: {type: integer, description: The audience for which /v1/capacity plans. It limits nothing}
           start_timeout_seconds: {type: integer, description: "The same in the state waiting. The default is 3 hours, or none without scheduled_start"}
         region: {type: string, description: "The teacher's region, which gets the primary core"}
     Class:
@@ -772,6 +815,7 @@ components:
         on_time_count: {type: integer}
         layer_counts: {$ref: "#/components/schemas/LayerCounts"}
         standby_count: {type: integer}
+        sent_bytes: {type: integer, description: Sent to people since the node joined the class}
         parents: {$ref: "#/components/schemas/NodeIDs"}
         has_teacher: {type: boolean}
         heartbeat_age_ms: {type: integer}

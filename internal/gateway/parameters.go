@@ -37,6 +37,8 @@ var queryParameters = map[string][]string{
 	"DELETE " + voicePath:           {"id"},
 	"PUT " + captionsPath:           {"id"},
 	"DELETE " + captionsPath:        {"id"},
+	"GET " + usagePath:              {"id"},
+	"GET " + api.CapacityPath:       {"within_seconds"},
 	"GET " + auditPath:              {"id", "page"},
 	"GET " + api.EndedClassesPath:   {"name", "before"},
 }

@@ -23,6 +23,7 @@ func ConvertRecord(record floor.ClassRecord) api.Class {
 	converted := api.NewClass(record.Name, record.Route)
 	converted.Schedule = api.Schedule{
 		Title: record.Schedule.Title, AwayTimeoutSeconds: record.Schedule.AwayTimeoutSeconds,
+		ExpectedViewerCount: record.Schedule.ExpectedViewerCount,
 		StartTimeoutSeconds: record.Schedule.StartTimeoutSeconds, IsRecorded: record.Schedule.IsRecorded,
 	}
 	converted.CreatedUnixSeconds = record.CreatedUnixSeconds
@@ -40,6 +41,7 @@ func ConvertRecord(record floor.ClassRecord) api.Class {
 func parseSchedule(schedule api.Schedule) (floor.Schedule, error) {
 	parsed := floor.Schedule{
 		Title: strings.TrimSpace(schedule.Title), AwayTimeoutSeconds: schedule.AwayTimeoutSeconds,
+		ExpectedViewerCount: schedule.ExpectedViewerCount,
 		StartTimeoutSeconds: schedule.StartTimeoutSeconds, IsRecorded: schedule.IsRecorded,
 	}
 	if len(parsed.Title) > maxTitleSize || strings.ContainsFunc(parsed.Title, unicode.IsControl) {

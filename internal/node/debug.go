@@ -34,6 +34,7 @@ func (p *process) newDebugHandler(started role) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /health", func(http.ResponseWriter, *http.Request) {})
+	mux.HandleFunc("GET /scrape-targets", p.serveScrapeTargets)
 	mux.HandleFunc("GET /ready", func(w http.ResponseWriter, _ *http.Request) {
 		if p.queries.isDraining.Load() {
 			http.Error(w, "the node is draining", http.StatusServiceUnavailable)

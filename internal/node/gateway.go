@@ -51,6 +51,7 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 	server := gateway.New(gateway.Config{
 		Cluster:         p.getCluster(),
 		Members:         members.registrar,
+		ReadUsage:       directory.readUsage,
 		Secrets:         p.secrets,
 		Self:            p.self,
 		Tokens:          &p.tokens,
@@ -117,7 +118,7 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 			return nil
 		},
 		getStats: func(context.Context) (map[string]any, error) {
-			return map[string]any{"gateway": server.GetStats(), "bridge": endpoints.GetStats()}, nil
+			return map[string]any{"gateway": server.GetStats(), "bridge": endpoints.GetStats(), "capacity": getCapacityMetrics(server)}, nil
 		},
 		getStatus: func(context.Context) (any, error) { return flattenStats(server.GetStats()), nil },
 	}, p.startHTTPServer(ctx, "HTTP", p.self.GetHTTPListenAddress(), p.getHTTPSConfig(), server)

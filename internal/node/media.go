@@ -164,6 +164,9 @@ func startMediaServer[Stats any](
 	}
 	p.startTask(ctx, server.Run)
 	p.startTask(ctx, tcp.Run)
+	for index := range media.machines {
+		p.startTask(ctx, func(ctx context.Context) error { return media.meterUsage(ctx, index, &p.usage) })
+	}
 	p.mesh.Start(func(from link.Address, port uint8, message []byte) bool {
 		return int(port) < len(media.machines) &&
 			server.GetEndpoint(int(port)).Post(func(now timeline.Instant) { media.machines[port].HandleMessage(now, from, message) })

@@ -42,6 +42,7 @@ func (p *process) startMembershipService(ctx context.Context, directory *directo
 		registrations: map[link.NodeID]membership.Description{},
 	}
 	p.mesh.HandlePort(membershipPort, s.handleRequest)
+	p.startTask(ctx, func(ctx context.Context) error { return p.storeUsage(ctx, directory) })
 	p.startTask(ctx, func(ctx context.Context) error { return repeatUntilDone(ctx, s.shareContacts) })
 	p.startTask(ctx, func(ctx context.Context) error {
 		return repeatUntilDone(ctx, func() time.Duration {
@@ -62,6 +63,7 @@ func (s *membershipService) handleRequest(from link.Address, _ uint8, message []
 	if sender.Role == config.RoleGateway {
 		return true
 	}
+	p.usage.addUsage(request.Usage...)
 	reply.Update, reply.Moves = p.members.GetRoster().NewUpdate(request.Known), s.planMoves(sender.ID)
 	if sender.IsEnrolled() && request.TicketKeyDigest != p.secrets.Tickets.GetKeyDigest() {
 		reply.TicketKeys = new(p.secrets.Tickets.EncodeKeys(sender.Role == config.RoleCore))

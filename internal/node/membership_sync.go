@@ -9,6 +9,7 @@ import (
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/membership"
 )
@@ -25,6 +26,8 @@ type syncRequest struct {
 	TicketKeyDigest uint64 `cbor:"3,keyasint,omitempty"`
 	// Contacts is the only field between gateways. It lists the nodes that the sender has heard since its last message.
 	Contacts []link.NodeID `cbor:"4,keyasint,omitempty"`
+	// Usage is what a core or relay has metered since it last sent any.
+	Usage []directory.Usage `cbor:"5,keyasint,omitempty"`
 }
 
 // syncReply holds only what the node lacks.
@@ -98,6 +101,10 @@ func (p *process) followMembership(ctx context.Context) error {
 			request.TicketKeyDigest = p.enrolled.ticketKeyDigest.Load()
 		} else {
 			request.Description = p.findUnregisteredDescription(roster)
+		}
+		// Without a quorum the usage stays here.
+		if p.sync.outdatedCount.Load() == 0 {
+			request.Usage = p.usage.takeUsage()
 		}
 		if p.sync.outdatedCount.Add(1) > maxOutdatedCount {
 			p.sync.outdatedCount.Store(1)

@@ -61,6 +61,7 @@ type process struct {
 	enrolled *enrolledNode
 	members  *enrolment.Follower
 	sync     syncState
+	usage    usageLedger
 	// cacheChanges asks for a write of the membershipCache to cachePath.
 	cacheChanges chan struct{}
 	cachePath    string

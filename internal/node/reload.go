@@ -18,6 +18,8 @@ type configStats struct {
 	Reloads uint64
 	// LastReloadFailed is 1 or 0.
 	LastReloadFailed, NodeCount int
+	// MembershipUnconfirmedSeconds is membership.Roster.UnconfirmedUnixSeconds.
+	MembershipUnconfirmedSeconds int64
 	// CertificateExpirySeconds is the Unix time at which the first of the node's certificates expires.
 	CertificateExpirySeconds int64
 }
@@ -27,6 +29,7 @@ func (p *process) getConfigStats() configStats {
 	stats := configStats{
 		Reloads: p.reloadCount.Load(), NodeCount: len(current.nodes), CertificateExpirySeconds: p.secrets.Certificate.Leaf.NotAfter.Unix(),
 	}
+	stats.MembershipUnconfirmedSeconds = int64(current.roster.UnconfirmedUnixSeconds)
 	if p.hasFailedReload.Load() {
 		stats.LastReloadFailed = 1
 	}

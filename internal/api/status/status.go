@@ -32,6 +32,8 @@ type Branch struct {
 	Class class.ID `json:"class"`
 	Audience
 	StandbyCount int `json:"standby_count"`
+	// SentBytes counts the IP packets to people since the node joined the class.
+	SentBytes uint64 `json:"sent_bytes"`
 	// Parents lists the other nodes that this one subscribes to, the source of its video first.
 	Parents           []link.NodeID `json:"parents"`
 	HasTeacher        bool          `json:"has_teacher"`
@@ -57,6 +59,7 @@ func MergeBranches(branches, added []Branch) []Branch {
 		}
 		merged := &branches[index]
 		merged.Add(branch.Audience)
+		merged.SentBytes += branch.SentBytes
 		merged.StandbyCount += branch.StandbyCount
 		// Only the class's home worker has parents on other nodes.
 		if len(branch.Parents) > 0 {

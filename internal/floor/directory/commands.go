@@ -84,6 +84,8 @@ type Command struct {
 	LinkID uint64 `cbor:"170,keyasint,omitempty"`
 	// Recording holds the new settings of OperationSetRecording.
 	Recording RecordingSettings `cbor:"230,keyasint,omitzero"`
+	// Usage belongs to OperationUsage.
+	Usage []Usage `cbor:"242,keyasint,omitempty"`
 	// Membership belongs to OperationMembership.
 	Membership *membership.Command `cbor:"240,keyasint,omitzero"`
 	// TeacherRegion and Fence belong to OperationCreate.
@@ -106,6 +108,8 @@ type Result struct {
 	Digest uint64 `cbor:"5,keyasint,omitempty"`
 	// SessionTime is the highest of all commands, so that session numbers grow across a restart with an earlier wall clock.
 	SessionTime time.Duration `cbor:"111,keyasint,omitempty"`
+	// Usage answers OperationUsage.
+	Usage Usage `cbor:"242,keyasint,omitzero"`
 	// Membership answers OperationMembership.
 	Membership *membership.Result `cbor:"240,keyasint,omitzero"`
 	// Fence answers a OperationCreate that has had no effect, and must be repeated with it. OperationList returns one for later creations.

@@ -17,9 +17,10 @@ import (
 )
 
 type classEntry struct {
-	Record      ClassRecord `cbor:"1,keyasint"`
-	CreateToken uint64      `cbor:"2,keyasint"`
-	LinkIDs     []uint64    `cbor:"170,keyasint,omitempty"`
+	Record      ClassRecord  `cbor:"1,keyasint"`
+	CreateToken uint64       `cbor:"2,keyasint"`
+	LinkIDs     []uint64     `cbor:"170,keyasint,omitempty"`
+	Usage       usageAccount `cbor:"242,keyasint,omitzero"`
 }
 
 // Directory maps class names to routes.
@@ -66,6 +67,8 @@ func (d *Directory) Apply(entryIndex uint64, proposal []byte) (*Result, error) {
 		result.Membership = d.applyMembershipCommand(entryIndex, &command, conditions)
 	case OperationPlace:
 		result.Records = d.placeClass(entryIndex, &command, conditions)
+	case OperationUsage:
+		result.Usage = d.applyUsageCommand(entryIndex, &command)
 	case OperationSetLogEpoch:
 		d.setShardLogEpoch(entryIndex, command.Route)
 	case OperationAdopt:
