@@ -15,6 +15,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Only {{ $value | humanizePercentage }} of the viewers of {{ $labels.instance }} are on time"
+      - alert: ClassroomTooFewRelays
+        expr: max by (region) (classroom_capacity_planned_worker_count) > max by (region) (classroom_capacity_worker_count)
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Region {{ $labels.region }} needs {{ $value }} relay workers for its present and coming classes"
+      - alert: ClassroomMembersUnconfirmed
+        expr: max(classroom_config_membership_unconfirmed_seconds) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The directory was rolled back, so revocations of nodes and join tokens may be lost"
       - alert: ClassroomRelayCutOff
         expr: classroom_audience_orphaned_class_count > 0
         for: 30s

@@ -28,6 +28,7 @@ type commandLine struct {
 	Status    statusCommand    `cmd:"" help:"Show every node, Raft group and class. Fails if there is a problem."`
 	Selftest  selftestCommand  `cmd:"" help:"Hold a short class through every gateway."`
 	Drain     drainCommand     `cmd:"" help:"Make a core or relay hand over its viewers and exit."`
+	Wait      waitCommand      `cmd:"" help:"Wait until a node on this machine is ready."`
 	Capacity  capacityCommand  `cmd:"" help:"Show the relay workers that each region needs, now and for the coming classes."`
 	JoinToken joinTokenCommand `cmd:"" help:"Create, list and revoke the tokens with which cores and relays enrol."`
 	Member    memberCommand    `cmd:"" help:"List and revoke the cluster's members."`

@@ -242,7 +242,7 @@ func TestAlertRulesNameExistingMetrics(t *testing.T) {
 	for _, role := range []config.Role{config.RoleGateway, config.RoleFloor, config.RoleCore, config.RoleRelay} {
 		exported += string(readMetrics(t, cluster.Config.GetNodes(role)[0]))
 	}
-	for _, path := range []string{"../../deploy/alerts.yaml", "../../docs/operations.md"} {
+	for _, path := range []string{"../../deploy/alerts.yaml", "../../deploy/dashboard.json", "../../docs/operations.md"} {
 		names := regexp.MustCompile(`classroom_[a-z_]+[a-z]\b`).FindAllString(string(requireValue(os.ReadFile(path))), -1)
 		for _, name := range names {
 			if !regexp.MustCompile(`(?m)^(# TYPE )?` + name + `[ {]`).MatchString(exported) {
