@@ -106,12 +106,12 @@ type createClassCommand struct {
 	Name   string `arg:"" help:"Name that tokens use for the class."`
 	Region string `help:"The teacher's region, which gets the primary core."`
 
-	Title        string        `help:"Title that the pages show in place of the name."`
-	Start        time.Time     `help:"Start time, such as 2027-01-06T18:00:00+05:00. Students wait until the teacher starts the class."`
+	Title           string        `help:"Title that the pages show in place of the name."`
+	Start           time.Time     `help:"Start time, such as 2027-01-06T18:00:00+05:00. Students wait until the teacher starts the class."`
 	ExpectedViewers uint32        `help:"Audience for which 'classroom capacity' plans."`
-	AwayTimeout  time.Duration `help:"The teacher's absence after which the class ends. The default is 30m."`
-	StartTimeout time.Duration `help:"The same before the class has started. The default is 3h after --start, or else none."`
-	IsRecorded   bool          `name:"record" help:"Record the class. Its pages then say so."`
+	AwayTimeout     time.Duration `help:"The teacher's absence after which the class ends. The default is 30m."`
+	StartTimeout    time.Duration `help:"The same before the class has started. The default is 3h after --start, or else none."`
+	IsRecorded      bool          `name:"record" help:"Record the class. Its pages then say so."`
 }
 
 func (c *createClassCommand) Run(ctx context.Context, parent *classCommand) error {

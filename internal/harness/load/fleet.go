@@ -88,6 +88,7 @@ func (c *coordinator) resizeFleet(ctx context.Context, start time.Time) error {
 			member.SendSignal(syscall.SIGTERM)
 		}
 		c.processes.Fleet = append(c.processes.Fleet, c.measureFleetStep(ctx, count, start.Add(step.At), start.Add(end)))
+		c.printProgress("%d enrolled relays from %v: %+v", count, step.At, c.processes.Fleet[index])
 		for _, member := range members[count:] {
 			if err := member.WaitForExit(ctx); err != nil {
 				return err
