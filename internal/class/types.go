@@ -237,6 +237,8 @@ type Request struct {
 	ArrivalTime timeline.ClassTime
 	// IsDuplicate is the result of the DuplicateFilter of the connection on which that node received it. It is not encoded.
 	IsDuplicate bool
+	// HasCleanLink is set if that connection loses no packets, so that the request has time to spare. It is not encoded.
+	HasCleanLink bool
 }
 
 // Outcome is the result of a request.

@@ -130,6 +130,7 @@ func (c *relayedClass) HandleLeave(now timeline.Instant, subscriber *fanout.Subs
 
 // HandleRequest implements fanout.Owner.
 func (c *relayedClass) HandleRequest(now timeline.Instant, subscriber *fanout.Subscriber, request class.Request) {
+	request.HasCleanLink = !subscriber.Session.IsLossy() && subscriber.Session.Path.Loss.IsProbablyClean()
 	c.worker.floor.Submit(now, subscriber.Session.GetConn(), &subscriber.Identity, request)
 }
 

@@ -14,6 +14,12 @@ const (
 	// handBatchInterval is the least time between two batches that hold only hands and other batched kinds.
 	// The first after a pause, and every other request, leaves at once.
 	handBatchInterval = 5 * time.Millisecond
+	// A class is in a storm while its requests of those kinds exceed one each stormBatchInterval, after a burst. Those from clean links
+	// then wait up to that long for the next batch, so batches grow with the rate.
+	stormBatchInterval = 40 * time.Millisecond
+	stormBurst         = 3 * stormBatchInterval
+	// maxClassRateCount bounds shardClient.classRates.
+	maxClassRateCount = 1024
 	// A teacher whose strokes overlap in flight is writing. For writingTimeout, the stamps of strokes then wait for the next
 	// proposal and share its Raft round. That delays only the teacher's answer (journal/fixed-costs.md).
 	writingTimeout = 150 * time.Millisecond
@@ -66,6 +72,9 @@ type shardClient struct {
 	queue                []*call
 	hasUrgentCall        bool
 	nextBatch, nextSweep timeline.Instant
+	// queueDeadline is the instant until which all of queue may wait.
+	queueDeadline timeline.Instant
+	classRates    map[class.ID]timeline.Bucket
 
 	retained retainedAnswers
 
@@ -93,8 +102,26 @@ func (s *shardClient) startCall(now timeline.Instant, origin link.ConnID, comman
 	}
 	s.calls[command.GetKey()] = started
 	s.order = append(s.order, started)
-	s.enqueueCall(started)
+	s.enqueueCallUntil(started, s.getSendDeadline(now, &command))
 	return started
+}
+
+// getSendDeadline counts a new command toward its class's rate, and returns until when it may wait for a batch.
+func (s *shardClient) getSendDeadline(now timeline.Instant, command *floor.Command) timeline.Instant {
+	request := &command.Request
+	if !request.Kind.IsBatched() {
+		return 0
+	}
+	if s.classRates == nil || len(s.classRates) >= maxClassRateCount {
+		s.classRates = make(map[class.ID]timeline.Bucket)
+	}
+	rate := s.classRates[command.Class]
+	isInStorm := !rate.Take(now, stormBatchInterval, stormBurst)
+	s.classRates[command.Class] = rate
+	if isInStorm && request.HasCleanLink && request.Attempt == 0 {
+		return now.Add(stormBatchInterval)
+	}
+	return 0
 }
 
 // getAnswerDeadline returns when the author of a command that the log has not decided gets an answer from this node.
@@ -135,9 +162,14 @@ func (s *shardClient) repeatCall(now timeline.Instant, repeated *call, origin li
 	}
 }
 
-func (s *shardClient) enqueueCall(queued *call) {
+func (s *shardClient) enqueueCall(queued *call) { s.enqueueCallUntil(queued, 0) }
+
+func (s *shardClient) enqueueCallUntil(queued *call, deadline timeline.Instant) {
 	if queued.retryAt == timeline.Never || queued.isFinished {
 		return
+	}
+	if len(s.queue) == 0 || deadline < s.queueDeadline {
+		s.queueDeadline = deadline
 	}
 	queued.retryAt = timeline.Never
 	s.queue = append(s.queue, queued)
@@ -250,8 +282,8 @@ func (s *shardClient) sendDue(now timeline.Instant) timeline.Instant {
 func (s *shardClient) sendBatches(now timeline.Instant) timeline.Instant {
 	// Visits, which are large and not urgent, follow in a batch of their own.
 	batch, visits := floor.Batch{Stamps: s.takeDueStamps(now)}, floor.Batch{}
-	if len(batch.Stamps) == 0 && !s.hasUrgentCall && len(s.queue) > 0 && now < s.nextBatch {
-		return s.nextBatch
+	if sendAt := max(s.nextBatch, s.queueDeadline); len(batch.Stamps) == 0 && !s.hasUrgentCall && len(s.queue) > 0 && now < sendAt {
+		return sendAt
 	}
 	withheld := s.queue[:0]
 	for _, queued := range s.queue {

@@ -17,6 +17,8 @@ const (
 	// wakeInterval is the period at which a worker reads its messages and submits the requests that are due.
 	wakeInterval = 5 * time.Millisecond
 	inboxSize    = 4096
+	// One student in lossyLinkPeriod has a lossy link, as in the reference mix, so that its requests wait for no batch.
+	lossyLinkPeriod = 3
 )
 
 // worker runs the product's floor client as a relay's worker does, for students who have no connection and no media.
@@ -118,6 +120,7 @@ func (w *worker) repeatRequests(now timeline.Instant) {
 
 func (w *worker) submitRequest(now timeline.Instant, s *student) {
 	s.sentAt, s.request.ArrivalTime = now, s.clock.GetClassTime(now)
+	s.request.HasCleanLink = s.conn%lossyLinkPeriod != 0
 	w.client.Submit(now, s.conn, &s.identity, s.request)
 }
 

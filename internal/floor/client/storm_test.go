@@ -1,0 +1,42 @@
+package client
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor"
+)
+
+func TestOnlyCleanLinksOfAClassInAStormWaitForABatch(t *testing.T) {
+	s, handCount := newScriptedShard(t), uint64(0)
+	raiseHand := func(id class.ID, hasCleanLink bool) (isSent bool) {
+		s.runFor(handBatchInterval)
+		s.replyAsLeader(floor.Reply{})
+		author := student
+		author.Class.ID, author.User = id, class.UserID(fmt.Sprint(handCount))
+		s.submitRequest(author, class.Request{Sequence: 1, Kind: class.RequestRaiseHand, HasCleanLink: hasCleanLink})
+		handCount++
+		return s.GetStats().SentCommands == handCount
+	}
+	if !raiseHand(1, true) {
+		t.Error("a lone hand waits")
+	}
+	const duration = 400 * time.Millisecond
+	for range duration / handBatchInterval {
+		raiseHand(1, true)
+	}
+	if count, limit := s.GetStats().SentBatches, uint64((duration+stormBurst)/stormBatchInterval+1); count > limit {
+		t.Errorf("%d hands took %d batches, expected at most %d", handCount, count, limit)
+	}
+	if !raiseHand(1, false) || !raiseHand(2, true) {
+		t.Error("a hand from a lossy link, or of another class, waits")
+	}
+	if raiseHand(1, true) {
+		t.Error("the storm's last hand does not wait")
+	}
+	if s.runFor(stormBatchInterval); s.GetStats().SentCommands != handCount {
+		t.Errorf("%d of %d hands were sent within stormBatchInterval", s.GetStats().SentCommands, handCount)
+	}
+}
