@@ -17,6 +17,7 @@ type initCommand struct {
 	FirstPort    uint16   `default:"7000" help:"First of the consecutive ports that each machine uses."`
 	RelayWorkers int      `default:"2" help:"Event loops of each relay. Use one per CPU core."`
 	Shards       uint8    `default:"4" help:"Raft groups over which classes are spread."`
+	FloorNodes   uint8    `help:"Floor nodes, by default 3 or 5. With more than 5, the shards are spread over them." placeholder:"COUNT"`
 }
 
 func (c *initCommand) Run() error {
@@ -31,8 +32,16 @@ func (c *initCommand) Run() error {
 		}
 		machines = append(machines, machine)
 	}
-	nodes := config.LayOutNodes(machines, c.FirstPort, c.RelayWorkers)
-	cluster, err := config.Initialize(c.Directory, nodes, config.LayOutFloor(nodes, int(c.Shards)))
+	if c.FloorNodes != 0 && (c.FloorNodes < 3 || int(c.FloorNodes) > max(len(machines), 3)) {
+		return fmt.Errorf("--floor-nodes is %d, expected at least 3, and at most one for each machine", c.FloorNodes)
+	}
+	nodes := config.LayOutNodesWithFloorCount(machines, c.FirstPort, c.RelayWorkers, int(c.FloorNodes))
+	groups := config.LayOutFloor(nodes, int(c.Shards))
+	replicas := append(slices.Concat(groups.Shards...), groups.Directory...)
+	if slices.ContainsFunc(nodes, func(n config.Node) bool { return n.Role == config.RoleFloor && !slices.Contains(replicas, n.ID) }) {
+		return fmt.Errorf("--shards is %d, which leaves some of the %d floor nodes without a group", c.Shards, c.FloorNodes)
+	}
+	cluster, err := config.Initialize(c.Directory, nodes, groups)
 	if err != nil {
 		return err
 	}

@@ -31,6 +31,11 @@ type Machine struct {
 // cores for the classes that those relays carry, two recorders, and three floor nodes, or five given five machines. Nodes of one
 // role are spread over regions, then machines. Each machine's ports count up from firstPort.
 func LayOutNodes(machines []Machine, firstPort uint16, relayWorkerCount int) []Node {
+	return LayOutNodesWithFloorCount(machines, firstPort, relayWorkerCount, 0)
+}
+
+// LayOutNodesWithFloorCount is LayOutNodes with floorNodeCount floor nodes, unless that is 0.
+func LayOutNodesWithFloorCount(machines []Machine, firstPort uint16, relayWorkerCount, floorNodeCount int) []Node {
 	machines = interleaveRegions(machines, func(m Machine) string { return m.Region })
 	regions := make(map[string]bool)
 	for _, machine := range machines {
@@ -60,7 +65,7 @@ func LayOutNodes(machines []Machine, firstPort uint16, relayWorkerCount int) []N
 		}
 	}
 	addNodes(RoleGateway, len(regions))
-	addNodes(RoleFloor, floorCount)
+	addNodes(RoleFloor, cmp.Or(floorNodeCount, floorCount))
 	addNodes(RoleCore, getCoreCount(len(machines), len(regions)))
 	addNodes(RoleRelay, len(machines))
 	addNodes(RoleRecorder, recorderCount)
@@ -118,12 +123,26 @@ func (n *Node) AssignAddresses(allocateAddress func() netip.AddrPort) {
 }
 
 // LayOutFloor returns shardCount shards and the directory group, each on up to five of the floor
-// nodes in as many regions as possible. Consecutive groups start at different nodes.
+// nodes in as many regions as possible. Among equals, a group takes the nodes with the fewest groups.
 func LayOutFloor(nodes []Node, shardCount int) Floor {
 	floorNodes := interleaveRegions((&Cluster{Nodes: nodes}).GetNodes(RoleFloor), func(n *Node) string { return n.Region })
+	groupCounts := make(map[link.NodeID]int)
 	getGroup := func(start int) (replicas []link.NodeID) {
-		for offset := range min(maxReplicaCount, len(floorNodes)) {
-			replicas = append(replicas, floorNodes[(start+offset)%len(floorNodes)].ID)
+		start %= max(len(floorNodes), 1)
+		candidates, regionCounts := slices.Concat(floorNodes[start:], floorNodes[:start]), make(map[string]int)
+		remaining := slices.Clone(candidates)
+		for range min(maxReplicaCount, len(candidates)) {
+			best := slices.MinFunc(remaining, func(a, b *Node) int {
+				return cmp.Or(regionCounts[a.Region]-regionCounts[b.Region], groupCounts[a.ID]-groupCounts[b.ID])
+			})
+			remaining = slices.DeleteFunc(remaining, func(n *Node) bool { return n == best })
+			regionCounts[best.Region]++
+			groupCounts[best.ID]++
+		}
+		for _, candidate := range candidates {
+			if !slices.Contains(remaining, candidate) {
+				replicas = append(replicas, candidate.ID)
+			}
 		}
 		return replicas
 	}
