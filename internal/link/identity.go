@@ -24,6 +24,9 @@ func (i *Identity) FitsTicket() bool {
 	return size <= MaxTicketPersonSize
 }
 
+// IsStudentDevice reports whether the peer is a student's own client. Only those are so many that they may have to wait for a node.
+func (i *Identity) IsStudentDevice() bool { return i.Role == RoleStudent && i.Node == 0 }
+
 // GetDigest returns the digest of User and Name.
 func (i *Identity) GetDigest() class.UserID {
 	digest := primitive.SumSHA256(codec.AppendBytes(codec.AppendBytes(nil, i.User), i.Name))

@@ -3,6 +3,8 @@
 package link
 
 import (
+	"time"
+
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -126,6 +128,19 @@ type Network interface {
 type Prefetcher interface {
 	// PrefetchConnection announces the connection of the Send after the next one. It has no effect other than timing.
 	PrefetchConnection(conn ConnID)
+}
+
+// Load is what a Network has measured about the goroutine that runs its Machine.
+type Load struct {
+	// IdleShare is the recent share of the time, from 0 to 1, in which the goroutine waited.
+	IdleShare float64
+	// HandshakeWait is the time that a student without media is expected to wait for a handshake.
+	HandshakeWait time.Duration
+}
+
+// LoadMeter is a Network that measures its load.
+type LoadMeter interface {
+	GetLoad() Load
 }
 
 // ReceivePrefetcher is a Machine that handles datagrams faster if they are announced.

@@ -76,8 +76,8 @@ func (l *Loop) receiveCheck(packet *udp.Packet) {
 	}
 	// A known session is found without its ticket, so it outlives the ticket's expiry.
 	c := l.server.sessions.findByUsername(username)
-	if c == nil {
-		c = l.admitSession(username)
+	if c == nil && !l.stunInbound.Contains(attrAbandoned) {
+		c = l.admitSession(username, packet)
 	}
 	if c != nil && c.loop == l {
 		l.answerCheck(c, packet)
@@ -88,7 +88,7 @@ func (l *Loop) receiveCheck(packet *udp.Packet) {
 
 // admitSession creates the session for the request in l.stunInbound. It returns nil if the request
 // is refused, and another worker's session if that worker was first.
-func (l *Loop) admitSession(username []byte) *connection {
+func (l *Loop) admitSession(username []byte, packet *udp.Packet) *connection {
 	ticket, _, hasSeparator := bytes.Cut(username, []byte{':'})
 	if !hasSeparator {
 		l.countDrop(DropMalformed)
@@ -99,13 +99,12 @@ func (l *Loop) admitSession(username []byte) *connection {
 		l.countDrop(DropBadTicket)
 		return nil
 	}
-	if !l.backlog.admitIdentity(l.now, &admission.Identity) {
-		l.countDrop(DropHandshakeLimit)
-		return nil
-	}
 	password := stun.NewShortTermIntegrity(admission.Password)
 	if password.Check(&l.stunInbound) != nil {
 		l.countDrop(DropUnauthenticated)
+		return nil
+	}
+	if admission.Identity.IsStudentDevice() && l.refuseIfBacklogged(password, packet) {
 		return nil
 	}
 	c := &connection{
@@ -118,7 +117,6 @@ func (l *Loop) admitSession(username []byte) *connection {
 	case nil:
 		l.countDrop(DropSessionLimit)
 	case c:
-		l.backlog.newCount++
 		l.addConnection(l.acceptor, c)
 		verifyPeer := l.server.newClientVerifier(&admission)
 		if admission.Identity.Role == link.RoleNode {
@@ -127,39 +125,59 @@ func (l *Loop) admitSession(username []byte) *connection {
 			c.credential = &nodeCredential{node: gateway}
 		}
 		l.beginSetup(c, &setup{identity: &admission.Identity, certificate: l.server.config.Certificate, verifyPeer: verifyPeer})
+		if admission.Identity.IsStudentDevice() {
+			c.setup.entry = l.backlog.Add(l.now, c, readPriority(&l.stunInbound))
+		}
 	}
 	return owner
 }
 
 // answerCheck answers the binding request in l.stunInbound.
 func (l *Loop) answerCheck(c *connection, packet *udp.Packet) {
-	request, reply := &l.stunInbound, &l.stunReply
+	request := &l.stunInbound
 	if c.password.Check(request) != nil {
 		l.countDrop(DropUnauthenticated)
 		return
 	}
-	mapped := stun.XORMappedAddress{IP: packet.Remote.Addr().AsSlice(), Port: int(packet.Remote.Port())}
-	if reply.Build(request, stun.BindingSuccess, &mapped, c.password, stun.Fingerprint) != nil {
+	if c.state != stateOpen && request.Contains(attrAbandoned) {
+		l.closeConnection(c, notifyNobody)
 		return
 	}
-	// Anyone who saw the request can replay it from a forged address.
-	if len(reply.Raw) > len(packet.Payload) {
-		l.countDrop(DropAmplificationLimit)
+	advice := delayAttribute{kind: attrQuietTime}
+	isQueued := c.setup != nil && c.setup.entry != nil
+	if isQueued && c.setup.entry.IsReady && c.setup.entry.Priority == readPriority(request) {
+		advice.delay = c.setup.entry.GetQuietTime(l.now)
+	}
+	if !l.sendCheckResponse(c.password, packet, advice) || !c.recordTransaction(request.TransactionID) {
 		return
 	}
-	l.sendPacket(udp.Message{Socket: l.listener, Remote: packet.Remote, Local: packet.Local}, reply.Raw, 1)
-	if !c.recordTransaction(request.TransactionID) {
-		return
+	if isQueued {
+		c.setup.entry.Priority = readPriority(request)
 	}
 	c.lastReceived = l.now
 	l.addAddress(c, packet.Remote)
 	if c.state != stateOpen {
-		c.setup.sendBudget += amplificationFactor*len(packet.Payload) - len(reply.Raw)
-		l.backlog.addCheck(c.setup)
+		c.setup.sendBudget += amplificationFactor*len(packet.Payload) - len(l.stunReply.Raw)
 	} else if request.Contains(stun.AttrUseCandidate) && l.now.Sub(c.lastSRTP) >= stunMigrationSilence {
 		// STUN has no replay window, so it never takes a connection from an address that sends SRTP.
 		l.migrateConnection(c, packet)
 	}
+}
+
+// sendCheckResponse answers the binding request in l.stunInbound from l.stunReply, and reports whether it has.
+func (l *Loop) sendCheckResponse(password stun.MessageIntegrity, packet *udp.Packet, advice delayAttribute) bool {
+	reply := &l.stunReply
+	mapped := stun.XORMappedAddress{IP: packet.Remote.Addr().AsSlice(), Port: int(packet.Remote.Port())}
+	if reply.Build(&l.stunInbound, stun.BindingSuccess, &mapped, advice, password, stun.Fingerprint) != nil {
+		return false
+	}
+	// Anyone who saw the request can replay it from a forged address.
+	if len(reply.Raw) > len(packet.Payload) {
+		l.countDrop(DropAmplificationLimit)
+		return false
+	}
+	l.sendPacket(udp.Message{Socket: l.listener, Remote: packet.Remote, Local: packet.Local}, reply.Raw, 1)
+	return true
 }
 
 // recordTransaction reports whether id is not among the recent ones, and then remembers it.

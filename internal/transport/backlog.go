@@ -1,61 +1,77 @@
 package transport
 
 import (
+	"bytes"
+	"math/rand/v2"
+	"time"
+
+	"github.com/pion/stun/v4"
+
 	"zuhra.academy/classroom/internal/link"
-	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/transport/admission"
+	"zuhra.academy/classroom/internal/transport/udp"
 )
 
-// A session that waits for its handshake costs the loop more than a viewer does, because each of its repeated checks is answered.
-// Without a bound, those answers displace the media and the handshakes, every dial times out, and the redials sustain the overload.
+var _ link.LoadMeter = (*Endpoint)(nil)
 
-// setupBacklog counts the accepted sessions that wait for this node. One that waits for its peer does not count, so slow,
-// lossy and dead peers keep nobody out.
-type setupBacklog struct {
-	// At the last set-up tick, computingCount sessions waited for a handshake's computation, and newCount were about to.
-	// newCount includes those admitted since.
-	computingCount, newCount int
-	// checkedCount sessions had a check waiting in the socket at this poll, and previousCheckedCount at the one before.
-	checkedCount, previousCheckedCount int
-	pollNumber                         uint64
-	// Until contendedUntil, refused students are waiting, and would take any room at once.
-	contendedUntil timeline.Instant
+// GetLoad implements link.LoadMeter.
+func (e *Endpoint) GetLoad() link.Load {
+	backlog := &e.loop.backlog
+	return link.Load{IdleShare: backlog.GetIdleShare(), HandshakeWait: backlog.GetWait(admission.PriorityMedia)}
 }
 
-func (b *setupBacklog) beginPoll() {
-	b.pollNumber++
-	b.previousCheckedCount, b.checkedCount = b.checkedCount, 0
-}
-
-func (b *setupBacklog) addCheck(s *setup) {
-	if s.pollNumber != b.pollNumber {
-		s.pollNumber = b.pollNumber
-		b.checkedCount++
+// refuseIfBacklogged reports whether the backlog has no room for the authenticated request in l.stunInbound, and if so tells
+// its sender when to retry. It keeps no state.
+func (l *Loop) refuseIfBacklogged(password stun.MessageIntegrity, packet *udp.Packet) bool {
+	delay := l.backlog.GetRetryDelay(readPriority(&l.stunInbound), rand.Uint64())
+	if delay > 0 {
+		l.countDrop(DropHandshakeLimit)
+		l.sendCheckResponse(password, packet, delayAttribute{attrRetryDelay, delay})
 	}
+	return delay > 0
 }
 
-// admitIdentity reports whether the loop admits a new session of identity. Nodes and teachers are few, and everyone depends on them.
-func (b *setupBacklog) admitIdentity(now timeline.Instant, identity *link.Identity) bool {
-	count := b.computingCount + max(b.checkedCount, b.previousCheckedCount)
-	if now < b.contendedUntil {
-		count += b.newCount
-	}
-	isAdmitted := identity.Role != link.RoleStudent || identity.Node != 0 || count < maxBacklogCount && b.newCount < maxNewSessionCount
-	if !isAdmitted {
-		b.contendedUntil = now.Add(contentionTimeout)
-	}
-	return isAdmitted
-}
-
-func (l *Loop) recountBacklog() {
-	b := &l.backlog
-	b.computingCount, b.newCount = 0, 0
-	for _, c := range l.maintenance.pending {
-		switch s := c.setup; {
-		case c.kind != kindAccepted:
-		case c.state == stateChecking && l.setupTimeout-s.deadline.Sub(l.now) < helloTimeout:
-			b.newCount++
-		case c.state == stateHandshaking && !s.pipe.isWaitingForPeer.Load():
-			b.computingCount++
+// queueHello keeps the ClientHello of a session in the backlog, and starts its handshake if the loop has the time.
+func (l *Loop) queueHello(c *connection, datagram []byte) {
+	s := c.setup
+	// A repeat differs only in its record header. A large ClientHello has several fragments.
+	for _, held := range s.heldHello {
+		if bytes.Equal(getRecordBody(held), getRecordBody(datagram)) {
+			return
 		}
 	}
+	if len(s.heldHello) == maxHelloFragmentCount {
+		l.countDrop(DropHandshakeLimit)
+		return
+	}
+	s.heldHello, s.entry.IsReady = append(s.heldHello, bytes.Clone(datagram)), true
+	if l.getHandshakeRoom() > 0 && l.backlog.TryStart(s.entry) {
+		l.startQueuedHandshake(c)
+	}
+}
+
+func (l *Loop) startQueuedHandshake(c *connection) {
+	s := c.setup
+	l.computingCount++
+	l.startHandshake(c)
+	for _, datagram := range s.heldHello {
+		s.pipe.offerDatagram(datagram)
+	}
+	s.entry, s.heldHello = nil, nil
+}
+
+// getHandshakeRoom returns how many handshakes of the backlog may start, whatever the idle time.
+func (l *Loop) getHandshakeRoom() int {
+	return min(maxComputingCount-l.computingCount, maxStudentHandshakeCount-l.acceptedHandshakeCount)
+}
+
+func (l *Loop) advanceBacklog() {
+	l.computingCount = 0
+	for _, c := range l.maintenance.pending {
+		if c.kind == kindAccepted && c.state == stateHandshaking && !c.setup.pipe.isWaitingForPeer.Load() {
+			l.computingCount++
+		}
+	}
+	l.backlog.RecordBusyTime(l.now, time.Duration(l.counters.busyMicroseconds.Load())*time.Microsecond)
+	l.backlog.Advance(l.now, l.getHandshakeRoom(), l.startQueuedHandshake)
 }

@@ -1,136 +1,176 @@
 package transport
 
 import (
-	"net"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/pion/stun/v4"
+
 	"zuhra.academy/classroom/internal/link"
-	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/transport/admission"
 	"zuhra.academy/classroom/internal/transport/udp"
 )
 
-func TestMassReconnectWaitsOutsideABusyServerAndThenCompletes(t *testing.T) {
-	const studentCount = 3 * maxBacklogCount
-	server, client := startServer(t, ServerConfig{}), startClient(t)
-	// No handshake computes while the test holds the only slot.
-	slots := server.loops[0].cryptoSlots
-	slots <- struct{}{}
-	dialStudents := func(count int) {
-		for range count {
-			target, _ := server.issueTicket(getFingerprint(client.certificate))
-			client.dialTarget(target, DialConfig{})
-		}
+func (c *testClient) dialStudents(server *testServer, count int) {
+	for range count {
+		target, _ := server.issueTicket(getFingerprint(c.certificate))
+		c.dialTarget(target, DialConfig{})
 	}
-	dialStudents(maxBacklogCount)
+}
+
+// setHandshakeCost gives the server's worker an empty backlog that assumes cost for each handshake.
+func (s *testServer) setHandshakeCost(t *testing.T, cost time.Duration) {
+	l := s.loops[0]
+	callOnLoop(t, l.acceptor, func() { l.backlog = admission.NewQueue[*connection](udp.Now(), cost) })
+}
+
+// listQueuedPriorities returns the priority of each session whose ClientHello waits in the backlog.
+func (s *testServer) listQueuedPriorities(t *testing.T) (priorities []admission.Priority) {
+	l := s.loops[0]
+	callOnLoop(t, l.acceptor, func() {
+		for _, c := range l.maintenance.pending {
+			if c.setup != nil && c.setup.entry != nil && c.setup.entry.IsReady {
+				priorities = append(priorities, c.setup.entry.Priority)
+			}
+		}
+	})
+	return priorities
+}
+
+// stallHandshakes takes the server's only slot, and fills the room for computing handshakes, so that further ones stay in the backlog.
+func stallHandshakes(t *testing.T, server *testServer) (client *testClient, resume func()) {
+	l := server.loops[0]
+	l.cryptoSlots <- struct{}{}
+	client = startClient(t)
+	client.dialStudents(server, maxComputingCount)
 	waitUntil(t, "the handshakes wait for the slot", func() (isFull bool) {
-		l := server.loops[0]
-		callOnLoop(t, l.acceptor, func() { isFull = min(l.acceptedHandshakeCount, l.backlog.computingCount) == maxBacklogCount })
+		callOnLoop(t, l.acceptor, func() { isFull = l.acceptedHandshakeCount == maxComputingCount })
 		return isFull
 	})
-	time.Sleep(2 * helloTimeout)
-	dialStudents(studentCount - maxBacklogCount)
-	waitUntil(t, "the further students have repeated their checks", func() bool {
-		stats := server.GetStats()
-		if stats.ConnectionCount != maxBacklogCount {
-			t.Fatalf("the server has %d sessions, expected %d", stats.ConnectionCount, maxBacklogCount)
-		}
-		return stats.Drops[DropHandshakeLimit] > 2*studentCount
-	})
+	return client, func() { <-l.cryptoSlots }
+}
 
-	for _, identity := range []link.Identity{{Role: link.RoleTeacher}, {Role: link.RoleNode, Node: 7}, {Role: link.RoleStudent, Node: 8}} {
-		target, admission := server.issueTicket(getFingerprint(client.certificate))
-		admission.Identity = identity
-		server.tickets.Store(target.Ticket, admission)
-		writePacket(t, dialRaw(t, target.Address), buildCheck(target, "peer"))
-	}
-	waitUntil(t, "the teacher and the nodes are admitted", func() bool { return server.GetStats().ConnectionCount == maxBacklogCount+3 })
-
-	<-slots
-	for range studentCount {
+func TestMassReconnectWaitsInTheBacklogAndThenCompletes(t *testing.T) {
+	const queuedCount = 64
+	server := startServer(t, ServerConfig{})
+	client, resume := stallHandshakes(t, server)
+	client.dialStudents(server, queuedCount)
+	waitUntil(t, "the further students are queued", func() bool { return len(server.listQueuedPriorities(t)) == queuedCount })
+	resume()
+	for range maxComputingCount + queuedCount {
 		client.events.expectEvent(t, eventOpen)
 	}
 }
 
+func TestQueuedDialReportsItsPriorityAndItsEnd(t *testing.T) {
+	server, client := startServer(t, ServerConfig{}), startClient(t)
+	dialed, accepted := client.connectTo(t, server)
+	_, resume := stallHandshakes(t, server)
+	defer resume()
+	e := dialed.endpoint
+	var conn link.ConnID
+	callOnLoop(t, e, func() { conn = e.Dial(serverAddress, testRoute) })
+	hasPriority := func(expected admission.Priority) bool {
+		priorities := server.listQueuedPriorities(t)
+		return len(priorities) == 1 && priorities[0] == expected
+	}
+	waitUntil(t, "the dial waits as a standby", func() bool {
+		sendDatagrams(t, accepted, []byte("media"))
+		return hasPriority(admission.PriorityStandby)
+	})
+	waitUntil(t, "the silence of the open connection has raised its priority", func() bool { return hasPriority(admission.PriorityMedia) })
+	callOnLoop(t, e, func() { e.Close(conn) })
+	start := time.Now()
+	waitUntil(t, "the dial has left the backlog", func() bool { return len(server.listQueuedPriorities(t)) == 0 })
+	if elapsed := time.Since(start); elapsed > defaultSetupTimeout/2 {
+		t.Errorf("the abandoned dial left the backlog after %v, expected it not to wait for its timeout", elapsed)
+	}
+}
+
+// startBackloggedServer returns a server that refuses every student, because one handshake of an hour waits behind another.
+func startBackloggedServer(t *testing.T) *testServer {
+	server, client := startServer(t, ServerConfig{}), startClient(t)
+	server.setHandshakeCost(t, time.Hour)
+	client.connectTo(t, server)
+	client.dialStudents(server, 1)
+	waitUntil(t, "a student is queued", func() bool { return len(server.listQueuedPriorities(t)) == 1 })
+	return server
+}
+
+func TestRefusalIsStatelessAuthenticatedAndSmall(t *testing.T) {
+	server := startBackloggedServer(t)
+	target, _ := server.issueTicket([32]byte{1})
+	socket, request := dialRaw(t, target.Address), buildCheck(target, "peer")
+	writePacket(t, socket, request)
+	requireNoError(t, socket.SetReadDeadline(time.Now().Add(testTimeout)))
+	response := stun.Message{Raw: make([]byte, maxInboundPacketSize)}
+	size, err := socket.Read(response.Raw)
+	requireNoError(t, err)
+	response.Raw = response.Raw[:size]
+	requireNoError(t, response.Decode())
+	requireNoError(t, stun.NewShortTermIntegrity(target.Password).Check(&response))
+	if delay := readDelay(&response, attrRetryDelay); delay < admission.MaxQuietTime || size > len(request) {
+		t.Errorf("the refusal has %d bytes and a delay of %v, expected at most %d and at least 1s", size, delay, len(request))
+	}
+	if count := server.GetStats().ConnectionCount; count != 2 {
+		t.Errorf("the server has %d sessions, expected the 2 from before the refusal", count)
+	}
+}
+
+func TestBackloggedServerAdmitsTeachersAndGateways(t *testing.T) {
+	server, client := startBackloggedServer(t), startClient(t)
+	server.nodeCertificates.Store(link.NodeID(9), getFingerprint(client.certificate))
+	for _, identity := range []link.Identity{{Role: link.RoleTeacher}, {Role: link.RoleNode, Node: 9}, {Role: link.RoleStudent, Node: 8}} {
+		target, ticket := server.issueTicket(getFingerprint(client.certificate))
+		ticket.Identity = identity
+		server.tickets.Store(target.Ticket, ticket)
+		client.dialTarget(target, DialConfig{})
+		client.events.expectEvent(t, eventOpen)
+	}
+}
+
+func TestRefusedDialerWaitsForTheRetryDelayAndThenConnects(t *testing.T) {
+	server := startBackloggedServer(t)
+	var refusedAt, retriedAt atomic.Int64
+	client := startFilteredClient(t, func(isOutbound bool, _ []byte) bool {
+		if !isOutbound {
+			refusedAt.CompareAndSwap(0, int64(udp.Now()))
+		} else if refusedAt.Load() != 0 {
+			retriedAt.CompareAndSwap(0, int64(udp.Now()))
+		}
+		return true
+	})
+	client.dialStudents(server, 1)
+	waitUntil(t, "the dial is refused", func() bool { return refusedAt.Load() != 0 })
+	server.setHandshakeCost(t, initialHandshakeCost)
+	client.events.expectEvent(t, eventOpen)
+	if silence := time.Duration(retriedAt.Load()-refusedAt.Load()) * time.Microsecond; silence < admission.MaxQuietTime {
+		t.Errorf("the dialer retried after %v, expected at least %v", silence, admission.MaxQuietTime)
+	}
+}
+
 func TestSessionsOfSilentPeersKeepNobodyOut(t *testing.T) {
-	const silentCount = 2 * maxBacklogCount
+	const silentCount = 128
 	server := startServer(t, ServerConfig{})
 	// One client's ClientHello is lost, and the answer to the other's.
 	for _, losesOutbound := range []bool{true, false} {
-		client := startFilteredClient(t, func(isOutbound bool, datagram []byte) bool {
+		startFilteredClient(t, func(isOutbound bool, datagram []byte) bool {
 			return isOutbound != losesOutbound || classifyPacket(datagram) != packetDTLS
-		})
-		for range silentCount {
-			target, _ := server.issueTicket(getFingerprint(client.certificate))
-			client.dialTarget(target, DialConfig{})
-		}
+		}).dialStudents(server, silentCount)
 	}
 	waitUntil(t, "all are admitted", func() bool { return server.GetStats().ConnectionCount == 2*silentCount })
 	startClient(t).connectTo(t, server)
 }
 
-// batchPoller delivers each of batches in one Poll, as the socket of a loop that lacks CPU time does.
-type batchPoller struct {
-	udp.Poller
-	batches        [][]udp.Packet
-	deliveredCount atomic.Int32
-}
-
-func (p *batchPoller) Poll(deadline timeline.Instant, receive func(*udp.Packet)) error {
-	index := int(p.deliveredCount.Load())
-	if index == len(p.batches) {
-		return p.Poller.Poll(deadline, receive)
-	}
-	for _, packet := range p.batches[index] {
-		receive(&packet)
-	}
-	time.Sleep(helloTimeout + setupTickInterval)
-	p.deliveredCount.Add(1)
-	return nil
-}
-
-// countAdmittedSessions delivers a batch of checks for each of studentCounts, which ascend. Each repeats the students before it.
-func countAdmittedSessions(t *testing.T, studentCounts ...int) int {
-	poller := &batchPoller{Poller: newPoller(t, udp.Options{})}
-	server := newTestServer(t, ServerConfig{NewPoller: func() (udp.Poller, error) { return poller, nil }})
-	remote := dialRaw(t, server.address).LocalAddr().(*net.UDPAddr).AddrPort()
-	var targets []DialTarget
-	for range studentCounts[len(studentCounts)-1] {
-		target, _ := server.issueTicket([32]byte{1})
-		targets = append(targets, target)
-	}
-	for _, count := range studentCounts {
-		var batch []udp.Packet
-		for _, target := range targets[:count] {
-			batch = append(batch, udp.Packet{Socket: server.loops[0].listener, Remote: remote, Payload: buildCheck(target, "peer")})
+func FuzzReadDelay(f *testing.F) {
+	f.Add([]byte{0xff, 0xff})
+	f.Add([]byte{1})
+	f.Fuzz(func(t *testing.T, value []byte) {
+		var message stun.Message
+		message.Add(attrRetryDelay, value)
+		if delay := readDelay(&message, attrRetryDelay); delay < 0 || delay > admission.MaxWait || len(value) != 2 && delay != 0 {
+			t.Errorf("readDelay(%x) = %v, expected 0 to %v, and 0 for a size other than 2", value, delay, admission.MaxWait)
 		}
-		poller.batches = append(poller.batches, batch)
-	}
-	runInBackground(t, server.Run)
-	waitUntil(t, "the batches are delivered", func() bool { return int(poller.deliveredCount.Load()) == len(poller.batches) })
-	return server.GetStats().ConnectionCount
-}
-
-func TestLoopWithABacklogOfChecksAdmitsNoStudent(t *testing.T) {
-	if count := countAdmittedSessions(t, maxBacklogCount, 2*maxBacklogCount); count != maxBacklogCount {
-		t.Errorf("the server has %d sessions, expected %d", count, maxBacklogCount)
-	}
-}
-
-func TestIdleLoopAdmitsABurstAtOnce(t *testing.T) {
-	const expected = 256
-	if count := countAdmittedSessions(t, expected+10); count != expected {
-		t.Errorf("the server has %d sessions, expected %d", count, expected)
-	}
-}
-
-func TestLoopThatHasRefusedStudentsAdmitsNoSecondBurst(t *testing.T) {
-	student, now := &link.Identity{Role: link.RoleStudent}, udp.Now()
-	backlog := setupBacklog{computingCount: maxBacklogCount}
-	backlog.admitIdentity(now, student)
-	backlog.computingCount, backlog.newCount = 0, maxBacklogCount
-	if backlog.admitIdentity(now, student) || !backlog.admitIdentity(now.Add(contentionTimeout), student) {
-		t.Error("new sessions must count as backlog for exactly contentionTimeout after a refusal")
-	}
+	})
 }

@@ -162,6 +162,9 @@ func (l *Loop) closeConnection(c *connection, notify notification) {
 	isKnownToMachine := c.state == stateOpen || c.kind != kindAccepted
 	if c.kind != kindInProcess && c.state != stateOpen {
 		l.counters.failedHandshakes.Add(1)
+		if c.kind == kindDialed && c.setup != nil && c.setup.isCheckAnswered {
+			l.sendRequest(c, flagAttribute{attrAbandoned, true})
+		}
 	} else if c.kind != kindInProcess && notify&notifyPeer != 0 {
 		l.sendCopies(c, c.alertKeys.sealCloseNotify(), notificationCopyCount)
 	}

@@ -83,7 +83,7 @@ func (e *Endpoint) Dial(target link.Address, route link.ClassRoute) link.ConnID 
 // IsAnswered implements link.Network.
 func (e *Endpoint) IsAnswered(conn link.ConnID) bool {
 	c := e.findConnection(conn)
-	return c != nil && (c.setup == nil || c.setup.isCheckAnswered && e.loop.now.Sub(c.lastReceived) < answerLifetime)
+	return c != nil && (c.setup == nil || c.setup.isCheckAnswered && e.loop.now.Sub(max(c.lastReceived, c.setup.quietUntil)) < answerLifetime)
 }
 
 func (l *Loop) dialRemote(c *connection, address link.Address, route link.ClassRoute) error {
@@ -214,9 +214,26 @@ func (l *Loop) getCheckInterval(c *connection, now timeline.Instant) time.Durati
 // sendCheck sends a binding request and schedules the next.
 func (l *Loop) sendCheck(c *connection) {
 	c.nextCheck = l.now.Add(l.getCheckInterval(c, l.now))
+	if c.setup != nil {
+		c.setup.isStandby = l.isStandby(c)
+	}
+	l.sendRequest(c, flagAttribute{attrStandby, c.setup != nil && c.setup.isStandby})
+}
+
+// isStandby reports whether the endpoint of the dial c has a working connection. A node's dials have no priority.
+func (l *Loop) isStandby(c *connection) bool {
+	for other := c.endpoint.firstConnection; other != nil && l.server == nil; other = other.next {
+		if other.state == stateOpen && l.now.Sub(other.lastReceived) < maxWorkingSilence {
+			return true
+		}
+	}
+	return false
+}
+
+func (l *Loop) sendRequest(c *connection, flag flagAttribute) {
 	request := &l.stunReply
 	err := request.Build(stun.TransactionID, stun.BindingRequest, stun.NewUsername(c.username),
-		checkPriority, checkControlling, checkNomination, c.password, stun.Fingerprint)
+		checkPriority, checkControlling, checkNomination, flag, c.password, stun.Fingerprint)
 	if err != nil {
 		l.countDrop(DropBadTicket) // The username exceeds the limit of STUN.
 		return
@@ -232,21 +249,28 @@ func (l *Loop) receiveCheckResponse(c *connection, socket udp.SocketID) {
 	}
 	c.lastReceived = l.now
 	var mapped stun.XORMappedAddress
-	switch {
+	switch retryDelay := readDelay(&l.stunInbound, attrRetryDelay); {
 	case c.state == stateOpen:
 	case mapped.GetFrom(&l.stunInbound) != nil:
 		l.countDrop(DropMalformed)
+	case retryDelay > 0:
+		// A refusal that arrives after an admission is the answer to an earlier request.
+		if !c.setup.isCheckAnswered {
+			c.setup.quietUntil = l.now.Add(retryDelay)
+		}
 	case c.state == stateChecking:
 		if socket != c.socket {
 			c.swapAddresses()
 		}
 		l.closeOtherSocket(c)
 		c.recordUnprovenAddress()
-		c.setup.isCheckAnswered, c.setup.mappedAddress = true, mapped.String()
+		c.setup.isCheckAnswered, c.setup.mappedAddress, c.setup.quietUntil = true, mapped.String(), 0
 		c.nextCheck = l.now.Add(handshakeCheckInterval)
 		l.startHandshake(c)
 	case mapped.String() != c.setup.mappedAddress:
 		// The server sends every flight to the address of the ClientHello, so this handshake cannot finish.
 		l.closeConnection(c, notifyMachine)
+	default:
+		c.setup.quietUntil = l.now.Add(readDelay(&l.stunInbound, attrQuietTime))
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/transport/admission"
 )
 
 // MaxPacketSize is the largest UDP payload sent. Until a path is probed, none exceeds 1,200 bytes, which fit
@@ -19,7 +20,7 @@ const (
 	// defaultSetupTimeout bounds the time from Dial, or from the first STUN request, to HandleOpen.
 	defaultSetupTimeout = 10 * time.Second
 	// setupTickInterval is the resolution of the set-up timers.
-	setupTickInterval = 25 * time.Millisecond
+	setupTickInterval = admission.TickInterval
 	// A dialer repeats its STUN request at firstCheckInterval until it is answered, as Chromium does,
 	// then at handshakeCheckInterval, and at consentInterval once the connection is open. After fastCheckDuration
 	// the target is probably dead: at 40% loss each way, 20 requests all fail once in 7,500 dials.
@@ -42,16 +43,18 @@ const (
 	amplificationFactor = 3
 	// dtlsFragmentSize leaves room for the record and handshake headers within 1,200 bytes.
 	dtlsFragmentSize = 1150
-	// A loop runs at most this many handshakes. Others wait, and their peers retransmit.
-	maxAcceptedHandshakeCount = 512
+	// A loop runs at most this many handshakes. Others wait, and their peers retransmit. Students leave room for teachers and nodes.
+	maxAcceptedHandshakeCount = maxStudentHandshakeCount + 128
+	maxStudentHandshakeCount  = 1024
 	maxDialedHandshakeCount   = 256
-	// A loop answers no new student while maxBacklogCount sessions wait for its computation, which takes a CPU about 100 ms.
-	maxBacklogCount = 64
-	// A session's cost shows only with its ClientHello, which mostly arrives within helloTimeout. A loop admits a burst of
-	// maxNewSessionCount before that, but counts them as backlog for contentionTimeout after a refusal.
-	contentionTimeout  = 2 * time.Second
-	maxNewSessionCount = 256
-	helloTimeout       = 200 * time.Millisecond
+	// No student's handshake starts while maxComputingCount wait for a CPU, which bounds the wait of a teacher's or a node's.
+	maxComputingCount = 128
+	// initialHandshakeCost applies until a loop has measured its own handshakes.
+	initialHandshakeCost = 500 * time.Microsecond
+	// maxHelloFragmentCount bounds the datagrams that a waiting session holds. A browser's ClientHello has one or two.
+	maxHelloFragmentCount = 4
+	// A dial is for a standby while another connection of its endpoint has been silent for less than maxWorkingSilence.
+	maxWorkingSilence = 500 * time.Millisecond
 	// handshakeQueueSize bounds the datagrams that wait for one handshake.
 	handshakeQueueSize = 8
 	// maxSessionsPerHolder bounds one person's or node's sessions in one class on a server. A session

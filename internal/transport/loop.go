@@ -15,6 +15,7 @@ import (
 
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/transport/admission"
 	"zuhra.academy/classroom/internal/transport/udp"
 )
 
@@ -47,7 +48,9 @@ type Loop struct {
 	// The numbers of running DTLS handshakes.
 	acceptedHandshakeCount, dialedHandshakeCount int
 	setupTimeout, idleTimeout                    time.Duration
-	backlog                                      setupBacklog
+	// backlog holds the students' sessions whose handshakes have not started. computingCount handshakes wait for a slot or hold one.
+	backlog        admission.Queue[*connection]
+	computingCount int
 
 	// server, listener and acceptor are set on a server's worker.
 	server   *Server
@@ -76,6 +79,7 @@ func NewLoop(poller udp.Poller) *Loop {
 		byAddress:    map[netip.AddrPort]*connection{},
 		setupTimeout: defaultSetupTimeout,
 		idleTimeout:  defaultIdleTimeout,
+		backlog:      admission.NewQueue[*connection](udp.Now(), initialHandshakeCost),
 		batch:        make([]udp.Message, 0, maxBatchSize),
 		arena:        make([]byte, 0, arenaSize),
 	}
@@ -113,7 +117,6 @@ func (l *Loop) Run(ctx context.Context) error {
 		}
 		l.counters.busyMicroseconds.Add(uint64(udp.Now() - busySince))
 		busySince = 0
-		l.backlog.beginPoll()
 		err = l.poller.Poll(deadline, receive)
 	}
 	if err = errors.Join(err, l.releaseResources()); err != nil {

@@ -28,7 +28,7 @@ func (m *maintenance) Advance(now timeline.Instant) timeline.Instant {
 			}
 		}
 		m.pending = slices.DeleteFunc(m.pending, func(c *connection) bool { return c.setup == nil })
-		l.recountBacklog()
+		l.advanceBacklog()
 	}
 	if now >= m.nextSweep {
 		m.nextSweep = now.Add(sweepInterval)

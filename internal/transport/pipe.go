@@ -31,6 +31,9 @@ type handshakePipe struct {
 
 	mutex             sync.Mutex
 	hasSlot, isClosed bool
+	// computeTime is the time for which the handshake had held a slot before it last took one, at acquiredAt.
+	computeTime time.Duration
+	acquiredAt  time.Time
 	// flight holds the datagrams written since the last read that pion answered.
 	flight  [][]byte
 	hasRead bool
@@ -74,7 +77,7 @@ func (p *handshakePipe) acquireSlot() bool {
 		<-p.cryptoSlots
 		return false
 	}
-	p.hasSlot, p.hasRead = true, true
+	p.hasSlot, p.hasRead, p.acquiredAt = true, true, time.Now()
 	return true
 }
 
@@ -83,8 +86,15 @@ func (p *handshakePipe) releaseSlot() {
 	defer p.mutex.Unlock()
 	if p.hasSlot {
 		p.hasSlot = false
+		p.computeTime += time.Since(p.acquiredAt)
 		<-p.cryptoSlots
 	}
+}
+
+func (p *handshakePipe) getComputeTime() time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.computeTime
 }
 
 // ReadFrom implements net.PacketConn.
@@ -144,6 +154,9 @@ func startsWithMessage(datagram []byte, messageType handshake.Type) bool {
 		datagram[3] == 0 && datagram[4] == 0 && // Epoch 0.
 		handshake.Type(datagram[recordlayer.FixedHeaderSize]) == messageType
 }
+
+// getRecordBody returns what follows the first record header of a datagram that startsWithMessage has accepted.
+func getRecordBody(datagram []byte) []byte { return datagram[recordlayer.FixedHeaderSize:] }
 
 // getFlight returns the datagrams of the last flight, which the caller must not modify.
 func (p *handshakePipe) getFlight() [][]byte {

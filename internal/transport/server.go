@@ -80,8 +80,8 @@ func Listen(config ServerConfig) (*Server, error) {
 		config.NewPoller = func() (udp.Poller, error) { return udp.NewPoller(udp.Options{}) }
 	}
 	s := &Server{config: config, address: config.Address, sessions: newSessionDirectory()}
-	// Handshakes compete for at most half as many CPUs as there are workers.
-	cryptoSlots := make(chan struct{}, (config.WorkerCount+1)/2)
+	// Each worker's idle time pays for its handshakes, so they take no more CPUs than the workers have.
+	cryptoSlots := make(chan struct{}, config.WorkerCount)
 	for range config.WorkerCount {
 		if err := s.addWorker(cryptoSlots); err != nil {
 			return nil, errors.Join(fmt.Errorf("transport: listen on %v: %w", config.Address, err), s.Close())

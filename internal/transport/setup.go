@@ -11,6 +11,7 @@ import (
 
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/transport/admission"
 	"zuhra.academy/classroom/internal/transport/udp"
 )
 
@@ -32,6 +33,9 @@ type setup struct {
 	otherSocket udp.SocketID
 	// The last flight was first sent at flightStart, and is sent again at nextRepeat.
 	flightStart, nextRepeat timeline.Instant
+	// The server has asked a dialer to send nothing before quietUntil. isStandby is what the dialer's last check said.
+	quietUntil timeline.Instant
+	isStandby  bool
 
 	// The remaining fields are a server's.
 	identity *link.Identity
@@ -39,19 +43,20 @@ type setup struct {
 	sendBudget int
 	// repeatCount counts the repeats of the final flight.
 	repeatCount int
-	// pollNumber is that of the poll that last delivered a check.
-	pollNumber uint64
+	// entry is set while a student's session is in the backlog, and heldHello holds the datagrams of its ClientHello.
+	entry     *admission.Entry[*connection]
+	heldHello [][]byte
 }
 
 func (l *Loop) beginSetup(c *connection, s *setup) {
-	s.deadline, s.pollNumber = l.now.Add(l.setupTimeout), l.backlog.pollNumber
+	s.deadline = l.now.Add(l.setupTimeout)
 	c.setup = s
 	l.maintenance.pending = append(l.maintenance.pending, c)
 }
 
 func (l *Loop) advanceSetup(c *connection) {
 	s := c.setup
-	if c.state == stateHandshaking && s.nextRepeat != 0 && l.now >= s.nextRepeat {
+	if c.state == stateHandshaking && s.nextRepeat != 0 && l.now >= max(s.nextRepeat, s.quietUntil) {
 		for _, datagram := range s.pipe.getFlight() {
 			l.sendFlight(c, datagram)
 		}
@@ -69,6 +74,11 @@ func (l *Loop) advanceSetup(c *connection) {
 		}
 	case l.now >= s.deadline:
 		l.closeConnection(c, notifyMachine)
+	case l.now < s.quietUntil:
+		if s.isStandby != l.isStandby(c) {
+			s.quietUntil = 0
+			l.sendCheck(c)
+		}
 	case c.state == stateChecking && s.isCheckAnswered:
 		l.startHandshake(c)
 	case c.state == stateChecking && s.otherAddress.IsValid() && l.now >= s.switchAt:
@@ -95,10 +105,14 @@ func (l *Loop) receiveDTLS(c *connection, packet *udp.Packet) {
 			return
 		}
 		// Every flight goes to the address of the ClientHello, which a completed handshake therefore proves.
-		if c.state == stateChecking {
+		if c.state == stateChecking && c.setup.heldHello == nil {
 			c.remote, c.local = packet.Remote, packet.Local
 		}
 		c.setup.sendBudget += amplificationFactor * len(datagram)
+	}
+	if c.setup.entry != nil {
+		l.queueHello(c, datagram)
+		return
 	}
 	if c.state == stateChecking {
 		l.startHandshake(c)
@@ -138,7 +152,7 @@ func (l *Loop) receiveLateDTLS(c *connection, datagram []byte) {
 // beginFlight sends a datagram that c's handshake has just written.
 func (l *Loop) beginFlight(c *connection, datagram []byte) {
 	if c.state == stateHandshaking {
-		c.setup.flightStart = l.now
+		c.setup.flightStart, c.setup.quietUntil = l.now, 0
 		l.sendFlight(c, datagram)
 	}
 }
@@ -200,6 +214,9 @@ func (l *Loop) stopHandshake(c *connection) {
 }
 
 func (l *Loop) completeHandshake(c *connection, keys *sessionKeys) {
+	if c.kind == kindAccepted {
+		l.backlog.AddCostSample(c.setup.pipe.getComputeTime())
+	}
 	l.stopHandshake(c)
 	l.counters.completedHandshakes.Add(1)
 	c.sender = srtpSender{srtpCipher: keys.send, origin: l.now, ssrc: ServerSSRC, payloadType: defaultPayloadType}

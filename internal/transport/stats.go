@@ -27,7 +27,7 @@ const (
 	// DropSessionLimit is a STUN request of a ticket holder who has too many sessions.
 	DropSessionLimit
 	// DropHandshakeLimit is DTLS that found the handshake pool or its handshake's queue full, or a student's first
-	// STUN request that found the backlog full.
+	// STUN request that found the backlog full, and was answered with a retry delay.
 	DropHandshakeLimit
 	// DropAmplificationLimit is a DTLS flight withheld from an address that has not proved itself.
 	DropAmplificationLimit

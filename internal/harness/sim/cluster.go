@@ -31,9 +31,9 @@ const (
 )
 
 // workerCost adds up to the 0.5 ms a second that a viewer of the reference mix costs a real worker. A handshake
-// takes 1.5 ms, on one goroutine for two workers.
+// takes 0.7 ms, as BenchmarkHandshakeBurst in internal/transport measures.
 var workerCost = kernel.CPUCost{
-	Receive: 4 * time.Microsecond, Send: 14 * time.Microsecond, Datagram: 1500 * time.Nanosecond, Handshake: 3 * time.Millisecond,
+	Receive: 4 * time.Microsecond, Send: 14 * time.Microsecond, Datagram: 1500 * time.Nanosecond, Handshake: 700 * time.Microsecond,
 }
 
 // node is one server process. The fields of other roles stay zero.

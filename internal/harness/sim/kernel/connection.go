@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -69,7 +70,7 @@ func (n *hostNetwork) Dial(target link.Address, classRoute link.ClassRoute) link
 func (n *hostNetwork) IsAnswered(conn link.ConnID) bool {
 	dialer := (*Host)(n).findEndpoint(conn)
 	return dialer != nil && dialer.handshake.current != flightCheck &&
-		(dialer.state == stateOpen || dialer.host.kernel.now-dialer.lastArrival < answerLifetime)
+		(dialer.state == stateOpen || dialer.host.kernel.now-cmp.Or(dialer.handshake.quietUntil, dialer.lastArrival) < answerLifetime)
 }
 
 // Send panics on a datagram that the real transport could not carry.
@@ -115,6 +116,8 @@ func (n *hostNetwork) Close(conn link.ConnID) {
 		closed.peer.scheduleEvent(n.kernel.now+inProcessDelay, eventClose)
 	} else if closed.state == stateOpen {
 		closed.sendFlight(flightCloseAlert)
+	} else if closed.peer != nil && closed.peer.handshake.entry != nil {
+		closed.sendFlight(flightAbandonment)
 	}
 	closed.releaseID()
 }

@@ -1,21 +1,23 @@
 package kernel
 
-import "time"
+import (
+	"time"
+
+	"zuhra.academy/classroom/internal/transport/admission"
+)
 
 const (
 	// maxBatchCount events are handled between two calls of Advance on a busy host.
 	maxBatchCount = 1024
 	// maxWaitingCount is the socket buffer of a busy host.
 	maxWaitingCount = 16384
-	// maxHandshakeWait stands for the transport's limit on running handshakes. Further dialers retransmit.
-	maxHandshakeWait = 1500 * time.Millisecond
 )
 
 // CPUCost is the time that a host's work takes. Packets leave at the start of the call that sends them.
 type CPUCost struct {
 	// Receive is for each packet, Send for each call of Network.Send, and Datagram for each datagram in it.
 	Receive, Send, Datagram time.Duration
-	// Handshake delays the answer to a ClientHello. Handshakes queue behind each other, but not behind the machine.
+	// Handshake delays the answer to a ClientHello. Handshakes queue behind each other, and share the CPU evenly with the machine.
 	Handshake time.Duration
 }
 
@@ -31,15 +33,26 @@ func (c CPUCost) Multiply(factor int) CPUCost {
 type cpu struct {
 	cost                           CPUCost
 	busyUntil, handshakesBusyUntil time.Duration
+	// busyTime is the total of the intervals that have ended at busyUntil.
+	busyTime time.Duration
+	backlog  admission.Queue[*endpoint]
 	// waiting holds the events that became due while the host was busy.
 	waiting []*event
 }
 
 // SetCPUCost makes the host's work take time, during which its events wait.
-func (h *Host) SetCPUCost(cost CPUCost) { h.cpu = &cpu{cost: cost} }
+func (h *Host) SetCPUCost(cost CPUCost) {
+	h.cpu = &cpu{cost: cost, backlog: admission.NewQueue[*endpoint](h.GetInstant(), cost.Handshake)}
+	h.cpu.busyUntil, h.cpu.handshakesBusyUntil = h.kernel.now, h.kernel.now
+	h.advanceBacklog()
+}
 
 func (h *Host) chargeTime(duration time.Duration) {
-	h.cpu.busyUntil = max(h.cpu.busyUntil, h.kernel.now) + duration
+	c := h.cpu
+	start := max(c.busyUntil, h.kernel.now)
+	sharedTime := min(max(c.handshakesBusyUntil-start, 0), duration)
+	c.handshakesBusyUntil += sharedTime
+	c.busyUntil, c.busyTime = start+duration+sharedTime, c.busyTime+duration+sharedTime
 }
 
 // deferIfBusy reports whether the host has kept e for later.
@@ -71,19 +84,4 @@ func (h *Host) handleWaitingEvents() {
 	if len(c.waiting) > 0 {
 		h.kernel.Schedule(c.busyUntil+time.Microsecond, h.handleWaitingEvents)
 	}
-}
-
-// answerHello sends the acceptor's first flight once the handshakes before it are computed.
-func (e *endpoint) answerHello() {
-	k, c := e.host.kernel, e.host.cpu
-	if c == nil {
-		e.beginFlight(flightServerHello)
-		return
-	}
-	if c.handshakesBusyUntil-k.now > maxHandshakeWait {
-		return
-	}
-	c.handshakesBusyUntil = max(c.handshakesBusyUntil, k.now) + c.cost.Handshake
-	e.handshake.current = flightServerHello
-	e.scheduleEvent(c.handshakesBusyUntil, eventRetransmit).flight = flightServerHello
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/transport/admission"
 )
 
 // The constants and the table in this file mirror internal/transport.
@@ -46,6 +47,8 @@ const (
 	flightHandshakeFailure
 	flightChallenge
 	flightChallengeResponse
+	flightRefusal
+	flightAbandonment
 )
 
 // flightShapes gives each flight's UDP payload size, its copies per transmission, and the interval at
@@ -63,6 +66,8 @@ var flightShapes = [...]struct {
 	flightCloseAlert:       {39, 3, 0},
 	flightAddressNotice:    {srtpOverhead, 3, 0},
 	flightHandshakeFailure: {15, 1, 0},
+	flightRefusal:          {72, 1, 0},
+	flightAbandonment:      {284, 1, 0},
 
 	flightChallenge:         {srtpOverhead + link.ProbeSize, 2, 0},
 	flightChallengeResponse: {srtpOverhead + link.ProbeSize, 1, 0},
@@ -82,6 +87,7 @@ type handshake struct {
 	hasMoved bool
 	// sendBudget is the number of bytes that an acceptor may still send. It ends the flights to a dialer that has closed.
 	sendBudget int
+	admissionState
 }
 
 // beginFlight sends f and repeats it until the handshake moves on.
@@ -94,7 +100,7 @@ func (e *endpoint) beginFlight(f flight) {
 	}
 	now, interval := e.host.kernel.now, flightShapes[f].interval
 	if f != e.handshake.current {
-		e.handshake.current, e.handshake.start = f, now
+		e.handshake.current, e.handshake.start, e.handshake.quietUntil = f, now, 0
 	}
 	e.sendFlight(f)
 	if f == flightCheck && DialTimeout-(e.handshake.end-now) >= fastCheckDuration {
@@ -124,6 +130,9 @@ func (e *endpoint) sendFlight(f flight) {
 	if e.peer == nil {
 		return
 	}
+	if f == flightCheck && e.state == stateHandshaking {
+		e.handshake.isStandby = e.host.hasWorkingConnection()
+	}
 	size, copyCount := flightShapes[f].size, flightShapes[f].copyCount
 	if e.identity != nil && e.state == stateHandshaking {
 		copyCount = min(copyCount, e.handshake.sendBudget/size)
@@ -133,7 +142,7 @@ func (e *endpoint) sendFlight(f flight) {
 		delivery := e.transmitPacket(size)
 		for _, arrival := range delivery.Arrivals[:delivery.Count] {
 			packet := e.peer.scheduleEvent(arrival, eventFlight)
-			packet.flight = f
+			packet.flight, packet.advice = f, e.handshake.advice
 			if f == flightChallenge {
 				packet.address = e.candidate
 			}
@@ -144,6 +153,8 @@ func (e *endpoint) sendFlight(f flight) {
 func (e *endpoint) retransmitFlight(f flight) {
 	switch {
 	case e.state == stateClosed || f != e.handshake.current:
+	case e.host.kernel.now < e.handshake.end && e.isQuiet():
+		e.scheduleEvent(e.host.kernel.now+admission.TickInterval, eventRetransmit).flight = f
 	case e.host.kernel.now < e.handshake.end:
 		e.beginFlight(f)
 		if now := e.host.kernel.now; e.identity == nil && f != flightCheck && now >= e.handshake.checkAt {
@@ -155,7 +166,7 @@ func (e *endpoint) retransmitFlight(f flight) {
 	}
 }
 
-func (e *endpoint) receiveFlight(f flight) {
+func (e *endpoint) receiveFlight(f flight, advice time.Duration) {
 	now, h := e.host.kernel.now, &e.handshake
 	if e.state == stateClosed {
 		return
@@ -169,7 +180,11 @@ func (e *endpoint) receiveFlight(f flight) {
 		e.failConnection()
 	case h.hasMoved:
 	case f == flightCheck:
-		e.sendFlight(flightCheckResponse)
+		e.answerCheck()
+	case f == flightAbandonment:
+		e.leaveBacklog()
+	case f == flightRefusal && h.current == flightCheck, f == flightCheckResponse && h.current == flightClientHello && advice > 0:
+		h.quietUntil = now + advice
 	case f == flightChallenge:
 		e.sendFlight(flightChallengeResponse)
 	case f == flightClientHello && h.current == flightCheck:

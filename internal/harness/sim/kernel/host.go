@@ -134,7 +134,7 @@ func (h *Host) handleEvent(e *event) {
 		h.kernel.stats.MessageCount++
 		h.messageHandler.HandleMessage(h.beginCall(eventMessage, e.message), e.from, e.message)
 	case eventFlight:
-		e.endpoint.receiveFlight(e.flight)
+		e.endpoint.receiveFlight(e.flight, e.advice)
 	case eventRetransmit:
 		e.endpoint.retransmitFlight(e.flight)
 	case eventMaintenance:

@@ -25,6 +25,8 @@ type Stats struct {
 	EventCount, AdvanceCount, DatagramCount, MessageCount uint64
 	// PartitionDrops met a partition, and BacklogDrops the full socket buffer of a paused or busy process.
 	PartitionDrops, BacklogDrops uint64
+	// RefusedCheckCount counts the checks that a busy host has answered with a retry delay.
+	RefusedCheckCount uint64
 }
 
 // Kernel owns virtual time and the simulated network. It is not safe for concurrent use.

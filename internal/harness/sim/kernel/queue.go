@@ -29,7 +29,9 @@ type event struct {
 	kind   eventKind
 	flight flight
 	// address is the sender's endpoint.address.
-	address  uint32
+	address uint32
+	// advice is the sender's admissionState.advice.
+	advice   time.Duration
 	from     link.Address
 	host     *Host
 	endpoint *endpoint
