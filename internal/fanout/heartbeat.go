@@ -54,7 +54,7 @@ func (s *Server) PushHeartbeat(now timeline.Instant, subscriber *Subscriber) {
 
 // takeAnnotations returns what accompanies the next flush.
 func (s *Subscriber) takeAnnotations(now timeline.Instant) stream.Annotations {
-	annotations := stream.Annotations{IsDraining: s.channel.IsIsolated, Clock: s.channel.clock}
+	annotations := stream.Annotations{IsDraining: s.channel.IsIsolated, IsFull: s.waiting.isFullFor(s), Clock: s.channel.clock}
 	// Without heartbeats, a child fails over from a path that works in one direction only.
 	hasLostUplink := s.Session.HasLostUplink(now)
 	if hasLostUplink != s.isUncounted {

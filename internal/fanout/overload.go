@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/fanout/feed"
+	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/stream/congestion"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
@@ -55,6 +56,12 @@ const (
 	admissionLag       = 20 * time.Millisecond
 	// maxResumeAge is the wait after which starting from a keyframe is cheaper than resuming.
 	maxResumeAge = 400 * time.Millisecond
+
+	// Video yields to the students who have no audio yet. None starts while they wait deferringHandshakeWait for a handshake.
+	// From sheddingHandshakeWait, each period without idle time sheds handshakePressureStep groups.
+	deferringHandshakeWait = 250 * time.Millisecond
+	sheddingHandshakeWait  = time.Second
+	handshakePressureStep  = 4
 )
 
 // videoLevels is the order in which video is shed: students, the teacher's layers from the top, the discardable frames, and the rest.
@@ -107,6 +114,8 @@ type overloadController struct {
 	sentBytes   uint64
 	egress      congestion.Rate
 	maxPressure int
+	// load is the transport's measurement at the end of the last period.
+	load link.Load
 }
 
 // GetShedLevel returns the number of levels of video that the most limited class loses, from 0 to 4. It does not count baseOnlyLevel.
@@ -123,7 +132,7 @@ func (s *Server) serveViewer(now timeline.Instant, lag time.Duration, subscriber
 	g, load := &s.overloadController, &subscriber.channel.load
 	g.minLag = min(g.minLag, lag)
 	level := (load.pressure + int(subscriber.group)) / groupCount
-	subscriber.Feed.IsBaseOnly = level == baseOnlyLevel
+	subscriber.Feed.IsBaseOnly, subscriber.isAllVideoShed = level == baseOnlyLevel, level > baseOnlyLevel
 	if limit := videoLevels[level]; limit != subscriber.videoLimit && subscriber.Subscription.Video != 0 {
 		if subscriber.videoLimit != 0 || g.admitVideoStart(now, lag, load) {
 			subscriber.setVideoLimit(now, limit)
@@ -147,6 +156,9 @@ func (s *Server) serveViewer(now timeline.Instant, lag time.Duration, subscriber
 // its order of viewers, so the last ones of a round are always late. They start at a lower rate, provided that
 // the worker caught up once in the previous period.
 func (g *overloadController) admitVideoStart(now timeline.Instant, lag time.Duration, load *channelLoad) bool {
+	if g.load.HandshakeWait >= deferringHandshakeWait {
+		return false
+	}
 	if lag < admissionLag {
 		return load.videoStarts.Take(now, videoStartCost, videoStartBurst)
 	}
@@ -194,6 +206,9 @@ func (g *overloadController) getPressureStep(now timeline.Instant, egressLimit c
 		}
 		g.settledAt, g.relaxedCount = now.Add(saturatedTick), 0
 		return int(min(g.minLag/lagPerStep, groupCount))
+	case g.load.HandshakeWait >= sheddingHandshakeWait && g.load.IdleShare <= minIdleShare:
+		g.relaxedCount = 0
+		return handshakePressureStep
 	case egressLimit > 0 && g.egress > egressLimit:
 		g.relaxedCount = 0
 		return 1 + int(groupCount*(1-egressLimit/g.egress))
@@ -207,7 +222,7 @@ func (g *overloadController) getPressureStep(now timeline.Instant, egressLimit c
 }
 
 // controlLoad ends a period if it is due. Under overload the classes that cost at least the mean lose
-// video, so a small class keeps its video beside a large one.
+// video, so a small class keeps its video beside a large one. No class has any while a student waits for audio.
 func (s *Server) controlLoad(now timeline.Instant) {
 	g := &s.overloadController
 	elapsed := now.Sub(g.startedAt)
@@ -223,6 +238,10 @@ func (s *Server) controlLoad(now timeline.Instant) {
 	if isLagging || g.maxPressure > 0 && now < g.saturatedUntil {
 		g.saturatedUntil = now.Add(saturationHold)
 	}
+	g.load = link.Load{IdleShare: 1}
+	if meter, isMeasured := s.host.Network.(link.LoadMeter); isMeasured {
+		g.load = meter.GetLoad()
+	}
 	step := g.getPressureStep(now, s.EgressLimit)
 	var totalCost, classCount uint64
 	for _, channel := range g.channels {
@@ -234,12 +253,15 @@ func (s *Server) controlLoad(now timeline.Instant) {
 	for _, channel := range g.channels {
 		load := &channel.load
 		load.isMinor = 4*load.cost*classCount < totalCost
-		if step < 0 || load.cost*classCount >= totalCost {
+		if s.waiting.waitingCount > 0 {
+			load.pressure = maxPressure
+		} else if step < 0 || load.cost*classCount >= totalCost {
 			channel.changePressure(step)
 		}
 		g.maxPressure, load.cost = max(g.maxPressure, load.pressure), 0
 	}
 	s.host.State.IsOverloaded = g.maxPressure > 0
+	s.controlWaiting(now)
 	g.channels = slices.Delete(g.channels, 0, len(g.channels))
 	g.previousMinLag = g.minLag
 	g.startedAt, g.minLag, g.sentBytes, g.hasDeferredStart = now, math.MaxInt64, s.host.Stats.SentBytes, false

@@ -82,6 +82,7 @@ type Server struct {
 	// EgressLimit is the rate above which viewers lose video, or 0.
 	EgressLimit        congestion.Rate
 	overloadController overloadController
+	waiting            waitingList
 
 	host        *stream.Host
 	subscribers map[link.ConnID]*Subscriber
@@ -108,7 +109,7 @@ func NewServer(host *stream.Host) *Server {
 func (s *Server) AddSubscriber(now timeline.Instant, conn link.ConnID, identity *link.Identity, channel *Channel) *Subscriber {
 	isNode := identity.Role == link.RoleNode
 	policy := stream.Policy{Delay: stream.MaxAudioAge, IsProvisioned: isNode, IsUrgent: !isNode && channel.ingest != nil}
-	subscriber := &Subscriber{Identity: *identity, Session: stream.NewSession(now, s.host, conn, policy), channel: channel}
+	subscriber := &Subscriber{Identity: *identity, Session: stream.NewSession(now, s.host, conn, policy), channel: channel, waiting: &s.waiting}
 	mode := feed.ModeViewer
 	if isNode {
 		mode = feed.ModeNode
@@ -202,6 +203,7 @@ func (s *Server) HandleClose(now timeline.Instant, conn link.ConnID) bool {
 	delete(s.subscribers, conn)
 	s.phases.removeSubscriber(subscriber.phase)
 	s.removePerson(subscriber)
+	s.waiting.updateService(subscriber, false)
 	s.idleBudgets.retainBudget(now, subscriber)
 	subscriber.setAttending(now, false)
 	// No slot is negative, so the wheel skips the subscriber and never schedules it again.

@@ -43,6 +43,9 @@ type Subscriber struct {
 	TeacherMutes *class.Mutes
 
 	channel *Channel
+	// waiting is the server's list, which owns service.
+	waiting *waitingList
+	service service
 	// answers holds the chunks that wait for room in the session's queue.
 	answers [][]byte
 	// audience is what the child has reported or, for the teacher, what it has been sent.
@@ -70,8 +73,8 @@ type Subscriber struct {
 	videoLimit   wire.VideoSet
 	group        uint8
 	subscribedAt timeline.Instant
-	// isServerSaturated is the state of overload control at a viewer's last visit.
-	isServerSaturated bool
+	// isServerSaturated and isAllVideoShed are the state of overload control at a viewer's last visit.
+	isServerSaturated, isAllVideoShed bool
 	// isPacedByHeartbeat marks a core's hub, which gets one send per heartbeat. No frame reaches the stage
 	// through it, and the tree below forwards those batches at once (journal/node-link-pacing.md).
 	isPacedByHeartbeat bool
@@ -99,7 +102,7 @@ func (s *Subscriber) SetSuspended(now timeline.Instant, isSuspended bool) {
 
 func (s *Subscriber) applySubscription(now timeline.Instant) {
 	subscription := s.Subscription
-	subscription.Active = subscription.Active && !s.isSuspended && !s.isRefused() && s.verification != unverified
+	subscription.Active = subscription.Active && !s.isSuspended && !s.isRefused() && s.verification != unverified && !s.service.isWaiting
 	if s.verification == unverifiable {
 		subscription.TeacherOnly, subscription.Video = true, 0
 	}
@@ -169,6 +172,7 @@ func (s *Subscriber) HandleChunk(now timeline.Instant, chunk *wire.Chunk) {
 			s.Session.AdmitWork(now, restartCost)
 			s.Subscription, s.subscribedAt = chunk.Subscription, now
 			s.requireVerification(&previous)
+			s.waiting.updateService(s, s.Subscription.Active)
 			s.applySubscription(now)
 			s.channel.owner.HandleSubscription(now, s, &previous)
 		}
@@ -209,7 +213,8 @@ func (s *Subscriber) isImmediate() bool {
 
 // hasTimedOut ends media to a silent peer. An idle standby costs nothing, and the transport expires it.
 func (s *Subscriber) hasTimedOut(now timeline.Instant) bool {
-	return s.Session.GetSilence(now) > stream.SilenceTimeout && (s.Feed.IsActive() || s.Session.GetDeadline() != timeline.Never)
+	return s.Session.GetSilence(now) > stream.SilenceTimeout &&
+		(s.Feed.IsActive() || s.service.isWaiting || s.Session.GetDeadline() != timeline.Never)
 }
 
 func (s *Subscriber) queueAnswers() {

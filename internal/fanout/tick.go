@@ -39,7 +39,8 @@ func (s *Subscriber) chooseTick() (tick time.Duration, isLong bool) {
 		return feed.CleanTick, true
 	case s.Session.IsLossy():
 		// One burst of loss erases a whole send, so a lossy viewer gets more and smaller ones.
-		return lossyTick, false
+		// Announcing a long tick halves its acknowledgements, which audio alone can spare.
+		return lossyTick, s.isServerSaturated && s.isAllVideoShed
 	case s.hasHeadroom():
 		return wire.LongTick, true
 	default:

@@ -27,6 +27,8 @@ const (
 	ClassLive
 	// ClassAway means that the cores are heard, and the teacher is not.
 	ClassAway
+	// ClassFull means that the student waits, because no relay that it has tried has CPU time for another viewer.
+	ClassFull
 )
 
 // Lifecycle describes the class for display.
@@ -168,9 +170,14 @@ func (p *Participant) attestStart(now timeline.Instant) {
 	}
 }
 
+// IsWaitingForRelay reports whether the class state is ClassFull.
+func (p *Participant) IsWaitingForRelay() bool { return p.routes.selector.IsPrimaryFull() }
+
 func (p *Participant) getClassState(now timeline.Instant) ClassState {
 	e := &p.evidence
 	switch {
+	case p.IsWaitingForRelay():
+		return ClassFull
 	case p.phase == PhaseConnecting || p.isTeacher() && e.teacherCoreAt == 0:
 		return ClassConnecting
 	case !isRecent(now, e.heartbeatAt) || p.isUnheard(now):

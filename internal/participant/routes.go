@@ -34,6 +34,9 @@ const (
 	relayMoveDelay       = 15 * time.Second
 	maxRelayBackoffCount = 3
 	standbyDelay         = 1500 * time.Millisecond
+	// A viewer who waits at a full relay tries the others sooner, one at a time.
+	fullRelayMoveDelay       = 500 * time.Millisecond
+	maxFullRelayBackoffCount = 5
 
 	// hotStandbyCapacity leaves room for a second copy of every voice.
 	hotStandbyCapacity      = 1000 * congestion.Kbps
@@ -166,6 +169,9 @@ func (r *routes) getConditions(now timeline.Instant, needsCores bool) selection.
 		conditions.MaxAge = slowLateAge
 	} else if source := stream.GetSource(primary); source != nil && source.Session != nil && source.Session.HasPeerLongTick() {
 		conditions.MaxAge = r.getLongTickMaxAge(now, source)
+	}
+	if r.selector.IsPrimaryFull() {
+		conditions.MoveDelay, conditions.MaxBackoffCount = fullRelayMoveDelay, maxFullRelayBackoffCount
 	}
 	if capacity := r.upstream.GetCapacity(); capacity > 0 && capacity < stream.MinVideoCapacity || r.selector.IsLinkCongested() {
 		conditions.MaxAge = slowLateAge

@@ -48,6 +48,8 @@ type Stats struct {
 	// ShedLevel is 0 unless the worker is overloaded. 1 sheds students' video, 2 and 3 the teacher's upper
 	// layers and discardable frames, and 4 all video.
 	ShedLevel int
+	// WaitingCount counts those of ViewerCount who get no media, because audio alone fills the worker.
+	WaitingCount int
 	// DrainingCount is 1 while the worker drains.
 	DrainingCount int
 }
@@ -79,7 +81,7 @@ func NewWorker(config Config, network link.Network, mesh link.Mesh) *Worker {
 func (w *Worker) GetStats() Stats {
 	stats := Stats{
 		Stats: w.host.Stats, ViewerCount: w.viewerCount, ConnectionCount: w.server.GetSubscriberCount(), ClassCount: len(w.classes),
-		ShedLevel: w.server.GetShedLevel(),
+		ShedLevel: w.server.GetShedLevel(), WaitingCount: w.server.GetWaitingCount(),
 	}
 	if w.host.State.IsDraining {
 		stats.DrainingCount = 1

@@ -94,7 +94,8 @@ func (s *Selector) planStandby(now timeline.Instant, first, second *Parent) *Can
 		return nil
 	}
 	s.incompleteAt = now
-	if !isWorking && s.primary.defects&lacksTeacherVideo != 0 || s.primary.observed.Heartbeat.MayLackEvents() && s.quorumParent == nil {
+	if !isWorking && s.primary.defects&(lacksTeacherVideo|isFull) != 0 ||
+		s.primary.observed.Heartbeat.MayLackEvents() && s.quorumParent == nil {
 		// Only another parent can show whether the primary is cut off.
 		delay = min(delay, dialInterval)
 	} else if isWorking {

@@ -21,6 +21,8 @@ const (
 	hasOldEpoch
 	isDraining
 	isInOtherTier
+	// isFull marks a relay at which this viewer would wait. It starts no search, because the others are likely to be busy too.
+	isFull
 	// isStale marks a parent that reaches a core, but that core may be cut off from the teacher.
 	isStale
 	// isDown marks a parent that reaches no core, or that this node does not reach.
@@ -102,7 +104,8 @@ func (s *Selector) findDefects(now timeline.Instant, p *Parent, best *evidence) 
 	isCutOff := p.failedAt != 0 && o.HeartbeatAt <= p.failedAt || o.RepeatedAt.Sub(o.HeartbeatAt) > s.conditions.MaxAge
 	found := includeIf(!o.IsResponsive || isCutOff, isDown) |
 		includeIf(p.Tier != s.conditions.Tier, isInOtherTier) |
-		includeIf(o.State.IsDraining, isDraining)
+		includeIf(o.State.IsDraining, isDraining) |
+		includeIf(o.State.IsFull, isFull)
 	if !p.hasHeartbeatWithin(now, observationPeriod) {
 		return found
 	}

@@ -262,7 +262,7 @@ func (s *Selector) findState(now timeline.Instant) State {
 	isBetter := challenger != nil && challenger.defects < isDown &&
 		(challenger.defects < primary.defects || challenger.defects == primary.defects && s.isMoveTarget(challenger))
 	switch {
-	case isBetter && primary.defects >= isDown && s.isChallengerAhead(now):
+	case isBetter && primary.defects >= isDown && (s.isChallengerAhead(now) || s.mustWaitAtChallenger()):
 		return StateFailingOver
 	case isBetter && primary.defects < isDown && (s.failingSince == 0 || challenger.isUsable() || s.areBothStale()):
 		return StateMoving
@@ -304,7 +304,7 @@ func (s *Selector) isTakeoverDue(now timeline.Instant) bool {
 		return false
 	}
 	if s.state == StateFailingOver {
-		return !s.primary.observed.IsOpen || s.hasChallengerLostPrimary() || s.hasLeadOutlastedBurst(now)
+		return !s.primary.observed.IsOpen || s.mustWaitAtChallenger() || s.hasChallengerLostPrimary() || s.hasLeadOutlastedBurst(now)
 	}
 	// A tier and a drain are facts, where a path's other defects can be a matter of timing.
 	difference := s.primary.defects ^ s.challenger.defects

@@ -32,8 +32,8 @@ type Annotations struct {
 	Heartbeat []byte
 	// Clock, if it is set, is reported with each acknowledgement.
 	Clock *timeline.Clock
-	// IsDraining is reported for this session, whatever the state of its host.
-	IsDraining bool
+	// IsDraining and IsFull are reported for this session, whatever the state of its host.
+	IsDraining, IsFull bool
 }
 
 // flushPlan holds the view of the path that is the same for everything in one flush.
@@ -172,6 +172,7 @@ func (c *scheduler) selectAnnotations(annotations Annotations) {
 	}
 	// A child must learn of a drain or an overload sooner than its pings, one a second, are answered.
 	state := wire.ParentState{IsDraining: s.host.State.IsDraining || annotations.IsDraining, IsOverloaded: s.host.State.IsOverloaded}
+	state.IsFull = annotations.IsFull
 	if (hasAck || annotations.Heartbeat != nil && state != wire.ParentState{}) && annotations.Clock != nil && annotations.Clock.IsSet() {
 		chunks = wire.AppendReport(chunks, wire.Report{
 			ClockOffset: annotations.Clock.GetOffset(now), ParentState: state,

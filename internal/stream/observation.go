@@ -42,7 +42,7 @@ func (s *Source) Observe(now timeline.Instant) selection.Observation {
 	if !s.policy.IsProvisioned {
 		observation.QueueDelay = s.downlink.queueDelay + s.Session.Path.GetMeasuredQueueDelay() + s.Session.Path.GetInitialQueueDelay(now)
 	}
-	if s.subscription.Active {
+	if s.expectsMedia() {
 		observation.ActiveSince = s.activeSince
 	}
 	return observation

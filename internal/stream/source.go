@@ -126,9 +126,13 @@ func (s *Source) IsResponsive(now timeline.Instant) bool {
 	case s.Session.IsLossy() || s.Session.Path.GetRoundTripTime() > cleanResponseTimeout/2:
 		timeout = lossyResponseTimeout
 	}
-	isOverdue := (s.subscription.Active || s.owesAnswer) && min(silence, now.Sub(s.activeSince)) > timeout+s.Session.Path.GetRoundTripTime()
+	isOverdue := (s.expectsMedia() || s.owesAnswer) && min(silence, now.Sub(s.activeSince)) > timeout+s.Session.Path.GetRoundTripTime()
 	return !isOverdue && silence < s.getIdlePingInterval()+idleResponseTimeout
 }
+
+// expectsMedia reports whether the subscription is active and does not wait at a full parent. A waiting one costs the parent
+// no more than a standby.
+func (s *Source) expectsMedia() bool { return s.subscription.Active && !s.parentState.IsFull }
 
 // GetDemand returns the last value passed to SetDemand.
 func (s *Source) GetDemand() Demand { return s.demand }
@@ -173,7 +177,8 @@ func (s *Source) HandleChunk(now timeline.Instant, chunk *wire.Chunk) {
 			s.heartbeat, s.heartbeatAt = chunk.Heartbeat, now
 			s.downlink.addHeartbeat(now, chunk.Heartbeat.Time)
 		}
-		s.repeatedAt = now
+		// A parent that is still full says so after the heartbeat.
+		s.repeatedAt, s.parentState.IsFull = now, false
 	}
 	if chunk.Kind == wire.ChunkReport && s.Session.ackedAt == now && s.Session.Path.HasSample() {
 		s.downlink.queueDelay = max(s.Session.ackTransit-s.Session.Path.GetMinBackwardDelay(), 0)
@@ -265,14 +270,15 @@ func (s *Source) getMinFlushInterval() time.Duration {
 }
 
 func (s *Source) getPingDeadline(now timeline.Instant) timeline.Instant {
-	isNew := s.demand.Active && (s.pingCount < fastPingCount || !s.upstream.Clock.IsSet())
+	isActive := s.demand.Active && !s.parentState.IsFull
+	isNew := isActive && (s.pingCount < fastPingCount || !s.upstream.Clock.IsSet())
 	silence := s.Session.GetSilence(now)
 	// An overloaded parent is slow to answer, and reading more pings would leave it no time to send.
-	isOverdue := silence > s.getIdlePingInterval()+idleOverdueSilence || s.demand.Active && silence > s.getOverdueSilence()
-	if (isNew || isOverdue) && (!s.parentState.IsOverloaded || !s.upstream.Clock.IsSet()) {
+	isOverdue := silence > s.getIdlePingInterval()+idleOverdueSilence || isActive && silence > s.getOverdueSilence()
+	if (isNew || isOverdue) && (!s.parentState.IsOverloaded || !s.upstream.Clock.IsSet() || s.parentState.IsFull) {
 		return s.pingedAt.Add(fastPingInterval)
 	}
-	if s.demand.Active {
+	if isActive {
 		// Heartbeats elicit no acknowledgement, and a parent withholds them from a silent child.
 		return min(s.pingedAt.Add(pingInterval), s.Session.flushedAt.Add(s.Session.getKeepaliveInterval()), s.getSilenceDeadline())
 	}
@@ -336,7 +342,7 @@ func (s *Source) updateSubscription(now timeline.Instant) {
 		if lossRate > CleanLossRate {
 			s.Session.replaceLoss(lossRate)
 		}
-	} else if !next.Active && sent.Active {
+	} else if !next.Active && s.expectsMedia() {
 		s.owesAnswer = min(s.Session.GetSilence(now), now.Sub(s.activeSince)) > activeOverdueSilence
 	}
 	*sent, s.needsFlush, s.isBehind = next, true, false

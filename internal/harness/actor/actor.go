@@ -54,6 +54,7 @@ type Actor struct {
 	network     observedNetwork
 	phase       participant.Phase
 	stage       class.Stage
+	isWaiting   bool
 	// publisher is nil unless phase is PhaseOnStage.
 	publisher *publisher
 	epoch     uint32
@@ -174,6 +175,10 @@ func (a *Actor) Advance(driverTime timeline.Instant) timeline.Instant {
 		}
 		deadline := a.participant.Advance(a.clock.toLocal(now))
 		a.network.reportDials(now, a.recorder)
+		if a.isWaiting != a.participant.IsWaitingForRelay() {
+			a.isWaiting = !a.isWaiting
+			a.recorder.RecordWaiting(now, a.isWaiting)
+		}
 		if now < a.actionAt {
 			return a.group.toDriver(min(a.actionAt, a.clock.toTrue(deadline), a.advanceForger(now), a.advanceCompetitions(now)))
 		}

@@ -123,6 +123,7 @@ func (g *Group) NewActor(client *scenario.Client) *Actor {
 	for _, surge := range plan.Scenario.Checks.Surges {
 		a.recorder.AddSurge(check.Surge{
 			Name: surge.Name, Start: toTrueTime(surge.At), End: toTrueTime(surge.Until), IsAffected: surge.AffectsClass(a.classPlan.Name),
+			IsOverload: surge.IsOverload,
 		})
 	}
 	if client.Role == link.RoleTeacher {

@@ -262,6 +262,8 @@ var (
 		{"T14", "unaffected_", CohortBystanders, bystanderMetrics},
 		{"T15", "failure_", "", audioMetrics},
 		{surgeTarget, "other_class_", CohortBystanders, audioMetrics},
+		{overloadTarget, "admitted_", CohortAffected, audioMetrics},
+		{overloadTarget, "recovered_", cohortRecovered, slices.Concat(audioMetrics, videoMetrics, []metricID{metricLayer})},
 	}
 )
 

@@ -17,7 +17,9 @@ const (
 	lastSequence   = 10_000
 )
 
-var faultRules = []Rule{{Target: "T11"}, {Target: "T12"}, {Target: "T13"}, {Target: "T14"}, {Target: "T15"}, {Target: surgeTarget}}
+var faultRules = []Rule{
+	{Target: "T11"}, {Target: "T12"}, {Target: "T13"}, {Target: "T14"}, {Target: "T15"}, {Target: surgeTarget}, {Target: overloadTarget},
+}
 
 // newFaultLesson returns a lesson that meets T11 to T15. The viewer is in the given cohort, and is also
 // displaced and cold after an earlier fault.
@@ -38,6 +40,8 @@ func newFaultLesson(cohort string) *lesson {
 		makeWindow("first", CohortAffected, 4, 8, "T13"),
 		makeWindow("first", CohortCold, 4, 8, "T14"),
 		makeWindow("surge", CohortBystanders, 9, 12, surgeTarget),
+		makeWindow("overload", CohortAffected, 0, 4, overloadTarget),
+		makeWindow("overload", cohortRecovered, 9, 12, overloadTarget),
 	)
 	for index := range l.teacher.steps {
 		if s := &l.teacher.steps[index]; s.answer != nil && s.isBetween(quorumLossTime, quorumBackTime) {
@@ -233,6 +237,13 @@ func TestFaultViolationFailsItsChecks(t *testing.T) {
 		{"four handshakes", CohortBystanders, func(l *lesson) {
 			l.viewer.steps = append(l.viewer.steps, slices.Repeat([]step{{time: getInstant(11), isHandshake: true}}, 4)...)
 		}, []string{"handshakes_per_viewer", "dials_per_viewer"}, nil},
+		{"joiner without audio or notice", CohortBystanders, func(l *lesson) {
+			l.viewer.deleteSteps(func(s *step) bool { return s.frame != nil && s.isBetween(0, 13) })
+		}, []string{"served_or_told_p99", "admitted_teacher_audio_on_time"}, []string{"viewers_told_to_wait"}},
+		{"joiner who waits beyond the recovery", CohortBystanders, func(l *lesson) {
+			l.viewer.deleteSteps(func(s *step) bool { return s.frame != nil && s.isBetween(0, 13) })
+			l.viewer.steps = append(l.viewer.steps, step{time: getInstant(3), isToldToWait: true})
+		}, []string{"viewers_told_to_wait", "recovered_teacher_audio_on_time"}, []string{"served_or_told_p99"}},
 	}
 	var covered []string
 	for _, testCase := range testCases {

@@ -51,8 +51,8 @@ type step struct {
 	phase     participant.Phase
 	hands     []class.Hand
 
-	forbiddenSequence uint32
-	isHandshake       bool
+	forbiddenSequence         uint32
+	isHandshake, isToldToWait bool
 
 	rate float64
 	// mark is the EventIndex of frame, and captureShift is added to its Capture.
@@ -294,6 +294,8 @@ func (s *step) replayStep(r *Recorder) {
 	case s.isHandshake:
 		r.RecordDial(s.time)
 		r.RecordHandshake(s.time)
+	case s.isToldToWait:
+		r.RecordWaiting(s.time, true)
 	case s.hands != nil:
 		r.RecordHandQueue(s.time, s.hands)
 	default:

@@ -110,6 +110,8 @@ const (
 	metricPathSilence
 	metricHandshakes
 	metricDials
+	metricServedOrTold
+	metricWaitingViewers
 	metricUnconvergedAudio
 	metricUnconvergedVoices
 	metricUnconvergedVideo
@@ -390,6 +392,11 @@ var metrics = [metricCount]metric{
 	},
 	metricDials: {
 		target: surgeTarget, name: "dials_per_viewer", reduction: reduceMean, limit: repeatLimit(3), isFaultMetric: true, reportOnly: true,
+	},
+
+	metricServedOrTold: makeQuantile(overloadTarget, "served_or_told_p99", 0.99, 10_000, metric{isFaultMetric: true}),
+	metricWaitingViewers: {
+		target: overloadTarget, name: "viewers_told_to_wait", reduction: reduceFailedPercent, isFaultMetric: true, reportOnly: true,
 	},
 
 	metricUnconvergedAudio:    {target: convergenceTarget, name: "unconverged_audio", mayLackSamples: true},

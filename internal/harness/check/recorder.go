@@ -76,6 +76,7 @@ type Recorder struct {
 	// timedAnswers holds the taps of hands and of quizzes until Finish.
 	timedAnswers []timedAnswer
 
+	wait        waitRecord
 	path        pathRecord
 	convergence convergenceRecord
 }
@@ -361,6 +362,7 @@ func (r *Recorder) Finish() {
 		r.windows[index].group.ViewerCounts[r.config.Link.getKind(r.config.Start)]++
 		r.windows[index].evaluateViewer(r.config.User)
 		r.finishSurge(&r.windows[index])
+		r.finishOverload(&r.windows[index])
 	}
 	r.evaluateCreep()
 	r.evaluateJoin()

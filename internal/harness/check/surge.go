@@ -11,6 +11,8 @@ type Surge struct {
 	Start, End timeline.Instant
 	// IsAffected is false for a client of a class that the trigger does not concern.
 	IsAffected bool
+	// IsOverload adds T21: the relays have too many viewers until End.
+	IsOverload bool
 }
 
 // surgeState counts one client's connection attempts in a window.
@@ -21,6 +23,12 @@ func (r *Recorder) AddSurge(surge Surge) {
 	w := Window{Name: surge.Name, Cohort: CohortBystanders, Targets: []string{surgeTarget}, Start: surge.Start, End: surge.End}
 	if surge.IsAffected {
 		w.Cohort = CohortAffected
+	}
+	if surge.IsOverload {
+		w.Targets = append(w.Targets, overloadTarget)
+		r.appendWindow(Window{
+			Name: surge.Name, Cohort: cohortRecovered, Targets: w.Targets, Start: surge.End.Add(recoveryDeadline), End: timeline.Never,
+		})
 	}
 	r.appendWindow(w)
 }

@@ -12,6 +12,8 @@ type Surge struct {
 	Until time.Duration `yaml:"until"`
 	// Classes lists the classes that the trigger concerns, by default all. The others are its bystanders.
 	Classes []string `yaml:"classes"`
+	// IsOverload says that the relays have more viewers than they can serve, so that T21 applies too.
+	IsOverload bool `yaml:"overload"`
 }
 
 // AffectsClass reports whether the trigger concerns the class with this name.

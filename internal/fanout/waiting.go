@@ -1,0 +1,138 @@
+package fanout
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// journal/full-relays.md has the measurements behind these values.
+const (
+	// A server that sends no video has room for more viewers while it is idle for over minIdleShare of the time.
+	minIdleShare = 0.1
+	// admissionGain is the share of that room which one control period gives away. A viewer's cost shows some periods later.
+	admissionGain = 0.15
+	// A server that sends no video and still lags by severeLag for suspensionTimeout makes its newest viewers wait.
+	suspensionTimeout = time.Second
+	// suspensionDivisor sets their share of all viewers.
+	suspensionDivisor = 5
+)
+
+// service is a student's claim to a relay's CPU time.
+type service struct {
+	// number orders the viewers by the start of their service. It is 0 unless the subscriber is served.
+	number    uint64
+	isWaiting bool
+	// isReserved is set once the subscriber has been served as a primary. It then never waits again, as after a turn on stage.
+	isReserved bool
+}
+
+// waitingList holds the students whom a server has no CPU time for, even without video.
+type waitingList struct {
+	// subscribers is in order of arrival, and may contain some that no longer wait.
+	subscribers               []*Subscriber
+	waitingCount, servedCount int
+	lastNumber                uint64
+	// isFull is set while a new subscription has to wait.
+	isFull bool
+	// allowance is the fraction of a viewer that earlier periods have had room for.
+	allowance float64
+	// overloadedSince is when the server began to lag by severeLag without any video, or 0.
+	overloadedSince timeline.Instant
+}
+
+// GetWaitingCount returns the number of subscriptions that wait for CPU time.
+func (s *Server) GetWaitingCount() int { return s.waiting.waitingCount }
+
+// updateService follows a change of subscriber's subscription, or its departure if isActive is false.
+func (w *waitingList) updateService(subscriber *Subscriber, isActive bool) {
+	state := &subscriber.service
+	switch {
+	case subscriber.isImmediate() || !subscriber.Identity.IsStudentDevice():
+	case !isActive:
+		w.endService(state)
+	case state.isWaiting:
+	case state.number == 0 && w.isFull && !state.isReserved:
+		state.isWaiting = true
+		w.subscribers, w.waitingCount = append(w.subscribers, subscriber), w.waitingCount+1
+	default:
+		w.startService(subscriber)
+	}
+}
+
+func (w *waitingList) startService(subscriber *Subscriber) {
+	state := &subscriber.service
+	if state.number == 0 {
+		w.endService(state)
+		w.lastNumber, w.servedCount = w.lastNumber+1, w.servedCount+1
+		state.number = w.lastNumber
+	}
+	state.isReserved = state.isReserved || !subscriber.Subscription.IsBackup
+}
+
+func (w *waitingList) endService(state *service) {
+	if state.isWaiting {
+		w.waitingCount--
+	} else if state.number != 0 {
+		w.servedCount--
+	}
+	state.number, state.isWaiting = 0, false
+}
+
+// isFullFor returns wire.ParentState.IsFull for subscriber.
+func (w *waitingList) isFullFor(subscriber *Subscriber) bool {
+	return w.isFull && subscriber.service.number == 0 && !subscriber.service.isReserved && subscriber.Identity.IsStudentDevice()
+}
+
+// serveOldest starts the service of as many waiting subscribers as idleShare has room for.
+func (w *waitingList) serveOldest(idleShare float64, resubscribe func(*Subscriber)) {
+	room := float64(max(w.servedCount, 1)) * max(idleShare-minIdleShare, 0) / max(1-idleShare, minIdleShare)
+	for w.allowance += admissionGain * room; len(w.subscribers) > 0; w.subscribers = w.subscribers[1:] {
+		if subscriber := w.subscribers[0]; subscriber.service.isWaiting {
+			if w.allowance < 1 {
+				return
+			}
+			w.allowance--
+			w.startService(subscriber)
+			resubscribe(subscriber)
+		}
+	}
+	w.subscribers, w.allowance = nil, 0
+}
+
+// suspendNewest moves the newest viewers to the front of the list. A failover activates thousands of standbys before their
+// cost shows, and all would otherwise lose their audio.
+func (w *waitingList) suspendNewest(subscribers []*Subscriber, resubscribe func(*Subscriber)) {
+	slices.SortFunc(subscribers, func(a, b *Subscriber) int { return cmp.Compare(a.service.number, b.service.number) })
+	newest := subscribers[len(subscribers)-w.servedCount/suspensionDivisor:]
+	for _, subscriber := range newest {
+		w.endService(&subscriber.service)
+		subscriber.service = service{isWaiting: true}
+		resubscribe(subscriber)
+	}
+	w.subscribers, w.waitingCount = slices.Concat(newest, w.subscribers), w.waitingCount+len(newest)
+}
+
+// controlWaiting ends a control period. New viewers wait from when some lose all video, because a worker that admitted them
+// until the last video was shed would have no reserve.
+func (s *Server) controlWaiting(now timeline.Instant) {
+	g, w := &s.overloadController, &s.waiting
+	resubscribe := func(subscriber *Subscriber) {
+		subscriber.applySubscription(now)
+		s.Wake(now, subscriber)
+	}
+	switch {
+	case g.maxPressure < maxPressure || g.minLag < severeLag || g.load.IdleShare > minIdleShare:
+		w.overloadedSince = 0
+		w.serveOldest(g.load.IdleShare, resubscribe)
+	case w.overloadedSince == 0:
+		w.overloadedSince = now
+	case now.Sub(w.overloadedSince) >= suspensionTimeout:
+		w.overloadedSince = now
+		w.suspendNewest(slices.Collect(maps.Values(s.subscribers)), resubscribe)
+	}
+	w.isFull = w.waitingCount > 0 || g.maxPressure > baseOnlyLevel*groupCount && g.load.IdleShare <= minIdleShare
+}

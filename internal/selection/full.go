@@ -1,0 +1,12 @@
+package selection
+
+// IsPrimaryFull reports whether this node waits for media at a primary that answers, but has no CPU time for it.
+func (s *Selector) IsPrimaryFull() bool {
+	return s.primary != nil && s.primary.defects&(isFull|isDown) == isFull
+}
+
+// mustWaitAtChallenger reports whether the primary no longer answers, and the best other parent is full. That one sends no
+// heartbeats, by which it could otherwise take over.
+func (s *Selector) mustWaitAtChallenger() bool {
+	return s.challenger.defects&isFull != 0 && !s.primary.observed.IsResponsive
+}
