@@ -15,6 +15,7 @@ const (
 	ClassWaiting     = participant.ClassWaiting
 	ClassLive        = participant.ClassLive
 	ClassAway        = participant.ClassAway
+	ClassFull        = participant.ClassFull
 )
 
 // Further values of EventKind and ReleaseReason.

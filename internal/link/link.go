@@ -130,6 +130,19 @@ type Prefetcher interface {
 	PrefetchConnection(conn ConnID)
 }
 
+// DialPrioritizer is a Network that can tell a busy node to complete other handshakes first.
+type DialPrioritizer interface {
+	// SetStandbyDials says whether the machine has a working parent, so that its dials, pending ones included, can wait.
+	SetStandbyDials(isStandby bool)
+}
+
+// SetStandbyDials calls that method if network is a DialPrioritizer.
+func SetStandbyDials(network Network, isStandby bool) {
+	if prioritizer, hasPriorities := network.(DialPrioritizer); hasPriorities {
+		prioritizer.SetStandbyDials(isStandby)
+	}
+}
+
 // Load is what a Network has measured about the goroutine that runs its Machine.
 type Load struct {
 	// IdleShare is the recent share of the time, from 0 to 1, in which the goroutine waited.

@@ -140,6 +140,7 @@ func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoS
 		r.current = primary
 	}
 	r.updateCores(now)
+	r.upstream.SetStandbyDials(r.selector.CanDialsWait())
 	if (delay - r.delay).Abs() > delay/delayResolutionDivisor {
 		r.delay = delay
 	}

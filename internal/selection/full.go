@@ -5,6 +5,12 @@ func (s *Selector) IsPrimaryFull() bool {
 	return s.primary != nil && s.primary.defects&(isFull|isDown) == isFull
 }
 
+// CanDialsWait reports whether the primary works and may stay the primary, so that the dials of other nodes are more urgent.
+// That includes a full primary, because this node has a position in its list already.
+func (s *Selector) CanDialsWait() bool {
+	return s.primary != nil && !s.isPrimaryLate && s.primary.defects&(isDown|isInOtherTier|isDraining) == 0
+}
+
 // mustWaitAtChallenger reports whether the primary no longer answers, and the best other parent is full. That one sends no
 // heartbeats, by which it could otherwise take over.
 func (s *Selector) mustWaitAtChallenger() bool {

@@ -53,9 +53,10 @@ type Upstream struct {
 	// report is the primary source's last.
 	report wire.Report
 	// partialPage is the page in transfer, which the next parent continues.
-	partialPage *partialPage
-	deferred    deferredSnapshot
-	hasRewound  bool
+	partialPage     *partialPage
+	deferred        deferredSnapshot
+	hasRewound      bool
+	hasStandbyDials bool
 	// signedMutes is the newest ChunkMutes from any parent, or nil.
 	signedMutes *wire.SignedMutes
 }
@@ -73,6 +74,14 @@ func (u *Upstream) AddSource(target link.Address, policy Policy) *Source {
 	source := &Source{upstream: u, policy: policy, target: target}
 	u.sources = append(u.sources, source)
 	return source
+}
+
+// SetStandbyDials says whether the owner has a working parent. See link.DialPrioritizer.
+func (u *Upstream) SetStandbyDials(isStandby bool) {
+	if u.hasStandbyDials != isStandby {
+		u.hasStandbyDials = isStandby
+		link.SetStandbyDials(u.host.Network, isStandby)
+	}
 }
 
 // GetSources returns the sources, which the caller must not modify.

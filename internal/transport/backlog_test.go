@@ -65,21 +65,21 @@ func TestMassReconnectWaitsInTheBacklogAndThenCompletes(t *testing.T) {
 
 func TestQueuedDialReportsItsPriorityAndItsEnd(t *testing.T) {
 	server, client := startServer(t, ServerConfig{}), startClient(t)
-	dialed, accepted := client.connectTo(t, server)
+	dialed, _ := client.connectTo(t, server)
 	_, resume := stallHandshakes(t, server)
-	defer resume()
 	e := dialed.endpoint
 	var conn link.ConnID
-	callOnLoop(t, e, func() { conn = e.Dial(serverAddress, testRoute) })
+	callOnLoop(t, e, func() {
+		e.SetStandbyDials(true)
+		conn = e.Dial(serverAddress, testRoute)
+	})
 	hasPriority := func(expected admission.Priority) bool {
 		priorities := server.listQueuedPriorities(t)
 		return len(priorities) == 1 && priorities[0] == expected
 	}
-	waitUntil(t, "the dial waits as a standby", func() bool {
-		sendDatagrams(t, accepted, []byte("media"))
-		return hasPriority(admission.PriorityStandby)
-	})
-	waitUntil(t, "the silence of the open connection has raised its priority", func() bool { return hasPriority(admission.PriorityMedia) })
+	waitUntil(t, "the dial waits as a standby", func() bool { return hasPriority(admission.PriorityStandby) })
+	callOnLoop(t, e, func() { e.SetStandbyDials(false) })
+	waitUntil(t, "the dial's priority has risen", func() bool { return hasPriority(admission.PriorityMedia) })
 	callOnLoop(t, e, func() { e.Close(conn) })
 	start := time.Now()
 	waitUntil(t, "the dial has left the backlog", func() bool { return len(server.listQueuedPriorities(t)) == 0 })

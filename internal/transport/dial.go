@@ -215,20 +215,13 @@ func (l *Loop) getCheckInterval(c *connection, now timeline.Instant) time.Durati
 func (l *Loop) sendCheck(c *connection) {
 	c.nextCheck = l.now.Add(l.getCheckInterval(c, l.now))
 	if c.setup != nil {
-		c.setup.isStandby = l.isStandby(c)
+		c.setup.isStandby = c.endpoint.hasStandbyDials
 	}
 	l.sendRequest(c, flagAttribute{attrStandby, c.setup != nil && c.setup.isStandby})
 }
 
-// isStandby reports whether the endpoint of the dial c has a working connection. A node's dials have no priority.
-func (l *Loop) isStandby(c *connection) bool {
-	for other := c.endpoint.firstConnection; other != nil && l.server == nil; other = other.next {
-		if other.state == stateOpen && l.now.Sub(other.lastReceived) < maxWorkingSilence {
-			return true
-		}
-	}
-	return false
-}
+// SetStandbyDials implements link.DialPrioritizer.
+func (e *Endpoint) SetStandbyDials(isStandby bool) { e.hasStandbyDials = isStandby }
 
 func (l *Loop) sendRequest(c *connection, flag flagAttribute) {
 	request := &l.stunReply

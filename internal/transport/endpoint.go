@@ -22,6 +22,7 @@ type Endpoint struct {
 	// unprovenAddresses holds, for a node with two addresses, the one that last answered a dial without completing its handshake.
 	// Every node answers a ticket's checks, so another node may have that address.
 	unprovenAddresses map[link.NodeID]netip.AddrPort
+	hasStandbyDials   bool
 
 	deadline    timeline.Instant
 	timerIndex  int

@@ -53,8 +53,6 @@ const (
 	initialHandshakeCost = 500 * time.Microsecond
 	// maxHelloFragmentCount bounds the datagrams that a waiting session holds. A browser's ClientHello has one or two.
 	maxHelloFragmentCount = 4
-	// A dial is for a standby while another connection of its endpoint has been silent for less than maxWorkingSilence.
-	maxWorkingSilence = 500 * time.Millisecond
 	// handshakeQueueSize bounds the datagrams that wait for one handshake.
 	handshakeQueueSize = 8
 	// maxSessionsPerHolder bounds one person's or node's sessions in one class on a server. A session

@@ -75,7 +75,7 @@ func (l *Loop) advanceSetup(c *connection) {
 	case l.now >= s.deadline:
 		l.closeConnection(c, notifyMachine)
 	case l.now < s.quietUntil:
-		if s.isStandby != l.isStandby(c) {
+		if s.isStandby != c.endpoint.hasStandbyDials {
 			s.quietUntil = 0
 			l.sendCheck(c)
 		}

@@ -22,6 +22,7 @@ var classStateNames = []string{
 	participant.ClassWaiting:     "waiting",
 	participant.ClassLive:        "live",
 	participant.ClassAway:        "away",
+	participant.ClassFull:        "full",
 }
 
 // Presence follows who can be heard: the class's state, and the microphones that are off.

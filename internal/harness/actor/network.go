@@ -37,6 +37,8 @@ func (n *observedNetwork) IsAnswered(id link.ConnID) bool {
 	return isAnswered
 }
 
+func (n *observedNetwork) SetStandbyDials(isStandby bool) { link.SetStandbyDials(n.Network, isStandby) }
+
 // markAnswered returns the connection id, or nil if it is not listed.
 func (n *observedNetwork) markAnswered(id link.ConnID) *connection {
 	index := slices.IndexFunc(n.connections, func(c connection) bool { return c.id == id })

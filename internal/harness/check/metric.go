@@ -394,7 +394,8 @@ var metrics = [metricCount]metric{
 		target: surgeTarget, name: "dials_per_viewer", reduction: reduceMean, limit: repeatLimit(3), isFaultMetric: true, reportOnly: true,
 	},
 
-	metricServedOrTold: makeQuantile(overloadTarget, "served_or_told_p99", 0.99, 10_000, metric{isFaultMetric: true}),
+	metricServedOrTold: makeQuantile(overloadTarget, "served_or_told_p99", 0.99, float64(servedOrToldDeadline.Milliseconds()),
+		metric{isFaultMetric: true}),
 	metricWaitingViewers: {
 		target: overloadTarget, name: "viewers_told_to_wait", reduction: reduceFailedPercent, isFaultMetric: true, reportOnly: true,
 	},

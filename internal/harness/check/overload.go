@@ -11,6 +11,8 @@ const (
 	// cohortRecovered is every client from recoveryDeadline after an overload, when it must have full service.
 	cohortRecovered  = "recovered"
 	recoveryDeadline = 5 * time.Second
+	// servedOrToldDeadline replaces the limit of T16 during an overload. It is the timeout of one dial.
+	servedOrToldDeadline = 10 * time.Second
 )
 
 // waitRecord follows a joiner whom the relays tell to wait. A viewer who has had audio is admitted, and no wait excuses its frames.

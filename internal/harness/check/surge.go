@@ -24,6 +24,9 @@ func (r *Recorder) AddSurge(surge Surge) {
 	if surge.IsAffected {
 		w.Cohort = CohortAffected
 	}
+	if start := r.config.Start; surge.IsOverload && start >= surge.Start && start < surge.End {
+		r.audioStart, r.videoStart = start.Add(servedOrToldDeadline), start.Add(servedOrToldDeadline)
+	}
 	if surge.IsOverload {
 		w.Targets = append(w.Targets, overloadTarget)
 		r.appendWindow(Window{

@@ -62,7 +62,7 @@ export class ClassStateView {
   }
 
   isConnected(): boolean {
-    return this.lifecycle.state !== "connecting" && this.lifecycle.state !== "unreachable";
+    return !["connecting", "unreachable", "full"].includes(this.lifecycle.state);
   }
 
   #showQuality(status: Status): void {
@@ -83,7 +83,7 @@ export class ClassStateView {
     this.pill.dataset.phase = key;
     setText(this.pill, getString(`phase.${key}`));
     // The last measurements of a lost connection say nothing about it.
-    this.quality.hidden = state === "connecting" || state === "unreachable" || this.#qualityText.textContent === "";
+    this.quality.hidden = !this.isConnected() || this.#qualityText.textContent === "";
     this.waitingRoom.hidden = state !== "waiting" || this.#role === "teacher";
     const start = this.#scheduledStart;
     const isEarly = start !== undefined && start.getTime() > Date.now();
@@ -104,6 +104,8 @@ export class ClassStateView {
         return performance.now() - this.#createdAtMs > SLOW_CONNECT_MS ? getString("notice.connecting") : undefined;
       case "unreachable":
         return getString(isTeacher ? "notice.teacherUnreachable" : "notice.unreachable");
+      case "full":
+        return getString("notice.full");
       case "away":
         return getString("notice.away");
       case "waiting":

@@ -5,7 +5,8 @@ import type { ClassState } from "./generated";
 export interface Lifecycle {
   /**
    * "connecting" lasts until playout starts. "unreachable" means that nothing new has come from the class's cores for 2 s,
-   * "waiting" that the class has not started, and "away" that nothing comes from its teacher.
+   * "waiting" that the class has not started, and "away" that nothing comes from its teacher. "full" means that the
+   * student waits for a relay with room.
    */
   state: ClassState;
   /** Set until the teacher of a class with a scheduled start submits "startClass". Until then no frame is sent. */

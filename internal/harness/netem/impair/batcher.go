@@ -103,6 +103,9 @@ func (b *Batcher) Dial(target link.Address, route link.ClassRoute) link.ConnID {
 // IsAnswered implements link.Network.
 func (b *Batcher) IsAnswered(conn link.ConnID) bool { return b.endpoint.IsAnswered(conn) }
 
+// SetStandbyDials implements link.DialPrioritizer.
+func (b *Batcher) SetStandbyDials(isStandby bool) { link.SetStandbyDials(b.endpoint, isStandby) }
+
 // Send implements link.Network.
 func (b *Batcher) Send(conn link.ConnID, datagrams [][]byte) { b.endpoint.Send(conn, datagrams) }
 

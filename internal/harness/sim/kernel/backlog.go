@@ -1,7 +1,6 @@
 package kernel
 
 import (
-	"slices"
 	"time"
 
 	"zuhra.academy/classroom/internal/link"
@@ -9,9 +8,6 @@ import (
 )
 
 // This file mirrors transport/backlog.go for a host whose work takes time.
-
-// maxWorkingSilence is the silence after which a connection no longer makes its host's dials standbys.
-const maxWorkingSilence = 500 * time.Millisecond
 
 // maxComputingTime stands for the transport's limit on the handshakes that wait for a CPU.
 const maxComputingTime = 75 * time.Millisecond
@@ -34,11 +30,8 @@ func (n *hostNetwork) GetLoad() link.Load {
 	return link.Load{IdleShare: n.cpu.backlog.GetIdleShare(), HandshakeWait: n.cpu.backlog.GetWait(admission.PriorityMedia)}
 }
 
-func (h *Host) hasWorkingConnection() bool {
-	return h.process.node == 0 && slices.ContainsFunc(h.endpoints, func(e *endpoint) bool {
-		return e != nil && e.state == stateOpen && h.kernel.now-e.lastArrival < maxWorkingSilence
-	})
-}
+// SetStandbyDials implements link.DialPrioritizer.
+func (n *hostNetwork) SetStandbyDials(isStandby bool) { n.hasStandbyDials = isStandby }
 
 // advanceBacklog schedules itself until the host stops.
 func (h *Host) advanceBacklog() {
@@ -67,7 +60,7 @@ func (e *endpoint) answerCheck() {
 	case c == nil || e.handshake.current != flightCheck || !e.identity.IsStudentDevice():
 	case a.entry == nil:
 		k := e.host.kernel
-		if a.advice = c.backlog.GetRetryDelay(priority, mixBits(k.seed, k.stats.EventCount)); a.advice > 0 {
+		if a.advice = c.backlog.GetRetryDelay(priority, mixBits(k.seed, k.stats.RefusedCheckCount)); a.advice > 0 {
 			k.stats.RefusedCheckCount++
 			e.sendFlight(flightRefusal)
 			return
@@ -115,7 +108,7 @@ func (e *endpoint) computeHandshake() {
 // isQuiet reports whether a dialer follows its acceptor's advice to send nothing.
 func (e *endpoint) isQuiet() bool {
 	h := &e.handshake
-	if h.quietUntil != 0 && (e.host.kernel.now >= h.quietUntil || h.isStandby != e.host.hasWorkingConnection()) {
+	if h.quietUntil != 0 && (e.host.kernel.now >= h.quietUntil || h.isStandby != e.host.hasStandbyDials) {
 		h.quietUntil, h.checkAt, e.lastArrival = 0, e.host.kernel.now, e.host.kernel.now
 	}
 	return h.quietUntil != 0

@@ -131,7 +131,7 @@ func (e *endpoint) sendFlight(f flight) {
 		return
 	}
 	if f == flightCheck && e.state == stateHandshaking {
-		e.handshake.isStandby = e.host.hasWorkingConnection()
+		e.handshake.isStandby = e.host.hasStandbyDials
 	}
 	size, copyCount := flightShapes[f].size, flightShapes[f].copyCount
 	if e.identity != nil && e.state == stateHandshaking {

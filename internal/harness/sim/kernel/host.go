@@ -32,7 +32,8 @@ type Host struct {
 	cpu *cpu
 
 	// endpoints is indexed by ConnID - 1. A closed connection's element is nil.
-	endpoints []*endpoint
+	endpoints       []*endpoint
+	hasStandbyDials bool
 }
 
 // GetNetwork returns the link.Network for the host's machine.

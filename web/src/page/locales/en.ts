@@ -83,6 +83,7 @@ export const en = {
   "phase.starting": "Starting…",
   "phase.leaving": "Leaving the stage…",
   "phase.live": "Live",
+  "phase.full": "In line",
   "phase.away": "Teacher away",
   "phase.invited": "Invited",
   "phase.onStage": "On stage",
@@ -95,6 +96,7 @@ export const en = {
     "You were removed or banned from this class, and the servers cannot check now whether that still applies. This page keeps trying.",
   "notice.unreachable": "The connection to the class is lost. Stay on this page: it reconnects by itself.",
   "notice.teacherUnreachable": "The students cannot hear you. Stay on this page: it reconnects by itself.",
+  "notice.full": "The servers are full. You are in line: stay on this page, and you join as soon as there is room.",
   "notice.away": "The teacher is away or reconnecting. Stay on this page.",
   "notice.preparing":
     "Students do not see or hear you yet. Add your slides, then choose Start class. The pen works from then on.",
