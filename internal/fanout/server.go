@@ -52,6 +52,7 @@ type Channel struct {
 	IsIsolated     bool
 	admissionState admissionState
 	load           channelLoad
+	speakers       recentSpeakers
 	owner          Owner
 	ingest         Ingest
 	// immediate holds the subscribers that are not held for a viewer's tick: nodes and the stage.
@@ -254,6 +255,9 @@ func (s *Server) SendAnswer(now timeline.Instant, conn link.ConnID, answer *clas
 func (s *Server) ServeChannel(now timeline.Instant, channel *Channel) {
 	s.updateAdmission(now, channel)
 	s.recordChildren(now, channel)
+	if s.host.State.IsOverloaded {
+		channel.updateRecentSpeakers(now)
+	}
 	version := channel.GetVersion()
 	_, heartbeatCount := channel.GetHeartbeat()
 	hasChanged, hasHeartbeat := channel.servedVersion != version, channel.servedHeartbeatCount != heartbeatCount

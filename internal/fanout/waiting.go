@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
@@ -19,6 +20,8 @@ const (
 	suspensionTimeout = time.Second
 	// suspensionDivisor sets their share of all viewers.
 	suspensionDivisor = 5
+	// speakerExemption outlasts the time for which a core serves a student after a release.
+	speakerExemption = 15 * time.Second
 )
 
 // service is a student's claim to a relay's CPU time.
@@ -26,7 +29,7 @@ type service struct {
 	// number orders the viewers by the start of their service. It is 0 unless the subscriber is served.
 	number    uint64
 	isWaiting bool
-	// isReserved is set once the subscriber has been served as a primary. It then never waits again, as after a turn on stage.
+	// isReserved is set once the subscriber has been served as a primary. It then returns from a mistaken failover without a wait.
 	isReserved bool
 }
 
@@ -55,7 +58,7 @@ func (w *waitingList) updateService(subscriber *Subscriber, isActive bool) {
 	case !isActive:
 		w.endService(state)
 	case state.isWaiting:
-	case state.number == 0 && w.isFull && !state.isReserved:
+	case w.isFullFor(subscriber):
 		state.isWaiting = true
 		w.subscribers, w.waitingCount = append(w.subscribers, subscriber), w.waitingCount+1
 	default:
@@ -84,7 +87,31 @@ func (w *waitingList) endService(state *service) {
 
 // isFullFor returns wire.ParentState.IsFull for subscriber.
 func (w *waitingList) isFullFor(subscriber *Subscriber) bool {
-	return w.isFull && subscriber.service.number == 0 && !subscriber.service.isReserved && subscriber.Identity.IsStudentDevice()
+	state, identity := &subscriber.service, &subscriber.Identity
+	return state.isWaiting || w.isFull && state.number == 0 && !state.isReserved && identity.IsStudentDevice() &&
+		subscriber.channel.speakers.onStageAt[identity.User] == 0
+}
+
+// recentSpeakers holds the students of a class who never wait, because they come from the stage, possibly on a new connection.
+type recentSpeakers struct {
+	onStageAt map[class.UserID]timeline.Instant
+	updatedAt timeline.Instant
+}
+
+func (c *Channel) updateRecentSpeakers(now timeline.Instant) {
+	r := &c.speakers
+	if now.Sub(r.updatedAt) < controlPeriod {
+		return
+	}
+	if r.updatedAt = now; r.onStageAt == nil {
+		r.onStageAt = map[class.UserID]timeline.Instant{}
+	}
+	maps.DeleteFunc(r.onStageAt, func(_ class.UserID, at timeline.Instant) bool { return now.Sub(at) > speakerExemption })
+	for _, slot := range &c.GetState(now).Stage {
+		if slot.User != "" {
+			r.onStageAt[slot.User] = now
+		}
+	}
 }
 
 // serveOldest starts the service of as many waiting subscribers as idleShare has room for.

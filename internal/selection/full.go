@@ -11,8 +11,8 @@ func (s *Selector) CanDialsWait() bool {
 	return s.primary != nil && !s.isPrimaryLate && s.primary.defects&(isDown|isInOtherTier|isDraining) == 0
 }
 
-// mustWaitAtChallenger reports whether the primary no longer answers, and the best other parent is full. That one sends no
-// heartbeats, by which it could otherwise take over.
+// mustWaitAtChallenger reports whether the primary has no connection, and the best other parent is full. That one sends no
+// heartbeats, by which it could otherwise take over. A shorter silence is no reason to give up a relay that serves this viewer.
 func (s *Selector) mustWaitAtChallenger() bool {
-	return s.challenger.defects&isFull != 0 && !s.primary.observed.IsResponsive
+	return s.challenger.defects&isFull != 0 && !s.primary.observed.IsOpen
 }

@@ -275,12 +275,16 @@ func (s *Source) getPingDeadline(now timeline.Instant) timeline.Instant {
 	silence := s.Session.GetSilence(now)
 	// An overloaded parent is slow to answer, and reading more pings would leave it no time to send.
 	isOverdue := silence > s.getIdlePingInterval()+idleOverdueSilence || isActive && silence > s.getOverdueSilence()
-	if (isNew || isOverdue) && (!s.parentState.IsOverloaded || !s.upstream.Clock.IsSet() || s.parentState.IsFull) {
+	if (isNew || isOverdue) && (!s.parentState.IsOverloaded || !s.upstream.Clock.IsSet() && !s.parentState.IsFull) {
 		return s.pingedAt.Add(fastPingInterval)
 	}
 	if isActive {
 		// Heartbeats elicit no acknowledgement, and a parent withholds them from a silent child.
 		return min(s.pingedAt.Add(pingInterval), s.Session.flushedAt.Add(s.Session.getKeepaliveInterval()), s.getSilenceDeadline())
+	}
+	if isOverdue {
+		// On a lossy link the connection would otherwise time out, and a handshake costs the parent as much as 100 pings.
+		return s.pingedAt.Add(2 * fastPingInterval)
 	}
 	if s.isSearching {
 		return s.pingedAt.Add(pingInterval / 2)

@@ -28,7 +28,8 @@ export type ClassState =
   | "unreachable"
   | "waiting"
   | "live"
-  | "away";
+  | "away"
+  | "full";
 
 export type EndReason =
   | "classEnded"

@@ -1,0 +1,47 @@
+package classtest
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/harness/netem"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+// interruptLink cuts p's link for duration, calls duringOutage in its middle, and ends it with a new address.
+func (p *person) interruptLink(params netem.Params, duration time.Duration, duringOutage func()) {
+	c, outage := p.cluster, netem.Params{Outage: true}
+	p.link.SetProfile(c.GetTime(), netem.Profile{Up: outage, Down: outage})
+	p.link.SetProfile(c.GetTime()+duration, netem.Profile{Up: params, Down: params})
+	c.RunFor(duration / 2)
+	duringOutage()
+	c.RunFor(duration / 2)
+	p.host.Call(func(timeline.Instant) { _ = p.network.Network.(interface{ Rebind() error }).Rebind() })
+}
+
+func TestViewerResumesWithinARoundTripOfACarrierOutage(t *testing.T) {
+	t.Parallel()
+	const roundTrip = 100 * time.Millisecond
+	params := netem.Params{Delay: roundTrip / 2}
+	for _, milliseconds := range []time.Duration{1500, 2230, 3000, 4110, 5500, 5950, 6300, 8000, 12_070, 20_000} {
+		t.Run(fmt.Sprint(milliseconds*time.Millisecond), func(t *testing.T) {
+			c, _ := startClass(t, clusterOptions{})
+			viewer := c.joinStudents(1, params)[0]
+			c.RunFor(8 * time.Second)
+			duration, playedCount := milliseconds*time.Millisecond, len(viewer.played)
+			var sequence uint32
+			viewer.interruptLink(params, duration, func() { sequence = viewer.submitRequest(class.Request{Kind: class.RequestRaiseHand}) })
+			returnedAt := c.GetTime()
+			c.waitUntil("the hand is answered", 3*time.Second, func() bool { return viewer.answers[sequence].Outcome == class.OutcomeAccepted })
+			answerDelay := c.GetTime() - returnedAt
+			c.RunFor(4 * time.Second)
+			frames := viewer.played[playedCount-1:]
+			lostCount := int(frames[len(frames)-1].Sequence-frames[0].Sequence) + 1 - len(frames)
+			excess := time.Duration(lostCount)*wire.AudioFrameDuration - duration
+			t.Errorf("%v of speech was lost beyond the outage, and the answer took %v", excess, answerDelay)
+		})
+	}
+}
