@@ -143,6 +143,11 @@ func (c *Core) HandleDatagram(now timeline.Instant, conn link.ConnID, datagram [
 	}
 }
 
+// HandleMigration implements link.MigrationHandler.
+func (c *Core) HandleMigration(now timeline.Instant, conn link.ConnID) {
+	c.server.HandleMigration(now, conn)
+}
+
 // HandleClose implements link.Machine.
 func (c *Core) HandleClose(now timeline.Instant, conn link.ConnID) {
 	delete(c.unassigned, conn)

@@ -194,6 +194,14 @@ func (s *Server) HandleDatagram(now timeline.Instant, conn link.ConnID, datagram
 	return true
 }
 
+// HandleMigration resends what was sent to a subscriber's old address, without waiting for its tick.
+func (s *Server) HandleMigration(now timeline.Instant, conn link.ConnID) {
+	if subscriber := s.subscribers[conn]; subscriber != nil && subscriber.Session.AdmitWork(now, restartCost) {
+		subscriber.Session.ResendUnacknowledged(now)
+		s.Wake(now, subscriber)
+	}
+}
+
 // HandleClose reports whether conn belongs to a subscriber, and if so removes it.
 func (s *Server) HandleClose(now timeline.Instant, conn link.ConnID) bool {
 	delete(s.deferred, conn)

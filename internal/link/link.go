@@ -162,6 +162,12 @@ type ReceivePrefetcher interface {
 	PrefetchReceivers(conns []ConnID)
 }
 
+// MigrationHandler is a Machine that accepts connections whose peers can change their addresses.
+type MigrationHandler interface {
+	// HandleMigration reports that the peer of conn has proved a new address. Most of what was sent in the last round trip is lost.
+	HandleMigration(now timeline.Instant, conn ConnID)
+}
+
 // Timer is the scheduling half of a state machine.
 type Timer interface {
 	// Advance does the work that is due at now and returns the next deadline. The driver calls it at

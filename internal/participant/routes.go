@@ -53,6 +53,7 @@ type routes struct {
 
 	// current is the primary's source once any has delivered, and requestSource takes the requests.
 	current, requestSource *stream.Source
+	requestSession         *stream.Session
 	// coreSources holds every core that is dialed, and backupCores those that get a second copy of the published audio.
 	coreSources, backupCores []*stream.Source
 	primaryCore, standbyCore *stream.Source
@@ -267,12 +268,14 @@ func (r *routes) hasRoomForTwoCores() bool {
 
 // updateRequestSource leaves the pending requests with a previous source that works, because it still answers them.
 func (r *routes) updateRequestSource(now timeline.Instant, hasFailedOver bool) (repeatsRequests bool) {
-	previous := r.requestSource
-	if r.current != nil {
+	previous, previousSession := r.requestSource, r.requestSession
+	if r.current != nil || r.selector.IsPrimaryFull() {
 		r.requestSource = stream.GetSource(r.selector.GetRequestParent())
+		r.requestSession = r.requestSource.Session
 	}
 	if previous == nil || previous == r.requestSource {
-		return false
+		// The requests that were queued on a connection end with it.
+		return previousSession != nil && previousSession != r.requestSession
 	}
 	return hasFailedOver || r.requestSource != r.current || !previous.GetHeartbeat().HasQuorum || !previous.IsResponsive(now)
 }

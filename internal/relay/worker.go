@@ -123,6 +123,11 @@ func (w *Worker) HandleDatagram(now timeline.Instant, conn link.ConnID, datagram
 // PrefetchReceivers implements link.ReceivePrefetcher.
 func (w *Worker) PrefetchReceivers(conns []link.ConnID) { w.server.PrefetchSubscribers(conns) }
 
+// HandleMigration implements link.MigrationHandler.
+func (w *Worker) HandleMigration(now timeline.Instant, conn link.ConnID) {
+	w.server.HandleMigration(now, conn)
+}
+
 // HandleClose implements link.Machine.
 func (w *Worker) HandleClose(now timeline.Instant, conn link.ConnID) {
 	if !w.server.HandleClose(now, conn) {

@@ -81,6 +81,10 @@ func (l *Loop) handleProbe(c *connection, packet *udp.Packet, payload []byte) bo
 	if isResponse && c.candidate != nil && c.candidate.nonce == nonce && c.candidate.remote == packet.Remote {
 		c.remote, c.local, c.candidate = packet.Remote, packet.Local, nil
 		l.counters.migrations.Add(1)
+		if machine, isHandler := c.endpoint.machine.(link.MigrationHandler); isHandler {
+			c.endpoint.Schedule()
+			machine.HandleMigration(l.now, c.id)
+		}
 	}
 	return isResponse
 }

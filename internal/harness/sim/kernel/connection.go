@@ -148,6 +148,9 @@ func (e *endpoint) acceptAddress(packet *event) bool {
 		e.isOldAddressActive = e.isOldAddressActive || packet.address == e.address && packet.kind == eventDatagram
 	case e.state != stateOpen || packet.kind == eventFlight && packet.flight == flightChallengeResponse:
 		e.address = packet.address
+		if machine, isHandler := e.host.machine.(link.MigrationHandler); isHandler && e.state == stateOpen {
+			machine.HandleMigration(e.host.beginCall(eventFlight, nil), e.id)
+		}
 	case packet.kind == eventDatagram:
 		e.challengeAddress(packet.address, len(packet.data)+srtpOverhead)
 	case packet.flight == flightAddressNotice:
