@@ -16,10 +16,10 @@ const (
 	minIdleShare = 0.1
 	// admissionGain is the share of that room which one control period gives away. A viewer's cost shows some periods later.
 	admissionGain = 0.15
-	// A server that sends no video and still lags by severeLag for suspensionTimeout makes its newest viewers wait.
-	suspensionTimeout = time.Second
-	// suspensionDivisor sets their share of all viewers.
-	suspensionDivisor = 5
+	// A server that sends no video and still lags by severeLag makes its newest viewers wait, at most once in suspensionInterval.
+	// At halvingLag, that is half of them.
+	suspensionInterval = time.Second
+	halvingLag         = 2 * saturatedTick
 	// speakerExemption outlasts the time for which a core serves a student after a release.
 	speakerExemption = 15 * time.Second
 )
@@ -42,9 +42,8 @@ type waitingList struct {
 	// isFull is set while a new subscription has to wait.
 	isFull bool
 	// allowance is the fraction of a viewer that earlier periods have had room for.
-	allowance float64
-	// overloadedSince is when the server began to lag by severeLag without any video, or 0.
-	overloadedSince timeline.Instant
+	allowance   float64
+	suspendedAt timeline.Instant
 }
 
 // GetWaitingCount returns the number of subscriptions that wait for CPU time.
@@ -132,9 +131,9 @@ func (w *waitingList) serveOldest(idleShare float64, resubscribe func(*Subscribe
 
 // suspendNewest moves the newest viewers to the front of the list. A failover activates thousands of standbys before their
 // cost shows, and all would otherwise lose their audio.
-func (w *waitingList) suspendNewest(subscribers []*Subscriber, resubscribe func(*Subscriber)) {
+func (w *waitingList) suspendNewest(subscribers []*Subscriber, lag time.Duration, resubscribe func(*Subscriber)) {
 	slices.SortFunc(subscribers, func(a, b *Subscriber) int { return cmp.Compare(a.service.number, b.service.number) })
-	newest := subscribers[len(subscribers)-w.servedCount/suspensionDivisor:]
+	newest := subscribers[len(subscribers)-int(time.Duration(w.servedCount)*lag/(lag+halvingLag)):]
 	for _, subscriber := range newest {
 		w.endService(&subscriber.service)
 		subscriber.service = service{isWaiting: true}
@@ -151,15 +150,11 @@ func (s *Server) controlWaiting(now timeline.Instant) {
 		subscriber.applySubscription(now)
 		s.Wake(now, subscriber)
 	}
-	switch {
-	case g.maxPressure < maxPressure || g.minLag < severeLag || g.load.IdleShare > minIdleShare:
-		w.overloadedSince = 0
+	if lag := min(g.minLag, g.previousMinLag); g.maxPressure < maxPressure || lag < severeLag || g.load.IdleShare > minIdleShare {
 		w.serveOldest(g.load.IdleShare, resubscribe)
-	case w.overloadedSince == 0:
-		w.overloadedSince = now
-	case now.Sub(w.overloadedSince) >= suspensionTimeout:
-		w.overloadedSince = now
-		w.suspendNewest(slices.Collect(maps.Values(s.subscribers)), resubscribe)
+	} else if now.Sub(w.suspendedAt) >= suspensionInterval {
+		w.suspendedAt = now
+		w.suspendNewest(slices.Collect(maps.Values(s.subscribers)), lag, resubscribe)
 	}
 	w.isFull = w.waitingCount > 0 || g.maxPressure > baseOnlyLevel*groupCount && g.load.IdleShare <= minIdleShare
 }

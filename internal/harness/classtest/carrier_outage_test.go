@@ -7,6 +7,7 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/harness/netem"
+	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
@@ -22,7 +23,7 @@ func (p *person) interruptLink(params netem.Params, duration time.Duration, duri
 	p.host.Call(func(timeline.Instant) { _ = p.network.Network.(interface{ Rebind() error }).Rebind() })
 }
 
-func TestViewerResumesWithinARoundTripOfACarrierOutage(t *testing.T) {
+func TestAudioAndAnswersResumeAtTheEndOfACarrierOutage(t *testing.T) {
 	t.Parallel()
 	const roundTrip = 100 * time.Millisecond
 	params := netem.Params{Delay: roundTrip / 2}
@@ -40,8 +41,16 @@ func TestViewerResumesWithinARoundTripOfACarrierOutage(t *testing.T) {
 			c.RunFor(4 * time.Second)
 			frames := viewer.played[playedCount-1:]
 			lostCount := int(frames[len(frames)-1].Sequence-frames[0].Sequence) + 1 - len(frames)
-			excess := time.Duration(lostCount)*wire.AudioFrameDuration - duration
-			t.Errorf("%v of speech was lost beyond the outage, and the answer took %v", excess, answerDelay)
+			// The speech of the outage's last moments is still in time.
+			recovered := duration - time.Duration(lostCount)*wire.AudioFrameDuration
+			minRecovered, maxAnswerDelay := 650*time.Millisecond, 7*roundTrip/2
+			if duration+roundTrip > stream.SilenceTimeout {
+				minRecovered, maxAnswerDelay = minRecovered-2*roundTrip, maxAnswerDelay+roundTrip
+			}
+			if recovered < minRecovered || answerDelay > maxAnswerDelay {
+				t.Errorf("%v of the outage's speech was played and the answer took %v, expected at least %v and at most %v",
+					recovered, answerDelay, minRecovered, maxAnswerDelay)
+			}
 		})
 	}
 }

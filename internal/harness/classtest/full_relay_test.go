@@ -12,7 +12,7 @@ import (
 	"zuhra.academy/classroom/internal/participant"
 )
 
-// slowRelayCost lets a relay serve audio to about 20 clean viewers.
+// slowRelayCost lets a relay serve audio to about 30 clean viewers.
 var slowRelayCost = kernel.CPUCost{Receive: 500 * time.Microsecond, Send: 3 * time.Millisecond, Handshake: time.Millisecond}
 
 // joinCrowd joins count students who have these relays, one in each interval.
@@ -82,6 +82,7 @@ func TestJoinerLeavesAFullRelayForOneWithRoom(t *testing.T) {
 func TestSpeakerReturnsToAFullRelayWithoutWaiting(t *testing.T) {
 	c, teacher, students, _ := startFullRelay(t)
 	teacher.promoteStudent(students[0])
+	c.RunFor(3 * time.Second)
 	teacher.commitRequest(class.Request{Kind: class.RequestDemote, User: students[0].identity.User})
 	// A new session has a new connection, which the relay has never served.
 	reloaded := c.joinAt(students[0].identity.User, firstRelay)
@@ -104,6 +105,5 @@ func TestFailoverBeyondARelaysCapacitySuspendsOnlyTheNewestViewers(t *testing.T)
 	if liveCount := stateCounts[participant.ClassLive]; liveCount < 10 || liveCount+stateCounts[participant.ClassFull] != len(displaced) {
 		t.Errorf("the displaced students have the class states %v, expected ClassLive for at least 10, and else ClassFull", stateCounts)
 	}
-	t.Log(stateCounts)
 	resident.checkNoTeacherAudioLost()
 }
