@@ -102,7 +102,7 @@ func (s *Selector) hasMissedHeartbeats(now timeline.Instant, p *Parent, best *ev
 func (s *Selector) findDefects(now timeline.Instant, p *Parent, best *evidence) defects {
 	o := &p.observed
 	isCutOff := p.failedAt != 0 && o.HeartbeatAt <= p.failedAt || o.RepeatedAt.Sub(o.HeartbeatAt) > s.conditions.MaxAge
-	found := includeIf(!o.IsResponsive || isCutOff, isDown) |
+	found := includeIf(!o.IsResponsive || isCutOff && !o.State.IsFull, isDown) |
 		includeIf(p.Tier != s.conditions.Tier, isInOtherTier) |
 		includeIf(o.State.IsDraining, isDraining) |
 		includeIf(o.State.IsFull, isFull)

@@ -86,6 +86,8 @@ func TestQueuedDialReportsItsPriorityAndItsEnd(t *testing.T) {
 	if elapsed := time.Since(start); elapsed > defaultSetupTimeout/2 {
 		t.Errorf("the abandoned dial left the backlog after %v, expected it not to wait for its timeout", elapsed)
 	}
+	resume()
+	client.connectTo(t, server)
 }
 
 // startBackloggedServer returns a server that refuses every student, because one handshake of an hour waits behind another.

@@ -205,6 +205,9 @@ func (l *Loop) startHandshake(c *connection) {
 }
 
 func (l *Loop) stopHandshake(c *connection) {
+	if c.setup != nil && c.setup.entry != nil {
+		c.setup.entry.Remove()
+	}
 	if c.setup != nil && c.setup.pipe != nil {
 		_ = c.setup.pipe.Close()
 		c.setup.pipe = nil

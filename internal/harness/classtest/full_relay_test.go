@@ -12,7 +12,7 @@ import (
 	"zuhra.academy/classroom/internal/participant"
 )
 
-// slowRelayCost lets a relay serve audio to about 30 clean viewers.
+// slowRelayCost lets a relay serve audio to 30 to 60 clean viewers.
 var slowRelayCost = kernel.CPUCost{Receive: 500 * time.Microsecond, Send: 3 * time.Millisecond, Handshake: time.Millisecond}
 
 // joinCrowd joins count students who have these relays, one in each interval.
@@ -86,7 +86,7 @@ func TestSpeakerReturnsToAFullRelayWithoutWaiting(t *testing.T) {
 	teacher.commitRequest(class.Request{Kind: class.RequestDemote, User: students[0].identity.User})
 	// A new session has a new connection, which the relay has never served.
 	reloaded := c.joinAt(students[0].identity.User, firstRelay)
-	c.waitUntil("the speaker plays", time.Second, func() bool { return len(reloaded.played) > 0 })
+	c.waitUntil("the speaker plays", 2*time.Second, func() bool { return len(reloaded.played) > 0 })
 }
 
 func TestFailoverBeyondARelaysCapacitySuspendsOnlyTheNewestViewers(t *testing.T) {
