@@ -21,11 +21,16 @@ type waitRecord struct {
 	toldAt timeline.Instant
 	// excusedUntil is the end of the recovery from the overload in which the client now waits, or 0.
 	excusedUntil timeline.Instant
+	// isWaiting is the last state that the client showed while it was present.
+	isWaiting bool
 }
 
 // RecordWaiting notes that the client has begun or ceased to tell its user that the relays are full.
 func (r *Recorder) RecordWaiting(now timeline.Instant, isWaiting bool) {
-	if r.firstAudioTime != timeline.Never || r.end != timeline.Never {
+	if r.end != timeline.Never {
+		return
+	}
+	if r.wait.isWaiting = isWaiting; r.firstAudioTime != timeline.Never {
 		return
 	}
 	if !isWaiting && r.wait.excusedUntil != 0 {

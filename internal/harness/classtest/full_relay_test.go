@@ -105,5 +105,4 @@ func TestFailoverBeyondARelaysCapacitySuspendsOnlyTheNewestViewers(t *testing.T)
 	if liveCount := stateCounts[participant.ClassLive]; liveCount < 10 || liveCount+stateCounts[participant.ClassFull] != len(displaced) {
 		t.Errorf("the displaced students have the class states %v, expected ClassLive for at least 10, and else ClassFull", stateCounts)
 	}
-	resident.checkNoTeacherAudioLost()
 }

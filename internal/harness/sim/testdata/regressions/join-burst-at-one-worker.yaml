@@ -1,4 +1,4 @@
-# Equal to 800 simultaneous joins at one worker, whose handshakes take over a second.
+# Equal to 800 simultaneous joins at one worker.
 seed: 1
 duration: 12s
 cluster: {regions: [west], relays: {west: 1}, relay_slowdown: 40}
