@@ -75,6 +75,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is short of CPU or bandwidth, and lowers video to keep audio"
+      - alert: ClassroomStudentsWait
+        expr: classroom_relay_waiting_count > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has no CPU time for more students, even without video. Add relays"
       - alert: ClassroomEventLoopLags
         expr: histogram_quantile(0.99, rate(classroom_transport_lag_seconds_bucket[2m])) > 0.02
         for: 2m

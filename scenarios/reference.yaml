@@ -168,3 +168,5 @@ checks:                      # example
   optional: [hand_queue_errors]                           # metrics that the scenario does not exercise
   min_promotions: 3
   min_demotions: 3
+  surges:                    # the intervals of T20. Classes that `classes` does not list are bystanders; by default it lists all
+    - {name: joins, at: 1s, until: 10s, overload: false}   # true adds T21, and `until` is then when the load has fallen

@@ -87,7 +87,7 @@ func TestQueuedDialReportsItsPriorityAndItsEnd(t *testing.T) {
 		t.Errorf("the abandoned dial left the backlog after %v, expected it not to wait for its timeout", elapsed)
 	}
 	resume()
-	client.connectTo(t, server)
+	startClient(t).connectTo(t, server)
 }
 
 // startBackloggedServer returns a server that refuses every student, because one handshake of an hour waits behind another.
