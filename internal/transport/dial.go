@@ -13,7 +13,6 @@ import (
 
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
-	"zuhra.academy/classroom/internal/transport/admission"
 	"zuhra.academy/classroom/internal/transport/udp"
 )
 
