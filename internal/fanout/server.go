@@ -110,7 +110,8 @@ func NewServer(host *stream.Host) *Server {
 func (s *Server) AddSubscriber(now timeline.Instant, conn link.ConnID, identity *link.Identity, channel *Channel) *Subscriber {
 	isNode := identity.Role == link.RoleNode
 	policy := stream.Policy{Delay: stream.MaxAudioAge, IsProvisioned: isNode, IsUrgent: !isNode && channel.ingest != nil}
-	subscriber := &Subscriber{Identity: *identity, Session: stream.NewSession(now, s.host, conn, policy), channel: channel, waiting: &s.waiting}
+	subscriber := &Subscriber{Identity: *identity, Session: stream.NewSession(now, s.host, conn, policy), channel: channel}
+	subscriber.waiting = &s.waiting
 	mode := feed.ModeViewer
 	if isNode {
 		mode = feed.ModeNode

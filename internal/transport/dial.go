@@ -83,7 +83,8 @@ func (e *Endpoint) Dial(target link.Address, route link.ClassRoute) link.ConnID 
 // IsAnswered implements link.Network.
 func (e *Endpoint) IsAnswered(conn link.ConnID) bool {
 	c := e.findConnection(conn)
-	return c != nil && (c.setup == nil || c.setup.isCheckAnswered && e.loop.now.Sub(max(c.lastReceived, c.setup.quietUntil)) < answerLifetime)
+	return c != nil && (c.setup == nil ||
+		c.setup.isCheckAnswered && e.loop.now.Sub(max(c.lastReceived, c.setup.quietUntil)) < answerLifetime)
 }
 
 func (l *Loop) dialRemote(c *connection, address link.Address, route link.ClassRoute) error {

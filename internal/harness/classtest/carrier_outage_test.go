@@ -1,7 +1,6 @@
 package classtest
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -27,16 +26,19 @@ func TestAudioAndAnswersResumeAtTheEndOfACarrierOutage(t *testing.T) {
 	t.Parallel()
 	const roundTrip = 100 * time.Millisecond
 	params := netem.Params{Delay: roundTrip / 2}
-	for _, milliseconds := range []time.Duration{1500, 2230, 3000, 4110, 5500, 5950, 6300, 8000, 12_070, 20_000} {
-		t.Run(fmt.Sprint(milliseconds*time.Millisecond), func(t *testing.T) {
+	for _, milliseconds := range []int{1500, 2230, 3000, 4110, 5500, 5950, 6300, 8000, 12_070, 20_000} {
+		duration := time.Duration(milliseconds) * time.Millisecond
+		t.Run(duration.String(), func(t *testing.T) {
 			c, _ := startClass(t, clusterOptions{})
 			viewer := c.joinStudents(1, params)[0]
 			c.RunFor(8 * time.Second)
-			duration, playedCount := milliseconds*time.Millisecond, len(viewer.played)
+			playedCount := len(viewer.played)
 			var sequence uint32
 			viewer.interruptLink(params, duration, func() { sequence = viewer.submitRequest(class.Request{Kind: class.RequestRaiseHand}) })
 			returnedAt := c.GetTime()
-			c.waitUntil("the hand is answered", 3*time.Second, func() bool { return viewer.answers[sequence].Outcome == class.OutcomeAccepted })
+			c.waitUntil("the hand is answered", 3*time.Second, func() bool {
+				return viewer.answers[sequence].Outcome == class.OutcomeAccepted
+			})
 			answerDelay := c.GetTime() - returnedAt
 			c.RunFor(4 * time.Second)
 			frames := viewer.played[playedCount-1:]

@@ -187,6 +187,14 @@ func (e *endpoint) receiveFlight(f flight, advice time.Duration) {
 		h.quietUntil = now + advice
 	case f == flightChallenge:
 		e.sendFlight(flightChallengeResponse)
+	default:
+		e.advanceHandshake(f)
+	}
+}
+
+// advanceHandshake answers a flight of the peer with the next one.
+func (e *endpoint) advanceHandshake(f flight) {
+	switch now, h := e.host.kernel.now, &e.handshake; {
 	case f == flightClientHello && h.current == flightCheck:
 		h.end = now + DialTimeout
 		e.answerHello()
