@@ -102,7 +102,8 @@ func (c *Channel) updateRecentSpeakers(now timeline.Instant) {
 	if now.Sub(r.updatedAt) < controlPeriod {
 		return
 	}
-	if r.updatedAt = now; r.onStageAt == nil {
+	r.updatedAt = now
+	if r.onStageAt == nil {
 		r.onStageAt = map[class.UserID]timeline.Instant{}
 	}
 	maps.DeleteFunc(r.onStageAt, func(_ class.UserID, at timeline.Instant) bool { return now.Sub(at) > speakerExemption })

@@ -30,7 +30,8 @@ func (r *Recorder) RecordWaiting(now timeline.Instant, isWaiting bool) {
 	if r.end != timeline.Never {
 		return
 	}
-	if r.wait.isWaiting = isWaiting; r.firstAudioTime != timeline.Never {
+	r.wait.isWaiting = isWaiting
+	if r.firstAudioTime != timeline.Never {
 		return
 	}
 	if !isWaiting && r.wait.excusedUntil != 0 {

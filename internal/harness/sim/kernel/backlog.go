@@ -56,11 +56,13 @@ func (e *endpoint) answerCheck() {
 	if e.peer.handshake.isStandby {
 		priority = admission.PriorityStandby
 	}
-	switch a.advice = 0; {
+	a.advice = 0
+	switch {
 	case c == nil || e.handshake.current != flightCheck || !e.identity.IsStudentDevice():
 	case a.entry == nil:
 		k := e.host.kernel
-		if a.advice = c.backlog.GetRetryDelay(priority, mixBits(k.seed, k.stats.RefusedCheckCount)); a.advice > 0 {
+		a.advice = c.backlog.GetRetryDelay(priority, mixBits(k.seed, k.stats.RefusedCheckCount))
+		if a.advice > 0 {
 			k.stats.RefusedCheckCount++
 			e.sendFlight(flightRefusal)
 			return
@@ -91,7 +93,8 @@ func (e *endpoint) answerHello() {
 	case entry == nil:
 		e.computeHandshake()
 	case !entry.IsReady:
-		if entry.IsReady = true; e.host.getHandshakeRoom() > 0 && e.host.cpu.backlog.TryStart(entry) {
+		entry.IsReady = true
+		if e.host.getHandshakeRoom() > 0 && e.host.cpu.backlog.TryStart(entry) {
 			e.computeHandshake()
 		}
 	}
