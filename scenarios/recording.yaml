@@ -1,7 +1,7 @@
 # A recorded class loses a recorder with its disk, the teacher's core, a relay, the teacher's page, floor control, and the region
 # of the other recorder. The recording is then compared with what was published, frame by frame and event by event.
 seed: 1
-duration: 76s
+duration: 80s
 
 cluster:
   regions: [west, east, north]

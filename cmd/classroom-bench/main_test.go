@@ -105,6 +105,14 @@ func TestSmallLessonOnRealProcesses(t *testing.T) {
 	}
 }
 
+// The scenario's other rows have limits in time, which depend on what else the machine runs.
+func TestRecordingOnRealProcesses(t *testing.T) {
+	t.Parallel()
+	report := runForReport(t, "run", "../../scenarios/recording.yaml", "--viewers", "10")
+	requireCorrectness(t, &load.Report{Reported: report.Checks},
+		"recording_missing_audio", "recording_missing_events", "recording_wrong_content", "recording_unmarked_gaps")
+}
+
 func TestFaultsHitRealProcesses(t *testing.T) {
 	t.Parallel()
 	report := runForReport(t, "run", writeScenario(t, `

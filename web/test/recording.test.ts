@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { browserTestOptions } from "./support/browser";
+import { CLEAN_LINK } from "./support/front";
 import { Fixture } from "./support/person";
 
 test("the pages say that a class is recorded, and tell its teacher when it is not", browserTestOptions, async (t) => {
@@ -25,4 +26,17 @@ test("the pages say that a class is recorded, and tell its teacher when it is no
   const other = await fixture.openLobby("teacher", "other");
   await other.joinClass();
   assert.equal(await other.page.locator("#recorded").count(), 0);
+});
+
+test("a student whose link was down is offered what they missed", browserTestOptions, async (t) => {
+  const fixture = await Fixture.start(t, []);
+  const student = await fixture.enterClass("student", "student", { link: CLEAN_LINK, tokenLifetime: "12s" });
+  await student.waitUntilCount("#rewind:visible", 1);
+  student.front.setMediaPaused(true);
+  await student.page.waitForTimeout(14_000);
+  student.front.setMediaPaused(false);
+  await student.waitUntilText('.notice[data-key="rewind"]', /You missed \d\d seconds/);
+  // The link has expired by now.
+  await student.clickButton("Resume where you dropped out");
+  await student.waitUntilText("#behind", "Behind live");
 });

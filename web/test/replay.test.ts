@@ -80,8 +80,7 @@ test("a lesson is rewound and replayed", browserTestOptions, async (t) => {
   });
 
   assert.ok((await cluster.requestAsAdmin("PUT", `/v1/classes/${fixture.className}/people/banned/ban`)).ok);
-  await teacher.clickAndConfirm("End class");
-  await teacher.confirm("Count it");
+  await teacher.clickAndConfirm("End class", "End and count the quiz");
   await teacher.waitUntilText("h1", "The class has ended");
   await teacher.close();
   const headers = { Authorization: `Bearer ${cluster.issueToken("teacher", "teacher", "teacher")}` };

@@ -6,7 +6,7 @@ import { runBusy } from "./activation";
 import { createButton, createElement, setText } from "./dom";
 import { describeError } from "./errors";
 import { hasErrorCode, type Link } from "./link";
-import { openReplay } from "./recording";
+import { createReplayButton } from "./recording";
 import { getString } from "./strings";
 
 /** The browser reads the file after the click has returned. */
@@ -69,8 +69,7 @@ export function createDownloads(link: Link, hasEnded: boolean): HTMLElement[] {
   const errorText = createElement("p", { class: "error", role: "alert" });
   const kinds = hasEnded ? (["attendance", "board", "allPages"] as const) : (["attendance"] as const);
   const showError = (text: string) => setText(errorText, text);
-  const replayButtons =
-    hasEnded && link.isRecorded ? [createButton("primary", getString("recording.watch"), () => openReplay(link))] : [];
+  const replayButtons = hasEnded && link.isRecorded ? [createReplayButton(link)] : [];
   if (link.role === "student")
     return hasEnded
       ? [

@@ -16,7 +16,7 @@ import { Moderation } from "./moderation";
 import { reloadIfOutdated } from "./offline";
 import { cancelPreload, continuePreload } from "./preload";
 import { getVideoPreference, manageReception } from "./reception";
-import { offerRewind, openReplay, refreshOfflinePlayer } from "./recording";
+import { createReplayButton, offerRewind, openReplay, refreshOfflinePlayer } from "./recording";
 import { pollRecordingState } from "./recording-notice";
 import { type RoleControls, Room } from "./room";
 import { getDownloadsKey, loadValue } from "./storage";
@@ -163,11 +163,12 @@ async function openLink(link: Link): Promise<void> {
   void fetchFallbackGatewayUrls().then((urls) => {
     link.fallbackGatewayUrls = urls;
   });
+  const hasDownload = loadValue(getDownloadsKey(link)) !== undefined;
   let info: ClassInfo | undefined;
   try {
     info = await fetchClassInfo(link);
   } catch (error) {
-    if (loadValue(getDownloadsKey(link))) return openReplay(link);
+    if (hasDownload && (!navigator.onLine || hasErrorCode(error, "invalid_token"))) return openReplay(link);
     // After any other failure, a person can join without the information.
     if (link.className === "" || hasErrorCode(error, "invalid_token")) {
       showMessage(getString("link.invalid"), getString("error.invalid_token"));
@@ -184,6 +185,8 @@ async function openLink(link: Link): Promise<void> {
     enterClass: (lobby) => (canJoin ? enterClass(lobby, devices) : startWatching(lobby)),
     showEndedClass: (ended) => showEndedClass(link, ended),
   });
+  // The link can lead to a newer class, or the network can be down.
+  if (hasDownload && info === undefined) document.querySelector(".card")?.append(createReplayButton(link));
 }
 
 document.documentElement.lang = language;

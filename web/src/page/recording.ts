@@ -3,6 +3,7 @@
 import type { Session, SessionEvent, Status } from "../lib";
 import { getAssetUrl } from "../lib/assets";
 import type { Rewind } from "../replay/main";
+import { runBusy } from "./activation";
 import { createButton, createElement } from "./dom";
 import { describeError } from "./errors";
 import type { Link } from "./link";
@@ -35,6 +36,13 @@ export async function openReplay(link: Link): Promise<void> {
     ({ showReplay }) => showReplay(link, showMessage),
     (error) => showMessage(getString("recording.watch"), describeError(error), reloadButton),
   );
+}
+
+export function createReplayButton(link: Link): HTMLElement {
+  const button: HTMLElement = createButton("primary", getString("recording.watch"), () =>
+    runBusy(button, () => openReplay(link)),
+  );
+  return button;
 }
 
 /** Adds the rewind button to `room`, and returns the handler of the session's events. */

@@ -13,7 +13,10 @@ import { ReplayVideo, type VideoHost } from "./video";
 export const DOWNLOADED_STATE_INTERVAL = 32;
 export const BUFFER_SECONDS = 30;
 /** With less audio than this, the video leaves the link to it. */
-const MIN_BUFFER_SECONDS = 4;
+const MIN_BUFFER_SECONDS = 7;
+/** After a seek, the audio beyond the first duration waits for the slide, for at most the second. */
+const SEEK_BUFFER_SECONDS = 3;
+const SLIDE_PRIORITY_MS = 1000;
 const TICK_INTERVAL_MS = 20;
 /** A recording that grows is asked for its manifest at the first interval when its end is buffered, otherwise at the second. */
 const NEAR_REFRESH_INTERVAL_MS = 2000;
@@ -142,6 +145,7 @@ export class Player implements VideoHost {
   }
 
   async #loadSegments(position: number, signal: AbortSignal): Promise<void> {
+    let slidePriority: Promise<unknown> | undefined;
     for (let index = this.timeline.getIndex(position); !signal.aborted && !this.isLive; ) {
       const [segment, previous] = [this.timeline.segments[index], this.lastSegment];
       // Log epochs reuse slide IDs, so the next one starts with a seek.
@@ -156,21 +160,23 @@ export class Player implements VideoHost {
       if (signal.aborted || this.isLive) return;
       if (previous === undefined) state.push([0, { type: "screen", isShared: segment.hasScreen }]);
       [this.lastSegment, this.#loadedPosition] = [segment, index * SEGMENT_SECONDS];
-      this.#addContent({ events: [...state, ...events], audio }, segment, ++index * SEGMENT_SECONDS);
+      const slideLoads = this.#addContent({ events: [...state, ...events], audio }, segment, ++index * SEGMENT_SECONDS);
       this.#showDueEvents();
+      slidePriority ??= Promise.race([Promise.all(slideLoads), waitFor(SLIDE_PRIORITY_MS)]);
+      if (this.#loadedPosition > position + SEEK_BUFFER_SECONDS) await slidePriority;
     }
   }
 
-  #addContent({ events, audio }: Content, { offsetSeconds, logEpoch }: Segment, endPosition: number): void {
+  /** Returns the loads of the slides that are yet to be shown. */
+  #addContent({ events, audio }: Content, { offsetSeconds, logEpoch }: Segment, endPosition: number): Promise<void>[] {
     this.audio.addFrames(audio, offsetSeconds, this.#loadedPosition, endPosition);
     this.#loadedPosition = endPosition;
     const added = events.map(([stampUs, event]) => ({ position: stampUs / 1e6 + offsetSeconds, event }));
     this.#events = this.#events.concat(added);
     const pages = added.filter(({ event }) => event.type === "board" || event.type === "boardChange");
-    for (const [index, { event }] of pages.entries()) {
-      const isPast = (pages[index + 1]?.position ?? Infinity) <= this.position;
-      if (!isPast) void this.scene.loadSlide(event, logEpoch, this.#controller.signal);
-    }
+    return pages
+      .filter((_, index) => (pages[index + 1]?.position ?? Infinity) > this.position)
+      .map(({ event }) => this.scene.loadSlide(event, logEpoch, this.#controller.signal));
   }
 
   #showDueEvents(): void {

@@ -19,7 +19,7 @@ function encodeText(text: string): number[] {
 
 /** Encodes an EBML element, whose size always takes four bytes. */
 function encodeElement(id: number, ...children: number[][]): number[] {
-  const [idBytes, content] = [encodeUint32(id), children.flat()];
+  const [idBytes, content] = [encodeUint32(id), ([] as number[]).concat(...children)];
   return idBytes.slice(idBytes.findIndex(Boolean)).concat(encodeUint32(0x10000000 + content.length), content);
 }
 
