@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"golang.org/x/sync/errgroup"
+
 	"zuhra.academy/classroom/promises/cluster"
 	"zuhra.academy/classroom/promises/faults"
 	"zuhra.academy/classroom/promises/rules"
@@ -17,6 +19,8 @@ import (
 type runCommand struct {
 	workloadFlags
 	Faults []string `help:"Kinds of faults, from: ${faults}. The default is all."`
+	// ChurnMembers is off by default, because a member's links bypass every partition (journal/membership.md).
+	ChurnMembers bool `help:"Also enrol, stop, revoke and kill relays throughout the run."`
 }
 
 // Run keeps the history and the nodes' logs in a temporary directory unless every promise held.
@@ -45,9 +49,15 @@ func (c *runCommand) recordAndCheck(ctx context.Context, directory string) error
 	if err != nil {
 		return err
 	}
+	churnContext, stopChurn := context.WithCancel(ctx)
+	var churn errgroup.Group
+	if c.ChurnMembers {
+		churn.Go(func() error { return local.ChurnMembers(churnContext, c.Seed) })
+	}
 	injected, faultError := faults.Schedule{Seed: c.Seed, Duration: c.Duration, Names: c.Faults, OnFault: load.NotifyFault}.Run(ctx, local)
+	stopChurn()
 	record, auditError := load.Finish(ctx)
 	record.Faults, record.PacketLag = injected, local.GetPacketLag()
-	return errors.Join(faultError, auditError, local.StopNodes(syscall.SIGKILL, local.Nodes),
+	return errors.Join(faultError, auditError, churn.Wait(), local.StopNodes(syscall.SIGKILL, local.Nodes),
 		record.WriteFile(filepath.Join(directory, "history.gob")), rules.WriteReport(os.Stdout, record))
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/x509"
 	"os"
 	"path/filepath"
 	"slices"
@@ -142,4 +143,36 @@ func TestWrongExpiredAndRevokedCredentialsAreRefused(t *testing.T) {
 		requireMemberFailure(ctx, t, startMember(t, cluster, config.RoleRelay, path), expectedMessage)
 	}
 	requireOutput(t, cluster, "join-token list", `(?s)relay +expired.*core +valid.*`+usedID+` +relay +revoked`)
+}
+
+func TestMemberRenewsAnOldCertificateAndFollowsAKeyRotation(t *testing.T) {
+	ctx, cluster, _ := startEmptyClass(t)
+	token, tokenID := createJoinToken(t, cluster, config.RoleRelay, time.Hour)
+	relay := startMember(t, cluster, config.RoleRelay, token)
+	id := waitForMember(t, cluster, relay).ID
+	requireOutput(t, cluster, "join-token revoke "+tokenID, "^$")
+	relay.SendSignal(syscall.SIGKILL)
+	waitUntil(t, "the relay has exited", func() bool { return !relay.IsRunning() })
+	path := requireValue(filepath.Glob(filepath.Join(filepath.Dir(cluster.ConfigPath), "members", "*", "identity.json")))[0]
+	identity := requireValue(enrolment.LoadIdentity(path))
+	gateway := requireValue(cluster.Config.LoadSecrets(cluster.Config.GetNodes(config.RoleGateway)[0]))
+	identity.Reply.Chain = requireValue(auth.IssueMemberChain(&gateway.Certificate, id, "relay",
+		requireValue(identity.GetMediaCertificate()).Leaf.PublicKey, time.Now().Add(-48*time.Hour)))
+	requireSuccess(t, identity.SaveFile(path))
+	requireSuccess(t, relay.StartProcess())
+	waitUntil(t, "the relay has a new certificate", func() bool {
+		leaf := requireValue(x509.ParseCertificate(requireValue(enrolment.LoadIdentity(path)).Reply.Chain[0]))
+		return time.Until(leaf.NotAfter) > auth.MemberCertificateLifetime-time.Hour
+	})
+
+	for _, step := range []string{"add", "use", "retire"} {
+		requireOutput(t, cluster, "key "+step+" ticket", "reload")
+	}
+	reloadNodes(t, cluster)
+	waitUntil(t, "every node has the new key", func() bool {
+		_, err := runCommand(t, filepath.Dir(cluster.ConfigPath), "status")
+		return err == nil
+	})
+	killNodes(t, cluster, config.RoleRelay)
+	requireSuccess(t, joinClass(t, cluster, "north", auth.RoleStudent, "student").WaitForPhase(ctx, client.PhaseAudience))
 }

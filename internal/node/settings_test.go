@@ -1,0 +1,132 @@
+package node
+
+import (
+	"crypto/x509"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/config"
+	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/membership"
+	"zuhra.academy/classroom/internal/placement"
+)
+
+func newTestNode(id link.NodeID, role config.Role, port uint16) config.Node {
+	return config.Node{ID: id, Role: role, Fingerprint: auth.Fingerprint{byte(id)},
+		MediaAddress: netip.AddrPortFrom(netip.IPv6Loopback(), port)}
+}
+
+func newTestRoster(nodes ...config.Node) *membership.Roster {
+	roster := &membership.Roster{}
+	for _, node := range nodes {
+		member := membership.Member{ID: node.ID, Description: node.GetDescription(), Status: membership.StatusActive}
+		if node.IsEnrolled() {
+			member.TokenID = 1
+		}
+		roster.Members = append(roster.Members, member)
+	}
+	return roster
+}
+
+func newTestProcess(role config.Role, roster *membership.Roster) *process {
+	p := &process{self: &config.Node{Role: role}}
+	p.settings.Store(newSettings(config.RoleRelay, fileSettings{file: &config.Cluster{}}, roster))
+	return p
+}
+
+func TestSettingsMergeTheClusterFileWithTheRoster(t *testing.T) {
+	kept, deleted, added := newTestNode(1, config.RoleCore, 1), newTestNode(2, config.RoleCore, 2), newTestNode(3, config.RoleCore, 3)
+	before := newFileSettings(&config.Cluster{Nodes: []config.Node{kept, deleted}}, &config.Secrets{}, nil)
+	files := newFileSettings(&config.Cluster{Nodes: []config.Node{kept}}, &config.Secrets{}, before.listedRoles)
+	roster := newTestRoster(newTestNode(1, config.RoleCore, 9), deleted, added)
+	for _, role := range []config.Role{config.RoleRelay, config.RoleGateway} {
+		s := newSettings(role, files, roster)
+		if s.nodes[deleted.ID] != nil || !slices.Equal(s.revokedNodes, []link.NodeID{deleted.ID}) {
+			t.Errorf("%s: revoked nodes = %v, expected only the core that has left the cluster file", role, s.revokedNodes)
+		}
+		if isAdmitted := s.nodes[added.ID] != nil; isAdmitted == (role == config.RoleGateway) {
+			t.Errorf("%s: the admission of a fixed node that only the roster has is %t", role, isAdmitted)
+		}
+		if moved := s.nodes[kept.ID]; moved.GetPublicMediaAddress().Port() != 9 || s.getFallbackAddress(moved) != kept.MediaAddress {
+			t.Errorf("%s: node = %+v, expected the registered address, and the file's as the fallback", role, moved)
+		}
+	}
+}
+
+func TestMemberCertificateNeedsThePinnedKeyAndRoleAndExpiresByTheRostersTime(t *testing.T) {
+	now := time.Now()
+	issuer, _ := auth.NewClientCertificate(now)
+	own, _ := auth.NewClientCertificate(now)
+	relay, longAgo := newTestNode(membership.FirstEnrolledID, config.RoleRelay, 1), now.Add(-2*auth.MemberCertificateLifetime)
+	relay.KeyDigest = auth.GetKeyDigest(own.Leaf)
+	for name, c := range map[string]struct {
+		id                 link.NodeID
+		role               string
+		holder             *x509.Certificate
+		issuedAt, rosterAt time.Time
+		isValid            bool
+	}{
+		"fresh":                    {relay.ID, "relay", own.Leaf, now, now, true},
+		"expired without a quorum": {relay.ID, "relay", own.Leaf, longAgo, longAgo, true},
+		"expired":                  {relay.ID, "relay", own.Leaf, longAgo, now, false},
+		"other role":               {relay.ID, "core", own.Leaf, now, now, false},
+		"other key":                {relay.ID, "relay", issuer.Leaf, now, now, false},
+		"ID of a floor node":       {1, "floor", own.Leaf, now, now, false},
+	} {
+		roster := newTestRoster(newTestNode(1, config.RoleFloor, 0), relay)
+		roster.UnixSeconds = uint32(c.rosterAt.Unix())
+		chain, err := auth.IssueMemberChain(&issuer, c.id, c.role, c.holder.PublicKey, c.issuedAt)
+		if err != nil {
+			t.Fatal(err)
+		}
+		certificate, _ := x509.ParseCertificate(chain[0])
+		if err := newTestProcess(config.RoleCore, roster).verifyMember(c.id, certificate); (err == nil) != c.isValid {
+			t.Errorf("%s: verifyMember returned %v", name, err)
+		}
+	}
+}
+
+func TestRelayCannotActInAnotherRole(t *testing.T) {
+	const relayID, coreID = 1, 2
+	roster := newTestRoster(newTestNode(relayID, config.RoleRelay, 1), newTestNode(coreID, config.RoleCore, 2))
+	encodeRequest := func(role link.Role, kind class.RequestKind) []byte {
+		command := floor.NewCommand(&link.Identity{Role: role}, &class.Request{Kind: kind})
+		return floor.EncodeMessage(floor.MessageProposal, 0, &floor.Batch{Commands: []floor.Command{command}, LogEpoch: 1})
+	}
+	forwardMessage := func(message []byte) []byte {
+		return floor.EncodeMessage(floor.MessageForwarded, 0, &floor.ForwardedMessage{Message: message})
+	}
+	hand, end := encodeRequest(link.RoleStudent, class.RequestRaiseHand), encodeRequest(link.RoleNode, class.RequestEnd)
+	for name, c := range map[string]struct {
+		receiver    config.Role
+		port        uint8
+		message     []byte
+		isPermitted bool
+	}{
+		"hand":           {config.RoleFloor, 0, hand, true},
+		"forwarded hand": {config.RoleFloor, 0, forwardMessage(hand), true},
+		"end":            {config.RoleFloor, 0, end, false},
+		"forwarded end":  {config.RoleFloor, 0, forwardMessage(end), false},
+		"tick":           {config.RoleFloor, 0, floor.EncodeMessage(floor.MessageProposal, 0, &floor.Batch{IsTick: true}), false},
+		"Raft":           {config.RoleFloor, 0, floor.NewMessageHeader(floor.MessageRaft, 0), false},
+		"directory":      {config.RoleFloor, 0, floor.EncodeMessage(floor.MessageProposal, floor.DirectoryGroup, &floor.Batch{}), false},
+		"own load":       {config.RoleGateway, loadReportPort, placement.AppendReports(nil, placement.Report{Relay: relayID}), true},
+		"other load":     {config.RoleGateway, loadReportPort, placement.AppendReports(nil, placement.Report{Relay: 7}), false},
+		"session clock":  {config.RoleGateway, sessionClockPort, []byte{1}, false},
+	} {
+		p := newTestProcess(c.receiver, roster)
+		if p.isMessagePermitted(relayID, c.port, c.message) != c.isPermitted || !p.isMessagePermitted(coreID, c.port, c.message) {
+			t.Errorf("%s: expected the permission %t for a relay, and true for a core", name, c.isPermitted)
+		}
+	}
+	identity := link.Identity{Role: link.RoleNode, Node: relayID, Class: link.ClassRoute{Cores: link.Cores{coreID, relayID}}}
+	if err := newTestProcess(config.RoleCore, roster).checkTicketNodes(&identity); err != nil ||
+		slices.Contains(identity.Class.Cores[:], relayID) {
+		t.Errorf("a relay's ticket has the cores %v and the error %v, expected neither the relay nor an error", identity.Class.Cores, err)
+	}
+}
