@@ -42,8 +42,8 @@ func (p *process) configureScheduling() {
 	}
 }
 
-// scaleProcessors runs a floor node on one scheduler processor while that suffices. With
-// more, each message wakes a thread that finds no work. Storms, snapshots and compactions get them all (journal/fixed-costs.md).
+// scaleProcessors runs a floor node on one scheduler processor while that suffices. With more, each message wakes a thread that finds
+// no work. Storms, snapshots and compactions get them all (journal/fixed-costs.md).
 func scaleProcessors(ctx context.Context) error {
 	if os.Getenv("GOMAXPROCS") != "" {
 		return nil

@@ -287,8 +287,10 @@ func (g *group) handleRaftMessage(now timeline.Instant, peer link.NodeID, body [
 	case raftpb.MsgHeartbeat:
 		g.challengeLeader(message)
 		// The leader's commit index relies on acknowledgements that may come from an earlier incarnation.
-		message.Commit = new(min(message.GetCommit(), g.matched.Index))
-		if g.matched.Term != message.GetTerm() {
+		// A log that ends with an entry of this leader matches its log too.
+		matched := slices.MaxFunc([]logPosition{g.matched, g.lastPosition}, comparePositions)
+		message.Commit = new(min(message.GetCommit(), matched.Index))
+		if matched.Term != message.GetTerm() {
 			message.Commit = nil
 		}
 	case raftpb.MsgSnap:
