@@ -327,11 +327,33 @@ func (s *faultSchedule) requireCompleteLeader() {
 		if !g.isCurrentLeader() || g.hardState.GetTerm() != s.maxLeaderTerm {
 			return
 		}
-		events, expected := s.findCommittedState(g).ReadUpdate(testRoute.ID, last).Events, s.events[last]
-		if len(events) == 0 || events[0].Kind != expected.Kind || events[0].User != expected.User ||
-			events[0].Board.StrokeID != expected.Board.StrokeID {
-			s.t.Fatalf("safety: the leader of term %d lacks event %d", s.maxLeaderTerm, last)
+		expected, term := s.events[last], s.maxLeaderTerm
+		hasEvent := func(shard shardMachine) bool {
+			events := shard.ReadUpdate(testRoute.ID, last).Events
+			return len(events) > 0 && events[0].Kind == expected.Kind && events[0].User == expected.User &&
+				events[0].Board.StrokeID == expected.Board.StrokeID
 		}
+		if hasEvent(s.findCommittedState(g)) {
+			return
+		}
+		s.runWhenApplied(g, g.raft.BasicStatus().GetCommit(), func(timeline.Instant) {
+			if !hasEvent(g.machine.(shardMachine)) {
+				s.t.Fatalf("safety: the leader of term %d lacks event %d", term, last)
+			}
+		})
+	}
+}
+
+// runWhenApplied calls check once the state machine of g has the entry at index, unless its node dies first.
+func (s *faultSchedule) runWhenApplied(g *group, index uint64, check func(timeline.Instant)) {
+	switch {
+	case s.nodes[g.node.config.Self] != g.node:
+	case g.appliedIndex >= index:
+		check(0)
+	case g.queuedIndex >= index:
+		g.runOnMachine(check)
+	default:
+		s.kernel.Schedule(s.kernel.GetTime()+time.Millisecond, func() { s.runWhenApplied(g, index, check) })
 	}
 }
 
