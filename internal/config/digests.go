@@ -18,7 +18,7 @@ func (c *Cluster) GetDigest() string {
 			fmt.Fprintln(digest, node.ID, node.Fingerprint, node.PublicURL, node.HasPredecessor)
 		}
 	}
-	fmt.Fprintln(digest, c.RetentionDays, c.MemberTimeoutSeconds, c.ViewersPerWorker, c.Floor, c.Tokens, c.RecordingBucket)
+	fmt.Fprintln(digest, c.RetentionDays, c.MemberTimeoutSeconds, c.ViewersPerWorker, c.AssetBaseURL, c.Floor, c.Tokens, c.RecordingBucket)
 	return fmt.Sprintf("%08x", digest.Sum32())
 }
 

@@ -15,6 +15,9 @@ import (
 // originPattern admits only what a Content-Security-Policy can name as a source.
 var originPattern = regexp.MustCompile(`(?i)^https?://[a-z0-9.-]+(:[0-9]+)?/?$`)
 
+// baseURLPattern also admits a path that needs no escaping in that policy or in HTML.
+var baseURLPattern = regexp.MustCompile(`(?i)^https?://[a-z0-9.-]+(:[0-9]+)?(/[a-z0-9._~-]+)*/?$`)
+
 // Worker and shard indexes are mesh ports, which have eight bits.
 const (
 	maxWorkerCount = 128
@@ -73,6 +76,9 @@ func (c *Cluster) Validate() error {
 		if err := c.validateGroup(fmt.Sprintf("floor.shards[%d]", index), replicas); err != nil {
 			return err
 		}
+	}
+	if c.AssetBaseURL != "" && !baseURLPattern.MatchString(c.AssetBaseURL) {
+		return newFieldError("asset_base_url", c.AssetBaseURL, "expected a URL such as https://cdn.example.org/classroom/")
 	}
 	if c.MemberTimeoutSeconds != 0 && c.MemberTimeoutSeconds < minMemberTimeoutSeconds {
 		return newFieldError("member_timeout_seconds", c.MemberTimeoutSeconds, "expected at least %d", minMemberTimeoutSeconds)
