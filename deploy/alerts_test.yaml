@@ -87,3 +87,23 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page, class: physics}
             exp_annotations: {summary: Class physics is not being recorded}
+  - name: a lasting lack of relays and an unconfirmed restore raise one alert each
+    interval: 1m
+    input_series:
+      - {series: 'classroom_capacity_planned_worker_count{instance="a",region="north"}', values: 20x40}
+      - {series: 'classroom_capacity_worker_count{instance="a",region="north"}', values: 6x40}
+      - {series: 'classroom_capacity_planned_worker_count{instance="a",region="south"}', values: 20x40}
+      - {series: 'classroom_capacity_worker_count{instance="a",region="south"}', values: 6x10 20x30}
+      - {series: 'classroom_config_membership_unconfirmed_seconds{instance="a"}', values: 1800000000x40}
+      - {series: 'classroom_config_membership_unconfirmed_seconds{instance="b"}', values: 1800000000x40}
+    alert_rule_test:
+      - eval_time: 35m
+        alertname: ClassroomTooFewRelays
+        exp_alerts:
+          - exp_labels: {severity: warning, region: north}
+            exp_annotations: {summary: Region north needs 20 relay workers for its present and coming classes}
+      - eval_time: 35m
+        alertname: ClassroomMembersUnconfirmed
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "The directory was rolled back, so revocations of nodes and join tokens may be lost"}

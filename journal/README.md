@@ -40,6 +40,7 @@ One file for each key decision, with its options, numbers and failures. `experim
 - [Fewer sends between nodes](node-link-pacing.md)
 - [Overload control](overload.md)
 - [Comparing with MediaMTX and Janus](peer-benchmark.md)
+- [Membership in the directory](membership.md)
 - [Placement](placement.md)
 - [A delay for each voice, and waiting for late speech](playout.md)
 - [Closing a quiz fairly, and keeping its answer secret](quizzes.md)

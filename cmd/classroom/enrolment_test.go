@@ -153,6 +153,7 @@ func TestMemberRenewsAnOldCertificateAndFollowsAKeyRotation(t *testing.T) {
 	requireOutput(t, cluster, "join-token revoke "+tokenID, "^$")
 	relay.SendSignal(syscall.SIGKILL)
 	waitUntil(t, "the relay has exited", func() bool { return !relay.IsRunning() })
+	waitForOutput(t, cluster, "selftest", "is unreachable at "+relay.Node.MediaAddress.String())
 	path := requireValue(filepath.Glob(filepath.Join(filepath.Dir(cluster.ConfigPath), "members", "*", "identity.json")))[0]
 	identity := requireValue(enrolment.LoadIdentity(path))
 	gateway := requireValue(cluster.Config.LoadSecrets(cluster.Config.GetNodes(config.RoleGateway)[0]))

@@ -17,6 +17,7 @@ import (
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/membership"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/transport"
 	"zuhra.academy/classroom/internal/transport/udp"
@@ -31,9 +32,10 @@ const (
 // fail over, and so hide a blocked port.
 func probeMediaPorts(ctx context.Context, cluster *config.Cluster, admin *api.Client, name string) error {
 	current, statusErr := admin.GetStatus(ctx)
+	list, listErr := admin.GetMembership(ctx)
 	token, tokenErr := admin.IssueToken(ctx, api.TokenRequest{Class: name, Role: auth.RoleStudent, User: "probe"})
 	certificate, err := auth.NewClientCertificate(time.Now())
-	if err := errors.Join(statusErr, tokenErr, err); err != nil {
+	if err := errors.Join(statusErr, listErr, tokenErr, err); err != nil {
 		return fmt.Errorf("probe the media ports: %w", err)
 	}
 	reply, err := admin.Join(ctx, api.Request{Token: token, Fingerprint: auth.GetFingerprint(certificate.Leaf.Raw)})
@@ -42,8 +44,14 @@ func probeMediaPorts(ctx context.Context, cluster *config.Cluster, admin *api.Cl
 	}
 	var probes errgroup.Group
 	probes.SetLimit(maxConcurrentProbes)
-	failures := make([]error, len(cluster.Nodes))
-	for index, node := range cluster.Nodes {
+	nodes := slices.Clone(cluster.Nodes)
+	for _, m := range list.Members {
+		if m.TokenID != "" && m.Status == membership.StatusActive.String() {
+			nodes = append(nodes, config.Node{ID: m.ID, Name: m.Name, Fingerprint: m.Fingerprint, MediaAddress: m.MediaAddress})
+		}
+	}
+	failures := make([]error, len(nodes))
+	for index, node := range nodes {
 		isDrained := slices.ContainsFunc(current.Nodes, func(n api.NodeStatus) bool { return n.ID == node.ID && n.IsDrained })
 		if isDrained || !node.MediaAddress.IsValid() {
 			continue

@@ -3,8 +3,10 @@ package api
 import (
 	"context"
 	"net/http"
+	"net/netip"
 	"time"
 
+	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -42,6 +44,9 @@ type Member struct {
 	Machine   string      `json:"machine"`
 	Status    string      `json:"status"`
 	ChangedAt time.Time   `json:"changed_at"`
+	// MediaAddress is where clients reach a core or relay, whose certificate has Fingerprint.
+	MediaAddress netip.AddrPort   `json:"media_address,omitzero"`
+	Fingerprint  auth.Fingerprint `json:"fingerprint"`
 	// TokenID is empty for a node of the cluster file.
 	TokenID string `json:"token_id,omitempty"`
 }

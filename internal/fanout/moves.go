@@ -16,7 +16,7 @@ const moveTimeout = 8 * time.Second
 
 // MoveViewers asks one viewer to move to each of targets, and serves that viewer until it has. It takes those on clean links
 // first, where a handshake costs least, and among them those of the largest class, so that the targets receive few classes.
-func (s *Server) MoveViewers(now timeline.Instant, targets []link.NodeID) {
+func (s *Server) MoveViewers(now timeline.Instant, targets []wire.Endpoint) {
 	var viewers []*Subscriber
 	ranks := map[*Channel]int{}
 	for _, subscriber := range s.subscribers {
@@ -37,10 +37,8 @@ func (s *Server) MoveViewers(now timeline.Instant, targets []link.NodeID) {
 		return cmp.Or(cmp.Compare(a.movableAt, b.movableAt), getRank(a)-getRank(b), cmp.Compare(a.Session.GetConn(), b.Session.GetConn()))
 	})
 	for index, viewer := range viewers[:min(len(viewers), len(targets))] {
-		if endpoint := s.Admission.GetEndpoint(targets[index]); endpoint.Address != "" {
-			viewer.movableAt = now.Add(moveTimeout)
-			notice := wire.Notice{Relays: []wire.Endpoint{endpoint}, IsMove: true}
-			viewer.Session.QueueChunk(stream.MessageQueue, wire.AppendNotice(nil, &notice), stream.OriginControl)
-		}
+		viewer.movableAt = now.Add(moveTimeout)
+		notice := wire.Notice{Relays: targets[index : index+1], IsMove: true}
+		viewer.Session.QueueChunk(stream.MessageQueue, wire.AppendNotice(nil, &notice), stream.OriginControl)
 	}
 }

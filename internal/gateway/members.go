@@ -42,8 +42,10 @@ func describeJoinToken(token *membership.Token) api.JoinToken {
 }
 
 func describeMember(member *membership.Member) api.Member {
+	node := config.ConvertMember(member)
 	described := api.Member{
-		ID: member.ID, Name: config.ConvertMember(member).Name, Role: member.Role, Region: member.Region, Machine: member.Machine,
+		ID: member.ID, Name: node.Name, Role: member.Role, Region: member.Region, Machine: member.Machine,
+		MediaAddress: node.GetPublicMediaAddress(), Fingerprint: node.Fingerprint,
 		Status: member.Status.String(), ChangedAt: time.Unix(int64(member.ChangedUnixSeconds), 0).UTC(),
 	}
 	if member.IsEnrolled() {

@@ -464,6 +464,8 @@ components:
         machine: {type: string}
         status: {type: string, enum: [active, expired, left, revoked]}
         changed_at: {type: string, format: date-time}
+        media_address: {type: string, description: Where clients reach a core or relay}
+        fingerprint: {type: string}
         token_id: {type: string, description: Absent for a node of the cluster file}
     User: {type: string, minLength: 1, maxLength: 255, description: "The academy's ID of a person, in at most 255 bytes"}
     Role: {type: string, enum: [student, teacher, moderator]}

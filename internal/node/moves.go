@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
-	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/membership"
 	"zuhra.academy/classroom/internal/relay"
 	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
 )
 
 const (
@@ -25,10 +25,12 @@ func (p *process) applyMovePlans(ctx context.Context, media *mediaServer[relay.S
 			return nil
 		case targets := <-p.sync.movePlans:
 			p.sync.plannedAt.Store(new(time.Now()))
-			parts := make([][]link.NodeID, len(media.machines))
+			parts := make([][]wire.Endpoint, len(media.machines))
 			for _, target := range targets {
-				workerIndex = (workerIndex + 1) % len(parts)
-				parts[workerIndex] = append(parts[workerIndex], target)
+				if endpoint := p.getEndpoint(target); endpoint.Address != "" {
+					workerIndex = (workerIndex + 1) % len(parts)
+					parts[workerIndex] = append(parts[workerIndex], endpoint)
+				}
 			}
 			for index, part := range parts {
 				if worker := media.machines[index].(*relay.Worker); len(part) > 0 {

@@ -7,6 +7,7 @@ import (
 	"zuhra.academy/classroom/internal/fanout"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
 )
 
 // Inspect describes the classes and connections that query selects.
@@ -47,6 +48,6 @@ func (w *Worker) DismissRevokedPeople(now timeline.Instant, keyGeneration uint32
 }
 
 // MoveViewers is fanout.Server.MoveViewers.
-func (w *Worker) MoveViewers(now timeline.Instant, targets []link.NodeID) {
+func (w *Worker) MoveViewers(now timeline.Instant, targets []wire.Endpoint) {
 	w.server.MoveViewers(now, targets)
 }

@@ -64,6 +64,9 @@ type Cluster struct {
 	// CPUCount confines all server processes together to that many CPUs, and the load generator to
 	// the others. With 0 they share every CPU.
 	CPUCount int `yaml:"cpus"`
+	// ChurnsMembers makes simulated gateways enrol, remove and revoke members all the time, and relays move viewers at random.
+	// Real processes ignore it.
+	ChurnsMembers bool `yaml:"churn_members,omitempty"`
 	// RelaySlowdown, if positive, makes a simulated relay's work take that many times as long as a real one's.
 	// With 0 it takes no time. Real processes ignore it.
 	RelaySlowdown int `yaml:"relay_slowdown"`

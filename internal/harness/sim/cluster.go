@@ -46,12 +46,13 @@ type node struct {
 	// diskCopies is keyed by the index of the fault that restores the copy.
 	diskCopies map[int]*kernel.Disk
 
-	disk       *kernel.Disk
-	replica    *replica.Node
-	core       *core.Core
-	workers    []*relay.Worker
-	gateway    *gateway
-	recordings *recorderDisk
+	disk        *kernel.Disk
+	replica     *replica.Node
+	core        *core.Core
+	workers     []*relay.Worker
+	workerHosts []*kernel.Host
+	gateway     *gateway
+	recordings  *recorderDisk
 }
 
 // cluster builds the nodes of a plan, as cmd/classroom builds them from a configuration.
@@ -159,8 +160,10 @@ func (c *cluster) startFloor(n *node) error {
 
 func (c *cluster) startRelay(n *node) {
 	n.workers = make([]*relay.Worker, c.plan.Scenario.Cluster.WorkersPerRelay)
+	n.workerHosts = nil
 	for index := range n.workers {
 		host := n.process.AddHost(uint8(index))
+		n.workerHosts = append(n.workerHosts, host)
 		n.workers[index] = relay.NewWorker(relay.Config{
 			Self: link.Address{Node: n.ID, Port: uint8(index)}, WorkerCount: len(n.workers), Floor: c.floor,
 			GetParents: func(route link.ClassRoute) []link.NodeID { return c.topology.GetParents(n.ID, route) },

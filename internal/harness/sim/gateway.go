@@ -11,6 +11,7 @@ import (
 	floorclient "zuhra.academy/classroom/internal/floor/client"
 	"zuhra.academy/classroom/internal/harness/sim/kernel"
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/membership"
 	"zuhra.academy/classroom/internal/placement"
 	"zuhra.academy/classroom/internal/placement/reroute"
 	"zuhra.academy/classroom/internal/relay"
@@ -22,6 +23,7 @@ type gateway struct {
 	host      *kernel.Host
 	directory *reroute.Monitor
 	balancer  *placement.Balancer
+	liveness  membership.Liveness
 	// records is the last list of classes, from which the gateway answers joins.
 	records []floor.ClassRecord
 }

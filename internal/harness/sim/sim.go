@@ -19,8 +19,10 @@ import (
 	"zuhra.academy/classroom/internal/harness/scenario"
 	"zuhra.academy/classroom/internal/harness/sim/kernel"
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/membership"
 	"zuhra.academy/classroom/internal/participant"
 	"zuhra.academy/classroom/internal/recorder"
+	"zuhra.academy/classroom/internal/wire"
 )
 
 const (
@@ -50,6 +52,8 @@ type Result struct {
 	TraceHash uint64
 	Kernel    kernel.Stats
 	Faults    []fault.Record
+	// MemberCounts counts the members of scenario.Cluster.ChurnsMembers by their last status.
+	MemberCounts map[membership.Status]int
 }
 
 // simulation is the state of one run.
@@ -112,6 +116,7 @@ func (s *simulation) runScenario(ctx context.Context) (*Result, error) {
 	for _, index := range s.options.DebugClients {
 		s.logClient(actors[index])
 	}
+	churn := s.startMemberChurn()
 	injector, logReaders := s.startFaults(), s.cluster.startLogReaders(s.routes)
 
 	for end := s.plan.Scenario.Duration; s.kernel.GetTime() < end; {
@@ -134,6 +139,7 @@ func (s *simulation) runScenario(ctx context.Context) (*Result, error) {
 		record.AddCommittedEvents(logReaders[classIndex].events)
 	}
 	result := &Result{Result: population.Finish(), TraceHash: s.kernel.GetTraceHash(), Kernel: s.kernel.GetStats(), Faults: faults}
+	result.MemberCounts = churn.countMembers()
 	if s.plan.Scenario.Cluster.RecorderCount > 0 {
 		for _, client := range s.clients {
 			client.Kill()
@@ -185,7 +191,12 @@ func (s *simulation) joinClass(a *actor.Actor) {
 	// The actor skews its own clock.
 	s.clients = append(s.clients, s.kernel.AddClient(client.RegionIndex, kernel.Clock{}, a.GetLink(), identity))
 	host := s.clients[len(s.clients)-1].AddHost(0)
-	a.Start(host.GetInstant(), participant.Config{Identity: identity, Relays: relays, RelayDomains: s.cluster.domains}, host.GetNetwork())
+	clientConfig := participant.Config{Identity: identity, Relays: relays, RelayDomains: s.cluster.domains}
+	if s.plan.Scenario.Cluster.ChurnsMembers {
+		// A client takes relays from a notice only if its driver can learn their addresses. The simulator needs none.
+		clientConfig.HandleRenewal = func(*wire.Notice) {}
+	}
+	a.Start(host.GetInstant(), clientConfig, host.GetNetwork())
 	host.Start(a)
 }
 

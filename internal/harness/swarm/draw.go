@@ -63,6 +63,9 @@ func DrawCase(seed uint64, intensity int) Case {
 	if g.drawBool(recordingProbability) {
 		g.addRecorders(c.root)
 	}
+	if g.drawBool(memberChurnProbability) {
+		addMemberChurn(c.root)
+	}
 	duration := g.chaosEnd.Truncate(time.Second) + settleDuration
 	// The clients' links depend on the duration, and the time for the board on the links.
 	for s = c.mustParseScenario(); s.Duration != duration; {

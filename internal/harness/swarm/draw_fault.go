@@ -209,3 +209,13 @@ func (g *generator) addRecorders(root object) {
 		}
 	}
 }
+
+const memberChurnProbability = 0.3
+
+func addMemberChurn(root object) {
+	for index, item := range root {
+		if item.Key == "cluster" {
+			root[index].Value = addKeys(item.Value.(object), "churn_members", true)
+		}
+	}
+}

@@ -1,0 +1,54 @@
+# Membership in the directory
+
+**Problem.** Adding a relay took an export, an install and a reload on every machine. A relay that started beside one at 90% CPU took none of
+its viewers. At 300 relays an evening, the 16-bit node IDs would run out in 218 evenings. Every relay held the key that admits anyone.
+
+## Tickets
+
+| Option | Result |
+|---|---|
+| A second symmetric key for teachers, which relays lack | Not built. Moderators watch through relays, and teachers dial them to find new cores, so relays must open those tickets |
+| Sign every ticket | Not built. Relays renew students' tickets without a gateway, and each join would cost a verification on the event loop |
+| **Sign only teachers' and moderators' tickets** | Chosen. [Tickets](tickets.md) had rejected 64 bytes of signature, but a ticket can now hold a digest of a long name |
+
+The price is that such a relay cannot renew a moderator's ticket. Floor control also still believes a relay about who made a request. Closing that needs
+requests that the browser signs, because a ticket passed along as proof could be replayed.
+
+## Node IDs
+
+Wider IDs would change tickets, the wire, session numbers and the stored logs. Instead, enrolled nodes take 32,512 IDs in turn, and an ID is free a day
+after its node has gone. A record pins its node's key, so a reused ID admits nobody else. In a simulation of 250 evenings with 300 relays, no ID returned within 100 evenings.
+
+## Certificates
+
+The first plan was one short-lived certificate from an online authority. But browsers pin the fingerprint of a relay's DTLS certificate, so each renewal
+would invalidate every list of relays that a client holds. A node therefore keeps one self-signed certificate for media, and renews only that of the mesh.
+The existing authority forbids intermediates, so a gateway signs with its own node key, and no new secret needs distribution. The record's key digest is what
+admits a node. The expiry only matters after the restore of an old backup. It is judged by the roster's time, so nothing expires without a quorum.
+
+Pinning the authority in the TLS handshake of the enrolment fails behind a proxy. So the token signs the request, the reply holds no secret, and keys travel on the mesh.
+
+## Restores
+
+Gateways return their cached roster to a directory that has lost changes. A gateway's cache can be old too, so the restore is always reported until an operator confirms it.
+Evicting a member when another enrols at its address was dropped: any token could then evict any relay.
+
+## Rebalancing
+
+A drain sends viewers to their standbys, which is no way to choose a target. A move instead makes the target the viewer's home, and the existing selection does the rest.
+Plans equalize viewers for each worker, as joins do, because two different measures would undo each other. Utilization only marks a relay as full, or as a target with room.
+
+The first rule stopped at targets with 95% of the mean. From 3 relays to 30, the 27 small deficits left each source at 129% of the mean (simulated). The rule now compares source and target.
+
+When a fleet stops, a viewer's standby is leaving too. So an enrolled relay first moves its viewers by plans, and only then drains.
+
+Hubs come from the fixed relays. Choosing them among the relays older than the class would spread their load better, but those leave during classes.
+
+## Results
+
+[Performance](../docs/performance.md#adding-and-removing-relays) has the figures. Their limits:
+
+- `scenarios/elastic.yaml` has one region, because the links of enrolled relays bypass the proxy that delays traffic between regions.
+- In the swarm, members are records without a process. It checks the directory's side, and moves viewers among its fixed relays.
+- In the promise check, no partition applies to a member's links, which would weaken the other faults. So `--churn-members` is off by default.
+- Each node asks one gateway for changes every second, and gets only the changed records. Gateways also exchange the IDs that they have heard, about three bytes for each node and second.
