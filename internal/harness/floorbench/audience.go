@@ -24,9 +24,11 @@ const (
 // audience holds the students of each worker.
 type audience [][]*student
 
-// addClass creates a class, and adds its students to members. The workers take them in turn.
+// addClass creates a class, and adds its students to members. The workers take the students in turn. The regions take the
+// classes in turn, and each prefers the shards that it leads.
 func (c *cluster) addClass(ctx context.Context, name string, studentCount int, members audience) (link.ClassRoute, error) {
-	created, err := c.GetAdminClient().CreateClass(ctx, api.CreateClassRequest{Name: name})
+	c.classCount++
+	created, err := c.GetAdminClient().CreateClass(ctx, api.CreateClassRequest{Name: name, Region: getRegion(c.classCount)})
 	if err != nil {
 		return link.ClassRoute{}, fmt.Errorf("create class %s: %w", name, err)
 	}

@@ -27,7 +27,7 @@ import (
 )
 
 const (
-	floorNodeCount, shardCount         = 3, 4
+	floorNodeCount                     = 3
 	workersPerRelay, studentsPerWorker = 8, 2000
 )
 
@@ -35,8 +35,9 @@ const (
 // has a region of its own.
 type cluster struct {
 	*localcluster.Cluster
-	random  *rand.Rand
-	workers []*worker
+	random     *rand.Rand
+	workers    []*worker
+	classCount int
 	// delayedAddresses holds the address at which other regions reach each node.
 	delayedAddresses map[link.NodeID]netip.AddrPort
 }
@@ -46,11 +47,12 @@ type clusterOptions struct {
 	*Options
 	roundTrip time.Duration
 	// floorCPUCount is the number of CPUs of each floor node, if Options has FloorCPUs.
-	floorCPUCount int
+	floorCPUCount, shardCount int
 }
 
+func getRegion(index int) string { return fmt.Sprint("region-", index%floorNodeCount+1) }
+
 func (o *clusterOptions) listNodes() (nodes []localcluster.NodeSpec) {
-	getRegion := func(index int) string { return fmt.Sprint("region-", index%floorNodeCount+1) }
 	for index := range floorNodeCount {
 		floorNode := localcluster.NodeSpec{Role: config.RoleFloor, Region: getRegion(index)}
 		if len(o.FloorCPUs) > 0 {
@@ -58,7 +60,7 @@ func (o *clusterOptions) listNodes() (nodes []localcluster.NodeSpec) {
 		}
 		nodes = append(nodes, floorNode, localcluster.NodeSpec{Role: config.RoleCore, Region: getRegion(index)})
 	}
-	for index := range (o.StudentCount-1)/(workersPerRelay*studentsPerWorker) + 1 {
+	for index := range max((o.StudentCount-1)/(workersPerRelay*studentsPerWorker)+1, floorNodeCount) {
 		nodes = append(nodes, localcluster.NodeSpec{Role: config.RoleRelay, Region: getRegion(index)})
 	}
 	return append(nodes, localcluster.NodeSpec{Role: config.RoleGateway, Region: getRegion(0)})
@@ -78,7 +80,7 @@ func runCluster(ctx context.Context, options clusterOptions, measure func(*clust
 	defer proxy.Close()
 	c := &cluster{random: rand.New(rand.NewPCG(options.Seed, 0)), delayedAddresses: make(map[link.NodeID]netip.AddrPort)}
 	c.Cluster, err = localcluster.Create(localcluster.Options{
-		Directory: directory, Binary: options.Binary, Nodes: options.listNodes(), ShardCount: shardCount,
+		Directory: directory, Binary: options.Binary, Nodes: options.listNodes(), ShardCount: options.shardCount,
 		RewriteConfig: func(self link.NodeID, own *config.Cluster) error {
 			for index := range own.Nodes {
 				own.Nodes[index].ControlAddress = c.getPeerAddress(self, &own.Nodes[index])

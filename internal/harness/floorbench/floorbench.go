@@ -45,6 +45,7 @@ const (
 	minScalingRatio = 2.5
 	// scalingPendingCount requests are in flight, which keeps four CPUs busy, and stays within the first retry on one.
 	scalingPendingCount = 32_000
+	scalingShardCount   = 9
 	scalingClassCount   = 100
 )
 
@@ -56,7 +57,8 @@ func MeasureScaling(ctx context.Context, options *Options) ([]Row, error) {
 	}
 	var rates [2]float64
 	for index, cpuCount := range []int{1, 4} {
-		err := runCluster(ctx, clusterOptions{Options: options, floorCPUCount: cpuCount}, func(c *cluster) (err error) {
+		layout := clusterOptions{Options: options, floorCPUCount: cpuCount, shardCount: scalingShardCount}
+		err := runCluster(ctx, layout, func(c *cluster) (err error) {
 			rates[index], err = c.measureRate(ctx, options)
 			return err
 		})

@@ -23,6 +23,8 @@ const (
 	otherClassCount, otherClassDivisor, otherRequestRate = 11, 25, 1000
 	// stormCPUCount is the number of CPUs that docs/operations.md recommends for a floor node.
 	stormCPUCount = 2
+	// stormShardCount puts every third class into the large one's shard.
+	stormShardCount = floorNodeCount
 
 	maxP99Milliseconds, maxGrowthMilliseconds = 500, 50
 	// maxVisitMilliseconds adds the second for which a relay gathers visits.
@@ -57,7 +59,7 @@ func MeasureStorms(ctx context.Context, options *Options, killsLeader bool) ([]R
 	if killsLeader {
 		r.killedStorm = []string{"join", "raise", "lower", "answer"}[options.Seed%4]
 	}
-	err := runCluster(ctx, clusterOptions{options, options.RoundTrip, stormCPUCount}, func(c *cluster) error {
+	err := runCluster(ctx, clusterOptions{options, options.RoundTrip, stormCPUCount, stormShardCount}, func(c *cluster) error {
 		r.cluster, r.members = c, make(audience, len(c.workers))
 		return r.runLesson(ctx)
 	})
