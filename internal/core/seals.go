@@ -4,6 +4,7 @@ import (
 	"maps"
 	"time"
 
+	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
@@ -37,6 +38,14 @@ func (h *hostedClass) sealOwnEpoch() {
 		s.AddStamps(&s.stamper.Output.Stamps)
 		h.exchangeSeal()
 	}
+}
+
+// GetSealedEpoch returns the last epoch of the class id that this core has held, if it has sealed that epoch, and otherwise 0.
+func (c *Core) GetSealedEpoch(id class.ID) class.EventIndex {
+	if hosted := c.findClass(id); hosted != nil && hosted.stamping.stamper.Output.Stamps.IsSealed {
+		return hosted.stamping.stamper.Output.Stamps.Epoch
+	}
+	return 0
 }
 
 // sealIdleEpoch seals this core's epoch while the class waits for its first teacher with nothing to stamp, because the core

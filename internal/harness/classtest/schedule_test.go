@@ -40,7 +40,7 @@ type putOutFrame struct {
 	capture        timeline.ClassTime
 	// author is the low byte of the publisher's session.
 	author byte
-	// isSealed is set if the holder of epoch had closed, reloaded, or given up stamping for another session.
+	// isSealed is set if the holder of epoch had closed, reloaded, or otherwise given up stamping.
 	isSealed bool
 }
 
@@ -52,7 +52,9 @@ type schedule struct {
 	teachers, students, people []*person
 	moderator                  *person
 	// devices maps a teacher's session to the first that had the same store.
-	devices     map[byte]byte
+	devices map[byte]byte
+	// coreSeals holds the epochs that a core has sealed as their holder.
+	coreSeals   map[class.EventIndex]bool
 	frames      []putOutFrame
 	strokeCount uint64
 	// undo ends the faults that are in effect.
@@ -76,7 +78,8 @@ func (s *schedule) addPerson(role link.Role, user class.UserID, config participa
 	p.allowsEarlyStamps, p.keyframeInterval, p.videoSize = true, 10, 20
 	p.observeFrame = func(frame *wire.Frame) {
 		if frame.Stream.Slot != class.TeacherSlot || !frame.IsAudio() {
-			isSealed := slices.ContainsFunc(s.teachers, func(teacher *person) bool {
+			s.recordCoreSeals()
+			isSealed := s.coreSeals[p.state.Epoch.Index] || slices.ContainsFunc(s.teachers, func(teacher *person) bool {
 				return teacher.identity.Session == p.state.Epoch.Holder && teacher.hasSealed(p.state.Epoch.Index)
 			})
 			record := putOutFrame{p, p.state.Index, p.state.Epoch.Index, frame.Stream.Grant, frame.Capture, frame.Payload[0], isSealed}
@@ -85,6 +88,14 @@ func (s *schedule) addPerson(role link.Role, user class.UserID, config participa
 	}
 	s.people = append(s.people, p)
 	return p
+}
+
+func (s *schedule) recordCoreSeals() {
+	for _, machine := range s.cores {
+		if epoch := machine.GetSealedEpoch(s.route.ID); epoch != 0 {
+			s.coreSeals[epoch] = true
+		}
+	}
 }
 
 // addTeacher starts a session on the device of previous, which ends, or on a new device if that is nil.
@@ -250,7 +261,7 @@ func (s *schedule) injectFault() {
 }
 
 func runSchedule(t *testing.T, seed uint64) {
-	s := &schedule{random: rand.New(rand.NewPCG(seed, 0)), devices: map[byte]byte{}}
+	s := &schedule{random: rand.New(rand.NewPCG(seed, 0)), devices: map[byte]byte{}, coreSeals: map[class.EventIndex]bool{}}
 	s.cluster = startCluster(t, clusterOptions{hasThirdCore: s.random.IntN(2) == 0})
 	s.addTeacher(nil)
 	s.moderator = s.addPerson(link.RoleModerator, "moderator", participant.Config{})
@@ -263,6 +274,7 @@ func runSchedule(t *testing.T, seed uint64) {
 	}
 	for s.GetTime() < end {
 		s.runLesson()
+		s.recordCoreSeals()
 		s.RunFor(s.drawDuration(300 * time.Millisecond))
 	}
 	for _, undo := range s.undo {
