@@ -55,7 +55,7 @@ const decryptedStreamPlugin: Plugin = {
         [statement]: `recordEncryptedStream(startPos, dict, () => ${copy}.getBytes());`,
         "component.blockData[blockOffset + z] = receiveAndExtend(s);": "if (k > 63) recordJpegDamage();",
         // Only a restart marker may precede a scan's last block.
-        "bitsCount = 0;\n    fileMarker = findNextFileMarker(data, offset);":
+        "bitsCount = 0;\n    fileMarker = findNextFileMarker(data, view, offset);":
           "if (mcu < mcuExpected && !/ffd[0-7]/.test(fileMarker?.marker.toString(16))) recordJpegDamage();",
       };
       let contents = readFileSync(path, "utf8");
@@ -123,7 +123,7 @@ for (const name of readdirSync("dist")) {
 }
 // PDF.js fetches these fonts, character maps and image decoders when a file needs them. They include their licences.
 for (const name of ["cmaps", "iccs", "standard_fonts", "wasm"]) {
-  const filter = (path: string) => !path.endsWith(".js");
+  const filter = (path: string) => !path.endsWith(".js") && !/quickjs/i.test(path);
   cpSync(`node_modules/pdfjs-dist/${name}`, `dist/pdf/${name}`, { recursive: true, filter });
 }
 for (const [name, content] of assets) {

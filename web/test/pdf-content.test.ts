@@ -6,6 +6,7 @@ import { browserTestOptions } from "./support/browser";
 import { type TestFile, writeDrawing } from "./support/files";
 import { startFront } from "./support/front";
 import { publishGatewayUrl } from "./support/gateways";
+import { createRgbProfile } from "./support/icc-profile";
 import { Fixture, Person } from "./support/person";
 
 function writePage(name: string, commands: string, pageEntries: string): TestFile {
@@ -47,6 +48,34 @@ test("a PDF's slides", browserTestOptions, async (t) => {
     const cover = "/Annots [<</Type /Annot /Subtype /Square /Rect [100 200 500 600] /IC [0 0 1] /C [0 0 1] /F 0>>]";
     const file = writePage("covered.pdf", "1 0 0 rg 200 300 200 200 re f", cover);
     assert.deepEqual(await readCenter(file), [false, false, true]);
+  });
+
+  await t.test("have a gray image whose color profile is for RGB", async () => {
+    const profile = createRgbProfile().toString("hex");
+    const commands = "595 0 0 842 0 0 cm BI /W 2 /H 2 /BPC 8 /CS /C /F /AHx ID 28282828> EI";
+    const file = writePage("gray.pdf", commands, "/Resources <</ColorSpace <</C [/ICCBased 5 0 R]>>>>");
+    const object = `5 0 obj <</N 1 /Filter /ASCIIHexDecode /Length ${profile.length}>> stream\n${profile}\nendstream endobj`;
+    const buffer = Buffer.from(String(file.buffer).replace("trailer", `${object}\ntrailer`));
+    assert.deepEqual(await readCenter({ ...file, buffer }), [false, false, false]);
+  });
+
+  await t.test("have the text of a Japanese font without a FontDescriptor", async () => {
+    const systemInfo = "/CIDSystemInfo <</Registry (Adobe) /Ordering (Japan1) /Supplement 2>>";
+    const font = "/Type /Font /BaseFont /HeiseiKakuGo-W5";
+    const resources = `/Resources <</Font <</F <<${font} /Subtype /Type0 /Encoding /UniJIS-UCS2-H
+      /DescendantFonts [<<${font} /Subtype /CIDFontType0 ${systemInfo}>>]>>>>>>`;
+    // U+25A0 is a square, which fonts without Japanese glyphs have too.
+    const file = writePage("japanese.pdf", "1 0 0 rg BT /F 600 Tf 70 200 Td <25a0> Tj ET", resources);
+    assert.deepEqual(await readCenter(file), [true, false, false]);
+  });
+
+  await t.test("are not called damaged if PDF.js lacks the decoder for an image", async () => {
+    // The marker ffc9 starts a JPEG frame with arithmetic coding.
+    const jpeg = `ffd8 ffdb004300${"01".repeat(64)} ffc9000b080008000801011100 ffda0008010100003f00 ffd9`;
+    const image = `BI /W 8 /H 8 /BPC 8 /CS /G /F [/AHx /DCT] ID ${jpeg}> EI`;
+    await teacher.addSlides(writeDrawing("arithmetic.pdf", `10 10 99 99 re f ${image}`));
+    await teacher.waitUntilText('[data-key^="damagedSlides"]', /arithmetic\.pdf/);
+    assert.match(await teacher.readText('[data-key^="damagedSlides"]'), /^Parts of arithmetic\.pdf could not be drawn/);
   });
 
   await t.test("get their fonts from another gateway", async () => {

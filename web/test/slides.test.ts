@@ -243,7 +243,8 @@ test("slides and screen share", { ...browserTestOptions, skip }, async (t) => {
     for (let start = buffer.indexOf(" stream\n"); start >= 0; start = buffer.indexOf(" stream\n", start + 1))
       buffer.fill(0x55, start + 8, start + 40);
     await openFiles({ ...file, buffer });
-    await teacher.waitUntilText(".notice", /paper.pdf has blank pages: 2, from page 1\. .* damaged/);
+    await teacher.waitUntilText(".notice", /paper.pdf has blank pages: 2, from page 1\./);
+    await teacher.waitUntilText(".notice", /paper.pdf is damaged in part/);
     assert.deepEqual(fixture.errors, []);
   });
 });

@@ -52,7 +52,7 @@ export async function openPdf(file: Blob, gateways: Gateways): Promise<SlideSour
       page.cleanup();
       return canvas;
     },
-    isDamaged: () =>
+    findDefects: () =>
       new Promise((resolve) => {
         const { port1, port2: replyPort } = new MessageChannel();
         port1.onmessage = (event) => resolve(event.data);

@@ -19,8 +19,8 @@ type CanvasFactory = (width: number, height: number, maxScale: number) => HTMLCa
 export interface SlideSource {
   pageCount: number;
   renderPage(index: number, createCanvas: CanvasFactory): Promise<HTMLCanvasElement>;
-  /** Reports, after the pages have been rendered, whether parts of them are missing or wrong. */
-  isDamaged?(): Promise<boolean>;
+  /** Reports, after the pages have been rendered, whether the file is damaged and whether the renderer omitted content. */
+  findDefects?(): Promise<{ isDamaged: boolean; hasSkippedContent: boolean }>;
   close(): void;
 }
 
@@ -84,7 +84,8 @@ export async function openSlideSource(file: File, gateways: Gateways): Promise<S
   return openPdf(file, gateways).catch((error: Error) => {
     // PDF.js reports the faults of a file as its own types.
     if (error instanceof TypeError) throw error;
-    const key = error.name === "PasswordException" ? "slides.password" : "slides.damaged";
+    if (error.name === "PasswordException") throw new SlideError(getString("slides.password", { name }));
+    const key = error.name === "InvalidPDFException" ? "slides.damaged" : "slides.openFailed";
     throw new SlideError(getString(key, { name }));
   });
 }

@@ -177,7 +177,7 @@ export class SlideUpload {
         const { image, isBlank } = await renderSlide(source, index).catch((error) => {
           if (error.name === "NetworkError") throw error;
           console.warn(error);
-          throw new SlideError(getString("slides.damagedPage", { name, page: index + 1 }));
+          throw new SlideError(getString("slides.renderFailed", { name, page: index + 1 }));
         });
         if (isBlank) {
           blankPages.push(index + 1);
@@ -193,8 +193,12 @@ export class SlideUpload {
         // The upload shares the teacher's uplink with the sound, so it leaves that idle for half of the time.
         await sleep(Math.min(performance.now() - startMs, RETRY_DELAYS_MS[0] as number));
       }
-      if (await source.isDamaged?.())
-        this.#reportProblem(`damagedSlides/${name}`, getString("slides.incomplete", { name }));
+      const defects = await source.findDefects?.();
+      if (defects?.isDamaged || defects?.hasSkippedContent)
+        this.#reportProblem(
+          `damagedSlides/${name}`,
+          getString(defects.isDamaged ? "slides.incomplete" : "slides.skippedContent", { name }),
+        );
     } finally {
       source.close();
     }

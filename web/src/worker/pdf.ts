@@ -9,22 +9,26 @@ import { hasDamagedStream } from "./pdf-checksums";
 
 /** Other warnings concern defects that PDF.js repairs, which many intact files have. The marker ffff is a JPEG fill byte. */
 const DAMAGE_PATTERN =
-  /getOperatorList - ignoring (errors|XObject|Shading)|ignoring sub-stream|Invalid stream|Unable to decode image|decodeScan(?!.*marker is: ffff)|Unknown command|Skipping command|Unterminated (hex )?string|(translate|preEvaluate)Font failed|translateFont - fetching|while parsing scan data -- ignoring/;
+  /Invalid stream|decodeScan(?!.*marker is: ffff)|Unknown command|Skipping command|Unterminated (hex )?string|while parsing scan data -- ignoring/;
+/** These warnings follow any exception, including a failure of PDF.js itself on an intact file. */
+const SKIPPED_CONTENT_PATTERN =
+  /getOperatorList - ignoring (errors|XObject|Shading)|ignoring sub-stream|Unable to decode image|(translate|preEvaluate)Font failed|translateFont - fetching/;
 
+let isDamaged = false;
 let hasSkippedContent = false;
 const printWarning = console.warn;
 console.warn = (...values: unknown[]) => {
   printWarning(...values);
-  hasSkippedContent ||= DAMAGE_PATTERN.test(String(values[0]));
+  hasSkippedContent ||= SKIPPED_CONTENT_PATTERN.test(String(values[0]));
+  isDamaged ||= DAMAGE_PATTERN.test(String(values[0]));
 };
 
-/** PDF.js also goes on without a font or a decoder that it cannot fetch. A file can name a CMap that does not exist. */
+/** PDF.js also goes on without a font or a decoder that it cannot fetch. */
 const fetchData = fetch;
 self.fetch = async (url, options) => {
   try {
     const response = await fetchData(url, options);
-    const isUnknownCMap = response.status === 404 && String(url).endsWith(".bcmap");
-    if (!response.ok && !isUnknownCMap) throw new TypeError(`${url} has status ${response.status}`);
+    if (!response.ok) throw new TypeError(`${url} has status ${response.status}`);
     await response.clone().arrayBuffer();
     return response;
   } catch (error) {
@@ -57,7 +61,7 @@ type Filter = { name?: string } | undefined;
 Object.assign(globalThis, {
   // build/main.ts adds the calls.
   recordJpegDamage() {
-    hasSkippedContent = true;
+    isDamaged = true;
   },
   recordEncryptedStream(
     offset: number,
@@ -69,8 +73,7 @@ Object.assign(globalThis, {
 });
 
 self.addEventListener("message", async ({ data }: MessageEvent<DamageQuery | object>) => {
-  if ("replyPort" in data)
-    data.replyPort.postMessage(
-      hasSkippedContent || (await hasDamagedStream(data.file, decryptors.values()).catch(() => false)),
-    );
+  if (!("replyPort" in data)) return;
+  isDamaged ||= await hasDamagedStream(data.file, decryptors.values()).catch(() => false);
+  data.replyPort.postMessage({ isDamaged, hasSkippedContent });
 });

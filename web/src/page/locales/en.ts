@@ -207,9 +207,12 @@ export const en = {
   "slides.removalHint": "What you wrote on it stays. Undo does not bring the slide back.",
   "slides.password": "{name} is protected by a password. Save a copy without one, and open that.",
   "slides.damaged": "{name} is damaged and cannot be opened. Download or export it again.",
-  "slides.damagedPage": "Page {page} of {name} is damaged. The pages before it were added. Export the file again.",
+  "slides.openFailed": "{name} could not be opened. Export it again, or as images.",
+  "slides.skippedContent": "Parts of {name} could not be drawn. Check its slides, or export it as images.",
+  "slides.renderFailed":
+    "Page {page} of {name} could not be drawn. The pages before it were added. Export the file again.",
   "slides.blank":
-    "{name} has blank pages: {count}, from page {page}. If they should show something, the file is damaged: export it again.",
+    "{name} has blank pages: {count}, from page {page}. If they should show something, export the file again, or as images.",
   "slides.incomplete":
     "{name} is damaged in part, so its slides may be wrong or incomplete. Download or export it again.",
   "slides.interrupted": "The page was closed while it added slides. These files are missing or incomplete: {names}.",
