@@ -81,7 +81,7 @@ export class Room {
     this.notices.handleResize = () => deferActivation(this.#stage);
     this.content.append(this.state.waitingRoom, this.boardArea.element);
     this.notesButton.hidden = true;
-    if (link.role === "student") this.content.append(this.notesButton);
+    if (link.role === "student") this.side.prepend(this.notesButton);
     (link.role === "student" ? this.side : this.content).append(this.#stage);
     const title = createElement("h1", { tabindex: "-1" }, createElement("bdi", {}, info?.title ?? link.className));
     this.actions.append(createIconButton("leave", getString("leave"), leave));
