@@ -157,6 +157,15 @@ test("pending actions", browserTestOptions, async (t) => {
       await asker.page.goto(`${asker.front.origin}/#token=${token}`);
       await asker.joinClass();
     };
+    await teacher.openQuiz();
+    await asker.waitUntilText("#quiz .quiz-state", "You can answer once.");
+    await asker.click(asker.page.locator("#quiz label").first());
+    // The answer is stored but not sent, as on a lost connection.
+    await asker.page.evaluate("Worker.prototype.postMessage = () => {}; undefined");
+    await asker.clickButton("Send answer");
+    await asker.page.goto("about:blank");
+    await teacher.clickAndConfirm("Close quiz", "Show the result");
+    await teacher.waitUntilText("#quiz h2", "Result");
     await joinAs("sibling");
     await sleep(1000);
     const state = await asker.readText("#quiz .quiz-state");

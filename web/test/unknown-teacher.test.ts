@@ -49,5 +49,5 @@ test("a returning teacher is asked while nobody can say who teaches", browserTes
   await requireQuestion();
   await returning.confirm("Cancel");
   await returning.page.unrouteAll();
-  await fixture.pauseNodes(["floor"], requireQuestion);
+  await fixture.pauseNodes(["floor"], () => fixture.waitUntilStateUnknown().then(requireQuestion));
 });
