@@ -12,7 +12,7 @@ const DAMAGE_PATTERN =
   /Invalid stream|decodeScan(?!.*marker is: ffff)|Unknown command|Skipping command|Unterminated (hex )?string|while parsing scan data -- ignoring/;
 /** These warnings follow any exception, including a failure of PDF.js itself on an intact file. */
 const SKIPPED_CONTENT_PATTERN =
-  /getOperatorList - ignoring (errors|XObject|Shading)|ignoring sub-stream|Unable to decode image|(translate|preEvaluate)Font failed|translateFont - fetching/;
+  /getOperatorList - ignoring (errors|XObject|Shading)|ignoring (sub-stream|pattern|shading|ColorSpace)|Unable to decode (inline )?image|(translate|preEvaluate)Font failed|translateFont - fetching/;
 
 let isDamaged = false;
 let hasSkippedContent = false;

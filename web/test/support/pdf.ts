@@ -1,6 +1,14 @@
 import { readFileSync } from "node:fs";
 import { getDocument, OPS } from "pdfjs-dist/legacy/build/pdf.mjs";
 
+// PDF.js needs this function, which Node 20 lacks.
+Object(Promise).withResolvers ??= () => {
+  const resolvers = {};
+  return Object.assign(resolvers, {
+    promise: new Promise((resolve, reject) => Object.assign(resolvers, { resolve, reject })),
+  });
+};
+
 /** Returns, for each page of a PDF, its orientation and its numbers of images and paths. */
 export async function describePdf(path: string): Promise<string[]> {
   const pdf = await getDocument({ data: new Uint8Array(readFileSync(path)), verbosity: 0 }).promise;
