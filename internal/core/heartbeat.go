@@ -61,13 +61,8 @@ func (h *hostedClass) sendHeartbeat(now timeline.Instant, classNow timeline.Clas
 		Time: classNow, EventIndex: h.channel.GetEventIndexAt(classNow), HandCount: h.handCount,
 		TeacherAge: classNow.Sub(h.path.completeAt), TeacherCore: summary.teacherCore, Epoch: summary.epoch,
 		HasQuorum: summary.hasQuorum, Reach: summary.reach, HasChildren: h.subscriberCount > 0, Watermark: h.stamping.Stamps.Watermark,
-		MissesCore: summary.livePeerCount < len(h.peers),
-	}
-	h.describeReplacement(now, &heartbeat)
-	hasNewEpoch := h.path.summary.epoch != 0 && summary.epoch > h.path.summary.epoch
-	if heartbeat.MissesCore && hasNewEpoch && h.stamping.Head.Epoch.IsHeldByTeacher() {
-		// One viewer who reaches both sides of a partition thereby tells all who are still with the previous teacher.
-		h.channel.SignAttestation(wire.Attestation{Kind: wire.AttestationTeacherEpoch, Version: uint32(summary.epoch)})
+		MissesCore:  summary.livePeerCount < len(h.peers),
+		LacksRelays: h.upstream.Attestations[wire.AttestationCores].Version > 0 && !h.channel.HasLiveRelay(now),
 	}
 	h.channel.SetHeartbeat(&heartbeat)
 	h.channel.ConfirmExclusions(now, &heartbeat)

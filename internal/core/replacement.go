@@ -1,7 +1,6 @@
 package core
 
 import (
-	"math/bits"
 	"slices"
 	"time"
 
@@ -14,34 +13,6 @@ import (
 
 // handoverTimeout bounds the time in which the people of a replaced core get the new cores and move there.
 const handoverTimeout = 3 * time.Second
-
-// From half of maxSearcherCount to that many viewers are expected to search for a teacher at a replaced core.
-const maxSearcherCount = 16
-
-// describeReplacement completes the heartbeat of a class whose cores have changed. A replaced core may still run behind a partition.
-func (h *hostedClass) describeReplacement(now timeline.Instant, heartbeat *wire.Heartbeat) {
-	attestation := &h.upstream.Attestations[wire.AttestationCores]
-	if attestation.Version == 0 {
-		return
-	}
-	heartbeat.LacksRelays = !h.channel.HasLiveRelay(now)
-	if heartbeat.TeacherCore == 0 && !heartbeat.MissesCore {
-		heartbeat.SearchLevel = h.getSearchLevel()
-	}
-	if heartbeat.TeacherCore != 0 && h.replacedAt == 0 && !h.core.isAttestedCore(attestation) {
-		h.attestTeacher(heartbeat.Time)
-	}
-}
-
-func (h *hostedClass) getSearchLevel() uint8 {
-	return uint8(1 + bits.Len32(h.channel.GetViewerCount()/maxSearcherCount))
-}
-
-func (h *hostedClass) attestTeacher(classNow timeline.ClassTime) {
-	if next := wire.NewCutOffTeacherAttestation(classNow); next.Version > h.upstream.Attestations[next.Kind].Version {
-		h.channel.SignAttestation(next)
-	}
-}
 
 // sendAliveMessages returns the next deadline.
 func (c *Core) sendAliveMessages(now timeline.Instant) timeline.Instant {

@@ -65,6 +65,8 @@ type Channel struct {
 	// nodes holds the subscribers that are nodes, or a gateway's feeds. They are next recorded at recordAt.
 	nodes    []*Subscriber
 	recordAt timeline.Instant
+	// searchers holds the subscribers that have sent a wire.NodeList.
+	searchers []*Subscriber
 }
 
 // NewChannel returns the channel of owner's class. ingest is nil on a relay. A channel with an ingest
@@ -217,7 +219,7 @@ func (s *Server) HandleClose(now timeline.Instant, conn link.ConnID) bool {
 	s.idleBudgets.retainBudget(now, subscriber)
 	subscriber.setAttending(now, false)
 	// No slot is negative, so the wheel skips the subscriber and never schedules it again.
-	subscriber.dueSlot = -1
+	subscriber.dueSlot, subscriber.search = -1, nil
 	channel := subscriber.channel
 	if subscriber.isImmediate() {
 		channel.immediate = slices.DeleteFunc(channel.immediate, func(other *Subscriber) bool { return other == subscriber })

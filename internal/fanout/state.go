@@ -58,9 +58,6 @@ func (c *Channel) ExchangeState(now timeline.Instant, upstream *stream.Upstream,
 	upstream.ReportState(primary, c.audience.reported, c.ingest != nil)
 }
 
-// GetViewerCount returns a core's count of the students in the class.
-func (c *Channel) GetViewerCount() uint32 { return c.audience.total.ViewerCount }
-
 // HasViewers reports whether a student takes the class from this node, or from a relay below it.
 func (c *Channel) HasViewers() bool { return c.audience.below.ViewerCount > 0 }
 
@@ -123,7 +120,7 @@ func (s *Subscriber) replaceInSums(isUncounted bool, audience wire.Audience) {
 
 func (s *Subscriber) acceptsStateChunk(kind wire.ChunkKind) bool {
 	return kind == wire.ChunkAudience || kind == wire.ChunkPageRequest || kind == wire.ChunkSlideRequest || kind == wire.ChunkMutes ||
-		kind == wire.ChunkAttestation
+		kind == wire.ChunkAttestation || kind == wire.ChunkNodeList && s.channel.ingest == nil
 }
 
 func (s *Subscriber) handleStateChunk(now timeline.Instant, chunk *wire.Chunk) {
@@ -146,6 +143,8 @@ func (s *Subscriber) handleStateChunk(now timeline.Instant, chunk *wire.Chunk) {
 		} else if s.Feed.RequestSlides(now, &request, s.Identity.Role == link.RoleNode || s.Identity.Role == link.RoleTeacher) {
 			s.Session.AdmitWork(now, restartCost)
 		}
+	case wire.ChunkNodeList:
+		s.setCandidates(chunk.NodeList)
 	case wire.ChunkAttestation:
 		s.mergeAttestation(&chunk.Attestation)
 	case wire.ChunkMutes:

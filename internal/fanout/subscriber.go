@@ -50,6 +50,8 @@ type Subscriber struct {
 	answers [][]byte
 	// audience is what the child has reported or, for the teacher, what it has been sent.
 	audience wire.Audience
+	// search has the candidates that the viewer has listed and the leads among them. It is nil before the first list, and after the close.
+	search *stream.NodeLists
 	// isOverLimit is set once subscriptionLimit has refused a subscription.
 	subscriptionLimit timeline.Bucket
 	isOverLimit       bool

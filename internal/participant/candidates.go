@@ -46,7 +46,7 @@ type candidateState struct {
 }
 
 func newRoutes(upstream *stream.Upstream, config *Config) routes {
-	r := routes{upstream: upstream, searchRank: getSearchRank(config.Identity.Session)}
+	r := routes{upstream: upstream}
 	r.isTeacher, r.joinRelays, r.cores = config.Identity.Role == link.RoleTeacher, config.Relays, config.Identity.Class.Cores
 	policy := selection.Config{
 		Dial: func(c *selection.Candidate) selection.Connection {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/selection"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/stream/congestion"
@@ -37,6 +38,8 @@ const (
 	// A viewer who waits at a full relay tries the others sooner, one at a time.
 	fullRelayMoveDelay       = 500 * time.Millisecond
 	maxFullRelayBackoffCount = 5
+	// searchLinger continues a search until the idle standby has answered a ping, and so has shown the teacher too.
+	searchLinger = 4 * time.Second
 
 	// hotStandbyCapacity leaves room for a second copy of every voice.
 	hotStandbyCapacity      = 1000 * congestion.Kbps
@@ -61,8 +64,9 @@ type routes struct {
 	// for the standby that has become the primary core.
 	cutOffSince, missedSince timeline.Instant
 	delay                    time.Duration
-	// searchRank belongs to searchesTeacher.
-	searchRank uint64
+	// leads is selection.Conditions.Leads. The relays probe the candidates until searchUntil.
+	leads       []link.NodeID
+	searchUntil timeline.Instant
 }
 
 // getSource returns the source that carries the audio, or nil before one has delivered.
@@ -129,6 +133,7 @@ func (r *routes) isLossy() bool {
 // have left a source that may have lost some.
 func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoSet, delay time.Duration) (repeatsRequests bool) {
 	r.updateCoreCandidates(now, needsCores)
+	r.updateLeads(now)
 	hasFailedOver := r.selector.Update(now, r.getConditions(now, needsCores))
 	if session := r.getSession(); hasFailedOver && session != nil {
 		session.CancelRequests()
@@ -148,7 +153,7 @@ func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoS
 	for _, parent := range r.selector.GetParents() {
 		source := stream.GetSource(parent)
 		source.SetDemand(r.getDemand(now, parent, video))
-		source.SetSearching(r.selector.IsStranded() || r.selector.IsMonitoring(parent))
+		source.SetSearching(r.selector.IsStranded() || slices.Contains(r.leads, parent.Address.Node))
 		source.DefersRedial = r.selector.IsLinkCongested()
 	}
 	return r.updateRequestSource(now, hasFailedOver)
@@ -157,7 +162,7 @@ func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoS
 func (r *routes) getConditions(now timeline.Instant, needsCores bool) selection.Conditions {
 	conditions := selection.Conditions{
 		MaxAge: relayMaxAge, MoveDelay: relayMoveDelay, MaxBackoffCount: maxRelayBackoffCount, LossRate: r.upstream.GetLossRate(),
-		AttestedEpoch: r.upstream.Attestations[wire.AttestationTeacherEpoch].Version, SearchesTeacher: r.searchesTeacher(),
+		Leads: r.leads, AcceptsStaleParents: !needsCores && now < r.searchUntil,
 	}
 	if needsCores {
 		conditions.Tier = selection.TierStage

@@ -31,15 +31,18 @@ type relayedClass struct {
 
 	subscriberCount int
 	idleSince       timeline.Instant
-	// searchNeededAt belongs to limitSearch.
+	// searchNeededAt is the last time at which a viewer depended on this worker's search for the teacher, or there was no search.
 	searchNeededAt timeline.Instant
+	// probes holds the relays that this worker probes, next at probeAt.
+	probes  map[link.NodeID]*probe
+	probeAt timeline.Instant
 	// demandCounts holds, for each track, the number of active children that accept it.
 	demandCounts [class.SlotCount * wire.LayerCount]int
 	demand       wire.VideoSet
 }
 
 func newRelayedClass(w *Worker, route link.ClassRoute) *relayedClass {
-	c := &relayedClass{worker: w, id: route.ID, route: route}
+	c := &relayedClass{worker: w, id: route.ID, route: route, probes: map[link.NodeID]*probe{}}
 	c.upstream = stream.NewUpstream(w.host, route, c)
 	c.channel = fanout.NewChannel(&c.upstream.Clock, c, nil)
 	c.channel.ReplicateState(c.upstream, fanout.Signer{Route: route, Sign: w.config.Floor.Sign})
@@ -60,6 +63,7 @@ func newRelayedClass(w *Worker, route link.ClassRoute) *relayedClass {
 
 func (c *relayedClass) advance(now timeline.Instant) timeline.Instant {
 	c.limitSearch(now)
+	c.advanceSearch(now)
 	deadline := c.parents.updateDemand(now, c.demand)
 	c.expireHeartbeat(now)
 	if source := c.parents.getVideoSource(); source != nil {

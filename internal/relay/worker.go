@@ -58,6 +58,7 @@ type Stats struct {
 type Worker struct {
 	config      Config
 	host        *stream.Host
+	mesh        link.Mesh
 	server      *fanout.Server
 	floor       *floorclient.Client
 	classes     []*relayedClass
@@ -67,7 +68,7 @@ type Worker struct {
 
 // NewWorker returns a worker without classes. It joins a class's tree when the first child connects.
 func NewWorker(config Config, network link.Network, mesh link.Mesh) *Worker {
-	w := &Worker{config: config, host: stream.NewHost(network)}
+	w := &Worker{config: config, host: stream.NewHost(network), mesh: mesh}
 	w.server = fanout.NewServer(w.host)
 	w.server.Admission = fanout.Admission{Mesh: mesh, Renew: config.Renew, GetEndpoint: config.GetEndpoint}
 	w.server.EgressLimit = config.EgressLimit
@@ -98,16 +99,30 @@ func (w *Worker) HandleOpen(now timeline.Instant, conn link.ConnID, peer *link.I
 	if w.server.DeferOpen(conn, peer) {
 		return
 	}
-	index := slices.IndexFunc(w.classes, func(c *relayedClass) bool {
-		return c.id == peer.Class.ID && c.route.LogEpoch == peer.Class.LogEpoch
-	})
-	if index < 0 {
-		index = len(w.classes)
-		w.classes = append(w.classes, newRelayedClass(w, peer.Class))
-		w.changeCores(now, w.coreChanges.GetChange(peer.Class.ID))
+	c := w.joinClass(now, peer.Class)
+	c.subscriberCount++
+	w.server.AddSubscriber(now, conn, w.coreChanges.UpdateIdentity(peer), c.channel)
+}
+
+// findClass returns the class of route, or nil.
+func (w *Worker) findClass(route link.ClassRoute) *relayedClass {
+	for _, c := range w.classes {
+		if c.id == route.ID && c.route.LogEpoch == route.LogEpoch {
+			return c
+		}
 	}
-	w.classes[index].subscriberCount++
-	w.server.AddSubscriber(now, conn, w.coreChanges.UpdateIdentity(peer), w.classes[index].channel)
+	return nil
+}
+
+// joinClass returns the class of route, and joins its tree if necessary.
+func (w *Worker) joinClass(now timeline.Instant, route link.ClassRoute) *relayedClass {
+	c := w.findClass(route)
+	if c == nil {
+		c = newRelayedClass(w, route)
+		w.classes = append(w.classes, c)
+		w.changeCores(now, w.coreChanges.GetChange(route.ID))
+	}
+	return c
 }
 
 // HandleDatagram implements link.Machine.
@@ -137,7 +152,8 @@ func (w *Worker) HandleClose(now timeline.Instant, conn link.ConnID) {
 
 // HandleMessage implements link.MessageHandler.
 func (w *Worker) HandleMessage(now timeline.Instant, from link.Address, message []byte) {
-	if !w.server.HandleMessage(now, message) && !w.coreChanges.HandleMessage(now, message, w.changeCores) {
+	if !w.server.HandleMessage(now, message) && !w.coreChanges.HandleMessage(now, message, w.changeCores) &&
+		!w.handleProbe(now, from, message) {
 		w.floor.HandleMessage(now, from, message)
 	}
 }

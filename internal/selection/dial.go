@@ -25,13 +25,17 @@ func (s *Selector) isMoveTarget(p *Parent) bool {
 	return p.Candidate == s.moveTarget && p.getCost() < s.primary.getCost()
 }
 
+func (s *Selector) isLead(c *Candidate) bool {
+	return slices.Contains(s.conditions.Leads, c.Address.Node)
+}
+
 // maintainConnections dials at most one candidate, and closes the parents that have no use.
 func (s *Selector) maintainConnections(now timeline.Instant) {
 	queueDelay := s.primary.observed.QueueDelay
 	s.hasLongQueue = queueDelay > maxLag || s.hasLongQueue && queueDelay > drainedQueueDelay
 	first, second := s.findTreeParents()
 	s.planMove(now)
-	standby := cmp.Or(s.planStandby(now, first, second), s.planProbe(now), s.planTeacherSearch(now))
+	standby := cmp.Or(s.planStandby(now, first, second), s.findUndialed(s.isLead))
 	// A core serves a student only for some seconds after a release, so the return cannot wait for a dead relay's dial.
 	needsTree := first == nil && s.conditions.Tier == TierTree
 	if needsTree {
@@ -49,7 +53,7 @@ func (s *Selector) maintainConnections(now timeline.Instant) {
 	}
 	for index := len(s.parents) - 1; index >= 0; index-- {
 		if p := s.parents[index]; p != first && p != second && s.isSurplus(now, p) {
-			if !p.isUsable() && !p.observed.IsAnswered {
+			if !s.isUsable(p) && !p.observed.IsAnswered {
 				p.rejectedAt = now
 			}
 			s.closeParent(p)
@@ -72,13 +76,13 @@ func (s *Selector) findNeededCandidate(now timeline.Instant, standby *Candidate)
 
 // findTreeParents returns the parents that count toward Config.TreeParentCount. Each can be nil.
 func (s *Selector) findTreeParents() (first, second *Parent) {
-	if first = s.FindBestInTier(TierTree, nil); first == nil || first != s.primary && !first.isUsable() {
+	if first = s.FindBestInTier(TierTree, nil); first == nil || first != s.primary && !s.isUsable(first) {
 		return nil, nil
 	}
 	if s.conditions.NeedsNoStandby {
 		return first, nil
 	}
-	isOther := func(p *Parent) bool { return p != first && p.Tier == TierTree && p.isUsable() }
+	isOther := func(p *Parent) bool { return p != first && p.Tier == TierTree && s.isUsable(p) }
 	if second = s.findBest(func(p *Parent) bool { return isOther(p) && !p.isInDomainOf(first.Candidate) }); second == nil {
 		second = s.findBest(isOther)
 	}
@@ -94,8 +98,7 @@ func (s *Selector) planStandby(now timeline.Instant, first, second *Parent) *Can
 		return nil
 	}
 	s.incompleteAt = now
-	if !isWorking && s.primary.defects&(lacksTeacherVideo|isFull) != 0 ||
-		s.primary.observed.Heartbeat.MayLackEvents() && s.quorumParent == nil {
+	if !isWorking && (s.primary.defects&(lacksTeacherVideo|isFull) != 0 || s.primary.observed.Heartbeat.MayLackEvents()) {
 		// Only another parent can show whether the primary is cut off.
 		delay = min(delay, dialInterval)
 	} else if isWorking {
@@ -283,13 +286,13 @@ func (s *Selector) isSurplus(now timeline.Instant, p *Parent) bool {
 		return true
 	case p.IsPinned || p == s.primary || p == s.GetTrial():
 		return false
-	case p.Candidate == s.moveTarget || s.isNeededForQuorum(now, p) || s.mayHaveTeacher(p.Candidate):
+	case p.Candidate == s.moveTarget || s.isLead(p.Candidate):
 		return false
 	case isDialing(now, p):
 		// Of the dials that a search has left, only the one that may become the standby goes on.
 		return s.incompleteAt != now || p != s.findBestDial(now)
 	default:
-		return p.observed.IsReleased && (!p.isUsable() || now.Sub(s.incompleteAt) >= s.config.SurplusLifetime)
+		return p.observed.IsReleased && (!s.isUsable(p) || now.Sub(s.incompleteAt) >= s.config.SurplusLifetime)
 	}
 }
 

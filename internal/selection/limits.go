@@ -8,8 +8,8 @@ import (
 
 // journal/source-selection.md has the measurements behind these values.
 const (
-	// minStaleAge exceeds the interval at which a teacher without media shows that it is there.
-	minStaleAge = 200 * time.Millisecond
+	// firstComparisonPeriod lets a joiner connect to its standby, and move there.
+	firstComparisonPeriod = 1500 * time.Millisecond
 	// maxLag exceeds a relay's tick plus the difference between the delays of two healthy paths.
 	maxLag = 400 * time.Millisecond
 	// drainedQueueDelay exceeds the jitter of both directions, and leaves room for a handshake below maxLag.

@@ -121,4 +121,6 @@ func (p *Parent) isDelivering() bool {
 }
 
 // isUsable reports whether the parent could replace a primary that fails.
-func (p *Parent) isUsable() bool { return p.defects&unusableDefects == 0 }
+func (s *Selector) isUsable(p *Parent) bool {
+	return p.defects&unusableDefects&^includeIf(s.conditions.AcceptsStaleParents, isStale) == 0
+}

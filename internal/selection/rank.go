@@ -114,7 +114,7 @@ func (s *Selector) findDefects(now timeline.Instant, p *Parent, best *evidence) 
 	isLagging := best.getLag(p) > maxLag && (!best.isStale || s.lacksTeacher(heartbeat))
 	return found |
 		includeIf(isLagging || heartbeat.HopCount > s.config.MaxHopCount, isDown) |
-		includeIf(s.lacksTeacher(heartbeat) && !s.conditions.AcceptsStaleParents, isStale) |
+		includeIf(s.lacksTeacher(heartbeat), isStale) |
 		includeIf(best.hasNewerEpoch(heartbeat), hasOldEpoch) |
 		includeIf(heartbeat.TeacherCore == 0, lacksTeacherVideo) |
 		includeIf(heartbeat.Reach == wire.ReachNone || s.lacksRelays(now, p), lacksAudience) |
@@ -123,7 +123,7 @@ func (s *Selector) findDefects(now timeline.Instant, p *Parent, best *evidence) 
 }
 
 func (s *Selector) lacksTeacher(heartbeat *wire.Heartbeat) bool {
-	return heartbeat.TeacherAge > max(s.conditions.MaxAge, minStaleAge)
+	return heartbeat.IsStale() && heartbeat.TeacherAge > s.conditions.MaxAge
 }
 
 func includeIf(condition bool, member defects) defects {

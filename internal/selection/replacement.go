@@ -54,12 +54,15 @@ func (s *Selector) lacksRelays(now timeline.Instant, p *Parent) bool {
 	})
 }
 
-// removeReplacedCores removes those that do not answer, while the primary is none of them and reaches the quorum, as the successors do.
-func (s *Selector) removeReplacedCores(now timeline.Instant) {
+// unpinReplacedCores stops dialing those that do not answer, while the primary is none of them and reaches the quorum, as the
+// successors do. They stay candidates for a search, because the partition can move.
+func (s *Selector) unpinReplacedCores(now timeline.Instant) {
 	p := s.primary
 	if s.hasReplacedCores && !p.isReplaced && p.hasHeartbeatWithin(now, s.conditions.MaxAge) && p.observed.Heartbeat.HasQuorum &&
 		p.defects < isStale {
-		s.RemoveCandidates(func(c *Candidate) bool { return c.isReplaced && (c.parent == nil || !c.parent.observed.IsResponsive) })
-		s.hasReplacedCores = slices.ContainsFunc(s.candidates, func(c *Candidate) bool { return c.isReplaced })
+		for _, c := range s.candidates {
+			c.IsPinned = c.IsPinned && (!c.isReplaced || c.parent != nil && c.parent.observed.IsResponsive)
+		}
+		s.hasReplacedCores = slices.ContainsFunc(s.candidates, func(c *Candidate) bool { return c.isReplaced && c.IsPinned })
 	}
 }

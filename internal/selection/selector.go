@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
@@ -65,11 +66,9 @@ type Conditions struct {
 	MaxBackoffCount uint8
 	// LossRate is that of the owner's own link.
 	LossRate float64
-	// AttestedEpoch is a teacher's epoch that is known to exist on some path, or 0.
-	AttestedEpoch uint32
-	// SearchesTeacher is set while a teacher may be at a replaced core, of which the primary would show nothing.
-	SearchesTeacher bool
-	// AcceptsStaleParents suspends the search for a path that has the teacher or hears every core.
+	// Leads are the candidates that may have a teacher whom the primary lacks. They are dialed and stay connected.
+	Leads []link.NodeID
+	// AcceptsStaleParents makes staleness no reason to dial or to close a connection. A stale parent still ranks below others.
 	AcceptsStaleParents bool
 	// NeedsNoStandby overrides Config.TreeParentCount.
 	NeedsNoStandby bool
@@ -86,7 +85,7 @@ type Selector struct {
 	// candidates is in order of preference, and parents in order of dialing.
 	candidates []*Candidate
 	parents    []*Parent
-	// hasReplacedCores is set from ReplaceCores until removeReplacedCores has removed them.
+	// hasReplacedCores is set from ReplaceCores until unpinReplacedCores has unpinned them.
 	hasReplacedCores bool
 
 	state State
@@ -101,8 +100,6 @@ type Selector struct {
 	betterPathSince timeline.Instant
 
 	dialer
-	quorumSearch
-	teacherSearch
 }
 
 // New returns a selector without candidates.
@@ -178,6 +175,11 @@ func (s *Selector) IsStranded() bool {
 		!slices.ContainsFunc(s.parents, func(p *Parent) bool { return p.observed.IsAnswered })
 }
 
+// IsFirstPrimaryInDoubt reports whether a joiner's primary may be behind a partition of any age, and has yet to be compared with another.
+func (s *Selector) IsFirstPrimaryInDoubt(now timeline.Instant) bool {
+	return s.primary != nil && now.Sub(s.startedAt) < firstComparisonPeriod && s.primary.observed.Heartbeat.MayLackEvents()
+}
+
 // IsChallengerLeading reports whether the challenger is heard, and will take over unless the primary improves.
 func (s *Selector) IsChallengerLeading() bool { return s.leadingSince != 0 }
 
@@ -231,7 +233,7 @@ func (s *Selector) Update(now timeline.Instant, conditions Conditions) (hasFaile
 		hasFailedOver = s.IsPrimaryFailing()
 		s.replacePrimary(now)
 	}
-	s.removeReplacedCores(now)
+	s.unpinReplacedCores(now)
 	s.maintainConnections(now)
 	s.updatedAt = now
 	return hasFailedOver
@@ -248,7 +250,7 @@ func (s *Selector) evaluateParents(now timeline.Instant) {
 		s.challenger, s.leadingSince, s.betterPathSince = challenger, 0, 0
 	}
 	updateStart(&s.betterPathSince, now, challenger != nil && challenger.defects&^isDown < s.primary.defects&^isDown)
-	updateStart(&s.failingSince, now, s.isPrimaryLate || !s.primary.isUsable())
+	updateStart(&s.failingSince, now, s.isPrimaryLate || !s.isUsable(s.primary))
 	updateStart(&s.lacksQuorumSince, now, s.primary.defects&lacksQuorum != 0)
 	state := s.findState(now)
 	if state != s.state {
@@ -264,7 +266,7 @@ func (s *Selector) findState(now timeline.Instant) State {
 	switch {
 	case isBetter && primary.defects >= isDown && (s.isChallengerAhead(now) || s.mustWaitAtChallenger()):
 		return StateFailingOver
-	case isBetter && primary.defects < isDown && (s.failingSince == 0 || challenger.isUsable() || s.areBothStale()):
+	case isBetter && primary.defects < isDown && (s.failingSince == 0 || s.isUsable(challenger) || s.areBothStale()):
 		return StateMoving
 	case s.failingSince == 0:
 		return StateSteady
@@ -276,7 +278,7 @@ func (s *Selector) findState(now timeline.Instant) State {
 }
 
 func (s *Selector) canReplacePrimary(p *Parent) bool {
-	return p.isUsable() && !s.isOutsideSearch(p.Candidate)
+	return s.isUsable(p) && !s.isOutsideSearch(p.Candidate)
 }
 
 // areBothStale reports whether the primary delivers, and the challenger is unusable only for a staleness that they share. Every path
@@ -290,7 +292,7 @@ func (s *Selector) areBothStale() bool {
 func (s *Selector) isChallengerAhead(now timeline.Instant) bool {
 	return s.challenger.hasHeartbeatWithin(now, s.conditions.MaxAge) &&
 		(!s.isPrimaryLate || s.challenger.observed.Heartbeat.Time > s.primary.observed.Heartbeat.Time ||
-			s.challenger.isUsable() && s.primary.observed.Heartbeat.Time.Sub(s.challenger.observed.Heartbeat.Time) > urgentSearchDelay &&
+			s.isUsable(s.challenger) && s.primary.observed.Heartbeat.Time.Sub(s.challenger.observed.Heartbeat.Time) > urgentSearchDelay &&
 				s.primary.getSilence(now) > urgentSearchDelay)
 }
 

@@ -3,9 +3,11 @@ package stream
 import (
 	"errors"
 	"math"
+	"slices"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/codec"
+	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
@@ -23,7 +25,42 @@ type sourceState struct {
 	// requestsSlides is IsActive of the slide request with slideRequestVersion.
 	slideRequestVersion uint32
 	requestsSlides      bool
+	search              NodeLists
 }
+
+// NodeLists holds the newest wire.NodeList of each direction of a connection.
+type NodeLists struct {
+	sent, Received wire.NodeList
+}
+
+// AddReceived retains list if it is the newest.
+func (l *NodeLists) AddReceived(list wire.NodeList) {
+	if list.Version > l.Received.Version {
+		l.Received = list
+	}
+}
+
+// QueueChange queues nodes on session if they differ from the last list that it has queued.
+func (l *NodeLists) QueueChange(session *Session, nodes []link.NodeID) (isQueued bool) {
+	if slices.Equal(nodes, l.sent.Nodes) {
+		return false
+	}
+	next := wire.NodeList{Version: l.sent.Version + 1, Nodes: append([]link.NodeID(nil), nodes...)}
+	if isQueued = session.QueueChunk(MessageQueue, wire.AppendNodeList(nil, next), OriginControl); isQueued {
+		l.sent = next
+	}
+	return isQueued
+}
+
+// SetCandidates asks the parent, which must be a relay, to probe nodes.
+func (s *Source) SetCandidates(nodes []link.NodeID) {
+	if s.Session != nil && s.replicated.search.QueueChange(s.Session, nodes) {
+		s.RequestFlush()
+	}
+}
+
+// GetLeads returns the candidates that the parent does not reach, or that have a better path than it has.
+func (s *Source) GetLeads() []link.NodeID { return s.replicated.search.Received.Nodes }
 
 // AddMutes merges mutes.
 func (m *Merger) AddMutes(mutes *class.Mutes) {

@@ -26,10 +26,6 @@ const (
 	// AttestationGap states that a core with the teacher could not report. Its version is the period's end, and its value the
 	// period's start, both in seconds of class time, and then the cores that it knows.
 	AttestationGap
-	// AttestationTeacherEpoch has as its version a teacher's epoch that opened while a core was missing.
-	AttestationTeacherEpoch
-	// AttestationCutOffTeacher states that a replaced core has a teacher. Its version is its expiry.
-	AttestationCutOffTeacher
 	// AttestationStateKeys has the two keys that sign a teacher's state during a rotation, each encrypted with the other.
 	// The key that the previous rotation retired may follow.
 	AttestationStateKeys

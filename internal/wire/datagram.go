@@ -106,6 +106,7 @@ type Chunk struct {
 	Stamping     *StampingState
 	Segment      Segment
 	Attestation  Attestation
+	NodeList     NodeList
 	// Body is the encoding of an event, a request, an answer, a snapshot or the mutes.
 	Body []byte
 }
@@ -129,6 +130,8 @@ func ReadChunk(r *codec.Reader, chunk *Chunk) {
 		chunk.Stamping = readStampingState(r)
 	case ChunkAttestation:
 		chunk.Attestation = readAttestation(r)
+	case ChunkNodeList:
+		chunk.NodeList = readNodeList(r)
 	case ChunkShard:
 		chunk.Shard = readShard(r)
 	case ChunkSegment:

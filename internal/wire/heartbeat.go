@@ -38,14 +38,15 @@ type Heartbeat struct {
 	HopCount uint8
 	// HasChildren is set by a core that serves anyone but the other cores.
 	HasChildren bool
-
-	// These are zero unless a core of the class has been replaced.
-
-	// LacksRelays is set by a core that sends the class to no relay.
+	// LacksRelays is set by a core that sends the class to no relay, if a core of the class has been replaced.
 	LacksRelays bool
-	// SearchLevel, unless 0, asks one in 2^(SearchLevel-1) viewers to search for a teacher at a replaced core.
-	SearchLevel uint8
 }
+
+// minStaleAge exceeds the interval at which a teacher without media shows that it is there.
+const minStaleAge = 200 * time.Millisecond
+
+// IsStale reports whether the sender's path may be cut off from the teacher.
+func (h *Heartbeat) IsStale() bool { return h.TeacherAge > minStaleAge }
 
 // MayLackEvents reports whether events may have been stamped behind a partition, without reaching the sender.
 func (h *Heartbeat) MayLackEvents() bool { return h.MissesCore && !h.HasQuorum }
@@ -69,8 +70,8 @@ const HeartbeatInterval = 20 * time.Millisecond
 
 const hopCountShift, reachShift, reachMask, missesCoreShift = 2, 5, 3, 7
 
-// extendedReach, as the reach in the path's byte, says that a second byte has the Reach, LacksRelays and SearchLevel.
-const extendedReach, lacksRelaysShift, searchLevelShift = 3, 2, 3
+// extendedReach, as the reach in the path's byte, says that a second byte has the Reach, and that LacksRelays is set.
+const extendedReach = 3
 
 // AppendHeartbeat appends a ChunkHeartbeat.
 func AppendHeartbeat(dst []byte, h *Heartbeat) []byte {
@@ -81,8 +82,8 @@ func AppendHeartbeat(dst []byte, h *Heartbeat) []byte {
 	dst = codec.AppendUint(appendMilliseconds(dst, h.TeacherAge), h.Epoch)
 	flags := packFlags(h.MissesCore)<<missesCoreShift | packFlags(h.HasChildren, h.HasQuorum)
 	flags |= h.HopCount << hopCountShift
-	if extension := h.SearchLevel<<searchLevelShift | packFlags(h.LacksRelays)<<lacksRelaysShift; extension != 0 {
-		return append(dst, extendedReach<<reachShift|flags, extension|byte(h.Reach))
+	if h.LacksRelays {
+		return append(dst, extendedReach<<reachShift|flags, byte(h.Reach))
 	}
 	return append(dst, byte(h.Reach)<<reachShift|flags)
 }
@@ -101,9 +102,7 @@ func readHeartbeat(r *codec.Reader) Heartbeat {
 	heartbeat.Reach, heartbeat.HopCount = Reach(path>>reachShift&reachMask), path>>hopCountShift&MaxHopCount
 	heartbeat.HasChildren, heartbeat.HasQuorum, heartbeat.MissesCore = path&1 != 0, path&2 != 0, path>>missesCoreShift != 0
 	if heartbeat.Reach == extendedReach {
-		extension := r.ReadByteValue()
-		heartbeat.Reach, heartbeat.SearchLevel = Reach(extension&reachMask), extension>>searchLevelShift
-		heartbeat.LacksRelays = extension>>lacksRelaysShift&1 != 0
+		heartbeat.Reach, heartbeat.LacksRelays = Reach(r.ReadByteValue()), true
 	}
 	if heartbeat.Reach > ReachCores {
 		r.Fail()

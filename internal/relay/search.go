@@ -1,0 +1,103 @@
+package relay
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/stream"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+const (
+	// probeMarker is the first byte of a probeMessage on the mesh.
+	probeMarker   = 0xA6
+	probeInterval = 200 * time.Millisecond
+	// leadDelay outlasts the mesh's handshakes, and the difference between the times at which two relays get a returning teacher.
+	leadDelay = 4 * probeInterval
+	// maxProbeCount bounds the relays that the viewers of one class can make a worker probe. Any further one is a lead.
+	maxProbeCount = 256
+)
+
+// probeMessage asks a relay for its heartbeat of Class, and makes it subscribe to that class. The reply has Heartbeat set.
+type probeMessage struct {
+	Class     link.ClassRoute `cbor:"1,keyasint"`
+	Heartbeat *wire.Heartbeat `cbor:"2,keyasint,omitempty"`
+}
+
+// probe is this worker's knowledge of another relay, which it asks on behalf of all its viewers who search for the teacher.
+type probe struct {
+	// sentAt is the time of the last probeMessage. clearedAt is that of the last reply without a better path, or else of the first message.
+	sentAt, clearedAt timeline.Instant
+}
+
+// advanceSearch finds the leads of the viewers, and the relay's own.
+func (c *relayedClass) advanceSearch(now timeline.Instant) {
+	if now < c.probeAt {
+		return
+	}
+	c.probeAt, c.parents.leads = now.Add(probeInterval), nil
+	c.worker.server.SendLeads(now, c.channel, c.probeRelay)
+	for _, candidate := range c.parents.selector.GetCandidates() {
+		// A relay with a stale path dials every candidate anyway.
+		if c.heartbeat.MayLackEvents() && !c.heartbeat.IsStale() && c.probeRelay(now, candidate.Address.Node) {
+			c.parents.leads = append(c.parents.leads, candidate.Address.Node)
+		}
+	}
+	maps.DeleteFunc(c.probes, func(_ link.NodeID, p *probe) bool { return p.sentAt != now })
+}
+
+// probeRelay sends node at most one probeMessage for each value of now. It reports whether node is a lead: a relay that has for
+// leadDelay been unreachable from this one, or had a better path.
+func (c *relayedClass) probeRelay(now timeline.Instant, node link.NodeID) (isLead bool) {
+	p := c.probes[node]
+	switch {
+	case node == c.worker.config.Self.Node:
+		return false
+	case p == nil && len(c.probes) == maxProbeCount:
+		return true
+	case p == nil:
+		p = &probe{clearedAt: now}
+		c.probes[node] = p
+	}
+	if p.sentAt != now {
+		p.sentAt = now
+		c.worker.sendProbe(link.Address{Node: node}, probeMessage{Class: c.route})
+	}
+	return now.Sub(p.clearedAt) >= leadDelay
+}
+
+func (w *Worker) sendProbe(to link.Address, message probeMessage) {
+	if encoded, err := cbor.Marshal(message); err == nil {
+		w.mesh.Send(to, slices.Insert(encoded, 0, probeMarker))
+	}
+}
+
+// handleProbe reports whether encoded is a probeMessage.
+func (w *Worker) handleProbe(now timeline.Instant, from link.Address, encoded []byte) bool {
+	var message probeMessage
+	if len(encoded) == 0 || encoded[0] != probeMarker || cbor.Unmarshal(encoded[1:], &message) != nil {
+		return false
+	}
+	if message.Heartbeat == nil {
+		c, heartbeat := w.joinClass(now, message.Class), wire.Heartbeat{TeacherAge: stream.MaxAudioAge}
+		c.idleSince, c.searchNeededAt = now, now
+		if c.heartbeatExpiry != 0 {
+			heartbeat = c.heartbeat
+		}
+		w.sendProbe(from, probeMessage{Class: message.Class, Heartbeat: &heartbeat})
+	} else if c := w.findClass(message.Class); c != nil && c.probes[from.Node] != nil && !hasBetterPath(message.Heartbeat, &c.heartbeat) {
+		c.probes[from.Node].clearedAt = now
+	}
+	return true
+}
+
+// hasBetterPath reports whether the sender of other has a teacher, an epoch or a quorum that the sender of own lacks.
+func hasBetterPath(other, own *wire.Heartbeat) bool {
+	return own.IsStale() && !other.IsStale() || own.TeacherCore == 0 && other.TeacherCore != 0 || own.Epoch < other.Epoch ||
+		!own.HasQuorum && other.HasQuorum
+}
