@@ -21,6 +21,9 @@ func (s *Server) SendLeads(now timeline.Instant, channel *Channel, isLead func(t
 	channel.searchers = slices.DeleteFunc(channel.searchers, func(subscriber *Subscriber) bool { return subscriber.search == nil })
 	var leads []link.NodeID
 	for _, subscriber := range channel.searchers {
+		if subscriber.Session.GetSilence(now) > stream.SilenceTimeout {
+			continue
+		}
 		leads = append(leads[:0], subscriber.search.Received.Nodes...)
 		leads = slices.DeleteFunc(leads, func(node link.NodeID) bool { return !isLead(now, node) })
 		if subscriber.search.QueueChange(&subscriber.Session, leads) {

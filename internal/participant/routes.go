@@ -162,7 +162,7 @@ func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoS
 func (r *routes) getConditions(now timeline.Instant, needsCores bool) selection.Conditions {
 	conditions := selection.Conditions{
 		MaxAge: relayMaxAge, MoveDelay: relayMoveDelay, MaxBackoffCount: maxRelayBackoffCount, LossRate: r.upstream.GetLossRate(),
-		Leads: r.leads, AcceptsStaleParents: !needsCores && now < r.searchUntil,
+		Leads: r.leads, DelegatesSearch: !needsCores && now < r.searchUntil,
 	}
 	if needsCores {
 		conditions.Tier = selection.TierStage

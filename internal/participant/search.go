@@ -14,14 +14,9 @@ import (
 // the viewer's relays probe its candidates. It connects only to the leads: those that none of its relays can rule out.
 func (r *routes) updateLeads(now timeline.Instant) {
 	r.leads = r.leads[:0]
-	if r.current == nil {
-		return
-	}
-	heartbeat := r.current.GetHeartbeat()
-	// The cores do not miss one that has been replaced, although a teacher can join there behind a partition.
-	hasReplacedCore := r.upstream.Attestations[wire.AttestationCores].Version > 0
-	if !r.isOnCore() && (heartbeat.IsStale() || heartbeat.MayLackEvents() || heartbeat.TeacherCore == 0 && hasReplacedCore) {
-		r.searchUntil, r.leads = now.Add(searchLinger), append(r.leads, r.current.GetLeads()...)
+	primary := r.selector.GetPrimary()
+	if primary != nil && primary.Tier == selection.TierTree && r.mayLackTeacher(stream.GetSource(primary)) {
+		r.searchUntil, r.leads = now.Add(searchLinger), append(r.leads, stream.GetSource(primary).GetLeads()...)
 	}
 	candidates := make([]link.NodeID, 0, wire.MaxNodeListLength)
 	for _, c := range r.selector.GetCandidates() {
@@ -43,4 +38,12 @@ func (r *routes) updateLeads(now timeline.Instant) {
 			})
 		}
 	}
+}
+
+// mayLackTeacher reports whether another path may have a teacher, or a newer session of the teacher, that relay lacks.
+func (r *routes) mayLackTeacher(relay *stream.Source) bool {
+	heartbeat := relay.GetHeartbeat()
+	// The cores do not miss one that has been replaced, although a teacher can join there behind a partition.
+	hasReplacedCore := r.upstream.Attestations[wire.AttestationCores].Version > 0
+	return heartbeat.IsStale() || heartbeat.MayLackEvents() || heartbeat.TeacherCore == 0 && hasReplacedCore || relay.LacksCore()
 }

@@ -81,7 +81,7 @@ func (s *parentSet) updateDemand(now timeline.Instant, video wire.VideoSet) time
 		s.updateCosts()
 		s.selector.Update(now, selection.Conditions{
 			MaxAge: lateAge, LateAge: lateAge, MoveDelay: moveDelay, IsFinished: s.hasEnded,
-			AcceptsStaleParents: s.isUnattended, NeedsNoStandby: s.isUnattended, Leads: s.leads,
+			DelegatesSearch: s.isUnattended, NeedsNoStandby: s.isUnattended, Leads: s.leads,
 		})
 	} else if source := s.getVideoSource(); source == nil || source.GetDemand().Video == video {
 		return now.Add(wire.HeartbeatInterval * 3 / 2)

@@ -84,16 +84,23 @@ func (w *Worker) handleProbe(now timeline.Instant, from link.Address, encoded []
 		return false
 	}
 	if message.Heartbeat == nil {
-		c, heartbeat := w.joinClass(now, message.Class), wire.Heartbeat{TeacherAge: stream.MaxAudioAge}
+		c := w.joinClass(now, message.Class)
 		c.idleSince, c.searchNeededAt = now, now
-		if c.heartbeatExpiry != 0 {
-			heartbeat = c.heartbeat
+		w.sendProbe(from, probeMessage{Class: message.Class, Heartbeat: c.getLiveHeartbeat()})
+	} else if c := w.findClass(message.Class); c != nil && c.probes[from.Node] != nil {
+		if !hasBetterPath(message.Heartbeat, c.getLiveHeartbeat()) {
+			c.probes[from.Node].clearedAt = now
 		}
-		w.sendProbe(from, probeMessage{Class: message.Class, Heartbeat: &heartbeat})
-	} else if c := w.findClass(message.Class); c != nil && c.probes[from.Node] != nil && !hasBetterPath(message.Heartbeat, &c.heartbeat) {
-		c.probes[from.Node].clearedAt = now
 	}
 	return true
+}
+
+// getLiveHeartbeat returns the last heartbeat, or one without any teacher, epoch or quorum if that has expired.
+func (c *relayedClass) getLiveHeartbeat() *wire.Heartbeat {
+	if c.heartbeatExpiry == 0 {
+		return &wire.Heartbeat{TeacherAge: stream.MaxAudioAge}
+	}
+	return &c.heartbeat
 }
 
 // hasBetterPath reports whether the sender of other has a teacher, an epoch or a quorum that the sender of own lacks.

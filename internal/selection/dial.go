@@ -65,6 +65,10 @@ func (s *Selector) findNeededCandidate(now timeline.Instant, standby *Candidate)
 	switch {
 	case s.conditions.IsFinished:
 		return nil
+	case s.isPrimaryLate && s.conditions.DelegatesSearch && s.primary.observed.IsResponsive && s.challenger != nil &&
+		s.challenger.observed.IsResponsive:
+		// Two relays answer without a path to a core, so the fault is most likely above them.
+		return s.findUndialed(s.isLead)
 	case s.state == StateSearching || s.isSearchUrgent(now):
 		return s.findUndialed(func(*Candidate) bool { return true })
 	case s.moveTarget != nil && !s.moveTarget.IsDialed():
@@ -82,7 +86,11 @@ func (s *Selector) findTreeParents() (first, second *Parent) {
 	if s.conditions.NeedsNoStandby {
 		return first, nil
 	}
-	isOther := func(p *Parent) bool { return p != first && p.Tier == TierTree && s.isUsable(p) }
+	isOther := func(p *Parent) bool {
+		// A standby can report the teacher's departure just before the primary does.
+		hasJustBecomeStale := p.defects&unusableDefects == isStale && s.updatedAt.Sub(p.staleSince) < maxLag
+		return p != first && p.Tier == TierTree && (s.isUsable(p) || hasJustBecomeStale)
+	}
 	if second = s.findBest(func(p *Parent) bool { return isOther(p) && !p.isInDomainOf(first.Candidate) }); second == nil {
 		second = s.findBest(isOther)
 	}

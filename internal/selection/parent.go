@@ -76,6 +76,8 @@ type Parent struct {
 	dialedAt, answeredAt, openedAt timeline.Instant
 	// failedAt is when the parent last missed its heartbeats. It counts as down until a later heartbeat.
 	failedAt timeline.Instant
+	// staleSince is 0 unless defects includes isStale.
+	staleSince timeline.Instant
 }
 
 func (p *Parent) updateObservation(now timeline.Instant) {
@@ -122,5 +124,5 @@ func (p *Parent) isDelivering() bool {
 
 // isUsable reports whether the parent could replace a primary that fails.
 func (s *Selector) isUsable(p *Parent) bool {
-	return p.defects&unusableDefects&^includeIf(s.conditions.AcceptsStaleParents, isStale) == 0
+	return p.defects&unusableDefects&^includeIf(s.conditions.DelegatesSearch, isStale) == 0
 }

@@ -86,6 +86,7 @@ func (s *Selector) rankParents(now timeline.Instant) {
 			p.failedAt = now
 		}
 		p.defects = s.findDefects(now, p, &best) &^ s.ignoredDefects
+		updateStart(&p.staleSince, now, p.defects&isStale != 0)
 	}
 }
 

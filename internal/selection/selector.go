@@ -68,8 +68,8 @@ type Conditions struct {
 	LossRate float64
 	// Leads are the candidates that may have a teacher whom the primary lacks. They are dialed and stay connected.
 	Leads []link.NodeID
-	// AcceptsStaleParents makes staleness no reason to dial or to close a connection. A stale parent still ranks below others.
-	AcceptsStaleParents bool
+	// DelegatesSearch makes a fault above the parents no reason to dial or to close a connection. It changes no rank.
+	DelegatesSearch bool
 	// NeedsNoStandby overrides Config.TreeParentCount.
 	NeedsNoStandby bool
 	// IsFinished ends the dialing of candidates that are not pinned.

@@ -134,6 +134,11 @@ func (s *Source) IsResponsive(now timeline.Instant) bool {
 // no more than a standby.
 func (s *Source) expectsMedia() bool { return s.subscription.Active && !s.parentState.IsFull }
 
+// LacksCore reports whether an active parent has gone on sending for cleanResponseTimeout without a new heartbeat.
+func (s *Source) LacksCore() bool {
+	return s.subscription.Active && s.Session.receivedAt.Sub(max(s.heartbeatAt, s.activeSince)) > cleanResponseTimeout
+}
+
 // GetDemand returns the last value passed to SetDemand.
 func (s *Source) GetDemand() Demand { return s.demand }
 

@@ -88,7 +88,9 @@ func TestViewerWhoseStandbyIsCutOffLeavesAReplacedTeacherWithinThreeSeconds(t *t
 }
 
 func TestOnlyViewerLeavesAReplacedTeacherWithinThreeSeconds(t *testing.T) {
-	knownbug.ExpectFailure(t, "K29", checkViewersLeaveReplacedTeacher(t, 1, 4))
+	if err := checkViewersLeaveReplacedTeacher(t, 1, 4); err != nil {
+		t.Error(err)
+	}
 }
 
 func checkViewersLeaveReplacedTeacher(t *testing.T, viewerCount int, firstSession uint64) error {

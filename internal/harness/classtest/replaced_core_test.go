@@ -50,8 +50,8 @@ func TestEveryViewerWithANewTicketFindsATeacherAtAReplacedCore(t *testing.T) {
 	viewers[0].checkShowsVideo(teacher)
 }
 
-func TestFewViewersSearchBrieflyAfterTheDeathOfACore(t *testing.T) {
-	const viewerCount, maxSearcherCount = 130, 30
+func TestNoViewerDialsAfterTheReplacementOfADeadCore(t *testing.T) {
+	const viewerCount = 130
 	c := startCluster(t, clusterOptions{hasThirdCore: true})
 	c.addRelay(spareRelay)
 	c.processes[firstCore].Kill()
@@ -62,8 +62,8 @@ func TestFewViewersSearchBrieflyAfterTheDeathOfACore(t *testing.T) {
 		current := c.relays[2].GetStats().ConnectionCount
 		openedCount, connectionCount = openedCount+max(current-connectionCount, 0), current
 	}
-	if openedCount == 0 || openedCount > maxSearcherCount {
-		t.Errorf("the spare relay got %d connections, expected 1 to %d", openedCount, maxSearcherCount)
+	if openedCount != 0 {
+		t.Errorf("the spare relay got %d connections, expected 0", openedCount)
 	}
 	connectionCount += c.relays[0].GetStats().ConnectionCount + c.relays[1].GetStats().ConnectionCount
 	if connectionCount != 2*viewerCount {

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
 )
@@ -28,5 +27,7 @@ func TestViewerFindsATeacherAtAReplacedCoreWithinThreeSeconds(t *testing.T) {
 	err := checkZero(max(39-viewer.countHeard(time.Second, teacher)[0], 0), "audio frames are missing")
 	c.RunFor(20 * time.Second)
 	viewer.checkHears(teacher)
-	knownbug.ExpectFailure(t, "K23", err)
+	if err != nil {
+		t.Error(err)
+	}
 }

@@ -16,7 +16,9 @@ func TestEveryViewerFindsATeacherWhoRejoinsAtAReplacedCore(t *testing.T) {
 }
 
 func TestRelayFindsAReplacedCoreAfterThePartitionHasMoved(t *testing.T) {
-	knownbug.ExpectFailure(t, "K23", checkRejoinAtReplacedCore(t, true))
+	if err := checkRejoinAtReplacedCore(t, true); err != nil {
+		t.Error(err)
+	}
 }
 
 // checkRejoinAtReplacedCore cuts off spareRelay with firstCore: after that core's replacement if hadQuorum, and otherwise before it.
@@ -57,8 +59,8 @@ func checkRejoinAtReplacedCore(t *testing.T, hadQuorum bool) error {
 	return checkZero(silentCount, "viewers hear no teacher")
 }
 
-func TestFewViewersSearchInEachAbsenceOfTheTeacher(t *testing.T) {
-	const viewerCount, maxSearcherCount = 40, 20
+func TestNoViewerDialsInAnAbsenceOfTheTeacher(t *testing.T) {
+	const viewerCount = 40
 	c := startCluster(t, clusterOptions{hasThirdCore: true})
 	c.addRelay(spareRelay)
 	c.processes[firstCore].Kill()
@@ -88,8 +90,8 @@ func TestFewViewersSearchInEachAbsenceOfTheTeacher(t *testing.T) {
 	}
 	viewers[0].checkHears(teacher)
 	teacher.host.Call(teacher.Close)
-	if dialCount := countDials(15 * time.Second); dialCount == 0 || dialCount > maxSearcherCount {
-		t.Errorf("the teacher's absence caused %d dials, expected 1 to %d", dialCount, maxSearcherCount)
+	if dialCount := countDials(15 * time.Second); dialCount != 0 {
+		t.Errorf("the teacher's absence caused %d dials, expected 0", dialCount)
 	}
 	if err := checkZero(countConnections()-2*viewerCount, "surplus connections stay open"); err != nil {
 		t.Error(err)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
 )
@@ -23,15 +22,17 @@ func startWaitingClass(t *testing.T, viewerCount int) (c *cluster, viewers []*pe
 	return c, viewers
 }
 
-func TestFewWaitingViewersDialWhenACoreRestarts(t *testing.T) {
-	const viewerCount, maxSearcherCount = 70, 20
+func TestNoWaitingViewerDialsWhenACoreRestarts(t *testing.T) {
+	const viewerCount = 70
 	c, viewers := startWaitingClass(t, viewerCount)
 	c.crashNodes(3*time.Second, secondCore)
-	excessCount := max(c.relays[2].GetStats().ConnectionCount-maxSearcherCount, 0)
+	excessCount := c.relays[2].GetStats().ConnectionCount
 	teacher := c.join(link.RoleTeacher, "teacher", cleanLink)
 	c.RunFor(2 * time.Second)
 	viewers[0].checkHears(teacher)
-	knownbug.ExpectFailure(t, "K23", checkZero(excessCount, "viewers beyond maxSearcherCount have connected to the spare relay"))
+	if err := checkZero(excessCount, "viewers have connected to the spare relay"); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestEveryWaitingViewerFindsATeacherWhoJoinsBehindAPartition(t *testing.T) {
@@ -64,5 +65,40 @@ func TestWaitingViewerKeepsTwoConnectionsWhileACoreIsDown(t *testing.T) {
 	c, _ := startWaitingClass(t, 1)
 	c.processes[secondCore].Kill()
 	c.RunFor(30 * time.Second)
-	knownbug.ExpectFailure(t, "K23", checkZero(c.relays[2].GetStats().ConnectionCount, "connections are open at the spare relay"))
+	if err := checkZero(c.relays[2].GetStats().ConnectionCount, "connections are open at the spare relay"); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestNoViewerDialsWhileEveryCoreIsDown(t *testing.T) {
+	c, viewers := startWaitingClass(t, 20)
+	c.crashNodes(5*time.Second, firstCore, secondCore)
+	if err := checkZero(c.relays[2].GetStats().ConnectionCount, "viewers have connected to the spare relay"); err != nil {
+		t.Error(err)
+	}
+	teacher := c.join(link.RoleTeacher, "teacher", cleanLink)
+	c.RunFor(3 * time.Second)
+	viewers[0].checkHears(teacher)
+}
+
+func TestWaitingViewerKeepsOneConnectionBehindAPartition(t *testing.T) {
+	c := startCluster(t, clusterOptions{})
+	cutOffRelays := []link.NodeID{spareRelay, spareRelay + 1, spareRelay + 2}
+	for _, relay := range cutOffRelays {
+		c.addRelay(relay)
+	}
+	config := participant.Config{Relays: append([]link.NodeID{firstRelay, secondRelay}, cutOffRelays...)}
+	c.joinWithConfig(link.RoleStudent, "viewer", cleanLink, config)
+	c.RunFor(5 * time.Second)
+	for _, node := range append(cutOffRelays, firstCore) {
+		c.setPartition(true, c.processes[node], floorNode, secondCore, firstRelay, secondRelay)
+	}
+	c.RunFor(5 * time.Second)
+	connectionCount := 0
+	for _, relay := range c.relays[2:] {
+		connectionCount += relay.GetStats().ConnectionCount
+	}
+	if connectionCount != 1 {
+		t.Errorf("the relays behind the partition have %d connections, expected 1", connectionCount)
+	}
 }
