@@ -110,6 +110,10 @@ func (c *Core) changeCores(now timeline.Instant, change link.CoreChange) {
 	default:
 		hosted.route.Cores = change.Cores
 		hosted.upstream.ChangeCores(now, change.Cores)
+		if len(hosted.peers) >= len(change.Cores.GetNodes()) {
+			hosted.upstream.Close()
+			hosted.dialPeers()
+		}
 		c.server.ChangeCores(now, hosted.channel, change)
 	}
 }

@@ -17,7 +17,8 @@ func (s *Subscriber) setCandidates(candidates wire.NodeList) {
 }
 
 // SendLeads tells each subscriber of channel that searches for the teacher which of its candidates satisfy isLead. It sends only changes.
-func (s *Server) SendLeads(now timeline.Instant, channel *Channel, isLead func(timeline.Instant, link.NodeID) bool) {
+// isAsked reports whether any subscriber has listed a candidate.
+func (s *Server) SendLeads(now timeline.Instant, channel *Channel, isLead func(timeline.Instant, link.NodeID) bool) (isAsked bool) {
 	channel.searchers = slices.DeleteFunc(channel.searchers, func(subscriber *Subscriber) bool { return subscriber.search == nil })
 	var leads []link.NodeID
 	for _, subscriber := range channel.searchers {
@@ -25,9 +26,11 @@ func (s *Server) SendLeads(now timeline.Instant, channel *Channel, isLead func(t
 			continue
 		}
 		leads = append(leads[:0], subscriber.search.Received.Nodes...)
+		isAsked = isAsked || len(leads) > 0
 		leads = slices.DeleteFunc(leads, func(node link.NodeID) bool { return !isLead(now, node) })
 		if subscriber.search.QueueChange(&subscriber.Session, leads) {
 			s.Wake(now, subscriber)
 		}
 	}
+	return isAsked
 }

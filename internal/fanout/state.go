@@ -58,24 +58,6 @@ func (c *Channel) ExchangeState(now timeline.Instant, upstream *stream.Upstream,
 	upstream.ReportState(primary, c.audience.reported, c.ingest != nil)
 }
 
-// HasViewers reports whether a student takes the class from this node, or from a relay below it.
-func (c *Channel) HasViewers() bool { return c.audience.below.ViewerCount > 0 }
-
-// GetChildViewerDistance returns the least wire.Audience.ViewerDistance of the channel's subscriberCount children.
-func (c *Channel) GetChildViewerDistance(subscriberCount int) uint8 {
-	if subscriberCount > len(c.nodes) {
-		return 0
-	}
-	distance := uint8(wire.MaxViewerDistance)
-	for _, node := range c.nodes {
-		distance = min(distance, node.audience.ViewerDistance)
-	}
-	return distance
-}
-
-// SetViewerDistance sets the wire.Audience.ViewerDistance of the next reports.
-func (c *Channel) SetViewerDistance(distance uint8) { c.audience.below.ViewerDistance = distance }
-
 // HasLiveRelay reports whether a core sends the class to a relay.
 func (c *Channel) HasLiveRelay(now timeline.Instant) bool {
 	return slices.ContainsFunc(c.immediate, func(s *Subscriber) bool {

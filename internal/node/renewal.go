@@ -24,7 +24,7 @@ func (p *process) renewAdmission(identity *link.Identity) []wire.Notice {
 	current := p.settings.Load()
 	notices[0].RevokedNodes = current.revokedNodes
 	var relays []wire.Endpoint
-	sample := current.topology.SampleRelays(p.self.Region, identity.Session, wire.MaxNoticeRelayCount)
+	sample := current.topology.SampleRelays(identity.Class.ID, p.self.Region, identity.Session, wire.MaxNoticeRelayCount)
 	for _, id := range current.topology.IncludeFixedRelay(sample, p.self.Region, identity.Session) {
 		relays = append(relays, p.getEndpoint(id))
 	}

@@ -15,7 +15,7 @@ import (
 func (r *routes) updateLeads(now timeline.Instant) {
 	r.leads = r.leads[:0]
 	primary := r.selector.GetPrimary()
-	if primary != nil && primary.Tier == selection.TierTree && r.mayLackTeacher(stream.GetSource(primary)) {
+	if primary != nil && primary.Tier == selection.TierTree && stream.GetSource(primary).MayLackTeacher() {
 		r.searchUntil, r.leads = now.Add(searchLinger), append(r.leads, stream.GetSource(primary).GetLeads()...)
 	}
 	candidates := make([]link.NodeID, 0, wire.MaxNodeListLength)
@@ -38,12 +38,4 @@ func (r *routes) updateLeads(now timeline.Instant) {
 			})
 		}
 	}
-}
-
-// mayLackTeacher reports whether another path may have a teacher, or a newer session of the teacher, that relay lacks.
-func (r *routes) mayLackTeacher(relay *stream.Source) bool {
-	heartbeat := relay.GetHeartbeat()
-	// The cores do not miss one that has been replaced, although a teacher can join there behind a partition.
-	hasReplacedCore := r.upstream.Attestations[wire.AttestationCores].Version > 0
-	return heartbeat.IsStale() || heartbeat.MayLackEvents() || heartbeat.TeacherCore == 0 && hasReplacedCore || relay.LacksCore()
 }

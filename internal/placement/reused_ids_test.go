@@ -1,10 +1,8 @@
 package placement
 
 import (
-	"fmt"
 	"testing"
 
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -12,9 +10,7 @@ func TestClassDropsADeletedCoreWithoutASpare(t *testing.T) {
 	topology := &Topology{Cores: []Node{{ID: 7}, {ID: 8}}, Relays: []Node{{ID: 9}}}
 	stored := topology.MaskRelays(link.Cores{7, 8, 9})
 	cores := topology.ReplaceCores(stored, stored[2:], func(link.NodeID) bool { return true }, nil)
-	var err error
 	if expected := (link.Cores{7, 8}); cores != expected {
-		err = fmt.Errorf("cores = %v, expected %v", cores, expected)
+		t.Errorf("cores = %v, expected %v", cores, expected)
 	}
-	knownbug.ExpectFailure(t, "K23", err)
 }

@@ -87,7 +87,8 @@ func (t *Topology) chooseShard(loads []int, region string) uint8 {
 }
 
 // ReplaceCores returns cores with a live core in the position of each of lost, as long as one is left. It is
-// as independent of the others as the cluster allows, and hosts the fewest of the running classes.
+// as independent of the others as the cluster allows, and hosts the fewest of the running classes. Without a spare,
+// a lost core that has left the cluster becomes 0, unless the class has no live one.
 func (t *Topology) ReplaceCores(cores link.Cores, lost []link.NodeID, isLive func(link.NodeID) bool, running []link.ClassRoute) link.Cores {
 	classCounts := map[link.NodeID]int{}
 	for _, route := range running {
@@ -101,6 +102,8 @@ func (t *Topology) ReplaceCores(cores link.Cores, lost []link.NodeID, isLive fun
 		if others := getIndependentNodes(live, kept...); len(others) > 0 {
 			best := slices.MinFunc(others, func(a, b *Node) int { return cmp.Compare(classCounts[a.ID], classCounts[b.ID]) })
 			cores[slices.Index(cores[:], core)] = best.ID
+		} else if len(kept) > 0 && !slices.ContainsFunc(t.Cores, func(n Node) bool { return n.ID == core }) {
+			cores[slices.Index(cores[:], core)] = 0
 		}
 	}
 	return cores

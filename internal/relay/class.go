@@ -31,8 +31,10 @@ type relayedClass struct {
 
 	subscriberCount int
 	idleSince       timeline.Instant
-	// searchNeededAt is the last time at which a viewer depended on this worker's search for the teacher, or there was no search.
-	searchNeededAt timeline.Instant
+	// home is the worker of this relay that subscribes to the parents.
+	home link.Address
+	// searchUntil ends the search for the teacher, unless a viewer or a probe renews it.
+	searchUntil timeline.Instant
 	// probes holds the relays that this worker probes, next at probeAt.
 	probes  map[link.NodeID]*probe
 	probeAt timeline.Instant
@@ -48,9 +50,9 @@ func newRelayedClass(w *Worker, route link.ClassRoute) *relayedClass {
 	c.channel.ReplicateState(c.upstream, fanout.Signer{Route: route, Sign: w.config.Floor.Sign})
 	c.channel.RunJob = c.worker.config.RunJob
 	c.upstream.Slides.HandleSlide = c.channel.AddSlide
-	home := link.Address{Node: w.config.Self.Node, Port: uint8(int(route.ID) % max(w.config.WorkerCount, 1))}
-	if home != w.config.Self {
-		c.parents = newParentSet(c.upstream, w.config.Self, []link.Address{home})
+	c.home = link.Address{Node: w.config.Self.Node, Port: uint8(int(route.ID) % max(w.config.WorkerCount, 1))}
+	if c.home != w.config.Self {
+		c.parents = newParentSet(c.upstream, w.config.Self, []link.Address{c.home})
 		return c
 	}
 	var candidates []link.Address
@@ -62,7 +64,6 @@ func newRelayedClass(w *Worker, route link.ClassRoute) *relayedClass {
 }
 
 func (c *relayedClass) advance(now timeline.Instant) timeline.Instant {
-	c.limitSearch(now)
 	c.advanceSearch(now)
 	deadline := c.parents.updateDemand(now, c.demand)
 	c.expireHeartbeat(now)

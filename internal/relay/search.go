@@ -19,6 +19,8 @@ const (
 	probeInterval = 200 * time.Millisecond
 	// leadDelay outlasts the mesh's handshakes, and the difference between the times at which two relays get a returning teacher.
 	leadDelay = 4 * probeInterval
+	// searchLease is how long a relay searches after the last viewer has asked. Each dial and probe keeps the class on another relay.
+	searchLease = 10 * time.Second
 	// maxProbeCount bounds the relays that the viewers of one class can make a worker probe. Any further one is a lead.
 	maxProbeCount = 256
 )
@@ -27,6 +29,8 @@ const (
 type probeMessage struct {
 	Class     link.ClassRoute `cbor:"1,keyasint"`
 	Heartbeat *wire.Heartbeat `cbor:"2,keyasint,omitempty"`
+	// Lease is the time for which the receiver must search too. It shrinks with each hop, so relays cannot renew each other's for ever.
+	Lease time.Duration `cbor:"3,keyasint,omitempty"`
 }
 
 // probe is this worker's knowledge of another relay, which it asks on behalf of all its viewers who search for the teacher.
@@ -41,13 +45,20 @@ func (c *relayedClass) advanceSearch(now timeline.Instant) {
 		return
 	}
 	c.probeAt, c.parents.leads = now.Add(probeInterval), nil
-	c.worker.server.SendLeads(now, c.channel, c.probeRelay)
-	for _, candidate := range c.parents.selector.GetCandidates() {
-		// A relay with a stale path dials every candidate anyway.
-		if c.heartbeat.MayLackEvents() && !c.heartbeat.IsStale() && c.probeRelay(now, candidate.Address.Node) {
-			c.parents.leads = append(c.parents.leads, candidate.Address.Node)
+	if c.worker.server.SendLeads(now, c.channel, c.probeRelay) {
+		c.searchUntil = now.Add(searchLease)
+	}
+	source := c.parents.getVideoSource()
+	if source == nil || !source.MayLackTeacher() {
+		c.searchUntil = now.Add(searchLease)
+	} else if now < c.searchUntil {
+		for _, candidate := range c.parents.selector.GetCandidates() {
+			if c.probeRelay(now, candidate.Address.Node) {
+				c.parents.leads = append(c.parents.leads, candidate.Address.Node)
+			}
 		}
 	}
+	c.parents.isUnattended = now >= c.searchUntil
 	maps.DeleteFunc(c.probes, func(_ link.NodeID, p *probe) bool { return p.sentAt != now })
 }
 
@@ -56,8 +67,6 @@ func (c *relayedClass) advanceSearch(now timeline.Instant) {
 func (c *relayedClass) probeRelay(now timeline.Instant, node link.NodeID) (isLead bool) {
 	p := c.probes[node]
 	switch {
-	case node == c.worker.config.Self.Node:
-		return false
 	case p == nil && len(c.probes) == maxProbeCount:
 		return true
 	case p == nil:
@@ -66,9 +75,13 @@ func (c *relayedClass) probeRelay(now timeline.Instant, node link.NodeID) (isLea
 	}
 	if p.sentAt != now {
 		p.sentAt = now
-		c.worker.sendProbe(link.Address{Node: node}, probeMessage{Class: c.route})
+		to := link.Address{Node: node}
+		if node == c.home.Node {
+			to = c.home
+		}
+		c.worker.sendProbe(to, probeMessage{Class: c.route, Lease: c.searchUntil.Sub(now) * 2 / 3})
 	}
-	return now.Sub(p.clearedAt) >= leadDelay
+	return node != c.home.Node && now.Sub(p.clearedAt) >= leadDelay
 }
 
 func (w *Worker) sendProbe(to link.Address, message probeMessage) {
@@ -85,7 +98,7 @@ func (w *Worker) handleProbe(now timeline.Instant, from link.Address, encoded []
 	}
 	if message.Heartbeat == nil {
 		c := w.joinClass(now, message.Class)
-		c.idleSince, c.searchNeededAt = now, now
+		c.idleSince, c.searchUntil = now, max(c.searchUntil, now.Add(message.Lease))
 		w.sendProbe(from, probeMessage{Class: message.Class, Heartbeat: c.getLiveHeartbeat()})
 	} else if c := w.findClass(message.Class); c != nil && c.probes[from.Node] != nil {
 		if !hasBetterPath(message.Heartbeat, c.getLiveHeartbeat()) {

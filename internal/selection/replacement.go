@@ -21,6 +21,10 @@ func (s *Selector) ReplaceCores(previous, cores link.Cores) {
 			continue
 		}
 		replaced := s.candidates[ranks[index]]
+		if node == 0 {
+			replaced.IsPinned = false
+			continue
+		}
 		successorRank := slices.IndexFunc(s.candidates, func(c *Candidate) bool {
 			return c.Address.Node == node && c.Tier == replaced.Tier
 		})

@@ -21,6 +21,7 @@ const (
 	shortKeepaliveInterval = 80 * time.Millisecond
 	lazyKeepaliveInterval  = 300 * time.Millisecond
 	redialDelay            = 200 * time.Millisecond
+	maxRedialBackoff       = 2 * time.Second
 	// After maxCoreSilence a ping has silencePingSize bytes. A node sends an unproved address only three times what it has
 	// received from there, and this covers the audio of a round trip.
 	maxCoreSilence  = 35 * time.Millisecond
@@ -73,6 +74,8 @@ type Source struct {
 	target   link.Address
 	conn     link.ConnID
 	dialAt   timeline.Instant
+	// backoff delays the next dial. It doubles with each connection that ends after its handshake and before any report.
+	backoff time.Duration
 	// spareConn is a second dial while conn is unresponsive, or 0. It replaces conn if it opens first.
 	spareConn   link.ConnID
 	parentState wire.ParentState
@@ -134,9 +137,12 @@ func (s *Source) IsResponsive(now timeline.Instant) bool {
 // no more than a standby.
 func (s *Source) expectsMedia() bool { return s.subscription.Active && !s.parentState.IsFull }
 
-// LacksCore reports whether an active parent has gone on sending for cleanResponseTimeout without a new heartbeat.
-func (s *Source) LacksCore() bool {
-	return s.subscription.Active && s.Session.receivedAt.Sub(max(s.heartbeatAt, s.activeSince)) > cleanResponseTimeout
+// MayLackTeacher reports whether another path may have a teacher, or a newer session of the teacher, that this parent lacks.
+func (s *Source) MayLackTeacher() bool {
+	lacksCore := s.subscription.Active && s.Session.receivedAt.Sub(max(s.heartbeatAt, s.activeSince)) > cleanResponseTimeout
+	// The cores do not miss one that has been replaced, although a teacher can join there behind a partition.
+	hasReplacedCore := s.upstream.Attestations[wire.AttestationCores].Version > 0
+	return lacksCore || s.heartbeat.IsStale() || s.heartbeat.MayLackEvents() || s.heartbeat.TeacherCore == 0 && hasReplacedCore
 }
 
 // GetDemand returns the last value passed to SetDemand.
@@ -381,7 +387,13 @@ func (s *Source) handleClose(now timeline.Instant, conn link.ConnID) {
 		return
 	}
 	delete(s.upstream.host.upstreams, conn)
-	*s = Source{upstream: s.upstream, policy: s.policy, target: s.target, conn: s.spareConn, demand: s.demand, dialAt: now.Add(redialDelay)}
+	next := Source{upstream: s.upstream, policy: s.policy, target: s.target, conn: s.spareConn, demand: s.demand}
+	if s.Session != nil && !s.HasClassClock() && s.spareConn == 0 {
+		next.backoff = min(2*s.backoff+redialDelay, maxRedialBackoff)
+	}
+	// The low digits of now differ between children, and serve as the jitter.
+	next.dialAt = now.Add(redialDelay + next.backoff/2 + time.Duration(now)%(next.backoff/2+1))
+	*s = next
 }
 
 func (s *Source) closeConnections() {

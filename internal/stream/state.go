@@ -87,7 +87,7 @@ func (m *Merger) AddPage(now timeline.Instant, page *class.PageImage) {
 func (s *Source) GetAudience() wire.Audience { return s.replicated.receivedAudience }
 
 // ReportState makes primary, which may be nil, the one parent that counts audience and sends the
-// missing pages and slides. Every parent gets the attestations, audience.ViewerDistance and, with isReportedToAll, the counts.
+// missing pages and slides. Every parent gets the attestations and, with isReportedToAll, the counts.
 // It sends only changes.
 func (u *Upstream) ReportState(primary *Source, audience wire.Audience, isReportedToAll bool) {
 	for _, source := range u.sources {
@@ -100,7 +100,7 @@ func (u *Upstream) ReportState(primary *Source, audience wire.Audience, isReport
 		if source == primary || isReportedToAll {
 			source.reportAudience(audience)
 		} else {
-			source.reportAudience(wire.Audience{ViewerDistance: audience.ViewerDistance})
+			source.reportAudience(wire.Audience{})
 		}
 		if source == primary {
 			if newest := source.Session.pages.newest; newest != nil && !source.replicated.pageRequest.Pages.IsEmpty() {

@@ -11,37 +11,24 @@ import (
 // maxViewerCount keeps sums of counts far from overflow.
 const maxViewerCount = 1 << 24
 
-// MaxViewerDistance stands for no viewer. It exceeds the workers of any path, and ends the counting in a loop of relays.
-const MaxViewerDistance = 16
-
 // Audience counts the students at and below a child. A core sends the teacher the whole class's.
 type Audience struct {
 	// Version counts the reports of one connection and direction from 1.
 	Version uint32
 	// OnTimeCount is the number of viewers who hear the teacher without loss.
 	ViewerCount, OnTimeCount uint32
-	// ViewerDistance is the number of connections down to the nearest child that may have a viewer. It is 0 unless
-	// ViewerCount is, and is then encoded instead of OnTimeCount.
-	ViewerDistance uint8
 }
 
 // AppendAudience appends a ChunkAudience.
 func AppendAudience(dst []byte, audience Audience) []byte {
 	dst = codec.AppendUint(append(dst, byte(ChunkAudience)), audience.Version)
 	dst = codec.AppendUint(dst, min(audience.ViewerCount, maxViewerCount))
-	if audience.ViewerCount == 0 {
-		return codec.AppendUint(dst, audience.ViewerDistance)
-	}
 	return codec.AppendUint(dst, min(audience.OnTimeCount, maxViewerCount))
 }
 
 func readAudience(r *codec.Reader) Audience {
 	audience := Audience{Version: uint32(r.ReadUint(math.MaxUint32)), ViewerCount: uint32(r.ReadUint(maxViewerCount))}
-	if audience.ViewerCount == 0 {
-		audience.ViewerDistance = uint8(r.ReadUint(MaxViewerDistance))
-	} else {
-		audience.OnTimeCount = uint32(r.ReadUint(uint64(audience.ViewerCount)))
-	}
+	audience.OnTimeCount = uint32(r.ReadUint(uint64(audience.ViewerCount)))
 	return audience
 }
 

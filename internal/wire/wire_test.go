@@ -10,6 +10,7 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/codec"
+	"zuhra.academy/classroom/internal/link"
 )
 
 var (
@@ -67,7 +68,9 @@ var (
 		{Kind: ChunkSnapshot, Body: []byte{3}},
 		{Kind: ChunkMutes, Body: []byte{4}},
 		{Kind: ChunkAudience, Audience: Audience{Version: math.MaxUint32, ViewerCount: 30_000, OnTimeCount: 29_000}},
-		{Kind: ChunkAudience, Audience: Audience{Version: 1, ViewerDistance: MaxViewerDistance}},
+		{Kind: ChunkAudience, Audience: Audience{Version: 1}},
+		{Kind: ChunkNodeList, NodeList: NodeList{Version: 1}},
+		{Kind: ChunkNodeList, NodeList: NodeList{Version: 300, Nodes: []link.NodeID{5, 40000}}},
 		{Kind: ChunkPageRequest, PageRequest: PageRequest{Version: 1, Since: 2, Pages: class.PageSet{1, 0, 0x80}}},
 		{
 			Kind: ChunkPageFragment, Fragment: PageFragment{
@@ -99,6 +102,8 @@ func encodeChunk(chunk *Chunk) []byte {
 		return AppendSegment(nil, &chunk.Segment)
 	case ChunkShard:
 		return AppendShard(nil, chunk.Shard)
+	case ChunkNodeList:
+		return AppendNodeList(nil, chunk.NodeList)
 	case ChunkAudience:
 		return AppendAudience(nil, chunk.Audience)
 	case ChunkPageRequest:

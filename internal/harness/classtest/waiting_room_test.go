@@ -102,3 +102,15 @@ func TestWaitingViewerKeepsOneConnectionBehindAPartition(t *testing.T) {
 		t.Errorf("the relays behind the partition have %d connections, expected 1", connectionCount)
 	}
 }
+
+func TestSearchEndsOnceADeadCoreIsDroppedWithoutASuccessor(t *testing.T) {
+	c, viewers := startWaitingClass(t, 1)
+	c.processes[firstCore].Kill()
+	c.waitUntil("a probe makes the spare relay join", 3*time.Second, func() bool { return c.relays[2].GetStats().ClassCount == 1 })
+	c.attestReplacement(secondCore, link.Cores{0, secondCore})
+	c.waitUntil("the spare relay has dropped the class", 20*time.Second, func() bool { return c.relays[2].GetStats().ClassCount == 0 })
+	teacher := c.join(link.RoleTeacher, "teacher", cleanLink)
+	c.RunFor(3 * time.Second)
+	viewers[0].checkHears(teacher)
+	viewers[0].checkShowsVideo(teacher)
+}
