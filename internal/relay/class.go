@@ -33,8 +33,9 @@ type relayedClass struct {
 	idleSince       timeline.Instant
 	// home is the worker of this relay that subscribes to the parents.
 	home link.Address
-	// searchUntil ends the search for the teacher, unless a viewer or a probe renews it.
-	searchUntil timeline.Instant
+	// searchUntil ends the search for the teacher, unless a viewer or a probe renews it. completeAt is the last time at which
+	// the primary lacked no teacher.
+	searchUntil, completeAt timeline.Instant
 	// probes holds the relays that this worker probes, next at probeAt.
 	probes  map[link.NodeID]*probe
 	probeAt timeline.Instant

@@ -19,7 +19,7 @@ const (
 	probeInterval = 200 * time.Millisecond
 	// leadDelay outlasts the mesh's handshakes, and the difference between the times at which two relays get a returning teacher.
 	leadDelay = 4 * probeInterval
-	// searchLease is how long a relay searches after the last viewer has asked. Each dial and probe keeps the class on another relay.
+	// searchLease is how long a relay searches unless a viewer asks again. Each dial and probe keeps the class on another relay.
 	searchLease = 10 * time.Second
 	// maxProbeCount bounds the relays that the viewers of one class can make a worker probe. Any further one is a lead.
 	maxProbeCount = 256
@@ -50,7 +50,7 @@ func (c *relayedClass) advanceSearch(now timeline.Instant) {
 	}
 	source := c.parents.getVideoSource()
 	if source == nil || !source.MayLackTeacher() {
-		c.searchUntil = now.Add(searchLease)
+		c.completeAt = now
 	} else if now < c.searchUntil {
 		for _, candidate := range c.parents.selector.GetCandidates() {
 			if c.probeRelay(now, candidate.Address.Node) {
@@ -58,7 +58,7 @@ func (c *relayedClass) advanceSearch(now timeline.Instant) {
 			}
 		}
 	}
-	c.parents.isUnattended = now >= c.searchUntil
+	c.parents.isUnattended = now >= max(c.searchUntil, c.completeAt.Add(searchLease))
 	maps.DeleteFunc(c.probes, func(_ link.NodeID, p *probe) bool { return p.sentAt != now })
 }
 

@@ -108,9 +108,11 @@ func TestSearchEndsOnceADeadCoreIsDroppedWithoutASuccessor(t *testing.T) {
 	c.processes[firstCore].Kill()
 	c.waitUntil("a probe makes the spare relay join", 3*time.Second, func() bool { return c.relays[2].GetStats().ClassCount == 1 })
 	c.attestReplacement(secondCore, link.Cores{0, secondCore})
-	c.waitUntil("the spare relay has dropped the class", 20*time.Second, func() bool { return c.relays[2].GetStats().ClassCount == 0 })
 	teacher := c.join(link.RoleTeacher, "teacher", cleanLink)
 	c.RunFor(3 * time.Second)
 	viewers[0].checkHears(teacher)
 	viewers[0].checkShowsVideo(teacher)
+	// Without a quorum, the search would continue if secondCore still missed its peer.
+	c.processes[floorNode].Kill()
+	c.waitUntil("the spare relay has dropped the class", 30*time.Second, func() bool { return c.relays[2].GetStats().ClassCount == 0 })
 }
