@@ -21,31 +21,11 @@ func (c *Core) sendAliveMessages(now timeline.Instant) timeline.Instant {
 	}
 	if now >= c.aliveAt {
 		c.aliveAt = now.Add(reroute.Interval)
-		var requiredCores []reroute.RequiredCore
-		for _, hosted := range c.classes {
-			requiredCores = hosted.appendRequiredCores(now, requiredCores)
-		}
 		for _, gateway := range c.config.GetGateways() {
-			c.mesh.Send(link.Address{Node: gateway}, reroute.NewAliveMessage(requiredCores))
+			c.mesh.Send(link.Address{Node: gateway}, reroute.NewAliveMessage())
 		}
 	}
 	return c.aliveAt
-}
-
-// appendRequiredCores appends the core that has the teacher or, if no core is known to, the silent peers. A class without
-// subscribers requires none.
-func (h *hostedClass) appendRequiredCores(now timeline.Instant, dst []reroute.RequiredCore) []reroute.RequiredCore {
-	teacherCore := h.getTeacherCore(now)
-	if teacherCore == h.core.config.Self {
-		return append(dst, reroute.RequiredCore{Class: h.route.ID, Core: teacherCore})
-	}
-	for _, p := range h.peers {
-		node := p.GetTarget().Node
-		if h.subscriberCount > 0 && (node == teacherCore || teacherCore == 0 && !p.IsDelivering(now, inputTimeout)) {
-			dst = append(dst, reroute.RequiredCore{Class: h.route.ID, Core: node})
-		}
-	}
-	return dst
 }
 
 // updateIdentity returns peer with the cores that this core uses for its class. A hosted class keeps its own while it is cut off.

@@ -35,8 +35,6 @@ type Monitor struct {
 	getLayout func() (*placement.Topology, []placement.Node)
 
 	heardAt map[link.NodeID]timeline.Instant
-	// requiredCores holds the content of each core's last message.
-	requiredCores map[link.NodeID][]RequiredCore
 	// records holds the running classes, as of the last list, and then those that it has ceased to name at endedAt.
 	records []floor.ClassRecord
 	endedAt map[class.ID]timeline.Instant
@@ -51,10 +49,7 @@ type Monitor struct {
 
 // NewMonitor returns a Monitor that uses directory, and sends changes on mesh.
 func NewMonitor(directory *floorclient.Directory, mesh link.Mesh, getLayout func() (*placement.Topology, []placement.Node)) *Monitor {
-	return &Monitor{
-		Directory: directory, mesh: mesh, getLayout: getLayout,
-		heardAt: map[link.NodeID]timeline.Instant{}, requiredCores: map[link.NodeID][]RequiredCore{},
-	}
+	return &Monitor{Directory: directory, mesh: mesh, getLayout: getLayout, heardAt: map[link.NodeID]timeline.Instant{}}
 }
 
 // ListClasses is Directory.ListClasses that also updates the Monitor. The gateway calls it about every second.
@@ -103,10 +98,13 @@ func (m *Monitor) replaceRunningRecords(now timeline.Instant, running []floor.Cl
 	m.records, m.endedAt = records, endedAt
 }
 
+// NewAliveMessage returns what a core that is not draining sends to every gateway's Monitor.
+func NewAliveMessage() []byte { return []byte{aliveMarker} }
+
 // HandleMessage implements link.MessageHandler.
 func (m *Monitor) HandleMessage(now timeline.Instant, from link.Address, message []byte) {
-	if requiredCores, isAliveMessage := decodeAliveMessage(message); isAliveMessage {
-		m.heardAt[from.Node], m.requiredCores[from.Node] = now, requiredCores
+	if slices.Equal(message, NewAliveMessage()) {
+		m.heardAt[from.Node] = now
 	} else {
 		m.Directory.HandleMessage(now, from, message)
 	}
@@ -141,7 +139,7 @@ func (m *Monitor) replaceLostCores(now timeline.Instant) {
 		nodes := record.Route.Cores.GetNodes()
 		hasOutage := !slices.ContainsFunc(nodes, func(core link.NodeID) bool { return !isSilentFor(core, outageTimeout) })
 		lost := slices.DeleteFunc(nodes, func(core link.NodeID) bool {
-			return !hasOutage && (!isSilentFor(core, lossTimeout) || m.isCoreRequired(now, record.Route, core))
+			return !hasOutage && !isSilentFor(core, lossTimeout)
 		})
 		cores := record.Route.Cores
 		if len(lost) > 0 {
@@ -160,25 +158,6 @@ func (m *Monitor) replaceLostCores(now timeline.Instant) {
 			})
 		}
 	}
-}
-
-// isCoreRequired reports whether the silent core may have the teacher of route, now or after a join. That is so if a live core lists it,
-// or if none has the teacher and core's whole region is silent, as behind a partition.
-func (m *Monitor) isCoreRequired(now timeline.Instant, route link.ClassRoute, core link.NodeID) bool {
-	topology, reportingRelays := m.getLayout()
-	index := slices.IndexFunc(topology.Cores, func(node placement.Node) bool { return node.ID == core })
-	if index < 0 {
-		return false
-	}
-	var isListed, hasTeacher bool
-	for _, peer := range route.Cores {
-		if now.Sub(m.heardAt[peer]) <= outageTimeout {
-			isListed = isListed || slices.Contains(m.requiredCores[peer], RequiredCore{route.ID, core})
-			hasTeacher = hasTeacher || slices.Contains(m.requiredCores[peer], RequiredCore{route.ID, peer})
-		}
-	}
-	isInRegion := func(relay placement.Node) bool { return relay.Region == topology.Cores[index].Region }
-	return isListed || !hasTeacher && !slices.ContainsFunc(reportingRelays, isInRegion)
 }
 
 func (m *Monitor) updateRecord(now timeline.Instant, changed floor.ClassRecord) {
