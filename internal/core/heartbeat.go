@@ -64,6 +64,9 @@ func (h *hostedClass) sendHeartbeat(now timeline.Instant, classNow timeline.Clas
 		MissesCore:  summary.livePeerCount < len(h.peers),
 		LacksRelays: h.upstream.Attestations[wire.AttestationCores].Version > 0 && !h.channel.HasLiveRelay(now),
 	}
+	if heartbeat.MayLackEvents() {
+		heartbeat.TeacherJoinTime = h.getTeacherJoinTime(now)
+	}
 	h.channel.SetHeartbeat(&heartbeat)
 	h.channel.ConfirmExclusions(now, &heartbeat)
 	h.pushChange(now, summary)
@@ -101,6 +104,19 @@ func (h *hostedClass) getTeacherCore(now timeline.Instant) link.NodeID {
 		return p.GetTarget().Node
 	}
 	return 0
+}
+
+// getTeacherJoinTime returns that of the teacher's newest session at this core or at the peer that has the teacher, or 0.
+func (h *hostedClass) getTeacherJoinTime(now timeline.Instant) (joinTime time.Duration) {
+	if p := h.findTeacherPeer(now); p != nil {
+		joinTime = p.GetHeartbeat().TeacherJoinTime
+	}
+	for _, teacher := range h.teachers {
+		if teacher.carriesMedia() {
+			joinTime = max(joinTime, link.GetSessionTime(teacher.Identity.Session))
+		}
+	}
+	return joinTime
 }
 
 // getReach relies on a peer withholding its heartbeats from a core that it does not hear. A peer whose heartbeats take

@@ -52,10 +52,10 @@ type admissionState struct {
 	// From completeSince to completeAt, the channel had those events on a path that no partition hid any from.
 	completeSince, completeAt timeline.Instant
 	// announcement is sent to cores at announceAt, if it is not empty.
-	announcement []byte
-	announceAt   timeline.Instant
-	cores        link.Cores
-	id           class.ID
+	announcement         []byte
+	announceAt           timeline.Instant
+	cores, replacedCores link.Cores
+	id                   class.ID
 	// generation is that of cores.
 	generation uint32
 	visits     VisitRecorder

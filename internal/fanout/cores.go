@@ -14,6 +14,7 @@ func (s *Server) ChangeCores(now timeline.Instant, channel *Channel, change link
 	channel.SignAttestation(wire.NewCoresAttestation(change))
 	s.disconnectChangedPeers(now, channel, change.Cores)
 	channel.admissionState.cores, channel.admissionState.generation = change.Cores, change.Generation
+	channel.admissionState.replacedCores = change.ReplacedCores
 	for _, subscriber := range s.subscribers {
 		if subscriber.channel == channel && subscriber.Identity.Role != link.RoleNode {
 			subscriber.Identity.Class.Cores = change.Cores
@@ -60,14 +61,24 @@ func (s *Server) queueCoresNotice(subscriber *Subscriber) {
 	if s.Admission.GetRevokedNodes != nil {
 		notice.RevokedNodes = s.Admission.GetRevokedNodes()
 	}
-	for _, core := range state.cores {
+	s.queueEndpoints(subscriber, &notice, state.cores[:])
+	if replaced := state.replacedCores.GetNodes(); len(replaced) > 0 && subscriber.Identity.Role == link.RoleTeacher {
+		// Six endpoints leave no room for the revoked nodes.
+		notice.RevokedNodes = nil
+		s.queueEndpoints(subscriber, &notice, replaced)
+	}
+}
+
+// queueEndpoints appends cores to notice.Cores, and queues notice.
+func (s *Server) queueEndpoints(subscriber *Subscriber, notice *wire.Notice, cores []link.NodeID) {
+	for _, core := range cores {
 		endpoint := wire.Endpoint{Node: core}
 		if core != 0 && s.Admission.GetEndpoint != nil {
 			endpoint = s.Admission.GetEndpoint(core)
 		}
 		notice.Cores = append(notice.Cores, endpoint)
 	}
-	subscriber.Session.QueueChunk(stream.MessageQueue, wire.AppendNotice(nil, &notice), stream.OriginBulk)
+	subscriber.Session.QueueChunk(stream.MessageQueue, wire.AppendNotice(nil, notice), stream.OriginBulk)
 }
 
 func (s *Subscriber) dependsOnCores() bool {

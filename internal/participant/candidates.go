@@ -38,6 +38,8 @@ type candidateState struct {
 	// coreEndpoints are those of the last notice, and revokedCores those that no later notice has given an address.
 	coreEndpoints [link.MaxCoreCount]wire.Endpoint
 	revokedCores  []link.NodeID
+	// replacedCores are the former cores whose addresses a teacher has received.
+	replacedCores []link.NodeID
 	// expectsCores is set by the owner, and opens idle connections to the cores.
 	expectsCores bool
 	// The cores are candidates while hasCores is set, and were last needed at coresNeededAt.
@@ -100,6 +102,10 @@ func (r *routes) renewRelays(relays []wire.Endpoint) {
 func (r *routes) updateCoreCandidates(now timeline.Instant, needsCores bool) {
 	if needsCores || r.isOnCore() {
 		r.coresNeededAt = now
+	}
+	if r.isTeacher && r.current != nil && r.current.GetHeartbeat().LacksRelays {
+		// The audience may be at a replaced core, behind a partition.
+		r.selector.AddReplacedCores(r.replacedCores, selection.TierStage)
 	}
 	if len(r.revokedCores) > 0 {
 		r.disconnectRevokedCores(now)

@@ -13,6 +13,10 @@ import (
 // updateCoreAddresses ends the revocation of each of cores that has an address, and dials a core anew whose address has changed.
 func (r *routes) updateCoreAddresses(now timeline.Instant, cores []wire.Endpoint) {
 	for index, core := range cores {
+		if index >= link.MaxCoreCount {
+			r.replacedCores = append(r.replacedCores[:index-link.MaxCoreCount], core.Node)
+			continue
+		}
 		isKnown := core == r.coreEndpoints[index] && !slices.Contains(r.revokedCores, core.Node)
 		if core.Address == "" || isKnown {
 			continue

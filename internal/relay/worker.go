@@ -14,6 +14,7 @@ import (
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/placement"
 	"zuhra.academy/classroom/internal/placement/reroute"
+	"zuhra.academy/classroom/internal/selection"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/stream/congestion"
 	"zuhra.academy/classroom/internal/timeline"
@@ -164,7 +165,7 @@ func (w *Worker) changeCores(now timeline.Instant, change link.CoreChange) {
 			// Any other worker keeps the cores of its first ticket, which its home worker may lack as candidates.
 			if c.parents.ownHopCount > 0 {
 				c.parents.selector.ReplaceCores(c.upstream.SwapCores(change.Cores), change.Cores)
-				c.parents.selector.AddReplacedCores(change.ReplacedCores)
+				c.parents.selector.AddReplacedCores(change.ReplacedCores.GetNodes(), selection.TierTree)
 			}
 			w.server.ChangeCores(now, c.channel, change)
 		}

@@ -40,6 +40,9 @@ type evidence struct {
 	isStale bool
 	// epoch is the newest of any parent, and teacherEpoch that of any parent with a teacher.
 	epoch, teacherEpoch uint64
+	// joinTime is the latest wire.Heartbeat.TeacherJoinTime, and quorumEpoch the newest teacherEpoch of the parents without one.
+	joinTime    time.Duration
+	quorumEpoch uint64
 }
 
 func (s *Selector) collectEvidence(now timeline.Instant) (best evidence) {
@@ -54,14 +57,20 @@ func (s *Selector) collectEvidence(now timeline.Instant) (best evidence) {
 		best.epoch = max(best.epoch, uint64(heartbeat.Epoch))
 		if heartbeat.TeacherCore != 0 {
 			best.teacherEpoch = max(best.teacherEpoch, uint64(heartbeat.Epoch))
+			if best.joinTime = max(best.joinTime, heartbeat.TeacherJoinTime); heartbeat.TeacherJoinTime == 0 {
+				best.quorumEpoch = max(best.quorumEpoch, uint64(heartbeat.Epoch))
+			}
 		}
 	}
 	return best
 }
 
 // hasNewerEpoch compares a parent that is cut off with a teacher only with others that have one. A core's epoch is no reason
-// to leave the teacher.
+// to leave the teacher. A session cannot open an epoch without a quorum, so the order of the joins decides between two such sessions.
 func (best *evidence) hasNewerEpoch(heartbeat *wire.Heartbeat) bool {
+	if heartbeat.TeacherCore != 0 && heartbeat.TeacherJoinTime != 0 {
+		return uint64(heartbeat.Epoch) < best.quorumEpoch || heartbeat.TeacherJoinTime < best.joinTime
+	}
 	if heartbeat.TeacherCore != 0 && !heartbeat.HasQuorum {
 		return uint64(heartbeat.Epoch) < best.teacherEpoch
 	}

@@ -40,13 +40,17 @@ func (s *Selector) ReplaceCores(previous, cores link.Cores) {
 	}
 }
 
-// AddReplacedCores appends those of cores that are no candidates, because a relay's first ticket may name only their successors.
-func (s *Selector) AddReplacedCores(cores link.Cores) {
+// AddReplacedCores appends those of cores that are no candidates, because a ticket may name only their successors. In TierStage
+// it also pins them.
+func (s *Selector) AddReplacedCores(cores []link.NodeID, tier Tier) {
 	for _, node := range cores {
-		if node != 0 && !slices.ContainsFunc(s.candidates, func(c *Candidate) bool { return c.Address.Node == node }) {
-			s.AddCandidate(Candidate{Address: link.Address{Node: node}, isReplaced: true})
-			s.hasReplacedCores = true
+		index := slices.IndexFunc(s.candidates, func(c *Candidate) bool { return c.Address.Node == node })
+		if index < 0 {
+			index = len(s.candidates)
+			s.AddCandidate(Candidate{Address: link.Address{Node: node}, Tier: tier, isReplaced: true})
 		}
+		c := s.candidates[index]
+		c.IsPinned, s.hasReplacedCores = c.IsPinned || c.Tier == TierStage, true
 	}
 }
 
@@ -63,7 +67,7 @@ func (s *Selector) lacksRelays(now timeline.Instant, p *Parent) bool {
 func (s *Selector) unpinReplacedCores(now timeline.Instant) {
 	p := s.primary
 	if s.hasReplacedCores && !p.isReplaced && p.hasHeartbeatWithin(now, s.conditions.MaxAge) && p.observed.Heartbeat.HasQuorum &&
-		p.defects < isStale {
+		p.defects < isStale && p.defects&lacksAudience == 0 {
 		for _, c := range s.candidates {
 			c.IsPinned = c.IsPinned && (!c.isReplaced || c.parent != nil && c.parent.observed.IsResponsive)
 		}

@@ -191,6 +191,9 @@ func (s *Source) HandleChunk(now timeline.Instant, chunk *wire.Chunk) {
 		// A parent that is still full says so after the heartbeat.
 		s.repeatedAt, s.parentState.IsFull = now, false
 	}
+	if chunk.Kind == wire.ChunkNodeList {
+		s.replicated.search.AddReceived(chunk.NodeList)
+	}
 	if chunk.Kind == wire.ChunkReport && s.Session.ackedAt == now && s.Session.Path.HasSample() {
 		s.downlink.queueDelay = max(s.Session.ackTransit-s.Session.Path.GetMinBackwardDelay(), 0)
 	}

@@ -218,8 +218,6 @@ func (u *Upstream) handleChunk(now timeline.Instant, source *Source, chunk *wire
 		if received := &source.replicated.receivedAudience; chunk.Audience.Version > received.Version {
 			*received = chunk.Audience
 		}
-	case wire.ChunkNodeList:
-		source.replicated.search.AddReceived(chunk.NodeList)
 	case wire.ChunkAnswer:
 		var answer class.Answer
 		if answer, err = class.DecodeAnswer(chunk.Body); err == nil {

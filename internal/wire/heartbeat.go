@@ -40,6 +40,8 @@ type Heartbeat struct {
 	HasChildren bool
 	// LacksRelays is set by a core that sends the class to no relay, if a core of the class has been replaced.
 	LacksRelays bool
+	// TeacherJoinTime is link.GetSessionTime of the teacher at TeacherCore. It is 0 unless that core may lack events.
+	TeacherJoinTime time.Duration
 }
 
 // minStaleAge exceeds the interval at which a teacher without media shows that it is there.
@@ -70,8 +72,8 @@ const HeartbeatInterval = 20 * time.Millisecond
 
 const hopCountShift, reachShift, reachMask, missesCoreShift = 2, 5, 3, 7
 
-// extendedReach, as the reach in the path's byte, says that a second byte has the Reach, and that LacksRelays is set.
-const extendedReach = 3
+// extendedReach in the path's byte says that a second byte has the Reach and LacksRelays, and that TeacherJoinTime follows.
+const extendedReach, lacksRelaysShift = 3, 2
 
 // AppendHeartbeat appends a ChunkHeartbeat.
 func AppendHeartbeat(dst []byte, h *Heartbeat) []byte {
@@ -82,8 +84,9 @@ func AppendHeartbeat(dst []byte, h *Heartbeat) []byte {
 	dst = codec.AppendUint(appendMilliseconds(dst, h.TeacherAge), h.Epoch)
 	flags := packFlags(h.MissesCore)<<missesCoreShift | packFlags(h.HasChildren, h.HasQuorum)
 	flags |= h.HopCount << hopCountShift
-	if h.LacksRelays {
-		return append(dst, extendedReach<<reachShift|flags, byte(h.Reach))
+	if h.LacksRelays || h.TeacherJoinTime != 0 {
+		dst = append(dst, extendedReach<<reachShift|flags, packFlags(h.LacksRelays)<<lacksRelaysShift|byte(h.Reach))
+		return codec.AppendUint(dst, h.TeacherJoinTime/link.SessionResolution)
 	}
 	return append(dst, byte(h.Reach)<<reachShift|flags)
 }
@@ -102,7 +105,9 @@ func readHeartbeat(r *codec.Reader) Heartbeat {
 	heartbeat.Reach, heartbeat.HopCount = Reach(path>>reachShift&reachMask), path>>hopCountShift&MaxHopCount
 	heartbeat.HasChildren, heartbeat.HasQuorum, heartbeat.MissesCore = path&1 != 0, path&2 != 0, path>>missesCoreShift != 0
 	if heartbeat.Reach == extendedReach {
-		heartbeat.Reach, heartbeat.LacksRelays = Reach(r.ReadByteValue()), true
+		extension := r.ReadByteValue()
+		heartbeat.Reach, heartbeat.LacksRelays = Reach(extension&reachMask), extension>>lacksRelaysShift != 0
+		heartbeat.TeacherJoinTime = time.Duration(r.ReadUint(uint64(math.MaxInt64/link.SessionResolution))) * link.SessionResolution
 	}
 	if heartbeat.Reach > ReachCores {
 		r.Fail()

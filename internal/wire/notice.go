@@ -50,6 +50,7 @@ type Notice struct {
 	// IsMove asks a viewer to make the first of Relays its home, and to move there now.
 	IsMove bool
 	// Cores replaces the class's link.Cores, position by position, if Generation is higher than any before. Its addresses always apply.
+	// Any further elements are replaced cores.
 	Generation uint32
 	Cores      []Endpoint
 	// RevokedNodes accompanies Cores, and lists cores that an operator has revoked.
@@ -121,11 +122,11 @@ func DecodeNotice(body []byte) (Notice, error) {
 	}
 	notice.Relays = readEndpoints(&r, MaxNoticeRelayCount)
 	if r.Len() > 0 {
-		notice.Generation, notice.Cores = uint32(r.ReadUint(math.MaxUint32)), readEndpoints(&r, link.MaxCoreCount)
+		notice.Generation, notice.Cores = uint32(r.ReadUint(math.MaxUint32)), readEndpoints(&r, 2*link.MaxCoreCount)
 		if len(notice.Cores) == 0 && notice.Generation == 0 {
 			notice.SessionToken = string(r.ReadBytes(MaxSessionTokenSize))
 		}
-		if len(notice.Cores) != link.MaxCoreCount && notice.SessionToken == "" {
+		if len(notice.Cores) < link.MaxCoreCount && notice.SessionToken == "" {
 			r.Fail()
 		}
 		for len(notice.Cores) > 0 && r.Len() > 0 && len(notice.RevokedNodes) < MaxRevokedNodeCount {

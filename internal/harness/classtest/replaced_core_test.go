@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
 )
@@ -102,5 +101,7 @@ func TestTeacherReloadsWhileTheRelaysReachNoSuccessorOfALiveCore(t *testing.T) {
 	viewer.checkHears(teacher)
 	teacher = teacher.reloadPage()
 	c.RunFor(8 * time.Second)
-	knownbug.ExpectFailure(t, "K23", checkZero(max(39-viewer.countHeard(time.Second, teacher)[0], 0), "audio frames are missing"))
+	if err := checkZero(max(39-viewer.countHeard(time.Second, teacher)[0], 0), "audio frames are missing"); err != nil {
+		t.Error(err)
+	}
 }
