@@ -64,8 +64,8 @@ func (h *hostedClass) sendHeartbeat(now timeline.Instant, classNow timeline.Clas
 		MissesCore:  summary.livePeerCount < len(h.peers),
 		LacksRelays: h.upstream.Attestations[wire.AttestationCores].Version > 0 && !h.channel.HasLiveRelay(now),
 	}
-	if heartbeat.MayLackEvents() {
-		heartbeat.TeacherJoinTime = h.getTeacherJoinTime(now)
+	if heartbeat.MissesCore {
+		h.describeTeacher(now, &heartbeat)
 	}
 	h.channel.SetHeartbeat(&heartbeat)
 	h.channel.ConfirmExclusions(now, &heartbeat)
@@ -106,17 +106,16 @@ func (h *hostedClass) getTeacherCore(now timeline.Instant) link.NodeID {
 	return 0
 }
 
-// getTeacherJoinTime returns that of the teacher's newest session at this core or at the peer that has the teacher, or 0.
-func (h *hostedClass) getTeacherJoinTime(now timeline.Instant) (joinTime time.Duration) {
+// describeTeacher sets the fields of heartbeat that describe the teacher's newest session, at this core or at a peer.
+func (h *hostedClass) describeTeacher(now timeline.Instant, heartbeat *wire.Heartbeat) {
 	if p := h.findTeacherPeer(now); p != nil {
-		joinTime = p.GetHeartbeat().TeacherJoinTime
+		heartbeat.TeacherSession, heartbeat.AwaitsEpoch = p.GetHeartbeat().TeacherSession, p.GetHeartbeat().AwaitsEpoch
 	}
 	for _, teacher := range h.teachers {
-		if teacher.carriesMedia() {
-			joinTime = max(joinTime, link.GetSessionTime(teacher.Identity.Session))
+		if session := teacher.Identity.Session; teacher.carriesMedia() && session > heartbeat.TeacherSession {
+			heartbeat.TeacherSession, heartbeat.AwaitsEpoch = session, !teacher.hasHeldEpoch
 		}
 	}
-	return joinTime
 }
 
 // getReach relies on a peer withholding its heartbeats from a core that it does not hear. A peer whose heartbeats take

@@ -38,11 +38,6 @@ type evidence struct {
 	arrivedAt timeline.Instant
 	// isStale is set if the parent that has shown time lacks the teacher.
 	isStale bool
-	// epoch is the newest of any parent, and teacherEpoch that of any parent with a teacher.
-	epoch, teacherEpoch uint64
-	// joinTime is the latest wire.Heartbeat.TeacherJoinTime, and quorumEpoch the newest teacherEpoch of the parents without one.
-	joinTime    time.Duration
-	quorumEpoch uint64
 }
 
 func (s *Selector) collectEvidence(now timeline.Instant) (best evidence) {
@@ -54,27 +49,14 @@ func (s *Selector) collectEvidence(now timeline.Instant) (best evidence) {
 		if heartbeat.Time > best.time {
 			best.time, best.arrivedAt, best.isStale = heartbeat.Time, p.observed.HeartbeatAt, s.lacksTeacher(heartbeat)
 		}
-		best.epoch = max(best.epoch, uint64(heartbeat.Epoch))
-		if heartbeat.TeacherCore != 0 {
-			best.teacherEpoch = max(best.teacherEpoch, uint64(heartbeat.Epoch))
-			if best.joinTime = max(best.joinTime, heartbeat.TeacherJoinTime); heartbeat.TeacherJoinTime == 0 {
-				best.quorumEpoch = max(best.quorumEpoch, uint64(heartbeat.Epoch))
-			}
-		}
 	}
 	return best
 }
 
-// hasNewerEpoch compares a parent that is cut off with a teacher only with others that have one. A core's epoch is no reason
-// to leave the teacher. A session cannot open an epoch without a quorum, so the order of the joins decides between two such sessions.
-func (best *evidence) hasNewerEpoch(heartbeat *wire.Heartbeat) bool {
-	if heartbeat.TeacherCore != 0 && heartbeat.TeacherJoinTime != 0 {
-		return uint64(heartbeat.Epoch) < best.quorumEpoch || heartbeat.TeacherJoinTime < best.joinTime
-	}
-	if heartbeat.TeacherCore != 0 && !heartbeat.HasQuorum {
-		return uint64(heartbeat.Epoch) < best.teacherEpoch
-	}
-	return uint64(heartbeat.Epoch) < best.epoch
+func (s *Selector) isSuperseded(now timeline.Instant, heartbeat *wire.Heartbeat) bool {
+	return slices.ContainsFunc(s.parents, func(p *Parent) bool {
+		return p.hasHeartbeatWithin(now, observationPeriod) && p.observed.Heartbeat.Supersedes(heartbeat)
+	})
 }
 
 // getLag returns how far p's heartbeats are behind the newest. An idle parent only answers pings, so
@@ -125,7 +107,7 @@ func (s *Selector) findDefects(now timeline.Instant, p *Parent, best *evidence) 
 	return found |
 		includeIf(isLagging || heartbeat.HopCount > s.config.MaxHopCount, isDown) |
 		includeIf(s.lacksTeacher(heartbeat), isStale) |
-		includeIf(best.hasNewerEpoch(heartbeat), hasOldEpoch) |
+		includeIf(s.isSuperseded(now, heartbeat), hasOldEpoch) |
 		includeIf(heartbeat.TeacherCore == 0, lacksTeacherVideo) |
 		includeIf(heartbeat.Reach == wire.ReachNone || s.lacksRelays(now, p), lacksAudience) |
 		includeIf(!heartbeat.HasQuorum, lacksQuorum) |

@@ -40,8 +40,10 @@ type Heartbeat struct {
 	HasChildren bool
 	// LacksRelays is set by a core that sends the class to no relay, if a core of the class has been replaced.
 	LacksRelays bool
-	// TeacherJoinTime is link.GetSessionTime of the teacher at TeacherCore. It is 0 unless that core may lack events.
-	TeacherJoinTime time.Duration
+	// TeacherSession is that of the teacher at TeacherCore. AwaitsEpoch is set if that session has yet to
+	// open its epoch. Both are zero unless MissesCore is set.
+	TeacherSession uint64
+	AwaitsEpoch    bool
 }
 
 // minStaleAge exceeds the interval at which a teacher without media shows that it is there.
@@ -52,6 +54,17 @@ func (h *Heartbeat) IsStale() bool { return h.TeacherAge > minStaleAge }
 
 // MayLackEvents reports whether events may have been stamped behind a partition, without reaching the sender.
 func (h *Heartbeat) MayLackEvents() bool { return h.MissesCore && !h.HasQuorum }
+
+// Supersedes reports whether the sender of h has a later session of the teacher, or a later epoch, than the sender of other.
+func (h *Heartbeat) Supersedes(other *Heartbeat) bool {
+	haveSessions := min(h.TeacherCore, other.TeacherCore) != 0 && min(h.TeacherSession, other.TeacherSession) != 0
+	if haveSessions && (h.AwaitsEpoch || other.AwaitsEpoch) && h.TeacherSession != other.TeacherSession {
+		// A session behind a partition cannot open its epoch, so only the order of the joins shows which one will prevail.
+		return h.TeacherSession > other.TeacherSession
+	}
+	// A core's epoch is no reason to leave a teacher who is cut off.
+	return h.Epoch > other.Epoch && (h.TeacherCore != 0 || other.TeacherCore == 0 || other.HasQuorum)
+}
 
 // Reach says with which nodes a core exchanges media in both directions.
 type Reach uint8
@@ -72,7 +85,7 @@ const HeartbeatInterval = 20 * time.Millisecond
 
 const hopCountShift, reachShift, reachMask, missesCoreShift = 2, 5, 3, 7
 
-// extendedReach in the path's byte says that a second byte has the Reach and LacksRelays, and that TeacherJoinTime follows.
+// extendedReach in the path's byte says that a second byte has the Reach and two flags, and that TeacherSession follows.
 const extendedReach, lacksRelaysShift = 3, 2
 
 // AppendHeartbeat appends a ChunkHeartbeat.
@@ -84,9 +97,9 @@ func AppendHeartbeat(dst []byte, h *Heartbeat) []byte {
 	dst = codec.AppendUint(appendMilliseconds(dst, h.TeacherAge), h.Epoch)
 	flags := packFlags(h.MissesCore)<<missesCoreShift | packFlags(h.HasChildren, h.HasQuorum)
 	flags |= h.HopCount << hopCountShift
-	if h.LacksRelays || h.TeacherJoinTime != 0 {
-		dst = append(dst, extendedReach<<reachShift|flags, packFlags(h.LacksRelays)<<lacksRelaysShift|byte(h.Reach))
-		return codec.AppendUint(dst, h.TeacherJoinTime/link.SessionResolution)
+	if h.LacksRelays || h.TeacherSession != 0 {
+		dst = append(dst, extendedReach<<reachShift|flags, packFlags(h.LacksRelays, h.AwaitsEpoch)<<lacksRelaysShift|byte(h.Reach))
+		return codec.AppendUint(dst, h.TeacherSession)
 	}
 	return append(dst, byte(h.Reach)<<reachShift|flags)
 }
@@ -106,8 +119,9 @@ func readHeartbeat(r *codec.Reader) Heartbeat {
 	heartbeat.HasChildren, heartbeat.HasQuorum, heartbeat.MissesCore = path&1 != 0, path&2 != 0, path>>missesCoreShift != 0
 	if heartbeat.Reach == extendedReach {
 		extension := r.ReadByteValue()
-		heartbeat.Reach, heartbeat.LacksRelays = Reach(extension&reachMask), extension>>lacksRelaysShift != 0
-		heartbeat.TeacherJoinTime = time.Duration(r.ReadUint(uint64(math.MaxInt64/link.SessionResolution))) * link.SessionResolution
+		heartbeat.Reach, heartbeat.LacksRelays = Reach(extension&reachMask), extension>>lacksRelaysShift&1 != 0
+		heartbeat.AwaitsEpoch = extension>>lacksRelaysShift&2 != 0
+		heartbeat.TeacherSession = r.ReadUint(math.MaxUint64)
 	}
 	if heartbeat.Reach > ReachCores {
 		r.Fail()
