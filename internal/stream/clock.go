@@ -9,6 +9,10 @@ import (
 // maxLeadError is how far the teacher's clock may be provably ahead of a core's, which refuses frames from the future.
 const maxLeadError = 20 * time.Millisecond
 
+// maxAssumedDownlinkDelay bounds the lead of a teacher's clock, by attributing the rest of a long round trip to a queue on the uplink.
+// A clock that is behind only makes frames look older, whereas a core refuses those that are over 100 ms ahead.
+const maxAssumedDownlinkDelay = 80 * time.Millisecond
+
 // followClock adjusts the class clock to a parent's report. A node's clock never steps back: it
 // corrects the parent instead, so the class clock survives as long as any node holds it.
 func (u *Upstream) followClock(now timeline.Instant, source *Source, parentOffset time.Duration) {
@@ -26,6 +30,9 @@ func (u *Upstream) followClock(now timeline.Instant, source *Source, parentOffse
 	isFollowed := source.demand.Active && !source.demand.IsBackup || u.LeadsClock && offset-u.Clock.GetOffset(now) > timeline.StepThreshold
 	if u.Clock.IsSet() && !isFollowed {
 		return
+	}
+	if u.LeadsClock {
+		offset -= max(uncertainty-maxAssumedDownlinkDelay, 0)
 	}
 	u.adjustClock(now, source, offset, uncertainty)
 }
