@@ -39,6 +39,8 @@ var (
 		{Kind: ChunkReport, Report: Report{ClockOffset: maxTime * time.Microsecond, CapacityKbps: math.MaxUint32, EssentialKbps: 1}},
 		{Kind: ChunkHeartbeat, Heartbeat: Heartbeat{Time: maxTime, EventIndex: 2, HandCount: 3, TeacherAge: 4 * time.Millisecond}},
 		{Kind: ChunkHeartbeat, Heartbeat: Heartbeat{Watermark: Watermark{Time: maxTime, Epoch: math.MaxUint32, Grants: Grants{6: 9}}}},
+		{Kind: ChunkHeartbeat, Heartbeat: Heartbeat{Reach: ReachCores, LacksRelays: true}},
+		{Kind: ChunkHeartbeat, Heartbeat: Heartbeat{Reach: ReachRelays, TeacherSession: math.MaxUint64, AwaitsEpoch: true}},
 		{Kind: ChunkStamping, Stamping: &StampingState{Claim: Stamp{1, 2}}},
 		{Kind: ChunkStamping, Stamping: &StampingState{
 			Head: Head{
