@@ -3,7 +3,7 @@
 seed: 1
 duration: 85s
 
-cluster: {regions: [west, east, north], floors: 1, cores: 3, relays_per_region: 3, workers_per_relay: 1}
+cluster: {regions: [west, east, north], floors: 1, cores: 3, relays_per_region: 3, workers_per_relay: 1, cpus: 9}
 
 classes:
   - {name: waiting, viewers: 14400, start: 75s, joins: [{at: 1s, over: 28s, share: 1}], stage: {interval: 0s}}
