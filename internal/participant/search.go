@@ -30,7 +30,7 @@ func (r *routes) updateLeads(now timeline.Instant) {
 		if parent.Tier == selection.TierTree {
 			source.SetCandidates(candidates)
 		}
-		if len(r.leads) > 0 && parent.Tier == selection.TierTree && source.IsResponsive(now) {
+		if len(r.leads) > 0 && parent.Tier == selection.TierTree && source.IsResponsive(now) && !source.GetState().IsFull {
 			// A parent rules out no earlier one, or two relays on one side of a partition would rule out each other.
 			r.leads = slices.DeleteFunc(r.leads, func(node link.NodeID) bool {
 				return !slices.Contains(source.GetLeads(), node) &&

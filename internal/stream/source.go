@@ -139,7 +139,8 @@ func (s *Source) expectsMedia() bool { return s.subscription.Active && !s.parent
 
 // MayLackTeacher reports whether another path may have a teacher, or a newer session of the teacher, that this parent lacks.
 func (s *Source) MayLackTeacher() bool {
-	lacksCore := s.subscription.Active && s.Session.receivedAt.Sub(max(s.heartbeatAt, s.activeSince)) > cleanResponseTimeout
+	// A parent also withholds heartbeats from a child that it does not hear, but then it acknowledges nothing.
+	lacksCore := s.expectsMedia() && s.Session.ackedAt.Sub(max(s.heartbeatAt, s.activeSince)) > cleanResponseTimeout
 	// The cores do not miss one that has been replaced, although a teacher can join there behind a partition.
 	hasReplacedCore := s.upstream.Attestations[wire.AttestationCores].Version > 0
 	return lacksCore || s.heartbeat.IsStale() || s.heartbeat.MayLackEvents() || s.heartbeat.TeacherCore == 0 && hasReplacedCore
