@@ -280,3 +280,4 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [`lost_events` failed for lossy phones whose pages were still loading](hidden-page-timeout.md)
 - [A class's state at 250,000 students](class-state-at-scale.md)
 - [A future class costs nothing](future-classes.md)
+- [Students behind one link yield video to each other's audio](shared-links.md)

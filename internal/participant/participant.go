@@ -72,6 +72,7 @@ type Participant struct {
 	ticketChecker ticketChecker
 	isClosed      bool
 	downlink      downlinkMeter
+	videoLimit    videoLimit
 	handCount     uint32
 }
 
@@ -153,7 +154,12 @@ func (p *Participant) Advance(now timeline.Instant) timeline.Instant {
 // advanceNetwork chooses the sources, sends what is due, and returns the next deadline.
 func (p *Participant) advanceNetwork(now timeline.Instant, goal playout.Goal) timeline.Instant {
 	p.downlink.addSample(now, p.routes.getSession(), p.upstream.GetCapacity())
-	video := wire.GetVideoSet(p.config.Video.LayerCount, p.config.Video.Students)
+	if now >= p.videoLimit.periodEnd {
+		sample := p.downlink.reception
+		sample.missedCount, sample.transit = p.player.GetMissedFrameCount(), p.player.TakeTransitTime()
+		p.videoLimit.finishPeriod(now, sample, uint64(p.config.Identity.Session))
+	}
+	video := p.videoLimit.restrictVideo(p.config.Video)
 	if p.isTeacher() {
 		video &^= wire.GetSlotVideo(class.TeacherSlot)
 	}

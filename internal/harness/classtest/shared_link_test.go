@@ -1,11 +1,9 @@
 package classtest
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/harness/netem"
 )
 
@@ -25,9 +23,7 @@ func TestStudentsBehindOneLinkKeepTheTeachersAudio(t *testing.T) {
 	}
 	before := countPlayedFrames()
 	c.RunFor(20 * time.Second)
-	var err error
 	if count, expected := countPlayedFrames()-before, 995*len(students); count < expected {
-		err = fmt.Errorf("%d audio frames played, expected at least %d", count, expected)
+		t.Errorf("%d audio frames played, expected at least %d", count, expected)
 	}
-	knownbug.ExpectFailure(t, "K55", err)
 }

@@ -1,0 +1,31 @@
+# Students behind one link yield video to each other's audio
+
+**Problem.** Each relay session takes the other students on a shared link for a competing download, and claims half of the link. Thirty of them overfill it,
+and all lose speech. Two [earlier attempts](bandwidth-estimator.md) changed the estimator, and could not reach late joiners, who never see the empty path.
+
+**Decision.** The estimator is unchanged. The client asks for less (`participant/video_limit.go`), because it knows what matters: whether it misses the teacher's audio.
+After three such half seconds in four seconds, with loss on its own downlink, it stops its video. Layers return one at a time, after a random backoff that grows with each stop.
+
+The difficulty is a lone viewer after a bad spell, whose video must return at once. All figures are simulated, on one seed: 30 students, layers of 300, 600 and 900 kbit/s,
+a queue of 300 ms, and joins after the link has its cap. They are the percentages of the teacher's audio played in minutes two and three / four and five.
+
+| Rule | 6 Mbit/s | 12 Mbit/s | Harm to lone viewers |
+|---|---|---|---|
+| None | 78.5 / 80.6 | 85.0 / 85.9 | |
+| Every stop is long, with periods of 1 s and a doubling backoff | 98.7 / 99.6 | 98.8 / 99.7 | Not run. Too slow for the test |
+| The same with 0.5 s, quadrupling and more jitter | 98.6 / 100 | 99.2 / 100 | No video after heavy loss has ended |
+| Only behind a queue, by the path's least round trip | 81.1 / 81.0 | 84.9 / 86.4 | None in the tests. That minimum expires |
+| The same, by the session's least round trip | 80.5 / 82.9 | 95.5 / 96.0 | None in the tests |
+| A first stop is long if the round trip falls after it | 93.9 / 96.0 | 98.3 / 99.5 | None in the tests |
+| The same, by the frames' least transit time | 92.4 / 96.5 | 99.3 / 99.7 | 2 of 500 swarm seeds |
+| The same, and only periods in which video arrives count | 80.6 / 80.5 | 89.3 / 91.8 | 0 of 800 |
+| Only a second stop is long | 98.3 / 99.5 | 98.3 / 99.7 | 0 of 700, but heavy loss again. Too slow for the test |
+| **Kept:** a first stop is long if video arrived and the transit time fell; a second one always | 99.0 / 99.0 | 99.3 / 99.4 | SWARM |
+
+The seventh rule passed every test and did almost nothing. Only the longer runs with late joiners showed that.
+
+**What remains.** The first ten seconds still lose 5 to 24% of the speech, and each return of video that overfills the link loses some more.
+At 3 Mbit/s, which is 100 kbit/s each, minutes four and five rose from 73 to 96%, and at 25 Mbit/s from 97.5 to 99.8%.
+At 12 Mbit/s as many pictures are shown as before, and at 6 Mbit/s up to a third fewer.
+
+**Cost.** A lone viewer whose link starves the audio twice within about a minute has no video for one to five minutes.
