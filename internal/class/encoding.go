@@ -36,7 +36,14 @@ func (h *Hand) GetEncodedSize() int { return getStringSize(string(h.User)) + get
 func getStringSize(value string) int { return 1 + min(len(value)>>7, 1) + len(value) }
 
 // AppendEvent appends the encoding of event, with only the fields that its kind uses.
-func AppendEvent(dst []byte, event *Event) []byte {
+func AppendEvent(dst []byte, event *Event) []byte { return appendEvent(dst, event, appendAbsolutePoints) }
+
+// AppendCompactEvent is like AppendEvent, but encodes points as deltas where that is shorter. DecodeEvent accepts both.
+func AppendCompactEvent(dst []byte, event *Event) []byte {
+	return appendEvent(dst, event, appendCompactPoints)
+}
+
+func appendEvent(dst []byte, event *Event, encoder pointsEncoder) []byte {
 	dst = codec.AppendUint(dst, event.Index)
 	dst = codec.AppendUint(dst, event.Stamp)
 	dst = append(dst, byte(event.Kind))
@@ -55,7 +62,7 @@ func AppendEvent(dst []byte, event *Event) []byte {
 		if event.DiscardsHistories {
 			dst[len(dst)-1] |= discardsHistoriesFlag
 		}
-		dst = appendOperation(dst, &event.Board)
+		dst = appendOperation(dst, &event.Board, encoder)
 	case EventRemove, EventBan, EventUnban:
 		dst = codec.AppendBytes(dst, event.User)
 	case EventEpoch:
@@ -124,7 +131,7 @@ func AppendRequest(dst []byte, request *Request) []byte {
 		dst = codec.AppendUint(dst, request.Fence)
 		dst = append(dst, byte(request.Slot), byte(request.Reason))
 	case RequestBoard:
-		dst = appendOperation(dst, &request.Board)
+		dst = appendOperation(dst, &request.Board, appendAbsolutePoints)
 	case RequestListHands, RequestReadAttendance:
 		dst = codec.AppendUint(dst, request.Offset)
 	case RequestMute:
@@ -272,7 +279,7 @@ func DecodeAnswer(data []byte) (Answer, error) {
 // encodedSweep stands for BoardErase in an operation with ExtendsSweep, and in an undo record of several strokes.
 const encodedSweep = BoardErase | 0x80
 
-func appendOperation(dst []byte, operation *BoardOperation) []byte {
+func appendOperation(dst []byte, operation *BoardOperation, encoder pointsEncoder) []byte {
 	kind := operation.Kind
 	if kind == BoardErase && operation.ExtendsSweep {
 		kind = encodedSweep
@@ -285,7 +292,7 @@ func appendOperation(dst []byte, operation *BoardOperation) []byte {
 		dst = appendSlide(dst, operation.Slide)
 	}
 	if operation.Kind == BoardDraw {
-		dst = appendStroke(dst, &Stroke{ID: operation.StrokeID, Color: operation.Color, Width: operation.Width, Points: operation.Points})
+		dst = appendStroke(dst, &Stroke{ID: operation.StrokeID, Color: operation.Color, Width: operation.Width, Points: operation.Points}, encoder)
 	}
 	return dst
 }
@@ -308,27 +315,15 @@ func readOperation(reader *codec.Reader) BoardOperation {
 	return operation
 }
 
-func appendStroke(dst []byte, stroke *Stroke) []byte {
+func appendStroke(dst []byte, stroke *Stroke, encoder pointsEncoder) []byte {
 	dst = codec.AppendUint(dst, stroke.ID)
 	dst = codec.AppendUint(dst, stroke.Color)
-	dst = append(dst, stroke.Width)
-	dst = codec.AppendUint(dst, len(stroke.Points))
-	for _, point := range stroke.Points {
-		dst = binary.BigEndian.AppendUint16(dst, point.X)
-		dst = binary.BigEndian.AppendUint16(dst, point.Y)
-		dst = append(dst, point.Pressure)
-	}
-	return dst
+	return encoder(append(dst, stroke.Width), stroke.Points)
 }
 
 func readStroke(reader *codec.Reader) Stroke {
 	stroke := Stroke{ID: reader.ReadUint(math.MaxUint64), Color: uint32(reader.ReadUint(maxColor)), Width: reader.ReadByteValue()}
-	data := reader.ReadFixed(pointSize * readCount(reader, pointSize))
-	stroke.Points = make([]Point, len(data)/pointSize)
-	for i := range stroke.Points {
-		point := data[i*pointSize:]
-		stroke.Points[i] = Point{X: binary.BigEndian.Uint16(point), Y: binary.BigEndian.Uint16(point[2:]), Pressure: point[4]}
-	}
+	stroke.Points = readPoints(reader)
 	return stroke
 }
 

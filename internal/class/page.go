@@ -170,9 +170,9 @@ func (s *State) AppendPage(dst []byte, pageIndex uint16) []byte {
 		return appendPrompts(dst, &s.Prompts)
 	}
 	if int(pageIndex) >= len(b.pages) {
-		return appendPage(dst, &page{current: &layer{}})
+		return appendPage(dst, &page{current: &layer{}}, appendCompactPoints)
 	}
-	return appendPage(slices.Grow(dst, EstimatePageSize(b, pageIndex)), &b.pages[pageIndex])
+	return appendPage(slices.Grow(dst, EstimatePageSize(b, pageIndex)), &b.pages[pageIndex], appendCompactPoints)
 }
 
 // applyEvent applies an EventBoard, and defers what it does to missing pages.

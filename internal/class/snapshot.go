@@ -56,7 +56,7 @@ func PrepareState(state *State) (appendState func(dst []byte) []byte) {
 		// The board's size bounds the encoding of its strokes.
 		dst = append(slices.Grow(dst, len(header)+boardSize+len(trailer)), header...)
 		for i := range pages {
-			dst = appendPage(dst, &pages[i])
+			dst = appendPage(dst, &pages[i], appendAbsolutePoints)
 		}
 		return append(dst, trailer...)
 	}
@@ -178,8 +178,8 @@ func readStateHeader(reader *codec.Reader) (state State, pageCount uint16, hasPr
 
 // appendPage appends the current layer, then the history from newest to oldest. A clear is followed
 // by the layer that it replaced, which is also the layer of the older records up to the next clear.
-func appendPage(dst []byte, source *page) []byte {
-	dst = appendLayer(dst, source.current)
+func appendPage(dst []byte, source *page, encoder pointsEncoder) []byte {
+	dst = appendLayer(dst, source.current, encoder)
 	if source.slide.ID == 0 {
 		dst = append(dst, byte(len(source.history)))
 	} else {
@@ -189,7 +189,7 @@ func appendPage(dst []byte, source *page) []byte {
 		record := source.history[i]
 		switch {
 		case record.kind == BoardClear:
-			dst = appendLayer(append(dst, byte(record.kind)), record.layer)
+			dst = appendLayer(append(dst, byte(record.kind)), record.layer, encoder)
 		case len(record.sweptIDs) == 0:
 			dst = codec.AppendUint(append(dst, byte(record.kind)), record.strokeID)
 		default:
@@ -233,10 +233,10 @@ func (b *Board) readPage(reader *codec.Reader) {
 	b.pages = append(b.pages, result)
 }
 
-func appendLayer(dst []byte, source *layer) []byte {
+func appendLayer(dst []byte, source *layer, encoder pointsEncoder) []byte {
 	dst = codec.AppendUint(dst, source.strokes.Len())
 	for stroke := range source.getStrokes() {
-		dst = appendBool(appendStroke(dst, stroke), stroke.erased)
+		dst = appendBool(appendStroke(dst, stroke, encoder), stroke.erased)
 	}
 	return dst
 }

@@ -5,12 +5,13 @@ import (
 	"testing"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/harness/testpoints"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
 func drawStroke(state *class.State, page uint16) *class.Event {
 	event := &class.Event{Index: state.Index + 1, Kind: class.EventBoard, Board: class.BoardOperation{
-		Kind: class.BoardDraw, Page: page, StrokeID: uint64(state.Index), Points: make([]class.Point, 20),
+		Kind: class.BoardDraw, Page: page, StrokeID: uint64(state.Index), Points: testpoints.MakeIncompressible(20),
 	}}
 	state.Apply(event)
 	return event

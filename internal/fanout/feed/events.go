@@ -80,7 +80,7 @@ func (b *Buffer) AddEvent(now timeline.Instant, event *class.Event) {
 		return
 	}
 	b.version++
-	chunk := wire.AppendBody(nil, wire.ChunkEvent, class.AppendEvent(nil, event))
+	chunk := wire.AppendBody(nil, wire.ChunkEvent, class.AppendCompactEvent(nil, event))
 	l.events.Push(loggedEvent{chunk: chunk, stamp: event.Stamp, offset: l.endOffset, changedPage: getChangedPage(event)})
 	l.endOffset += len(chunk)
 	l.unapplied.Push(event)

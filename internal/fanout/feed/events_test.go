@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/harness/testpoints"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
@@ -33,7 +34,7 @@ func TestNewEventsPassAnUnacknowledgedOldOneOnlyUpToALimit(t *testing.T) {
 		t.Fatal(err)
 	}
 	old := makeStroke(1, 0)
-	old.Board.Points = make([]class.Point, 180)
+	old.Board.Points = testpoints.MakeIncompressible(180)
 	buffer.AddEvent(now, old)
 	session := stream.NewSession(now, stream.NewHost(peer), 1, stream.Policy{Delay: time.Second})
 	feed := NewFeed(ModeViewer, buffer, &session)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/harness/testpoints"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
@@ -13,7 +14,7 @@ import (
 
 func makeStroke(index class.EventIndex, page uint16) *class.Event {
 	return &class.Event{Index: index, Stamp: 1, Kind: class.EventBoard, Board: class.BoardOperation{
-		Kind: class.BoardDraw, Page: page, StrokeID: uint64(index), Points: make([]class.Point, 30),
+		Kind: class.BoardDraw, Page: page, StrokeID: uint64(index), Points: testpoints.MakeIncompressible(30),
 	}}
 }
 

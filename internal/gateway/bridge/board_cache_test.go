@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/harness/testpoints"
 )
 
 func TestEventStreamsShareTheEncodingOfALargePage(t *testing.T) {
@@ -16,7 +17,7 @@ func TestEventStreamsShareTheEncodingOfALargePage(t *testing.T) {
 	}
 	const strokeCount = 4000
 	for strokeID := range uint64(strokeCount) {
-		applyOperation(class.BoardOperation{Kind: class.BoardDraw, StrokeID: strokeID, Points: make([]class.Point, 180)})
+		applyOperation(class.BoardOperation{Kind: class.BoardDraw, StrokeID: strokeID, Points: testpoints.MakeIncompressible(180)})
 		if strokeID == strokeCount/2 {
 			applyOperation(class.BoardOperation{Kind: class.BoardErase, StrokeID: 7})
 		}

@@ -7,6 +7,7 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/harness/netem"
+	"zuhra.academy/classroom/internal/harness/testpoints"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
 	"zuhra.academy/classroom/internal/stamping"
@@ -259,7 +260,7 @@ func (p *person) checkHears(speakers ...*person) {
 }
 
 func makeDraw(strokeID uint64, page uint16, pointCount int) class.Request {
-	points := make([]class.Point, pointCount)
+	points := testpoints.MakeIncompressible(pointCount)
 	for index := range points {
 		points[index] = class.Point{X: uint16(strokeID), Y: uint16(index)}
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/harness/testpoints"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
 )
@@ -84,7 +85,7 @@ func TestStartAfterABoardChangeWithoutAQuorumSurvivesAReload(t *testing.T) {
 	teacher, student := c.joinScheduledClass(link.RoleTeacher, "teacher"), c.joinScheduledClass(link.RoleStudent, "student")
 	c.RunFor(3 * time.Second)
 	c.setFloorCutOff(true)
-	stroke := class.BoardOperation{Kind: class.BoardDraw, StrokeID: 1, Points: make([]class.Point, 1)}
+	stroke := class.BoardOperation{Kind: class.BoardDraw, StrokeID: 1, Points: testpoints.MakeIncompressible(1)}
 	teacher.submitRequest(class.Request{Kind: class.RequestBoard, Board: stroke})
 	teacher.submitRequest(class.Request{Kind: class.RequestStart})
 	c.RunFor(3 * time.Second)
