@@ -262,7 +262,8 @@ func (p *person) checkHears(speakers ...*person) {
 func makeDraw(strokeID uint64, page uint16, pointCount int) class.Request {
 	points := testpoints.MakeIncompressible(pointCount)
 	for index := range points {
-		points[index] = class.Point{X: uint16(strokeID), Y: uint16(index)}
+		points[index].X += uint16(strokeID)
+		points[index].Y += uint16(index)
 	}
 	return class.Request{
 		Kind: class.RequestBoard, Board: class.BoardOperation{

@@ -10,6 +10,9 @@ const ERASER_RADIUS = 14;
 /** Viewers see a stroke grow in steps of this duration. */
 const SEND_INTERVAL_MS = 60;
 
+/** One step is under a pixel of a 4K screen. Points on this grid take a byte less each in the delta encoding. */
+const GRID_STEP = 16;
+
 /** The movement of one pointer from contact to release. */
 interface Gesture {
   pointerId: number;
@@ -28,9 +31,10 @@ interface Gesture {
 
 function readPoint({ clientX, clientY, pressure, pointerType }: PointerEvent, bounds: DOMRect): Point {
   const scale = (fraction: number, maximum: number) => Math.round(Math.min(Math.max(fraction, 0), 1) * maximum);
+  const scaleToGrid = (fraction: number) => GRID_STEP * scale(fraction, Math.floor(MAX_COORDINATE / GRID_STEP));
   return [
-    scale((clientX - bounds.left) / bounds.width, MAX_COORDINATE),
-    scale((clientY - bounds.top) / bounds.height, MAX_COORDINATE),
+    scaleToGrid((clientX - bounds.left) / bounds.width),
+    scaleToGrid((clientY - bounds.top) / bounds.height),
     scale(pointerType === "pen" ? pressure : 0.5, 255),
   ];
 }
