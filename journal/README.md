@@ -281,3 +281,4 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [A class's state at 250,000 students](class-state-at-scale.md)
 - [A future class costs nothing](future-classes.md)
 - [Students behind one link yield video to each other's audio](shared-links.md)
+- [Strokes travel as deltas](stroke-deltas.md)
