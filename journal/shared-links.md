@@ -20,9 +20,9 @@ a queue of 300 ms, and joins after the link has its cap. They are the percentage
 | The same, by the frames' least transit time | 92.4 / 96.5 | 99.3 / 99.7 | 2 of 500 swarm seeds |
 | The same, and only periods in which video arrives count | 80.6 / 80.5 | 89.3 / 91.8 | 0 of 800 |
 | Only a second stop is long | 98.3 / 99.5 | 98.3 / 99.7 | 0 of 700, but heavy loss again. Too slow for the test |
-| **Kept:** a first stop is long if video arrived and the transit time fell; a second one always | 99.0 / 99.0 | 99.3 / 99.4 | SWARM |
+| **Kept:** a first stop is long if video arrived and the transit time fell; a second one always | 99.0 / 99.0 | 99.3 / 99.4 | None in the tests |
 
-The seventh rule passed every test and did almost nothing. Only the longer runs with late joiners showed that.
+The eighth row passed every test and did almost nothing. Only the longer runs with late joiners showed that.
 
 **What remains.** The first ten seconds still lose 5 to 24% of the speech, and each return of video that overfills the link loses some more.
 At 3 Mbit/s, which is 100 kbit/s each, minutes four and five rose from 73 to 96%, and at 25 Mbit/s from 97.5 to 99.8%.

@@ -36,7 +36,9 @@ func (h *Hand) GetEncodedSize() int { return getStringSize(string(h.User)) + get
 func getStringSize(value string) int { return 1 + min(len(value)>>7, 1) + len(value) }
 
 // AppendEvent appends the encoding of event, with only the fields that its kind uses.
-func AppendEvent(dst []byte, event *Event) []byte { return appendEvent(dst, event, appendAbsolutePoints) }
+func AppendEvent(dst []byte, event *Event) []byte {
+	return appendEvent(dst, event, appendAbsolutePoints)
+}
 
 // AppendCompactEvent is like AppendEvent, but encodes points as deltas where that is shorter. DecodeEvent accepts both.
 func AppendCompactEvent(dst []byte, event *Event) []byte {
@@ -292,7 +294,8 @@ func appendOperation(dst []byte, operation *BoardOperation, encoder pointsEncode
 		dst = appendSlide(dst, operation.Slide)
 	}
 	if operation.Kind == BoardDraw {
-		dst = appendStroke(dst, &Stroke{ID: operation.StrokeID, Color: operation.Color, Width: operation.Width, Points: operation.Points}, encoder)
+		stroke := Stroke{ID: operation.StrokeID, Color: operation.Color, Width: operation.Width, Points: operation.Points}
+		dst = appendStroke(dst, &stroke, encoder)
 	}
 	return dst
 }

@@ -52,7 +52,9 @@ func selectDeltaLayout(points []Point) (layout deltaLayout) {
 
 func (l deltaLayout) getPointWidth() int { return 2*l.coordinateWidth + l.pressureWidth }
 
-func (l deltaLayout) getDeltasSize(pointCount int) int { return ((pointCount-1)*l.getPointWidth() + 7) / 8 }
+func (l deltaLayout) getDeltasSize(pointCount int) int {
+	return ((pointCount-1)*l.getPointWidth() + 7) / 8
+}
 
 func appendPoint(dst []byte, point Point) []byte {
 	return append(binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(dst, point.X), point.Y), point.Pressure)

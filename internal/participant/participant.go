@@ -157,7 +157,7 @@ func (p *Participant) advanceNetwork(now timeline.Instant, goal playout.Goal) ti
 	if now >= p.videoLimit.periodEnd {
 		sample := p.downlink.reception
 		sample.missedCount, sample.transit = p.player.GetMissedFrameCount(), p.player.TakeTransitTime()
-		p.videoLimit.finishPeriod(now, sample, uint64(p.config.Identity.Session))
+		p.videoLimit.finishPeriod(now, sample, p.config.Identity.Session)
 	}
 	video := p.videoLimit.restrictVideo(p.config.Video)
 	if p.isTeacher() {

@@ -8,7 +8,7 @@ import (
 func TestSilenceCountsLostFramesAndTheWaitForTheNextOne(t *testing.T) {
 	for name, test := range map[string]struct {
 		lostCount, excusedCount       int
-		nextDelayMs                   time.Duration
+		nextDelayMs                   int
 		failedCount, plainFailedCount uint64
 	}{
 		"one second":                   {50, 0, 400, 0, 0},
@@ -29,7 +29,7 @@ func TestSilenceCountsLostFramesAndTheWaitForTheNextOne(t *testing.T) {
 			meter.addFrame(false, neverDuration, verdictFailed)
 		}
 		if test.nextDelayMs != 0 {
-			meter.addFrame(true, test.nextDelayMs*time.Millisecond, verdictPassed)
+			meter.addFrame(true, time.Duration(test.nextDelayMs)*time.Millisecond, verdictPassed)
 		}
 		meter.addVerdicts(&group, "student")
 		failedCount, plainFailedCount := group.Measures[metricSilence].Failed, group.Measures[metricPlainSilence].Failed
