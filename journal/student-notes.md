@@ -15,3 +15,6 @@ browses, and one read for each slide. An ended class's board, PDF and attendance
 500 further requests cause no read (measured). The whole board is read, although a request needs one page. That is wasteful for a board of many megabytes.
 
 **The end.** A student can learn of the end before the cache does. The PDF and the results therefore look a second time, after the entry has expired, before they answer 409.
+
+**The first download.** The notes' code is part of `page.js`. In return, the teacher's and moderators' controls left it: it shrank from 50.1 to 34.9 KB with Brotli (measured).
+The entry point is bundled twice, and `page.js` loads `staff.js` for those roles, which costs them one more request. Shared chunks would have cost the student one.

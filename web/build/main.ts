@@ -70,13 +70,14 @@ const decryptedStreamPlugin: Plugin = {
 };
 
 /** Bundles `entryPoints`, which can refer to the versions of the assets that were built before. */
-async function bundle(entryPoints: NonNullable<BuildOptions["entryPoints"]>): Promise<void> {
+async function bundle(entryPoints: NonNullable<BuildOptions["entryPoints"]>, hasStaffControls = false): Promise<void> {
   const versions = Object.fromEntries([...assets.keys()].map((name) => [name, getVersion(name)]));
   const { outputFiles } = await build({
     entryPoints,
     absWorkingDir: process.cwd(),
     define: {
       ASSET_VERSIONS: JSON.stringify(versions),
+      HAS_STAFF_CONTROLS: String(hasStaffControls),
       MODULE_SIZE: String(packedModule.length),
       MODULE_SHARES: JSON.stringify(moduleShares),
     },
@@ -100,6 +101,7 @@ await bundle([
   { in: "src/replay/main.ts", out: "replay" },
   { in: "src/replay/replay.css", out: "replay" },
 ]);
+await bundle({ staff: "src/page/main.ts" }, true);
 await bundle([
   { in: "src/lib/index.ts", out: "classroom" },
   { in: "src/page/main.ts", out: "page" },

@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { statSync } from "node:fs";
+import { readFileSync, statSync } from "node:fs";
 import { test } from "node:test";
 
 /** A phone at 400 kbit/s takes 2 s for every 100 KB before its first sound. */
@@ -8,4 +8,11 @@ const MAX_MODULE_SIZE = 470_000;
 test("the compressed WebAssembly module is within its budget", () => {
   const { size } = statSync("dist/classroom.wasm.br");
   assert.ok(size <= MAX_MODULE_SIZE, `the module has ${size} bytes, expected at most ${MAX_MODULE_SIZE}`);
+});
+
+test("only the staff's script has the teacher's and moderators' controls", () => {
+  for (const elementId of ["turn-cover", "people-list"]) {
+    const hasControl = (name: string) => readFileSync(`dist/${name}`, "utf8").includes(elementId);
+    assert.deepEqual([hasControl("page.js"), hasControl("staff.js")], [false, true], elementId);
+  }
 });

@@ -1,7 +1,15 @@
 /** Locates and loads the library's other files. */
 
 type AssetName =
-  "classroom.wasm" | "worker.js" | "worklet.js" | "opus.js" | "pdf.js" | "pdf-worker.js" | "replay.js" | "replay.css";
+  | "classroom.wasm"
+  | "worker.js"
+  | "worklet.js"
+  | "opus.js"
+  | "pdf.js"
+  | "pdf-worker.js"
+  | "replay.js"
+  | "replay.css"
+  | "staff.js";
 
 /** Each file's content hash, which build/main.ts defines. A URL with it is cached without revalidation. */
 declare const ASSET_VERSIONS: Record<AssetName, string>;

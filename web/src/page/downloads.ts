@@ -6,6 +6,7 @@ import { runBusy } from "./activation";
 import { createButton, createElement, setText } from "./dom";
 import { describeError } from "./errors";
 import { hasErrorCode, type Link } from "./link";
+import { showOwnResults } from "./own-results";
 import { createReplayButton } from "./recording";
 import { getString } from "./strings";
 
@@ -28,7 +29,7 @@ function describeFailure(error: unknown, { role }: Link): string {
 function createResultsButton(link: Link, showError: (message: string) => void): HTMLElement {
   const showResults = async () => {
     showError("");
-    await (await import("./own-results")).showOwnResults(link);
+    await showOwnResults(link);
   };
   const button: HTMLElement = createButton(
     "secondary",

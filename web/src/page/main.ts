@@ -1,6 +1,7 @@
 /** The page's entry point: it leads from the link over the lobby into the class, and out of it. */
 
 import { type ClassInfo, fetchClassInfo, getSupport, joinClass, type Session, type SessionEvent } from "../lib";
+import { getAssetUrl } from "../lib/assets";
 import { isFinalError } from "../lib/join";
 import { guardActivation } from "./activation";
 import { type CaptureDevices, createCaptureDevices } from "./capture";
@@ -25,6 +26,9 @@ import { StudentControls } from "./student";
 import { TeacherControls } from "./teacher";
 import { startWatching } from "./watcher";
 
+/** build/main.ts bundles this file twice. page.js omits the teacher's and moderators' controls, and loads staff.js for them. */
+declare const HAS_STAFF_CONTROLS: boolean;
+
 /** The width assumed for the teacher's picture until the screen is laid out. */
 const INITIAL_PICTURE_WIDTH = 320;
 /** Spreads the joins of the students whom a recovery of the servers has dismissed at once. */
@@ -45,14 +49,17 @@ function startRole(
     const showError = (text: string) => (text ? room.notices.showMessage("files", text) : room.notices.hide("files"));
     room.facts.append(createDownloadButton("attendance", "quiet", link, showError));
   }
-  if (session.role === "teacher") return new TeacherControls(link, session, room, devices, storage, resumesStart);
+  if (HAS_STAFF_CONTROLS && session.role === "teacher")
+    return new TeacherControls(link, session, room, devices, storage, resumesStart);
   const dataSaverButton = manageReception(room, (preference) => session.setVideoPreference(preference));
-  if (session.role === "student") return new StudentControls(session, room, devices, dataSaverButton, storage);
-  room.teacherTile.element.after(createElement("div", { class: "toggles" }, dataSaverButton));
-  void pollEncoderProblems(link, room.element, (text) =>
-    text ? room.notices.show("encoder", text) : room.notices.hide("encoder"),
-  );
-  return new Moderation(session, room, storage);
+  if (HAS_STAFF_CONTROLS && session.role === "moderator") {
+    room.teacherTile.element.after(createElement("div", { class: "toggles" }, dataSaverButton));
+    void pollEncoderProblems(link, room.element, (text) =>
+      text ? room.notices.show("encoder", text) : room.notices.hide("encoder"),
+    );
+    return new Moderation(session, room, storage);
+  }
+  return new StudentControls(session, room, devices, dataSaverButton, storage);
 }
 
 /** Repeats the join until it succeeds or is refused for good, because the nodes of a restored cluster start in any order. */
@@ -189,18 +196,25 @@ async function openLink(link: Link): Promise<void> {
   if (hasDownload && info === undefined) document.querySelector(".card")?.append(createReplayButton(link));
 }
 
-document.documentElement.lang = language;
-document.documentElement.dir = getString("direction");
-guardActivation();
-refreshOfflinePlayer();
-reloadIfOutdated().catch(() => {});
 // The token is in the fragment, which a browser sends to no server and in no Referer header.
 const parameters = new URLSearchParams(location.hash.slice(1));
 const [token, recordingId] = [parameters.get("token"), Number(parameters.get("recording"))];
-if (token && recordingId) void openReplay({ ...parseLink(token), classId: recordingId });
-else if (token) void openLink(parseLink(token));
-else showMessage(getString("link.missing"), getString("link.missingHint"));
-if (token && getSupport().canJoin) continuePreload();
-else cancelPreload();
+
+function startPage(): void {
+  document.documentElement.lang = language;
+  document.documentElement.dir = getString("direction");
+  guardActivation();
+  refreshOfflinePlayer();
+  reloadIfOutdated().catch(() => {});
+  if (token && recordingId) void openReplay({ ...parseLink(token), classId: recordingId });
+  else if (token) void openLink(parseLink(token));
+  else showMessage(getString("link.missing"), getString("link.missingHint"));
+  if (token && getSupport().canJoin) continuePreload();
+  else cancelPreload();
+}
+
+if (!HAS_STAFF_CONTROLS && token && !recordingId && parseLink(token).role !== "student")
+  import(getAssetUrl("staff.js").href).catch(() => showMessage(getString("title"), getString("error.network")));
+else startPage();
 // Another join link differs only in the fragment, so opening it does not load the page again.
 addEventListener("hashchange", () => location.reload());

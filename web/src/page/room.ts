@@ -7,7 +7,7 @@ import { BoardArea } from "./board-area";
 import { ClassStateView } from "./class-state";
 import { createButton, createElement, createIconButton, setText, showScreen } from "./dom";
 import type { Link } from "./link";
-import type { NotesBrowser } from "./notes-browser";
+import { NotesBrowser } from "./notes-browser";
 import { Notices } from "./notices";
 import { getString } from "./strings";
 import { Tile } from "./tile";
@@ -146,9 +146,7 @@ export class Room {
   }
 
   async #openNotes(): Promise<void> {
-    const module = await import("./notes-browser").catch(() => undefined);
-    if (module === undefined) return this.notices.showMessage("notes", getString("error.network"));
-    this.#notesBrowser ??= new module.NotesBrowser(this.#link, this);
+    this.#notesBrowser ??= new NotesBrowser(this.#link, this);
     await this.#notesBrowser.open(this.#page);
   }
 
