@@ -16,7 +16,7 @@ classes:
   - name: physics
     viewers: 48
     region: north
-    slide_interval: 9s
+    slide_interval: 21s
     stage: {start: 6s, interval: 3s, stay: 4s..8s}
     interruptions: [{at: 36s, action: restart, duration: 2s, who: {role: teacher}}]
 
