@@ -124,6 +124,13 @@ test("a lesson is rewound and replayed", browserTestOptions, async (t) => {
     await absent.waitUntilStrokeCount(2);
   });
 
+  await t.test("the speaker's voice plays along with the teacher's", async () => {
+    await seekTo(absent, quizChapter.start_seconds);
+    await absent.clickButton("Play");
+    await waitUntilReplayed(absent, "student", 6);
+    await absent.clickButton("Pause");
+  });
+
   await t.test("the position is remembered, and the attendance has the time replayed", async () => {
     const position = await readPosition(absent);
     await absent.page.reload();

@@ -54,6 +54,7 @@ type Actor struct {
 	network     observedNetwork
 	phase       participant.Phase
 	stage       class.Stage
+	shownPage   uint16
 	isWaiting   bool
 	// publisher is nil unless phase is PhaseOnStage.
 	publisher *publisher
@@ -305,7 +306,9 @@ func (o *output) ApplyEvent(local timeline.Instant, event *class.Event) {
 		a.behavior.handleStageEvent(a.clock.toTrue(local), event)
 		a.stage.Apply(event)
 		a.actionAt = 0
-	} else if event.Board.Kind == class.BoardShowPage {
+	} else if event.Board.Kind == class.BoardShowPage && event.Board.Page != a.shownPage {
+		// A teacher's new session repeats the last turn, which brings no slide.
+		a.shownPage = event.Board.Page
 		a.group.counters.PageTurnCount++
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/dev/synth"
 	"zuhra.academy/classroom/internal/participant"
+	"zuhra.academy/classroom/internal/recording"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
@@ -109,6 +110,9 @@ type lesson struct {
 	frames                   []*lessonFrame
 	events                   []*class.Event
 	grant                    class.EventIndex
+	// editRecording, if set, and storeDelay make the recorders deviate.
+	editRecording func(*recording.Part)
+	storeDelay    time.Duration
 }
 
 func (l *lesson) getClients() []*client { return []*client{l.teacher, l.student, l.viewer} }
@@ -121,7 +125,7 @@ func newLesson() *lesson {
 		return &client{hasTicket: true, config: RecorderConfig{
 			User: user, Author: author, Teacher: author == 1, Link: Link{Class: "clean"}, Start: getInstant(start),
 			Video:       participant.VideoPreference{LayerCount: 3, Students: true},
-			ScenarioEnd: getInstant(endTime), DescribePath: describeLossyPath,
+			ScenarioEnd: getInstant(endTime), DescribePath: describeLossyPath, IsClassRecorded: true,
 			GetTrueTime: func(local timeline.Instant) timeline.Instant { return local.Add(-localClockOffset) },
 		}}
 	}
@@ -364,6 +368,7 @@ func (l *lesson) computeSummary() *Summary {
 		r.Finish()
 	}
 	summary.AddAudit(record)
+	summary.AddRecordingAudit(record, l.storeRecording())
 	return summary
 }
 

@@ -56,6 +56,8 @@ type recordingAudit struct {
 	// gaps includes the time after the last coverage, which a manifest marks because the recording lacks the end of the class.
 	gaps     []recording.Gap
 	isStored map[frameID]bool
+	// clockOffsets holds the class time minus the true time of the last stored frame of each origin.
+	clockOffsets map[synth.Origin]timeline.ClassTime
 }
 
 // AddRecordingAudit adds T26 for the class of record, whose recorders together hold objects at the end of the run. Call it as AddAudit.
@@ -64,7 +66,7 @@ func (s *Summary) AddRecordingAudit(record *ClassRecord, objects []StoredObject)
 	defer record.mutex.RUnlock()
 	a := recordingAudit{
 		audit:    audit{classData: &record.data, summary: s, measures: &s.getGroup(Scope{Class: record.data.Name}).Measures},
-		isStored: map[frameID]bool{},
+		isStored: map[frameID]bool{}, clockOffsets: map[synth.Origin]timeline.ClassTime{},
 	}
 	var plain []recording.Object
 	for _, object := range objects {
@@ -94,6 +96,7 @@ func (a *recordingAudit) auditStoredFrames() {
 				continue
 			}
 			a.isStored[frameID{header.Origin, header.Counter, frame.Stream.Track}] = true
+			a.clockOffsets[header.Origin] = frame.Capture - timeline.ClassTime(header.Capture)
 			isAllowed := frame.Stream.Slot == class.TeacherSlot || frame.IsAudio() && a.isWithinGrant(&frame)
 			a.measures[metricRecordingContent].addVerdict(failIf(err != nil || header.Video == frame.IsAudio() || !isAllowed),
 				Sample{Time: header.Capture, Event: frame.Stream.Grant})
@@ -138,8 +141,10 @@ func (a *recordingAudit) auditPublishedFrames() {
 		if p.Video {
 			id, track, flag = metricRecordingVideo, wire.GetVideoTrack(0), flagLayer
 		}
+		_, end, hasGrant := a.findGrantInterval(p.User, p.Grant)
 		for index, frame := range p.Frames {
-			if p.Video == p.Teacher && frame.Flags&flag != 0 {
+			isReleased := hasGrant && timeline.ClassTime(frame.Capture)+a.clockOffsets[p.Origin] >= end
+			if p.Video == p.Teacher && frame.Flags&flag != 0 && !isReleased {
 				a.measures[id].addVerdict(
 					failIf(!a.isStored[frameID{p.Origin, p.FirstCounter + uint32(index), track}]),
 					Sample{Time: frame.Capture},

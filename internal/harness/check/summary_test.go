@@ -46,6 +46,7 @@ func TestSeparateProcessesGiveTheSameChecks(t *testing.T) {
 		merged.Merge(copyThroughJSON(t, r.config.Summary))
 	}
 	merged.AddAudit(recorders[0].config.Class)
+	merged.AddRecordingAudit(recorders[0].config.Class, l.storeRecording())
 
 	actual, expected := Evaluate(merged, getLessonPolicy()), l.evaluateChecks()
 	if len(actual) != len(expected) {

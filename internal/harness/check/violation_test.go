@@ -308,7 +308,7 @@ var violations = []violation{
 }
 
 func TestViolationFailsItsChecks(t *testing.T) {
-	for _, violation := range slices.Concat(violations, pathViolations, epochViolations) {
+	for _, violation := range slices.Concat(violations, pathViolations, epochViolations, recordingViolations) {
 		t.Run(violation.name, func(t *testing.T) {
 			t.Parallel()
 			l := newLesson()
@@ -327,7 +327,7 @@ func TestViolationFailsItsChecks(t *testing.T) {
 
 func TestEveryMetricHasAViolation(t *testing.T) {
 	var covered [metricCount]bool
-	for _, violation := range slices.Concat(violations, pathViolations, epochViolations) {
+	for _, violation := range slices.Concat(violations, pathViolations, epochViolations, recordingViolations) {
 		for _, id := range violation.expected {
 			covered[id] = true
 		}
