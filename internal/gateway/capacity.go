@@ -56,7 +56,7 @@ func (g *Gateway) GetCapacity(horizon time.Duration) (capacity api.Capacity) {
 	return capacity
 }
 
-func (g *Gateway) serveCapacity(_ context.Context, request *http.Request) (any, error) {
+func (g *Gateway) serveCapacity(ctx context.Context, request *http.Request) (any, error) {
 	horizon := api.DefaultPlanningHorizon
 	if request.URL.Query().Has("within_seconds") {
 		seconds, err := parseParameter(request, "within_seconds", 32, "a number of seconds")
@@ -65,8 +65,9 @@ func (g *Gateway) serveCapacity(_ context.Context, request *http.Request) (any, 
 		}
 		horizon = time.Duration(seconds) * time.Second
 	}
-	if !g.IsReady() {
-		return nil, newError(http.StatusServiceUnavailable, api.CodeUnavailable, "this gateway has not read the list of classes yet")
+	// The plan includes a class that was just created. Without a quorum, the last list is the best one.
+	if _, err := g.classes.refreshClasses(ctx); err != nil && !g.IsReady() {
+		return nil, err
 	}
 	return g.GetCapacity(horizon), nil
 }

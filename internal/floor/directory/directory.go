@@ -92,10 +92,7 @@ func (d *Directory) Apply(entryIndex uint64, proposal []byte) (*Result, error) {
 		}
 	case OperationList:
 		result.Records, result.Digest = d.listRunningClasses(command.Digest)
-		if command.SessionTime > d.sessionTime {
-			d.version.AdmitEntry(entryIndex)
-			d.sessionTime = command.SessionTime
-		}
+		d.mergeSessionTime(entryIndex, command.SessionTime)
 		result.Fence, result.SessionTime = fence.New(entryIndex, conditions), d.sessionTime
 	case OperationListEnded:
 		if command.Ended.ExpiryUnixSeconds != 0 && conditions.HasRules(replicated.RulesOfFormat4) {
@@ -204,5 +201,12 @@ func (d *Directory) removeRunning(index int) {
 	d.running, d.runningByName[folded] = slices.DeleteFunc(d.running, isRemoved), slices.DeleteFunc(d.runningByName[folded], isRemoved)
 	if len(d.runningByName[folded]) == 0 {
 		delete(d.runningByName, folded)
+	}
+}
+
+func (d *Directory) mergeSessionTime(entryIndex uint64, sessionTime time.Duration) {
+	if sessionTime > d.sessionTime {
+		d.version.AdmitEntry(entryIndex)
+		d.sessionTime = sessionTime
 	}
 }
