@@ -38,7 +38,7 @@ One file for each key decision, with its options, numbers and failures. `experim
 - [Control mesh](mesh.md)
 - [Mutes and audience counts](mutes-and-audience.md)
 - [Fewer sends between nodes](node-link-pacing.md)
-- [Overload control](overload.md)
+- [Overload control](overload.md), [full relays](full-relays.md), [the admission of handshakes](handshake-admission.md), [a carrier's outage](carrier-outage.md)
 - [Comparing with MediaMTX and Janus](peer-benchmark.md)
 - [Membership in the directory](membership.md)
 - [Placement](placement.md)

@@ -1,5 +1,5 @@
 # Clean viewers return from an outage with new addresses. The limit allows each 70 ms of speech that the outage does not excuse,
-# which is the mean round trip.
+# which is two mean round trips.
 seed: 1
 duration: 22s
 cluster: {regions: [west], relays_per_region: 2}

@@ -1,0 +1,28 @@
+# A carrier's outage
+
+## Problem
+
+A viewer returns from an outage with a new address. The last second of speech is still in time, but the relay had sent it to the old address, and resent it only
+after feedback and at its next tick. A request that was queued on a connection which then timed out waited a second for its repeat.
+
+## Change
+
+The transport tells the machine when an address is proved, and the node resends everything unacknowledged at once. A client repeats its requests when it hears
+its relay after a second of silence, or has a new connection to it.
+
+Simulated, one seed, 30 viewers in each link class. The figure is each viewer's mean loss of speech that the outage does not excuse, in milliseconds.
+
+| Outage | Before: clean / fair / poor / bad | After |
+|---|---|---|
+| 0.5 s | 0 / 17 / 46 / 66 | 0 / 10 / 37 / 61 |
+| 2 s | 102 / 175 / 215 / 227 | 45 / 151 / 202 / 208 |
+| 4 s | 109 / 153 / 200 / 226 | 44 / 135 / 177 / 206 |
+| 8 s | 156 / 385 / 453 / 539 | The same |
+
+Mean round trips are 35 ms on clean links and 100 ms on the others. The worst answer to a hand, at a round trip of 100 ms, fell from 1,150 to 420 ms.
+
+## What remains
+
+A node may send an unproved address only three times what it has received. The proof takes one and a half round trips from the viewer's return, so the backlog arrives after two.
+An outage of over 6 s ends the connection, and the handshake adds two more. Keeping silent connections for longer would save those, but was not built: attendance and a relay's load
+both count a connection until it ends.

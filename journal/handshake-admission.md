@@ -1,0 +1,45 @@
+# Handshakes are paid for with idle time
+
+## Problem
+
+[The earlier rule](k56-mass-reconnect.md) counted sessions. After one refusal it admitted 64 in each round trip, and every further refusal renewed that mode.
+So a crowd slowed an idle worker down. A refusal was silence, which made the student repeat its request 20 times a second and dial further relays.
+
+## Design
+
+A waiting session costs about a kilobyte, so the worker answers its check, holds its ClientHello, and starts the handshake when its idle time pays for it.
+The answer tells a Go dialer for how long to send nothing. Only a wait of over 3 s is refused.
+
+A queue is better than a refusal for browsers, which cannot read advice. Measured once with Chromium, against a worker that was forced into each state:
+
+| State of the worker | From its end until the page is live |
+|---|---|
+| Holds the ClientHello for 2.5 s | 0.2 s |
+| Refuses for 2 s; for 5 s | 1.3 s; 1.5 s |
+
+## Measurements
+
+`BenchmarkHandshakeBurst`: 4,000 dials at once, a round trip of 100 ms, and one CPU of a busy, shared machine. The rate includes the three round trips.
+
+| Rule | Connections a second | Timeouts | Server's CPU time for each |
+|---|---|---|---|
+| `0daae61` | 390 | 25 | 779 µs |
+| Handshakes get the idle share | 1,045 to 1,249 | 0 | 633 to 724 µs |
+| Handshakes get twice the idle share (chosen) | 1,232 and 1,254 | 0 | 681 and 698 µs |
+
+With the plain idle share, the CPU was only 65% busy in a profiled run. The kernel runs a handshake in the middle of the loop's work, which then counts as busy time.
+
+## What failed
+
+- **The transport guessed which dials were standbys,** from whether another connection was heard. A speaker who returned from the stage still heard its core, so its
+  dial of a relay had the low priority, and it was silent for 7 s (simulated). The selection now says when a dial can wait.
+- **Idle time alone starved the handshakes.** Each connected viewer started its video, which took the idle time, and the rest waited 3.5 s behind it (simulated).
+  Video now starts only while the queue is under 250 ms, and is shed if a worker without idle time has a queue of 1 s.
+- **A closed session stayed in the queue,** and crashed the relay when its turn came. The simulator had its own removal, so only a full-size run showed it.
+
+## A handshake is hardly cheaper
+
+It still allocates 98 KB. In a profile, P-256 takes 36% of the time, the loop's packets 26%, and allocation and collection about 19%. No allocation site exceeds a tenth, and nearly all are inside
+pion/dtls or the standard library. Only a DTLS implementation of our own would remove much of that. It was not built, because a handshake is the wrong place for unreviewed code.
+
+The simulator charged 3 ms for a handshake, beside the worker's CPU. It now charges the measured 0.7 ms, on that CPU.
