@@ -24,5 +24,6 @@ Mean round trips are 35 ms on clean links and 100 ms on the others. The worst an
 ## What remains
 
 A node may send an unproved address only three times what it has received. The proof takes one and a half round trips from the viewer's return, so the backlog arrives after two.
+Pings of 600 bytes during the outage, which raise that allowance, gained 0 to 31 ms, and serving the viewer at its first packet nothing more. Neither was kept.
 An outage of over 6 s ends the connection, and the handshake adds two more. Keeping silent connections for longer would save those, but was not built: attendance and a relay's load
 both count a connection until it ends.
