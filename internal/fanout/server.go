@@ -177,6 +177,10 @@ func (s *Server) HandleDatagram(now timeline.Instant, conn link.ConnID, datagram
 	}
 	subscriber.Session.PrefetchForAck()
 	version := subscriber.Subscription.Version
+	if subscriber.Feed.IsActive() && !subscriber.isImmediate() && subscriber.Session.ResumeAfterOutage(now) {
+		// The video restarts with a keyframe, so it is admitted like a new one.
+		subscriber.setVideoLimit(now, 0)
+	}
 	subscriber.Session.Receive(now, datagram, subscriber)
 	switch {
 	case subscriber.isOverLimit || subscriber.Session.IsOverBudget():
@@ -200,7 +204,7 @@ func (s *Server) HandleDatagram(now timeline.Instant, conn link.ConnID, datagram
 // HandleMigration resends what was sent to a subscriber's old address, without waiting for its tick.
 func (s *Server) HandleMigration(now timeline.Instant, conn link.ConnID) {
 	if subscriber := s.subscribers[conn]; subscriber != nil && subscriber.Session.AdmitWork(now, restartCost) {
-		subscriber.Session.ResendUnacknowledged(now)
+		subscriber.Session.Resume(now)
 		s.Wake(now, subscriber)
 	}
 }

@@ -7,19 +7,21 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
 // journal/full-relays.md has the measurements behind these values.
 const (
-	// A server that sends no video has room for more viewers while it is idle for over minIdleShare of the time.
-	minIdleShare = 0.1
+	// A server with less than minIdleShare of idle time is busy. A full one admits viewers only while it has reservedIdleShare,
+	// which is for handshakes, garbage collection and further voices.
+	minIdleShare, reservedIdleShare = 0.1, 0.2
 	// admissionGain is the share of that room which one control period gives away. A viewer's cost shows some periods later.
 	admissionGain = 0.15
-	// A server that sends no video and still lags by severeLag makes its newest viewers wait, at most once in suspensionInterval.
-	// At halvingLag, that is half of them.
-	suspensionInterval = time.Second
-	halvingLag         = 2 * saturatedTick
+	// A server that sends no video makes its newest viewers wait once its lag beyond severeLag, summed over consecutive
+	// periods, reaches maxExcessLag. That outlasts a garbage collection. At halvingLag, half of the viewers wait.
+	maxExcessLag = 3 * time.Second
+	halvingLag   = 3 * saturatedTick
 	// speakerExemption outlasts the time for which a core serves a student after a release.
 	speakerExemption = 15 * time.Second
 )
@@ -42,8 +44,8 @@ type waitingList struct {
 	// isFull is set while a new subscription has to wait.
 	isFull bool
 	// allowance is the fraction of a viewer that earlier periods have had room for.
-	allowance   float64
-	suspendedAt timeline.Instant
+	allowance float64
+	excessLag time.Duration
 }
 
 // GetWaitingCount returns the number of subscriptions that wait for CPU time.
@@ -116,7 +118,7 @@ func (c *Channel) updateRecentSpeakers(now timeline.Instant) {
 
 // serveOldest starts the service of as many waiting subscribers as idleShare has room for.
 func (w *waitingList) serveOldest(idleShare float64, resubscribe func(*Subscriber)) {
-	room := float64(max(w.servedCount, 1)) * max(idleShare-minIdleShare, 0) / max(1-idleShare, minIdleShare)
+	room := float64(max(w.servedCount, 1)) * max(idleShare-reservedIdleShare, 0) / max(1-idleShare, minIdleShare)
 	for w.allowance += admissionGain * room; len(w.subscribers) > 0; w.subscribers = w.subscribers[1:] {
 		if subscriber := w.subscribers[0]; subscriber.service.isWaiting {
 			if w.allowance < 1 {
@@ -151,10 +153,14 @@ func (s *Server) controlWaiting(now timeline.Instant) {
 		subscriber.applySubscription(now)
 		s.Wake(now, subscriber)
 	}
-	if lag := min(g.minLag, g.previousMinLag); g.maxPressure < maxPressure || lag < severeLag || g.load.IdleShare > minIdleShare {
+	lag := min(g.minLag, g.previousMinLag, stream.MaxAudioAge)
+	w.excessLag += time.Duration(float64(lag-severeLag) * float64(now.Sub(g.startedAt)) / float64(controlPeriod))
+	if g.maxPressure < maxPressure || lag < severeLag || g.load.IdleShare > minIdleShare {
+		w.excessLag = 0
 		w.serveOldest(g.load.IdleShare, resubscribe)
-	} else if now.Sub(w.suspendedAt) >= suspensionInterval {
-		w.suspendedAt = now
+	} else if w.excessLag >= maxExcessLag {
+		// The lag falls only after the next round of sends.
+		w.excessLag = -maxExcessLag
 		w.suspendNewest(slices.Collect(maps.Values(s.subscribers)), lag, resubscribe)
 	}
 	w.isFull = w.waitingCount > 0 || g.maxPressure > baseOnlyLevel*groupCount && g.load.IdleShare <= minIdleShare

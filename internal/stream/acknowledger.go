@@ -48,6 +48,9 @@ type acknowledger struct {
 	loss     congestion.LossMeter
 	// settledCount packets are known to have arrived or not, and lostCount of them have not.
 	settledCount, lostCount uint32
+	// firstMeasured is the last packet that arrived before resumingUntil. The loss of an earlier one is not measured.
+	firstMeasured uint32
+	resumingUntil timeline.Instant
 	// dueAt is 0 while no acknowledgement is owed.
 	dueAt, sentAt timeline.Instant
 	// immediateAckUntil keeps acknowledgements immediate after a gap, in case the first is lost.
@@ -80,11 +83,16 @@ func (a *acknowledger) recordPacket(now timeline.Instant, packetNumber uint32) (
 	if !a.received.add(packetNumber) {
 		return false
 	}
+	if now < a.resumingUntil {
+		a.firstMeasured = a.received.largest
+	}
 	for distance := min(lead, windowSize-lossLag) - 1; distance >= 0; distance-- {
 		// Numbers below 0 were never sent.
 		if settled := packetNumber - uint32(distance+lossLag); settled < packetNumber {
 			isLost := !a.received.contains(settled)
-			a.loss.AddSample(now, isLost)
+			if !isLost || settled >= a.firstMeasured {
+				a.loss.AddSample(now, isLost)
+			}
 			a.settledCount++
 			if isLost {
 				a.lostCount++

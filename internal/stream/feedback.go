@@ -113,7 +113,7 @@ func (s *Session) retirePackets(now timeline.Instant, ack *wire.Ack) {
 		if isLost && packet.SentAt > finalBefore {
 			return
 		}
-		if isCovered, _ := ack.GetStatus(ack.Largest - s.sent.Start()); isCovered || !isLost {
+		if isCovered, _ := ack.GetStatus(ack.Largest - s.sent.Start()); isCovered && packet.SentAt >= s.resumedAt || !isLost {
 			s.Path.RecordOutcome(now, &packet.SendRecord, isLost)
 		}
 		s.popPacket()

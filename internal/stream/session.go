@@ -62,6 +62,8 @@ type Session struct {
 	receivedAt timeline.Instant
 	ackedAt    timeline.Instant
 	flushedAt  timeline.Instant
+	// The loss of a packet that was sent before resumedAt is not measured.
+	resumedAt timeline.Instant
 	// hasNewLoss is set if data has been found lost since the last flush.
 	hasNewLoss bool
 	// resumeAt is when unacknowledged data next needs a flush.

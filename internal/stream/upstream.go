@@ -151,9 +151,7 @@ func (u *Upstream) HandleDatagram(now timeline.Instant, conn link.ConnID, datagr
 	source := u.findSource(conn)
 	if source != nil && source.Session != nil {
 		source.closeSpare()
-		if source.expectsMedia() && source.policy == (Policy{}) && source.Session.GetSilence(now) > MaxAudioAge {
-			// A viewer's outage has ended, and only its requests and subscriptions are in flight.
-			source.Session.ResendUnacknowledged(now)
+		if source.expectsMedia() && source.policy == (Policy{}) && source.Session.ResumeAfterOutage(now) {
 			source.needsFlush = true
 		}
 		source.Session.Receive(now, datagram, source)

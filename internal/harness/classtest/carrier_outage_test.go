@@ -41,6 +41,9 @@ func TestAudioAndAnswersResumeAtTheEndOfACarrierOutage(t *testing.T) {
 			})
 			answerDelay := c.GetTime() - returnedAt
 			c.RunFor(4 * time.Second)
+			if lossRate := viewer.GetStatus(viewer.host.GetInstant()).LossRate; lossRate > 0.01 {
+				t.Errorf("the viewer's loss rate is %.2f after the outage, expected that of its lossless link", lossRate)
+			}
 			frames := viewer.played[playedCount-1:]
 			lostCount := int(frames[len(frames)-1].Sequence-frames[0].Sequence) + 1 - len(frames)
 			// The speech of the outage's last moments is still in time.

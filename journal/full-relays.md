@@ -1,0 +1,1 @@
+# Shed, then redirect, then queue
