@@ -26,7 +26,7 @@ RACE_PACKAGES = $(filter $(UNIT_PACKAGES),$(shell go list $(sort $(dir \
 # This package runs both ways, because -short skips its simulations.
 REPLICA_PACKAGE := ./internal/floor/replica
 
-.PHONY: build install dist dist-files run test test-unit test-system test-simulations test-swarm test-browser test-faults test-alerts check-promises bench bench-clean bench-floor bench-peers update-pgo lint clean
+.PHONY: build install dist dist-files run test test-unit test-system test-simulations test-swarm test-browser test-faults test-alerts check-promises bench bench-clean bench-surges bench-floor bench-peers update-pgo lint clean
 
 build: web-build
 	$(GO_BUILD) -o bin/ ./cmd/classroom ./cmd/classroom-bench
@@ -95,6 +95,11 @@ bench-clean: build
 # T22: a class of 250,000 in floor control. It needs 24 CPUs, or `ARGS=--runs=storms,failover`.
 bench-floor: build
 	bin/classroom-bench floor $(ARGS)
+
+# The handshake rate of T20 and the reconnection time of T14. The scenario needs 16 CPUs.
+bench-surges: build
+	go test -run '^$$' -bench HandshakeBurst -benchtime 1x -count 3 ./internal/transport
+	bin/classroom-bench run scenarios/cold-reconnect-time.yaml $(ARGS)
 
 # Needs mediamtx and janus on the PATH. The network namespace has no route out, and an interface for Janus.
 bench-peers: build

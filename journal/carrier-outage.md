@@ -21,6 +21,13 @@ Simulated, one seed, 30 viewers in each link class. The figure is each viewer's 
 
 Mean round trips are 35 ms on clean links and 100 ms on the others. The worst answer to a hand, at a round trip of 100 ms, fell from 1,150 to 420 ms.
 
+## The outage counted as loss
+
+In the first run of `carrier-outage.yaml` on real processes, the return made a relay 258 ms late, and other classes had 99.65% of the audio on bad links.
+Both ends had counted the outage's packets as loss, so every clean viewer returned as a lossy one, and all videos restarted at once.
+Those packets are now left out of the measurement, and the videos are admitted like new ones. Simulated with 900 viewers, a relay receives 2,400 datagrams a second during
+the outage. In the seconds after it, that was 4,700 and is now 3,250.
+
 ## What remains
 
 A node may send an unproved address only three times what it has received. The proof takes one and a half round trips from the viewer's return, so the backlog arrives after two.

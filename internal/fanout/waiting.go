@@ -31,7 +31,7 @@ type service struct {
 	// number orders the viewers by the start of their service. It is 0 unless the subscriber is served.
 	number    uint64
 	isWaiting bool
-	// isReserved is set once the subscriber has been served as a primary. It then returns from a mistaken failover without a wait.
+	// isReserved is set once the subscriber has been served. It then returns from a mistaken failover without a wait.
 	isReserved bool
 }
 
@@ -72,9 +72,8 @@ func (w *waitingList) startService(subscriber *Subscriber) {
 	if state.number == 0 {
 		w.endService(state)
 		w.lastNumber, w.servedCount = w.lastNumber+1, w.servedCount+1
-		state.number = w.lastNumber
+		state.number, state.isReserved = w.lastNumber, true
 	}
-	state.isReserved = state.isReserved || !subscriber.Subscription.IsBackup
 }
 
 func (w *waitingList) endService(state *service) {

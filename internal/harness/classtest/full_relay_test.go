@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/harness/sim/kernel"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
@@ -105,4 +106,10 @@ func TestFailoverBeyondARelaysCapacitySuspendsOnlyTheNewestViewers(t *testing.T)
 	if liveCount := stateCounts[participant.ClassLive]; liveCount < 10 || liveCount+stateCounts[participant.ClassFull] != len(displaced) {
 		t.Errorf("the displaced students have the class states %v, expected ClassLive for at least 10, and else ClassFull", stateCounts)
 	}
+	var loss error
+	first, last := resident.played[0], resident.played[len(resident.played)-1]
+	if int(last.Sequence-first.Sequence) >= len(resident.played) {
+		loss = fmt.Errorf("the relay's first viewer played %d of %d audio frames", len(resident.played), last.Sequence-first.Sequence+1)
+	}
+	knownbug.ExpectFailure(t, "K56", loss)
 }

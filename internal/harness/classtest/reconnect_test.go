@@ -1,6 +1,7 @@
 package classtest
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -100,4 +101,20 @@ func TestLossyViewerHasAnAnswerAndANewRelayWithin500Milliseconds(t *testing.T) {
 	if c.RunUntil(killedAt + 500*time.Millisecond); student.getNode() != secondRelay {
 		t.Error("the student has not moved to its standby")
 	}
+}
+
+func TestRefusedCrowdSendsLittleAndConnectsAtTheRelaysHandshakeRate(t *testing.T) {
+	const studentCount, handshakeCost = 60, 100 * time.Millisecond
+	c, _ := startClass(t, clusterOptions{})
+	c.processes[firstRelay].GetHosts()[0].SetCPUCost(kernel.CPUCost{Handshake: handshakeCost})
+	students := c.joinCrowd(studentCount, time.Millisecond, firstRelay)
+	c.RunFor(2 * time.Second)
+	refusedCount, packetCount := c.GetStats().RefusedCheckCount, students[studentCount-1].link.Up.GetStats().SentPackets
+	if refusedCount < studentCount/3 || packetCount > 12 {
+		t.Errorf("in 2 s the relay refused %d checks and the last student sent %d packets, expected at least 20 and at most 12",
+			refusedCount, packetCount)
+	}
+	c.waitUntil("every student plays", studentCount*handshakeCost-time.Second, func() bool {
+		return !slices.ContainsFunc(students, func(student *person) bool { return len(student.played) == 0 })
+	})
 }
