@@ -34,3 +34,5 @@ compared with the media element on a phone.
 - The swarm failed `recording_unmarked_gaps` in 3 of 400 seeds, by one to three frames each. Coverage is in heartbeat time, and a frame is captured
   before it arrives, so a gap now starts one second earlier for captures.
 - A recording whose recorders died before the end of the class had no gap, because no later entry bounded one. The directory's end time now does.
+- At a takeover by a second device, viewers heard up to four frames that the recorders' path had already cut off. The time between the two sessions
+  is now a gap. Where they overlap, the recording has one session's audio, so the check no longer expects a gap there.

@@ -98,6 +98,18 @@ func TestMissingEventsAndCoverageAreGaps(t *testing.T) {
 	}
 }
 
+func TestTakeoverIsAGapAndAnAbsenceIsNot(t *testing.T) {
+	newRun := func(grant class.EventIndex, interval Interval) Run {
+		return Run{Stream: wire.StreamID{Grant: grant}, Interval: interval}
+	}
+	summary := Summary{AudioRuns: []Run{
+		newRun(1, Interval{1e6, 2e6}), newRun(2, Interval{2.1e6, 4e6}), newRun(3, Interval{3.9e6, 5e6}), newRun(4, Interval{9e6, 10e6}),
+	}}
+	if gaps, expected := summary.FindGaps(), []Gap{{TrackAudio, Interval{2e6, 2.1e6}}}; !slices.Equal(gaps, expected) {
+		t.Errorf("gaps = %v, expected %v", gaps, expected)
+	}
+}
+
 func TestEveryTruncationAndBitFlipIsDetected(t *testing.T) {
 	key := Key{Class: 7, LogEpoch: 8, Track: "voice12", Number: 900}
 	object := NewObject(key, EncodeFrames(newAudioFrames(5, 10)))

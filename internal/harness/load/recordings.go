@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/harness/check"
@@ -30,14 +31,21 @@ func (c *coordinator) auditRecordings(ctx context.Context, summary *check.Summar
 				return err
 			}
 			for _, object := range objects {
-				info, err := os.Stat(filepath.Join(directory, object.Path))
-				if err != nil {
-					return err
-				}
-				stored = append(stored, check.StoredObject{Object: object, StoredAt: info.ModTime().Sub(c.processes.Start)})
+				stored = append(stored, check.StoredObject{Object: object, StoredAt: c.findFirstWrite(object.Path)})
 			}
 		}
 		summary.AddRecordingAudit(records[classIndex], stored)
 	}
 	return nil
+}
+
+// findFirstWrite returns the scenario's time at which any recorder, also a killed one, first had the object at path.
+func (c *coordinator) findFirstWrite(path string) time.Duration {
+	first := time.Since(c.processes.Start)
+	for _, node := range c.cluster.GetNodes(config.RoleRecorder) {
+		if info, err := os.Stat(filepath.Join(c.cluster.GetDataDirectory(node), path)); err == nil {
+			first = min(first, info.ModTime().Sub(c.processes.Start))
+		}
+	}
+	return first
 }
