@@ -1,4 +1,4 @@
-/** Encodes the camera as VP8 simulcast with two temporal layers. */
+/** Encodes the camera as VP8 simulcast. */
 
 import { CaptureClock } from "./capture-clock";
 import type { VideoInput } from "./participant";
@@ -9,12 +9,15 @@ export interface LayerSettings {
   bitrate: number;
 }
 
-const TEACHER_LAYERS: LayerSettings[] = [
+type CameraLayer = LayerSettings & Pick<VideoEncoderConfig, "bitrateMode" | "scalabilityMode">;
+
+const TEACHER_LAYERS: CameraLayer[] = [
   { pixelCount: 320 * 180, framerate: 15, bitrate: 150_000 },
-  { pixelCount: 640 * 360, framerate: 30, bitrate: 450_000 },
+  // Phones get this layer. Its pictures are as good as with 30 frames/s in two temporal layers at 450 kbit/s (journal/phone-bytes.md).
+  { pixelCount: 640 * 360, framerate: 15, bitrate: 275_000, bitrateMode: "variable", scalabilityMode: "L1T1" },
   { pixelCount: 1280 * 720, framerate: 30, bitrate: 1_200_000 },
 ];
-const STUDENT_LAYERS: LayerSettings[] = [{ pixelCount: 320 * 180, framerate: 15, bitrate: 100_000 }];
+const STUDENT_LAYERS: CameraLayer[] = [{ pixelCount: 320 * 180, framerate: 15, bitrate: 100_000 }];
 /** Relays cache the newest keyframe and switch layers at keyframes, so all layers have them at the same times. */
 const KEYFRAME_INTERVAL_MS = 2000;
 /** An encoder with more frames waiting skips input. An output frame is never skipped, since others depend on it. */
@@ -22,7 +25,8 @@ const MAX_ENCODE_QUEUE_SIZE = 2;
 
 interface Layer {
   encoder: VideoEncoder;
-  lastCaptureMs: number;
+  /** The capture time from which the next frame is encoded. */
+  dueMs: number;
   needsKeyframe: boolean;
 }
 
@@ -33,9 +37,14 @@ export function scaleSize(width: number, height: number, pixelCount: number): { 
   return { width: scaleLength(width), height: scaleLength(height) };
 }
 
+/** Keeps the mean frame rate whatever the camera's, without a burst after a pause or a gap after a forced keyframe. */
+export function getNextDueTime(dueMs: number, captureMs: number, intervalMs: number): number {
+  return Math.min(Math.max(dueMs + intervalMs, captureMs + 0.25 * intervalMs), captureMs + intervalMs);
+}
+
 export class CameraEncoder {
   readonly #clock = new CaptureClock();
-  readonly #settings: LayerSettings[];
+  readonly #settings: CameraLayer[];
   readonly #publishFrame: (input: VideoInput) => boolean;
   readonly #handleError: (error: DOMException) => void;
   #layers: Layer[] = [];
@@ -70,13 +79,13 @@ export class CameraEncoder {
     }
     const frame = new VideoFrame(this.#applyOrientation(source), { timestamp: Math.round(captureMs * 1000) });
     for (const [index, layer] of this.#layers.entries()) {
-      const minIntervalMs = 750 / (this.#settings[index] as LayerSettings).framerate;
-      const isEarly = !layer.needsKeyframe && captureMs - layer.lastCaptureMs < minIntervalMs;
+      const intervalMs = 1000 / (this.#settings[index] as LayerSettings).framerate;
+      const isEarly = !layer.needsKeyframe && captureMs < layer.dueMs;
       if (isEarly || layer.encoder.state !== "configured" || layer.encoder.encodeQueueSize > MAX_ENCODE_QUEUE_SIZE)
         continue;
       layer.encoder.encode(frame, { keyFrame: layer.needsKeyframe });
       layer.needsKeyframe = false;
-      layer.lastCaptureMs = captureMs;
+      layer.dueMs = getNextDueTime(layer.dueMs, captureMs, intervalMs);
     }
     frame.close();
   }
@@ -99,7 +108,7 @@ export class CameraEncoder {
 
   /** Opens the layers that the source has enough pixels for, in its aspect ratio. */
   #openLayers(sourceWidth: number, sourceHeight: number): void {
-    for (const [index, { pixelCount, framerate, bitrate }] of this.#settings.entries()) {
+    for (const [index, { pixelCount, ...config }] of this.#settings.entries()) {
       const scale = Math.sqrt(pixelCount / (sourceWidth * sourceHeight));
       if (index > 0 && scale > 1.4) return;
       const encoder = new VideoEncoder({
@@ -117,13 +126,12 @@ export class CameraEncoder {
       encoder.configure({
         codec: "vp8",
         ...scaleSize(sourceWidth, sourceHeight, pixelCount),
-        framerate,
-        bitrate,
         bitrateMode: "constant",
         latencyMode: "realtime",
         scalabilityMode: "L1T2",
+        ...config,
       });
-      const layer = { encoder, lastCaptureMs: -Infinity, needsKeyframe: true };
+      const layer = { encoder, dueMs: -Infinity, needsKeyframe: true };
       this.#layers.push(layer);
     }
   }
