@@ -678,6 +678,8 @@ type Track = wire.Track
 //	    // Domain is the failure domain of a relay. A client keeps its standby in another.
 //	    Domain  link.Domain
 //	    Address netip.AddrPort
+//	    // SecondAddress, if valid, accepts UDP and ICE-TCP too, normally in the other IP family.
+//	    SecondAddress netip.AddrPort
 //	    // TCPAddress accepts ICE-TCP, for networks that block UDP.
 //	    TCPAddress  netip.AddrPort
 //	    Fingerprint auth.Fingerprint

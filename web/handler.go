@@ -3,6 +3,7 @@ package web
 
 import (
 	"bytes"
+	"compress/gzip"
 	"crypto/sha256"
 	"embed"
 	"encoding/base64"
@@ -33,6 +34,10 @@ var contentTypes = map[string]string{
 	".css":  "text/css; charset=utf-8",
 	".js":   "text/javascript; charset=utf-8",
 	".wasm": "application/wasm",
+	".json": "application/json",
+	".svg":  "image/svg+xml",
+	// The page is installable.
+	".webmanifest": "application/manifest+json",
 	// The data files of PDF.js.
 	".bcmap": "application/octet-stream",
 	".icc":   "application/vnd.iccprofile",
@@ -62,7 +67,30 @@ type handler struct {
 
 // NewHandler returns a handler of the page at "/" and of its assets. It answers 503 if the binary was
 // built without them. Directives that the caller has put in Content-Security-Policy precede its own.
-func NewHandler() http.Handler { return loadAssets(embedded) }
+// Unless translationDirectory is empty, the page is also offered in the languages of its files.
+func NewHandler(translationDirectory string) (http.Handler, error) {
+	loaded := loadAssets(embedded)
+	if translationDirectory == "" {
+		return loaded, nil
+	}
+	return loaded, loaded.addTranslations(translationDirectory)
+}
+
+func newAsset(content []byte) asset {
+	digest := sha256.Sum256(content)
+	return asset{content: content, etag: `"` + hex.EncodeToString(digest[:12]) + `"`}
+}
+
+// replaceAsset sets the content at the URL path name, and its compressed variant.
+func (h handler) replaceAsset(name string, content []byte) {
+	var compressed bytes.Buffer
+	writer := gzip.NewWriter(&compressed)
+	// A bytes.Buffer cannot fail.
+	_, _ = writer.Write(content)
+	_ = writer.Close()
+	h.assets[name], h.assets[name+".gz"] = newAsset(content), newAsset(compressed.Bytes())
+	delete(h.assets, name+".br")
+}
 
 func loadAssets(files fs.FS) handler {
 	assets := map[string]asset{}
@@ -70,8 +98,7 @@ func loadAssets(files fs.FS) handler {
 	_ = fs.WalkDir(files, "dist", func(name string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() {
 			content, _ := fs.ReadFile(files, name)
-			digest := sha256.Sum256(content)
-			assets[strings.TrimPrefix(name, "dist")] = asset{content: content, etag: `"` + hex.EncodeToString(digest[:12]) + `"`}
+			assets[strings.TrimPrefix(name, "dist")] = newAsset(content)
 		}
 		return err
 	})

@@ -94,7 +94,8 @@ func addRelay(node, domain uint32) {
 // start creates the participant, which dials in its first advance.
 //
 //go:wasmexport start
-func start(layerCount int32, students bool) {
+func start(layerCount, maxLayerCount int32, students bool) {
+	config.MaxLayerCount = int(maxLayerCount)
 	config.Video = participant.VideoPreference{LayerCount: int(layerCount), Students: students}
 	config.HandleRenewal, config.OutputDelay = emitRenewal, outputDelay
 	config.HandleSlide = func(_ timeline.Instant, id class.SlideID, image []byte) {

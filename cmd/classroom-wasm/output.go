@@ -177,7 +177,8 @@ func writeEndpoints(w *view.Writer, name string, endpoints []wire.Endpoint) {
 		w.BeginObject("")
 		w.WriteInt("node", int64(endpoint.Node))
 		w.WriteString("address", endpoint.Address)
-		w.WriteString("tcp_address", endpoint.TCPAddress)
+		w.WriteString("tcp_address", endpoint.Address)
+		w.WriteString("second_address", endpoint.SecondAddress)
 		w.WriteString("fingerprint", formatFingerprint(endpoint.Fingerprint[:]))
 		w.EndObject()
 	}

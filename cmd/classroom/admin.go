@@ -112,6 +112,7 @@ type createClassCommand struct {
 	AwayTimeout     time.Duration `help:"The teacher's absence after which the class ends. The default is 30m."`
 	StartTimeout    time.Duration `help:"The same before the class has started. The default is 3h after --start, or else none."`
 	IsRecorded      bool          `name:"record" help:"Record the class. Its pages then say so."`
+	MaxVideoLayer   *int          `help:"Highest video layer for viewers: 0 is 180p, 1 is 360p and 2 is 720p."`
 }
 
 func (c *createClassCommand) Run(ctx context.Context, parent *classCommand) error {
@@ -124,7 +125,7 @@ func (c *createClassCommand) Run(ctx context.Context, parent *classCommand) erro
 		}
 	}
 	schedule := api.Schedule{
-		Title: c.Title, ScheduledStart: c.Start, ExpectedViewerCount: c.ExpectedViewers, IsRecorded: c.IsRecorded,
+		Title: c.Title, ScheduledStart: c.Start, ExpectedViewerCount: c.ExpectedViewers, IsRecorded: c.IsRecorded, MaxVideoLayer: c.MaxVideoLayer,
 		AwayTimeoutSeconds: uint32(c.AwayTimeout.Seconds()), StartTimeoutSeconds: uint32(c.StartTimeout.Seconds()),
 	}
 	return parent.callGateway(func(apiClient *api.Client) error {

@@ -39,3 +39,14 @@ func TestReloadedNodesServeAtTheirOldAndNewMediaAddresses(t *testing.T) {
 	joinClass(t, cluster, "north", auth.RoleStudent, "student").waitForAudio(t, teacherAuthor)
 	requireSuccess(t, joinClass(t, cluster, "north", auth.RoleModerator, "moderator").LowerAllHands(ctx))
 }
+
+func TestRelayStartsWithASecondMediaAddress(t *testing.T) {
+	ctx, cluster, _ := startClass(t)
+	relay := cluster.Config.GetNodes(config.RoleRelay)[0]
+	relay.SecondMediaAddress = netip.AddrPortFrom(relay.MediaAddress.Addr().Next(), relay.MediaAddress.Port())
+	requireSuccess(t, cluster.Config.Save(cluster.ConfigPath))
+	requireSuccess(t, cluster.RestartNode(relay.ID))
+	waitUntil(t, "the relay listens at both addresses", func() bool {
+		return probeTCP(ctx, relay.MediaAddress) == nil && probeTCP(ctx, relay.SecondMediaAddress) == nil
+	})
+}

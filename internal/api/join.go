@@ -74,6 +74,8 @@ type Endpoint struct {
 	// Domain is the failure domain of a relay. A client keeps its standby in another.
 	Domain  link.Domain    `json:"domain,omitempty"`
 	Address netip.AddrPort `json:"address"`
+	// SecondAddress, if valid, accepts UDP and ICE-TCP too, normally in the other IP family.
+	SecondAddress netip.AddrPort `json:"second_address,omitzero"`
 	// TCPAddress accepts ICE-TCP, for networks that block UDP.
 	TCPAddress  netip.AddrPort   `json:"tcp_address,omitzero"`
 	Fingerprint auth.Fingerprint `json:"fingerprint"`
@@ -121,8 +123,9 @@ func mergeEndpoints(endpoints []Endpoint, renewed []wire.Endpoint) []Endpoint {
 			index, endpoints = len(endpoints), append(endpoints, Endpoint{Node: endpoint.Node})
 		}
 		endpoints[index].Address, endpoints[index].Fingerprint = address, endpoint.Fingerprint
-		// An empty TCPAddress does not parse, and gives the zero value.
-		endpoints[index].TCPAddress, _ = netip.ParseAddrPort(endpoint.TCPAddress)
+		endpoints[index].TCPAddress = address
+		// An empty SecondAddress does not parse, and gives the zero value.
+		endpoints[index].SecondAddress, _ = netip.ParseAddrPort(endpoint.SecondAddress)
 	}
 	return endpoints
 }
@@ -144,6 +147,9 @@ func (r *Reply) FindTCPAddress(udpAddress netip.AddrPort) netip.AddrPort {
 	for _, endpoint := range slices.AppendSeq(slices.Concat(r.Relays, r.Cores), maps.Values(r.alternates)) {
 		if endpoint.Address == udpAddress {
 			return endpoint.TCPAddress
+		}
+		if endpoint.SecondAddress == udpAddress {
+			return udpAddress
 		}
 	}
 	return netip.AddrPort{}

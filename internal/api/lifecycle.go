@@ -25,6 +25,8 @@ type Schedule struct {
 	ExpectedViewerCount uint32 `json:"expected_viewer_count,omitempty"`
 	// IsRecorded makes the cluster's recorders store the class.
 	IsRecorded bool `json:"is_recorded,omitempty"`
+	// MaxVideoLayer is the highest of the teacher's layers that viewers ask for, counted from 0. nil allows all.
+	MaxVideoLayer *int `json:"max_video_layer,omitempty"`
 }
 
 // DefaultAwayTimeout outlasts a power cut at the teacher's home and a change of device.

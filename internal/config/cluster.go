@@ -39,6 +39,8 @@ type Cluster struct {
 	// the file they may be relative to the file's own directory; Load resolves them.
 	SecretsDirectory string `yaml:"secrets_directory"`
 	DataDirectory    string `yaml:"data_directory"`
+	// TranslationDirectory, if set, holds the page's translations on each gateway's machine. A gateway reads it only at its start.
+	TranslationDirectory string `yaml:"translation_directory,omitempty"`
 	// Tokens names a sign-in service whose tokens gateways accept, besides the cluster's own.
 	Tokens auth.Provider `yaml:"tokens,omitzero"`
 	// RetentionDays, if set, is the time after its end at which a class's slides, board, attendance and recording are deleted.
@@ -84,6 +86,8 @@ type Node struct {
 	MediaAddress       netip.AddrPort `yaml:"media_address"`
 	MediaListenAddress netip.AddrPort `yaml:"media_listen_address"`
 	PublicMediaAddress netip.AddrPort `yaml:"public_media_address"`
+	// SecondMediaAddress, if set, is a further address for clients, normally of the other IP family. The node binds it as it is.
+	SecondMediaAddress netip.AddrPort `yaml:"second_media_address"`
 	// HTTPAddress is the TCP address of a gateway's API and web client.
 	HTTPAddress       netip.AddrPort `yaml:"http_address"`
 	HTTPListenAddress netip.AddrPort `yaml:"http_listen_address"`

@@ -30,8 +30,8 @@ func Load(path string) (*Cluster, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	for _, directory := range []*string{&cluster.SecretsDirectory, &cluster.DataDirectory} {
-		if !filepath.IsAbs(*directory) {
+	for _, directory := range []*string{&cluster.SecretsDirectory, &cluster.DataDirectory, &cluster.TranslationDirectory} {
+		if *directory != "" && !filepath.IsAbs(*directory) {
 			*directory, err = filepath.Abs(filepath.Join(filepath.Dir(path), *directory))
 			if err != nil {
 				return nil, err

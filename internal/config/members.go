@@ -56,7 +56,7 @@ func (n *Node) GetDescription() membership.Description {
 		Role: string(n.Role), Region: n.Region, Machine: n.Machine, Fingerprint: n.Fingerprint, KeyDigest: n.KeyDigest,
 		ControlAddress: formatAddress(n.ControlAddress), MediaAddress: formatAddress(n.MediaAddress),
 		PublicMediaAddress: formatAddress(n.GetPublicMediaAddress()), DebugAddress: formatAddress(n.DebugAddress),
-		WorkerCount: n.WorkerCount, EgressMbps: n.EgressMbps,
+		SecondMediaAddress: formatAddress(n.SecondMediaAddress), WorkerCount: n.WorkerCount, EgressMbps: n.EgressMbps,
 	}
 	if !n.IsEnrolled() {
 		described.Name = n.Name
@@ -75,7 +75,8 @@ func ConvertMember(member *membership.Member) Node {
 		Fingerprint: member.Fingerprint, KeyDigest: member.KeyDigest,
 		ControlAddress: parseAddress(member.ControlAddress), MediaAddress: parseAddress(member.MediaAddress),
 		PublicMediaAddress: parseAddress(member.PublicMediaAddress), DebugAddress: parseAddress(member.DebugAddress),
-		HTTPAddress: parseAddress(httpAddress), WorkerCount: member.WorkerCount, EgressMbps: member.EgressMbps,
+		SecondMediaAddress: parseAddress(member.SecondMediaAddress),
+		HTTPAddress:        parseAddress(httpAddress), WorkerCount: member.WorkerCount, EgressMbps: member.EgressMbps,
 	}
 	if node.Name == "" {
 		node.Name = fmt.Sprintf("%s-%d", member.Role, member.ID)
@@ -90,6 +91,9 @@ func ValidateDescription(described *membership.Description) error {
 		described.PublicMediaAddress != formatAddress(node.PublicMediaAddress) {
 		return fmt.Errorf("debug_address is %.60q and public_media_address %.60q, expected an IP address and a port in each",
 			described.DebugAddress, described.PublicMediaAddress)
+	}
+	if described.SecondMediaAddress != formatAddress(node.SecondMediaAddress) {
+		return fmt.Errorf("second_media_address is %.60q, expected an IP address and a port", described.SecondMediaAddress)
 	}
 	return node.validate("", firstUses{})
 }

@@ -197,6 +197,7 @@ func (n *Node) validateAddresses(prefix string, uses firstUses) error {
 		{"media_address", n.MediaAddress, hasMedia, hasMedia, "udp"},
 		{"media_listen_address", n.MediaListenAddress, hasMedia, false, ""},
 		{"public_media_address", n.PublicMediaAddress, hasMedia, false, "public udp"},
+		{"second_media_address", n.SecondMediaAddress, hasMedia, false, "public udp"},
 		{"http_address", n.HTTPAddress, hasHTTP, hasHTTP, "tcp"},
 		{"http_listen_address", n.HTTPListenAddress, hasHTTP, false, ""},
 		{"webrtc_address", n.WebRTCAddress, hasHTTP, n.WebRTCListenAddress.IsValid(), "public udp"},

@@ -139,7 +139,8 @@ func (g *Gateway) SetCluster(cluster *config.Cluster) {
 			address := node.GetPublicMediaAddress()
 			next.endpoints[node.ID] = api.Endpoint{
 				Node: node.ID, Region: node.Region, Domain: domains[node.ID], Address: address, TCPAddress: address,
-				Fingerprint: node.Fingerprint,
+				SecondAddress: node.SecondMediaAddress,
+				Fingerprint:   node.Fingerprint,
 			}
 		}
 		if !slices.Contains(next.regions, node.Region) {

@@ -8,6 +8,7 @@ import (
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/wire"
 )
 
 const maxTitleSize = 256
@@ -34,6 +35,9 @@ func ConvertRecord(record floor.ClassRecord) api.Class {
 		// A store of format 3 can hold a time outside the range.
 		converted.ScheduledStart = time.Unix(min(max(start, minScheduledStart), maxScheduledStart), 0).UTC()
 	}
+	if count := record.Schedule.MaxLayerCount; count != 0 {
+		converted.MaxVideoLayer = new(int(count) - 1)
+	}
 	return converted
 }
 
@@ -47,6 +51,13 @@ func parseSchedule(schedule api.Schedule) (floor.Schedule, error) {
 	if len(parsed.Title) > maxTitleSize || strings.ContainsFunc(parsed.Title, unicode.IsControl) {
 		return parsed, newError(http.StatusBadRequest, api.CodeInvalidRequest,
 			`field "title" is %q, expected at most %d bytes without control characters`, parsed.Title, maxTitleSize)
+	}
+	if layer := schedule.MaxVideoLayer; layer != nil {
+		if *layer < 0 || *layer >= wire.LayerCount {
+			return parsed, newError(http.StatusBadRequest, api.CodeInvalidRequest,
+				`field "max_video_layer" is %d, expected 0 to %d`, *layer, wire.LayerCount-1)
+		}
+		parsed.MaxLayerCount = uint8(*layer + 1)
 	}
 	if !schedule.ScheduledStart.IsZero() {
 		parsed.StartUnixSeconds = schedule.ScheduledStart.Unix()

@@ -53,6 +53,7 @@ type Description struct {
 	ControlAddress     string   `cbor:"16,keyasint"`
 	MediaAddress       string   `cbor:"17,keyasint,omitempty"`
 	PublicMediaAddress string   `cbor:"18,keyasint,omitempty"`
+	SecondMediaAddress string   `cbor:"311,keyasint,omitempty"`
 	DebugAddress       string   `cbor:"19,keyasint,omitempty"`
 	// URL is the base URL of a gateway.
 	URL         string `cbor:"20,keyasint,omitempty"`

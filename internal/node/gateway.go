@@ -46,6 +46,10 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 		calls:     make(chan func(timeline.Instant), directoryQueueLength),
 		logEpochs: make(logEpochTable, len(p.getCluster().Floor.Shards)),
 	}
+	webHandler, err := web.NewHandler(p.getCluster().TranslationDirectory)
+	if err != nil {
+		return role{}, err
+	}
 	recorders := replay.NewRecorders(p.mesh.GetPort(recording.QueryPort), p.listRecordersByDistance)
 	members := p.startMembershipService(ctx, directory)
 	server := gateway.New(gateway.Config{
@@ -61,7 +65,7 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 		Recorders:       recorders,
 		GetLogEpoch:     directory.logEpochs.getEpoch,
 		GetRevokedNodes: p.getRevokedNodes,
-		Web:             web.NewHandler(),
+		Web:             webHandler,
 	})
 	p.listInterruptedRecordings = server.ListInterruptedRecordings
 	members.planMoves = server.PlanMoves

@@ -171,6 +171,9 @@ func startMediaServer[Stats any](
 		return int(port) < len(media.machines) &&
 			server.GetEndpoint(int(port)).Post(func(now timeline.Instant) { media.machines[port].HandleMessage(now, from, message) })
 	})
+	if err := media.bindAddress(ctx, p, p.self.SecondMediaAddress); err != nil {
+		return nil, fmt.Errorf("bind second media address: %w", err)
+	}
 	return media, nil
 }
 

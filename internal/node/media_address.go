@@ -10,9 +10,12 @@ import (
 )
 
 // bindAddress makes the server listen on address too, over UDP and TCP. Its earlier addresses stay bound until the node
-// restarts, for open connections and for peers that have yet to learn the new one.
+// restarts, for open connections and for peers that have yet to learn the new one. It ignores the zero address.
 func (m *mediaServer[Stats]) bindAddress(ctx context.Context, p *process, address netip.AddrPort) error {
-	if slices.Contains(m.addresses, address) {
+	coversAddress := func(bound netip.AddrPort) bool {
+		return bound == address || bound == netip.AddrPortFrom(netip.IPv6Unspecified(), address.Port())
+	}
+	if !address.IsValid() || slices.ContainsFunc(m.addresses, coversAddress) {
 		return nil
 	}
 	socket, err := icetcp.BindAddress(ctx, address)

@@ -89,10 +89,13 @@ func (p *process) applyCluster(ctx context.Context, cluster *config.Cluster) err
 	if !secrets.Authority.Equal(p.secrets.Authority) {
 		return errors.New("the authority's certificate ca.crt changed, which needs a restart")
 	}
-	// This is the last step that can fail, so that a refused reload binds nothing.
+	// These are the last steps that can fail, so that a reload that is refused for another reason binds nothing.
 	if p.bindMediaAddress != nil {
 		if err := p.bindMediaAddress(self.GetMediaListenAddress()); err != nil {
 			return fmt.Errorf("field media_address of this node changed, and the running node cannot bind it: %w", err)
+		}
+		if err := p.bindMediaAddress(self.SecondMediaAddress); err != nil {
+			return fmt.Errorf("field second_media_address of this node changed, and the running node cannot bind it: %w", err)
 		}
 	}
 	if p.self.Role == config.RoleGateway {

@@ -63,5 +63,9 @@ func (p *process) getEndpoint(id link.NodeID) wire.Endpoint {
 		return wire.Endpoint{Node: id}
 	}
 	address := node.GetPublicMediaAddress().String()
-	return wire.Endpoint{Node: id, Domain: current.domains[id], Address: address, TCPAddress: address, Fingerprint: node.Fingerprint}
+	endpoint := wire.Endpoint{Node: id, Domain: current.domains[id], Address: address, Fingerprint: node.Fingerprint}
+	if node.SecondMediaAddress.IsValid() {
+		endpoint.SecondAddress = node.SecondMediaAddress.String()
+	}
+	return endpoint
 }

@@ -98,7 +98,8 @@ func (s *settings) findRevokedCores() []link.NodeID {
 // outdatesEndpointsOf reports whether clients may hold an endpoint from previous that is no longer valid.
 func (s *settings) outdatesEndpointsOf(previous *settings) bool {
 	for id, old := range previous.nodes {
-		if node := s.nodes[id]; node == nil || node.GetPublicMediaAddress() != old.GetPublicMediaAddress() {
+		if node := s.nodes[id]; node == nil || node.GetPublicMediaAddress() != old.GetPublicMediaAddress() ||
+			node.SecondMediaAddress != old.SecondMediaAddress {
 			return true
 		}
 	}

@@ -23,6 +23,8 @@ type Config struct {
 	// RelayDomains holds their failure domains. A relay that it lacks counts as independent of all others.
 	RelayDomains map[link.NodeID]link.Domain
 	Video        VideoPreference
+	// MaxLayerCount is the class's limit on the LayerCount of any VideoPreference, or 0 if it has none.
+	MaxLayerCount int
 	// IsScheduled is set for a class with a scheduled start, whose teacher sends no frame before class.EventStart.
 	IsScheduled bool
 	// OutputDelay is the time that the driver's codecs and audio queue add. The limits of the delay include it.

@@ -159,7 +159,9 @@ func (p *Participant) advanceNetwork(now timeline.Instant, goal playout.Goal) ti
 		sample.missedCount, sample.transit = p.player.GetMissedFrameCount(), p.player.TakeTransitTime()
 		p.videoLimit.finishPeriod(now, sample, p.config.Identity.Session)
 	}
-	video := p.videoLimit.restrictVideo(p.config.Video)
+	preference := p.config.Video
+	preference.LayerCount = min(preference.LayerCount, cmp.Or(p.config.MaxLayerCount, wire.LayerCount))
+	video := p.videoLimit.restrictVideo(preference)
 	if p.isTeacher() {
 		video &^= wire.GetSlotVideo(class.TeacherSlot)
 	}

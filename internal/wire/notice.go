@@ -57,12 +57,13 @@ type Notice struct {
 	RevokedNodes []link.NodeID
 }
 
-// Endpoint is a relay or a core as clients reach it. Addresses have the form "IP:port", and TCPAddress can be empty.
+// Endpoint is a relay or a core as clients reach it. Addresses have the form "IP:port", and accept UDP and ICE-TCP.
+// SecondAddress is of the other IP family, or empty.
 type Endpoint struct {
-	Node                link.NodeID
-	Domain              link.Domain
-	Address, TCPAddress string
-	Fingerprint         [32]byte
+	Node                   link.NodeID
+	Domain                 link.Domain
+	Address, SecondAddress string
+	Fingerprint            [32]byte
 }
 
 // AppendNotice appends a ChunkNotice.
@@ -90,7 +91,7 @@ func appendEndpoints(dst []byte, endpoints []Endpoint) []byte {
 	dst = codec.AppendUint(dst, len(endpoints))
 	for _, endpoint := range endpoints {
 		dst = codec.AppendUint(codec.AppendUint(dst, endpoint.Node), endpoint.Domain)
-		dst = codec.AppendBytes(codec.AppendBytes(dst, endpoint.Address), endpoint.TCPAddress)
+		dst = codec.AppendBytes(codec.AppendBytes(dst, endpoint.Address), endpoint.SecondAddress)
 		dst = append(dst, endpoint.Fingerprint[:]...)
 	}
 	return dst
@@ -101,7 +102,7 @@ func readEndpoints(r *codec.Reader, maxCount uint64) (endpoints []Endpoint) {
 		endpoint := Endpoint{
 			Node:    link.NodeID(r.ReadUint(math.MaxUint16)),
 			Domain:  link.Domain(r.ReadUint(math.MaxUint16)),
-			Address: string(r.ReadBytes(maxAddressSize)), TCPAddress: string(r.ReadBytes(maxAddressSize)),
+			Address: string(r.ReadBytes(maxAddressSize)), SecondAddress: string(r.ReadBytes(maxAddressSize)),
 		}
 		copy(endpoint.Fingerprint[:], r.ReadFixed(len(endpoint.Fingerprint)))
 		endpoints = append(endpoints, endpoint)

@@ -21,7 +21,7 @@ func getLargestNotices() []Notice {
 	const address = "[2001:db80:1111:2222:3333:4444:5555:6666]:65535"
 	list := Notice{}
 	for range MaxNoticeRelayCount {
-		list.Relays = append(list.Relays, Endpoint{Node: 65535, Address: address, TCPAddress: address, Fingerprint: [32]byte{1, 31: 2}})
+		list.Relays = append(list.Relays, Endpoint{Node: 65535, Address: address, SecondAddress: address, Fingerprint: [32]byte{1, 31: 2}})
 	}
 	return []Notice{
 		{Dismissal: DismissalBanned}, {Ticket: strings.Repeat("t", 255), Password: strings.Repeat("p", 24)}, list,

@@ -1,10 +1,11 @@
 // Builds the browser client into dist, which the Go package in this directory embeds.
 
 import { createHash } from "node:crypto";
-import { cpSync, existsSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { cpSync, existsSync, mkdirSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { basename, dirname } from "node:path";
 import { brotliCompressSync, constants, gzipSync } from "node:zlib";
 import { type BuildOptions, build, buildSync, type Plugin } from "esbuild";
+import { en } from "../src/page/locales/en";
 import { compileGoModule } from "./compile";
 
 process.chdir(dirname(import.meta.dirname));
@@ -120,6 +121,9 @@ assets.set(
   Buffer.from(html.replace(/\w+\.(css|js|wasm)(?=")/g, (name) => `${name}?v=${getVersion(name)}`)),
 );
 
+for (const name of ["manifest.webmanifest", "icon.svg"]) assets.set(name, readFileSync(`src/page/${name}`));
+assets.set("locales/en.json", Buffer.from(`${JSON.stringify(en, null, 2)}\n`));
+
 for (const name of readdirSync("dist")) {
   if (name !== ".gitignore" && !assets.has(name.replace(/\.(br|gz)$/, ""))) rmSync(`dist/${name}`, { recursive: true });
 }
@@ -128,6 +132,7 @@ for (const name of ["cmaps", "iccs", "standard_fonts", "wasm"]) {
   const filter = (path: string) => !path.endsWith(".js") && !/quickjs/i.test(path);
   cpSync(`node_modules/pdfjs-dist/${name}`, `dist/pdf/${name}`, { recursive: true, filter });
 }
+mkdirSync("dist/locales");
 for (const [name, content] of assets) {
   const path = `dist/${name}`;
   // Brotli takes seconds on the module, so an unchanged asset is kept. It is written last, which makes

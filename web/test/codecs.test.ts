@@ -3,10 +3,24 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { buildSync } from "esbuild";
+import { getNextDueTime } from "../src/worker/video-encoder";
 import { browserTestOptions, isFirefox, launchBrowser } from "./support/browser";
 
 declare function describeOrientations(orientations: object[]): Promise<string[]>;
 declare function publishAfterReclamation(source: string): Promise<void>;
+
+for (const cameraRate of [15, 20, 25, 30, 60]) {
+  test(`a layer keeps 15 frames/s from a camera with ${cameraRate} frames/s and jitter`, () => {
+    let [dueMs, frameCount] = [-Infinity, 0];
+    for (let index = 0; index < 60 * cameraRate; index++) {
+      const captureMs = (1000 * index) / cameraRate + 5 * Math.sin(index * index);
+      if (captureMs < dueMs) continue;
+      dueMs = getNextDueTime(dueMs, captureMs, 1000 / 15);
+      frameCount++;
+    }
+    assert.ok(Math.abs(frameCount - 60 * 15) <= 1, `${frameCount} frames in a minute`);
+  });
+}
 
 test("the encoders", browserTestOptions, async (t) => {
   const page = await (await launchBrowser(t)).newPage();

@@ -162,7 +162,7 @@ test("slides and screen share", { ...browserTestOptions, skip }, async (t) => {
     assert.equal(await teacher.readText(".page-label"), "Page 8 of 8");
   });
 
-  await t.test("a still screen is shown to a viewer and to joiners, and the data saver is told", async () => {
+  await t.test("a still screen is shown in the data saver, to a viewer and to joiners", async () => {
     await teacher.page.evaluate((color) => {
       const canvas = Object.assign(document.createElement("canvas"), { width: 1440, height: 900 });
       const context = canvas.getContext("2d", { alpha: false }) as CanvasRenderingContext2D;
@@ -185,7 +185,7 @@ test("slides and screen share", { ...browserTestOptions, skip }, async (t) => {
       navigator.mediaDevices.getDisplayMedia = async () => canvas.captureStream();
     }, GREEN);
     await teacher.clickButton("Share screen");
-    await student.waitUntilText("#screen", /Turn off the data saver/);
+    await waitUntilPicture(student, "#screen canvas", GREEN, 1.6);
     await student.clickButton("Data saver");
     await waitUntilPicture(student, "#screen canvas", GREEN, 1.6);
     assert.ok((await student.page.locator("#screen canvas").evaluate(({ width }: HTMLCanvasElement) => width)) > 1200);

@@ -4,6 +4,8 @@ package dial
 import (
 	"crypto/tls"
 	"fmt"
+	"net"
+	"net/netip"
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/link"
@@ -18,12 +20,21 @@ func NewParticipantConfig(reply *api.Reply, video participant.VideoPreference) p
 	config := participant.Config{Identity: reply.GetIdentity(), Video: video}
 	config.HandleRenewal = func(notice *wire.Notice) { api.ApplyRenewal(reply, notice) }
 	config.IsScheduled = !reply.Class.ScheduledStart.IsZero()
+	if layer := reply.Class.MaxVideoLayer; layer != nil {
+		config.MaxLayerCount = *layer + 1
+	}
 	config.RelayDomains = make(map[link.NodeID]link.Domain, len(reply.Relays))
 	for _, relay := range reply.Relays {
 		config.Relays = append(config.Relays, relay.Node)
 		config.RelayDomains[relay.Node] = relay.Domain
 	}
 	return config
+}
+
+// hasRoute reports whether this host can send to address. Connecting a UDP socket sends nothing and does not block.
+func hasRoute(address netip.AddrPort) bool {
+	socket, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(address))
+	return err == nil && socket.Close() == nil
 }
 
 // NewTransportConfig returns the transport's configuration for a client that joined with the fingerprint
@@ -35,6 +46,9 @@ func NewTransportConfig(reply *api.Reply, certificate tls.Certificate) transport
 			endpoint, fallbackAddress, isListed := api.FindDialEndpoint(reply, target.Node)
 			if !isListed {
 				return transport.DialTarget{}, fmt.Errorf("the join reply does not list node %d", target.Node)
+			}
+			if endpoint.SecondAddress.IsValid() && !hasRoute(endpoint.Address) {
+				endpoint.Address, fallbackAddress = endpoint.SecondAddress, netip.AddrPort{}
 			}
 			return transport.DialTarget{
 				Address: endpoint.Address, FallbackAddress: fallbackAddress,

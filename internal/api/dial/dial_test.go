@@ -37,6 +37,19 @@ func TestDialsAlternateWithAGatewaysAddressUntilARenewal(t *testing.T) {
 	addAddress(reported, false)
 	addAddress(known, false)
 	checkDials(reported, known)
-	api.ApplyRenewal(reply, &wire.Notice{Relays: []wire.Endpoint{{Node: 1, Address: known.String(), TCPAddress: known.String()}}})
+	api.ApplyRenewal(reply, &wire.Notice{Relays: []wire.Endpoint{{Node: 1, Address: known.String()}}})
 	checkDials(known, netip.AddrPort{})
+}
+
+func TestSecondAddressIsDialedOnlyWithoutARouteToTheFirst(t *testing.T) {
+	reachable, second := netip.MustParseAddrPort("127.0.0.1:7000"), netip.MustParseAddrPort("127.0.0.2:7000")
+	// No host can connect to a link-local address without a zone.
+	for first, expected := range map[netip.AddrPort]netip.AddrPort{reachable: reachable, netip.MustParseAddrPort("[fe80::1]:7000"): second} {
+		reply := &api.Reply{}
+		api.ApplyRenewal(reply, &wire.Notice{Relays: []wire.Endpoint{{Node: 1, Address: first.String(), SecondAddress: second.String()}}})
+		target, err := NewTransportConfig(reply, tls.Certificate{}).Resolve(link.Address{Node: 1}, link.ClassRoute{})
+		if err != nil || target.Address != expected || reply.FindTCPAddress(expected) != expected {
+			t.Errorf("with the first address %v, the target is %v and the error %v, expected %v", first, target.Address, err, expected)
+		}
+	}
 }

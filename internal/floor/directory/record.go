@@ -59,4 +59,6 @@ type Schedule struct {
 	StartTimeoutSeconds uint32 `cbor:"4,keyasint,omitempty"`
 	ExpectedViewerCount uint32 `cbor:"241,keyasint,omitempty"`
 	IsRecorded          bool   `cbor:"230,keyasint,omitempty"`
+	// MaxLayerCount is MaxVideoLayer + 1, or 0 for no limit.
+	MaxLayerCount uint8 `cbor:"310,keyasint,omitempty"`
 }

@@ -22,6 +22,8 @@ function openChannel(node: AudioWorkletNode): MessagePort {
 
 export class AudioGraph {
   readonly context = new AudioContext({ sampleRate: SAMPLE_RATE, latencyHint: "interactive" });
+  /** Suspending the context instead would also stop the frames that carry upstream datagrams. */
+  readonly #volume = new GainNode(this.context);
   #recorder: AudioWorkletNode | undefined;
   #microphone: MediaStreamAudioSourceNode | undefined;
   #isRecording = false;
@@ -41,7 +43,7 @@ export class AudioGraph {
       processorOptions: { burstLength: this.context.baseLatency * SAMPLE_RATE },
       outputChannelCount: [1],
     });
-    player.connect(this.context.destination);
+    player.connect(this.#volume).connect(this.context.destination);
     return openChannel(player);
   }
 
@@ -66,6 +68,10 @@ export class AudioGraph {
     if (isRecording) return openChannel(this.#recorder);
     this.#recorder.port.postMessage(null);
     return undefined;
+  }
+
+  setMuted(isMuted: boolean): void {
+    this.#volume.gain.value = isMuted ? 0 : 1;
   }
 
   getOutputLatencyMs(): number {

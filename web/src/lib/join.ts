@@ -15,6 +15,7 @@ interface Reply {
     cores: number[];
     start_unix_seconds: number;
     scheduled_start?: string;
+    max_video_layer?: number;
   };
   identity: { role: Role; user: string; name: string; session: string };
   ticket: string;
@@ -198,6 +199,7 @@ export async function requestAdmission(
       cores: reply.class.cores,
       startUnixSeconds: reply.class.start_unix_seconds,
       isScheduled: reply.class.scheduled_start !== undefined,
+      maxLayerCount: (reply.class.max_video_layer ?? -1) + 1,
       role: reply.identity.role,
       user: reply.identity.user,
       name: reply.identity.name,

@@ -8,7 +8,9 @@ export interface Endpoint {
   address: string;
   /** The address of ICE-TCP, which the browser uses if UDP is blocked. */
   tcp_address?: string;
-  /** A second address for UDP and ICE-TCP, which the browser checks in the same dial. */
+  /** An address for UDP and ICE-TCP in the other IP family. */
+  second_address?: string;
+  /** An address to which the node may have moved, which the browser checks in the same dial. */
   alternateAddress?: string | undefined;
   /** The SHA-256 digest of the node's DTLS certificate, as colon-separated hexadecimal bytes. */
   fingerprint: string;
@@ -22,6 +24,8 @@ export interface Credentials {
 
 /** The duration of a carrier frame in milliseconds, the shortest that browsers support. Each frame can carry one datagram. */
 const PACKET_TIME_MS = 10;
+const UDP_PRIORITY = 2130706431;
+const TCP_PRIORITY = 1518280447;
 
 /** Returns the first capture group of `pattern` in `sdp`. */
 function findValue(sdp: string, pattern: RegExp): string {
@@ -67,15 +71,18 @@ export function buildAnswer(offer: string, endpoint: Endpoint, credentials: Cred
     `a=fmtp:${opusType} minptime=${PACKET_TIME_MS};ptime=${PACKET_TIME_MS};maxaveragebitrate=6000;maxplaybackrate=8000`,
     `a=ptime:${PACKET_TIME_MS}`,
   ];
-  const candidates = [`a=candidate:1 1 udp 2130706431 ${formatAddress(endpoint.address)} typ host`];
+  const candidates = [`a=candidate:1 1 udp ${UDP_PRIORITY} ${formatAddress(endpoint.address)} typ host`];
   if (endpoint.tcp_address) {
-    candidates.push(`a=candidate:2 1 tcp 1518280447 ${formatAddress(endpoint.tcp_address)} typ host tcptype passive`);
-  }
-  if (endpoint.alternateAddress) {
-    const address = formatAddress(endpoint.alternateAddress);
     candidates.push(
-      `a=candidate:3 1 udp 2130706175 ${address} typ host`,
-      `a=candidate:4 1 tcp 1518280191 ${address} typ host tcptype passive`,
+      `a=candidate:2 1 tcp ${TCP_PRIORITY} ${formatAddress(endpoint.tcp_address)} typ host tcptype passive`,
+    );
+  }
+  for (const [index, address] of [endpoint.second_address, endpoint.alternateAddress].entries()) {
+    if (!address) continue;
+    const [target, penalty] = [formatAddress(address), 256 * (index + 1)];
+    candidates.push(
+      `a=candidate:${2 * index + 3} 1 udp ${UDP_PRIORITY - penalty} ${target} typ host`,
+      `a=candidate:${2 * index + 4} 1 tcp ${TCP_PRIORITY - penalty} ${target} typ host tcptype passive`,
     );
   }
   return [

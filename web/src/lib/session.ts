@@ -238,6 +238,11 @@ export class Session {
     return this.#audio.context.resume();
   }
 
+  /** Silences the class for this listener. The session goes on receiving it. */
+  setOutputMuted(isMuted: boolean): void {
+    this.#audio.setMuted(isMuted);
+  }
+
   setVideoPreference(preference: VideoPreference): void {
     this.#postCommand({ type: "setVideoPreference", preference });
   }

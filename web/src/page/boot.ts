@@ -1,10 +1,25 @@
-/** Inlined in index.html. It requests the module two round trips before page.js could. build/main.ts adds the versions. */
+/** Inlined in index.html. It requests the translation and the module two round trips before page.js could. build/main.ts adds the versions. */
 
 import type { ModuleRequest } from "../lib/module-download";
 
 declare global {
   var moduleController: AbortController | undefined;
+  var translationRequest: Promise<{ language: string; strings: Record<string, string> } | undefined> | undefined;
   var moduleRequest: ModuleRequest | undefined;
+}
+
+const translationUrls = document.documentElement.dataset.translations?.split(" ") ?? [];
+const findTranslationUrl = (tag: string) => translationUrls.find((url) => url.startsWith(`locales/${tag}.`));
+const language =
+  [new URLSearchParams(location.hash.slice(1)).get("lang") ?? "", ...navigator.languages]
+    .flatMap((tag) => [tag, tag.replace(/-.*/, "")])
+    .map((tag) => tag.toLowerCase())
+    .find((tag) => tag === "en" || findTranslationUrl(tag)) ?? "en";
+const translationUrl = findTranslationUrl(language);
+if (translationUrl !== undefined) {
+  globalThis.translationRequest = fetch(translationUrl)
+    .then(async (response) => ({ language, strings: await response.json() }))
+    .catch(() => undefined);
 }
 
 // A browser without VideoDecoder watches through WHEP, and needs no module.

@@ -25,6 +25,8 @@ const ICON_PATHS = {
   people: "M6 8a3 3 0 1 0 6 0 3 3 0 1 0-6 0M3 19a6 5 0 0 1 12 0M16 5.2a3 3 0 0 1 0 5.6M18 14.6a5 5 0 0 1 3 4.4",
   sound: "M4 10v4h3l5 4V6l-5 4zM15.5 9a4 4 0 0 1 0 6M18 6.5a8 8 0 0 1 0 11",
   saver: "M12 3c4 4.5 6 7.5 6 11a6 6 0 0 1-12 0c0-3.5 2-6.5 6-11zM9.5 14.5A2.5 2.5 0 0 0 12 17",
+  gauge: "M4.5 18a9 9 0 1 1 15 0M12 14l4-5",
+  expand: "M4 9V4h5M15 4h5v5M20 15v5h-5M9 20H4v-5",
   leave: "M10 4H5v16h5M10 12h10M16 8l4 4-4 4",
   clock: "M3.5 12a8.5 8.5 0 1 0 17 0 8.5 8.5 0 1 0-17 0M12 7.5V12l3 2",
   settings: "M4 7h9M17 7h3M4 17h3M11 17h9M15 4.5v5M9 14.5v5",
@@ -95,8 +97,13 @@ export function setButtonText(button: HTMLButtonElement, text: string): void {
   setText(button.lastElementChild as Element, text);
 }
 
-/** Replaces the page's content. */
-export function showScreen(...elements: HTMLElement[]): void {
+let screenController: AbortController | undefined;
+
+/** Replaces the page's content, and returns a signal that aborts when the next screen replaces this one. */
+export function showScreen(...elements: HTMLElement[]): AbortSignal {
+  screenController?.abort();
+  screenController = new AbortController();
   document.body.textContent = "";
   document.body.append(...elements);
+  return screenController.signal;
 }

@@ -5,6 +5,7 @@ import { isFinalError } from "../lib/join";
 import { deferActivation, runBusy } from "./activation";
 import type { CaptureDevices } from "./capture";
 import { peekRecord } from "./class-storage";
+import { createQualityOptions } from "./data-settings";
 import { DeviceCheck } from "./device-check";
 import { confirmAction } from "./dialog";
 import { createButton, createElement, createIcon, setButtonText, setText, showScreen } from "./dom";
@@ -12,7 +13,6 @@ import { createEarlierClassesButton } from "./earlier-classes";
 import { pollEncoderProblems } from "./encoder-problems";
 import { describeError } from "./errors";
 import { ClassEndedError, type Link, pollClassInfo, readClassInfo } from "./link";
-import { isSavingData, setSavingData } from "./reception";
 import { formatTime, getString } from "./strings";
 
 /** Floor control keeps the slot of a disconnected speaker for this time. */
@@ -36,14 +36,6 @@ export function showMessage(title: string, hint: string, ...buttons: HTMLElement
   deferActivation(card);
   card.querySelector("h1")?.focus();
   return card;
-}
-
-function createDataSaverOption(): HTMLElement {
-  const checkbox = createElement("input", { type: "checkbox" });
-  checkbox.checked = isSavingData();
-  checkbox.onchange = () => setSavingData(checkbox.checked);
-  const hint = createElement("small", {}, getString("dataSaver.hint"));
-  return createElement("label", { class: "option" }, checkbox, createElement("span", {}, getString("dataSaver"), hint));
 }
 
 export class Lobby {
@@ -76,7 +68,7 @@ export class Lobby {
       ...this.#createTurnHints(),
       createElement("p", {}, getString(this.#isPreparing() ? "lobby.prepareHint" : `lobby.${link.role}Hint`)),
       ...(info?.isRecorded ? [createElement("p", { id: "recorded" }, getString("recording.lobbyHint"))] : []),
-      this.#check?.form ?? createDataSaverOption(),
+      this.#check?.form ?? createQualityOptions(),
       this.#joinButton,
       ...this.#createResumeButtons(),
       // Text that appears under the button does not move it.

@@ -15,13 +15,14 @@ import { fetchFallbackGatewayUrls, hasErrorCode, type Link, parseLink, pollClass
 import { Lobby, showMessage } from "./lobby";
 import { Moderation } from "./moderation";
 import { reloadIfOutdated } from "./offline";
+import { startMediaSession } from "./phone";
 import { cancelPreload, continuePreload } from "./preload";
 import { getVideoPreference, manageReception } from "./reception";
 import { createReplayButton, offerRewind, openReplay, refreshOfflinePlayer } from "./recording";
 import { pollRecordingState } from "./recording-notice";
 import { type RoleControls, Room } from "./room";
 import { getDownloadsKey, loadValue } from "./storage";
-import { getString, language } from "./strings";
+import { getString, loadTranslation } from "./strings";
 import { StudentControls } from "./student";
 import { TeacherControls } from "./teacher";
 import { startWatching } from "./watcher";
@@ -102,6 +103,7 @@ async function enterClass(lobby: Lobby, devices: CaptureDevices, rolledBackSessi
   const controls = startRole(link, session, room, devices, storage, lobby.resumesStart);
   if (session.isRecorded && link.role !== "student") void pollRecordingState(link, room);
   const updateRewind = session.isRecorded && link.role === "student" ? offerRewind(link, session, room) : undefined;
+  if (session.role !== "teacher") startMediaSession(session, room);
   addEventListener("pagehide", () => leaveClass("left"));
   room.handleClassEnd = () => leaveClass("classEnded");
   if (link.role !== "student") {
@@ -200,21 +202,20 @@ async function openLink(link: Link): Promise<void> {
 const parameters = new URLSearchParams(location.hash.slice(1));
 const [token, recordingId] = [parameters.get("token"), Number(parameters.get("recording"))];
 
-function startPage(): void {
-  document.documentElement.lang = language;
-  document.documentElement.dir = getString("direction");
+async function startPage(): Promise<void> {
   guardActivation();
   refreshOfflinePlayer();
   reloadIfOutdated().catch(() => {});
+  await loadTranslation();
   if (token && recordingId) void openReplay({ ...parseLink(token), classId: recordingId });
   else if (token) void openLink(parseLink(token));
   else showMessage(getString("link.missing"), getString("link.missingHint"));
-  if (token && getSupport().canJoin) continuePreload();
+  if (token && !recordingId && getSupport().canJoin) continuePreload();
   else cancelPreload();
 }
 
 if (!HAS_STAFF_CONTROLS && token && !recordingId && parseLink(token).role !== "student")
   import(getAssetUrl("staff.js").href).catch(() => showMessage(getString("title"), getString("error.network")));
-else startPage();
+else void startPage();
 // Another join link differs only in the fragment, so opening it does not load the page again.
 addEventListener("hashchange", () => location.reload());

@@ -1,9 +1,10 @@
-/** Chooses how much video a viewer receives: by the size of the picture, the data saver and the tab's visibility. */
+/** Chooses how much video a viewer receives: by the size of the picture, the chosen quality and the tab's visibility. */
 
 import type { VideoPreference } from "../lib";
-import { createButton, setPressed } from "./dom";
+import { getQuality, setSavingData, showDataDialog } from "./data-settings";
+import { createButton, createIconButton, setPressed } from "./dom";
 import type { Room } from "./room";
-import { loadValue, storeValue } from "./storage";
+import { StillBudget } from "./still-budget";
 import { getString } from "./strings";
 
 /** The widths of the teacher's two lower layers, which may be enlarged by up to MAX_ENLARGEMENT. */
@@ -15,20 +16,12 @@ const MAX_PIXEL_RATIO = 2;
 /** Every layer of a screen is legible, and the highest is for a window wider than this, in CSS pixels. */
 const WIDE_SCREEN_WIDTH = 900;
 
-let isDataSaverOn =
-  loadValue("dataSaver") ?? (navigator as { connection?: { saveData?: boolean } }).connection?.saveData ?? false;
-
-export function isSavingData(): boolean {
-  return isDataSaverOn;
-}
-
-export function setSavingData(isSaving: boolean): void {
-  isDataSaverOn = isSaving;
-  storeValue("dataSaver", isSaving);
-}
+const LOWEST_LAYER: VideoPreference = { layerCount: 1, students: false };
 
 export function getVideoPreference(pictureWidth: number, isScreen = false): VideoPreference {
-  if (isSavingData() || document.hidden) return { layerCount: 0, students: false };
+  const quality = getQuality();
+  if (quality === "saver" || document.hidden) return { layerCount: 0, students: false };
+  if (quality === "low") return LOWEST_LAYER;
   if (isScreen) return { layerCount: pictureWidth > WIDE_SCREEN_WIDTH ? 3 : 2, students: true };
   const width = pictureWidth * Math.min(devicePixelRatio, MAX_PIXEL_RATIO);
   return {
@@ -37,12 +30,15 @@ export function getVideoPreference(pictureWidth: number, isScreen = false): Vide
   };
 }
 
-/** Calls `applyPreference` now and at each change, and returns the data saver's button. */
+/** Calls `applyPreference` now and at each change, adds the quality settings to the teacher's tile, and returns the data saver's button. */
 export function manageReception(room: Room, applyPreference: (preference: VideoPreference) => void): HTMLElement {
   const tile = room.teacherTile;
   let applied = "";
+  let usedSize: number | undefined;
+  /** Exists while the data saver shows a shared screen. */
+  let stills: StillBudget | undefined;
   const update = () => {
-    const isSaving = isSavingData();
+    const isSaving = getQuality() === "saver";
     setPressed(button, isSaving);
     room.element.classList.toggle("is-saving-data", isSaving);
     const { isScreenShared, boardArea } = room;
@@ -50,22 +46,35 @@ export function manageReception(room: Room, applyPreference: (preference: VideoP
     const hint =
       state === "away" ? "video.away" : isScreenShared ? "screen.shared" : isSaving ? "video.saver" : "video.none";
     tile.setPerson(teacherName || getString("teacher"), getString(hint));
-    boardArea.screenTile.setPerson("", getString(isSaving ? "screen.saver" : "screen.loading"));
-    const preference = getVideoPreference((isScreenShared ? boardArea : tile).element.clientWidth, isScreenShared);
+    // A WHEP session counts no bytes, so it cannot keep a budget.
+    stills = isSaving && isScreenShared && usedSize !== undefined ? (stills ?? new StillBudget()) : undefined;
+    boardArea.screenTile.setPerson("", getString(isSaving && !stills ? "screen.saver" : "screen.loading"));
+    const preference =
+      stills?.isReceiving && !document.hidden
+        ? LOWEST_LAYER
+        : getVideoPreference((isScreenShared ? boardArea : tile).element.clientWidth, isScreenShared);
     if (JSON.stringify(preference) === applied || !room.element.isConnected) return;
     applied = JSON.stringify(preference);
     applyPreference(preference);
   };
+  room.observeEvent = (event) => {
+    if (event.type === "picture" && event.isScreen) stills?.recordPicture();
+    if (event.type !== "status") return;
+    const [isFirst, wasReceiving] = [usedSize === undefined, stills?.isReceiving];
+    usedSize = event.transferredSize;
+    stills?.recordUsage(performance.now(), usedSize);
+    if (isFirst || stills?.isReceiving !== wasReceiving) update();
+  };
   const toggle = () => {
-    setSavingData(!isSavingData());
+    setSavingData(getQuality() !== "saver");
     update();
   };
-  const button = createButton("secondary", getString("dataSaver"), toggle, "saver");
+  const button = createButton("secondary", getString("data.saver"), toggle, "saver");
   button.id = "data-saver";
-  button.title = getString("dataSaver.hint");
+  tile.element.append(createIconButton("gauge", getString("data.title"), () => showDataDialog(() => usedSize, update)));
   new ResizeObserver(update).observe(tile.element);
   room.handleTeacherChange = update;
-  document.addEventListener("visibilitychange", update);
+  document.addEventListener("visibilitychange", update, { signal: room.signal });
   update();
   return button;
 }

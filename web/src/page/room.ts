@@ -9,6 +9,7 @@ import { createButton, createElement, createIconButton, setText, showScreen } fr
 import type { Link } from "./link";
 import { NotesBrowser } from "./notes-browser";
 import { Notices } from "./notices";
+import { createFullScreenButton, keepScreenOn } from "./phone";
 import { getString } from "./strings";
 import { Tile } from "./tile";
 
@@ -51,6 +52,8 @@ export class Room {
     () => runBusy(this.notesButton, () => this.#openNotes()),
     "previous",
   );
+  /** Aborts when another screen replaces the room. */
+  readonly signal: AbortSignal;
   slots: StageSlot[] = [];
   /** The slots that the teacher has muted. */
   mutedSlots: number[] = [];
@@ -60,6 +63,8 @@ export class Room {
   handleTeacherChange: () => void = () => {};
   /** Called when a gateway has said that the class has ended. */
   handleClassEnd: () => void = () => {};
+  /** Gets each event before the room. */
+  observeEvent: (event: SessionEvent) => void = () => {};
   readonly #link: Link;
   readonly #main: HTMLElement;
   readonly #announcer = createElement("div", { class: "visually-hidden", "aria-live": "polite" });
@@ -93,11 +98,14 @@ export class Room {
     const footer = createElement("footer", {}, this.notices.element, this.controls);
     this.element = createElement("div", { class: `room ${link.role}` }, header, this.#main, footer);
     this.#withholdBoard({ needsStart: info === undefined || info.scheduledStart !== undefined });
-    showScreen(this.element);
+    this.signal = showScreen(this.element);
+    keepScreenOn(this.signal);
+    if (link.role === "student") this.boardArea.element.append(createFullScreenButton(this));
     title.focus();
   }
 
   handleEvent(event: SessionEvent): void {
+    this.observeEvent(event);
     this.state.handleEvent(event);
     switch (event.type) {
       case "picture":

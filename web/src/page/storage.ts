@@ -24,6 +24,7 @@ export function getDownloadsKey({ className, user }: { className: string; user: 
 
 interface StoredValues {
   dataSaver: boolean;
+  lowVideo: boolean;
   microphone: DeviceChoice;
   camera: DeviceChoice;
   /** The quiz that the student has answered, until its result has been shown. */

@@ -1,17 +1,24 @@
 /** Selects the language, and formats its strings and numbers. */
 
+import type {} from "./boot";
 import { en } from "./locales/en";
 
 export type StringKey = keyof typeof en;
 
-/** By primary language subtag. The type checker rejects a translation that lacks a string. */
-const CATALOGS: Record<string, Record<StringKey, string>> = { en };
-
-export const language =
-  navigator.languages.map((tag) => tag.split("-")[0] as string).find((subtag) => subtag in CATALOGS) ?? "en";
-const catalog = CATALOGS[language] ?? en;
+export let language = "en";
+let catalog: Record<StringKey, string> = en;
 /** Created at its first use, because loading locale data takes a phone 50 ms. */
 let numberFormat: Intl.NumberFormat | undefined;
+
+/** Applies the translation that boot.ts has requested. English stands in for its missing strings, or if it fails to load. */
+export async function loadTranslation(): Promise<void> {
+  const translation = await globalThis.translationRequest;
+  if (translation === undefined) return;
+  language = translation.language;
+  catalog = { ...en, ...Object.fromEntries(Object.entries(translation.strings).filter(([, text]) => text)) };
+  document.documentElement.lang = language;
+  document.documentElement.dir = catalog.direction;
+}
 
 export function formatNumber(value: number): string {
   numberFormat ??= new Intl.NumberFormat(language, { maximumFractionDigits: 0 });

@@ -28,6 +28,7 @@ export interface ParticipantConfig {
   cores: number[];
   startUnixSeconds: number;
   isScheduled: boolean;
+  maxLayerCount: number;
   role: Role;
   user: string;
   name: string;
@@ -45,6 +46,7 @@ export interface NodeEndpoint {
   domain?: number;
   address: string;
   tcp_address?: string;
+  second_address?: string;
   fingerprint: string;
 }
 

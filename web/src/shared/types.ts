@@ -139,6 +139,8 @@ export interface Status {
   lossRate: number;
   /** The time since any connection last delivered a datagram. */
   datagramAgeMs: number;
+  /** The bytes of the datagrams that the session has sent and received, with their IPv4, UDP and SRTP headers. */
+  transferredSize: number;
   /** The number of upstream datagrams that the open connections dropped because their queues were full. */
   sendOverflowCount: number;
   handCount: number;

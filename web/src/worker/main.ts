@@ -12,6 +12,8 @@ import { unpackModule } from "./unpack";
 
 declare const self: DedicatedWorkerGlobalScope;
 
+/** The headers of IPv4, UDP and RTP, and the tag of SRTP. */
+const PACKET_OVERHEAD = 20 + 8 + 12 + 16;
 const STATUS_INTERVAL_MS = 250;
 /** Caps the timer, because setTimeout overflows on a participant's "never". */
 const MAX_TIMER_DELAY_MS = 1000;
@@ -34,6 +36,7 @@ let media: Media;
 let isMicrophoneOn = false;
 let diversion: Diversion = "none";
 let videoPreference: VideoPreference;
+let transferredSize = 0;
 let lastDatagramMs = 0;
 let timerId: number | undefined;
 let timerDeadlineMs = Infinity;
@@ -70,6 +73,7 @@ const host: Host = {
     return channels.get(connectionId)?.isAnswered ?? false;
   },
   send(connectionId, datagram) {
+    transferredSize += PACKET_OVERHEAD + datagram.byteLength;
     channels.get(connectionId)?.sender.send(datagram);
   },
   close(connectionId) {
@@ -96,6 +100,7 @@ const host: Host = {
         break;
       case "status":
         event.sendOverflowCount = [...channels.values()].reduce((sum, { sender }) => sum + sender.overflowCount, 0);
+        event.transferredSize = transferredSize;
         event.datagramAgeMs = performance.now() - lastDatagramMs;
         event.outputDelayMs = media.queueDelayMs + media.outputLatencyMs;
         break;
@@ -280,6 +285,7 @@ function attachTransform({ connectionId, direction }: TransformOptions, transfor
   channel?.attachReceiver(transformer, (datagram) =>
     runStep(() => {
       lastDatagramMs = performance.now();
+      transferredSize += PACKET_OVERHEAD + datagram.length;
       // A datagram can overtake the "handleOpen" command, which passes through the main thread.
       openChannel(connectionId);
       participant?.handleDatagram(connectionId, datagram);

@@ -59,7 +59,7 @@ interface Exports {
   setPerson(session: bigint, ...userAndName: [...Span, ...Span]): void;
   addRelay(node: number, domain: number): void;
   useEpochStore(logEpoch: number): void;
-  start(layerCount: number, students: boolean): void;
+  start(layerCount: number, maxLayerCount: number, students: boolean): void;
   advance(now: number): number;
   handleOpen(now: number, connectionId: number): void;
   handleDatagram(now: number, connectionId: number, size: number): void;
@@ -197,7 +197,7 @@ export class Participant {
       void epochStore.open();
       wasm.useEpochStore(config.logEpoch);
     }
-    wasm.start(config.video.layerCount, config.video.students);
+    wasm.start(config.video.layerCount, config.maxLayerCount, config.video.students);
   }
 
   /** Does the work that is due, and returns the delay in milliseconds until the next deadline. */

@@ -135,6 +135,7 @@ if (!probeOptions.isUnobserved) {
   const play = HTMLAudioElement.prototype.play;
   let context: AudioContext | undefined;
   HTMLAudioElement.prototype.play = function () {
+    if (this.srcObject === null) return play.call(this);
     context ??= new AudioContext({ sampleRate: 48000 });
     void context.resume();
     if (this.srcObject) void observeNode(context.createMediaStreamSource(this.srcObject as MediaStream), probe.heard);

@@ -1,4 +1,4 @@
-/** The English strings. A translation is a copy of this file, listed in ../strings.ts. Keep each {placeholder}. */
+/** The English strings. Gateways serve them as /locales/en.json, which is the template of a translation. */
 
 export const en = {
   direction: "ltr",
@@ -240,8 +240,17 @@ export const en = {
   "video.none": "No video",
   "video.away": "Away",
   "video.saver": "Video is off to save data",
-  dataSaver: "Data saver",
-  "dataSaver.hint": "Sound, whiteboard and slides only",
+  "data.title": "Video quality and data",
+  "data.standard": "Standard video",
+  "data.standardHint": "About {size} MB an hour on a phone, and up to {maxSize} MB in a large window",
+  "data.low": "Low-quality video",
+  "data.lowHint": "About {size} MB an hour. Only the teacher's picture",
+  "data.saver": "Data saver",
+  "data.saverHint": "About {size} MB an hour. Sound, whiteboard, slides and stills of a shared screen",
+  "data.used": "This class has used about {size} MB since you joined.",
+  "data.done": "Done",
+  "board.fullScreen": "Full screen",
+  "notice.outputPaused": "You have paused the sound. The class goes on.",
 
   "stage.label": "Stage",
   "stage.free": "Free",
