@@ -282,3 +282,5 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [A future class costs nothing](future-classes.md)
 - [Students behind one link yield video to each other's audio](shared-links.md)
 - [Strokes travel as deltas](stroke-deltas.md)
+- [A phone's time to the first audio](phone-join.md)
+- [A phone's bytes](phone-bytes.md)

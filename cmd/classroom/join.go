@@ -41,6 +41,7 @@ type joinFlags struct {
 	Address        netip.Addr     `placeholder:"IP" help:"Address that nodes dial. The default is that of the route to the first gateway."`
 	PublicAddress  netip.Addr     `placeholder:"IP" help:"Address that clients dial, if it differs."`
 	ListenAddress  netip.Addr     `placeholder:"IP" help:"Address to bind, such as 0.0.0.0 in a container."`
+	SecondAddress  netip.AddrPort `placeholder:"IP:PORT" help:"Further address for clients, such as one of IPv6."`
 	FirstPort      uint16         `default:"7100" help:"First of three ports: media (UDP and TCP), control and debug."`
 	DebugAddress   netip.AddrPort `placeholder:"IP:PORT" help:"Address of the metrics. The default is the third port on loopback."`
 	Workers        int            `help:"Event loops of a relay. The default is one per CPU core."`
@@ -96,6 +97,7 @@ func (f *joinFlags) getJoinOptions(role config.Role) (options node.JoinOptions, 
 	options.Self = config.LayOutEnrolledNode(role, machine, f.FirstPort, runtime.GOMAXPROCS(0))
 	self := &options.Self
 	self.WorkerCount, self.EgressMbps = cmp.Or(f.Workers, self.WorkerCount), f.EgressMbps
+	self.SecondMediaAddress = f.SecondAddress
 	self.DebugAddress = cmp.Or(f.DebugAddress, self.DebugAddress)
 	if f.ListenAddress.IsValid() {
 		self.MediaListenAddress = netip.AddrPortFrom(f.ListenAddress, self.MediaAddress.Port())

@@ -603,6 +603,7 @@ components:
         region: {type: string}
         domain: {type: integer, description: "Equal for relays that are likely to fail together"}
         address: {type: string, example: "[2001:db8::1]:7010"}
+        second_address: {type: string, description: "Accepts UDP and ICE-TCP, normally in the other IP family"}
         tcp_address: {type: string, description: Accepts ICE-TCP}
         fingerprint: {$ref: "#/components/schemas/Fingerprint"}
     Health:
@@ -637,6 +638,7 @@ components:
           scheduled_start: {type: string, format: date-time, description: A class that has one is not live until its teacher starts it}
           away_timeout_seconds: {type: integer, default: 1800, description: The teacher's absence after which the class ends}
           is_recorded: {type: boolean, description: "Makes the recorders store the class. It is refused in a cluster without one"}
+          max_video_layer: {type: integer, minimum: 0, maximum: 2, description: "The highest layer for viewers: 180p, 360p or 720p"}
           expected_viewer_count: {type: integer, description: The audience for which /v1/capacity plans. It limits nothing}
           start_timeout_seconds: {type: integer, description: "The same in the state waiting. The default is 3 hours, or none without scheduled_start"}
         region: {type: string, description: "The teacher's region, which gets the primary core"}

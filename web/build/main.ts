@@ -6,6 +6,7 @@ import { basename, dirname } from "node:path";
 import { brotliCompressSync, constants, gzipSync } from "node:zlib";
 import { type BuildOptions, build, buildSync, type Plugin } from "esbuild";
 import { en } from "../src/page/locales/en";
+import { en as replayEn } from "../src/replay/locales/en";
 import { compileGoModule } from "./compile";
 
 process.chdir(dirname(import.meta.dirname));
@@ -122,7 +123,9 @@ assets.set(
 );
 
 for (const name of ["manifest.webmanifest", "icon.svg"]) assets.set(name, readFileSync(`src/page/${name}`));
-assets.set("locales/en.json", Buffer.from(`${JSON.stringify(en, null, 2)}\n`));
+const replayEntries = Object.entries(replayEn).map(([key, text]) => [`replay.${key}`, text]);
+const template = { ...en, ...Object.fromEntries(replayEntries) };
+assets.set("locales/en.json", Buffer.from(`${JSON.stringify(template, null, 2)}\n`));
 
 for (const name of readdirSync("dist")) {
   if (name !== ".gitignore" && !assets.has(name.replace(/\.(br|gz)$/, ""))) rmSync(`dist/${name}`, { recursive: true });

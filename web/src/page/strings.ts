@@ -5,8 +5,13 @@ import { en } from "./locales/en";
 
 export type StringKey = keyof typeof en;
 
-export let language = "en";
-let catalog: Record<StringKey, string> = en;
+declare global {
+  /** Shared with the bundles that load later, which have their own copy of this module. */
+  var appliedCatalog: { language: string; strings: Record<StringKey, string> } | undefined;
+}
+
+export let language = globalThis.appliedCatalog?.language ?? "en";
+let catalog = globalThis.appliedCatalog?.strings ?? en;
 /** Created at its first use, because loading locale data takes a phone 50 ms. */
 let numberFormat: Intl.NumberFormat | undefined;
 
@@ -16,6 +21,7 @@ export async function loadTranslation(): Promise<void> {
   if (translation === undefined) return;
   language = translation.language;
   catalog = { ...en, ...Object.fromEntries(Object.entries(translation.strings).filter(([, text]) => text)) };
+  globalThis.appliedCatalog = { language, strings: catalog };
   document.documentElement.lang = language;
   document.documentElement.dir = catalog.direction;
 }
@@ -55,6 +61,11 @@ export function fillTemplate(template: string, values: Record<string, string | n
     const value = values[name] ?? "";
     return typeof value === "number" ? formatNumber(value) : `\u2068${value}\u2069`;
   });
+}
+
+/** Returns the operator's text for a key of another bundle. */
+export function findTranslation(key: string): string | undefined {
+  return catalog[key as StringKey];
 }
 
 export function isStringKey(key: string): key is StringKey {

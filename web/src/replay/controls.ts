@@ -2,7 +2,7 @@
 
 import { MAX_COORDINATE } from "../page/board-view";
 import { createButton, createElement, createIconButton, setButtonText, setPressed, setText } from "../page/dom";
-import { isSavingData, setSavingData } from "../page/reception";
+import { getQuality, setSavingData } from "../page/data-settings";
 import { formatDuration, getString } from "../page/strings";
 import { Captions } from "./captions";
 import { decodeJson } from "./format";
@@ -95,17 +95,17 @@ export class Controls {
 
   #createModeButton(): HTMLElement {
     const showMode = () => {
-      setPressed(button, isSavingData());
-      this.#player.scene.teacherTile.element.hidden = isSavingData();
+      setPressed(button, (getQuality() === "saver"));
+      this.#player.scene.teacherTile.element.hidden = (getQuality() === "saver");
       this.#player.scene.boardArea.screenTile.setPerson(
         "",
-        getString(isSavingData() ? "screen.saver" : "screen.loading"),
+        getString((getQuality() === "saver") ? "screen.saver" : "screen.loading"),
       );
     };
     const button = createButton("secondary", getReplayString("audioOnly"), () => {
-      setSavingData(!isSavingData());
+      setSavingData(getQuality() !== "saver");
       showMode();
-      if (isSavingData() && this.#player.scene.isScreenShared) this.#player.seekTo(this.#player.position);
+      if ((getQuality() === "saver") && this.#player.scene.isScreenShared) this.#player.seekTo(this.#player.position);
     });
     showMode();
     return button;

@@ -1,16 +1,14 @@
 /** Formats the replay's strings in the page's language. */
 
 import { describeError } from "../page/errors";
-import { fillTemplate, language } from "../page/strings";
+import { fillTemplate, findTranslation } from "../page/strings";
 import { en } from "./locales/en";
 import { isRefusal } from "./source";
 
 type Key = keyof typeof en;
 
-const CATALOGS: Record<string, Record<Key, string>> = { en };
-
 export function getReplayString(key: Key, values: Record<string, string | number> = {}): string {
-  return fillTemplate((CATALOGS[language] ?? en)[key], values);
+  return fillTemplate(findTranslation(`replay.${key}`) ?? en[key], values);
 }
 
 /** A failure whose message is for the person. */

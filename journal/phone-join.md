@@ -1,0 +1,65 @@
+# A phone's time to the first audio
+
+## Problem
+
+From opening the link, a student waited 25.4 s at 400 kbit/s, 8.2 s at 1.6 Mbit/s, and 2.6 s with a full cache (`make bench-phone`, measured).
+The module had 1,013 KB, and everything else waited for it. An earlier figure of 4.5 s with a full cache came from busy CPUs.
+
+## The limit
+
+With a round trip of 150 ms, TCP and the page take two round trips. The join request, ICE, DTLS 1.2 (two) and the subscription take five.
+TCP delivers 48 and 193 KB/s on the two links, and a first visit is now 505 KB.
+
+| Case | Calculated limit | Measured |
+|---|---|---|
+| 400 kbit/s: the bytes, and the three round trips that they cannot hide | 11.0 s | 12.1 s |
+| 1.6 Mbit/s | 3.1 s | 3.8 s |
+| Full cache: six round trips, and no CPU time | 0.9 s | 1.6 s |
+
+The goals of 5 s and 2 s need about 200 KB. Go's runtime alone is 40% of the module's code, so they need another compiler.
+
+## The module
+
+Each row adds to the one above. Sizes are measured, after Brotli. 100 KB are 2.1 s at 400 kbit/s.
+
+| Change | KB |
+|---|---|
+| Before | 1,013 |
+| The erasure code computes its tables, and drops the library with `fmt` and `flag` | 859 |
+| SHA-256 and AES come from the host's `@noble` libraries, which drops the FIPS module. The worker grows by 7 KB, with the unpacker | 796 |
+| Packing (`web/src/worker/unpack.ts`) | 606 |
+| Stripping names, lines and the tracer (`web/build/strip.ts`) | 434 |
+
+Packing gains 130 KB on the code, by predicting return addresses, branch depths and jump targets. It gains 60 KB on the data, which Go's linker
+cuts into a segment at every eight zeros. Unpacking takes 50 to 80 ms in the worker on a server's core, and rules out streaming compilation.
+The benchmark does not throttle workers, so a phone will lose more there.
+
+What did not pay:
+
+| Option | Result |
+|---|---|
+| `wasm-opt -Oz` | 8% less code, but 10 KB **more** after Brotli |
+| A separate stream for each kind of immediate | Tables gain 1 KB and jump targets 4, which are kept. Offsets gain 6, addresses 2; calls lose 2, and locals 17 |
+| No inlining anywhere; also no checks in the runtime; the previous garbage collector | 3, 7 and 5 KB |
+| TinyGo | Not tried: it comes through neither npm nor Go |
+| Audio over WHEP or HTTP until the module has loaded | Not built: a second player, and a stream from a gateway for every joiner |
+
+## The critical path
+
+An inline script requests the module. The worker, the certificate, the AudioContext and a peer connection are prepared in the lobby. A
+student's join request leaves 3.5 s before the download's expected end, and the main thread dials the first relay, whose connection the
+participant adopts. The time from the module's last byte to audio fell from 1.7 s to 0.45 s. The service worker starts the page's script
+at 80 ms instead of 390. The other changes were not measured one by one.
+
+Wrong turns:
+
+- Joining at once. The connection then sat idle for 5 s at 400 kbit/s, close to the relay's timeout, and was dialed again: 13.3 s.
+- Requesting `worker.js` after the module. BBR's start overflows the link's queue, and the script took 1.6 to 1.8 s: 5.1 s at 1.6 Mbit/s.
+- Building the room before `setRemoteDescription`. The dial waited 0.5 s for the layout, and a full cache gained nothing.
+- A browser as the teacher, on four shared CPUs. Its encoders delayed the phone, and sent 17 to 23 frames a second.
+
+## The miss
+
+With a full cache the ratio is 0.61, and the Must is 0.5. The lobby appears at 0.6 s, of which 0.3 s are the AudioContext and the first peer
+connection on the throttled thread. The five round trips after the tap take 0.95 s with the playout. Joining before the tap would hide more,
+but then merely opening a link would end the student's session on another device. DTLS 1.3 would save one round trip.
