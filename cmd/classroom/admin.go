@@ -125,7 +125,8 @@ func (c *createClassCommand) Run(ctx context.Context, parent *classCommand) erro
 		}
 	}
 	schedule := api.Schedule{
-		Title: c.Title, ScheduledStart: c.Start, ExpectedViewerCount: c.ExpectedViewers, IsRecorded: c.IsRecorded, MaxVideoLayer: c.MaxVideoLayer,
+		Title: c.Title, ScheduledStart: c.Start, ExpectedViewerCount: c.ExpectedViewers, IsRecorded: c.IsRecorded,
+		MaxVideoLayer:      c.MaxVideoLayer,
 		AwayTimeoutSeconds: uint32(c.AwayTimeout.Seconds()), StartTimeoutSeconds: uint32(c.StartTimeout.Seconds()),
 	}
 	return parent.callGateway(func(apiClient *api.Client) error {

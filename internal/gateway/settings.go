@@ -15,7 +15,8 @@ func checkSameSettings(running api.Class, requested api.Schedule) error {
 	var differences []string
 	runningFields, requestedFields := reflect.ValueOf(running.Schedule), reflect.ValueOf(requested)
 	for index := range runningFields.NumField() {
-		if actual, expected := runningFields.Field(index), requestedFields.Field(index); !actual.Equal(expected) {
+		actual, expected := runningFields.Field(index), requestedFields.Field(index)
+		if !reflect.Indirect(actual).Equal(reflect.Indirect(expected)) {
 			name, _, _ := strings.Cut(runningFields.Type().Field(index).Tag.Get("json"), ",")
 			differences = append(differences, fmt.Sprintf("%q is %s, not %s", name, formatSetting(actual), formatSetting(expected)))
 		}
@@ -31,5 +32,5 @@ func formatSetting(value reflect.Value) string {
 	if value.IsZero() {
 		return "unset"
 	}
-	return fmt.Sprintf("%q", fmt.Sprint(value))
+	return fmt.Sprintf("%q", fmt.Sprint(reflect.Indirect(value)))
 }

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { buildSync } from "esbuild";
-import { getNextDueTime } from "../src/worker/video-encoder";
+import { getNextDueTime } from "../src/worker/capture-clock";
 import { browserTestOptions, isFirefox, launchBrowser } from "./support/browser";
 
 declare function describeOrientations(orientations: object[]): Promise<string[]>;

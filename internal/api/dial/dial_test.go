@@ -44,7 +44,8 @@ func TestDialsAlternateWithAGatewaysAddressUntilARenewal(t *testing.T) {
 func TestSecondAddressIsDialedOnlyWithoutARouteToTheFirst(t *testing.T) {
 	reachable, second := netip.MustParseAddrPort("127.0.0.1:7000"), netip.MustParseAddrPort("127.0.0.2:7000")
 	// No host can connect to a link-local address without a zone.
-	for first, expected := range map[netip.AddrPort]netip.AddrPort{reachable: reachable, netip.MustParseAddrPort("[fe80::1]:7000"): second} {
+	unroutable := netip.MustParseAddrPort("[fe80::1]:7000")
+	for first, expected := range map[netip.AddrPort]netip.AddrPort{reachable: reachable, unroutable: second} {
 		reply := &api.Reply{}
 		api.ApplyRenewal(reply, &wire.Notice{Relays: []wire.Endpoint{{Node: 1, Address: first.String(), SecondAddress: second.String()}}})
 		target, err := NewTransportConfig(reply, tls.Certificate{}).Resolve(link.Address{Node: 1}, link.ClassRoute{})

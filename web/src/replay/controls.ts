@@ -1,8 +1,8 @@
 /** The controls of a player, and the line that says why it waits. */
 
 import { MAX_COORDINATE } from "../page/board-view";
-import { createButton, createElement, createIconButton, setButtonText, setPressed, setText } from "../page/dom";
 import { getQuality, setSavingData } from "../page/data-settings";
+import { createButton, createElement, createIconButton, setButtonText, setPressed, setText } from "../page/dom";
 import { formatDuration, getString } from "../page/strings";
 import { Captions } from "./captions";
 import { decodeJson } from "./format";
@@ -95,17 +95,17 @@ export class Controls {
 
   #createModeButton(): HTMLElement {
     const showMode = () => {
-      setPressed(button, (getQuality() === "saver"));
-      this.#player.scene.teacherTile.element.hidden = (getQuality() === "saver");
+      setPressed(button, getQuality() === "saver");
+      this.#player.scene.teacherTile.element.hidden = getQuality() === "saver";
       this.#player.scene.boardArea.screenTile.setPerson(
         "",
-        getString((getQuality() === "saver") ? "screen.saver" : "screen.loading"),
+        getString(getQuality() === "saver" ? "screen.saver" : "screen.loading"),
       );
     };
     const button = createButton("secondary", getReplayString("audioOnly"), () => {
       setSavingData(getQuality() !== "saver");
       showMode();
-      if ((getQuality() === "saver") && this.#player.scene.isScreenShared) this.#player.seekTo(this.#player.position);
+      if (getQuality() === "saver" && this.#player.scene.isScreenShared) this.#player.seekTo(this.#player.position);
     });
     showMode();
     return button;

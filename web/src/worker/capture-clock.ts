@@ -25,3 +25,9 @@ export class CaptureClock {
     return deviceMs + this.#offsetMs;
   }
 }
+
+/** Keeps the mean frame rate whatever the camera's, without a burst after a pause or a gap after a forced keyframe. */
+export function getNextDueTime(dueMs: number, captureMs: number, intervalMs: number): number {
+  return Math.min(Math.max(dueMs + intervalMs, captureMs + 0.25 * intervalMs), captureMs + intervalMs);
+}
+

@@ -1,6 +1,6 @@
 /** Encodes the camera as VP8 simulcast. */
 
-import { CaptureClock } from "./capture-clock";
+import { CaptureClock, getNextDueTime } from "./capture-clock";
 import type { VideoInput } from "./participant";
 
 export interface LayerSettings {
@@ -35,11 +35,6 @@ export function scaleSize(width: number, height: number, pixelCount: number): { 
   const scale = Math.min(Math.sqrt(pixelCount / (width * height)), 1);
   const scaleLength = (length: number) => Math.max(2 * Math.round((length * scale) / 2), 2);
   return { width: scaleLength(width), height: scaleLength(height) };
-}
-
-/** Keeps the mean frame rate whatever the camera's, without a burst after a pause or a gap after a forced keyframe. */
-export function getNextDueTime(dueMs: number, captureMs: number, intervalMs: number): number {
-  return Math.min(Math.max(dueMs + intervalMs, captureMs + 0.25 * intervalMs), captureMs + intervalMs);
 }
 
 export class CameraEncoder {

@@ -135,7 +135,8 @@ if (!probeOptions.isUnobserved) {
   const play = HTMLAudioElement.prototype.play;
   let context: AudioContext | undefined;
   HTMLAudioElement.prototype.play = function () {
-    if (this.srcObject === null) return play.call(this);
+    // This is the silence that holds the media notification.
+    if (this.loop) return play.call(this);
     context ??= new AudioContext({ sampleRate: 48000 });
     void context.resume();
     if (this.srcObject) void observeNode(context.createMediaStreamSource(this.srcObject as MediaStream), probe.heard);
