@@ -69,7 +69,7 @@ interface Stream {
   incarnation: number;
   decoder: Decoder;
   /** The frames inside the decoder. Its timestamps cannot identify them, because Chromium renumbers them. */
-  pending: Omit<DecodedAudio, "samples">[];
+  pending: (Omit<DecodedAudio, "samples"> | undefined)[];
   /** The latest time at which the last frame ends on playout's schedule. */
   endMs: number;
 }
@@ -85,8 +85,11 @@ export class AudioDecoders {
     this.#playerPort = playerPort;
   }
 
-  /** `timerLatenessMs` is how long the worker has missed its timer, which is jitter and no gap. */
-  playFrame(frame: DueAudio, timerLatenessMs: number): void {
+  /**
+   * `timerLatenessMs` is how long the worker has missed its timer, which is jitter and no gap. A frame that is not audible is
+   * still decoded, because the next ones are predicted from it.
+   */
+  playFrame(frame: DueAudio, timerLatenessMs: number, isAudible = true): void {
     let stream = this.#streams.get(frame.slot);
     // An empty frame stands for the rest of a longer packet. It would be a fatal error to Chromium's decoder.
     if (frame.payload.length === 0) {
@@ -104,7 +107,9 @@ export class AudioDecoders {
     }
     const nowMs = performance.now();
     const gapMs = nowMs - timerLatenessMs - stream.endMs;
-    stream.pending.push({ slot: frame.slot, rate: frame.rate, gapMs: gapMs > MIN_GAP_MS ? gapMs : 0 });
+    stream.pending.push(
+      isAudible ? { slot: frame.slot, rate: frame.rate, gapMs: gapMs > MIN_GAP_MS ? gapMs : 0 } : undefined,
+    );
     stream.endMs = nowMs + FRAME_DURATION_MS / frame.rate;
   }
 

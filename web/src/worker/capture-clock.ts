@@ -30,4 +30,3 @@ export class CaptureClock {
 export function getNextDueTime(dueMs: number, captureMs: number, intervalMs: number): number {
   return Math.min(Math.max(dueMs + intervalMs, captureMs + 0.25 * intervalMs), captureMs + intervalMs);
 }
-

@@ -83,8 +83,8 @@ const host: Host = {
   emit(event) {
     switch (event.type) {
       case "audio":
-        if (diversion !== "none") return void reports.push({ ...event, type: "divertedAudio" });
-        return media.playAudio(event, Math.max(performance.now() - timerDeadlineMs, 0));
+        if (diversion !== "none") reports.push({ ...event, type: "divertedAudio" });
+        return media.playAudio(event, Math.max(performance.now() - timerDeadlineMs, 0), diversion === "none");
       case "video":
         if (diversion !== "none") return void (event.slot === 0 && reports.push({ ...event, type: "divertedVideo" }));
         return media.playVideo(event);

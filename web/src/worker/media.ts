@@ -58,8 +58,8 @@ export class Media {
     };
   }
 
-  playAudio(frame: DueAudio, timerLatenessMs: number): void {
-    this.#audioDecoders?.playFrame(frame, timerLatenessMs);
+  playAudio(frame: DueAudio, timerLatenessMs: number, isAudible: boolean): void {
+    this.#audioDecoders?.playFrame(frame, timerLatenessMs, isAudible);
   }
 
   discardAudio(mutedSlots: number[]): void {
