@@ -152,8 +152,8 @@ func computeDigest(data []byte) uint64 {
 // evaluateLostEvents counts the events acknowledged by the delivery limit that the client lacks.
 func (r *Recorder) evaluateLostEvents() {
 	due := r.findDeliveryLimit()
-	// A viewer who is told to wait gets the events with its audio. The rows of audio judge the wait.
-	if due.Sub(r.config.Start) < r.config.Link.getJoinAllowance() || r.wait.isWaiting || r.wait.toldAt != 0 && due < r.audioStart {
+	// The end of a wait at a full relay counts as a join. The rows of audio judge the wait itself.
+	if max(r.config.Start, r.wait.endedAt) > due.Add(-r.config.Link.getJoinAllowance()) {
 		return
 	}
 	record := r.config.Class

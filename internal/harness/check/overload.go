@@ -21,8 +21,8 @@ type waitRecord struct {
 	toldAt timeline.Instant
 	// excusedUntil is the end of the recovery from the overload in which the client now waits, or 0.
 	excusedUntil timeline.Instant
-	// isWaiting is the last state that the client showed while it was present.
-	isWaiting bool
+	// endedAt is the end of the last wait, timeline.Never during one, and 0 without any.
+	endedAt timeline.Instant
 }
 
 // RecordWaiting notes that the client has begun or ceased to tell its user that the relays are full.
@@ -30,7 +30,10 @@ func (r *Recorder) RecordWaiting(now timeline.Instant, isWaiting bool) {
 	if r.end != timeline.Never {
 		return
 	}
-	r.wait.isWaiting = isWaiting
+	r.wait.endedAt = now
+	if isWaiting {
+		r.wait.endedAt = timeline.Never
+	}
 	if r.firstAudioTime != timeline.Never {
 		return
 	}
