@@ -40,6 +40,8 @@ export async function checkSizes(
 
 export async function checkScreen(person: Person, name: string): Promise<void> {
   const { page } = person;
+  // The first screen follows the load event.
+  await page.waitForSelector("main");
   if (!(await page.evaluate(() => "axe" in globalThis))) await page.evaluate(`${axeCore.source};0`);
   const violations = await page.evaluate(async () =>
     (await axe.run({ resultTypes: ["violations"] })).violations.map(({ id, nodes }) => `${id}: ${nodes[0]?.html}`),
