@@ -2,6 +2,7 @@ package node
 
 import (
 	"crypto/x509"
+	"errors"
 	"net/netip"
 	"slices"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/membership"
 	"zuhra.academy/classroom/internal/placement"
@@ -124,6 +126,12 @@ func TestRelayCannotActInAnotherRole(t *testing.T) {
 			t.Errorf("%s: expected the permission %t for a relay, and true for a core", name, c.isPermitted)
 		}
 	}
+	var unproven error
+	if newTestProcess(config.RoleFloor, roster).isMessagePermitted(relayID, 0,
+		encodeRequest(link.RoleTeacher, class.RequestLowerAllHands)) {
+		unproven = errors.New("a floor node takes a teacher's request from a relay without any proof of its author")
+	}
+	knownbug.ExpectFailure(t, "K71", unproven)
 	identity := link.Identity{Role: link.RoleNode, Node: relayID, Class: link.ClassRoute{Cores: link.Cores{coreID, relayID}}}
 	if err := newTestProcess(config.RoleCore, roster).checkTicketNodes(&identity); err != nil ||
 		slices.Contains(identity.Class.Cores[:], relayID) {

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"slices"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
@@ -119,7 +118,14 @@ func (b *Balancer) TakeSummary(now timeline.Instant) (summary []Report) {
 
 // GetLayout returns the topology, and the relays whose recent reports came straight from them.
 func (b *Balancer) GetLayout(now timeline.Instant) (*Topology, []Node) {
-	return b.topology, slices.DeleteFunc(slices.Clone(b.topology.Relays), func(relay Node) bool { return !b.loads[relay.ID].isHeard(now) })
+	var relays []Node
+	for _, relay := range b.topology.Relays {
+		if load := b.loads[relay.ID]; load.isHeard(now) {
+			relay.ChangeDigest = load.ChangeDigest
+			relays = append(relays, relay)
+		}
+	}
+	return b.topology, relays
 }
 
 func (l *relayLoad) isHeard(now timeline.Instant) bool {

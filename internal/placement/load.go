@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"encoding/binary"
 	"math"
 
 	"zuhra.academy/classroom/internal/codec"
@@ -13,7 +14,12 @@ type Load struct {
 	// Utilization is the larger of the shares of its workers' time and of its bandwidth in use.
 	Utilization              float64
 	IsOverloaded, IsDraining bool
+	// ChangeDigest is zero unless all of its workers have the same.
+	ChangeDigest ChangeDigest
 }
+
+// ChangeDigest identifies a gateway's list of the classes whose cores have changed.
+type ChangeDigest [4]byte
 
 // Report is the load of one relay. A gateway's summary of its region is a list of them.
 type Report struct {
@@ -42,6 +48,7 @@ func AppendReports(dst []byte, reports ...Report) []byte {
 		} {
 			dst = codec.AppendUint(dst, max(value, 0))
 		}
+		dst = codec.AppendUint(dst, binary.BigEndian.Uint32(report.ChangeDigest[:]))
 	}
 	return dst
 }
@@ -55,6 +62,7 @@ func DecodeReports(message []byte) (reports []Report, err error) {
 		report.Utilization = float64(reader.ReadUint(utilizationScale)) / utilizationScale
 		flags := reader.ReadUint(overloadedFlag | drainingFlag)
 		report.IsOverloaded, report.IsDraining = flags&overloadedFlag != 0, flags&drainingFlag != 0
+		binary.BigEndian.PutUint32(report.ChangeDigest[:], uint32(reader.ReadUint(math.MaxUint32)))
 		reports = append(reports, report)
 	}
 	if reader.Err() != nil {

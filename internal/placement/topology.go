@@ -25,6 +25,8 @@ type Node struct {
 	WorkerCount int
 	// IsEnrolled is set for a node that is in no cluster file, and may leave at any time.
 	IsEnrolled bool
+	// ChangeDigest is that of a relay's last Load. Only Balancer.GetLayout sets it.
+	ChangeDigest ChangeDigest
 }
 
 // Topology is the layout of a cluster. It has at least one core and one shard. Enrolled nodes are in the order of their enrolment.

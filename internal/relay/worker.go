@@ -53,6 +53,8 @@ type Stats struct {
 	WaitingCount int
 	// DrainingCount is 1 while the worker drains.
 	DrainingCount int
+	// ChangeDigest is that of the last list of core changes from a gateway.
+	ChangeDigest placement.ChangeDigest
 }
 
 // Worker serves its share of a relay's children. It implements link.Machine and link.MessageHandler.
@@ -83,7 +85,7 @@ func NewWorker(config Config, network link.Network, mesh link.Mesh) *Worker {
 func (w *Worker) GetStats() Stats {
 	stats := Stats{
 		Stats: w.host.Stats, ViewerCount: w.viewerCount, ConnectionCount: w.server.GetSubscriberCount(), ClassCount: len(w.classes),
-		ShedLevel: w.server.GetShedLevel(), WaitingCount: w.server.GetWaitingCount(),
+		ShedLevel: w.server.GetShedLevel(), ChangeDigest: w.coreChanges.Digest, WaitingCount: w.server.GetWaitingCount(),
 	}
 	if w.host.State.IsDraining {
 		stats.DrainingCount = 1
@@ -213,6 +215,10 @@ func GetLoad(workers []Stats) (load placement.Load) {
 		load.StandbyCount += stats.ConnectionCount - stats.ViewerCount
 		load.IsOverloaded = load.IsOverloaded || stats.ShedLevel > 0
 		load.IsDraining = load.IsDraining || stats.DrainingCount > 0
+		load.ChangeDigest = stats.ChangeDigest
+	}
+	if slices.ContainsFunc(workers, func(stats Stats) bool { return stats.ChangeDigest != load.ChangeDigest }) {
+		load.ChangeDigest = placement.ChangeDigest{}
 	}
 	return load
 }

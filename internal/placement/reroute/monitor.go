@@ -22,6 +22,8 @@ const (
 	outageTimeout = 3 * time.Second
 	// liveTimeout is the silence up to which a core can be a replacement.
 	liveTimeout = 3 * Interval
+	// refreshInterval keeps the entries of a Table from expiring.
+	refreshInterval = entryLifetime / 60
 	// endedLifetime is how long an ended class still gets cores, because people learn of the end only through one.
 	endedLifetime = 15 * time.Minute
 )
@@ -43,8 +45,8 @@ type Monitor struct {
 	listedAt, listedSince timeline.Instant
 	// changedAt is when this gateway last saw a class's cores change. Gateways that hear different cores would
 	// otherwise undo each other's changes at once.
-	changedAt map[class.ID]timeline.Instant
-	sendAt    timeline.Instant
+	changedAt         map[class.ID]timeline.Instant
+	sendAt, refreshAt timeline.Instant
 }
 
 // NewMonitor returns a Monitor that uses directory, and sends changes on mesh.
@@ -115,7 +117,7 @@ func (m *Monitor) Advance(now timeline.Instant) timeline.Instant {
 	if now >= m.sendAt {
 		m.sendAt = now.Add(Interval)
 		m.replaceLostCores(now)
-		m.sendChanges()
+		m.sendChanges(now)
 	}
 	return min(m.Directory.Advance(now), m.sendAt)
 }
@@ -169,7 +171,8 @@ func (m *Monitor) updateRecord(now timeline.Instant, changed floor.ClassRecord) 
 }
 
 // sendChanges repeats every running class's change, for nodes that have restarted and for tickets from before it.
-func (m *Monitor) sendChanges() {
+// A relay that reports the digest of this list gets it only at each refreshInterval.
+func (m *Monitor) sendChanges(now timeline.Instant) {
 	var message []byte
 	topology, relays := m.getLayout()
 	for _, record := range m.records {
@@ -186,7 +189,14 @@ func (m *Monitor) sendChanges() {
 	for _, core := range topology.Cores {
 		m.mesh.Send(link.Address{Node: core.ID}, slices.Clone(message))
 	}
+	digest, isRefreshDue := computeDigest(message), now >= m.refreshAt
+	if isRefreshDue {
+		m.refreshAt = now.Add(refreshInterval)
+	}
 	for _, relay := range relays {
+		if relay.ChangeDigest == digest && !isRefreshDue {
+			continue
+		}
 		for port := range max(relay.WorkerCount, 1) {
 			m.mesh.Send(link.Address{Node: relay.ID, Port: uint8(port)}, slices.Clone(message))
 		}

@@ -4,6 +4,8 @@ package reroute
 
 import (
 	"cmp"
+	"encoding/binary"
+	"hash/crc32"
 	"maps"
 	"math"
 	"slices"
@@ -12,6 +14,7 @@ import (
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/codec"
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/placement"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
@@ -42,6 +45,13 @@ type tableEntry struct {
 // Table holds the changes that a core or a relay worker has heard. The zero value is empty.
 type Table struct {
 	entries map[class.ID]tableEntry
+	// Digest is that of the last list of changes.
+	Digest placement.ChangeDigest
+}
+
+func computeDigest(message []byte) (digest placement.ChangeDigest) {
+	binary.BigEndian.PutUint32(digest[:], crc32.ChecksumIEEE(message))
+	return digest
 }
 
 // HandleMessage reports whether message is a list of changes, and if so calls applyChange for each new one.
@@ -50,6 +60,7 @@ func (t *Table) HandleMessage(now timeline.Instant, message []byte, applyChange 
 	if reader.ReadByteValue() != changesMarker {
 		return false
 	}
+	t.Digest = computeDigest(message)
 	maps.DeleteFunc(t.entries, func(_ class.ID, entry tableEntry) bool { return now.Sub(entry.heardAt) > entryLifetime })
 	for reader.Len() > 0 {
 		change := link.CoreChange{Class: class.ID(reader.ReadUint(math.MaxUint32)), Generation: uint32(reader.ReadUint(math.MaxUint32))}
