@@ -127,6 +127,9 @@ func TestWrongExpiredAndRevokedCredentialsAreRefused(t *testing.T) {
 	foreign := filepath.Join(t.TempDir(), "token")
 	requireSuccess(t, os.WriteFile(foreign, []byte(new(enrolment.NewToken(auth.Fingerprint{})).Encode()), 0o600))
 
+	misplaced := requireValue(cluster.NewMember(localcluster.NodeSpec{Role: config.RoleRelay, Region: "North"}, used))
+	requireSuccess(t, misplaced.StartProcess())
+	requireMemberFailure(ctx, t, misplaced, `region is "North", expected one of the cluster file's: [north]`)
 	relay := startMember(t, cluster, config.RoleRelay, used)
 	name, core := waitForMember(t, cluster, relay).Name, cluster.Config.GetNodes(config.RoleCore)[0]
 	killNodes(t, cluster, config.RoleRelay)

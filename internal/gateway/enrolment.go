@@ -2,7 +2,9 @@ package gateway
 
 import (
 	"context"
+	"maps"
 	"net/http"
+	"slices"
 	"time"
 
 	"zuhra.academy/classroom/internal/api"
@@ -111,10 +113,20 @@ func (g *Gateway) admitNode(ctx context.Context, request *enrolment.Request, req
 			change.Member.TokenID = 0
 		}
 	}
+	regions := map[string]bool{}
 	for _, node := range g.layout.Load().cluster.Nodes {
-		if !node.IsEnrolled() && node.ID >= membership.FirstEnrolledID {
+		if node.IsEnrolled() {
+			continue
+		}
+		regions[node.Region] = true
+		if node.ID >= membership.FirstEnrolledID {
 			change.ReservedIDs = append(change.ReservedIDs, node.ID)
 		}
+	}
+	// A misspelled region would get no viewers.
+	if !regions[requested.Region] {
+		return nil, newError(http.StatusBadRequest, api.CodeInvalidRequest, "region is %q, expected one of the cluster file's: %v",
+			requested.Region, slices.Sorted(maps.Keys(regions)))
 	}
 	if err := g.commitMembership(ctx, change); err != nil {
 		return nil, err

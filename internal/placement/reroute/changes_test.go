@@ -24,7 +24,7 @@ func TestNodesKeepTheReplacedCoresAfterAGatewaysRestart(t *testing.T) {
 	sendRecord := func(monitor *Monitor, generation uint32, cores, replacedCores link.Cores) {
 		record := floor.ClassRecord{Route: link.ClassRoute{ID: 7, Cores: cores}, Generation: generation, ReplacedCores: replacedCores}
 		monitor.setRecords(1, []floor.ClassRecord{record})
-		monitor.sendChanges()
+		monitor.sendChanges(1)
 	}
 	expected := link.CoreChange{Class: 7, Generation: 1, Cores: link.Cores{1, 3}, ReplacedCores: link.Cores{0, 2}}
 	monitor := NewMonitor(nil, mesh, getLayout)

@@ -9,19 +9,19 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 )
 
-// tableMesh delivers every message to one Table.
-type tableMesh struct {
+// countingMesh delivers every message to one Table.
+type countingMesh struct {
 	table        Table
 	messageCount int
 }
 
-func (m *tableMesh) Send(_ link.Address, message []byte) {
+func (m *countingMesh) Send(_ link.Address, message []byte) {
 	m.messageCount++
 	m.table.HandleMessage(1, message, func(timeline.Instant, link.CoreChange) {})
 }
 
 func TestRelayGetsTheChangesOnlyWhileItLacksThem(t *testing.T) {
-	mesh, now := &tableMesh{}, timeline.Instant(1)
+	mesh, now := &countingMesh{}, timeline.Instant(1)
 	balancer := placement.NewBalancer(&placement.Topology{Relays: []placement.Node{{ID: 1}}})
 	monitor := NewMonitor(nil, mesh, func() (*placement.Topology, []placement.Node) { return balancer.GetLayout(now) })
 	monitor.records = []directory.ClassRecord{{Route: link.ClassRoute{ID: 7}}}
