@@ -80,8 +80,7 @@ func (s *parentSet) updateDemand(now timeline.Instant, video wire.VideoSet) time
 		s.updateAt = now.Add(wire.HeartbeatInterval / 2)
 		s.updateCosts()
 		s.selector.Update(now, selection.Conditions{
-			MaxAge: lateAge, LateAge: lateAge, MoveDelay: moveDelay, IsFinished: s.hasEnded,
-			DelegatesSearch: s.isUnattended, NeedsNoStandby: s.isUnattended, Leads: s.leads,
+			MaxAge: lateAge, LateAge: lateAge, MoveDelay: moveDelay, IsFinished: s.hasEnded || s.isUnattended, Leads: s.leads,
 		})
 	} else if source := s.getVideoSource(); source == nil || source.GetDemand().Video == video {
 		return now.Add(wire.HeartbeatInterval * 3 / 2)

@@ -83,9 +83,6 @@ func (s *Selector) findTreeParents() (first, second *Parent) {
 	if first = s.FindBestInTier(TierTree, nil); first == nil || first != s.primary && !s.isUsable(first) {
 		return nil, nil
 	}
-	if s.conditions.NeedsNoStandby {
-		return first, nil
-	}
 	isOther := func(p *Parent) bool {
 		// A standby can report the teacher's departure just before the primary does.
 		hasJustBecomeStale := p.defects&unusableDefects == isStale && s.updatedAt.Sub(p.staleSince) < maxLag
@@ -100,7 +97,7 @@ func (s *Selector) findTreeParents() (first, second *Parent) {
 // planStandby returns the candidate to dial now for a missing standby, or nil.
 func (s *Selector) planStandby(now timeline.Instant, first, second *Parent) *Candidate {
 	delay := s.config.StandbyDelay
-	isWorking := second != nil || (s.config.TreeParentCount < 2 || s.conditions.NeedsNoStandby) && first != nil
+	isWorking := second != nil || s.config.TreeParentCount < 2 && first != nil
 	if s.config.TreeParentCount == 0 || isWorking && (second == nil || !second.isInDomainOf(first.Candidate)) {
 		s.standbyAt = 0
 		return nil

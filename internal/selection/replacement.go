@@ -36,7 +36,6 @@ func (s *Selector) ReplaceCores(previous, cores link.Cores) {
 		s.candidates[ranks[index]], s.candidates[successorRank] = successor, replaced
 		successor.IsPinned = isPinned[index]
 		successor.isReplaced, replaced.isReplaced = replaced.isReplaced, successor.isReplaced
-		s.hasReplacedCores = true
 	}
 }
 
@@ -50,13 +49,13 @@ func (s *Selector) AddReplacedCores(cores []link.NodeID, tier Tier) {
 			s.AddCandidate(Candidate{Address: link.Address{Node: node}, Tier: tier, isReplaced: true})
 		}
 		c := s.candidates[index]
-		c.IsPinned, s.hasReplacedCores = c.IsPinned || c.Tier == TierStage, true
+		c.IsPinned = c.IsPinned || c.Tier == TierStage
 	}
 }
 
 // lacksRelays reports whether neither the core p nor any of its peers has a relay. Replaced cores are no peers of the present ones.
 func (s *Selector) lacksRelays(now timeline.Instant, p *Parent) bool {
-	return s.hasReplacedCores && !slices.ContainsFunc(s.parents, func(peer *Parent) bool {
+	return !slices.ContainsFunc(s.parents, func(peer *Parent) bool {
 		return peer.Tier == p.Tier && peer.isReplaced == p.isReplaced && peer.hasHeartbeatWithin(now, observationPeriod) &&
 			!peer.observed.Heartbeat.LacksRelays
 	})
@@ -66,11 +65,10 @@ func (s *Selector) lacksRelays(now timeline.Instant, p *Parent) bool {
 // successors do. They stay candidates for a search, because the partition can move.
 func (s *Selector) unpinReplacedCores(now timeline.Instant) {
 	p := s.primary
-	if s.hasReplacedCores && !p.isReplaced && p.hasHeartbeatWithin(now, s.conditions.MaxAge) && p.observed.Heartbeat.HasQuorum &&
+	if !p.isReplaced && p.hasHeartbeatWithin(now, s.conditions.MaxAge) && p.observed.Heartbeat.HasQuorum &&
 		p.defects < isStale && p.defects&lacksAudience == 0 {
 		for _, c := range s.candidates {
 			c.IsPinned = c.IsPinned && (!c.isReplaced || c.parent != nil && c.parent.observed.IsResponsive)
 		}
-		s.hasReplacedCores = slices.ContainsFunc(s.candidates, func(c *Candidate) bool { return c.isReplaced && c.IsPinned })
 	}
 }

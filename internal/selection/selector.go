@@ -70,8 +70,6 @@ type Conditions struct {
 	Leads []link.NodeID
 	// DelegatesSearch makes a fault above the parents no reason to dial or to close a connection. It changes no rank.
 	DelegatesSearch bool
-	// NeedsNoStandby overrides Config.TreeParentCount.
-	NeedsNoStandby bool
 	// IsFinished ends the dialing of candidates that are not pinned.
 	IsFinished bool
 }
@@ -85,8 +83,6 @@ type Selector struct {
 	// candidates is in order of preference, and parents in order of dialing.
 	candidates []*Candidate
 	parents    []*Parent
-	// hasReplacedCores is set from ReplaceCores until unpinReplacedCores has unpinned them.
-	hasReplacedCores bool
 
 	state State
 	// primary is nil only without candidates. challenger is the best other open parent, or nil.
