@@ -27,3 +27,22 @@ All nine late speakers were at three viewers on bad links. They play at a delay 
 **Cost.** None known.
 
 **Test.** `TestSearchForARelayDoesNotWaitForTheCores`.
+
+## Late video on stage
+
+Traces of the late returns show one state. About 100 kbit/s of audio takes 400 to 640 kbit/s with its copies, on a link of 600 to 800 kbit/s. The teacher's lowest layer
+then leaves more slowly than it is produced, so every frame is late until the next keyframe. On stage only keyframes had a reservation.
+
+`experiments/narrow-links-in-faults.yaml` has mostly such links. Simulated, seeds 101 to 180, with about 3,500 returns of video:
+
+| Change after 1.4 s of freeze | Over 3 s | Narrow speech on time, affected and bystanders, % | Narrow handoffs without a gap, % |
+|---|---|---|---|
+| None | 58 | 99.93, 99.72 | 93.1 |
+| On stage, a keyframe gets 45% of the link | 41 | 99.90, 99.72 | 93.4 |
+| **The stage gets the audience's rule: 45% for all reference frames** | 38 | 99.90, 99.71 | 92.6 |
+| The same with 65% | 48 | 99.91, 99.72 | 94.4 |
+
+Seeds 1 to 32 gave 24 without the chosen change and 13 with it. It removes a special case, and the earlier comparison had too few samples to show its gain.
+On those seeds, starting the keyframe's reservation sooner gave 10 but cost 2.5 points of handoffs, and a lower limit for the reservation gave 18.
+
+**The miss remains.** A larger share does not help, probably because speech that would otherwise expire still goes first. No model shows yet whether T1 and T15 can both hold on these links.

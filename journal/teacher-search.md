@@ -16,9 +16,12 @@ which its own side knows nothing. The designs differ in what that question costs
 **Conditional dials.** A viewer sends ICE checks to all its other relays, which answer only once they have the teacher. Browsers control the pace of those checks, so
 this was prototyped there first (`experiments/conditional-dial.mjs`: seven unanswered dials for 12 s, measured).
 
-BROWSER_TABLE
+| Browser | Checks a second | Uplink | Longest pause of one dial |
+|---|---|---|---|
+| Chromium, two runs | 107 and 113 | 275 and 288 kbit/s | 0.6 s |
+| Firefox, one run | 4 | 10 kbit/s | 5.7 s |
 
-That is most of a narrow phone's uplink, and more datagrams than a served viewer sends. It would last for the whole absence, and without a quorum also during a lesson.
+Chromium takes most of a narrow phone's uplink for the whole absence, and without a quorum also during a lesson. Firefox pauses for longer than T19 allows.
 The server's half was therefore not built.
 
 **Relays search (chosen).** A viewer lists its candidates to its relays, which probe them over the mesh for all their viewers together. The viewer dials only the

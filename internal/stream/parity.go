@@ -38,8 +38,8 @@ const (
 	minReservedVideoGoodput = 200 * congestion.Kbps
 	// freezeTimeout is the time past the deadline of the last delivered reference frame from which the picture is frozen.
 	freezeTimeout = 600 * time.Millisecond
-	// Once the last frame that reached the audience in time is longFreezeAge old, the layer gets longFreezeShare to catch
-	// up. On stage that would cost too much speech (journal/link-sharing.md).
+	// Once the last frame that arrived in time is longFreezeAge old, the layer gets longFreezeShare to catch up
+	// (journal/k54-search-behind-cores.md).
 	longFreezeAge   = 1400 * time.Millisecond
 	longFreezeShare = 0.45
 	// A speaker's frame gets minFrozenCopyCount independent copies before the keyframe that ends a freeze.
@@ -208,7 +208,7 @@ func (c *scheduler) selectReservedVideo() {
 	if !c.needsVideoReservation() {
 		return
 	}
-	if !s.Policy.IsUrgent && c.now.Sub(s.shownCapture) > longFreezeAge {
+	if c.now.Sub(s.shownCapture) > longFreezeAge {
 		c.selectCopiesBeforeVideo(func(candidate copyCandidate) bool { return c.mayExpire(candidate) && c.isInLastRound(candidate) })
 		c.selectReservedShards(false, longFreezeShare)
 	} else if c.now.Sub(s.referenceDeadline) > freezeTimeout {

@@ -90,6 +90,15 @@ func TestShardOddsFollowTheBinomialDistribution(t *testing.T) {
 }
 
 func TestKeyframeEndsAFreezeWhileSpeakersCopiesFillTheLink(t *testing.T) {
+	checkFrozenVideoArrivesOnStage(t, wire.GetVideoBit(0, 0))
+}
+
+func TestReferenceFrameEndsALongFreezeWhileSpeakersCopiesFillTheLink(t *testing.T) {
+	checkFrozenVideoArrivesOnStage(t, 0)
+}
+
+// checkFrozenVideoArrivesOnStage queues one block of the teacher's lowest layer, whose BlockContent.Keyframes is keyframes.
+func checkFrozenVideoArrivesOnStage(t *testing.T, keyframes wire.VideoSet) {
 	for seed := range uint64(4) {
 		params := netem.Params{Delay: 100 * time.Millisecond, LossRate: 0.35, BitsPerSecond: 1_000_000}
 		p := newPair(params, Policy{Delay: 150 * time.Millisecond, IsUrgent: true}, seed)
@@ -105,11 +114,11 @@ func TestKeyframeEndsAFreezeWhileSpeakersCopiesFillTheLink(t *testing.T) {
 		hasArrived := false
 		p.receiver.handle = func(chunk *wire.Chunk) { hasArrived = hasArrived || !chunk.Frame.IsAudio() }
 		track := wire.GetVideoBit(0, 0)
-		keyframe := wire.Frame{Stream: wire.StreamID{Track: wire.GetVideoTrack(0)}, Payload: makePayload(0, 5000)}
-		block := NewBlock([][]byte{wire.AppendFrame(nil, &keyframe)}, BlockContent{track, track, track})
+		frame := wire.Frame{Stream: wire.StreamID{Track: wire.GetVideoTrack(0)}, Payload: makePayload(0, 5000)}
+		block := NewBlock([][]byte{wire.AppendFrame(nil, &frame)}, BlockContent{Tracks: track, References: track, Keyframes: keyframes})
 		session.QueueBlock(p.sender.getNow(), block, 0, p.sender.getNow().Add(session.Policy.Delay))
 		if p.runFor(MaxAudioAge, queueSpeakers); !hasArrived {
-			t.Errorf("seed %d: the keyframe had not arrived after %v", seed, MaxAudioAge)
+			t.Errorf("seed %d: the frame had not arrived after %v", seed, MaxAudioAge)
 		}
 	}
 }
