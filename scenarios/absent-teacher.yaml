@@ -20,3 +20,4 @@ checks:
   enforce:
     - {target: safety}
     - {target: T20}
+    - {target: T16, metrics: [class_start_p99]}
