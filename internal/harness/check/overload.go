@@ -1,6 +1,8 @@
 package check
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"zuhra.academy/classroom/internal/timeline"
@@ -19,36 +21,29 @@ const (
 type waitRecord struct {
 	// toldAt is when the client was first told to wait, or 0.
 	toldAt timeline.Instant
-	// excusedUntil is the end of the recovery from the overload in which the client now waits, or 0.
-	excusedUntil timeline.Instant
 	// endedAt is the end of the last wait, timeline.Never during one, and 0 without any.
 	endedAt timeline.Instant
 }
 
-// RecordWaiting notes that the client has begun or ceased to tell its user that the relays are full.
+// RecordWaiting notes that the client has begun or ceased to tell its user that the relays are full. Only a wait that begins
+// in an overload excuses anything.
 func (r *Recorder) RecordWaiting(now timeline.Instant, isWaiting bool) {
-	if r.end != timeline.Never {
-		return
-	}
-	r.wait.endedAt = now
-	if isWaiting {
+	index := slices.IndexFunc(r.windows, func(w window) bool { return w.isOverload() && w.containsTime(now) })
+	isJoiner := r.firstAudioTime == timeline.Never
+	switch {
+	case r.end != timeline.Never:
+	case isWaiting && index >= 0:
 		r.wait.endedAt = timeline.Never
-	}
-	if r.firstAudioTime != timeline.Never {
-		return
-	}
-	if !isWaiting && r.wait.excusedUntil != 0 {
-		r.audioStart = min(now.Add(r.config.Link.getJoinAllowance()), r.wait.excusedUntil)
-		r.videoStart, r.wait.excusedUntil = r.audioStart, 0
-	}
-	for index := range r.windows {
-		if w := &r.windows[index]; isWaiting && w.isOverload() && w.containsTime(now) {
-			r.wait.excusedUntil = w.end.Add(recoveryDeadline)
-			r.audioStart, r.videoStart = r.wait.excusedUntil, r.wait.excusedUntil
+		if isJoiner {
+			r.wait.toldAt, r.audioStart = cmp.Or(r.wait.toldAt, now), r.windows[index].end.Add(recoveryDeadline)
+			r.videoStart = r.audioStart
 		}
-	}
-	if isWaiting && r.wait.toldAt == 0 {
-		r.wait.toldAt = now
+	case !isWaiting && r.wait.endedAt == timeline.Never:
+		r.wait.endedAt = now
+		if isJoiner {
+			r.audioStart = min(now.Add(r.config.Link.getJoinAllowance()), r.audioStart)
+			r.videoStart = r.audioStart
+		}
 	}
 }
 

@@ -13,4 +13,6 @@ classes:
 faults:
   - {at: 14s, action: add, target: {role: relay, region: west, count: 2}}
   - {at: 19s, action: kill, target: {names: [relay-1, relay-2]}}
-checks: {enforce: [{target: T14, metrics: [viewers_refused_audio]}]}
+checks:
+  surges: [{name: reconnect, at: 19s, until: 36s, overload: true}]
+  enforce: [{target: T14, metrics: [viewers_refused_audio]}]
