@@ -9,6 +9,7 @@ import (
 	"encoding/base64"
 	"encoding/hex"
 	"fmt"
+	"html"
 	"io/fs"
 	"net/http"
 	"net/url"
@@ -63,13 +64,16 @@ type handler struct {
 	// assets is keyed by URL path.
 	assets                map[string]asset
 	contentSecurityPolicy string
+	getAssetBaseURL func() string
 }
 
 // NewHandler returns a handler of the page at "/" and of its assets. It answers 503 if the binary was
 // built without them. Directives that the caller has put in Content-Security-Policy precede its own.
 // Unless translationDirectory is empty, the page is also offered in the languages of its files.
-func NewHandler(translationDirectory string) (http.Handler, error) {
+// getAssetBaseURL returns the URL of a cache from which pages take the WebAssembly module, or "".
+func NewHandler(translationDirectory string, getAssetBaseURL func() string) (http.Handler, error) {
 	loaded := loadAssets(embedded)
+	loaded.getAssetBaseURL = getAssetBaseURL
 	if translationDirectory == "" {
 		return loaded, nil
 	}
@@ -105,7 +109,8 @@ func loadAssets(files fs.FS) handler {
 	_, script, _ := bytes.Cut(assets["/index.html"].content, []byte("<script>"))
 	script, _, _ = bytes.Cut(script, []byte("</script>"))
 	digest := sha256.Sum256(script)
-	return handler{assets: assets, contentSecurityPolicy: fmt.Sprintf(policyFormat, base64.StdEncoding.EncodeToString(digest[:]))}
+	policy := fmt.Sprintf(policyFormat, base64.StdEncoding.EncodeToString(digest[:]))
+	return handler{assets: assets, contentSecurityPolicy: policy, getAssetBaseURL: func() string { return "" }}
 }
 
 func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -137,11 +142,16 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			break
 		}
 	}
+	if baseURL := h.getAssetBaseURL(); baseURL != "" && name == "/index.html" {
+		tag := `<html data-asset-base="` + html.EscapeString(strings.TrimSuffix(baseURL, "/")) + `/"`
+		selected = newAsset(bytes.Replace(h.assets[name].content, []byte("<html"), []byte(tag), 1))
+		header.Del("Content-Encoding")
+	}
 	header.Set("Content-Type", contentType)
 	header.Set("Content-Security-Policy", header.Get("Content-Security-Policy")+h.contentSecurityPolicy)
 	header.Set("X-Content-Type-Options", "nosniff")
-	// A page whose own gateway has died takes the data files of PDF.js from another.
-	if strings.HasPrefix(name, "/pdf/") {
+	// A page whose own gateway has died takes the data files of PDF.js from another. The module can come from a cache.
+	if strings.HasPrefix(name, "/pdf/") || name == "/classroom.wasm" {
 		header.Set("Access-Control-Allow-Origin", "*")
 	}
 	header.Set("Vary", "Accept-Encoding")

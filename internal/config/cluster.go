@@ -49,7 +49,7 @@ type Cluster struct {
 	MemberTimeoutSeconds uint32 `yaml:"member_timeout_seconds,omitempty"`
 	// ViewersPerWorker, if set, is the load for which the capacity plans each relay worker.
 	ViewersPerWorker uint32 `yaml:"viewers_per_worker,omitempty"`
-	// AssetBaseURL, if set, is a cache in front of the gateways, from which browsers load the page's large files.
+	// AssetBaseURL, if set, is a cache in front of the gateways, from which browsers load the page's WebAssembly module.
 	AssetBaseURL string `yaml:"asset_base_url,omitempty"`
 	// RecordingBucket, if set, holds the recordings in place of the recorders' data directories. A recorder reads it only at its start.
 	RecordingBucket Bucket `yaml:"recording_bucket,omitzero"`

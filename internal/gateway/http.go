@@ -80,7 +80,11 @@ func (g *Gateway) MountHandler(path string, handler http.Handler) {
 func (g *Gateway) newMux() *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.HandleFunc("/", func(w http.ResponseWriter, request *http.Request) {
-		if urls := g.listPublicURLs(); len(urls) > 0 {
+		urls := g.listPublicURLs()
+		if baseURL := g.layout.Load().cluster.AssetBaseURL; baseURL != "" {
+			urls = append(urls, strings.TrimSuffix(baseURL, "/")+"/")
+		}
+		if len(urls) > 0 {
 			w.Header().Set("Content-Security-Policy", "connect-src 'self' "+strings.Join(urls, " ")+"; ")
 		}
 		g.config.Web.ServeHTTP(w, request)

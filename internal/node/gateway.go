@@ -46,7 +46,7 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 		calls:     make(chan func(timeline.Instant), directoryQueueLength),
 		logEpochs: make(logEpochTable, len(p.getCluster().Floor.Shards)),
 	}
-	webHandler, err := web.NewHandler(p.getCluster().TranslationDirectory)
+	webHandler, err := web.NewHandler(p.getCluster().TranslationDirectory, func() string { return p.getCluster().AssetBaseURL })
 	if err != nil {
 		return role{}, err
 	}

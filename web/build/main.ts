@@ -81,6 +81,7 @@ async function bundle(entryPoints: NonNullable<BuildOptions["entryPoints"]>, has
       ASSET_VERSIONS: JSON.stringify(versions),
       HAS_STAFF_CONTROLS: String(hasStaffControls),
       MODULE_SIZE: String(packedModule.length),
+      MODULE_DIGEST: JSON.stringify(createHash("sha256").update(packedModule).digest("base64")),
       MODULE_SHARES: JSON.stringify(moduleShares),
     },
     outdir: "dist",

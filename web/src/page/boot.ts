@@ -29,10 +29,14 @@ if ("VideoDecoder" in globalThis && location.hash !== "") {
     fetch(url)
       .then((response) => response.blob())
       .catch(() => {});
+  const { assetBase = "" } = document.documentElement.dataset;
+  const moduleUrl = new URL("classroom.wasm", assetBase || location.href);
   globalThis.moduleController = new AbortController();
   globalThis.moduleRequest = {
-    response: fetch("classroom.wasm", { priority: "low", signal: globalThis.moduleController.signal }),
+    response: fetch(moduleUrl, { priority: "low", signal: globalThis.moduleController.signal }),
     startMs: performance.now(),
+    isFromCdn: assetBase !== "",
+    signal: globalThis.moduleController.signal,
   };
   globalThis.moduleRequest.response.catch(() => {});
 }

@@ -17,7 +17,9 @@ export async function reloadIfOutdated(): Promise<void> {
 export async function storePage(extraUrls: URL[] = []): Promise<void> {
   await navigator.serviceWorker.register("service-worker.js");
   const loadedUrls = performance.getEntriesByType("resource").map(({ name }) => new URL(name));
-  const urls = [...loadedUrls, ...extraUrls].filter((url) => url.searchParams.has("v")).map(String);
+  const urls = [...loadedUrls, ...extraUrls]
+    .filter((url) => url.origin === location.origin && url.searchParams.has("v"))
+    .map(String);
   (await navigator.serviceWorker.ready).active?.postMessage({
     type: "storeAssets",
     urls,

@@ -58,10 +58,14 @@ export async function allocatePorts(count: number): Promise<number[]> {
   return ports;
 }
 
-/** Runs nginx with deploy/nginx-recordings.conf in front of the gateway, and resolves with its origin. */
-export async function startNginx(scope: Scope, { directory, gateway_url }: Cluster): Promise<string> {
+/** Runs nginx with a file of deploy/ in front of the gateway, and resolves with its origin. */
+export async function startNginx(
+  scope: Scope,
+  { directory, gateway_url }: Cluster,
+  fileName = "nginx-recordings.conf",
+): Promise<string> {
   const address = `127.0.0.1:${await allocatePorts(1)}`;
-  const included = readFileSync("../deploy/nginx-recordings.conf", "utf8")
+  const included = readFileSync(`../deploy/${fileName}`, "utf8")
     .replace("127.0.0.1:8080", new URL(gateway_url).host)
     .replace("127.0.0.1:8000", address);
   const paths = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map((name) => `${name}_temp_path ${name};`);
