@@ -29,3 +29,6 @@ At 3 Mbit/s, which is 100 kbit/s each, minutes four and five rose from 73 to 96%
 At 12 Mbit/s as many pictures are shown as before, and at 6 Mbit/s up to a third fewer.
 
 **Cost.** A lone viewer whose link starves the audio twice within about a minute has no video for one to five minutes.
+
+**A node fault stopped video on lossy links.** The first version waited for the link's loss to end before it judged a stop. On a link that always loses packets, a node fault that cost
+1.5 s of audio therefore cost 15 s of video or more. A stop is now judged once no audio has been missed for 2 s. The figures above precede that change.

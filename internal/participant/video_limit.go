@@ -15,7 +15,7 @@ const (
 	lossyPeriodDivisor = 20
 	// An outage starves one or two periods. Video stops at starvedPeriodLimit of the last eight, or at one while it is limited.
 	starvedPeriodLimit = 3
-	// The loss has ended once the periods of settledPeriodMask were not lossy. It came from a full queue if the transit time has
+	// The loss has ended once the periods of settledPeriodMask were not starved. It came from a full queue if the transit time has
 	// fallen by minQueueDelay.
 	settledPeriodMask = 0b1111
 	minQueueDelay     = 50 * time.Millisecond
@@ -28,8 +28,8 @@ const (
 type videoLimit struct {
 	// removedCount is the number of layers, from the highest, that the participant does not ask for.
 	removedCount int
-	// These have one bit for each of the last periods.
-	lossyPeriods, starvedPeriods uint8
+	// starvedPeriods has one bit for each of the last periods.
+	starvedPeriods uint8
 	// backoff is 0 unless video has stopped recently.
 	backoff time.Duration
 	// hadVideo and starvedTransit describe the period of the first stop. starvedTransit is 0 once the loss has ended.
@@ -50,7 +50,7 @@ type receptionSample struct {
 func (l *videoLimit) finishPeriod(now timeline.Instant, sample receptionSample, seed uint64) {
 	hasVideo := sample.shardCount != l.previous.shardCount
 	l.recordPeriod(now, sample)
-	if l.starvedTransit != 0 && l.lossyPeriods&settledPeriodMask == 0 {
+	if l.starvedTransit != 0 && l.starvedPeriods&settledPeriodMask == 0 {
 		// A first stop outlasts the loss only if video was in a full queue. Any second one does.
 		if !l.hadVideo || l.starvedTransit-sample.transit < minQueueDelay {
 			l.removedCount, l.starvedPeriods = 0, 0
@@ -73,13 +73,10 @@ func (l *videoLimit) finishPeriod(now timeline.Instant, sample receptionSample, 
 }
 
 func (l *videoLimit) recordPeriod(now timeline.Instant, sample receptionSample) {
-	l.lossyPeriods <<= 1
 	l.starvedPeriods <<= 1
-	if (sample.lostCount-l.previous.lostCount)*lossyPeriodDivisor >= sample.packetCount-l.previous.packetCount {
-		l.lossyPeriods |= 1
-		if sample.missedCount > l.previous.missedCount {
-			l.starvedPeriods |= 1
-		}
+	isLossy := (sample.lostCount-l.previous.lostCount)*lossyPeriodDivisor >= sample.packetCount-l.previous.packetCount
+	if isLossy && sample.missedCount > l.previous.missedCount {
+		l.starvedPeriods |= 1
 	}
 	l.periodEnd, l.previous = now.Add(starvationPeriod), sample
 }
