@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"crypto/x509"
+	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -179,4 +181,20 @@ func TestMemberRenewsAnOldCertificateAndFollowsAKeyRotation(t *testing.T) {
 	})
 	killNodes(t, cluster, config.RoleRelay)
 	requireSuccess(t, joinClass(t, cluster, "north", auth.RoleStudent, "student").WaitForPhase(ctx, client.PhaseAudience))
+}
+
+func TestNodeWithAPortInUseDoesNotEnrol(t *testing.T) {
+	ctx, cluster, _ := startEmptyClass(t)
+	token, _ := createJoinToken(t, cluster, config.RoleRelay, time.Hour)
+	member := requireValue(cluster.NewMember(localcluster.NodeSpec{Role: config.RoleRelay, Region: "north"}, token))
+	requireFailureWhileOpen := func(socket io.Closer) {
+		defer socket.Close()
+		requireSuccess(t, member.StartProcess())
+		requireMemberFailure(ctx, t, member, "address already in use")
+	}
+	requireFailureWhileOpen(requireValue(net.Listen("tcp", member.Node.DebugAddress.String())))
+	requireFailureWhileOpen(requireValue(net.ListenPacket("udp", member.Node.MediaAddress.String())))
+	if list := requireOutput(t, cluster, "member list", ""); strings.Contains(list, member.Node.Machine) {
+		t.Errorf("the node has enrolled:\n%s", list)
+	}
 }

@@ -110,7 +110,7 @@ func testGateway(
 		}
 		durations, startedAt = append(durations, time.Since(startedAt).Round(time.Millisecond)), time.Now()
 	}
-	relay := "-"
+	relay := config.GetEnrolledName(config.RoleRelay, viewing.Node)
 	if node := cluster.GetNode(viewing.Node); node != nil {
 		relay = node.Name
 	}

@@ -67,6 +67,9 @@ func (n *Node) GetDescription() membership.Description {
 	return described
 }
 
+// GetEnrolledName returns the name of an enrolled node.
+func GetEnrolledName(role Role, id link.NodeID) string { return fmt.Sprintf("%s-%d", role, id) }
+
 // ConvertMember returns the node that member describes.
 func ConvertMember(member *membership.Member) Node {
 	_, httpAddress, _ := strings.Cut(member.URL, "://")
@@ -79,7 +82,7 @@ func ConvertMember(member *membership.Member) Node {
 		HTTPAddress:        parseAddress(httpAddress), WorkerCount: member.WorkerCount, EgressMbps: member.EgressMbps,
 	}
 	if node.Name == "" {
-		node.Name = fmt.Sprintf("%s-%d", member.Role, member.ID)
+		node.Name = GetEnrolledName(node.Role, node.ID)
 	}
 	return node
 }

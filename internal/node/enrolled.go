@@ -36,12 +36,8 @@ var errIdentityChanged = errors.New("the node's identity has changed")
 // cluster, unless it has failed.
 func RunEnrolled(ctx context.Context, options JoinOptions, logger *slog.Logger) error {
 	// A node that cannot start must not become a member.
-	for _, address := range []netip.AddrPort{options.Self.GetMediaListenAddress(), options.Self.GetControlListenAddress()} {
-		listener, err := net.Listen("tcp", address.String())
-		if err != nil {
-			return err
-		}
-		listener.Close()
+	if err := checkAddressesFree(&options.Self); err != nil {
+		return err
 	}
 	if err := os.MkdirAll(options.StateDirectory, 0o700); err != nil {
 		return fmt.Errorf("create the state directory: %w", err)
@@ -56,6 +52,22 @@ func RunEnrolled(ctx context.Context, options JoinOptions, logger *slog.Logger) 
 		logger.Warn("the node starts again with a new identity")
 		sleepUnlessCanceled(ctx, membership.SyncInterval)
 	}
+}
+
+// checkAddressesFree binds all addresses of self at once, and releases them.
+func checkAddressesFree(self *config.Node) error {
+	for _, address := range []netip.AddrPort{self.GetMediaListenAddress(), self.GetControlListenAddress(), self.DebugAddress} {
+		listener, err := net.Listen("tcp", address.String())
+		if err != nil {
+			return err
+		}
+		defer listener.Close()
+	}
+	socket, err := net.ListenPacket("udp", self.GetMediaListenAddress().String())
+	if err != nil {
+		return err
+	}
+	return socket.Close()
 }
 
 func runEnrolledOnce(ctx context.Context, e *enrolledNode) (err error) {
@@ -86,7 +98,7 @@ func runEnrolledOnce(ctx context.Context, e *enrolledNode) (err error) {
 		p.secrets.Tickets, _ = cache.TicketKeys.NewSealer()
 	}
 	e.Self.ID = e.identity.Reply.ID
-	e.Self.Name = config.ConvertMember(&membership.Member{ID: e.Self.ID, Description: e.Self.GetDescription()}).Name
+	e.Self.Name = config.GetEnrolledName(e.Self.Role, e.Self.ID)
 	p.self, p.logger, p.secrets.Authority = &e.Self, e.logger.With("node", e.Self.Name), e.authority
 	if err := p.runProcess(ctx, fileSettings{}, cache, nil); err != nil {
 		return err
