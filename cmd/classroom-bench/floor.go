@@ -21,6 +21,7 @@ type floorCommand struct {
 	Students      int           `default:"250000" help:"Students of the large class."`
 	StormDuration time.Duration `default:"5s" help:"Time in which all students make one request."`
 	RoundTrip     time.Duration `default:"70ms" help:"Round trip between any two of the three regions."`
+	FloorCPUs     int           `name:"floor-cpus" default:"2" enum:"1,2,3,4" help:"CPUs of each floor node in the storms, given 24 CPUs."`
 	Seed          uint64        `help:"Selects the students' order and choices, and the storm with the failover. By default it is random."`
 }
 
@@ -34,7 +35,7 @@ func (c *floorCommand) Run(ctx context.Context) error {
 	}
 	options := &floorbench.Options{
 		Binary: filepath.Join(filepath.Dir(executable), "classroom"), Seed: cmp.Or(c.Seed, uint64(rand.Uint32())),
-		StudentCount: c.Students, StormDuration: c.StormDuration, RoundTrip: c.RoundTrip,
+		StudentCount: c.Students, StormDuration: c.StormDuration, RoundTrip: c.RoundTrip, StormCPUCount: c.FloorCPUs,
 	}
 	if runtime.NumCPU() >= 2*floorbench.FloorCPUCount {
 		options.FloorCPUs, err = load.ReserveServerCPUs(floorbench.FloorCPUCount)

@@ -54,6 +54,9 @@ func DecodeBody(body []byte, target any) error { return replicated.Decode(body, 
 
 // DecodeReply decodes the body of a MessageReply. It omits a malformed result, which must not cost other classes theirs.
 func DecodeReply(body []byte) (*Reply, error) {
+	if reply := new(Reply); DecodeBody(body, reply) == nil {
+		return reply, nil
+	}
 	var partial struct {
 		Reply
 		Results []cbor.RawMessage `cbor:"5,keyasint"`

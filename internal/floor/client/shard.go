@@ -76,6 +76,9 @@ type shardClient struct {
 	queueDeadline timeline.Instant
 	classRates    map[class.ID]timeline.Bucket
 
+	// commandBuffer is empty between batches.
+	commandBuffer []floor.Command
+
 	retained retainedAnswers
 
 	lastStroke   *call
@@ -281,7 +284,7 @@ func (s *shardClient) sendDue(now timeline.Instant) timeline.Instant {
 
 func (s *shardClient) sendBatches(now timeline.Instant) timeline.Instant {
 	// Visits, which are large and not urgent, follow in a batch of their own.
-	batch, visits := floor.Batch{Stamps: s.takeDueStamps(now)}, floor.Batch{}
+	batch, visits := floor.Batch{Commands: s.commandBuffer, Stamps: s.takeDueStamps(now)}, floor.Batch{}
 	if sendAt := max(s.nextBatch, s.queueDeadline); len(batch.Stamps) == 0 && !s.hasUrgentCall && len(s.queue) > 0 && now < sendAt {
 		return sendAt
 	}
@@ -319,6 +322,7 @@ func (s *shardClient) sendBatches(now timeline.Instant) timeline.Instant {
 	if len(visits.Commands) > 0 {
 		s.sendBatch(now, &visits)
 	}
+	s.commandBuffer = batch.Commands
 	return timeline.Never
 }
 
@@ -328,6 +332,7 @@ func (s *shardClient) sendBatch(now timeline.Instant, batch *floor.Batch) {
 	s.client.stats.SentBatches++
 	s.client.stats.SentCommands += uint64(len(batch.Commands))
 	s.nextBatch = now.Add(handBatchInterval)
+	clear(batch.Commands)
 	batch.Commands, batch.Stamps = batch.Commands[:0], nil
 }
 

@@ -14,6 +14,9 @@ import (
 const (
 	// visitReportDelay gathers the changes of a wave of joins into few log entries.
 	visitReportDelay = time.Second
+	// earlyChangeCount changes are reported at once. In a large wave, the reports of a whole second would arrive from all relays
+	// together, and delay every class of the shard.
+	earlyChangeCount = 48
 	// visitPollInterval is the wait of a due report for its predecessor or for the class clock.
 	visitPollInterval = 50 * time.Millisecond
 	// maxReportedChangeCount keeps a report below 70 KB, and maxPendingChangeCount bounds the memory of a
@@ -138,6 +141,9 @@ func (v *visitRecorders) findRecorder(id class.ID) *visitRecorder {
 func (v *visitRecorders) addChange(now timeline.Instant, recorder *visitRecorder, change floor.VisitChange) {
 	recorder.changes = append(recorder.changes, change)
 	v.scheduleReport(now, recorder)
+	if len(recorder.changes) == earlyChangeCount {
+		recorder.reportAt, v.reportAt = now, now
+	}
 }
 
 func (v *visitRecorders) scheduleReport(now timeline.Instant, recorder *visitRecorder) {

@@ -4,6 +4,7 @@ package floorbench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -24,6 +25,8 @@ type Options struct {
 	RoundTrip time.Duration
 	// FloorCPUs, if set, are reserved for the floor nodes.
 	FloorCPUs []int
+	// StormCPUCount of those go to each floor node in MeasureStorms.
+	StormCPUCount int
 }
 
 // Row is one measurement and its limits, which may be infinite.
@@ -43,7 +46,7 @@ func newLimitedRow(name string, value, limit float64) Row {
 
 const (
 	minScalingRatio = 2.5
-	// scalingPendingCount requests are in flight, which keeps four CPUs busy, and stays within the first retry on one.
+	// scalingPendingCount requests are in flight for each CPU of a floor node. That keeps it busy, and stays within the first retry.
 	scalingPendingCount = 32_000
 	scalingShardCount   = 9
 	scalingClassCount   = 100
@@ -55,11 +58,11 @@ func MeasureScaling(ctx context.Context, options *Options) ([]Row, error) {
 	if len(options.FloorCPUs) == 0 {
 		return nil, fmt.Errorf("the scaling run needs %d CPUs, half of them for the floor nodes", 2*FloorCPUCount)
 	}
-	var rates [2]float64
+	var rates, busyCPUCounts [2]float64
 	for index, cpuCount := range []int{1, 4} {
 		layout := clusterOptions{Options: options, floorCPUCount: cpuCount, shardCount: scalingShardCount}
 		err := runCluster(ctx, layout, func(c *cluster) (err error) {
-			rates[index], err = c.measureRate(ctx, options)
+			rates[index], busyCPUCounts[index], err = c.measureRate(ctx, &layout)
 			return err
 		})
 		if err != nil {
@@ -67,27 +70,32 @@ func MeasureScaling(ctx context.Context, options *Options) ([]Row, error) {
 		}
 	}
 	return []Row{
+		newRow("busy CPUs of 1", busyCPUCounts[0]), newRow("busy CPUs of 4", busyCPUCounts[1]),
 		newRow("requests/s with 1 CPU", rates[0]),
 		{Name: "ratio of 4 CPUs to 1", Value: rates[1] / rates[0], Min: minScalingRatio, Max: math.Inf(1)},
 		newRow("requests/s with 4 CPUs", rates[1]),
 	}, nil
 }
 
-func (c *cluster) measureRate(ctx context.Context, options *Options) (float64, error) {
+func (c *cluster) measureRate(ctx context.Context, options *clusterOptions) (rate, busyCPUCount float64, err error) {
 	members := make(audience, len(c.workers))
 	for index := range scalingClassCount {
 		// The sizes follow a triangle, whose sum is StudentCount.
 		size := 2 * options.StudentCount * (index + 1) / (scalingClassCount * (scalingClassCount + 1))
 		if _, err := c.addClass(ctx, fmt.Sprint("class-", index), size, members); err != nil {
-			return 0, err
+			return 0, 0, err
 		}
 	}
-	hands := c.startLoad(members, toggleHand, func(s *schedule) { s.maxPendingCount = scalingPendingCount / len(c.workers) })
+	pendingCount := scalingPendingCount * options.floorCPUCount / len(c.workers)
+	hands := c.startLoad(members, toggleHand, func(s *schedule) { s.maxPendingCount = pendingCount })
 	time.Sleep(options.StormDuration / 2)
+	initialSeconds, _, initialErr := c.readFloorUsage()
 	start, initialCount := time.Now(), hands.countAnswers()
 	time.Sleep(2 * options.StormDuration)
-	rate := float64(hands.countAnswers()-initialCount) / time.Since(start).Seconds()
+	elapsed := time.Since(start).Seconds()
+	rate = float64(hands.countAnswers()-initialCount) / elapsed
+	finalSeconds, _, finalErr := c.readFloorUsage()
 	hands.stopRequests()
-	_, err := hands.waitForSamples(ctx)
-	return rate, err
+	_, err = hands.waitForSamples(ctx)
+	return rate, (finalSeconds - initialSeconds) / elapsed, errors.Join(initialErr, finalErr, err)
 }

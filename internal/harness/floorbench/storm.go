@@ -21,8 +21,6 @@ const (
 	// The other classes have a 25th of the large one's students, a 50th, a 75th and so on. Together they make otherRequestRate requests
 	// a second, or one for each student if that is less.
 	otherClassCount, otherClassDivisor, otherRequestRate = 11, 25, 1000
-	// stormCPUCount is the number of CPUs that docs/operations.md recommends for a floor node.
-	stormCPUCount = 2
 	// stormShardCount puts every third class into the large one's shard.
 	stormShardCount = floorNodeCount
 
@@ -59,7 +57,7 @@ func MeasureStorms(ctx context.Context, options *Options, killsLeader bool) ([]R
 	if killsLeader {
 		r.killedStorm = []string{"join", "raise", "lower", "answer"}[options.Seed%4]
 	}
-	err := runCluster(ctx, clusterOptions{options, options.RoundTrip, stormCPUCount, stormShardCount}, func(c *cluster) error {
+	err := runCluster(ctx, clusterOptions{options, options.RoundTrip, options.StormCPUCount, stormShardCount}, func(c *cluster) error {
 		r.cluster, r.members = c, make(audience, len(c.workers))
 		return r.runLesson(ctx)
 	})
@@ -195,16 +193,16 @@ func (r *stormRun) runStorm(ctx context.Context, name string, newRequest request
 
 func (r *stormRun) addLatencyRows(otherSamples []sample, baselineStart timeline.Instant) {
 	join := r.storms[0]
-	baseline, worst := getP99Milliseconds(selectSamples(otherSamples, baselineStart, join.start)), 0.0
+	baseline := getP99Milliseconds(selectSamples(otherSamples, baselineStart, join.start))
 	for _, storm := range r.storms {
 		r.rows = append(r.rows, newLimitedRow(storm.name+" p99, ms", getP99Milliseconds(storm.samples), maxP99Milliseconds))
-		worst = max(worst, getP99Milliseconds(selectSamples(otherSamples, storm.start, storm.end)))
+		growth := getP99Milliseconds(selectSamples(otherSamples, storm.start, storm.end)) - baseline
+		r.rows = append(r.rows, newLimitedRow(storm.name+", growth of other classes' p99, ms", growth, maxGrowthMilliseconds))
 	}
 	r.rows = append(r.rows,
 		newLimitedRow("last join until all visits are stored, ms",
 			getMilliseconds(join.end.Sub(join.start)-r.options.StormDuration), maxVisitMilliseconds),
-		newRow("other classes' p99 before, ms", baseline),
-		newLimitedRow("its growth in the worst storm, ms", worst-baseline, maxGrowthMilliseconds))
+		newRow("other classes' p99 before, ms", baseline))
 }
 
 // addFailoverRows checks T11: writes are acknowledged again within maxFailover, and the latency limit holds from then on.
