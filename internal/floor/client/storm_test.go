@@ -7,6 +7,8 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
 )
 
 func TestOnlyCleanLinksOfAClassInAStormWaitForABatch(t *testing.T) {
@@ -38,5 +40,18 @@ func TestOnlyCleanLinksOfAClassInAStormWaitForABatch(t *testing.T) {
 	}
 	if s.runFor(stormBatchInterval); s.GetStats().SentCommands != handCount {
 		t.Errorf("%d of %d hands were sent within stormBatchInterval", s.GetStats().SentCommands, handCount)
+	}
+}
+
+func TestWaveOfJoinsIsReportedInSmallSteps(t *testing.T) {
+	s, clock := newScriptedShard(t), &timeline.Clock{}
+	clock.Adjust(s.now, time.Minute)
+	s.replyAsLeader(floor.Reply{})
+	for conn := link.ConnID(1); conn <= earlyChangeCount; conn++ {
+		s.StartVisit(s.now, conn, &student, clock)
+		s.runFor(time.Millisecond)
+		if isSent := s.GetStats().SentBatches > 0; isSent != (conn == earlyChangeCount) {
+			t.Fatalf("%d batches were sent after %d joins", s.GetStats().SentBatches, conn)
+		}
 	}
 }
