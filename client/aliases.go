@@ -209,6 +209,7 @@ type State = class.State
 //	    Quiz     *Quiz
 //	    Results  *QuizResults
 //	    Question *Question
+//	    Settings *QuestionSettings
 //	    Counts   *[MaxOptionCount]uint32
 //	    ClosesAt timeline.ClassTime
 //	}
@@ -548,6 +549,7 @@ type ClassState = participant.ClassState
 //	func (b *Board) FindVisibleStroke(pageIndex uint16, id uint64) *Stroke
 //	func (b *Board) GetMissingPages() PageSet
 //	func (b *Board) GetPageCount() int
+//	func (b *Board) GetPageNumber(pageIndex uint16) uint16
 //	func (b *Board) GetSize() int
 //	func (b *Board) GetSlide(pageIndex uint16) Slide
 //	func (b *Board) GetStrokes(pageIndex uint16) iter.Seq[*Stroke]
@@ -571,13 +573,14 @@ type Board = class.Board
 //	func (s *SlotState) GetFence() EventIndex
 type SlotState = class.SlotState
 
-// Prompts is the text that a class shows beside the board: the newest quiz and the published question.
+// Prompts is the text that a class shows beside the board: the newest quiz, the published question and the announcement.
 // It travels as PromptsPage.
 //
 //	type Prompts struct {
 //	    Quiz QuizState
 //	    // Question is zero while none is published.
 //	    Question Question
+//	    Settings QuestionSettings
 //	}
 //	func (p *Prompts) Apply(event *Event)
 type Prompts = class.Prompts
@@ -685,3 +688,82 @@ type Track = wire.Track
 //	    Fingerprint auth.Fingerprint
 //	}
 type Endpoint = api.Endpoint
+
+// QuestionView selects groups of questions.
+//
+//	type QuestionView uint8
+type QuestionView = class.QuestionView
+
+// QuestionOrder sorts groups of questions.
+//
+//	type QuestionOrder uint8
+type QuestionOrder = class.QuestionOrder
+
+// QuestionStatus says what has become of a question. The values are part of the wire and disk formats.
+//
+//	type QuestionStatus uint8
+type QuestionStatus = class.QuestionStatus
+
+// QuestionList answers RequestListQuestionGroups and RequestListOwnQuestions.
+//
+//	type QuestionList struct {
+//	    // WaitingCount is the number of the class's waiting questions, and ShortlistCount that of its shortlisted groups. Students get 0.
+//	    WaitingCount, ShortlistCount uint32
+//	    // RemainingCount is the number of requested entries that follow Entries.
+//	    RemainingCount uint32
+//	    Entries        []QuestionEntry
+//	}
+type QuestionList = class.QuestionList
+
+// QuestionEntry is a group by its oldest question, or one of a student's own questions.
+//
+//	type QuestionEntry struct {
+//	    // Question has no User and Name in a student's own list, where a long Reply can also shorten its Text.
+//	    Question Question
+//	    // PageNumber is that of the board's current page when the question arrived, from 1, or 0 if it is unknown.
+//	    PageNumber uint16
+//	    // Count is the number of questions in the group, or 0 in a student's own list.
+//	    Count  uint16
+//	    Status QuestionStatus
+//	    Reply  string
+//	}
+//	func (e *QuestionEntry) GetEncodedSize() int
+type QuestionEntry = class.QuestionEntry
+
+// QuestionSettings is what the teacher and moderators have told the whole class about questions.
+//
+//	type QuestionSettings struct {
+//	    Announcement string
+//	    IsPaused     bool
+//	}
+type QuestionSettings = class.QuestionSettings
+
+// HandDetail helps the teacher choose among raised hands.
+//
+//	type HandDetail struct {
+//	    // LinkQuality is that of the student's connection when the hand was raised.
+//	    LinkQuality LinkQuality
+//	    // TurnCount is the number of times that the student has been on stage in this class, up to 255.
+//	    TurnCount uint8
+//	}
+type HandDetail = class.HandDetail
+
+// LinkQuality rates a student's connection by its packet loss. The values are part of the wire and disk formats.
+//
+//	type LinkQuality uint8
+type LinkQuality = class.LinkQuality
+
+// QuestionRecord is a written question and what has become of it.
+//
+//	type QuestionRecord struct {
+//	    ID   class.QuestionID
+//	    User class.UserID
+//	    Name string
+//	    Text string
+//	    // PageNumber is that of the board's current page when the question arrived, from 1, or 0 if it is unknown.
+//	    PageNumber int
+//	    // Status is "waiting", "shortlisted", "answered", "published" or "dismissed".
+//	    Status string
+//	    Reply  string
+//	}
+type QuestionRecord = api.QuestionRecord

@@ -36,7 +36,9 @@ var refusalDescriptions = map[Refusal]string{
 	RefusalClassFull:        "the class is full, and takes no requests from further students",
 	RefusalAlreadyAnswered:  "the student has already chosen another option",
 	RefusalTooManyQuestions: "the student asked less than 10 s ago, or has 10 questions waiting",
-	RefusalLimitReached:     "the class has 200 quizzes, or 10,000 waiting questions",
+	RefusalLimitReached:     "the class has 200 quizzes, 10,000 waiting questions or 50,000 in all, or the student has asked 200",
+	RefusalQuestionsPaused:  "questions are paused",
+	RefusalQuestionTaken:    "the question no longer waits, or is in another moderator's batch",
 }
 
 func (e *RefusedError) Error() string {

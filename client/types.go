@@ -50,11 +50,12 @@ const (
 	// EventEpoch makes the teacher User, or a server if User is empty, the one who stamps later events.
 	EventEpoch = class.EventEpoch
 
-	EventQuizOpen        = class.EventQuizOpen
-	EventQuizClose       = class.EventQuizClose
-	EventQuizReveal      = class.EventQuizReveal
-	EventQuestionPublish = class.EventQuestionPublish
-	EventQuestionHide    = class.EventQuestionHide
+	EventQuizOpen         = class.EventQuizOpen
+	EventQuizClose        = class.EventQuizClose
+	EventQuizReveal       = class.EventQuizReveal
+	EventQuestionPublish  = class.EventQuestionPublish
+	EventQuestionSettings = class.EventQuestionSettings
+	EventQuestionHide     = class.EventQuestionHide
 )
 
 // Values of ReleaseReason.
@@ -91,6 +92,8 @@ const (
 	RefusalQuizInProgress   = class.RefusalQuizInProgress
 	RefusalQuizClosed       = class.RefusalQuizClosed
 	RefusalAnswerUnverified = class.RefusalAnswerUnverified
+	RefusalQuestionsPaused  = class.RefusalQuestionsPaused
+	RefusalQuestionTaken    = class.RefusalQuestionTaken
 	RefusalClassFull        = class.RefusalClassFull
 	RefusalAlreadyAnswered  = class.RefusalAlreadyAnswered
 	RefusalTooManyQuestions = class.RefusalTooManyQuestions

@@ -102,10 +102,14 @@ func (o *output) HandleAnswer(_ timeline.Instant, answer *class.Answer) {
 		w.EndObject()
 	}
 	w.BeginArray("hands")
-	for _, hand := range answer.Hands {
+	for index, hand := range answer.Hands {
 		w.BeginObject("")
 		w.WriteString("user", string(hand.User))
 		w.WriteString("name", hand.Name)
+		if index < len(answer.HandDetails) {
+			w.WriteString("linkQuality", view.GetName(view.LinkQualityNames, answer.HandDetails[index].LinkQuality))
+			w.WriteInt("turnCount", int64(answer.HandDetails[index].TurnCount))
+		}
 		w.EndObject()
 	}
 	w.EndArray()

@@ -7,13 +7,14 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/view"
 )
 
 // promptFields holds those fields of the next submit that concern a quiz or a question.
 var promptFields class.Request
 
 // The unused linter does not treat go:wasmexport as a use.
-var _ = []any{setPromptFields, addQuizOption}
+var _ = []any{setPromptFields, addQuizOption, setQuestionQuery}
 
 // setPromptFields begins the fields of the next submit. text is that of a quiz or of a question.
 //
@@ -31,4 +32,12 @@ func setPromptFields(quiz, choice, question, durationMs uint32, text string) {
 //go:wasmexport addQuizOption
 func addQuizOption(text string) {
 	promptFields.Quiz.Options = append(promptFields.Quiz.Options, strings.Clone(text))
+}
+
+// setQuestionQuery adds the view and the order of a listing of questions to setPromptFields.
+//
+//go:wasmexport setQuestionQuery
+func setQuestionQuery(viewName, orderName string) {
+	promptFields.View = view.FindValue[class.QuestionView](view.QuestionViewNames, viewName)
+	promptFields.Order = view.FindValue[class.QuestionOrder](view.QuestionOrderNames, orderName)
 }

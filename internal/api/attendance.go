@@ -63,17 +63,17 @@ type StudentAttendance struct {
 // GetAttendance reads the report of the class with className and id. An id of 0 selects the newest class of that
 // name. AdminToken may also be the token of the class's teacher or of a moderator.
 func (c *Client) GetAttendance(ctx context.Context, className string, id class.ID) (report Attendance, err error) {
-	err = c.sendRequest(ctx, http.MethodGet, getAttendancePath(className, id), nil, &report)
+	err = c.sendRequest(ctx, http.MethodGet, getClassFilePath(className, id, "attendance"), nil, &report)
 	return report, err
 }
 
 // DeleteAttendance discards the report, board and slides of an ended class, which className and id select as in GetAttendance.
 func (c *Client) DeleteAttendance(ctx context.Context, className string, id class.ID) error {
-	return c.sendRequest(ctx, http.MethodDelete, getAttendancePath(className, id), nil, &struct{}{})
+	return c.sendRequest(ctx, http.MethodDelete, getClassFilePath(className, id, "attendance"), nil, &struct{}{})
 }
 
-func getAttendancePath(className string, id class.ID) string {
-	path := ClassesPath + "/" + escapeSegment(className) + "/attendance"
+func getClassFilePath(className string, id class.ID, fileName string) string {
+	path := ClassesPath + "/" + escapeSegment(className) + "/" + fileName
 	if id != 0 {
 		path += "?id=" + strconv.FormatUint(uint64(id), 10)
 	}

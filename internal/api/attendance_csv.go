@@ -56,9 +56,6 @@ func (a *Attendance) getAttendedHeader() string {
 
 // WriteCSV writes a header and one row for each student, as RFC 4180 with separator and a byte order mark.
 func (a *Attendance) WriteCSV(output io.Writer, separator rune) error {
-	if _, err := io.WriteString(output, byteOrderMark); err != nil {
-		return err
-	}
 	header := []string{
 		"User",
 		"Name",
@@ -101,6 +98,13 @@ func (a *Attendance) WriteCSV(output io.Writer, separator rune) error {
 			row = append(row, strconv.Itoa(student.ReplaySeconds))
 		}
 		rows = append(rows, row)
+	}
+	return writeRows(output, rows, separator)
+}
+
+func writeRows(output io.Writer, rows [][]string, separator rune) error {
+	if _, err := io.WriteString(output, byteOrderMark); err != nil {
+		return err
 	}
 	writer := csv.NewWriter(output)
 	writer.Comma, writer.UseCRLF = separator, true

@@ -104,6 +104,17 @@ func (b *Board) GetSize() int { return b.size }
 // GetPageCount returns one more than the highest page that an operation has named.
 func (b *Board) GetPageCount() int { return max(len(b.pages), 1) }
 
+// GetPageNumber returns the number by which people know a page: its position among the pages that are not deleted, from 1.
+func (b *Board) GetPageNumber(pageIndex uint16) uint16 {
+	number := uint16(1)
+	for earlier := range pageIndex {
+		if !b.IsPageDeleted(earlier) {
+			number++
+		}
+	}
+	return number
+}
+
 // IsPageDeleted reports whether a page is to be skipped. GetPageCount includes such pages.
 func (b *Board) IsPageDeleted(pageIndex uint16) bool { return b.deleted.Contains(pageIndex) }
 

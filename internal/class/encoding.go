@@ -26,6 +26,12 @@ const (
 	hasQuestionsFlag      = 0x80
 )
 
+// These flags are added to the refusal of an encoded answer that has the field.
+const (
+	hasHandDetailsFlag  = 0x40
+	hasQuestionListFlag = 0x80
+)
+
 // MaxHandPageSize bounds the sum of GetEncodedSize over the hands of one answer, which end with a HandRange.
 const MaxHandPageSize = maxListSize - maxAnswerHeaderSize - 2*binary.MaxVarintLen32
 
@@ -220,6 +226,14 @@ func AppendAnswer(dst []byte, answer *Answer) []byte {
 		dst = codec.AppendBytes(dst, hand.User)
 		dst = codec.AppendBytes(dst, hand.Name)
 	}
+	for _, detail := range answer.HandDetails {
+		dst[outcomeIndex+1] |= hasHandDetailsFlag
+		dst = append(dst, byte(detail.LinkQuality), detail.TurnCount)
+	}
+	if answer.QuestionList != nil {
+		dst[outcomeIndex+1] |= hasQuestionListFlag
+		dst = appendQuestionList(dst, answer.QuestionList)
+	}
 	if answer.Quiz != nil {
 		dst[outcomeIndex] |= hasQuizFlag
 		dst = appendQuizResults(codec.AppendUint(dst, answer.Quiz.Choice), &answer.Quiz.Results)
@@ -254,6 +268,16 @@ func DecodeAnswer(data []byte) (Answer, error) {
 		user, name := readPerson(&reader)
 		answer.Hands = append(answer.Hands, Hand{User: user, Name: name})
 	}
+	if answer.Refusal&hasHandDetailsFlag != 0 {
+		for range answer.Hands {
+			detail := HandDetail{LinkQuality: LinkQuality(reader.ReadUint(uint64(LinkPoor))), TurnCount: reader.ReadByteValue()}
+			answer.HandDetails = append(answer.HandDetails, detail)
+		}
+	}
+	if answer.Refusal&hasQuestionListFlag != 0 {
+		answer.QuestionList = readQuestionList(&reader)
+	}
+	answer.Refusal &^= hasHandDetailsFlag | hasQuestionListFlag
 	if answer.Outcome&hasQuizFlag != 0 {
 		answer.Quiz = &QuizStatus{Choice: readChoice(&reader), Results: readQuizResults(&reader)}
 	}

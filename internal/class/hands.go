@@ -16,6 +16,40 @@ type Hand struct {
 	Name string
 }
 
+// LinkQuality rates a student's connection by its packet loss. The values are part of the wire and disk formats.
+type LinkQuality uint8
+
+// Values of LinkQuality.
+const (
+	LinkUnknown LinkQuality = iota
+	LinkGood
+	LinkFair
+	LinkPoor
+)
+
+// RateLink returns the quality of a connection that loses the share lossRate of its packets.
+func RateLink(lossRate float64) LinkQuality {
+	switch {
+	case lossRate < 0.05:
+		return LinkGood
+	case lossRate < 0.2:
+		return LinkFair
+	default:
+		return LinkPoor
+	}
+}
+
+// HandDetail helps the teacher choose among raised hands.
+type HandDetail struct {
+	// LinkQuality is that of the student's connection when the hand was raised.
+	LinkQuality LinkQuality
+	// TurnCount is the number of times that the student has been on stage in this class, up to 255.
+	TurnCount uint8
+}
+
+// HandDetailSize is the encoded size of a HandDetail.
+const HandDetailSize = 2
+
 // HandRange selects hands by their serial numbers, from After+1 to Through. A class numbers each hand when it is raised,
 // so a range, unlike an offset, does not shift when other hands are lowered. Through is 0 for no upper bound.
 type HandRange struct {

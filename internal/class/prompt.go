@@ -6,13 +6,17 @@ import (
 	"zuhra.academy/classroom/internal/codec"
 )
 
-// Prompts is the text that a class shows beside the board: the newest quiz and the published question.
+// Prompts is the text that a class shows beside the board: the newest quiz, the published question and the announcement.
 // It travels as PromptsPage.
 type Prompts struct {
 	Quiz QuizState
 	// Question is zero while none is published.
 	Question Question
+	Settings QuestionSettings
 }
+
+// settingsMarker precedes the Settings in encoded Prompts, which omit zero Settings. It exceeds the question's ID that otherwise follows.
+const settingsMarker uint64 = 1 << 32
 
 // Event kinds that change Prompts.
 const (
@@ -31,6 +35,8 @@ const (
 	EventQuizExtend
 	// EventQuizRecount carries Counts that include the timely answers which were committed after the reveal.
 	EventQuizRecount
+	// EventQuestionSettings replaces the announcement and the pause of questions with Settings.
+	EventQuestionSettings
 )
 
 // Request kinds of quizzes and written questions.
@@ -62,7 +68,7 @@ const (
 )
 
 // IsPrompt reports whether an event of this kind changes Prompts.
-func (k EventKind) IsPrompt() bool { return k >= EventQuizOpen && k <= EventQuizRecount }
+func (k EventKind) IsPrompt() bool { return k >= EventQuizOpen && k <= EventQuestionSettings }
 
 // IsQuiz reports whether a request of this kind concerns a quiz.
 func (k RequestKind) IsQuiz() bool { return k >= RequestOpenQuiz && k <= RequestReadQuiz }
@@ -85,6 +91,9 @@ func (e *Event) Clone() Event {
 	if e.Question != nil {
 		clone.Question = new(*e.Question)
 	}
+	if e.Settings != nil {
+		clone.Settings = new(*e.Settings)
+	}
 	return clone
 }
 
@@ -92,12 +101,21 @@ func (e *Event) Clone() Event {
 func (p *Prompts) Apply(event *Event) {
 	p.Quiz.Apply(event)
 	p.Question.Apply(event)
+	if event.Kind == EventQuestionSettings {
+		p.Settings = *event.Settings
+	}
 }
 
-func (p *Prompts) isEmpty() bool { return p.Quiz.ID == 0 && p.Question.ID == 0 }
+func (p *Prompts) isEmpty() bool {
+	return p.Quiz.ID == 0 && p.Question.ID == 0 && p.Settings == QuestionSettings{}
+}
 
 func appendPrompts(dst []byte, prompts *Prompts) []byte {
-	return appendQuestion(appendQuizState(dst, &prompts.Quiz), &prompts.Question)
+	dst = appendQuizState(dst, &prompts.Quiz)
+	if prompts.Settings != (QuestionSettings{}) {
+		dst = appendQuestionSettings(codec.AppendUint(dst, settingsMarker), &prompts.Settings)
+	}
+	return appendQuestion(dst, &prompts.Question)
 }
 
 // DecodePrompts decodes exactly one image of PromptsPage.
@@ -111,7 +129,12 @@ func DecodePrompts(data []byte) (Prompts, error) {
 }
 
 func readPrompts(reader *codec.Reader) Prompts {
-	prompts := Prompts{Quiz: readQuizState(reader), Question: readQuestion(reader)}
+	prompts := Prompts{Quiz: readQuizState(reader)}
+	if lookahead := *reader; lookahead.ReadUint(settingsMarker) == settingsMarker {
+		*reader = lookahead
+		prompts.Settings = readQuestionSettings(reader)
+	}
+	prompts.Question = readQuestion(reader)
 	if prompts.Quiz.ID != 0 && prompts.Quiz.Quiz.validate() != nil {
 		reader.Fail()
 	}
@@ -129,6 +152,8 @@ func appendPromptEvent(dst []byte, event *Event) []byte {
 		return codec.AppendUint(dst, event.ClosesAt)
 	case EventQuizRecount:
 		return appendCounts(dst, event.Counts)
+	case EventQuestionSettings:
+		return appendQuestionSettings(dst, event.Settings)
 	case EventQuestionPublish:
 		return appendQuestion(dst, event.Question)
 	default:
@@ -151,6 +176,9 @@ func readPromptEvent(reader *codec.Reader, event *Event) (isValid bool) {
 	case EventQuizRecount:
 		event.Counts = new(readCounts(reader))
 		return true
+	case EventQuestionSettings:
+		event.Settings = new(readQuestionSettings(reader))
+		return event.Settings.Announcement == "" || isPlainText(event.Settings.Announcement)
 	case EventQuestionPublish:
 		event.Question = new(readQuestion(reader))
 		return event.Question.ID != 0 && event.Question.User != "" && isPlainText(event.Question.Text)
@@ -161,6 +189,9 @@ func readPromptEvent(reader *codec.Reader, event *Event) (isValid bool) {
 
 // appendPromptRequest appends the fields of a request about a quiz or a question, and nothing for any other.
 func appendPromptRequest(dst []byte, request *Request) []byte {
+	if request.Kind.IsModeration() {
+		return appendModerationRequest(dst, request)
+	}
 	switch request.Kind {
 	case RequestOpenQuiz:
 		return appendQuiz(codec.AppendUint(dst, request.Choice), request.Quiz)
@@ -178,6 +209,9 @@ func appendPromptRequest(dst []byte, request *Request) []byte {
 }
 
 func readPromptRequest(reader *codec.Reader, request *Request) {
+	if request.Kind.IsModeration() {
+		readModerationRequest(reader, request)
+	}
 	switch request.Kind {
 	case RequestOpenQuiz:
 		request.Choice, request.Quiz = readChoice(reader), readQuiz(reader)
@@ -194,6 +228,9 @@ func readPromptRequest(reader *codec.Reader, request *Request) {
 
 // validatePrompt returns ErrRequestKind for a request that concerns neither a quiz nor a question.
 func (r *Request) validatePrompt() error {
+	if r.Kind.IsModeration() {
+		return r.validateModeration()
+	}
 	switch r.Kind {
 	case RequestOpenQuiz:
 		if err := r.Quiz.validate(); err != nil {

@@ -101,6 +101,7 @@ type Event struct {
 	Quiz     *Quiz
 	Results  *QuizResults
 	Question *Question
+	Settings *QuestionSettings
 	Counts   *[MaxOptionCount]uint32
 	ClosesAt timeline.ClassTime
 }
@@ -229,6 +230,8 @@ type Request struct {
 	QuizID   EventIndex
 	Choice   Choice
 	Question QuestionID
+	View     QuestionView
+	Order    QuestionOrder
 	Text     string
 	Time     timeline.ClassTime
 	Receipt  Receipt
@@ -239,6 +242,8 @@ type Request struct {
 	IsDuplicate bool
 	// HasCleanLink is set if that connection loses no packets, so that the request has time to spare. It is not encoded.
 	HasCleanLink bool
+	// LinkQuality is that of the same connection. It is not encoded.
+	LinkQuality LinkQuality
 }
 
 // Outcome is the result of a request.
@@ -286,6 +291,10 @@ const (
 	RefusalAnswerUnverified
 	// RefusalClassFull refuses every request of a student who is beyond the number of people that a class can hold.
 	RefusalClassFull
+	// RefusalQuestionsPaused refuses a question while QuestionSettings.IsPaused is set.
+	RefusalQuestionsPaused
+	// RefusalQuestionTaken refuses a decision on a question that no longer waits, or that is in another moderator's batch.
+	RefusalQuestionTaken
 	// refusalEnd is above every refusal.
 	refusalEnd
 )
@@ -304,6 +313,8 @@ type Answer struct {
 	// HandCount is the length of the hand queue, and Hands the page that RequestListHands read.
 	HandCount uint32
 	Hands     []Hand
+	// HandDetails has one element for each of Hands in the answer to RequestListHands.
+	HandDetails []HandDetail
 	// RemainingHands holds the requested hands that follow the page, and is zero if there are none.
 	RemainingHands HandRange
 	// Receipt can accompany OutcomePending.
@@ -311,6 +322,8 @@ type Answer struct {
 	// Quiz answers RequestAnswerQuiz and RequestReadQuiz, and Questions answers RequestListQuestions.
 	Quiz      *QuizStatus
 	Questions *QuestionPage
+	// QuestionList answers RequestListQuestionGroups and RequestListOwnQuestions.
+	QuestionList *QuestionList
 	// ClosedSession answers RequestCloseSession.
 	ClosedSession *ClosedSession
 }

@@ -85,7 +85,7 @@ func (r ReleaseReason) isKnown() bool { return r >= ReleaseDemoted && r <= Relea
 func (k RequestKind) IsOrdered() bool {
 	switch k {
 	case RequestRaiseHand, RequestLowerHand, RequestRelease, RequestEnd, RequestMute, RequestAnswerQuiz, RequestReadQuiz,
-		RequestListQuestions:
+		RequestListQuestions, RequestListQuestionGroups, RequestListOwnQuestions:
 		return false
 	default:
 		return !k.IsPeopleRead()
@@ -97,7 +97,7 @@ func (k RequestKind) IsOrdered() bool {
 func (k RequestKind) IsBatched() bool {
 	switch k {
 	case RequestRaiseHand, RequestLowerHand, RequestAnswerQuiz, RequestReadQuiz, RequestAskQuestion, RequestRecordAttendance,
-		RequestReadHand:
+		RequestReadHand, RequestListOwnQuestions:
 		return true
 	default:
 		return false

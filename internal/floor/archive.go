@@ -94,11 +94,15 @@ func (c *classState) archiveClass(firstFile FileID, output Output) {
 	if !c.isArchived {
 		// Nothing modifies the replaced components any more, so another goroutine can read them.
 		source, encodeBoard, shownPages := c.getReportSource(), c.prepareHeadState(), c.encodeShownPages()
+		encodeQuestions := c.questions.PrepareExport()
 		c.state.Conditions = new(c.shard.conditions)
 		c.changeFiles(FileChange{EncodeChunks: func() (chunks []Chunk) {
 			if firstFile <= BoardFile {
 				chunks = appendChunks(chunks, BoardFile, encodeBoard())
 				chunks = appendChunks(chunks, ShownPagesFile, shownPages)
+			}
+			if firstFile <= QuestionsFile && source.State.HasRules(replicated.RulesOfFormat8) {
+				chunks = appendChunks(chunks, QuestionsFile, encodeQuestions())
 			}
 			for index := 0; firstFile <= FirstAttendanceFile && index < source.GetPageCount(); index++ {
 				chunks = appendChunks(chunks, FirstAttendanceFile+FileID(index), source.EncodePage(index))

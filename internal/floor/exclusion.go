@@ -2,7 +2,6 @@ package floor
 
 import (
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/floor/questions"
 	"zuhra.academy/classroom/internal/floor/replicated"
 	"zuhra.academy/classroom/internal/floor/roster"
 )
@@ -36,7 +35,7 @@ func (c *classState) startExclusion(command *Command, output Output) (class.Even
 		c.hands.LowerHand(student)
 	}
 	if request.Kind == class.RequestBan {
-		c.questions.RemoveQuestions(func(waiting questions.Waiting) bool { return waiting.User == request.User })
+		c.questions.DismissByUser(request.User)
 		if c.head.Prompts.Question.User == request.User && c.state.HasRules(replicated.RulesOfFormat3) {
 			c.appendEvent(class.Event{Kind: class.EventQuestionHide}, nil, output)
 		}

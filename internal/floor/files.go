@@ -16,6 +16,8 @@ const (
 	BoardFile FileID = 1 << 16
 	// ShownPagesFile is an encoded board.ShownPages. A class that started or was archived before disk format 8 lacks it.
 	ShownPagesFile = BoardFile + 1
+	// QuestionsFile is an encoded questions.Export. A class that was archived before disk format 8 lacks it.
+	QuestionsFile = BoardFile + 2
 	// FirstAttendanceFile plus a page index is an encoded report.Page.
 	FirstAttendanceFile FileID = 2 << 16
 	// FirstAuditFile plus a record index is an encoded AuditRecord.
@@ -83,6 +85,14 @@ type DataSource struct {
 	First, End FileID
 }
 
+// newEncodingSource returns a source that calls encode, which returns nil if the class has meanwhile been archived.
+func newEncodingSource(encode func() []byte) *DataSource {
+	return &DataSource{Complete: func(result *Result) bool {
+		result.Data = encode()
+		return result.Data != nil
+	}}
+}
+
 func (s *Shard) applyFileRead(index uint64, origin link.Address, read *FileRead, output Output) {
 	c := s.readClass(read.Class)
 	if index <= c.version.RestoredIndex {
@@ -96,11 +106,9 @@ func (s *Shard) applyFileRead(index uint64, origin link.Address, read *FileRead,
 	case c.isArchived || file < BoardFile:
 		result.Source = &DataSource{First: file, End: file + 1}
 	case file == BoardFile:
-		encodeState := c.prepareHeadState()
-		result.Source = &DataSource{Complete: func(result *Result) bool {
-			result.Data = encodeState()
-			return result.Data != nil
-		}}
+		result.Source = newEncodingSource(c.prepareHeadState())
+	case file == QuestionsFile:
+		result.Source = newEncodingSource(c.questions.PrepareExport())
 	case file == ShownPagesFile:
 		result.Data = c.encodeShownPages()
 	case file >= FirstAttendanceFile:

@@ -18,6 +18,12 @@ func (c *classState) applyMemberCommand(author roster.Index, call *routedCommand
 		c.applyPeopleRead(author, call, output)
 	case request.Kind == class.RequestListQuestions:
 		call.sendAnswer(output, class.Answer{Outcome: class.OutcomeAccepted, Questions: c.questions.ReadPage(request.Question)})
+	case request.Kind == class.RequestListQuestionGroups:
+		call.sendAnswer(output, class.Answer{Outcome: class.OutcomeAccepted,
+			QuestionList: c.questions.ListGroups(call.Command.User, request)})
+	case request.Kind == class.RequestListOwnQuestions:
+		call.sendAnswer(output, class.Answer{Outcome: class.OutcomeAccepted,
+			QuestionList: c.questions.ListOwnQuestions(author, request.Question)})
 	default:
 		call.sendAnswer(output, c.applyHandRequest(author, &call.Command))
 	}
@@ -37,6 +43,7 @@ func (c *classState) applyHandRequest(author roster.Index, command *Command) cla
 		return newRefusal(class.RefusalForbidden)
 	default:
 		c.hands.ApplyRequest(author, command.Session, &command.Request.Request, c.register)
+		c.hands.RecordLinkQuality(author, command.LinkQuality)
 	}
 	return class.Answer{Outcome: class.OutcomeAccepted, HandCount: c.hands.GetCount()}
 }

@@ -79,6 +79,8 @@ type Command struct {
 	Actor Actor `cbor:"60,keyasint,omitzero"`
 	// ArrivalTime is that of a class.RequestInvite, whose encoding lacks it.
 	ArrivalTime timeline.ClassTime `cbor:"96,keyasint,omitempty"`
+	// LinkQuality is that of a class.RequestRaiseHand, whose encoding lacks it.
+	LinkQuality class.LinkQuality `cbor:"270,keyasint,omitempty"`
 	// Fence belongs to a gateway's requests for which NeedsFence is true. Session is then the write's token.
 	Fence *fence.Fence `cbor:"110,keyasint,omitzero"`
 	// ExpectedLifecycle makes class.RequestEnd conditional, so that a timeout spares a class whose teacher has returned.
@@ -97,6 +99,7 @@ func NewCommand(author *link.Identity, request *class.Request) Command {
 	if request.Kind == class.RequestInvite {
 		command.ArrivalTime = request.ArrivalTime
 	}
+	command.LinkQuality = request.LinkQuality
 	return command
 }
 
@@ -122,7 +125,7 @@ func (c *Command) Check() class.Refusal {
 func isPermitted(role link.Role, kind class.RequestKind) bool {
 	switch kind {
 	case class.RequestRaiseHand, class.RequestLowerHand, class.RequestAccept, class.RequestLeave, class.RequestAnswerQuiz,
-		class.RequestAskQuestion, class.RequestReadHand:
+		class.RequestAskQuestion, class.RequestReadHand, class.RequestListOwnQuestions:
 		return role == link.RoleStudent
 	case class.RequestRelease, class.RequestEnd, class.RequestMute, class.RequestRevealQuiz, class.RequestSchedule,
 		class.RequestReadLifecycle, class.RequestRecordAttendance, class.RequestReadAttendance, class.RequestDeleteAttendance:
@@ -140,7 +143,7 @@ func isPermitted(role link.Role, kind class.RequestKind) bool {
 		class.RequestCancelQuiz, class.RequestFindStudents, class.RequestListBans:
 		return role == link.RoleTeacher || role == link.RoleModerator
 	default:
-		return role == link.RoleTeacher
+		return role == link.RoleTeacher || role == link.RoleModerator && kind.IsModeration()
 	}
 }
 

@@ -93,6 +93,7 @@ func (c *classState) deliverAnswer(call *routedCommand, answer class.Answer, out
 	answer.HandCount = c.hands.GetCount()
 	if request := &call.Command.Request; request.Kind == class.RequestListHands && answer.Outcome == class.OutcomeAccepted {
 		answer.Hands, answer.RemainingHands = c.hands.ReadPage(&request.Request)
+		answer.HandDetails = c.hands.ListDetails(answer.Hands)
 	}
 	call.sendAnswer(output, answer)
 }
@@ -126,6 +127,8 @@ func (c *classState) executeRequest(author roster.Index, call *routedCommand, ou
 		if c.state.HasRules(replicated.RulesOfFormat3) {
 			event.Kind = class.EventHandsLowered
 		}
+	case request.Kind.IsModeration():
+		event, refusal = c.executeModerationRequest(&call.Command)
 	case request.Kind.IsQuestion():
 		event, refusal = c.executeQuestionRequest(author, &call.Command)
 	}
@@ -136,10 +139,19 @@ func (c *classState) executeRequest(author roster.Index, call *routedCommand, ou
 	if event.Kind != 0 {
 		answer.Index = c.appendEvent(event, &waiter{Key: call.Command.GetKey(), Origin: call.Origin}, output)
 	}
-	if invited, isMember := c.members.FindMember(event.User); isMember && event.Kind == class.EventInvite {
-		c.hands.LowerHand(invited)
-	}
+	c.updateHand(&event)
 	return answer
+}
+
+// updateHand lowers the hand of a student whom event invites, and counts the turn of one to whom it grants a slot.
+func (c *classState) updateHand(event *class.Event) {
+	switch student, isMember := c.members.FindMember(event.User); {
+	case !isMember:
+	case event.Kind == class.EventInvite:
+		c.hands.LowerHand(student)
+	case event.Kind == class.EventGrant && c.state.HasRules(replicated.RulesOfFormat8):
+		c.hands.CountTurn(student)
+	}
 }
 
 // decideEvent returns the event that a command causes, which is zero if it causes none.

@@ -2,8 +2,8 @@ package floor
 
 import (
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/floor/questions"
 	"zuhra.academy/classroom/internal/floor/roster"
+	"zuhra.academy/classroom/internal/link"
 )
 
 // executeQuestionRequest carries out an ordered request about questions, and returns the event that
@@ -19,7 +19,7 @@ func (c *classState) executeQuestionRequest(author roster.Index, command *Comman
 		}
 		c.register.EnrollStudent(author)
 	case class.RequestPublishQuestion:
-		question, wasWaiting := c.questions.TakeQuestion(request.Question)
+		question, wasWaiting := c.questions.CloseQuestion(request.Question, class.QuestionPublished)
 		if !wasWaiting {
 			return class.Event{}, class.RefusalInvalid
 		}
@@ -29,9 +29,32 @@ func (c *classState) executeQuestionRequest(author roster.Index, command *Comman
 			return class.Event{Kind: class.EventQuestionHide}, 0
 		}
 	case class.RequestDismissQuestion:
-		c.questions.TakeQuestion(request.Question)
+		c.questions.CloseQuestion(request.Question, class.QuestionDismissed)
 	case class.RequestDismissQuestions:
-		c.questions.RemoveQuestions(func(waiting questions.Waiting) bool { return waiting.ID <= request.Question })
+		c.questions.DismissThrough(request.Question)
 	}
 	return class.Event{}, 0
+}
+
+// executeModerationRequest is executeQuestionRequest for the ordered kinds for which class.RequestKind.IsModeration is true.
+func (c *classState) executeModerationRequest(command *Command) (class.Event, class.Refusal) {
+	settings := c.head.Prompts.Settings
+	switch request := &command.Request.Request; request.Kind {
+	case class.RequestClaimQuestions:
+		c.questions.ClaimBatch(command.User)
+	case class.RequestPauseQuestions, class.RequestResumeQuestions:
+		settings.IsPaused = request.Kind == class.RequestPauseQuestions
+	case class.RequestAnnounce:
+		settings.Announcement = request.Text
+	default:
+		question, refusal := c.questions.DecideGroup(command.User, command.Role == link.RoleTeacher, request)
+		if refusal == 0 && request.Kind == class.RequestPublishGroup {
+			return class.Event{Kind: class.EventQuestionPublish, Question: &question}, 0
+		}
+		return class.Event{}, refusal
+	}
+	if settings == c.head.Prompts.Settings {
+		return class.Event{}, 0
+	}
+	return class.Event{Kind: class.EventQuestionSettings, Settings: &settings}, 0
 }

@@ -65,7 +65,7 @@ func (s *Shard) newClassFromSnapshot(snapshot *classSnapshot) *classState {
 		teacher: lifecycle.Teacher, teacherSession: snapshot.EpochTeacherSession, takeovers: snapshot.Takeovers,
 		shownPages: snapshot.ShownPages, slides: snapshot.Slides, boardSession: snapshot.BoardSession,
 		members: members, sessions: roster.NewColumn(members, cloneSessions), banRefusals: roster.NewColumn[roster.Counter](members, nil),
-		hands: hands.New(state, members), questions: questions.New(members), register: register, tracker: tracker,
+		hands: hands.New(state, members), questions: questions.New(state, members), register: register, tracker: tracker,
 		quizzes: quizzes.New(state, members, register, snapshot.Quizzes), writes: snapshot.Writes,
 		removals: removals.Timers{Idle: lifecycle.IdleRemovals, Delayed: lifecycle.DelayedRemovals},
 	}
@@ -117,9 +117,12 @@ func (c *classState) restoreMember(record *memberRecord, isHandRaised bool) erro
 	if refused := (roster.Counter{Session: record.RefusedSession, Sequence: record.RefusedSequence}); refused != (roster.Counter{}) {
 		*c.banRefusals.Modify(member) = refused
 	}
-	c.questions.RestoreAuthor(member,
-		questions.Author{AskedAt: record.AskedAt, AskedCount: record.QuestionCount, WaitingCount: record.WaitingQuestionCount})
+	c.questions.RestoreAuthor(member, questions.Author{
+		AskedAt: record.AskedAt, AskedCount: record.QuestionCount, WaitingCount: record.WaitingQuestionCount,
+		Closed: record.ClosedQuestions,
+	})
 	hand := hands.Hand{Number: record.HandNumber}
+	hand.LinkQuality, hand.TurnCount = record.LinkQuality, record.TurnCount
 	hand.Newest, hand.TimeToLive = roster.Counter{Session: record.HandSession, Sequence: record.HandSequence}, record.HandTimeToLive
 	return errors.Join(
 		c.hands.RestoreHand(member, hand, isHandRaised),

@@ -85,7 +85,10 @@ type memberRecord struct {
 	HandNumber           uint32                  `cbor:"50,keyasint,omitempty"`
 	HandTimeToLive       uint8                   `cbor:"60,keyasint,omitempty"`
 	quizzes.Sheet
-	RefusedSession  uint64 `cbor:"110,keyasint,omitempty"`
-	RefusedSequence uint32 `cbor:"111,keyasint,omitempty"`
-	VisitSession    uint64 `cbor:"12,keyasint,omitempty"`
+	RefusedSession  uint64               `cbor:"110,keyasint,omitempty"`
+	RefusedSequence uint32               `cbor:"111,keyasint,omitempty"`
+	VisitSession    uint64               `cbor:"12,keyasint,omitempty"`
+	LinkQuality     class.LinkQuality    `cbor:"270,keyasint,omitempty"`
+	TurnCount       uint8                `cbor:"271,keyasint,omitempty"`
+	ClosedQuestions []questions.Question `cbor:"272,keyasint,omitempty"`
 }

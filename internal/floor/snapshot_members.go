@@ -45,6 +45,7 @@ func (v *memberView) getRecord(member roster.Index) memberRecord {
 		Choices: v.quizzes.ListChoices(member, quizzes.MaxCount), Sheet: v.quizzes.GetSheet(member),
 		AskedAt: author.AskedAt, QuestionCount: author.AskedCount, WaitingQuestionCount: author.WaitingCount,
 		RefusedSession: refused.Session, RefusedSequence: refused.Sequence,
+		LinkQuality: hand.LinkQuality, TurnCount: hand.TurnCount, ClosedQuestions: author.Closed,
 	}
 }
 

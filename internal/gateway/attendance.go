@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"mime"
 	"net/http"
 	"slices"
@@ -35,22 +36,25 @@ var csvSeparators = map[string]rune{"": ',', "comma": ',', "semicolon": ';'}
 
 // csvReply is a reply that is sent as a file to save, not as JSON.
 type csvReply struct {
-	report    *api.Attendance
+	// The file's name consists of the name and the date of described, and suffix.
+	described api.Class
+	suffix    string
+	writeCSV  func(output io.Writer, separator rune) error
 	separator rune
 }
 
 func (r csvReply) writeReply(w http.ResponseWriter) {
-	name := r.report.Class.Name
-	if start := r.report.Class.StartUnixSeconds; start != 0 {
+	name := r.described.Name
+	if start := r.described.StartUnixSeconds; start != 0 {
 		name += " " + time.Unix(int64(start), 0).UTC().Format(time.DateOnly)
 	}
 	w.Header().Set("Content-Type", "text/csv; charset=utf-8")
 	w.Header().Set(
 		"Content-Disposition",
-		mime.FormatMediaType("attachment", map[string]string{"filename": name + ".csv"}),
+		mime.FormatMediaType("attachment", map[string]string{"filename": name + r.suffix + ".csv"}),
 	)
 	// Writing fails only if the client has gone.
-	_ = r.report.WriteCSV(w, r.separator)
+	_ = r.writeCSV(w, r.separator)
 }
 
 // findReportedClass returns the class that the request's path and its parameter "id" name. It may have ended.
@@ -72,15 +76,26 @@ func (g *Gateway) findReportedClass(ctx context.Context, request *http.Request) 
 	return record, err
 }
 
-func (g *Gateway) getAttendanceCSV(ctx context.Context, request *http.Request) (any, error) {
+func parseSeparator(request *http.Request) (rune, error) {
 	name := request.URL.Query().Get("separator")
 	separator, isKnown := csvSeparators[name]
 	if !isKnown {
-		return nil, newError(http.StatusBadRequest, api.CodeInvalidRequest, `parameter "separator" is %q, expected "comma" or "semicolon"`,
+		return 0, newError(http.StatusBadRequest, api.CodeInvalidRequest, `parameter "separator" is %q, expected "comma" or "semicolon"`,
 			name)
 	}
+	return separator, nil
+}
+
+func (g *Gateway) getAttendanceCSV(ctx context.Context, request *http.Request) (any, error) {
+	separator, err := parseSeparator(request)
+	if err != nil {
+		return nil, err
+	}
 	report, err := g.readAttendance(ctx, request)
-	return csvReply{report, separator}, err
+	if err != nil {
+		return nil, err
+	}
+	return csvReply{described: report.Class, writeCSV: report.WriteCSV, separator: separator}, nil
 }
 
 func (g *Gateway) getAttendance(ctx context.Context, request *http.Request) (any, error) {

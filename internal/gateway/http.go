@@ -33,7 +33,7 @@ const maxClassReportCount = 2
 // crossOriginPaths lets an academy embed the client in its own pages. The credential is a token, never a cookie.
 var crossOriginPaths = []string{
 	api.JoinPath, api.TicketStatusPath, api.HealthPath, classPath, slidePath, attendancePath, attendanceCSVPath, boardPDFPath, encoderPath,
-	api.EndedClassesPath, notesPath, notesPagePath, notesSlidePath, notesPDFPath, ownResultsPath,
+	api.EndedClassesPath, notesPath, notesPagePath, notesSlidePath, notesPDFPath, ownResultsPath, questionsPath, questionsCSVPath,
 	recordingPath, recordingFilePath, recordingAccessPath, viewsPath,
 }
 
@@ -155,6 +155,9 @@ func (g *Gateway) getOperations() map[string]apiHandler {
 		"DELETE " + api.MembersPath + "/{name}":    g.requireAdmin(g.revokeMember),
 		"POST " + api.ConfirmationPath:             g.requireAdmin(g.confirmMembership),
 
+		"GET " + questionsPath:    g.requireClassRole(g.newQuestionsHandler(limitReplies), personRoles...),
+		"GET " + questionsCSVPath: g.requireClassRole(limitReplies(g.getQuestionsCSV), auth.RoleTeacher, auth.RoleModerator),
+
 		"POST " + api.TicketStatusPath: decodeBody(g.getTicketStatus),
 
 		"GET " + notesPath:      g.requireClassRole(g.listNotes, personRoles...),
@@ -201,7 +204,8 @@ func getRequestLimits(request *http.Request) (bodySize int64, timeout time.Durat
 	if request.Pattern == "PUT "+slidePath {
 		return slideimage.MaxFileSize, uploadTimeout
 	}
-	if strings.HasPrefix(request.Pattern, "GET "+attendancePath) || request.Pattern == "GET "+ownResultsPath {
+	if strings.HasPrefix(request.Pattern, "GET "+attendancePath) || request.Pattern == "GET "+ownResultsPath ||
+		strings.HasPrefix(request.Pattern, "GET "+questionsPath) {
 		return maxBodySize, attendanceTimeout
 	}
 	if request.Pattern == "GET "+boardPDFPath || request.Pattern == "GET "+notesPDFPath {

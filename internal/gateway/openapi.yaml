@@ -153,6 +153,27 @@ paths:
       responses:
         "200": {description: UTF-8 with a byte order mark, content: {text/csv: {schema: {type: string}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/classes/{name}/questions:
+    parameters: [$ref: "#/components/parameters/Name", $ref: "#/components/parameters/ClassID"]
+    get:
+      operationId: getQuestions
+      summary: Read the written questions with their replies. A student gets only the own ones, and only after the class's end
+      security: [admin: [], person: []]
+      responses:
+        "200": {description: The questions, content: {application/json: {schema: {$ref: "#/components/schemas/Questions"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/classes/{name}/questions.csv:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+      - $ref: "#/components/parameters/ClassID"
+      - {name: separator, in: query, schema: {type: string, enum: [comma, semicolon], default: comma}}
+    get:
+      operationId: getQuestionsCSV
+      summary: Read all questions as a file for a spreadsheet
+      security: [admin: [], person: []]
+      responses:
+        "200": {description: UTF-8 with a byte order mark, content: {text/csv: {schema: {type: string}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/classes/{name}/encoder:
     parameters: [$ref: "#/components/parameters/Name", $ref: "#/components/parameters/ClassID"]
     get:
@@ -762,6 +783,20 @@ components:
               color: {type: integer}
               width: {type: integer}
               points: {type: array, items: {type: array, description: "x and y up to 65535, and the pressure up to 255", items: {type: integer}}}
+    Questions:
+      type: object
+      properties:
+        questions: {type: array, items: {$ref: "#/components/schemas/QuestionRecord"}}
+    QuestionRecord:
+      type: object
+      properties:
+        id: {type: integer}
+        user: {type: string}
+        name: {type: string}
+        text: {type: string}
+        page_number: {type: integer, description: "The board's page when the question arrived, from 1, or 0 if it is unknown"}
+        status: {type: string, enum: [waiting, shortlisted, answered, published, dismissed]}
+        reply: {type: string}
     OwnResults:
       type: object
       properties:

@@ -22,6 +22,8 @@ var queryParameters = map[string][]string{
 	"GET " + attendancePath:         {"id"},
 	"GET " + attendanceCSVPath:      {"id", "separator"},
 	"DELETE " + attendancePath:      {"id"},
+	"GET " + questionsPath:          {"id"},
+	"GET " + questionsCSVPath:       {"id", "separator"},
 	"GET " + encoderPath:            {"id"},
 	"GET " + notesPath:              {"id"},
 	"GET " + notesPagePath:          {"id"},

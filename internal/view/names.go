@@ -53,6 +53,18 @@ var (
 		class.RequestDismissQuestions: "dismissQuestions",
 		class.RequestCancelQuiz:       "cancelQuiz",
 
+		class.RequestListQuestionGroups: "listQuestionGroups",
+		class.RequestListOwnQuestions:   "listOwnQuestions",
+		class.RequestClaimQuestions:     "claimQuestions",
+		class.RequestPauseQuestions:     "pauseQuestions",
+		class.RequestResumeQuestions:    "resumeQuestions",
+		class.RequestAnnounce:           "announce",
+		class.RequestReplyToQuestion:    "replyToQuestion",
+		class.RequestReplyToGroup:       "replyToGroup",
+		class.RequestPublishGroup:       "publishGroup",
+		class.RequestDismissGroup:       "dismissGroup",
+		class.RequestShortlistGroup:     "shortlistGroup",
+
 		class.RequestStart:        "startClass",
 		class.RequestReadHand:     "readHand",
 		class.RequestFindStudents: "findStudents",
@@ -91,7 +103,12 @@ var (
 		class.RefusalAlreadyAnswered:  "alreadyAnswered",
 		class.RefusalTooManyQuestions: "tooManyQuestions",
 		class.RefusalLimitReached:     "limitReached",
+		class.RefusalQuestionsPaused:  "questionsPaused",
+		class.RefusalQuestionTaken:    "questionTaken",
 	}
+	LinkQualityNames   = []string{class.LinkUnknown: "unknown", class.LinkGood: "good", class.LinkFair: "fair", class.LinkPoor: "poor"}
+	QuestionViewNames  = []string{class.ViewAll: "all", class.ViewBatch: "batch", class.ViewShortlist: "shortlist"}
+	QuestionOrderNames = []string{class.OrderMostAsked: "mostAsked", class.OrderOldest: "oldest", class.OrderNewest: "newest"}
 )
 
 // FindValue returns the value with the name, or 0, which fails validation.

@@ -4,21 +4,34 @@ import "zuhra.academy/classroom/internal/class"
 
 var quizPhaseNames = []string{class.QuizOpen: "open", class.QuizClosed: "closed", class.QuizRevealed: "revealed"}
 
-// emitPrompts emits "quiz" and "question" for those of the two that exist.
+// emitPrompts emits "quiz", "question" and "questionSettings" for those that exist.
 func (m *Model) emitPrompts() {
 	m.emitQuiz()
 	if m.State.Prompts.Question.ID != 0 {
 		m.emitQuestion()
 	}
+	if m.State.Prompts.Settings != (class.QuestionSettings{}) {
+		m.emitQuestionSettings()
+	}
 }
 
 // emitPromptChange emits what an event of kind has changed.
 func (m *Model) emitPromptChange(kind class.EventKind) {
-	if kind == class.EventQuestionPublish || kind == class.EventQuestionHide {
+	switch kind {
+	case class.EventQuestionPublish, class.EventQuestionHide:
 		m.emitQuestion()
-	} else {
+	case class.EventQuestionSettings:
+		m.emitQuestionSettings()
+	default:
 		m.emitQuiz()
 	}
+}
+
+func (m *Model) emitQuestionSettings() {
+	w := m.writer.BeginEvent("questionSettings")
+	w.WriteString("announcement", m.State.Prompts.Settings.Announcement)
+	w.WriteBool("isPaused", m.State.Prompts.Settings.IsPaused)
+	m.Emit(w.EndEvent())
 }
 
 func (m *Model) emitQuiz() {
@@ -66,11 +79,15 @@ func writeQuizResults(w *Writer, results *class.QuizResults) {
 
 func writeQuestion(w *Writer, key string, question *class.Question) {
 	w.BeginObject(key)
+	writeQuestionFields(w, question)
+	w.EndObject()
+}
+
+func writeQuestionFields(w *Writer, question *class.Question) {
 	w.WriteInt("id", int64(question.ID))
 	w.WriteString("user", string(question.User))
 	w.WriteString("name", question.Name)
 	w.WriteString("text", question.Text)
-	w.EndObject()
 }
 
 // WritePromptFields writes the members of an "answer" event that concern a quiz or questions.
@@ -78,6 +95,9 @@ func WritePromptFields(w *Writer, answer *class.Answer) {
 	if status := answer.Quiz; status != nil {
 		w.WriteInt("choice", int64(status.Choice))
 		writeQuizResults(w, &status.Results)
+	}
+	if answer.QuestionList != nil {
+		writeQuestionList(w, answer.QuestionList)
 	}
 	if page := answer.Questions; page != nil {
 		w.BeginObject("questionPage")
@@ -90,4 +110,24 @@ func WritePromptFields(w *Writer, answer *class.Answer) {
 		w.EndArray()
 		w.EndObject()
 	}
+}
+
+func writeQuestionList(w *Writer, list *class.QuestionList) {
+	w.BeginObject("questionList")
+	w.WriteInt("waitingCount", int64(list.WaitingCount))
+	w.WriteInt("shortlistCount", int64(list.ShortlistCount))
+	w.WriteInt("remainingCount", int64(list.RemainingCount))
+	w.BeginArray("entries")
+	for i := range list.Entries {
+		entry := &list.Entries[i]
+		w.BeginObject("")
+		writeQuestionFields(w, &entry.Question)
+		w.WriteInt("pageNumber", int64(entry.PageNumber))
+		w.WriteInt("count", int64(entry.Count))
+		w.WriteString("status", GetName(class.QuestionStatusNames, entry.Status))
+		w.WriteString("reply", entry.Reply)
+		w.EndObject()
+	}
+	w.EndArray()
+	w.EndObject()
 }

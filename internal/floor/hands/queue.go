@@ -17,6 +17,7 @@ type Hand struct {
 	// Number is the serial number of the raised hand, or 0.
 	Number uint32
 	Requests
+	class.HandDetail
 }
 
 // Requests is the effect of a member's hand requests that outlives the hand.
@@ -31,11 +32,12 @@ type Requests struct {
 type View struct {
 	numbers  roster.Column[uint32]
 	requests roster.Column[Requests]
+	details  roster.Column[class.HandDetail]
 }
 
 // GetHand returns the hand of member.
 func (v *View) GetHand(member roster.Index) Hand {
-	return Hand{Number: v.numbers.Get(member), Requests: v.requests.Get(member)}
+	return Hand{Number: v.numbers.Get(member), Requests: v.requests.Get(member), HandDetail: v.details.Get(member)}
 }
 
 // Queue holds the hands of one class.
@@ -51,7 +53,10 @@ type Queue struct {
 
 // New returns an empty queue.
 func New(state *replicated.Class, members *roster.Roster) *Queue {
-	view := View{numbers: roster.NewColumn[uint32](members, nil), requests: roster.NewColumn[Requests](members, nil)}
+	view := View{
+		numbers: roster.NewColumn[uint32](members, nil), requests: roster.NewColumn[Requests](members, nil),
+		details: roster.NewColumn[class.HandDetail](members, nil),
+	}
 	return &Queue{View: view, state: state, members: members}
 }
 
@@ -120,6 +125,9 @@ func (q *Queue) ReadPage(request *class.Request) (page []class.Hand, remaining c
 func (q *Queue) RestoreHand(member roster.Index, hand Hand, isRaised bool) error {
 	if hand.Requests != (Requests{}) {
 		*q.requests.Modify(member) = hand.Requests
+	}
+	if hand.HandDetail != (class.HandDetail{}) {
+		*q.details.Modify(member) = hand.HandDetail
 	}
 	if !isRaised {
 		if hand.Number != 0 {

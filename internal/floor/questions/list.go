@@ -1,12 +1,13 @@
-// Package questions holds the written questions of one class that wait for the teacher or a moderator.
+// Package questions holds the written questions of one class. A question waits in a group with its equals until the teacher or a
+// moderator answers, publishes or dismisses it. It then moves to its author's history, which the student and the export read.
 package questions
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/replicated"
 	"zuhra.academy/classroom/internal/floor/roster"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -16,13 +17,28 @@ const (
 	// MaxStudentCount and MaxCount bound the waiting questions of a student and of a class.
 	MaxStudentCount = 10
 	MaxCount        = 10_000
+	// MaxStudentTotalCount and MaxTotalCount bound all of their questions.
+	MaxStudentTotalCount = 200
+	MaxTotalCount        = 50_000
 )
 
-// Waiting is a question that is neither published nor dismissed.
-type Waiting struct {
-	ID   class.QuestionID `cbor:"1,keyasint"`
-	User class.UserID     `cbor:"2,keyasint"`
-	Text string           `cbor:"3,keyasint"`
+// Question is one written question.
+type Question struct {
+	ID class.QuestionID `cbor:"1,keyasint"`
+	// User is empty in Author.Closed.
+	User class.UserID `cbor:"2,keyasint"`
+	Text string       `cbor:"3,keyasint"`
+	// PageNumber is as in class.QuestionEntry.
+	PageNumber uint16 `cbor:"270,keyasint,omitempty"`
+	// Status and Reply are set when the question stops waiting.
+	Status class.QuestionStatus `cbor:"271,keyasint,omitempty"`
+	Reply  string               `cbor:"272,keyasint,omitempty"`
+}
+
+// waitingQuestion is a Question and its group.
+type waitingQuestion struct {
+	Question
+	group *group
 }
 
 // Author is what a class remembers of one student's questions.
@@ -30,118 +46,146 @@ type Author struct {
 	// AskedAt is the time at which the newest of AskedCount questions reached a node.
 	AskedAt                  timeline.ClassTime
 	AskedCount, WaitingCount uint32
+	// Closed holds the questions that no longer wait. Entries before disk format 8 add none.
+	Closed []Question
+}
+
+func cloneAuthor(author Author) Author {
+	author.Closed = slices.Clone(author.Closed)
+	return author
 }
 
 // View reads the authors. A copy is a read-only view if it is made as roster.Roster.Freeze describes.
 type View struct{ authors roster.Column[Author] }
 
-// GetAuthor returns the counters of member.
+// GetAuthor returns the record of member. The caller must not change its slice.
 func (v *View) GetAuthor(member roster.Index) Author { return v.authors.Get(member) }
 
-// Snapshot is the stored form of a List, without its authors.
-type Snapshot struct {
-	// Questions is in ascending order of ID.
-	Questions      []Waiting        `cbor:"10,keyasint,omitempty"`
-	LastQuestionID class.QuestionID `cbor:"11,keyasint,omitempty"`
-}
-
-// List holds the waiting questions of one class.
+// List holds the questions of one class.
 type List struct {
 	View
+	state   *replicated.Class
 	members *roster.Roster
-	// waiting is in ascending order of ID.
-	waiting []Waiting
-	lastID  class.QuestionID
+	// waiting is in ascending order of ID, and so is each value of waitingByUser.
+	waiting       []*waitingQuestion
+	waitingByUser map[class.UserID][]*waitingQuestion
+	groups        map[groupKey]*group
+	lastID        class.QuestionID
 }
 
 // New returns an empty list.
-func New(members *roster.Roster) *List {
-	return &List{View: View{authors: roster.NewColumn[Author](members, nil)}, members: members}
+func New(state *replicated.Class, members *roster.Roster) *List {
+	return &List{View: View{authors: roster.NewColumn(members, cloneAuthor)}, state: state, members: members}
 }
 
 // AddQuestion applies the class.RequestAskQuestion of member.
 func (l *List) AddQuestion(member roster.Index, request *class.Request) class.Refusal {
-	author := l.authors.Get(member)
+	author, keepsHistory := l.authors.Get(member), l.state.HasRules(replicated.RulesOfFormat8)
 	switch {
+	case l.state.Head.Prompts.Settings.IsPaused:
+		return class.RefusalQuestionsPaused
 	case author.WaitingCount >= MaxStudentCount || author.AskedCount > 0 && request.Time.Sub(author.AskedAt).Abs() < class.QuestionInterval:
 		return class.RefusalTooManyQuestions
-	case len(l.waiting) >= MaxCount:
+	case len(l.waiting) >= MaxCount, keepsHistory && (l.lastID >= MaxTotalCount || author.AskedCount >= MaxStudentTotalCount):
 		return class.RefusalLimitReached
 	}
-	*l.authors.Modify(member) = Author{AskedAt: request.Time, AskedCount: author.AskedCount + 1, WaitingCount: author.WaitingCount + 1}
+	changed := l.authors.Modify(member)
+	changed.AskedAt, changed.AskedCount, changed.WaitingCount = request.Time, author.AskedCount+1, author.WaitingCount+1
 	l.lastID++
-	l.waiting = append(l.waiting, Waiting{ID: l.lastID, User: l.members.GetPerson(member).User, Text: request.Text})
+	added := &waitingQuestion{Question: Question{ID: l.lastID, User: l.members.GetPerson(member).User, Text: request.Text}}
+	if board := &l.state.Head.Board; keepsHistory {
+		added.PageNumber = board.GetPageNumber(board.CurrentPage)
+	}
+	l.addWaiting(added)
 	return 0
 }
 
-func (l *List) findQuestion(id class.QuestionID) (int, bool) {
-	return slices.BinarySearchFunc(l.waiting, id, func(waiting Waiting, id class.QuestionID) int { return cmp.Compare(waiting.ID, id) })
+func (l *List) addWaiting(added *waitingQuestion) {
+	if l.groups == nil {
+		l.groups, l.waitingByUser = make(map[groupKey]*group), make(map[class.UserID][]*waitingQuestion)
+	}
+	key := groupKey{pageNumber: added.PageNumber, text: normalizeText(added.Text)}
+	if l.groups[key] == nil {
+		l.groups[key] = &group{key: key}
+	}
+	added.group = l.groups[key]
+	added.group.questions = append(added.group.questions, added)
+	l.waiting, l.waitingByUser[added.User] = append(l.waiting, added), append(l.waitingByUser[added.User], added)
 }
 
-func (l *List) getQuestion(index int) class.Question {
-	waiting := &l.waiting[index]
+func (l *List) findQuestion(id class.QuestionID) (int, bool) {
+	return slices.BinarySearchFunc(l.waiting, id, func(q *waitingQuestion, id class.QuestionID) int { return cmp.Compare(q.ID, id) })
+}
+
+func (l *List) describeQuestion(waiting *waitingQuestion) class.Question {
 	member, _ := l.members.FindMember(waiting.User)
 	return class.Question{ID: waiting.ID, User: waiting.User, Name: l.members.GetPerson(member).Name, Text: waiting.Text}
 }
 
-// TakeQuestion removes the question with id, and returns it.
-func (l *List) TakeQuestion(id class.QuestionID) (question class.Question, wasWaiting bool) {
+// CloseQuestion gives the waiting question with id a final status, and returns it.
+func (l *List) CloseQuestion(id class.QuestionID, status class.QuestionStatus) (question class.Question, wasWaiting bool) {
 	index, wasWaiting := l.findQuestion(id)
 	if wasWaiting {
-		question = l.getQuestion(index)
-		l.RemoveQuestions(func(waiting Waiting) bool { return waiting.ID == id })
+		question = l.describeQuestion(l.waiting[index])
+		l.closeQuestions(l.waiting[index:index+1], status, "")
 	}
 	return question, wasWaiting
 }
 
-// RemoveQuestions removes each question for which matches is true.
-func (l *List) RemoveQuestions(matches func(Waiting) bool) {
-	l.waiting = slices.DeleteFunc(l.waiting, func(waiting Waiting) bool {
-		if !matches(waiting) {
-			return false
-		}
-		member, _ := l.members.FindMember(waiting.User)
-		l.authors.Modify(member).WaitingCount--
-		return true
-	})
+// DismissThrough dismisses the waiting questions whose ID is at most id.
+func (l *List) DismissThrough(id class.QuestionID) {
+	l.closeQuestions(l.waiting[:l.countThrough(id)], class.QuestionDismissed, "")
 }
 
-// ReadPage returns as many of the questions above the ID after as fit in one answer.
-func (l *List) ReadPage(after class.QuestionID) *class.QuestionPage {
-	page := &class.QuestionPage{WaitingCount: uint32(len(l.waiting)), LastID: l.lastID}
-	index, isWaiting := l.findQuestion(after)
+// DismissByUser dismisses the waiting questions of user.
+func (l *List) DismissByUser(user class.UserID) {
+	l.closeQuestions(l.waitingByUser[user], class.QuestionDismissed, "")
+}
+
+// closeQuestions moves closed, which may alias any of the list's slices, to their authors' histories with a final status.
+func (l *List) closeQuestions(closed []*waitingQuestion, status class.QuestionStatus, reply string) {
+	isClosed, groups := func(q *waitingQuestion) bool { return q.Status != class.QuestionWaiting }, map[*group]bool{}
+	for _, question := range slices.Clone(closed) {
+		question.Status, question.Reply, groups[question.group] = status, reply, true
+		member, _ := l.members.FindMember(question.User)
+		author := l.authors.Modify(member)
+		author.WaitingCount--
+		if l.state.HasRules(replicated.RulesOfFormat8) {
+			author.Closed = append(author.Closed, question.Question)
+			author.Closed[len(author.Closed)-1].User = ""
+		}
+		l.waitingByUser[question.User] = slices.DeleteFunc(l.waitingByUser[question.User], isClosed)
+		if len(l.waitingByUser[question.User]) == 0 {
+			delete(l.waitingByUser, question.User)
+		}
+	}
+	for changed := range groups {
+		changed.questions = slices.DeleteFunc(changed.questions, isClosed)
+		if len(changed.questions) == 0 {
+			delete(l.groups, changed.key)
+		}
+	}
+	l.waiting = slices.DeleteFunc(l.waiting, isClosed)
+}
+
+// countThrough returns the number of waiting questions whose ID is at most id.
+func (l *List) countThrough(id class.QuestionID) int {
+	index, isWaiting := l.findQuestion(id)
 	if isWaiting {
 		index++
 	}
-	for size := 0; index < len(l.waiting); index++ {
-		question := l.getQuestion(index)
+	return index
+}
+
+// ReadPage returns as many of the waiting questions above the ID after as fit in one answer.
+func (l *List) ReadPage(after class.QuestionID) *class.QuestionPage {
+	page, size := &class.QuestionPage{WaitingCount: uint32(len(l.waiting)), LastID: l.lastID}, 0
+	for _, waiting := range l.waiting[l.countThrough(after):] {
+		question := l.describeQuestion(waiting)
 		if size += question.GetEncodedSize(); size > class.MaxQuestionPageSize {
 			break
 		}
 		page.Questions = append(page.Questions, question)
 	}
 	return page
-}
-
-// TakeSnapshot returns a Snapshot that is valid until the list's next change.
-func (l *List) TakeSnapshot() Snapshot {
-	return Snapshot{Questions: l.waiting, LastQuestionID: l.lastID}
-}
-
-// RestoreAuthor sets the counters of member from a snapshot.
-func (l *List) RestoreAuthor(member roster.Index, author Author) {
-	if author != (Author{}) {
-		*l.authors.Modify(member) = author
-	}
-}
-
-// Restore sets the questions from snapshot. The roster must be restored already.
-func (l *List) Restore(snapshot *Snapshot) error {
-	l.waiting, l.lastID = snapshot.Questions, snapshot.LastQuestionID
-	for _, waiting := range l.waiting {
-		if _, isMember := l.members.FindMember(waiting.User); !isMember {
-			return fmt.Errorf("the author of question %d is not a member", waiting.ID)
-		}
-	}
-	return nil
 }

@@ -58,9 +58,16 @@ export type EventKind =
   | "quizCancel"
   | "quizExtend"
   | "quizRecount"
+  | "questionSettings"
   | "schedule"
   | "start"
   | "handsLowered";
+
+export type LinkQuality =
+  | "unknown"
+  | "good"
+  | "fair"
+  | "poor";
 
 export type Outcome =
   | "accepted"
@@ -74,6 +81,23 @@ export type Phase =
   | "onStage"
   | "returning"
   | "ended";
+
+export type QuestionOrder =
+  | "mostAsked"
+  | "oldest"
+  | "newest";
+
+export type QuestionStatus =
+  | "waiting"
+  | "shortlisted"
+  | "answered"
+  | "published"
+  | "dismissed";
+
+export type QuestionView =
+  | "all"
+  | "batch"
+  | "shortlist";
 
 export type QuizPhase =
   | "open"
@@ -97,7 +121,9 @@ export type Refusal =
   | "limitReached"
   | "storageFull"
   | "answerUnverified"
-  | "classFull";
+  | "classFull"
+  | "questionsPaused"
+  | "questionTaken";
 
 export type ReleaseReason =
   | "demoted"
@@ -133,7 +159,18 @@ export type RequestKind =
   | "readHand"
   | "findStudents"
   | "listBans"
-  | "closeSession";
+  | "closeSession"
+  | "listQuestionGroups"
+  | "listOwnQuestions"
+  | "claimQuestions"
+  | "pauseQuestions"
+  | "resumeQuestions"
+  | "announce"
+  | "replyToQuestion"
+  | "replyToGroup"
+  | "publishGroup"
+  | "dismissGroup"
+  | "shortlistGroup";
 
 export type Role =
   | "student"
