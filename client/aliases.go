@@ -709,6 +709,8 @@ type QuestionStatus = class.QuestionStatus
 //	type QuestionList struct {
 //	    // WaitingCount is the number of the class's waiting questions, and ShortlistCount that of its shortlisted groups. Students get 0.
 //	    WaitingCount, ShortlistCount uint32
+//	    // LastID is that of the newest question ever asked. Students get 0.
+//	    LastID QuestionID
 //	    // RemainingCount is the number of requested entries that follow Entries.
 //	    RemainingCount uint32
 //	    Entries        []QuestionEntry

@@ -110,6 +110,8 @@ func (e *QuestionEntry) GetEncodedSize() int {
 type QuestionList struct {
 	// WaitingCount is the number of the class's waiting questions, and ShortlistCount that of its shortlisted groups. Students get 0.
 	WaitingCount, ShortlistCount uint32
+	// LastID is that of the newest question ever asked. Students get 0.
+	LastID QuestionID
 	// RemainingCount is the number of requested entries that follow Entries.
 	RemainingCount uint32
 	Entries        []QuestionEntry
@@ -161,7 +163,7 @@ func (r *Request) validateModeration() error {
 
 func appendQuestionList(dst []byte, list *QuestionList) []byte {
 	dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, list.WaitingCount), list.ShortlistCount), list.RemainingCount)
-	dst = codec.AppendUint(dst, len(list.Entries))
+	dst = codec.AppendUint(codec.AppendUint(dst, list.LastID), len(list.Entries))
 	for i := range list.Entries {
 		entry := &list.Entries[i]
 		dst = codec.AppendUint(codec.AppendUint(appendQuestion(dst, &entry.Question), entry.PageNumber), entry.Count)
@@ -172,6 +174,7 @@ func appendQuestionList(dst []byte, list *QuestionList) []byte {
 
 func readQuestionList(reader *codec.Reader) *QuestionList {
 	list := &QuestionList{WaitingCount: readUint32(reader), ShortlistCount: readUint32(reader), RemainingCount: readUint32(reader)}
+	list.LastID = QuestionID(readUint32(reader))
 	for range readCount(reader, 8) {
 		list.Entries = append(list.Entries, QuestionEntry{
 			Question: readQuestion(reader), PageNumber: uint16(reader.ReadUint(MaxPageCount)),

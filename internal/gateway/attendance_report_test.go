@@ -14,7 +14,7 @@ import (
 // renderReport returns the JSON of a class without a time of creation, followed by the name and the content of its CSV file.
 func renderReport(page *floor.AttendancePage) string {
 	report, response := newAttendance(floor.ClassRecord{Name: "lost-5"}, page), httptest.NewRecorder()
-	csvReply{report, ','}.writeReply(response)
+	csvReply{described: report.Class, writeCSV: report.WriteCSV, separator: ','}.writeReply(response)
 	return string(requireValue(json.Marshal(report))) + response.Header().Get("Content-Disposition") + response.Body.String()
 }
 

@@ -116,6 +116,7 @@ func writeQuestionList(w *Writer, list *class.QuestionList) {
 	w.BeginObject("questionList")
 	w.WriteInt("waitingCount", int64(list.WaitingCount))
 	w.WriteInt("shortlistCount", int64(list.ShortlistCount))
+	w.WriteInt("lastId", int64(list.LastID))
 	w.WriteInt("remainingCount", int64(list.RemainingCount))
 	w.BeginArray("entries")
 	for i := range list.Entries {

@@ -84,7 +84,7 @@ func (l *List) selectGroups(order class.QuestionOrder, isSelected func(*group) b
 
 // ListGroups answers the class.RequestListQuestionGroups of reader.
 func (l *List) ListGroups(reader class.UserID, request *class.Request) *class.QuestionList {
-	list, query := &class.QuestionList{WaitingCount: uint32(len(l.waiting))}, normalizeText(request.Text)
+	list, query := &class.QuestionList{WaitingCount: uint32(len(l.waiting)), LastID: l.lastID}, normalizeText(request.Text)
 	groups := l.selectGroups(request.Order, func(listed *group) bool {
 		if listed.IsShortlisted {
 			list.ShortlistCount++

@@ -1,5 +1,6 @@
 /** The requests about a whole class (docs/api.md), which need no session: its state, its end, and its files. */
 
+import type { QuestionEntry } from "../shared/prompts";
 import type { Person } from "../shared/types";
 import { fetchAuthorized, type Tokens } from "./authorization";
 import { type Gateways, listGatewayUrls, runWhileResponsive, selectGateway } from "./gateways";
@@ -110,11 +111,29 @@ export async function endClass(options: ClassOptions, sessionId?: string): Promi
   await sendRequest({ ...options, gatewayUrl }, "DELETE", query, startTimeout(CHANGE_TIMEOUT_MS).signal);
 }
 
-/** Returns a CSV file. Spreadsheets expect semicolons where the browser's language writes a decimal comma. */
-export async function fetchAttendance(options: ClassOptions): Promise<Blob> {
+/** Spreadsheets expect semicolons where the browser's language writes a decimal comma. */
+function downloadCsv(options: ClassOptions, fileName: string): Promise<Blob> {
   const hasDecimalComma = new Intl.NumberFormat(navigator.language).format(0.5).includes(",");
-  const path = `/attendance.csv?separator=${hasDecimalComma ? "semicolon" : "comma"}`;
+  const path = `/${fileName}.csv?separator=${hasDecimalComma ? "semicolon" : "comma"}`;
   return downloadFile(options, path);
+}
+
+/** Returns the attendance and the scores as a CSV file. */
+export async function fetchAttendance(options: ClassOptions): Promise<Blob> {
+  return downloadCsv(options, "attendance");
+}
+
+/** Returns all written questions with their replies as a CSV file. Not for students. */
+export async function fetchQuestionsCsv(options: ClassOptions): Promise<Blob> {
+  return downloadCsv(options, "questions");
+}
+
+/** Returns all written questions. A student gets the own ones, and the code "refused" until the class has ended. */
+export async function fetchQuestions(options: ClassOptions): Promise<Omit<QuestionEntry, "count">[]> {
+  const reply = JSON.parse(await (await downloadFile(options, "/questions")).text());
+  const questions = [];
+  for (const { page_number, ...question } of reply.questions) questions.push({ ...question, pageNumber: page_number });
+  return questions;
 }
 
 /** Returns the slides and strokes of an ended class as a PDF file. "shown" omits blank pages and those that students never saw. */

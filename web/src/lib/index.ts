@@ -15,6 +15,8 @@ export {
   fetchClassInfo,
   fetchEncoderProblems,
   fetchEndedClasses,
+  fetchQuestions,
+  fetchQuestionsCsv,
 } from "./classes";
 export { getSupport, openCamera, openMicrophone, openScreen, type Support } from "./devices";
 export { JoinError } from "./join";

@@ -20,6 +20,8 @@ interface ClassRecords {
   hasPendingStart: true;
   /** When a speaker's page closed without leaving the stage. */
   turnInterruptedAtMs: number;
+  /** Set while a student's page must read its questions for a reply. */
+  hasWaitingQuestion: true;
   pendingMutes: PendingMute[];
   /** The descriptions of the unanswered actions that the next page does not repeat. */
   pendingActions: string[];

@@ -1,11 +1,12 @@
 /** The buttons with which a teacher or moderator saves the attendance and the board. */
 
-import { type ClassOptions, fetchAttendance, fetchBoardPdf } from "../lib";
+import { type ClassOptions, fetchAttendance, fetchBoardPdf, fetchQuestionsCsv } from "../lib";
 import { fetchNotesPdf } from "../lib/notes";
 import { runBusy } from "./activation";
-import { createButton, createElement, setText } from "./dom";
+import { createButton, createElement, type IconName, setText } from "./dom";
 import { describeError } from "./errors";
 import { hasErrorCode, type Link } from "./link";
+import { showOwnQuestions } from "./own-questions";
 import { showOwnResults } from "./own-results";
 import { createReplayButton } from "./recording";
 import { getString } from "./strings";
@@ -15,6 +16,7 @@ const FILE_LIFETIME_MS = 60_000;
 
 const FILES = {
   attendance: { fetchFile: fetchAttendance, suffix: ".csv" },
+  questions: { fetchFile: fetchQuestionsCsv, suffix: " questions.csv" },
   board: { fetchFile: (options: ClassOptions) => fetchBoardPdf(options, "shown"), suffix: ".pdf" },
   allPages: { fetchFile: fetchBoardPdf, suffix: " all pages.pdf" },
   notes: { fetchFile: fetchNotesPdf, suffix: ".pdf" },
@@ -26,17 +28,20 @@ function describeFailure(error: unknown, { role }: Link): string {
   return hasErrorCode(error, "not_found") ? getString("download.missing") : describeError(error);
 }
 
-function createResultsButton(link: Link, showError: (message: string) => void): HTMLElement {
-  const showResults = async () => {
+/** The dialogs that a student can open after the class. */
+const DIALOGS = { "results.open": showOwnResults, "question.own": showOwnQuestions };
+
+function createDialogButton(
+  key: keyof typeof DIALOGS,
+  icon: IconName,
+  link: Link,
+  showError: (message: string) => void,
+): HTMLElement {
+  const openDialog = () => {
     showError("");
-    await showOwnResults(link);
+    return runBusy(button, () => DIALOGS[key](link)).catch((error) => showError(describeFailure(error, link)));
   };
-  const button: HTMLElement = createButton(
-    "secondary",
-    getString("results.open"),
-    () => runBusy(button, showResults).catch((error) => showError(describeFailure(error, link))),
-    "check",
-  );
+  const button: HTMLElement = createButton("secondary", getString(key), openDialog, icon);
   return button;
 }
 
@@ -68,7 +73,7 @@ export function createDownloadButton(
 /** Returns the buttons for the files of the link's class, and the element that shows their errors. */
 export function createDownloads(link: Link, hasEnded: boolean): HTMLElement[] {
   const errorText = createElement("p", { class: "error", role: "alert" });
-  const kinds = hasEnded ? (["attendance", "board", "allPages"] as const) : (["attendance"] as const);
+  const kinds = hasEnded ? (["attendance", "questions", "board", "allPages"] as const) : (["attendance"] as const);
   const showError = (text: string) => setText(errorText, text);
   const replayButtons = hasEnded && link.isRecorded ? [createReplayButton(link)] : [];
   if (link.role === "student")
@@ -76,7 +81,8 @@ export function createDownloads(link: Link, hasEnded: boolean): HTMLElement[] {
       ? [
           ...replayButtons,
           createDownloadButton("notes", "secondary", link, showError),
-          createResultsButton(link, showError),
+          createDialogButton("results.open", "check", link, showError),
+          createDialogButton("question.own", "question", link, showError),
           errorText,
         ]
       : [];

@@ -1,7 +1,7 @@
 /** The queue of raised hands. Only the rows in view are fetched and exist as elements, so its length costs nothing. */
 
-import type { Answer, Person } from "../lib";
-import { SteadyList } from "./activation";
+import type { Answer, ListedPerson } from "../lib";
+import { runBusy, SteadyList } from "./activation";
 import { createButton, createElement, setText } from "./dom";
 import { createPersonButtons, type PersonActions } from "./person-actions";
 import { formatNumber, getString } from "./strings";
@@ -17,6 +17,15 @@ const MIN_FETCH_INTERVAL_MS = 200;
 export interface HandQueueActions extends PersonActions {
   listHands(offset: number, after: number): Promise<Answer>;
   lowerAll(): Promise<unknown>;
+  showMessage(text: string): void;
+}
+
+function describeHand({ linkQuality = "unknown", turnCount: count = 0 }: ListedPerson): string {
+  const details = [
+    linkQuality !== "unknown" && getString(`hands.link.${linkQuality}`),
+    count > 0 && getString("hands.turns", { count }),
+  ];
+  return details.filter(Boolean).join(" · ");
 }
 
 export class HandQueue {
@@ -28,6 +37,9 @@ export class HandQueue {
   readonly #steadyList = new SteadyList(this.#list);
   readonly #viewport = createElement("div", { class: "viewport" }, this.#list, this.#emptyText);
   readonly #lowerAllButton: HTMLButtonElement;
+  readonly #newSpeakerButton: HTMLButtonElement = createButton("quiet", getString("hands.inviteNew"), () =>
+    runBusy(this.#newSpeakerButton, () => this.#inviteNewSpeaker()).catch(() => {}),
+  );
   /** By user. A row keeps its element when it moves, and with it the keyboard focus. */
   readonly #rows = new Map<string, HTMLElement>();
   /** The counts of the last read and of the last status, or -1 before the first. */
@@ -49,9 +61,10 @@ export class HandQueue {
       { class: "panel hands" },
       createElement("header", {}, title, this.#lowerAllButton),
       this.#viewport,
+      this.#newSpeakerButton,
     );
     this.#viewport.onscroll = () => this.refresh();
-    this.#countBadge.hidden = this.#lowerAllButton.disabled = true;
+    this.#countBadge.hidden = this.#lowerAllButton.disabled = this.#newSpeakerButton.disabled = true;
   }
 
   /** Takes the count of each status report. */
@@ -83,7 +96,7 @@ export class HandQueue {
     const { scrollTop, clientHeight } = this.#viewport;
     const firstIndex = Math.max(Math.floor(scrollTop / ROW_HEIGHT) - OVERSCAN_ROW_COUNT, 0);
     const endIndex = Math.ceil((scrollTop + clientHeight) / ROW_HEIGHT) + OVERSCAN_ROW_COUNT;
-    const hands: Person[] = [];
+    const hands: ListedPerson[] = [];
     let handCount = 0;
     for (let after = 0; ; ) {
       const answer = await this.#actions.listHands(after === 0 ? firstIndex : 0, after);
@@ -105,6 +118,18 @@ export class HandQueue {
     });
   }
 
+  /** Invites the first student in the queue who has not been on stage. */
+  async #inviteNewSpeaker(): Promise<unknown> {
+    for (let after = 0; ; ) {
+      const { outcome, hands, nextAfter } = await this.#actions.listHands(0, after);
+      const person = hands.find(({ turnCount }) => turnCount === 0);
+      if (outcome !== "accepted") return;
+      if (person !== undefined) return this.#actions.invite(person);
+      if (nextAfter === 0) return this.#actions.showMessage(getString("hands.allHaveSpoken"));
+      after = nextAfter;
+    }
+  }
+
   #setLength(handCount: number): void {
     if (handCount === this.#handCount) return;
     this.#handCount = handCount;
@@ -113,10 +138,10 @@ export class HandQueue {
     this.#countBadge.hidden = false;
     setText(this.#emptyText, getString("hands.empty"));
     this.#emptyText.hidden = handCount > 0;
-    this.#lowerAllButton.disabled = handCount === 0;
+    this.#lowerAllButton.disabled = this.#newSpeakerButton.disabled = handCount === 0;
   }
 
-  #renderRows(firstIndex: number, hands: Person[]): void {
+  #renderRows(firstIndex: number, hands: ListedPerson[]): void {
     for (const [user, row] of this.#rows) if (row.parentElement === null) this.#rows.delete(user);
     for (const [index, person] of hands.entries()) {
       const row = this.#rows.get(person.user) ?? this.#createRow(person);
@@ -125,16 +150,22 @@ export class HandQueue {
       row.setAttribute("aria-posinset", String(position));
       row.setAttribute("aria-setsize", String(this.#handCount));
       setText(row.firstElementChild as Element, formatNumber(position));
+      setText(row.querySelector(".hand-details") as Element, describeHand(person));
       if (this.#list.children[index] !== row) this.#list.insertBefore(row, this.#list.children[index] ?? null);
     }
   }
 
-  #createRow(person: Person): HTMLElement {
+  #createRow(person: ListedPerson): HTMLElement {
     const row = createElement(
       "li",
       { class: "hand" },
       createElement("span", { class: "position" }),
-      createElement("span", { class: "name" }, createElement("bdi", {}, person.name)),
+      createElement(
+        "div",
+        { class: "hand-text" },
+        createElement("p", { class: "name" }, createElement("bdi", {}, person.name)),
+        createElement("p", { class: "hand-details" }),
+      ),
       ...createPersonButtons(person, this.#actions),
     );
     this.#rows.set(person.user, row);

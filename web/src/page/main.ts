@@ -7,7 +7,6 @@ import { guardActivation } from "./activation";
 import { type CaptureDevices, createCaptureDevices } from "./capture";
 import { ClassStorage } from "./class-storage";
 import { createElement } from "./dom";
-import { createDownloadButton } from "./downloads";
 import { createEarlierClassesButton } from "./earlier-classes";
 import { pollEncoderProblems } from "./encoder-problems";
 import { describeEndedClass, type ExitReason, showEnd } from "./end-screen";
@@ -46,10 +45,6 @@ function startRole(
   storage: ClassStorage,
   resumesStart: boolean,
 ): RoleControls {
-  if (session.role !== "student") {
-    const showError = (text: string) => (text ? room.notices.showMessage("files", text) : room.notices.hide("files"));
-    room.facts.append(createDownloadButton("attendance", "quiet", link, showError));
-  }
   if (HAS_STAFF_CONTROLS && session.role === "teacher")
     return new TeacherControls(link, session, room, devices, storage, resumesStart);
   const dataSaverButton = manageReception(room, (preference) => session.setVideoPreference(preference));
@@ -58,7 +53,7 @@ function startRole(
     void pollEncoderProblems(link, room.element, (text) =>
       text ? room.notices.show("encoder", text) : room.notices.hide("encoder"),
     );
-    return new Moderation(session, room, storage);
+    return new Moderation(link, session, room, storage);
   }
   return new StudentControls(session, room, devices, dataSaverButton, storage);
 }

@@ -6,7 +6,9 @@ import { deferActivation, runBusy } from "./activation";
 import type { ClassStorage } from "./class-storage";
 import { confirmAction } from "./dialog";
 import { createElement, createIconButton, setLabel } from "./dom";
+import { createDownloadButton } from "./downloads";
 import { HandQueue } from "./hand-queue";
+import type { Link } from "./link";
 import { PeoplePanel } from "./people-panel";
 import { createOptionsButton, createPersonActions, type PersonActions } from "./person-actions";
 import { QuestionPanel } from "./question-panel";
@@ -32,7 +34,7 @@ export class Moderation implements RoleControls {
   readonly #tileControls = new Map<number, { user: string; element: HTMLElement; muteButton: HTMLButtonElement }>();
   readonly #stageActions: StageActions;
 
-  constructor(session: Session, room: Room, storage: ClassStorage) {
+  constructor(link: Link, session: Session, room: Room, storage: ClassStorage) {
     this.#session = session;
     this.#room = room;
     this.log = new ActionLog(storage, room.notices);
@@ -41,15 +43,19 @@ export class Moderation implements RoleControls {
     this.#queue = new HandQueue({
       ...this.#actions,
       listHands: (offset, after) => session.submitRequest({ kind: "listHands", offset, after }),
+      showMessage: (text) => room.notices.showBriefly("hands", text),
       lowerAll: () => this.#lowerAllHands(),
     });
     const showCount = (count: number) => this.#tabs.showCount("questions", count);
-    this.#questions = new QuestionPanel(session, { ...this.#actions, log: this.log, showCount });
+    const showError = (text: string) => (text ? room.notices.showMessage("files", text) : room.notices.hide("files"));
+    const exportButton = createDownloadButton("questions", "icon-button", link, showError);
+    room.facts.append(createDownloadButton("attendance", "quiet", link, showError));
+    this.#questions = new QuestionPanel(session, { ...this.#actions, log: this.log, showCount }, exportButton);
     this.quiz = new QuizPanel(session, this.log, room.element);
     this.#people = new PeoplePanel(session, this.#actions);
     const panels = { hands: this.#queue, questions: this.#questions, quiz: this.quiz, people: this.#people };
     for (const key of TAB_KEYS) this.#tabs.addTab(key, getString(`tab.${key}`), panels[key].element);
-    this.#tabs.handleSelect = (key) => key === "people" && this.#people.refresh();
+    this.#tabs.handleSelect = (key) => (key === "people" || key === "questions") && panels[key].refresh();
     room.side.append(this.#tabs.element, ...TAB_KEYS.map((key) => panels[key].element), this.log.element);
   }
 

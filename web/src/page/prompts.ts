@@ -3,7 +3,7 @@
 import type { Session, SessionEvent } from "../lib";
 import { deferActivation } from "./activation";
 import { createElement } from "./dom";
-import { showPublishedQuestion } from "./question-view";
+import { showAnnouncement, showPublishedQuestion } from "./question-view";
 import { showQuizzes } from "./quiz-card";
 import type { Room } from "./room";
 import { getString } from "./strings";
@@ -15,7 +15,11 @@ export function showPrompts(room: Room, session?: Session): (event: SessionEvent
   room.side.prepend(container);
   // A card that comes or goes moves the others.
   new MutationObserver(() => deferActivation(container)).observe(container, { childList: true });
-  const handlers = [showQuizzes(container, session), showPublishedQuestion(container, session?.user ?? "")];
+  const handlers = [
+    showQuizzes(container, session),
+    showPublishedQuestion(container, session?.user ?? ""),
+    showAnnouncement(container),
+  ];
   return (event) => {
     if (event.type === "event" && event.kind === "quizCancel")
       room.notices.showBriefly("quiz", getString("quiz.discarded"));

@@ -1,26 +1,32 @@
-/** The dialog in which a student writes to the teacher. It keeps the draft until the question is saved. */
+/** The dialog in which a student writes to the teacher and reads the replies. It keeps the draft until the question is saved. */
 
 import type { Session, SessionEvent } from "../lib";
-import { MAX_QUESTION_SIZE } from "../shared/generated";
+import type { ClassStorage } from "./class-storage";
 import { createButton, createElement, setLabel, setText } from "./dom";
 import { describeRefusal } from "./errors";
+import { OwnQuestions } from "./own-questions";
+import { getQuestionSettings, MAX_TEXT_LENGTH } from "./question-view";
 import type { Room } from "./room";
 import { getString } from "./strings";
 
-/** In UTF-16 code units, each of which takes at most 3 bytes of UTF-8. */
-const MAX_LENGTH = MAX_QUESTION_SIZE / 3;
-
 export class QuestionEditor {
-  readonly button = createButton("secondary", getString("question.ask"), () => this.#dialog.showModal(), "question");
+  readonly button = createButton("secondary", getString("question.ask"), () => this.#openDialog(), "question");
   readonly #session: Session;
   readonly #room: Room;
   readonly #dialog: HTMLDialogElement;
-  readonly #text = createElement("textarea", { rows: "4", dir: "auto", maxlength: String(MAX_LENGTH) });
+  readonly #text = createElement("textarea", { rows: "4", dir: "auto", maxlength: String(MAX_TEXT_LENGTH) });
   readonly #lengthText = createElement("span", { class: "length", "aria-hidden": "true" });
   readonly #errorText = createElement("p", { class: "error", role: "alert" });
   readonly #sendButton = createButton("primary", getString("question.send"), () => this.#sendQuestion());
+  readonly #ownList = createElement("ol", {
+    class: "own-questions",
+    "aria-label": getString("question.own"),
+    tabindex: "0",
+  });
+  readonly #ownQuestions: OwnQuestions;
+  #isPaused = false;
 
-  constructor(session: Session, room: Room) {
+  constructor(session: Session, room: Room, storage: ClassStorage) {
     this.#session = session;
     this.#room = room;
     this.button.id = "ask";
@@ -38,21 +44,50 @@ export class QuestionEditor {
         createButton("secondary", getString("cancel"), () => this.#dialog.close()),
         this.#sendButton,
       ),
+      this.#ownList,
     );
-    this.#dialog.onclose = () => setText(this.#errorText, "");
+    this.#dialog.onclose = () => this.#resetError();
     room.element.append(this.#dialog);
     this.#render();
+    this.#ownQuestions = new OwnQuestions(session, this.#ownList, {
+      handleRead: (hasWaitingQuestion) =>
+        storage.storeRecord("hasWaitingQuestion", hasWaitingQuestion || undefined),
+      handleClosure: ({ status }) => {
+        if (status === "answered" && !this.#dialog.open)
+          room.notices.showMessage("reply", getString("question.hasReply"), {
+            label: getString("question.read"),
+            handleClick: () => this.#openDialog(),
+          });
+      },
+    });
+    if (storage.loadRecord("hasWaitingQuestion")) this.#ownQuestions.refresh();
   }
 
   /** The dialog gives way to what has a time limit. */
   handleEvent(event: SessionEvent): void {
     if ((event.type === "phase" && event.phase === "invited") || (event.type === "event" && event.kind === "quizOpen"))
       this.#dialog.close();
+    if (event.type === "status") void this.#ownQuestions.pollQuestions();
+    const isPaused = getQuestionSettings(event)?.isPaused ?? this.#isPaused;
+    if (isPaused === this.#isPaused) return;
+    this.#isPaused = isPaused;
+    this.#resetError();
+    this.#render();
+  }
+
+  #resetError(): void {
+    setText(this.#errorText, this.#isPaused ? getString("refusal.questionsPaused") : "");
+  }
+
+  #openDialog(): void {
+    this.#room.notices.hide("reply");
+    this.#dialog.showModal();
+    this.#ownQuestions.refresh();
   }
 
   #render(): void {
-    this.#sendButton.disabled = this.#text.value.trim() === "";
-    setText(this.#lengthText, getString("question.length", { count: this.#text.value.length, limit: MAX_LENGTH }));
+    this.#sendButton.disabled = this.#isPaused || this.#text.value.trim() === "";
+    setText(this.#lengthText, getString("question.length", { count: this.#text.value.length, limit: MAX_TEXT_LENGTH }));
   }
 
   async #sendQuestion(): Promise<void> {
@@ -64,6 +99,7 @@ export class QuestionEditor {
     this.#sendButton.removeAttribute("aria-busy");
     if (refusal !== undefined && this.#dialog.open) return setText(this.#errorText, refusal);
     if (refusal === undefined) this.#text.value = "";
+    this.#ownQuestions.refresh();
     this.#render();
     this.#dialog.close();
     this.#room.notices.showBriefly("question", refusal ?? getString("question.sent"));

@@ -1,18 +1,20 @@
-/** The written questions that wait for the teacher or a moderator, oldest first, and the published one. */
+/** The written questions that wait for the teacher or a moderator, in groups of equal ones, and the published one. */
 
-import type { FloorRequest, Question, Session, SessionEvent } from "../lib";
+import type { FloorRequest, Question, QuestionEntry, QuestionList, Session, SessionEvent } from "../lib";
 import type { ActionLog } from "./action-log";
 import { deferActivation, SteadyList } from "./activation";
 import { confirmAction } from "./dialog";
-import { createButton, createElement, createIconButton, setText } from "./dom";
-import { createPersonButtons, type PersonActions } from "./person-actions";
-import { createQuestionText, limitLineCount } from "./question-view";
+import { createButton, createElement, setButtonText, setText } from "./dom";
+import type { PersonActions } from "./person-actions";
+import { QuestionFilter } from "./question-filter";
+import { createPublishedRow, GroupRow, type RowActions } from "./question-rows";
+import { QuestionSettingsControls } from "./question-settings";
 import { getString } from "./strings";
 
 /** Each read is an entry in floor control's log. */
 const READ_INTERVAL_MS = 1000;
-/** The list starts with this many questions, and "Show more" adds as many. */
-const BATCH_LENGTH = 20;
+/** The list starts with this many groups, and "Show more" adds as many. */
+const PAGE_LENGTH = 20;
 
 export interface QuestionActions extends PersonActions {
   log: ActionLog;
@@ -22,138 +24,125 @@ export interface QuestionActions extends PersonActions {
 export class QuestionPanel {
   readonly element: HTMLElement;
   readonly #session: Session;
-  readonly #actions: QuestionActions;
+  readonly #actions: QuestionActions & RowActions;
+  readonly #filter: QuestionFilter;
+  readonly #settings: QuestionSettingsControls;
   readonly #published = createElement("ol", { id: "published-question" });
   readonly #list = createElement("ol", { id: "waiting-questions" });
   readonly #steadyList = new SteadyList(this.#list);
   readonly #emptyText = createElement("p", { class: "empty" }, getString("list.loading"));
   readonly #moreButton = createButton("quiet", getString("question.more"), () => {
-    this.#maxLength += BATCH_LENGTH;
-    this.#readAtMs = 0;
+    this.#maxLength += PAGE_LENGTH;
+    this.refresh();
   });
   readonly #dismissAllButton = createButton("quiet", getString("question.dismissAll"), () => this.#dismissAll());
-  /** By ID. A row keeps its element, and with it the keyboard focus. */
-  readonly #rows = new Map<number, HTMLElement>();
-  /** A prefix of the list at the time when it had `#waitingCount` questions and `#lastId` was the newest. */
-  #questions: Question[] = [];
-  #waitingCount = 0;
+  /** By the ID of the group's oldest question. A row keeps its element, and with it the keyboard focus. */
+  readonly #rows = new Map<number, GroupRow>();
+  #maxLength = PAGE_LENGTH;
   #lastId = 0;
-  #maxLength = BATCH_LENGTH;
   #readAtMs = 0;
   #isReading = false;
 
-  constructor(session: Session, actions: QuestionActions) {
+  constructor(session: Session, actions: QuestionActions, exportButton: HTMLButtonElement) {
+    exportButton.setAttribute("aria-label", getString("download.questions"));
+    setButtonText(exportButton, "");
     this.#session = session;
-    this.#actions = actions;
+    this.#actions = { ...actions, submitRequest: (description, request) => this.#submitRequest(description, request) };
+    this.#settings = new QuestionSettingsControls(this.#actions.submitRequest);
+    this.#filter = new QuestionFilter(session.role === "moderator", () => {
+      this.#maxLength = PAGE_LENGTH;
+      this.#steadyList.release();
+      this.refresh();
+    });
     this.element = createElement(
       "section",
       { id: "questions", class: "panel" },
-      createElement("header", {}, createElement("h2", {}, getString("question.title")), this.#dismissAllButton),
+      createElement("header", {}, ...this.#settings.buttons, this.#dismissAllButton, exportButton),
+      this.#filter.element,
       createElement("div", { class: "viewport" }, this.#list, this.#emptyText, this.#moreButton),
-      // Above the list, it would move the rows.
+      // Above the list, they would move the rows.
+      this.#settings.announcement,
       this.#published,
     );
     this.#moreButton.hidden = this.#dismissAllButton.disabled = true;
   }
 
+  /** Makes the next status report cause a read. */
+  refresh(): void {
+    this.#readAtMs = 0;
+  }
+
   handleEvent(event: SessionEvent): void {
+    this.#settings.handleEvent(event);
     if (event.type === "question" || event.type === "snapshot") {
       this.#showPublished(event.type === "question" ? event.question : undefined);
     } else if (event.type === "status" && !this.#isReading && performance.now() - this.#readAtMs >= READ_INTERVAL_MS) {
       this.#isReading = true;
       this.#readAtMs = performance.now();
       // After a failure the rows stay, and a later status tries again.
-      void this.#readQuestions()
+      void this.#readGroups()
         .catch(() => {})
         .then(() => (this.#isReading = false));
     }
   }
 
-  async #readQuestions(): Promise<void> {
-    for (let hasRestarted = false; ; ) {
-      const after = this.#questions.at(-1)?.id ?? 0;
-      const { questionPage } = await this.#session.submitRequest({ kind: "listQuestions", question: after });
-      if (questionPage === undefined) return;
-      const { waitingCount, lastId, questions } = questionPage;
-      const hasLostQuestions = waitingCount - this.#waitingCount !== lastId - this.#lastId;
-      // The next read finds a second loss, so a busy list is still rendered.
-      if (hasLostQuestions && hasRestarted && after !== 0) break;
-      [this.#waitingCount, this.#lastId] = [waitingCount, lastId];
-      if (hasLostQuestions && after !== 0) {
-        [this.#questions, hasRestarted] = [[], true];
-        continue;
-      }
-      this.#questions = [...this.#questions, ...questions].slice(0, this.#maxLength);
-      if (questions.length === 0 || this.#questions.length >= Math.min(waitingCount, this.#maxLength)) break;
+  async #readGroups(): Promise<void> {
+    const query = this.#filter.getQuery();
+    // The batch of a moderator who looks elsewhere expires, and goes to the others.
+    if (query.view === "batch" && !this.element.hidden && !document.hidden)
+      await this.#session.submitRequest({ kind: "claimQuestions" });
+    // A group that moves between two reads can be in both.
+    const groups = new Map<number, QuestionEntry>();
+    for (let offset = 0; ; ) {
+      const { questionList } = await this.#session.submitRequest({ kind: "listQuestionGroups", ...query, offset });
+      if (questionList === undefined) return;
+      for (const group of questionList.entries) groups.set(group.id, group);
+      offset += questionList.entries.length;
+      if (questionList.remainingCount === 0 || offset >= this.#maxLength) return this.#render(groups, questionList);
     }
-    this.#render();
   }
 
-  #render(): void {
-    const ids = new Set(this.#questions.map(({ id }) => id));
-    const departedRows = [...this.#rows].filter(([id]) => !ids.has(id)).map(([, row]) => row);
+  #render(
+    groups: Map<number, QuestionEntry>,
+    { waitingCount, shortlistCount, remainingCount, lastId }: QuestionList,
+  ): void {
+    this.#lastId = lastId;
+    const departedRows = [...this.#rows].filter(([id]) => !groups.has(id)).map(([, row]) => row.element);
     this.#steadyList.updateRows(departedRows, () => {
-      for (const [id, row] of this.#rows) if (row.parentElement === null) this.#rows.delete(id);
-      for (const question of this.#questions) if (!this.#rows.has(question.id)) this.#addRow(question);
-      setText(this.#emptyText, getString("question.empty"));
-      this.#emptyText.hidden = this.#waitingCount > 0;
+      for (const [id, row] of this.#rows) if (row.element.parentElement === null) this.#rows.delete(id);
+      for (const [index, group] of [...groups.values()].entries()) {
+        const row = this.#rows.get(group.id) ?? new GroupRow(group, this.#actions, this.#session.role === "moderator");
+        this.#rows.set(group.id, row);
+        row.showGroup(group);
+        const occupant = this.#list.children[index];
+        if (occupant !== row.element) this.#list.insertBefore(row.element, occupant ?? null);
+      }
+      setText(this.#emptyText, getString(waitingCount === 0 ? "question.empty" : "question.noMatch"));
+      this.#emptyText.hidden = groups.size > 0;
     });
-    this.#moreButton.hidden = this.#waitingCount <= this.#maxLength;
-    this.#dismissAllButton.disabled = this.#waitingCount === 0;
-    this.#actions.showCount(this.#waitingCount);
+    this.#moreButton.hidden = remainingCount === 0;
+    this.#dismissAllButton.disabled = waitingCount === 0;
+    this.#filter.showShortlistCount(shortlistCount);
+    this.#actions.showCount(waitingCount);
   }
 
-  async #submit(description: string, request: FloorRequest): Promise<void> {
-    await this.#actions.log.trackRequest(description, this.#session.submitRequest(request));
-    this.#readAtMs = 0;
+  async #submitRequest(description: string, request: FloorRequest): Promise<boolean> {
+    const isAccepted = await this.#actions.log.trackRequest(description, this.#session.submitRequest(request));
+    this.refresh();
+    return isAccepted;
   }
 
   /** Questions that arrive while the dialog is open stay. */
   async #dismissAll(): Promise<void> {
     const [label, question] = [getString("action.dismissAll"), this.#lastId];
     if (await confirmAction(getString("question.dismissAllTitle"), getString("question.dismissAllHint"), label))
-      await this.#submit(label, { kind: "dismissQuestions", question });
-  }
-
-  /** The dialog quotes the question, so that nobody publishes or deletes another than they meant. */
-  async #decideQuestion(action: "publish" | "dismiss", { id, name, text }: Question): Promise<void> {
-    const [title, label] = [getString(`question.${action}Title`, { name }), getString(`question.${action}`)];
-    if (await confirmAction(title, limitLineCount(text), label, action === "publish" ? "primary" : "danger"))
-      await this.#submit(getString(`question.${action}Name`, { name }), { kind: `${action}Question`, question: id });
-  }
-
-  #addRow(question: Question): void {
-    const { id, name } = question;
-    const publishButton = createButton("small", getString("question.publish"), () =>
-      this.#decideQuestion("publish", question),
-    );
-    publishButton.setAttribute("aria-label", getString("question.publishName", { name }));
-    const dismissButton = createIconButton("trash", getString("question.dismissName", { name }), () =>
-      this.#decideQuestion("dismiss", question),
-    );
-    const row = this.#createRow(question, name, publishButton, dismissButton);
-    this.#rows.set(id, this.#list.appendChild(row));
+      await this.#submitRequest(label, { kind: "dismissQuestions", question });
   }
 
   #showPublished(question: Question | undefined): void {
     this.#published.replaceChildren();
     if (question === undefined) return;
-    const hideButton = createButton("small", getString("question.hide"), () =>
-      this.#submit(getString("action.hideQuestion"), { kind: "hideQuestion" }),
-    );
-    const title = getString("question.published", { name: question.name });
-    this.#published.append(this.#createRow(question, title, hideButton));
+    this.#published.append(createPublishedRow(question, this.#actions));
     deferActivation(this.#published);
-  }
-
-  #createRow(question: Question, title: string, mainButton: HTMLElement, ...iconButtons: HTMLElement[]): HTMLElement {
-    const [inviteButton, optionsButton] = createPersonButtons(question, this.#actions);
-    return createElement(
-      "li",
-      { class: "question" },
-      createElement("p", { class: "name" }, createElement("bdi", {}, title)),
-      createQuestionText(question),
-      createElement("div", { class: "buttons" }, mainButton, inviteButton, ...iconButtons, optionsButton),
-    );
   }
 }

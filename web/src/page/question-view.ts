@@ -1,9 +1,12 @@
 /** A written question with its author, and the published one as students see it. */
 
-import type { Question, SessionEvent } from "../lib";
-import { createElement } from "./dom";
+import type { Question, QuestionSettings, SessionEvent } from "../lib";
+import { MAX_QUESTION_SIZE } from "../shared/generated";
+import { createElement, setText } from "./dom";
 import { getString } from "./strings";
 
+/** Bounds a question, a reply or an announcement in UTF-16 code units, each of which takes at most 3 bytes of UTF-8. */
+export const MAX_TEXT_LENGTH = MAX_QUESTION_SIZE / 3;
 /** Line breaks must not let a question fill the screen. */
 const MAX_LINE_COUNT = 8;
 
@@ -27,5 +30,25 @@ export function showPublishedQuestion(container: HTMLElement, user: string): (ev
     const title = getString(question.user === user ? "question.yours" : "question.from", { name: question.name });
     element.replaceChildren(createElement("h2", {}, title), createQuestionText(question));
     container.append(element);
+  };
+}
+
+/** Returns the settings from `event` on, or undefined if it leaves them unchanged. */
+export function getQuestionSettings(event: SessionEvent): QuestionSettings | undefined {
+  if (event.type === "snapshot") return { announcement: "", isPaused: false };
+  return event.type === "questionSettings" ? event : undefined;
+}
+
+/** Shows the pinned announcement in `container`, and returns the event handler. */
+export function showAnnouncement(container: HTMLElement): (event: SessionEvent) => void {
+  const text = createElement("p", { class: "user-text", dir: "auto" });
+  const title = createElement("h2", {}, getString("announcement.title"));
+  const element = createElement("section", { id: "announcement", class: "prompt" }, title, text);
+  return (event) => {
+    const announcement = getQuestionSettings(event)?.announcement;
+    if (announcement === "") element.remove();
+    if (!announcement) return;
+    setText(text, limitLineCount(announcement));
+    if (element.parentElement === null) container.append(element);
   };
 }

@@ -61,7 +61,7 @@ export class StudentControls implements RoleControls {
     this.#hand.handleLoss = () => {
       if (!this.#hasSlot()) room.notices.showMessage("request", getString("hand.lowered"));
     };
-    this.#questionEditor = new QuestionEditor(session, room);
+    this.#questionEditor = new QuestionEditor(session, room, storage);
     this.#handlePromptEvent = showPrompts(room, session);
     this.#handButton.id = "hand";
     this.#acceptButton.id = "accept";

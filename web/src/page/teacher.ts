@@ -63,7 +63,7 @@ export class TeacherControls implements RoleControls {
     this.#session = session;
     this.#room = room;
     session.setVideoPreference({ layerCount: 0, students: true });
-    this.#moderation = new Moderation(session, room, storage);
+    this.#moderation = new Moderation(link, session, room, storage);
     this.#editor = new BoardEditor(session, room, this.#moderation.log, storage);
     this.#screenShare = new ScreenShare(session, room, (isShared) => this.#editor.setEnabled(!isShared));
     this.#upload = new SlideUpload(link, session, room, this.#editor.pages, storage);

@@ -1,6 +1,6 @@
 /** The data types of quizzes and written questions. Options are numbered from 1. */
 
-import type { QuizPhase, Refusal } from "./generated";
+import type { QuestionOrder, QuestionStatus, QuestionView, QuizPhase, Refusal } from "./generated";
 
 export interface QuizResults {
   correct: number;
@@ -36,6 +36,40 @@ export interface QuestionPage {
   questions: Question[];
 }
 
+/** A group of equal waiting questions by its oldest, or one of a student's own questions. */
+export interface QuestionEntry extends Question {
+  /** The board's page when the question arrived, from 1, or 0 if it is unknown. */
+  pageNumber: number;
+  /** The number of questions in the group, or 0 in a student's own list. */
+  count: number;
+  status: QuestionStatus;
+  reply: string;
+}
+
+/** A student gets only `entries` and `remainingCount`. */
+export interface QuestionList {
+  waitingCount: number;
+  shortlistCount: number;
+  lastId: number;
+  /** The number of requested entries that follow `entries`. */
+  remainingCount: number;
+  entries: QuestionEntry[];
+}
+
+export interface QuestionQuery {
+  /** "batch" has the groups that the reader holds through "claimQuestions". */
+  view: QuestionView;
+  order: QuestionOrder;
+  /** A part of the question, or empty. */
+  text: string;
+}
+
+export interface QuestionSettings {
+  /** The pinned text, or empty. */
+  announcement: string;
+  isPaused: boolean;
+}
+
 export type PromptRequest =
   | { kind: "openQuiz"; text: string; options: string[]; correct: number; durationMs: number }
   | { kind: "closeQuiz" | "cancelQuiz" | "readQuiz"; quiz: number }
@@ -43,11 +77,24 @@ export type PromptRequest =
   | { kind: "askQuestion"; text: string }
   /** "listQuestions" reads those after `question`, and "dismissQuestions" discards those up to it. */
   | { kind: "listQuestions" | "publishQuestion" | "dismissQuestion" | "dismissQuestions"; question: number }
-  | { kind: "hideQuestion" };
+  | { kind: "hideQuestion" | "claimQuestions" | "pauseQuestions" | "resumeQuestions" }
+  | ({ kind: "listQuestionGroups"; offset: number } & QuestionQuery)
+  /** "listOwnQuestions" reads those after `question`. The others decide the group of `question`. */
+  | { kind: "listOwnQuestions" | "publishGroup" | "dismissGroup" | "shortlistGroup"; question: number }
+  | { kind: "replyToQuestion" | "replyToGroup"; question: number; text: string }
+  /** An empty `text` removes the announcement. */
+  | { kind: "announce"; text: string };
 
 export type PromptRefusal = Extract<
   Refusal,
-  "quizInProgress" | "quizClosed" | "answerUnverified" | "alreadyAnswered" | "tooManyQuestions" | "limitReached"
+  | "quizInProgress"
+  | "quizClosed"
+  | "answerUnverified"
+  | "alreadyAnswered"
+  | "tooManyQuestions"
+  | "limitReached"
+  | "questionsPaused"
+  | "questionTaken"
 >;
 
 export interface PromptAnswer {
@@ -57,10 +104,14 @@ export interface PromptAnswer {
   results?: QuizResults;
   /** After "listQuestions". */
   questionPage?: QuestionPage;
+  /** After "listQuestionGroups" and "listOwnQuestions". */
+  questionList?: QuestionList;
 }
 
 export type PromptEvent =
   /** The class's newest quiz, at each change and after a snapshot. An event of the kind "quizCancel" withdraws it. */
   | ({ type: "quiz" } & Quiz)
   /** Publishes `question`, or hides the published one. A "snapshot" hides it too. */
-  | { type: "question"; question?: Question };
+  | { type: "question"; question?: Question }
+  /** At each change, and after a snapshot unless both fields are empty. A "snapshot" resets them. */
+  | ({ type: "questionSettings" } & QuestionSettings);

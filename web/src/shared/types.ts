@@ -4,6 +4,7 @@ import type {
   BoardOperationKind,
   EndReason,
   EventKind,
+  LinkQuality,
   Outcome,
   Phase,
   Refusal,
@@ -79,6 +80,14 @@ export interface Person {
   name: string;
 }
 
+/** The optional fields are present after "listHands". */
+export interface ListedPerson extends Person {
+  /** That of the student's connection when the hand was raised. */
+  linkQuality?: LinkQuality;
+  /** The number of times that the student has been on stage in this class. */
+  turnCount?: number;
+}
+
 /** Floor control's reply to the request with the same `sequence`. */
 export interface Answer extends PromptAnswer {
   sequence: number;
@@ -90,7 +99,7 @@ export interface Answer extends PromptAnswer {
   index: number;
   stampUs: number;
   handCount: number;
-  hands: Person[];
+  hands: ListedPerson[];
   /** With offset 0, the `after` that reads the next page, whichever hands are lowered meanwhile. It is 0 on the last page. */
   nextAfter: number;
   closedSession?: ClosedSession;

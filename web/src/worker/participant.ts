@@ -75,6 +75,7 @@ interface Exports {
   addPoint(x: number, y: number, pressure: number): void;
   setPromptFields(quiz: number, choice: number, question: number, durationMs: number, ...text: Span): void;
   addQuizOption(...text: Span): void;
+  setQuestionQuery(...viewAndOrder: [...Span, ...Span]): void;
   submit(
     now: number,
     offset: number,
@@ -315,6 +316,8 @@ export class Participant {
       checkRange("durationMs", quiz?.durationMs ?? 0, 0xffffffff),
       ...this.#writeBytes(encoder.encode("text" in request ? request.text : "")),
     );
+    if (request.kind === "listQuestionGroups")
+      this.#exports.setQuestionQuery(...this.#writeTextPair(request.view, request.order));
     for (const option of quiz?.options ?? []) this.#exports.addQuizOption(...this.#writeBytes(encoder.encode(option)));
   }
 

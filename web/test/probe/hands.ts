@@ -22,6 +22,7 @@ const queue = new HandQueue({
   unban: async () => true,
   lowerAll: async () => true,
   showOptions() {},
+  showMessage() {},
 });
 queue.element.style.cssText = "width: 20rem; height: 30rem";
 document.body.replaceChildren(queue.element);
