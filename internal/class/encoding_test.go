@@ -36,8 +36,11 @@ var (
 		{Index: 9, Kind: EventQuizReveal, Results: &QuizResults{Correct: 6, Counts: [MaxOptionCount]uint32{1, 0, 30_000}}},
 		{Index: math.MaxUint32, Stamp: MaxStamp, Kind: EventQuestionPublish, Question: &largestQuestion},
 		{Index: 10, Kind: EventQuestionHide},
+		{Index: 11, Kind: EventQuestionSettings, Settings: &QuestionSettings{Announcement: largestQuestion.Text, IsPaused: true}},
 	}
 	sampleRequests = []Request{
+		{Sequence: 1, Kind: RequestListQuestionGroups, Offset: 20, View: ViewShortlist, Order: OrderNewest, Text: "why"},
+		{Sequence: 1, Kind: RequestReplyToGroup, Question: math.MaxUint32, Text: largestQuestion.Text},
 		{Sequence: 1, Kind: RequestRaiseHand},
 		{Sequence: 5, Attempt: 2, After: 4, Oldest: 3, Kind: RequestInvite, User: longestUser},
 		{Sequence: 2, Kind: RequestAccept, Fence: 9},
@@ -60,6 +63,11 @@ var (
 		{Kind: RequestReadAttendance, Offset: 3},
 	}
 	sampleAnswers = []Answer{
+		{Outcome: OutcomeAccepted, Hands: []Hand{{User: "a"}}, HandDetails: []HandDetail{{LinkQuality: LinkPoor, TurnCount: 255}}},
+		{Outcome: OutcomeAccepted, QuestionList: &QuestionList{WaitingCount: 9, ShortlistCount: 2, LastID: 30, RemainingCount: 3,
+			Entries: []QuestionEntry{{Question: Question{ID: 1, Text: "why"}, PageNumber: 2, Count: 3, Status: QuestionAnswered,
+				Reply: "so"}},
+		}},
 		{Sequence: 1, Outcome: OutcomePending},
 		{Sequence: 2, Outcome: OutcomeRefused, Refusal: RefusalNoQuorum, Attempt: 1},
 		newLargestAnswer(),

@@ -57,9 +57,15 @@ func (l *randomLesson) drawCommand() Command {
 	answer.Receipt.Time = answer.Time
 	requests := []class.Request{
 		{Kind: class.RequestRaiseHand, LowersWhenAbsent: true}, {Kind: class.RequestRaiseHand, LowersWhenAbsent: l.IntN(2) == 0},
-		{Kind: class.RequestLowerHand}, {Kind: class.RequestReadHand}, answer, newQuestion("why?", time.Duration(l.seconds)*time.Second),
+		{Kind: class.RequestLowerHand}, {Kind: class.RequestReadHand}, answer,
+		newQuestion(fmt.Sprint("why ", l.IntN(15)), time.Duration(l.seconds)*time.Second),
 	}
 	switch l.IntN(12) {
+	case 3:
+		const kindCount = int(class.RequestShortlistGroup-class.RequestListQuestionGroups) + 1
+		kind := class.RequestListQuestionGroups + class.RequestKind(l.IntN(kindCount))
+		author = newModerator(class.UserID(fmt.Sprint("m", l.IntN(2))))
+		requests = []class.Request{{Kind: kind, Question: class.QuestionID(1 + l.IntN(30)), Text: "why"}}
 	case 0:
 		author, requests = core, []class.Request{{Kind: class.RequestRevealQuiz, QuizID: quizID}}
 	case 1:

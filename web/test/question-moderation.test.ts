@@ -38,7 +38,11 @@ async function submitText(person: Person, text: string, label: string): Promise<
 test("moderation of questions and hands", browserTestOptions, async (t) => {
   const fixture = await Fixture.start(t);
   const teacher = await fixture.enterClass("teacher", "teacher", { name: "Zuhra Karimova", isUnobserved: true });
-  const student = await fixture.enterClass("student", "student", { name: "Amina Sadiq", isUnobserved: true });
+  const student = await fixture.enterClass("student", "student", {
+    name: "Amina Sadiq",
+    voice: "student",
+    isUnobserved: true,
+  });
   const first = await fixture.enterClass("moderator", "first", { name: "First Moderator", isUnobserved: true });
   const second = await fixture.enterClass("moderator", "second", { name: "Second Moderator", isUnobserved: true });
 

@@ -1,0 +1,96 @@
+package floor
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/questions"
+	"zuhra.academy/classroom/internal/link"
+)
+
+func newModerator(user class.UserID) link.Identity {
+	return link.Identity{Class: testRoute, Role: link.RoleModerator, User: user, Session: 1}
+}
+
+func (s *testShard) askQuestions(texts ...string) {
+	for _, text := range texts {
+		s.requireAnswer(newStudent(fmt.Sprint("s", s.lastIndex)), newQuestion(text, 0), 0)
+	}
+}
+
+// requireGroups compares the ID, the count and the page of each listed group with expected.
+func (s *testShard) requireGroups(request class.Request, expected ...[3]int) {
+	s.t.Helper()
+	request.Kind = class.RequestListQuestionGroups
+	var actual [][3]int
+	for _, entry := range s.requireAnswer(teacher, request, 0).QuestionList.Entries {
+		actual = append(actual, [3]int{int(entry.Question.ID), int(entry.Count), int(entry.PageNumber)})
+	}
+	if !slices.Equal(actual, expected) {
+		s.t.Fatalf("the groups are %v, expected %v", actual, expected)
+	}
+}
+
+func TestQuestionsAreGroupedByPageAndText(t *testing.T) {
+	s := newTestShard(t)
+	s.askQuestions("What is 5!", "What is 5?", "Почему?", "x²", "x2", " ПОЧЕМУ ??")
+	s.requireAnswer(teacher, class.Request{Kind: class.RequestBoard, Board: class.BoardOperation{Kind: class.BoardShowPage, Page: 2}}, 0)
+	s.askQuestions("Почему?")
+	s.requireGroups(class.Request{}, [3]int{3, 2, 1}, [3]int{1, 1, 1}, [3]int{2, 1, 1}, [3]int{4, 1, 1}, [3]int{5, 1, 1}, [3]int{7, 1, 3})
+	s.requireGroups(class.Request{Order: class.OrderNewest, Text: "ЧЕМ"}, [3]int{7, 1, 3}, [3]int{3, 2, 1})
+	s.requireGroups(class.Request{Order: class.OrderOldest, Offset: 4}, [3]int{5, 1, 1}, [3]int{7, 1, 3})
+
+	s.requireAnswer(teacher, class.Request{Kind: class.RequestShortlistGroup, Question: 6}, 0)
+	s.requireAnswer(teacher, class.Request{Kind: class.RequestReplyToQuestion, Question: 3, Text: "Because"}, 0)
+	s.requireAnswer(teacher, class.Request{Kind: class.RequestReplyToGroup, Question: 3, Text: "Again"}, class.RefusalQuestionTaken)
+	s.requireGroups(class.Request{View: class.ViewShortlist}, [3]int{6, 1, 1})
+}
+
+func TestBatchIsExclusiveUntilItsLeaseExpires(t *testing.T) {
+	s, first, second := newTestShard(t), newModerator("first"), newModerator("second")
+	s.askQuestions("one", "two")
+	requireRefusal := func(seconds uint32, author link.Identity, request class.Request, expected class.Refusal) {
+		t.Helper()
+		request.Sequence = uint32(s.lastIndex)
+		if answer := s.applyBatchAt(seconds,
+			Batch{Commands: []Command{NewCommand(&author, &request)}})[0].Answer; answer.Refusal != expected {
+			t.Errorf("the answer is %+v, expected refusal %d", answer, expected)
+		}
+	}
+	claim, dismissal := class.Request{Kind: class.RequestClaimQuestions}, class.Request{Kind: class.RequestDismissGroup, Question: 1}
+	requireRefusal(0, first, claim, 0)
+	requireRefusal(30, first, claim, 0)
+	requireRefusal(29+questions.LeaseSeconds, second, claim, 0)
+	requireRefusal(29+questions.LeaseSeconds, second, dismissal, class.RefusalQuestionTaken)
+	requireRefusal(30+questions.LeaseSeconds, second, claim, 0)
+	requireRefusal(30+questions.LeaseSeconds, first, dismissal, class.RefusalQuestionTaken)
+	requireRefusal(30+questions.LeaseSeconds, teacher, dismissal, 0)
+}
+
+func TestStudentsReadOnlyTheirOwnQuestionsAndCannotModerate(t *testing.T) {
+	s, student := newTestShard(t), newStudent("a")
+	s.askQuestions("private")
+	for kind := class.RequestListQuestionGroups; kind.IsModeration(); kind++ {
+		if kind != class.RequestListOwnQuestions {
+			s.requireAnswer(student, class.Request{Kind: kind, Question: 1, Text: "text"}, class.RefusalForbidden)
+		}
+	}
+	s.requireAnswer(teacher, class.Request{Kind: class.RequestPauseQuestions}, 0)
+	s.requireAnswer(student, newQuestion("why?", 0), class.RefusalQuestionsPaused)
+	if list := s.requireAnswer(student, class.Request{Kind: class.RequestListOwnQuestions}, 0).QuestionList; len(list.Entries) > 0 {
+		t.Errorf("the student reads %+v, expected no question", list.Entries)
+	}
+}
+
+func TestHistoryOfAStudentsQuestionsIsBounded(t *testing.T) {
+	s, student := newTestShard(t), newStudent("a")
+	for index := range questions.MaxStudentTotalCount {
+		s.requireAnswer(student, newQuestion("why?", time.Duration(index)*class.QuestionInterval), 0)
+		s.requireAnswer(teacher, class.Request{Kind: class.RequestDismissGroup, Question: class.QuestionID(index + 1)}, 0)
+		student.Session++
+	}
+	s.requireAnswer(student, newQuestion("why?", time.Hour), class.RefusalLimitReached)
+}
