@@ -110,7 +110,7 @@ test("pending actions", browserTestOptions, async (t) => {
     await teacher.clickAndConfirm("Show the question of {name} to the class", "Show", asker);
     await asker.waitUntilText("#published-question p", "Why?");
     await moderator.confirm("Dismiss");
-    await assertRefusal(moderator, /^Dismiss/, /^This is no longer possible/);
+    await assertRefusal(moderator, /^Dismiss/, /^Someone else has taken or closed this question/);
   });
 
   await t.test("the next page names an action that it does not repeat", async () => {
