@@ -22,8 +22,8 @@ type quizTimer struct {
 	// classTime and checkedAt are those of the last advanceQuiz.
 	classTime timeline.ClassTime
 	checkedAt timeline.Instant
-	steps     []floor.ClockStep
-	jump      *floor.ClockStep
+	// steps holds the newest times that the class clock has skipped, or in which this core did not run.
+	steps []floor.ClockStep
 	// No quiz is closed before earliestCloseAt, and none revealed before earliestRevealAt.
 	earliestCloseAt, earliestRevealAt timeline.Instant
 }
@@ -35,12 +35,16 @@ func (t *quizTimer) observeClock(now timeline.Instant, classNow timeline.ClassTi
 	}
 	expected := t.classTime.Add(now.Sub(t.checkedAt))
 	if t.classTime != 0 && now.Sub(t.checkedAt) > timeline.StepThreshold {
-		t.jump = &floor.ClockStep{From: t.classTime, To: expected}
+		t.addStep(t.classTime, expected)
 	}
 	if t.classTime != 0 && classNow.Sub(expected) > timeline.StepThreshold {
-		t.steps = append(t.steps[max(len(t.steps)+1-maxStepCount, 0):], floor.ClockStep{From: expected, To: classNow})
+		t.addStep(expected, classNow)
 	}
 	t.classTime, t.checkedAt = classNow, now
+}
+
+func (t *quizTimer) addStep(from, to timeline.ClassTime) {
+	t.steps = append(t.steps[max(len(t.steps)+1-maxStepCount, 0):], floor.ClockStep{From: from, To: to})
 }
 
 func (h *hostedClass) advanceQuiz(now timeline.Instant, classNow timeline.ClassTime) {
@@ -60,16 +64,13 @@ func (h *hostedClass) advanceQuiz(now timeline.Instant, classNow timeline.ClassT
 	if quiz.Phase == class.QuizClosed {
 		kind, isDue = class.RequestRevealQuiz, quiz.IsLate(classNow.Add(-class.RevealDelay)) && now >= timer.earliestRevealAt
 	}
-	hasNewSteps := (len(timer.steps) > 0 || timer.jump != nil) && now < timer.earliestRevealAt
+	hasNewSteps := len(timer.steps) > 0 && now < timer.earliestRevealAt
 	if now < timer.retryAt || !isDue && !hasNewSteps {
 		return
 	}
 	command := h.newCommand(&class.Request{Kind: kind, Sequence: uint32(kind), QuizID: quiz.ID})
-	command.Timing = floor.CommandTiming{ArrivedAt: classNow, Steps: timer.steps, Jump: timer.jump, IsReportOnly: !isDue}
+	command.Timing = floor.CommandTiming{ArrivedAt: classNow, Steps: timer.steps, IsReportOnly: !isDue}
 	command.Timing.ResumedAt = classNow.Add(timer.earliestRevealAt.Sub(now))
-	if timer.jump != nil {
-		command.Timing.Rank = uint8(h.rank)
-	}
 	if h.core.floor.SendTimeout(now, &command) {
 		timer.retryAt = now.Add(quizRetryInterval)
 	}

@@ -32,7 +32,8 @@ type CommandTiming struct {
 	IsAbandoned bool `cbor:"6,keyasint,omitempty"`
 	// ResumedAt follows the last time at which a core lacked a quorum, did not run, or saw a step.
 	ResumedAt timeline.ClassTime `cbor:"7,keyasint,omitempty"`
-	// Jump is the last time in which a core did not run. It was paused, or its own clock has stepped.
+	// Jump is the last time in which a core did not run. It was paused, or its own clock has stepped. Since disk format 8,
+	// cores report such times in Steps.
 	Jump *attendance.ClockStep `cbor:"8,keyasint,omitempty"`
 	// Rank accompanies Jump, and is the core's index in Command.Cores.
 	Rank uint8 `cbor:"9,keyasint,omitempty"`
