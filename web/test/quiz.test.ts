@@ -195,7 +195,10 @@ test("quizzes, questions and attendance", browserTestOptions, async (t) => {
     assert.match(rows[2] as string, /^student,Amina Sadiq,[\d :,-]+,[1-9]\d+,1,1,2,B,,0$/);
     assert.match(rows[6] as string, /^watcher,watcher,/);
     await student.waitUntilText("h1", "The class has ended");
-    assert.equal(await student.readText("button"), "Watch the recording\nNotes (PDF)\nYour answers and score\nYour questions");
+    assert.equal(
+      await student.readText("button"),
+      "Watch the recording\nNotes (PDF)\nYour answers and score\nYour questions",
+    );
     assert.deepEqual(fixture.errors, []);
   });
 });

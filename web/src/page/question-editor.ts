@@ -50,8 +50,7 @@ export class QuestionEditor {
     room.element.append(this.#dialog);
     this.#render();
     this.#ownQuestions = new OwnQuestions(session, this.#ownList, {
-      handleRead: (hasWaitingQuestion) =>
-        storage.storeRecord("hasWaitingQuestion", hasWaitingQuestion || undefined),
+      handleRead: (hasWaitingQuestion) => storage.storeRecord("hasWaitingQuestion", hasWaitingQuestion || undefined),
       handleClosure: ({ status }) => {
         if (status === "answered" && !this.#dialog.open)
           room.notices.showMessage("reply", getString("question.hasReply"), {
