@@ -285,3 +285,4 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 - [A phone's time to the first audio](phone-join.md)
 - [A phone's bytes](phone-bytes.md)
 - [One rule for finding the teacher](teacher-search.md)
+- [Moderating thousands of questions](question-moderation.md)

@@ -108,13 +108,6 @@ func (d *Directory) Apply(entryIndex uint64, proposal []byte) (*Result, error) {
 	return &result, nil
 }
 
-func (d *Directory) mergeSessionTime(entryIndex uint64, sessionTime time.Duration) {
-	if sessionTime > d.sessionTime {
-		d.version.AdmitEntry(entryIndex)
-		d.sessionTime = sessionTime
-	}
-}
-
 func (d *Directory) lookupClass(name string, id class.ID) []ClassRecord {
 	index, isFound := d.indexByName[name]
 	if id != 0 {
