@@ -8,7 +8,7 @@ import (
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
-	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/directory"
 )
 
 func TestAuditNamesEachActorAndEndedClassesAreListedByPages(t *testing.T) {
@@ -41,13 +41,13 @@ func TestAuditNamesEachActorAndEndedClassesAreListedByPages(t *testing.T) {
 	}
 
 	var created []api.Class
-	for range floor.EndedPageLength {
+	for range directory.EndedPageLength {
 		created = append(created, requireValue(admin.CreateClass(ctx, api.CreateClassRequest{Name: "daily"})))
 		requireSuccess(t, admin.EndClass(ctx, "daily"))
 	}
 	requireOutput(t, cluster, fmt.Sprint("class audit daily --id ", created[0].ID), `create +registrar +admin`)
 	first := requireValue(admin.ListEndedClasses(ctx, "", 0))
-	if len(first.Classes) != floor.EndedPageLength || first.Classes[0].ID != created[len(created)-1].ID ||
+	if len(first.Classes) != directory.EndedPageLength || first.Classes[0].ID != created[len(created)-1].ID ||
 		first.Classes[0].EndedAt.Before(startedAt) {
 		t.Fatalf("the first page has %d classes, from %+v", len(first.Classes), first.Classes[0])
 	}

@@ -29,7 +29,7 @@ import (
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/config"
 	localcluster "zuhra.academy/classroom/internal/dev/cluster"
-	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/attendance"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
@@ -191,7 +191,7 @@ func (c *cappedCluster) recordStudents(classes []api.Class) {
 			relay.StartVisit(udp.Now(), link.ConnID(index), &student, &clock)
 		}
 	}
-	for lastCount, idleAt := 0, time.Now().Add(floor.VisitCheckpointInterval/2); time.Now().Before(idleAt); {
+	for lastCount, idleAt := 0, time.Now().Add(attendance.VisitCheckpointInterval/2); time.Now().Before(idleAt); {
 		relay.Advance(udp.Now())
 		select {
 		case handleReply := <-replies:
@@ -199,7 +199,7 @@ func (c *cappedCluster) recordStudents(classes []api.Class) {
 		case <-time.After(10 * time.Millisecond):
 		}
 		if answers.count != lastCount {
-			lastCount, idleAt = answers.count, time.Now().Add(floor.VisitCheckpointInterval/2)
+			lastCount, idleAt = answers.count, time.Now().Add(attendance.VisitCheckpointInterval/2)
 		}
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/config"
-	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/attendance"
 	"zuhra.academy/classroom/internal/harness/namespace"
 )
 
@@ -18,7 +18,7 @@ func TestFaultLostCoreMarksAReportWithoutTimeAttended(t *testing.T) {
 	ctx, cluster, _ := startClass(t)
 	checkReport := func(expected bool) {
 		t.Helper()
-		time.Sleep(floor.MaxReportDelay + 3*time.Second)
+		time.Sleep(attendance.MaxReportDelay + 3*time.Second)
 		if report := requireValue(cluster.GetAdminClient().GetAttendance(ctx, className, 0)); report.IsIncomplete != expected {
 			t.Errorf("the report is %+v, expected IsIncomplete to be %v", report, expected)
 		}

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/fanout"
-	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/attendance"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -51,7 +51,7 @@ func (h *hostedClass) estimateClassTime(now timeline.Instant) timeline.ClassTime
 }
 
 func (c *Core) isWallClockConfirmed(now timeline.Instant) bool {
-	return c.config.GetUnixTime(now).Sub(time.Unix(int64(c.floor.GetUnixSeconds(now)), 0)).Abs() <= floor.MaxWallClockSkew
+	return c.config.GetUnixTime(now).Sub(time.Unix(int64(c.floor.GetUnixSeconds(now)), 0)).Abs() <= attendance.MaxWallClockSkew
 }
 
 // startClockIfDue starts the class clock if no peer has one: from a child's, or else at the class's age.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/attendance"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
@@ -52,11 +52,11 @@ func (h *hostedClass) recordTeacherGap(now timeline.Instant) {
 	// A teacher sends no media before the start.
 	hasStarted := h.path.frameTime != 0 || attestations.GetStart().Kind != wire.StartAbsent || h.channel.GetState(now).Lifecycle.HasStarted
 	if hasStarted && h.findTeacher() != nil {
-		h.core.floor.RecordPeriod(h.route, clock, floor.TeacherNode, now.Add(-teacherPeriodDuration), now)
+		h.core.floor.RecordPeriod(h.route, clock, attendance.TeacherNode, now.Add(-teacherPeriodDuration), now)
 	}
 	if start, isFound := h.core.floor.FindOpenGap(now, h.route.ID); isFound {
 		// Every person gets each attestation, so one core's stands for all.
-		if _, end, _ := attestations[wire.AttestationGap].DecodeGap(); classNow.Sub(end) >= floor.VisitCheckpointInterval {
+		if _, end, _ := attestations[wire.AttestationGap].DecodeGap(); classNow.Sub(end) >= attendance.VisitCheckpointInterval {
 			h.channel.SignAttestation(wire.NewGapAttestation(clock.GetClassTime(start), classNow, h.route.Cores))
 		}
 	}

@@ -4,7 +4,8 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/attendance"
+	"zuhra.academy/classroom/internal/floor/quizzes"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
@@ -23,7 +24,7 @@ type quizTimer struct {
 	classTime timeline.ClassTime
 	checkedAt timeline.Instant
 	// steps holds the newest times that the class clock has skipped, or in which this core did not run.
-	steps []floor.ClockStep
+	steps []attendance.ClockStep
 	// No quiz is closed before earliestCloseAt, and none revealed before earliestRevealAt.
 	earliestCloseAt, earliestRevealAt timeline.Instant
 }
@@ -44,7 +45,7 @@ func (t *quizTimer) observeClock(now timeline.Instant, classNow timeline.ClassTi
 }
 
 func (t *quizTimer) addStep(from, to timeline.ClassTime) {
-	t.steps = append(t.steps[max(len(t.steps)+1-maxStepCount, 0):], floor.ClockStep{From: from, To: to})
+	t.steps = append(t.steps[max(len(t.steps)+1-maxStepCount, 0):], attendance.ClockStep{From: from, To: to})
 }
 
 func (h *hostedClass) advanceQuiz(now timeline.Instant, classNow timeline.ClassTime) {
@@ -69,7 +70,7 @@ func (h *hostedClass) advanceQuiz(now timeline.Instant, classNow timeline.ClassT
 		return
 	}
 	command := h.newCommand(&class.Request{Kind: kind, Sequence: uint32(kind), QuizID: quiz.ID})
-	command.Timing = floor.CommandTiming{ArrivedAt: classNow, Steps: timer.steps, IsReportOnly: !isDue}
+	command.Timing = quizzes.CommandTiming{ArrivedAt: classNow, Steps: timer.steps, IsReportOnly: !isDue}
 	command.Timing.ResumedAt = classNow.Add(timer.earliestRevealAt.Sub(now))
 	if h.core.floor.SendTimeout(now, &command) {
 		timer.retryAt = now.Add(quizRetryInterval)

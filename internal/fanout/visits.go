@@ -5,12 +5,12 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/attendance"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
-// periodInterval is the resolution of a floor.NodePeriod, and the period of a node's reports while a reveal waits for them.
+// periodInterval is the resolution of a attendance.NodePeriod, and the period of a node's reports while a reveal waits for them.
 const periodInterval = 500 * time.Millisecond
 
 // VisitRecorder records attendance. floorclient.Client documents its methods.
@@ -28,7 +28,7 @@ func (s *Server) recordChildren(now timeline.Instant, channel *Channel) {
 		return
 	}
 	channel.recordAt = now.Add(periodInterval)
-	route, maxDelay := channel.replication.Route, floor.VisitCheckpointInterval
+	route, maxDelay := channel.replication.Route, attendance.VisitCheckpointInterval
 	route.Cores = cmp.Or(channel.admissionState.cores, route.Cores)
 	state := channel.GetState(now)
 	if quiz := &state.Prompts.Quiz; quiz.Phase == class.QuizClosed && !state.Ended {

@@ -28,7 +28,7 @@ func newVisitEnd(user class.UserID, session uint64, seconds int) attendance.Visi
 	return attendance.VisitChange{Visit: session, User: user, IsEnd: true, Time: toClassTime(seconds)}
 }
 
-func newVisitBatch(sequence uint32, throughSeconds int, changes ...VisitChange) Batch {
+func newVisitBatch(sequence uint32, throughSeconds int, changes ...attendance.VisitChange) Batch {
 	command := NewCommand(&core, &class.Request{Kind: class.RequestRecordAttendance, Sequence: sequence})
 	command.Visits = &attendance.VisitReport{Changes: changes, Through: toClassTime(throughSeconds)}
 	return Batch{Commands: []Command{command}}

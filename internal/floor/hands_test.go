@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/attendance"
 )
 
 func TestHandIsLoweredOnlyAfterItsStudentHasLeft(t *testing.T) {
@@ -16,7 +17,7 @@ func TestHandIsLoweredOnlyAfterItsStudentHasLeft(t *testing.T) {
 		s.requireAnswer(newStudent(string(user)), class.Request{Kind: class.RequestRaiseHand, LowersWhenAbsent: user != "kept"}, 0)
 	}
 	sequence := uint32(1)
-	reportVisits := func(throughSeconds int, changes ...VisitChange) {
+	reportVisits := func(throughSeconds int, changes ...attendance.VisitChange) {
 		sequence++
 		s.applyBatch(liveRelay, newVisitBatch(sequence, throughSeconds, changes...))
 	}

@@ -106,7 +106,7 @@ func TestAbsenceBeyondTheLivePeriodLimitIsAGap(t *testing.T) {
 func TestManyReconnectsDeductOnlyMissedLiveTime(t *testing.T) {
 	const visitCount = 3 * attendance.MaxIntervalCount
 	s, sequence := newTestShard(t), uint32(0)
-	reportVisits := func(throughSeconds int, changes ...VisitChange) {
+	reportVisits := func(throughSeconds int, changes ...attendance.VisitChange) {
 		sequence++
 		batch := newVisitBatch(sequence, throughSeconds, changes...)
 		batch.Commands[0].Visits.CountsLiveOnly = true

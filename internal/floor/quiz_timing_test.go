@@ -31,7 +31,7 @@ func (s *testShard) applyTimedRequest(author link.Identity, request class.Reques
 }
 
 // applyQuizTimeout applies a core's request of kind, and stamps its event.
-func (s *testShard) applyQuizTimeout(kind class.RequestKind, seconds int, steps ...ClockStep) {
+func (s *testShard) applyQuizTimeout(kind class.RequestKind, seconds int, steps ...attendance.ClockStep) {
 	s.applyTimedRequest(core, class.Request{Kind: kind}, quizzes.CommandTiming{ArrivedAt: toClassTime(seconds), Steps: steps})
 	s.reportStamp(11, s.classes[testRoute.ID].head.Index, toClassTime(seconds), true)
 }

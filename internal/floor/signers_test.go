@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/attendance"
 	"zuhra.academy/classroom/internal/floor/quizzes"
 	"zuhra.academy/classroom/internal/link"
 )
@@ -36,7 +37,7 @@ func TestOnlyTheLastSilentRecorderSignsForAStudentWithoutAVisit(t *testing.T) {
 	for user, expected := range map[string]uint64{"known": earlier, "unknown": last} {
 		for _, signer := range []uint64{0, earlier, last, live} {
 			s, request := newShardWithTimedQuiz(t), newQuizAnswer(timedQuiz, 2, toClassTime(15))
-			reportVisits := func(node link.NodeID, throughSeconds int, changes ...VisitChange) {
+			reportVisits := func(node link.NodeID, throughSeconds int, changes ...attendance.VisitChange) {
 				batch := newVisitBatch(1, throughSeconds, changes...)
 				batch.Commands[0].Session = uint64(node)
 				s.applyBatch(node, batch)

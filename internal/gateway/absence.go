@@ -7,6 +7,7 @@ import (
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/availability"
 )
 
 const (
@@ -71,7 +72,7 @@ func (g *Gateway) checkAbsence(ctx context.Context, running api.Class, watch abs
 		timeout, actor.Role = running.GetAwayTimeout(), "away_timeout"
 	}
 	// An outage that restarts no timeout can still delay a teacher who has returned in time.
-	if report.HasEnded || time.Since(watch.seenAt)-floor.MaxUnnoticedOutage >= timeout {
+	if report.HasEnded || time.Since(watch.seenAt)-availability.MaxUnnoticedOutage >= timeout {
 		g.endAbandonedClass(context.WithValue(ctx, actorKey{}, actor), running, report.Lifecycle)
 	}
 	return watch

@@ -13,6 +13,8 @@ import (
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
+	"zuhra.academy/classroom/internal/floor/directory"
+	"zuhra.academy/classroom/internal/floor/report"
 )
 
 // parseParameter returns an unsigned parameter of the query, or 0 if it is absent.
@@ -47,7 +49,7 @@ func (g *Gateway) listEndedClasses(ctx context.Context, request *http.Request) (
 	}
 	records, err := g.config.Directory.ListEndedClasses(
 		ctx,
-		floor.EndedQuery{Name: name, Before: class.ID(before)},
+		directory.EndedQuery{Name: name, Before: class.ID(before)},
 	)
 	if errors.Is(err, floorclient.ErrClassNotFound) {
 		return nil, newError(http.StatusNotFound, api.CodeNotFound, `parameter "before" is %d, but no class has that ID`, before)
@@ -61,15 +63,15 @@ func (g *Gateway) listEndedClasses(ctx context.Context, request *http.Request) (
 			Recording: getRecordingState(&record),
 		}
 	}
-	if len(records) == floor.EndedPageLength {
+	if len(records) == directory.EndedPageLength {
 		page.NextBefore = records[len(records)-1].Route.ID
 	}
 	return page, nil
 }
 
 // checkNoEarlierClass returns a 409 error if an undeleted class precedes newest and has its name.
-func (g *Gateway) checkNoEarlierClass(ctx context.Context, newest floor.ClassRecord) error {
-	for query := (floor.EndedQuery{Name: newest.Name, Before: newest.Route.ID}); ; {
+func (g *Gateway) checkNoEarlierClass(ctx context.Context, newest directory.ClassRecord) error {
+	for query := (directory.EndedQuery{Name: newest.Name, Before: newest.Route.ID}); ; {
 		records, err := g.config.Directory.ListEndedClasses(ctx, query)
 		if err != nil {
 			return newUnavailableError(err)
@@ -82,14 +84,14 @@ func (g *Gateway) checkNoEarlierClass(ctx context.Context, newest floor.ClassRec
 			}
 			query.Before = record.Route.ID
 		}
-		if len(records) < floor.EndedPageLength {
+		if len(records) < directory.EndedPageLength {
 			return nil
 		}
 	}
 }
 
 // readFile reads a file of a running or ended class. description names the file in an error.
-func (g *Gateway) readFile(ctx context.Context, record floor.ClassRecord, file floor.FileID, description string) ([]byte, error) {
+func (g *Gateway) readFile(ctx context.Context, record directory.ClassRecord, file floor.FileID, description string) ([]byte, error) {
 	data, err := g.config.Directory.ReadFile(ctx, record.Route, file)
 	if errors.Is(err, floorclient.ErrNoFile) {
 		return nil, newError(http.StatusNotFound, api.CodeNotFound,
@@ -101,7 +103,7 @@ func (g *Gateway) readFile(ctx context.Context, record floor.ClassRecord, file f
 }
 
 // readBoard returns the state after every committed event. It includes the pages that the teacher has not shown.
-func (g *Gateway) readBoard(ctx context.Context, record floor.ClassRecord) (*class.State, error) {
+func (g *Gateway) readBoard(ctx context.Context, record directory.ClassRecord) (*class.State, error) {
 	data, err := g.readFile(ctx, record, floor.BoardFile, "the board")
 	if err != nil {
 		return nil, err
@@ -114,18 +116,18 @@ func (g *Gateway) readBoard(ctx context.Context, record floor.ClassRecord) (*cla
 }
 
 // readSlide returns a JPEG, PNG or WebP image.
-func (g *Gateway) readSlide(ctx context.Context, record floor.ClassRecord, id class.SlideID) ([]byte, error) {
+func (g *Gateway) readSlide(ctx context.Context, record directory.ClassRecord, id class.SlideID) ([]byte, error) {
 	return g.readFile(ctx, record, floor.FileID(id), fmt.Sprint("slide ", id))
 }
 
 func (g *Gateway) readAttendancePage(
 	ctx context.Context,
-	record floor.ClassRecord,
+	record directory.ClassRecord,
 	pageIndex uint32,
-) (page floor.AttendancePage, err error) {
+) (page report.Page, err error) {
 	data, err := g.readFile(ctx, record, floor.FirstAttendanceFile+floor.FileID(pageIndex), "the attendance")
 	if err == nil {
-		page, err = floor.DecodeAttendancePage(data, record.Route.StartUnixSeconds)
+		page, err = report.DecodePage(data, record.Route.StartUnixSeconds)
 	}
 	return page, err
 }

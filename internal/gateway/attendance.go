@@ -14,8 +14,9 @@ import (
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/floor"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
+	"zuhra.academy/classroom/internal/floor/directory"
+	"zuhra.academy/classroom/internal/floor/report"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
@@ -58,11 +59,11 @@ func (r csvReply) writeReply(w http.ResponseWriter) {
 }
 
 // findReportedClass returns the class that the request's path and its parameter "id" name. It may have ended.
-func (g *Gateway) findReportedClass(ctx context.Context, request *http.Request) (floor.ClassRecord, error) {
+func (g *Gateway) findReportedClass(ctx context.Context, request *http.Request) (directory.ClassRecord, error) {
 	name := request.PathValue("name")
 	id, err := parseParameter(request, "id", 32, "the ID of a class")
 	if err != nil {
-		return floor.ClassRecord{}, err
+		return directory.ClassRecord{}, err
 	}
 	record, err := g.config.Directory.LookupClass(ctx, name, class.ID(id))
 	switch {
@@ -110,7 +111,7 @@ func (g *Gateway) readAttendance(ctx context.Context, request *http.Request) (*a
 	return g.readClassAttendance(ctx, record)
 }
 
-func (g *Gateway) readClassAttendance(ctx context.Context, record floor.ClassRecord) (*api.Attendance, error) {
+func (g *Gateway) readClassAttendance(ctx context.Context, record directory.ClassRecord) (*api.Attendance, error) {
 	page, err := g.readAttendancePage(ctx, record, 0)
 	for attempt := 1; err == nil && page.IsEndUnstamped && attempt < endStampAttemptCount; attempt++ {
 		time.Sleep(endStampInterval)
@@ -133,8 +134,8 @@ func (g *Gateway) readClassAttendance(ctx context.Context, record floor.ClassRec
 }
 
 // appendLaterPages adds the students of all other pages to the first page, merged.
-func (g *Gateway) appendLaterPages(ctx context.Context, record floor.ClassRecord, merged *floor.AttendancePage) error {
-	pages := make([]floor.AttendancePage, merged.PageCount)
+func (g *Gateway) appendLaterPages(ctx context.Context, record directory.ClassRecord, merged *report.Page) error {
+	pages := make([]report.Page, merged.PageCount)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxPageReadCount)
 	for index := uint32(1); index < merged.PageCount; index++ {
@@ -154,7 +155,7 @@ func (g *Gateway) appendLaterPages(ctx context.Context, record floor.ClassRecord
 	return err
 }
 
-func newAttendance(record floor.ClassRecord, merged *floor.AttendancePage) *api.Attendance {
+func newAttendance(record directory.ClassRecord, merged *report.Page) *api.Attendance {
 	quizzes, gaps, students := merged.Quizzes, merged.Gaps, merged.Students
 	unverifiedQuizzes := make(map[class.UserID][]class.EventIndex)
 	for _, answer := range merged.UnverifiedAnswers {

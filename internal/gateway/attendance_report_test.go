@@ -7,22 +7,25 @@ import (
 	"testing"
 	"time"
 
-	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/attendance"
+	"zuhra.academy/classroom/internal/floor/directory"
+	"zuhra.academy/classroom/internal/floor/quizzes"
+	"zuhra.academy/classroom/internal/floor/report"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
 // renderReport returns the JSON of a class without a time of creation, followed by the name and the content of its CSV file.
-func renderReport(page *floor.AttendancePage) string {
-	report, response := newAttendance(floor.ClassRecord{Name: "lost-5"}, page), httptest.NewRecorder()
+func renderReport(page *report.Page) string {
+	report, response := newAttendance(directory.ClassRecord{Name: "lost-5"}, page), httptest.NewRecorder()
 	csvReply{described: report.Class, writeCSV: report.WriteCSV, separator: ','}.writeReply(response)
 	return string(requireValue(json.Marshal(report))) + response.Header().Get("Content-Disposition") + response.Body.String()
 }
 
 func TestReportListsAnUnverifiedAnswerWithoutAScore(t *testing.T) {
-	text := renderReport(&floor.AttendancePage{
-		Quizzes:           []floor.QuizRecord{{ID: 4, Correct: 1}, {ID: 7, Correct: 1}},
-		Students:          []floor.StudentRecord{{User: "a"}, {User: "b"}},
-		UnverifiedAnswers: []floor.UnverifiedAnswer{{User: "b", QuizID: 7}},
+	text := renderReport(&report.Page{
+		Quizzes:           []quizzes.Record{{ID: 4, Correct: 1}, {ID: 7, Correct: 1}},
+		Students:          []report.StudentRecord{{User: "a"}, {User: "b"}},
+		UnverifiedAnswers: []report.UnverifiedAnswer{{User: "b", QuizID: 7}},
 	})
 	for _, expected := range []string{`"unverified_quizzes":[7],"score":0`, "a,,,,0,0,0,2,,\r\n", "b,,,,0,0,0,2,,UNVERIFIED\r\n"} {
 		if !strings.Contains(text, expected) {
@@ -33,9 +36,9 @@ func TestReportListsAnUnverifiedAnswerWithoutAScore(t *testing.T) {
 
 func TestReportOmitsUnknownDates(t *testing.T) {
 	start, end := timeline.ClassOrigin, timeline.ClassOrigin.Add(time.Minute)
-	text := renderReport(&floor.AttendancePage{
-		Students: []floor.StudentRecord{{User: "a", JoinedAt: start, LeftAt: end, Attended: time.Minute}},
-		Gaps:     []floor.Gap{{Start: start, End: end}},
+	text := renderReport(&report.Page{
+		Students: []report.StudentRecord{{User: "a", JoinedAt: start, LeftAt: end, Attended: time.Minute}},
+		Gaps:     []attendance.Gap{{Start: start, End: end}},
 	})
 	if strings.Contains(text, "-01-01") || !strings.Contains(text, "a,,,,60,") || !strings.Contains(text, "visits may be missing)") {
 		t.Errorf("the report is %q, expected the time attended and the gap, but no date", text)

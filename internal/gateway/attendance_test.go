@@ -14,7 +14,11 @@ import (
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/attendance"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
+	"zuhra.academy/classroom/internal/floor/directory"
+	"zuhra.academy/classroom/internal/floor/quizzes"
+	"zuhra.academy/classroom/internal/floor/report"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -23,14 +27,14 @@ import (
 const attendedStartUnixSeconds = 1799233200
 
 // LookupClass knows two ended classes named "physics". The older one's report is deleted.
-func (d *fakeDirectory) LookupClass(_ context.Context, name string, id class.ID) (floor.ClassRecord, error) {
+func (d *fakeDirectory) LookupClass(_ context.Context, name string, id class.ID) (directory.ClassRecord, error) {
 	if name != "physics" || id > 2 {
-		return floor.ClassRecord{}, floorclient.ErrClassNotFound
+		return directory.ClassRecord{}, floorclient.ErrClassNotFound
 	}
 	if id == 0 {
 		id = 2
 	}
-	return floor.ClassRecord{Name: name, Route: link.ClassRoute{ID: id, StartUnixSeconds: attendedStartUnixSeconds}, Ended: true}, nil
+	return directory.ClassRecord{Name: name, Route: link.ClassRoute{ID: id, StartUnixSeconds: attendedStartUnixSeconds}, Ended: true}, nil
 }
 
 // ReadFile reveals a second quiz between its two pages.
@@ -38,26 +42,26 @@ func (d *fakeDirectory) ReadFile(_ context.Context, route link.ClassRoute, file 
 	if route.ID == 1 {
 		return nil, floorclient.ErrNoFile
 	}
-	return floor.EncodeBody([]floor.AttendancePage{
+	return floor.EncodeBody([]report.Page{
 		{
-			PageCount: 2, Quizzes: []floor.QuizRecord{{
+			PageCount: 2, Quizzes: []quizzes.Record{{
 				ID: 7, Text: "2 + 2?", Options: []string{"3", "4"}, Correct: 2, Counts: [class.MaxOptionCount]uint32{0, 1},
 			}},
-			Gaps:     []floor.Gap{{Start: timeline.ClassOrigin.Add(2 * time.Minute), End: timeline.ClassOrigin.Add(3 * time.Minute)}},
-			Students: []floor.StudentRecord{{User: "b", Name: "Бобур", QuestionCount: 1}},
+			Gaps:     []attendance.Gap{{Start: timeline.ClassOrigin.Add(2 * time.Minute), End: timeline.ClassOrigin.Add(3 * time.Minute)}},
+			Students: []report.StudentRecord{{User: "b", Name: "Бобур", QuestionCount: 1}},
 		},
-		{PageCount: 2, Students: []floor.StudentRecord{{
+		{PageCount: 2, Students: []report.StudentRecord{{
 			User: "a", Name: "=1+1", JoinedAt: timeline.ClassOrigin.Add(time.Minute), LeftAt: timeline.ClassOrigin.Add(time.Hour),
 			Attended: 1999600 * time.Millisecond, Choices: []class.Choice{2, 1},
 		}}},
 	}[file-floor.FirstAttendanceFile]), nil
 }
 
-func (d *fakeDirectory) ListEndedClasses(context.Context, floor.EndedQuery) ([]floor.ClassRecord, error) {
+func (d *fakeDirectory) ListEndedClasses(context.Context, directory.EndedQuery) ([]directory.ClassRecord, error) {
 	return nil, nil
 }
 
-func (d *fakeDirectory) DeleteClass(context.Context, floor.ClassRecord) error { return nil }
+func (d *fakeDirectory) DeleteClass(context.Context, directory.ClassRecord) error { return nil }
 
 func TestAttendanceJoinsPagesAndScores(t *testing.T) {
 	report, start := requireValue(newFixture(t).api.GetAttendance(t.Context(), "physics", 0)), time.Unix(attendedStartUnixSeconds, 0).UTC()
@@ -135,16 +139,16 @@ type distantDirectory struct {
 
 func (d distantDirectory) ReadFile(_ context.Context, _ link.ClassRoute, file floor.FileID) ([]byte, error) {
 	time.Sleep(d.roundTrip)
-	students := []floor.StudentRecord{{QuestionCount: uint32(file - floor.FirstAttendanceFile)}}
-	return floor.EncodeBody(floor.AttendancePage{PageCount: d.pageCount, Students: students}), nil
+	students := []report.StudentRecord{{QuestionCount: uint32(file - floor.FirstAttendanceFile)}}
+	return floor.EncodeBody(report.Page{PageCount: d.pageCount, Students: students}), nil
 }
 
 func TestAttendancePagesAreReadConcurrently(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		distant := distantDirectory{pageCount: 251, roundTrip: 140 * time.Millisecond}
 		g, start := &Gateway{config: Config{Directory: distant}}, time.Now()
-		merged := floor.AttendancePage{PageCount: distant.pageCount, Students: make([]floor.StudentRecord, 1)}
-		err := g.appendLaterPages(t.Context(), floor.ClassRecord{}, &merged)
+		merged := report.Page{PageCount: distant.pageCount, Students: make([]report.StudentRecord, 1)}
+		err := g.appendLaterPages(t.Context(), directory.ClassRecord{}, &merged)
 		if elapsed := time.Since(start); err != nil || elapsed > 2*time.Second || len(merged.Students) != int(distant.pageCount) {
 			t.Fatalf("read %d pages in %v with error %v, expected %d within 2 s", len(merged.Students), elapsed, err, distant.pageCount)
 		}

@@ -14,7 +14,9 @@ import (
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/board"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
+	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/gateway/boardpdf"
 )
 
@@ -70,13 +72,13 @@ func (g *Gateway) getBoardPDF(ctx context.Context, request *http.Request) (any, 
 	return newPDFReply(record, data), nil
 }
 
-func newPDFReply(record floor.ClassRecord, data []byte) pdfReply {
+func newPDFReply(record directory.ClassRecord, data []byte) pdfReply {
 	date := time.Unix(int64(record.Route.StartUnixSeconds), 0).UTC().Format(time.DateOnly)
 	return pdfReply{fileName: record.Name + " " + date + ".pdf", data: data}
 }
 
 // renderBoard takes turns with other classes for each slide, because converting the slides is nearly all of the work.
-func (g *Gateway) renderBoard(ctx context.Context, record floor.ClassRecord, isShownOnly bool) ([]byte, error) {
+func (g *Gateway) renderBoard(ctx context.Context, record directory.ClassRecord, isShownOnly bool) ([]byte, error) {
 	release, err := g.exports.classes.acquireSlot(ctx, record.Name)
 	if err != nil {
 		return nil, err
@@ -104,12 +106,12 @@ func (g *Gateway) renderBoard(ctx context.Context, record floor.ClassRecord, isS
 
 // selectPages returns the board and the indexes of the pages to export, in ascending order.
 // isShownOnly omits the blank pages, and those that students never saw.
-func (g *Gateway) selectPages(ctx context.Context, record floor.ClassRecord, isShownOnly bool) (*class.State, []uint16, error) {
+func (g *Gateway) selectPages(ctx context.Context, record directory.ClassRecord, isShownOnly bool) (*class.State, []uint16, error) {
 	state, err := g.readBoard(ctx, record)
 	if err != nil {
 		return nil, nil, err
 	}
-	var shown floor.ShownPages
+	var shown board.ShownPages
 	if isShownOnly {
 		// This read follows the board's, so that a page whose slide is replaced between them is omitted.
 		data, err := g.config.Directory.ReadFile(ctx, record.Route, floor.ShownPagesFile)
@@ -141,7 +143,7 @@ func hasContent(board *class.Board, pageIndex uint16) bool {
 }
 
 // listSlides returns a key for each slide on the exported pages.
-func (g *Gateway) listSlides(ctx context.Context, record floor.ClassRecord, isShownOnly bool) (map[class.SlideID][]byte, error) {
+func (g *Gateway) listSlides(ctx context.Context, record directory.ClassRecord, isShownOnly bool) (map[class.SlideID][]byte, error) {
 	state, pageIndexes, err := g.selectPages(ctx, record, isShownOnly)
 	if err != nil {
 		return nil, err
@@ -157,7 +159,7 @@ func (g *Gateway) listSlides(ctx context.Context, record floor.ClassRecord, isSh
 
 // assemblePDF empties converted, of which the PDF makes copies. The board of a running class can have newer slides.
 func (g *Gateway) assemblePDF(
-	ctx context.Context, record floor.ClassRecord, isShownOnly bool, converted map[class.SlideID][]byte,
+	ctx context.Context, record directory.ClassRecord, isShownOnly bool, converted map[class.SlideID][]byte,
 ) ([]byte, error) {
 	state, pageIndexes, err := g.selectPages(ctx, record, isShownOnly)
 	if err != nil {

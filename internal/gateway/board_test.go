@@ -10,7 +10,9 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/board"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
+	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -41,7 +43,7 @@ func TestExportDoesNotWaitForAnotherClassSlides(t *testing.T) {
 		for name, slideCount := range map[string]class.ID{"large": 100, "small": 2} {
 			go func() {
 				start, expected := time.Now(), time.Duration(slideCount)*time.Second
-				_, err := g.renderBoard(t.Context(), floor.ClassRecord{Name: name, Route: link.ClassRoute{ID: slideCount}}, false)
+				_, err := g.renderBoard(t.Context(), directory.ClassRecord{Name: name, Route: link.ClassRoute{ID: slideCount}}, false)
 				if err != nil || time.Since(start) != expected {
 					t.Errorf("the export of the %s board took %v, expected %v: %v", name, time.Since(start), expected, err)
 				}
@@ -74,18 +76,19 @@ func TestExportForStudentsHasOnlyShownPagesWithContent(t *testing.T) {
 	state.Board.Apply(&class.BoardOperation{Kind: class.BoardDeletePage, Page: 4})
 	files := map[floor.FileID][]byte{
 		floor.BoardFile:      class.AppendState(nil, &state),
-		floor.ShownPagesFile: floor.EncodeBody(&floor.ShownPages{FirstEvents: []class.EventIndex{1, 2, 3, 0, 4, 21}}),
+		floor.ShownPagesFile: floor.EncodeBody(&board.ShownPages{FirstEvents: []class.EventIndex{1, 2, 3, 0, 4, 21}}),
 	}
 	gatewayConfig := newFixture(t).config
 	gatewayConfig.Directory = fileDirectory{files: files}
 	g := New(gatewayConfig)
 	for isShownOnly, expected := range map[bool][]uint16{false: {0, 1, 2, 3, 5}, true: {1, 2}} {
-		if _, actual, err := g.selectPages(t.Context(), floor.ClassRecord{}, isShownOnly); !slices.Equal(actual, expected) {
+		if _, actual, err := g.selectPages(t.Context(), directory.ClassRecord{}, isShownOnly); !slices.Equal(actual, expected) {
 			t.Errorf("with isShownOnly=%t the pages are %v, expected %v: %v", isShownOnly, actual, expected, err)
 		}
 	}
 	delete(files, floor.ShownPagesFile)
-	if _, _, err := g.selectPages(t.Context(), floor.ClassRecord{}, true); err == nil || !strings.Contains(err.Error(), "did not record") {
+	if _, _, err := g.selectPages(t.Context(), directory.ClassRecord{}, true); err == nil ||
+		!strings.Contains(err.Error(), "did not record") {
 		t.Errorf("without ShownPagesFile, err = %v, expected a refusal", err)
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/floor"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
+	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -33,10 +34,10 @@ const (
 // answer, so a change may or may not have been made. GetActor(ctx) goes into the audit record of a change.
 type Directory interface {
 	// CreateClass stores record under the first free ID from that of its route, or returns the running class that has its name.
-	CreateClass(ctx context.Context, record floor.ClassRecord) (api.Class, error)
+	CreateClass(ctx context.Context, record directory.ClassRecord) (api.Class, error)
 	ListClasses(ctx context.Context) ([]api.Class, error)
 	// PlaceClass gives the class with name and route.ID the cores and the start of route, unless it has cores or has ended.
-	PlaceClass(ctx context.Context, name string, route link.ClassRoute) (floor.ClassRecord, error)
+	PlaceClass(ctx context.Context, name string, route link.ClassRoute) (directory.ClassRecord, error)
 	// EndClass selects the class as LookupClass does.
 	EndClass(ctx context.Context, name string, id class.ID) (found bool, err error)
 	// EndAbandonedClass ends a class only if it still has lifecycle.
@@ -45,13 +46,13 @@ type Directory interface {
 	SubmitRequest(ctx context.Context, route link.ClassRoute, request class.Request) error
 	// LookupClass returns the class with name and id, which may have ended, or floorclient.ErrClassNotFound. An id
 	// of 0 selects the newest.
-	LookupClass(ctx context.Context, name string, id class.ID) (floor.ClassRecord, error)
+	LookupClass(ctx context.Context, name string, id class.ID) (directory.ClassRecord, error)
 	// ListEndedClasses returns one page, the newest first.
-	ListEndedClasses(ctx context.Context, query floor.EndedQuery) ([]floor.ClassRecord, error)
+	ListEndedClasses(ctx context.Context, query directory.EndedQuery) ([]directory.ClassRecord, error)
 	// DeleteClass deletes the slides, board and attendance of an ended class, or returns ErrRefused.
-	DeleteClass(ctx context.Context, record floor.ClassRecord) error
+	DeleteClass(ctx context.Context, record directory.ClassRecord) error
 	// SetRecording stores record.Recording if its revision follows the stored one, and returns the stored record.
-	SetRecording(ctx context.Context, record floor.ClassRecord) (floor.ClassRecord, error)
+	SetRecording(ctx context.Context, record directory.ClassRecord) (directory.ClassRecord, error)
 	// ReadFile makes a floor.FileRead, or returns floorclient.ErrNoFile.
 	ReadFile(ctx context.Context, route link.ClassRoute, file floor.FileID) ([]byte, error)
 	ReadLifecycle(ctx context.Context, route link.ClassRoute) (floor.LifecycleReport, error)
@@ -190,9 +191,9 @@ func (g *Gateway) findChangedClass(ctx context.Context, request *http.Request) (
 const foldedDifferences = "letter case, spaces, apostrophes or the form of a character"
 
 func describeMissingClass(name string, running map[string]api.Class) error {
-	folded := floor.FoldClassName(name)
+	folded := directory.FoldClassName(name)
 	for other := range running {
-		if floor.FoldClassName(other) == folded {
+		if directory.FoldClassName(other) == folded {
 			return newError(http.StatusNotFound, api.CodeNotFound,
 				"no running class has the name %q; class %q differs from it only in %s", name, other, foldedDifferences)
 		}
@@ -205,9 +206,9 @@ func validateClassName(name string) error {
 	isForbidden := func(char rune) bool { return !unicode.IsGraphic(char) || char == '/' || char == '\\' }
 	var expected string
 	switch {
-	case len(name) > floor.MaxClassNameSize:
+	case len(name) > directory.MaxClassNameSize:
 		return newError(http.StatusBadRequest, api.CodeInvalidRequest, `field "name" has %d bytes, expected at most %d`,
-			len(name), floor.MaxClassNameSize)
+			len(name), directory.MaxClassNameSize)
 	case strings.TrimSpace(name) != name:
 		expected = "no space at its start or end"
 	case strings.ContainsFunc(name, isForbidden):
@@ -235,7 +236,7 @@ func (g *Gateway) createClass(ctx context.Context, request api.CreateClassReques
 	if err != nil {
 		return api.Class{}, err
 	}
-	record := floor.ClassRecord{Name: request.Name, Schedule: schedule, Creator: GetActor(ctx)}
+	record := directory.ClassRecord{Name: request.Name, Schedule: schedule, Creator: GetActor(ctx)}
 	if !isPlacementDue(request.ScheduledStart) {
 		record.Route.Shard, record.TeacherRegion = g.futureShards.chooseShard(g.layout.Load().topology, request.Region), request.Region
 		return g.storeClass(ctx, record)
@@ -247,8 +248,8 @@ func (g *Gateway) createClass(ctx context.Context, request api.CreateClassReques
 }
 
 // storeClass completes the route of record, and adds record to the directory unless an equal class is running.
-func (g *Gateway) storeClass(ctx context.Context, record floor.ClassRecord) (api.Class, error) {
-	record.Route.ID, record.Route.StartUnixSeconds = floor.NewClassID(rand.Uint64()), uint32(time.Now().Unix())
+func (g *Gateway) storeClass(ctx context.Context, record directory.ClassRecord) (api.Class, error) {
+	record.Route.ID, record.Route.StartUnixSeconds = directory.NewClassID(rand.Uint64()), uint32(time.Now().Unix())
 	record.Route.LogEpoch, _ = g.selectLogEpoch(record.Route)
 	created, err := g.config.Directory.CreateClass(ctx, record)
 	if errors.Is(err, floorclient.ErrFull) {

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/api"
-	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/directory"
 )
 
 func TestScheduledStartBeyondTheYear9999BreaksNoList(t *testing.T) {
@@ -20,7 +20,7 @@ func TestScheduledStartBeyondTheYear9999BreaksNoList(t *testing.T) {
 	if getErrorCode(err) != api.CodeInvalidRequest {
 		t.Errorf("error = %v, expected %s", err, api.CodeInvalidRequest)
 	}
-	stored := floor.ClassRecord{Name: "stored", Schedule: floor.Schedule{StartUnixSeconds: start.Unix()}}
+	stored := directory.ClassRecord{Name: "stored", Schedule: directory.Schedule{StartUnixSeconds: start.Unix()}}
 	requireValue(f.directory.CreateClass(t.Context(), stored))
 	if classes, err := f.api.ListClasses(t.Context()); err != nil || len(classes) != 2 {
 		t.Errorf("the list has %d classes and error %v, expected 2", len(classes), err)

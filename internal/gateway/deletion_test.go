@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"zuhra.academy/classroom/internal/api"
-	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -17,8 +17,8 @@ type reusedNameDirectory struct {
 	isEarlierDeleted bool
 }
 
-func (d *reusedNameDirectory) ListEndedClasses(context.Context, floor.EndedQuery) ([]floor.ClassRecord, error) {
-	return []floor.ClassRecord{{Route: link.ClassRoute{ID: 1}, Ended: true, IsDeleted: d.isEarlierDeleted}}, nil
+func (d *reusedNameDirectory) ListEndedClasses(context.Context, directory.EndedQuery) ([]directory.ClassRecord, error) {
+	return []directory.ClassRecord{{Route: link.ClassRoute{ID: 1}, Ended: true, IsDeleted: d.isEarlierDeleted}}, nil
 }
 
 func TestDeletionOfAReusedNameNeedsAnID(t *testing.T) {

@@ -21,6 +21,7 @@ import (
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/placement"
 )
@@ -49,7 +50,7 @@ type fakeDirectory struct {
 	clockOffset        time.Duration
 }
 
-func (d *fakeDirectory) CreateClass(_ context.Context, record floor.ClassRecord) (api.Class, error) {
+func (d *fakeDirectory) CreateClass(_ context.Context, record directory.ClassRecord) (api.Class, error) {
 	d.Lock()
 	defer d.Unlock()
 	if _, exists := d.classes[record.Name]; !exists && d.err == nil {
@@ -200,7 +201,7 @@ func TestKnownClassAdmitsViewersWithoutFloorControl(t *testing.T) {
 func TestJoinFollowsCreatedAndEndedClasses(t *testing.T) {
 	f := newFixture(t)
 	const name = "کیمیا 2"
-	created := requireValue(f.directory.CreateClass(t.Context(), floor.ClassRecord{Name: name}))
+	created := requireValue(f.directory.CreateClass(t.Context(), directory.ClassRecord{Name: name}))
 	if reply, err := f.joinAs(t.Context(), name, auth.RoleStudent, ""); err != nil || reply.Class != created {
 		t.Fatalf("class created at another gateway: reply = %+v, error = %v", reply, err)
 	}

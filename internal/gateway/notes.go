@@ -16,7 +16,7 @@ import (
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/directory"
 )
 
 // The notes are what a student can read of a class's board: the pages that were shown.
@@ -38,28 +38,28 @@ const (
 
 // classNotes is a class's state at one time. Requests share it, and must not modify it.
 type classNotes struct {
-	record floor.ClassRecord
+	record directory.ClassRecord
 	state  *class.State
 	// pageIndexes holds the shown pages with content, in ascending order.
 	pageIndexes []uint16
 }
 
 // getCacheKey includes the log epoch, because a restore reuses the IDs of slides and the indexes of events.
-func getCacheKey(record floor.ClassRecord, parts ...any) string {
+func getCacheKey(record directory.ClassRecord, parts ...any) string {
 	return fmt.Sprint(record.Route.ID, record.Route.StartUnixSeconds, record.Route.LogEpoch, parts)
 }
 
 // loadClassRecord is findReportedClass for requests that a whole audience makes.
-func (g *Gateway) loadClassRecord(ctx context.Context, request *http.Request) (floor.ClassRecord, error) {
+func (g *Gateway) loadClassRecord(ctx context.Context, request *http.Request) (directory.ClassRecord, error) {
 	id, err := parseParameter(request, "id", 32, "the ID of a class")
 	if err != nil {
-		return floor.ClassRecord{}, err
+		return directory.ClassRecord{}, err
 	}
 	key := fmt.Sprint("class/", g.recordChangeCount.Load(), id, "/", request.PathValue("name"))
 	return loadCached(ctx, g.notes, key, directoryTimeout,
-		func(ctx context.Context) (readResult[floor.ClassRecord], error) {
+		func(ctx context.Context) (readResult[directory.ClassRecord], error) {
 			record, err := g.findReportedClass(ctx, request)
-			return readResult[floor.ClassRecord]{value: record, lifetime: changingNotesLifetime}, err
+			return readResult[directory.ClassRecord]{value: record, lifetime: changingNotesLifetime}, err
 		})
 }
 
@@ -79,7 +79,7 @@ func (g *Gateway) loadNotes(ctx context.Context, request *http.Request) (*classN
 	return notes, err
 }
 
-func (g *Gateway) readNotes(ctx context.Context, record floor.ClassRecord) (readResult[*classNotes], error) {
+func (g *Gateway) readNotes(ctx context.Context, record directory.ClassRecord) (readResult[*classNotes], error) {
 	return runLimited(ctx, g.exports.notesReads, 1, func() (result readResult[*classNotes], err error) {
 		state, pageIndexes, err := g.selectPages(ctx, record, true)
 		if err != nil {

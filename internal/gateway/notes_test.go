@@ -16,6 +16,8 @@ import (
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/board"
+	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -27,7 +29,7 @@ type notesDirectory struct {
 	readCount           atomic.Int32
 }
 
-func (d *notesDirectory) LookupClass(ctx context.Context, name string, id class.ID) (floor.ClassRecord, error) {
+func (d *notesDirectory) LookupClass(ctx context.Context, name string, id class.ID) (directory.ClassRecord, error) {
 	d.readCount.Add(1)
 	record, err := d.Directory.LookupClass(ctx, name, id)
 	record.Ended, record.IsDeleted = d.hasEnded, d.isDeleted
@@ -40,7 +42,7 @@ func (d *notesDirectory) ReadFile(ctx context.Context, route link.ClassRoute, fi
 	case file < floor.BoardFile:
 		return d.slide, nil
 	case file == floor.ShownPagesFile:
-		return floor.EncodeBody(&floor.ShownPages{FirstEvents: []class.EventIndex{1, 2}}), nil
+		return floor.EncodeBody(&board.ShownPages{FirstEvents: []class.EventIndex{1, 2}}), nil
 	case file != floor.BoardFile:
 		return d.Directory.ReadFile(ctx, route, file)
 	}

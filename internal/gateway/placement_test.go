@@ -8,11 +8,11 @@ import (
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
-	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/link"
 )
 
-func (d *fakeDirectory) PlaceClass(_ context.Context, name string, route link.ClassRoute) (floor.ClassRecord, error) {
+func (d *fakeDirectory) PlaceClass(_ context.Context, name string, route link.ClassRoute) (directory.ClassRecord, error) {
 	d.Lock()
 	defer d.Unlock()
 	placed := d.classes[name]
@@ -20,8 +20,8 @@ func (d *fakeDirectory) PlaceClass(_ context.Context, name string, route link.Cl
 		placed.Cores = route.Cores
 		d.classes[name] = placed
 	}
-	schedule := floor.Schedule{StartUnixSeconds: placed.ScheduledStart.Unix()}
-	return floor.ClassRecord{Name: name, Route: placed.GetRoute(), Schedule: schedule}, d.err
+	schedule := directory.Schedule{StartUnixSeconds: placed.ScheduledStart.Unix()}
+	return directory.ClassRecord{Name: name, Route: placed.GetRoute(), Schedule: schedule}, d.err
 }
 
 func TestFutureClassesAlternateShardsAndNeedAQuorumForAnEarlyJoin(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/floor/questions"
 )
 
@@ -19,7 +20,7 @@ const (
 	questionRecordSize = 160
 )
 
-func (g *Gateway) readQuestions(ctx context.Context, record floor.ClassRecord) (*api.Questions, error) {
+func (g *Gateway) readQuestions(ctx context.Context, record directory.ClassRecord) (*api.Questions, error) {
 	data, err := g.readFile(ctx, record, floor.QuestionsFile, "the list of questions")
 	if err != nil {
 		return nil, err

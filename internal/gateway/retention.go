@@ -9,6 +9,7 @@ import (
 	"zuhra.academy/classroom/internal/api/status"
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/directory"
 )
 
 const retentionCheckInterval = time.Minute
@@ -55,7 +56,7 @@ func (g *Gateway) deleteExpiredClasses(ctx context.Context, now time.Time) error
 		return nil
 	}
 	ctx = context.WithValue(ctx, actorKey{}, retentionActor)
-	expired, err := g.config.Directory.ListEndedClasses(ctx, floor.EndedQuery{ExpiryUnixSeconds: expiry})
+	expired, err := g.config.Directory.ListEndedClasses(ctx, directory.EndedQuery{ExpiryUnixSeconds: expiry})
 	if err != nil {
 		return err
 	}

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/api/status"
-	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -18,11 +18,11 @@ type partlyFailingDirectory struct {
 	deletedNames []string
 }
 
-func (*partlyFailingDirectory) ListEndedClasses(context.Context, floor.EndedQuery) ([]floor.ClassRecord, error) {
-	return []floor.ClassRecord{{Name: "newer"}, {Name: "older"}}, nil
+func (*partlyFailingDirectory) ListEndedClasses(context.Context, directory.EndedQuery) ([]directory.ClassRecord, error) {
+	return []directory.ClassRecord{{Name: "newer"}, {Name: "older"}}, nil
 }
 
-func (d *partlyFailingDirectory) DeleteClass(_ context.Context, record floor.ClassRecord) error {
+func (d *partlyFailingDirectory) DeleteClass(_ context.Context, record directory.ClassRecord) error {
 	if record.Name == "newer" {
 		return ErrRefused
 	}

@@ -10,6 +10,7 @@ import (
 	"zuhra.academy/classroom/internal/api/status"
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -19,14 +20,14 @@ type expiringDirectory struct {
 	deleters []floor.Actor
 }
 
-func (*expiringDirectory) ListEndedClasses(_ context.Context, query floor.EndedQuery) (records []floor.ClassRecord, err error) {
+func (*expiringDirectory) ListEndedClasses(_ context.Context, query directory.EndedQuery) (records []directory.ClassRecord, err error) {
 	if query.ExpiryUnixSeconds == 0 || query.ExpiryUnixSeconds > attendedStartUnixSeconds {
-		records = append(records, floor.ClassRecord{Name: "physics"})
+		records = append(records, directory.ClassRecord{Name: "physics"})
 	}
 	return records, nil
 }
 
-func (d *expiringDirectory) DeleteClass(ctx context.Context, _ floor.ClassRecord) error {
+func (d *expiringDirectory) DeleteClass(ctx context.Context, _ directory.ClassRecord) error {
 	d.deleters = append(d.deleters, GetActor(ctx))
 	return nil
 }

@@ -7,7 +7,7 @@ import (
 	"unicode"
 
 	"zuhra.academy/classroom/internal/api"
-	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/wire"
 )
 
@@ -20,7 +20,7 @@ var (
 )
 
 // ConvertRecord returns the API's form of a directory entry.
-func ConvertRecord(record floor.ClassRecord) api.Class {
+func ConvertRecord(record directory.ClassRecord) api.Class {
 	converted := api.NewClass(record.Name, record.Route)
 	converted.Schedule = api.Schedule{
 		Title: record.Schedule.Title, AwayTimeoutSeconds: record.Schedule.AwayTimeoutSeconds,
@@ -42,8 +42,8 @@ func ConvertRecord(record floor.ClassRecord) api.Class {
 }
 
 // parseSchedule returns the directory's form of schedule.
-func parseSchedule(schedule api.Schedule) (floor.Schedule, error) {
-	parsed := floor.Schedule{
+func parseSchedule(schedule api.Schedule) (directory.Schedule, error) {
+	parsed := directory.Schedule{
 		Title: strings.TrimSpace(schedule.Title), AwayTimeoutSeconds: schedule.AwayTimeoutSeconds,
 		ExpectedViewerCount: schedule.ExpectedViewerCount,
 		StartTimeoutSeconds: schedule.StartTimeoutSeconds, IsRecorded: schedule.IsRecorded,

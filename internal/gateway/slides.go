@@ -20,6 +20,7 @@ import (
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/board"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
 	"zuhra.academy/classroom/internal/gateway/slideimage"
 )
@@ -184,7 +185,7 @@ func (g *Gateway) storeSlide(
 ) (class.SlideID, error) {
 	write.IsScheduled = !running.ScheduledStart.IsZero()
 	if len(image.Data) > 0 {
-		write.Image = floor.SlideImage{Digest: sha256.Sum256(image.Data), Size: len(image.Data), Width: image.Width, Height: image.Height}
+		write.Image = board.SlideImage{Digest: sha256.Sum256(image.Data), Size: len(image.Data), Width: image.Width, Height: image.Height}
 	}
 	for {
 		write.Data = image.Data[write.Offset:min(write.Offset+floor.ChunkSize, len(image.Data))]

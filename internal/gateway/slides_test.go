@@ -14,6 +14,7 @@ import (
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
+	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/gateway/slideimage"
 	"zuhra.academy/classroom/internal/link"
 )
@@ -68,9 +69,9 @@ type slideShard struct {
 	shard *floor.Shard
 }
 
-func (slideShard) SendResult(link.Address, floor.Result)                   {}
-func (slideShard) SendDirectoryResult(link.Address, floor.DirectoryResult) {}
-func (slideShard) NotifyEvent(class.ID)                                    {}
+func (slideShard) SendResult(link.Address, floor.Result)              {}
+func (slideShard) SendDirectoryResult(link.Address, directory.Result) {}
+func (slideShard) NotifyEvent(class.ID)                               {}
 
 func (s slideShard) WriteSlide(_ context.Context, route link.ClassRoute, write floor.SlideWrite) (floor.SlideProgress, error) {
 	write.Class = route.ID

@@ -12,6 +12,7 @@ import (
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/floor"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
+	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/gateway"
 	"zuhra.academy/classroom/internal/gateway/replay"
 	"zuhra.academy/classroom/internal/link"
@@ -192,8 +193,8 @@ func (d *directoryDriver) getWriter(ctx context.Context, now timeline.Instant) *
 	return d.client.WithCaller(caller)
 }
 
-func (d *directoryDriver) CreateClass(ctx context.Context, requested floor.ClassRecord) (api.Class, error) {
-	record, err := callDirectory(ctx, d, func(now timeline.Instant, done func(floor.ClassRecord, error)) {
+func (d *directoryDriver) CreateClass(ctx context.Context, requested directory.ClassRecord) (api.Class, error) {
+	record, err := callDirectory(ctx, d, func(now timeline.Instant, done func(directory.ClassRecord, error)) {
 		d.getWriter(ctx, now).CreateRecord(now, requested, done)
 	})
 	if errors.Is(err, floorclient.ErrClassExists) {
@@ -202,16 +203,16 @@ func (d *directoryDriver) CreateClass(ctx context.Context, requested floor.Class
 	return gateway.ConvertRecord(record), err
 }
 
-func (d *directoryDriver) PlaceClass(ctx context.Context, name string, route link.ClassRoute) (floor.ClassRecord, error) {
-	return callDirectory(ctx, d, func(now timeline.Instant, done func(floor.ClassRecord, error)) {
+func (d *directoryDriver) PlaceClass(ctx context.Context, name string, route link.ClassRoute) (directory.ClassRecord, error) {
+	return callDirectory(ctx, d, func(now timeline.Instant, done func(directory.ClassRecord, error)) {
 		d.getWriter(ctx, now).PlaceClass(now, name, route, done)
 	})
 }
 
 func (d *directoryDriver) ListClasses(ctx context.Context) ([]api.Class, error) {
-	records, err := callDirectory(ctx, d, func(now timeline.Instant, done func([]floor.ClassRecord, error)) {
+	records, err := callDirectory(ctx, d, func(now timeline.Instant, done func([]directory.ClassRecord, error)) {
 		d.client.MergeSessionTime(d.sessionClock.GetLastSessionTime())
-		d.client.ListClasses(now, func(records []floor.ClassRecord, err error) {
+		d.client.ListClasses(now, func(records []directory.ClassRecord, err error) {
 			// A gateway admits nobody before its first list.
 			d.sessionClock.Merge(d.client.MergeSessionTime(0))
 			done(records, err)
@@ -225,7 +226,7 @@ func (d *directoryDriver) ListClasses(ctx context.Context) ([]api.Class, error) 
 }
 
 func (d *directoryDriver) EndClass(ctx context.Context, name string, id class.ID) (found bool, err error) {
-	_, err = callDirectory(ctx, d, func(now timeline.Instant, done func(floor.ClassRecord, error)) {
+	_, err = callDirectory(ctx, d, func(now timeline.Instant, done func(directory.ClassRecord, error)) {
 		d.getWriter(ctx, now).EndClassByID(now, name, id, gateway.GetActor(ctx), done)
 	})
 	if errors.Is(err, floorclient.ErrClassNotFound) || errors.Is(err, floorclient.ErrClassName) {
@@ -235,8 +236,8 @@ func (d *directoryDriver) EndClass(ctx context.Context, name string, id class.ID
 }
 
 func (d *directoryDriver) EndAbandonedClass(ctx context.Context, running api.Class, lifecycle class.Lifecycle) error {
-	record := floor.ClassRecord{Name: running.Name, Route: running.GetRoute()}
-	_, err := callDirectory(ctx, d, func(now timeline.Instant, done func(floor.ClassRecord, error)) {
+	record := directory.ClassRecord{Name: running.Name, Route: running.GetRoute()}
+	_, err := callDirectory(ctx, d, func(now timeline.Instant, done func(directory.ClassRecord, error)) {
 		d.getWriter(ctx, now).EndAbandonedClass(now, record, lifecycle, gateway.GetActor(ctx), done)
 	})
 	return err
@@ -264,8 +265,8 @@ func (d *directoryDriver) WriteSlide(ctx context.Context, route link.ClassRoute,
 	})
 }
 
-func (d *directoryDriver) LookupClass(ctx context.Context, name string, id class.ID) (floor.ClassRecord, error) {
-	return callDirectory(ctx, d, func(now timeline.Instant, done func(floor.ClassRecord, error)) {
+func (d *directoryDriver) LookupClass(ctx context.Context, name string, id class.ID) (directory.ClassRecord, error) {
+	return callDirectory(ctx, d, func(now timeline.Instant, done func(directory.ClassRecord, error)) {
 		d.client.LookupClassByID(now, name, id, done)
 	})
 }
@@ -274,14 +275,14 @@ func (d *directoryDriver) ReadFile(ctx context.Context, route link.ClassRoute, f
 	return callDirectory(ctx, d, func(now timeline.Instant, done func([]byte, error)) { d.client.ReadFile(now, route, file, done) })
 }
 
-func (d *directoryDriver) ListEndedClasses(ctx context.Context, query floor.EndedQuery) ([]floor.ClassRecord, error) {
-	return callDirectory(ctx, d, func(now timeline.Instant, done func([]floor.ClassRecord, error)) {
+func (d *directoryDriver) ListEndedClasses(ctx context.Context, query directory.EndedQuery) ([]directory.ClassRecord, error) {
+	return callDirectory(ctx, d, func(now timeline.Instant, done func([]directory.ClassRecord, error)) {
 		d.client.ListEndedClasses(now, query, done)
 	})
 }
 
-func (d *directoryDriver) DeleteClass(ctx context.Context, record floor.ClassRecord) error {
-	_, err := callDirectory(ctx, d, func(now timeline.Instant, done func(floor.ClassRecord, error)) {
+func (d *directoryDriver) DeleteClass(ctx context.Context, record directory.ClassRecord) error {
+	_, err := callDirectory(ctx, d, func(now timeline.Instant, done func(directory.ClassRecord, error)) {
 		d.getWriter(ctx, now).DeleteClass(now, record, gateway.GetActor(ctx), done)
 	})
 	if errors.Is(err, floorclient.ErrRefused) {

@@ -7,6 +7,7 @@ import (
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/floor"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
+	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/gateway"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/placement"
@@ -23,7 +24,7 @@ type localDirectory struct {
 	reply     floor.Reply
 }
 
-func (l *localDirectory) SendDirectoryResult(_ link.Address, result floor.DirectoryResult) {
+func (l *localDirectory) SendDirectoryResult(_ link.Address, result directory.Result) {
 	l.reply.Directory = append(l.reply.Directory, result)
 }
 

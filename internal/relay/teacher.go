@@ -3,7 +3,7 @@ package relay
 import (
 	"time"
 
-	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/attendance"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
@@ -16,6 +16,6 @@ const teacherPeriodInterval = 500 * time.Millisecond
 func (c *relayedClass) recordTeacher(now timeline.Instant, heartbeat *wire.Heartbeat) {
 	if now >= c.recordTeacherAt && heartbeat.TeacherCore != 0 && heartbeat.TeacherAge < stream.MaxAudioAge {
 		c.recordTeacherAt = now.Add(teacherPeriodInterval)
-		c.worker.floor.RecordPeriod(c.route, &c.upstream.Clock, floor.TeacherNode, now.Add(-2*teacherPeriodInterval), now)
+		c.worker.floor.RecordPeriod(c.route, &c.upstream.Clock, attendance.TeacherNode, now.Add(-2*teacherPeriodInterval), now)
 	}
 }

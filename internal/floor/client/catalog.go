@@ -7,17 +7,18 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
 // LookupClassByID reads the class with name and id, also if a newer class has that name. An id of 0
 // selects the newest.
-func (d *Directory) LookupClassByID(now timeline.Instant, name string, id class.ID, done func(floor.ClassRecord, error)) {
+func (d *Directory) LookupClassByID(now timeline.Instant, name string, id class.ID, done func(directory.ClassRecord, error)) {
 	d.proposeForClass(
 		now,
-		floor.DirectoryCommand{Operation: floor.DirectoryLookup, Name: name, Route: link.ClassRoute{ID: id}},
-		func(now timeline.Instant, record floor.ClassRecord, err error) {
+		directory.Command{Operation: directory.OperationLookup, Name: name, Route: link.ClassRoute{ID: id}},
+		func(now timeline.Instant, record directory.ClassRecord, err error) {
 			if err != nil {
 				done(record, err)
 				return
@@ -28,10 +29,10 @@ func (d *Directory) LookupClassByID(now timeline.Instant, name string, id class.
 }
 
 // ListClasses reads the classes that have not ended, in order of creation. They are transferred only if they have changed.
-func (d *Directory) ListClasses(now timeline.Instant, done func([]floor.ClassRecord, error)) {
+func (d *Directory) ListClasses(now timeline.Instant, done func([]directory.ClassRecord, error)) {
 	known := d.running
-	command := floor.DirectoryCommand{Operation: floor.DirectoryList, Digest: known.Digest, SessionTime: d.sessionTime}
-	d.proposeCommand(now, command, func(now timeline.Instant, result *floor.DirectoryResult, err error) {
+	command := directory.Command{Operation: directory.OperationList, Digest: known.Digest, SessionTime: d.sessionTime}
+	d.proposeCommand(now, command, func(now timeline.Instant, result *directory.Result, err error) {
 		if err != nil {
 			done(nil, err)
 			return
@@ -56,10 +57,10 @@ func (d *Directory) MergeSessionTime(sessionTime time.Duration) time.Duration {
 	return d.sessionTime
 }
 
-// ListEndedClasses reads up to floor.EndedPageLength ended classes, the newest first.
-func (d *Directory) ListEndedClasses(now timeline.Instant, query floor.EndedQuery, done func([]floor.ClassRecord, error)) {
-	command := floor.DirectoryCommand{Operation: floor.DirectoryListEnded, Ended: query}
-	d.proposeCommand(now, command, func(now timeline.Instant, result *floor.DirectoryResult, listErr error) {
+// ListEndedClasses reads up to directory.EndedPageLength ended classes, the newest first.
+func (d *Directory) ListEndedClasses(now timeline.Instant, query directory.EndedQuery, done func([]directory.ClassRecord, error)) {
+	command := directory.Command{Operation: directory.OperationListEnded, Ended: query}
+	d.proposeCommand(now, command, func(now timeline.Instant, result *directory.Result, listErr error) {
 		if result.IsBeforeUnknown {
 			listErr = ErrClassNotFound
 		}
@@ -69,7 +70,9 @@ func (d *Directory) ListEndedClasses(now timeline.Instant, query floor.EndedQuer
 
 // DeleteClass deletes the slides, board and attendance of an ended class, then marks its record. In that order, an
 // interrupted call can be repeated. It fails with ErrRefused if the class is running.
-func (d *Directory) DeleteClass(now timeline.Instant, record floor.ClassRecord, actor floor.Actor, done func(floor.ClassRecord, error)) {
+func (d *Directory) DeleteClass(
+	now timeline.Instant, record directory.ClassRecord, actor floor.Actor, done func(directory.ClassRecord, error),
+) {
 	if !record.Ended {
 		done(record, ErrRefused)
 		return
@@ -87,7 +90,8 @@ func (d *Directory) DeleteClass(now timeline.Instant, record floor.ClassRecord, 
 
 // EndAbandonedClass ends the class of record, or fails with ErrRefused if it no longer has lifecycle.
 func (d *Directory) EndAbandonedClass(
-	now timeline.Instant, record floor.ClassRecord, lifecycle class.Lifecycle, actor floor.Actor, done func(floor.ClassRecord, error),
+	now timeline.Instant, record directory.ClassRecord, lifecycle class.Lifecycle, actor floor.Actor,
+	done func(directory.ClassRecord, error),
 ) {
 	command := newGatewayCommand(record.Route, actor, class.RequestEnd)
 	command.ExpectedLifecycle = &lifecycle
@@ -102,14 +106,14 @@ func newGatewayCommand(route link.ClassRoute, actor floor.Actor, kind class.Requ
 
 // submitThenPropose marks record, commits an end or a deletion in the class's shard, and then records it in the directory.
 func (d *Directory) submitThenPropose(
-	now timeline.Instant, record floor.ClassRecord, command floor.Command, done func(floor.ClassRecord, error),
+	now timeline.Instant, record directory.ClassRecord, command floor.Command, done func(directory.ClassRecord, error),
 ) {
-	preparation, completion := floor.DirectoryPrepareEnd, floor.DirectoryEnd
+	preparation, completion := directory.OperationPrepareEnd, directory.OperationEnd
 	if command.Request.Kind == class.RequestDeleteAttendance {
-		preparation, completion = floor.DirectoryPrepareDeletion, floor.DirectoryMarkDeleted
+		preparation, completion = directory.OperationPrepareDeletion, directory.OperationMarkDeleted
 	}
-	change := floor.DirectoryCommand{Operation: preparation, Name: record.Name, Route: record.Route}
-	d.proposeForClass(now, change, func(now timeline.Instant, _ floor.ClassRecord, err error) {
+	change := directory.Command{Operation: preparation, Name: record.Name, Route: record.Route}
+	d.proposeForClass(now, change, func(now timeline.Instant, _ directory.ClassRecord, err error) {
 		if err != nil {
 			done(record, err)
 			return

@@ -30,7 +30,7 @@ type Config struct {
 	Directory []link.NodeID
 	// Sign returns a signature of message under each key that the cluster accepts, the newest first. New needs it.
 	Sign func(message []byte) []uint64
-	// IsWHEP and IsRelay set the same fields of floor.VisitReport.
+	// IsWHEP and IsRelay set the same fields of attendance.VisitReport.
 	IsWHEP, IsRelay bool
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/availability"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -16,7 +17,7 @@ func (c *Client) answerCoreQuery(now timeline.Instant, from link.Address, data [
 		return false
 	}
 	tracker := &c.shards[message.Group].tracker
-	status := floor.CoreStatus{UptimeSeconds: uint32(now.Sub(cmp.Or(c.visits.startedAt, now)) / time.Second)}
+	status := availability.CoreStatus{UptimeSeconds: uint32(now.Sub(cmp.Or(c.visits.startedAt, now)) / time.Second)}
 	if !tracker.isReplica(from.Node) || floor.DecodeBody(message.Body, &status.Query) != nil {
 		return false
 	}

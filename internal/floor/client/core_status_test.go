@@ -7,6 +7,7 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/availability"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -23,13 +24,13 @@ func TestCoreStatusNamesTheClassesWithUnreportedVisits(t *testing.T) {
 	client.Advance(startedAt)
 	client.visits.getOrCreateRecorder(link.ClassRoute{ID: 6}, &timeline.Clock{})
 	client.StartVisit(startedAt, 1, &link.Identity{Class: link.ClassRoute{ID: 7}, User: "a"}, &timeline.Clock{})
-	query := floor.CoreQuery{UnixSeconds: 100, LogEpoch: 2}
+	query := availability.CoreQuery{UnixSeconds: 100, LogEpoch: 2}
 	client.HandleMessage(startedAt.Add(5*time.Second), link.Address{Node: 1}, floor.EncodeMessage(floor.MessageCoreQuery, 0, &query))
 	message, err := floor.ParseMessage(mesh.data)
 	if err != nil {
 		t.Fatal(err)
 	}
-	var status floor.CoreStatus
+	var status availability.CoreStatus
 	err = floor.DecodeBody(message.Body, &status)
 	if err != nil || status.Query != query || status.UptimeSeconds != 5 || !slices.Equal(status.UnreportedClasses, []class.ID{7}) {
 		t.Errorf("the status is %+v with error %v, expected the query, 5 s and class 7", status, err)

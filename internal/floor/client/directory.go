@@ -9,6 +9,8 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/directory"
+	"zuhra.academy/classroom/internal/floor/fence"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -24,7 +26,7 @@ const (
 var (
 	ErrClassNotFound = errors.New("no class has this name")
 	ErrClassExists   = errors.New("a class that has not ended has this name")
-	ErrClassName     = fmt.Errorf("class name must have 1 to %d bytes", floor.MaxClassNameSize)
+	ErrClassName     = fmt.Errorf("class name must have 1 to %d bytes", directory.MaxClassNameSize)
 	ErrShard         = errors.New("class route names a shard that is not configured")
 	ErrOverloaded    = fmt.Errorf("%d directory operations are already in progress", maxDirectoryCallCount)
 	ErrFull          = errors.New("floor control is out of memory or disk space")
@@ -46,9 +48,9 @@ type directoryState struct {
 	lastToken uint64
 	calls     []*directoryCall
 	// running is the last result of ListClasses that had changed.
-	running floor.DirectoryResult
+	running directory.Result
 	// listFence is that of the last result of ListClasses, which arrived at listedAt. It saves a creation one commit.
-	listFence floor.WriteFence
+	listFence fence.Fence
 	listedAt  timeline.Instant
 	// sessionTime is the highest that MergeSessionTime or the directory has given.
 	sessionTime time.Duration
@@ -65,7 +67,7 @@ type directoryCall struct {
 	proposal        any
 	retryAt, expiry timeline.Instant
 	caller          Caller
-	done            func(now timeline.Instant, result *floor.DirectoryResult, err error)
+	done            func(now timeline.Instant, result *directory.Result, err error)
 	// shardResult is set before done is called with a shard's answer.
 	shardResult floor.Result
 }
@@ -83,26 +85,26 @@ func NewDirectory(config Config, mesh link.Mesh, incarnation uint64) *Directory 
 }
 
 // CreateClass binds name to route under a new class ID. With ErrClassExists, done gets the live class.
-func (d *Directory) CreateClass(now timeline.Instant, name string, route link.ClassRoute, done func(floor.ClassRecord, error)) {
-	d.CreateRecord(now, floor.ClassRecord{Name: name, Route: route}, done)
+func (d *Directory) CreateClass(now timeline.Instant, name string, route link.ClassRoute, done func(directory.ClassRecord, error)) {
+	d.CreateRecord(now, directory.ClassRecord{Name: name, Route: route}, done)
 }
 
 // CreateRecord is CreateClass with the Name, Route, Schedule and Creator of record.
-func (d *Directory) CreateRecord(now timeline.Instant, record floor.ClassRecord, done func(floor.ClassRecord, error)) {
+func (d *Directory) CreateRecord(now timeline.Instant, record directory.ClassRecord, done func(directory.ClassRecord, error)) {
 	if int(record.Route.Shard) >= d.getShardCount() {
-		done(floor.ClassRecord{}, ErrShard)
+		done(directory.ClassRecord{}, ErrShard)
 		return
 	}
-	command := floor.DirectoryCommand{Operation: floor.DirectoryCreate, Name: record.Name, Route: record.Route, Schedule: record.Schedule}
+	command := directory.Command{Operation: directory.OperationCreate, Name: record.Name, Route: record.Route, Schedule: record.Schedule}
 	command.Creator, command.TeacherRegion, command.IsNameFolded = record.Creator, record.TeacherRegion, true
 	command.Fence = new(d.listFence)
 	d.limitFence(now, d.listedAt, command.Fence)
-	d.proposeForClass(now, command, func(now timeline.Instant, existing floor.ClassRecord, err error) {
+	d.proposeForClass(now, command, func(now timeline.Instant, existing directory.ClassRecord, err error) {
 		if !errors.Is(err, ErrClassExists) {
 			done(existing, err)
 			return
 		}
-		d.completeChange(now, existing, func(now timeline.Instant, existing floor.ClassRecord, err error) {
+		d.completeChange(now, existing, func(now timeline.Instant, existing directory.ClassRecord, err error) {
 			if existing.Ended {
 				d.CreateRecord(now, record, done)
 			} else {
@@ -113,20 +115,22 @@ func (d *Directory) CreateRecord(now timeline.Instant, record floor.ClassRecord,
 }
 
 // LookupClass reads the newest class with name, which may have ended.
-func (d *Directory) LookupClass(now timeline.Instant, name string, done func(floor.ClassRecord, error)) {
-	d.proposeForClass(now, floor.DirectoryCommand{Operation: floor.DirectoryLookup, Name: name}, omitTime(done))
+func (d *Directory) LookupClass(now timeline.Instant, name string, done func(directory.ClassRecord, error)) {
+	d.proposeForClass(now, directory.Command{Operation: directory.OperationLookup, Name: name}, omitTime(done))
 }
 
 // EndClass commits the last event of the class with name, then marks the class as ended. In that
 // order, an interrupted call leaves the class listed as live, and can be repeated.
-func (d *Directory) EndClass(now timeline.Instant, name string, done func(floor.ClassRecord, error)) {
+func (d *Directory) EndClass(now timeline.Instant, name string, done func(directory.ClassRecord, error)) {
 	d.EndClassByID(now, name, 0, floor.Actor{}, done)
 }
 
 // EndClassByID is EndClass, on behalf of actor, that spares a newer class with name. An id of 0 selects the newest.
-func (d *Directory) EndClassByID(now timeline.Instant, name string, id class.ID, actor floor.Actor, done func(floor.ClassRecord, error)) {
-	lookup := floor.DirectoryCommand{Operation: floor.DirectoryLookup, Name: name, Route: link.ClassRoute{ID: id}}
-	d.proposeForClass(now, lookup, func(now timeline.Instant, record floor.ClassRecord, err error) {
+func (d *Directory) EndClassByID(
+	now timeline.Instant, name string, id class.ID, actor floor.Actor, done func(directory.ClassRecord, error),
+) {
+	lookup := directory.Command{Operation: directory.OperationLookup, Name: name, Route: link.ClassRoute{ID: id}}
+	d.proposeForClass(now, lookup, func(now timeline.Instant, record directory.ClassRecord, err error) {
 		if err != nil || record.Ended {
 			done(record, err)
 			return
@@ -137,10 +141,12 @@ func (d *Directory) EndClassByID(now timeline.Instant, name string, id class.ID,
 
 // ChangeCores gives the class of record other cores, unless they have changed since record was read. done gets
 // the newest record in either case.
-func (d *Directory) ChangeCores(now timeline.Instant, record floor.ClassRecord, cores link.Cores, done func(floor.ClassRecord, error)) {
+func (d *Directory) ChangeCores(
+	now timeline.Instant, record directory.ClassRecord, cores link.Cores, done func(directory.ClassRecord, error),
+) {
 	record.Route.Cores = cores
-	command := floor.DirectoryCommand{
-		Operation:  floor.DirectoryChangeCores,
+	command := directory.Command{
+		Operation:  directory.OperationChangeCores,
 		Name:       record.Name,
 		Route:      record.Route,
 		Generation: record.Generation,
@@ -148,8 +154,8 @@ func (d *Directory) ChangeCores(now timeline.Instant, record floor.ClassRecord, 
 	d.proposeForClass(now, command, omitTime(done))
 }
 
-func omitTime(done func(floor.ClassRecord, error)) func(timeline.Instant, floor.ClassRecord, error) {
-	return func(_ timeline.Instant, record floor.ClassRecord, err error) { done(record, err) }
+func omitTime(done func(directory.ClassRecord, error)) func(timeline.Instant, directory.ClassRecord, error) {
+	return func(_ timeline.Instant, record directory.ClassRecord, err error) { done(record, err) }
 }
 
 func (d *Directory) getShardCount() int { return len(d.trackers) - 1 }
@@ -157,26 +163,26 @@ func (d *Directory) getShardCount() int { return len(d.trackers) - 1 }
 // proposeForClass proposes a command whose result is one record.
 func (d *Directory) proposeForClass(
 	now timeline.Instant,
-	command floor.DirectoryCommand,
-	done func(timeline.Instant, floor.ClassRecord, error),
+	command directory.Command,
+	done func(timeline.Instant, directory.ClassRecord, error),
 ) {
-	if command.Name == "" || len(command.Name) > floor.MaxClassNameSize {
-		done(now, floor.ClassRecord{}, ErrClassName)
+	if command.Name == "" || len(command.Name) > directory.MaxClassNameSize {
+		done(now, directory.ClassRecord{}, ErrClassName)
 		return
 	}
-	d.proposeCommand(now, command, func(now timeline.Instant, result *floor.DirectoryResult, err error) {
+	d.proposeCommand(now, command, func(now timeline.Instant, result *directory.Result, err error) {
 		switch {
 		case err != nil:
-			done(now, floor.ClassRecord{}, err)
+			done(now, directory.ClassRecord{}, err)
 		case result.Fence != nil && d.limitFence(now, now, result.Fence):
 			command.Fence = result.Fence
 			d.proposeForClass(now, command, done)
 		case result.Fence != nil:
-			done(now, floor.ClassRecord{}, ErrTimeout)
+			done(now, directory.ClassRecord{}, ErrTimeout)
 		case result.IsFull:
-			done(now, floor.ClassRecord{}, ErrFull)
+			done(now, directory.ClassRecord{}, ErrFull)
 		case len(result.Records) == 0:
-			done(now, floor.ClassRecord{}, ErrClassNotFound)
+			done(now, directory.ClassRecord{}, ErrClassNotFound)
 		case result.IsConflict:
 			done(now, result.Records[0], ErrClassExists)
 		default:
@@ -187,8 +193,8 @@ func (d *Directory) proposeForClass(
 
 func (d *Directory) proposeCommand(
 	now timeline.Instant,
-	command floor.DirectoryCommand,
-	done func(timeline.Instant, *floor.DirectoryResult, error),
+	command directory.Command,
+	done func(timeline.Instant, *directory.Result, error),
 ) {
 	d.lastToken++
 	command.Token = d.lastToken
@@ -197,14 +203,14 @@ func (d *Directory) proposeCommand(
 
 func (d *Directory) startCall(now timeline.Instant, started *directoryCall) {
 	if len(d.calls) >= maxDirectoryCallCount {
-		started.done(now, &floor.DirectoryResult{}, ErrOverloaded)
+		started.done(now, &directory.Result{}, ErrOverloaded)
 		return
 	}
 	started.expiry, started.caller = now.Add(directoryTimeout), d.caller
 	d.calls = append(d.calls, started)
 }
 
-func (d *Directory) finishCall(now timeline.Instant, result *floor.DirectoryResult, err error) {
+func (d *Directory) finishCall(now timeline.Instant, result *directory.Result, err error) {
 	index := slices.IndexFunc(d.calls, func(c *directoryCall) bool { return c.token == result.Token })
 	if index >= 0 {
 		finished := d.calls[index]
@@ -236,14 +242,14 @@ func (d *Directory) HandleMessage(now timeline.Instant, from link.Address, messa
 				answered.shardResult = result
 			}
 		}
-		d.finishCall(now, &floor.DirectoryResult{Token: result.Key.Session}, nil)
+		d.finishCall(now, &directory.Result{Token: result.Key.Session}, nil)
 	}
 }
 
 // Advance implements link.Timer. Its deadline is the next probe, which also paces retries and timeouts.
 func (d *Directory) Advance(now timeline.Instant) timeline.Instant {
 	for len(d.calls) > 0 && now >= d.calls[0].expiry {
-		d.finishCall(now, &floor.DirectoryResult{Token: d.calls[0].token}, ErrTimeout)
+		d.finishCall(now, &directory.Result{Token: d.calls[0].token}, ErrTimeout)
 	}
 	for _, unanswered := range d.calls {
 		if now >= unanswered.retryAt && unanswered.tracker.leader != 0 && unanswered.caller.isWaiting(now) {

@@ -4,6 +4,8 @@ import (
 	"errors"
 
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/directory"
+	"zuhra.academy/classroom/internal/floor/report"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -20,7 +22,7 @@ func (d *Directory) ReadFile(now timeline.Instant, route link.ClassRoute, file f
 	d.lastToken++
 	read := &floor.FileRead{Class: route.ID, Token: d.lastToken, File: file}
 	call := &directoryCall{tracker: d.trackers[route.Shard], token: read.Token, proposal: &floor.Batch{Read: read}}
-	call.done = func(_ timeline.Instant, _ *floor.DirectoryResult, err error) {
+	call.done = func(_ timeline.Instant, _ *directory.Result, err error) {
 		if err == nil && len(call.shardResult.Data) == 0 {
 			err = ErrNoFile
 		}
@@ -30,11 +32,11 @@ func (d *Directory) ReadFile(now timeline.Instant, route link.ClassRoute, file f
 }
 
 // ReadAttendance reads one page of a class's attendance report.
-func (d *Directory) ReadAttendance(now timeline.Instant, route link.ClassRoute, pageIndex uint32, done func(floor.AttendancePage, error)) {
+func (d *Directory) ReadAttendance(now timeline.Instant, route link.ClassRoute, pageIndex uint32, done func(report.Page, error)) {
 	d.ReadFile(now, route, floor.FirstAttendanceFile+floor.FileID(pageIndex), func(data []byte, err error) {
-		var page floor.AttendancePage
+		var page report.Page
 		if err == nil {
-			page, err = floor.DecodeAttendancePage(data, route.StartUnixSeconds)
+			page, err = report.DecodePage(data, route.StartUnixSeconds)
 		}
 		done(page, err)
 	})

@@ -5,6 +5,7 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -39,19 +40,19 @@ func FuzzHandleMessage(f *testing.F) {
 		}},
 	}))
 	f.Add(floor.EncodeMessage(floor.MessageReply, floor.DirectoryGroup,
-		&floor.Reply{Term: 1, IsLeader: true, Directory: []floor.DirectoryResult{{Token: 1}}}))
+		&floor.Reply{Term: 1, IsLeader: true, Directory: []directory.Result{{Token: 1}}}))
 	config := Config{Shards: [][]link.NodeID{{1}}, Directory: []link.NodeID{1}}
 	f.Fuzz(func(t *testing.T, message []byte) {
 		sink := &orderSink{t: t, next: 1}
-		client, directory := New(config, sink, sink), NewDirectory(config, sink, 0)
+		client, directoryClient := New(config, sink, sink), NewDirectory(config, sink, 0)
 		client.Watch(1, author.Class, 1)
 		client.Submit(1, 1, &author, class.Request{Sequence: 1, Kind: class.RequestRaiseHand})
-		directory.EndClass(1, "a", func(floor.ClassRecord, error) {})
+		directoryClient.EndClass(1, "a", func(directory.ClassRecord, error) {})
 		for now := timeline.Instant(2); now < 4; now++ {
 			client.HandleMessage(now, link.Address{Node: 1}, message)
-			directory.HandleMessage(now, link.Address{Node: 1}, message)
+			directoryClient.HandleMessage(now, link.Address{Node: 1}, message)
 			client.Advance(now)
-			directory.Advance(now)
+			directoryClient.Advance(now)
 		}
 	})
 }

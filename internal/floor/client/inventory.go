@@ -6,6 +6,8 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/directory"
+	"zuhra.academy/classroom/internal/floor/fence"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -43,18 +45,18 @@ func (d *Directory) reconcileShards(now timeline.Instant) {
 
 func (d *Directory) reconcileShard(now timeline.Instant, route link.ClassRoute, check *inventoryCheck) {
 	started := *check
-	newBatch := func(token uint64, _ *floor.WriteFence) *floor.Batch {
+	newBatch := func(token uint64, _ *fence.Fence) *floor.Batch {
 		return &floor.Batch{Inventory: &floor.InventoryRead{Token: token, After: started.lastEnded}}
 	}
 	d.proposeToShard(now, route, nil, newBatch, func(now timeline.Instant, read *floor.Result, _ error) {
 		if read.Inventory == nil {
 			return
 		}
-		command := floor.DirectoryCommand{Operation: floor.DirectoryAdopt, Route: route, Inventory: *read.Inventory}
+		command := directory.Command{Operation: directory.OperationAdopt, Route: route, Inventory: *read.Inventory}
 		if !started.followsRollback() {
-			command.Inventory = floor.Inventory{Deleted: read.Inventory.Deleted}
+			command.Inventory = directory.Inventory{Deleted: read.Inventory.Deleted}
 		}
-		d.proposeCommand(now, command, func(now timeline.Instant, result *floor.DirectoryResult, err error) {
+		d.proposeCommand(now, command, func(now timeline.Instant, result *directory.Result, err error) {
 			if err == nil && *check == started && len(result.Records) == 0 {
 				check.lastEnded = math.MaxUint32
 				if ended := read.Inventory.Ended; len(ended) == floor.InventoryPageLength {
@@ -63,7 +65,7 @@ func (d *Directory) reconcileShard(now timeline.Instant, route link.ClassRoute, 
 			}
 			for _, record := range result.Records {
 				if record.IsDeleted {
-					d.DeleteClass(now, record, rollbackActor, func(floor.ClassRecord, error) {})
+					d.DeleteClass(now, record, rollbackActor, func(directory.ClassRecord, error) {})
 				} else {
 					d.SubmitRequestAs(now, record.Route, rollbackActor, class.Request{Kind: class.RequestEnd}, func(error) {})
 				}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -60,15 +61,15 @@ func (d *Directory) GetLogEpoch(now timeline.Instant, shard uint8) (epoch link.L
 }
 
 // storeLogEpochs corrects the running classes in the directory. The next list repeats a correction that has failed.
-func (d *Directory) storeLogEpochs(now timeline.Instant, running []floor.ClassRecord) {
+func (d *Directory) storeLogEpochs(now timeline.Instant, running []directory.ClassRecord) {
 	for shard := range uint8(d.getShardCount()) {
 		epoch, isCurrent := d.GetLogEpoch(now, shard)
-		isStale := func(record floor.ClassRecord) bool {
+		isStale := func(record directory.ClassRecord) bool {
 			return record.Route.Shard == shard && record.Route.LogEpoch != epoch
 		}
 		if isCurrent && slices.ContainsFunc(running, isStale) {
-			command := floor.DirectoryCommand{Operation: floor.DirectorySetLogEpoch, Route: link.ClassRoute{Shard: shard, LogEpoch: epoch}}
-			d.proposeCommand(now, command, func(timeline.Instant, *floor.DirectoryResult, error) {})
+			command := directory.Command{Operation: directory.OperationSetLogEpoch, Route: link.ClassRoute{Shard: shard, LogEpoch: epoch}}
+			d.proposeCommand(now, command, func(timeline.Instant, *directory.Result, error) {})
 		}
 	}
 }

@@ -1,7 +1,7 @@
 package client
 
 import (
-	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/membership"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -17,8 +17,8 @@ func (d *Directory) ChangeMembership(
 func (d *Directory) proposeMembership(
 	now timeline.Instant, command membership.Command, known *membership.Roster, done func(membership.Result, error),
 ) {
-	proposal := floor.DirectoryCommand{Operation: floor.DirectoryMembership, Membership: new(command)}
-	d.proposeCommand(now, proposal, func(now timeline.Instant, result *floor.DirectoryResult, err error) {
+	proposal := directory.Command{Operation: directory.OperationMembership, Membership: new(command)}
+	d.proposeCommand(now, proposal, func(now timeline.Instant, result *directory.Result, err error) {
 		switch {
 		case err != nil:
 			done(membership.Result{}, err)

@@ -5,7 +5,8 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/attendance"
+	"zuhra.academy/classroom/internal/floor/availability"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -16,12 +17,12 @@ func (c *Client) RequestReport(now timeline.Instant, route link.ClassRoute, cloc
 		return
 	}
 	recorder := c.visits.getOrCreateRecorder(route, clock)
-	if recorder.sequence < floor.ConfirmingReportCount || recorder.unanswered == nil {
+	if recorder.sequence < availability.ConfirmingReportCount || recorder.unanswered == nil {
 		maxDelay = min(maxDelay, visitReportDelay)
 	}
 	classNow, expected := clock.GetClassTime(now), recorder.classTime.Add(now.Sub(recorder.hostedAt))
 	if recorder.classTime != 0 && classNow.Sub(expected) > timeline.StepThreshold {
-		recorder.step, maxDelay = &floor.ClockStep{From: expected, To: classNow}, 0
+		recorder.step, maxDelay = &attendance.ClockStep{From: expected, To: classNow}, 0
 	}
 	recorder.route, recorder.hostedAt, recorder.classTime = route, now, classNow
 	recorder.reportAt = min(recorder.reportAt, now.Add(maxDelay))
@@ -38,7 +39,7 @@ func (c *Client) FlushVisits(now timeline.Instant) (hasUnreported bool) {
 	return c.HasUnreportedVisits()
 }
 
-// RecordPeriod adds a floor.NodePeriod to the next report on the class of route. The caller also calls RequestReport.
+// RecordPeriod adds a attendance.NodePeriod to the next report on the class of route. The caller also calls RequestReport.
 func (c *Client) RecordPeriod(route link.ClassRoute, clock *timeline.Clock, node link.NodeID, start, end timeline.Instant) {
 	if int(route.Shard) >= len(c.shards) || c.hasNoAudience != nil && c.hasNoAudience(node) {
 		return
@@ -48,7 +49,7 @@ func (c *Client) RecordPeriod(route link.ClassRoute, clock *timeline.Clock, node
 
 // addPeriod extends the newest period of node if the two overlap, or too many wait for floor control.
 func (r *visitRecorder) addPeriod(node link.NodeID, start, end timeline.Instant) {
-	added := floor.NodePeriod{Node: node, Start: timeline.ClassTime(start), End: timeline.ClassTime(end)}
+	added := attendance.NodePeriod{Node: node, Start: timeline.ClassTime(start), End: timeline.ClassTime(end)}
 	for index, newest := range slices.Backward(r.periods) {
 		if newest.Node != node {
 			continue
@@ -62,7 +63,7 @@ func (r *visitRecorder) addPeriod(node link.NodeID, start, end timeline.Instant)
 	r.periods = append(r.periods, added)
 }
 
-// findOldestAnswer returns QuizID and OldestAnswer of a floor.VisitReport.
+// findOldestAnswer returns QuizID and OldestAnswer of a attendance.VisitReport.
 func (s *shardClient) findOldestAnswer(id class.ID) (quizID class.EventIndex, arrivedAt timeline.ClassTime) {
 	for _, waiting := range s.order {
 		command := &waiting.command

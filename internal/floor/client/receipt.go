@@ -57,7 +57,7 @@ func (c *Client) takeSigner(command *floor.Command) uint64 {
 	return recorder.id
 }
 
-// retainedAnswers lists the quizzes of each student's calls with floor.CommandTiming.IsRetained. A key has only Class and User.
+// retainedAnswers lists the quizzes of each student's calls with quizzes.CommandTiming.IsRetained. A key has only Class and User.
 type retainedAnswers map[floor.Key][]class.EventIndex
 
 // retainAnswer reports whether command is an answer to a quiz that is now retained.

@@ -5,6 +5,7 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/fence"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -46,7 +47,7 @@ func (d *Directory) submitCommand(
 	command floor.Command,
 	done func(timeline.Instant, *floor.Result, error),
 ) {
-	d.proposeToShard(now, route, &floor.WriteFence{}, func(token uint64, fence *floor.WriteFence) *floor.Batch {
+	d.proposeToShard(now, route, &fence.Fence{}, func(token uint64, fence *fence.Fence) *floor.Batch {
 		command.Session = token
 		if floor.NeedsFence(command.Request.Kind) {
 			command.Fence = fence

@@ -6,6 +6,7 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/quizzes"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -303,7 +304,7 @@ func (s *shardClient) sendBatches(now timeline.Instant) timeline.Instant {
 				queued.sendCount++
 			}
 			timing := &queued.command.Timing
-			timing.IsAbandoned = timing.IsRetained && now.Sub(queued.repeatedAt) > floor.ReceiptTimeout
+			timing.IsAbandoned = timing.IsRetained && now.Sub(queued.repeatedAt) > quizzes.ReceiptTimeout
 			target := &batch
 			if queued.command.Visits != nil {
 				target = &visits

@@ -7,6 +7,7 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/fence"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -24,7 +25,7 @@ func (RefusedError) Unwrap() error { return ErrRefused }
 // WriteSlide commits one chunk in the shard of route, and then the change of the page if the image is whole. It sets the Class,
 // Cores, Token and Fence of write.
 func (d *Directory) WriteSlide(now timeline.Instant, route link.ClassRoute, write floor.SlideWrite, done func(floor.SlideProgress, error)) {
-	d.proposeToShard(now, route, &floor.WriteFence{}, func(token uint64, fence *floor.WriteFence) *floor.Batch {
+	d.proposeToShard(now, route, &fence.Fence{}, func(token uint64, fence *fence.Fence) *floor.Batch {
 		write.Class, write.Cores, write.Token, write.Fence = route.ID, route.Cores, token, fence
 		if fence.Index != 0 {
 			write.Offset, write.Data = 0, nil

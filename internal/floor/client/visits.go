@@ -7,6 +7,8 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/attendance"
+	"zuhra.academy/classroom/internal/floor/hands"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -34,7 +36,7 @@ const (
 )
 
 // visitRecorder reports the visits of one class. While none starts or ends, it sends one report of constant
-// size every floor.VisitCheckpointInterval.
+// size every attendance.VisitCheckpointInterval.
 type visitRecorder struct {
 	route link.ClassRoute
 	// nextClock replaces clock once it is set. A node that hosts the class anew has yet to learn the class clock.
@@ -43,7 +45,7 @@ type visitRecorder struct {
 	id       uint64
 	sequence uint32
 	// changes have local times, because a new relay can learn the class clock after its first viewers.
-	changes   []floor.VisitChange
+	changes   []attendance.VisitChange
 	openCount int
 	// unanswered is the last report, or nil if the recorder has been idle since.
 	unanswered          *call
@@ -51,12 +53,12 @@ type visitRecorder struct {
 	// unanswered covers the time from unreportedSince to sentAt, when it was first sent.
 	unreportedSince, sentAt timeline.Instant
 	// gap and periods have local times, and go with the next report.
-	gap     floor.Gap
-	periods []floor.NodePeriod
+	gap     attendance.Gap
+	periods []attendance.NodePeriod
 	// hostedAt and classTime are those of the last RequestReport.
 	hostedAt  timeline.Instant
 	classTime timeline.ClassTime
-	step      *floor.ClockStep
+	step      *attendance.ClockStep
 	// signedQuizzes holds the newest quiz for which each student has got a receipt with id as its Signer.
 	signedQuizzes map[class.UserID]class.EventIndex
 }
@@ -84,7 +86,7 @@ func (c *Client) StartVisit(now timeline.Instant, conn link.ConnID, student *lin
 		return false
 	}
 	recorder.openCount++
-	c.visits.addChange(now, recorder, floor.VisitChange{
+	c.visits.addChange(now, recorder, attendance.VisitChange{
 		Visit: uint64(conn), User: student.User, Time: timeline.ClassTime(now), Name: student.Name, Session: student.Session,
 	})
 	return true
@@ -98,14 +100,14 @@ func (c *Client) EndVisit(now timeline.Instant, conn link.ConnID, student *link.
 	}
 	recorder := v.findRecorder(student.Class.ID)
 	recorder.openCount--
-	end := floor.VisitChange{Visit: uint64(conn), User: student.User, Time: timeline.ClassTime(heardAt), IsEnd: true}
+	end := attendance.VisitChange{Visit: uint64(conn), User: student.User, Time: timeline.ClassTime(heardAt), IsEnd: true}
 	if now.Sub(heardAt) >= minLossSilence {
 		end.Session = student.Session
 	}
 	v.addChange(now, recorder, end)
 }
 
-// FindOpenGap returns since when the visits of the class id have been unreported, if that is at least floor.MaxReportDelay.
+// FindOpenGap returns since when the visits of the class id have been unreported, if that is at least attendance.MaxReportDelay.
 func (c *Client) FindOpenGap(now timeline.Instant, id class.ID) (start timeline.Instant, isFound bool) {
 	if recorder := c.visits.findRecorder(id); recorder != nil && now >= recorder.getGapDeadline() {
 		return recorder.unreportedSince, true
@@ -138,7 +140,7 @@ func (v *visitRecorders) findRecorder(id class.ID) *visitRecorder {
 	return nil
 }
 
-func (v *visitRecorders) addChange(now timeline.Instant, recorder *visitRecorder, change floor.VisitChange) {
+func (v *visitRecorders) addChange(now timeline.Instant, recorder *visitRecorder, change attendance.VisitChange) {
 	recorder.changes = append(recorder.changes, change)
 	v.scheduleReport(now, recorder)
 	if len(recorder.changes) == earlyChangeCount {
@@ -188,7 +190,7 @@ func (c *Client) reportVisits(now timeline.Instant) timeline.Instant {
 		}
 		switch {
 		case now < r.reportAt:
-		case isIdle && now.Sub(r.changedAt) > floor.HandExpiryDuration:
+		case isIdle && now.Sub(r.changedAt) > hands.ExpiryDuration:
 			r.reportAt, r.unanswered = r.getActiveAt().Add(recorderLifetime), nil
 		case !isReportable || isWaiting:
 			r.reportAt = now.Add(visitPollInterval)
@@ -207,7 +209,7 @@ func (c *Client) reportVisits(now timeline.Instant) timeline.Instant {
 func (r *visitRecorder) isWaiting() bool { return r.unanswered != nil && !r.unanswered.isFinished }
 
 func (r *visitRecorder) isIdle() bool {
-	return r.openCount == 0 && !r.isWaiting() && len(r.changes)+len(r.periods) == 0 && r.gap == floor.Gap{} && r.hostedAt <= r.sentAt
+	return r.openCount == 0 && !r.isWaiting() && len(r.changes)+len(r.periods) == 0 && r.gap == attendance.Gap{} && r.hostedAt <= r.sentAt
 }
 
 // recordWait makes the cores report on the time in which this node could not. One on its side of a partition may have had the teacher.
@@ -222,55 +224,56 @@ func (r *visitRecorder) recordWait(end timeline.Instant) {
 
 func (r *visitRecorder) getActiveAt() timeline.Instant { return max(r.changedAt, r.hostedAt) }
 
-// getGapDeadline returns when the wait for the last report reaches floor.MaxReportDelay, or Never if the node has been idle meanwhile.
+// getGapDeadline returns when the wait for the last report reaches attendance.MaxReportDelay, or Never if the node has been idle meanwhile.
 func (r *visitRecorder) getGapDeadline() timeline.Instant {
 	if !r.isWaiting() || r.openCount == 0 && r.getActiveAt() < r.unreportedSince {
 		return timeline.Never
 	}
-	return r.unreportedSince.Add(floor.MaxReportDelay)
+	return r.unreportedSince.Add(attendance.MaxReportDelay)
 }
 
 func (r *visitRecorder) extendGap(start, end timeline.Instant) {
-	added := floor.Gap{Start: timeline.ClassTime(start), End: timeline.ClassTime(end)}
-	if r.gap == (floor.Gap{}) {
+	added := attendance.Gap{Start: timeline.ClassTime(start), End: timeline.ClassTime(end)}
+	if r.gap == (attendance.Gap{}) {
 		r.gap = added
 	}
 	r.gap.Start, r.gap.End = min(r.gap.Start, added.Start), max(r.gap.End, added.End)
 }
 
 // convertGap converts the local times of gap, unless it is zero, to class times.
-func (r *visitRecorder) convertGap(gap floor.Gap) floor.Gap {
-	if gap == (floor.Gap{}) {
+func (r *visitRecorder) convertGap(gap attendance.Gap) attendance.Gap {
+	if gap == (attendance.Gap{}) {
 		return gap
 	}
-	return floor.Gap{Start: r.clock.GetClassTime(timeline.Instant(gap.Start)), End: r.clock.GetClassTime(timeline.Instant(gap.End))}
+	return attendance.Gap{Start: r.clock.GetClassTime(timeline.Instant(gap.Start)), End: r.clock.GetClassTime(timeline.Instant(gap.End))}
 }
 
 func (r *visitRecorder) sendReport(now timeline.Instant, shard *shardClient) {
 	count := min(len(r.changes), maxReportedChangeCount)
-	report := &floor.VisitReport{Changes: r.changes[:count:count], Through: r.clock.GetClassTime(now), CountsLiveOnly: true}
+	report := &attendance.VisitReport{Changes: r.changes[:count:count], Through: r.clock.GetClassTime(now), CountsLiveOnly: true}
 	report.IsWHEP, report.IsRelay = shard.client.visits.isWHEP, shard.client.visits.isRelay
 	for i := range report.Changes {
 		report.Changes[i].Time = r.clock.GetClassTime(timeline.Instant(report.Changes[i].Time))
 	}
 	for _, period := range r.periods {
-		converted := r.convertGap(floor.Gap{Start: period.Start, End: period.End})
-		report.Periods = append(report.Periods, floor.NodePeriod{Node: period.Node, Start: converted.Start, End: converted.End})
+		converted := r.convertGap(attendance.Gap{Start: period.Start, End: period.End})
+		report.Periods = append(report.Periods, attendance.NodePeriod{Node: period.Node, Start: converted.Start, End: converted.End})
 	}
 	report.Gap, report.Step, r.step = r.convertGap(r.gap), r.step, nil
 	report.QuizID, report.OldestAnswer = shard.findOldestAnswer(r.route.ID)
 	report.StartSeconds = uint32(max(r.clock.GetClassTime(shard.client.visits.startedAt).Sub(timeline.ClassOrigin), 0) / time.Second)
 	r.unreportedSince = r.sentAt
-	if r.unanswered == nil || now.Sub(r.sentAt) > floor.MaxReportDelay {
+	if r.unanswered == nil || now.Sub(r.sentAt) > attendance.MaxReportDelay {
 		// The recorder was idle or paused, or report.Periods covers the time.
 		r.unreportedSince = now.Add(-visitReportDelay)
 	}
-	nextDelay := floor.VisitCheckpointInterval
+	nextDelay := attendance.VisitCheckpointInterval
 	if r.unanswered != nil && now.Sub(r.sentAt) > nextDelay+visitReportDelay && shard.client.GetUnixSeconds(now) != 0 {
-		// A floor.Outage needs floor.ConfirmingReportCount new reports, and the one that has waited may have been committed before it.
+		// A availability.Outage needs availability.ConfirmingReportCount new reports, and the one that has waited may have been
+		// committed before it.
 		nextDelay = visitPollInterval
 	}
-	r.gap, r.periods, r.sentAt = floor.Gap{}, nil, now
+	r.gap, r.periods, r.sentAt = attendance.Gap{}, nil, now
 	r.sequence++
 	if r.sequence == 1 {
 		r.id = uint64(report.Through)

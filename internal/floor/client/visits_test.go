@@ -6,12 +6,14 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/attendance"
+	"zuhra.academy/classroom/internal/floor/hands"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
 // commitVisits answers each proposal within 10 ms for duration, and returns the reports and their bytes.
-func (s *scriptedShard) commitVisits(duration time.Duration) (reports []*floor.VisitReport, size int) {
+func (s *scriptedShard) commitVisits(duration time.Duration) (reports []*attendance.VisitReport, size int) {
 	for end := s.now.Add(duration); s.now < end; {
 		s.runFor(10 * time.Millisecond)
 		var reply floor.Reply
@@ -64,7 +66,7 @@ func TestSteadyAudienceCostsTheLogOneSmallEntryPerCheckpoint(t *testing.T) {
 		s.EndVisit(s.now, conn, &student, s.now)
 	}
 	s.commitVisits(3 * time.Second)
-	if reports, _ := s.commitVisits(floor.HandExpiryDuration); len(reports) != 4 {
+	if reports, _ := s.commitVisits(hands.ExpiryDuration); len(reports) != 4 {
 		t.Errorf("%d reports followed the last visit, expected the 4 that lower its hand", len(reports))
 	}
 	if reports, _ := s.commitVisits(recorderLifetime); len(reports) > 0 || len(s.visits.recorders) > 0 {
@@ -82,9 +84,9 @@ func TestShortWaitAfterAnIdlePeriodIsNoGap(t *testing.T) {
 	s.commitVisits(54 * time.Second)
 	s.StartVisit(s.now, 2, &student, &clock)
 	s.runFor(visitReportDelay + 2*time.Second)
-	reports, _ := s.commitVisits(floor.VisitCheckpointInterval)
+	reports, _ := s.commitVisits(attendance.VisitCheckpointInterval)
 	for _, report := range reports {
-		if report.Gap != (floor.Gap{}) || len(report.Periods) > 0 {
+		if report.Gap != (attendance.Gap{}) || len(report.Periods) > 0 {
 			t.Errorf("a wait of 2 s is reported: %+v", report)
 		}
 	}

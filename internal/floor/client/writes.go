@@ -7,6 +7,8 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/directory"
+	"zuhra.academy/classroom/internal/floor/fence"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -34,7 +36,7 @@ func (c Caller) isWaiting(now timeline.Instant) bool {
 
 // limitFence makes a fence that arrived at readAt expire before a step that starts at now times out, and reports whether it has
 // any lifetime.
-func (d *Directory) limitFence(now, readAt timeline.Instant, fence *floor.WriteFence) bool {
+func (d *Directory) limitFence(now, readAt timeline.Instant, fence *fence.Fence) bool {
 	expiry := min(now.Add(directoryTimeout), cmp.Or(d.caller.Deadline, timeline.Never))
 	fence.LifetimeSeconds = uint32(max(expiry.Sub(readAt), 0) / time.Second)
 	return fence.LifetimeSeconds > 0
@@ -43,7 +45,7 @@ func (d *Directory) limitFence(now, readAt timeline.Instant, fence *floor.WriteF
 // proposeToShard proposes the batch that newBatch returns for a new token and fence, and does so again with each fence that
 // the shard returns. A refusal is a RefusedError.
 func (d *Directory) proposeToShard(
-	now timeline.Instant, route link.ClassRoute, fence *floor.WriteFence, newBatch func(token uint64, fence *floor.WriteFence) *floor.Batch,
+	now timeline.Instant, route link.ClassRoute, fence *fence.Fence, newBatch func(token uint64, fence *fence.Fence) *floor.Batch,
 	done func(timeline.Instant, *floor.Result, error),
 ) {
 	if int(route.Shard) >= d.getShardCount() {
@@ -52,7 +54,7 @@ func (d *Directory) proposeToShard(
 	}
 	d.lastToken++
 	call := &directoryCall{tracker: d.trackers[route.Shard], token: d.lastToken, proposal: newBatch(d.lastToken, fence)}
-	call.done = func(now timeline.Instant, _ *floor.DirectoryResult, err error) {
+	call.done = func(now timeline.Instant, _ *directory.Result, err error) {
 		switch result := &call.shardResult; {
 		case err != nil:
 			done(now, result, err)

@@ -12,7 +12,9 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/board"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
+	"zuhra.academy/classroom/internal/floor/report"
 	"zuhra.academy/classroom/internal/harness/sim/kernel"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
@@ -170,7 +172,7 @@ func TestFullReplicasRefuseGrowth(t *testing.T) {
 		}
 		c.kernel.RunFor(2 * capacityLifetime)
 		_, createErr := gateway.createClass(fmt.Sprint("class", index))
-		write := floor.SlideWrite{Image: floor.SlideImage{Digest: [32]byte{byte(index)}, Size: 1, Width: 1, Height: 1}, Data: []byte{1}}
+		write := floor.SlideWrite{Image: board.SlideImage{Digest: [32]byte{byte(index)}, Size: 1, Width: 1, Height: 1}, Data: []byte{1}}
 		_, writeErr := runOperation(gateway, func(now timeline.Instant, done func(floor.SlideProgress, error)) {
 			gateway.WriteSlide(now, testRoute, write, done)
 		})
@@ -230,7 +232,7 @@ func TestReportSaysWhenVisitsMayBeLost(t *testing.T) {
 			c.setWallClock(1)
 		}
 		c.kernel.RunFor(time.Minute)
-		page, err := runOperation(gateway, func(now timeline.Instant, done func(floor.AttendancePage, error)) {
+		page, err := runOperation(gateway, func(now timeline.Instant, done func(report.Page, error)) {
 			gateway.ReadAttendance(now, testRoute, 0, done)
 		})
 		if err != nil || len(page.Gaps) > 1 || (len(page.Gaps) == 1) != test.expectsGap {

@@ -7,6 +7,7 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/report"
 	"zuhra.academy/classroom/internal/harness/sim/kernel"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
@@ -33,9 +34,9 @@ func (f *frontend) recordVisitFor(user class.UserID, clock *timeline.Clock, dura
 	f.host.Call(func(now timeline.Instant) { f.EndVisit(now, 1, student, now) })
 }
 
-func (g *testGateway) readAttendance(t *testing.T) floor.AttendancePage {
+func (g *testGateway) readAttendance(t *testing.T) report.Page {
 	t.Helper()
-	page, err := runOperation(g, func(now timeline.Instant, done func(floor.AttendancePage, error)) {
+	page, err := runOperation(g, func(now timeline.Instant, done func(report.Page, error)) {
 		g.ReadAttendance(now, testRoute, 0, done)
 	})
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
+	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/harness/netem"
 	"zuhra.academy/classroom/internal/harness/sim/kernel"
 	"zuhra.academy/classroom/internal/link"
@@ -523,14 +524,14 @@ func runOperation[T any](g *testGateway, start func(timeline.Instant, func(T, er
 	return result, err
 }
 
-func (g *testGateway) createClass(name string) (floor.ClassRecord, error) {
-	return runOperation(g, func(now timeline.Instant, done func(floor.ClassRecord, error)) {
+func (g *testGateway) createClass(name string) (directory.ClassRecord, error) {
+	return runOperation(g, func(now timeline.Instant, done func(directory.ClassRecord, error)) {
 		g.CreateClass(now, name, link.ClassRoute{Cores: testRoute.Cores}, done)
 	})
 }
 
 func (g *testGateway) runByName(
-	operation func(timeline.Instant, string, func(floor.ClassRecord, error)), name string,
-) (floor.ClassRecord, error) {
-	return runOperation(g, func(now timeline.Instant, done func(floor.ClassRecord, error)) { operation(now, name, done) })
+	operation func(timeline.Instant, string, func(directory.ClassRecord, error)), name string,
+) (directory.ClassRecord, error) {
+	return runOperation(g, func(now timeline.Instant, done func(directory.ClassRecord, error)) { operation(now, name, done) })
 }

@@ -17,6 +17,8 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/board"
+	"zuhra.academy/classroom/internal/floor/report"
 	"zuhra.academy/classroom/internal/harness/sim/kernel"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
@@ -99,7 +101,7 @@ func addVersion2State(c *testCluster, gateway *testGateway) class.EventIndex {
 	c.kernel.RunFor(EndedClassLifetime + time.Minute)
 	image := []byte(slideMarker)
 	write := floor.SlideWrite{
-		Page: 1, Image: floor.SlideImage{Digest: sha256.Sum256(image), Size: len(image), Width: 16, Height: 9}, Data: image,
+		Page: 1, Image: board.SlideImage{Digest: sha256.Sum256(image), Size: len(image), Width: 16, Height: 9}, Data: image,
 	}
 	gateway.host.Call(func(now timeline.Instant) {
 		gateway.WriteSlide(now, testRoute, write, func(floor.SlideProgress, error) {})
@@ -123,7 +125,7 @@ func describeVersion2State(gateway *testGateway, teacher *person, state *class.S
 	questions := teacher.requireAccepted(class.Request{Kind: class.RequestListQuestions}).answer.Questions.Questions
 	description := fmt.Sprint(quiz.Quiz, results, state.Prompts.Question, questions)
 	for _, route := range []link.ClassRoute{testRoute, archivedRoute} {
-		page, _ := runOperation(gateway, func(now timeline.Instant, done func(floor.AttendancePage, error)) {
+		page, _ := runOperation(gateway, func(now timeline.Instant, done func(report.Page, error)) {
 			gateway.ReadAttendance(now, route, 0, done)
 		})
 		for _, student := range page.Students {

@@ -10,6 +10,7 @@ import (
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
+	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -25,7 +26,7 @@ func (g *testGateway) hasClassEnded(t *testing.T, route link.ClassRoute) bool {
 func (g *testGateway) requireDeletion(t *testing.T, name string) {
 	record, err := g.runByName(g.LookupClass, name)
 	requireSuccess(t, err)
-	_, err = runOperation(g, func(now timeline.Instant, done func(floor.ClassRecord, error)) {
+	_, err = runOperation(g, func(now timeline.Instant, done func(directory.ClassRecord, error)) {
 		g.DeleteClass(now, record, floor.Actor{}, done)
 	})
 	requireSuccess(t, err)

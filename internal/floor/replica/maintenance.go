@@ -7,6 +7,8 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/attendance"
+	"zuhra.academy/classroom/internal/floor/availability"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -17,7 +19,7 @@ const (
 	EndedClassLifetime    = 15 * time.Minute
 	archivalCheckInterval = 10 * time.Second
 	// fullEndedClassLifetime applies while memory is full. It still covers the last reports of visits.
-	fullEndedClassLifetime = 2 * floor.MaxReportDelay
+	fullEndedClassLifetime = 2 * attendance.MaxReportDelay
 )
 
 // maintenance proposes the entries of a shard that no client asks for: ticks, and the archival of ended classes.
@@ -29,7 +31,7 @@ type maintenance struct {
 	endTimes                    map[class.ID]timeline.Instant
 	nextArchivalCheck, nextTick timeline.Instant
 	// coreStatuses go with the next tick.
-	coreStatuses []floor.CoreStatus
+	coreStatuses []availability.CoreStatus
 }
 
 // isCurrentLeader reports whether this replica leads, and has applied an entry of its own term.
@@ -48,7 +50,7 @@ func (m *maintenance) runTimers(now timeline.Instant) {
 		m.leaderTerm, m.nextArchivalCheck = g.appliedTerm, now.Add(archivalCheckInterval)
 	}
 	if g.isCurrentLeader() && now >= m.nextTick {
-		m.nextTick = now.Add(floor.TickInterval)
+		m.nextTick = now.Add(availability.TickInterval)
 		g.runOnMachine(func(timeline.Instant) {
 			hasRunningClass, cores := shard.HasRunningClass(), shard.ListWatchedCores()
 			g.runOnNode(func(now timeline.Instant) { m.proposeTick(now, hasRunningClass, cores) })
@@ -75,16 +77,17 @@ func (m *maintenance) proposeTick(now timeline.Instant, hasRunningClass bool, co
 		g.handleProposal(now, link.Address{Node: g.node.config.Self}, floor.EncodeBody(&tick))
 	}
 	m.coreStatuses = nil
-	query := floor.CoreQuery{UnixSeconds: unixSeconds, LogEpoch: floor.GetLogEpoch(g.hardState.GetTerm())}
+	query := availability.CoreQuery{UnixSeconds: unixSeconds, LogEpoch: floor.GetLogEpoch(g.hardState.GetTerm())}
 	for _, core := range cores {
 		g.sendMessage(core, floor.MessageCoreQuery, &query)
 	}
 }
 
 // handleCoreStatus keeps the newest status of each core.
-func (m *maintenance) handleCoreStatus(_ timeline.Instant, core link.NodeID, status *floor.CoreStatus) {
+func (m *maintenance) handleCoreStatus(_ timeline.Instant, core link.NodeID, status *availability.CoreStatus) {
 	status.Node = core
-	m.coreStatuses = append(slices.DeleteFunc(m.coreStatuses, func(older floor.CoreStatus) bool { return older.Node == core }), *status)
+	m.coreStatuses = append(slices.DeleteFunc(m.coreStatuses, func(older availability.CoreStatus) bool { return older.Node == core }),
+		*status)
 }
 
 func (m *maintenance) proposeArchivals(now timeline.Instant, ended []class.ID) {

@@ -7,6 +7,7 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -31,7 +32,7 @@ func TestClassWhoseEndOnlyItsShardLostCanBeDeleted(t *testing.T) {
 	}
 	c.restoreNodes(backup, shardNode)
 	c.kernel.RunFor(3 * time.Second)
-	deleted, err := runOperation(g, func(now timeline.Instant, done func(floor.ClassRecord, error)) {
+	deleted, err := runOperation(g, func(now timeline.Instant, done func(directory.ClassRecord, error)) {
 		g.DeleteClass(now, record, floor.Actor{}, done)
 	})
 	if err != nil || !deleted.IsDeleted {

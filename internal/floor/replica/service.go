@@ -7,6 +7,7 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
@@ -116,7 +117,7 @@ func (s *service) SendResult(to link.Address, result floor.Result) {
 	}
 }
 
-func (s *service) SendDirectoryResult(to link.Address, result floor.DirectoryResult) {
+func (s *service) SendDirectoryResult(to link.Address, result directory.Result) {
 	if s.encoder.isLeader {
 		reply := s.getReply(to)
 		reply.Directory = append(reply.Directory, result)

@@ -9,6 +9,7 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/board"
 	"zuhra.academy/classroom/internal/harness/sim/kernel"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
@@ -23,7 +24,7 @@ func newSlideImage(page uint16) []byte {
 // uploadSlide calls between before each chunk.
 func (g *testGateway) uploadSlide(route link.ClassRoute, page uint16, between func()) {
 	image := newSlideImage(page)
-	write := floor.SlideWrite{Page: page, Image: floor.SlideImage{Digest: sha256.Sum256(image), Size: len(image), Width: 16, Height: 9}}
+	write := floor.SlideWrite{Page: page, Image: board.SlideImage{Digest: sha256.Sum256(image), Size: len(image), Width: 16, Height: 9}}
 	for write.Offset < len(image) {
 		between()
 		write.Data = image[write.Offset:min(write.Offset+floor.ChunkSize, len(image))]

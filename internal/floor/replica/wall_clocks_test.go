@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/harness/sim/kernel"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
@@ -214,8 +215,8 @@ func TestRetentionStartsNoEarlierThanTheEndWhileAReplicaIsDown(t *testing.T) {
 		_, err = gateway.runByName(gateway.EndClass, "physics")
 		requireSuccess(t, err)
 		for expiry, expectedCount := range map[uint32]int{testUnixSeconds: 0, testUnixSeconds + 60: 1} {
-			expired, err := runOperation(gateway, func(now timeline.Instant, done func([]floor.ClassRecord, error)) {
-				gateway.ListEndedClasses(now, floor.EndedQuery{ExpiryUnixSeconds: expiry}, done)
+			expired, err := runOperation(gateway, func(now timeline.Instant, done func([]directory.ClassRecord, error)) {
+				gateway.ListEndedClasses(now, directory.EndedQuery{ExpiryUnixSeconds: expiry}, done)
 			})
 			if err != nil || len(expired) != expectedCount {
 				t.Errorf("%d replicas: expiry %d selects %+v with error %v", replicaCount, expiry, expired, err)

@@ -9,6 +9,7 @@ import (
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
+	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/harness/sim/kernel"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
@@ -23,7 +24,7 @@ type delayingGateway struct {
 	deliveryCount int
 }
 
-func startWriteTest(t *testing.T) (delaying *delayingGateway, other *testGateway, record floor.ClassRecord) {
+func startWriteTest(t *testing.T) (delaying *delayingGateway, other *testGateway, record directory.ClassRecord) {
 	t.Parallel()
 	c := newTestCluster(t, 1, 3, 1, func(c *testCluster) {
 		c.config.ObserveConditions = func() floor.Conditions { return floor.Conditions{UnixSeconds: uint32(c.kernel.GetTime().Seconds())} }
@@ -77,7 +78,7 @@ func (g *testGateway) requireAudit(route link.ClassRoute, expected ...floor.Audi
 	}
 }
 
-func (g *testGateway) listClasses() []floor.ClassRecord {
+func (g *testGateway) listClasses() []directory.ClassRecord {
 	records, err := runOperation(g, g.ListClasses)
 	if err != nil {
 		g.cluster.t.Fatalf("list the classes: %v", err)
@@ -155,7 +156,7 @@ func TestInterruptedEndIsCompletedOrNeverTakesEffect(t *testing.T) {
 
 func TestListsCompleteAnInterruptedEndAndDeletion(t *testing.T) {
 	g, other, record := startWriteTest(t)
-	interruptAfterShard := func(auditCount floor.FileID, start func(timeline.Instant, func(floor.ClassRecord, error))) {
+	interruptAfterShard := func(auditCount floor.FileID, start func(timeline.Instant, func(directory.ClassRecord, error))) {
 		for deliveryCount, err := 0, floorclient.ErrNoFile; err != nil; deliveryCount++ {
 			g.deliveryCount = deliveryCount
 			if _, err := runOperation(g.testGateway, start); !errors.Is(err, floorclient.ErrTimeout) {
@@ -164,18 +165,18 @@ func TestListsCompleteAnInterruptedEndAndDeletion(t *testing.T) {
 			_, err = other.readFile(record.Route, floor.FirstAuditFile+auditCount-1)
 		}
 	}
-	interruptAfterShard(1, func(now timeline.Instant, done func(floor.ClassRecord, error)) { g.EndClass(now, "physics", done) })
+	interruptAfterShard(1, func(now timeline.Instant, done func(directory.ClassRecord, error)) { g.EndClass(now, "physics", done) })
 	other.listClasses()
 	g.cluster.kernel.RunFor(500 * time.Millisecond)
 	if running := other.listClasses(); len(running) != 0 {
 		t.Fatalf("running classes are %+v, expected none", running)
 	}
 	record.Ended = true
-	interruptAfterShard(2, func(now timeline.Instant, done func(floor.ClassRecord, error)) {
+	interruptAfterShard(2, func(now timeline.Instant, done func(directory.ClassRecord, error)) {
 		g.DeleteClass(now, record, floor.Actor{}, done)
 	})
-	ended, err := runOperation(other, func(now timeline.Instant, done func([]floor.ClassRecord, error)) {
-		other.ListEndedClasses(now, floor.EndedQuery{}, done)
+	ended, err := runOperation(other, func(now timeline.Instant, done func([]directory.ClassRecord, error)) {
+		other.ListEndedClasses(now, directory.EndedQuery{}, done)
 	})
 	if err != nil || len(ended) != 1 || !ended[0].IsDeleted {
 		t.Fatalf("ended classes are %+v with error %v, expected one that is deleted", ended, err)

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/attendance"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -35,7 +35,7 @@ func TestCoreWithAWrongClockDoesNotDateTheAttendance(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, withWallClock)
-			c.RunFor(2 * floor.MaxWallClockSkew)
+			c.RunFor(2 * attendance.MaxWallClockSkew)
 			c.wallClockStep = test.wallClockStep
 			c.setFloorCutOff(test.isFloorCutOff)
 			c.join(link.RoleTeacher, "teacher", cleanLink)
@@ -44,7 +44,7 @@ func TestCoreWithAWrongClockDoesNotDateTheAttendance(t *testing.T) {
 			expected := c.GetTime()
 			c.RunFor(3 * time.Second)
 			c.setFloorCutOff(false)
-			c.RunFor(floor.MaxReportDelay)
+			c.RunFor(attendance.MaxReportDelay)
 			c.requireJoinTime(0, expected)
 		})
 	}
@@ -65,7 +65,7 @@ func TestCoreWithASlowClockRepeatsNoClassTime(t *testing.T) {
 	c.join(link.RoleTeacher, "teacher", cleanLink)
 	c.RunFor(time.Second / 2)
 	c.setFloorCutOff(false)
-	c.RunFor(floor.VisitCheckpointInterval)
+	c.RunFor(attendance.VisitCheckpointInterval)
 	c.endClassAndCheckAttendance(map[class.UserID]time.Duration{"early": 0})
 }
 
@@ -77,7 +77,7 @@ func TestStepOfTheClassClockMisdatesNoJoin(t *testing.T) {
 		c.RunFor(3 * time.Second)
 		joinTimes = append(joinTimes, c.GetTime())
 		c.joinStudents(1, cleanLink)[0].allowsEarlyStamps = true
-		c.RunFor(floor.MaxReportDelay)
+		c.RunFor(attendance.MaxReportDelay)
 	}
 	for row, expected := range joinTimes {
 		c.requireJoinTime(row, expected)

@@ -6,16 +6,17 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/attendance"
+	"zuhra.academy/classroom/internal/floor/report"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
-func (c *cluster) readAttendancePage() (page floor.AttendancePage) {
+func (c *cluster) readAttendancePage() (page report.Page) {
 	c.t.Helper()
 	c.gateway.Call(func(now timeline.Instant) {
-		c.directory.ReadAttendance(now, c.route, 0, func(read floor.AttendancePage, _ error) { page = read })
+		c.directory.ReadAttendance(now, c.route, 0, func(read report.Page, _ error) { page = read })
 	})
 	c.waitUntil("the attendance is read", time.Second, func() bool { return page.PageCount > 0 })
 	return page
@@ -136,7 +137,7 @@ func (c *cluster) checkLostRegion(isTeacherCutOff bool) error {
 	c.restartNodes(firstCore, firstRelay)
 	teacher.process.Kill()
 	c.setFirstRegionCutOff(false)
-	c.RunFor(floor.MaxReportDelay)
+	c.RunFor(attendance.MaxReportDelay)
 	if page := c.readAttendancePage(); len(page.Students) == 0 && len(page.Gaps) == 0 {
 		return errors.New("the report has neither the student nor a gap")
 	}
@@ -156,7 +157,7 @@ func TestLessonThatNoNodeOrClientOutlivesLeavesAGap(t *testing.T) {
 		t.Error(err)
 	}
 	c.join(link.RoleTeacher, "teacher", cleanLink).waitUntilPlaying()
-	if c.RunFor(floor.MaxReportDelay); c.readGapDuration() < 20*time.Second {
+	if c.RunFor(attendance.MaxReportDelay); c.readGapDuration() < 20*time.Second {
 		t.Error("the gap does not cover the lesson after the teacher has joined to read the report")
 	}
 }
@@ -169,7 +170,7 @@ func TestLostPartOfALessonStaysAGap(t *testing.T) {
 	}
 	c.join(link.RoleTeacher, "teacher", cleanLink).waitUntilPlaying()
 	c.joinStudents(1, cleanLink)
-	if c.RunFor(floor.MaxReportDelay); c.readGapDuration() == 0 {
+	if c.RunFor(attendance.MaxReportDelay); c.readGapDuration() == 0 {
 		t.Error("the report has neither the first part of the lesson nor a gap")
 	}
 }
@@ -179,7 +180,7 @@ func TestRelayReportsAGatewayThatServesStudentsWithoutReporting(t *testing.T) {
 	feed := c.join(link.RoleModerator, feedUser, cleanLink)
 	for studentCount := range uint32(2) {
 		feed.host.Call(func(timeline.Instant) { feed.SetProxiedAudience(studentCount, studentCount) })
-		c.RunFor(floor.MaxReportDelay + floor.VisitCheckpointInterval)
+		c.RunFor(attendance.MaxReportDelay + attendance.VisitCheckpointInterval)
 		if duration := c.readGapDuration(); (duration > 0) != (studentCount > 0) {
 			t.Errorf("with %d students at the gateway, the gaps last %v", studentCount, duration)
 		}
@@ -189,10 +190,10 @@ func TestRelayReportsAGatewayThatServesStudentsWithoutReporting(t *testing.T) {
 func TestDeathOfNodesWithAPathToFloorControlIsNoGap(t *testing.T) {
 	c, _ := startClass(t, clusterOptions{})
 	student := c.joinStudents(1, cleanLink)[0]
-	c.RunFor(floor.VisitCheckpointInterval)
+	c.RunFor(attendance.VisitCheckpointInterval)
 	c.processes[student.getNode()].Kill()
 	c.processes[firstCore].Kill()
-	c.RunFor(floor.MaxReportDelay + floor.VisitCheckpointInterval)
+	c.RunFor(attendance.MaxReportDelay + attendance.VisitCheckpointInterval)
 	if duration := c.readGapDuration(); duration > 0 {
 		t.Errorf("the gaps last %v, expected none", duration)
 	}

@@ -5,7 +5,8 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/directory"
+	"zuhra.academy/classroom/internal/floor/report"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -18,13 +19,15 @@ const attendanceTolerance = time.Second
 func (c *cluster) endClassAndCheckAttendance(expected map[class.UserID]time.Duration) {
 	c.t.Helper()
 	endedAt := c.GetTime()
-	c.gateway.Call(func(now timeline.Instant) { c.directory.EndClass(now, className, func(floor.ClassRecord, error) {}) })
+	c.gateway.Call(func(now timeline.Instant) {
+		c.directory.EndClass(now, className, func(directory.ClassRecord, error) {})
+	})
 	// The second read follows the reports of the relays.
 	for _, delay := range []time.Duration{500 * time.Millisecond, 10 * time.Second} {
 		c.RunFor(delay)
-		var page floor.AttendancePage
+		var page report.Page
 		c.gateway.Call(func(now timeline.Instant) {
-			c.directory.ReadAttendance(now, c.route, 0, func(read floor.AttendancePage, _ error) { page = read })
+			c.directory.ReadAttendance(now, c.route, 0, func(read report.Page, _ error) { page = read })
 		})
 		c.waitUntil("the attendance is read", time.Second, func() bool { return page.PageCount > 0 })
 		if len(page.Students) != len(expected) {

@@ -13,6 +13,7 @@ import (
 	"zuhra.academy/classroom/internal/core"
 	"zuhra.academy/classroom/internal/floor"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
+	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/floor/replica"
 	"zuhra.academy/classroom/internal/harness/netem"
 	"zuhra.academy/classroom/internal/harness/sim/kernel"
@@ -162,7 +163,7 @@ func startSerialCluster(t *testing.T, options clusterOptions) *cluster {
 	c.gateway.Start(c.directory)
 	c.gateway.Call(func(now timeline.Instant) {
 		route := link.ClassRoute{Cores: cores, StartUnixSeconds: options.startUnixSeconds}
-		c.directory.CreateClass(now, className, route, func(record floor.ClassRecord, _ error) {
+		c.directory.CreateClass(now, className, route, func(record directory.ClassRecord, _ error) {
 			c.route = record.Route
 		})
 	})

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/attendance"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -65,7 +65,7 @@ func TestLessonThatEndsWithinAnOutageStaysAGap(t *testing.T) {
 	teacher.process.Kill()
 	c.RunFor(time.Minute)
 	c.processes[floorNode].Resume()
-	for end := c.GetTime() + floor.MaxReportDelay; c.GetTime() < end; c.RunFor(500 * time.Millisecond) {
+	for end := c.GetTime() + attendance.MaxReportDelay; c.GetTime() < end; c.RunFor(500 * time.Millisecond) {
 		if c.readGapDuration() == 0 {
 			t.Fatalf("at %v: the report has no gap", c.GetTime())
 		}

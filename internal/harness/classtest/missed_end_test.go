@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/harness/netem"
 	"zuhra.academy/classroom/internal/participant"
 	"zuhra.academy/classroom/internal/timeline"
@@ -25,8 +26,8 @@ func TestPeopleWhoAreOfflineAtTheEndLearnOfIt(t *testing.T) {
 			for _, p := range people {
 				p.setLink(netem.Params{Outage: true})
 			}
-			var ended floor.ClassRecord
-			storeRecord := func(record floor.ClassRecord, err error) {
+			var ended directory.ClassRecord
+			storeRecord := func(record directory.ClassRecord, err error) {
 				teacher.failIf(err != nil, "the gateway's call failed", err)
 				ended = record
 			}
@@ -45,7 +46,9 @@ func TestPeopleWhoAreOfflineAtTheEndLearnOfIt(t *testing.T) {
 
 func TestCoreThatHostsAnEndedClassAgainForwardsNoMedia(t *testing.T) {
 	c, teacher := startClass(t, clusterOptions{})
-	c.gateway.Call(func(now timeline.Instant) { c.directory.EndClass(now, className, func(floor.ClassRecord, error) {}) })
+	c.gateway.Call(func(now timeline.Instant) {
+		c.directory.EndClass(now, className, func(directory.ClassRecord, error) {})
+	})
 	teacher.waitUntilPhase(participant.PhaseEnded)
 	c.RunFor(2 * time.Minute)
 	observer := c.addObserver()

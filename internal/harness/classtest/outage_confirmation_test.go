@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/attendance"
 )
 
 func TestOutageIsConfirmedAtOnceAfterAReportHasLostItsAnswer(t *testing.T) {
@@ -13,7 +13,7 @@ func TestOutageIsConfirmedAtOnceAfterAReportHasLostItsAnswer(t *testing.T) {
 	c.RunFor(3 * time.Second)
 	// The next report of secondCore is committed before the outage, and repeated after it.
 	c.SetBlocked(c.processes[floorNode], c.processes[secondCore], true)
-	c.RunFor(floor.VisitCheckpointInterval)
+	c.RunFor(attendance.VisitCheckpointInterval)
 	c.setFloorCutOff(true)
 	c.processes[floorNode].Pause()
 	c.RunFor(20 * time.Second)

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/hands"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
 )
@@ -22,7 +22,7 @@ func TestRevealAfterAnOutageWaitsForNoRelayThatMissedTheQuiz(t *testing.T) {
 			if c.RunFor(3 * time.Second); isKilled {
 				c.processes[secondRelay].Kill()
 			}
-			c.RunFor(floor.HandExpiryDuration)
+			c.RunFor(hands.ExpiryDuration)
 			teacher.openQuiz(5 * time.Second)
 			c.setFloorCutOff(true)
 			c.RunFor(12 * time.Second)

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/attendance"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
 )
@@ -120,7 +120,7 @@ func TestHistogramGetsAnAnswerThatOutlastsTheRevealAtItsRelay(t *testing.T) {
 	student.waitUntilQuizPhase(class.QuizOpen)
 	c.setPartition(true, c.processes[floorNode], firstRelay)
 	student.tapOption(correctChoice)
-	c.RunFor(floor.MaxRevealWait)
+	c.RunFor(attendance.MaxRevealWait)
 	teacher.waitUntilQuizPhase(class.QuizRevealed)
 	student.process.Kill()
 	c.RunFor(15 * time.Second)
@@ -139,7 +139,7 @@ func TestWaitingRequestsKeepTheirTimesAfterTheRelaysDeath(t *testing.T) {
 	sequences := []uint32{student.tapOption(correctChoice)}
 	for range 2 {
 		sequences = append(sequences, student.submitRequest(class.Request{Kind: class.RequestAskQuestion, Text: "Why?"}))
-		c.RunFor(floor.QuestionInterval + time.Second)
+		c.RunFor(class.QuestionInterval + time.Second)
 	}
 	c.processes[student.getNode()].Kill()
 	c.setFloorCutOff(false)

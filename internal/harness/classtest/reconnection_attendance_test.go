@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/attendance"
 )
 
 func TestShortOutageThatEndsOnAnotherConnectionIsAttended(t *testing.T) {
@@ -15,7 +15,7 @@ func TestShortOutageThatEndsOnAnotherConnectionIsAttended(t *testing.T) {
 	c.setPartition(true, student.process, firstRelay, secondRelay, firstCore, secondCore)
 	c.RunFor(5 * time.Second)
 	c.setPartition(false, student.process, otherRelay)
-	c.RunFor(floor.MaxReportDelay)
+	c.RunFor(attendance.MaxReportDelay)
 	record := c.readAttendancePage().Students[0]
 	if deducted := record.LeftAt.Sub(record.JoinedAt) - record.Attended; deducted > time.Second {
 		t.Errorf("%v is deducted for an outage of 5 s", deducted)

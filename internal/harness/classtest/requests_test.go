@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/attendance"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -23,7 +23,7 @@ func startQuizWithoutQuorum(t *testing.T) (c *cluster, teacher, student *person,
 	c.setPartition(true, c.processes[floorNode], firstRelay, secondRelay)
 	c.setPartition(true, student.process, firstCore, secondCore)
 	sequence = student.tapOption(correctChoice)
-	c.RunFor(floor.MaxRevealWait)
+	c.RunFor(attendance.MaxRevealWait)
 	student.waitUntilQuizPhase(class.QuizRevealed)
 	return c, teacher, student, sequence
 }

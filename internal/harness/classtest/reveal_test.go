@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/attendance"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -46,7 +46,7 @@ func TestRevealWaitsForAnAnswerAtACutOffRelay(t *testing.T) {
 				c.RunFor(4 * time.Second)
 				c.setPartition(false, student.process, firstRelay, secondRelay)
 			}
-			teacher.requireReveal(floor.MaxRevealWait, 1)
+			teacher.requireReveal(attendance.MaxRevealWait, 1)
 			student.requireOutcome(sequence, 0)
 		})
 	}
@@ -60,12 +60,12 @@ func TestRevealWaitsOnlyForAStudentWhoIsMissing(t *testing.T) {
 	}{
 		"no fault": {timeout: usualTime},
 		"failover": {losesRelay: true, timeout: usualTime},
-		"missing":  {losesRelay: true, losesStudent: true, timeout: usualTime + floor.MaxRevealWait},
+		"missing":  {losesRelay: true, losesStudent: true, timeout: usualTime + attendance.MaxRevealWait},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, teacher := startClass(t, clusterOptions{})
 			student := c.joinStudents(1, cleanLink)[0]
-			c.RunFor(floor.MaxReportDelay)
+			c.RunFor(attendance.MaxReportDelay)
 			if teacher.openQuiz(5 * time.Second); test.losesRelay {
 				c.processes[student.getNode()].Kill()
 			}

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/attendance"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -15,7 +15,7 @@ func TestShortVisitAtAGatewayThatNeverReportsIsAGap(t *testing.T) {
 	feed.host.Call(func(timeline.Instant) { feed.SetProxiedAudience(1, 1) })
 	c.RunFor(8 * time.Second)
 	feed.process.Kill()
-	c.RunFor(floor.VisitCheckpointInterval)
+	c.RunFor(attendance.VisitCheckpointInterval)
 	if c.readGapDuration() == 0 {
 		t.Error("the report has neither the student nor a gap")
 	}
@@ -47,7 +47,7 @@ func TestRelaysDeathBeforeTheTeacherJoinsIsNoGap(t *testing.T) {
 	student.process.Kill()
 	c.RunFor(20 * time.Second)
 	c.join(link.RoleTeacher, "teacher", cleanLink)
-	c.RunFor(floor.VisitCheckpointInterval)
+	c.RunFor(attendance.VisitCheckpointInterval)
 	if duration := c.readGapDuration(); duration > 0 {
 		t.Errorf("the gaps last %v, expected none", duration)
 	}

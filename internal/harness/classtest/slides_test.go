@@ -12,6 +12,7 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/board"
 	"zuhra.academy/classroom/internal/harness/netem"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
@@ -57,7 +58,7 @@ func (c *cluster) uploadSlides(pageCount uint16) {
 	for page := range pageCount {
 		image := makeSlideImage(class.SlideID(page + 1))
 		write := floor.SlideWrite{
-			Page: page, Image: floor.SlideImage{Digest: sha256.Sum256(image), Size: len(image), Width: 1240, Height: 1754},
+			Page: page, Image: board.SlideImage{Digest: sha256.Sum256(image), Size: len(image), Width: 1240, Height: 1754},
 		}
 		for data := range slices.Chunk(image, floor.ChunkSize) {
 			write.Data = data

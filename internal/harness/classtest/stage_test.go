@@ -8,7 +8,7 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/core"
-	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/harness/netem"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
@@ -122,7 +122,7 @@ func TestEndOfClassEndsEveryoneAndFreesTheNodes(t *testing.T) {
 	speaker, _ := startSpeaker(c, teacher)
 	viewer := c.joinStudents(1, badLink)[0]
 	c.gateway.Call(func(now timeline.Instant) {
-		c.directory.EndClass(now, className, func(_ floor.ClassRecord, err error) {
+		c.directory.EndClass(now, className, func(_ directory.ClassRecord, err error) {
 			if err != nil {
 				t.Error(err)
 			}
@@ -147,7 +147,9 @@ func TestEndOfClassEndsEveryoneAndFreesTheNodes(t *testing.T) {
 func TestHubsWithLateHeartbeatsDoNotKeepAnEndedClassOnEachOther(t *testing.T) {
 	c, teacher := startClass(t, clusterOptions{hasFallbackParents: true})
 	viewer := c.joinStudents(1, cleanLink)[0]
-	c.gateway.Call(func(now timeline.Instant) { c.directory.EndClass(now, className, func(floor.ClassRecord, error) {}) })
+	c.gateway.Call(func(now timeline.Instant) {
+		c.directory.EndClass(now, className, func(directory.ClassRecord, error) {})
+	})
 	teacher.waitUntilPhase(participant.PhaseEnded)
 	viewer.waitUntilPhase(participant.PhaseEnded)
 	for range 15 {

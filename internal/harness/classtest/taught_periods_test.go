@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/attendance"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -20,7 +20,7 @@ func TestTeachersAbsenceWithoutCoresIsNotAttended(t *testing.T) {
 	c.join(link.RoleStudent, "late", cleanLink)
 	c.RunFor(30 * time.Second)
 	c.restartNodes(firstCore, secondCore)
-	c.RunFor(floor.MaxReportDelay)
+	c.RunFor(attendance.MaxReportDelay)
 	// The first 5 s of an absence count.
 	if rows := c.readAttendancePage().Students; (rows[0].Attended-10*time.Second).Abs() > attendanceTolerance || rows[1].Attended != 0 {
 		t.Errorf("the rows are %+v, expected 10 s and 0 s attended", rows)
@@ -36,6 +36,6 @@ func TestLessonCountsAlthoughItsCoresDieBeforeTheyReport(t *testing.T) {
 	c.RunFor(25 * time.Second)
 	c.restartNodes(firstCore, secondCore)
 	c.setPartition(false, c.processes[floorNode], firstCore, secondCore)
-	c.RunFor(floor.MaxReportDelay)
+	c.RunFor(attendance.MaxReportDelay)
 	c.endClassAndCheckAttendance(map[class.UserID]time.Duration{"student": -joinedAt})
 }

@@ -6,7 +6,8 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/attendance"
+	"zuhra.academy/classroom/internal/floor/report"
 	"zuhra.academy/classroom/internal/harness/scenario"
 	"zuhra.academy/classroom/internal/harness/sim/kernel"
 	"zuhra.academy/classroom/internal/link"
@@ -20,12 +21,12 @@ func measureAttendanceErrors(t *testing.T, plan *scenario.Plan) (differences []t
 	if _, err := s.runScenario(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	s.kernel.RunFor(floor.VisitCheckpointInterval)
+	s.kernel.RunFor(attendance.VisitCheckpointInterval)
 	attended := map[class.UserID]time.Duration{}
 	g := s.cluster.findGateway("")
 	for index, pageCount := uint32(0), uint32(1); index < pageCount; index++ {
 		g.host.Call(func(now timeline.Instant) {
-			g.directory.ReadAttendance(now, s.routes[0], index, func(page floor.AttendancePage, _ error) {
+			g.directory.ReadAttendance(now, s.routes[0], index, func(page report.Page, _ error) {
 				pageCount = page.PageCount
 				for _, student := range page.Students {
 					attended[student.User] = student.Attended

@@ -9,8 +9,8 @@ import (
 
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/core"
-	"zuhra.academy/classroom/internal/floor"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
+	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/floor/replica"
 	"zuhra.academy/classroom/internal/harness/netem"
 	"zuhra.academy/classroom/internal/harness/scenario"
@@ -65,7 +65,7 @@ type cluster struct {
 	floor    floorclient.Config
 	gateways []link.NodeID
 	// observeRecords, if set, gets each list of classes that a gateway reads.
-	observeRecords func([]floor.ClassRecord)
+	observeRecords func([]directory.ClassRecord)
 	// nodes is indexed by ID - 1.
 	nodes []*node
 }

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/floor"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
+	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/harness/sim/kernel"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/membership"
@@ -25,7 +25,7 @@ type gateway struct {
 	balancer  *placement.Balancer
 	liveness  membership.Liveness
 	// records is the last list of classes, from which the gateway answers joins.
-	records []floor.ClassRecord
+	records []directory.ClassRecord
 }
 
 func (c *cluster) startGateway(host *kernel.Host) *gateway {
@@ -33,7 +33,7 @@ func (c *cluster) startGateway(host *kernel.Host) *gateway {
 	g.directory = reroute.NewMonitor(floorclient.NewDirectory(c.floor, host.GetMesh(), c.random.Uint64()), host.GetMesh(),
 		func() (*placement.Topology, []placement.Node) { return g.balancer.GetLayout(host.GetInstant()) })
 	host.Start(g.directory)
-	storeRecords := func(records []floor.ClassRecord, err error) {
+	storeRecords := func(records []directory.ClassRecord, err error) {
 		if err != nil {
 			return
 		}
@@ -55,7 +55,7 @@ func (c *cluster) startGateway(host *kernel.Host) *gateway {
 
 // getRoute returns the route of a class by the gateway's last list.
 func (g *gateway) getRoute(id class.ID) link.ClassRoute {
-	return g.records[slices.IndexFunc(g.records, func(record floor.ClassRecord) bool { return record.Route.ID == id })].Route
+	return g.records[slices.IndexFunc(g.records, func(record directory.ClassRecord) bool { return record.Route.ID == id })].Route
 }
 
 // findGateway returns a responsive gateway, in region if there is one, or nil. Once the classes exist, a
@@ -109,9 +109,9 @@ func (c *cluster) createClasses() ([]link.ClassRoute, error) {
 		setResult(floorclient.ErrTimeout)
 		g := c.findGateway(classPlan.Region)
 		g.host.Call(func(now timeline.Instant) {
-			requested := floor.ClassRecord{Name: classPlan.Name, Route: routes[index]}
+			requested := directory.ClassRecord{Name: classPlan.Name, Route: routes[index]}
 			requested.Schedule.IsRecorded = c.plan.Scenario.Cluster.RecorderCount > 0
-			g.directory.CreateRecord(now, requested, func(record floor.ClassRecord, err error) {
+			g.directory.CreateRecord(now, requested, func(record directory.ClassRecord, err error) {
 				routes[index] = record.Route
 				setResult(err)
 			})

@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/harness/actor"
 	"zuhra.academy/classroom/internal/harness/fault"
 	"zuhra.academy/classroom/internal/harness/scenario"
@@ -152,7 +152,7 @@ func (s *simulation) runScenario(ctx context.Context) (*Result, error) {
 	return result, nil
 }
 
-func (s *simulation) recordCoreChanges(records []floor.ClassRecord) {
+func (s *simulation) recordCoreChanges(records []directory.ClassRecord) {
 	for _, record := range records {
 		index := slices.IndexFunc(s.routes, func(route link.ClassRoute) bool { return route.ID == record.Route.ID })
 		if record.Generation > s.generations[index] {

@@ -3,7 +3,7 @@ package reroute
 import (
 	"testing"
 
-	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/placement"
 	"zuhra.academy/classroom/internal/timeline"
@@ -22,8 +22,8 @@ func TestNodesKeepTheReplacedCoresAfterAGatewaysRestart(t *testing.T) {
 		return &placement.Topology{Cores: []placement.Node{{ID: 3}}}, nil
 	}
 	sendRecord := func(monitor *Monitor, generation uint32, cores, replacedCores link.Cores) {
-		record := floor.ClassRecord{Route: link.ClassRoute{ID: 7, Cores: cores}, Generation: generation, ReplacedCores: replacedCores}
-		monitor.setRecords(1, []floor.ClassRecord{record})
+		record := directory.ClassRecord{Route: link.ClassRoute{ID: 7, Cores: cores}, Generation: generation, ReplacedCores: replacedCores}
+		monitor.setRecords(1, []directory.ClassRecord{record})
 		monitor.sendChanges(1)
 	}
 	expected := link.CoreChange{Class: 7, Generation: 1, Cores: link.Cores{1, 3}, ReplacedCores: link.Cores{0, 2}}

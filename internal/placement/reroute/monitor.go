@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/floor"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
+	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/placement"
 	"zuhra.academy/classroom/internal/timeline"
@@ -38,7 +38,7 @@ type Monitor struct {
 
 	heardAt map[link.NodeID]timeline.Instant
 	// records holds the running classes, as of the last list, and then those that it has ceased to name at endedAt.
-	records []floor.ClassRecord
+	records []directory.ClassRecord
 	endedAt map[class.ID]timeline.Instant
 	// listedAt is the last successful list, and listedSince the first after a time without any. Silence counts
 	// only from the latter, because a gateway that cannot reach floor control may be cut off from the cores too.
@@ -55,16 +55,17 @@ func NewMonitor(directory *floorclient.Directory, mesh link.Mesh, getLayout func
 }
 
 // ListClasses is Directory.ListClasses that also updates the Monitor. The gateway calls it about every second.
-func (m *Monitor) ListClasses(now timeline.Instant, done func([]floor.ClassRecord, error)) {
-	m.Directory.ListClasses(now, func(records []floor.ClassRecord, err error) {
+func (m *Monitor) ListClasses(now timeline.Instant, done func([]directory.ClassRecord, error)) {
+	m.Directory.ListClasses(now, func(records []directory.ClassRecord, err error) {
 		if err == nil {
-			m.setRecords(now, slices.DeleteFunc(slices.Clone(records), func(record floor.ClassRecord) bool { return !record.IsPlaced() }))
+			m.setRecords(now, slices.DeleteFunc(slices.Clone(records),
+				func(record directory.ClassRecord) bool { return !record.IsPlaced() }))
 		}
 		done(records, err)
 	})
 }
 
-func (m *Monitor) setRecords(now timeline.Instant, records []floor.ClassRecord) {
+func (m *Monitor) setRecords(now timeline.Instant, records []directory.ClassRecord) {
 	if m.listedAt == 0 || now.Sub(m.listedAt) > outageTimeout {
 		m.listedSince = now
 	}
@@ -84,7 +85,7 @@ func (m *Monitor) setRecords(now timeline.Instant, records []floor.ClassRecord) 
 	m.changedAt = changedAt
 }
 
-func (m *Monitor) replaceRunningRecords(now timeline.Instant, running []floor.ClassRecord) {
+func (m *Monitor) replaceRunningRecords(now timeline.Instant, running []directory.ClassRecord) {
 	records, endedAt := slices.Clone(running), map[class.ID]timeline.Instant{}
 	for _, record := range m.records {
 		endedAt[record.Route.ID] = cmp.Or(m.endedAt[record.Route.ID], now)
@@ -153,7 +154,7 @@ func (m *Monitor) replaceLostCores(now timeline.Instant) {
 		}
 		if cores != record.Route.Cores {
 			// After a failure or a conflict, the next list shows what to do.
-			m.ChangeCores(now, record, cores, func(changed floor.ClassRecord, err error) {
+			m.ChangeCores(now, record, cores, func(changed directory.ClassRecord, err error) {
 				if err == nil {
 					m.updateRecord(now, changed)
 				}
@@ -162,7 +163,7 @@ func (m *Monitor) replaceLostCores(now timeline.Instant) {
 	}
 }
 
-func (m *Monitor) updateRecord(now timeline.Instant, changed floor.ClassRecord) {
+func (m *Monitor) updateRecord(now timeline.Instant, changed directory.ClassRecord) {
 	for index, record := range m.records {
 		if record.Route.ID == changed.Route.ID && record.Generation < changed.Generation {
 			m.records[index], m.changedAt[changed.Route.ID], m.sendAt = changed, now, now
