@@ -60,6 +60,7 @@ func (c *classState) applyQuizRequest(author roster.Index, call *routedCommand, 
 		answer.Quiz, answer.Refusal = c.quizzes.ReadResults(command.Request)
 	case command.Request.Kind == class.RequestAnswerQuiz && c.quizzes.IsAnswerUndecided(command):
 		// The node repeats the request until it gets a result.
+		c.quizzes.RecordWait(command)
 		if c.quizzes.IsAnswerAbandoned(*command) {
 			output.SendResult(call.Origin, Result{Key: call.Command.GetKey()})
 		}

@@ -128,3 +128,20 @@ func TestAbandonedCopyEndsWithoutRefusingTheAnswer(t *testing.T) {
 	timing.ArrivedAt = toClassTime(15)
 	s.requireQuizOutcome("left", 15, timing, class.OutcomeAccepted)
 }
+
+func TestChangeOfNodesDoesNotRestartTheWaitOfAReceipt(t *testing.T) {
+	s, student := newTestShard(t), newStudent("a")
+	id := s.requireAnswer(teacher, newOpenQuiz(0, 1), 0).Index
+	s.finishQuiz(id)
+	request := newQuizAnswer(id, 1, 1)
+	request.Sequence, request.Receipt.Time = 1, 1
+	for index, wait := range []time.Duration{0, quizzes.ReceiptTimeout - time.Second, quizzes.ReceiptTimeout} {
+		command := NewCommand(&student, &request)
+		command.Timing.ArrivedAt = toClassTime(60).Add(wait)
+		results := s.applyBatch(link.NodeID(21+index), Batch{Commands: []Command{command}})
+		isRefused := len(results) == 1 && results[0].Answer.Refusal == class.RefusalAnswerUnverified
+		if isRefused != (wait == quizzes.ReceiptTimeout) {
+			t.Errorf("after %v the results are %+v, expected a refusal only after %v", wait, results, quizzes.ReceiptTimeout)
+		}
+	}
+}

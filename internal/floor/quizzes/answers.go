@@ -3,6 +3,7 @@ package quizzes
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor/replicated"
@@ -139,7 +140,7 @@ func (b *Book) IsAnswerUndecided(command *Command) bool {
 		return timeliness == answerArrivedLate || timeliness == answerChosenLate && current.Phase == class.QuizOpen
 	default:
 		return timeliness == answerTimely && command.Request.Receipt.Time != 0 &&
-			command.Timing.RepeatedAt.Sub(command.Timing.ArrivedAt) < ReceiptTimeout
+			b.measureWait(command) < ReceiptTimeout
 	}
 }
 
@@ -147,4 +148,26 @@ func (b *Book) IsAnswerUndecided(command *Command) bool {
 func (b *Book) IsAnswerAbandoned(command Command) bool {
 	command.Timing.RepeatedAt = command.Timing.ArrivedAt.Add(ReceiptTimeout)
 	return command.Timing.IsAbandoned && !b.IsAnswerUndecided(&command)
+}
+
+// measureWait returns the time for which an answer has waited at its node, or since RecordWait if that is longer.
+func (b *Book) measureWait(command *Command) time.Duration {
+	timing := &command.Timing
+	if sheet := b.sheets.Get(command.Author); sheet.WaitingQuiz == command.Request.QuizID && sheet.WaitingSince < timing.ArrivedAt {
+		return max(timing.RepeatedAt, timing.ArrivedAt).Sub(sheet.WaitingSince)
+	}
+	return timing.RepeatedAt.Sub(timing.ArrivedAt)
+}
+
+// RecordWait takes each undecided answer. A client without a result tries other nodes, which must not restart ReceiptTimeout.
+func (b *Book) RecordWait(command *Command) {
+	id, current := command.Request.QuizID, &b.state.Head.Prompts.Quiz
+	isInProgress := current.ID == id && current.IsInProgress()
+	if isInProgress || command.Timing.ArrivedAt == 0 || !b.state.HasRules(replicated.RulesOfFormat8) {
+		return
+	}
+	if b.sheets.Get(command.Author).WaitingQuiz < id {
+		sheet := b.sheets.Modify(command.Author)
+		sheet.WaitingQuiz, sheet.WaitingSince = id, command.Timing.ArrivedAt
+	}
 }

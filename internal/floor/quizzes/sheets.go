@@ -6,6 +6,7 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor/roster"
+	"zuhra.academy/classroom/internal/timeline"
 )
 
 // Sheet is what the book remembers of one student beside the choices. It is zero unless an answer was delayed past a reveal.
@@ -16,6 +17,9 @@ type Sheet struct {
 	UnverifiedQuizzes []class.EventIndex `cbor:"200,keyasint,omitempty"`
 	// Signer is nil unless a reveal has found the student at a silent node.
 	Signer *Signer `cbor:"52,keyasint,omitempty"`
+	// WaitingQuiz is the newest quiz for which a receipt has waited for the copy of the node that signed it, since WaitingSince.
+	WaitingQuiz  class.EventIndex   `cbor:"273,keyasint,omitempty"`
+	WaitingSince timeline.ClassTime `cbor:"274,keyasint,omitempty"`
 }
 
 func cloneSheet(sheet Sheet) Sheet {
@@ -59,7 +63,7 @@ func (b *Book) RestoreAnswers(member roster.Index, choices []class.Choice, sheet
 			*b.choices[index].Modify(member) = choice
 		}
 	}
-	if sheet.LateQuiz != 0 || sheet.Signer != nil || len(sheet.UnverifiedQuizzes) > 0 {
+	if sheet.LateQuiz != 0 || sheet.WaitingQuiz != 0 || sheet.Signer != nil || len(sheet.UnverifiedQuizzes) > 0 {
 		*b.sheets.Modify(member) = sheet
 	}
 	return nil
