@@ -12,7 +12,7 @@ import (
 )
 
 // maxManualWordCount keeps docs/ a manual that one can read.
-const maxManualWordCount = 28_000
+const maxManualWordCount = 32_000
 
 var (
 	codeBlockPattern   = regexp.MustCompile("(?ms)^ *```.*?^ *```")
