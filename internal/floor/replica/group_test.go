@@ -113,7 +113,8 @@ func TestOverwrittenEntriesStayDeletedAfterRestart(t *testing.T) {
 func TestRestartedFollowerOfAnIdleGroupAppliesItsLeadersEntries(t *testing.T) {
 	f, leader, term := newScriptedFollower(t), uint64(1), uint64(2)
 	entries := []*raftpb.Entry{{Term: &term, Index: new(uint64(2))}}
-	f.exchangeMessage(1, term, &raftpb.Message{Type: raftpb.MsgApp.Enum(), Index: new(uint64(1)), LogTerm: new(uint64(1)), Entries: entries})
+	f.exchangeMessage(1, term,
+		&raftpb.Message{Type: raftpb.MsgApp.Enum(), Index: new(uint64(1)), LogTerm: new(uint64(1)), Entries: entries})
 	body, err := proto.Marshal(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: &leader, Term: &term, Commit: new(uint64(3))})
 	requireSuccess(t, err)
 	f.node.groups[0].handleRaftMessage(f.now, 1, body)

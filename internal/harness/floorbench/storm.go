@@ -3,6 +3,8 @@ package floorbench
 import (
 	"context"
 	"fmt"
+	"runtime"
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -88,6 +90,8 @@ func (r *stormRun) runLesson(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	// A collection in this process would delay all workers and the proxy at once, so it happens only between the storms.
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	background := r.startLoad(others, toggleHand, func(s *schedule) {
 		s.interval = max(time.Second*time.Duration(len(r.workers))/otherRequestRate, time.Second/time.Duration(len(s.students)))
 	})
@@ -188,6 +192,9 @@ func (r *stormRun) runStorm(ctx context.Context, name string, newRequest request
 		return fmt.Errorf("%s storm: %w", name, err)
 	}
 	r.storms = append(r.storms, stormResult{name: name, start: start, end: udp.Now(), samples: samples})
+	// The other classes' last requests of the storm are answered first.
+	time.Sleep(maxP99Milliseconds * time.Millisecond)
+	runtime.GC()
 	return nil
 }
 
