@@ -22,7 +22,7 @@ func (d *classData) getPageTimeout(missing *class.PageSet) time.Duration {
 		case event.Board.Kind == class.BoardShowPage:
 			shownPage = event.Board.Page
 		case missing.Contains(event.Board.Page):
-			sizes[event.Board.Page] += len(class.AppendEvent(nil, event))
+			sizes[event.Board.Page] += len(class.AppendCompactEvent(nil, event))
 			largestSize = max(largestSize, sizes[event.Board.Page])
 		}
 	}
