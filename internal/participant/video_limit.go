@@ -13,6 +13,8 @@ const (
 	// A period is lossy if the downlink was silent or lost 1/lossyPeriodDivisor of its packets, and starved if the teacher's frames
 	// were missed too.
 	lossyPeriodDivisor = 20
+	// Frames that arrive within maxUnqueuedTransit have met no long queue, so less video would not help.
+	maxUnqueuedTransit = 160 * time.Millisecond
 	// An outage starves one or two periods. Video stops at starvedPeriodLimit of the last eight, or at one while it is limited.
 	starvedPeriodLimit = 3
 	// The loss has ended once the periods of settledPeriodMask were not starved. It came from a full queue if the transit time has
@@ -30,6 +32,8 @@ type videoLimit struct {
 	removedCount int
 	// starvedPeriods has one bit for each of the last periods.
 	starvedPeriods uint8
+	// leastTransit covers the periods since starvedPeriods was 0.
+	leastTransit time.Duration
 	// backoff is 0 unless video has stopped recently.
 	backoff time.Duration
 	// hadVideo and starvedTransit describe the period of the first stop. starvedTransit is 0 once the loss has ended.
@@ -58,8 +62,9 @@ func (l *videoLimit) finishPeriod(now timeline.Instant, sample receptionSample, 
 		l.starvedTransit = 0
 	}
 	isLimited := l.removedCount > 0 || l.backoff > minVideoBackoff
+	isBehindQueue := l.starvedPeriods&1 != 0 && l.leastTransit > maxUnqueuedTransit
 	switch {
-	case l.starvedPeriods&1 != 0 && (isLimited || bits.OnesCount8(l.starvedPeriods) >= starvedPeriodLimit):
+	case isBehindQueue && (isLimited || bits.OnesCount8(l.starvedPeriods) >= starvedPeriodLimit):
 		l.stopVideo(sample.transit, hasVideo)
 	case now < l.returnAt:
 		return
@@ -73,6 +78,9 @@ func (l *videoLimit) finishPeriod(now timeline.Instant, sample receptionSample, 
 }
 
 func (l *videoLimit) recordPeriod(now timeline.Instant, sample receptionSample) {
+	if l.starvedPeriods == 0 || sample.transit < l.leastTransit {
+		l.leastTransit = sample.transit
+	}
 	l.starvedPeriods <<= 1
 	isLossy := (sample.lostCount-l.previous.lostCount)*lossyPeriodDivisor >= sample.packetCount-l.previous.packetCount
 	if isLossy && sample.missedCount > l.previous.missedCount {
