@@ -36,3 +36,4 @@ compared with the media element on a phone.
 - A recording whose recorders died before the end of the class had no gap, because no later entry bounded one. The directory's end time now does.
 - At a takeover by a second device, viewers heard up to four frames that the recorders' path had already cut off. The time between the two sessions
   is now a gap. Where they overlap, the recording has one session's audio, so the check no longer expects a gap there.
+- A recorder that first returned after more than 1,024 events took its snapshot for the start of the class, and marked no missing audio before it.

@@ -1,7 +1,7 @@
 # A recorded class loses a recorder with its disk, the teacher's core, a relay, the teacher's page, floor control, and the region
 # of the other recorder. The recording is then compared with what was published, frame by frame and event by event.
 seed: 1
-duration: 80s
+duration: 76s
 
 cluster:
   regions: [west, east, north]
@@ -16,7 +16,7 @@ classes:
   - name: physics
     viewers: 48
     region: north
-    slide_interval: 21s
+    slide_interval: 9s
     stage: {start: 6s, interval: 3s, stay: 4s..8s}
     interruptions: [{at: 36s, action: restart, duration: 2s, who: {role: teacher}}]
 

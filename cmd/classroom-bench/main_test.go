@@ -113,6 +113,16 @@ func TestRecordingOnRealProcesses(t *testing.T) {
 		"recording_missing_audio", "recording_missing_events", "recording_wrong_content", "recording_unmarked_gaps")
 }
 
+func TestAuditReadsTheEventsBeforeTheFirstJoinFromTheRecording(t *testing.T) {
+	t.Parallel()
+	report := runForReport(t, "run", writeScenario(t, `
+duration: 8s
+cluster: {cores: 1, relays_per_region: 1, recorders: 1}
+classes: [{viewers: 1, start: 4s, stage: {interval: 0s}}]
+`))
+	requireCorrectness(t, &load.Report{Reported: report.Checks}, "inconsistent_snapshots")
+}
+
 func TestFaultsHitRealProcesses(t *testing.T) {
 	t.Parallel()
 	report := runForReport(t, "run", writeScenario(t, `

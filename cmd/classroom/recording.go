@@ -10,6 +10,7 @@ import (
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/export"
 	"zuhra.academy/classroom/internal/gateway/replay"
+	"zuhra.academy/classroom/internal/recording"
 )
 
 // progressStepPercent separates two lines about an export's progress.
@@ -89,7 +90,11 @@ func (c *exportRecordingCommand) Run(ctx context.Context, parent *recordingComma
 			)
 		}
 		for _, gap := range manifest.Gaps {
-			fmt.Fprintf(os.Stderr, "warning: at %.0f s, track %s lacks %.2f s\n", gap.StartSeconds, gap.Track, gap.MissingSeconds)
+			if gap.Track == string(recording.TrackCoverage) {
+				fmt.Fprintf(os.Stderr, "warning: at %.0f s, no recorder received the class for %.2f s\n", gap.StartSeconds, gap.MissingSeconds)
+			} else {
+				fmt.Fprintf(os.Stderr, "warning: at %.0f s, track %s lacks %.2f s\n", gap.StartSeconds, gap.Track, gap.MissingSeconds)
+			}
 		}
 		source.ClassID = manifest.ID
 		return export.WriteMP4(ctx, &manifest, source.ReadFile, c.Output, printProgress)

@@ -82,14 +82,18 @@ func (s *Summary) FindGaps() (gaps []Gap) {
 			gaps = append(gaps, Gap{TrackAudio, Interval{previous.End, run.Start}})
 		}
 	}
-	var last Run
+	last, covered := Run{}, s.Start
 	for _, run := range s.EventRuns {
 		if run.First > last.Last+1 {
 			gaps = append(gaps, Gap{TrackEvents, Interval{last.End, run.Start}})
+			if run.Start == s.Start {
+				// The class can have started with any of the missing events.
+				covered = max(last.End, timeline.ClassOrigin)
+			}
 		}
 		last = run
 	}
-	if covered := s.Start; covered != 0 {
+	if covered != 0 {
 		for _, interval := range append(slices.Clip(s.Coverage), Interval{last.End, last.End}) {
 			if interval.Start > covered {
 				gaps = append(gaps, Gap{TrackCoverage, Interval{covered, interval.Start}})

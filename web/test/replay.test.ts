@@ -190,7 +190,7 @@ test("a lesson is rewound and replayed", browserTestOptions, async (t) => {
     await absent.waitUntilStrokeCount(3);
     await seekTo(absent, quizChapter.start_seconds);
     await absent.waitUntilCount("#slide img", 1);
-    await waitUntilReplayed(absent, "student", 6);
+    await waitUntil("the audio plays", async () => (await readPosition(absent)) > quizChapter.start_seconds + 5);
     await context.setOffline(false);
     absent.front.setConnectionsStalled(false);
   });

@@ -7,13 +7,16 @@ import (
 	"slices"
 	"time"
 
+	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/harness/check"
 	"zuhra.academy/classroom/internal/recorder"
 	"zuhra.academy/classroom/internal/recorder/archive"
+	"zuhra.academy/classroom/internal/recording"
 )
 
 // auditRecordings adds T26 from the disks of this machine's recorders that no fault has killed. It adds nothing if the machine has none.
+// Call it before Summary.AddAudit.
 func (c *coordinator) auditRecordings(ctx context.Context, summary *check.Summary, records classRecords) error {
 	nodes := slices.DeleteFunc(c.cluster.GetNodes(config.RoleRecorder), func(node *config.Node) bool {
 		return c.owned == nil || !c.isOwnNode(node.ID) || slices.Contains(c.owned.killedNodes, node.ID)
@@ -35,6 +38,8 @@ func (c *coordinator) auditRecordings(ctx context.Context, summary *check.Summar
 			}
 		}
 		summary.AddRecordingAudit(records[classIndex], stored)
+		// A recorder subscribes at once, so a core can take the epoch before any client could see that event.
+		records[classIndex].AddCommittedEvents(listEvents(stored))
 	}
 	return nil
 }
@@ -48,4 +53,20 @@ func (c *coordinator) findFirstWrite(path string) time.Duration {
 		}
 	}
 	return first
+}
+
+func listEvents(objects []check.StoredObject) (events []class.Event) {
+	for _, object := range objects {
+		// Summary.AddRecordingAudit reports an invalid object.
+		if key, _ := recording.ParsePath(object.Path); key.Track != recording.TrackEvents {
+			continue
+		}
+		entries, _ := recording.DecodeEntries(object.Data)
+		for _, entry := range entries {
+			if entry.Event != nil {
+				events = append(events, *entry.Event)
+			}
+		}
+	}
+	return events
 }

@@ -78,10 +78,10 @@ func (c *coordinator) collectOutcomes(ctx context.Context, generatorRecords []cl
 		c.processes.Generators = append(c.processes.Generators, outcome.Usage)
 	}
 	if c.MachineIndex == 0 {
+		err = c.auditRecordings(ctx, result.Summary, merged)
 		for classIndex := range c.plan.Classes {
 			result.Summary.AddAudit(merged[classIndex])
 		}
-		err = c.auditRecordings(ctx, result.Summary, merged)
 	}
 	return result, err
 }

@@ -142,7 +142,8 @@ if (!probeOptions.isUnobserved) {
     if (this.srcObject) void observeNode(context.createMediaStreamSource(this.srcObject as MediaStream), probe.heard);
     else if (!probe.replayElements.includes(this)) {
       probe.replayElements.push(this);
-      void observeNode(context.createMediaElementSource(this), probe.replayed);
+      // Without a network, the tap cannot be loaded.
+      if (navigator.onLine) void observeNode(context.createMediaElementSource(this), probe.replayed);
     }
     return play.call(this);
   };
