@@ -91,7 +91,7 @@ func (c *exportRecordingCommand) Run(ctx context.Context, parent *recordingComma
 		}
 		for _, gap := range manifest.Gaps {
 			if gap.Track == string(recording.TrackCoverage) {
-				fmt.Fprintf(os.Stderr, "warning: at %.0f s, no recorder received the class for %.2f s\n", gap.StartSeconds, gap.MissingSeconds)
+				fmt.Fprintf(os.Stderr, "warning: at %.0f s, no recorder was receiving for %.2f s\n", gap.StartSeconds, gap.MissingSeconds)
 			} else {
 				fmt.Fprintf(os.Stderr, "warning: at %.0f s, track %s lacks %.2f s\n", gap.StartSeconds, gap.Track, gap.MissingSeconds)
 			}
