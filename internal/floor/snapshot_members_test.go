@@ -32,7 +32,7 @@ func TestSnapshotEncodesOnlyChangedPagesOfMembers(t *testing.T) {
 	}
 }
 
-func TestEncodingRunsWhileEntriesAreApplied(t *testing.T) {
+func TestEncodingIgnoresLaterChangesOfMembers(t *testing.T) {
 	c := &largeClass{Shard: NewShard(), tb: t, studentCount: 3 * roster.PageLength, seconds: 1}
 	changeMembers := func(handRequest class.RequestKind) {
 		c.seconds += 60
@@ -42,11 +42,10 @@ func TestEncodingRunsWhileEntriesAreApplied(t *testing.T) {
 		c.applyStudentRequests(1, newQuestion("why?", time.Duration(c.seconds)*time.Second))
 	}
 	changeMembers(class.RequestRaiseHand)
-	expected, encoded := c.EncodePart(PartID(testRoute.ID)), make(chan []byte)
+	expected := c.EncodePart(PartID(testRoute.ID))
 	_, encoding := c.PreparePart(expected.ID)
-	go func() { encoded <- encoding.Encode() }()
 	changeMembers(class.RequestLowerHand)
-	if !bytes.Equal(<-encoded, expected.Data) {
+	if !bytes.Equal(encoding.Encode(), expected.Data) {
 		t.Error("the encoding includes a later entry")
 	}
 }

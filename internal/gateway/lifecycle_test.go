@@ -28,8 +28,20 @@ func (d *fakeDirectory) setLifecycle(lifecycle class.Lifecycle, err error) {
 	d.lifecycle, d.lifecycleErr = floor.LifecycleReport{Lifecycle: lifecycle, Teacher: "t1"}, err
 }
 
+// takeLifecycleReadCount returns the number of reads since its last call.
+func (d *fakeDirectory) takeLifecycleReadCount() (count int) {
+	d.Lock()
+	defer d.Unlock()
+	count, d.lifecycleReadCount = d.lifecycleReadCount, 0
+	return count
+}
+
 func TestWaitingStudentsShareReadsAndGetNoTeacherID(t *testing.T) {
 	f := newFixture(t)
+	// The creation of the class causes one read, on another goroutine.
+	for f.directory.takeLifecycleReadCount() == 0 {
+		time.Sleep(time.Millisecond)
+	}
 	f.directory.setLifecycle(class.Lifecycle{HasStarted: true, HasTeacher: true, TeacherName: "Zuhra"}, nil)
 	student, start := api.Client{GatewayURL: f.api.GatewayURL, AdminToken: f.signToken("physics", auth.RoleStudent)}, time.Now()
 	for range 100 {
