@@ -64,7 +64,7 @@ type handler struct {
 	// assets is keyed by URL path.
 	assets                map[string]asset
 	contentSecurityPolicy string
-	getAssetBaseURL func() string
+	getAssetBaseURL       func() string
 }
 
 // NewHandler returns a handler of the page at "/" and of its assets. It answers 503 if the binary was

@@ -1,7 +1,11 @@
 /** What a student's page does as a phone's application. Chromium emulates the phone. */
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import type { Probe } from "./probe/inject";
 import { browserTestOptions, isFirefox } from "./support/browser";
 import { Fixture, type Person, PHONE } from "./support/person";
@@ -132,6 +136,28 @@ test("a phone's page", { ...browserTestOptions, ...(isFirefox && { skip: true })
   });
 
   assert.deepEqual(fixture.errors, []);
+});
+
+test("a cached page reloads only once if every response has another page", browserTestOptions, async (t) => {
+  const fixture = await Fixture.start(t);
+  let pageCount = 0;
+  const server = createServer(async ({ url }, response) => {
+    const reply = await fetch(fixture.cluster.gateway_url + url);
+    for (const name of ["Content-Type", "Cache-Control"]) response.setHeader(name, reply.headers.get(name) ?? "");
+    response.end((await reply.text()) + (url === "/" ? `<!-- ${++pageCount} -->` : ""));
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  t.after(() => server.close().closeAllConnections());
+  const page = await fixture.browser.newPage();
+  await page.goto(`http://127.0.0.1:${(server.address() as AddressInfo).port}`);
+  await page.evaluate(() =>
+    navigator.serviceWorker.register("service-worker.js").then(() => navigator.serviceWorker.ready),
+  );
+  const initialCount = pageCount;
+  await page.reload({ waitUntil: "commit" });
+  await waitUntil("the page has reloaded itself", () => pageCount >= initialCount + 2);
+  await sleep(1500);
+  assert.equal(pageCount, initialCount + 2);
 });
 
 test("a class's max_video_layer limits the picture of a large window", browserTestOptions, async (t) => {

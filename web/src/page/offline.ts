@@ -2,6 +2,10 @@
 
 import type { ServiceWorkerCommand } from "../shared/service-worker";
 
+const RELOAD_KEY = "classroom/updatedAtMs";
+/** During an upgrade, the gateways behind one name have different pages, which must not cause a loop. */
+const MIN_RELOAD_INTERVAL_MS = 10_000;
+
 /** Reloads a page that came from the cache if the gateway has another. That is known about when the lobby appears. */
 export async function reloadIfOutdated(): Promise<void> {
   const { serviceWorker } = navigator;
@@ -10,6 +14,10 @@ export async function reloadIfOutdated(): Promise<void> {
   await new Promise((resolve) => {
     serviceWorker.onmessage = resolve;
   });
+  // A page that has reached its class works, and the next visit gets the new one.
+  if (document.querySelector('.room[data-state]:not([data-state="connecting"])')) return;
+  if (Date.now() - Number(sessionStorage.getItem(RELOAD_KEY)) < MIN_RELOAD_INTERVAL_MS) return;
+  sessionStorage.setItem(RELOAD_KEY, String(Date.now()));
   location.reload();
 }
 

@@ -13,9 +13,10 @@ const PAGE_URL = self.registration.scope;
 /** By client ID, resolves with whether the gateway has another page than the one that the client got from the cache. */
 const revalidations = new Map<string, Promise<boolean>>();
 
-/** The policy lists the other gateways, so it can change without the page. */
+/** The policy lists the other gateways, so it can change without the page. Each gateway has its own order. */
 async function describePage(response: Response): Promise<string> {
-  return `${response.headers.get("Content-Security-Policy")}\n${await response.clone().text()}`;
+  const policy = response.headers.get("Content-Security-Policy")?.split(/[ ;]+/).sort();
+  return `${policy}\n${await response.clone().text()}`;
 }
 
 /** Stores the gateway's page, and reports whether it differs from `cached`. */
@@ -75,5 +76,5 @@ self.onfetch = (event) => {
   const { origin, pathname, searchParams } = new URL(url);
   if (method !== "GET" || !url.startsWith(PAGE_URL)) return;
   if (mode === "navigate" && origin + pathname === PAGE_URL) event.respondWith(servePage(event));
-  else if (searchParams.has("v")) event.respondWith(serveAsset(event, url));
+  else if (searchParams.has("v") && !pathname.includes("/v1/")) event.respondWith(serveAsset(event, url));
 };
