@@ -12,9 +12,6 @@ import { buildAnswer, type Credentials, type Endpoint } from "./sdp";
  */
 const DIAL_TIMEOUT_MS = 12_000;
 
-/** The local addresses of an older prepared connection may belong to a network that the phone has left. */
-const MAX_PREPARED_AGE_MS = 30_000;
-
 /** Chrome's API before RTCRtpScriptTransform. */
 type EncodedStreamSource = (RTCRtpSender | RTCRtpReceiver) & { createEncodedStreams(): ReadableWritablePair };
 
@@ -40,8 +37,6 @@ interface Entry {
   answerDeadlineMs: number;
   /** Resolves once the connection has its local description. */
   offer: Promise<string>;
-  /** Wall-clock time, which also advances while a phone sleeps. */
-  createdMs: number;
 }
 
 /** Owns the peer connections of one session, and the certificate and audio clock that they share. */
@@ -107,8 +102,6 @@ export class Carrier {
     credentials: Credentials,
     rtpSenderCount: number,
   ): Promise<void> {
-    const prepared = this.#connections.get(connectionId);
-    if (prepared !== undefined && Date.now() - prepared.createdMs > MAX_PREPARED_AGE_MS) this.close(connectionId);
     if (!this.#connections.has(connectionId)) this.prepareConnection(connectionId, rtpSenderCount);
     const entry = this.#connections.get(connectionId) as Entry;
     entry.answerDeadlineMs = performance.now() + DIAL_TIMEOUT_MS;
@@ -132,7 +125,6 @@ export class Carrier {
       isSupplying: false,
       answerDeadlineMs: Infinity,
       offer: Promise.resolve(""),
-      createdMs: Date.now(),
     };
     this.#connections.set(connectionId, entry);
     connection.oniceconnectionstatechange = () => {

@@ -21,7 +21,7 @@ class Preparation {
   readonly download: ModuleDownload;
   /** Resolves with the player's port, once the worker has been given the module. */
   readonly loading: Promise<MessagePort>;
-  /** Resolves once the worker runs. Its connection EARLY_CONNECTION_ID is prepared. */
+  /** Resolves once the worker runs. */
   readonly carrier: Promise<Carrier>;
 
   constructor(request?: ModuleRequest) {
@@ -33,13 +33,11 @@ class Preparation {
     this.audio = new AudioGraph();
     if (!("AudioDecoder" in globalThis)) prefetchAssets("opus.js");
     this.carrier = Promise.all([this.certificate, workerPromise]).then(([{ certificate }]) => {
-      const carrier = new Carrier(this.worker, certificate, this.audio.context, {
+      return new Carrier(this.worker, certificate, this.audio.context, {
         handleAnswer: (connectionId) => this.postCommand({ type: "handleAnswer", connectionId }),
         handleOpen: (connectionId) => this.postCommand({ type: "handleOpen", connectionId }),
         handleClose: (connectionId) => this.postCommand({ type: "handleClose", connectionId }),
       });
-      carrier.prepareConnection(EARLY_CONNECTION_ID);
-      return carrier;
     });
     const posting = this.download.bytes.then((packed) =>
       this.postCommand({ type: "loadModule", packed }, [packed.buffer]),
@@ -79,7 +77,7 @@ export async function loadModule(request?: ModuleRequest): Promise<void> {
 
 async function waitForAdmission(
   options: JoinOptions,
-  { download, loading, certificate }: Preparation,
+  { download, loading, certificate, carrier }: Preparation,
 ): Promise<Admission> {
   const { gatewayUrl, fallbackGatewayUrls = [], token, waitForClass, rolledBackSession } = options;
   // Admission replaces the person's previous session, so by default it waits until this one can start.
@@ -88,7 +86,18 @@ async function waitForAdmission(
   else await loading;
   for (;;) {
     try {
-      return await requestAdmission([gatewayUrl, ...fallbackGatewayUrls], token, await certificate, rolledBackSession);
+      const request = requestAdmission(
+        [gatewayUrl, ...fallbackGatewayUrls],
+        token,
+        await certificate,
+        rolledBackSession,
+      );
+      // This takes a phone about as long as the request's round trip.
+      const preparing = carrier.then((carrier) => {
+        carrier.close(EARLY_CONNECTION_ID);
+        carrier.prepareConnection(EARLY_CONNECTION_ID);
+      });
+      return (await Promise.all([request, preparing]))[0];
     } catch (error) {
       if (!(error instanceof JoinError && error.code === "not_found") || waitForClass === undefined) throw error;
       await Promise.all([loading, waitForClass()]);

@@ -163,6 +163,8 @@ async function openLink(link: Link): Promise<void> {
     showMessage(getString("browser.unsupported"), getString("browser.unsupportedHint"));
     return;
   }
+  // This request goes first, to get the connection that the browser has opened already.
+  const infoPromise = fetchClassInfo(link);
   // The join does not wait for the list.
   void fetchFallbackGatewayUrls().then((urls) => {
     link.fallbackGatewayUrls = urls;
@@ -170,7 +172,7 @@ async function openLink(link: Link): Promise<void> {
   const hasDownload = loadValue(getDownloadsKey(link)) !== undefined;
   let info: ClassInfo | undefined;
   try {
-    info = await fetchClassInfo(link);
+    info = await infoPromise;
   } catch (error) {
     if (hasDownload && (!navigator.onLine || hasErrorCode(error, "invalid_token"))) return openReplay(link);
     // After any other failure, a person can join without the information.
