@@ -41,6 +41,9 @@ A search without a match took 57 ms at 250,000. It now examines 2,000 students o
 Reusing the encoded pages cuts the other goroutine's work for a snapshot of 250,000 from 324 ms to 79 ms. What remains is the sort into
 the stored order, and one copy. The encoded pages are included in the heap above. The part, of 19 MB, is still written whole.
 
+A gateway now reads 32 pages of the attendance report at a time. With 70 ms between regions, `make bench-floor` measured 3.4 to 3.7 s for
+250,000 students in six runs. Reading one page at a time, at two round trips each, would take 35 s (extrapolated).
+
 ## Roofline
 
 A request takes about 2.8 µs, so one shard applies about 350,000 a second. In the profile, 41% is the lookup of the author and the

@@ -20,7 +20,7 @@ rollback may have dropped a placement and a lesson.
 
 ## Result
 
-`BenchmarkTimetableImport` in `cmd/classroom` takes 1.3 s, measured once with 13 processes on three CPUs. The directory also indexes its
+`BenchmarkTimetableImport` in `cmd/classroom` takes 0.8 to 1.3 s, measured four times with 13 processes on three CPUs. The directory also indexes its
 running classes by folded name now, because each creation folded the names of all others.
 
 A gateway still gets the whole list, with the future classes, whenever any record changes.
