@@ -48,7 +48,19 @@ silent core that may have the teacher, because the search now covers a replaced 
 
 The last row is the cost: a probed relay subscribes to the class's audio, so small classes spread to more relays.
 
-**The code did not shrink.** The change removed 429 lines and added 453, tests apart. About 20 of those are for the backoff of redials and for dropping a deleted core.
+Measured with `classroom-bench run scenarios/absent-teacher.yaml`: 16,200 viewers, and nine CPUs for all servers. The first row is commit `a8e21d52`, which has the old
+searches and the checker's rows for T20. **Every run is inconclusive.** The host withheld 11 to 24% of the 32 CPUs' time, and the generator was up to 0.9 to 1.8 s late.
+
+| Seed | Handshakes for each waiting viewer | Other classes' audio on time, clean and bad links | Clean viewers hear the teacher, p99 |
+|---|---|---|---|
+| 3701, before | 4.6 | 80.4%, 63.2% | 1.64 s |
+| 3701 | 0.23 | 99.96%, 99.77% | 0.72 s |
+| 3702 | 0.71 | 98.84%, 96.92% | 0.62 s |
+| 3703 | 0.96 | 99.71%, 98.83% | 0.63 s |
+
+The lost audio rises with the withheld time, but no run shows that T1 holds without it. With 400 viewers, the scenario passes on real processes.
+
+**The code did not shrink.** The change removed 429 lines and added 453, tests apart, and a later cleanup removed ten more. About 20 of the new ones are for the backoff of redials and for dropping a deleted core.
 Two attestation kinds, `SearchLevel`, `ViewerDistance` and `RequiredCore` are gone, and one chunk and one mesh message are new.
 
 **Wrong guesses.** The first version still made 32 of 70 viewers dial: a standby can report the teacher's departure just before the primary does, and was then replaced.
