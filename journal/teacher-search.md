@@ -59,6 +59,7 @@ searches and the checker's rows for T20. **Every run is inconclusive.** The host
 | 3703 | 0.96 | 99.71%, 98.83% | 0.63 s |
 
 The lost audio rises with the withheld time, but no run shows that T1 holds without it. With 400 viewers, the scenario passes on real processes.
+With 1,800 and all servers on one CPU of a busy machine, it was inconclusive too: 0.31 handshakes, and 99.4% of the audio on clean links, whose worst loss followed the teacher's return.
 
 **The code did not shrink.** The change removed 429 lines and added 453, tests apart, and a later cleanup removed ten more. About 20 of the new ones are for the backoff of redials and for dropping a deleted core.
 Two attestation kinds, `SearchLevel`, `ViewerDistance` and `RequiredCore` are gone, and one chunk and one mesh message are new.
