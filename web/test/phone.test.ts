@@ -160,6 +160,14 @@ test("a cached page reloads only once if every response has another page", brows
   assert.equal(pageCount, initialCount + 2);
 });
 
+test("a module whose first download fails is loaded at the tap, and stored", browserTestOptions, async (t) => {
+  const fixture = await Fixture.start(t, []);
+  const profile = await fixture.browser.newContext();
+  await profile.route(/classroom\.wasm/, (route) => route.abort(), { times: 1 });
+  const { page } = await fixture.enterClass("student", "student", { profile, isUnobserved: true });
+  await waitUntil("the module is stored", () => page.evaluate(() => caches.match("classroom.wasm", { ignoreSearch: true }).then(Boolean)));
+});
+
 test("a class's max_video_layer limits the picture of a large window", browserTestOptions, async (t) => {
   const fixture = await Fixture.start(t);
   await assert.rejects(fixture.createClass("limited", { max_video_layer: 3 }), /max_video_layer.* expected 0 to 2/);

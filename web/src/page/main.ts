@@ -15,7 +15,7 @@ import { Lobby, showMessage } from "./lobby";
 import { Moderation } from "./moderation";
 import { reloadIfOutdated } from "./offline";
 import { startMediaSession } from "./phone";
-import { cancelPreload, continuePreload } from "./preload";
+import { cancelPreload, continuePreload, scheduleStorage } from "./preload";
 import { getVideoPreference, manageReception } from "./reception";
 import { createReplayButton, offerRewind, openReplay, refreshOfflinePlayer } from "./recording";
 import { pollRecordingState } from "./recording-notice";
@@ -99,6 +99,8 @@ async function enterClass(lobby: Lobby, devices: CaptureDevices, rolledBackSessi
   if (session.isRecorded && link.role !== "student") void pollRecordingState(link, room);
   const updateRewind = session.isRecorded && link.role === "student" ? offerRewind(link, session, room) : undefined;
   if (session.role !== "teacher") startMediaSession(session, room);
+  // The preload may have failed, and the join have repeated it.
+  scheduleStorage();
   addEventListener("pagehide", () => leaveClass("left"));
   room.handleClassEnd = () => leaveClass("classEnded");
   if (link.role !== "student") {

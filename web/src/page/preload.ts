@@ -14,13 +14,14 @@ function takeRequest(): ModuleRequest | undefined {
   return request;
 }
 
+/** Lets the service worker keep the client's files. Call it once the module has loaded. Stored files are not fetched again. */
+export function scheduleStorage(): void {
+  setTimeout(() => storePage([getAssetUrl("worker.js"), getAssetUrl("worklet.js")]).catch(() => {}), STORE_DELAY_MS);
+}
+
 /** The download overlaps the time that the person takes to tap. `joinClass` reports its failure. */
 export function continuePreload(): void {
-  const storeAssets = () => storePage([getAssetUrl("worker.js"), getAssetUrl("worklet.js")]).catch(() => {});
-  loadModule(takeRequest()).then(
-    () => setTimeout(storeAssets, STORE_DELAY_MS),
-    () => {},
-  );
+  loadModule(takeRequest()).then(scheduleStorage, () => {});
 }
 
 /** Frees the link for a screen that needs no module. */
