@@ -165,7 +165,9 @@ test("a module whose first download fails is loaded at the tap, and stored", bro
   const profile = await fixture.browser.newContext();
   await profile.route(/classroom\.wasm/, (route) => route.abort(), { times: 1 });
   const { page } = await fixture.enterClass("student", "student", { profile, isUnobserved: true });
-  await waitUntil("the module is stored", () => page.evaluate(() => caches.match("classroom.wasm", { ignoreSearch: true }).then(Boolean)));
+  await waitUntil("the module is stored", () =>
+    page.evaluate(() => caches.match("classroom.wasm", { ignoreSearch: true }).then(Boolean)),
+  );
 });
 
 test("a class's max_video_layer limits the picture of a large window", browserTestOptions, async (t) => {
