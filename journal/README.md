@@ -59,6 +59,7 @@ Decisions:
 - [Video on full and lossy links](video-scheduling.md)
 - [Several parents on one link](link-sharing.md)
 - [Students behind one link yield video to each other's audio](shared-links.md)
+- [Ordinary Wi-Fi got the delay of a lossy link](wifi-bursts.md)
 
 Bugs:
 

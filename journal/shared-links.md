@@ -20,15 +20,18 @@ a queue of 300 ms, and joins after the link has its cap. They are the percentage
 | The same, by the frames' least transit time | 92.4 / 96.5 | 99.3 / 99.7 | 2 of 500 swarm seeds |
 | The same, and only periods in which video arrives count | 80.6 / 80.5 | 89.3 / 91.8 | 0 of 800 |
 | Only a second stop is long | 98.3 / 99.5 | 98.3 / 99.7 | 0 of 700, but heavy loss again. Too slow for the test |
-| **Kept:** a first stop is long if video arrived and the transit time fell; a second one always | 99.0 / 99.0 | 99.3 / 99.4 | None in the tests |
+| A first stop is long if video arrived and the transit time fell once the loss has ended; a second one always | 99.0 / 99.0 | 99.3 / 99.4 | On a lossy link the loss never ends, so a node's fault stopped video |
+| The same, once no audio is missed | 98.5 / 99.8 | 98.5 / 100 | Heavy loss again |
+| The same, but not above 60% loss | 79.8 / 78.6 | 86.2 / 85.0 | A full queue takes more than that from some viewers |
+| **Kept:** instead, only while frames take over 160 ms | 98.5 / 99.8 | 98.5 / 100 | None in the tests |
 
 The eighth row passed every test and did almost nothing. Only the longer runs with late joiners showed that.
 
-**What remains.** The first ten seconds still lose 5 to 24% of the speech, and each return of video that overfills the link loses some more.
-At 3 Mbit/s, which is 100 kbit/s each, minutes four and five rose from 73 to 96%, and at 25 Mbit/s from 97.5 to 99.8%.
-At 12 Mbit/s as many pictures are shown as before, and at 6 Mbit/s up to a third fewer.
+**What remains.** The first ten seconds still lose 6 to 23% of the speech, the rest of the first minute up to 14%, and each return of video that overfills the link loses some more.
+At 3 Mbit/s, which is 100 kbit/s each, minutes four and five rose from 73 to 96%, and at 25 Mbit/s from 97.5 to 99.6%.
 
 **Cost.** A lone viewer whose link starves the audio twice within about a minute has no video for one to five minutes.
+On a lossy link, two stalls of the teacher's own uplink can have the same effect, because the client cannot tell where a frame was lost.
 
 **A node fault stopped video on lossy links.** The first version waited for the link's loss to end before it judged a stop. On a link that always loses packets, a node fault that cost
 1.5 s of audio therefore cost 15 s of video or more. A stop is now judged once no audio has been missed for 2 s. The figures above precede that change.

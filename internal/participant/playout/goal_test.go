@@ -1,10 +1,12 @@
 package playout
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
@@ -48,4 +50,13 @@ func TestAudienceDelayFollowsOnlyPersistentLoss(t *testing.T) {
 	if least := slices.Min(bursts[6:]); least != maxAudienceTarget {
 		t.Errorf("5%% loss in bursts let the target fall to %v, expected %v", least, maxAudienceTarget)
 	}
+}
+
+func TestShortBurstsOfALowMeanLossAddNoDelay(t *testing.T) {
+	targets := collectTargets(func(second int) uint32 { return []uint32{0, 0, 0, 7}[second%4] })
+	var err error
+	if largest := slices.Max(targets); largest != minAudienceTarget {
+		err = fmt.Errorf("1.75%% loss in bursts raised the target to %v, expected %v", largest, minAudienceTarget)
+	}
+	knownbug.ExpectFailure(t, "K79", err)
 }
