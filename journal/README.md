@@ -89,6 +89,7 @@ Bugs:
 Decisions:
 
 - [One source selection, on end-to-end heartbeats](source-selection.md)
+- [Isolating the shards of a floor node](floor-isolation.md)
 - [Warm standby against cold reconnect](warm-standby.md)
 - [Replacing lost cores](core-replacement.md)
 - [One rule for finding the teacher](teacher-search.md)

@@ -1,0 +1,77 @@
+# Isolating the shards of a floor node
+
+**Problem.** One goroutine ran Raft, the state machines and the preparation of snapshots for all groups. A slow step in one shard delayed strokes on
+another by 3 s, and caused elections in all five groups. More CPUs added little capacity.
+
+## The design
+
+| Option | Result |
+|---|---|
+| One whole replica for each goroutine | Not built. A shard's heartbeats would still wait for its own state machine, and the groups would no longer share a sync |
+| A mutex around each state machine | Not built. Raft's goroutine would wait for it at every probe |
+| One goroutine for Raft, and one for each state machine (chosen) | They exchange batches of functions (`replica/applier.go`). The simulator runs each batch at once, and the replica's tests delay them at random |
+
+The Raft goroutine itself answers probes with the replica's role. Otherwise clients would take a busy leader for a dead one, and search and repeat.
+
+## Roofline
+
+A profile of a saturated node gives these shares (measured, one run):
+
+| Part | Share | Goroutines |
+|---|---|---|
+| Applying commands | 26% | One for each shard |
+| Decoding entries | 21% | The same |
+| Pebble's log, flushes and compactions | 11% | Pebble's |
+| Receiving, and checking what a relay may send | 9% | One for each connection |
+| Garbage collection | 8% | All |
+| Raft | 7% | One |
+| Encoding replies | 4% | One for each shard |
+
+One CPU serves 182,000 requests a second, which is 5.5 µs each. So four could serve 730,000, one shard 360,000, and the Raft goroutine 2.6 million (all extrapolated).
+Every replica applies every request, so only spreading the shards over more nodes than replicas raises the cluster's limit beyond one node's.
+CBOR's reflection is the largest avoidable part, and the leader pays it twice.
+
+## Results
+
+Measured with `make bench-floor` on 32 CPUs, in three alternating runs. Rates are thousands of requests a second.
+
+| | One CPU | Four CPUs | Ratio |
+|---|---|---|---|
+| One goroutine | 145, 182, 183 | 221, 242, 256 | 1.33 to 1.52 |
+| A goroutine for each shard, and a second decoding that checks relays' messages | 184, 180, 182 | 336, 358, 331 | 1.82 to 1.98 |
+
+In the same runs, the storms of 250,000 had a p99 of at most 282 ms and no election, but the other classes' p99 grew by 60 to 78 ms. Three causes followed:
+
+- The join storm was the slowest. Every worker gathered visits for one second, so 50,000 arrived together. A worker now reports after 48.
+- The benchmark's own collections stopped all workers and the proxy. It now collects between the storms.
+- The scaling run kept 32,000 requests in flight for one CPU and for four, which gives four CPUs a quarter of the time to cover each sync. It now keeps that many for each CPU.
+
+**Paced rounds (rejected).** A leader that starts one Raft round each 5 ms used 17.3 s of CPU instead of 20.0 s for a class of 100,000 (one run each). It delayed a
+teacher's requests by those 5 ms, which `TestStormDelaysNobodyElse` refuses. `experiments/paced-raft-rounds.patch` has it.
+
+**The quiet state.** The handoffs cost nothing measurable. With `bench-clean.yaml --viewers 120`, floor nodes took 29 to 31% of the servers' time before and 30 to 31% after.
+
+## Catching up
+
+**The window.** A transfer fetched 1 MiB per round trip. A request now asks for as many responses as the last one's link and disk carried in 600 ms, up to 64.
+The share of a link with a round trip of 70 ms that one transfer uses (simulated):
+
+| Link | Before | After |
+|---|---|---|
+| 20 Mbit/s | 81% | 81% |
+| 100 Mbit/s | 51% | 82% |
+| 1 Gbit/s | 10% | 77% |
+
+The first version stored a whole window of parts in one write, behind which all logs wait. `TestSnapshotsMoveOneClassAtATime` caught that.
+A backlog of log entries, which is at most two snapshot intervals long, still moves at 1 MiB per round trip.
+
+**Elections (K50).** Heartbeats waited behind that backlog. It now takes the bulk connection, and so do later appends until it is acknowledged.
+That turns 8 needless elections into none (simulated, `TestSlowCatchUpCausesNoElection`). The test could not have passed as it was, because it also counted
+the election of the shard whose leader it kills.
+
+## What the searches found
+
+- One of 300 new schedules left a restarted follower of an idle group one entry behind. It ignored a heartbeat's commit index until it had acknowledged something.
+  A log that ends in the leader's term now suffices.
+- 20 of 3,000 failed the check that a leader has every event, because that check read a state machine whose entries were still queued. It now waits for them.
+- 8 of 1,000 whole classes failed "teacher's frame before its event", as they do in release `0daae61`. The check knew only the seals of teachers, and in each of them a core had sealed the epoch.
