@@ -37,3 +37,8 @@ compared with the media element on a phone.
 - At a takeover by a second device, viewers heard up to four frames that the recorders' path had already cut off. The time between the two sessions
   is now a gap. Where they overlap, the recording has one session's audio, so the check no longer expects a gap there.
 - A recorder that first returned after more than 1,024 events took its snapshot for the start of the class, and marked no missing audio before it.
+
+## Open
+
+No frame says that it is a session's first, so a recording cannot tell that earlier ones are missing (K80). One of 500 swarm seeds with recorders
+fails on that. A flag on the wire would settle it.

@@ -75,11 +75,15 @@ func (p *Part) FindGaps() []Gap { return p.BuildSummary().FindGaps() }
 // FindGaps returns what the summary of a whole part lacks up to its last entry or frame.
 func (s *Summary) FindGaps() (gaps []Gap) {
 	for index, run := range s.AudioRuns {
-		previous := s.AudioRuns[max(index-1, 0)]
+		if index > 0 && s.AudioRuns[index-1].Stream == run.Stream {
+			gaps = append(gaps, Gap{TrackAudio, Interval{s.AudioRuns[index-1].End, run.Start}})
+			continue
+		}
 		// At a takeover each node cuts off the earlier session at its own time, and no sequence number says what followed.
-		isTakeover := run.Start > previous.End && run.Start.Sub(previous.End) <= stream.MaxAudioAge
-		if index > 0 && (previous.Stream == run.Stream || isTakeover) {
-			gaps = append(gaps, Gap{TrackAudio, Interval{previous.End, run.Start}})
+		for _, earlier := range s.AudioRuns[:index] {
+			if run.Start > earlier.End && run.Start.Sub(earlier.End) <= stream.MaxAudioAge {
+				gaps = append(gaps, Gap{TrackAudio, Interval{earlier.End, run.Start}})
+			}
 		}
 	}
 	last, covered := Run{}, s.Start
