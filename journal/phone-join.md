@@ -46,7 +46,7 @@ What did not pay:
 
 ## The critical path
 
-An inline script requests the module. The worker, the certificate, the AudioContext and a peer connection are prepared in the lobby. A
+An inline script requests the module. The worker, the certificate and the AudioContext are prepared in the lobby. A
 student's join request leaves 3.5 s before the download's expected end, and the main thread dials the first relay, whose connection the
 participant adopts. The time from the module's last byte to audio fell from 1.7 s to 0.45 s. The service worker starts the page's script
 at 80 ms instead of 390. The other changes were not measured one by one.
@@ -63,3 +63,13 @@ Wrong turns:
 With a full cache the ratio is 0.61, and the Must is 0.5. The lobby appears at 0.6 s, of which 0.3 s are the AudioContext and the first peer
 connection on the throttled thread. The five round trips after the tap take 0.95 s with the playout. Joining before the tap would hide more,
 but then merely opening a link would end the student's session on another device. DTLS 1.3 would save one round trip.
+
+Two later changes were measured only on four shared CPUs, three alternating runs each:
+
+| Change | Full cache, s |
+|---|---|
+| The peer connection is prepared during the join request, and the class's description takes the open connection | 1.86 to 2.05 before, 1.67 to 1.82 after |
+| The lobby formats small numbers without locale data, which a profile showed at 100 ms | 1.46 to 1.64, against 2.17 to 3.02 for `0daae61`: still 0.64 |
+
+While other processes filled those CPUs, a series had 1.6 to 3.3 s against 2.8 to 3.4, which is no gain. New features had by then taken the module to 443 KB,
+and the ratios with an empty cache to 0.49 and 0.48. About 12 KB more would miss the Must at 400 kbit/s.
