@@ -34,3 +34,6 @@ A node may send an unproved address only three times what it has received. The p
 Pings of 600 bytes during the outage, which raise that allowance, gained 0 to 31 ms, and serving the viewer at its first packet nothing more. Neither was kept.
 An outage of over 6 s ends the connection, and the handshake adds two more. Keeping silent connections for longer would save those, but was not built: attendance and a relay's load
 both count a connection until it ends.
+
+At full size, the return from the short outage still makes a relay 105 to 281 ms late (two seeds), and other classes miss T1 on bad links. Several hundred returning viewers
+have also activated their standby on each relay, and their pending dials are answered at the same moment.

@@ -30,3 +30,7 @@ The gain is far below the 47% of the CPU time that receiving took in the collaps
 - **Suspending viewers after 200 ms of severe lag.** It is meant for a failover that activates more standbys than fit. On real processes it fired several times a minute, and cut
   4,100 served viewers to as few as 2,000. Admitted viewers had 88% of the audio. The likely cause is the garbage collection of 13,000 connections on one CPU, which the
   simulator lacks. The lag is now summed over time, and the reserve is 20% instead of 10%.
+
+## What remains
+
+With that change, one run at full size gave admitted viewers 99.94 to 99.99% of the audio. But 0.9% of them got under 99%, against a limit of 0.5%. The cause was not traced.

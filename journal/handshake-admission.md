@@ -37,6 +37,20 @@ With the plain idle share, the CPU was only 65% busy in a profiled run. The kern
   Video now starts only while the queue is under 250 ms, and is shed if a worker without idle time has a queue of 1 s.
 - **A closed session stayed in the queue,** and crashed the relay when its turn came. The simulator had its own removal, so only a full-size run showed it.
 
+## The cold reconnect at full size (open)
+
+`cold-reconnect.yaml` on 32 CPUs, which 48 relay workers share with the generators. All CPUs were full for 20 to 23% of each run.
+
+| Seed | Late timers | Hearing again, p99, clean / bad | Bystanders' audio, clean / bad | Verdict |
+|---|---|---|---|---|
+| 1 | 5.1% | 5.3 / 8.9 s | 93.3 / 77.2% | Fails `lost_events`, with 97 on fair links |
+| 2 | 5.8% | 3.9 / 8.6 s | 97.1 / 88.2% | Inconclusive |
+| 3 | 6.8% | 3.5 / 8.2 s | 98.1 / 87.4% | Inconclusive |
+
+One earlier run of `0daae61`, on another machine, was better: 2.7% late timers, 2.9 / 4.6 s, and 99.985 / 99.67%. The cause is not known. One suspect is that a worker counts
+the time in which it waits for a CPU as idle, so workers that share CPUs admit too much together. With a CPU for each relay, `cold-reconnect-time.yaml` passes.
+`lost_events` also counts what a viewer still lacks at the end, 12 s after the fault. Whether that explains seed 1 was not checked.
+
 ## A handshake is hardly cheaper
 
 It still allocates 98 KB. In a profile, P-256 takes 36% of the time, the loop's packets 26%, and allocation and collection about 19%. No allocation site exceeds a tenth, and nearly all are inside
