@@ -20,5 +20,5 @@ In 100 seeds of the tests' small lesson it fell from 99.87 to 99.68% with either
 **Also tried.** Serving a lossy viewer every 20 ms while an answer is unacknowledged lowered the p99 of hands from 444 to 437 ms on bad links, and from 390 to 381 ms on poor ones,
 in 6,000 taps. That is too little for a further case in the choice of the tick.
 
-**Decision.** None is in the product yet. Each of four combinations made another simulator test of lossy links miss its limit. Those tests depend on their seeds (K60),
+**Decision.** None is in the product yet. With each of four combinations, one simulator test of lossy links missed its limit, though the first rule's miss later appeared without it too. Those tests depend on their seeds (K60),
 but the untraced cost may be real. The first rule (`experiments/wifi-mean-loss.patch`) is the one to try again, once that cost is explained.

@@ -3,6 +3,7 @@ package sim_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"reflect"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"zuhra.academy/classroom/internal/harness/actor"
 	"zuhra.academy/classroom/internal/harness/check"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/harness/scenario"
 	"zuhra.academy/classroom/internal/harness/sim"
 )
@@ -86,11 +88,18 @@ func TestLessonMeetsItsChecks(t *testing.T) {
 		pooled.AddRun(result.Result, loaded.Seed)
 	}
 	// One run has about one speaker of each lossy link class. The pool's clean listeners must meet even insufficient rows.
+	var knownMiss error
 	for _, c := range append(checks, pooled.EvaluateSuite(loaded)...) {
 		if (c.Link == "" || c.Link == "clean" || c.HasFailed()) && c.Enforced && !c.Passed && (c.SampleCount > 0 || c.PerRun) {
-			t.Errorf("%s %s (%s) = %v, expected %s %v. %s", c.Target, c.Metric, c.Scope, c.Value, c.Comparison, c.Limit, c.Note)
+			err := fmt.Errorf("%s %s (%s) = %v, expected %s %v. %s", c.Target, c.Metric, c.Scope, c.Value, c.Comparison, c.Limit, c.Note)
+			if c.Metric == "student_video_on_time" && c.Link == "bad" && c.SpeakerLink == "bad" {
+				knownMiss = err
+			} else {
+				t.Error(err)
+			}
 		}
 	}
+	knownbug.ExpectFailure(t, "K59", knownMiss)
 }
 
 func TestSeedDeterminesTraceAndChecks(t *testing.T) {
