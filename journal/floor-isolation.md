@@ -40,11 +40,20 @@ Measured with `make bench-floor` on 32 CPUs, in three alternating runs. Rates ar
 | One goroutine | 145, 182, 183 | 221, 242, 256 | 1.33 to 1.52 |
 | A goroutine for each shard, and a second decoding that checks relays' messages | 184, 180, 182 | 336, 358, 331 | 1.82 to 1.98 |
 
-In the same runs, the storms of 250,000 had a p99 of at most 282 ms and no election, but the other classes' p99 grew by 60 to 78 ms. Three causes followed:
+In the same runs, the storms of 250,000 had a p99 of at most 282 ms and no election, but the other classes' p99 grew by 60 to 78 ms. Four changes followed, which were measured only together:
 
 - The join storm was the slowest. Every worker gathered visits for one second, so 50,000 arrived together. A worker now reports after 48.
 - The benchmark's own collections stopped all workers and the proxy. It now collects between the storms.
 - The scaling run kept 32,000 requests in flight for one CPU and for four, which gives four CPUs a quarter of the time to cover each sync. It now keeps that many for each CPU.
+- The floor client grew a new slice for each batch and decoded each reply in two steps. It now reuses the slice, and decodes once.
+
+[Performance](../docs/performance.md#a-class-of-250000-in-floor-control) has the resulting figures. Their ratios are 3.1 to 3.7, partly because the rate with one CPU was lower
+than before, for an unknown reason. Against the earlier 182,000 they would be 2.5 to 3.0. Two of 24 storms still raised the other classes' p99 by 74 and 79 ms, and the rest by at most 30 ms.
+That was not traced.
+
+**Batches that grow with the rate.** A storm's requests from clean links wait up to 40 ms. By itself, in three alternating pairs, that gains nothing beyond the noise:
+a floor node used 37.3, 36.8 and 37.1 s of CPU with it, and 39.3, 37.7 and 36.5 s without. It adds about 9 ms to the p99 of hands. The likely cause is that a third of the links are lossy,
+and each of their requests sends the batch at once. Its effect on relays was not measured. One of the runs without it took 5.5 s for the attendance report.
 
 **Paced rounds (rejected).** A leader that starts one Raft round each 5 ms used 17.3 s of CPU instead of 20.0 s for a class of 100,000 (one run each). It delayed a
 teacher's requests by those 5 ms, which `TestStormDelaysNobodyElse` refuses. `experiments/paced-raft-rounds.patch` has it.
