@@ -8,6 +8,9 @@ import { DESKTOP, Fixture } from "./support/person";
 
 declare const probe: Probe;
 
+/** As in src/page/capture.ts: a replacement that ends sooner is reported as stopped, and no device is opened. */
+const MIN_REPLACEMENT_LIFETIME_MS = 1000;
+
 const skip = browserTestOptions.skip || (isFirefox && "only Chromium emulates a stylus");
 
 test("the teacher's devices", { ...browserTestOptions, skip }, async (t) => {
@@ -63,7 +66,13 @@ test("the teacher's devices", { ...browserTestOptions, skip }, async (t) => {
       }, deviceError);
     await unplugMicrophone("");
     await teacher.waitUntilText('[data-key="microphone"]', /disconnected, so Generated audio is used/);
+    const replacedAtMs = await teacher.page.evaluate(() => performance.now());
     await student.waitUntilHeard("teacher", 8);
+    // 8 syllables can take less than MIN_REPLACEMENT_LIFETIME_MS.
+    await teacher.page.waitForFunction(
+      (replaceableAtMs) => performance.now() >= replaceableAtMs,
+      replacedAtMs + MIN_REPLACEMENT_LIFETIME_MS,
+    );
     await unplugMicrophone("NotFoundError");
     await teacher.waitUntilText('[data-key="microphone"]', /none was found/);
     await student.close();
