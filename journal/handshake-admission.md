@@ -47,8 +47,15 @@ With the plain idle share, the CPU was only 65% busy in a profiled run. The kern
 | 2 | 5.8% | 3.9 / 8.6 s | 97.1 / 88.2% | Inconclusive |
 | 3 | 6.8% | 3.5 / 8.2 s | 98.1 / 87.4% | Inconclusive |
 
-One earlier run of `0daae61`, on another machine, was better: 2.7% late timers, 2.9 / 4.6 s, and 99.985 / 99.67%. The cause is not known. One suspect is that a worker counts
-the time in which it waits for a CPU as idle, so workers that share CPUs admit too much together. With a CPU for each relay, `cold-reconnect-time.yaml` passes.
+That looked like a regression, so both versions then ran alternately on one machine, with seeds 1 to 3:
+
+| Version | Late timers | Hearing again, p99, clean | Bad |
+|---|---|---|---|
+| `0daae61` | 7.7, 5.0, 5.5% | 3.9, 3.6, 3.2 s | 8.5, 6.8, 6.6 s |
+| This design; seeds 2 and 3 with half as many handshakes computing at once | 6.2, 3.9, 6.3% | 3.1, 3.1, 3.9 s | 7.9, 6.2, 8.0 s |
+
+The ranges overlap. Bystanders' rows were not kept for `0daae61`. The generators take 12 CPUs on average in both, and the servers 5 to 6.
+With a CPU for each relay, `cold-reconnect-time.yaml` passes.
 `lost_events` also counts what a viewer still lacks at the end, 12 s after the fault. Whether that explains seed 1 was not checked.
 
 ## A handshake is hardly cheaper
