@@ -6,7 +6,14 @@ import { browserTestOptions } from "./support/browser";
 import { writePdf } from "./support/files";
 import { Fixture } from "./support/person";
 import { waitUntil } from "./support/process";
-import { findDiscontinuities, readPosition, seekTo, startNginx, waitUntilReplayed } from "./support/replay";
+import {
+  findDiscontinuities,
+  precacheProbeWorklet,
+  readPosition,
+  seekTo,
+  startNginx,
+  waitUntilReplayed,
+} from "./support/replay";
 import { checkScreen } from "./support/screen";
 import { findSyllables } from "./support/syllables";
 
@@ -181,6 +188,7 @@ test("a lesson is rewound and replayed", browserTestOptions, async (t) => {
     await absent.waitUntilText("#download", "Downloaded. Remove");
     assert.ok(!absent.front.paths.some((path) => /strokes|slide/.test(path)), String(absent.front.paths));
 
+    await precacheProbeWorklet(absent);
     await context.setOffline(true);
     absent.front.setConnectionsStalled(true);
     await absent.page.reload();
@@ -190,7 +198,7 @@ test("a lesson is rewound and replayed", browserTestOptions, async (t) => {
     await absent.waitUntilStrokeCount(3);
     await seekTo(absent, quizChapter.start_seconds);
     await absent.waitUntilCount("#slide img", 1);
-    await waitUntil("the audio plays", async () => (await readPosition(absent)) > quizChapter.start_seconds + 5);
+    await waitUntilReplayed(absent, "student", 6);
     await context.setOffline(false);
     absent.front.setConnectionsStalled(false);
   });

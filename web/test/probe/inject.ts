@@ -7,6 +7,7 @@ import type { Status } from "../../src/lib";
 import type { Report } from "../../src/shared/messages";
 import { type CameraOptions, createCamera, createNumberReader } from "./camera";
 import type { Observation, VoiceName } from "./speech";
+import { TAP_URL } from "./tap-url";
 
 export interface ProbeOptions {
   /** Without a voice, the page gets the browser's own devices. */
@@ -30,7 +31,6 @@ export interface ShownFrame {
 }
 
 const SENTENCE_PAUSE_SECONDS = 0.4;
-const TAP_URL = "/test/tap.js";
 
 declare const probeOptions: ProbeOptions;
 
@@ -142,8 +142,7 @@ if (!probeOptions.isUnobserved) {
     if (this.srcObject) void observeNode(context.createMediaStreamSource(this.srcObject as MediaStream), probe.heard);
     else if (!probe.replayElements.includes(this)) {
       probe.replayElements.push(this);
-      // Without a network, the tap cannot be loaded.
-      if (navigator.onLine) void observeNode(context.createMediaElementSource(this), probe.replayed);
+      void observeNode(context.createMediaElementSource(this), probe.replayed);
     }
     return play.call(this);
   };

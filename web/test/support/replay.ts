@@ -7,6 +7,7 @@ import { type AddressInfo, createServer } from "node:net";
 import { join } from "node:path";
 import type { Probe } from "../probe/inject";
 import { SYLLABLE_COUNT, type VoiceName } from "../probe/speech";
+import { TAP_URL } from "../probe/tap-url";
 import type { Cluster, Scope } from "./cluster";
 import type { Person } from "./person";
 import { waitUntil } from "./process";
@@ -16,6 +17,11 @@ declare const probe: Probe;
 
 export function readPosition({ page }: Person): Promise<number> {
   return page.evaluate(() => probe.replayElements[0]?.currentTime ?? 0);
+}
+
+/** Adds TAP_URL to Cache Storage, so that the service worker serves the probe's AudioWorklet module offline. */
+export function precacheProbeWorklet({ page }: Person): Promise<void> {
+  return page.evaluate(async (url) => (await caches.open("test-probe")).add(url), TAP_URL);
 }
 
 /** Moves the slider, and resolves with the milliseconds until the audio can play and no slide is loading. */
