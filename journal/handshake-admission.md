@@ -64,3 +64,15 @@ It still allocates 98 KB. In a profile, P-256 takes 36% of the time, the loop's 
 pion/dtls or the standard library. Only a DTLS implementation of our own would remove much of that. It was not built, because a handshake is the wrong place for unreviewed code.
 
 The simulator charged 3 ms for a handshake, beside the worker's CPU. It now charges the measured 0.7 ms, on that CPU.
+
+## The other full-size scenarios
+
+Measured on 32 cores at 2b3d1e0c, on seeds 20911 to 20913, alternating with 0daae61 for `relay-loss.yaml`.
+
+| Scenario | 20911 | 20912 | 20913 |
+|---|---|---|---|
+| `relay-loss.yaml` at 0daae61 | Passes | Inconclusive | Passes |
+| `relay-loss.yaml` | Passes | Fails `lost_events` and a row of T13, with 2.7% late timers | Passes |
+| `hand-raise-storm.yaml`, where T8 held | Inconclusive (T5) | Fails T1 for speakers on narrow links | Fails T5 |
+
+Seed 20912 passed on another machine with 0.3% late timers. `lost_events` has now failed twice with a late generator, and was not traced. It may be a regression.

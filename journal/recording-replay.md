@@ -42,3 +42,7 @@ compared with the media element on a phone.
 
 No frame says that it is a session's first, so a recording cannot tell that earlier ones are missing (K80). One of 500 swarm seeds with recorders
 fails on that. A flag on the wire would settle it.
+
+Swarm seeds 2090080, 2091433 and 2091535 store 0.06 to 0.74 s of a speaker's audio after the release (K81). Each has a partition.
+Also ending a turn at floor control's final stamp changed nothing, so the segment is probably written before the recorder learns of the release.
+The fix would then be to filter by the final stamps when segments are merged.

@@ -58,6 +58,8 @@ func TestKnownMisses(t *testing.T) {
 		{bugID: "K61", path: directory + "floor-kill-restart.yaml", metric: "unconverged_requests"},
 		{bugID: "K80", path: directory + "recording-lacks-first-frame.yaml", metric: "recording_unmarked_gaps"},
 		{bugID: "K80", path: directory + "recording-starts-without-quorum.yaml", metric: "recording_unmarked_gaps"},
+		{bugID: "K81", path: directory + "recording-after-release.yaml", metric: "recording_wrong_content"},
+		{bugID: "K82", path: directory + "video-off-after-starvation.yaml", metric: "converged_video"},
 	} {
 		t.Run(test.bugID+"/"+filepath.Base(test.path), func(t *testing.T) {
 			t.Parallel()
