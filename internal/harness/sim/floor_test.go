@@ -3,7 +3,6 @@ package sim_test
 import (
 	"testing"
 
-	"zuhra.academy/classroom/internal/harness/check"
 	"zuhra.academy/classroom/internal/harness/scenario"
 	"zuhra.academy/classroom/internal/harness/sim"
 )
@@ -22,9 +21,6 @@ func TestRandomFloorFaultsLoseAndReorderNothing(t *testing.T) {
 				return
 			}
 			expectChecksPass(t, plan, result)
-			if !check.HavePassed(result.Evaluate(plan)) {
-				t.Errorf("seed %d has a failed row", plan.Scenario.Seed)
-			}
 		})
 	if err != nil {
 		t.Fatal(err)

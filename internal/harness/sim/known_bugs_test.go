@@ -32,7 +32,8 @@ func findMiss(t *testing.T, loaded *scenario.Scenario, seedCount int, metric str
 
 func TestKnownMisses(t *testing.T) {
 	t.Parallel()
-	const directory, seedCount = "testdata/known-bugs/", 8
+	// The search ends at the first miss, so the later seeds cost nothing until a change of timing moves it.
+	const directory, seedCount = "testdata/known-bugs/", 48
 	for _, test := range []struct {
 		bugID, path, metric string
 		// These replace the file's values if they are set.

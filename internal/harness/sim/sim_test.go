@@ -35,30 +35,6 @@ func runPlan(tb testing.TB, plan *scenario.Plan, options sim.Options) *sim.Resul
 	return result
 }
 
-// expectChecksPass is stricter than a verdict: a seed determines its run, so an insufficient row must meet its limit too.
-func expectChecksPass(t *testing.T, plan *scenario.Plan, result *sim.Result) {
-	t.Helper()
-	checks := result.Evaluate(plan)
-	for index := range checks {
-		if c := &checks[index]; c.HasFailed() || c.Enforced && !c.Passed && c.SampleCount > 0 {
-			t.Errorf("seed %d: %s %s (%s) = %v, expected %s %v. %s", plan.Scenario.Seed, c.Target, c.Metric, c.Scope, c.Value, c.Comparison,
-				c.Limit, c.Note)
-		}
-	}
-}
-
-// expectVerdictsPass lets the verdicts decide, as in a benchmark, because a few lossy viewers are too small a sample to hold
-// to a limit.
-func expectVerdictsPass(t *testing.T, plan *scenario.Plan, result *sim.Result) {
-	t.Helper()
-	for _, c := range result.Evaluate(plan) {
-		if c.HasFailed() {
-			t.Errorf("seed %d: %s %s (%s) = %v, expected %s %v. %s",
-				plan.Scenario.Seed, c.Target, c.Metric, c.Scope, c.Value, c.Comparison, c.Limit, c.Note)
-		}
-	}
-}
-
 // runOnOwnAndCleanLinks checks a scenario as it is, and strictly with every viewer in the one sample of clean links.
 func runOnOwnAndCleanLinks(t *testing.T, loaded *scenario.Scenario) {
 	t.Helper()
