@@ -595,10 +595,9 @@ type Prompts = class.Prompts
 //	    TeacherName string
 //	    // IsExclusionPending is set while nodes withhold the class for a removal or ban, and cannot learn whether it still applies.
 //	    IsExclusionPending bool
-//	    // AwaitsBoardChange is set, except for the teacher, while an uncommitted start follows an unanswered page turn or erasure.
-//	    AwaitsBoardChange bool
-//	    // IsStartCommitted is set once the start of a scheduled class has been received, which precedes its playout.
-//	    IsStartCommitted bool
+//	    // RevealIndex withholds the board of a scheduled class until playout reaches this event or class.EventStart.
+//	    // It is 0 for the teacher.
+//	    RevealIndex class.EventIndex
 //	}
 type Lifecycle = participant.Lifecycle
 

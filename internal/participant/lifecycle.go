@@ -1,6 +1,7 @@
 package participant
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -40,10 +41,9 @@ type Lifecycle struct {
 	TeacherName string
 	// IsExclusionPending is set while nodes withhold the class for a removal or ban, and cannot learn whether it still applies.
 	IsExclusionPending bool
-	// AwaitsBoardChange is set, except for the teacher, while an uncommitted start follows an unanswered page turn or erasure.
-	AwaitsBoardChange bool
-	// IsStartCommitted is set once the start of a scheduled class has been received, which precedes its playout.
-	IsStartCommitted bool
+	// RevealIndex withholds the board of a scheduled class until playout reaches this event or class.EventStart.
+	// It is 0 for the teacher.
+	RevealIndex class.EventIndex
 }
 
 // evidence holds what the log says about the class, and when each of its sources last proved to be alive. The log alone
@@ -62,6 +62,8 @@ type evidence struct {
 	hasRequestedStart bool
 	// isStartDeferred is set from AnnounceStart until that request is submitted.
 	isStartDeferred bool
+	// answeredIndex is the last event that a request of this session has caused. Its answer can arrive before the event.
+	answeredIndex class.EventIndex
 }
 
 func (e *evidence) recordHeartbeat(now timeline.Instant, heartbeat *wire.Heartbeat) {
@@ -160,6 +162,9 @@ func (p *Participant) attestStart(now timeline.Instant) {
 	// Only its own session knows whether that change has been answered.
 	mayReplace := own == start.Session || own > start.Session && start.Kind != wire.StartAfterBoardChange
 	if e.lifecycle.HasStarted || e.hasRequestedStart && lacksQuorum && mayReplace {
+		if start.Kind != wire.StartUnconditional {
+			start.Index = max(e.answeredIndex+1, p.upstream.Merger.GetNextEvent()) - 1
+		}
 		start.Kind, start.Session = wire.StartUnconditional, own
 		if !e.lifecycle.HasStarted && (e.isStartDeferred || p.outbox.HasBoardChangeBeforeStart()) {
 			start.Kind = wire.StartAfterBoardChange
@@ -167,6 +172,18 @@ func (p *Participant) attestStart(now timeline.Instant) {
 	}
 	if start.Kind != wire.StartAbsent {
 		p.upstream.AddAttestation(wire.NewStartAttestation(start))
+	}
+}
+
+// getRevealIndex returns Lifecycle.RevealIndex. A start is known on arrival, whereas the page turns before it wait for their playout.
+func (p *Participant) getRevealIndex() class.EventIndex {
+	switch start := p.upstream.Attestations.GetStart(); {
+	case p.isTeacher() || !p.config.IsScheduled && start.Kind == wire.StartAbsent:
+		return 0
+	case start.Kind == wire.StartUnconditional:
+		return start.Index
+	default:
+		return math.MaxUint32
 	}
 }
 
@@ -196,9 +213,7 @@ func (p *Participant) getClassState(now timeline.Instant) ClassState {
 func (p *Participant) addLifecycleStatus(now timeline.Instant, status *Status) {
 	status.Lifecycle = Lifecycle{State: p.getClassState(now), NeedsStart: p.needsStart(), TeacherName: p.evidence.lifecycle.TeacherName}
 	status.Lifecycle.IsExclusionPending = p.evidence.exclusionAt != 0 && !isRecent(now, p.evidence.exclusionAt) && p.dismissal == 0
-	status.Lifecycle.AwaitsBoardChange = !p.isTeacher() && !p.evidence.lifecycle.HasStarted &&
-		p.upstream.Attestations.GetStart().Kind == wire.StartAfterBoardChange
-	status.Lifecycle.IsStartCommitted = p.config.IsScheduled && p.evidence.lifecycle.HasStarted
+	status.Lifecycle.RevealIndex = p.getRevealIndex()
 	status.HasQuorum, status.HasGrant = isRecent(now, p.evidence.quorumAt), p.handoff.holder.Grant != 0
 }
 

@@ -310,7 +310,7 @@ func (o upstreamOwner) HandleAnswer(now timeline.Instant, answer *class.Answer) 
 	if answer.Sequence == class.NoQuorumReport.Sequence {
 		o.noQuorumUntil = now.Add(class.NoQuorumReportLifetime)
 	} else if answer.Outcome == class.OutcomeAccepted {
-		o.noQuorumUntil = 0
+		o.noQuorumUntil, o.evidence.answeredIndex = 0, max(o.evidence.answeredIndex, answer.Index)
 	}
 	for _, sequence := range o.outbox.ListSupersededSequences(answer) {
 		shared := *answer

@@ -28,8 +28,7 @@ var classStateNames = []string{
 // Presence follows who can be heard: the class's state, and the microphones that are off.
 type Presence struct {
 	lifecycle participant.Lifecycle
-	// isBoardWithheld is set from Lifecycle.AwaitsBoardChange or IsStartCommitted until the start is voided or played.
-	// The start's receipt can precede the change's playout.
+	// isBoardWithheld is set from the arrival of the start until the playout of the changes that precede it.
 	isBoardWithheld bool
 	// heardAt is when each slot's microphone was last played, or when it could first have been.
 	heardAt [class.SlotCount]timeline.Instant
@@ -47,8 +46,7 @@ func (p *Presence) RecordAudio(now timeline.Instant, frame *wire.Frame) {
 func (p *Presence) Update(now timeline.Instant, lifecycle participant.Lifecycle, played *class.State, emit func(event []byte)) {
 	previous := *p
 	p.lifecycle = lifecycle
-	p.isBoardWithheld = (p.isBoardWithheld || lifecycle.AwaitsBoardChange || lifecycle.IsStartCommitted && previous.lifecycle.NeedsStart) &&
-		!lifecycle.NeedsStart && !played.Lifecycle.HasStarted
+	p.isBoardWithheld = !lifecycle.NeedsStart && !played.Lifecycle.HasStarted && played.Index < lifecycle.RevealIndex
 	for slot := range p.heardAt {
 		isExpected := played.Stage[slot].Grant != 0 && lifecycle.State != participant.ClassUnreachable
 		if class.Slot(slot) == class.TeacherSlot {

@@ -26,12 +26,14 @@ type Start struct {
 	Epoch   class.EventIndex
 	Kind    StartKind
 	Session uint64
+	// Index is the last event that the teacher knew at the start. An earlier state can have a page that students must not see.
+	Index class.EventIndex
 }
 
 // NewStartAttestation returns start without a signature.
 func NewStartAttestation(start Start) Attestation {
 	version := uint32(start.Epoch)*uint32(startKindCount) + uint32(start.Kind)
-	return Attestation{Kind: AttestationStart, Version: version, Value: codec.AppendUint(nil, start.Session)}
+	return Attestation{Kind: AttestationStart, Version: version, Value: codec.AppendUint(codec.AppendUint(nil, start.Session), start.Index)}
 }
 
 // GetStart decodes the AttestationStart. The result is zero if there is none.
@@ -39,6 +41,6 @@ func (a *Attestations) GetStart() Start {
 	version, reader := a[AttestationStart].Version, codec.NewReader(a[AttestationStart].Value)
 	return Start{
 		Epoch: class.EventIndex(version / uint32(startKindCount)), Kind: StartKind(version) % startKindCount,
-		Session: reader.ReadUint(math.MaxUint64),
+		Session: reader.ReadUint(math.MaxUint64), Index: class.EventIndex(reader.ReadUint(math.MaxUint32)),
 	}
 }

@@ -28,6 +28,7 @@ export class ClassStateView {
   #phase: Phase = "connecting";
   #hasInterruptedStart = false;
   #isLeavingStage = false;
+  #hasSnapshot = false;
 
   constructor(role: Role, info: ClassInfo | undefined, notices: Notices) {
     this.#role = role;
@@ -47,6 +48,7 @@ export class ClassStateView {
 
   handleEvent(event: SessionEvent): void {
     if (event.type === "lifecycle") this.lifecycle = event;
+    else if (event.type === "snapshot") this.#hasSnapshot = true;
     else if (event.type === "phase") this.#phase = event.phase;
     else if (event.type === "status") {
       this.#hasInterruptedStart = event.hasInterruptedStart;
@@ -75,8 +77,8 @@ export class ClassStateView {
 
   #render(): void {
     const { state } = this.lifecycle;
-    const classKey =
-      state === "live" && this.lifecycle.isBoardWithheld && this.#role !== "teacher" ? "starting" : state;
+    // While no node has the class's events, a student hears the teacher and has no board to wait for.
+    const classKey = state === "live" && this.lifecycle.isBoardWithheld && this.#hasSnapshot ? "starting" : state;
     const hasSlot = this.#role === "student" && (this.#phase === "invited" || this.#phase === "onStage");
     const slotKey = this.#isLeavingStage ? "leaving" : (this.#phase as "invited" | "onStage");
     const key = hasSlot && this.isConnected() ? slotKey : classKey;
