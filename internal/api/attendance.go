@@ -24,7 +24,7 @@ type Attendance struct {
 	Students []StudentAttendance `json:"students"`
 }
 
-// AttendanceGap is a period in which a node could not report who came and went. Its times are zero if the class has no known date.
+// AttendanceGap is a period in which a node could not report who came and went. Its times are zero if they are unknown.
 type AttendanceGap struct {
 	Start time.Time `json:"start,omitzero"`
 	End   time.Time `json:"end,omitzero"`

@@ -160,3 +160,28 @@ func TestTimeBeforeTheFirstEntryIsAnOutage(t *testing.T) {
 		}
 	}
 }
+
+func TestTimeBeforeAnUpgradeFromFormat1IsAGap(t *testing.T) {
+	checkedCount := 0
+	for _, log := range readSampleLogs(t, "testdata/snapshots-version-1.cbor.gz") {
+		for _, part := range log.Parts {
+			s, id := &testShard{t: t, Shard: NewShard(), lastIndex: part.Index}, class.ID(part.ID)
+			if _, err := s.RestorePart(&part); err != nil {
+				t.Fatal(err)
+			}
+			if head := s.readClass(id).head; head.Ended || head.Index == 0 {
+				continue
+			}
+			checkedCount++
+			s.applyBatchAt(60, Batch{IsTick: true})
+			expected := []attendance.Gap{{Start: timeline.ClassOrigin, End: timeline.ClassOrigin.Add(time.Minute)}}
+			data := s.applyBatchAt(61, Batch{Read: &FileRead{Class: id, File: FirstAttendanceFile}})[0].Data
+			if page, err := report.DecodePage(data, creationUnixSeconds); err != nil || !slices.Equal(page.Gaps, expected) {
+				t.Errorf("class %d has the gaps %v with error %v, expected %v", id, page.Gaps, err, expected)
+			}
+		}
+	}
+	if checkedCount == 0 {
+		t.Error("the samples have no running class")
+	}
+}

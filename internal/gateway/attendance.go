@@ -162,7 +162,7 @@ func newAttendance(record directory.ClassRecord, merged *report.Page) *api.Atten
 		unverifiedQuizzes[answer.User] = append(unverifiedQuizzes[answer.User], answer.QuizID)
 	}
 	report := &api.Attendance{
-		Class: api.NewClass(record.Name, record.Route), HasEnded: record.Ended, IsIncomplete: len(gaps) > 0,
+		Class: api.NewClass(record.Name, record.Route), HasEnded: record.Ended,
 		Quizzes: make([]api.QuizSummary, len(quizzes)), Students: make([]api.StudentAttendance, len(students)),
 	}
 	for index, quiz := range quizzes {
@@ -184,6 +184,10 @@ func newAttendance(record directory.ClassRecord, merged *report.Page) *api.Atten
 	for _, gap := range gaps {
 		report.Gaps = append(report.Gaps, api.AttendanceGap{Start: getWallTime(gap.Start), End: getWallTime(gap.End)})
 	}
+	if record.MayPrecedeAttendance() && !merged.HasVisits() {
+		report.Gaps = []api.AttendanceGap{{}}
+	}
+	report.IsIncomplete = len(report.Gaps) > 0
 	for index, student := range students {
 		row := api.StudentAttendance{
 			User:              student.User,

@@ -7,10 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/floor/attendance"
 	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/floor/quizzes"
 	"zuhra.academy/classroom/internal/floor/report"
+	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
@@ -42,5 +44,27 @@ func TestReportOmitsUnknownDates(t *testing.T) {
 	})
 	if strings.Contains(text, "-01-01") || !strings.Contains(text, "a,,,,60,") || !strings.Contains(text, "visits may be missing)") {
 		t.Errorf("the report is %q, expected the time attended and the gap, but no date", text)
+	}
+}
+
+func TestReportWithoutVisitsIsIncompleteIfItsClassMayPrecedeAttendance(t *testing.T) {
+	visitor := report.StudentRecord{User: "a", JoinedAt: timeline.ClassOrigin}
+	for name, test := range map[string]struct {
+		creator      floor.Actor
+		students     []report.StudentRecord
+		isIncomplete bool
+	}{
+		"format 1":                     {isIncomplete: true},
+		"format 1 with a later answer": {students: []report.StudentRecord{{User: "a"}}, isIncomplete: true},
+		"format 2 with a visit":        {students: []report.StudentRecord{visitor}},
+		"format 3 without students":    {creator: floor.Actor{User: "teacher", Role: "teacher"}},
+	} {
+		record := directory.ClassRecord{Route: link.ClassRoute{Cores: link.Cores{1}, StartUnixSeconds: 1}, Creator: test.creator, Ended: true}
+		actual := newAttendance(record, &report.Page{Students: test.students})
+		var file strings.Builder
+		if err := actual.WriteCSV(&file, ','); err != nil || actual.IsIncomplete != test.isIncomplete ||
+			strings.Contains(file.String(), "UNVERIFIED") != test.isIncomplete {
+			t.Errorf("%s: is_incomplete = %t with the file %q, expected %t: %v", name, actual.IsIncomplete, &file, test.isIncomplete, err)
+		}
 	}
 }

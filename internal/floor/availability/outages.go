@@ -105,8 +105,10 @@ func (t *Tracker) getOutageHistory() OutageHistory {
 	// A step back to another leader's clock can hide an outage of any length.
 	start, end = min(start, end), max(start, end)
 	duration := time.Duration(end-start) * time.Second
-	// A class from disk formats 1 to 3 has had entries without a time.
-	if start == 0 && end != 0 && t.state.Head.Index == 0 && !t.hasReports {
+	// A class from disk formats 1 to 3 has had entries without a time. Format 1 had no reports, epochs or schedules.
+	head := &t.state.Head
+	isUnrecorded := head.Index == 0 || head.Epoch.Index == 0 && !head.Lifecycle.NeedsStart && t.state.HasRules(replicated.RulesOfFormat8)
+	if start == 0 && end != 0 && isUnrecorded && !t.hasReports {
 		history.Outages = []Outage{{EndUnixSeconds: end}}
 	} else if start == 0 && t.state.HasRules(replicated.RulesOfFormat7) {
 		history.HasUndatedEntries = end != 0

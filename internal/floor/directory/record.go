@@ -37,6 +37,11 @@ type ClassRecord struct {
 	Recording RecordingSettings `cbor:"230,keyasint,omitzero"`
 }
 
+// MayPrecedeAttendance reports whether the class may be from disk format 1, which recorded no visits. Creator exists since format 3.
+func (r *ClassRecord) MayPrecedeAttendance() bool {
+	return r.Creator == replicated.Actor{} && r.MayHaveRun()
+}
+
 func (r *ClassRecord) changeCores(cores link.Cores, conditions replicated.Conditions) {
 	for index, core := range r.Route.Cores {
 		if core != cores[index] && conditions.HasRules(replicated.RulesOfFormat7) {

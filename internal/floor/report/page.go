@@ -3,6 +3,7 @@
 package report
 
 import (
+	"slices"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
@@ -45,6 +46,11 @@ type Page struct {
 	DatedPeriods []attendance.DatedPeriod `cbor:"7,keyasint,omitempty"`
 	// UnverifiedAnswers belong to Students. A StudentRecord is stored as an array of fixed length, so it cannot hold them.
 	UnverifiedAnswers []UnverifiedAnswer `cbor:"200,keyasint,omitempty"`
+}
+
+// HasVisits reports whether any of Students has a recorded visit.
+func (p *Page) HasVisits() bool {
+	return slices.ContainsFunc(p.Students, func(student StudentRecord) bool { return student.JoinedAt != 0 })
 }
 
 // UnverifiedAnswer names an answer that got class.RefusalAnswerUnverified.
