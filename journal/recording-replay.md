@@ -38,11 +38,20 @@ compared with the media element on a phone.
   is now a gap. Where they overlap, the recording has one session's audio, so the check no longer expects a gap there.
 - A recorder that first returned after more than 1,024 events took its snapshot for the start of the class, and marked no missing audio before it.
 
-## Open
+## Speech after a release (K81)
 
-No frame says that it is a session's first, so a recording cannot tell that earlier ones are missing (K80). One of 500 swarm seeds with recorders
-fails on that. A flag on the wire would settle it.
+Swarm seeds 2090080, 2091433 and 2091535 stored 0.06 to 0.74 s of a speaker's audio from after the release. The recorder used the viewers' rule,
+which plays 1.5 s past the newest watermark. A partition then kept the release from it until the segment was written.
 
-Swarm seeds 2090080, 2091433 and 2091535 store 0.06 to 0.74 s of a speaker's audio after the release (K81). Each has a partition.
-Also ending a turn at floor control's final stamp changed nothing, so the segment is probably written before the recorder learns of the release.
-The fix would then be to filter by the final stamps when segments are merged.
+| Option | Result |
+|---|---|
+| Also end a turn at floor control's final stamp | All three seeds still failed, because the segment was already written |
+| Store only up to the newest watermark, and keep the next 1.5 s in memory until a watermark or the release decides (chosen) | All three pass, with the unchanged check of the stored objects |
+| Gateways drop frames at or after the release's final stamp (also chosen) | Covers a recorder that follows the watermarks of a superseded holder. Those frames stay on its disk, and nobody is served them |
+| Store nothing until floor control confirms it | Not built. A long outage of floor control would leave all speakers' audio in memory alone |
+
+## A missing start (K80)
+
+No frame said that it was a session's first, so a recording could not mark earlier ones as missing. The first byte of a frame has no free bit.
+Sequences that start at 0 would collide in a subscription's list of held audio, which names no incarnation. The sequence already started near the
+class time in units of 10 ms. It now starts exactly at the first capture, and the difference between the two counts the missing frames at no cost on the wire.

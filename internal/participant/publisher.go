@@ -26,9 +26,6 @@ const (
 	// session can continue after a later one, and with the same incarnation its frames would count as old. Both are prime,
 	// so two teachers' sessions from one gateway differ unless they are a multiple of 71.6 minutes apart, to within 16 µs.
 	incarnationCount, teacherIncarnationCount = 127, 1<<28 - 57
-	// A track's sequence numbers start at the class time in units of 10 ms, which outruns any frame rate
-	// that a core admits. So they follow those of an earlier session, even one with the same incarnation.
-	sequenceOriginDivisor = 10_000
 )
 
 // publishedTrack numbers the frames of one track.
@@ -54,6 +51,15 @@ func (t *publishedTrack) countPause(isSilent bool) (length uint8) {
 		t.lastSpeech, t.hasSpeech = t.next, true
 	}
 	return length
+}
+
+// alignWithSequence keeps the rule of wire.SequenceUnit for the next frame, by which a recording detects a missing start.
+func (t *publishedTrack) alignWithSequence(frame *wire.Frame) {
+	if t.lastCapture == 0 {
+		t.next = uint32(frame.Capture / wire.SequenceUnit)
+	} else {
+		frame.Capture = max(frame.Capture, timeline.ClassTime(t.next+1)*wire.SequenceUnit)
+	}
 }
 
 // coreFeed sends the publisher's frames on one session to a core.
@@ -171,13 +177,17 @@ func (p *Participant) publishFrame(
 	if track.stream != frame.Stream {
 		// A new grant continues nothing.
 		p.publisher.videoFeed = nil
-		*track = publishedTrack{stream: frame.Stream, next: uint32(p.upstream.Clock.GetClassTime(now) / sequenceOriginDivisor)}
+		// This origin outruns any frame rate that a core admits. So it follows an earlier session, even one with the same incarnation.
+		*track = publishedTrack{stream: frame.Stream, next: uint32(p.upstream.Clock.GetClassTime(now) / wire.SequenceUnit)}
 	}
 	if !isIndependent && !track.hasReference {
 		return false
 	}
 	// The grant arrived before this capture, so a class time before its stamp is an error of the clock.
 	frame.Capture = max(p.publisher.convertCapture(now, capture, trackID), holder.Since, track.lastCapture+1)
+	if frame.IsAudio() && p.isTeacher() {
+		track.alignWithSequence(frame)
+	}
 	if !frame.IsAudio() {
 		if !isIndependent {
 			frame.ReferenceDistance = uint16(track.next - track.reference)

@@ -32,6 +32,18 @@ type openSegment struct {
 	intervals []recording.Interval
 }
 
+// takeAdmittedFrames returns the frames that filter admits, and keeps only the undecided ones in s.
+func (s *openSegment) takeAdmittedFrames(filter *speakerFilter) []wire.Frame {
+	frames := s.frames
+	s.frames = nil
+	return slices.DeleteFunc(frames, func(frame wire.Frame) bool {
+		if filter.isUndecided(&frame) {
+			s.frames = append(s.frames, frame)
+		}
+		return !filter.admitsFrame(&frame)
+	})
+}
+
 // capture records one class in one log epoch. It implements stream.UpstreamOwner.
 type capture struct {
 	recorder *Recorder
@@ -104,13 +116,13 @@ func (c *capture) getSegment(now timeline.Instant, track recording.Track, classT
 	return segment
 }
 
-// flushSegments passes the segments that are due at now to the archive.
+// flushSegments passes the segments that are due at now to the archive. A segment with undecided frames stays open for those.
 func (c *capture) flushSegments(now timeline.Instant) {
 	c.segments = slices.DeleteFunc(c.segments, func(segment *openSegment) bool {
 		if now < segment.closeAt {
 			return false
 		}
-		frames := slices.DeleteFunc(segment.frames, func(frame wire.Frame) bool { return !c.speakers.admitsFrame(&frame) })
+		frames := segment.takeAdmittedFrames(&c.speakers)
 		switch {
 		case len(frames) > 0:
 			slices.SortFunc(frames, recording.CompareFrames)
@@ -121,7 +133,7 @@ func (c *capture) flushSegments(now timeline.Instant) {
 			// A class can wait days for its start, and stores no coverage meanwhile.
 			c.storeObject(segment.key, recording.EncodeIntervals(segment.intervals))
 		}
-		return true
+		return len(segment.frames) == 0
 	})
 }
 

@@ -88,13 +88,39 @@ func TestSpeakerIsStoredOnlyWhileStudentsHeardTheVoice(t *testing.T) {
 			}
 		}
 	}
-	requireAdmissions(2, map[int]bool{999: false, 1000: true, 2499: true, 2500: false})
+	requireAdmissions(2, map[int]bool{999: false, 1000: false, 2499: false, 2500: false})
+	for milliseconds, expected := range map[int]bool{999: false, 1000: true, 2499: true, 2500: false} {
+		if filter.isUndecided(&wire.Frame{Stream: wire.StreamID{Slot: 1, Grant: 2}, Capture: getTime(milliseconds)}) != expected {
+			t.Errorf("without a watermark, isUndecided at %d ms is %v", milliseconds, !expected)
+		}
+	}
 	watermark := wire.Watermark{Time: getTime(6000), Grants: wire.Grants{1: 2}}
 	filter.addWatermark(&watermark)
 	filter.addMutes(&class.Mutes{1: {Invitation: 1, Version: getTime(3000), IsMuted: true}})
 	filter.addMutes(&class.Mutes{1: {Invitation: 1, Version: getTime(4000)}})
 	filter.applyEvent(&class.Event{Index: 3, Stamp: getTime(6100), Kind: class.EventRelease, Slot: 1})
 	filter.addWatermark(&watermark)
-	requireAdmissions(2, map[int]bool{2999: true, 3000: false, 3999: false, 4000: true, 6099: true, 6100: false})
+	requireAdmissions(2, map[int]bool{999: false, 1000: true, 2999: true, 3000: false, 3999: false, 4000: true, 6099: true, 6100: false})
 	requireAdmissions(9, map[int]bool{2000: false})
+}
+
+func TestFramesAfterTheWatermarkWaitForTheRelease(t *testing.T) {
+	var filter speakerFilter
+	var segment openSegment
+	filter.applyEvent(&class.Event{Index: 2, Stamp: getTime(1000), Kind: class.EventGrant, Slot: 1, User: "a"})
+	filter.addWatermark(&wire.Watermark{Time: getTime(2000), Grants: wire.Grants{1: 2}})
+	for _, milliseconds := range []int{1999, 2000, 2500} {
+		segment.frames = append(segment.frames, wire.Frame{Stream: wire.StreamID{Slot: 1, Grant: 2}, Capture: getTime(milliseconds)})
+	}
+	requireFrame := func(expectedMilliseconds, expectedKeptCount int) {
+		t.Helper()
+		taken := segment.takeAdmittedFrames(&filter)
+		if len(taken) != 1 || taken[0].Capture != getTime(expectedMilliseconds) || len(segment.frames) != expectedKeptCount {
+			t.Errorf("took %+v and kept %d, expected the frame at %d ms and %d", taken, len(segment.frames), expectedMilliseconds,
+				expectedKeptCount)
+		}
+	}
+	requireFrame(1999, 2)
+	filter.applyEvent(&class.Event{Index: 3, Stamp: getTime(2500), Kind: class.EventRelease, Slot: 1})
+	requireFrame(2000, 0)
 }

@@ -8,7 +8,7 @@ import (
 	"zuhra.academy/classroom/internal/wire"
 )
 
-// turn is one grant of a slot. Viewers play its frames from start up to end, which watermarks extend until the release.
+// turn is one grant of a slot. It is known to last from start up to end, which is the newest watermark and then the release's stamp.
 type turn struct {
 	invitation class.EventIndex
 	start, end timeline.ClassTime
@@ -31,9 +31,7 @@ func (f *speakerFilter) setStage(stage *class.Stage) {
 	}
 	for _, holder := range stage {
 		if holder.Grant != 0 && f.turns[holder.Grant] == nil {
-			f.turns[holder.Grant] = &turn{
-				invitation: holder.Invitation, start: holder.Since, end: holder.Since.Add(class.WatermarkLifetime),
-			}
+			f.turns[holder.Grant] = &turn{invitation: holder.Invitation, start: holder.Since, end: holder.Since}
 		}
 	}
 }
@@ -43,7 +41,7 @@ func (f *speakerFilter) applyEvent(event *class.Event) {
 	stage.Apply(event)
 	for slot, holder := range &f.stage {
 		if ended := f.turns[holder.Grant]; ended != nil && stage[slot].Grant != holder.Grant {
-			ended.end = min(ended.end, event.Stamp)
+			ended.end = min(ended.end.Add(class.WatermarkLifetime), event.Stamp)
 		}
 	}
 	f.setStage(&stage)
@@ -52,7 +50,7 @@ func (f *speakerFilter) applyEvent(event *class.Event) {
 func (f *speakerFilter) addWatermark(watermark *wire.Watermark) {
 	for slot, grant := range watermark.Grants {
 		if current := f.turns[grant]; current != nil && f.stage[slot].Grant == grant {
-			current.end = max(current.end, watermark.Time.Add(class.WatermarkLifetime))
+			current.end = max(current.end, watermark.Time)
 		}
 	}
 }
@@ -63,6 +61,13 @@ func (f *speakerFilter) addMutes(mutes *class.Mutes) {
 			f.mutes[slot] = append(history, mute)
 		}
 	}
+}
+
+// isUndecided reports whether viewers play frame, although a release that has not arrived can precede it.
+func (f *speakerFilter) isUndecided(frame *wire.Frame) bool {
+	granted := f.turns[frame.Stream.Grant]
+	return granted != nil && f.stage[frame.Stream.Slot].Grant == frame.Stream.Grant &&
+		frame.Capture >= granted.end && frame.Capture < granted.end.Add(class.WatermarkLifetime)
 }
 
 func (f *speakerFilter) admitsFrame(frame *wire.Frame) bool {

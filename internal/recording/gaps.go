@@ -3,6 +3,7 @@ package recording
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
@@ -15,6 +16,17 @@ type Run struct {
 	Stream      wire.StreamID
 	First, Last uint32
 	Interval
+}
+
+// estimateStreamStart returns r.Start if r begins with the first frame of the teacher's stream. Otherwise it returns a time at or
+// before that frame's capture: by the rule of wire.SequenceUnit, the capture time gains one unit on the sequence number in each frame.
+func (r Run) estimateStreamStart() timeline.ClassTime {
+	lead := time.Duration(uint32(r.Start/wire.SequenceUnit) - r.First)
+	if lead == 0 {
+		return r.Start
+	}
+	// One further frame covers the rounding of the division.
+	return max(r.Start.Add(-(lead+1)*wire.AudioFrameDuration), 0)
 }
 
 // Gap is an interval in which a recording lacks frames of TrackAudio or entries of TrackEvents. With TrackCoverage, no recorder was
@@ -78,6 +90,9 @@ func (s *Summary) FindGaps() (gaps []Gap) {
 		if index > 0 && s.AudioRuns[index-1].Stream == run.Stream {
 			gaps = append(gaps, Gap{TrackAudio, Interval{s.AudioRuns[index-1].End, run.Start}})
 			continue
+		}
+		if start := run.estimateStreamStart(); start < run.Start {
+			gaps = append(gaps, Gap{TrackAudio, Interval{start, run.Start}})
 		}
 		// At a takeover each node cuts off the earlier session at its own time, and no sequence number says what followed.
 		for _, earlier := range s.AudioRuns[:index] {

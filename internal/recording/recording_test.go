@@ -15,7 +15,7 @@ import (
 func newAudioFrames(count, payloadSize int) (frames []wire.Frame) {
 	for index := range count {
 		frames = append(frames, wire.Frame{
-			Stream: wire.StreamID{Incarnation: 1 << 31}, Sequence: uint32(index), Payload: make([]byte, payloadSize),
+			Stream: wire.StreamID{Incarnation: 1 << 31}, Sequence: 360_000 + uint32(index), Payload: make([]byte, payloadSize),
 			Capture: timeline.ClassTime(0).Add(time.Hour + time.Duration(index)*20*time.Millisecond),
 		})
 	}
@@ -69,6 +69,8 @@ func TestCopiesMergeToTheirUnionAndMarkWhatAllLack(t *testing.T) {
 			}
 			if count := len(expected); count > 0 && expected[count-1].Sequence+1 != frame.Sequence {
 				expectedGaps = append(expectedGaps, Gap{TrackAudio, Interval{expected[count-1].Capture, frame.Capture}})
+			} else if count == 0 && frame.Sequence != frames[0].Sequence {
+				expectedGaps = []Gap{{TrackAudio, Interval{frames[0].Capture.Add(-wire.AudioFrameDuration), frame.Capture}}}
 			}
 			expected = append(expected, frame)
 		}
@@ -100,7 +102,7 @@ func TestMissingEventsAndCoverageAreGaps(t *testing.T) {
 
 func TestTakeoverIsAGapAndAnAbsenceIsNot(t *testing.T) {
 	newRun := func(grant class.EventIndex, interval Interval) Run {
-		return Run{Stream: wire.StreamID{Grant: grant}, Interval: interval}
+		return Run{Stream: wire.StreamID{Grant: grant}, First: uint32(interval.Start / wire.SequenceUnit), Interval: interval}
 	}
 	summary := Summary{AudioRuns: []Run{
 		newRun(1, Interval{1e6, 2e6}), newRun(2, Interval{2.1e6, 4e6}), newRun(3, Interval{3.9e6, 5e6}), newRun(4, Interval{9e6, 10e6}),

@@ -25,6 +25,8 @@ type Summary struct {
 	Chapters   map[class.EventIndex]Chapter
 	Speakers   map[class.EventIndex]class.UserID
 	SlideSizes map[class.SlideID]int
+	// Releases is indexed by the event.
+	Releases map[class.EventIndex]Release
 	// StrokeTimes has the stamp of each stroke's first points, by "PAGE/ID".
 	StrokeTimes map[string]timeline.ClassTime
 }
@@ -65,7 +67,7 @@ const frameOverhead, eventOverhead, pointSize = 6, 40, 10
 func newSummary() *Summary {
 	return &Summary{
 		Segments: map[uint32]SegmentSummary{}, Chapters: map[class.EventIndex]Chapter{}, Speakers: map[class.EventIndex]class.UserID{},
-		SlideSizes: map[class.SlideID]int{}, StrokeTimes: map[string]timeline.ClassTime{},
+		SlideSizes: map[class.SlideID]int{}, StrokeTimes: map[string]timeline.ClassTime{}, Releases: map[class.EventIndex]Release{},
 	}
 }
 
@@ -130,7 +132,9 @@ func (s *Summary) addEntry(entry *Entry) {
 	s.AddToSegment(GetSegmentNumber(entry.Stamp), HasEvents, eventOverhead+pointSize*len(event.Board.Points))
 	switch isBoard := event.Kind == class.EventBoard; {
 	case event.Kind == class.EventEnd:
-		s.HasEnded = true
+		s.HasEnded, s.Releases[entry.Index] = true, Release{Stamp: entry.Stamp, IsClassEnd: true}
+	case event.Kind == class.EventRelease:
+		s.Releases[entry.Index] = Release{Stamp: entry.Stamp, Slot: event.Slot}
 	case event.Kind == class.EventGrant:
 		s.Speakers[entry.Index] = event.User
 	case event.Kind == class.EventQuizOpen:
@@ -174,6 +178,7 @@ func MergeSummaries(sources []Summaries, hasStrokes bool) Summaries {
 			s.Coverage = append(s.Coverage, other.Coverage...)
 			maps.Copy(s.Chapters, other.Chapters)
 			maps.Copy(s.Speakers, other.Speakers)
+			maps.Copy(s.Releases, other.Releases)
 			maps.Copy(s.SlideSizes, other.SlideSizes)
 			if hasStrokes {
 				for key, stamp := range other.StrokeTimes {

@@ -82,6 +82,10 @@ const (
 	partialFlag = 1 << 16
 )
 
+// SequenceUnit is the class time, 10 ms, that one sequence number stands for at the start of a stream. In the teacher's audio,
+// Capture / SequenceUnit equals Sequence in the first frame of a stream, and exceeds it in every later frame.
+const SequenceUnit timeline.ClassTime = 10_000
+
 // MaxPauseLength is the value at which Frame.PauseLength saturates.
 const MaxPauseLength = math.MaxUint8
 

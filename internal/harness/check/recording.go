@@ -86,7 +86,7 @@ func (s *Summary) AddRecordingAudit(record *ClassRecord, objects []StoredObject)
 		unfinished.Start = summary.GetCoverageEnd()
 	}
 	a.gaps = append(summary.FindGaps(), recording.Gap{Track: recording.TrackCoverage, Interval: unfinished})
-	a.auditStoredFrames()
+	a.auditStoredFrames(summary)
 	a.auditHeardFrames()
 	a.auditPublishedFrames()
 	a.auditEntries()
@@ -94,8 +94,18 @@ func (s *Summary) AddRecordingAudit(record *ClassRecord, objects []StoredObject)
 }
 
 // auditStoredFrames allows only intact frames of the teacher, and a speaker's audio from within the grant.
-func (a *recordingAudit) auditStoredFrames() {
-	for _, frames := range a.part.Frames {
+// If a later epoch can have superseded the watermarks that a recorder followed, only the frames that a gateway serves count.
+func (a *recordingAudit) auditStoredFrames(summary *recording.Summary) {
+	var lastEpoch class.EventIndex
+	for _, entry := range a.part.Entries {
+		if entry.Event != nil && entry.Event.Kind == class.EventEpoch {
+			lastEpoch = entry.Index
+		}
+	}
+	for track, frames := range a.part.Frames {
+		if grant, isVoice := track.GetGrant(); isVoice && grant < lastEpoch {
+			frames = summary.RemoveReleasedSpeech(frames)
+		}
 		for _, frame := range frames {
 			header, err := synth.VerifyPayload(frame.Payload)
 			if len(frame.Payload) == 0 {

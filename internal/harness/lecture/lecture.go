@@ -3,6 +3,7 @@ package lecture
 
 import (
 	"bytes"
+	"cmp"
 	"image"
 	"image/color"
 	"image/draw"
@@ -162,8 +163,8 @@ func (g *generator) addFrames(sample []demo.RecordedFrame, duration time.Duratio
 			} else if offset >= SpeakerStart && offset < ScreenStart {
 				frame.Stream = wire.StreamID{Slot: 1, Grant: g.grant}
 			}
-			sequences[frame.Stream]++
-			frame.Sequence = sequences[frame.Stream]
+			frame.Sequence = cmp.Or(sequences[frame.Stream], uint32(frame.Capture/wire.SequenceUnit))
+			sequences[frame.Stream] = frame.Sequence + 1
 			key := g.getKey(recording.GetTrack(frame.Stream), offset)
 			segments[key] = append(segments[key], frame)
 		}

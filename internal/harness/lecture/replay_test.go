@@ -167,15 +167,36 @@ func TestMissingEndIsMarked(t *testing.T) {
 	}
 }
 
+func (c *Cluster) readAudioFrames(t *testing.T, position time.Duration) []wire.Frame {
+	data := requireValue(c.ReadFile(t.Context(), getFileName(position, api.FileMain)))
+	reader := codec.NewReader(data)
+	reader.ReadBytes(len(data))
+	return requireValue(recording.DecodeFrames(data[len(data)-reader.Len():]))
+}
+
+func TestStoredSpeechFromAfterTheReleaseIsNotServed(t *testing.T) {
+	objects := generateLecture(ScreenEnd)
+	stream := StartCluster(t, objects).readAudioFrames(t, SpeakerStart)[0].Stream
+	positions := []time.Duration{ScreenStart, ScreenEnd - time.Second}
+	for _, position := range positions {
+		frame := wire.Frame{Stream: stream, Capture: recording.GetSegmentStart(FirstSegment).Add(position)}
+		key := recording.Key{Class: 1, Track: recording.GetTrack(stream), Number: recording.GetSegmentNumber(frame.Capture)}
+		objects = append(objects, recording.NewObject(key, recording.EncodeFrames([]wire.Frame{frame})))
+	}
+	c, release := StartCluster(t, objects), recording.GetSegmentStart(FirstSegment).Add(ScreenStart)
+	isReleased := func(frame wire.Frame) bool { return frame.Stream == stream && frame.Capture >= release }
+	for _, position := range positions {
+		if slices.ContainsFunc(c.readAudioFrames(t, position), isReleased) {
+			t.Errorf("the file at %s has audio of %+v, which was released at %s", position, stream, ScreenStart)
+		}
+	}
+}
+
 func TestErasedVoiceIsWithheldWhileARecorderStillHasIt(t *testing.T) {
 	c := StartCluster(t, generateLecture(ScreenStart))
 	for revision, erased := range [][]class.UserID{nil, {"other"}, {"other", Speaker}} {
 		c.Record.Recording = floordirectory.RecordingSettings{Revision: uint32(revision), ErasedUsers: erased}
-		data := requireValue(c.ReadFile(t.Context(), getFileName(SpeakerStart, api.FileMain)))
-		reader := codec.NewReader(data)
-		reader.ReadBytes(len(data))
-		frames := requireValue(recording.DecodeFrames(data[len(data)-reader.Len():]))
-		hasVoice := slices.ContainsFunc(frames, func(frame wire.Frame) bool { return frame.Stream.Slot == 1 })
+		hasVoice := slices.ContainsFunc(c.readAudioFrames(t, SpeakerStart), func(frame wire.Frame) bool { return frame.Stream.Slot == 1 })
 		if hasVoice != (len(erased) < 2) {
 			t.Errorf("with %q erased, hasVoice = %t", erased, hasVoice)
 		}

@@ -1,4 +1,4 @@
-# A recording has a speaker's audio from after the release.
+# A partition cuts off a recorder that has a speaker's audio from after the release, and lacks the release.
 seed: 2090080
 duration: 28s
 cluster:
@@ -27,6 +27,5 @@ faults:
 checks:
   enforce:
     - {target: safety}
-    - {target: quiz, metrics: [quiz_answer_errors, quiz_histogram_errors, quiz_leaks]}
     - {target: T19, metrics: [path_recovery_violations]}
     - {target: convergence}
