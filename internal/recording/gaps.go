@@ -21,12 +21,12 @@ type Run struct {
 // estimateStreamStart returns r.Start if r begins with the first frame of the teacher's stream. Otherwise it returns a time at or
 // before that frame's capture: by the rule of wire.SequenceUnit, the capture time gains one unit on the sequence number in each frame.
 func (r Run) estimateStreamStart() timeline.ClassTime {
-	lead := time.Duration(uint32(r.Start/wire.SequenceUnit) - r.First)
+	lead := int64(uint32(r.Start/wire.SequenceUnit) - r.First)
 	if lead == 0 {
 		return r.Start
 	}
 	// One further frame covers the rounding of the division.
-	return max(r.Start.Add(-(lead+1)*wire.AudioFrameDuration), 0)
+	return max(r.Start.Add(-time.Duration(lead+1)*wire.AudioFrameDuration), 0)
 }
 
 // Gap is an interval in which a recording lacks frames of TrackAudio or entries of TrackEvents. With TrackCoverage, no recorder was
