@@ -76,3 +76,8 @@ One audience machine's summaries were not collected before the machines were rel
 | Egress, MB per viewer-hour | 495, 494, 495 | 479, 478, 478 | 0.97 |
 
 That misses 0.8. At this size, cores and floor nodes take 28% of the time, and they have gained nothing.
+
+## With recording and a region's loss
+
+**Question.** Which rows does the evening fail at 40,000 viewers, with its 40 classes, 24 cores and 12 shards, now that every class is recorded and a
+region is lost as well? 32 CPUs carry about 8,000 viewers, too few samples for the fault windows, and the 40 classes' fixed cost alone fills a third of them.

@@ -1,9 +1,10 @@
 # The peak evening: 400,000 viewers in 40 classes on the reference workload, with 300 media nodes in six
 # regions. Everyone joins within 30 s, and three classes have a storm of 12,000 hands. Then relays with 8,000
-# viewers, the largest class's core and its floor leader die, and two regions lose their link.
+# viewers, the largest class's core and its floor leader die, two regions lose their link, and a region's servers
+# are lost. Every class is recorded.
 # docs/performance.md#large-runs describes how to run it on many machines, and at a smaller size.
 seed: 1
-duration: 87s
+duration: 99s
 
 cluster:
   regions: [north, south, east, west, center, coast]
@@ -12,6 +13,7 @@ cluster:
   cores: 24
   relays_per_region: 46
   workers_per_relay: 2
+  recorders: 2
 
 classes:
   - {name: class-1, viewers: 30000, joins: &joins [{at: 1s, over: 30s, share: 1}], storms: [{at: 35s, over: 2s, share: 0.4, hold: 0s}]}
@@ -60,6 +62,7 @@ faults:
   - {at: 53s, action: kill, target: {role: core, class: class-1, serves: teacher}}
   - {at: 64s, action: kill, target: {role: floor, class: class-1, select: leader}}
   - {at: 75s, action: partition, duration: 6s, target: {region: east, select: all}, peers: {region: west}}
+  - {at: 87s, action: kill, target: {region: coast, select: all}}
 
 checks:
   enforce:
@@ -78,5 +81,6 @@ checks:
     - {target: T15}
     - {target: T16}
     - {target: T18}
+    - {target: T26}
   min_promotions: 300
   min_demotions: 300

@@ -30,7 +30,7 @@ type shareCommand struct {
 	scenarioFlags
 	processFlags
 	outputFlags
-	Machines       []string `arg:"" help:"Every machine, in the same order on each, as HOST[,ROLE+ROLE...[,REGION]]. The roles are gateway, floor, core, relay, teachers and viewers."` //nolint:lll // A tag cannot be wrapped.
+	Machines       []string `arg:"" help:"Every machine, in the same order on each, as HOST[,ROLE+ROLE...[,REGION]]. The roles are gateway, floor, core, relay, recorder, teachers and viewers."` //nolint:lll // A tag cannot be wrapped.
 	Index          int      `help:"This machine's index in the list, from 0." required:""`
 	Prepared       string   `help:"This machine's copy of the output of prepare." placeholder:"DIRECTORY" required:"" type:"existingdir"`
 	Summary        string   `help:"Write this machine's summary to this file." placeholder:"FILE" required:""`

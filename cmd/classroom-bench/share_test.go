@@ -147,3 +147,18 @@ faults:
 		t.Errorf("series = %+v, expected audio through the only relay after its planned death", last)
 	}
 }
+
+func TestRecordersOnOtherMachinesAreAudited(t *testing.T) {
+	t.Parallel()
+	path := writeScenario(t, `
+duration: 6s
+cluster: {cores: 1, floors: 1, relays_per_region: 1, recorders: 2}
+links: {clean: 1}
+classes: [{viewers: 2, joins: [{at: 0s, share: 1}], stage: {interval: 0s}}]
+checks:
+  enforce: [{target: T9}]
+  optional: [stage_violations]
+`)
+	summaries := runShares(t, path, []string{"gateway+floor+core+relay+teachers", "recorder+viewers", "recorder"})
+	requireCorrectness(t, runForReport(t, slices.Concat([]string{"merge", path}, summaries)...), "recording_missing_audio")
+}

@@ -189,11 +189,30 @@ func (l *layout) spreadOverRelays(plan *scenario.Plan, region string, viewers []
 	return nil
 }
 
+// auditsEveryClass reports whether a machine is the first or has a recorder.
+func (l *layout) auditsEveryClass(plan *scenario.Plan, machineIndex int) bool {
+	return machineIndex == 0 || slices.ContainsFunc(plan.Nodes, func(node scenario.Node) bool {
+		return node.Role == scenario.RoleRecorder && l.nodeMachines[node.ID-1] == machineIndex
+	})
+}
+
+func (l *layout) countAuditingMachines(plan *scenario.Plan) (count int) {
+	for machineIndex := range l.machines {
+		if l.auditsEveryClass(plan, machineIndex) {
+			count++
+		}
+	}
+	return count
+}
+
 // countClassMachines returns, for each class, the number of machines that take part in the merge of its
-// records: those with one of its clients, and the first.
+// records: those with one of its clients, and those that audit it.
 func (l *layout) countClassMachines(plan *scenario.Plan) []int {
-	counts := slices.Repeat([]int{1}, len(plan.Classes))
-	for _, assigned := range l.clients[1:] {
+	counts := slices.Repeat([]int{l.countAuditingMachines(plan)}, len(plan.Classes))
+	for machineIndex, assigned := range l.clients {
+		if l.auditsEveryClass(plan, machineIndex) {
+			continue
+		}
 		previous := -1
 		for _, client := range assigned {
 			if classIndex := plan.Clients[client.Index].ClassIndex; classIndex != previous {

@@ -15,14 +15,37 @@ import (
 	"zuhra.academy/classroom/internal/recording"
 )
 
-// auditRecordings adds T26 from the disks of this machine's recorders that no fault has killed. It adds nothing if the machine has none.
-// Call it before Summary.AddAudit.
+// recordedEvents is keyed like classRecords.
+type recordedEvents map[int][]class.Event
+
+// auditRecordings adds T26 for this machine's recorders, and adds the events of every machine's recorders to records. Each machine that
+// audits must call it, and the first before Summary.AddAudit.
 func (c *coordinator) auditRecordings(ctx context.Context, summary *check.Summary, records classRecords) error {
+	own, err := c.auditOwnRecordings(ctx, summary, records)
+	if err != nil {
+		return err
+	}
+	r := round{name: "recorded-events", machineCount: c.layout.countAuditingMachines(c.plan)}
+	_, err = combineValues(ctx, c.exchange, r, own, func(all []recordedEvents) (bool, error) {
+		// A recorder subscribes at once, so a core can take the epoch before any client could see that event.
+		for _, recorded := range all {
+			for classIndex, events := range recorded {
+				records[classIndex].AddCommittedEvents(events)
+			}
+		}
+		return true, nil
+	})
+	return err
+}
+
+// auditOwnRecordings reads the disks of this machine's recorders that no fault has killed. Together they must hold every class.
+func (c *coordinator) auditOwnRecordings(ctx context.Context, summary *check.Summary, records classRecords) (recordedEvents, error) {
+	events := recordedEvents{}
 	nodes := slices.DeleteFunc(c.cluster.GetNodes(config.RoleRecorder), func(node *config.Node) bool {
 		return c.owned == nil || !c.isOwnNode(node.ID) || slices.Contains(c.owned.killedNodes, node.ID)
 	})
 	if len(nodes) == 0 {
-		return nil
+		return events, nil
 	}
 	sleepUntil(ctx, c.processes.Start.Add(c.plan.Scenario.Duration+recorder.MaxStoreDelay))
 	for classIndex, route := range c.routes {
@@ -31,20 +54,19 @@ func (c *coordinator) auditRecordings(ctx context.Context, summary *check.Summar
 			directory := c.cluster.GetDataDirectory(node)
 			objects, err := archive.ReadClass(ctx, archive.DirectoryStore(directory), route.ID)
 			if err != nil {
-				return err
+				return nil, err
 			}
 			for _, object := range objects {
 				stored = append(stored, check.StoredObject{Object: object, StoredAt: c.findFirstWrite(object.Path)})
 			}
 		}
 		summary.AddRecordingAudit(records[classIndex], stored)
-		// A recorder subscribes at once, so a core can take the epoch before any client could see that event.
-		records[classIndex].AddCommittedEvents(listEvents(stored))
+		events[classIndex] = listEvents(stored)
 	}
-	return nil
+	return events, nil
 }
 
-// findFirstWrite returns the scenario's time at which any recorder, also a killed one, first had the object at path.
+// findFirstWrite returns the scenario's time at which any recorder of this machine, also a killed one, first had the object at path.
 func (c *coordinator) findFirstWrite(path string) time.Duration {
 	first := time.Since(c.processes.Start)
 	for _, node := range c.cluster.GetNodes(config.RoleRecorder) {

@@ -15,13 +15,14 @@ import (
 type classRecords map[int]*check.ClassRecord
 
 // mergeRecords combines the records of this machine's generators with those of the same classes on the other
-// machines. The first machine gets every class.
+// machines. A machine that audits gets every class.
 func (c *coordinator) mergeRecords(ctx context.Context, generatorRecords []classRecords) (classRecords, error) {
 	var mutex sync.Mutex
 	merged := make(classRecords)
 	group, ctx := errgroup.WithContext(ctx)
 	for classIndex, machineCount := range c.layout.countClassMachines(c.plan) {
-		own, isNeeded := check.NewClassRecord(c.plan.Classes[classIndex].Name, c.plan.Classes[classIndex].Media), c.MachineIndex == 0
+		own := check.NewClassRecord(c.plan.Classes[classIndex].Name, c.plan.Classes[classIndex].Media)
+		isNeeded := c.layout.auditsEveryClass(c.plan, c.MachineIndex)
 		for _, records := range generatorRecords {
 			if record := records[classIndex]; record != nil {
 				own.Merge(record)
@@ -77,8 +78,10 @@ func (c *coordinator) collectOutcomes(ctx context.Context, generatorRecords []cl
 		c.processes.Joins.add(outcome.Joins)
 		c.processes.Generators = append(c.processes.Generators, outcome.Usage)
 	}
-	if c.MachineIndex == 0 {
+	if c.layout.auditsEveryClass(c.plan, c.MachineIndex) {
 		err = c.auditRecordings(ctx, result.Summary, merged)
+	}
+	if c.MachineIndex == 0 {
 		for classIndex := range c.plan.Classes {
 			result.Summary.AddAudit(merged[classIndex])
 		}
