@@ -35,3 +35,25 @@ On a lossy link, two stalls of the teacher's own uplink can have the same effect
 
 **A node fault stopped video on lossy links.** The first version waited for the link's loss to end before it judged a stop. On a link that always loses packets, a node fault that cost
 1.5 s of audio therefore cost 15 s of video or more. A stop is now judged once no audio has been missed for 2 s. The figures above precede that change.
+
+## Video stayed off for minutes (K82)
+
+Five of 3,000 swarm seeds ended with a recovered link and no video. The rule above guessed from the transit time whether the link was shared. It cannot know:
+once all viewers have stopped, a shared link looks exactly like a single viewer's that has recovered.
+
+**Decision.** The guess is gone. Every stop ends 0.5 to 1.5 s after the congestion, and the video is then on trial. A trial fails when the transit time has stood
+80 ms above its base for a second, which is before audio is lost. Only a failed trial lengthens the backoff, to 4 s and then 32 s.
+
+Simulated on one seed with 30 students, layers of 300, 600 and 900 kbit/s and a queue of 300 ms. The cells give the percentage of the teacher's audio played
+in seconds 10 to 60 / the second minute / the third. The workload differs a little from that of the first table.
+
+| Rule | 3 Mbit/s | 6 Mbit/s | 12 Mbit/s | The five seeds |
+|---|---|---|---|---|
+| The guess | 81 / 93 / 97 | 92 / 96 / 98 | 97 / 98 / 99 | Fail |
+| Trials, where starvation without video resets the backoff | 81 / 79 / 81 | 89 / 84 / 90 | 96 / 91 / 92 | Pass |
+| Trials that wait for the queue to drain, and end 10 s after the last layer | 84 / 83 / 92 | 91 / 91 / 98 | 99 / 94 / 98 | One fails |
+| The backoff quadruples, and halves after each 20 s of full video | 86 / 85 / 94 | 93 / 92 / 96 | 98 / 96 / 100 | Pass |
+| **Kept:** it grows eightfold | 88 / 89 / 97 | 96 / 96 / 100 | 98 / 97 / 100 | Pass |
+
+The second row failed because no shard passes a link that the copies of audio fill. In the third, a corrected class clock gave one negative transit time, which
+then stayed the base. The base now has a lower bound, and follows the route within about half a minute.

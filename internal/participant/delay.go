@@ -19,8 +19,8 @@ const maxEstimateExcess = 1.12
 type downlinkMeter struct {
 	playout.LinkMeter
 	// The counts of session at the last sample.
-	session                            *stream.Session
-	packetCount, lostCount, shardCount uint32
+	session                *stream.Session
+	packetCount, lostCount uint32
 	// reception covers all sessions.
 	reception receptionSample
 	// capacity is the mean of the parents' estimates until sampledAt.
@@ -39,13 +39,12 @@ func (m *downlinkMeter) addSample(now timeline.Instant, session *stream.Session,
 	if session == m.session {
 		m.reception.packetCount += packetCount - m.packetCount
 		m.reception.lostCount += lostCount - m.lostCount
-		m.reception.shardCount += session.GetReceivedShardCount() - m.shardCount
 		m.AddSample(now, playout.LinkSample{
 			PacketCount: packetCount - m.packetCount, LostCount: lostCount - m.lostCount,
 			RoundTripTime: session.Path.GetRoundTripTime(), Capacity: m.capacity, IsLossy: session.GetReceiveLoss().IsLossy(),
 		})
 	}
-	m.session, m.packetCount, m.lostCount, m.shardCount = session, packetCount, lostCount, session.GetReceivedShardCount()
+	m.session, m.packetCount, m.lostCount = session, packetCount, lostCount
 }
 
 // getGoal returns the stage's goal only while a core delivers, because a relay's frames come too late for it.

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"time"
 
+	"zuhra.academy/classroom/internal/participant/playout"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
@@ -15,66 +16,81 @@ const (
 	lossyPeriodDivisor = 20
 	// Frames that arrive within maxUnqueuedTransit have met no long queue, so less video would not help.
 	maxUnqueuedTransit = 160 * time.Millisecond
-	// An outage starves one or two periods. Video stops at starvedPeriodLimit of the last eight, or at one while it is limited.
+	// An outage starves one or two periods. Video stops at starvedPeriodLimit of the last eight, or at one during a trial.
 	starvedPeriodLimit = 3
-	// The loss has ended once the periods of settledPeriodMask were not starved. It came from a full queue if the transit time has
-	// fallen by minQueueDelay.
-	settledPeriodMask = 0b1111
-	minQueueDelay     = 50 * time.Millisecond
-	// A layer returns after one to five times the backoff, which quadruples with each stop.
-	minVideoBackoff, maxVideoBackoff = 15 * time.Second, 4 * time.Minute
+	// A trial fails once the transit time of two periods has risen by maxTrialQueueDelay, which is before audio is lost.
+	maxTrialQueueDelay = 80 * time.Millisecond
+	// The transit time of an empty queue follows a longer route with a time constant of basePeriodCount periods.
+	basePeriodCount = 64
+	// A layer returns after one to three times the backoff, which grows eightfold with each failed trial.
+	minVideoBackoff, maxVideoBackoff = 500 * time.Millisecond, 32 * time.Second
+	// Once every layer has returned, the backoff halves with each trialDuration without a queue.
+	trialDuration = 20 * time.Second
 )
 
 // videoLimit gives up video while the downlink loses the teacher's audio. Viewers behind one link each take the others for a competing
-// download, so together they overfill it. journal/shared-links.md has the measurements.
+// download, so together they overfill it. Once they have all stopped, that link looks like a single viewer's that has recovered.
+// So the layers return soon, on trial, and only video that builds a queue again stays off for longer.
+// journal/shared-links.md has the measurements.
 type videoLimit struct {
 	// removedCount is the number of layers, from the highest, that the participant does not ask for.
 	removedCount int
 	// starvedPeriods has one bit for each of the last periods.
 	starvedPeriods uint8
-	// leastTransit covers the periods since starvedPeriods was 0.
-	leastTransit time.Duration
-	// backoff is 0 unless video has stopped recently.
-	backoff time.Duration
-	// hadVideo and starvedTransit describe the period of the first stop. starvedTransit is 0 once the loss has ended.
-	hadVideo            bool
-	starvedTransit      time.Duration
+	// leastTransit covers the periods since starvedPeriods was 0. baseTransit is the transit time without a queue.
+	leastTransit, baseTransit time.Duration
+	// backoff is 0 unless video is stopped or on trial.
+	backoff             time.Duration
 	periodEnd, returnAt timeline.Instant
 	// previous is the sample at the start of the period.
 	previous receptionSample
 }
 
-// receptionSample holds running counts of the downlink's packets and video shards, and of the teacher's missed audio frames.
+// receptionSample holds running counts of the downlink's packets and of the teacher's missed audio frames.
 type receptionSample struct {
-	packetCount, lostCount, shardCount, missedCount uint32
-	transit                                         time.Duration
+	packetCount, lostCount, missedCount uint32
+	// transit is the least age at which the teacher's frames arrived in the period.
+	transit time.Duration
 }
 
 // finishPeriod is due at periodEnd. seed spreads the returns of different viewers.
 func (l *videoLimit) finishPeriod(now timeline.Instant, sample receptionSample, seed uint64) {
-	hasVideo := sample.shardCount != l.previous.shardCount
+	hasQueue := l.detectQueue(sample.transit)
 	l.recordPeriod(now, sample)
-	if l.starvedTransit != 0 && l.starvedPeriods&settledPeriodMask == 0 {
-		// A first stop outlasts the loss only if video was in a full queue. Any second one does.
-		if !l.hadVideo || l.starvedTransit-sample.transit < minQueueDelay {
-			l.removedCount, l.starvedPeriods = 0, 0
-		}
-		l.starvedTransit = 0
-	}
-	isLimited := l.removedCount > 0 || l.backoff > minVideoBackoff
-	isBehindQueue := l.starvedPeriods&1 != 0 && l.leastTransit > maxUnqueuedTransit
+	isStarved := l.starvedPeriods&1 != 0 && l.leastTransit > maxUnqueuedTransit
 	switch {
-	case isBehindQueue && (isLimited || bits.OnesCount8(l.starvedPeriods) >= starvedPeriodLimit):
-		l.stopVideo(sample.transit, hasVideo)
+	case l.backoff == 0 && isStarved && bits.OnesCount8(l.starvedPeriods) >= starvedPeriodLimit:
+		l.removedCount, l.backoff = wire.LayerCount, minVideoBackoff
+	case l.backoff > 0 && (isStarved || hasQueue):
+		// The backoff begins when the congestion ends.
+		if l.removedCount < wire.LayerCount {
+			l.removedCount, l.backoff = wire.LayerCount, min(8*l.backoff, maxVideoBackoff)
+		}
 	case now < l.returnAt:
 		return
 	case l.removedCount > 0:
 		l.removedCount--
+	case l.backoff > minVideoBackoff:
+		l.backoff /= 2
 	default:
 		l.backoff = 0
 	}
 	const hashMultiplier = 0x9e3779b97f4a7c15
-	l.returnAt = now.Add(l.backoff + l.backoff/64*time.Duration((seed+uint64(now))*hashMultiplier>>56))
+	l.returnAt = now.Add(l.backoff + l.backoff/128*time.Duration((seed+uint64(now))*hashMultiplier>>56))
+	if l.removedCount == 0 {
+		l.returnAt = l.returnAt.Add(trialDuration)
+	}
+}
+
+// detectQueue takes the transit time of a period, and reports whether that period and the previous one had a standing queue.
+func (l *videoLimit) detectQueue(transit time.Duration) bool {
+	if transit >= playout.MaxDelay {
+		// No frame has arrived.
+		return false
+	}
+	// The lower bound covers the short route from a core, and an error of the class clock.
+	l.baseTransit = max(min(l.baseTransit+(transit-l.baseTransit)/basePeriodCount, transit), maxUnqueuedTransit-maxTrialQueueDelay)
+	return min(transit, l.previous.transit)-l.baseTransit > maxTrialQueueDelay
 }
 
 func (l *videoLimit) recordPeriod(now timeline.Instant, sample receptionSample) {
@@ -87,15 +103,6 @@ func (l *videoLimit) recordPeriod(now timeline.Instant, sample receptionSample) 
 		l.starvedPeriods |= 1
 	}
 	l.periodEnd, l.previous = now.Add(starvationPeriod), sample
-}
-
-func (l *videoLimit) stopVideo(transit time.Duration, hasVideo bool) {
-	if l.backoff == 0 {
-		l.starvedTransit, l.hadVideo = transit, hasVideo
-	}
-	if l.removedCount < wire.LayerCount {
-		l.removedCount, l.backoff = wire.LayerCount, min(max(4*l.backoff, minVideoBackoff), maxVideoBackoff)
-	}
 }
 
 // restrictVideo returns the part of preference that the limit allows. The students' video returns with the second layer.

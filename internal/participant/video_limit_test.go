@@ -4,28 +4,63 @@ import (
 	"testing"
 	"time"
 
+	"zuhra.academy/classroom/internal/participant/playout"
 	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
 )
 
-func TestVideoReturnsOnALossyLinkUnlessItHadFilledAQueue(t *testing.T) {
-	for drainedDelay, expectsVideo := range map[time.Duration]bool{0: true, 2 * minQueueDelay: false} {
-		var limit videoLimit
-		var now timeline.Instant
-		sample := receptionSample{transit: 300 * time.Millisecond}
-		runPeriods := func(periodCount int, missedCount uint32) {
-			for range periodCount {
-				sample.packetCount, sample.lostCount, sample.shardCount = sample.packetCount+30, sample.lostCount+10, sample.shardCount+5
-				sample.missedCount, now = sample.missedCount+missedCount, now.Add(starvationPeriod)
-				limit.finishPeriod(now, sample, 1)
+const unqueuedTransit, queuedTransit = 90 * time.Millisecond, 400 * time.Millisecond
+
+// limitDriver feeds a videoLimit with periods that lose a third of their packets.
+type limitDriver struct {
+	videoLimit
+	now    timeline.Instant
+	sample receptionSample
+}
+
+func (d *limitDriver) runPeriods(periodCount int, missedCount uint32, transit time.Duration) {
+	for range periodCount {
+		s := &d.sample
+		s.packetCount, s.lostCount, s.missedCount, s.transit = s.packetCount+30, s.lostCount+10, s.missedCount+missedCount, transit
+		d.now = d.now.Add(starvationPeriod)
+		d.finishPeriod(d.now, *s, 1)
+	}
+}
+
+// waitForVideo returns the time until the lowest layer returns, on a link that loses no audio.
+func (d *limitDriver) waitForVideo(transit time.Duration) time.Duration {
+	start := d.now
+	for d.removedCount == wire.LayerCount && d.now.Sub(start) < time.Hour {
+		d.runPeriods(1, 0, transit)
+	}
+	return d.now.Sub(start)
+}
+
+func TestVideoReturnsSoonAfterStarvationOfAnyDuration(t *testing.T) {
+	// A muted teacher sends no frame, which gives the transit time playout.MaxDelay.
+	for _, transit := range []time.Duration{unqueuedTransit, playout.MaxDelay} {
+		var d limitDriver
+		for _, periodCount := range []int{starvedPeriodLimit, 20, 600} {
+			if d.runPeriods(periodCount, 25, queuedTransit); d.removedCount != wire.LayerCount {
+				t.Fatalf("video continues after %d starved periods", periodCount)
+			}
+			if wait := d.waitForVideo(transit); wait > 2*time.Second {
+				t.Errorf("video returned %v after %d starved periods, expected at most 2s", wait, periodCount)
+			}
+			if d.runPeriods(60, 0, transit); d.removedCount != 0 || d.backoff != 0 {
+				t.Errorf("30s later, removedCount = %d and backoff = %v, expected 0", d.removedCount, d.backoff)
 			}
 		}
-		if runPeriods(starvedPeriodLimit, 25); limit.removedCount == 0 {
-			t.Fatalf("video continues after %d starved periods", starvedPeriodLimit)
+	}
+}
+
+func TestVideoThatBuildsAQueueStopsBeforeAudioIsLostAndBacksOff(t *testing.T) {
+	var d limitDriver
+	d.runPeriods(starvedPeriodLimit, 25, queuedTransit)
+	for _, minWait := range []time.Duration{minVideoBackoff, 4 * time.Second, maxVideoBackoff, maxVideoBackoff} {
+		if wait := d.waitForVideo(unqueuedTransit); wait < minWait || wait > 3*minWait {
+			t.Errorf("video returned after %v, expected %v to %v", wait, minWait, 3*minWait)
 		}
-		sample.transit -= drainedDelay
-		runPeriods(4, 0)
-		if hasVideo := limit.removedCount == 0; hasVideo != expectsVideo {
-			t.Errorf("transit time fell by %v: hasVideo = %t, expected %t", drainedDelay, hasVideo, expectsVideo)
-		}
+		d.runPeriods(2, 0, queuedTransit)
 	}
 }

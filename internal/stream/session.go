@@ -99,12 +99,11 @@ type Session struct {
 	// attestationVersions are those that the peer is known to have.
 	attestationVersions [wire.AttestationKindCount]uint32
 
-	mtu                pathMTU
-	acknowledger       acknowledger
-	assembler          blockAssembler
-	receivedShardCount uint32
-	pages              pageAssembler
-	segments           segmentAssembler
+	mtu          pathMTU
+	acknowledger acknowledger
+	assembler    blockAssembler
+	pages        pageAssembler
+	segments     segmentAssembler
 }
 
 // NewSession returns the session of the open connection conn.
@@ -241,7 +240,6 @@ func (s *Session) handleChunk(now timeline.Instant, chunk *wire.Chunk, handler H
 }
 
 func (s *Session) handleShard(now timeline.Instant, shard *wire.Shard, handler Handler) (isValid bool) {
-	s.receivedShardCount++
 	block := s.assembler.addShard(s.host.Buffers, shard)
 	if block == nil {
 		return true
@@ -263,6 +261,3 @@ func (s *Session) handleBlock(now timeline.Instant, block []byte, handler Handle
 	}
 	return true
 }
-
-// GetReceivedShardCount returns the number of video shards that have arrived.
-func (s *Session) GetReceivedShardCount() uint32 { return s.receivedShardCount }

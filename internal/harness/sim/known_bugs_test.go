@@ -57,7 +57,6 @@ func TestKnownMisses(t *testing.T) {
 		{bugID: "K59", path: directory + "speaker-video-lossy-uplink.yaml", metric: "student_video_frozen"},
 		{bugID: "K60", path: "testdata/regressions/joiner-without-board.yaml", metric: "teacher_audio_on_time"},
 		{bugID: "K61", path: directory + "floor-kill-restart.yaml", metric: "unconverged_requests"},
-		{bugID: "K82", path: directory + "video-off-after-starvation.yaml", metric: "converged_video"},
 	} {
 		t.Run(test.bugID+"/"+filepath.Base(test.path), func(t *testing.T) {
 			t.Parallel()

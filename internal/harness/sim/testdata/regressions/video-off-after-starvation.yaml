@@ -1,4 +1,4 @@
-# A viewer who stopped its video for the teacher's audio keeps it off after its link has recovered.
+# A viewer who stopped its video for the teacher's audio kept it off after its link had recovered.
 seed: 2091630
 duration: 31s
 cluster: {regions: [west, east], floors: 3, cores: 6, shards: 1, relays_per_region: 5, round_trip: 70ms..100ms}
