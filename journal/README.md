@@ -477,6 +477,8 @@ Decisions:
 
 - [The load generator](load-generator.md)
 - [Allocation in the client and the load generator](generator-allocation.md)
+- [The load generator's CPU time](generator-cost.md)
+- [Which calls of the client do work](client-schedule.md)
 - [The baseline](baseline.md)
 - [Comparing with MediaMTX and Janus](peer-benchmark.md)
 - [Running one scenario on many machines](scale-out.md)

@@ -29,6 +29,10 @@ type Config struct {
 	IsScheduled bool
 	// OutputDelay is the time that the driver's codecs and audio queue add. The limits of the delay include it.
 	OutputDelay time.Duration
+	// CoalescesFrames lets the audience present other frames and events together with the teacher's next audio frame, and
+	// update its routes once for each heartbeat. That saves half of the CPU time of Advance. It is off because those frames are
+	// up to 20 ms late, so that video at 30 frames/s is uneven. Set it where no person watches (journal/client-schedule.md).
+	CoalescesFrames bool
 	// Buffers and Payloads, if set, replace the participant's own memory for received media, so that many participants can
 	// share it. Those that share Buffers must run on one goroutine.
 	Buffers  *bufferpool.Pool

@@ -131,7 +131,7 @@ func (p *Participant) needsStart() bool {
 
 // AnnounceStart lets the teacher be heard without a quorum, while the caller holds back class.RequestStart behind changes of the board.
 func (p *Participant) AnnounceStart() {
-	p.networkDueAt = 0
+	p.requestUpdate()
 	p.evidence.hasRequestedStart, p.evidence.isStartDeferred = true, true
 }
 

@@ -55,6 +55,7 @@ type Participant struct {
 	// Until networkDueAt, a viewer's Advance may only play. Any input resets it to 0. networkPolledAt is the
 	// last Advance that did more.
 	networkDueAt, networkPolledAt timeline.Instant
+	steady                        steadyPeriod
 	// stamper and mirror are nil for all but a teacher, whose first Advance was at startedAt.
 	stamper   *stamping.Stamper
 	mirror    *stateMirror
@@ -79,6 +80,7 @@ type Participant struct {
 // New returns a participant that connects at its first Advance.
 func New(config Config, network link.Network, output Output) *Participant {
 	p := &Participant{config: config, output: output, player: playout.NewPlayer(output, config.Identity.User)}
+	p.player.CoalescesFrames = config.CoalescesFrames
 	if config.Payloads != nil {
 		p.player.SetPayloadStore(config.Payloads)
 	}
@@ -104,7 +106,7 @@ func New(config Config, network link.Network, output Output) *Participant {
 
 // HandleOpen implements link.Machine.
 func (p *Participant) HandleOpen(now timeline.Instant, conn link.ConnID, _ *link.Identity) {
-	p.networkDueAt = 0
+	p.requestUpdate()
 	p.upstream.HandleOpen(now, conn)
 }
 
@@ -116,7 +118,7 @@ func (p *Participant) HandleDatagram(now timeline.Instant, conn link.ConnID, dat
 
 // HandleClose implements link.Machine.
 func (p *Participant) HandleClose(now timeline.Instant, conn link.ConnID) {
-	p.networkDueAt = 0
+	p.requestUpdate()
 	p.upstream.HandleClose(now, conn)
 }
 
@@ -124,6 +126,12 @@ func (p *Participant) HandleClose(now timeline.Instant, conn link.ConnID) {
 func (p *Participant) Advance(now timeline.Instant) timeline.Instant {
 	if p.isClosed {
 		return p.advanceClosed(now)
+	}
+	if p.steady.end != 0 {
+		if deadline, isSteady := p.advanceSteadyPeriod(now); isSteady {
+			return deadline
+		}
+		p.requestUpdate()
 	}
 	deadline := now.Add(wire.HeartbeatInterval)
 	if p.upstream.TakeRewind(now) {
@@ -147,6 +155,7 @@ func (p *Participant) Advance(now timeline.Instant) timeline.Instant {
 	// With several speakers, most calls are for one frame. The routes' timeouts need a poll only once per heartbeat.
 	if p.phase != PhaseAudience || now >= p.networkDueAt || deadline.Sub(p.networkPolledAt) > wire.HeartbeatInterval {
 		p.networkDueAt, p.networkPolledAt = p.advanceNetwork(now, goal), now
+		p.startSteadyPeriod(now, goal)
 	}
 	return min(deadline, p.networkDueAt)
 }
@@ -189,7 +198,7 @@ func (p *Participant) Submit(now timeline.Instant, request class.Request) (seque
 		request.Time = p.player.GetPosition()
 		p.hasEarlyAnswer = p.hasEarlyAnswer || request.Time == 0
 	}
-	p.networkDueAt = 0
+	p.requestUpdate()
 	if sequence, err = p.questions.addRequest(now, &p.outbox, request); err == nil {
 		p.hand.handleRequest(request.Kind, sequence)
 		if request.Kind == class.RequestStart {
@@ -229,7 +238,8 @@ func (p *Participant) sendRequests(now timeline.Instant) {
 
 // SetVideoPreference changes the video that the participant asks for.
 func (p *Participant) SetVideoPreference(_ timeline.Instant, preference VideoPreference) {
-	p.config.Video, p.networkDueAt = preference, 0
+	p.config.Video = preference
+	p.requestUpdate()
 }
 
 // GetStatus describes the participant.

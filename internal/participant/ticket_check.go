@@ -64,7 +64,7 @@ func (p *Participant) checkTicketIfDue(now timeline.Instant) {
 // HandleTicketStatus takes a gateway's answer after Config.CheckTicket.
 func (p *Participant) HandleTicketStatus(now timeline.Instant, isAccepted bool, revokedNodes []link.NodeID) {
 	c := &p.ticketChecker
-	p.networkDueAt = 0
+	p.requestUpdate()
 	p.routes.revokeCores(revokedNodes)
 	if isAccepted || c.neededSince == 0 {
 		c.refusedSince = 0
@@ -78,7 +78,7 @@ func (p *Participant) HandleTicketStatus(now timeline.Instant, isAccepted bool, 
 
 // RestartUnansweredDials follows a gateway's answer that has given the driver a new address.
 func (p *Participant) RestartUnansweredDials(now timeline.Instant) {
-	p.networkDueAt = 0
+	p.requestUpdate()
 	for _, source := range p.routes.upstream.GetSources() {
 		if !source.Observe(now).IsAnswered {
 			source.RestartDial(now)

@@ -183,6 +183,11 @@ func (s *Source) AcceptsChunk(kind wire.ChunkKind) bool {
 
 // HandleChunk implements Handler.
 func (s *Source) HandleChunk(now timeline.Instant, chunk *wire.Chunk) {
+	if chunk.Kind == wire.ChunkFrame {
+		s.upstream.Merger.AddFrame(now, &chunk.Frame)
+		return
+	}
+	s.upstream.controlChunkCount++
 	if chunk.Kind == wire.ChunkHeartbeat && chunk.Heartbeat.Time >= s.heartbeat.Time {
 		s.addTransit(now, &chunk.Heartbeat)
 		if chunk.Heartbeat.Time > s.heartbeat.Time {

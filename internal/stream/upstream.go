@@ -50,6 +50,8 @@ type Upstream struct {
 	sources       []*Source
 	heartbeatTime timeline.ClassTime
 	lossRate      float64
+	// controlChunkCount counts the chunks other than frames, and wraps.
+	controlChunkCount uint32
 	// report is the primary source's last.
 	report wire.Report
 	// partialPage is the page in transfer, which the next parent continues.
@@ -196,14 +198,15 @@ func (u *Upstream) GetCapacity() congestion.Rate {
 	return congestion.Rate(u.report.CapacityKbps) * congestion.Kbps
 }
 
+// GetControlChunkCount returns a number that changes when a source receives anything but a frame, a ping or an acknowledgement.
+func (u *Upstream) GetControlChunkCount() uint32 { return u.controlChunkCount }
+
 // GetLossRate returns the loss on the downlink from the primary source.
 func (u *Upstream) GetLossRate() float64 { return u.lossRate }
 
 func (u *Upstream) handleChunk(now timeline.Instant, source *Source, chunk *wire.Chunk) {
 	var err error
 	switch chunk.Kind {
-	case wire.ChunkFrame:
-		u.Merger.AddFrame(now, &chunk.Frame)
 	case wire.ChunkSnapshot:
 		err = u.handleSnapshot(now, source, slices.Clone(chunk.Body))
 	case wire.ChunkAttestation:

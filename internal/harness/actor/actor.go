@@ -186,6 +186,19 @@ func (a *Actor) Advance(driverTime timeline.Instant) timeline.Instant {
 	}
 }
 
+// GetNetworkDeadline returns the time before which Advance uses no network, unless a handler is called.
+func (a *Actor) GetNetworkDeadline() timeline.Instant {
+	// A student may answer as soon as playout shows a quiz.
+	if a.participant == nil || len(a.classPlan.Quizzes) > 0 {
+		return 0
+	}
+	deadline := a.participant.GetNetworkDeadline()
+	if deadline == 0 {
+		return 0
+	}
+	return a.group.toDriver(min(a.actionAt, a.clock.toTrue(deadline)))
+}
+
 func (a *Actor) advanceForger(now timeline.Instant) timeline.Instant {
 	if a.forger != nil && now >= a.forger.end {
 		a.forger.upstream.Close()

@@ -293,6 +293,7 @@ func (g *generator) startActor(ctx context.Context, a loopActor) {
 			return
 		}
 		batcher := loop.poller.NewBatcher(access, a.GetLink(), endpoint)
+		participantConfig.CoalescesFrames = true
 		a.Start(now, participantConfig, batcher)
 		batcher.SetMachine(now, coarseActor{a.Actor})
 		endpoint.Attach(batcher)

@@ -33,6 +33,9 @@ func (p *Player) insertFrame(frames *ring.Queue[wire.Frame], frame *wire.Frame) 
 	for ; index != frames.Start() && frames.At(index-1).Capture > frame.Capture; index-- {
 		*frames.At(index), *frames.At(index - 1) = *frames.At(index - 1), *frames.At(index)
 	}
+	if index == frames.Start() {
+		p.dueAt = 0
+	}
 }
 
 // removeFrame removes the first of frames, whose payload is invalid afterwards.

@@ -45,6 +45,11 @@ const (
 
 // Player buffers frames and events and presents them on time. It implements stream.Sink.
 type Player struct {
+	// CoalescesFrames is participant.Config.CoalescesFrames.
+	CoalescesFrames bool
+	// dueAt is the result of the last Advance, or 0 once a frame has arrived that may be due sooner.
+	dueAt timeline.Instant
+
 	output   Output
 	payloads PayloadStore
 	gate     gate
@@ -132,7 +137,9 @@ func (p *Player) Rewind() {
 			p.playedBeforeRewind[slot] = playedStream{v.lastStream, v.lastCapture}
 		}
 	}
-	*p = Player{output: p.output, payloads: p.payloads, gate: p.gate, playedBeforeRewind: p.playedBeforeRewind}
+	*p = Player{
+		CoalescesFrames: p.CoalescesFrames, output: p.output, payloads: p.payloads, gate: p.gate, playedBeforeRewind: p.playedBeforeRewind,
+	}
 }
 
 // playedStream is how far the audio and the video of one publisher have played.
@@ -195,8 +202,12 @@ func (p *Player) Advance(now timeline.Instant, classNow timeline.ClassTime, goal
 		p.advancePicture(now, slot)
 	}
 	p.trimSilence()
-	return now.Add(p.getWait())
+	p.dueAt = now.Add(p.getWait())
+	return p.dueAt
 }
+
+// GetDueTime returns when Advance is next needed, if the player has received nothing but frames since the last one.
+func (p *Player) GetDueTime() timeline.Instant { return p.dueAt }
 
 // advanceTeacher moves the lead, the teacher's voice and the position of the events.
 func (p *Player) advanceTeacher(now timeline.Instant, elapsed time.Duration) {
@@ -258,6 +269,10 @@ func (p *Player) getWait() time.Duration {
 			wait = min(wait, c.getTimeUntil(due))
 		}
 	}
+	if teacher := &p.voices[class.TeacherSlot]; p.CoalescesFrames && teacher.state == voicePlaying && p.areVoicesAtLead() {
+		includeDue(&teacher.cursor, max(teacher.frames.Front().Capture, teacher.position+1))
+		return wait
+	}
 	for slot := range p.voices {
 		v, picture := &p.voices[slot], &p.pictures[slot]
 		if v.state == voicePlaying {
@@ -271,4 +286,14 @@ func (p *Player) getWait() time.Duration {
 		includeDue(&cursor{p.position, p.lead.rate}, due)
 	}
 	return wait
+}
+
+// areVoicesAtLead reports whether every voice plays at the audience's lead, and a further frame of delay stays within the limit.
+func (p *Player) areVoicesAtLead() bool {
+	for slot := range p.voices {
+		if v := &p.voices[slot]; v.state == voiceWaiting || v.state == voicePlaying && v.position != p.lead.position {
+			return false
+		}
+	}
+	return p.classNow >= p.followsVoicesFrom && p.classNow.Sub(p.lead.position) <= p.goal.Limit-wire.AudioFrameDuration
 }

@@ -29,6 +29,8 @@ type Endpoint interface {
 // Machine is a client that a Batcher can run.
 type Machine interface {
 	link.Machine
+	// GetNetworkDeadline returns the time before which Advance uses no network, unless a handler is called.
+	GetNetworkDeadline() timeline.Instant
 	// ListHotMemory adds the memory that the calls within duration from now are likely to touch.
 	ListHotMemory(list *hotmemory.List, duration time.Duration)
 }
@@ -58,8 +60,8 @@ type event struct {
 // The machine gets the same calls with the same times as on a loop that is never late, and its packets reach
 // the socket at the same times. A packet that has not been read yet cannot arrive before the downlink's minimum
 // delay, so the machine can run that far ahead. A packet that it sends is not due at the socket before the
-// uplink's minimum delay, so it can wait that long. The deadline that Advance returns is the end of that wait:
-// any lag of the loop is lag on the wire.
+// uplink's minimum delay, so it can wait that long. A call that only plays waits for the next one that can send.
+// The deadline that Advance returns is the end of that wait: any lag of the loop is lag on the wire.
 //
 // It is the link.Machine of the endpoint and the link.Network of the client, whose sockets are all dialed and
 // carry the tag that NewBatcher was given. Nothing else may send on the link or rebind the sockets.
@@ -67,7 +69,7 @@ type Batcher struct {
 	poller   *Poller
 	endpoint Endpoint
 	machine  Machine
-	// A batch runs until lead after the real time, and starts at most slack after its first call is due.
+	// A batch runs until lead after the real time, and starts at most slack after the first call that can send is due.
 	lead, slack timeline.Instant
 	// clock is the time of the last call into machine, and deadline the result of its last Advance.
 	clock, deadline timeline.Instant
@@ -193,7 +195,6 @@ func (b *Batcher) runBatch(horizon timeline.Instant) {
 			next = min(next, b.events[doneCount].at)
 		}
 		if next > horizon {
-			b.batchAt = min(next, horizon.Add(maxIdleDuration)) + b.slack
 			break
 		}
 		b.clock = next
@@ -207,6 +208,10 @@ func (b *Batcher) runBatch(horizon timeline.Instant) {
 		}
 	}
 	b.events, b.isRunning = slices.Delete(b.events, 0, doneCount), false
+	b.batchAt = min(max(b.deadline, b.machine.GetNetworkDeadline()), horizon.Add(maxIdleDuration)) + b.slack
+	if len(b.events) > 0 {
+		b.batchAt = min(b.batchAt, b.events[0].at+b.slack)
+	}
 	b.hotMemory.Reset()
 	b.machine.ListHotMemory(&b.hotMemory, b.getHorizon(b.batchAt).Sub(horizon))
 }

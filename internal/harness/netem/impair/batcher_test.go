@@ -72,6 +72,7 @@ func (e testEndpoint) Flush() {
 }
 
 // loggingMachine records its calls. It sends every 20 ms, and 3 ms after a datagram.
+// Every 7 ms it has a timer that sends nothing.
 type loggingMachine struct {
 	network         link.Network
 	log             []string
@@ -109,6 +110,11 @@ func (m *loggingMachine) Advance(now timeline.Instant) timeline.Instant {
 	if now >= m.tickAt {
 		m.tickAt = now.Add(20 * time.Millisecond)
 	}
+	const playInterval = 7 * tickDuration
+	return min(m.GetNetworkDeadline(), (now/playInterval+1)*playInterval)
+}
+
+func (m *loggingMachine) GetNetworkDeadline() timeline.Instant {
 	return min(m.tickAt, m.replyAt, m.closeAt)
 }
 

@@ -1,0 +1,52 @@
+package participant
+
+import (
+	"zuhra.academy/classroom/internal/participant/playout"
+	"zuhra.academy/classroom/internal/selection"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+// steadyHeartbeatAge leaves the selector two updates before any primary relay can count as late.
+const steadyHeartbeatAge = relayMaxAge - 2*wire.HeartbeatInterval
+
+// steadyPeriod is a time in which a viewer's goal, phase and routes need no update, so that Advance only plays and
+// acknowledges. Any chunk other than a frame ends it (journal/client-schedule.md).
+type steadyPeriod struct {
+	// end is 0 outside a period. goal and controlChunkCount are the values at its start.
+	end               timeline.Instant
+	goal              playout.Goal
+	controlChunkCount uint32
+}
+
+// requestUpdate makes the next Advance update the routes.
+func (p *Participant) requestUpdate() { p.networkDueAt, p.steady.end = 0, 0 }
+
+// startSteadyPeriod follows an update of the routes. It does nothing unless the primary delivers and no request is pending.
+func (p *Participant) startSteadyPeriod(now timeline.Instant, goal playout.Goal) {
+	source := p.routes.getSource()
+	if p.config.CoalescesFrames && p.phase == PhaseAudience && source != nil &&
+		p.routes.selector.GetState() == selection.StateSteady && p.outbox.GetDeadline() == timeline.Never {
+		end := now.Add(steadyHeartbeatAge - source.GetHeartbeatAge(now))
+		p.steady = steadyPeriod{end: end, goal: goal, controlChunkCount: p.upstream.GetControlChunkCount()}
+	}
+}
+
+// advanceSteadyPeriod is Advance within a steady period. It returns false if the period is over.
+func (p *Participant) advanceSteadyPeriod(now timeline.Instant) (deadline timeline.Instant, isSteady bool) {
+	if now >= p.steady.end || p.steady.controlChunkCount != p.upstream.GetControlChunkCount() {
+		return 0, false
+	}
+	if deadline = p.player.GetDueTime(); now >= deadline {
+		if deadline = p.player.Advance(now, p.upstream.Clock.GetClassTime(now), p.steady.goal); p.player.HasEnded() {
+			return 0, false
+		}
+	}
+	if now >= p.networkDueAt {
+		p.networkDueAt = p.upstream.Advance(now)
+	}
+	return min(deadline, p.networkDueAt, p.steady.end), true
+}
+
+// GetNetworkDeadline returns the time before which Advance does not use the network, unless another method is called.
+func (p *Participant) GetNetworkDeadline() timeline.Instant { return min(p.networkDueAt, p.steady.end) }
