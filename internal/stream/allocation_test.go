@@ -35,15 +35,16 @@ func TestRepairedAndReorderedVideoAllocatesNothing(t *testing.T) {
 		}
 		owner.expected = append(owner.expected, frame.Payload)
 		blocks = append(blocks, NewBlock([][]byte{wire.AppendFrame(nil, &frame)}, BlockContent{}))
-		blocks[sequence].getShard(sequence, 4) // The encoder allocates its parity on first use.
+		blocks[sequence].encoder.AppendShard(nil, 4) // The encoder allocates its parity on first use.
 	}
 	host := NewHost(nil)
 	session, source := NewSession(0, host, 1, Policy{}), NewUpstream(host, link.ClassRoute{}, owner).AddSource(link.Address{}, Policy{})
-	var first uint32
+	first, buffer := uint32(0), make([]byte, 0, wire.MaxShardSize)
 	allocationCount := testing.AllocsPerRun(runCount, func() {
 		for _, number := range [...]uint32{first + 1, first} {
 			for _, index := range [...]int{3, 0, 4} {
-				shard := blocks[number].getShard(number, index)
+				data := blocks[number].encoder.AppendShard(buffer, index)
+				shard := wire.Shard{Block: uint16(number), Index: uint8(index), SourceCount: 3, Data: data}
 				session.handleShard(0, &shard, source)
 			}
 		}

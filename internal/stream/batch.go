@@ -104,14 +104,13 @@ func (w *batchWriter) writeChunks(segmentSize int) {
 }
 
 func (w *batchWriter) writeShard(shard *selectedShard) {
-	*w.datagram = wire.AppendShardHeader(*w.datagram, &shard.Shard)
+	*w.datagram = wire.AppendShardHeader(*w.datagram, shard.ShardHeader)
 	host, start := w.session.host, len(*w.datagram)
-	buffered := bufferedShard{&shard.Data[0], start, start + len(shard.Data)}
-	if buffered == w.previous {
-		*w.datagram = (*w.datagram)[:buffered.end]
-	} else {
-		*w.datagram = append(*w.datagram, shard.Data...)
+	buffered := bufferedShard{shard.block, shard.Index, start, start + int(shard.DataSize)}
+	if buffered != w.previous {
+		*w.datagram = shard.block.encoder.AppendShard(*w.datagram, int(shard.Index))
 	}
+	*w.datagram = (*w.datagram)[:buffered.end]
 	host.buffers[len(host.batch)-1].shard = buffered
 	w.packet.block, w.packet.hasShard = shard.number, true
 }
@@ -130,8 +129,8 @@ func (w *batchWriter) writeShards() {
 // sortShards puts the largest first. The shards of one block are in that order, and checking it is cheaper than sorting.
 func sortShards(shards []selectedShard) {
 	for index := 1; index < len(shards); index++ {
-		if len(shards[index].Data) > len(shards[index-1].Data) {
-			slices.SortStableFunc(shards, func(a, b selectedShard) int { return len(b.Data) - len(a.Data) })
+		if shards[index].DataSize > shards[index-1].DataSize {
+			slices.SortStableFunc(shards, func(a, b selectedShard) int { return int(b.DataSize) - int(a.DataSize) })
 			return
 		}
 	}

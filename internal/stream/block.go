@@ -9,8 +9,8 @@ import (
 type Block struct {
 	encoder erasure.Encoder
 	content BlockContent
-	// frames is the encoder's source without the padding.
-	frames []byte
+	// paddingSize is the number of zeros that follow the frames in the last source shard.
+	paddingSize int
 }
 
 // BlockContent holds the tracks that have a frame in a block, those that have a frame on which later
@@ -19,21 +19,21 @@ type BlockContent struct {
 	Tracks, References, Keyframes wire.VideoSet
 }
 
-// NewBlock returns the block of these encoded frames, which total at most wire.MaxBlockSize bytes. Its shards
+// NewBlock returns the block of these encoded frames, which total at most wire.MaxBlockSize bytes. It retains frames. Its shards
 // are as small as their number allows, which makes parity cheap.
 func NewBlock(frames [][]byte, content BlockContent) *Block {
-	paddedSize, sourceCount := erasure.GetPaddedSize(sumSizes(frames), wire.MaxShardSize)
-	return encodeBlock(frames, content, paddedSize, sourceCount)
+	size := sumSizes(frames)
+	paddedSize, sourceCount := erasure.GetPaddedSize(size, wire.MaxShardSize)
+	return &Block{erasure.NewEncoder(frames, sourceCount, paddedSize/sourceCount), content, paddedSize - size}
 }
 
 // NewLargeBlock is NewBlock with shards of wire.LargeShardSize. The last one is sent without its padding, which
 // leaves the rest of that datagram to the audio. Queue it only on a session whose UsesLargeBlocks is true.
 func NewLargeBlock(frames [][]byte, content BlockContent) *Block {
-	paddedSize, sourceCount := erasure.GetPaddedSize(sumSizes(frames), wire.LargeShardSize)
-	if sourceCount > 1 {
-		paddedSize = sourceCount * wire.LargeShardSize
-	}
-	return encodeBlock(frames, content, paddedSize, sourceCount)
+	size := sumSizes(frames)
+	shardSize := min(size, wire.LargeShardSize)
+	sourceCount := (size + shardSize - 1) / shardSize
+	return &Block{erasure.NewEncoder(frames, sourceCount, shardSize), content, sourceCount*shardSize - size}
 }
 
 func sumSizes(frames [][]byte) (size int) {
@@ -43,22 +43,12 @@ func sumSizes(frames [][]byte) (size int) {
 	return size
 }
 
-func encodeBlock(frames [][]byte, content BlockContent, paddedSize, sourceCount int) *Block {
-	source := make([]byte, 0, paddedSize)
-	for _, frame := range frames {
-		source = append(source, frame...)
+// getShardHeader returns the header of the shard at index of the block, which has this number in its session.
+func (b *Block) getShardHeader(number uint32, index int) wire.ShardHeader {
+	sourceCount, shardSize := b.encoder.GetSourceCount(), b.encoder.GetShardSize()
+	header := wire.ShardHeader{Block: uint16(number), Index: uint8(index), SourceCount: uint8(sourceCount), DataSize: uint16(shardSize)}
+	if index == sourceCount-1 && shardSize == wire.LargeShardSize && b.paddingSize > wire.OmissionHeaderSize {
+		header.DataSize, header.OmittedSize = uint16(shardSize-b.paddingSize), uint16(b.paddingSize)
 	}
-	return &Block{erasure.NewEncoder(source[:paddedSize], sourceCount), content, source}
-}
-
-// getShard returns the shard at index of the block, which has this number in its session.
-func (b *Block) getShard(number uint32, index int) wire.Shard {
-	sourceCount, data := b.encoder.GetSourceCount(), b.encoder.GetShard(index)
-	shard := wire.Shard{Block: uint16(number), Index: uint8(index), SourceCount: uint8(sourceCount), Data: data}
-	if index == sourceCount-1 && len(data) == wire.LargeShardSize {
-		if paddingSize := sourceCount*len(data) - len(b.frames); paddingSize > wire.OmissionHeaderSize {
-			shard.Data, shard.OmittedSize = data[:len(data)-paddingSize], uint16(paddingSize)
-		}
-	}
-	return shard
+	return header
 }

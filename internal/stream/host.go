@@ -73,16 +73,20 @@ type Host struct {
 	scratch  []byte
 }
 
+// datagramBufferSize has room for the padding that a shard's datagram omits.
+const datagramBufferSize = link.LargeDatagramSize + wire.LargeShardSize
+
 // datagramBuffer is the memory of one index of the batch.
 type datagramBuffer struct {
 	storage []byte
 	shard   bufferedShard
 }
 
-// bufferedShard says that a buffer holds a copy of immutable data from start to end. Consecutive viewers mostly get the
+// bufferedShard says that a buffer holds the shard of block at index from start to end. Consecutive viewers mostly get the
 // same shards, which are then copied once.
 type bufferedShard struct {
-	data       *byte
+	block      *Block
+	index      uint8
 	start, end int
 }
 
@@ -111,7 +115,7 @@ func (h *Host) startBatch() {
 // addDatagram appends an empty datagram to the batch, and returns it with the shard that its buffer still holds.
 func (h *Host) addDatagram() (*[]byte, bufferedShard) {
 	if len(h.batch) == len(h.buffers) {
-		h.buffers = append(h.buffers, datagramBuffer{storage: make([]byte, 0, link.LargeDatagramSize)})
+		h.buffers = append(h.buffers, datagramBuffer{storage: make([]byte, 0, datagramBufferSize)})
 	}
 	buffer := &h.buffers[len(h.batch)]
 	previous := buffer.shard

@@ -81,7 +81,7 @@ func (s *Session) replaceLargeBlocks() {
 		case s.blocks.Len() >= maxBlockCount:
 			s.expireBlock(sent)
 		default:
-			block := NewBlock([][]byte{sent.block.frames}, sent.block.content)
+			block := NewBlock(sent.block.encoder.GetParts(), sent.block.content)
 			sent.block = nil
 			s.blocks.Push(sentBlock{
 				block: block, openTracks: sent.openTracks, priority: sent.priority, missingCount: int16(block.encoder.GetSourceCount()),

@@ -16,7 +16,8 @@ const (
 
 // selectedShard is a shard of the next batch, and the number of its block.
 type selectedShard struct {
-	wire.Shard
+	wire.ShardHeader
+	block  *Block
 	number uint32
 }
 
@@ -86,8 +87,8 @@ func (c *scheduler) selectBlock(number uint32, shardCount int, allowance time.Du
 		if isParity {
 			s.host.Stats.RepairShards++
 		}
-		shard := sent.block.getShard(number, int(sent.sentCount))
-		s.host.shards = append(s.host.shards, selectedShard{shard, number})
+		shard := sent.block.getShardHeader(number, int(sent.sentCount))
+		s.host.shards = append(s.host.shards, selectedShard{shard, sent.block, number})
 		c.size += datagramOverhead + shard.GetEncodedSize()
 		c.datagramCount++
 		if sent.unsentCopyCount == 0 && sent.inFlightCount >= sent.missingCount {

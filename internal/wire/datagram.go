@@ -227,29 +227,35 @@ type Shard struct {
 // omissionFlag is set in a shard's size field if OmittedSize follows.
 const omissionFlag = 0x8000
 
-// GetEncodedSize returns the number of bytes that AppendShard appends.
-func (s *Shard) GetEncodedSize() int {
-	if s.OmittedSize > 0 {
-		return ShardHeaderSize + OmissionHeaderSize + len(s.Data)
+// ShardHeader describes a Shard whose Data has DataSize bytes.
+type ShardHeader struct {
+	Block                 uint16
+	Index, SourceCount    uint8
+	DataSize, OmittedSize uint16
+}
+
+// GetEncodedSize returns the size of the header and the data.
+func (h ShardHeader) GetEncodedSize() int {
+	if h.OmittedSize > 0 {
+		return ShardHeaderSize + OmissionHeaderSize + int(h.DataSize)
 	}
-	return ShardHeaderSize + len(s.Data)
+	return ShardHeaderSize + int(h.DataSize)
 }
 
 // AppendShard appends a ChunkShard.
 func AppendShard(dst []byte, shard Shard) []byte {
-	return append(AppendShardHeader(dst, &shard), shard.Data...)
+	header := ShardHeader{shard.Block, shard.Index, shard.SourceCount, uint16(len(shard.Data)), shard.OmittedSize}
+	return append(AppendShardHeader(dst, header), shard.Data...)
 }
 
 // AppendShardHeader is AppendShard without the data.
-func AppendShardHeader(dst []byte, shard *Shard) []byte {
-	dst = binary.BigEndian.AppendUint16(append(dst, byte(ChunkShard)), shard.Block)
-	dst = append(dst, shard.Index, shard.SourceCount)
-	if size := uint16(len(shard.Data)); shard.OmittedSize > 0 {
-		dst = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(dst, size|omissionFlag), shard.OmittedSize)
-	} else {
-		dst = binary.BigEndian.AppendUint16(dst, size)
+func AppendShardHeader(dst []byte, header ShardHeader) []byte {
+	dst = binary.BigEndian.AppendUint16(append(dst, byte(ChunkShard)), header.Block)
+	dst = append(dst, header.Index, header.SourceCount)
+	if header.OmittedSize > 0 {
+		return binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(dst, header.DataSize|omissionFlag), header.OmittedSize)
 	}
-	return dst
+	return binary.BigEndian.AppendUint16(dst, header.DataSize)
 }
 
 func readShard(r *codec.Reader) Shard {

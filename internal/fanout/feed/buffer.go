@@ -92,7 +92,6 @@ type Buffer struct {
 	mutesVersion uint32
 	// heartbeatCount and version count heartbeats, and changes of any kind.
 	heartbeatCount, version uint32
-	frameScratch            [][]byte
 }
 
 // NewBuffer returns an empty buffer of the class whose clock this is.
@@ -208,7 +207,7 @@ func (b *Buffer) getBlock(first uint32, members uint64, isLarge bool) *stream.Bl
 			return shared.block
 		}
 	}
-	frames := b.frameScratch[:0]
+	frames := make([][]byte, 0, bits.OnesCount64(members))
 	var content stream.BlockContent
 	for index, rest := first, members; rest != 0; index, rest = index+1, rest>>1 {
 		if member := b.video.At(index); rest&1 != 0 {
@@ -227,8 +226,6 @@ func (b *Buffer) getBlock(first uint32, members uint64, isLarge bool) *stream.Bl
 		newBlock = stream.NewLargeBlock
 	}
 	block := newBlock(frames, content)
-	clear(frames)
-	b.frameScratch = frames
 	head.blocks = append(head.blocks, sharedBlock{members, block, isLarge})
 	return block
 }

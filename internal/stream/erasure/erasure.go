@@ -14,12 +14,11 @@ func getCoefficient(parityIndex, sourceIndex int) byte {
 	return invertElement(byte(parityIndex ^ sourceIndex))
 }
 
-// Encoder produces the shards of one block.
+// Encoder produces the shards of one block. The block is the concatenation of parts, followed by zeros. It is never
+// copied, so that the many blocks that contain one frame share that frame's memory and cache lines.
 type Encoder struct {
-	source      []byte
-	shardSize   int
-	sourceCount int
-	parity      [][]byte
+	shardSize, sourceCount int
+	parts, parity          [][]byte
 }
 
 // GetPaddedSize returns the size to which a block of dataSize bytes is padded so that it divides into
@@ -29,10 +28,13 @@ func GetPaddedSize(dataSize, maxShardSize int) (paddedSize, sourceCount int) {
 	return (dataSize + sourceCount - 1) / sourceCount * sourceCount, sourceCount
 }
 
-// NewEncoder returns the encoder of source, whose size is a multiple of sourceCount. It retains source.
-func NewEncoder(source []byte, sourceCount int) Encoder {
-	return Encoder{source: source, shardSize: len(source) / sourceCount, sourceCount: sourceCount}
+// NewEncoder returns the encoder of parts, which total at most sourceCount*shardSize bytes. It retains parts.
+func NewEncoder(parts [][]byte, sourceCount, shardSize int) Encoder {
+	return Encoder{parts: parts, shardSize: shardSize, sourceCount: sourceCount}
 }
+
+// GetParts returns the argument of NewEncoder.
+func (e *Encoder) GetParts() [][]byte { return e.parts }
 
 // GetSourceCount returns the number of shards that restore the block.
 func (e *Encoder) GetSourceCount() int { return e.sourceCount }
@@ -40,23 +42,44 @@ func (e *Encoder) GetSourceCount() int { return e.sourceCount }
 // GetShardSize returns the size of every shard.
 func (e *Encoder) GetShardSize() int { return e.shardSize }
 
-// GetShard returns the shard with this index, below ShardIndexCount. Every shard of a block with one
+// AppendShard appends the shard with this index, below ShardIndexCount. Every shard of a block with one
 // source shard is that shard.
-func (e *Encoder) GetShard(index int) []byte {
+func (e *Encoder) AppendShard(dst []byte, index int) []byte {
 	if e.sourceCount == 1 {
-		return e.source
-	}
-	if index < e.sourceCount {
-		return e.source[index*e.shardSize:][:e.shardSize]
-	}
-	for len(e.parity) <= index-e.sourceCount {
-		shard := make([]byte, e.shardSize)
-		for sourceIndex := range e.sourceCount {
-			field.GalMulSliceXor(getCoefficient(e.sourceCount+len(e.parity), sourceIndex), e.GetShard(sourceIndex), shard)
+		index = 0
+	} else if index >= e.sourceCount {
+		for len(e.parity) <= index-e.sourceCount {
+			e.parity = append(e.parity, e.computeParity(e.sourceCount+len(e.parity)))
 		}
-		e.parity = append(e.parity, shard)
+		return append(dst, e.parity[index-e.sourceCount]...)
 	}
-	return e.parity[index-e.sourceCount]
+	offset, end := index*e.shardSize, len(dst)+e.shardSize
+	for _, part := range e.parts {
+		if offset >= len(part) {
+			offset -= len(part)
+			continue
+		}
+		dst, offset = append(dst, part[offset:min(len(part), offset+end-len(dst))]...), 0
+		if len(dst) == end {
+			return dst
+		}
+	}
+	return append(dst, make([]byte, end-len(dst))...)
+}
+
+func (e *Encoder) computeParity(index int) []byte {
+	shard := make([]byte, e.shardSize)
+	sourceIndex, offset := 0, 0
+	for _, part := range e.parts {
+		for len(part) > 0 {
+			size := min(len(part), e.shardSize-offset)
+			field.GalMulSliceXor(getCoefficient(index, sourceIndex), part[:size], shard[offset:offset+size])
+			if part, offset = part[size:], offset+size; offset == e.shardSize {
+				sourceIndex, offset = sourceIndex+1, 0
+			}
+		}
+	}
+	return shard
 }
 
 // Decoder restores one block from its shards.

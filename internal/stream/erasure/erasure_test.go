@@ -22,16 +22,38 @@ func makeSource(size int) []byte {
 	return source
 }
 
+// newSplitEncoder returns the encoder of source, in parts that are both smaller and larger than a shard.
+func newSplitEncoder(source []byte, sourceCount int) Encoder {
+	var parts [][]byte
+	random, shardSize := rand.New(rand.NewPCG(1, uint64(len(source)))), len(source)/sourceCount
+	for len(source) > 0 {
+		size := min(random.IntN(3*shardSize), len(source))
+		parts, source = append(parts, source[:size]), source[size:]
+	}
+	return NewEncoder(parts, sourceCount, shardSize)
+}
+
+func TestPartsAreFollowedByZeros(t *testing.T) {
+	const sourceCount, shardSize = 3, 40
+	for paddingSize := range shardSize {
+		part := makeSource(sourceCount*shardSize - paddingSize)
+		encoder := NewEncoder([][]byte{part}, sourceCount, shardSize)
+		for _, indexes := range [][]int{{0, 1, 2}, {3, 4, 5}} {
+			checkDecoding(t, slices.Concat(part, make([]byte, paddingSize)), &encoder, indexes)
+		}
+	}
+}
+
 func checkDecoding(t *testing.T, source []byte, encoder *Encoder, indexes []int) {
 	t.Helper()
 	decoder := NewDecoder(&testBuffers, encoder.GetSourceCount(), encoder.GetShardSize())
 	defer decoder.ReleaseBuffer()
 	for position, index := range indexes {
-		block := decoder.AddShard(index, encoder.GetShard(index))
+		block := decoder.AddShard(index, encoder.AppendShard(nil, index))
 		if isLast := position == len(indexes)-1; isLast && !bytes.Equal(block, source) || !isLast && block != nil {
 			t.Fatalf("shards %v: wrong result after shard %d", indexes, index)
 		}
-		if decoder.AddShard(index, encoder.GetShard(index)) != nil {
+		if decoder.AddShard(index, encoder.AppendShard(nil, index)) != nil {
 			t.Fatalf("shards %v: the duplicate of shard %d returned a block", indexes, index)
 		}
 	}
@@ -41,7 +63,7 @@ func TestAnySourceCountShardsRestoreTheBlock(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for sourceCount := 1; sourceCount <= wire.MaxSourceShardCount; sourceCount++ {
 		source := makeSource(sourceCount * (1 + random.IntN(100)))
-		encoder := NewEncoder(source, sourceCount)
+		encoder := newSplitEncoder(source, sourceCount)
 		checkDecoding(t, source, &encoder, random.Perm(ShardIndexCount)[:sourceCount])
 		checkDecoding(t, source, &encoder, random.Perm(sourceCount + 1)[:sourceCount])
 	}
@@ -49,7 +71,7 @@ func TestAnySourceCountShardsRestoreTheBlock(t *testing.T) {
 
 func TestEveryPairOfShardsRestoresABlockOfTwo(t *testing.T) {
 	source := makeSource(2 * 5)
-	encoder := NewEncoder(source, 2)
+	encoder := newSplitEncoder(source, 2)
 	for first := range ShardIndexCount {
 		for second := range first {
 			checkDecoding(t, source, &encoder, []int{first, second})
@@ -83,13 +105,13 @@ func newLibraryCode(
 func TestParityEqualsTheLibrarysCauchyCode(t *testing.T) {
 	for _, sourceCount := range []int{2, 7, wire.MaxSourceShardCount} {
 		source := makeSource(sourceCount * 99)
-		encoder := NewEncoder(source, sourceCount)
+		encoder := newSplitEncoder(source, sourceCount)
 		code, shards := newLibraryCode(t, source, sourceCount, ShardIndexCount-sourceCount)
 		if err := code.Encode(shards); err != nil {
 			t.Fatal(err)
 		}
 		for index, expected := range shards {
-			if !bytes.Equal(encoder.GetShard(index), expected) {
+			if !bytes.Equal(encoder.AppendShard(nil, index), expected) {
 				t.Fatalf("sourceCount %d: shard %d differs", sourceCount, index)
 			}
 		}
@@ -105,8 +127,8 @@ func BenchmarkEncode(b *testing.B) {
 			name := fmt.Sprintf("k=%d/parity=%d/", sourceCount, parityCount)
 			b.Run(name+"own", func(b *testing.B) {
 				for b.Loop() {
-					encoder := NewEncoder(source, sourceCount)
-					encoder.GetShard(sourceCount + parityCount - 1)
+					encoder := newSplitEncoder(source, sourceCount)
+					encoder.AppendShard(nil, sourceCount + parityCount - 1)
 				}
 			})
 			b.Run(name+"library-exact", func(b *testing.B) { benchmarkLibraryEncode(b, source, sourceCount, parityCount) })
@@ -135,13 +157,13 @@ func BenchmarkDecode(b *testing.B) {
 	for _, shape := range [][2]int{{2, 1}, {7, 1}, {7, 3}, {27, 1}, {27, 11}} {
 		sourceCount, erasedCount := shape[0], shape[1]
 		source := makeSource(sourceCount * wire.MaxShardSize)
-		encoder := NewEncoder(source, sourceCount)
+		encoder := newSplitEncoder(source, sourceCount)
 		name := fmt.Sprintf("k=%d/erased=%d/", sourceCount, erasedCount)
 		b.Run(name+"own", func(b *testing.B) {
 			for b.Loop() {
 				decoder := NewDecoder(&testBuffers, sourceCount, wire.MaxShardSize)
 				for index := erasedCount; index < sourceCount+erasedCount; index++ {
-					decoder.AddShard(index, encoder.GetShard(index))
+					decoder.AddShard(index, encoder.AppendShard(nil, index))
 				}
 				decoder.ReleaseBuffer()
 			}
@@ -152,7 +174,7 @@ func BenchmarkDecode(b *testing.B) {
 				for b.Loop() {
 					clear(shards)
 					for index := erasedCount; index < sourceCount+erasedCount; index++ {
-						shards[index] = bytes.Clone(encoder.GetShard(index))
+						shards[index] = encoder.AppendShard(nil, index)
 					}
 					if err := code.ReconstructData(shards); err != nil {
 						b.Fatal(err)
