@@ -128,7 +128,7 @@ func BenchmarkEncode(b *testing.B) {
 			b.Run(name+"own", func(b *testing.B) {
 				for b.Loop() {
 					encoder := newSplitEncoder(source, sourceCount)
-					encoder.AppendShard(nil, sourceCount + parityCount - 1)
+					encoder.AppendShard(nil, sourceCount+parityCount-1)
 				}
 			})
 			b.Run(name+"library-exact", func(b *testing.B) { benchmarkLibraryEncode(b, source, sourceCount, parityCount) })
