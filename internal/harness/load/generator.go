@@ -38,6 +38,9 @@ const (
 	// timerResolution is that of a browser's timers and of the link model, 1 ms. It lets one wake-up of a
 	// loop serve many clients (journal/load-generator.md).
 	timerResolution timeline.Instant = 1000
+	// audienceWakeInterval adds up to 3 ms to each direction of a viewer's link. In a virtual machine, a wake-up costs as
+	// much as a viewer's batch (journal/generator-cost.md).
+	audienceWakeInterval = 4 * time.Millisecond
 	// clientsPerStageLoop keeps such a loop idle most of the time, so that its timers are late by about timerResolution.
 	clientsPerStageLoop = 32
 )
@@ -160,8 +163,12 @@ func (g *generator) runClients(ctx context.Context, decoder *json.Decoder, encod
 	population := actor.NewPopulation(g.plan)
 	population.SetClockError(g.clockError)
 	origin := udp.Now().Add(time.Until(g.start))
-	for range g.options.LoopCount + g.countStageLoops() {
-		inner, err := udp.NewPoller(udp.Options{DisableGRO: g.options.DisableGRO, WakeInterval: timerResolution.Sub(0)})
+	for index := range g.options.LoopCount + g.countStageLoops() {
+		wakeInterval := timerResolution.Sub(0)
+		if index < g.options.LoopCount {
+			wakeInterval = audienceWakeInterval
+		}
+		inner, err := udp.NewPoller(udp.Options{DisableGRO: g.options.DisableGRO, WakeInterval: wakeInterval})
 		if err == nil && g.options.SharedSockets {
 			inner, err = impair.NewSharedPoller(inner)
 		}
