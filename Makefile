@@ -26,7 +26,7 @@ RACE_PACKAGES = $(filter $(UNIT_PACKAGES),$(shell go list $(sort $(dir \
 # This package runs both ways, because -short skips its simulations.
 REPLICA_PACKAGE := ./internal/floor/replica
 
-.PHONY: build install dist dist-files run test test-unit test-system test-simulations test-swarm test-browser test-faults test-alerts check-promises bench bench-clean bench-surges bench-floor bench-peers update-pgo lint clean
+.PHONY: build install dist dist-files run test test-unit test-system test-simulations test-swarm test-browser test-faults test-alerts check-promises bench bench-dense bench-clean bench-surges bench-floor bench-peers update-pgo lint clean
 
 build: web-build
 	$(GO_BUILD) -o bin/ ./cmd/classroom ./cmd/classroom-bench
@@ -87,6 +87,10 @@ check-promises: build
 # Prints the headline number last: on-time viewers per server core, through one relay kill.
 bench: build
 	bin/classroom-bench capacity scenarios/bench.yaml $(ARGS)
+
+# The same cluster on eight CPUs, which is nearer a real relay's density. It needs 32 CPUs.
+bench-dense: build
+	bin/classroom-bench capacity scenarios/bench.yaml --server-cpus 8 --viewers 10000 $(ARGS)
 
 # The same on clean links without a fault. Pass flags as in `make bench-clean ARGS=--no-gro`.
 bench-clean: build

@@ -479,6 +479,7 @@ Decisions:
 - [Allocation in the client and the load generator](generator-allocation.md)
 - [The load generator's CPU time](generator-cost.md)
 - [Which calls of the client do work](client-schedule.md)
+- [A repeatable headline search](headline-search.md)
 - [The baseline](baseline.md)
 - [Comparing with MediaMTX and Janus](peer-benchmark.md)
 - [Running one scenario on many machines](scale-out.md)

@@ -182,7 +182,9 @@ type capacityCommand struct {
 	scenarioFlags
 	processFlags
 	reportFlags
-	TimeLimit time.Duration `default:"8m" help:"Start no trial that would end later than this."`
+	TimeLimit  time.Duration `default:"12m" help:"Start no trial that would end later than this."`
+	Seeds      int           `default:"3" help:"Require this many passed seeds for the result, and judge the speakers' rows on their pool."`
+	ServerCPUs int           `help:"Replace the file's cluster.cpus." name:"server-cpus" placeholder:"COUNT"`
 }
 
 func (c *capacityCommand) Run(ctx context.Context) error {
@@ -190,24 +192,33 @@ func (c *capacityCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if c.Seeds < 1 || c.ServerCPUs < 0 {
+		return fmt.Errorf("--seeds is %d and --server-cpus is %d, expected positive values", c.Seeds, c.ServerCPUs)
+	}
+	options.Scenario.Cluster.CPUCount = cmp.Or(c.ServerCPUs, options.Scenario.Cluster.CPUCount)
 	if options.Scenario.Cluster.CPUCount == 0 {
 		return fmt.Errorf("%s: cluster.cpus must be set, because the result is divided by it", c.Scenario)
 	}
 	options.Progress = io.Discard
-	capacity, err := load.FindCapacity(ctx, cmp.Or(c.Viewers, options.Scenario.GetViewerCount()), c.TimeLimit, os.Stdout,
-		func(ctx context.Context, viewerCount int) (*load.Report, error) {
-			fmt.Printf("trying %d viewers for %v\n", viewerCount, options.Scenario.Duration)
-			options.ViewerCount = viewerCount
-			return load.Run(ctx, options)
-		})
+	search := load.Search{
+		InitialCount: cmp.Or(c.Viewers, options.Scenario.GetViewerCount()), FirstSeed: options.Scenario.Seed, SeedCount: c.Seeds,
+		TimeLimit: c.TimeLimit, Progress: os.Stdout,
+	}
+	capacity, err := load.FindCapacity(ctx, search, func(ctx context.Context, viewerCount int, seed uint64) (*load.Report, error) {
+		fmt.Printf("trying %d viewers for %v with seed %d\n", viewerCount, options.Scenario.Duration, seed)
+		options.ViewerCount, options.Scenario.Seed = viewerCount, seed
+		return load.Run(ctx, options)
+	})
 	if err != nil {
 		return err
 	}
 	if err := cmp.Or(capacity.Best, capacity.Limit).PrintTable(os.Stdout, c.Details); err != nil {
 		return err
 	}
+	capacity.PoolSeeds(options.Scenario)
+	fmt.Println(capacity.FormatPool())
 	fmt.Println(capacity.FormatResult())
-	return c.finishCommand(capacity, capacity.Best != nil)
+	return c.finishCommand(capacity, len(capacity.PooledSeeds) >= c.Seeds && len(capacity.PooledFailures) == 0)
 }
 
 type generateCommand struct {

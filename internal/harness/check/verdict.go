@@ -55,6 +55,8 @@ type Check struct {
 	// PerRun is set if the row decides in each run of a suite, and Safety if it also does with a late load generator.
 	PerRun bool `json:"per_run,omitempty"`
 	Safety bool `json:"safety,omitempty"`
+	// IsSpeakerRow marks a row of speakers' frames over a lossy link. One run has only a few such speakers, whose links decide it.
+	IsSpeakerRow bool `json:"speaker_row,omitempty"`
 
 	SampleCount uint64 `json:"sample_count"`
 	// IndependentCount counts the taps, joins, handoffs, viewers or pairs of links in a row that allows a share

@@ -74,10 +74,8 @@ func TestFindCapacity(t *testing.T) {
 			trialCount := 0
 			capacity, err := FindCapacity(
 				t.Context(),
-				1000,
-				test.timeLimit,
-				io.Discard,
-				func(_ context.Context, count int) (*Report, error) {
+				Search{InitialCount: 1000, SeedCount: 1, TimeLimit: test.timeLimit, Progress: io.Discard},
+				func(_ context.Context, count int, _ uint64) (*Report, error) {
 					trialCount++
 					isVoid := count > test.generatorLimit || trialCount == test.voidTrial
 					row := check.Check{
@@ -128,7 +126,8 @@ func TestFindCapacity(t *testing.T) {
 }
 
 func TestSafetyViolationInAnyTrialEndsTheSearchWithoutAResult(t *testing.T) {
-	_, err := FindCapacity(t.Context(), 1000, time.Hour, io.Discard, func(_ context.Context, count int) (*Report, error) {
+	search := Search{InitialCount: 1000, SeedCount: 1, TimeLimit: time.Hour, Progress: io.Discard}
+	_, err := FindCapacity(t.Context(), search, func(_ context.Context, count int, _ uint64) (*Report, error) {
 		row := check.Check{Target: "T9", Metric: "stage_violations", Value: float64(count - 1000), Comparison: "<="}
 		row = check.NewBoundCheck(row)
 		return &Report{

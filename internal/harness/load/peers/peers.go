@@ -101,7 +101,10 @@ func measureSubject(ctx context.Context, measured subject, options *Options, res
 	if result.Server != Stream {
 		initialCount = initialStandardCount * result.CPUCount
 	}
-	capacity, err := load.FindCapacity(ctx, initialCount, options.TimeLimit, options.Progress, measured.runTrial)
+	search := load.Search{InitialCount: initialCount, SeedCount: 1, TimeLimit: options.TimeLimit, Progress: options.Progress}
+	capacity, err := load.FindCapacity(ctx, search, func(ctx context.Context, viewerCount int, _ uint64) (*load.Report, error) {
+		return measured.runTrial(ctx, viewerCount)
+	})
 	if err != nil {
 		return err
 	}
