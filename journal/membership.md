@@ -11,8 +11,23 @@ its viewers. At 300 relays an evening, the 16-bit node IDs would run out in 218 
 | Sign every ticket | Not built. Relays renew students' tickets without a gateway, and each join would cost a verification on the event loop |
 | **Sign only teachers' and moderators' tickets** | Chosen. [Tickets](tickets.md) had rejected 64 bytes of signature, but a ticket can now hold a digest of a long name |
 
-The price is that such a relay cannot renew a moderator's ticket. Floor control also still believes a relay about who made a request. Closing that needs
-requests that the browser signs, because a ticket passed along as proof could be replayed.
+## Staff's requests
+
+Signed tickets left a hole (K71): floor control believed a relay about the author of a request. The first guess was that only requests signed by the browser could close it.
+
+| Option | Result |
+|---|---|
+| The relay attaches the signed ticket | Not built. A relay that has seen a ticket once can attach it to anything |
+| The client signs each request | Not built. Every stroke would cost a signature in the browser and a verification on a floor node. Floor nodes would need the ticket key and its rotations, and the student's download would grow |
+| **Floor nodes take staff's requests only from cores** | Chosen. Teachers already sent theirs there. The filter had decoded each relay's batch before, so students' requests gain no byte and no work |
+
+A moderator still watches at a relay, and keeps idle connections to the cores, which also renew its ticket. An idle connection is pinged once a second, so a moderator
+leaves a dead core within 2.5 s, where it left a dead relay within about 0.3 s. Watching at the cores would be faster, but would add two subscriptions for each moderator to a core's single event loop.
+
+A relay can still seal a *student's* ticket with a teacher's user and session. Such requests shared the staff session's sequence numbers and cached answers, so they could displace real ones.
+Sessions, idempotency keys and rate limits now separate staff from students. Deriving the key's flag from the role changed the replay of old logs, so new commands carry it.
+
+Mutes and the start of a class also travel up the tree, so that they survive without a quorum. Relays merge and sign those again with the shared key, and so remain trusted with them.
 
 ## Node IDs
 

@@ -47,15 +47,17 @@ type Reply struct {
 	// GatewayURLs has the first of Health.GatewayURLs, for a client that knows no gateway to ask for its TicketStatus.
 	GatewayURLs []string `json:"gateway_urls,omitempty"`
 
+	// proxy is the gateway that connects for the person, or 0. findNodeAddress is set together with it.
+	proxy           link.NodeID
 	findNodeAddress func(link.NodeID) netip.AddrPort
 	// alternates has a gateway's endpoint for each node whose listed address differs.
 	alternates map[link.NodeID]Endpoint
 }
 
-// UseNodeAddresses makes the client of reply dial the result of findAddress, unless that is zero, instead of a node's public address.
-// A client inside the cluster needs that, because a NAT may forward nothing from inside.
-func UseNodeAddresses(reply *Reply, findAddress func(link.NodeID) netip.AddrPort) {
-	reply.findNodeAddress = findAddress
+// SetProxy records that the client of reply runs in gateway. It dials the result of findAddress, unless that is zero, instead of a
+// node's public address, because a NAT may forward nothing from inside.
+func SetProxy(reply *Reply, gateway link.NodeID, findAddress func(link.NodeID) netip.AddrPort) {
+	reply.proxy, reply.findNodeAddress = gateway, findAddress
 }
 
 // Identity is the person that a token names.
@@ -88,6 +90,7 @@ func (r *Reply) GetIdentity() link.Identity {
 		Role:    r.Identity.Role.GetLinkRole(),
 		User:    r.Identity.User,
 		Name:    r.Identity.Name,
+		Node:    r.proxy,
 		Session: r.Identity.Session,
 	}
 }

@@ -177,7 +177,7 @@ func (s *TicketSealer) Seal(ticket Ticket) (string, error) {
 	}
 	plaintext = append(plaintext, person...)
 	key := &(*s.keys.Load())[0]
-	if identity.Role.NeedsSignedTicket() {
+	if identity.Role.IsStaff() {
 		if plaintext, err = key.appendSignature(plaintext); err != nil {
 			return "", err
 		}
@@ -202,7 +202,7 @@ func (s *TicketSealer) Open(sealed string, now time.Time) (Ticket, error) {
 	}
 	var header ticketHeader
 	headerSize, err := binary.Decode(plaintext, binary.BigEndian, &header)
-	if err == nil && header.Role.NeedsSignedTicket() {
+	if err == nil && header.Role.IsStaff() {
 		plaintext, err = key.verifySignature(plaintext)
 	}
 	isDigest := header.UserSize == digestUserSize

@@ -51,6 +51,10 @@ func (h *hostedClass) mustSuspend(now timeline.Instant, p *person) bool {
 	if p.Identity.Role == link.RoleTeacher {
 		return h.endedAt == 0 && h.hasNewerSession(now, p)
 	}
+	if p.Identity.Role == link.RoleModerator {
+		// A moderator chooses the core for its requests by the heartbeats, which a suspended connection lacks.
+		return false
+	}
 	return now >= p.accessUntil || h.isAwaitingMutes(now) || h.hasNewerSession(now, p)
 }
 

@@ -15,7 +15,7 @@ func (c *classState) closeSession(author roster.Index, command *Command) class.A
 	if id >= command.Session {
 		return newRefusal(class.RefusalInvalid)
 	}
-	closed := c.sessions.Modify(author).getSession(id, command.Role)
+	closed := c.openSession(author, id, command.Role)
 	if closed == nil {
 		return newRefusal(class.RefusalInvalid)
 	}

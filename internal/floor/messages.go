@@ -60,6 +60,8 @@ type Key struct {
 	User     class.UserID `cbor:"2,keyasint,omitempty"`
 	Session  uint64       `cbor:"3,keyasint,omitempty"`
 	Sequence uint32       `cbor:"4,keyasint,omitempty"`
+	// IsStaff keeps a student's ticket, which a relay can seal for any user and session, from sharing the answers of a staff session.
+	IsStaff bool `cbor:"310,keyasint,omitempty"`
 }
 
 // Command is a request and its authenticated author.
@@ -85,6 +87,8 @@ type Command struct {
 	Fence *fence.Fence `cbor:"110,keyasint,omitzero"`
 	// ExpectedLifecycle makes class.RequestEnd conditional, so that a timeout spares a class whose teacher has returned.
 	ExpectedLifecycle *class.Lifecycle `cbor:"111,keyasint,omitzero"`
+	// HasStaffKey is Key.IsStaff. Role does not imply it, because logs before format 8 lack it.
+	HasStaffKey bool `cbor:"310,keyasint,omitempty"`
 }
 
 // NewCommand returns the command for a request of author.
@@ -95,6 +99,7 @@ func NewCommand(author *link.Identity, request *class.Request) Command {
 		command.Session = uint64(cmp.Or(request.Fence, request.QuizID))
 	} else {
 		command.User, command.Name, command.Session = author.User, author.Name, author.Session
+		command.HasStaffKey = author.Role.IsStaff()
 	}
 	if request.Kind == class.RequestInvite {
 		command.ArrivalTime = request.ArrivalTime
@@ -105,7 +110,7 @@ func NewCommand(author *link.Identity, request *class.Request) Command {
 
 // GetKey returns the command's idempotency key.
 func (c *Command) GetKey() Key {
-	return Key{Class: c.Class, User: c.User, Session: c.Session, Sequence: c.Request.Sequence}
+	return Key{Class: c.Class, User: c.User, Session: c.Session, Sequence: c.Request.Sequence, IsStaff: c.HasStaffKey}
 }
 
 // Check returns the refusal that the command earns whatever the state of its class, or 0.

@@ -44,7 +44,7 @@ func (c *classState) applyOrderedCommand(author roster.Index, call *routedComman
 	if !hasCurrentRules {
 		role = 0
 	}
-	current := c.sessions.Modify(author).getSession(call.Command.Session, role)
+	current := c.openSession(author, call.Command.Session, role)
 	if current == nil {
 		call.sendAnswer(output, class.Answer{Outcome: class.OutcomeReplaced})
 		return

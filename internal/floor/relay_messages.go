@@ -9,7 +9,7 @@ import (
 )
 
 // IsRelayMessage reports whether data is a message that a relay may send to a replica: a probe without watches, or a shard's batch
-// of people's requests and attendance reports. Stamps, epochs, files and the directory belong to other roles.
+// of students' requests and attendance reports. Staff's requests, stamps, epochs, files and the directory belong to other roles.
 func IsRelayMessage(data []byte) bool {
 	message, err := ParseMessage(data)
 	if err != nil || message.Group == DirectoryGroup {
@@ -29,13 +29,19 @@ func IsRelayMessage(data []byte) bool {
 		return DecodeBody(message.Body, &probe) == nil && len(probe.Watches) == 0
 	case MessageProposal:
 		var batch Batch
-		if DecodeBody(message.Body, &batch) != nil || slices.ContainsFunc(batch.Commands, func(c Command) bool {
-			return c.Role == link.RoleNode && c.Request.Kind != class.RequestRecordAttendance
-		}) {
+		if DecodeBody(message.Body, &batch) != nil || slices.ContainsFunc(batch.Commands, exceedsRelayAuthority) {
 			return false
 		}
 		batch.Commands, batch.LogEpoch = nil, 0
 		return reflect.ValueOf(batch).IsZero()
 	}
 	return false
+}
+
+// exceedsRelayAuthority reports whether command is neither a student's request nor an attendance report that is marked as a relay's.
+func exceedsRelayAuthority(command Command) bool {
+	if command.Role == link.RoleNode {
+		return command.Request.Kind != class.RequestRecordAttendance || command.Visits == nil || !command.Visits.IsRelay
+	}
+	return command.Role.IsStaff()
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/replicated"
+	"zuhra.academy/classroom/internal/floor/roster"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -72,6 +74,21 @@ func (l *sessionList) getSession(id uint64, role link.Role) *session {
 		}
 	}
 	return current
+}
+
+// openSession returns author's session id for a change, or nil as getSession does. A relay can name any user and session in a student's
+// request, so such a request never gets a staff session, and a staff request discards a student's session with its ID.
+func (c *classState) openSession(author roster.Index, id uint64, role link.Role) *session {
+	sessions := c.sessions.Modify(author)
+	if index, isFound := sessions.findSession(id); isFound && c.state.HasRules(replicated.RulesOfFormat8) {
+		switch owner := (*sessions)[index].Role; {
+		case owner == link.RoleStudent && role.IsStaff():
+			*sessions = slices.Delete(*sessions, index, index+1)
+		case owner != 0 && owner.IsStaff() && role == link.RoleStudent:
+			return nil
+		}
+	}
+	return sessions.getSession(id, role)
 }
 
 func (s *session) findAnswer(sequence uint32) (int, bool) {

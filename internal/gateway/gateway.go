@@ -268,13 +268,11 @@ func (g *Gateway) AdmitPerson(ctx context.Context, claims auth.Claims, request a
 	if dismissed := g.openRejoinTicket(request.RejoinTicket, &claims); dismissed != nil {
 		continueSession(reply, dismissed)
 	}
-	identity := reply.GetIdentity()
 	if request.IsProxied {
-		identity.Node = g.config.Self.ID
-		api.UseNodeAddresses(reply, g.findMediaAddress)
+		api.SetProxy(reply, g.config.Self.ID, g.findMediaAddress)
 	}
 	reply.Ticket, err = g.config.Tickets.Seal(auth.Ticket{
-		Identity:    identity,
+		Identity:    reply.GetIdentity(),
 		Expiry:      time.Now().Add(auth.TicketLifetime),
 		Certificate: request.Fingerprint.GetPrefix(),
 	})

@@ -12,13 +12,14 @@ const MaxTicketPersonSize = 111
 // TicketSignatureSize is the part of MaxTicketPersonSize that an Ed25519 signature takes, in a ticket that has one.
 const TicketSignatureSize = 64
 
-// NeedsSignedTicket reports whether a ticket with role r must have a signature, which a relay can verify but not create.
-func (r Role) NeedsSignedTicket() bool { return r != RoleStudent && r != RoleNode }
+// IsStaff reports whether r is a role for which no relay can vouch. Its tickets have a signature that a relay can verify but not
+// create, and its requests reach floor control only through cores.
+func (r Role) IsStaff() bool { return r != RoleStudent && r != RoleNode }
 
 // FitsTicket reports whether a ticket holds User and Name themselves, and not their digest.
 func (i *Identity) FitsTicket() bool {
 	size := len(i.User) + len(i.Name)
-	if i.Role.NeedsSignedTicket() {
+	if i.Role.IsStaff() {
 		size += TicketSignatureSize
 	}
 	return size <= MaxTicketPersonSize

@@ -2,7 +2,6 @@ package node
 
 import (
 	"crypto/x509"
-	"errors"
 	"net/netip"
 	"slices"
 	"testing"
@@ -12,7 +11,7 @@ import (
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/floor"
-	"zuhra.academy/classroom/internal/harness/knownbug"
+	"zuhra.academy/classroom/internal/floor/attendance"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/membership"
 	"zuhra.academy/classroom/internal/placement"
@@ -104,6 +103,12 @@ func TestRelayCannotActInAnotherRole(t *testing.T) {
 		return floor.EncodeMessage(floor.MessageForwarded, 0, &floor.ForwardedMessage{Message: message})
 	}
 	hand, end := encodeRequest(link.RoleStudent, class.RequestRaiseHand), encodeRequest(link.RoleNode, class.RequestEnd)
+	ban := encodeRequest(link.RoleModerator, class.RequestBan)
+	encodeVisits := func(visits *attendance.VisitReport) []byte {
+		command := floor.NewCommand(&link.Identity{Role: link.RoleNode}, &class.Request{Kind: class.RequestRecordAttendance})
+		command.Visits = visits
+		return floor.EncodeMessage(floor.MessageProposal, 0, &floor.Batch{Commands: []floor.Command{command}})
+	}
 	for name, c := range map[string]struct {
 		receiver    config.Role
 		port        uint8
@@ -112,6 +117,11 @@ func TestRelayCannotActInAnotherRole(t *testing.T) {
 	}{
 		"hand":           {config.RoleFloor, 0, hand, true},
 		"forwarded hand": {config.RoleFloor, 0, forwardMessage(hand), true},
+		"teacher":        {config.RoleFloor, 0, encodeRequest(link.RoleTeacher, class.RequestLowerAllHands), false},
+		"moderator":      {config.RoleFloor, 0, ban, false},
+		"forwarded ban":  {config.RoleFloor, 0, forwardMessage(ban), false},
+		"relay's visits": {config.RoleFloor, 0, encodeVisits(&attendance.VisitReport{IsRelay: true}), true},
+		"core's visits":  {config.RoleFloor, 0, encodeVisits(&attendance.VisitReport{}), false},
 		"end":            {config.RoleFloor, 0, end, false},
 		"forwarded end":  {config.RoleFloor, 0, forwardMessage(end), false},
 		"tick":           {config.RoleFloor, 0, floor.EncodeMessage(floor.MessageProposal, 0, &floor.Batch{IsTick: true}), false},
@@ -126,12 +136,6 @@ func TestRelayCannotActInAnotherRole(t *testing.T) {
 			t.Errorf("%s: expected the permission %t for a relay, and true for a core", name, c.isPermitted)
 		}
 	}
-	var unproven error
-	if newTestProcess(config.RoleFloor, roster).isMessagePermitted(relayID, 0,
-		encodeRequest(link.RoleTeacher, class.RequestLowerAllHands)) {
-		unproven = errors.New("a floor node takes a teacher's request from a relay without any proof of its author")
-	}
-	knownbug.ExpectFailure(t, "K71", unproven)
 	identity := link.Identity{Role: link.RoleNode, Node: relayID, Class: link.ClassRoute{Cores: link.Cores{coreID, relayID}}}
 	if err := newTestProcess(config.RoleCore, roster).checkTicketNodes(&identity); err != nil ||
 		slices.Contains(identity.Class.Cores[:], relayID) {

@@ -274,6 +274,13 @@ func (r *routes) hasRoomForTwoCores() bool {
 // updateRequestSource leaves the pending requests with a previous source that works, because it still answers them.
 func (r *routes) updateRequestSource(now timeline.Instant, hasFailedOver bool) (repeatsRequests bool) {
 	previous, previousSession := r.requestSource, r.requestSession
+	if r.isModerator {
+		r.requestSource, r.requestSession = r.primaryCore, nil
+		if r.primaryCore != nil {
+			r.requestSession = r.primaryCore.Session
+		}
+		return previousSession != nil && previousSession != r.requestSession
+	}
 	if r.current != nil || r.selector.IsPrimaryFull() {
 		r.requestSource = stream.GetSource(r.selector.GetRequestParent())
 		r.requestSession = r.requestSource.Session

@@ -136,6 +136,11 @@ func (c *relayedClass) HandleLeave(now timeline.Instant, subscriber *fanout.Subs
 
 // HandleRequest implements fanout.Owner.
 func (c *relayedClass) HandleRequest(now timeline.Instant, subscriber *fanout.Subscriber, request class.Request) {
+	if subscriber.Identity.Role.IsStaff() {
+		// Floor control would discard the whole batch, with the students' requests in it.
+		subscriber.Session.CountMalformed()
+		return
+	}
 	request.HasCleanLink = !subscriber.Session.IsLossy() && subscriber.Session.Path.Loss.IsProbablyClean()
 	c.worker.floor.Submit(now, subscriber.Session.GetConn(), &subscriber.Identity, request)
 }

@@ -28,6 +28,7 @@ const (
 
 // limitKey has no connection for a student, so that more connections give no more requests.
 type limitKey struct {
+	role   link.Role
 	class  class.ID
 	user   class.UserID
 	origin link.ConnID
@@ -52,7 +53,7 @@ func (l *connectionLimits) admitRequest(now timeline.Instant, origin link.ConnID
 	if author.Role == link.RoleNode {
 		return limitPassed
 	}
-	key := limitKey{class: author.Class.ID, user: author.User}
+	key := limitKey{class: author.Class.ID, user: author.User, role: author.Role}
 	if author.Role == link.RoleTeacher {
 		key.origin = origin
 	}
@@ -83,7 +84,7 @@ func (l *connectionLimits) admitRequest(now timeline.Instant, origin link.ConnID
 }
 
 func newConnectionLimit(role link.Role) connectionLimit {
-	if role == link.RoleTeacher || role == link.RoleModerator {
+	if role.IsStaff() {
 		return connectionLimit{requests: rate.NewLimiter(teacherRate, teacherBurst)}
 	}
 	return connectionLimit{requests: rate.NewLimiter(studentRate, studentBurst), refusals: rate.NewLimiter(studentRate, studentBurst)}

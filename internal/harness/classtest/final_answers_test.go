@@ -7,8 +7,6 @@ import (
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
-	"zuhra.academy/classroom/internal/stream"
-	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
 
@@ -58,13 +56,9 @@ func TestPromotionIsRefusedHoweverManyRequestsWait(t *testing.T) {
 func TestLateDuplicateOfARefusedPromotionHasNoEffect(t *testing.T) {
 	c, _ := startClass(t, clusterOptions{})
 	student := c.joinStudents(1, cleanLink)[0]
-	moderator := connectRaw(c.addClient(link.RoleModerator, "moderator", cleanLink), student.getNode())
+	moderator := connectRaw(c.addClient(link.RoleModerator, "moderator", cleanLink), firstCore)
 	sendInvitation := func(sequence uint32) {
-		request := class.AppendRequest(nil, &class.Request{Sequence: sequence, Kind: class.RequestInvite, User: student.identity.User})
-		moderator.host.Call(func(timeline.Instant) {
-			moderator.source.Session.QueueChunk(stream.MessageQueue, wire.AppendBody(nil, wire.ChunkRequest, request), stream.OriginControl)
-			moderator.source.RequestFlush()
-		})
+		moderator.sendRequest(class.Request{Sequence: sequence, Kind: class.RequestInvite, User: student.identity.User})
 		c.RunFor(2 * time.Second)
 	}
 	c.processes[floorNode].Pause()
