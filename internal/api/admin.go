@@ -5,8 +5,8 @@ import (
 	"net/http"
 
 	"zuhra.academy/classroom/internal/api/status"
-	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/credential"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -70,10 +70,10 @@ type PersonStatus struct {
 
 // TokenRequest is the body of POST /v1/tokens.
 type TokenRequest struct {
-	Class string       `json:"class"`
-	Role  auth.Role    `json:"role"`
-	User  class.UserID `json:"user"`
-	Name  string       `json:"name,omitempty"`
+	Class string          `json:"class"`
+	Role  credential.Role `json:"role"`
+	User  class.UserID    `json:"user"`
+	Name  string          `json:"name,omitempty"`
 	// LifetimeSeconds defaults to 12 hours.
 	LifetimeSeconds int `json:"lifetime_seconds,omitempty"`
 }

@@ -6,8 +6,8 @@ import (
 	"net/netip"
 	"slices"
 
-	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/credential"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/wire"
 )
@@ -19,7 +19,7 @@ type Request struct {
 
 	Token string `json:"token"`
 	// Fingerprint identifies the certificate that the client presents to every node.
-	Fingerprint auth.Fingerprint `json:"fingerprint"`
+	Fingerprint credential.Fingerprint `json:"fingerprint"`
 	// Region defaults to the gateway's.
 	Region string `json:"region,omitempty"`
 	// RejoinTicket is that of a wire.DismissalRolledBack. The new session then ends none that the person has started since the
@@ -62,9 +62,9 @@ func SetProxy(reply *Reply, gateway link.NodeID, findAddress func(link.NodeID) n
 
 // Identity is the person that a token names.
 type Identity struct {
-	Role auth.Role    `json:"role"`
-	User class.UserID `json:"user"`
-	Name string       `json:"name"`
+	Role credential.Role `json:"role"`
+	User class.UserID    `json:"user"`
+	Name string          `json:"name"`
 	// Session is a decimal string in JSON, because it exceeds the precision of a JavaScript number.
 	Session uint64 `json:"session,string"`
 }
@@ -79,8 +79,8 @@ type Endpoint struct {
 	// SecondAddress, if valid, accepts UDP and ICE-TCP too, normally in the other IP family.
 	SecondAddress netip.AddrPort `json:"second_address,omitzero"`
 	// TCPAddress accepts ICE-TCP, for networks that block UDP.
-	TCPAddress  netip.AddrPort   `json:"tcp_address,omitzero"`
-	Fingerprint auth.Fingerprint `json:"fingerprint"`
+	TCPAddress  netip.AddrPort         `json:"tcp_address,omitzero"`
+	Fingerprint credential.Fingerprint `json:"fingerprint"`
 }
 
 // GetIdentity returns the identity that the reply's ticket holds.

@@ -6,7 +6,7 @@ import (
 	"net/netip"
 	"time"
 
-	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/credential"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -45,8 +45,8 @@ type Member struct {
 	Status    string      `json:"status"`
 	ChangedAt time.Time   `json:"changed_at"`
 	// MediaAddress is where clients reach a core or relay, whose certificate has Fingerprint.
-	MediaAddress netip.AddrPort   `json:"media_address,omitzero"`
-	Fingerprint  auth.Fingerprint `json:"fingerprint"`
+	MediaAddress netip.AddrPort         `json:"media_address,omitzero"`
+	Fingerprint  credential.Fingerprint `json:"fingerprint"`
 	// TokenID is empty for a node of the cluster file.
 	TokenID string `json:"token_id,omitempty"`
 }

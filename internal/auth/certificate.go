@@ -8,13 +8,13 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"strconv"
 	"strings"
 	"time"
 
+	"zuhra.academy/classroom/internal/credential"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -27,29 +27,10 @@ const (
 
 // Fingerprint is the SHA-256 digest of a DER-encoded certificate. Its text form is that of SDP:
 // hexadecimal bytes separated by colons.
-type Fingerprint [sha256.Size]byte
+type Fingerprint = credential.Fingerprint
 
 // GetFingerprint returns the fingerprint of a DER-encoded certificate.
 func GetFingerprint(der []byte) Fingerprint { return sha256.Sum256(der) }
-
-// GetPrefix returns the part of f that a ticket holds.
-func (f Fingerprint) GetPrefix() FingerprintPrefix { return FingerprintPrefix(f[:]) }
-
-func (f Fingerprint) String() string { return strings.ReplaceAll(fmt.Sprintf("% X", f[:]), " ", ":") }
-
-// MarshalText implements encoding.TextMarshaler.
-func (f Fingerprint) MarshalText() ([]byte, error) { return []byte(f.String()), nil }
-
-// UnmarshalText accepts either letter case, with or without colons and SDP's "sha-256 " prefix.
-func (f *Fingerprint) UnmarshalText(text []byte) error {
-	digits := strings.ReplaceAll(strings.TrimPrefix(strings.ToLower(string(text)), "sha-256 "), ":", "")
-	decoded, err := hex.DecodeString(digits)
-	if err != nil || len(decoded) != len(f) {
-		return errors.New("expected a SHA-256 certificate fingerprint of 32 hexadecimal bytes")
-	}
-	*f = Fingerprint(decoded)
-	return nil
-}
 
 // NewAuthority creates the cluster's self-signed certificate authority.
 func NewAuthority(now time.Time) (tls.Certificate, error) {

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/credential"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -28,7 +29,6 @@ const (
 	// renew the ticket of a connected client every minute.
 	TicketLifetime = 12 * time.Hour
 
-	fingerprintPrefixSize = 16
 	// icePasswordSize encodes to 24 characters; ICE requires at least 22.
 	icePasswordSize = 18
 	// digestUserSize is the UserSize of a ticket that holds link.Identity.GetDigest instead of the user ID and the name.
@@ -48,7 +48,7 @@ var ErrTicketKeyID = errors.New("two ticket keys have the same one-byte ID; repl
 var ticketEncoding = base64.RawStdEncoding.Strict()
 
 // FingerprintPrefix is the part of a Fingerprint that a ticket holds.
-type FingerprintPrefix [fingerprintPrefixSize]byte
+type FingerprintPrefix = credential.FingerprintPrefix
 
 // Ticket admits the holder of one certificate to every media node of one class.
 type Ticket struct {

@@ -14,35 +14,19 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/credential"
 )
 
-// Role is the value of a token's "role" claim.
-type Role string
+// Role is the role that a token grants.
+type Role = credential.Role
 
 // Roles of a token.
 const (
-	RoleStudent Role = "student"
-	RoleTeacher Role = "teacher"
-	// RoleModerator watches, and manages the stage, the hands and exclusions. It cannot draw or publish.
-	RoleModerator Role = "moderator"
-	// RoleAdmin creates, lists and ends classes, and cannot join one.
-	RoleAdmin Role = "admin"
+	RoleStudent   = credential.RoleStudent
+	RoleTeacher   = credential.RoleTeacher
+	RoleModerator = credential.RoleModerator
+	RoleAdmin     = credential.RoleAdmin
 )
-
-// GetLinkRole returns the role of a connection made with r, or 0 if r cannot join a class.
-func (r Role) GetLinkRole() link.Role {
-	switch r {
-	case RoleStudent:
-		return link.RoleStudent
-	case RoleTeacher:
-		return link.RoleTeacher
-	case RoleModerator:
-		return link.RoleModerator
-	default:
-		return 0
-	}
-}
 
 // clockSkewTolerance is how far the issuer's wall clock may differ from a gateway's.
 const clockSkewTolerance = 30 * time.Second

@@ -120,6 +120,7 @@ func (g importGraph) findViolations() (violations []string) {
 	forbidImports("the browser imports the control plane", []string{"cmd/classroom-wasm"}, []string{"floor", "placement"})
 	forbidImports("the browser imports a server", []string{"cmd/classroom-wasm"}, []string{"fanout", "-fanout/feed", "transport"})
 	forbidImports("the formats of the API import a client", []string{"api", "-api/dial"}, []string{"participant", "transport"})
+	forbidImports("the formats of the API import a server", []string{"api", "-api/dial"}, []string{"auth", "config", "floor"})
 	forbidImports("logic imports I/O", logicPackages, slices.Concat(ioPackages, driverPackages))
 	forbidImports("production code imports the test harness", productionPackages, []string{"harness"})
 	return violations

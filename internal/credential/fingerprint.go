@@ -1,0 +1,34 @@
+package credential
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"strings"
+)
+
+// Fingerprint is the SHA-256 digest of a DER-encoded certificate.
+type Fingerprint [sha256.Size]byte
+
+// FingerprintPrefix is the part of a Fingerprint that a ticket holds.
+type FingerprintPrefix [16]byte
+
+// GetPrefix returns the part of f that a ticket holds.
+func (f Fingerprint) GetPrefix() FingerprintPrefix { return FingerprintPrefix(f[:]) }
+
+func (f Fingerprint) String() string { return strings.ReplaceAll(fmt.Sprintf("% X", f[:]), " ", ":") }
+
+// MarshalText implements encoding.TextMarshaler.
+func (f Fingerprint) MarshalText() ([]byte, error) { return []byte(f.String()), nil }
+
+// UnmarshalText accepts either letter case, with or without colons and SDP's "sha-256 " prefix.
+func (f *Fingerprint) UnmarshalText(text []byte) error {
+	digits := strings.ReplaceAll(strings.TrimPrefix(strings.ToLower(string(text)), "sha-256 "), ":", "")
+	decoded, err := hex.DecodeString(digits)
+	if err != nil || len(decoded) != len(f) {
+		return errors.New("expected a SHA-256 certificate fingerprint of 32 hexadecimal bytes")
+	}
+	*f = Fingerprint(decoded)
+	return nil
+}
