@@ -18,9 +18,8 @@ import (
 
 type runCommand struct {
 	workloadFlags
-	Faults []string `help:"Kinds of faults, from: ${faults}. The default is all."`
-	// ChurnMembers is off by default, because a member's links bypass every partition (journal/membership.md).
-	ChurnMembers bool `help:"Also enrol, stop, revoke and kill relays throughout the run."`
+	Faults       []string `help:"Kinds of faults, from: ${faults}. The default is all."`
+	ChurnMembers bool     `default:"true" negatable:"" help:"Enrol, stop, revoke and kill relays throughout the run."`
 }
 
 // Run keeps the history and the nodes' logs in a temporary directory unless every promise held.
@@ -38,7 +37,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 
 // recordAndCheck leaves nodes running after an early error. They get SIGKILL when this process exits.
 func (c *runCommand) recordAndCheck(ctx context.Context, directory string) error {
-	local, err := cluster.Create(c.Binary, directory)
+	local, err := cluster.Create(c.Binary, directory, cluster.Regions[c.Seed%uint64(len(cluster.Regions))])
 	if err != nil {
 		return err
 	}

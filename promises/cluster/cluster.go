@@ -25,13 +25,16 @@ var Regions = []string{"north", "south", "east"}
 type Cluster struct {
 	*Config
 	binary, directory string
-	processes         map[Host]*exec.Cmd
-	lagMutex          sync.Mutex
-	packetLag         history.Lag
+	// memberRegion is the region of every enrolled relay.
+	memberRegion string
+	processes    map[Host]*exec.Cmd
+	lagMutex     sync.Mutex
+	packetLag    history.Lag
 }
 
 // Create writes a cluster with 3 gateways, 5 floor replicas, 4 cores and 6 relays into directory, and starts no node.
-func Create(binary, directory string) (*Cluster, error) {
+// The relays of ChurnMembers will be in memberRegion.
+func Create(binary, directory, memberRegion string) (*Cluster, error) {
 	arguments := []string{"init", "--directory", directory}
 	for index := range 2 * len(Regions) {
 		arguments = append(arguments, fmt.Sprintf("m%d,%s,127.1.0.%[1]d", index+1, Regions[index%len(Regions)]))
@@ -48,7 +51,7 @@ func Create(binary, directory string) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	cluster := &Cluster{Config: config, binary: binary, directory: directory, processes: map[Host]*exec.Cmd{}}
+	cluster := &Cluster{Config: config, binary: binary, directory: directory, memberRegion: memberRegion, processes: map[Host]*exec.Cmd{}}
 	for _, node := range config.Nodes {
 		if err := config.writeNodeConfig(node, cluster.getPath(node, ".yaml")); err != nil {
 			return nil, err

@@ -107,6 +107,10 @@ func (c *Config) writeNodeConfig(owner Node, path string) error {
 			}
 			port := address[strings.LastIndex(address, ":"):]
 			fields[service+"_address"] = formatLinkAddress(owner.ID, node.ID) + port
+			if node.ID == owner.ID {
+				// A node registers its own entry in the directory, where the enrolled relays find it.
+				fields[service+"_address"] = formatLinkAddress(Members, node.ID) + port
+			}
 			fields[service+"_listen_address"] = "0.0.0.0" + port
 			if service == "media" {
 				fields["public_media_address"] = formatLinkAddress(CleanClients, node.ID) + port

@@ -31,7 +31,7 @@ type link struct{ dialer, listener Host }
 
 // mapDelays returns the one-way delay of each link that has one. The links of CleanClients have none.
 func (c *Cluster) mapDelays() map[link]time.Duration {
-	regionIndexes := map[Host]int{}
+	regionIndexes := map[Host]int{Members: slices.Index(Regions, c.memberRegion)}
 	for index := range Regions {
 		regionIndexes[FirstTeachers+Host(index)] = index
 	}

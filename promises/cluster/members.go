@@ -23,14 +23,15 @@ const (
 )
 
 // ChurnMembers enrols one relay after another until ctx is canceled, and in turn stops, revokes or kills each. It can run beside
-// the other methods. A member has one address for all dialers, so no cut or delay applies to its links.
+// the other methods. The links that a member dials, which carry its media and requests, have the cuts and delays of its region. Those
+// that others dial have none, because it has one address for all dialers.
 func (c *Cluster) ChurnMembers(ctx context.Context, seed uint64) error {
 	random := rand.New(rand.NewPCG(seed, firstMemberPort))
 	for index := 0; ctx.Err() == nil; index++ {
 		port := firstMemberPort + 3*(index%memberSlotCount)
 		member := Node{
 			ID: Host(firstMemberHost + index%memberSlotCount), Name: fmt.Sprint("member-", index),
-			Region:       Regions[random.IntN(len(Regions))],
+			Region:       c.memberRegion,
 			DebugAddress: fmt.Sprint("127.0.0.1:", port+2),
 		}
 		command, err := c.startMember(member, port)

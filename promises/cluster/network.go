@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 )
 
@@ -19,6 +20,8 @@ const (
 	LossyClients Host = 100
 	// FirstTeachers + i is the host of the teachers in Regions[i].
 	FirstTeachers Host = 101
+	// Members is the host of the enrolled relays, in the connections that they dial.
+	Members Host = 110
 )
 
 const (
@@ -39,7 +42,7 @@ func formatLinkAddress(dialer, listener Host) string {
 
 // ListHosts returns every node and every group of clients.
 func (c *Cluster) ListHosts() []Host {
-	hosts := []Host{CleanClients, LossyClients}
+	hosts := []Host{CleanClients, LossyClients, Members}
 	for index := range Regions {
 		hosts = append(hosts, FirstTeachers+Host(index))
 	}
@@ -85,7 +88,7 @@ func (c *Cluster) SetCuts(cuts []Cut) error {
 	fmt.Fprintf(&script, "ip daddr %s0/24 numgen random mod 100 < %d drop\n", FormatAddressPrefix(LossyClients), lossPercent)
 	if len(cuts) > 0 {
 		var forward, backward []string
-		for _, cut := range cuts {
+		for _, cut := range slices.Concat(cuts, c.listMemberCuts(cuts)) {
 			forward, backward = append(forward, formatLinkAddress(cut.From, cut.To)), append(backward, formatLinkAddress(cut.To, cut.From))
 		}
 		const rule = "ip daddr { %s } meta l4proto { tcp, udp } th %s " + listeningPorts + " drop\n"
@@ -100,4 +103,19 @@ func (c *Cluster) SetCuts(cuts []Cut) error {
 	fmt.Fprintf(&script, "ip daddr { %s } meta mark set %d\n}\n}\n", strings.Join(delayed, ", "), delayMark)
 	_, err := runCommand(script.String(), "nft", "--file", "-")
 	return err
+}
+
+// listMemberCuts cuts Members from each node as cuts does all other nodes of their region, so that they bridge no partition.
+func (c *Cluster) listMemberCuts(cuts []Cut) (added []Cut) {
+	region := ListIDs(c.SelectNodes(c.memberRegion))
+	for _, peer := range ListIDs(c.Nodes) {
+		for _, getCut := range []func(Host) Cut{
+			func(host Host) Cut { return Cut{From: host, To: peer} }, func(host Host) Cut { return Cut{From: peer, To: host} },
+		} {
+			if !slices.ContainsFunc(region, func(host Host) bool { return host != peer && !slices.Contains(cuts, getCut(host)) }) {
+				added = append(added, getCut(Members))
+			}
+		}
+	}
+	return added
 }
