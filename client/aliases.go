@@ -4,8 +4,8 @@ package client
 
 import (
 	"zuhra.academy/classroom/internal/api"
-	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/credential"
 	"zuhra.academy/classroom/internal/participant"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
@@ -331,7 +331,7 @@ type Class = api.Class
 // Identity is the person that a token names.
 //
 //	type Identity struct {
-//	    Role auth.Role
+//	    Role credential.Role
 //	    User class.UserID
 //	    Name string
 //	    // Session is a decimal string in JSON, because it exceeds the precision of a JavaScript number.
@@ -347,7 +347,7 @@ type Identity = api.Identity
 //	func (f Fingerprint) MarshalText() ([]byte, error)
 //	func (f Fingerprint) String() string
 //	func (f *Fingerprint) UnmarshalText(text []byte) error
-type Fingerprint = auth.Fingerprint
+type Fingerprint = credential.Fingerprint
 
 // JoinReply is everything that a client needs to connect to any listed node.
 //
@@ -684,7 +684,7 @@ type Track = wire.Track
 //	    SecondAddress netip.AddrPort
 //	    // TCPAddress accepts ICE-TCP, for networks that block UDP.
 //	    TCPAddress  netip.AddrPort
-//	    Fingerprint auth.Fingerprint
+//	    Fingerprint credential.Fingerprint
 //	}
 type Endpoint = api.Endpoint
 

@@ -43,6 +43,12 @@ admits a node. The expiry only matters after the restore of an old backup. It is
 
 Pinning the authority in the TLS handshake of the enrolment fails behind a proxy. So the token signs the request, the reply holds no secret, and keys travel on the mesh.
 
+## Settings
+
+A digest of the shared settings outlived that of the whole file. A deployment from the manual showed its cost: after a change of `viewers_per_worker`, `status` printed two
+hexadecimal numbers for each of 15 nodes, of which only the 3 gateways use that setting. Nodes now report the values that their role uses, and `status` names the setting.
+Moving the settings into the directory was rejected: a gateway needs `tokens` without a quorum, and retention deliberately asks a majority of independent copies before it deletes.
+
 ## Restores
 
 Gateways return their cached roster to a directory that has lost changes. A gateway's cache can be old too, so the restore is always reported until an operator confirms it.
@@ -65,5 +71,6 @@ Hubs come from the fixed relays. Choosing them among the relays older than the c
 
 - `scenarios/elastic.yaml` has one region, because the links of enrolled relays bypass the proxy that delays traffic between regions.
 - In the swarm, members are records without a process. It checks the directory's side, and moves viewers among its fixed relays.
-- In the promise check, no partition applies to a member's links, which would weaken the other faults. So `--churn-members` is off by default.
+- The promise check names a link by its address, and a member has one address for all dialers. So members first bypassed every partition, and were off by default.
+  But a relay dials its parents and the floor nodes itself, at the addresses that those have registered. The check now makes these a separate set, and cuts it with the members' region.
 - Each node asks one gateway for changes every second, and gets only the changed records. Gateways also exchange the IDs that they have heard, about three bytes for each node and second.

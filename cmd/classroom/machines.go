@@ -80,7 +80,7 @@ func (c *addCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	fmt.Printf("Updated %s. Export it to every machine and reload the running nodes. Then start:\n\n", c.Config)
+	fmt.Printf("Updated %s. Export it to the new machine and to those with a gateway, and reload the gateways. Then start:\n\n", c.Config)
 	return printNodes(nodes)
 }
 

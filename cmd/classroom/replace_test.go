@@ -1,6 +1,7 @@
 package main
 
 import (
+	"maps"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -106,9 +107,9 @@ func TestReplacementAcceptsDocumentMarkers(t *testing.T) {
 	requireSuccess(t, replaceNode(`("floor-3"[^}]*)}`, "$1 # Rack 4\n  }"))
 }
 
-func TestDigestCoversHasPredecessor(t *testing.T) {
+func TestSettingsCoverHasPredecessor(t *testing.T) {
 	plain, flagged := config.Cluster{Nodes: []config.Node{{}}}, config.Cluster{Nodes: []config.Node{{HasPredecessor: true}}}
-	if plain.GetDigest() == flagged.GetDigest() {
+	if maps.Equal(plain.GetSettings(config.RoleFloor), flagged.GetSettings(config.RoleFloor)) {
 		t.Error("status cannot tell a cluster file without has_predecessor")
 	}
 }

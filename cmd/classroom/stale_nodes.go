@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -11,7 +12,8 @@ import (
 
 // reportStaleNodes names the nodes that differ from the cluster directory. That replaces the gateway's problems about the same
 // fields, because a gateway can only take the most common value for the right one.
-func reportStaleNodes(cluster *api.ClusterStatus, expected config.Digests) {
+func reportStaleNodes(cluster *api.ClusterStatus, file *config.Cluster, keys *config.Secrets) {
+	ticketKeys, tokenKeys := keys.GetTicketKeyIDs(), keys.GetTokenKeyDigest()
 	for _, node := range cluster.Nodes {
 		if node.Report == nil {
 			continue
@@ -26,8 +28,11 @@ func reportStaleNodes(cluster *api.ClusterStatus, expected config.Digests) {
 				cluster.Problems = append(cluster.Problems, prefix+"the cluster directory has "+expected)
 			}
 		}
-		compareField("cluster file", node.Report.Configuration, expected.ClusterFile)
-		compareField("ticket keys", node.Report.TicketKeys, expected.TicketKeys)
-		compareField("token keys", node.Report.TokenKeys, expected.TokenKeys)
+		settings := file.GetSettings(config.Role(node.Role))
+		for _, name := range slices.Sorted(maps.Keys(settings)) {
+			compareField(name, node.Report.Settings[name], settings[name])
+		}
+		compareField("ticket keys", node.Report.TicketKeys, ticketKeys)
+		compareField("token keys", node.Report.TokenKeys, tokenKeys)
 	}
 }

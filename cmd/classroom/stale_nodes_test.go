@@ -16,7 +16,7 @@ func TestStatusNamesTheNodesThatDifferFromTheClusterDirectory(t *testing.T) {
 	requireCommandFailure(t, cluster, "status", "relay-1 has ticket keys")
 	cluster.Config.RetentionDays++
 	requireSuccess(t, cluster.Config.Save(cluster.ConfigPath))
-	requireCommandFailure(t, cluster, "status", "floor-1 has cluster file")
+	requireCommandFailure(t, cluster, "status", "floor-1 has retention_days unset, but the cluster directory has 1")
 
 	requireSuccess(t, cluster.ReloadNode(cluster.Config.GetNodes(config.RoleGateway)[0].ID))
 	waitUntil(t, "status names only the nodes without a reload", func() bool {

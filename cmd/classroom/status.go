@@ -37,13 +37,13 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	digests, err := clusterFile.LoadDigests()
+	keys, err := clusterFile.LoadSharedKeys()
 	if err != nil {
 		return err
 	}
 	getStatus := func(apiClient *api.Client) (api.ClusterStatus, error) { return apiClient.GetStatus(ctx) }
 	cluster, err := queryBestGateway(&c.configFlag, getStatus, countLeaderlessGroups)
-	reportStaleNodes(&cluster, digests)
+	reportStaleNodes(&cluster, clusterFile, keys)
 	problems, unverified := findWebRTCProblems(ctx, clusterFile, &cluster)
 	cluster.Problems = append(cluster.Problems, problems...)
 	if err == nil && c.JSON {

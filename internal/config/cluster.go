@@ -37,14 +37,14 @@ const (
 type Cluster struct {
 	// SecretsDirectory holds keys and certificates, and DataDirectory a subdirectory per floor node and recorder. In
 	// the file they may be relative to the file's own directory; Load resolves them.
-	SecretsDirectory string `yaml:"secrets_directory"`
-	DataDirectory    string `yaml:"data_directory"`
+	SecretsDirectory string `yaml:"secrets_directory" roles:""`
+	DataDirectory    string `yaml:"data_directory" roles:""`
 	// TranslationDirectory, if set, holds the page's translations on each gateway's machine. A gateway reads it only at its start.
-	TranslationDirectory string `yaml:"translation_directory,omitempty"`
+	TranslationDirectory string `yaml:"translation_directory,omitempty" roles:""`
 	// Tokens names a sign-in service whose tokens gateways accept, besides the cluster's own.
 	Tokens auth.Provider `yaml:"tokens,omitzero"`
 	// RetentionDays, if set, is the time after its end at which a class's slides, board, attendance and recording are deleted.
-	RetentionDays int `yaml:"retention_days,omitempty"`
+	RetentionDays int `yaml:"retention_days,omitempty" roles:"gateway floor"`
 	// MemberTimeoutSeconds, if set, is the silence after which an enrolled node is removed.
 	MemberTimeoutSeconds uint32 `yaml:"member_timeout_seconds,omitempty"`
 	// ViewersPerWorker, if set, is the load for which the capacity plans each relay worker.
@@ -52,9 +52,9 @@ type Cluster struct {
 	// AssetBaseURL, if set, is a cache in front of the gateways, from which browsers load the page's WebAssembly module.
 	AssetBaseURL string `yaml:"asset_base_url,omitempty"`
 	// RecordingBucket, if set, holds the recordings in place of the recorders' data directories. A recorder reads it only at its start.
-	RecordingBucket Bucket `yaml:"recording_bucket,omitzero"`
-	Floor           Floor  `yaml:"floor"`
-	Nodes           []Node `yaml:"nodes"`
+	RecordingBucket Bucket `yaml:"recording_bucket,omitzero" roles:"recorder"`
+	Floor           Floor  `yaml:"floor" roles:"gateway floor core relay recorder"`
+	Nodes           []Node `yaml:"nodes" roles:""`
 }
 
 // Floor lists the replicas of each Raft group.

@@ -8,7 +8,8 @@ import (
 	"strings"
 )
 
-// Fingerprint is the SHA-256 digest of a DER-encoded certificate.
+// Fingerprint is the SHA-256 digest of a DER-encoded certificate. Its text form is that of SDP:
+// hexadecimal bytes separated by colons.
 type Fingerprint [sha256.Size]byte
 
 // FingerprintPrefix is the part of a Fingerprint that a ticket holds.

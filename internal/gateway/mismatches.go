@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/api/status"
@@ -32,4 +34,28 @@ func findMismatches(nodes []api.NodeStatus, field string, getValue func(*status.
 		}
 	}
 	return problemByName
+}
+
+// listSettingNames returns, in ascending order, every key of a status.Report.Settings of nodes.
+func listSettingNames(nodes []api.NodeStatus) []string {
+	merged := map[string]string{}
+	for _, node := range nodes {
+		if node.Report != nil {
+			maps.Copy(merged, node.Report.Settings)
+		}
+	}
+	return slices.Sorted(maps.Keys(merged))
+}
+
+// findAllMismatches returns the result of findMismatches for the version, the keys and each setting.
+func findAllMismatches(nodes []api.NodeStatus) []map[string]string {
+	mismatches := []map[string]string{
+		findMismatches(nodes, "version", func(r *status.Report) string { return r.Version }),
+		findMismatches(nodes, "ticket keys", func(r *status.Report) string { return r.TicketKeys }),
+		findMismatches(nodes, "token keys", func(r *status.Report) string { return r.TokenKeys }),
+	}
+	for _, name := range listSettingNames(nodes) {
+		mismatches = append(mismatches, findMismatches(nodes, name, func(r *status.Report) string { return r.Settings[name] }))
+	}
+	return mismatches
 }

@@ -836,7 +836,7 @@ components:
         whep_refusal: {type: string, description: Why a gateway takes no more WHEP viewers}
         recorder: {$ref: "#/components/schemas/Recorder"}
         encoders: {type: array, items: {$ref: "#/components/schemas/Encoder"}}
-        configuration: {type: string, description: A digest of what all copies of the cluster file share}
+        settings: {type: object, additionalProperties: {type: string}, description: "The values that the node uses of its cluster file, by name"}
         token_keys: {type: string, description: "A digest of a gateway's token keys"}
         expiry_unix_seconds: {type: integer, description: "retention_days before the node's clock"}
         ticket_keys: {type: string, description: "The IDs of the ticket keys in hexadecimal, the sealing one first"}

@@ -169,12 +169,7 @@ func findProblems(cluster *api.ClusterStatus) []string {
 	if hasRelay(true) && !hasRelay(false) {
 		addProblem("every relay is drained, so no student can attend")
 	}
-	mismatches := []map[string]string{
-		findMismatches(cluster.Nodes, "version", func(r *status.Report) string { return r.Version }),
-		findMismatches(cluster.Nodes, "cluster file", func(r *status.Report) string { return r.Configuration }),
-		findMismatches(cluster.Nodes, "ticket keys", func(r *status.Report) string { return r.TicketKeys }),
-		findMismatches(cluster.Nodes, "token keys", func(r *status.Report) string { return r.TokenKeys }),
-	}
+	mismatches := findAllMismatches(cluster.Nodes)
 	for _, node := range cluster.Nodes {
 		report := node.Report
 		if node.IsDrained {

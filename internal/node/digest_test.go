@@ -3,13 +3,14 @@ package node
 import (
 	"crypto"
 	"crypto/ed25519"
+	"maps"
 	"testing"
 
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/config"
 )
 
-func TestDigestsCoverWhatAdmitsPeopleOrDeletesData(t *testing.T) {
+func TestStatusCoversWhatAdmitsPeopleOrDeletesData(t *testing.T) {
 	newSecrets := func() *config.Secrets {
 		key, _, err := ed25519.GenerateKey(nil)
 		if err != nil {
@@ -19,8 +20,12 @@ func TestDigestsCoverWhatAdmitsPeopleOrDeletesData(t *testing.T) {
 	}
 	reference := newFileSettings(&config.Cluster{}, newSecrets(), nil)
 	for _, changed := range []config.Cluster{{RetentionDays: 1}, {Tokens: auth.Provider{Audience: "classroom"}}} {
-		if s := newFileSettings(&changed, newSecrets(), nil); s.digest == reference.digest || s.tokenKeyDigest == reference.tokenKeyDigest {
-			t.Errorf("%+v with another token key has the digests %q and %q, expected both to change", changed, s.digest, s.tokenKeyDigest)
+		settings, keyDigest := changed.GetSettings(config.RoleGateway), newFileSettings(&changed, newSecrets(), nil).tokenKeyDigest
+		if maps.Equal(settings, reference.file.GetSettings(config.RoleGateway)) || keyDigest == reference.tokenKeyDigest {
+			t.Errorf("a changed file and token key give the settings %v and the digest %q, expected both to change", settings, keyDigest)
+		}
+		if !maps.Equal(changed.GetSettings(config.RoleRelay), reference.file.GetSettings(config.RoleRelay)) {
+			t.Errorf("the settings %v would need a reload of the relays, which do not use them", settings)
 		}
 	}
 }

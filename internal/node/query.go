@@ -182,10 +182,10 @@ func (p *process) answerQueries(ctx context.Context, started role) error {
 
 func (p *process) fillReport(ctx context.Context, started role, query status.Query, report *status.Report) error {
 	report.Version, report.IsReady, report.IsDraining = GetVersion(), started.isReady(), p.queries.isDraining.Load()
-	report.HasFailedReload, report.Configuration = p.hasFailedReload.Load(), p.settings.Load().digest
+	report.HasFailedReload, report.Settings = p.hasFailedReload.Load(), p.settings.Load().file.GetSettings(p.self.Role)
 	report.TokenKeys, report.ExpiryUnixSeconds = p.settings.Load().tokenKeyDigest, p.getCluster().GetExpiryUnixSeconds(time.Now())
 	report.CredentialProblems = p.findCredentialProblems(time.Now())
-	report.TicketKeys = p.secrets.GetTicketKeyDigest()
+	report.TicketKeys = p.secrets.GetTicketKeyIDs()
 	if started.inspect == nil {
 		return nil
 	}

@@ -19,9 +19,7 @@ import (
 type fileSettings struct {
 	file *config.Cluster
 	// listedRoles holds every node that the cluster file lists or has ever listed. One that it now lacks has been revoked.
-	listedRoles map[link.NodeID]config.Role
-	// digest covers the settings that all copies of the cluster file share.
-	digest         string
+	listedRoles    map[link.NodeID]config.Role
 	tokenKeyDigest string
 	// publicCertificate is nil unless the node is a gateway with one.
 	publicCertificate *tls.Certificate
@@ -49,7 +47,7 @@ func newFileSettings(file *config.Cluster, secrets *config.Secrets, formerRoles 
 		listedRoles[file.Nodes[index].ID] = file.Nodes[index].Role
 	}
 	return fileSettings{
-		file: file, listedRoles: listedRoles, digest: file.GetDigest(), tokenKeyDigest: secrets.GetTokenKeyDigest(),
+		file: file, listedRoles: listedRoles, tokenKeyDigest: secrets.GetTokenKeyDigest(),
 		publicCertificate: secrets.PublicCertificate,
 	}
 }

@@ -151,11 +151,11 @@ type Report struct {
 	FullResource string `json:"full_resource,omitempty"`
 	// DamagedStores holds the paths of the stores that a floor node has set aside.
 	DamagedStores []string `json:"damaged_stores,omitempty"`
-	// Configuration is a digest of what all copies of the cluster file share, and TokenKeys one of a gateway's token keys.
+	// Settings holds the values that the node uses of its cluster file, by name. TokenKeys is a digest of a gateway's token keys.
 	// TicketKeys holds the IDs of the node's ticket keys, the sealing one first. They show whether a change has reached every node.
-	Configuration string `json:"configuration"`
-	TicketKeys    string `json:"ticket_keys,omitempty"`
-	TokenKeys     string `json:"token_keys,omitempty"`
+	Settings   map[string]string `json:"settings"`
+	TicketKeys string            `json:"ticket_keys,omitempty"`
+	TokenKeys  string            `json:"token_keys,omitempty"`
 	// ExpiryUnixSeconds is retention_days before the node's clock, or 0 if the node keeps every class.
 	ExpiryUnixSeconds uint32 `json:"expiry_unix_seconds,omitempty"`
 

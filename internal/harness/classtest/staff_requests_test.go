@@ -41,7 +41,8 @@ func TestModeratorWatchesAtARelayAndItsRequestsSurviveAnyCore(t *testing.T) {
 			moderator.commitRequest(class.Request{Kind: class.RequestListHands})
 			c.processes[core].Kill()
 			ban := moderator.submitRequest(class.Request{Kind: class.RequestBan, User: "student"})
-			c.waitUntil("the ban is accepted", 3*time.Second, func() bool { return moderator.answers[ban].Outcome == class.OutcomeAccepted })
+			c.waitUntil("the ban is accepted", 3*time.Second,
+				func() bool { return moderator.answers[ban].Outcome == class.OutcomeAccepted })
 			if c.RunFor(5 * time.Second); moderator.getNode() != firstRelay && moderator.getNode() != secondRelay {
 				t.Errorf("the moderator takes media from node %d, expected a relay", moderator.getNode())
 			}
