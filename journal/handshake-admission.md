@@ -75,4 +75,4 @@ Measured on 32 cores at 2b3d1e0c, on seeds 20911 to 20913, alternating with 0daa
 | `relay-loss.yaml` | Passes | Fails `lost_events` and a row of T13, with 2.7% late timers | Passes |
 | `hand-raise-storm.yaml`, where T8 held | Inconclusive (T5) | Fails T1 for speakers on narrow links | Fails T5 |
 
-Seed 20912 passed on another machine with 0.3% late timers. `lost_events` has now failed twice with a late generator, and was not traced. It may be a regression.
+Seed 20912 passed on another machine with 0.3% late timers. `lost_events` has now failed twice with a late generator, for [a reason that 0daae61 shares](lost-events.md).

@@ -115,6 +115,10 @@ func (s *Session) Flush(now timeline.Instant, annotations Annotations) {
 		// Only the acknowledgement of a later packet reports what the overdue ones lost.
 		s.QueuePing(0)
 	}
+	if s.isMeasuringPath() {
+		// CatchUpQueue and BulkQueue wait for the result, so the measurement must end even if the video that began it has stopped.
+		s.ProbeNewPath(now)
+	}
 	s.hasNewLoss = false
 	s.host.startBatch()
 	c := s.newScheduler(now)

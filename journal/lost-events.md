@@ -1,0 +1,23 @@
+# Events that never arrived after a failover
+
+## Problem
+
+`lost_events` failed in two full-size runs whose load generator was late. The row also counts what a viewer still lacks 2 s before the end, so the first guess was
+that those viewers were merely slow.
+
+## Trace
+
+Running the whole scenario on two CPUs showed nothing, because the generator then fell 10 s behind. Stopping the generator for 50 to 450 ms about once a second did:
+with 900 viewers of `relay-loss.yaml`, 67 lacked events 7 s after the last stop. Most of them had a steady primary, fresh heartbeats, a capacity estimate of
+exactly 200 kbit/s, and had received no event since their failover.
+
+That is the capacity at which a relay paces a new path until its probes have measured it. Old events and board pages wait for that measurement. Only the choice of
+video sent the next probe, so the measurement never ended if video stopped within its second. An overload stops video at both ends: the relay sheds it, and a client
+that misses audio gives it up. New events were sent, but the client held them behind the missing old ones. Its board and stage then stood still until it asked for video again.
+
+The code is the same in `0daae61`, so this was no regression. The client's new video limit made it more likely.
+
+## Change
+
+The session itself continues a measurement that has begun. `TestBoardLoadsIfVideoStopsDuringPathMeasurement` shows the fault without any overload: a student on a lossy link
+turns on the data saver just after joining.
