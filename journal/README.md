@@ -41,6 +41,8 @@ Decisions:
 - [Overload control](overload.md)
 - [Full relays](full-relays.md)
 - [The admission of handshakes](handshake-admission.md)
+- [A handshake without a DTLS connection](handshake-cost.md)
+- [Events that never arrived after a failover](lost-events.md)
 - [Placement](placement.md)
 
 Bugs:

@@ -54,10 +54,9 @@ func (l *Loop) startQueuedHandshake(c *connection) {
 	s := c.setup
 	l.computingCount++
 	l.startHandshake(c)
-	for _, datagram := range s.heldHello {
-		s.pipe.offerDatagram(datagram)
-	}
+	s.handshake.heldDatagrams = s.heldHello
 	s.entry, s.heldHello = nil, nil
+	l.advanceHandshake(c)
 }
 
 // getHandshakeRoom returns how many handshakes of the backlog may start, whatever the idle time.
@@ -68,7 +67,7 @@ func (l *Loop) getHandshakeRoom() int {
 func (l *Loop) advanceBacklog() {
 	l.computingCount = 0
 	for _, c := range l.maintenance.pending {
-		if c.kind == kindAccepted && c.state == stateHandshaking && !c.setup.pipe.isWaitingForPeer.Load() {
+		if c.kind == kindAccepted && c.state == stateHandshaking && c.setup.handshake.isComputing {
 			l.computingCount++
 		}
 	}

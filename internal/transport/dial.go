@@ -13,6 +13,7 @@ import (
 
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/transport/dtlssrtp"
 	"zuhra.academy/classroom/internal/transport/udp"
 )
 
@@ -116,7 +117,7 @@ func (l *Loop) dialRemote(c *connection, address link.Address, route link.ClassR
 		}
 		return verifyNode(config.VerifyNode, chain, address.Node)
 	})
-	l.beginSetup(c, &setup{certificate: config.Certificate, verifyPeer: verifyPeer})
+	l.beginSetup(c, &setup{credentials: dtlssrtp.Config{Certificate: config.Certificate, VerifyPeer: verifyPeer}})
 	c.setup.otherAddress, c.setup.switchAt = target.FallbackAddress, l.now.Add(addressSwitchInterval)
 	l.sendCheck(c)
 	return nil

@@ -41,8 +41,6 @@ const (
 	// amplificationFactor bounds the bytes sent to a ticket holder's address, per byte received from
 	// it, until the handshake has proved that the address receives. QUIC uses the same factor.
 	amplificationFactor = 3
-	// dtlsFragmentSize leaves room for the record and handshake headers within 1,200 bytes.
-	dtlsFragmentSize = 1150
 	// A loop runs at most this many handshakes. Others wait, and their peers retransmit. Students leave room for teachers and nodes.
 	maxAcceptedHandshakeCount = maxStudentHandshakeCount + 128
 	maxStudentHandshakeCount  = 1024

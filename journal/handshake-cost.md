@@ -1,0 +1,32 @@
+# A handshake without a DTLS connection
+
+## Problem
+
+A handshake took 0.7 ms of a relay's CPU and allocated 98 KB, and as much again in a Go client. Only a third of that was P-256. Each one built a whole `dtls.Conn`,
+with its goroutines, caches and receive buffers, and discarded it after exporting the keys. The transport also had to read the master secret from a key log,
+and the server's random from the passing datagrams.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Tune `dtls.Conn` | No allocation site exceeded a tenth, and the library has no setting for them |
+| A state machine on the library's message formats, key derivation and record cipher (chosen) | Below |
+| Our own formats and key derivation too | Not built. The library's PRF makes a quarter of the remaining allocations, but takes little time |
+| Resumed sessions | Not built. A browser's peer connection does not offer them, so only the load generator would gain |
+
+[An earlier entry](handshake-admission.md) refused to put new code into the handshake. What made that acceptable is that the transport needs one suite, one curve and
+mutual authentication, so each end is a table of five or six messages without a branch. No message can be skipped, which is the usual fault of a TLS state machine.
+The tests compare the keys with those of `dtls.Conn` in both roles, change single bits of every flight, and omit the client's signature. The browser tests connect
+Chromium and Firefox. No cryptographer has reviewed it.
+
+## Measurements
+
+`BenchmarkHandshakeBurst`, measured on one CPU of a busy, shared machine, in three alternating runs:
+
+| | Server's CPU time for each | Allocated | Connections a second |
+|---|---|---|---|
+| `dtls.Conn` | 731, 676, 650 µs | 98 KB | 1,136, 1,259, 1,354 |
+| State machine | 512, 509, 466 µs | 44 KB | 1,030, 1,487, 1,660 |
+
+P-256 now takes three quarters of the state machine's time, so little more can be gained there.
