@@ -1,14 +1,13 @@
 /**
  * Removes from a Go module what only its diagnostics use, which `go build` has no flag for: the names, files, lines and
- * inlining trees of its functions, and the code of the execution tracer and of stack dumps.
+ * inlining trees of its functions.
  *
- * A panic still prints its message, and then traps. The browser's stack trace gives the indexes of the functions, which
- * are the same as in the unstripped module.
+ * The browser's stack trace gives the indexes of the functions, which are the same as in the unstripped module.
  */
 
 import { ByteReader, ByteWriter } from "../src/worker/bytes";
-import { FIRST_FUNCTION_NUMBER } from "../src/worker/unpack";
 import type { GoModule } from "./module";
+import { stripTypes } from "./strip-types";
 
 /** The release whose runtime/symtab.go and runtime/runtime2.go the offsets below follow. */
 export const STRIPPED_GO_RELEASE = "go1.26";
@@ -16,7 +15,7 @@ export const STRIPPED_GO_RELEASE = "go1.26";
 /** The first bytes of runtime.pcHeader, and the offsets of fields in it, in runtime.moduledata and in runtime._func. */
 const HEADER_MAGIC = Uint8Array.of(0xf1, 0xff, 0xff, 0xff, 0, 0, 1, 8);
 const HEADER = { functionCount: 8, names: 32, pcTables: 56, functionTable: 64 };
-const MODULE_DATA = { buckets: 152, funcData: 320, end: 328 };
+const MODULE_DATA = { buckets: 152, types: 296, funcData: 320, end: 328, typeLinks: 360, typeLinkCount: 368 };
 const FUNC = { name: 4, args: 8, pcToSp: 16, pcDataCount: 28, id: 40, funcDataCount: 43, size: 44 };
 const FUNCTION_TABLE_ENTRY_SIZE = 8;
 /** The size of runtime.findfuncbucket. */
@@ -32,17 +31,6 @@ const RECORD_SIZE = FUNC.size + 4 * (PCDATA_COUNT + FUNCDATA_COUNT);
 
 /** The scheduler recognizes its own goroutines by this prefix of their function's name. */
 const RUNTIME_PREFIX = "runtime.";
-
-/** Functions that run only after a fatal error, or if runtime/trace, runtime/metrics or GODEBUG is used. */
-const DIAGNOSTIC_PATTERNS = [
-  /^runtime\.(\(\*)?trace(Locker\.(?!ok)|Writer|EventWriter|Buf\)|Map|RegionAlloc|(Stack|String|Type)Table)/,
-  /^runtime\.(trace(Advance|Stack|ReadCPU|StopReadCPU|SyncBatch)|makeTraceFrames?|fpunwindExpand|\(\*profBuf)\b/,
-  /^runtime\.(traceback(1|2|Hexdump|someothers)?|goroutineheader|print(Args|createdby1?|\w*Traceback\w*))\b/,
-  /^runtime\.(initMetrics|schedtrace|checkFinalizersAndCleanups|gcDumpObject|dump\w+|printScavTrace|\(\*hexdumper)\b/,
-  /^internal\/bisect\./,
-];
-/** No locals, `unreachable` and `end`. */
-const TRAPPING_BODY = Uint8Array.of(0, 0x00, 0x0b);
 
 /** Rewrites a region of variable-size entries so that it holds only those that `keepEntry` is called for. */
 class Compactor {
@@ -112,11 +100,15 @@ function findRegions(memory: Buffer) {
     functionTable: memory.subarray(getAddress("functionTable"), readPointer("funcData")),
     funcData: memory.subarray(readPointer("funcData"), readPointer("buckets")),
     buckets: memory.subarray(readPointer("buckets"), readPointer("end")),
+    typeBase: readPointer("types"),
+    typeLinks: memory.subarray(readPointer("typeLinks"), readPointer("typeLinks") + 4 * readPointer("typeLinkCount")),
   };
 }
 
 export function stripModule(module: GoModule): void {
-  const { functionCount, names, pcTables, functionTable, funcData, buckets } = findRegions(module.memory);
+  const { functionCount, names, pcTables, functionTable, funcData, buckets, typeBase, typeLinks } = findRegions(
+    module.memory,
+  );
   const functions = Array.from({ length: functionCount }, (_, index) =>
     parseFunction(functionTable.subarray(functionTable.readUInt32LE(FUNCTION_TABLE_ENTRY_SIZE * index + 4)), names),
   );
@@ -134,10 +126,6 @@ export function stripModule(module: GoModule): void {
     const stripped = Buffer.alloc(RECORD_SIZE);
     functionTable.writeUInt32LE(recordsOffset + RECORD_SIZE * tableIndex, FUNCTION_TABLE_ENTRY_SIZE * tableIndex + 4);
     stripped.writeUInt32LE(index);
-    if (DIAGNOSTIC_PATTERNS.some((pattern) => pattern.test(name))) {
-      module.functions[index - FIRST_FUNCTION_NUMBER] = TRAPPING_BODY;
-      return stripped;
-    }
     stripped.writeUInt32LE(name.startsWith(RUNTIME_PREFIX) ? 1 : 0, FUNC.name);
     record.copy(stripped, FUNC.args, FUNC.args, FUNC.pcToSp);
     stripped.writeUInt32LE(keepPcTable(record.readUInt32LE(FUNC.pcToSp)), FUNC.pcToSp);
@@ -156,6 +144,9 @@ export function stripModule(module: GoModule): void {
   names.fill(0).write(RUNTIME_PREFIX, 1);
   pcTableCompactor.rewriteRegion();
   funcDataCompactor.rewriteRegion();
+  if (functions.some(({ name }) => /^reflect\.(TypeOf|Value)/.test(name)))
+    throw new Error("the module links package reflect, whose data strip-types.ts removes");
+  stripTypes(module, typeBase, typeLinks);
   const recordsStart = functionTable.byteOffset + recordsOffset;
   module.arrays.push(
     { start: functionTable.byteOffset, end: recordsStart, recordSize: FUNCTION_TABLE_ENTRY_SIZE },

@@ -44,7 +44,7 @@ test("with asset_base_url, the module comes", browserTestOptions, async (t) => {
 
   await t.test("from the gateway if the cache has other bytes", async () => {
     const body = readFileSync("dist/classroom.wasm");
-    body.write("X", body.indexOf("out of memory"));
+    body.write("X", body.indexOf("index out of range"));
     const headers = { "Access-Control-Allow-Origin": "*", "X-Cache": "changed" };
     assert.deepEqual(await joinClass((route) => route.fulfill({ body, headers })), ["changed", "gateway"]);
   });
