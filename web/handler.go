@@ -8,14 +8,13 @@ import (
 	"embed"
 	"encoding/base64"
 	"encoding/hex"
-	"fmt"
-	"html"
 	"io/fs"
 	"net/http"
 	"net/url"
 	"path"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 )
 
@@ -24,10 +23,6 @@ import (
 //go:embed all:dist
 var embedded embed.FS
 
-// policyFormat keeps the page to its own origin and to the inline script with this digest. It does not restrict WebRTC.
-const policyFormat = "default-src 'self'; script-src 'self' 'wasm-unsafe-eval' 'sha256-%s'; img-src 'self' data: blob:; " +
-	"media-src blob:; base-uri 'none'"
-
 // contentTypes lists the extensions that are served. It is explicit because the host's MIME table
 // varies, and browsers refuse scripts and WebAssembly of another type.
 var contentTypes = map[string]string{
@@ -35,6 +30,7 @@ var contentTypes = map[string]string{
 	".css":  "text/css; charset=utf-8",
 	".js":   "text/javascript; charset=utf-8",
 	".wasm": "application/wasm",
+	".ts":   "text/plain; charset=utf-8",
 	".json": "application/json",
 	".svg":  "image/svg+xml",
 	// The page is installable.
@@ -52,7 +48,7 @@ var encodings = []struct{ name, suffix string }{{"br", ".br"}, {"gzip", ".gz"}}
 
 // versionSize is the number of hexadecimal digits of an asset's SHA-256 digest that build/main.ts puts in
 // the query parameter "v".
-const versionSize = 12
+const versionSize = 32
 
 // asset is one file of dist.
 type asset struct {
@@ -62,18 +58,21 @@ type asset struct {
 
 type handler struct {
 	// assets is keyed by URL path.
-	assets                map[string]asset
-	contentSecurityPolicy string
-	getAssetBaseURL       func() string
+	assets map[string]asset
+	// scriptDigest is that of the page's inline script, in base64.
+	scriptDigest string
+	getSettings  func() Settings
+	// lastPage caches the page of the most recent settings.
+	lastPage *atomic.Pointer[page]
 }
 
 // NewHandler returns a handler of the page at "/" and of its assets. It answers 503 if the binary was
 // built without them. Directives that the caller has put in Content-Security-Policy precede its own.
 // Unless translationDirectory is empty, the page is also offered in the languages of its files.
-// getAssetBaseURL returns the URL of a cache from which pages take the WebAssembly module, or "".
-func NewHandler(translationDirectory string, getAssetBaseURL func() string) (http.Handler, error) {
+// getSettings is called for each request, so that a reload of the cluster file takes effect.
+func NewHandler(translationDirectory string, getSettings func() Settings) (http.Handler, error) {
 	loaded := loadAssets(embedded)
-	loaded.getAssetBaseURL = getAssetBaseURL
+	loaded.getSettings = getSettings
 	if translationDirectory == "" {
 		return loaded, nil
 	}
@@ -82,7 +81,7 @@ func NewHandler(translationDirectory string, getAssetBaseURL func() string) (htt
 
 func newAsset(content []byte) asset {
 	digest := sha256.Sum256(content)
-	return asset{content: content, etag: `"` + hex.EncodeToString(digest[:12]) + `"`}
+	return asset{content: content, etag: `"` + hex.EncodeToString(digest[:versionSize/2]) + `"`}
 }
 
 // replaceAsset sets the content at the URL path name, and its compressed variant.
@@ -109,8 +108,10 @@ func loadAssets(files fs.FS) handler {
 	_, script, _ := bytes.Cut(assets["/index.html"].content, []byte("<script>"))
 	script, _, _ = bytes.Cut(script, []byte("</script>"))
 	digest := sha256.Sum256(script)
-	policy := fmt.Sprintf(policyFormat, base64.StdEncoding.EncodeToString(digest[:]))
-	return handler{assets: assets, contentSecurityPolicy: policy, getAssetBaseURL: func() string { return "" }}
+	return handler{
+		assets: assets, scriptDigest: base64.StdEncoding.EncodeToString(digest[:]),
+		getSettings: func() Settings { return Settings{} }, lastPage: &atomic.Pointer[page]{},
+	}
 }
 
 func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -133,25 +134,23 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "There is no page at this address. Open the whole link that your academy sent you.", http.StatusNotFound)
 		return
 	}
-	header := w.Header()
+	header, assets, page := w.Header(), h.assets, h.getPage()
+	if name == "/index.html" {
+		assets, selected = page.assets, page.assets[name]
+	}
 	accepted := strings.Split(strings.ReplaceAll(r.Header.Get("Accept-Encoding"), " ", ""), ",")
 	for _, encoding := range encodings {
-		if variant, ok := h.assets[name+encoding.suffix]; ok && slices.Contains(accepted, encoding.name) {
+		if variant, ok := assets[name+encoding.suffix]; ok && slices.Contains(accepted, encoding.name) {
 			selected = variant
 			header.Set("Content-Encoding", encoding.name)
 			break
 		}
 	}
-	if baseURL := h.getAssetBaseURL(); baseURL != "" && name == "/index.html" {
-		tag := `<html data-asset-base="` + html.EscapeString(strings.TrimSuffix(baseURL, "/")) + `/"`
-		selected = newAsset(bytes.Replace(h.assets[name].content, []byte("<html"), []byte(tag), 1))
-		header.Del("Content-Encoding")
-	}
 	header.Set("Content-Type", contentType)
-	header.Set("Content-Security-Policy", header.Get("Content-Security-Policy")+h.contentSecurityPolicy)
+	header.Set("Content-Security-Policy", header.Get("Content-Security-Policy")+page.policy)
 	header.Set("X-Content-Type-Options", "nosniff")
-	// A page whose own gateway has died takes the data files of PDF.js from another. The module can come from a cache.
-	if strings.HasPrefix(name, "/pdf/") || name == "/classroom.wasm" {
+	// Other origins load the assets: a site that imports the library, a page through a CDN, and the page of a dead gateway.
+	if name != "/index.html" {
 		header.Set("Access-Control-Allow-Origin", "*")
 	}
 	header.Set("Vary", "Accept-Encoding")

@@ -65,9 +65,9 @@ func TestHandlerReportsMissingBuild(t *testing.T) {
 func TestHandlerCachesOnlyTheRequestedVersion(t *testing.T) {
 	h := loadAssets(fstest.MapFS{"dist/page.js": {Data: []byte("abc")}, "dist/page.js.br": {Data: []byte("br")}})
 	for target, expected := range map[string]string{
-		"/page.js?v=ba7816bf8f01": "public, max-age=31536000, immutable",
-		"/page.js?v=000000000000": "no-cache",
-		"/page.js":                "no-cache",
+		"/page.js?v=ba7816bf8f01cfea414140de5dae2223": "public, max-age=31536000, immutable",
+		"/page.js?v=ba7816bf8f0100000000000000000000": "no-cache",
+		"/page.js": "no-cache",
 	} {
 		if value := requestAsset(t, h, target, http.Header{"Accept-Encoding": {"br"}}).Header().Get("Cache-Control"); value != expected {
 			t.Errorf("GET %s: Cache-Control = %q, expected %q", target, value, expected)

@@ -49,8 +49,11 @@ type Cluster struct {
 	MemberTimeoutSeconds uint32 `yaml:"member_timeout_seconds,omitempty"`
 	// ViewersPerWorker, if set, is the load for which the capacity plans each relay worker.
 	ViewersPerWorker uint32 `yaml:"viewers_per_worker,omitempty"`
-	// AssetBaseURL, if set, is a cache in front of the gateways, from which browsers load the page's WebAssembly module.
+	// AssetBaseURL, if set, is a cache in front of the gateways, from which browsers load the page's assets.
 	AssetBaseURL string `yaml:"asset_base_url,omitempty"`
+	// AllowedOrigins, if set, are the only sites that may embed the page. They also exchange messages with it.
+	AllowedOrigins []string `yaml:"allowed_origins,omitempty,flow"`
+	Branding       Branding `yaml:"branding,omitzero"`
 	// RecordingBucket, if set, holds the recordings in place of the recorders' data directories. A recorder reads it only at its start.
 	RecordingBucket Bucket `yaml:"recording_bucket,omitzero" roles:"recorder"`
 	Floor           Floor  `yaml:"floor" roles:"gateway floor core relay recorder"`

@@ -80,6 +80,9 @@ func (c *Cluster) Validate() error {
 	if c.AssetBaseURL != "" && !baseURLPattern.MatchString(c.AssetBaseURL) {
 		return newFieldError("asset_base_url", c.AssetBaseURL, "expected a URL such as https://cdn.example.org/classroom/")
 	}
+	if err := c.validateEmbedding(); err != nil {
+		return err
+	}
 	if c.MemberTimeoutSeconds != 0 && c.MemberTimeoutSeconds < minMemberTimeoutSeconds {
 		return newFieldError("member_timeout_seconds", c.MemberTimeoutSeconds, "expected at least %d", minMemberTimeoutSeconds)
 	}

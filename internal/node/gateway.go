@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"zuhra.academy/classroom/internal/api"
@@ -47,7 +48,13 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 		calls:     make(chan func(timeline.Instant), directoryQueueLength),
 		logEpochs: make(logEpochTable, len(p.getCluster().Floor.Shards)),
 	}
-	webHandler, err := web.NewHandler(p.getCluster().TranslationDirectory, func() string { return p.getCluster().AssetBaseURL })
+	webHandler, err := web.NewHandler(p.getCluster().TranslationDirectory, func() web.Settings {
+		cluster := p.getCluster()
+		return web.Settings{
+			AssetBaseURL: cluster.AssetBaseURL, AllowedOrigins: strings.Join(cluster.AllowedOrigins, " "),
+			LogoURL: cluster.Branding.LogoURL, Color: cluster.Branding.Color,
+		}
+	})
 	if err != nil {
 		return role{}, err
 	}

@@ -4,10 +4,12 @@ import { createHash } from "node:crypto";
 import { cpSync, existsSync, mkdirSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { basename, dirname } from "node:path";
 import { brotliCompressSync, constants, gzipSync } from "node:zlib";
-import { type BuildOptions, build, buildSync, type Plugin } from "esbuild";
+import { type BuildOptions, build, type Format, type Plugin } from "esbuild";
+import { VERSION_LENGTH } from "../src/lib/cdn";
 import { en } from "../src/page/locales/en";
 import { en as replayEn } from "../src/replay/locales/en";
 import { compileGoModule } from "./compile";
+import { buildDeclarations } from "./declarations";
 
 process.chdir(dirname(import.meta.dirname));
 
@@ -43,7 +45,7 @@ function getVersion(name: string): string {
   return createHash("sha256")
     .update(assets.get(name) as Uint8Array)
     .digest("hex")
-    .slice(0, 12);
+    .slice(0, VERSION_LENGTH);
 }
 
 /** PDF.js has no API for a file's decrypted streams or malformed JPEG scans, so this makes it pass them to src/worker/pdf.ts. */
@@ -72,23 +74,28 @@ const decryptedStreamPlugin: Plugin = {
 };
 
 /** Bundles `entryPoints`, which can refer to the versions of the assets that were built before. */
-async function bundle(entryPoints: NonNullable<BuildOptions["entryPoints"]>, hasStaffControls = false): Promise<void> {
+async function bundle(
+  entryPoints: NonNullable<BuildOptions["entryPoints"]>,
+  definitions: Record<string, string> = {},
+  format: Format = "esm",
+): Promise<void> {
   const versions = Object.fromEntries([...assets.keys()].map((name) => [name, getVersion(name)]));
   const { outputFiles } = await build({
     entryPoints,
     absWorkingDir: process.cwd(),
     define: {
       ASSET_VERSIONS: JSON.stringify(versions),
-      HAS_STAFF_CONTROLS: String(hasStaffControls),
+      HAS_STAFF_CONTROLS: "false",
       MODULE_SIZE: String(packedModule.length),
-      MODULE_DIGEST: JSON.stringify(createHash("sha256").update(packedModule).digest("base64")),
+      NETWORK_ERROR_TEXT: JSON.stringify(en["error.network"]),
       MODULE_SHARES: JSON.stringify(moduleShares),
+      ...definitions,
     },
     outdir: "dist",
     bundle: true,
     minify: true,
     charset: "utf8",
-    format: "esm",
+    format,
     // The oldest browsers that the WHEP fallback is written for.
     target: ["chrome87", "firefox90", "safari15"],
     write: false,
@@ -104,24 +111,18 @@ await bundle([
   { in: "src/replay/main.ts", out: "replay" },
   { in: "src/replay/replay.css", out: "replay" },
 ]);
-await bundle({ staff: "src/page/main.ts" }, true);
+await bundle({ staff: "src/page/main.ts" }, { HAS_STAFF_CONTROLS: "true" });
 await bundle([
   { in: "src/lib/index.ts", out: "classroom" },
   { in: "src/page/main.ts", out: "page" },
   { in: "src/page/styles/main.css", out: "page" },
 ]);
 await bundle({ "service-worker": "src/service-worker/main.ts" });
-const bootScript = buildSync({
-  entryPoints: ["src/page/boot.ts"],
-  bundle: true,
-  minify: true,
-  write: false,
-}).outputFiles[0]?.text;
-const html = readFileSync("src/page/index.html", "utf8").replace("<script>", `<script>${bootScript}`);
-assets.set(
-  "index.html",
-  Buffer.from(html.replace(/\w+\.(css|js|wasm)(?=")/g, (name) => `${name}?v=${getVersion(name)}`)),
-);
+await bundle({ boot: "src/page/boot.ts" }, { "import.meta.url": "location.href" }, "iife");
+const html = readFileSync("src/page/index.html", "utf8").replace("<script>", () => `<script>${assets.get("boot.js")}`);
+assets.delete("boot.js");
+assets.set("index.html", Buffer.from(html));
+assets.set("classroom.d.ts", Buffer.from(buildDeclarations()));
 
 for (const name of ["manifest.webmanifest", "icon.svg"]) assets.set(name, readFileSync(`src/page/${name}`));
 const replayEntries = Object.entries(replayEn).map(([key, text]) => [`replay.${key}`, text]);

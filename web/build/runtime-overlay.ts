@@ -28,7 +28,7 @@ const EDITS: Record<string, [RegExp, string][]> = {
     [/(?<!func )\b(trace\.ok|traceEnabled|traceAllocFreeEnabled|traceShuttingDown)\(\)/g, "(false && $&)"],
     [/\bif (debug\.malloc|useCheckmark|inittrace\.active|goroutineProfile\.active)\b/g, "if false && $1"],
     [/^(\s+(throw|fatal))\(".*"\)$/gm, '$1("")'],
-    prependStatement("traceback|tracebacktrap|tracebackothers|tracebackHexdump|goroutineheader", "return"),
+    prependStatement("traceback|tracebacktrap|tracebackothers|tracebackHexdump|goroutineheader", "abort(); return"),
     prependStatement("gcDumpObject|hexdumpWords|dumpgstatus|moduledataverify|typelinksinit", "return"),
     prependStatement("mProf_Malloc|mProf_Flush|saveblockevent|.* captureStack", "return"),
     prependStatement("printfloat(32|64)|printcomplex(64|128)|printanycustomtype", "return"),

@@ -1,7 +1,7 @@
 /** The session's AudioContext, with the player and the recorder of worklet/main.ts. */
 
 import { SAMPLE_RATE } from "../shared/audio";
-import { getAssetUrl } from "./assets";
+import { loadAssetUrl } from "./assets";
 
 const ASSUMED_OUTPUT_LATENCY_MS = 30;
 
@@ -37,7 +37,7 @@ export class AudioGraph {
 
   /** Adds the player, and returns the port that takes decoded frames. */
   async startPlayer(): Promise<MessagePort> {
-    await this.context.audioWorklet.addModule(getAssetUrl("worklet.js"));
+    await this.context.audioWorklet.addModule(await loadAssetUrl("worklet.js"));
     const player = new AudioWorkletNode(this.context, "classroom-player", {
       numberOfInputs: 0,
       processorOptions: { burstLength: this.context.baseLatency * SAMPLE_RATE },

@@ -11,6 +11,8 @@ import { buildAnswer, type Credentials, type Endpoint } from "./sdp";
  * That can take minutes, in which it does not notice that the path has returned.
  */
 const DIAL_TIMEOUT_MS = 12_000;
+/** A device without a network gathers no candidate, and its ICE state never changes. */
+const GATHERING_TIMEOUT_MS = 300;
 
 /** Chrome's API before RTCRtpScriptTransform. */
 type EncodedStreamSource = (RTCRtpSender | RTCRtpReceiver) & { createEncodedStreams(): ReadableWritablePair };
@@ -60,7 +62,7 @@ export class Carrier {
 
   /**
    * Connects to `endpoint`, with an upstream of 100 datagrams a second for each of `rtpSenderCount` RTP senders.
-   * The listener's `handleOpen` or `handleClose` follows. It resolves once the connection knows the node.
+   * The listener's `handleOpen` or `handleClose` follows. It resolves once the handshake no longer needs this thread.
    */
   dial(connectionId: number, endpoint: Endpoint, credentials: Credentials, rtpSenderCount = 1): Promise<void> {
     return this.#connect(connectionId, endpoint, credentials, rtpSenderCount).catch((error) =>
@@ -107,7 +109,11 @@ export class Carrier {
     entry.answerDeadlineMs = performance.now() + DIAL_TIMEOUT_MS;
     this.setFrameSupply(connectionId, true);
     const sdp = buildAnswer(await entry.offer, endpoint, credentials);
-    await entry.connection.setRemoteDescription({ type: "answer", sdp });
+    const checking = new Promise((resolve) => {
+      entry.connection.addEventListener("iceconnectionstatechange", resolve);
+      setTimeout(resolve, GATHERING_TIMEOUT_MS);
+    });
+    await Promise.all([entry.connection.setRemoteDescription({ type: "answer", sdp }), checking]);
   }
 
   /** Does the part of a later `dial` that depends on no node, which is most of its CPU time. */

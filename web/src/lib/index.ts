@@ -1,5 +1,6 @@
 /** The browser client library. It creates no DOM node and reads no document, so any page or framework can embed it. */
 
+export type * from "../shared/embedding";
 export type * from "../shared/lifecycle";
 export type * from "../shared/prompts";
 export type * from "../shared/types";

@@ -1,6 +1,7 @@
 /** The download of the WebAssembly client, which is most of a first visit. */
 
-import { getAssetUrl } from "./assets";
+import { getAssetPath, getGatewayUrl } from "./assets";
+import { CDN_IDLE_TIMEOUT_MS, readChunks, verifyAsset } from "./cdn";
 
 /**
  * build/main.ts defines these. The size is that after the browser's decompression. Element i of the shares is the part of the
@@ -8,13 +9,9 @@ import { getAssetUrl } from "./assets";
  */
 declare const MODULE_SIZE: number;
 declare const MODULE_SHARES: number[];
-/** SHA-256, in base64. */
-declare const MODULE_DIGEST: string;
 
 /** Outlasts TCP's retransmissions on a lossy link. */
 const GATEWAY_IDLE_TIMEOUT_MS = 60_000;
-/** A CDN that sends nothing for this long is given up. */
-const CDN_IDLE_TIMEOUT_MS = 8000;
 /** Before this share, TCP's first window says nothing about the link's rate. */
 const MIN_SHARE_FOR_ESTIMATE = 0.08;
 
@@ -28,26 +25,28 @@ export interface ModuleRequest {
   signal: AbortSignal;
 }
 
-function awaitData<Result>(step: Promise<Result>, timeoutMs: number, handleTimeout = () => {}): Promise<Result> {
-  return new Promise((resolve, reject) => {
-    const timerId = setTimeout(() => {
-      reject(new DOMException(`no data of classroom.wasm for ${timeoutMs} ms`, "TimeoutError"));
-      handleTimeout();
-    }, timeoutMs);
-    step.then(resolve, reject).finally(() => clearTimeout(timerId));
-  });
+/** A request for the module, or the service worker's copy. A blob reaches the worker without passing through this thread. */
+export type ModuleSource = Promise<ModuleRequest | Blob>;
+
+export async function requestModule(signal: AbortSignal, mayBeStored: boolean): ModuleSource {
+  const [path, cdnUrl] = [getAssetPath("classroom.wasm"), globalThis.classroomAssets?.cdnUrl];
+  const findStored = async () => (await caches.match(getGatewayUrl(path), { ignoreVary: true }))?.blob();
+  const stored = await (mayBeStored ? findStored().catch(() => undefined) : undefined);
+  if (stored !== undefined) return stored;
+  const response = fetch(cdnUrl ? cdnUrl + path : getGatewayUrl(path), { priority: "low", signal });
+  response.catch(() => {});
+  return { response, startMs: performance.now(), isFromCdn: Boolean(cdnUrl), signal };
 }
 
 export class ModuleDownload {
   /** Resolves with the module in the form that worker/unpack.ts reads. */
-  readonly bytes: Promise<Uint8Array>;
-  #startMs: number;
+  readonly bytes: Promise<Uint8Array | Blob>;
+  #startMs = performance.now();
   readonly #observers: ((share: number) => void)[] = [];
   #share = 0;
 
-  constructor(request?: ModuleRequest) {
-    this.#startMs = request?.startMs ?? performance.now();
-    this.bytes = this.#downloadModule(request);
+  constructor(source?: ModuleSource) {
+    this.bytes = this.#downloadModule(source);
   }
 
   /** Calls `handleProgress` now and after each chunk, with the downloaded share from 0 to 1. */
@@ -67,14 +66,16 @@ export class ModuleDownload {
     });
   }
 
-  async #downloadModule(request?: ModuleRequest): Promise<Uint8Array> {
-    const url = getAssetUrl("classroom.wasm");
+  async #downloadModule(source?: ModuleSource): Promise<Uint8Array | Blob> {
+    const request = await source;
+    if (request instanceof Blob) return request;
+    this.#startMs = request?.startMs ?? this.#startMs;
+    const path = getAssetPath("classroom.wasm");
+    const url = getGatewayUrl(path);
     if (!request?.isFromCdn) return this.#readBody(request?.response ?? fetch(url), GATEWAY_IDLE_TIMEOUT_MS);
     try {
       const bytes = await this.#readBody(request.response, CDN_IDLE_TIMEOUT_MS);
-      // The `integrity` of fetch would withhold the body until its end, and with it the progress.
-      const digest = btoa(String.fromCharCode(...new Uint8Array(await crypto.subtle.digest("SHA-256", bytes))));
-      if (digest !== MODULE_DIGEST) throw new Error(`its digest is ${digest}, expected ${MODULE_DIGEST}`);
+      await verifyAsset(path, bytes);
       return bytes;
     } catch (error) {
       if (request.signal.aborted) throw error;
@@ -85,22 +86,20 @@ export class ModuleDownload {
   }
 
   async #readBody(response: Promise<Response>, idleTimeoutMs: number): Promise<Uint8Array<ArrayBuffer>> {
-    const { ok, status, body } = await awaitData(response, idleTimeoutMs);
-    if (!ok || body === null) throw new Error(`the request for classroom.wasm got HTTP ${status}`);
-    const [reader, bytes] = [body.getReader(), new Uint8Array(MODULE_SIZE)];
-    const readChunk = () => awaitData(reader.read(), idleTimeoutMs, () => reader.cancel().catch(() => {}));
+    const bytes = new Uint8Array(MODULE_SIZE);
     let size = 0;
-    for (let chunk = await readChunk(); !chunk.done; chunk = await readChunk()) {
-      size += chunk.value.length;
-      if (size > MODULE_SIZE) break;
-      bytes.set(chunk.value, size - chunk.value.length);
+    const createSizeError = () =>
+      new Error(`classroom.wasm has ${size} bytes, expected ${MODULE_SIZE}: it belongs to another release`);
+    await readChunks(response, idleTimeoutMs, (chunk) => {
+      size += chunk.length;
+      if (size > MODULE_SIZE) throw createSizeError();
+      bytes.set(chunk, size - chunk.length);
       const position = ((MODULE_SHARES.length - 1) * size) / MODULE_SIZE;
       const [lower = 1, upper = 1] = MODULE_SHARES.slice(position);
       this.#share = lower + (upper - lower) * (position % 1);
       for (const handleProgress of this.#observers) handleProgress(this.#share);
-    }
-    if (size !== MODULE_SIZE)
-      throw new Error(`classroom.wasm has ${size} bytes, expected ${MODULE_SIZE}: it belongs to another release`);
+    });
+    if (size !== MODULE_SIZE) throw createSizeError();
     return bytes;
   }
 }

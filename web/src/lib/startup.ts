@@ -1,59 +1,67 @@
 /** Starts a session. The download, the join request and the first handshake overlap (journal/phone-join.md). */
 
 import { type Command, EARLY_CONNECTION_ID } from "../shared/messages";
-import { getAssetUrl, prefetchAssets } from "./assets";
+import { getAssetPath, getGatewayUrl, loadAssetUrl, prefetchAssets, startWorker } from "./assets";
 import { AudioGraph } from "./audio";
 import { Carrier } from "./carrier";
 import { getSupport } from "./devices";
 import { type Admission, generateCertificate, JoinError, requestAdmission } from "./join";
-import { ModuleDownload, type ModuleRequest } from "./module-download";
+import { ModuleDownload, type ModuleSource } from "./module-download";
 import { type JoinOptions, Session } from "./session";
 
 /** The duration of the join request and the handshake, on a link whose queue the download fills. */
 const CONNECTION_DURATION_MS = 3500;
 
+function postCommand(worker: Worker, command: Command, transfer: Transferable[] = []): void {
+  worker.postMessage(command, transfer);
+}
+
+function waitUntilRunning(worker: Worker): Promise<Worker> {
+  return new Promise((resolve, reject) => {
+    worker.onmessage = () => resolve(worker);
+    worker.onerror = () => reject(new Error("worker.js failed to load"));
+  });
+}
+
 /** The parts of a session that need neither a user gesture nor admission. */
 class Preparation {
   readonly certificate = generateCertificate();
-  readonly worker = new Worker(getAssetUrl("worker.js"), { type: "module" });
+  /** Resolves once the worker runs. */
+  readonly worker = startWorker("worker.js").then(waitUntilRunning);
   /** Its AudioContext is suspended until `joinClass`. */
   readonly audio: AudioGraph;
   readonly download: ModuleDownload;
   /** Resolves with the player's port, once the worker has been given the module. */
   readonly loading: Promise<MessagePort>;
-  /** Resolves once the worker runs. */
   readonly carrier: Promise<Carrier>;
 
-  constructor(request?: ModuleRequest) {
-    const workerPromise = new Promise((resolve, reject) => {
-      this.worker.onmessage = resolve;
-      this.worker.onerror = () => reject(new Error("worker.js failed to load"));
-    });
-    this.download = new ModuleDownload(request);
+  constructor(source?: ModuleSource) {
+    this.download = new ModuleDownload(source);
     this.audio = new AudioGraph();
     if (!("AudioDecoder" in globalThis)) prefetchAssets("opus.js");
-    this.carrier = Promise.all([this.certificate, workerPromise]).then(([{ certificate }]) => {
-      return new Carrier(this.worker, certificate, this.audio.context, {
-        handleAnswer: (connectionId) => this.postCommand({ type: "handleAnswer", connectionId }),
-        handleOpen: (connectionId) => this.postCommand({ type: "handleOpen", connectionId }),
-        handleClose: (connectionId) => this.postCommand({ type: "handleClose", connectionId }),
+    this.carrier = Promise.all([this.certificate, this.worker]).then(([{ certificate }, worker]) => {
+      return new Carrier(worker, certificate, this.audio.context, {
+        handleAnswer: (connectionId) => postCommand(worker, { type: "handleAnswer", connectionId }),
+        handleOpen: (connectionId) => postCommand(worker, { type: "handleOpen", connectionId }),
+        handleClose: (connectionId) => postCommand(worker, { type: "handleClose", connectionId }),
       });
     });
-    const posting = this.download.bytes.then((packed) =>
-      this.postCommand({ type: "loadModule", packed }, [packed.buffer]),
+    const posting = Promise.all([this.download.bytes, this.worker]).then(([packed, worker]) =>
+      postCommand(worker, { type: "loadModule", packed }, packed instanceof Blob ? [] : [packed.buffer]),
     );
     this.loading = Promise.all([this.audio.startPlayer(), this.carrier, posting]).then(([playerPort]) => playerPort);
   }
 
-  postCommand(command: Command, transfer: Transferable[] = []): void {
-    this.worker.postMessage(command, transfer);
-  }
-
   close(): void {
     this.carrier.then((carrier) => carrier.closeAll()).catch(() => {});
-    this.worker.terminate();
+    this.worker.then((worker) => worker.terminate()).catch(() => {});
     this.audio.close();
   }
+}
+
+/** A browser with an AudioDecoder needs opus.js only if that lacks the codec, so it is not downloaded in advance there. */
+async function getOpusUrl(): Promise<string> {
+  return "AudioDecoder" in globalThis ? getGatewayUrl(getAssetPath("opus.js")).href : loadAssetUrl("opus.js");
 }
 
 /** The preparation that the next `joinClass` takes. */
@@ -61,10 +69,10 @@ let sparePreparation: Preparation | undefined;
 
 /**
  * Downloads and compiles the WebAssembly client for the next `joinClass`. Call it early to overlap that with the wait for a
- * tap. `request` is for a page that has requested classroom.wasm before this script has loaded.
+ * tap. `source` is for a page that has requested classroom.wasm before this script has loaded.
  */
-export async function loadModule(request?: ModuleRequest): Promise<void> {
-  sparePreparation ??= new Preparation(request);
+export async function loadModule(source?: ModuleSource): Promise<void> {
+  sparePreparation ??= new Preparation(source);
   const preparation = sparePreparation;
   try {
     await preparation.loading;
@@ -117,7 +125,7 @@ async function dialEarly(
     carrier.close(EARLY_CONNECTION_ID);
     return;
   }
-  preparation.postCommand({ type: "handleEarlyDial", node });
+  postCommand(await preparation.worker, { type: "handleEarlyDial", node });
   // The caller builds its screen next, which would delay the dial.
   await carrier.dial(EARLY_CONNECTION_ID, endpoint, credentials);
 }
@@ -143,10 +151,15 @@ export async function joinClass(options: JoinOptions): Promise<Session> {
         return { carrier, admission };
       },
     );
-    const [{ carrier, admission }, playerPort] = await Promise.all([connecting, preparation.loading]);
+    const [{ carrier, admission }, playerPort, worker, opusUrl] = await Promise.all([
+      connecting,
+      preparation.loading,
+      preparation.worker,
+      getOpusUrl(),
+    ]);
     const config = { ...admission.config, video };
-    preparation.postCommand({ type: "start", config, playerPort, opusUrl: getAssetUrl("opus.js").href }, [playerPort]);
-    return new Session(options, admission, preparation.worker, audio, carrier);
+    postCommand(worker, { type: "start", config, playerPort, opusUrl }, [playerPort]);
+    return new Session(options, admission, worker, audio, carrier);
   } catch (error) {
     preparation.close();
     throw error;

@@ -71,7 +71,10 @@ export class ClassStateView {
     const quality = getQuality(status);
     this.quality.dataset.quality = quality;
     const delay = status.delayMs + status.outputDelayMs;
-    this.quality.title = getString("quality.detail", { delay, loss: formatShare(status.lossRate) });
+    // Loading the locale's data for it would block a phone's join for 100 ms.
+    this.quality.onpointerenter = () => {
+      this.quality.title = getString("quality.detail", { delay, loss: formatShare(status.lossRate) });
+    };
     setText(this.#qualityText, getString(`quality.${quality}`));
   }
 

@@ -59,6 +59,15 @@ export function createIcon(name: IconName): SVGElement {
   return icon;
 }
 
+/** Returns the academy's logo, if the cluster file names one. It hides itself if it fails to load. */
+export function createBrandLogo(): HTMLElement | undefined {
+  const src = document.documentElement.dataset.logo;
+  if (src === undefined) return undefined;
+  const logo = createElement("img", { class: "brand-logo", alt: "", src });
+  logo.onerror = () => logo.style.setProperty("visibility", "hidden");
+  return logo;
+}
+
 export function createButton(
   className: string,
   label: string,

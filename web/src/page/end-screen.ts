@@ -3,8 +3,10 @@
 import type { ClassInfo, EndReason } from "../lib";
 import { createButton, createElement } from "./dom";
 import { createDownloads } from "./downloads";
+import { findReturnUrl } from "./embedding";
 import { type Link, pollClassEnd } from "./link";
 import { showMessage } from "./lobby";
+import { reportScreen } from "./parent-channel";
 import { formatTime, getString, isStringKey } from "./strings";
 
 export type ExitReason = EndReason | "left" | "error";
@@ -24,6 +26,9 @@ export function showEnd(link: Link, reason: ExitReason, ...notes: HTMLElement[])
     ...elements,
     ...createDownloads(link, reason === "classEnded"),
   );
+  const href = findReturnUrl();
+  if (href) card.append(createElement("a", { id: "return", href, target: "_top" }, getString("ended.return")));
+  reportScreen({ screen: "ended", endReason: reason });
   if (link.role !== "student" && reason !== "classEnded")
     void pollClassEnd(link, card, () => showEnd(link, "classEnded", ...notes));
   return card;

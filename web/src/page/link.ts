@@ -1,6 +1,6 @@
 /** The join link, and what the gateway says about its class. */
 
-import { type ClassInfo, type ClassOptions, fetchClassInfo, JoinError, type Role } from "../lib";
+import { type ClassInfo, type ClassOptions, fetchClassInfo, type JoinError, type Role } from "../lib";
 
 /** The mean time between two questions about a class that does not exist yet. It is jittered, because thousands wait. */
 const POLL_INTERVAL_MS = 5000;
@@ -36,8 +36,9 @@ export function parseLink(token: string): Link {
   }
 }
 
+/** The error can come from another bundle, which has its own JoinError class. */
 export function hasErrorCode(error: unknown, code: string): boolean {
-  return error instanceof JoinError && error.code === code;
+  return (error as JoinError | undefined)?.code === code;
 }
 
 /** Resolves with undefined after any failure, because a person can join without the information. */

@@ -8,11 +8,12 @@ import { peekRecord } from "./class-storage";
 import { createQualityOptions } from "./data-settings";
 import { DeviceCheck } from "./device-check";
 import { confirmAction } from "./dialog";
-import { createButton, createElement, createIcon, setButtonText, setText, showScreen } from "./dom";
+import { createBrandLogo, createButton, createElement, createIcon, setButtonText, setText, showScreen } from "./dom";
 import { createEarlierClassesButton } from "./earlier-classes";
 import { pollEncoderProblems } from "./encoder-problems";
 import { describeError } from "./errors";
 import { ClassEndedError, type Link, pollClassInfo, readClassInfo } from "./link";
+import { reportScreen } from "./parent-channel";
 import { formatTime, getString } from "./strings";
 
 /** Floor control keeps the slot of a disconnected speaker for this time. */
@@ -26,13 +27,14 @@ export interface LobbyActions {
 
 function createCard(title: string, ...children: HTMLElement[]): HTMLElement {
   const heading = createElement("h1", { tabindex: "-1" }, createElement("bdi", {}, title));
-  const logo = createElement("span", { class: "logo" }, createIcon("board"));
+  const logo = createBrandLogo() ?? createElement("span", { class: "logo" }, createIcon("board"));
   return createElement("div", { class: "card" }, logo, heading, ...children);
 }
 
 export function showMessage(title: string, hint: string, ...buttons: HTMLElement[]): HTMLElement {
   const card = createCard(title, createElement("p", {}, hint), ...buttons);
   showScreen(createElement("main", { class: "lobby" }, card));
+  reportScreen({ screen: "message" });
   deferActivation(card);
   card.querySelector("h1")?.focus();
   return card;
@@ -77,6 +79,8 @@ export class Lobby {
     );
     const preview = this.#check ? [this.#check.preview.element] : [];
     showScreen(createElement("main", { class: this.#check ? "lobby with-preview" : "lobby" }, ...preview, card));
+    // A teacher's join publishes the devices, so it needs the teacher's own tap.
+    reportScreen({ screen: "lobby" }, this.#check ? {} : { join: () => this.#joinForParent() });
     // A teacher who joined would replace the encoder, so this screen is the only one that can report on it.
     if (this.#check) void pollEncoderProblems(link, card, (text) => setText(encoderText, text));
   }
@@ -164,6 +168,12 @@ export class Lobby {
     if (name === undefined) return true;
     const [title, hint] = [getString("takeover.title", { name }), getString("takeover.hint", { name })];
     return confirmAction(title, hint, getString("takeover.confirm"));
+  }
+
+  /** Resolves with the description of a failure, or with "". */
+  async #joinForParent(): Promise<string | null> {
+    if (this.#joinButton.ariaBusy !== "true") await runBusy(this.#joinButton, () => this.#joinClass(false));
+    return this.#errorText.textContent;
   }
 
   async #joinClass(resumesStart: boolean): Promise<void> {

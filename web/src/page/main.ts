@@ -1,7 +1,6 @@
 /** The page's entry point: it leads from the link over the lobby into the class, and out of it. */
 
-import { type ClassInfo, fetchClassInfo, getSupport, joinClass, type Session, type SessionEvent } from "../lib";
-import { getAssetUrl } from "../lib/assets";
+import { type ClassInfo, getSupport, joinClass, type Session, type SessionEvent } from "../lib";
 import { isFinalError } from "../lib/join";
 import { guardActivation } from "./activation";
 import { type CaptureDevices, createCaptureDevices } from "./capture";
@@ -14,6 +13,7 @@ import { fetchFallbackGatewayUrls, hasErrorCode, type Link, parseLink, pollClass
 import { Lobby, showMessage } from "./lobby";
 import { Moderation } from "./moderation";
 import { reloadIfOutdated } from "./offline";
+import { openParentChannel } from "./parent-channel";
 import { startMediaSession } from "./phone";
 import { cancelPreload, continuePreload, scheduleStorage } from "./preload";
 import { getVideoPreference, manageReception } from "./reception";
@@ -26,7 +26,7 @@ import { StudentControls } from "./student";
 import { TeacherControls } from "./teacher";
 import { startWatching } from "./watcher";
 
-/** build/main.ts bundles this file twice. page.js omits the teacher's and moderators' controls, and loads staff.js for them. */
+/** build/main.ts bundles this file twice. page.js omits the teacher's and moderators' controls, which staff.js has. */
 declare const HAS_STAFF_CONTROLS: boolean;
 
 /** The width assumed for the teacher's picture until the screen is laid out. */
@@ -165,8 +165,6 @@ async function openLink(link: Link): Promise<void> {
     showMessage(getString("browser.unsupported"), getString("browser.unsupportedHint"));
     return;
   }
-  // This request goes first, to get the connection that the browser has opened already.
-  const infoPromise = fetchClassInfo(link);
   // The join does not wait for the list.
   void fetchFallbackGatewayUrls().then((urls) => {
     link.fallbackGatewayUrls = urls;
@@ -174,7 +172,7 @@ async function openLink(link: Link): Promise<void> {
   const hasDownload = loadValue(getDownloadsKey(link)) !== undefined;
   let info: ClassInfo | undefined;
   try {
-    info = await infoPromise;
+    info = await globalThis.classInfoRequest;
   } catch (error) {
     if (hasDownload && (!navigator.onLine || hasErrorCode(error, "invalid_token"))) return openReplay(link);
     // After any other failure, a person can join without the information.
@@ -203,18 +201,17 @@ const [token, recordingId] = [parameters.get("token"), Number(parameters.get("re
 
 async function startPage(): Promise<void> {
   guardActivation();
+  openParentChannel();
   refreshOfflinePlayer();
   reloadIfOutdated().catch(() => {});
-  await loadTranslation();
+  if (token && !recordingId && getSupport().canJoin) continuePreload();
+  else cancelPreload();
+  await Promise.all([loadTranslation(), globalThis.styleSheetRequest]);
   if (token && recordingId) void openReplay({ ...parseLink(token), classId: recordingId });
   else if (token) void openLink(parseLink(token));
   else showMessage(getString("link.missing"), getString("link.missingHint"));
-  if (token && !recordingId && getSupport().canJoin) continuePreload();
-  else cancelPreload();
 }
 
-if (!HAS_STAFF_CONTROLS && token && !recordingId && parseLink(token).role !== "student")
-  import(getAssetUrl("staff.js").href).catch(() => showMessage(getString("title"), getString("error.network")));
-else void startPage();
+void startPage();
 // Another join link differs only in the fragment, so opening it does not load the page again.
 addEventListener("hashchange", () => location.reload());

@@ -1,5 +1,6 @@
 /** The page's side of its service worker. Without one, as in a private window, the page works from the network. */
 
+import { getGatewayUrl } from "../lib/assets";
 import type { ServiceWorkerCommand } from "../shared/service-worker";
 
 const RELOAD_KEY = "classroom/updatedAtMs";
@@ -21,13 +22,11 @@ export async function reloadIfOutdated(): Promise<void> {
   location.reload();
 }
 
-/** Keeps the page, the assets that it has loaded and `extraUrls` for later visits. Call it once the link has spare capacity. */
-export async function storePage(extraUrls: URL[] = []): Promise<void> {
+/** Keeps the page, the assets that it has loaded and `extraPaths` for later visits. Call it once the link has spare capacity. */
+export async function storePage(...extraPaths: string[]): Promise<void> {
   await navigator.serviceWorker.register("service-worker.js");
-  const loadedUrls = performance.getEntriesByType("resource").map(({ name }) => new URL(name));
-  const urls = [...loadedUrls, ...extraUrls]
-    .filter((url) => url.origin === location.origin && url.searchParams.has("v"))
-    .map(String);
+  const paths = [...Object.keys(globalThis.classroomAssets?.loadedUrls ?? {}), ...extraPaths];
+  const urls = paths.map((path) => getGatewayUrl(path).href);
   (await navigator.serviceWorker.ready).active?.postMessage({
     type: "storeAssets",
     urls,

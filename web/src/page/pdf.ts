@@ -1,7 +1,7 @@
 /** Renders the pages of a PDF with PDF.js. It is a bundle of its own, which only a teacher loads. */
 
 import { getDocument, PDFWorker } from "pdfjs-dist/legacy/build/pdf.mjs";
-import { getAssetUrl } from "../lib/assets";
+import { startWorker } from "../lib/assets";
 import { type Gateways, listGatewayUrls, selectGateway } from "../lib/gateways";
 import { getApiUrl } from "../lib/join";
 import type { DamageQuery } from "../shared/messages";
@@ -15,7 +15,7 @@ export async function openPdf(file: Blob, gateways: Gateways): Promise<SlideSour
   );
   const getDataUrl = (name: string) => getApiUrl(gatewayUrl, `/pdf/${name}/`).href;
   const data = await file.arrayBuffer();
-  const port = new Worker(getAssetUrl("pdf-worker.js"), { type: "module" });
+  const port = await startWorker("pdf-worker.js");
   const failure = new Promise<never>((_, reject) => {
     port.onerror = () => reject(new TypeError("pdf-worker.js failed to load"));
   });

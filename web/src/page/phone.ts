@@ -2,6 +2,7 @@
 
 import type { Session } from "../lib";
 import { createElement, createIconButton, setPressed } from "./dom";
+import { offerCommands, reportState } from "./parent-channel";
 import type { Room } from "./room";
 import { getString } from "./strings";
 
@@ -55,7 +56,8 @@ export function startMediaSession(session: Session, room: Room): void {
   const setPaused = (shouldPause: boolean) => {
     isPaused = shouldPause;
     session.setOutputMuted(isPaused);
-    mediaSession.playbackState = isPaused ? "paused" : "playing";
+    reportState({ isMuted: isPaused });
+    if (mediaSession) mediaSession.playbackState = isPaused ? "paused" : "playing";
     if (isPaused) {
       element.pause();
       const action = { label: getString("notice.resumeAudio"), handleClick: () => setPaused(false) };
@@ -65,6 +67,8 @@ export function startMediaSession(session: Session, room: Room): void {
       restartOutput();
     }
   };
+  offerCommands({ mute: () => setPaused(true), unmute: () => setPaused(false) });
+  reportState({ isMuted: false });
   // The system pauses the element during a call, and plays it again afterwards.
   element.addEventListener("play", restartOutput, { signal });
   document.addEventListener("visibilitychange", () => document.hidden || restartOutput(), { signal });

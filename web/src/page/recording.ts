@@ -1,27 +1,32 @@
 /** The ways into a class's recording. The player is a bundle of its own, so that joining a class does not download it. */
 
 import type { Session, SessionEvent, Status } from "../lib";
-import { getAssetUrl } from "../lib/assets";
+import { loadAssetUrl } from "../lib/assets";
 import type { Rewind } from "../replay/main";
 import { runBusy } from "./activation";
-import { createButton, createElement } from "./dom";
+import { createButton } from "./dom";
 import { describeError } from "./errors";
 import type { Link } from "./link";
 import { showMessage } from "./lobby";
+import { reportScreen } from "./parent-channel";
 import type { Room } from "./room";
 import { listKeys, loadValue, storeValue } from "./storage";
 import { formatDuration, getString } from "./strings";
+import { loadStyleSheet } from "./style-sheet";
 
 const REWIND_US = 30e6;
 /** A student who has missed more is offered a rewind, to RESUME_LEAD_US before the interruption. */
 const MIN_MISSED_US = 10e6;
 const RESUME_LEAD_US = 3e6;
 
-const styleSheet = createElement("link", { rel: "stylesheet", href: getAssetUrl("replay.css").href });
+let hasStyleSheet = false;
 
 async function loadPlayer(): Promise<typeof import("../replay/main")> {
-  const [module] = await Promise.all([import(getAssetUrl("replay.js").href), fetch(styleSheet.href)]);
-  if (!styleSheet.isConnected) document.head.append(styleSheet);
+  const [module] = await Promise.all([
+    loadAssetUrl("replay.js").then((url) => import(url)),
+    hasStyleSheet || loadAssetUrl("replay.css").then(loadStyleSheet),
+  ]);
+  hasStyleSheet = true;
   return module;
 }
 
@@ -33,7 +38,10 @@ export function refreshOfflinePlayer(): void {
 export async function openReplay(link: Link): Promise<void> {
   const reloadButton = createButton("primary", getString("recording.watch"), () => location.reload());
   await loadPlayer().then(
-    ({ showReplay }) => showReplay(link, showMessage),
+    ({ showReplay }) => {
+      reportScreen({ screen: "recording" });
+      return showReplay(link, showMessage);
+    },
     (error) => showMessage(getString("recording.watch"), describeError(error), reloadButton),
   );
 }

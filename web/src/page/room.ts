@@ -5,10 +5,11 @@ import { SLOT_COUNT } from "../shared/generated";
 import { deferActivation, runBusy } from "./activation";
 import { BoardArea } from "./board-area";
 import { ClassStateView } from "./class-state";
-import { createButton, createElement, createIconButton, setText, showScreen } from "./dom";
+import { createBrandLogo, createButton, createElement, createIconButton, setText, showScreen } from "./dom";
 import type { Link } from "./link";
 import { NotesBrowser } from "./notes-browser";
 import { Notices } from "./notices";
+import { reportScreen, reportState } from "./parent-channel";
 import { createFullScreenButton, keepScreenOn } from "./phone";
 import { getString } from "./strings";
 import { Tile } from "./tile";
@@ -92,6 +93,7 @@ export class Room {
     this.actions.append(createIconButton("leave", getString("leave"), leave));
     const { pill, quality } = this.state;
     const header = createElement("header", { class: "bar" }, title, pill, quality, this.facts, this.actions);
+    header.prepend(createBrandLogo() ?? "");
     if (isRecorded) pill.after(createElement("span", { id: "recorded", class: "pill" }, getString("recording.label")));
     // It can scroll, so the keyboard must reach it.
     this.#main = createElement("main", { tabindex: "0" }, this.content, this.side, this.#announcer);
@@ -99,6 +101,7 @@ export class Room {
     this.element = createElement("div", { class: `room ${link.role}` }, header, this.#main, footer);
     this.#withholdBoard({ needsStart: info === undefined || info.scheduledStart !== undefined });
     this.signal = showScreen(this.element);
+    reportScreen({ screen: "class", classId: link.classId ?? info?.id }, { leave });
     keepScreenOn(this.signal);
     if (link.role === "student") this.boardArea.element.append(createFullScreenButton(this));
     title.focus();
@@ -146,7 +149,11 @@ export class Room {
         this.#isScreenReported = event.isShared;
         this.#showTeacher();
         break;
+      case "phase":
+        reportState({ phase: event.phase });
+        break;
       case "lifecycle":
+        reportState({ classState: event.state });
         this.#withholdBoard(event);
         this.#showTeacher();
         break;

@@ -1,6 +1,6 @@
 /** Turns the files that a teacher opens into one image for each page, sized for a phone's link. */
 
-import { getAssetUrl } from "../lib/assets";
+import { loadAssetUrl } from "../lib/assets";
 import type { Gateways } from "../lib/gateways";
 import { MAX_SLIDE_LENGTH } from "../shared/generated";
 import { getString } from "./strings";
@@ -80,7 +80,7 @@ export async function openSlideSource(file: File, gateways: Gateways): Promise<S
       throw new SlideError(getString("slides.unknownFormat", { name }));
     });
   }
-  const { openPdf }: typeof import("./pdf") = await import(getAssetUrl("pdf.js").href);
+  const { openPdf }: typeof import("./pdf") = await import(await loadAssetUrl("pdf.js"));
   return openPdf(file, gateways).catch((error: Error) => {
     // PDF.js reports the faults of a file as its own types.
     if (error instanceof TypeError) throw error;

@@ -9,6 +9,7 @@ import { confirmAction } from "./dialog";
 import { createButton, createElement, setButtonText, setText } from "./dom";
 import { describeRefusal } from "./errors";
 import { OwnHand } from "./own-hand";
+import { offerCommands, reportState } from "./parent-channel";
 import { showPrompts } from "./prompts";
 import { connectDevices } from "./publisher";
 import { QuestionEditor } from "./question-editor";
@@ -91,6 +92,11 @@ export class StudentControls implements RoleControls {
     room.actions.prepend(this.#deviceButton);
     room.controls.append(this.#statusText, this.#invitation, this.#audienceRow, this.#stageRow);
     devices.microphone.observe(() => this.#render());
+    const setHand = (isRaised: boolean) => {
+      if (this.#hasSlot()) return "the student is invited or on stage";
+      return (isRaised !== this.#hand.isRaised || this.#hand.isPending) && this.#setHand(isRaised);
+    };
+    offerCommands({ raiseHand: () => setHand(true), lowerHand: () => setHand(false) });
     void this.#hand.shouldRepeatRequest().then((shouldRepeat) => (shouldRepeat ? this.#toggleHand() : undefined));
   }
 
@@ -165,6 +171,7 @@ export class StudentControls implements RoleControls {
   #render(): void {
     const isOnStage = this.#phase === "onStage";
     const { isRaised, isPending } = this.#hand;
+    if (!this.#room.signal.aborted) reportState({ isHandRaised: isRaised });
     const isSpeaker = this.#room.slots.some(({ user, isSpeaking }) => isSpeaking && user === this.#session.user);
     this.#invitation.hidden = this.#phase !== "invited" || this.#pending === "leave" || isSpeaker;
     this.#audienceRow.hidden = isOnStage;
@@ -197,10 +204,16 @@ export class StudentControls implements RoleControls {
     return this.#devices.microphone.track ? "live" : "microphoneOff";
   }
 
-  async #toggleHand(): Promise<void> {
+  #toggleHand(): void {
+    void this.#setHand(!this.#hand.isRaised);
+  }
+
+  /** Resolves with the description of a refusal, or with undefined. */
+  async #setHand(isRaised: boolean): Promise<string | undefined> {
     this.#room.notices.hide("request");
-    const refusal = await this.#hand.setRaised(!this.#hand.isRaised);
+    const refusal = await this.#hand.setRaised(isRaised);
     if (refusal !== undefined) this.#room.notices.showMessage("request", refusal);
+    return refusal;
   }
 
   async #acceptInvitation(): Promise<void> {

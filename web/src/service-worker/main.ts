@@ -3,6 +3,7 @@
  * is evicted. It handles no request to the API.
  */
 
+import { fetchFromCdn } from "../lib/cdn";
 import type { ServiceWorkerCommand, ServiceWorkerReply } from "../shared/service-worker";
 
 declare const self: ServiceWorkerGlobalScope;
@@ -12,6 +13,8 @@ const PAGE_URL = self.registration.scope;
 
 /** By client ID, resolves with whether the gateway has another page than the one that the client got from the cache. */
 const revalidations = new Map<string, Promise<boolean>>();
+/** It lasts until the browser stops this worker, some 30 s after its last event. */
+let hasCdnFailed = false;
 
 /** The policy lists the other gateways, so it can change without the page. Each gateway has its own order. */
 async function describePage(response: Response): Promise<string> {
@@ -21,7 +24,8 @@ async function describePage(response: Response): Promise<string> {
 
 /** Stores the gateway's page, and reports whether it differs from `cached`. */
 async function refreshPage(cached?: Response): Promise<boolean> {
-  const response = await fetch(PAGE_URL);
+  // The priority leaves the first connection to the request that the lobby waits for.
+  const response = await fetch(PAGE_URL, { priority: "low" });
   if (!response.ok || response.redirected) return false;
   if (cached !== undefined && (await describePage(cached)) === (await describePage(response))) return false;
   const cache = await caches.open(CACHE_NAME);
@@ -52,10 +56,18 @@ async function storeAsset(url: string, response: Response): Promise<void> {
     if (key.url !== url) await cache.delete(key);
 }
 
+/** Prefers the CDN that the stored page names. */
+async function fetchAsset(url: string): Promise<Response> {
+  const cdnUrl = /data-asset-base="(.*?)"/.exec((await (await findResponse(PAGE_URL))?.text()) ?? "")?.[1];
+  const blob = cdnUrl && !hasCdnFailed && (await fetchFromCdn(cdnUrl, url.slice(PAGE_URL.length)));
+  hasCdnFailed ||= cdnUrl !== undefined && !blob;
+  return blob ? new Response(blob, { headers: { "Cache-Control": "immutable" } }) : fetch(url);
+}
+
 async function serveAsset(event: ExtendableEvent, url: string): Promise<Response> {
   const cached = await findResponse(url);
   if (cached !== undefined) return cached;
-  const response = await fetch(url);
+  const response = await fetchAsset(url);
   event.waitUntil(storeAsset(url, response.clone()).catch(() => {}));
   return response;
 }
@@ -64,7 +76,7 @@ async function executeCommand(event: ExtendableMessageEvent): Promise<void> {
   const [command, client] = [event.data as ServiceWorkerCommand, event.source as Client];
   if (command.type === "storeAssets") {
     for (const url of command.urls)
-      if ((await findResponse(url)) === undefined) await storeAsset(url, await fetch(url));
+      if ((await findResponse(url)) === undefined) await storeAsset(url, await fetchAsset(url));
   } else if (await revalidations.get(client.id)) client.postMessage("outdated" satisfies ServiceWorkerReply);
 }
 

@@ -110,7 +110,7 @@ export type ModuleEvent =
 
 /** A message to the worker. */
 export type Command =
-  | { type: "loadModule"; packed: Uint8Array }
+  | { type: "loadModule"; packed: Uint8Array | Blob }
   | { type: "handleEarlyDial"; node: number }
   | { type: "start"; config: ParticipantConfig; playerPort: MessagePort; opusUrl: string }
   | { type: "handleAnswer" | "handleOpen" | "handleClose"; connectionId: number }

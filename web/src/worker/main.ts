@@ -154,9 +154,13 @@ function startParticipant({ config, playerPort, opusUrl }: Command & { type: "st
   }, STATUS_INTERVAL_MS);
 }
 
+function readBytes(content: Uint8Array | Blob): Uint8Array {
+  return content instanceof Blob ? new Uint8Array(new FileReaderSync().readAsArrayBuffer(content)) : content;
+}
+
 function executeCommand(command: Command): void {
   if (command.type === "start") startParticipant(command);
-  else if (command.type === "loadModule") module = new WebAssembly.Module(unpackModule(command.packed));
+  else if (command.type === "loadModule") module = new WebAssembly.Module(unpackModule(readBytes(command.packed)));
   else if (!executeCarrierCommand(command)) executeParticipantCommand(command);
 }
 

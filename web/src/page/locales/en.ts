@@ -138,6 +138,7 @@ export const en = {
   "earlier.empty": "No earlier class with this name is stored.",
   "earlier.more": "Show more",
   "earlier.retry": "Try again",
+  "ended.return": "Back to the academy",
   "ended.rejoin": "Join again",
   leave: "Leave",
   cancel: "Cancel",
