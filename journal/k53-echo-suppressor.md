@@ -11,9 +11,28 @@ elapsed time [had already failed](browser-playout.md#echo): the canceller learns
 
 **Cost.** If the second rule ends the suppression, the canceller may not have converged, and the next voice can echo for a second.
 
-**Still open (J26).** A new speaker who talks over another voice loses up to those 1.5 s, and a device that underruns leaks echo. The
-level detector of the earlier entry could not tell early echo from speech. A fix needs a canceller of our own, which was not attempted.
-No gate can do it: during double talk, each frame has both the speaker's words and the echo. Restarting the suppressor after each underrun would trade the echo
-for more lost words. The expected failure for the echo feeds the suppressor a modelled leak, because a real overload leaks only now and then.
+## The first words (J26)
+
+A new speaker who talked over another voice lost up to those 1.5 s, even with headphones. A level detector cannot tell early echo from speech,
+but the worklet has the loudspeaker's signal, so a correlation can. Input that begins during output is now held for 260 ms. If it does not
+contain the output, it is sent late, and the following pauses are shortened until the delay is gone.
+
+Both detectors were scored on 300 random pieces of read speech for each column (simulated). The rooms have 150 reflections, a high-pass filter
+and a clipping loudspeaker. The dB are the direct sound's level above the reverberation.
+
+| Detector | Other speech, 99th percentile | Pure echo, 1st | 10 dB, 1st | 0 dB, 1st | -6 dB, median |
+|---|---|---|---|---|---|
+| GCC-PHAT at 8 kHz | 0.120 | 0.091 | 0.069 | 0.052 | 0.099 |
+| Signs of the prediction residual, 8 kHz, order 12 | 0.116 | 0.339 | 0.152 | 0.089 | 0.129 |
+| **The same at 12 kHz, order 32** | 0.099 | 0.263 | 0.166 | 0.115 | 0.148 |
+
+GCC-PHAT was the first guess. It probably fails because it whitens a whole second at once, in which speech has many spectra.
+The threshold is 0.095. An examination takes 2.5 ms of the audio thread (measured on busy CPUs), usually once for each opening of the microphone.
+
+**Cost.** At -6 dB over 5% of the echoes pass for speech, and are sent until the canceller has converged.
+
+**Still open.** If the canceller leaks while the person speaks, each frame has both the words and the echo, and up to 1.5 s are silenced as before.
+A device that underruns leaks echo. Both need a canceller of our own. The expected failure for the underrun feeds the suppressor a modelled leak,
+because a real overload leaks only now and then. No real room was tried.
 
 **Tests.** `web/test/voice.test.ts` and `web/test/echo.test.ts`.

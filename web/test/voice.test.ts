@@ -1,6 +1,7 @@
 /** The AudioWorklet's time scaling and concealment, in virtual time. */
 
 import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
 import { test } from "node:test";
 import { FRAME_SIZE, getPeak, SAMPLE_RATE, SAMPLES_PER_MS } from "../src/shared/audio";
 import { FRAME_DURATION_MS } from "../src/shared/generated";
@@ -118,12 +119,18 @@ test("a voice that stops fades to exact silence", () => {
   assert.equal(getPeak(tail.subarray(35 * SAMPLES_PER_MS + FADE_LENGTH)), 0);
 });
 
-/** Returns the microphone's peak in each frame, for an input and an output that are loud from these frames on. */
+/** Returns the frame with `index` of an aperiodic signal whose samples are 0.5 or -0.5. */
+function generateNoise(index: number): Float32Array {
+  const bits = createHash("shake256", { outputLength: FRAME_SIZE }).update(String(index)).digest();
+  return Float32Array.from(bits, (byte) => (index < 0 ? 0 : (byte & 1) - 0.5));
+}
+
+/** Returns the microphone's peak in each frame, for an input and an output that have the same sound from these frames on. */
 function suppressEcho(inputStart: number, outputStart: number): number[] {
   const suppressor = new EchoSuppressor();
   return Array.from({ length: 100 }, (_, index) => {
-    suppressor.observeOutput(new Float32Array(FRAME_SIZE).fill(index >= outputStart ? 0.5 : 0));
-    const input = new Float32Array(FRAME_SIZE).fill(index >= inputStart ? 0.5 : 0);
+    suppressor.observeOutput(generateNoise(index - outputStart));
+    const input = generateNoise(index - inputStart);
     suppressor.processInput(input);
     return getPeak(input);
   });
@@ -156,16 +163,37 @@ test("short repeated sounds silence at most 1.5 s of a new speaker", () => {
   }
 });
 
-test("a new speaker who talks over another voice is heard from the first word", async () => {
+function generateSpeech(voice: VoiceName, index: number): Float32Array {
+  return Float32Array.from({ length: FRAME_SIZE }, (_, offset) =>
+    generateSample(voice, 20 * (index + offset / FRAME_SIZE)),
+  );
+}
+
+test("a new speaker who talks over another voice is heard from the first word, and soon without delay", () => {
+  const suppressor = new EchoSuppressor();
+  suppressor.restart();
+  const spoken = Array.from({ length: 200 }, (_, index) => generateSpeech("student", index));
+  const sent = spoken.map((frame, index) => {
+    suppressor.observeOutput(generateSpeech("teacher", index));
+    const input = frame.slice();
+    suppressor.processInput(input);
+    return input;
+  });
+  assert.ok(Math.max(...sent.slice(0, 25).map(getPeak)) > 0, "the first 500 ms are silenced");
+  // The last sample identifies a frame, also one that is faded in.
+  const listAudible = (frames: Float32Array[]) =>
+    frames.filter((frame) => getPeak(frame) > 0.05).map((frame) => frame.at(-1));
+  assert.deepEqual(listAudible(sent), listAudible(spoken));
+  assert.deepEqual(sent.slice(150), spoken.slice(150));
+});
+
+test("a new speaker whose canceller still passes another voice is heard from the first word", async () => {
   const suppressor = new EchoSuppressor();
   suppressor.restart();
   const peaks = Array.from({ length: 25 }, (_, index) => {
-    const generateFrame = (voice: VoiceName) =>
-      Float32Array.from({ length: FRAME_SIZE }, (_, offset) =>
-        generateSample(voice, 20 * (index + offset / FRAME_SIZE)),
-      );
-    suppressor.observeOutput(generateFrame("teacher"));
-    const input = generateFrame("student");
+    suppressor.observeOutput(generateNoise(index));
+    const echo = generateNoise(index - 2);
+    const input = generateSpeech("student", index).map((sample, offset) => sample + (echo[offset] as number) / 4);
     suppressor.processInput(input);
     return getPeak(input);
   });
