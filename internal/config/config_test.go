@@ -70,6 +70,10 @@ func TestParseErrorsNameLineFieldAndValue(t *testing.T) {
 		{"[2]", "[2, 2]", `line 4: floor.directory[1] is "2": the group already lists this node`},
 		{"[[2]]", "[]", `line 5: floor.shards: has 0 shards`},
 		{"role: core", "role: relay", `nodes: expected at least one node with role core`},
+		{"floor:\n", "allowed_origins: [https://a.org/course]\nfloor:\n", `line 3: allowed_origins[0] is "https://a.org/course"`},
+		{"floor:\n", "allowed_origins: ['*']\nfloor:\n", `line 3: allowed_origins[0] is "*": expected an origin`},
+		{"floor:\n", "branding: {color: blue}\nfloor:\n", `line 3: branding.color is "blue": expected six hexadecimal digits`},
+		{"floor:\n", "branding: {logo_url: 'https://a.org/a;b'}\nfloor:\n", `line 3: branding.logo_url is "https://a.org/a;b"`},
 		{validFile, "", "expected exactly one YAML document"},
 	} {
 		_, err := parseCluster([]byte(strings.Replace(validFile, test.original, test.replacement, 1)))

@@ -151,10 +151,10 @@ if (!probeOptions.isUnobserved) {
 globalThis.Worker = class extends Worker {
   constructor(url: string | URL, options?: WorkerOptions) {
     // The test's server prefixes the script with the deletion of these globals.
-    super(`${url}&missing=${probeOptions.missingApis ?? ""}`, options);
-    if (String(url).includes("pdf-worker")) return;
+    super(probeOptions.missingApis ? `${url}&missing=${probeOptions.missingApis}` : url, options);
     this.addEventListener("message", ({ data }: MessageEvent<Report[]>) => {
-      for (const event of data) {
+      // The worker of PDF.js sends no arrays.
+      for (const event of Array.isArray(data) ? data : []) {
         if (event.type === "status") probe.status = event;
         if (event.type === "renewal" && probeOptions.keepsEndpoints) [event.relays, event.cores] = [[], []];
         if (event.type === "dial") probe.dialedNodes.push(event.node);
