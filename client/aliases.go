@@ -261,6 +261,11 @@ type ReleaseReason = class.ReleaseReason
 //	    Points []Point
 //	    // ExtendsSweep joins an erase to the page's newest undo step, if that is an erase too.
 //	    ExtendsSweep bool
+//	    // IsHighlight makes a draw's stroke translucent, and puts it under the other strokes.
+//	    IsHighlight bool
+//	    // IsInsertion makes a BoardShowPage create Page directly behind AfterPage. It is refused unless Page is at least the page count.
+//	    IsInsertion bool
+//	    AfterPage   uint16
 //	}
 type BoardOperation = class.BoardOperation
 
@@ -270,13 +275,14 @@ type BoardOperation = class.BoardOperation
 //	func (k BoardOperationKind) ChangesPageImage() bool
 type BoardOperationKind = class.BoardOperationKind
 
-// Stroke is one line on a page. Its first draw sets Color and Width.
+// Stroke is one line on a page. Its first draw sets Color, Width and IsHighlight.
 //
 //	type Stroke struct {
-//	    ID     uint64
-//	    Color  uint32
-//	    Width  uint8
-//	    Points []Point
+//	    ID          uint64
+//	    Color       uint32
+//	    Width       uint8
+//	    IsHighlight bool
+//	    Points      []Point
 //	    // contains filtered or unexported fields
 //	}
 type Stroke = class.Stroke
@@ -547,6 +553,7 @@ type ClassState = participant.ClassState
 //	}
 //	func (b *Board) Apply(operation *BoardOperation)
 //	func (b *Board) FindVisibleStroke(pageIndex uint16, id uint64) *Stroke
+//	func (b *Board) GetInsertedPageCount() int
 //	func (b *Board) GetMissingPages() PageSet
 //	func (b *Board) GetPageCount() int
 //	func (b *Board) GetPageNumber(pageIndex uint16) uint16
@@ -554,8 +561,11 @@ type ClassState = participant.ClassState
 //	func (b *Board) GetSlide(pageIndex uint16) Slide
 //	func (b *Board) GetStrokes(pageIndex uint16) iter.Seq[*Stroke]
 //	func (b *Board) HasCapacity(operation *BoardOperation) bool
+//	func (b *Board) HasGrid(pageIndex uint16) bool
 //	func (b *Board) IsPageDeleted(pageIndex uint16) bool
+//	func (b *Board) IsPageInserted(pageIndex uint16) bool
 //	func (b *Board) IsPageMissing(pageIndex uint16) bool
+//	func (b *Board) ListPages() []uint16
 //	func (b *Board) NeedsHistoryCapacity(operation *BoardOperation) bool
 //	func (b *Board) OmitPoints()
 type Board = class.Board

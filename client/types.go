@@ -74,6 +74,9 @@ const (
 	BoardClear      = class.BoardClear
 	BoardShowPage   = class.BoardShowPage
 	BoardDeletePage = class.BoardDeletePage
+	BoardShowGrid   = class.BoardShowGrid
+	BoardHideGrid   = class.BoardHideGrid
+	BoardPoint      = class.BoardPoint
 )
 
 // Values of Refusal.

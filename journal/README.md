@@ -272,6 +272,7 @@ Decisions:
 - [Undo and the pen before floor control has answered](undo-in-an-outage.md)
 - [Which board pages were shown](shown-pages.md)
 - [Students' notes come from the gateways](student-notes.md)
+- [A mathematics board](mathematics-board.md)
 
 Bugs:
 

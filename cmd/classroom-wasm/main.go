@@ -149,10 +149,10 @@ func handleTicketStatus(now float64, isAccepted, hasNewAddress bool, size uint32
 	}
 }
 
-// setBoardOperation begins the board operation of the next submit.
+// setBoardOperation begins the board operation of the next submit. afterPage is negative unless it is an insertion.
 //
 //go:wasmexport setBoardOperation
-func setBoardOperation(page uint32, strokeID uint64, color, width uint32, extendsSweep bool, kind string) {
+func setBoardOperation(page uint32, afterPage int32, strokeID uint64, color, width uint32, extendsSweep, isHighlight bool, kind string) {
 	boardOperation = class.BoardOperation{
 		Kind:         view.FindValue[class.BoardOperationKind](view.BoardOperationNames, kind),
 		Page:         uint16(page),
@@ -160,6 +160,9 @@ func setBoardOperation(page uint32, strokeID uint64, color, width uint32, extend
 		Color:        color,
 		Width:        uint8(width),
 		ExtendsSweep: extendsSweep,
+		IsHighlight:  isHighlight,
+		IsInsertion:  afterPage >= 0,
+		AfterPage:    uint16(max(afterPage, 0)),
 	}
 }
 

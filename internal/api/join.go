@@ -25,6 +25,8 @@ type Request struct {
 	// RejoinTicket is that of a wire.DismissalRolledBack. The new session then ends none that the person has started since the
 	// dismissed one, and Token may have expired. Any other ticket is ignored.
 	RejoinTicket string `json:"rejoin_ticket,omitempty"`
+	// IsTablet, with a teacher's Token, opens a session with auth.RoleTablet, which does not take the class over.
+	IsTablet bool `json:"is_tablet,omitempty"`
 }
 
 // Reply is everything that a client needs to connect to any listed node.

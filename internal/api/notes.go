@@ -16,7 +16,8 @@ type NotesEntry struct {
 
 // NotesPage is the reply to GET /v1/classes/NAME/notes/PAGE.
 type NotesPage struct {
-	Slide *NotesSlide `json:"slide,omitempty"`
+	Slide   *NotesSlide `json:"slide,omitempty"`
+	HasGrid bool        `json:"has_grid,omitempty"`
 	// Strokes is in drawing order.
 	Strokes []NotesStroke `json:"strokes"`
 }
@@ -30,9 +31,10 @@ type NotesSlide struct {
 
 // NotesStroke has the form of a stroke in the browser library's events.
 type NotesStroke struct {
-	ID    string `json:"id"`
-	Color uint32 `json:"color"`
-	Width uint8  `json:"width"`
+	ID          string `json:"id"`
+	Color       uint32 `json:"color"`
+	Width       uint8  `json:"width"`
+	IsHighlight bool   `json:"isHighlight,omitempty"`
 	// Points holds x and y from 0 to 65535, and the pressure from 0 to 255.
 	Points [][3]uint16 `json:"points"`
 }

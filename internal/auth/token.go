@@ -25,6 +25,7 @@ const (
 	RoleStudent   = credential.RoleStudent
 	RoleTeacher   = credential.RoleTeacher
 	RoleModerator = credential.RoleModerator
+	RoleTablet    = credential.RoleTablet
 	RoleAdmin     = credential.RoleAdmin
 )
 
@@ -88,7 +89,7 @@ func (s *subject) UnmarshalJSON(data []byte) error {
 }
 
 func (c *Claims) validate() error {
-	if c.Role != RoleAdmin && c.Role.GetLinkRole() == 0 {
+	if c.Role != RoleAdmin && c.Role.GetLinkRole() == 0 || c.Role == RoleTablet {
 		return fmt.Errorf(`claim "role" is %q, expected student, teacher, moderator or admin`, c.Role)
 	}
 	if c.Role != RoleAdmin && c.Class == "" && c.SessionClass == 0 {

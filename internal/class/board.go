@@ -25,12 +25,13 @@ const (
 	maxColor   = 0xFFFFFF
 )
 
-// Stroke is one line on a page. Its first draw sets Color and Width.
+// Stroke is one line on a page. Its first draw sets Color, Width and IsHighlight.
 type Stroke struct {
-	ID     uint64
-	Color  uint32
-	Width  uint8
-	Points []Point
+	ID          uint64
+	Color       uint32
+	Width       uint8
+	IsHighlight bool
+	Points      []Point
 
 	// erased hides a stroke that an undo can still restore at its position in the drawing order.
 	erased bool
@@ -72,8 +73,9 @@ type page struct {
 type Board struct {
 	CurrentPage uint16
 
-	pages            []page
-	missing, deleted PageSet
+	pages   []page
+	missing PageSet
+	layout
 	// size covers visible strokes and those that only an undo history retains.
 	size        int
 	omitsPoints bool
@@ -103,20 +105,6 @@ func (b *Board) GetSize() int { return b.size }
 
 // GetPageCount returns one more than the highest page that an operation has named.
 func (b *Board) GetPageCount() int { return max(len(b.pages), 1) }
-
-// GetPageNumber returns the number by which people know a page: its position among the pages that are not deleted, from 1.
-func (b *Board) GetPageNumber(pageIndex uint16) uint16 {
-	number := uint16(1)
-	for earlier := range pageIndex {
-		if !b.IsPageDeleted(earlier) {
-			number++
-		}
-	}
-	return number
-}
-
-// IsPageDeleted reports whether a page is to be skipped. GetPageCount includes such pages.
-func (b *Board) IsPageDeleted(pageIndex uint16) bool { return b.deleted.Contains(pageIndex) }
 
 // GetStrokes yields the visible strokes of a page in drawing order. Callers must not modify them.
 func (b *Board) GetStrokes(pageIndex uint16) iter.Seq[*Stroke] {
@@ -159,12 +147,14 @@ func (b *Board) HasCapacity(operation *BoardOperation) bool {
 // Apply applies operation and does not retain it. An operation that is invalid, exceeds the capacity
 // or has no target (an unknown stroke, an empty history, an empty page) changes no stroke.
 func (b *Board) Apply(operation *BoardOperation) {
-	if operation.validate() != nil || !b.HasCapacity(operation) {
+	if operation.Kind == BoardPoint || operation.validate() != nil || !b.HasCapacity(operation) {
 		return
 	}
-	for int(operation.Page) >= len(b.pages) {
-		b.pages = append(b.pages, page{current: &layer{}})
+	if operation.Kind == BoardShowPage && operation.IsInsertion && int(operation.Page) >= len(b.pages) &&
+		len(b.insertions) < MaxInsertedPageCount {
+		b.insertions = append(b.insertions, insertion{operation.Page, operation.AfterPage})
 	}
+	b.addPages(operation.Page)
 	target := &b.pages[operation.Page]
 	switch operation.Kind {
 	case BoardDraw:
@@ -187,6 +177,17 @@ func (b *Board) Apply(operation *BoardOperation) {
 		}
 	case BoardSetSlide:
 		target.slide = operation.Slide
+	case BoardShowGrid:
+		b.grids.Add(operation.Page)
+	case BoardHideGrid:
+		b.grids.Remove(operation.Page)
+	case BoardPoint:
+	}
+}
+
+func (b *Board) addPages(lastPage uint16) {
+	for int(lastPage) >= len(b.pages) {
+		b.pages = append(b.pages, page{current: &layer{}})
 	}
 }
 
@@ -212,7 +213,7 @@ func (b *Board) drawStroke(target *page, operation *BoardOperation) {
 	}
 	stroke := target.current.findStroke(operation.StrokeID)
 	if stroke == nil {
-		stroke = &Stroke{ID: operation.StrokeID, Color: operation.Color, Width: operation.Width}
+		stroke = &Stroke{ID: operation.StrokeID, Color: operation.Color, Width: operation.Width, IsHighlight: operation.IsHighlight}
 		b.size += target.current.addStroke(stroke)
 		b.pushRecord(target, BoardDraw, stroke.ID)
 	}
@@ -280,7 +281,7 @@ func (b *Board) revertRecord(target *page) {
 	case BoardClear:
 		b.size -= target.current.size
 		target.current = record.layer
-	case BoardUndo, BoardShowPage, BoardSetSlide, BoardDeletePage:
+	default:
 	}
 }
 

@@ -305,12 +305,27 @@ func DecodeAnswer(data []byte) (Answer, error) {
 // encodedSweep stands for BoardErase in an operation with ExtendsSweep, and in an undo record of several strokes.
 const encodedSweep = BoardErase | 0x80
 
+// encodedInsertion stands for BoardShowPage in an operation with IsInsertion.
+const encodedInsertion = BoardShowPage | 0x80
+
+// highlightFlag is added to the color of an encoded stroke with IsHighlight.
+const highlightFlag = maxColor + 1
+
 func appendOperation(dst []byte, operation *BoardOperation, encoder pointsEncoder) []byte {
 	kind := operation.Kind
 	if kind == BoardErase && operation.ExtendsSweep {
 		kind = encodedSweep
 	}
+	if kind == BoardShowPage && operation.IsInsertion {
+		kind = encodedInsertion
+	}
 	dst = codec.AppendUint(append(dst, byte(kind)), operation.Page)
+	if kind == encodedInsertion {
+		dst = codec.AppendUint(dst, operation.AfterPage)
+	}
+	if kind == BoardPoint {
+		dst = appendAbsolutePoints(dst, operation.Points)
+	}
 	if operation.Kind == BoardErase {
 		dst = codec.AppendUint(dst, operation.StrokeID)
 	}
@@ -319,6 +334,7 @@ func appendOperation(dst []byte, operation *BoardOperation, encoder pointsEncode
 	}
 	if operation.Kind == BoardDraw {
 		stroke := Stroke{ID: operation.StrokeID, Color: operation.Color, Width: operation.Width, Points: operation.Points}
+		stroke.IsHighlight = operation.IsHighlight
 		dst = appendStroke(dst, &stroke, encoder)
 	}
 	return dst
@@ -329,6 +345,12 @@ func readOperation(reader *codec.Reader) BoardOperation {
 	if operation.Kind == encodedSweep {
 		operation.Kind, operation.ExtendsSweep = BoardErase, true
 	}
+	if operation.Kind == encodedInsertion {
+		operation.Kind, operation.IsInsertion, operation.AfterPage = BoardShowPage, true, uint16(reader.ReadUint(math.MaxUint16))
+	}
+	if operation.Kind == BoardPoint {
+		operation.Points = readAbsolutePoints(reader, readCount(reader, pointSize))
+	}
 	if operation.Kind == BoardErase {
 		operation.StrokeID = reader.ReadUint(math.MaxUint64)
 	}
@@ -338,18 +360,24 @@ func readOperation(reader *codec.Reader) BoardOperation {
 	if operation.Kind == BoardDraw {
 		stroke := readStroke(reader)
 		operation.StrokeID, operation.Color, operation.Width, operation.Points = stroke.ID, stroke.Color, stroke.Width, stroke.Points
+		operation.IsHighlight = stroke.IsHighlight
 	}
 	return operation
 }
 
 func appendStroke(dst []byte, stroke *Stroke, encoder pointsEncoder) []byte {
 	dst = codec.AppendUint(dst, stroke.ID)
-	dst = codec.AppendUint(dst, stroke.Color)
+	color := stroke.Color
+	if stroke.IsHighlight {
+		color |= highlightFlag
+	}
+	dst = codec.AppendUint(dst, color)
 	return encoder(append(dst, stroke.Width), stroke.Points)
 }
 
 func readStroke(reader *codec.Reader) Stroke {
-	stroke := Stroke{ID: reader.ReadUint(math.MaxUint64), Color: uint32(reader.ReadUint(maxColor)), Width: reader.ReadByteValue()}
+	id, color := reader.ReadUint(math.MaxUint64), uint32(reader.ReadUint(maxColor|highlightFlag))
+	stroke := Stroke{ID: id, Color: color & maxColor, IsHighlight: color > maxColor, Width: reader.ReadByteValue()}
 	stroke.Points = readPoints(reader)
 	return stroke
 }

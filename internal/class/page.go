@@ -130,7 +130,7 @@ type PageImage struct {
 
 // ChangesPageImage reports whether an operation of this kind changes its page, and not only the header of a State.
 func (k BoardOperationKind) ChangesPageImage() bool {
-	return k != BoardShowPage && k != BoardDeletePage
+	return k <= BoardClear || k == BoardSetSlide
 }
 
 // deferredOperation changes a missing page. A zero operation discards the page's history.

@@ -88,7 +88,11 @@ func TestLargestHeaderFitsOneChunk(t *testing.T) {
 		}
 		state.Mutes[slot] = Mute{math.MaxUint32, MaxStamp, true, MaxStamp, 0}
 	}
-	state.Board.Apply(&BoardOperation{Kind: BoardShowPage, Page: MaxPageCount - 1})
+	state.Epoch = Epoch{math.MaxUint32, MaxStamp, math.MaxUint32 - 1, math.MaxUint64, math.MaxUint64 - 1, MaxStamp}
+	for page := uint16(MaxPageCount - MaxInsertedPageCount); page < MaxPageCount; page++ {
+		state.Board.Apply(&BoardOperation{Kind: BoardShowPage, Page: page, IsInsertion: true})
+	}
+	state.Board.Apply(&BoardOperation{Kind: BoardShowGrid})
 	state.Board.Apply(&BoardOperation{Kind: BoardDeletePage})
 	encoded := AppendStateHeader(nil, &state)
 	if header, err := DecodeStateHeader(encoded); err != nil || len(encoded) > MaxEncodedSize || header.Mutes != state.Mutes ||

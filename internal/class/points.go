@@ -102,6 +102,10 @@ func readPoints(reader *codec.Reader) []Point {
 	if count == deltaMarker {
 		return readDeltas(reader)
 	}
+	return readAbsolutePoints(reader, count)
+}
+
+func readAbsolutePoints(reader *codec.Reader, count int) []Point {
 	data := reader.ReadFixed(pointSize * count)
 	points := make([]Point, len(data)/pointSize)
 	for index := range points {

@@ -24,6 +24,10 @@ const (
 	hasLifecycleFlag
 	// hasDeletedPagesFlag says that their PageSet comes next.
 	hasDeletedPagesFlag
+	// hasGridsFlag says that the PageSet of the pages with a grid comes next, and hasInsertionsFlag that the insertions do.
+	hasGridsFlag
+	hasInsertionsFlag
+	allFlags = 1<<iota - 1
 )
 
 // minEncodedStrokeSize covers a stroke's five fixed fields and one point, and maxStrokeHeaderSize the
@@ -90,6 +94,12 @@ func appendHeaderFields(dst []byte, state *State, hasPages bool) []byte {
 	if !state.Board.deleted.IsEmpty() {
 		flags |= hasDeletedPagesFlag
 	}
+	if !state.Board.grids.IsEmpty() {
+		flags |= hasGridsFlag
+	}
+	if len(state.Board.insertions) > 0 {
+		flags |= hasInsertionsFlag
+	}
 	if state.Epoch.Index == 0 {
 		dst = append(dst, flags)
 	} else {
@@ -101,12 +111,18 @@ func appendHeaderFields(dst []byte, state *State, hasPages bool) []byte {
 	if flags&hasDeletedPagesFlag != 0 {
 		dst = append(dst, state.Board.deleted[:]...)
 	}
+	if flags&hasGridsFlag != 0 {
+		dst = append(dst, state.Board.grids[:]...)
+	}
+	if flags&hasInsertionsFlag != 0 {
+		dst = appendInsertions(dst, state.Board.insertions)
+	}
 	dst = codec.AppendUint(dst, state.Board.CurrentPage)
 	return codec.AppendUint(dst, len(state.Board.pages))
 }
 
 // DecodeStateHeader decodes an encoded State in constant time. It omits Exclusions, Prompts, and all of
-// Board but CurrentPage and the missing and deleted pages.
+// Board but CurrentPage, the missing pages and the layout.
 func DecodeStateHeader(data []byte) (State, error) {
 	reader := codec.NewReader(data)
 	state, _, _ := readStateHeader(&reader)
@@ -152,7 +168,7 @@ func readStateHeader(reader *codec.Reader) (state State, pageCount uint16, hasPr
 	hasPages := true
 	if version > 1 {
 		state.Mutes, hasPages = readMutes(reader), readBool(reader)
-		flags := reader.ReadUint(hasExclusionsFlag | hasPromptsFlag | hasEpochFlag | hasLifecycleFlag | hasDeletedPagesFlag)
+		flags := reader.ReadUint(allFlags)
 		if flags&hasEpochFlag != 0 {
 			state.Epoch = ReadEpoch(reader)
 		}
@@ -161,6 +177,12 @@ func readStateHeader(reader *codec.Reader) (state State, pageCount uint16, hasPr
 		}
 		if flags&hasDeletedPagesFlag != 0 {
 			copy(state.Board.deleted[:], reader.ReadFixed(len(state.Board.deleted)))
+		}
+		if flags&hasGridsFlag != 0 {
+			copy(state.Board.grids[:], reader.ReadFixed(len(state.Board.grids)))
+		}
+		if flags&hasInsertionsFlag != 0 {
+			state.Board.insertions = readInsertions(reader)
 		}
 		if flags&hasExclusionsFlag != 0 {
 			state.Board.missing.Add(ExclusionsPage)

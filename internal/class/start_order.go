@@ -7,6 +7,6 @@ import "slices"
 func (o *Outbox) HasBoardChangeBeforeStart() bool {
 	index := slices.IndexFunc(o.entries, func(entry outboxEntry) bool { return entry.request.Kind == RequestStart })
 	return slices.ContainsFunc(o.entries[:max(index, 0)], func(entry outboxEntry) bool {
-		return entry.request.Kind == RequestBoard && entry.request.Board.Kind != BoardDraw
+		return entry.request.Kind == RequestBoard && entry.request.Board.Kind != BoardDraw && entry.request.Board.Kind != BoardPoint
 	})
 }

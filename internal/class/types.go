@@ -126,6 +126,12 @@ const (
 	// BoardDeletePage takes Page out of the board unless it is the current one. The other pages keep their indexes, and
 	// BoardShowPage restores it.
 	BoardDeletePage
+	// BoardShowGrid and BoardHideGrid set whether Page has a grid.
+	BoardShowGrid
+	BoardHideGrid
+	// BoardPoint shows the teacher's pointer at the only one of Points for PointerLifetime, or hides it if there is none.
+	// It changes no page.
+	BoardPoint
 )
 
 // Point is a pen sample. X and Y span the page from 0 to 65535.
@@ -146,6 +152,11 @@ type BoardOperation struct {
 	Points []Point
 	// ExtendsSweep joins an erase to the page's newest undo step, if that is an erase too.
 	ExtendsSweep bool
+	// IsHighlight makes a draw's stroke translucent, and puts it under the other strokes.
+	IsHighlight bool
+	// IsInsertion makes a BoardShowPage create Page directly behind AfterPage. It is refused unless Page is at least the page count.
+	IsInsertion bool
+	AfterPage   uint16
 }
 
 // RequestKind discriminates Request.

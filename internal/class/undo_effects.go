@@ -28,7 +28,7 @@ func ListUndoEffects(b *Board, pageIndex uint16) (effects []UndoEffect) {
 		case BoardClear:
 			cleared := slices.Collect(record.layer.getStrokes())
 			effect.Restored = slices.DeleteFunc(cleared, func(stroke *Stroke) bool { return stroke.erased })
-		case BoardUndo, BoardShowPage, BoardSetSlide, BoardDeletePage:
+		default:
 		}
 		effects = append(effects, effect)
 	}

@@ -16,6 +16,8 @@ var (
 	ErrPage        = errors.New("board operation field Page must be below 1024")
 	ErrColor       = errors.New("board operation field Color must be at most 0xFFFFFF")
 	ErrPointCount  = errors.New("board draw operation must have 1 to 180 Points")
+	ErrPointer     = errors.New("board point operation must have at most 1 of Points")
+	ErrAfterPage   = errors.New("board operation field AfterPage must be below Page")
 )
 
 // Validate checks the fields that r.Kind uses. The encoding omits all others.
@@ -65,7 +67,7 @@ func (r *Request) validateFenced() error {
 
 func (o *BoardOperation) validate() error {
 	switch {
-	case o.Kind < BoardDraw || o.Kind > BoardDeletePage:
+	case o.Kind < BoardDraw || o.Kind > BoardPoint:
 		return ErrBoardKind
 	case o.Page >= MaxPageCount:
 		return ErrPage
@@ -73,6 +75,10 @@ func (o *BoardOperation) validate() error {
 		return ErrColor
 	case o.Kind == BoardDraw && (len(o.Points) == 0 || len(o.Points) > MaxOperationPointCount):
 		return ErrPointCount
+	case o.Kind == BoardPoint && len(o.Points) > 1:
+		return ErrPointer
+	case o.Kind == BoardShowPage && o.IsInsertion && o.AfterPage >= o.Page:
+		return ErrAfterPage
 	}
 	return nil
 }

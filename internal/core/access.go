@@ -51,7 +51,7 @@ func (h *hostedClass) mustSuspend(now timeline.Instant, p *person) bool {
 	if p.Identity.Role == link.RoleTeacher {
 		return h.endedAt == 0 && h.hasNewerSession(now, p)
 	}
-	if p.Identity.Role == link.RoleModerator {
+	if p.Identity.Role.IsWatchingStaff() {
 		// A moderator chooses the core for its requests by the heartbeats, which a suspended connection lacks.
 		return false
 	}

@@ -12,6 +12,8 @@ const (
 	RoleTeacher Role = "teacher"
 	// RoleModerator watches, and manages the stage, the hands and exclusions. It cannot draw or publish.
 	RoleModerator Role = "moderator"
+	// RoleTablet is that of a session that a teacher's token has opened on a second device. No token has it.
+	RoleTablet Role = "tablet"
 	// RoleAdmin creates, lists and ends classes, and cannot join one.
 	RoleAdmin Role = "admin"
 )
@@ -25,6 +27,8 @@ func (r Role) GetLinkRole() link.Role {
 		return link.RoleTeacher
 	case RoleModerator:
 		return link.RoleModerator
+	case RoleTablet:
+		return link.RoleTablet
 	default:
 		return 0
 	}

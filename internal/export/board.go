@@ -20,12 +20,13 @@ import (
 // capVertexCount vertices form each round end of a line.
 const capVertexCount = 8
 
-var boardChangeTypes = []string{"board", "boardChange", "draw"}
+var boardChangeTypes = []string{"board", "boardChange", "draw", "pointer"}
 
 type stroke struct {
-	ID    string
-	Color uint32
-	Width float64
+	ID          string
+	Color       uint32
+	Width       float64
+	IsHighlight bool
 	// Each point has x, y and the pressure.
 	Points [][3]uint16
 }
@@ -39,6 +40,8 @@ type boardChange struct {
 
 	Type      string
 	Slide     slide
+	HasGrid   bool
+	Points    [][3]uint16
 	Strokes   []*stroke
 	Stroke    *stroke
 	RemovedID string
@@ -56,6 +59,12 @@ type boardRenderer struct {
 	page      image.Rectangle
 	slideName string
 	strokes   []*stroke
+	hasGrid   bool
+	// pointer is visible until the position pointerEnd, unless it has no point.
+	pointer    stroke
+	pointerEnd float64
+	// needsRedraw is set by a change that cannot be drawn on top of picture.
+	needsRedraw bool
 }
 
 // writeBoard writes the board as raw video in IVF. It has a picture at each change, and otherwise one a second.
@@ -69,8 +78,11 @@ func writeBoard(output io.Writer, in *inputs) error {
 		for ; len(changes) > 0 && changes[0].position <= position; changes, isWritten = changes[1:], true {
 			r.applyChange(&changes[0])
 		}
+		if len(r.pointer.Points) > 0 && position >= r.pointerEnd {
+			r.pointer.Points, isWritten = nil, true
+		}
 		if isWritten {
-			err = writeIVFFrame(output, position, r.picture.Pix)
+			err = writeIVFFrame(output, position, r.getPixels())
 		}
 	}
 	return err
@@ -81,8 +93,12 @@ func (r *boardRenderer) applyChange(change *boardChange) {
 	case "draw":
 		r.appendPoints(change.Stroke)
 		return
+	case "pointer":
+		r.pointer = stroke{Color: class.PointerColor, Width: 2 * class.PointerRadius, IsHighlight: true, Points: change.Points}
+		r.pointerEnd = change.position + class.PointerLifetime.Seconds()
+		return
 	case "board":
-		r.strokes = change.Strokes
+		r.strokes, r.pointer.Points = change.Strokes, nil
 	case "boardChange":
 		r.strokes = slices.DeleteFunc(r.strokes, func(s *stroke) bool { return s.ID == change.RemovedID })
 		if inserted := change.Inserted; inserted != nil {
@@ -92,9 +108,54 @@ func (r *boardRenderer) applyChange(change *boardChange) {
 	if name := api.GetRecordingFileName(change.logEpoch, change.Slide.ID, api.FileSlide); name != r.slideName {
 		r.drawBackground(name, change.Slide)
 	}
+	r.hasGrid, r.needsRedraw = change.HasGrid, true
+}
+
+func (r *boardRenderer) redrawPicture() {
+	r.needsRedraw = false
 	copy(r.picture.Pix, r.background.Pix)
+	if r.hasGrid {
+		r.drawGrid()
+	}
 	for _, s := range r.strokes {
-		r.drawStroke(s, 0)
+		if s.IsHighlight {
+			mask := image.NewAlpha(r.page)
+			bounds := r.drawStroke(mask, s, 0)
+			draw.DrawMask(r.picture, bounds, newInk(s.Color, class.HighlightOpacityPercent), image.Point{}, mask, bounds.Min, draw.Over)
+		}
+	}
+	for _, s := range r.strokes {
+		if !s.IsHighlight {
+			r.drawStroke(r.picture, s, 0)
+		}
+	}
+}
+
+// getPixels returns picture with the pointer, which goes on a copy so that moving it redraws no stroke.
+func (r *boardRenderer) getPixels() []byte {
+	if r.needsRedraw {
+		r.redrawPicture()
+	}
+	frame := *r.picture
+	if len(r.pointer.Points) > 0 {
+		frame.Pix = slices.Clone(frame.Pix)
+		r.drawStroke(&frame, &r.pointer, 0)
+	}
+	return frame.Pix
+}
+
+func newInk(rgb uint32, opacityPercent int) image.Image {
+	return image.NewUniform(color.NRGBA{uint8(rgb >> 16), uint8(rgb >> 8), uint8(rgb), uint8(math.MaxUint8 * opacityPercent / 100)})
+}
+
+// drawGrid draws lines of one pixel.
+func (r *boardRenderer) drawGrid() {
+	spacing := max(class.GridSpacing*float64(r.page.Dx())/class.PageWidth, 1)
+	for distance := spacing; distance < boardWidth; distance += spacing {
+		offset := int(distance)
+		for _, line := range []image.Rectangle{image.Rect(offset, 0, offset+1, outputHeight), image.Rect(0, offset, boardWidth, offset+1)} {
+			draw.Draw(r.picture, line.Add(r.page.Min).Intersect(r.page), newInk(class.GridColor, 100), image.Point{}, draw.Src)
+		}
 	}
 }
 
@@ -102,10 +163,14 @@ func (r *boardRenderer) appendPoints(added *stroke) {
 	index := slices.IndexFunc(r.strokes, func(s *stroke) bool { return s.ID == added.ID })
 	if index < 0 {
 		index, r.strokes = len(r.strokes), append(r.strokes, &stroke{ID: added.ID, Color: added.Color, Width: added.Width})
+		r.strokes[index].IsHighlight = added.IsHighlight
 	}
 	s := r.strokes[index]
 	s.Points = append(s.Points, added.Points...)
-	r.drawStroke(s, len(s.Points)-len(added.Points))
+	r.needsRedraw = r.needsRedraw || s.IsHighlight
+	if !r.needsRedraw {
+		r.drawStroke(r.picture, s, len(s.Points)-len(added.Points))
+	}
 }
 
 func (r *boardRenderer) drawBackground(name string, shown slide) {
@@ -123,17 +188,17 @@ func (r *boardRenderer) drawBackground(name string, shown slide) {
 	}
 }
 
-// drawStroke draws the lines that end at the points from firstIndex.
-func (r *boardRenderer) drawStroke(s *stroke, firstIndex int) {
+// drawStroke draws the lines that end at the points from firstIndex, opaque, and returns their bounds.
+func (r *boardRenderer) drawStroke(target draw.Image, s *stroke, firstIndex int) (drawn image.Rectangle) {
 	convertPoint := func(point [3]uint16) (x, y float64) {
 		return float64(r.page.Min.X) + float64(int(point[0])*r.page.Dx())/math.MaxUint16,
 			float64(r.page.Min.Y) + float64(int(point[1])*r.page.Dy())/math.MaxUint16
 	}
-	ink := image.NewUniform(color.RGBA{uint8(s.Color >> 16), uint8(s.Color >> 8), uint8(s.Color), math.MaxUint8})
+	ink := newInk(s.Color, 100)
 	for index := firstIndex; index < len(s.Points); index++ {
 		x0, y0 := convertPoint(s.Points[max(index-1, 0)])
 		x1, y1 := convertPoint(s.Points[index])
-		radius := class.GetLineWidth(s.Width, uint8(s.Points[index][2])) * float64(r.page.Dx()) / class.PageWidth / 2
+		radius := class.GetLineWidth(s.Width, uint8(s.Points[index][2]), s.IsHighlight) * float64(r.page.Dx()) / class.PageWidth / 2
 		bounds := image.Rect(int(x0), int(y0), int(x1), int(y1)).Inset(-int(radius) - 2).Intersect(r.page)
 		outline, direction := vector.NewRasterizer(bounds.Dx(), bounds.Dy()), math.Atan2(y1-y0, x1-x0)
 		addVertex := outline.MoveTo
@@ -145,6 +210,8 @@ func (r *boardRenderer) drawStroke(s *stroke, firstIndex int) {
 			}
 		}
 		outline.ClosePath()
-		outline.Draw(r.picture, bounds, ink, image.Point{})
+		outline.Draw(target, bounds, ink, image.Point{})
+		drawn = drawn.Union(bounds)
 	}
+	return drawn
 }

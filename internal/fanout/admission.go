@@ -163,8 +163,8 @@ func (s *Server) reviewAdmission(now timeline.Instant, subscriber *Subscriber) b
 	subscriber.reviewAt = now.Add(presence.AnnounceInterval)
 	s.announceSession(now, subscriber)
 	// A relay may lack the key that signs a moderator's ticket.
-	isModeratorAtCore := subscriber.Identity.Role == link.RoleModerator && subscriber.channel.ingest != nil
-	if subscriber.Feed.IsActive() || isModeratorAtCore || s.Admission.hasReloaded && subscriber.isSpeakerAtRelay(now) {
+	isWatchingStaffAtCore := subscriber.Identity.Role.IsWatchingStaff() && subscriber.channel.ingest != nil
+	if subscriber.Feed.IsActive() || isWatchingStaffAtCore || s.Admission.hasReloaded && subscriber.isSpeakerAtRelay(now) {
 		s.Renew(subscriber)
 	} else if subscriber.dependsOnCores() {
 		s.queueCoresNotice(subscriber)

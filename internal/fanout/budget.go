@@ -36,7 +36,7 @@ func (s *Server) findBudget(person presence.Person) *stream.WorkBudget {
 	switch person.Role {
 	case link.RoleTeacher:
 		return &stream.WorkBudget{CPUPercent: teacherCPUPercent}
-	case link.RoleModerator:
+	case link.RoleModerator, link.RoleTablet:
 		return &stream.WorkBudget{CPUPercent: moderatorCPUPercent}
 	default:
 		return &stream.WorkBudget{CPUPercent: studentCPUPercent}

@@ -41,7 +41,7 @@ func (s *Server) Inspect(now timeline.Instant, self link.NodeID, query status.Qu
 			subscriber.addToBranch(&report.Branches[index])
 		}
 	}
-	for _, role := range []link.Role{link.RoleStudent, link.RoleTeacher, link.RoleModerator} {
+	for _, role := range []link.Role{link.RoleStudent, link.RoleTeacher, link.RoleModerator, link.RoleTablet} {
 		for _, subscriber := range s.people[presence.Person{Class: query.Class, Role: role, User: query.User}] {
 			report.Connections = append(report.Connections, subscriber.describeConnection(now))
 		}

@@ -128,6 +128,9 @@ func (c *Command) Check() class.Refusal {
 }
 
 func isPermitted(role link.Role, kind class.RequestKind) bool {
+	if role == link.RoleTablet {
+		return kind == class.RequestBoard || kind == class.RequestCloseSession
+	}
 	switch kind {
 	case class.RequestRaiseHand, class.RequestLowerHand, class.RequestAccept, class.RequestLeave, class.RequestAnswerQuiz,
 		class.RequestAskQuestion, class.RequestReadHand, class.RequestListOwnQuestions:

@@ -117,7 +117,9 @@ func (c *classState) recordSlideWrite(write *SlideWrite, output Output) (SlidePr
 	if c.head.Ended {
 		return SlideProgress{}, class.RefusalClassEnded
 	}
-	if c.hasNewerTeacher(write.Session) {
+	// An upload selects pages that do not exist yet, one of which the teacher's tablet may since have inserted and shown.
+	if c.hasNewerTeacher(write.Session) ||
+		write.Session != 0 && c.head.Board.IsPageInserted(write.Page) && c.head.Board.GetSlide(write.Page).ID == 0 {
 		return SlideProgress{}, class.RefusalForbidden
 	}
 	if len(c.unstamped) >= MaxUnstampedCount {

@@ -126,8 +126,8 @@ func (g *Gateway) selectPages(ctx context.Context, record directory.ClassRecord,
 		}
 	}
 	var pageIndexes []uint16
-	for page := range uint16(state.Board.GetPageCount()) {
-		if !state.Board.IsPageDeleted(page) && (!isShownOnly || shown.Contains(page, state.Index) && hasContent(&state.Board, page)) {
+	for _, page := range state.Board.ListPages() {
+		if !isShownOnly || shown.Contains(page, state.Index) && hasContent(&state.Board, page) {
 			pageIndexes = append(pageIndexes, page)
 		}
 	}

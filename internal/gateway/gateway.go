@@ -251,6 +251,12 @@ func (g *Gateway) AdmitPerson(ctx context.Context, claims auth.Claims, request a
 	if err := g.validateRegion(request.Region); err != nil {
 		return nil, err
 	}
+	if request.IsTablet {
+		if claims.Role != auth.RoleTeacher {
+			return nil, newError(http.StatusForbidden, api.CodeForbidden, `field "is_tablet" needs the role teacher, not %s`, claims.Role)
+		}
+		claims.Role = auth.RoleTablet
+	}
 	joined, isCurrent, err := g.findJoinedClass(ctx, claims.Class)
 	if err != nil {
 		return nil, err

@@ -40,7 +40,7 @@ const (
 type classNotes struct {
 	record directory.ClassRecord
 	state  *class.State
-	// pageIndexes holds the shown pages with content, in ascending order.
+	// pageIndexes holds the shown pages with content, in the board's order.
 	pageIndexes []uint16
 }
 
@@ -125,13 +125,10 @@ func (g *Gateway) listNotes(ctx context.Context, request *http.Request) (any, er
 	if err != nil {
 		return nil, err
 	}
-	reply, number := api.Notes{Pages: []api.NotesEntry{}}, 0
-	for page := range uint16(notes.state.Board.GetPageCount()) {
-		if !notes.state.Board.IsPageDeleted(page) {
-			number++
-		}
-		if _, isListed := slices.BinarySearch(notes.pageIndexes, page); isListed {
-			reply.Pages = append(reply.Pages, api.NotesEntry{Page: page, Number: number})
+	reply := api.Notes{Pages: []api.NotesEntry{}}
+	for position, page := range notes.state.Board.ListPages() {
+		if listedCount := len(reply.Pages); listedCount < len(notes.pageIndexes) && notes.pageIndexes[listedCount] == page {
+			reply.Pages = append(reply.Pages, api.NotesEntry{Page: page, Number: position + 1})
 		}
 	}
 	return reply, nil
@@ -178,13 +175,13 @@ func encodeJSON(value any, isCompressed bool) ([]byte, error) {
 }
 
 func convertPage(board *class.Board, pageIndex uint16) api.NotesPage {
-	page := api.NotesPage{Strokes: []api.NotesStroke{}}
+	page := api.NotesPage{Strokes: []api.NotesStroke{}, HasGrid: board.HasGrid(pageIndex)}
 	if slide := board.GetSlide(pageIndex); slide.ID != 0 {
 		page.Slide = &api.NotesSlide{ID: uint16(slide.ID), Width: slide.Width, Height: slide.Height}
 	}
 	for stroke := range board.GetStrokes(pageIndex) {
 		converted := api.NotesStroke{ID: strconv.FormatUint(stroke.ID, 10), Color: stroke.Color, Width: stroke.Width}
-		converted.Points = make([][3]uint16, len(stroke.Points))
+		converted.IsHighlight, converted.Points = stroke.IsHighlight, make([][3]uint16, len(stroke.Points))
 		for index, point := range stroke.Points {
 			converted.Points[index] = [3]uint16{point.X, point.Y, uint16(point.Pressure)}
 		}

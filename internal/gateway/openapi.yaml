@@ -489,7 +489,7 @@ components:
         fingerprint: {type: string}
         token_id: {type: string, description: Absent for a node of the cluster file}
     User: {type: string, minLength: 1, maxLength: 255, description: "The academy's ID of a person, in at most 255 bytes"}
-    Role: {type: string, enum: [student, teacher, moderator]}
+    Role: {type: string, enum: [student, teacher, moderator, tablet]}
     Session: {type: string, pattern: "^[0-9]+$", description: Larger for a later join}
     Fingerprint: {type: string, description: "SHA-256 digest of a certificate, in hexadecimal as in SDP"}
     NodeIDs: {type: array, items: {type: integer}}
@@ -583,6 +583,7 @@ components:
         token: {type: string}
         fingerprint: {$ref: "#/components/schemas/Fingerprint"}
         region: {type: string, description: Defaults to the gateway's}
+        is_tablet: {type: boolean, description: "With a teacher's token, opens a session with the role tablet, which only watches and changes the board"}
         rejoin_ticket: {type: string, description: "The ticket of a dismissal after a rollback. The new session then ends none that the person has started since, and the token may have expired"}
     TicketStatusRequest:
       type: object
@@ -774,6 +775,7 @@ components:
       type: object
       properties:
         slide: {type: object, properties: {id: {type: integer}, width: {type: integer}, height: {type: integer}}}
+        has_grid: {type: boolean}
         strokes:
           type: array
           items:
@@ -782,6 +784,7 @@ components:
               id: {type: string}
               color: {type: integer}
               width: {type: integer}
+              isHighlight: {type: boolean}
               points: {type: array, items: {type: array, description: "x and y up to 65535, and the pressure up to 255", items: {type: integer}}}
     Questions:
       type: object

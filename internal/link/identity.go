@@ -33,3 +33,6 @@ func (i *Identity) GetDigest() class.UserID {
 	digest := primitive.SumSHA256(codec.AppendBytes(codec.AppendBytes(nil, i.User), i.Name))
 	return class.UserID(digest[:])
 }
+
+// IsWatchingStaff reports whether a person with this role takes media from relays, and sends requests only to cores.
+func (r Role) IsWatchingStaff() bool { return r == RoleModerator || r == RoleTablet }

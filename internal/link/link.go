@@ -37,6 +37,8 @@ const (
 	RoleNode
 	// RoleModerator watches as a student does, and manages the stage, the hands and exclusions.
 	RoleModerator
+	// RoleTablet is a teacher's second device. It watches as a student does, and changes the board.
+	RoleTablet
 )
 
 // MaxCoreCount is the number of cores that host a class, if the cluster has as many.

@@ -28,8 +28,8 @@ const (
 // candidateState is what routes needs to keep the selector's candidates current.
 type candidateState struct {
 	isTeacher bool
-	// isModerator is set for a person who takes media from relays, and sends requests only to cores.
-	isModerator bool
+	// isWatchingStaff is set for a person who takes media from relays, and sends requests only to cores.
+	isWatchingStaff bool
 	// joinRelays is the list of the join reply, and homeDomain the failure domain of the first.
 	joinRelays []link.NodeID
 	homeDomain link.Domain
@@ -53,7 +53,7 @@ func newRoutes(upstream *stream.Upstream, config *Config) routes {
 	r := routes{upstream: upstream}
 	r.isTeacher, r.joinRelays, r.cores = config.Identity.Role == link.RoleTeacher, config.Relays, config.Identity.Class.Cores
 	// A gateway watches for its WHEP viewers with a moderator's role, and makes no request.
-	r.isModerator = config.Identity.Role == link.RoleModerator && config.Identity.Node == 0
+	r.isWatchingStaff = config.Identity.Role.IsWatchingStaff() && config.Identity.Node == 0
 	policy := selection.Config{
 		Dial: func(c *selection.Candidate) selection.Connection {
 			if c.Tier == selection.TierStage {
@@ -114,7 +114,7 @@ func (r *routes) updateCoreCandidates(now timeline.Instant, needsCores bool) {
 	if len(r.revokedCores) > 0 {
 		r.disconnectRevokedCores(now)
 	}
-	switch isExpected := needsCores || r.expectsCores || r.isModerator; {
+	switch isExpected := needsCores || r.expectsCores || r.isWatchingStaff; {
 	case isExpected && !r.hasCores:
 		r.hasCores = true
 		r.addCoreCandidates()

@@ -274,7 +274,7 @@ func (r *routes) hasRoomForTwoCores() bool {
 // updateRequestSource leaves the pending requests with a previous source that works, because it still answers them.
 func (r *routes) updateRequestSource(now timeline.Instant, hasFailedOver bool) (repeatsRequests bool) {
 	previous, previousSession := r.requestSource, r.requestSession
-	if r.isModerator {
+	if r.isWatchingStaff {
 		r.requestSource, r.requestSession = r.primaryCore, nil
 		if r.primaryCore != nil {
 			r.requestSession = r.primaryCore.Session

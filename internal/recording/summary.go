@@ -140,7 +140,9 @@ func (s *Summary) addEntry(entry *Entry) {
 	case event.Kind == class.EventQuizOpen:
 		s.Chapters[entry.Index] = Chapter{Stamp: entry.Stamp, Quiz: event.Quiz.Text}
 	case isBoard && event.Board.Kind == class.BoardShowPage:
-		s.Chapters[entry.Index] = Chapter{Stamp: entry.Stamp, Page: event.Board.Page}
+		// Without a checkpoint, the empty board numbers the pages by their indexes.
+		shown, _ := class.DecodeStateHeader(entry.Checkpoint)
+		s.Chapters[entry.Index] = Chapter{Stamp: entry.Stamp, Page: shown.Board.GetPageNumber(event.Board.Page) - 1}
 	case isBoard && event.Board.Kind == class.BoardDraw:
 		key := fmt.Sprintf("%d/%d", event.Board.Page, event.Board.StrokeID)
 		s.StrokeTimes[key] = getEarlierTime(s.StrokeTimes[key], entry.Stamp)

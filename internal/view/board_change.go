@@ -22,6 +22,12 @@ func (m *Model) applyBoardEvent(event *class.Event) {
 	m.applyAndAnnounceEvent(event)
 
 	switch {
+	case operation.Kind == class.BoardPoint:
+		if operation.Page == page {
+			w := m.writer.BeginEvent("pointer")
+			writePoints(w, operation.Points)
+			m.Emit(w.EndEvent())
+		}
 	case !fits || (operation.Page != page && operation.Kind.ChangesPageImage() && board.GetPageCount() == previousPageCount):
 		// The shown page and the page count are unchanged.
 	case operation.Kind == class.BoardDraw && operation.Page == page:

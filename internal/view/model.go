@@ -138,6 +138,16 @@ func (m *Model) beginBoardEvent(eventType string) *Writer {
 		}
 	}
 	w.EndArray()
+	if board.GetInsertedPageCount() > 0 {
+		w.BeginArray("pageOrder")
+		for _, page := range board.ListPages() {
+			w.WriteInt("", int64(page))
+		}
+		w.EndArray()
+	}
+	if board.HasGrid(board.CurrentPage) {
+		w.WriteBool("hasGrid", true)
+	}
 	w.WriteBool("isLoading", board.IsPageMissing(board.CurrentPage))
 	if slide := board.GetSlide(board.CurrentPage); slide.ID != 0 {
 		w.BeginObject("slide")
@@ -171,6 +181,14 @@ func writeStroke(w *Writer, key string, stroke *class.Stroke, points []class.Poi
 	w.WriteString("id", strconv.FormatUint(stroke.ID, 10))
 	w.WriteInt("color", int64(stroke.Color))
 	w.WriteInt("width", int64(stroke.Width))
+	if stroke.IsHighlight {
+		w.WriteBool("isHighlight", true)
+	}
+	writePoints(w, points)
+	w.EndObject()
+}
+
+func writePoints(w *Writer, points []class.Point) {
 	w.BeginArray("points")
 	for _, point := range points {
 		w.BeginArray("")
@@ -180,7 +198,6 @@ func writeStroke(w *Writer, key string, stroke *class.Stroke, points []class.Poi
 		w.EndArray()
 	}
 	w.EndArray()
-	w.EndObject()
 }
 
 func (m *Model) emitStage() {

@@ -11,7 +11,9 @@ import (
 
 // The browser library's names of enumerated values, so that their numbers are defined only in Go.
 var (
-	RoleNames      = []string{link.RoleStudent: "student", link.RoleTeacher: "teacher", link.RoleModerator: "moderator"}
+	RoleNames = []string{
+		link.RoleStudent: "student", link.RoleTeacher: "teacher", link.RoleModerator: "moderator", link.RoleTablet: "tablet",
+	}
 	EndReasonNames = []string{
 		0:                        "classEnded",
 		wire.DismissalReplaced:   "replaced",
@@ -78,6 +80,9 @@ var (
 		class.BoardClear:      "clear",
 		class.BoardShowPage:   "showPage",
 		class.BoardDeletePage: "deletePage",
+		class.BoardShowGrid:   "showGrid",
+		class.BoardHideGrid:   "hideGrid",
+		class.BoardPoint:      "point",
 	}
 	OutcomeNames = []string{
 		class.OutcomeAccepted: "accepted",

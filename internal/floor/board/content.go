@@ -17,7 +17,15 @@ const reservedBoardSize = 2 << 20
 // DecideEvent returns the event for a teacher's operation, or the reason why the board cannot take it.
 func DecideEvent(state *replicated.Class, operation *class.BoardOperation) (class.Event, class.Refusal) {
 	board := &state.Head.Board
+	isInsertion := operation.Kind == class.BoardShowPage && operation.IsInsertion
 	switch {
+	case (isInsertion || operation.IsHighlight || operation.Kind > class.BoardDeletePage) && !state.HasRules(replicated.RulesOfFormat8):
+		return class.Event{}, class.RefusalInvalid
+	case isInsertion && int(operation.Page) < board.GetPageCount():
+		// Another device has created the page, perhaps with a slide that students must not see yet.
+		return class.Event{}, class.RefusalInvalid
+	case isInsertion && board.GetInsertedPageCount() >= class.MaxInsertedPageCount:
+		return class.Event{}, class.RefusalLimitReached
 	case !board.HasCapacity(operation):
 		return class.Event{}, class.RefusalBoardFull
 	case operation.Kind == class.BoardDraw && state.IsMemoryFull && board.GetSize() >= reservedBoardSize:

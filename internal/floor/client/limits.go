@@ -54,7 +54,7 @@ func (l *connectionLimits) admitRequest(now timeline.Instant, origin link.ConnID
 		return limitPassed
 	}
 	key := limitKey{class: author.Class.ID, user: author.User, role: author.Role}
-	if author.Role == link.RoleTeacher {
+	if author.Role == link.RoleTeacher || author.Role == link.RoleTablet {
 		key.origin = origin
 	}
 	if now >= l.nextRotation {

@@ -46,8 +46,15 @@ func Render(title string, board *class.Board, pageIndexes []uint16, readSlide fu
 				return nil, err
 			}
 		}
-		for _, stroke := range strokes {
-			drawStroke(document, stroke, size)
+		if board.HasGrid(pageIndex) {
+			drawGrid(document, size)
+		}
+		for _, isHighlight := range []bool{true, false} {
+			for _, stroke := range strokes {
+				if stroke.IsHighlight == isHighlight {
+					drawStroke(document, stroke, size)
+				}
+			}
 		}
 	}
 	var file bytes.Buffer
@@ -96,17 +103,38 @@ func ConvertToJPEG(file []byte) ([]byte, error) {
 	return encoded.Bytes(), err
 }
 
-// drawStroke draws one path for each run of points with the same pressure. Half pressure gives the stroke's width.
+func setDrawColor(document *fpdf.Fpdf, rgb uint32) {
+	document.SetDrawColor(int(rgb>>16), int(rgb>>8&0xFF), int(rgb&0xFF))
+}
+
+func drawGrid(document *fpdf.Fpdf, size fpdf.SizeType) {
+	spacing := class.GridSpacing * size.Wd / class.PageWidth
+	setDrawColor(document, class.GridColor)
+	document.SetLineWidth(class.GridLineWidth * size.Wd / class.PageWidth)
+	for offset := spacing; offset < pageLength; offset += spacing {
+		document.Line(offset, 0, offset, size.Ht)
+		document.Line(0, offset, size.Wd, offset)
+	}
+}
+
+// drawStroke draws one path for a highlight, and otherwise one for each run of points with the same pressure.
 func drawStroke(document *fpdf.Fpdf, stroke *class.Stroke, size fpdf.SizeType) {
 	convertPoint := func(point class.Point) (x, y float64) {
 		return float64(point.X) * size.Wd / math.MaxUint16, float64(point.Y) * size.Ht / math.MaxUint16
 	}
-	document.SetDrawColor(int(stroke.Color>>16), int(stroke.Color>>8&0xFF), int(stroke.Color&0xFF))
+	setDrawColor(document, stroke.Color)
+	if stroke.IsHighlight {
+		document.SetAlpha(class.HighlightOpacityPercent/100.0, "Normal")
+		defer document.SetAlpha(1, "Normal")
+	}
+	getWidth := func(index int) float64 {
+		return class.GetLineWidth(float64(stroke.Width), stroke.Points[index].Pressure, stroke.IsHighlight)
+	}
 	for index := 0; index < len(stroke.Points); {
-		pressure := stroke.Points[index].Pressure
-		document.SetLineWidth(class.GetLineWidth(float64(stroke.Width), pressure) * size.Wd / class.PageWidth)
+		width := getWidth(index)
+		document.SetLineWidth(width * size.Wd / class.PageWidth)
 		document.MoveTo(convertPoint(stroke.Points[max(index-1, 0)]))
-		for ; index < len(stroke.Points) && stroke.Points[index].Pressure == pressure; index++ {
+		for ; index < len(stroke.Points) && getWidth(index) == width; index++ {
 			document.LineTo(convertPoint(stroke.Points[index]))
 		}
 		document.DrawPath("S")

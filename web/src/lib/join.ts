@@ -176,10 +176,16 @@ export async function requestAdmission(
   token: string,
   { certificate, fingerprint }: ClientCertificate,
   rolledBackSession?: { getTicket(): string; logEpoch: number },
+  isTablet = false,
 ): Promise<Admission> {
   const { gatewayUrl, reply } = await joinAny(
     gatewayUrls,
-    JSON.stringify({ token, fingerprint, rejoin_ticket: rolledBackSession?.getTicket() }),
+    JSON.stringify({
+      token,
+      fingerprint,
+      rejoin_ticket: rolledBackSession?.getTicket(),
+      is_tablet: isTablet || undefined,
+    }),
     startTimeout(JOIN_TIMEOUT_MS),
     rolledBackSession?.logEpoch,
   );

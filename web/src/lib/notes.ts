@@ -12,6 +12,7 @@ export interface NotesEntry {
 
 export interface NotesPage {
   slide?: Slide & { image: Blob };
+  hasGrid: boolean;
   strokes: Stroke[];
 }
 
@@ -36,11 +37,11 @@ export async function fetchNotesPage(
   page: number,
   images = new Map<number, Blob>(),
 ): Promise<NotesPage> {
-  const { slide, strokes } = await downloadJson(options, `/notes/${page}`);
-  if (slide === undefined) return { strokes };
+  const { slide, strokes, has_grid: hasGrid = false } = await downloadJson(options, `/notes/${page}`);
+  if (slide === undefined) return { hasGrid, strokes };
   const image = images.get(slide.id) ?? (await downloadFile(options, `/notes/${page}/slides/${slide.id}`));
   images.set(slide.id, image);
-  return { slide: { ...slide, image }, strokes };
+  return { slide: { ...slide, image }, hasGrid, strokes };
 }
 
 /** Returns the pages of `fetchNotes` as a PDF file. Rejects with the code "refused" until the class has ended. */

@@ -39,6 +39,8 @@ export interface JoinOptions extends Gateways {
    * even if the download fails, so it suits students and not teachers.
    */
   joinsWhileLoading?: boolean;
+  /** With a teacher's token, joins in the role "tablet", which changes the board and does not take the class over. */
+  isTablet?: boolean;
   /** Receives the downloaded share of the client, from 0 to 1. */
   handleProgress?(share: number): void;
   /** For an automatic rejoin, the session that ended as "rolledBack". The join then ends no later one of the person. */
@@ -49,7 +51,7 @@ export interface JoinOptions extends Gateways {
 const CLOSE_DELAY_MS = 100;
 
 /** The upstream RTP senders to a core, of 100 datagrams a second each: for the teacher's simulcast, and for a speaker. */
-const CORE_RTP_SENDER_COUNTS: Record<Role, number> = { teacher: 6, student: 2, moderator: 1 };
+const CORE_RTP_SENDER_COUNTS: Record<Role, number> = { teacher: 6, student: 2, moderator: 1, tablet: 1 };
 
 interface PendingRequest {
   resolve(answer: Answer): void;

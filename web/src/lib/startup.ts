@@ -99,6 +99,7 @@ async function waitForAdmission(
         token,
         await certificate,
         rolledBackSession,
+        options.isTablet,
       );
       // This takes a phone about as long as the request's round trip.
       const preparing = carrier.then((carrier) => {

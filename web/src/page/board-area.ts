@@ -1,7 +1,9 @@
 /** The large area of the class's screen: a page with its slide and strokes, or the teacher's shared screen. */
 
-import type { Slide, Stroke } from "../lib";
-import { BOARD_ASPECT, BoardView, MAX_COORDINATE } from "./board-view";
+import type { Point, Stroke } from "../lib";
+import { POINTER_COLOR, POINTER_LIFETIME_MS } from "../shared/generated";
+import type { BoardEvent } from "../shared/messages";
+import { BOARD_ASPECT, BoardView, formatColor, MAX_COORDINATE } from "./board-view";
 import { createElement, setText } from "./dom";
 import { getString } from "./strings";
 import { Tile } from "./tile";
@@ -10,18 +12,11 @@ import { Zoom } from "./zoom";
 /** A page narrower than this is not shrunk to the height of a wide window, where it would be illegible. */
 const TALL_ASPECT = 1.2;
 
-/** Returns the indexes of the pages that people see, in order. */
-export function listPages(pageCount: number, deletedPages: readonly number[]): number[] {
-  return [...Array(pageCount).keys()].filter((page) => !deletedPages.includes(page));
-}
+type Page = Omit<BoardEvent, "type">;
 
-interface Page {
-  page: number;
-  pageCount: number;
-  deletedPages: number[];
-  isLoading: boolean;
-  slide?: Slide;
-  strokes: Stroke[];
+/** Returns the indexes of the pages that people see, in order. */
+export function listPages({ pageCount, deletedPages, pageOrder }: Page): number[] {
+  return pageOrder ?? [...Array(pageCount).keys()].filter((page) => !deletedPages.includes(page));
 }
 
 export class BoardArea {
@@ -32,6 +27,7 @@ export class BoardArea {
   readonly slideFiles = new Map<number, Blob>();
   readonly #slideHolder = createElement("div", { class: "slide" });
   readonly #pageLabel = createElement("span", { class: "page-badge", "aria-hidden": "true" });
+  readonly #pointer = createElement("div", { class: "pointer", hidden: "" });
   readonly #viewport: HTMLElement;
   readonly #zoom: Zoom;
   /** By slide ID. The browser keeps the files, and only some of them decoded. */
@@ -40,6 +36,8 @@ export class BoardArea {
   #page: Page = { page: 0, pageCount: 1, deletedPages: [], isLoading: false, strokes: [] };
   #isScreenShared = false;
   #isWithheld = false;
+  #pointerTimerId: ReturnType<typeof setTimeout> | undefined;
+  #isPointerOwn = false;
   #screenAspect = BOARD_ASPECT;
 
   /** `followsPen` scrolls a magnified page to where the teacher writes. `idPrefix` keeps the element IDs of two areas apart. */
@@ -52,7 +50,16 @@ export class BoardArea {
     const { element: screen, video } = this.screenTile;
     screen.id = `${idPrefix}screen`;
     video.onresize = () => this.#setScreenSize(video.videoWidth, video.videoHeight);
-    const content = createElement("div", { class: "board" }, this.#slideHolder, this.board.canvas, screen);
+    const content = createElement(
+      "div",
+      { class: "board" },
+      this.#slideHolder,
+      this.board.underlay,
+      this.board.canvas,
+      this.#pointer,
+      screen,
+    );
+    this.#pointer.style.color = formatColor(POINTER_COLOR);
     this.#viewport = createElement(
       "div",
       { class: "board-viewport", tabindex: "0", role: "group", "aria-label": getString("board.view") },
@@ -82,7 +89,8 @@ export class BoardArea {
     const isTurn = page.page !== this.#page.page;
     this.#page = page;
     this.#render();
-    this.board.replaceStrokes(page.strokes);
+    this.board.replaceStrokes(page.strokes, page.hasGrid);
+    if (isTurn) this.#pointer.hidden = true;
     if (isTurn && !this.#isScreenShared) this.#viewport.scrollTo(0, 0);
   }
 
@@ -90,9 +98,30 @@ export class BoardArea {
     return this.#page.pageCount - this.#page.deletedPages.length;
   }
 
+  /** Returns the number by which people know the shown page. */
+  getPageNumber(): number {
+    return listPages(this.#page).indexOf(this.#page.page) + 1;
+  }
+
+  /** While the person's own pointer is visible, its delayed copy from the class is ignored. */
+  showPointer([point]: Point[], isOwn = false): void {
+    if (this.#isPointerOwn && !isOwn && !this.#pointer.hidden) return;
+    this.#isPointerOwn = isOwn;
+    this.#pointer.hidden = point === undefined;
+    if (point === undefined) return;
+    clearTimeout(this.#pointerTimerId);
+    this.#pointerTimerId = setTimeout(() => this.showPointer([], isOwn), POINTER_LIFETIME_MS);
+    const [left, top] = point.map((coordinate) => `${(100 * coordinate) / MAX_COORDINATE}%`);
+    Object.assign(this.#pointer.style, { left, top });
+    this.#followPoint(point);
+  }
+
   appendPoints(stroke: Stroke): void {
     this.board.appendPoints(stroke);
-    const [x, y] = stroke.points[stroke.points.length - 1] ?? [0, 0];
+    this.#followPoint(stroke.points[stroke.points.length - 1] ?? [0, 0, 0]);
+  }
+
+  #followPoint([x, y]: Point): void {
     if (this.#followsPen && !this.#isScreenShared) this.#zoom.followPoint(x / MAX_COORDINATE, y / MAX_COORDINATE);
   }
 
@@ -100,7 +129,8 @@ export class BoardArea {
   setWithheld(isWithheld: boolean): void {
     if (isWithheld === this.#isWithheld) return;
     this.#isWithheld = isWithheld;
-    for (const { style } of [this.#slideHolder, this.board.canvas]) style.visibility = isWithheld ? "hidden" : "";
+    for (const { style } of [this.#slideHolder, this.board.underlay, this.board.canvas])
+      style.visibility = isWithheld ? "hidden" : "";
     this.#render();
   }
 
@@ -124,7 +154,7 @@ export class BoardArea {
   }
 
   #render(): void {
-    const { page, pageCount, deletedPages, slide } = this.#page;
+    const { slide } = this.#page;
     const isLoading = this.#page.isLoading || this.#isWithheld;
     const image = slide && this.#images.get(slide.id);
     if (this.#slideHolder.firstChild !== image) this.#slideHolder.replaceChildren(...(image ? [image] : []));
@@ -135,8 +165,7 @@ export class BoardArea {
     this.element.classList.toggle("is-screen", this.#isScreenShared);
     this.board.setAspect(pageAspect);
     this.#zoom.setEnabled(this.#isScreenShared || slide !== undefined);
-    const pages = listPages(pageCount, deletedPages);
-    const values = { page: pages.indexOf(page) + 1, count: pages.length };
+    const values = { page: this.getPageNumber(), count: this.countPages() };
     const isSlideLoading = slide !== undefined && image === undefined;
     this.board.canvas.setAttribute("aria-label", getString(slide ? "slides.label" : "board.label", values));
     setText(

@@ -27,6 +27,7 @@ export class BoardChanges {
   readonly #log: ActionLog;
   /** The page whose strokes the board on this page has. */
   #loadedPage: number | undefined;
+  #loadedStrokeIds = new Set<string>();
   /** Infinity until the board has arrived. */
   #pageCount = Infinity;
   #status: Status | undefined;
@@ -67,7 +68,14 @@ export class BoardChanges {
     this.queue.storeLastSequence();
     if (event.type === "event" || event.type === "snapshot") {
       this.queue.setAppliedIndex(event.index);
+    } else if (event.type === "draw") {
+      if (!this.#loadedStrokeIds.has(event.stroke.id)) this.#detectForeignChange([event.stroke.id]);
+      this.#loadedStrokeIds.add(event.stroke.id);
     } else if (event.type === "board") {
+      const [previous, current] = [this.#loadedStrokeIds, new Set(event.strokes.map(({ id }) => id))];
+      if (event.page === this.#loadedPage && !event.isLoading)
+        this.#detectForeignChange([...previous, ...current].filter((id) => previous.has(id) !== current.has(id)));
+      this.#loadedStrokeIds = current;
       this.#loadedPage = event.isLoading ? undefined : event.page;
       this.#pageCount = event.pageCount;
       this.queue.shownPage = event.page;
@@ -75,6 +83,17 @@ export class BoardChanges {
       this.#status = event;
       this.#renderState();
     }
+  }
+
+  /** The history mirrors the board's undo records, so it is void once the teacher's other device has added or removed strokes. */
+  #detectForeignChange(changedIds: string[]): void {
+    const page = this.#loadedPage;
+    const operations = this.queue.entries.flatMap(({ operation }) => (operation.page === page ? operation : []));
+    if (page === undefined || operations.some(({ kind }) => kind === "undo" || kind === "clear")) return;
+    const ownIds = new Set(
+      operations.map((own) => (own.kind === "draw" ? own.stroke.id : own.kind === "erase" && own.strokeId)),
+    );
+    if (changedIds.some((id) => !ownIds.has(id))) this.#discardGestures(page);
   }
 
   #discardGestures(page?: number): void {

@@ -6,18 +6,17 @@ import { allowRepeats } from "./activation";
 import { BoardChanges } from "./board-changes";
 import { BoardPages } from "./board-pages";
 import { BoardPen } from "./board-pen";
-import { BOARD_ASPECT, formatColor } from "./board-view";
+import { BoardPointer } from "./board-pointer";
+import { createToolButtons } from "./board-tools";
+import { BOARD_ASPECT } from "./board-view";
 import type { ClassStorage } from "./class-storage";
 import { confirmAction } from "./dialog";
-import { createElement, createIconButton, setLabel, setPressed, setText } from "./dom";
+import { createElement, createIconButton, setText } from "./dom";
 import { describeError } from "./errors";
 import type { Room } from "./room";
 import { renderWhiteSlide } from "./slide-source";
 import { getString } from "./strings";
 
-const COLORS = { black: 0x1b2430, blue: 0x1d5fd6, red: 0xd62839, green: 0x14874e, orange: 0xe07b00 };
-const THIN_WIDTH = 4;
-const THICK_WIDTH = 10;
 /** Presentation remotes send these keys too. */
 const PAGE_STEPS: Record<string, number> = { PageUp: -1, ArrowLeft: -1, PageDown: 1, ArrowRight: 1 };
 
@@ -48,16 +47,21 @@ export class BoardEditor {
     this.#session = session;
     this.#log = log;
     this.changes = new BoardChanges(session, room, log, storage);
-    this.pages = new BoardPages(this.changes, storage);
-    this.#pen = new BoardPen(room.boardArea.board, this.changes, this.pages);
-    this.#pen.overlay.canvas.before(this.#turnCover);
+    this.pages = new BoardPages(this.changes, storage, session.role === "tablet");
+    this.#pen = new BoardPen(room.boardArea.board, this.changes, this.pages, new BoardPointer(session, room.boardArea));
+    this.#pen.overlay.underlay.before(this.#turnCover);
     this.#removeSlideButton.id = "remove-slide";
     const createGroup = (controls: HTMLElement[]) =>
       allowRepeats(createElement("fieldset", { class: "group" }, ...controls));
-    this.#penGroups = this.#createTools().map(createGroup);
+    const { writing, colors, further } = createToolButtons(this.#pen);
+    this.#penGroups = [writing, colors].map(createGroup);
     const pageButtons = [this.#undoButton, this.#redoButton, this.#clearButton, this.#removeSlideButton];
     this.#groups = [...this.#penGroups, createGroup(pageButtons), createGroup(this.pages.controls)];
     this.toolbar.append(...this.#groups);
+    const sideGroups = [createGroup(further), createGroup([this.pages.gridButton, this.pages.insertButton])] as const;
+    this.#penGroups.push(sideGroups[0]);
+    this.#groups.push(...sideGroups);
+    room.boardArea.element.prepend(createElement("div", { class: "side-tools" }, ...sideGroups));
     // In the toolbar, its changing width could add a row and move the board under the pen.
     room.facts.prepend(this.changes.saveState);
     document.onkeydown = (event) => this.#handleKey(event);
@@ -154,43 +158,5 @@ export class BoardEditor {
       const letter = /^[yz]$/i.test(event.key) ? event.key.toUpperCase() : event.code.at(-1);
       (letter === "Y" || event.shiftKey ? this.#redoButton : this.#undoButton).click();
     }
-  }
-
-  /** Returns the buttons of the tools, and those of the colours. */
-  #createTools(): HTMLElement[][] {
-    const { style, overlay } = this.#pen;
-    const selectTool = (tool: "pen" | "eraser" | "scroll", color = style.color) => {
-      style.isErasing = tool === "eraser";
-      style.color = color;
-      for (const [name, button] of Object.entries({ pen, eraser, scroll })) setPressed(button, name === tool);
-      overlay.canvas.dataset.tool = tool;
-      for (const [button, value] of swatches) setPressed(button, value === color);
-    };
-    const selectWidth = (width: number) => {
-      style.width = width;
-      setPressed(thick, width === THICK_WIDTH);
-    };
-    const pen = createIconButton("pen", getString("board.pen"), () => selectTool("pen"));
-    const eraser = createIconButton("eraser", getString("board.eraser"), () => selectTool("eraser"));
-    const scroll = createIconButton("hand", getString("board.scroll"), () => selectTool("scroll"));
-    // A teacher who has put the stylus away selects a tool with a finger.
-    pen.onpointerdown = eraser.onpointerdown = ({ pointerType }) => {
-      this.#pen.ignoresTouch &&= pointerType !== "touch";
-    };
-    scroll.id = "scroll-tool";
-    const thick = createIconButton("thick", getString("board.thick"), () =>
-      selectWidth(style.width === THIN_WIDTH ? THICK_WIDTH : THIN_WIDTH),
-    );
-    const swatches = new Map<HTMLElement, number>();
-    for (const [name, color] of Object.entries(COLORS)) {
-      const button = createElement("button", { type: "button", class: "swatch" });
-      setLabel(button, getString(`color.${name as keyof typeof COLORS}`));
-      button.style.setProperty("--color", formatColor(color));
-      button.onclick = () => selectTool("pen", color);
-      swatches.set(button, color);
-    }
-    selectWidth(THIN_WIDTH);
-    selectTool("pen", COLORS.black);
-    return [[pen, eraser, scroll, thick], [...swatches.keys()]];
   }
 }

@@ -6,11 +6,13 @@ import { listPages } from "./board-area";
 import type { BoardChanges } from "./board-changes";
 import type { ClassStorage } from "./class-storage";
 import { confirmAction } from "./dialog";
-import { createElement, createIconButton, setLabel, setText } from "./dom";
+import { createElement, createIconButton, setLabel, setPressed, setText } from "./dom";
 import { getString } from "./strings";
 
 export class BoardPages {
   readonly controls: HTMLElement[];
+  readonly gridButton = createIconButton("grid", getString("board.grid"), () => this.#setGrid(!this.hasGrid()));
+  readonly insertButton = createIconButton("insert", getString("board.insert"), () => this.#addPage(this.page));
   /** False until the class's board has arrived. Before that, a change would hit a page that the teacher has not seen. */
   hasBoard = false;
   shownPage = 0;
@@ -24,7 +26,10 @@ export class BoardPages {
   readonly #addButton = createIconButton("plus", getString("board.new"), () => this.#addPage());
   readonly #deleteButton = createIconButton("minus", getString("board.delete"), () => this.#deletePage());
   #pageCount = 1;
-  #deletedPages: number[] = [];
+  /** The pages that are not deleted, in order, without the queued changes. */
+  #savedPages = [0];
+  #hasShownGrid = false;
+  readonly #isTablet: boolean;
   /** The pages that the class has been shown during this browser's sessions, the current one last. */
   #shownPages: number[];
   /** The page after those that an upload is filling, or 0. */
@@ -39,7 +44,8 @@ export class BoardPages {
   /** Until this is set, the page after `#pageCount` can hold a slide that an earlier session has uploaded. */
   #hasTakenOver = false;
 
-  constructor(changes: BoardChanges, storage: ClassStorage) {
+  constructor(changes: BoardChanges, storage: ClassStorage, isTablet: boolean) {
+    this.#isTablet = this.#hasTakenOver = isTablet;
     this.#storage = storage;
     this.#shownPages = storage.loadRecord("shownPages") ?? [];
     this.#changes = changes;
@@ -74,14 +80,15 @@ export class BoardPages {
       this.#hasStarted = event.state === "live" || event.state === "away";
       this.#recordShownPage();
     }
-    if (event.type === "status" && event.hasTakenOver !== this.#hasTakenOver) {
+    if (event.type === "status" && !this.#isTablet && event.hasTakenOver !== this.#hasTakenOver) {
       this.#hasTakenOver = event.hasTakenOver;
       this.#render();
     }
     if (event.type !== "board") return;
     this.shownPage = event.page;
     this.#pageCount = event.pageCount;
-    this.#deletedPages = event.deletedPages;
+    this.#savedPages = listPages(event);
+    this.#hasShownGrid = event.hasGrid === true;
     this.hasBoard = true;
     this.#recordShownPage();
     this.#hasShownSlide = event.slide !== undefined;
@@ -103,8 +110,22 @@ export class BoardPages {
     return this.#listPages().indexOf(page) + 1;
   }
 
-  showPage(page: number): void {
-    this.#changes.queue.addOperation({ kind: "showPage", page });
+  /**
+   * With `insertionPoint`, `page` is created behind that page. A tablet inserts every new page, because floor control then
+   * refuses one that the other device's upload has filled.
+   */
+  showPage(page: number, insertionPoint?: number): void {
+    const afterPage =
+      insertionPoint ?? (this.#isTablet && page >= this.#getPageCount() ? this.#listPages().at(-1) : undefined);
+    this.#changes.queue.addOperation({ kind: "showPage", page, ...(afterPage !== undefined && { afterPage }) });
+  }
+
+  /** Returns whether `page` has a grid once the queue is empty. */
+  hasGrid(): boolean {
+    const queued = this.#changes.queue.entries.findLast(
+      ({ operation: { kind, page } }) => page === this.page && (kind === "showGrid" || kind === "hideGrid"),
+    );
+    return queued ? queued.operation.kind === "showGrid" : this.#hasShownGrid && this.page === this.shownPage;
   }
 
   /** An earlier page's requests can add pages until its session is closed. */
@@ -162,12 +183,19 @@ export class BoardPages {
     this.#changes.queue.addOperation({ kind: "deletePage", page });
   }
 
-  /** A repeated tap adds no second blank page. */
-  #addPage(): void {
-    if (!this.#isOnBlankLastPage() && this.#getEnd() < MAX_PAGE_COUNT) this.showPage(this.#getEnd());
+  #setGrid(hasGrid: boolean): void {
+    this.#changes.queue.addOperation({ kind: hasGrid ? "showGrid" : "hideGrid", page: this.page });
   }
 
-  #isOnBlankLastPage(): boolean {
+  /** Adds a page behind `afterPage`, with the present page's grid. A repeated tap adds no second blank page. */
+  #addPage(afterPage = this.#listPages().at(-1)): void {
+    if ((afterPage === this.page && this.#isOnBlankNewestPage()) || this.#getEnd() >= MAX_PAGE_COUNT) return;
+    const hasGrid = this.hasGrid();
+    this.showPage(this.#getEnd(), afterPage === this.#listPages().at(-1) ? undefined : afterPage);
+    if (hasGrid) this.#setGrid(true);
+  }
+
+  #isOnBlankNewestPage(): boolean {
     const { page } = this;
     const { ids, isExact } = this.#changes.history.predictStrokeIds(page);
     const isBlank = ids.size === 0 && (page >= this.#pageCount || (isExact && !this.#hasShownSlide));
@@ -180,7 +208,14 @@ export class BoardPages {
   }
 
   #listPages(): number[] {
-    return listPages(this.#getPageCount(), [...this.#deletedPages, ...this.#listQueuedPages("deletePage")]);
+    const [pages, operations] = [[...this.#savedPages], this.#changes.queue.entries.map(({ operation }) => operation)];
+    for (let page = this.#pageCount, count = this.#getPageCount(); page < count; page++) {
+      const creation = operations.find((operation) => operation.page === page);
+      const afterPage = creation?.kind === "showPage" ? creation.afterPage : undefined;
+      pages.splice(afterPage === undefined ? pages.length : pages.indexOf(afterPage) + 1, 0, page);
+    }
+    const deletedPages = this.#listQueuedPages("deletePage");
+    return pages.filter((page) => !deletedPages.includes(page));
   }
 
   #listQueuedPages(kind: "showPage" | "deletePage"): number[] {
@@ -198,7 +233,8 @@ export class BoardPages {
     this.#nextButton.disabled = page === count;
     // A slide that is uploaded to a deleted page would never be shown.
     const awaitsSlide = this.page >= Math.max(this.#reservedStart, this.#filledEnd) && this.page < this.#reservedEnd;
-    this.#addButton.disabled = !this.#hasTakenOver;
+    this.#addButton.disabled = this.insertButton.disabled = !this.#hasTakenOver;
+    setPressed(this.gridButton, this.hasGrid());
     this.#deleteButton.disabled = !this.#hasTakenOver || count === 1 || awaitsSlide || this.page !== this.shownPage;
     this.handleChange();
   }

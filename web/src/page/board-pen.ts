@@ -1,11 +1,16 @@
-/** The teacher's pen and eraser. A stroke appears at once on an overlay, until the class's own copy replaces it. */
+/** The teacher's gestures on the board. A stroke appears at once on an overlay, until the class's own copy replaces it. */
 
 import type { Point, SessionEvent, Stroke } from "../lib";
 import type { BoardChanges } from "./board-changes";
 import { createStrokeId } from "./board-history";
 import type { BoardPages } from "./board-pages";
+import type { BoardPointer } from "./board-pointer";
+import { listShapePoints, SHAPES, type Shape } from "./board-shapes";
 import { BOARD_ASPECT, BoardView, MAX_COORDINATE } from "./board-view";
 
+export type Tool = "pen" | "highlighter" | "eraser" | "pointer" | "scroll" | Shape;
+
+const HIGHLIGHTER = { color: 0xffd500, width: 36, isHighlight: true };
 const ERASER_RADIUS = 14;
 /** Viewers see a stroke grow in steps of this duration. */
 const SEND_INTERVAL_MS = 60;
@@ -20,13 +25,19 @@ interface Gesture {
   /** Whether the gesture has queued an operation. */
   hasChangedBoard: boolean;
   page: number;
-  /** Undefined for the eraser. */
+  tool: Tool;
+  /** Undefined for the eraser and the pointer. A shape's points are replaced until the release. */
   stroke: Stroke | undefined;
   /** The number of the stroke's points that have been queued. */
   sentCount: number;
   /** The board's position at the contact. A notice or a new page can move it, which must not bend the stroke. */
   bounds: DOMRect;
+  firstPoint: Point;
   lastPoint: Point;
+}
+
+function isShape(tool: Tool): tool is Shape {
+  return SHAPES.includes(tool as Shape);
 }
 
 function readPoint({ clientX, clientY, pressure, pointerType }: PointerEvent, bounds: DOMRect): Point {
@@ -41,23 +52,25 @@ function readPoint({ clientX, clientY, pressure, pointerType }: PointerEvent, bo
 
 export class BoardPen {
   readonly overlay = new BoardView();
-  style = { color: 0, width: 0, isErasing: false };
+  style = { color: 0, width: 0, tool: "pen" as Tool };
   /** Set once a stylus has touched the board, after which a touch counts as the palm. */
   ignoresTouch = false;
   readonly #board: BoardView;
   readonly #changes: BoardChanges;
   readonly #pages: BoardPages;
+  readonly #pointer: BoardPointer;
   #gesture: Gesture | undefined;
   #isEnabled = false;
   #timerId: number | undefined;
 
-  constructor(board: BoardView, changes: BoardChanges, pages: BoardPages) {
+  constructor(board: BoardView, changes: BoardChanges, pages: BoardPages, pointer: BoardPointer) {
+    this.#pointer = pointer;
     this.#board = board;
     this.#changes = changes;
     this.#pages = pages;
     const { canvas } = this.overlay;
     canvas.className = "overlay";
-    board.canvas.after(canvas);
+    board.canvas.after(this.overlay.underlay, canvas);
     canvas.onpointerdown = (event) => this.#startGesture(event);
     canvas.onpointermove = (event) => this.#continueGesture(event);
     // The system cancels a touch that it has recognized as a palm.
@@ -138,8 +151,12 @@ export class BoardPen {
     const isTouch = event.pointerType === "touch";
     if (this.#gesture !== undefined || (isTouch && this.ignoresTouch)) return;
     this.overlay.canvas.setPointerCapture(event.pointerId);
-    const { color, width, isErasing } = this.style;
-    const stroke = isErasing || event.button === 5 ? undefined : { id: createStrokeId(), color, width, points: [] };
+    const { tool: selectedTool, ...ink } = this.style;
+    const tool = event.button === 5 ? "eraser" : selectedTool;
+    const stroke =
+      tool === "eraser" || tool === "pointer"
+        ? undefined
+        : { id: createStrokeId(), ...(tool === "highlighter" ? HIGHLIGHTER : ink), points: [] };
     const bounds = this.overlay.canvas.getBoundingClientRect();
     const lastPoint = readPoint(event, bounds);
     const gesture = {
@@ -147,16 +164,17 @@ export class BoardPen {
       isTouch,
       hasChangedBoard: false,
       page: this.#pages.page,
+      tool,
       stroke,
       sentCount: 0,
       bounds,
+      firstPoint: lastPoint,
       lastPoint,
     };
     this.#gesture = gesture;
     this.#addPoint(gesture, lastPoint);
-    if (stroke === undefined) return;
-    this.#changes.pendingStrokes.set(stroke.id, stroke);
-    this.#timerId = setInterval(() => this.#sendPoints(gesture), SEND_INTERVAL_MS);
+    if (stroke !== undefined) this.#changes.pendingStrokes.set(stroke.id, stroke);
+    if (!isShape(tool)) this.#timerId = setInterval(() => this.#sendPoints(gesture), SEND_INTERVAL_MS);
   }
 
   /** Ends the gesture in progress and reverts it, if it is a touch. */
@@ -175,17 +193,25 @@ export class BoardPen {
 
   #continueGesture(event: PointerEvent): void {
     if (this.#gesture?.pointerId !== event.pointerId) return;
-    const coalesced = event.getCoalescedEvents?.() ?? [];
+    const coalesced = isShape(this.#gesture.tool) ? [] : (event.getCoalescedEvents?.() ?? []);
     for (const sample of coalesced.length > 0 ? coalesced : [event])
-      this.#addPoint(this.#gesture, readPoint(sample, this.#gesture.bounds));
+      this.#addPoint(this.#gesture, readPoint(sample, this.#gesture.bounds), event.shiftKey);
   }
 
   #endGesture(event: PointerEvent): void {
     if (this.#gesture?.pointerId === event.pointerId) this.finishGesture();
   }
 
-  #addPoint(gesture: Gesture, point: Point): void {
-    if (gesture.stroke !== undefined) {
+  #addPoint(gesture: Gesture, point: Point, isConstrained = false): void {
+    const { tool, bounds, firstPoint } = gesture;
+    if (tool === "pointer") {
+      this.#pointer.showPoint(point);
+    } else if (isShape(tool) && gesture.stroke !== undefined) {
+      const options = { aspect: bounds.width / bounds.height, hasGrid: this.#pages.hasGrid(), isConstrained };
+      gesture.stroke.points = listShapePoints(tool, firstPoint, point, options);
+      this.overlay.replaceStrokes([]);
+      this.renderOverlay();
+    } else if (gesture.stroke !== undefined) {
       gesture.stroke.points.push(point);
       if (gesture.page === this.#pages.page) this.overlay.appendPoints({ ...gesture.stroke, points: [point] });
     } else if (gesture.page === this.#pages.page) {
@@ -213,6 +239,7 @@ export class BoardPen {
 
   #sendPoints(gesture: Gesture): void {
     const { page, stroke, sentCount } = gesture;
+    if (gesture.tool === "pointer") this.#pointer.sendPoint(page, gesture.lastPoint);
     if (stroke === undefined) return;
     gesture.sentCount = stroke.points.length;
     this.#recordChange(gesture);

@@ -1,7 +1,7 @@
 /** Draws strokes on a canvas at the screen's resolution. */
 
 import type { Point, Stroke } from "../lib";
-import { PAGE_WIDTH } from "../shared/generated";
+import { GRID_COLOR, GRID_LINE_WIDTH, GRID_SPACING, HIGHLIGHT_OPACITY_PERCENT, PAGE_WIDTH } from "../shared/generated";
 import { createElement } from "./dom";
 
 export const MAX_COORDINATE = 65535;
@@ -15,9 +15,9 @@ export function formatColor(color: number): string {
   return `#${color.toString(16).padStart(6, "0")}`;
 }
 
-type Position = [x: number, y: number];
+export type Position = [x: number, y: number];
 
-function convertToPage([x, y]: Point, aspect: number): Position {
+export function convertToPage([x, y]: Point, aspect: number): Position {
   return [(x * PAGE_WIDTH) / MAX_COORDINATE, (y * PAGE_WIDTH) / aspect / MAX_COORDINATE];
 }
 
@@ -32,6 +32,8 @@ function getDistance([x, y]: Position, [startX, startY]: Position, [endX, endY]:
 export class BoardView {
   readonly canvas = createElement("canvas");
   readonly #context = this.canvas.getContext("2d") as CanvasRenderingContext2D;
+  /** Holds the grid and the highlights, and belongs directly under `canvas`. Without them it has no pixels. */
+  readonly underlay = createElement("canvas", { "aria-hidden": "true" });
   /** In drawing order. */
   readonly #strokes = new Map<string, Stroke>();
 
@@ -39,6 +41,7 @@ export class BoardView {
   #hiddenIds = new Set<string>();
   #aspect = BOARD_ASPECT;
   #screenWidth = 0;
+  #hasGrid = false;
 
   constructor() {
     this.#resize();
@@ -54,7 +57,8 @@ export class BoardView {
     this.#resize();
   }
 
-  replaceStrokes(strokes: Stroke[]): void {
+  replaceStrokes(strokes: Stroke[], hasGrid = false): void {
+    this.#hasGrid = hasGrid;
     this.#strokes.clear();
     for (const stroke of strokes) this.#strokes.set(stroke.id, stroke);
     this.#redraw();
@@ -64,7 +68,9 @@ export class BoardView {
     const stroke = this.#strokes.get(style.id) ?? { ...style, points: [] };
     this.#strokes.set(stroke.id, stroke);
     stroke.points.push(...points);
-    this.#drawStroke(stroke, stroke.points.length - points.length);
+    // The parts of a translucent line would be darker where they overlap.
+    if (stroke.isHighlight) this.#redrawUnderlay();
+    else this.#drawStroke(this.#context, stroke, stroke.points.length - points.length);
   }
 
   /** Hides the strokes with `ids`, and shows all others. */
@@ -101,27 +107,50 @@ export class BoardView {
     this.canvas.width = width;
     this.canvas.height = height;
     this.#context.scale(width / PAGE_WIDTH, width / PAGE_WIDTH);
-    this.#context.lineCap = "round";
     this.#redraw();
   }
 
   #redraw(): void {
     this.#context.clearRect(0, 0, PAGE_WIDTH, PAGE_WIDTH / this.#aspect + 2);
-    for (const stroke of this.#strokes.values()) this.#drawStroke(stroke, 0);
+    for (const stroke of this.#strokes.values()) if (!stroke.isHighlight) this.#drawStroke(this.#context, stroke, 0);
+    this.#redrawUnderlay();
+  }
+
+  #redrawUnderlay(): void {
+    const highlights = [...this.#strokes.values()].filter(({ isHighlight }) => isHighlight);
+    const { width, height } = this.#hasGrid || highlights.length > 0 ? this.canvas : { width: 0, height: 0 };
+    // Setting the size also clears the canvas and its state.
+    Object.assign(this.underlay, { width, height });
+    if (width === 0) return;
+    const context = this.underlay.getContext("2d") as CanvasRenderingContext2D;
+    context.scale(width / PAGE_WIDTH, width / PAGE_WIDTH);
+    context.fillStyle = formatColor(GRID_COLOR);
+    const length = this.#hasGrid ? PAGE_WIDTH / Math.min(this.#aspect, 1) : 0;
+    for (let offset = GRID_SPACING; offset < length; offset += GRID_SPACING) {
+      context.fillRect(offset - GRID_LINE_WIDTH / 2, 0, GRID_LINE_WIDTH, length);
+      context.fillRect(0, offset - GRID_LINE_WIDTH / 2, length, GRID_LINE_WIDTH);
+    }
+    context.globalAlpha = HIGHLIGHT_OPACITY_PERCENT / 100;
+    for (const stroke of highlights) this.#drawStroke(context, stroke, 0);
   }
 
   /** Draws the segments that end at the points from `firstIndex`. Half pressure gives the stroke's width. */
-  #drawStroke({ id, color, width, points }: Stroke, firstIndex: number): void {
+  #drawStroke(
+    context: CanvasRenderingContext2D,
+    { id, color, width, isHighlight, points }: Stroke,
+    firstIndex: number,
+  ): void {
     if (this.#hiddenIds.has(id)) return;
-    const context = this.#context;
+    const getWidth = (point?: Point) =>
+      point && (isHighlight ? width : Math.max(1.5, width * (0.3 + (1.4 * point[2]) / 255)));
     context.strokeStyle = formatColor(color);
-    context.lineJoin = "round";
+    context.lineJoin = context.lineCap = "round";
     for (let index = firstIndex; index < points.length; ) {
-      const pressure = (points[index] as Point)[2];
-      context.lineWidth = Math.max(1.5, width * (0.3 + (1.4 * pressure) / 255));
+      const lineWidth = getWidth(points[index]) as number;
+      context.lineWidth = lineWidth;
       context.beginPath();
       context.moveTo(...convertToPage(points[Math.max(index - 1, 0)] as Point, this.#aspect));
-      for (; points[index]?.[2] === pressure; index++) {
+      for (; getWidth(points[index]) === lineWidth; index++) {
         const [x, y] = convertToPage(points[index] as Point, this.#aspect);
         // A path of zero length is not drawn, so the offset makes a single point a dot.
         context.lineTo(x + 0.01, y);

@@ -1,6 +1,6 @@
 /** The screen before the class, and the frame of those that hold only a message. */
 
-import { type ClassInfo, fetchClassInfo } from "../lib";
+import { type ClassInfo, fetchClassInfo, type Role } from "../lib";
 import { isFinalError } from "../lib/join";
 import { deferActivation, runBusy } from "./activation";
 import type { CaptureDevices } from "./capture";
@@ -18,6 +18,9 @@ import { formatTime, getString } from "./strings";
 
 /** Floor control keeps the slot of a disconnected speaker for this time. */
 const TURN_HOLD_MS = 15_000;
+
+/** A teacher can resume the start that an earlier page left unanswered, or join with a second device. */
+type JoinMode = "normal" | "resumeStart" | "tablet";
 
 export interface LobbyActions {
   /** Runs inside a student's tap, and replaces the screen unless it rejects. */
@@ -44,15 +47,14 @@ export class Lobby {
   readonly link: Link;
   /** Undefined if the class does not exist yet, or the gateway did not answer. */
   info: ClassInfo | undefined;
-  /** Whether the teacher has chosen to resume the start that an earlier page left unanswered. */
-  resumesStart = false;
+  mode: JoinMode = "normal";
   readonly #actions: LobbyActions;
   readonly #devices: CaptureDevices;
   readonly #check: DeviceCheck | undefined;
   readonly #errorText = createElement("p", { id: "error", class: "error", role: "alert" });
   readonly #waitText = createElement("p", { id: "wait", role: "status" });
   readonly #progress = createElement("progress", { hidden: "", "aria-label": getString("lobby.loading") });
-  readonly #joinButton = createButton("primary", "", () => runBusy(this.#joinButton, () => this.#joinClass(false)));
+  readonly #joinButton = createButton("primary", "", () => runBusy(this.#joinButton, () => this.#joinClass("normal")));
 
   constructor(link: Link, info: ClassInfo | undefined, devices: CaptureDevices, actions: LobbyActions) {
     this.link = link;
@@ -68,11 +70,16 @@ export class Lobby {
       createElement("p", { class: "greeting" }, link.name && getString("lobby.greeting", { name: link.name })),
       createElement("p", { id: "class-state" }, this.#describeClass()),
       ...this.#createTurnHints(),
-      createElement("p", {}, getString(this.#isPreparing() ? "lobby.prepareHint" : `lobby.${link.role}Hint`)),
+      createElement(
+        "p",
+        {},
+        getString(this.#isPreparing() ? "lobby.prepareHint" : `lobby.${link.role as Exclude<Role, "tablet">}Hint`),
+      ),
       ...(info?.isRecorded ? [createElement("p", { id: "recorded" }, getString("recording.lobbyHint"))] : []),
       this.#check?.form ?? createQualityOptions(),
       this.#joinButton,
       ...this.#createResumeButtons(),
+      ...(this.#check ? [this.#createModeButton("tablet")] : []),
       // Text that appears under the button does not move it.
       createElement("div", { class: "outcome" }, this.#progress, this.#errorText, this.#waitText, encoderText),
       createEarlierClassesButton(link),
@@ -122,8 +129,13 @@ export class Lobby {
     const { info, link } = this;
     if (info === undefined || !(this.#isPreparing() || info.state === "unknown")) return [];
     if (!peekRecord({ ...link, classId: info.id }, "hasPendingStart")) return [];
-    const resumeStart = () => runBusy(this.#joinButton, () => this.#joinClass(true));
-    return [createButton("secondary", getString("lobby.resumeStart"), resumeStart)];
+    return [this.#createModeButton("resumeStart")];
+  }
+
+  #createModeButton(mode: Exclude<JoinMode, "normal">): HTMLElement {
+    const joinClass = () =>
+      this.#joinButton.ariaBusy === "true" || runBusy(this.#joinButton, () => this.#joinClass(mode));
+    return createButton("secondary", getString(`lobby.${mode}`), joinClass);
   }
 
   #getOtherTeacher(): string | undefined {
@@ -172,19 +184,20 @@ export class Lobby {
 
   /** Resolves with the description of a failure, or with "". */
   async #joinForParent(): Promise<string | null> {
-    if (this.#joinButton.ariaBusy !== "true") await runBusy(this.#joinButton, () => this.#joinClass(false));
+    if (this.#joinButton.ariaBusy !== "true") await runBusy(this.#joinButton, () => this.#joinClass("normal"));
     return this.#errorText.textContent;
   }
 
-  async #joinClass(resumesStart: boolean): Promise<void> {
-    this.resumesStart = resumesStart;
+  async #joinClass(mode: JoinMode): Promise<void> {
+    this.mode = mode;
     setButtonText(this.#joinButton, getString("lobby.joining"));
     setText(this.#errorText, "");
     try {
-      if (this.#check && !(await this.#confirmTakeover())) return;
+      if (this.#check && mode !== "tablet" && !(await this.#confirmTakeover())) return;
       if (!this.#joinButton.isConnected) return;
       await this.#actions.enterClass(this);
-      this.#check?.close();
+      if (mode === "tablet") this.#closeDevices();
+      else this.#check?.close();
     } catch (error) {
       if (!(error instanceof ClassEndedError)) return setText(this.#errorText, describeError(error));
       this.#closeDevices();

@@ -23,6 +23,7 @@ import { type RoleControls, Room } from "./room";
 import { getDownloadsKey, loadValue } from "./storage";
 import { getString, loadTranslation } from "./strings";
 import { StudentControls } from "./student";
+import { TabletControls } from "./tablet";
 import { TeacherControls } from "./teacher";
 import { startWatching } from "./watcher";
 
@@ -47,6 +48,7 @@ function startRole(
 ): RoleControls {
   if (HAS_STAFF_CONTROLS && session.role === "teacher")
     return new TeacherControls(link, session, room, devices, storage, resumesStart);
+  if (HAS_STAFF_CONTROLS && session.role === "tablet") return new TabletControls(session, room, storage);
   const dataSaverButton = manageReception(room, (preference) => session.setVideoPreference(preference));
   if (HAS_STAFF_CONTROLS && session.role === "moderator") {
     room.teacherTile.element.after(createElement("div", { class: "toggles" }, dataSaverButton));
@@ -80,11 +82,13 @@ async function enterClass(lobby: Lobby, devices: CaptureDevices, rolledBackSessi
     video: getVideoPreference(INITIAL_PICTURE_WIDTH),
     waitForClass: () => lobby.waitForClass(),
     rolledBackSession,
+    isTablet: lobby.mode === "tablet",
     joinsWhileLoading: lobby.link.role === "student",
     handleProgress: (share) => lobby.showProgress(share),
   });
   const link = {
     ...lobby.link,
+    role: session.role,
     gatewayUrl: session.gatewayUrl,
     classId: session.classId,
     isRecorded: session.isRecorded,
@@ -95,10 +99,10 @@ async function enterClass(lobby: Lobby, devices: CaptureDevices, rolledBackSessi
   };
   const room = new Room({ link, info: lobby.info, isRecorded: session.isRecorded, leave: confirmAndLeave });
   const storage = new ClassStorage(session);
-  const controls = startRole(link, session, room, devices, storage, lobby.resumesStart);
+  const controls = startRole(link, session, room, devices, storage, lobby.mode === "resumeStart");
   if (session.isRecorded && link.role !== "student") void pollRecordingState(link, room);
   const updateRewind = session.isRecorded && link.role === "student" ? offerRewind(link, session, room) : undefined;
-  if (session.role !== "teacher") startMediaSession(session, room);
+  if (session.role === "student" || session.role === "moderator") startMediaSession(session, room);
   // The preload may have failed, and the join have repeated it.
   scheduleStorage();
   addEventListener("pagehide", () => leaveClass("left"));

@@ -17,8 +17,8 @@ export class NotesBrowser {
   readonly #previousButton = createIconButton("previous", getString("board.previous"), () => this.#turnPage(-1));
   readonly #nextButton = createIconButton("next", getString("board.next"), () => this.#turnPage(1));
   readonly #followButton = createButton("primary", getString("notes.follow"), () => this.#close());
-  /** The index of the page that the next turn starts from. */
-  #page = 0;
+  /** The number of the page that the next turn starts from. */
+  #number = 0;
   /** Identifies the newest turn, so that a slow reply shows no page after a later turn or after Follow the teacher. */
   #generation = 0;
 
@@ -30,10 +30,10 @@ export class NotesBrowser {
     room.boardArea.element.after(createElement("div", { class: "notes buttons" }, ...buttons), this.#area.element);
   }
 
-  /** Shows the page before the teacher's `currentPage`, or else the first one. */
-  async open(currentPage: number): Promise<void> {
+  /** Shows the page before the one with `currentNumber`, or else the first one. */
+  async open(currentNumber: number): Promise<void> {
     // A shared screen hides the current page too.
-    this.#page = this.#room.isScreenShared ? currentPage + 1 : currentPage;
+    this.#number = this.#room.isScreenShared ? currentNumber + 1 : currentNumber;
     await this.#turnPage(-1);
     this.#followButton.focus();
   }
@@ -52,12 +52,12 @@ export class NotesBrowser {
       const entries = await fetchNotes(this.#options);
       const entry =
         step < 0
-          ? (entries.findLast(({ page }) => page < this.#page) ?? entries[0])
-          : (entries.find(({ page }) => page > this.#page) ?? entries.at(-1));
+          ? (entries.findLast(({ number }) => number < this.#number) ?? entries[0])
+          : (entries.find(({ number }) => number > this.#number) ?? entries.at(-1));
       if (entry === undefined) return notices.showBriefly("notes", getString("notes.empty"));
       const content = await fetchNotesPage(this.#options, entry.page, boardArea.slideFiles);
       if (generation !== this.#generation) return;
-      this.#page = entry.page;
+      this.#number = entry.number;
       this.#area.discardSlides();
       if (content.slide) this.#area.addSlide(content.slide.id, content.slide.image);
       const pageCount = Math.max(boardArea.countPages(), entry.number);

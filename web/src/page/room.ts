@@ -81,7 +81,7 @@ export class Room {
     this.info = info;
     this.state = new ClassStateView(link.role, info, this.notices);
     this.teacherTile.element.id = "teacher";
-    this.boardArea = new BoardArea(link.role !== "teacher");
+    this.boardArea = new BoardArea(link.role !== "teacher" && link.role !== "tablet");
     this.#stage.append(...this.tiles.slice(1).map(({ element }) => element));
     this.#showStage([]);
     this.notices.handleResize = () => deferActivation(this.#stage);
@@ -142,6 +142,9 @@ export class Room {
       case "draw":
         this.boardArea.appendPoints(event.stroke);
         break;
+      case "pointer":
+        this.boardArea.showPointer(event.points);
+        break;
       case "slide":
         this.boardArea.addSlide(event.id, event.image);
         break;
@@ -162,7 +165,7 @@ export class Room {
 
   async #openNotes(): Promise<void> {
     this.#notesBrowser ??= new NotesBrowser(this.#link, this);
-    await this.#notesBrowser.open(this.#page);
+    await this.#notesBrowser.open(this.boardArea.getPageNumber());
   }
 
   /** Hides the board in every connection state until the start is known, and with it the picture, which must not precede it. */

@@ -7,6 +7,7 @@ import { showPublishedQuestion } from "../page/question-view";
 import { QuizView } from "../page/quiz-view";
 import { getString } from "../page/strings";
 import { Tile } from "../page/tile";
+import { POINTER_LIFETIME_MS } from "../shared/generated";
 import type { ClassEvent, Picture } from "../shared/types";
 import type { RecordedEvent } from "./format";
 import type { RecordingSource } from "./source";
@@ -37,6 +38,8 @@ export class Scene {
   readonly #slideLoads = new Map<number, AbortSignal | undefined>();
   #quiz: QuizView | undefined;
   #logEpoch = 0;
+  /** It is large after a seek, which applies the events since a checkpoint at once. */
+  #lastEventAgeUs = 0;
 
   constructor(source: RecordingSource) {
     this.#source = source;
@@ -65,7 +68,10 @@ export class Scene {
 
   /** Applies `events`, which are due at the class time `timeUs`. */
   applyEvents(events: RecordedEvent[], timeUs: number): void {
-    for (const event of events) this.#tracker.handleEvent(event);
+    for (const event of events) {
+      if (event.type === "event") this.#lastEventAgeUs = timeUs - event.stampUs;
+      this.#tracker.handleEvent(event);
+    }
     this.#tracker.flushEvents();
     const quiz = this.#quiz?.quiz;
     const isShown = quiz !== undefined && (quiz.phase === "open" || timeUs < quiz.closesAtUs + QUIZ_RESULT_DURATION_US);
@@ -89,6 +95,8 @@ export class Scene {
       this.boardArea.showPage(event);
     } else if (event.type === "draw") {
       this.boardArea.appendPoints(event.stroke);
+    } else if (event.type === "pointer") {
+      this.boardArea.showPointer(this.#lastEventAgeUs < POINTER_LIFETIME_MS * 1000 ? event.points : []);
     } else if (event.type === "screen" && event.isShared !== this.isScreenShared) {
       this.isScreenShared = event.isShared;
       this.boardArea.setScreenShared(event.isShared);

@@ -41,6 +41,8 @@ export interface Stroke {
   color: number;
   /** In units of 1/1600 of the width of the page, whose aspect ratio is that of its slide, or else 16:9. */
   width: number;
+  /** A highlight is translucent, has the same width at any pressure, and lies under the other strokes. */
+  isHighlight?: boolean;
   points: Point[];
 }
 
@@ -57,7 +59,11 @@ export type BoardOperation = WithKinds<
   | { kind: "draw"; page: number; stroke: Stroke }
   /** `extendsSweep` joins it to the page's newest undo step, if that is an erase too. */
   | { kind: "erase"; page: number; strokeId: string; extendsSweep?: boolean }
-  | { kind: "undo" | "clear" | "showPage" | "deletePage"; page: number }
+  /** With `afterPage`, it creates `page` directly behind that one, and is refused unless `page` is at least the page count. */
+  | { kind: "showPage"; page: number; afterPage?: number }
+  /** Shows the pointer for 2 s, or hides it. */
+  | { kind: "point"; page: number; points: [Point] | [] }
+  | { kind: "undo" | "clear" | "deletePage" | "showGrid" | "hideGrid"; page: number }
 >;
 
 /** A request to floor control. */
@@ -203,6 +209,9 @@ export type ClassEvent =
       pageCount: number;
       /** The indexes below `pageCount` that are neither shown nor numbered. */
       deletedPages: number[];
+      /** The indexes of the other pages as they are numbered, if a page has been inserted. Otherwise they ascend. */
+      pageOrder?: number[];
+      hasGrid?: boolean;
       isLoading: boolean;
       slide?: Slide;
       strokes: Stroke[];
@@ -211,6 +220,8 @@ export type ClassEvent =
   | { type: "slide"; id: number; image: Blob }
   /** The teacher has started or stopped sharing a screen. A viewer without video is told too. */
   | { type: "screen"; isShared: boolean }
+  /** Shows the teacher's pointer for 2 s, or hides it. */
+  | { type: "pointer"; points: [Point] | [] }
   /** Appends points to a stroke of the shown page, and creates the stroke if necessary. */
   | { type: "draw"; stroke: Stroke };
 

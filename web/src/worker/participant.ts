@@ -66,10 +66,12 @@ interface Exports {
   handleClose(now: number, connectionId: number): void;
   setBoardOperation(
     page: number,
+    afterPage: number,
     strokeId: bigint,
     color: number,
     width: number,
     extendsSweep: boolean,
+    isHighlight: boolean,
     ...kind: Span
   ): void;
   addPoint(x: number, y: number, pressure: number): void;
@@ -223,15 +225,18 @@ export class Participant {
     if (request.kind === "board") {
       const { operation } = request;
       const stroke = operation.kind === "draw" ? operation.stroke : undefined;
+      const afterPage = operation.kind === "showPage" ? operation.afterPage : undefined;
       this.#exports.setBoardOperation(
         checkRange("page", operation.page, 0xffff),
+        afterPage === undefined ? -1 : checkRange("afterPage", afterPage, 0xffff),
         parseId("stroke ID", operation.kind === "erase" ? operation.strokeId : (stroke?.id ?? "0")),
         checkRange("color", stroke?.color ?? 0, 0xffffff),
         checkRange("width", stroke?.width ?? 0, 0xff),
         operation.kind === "erase" && operation.extendsSweep === true,
+        stroke?.isHighlight === true,
         ...this.#writeBytes(encoder.encode(operation.kind)),
       );
-      for (const [x, y, pressure] of stroke?.points ?? []) {
+      for (const [x, y, pressure] of operation.kind === "point" ? operation.points : (stroke?.points ?? [])) {
         this.#exports.addPoint(
           checkRange("x", x, 0xffff),
           checkRange("y", y, 0xffff),
