@@ -8,8 +8,11 @@ import (
 // What every renderer of a page agrees on. From the bottom, a page has its slide, its grid, its highlights and its other strokes.
 const (
 	// GridSpacing, GridLineWidth and PointerRadius are in the units of PageWidth. The grid starts at the top left corner.
-	GridSpacing, GridLineWidth, PointerRadius = 50, 2, 12
-	GridColor, PointerColor                   = 0xC9D6E3, 0xFF1744
+	GridSpacing   = 50
+	GridLineWidth = 2
+	PointerRadius = 12
+	GridColor     = 0xC9D6E3
+	PointerColor  = 0xFF1744
 	// HighlightOpacityPercent applies to a highlight as a whole. It has the stroke's width at any pressure.
 	HighlightOpacityPercent = 40
 	// PointerLifetime is how long the pointer stays visible after a BoardPoint.

@@ -35,7 +35,9 @@ function listFeatures(pixels: Buffer): string[] {
   const hasFeature = ([x, y, hasColor]: (typeof FEATURES)[string]) =>
     Array.from({ length: 49 }).some((_, index) => {
       const row = Math.round(y * HEIGHT) + Math.floor(index / 7) - 3;
-      const [red = 0, green = 0, blue = 0] = pixels.subarray(3 * (row * WIDTH + Math.round(x * WIDTH) + (index % 7) - 3));
+      const [red = 0, green = 0, blue = 0] = pixels.subarray(
+        3 * (row * WIDTH + Math.round(x * WIDTH) + (index % 7) - 3),
+      );
       return hasColor(red, green, blue);
     });
   return Object.entries(FEATURES).flatMap(([name, feature]) => (hasFeature(feature) ? name : []));
@@ -82,8 +84,15 @@ test("a mathematics lesson", browserTestOptions, async (t) => {
     await student.waitUntilStrokeCount(1);
     await student.waitUntilHeard("teacher", 3);
     await teacher.waitUntilText("#viewer-count", /^1\b|\b1$/);
-    assert.ok((await tablet.readProbe("heard")).every(({ peak }) => peak === 0), "the tablet plays sound");
-    assert.ok(await tablet.page.evaluate('probe.tracks.length > 0 && probe.tracks.every((track) => track.readyState === "ended")'));
+    assert.ok(
+      (await tablet.readProbe("heard")).every(({ peak }) => peak === 0),
+      "the tablet plays sound",
+    );
+    assert.ok(
+      await tablet.page.evaluate(
+        'probe.tracks.length > 0 && probe.tracks.every((track) => track.readyState === "ended")',
+      ),
+    );
     await checkScreen(tablet, "tablet");
   });
 
@@ -131,7 +140,10 @@ test("a mathematics lesson", browserTestOptions, async (t) => {
     await tablet.waitUntilText("h1", /ended/);
     const path = await student.saveFile("Notes (PDF)");
     const renderPage = (number: string) => execFileSync("pdftoppm", ["-png", "-f", number, "-l", number, path]);
-    assert.deepEqual(["2", "3"].map((number) => listFeatures(decodePictures(renderPage(number)))), [DRAWING, []]);
+    assert.deepEqual(
+      ["2", "3"].map((number) => listFeatures(decodePictures(renderPage(number)))),
+      [DRAWING, []],
+    );
   });
 
   await t.test("the replay and the MP4 file show the same, with the pointer", async () => {
@@ -153,7 +165,10 @@ test("a mathematics lesson", browserTestOptions, async (t) => {
 
     const path = join(cluster.directory, "lesson.mp4");
     await promisify(execFile)(binary, ["recording", "-c", cluster.config, "export", fixture.className, path]);
-    const pictures = decodePictures(path, `trim=${startSeconds}:${end.start_seconds + 0.5},fps=4,crop=${WIDTH}:${HEIGHT}:0:90`);
+    const pictures = decodePictures(
+      path,
+      `trim=${startSeconds}:${end.start_seconds + 0.5},fps=4,crop=${WIDTH}:${HEIGHT}:0:90`,
+    );
     assert.deepEqual([pictures, pictures.subarray(-PICTURE_SIZE)].map(listFeatures), [[...DRAWING, "pointer"], []]);
   });
 

@@ -168,14 +168,15 @@ await runInScope(async (scope) => {
     throw new Error(`--only is "${flags.only}", expected join or bytes`);
   const directory = mkdtempSync(join(tmpdir(), "classroom-sources-"));
   scope.after(() => rmSync(directory, { recursive: true }));
-  const speechPaths =
+  const listSpeechPaths = () =>
     flags.speech?.map(resolvePath) ??
     readdirSync(DEFAULT_SPEECH_DIRECTORY)
       .filter((name) => name.endsWith(".wav"))
       .map((name) => join(DEFAULT_SPEECH_DIRECTORY, name));
   const crop = flags.video ? "iw:iw*9/16" : DEFAULT_CROP;
   const sources =
-    flags.only !== "join" && prepareSources(directory, resolvePath(flags.video ?? DEFAULT_VIDEO), crop, speechPaths);
+    flags.only !== "join" &&
+    prepareSources(directory, resolvePath(flags.video ?? DEFAULT_VIDEO), crop, listSpeechPaths());
   const runs = { baseline: [] as Figures[], current: [] as Figures[] };
   const binaryPaths = { baseline: flags.baseline && resolvePath(flags.baseline), current: binary };
   for (let runNumber = 1; runNumber <= Number(flags.runs); runNumber++) {

@@ -42,8 +42,8 @@ func (k key) getLength() int { return len(k.name) }
 
 // largeStruct has too many words for a pointer mask in the binary, so the runtime builds one from its fields.
 type largeStruct struct {
-	padding [40_000]int
-	nodes   [100]node
+	_     [40_000]int
+	nodes [100]node
 }
 
 var (
