@@ -105,7 +105,7 @@ func (c *recordedClass) waitUntilReceived(t *testing.T) {
 }
 
 func (c *recordedClass) readObjects(t *testing.T, index int) []recording.Object {
-	store := archive.DirectoryStore(c.cluster.Config.GetDataDirectory(c.recorders[index]))
+	store := archive.NewDirectoryStore(c.cluster.Config.GetDataDirectory(c.recorders[index]))
 	// A recorder can remove a listed object. The callers poll.
 	objects, _ := archive.ReadClass(t.Context(), store, c.teacher.GetClass().ID)
 	return objects

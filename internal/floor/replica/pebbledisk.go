@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 
+	"zuhra.academy/classroom/internal/durable"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -66,7 +67,8 @@ type pebbleDisk struct {
 func openPebbleDisk(directory string, files vfs.FS, logger *slog.Logger) (*pebbleDisk, error) {
 	d := &pebbleDisk{directory: filepath.Clean(directory), logger: logger, completions: make(chan error, 1)}
 	d.files, d.failures = &retryingFS{FS: files, logger: logger, damagedStores: damagedStores{directory: d.directory}}, make(chan error, 1)
-	err := createDurableDirectory(d.files, d.directory)
+	// Pebble syncs no further than the nearest ancestor of its store that already exists.
+	err := durable.CreateDirectory(d.files, d.directory)
 	if err == nil {
 		// This lock outlasts Pebble's own, which a damaged store does not hold.
 		d.lock, err = d.files.Lock(filepath.Join(d.directory, "NODE-LOCK"))
@@ -81,26 +83,6 @@ func openPebbleDisk(directory string, files vfs.FS, logger *slog.Logger) (*pebbl
 		return nil, errors.Join(fmt.Errorf("open floor data directory %s: %w", directory, d.damage), d.closeDatabase())
 	}
 	return d, nil
-}
-
-// createDurableDirectory syncs the parent of each directory that it creates. Pebble syncs no further than the nearest
-// ancestor of its store that already exists.
-func createDurableDirectory(files vfs.FS, directory string) error {
-	parentPath := filepath.Dir(directory)
-	if _, err := files.Stat(directory); !errors.Is(err, fs.ErrNotExist) || parentPath == directory {
-		return err
-	}
-	if err := createDurableDirectory(files, parentPath); err != nil {
-		return err
-	}
-	if err := files.MkdirAll(directory, 0o700); err != nil {
-		return err
-	}
-	parent, err := files.OpenDir(parentPath)
-	if err != nil {
-		return err
-	}
-	return errors.Join(parent.Sync(), parent.Close())
 }
 
 func (d *pebbleDisk) getStorePath() string { return filepath.Join(d.directory, "store") }

@@ -60,7 +60,7 @@ func StartCluster(tb testing.TB, copies ...[]recording.Object) *Cluster {
 			tb.Fatal(err)
 		}
 		nodes[index], archives[index] = link.NodeID(index), archive.New(archive.Config{
-			Store: archive.DirectoryStore(directory), Interval: time.Hour, Logger: slog.New(slog.DiscardHandler),
+			Store: archive.NewDirectoryStore(directory), Interval: time.Hour, Logger: slog.New(slog.DiscardHandler),
 			Mesh: sendFunction(func(_ link.Address, data []byte) { recorders.HandleReply(link.NodeID(index), data) }),
 		})
 		var run sync.WaitGroup

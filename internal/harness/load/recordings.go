@@ -52,7 +52,7 @@ func (c *coordinator) auditOwnRecordings(ctx context.Context, summary *check.Sum
 		var stored []check.StoredObject
 		for _, node := range nodes {
 			directory := c.cluster.GetDataDirectory(node)
-			objects, err := archive.ReadClass(ctx, archive.DirectoryStore(directory), route.ID)
+			objects, err := archive.ReadClass(ctx, archive.NewDirectoryStore(directory), route.ID)
 			if err != nil {
 				return nil, err
 			}

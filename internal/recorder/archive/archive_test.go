@@ -14,6 +14,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/recording"
@@ -90,7 +93,7 @@ func runArchive(t *testing.T, a *Archive) {
 func startPair(t *testing.T) (pair *[2]*Archive, stores [2]*fillableStore) {
 	pair = &[2]*Archive{}
 	for index := range pair {
-		stores[index] = &fillableStore{DirectoryStore: DirectoryStore(t.TempDir())}
+		stores[index] = &fillableStore{DirectoryStore: NewDirectoryStore(t.TempDir())}
 		mesh := lossyMesh{link.Address{Node: link.NodeID(index)}, pair, rand.New(rand.NewPCG(uint64(index), 0))}
 		pair[index] = newArchive(stores[index], mesh, link.Address{Node: link.NodeID(1 - index)})
 	}
@@ -146,4 +149,36 @@ func TestObjectIsUnsavedWhileOneDiskIsFull(t *testing.T) {
 	})
 	stores[1].isFull.Store(false)
 	waitUntilSaved(t, objects, pair[:]...)
+}
+
+// The power loss comes before each operation of the file system in turn, and keeps none or a random half of the unsynced changes.
+func TestPowerLossKeepsEveryWrittenObjectAndNamesNoPartialOne(t *testing.T) {
+	const root = "/data/recorder-1"
+	files, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 0))
+	var written []recording.Object
+	checkPowerLoss := func(errorfs.Op) error {
+		for _, percent := range []int{0, 50} {
+			restarted := DirectoryStore{files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}), root}
+			requireSuccess(t, restarted.prepareRoot())
+			objects, err := ReadClass(t.Context(), restarted, classID)
+			requireSuccess(t, err)
+			for _, object := range objects {
+				_, err := object.VerifyContent()
+				requireSuccess(t, err)
+			}
+			for _, expected := range written {
+				if !slices.ContainsFunc(objects, func(object recording.Object) bool { return object.Path == expected.Path }) {
+					t.Fatalf("object %s is lost with %d%% of the unsynced changes kept", expected.Path, percent)
+				}
+			}
+		}
+		return nil
+	}
+	store := DirectoryStore{errorfs.Wrap(files, errorfs.InjectorFunc(checkPowerLoss)), root}
+	requireSuccess(t, store.prepareRoot())
+	for _, object := range newObjects(classID, 10) {
+		requireSuccess(t, store.WriteObject(t.Context(), object))
+		written = append(written, object)
+	}
+	requireSuccess(t, checkPowerLoss(errorfs.Op{}))
 }

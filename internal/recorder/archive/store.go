@@ -2,13 +2,18 @@ package archive
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
+	"io"
 	"io/fs"
-	"os"
 	"path"
 	"path/filepath"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/durable"
 	"zuhra.academy/classroom/internal/recording"
 )
 
@@ -48,66 +53,76 @@ func ReadClass(ctx context.Context, store Store, id class.ID) (objects []recordi
 // temporaryDirectory, below a DirectoryStore, holds the files that are being written.
 const temporaryDirectory = "incomplete"
 
-// DirectoryStore is a Store in the local directory with this path.
-type DirectoryStore string
+// DirectoryStore is a Store in a local directory.
+type DirectoryStore struct {
+	files vfs.FS
+	root  string
+}
+
+// NewDirectoryStore returns the store at root, which it does not access yet.
+func NewDirectoryStore(root string) DirectoryStore { return DirectoryStore{vfs.Default, root} }
 
 // OpenDirectory creates root if necessary, and removes the incomplete files of a previous process.
 func OpenDirectory(root string) (DirectoryStore, error) {
-	return DirectoryStore(root), errors.Join(os.RemoveAll(filepath.Join(root, temporaryDirectory)), os.MkdirAll(root, 0o700),
-		syncDirectory(filepath.Dir(root)))
+	store := NewDirectoryStore(root)
+	return store, store.prepareRoot()
 }
 
-func (s DirectoryStore) resolvePath(relative string) string {
-	return filepath.Join(string(s), relative)
+func (s DirectoryStore) prepareRoot() error {
+	return errors.Join(s.files.RemoveAll(s.resolvePath(temporaryDirectory)), durable.CreateDirectory(s.files, s.root))
 }
 
-func syncDirectory(directory string) error {
-	file, err := os.Open(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
-}
+func (s DirectoryStore) resolvePath(relative string) string { return filepath.Join(s.root, relative) }
 
 // WriteObject implements Store. The file gets its name only when its content is on the disk.
 func (s DirectoryStore) WriteObject(_ context.Context, object recording.Object) error {
-	group := path.Dir(object.Path)
-	if err := errors.Join(os.MkdirAll(s.resolvePath(temporaryDirectory), 0o700), os.MkdirAll(s.resolvePath(group), 0o700)); err != nil {
+	group, temporaryPath := s.resolvePath(path.Dir(object.Path)), s.resolvePath(path.Join(temporaryDirectory, rand.Text()))
+	if err := errors.Join(s.files.MkdirAll(filepath.Dir(temporaryPath), 0o700), s.files.MkdirAll(group, 0o700)); err != nil {
 		return err
 	}
-	file, err := os.CreateTemp(s.resolvePath(temporaryDirectory), "")
+	file, err := s.files.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(object.Data)
+	// A vfs.File may modify the slice that it writes.
+	_, err = file.Write(slices.Clone(object.Data))
 	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
-		err = os.Rename(file.Name(), s.resolvePath(object.Path))
+		err = s.files.Rename(temporaryPath, s.resolvePath(object.Path))
 	}
 	if err != nil {
-		return errors.Join(err, os.Remove(file.Name()))
+		return errors.Join(err, s.files.Remove(temporaryPath))
 	}
-	return errors.Join(syncDirectory(s.resolvePath(group)), syncDirectory(s.resolvePath(path.Dir(group))), syncDirectory(string(s)))
+	// A concurrent write can have created these directories, and not synced them yet.
+	for _, directory := range []string{group, filepath.Dir(group), s.root} {
+		err = errors.Join(err, durable.SyncDirectory(s.files, directory))
+	}
+	return err
 }
 
 // ReadObject implements Store.
 func (s DirectoryStore) ReadObject(_ context.Context, objectPath string) (recording.Object, error) {
-	data, err := os.ReadFile(s.resolvePath(objectPath))
-	return recording.Object{Path: objectPath, Data: data}, err
+	file, err := s.files.Open(s.resolvePath(objectPath))
+	if err != nil {
+		return recording.Object{Path: objectPath}, err
+	}
+	data, err := io.ReadAll(file)
+	return recording.Object{Path: objectPath, Data: data}, errors.Join(err, file.Close())
 }
 
 // ListDirectory implements Store.
 func (s DirectoryStore) ListDirectory(_ context.Context, directory string) (paths []string, err error) {
-	entries, err := os.ReadDir(s.resolvePath(directory))
+	names, err := s.files.List(s.resolvePath(directory))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
-	for _, entry := range entries {
-		paths = append(paths, path.Join(directory, entry.Name()))
+	slices.Sort(names)
+	for _, name := range names {
+		paths = append(paths, path.Join(directory, name))
 	}
 	return paths, err
 }
 
-// RemoveAll implements Store.
+// RemoveAll implements Store. A power loss can undo it, after which the directory's record causes it again.
 func (s DirectoryStore) RemoveAll(_ context.Context, target string) error {
-	return os.RemoveAll(s.resolvePath(target))
+	return s.files.RemoveAll(s.resolvePath(target))
 }
