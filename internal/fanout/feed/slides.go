@@ -19,9 +19,11 @@ const (
 	maxShownRate, overloadedShownRate = 1000 * congestion.Kbps, 250 * congestion.Kbps
 	minPrefetchRate, maxPrefetchRate  = 48 * congestion.Kbps, 250 * congestion.Kbps
 	overloadedPrefetchRate            = 8 * congestion.Kbps
-	// The shown slide takes what media leave of a path, and at least this share of what audio leaves. More
-	// would freeze the teacher's video.
-	shownSlideShare = 0.5
+	// A slide takes what media leave of a path. To meet its deadline, it reserves up to this share of what audio leaves, and
+	// the choice of video gets the rest. More would freeze the teacher's video.
+	maxSlideShare = 0.5
+	// deadlineMargin covers the repairs of the next slide, whose deadline assumes that a page lasts as long as the one before.
+	deadlineMargin = 1.5
 	// slideWindowDuration bounds the unacknowledged fragments, behind which another slide has to wait, to
 	// this much of the path's capacity.
 	slideWindowDuration = time.Second
@@ -132,11 +134,40 @@ type slideSender struct {
 	urgentWindow  [urgentWindowLength]class.SlideID
 	prefetchAt    timeline.Instant
 	prefetchDelay time.Duration
+	// shownAt is when the shown slide last changed. After a turn to the next page, pageDuration is the time on the previous one.
+	shownAt      timeline.Instant
+	pageDuration time.Duration
+	// requiredRate would deliver the slide that is being queued by its deadline. It is 0 without such a slide or deadline.
+	requiredRate congestion.Rate
+}
+
+// getReservedRate returns the part of budget that video must leave to the slide that is being queued.
+func (s *slideSender) getReservedRate(budget congestion.Budget) congestion.Rate {
+	return min(s.requiredRate, maxSlideShare*budget.Rate)
+}
+
+// getRequiredRate returns the requiredRate of a slide with chunkCount chunks at windowIndex.
+func (s *slideSender) getRequiredRate(windowIndex, chunkCount int) congestion.Rate {
+	switch {
+	case windowIndex == 0:
+		return maxShownRate
+	case windowIndex == 1 && s.pageDuration > 0:
+		return min(deadlineMargin*congestion.Rate(float64(chunkCount*wire.MaxBodySize)/s.pageDuration.Seconds()), maxPrefetchRate)
+	default:
+		return 0
+	}
 }
 
 // isPrefetchDue reports whether the slides of window beyond the urgent ones may be sent.
 func (s *slideSender) isPrefetchDue(now timeline.Instant, window []class.SlideID) bool {
 	if urgent := [urgentWindowLength]class.SlideID(window); urgent != s.urgentWindow {
+		if urgent[0] != s.urgentWindow[0] {
+			s.pageDuration = 0
+			if urgent[0] == s.urgentWindow[1] {
+				s.pageDuration = now.Sub(s.shownAt)
+			}
+			s.shownAt = now
+		}
 		s.urgentWindow, s.prefetchAt = urgent, now.Add(s.prefetchDelay)
 	}
 	return s.getsAllKeys || now >= s.prefetchAt
@@ -146,7 +177,7 @@ func (s *slideSender) isPrefetchDue(now timeline.Instant, window []class.SlideID
 func (f *Feed) RequestSlides(now timeline.Instant, request *wire.SlideRequest, getsAllKeys bool) (isNewest bool) {
 	if isNewest = f.slides == nil || request.Version > f.slides.request.Version; isNewest {
 		delay := time.Duration(rand.NewPCG(uint64(now), 0).Uint64() % uint64(maxPrefetchDelay))
-		f.slides, f.slideVersion = &slideSender{request: *request, getsAllKeys: getsAllKeys, prefetchDelay: delay}, 0
+		f.slides, f.slideVersion = &slideSender{request: *request, getsAllKeys: getsAllKeys, prefetchDelay: delay, shownAt: now}, 0
 	}
 	return isNewest
 }
@@ -155,6 +186,7 @@ func (f *Feed) RequestSlides(now timeline.Instant, request *wire.SlideRequest, g
 func (f *Feed) queueSlides(now timeline.Instant) {
 	s, cache := f.slides, &f.buffer.slides
 	window := cache.window[:]
+	s.requiredRate = 0
 	if f.mode != ModeNode {
 		window = window[:personWindowLength]
 	}
@@ -169,11 +201,12 @@ func (f *Feed) queueSlides(now timeline.Instant) {
 		if s.request.Present.Contains(id) || cache.chunks[id] == nil {
 			continue
 		}
+		s.requiredRate = s.getRequiredRate(index, len(cache.chunks[id]))
 		if index >= urgentWindowLength && !isPrefetchDue || !f.queueSlide(now, id, cache.chunks[id], index == 0) {
 			return
 		}
 	}
-	f.slideVersion = cache.version
+	f.slideVersion, s.requiredRate = cache.version, 0
 }
 
 // queueSlideKeys reports whether the queue had room. A key precedes the event of its page turn, and waits behind no image.
@@ -190,15 +223,15 @@ func (f *Feed) queueSlideKeys(ids []class.SlideID) bool {
 }
 
 func (f *Feed) getSlideRate(now timeline.Instant, isShown bool) congestion.Rate {
-	isOverloaded := f.session.IsHostOverloaded()
+	budget, isOverloaded := f.session.GetVideoBudget(now), f.session.IsHostOverloaded()
+	minRate := max(f.slides.getReservedRate(budget)*congestion.Rate(1-budget.LossRate), minPrefetchRate)
 	switch {
 	case !isShown && isOverloaded:
 		return overloadedPrefetchRate
 	case !isShown:
-		return min(max(f.getBackgroundRate(now), minPrefetchRate), maxPrefetchRate)
+		return min(max(f.getBackgroundRate(now), minRate), maxPrefetchRate)
 	}
-	budget := f.session.GetVideoBudget(now)
-	rate := max(2*f.getBackgroundRate(now), shownSlideShare*budget.Rate*congestion.Rate(1-budget.LossRate), minPrefetchRate)
+	rate := max(2*f.getBackgroundRate(now), minRate)
 	if isOverloaded {
 		return min(rate, overloadedShownRate)
 	}

@@ -125,6 +125,9 @@ func (f *Feed) chooseVideo(now timeline.Instant) congestion.Choice {
 
 func (f *Feed) getVideoBudget(now timeline.Instant) congestion.Budget {
 	budget := f.session.GetVideoBudget(now)
+	if f.mode == ModeViewer && f.slides != nil {
+		budget.Rate -= f.slides.getReservedRate(budget)
+	}
 	if f.mode == ModeViewer && f.choice.Tracks == 0 && f.session.Path.GetLinkCapacity(now) < stream.MinVideoCapacity {
 		// The first keyframe would delay the audio by most of a second.
 		budget.Rate = 0

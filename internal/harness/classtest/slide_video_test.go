@@ -1,11 +1,8 @@
 package classtest
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"zuhra.academy/classroom/internal/harness/knownbug"
 )
 
 func TestSlidesFreezeNoVideoOnALinkThatJustCarriesIt(t *testing.T) {
@@ -24,11 +21,9 @@ func TestSlidesFreezeNoVideoOnALinkThatJustCarriesIt(t *testing.T) {
 		c.RunFor(8 * time.Second)
 		student.failIf(!student.hasSlideOf(page), "the shown slide is missing", page)
 	}
-	var err error
 	for index := firstPicture; index < len(student.shown); index++ {
 		if gap := student.shown[index].Capture.Sub(student.shown[index-1].Capture); gap > 500*time.Millisecond {
-			err = fmt.Errorf("the video froze for %v", gap)
+			t.Errorf("the video froze for %v", gap)
 		}
 	}
-	knownbug.ExpectFailure(t, "K59", err)
 }
