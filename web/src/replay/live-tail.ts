@@ -8,9 +8,8 @@ const RETENTION_US = 60e6;
 export class LiveTail {
   /** Everything from this class time on is here, or has been taken. */
   startUs = Infinity;
-  /** The capture time of the newest audio frame, and of the newest with speech. */
+  /** The capture time of the newest audio frame. */
   newestUs = 0;
-  speechUs = 0;
   receivedAtMs = performance.now();
   #content: Content & { video: Frame[] } = { events: [], audio: [], video: [] };
   #stampUs = 0;
@@ -20,7 +19,6 @@ export class LiveTail {
       this.#content.audio.push(event);
       this.startUs = Math.min(this.startUs, event.captureUs);
       this.newestUs = Math.max(this.newestUs, event.captureUs);
-      if (!event.isSilent) this.speechUs = this.newestUs;
       this.receivedAtMs = performance.now();
       if (this.newestUs - this.startUs > RETENTION_US) this.#discardBefore(this.newestUs - RETENTION_US / 2);
     } else if (event.type === "divertedVideo") {

@@ -6,6 +6,7 @@
 import type { Session, SessionEvent } from "../lib";
 import { createButton, createElement } from "../page/dom";
 import type { Room } from "../page/room";
+import type { Diversion } from "../shared/types";
 import { Controls } from "./controls";
 import { LiveTail } from "./live-tail";
 import { BUFFER_SECONDS, Player } from "./player";
@@ -21,16 +22,14 @@ const BRIDGE_LEAD_SECONDS = 1;
 const LIVE_VIDEO_LEAD_SECONDS = 12;
 /** The least audio with which an element plays on. */
 const MIN_LAG_SECONDS = 0.35;
-/** The live audio resumes after this much silence, which the player's remaining audio then overlaps, or after the timeout. */
-const PAUSE_US = 160_000;
+/** The live audio resumes in a pause of the speech, or after this timeout. */
 const PAUSE_TIMEOUT_MS = 5000;
 /** Without live audio for this long, the teacher or the connection has gone. */
 const SILENCE_TIMEOUT_MS = 1000;
 /** Frames of different slots arrive out of order by less than this. */
 const REORDER_US = 100_000;
-/** The time in which the worker stops diverting, and that in which the player finishes. */
-const COMMAND_DELAY_MS = 100;
-const DRAIN_DURATION_MS = 800;
+/** The player closes this long after it has got its last frames, which silence follows. */
+const DRAIN_DURATION_MS = 3000;
 
 export interface RewindHost {
   session: Session;
@@ -48,7 +47,7 @@ export class Rewind {
   readonly #controls: Controls;
   readonly #tail = new LiveTail();
   readonly #label = createElement("span", { id: "behind", class: "pill" }, getReplayString("rewind.label"));
-  #hasLiveVideo = false;
+  #diversion: Diversion = "audio";
   #caughtUpAtMs = Infinity;
 
   constructor(host: RewindHost, source: RecordingSource, start: ClassTime) {
@@ -82,10 +81,13 @@ export class Rewind {
   }
 
   handleEvent(event: SessionEvent): void {
-    if (this.isBehind || event.type === "divertedAudio") this.#tail.handleEvent(event);
+    if (!this.isBehind) return;
+    this.#tail.handleEvent(event);
+    // The end of an earlier rewind's diversion precedes this one's frames.
+    if (event.type === "diversionEnded" && this.#tail.newestUs > 0) this.#drainPlayer();
     const needsStudent =
       event.type === "phase" ? event.phase === "invited" : event.type === "event" && event.kind === "quizOpen";
-    if (!needsStudent || !this.isBehind) return;
+    if (!needsStudent) return;
     const { timeUs } = this.getClassTime();
     this.close();
     const action = { label: getReplayString("rewind.resume"), handleClick: () => this.#host.rewindTo(timeUs) };
@@ -110,7 +112,7 @@ export class Rewind {
   #showLiveClass(): void {
     if (!this.isBehind) return;
     this.isBehind = false;
-    this.#host.session.divertMedia("none");
+    this.#setDiversion("none");
     for (const [live, recorded] of this.#listReplacements()) recorded.replaceWith(live);
     this.#controls.element.remove();
     this.#host.room.element.classList.remove("is-behind");
@@ -123,9 +125,6 @@ export class Rewind {
     if (!this.#host.room.element.isConnected) this.close();
     if (!this.isBehind || lastSegment === undefined) return;
     const remainingSeconds = player.timeline.durationSeconds - position;
-    const needsVideo = remainingSeconds < LIVE_VIDEO_LEAD_SECONDS;
-    if (needsVideo !== this.#hasLiveVideo) this.#host.session.divertMedia(needsVideo ? "audioAndVideo" : "audio");
-    this.#hasLiveVideo = needsVideo;
     const bridgeUs = (lastSegment.number + 1) * SEGMENT_US;
     const isSilent = performance.now() - tail.receivedAtMs > SILENCE_TIMEOUT_MS;
     if (player.isLive || (player.isEndLoaded() && remainingSeconds < BRIDGE_LEAD_SECONDS && tail.startUs <= bridgeUs)) {
@@ -133,23 +132,43 @@ export class Rewind {
       this.#approachLiveClass(tail.newestUs / 1e6 + lastSegment.offsetSeconds - position, isSilent);
     } else if (player.isAtEnd() && isSilent && this.#host.room.state.isConnected()) {
       this.close();
+    } else {
+      this.#setDiversion(remainingSeconds < LIVE_VIDEO_LEAD_SECONDS ? "audioAndVideo" : "audio");
     }
   }
 
-  #approachLiveClass(lagSeconds: number, isSilent: boolean): void {
+  #setDiversion(diversion: Diversion): void {
+    if (diversion === this.#diversion || this.#diversion === "none") return;
+    this.#diversion = diversion;
+    this.#host.session.divertMedia(diversion);
+  }
+
+  /** Shows the live class, while the player finishes the diverted frames. */
+  #drainPlayer(): void {
     const [player, tail] = [this.#player, this.#tail];
+    // The student can have sought back just before the pause.
+    if (!player.isLive) {
+      this.close();
+      return;
+    }
+    this.#showLiveClass();
+    // The silence after the last frames pushes them through the element.
+    player.addLiveContent(tail.takeContent(0), tail.newestUs + SEGMENT_US);
+    setTimeout(() => player.close(), DRAIN_DURATION_MS);
+  }
+
+  #approachLiveClass(lagSeconds: number, isSilent: boolean): void {
+    const player = this.#player;
     // After a long pause, the recording has these frames too.
     if (lagSeconds > BUFFER_SECONDS) player.seekTo(player.position);
     if (lagSeconds > 2 * MIN_LAG_SECONDS) this.#caughtUpAtMs = Infinity;
     if (lagSeconds <= MIN_LAG_SECONDS && !player.isPaused)
       this.#caughtUpAtMs = Math.min(this.#caughtUpAtMs, performance.now());
-    if (this.#caughtUpAtMs === Infinity) return;
+    if (this.#caughtUpAtMs === Infinity) {
+      this.#setDiversion("audioAndVideo");
+      return;
+    }
     player.rate = 1;
-    const isPause = isSilent || tail.newestUs - tail.speechUs >= PAUSE_US;
-    if (!isPause && performance.now() - this.#caughtUpAtMs < PAUSE_TIMEOUT_MS) return;
-    this.#showLiveClass();
-    // The silence after the last frames pushes them through the element.
-    setTimeout(() => player.addLiveContent(tail.takeContent(0), tail.newestUs + SEGMENT_US), COMMAND_DELAY_MS);
-    setTimeout(() => player.close(), DRAIN_DURATION_MS);
+    this.#setDiversion(isSilent || performance.now() - this.#caughtUpAtMs >= PAUSE_TIMEOUT_MS ? "none" : "untilPause");
   }
 }

@@ -28,8 +28,11 @@ export interface VideoPreference {
   students: boolean;
 }
 
-/** The frames that a session reports as events in place of playing any. With "audio", it receives no video. */
-export type Diversion = "none" | "audio" | "audioAndVideo";
+/**
+ * The frames that a session reports as events in place of playing any. With "audio", it receives no video.
+ * "untilPause" is "audioAndVideo" until the next pause in the speech, and then "none".
+ */
+export type Diversion = "none" | "audio" | "audioAndVideo" | "untilPause";
 
 /** A pen sample: x and y from 0 to 65535, and pressure from 0 to 255. */
 export type Point = [x: number, y: number, pressure: number];
@@ -232,6 +235,8 @@ export type SessionEvent =
   /** The encoded frames that `divertMedia` asks for. */
   | ({ type: "divertedAudio" } & DueAudio)
   | ({ type: "divertedVideo" } & DueVideo)
+  /** Follows the last diverted frame. */
+  | { type: "diversionEnded" }
   /** The peak amplitude that each slot played in the last 250 ms, from 0 to 1. */
   | { type: "levels"; levels: number[] }
   /** The slots that the teacher has muted, once a core enforces that. */

@@ -35,6 +35,10 @@ let participant: Participant | undefined;
 let media: Media;
 let isMicrophoneOn = false;
 let diversion: Diversion = "none";
+/** The capture time of the newest frame with speech. */
+let speechUs = 0;
+/** The silence that ends the diversion "untilPause". The audio that a player still has then overlaps the rest of the pause. */
+const PAUSE_US = 160_000;
 let videoPreference: VideoPreference;
 let transferredSize = 0;
 let lastDatagramMs = 0;
@@ -83,6 +87,9 @@ const host: Host = {
   emit(event) {
     switch (event.type) {
       case "audio":
+        if (!event.isSilent) speechUs = Math.max(speechUs, event.captureUs);
+        if (diversion === "untilPause" && event.captureUs - speechUs >= PAUSE_US)
+          queueMicrotask(() => runStep(() => setDiversion("none")));
         if (diversion !== "none") reports.push({ ...event, type: "divertedAudio" });
         return media.playAudio(event, Math.max(performance.now() - timerDeadlineMs, 0), diversion === "none");
       case "video":
@@ -253,14 +260,19 @@ function executeParticipantCommand(command: Command): void {
       applyVideoPreference();
       break;
     case "divertMedia":
-      diversion = command.diversion;
-      applyVideoPreference();
+      setDiversion(command.diversion);
       break;
     case "close":
       participant.close();
       participant = undefined;
       break;
   }
+}
+
+function setDiversion(next: Diversion): void {
+  if (next === "none" && diversion !== "none") reports.push({ type: "diversionEnded" });
+  diversion = next;
+  applyVideoPreference();
 }
 
 function applyVideoPreference(): void {
