@@ -46,3 +46,43 @@ Seeds 1 to 32 gave 24 without the chosen change and 13 with it. It removes a spe
 On those seeds, starting the keyframe's reservation sooner gave 10 but cost 2.5 points of handoffs, and a lower limit for the reservation gave 18.
 
 **The miss remains.** A larger share does not help, probably because speech that would otherwise expire still goes first. No model shows yet whether T1 and T15 can both hold on these links.
+
+## Speakers after a relay's death
+
+At 40,000 viewers, `speaker_heard_again_max` failed after every fault. Nearly all late viewers have a narrow, lossy link. Their trial asks the standby for the teacher only,
+and for the speakers one round trip later, when their oldest frames are 820 to 900 ms old and have one chance left.
+
+`experiments/narrow-links-lose-a-region.yaml`, simulated, seeds 1 to 120. The shares are those of bad links.
+
+| Change | Speakers over 1 s | Narrow speech on time, % | Teacher frozen, % |
+|---|---|---|---|
+| None | 89 | 99.42 | 2.74 |
+| A third of the wait before the takeover | 83 | 99.44 | 2.72 |
+| Suspicion after 160 ms, not 200 (1% more bytes) | 54 | 99.53 | 2.77 |
+| A trial repeats all speech on narrow links too | 73 | 99.41 | 3.15 |
+| (1) A trial repeats speech that would expire | 74 | 99.47 | 2.78 |
+| (2) A trial sends the speakers from its start | 44 | 99.50 | 3.10 |
+| (2) with 45% of the link, not 25% | 41 | 99.51 | 3.13 |
+| (2) with the earlier suspicion | 34 | 99.67 | 3.15 |
+| (1) and (2), `experiments/trial-sends-speakers.patch` | 24 | 99.62 | 3.10 |
+
+The last row looked like a clear gain, because that scenario has a failover every 21 s. On the reference links (`experiments/lossy-audience-in-faults.yaml`, 20 seeds) it cut
+the late speakers of affected viewers from 58 to 21, but doubled those of bystanders, from 4 to 8, and freezes over 2.2 s rose from 69 to 104. A bursty link starts a
+mistaken trial every few seconds, so that price is paid all the time, to save 0.1 s of a student's speech when a relay dies. **Nothing was kept.**
+Not built: a standby that infers the primary's death from many trials at once.
+
+## Why T15's second is out of reach for every one of 400,000 viewers
+
+T15 has no share, so one viewer fails the run. A frame is excused only by the bursts that it meets itself, but a failover crosses the link twice more: the request goes up, and
+the speech comes down. `experiments/failover-bound` counts the late viewers of one region's loss for an ideal system, without caps, independent loss or time in servers:
+
+| A packet crosses | Suspicion after 40 ms | After 200 ms |
+|---|---|---|
+| In the first instant outside a burst | 0.5 | 3.1 |
+| In the third open slot, as the targets assume for due times | 6.4 | 31.5 |
+
+By the targets' own model of a link, the ideal system thus passes about one evening in 600. Only a standby that always sends every voice needs no request. That adds about a tenth
+to the egress (estimated), and does not fit beside the primary's copies on a link of 400 kbit/s. The row stays as it is, and fails.
+
+The model does not excuse the product's rate, which is about a hundred times the ideal one (extrapolated from the simulated rows above), nor does it cover bystanders.
+Those fail without any fault: a lossy viewer plays at 900 ms, so the row is missed whenever 100 ms of speech is lost at that instant, and T1 allows a narrow link to lose 0.5%.
