@@ -1,8 +1,9 @@
-# A quarter of the peak evening's audience on all of its 300 media nodes, placed by the gateways. The viewers use
-# the data saver, so that their traffic can cross machines. The faults can be injected from outside: a relay's
-# machine is destroyed, a region's servers are cut off from the others, and a region's servers are lost.
+# A quarter of the peak evening's audience on its 300 media nodes, placed by the gateways, with every class recorded. The
+# viewers use the data saver, so that their traffic can cross machines. Half of the relays enrol during the classes, and
+# some leave. The faults can be injected from outside: a relay's machine is destroyed, a recorder and two floor nodes lose
+# power, a region's servers are cut off from the others, and a region's servers are lost.
 seed: 1
-duration: 90s
+duration: 190s
 
 cluster:
   regions: [north, south, east, west, center, coast]
@@ -25,7 +26,8 @@ cluster:
   floors: 12
   shards: 12
   cores: 24
-  relays_per_region: 46
+  relays_per_region: 23
+  recorders: 2
 
 classes:
   - {name: class-1, viewers: 7500, data_saver_share: 1, joins: &joins [{at: 1s, over: 30s, share: 1}], region: south, storms: [{at: 35s, over: 2s, share: 0.4, hold: 0s}]}
@@ -69,10 +71,17 @@ classes:
   - {name: class-39, viewers: 1250, data_saver_share: 1, joins: *joins}
   - {name: class-40, viewers: 1250, data_saver_share: 1, joins: *joins}
 
+fleet:
+  - {at: 32s, enrolled_relays_per_region: 23}
+  - {at: 102s, enrolled_relays_per_region: 16}
+
 faults:
-  - {at: 42s, action: kill, target: {name: relay-1, whole_machine: true}}
-  - {at: 55s, action: partition, duration: 8s, target: {region: east, select: all}}
-  - {at: 77s, action: kill, target: {region: coast, select: all}}
+  - {at: 135s, action: kill, target: {name: relay-1, whole_machine: true}}
+  - {at: 146s, action: kill, target: {name: recorder-2}}
+  - {at: 146s, action: restart, duration: 5s, target: {name: floor-2}}
+  - {at: 146s, action: restart, duration: 5s, target: {name: floor-8}}
+  - {at: 159s, action: partition, duration: 8s, target: {region: east, select: all}}
+  - {at: 178s, action: kill, target: {region: coast, select: all}}
 
 checks:
   enforce:
@@ -87,5 +96,6 @@ checks:
     - {target: T13}
     - {target: T15}
     - {target: T16}
+    - {target: T26}
   min_promotions: 300
   min_demotions: 300

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"testing"
 
 	"zuhra.academy/classroom/internal/harness/check"
+	"zuhra.academy/classroom/internal/harness/load"
 )
 
 // runShares runs one share for each of machines, which are ROLES[,REGION], on loopback addresses that no
@@ -161,4 +163,23 @@ checks:
 `)
 	summaries := runShares(t, path, []string{"gateway+floor+core+relay+teachers", "recorder+viewers", "recorder"})
 	requireCorrectness(t, runForReport(t, slices.Concat([]string{"merge", path}, summaries)...), "recording_missing_audio")
+}
+
+func TestRelaysEnrolOnSeveralMachines(t *testing.T) {
+	t.Parallel()
+	path := writeScenario(t, `
+duration: 14s
+cluster: {regions: [west], cores: 1, floors: 1, relays_per_region: 2}
+links: {clean: 1}
+classes: [{viewers: 2, stage: {interval: 0s}}]
+fleet: [{at: 1s, enrolled_relays_per_region: 3}]
+`)
+	summaries := runShares(t, path, []string{"gateway+floor+core+teachers+viewers,west", "relay,west", "relay,west"})
+	summary, err := load.LoadSummary(summaries[0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	if steps := summary.Processes.Fleet; len(steps) != 1 || steps[0].ResizedSeconds == math.MaxInt32 {
+		t.Errorf("fleet steps = %+v, expected one after which the gateway lists five live relays", steps)
+	}
 }

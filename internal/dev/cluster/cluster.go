@@ -53,7 +53,7 @@ type Options struct {
 	// Nodes defaults to GetDefaultNodes(), and ShardCount to 2.
 	Nodes      []NodeSpec
 	ShardCount int
-	// Address is the loopback address of every node, by default 127.0.0.1.
+	// Address is that of every node without one from Prepared, by default 127.0.0.1.
 	Address netip.Addr
 	// Prepared, if set, supplies the nodes' addresses, the floor's groups and the secrets. Only the data is
 	// then in Directory.

@@ -17,7 +17,7 @@ import (
 
 // Member is a core or relay that enrols with a join token. Its methods must not overlap.
 type Member struct {
-	// Node has no ID or name, because the directory assigns those. Its Machine is unique.
+	// Node has no ID or name, because the directory assigns those. By default its Machine is unique.
 	Node config.Node
 
 	binary, logPath string
@@ -48,14 +48,16 @@ func (c *Cluster) NewMember(spec NodeSpec, tokenPath string) (*Member, error) {
 		}
 		last = next
 	}
-	machine := config.Machine{Name: fmt.Sprint("member-", len(c.members)+1), Region: spec.Region, Address: first.Addr()}
+	name := fmt.Sprint("member-", len(c.members)+1)
+	machine := config.Machine{Name: cmp.Or(spec.Machine, name), Region: spec.Region, Address: first.Addr()}
 	m := &Member{
 		Node:   config.LayOutEnrolledNode(spec.Role, machine, first.Port(), max(1, spec.WorkerCount)),
-		binary: c.options.Binary, cpus: spec.CPUs, logPath: filepath.Join(c.options.Directory, "logs", machine.Name+".log"),
+		binary: c.options.Binary, cpus: spec.CPUs, logPath: filepath.Join(c.options.Directory, "logs", name+".log"),
 	}
 	m.arguments = []string{
 		string(spec.Role), "--join", c.GetGatewayURL(spec.Region), "--token-file", tokenPath, "--region", spec.Region,
 		"--machine", machine.Name, "--first-port", strconv.Itoa(int(first.Port())), "--workers", strconv.Itoa(m.Node.WorkerCount),
+		"--address", first.Addr().String(),
 		"--state-directory", filepath.Join(c.options.Directory, "members"), "--log-level", cmp.Or(c.options.LogLevel, "info"),
 	}
 	c.members = append(c.members, m)

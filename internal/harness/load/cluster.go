@@ -73,8 +73,12 @@ func (c *coordinator) startCluster(ctx context.Context, directory string) (*owne
 	}
 	if !c.layout.hasRegions() {
 		options.RewriteConfig = owned.routeThroughProxy
+	} else {
+		options.Address, err = resolveHost(ctx, c.getMachine().Host)
 	}
-	owned.Cluster, err = localcluster.Create(options)
+	if err == nil {
+		owned.Cluster, err = localcluster.Create(options)
+	}
 	if err != nil {
 		return nil, errors.Join(err, proxy.Close())
 	}

@@ -40,9 +40,7 @@ type faultShare struct {
 	// steps is ordered by time, and stepTime is that of the current one.
 	steps    []faultStep
 	stepTime time.Duration
-	// stoppedNodes would not answer a request for their status.
-	stoppedNodes map[link.NodeID]bool
-	readings     *readings
+	readings *readings
 }
 
 type faultStep struct {
@@ -62,7 +60,7 @@ func (c *coordinator) runFaults(ctx context.Context, start time.Time) (records [
 	group, ctx := errgroup.WithContext(ctx)
 	f := &faultShare{
 		faultCluster: &faultCluster{coordinator: c, ctx: ctx, posted: make(chan func() error)},
-		start:        start, stoppedNodes: make(map[link.NodeID]bool),
+		start:        start,
 	}
 	if len(c.layout.machines) > 1 {
 		f.lead, f.pending = decisionLead, make(chan faultStep, maxPendingActionCount)
@@ -152,7 +150,7 @@ func (f *faultShare) getReadings() *readings {
 	var mutex sync.Mutex
 	var group sync.WaitGroup
 	for _, node := range f.owned.GetOwnNodes() {
-		if !f.stoppedNodes[node.ID] {
+		if !f.layout.stoppedNodes[node.ID] {
 			group.Go(func() {
 				if status, err := f.faultCluster.ReadNode(node.ID); err == nil {
 					mutex.Lock()
@@ -215,12 +213,12 @@ func (f *faultShare) AnnounceFault(announced *actor.Fault) error {
 }
 
 func (f *faultShare) KillNode(id link.NodeID) error {
-	f.stoppedNodes[id] = true
+	f.layout.stoppedNodes[id] = true
 	return f.injectIf(f.isOwnNode(id), func() error { return f.faultCluster.KillNode(id) })
 }
 
 func (f *faultShare) SetPaused(id link.NodeID, isPaused bool) error {
-	f.stoppedNodes[id] = isPaused
+	f.layout.stoppedNodes[id] = isPaused
 	return f.injectIf(f.isOwnNode(id), func() error { return f.faultCluster.SetPaused(id, isPaused) })
 }
 

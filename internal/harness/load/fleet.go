@@ -50,19 +50,20 @@ func getFleetChecks(steps []scenario.FleetStep, results []FleetResult) (checks [
 	return checks
 }
 
-// resizeFleet carries out the scenario's fleet steps.
+// resizeFleet carries out this machine's part of the scenario's fleet steps. The first machine measures them.
 func (c *coordinator) resizeFleet(ctx context.Context, start time.Time) error {
-	steps := c.plan.Scenario.Fleet
+	steps, regions := c.plan.Scenario.Fleet, c.plan.Scenario.Cluster.Regions
 	if len(steps) == 0 {
 		return nil
 	}
-	if c.owned == nil || len(c.layout.machines) > 1 {
-		return errors.New("the scenario has fleet steps, which need a cluster that the run starts on one machine")
+	if c.owned == nil || len(c.layout.machines) > 1 && !c.layout.hasRegions() {
+		return errors.New("the scenario has fleet steps, which need a cluster that the run starts, on one machine or on machines with regions")
 	}
 	tokenPath, _, err := c.owned.CreateJoinToken(ctx, config.RoleRelay, c.plan.Scenario.Duration+time.Hour)
 	if err != nil {
 		return err
 	}
+	// members has nil for those of other machines.
 	var members []*localcluster.Member
 	for index, step := range steps {
 		end := c.plan.Scenario.Duration
@@ -72,24 +73,23 @@ func (c *coordinator) resizeFleet(ctx context.Context, start time.Time) error {
 		if !sleepUntil(ctx, start.Add(step.At)) {
 			return nil
 		}
-		regions := c.plan.Scenario.Cluster.Regions
 		count := step.RelaysPerRegion * len(regions)
 		for len(members) < count {
-			member, err := c.owned.NewMember(localcluster.NodeSpec{
-				Role: config.RoleRelay, Region: regions[len(members)%len(regions)], CPUs: c.processes.ServerCPUs,
-				WorkerCount: c.plan.Scenario.Cluster.WorkersPerRelay,
-			}, tokenPath)
-			if err := errors.Join(err, member.StartProcess()); err != nil {
+			member, err := c.startOwnMember(regions[len(members)%len(regions)], len(members)/len(regions), tokenPath)
+			if err != nil {
 				return err
 			}
 			members = append(members, member)
 		}
-		for _, member := range members[count:] {
+		stopped := slices.DeleteFunc(members[count:], func(member *localcluster.Member) bool { return member == nil })
+		for _, member := range stopped {
 			member.SendSignal(syscall.SIGTERM)
 		}
-		c.processes.Fleet = append(c.processes.Fleet, c.measureFleetStep(ctx, count, start.Add(step.At), start.Add(end)))
-		c.printProgress("%d enrolled relays from %v: %+v", count, step.At, c.processes.Fleet[index])
-		for _, member := range members[count:] {
+		if c.MachineIndex == 0 {
+			c.processes.Fleet = append(c.processes.Fleet, c.measureFleetStep(ctx, count, start.Add(step.At), start.Add(end)))
+			c.printProgress("%d enrolled relays from %v: %+v", count, step.At, c.processes.Fleet[index])
+		}
+		for _, member := range stopped {
 			if err := member.WaitForExit(ctx); err != nil {
 				return err
 			}
@@ -97,6 +97,19 @@ func (c *coordinator) resizeFleet(ctx context.Context, start time.Time) error {
 		members = members[:count]
 	}
 	return nil
+}
+
+// startOwnMember starts the enrolled relay with the given rank in region, and returns nil if it belongs to another machine.
+func (c *coordinator) startOwnMember(region string, rank int, tokenPath string) (member *localcluster.Member, err error) {
+	machines := c.layout.listMachines(c.layout.getSlot(string(scenario.RoleRelay), region))
+	if machines[rank%len(machines)] == c.MachineIndex {
+		member, err = c.owned.NewMember(localcluster.NodeSpec{
+			Role: config.RoleRelay, Region: region, Machine: c.layout.getFailureDomain(c.MachineIndex), CPUs: c.processes.ServerCPUs,
+			WorkerCount: c.plan.Scenario.Cluster.WorkersPerRelay,
+		}, tokenPath)
+		err = errors.Join(err, member.StartProcess())
+	}
+	return member, err
 }
 
 func (c *coordinator) measureFleetStep(ctx context.Context, memberCount int, start, end time.Time) FleetResult {

@@ -70,6 +70,8 @@ type layout struct {
 	// nodeMachines is indexed by node ID - 1, and clients like machines.
 	nodeMachines []int
 	clients      [][]assignedClient
+	// stoppedNodes holds the nodes that a fault has killed or paused. They would not answer a request for their status.
+	stoppedNodes map[link.NodeID]bool
 }
 
 func (l *layout) hasRegions() bool { return l.machines[0].Region != "" }
@@ -77,7 +79,10 @@ func (l *layout) hasRegions() bool { return l.machines[0].Region != "" }
 // newLayout gives each machine a contiguous range of the nodes and clients that it may hold, so that it has
 // few classes. If the machines have regions, it also writes their names to plan.Nodes.
 func newLayout(plan *scenario.Plan, machines []Machine, usesLocalRelays bool) (*layout, error) {
-	l := &layout{machines: machines, nodeMachines: make([]int, len(plan.Nodes)), clients: make([][]assignedClient, len(machines))}
+	l := &layout{
+		machines: machines, nodeMachines: make([]int, len(plan.Nodes)), clients: make([][]assignedClient, len(machines)),
+		stoppedNodes: make(map[link.NodeID]bool),
+	}
 	regions := plan.Scenario.Cluster.Regions
 	for _, machine := range machines {
 		if (machine.Region != "") != l.hasRegions() || l.hasRegions() && !slices.Contains(regions, machine.Region) {
@@ -92,9 +97,7 @@ func newLayout(plan *scenario.Plan, machines []Machine, usesLocalRelays bool) (*
 	}
 	err := l.spreadOverMachines(nodes, func(index, machineIndex int) {
 		l.nodeMachines[index] = machineIndex
-		if l.hasRegions() {
-			plan.Nodes[index].Machine = getMachineName(machineIndex)
-		}
+		plan.Nodes[index].Machine = cmp.Or(l.getFailureDomain(machineIndex), plan.Nodes[index].Machine)
 	})
 	if err != nil {
 		return nil, err
@@ -127,6 +130,14 @@ func newLayout(plan *scenario.Plan, machines []Machine, usesLocalRelays bool) (*
 
 func getMachineName(index int) string { return fmt.Sprintf("machine-%d", index) }
 
+// getFailureDomain returns the machine name of the nodes on a machine, or "" if each node counts as a machine of its own.
+func (l *layout) getFailureDomain(machineIndex int) string {
+	if !l.hasRegions() {
+		return ""
+	}
+	return getMachineName(machineIndex)
+}
+
 // slot is what a machine must have to hold a node or client.
 type slot struct{ role, region string }
 
@@ -137,14 +148,18 @@ func (l *layout) getSlot(role, region string) slot {
 	return slot{role, region}
 }
 
+func (l *layout) listMachines(key slot) (indexes []int) {
+	for index, machine := range l.machines {
+		if machine.Region == key.region && slices.Contains(machine.Roles, key.role) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
 func (l *layout) spreadOverMachines(elements map[slot][]int, assign func(element, machineIndex int)) error {
 	for key, group := range elements {
-		var candidates []int
-		for index, machine := range l.machines {
-			if machine.Region == key.region && slices.Contains(machine.Roles, key.role) {
-				candidates = append(candidates, index)
-			}
-		}
+		candidates := l.listMachines(key)
 		if len(candidates) == 0 {
 			return fmt.Errorf("no machine has the role %q and the region %q", key.role, key.region)
 		}
@@ -189,10 +204,10 @@ func (l *layout) spreadOverRelays(plan *scenario.Plan, region string, viewers []
 	return nil
 }
 
-// auditsEveryClass reports whether a machine is the first or has a recorder.
+// auditsEveryClass reports whether a machine is the first or has a running recorder.
 func (l *layout) auditsEveryClass(plan *scenario.Plan, machineIndex int) bool {
 	return machineIndex == 0 || slices.ContainsFunc(plan.Nodes, func(node scenario.Node) bool {
-		return node.Role == scenario.RoleRecorder && l.nodeMachines[node.ID-1] == machineIndex
+		return node.Role == scenario.RoleRecorder && l.nodeMachines[node.ID-1] == machineIndex && !l.stoppedNodes[node.ID]
 	})
 }
 

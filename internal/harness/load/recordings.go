@@ -42,7 +42,7 @@ func (c *coordinator) auditRecordings(ctx context.Context, summary *check.Summar
 func (c *coordinator) auditOwnRecordings(ctx context.Context, summary *check.Summary, records classRecords) (recordedEvents, error) {
 	events := recordedEvents{}
 	nodes := slices.DeleteFunc(c.cluster.GetNodes(config.RoleRecorder), func(node *config.Node) bool {
-		return c.owned == nil || !c.isOwnNode(node.ID) || slices.Contains(c.owned.killedNodes, node.ID)
+		return c.owned == nil || !c.isOwnNode(node.ID) || c.layout.stoppedNodes[node.ID]
 	})
 	if len(nodes) == 0 {
 		return events, nil
