@@ -81,3 +81,8 @@ That misses 0.8. At this size, cores and floor nodes take 28% of the time, and t
 
 **Question.** Which rows does the evening fail at 40,000 viewers, with its 40 classes, 24 cores and 12 shards, now that every class is recorded and a
 region is lost as well? 32 CPUs carry about 8,000 viewers, too few samples for the fault windows, and the 40 classes' fixed cost alone fills a third of them.
+
+## Placement with enrolled relays and power losses
+
+**Question.** Do enrolment, rebalancing and drains keep T1 when every viewer's traffic crosses machines and real delays, and does a real power loss at floor nodes and a
+recorder lose anything? On one machine, enrolled relays bypass the proxies between regions, and a killed process keeps its page cache.

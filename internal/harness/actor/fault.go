@@ -59,7 +59,7 @@ func (g *Group) RecordFault(now timeline.Instant, fault *Fault) {
 		}
 		if slices.Contains(fault.Nodes, status.Node) {
 			window.Cohort = check.CohortAffected
-			window.HasLostCore = g.population.plan.Nodes[status.Node-1].Role == scenario.RoleCore
+			window.HasLostCore = g.population.plan.HasNode(status.Node) && g.population.plan.Nodes[status.Node-1].Role == scenario.RoleCore
 			if status.Phase == participant.PhaseAudience && a.network.findOtherNode(fault.Nodes...) == 0 && len(fault.Nodes) > 1 {
 				window.Cohort = check.CohortCold
 			}

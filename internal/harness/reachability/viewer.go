@@ -111,8 +111,9 @@ func (g *Graph) NewViewer(client *scenario.Client, model *netem.Link) *Viewer {
 	return &Viewer{graph: g, client: client, link: describeAccessLink(g.plan, client, model), joinedAt: Never}
 }
 
-// RecordJoin notes the nodes that the join reply lists.
+// RecordJoin notes the nodes that the join reply lists. The graph has no path through a relay that a fleet step has enrolled.
 func (v *Viewer) RecordJoin(at time.Duration, cores link.Cores, relays []link.NodeID) {
+	relays = slices.DeleteFunc(slices.Clone(relays), func(relay link.NodeID) bool { return !v.graph.plan.HasNode(relay) })
 	v.joinedAt, v.cores, v.relays = at, cores, relays
 }
 

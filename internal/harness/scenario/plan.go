@@ -129,6 +129,9 @@ func Expand(s *Scenario) *Plan {
 	return plan
 }
 
+// HasNode reports whether Nodes has the node id. It lacks those of the fleet steps.
+func (p *Plan) HasNode(id link.NodeID) bool { return id > 0 && int(id) <= len(p.Nodes) }
+
 // FindClient returns the client with the given user ID, or nil.
 func (p *Plan) FindClient(user class.UserID) *Client {
 	_, suffix, _ := strings.Cut(string(user), "-")
