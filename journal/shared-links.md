@@ -41,8 +41,8 @@ On a lossy link, two stalls of the teacher's own uplink can have the same effect
 Five of 3,000 swarm seeds ended with a recovered link and no video. The rule above guessed from the transit time whether the link was shared. It cannot know:
 once all viewers have stopped, a shared link looks exactly like a single viewer's that has recovered.
 
-**Decision.** The guess is gone. Every stop ends 0.5 to 1.5 s after the congestion, and the video is then on trial. A trial fails when the transit time has stood
-80 ms above its base for a second, which is before audio is lost. Only a failed trial lengthens the backoff, to 4 s and then 32 s.
+**Decision.** The guess is gone. Every stop ends 1 to 3 s after the congestion, and the video is then on trial. A trial fails when the transit time has stood
+80 ms above its base for half a second, which is before audio is lost. Only a failed trial lengthens the backoff, to 8 s and then 32 s.
 
 Simulated on one seed with 30 students, layers of 300, 600 and 900 kbit/s and a queue of 300 ms. The cells give the percentage of the teacher's audio played
 in seconds 10 to 60 / the second minute / the third. The workload differs a little from that of the first table.
@@ -53,7 +53,10 @@ in seconds 10 to 60 / the second minute / the third. The workload differs a litt
 | Trials, where starvation without video resets the backoff | 81 / 79 / 81 | 89 / 84 / 90 | 96 / 91 / 92 | Pass |
 | Trials that wait for the queue to drain, and end 10 s after the last layer | 84 / 83 / 92 | 91 / 91 / 98 | 99 / 94 / 98 | One fails |
 | The backoff quadruples, and halves after each 20 s of full video | 86 / 85 / 94 | 93 / 92 / 96 | 98 / 96 / 100 | Pass |
-| **Kept:** it grows eightfold | 88 / 89 / 97 | 96 / 96 / 100 | 98 / 97 / 100 | Pass |
+| It grows eightfold | 88 / 89 / 97 | 96 / 96 / 100 | 98 / 97 / 100 | Pass |
 
 The second row failed because no shard passes a link that the copies of audio fill. In the third, a corrected class clock gave one negative transit time, which
 then stayed the base. The base now has a lower bound, and follows the route within about half a minute.
+
+The table's trials began after 0.5 s, and failed after a second of queue. That missed the limit of `TestStudentsBehindOneLinkKeepTheTeachersAudio` in 9 of 24 runs with shifted joins,
+where the guess had missed it in 2. Half a second of queue gave 1, a first backoff of 1 s gave 5, and both, which were kept, gave 1.

@@ -18,12 +18,12 @@ const (
 	maxUnqueuedTransit = 160 * time.Millisecond
 	// An outage starves one or two periods. Video stops at starvedPeriodLimit of the last eight, or at one during a trial.
 	starvedPeriodLimit = 3
-	// A trial fails once the transit time of two periods has risen by maxTrialQueueDelay, which is before audio is lost.
+	// A trial fails once the transit time of a period has risen by maxTrialQueueDelay, which is before audio is lost.
 	maxTrialQueueDelay = 80 * time.Millisecond
 	// The transit time of an empty queue follows a longer route with a time constant of basePeriodCount periods.
 	basePeriodCount = 64
 	// A layer returns after one to three times the backoff, which grows eightfold with each failed trial.
-	minVideoBackoff, maxVideoBackoff = 500 * time.Millisecond, 32 * time.Second
+	minVideoBackoff, maxVideoBackoff = time.Second, 32 * time.Second
 	// Once every layer has returned, the backoff halves with each trialDuration without a queue.
 	trialDuration = 20 * time.Second
 )
@@ -82,7 +82,7 @@ func (l *videoLimit) finishPeriod(now timeline.Instant, sample receptionSample, 
 	}
 }
 
-// detectQueue takes the transit time of a period, and reports whether that period and the previous one had a standing queue.
+// detectQueue takes the transit time of a period, and reports whether that period had a standing queue.
 func (l *videoLimit) detectQueue(transit time.Duration) bool {
 	if transit >= playout.MaxDelay {
 		// No frame has arrived.
@@ -90,7 +90,7 @@ func (l *videoLimit) detectQueue(transit time.Duration) bool {
 	}
 	// The lower bound covers the short route from a core, and an error of the class clock.
 	l.baseTransit = max(min(l.baseTransit+(transit-l.baseTransit)/basePeriodCount, transit), maxUnqueuedTransit-maxTrialQueueDelay)
-	return min(transit, l.previous.transit)-l.baseTransit > maxTrialQueueDelay
+	return transit-l.baseTransit > maxTrialQueueDelay
 }
 
 func (l *videoLimit) recordPeriod(now timeline.Instant, sample receptionSample) {

@@ -44,11 +44,11 @@ func TestVideoReturnsSoonAfterStarvationOfAnyDuration(t *testing.T) {
 			if d.runPeriods(periodCount, 25, queuedTransit); d.removedCount != wire.LayerCount {
 				t.Fatalf("video continues after %d starved periods", periodCount)
 			}
-			if wait := d.waitForVideo(transit); wait > 2*time.Second {
-				t.Errorf("video returned %v after %d starved periods, expected at most 2s", wait, periodCount)
+			if wait := d.waitForVideo(transit); wait > 3*time.Second {
+				t.Errorf("video returned %v after %d starved periods, expected at most 3s", wait, periodCount)
 			}
-			if d.runPeriods(60, 0, transit); d.removedCount != 0 || d.backoff != 0 {
-				t.Errorf("30s later, removedCount = %d and backoff = %v, expected 0", d.removedCount, d.backoff)
+			if d.runPeriods(70, 0, transit); d.removedCount != 0 || d.backoff != 0 {
+				t.Errorf("35s later, removedCount = %d and backoff = %v, expected 0", d.removedCount, d.backoff)
 			}
 		}
 	}
@@ -57,10 +57,10 @@ func TestVideoReturnsSoonAfterStarvationOfAnyDuration(t *testing.T) {
 func TestVideoThatBuildsAQueueStopsBeforeAudioIsLostAndBacksOff(t *testing.T) {
 	var d limitDriver
 	d.runPeriods(starvedPeriodLimit, 25, queuedTransit)
-	for _, minWait := range []time.Duration{minVideoBackoff, 4 * time.Second, maxVideoBackoff, maxVideoBackoff} {
+	for _, minWait := range []time.Duration{minVideoBackoff, 8 * time.Second, maxVideoBackoff, maxVideoBackoff} {
 		if wait := d.waitForVideo(unqueuedTransit); wait < minWait || wait > 3*minWait {
 			t.Errorf("video returned after %v, expected %v to %v", wait, minWait, 3*minWait)
 		}
-		d.runPeriods(2, 0, queuedTransit)
+		d.runPeriods(1, 0, queuedTransit)
 	}
 }

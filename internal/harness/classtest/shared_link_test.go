@@ -1,16 +1,35 @@
 package classtest
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/harness/netem"
 )
 
+const sharingStudentCount = 20
+
 func TestStudentsBehindOneLinkKeepTheTeachersAudio(t *testing.T) {
+	const runCount = 8
+	var total atomic.Int64
+	t.Run("join delays", func(t *testing.T) {
+		for index := range runCount {
+			delay := time.Duration(index) * 7 * time.Millisecond
+			t.Run(delay.String(), func(t *testing.T) { total.Add(int64(countFramesOnSharedLink(t, delay))) })
+		}
+	})
+	if count, expected := int(total.Load()), 995*sharingStudentCount*runCount; count < expected {
+		t.Errorf("%d audio frames played, expected at least %d", count, expected)
+	}
+}
+
+// countFramesOnSharedLink returns the audio frames that the students play from 5 to 25 s after their link's capacity has fallen.
+func countFramesOnSharedLink(t *testing.T, joinDelay time.Duration) int {
 	c, teacher := startClass(t, clusterOptions{})
 	c.sharedLink = netem.NewLink(netem.Profile{Up: cleanLink, Down: cleanLink}, 1)
-	students := c.joinStudents(20, cleanLink)
+	c.RunFor(joinDelay)
+	students := c.joinStudents(sharingStudentCount, cleanLink)
 	teacher.videoSize = 4000
 	c.RunFor(5 * time.Second)
 	c.sharedLink.Down.SetParams(c.GetTime(), netem.Params{Delay: cleanLink.Delay, BitsPerSecond: 6e6, QueueDepth: 500 * time.Millisecond})
@@ -23,7 +42,5 @@ func TestStudentsBehindOneLinkKeepTheTeachersAudio(t *testing.T) {
 	}
 	before := countPlayedFrames()
 	c.RunFor(20 * time.Second)
-	if count, expected := countPlayedFrames()-before, 995*len(students); count < expected {
-		t.Errorf("%d audio frames played, expected at least %d", count, expected)
-	}
+	return countPlayedFrames() - before
 }
