@@ -20,5 +20,19 @@ In 100 seeds of the tests' small lesson it fell from 99.87 to 99.68% with either
 **Also tried.** Serving a lossy viewer every 20 ms while an answer is unacknowledged lowered the p99 of hands from 444 to 437 ms on bad links, and from 390 to 381 ms on poor ones,
 in 6,000 taps. That is too little for a further case in the choice of the tick.
 
-**Decision.** None is in the product yet. With each of four combinations, one simulator test of lossy links missed its limit, though the first rule's miss later appeared without it too. Those tests depend on their seeds (K60),
-but the untraced cost may be real. The first rule (`experiments/wifi-mean-loss.patch`) is the one to try again, once that cost is explained.
+**Decision.** The first rule is in the product. It was held back at first, because single-seed tests flipped with it, and its cost on bad links was untraced.
+The rule cannot act on a link that loses 25%, and that row varies by 0.1 points between runs of such a size, so the cost was most likely noise.
+A joiner who meets a burst in its first two seconds still starts at 900 ms, which leaves the audience's p99 on Wi-Fi at 904 ms.
+
+## The stage's median
+
+The evening of 40,000 measured 165 ms between clean links, against 160. Every voice kept 50 ms above the tail of its arrivals, which absorbs two lost datagrams in a row.
+Simulated, 18 seeds of seven clean students in four regions:
+
+| Margin | Median, ms | Drift between voices at p99, ms (limit 125) |
+|---|---|---|
+| 50 ms for every voice | 136 | 74 |
+| 30 ms for students | 118 | 93 |
+| That, and the teacher's reserve overlaps the tail | 117 | 83 |
+
+Students have 35 ms now. The teacher's margin is unchanged, because lowering it gained nothing, and only a gap in that voice fails a handoff.

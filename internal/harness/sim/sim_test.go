@@ -12,7 +12,6 @@ import (
 
 	"zuhra.academy/classroom/internal/harness/actor"
 	"zuhra.academy/classroom/internal/harness/check"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/harness/scenario"
 	"zuhra.academy/classroom/internal/harness/sim"
 )
@@ -64,19 +63,18 @@ func TestLessonMeetsItsChecks(t *testing.T) {
 		pooled.AddRun(result.Result, loaded.Seed)
 	}
 	// One run has about one speaker of each lossy link class. The pool's clean listeners must meet even insufficient rows.
+	// K59 has few samples here, so it occurs in only some pools. TestKnownMisses expects it on links that always show it.
 	const minKnownMissPercent = 70
-	var knownMiss error
 	for _, c := range append(checks, pooled.EvaluateSuite(loaded)...) {
 		if (c.Link == "" || c.Link == "clean" || c.HasFailed()) && c.Enforced && !c.Passed && (c.SampleCount > 0 || c.PerRun) {
 			err := fmt.Errorf("%s %s (%s) = %v, expected %s %v. %s", c.Target, c.Metric, c.Scope, c.Value, c.Comparison, c.Limit, c.Note)
 			if c.Metric == "student_video_on_time" && c.Link == "bad" && c.SpeakerLink == "bad" && c.Value >= minKnownMissPercent {
-				knownMiss = err
+				t.Log(err)
 			} else {
 				t.Error(err)
 			}
 		}
 	}
-	knownbug.ExpectFailure(t, "K59", knownMiss)
 }
 
 func TestSeedDeterminesTraceAndChecks(t *testing.T) {

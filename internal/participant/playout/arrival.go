@@ -16,7 +16,9 @@ const (
 	// arrivalMargin lets a voice absorb one more lost datagram than its estimates cover.
 	arrivalMargin = wire.AudioFrameDuration
 	// repairReserve is delay of which the parent is not told, for the rare frame that misses the announced deadline.
-	repairReserve = 30 * time.Millisecond
+	repairReserve = 15 * time.Millisecond
+	// teacherMargin lets the teacher's voice absorb a second lost datagram in a row. A student's stalls for 5 ms instead.
+	teacherMargin = 15 * time.Millisecond
 	// redundancyMarkLifetime outlasts pauses, whose frames have no mark, and the noise of the publisher's estimates.
 	redundancyMarkLifetime = 20 * time.Second
 )

@@ -103,6 +103,10 @@ const (
 	cleanScore                                = -4.0
 	cleanLinkPeriodCount, recoveryPeriodCount = 7, 3
 
+	// One short burst erases a whole batch, and so makes a period of a clean link look lossy. Such a period counts only if the
+	// mean loss, which forgets 1/meanPeriodCount of itself in each period, exceeds minMeanLossRate.
+	meanPeriodCount, minMeanLossRate = 16, 0.022
+
 	// narrowTimeout outlasts the dip of an estimate after an overload.
 	narrowTimeout = 6 * time.Second
 )
@@ -126,6 +130,7 @@ type LinkMeter struct {
 	wasClean                        bool
 	isLossy                         bool
 	packetCount, lostCount          uint32
+	packetSum, lostSum              float64
 	roundTripTime                   time.Duration
 	periodEnd, joinEnd, wideAt, now timeline.Instant
 }
@@ -149,6 +154,11 @@ func (m *LinkMeter) AddSample(now timeline.Instant, sample LinkSample) {
 	}
 	expectedCount := cleanLossRate * float64(m.packetCount)
 	excess := (float64(m.lostCount) - expectedCount - max(2*math.Sqrt(expectedCount), 1.5)) / float64(m.packetCount)
+	m.packetSum += float64(m.packetCount) - m.packetSum/meanPeriodCount
+	m.lostSum += float64(m.lostCount) - m.lostSum/meanPeriodCount
+	if m.lostSum <= minMeanLossRate*m.packetSum {
+		excess = 0
+	}
 	m.scorePeriod(min(excess/fullLossExcess, 1))
 	m.packetCount, m.lostCount, m.periodEnd = 0, 0, now.Add(lossPeriod)
 }

@@ -1,12 +1,10 @@
 package playout
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
@@ -54,9 +52,7 @@ func TestAudienceDelayFollowsOnlyPersistentLoss(t *testing.T) {
 
 func TestShortBurstsOfALowMeanLossAddNoDelay(t *testing.T) {
 	targets := collectTargets(func(second int) uint32 { return []uint32{0, 0, 0, 7}[second%4] })
-	var err error
 	if largest := slices.Max(targets); largest != minAudienceTarget {
-		err = fmt.Errorf("1.75%% loss in bursts raised the target to %v, expected %v", largest, minAudienceTarget)
+		t.Errorf("1.75%% loss in bursts raised the target to %v, expected %v", largest, minAudienceTarget)
 	}
-	knownbug.ExpectFailure(t, "K79", err)
 }

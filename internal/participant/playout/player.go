@@ -26,8 +26,8 @@ const (
 	// maxQueueLength bounds each frame queue: five seconds of audio.
 	maxQueueLength = 256
 	// maxStep bounds one advance of the position. A longer pause of the process becomes delay, which is
-	// caught up, instead of a burst of frames.
-	maxStep = 3 * wire.AudioFrameDuration
+	// caught up, instead of a burst of frames that would exceed the fastest rate.
+	maxStep = 2 * wire.AudioFrameDuration
 	// maxResentAge exceeds the age of the cached keyframe from which a new subscription starts.
 	maxResentAge = 3 * time.Second
 )

@@ -202,3 +202,14 @@ func TestInvariantsHoldUnderRandomArrivals(t *testing.T) {
 		}
 	}
 }
+
+// T6 allows a frame to be 40 ms late, so the frames that follow it may gain no more than that.
+func TestPauseOfTheProcessAdvancesPlayoutByAtMostTwoFrames(t *testing.T) {
+	player, goal := NewPlayer(&checker{t: t}, self), makeGoal(minAudienceTarget)
+	player.Advance(timeline.Instant(classStart), classStart, goal)
+	position, now := player.GetPosition(), classStart.Add(100*time.Millisecond)
+	player.Advance(timeline.Instant(now), now, goal)
+	if step := player.GetPosition().Sub(position); step != 40*time.Millisecond {
+		t.Errorf("the position advanced by %v after a pause of 100ms, expected 40ms", step)
+	}
+}

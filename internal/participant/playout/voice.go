@@ -179,7 +179,7 @@ func (v *audioQueue) getContiguousEnd() timeline.ClassTime {
 func (p *Player) getTargetPosition(v *audioQueue) timeline.ClassTime {
 	delay := v.path.getTarget(p.goal.Ceiling)
 	if v == &p.voices[class.TeacherSlot] {
-		delay = max(delay, min(delay+p.goal.TeacherReserve, p.goal.Ceiling))
+		delay = max(delay, min(delay+teacherMargin+p.goal.TeacherReserve, p.goal.Ceiling))
 	} else if v.newestSpeech < v.lastCapture {
 		delay = max(delay, v.path.video.tail-maxVideoLateness)
 	}

@@ -126,8 +126,9 @@ func TestEachVoiceOnStageHasItsOwnDelay(t *testing.T) {
 		if len(delays) != frameCount {
 			t.Fatalf("%d frames of slot %d played, expected %d", len(delays), slot, frameCount)
 		}
-		if largest := slices.Max(delays); slot < 2 && largest > cleanAge+arrivalMargin+repairReserve+startError {
-			t.Errorf("clean slot %d played with a delay of up to %v, expected %v", slot, largest, cleanAge+arrivalMargin+repairReserve)
+		expected := []time.Duration{cleanAge + 50*time.Millisecond, cleanAge + 35*time.Millisecond, MaxDelay}[slot]
+		if largest := slices.Max(delays); largest > expected+startError {
+			t.Errorf("slot %d played with a delay of up to %v, expected %v", slot, largest, expected)
 		}
 	}
 	if recovered := output.delays[2][frameCount-25]; (recovered - maxStageTarget).Abs() > 2*startError {
