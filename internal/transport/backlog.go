@@ -52,25 +52,19 @@ func (l *Loop) queueHello(c *connection, datagram []byte) {
 
 func (l *Loop) startQueuedHandshake(c *connection) {
 	s := c.setup
-	l.computingCount++
 	l.startHandshake(c)
-	s.handshake.heldDatagrams = s.heldHello
+	for _, datagram := range s.heldHello {
+		l.receiveHandshakeDatagram(c, datagram)
+	}
 	s.entry, s.heldHello = nil, nil
-	l.advanceHandshake(c)
 }
 
 // getHandshakeRoom returns how many handshakes of the backlog may start, whatever the idle time.
 func (l *Loop) getHandshakeRoom() int {
-	return min(maxComputingCount-l.computingCount, maxStudentHandshakeCount-l.acceptedHandshakeCount)
+	return min(maxComputingCount-len(l.computeQueue.connections), maxStudentHandshakeCount-l.acceptedHandshakeCount)
 }
 
 func (l *Loop) advanceBacklog() {
-	l.computingCount = 0
-	for _, c := range l.maintenance.pending {
-		if c.kind == kindAccepted && c.state == stateHandshaking && c.setup.handshake.isComputing {
-			l.computingCount++
-		}
-	}
-	l.backlog.RecordBusyTime(l.now, time.Duration(l.counters.busyMicroseconds.Load())*time.Microsecond)
+	l.backlog.RecordBusyTime(l.now, time.Duration(l.counters.busyMicroseconds.Load())*time.Microsecond-l.computeQueue.totalTime)
 	l.backlog.Advance(l.now, l.getHandshakeRoom(), l.startQueuedHandshake)
 }

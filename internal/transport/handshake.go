@@ -11,23 +11,19 @@ import (
 	"github.com/pion/dtls/v3/pkg/protocol/handshake"
 	"github.com/pion/dtls/v3/pkg/protocol/recordlayer"
 
-	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/transport/dtlssrtp"
 )
 
 // runningHandshake is the loop's state for a connection in stateHandshaking.
 type runningHandshake struct {
-	// machine belongs to another goroutine while isComputing is set, and heldDatagrams wait for its return.
-	machine       *dtlssrtp.Handshake
-	isComputing   bool
-	heldDatagrams [][]byte
+	machine *dtlssrtp.Handshake
+	// isQueued is set while the connection is in the loop's computeQueue.
+	isQueued bool
 	// lastDatagram is the newest from the peer, who sends several copies of each.
 	lastDatagram []byte
 	// flight is repeated until the peer has answered it.
 	flight      [][]byte
 	computeTime time.Duration
-	// stopped is closed when the handshake ends.
-	stopped chan struct{}
 }
 
 // startsWithMessage reports whether datagram's first record is a plaintext message of messageType.
@@ -55,7 +51,7 @@ func (l *Loop) startHandshake(c *connection) {
 		return
 	}
 	*count++
-	h := &runningHandshake{stopped: make(chan struct{})}
+	h := &runningHandshake{}
 	c.state, c.setup.handshake = stateHandshaking, h
 	if c.kind == kindAccepted {
 		// The ticket and setup.sendBudget replace the cookie exchange, which costs a round trip.
@@ -67,53 +63,30 @@ func (l *Loop) startHandshake(c *connection) {
 	l.handleFlight(c, flight, err)
 }
 
-// receiveHandshakeDatagram passes a copy of datagram to c's handshake.
+// receiveHandshakeDatagram passes a copy of datagram to c's handshake, and queues its computation once the peer's flight is complete.
 func (l *Loop) receiveHandshakeDatagram(c *connection, datagram []byte) {
-	switch h := c.setup.handshake; {
-	case bytes.Equal(datagram, h.lastDatagram):
-	case len(h.heldDatagrams) == handshakeQueueSize:
+	if c.state != stateHandshaking {
 		l.countDrop(DropHandshakeLimit)
-	default:
-		h.lastDatagram = bytes.Clone(datagram)
-		h.heldDatagrams = append(h.heldDatagrams, h.lastDatagram)
-		l.advanceHandshake(c)
+		return
 	}
-}
-
-// advanceHandshake adds the held datagrams to c's handshake, and starts its computation once the peer's flight is complete.
-func (l *Loop) advanceHandshake(c *connection) {
 	h := c.setup.handshake
-	if h.isComputing {
+	if bytes.Equal(datagram, h.lastDatagram) {
 		return
 	}
-	for _, datagram := range h.heldDatagrams {
-		if h.machine.AddDatagram(datagram) != nil {
-			l.closeConnection(c, notifyMachine)
-			return
-		}
-	}
-	h.heldDatagrams = h.heldDatagrams[:0]
-	h.isComputing = h.machine.CanCompute()
-	if h.isComputing {
-		l.handshakes.Go(func() { l.computeFlight(c, h) })
+	h.lastDatagram = bytes.Clone(datagram)
+	if h.machine.AddDatagram(h.lastDatagram) != nil {
+		l.closeConnection(c, notifyMachine)
+	} else if !h.isQueued && h.machine.CanCompute() {
+		h.isQueued, h.flight = true, nil
+		l.computeQueue.addConnection(c)
 	}
 }
 
-// computeFlight runs on its own goroutine, so that the public-key operations delay no media, and holds one of cryptoSlots.
-func (l *Loop) computeFlight(c *connection, h *runningHandshake) {
-	select {
-	case l.cryptoSlots <- struct{}{}:
-	case <-h.stopped:
-		return
-	}
-	start := time.Now()
+func (l *Loop) computeFlight(c *connection) {
+	h, start := c.setup.handshake, l.now
 	flight, err := h.machine.Compute()
-	elapsed := time.Since(start)
-	<-l.cryptoSlots
-	l.enqueue(&item{kind: itemControl, connection: c, task: func(timeline.Instant) {
-		h.isComputing, h.computeTime = false, h.computeTime+elapsed
-		l.handleFlight(c, flight, err)
-	}}, nil)
+	h.isQueued, h.computeTime = false, h.computeTime+l.readClock().Sub(start)
+	l.handleFlight(c, flight, err)
 }
 
 // handleFlight acts on a result of c's handshake. flight may be empty.
@@ -129,8 +102,6 @@ func (l *Loop) handleFlight(c *connection, flight [][]byte, err error) {
 	}
 	if err != nil {
 		l.closeConnection(c, notifyMachine)
-	} else {
-		l.advanceHandshake(c)
 	}
 }
 
@@ -157,7 +128,6 @@ func (l *Loop) stopHandshake(c *connection) {
 		c.setup.entry.Remove()
 	}
 	if c.setup != nil && c.setup.handshake != nil {
-		close(c.setup.handshake.stopped)
 		c.setup.handshake = nil
 		count, _ := l.getHandshakeCount(c)
 		*count--

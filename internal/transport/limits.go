@@ -45,14 +45,12 @@ const (
 	maxAcceptedHandshakeCount = maxStudentHandshakeCount + 128
 	maxStudentHandshakeCount  = 1024
 	maxDialedHandshakeCount   = 256
-	// No student's handshake starts while maxComputingCount wait for a CPU, which bounds the wait of a teacher's or a node's.
+	// No student's handshake starts while maxComputingCount wait for the loop's spare time.
 	maxComputingCount = 128
 	// initialHandshakeCost applies until a loop has measured its own handshakes.
-	initialHandshakeCost = 500 * time.Microsecond
+	initialHandshakeCost = 300 * time.Microsecond
 	// maxHelloFragmentCount bounds the datagrams that a waiting session holds. A browser's ClientHello has one or two.
 	maxHelloFragmentCount = 4
-	// handshakeQueueSize bounds the datagrams that wait for one handshake.
-	handshakeQueueSize = 8
 	// maxSessionsPerHolder bounds one person's or node's sessions in one class on a server. A session
 	// counts until sessionReleaseDelay after it ends, which also bounds the rate of handshakes.
 	maxSessionsPerHolder = 32

@@ -113,11 +113,7 @@ func (l *Loop) receiveDTLS(c *connection, packet *udp.Packet) {
 	if c.state == stateChecking {
 		l.startHandshake(c)
 	}
-	if c.state == stateHandshaking {
-		l.receiveHandshakeDatagram(c, datagram)
-	} else {
-		l.countDrop(DropHandshakeLimit)
-	}
+	l.receiveHandshakeDatagram(c, datagram)
 }
 
 // abortUnknownHandshake answers a client's second flight on a session that has had no ClientHello. The client began its
