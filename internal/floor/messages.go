@@ -52,7 +52,16 @@ const (
 	// MessageCoreQuery carries a availability.CoreQuery from a shard's leader to a core, and MessageCoreStatus the answer.
 	MessageCoreQuery  MessageKind = 31
 	MessageCoreStatus MessageKind = 32
+	// MessagePacedProposal and MessageDeferredProposal are a MessageProposal that the leader may hold, so that it shares a Raft round.
+	// The first waits for at most half of the heartbeat interval, and the second for the next heartbeat.
+	MessagePacedProposal    MessageKind = 40
+	MessageDeferredProposal MessageKind = 41
 )
+
+// IsProposal reports whether the body of a message of this kind becomes a log entry. The lower of two such kinds is the more urgent.
+func (k MessageKind) IsProposal() bool {
+	return k == MessageProposal || k == MessagePacedProposal || k == MessageDeferredProposal
+}
 
 // Key identifies a request in a shard.
 type Key struct {

@@ -27,7 +27,7 @@ func IsRelayMessage(data []byte) bool {
 	case MessageProbe:
 		var probe Probe
 		return DecodeBody(message.Body, &probe) == nil && len(probe.Watches) == 0
-	case MessageProposal:
+	case MessageProposal, MessagePacedProposal, MessageDeferredProposal:
 		var batch Batch
 		if DecodeBody(message.Body, &batch) != nil || slices.ContainsFunc(batch.Commands, exceedsRelayAuthority) {
 			return false

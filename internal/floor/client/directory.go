@@ -253,7 +253,7 @@ func (d *Directory) Advance(now timeline.Instant) timeline.Instant {
 	}
 	for _, unanswered := range d.calls {
 		if now >= unanswered.retryAt && unanswered.tracker.leader != 0 && unanswered.caller.isWaiting(now) {
-			unanswered.tracker.sendProposal(now, unanswered.proposal)
+			unanswered.tracker.sendProposal(now, floor.MessageProposal, unanswered.proposal)
 			unanswered.retryAt = now.Add(retryInterval)
 		}
 	}

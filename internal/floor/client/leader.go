@@ -154,14 +154,14 @@ func (t *leaderTracker) sendMessage(forwarder link.NodeID, message []byte) {
 	}
 }
 
-// sendProposal requires a known leader. One that has been silent, as in an idle period, may have been replaced. A small
+// sendProposal requires a known leader. One that has been silent, as in an idle period, may have been replaced. A small, urgent
 // proposal then goes to every replica, so that it need not wait for leaderTimeout and a search. Followers discard it.
-func (t *leaderTracker) sendProposal(now timeline.Instant, body any) {
+func (t *leaderTracker) sendProposal(now timeline.Instant, kind floor.MessageKind, body any) {
 	if batch, isBatch := body.(*floor.Batch); isBatch {
 		batch.LogEpoch = t.getLogEpoch()
 	}
-	message := floor.EncodeMessage(floor.MessageProposal, t.group, body)
-	if now.Sub(t.quorumAt) > leaderTimeout && len(message) <= maxBroadcastSize {
+	message := floor.EncodeMessage(kind, t.group, body)
+	if now.Sub(t.quorumAt) > leaderTimeout && len(message) <= maxBroadcastSize && kind != floor.MessageDeferredProposal {
 		for _, replica := range t.replicas {
 			if replica != t.leader {
 				t.mesh.Send(link.Address{Node: replica}, slices.Clone(message))

@@ -15,14 +15,16 @@ const (
 	// handBatchInterval is the least time between two batches that hold only hands and other batched kinds.
 	// The first after a pause, and every other request, leaves at once.
 	handBatchInterval = 5 * time.Millisecond
-	// A class is in a storm while its requests of those kinds exceed one each stormBatchInterval, after a burst. Those from clean links
-	// then wait up to that long for the next batch, so batches grow with the rate.
-	stormBatchInterval = 40 * time.Millisecond
-	stormBurst         = 3 * stormBatchInterval
+	// A class is in a storm while its requests of those kinds exceed one each stormRequestInterval, after a burst. The leader may then
+	// hold them for a common round, and those from clean links first wait up to stormBatchInterval for the next batch.
+	stormRequestInterval = 200 * time.Millisecond
+	stormBurst           = 3 * stormRequestInterval
+	stormBatchInterval   = 40 * time.Millisecond
 	// maxClassRateCount bounds shardClient.classRates.
 	maxClassRateCount = 1024
-	// A teacher whose strokes overlap in flight is writing. For writingTimeout, the stamps of strokes then wait for the next
-	// proposal and share its Raft round. That delays only the teacher's answer (journal/fixed-costs.md).
+	// A teacher whose requests are strokes at most maxWritingGap apart is writing. Until writingTimeout after the last, their stamps
+	// wait for the next proposal and share its Raft round. That delays only the teacher's answer (journal/fixed-costs.md).
+	maxWritingGap  = 500 * time.Millisecond
 	writingTimeout = 150 * time.Millisecond
 	// maxBatchCommandCount keeps a log entry below about 300 KB.
 	maxBatchCommandCount = 256
@@ -46,6 +48,8 @@ type call struct {
 	origin  link.ConnID
 	// logEpoch is that of the author's route.
 	logEpoch link.LogEpoch
+	// kind is the least urgent kind of message in which the command may travel.
+	kind floor.MessageKind
 	// retryAt is Never while the call is in the queue.
 	retryAt, expiry timeline.Instant
 	// sendCount stays 0 for a call that does not back off.
@@ -58,6 +62,18 @@ type call struct {
 	// a refusal is certain to be the truth.
 	isRefusable bool
 	isFinished  bool
+}
+
+// classRate detects the storms of one class.
+type classRate struct {
+	bucket     timeline.Bucket
+	stormUntil timeline.Instant
+}
+
+// outgoingBatch is a batch under construction, and the most urgent call.kind in it.
+type outgoingBatch struct {
+	floor.Batch
+	kind floor.MessageKind
 }
 
 // shardClient is a Client's traffic with one shard.
@@ -75,15 +91,15 @@ type shardClient struct {
 	nextBatch, nextSweep timeline.Instant
 	// queueDeadline is the instant until which all of queue may wait.
 	queueDeadline timeline.Instant
-	classRates    map[class.ID]timeline.Bucket
+	classRates    map[class.ID]classRate
 
 	// commandBuffer is empty between batches.
 	commandBuffer []floor.Command
 
 	retained retainedAnswers
 
-	lastStroke   *call
-	writingUntil timeline.Instant
+	// A stroke before nextStrokeDeadline continues the teacher's writing. Stamps wait until writingUntil.
+	nextStrokeDeadline, writingUntil timeline.Instant
 }
 
 func (s *shardClient) startCall(now timeline.Instant, origin link.ConnID, command floor.Command) *call {
@@ -98,34 +114,51 @@ func (s *shardClient) startCall(now timeline.Instant, origin link.ConnID, comman
 	if command.Request.Kind.IsPromotion() && !s.tracker.hasQuorum(now) {
 		s.tracker.requestProbe(now)
 	}
-	if command.Request.Kind == class.RequestBoard {
-		if s.lastStroke != nil && !s.lastStroke.isFinished {
-			s.writingUntil = now.Add(writingTimeout)
-		}
-		s.lastStroke = started
-	}
+	s.observeWriting(now, &command)
 	s.calls[command.GetKey()] = started
 	s.order = append(s.order, started)
-	s.enqueueCallUntil(started, s.getSendDeadline(now, &command))
+	var sendDeadline timeline.Instant
+	started.kind, sendDeadline = s.selectUrgency(now, &command)
+	s.enqueueCallUntil(started, sendDeadline)
 	return started
 }
 
-// getSendDeadline counts a new command toward its class's rate, and returns until when it may wait for a batch.
-func (s *shardClient) getSendDeadline(now timeline.Instant, command *floor.Command) timeline.Instant {
+func (s *shardClient) observeWriting(now timeline.Instant, command *floor.Command) {
+	if command.Request.Kind == class.RequestBoard {
+		if now < s.nextStrokeDeadline {
+			s.writingUntil = now.Add(writingTimeout)
+		}
+		s.nextStrokeDeadline = now.Add(maxWritingGap)
+	} else if command.Request.Kind.IsPromotion() {
+		s.nextStrokeDeadline = 0
+	}
+}
+
+// selectUrgency counts a new command toward its class's rate. It returns call.kind, and until when the command may wait for a batch.
+func (s *shardClient) selectUrgency(now timeline.Instant, command *floor.Command) (floor.MessageKind, timeline.Instant) {
 	request := &command.Request
+	if command.Visits != nil {
+		return floor.MessageDeferredProposal, 0
+	}
 	if !request.Kind.IsBatched() {
-		return 0
+		return floor.MessageProposal, 0
 	}
 	if s.classRates == nil || len(s.classRates) >= maxClassRateCount {
-		s.classRates = make(map[class.ID]timeline.Bucket)
+		s.classRates = make(map[class.ID]classRate)
 	}
 	rate := s.classRates[command.Class]
-	isInStorm := !rate.Take(now, stormBatchInterval, stormBurst)
-	s.classRates[command.Class] = rate
-	if isInStorm && request.HasCleanLink && request.Attempt == 0 {
-		return now.Add(stormBatchInterval)
+	if !rate.bucket.Take(now, stormRequestInterval, stormBurst) {
+		rate.stormUntil = now.Add(stormBurst)
 	}
-	return 0
+	s.classRates[command.Class] = rate
+	switch {
+	case now >= rate.stormUntil:
+		return floor.MessageProposal, 0
+	case request.HasCleanLink && request.Attempt == 0:
+		return floor.MessageDeferredProposal, now.Add(stormBatchInterval)
+	default:
+		return floor.MessagePacedProposal, 0
+	}
 }
 
 // getAnswerDeadline returns when the author of a command that the log has not decided gets an answer from this node.
@@ -284,10 +317,18 @@ func (s *shardClient) sendDue(now timeline.Instant) timeline.Instant {
 }
 
 func (s *shardClient) sendBatches(now timeline.Instant) timeline.Instant {
-	// Visits, which are large and not urgent, follow in a batch of their own.
-	batch, visits := floor.Batch{Commands: s.commandBuffer, Stamps: s.takeDueStamps(now)}, floor.Batch{}
-	if sendAt := max(s.nextBatch, s.queueDeadline); len(batch.Stamps) == 0 && !s.hasUrgentCall && len(s.queue) > 0 && now < sendAt {
+	stamps := s.takeDueStamps(now)
+	if len(stamps) == 0 && len(s.queue) == 0 {
+		s.hasUrgentCall = false
+		return timeline.Never
+	}
+	if sendAt := max(s.nextBatch, s.queueDeadline); len(stamps) == 0 && !s.hasUrgentCall && now < sendAt {
 		return sendAt
+	}
+	// Visits, which are large and not urgent, follow in a batch of their own.
+	batch, visits := outgoingBatch{kind: floor.MessageDeferredProposal}, outgoingBatch{kind: floor.MessageDeferredProposal}
+	if batch.Commands, batch.Stamps = s.commandBuffer, stamps; len(stamps) > 0 {
+		batch.kind = floor.MessageProposal
 	}
 	withheld := s.queue[:0]
 	for _, queued := range s.queue {
@@ -309,7 +350,7 @@ func (s *shardClient) sendBatches(now timeline.Instant) timeline.Instant {
 			if queued.command.Visits != nil {
 				target = &visits
 			}
-			target.Commands = append(target.Commands, queued.command)
+			target.Commands, target.kind = append(target.Commands, queued.command), min(target.kind, queued.kind)
 			if len(target.Commands) == maxBatchCommandCount {
 				s.sendBatch(now, target)
 			}
@@ -328,13 +369,13 @@ func (s *shardClient) sendBatches(now timeline.Instant) timeline.Instant {
 }
 
 // sendBatch sends and empties batch.
-func (s *shardClient) sendBatch(now timeline.Instant, batch *floor.Batch) {
-	s.tracker.sendProposal(now, batch)
+func (s *shardClient) sendBatch(now timeline.Instant, batch *outgoingBatch) {
+	s.tracker.sendProposal(now, batch.kind, &batch.Batch)
 	s.client.stats.SentBatches++
 	s.client.stats.SentCommands += uint64(len(batch.Commands))
 	s.nextBatch = now.Add(handBatchInterval)
 	clear(batch.Commands)
-	batch.Commands, batch.Stamps = batch.Commands[:0], nil
+	batch.Commands, batch.Stamps, batch.kind = batch.Commands[:0], nil, floor.MessageDeferredProposal
 }
 
 func (s *shardClient) takeDueStamps(now timeline.Instant) (reports []floor.StampReport) {

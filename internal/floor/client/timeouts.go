@@ -20,6 +20,6 @@ func (c *Client) SendTimeout(now timeline.Instant, command *floor.Command) bool 
 	if !c.HasQuorum(now, command.Class) {
 		return false
 	}
-	c.watches[command.Class].shard.tracker.sendProposal(now, &floor.Batch{Commands: []floor.Command{*command}})
+	c.watches[command.Class].shard.tracker.sendProposal(now, floor.MessageProposal, &floor.Batch{Commands: []floor.Command{*command}})
 	return true
 }

@@ -85,7 +85,8 @@ func (c *Client) HasQuorum(now timeline.Instant, id class.ID) bool {
 // The stamps that are not final go with it, so that the new epoch changes none with which this core has forwarded an event.
 func (c *Client) SendClaim(now timeline.Instant, claim floor.EpochClaim) {
 	if watched := c.watches[claim.Class]; c.HasQuorum(now, claim.Class) && watched.claimLimit.Take(now, claimCost, claimBurst) {
-		watched.shard.tracker.sendProposal(now, &floor.Batch{Stamps: watched.appendReports(nil), Claims: []floor.EpochClaim{claim}})
+		batch := &floor.Batch{Stamps: watched.appendReports(nil), Claims: []floor.EpochClaim{claim}}
+		watched.shard.tracker.sendProposal(now, floor.MessageProposal, batch)
 	}
 }
 

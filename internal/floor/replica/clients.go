@@ -87,8 +87,8 @@ func (e *replyEncoder) encodeReply(to link.Address, reply *floor.Reply) (link.Ad
 
 // handleClientMessage reports whether a proposal or a probe was well-formed.
 func (g *group) handleClientMessage(now timeline.Instant, client link.Address, message floor.Message) bool {
-	if message.Kind == floor.MessageProposal {
-		g.handleProposal(now, client, message.Body)
+	if message.Kind.IsProposal() {
+		g.handleProposal(now, client, message.Kind, message.Body)
 	} else if !g.handleProbe(client, message.Body) {
 		return false
 	}

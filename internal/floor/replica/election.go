@@ -151,7 +151,7 @@ func (e *election) runTimers(now timeline.Instant) {
 
 func (e *election) runLeaderTimers(now timeline.Instant) {
 	g := e.group
-	if len(g.proposals) == 0 && now < e.getDeadline() {
+	if now < min(e.getDeadline(), g.getProposalDeadline()) {
 		return
 	}
 	e.nextBroadcast = now.Add(tickInterval)

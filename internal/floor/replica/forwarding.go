@@ -30,7 +30,7 @@ func (g *group) handleForwarded(now timeline.Instant, from link.Address, isPeer 
 	case err == nil && isPeer && message.Kind == floor.MessageReply:
 		g.node.mesh.Send(envelope.Client, envelope.Message)
 		return true
-	case err != nil || message.Kind != floor.MessageProposal && message.Kind != floor.MessageProbe:
+	case err != nil || !message.Kind.IsProposal() && message.Kind != floor.MessageProbe:
 		return false
 	case isPeer:
 		g.clients.forwardingPaths[envelope.Client] = forwardingPath{follower: from.Node, usedAt: now}

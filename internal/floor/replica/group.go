@@ -51,7 +51,7 @@ type group struct {
 	// hardState and lastPosition include writes that are in progress.
 	hardState    *raftpb.HardState
 	lastPosition logPosition
-	proposals    []*raftpb.Entry
+	proposals    proposalQueue
 	// matched is the last index that this incarnation has acknowledged, with the term in which it did.
 	matched logPosition
 	// leaderCommit is the leader's term, and the index that its messages assume a current follower to have.
@@ -229,7 +229,7 @@ func (g *group) handleMessage(now timeline.Instant, from link.Address, message f
 			g.transfer.queueResponse(message.Body)
 		}
 		return isPeer
-	case floor.MessageProposal, floor.MessageProbe:
+	case floor.MessageProposal, floor.MessagePacedProposal, floor.MessageDeferredProposal, floor.MessageProbe:
 		g.clients.observeDirectMessage(now, from)
 		return g.handleClientMessage(now, from, message)
 	case floor.MessageForwarded:
@@ -322,25 +322,6 @@ func (g *group) stepMessage(now timeline.Instant, message *raftpb.Message) bool 
 	return true
 }
 
-// handleProposal queues a client's proposal as one entry. The entry names the client, so whichever
-// replica leads when it commits can answer.
-func (g *group) handleProposal(now timeline.Instant, from link.Address, proposal []byte) {
-	if !g.election.isLeader {
-		g.clients.recipients = append(g.clients.recipients, from)
-		return
-	}
-	conditions := g.capacity.getGroupConditions(now)
-	if from.Node != g.node.config.Self {
-		conditions.LogEpoch = floor.GetLogEpoch(g.hardState.GetTerm())
-	}
-	g.queueProposal(from, floor.AppendConditions(slices.Clip(proposal), conditions))
-}
-
-func (g *group) queueProposal(from link.Address, proposal []byte) {
-	data := binary.BigEndian.AppendUint16(make([]byte, 0, entryHeaderSize+len(proposal)), uint16(from.Node))
-	g.proposals = append(g.proposals, &raftpb.Entry{Data: append(append(data, from.Port), proposal...)})
-}
-
 func (g *group) runTimers(now timeline.Instant) {
 	g.election.runTimers(now)
 	g.capacity.runTimers(now)
@@ -349,20 +330,13 @@ func (g *group) runTimers(now timeline.Instant) {
 
 // runPendingWork returns the next deadline, and whether it did anything that can cause more work.
 func (g *group) runPendingWork(now timeline.Instant) (deadline timeline.Instant, hasWorked bool) {
-	g.stepProposals()
-	deadline = min(g.recovery.runTimers(now), g.snapshots.runTimers(now), g.transfer.runTimers(now))
+	if now >= g.getProposalDeadline() {
+		g.stepProposals()
+	}
+	deadline = min(g.getProposalDeadline(), g.recovery.runTimers(now), g.snapshots.runTimers(now), g.transfer.runTimers(now))
 	hasWorked = g.processReady(now)
 	hasWorked = g.startJobs(now, &g.jobs) || hasWorked
 	return deadline, g.startJobs(now, &g.fileJobs) || hasWorked
-}
-
-func (g *group) stepProposals() {
-	if len(g.proposals) > 0 {
-		if g.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(g.node.config.Self)), Entries: g.proposals}) != nil {
-			g.node.stats.DroppedProposals += uint64(len(g.proposals))
-		}
-		g.proposals = nil
-	}
 }
 
 // processReady carries out Raft's pending actions, and reports whether there were any.

@@ -74,7 +74,7 @@ func (m *maintenance) proposeTick(now timeline.Instant, hasRunningClass bool, co
 		return
 	}
 	if tick := (floor.Batch{IsTick: true, CoreStatuses: m.coreStatuses}); len(tick.CoreStatuses) > 0 || hasRunningClass {
-		g.handleProposal(now, link.Address{Node: g.node.config.Self}, floor.EncodeBody(&tick))
+		g.handleProposal(now, link.Address{Node: g.node.config.Self}, floor.MessageDeferredProposal, floor.EncodeBody(&tick))
 	}
 	m.coreStatuses = nil
 	query := availability.CoreQuery{UnixSeconds: unixSeconds, LogEpoch: floor.GetLogEpoch(g.hardState.GetTerm())}
@@ -105,6 +105,6 @@ func (m *maintenance) proposeArchivals(now timeline.Instant, ended []class.ID) {
 	}
 	m.endTimes = endTimes
 	if len(batch.Archivals) > 0 {
-		g.handleProposal(now, link.Address{Node: g.node.config.Self}, floor.EncodeBody(&batch))
+		g.handleProposal(now, link.Address{Node: g.node.config.Self}, floor.MessageDeferredProposal, floor.EncodeBody(&batch))
 	}
 }
