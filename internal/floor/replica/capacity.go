@@ -54,7 +54,7 @@ func (c *capacity) runTimers(now timeline.Instant) {
 	c.wasFull = own.IsFull()
 	c.agreedUnixSeconds = g.findAgreedWallTime(now)
 	for i := 0; own != (floor.Conditions{}) && i < len(g.peers); i++ {
-		g.sendMessage(g.peers[i], floor.MessageCapacity, &own)
+		g.node.outbox.deferMessage(now, g.peers[i], floor.EncodeMessage(floor.MessageCapacity, g.id, &own))
 	}
 }
 

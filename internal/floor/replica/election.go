@@ -74,7 +74,8 @@ type followerState struct {
 	awaitedIndex uint64
 	awaitedAt    timeline.Instant
 	isLagging    bool
-	// unansweredTicks counts the heartbeats since the last response. It starts below 0, to allow for a long round trip.
+	// unansweredTicks counts the heartbeats since the last response. It starts below 0, to allow for a response that
+	// waits in a peerOutbox, and at first for a long round trip.
 	unansweredTicks int
 	// sentCommit is the commit index of the last append.
 	sentCommit uint64
@@ -203,7 +204,7 @@ func (e *election) observeMessage(now timeline.Instant, message *raftpb.Message)
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if e.isLeader && message.GetTerm() == e.group.hardState.GetTerm() {
 			follower := e.followers[message.GetFrom()]
-			follower.activeUntil, follower.unansweredTicks = now.Add(quorumTimeout), 0
+			follower.activeUntil, follower.unansweredTicks = now.Add(quorumTimeout), -1
 			if message.GetType() == raftpb.MsgAppResp {
 				follower.observeAppendResponse(message)
 			}

@@ -374,12 +374,22 @@ func (g *group) routeMessages(now timeline.Instant, messages []*raftpb.Message) 
 			g.prepareSend(now, message)
 			data, err := proto.MarshalOptions{}.MarshalAppend(floor.NewMessageHeader(floor.MessageRaft, g.id), message)
 			g.requireSuccess(err)
-			send := g.node.mesh.Send
-			if g.election.isLeader && message.GetType() == raftpb.MsgApp && g.election.followers[message.GetTo()].selectsBulk(message) {
-				send = g.node.sendBulk
-			}
-			send(link.Address{Node: link.NodeID(message.GetTo())}, data)
+			g.sendRaftMessage(now, message, data)
 		}
+	}
+}
+
+// sendRaftMessage sends data, which is the encoded message.
+func (g *group) sendRaftMessage(now timeline.Instant, message *raftpb.Message, data []byte) {
+	switch peer, kind := link.NodeID(message.GetTo()), message.GetType(); {
+	case kind == raftpb.MsgApp && g.election.isLeader && g.election.followers[message.GetTo()].selectsBulk(message):
+		g.node.sendBulk(link.Address{Node: peer}, data)
+	case kind == raftpb.MsgHeartbeatResp && len(message.GetContext()) == 0 && g.matched == g.lastPosition &&
+		g.matched.Index >= g.leaderCommit.Index:
+		// No read and no append waits for this response.
+		g.node.outbox.deferMessage(now, peer, data)
+	default:
+		g.node.outbox.sendMessage(now, peer, data)
 	}
 }
 

@@ -56,6 +56,7 @@ type Stats struct {
 type Node struct {
 	config  Config
 	mesh    link.Mesh
+	outbox  peerOutbox
 	random  *rand.Rand
 	storage *storage
 	groups  []*group
@@ -77,6 +78,7 @@ func NewNode(config Config, disk link.Disk, mesh link.Mesh, random *rand.Rand) (
 		config.SnapshotLogSize = defaultSnapshotLogSize
 	}
 	node := &Node{config: config, mesh: mesh, random: random, storage: &storage{disk: disk}, incarnation: random.Uint64() | 1}
+	node.outbox = peerOutbox{mesh: mesh, sentAt: make(map[link.NodeID]timeline.Instant)}
 	loader := newLogLoader(config.Self)
 	err := disk.Load([]byte{keyFile}, loader.loadPair)
 	if err == nil {
@@ -192,7 +194,7 @@ func (n *Node) Advance(now timeline.Instant) timeline.Instant {
 			hasWork = n.groups[i].startTasks(now)
 		}
 	}
-	deadline = min(deadline, n.storage.flushWrites(now))
+	deadline = min(deadline, n.outbox.sendDue(now), n.storage.flushWrites(now))
 	for _, g := range n.groups {
 		g.clients.sendRoles(now)
 		deadline = min(deadline, g.election.getDeadline())
