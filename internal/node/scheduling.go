@@ -14,6 +14,10 @@ import (
 // the default 3 ms. Its share of CPU time does not change.
 const coreTimeSlice = 500 * time.Microsecond
 
+// floorTimerSlack lengthens the sleeps of the runtime's monitor thread. It otherwise polls every 20 µs during each sync, and then hands
+// the processor to another thread.
+const floorTimerSlack = 2 * time.Millisecond
+
 // A relay asks for huge pages for this much of its heap. A worker's share holds about 4,000 viewers.
 const (
 	workerHeapSize     = 128 << 20
@@ -33,6 +37,10 @@ func (p *process) configureScheduling() {
 	case config.RoleCore:
 		if err := setTimeSlice(coreTimeSlice); err != nil {
 			p.logger.Debug("the kernel refused a short time slice", "error", err)
+		}
+	case config.RoleFloor:
+		if err := setTimerSlack(floorTimerSlack); err != nil {
+			p.logger.Debug("cannot set the timer slack", "error", err)
 		}
 	case config.RoleRelay:
 		if err := hugepage.AdviseHeap(min(p.self.GetWorkerCount()*workerHeapSize, maxAdvisedHeapSize)); err != nil {

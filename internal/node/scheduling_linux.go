@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -23,6 +24,14 @@ func setTimeSlice(slice time.Duration) error {
 	}
 	if err != nil {
 		return fmt.Errorf("set a time slice of %v: %w", slice, err)
+	}
+	return nil
+}
+
+// setTimerSlack lets the kernel delay the timers of every thread by slack. Later threads inherit it. It fails in a build with cgo.
+func setTimerSlack(slack time.Duration) error {
+	if _, _, errno := syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(slack), 0); errno != 0 {
+		return fmt.Errorf("set a timer slack of %v: %w", slack, errno)
 	}
 	return nil
 }

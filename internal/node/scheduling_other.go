@@ -8,3 +8,5 @@ import (
 )
 
 func setTimeSlice(time.Duration) error { return errors.ErrUnsupported }
+
+func setTimerSlack(time.Duration) error { return errors.ErrUnsupported }

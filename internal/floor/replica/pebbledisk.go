@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"sync"
 	"syscall"
@@ -230,7 +231,11 @@ func (d *pebbleDisk) Replace(mutations []link.Mutation) error {
 
 func (d *pebbleDisk) StartWrite(_ timeline.Instant, mutations []link.Mutation) {
 	d.isDurable = false
-	d.writer.Go(func() { d.completions <- d.commitMutations(mutations) })
+	d.writer.Go(func() {
+		// A short sync keeps its processor, so the messages to the followers must leave first.
+		runtime.Gosched()
+		d.completions <- d.commitMutations(mutations)
+	})
 }
 
 func (d *pebbleDisk) commitMutations(mutations []link.Mutation) error {
