@@ -260,7 +260,8 @@ func (d *Directory) Advance(now timeline.Instant) timeline.Instant {
 	deadline := timeline.Never
 	for _, tracker := range d.trackers {
 		isFollowed := d.followsLogEpochs && tracker.group != floor.DirectoryGroup
-		tracker.setActive(now, isFollowed || slices.ContainsFunc(d.calls, func(c *directoryCall) bool { return c.tracker == tracker }))
+		tracker.isIdle = !slices.ContainsFunc(d.calls, func(c *directoryCall) bool { return c.tracker == tracker })
+		tracker.setActive(now, isFollowed || !tracker.isIdle)
 		deadline = min(deadline, tracker.sendProbe(now, func() []floor.Watch { return nil }))
 	}
 	return deadline

@@ -12,6 +12,8 @@ import (
 const (
 	// probeInterval is the period of probes to a responsive leader, and so of hand counts.
 	probeInterval = 100 * time.Millisecond
+	// idleProbeInterval replaces it for an owner that waits for no answer. It leaves quorumLifetime 150 ms for a late reply.
+	idleProbeInterval = 250 * time.Millisecond
 	// searchInterval is the period of probes to all replicas while no leader responds.
 	searchInterval = 50 * time.Millisecond
 	// leaderTimeout is the silence after which a client searches for another leader.
@@ -46,6 +48,10 @@ type leaderTracker struct {
 	// activeSince is when the probes started, and quorumAt the last report of a quorum.
 	activeSince, quorumAt timeline.Instant
 	isActive              bool
+	// isIdle is set while the owner is active only to follow the log epoch.
+	isIdle bool
+	// probedAt is the time of the last probe.
+	probedAt timeline.Instant
 	// isLogEpochCommitted is set if the leader has applied an entry of the epoch of term.
 	isLogEpochCommitted bool
 	// confirmedEpoch was last current at confirmedAt, which is 0 before the first confirmation.
@@ -123,6 +129,13 @@ func (t *leaderTracker) sendProbe(now timeline.Instant, getWatches func() []floo
 	if now < t.nextProbe {
 		return t.nextProbe
 	}
+	if next := t.probedAt.Add(idleProbeInterval); t.isIdle && t.forwarder == 0 && t.hasQuorum(now) && t.quorumAt > t.probedAt {
+		// The leader has answered the last probe, so its silence since then is not held against it.
+		if t.searchAt = now.Add(leaderTimeout); now < next {
+			return next
+		}
+	}
+	t.probedAt = now
 	message := floor.EncodeMessage(floor.MessageProbe, t.group, &floor.Probe{Watches: getWatches(), HasLostQuorum: t.hasLostQuorum(now)})
 	if t.leader != 0 && now < t.searchAt {
 		t.sendMessage(t.forwarder, message)

@@ -44,12 +44,12 @@ const (
 const (
 	// A receiver reports progress at most once per reportInterval. A sender whose write has no report after
 	// reminderDelay, which is longer, sends a keepalive to get one.
-	reportInterval = 150 * time.Millisecond
-	reminderDelay  = 200 * time.Millisecond
+	reportInterval = 400 * time.Millisecond
+	reminderDelay  = 450 * time.Millisecond
 	// keepaliveInterval applies to an idle connection. It is long because a node may have hundreds.
 	keepaliveInterval = 2 * time.Second
 	// silenceTimeout is the time from a write without a progress report until the sender redials.
-	silenceTimeout = 600 * time.Millisecond
+	silenceTimeout = 850 * time.Millisecond
 	// bulkSilenceTimeout outlasts TCP's repeated retransmissions, because a redial restarts a large message from its first byte.
 	bulkSilenceTimeout = 5 * time.Second
 	// A node that has been unreachable for some time is dialed at that time divided by dialBackoffDivisor, so that hundreds of nodes do
