@@ -29,7 +29,7 @@ func TestOnlyCleanLinksOfAClassInAStormWaitForABatch(t *testing.T) {
 	for range duration / handBatchInterval {
 		raiseHand(1, true)
 	}
-	if count, limit := s.GetStats().SentBatches, uint64((duration+stormBurst)/stormBatchInterval+1); count > limit {
+	if count, limit := s.GetStats().SentBatches, uint64(duration/stormBatchInterval+stormBurst/stormRequestInterval+1); count > limit {
 		t.Errorf("%d hands took %d batches, expected at most %d", handCount, count, limit)
 	}
 	if !raiseHand(1, false) || !raiseHand(2, true) {

@@ -78,7 +78,7 @@ func NewNode(config Config, disk link.Disk, mesh link.Mesh, random *rand.Rand) (
 		config.SnapshotLogSize = defaultSnapshotLogSize
 	}
 	node := &Node{config: config, mesh: mesh, random: random, storage: &storage{disk: disk}, incarnation: random.Uint64() | 1}
-	node.outbox = peerOutbox{mesh: mesh, sentAt: make(map[link.NodeID]timeline.Instant)}
+	node.outbox = peerOutbox{node: node, sentAt: make(map[link.NodeID]timeline.Instant)}
 	loader := newLogLoader(config.Self)
 	err := disk.Load([]byte{keyFile}, loader.loadPair)
 	if err == nil {

@@ -10,7 +10,7 @@ import (
 // peerOutbox sends the Raft goroutine's messages to other replicas. Those that are not urgent wait for the next that is, so that they
 // share its write and the peer's wake-up.
 type peerOutbox struct {
-	mesh link.Mesh
+	node *Node
 	// waiting is in order of deadline.
 	waiting []waitingMessage
 	sentAt  map[link.NodeID]timeline.Instant
@@ -25,7 +25,7 @@ type waitingMessage struct {
 // sendMessage sends data after the messages that wait for peer.
 func (o *peerOutbox) sendMessage(now timeline.Instant, peer link.NodeID, data []byte) {
 	o.flushPeer(peer)
-	o.mesh.Send(link.Address{Node: peer}, data)
+	o.node.mesh.Send(link.Address{Node: peer}, data)
 	o.sentAt[peer] = now
 }
 
@@ -40,7 +40,7 @@ func (o *peerOutbox) deferMessage(now timeline.Instant, peer link.NodeID, data [
 func (o *peerOutbox) flushPeer(peer link.NodeID) {
 	o.waiting = slices.DeleteFunc(o.waiting, func(message waitingMessage) bool {
 		if message.peer == peer {
-			o.mesh.Send(link.Address{Node: peer}, message.data)
+			o.node.mesh.Send(link.Address{Node: peer}, message.data)
 		}
 		return message.peer == peer
 	})
