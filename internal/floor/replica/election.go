@@ -87,6 +87,7 @@ type followerState struct {
 	largeAppendIndex uint64
 	// backlogIndex ends the last append of a backlog, and is 0 once the follower has acknowledged it.
 	backlogIndex uint64
+	window       appendWindow
 }
 
 func (e *election) getDeadline() timeline.Instant {
@@ -207,6 +208,7 @@ func (e *election) observeMessage(now timeline.Instant, message *raftpb.Message)
 			follower.activeUntil, follower.unansweredTicks = now.Add(quorumTimeout), -1
 			if message.GetType() == raftpb.MsgAppResp {
 				follower.observeAppendResponse(message)
+				e.group.releaseAppends(now, follower, message)
 			}
 			if message.GetReject() {
 				e.observeRejection(now, message)

@@ -21,8 +21,6 @@ import (
 const (
 	maxAppendSize      = 1 << 20
 	maxInflightAppends = 1024
-	// maxInflightSize bounds what a follower that catches up stores in one write, and what heartbeats wait behind.
-	maxInflightSize = maxBulkWriteSize
 	// maxUncommittedSize bounds a leader's memory while it cannot commit.
 	maxUncommittedSize = 32 << 20
 	// entryOverhead is added to an entry's size when it counts toward the next snapshot.
@@ -52,6 +50,9 @@ type group struct {
 	hardState    *raftpb.HardState
 	lastPosition logPosition
 	proposals    proposalQueue
+	// delayedAppends wait for the next write to start. The appends since the start of the last one hold nextWriteSize bytes.
+	delayedAppends []*raftpb.Message
+	nextWriteSize  int
 	// matched is the last index that this incarnation has acknowledged, with the term in which it did.
 	matched logPosition
 	// leaderCommit is the leader's term, and the index that its messages assume a current follower to have.
@@ -147,7 +148,7 @@ func (g *group) startRaft() (err error) {
 		ID: uint64(g.node.config.Self), Storage: g.log, Applied: g.queuedIndex, Logger: libraryLogger{g.logger},
 		ElectionTick: checkQuorumTicks, HeartbeatTick: 1, PreVote: true, CheckQuorum: true,
 		AsyncStorageWrites: true, DisableProposalForwarding: true,
-		MaxSizePerMsg: maxAppendSize, MaxInflightMsgs: maxInflightAppends, MaxInflightBytes: maxInflightSize,
+		MaxSizePerMsg: maxAppendSize, MaxInflightMsgs: maxInflightAppends, MaxInflightBytes: maxWindowSize,
 		MaxUncommittedEntriesSize: maxUncommittedSize,
 	})
 	return err
@@ -252,13 +253,17 @@ func dispatchBody[T any](now timeline.Instant, peer link.NodeID, body []byte, ha
 	return true
 }
 
-// handleRaftMessage is the only way from the network into Raft. It withholds or amends what a replica
-// that may have lost data must not act on.
 func (g *group) handleRaftMessage(now timeline.Instant, peer link.NodeID, body []byte) bool {
 	message := &raftpb.Message{}
 	if proto.Unmarshal(body, message) != nil || message.GetFrom() != uint64(peer) {
 		return false
 	}
+	return message.GetType() == raftpb.MsgApp && g.delayAppend(message) || g.filterRaftMessage(now, peer, message)
+}
+
+// filterRaftMessage is the only way from the network into Raft. It withholds or amends what a replica
+// that may have lost data must not act on.
+func (g *group) filterRaftMessage(now timeline.Instant, peer link.NodeID, message *raftpb.Message) bool {
 	if !g.recovery.isAdmitted || g.isFromOverruledLog(now, message) {
 		return true
 	}
@@ -368,19 +373,23 @@ func (g *group) routeMessages(now timeline.Instant, messages []*raftpb.Message) 
 		case uint64(g.node.config.Self):
 			g.requireSuccess(g.raft.Step(message))
 		default:
-			if g.election.isRedundant(now, message) || !g.election.addUnansweredTicks(message) {
-				continue
+			if g.election.isLeader && message.GetType() == raftpb.MsgApp {
+				message = g.election.followers[message.GetTo()].window.admitAppend(now, message)
 			}
-			g.prepareSend(now, message)
-			data, err := proto.MarshalOptions{}.MarshalAppend(floor.NewMessageHeader(floor.MessageRaft, g.id), message)
-			g.requireSuccess(err)
-			g.sendRaftMessage(now, message, data)
+			if message != nil {
+				g.sendRaftMessage(now, message)
+			}
 		}
 	}
 }
 
-// sendRaftMessage sends data, which is the encoded message.
-func (g *group) sendRaftMessage(now timeline.Instant, message *raftpb.Message, data []byte) {
+func (g *group) sendRaftMessage(now timeline.Instant, message *raftpb.Message) {
+	if g.election.isRedundant(now, message) || !g.election.addUnansweredTicks(message) {
+		return
+	}
+	g.prepareSend(now, message)
+	data, err := proto.MarshalOptions{}.MarshalAppend(floor.NewMessageHeader(floor.MessageRaft, g.id), message)
+	g.requireSuccess(err)
 	switch peer, kind := link.NodeID(message.GetTo()), message.GetType(); {
 	case kind == raftpb.MsgApp && g.election.isLeader && g.election.followers[message.GetTo()].selectsBulk(message):
 		g.node.sendBulk(link.Address{Node: peer}, data)

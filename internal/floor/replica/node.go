@@ -196,6 +196,9 @@ func (n *Node) Advance(now timeline.Instant) timeline.Instant {
 	}
 	deadline = min(deadline, n.outbox.sendDue(now), n.storage.flushWrites(now))
 	for _, g := range n.groups {
+		if len(n.storage.mutations) == 0 && g.resumeAppends(now) {
+			deadline = now
+		}
 		g.clients.sendRoles(now)
 		deadline = min(deadline, g.election.getDeadline())
 	}

@@ -6,11 +6,7 @@ import "go.etcd.io/raft/v3/raftpb"
 const maxRepeatedAppendSize = 16 << 10
 
 func isLargeAppend(message *raftpb.Message) bool {
-	size := 0
-	for _, entry := range message.GetEntries() {
-		size += len(entry.GetData())
-	}
-	return size > maxRepeatedAppendSize
+	return getEntriesSize(message.GetEntries()) > maxRepeatedAppendSize
 }
 
 // selectsBulk reports whether a MsgApp takes the bulk connection. A backlog of committed entries does, because on a slow link it would

@@ -87,3 +87,23 @@ func TestTransferResumesAtOnceAfterItsLeadersReelection(t *testing.T) {
 	c.setIsolated(3, false, false)
 	c.waitUntil(3*time.Second, "the end of the transfer", func() bool { return pending.offer == nil })
 }
+
+func TestLogBacklogFillsMostOfALongLink(t *testing.T) {
+	t.Parallel()
+	for bitsPerSecond, classCount := range map[time.Duration]int{20e6: 12, 100e6: 32, 500e6: 96} {
+		c := newTestCluster(t, 53, 3, 1<<30)
+		c.setIsolated(3, true, true)
+		c.addLargeClasses(classCount)
+		c.nodes[1].mesh = &slowMesh{Mesh: c.nodes[1].mesh, cluster: c, bitsPerSecond: bitsPerSecond}
+		c.kernel.GetNodePath(1, 3).SetParams(c.kernel.GetTime(), netem.Params{Delay: 70*time.Millisecond - oneWayDelay})
+		c.setIsolated(3, false, false)
+		leader, follower, term := c.nodes[1].groups[0], c.nodes[3].groups[0], c.getShardStatus(1).Term
+		c.waitUntil(10*time.Second, "the first large append", func() bool { return leader.election.followers[3].backlogIndex != 0 })
+		elapsed := c.waitUntil(time.Minute, "the end of the backlog", func() bool { return follower.lastPosition == leader.lastPosition })
+		utilization := float64(classCount*chunkBatchSize*8) / float64(bitsPerSecond) / elapsed.Seconds()
+		t.Logf("%d bit/s: utilization %.2f", bitsPerSecond, utilization)
+		if c.requireEqualReplicas(); utilization < 0.7 || c.getShardStatus(1).Term != term {
+			t.Errorf("the utilization is below 0.7, or the term went from %d to %d", term, c.getShardStatus(1).Term)
+		}
+	}
+}
