@@ -151,6 +151,13 @@ func (e *election) runTimers(now timeline.Instant) {
 	}
 }
 
+// joinHeartbeat makes a leader's heartbeat due if it is less than half a tick away, so that a node's groups share their packets.
+func (e *election) joinHeartbeat(now timeline.Instant) {
+	if e.isLeader && e.getDeadline().Sub(now) <= tickInterval/2 {
+		e.nextTick, e.nextBroadcast = min(e.nextTick, now), min(e.nextBroadcast, now)
+	}
+}
+
 func (e *election) runLeaderTimers(now timeline.Instant) {
 	g := e.group
 	if now < min(e.getDeadline(), g.getProposalDeadline()) {

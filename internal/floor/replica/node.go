@@ -178,7 +178,11 @@ func (n *Node) Advance(now timeline.Instant) timeline.Instant {
 		// A leader cannot apply what it has not stored. Its silence makes the others elect a new one.
 		return n.storage.flushWrites(now)
 	}
+	isHeartbeatDue := slices.ContainsFunc(n.groups, func(g *group) bool { return g.election.isLeader && now >= g.election.getDeadline() })
 	for _, g := range n.groups {
+		if isHeartbeatDue {
+			g.election.joinHeartbeat(now)
+		}
 		g.runTimers(now)
 	}
 	deadline := timeline.Never
