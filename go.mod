@@ -10,6 +10,7 @@ require (
 	github.com/maypok86/otter/v2 v2.4.0
 	github.com/minio/minio-go/v7 v7.4.1
 	github.com/prometheus/common v0.72.0
+	github.com/restic/chunker v0.4.0
 	golang.org/x/image v0.48.0
 )
 

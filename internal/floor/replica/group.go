@@ -130,6 +130,7 @@ func newGroup(node *Node, id floor.Group, replicas []link.NodeID, stored *stored
 	g.recovery, g.service, g.election.group, g.snapshots.group = newRecovery(g), newService(g), g, g
 	g.maintenance.group, g.dataRequests = g, make(map[dataRequest]timeline.Instant)
 	g.clients = clientTable{group: g, expiries: map[link.Address]timeline.Instant{}, forwardingPaths: map[link.Address]forwardingPath{}}
+	g.snapshots.storedSegments = make(map[floor.PartID][]segment)
 	g.deletionIndex = stored.snapshot.GetMetadata().GetIndex()
 	g.transfer.group, g.capacity = g, capacity{group: g, reports: make(map[link.NodeID]capacityReport)}
 	g.recovery.hasLostData, g.recovery.isRestored = stored.hasLostData, stored.isRestored

@@ -51,7 +51,7 @@ func (s *storage) putPart(id floor.Group, part *floor.Part) {
 
 func checkPartPair(key, value []byte) error {
 	isFirst := (len(key) == partKeySize || len(key) == version2SlideKeySize) && len(value) >= partIndexSize
-	hasLaterKey := len(key) == segmentKeySize || len(key) == generationKeySize || len(key) == stagedKeySize
+	hasLaterKey := len(key) == segmentKeySize || len(key) == manifestKeySize || len(key) == stagedKeySize
 	if !isFirst && (!hasLaterKey || len(value) < partLengthSize) {
 		return errPartPair
 	}

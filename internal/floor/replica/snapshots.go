@@ -43,6 +43,8 @@ type snapshots struct {
 	nextWrite   timeline.Instant
 	// staged, if set, holds the first of dirtyParts.
 	staged *stagedWrite
+	// storedSegments holds the later segments of each large part that a snapshot of this process has written last.
+	storedSegments map[floor.PartID][]segment
 	// isRequired starts the next snapshot at once.
 	isRequired bool
 	// remnantIndex is the result of floor.Shard.GetRemnantIndex after the last entry.
@@ -107,7 +109,11 @@ func (s *snapshots) detectBurst(now timeline.Instant) {
 
 // newWriteJob returns the job that stores the next of dirtyParts. The first one of a snapshot lists them.
 func (s *snapshots) newWriteJob() job {
-	var batch *partBatch
+	var (
+		batch *partBatch
+		// segments is set if the last part of batch needs a staged write.
+		segments []segment
+	)
 	g, ids, storedIndex, targetIndex := s.group, s.dirtyParts, s.metadata.GetIndex(), s.targetIndex
 	prepare := func() {
 		if len(ids) == 0 {
@@ -122,13 +128,20 @@ func (s *snapshots) newWriteJob() job {
 			return
 		}
 		s.dirtyParts = ids
-		if count := len(batch.parts); count > 0 && len(batch.parts[count-1].Data) > maxBulkWriteSize {
+		if segments != nil {
 			s.staged, s.nextWrite = newStagedWrite(g.id, batch.parts, g.node.random.Uint64()), now
+			s.staged.reuseSegments(segments, s.storedSegments[batch.parts[len(batch.parts)-1].ID])
 		} else {
 			s.storeParts(batch.parts, nil)
 		}
 	}
-	return job{prepare: prepare, work: func() { batch.encodeParts() }, finish: func(timeline.Instant) { g.runAfterFileChanges(storeBatch) }}
+	work := func() {
+		batch.encodeParts()
+		if count := len(batch.parts); count > 0 && len(batch.parts[count-1].Data) > maxBulkWriteSize {
+			segments = splitByContent(batch.parts[count-1].Data)
+		}
+	}
+	return job{prepare: prepare, work: work, finish: func(timeline.Instant) { g.runAfterFileChanges(storeBatch) }}
 }
 
 // storeParts takes the last part's segments from staged, if that is set.
@@ -138,6 +151,7 @@ func (s *snapshots) storeParts(parts []floor.Part, staged *stagedWrite) {
 		s.writtenSize += len(parts[i].Data)
 		if staged != nil && i == len(parts)-1 {
 			g.node.storage.putStagedPart(g.id, staged)
+			s.storedSegments[parts[i].ID] = staged.segments
 			g.releaseBoardWhenDurable(parts[i])
 		} else {
 			size += len(parts[i].Data)
@@ -151,9 +165,14 @@ func (s *snapshots) storeParts(parts []floor.Part, staged *stagedWrite) {
 	s.scheduleWrite(size)
 }
 
-// storePart makes a staged write start again, because that may hold an older version of part.
+// forgetSegments precedes another write of the part id. A staged write starts again, because it may hold an older version.
+func (s *snapshots) forgetSegments(id floor.PartID) {
+	s.staged = nil
+	delete(s.storedSegments, id)
+}
+
 func (g *group) storePart(part floor.Part) {
-	g.snapshots.staged = nil
+	g.snapshots.forgetSegments(part.ID)
 	g.node.storage.putPart(g.id, &part)
 	g.releaseBoardWhenDurable(part)
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"encoding/binary"
+	"maps"
 	"slices"
 
 	"zuhra.academy/classroom/internal/floor"
@@ -10,50 +11,115 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 )
 
-// The logs of all groups wait behind each write. So the later segments of a large part are first stored in several writes,
-// under a random generation that no reader knows. One more write replaces the first segment, and names that generation.
+// The logs of all groups wait behind each write. So the later segments of a large part are first stored in several writes, under a
+// random generation that no reader knows. One more write replaces the first segment and the manifest, which lists the later ones.
+// A manifest also names the segments of earlier generations that have not changed.
 const (
 	maxBulkWriteSize = 1 << 20
-	// generationSuffix follows the part's key in the key of the current generation. A staged segment's key adds its generation and number.
-	generationSuffix                 byte = 0x80
-	generationKeySize, stagedKeySize      = partKeySize + 1, partKeySize + 11
+	// manifestSuffix follows the part's key in the key of its manifest. A staged segment's key adds its segmentID.
+	manifestSuffix                 byte = 0x80
+	manifestKeySize, stagedKeySize      = partKeySize + 1, partKeySize + 1 + segmentIDSize
+	// An entry of a manifest is a segmentID and the segment's 32-bit size.
+	generationSize, segmentIDSize, manifestEntrySize = 8, 10, 14
 )
+
+// segmentID is a 64-bit generation and a 16-bit number.
+type segmentID [segmentIDSize]byte
+
+// segment is a range of a part's data.
+type segment struct {
+	id         segmentID
+	start, end int
+	// digest is zero if it is not known.
+	digest   segmentDigest
+	isStored bool
+}
 
 // stagedWrite is a batch of parts whose last one exceeds maxBulkWriteSize. Any other write of that part deletes its segments.
 type stagedWrite struct {
-	parts []floor.Part
-	// prefix starts the key of each segment, and ends with the generation.
-	prefix []byte
-	// offset is that of the next segment in the last part's data.
-	offset int
+	parts       []floor.Part
+	manifestKey []byte
+	generation  uint64
+	// segments follow the first of the last part. Those that start before offset are stored.
+	segments []segment
+	offset   int
+	// previous lists the segments of the stored part, if they are known.
+	previous []segment
 }
 
+// newStagedWrite returns a write of every segment.
 func newStagedWrite(id floor.Group, parts []floor.Part, generation uint64) *stagedWrite {
-	prefix := binary.BigEndian.AppendUint64(append(newPartKey(id, parts[len(parts)-1].ID), generationSuffix), generation)
-	return &stagedWrite{parts: parts, prefix: slices.Clip(prefix), offset: partSegmentSize}
+	part := &parts[len(parts)-1]
+	write := &stagedWrite{parts: parts, manifestKey: append(newPartKey(id, part.ID), manifestSuffix), generation: generation}
+	for start := partSegmentSize; start < len(part.Data); start += partSegmentSize {
+		write.segments = append(write.segments, segment{start: start, end: min(start+partSegmentSize, len(part.Data))})
+	}
+	return write
 }
+
+// reuseSegments precedes the first write. segments is the result of splitByContent, and previous that of the stored part's write.
+func (w *stagedWrite) reuseSegments(segments, previous []segment) {
+	ids := make(map[segmentDigest]segmentID, len(previous))
+	for _, stored := range previous {
+		ids[stored.digest] = stored.id
+	}
+	for i := range segments {
+		segments[i].id, segments[i].isStored = ids[segments[i].digest]
+	}
+	w.segments, w.previous = segments, previous
+}
+
+func (w *stagedWrite) getSegmentKey(id segmentID) []byte { return slices.Concat(w.manifestKey, id[:]) }
 
 // putStagedSegments stores up to maxBulkWriteSize, and reports whether any segment was left.
 func (s *storage) putStagedSegments(write *stagedWrite) bool {
-	data, start := write.parts[len(write.parts)-1].Data, write.offset
+	data, writtenSize := write.parts[len(write.parts)-1].Data, 0
 	size := binary.BigEndian.AppendUint32(nil, uint32(len(data)))
-	for ; write.offset < min(len(data), start+maxBulkWriteSize); write.offset += partSegmentSize {
-		s.mutations = append(s.mutations, link.Mutation{
-			Key:   binary.BigEndian.AppendUint16(write.prefix, uint16(write.offset/partSegmentSize)),
-			Value: slices.Concat(size, data[write.offset:min(write.offset+partSegmentSize, len(data))]),
-		})
+	for number := range write.segments {
+		next := &write.segments[number]
+		if next.isStored {
+			continue
+		}
+		if writtenSize += next.end - next.start; writtenSize > maxBulkWriteSize {
+			break
+		}
+		binary.BigEndian.PutUint64(next.id[:], write.generation)
+		binary.BigEndian.PutUint16(next.id[generationSize:], uint16(number))
+		next.isStored, write.offset = true, next.end
+		s.mutations = append(s.mutations, link.Mutation{Key: write.getSegmentKey(next.id), Value: slices.Concat(size, data[next.start:next.end])})
 	}
-	return write.offset > start
+	return writtenSize > 0
 }
 
 // putStagedPart makes the staged segments current, and deletes all others of their part.
 func (s *storage) putStagedPart(id floor.Group, write *stagedWrite) {
+	var manifest []byte
+	isCurrent := make(map[segmentID]bool)
+	for _, old := range write.previous {
+		isCurrent[old.id] = false
+	}
+	for _, current := range write.segments {
+		manifest = binary.BigEndian.AppendUint32(append(manifest, current.id[:]...), uint32(current.end-current.start))
+		isCurrent[current.id] = true
+	}
+	// The keys between two current segments are replaced ones or, between generations, those of an interrupted write.
 	part := &write.parts[len(write.parts)-1]
+	start, hasGap := newPartKey(id, part.ID), true
+	for _, next := range slices.SortedFunc(maps.Keys(isCurrent), func(a, b segmentID) int { return bytes.Compare(a[:], b[:]) }) {
+		key := write.getSegmentKey(next)
+		if !isCurrent[next] {
+			hasGap = true
+			continue
+		}
+		if hasGap || !bytes.HasPrefix(start, key[:manifestKeySize+generationSize]) {
+			s.mutations = append(s.mutations, link.Mutation{Key: start, End: key})
+		}
+		start, hasGap = slices.Concat(key, []byte{0}), false
+	}
 	s.mutations = append(s.mutations,
-		link.Mutation{Key: newPartKey(id, part.ID), End: write.prefix},
-		link.Mutation{Key: slices.Concat(write.prefix, []byte{0xFF}), End: newPartEndKey(id, part.ID)},
+		link.Mutation{Key: start, End: newPartEndKey(id, part.ID)},
 		newFirstSegment(id, part),
-		link.Mutation{Key: write.prefix[:generationKeySize], Value: write.prefix[generationKeySize:]})
+		link.Mutation{Key: write.manifestKey, Value: manifest})
 }
 
 // queuePartWrite stores a part of a transfer after its files. The group's later writes of parts wait for it.
@@ -63,8 +129,7 @@ func (g *group) queuePartWrite(part floor.Part) {
 		return
 	}
 	g.fileJobs.addJob(job{isBulk: true, finish: func(timeline.Instant) {
-		// A snapshot's staged write starts again, as after storePart.
-		g.snapshots.staged = nil
+		g.snapshots.forgetSegments(part.ID)
 		write := newStagedWrite(g.id, []floor.Part{part}, g.node.random.Uint64())
 		g.runBulkWrite(0, func() bool {
 			if g.node.storage.putStagedSegments(write) {
@@ -75,19 +140,4 @@ func (g *group) queuePartWrite(part floor.Part) {
 			return false
 		})
 	}})
-}
-
-// partReader is loadPartPair for a store that may hold staged segments. It skips those of an unfinished write.
-type partReader struct{ currentPrefix []byte }
-
-func (r *partReader) loadPair(parts *[]floor.Part, key, value []byte) error {
-	switch {
-	case len(key) == generationKeySize:
-		r.currentPrefix = slices.Concat(key, value)
-	case len(key) != stagedKeySize:
-		return loadPartPair(parts, key, value)
-	case bytes.Equal(key[:stagedKeySize-2], r.currentPrefix):
-		return loadPartPair(parts, key[:segmentKeySize], value)
-	}
-	return nil
 }
