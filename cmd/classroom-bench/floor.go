@@ -23,6 +23,8 @@ type floorCommand struct {
 	RoundTrip     time.Duration `default:"70ms" help:"Round trip between any two of the three regions."`
 	FloorCPUs     int           `name:"floor-cpus" default:"2" enum:"1,2,3,4" help:"CPUs of each floor node in the storms, given 24 CPUs."`
 	Seed          uint64        `help:"Selects the students' order and choices, and the storm with the failover. By default it is random."`
+	Script        string        `type:"existingfile" help:"In place of --runs, run this program on the large class: SCRIPT CLUSTER_FILE URL CLASS."`
+	Strokes       int           `default:"50000" help:"Strokes on the board that --script finds."`
 }
 
 func (c *floorCommand) Run(ctx context.Context) error {
@@ -44,6 +46,9 @@ func (c *floorCommand) Run(ctx context.Context) error {
 		}
 	}
 	fmt.Printf("seed %d, CPUs reserved for floor nodes: %v\n", options.Seed, options.FloorCPUs)
+	if c.Script != "" {
+		return floorbench.RunScript(ctx, options, c.Strokes, c.Script)
+	}
 	var verdict error
 	for _, run := range c.Runs {
 		var rows []floorbench.Row

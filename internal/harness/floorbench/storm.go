@@ -77,12 +77,7 @@ func (r *stormRun) runLesson(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	token, err := r.IssueToken(largeClassName, auth.RoleTeacher, "teacher", "")
-	if err != nil {
-		return err
-	}
-	r.teacher, err = client.Join(ctx, r.GetAdminClient().GatewayURL, token, client.Options{})
-	if err != nil {
+	if err := r.joinTeacher(ctx); err != nil {
 		return err
 	}
 	defer r.teacher.Close()
@@ -123,6 +118,14 @@ func (r *stormRun) runLesson(ctx context.Context) (err error) {
 	}
 	r.rows = append(r.rows, newRow("floor node's CPU, s", cpuSeconds), newRow("floor node's peak memory, MB", float64(peakBytes)/1e6))
 	return r.checkAttendance(ctx)
+}
+
+func (r *stormRun) joinTeacher(ctx context.Context) error {
+	token, err := r.IssueToken(largeClassName, auth.RoleTeacher, "teacher", "")
+	if err == nil {
+		r.teacher, err = client.Join(ctx, r.GetAdminClient().GatewayURL, token, client.Options{})
+	}
+	return err
 }
 
 func sumTerms(groups []replica.GroupStatus) (sum uint64) {
