@@ -23,7 +23,7 @@ type floorCommand struct {
 	RoundTrip     time.Duration `default:"70ms" help:"Round trip between any two of the three regions."`
 	FloorCPUs     int           `name:"floor-cpus" default:"2" enum:"1,2,3,4" help:"CPUs of each floor node in the storms, given 24 CPUs."`
 	Seed          uint64        `help:"Selects the students' order and choices, and the storm with the failover. By default it is random."`
-	Script        string        `type:"existingfile" help:"In place of --runs, run this program on the large class: SCRIPT CLUSTER_FILE URL CLASS."`
+	Script        string        `type:"existingfile" help:"In place of --runs, fill a class and run SCRIPT CLUSTER_FILE URL CLASS."`
 	Strokes       int           `default:"50000" help:"Strokes on the board that --script finds."`
 }
 

@@ -59,7 +59,7 @@ func TestReportWithoutVisitsIsIncompleteIfItsClassMayPrecedeAttendance(t *testin
 		"format 2 with a visit":        {students: []report.StudentRecord{visitor}},
 		"format 3 without students":    {creator: floor.Actor{User: "teacher", Role: "teacher"}},
 	} {
-		record := directory.ClassRecord{Route: link.ClassRoute{Cores: link.Cores{1}, StartUnixSeconds: 1}, Creator: test.creator, Ended: true}
+		record := directory.ClassRecord{Route: link.ClassRoute{Cores: link.Cores{1}}, Creator: test.creator, Ended: true}
 		actual := newAttendance(record, &report.Page{Students: test.students})
 		var file strings.Builder
 		if err := actual.WriteCSV(&file, ','); err != nil || actual.IsIncomplete != test.isIncomplete ||

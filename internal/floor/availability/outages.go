@@ -94,6 +94,14 @@ func (h *OutageHistory) removeOutage(removed Outage) {
 	h.Outages = slices.DeleteFunc(h.Outages, func(outage Outage) bool { return outage == removed })
 }
 
+// isEarlierTimeUnrecorded reports whether a class without a dated entry is new, or may be from disk format 1. That format had no
+// reports, epochs or schedules.
+func (t *Tracker) isEarlierTimeUnrecorded() bool {
+	head := &t.state.Head
+	mayBeOfFormat1 := head.Epoch.Index == 0 && !head.Lifecycle.NeedsStart && t.state.HasRules(replicated.RulesOfFormat8)
+	return !t.hasReports && (head.Index == 0 || mayBeOfFormat1)
+}
+
 // getOutageHistory includes the outage that the entry being applied ends.
 func (t *Tracker) getOutageHistory() OutageHistory {
 	history := t.outages
@@ -105,10 +113,8 @@ func (t *Tracker) getOutageHistory() OutageHistory {
 	// A step back to another leader's clock can hide an outage of any length.
 	start, end = min(start, end), max(start, end)
 	duration := time.Duration(end-start) * time.Second
-	// A class from disk formats 1 to 3 has had entries without a time. Format 1 had no reports, epochs or schedules.
-	head := &t.state.Head
-	isUnrecorded := head.Index == 0 || head.Epoch.Index == 0 && !head.Lifecycle.NeedsStart && t.state.HasRules(replicated.RulesOfFormat8)
-	if start == 0 && end != 0 && isUnrecorded && !t.hasReports {
+	// A class from disk formats 1 to 3 has had entries without a time.
+	if start == 0 && end != 0 && t.isEarlierTimeUnrecorded() {
 		history.Outages = []Outage{{EndUnixSeconds: end}}
 	} else if start == 0 && t.state.HasRules(replicated.RulesOfFormat7) {
 		history.HasUndatedEntries = end != 0

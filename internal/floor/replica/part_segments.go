@@ -24,7 +24,8 @@ type segmentDigest [sha256.Size]byte
 // splitByContent returns the segments of data after its first. Their boundaries depend on the nearby bytes alone, so a change in one
 // position leaves the other segments as they were.
 func splitByContent(data []byte) (segments []segment) {
-	splitter := chunker.NewWithBoundaries(bytes.NewReader(data[partSegmentSize:]), segmentPolynomial, minContentSegmentSize, partSegmentSize)
+	reader := bytes.NewReader(data[partSegmentSize:])
+	splitter := chunker.NewWithBoundaries(reader, segmentPolynomial, minContentSegmentSize, partSegmentSize)
 	splitter.SetAverageBits(segmentBoundaryBitCount)
 	for buffer := make([]byte, partSegmentSize); ; {
 		// The only error is the end of data.

@@ -126,7 +126,8 @@ func FuzzPartManifest(f *testing.F) {
 		}
 		// A part that lacks a segment keeps only its first, and so fails to decode.
 		if parts, err := loadParts(disk); err == nil && len(parts[0].Data) > 2 {
-			if expected := bytes.Repeat(value[partLengthSize:], len(manifest)/manifestEntrySize); !bytes.Equal(parts[0].Data[2:], expected) {
+			expected := bytes.Repeat(value[partLengthSize:], len(manifest)/manifestEntrySize)
+			if !bytes.Equal(parts[0].Data[2:], expected) {
 				t.Errorf("the later segments are %x, expected %x", parts[0].Data[2:], expected)
 			}
 		}

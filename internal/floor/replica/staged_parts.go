@@ -86,7 +86,8 @@ func (s *storage) putStagedSegments(write *stagedWrite) bool {
 		binary.BigEndian.PutUint64(next.id[:], write.generation)
 		binary.BigEndian.PutUint16(next.id[generationSize:], uint16(number))
 		next.isStored, write.offset = true, next.end
-		s.mutations = append(s.mutations, link.Mutation{Key: write.getSegmentKey(next.id), Value: slices.Concat(size, data[next.start:next.end])})
+		value := slices.Concat(size, data[next.start:next.end])
+		s.mutations = append(s.mutations, link.Mutation{Key: write.getSegmentKey(next.id), Value: value})
 	}
 	return writtenSize > 0
 }
