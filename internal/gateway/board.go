@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"mime"
 	"net/http"
+	"runtime"
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"zuhra.academy/classroom/internal/api"
@@ -26,6 +29,8 @@ const (
 	boardPDFTimeout = 4 * time.Minute
 	// maxHeldSlideCount bounds the converted slides of all exports. The largest board leaves a third of it to others.
 	maxHeldSlideCount = class.MaxPageCount * 3 / 2
+	// An export reads maxSlideReadCount slides at a time. All exports together convert maxConversionCount, on at most half of the CPUs.
+	maxSlideReadCount, maxConversionCount = 8, 2
 )
 
 // exportLimits is safe for concurrent use.
@@ -37,9 +42,8 @@ type exportLimits struct {
 }
 
 func newExportLimits() exportLimits {
-	return exportLimits{
-		newClassLimiter(1), semaphore.NewWeighted(maxHeldSlideCount), semaphore.NewWeighted(1), semaphore.NewWeighted(maxNotesReadCount),
-	}
+	conversions := semaphore.NewWeighted(int64(min(max(runtime.GOMAXPROCS(0)/2, 1), maxConversionCount)))
+	return exportLimits{newClassLimiter(1), semaphore.NewWeighted(maxHeldSlideCount), conversions, semaphore.NewWeighted(maxNotesReadCount)}
 }
 
 // pdfReply is a reply that is sent as a file to save, not as JSON.
@@ -77,7 +81,7 @@ func newPDFReply(record directory.ClassRecord, data []byte) pdfReply {
 	return pdfReply{fileName: record.Name + " " + date + ".pdf", data: data}
 }
 
-// renderBoard takes turns with other classes for each slide, because converting the slides is nearly all of the work.
+// renderBoard takes turns with other classes for each slide.
 func (g *Gateway) renderBoard(ctx context.Context, record directory.ClassRecord, isShownOnly bool) ([]byte, error) {
 	release, err := g.exports.classes.acquireSlot(ctx, record.Name)
 	if err != nil {
@@ -91,17 +95,39 @@ func (g *Gateway) renderBoard(ctx context.Context, record directory.ClassRecord,
 		return nil, err
 	}
 	return runLimited(ctx, g.exports.heldSlides, int64(len(slides)), func() ([]byte, error) {
-		for id := range slides {
-			file, err := g.readSlide(ctx, record, id)
-			if err == nil {
-				slides[id], err = runLimited(ctx, g.exports.conversions, 1, func() ([]byte, error) { return boardpdf.ConvertToJPEG(file) })
-			}
-			if err != nil {
-				return nil, fmt.Errorf("slide %d: %w", id, err)
-			}
+		if err := g.convertSlides(ctx, record, slides); err != nil {
+			return nil, err
 		}
 		return runLimited(ctx, g.renderings, 1, func() ([]byte, error) { return g.assemblePDF(ctx, record, isShownOnly, slides) })
 	})
+}
+
+// convertSlides sets each value of slides to the JPEG image of its key.
+func (g *Gateway) convertSlides(ctx context.Context, record directory.ClassRecord, slides map[class.SlideID][]byte) error {
+	ids, images := slices.Collect(maps.Keys(slides)), make([][]byte, len(slides))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxSlideReadCount)
+	for index := range ids {
+		group.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return newUnavailableError(err)
+			}
+			file, err := g.readSlide(ctx, record, ids[index])
+			if err == nil {
+				convertFile := func() ([]byte, error) { return boardpdf.ConvertToJPEG(file) }
+				images[index], err = runLimited(ctx, g.exports.conversions, 1, convertFile)
+			}
+			if err != nil {
+				return fmt.Errorf("slide %d: %w", ids[index], err)
+			}
+			return nil
+		})
+	}
+	err := group.Wait()
+	for index, id := range ids {
+		slides[id] = images[index]
+	}
+	return err
 }
 
 // selectPages returns the board and the indexes of the pages to export, in ascending order.

@@ -42,7 +42,7 @@ func TestExportDoesNotWaitForAnotherClassSlides(t *testing.T) {
 		g := New(gatewayConfig)
 		for name, slideCount := range map[string]class.ID{"large": 100, "small": 2} {
 			go func() {
-				start, expected := time.Now(), time.Duration(slideCount)*time.Second
+				start, expected := time.Now(), time.Duration((slideCount+maxSlideReadCount-1)/maxSlideReadCount)*time.Second
 				_, err := g.renderBoard(t.Context(), directory.ClassRecord{Name: name, Route: link.ClassRoute{ID: slideCount}}, false)
 				if err != nil || time.Since(start) != expected {
 					t.Errorf("the export of the %s board took %v, expected %v: %v", name, time.Since(start), expected, err)
