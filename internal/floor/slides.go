@@ -1,13 +1,18 @@
 package floor
 
 import (
+	"slices"
+
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor/board"
 	"zuhra.academy/classroom/internal/floor/fence"
 	"zuhra.academy/classroom/internal/link"
 )
 
-// SlideWrite with the zero Fence stores one chunk of an image, and reads a fence once the image is whole. With that fence and
+// MaxSlideWriteSize bounds SlideWrite.Data.
+const MaxSlideWriteSize = 8 * ChunkSize
+
+// SlideWrite with the zero Fence stores chunks of an image, and reads a fence once the image is whole. With that fence and
 // no chunk, it makes the image the slide of Page. An image of Size 0 removes the page's slide.
 type SlideWrite struct {
 	Class class.ID   `cbor:"1,keyasint"`
@@ -16,7 +21,7 @@ type SlideWrite struct {
 	Token uint64           `cbor:"3,keyasint"`
 	Page  uint16           `cbor:"4,keyasint,omitempty"`
 	Image board.SlideImage `cbor:"5,keyasint"`
-	// Data is the image's Chunk at Offset.
+	// Data holds whole Chunks of the image, from Offset. In the logs of disk formats up to 7 it holds one.
 	Offset int    `cbor:"6,keyasint,omitempty"`
 	Data   []byte `cbor:"7,keyasint,omitempty"`
 	// Fence is nil in the logs of disk formats 1 to 3, in which the last chunk changes the page.
@@ -51,9 +56,22 @@ type SlideChunk struct {
 func (w *SlideWrite) isValid() bool {
 	slide := class.Slide{Width: w.Image.Width, Height: w.Image.Height}
 	hasValidImage := w.Image.Size > 0 && w.Image.Size <= class.MaxSlideSize && slide.HasValidSize()
-	hasValidChunk := w.Offset >= 0 && w.Offset%ChunkSize == 0 && len(w.Data) == min(w.Image.Size-w.Offset, ChunkSize)
+	size, remainingSize := len(w.Data), w.Image.Size-w.Offset
+	hasValidChunk := w.Offset >= 0 && w.Offset%ChunkSize == 0 && size <= MaxSlideWriteSize &&
+		(size == remainingSize || size > 0 && size < remainingSize && size%ChunkSize == 0)
 	return w.Class != 0 && w.Page < class.MaxPageCount && (hasValidImage || w.Image == board.SlideImage{}) &&
 		(hasValidChunk || w.isFenced())
+}
+
+// splitData returns the chunks of Data that start below the offset end, for the slide id.
+func (w *SlideWrite) splitData(id class.SlideID, end int) (chunks []Chunk) {
+	offset := w.Offset
+	for data := range slices.Chunk(w.Data[:min(len(w.Data), end-w.Offset)], ChunkSize) {
+		chunks = append(chunks, Chunk{File: FileID(id), Number: uint16(offset / ChunkSize), Data: data})
+		offset += len(data)
+		chunks[len(chunks)-1].IsLast = offset == w.Image.Size
+	}
+	return chunks
 }
 
 func (w *SlideWrite) isFenced() bool { return w.Fence != nil && w.Fence.Index != 0 }
@@ -89,9 +107,8 @@ func (s *Shard) applySlideWrite(index uint64, origin link.Address, write *SlideW
 	}
 	// In a store of format version 2, a class's part can list a chunk that only the log holds.
 	if id, storedSize := state.slides.FindSlide(write.Image); id != 0 && !write.isFenced() && write.Offset < storedSize {
-		chunk := Chunk{File: FileID(id), Number: uint16(write.Offset / ChunkSize), Data: write.Data}
-		chunk.IsLast = write.Offset+len(write.Data) == write.Image.Size
-		s.fileChanges = append(s.fileChanges, FileChange{Class: state.id, Index: index, Chunks: []Chunk{chunk}})
+		chunks := write.splitData(id, storedSize)
+		s.fileChanges = append(s.fileChanges, FileChange{Class: state.id, Index: index, Chunks: chunks})
 	}
 }
 

@@ -135,3 +135,26 @@ func TestSlidesSurviveReplayOntoPartsOfAnyAge(t *testing.T) {
 		}
 	}
 }
+
+func TestWriteOfSeveralChunksStoresThemOnlyAtTheStoredSize(t *testing.T) {
+	s, image := newTestShard(t), newImage(1, 5*ChunkSize+7)
+	writeRange := func(start, end int) {
+		write := newSlideWrites(0, image)[0]
+		write.Offset, write.Data = start, image[start:end]
+		s.applyWrite(write)
+	}
+	for _, step := range []struct{ start, end, expectedSize int }{
+		{0, 2 * ChunkSize, 2 * ChunkSize},
+		{ChunkSize, 4 * ChunkSize, 2 * ChunkSize},
+		{2 * ChunkSize, 3*ChunkSize + 1, 2 * ChunkSize},
+		{2 * ChunkSize, len(image), len(image)},
+	} {
+		writeRange(step.start, step.end)
+		if size := s.readClass(testRoute.ID).slides[0].StoredSize; size != step.expectedSize {
+			t.Fatalf("%d bytes are stored after the write %+v", size, step)
+		}
+	}
+	if !bytes.Equal(s.readFile(1), image) {
+		t.Error("the slide differs from its upload")
+	}
+}

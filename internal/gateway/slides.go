@@ -12,6 +12,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -36,9 +37,10 @@ const (
 	maxBufferedUploadSize = 128 << 20
 	// One image above smallPixelCount is decoded at a time, and the smaller ones have a queue of their own.
 	smallPixelCount, maxSmallConversionCount = 4_200_000, 2
-	// maxShardChunkCount bounds the chunks that a gateway has in one shard's log at a time, and so what a
-	// stroke of another class can wait behind.
-	maxShardChunkCount = 2
+	// maxShardWriteCount bounds the writes that a gateway has in one shard's log at a time, and so what a stroke of another class can
+	// wait behind. Each has as many chunks as the shard's last one committed in slideWriteDuration.
+	maxShardWriteCount = 2
+	slideWriteDuration = 200 * time.Millisecond
 )
 
 var errFileTooLarge = newError(http.StatusRequestEntityTooLarge, api.CodeTooLarge,
@@ -48,7 +50,9 @@ var errFileTooLarge = newError(http.StatusRequestEntityTooLarge, api.CodeTooLarg
 type uploadLimits struct {
 	classes                                          *classLimiter
 	bufferedSize, smallConversions, largeConversions *semaphore.Weighted
-	shardChunks                                      [math.MaxUint8 + 1]*semaphore.Weighted
+	shardWrites                                      [math.MaxUint8 + 1]*semaphore.Weighted
+	// writeSizes holds each shard's next size in bytes, before rounding to chunks.
+	writeSizes [math.MaxUint8 + 1]atomic.Int64
 }
 
 func newUploadLimits() *uploadLimits {
@@ -56,8 +60,8 @@ func newUploadLimits() *uploadLimits {
 		classes: newClassLimiter(maxClassUploadCount), bufferedSize: semaphore.NewWeighted(maxBufferedUploadSize),
 		smallConversions: semaphore.NewWeighted(maxSmallConversionCount), largeConversions: semaphore.NewWeighted(1),
 	}
-	for shard := range limits.shardChunks {
-		limits.shardChunks[shard] = semaphore.NewWeighted(maxShardChunkCount)
+	for shard := range limits.shardWrites {
+		limits.shardWrites[shard] = semaphore.NewWeighted(maxShardWriteCount)
 	}
 	return limits
 }
@@ -179,7 +183,7 @@ func (g *Gateway) deleteSlide(ctx context.Context, request *http.Request) (any, 
 	return struct{}{}, err
 }
 
-// storeSlide commits image one chunk at a time, and skips the chunks that an earlier upload has stored.
+// storeSlide commits image a few chunks at a time, and skips the chunks that an earlier upload has stored.
 func (g *Gateway) storeSlide(
 	ctx context.Context, running api.Class, write floor.SlideWrite, image slideimage.Image,
 ) (class.SlideID, error) {
@@ -188,9 +192,20 @@ func (g *Gateway) storeSlide(
 		write.Image = board.SlideImage{Digest: sha256.Sum256(image.Data), Size: len(image.Data), Width: image.Width, Height: image.Height}
 	}
 	for {
-		write.Data = image.Data[write.Offset:min(write.Offset+floor.ChunkSize, len(image.Data))]
-		progress, err := runLimited(ctx, g.uploads.shardChunks[running.Shard], 1, func() (floor.SlideProgress, error) {
+		progress, err := runLimited(ctx, g.uploads.shardWrites[running.Shard], 1, func() (floor.SlideProgress, error) {
+			nextSize, start := &g.uploads.writeSizes[running.Shard], time.Now()
+			size := max((int(nextSize.Load())+floor.ChunkSize-1)/floor.ChunkSize, 1) * floor.ChunkSize
+			write.Data = image.Data[write.Offset:min(write.Offset+size, len(image.Data))]
 			progress, err := g.config.Directory.WriteSlide(ctx, running.GetRoute(), write)
+			elapsed := time.Since(start)
+			if progress.StoredSize == len(image.Data) {
+				// A second commit has changed the page.
+				elapsed /= 2
+			}
+			// A short write that was in time says nothing about a larger one.
+			if len(write.Data) == size || elapsed > slideWriteDuration {
+				nextSize.Store(min(int64(len(write.Data))*int64(slideWriteDuration)/int64(elapsed+1), floor.MaxSlideWriteSize))
+			}
 			return progress, describeWriteError(running.Name, err)
 		})
 		if err != nil || progress.StoredSize >= len(image.Data) {

@@ -7,6 +7,7 @@ import (
 	"image/png"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"zuhra.academy/classroom/internal/api"
@@ -86,5 +87,37 @@ func TestSlideFollowsTheScheduleAfterAnInterruptedCreation(t *testing.T) {
 	requireValue(g.storeSlide(t.Context(), running, floor.SlideWrite{}, slideimage.Image{Data: []byte{1}, Width: 1, Height: 1}))
 	if events := directory.shard.ReadUpdate(running.ID, 1).Events; len(events) != 2 || events[0].Kind != class.EventSchedule {
 		t.Errorf("the events are %+v, expected EventSchedule before the slide", events)
+	}
+}
+
+// distantShard commits each write after a round trip and the transfer of its data, and the change of the page after another.
+type distantShard struct {
+	*fakeDirectory
+	roundTrip      time.Duration
+	bytesPerSecond int
+	sizes          *[]int
+}
+
+func (s distantShard) WriteSlide(_ context.Context, _ link.ClassRoute, write floor.SlideWrite) (floor.SlideProgress, error) {
+	*s.sizes = append(*s.sizes, len(write.Data))
+	time.Sleep(s.roundTrip + time.Duration(len(write.Data))*time.Second/time.Duration(s.bytesPerSecond))
+	if write.Offset+len(write.Data) == write.Image.Size {
+		time.Sleep(s.roundTrip)
+	}
+	return floor.SlideProgress{StoredSize: write.Offset + len(write.Data)}, nil
+}
+
+func TestSlideWritesGrowOnlyOnAFastLink(t *testing.T) {
+	for bytesPerSecond, expectedCount := range map[int]int{100e6: 4, 100e3: class.MaxSlideSize / floor.ChunkSize} {
+		synctest.Test(t, func(t *testing.T) {
+			var sizes []int
+			shard := distantShard{roundTrip: 80 * time.Millisecond, bytesPerSecond: bytesPerSecond, sizes: &sizes}
+			g := &Gateway{config: Config{Directory: shard}, uploads: newUploadLimits()}
+			largest := slideimage.Image{Data: make([]byte, class.MaxSlideSize)}
+			requireValue(g.storeSlide(t.Context(), api.Class{}, floor.SlideWrite{}, largest))
+			if len(sizes) != expectedCount {
+				t.Errorf("at %d bytes/s the writes have the sizes %v, expected %d writes", bytesPerSecond, sizes, expectedCount)
+			}
+		})
 	}
 }

@@ -5,6 +5,7 @@ Usage: SLIDE_COUNT=100 bin/classroom-bench floor --students 30000 --strokes 5000
 
 It prints the first call's milliseconds, then the slower of two repetitions where a call can be repeated. It needs ffmpeg.
 """
+import gzip
 import json
 import os
 import subprocess
@@ -82,14 +83,14 @@ def time_slides():
 def time_reports():
     for path in ("", "/attendance", "/attendance.csv", "/questions", "/questions.csv", "/audit", "/usage", "/board.pdf"):
         time_request("GET", CLASS_PATH + path, count=2)
-    for path in ("/notes", "/notes/0", "/notes/0/slides/1"):
-        time_request("GET", CLASS_PATH + path, token=STUDENT_TOKEN)
+    page = json.loads(time_request("GET", f"{CLASS_PATH}/notes", token=STUDENT_TOKEN))["pages"][-1]["page"]
+    slide = json.loads(gzip.decompress(time_request("GET", f"{CLASS_PATH}/notes/{page}", token=STUDENT_TOKEN)))["slide"]["id"]
+    time_request("GET", f"{CLASS_PATH}/notes/{page}/slides/{slide}", token=STUDENT_TOKEN)
 
 
 def time_running_class():
     for path in ("/", "/v1/health", "/v1/classes", "/v1/status", "/v1/capacity", "/v1/members", f"{CLASS_PATH}/people/{STUDENT}"):
         time_request("GET", path)
-    time_request("GET", f"{CLASS_PATH}/encoder")
     time_request("POST", "/v1/tokens", {"class": CLASS_NAME, "role": "student", "user": "other"})
     time_request("POST", "/v1/join", {"token": STUDENT_TOKEN, "fingerprint": ":".join(["AB"] * 32)})
     time_request("POST", "/v1/classes", {"name": "other"}, count=1)
