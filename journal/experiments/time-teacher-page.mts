@@ -7,14 +7,14 @@
 
 import { execFileSync } from "node:child_process";
 import { setTimeout as sleep } from "node:timers/promises";
+import { launchBrowser } from "../../web/test/support/browser";
+import { binary, runInScope } from "../../web/test/support/cluster";
 
 const [clusterFile, gatewayUrl, className] = process.argv.slice(2);
-const { launchBrowser } = await import(`${process.cwd()}/test/support/browser.ts`);
-const { binary, runInScope } = await import(`${process.cwd()}/test/support/cluster.ts`);
 const claims = ["--class", className, "--role", "teacher", "--user", "teacher"];
 const token = execFileSync(binary, ["token", "--config", clusterFile, ...claims], { encoding: "utf8" }).trim();
 
-await runInScope(async (scope: unknown) => {
+await runInScope(async (scope) => {
   const browser = await launchBrowser(scope);
   const page = await browser.newPage({ viewport: { width: 1366, height: 768 } });
   page.setDefaultTimeout(60_000);

@@ -24,6 +24,8 @@ const (
 	pageLength  = 842
 	blankAspect = 16.0 / 9
 	jpegQuality = 80
+	// pathUnit is the resolution of strokes in points, which is 1,440 dots an inch. The operators for one point take maxPointSize bytes.
+	pathUnit, maxPointSize = 0.05, 40
 )
 
 // Render returns a PDF of the pages of board with pageIndexes. readSlide returns a JPEG, PNG or WebP image.
@@ -117,26 +119,36 @@ func drawGrid(document *fpdf.Fpdf, size fpdf.SizeType) {
 	}
 }
 
-// drawStroke draws one path for a highlight, and otherwise one for each run of points with the same pressure.
+// drawStroke draws one path for a highlight, and otherwise one for each run of points with the same width. It writes the operators
+// itself, with integers in path units, because formatting each number through fpdf took most of a large board's time.
 func drawStroke(document *fpdf.Fpdf, stroke *class.Stroke, size fpdf.SizeType) {
-	convertPoint := func(point class.Point) (x, y float64) {
-		return float64(point.X) * size.Wd / math.MaxUint16, float64(point.Y) * size.Ht / math.MaxUint16
-	}
 	setDrawColor(document, stroke.Color)
 	if stroke.IsHighlight {
 		document.SetAlpha(class.HighlightOpacityPercent/100.0, "Normal")
 		defer document.SetAlpha(1, "Normal")
 	}
-	getWidth := func(index int) float64 {
-		return class.GetLineWidth(float64(stroke.Width), stroke.Points[index].Pressure, stroke.IsHighlight)
+	content := fmt.Appendf(make([]byte, 0, maxPointSize*(len(stroke.Points)+1)), "q %g 0 0 %[1]g 0 0 cm\n", pathUnit)
+	appendPoint := func(point class.Point, operator string) {
+		// The vertical axis of a PDF points up.
+		for _, length := range [2]float64{float64(point.X) * size.Wd, float64(math.MaxUint16-point.Y) * size.Ht} {
+			content = append(strconv.AppendInt(content, convertToPathUnits(length/math.MaxUint16), 10), ' ')
+		}
+		content = append(content, operator...)
+	}
+	getWidth := func(index int) int64 {
+		width := class.GetLineWidth(float64(stroke.Width), stroke.Points[index].Pressure, stroke.IsHighlight)
+		return convertToPathUnits(width * size.Wd / class.PageWidth)
 	}
 	for index := 0; index < len(stroke.Points); {
 		width := getWidth(index)
-		document.SetLineWidth(width * size.Wd / class.PageWidth)
-		document.MoveTo(convertPoint(stroke.Points[max(index-1, 0)]))
+		content = append(strconv.AppendInt(content, width, 10), " w "...)
+		appendPoint(stroke.Points[max(index-1, 0)], "m ")
 		for ; index < len(stroke.Points) && getWidth(index) == width; index++ {
-			document.LineTo(convertPoint(stroke.Points[index]))
+			appendPoint(stroke.Points[index], "l ")
 		}
-		document.DrawPath("S")
+		content = append(content, "S\n"...)
 	}
+	document.RawWriteBuf(bytes.NewReader(append(content, 'Q')))
 }
+
+func convertToPathUnits(points float64) int64 { return int64(math.Round(points / pathUnit)) }

@@ -4,11 +4,15 @@ import (
 	"bytes"
 	"encoding/base64"
 	"errors"
+	"fmt"
 	"image"
 	"image/jpeg"
 	"io/fs"
+	"math"
 	"slices"
 	"testing"
+
+	"codeberg.org/go-pdf/fpdf"
 
 	"zuhra.academy/classroom/internal/class"
 )
@@ -75,5 +79,20 @@ func TestRenderAcceptsAJPEGInRGB(t *testing.T) {
 func TestTitleKeepsSupplementaryCharacters(t *testing.T) {
 	if file, err := Render("\U0001F4D0", &class.Board{}, nil, nil); !bytes.Contains(file, []byte("/Title (\xFE\xFF\xD8\x3D\xDC\xD0)")) {
 		t.Errorf("the PDF lacks the title in UTF-16: %v", err)
+	}
+}
+
+func TestStrokeHasOnePathForEachWidth(t *testing.T) {
+	document, size := fpdf.New("P", "pt", "A4", ""), fpdf.SizeType{Wd: 800, Ht: 400}
+	document.SetCompression(false)
+	document.AddPageFormat("P", size)
+	points := []class.Point{{}, {X: math.MaxUint16}, {X: math.MaxUint16 / 2, Y: math.MaxUint16, Pressure: math.MaxUint8}}
+	drawStroke(document, &class.Stroke{Width: 10, Points: points}, size)
+	getWidth := func(pressure uint8) float64 { return class.GetLineWidth(10, pressure, false) * 16000 / class.PageWidth }
+	expected := fmt.Sprintf("q 0.05 0 0 0.05 0 0 cm\n%.0f w 0 8000 m 0 8000 l 16000 8000 l S\n%.0f w 16000 8000 m 8000 0 l S\nQ\n",
+		getWidth(0), getWidth(math.MaxUint8))
+	var file bytes.Buffer
+	if err := document.Output(&file); err != nil || !bytes.Contains(file.Bytes(), []byte(expected)) {
+		t.Errorf("the PDF is %q, expected it to contain %q: %v", &file, expected, err)
 	}
 }
