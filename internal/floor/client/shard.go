@@ -22,9 +22,8 @@ const (
 	stormBatchInterval   = 40 * time.Millisecond
 	// maxClassRateCount bounds shardClient.classRates.
 	maxClassRateCount = 1024
-	// A teacher whose requests are strokes at most maxWritingGap apart is writing. Until writingTimeout after the last, their stamps
-	// wait for the next proposal and share its Raft round. That delays only the teacher's answer (journal/fixed-costs.md).
-	maxWritingGap  = 500 * time.Millisecond
+	// A teacher whose strokes overlap in flight is writing. For writingTimeout, the stamps of strokes then wait for the next
+	// proposal and share its Raft round. That delays only the teacher's answer (journal/fixed-costs.md).
 	writingTimeout = 150 * time.Millisecond
 	// maxBatchCommandCount keeps a log entry below about 300 KB.
 	maxBatchCommandCount = 256
@@ -98,8 +97,8 @@ type shardClient struct {
 
 	retained retainedAnswers
 
-	// A stroke before nextStrokeDeadline continues the teacher's writing. Stamps wait until writingUntil.
-	nextStrokeDeadline, writingUntil timeline.Instant
+	lastStroke   *call
+	writingUntil timeline.Instant
 }
 
 func (s *shardClient) startCall(now timeline.Instant, origin link.ConnID, command floor.Command) *call {
@@ -114,24 +113,18 @@ func (s *shardClient) startCall(now timeline.Instant, origin link.ConnID, comman
 	if command.Request.Kind.IsPromotion() && !s.tracker.hasQuorum(now) {
 		s.tracker.requestProbe(now)
 	}
-	s.observeWriting(now, &command)
+	if command.Request.Kind == class.RequestBoard {
+		if s.lastStroke != nil && !s.lastStroke.isFinished {
+			s.writingUntil = now.Add(writingTimeout)
+		}
+		s.lastStroke = started
+	}
 	s.calls[command.GetKey()] = started
 	s.order = append(s.order, started)
 	var sendDeadline timeline.Instant
 	started.kind, sendDeadline = s.selectUrgency(now, &command)
 	s.enqueueCallUntil(started, sendDeadline)
 	return started
-}
-
-func (s *shardClient) observeWriting(now timeline.Instant, command *floor.Command) {
-	if command.Request.Kind == class.RequestBoard {
-		if now < s.nextStrokeDeadline {
-			s.writingUntil = now.Add(writingTimeout)
-		}
-		s.nextStrokeDeadline = now.Add(maxWritingGap)
-	} else if command.Request.Kind.IsPromotion() {
-		s.nextStrokeDeadline = 0
-	}
 }
 
 // selectUrgency counts a new command toward its class's rate. It returns call.kind, and until when the command may wait for a batch.
