@@ -131,7 +131,8 @@ func (t *leaderTracker) sendProbe(now timeline.Instant, getWatches func() []floo
 	}
 	if next := t.probedAt.Add(idleProbeInterval); t.isIdle && t.forwarder == 0 && t.hasQuorum(now) && t.quorumAt > t.probedAt {
 		// The leader has answered the last probe, so its silence since then is not held against it.
-		if t.searchAt = now.Add(leaderTimeout); now < next {
+		t.searchAt = now.Add(leaderTimeout)
+		if now < next {
 			return next
 		}
 	}

@@ -320,7 +320,8 @@ func (s *shardClient) sendBatches(now timeline.Instant) timeline.Instant {
 	}
 	// Visits, which are large and not urgent, follow in a batch of their own.
 	batch, visits := outgoingBatch{kind: floor.MessageDeferredProposal}, outgoingBatch{kind: floor.MessageDeferredProposal}
-	if batch.Commands, batch.Stamps = s.commandBuffer, stamps; len(stamps) > 0 {
+	batch.Commands, batch.Stamps = s.commandBuffer, stamps
+	if len(stamps) > 0 {
 		batch.kind = floor.MessageProposal
 	}
 	withheld := s.queue[:0]

@@ -28,7 +28,8 @@ func RunScript(ctx context.Context, options *Options, strokeCount int, script st
 	layout := clusterOptions{options, options.RoundTrip, options.StormCPUCount, stormShardCount}
 	return runCluster(ctx, layout, func(c *cluster) (err error) {
 		r.cluster, r.members = c, make(audience, len(c.workers))
-		if r.route, err = r.addClass(ctx, largeClassName, options.StudentCount, r.members); err != nil {
+		r.route, err = r.addClass(ctx, largeClassName, options.StudentCount, r.members)
+		if err != nil {
 			return err
 		}
 		if err := r.fillClass(ctx, strokeCount); err != nil {
@@ -74,7 +75,8 @@ func (r *stormRun) drawStrokes(ctx context.Context, count int) error {
 		})
 	}
 	for index := range count {
-		if source.Page = uint16(index / pageStrokeCount); index%pageStrokeCount == 0 {
+		source.Page = uint16(index / pageStrokeCount)
+		if index%pageStrokeCount == 0 {
 			submitOperation(class.BoardOperation{Kind: class.BoardShowPage, Page: source.Page})
 		}
 		submitOperation(source.GenerateStroke())
