@@ -20,6 +20,8 @@ const (
 	AuditBan    AuditAction = "ban"
 	AuditUnban  AuditAction = "unban"
 	AuditDelete AuditAction = "delete"
+	// AuditErase does not name its student.
+	AuditErase AuditAction = "erase"
 	// AuditMissing stands in a read for a record that the answering replica lacks.
 	AuditMissing AuditAction = "missing"
 )

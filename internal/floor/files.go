@@ -7,7 +7,7 @@ import (
 	"zuhra.academy/classroom/internal/link"
 )
 
-// FileID names immutable data of a class that replicas keep only on disk. Below BoardFile it is a class.SlideID.
+// FileID names data of a class that replicas keep only on disk, and that only an Erasure changes. Below BoardFile it is a class.SlideID.
 // A deletion removes every file below some ID, so the order is that of increasing lifetime.
 type FileID uint32
 
@@ -53,6 +53,8 @@ type FileChange struct {
 	// DeleteBelow, if set, deletes the files with lower IDs.
 	DeleteBelow FileID
 	Chunks      []Chunk
+	// IsErasure is set if Chunks overwrite personal data.
+	IsErasure bool
 	// EncodeChunks, if set, returns Chunks. It can take long, and may run on any goroutine.
 	EncodeChunks func() []Chunk
 }

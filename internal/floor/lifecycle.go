@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/replicated"
 )
 
 // LifecycleReport answers class.RequestReadLifecycle. It includes the events that have no final stamp yet.
@@ -21,14 +22,21 @@ type LifecycleReport struct {
 	FinalIndex class.EventIndex `cbor:"82,keyasint,omitempty"`
 	// NeedsCore is set while an event waits for a stamp, or the class has a teacher, a slot or a quiz that can time out.
 	NeedsCore bool `cbor:"83,keyasint,omitempty"`
+	// IsArchived is set once the class has only files, so that its attendance is final. AuditCount is the number of its audit records.
+	IsArchived bool   `cbor:"311,keyasint,omitempty"`
+	AuditCount uint32 `cbor:"312,keyasint,omitempty"`
 }
 
 func (c *classState) readLifecycle() LifecycleReport {
-	return LifecycleReport{
+	report := LifecycleReport{
 		Lifecycle: c.head.Lifecycle, Teacher: c.teacher, HasEnded: c.head.Ended, UnixSeconds: c.shard.conditions.UnixSeconds,
 		RecoveryUnixSeconds: c.tracker.GetRecoveryUnixSeconds(), Index: c.head.Index, FinalIndex: c.final.Index,
 		NeedsCore: c.needsCore(),
 	}
+	if c.state.HasRules(replicated.RulesOfFormat8) {
+		report.IsArchived, report.AuditCount = c.isArchived, c.auditCount
+	}
+	return report
 }
 
 func (c *classState) needsCore() bool {

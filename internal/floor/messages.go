@@ -181,9 +181,10 @@ type Batch struct {
 	// Only logs of format version 2 have these. Some replicas may have carried them out before the upgrade.
 	Version2BoardDeletions  []class.ID `cbor:"3,keyasint,omitempty"`
 	Version2ReportDeletions []class.ID `cbor:"4,keyasint,omitempty"`
-	// Slide, Read and Inventory come from a gateway, each in a batch of its own.
+	// Slide, Read, Erasure and Inventory come from a gateway, each in a batch of its own.
 	Slide     *SlideWrite    `cbor:"8,keyasint,omitempty"`
 	Read      *FileRead      `cbor:"61,keyasint,omitempty"`
+	Erasure   *Erasure       `cbor:"311,keyasint,omitzero"`
 	Inventory *InventoryRead `cbor:"160,keyasint,omitzero"`
 }
 

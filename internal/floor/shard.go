@@ -60,6 +60,9 @@ func (s *Shard) Apply(index uint64, origin link.Address, proposal []byte, output
 	if batch.Read != nil {
 		s.applyFileRead(index, origin, batch.Read, output)
 	}
+	if batch.Erasure != nil {
+		s.applyErasure(index, origin, batch.Erasure, output)
+	}
 	if read := batch.Inventory; read != nil {
 		output.SendResult(origin, Result{Key: Key{Session: read.Token}, Inventory: s.readInventory(read.After)})
 	}

@@ -260,6 +260,19 @@ func (d *directoryDriver) SubmitRequest(ctx context.Context, route link.ClassRou
 	return err
 }
 
+func (d *directoryDriver) RunCommand(ctx context.Context, command directory.Command) (directory.Result, error) {
+	return callDirectory(ctx, d, func(now timeline.Instant, done func(directory.Result, error)) {
+		d.getWriter(ctx, now).RunCommand(now, command, done)
+	})
+}
+
+func (d *directoryDriver) CommitErasure(ctx context.Context, route link.ClassRoute, erasure floor.Erasure) error {
+	_, err := callDirectory(ctx, d, func(now timeline.Instant, done func(struct{}, error)) {
+		d.getWriter(ctx, now).CommitErasure(now, route, erasure, func(err error) { done(struct{}{}, err) })
+	})
+	return err
+}
+
 func (d *directoryDriver) ReadLifecycle(ctx context.Context, route link.ClassRoute) (floor.LifecycleReport, error) {
 	return callDirectory(ctx, d, func(now timeline.Instant, done func(floor.LifecycleReport, error)) {
 		d.client.ReadLifecycle(now, route, done)

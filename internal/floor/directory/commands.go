@@ -53,12 +53,14 @@ type EndedQuery struct {
 	Before class.ID `cbor:"2,keyasint,omitempty"`
 	// ExpiryUnixSeconds selects the classes that are not deleted, and that started and ended before it.
 	ExpiryUnixSeconds uint32 `cbor:"3,keyasint,omitempty"`
+	Filter            Filter `cbor:"311,keyasint,omitzero"`
 }
 
 func (q *EndedQuery) matches(record *ClassRecord) bool {
 	retentionStart := max(record.Route.StartUnixSeconds, record.EndUnixSeconds, record.RetentionUnixSeconds)
 	isExpired := !record.IsDeleted && retentionStart < q.ExpiryUnixSeconds
-	return record.Ended && (q.Name == "" || q.Name == record.Name) && (q.ExpiryUnixSeconds == 0 || isExpired)
+	return record.Ended && (q.Name == "" || q.Name == record.Name) && (q.ExpiryUnixSeconds == 0 || isExpired) &&
+		q.Filter.matchesRecord(record)
 }
 
 // Command is one log entry of the directory. Reads are entries too, which makes them
@@ -88,6 +90,12 @@ type Command struct {
 	Usage []Usage `cbor:"242,keyasint,omitempty"`
 	// Membership belongs to OperationMembership.
 	Membership *membership.Command `cbor:"240,keyasint,omitzero"`
+	// ScheduleRevision belongs to OperationSetSchedule.
+	ScheduleRevision uint32 `cbor:"311,keyasint,omitempty"`
+	// Milestones, AfterEvent and Gateway belong to the operations on the event log.
+	Milestones Milestones  `cbor:"312,keyasint,omitempty"`
+	AfterEvent EventID     `cbor:"313,keyasint,omitempty"`
+	Gateway    link.NodeID `cbor:"314,keyasint,omitempty"`
 	// TeacherRegion and Fence belong to OperationCreate.
 	TeacherRegion string       `cbor:"270,keyasint,omitempty"`
 	Fence         *fence.Fence `cbor:"110,keyasint,omitzero"`
@@ -108,6 +116,8 @@ type Result struct {
 	Digest uint64 `cbor:"5,keyasint,omitempty"`
 	// SessionTime is the highest of all commands, so that session numbers grow across a restart with an earlier wall clock.
 	SessionTime time.Duration `cbor:"111,keyasint,omitempty"`
+	// Events has one element for each of Records, which holds its class.
+	Events []Event `cbor:"311,keyasint,omitempty"`
 	// Usage answers OperationUsage.
 	Usage Usage `cbor:"242,keyasint,omitzero"`
 	// Membership answers OperationMembership.

@@ -43,6 +43,7 @@ type Directory struct {
 	// logEpoch is that of the directory's own log.
 	logEpoch link.LogEpoch
 	roster   membership.Roster
+	events   eventLog
 }
 
 // New returns an empty directory.
@@ -67,6 +68,10 @@ func (d *Directory) Apply(entryIndex uint64, proposal []byte) (*Result, error) {
 		result.Membership = d.applyMembershipCommand(entryIndex, &command, conditions)
 	case OperationPlace:
 		result.Records = d.placeClass(entryIndex, &command, conditions)
+	case OperationSetSchedule:
+		result.Records = d.setSchedule(entryIndex, &command)
+	case OperationAddMilestones, OperationListUnsettled, OperationListEvents, OperationClaimDelivery:
+		d.applyEventCommand(entryIndex, &command, conditions, &result)
 	case OperationUsage:
 		result.Usage = d.applyUsageCommand(entryIndex, &command)
 	case OperationSetLogEpoch:
@@ -178,6 +183,9 @@ func (d *Directory) changeRecord(command *Command, conditions replicated.Conditi
 		// A deletion proves the end too, whose own command a gateway may have failed to send.
 		record.Ended, record.EndUnixSeconds, record.RetentionUnixSeconds = true, conditions.UnixSeconds, conditions.GetRetentionStart()
 		d.removeRunning(index)
+		if conditions.HasRules(replicated.RulesOfFormat8) {
+			d.events.Unsettled = append(d.events.Unsettled, record.Route.ID)
+		}
 	}
 	record.IsDeleted = record.IsDeleted || command.Operation == OperationMarkDeleted
 	d.digest = 0

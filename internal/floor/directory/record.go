@@ -35,6 +35,10 @@ type ClassRecord struct {
 	CreatedUnixSeconds uint32 `cbor:"271,keyasint,omitempty"`
 	// Recording applies if Schedule.IsRecorded is set.
 	Recording RecordingSettings `cbor:"230,keyasint,omitzero"`
+	// ScheduleRevision counts the changes of Schedule.
+	ScheduleRevision uint32 `cbor:"311,keyasint,omitempty"`
+	// Milestones holds those that a gateway has reported.
+	Milestones Milestones `cbor:"312,keyasint,omitempty"`
 }
 
 // MayPrecedeAttendance reports whether the class may be from disk format 1, which recorded no visits. Creator exists since format 3.
@@ -65,5 +69,7 @@ type Schedule struct {
 	ExpectedViewerCount uint32 `cbor:"241,keyasint,omitempty"`
 	IsRecorded          bool   `cbor:"230,keyasint,omitempty"`
 	// MaxLayerCount is MaxVideoLayer + 1, or 0 for no limit.
-	MaxLayerCount uint8 `cbor:"310,keyasint,omitempty"`
+	MaxLayerCount uint8  `cbor:"310,keyasint,omitempty"`
+	Course        string `cbor:"311,keyasint,omitempty"`
+	ExternalID    string `cbor:"312,keyasint,omitempty"`
 }

@@ -83,6 +83,7 @@ func (g *group) takeFileChanges() {
 }
 
 func (g *group) queueFileChange(change *floor.FileChange) {
+	g.snapshots.isRequired = g.snapshots.isRequired || change.IsErasure
 	if change.DeleteBelow != 0 {
 		// The log and the class's stored part still hold the deleted data.
 		g.snapshots.isRequired, g.deletionIndex = true, max(g.deletionIndex, change.Index)

@@ -1,0 +1,143 @@
+package directory
+
+import (
+	"cmp"
+	"slices"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/replicated"
+	"zuhra.academy/classroom/internal/link"
+)
+
+// This file keeps the log of milestones that the academy's systems follow. Gateways observe the milestones in shards and recorders.
+// The directory stores each once, and remembers which ended classes still await one, so no gateway's death loses any.
+
+// Operations on the event log.
+const (
+	// OperationAddMilestones appends an event for each of Milestones that the class Route.ID lacks.
+	OperationAddMilestones Operation = iota + 60
+	// OperationListUnsettled reads up to EndedPageLength ended classes that lack MilestoneSettled, the last to end first.
+	OperationListUnsettled
+	// OperationListEvents reads up to EventPageLength events after AfterEvent.
+	OperationListEvents
+	// OperationClaimDelivery records that the events through AfterEvent are delivered. It then gives or renews the lease of Gateway and
+	// reads the next event, unless another gateway has the lease.
+	OperationClaimDelivery
+)
+
+const (
+	// EventPageLength bounds the events of one OperationListEvents.
+	EventPageLength = 100
+	// deliveryLeaseSeconds is the time after its last claim at which another gateway replaces the one that sends webhooks.
+	deliveryLeaseSeconds = 4
+)
+
+// Milestones is a set of steps in a class's life. Events of one command are appended in ascending order of their values.
+type Milestones uint8
+
+// Milestones. The values are part of the disk format.
+const (
+	MilestoneStarted Milestones = 1 << iota
+	MilestoneEnded
+	MilestoneAttendanceFinal
+	MilestoneRecordingReady
+	// MilestoneSettled has no event, and says that none follows.
+	MilestoneSettled
+)
+
+// EventID grows with each event. Its high 32 bits are the log epoch, so it also grows across the restore of a backup.
+type EventID uint64
+
+// Event says that a class has reached one milestone. UnixSeconds is when the directory stored it.
+type Event struct {
+	_           struct{} `cbor:",toarray"`
+	ID          EventID
+	Class       class.ID
+	Milestone   Milestones
+	UnixSeconds uint32
+}
+
+// eventLog is the replicated state of this file.
+type eventLog struct {
+	// Events is in ascending order of ID, and Unsettled in order of the classes' ends.
+	Events    []Event    `cbor:"1,keyasint,omitempty"`
+	Unsettled []class.ID `cbor:"2,keyasint,omitempty"`
+	// DeliveredID is the last event that needs no further webhook.
+	DeliveredID EventID `cbor:"3,keyasint,omitempty"`
+	// Sender is the gateway that last claimed the delivery, at ClaimUnixSeconds. It is 0 before the first claim.
+	Sender           link.NodeID `cbor:"4,keyasint,omitempty"`
+	ClaimUnixSeconds uint32      `cbor:"5,keyasint,omitempty"`
+}
+
+func (l *eventLog) getLastID() EventID {
+	if len(l.Events) == 0 {
+		return 0
+	}
+	return l.Events[len(l.Events)-1].ID
+}
+
+// claimDelivery reports whether command.Gateway has the lease. The first claim skips the events from before webhooks were configured.
+func (l *eventLog) claimDelivery(command *Command, unixSeconds uint32) bool {
+	if l.Sender == 0 {
+		l.DeliveredID = l.getLastID()
+	}
+	l.DeliveredID = max(l.DeliveredID, command.AfterEvent)
+	// A clock that has stepped back ends the lease too. Two senders only cause duplicates.
+	if l.Sender != command.Gateway && l.Sender != 0 && unixSeconds-l.ClaimUnixSeconds <= deliveryLeaseSeconds {
+		return false
+	}
+	l.Sender, l.ClaimUnixSeconds = command.Gateway, unixSeconds
+	return true
+}
+
+func (d *Directory) applyEventCommand(entryIndex uint64, command *Command, conditions replicated.Conditions, result *Result) {
+	switch command.Operation {
+	case OperationAddMilestones:
+		d.version.AdmitEntry(entryIndex)
+		d.addMilestones(command.Route.ID, command.Milestones, conditions)
+	case OperationListUnsettled:
+		for _, id := range slices.Backward(d.events.Unsettled[max(len(d.events.Unsettled)-EndedPageLength, 0):]) {
+			result.Records = append(result.Records, d.entries[d.indexByID[id]].Record)
+		}
+	case OperationClaimDelivery:
+		d.version.AdmitEntry(entryIndex)
+		if d.events.claimDelivery(command, conditions.UnixSeconds) {
+			d.readEvents(d.events.DeliveredID, 1, result)
+		}
+	default:
+		d.readEvents(command.AfterEvent, EventPageLength, result)
+	}
+}
+
+// addMilestones ignores a milestone below one that the class has, so a delayed command cannot put its events out of order.
+func (d *Directory) addMilestones(id class.ID, added Milestones, conditions replicated.Conditions) {
+	index, isFound := d.indexByID[id]
+	if !isFound {
+		return
+	}
+	record := &d.entries[index].Record
+	for milestone := MilestoneStarted; milestone <= MilestoneSettled; milestone <<= 1 {
+		if added&milestone == 0 || record.Milestones >= milestone {
+			continue
+		}
+		record.Milestones, d.digest = record.Milestones|milestone, 0
+		if milestone == MilestoneSettled {
+			d.events.Unsettled = slices.DeleteFunc(d.events.Unsettled, func(other class.ID) bool { return other == id })
+		} else {
+			eventID := max(d.events.getLastID(), EventID(conditions.LogEpoch)<<32) + 1
+			d.events.Events = append(d.events.Events, Event{ID: eventID, Class: id, Milestone: milestone, UnixSeconds: conditions.UnixSeconds})
+		}
+	}
+}
+
+func (d *Directory) readEvents(after EventID, maxCount int, result *Result) {
+	events := d.events.Events
+	start, isFound := slices.BinarySearchFunc(events, after, func(event Event, id EventID) int { return cmp.Compare(event.ID, id) })
+	if isFound {
+		start++
+	}
+	result.Events = slices.Clone(events[start:min(start+maxCount, len(events))])
+	for _, event := range result.Events {
+		result.Records = append(result.Records, d.entries[d.indexByID[event.Class]].Record)
+	}
+}

@@ -1,0 +1,42 @@
+package directory
+
+import "cmp"
+
+// OperationSetSchedule gives Schedule to the class Route.ID, if that still has ScheduleRevision and the cores of Route.
+const OperationSetSchedule Operation = 70
+
+// Filter selects classes. A zero field selects all.
+type Filter struct {
+	Course     string `cbor:"1,keyasint,omitempty"`
+	ExternalID string `cbor:"2,keyasint,omitempty"`
+	// FromUnixSeconds is inclusive, and UntilUnixSeconds exclusive. Both apply to the scheduled start, or else to the creation.
+	FromUnixSeconds  int64 `cbor:"3,keyasint,omitempty"`
+	UntilUnixSeconds int64 `cbor:"4,keyasint,omitempty"`
+}
+
+// Matches reports whether f selects a class with these properties.
+func (f *Filter) Matches(course, externalID string, startUnixSeconds int64) bool {
+	return (f.Course == "" || f.Course == course) && (f.ExternalID == "" || f.ExternalID == externalID) &&
+		(f.FromUnixSeconds == 0 || startUnixSeconds >= f.FromUnixSeconds) &&
+		(f.UntilUnixSeconds == 0 || startUnixSeconds < f.UntilUnixSeconds)
+}
+
+func (f *Filter) matchesRecord(record *ClassRecord) bool {
+	start := cmp.Or(record.Schedule.StartUnixSeconds, int64(record.Route.StartUnixSeconds))
+	return f.Matches(record.Schedule.Course, record.Schedule.ExternalID, start)
+}
+
+// setSchedule applies OperationSetSchedule, and returns the class's record whether or not it has changed. The cores are a condition
+// because some settings must not change once people can join.
+func (d *Directory) setSchedule(entryIndex uint64, command *Command) []ClassRecord {
+	index, isFound := d.indexByID[command.Route.ID]
+	if !isFound {
+		return nil
+	}
+	record := &d.entries[index].Record
+	if record.ScheduleRevision == command.ScheduleRevision && record.Route.Cores == command.Route.Cores {
+		d.version.AdmitEntry(entryIndex)
+		record.Schedule, record.ScheduleRevision, d.digest = command.Schedule, record.ScheduleRevision+1, 0
+	}
+	return []ClassRecord{*record}
+}

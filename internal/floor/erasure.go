@@ -1,0 +1,53 @@
+package floor
+
+import (
+	"bytes"
+	"slices"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
+)
+
+// Erasure removes one student from the files of an archived class. The state machine cannot read files, so a gateway reads them, and
+// proposes the chunks that change.
+type Erasure struct {
+	Class class.ID `cbor:"1,keyasint"`
+	// Token returns as Key.Session of the Result.
+	Token uint64 `cbor:"2,keyasint"`
+	// AuditCount is LifecycleReport.AuditCount from before the reads. Each change of the files adds an audit record, so with another
+	// count the erasure could restore what a concurrent one has removed, and gets class.RefusalInvalid.
+	AuditCount uint32  `cbor:"3,keyasint,omitempty"`
+	Chunks     []Chunk `cbor:"4,keyasint,omitempty"`
+	Actor      Actor   `cbor:"5,keyasint"`
+}
+
+// ReplaceFile adds the chunks that turn the content original of file into redacted.
+func (e *Erasure) ReplaceFile(file FileID, original, redacted []byte) {
+	stored, chunks := appendChunks(nil, file, original), appendChunks(nil, file, redacted)
+	for len(chunks) < len(stored) {
+		// A snapshot transfer conveys written chunks but not deleted ones, so a surplus chunk is overwritten. Reads end before it.
+		chunks = append(chunks, Chunk{File: file, Number: uint16(len(chunks)), Data: []byte{0}, IsLast: true})
+	}
+	for number, chunk := range chunks {
+		if number >= len(stored) || chunk.IsLast != stored[number].IsLast || !bytes.Equal(chunk.Data, stored[number].Data) {
+			e.Chunks = append(e.Chunks, chunk)
+		}
+	}
+}
+
+func (s *Shard) applyErasure(index uint64, origin link.Address, erasure *Erasure, output Output) {
+	c := s.findClass(erasure.Class)
+	if c != nil && !c.version.AdmitEntry(index) {
+		return
+	}
+	isInvalid := func(chunk Chunk) bool {
+		return chunk.File < max(c.firstFile, BoardFile) || chunk.File >= FirstAuditFile || len(chunk.Data) == 0 || len(chunk.Data) > ChunkSize
+	}
+	answer := newRefusal(class.RefusalInvalid)
+	if c != nil && c.isArchived && c.auditCount == erasure.AuditCount && !slices.ContainsFunc(erasure.Chunks, isInvalid) {
+		c.changeFiles(FileChange{Chunks: erasure.Chunks, IsErasure: true})
+		c.recordAudit(AuditErase, &Command{Role: link.RoleNode, Actor: erasure.Actor})
+		answer = class.Answer{Outcome: class.OutcomeAccepted}
+	}
+	output.SendResult(origin, Result{Key: Key{Class: erasure.Class, Session: erasure.Token}, Answer: &Answer{answer}})
+}
