@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,8 +25,9 @@ const (
 
 type tokenCommand struct {
 	configFlag
-	Role     auth.Role     `enum:"student,teacher,moderator,admin" default:"student" help:"One of ${enum}."`
-	Class    string        `help:"Name of the class. Required except for role admin."`
+	Role     auth.Role     `enum:"student,teacher,moderator,integration,admin" default:"student" help:"One of ${enum}."`
+	Class    string        `xor:"scope" help:"Name of the class. A person needs this or --course."`
+	Course   string        `xor:"scope" help:"Course whose classes the token opens."`
 	User     class.UserID  `required:"" help:"The person's unique ID."`
 	Name     string        `help:"Display name. Defaults to the user ID."`
 	Lifetime time.Duration `default:"12h" help:"Time until the token expires."`
@@ -40,7 +42,7 @@ func (c *tokenCommand) Run() error {
 		return err
 	}
 	token, err := signToken(cluster, auth.Claims{
-		Class: c.Class, Role: c.Role, User: c.User, Name: c.Name, Expiry: time.Now().Add(c.Lifetime),
+		Class: c.Class, Course: c.Course, Role: c.Role, User: c.User, Name: c.Name, Expiry: time.Now().Add(c.Lifetime),
 	})
 	if err != nil {
 		return err
@@ -61,6 +63,8 @@ type classCommand struct {
 	configFlag
 	Create createClassCommand `cmd:"" help:"Create a class, unless it is already running."`
 	List   listClassesCommand `cmd:"" help:"List the running classes."`
+	Update updateClassCommand `cmd:"" help:"Reschedule a class, or change its title or course."`
+	Events eventsCommand      `cmd:"" help:"List the events that webhooks report."`
 	End    endClassCommand    `cmd:"" help:"End a class."`
 
 	Usage      usageCommand        `cmd:"" help:"Print the bytes and viewer-minutes of a running or ended class."`
@@ -106,6 +110,8 @@ type createClassCommand struct {
 	Name   string `arg:"" help:"Name that tokens use for the class."`
 	Region string `help:"The teacher's region, which gets the primary core."`
 
+	Course          string        `help:"Course that the class belongs to."`
+	ExternalID      string        `help:"The academy's own key of the class."`
 	Title           string        `help:"Title that the pages show in place of the name."`
 	Start           time.Time     `help:"Start time, such as 2027-01-06T18:00:00+05:00. Students wait until the teacher starts the class."`
 	ExpectedViewers uint32        `help:"Audience for which 'classroom capacity' plans."`
@@ -126,7 +132,7 @@ func (c *createClassCommand) Run(ctx context.Context, parent *classCommand) erro
 	}
 	schedule := api.Schedule{
 		Title: c.Title, ScheduledStart: c.Start, ExpectedViewerCount: c.ExpectedViewers, IsRecorded: c.IsRecorded,
-		MaxVideoLayer:      c.MaxVideoLayer,
+		MaxVideoLayer: c.MaxVideoLayer, Course: c.Course, ExternalID: c.ExternalID,
 		AwayTimeoutSeconds: uint32(c.AwayTimeout.Seconds()), StartTimeoutSeconds: uint32(c.StartTimeout.Seconds()),
 	}
 	return parent.callGateway(func(apiClient *api.Client) error {
@@ -138,11 +144,14 @@ func (c *createClassCommand) Run(ctx context.Context, parent *classCommand) erro
 	})
 }
 
-type listClassesCommand struct{}
+type listClassesCommand struct {
+	classFilterFlags
+	State string `help:"Only the classes that are scheduled, waiting, live or away."`
+}
 
-func (listClassesCommand) Run(ctx context.Context, parent *classCommand) error {
+func (c *listClassesCommand) Run(ctx context.Context, parent *classCommand) error {
 	return parent.callGateway(func(apiClient *api.Client) error {
-		classes, err := apiClient.ListClasses(ctx)
+		classes, err := apiClient.FindClasses(ctx, c.getFilter(c.State))
 		if err != nil {
 			return err
 		}
@@ -159,10 +168,15 @@ func (c *endClassCommand) Run(ctx context.Context, parent *classCommand) error {
 }
 
 func printClasses(classes ...api.Class) error {
-	rows := []string{"NAME\tID\tSHARD\tCORES\tCREATED"}
+	rows := []string{"NAME\tID\tSHARD\tCORES\tCREATED\tSTART\tCOURSE"}
 	for _, c := range classes {
 		created := c.GetCreationTime().Format(time.RFC3339)
-		rows = append(rows, fmt.Sprintf("%s\t%d\t%d\t%v\t%s", c.Name, c.ID, c.Shard, c.Cores.GetNodes(), created))
+		start := "-"
+		if !c.ScheduledStart.IsZero() {
+			start = c.ScheduledStart.Format(time.RFC3339)
+		}
+		rows = append(rows,
+			fmt.Sprintf("%s\t%d\t%d\t%v\t%s\t%s\t%s", c.Name, c.ID, c.Shard, c.Cores.GetNodes(), created, start, cmp.Or(c.Course, "-")))
 	}
 	return printTable(rows)
 }

@@ -41,13 +41,14 @@ func formatText(text string) string {
 }
 
 type endedClassesCommand struct {
+	classFilterFlags
 	Name   string   `arg:"" optional:"" help:"List only the classes with this name."`
 	Before class.ID `help:"List only the classes that were created before the one with this ID."`
 }
 
 func (c *endedClassesCommand) Run(ctx context.Context, parent *classCommand) error {
 	return parent.callGateway(func(apiClient *api.Client) error {
-		page, err := apiClient.ListEndedClasses(ctx, c.Name, c.Before)
+		page, err := apiClient.FindEndedClasses(ctx, c.Name, c.Before, c.getFilter(""))
 		if err != nil {
 			return err
 		}

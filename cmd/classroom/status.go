@@ -144,6 +144,7 @@ type studentCommand struct {
 	Remove removeStudentCommand `cmd:"" help:"Disconnect a student, who can return after a minute."`
 	Ban    banStudentCommand    `cmd:"" help:"Keep a student out of a class."`
 	Unban  unbanStudentCommand  `cmd:"" help:"End a ban or a removal."`
+	Erase  eraseStudentCommand  `cmd:"" help:"Erase a student's attendance, answers, questions and voice from all ended classes, for good."`
 }
 
 type studentArguments struct {

@@ -70,10 +70,12 @@ type PersonStatus struct {
 
 // TokenRequest is the body of POST /v1/tokens.
 type TokenRequest struct {
-	Class string          `json:"class"`
-	Role  credential.Role `json:"role"`
-	User  class.UserID    `json:"user"`
-	Name  string          `json:"name,omitempty"`
+	// Exactly one of Class and Course is set.
+	Class  string          `json:"class,omitempty"`
+	Course string          `json:"course,omitempty"`
+	Role   credential.Role `json:"role"`
+	User   class.UserID    `json:"user"`
+	Name   string          `json:"name,omitempty"`
 	// LifetimeSeconds defaults to 12 hours.
 	LifetimeSeconds int `json:"lifetime_seconds,omitempty"`
 }

@@ -51,8 +51,15 @@ type AuditPage struct {
 }
 
 // ListEndedClasses reads the page of ended classes with className and an ID below before. A zero argument selects all.
-func (c *Client) ListEndedClasses(ctx context.Context, className string, before class.ID) (page EndedClassPage, err error) {
-	path := fmt.Sprintf("%s?name=%s&before=%d", EndedClassesPath, url.QueryEscape(className), before)
+func (c *Client) ListEndedClasses(ctx context.Context, className string, before class.ID) (EndedClassPage, error) {
+	return c.FindEndedClasses(ctx, className, before, ClassFilter{})
+}
+
+// FindEndedClasses is ListEndedClasses for the classes that filter selects.
+func (c *Client) FindEndedClasses(
+	ctx context.Context, className string, before class.ID, filter ClassFilter,
+) (page EndedClassPage, err error) {
+	path := fmt.Sprintf("%s?name=%s&before=%d&%s", EndedClassesPath, url.QueryEscape(className), before, filter.encodeQuery())
 	err = c.sendRequest(ctx, http.MethodGet, path, nil, &page)
 	return page, err
 }

@@ -23,6 +23,8 @@ type Class struct {
 	Region string `json:"region,omitempty"`
 	// LogEpoch changes when a restore or a forced recovery may have removed events of the class.
 	LogEpoch uint32 `json:"log_epoch,omitempty"`
+	// HasStarted is set with EventClassStarted.
+	HasStarted bool `json:"has_started,omitempty"`
 	Schedule
 }
 

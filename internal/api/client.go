@@ -44,9 +44,7 @@ func (c *Client) CreateClass(ctx context.Context, request CreateClassRequest) (c
 
 // ListClasses returns the running classes.
 func (c *Client) ListClasses(ctx context.Context) ([]Class, error) {
-	var list ClassList
-	err := c.sendRequest(ctx, http.MethodGet, ClassesPath, nil, &list)
-	return list.Classes, err
+	return c.FindClasses(ctx, ClassFilter{})
 }
 
 // EndClass ends the class with the name.

@@ -18,6 +18,8 @@ type Request struct {
 	IsProxied bool `json:"-"`
 
 	Token string `json:"token"`
+	// Class is the name of the class to join. It defaults to the token's class, or to the current lesson of the token's course.
+	Class string `json:"class,omitempty"`
 	// Fingerprint identifies the certificate that the client presents to every node.
 	Fingerprint credential.Fingerprint `json:"fingerprint"`
 	// Region defaults to the gateway's.

@@ -11,8 +11,11 @@ import (
 	"zuhra.academy/classroom/internal/class"
 )
 
-// Schedule is what the academy says about a class when it creates it. Every field is optional.
+// Schedule is what the academy says about a class when it creates or changes it. Every field is optional.
 type Schedule struct {
+	// Course groups the lessons that one token opens. ExternalID is the academy's own key of the class, and need not be unique.
+	Course     string `json:"course,omitempty"`
+	ExternalID string `json:"external_id,omitempty"`
 	// Title replaces the class's name in the pages.
 	Title string `json:"title,omitempty"`
 	// ScheduledStart is shown to those who wait. A class that has one is not live until its teacher starts it.

@@ -10,12 +10,12 @@ import (
 const gatewayKeyID = "classroom-gateway"
 
 // Every holder of the whole ticket key can already admit anyone to a class, so tokens signed with a key derived
-// from it grant nothing new, provided that they cannot have role admin.
-var errGatewayAdmin = errors.New("a token that a gateway issues cannot have role admin")
+// from it grant nothing new, provided that they cannot manage classes.
+var errGatewayAdmin = errors.New("a token that a gateway issues cannot have role admin or integration")
 
 // SignToken returns a token for a role in a class, which a TokenVerifier with the same ticket keys accepts.
 func (s *TicketSealer) SignToken(claims Claims) (string, error) {
-	if claims.Role == RoleAdmin {
+	if claims.Role.ManagesClasses() {
 		return "", errGatewayAdmin
 	}
 	key := (*s.keys.Load())[0].signingKey
@@ -34,7 +34,7 @@ func (s *TicketSealer) GetKeyIDs() (ids []byte) {
 }
 
 func (s *TicketSealer) getTokenKeys(token *jwt.Token) (any, error) {
-	if claims, isParsed := token.Claims.(*jwtClaims); !isParsed || claims.Role == RoleAdmin {
+	if claims, isParsed := token.Claims.(*jwtClaims); !isParsed || claims.Role.ManagesClasses() {
 		return nil, errGatewayAdmin
 	}
 	var set jwt.VerificationKeySet

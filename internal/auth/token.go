@@ -22,11 +22,12 @@ type Role = credential.Role
 
 // Roles of a token.
 const (
-	RoleStudent   = credential.RoleStudent
-	RoleTeacher   = credential.RoleTeacher
-	RoleModerator = credential.RoleModerator
-	RoleTablet    = credential.RoleTablet
-	RoleAdmin     = credential.RoleAdmin
+	RoleStudent     = credential.RoleStudent
+	RoleTeacher     = credential.RoleTeacher
+	RoleModerator   = credential.RoleModerator
+	RoleIntegration = credential.RoleIntegration
+	RoleAdmin       = credential.RoleAdmin
+	RoleTablet      = credential.RoleTablet
 )
 
 // clockSkewTolerance is how far the issuer's wall clock may differ from a gateway's.
@@ -34,10 +35,12 @@ const clockSkewTolerance = 30 * time.Second
 
 // Claims is the content of a token.
 type Claims struct {
-	// Class is the class's name. It is empty for RoleAdmin, and in a renewed session token.
+	// Class is the class's name. It is empty for a role that manages all classes, and in a renewed session token.
 	Class string
-	Role  Role
-	User  class.UserID
+	// Course replaces Class in a token for all classes of a course. A gateway sets Class once it has selected one of them.
+	Course string
+	Role   Role
+	User   class.UserID
 	// Name is the display name. TokenVerifier defaults it to User and truncates it to class.MaxNameSize.
 	Name   string
 	Expiry time.Time
@@ -48,10 +51,11 @@ type Claims struct {
 type jwtClaims struct {
 	jwt.RegisteredClaims
 	// User shadows RegisteredClaims.Subject.
-	User  subject `json:"sub"`
-	Class string  `json:"class,omitempty"`
-	Role  Role    `json:"role"`
-	Name  string  `json:"name,omitempty"`
+	User   subject `json:"sub"`
+	Class  string  `json:"class,omitempty"`
+	Course string  `json:"course,omitempty"`
+	Role   Role    `json:"role"`
+	Name   string  `json:"name,omitempty"`
 
 	SessionClass class.ID `json:"classroom_session_class,omitempty"`
 }
@@ -72,6 +76,10 @@ func (c *jwtClaims) UnmarshalJSON(data []byte) error {
 			}
 		}
 	}
+	// A sign-in may use this claim for its own purposes beside "class", which then decides alone.
+	if value, isPresent := members["course"]; isPresent && c.Class == "" && json.Unmarshal(value, &c.Course) != nil {
+		return fmt.Errorf(`claim "course" is %.40s, expected a string`, value)
+	}
 	return nil
 }
 
@@ -89,11 +97,11 @@ func (s *subject) UnmarshalJSON(data []byte) error {
 }
 
 func (c *Claims) validate() error {
-	if c.Role != RoleAdmin && c.Role.GetLinkRole() == 0 || c.Role == RoleTablet {
-		return fmt.Errorf(`claim "role" is %q, expected student, teacher, moderator or admin`, c.Role)
+	if !c.Role.ManagesClasses() && c.Role.GetLinkRole() == 0 || c.Role == RoleTablet {
+		return fmt.Errorf(`claim "role" is %q, expected student, teacher, moderator, integration or admin`, c.Role)
 	}
-	if c.Role != RoleAdmin && c.Class == "" && c.SessionClass == 0 {
-		return fmt.Errorf(`claim "class" is required for role %s`, c.Role)
+	if !c.Role.ManagesClasses() && c.Class == "" && c.Course == "" && c.SessionClass == 0 {
+		return fmt.Errorf(`claim "class" is required for role %s, unless the token has "course"`, c.Role)
 	}
 	// Truncating a user ID could merge two people, so an over-long one is refused.
 	if len(c.User) == 0 || len(c.User) > class.MaxUserIDSize {
@@ -118,6 +126,7 @@ func signToken(key ed25519.PrivateKey, keyID string, claims Claims) (string, err
 		RegisteredClaims: jwt.RegisteredClaims{ExpiresAt: jwt.NewNumericDate(claims.Expiry)},
 		User:             subject(claims.User),
 		Class:            claims.Class,
+		Course:           claims.Course,
 		Role:             claims.Role,
 		Name:             TruncateName(claims.Name),
 		SessionClass:     claims.SessionClass,

@@ -54,6 +54,8 @@ type Cluster struct {
 	// AllowedOrigins, if set, are the only sites that may embed the page. They also exchange messages with it.
 	AllowedOrigins []string `yaml:"allowed_origins,omitempty,flow"`
 	Branding       Branding `yaml:"branding,omitzero"`
+	// WebhookURL, if set, receives the events of all classes.
+	WebhookURL string `yaml:"webhook_url,omitempty"`
 	// RecordingBucket, if set, holds the recordings in place of the recorders' data directories. A recorder reads it only at its start.
 	RecordingBucket Bucket `yaml:"recording_bucket,omitzero" roles:"recorder"`
 	Floor           Floor  `yaml:"floor" roles:"gateway floor core relay recorder"`

@@ -170,7 +170,7 @@ func ExportMachine(path, machine, directory string) ([]Node, error) {
 		return nil, err
 	}
 	for index := range nodes {
-		for _, name := range nodes[index].getSecretFiles() {
+		for _, name := range cluster.listSecretFiles(&nodes[index]) {
 			content, err := os.ReadFile(cluster.getSecretPath(name))
 			if err == nil && name == ticketKeyFile && !needsTicketSigningKey(nodes) && !cluster.isOperatorDirectory(secretsDirectory) {
 				content, err = cluster.encodeRelayKeyFile()
@@ -203,7 +203,7 @@ func (c *Cluster) removeForeignSecrets(directory string, nodes []Node) error {
 		return err
 	}
 	for _, entry := range entries {
-		if entry.IsDir() || slices.ContainsFunc(nodes, func(n Node) bool { return slices.Contains(n.getSecretFiles(), entry.Name()) }) {
+		if entry.IsDir() || slices.ContainsFunc(nodes, func(n Node) bool { return slices.Contains(c.listSecretFiles(&n), entry.Name()) }) {
 			continue
 		}
 		if err := os.Remove(filepath.Join(directory, entry.Name())); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -221,13 +221,16 @@ func (c *Cluster) isOperatorDirectory(directory string) bool {
 	return keyErr == nil || sourceErr == nil && targetErr == nil && os.SameFile(source, target)
 }
 
-func (n *Node) getSecretFiles() []string {
+func (c *Cluster) listSecretFiles(n *Node) []string {
 	names := []string{authorityCertificateFile, n.Name + nodeFileExtension}
 	if n.Role != RoleFloor {
 		names = append(names, ticketKeyFile)
 	}
 	if n.Role == RoleGateway {
 		names = append(names, tokenPublicKeyFile)
+	}
+	if n.Role == RoleGateway && c.WebhookURL != "" {
+		names = append(names, webhookKeyFile)
 	}
 	// Files with absolute paths belong to the machine, such as those of an ACME client.
 	return append(names, slices.DeleteFunc([]string{n.TLSCertificate, n.TLSKey}, func(name string) bool {

@@ -51,6 +51,8 @@ type Secrets struct {
 	// to browsers. Only a gateway has them.
 	TokenKeys, ForeignTokenKeys []crypto.PublicKey
 	PublicCertificate           *tls.Certificate
+	// WebhookKeys sign a gateway's webhooks.
+	WebhookKeys [][]byte
 }
 
 // GetTokenKeyDigest identifies the set of keys that verify tokens, or is empty without one.
@@ -110,6 +112,9 @@ func (c *Cluster) LoadSecrets(node *Node) (*Secrets, error) {
 	}
 	if node.Role == RoleGateway {
 		secrets.TokenKeys, secrets.ForeignTokenKeys, err = c.loadTokenKeys()
+		if err == nil {
+			secrets.WebhookKeys, err = c.loadWebhookKeys()
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -54,7 +54,7 @@ func (c *Cluster) Validate() error {
 	if err := c.RecordingBucket.validateFields("recording_bucket."); err != nil {
 		return err
 	}
-	if err := validateProvider(c.Tokens); err != nil {
+	if err := cmp.Or(validateProvider(c.Tokens), validateWebhookURL(c.WebhookURL)); err != nil {
 		return err
 	}
 	// firstUses maps each value that must be unique to the path of the field that has it.

@@ -14,9 +14,14 @@ const (
 	RoleModerator Role = "moderator"
 	// RoleTablet is that of a session that a teacher's token has opened on a second device. No token has it.
 	RoleTablet Role = "tablet"
-	// RoleAdmin creates, lists and ends classes, and cannot join one.
+	// RoleIntegration is the academy's own system. It manages all classes and their data, and cannot join one.
+	RoleIntegration Role = "integration"
+	// RoleAdmin is RoleIntegration that also operates the nodes.
 	RoleAdmin Role = "admin"
 )
+
+// ManagesClasses reports whether r applies to all classes, so that its token names none.
+func (r Role) ManagesClasses() bool { return r == RoleAdmin || r == RoleIntegration }
 
 // GetLinkRole returns the role of a connection made with r, or 0 if r cannot join a class.
 func (r Role) GetLinkRole() link.Role {

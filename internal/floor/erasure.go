@@ -19,6 +19,8 @@ type Erasure struct {
 	AuditCount uint32  `cbor:"3,keyasint,omitempty"`
 	Chunks     []Chunk `cbor:"4,keyasint,omitempty"`
 	Actor      Actor   `cbor:"5,keyasint"`
+	// WasArchived is LifecycleReport.IsArchived from before the reads. Without it, the erasure only archives an ended class, and is refused.
+	WasArchived bool `cbor:"6,keyasint,omitempty"`
 }
 
 // ReplaceFile adds the chunks that turn the content original of file into redacted.
@@ -44,7 +46,11 @@ func (s *Shard) applyErasure(index uint64, origin link.Address, erasure *Erasure
 		return chunk.File < max(c.firstFile, BoardFile) || chunk.File >= FirstAuditFile || len(chunk.Data) == 0 || len(chunk.Data) > ChunkSize
 	}
 	answer := newRefusal(class.RefusalInvalid)
-	if c != nil && c.isArchived && c.auditCount == erasure.AuditCount && !slices.ContainsFunc(erasure.Chunks, isInvalid) {
+	switch {
+	case c == nil || !c.head.Ended:
+	case !erasure.WasArchived:
+		c.archiveClass(0, output)
+	case c.isArchived && c.auditCount == erasure.AuditCount && !slices.ContainsFunc(erasure.Chunks, isInvalid):
 		c.changeFiles(FileChange{Chunks: erasure.Chunks, IsErasure: true})
 		c.recordAudit(AuditErase, &Command{Role: link.RoleNode, Actor: erasure.Actor})
 		answer = class.Answer{Outcome: class.OutcomeAccepted}

@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"net/http"
 	"strconv"
 	"strings"
@@ -31,14 +33,21 @@ func parseParameter(request *http.Request, name string, bitCount int, expected s
 	return value, nil
 }
 
-// listEndedClasses gives a person the classes that the token authorizes by their name. A session token authorizes only one.
+// listEndedClasses gives a person the classes that the token authorizes by their name or course. A session token authorizes only one.
 func (g *Gateway) listEndedClasses(ctx context.Context, request *http.Request) (any, error) {
 	claims, err := g.verifyBearer(ctx, request)
 	if err != nil {
 		return nil, err
 	}
 	name := request.URL.Query().Get("name")
-	if claims.Role != auth.RoleAdmin && (claims.Role.GetLinkRole() == 0 || claims.SessionClass != 0 || claims.Class != name) {
+	filter, err := parseFilter(request)
+	switch {
+	case err != nil:
+		return nil, err
+	case claims.Role.ManagesClasses():
+	case claims.Course != "" && cmp.Or(filter.Course, claims.Course) == claims.Course:
+		filter.Course = claims.Course
+	case claims.SessionClass != 0 || claims.Class != name || name == "":
 		return nil, newError(http.StatusForbidden, api.CodeForbidden,
 			`token has role %s in class %q, expected %s or a person of the class in parameter "name", %q`,
 			claims.Role, claims.Class, auth.RoleAdmin, name)
@@ -47,14 +56,10 @@ func (g *Gateway) listEndedClasses(ctx context.Context, request *http.Request) (
 	if err != nil {
 		return nil, err
 	}
-	records, err := g.config.Directory.ListEndedClasses(
-		ctx,
-		directory.EndedQuery{Name: name, Before: class.ID(before)},
-	)
-	if errors.Is(err, floorclient.ErrClassNotFound) {
-		return nil, newError(http.StatusNotFound, api.CodeNotFound, `parameter "before" is %d, but no class has that ID`, before)
-	} else if err != nil {
-		return nil, newUnavailableError(err)
+	query := directory.EndedQuery{Name: name, Before: class.ID(before), Filter: filter}
+	records, err := g.config.Directory.ListEndedClasses(ctx, query)
+	if err != nil {
+		return nil, describeListError(err, query)
 	}
 	page := api.EndedClassPage{Classes: make([]api.EndedClass, len(records))}
 	for index, record := range records {
@@ -69,23 +74,46 @@ func (g *Gateway) listEndedClasses(ctx context.Context, request *http.Request) (
 	return page, nil
 }
 
+func describeListError(err error, query directory.EndedQuery) error {
+	if errors.Is(err, floorclient.ErrClassNotFound) {
+		return newError(http.StatusNotFound, api.CodeNotFound, `parameter "before" is %d, but no class has that ID`, query.Before)
+	}
+	return newUnavailableError(err)
+}
+
 // checkNoEarlierClass returns a 409 error if an undeleted class precedes newest and has its name.
 func (g *Gateway) checkNoEarlierClass(ctx context.Context, newest directory.ClassRecord) error {
-	for query := (directory.EndedQuery{Name: newest.Name, Before: newest.Route.ID}); ; {
-		records, err := g.config.Directory.ListEndedClasses(ctx, query)
+	for record, err := range g.iterateEndedClasses(ctx, directory.EndedQuery{Name: newest.Name, Before: newest.Route.ID}) {
 		if err != nil {
 			return newUnavailableError(err)
 		}
-		for _, record := range records {
-			if !record.IsDeleted {
-				return newError(http.StatusConflict, api.CodeRefused,
-					"several classes have the name %q, including those with the IDs %d and %d; select one by its ID",
-					newest.Name, newest.Route.ID, record.Route.ID)
-			}
-			query.Before = record.Route.ID
+		if !record.IsDeleted {
+			return newError(http.StatusConflict, api.CodeRefused,
+				"several classes have the name %q, including those with the IDs %d and %d; select one by its ID",
+				newest.Name, newest.Route.ID, record.Route.ID)
 		}
-		if len(records) < directory.EndedPageLength {
-			return nil
+	}
+	return nil
+}
+
+// iterateEndedClasses yields the classes of all pages of query, the newest first. It ends after an error.
+func (g *Gateway) iterateEndedClasses(ctx context.Context, query directory.EndedQuery) iter.Seq2[directory.ClassRecord, error] {
+	return func(yield func(directory.ClassRecord, error) bool) {
+		for {
+			records, err := g.config.Directory.ListEndedClasses(ctx, query)
+			if err != nil {
+				yield(directory.ClassRecord{}, err)
+				return
+			}
+			for _, record := range records {
+				query.Before = record.Route.ID
+				if !yield(record, nil) {
+					return
+				}
+			}
+			if len(records) < directory.EndedPageLength {
+				return
+			}
 		}
 	}
 }

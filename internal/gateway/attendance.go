@@ -128,7 +128,7 @@ func (g *Gateway) readClassAttendance(ctx context.Context, record directory.Clas
 	}
 	report := newAttendance(record, &page)
 	if record.Schedule.IsRecorded {
-		g.addReplaySeconds(ctx, report)
+		g.addReplaySeconds(ctx, report, record.Recording.HiddenUsers)
 	}
 	return report, nil
 }

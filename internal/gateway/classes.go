@@ -14,7 +14,6 @@ import (
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/floor"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
 	"zuhra.academy/classroom/internal/floor/directory"
@@ -53,6 +52,10 @@ type Directory interface {
 	DeleteClass(ctx context.Context, record directory.ClassRecord) error
 	// SetRecording stores record.Recording if its revision follows the stored one, and returns the stored record.
 	SetRecording(ctx context.Context, record directory.ClassRecord) (directory.ClassRecord, error)
+	// RunCommand commits a command of the directory that needs no other step.
+	RunCommand(ctx context.Context, command directory.Command) (directory.Result, error)
+	// CommitErasure returns floorclient.ErrRefused if the class's files have changed since they were read.
+	CommitErasure(ctx context.Context, route link.ClassRoute, erasure floor.Erasure) error
 	// ReadFile makes a floor.FileRead, or returns floorclient.ErrNoFile.
 	ReadFile(ctx context.Context, route link.ClassRoute, file floor.FileID) ([]byte, error)
 	ReadLifecycle(ctx context.Context, route link.ClassRoute) (floor.LifecycleReport, error)
@@ -64,6 +67,8 @@ type Directory interface {
 type directorySnapshot struct {
 	// classes is the latest list that was read, or nil before the first.
 	classes map[string]api.Class
+	// courses holds the same classes by their course, the earliest first.
+	courses map[string][]api.Class
 	// err is set if the latest refresh failed.
 	err error
 }
@@ -112,7 +117,7 @@ func (c *classCache) readDirectory(ctx context.Context) {
 	defer c.mutex.Unlock()
 	c.snapshot.err = err
 	if err == nil {
-		c.snapshot.classes = make(map[string]api.Class, len(list))
+		c.snapshot.classes, c.snapshot.courses = make(map[string]api.Class, len(list)), indexCourses(list)
 		for _, entry := range list {
 			c.snapshot.classes[entry.Name] = entry
 		}
@@ -201,14 +206,14 @@ func describeMissingClass(name string, running map[string]api.Class) error {
 	return newClassNotFoundError(name)
 }
 
-// validateClassName keeps a name usable as one segment of a URL path, also behind a proxy that decodes it.
-func validateClassName(name string) error {
+// validateName keeps the name in field usable as one segment of a URL path, also behind a proxy that decodes it.
+func validateName(field, name string) error {
 	isForbidden := func(char rune) bool { return !unicode.IsGraphic(char) || char == '/' || char == '\\' }
 	var expected string
 	switch {
 	case len(name) > directory.MaxClassNameSize:
-		return newError(http.StatusBadRequest, api.CodeInvalidRequest, `field "name" has %d bytes, expected at most %d`,
-			len(name), directory.MaxClassNameSize)
+		return newError(http.StatusBadRequest, api.CodeInvalidRequest, `field %q has %d bytes, expected at most %d`,
+			field, len(name), directory.MaxClassNameSize)
 	case strings.TrimSpace(name) != name:
 		expected = "no space at its start or end"
 	case strings.ContainsFunc(name, isForbidden):
@@ -218,19 +223,18 @@ func validateClassName(name string) error {
 	default:
 		return nil
 	}
-	return newError(http.StatusBadRequest, api.CodeInvalidRequest, `field "name" is %q, expected %s`, name, expected)
+	return newError(http.StatusBadRequest, api.CodeInvalidRequest, `field %q is %q, expected %s`, field, name, expected)
 }
 
 func (g *Gateway) createClass(ctx context.Context, request api.CreateClassRequest) (api.Class, error) {
-	if err := validateClassName(request.Name); err != nil {
+	if err := validateName("name", request.Name); err != nil {
 		return api.Class{}, err
 	}
 	if err := g.validateRegion(request.Region); err != nil {
 		return api.Class{}, err
 	}
-	if request.IsRecorded && len(g.layout.Load().cluster.GetNodes(config.RoleRecorder)) == 0 {
-		return api.Class{}, newError(http.StatusBadRequest, api.CodeInvalidRequest,
-			`field "is_recorded" is true, but the cluster has no recorder; add two with "classroom add --roles recorder"`)
+	if err := g.checkRecorders(request.Schedule); err != nil {
+		return api.Class{}, err
 	}
 	schedule, err := parseSchedule(request.Schedule)
 	if err != nil {

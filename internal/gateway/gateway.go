@@ -159,6 +159,7 @@ func (g *Gateway) Run(ctx context.Context) {
 	go g.pollRecorders(ctx)
 	go g.endAbandonedClasses(ctx)
 	go g.placeDueClasses(ctx)
+	go g.settleEndedClasses(ctx)
 	g.classes.run(ctx)
 }
 
@@ -228,8 +229,13 @@ func (g *Gateway) joinClass(ctx context.Context, request api.Request) (*api.Repl
 	return reply, err
 }
 
-// AuthorizeToken returns the claims of a token that may join a class, and counts one join of its person.
+// AuthorizeToken returns the claims of a token that may join a class, with the name of that class, and counts one join of its person.
 func (g *Gateway) AuthorizeToken(ctx context.Context, token string) (auth.Claims, error) {
+	return g.authorizeTokenForClass(ctx, token, "")
+}
+
+// authorizeTokenForClass is AuthorizeToken with an api.Request.Class.
+func (g *Gateway) authorizeTokenForClass(ctx context.Context, token, className string) (auth.Claims, error) {
 	claims, err := g.verifyToken(ctx, token)
 	if err != nil {
 		return claims, err
@@ -239,6 +245,9 @@ func (g *Gateway) AuthorizeToken(ctx context.Context, token string) (auth.Claims
 	}
 	if claims.SessionClass != 0 {
 		return claims, newError(http.StatusForbidden, api.CodeForbidden, "a session token cannot join a class")
+	}
+	if err := g.selectJoinedClass(ctx, &claims, className); err != nil {
+		return claims, err
 	}
 	return claims, g.limitJoins(&claims)
 }
@@ -258,7 +267,7 @@ func (g *Gateway) AdmitPerson(ctx context.Context, claims auth.Claims, request a
 		claims.Role = auth.RoleTablet
 	}
 	joined, isCurrent, err := g.findJoinedClass(ctx, claims.Class)
-	if err != nil {
+	if err := cmp.Or(err, checkCourse(&claims, joined)); err != nil {
 		return nil, err
 	}
 	joined.Cores = g.layout.Load().topology.MaskRelays(joined.Cores)

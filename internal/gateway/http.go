@@ -34,7 +34,7 @@ const maxClassReportCount = 2
 var crossOriginPaths = []string{
 	api.JoinPath, api.TicketStatusPath, api.HealthPath, classPath, slidePath, attendancePath, attendanceCSVPath, boardPDFPath, encoderPath,
 	api.EndedClassesPath, notesPath, notesPagePath, notesSlidePath, notesPDFPath, ownResultsPath, questionsPath, questionsCSVPath,
-	recordingPath, recordingFilePath, recordingAccessPath, viewsPath,
+	recordingPath, recordingFilePath, recordingAccessPath, viewsPath, coursePath,
 }
 
 //go:embed openapi.yaml
@@ -120,33 +120,32 @@ func (g *Gateway) getOperations() map[string]apiHandler {
 	personRoles := []auth.Role{auth.RoleTeacher, auth.RoleModerator, auth.RoleStudent}
 	operations := map[string]apiHandler{
 		"POST " + api.JoinPath:    decodeBody(g.joinClass),
-		"POST " + api.ClassesPath: g.requireAdmin(decodeBody(g.createClass)),
-		"GET " + api.ClassesPath: g.requireAdmin(func(ctx context.Context, _ *http.Request) (any, error) {
-			return g.listClasses(ctx)
-		}),
-		"GET " + classPath:      g.requireClassRole(g.getClassInfo, personRoles...),
-		"DELETE " + classPath:   g.requireClassRole(g.deleteClass, auth.RoleTeacher),
-		"GET " + boardPDFPath:   g.requireClassRole(limitBoards(g.getBoardPDF), auth.RoleTeacher, auth.RoleModerator),
-		"GET " + api.HealthPath: g.checkHealth,
-		"GET " + api.StatusPath: g.requireAdmin(func(ctx context.Context, _ *http.Request) (any, error) { return g.getStatus(ctx) }),
+		"POST " + api.ClassesPath: g.requireManager(decodeBody(g.createClass)),
+		"GET " + api.ClassesPath:  g.requireManager(g.findRunningClasses),
+		"PATCH " + classPath:      g.requireManager(g.updateClass),
+		"GET " + classPath:        g.requireClassRole(g.getClassInfo, personRoles...),
+		"DELETE " + classPath:     g.requireClassRole(g.deleteClass, auth.RoleTeacher),
+		"GET " + boardPDFPath:     g.requireClassRole(limitBoards(g.getBoardPDF), auth.RoleTeacher, auth.RoleModerator),
+		"GET " + api.HealthPath:   g.checkHealth,
+		"GET " + api.StatusPath:   g.requireAdmin(func(ctx context.Context, _ *http.Request) (any, error) { return g.getStatus(ctx) }),
 		"POST " + api.NodesPath + "/{name}/drain": g.requireAdmin(func(ctx context.Context, request *http.Request) (any, error) {
 			return struct{}{}, g.drainNode(ctx, request.PathValue("name"))
 		}),
-		"POST " + api.TokensPath:        g.requireAdmin(decodeBody(g.issueToken)),
-		"GET " + personPath:             g.requireAdmin(g.findPerson),
-		"DELETE " + personPath:          g.requireAdmin(g.newExclusionHandler(class.RequestRemove)),
-		"PUT " + personPath + "/ban":    g.requireAdmin(g.newExclusionHandler(class.RequestBan)),
-		"DELETE " + personPath + "/ban": g.requireAdmin(g.newExclusionHandler(class.RequestUnban)),
+		"POST " + api.TokensPath:        g.requireManager(decodeBody(g.issueToken)),
+		"GET " + personPath:             g.requireManager(g.findPerson),
+		"DELETE " + personPath:          g.requireManager(g.newExclusionHandler(class.RequestRemove)),
+		"PUT " + personPath + "/ban":    g.requireManager(g.newExclusionHandler(class.RequestBan)),
+		"DELETE " + personPath + "/ban": g.requireManager(g.newExclusionHandler(class.RequestUnban)),
 
 		"PUT " + slidePath:    g.requireClassRole(g.putSlide, auth.RoleTeacher),
 		"DELETE " + slidePath: g.requireClassRole(g.deleteSlide, auth.RoleTeacher),
 
 		"GET " + attendancePath:    g.requireClassRole(limitReplies(g.getAttendance), auth.RoleTeacher, auth.RoleModerator),
 		"GET " + attendanceCSVPath: g.requireClassRole(limitReplies(g.getAttendanceCSV), auth.RoleTeacher, auth.RoleModerator),
-		"DELETE " + attendancePath: g.requireAdmin(g.deleteAttendance),
+		"DELETE " + attendancePath: g.requireManager(g.deleteAttendance),
 
-		"GET " + api.CapacityPath: g.requireAdmin(g.serveCapacity),
-		"GET " + usagePath:        g.requireAdmin(g.getClassUsage),
+		"GET " + api.CapacityPath: g.requireManager(g.serveCapacity),
+		"GET " + usagePath:        g.requireManager(g.getClassUsage),
 
 		"POST " + enrolment.Path:                   decodeBody(g.enrolNode),
 		"POST " + api.JoinTokensPath:               g.requireAdmin(decodeBody(g.createJoinToken)),
@@ -168,8 +167,12 @@ func (g *Gateway) getOperations() map[string]apiHandler {
 
 		"GET " + encoderPath: g.requireClassRole(g.getEncoder, auth.RoleTeacher, auth.RoleModerator),
 
+		"GET " + coursePath:     g.getCourse,
+		"GET " + api.EventsPath: g.requireManager(g.listEvents),
+		"DELETE " + studentPath: g.requireManager(g.eraseStudent),
+
 		"GET " + api.EndedClassesPath: g.listEndedClasses,
-		"GET " + auditPath:            g.requireAdmin(g.getAuditPage),
+		"GET " + auditPath:            g.requireManager(g.getAuditPage),
 	}
 	maps.Copy(operations, g.getRecordingOperations())
 	return operations
@@ -213,6 +216,9 @@ func getRequestLimits(request *http.Request) (bodySize int64, timeout time.Durat
 	}
 	if strings.HasPrefix(request.Pattern, "GET "+notesPath) {
 		return maxBodySize, notesTimeout
+	}
+	if strings.HasPrefix(request.Pattern, "DELETE "+api.StudentsPath) {
+		return maxBodySize, erasureTimeout
 	}
 	if request.Pattern == "PUT "+captionsPath {
 		return maxCaptionsSize, uploadTimeout
@@ -277,31 +283,6 @@ func decodeBody[Body, Reply any](handle func(context.Context, Body) (Reply, erro
 			return nil, newError(http.StatusBadRequest, api.CodeInvalidRequest, "invalid JSON request body: %s", err)
 		}
 		return handle(ctx, body)
-	}
-}
-
-func (g *Gateway) verifyBearer(ctx context.Context, request *http.Request) (auth.Claims, error) {
-	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Bearer") {
-		return auth.Claims{}, newError(http.StatusUnauthorized, api.CodeInvalidToken, `expected the header "Authorization: Bearer TOKEN"`)
-	}
-	claims, err := g.verifyToken(ctx, token)
-	if err != nil {
-		return claims, err
-	}
-	return claims, checkSessionClass(&claims, request)
-}
-
-func (g *Gateway) requireAdmin(handler apiHandler) apiHandler {
-	return func(ctx context.Context, request *http.Request) (any, error) {
-		claims, err := g.verifyBearer(ctx, request)
-		if err != nil {
-			return nil, err
-		}
-		if claims.Role != auth.RoleAdmin {
-			return nil, newError(http.StatusForbidden, api.CodeForbidden, "token has role %s, expected %s", claims.Role, auth.RoleAdmin)
-		}
-		return handler(attachActor(ctx, &claims), request)
 	}
 }
 

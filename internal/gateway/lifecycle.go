@@ -14,6 +14,7 @@ import (
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/directory"
 )
 
 const (
@@ -86,10 +87,15 @@ func (g *Gateway) getClassInfo(ctx context.Context, request *http.Request) (any,
 	return info, err
 }
 
+// readLifecycle also reports the start of the class to the event log. checkAbsence calls it even if nobody else does.
 func (g *Gateway) readLifecycle(ctx context.Context, running api.Class) (floor.LifecycleReport, error) {
 	ctx, cancel := context.WithTimeout(ctx, lifecycleTimeout)
 	defer cancel()
-	return g.config.Directory.ReadLifecycle(ctx, running.GetRoute())
+	report, err := g.config.Directory.ReadLifecycle(ctx, running.GetRoute())
+	if report.Lifecycle.HasStarted && !running.HasStarted {
+		go g.addMilestones(context.WithoutCancel(ctx), running.ID, directory.MilestoneStarted)
+	}
+	return report, err
 }
 
 func (g *Gateway) readClassInfo(ctx context.Context, described api.Class, hasEnded bool) api.ClassInfo {

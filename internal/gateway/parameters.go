@@ -42,7 +42,11 @@ var queryParameters = map[string][]string{
 	"GET " + usagePath:              {"id"},
 	"GET " + api.CapacityPath:       {"within_seconds"},
 	"GET " + auditPath:              {"id", "page"},
-	"GET " + api.EndedClassesPath:   {"name", "before"},
+	"GET " + api.EndedClassesPath:   {"name", "before", "course", "external_id", "from", "until"},
+	"GET " + api.ClassesPath:        {"state", "course", "external_id", "from", "until"},
+	"PATCH " + classPath:            {"id"},
+	"GET " + api.EventsPath:         {"after"},
+	"DELETE " + studentPath:         {"before", "course"},
 }
 
 // requireKnownParameters calls handler only if the query fits the operation with pattern.

@@ -62,8 +62,12 @@ func (g *Gateway) issueToken(_ context.Context, request api.TokenRequest) (api.T
 	if lifetime == 0 {
 		lifetime = defaultTokenLifetime
 	}
+	if request.Class != "" && request.Course != "" {
+		return api.TokenReply{}, newError(http.StatusBadRequest, api.CodeInvalidRequest, `expected either field "class" or field "course"`)
+	}
 	token, err := g.config.Tickets.SignToken(auth.Claims{
-		Class: request.Class, Role: request.Role, User: request.User, Name: request.Name, Expiry: time.Now().Add(lifetime),
+		Class: request.Class, Course: request.Course, Role: request.Role, User: request.User, Name: request.Name,
+		Expiry: time.Now().Add(lifetime),
 	})
 	if err != nil {
 		return api.TokenReply{}, newError(http.StatusBadRequest, api.CodeInvalidRequest, "%s", err)
@@ -73,10 +77,9 @@ func (g *Gateway) issueToken(_ context.Context, request api.TokenRequest) (api.T
 
 // parsePerson returns the class and the user that the request's path names.
 func (g *Gateway) parsePerson(ctx context.Context, request *http.Request) (api.Class, class.UserID, error) {
-	user := class.UserID(request.PathValue("user"))
-	if len(user) > class.MaxUserIDSize {
-		return api.Class{}, "", newError(http.StatusBadRequest, api.CodeInvalidRequest, "user ID has %d bytes, expected 1 to %d", len(user),
-			class.MaxUserIDSize)
+	user, err := parseUser(request)
+	if err != nil {
+		return api.Class{}, "", err
 	}
 	if request.Method == http.MethodGet {
 		// A diagnosis must work without a quorum.
@@ -176,4 +179,13 @@ func diagnosePerson(person *api.PersonStatus, nodes []api.NodeStatus, hasTeacher
 		return fmt.Sprintf("The client receives the teacher's audio on time from %s. Check its volume and output device, and that the "+
 			"page was allowed to play sound.", active.Node)
 	}
+}
+
+func parseUser(request *http.Request) (class.UserID, error) {
+	user := class.UserID(request.PathValue("user"))
+	if len(user) > class.MaxUserIDSize {
+		return "", newError(http.StatusBadRequest, api.CodeInvalidRequest, "user ID has %d bytes, expected 1 to %d", len(user),
+			class.MaxUserIDSize)
+	}
+	return user, nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
@@ -11,6 +12,7 @@ import (
 	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/floor/questions"
+	"zuhra.academy/classroom/internal/gateway/redaction"
 )
 
 const (
@@ -29,6 +31,7 @@ func (g *Gateway) readQuestions(ctx context.Context, record directory.ClassRecor
 	if err := floor.DecodeBody(data, &export); err != nil {
 		return nil, fmt.Errorf("decode the questions of class %d: %w", record.Route.ID, err)
 	}
+	export.Questions = slices.DeleteFunc(export.Questions, func(q questions.ExportedQuestion) bool { return redaction.IsRedacted(&q) })
 	reply := &api.Questions{Questions: make([]api.QuestionRecord, len(export.Questions))}
 	for index, question := range export.Questions {
 		reply.Questions[index] = api.QuestionRecord{

@@ -15,6 +15,7 @@ import (
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/gateway/replay"
 	"zuhra.academy/classroom/internal/recording"
 )
@@ -47,8 +48,8 @@ func (g *Gateway) getRecordingOperations() map[string]apiHandler {
 		"PATCH " + recordingPath:  g.requireClassRole(g.setRecordingState, auth.RoleTeacher),
 		"PUT " + captionsPath:     g.requireClassRole(g.setCaptions, auth.RoleTeacher),
 		"DELETE " + captionsPath:  g.requireClassRole(g.deleteCaptions, auth.RoleTeacher),
-		"DELETE " + recordingPath: g.requireAdmin(g.deleteRecording),
-		"DELETE " + voicePath:     g.requireAdmin(g.eraseVoice),
+		"DELETE " + recordingPath: g.requireManager(g.deleteRecording),
+		"DELETE " + voicePath:     g.requireManager(g.eraseVoice),
 	}
 }
 
@@ -147,8 +148,11 @@ func (g *Gateway) addView(ctx context.Context, request *http.Request) (any, erro
 }
 
 // addReplaySeconds completes the attendance of a recorded class, also with the students who have only played its recording.
-func (g *Gateway) addReplaySeconds(ctx context.Context, report *api.Attendance) {
+func (g *Gateway) addReplaySeconds(ctx context.Context, report *api.Attendance, hiddenUsers []class.UserID) {
 	totals, isComplete := g.getLibrary().SumViews(ctx, report.Class.ID)
+	for _, user := range hiddenUsers {
+		delete(totals, user)
+	}
 	report.Class.IsRecorded, report.IsReplayIncomplete = true, !isComplete
 	for index := range report.Students {
 		student := &report.Students[index]

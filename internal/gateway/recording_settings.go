@@ -21,6 +21,8 @@ const (
 	maxCaptionsSize = 2 << 20
 	// maxErasedUserCount bounds the size of a class's record in the directory.
 	maxErasedUserCount = 256
+	// maxHiddenUserCount does so for the students who are erased from a recorded class.
+	maxHiddenUserCount = 4096
 )
 
 // captionsPattern matches the signature of a WebVTT file, and the timings of at least one cue.
@@ -75,7 +77,9 @@ func (g *Gateway) deleteRecording(ctx context.Context, request *http.Request) (a
 		if !record.Ended {
 			return newError(http.StatusConflict, api.CodeRefused, "class %q is running; end it before deleting its recording", record.Name)
 		}
-		record.Recording = floordirectory.RecordingSettings{Revision: record.Recording.Revision, IsDeleted: true}
+		record.Recording = floordirectory.RecordingSettings{
+			Revision: record.Recording.Revision, IsDeleted: true, HiddenUsers: record.Recording.HiddenUsers,
+		}
 		return g.checkSelection(ctx, request, *record)
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"unicode"
 
 	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/wire"
 )
@@ -24,10 +25,10 @@ func ConvertRecord(record directory.ClassRecord) api.Class {
 	converted := api.NewClass(record.Name, record.Route)
 	converted.Schedule = api.Schedule{
 		Title: record.Schedule.Title, AwayTimeoutSeconds: record.Schedule.AwayTimeoutSeconds,
-		ExpectedViewerCount: record.Schedule.ExpectedViewerCount,
+		ExpectedViewerCount: record.Schedule.ExpectedViewerCount, Course: record.Schedule.Course, ExternalID: record.Schedule.ExternalID,
 		StartTimeoutSeconds: record.Schedule.StartTimeoutSeconds, IsRecorded: record.Schedule.IsRecorded,
 	}
-	converted.CreatedUnixSeconds = record.CreatedUnixSeconds
+	converted.CreatedUnixSeconds, converted.HasStarted = record.CreatedUnixSeconds, record.Milestones&directory.MilestoneStarted != 0
 	if !record.IsPlaced() {
 		converted.Region = record.TeacherRegion
 	}
@@ -45,12 +46,17 @@ func ConvertRecord(record directory.ClassRecord) api.Class {
 func parseSchedule(schedule api.Schedule) (directory.Schedule, error) {
 	parsed := directory.Schedule{
 		Title: strings.TrimSpace(schedule.Title), AwayTimeoutSeconds: schedule.AwayTimeoutSeconds,
-		ExpectedViewerCount: schedule.ExpectedViewerCount,
+		ExpectedViewerCount: schedule.ExpectedViewerCount, Course: schedule.Course, ExternalID: schedule.ExternalID,
 		StartTimeoutSeconds: schedule.StartTimeoutSeconds, IsRecorded: schedule.IsRecorded,
 	}
-	if len(parsed.Title) > maxTitleSize || strings.ContainsFunc(parsed.Title, unicode.IsControl) {
-		return parsed, newError(http.StatusBadRequest, api.CodeInvalidRequest,
-			`field "title" is %q, expected at most %d bytes without control characters`, parsed.Title, maxTitleSize)
+	for field, text := range map[string]string{"title": parsed.Title, "external_id": parsed.ExternalID} {
+		if len(text) > maxTitleSize || strings.ContainsFunc(text, unicode.IsControl) {
+			return parsed, newError(http.StatusBadRequest, api.CodeInvalidRequest,
+				`field %q is %q, expected at most %d bytes without control characters`, field, text, maxTitleSize)
+		}
+	}
+	if err := validateName("course", parsed.Course); err != nil && parsed.Course != "" {
+		return parsed, err
 	}
 	if layer := schedule.MaxVideoLayer; layer != nil {
 		if *layer < 0 || *layer >= wire.LayerCount {
@@ -67,4 +73,12 @@ func parseSchedule(schedule api.Schedule) (directory.Schedule, error) {
 			`field "scheduled_start" is in the year %d in UTC, expected 0 to 9999`, schedule.ScheduledStart.UTC().Year())
 	}
 	return parsed, nil
+}
+
+func (g *Gateway) checkRecorders(schedule api.Schedule) error {
+	if schedule.IsRecorded && len(g.layout.Load().cluster.GetNodes(config.RoleRecorder)) == 0 {
+		return newError(http.StatusBadRequest, api.CodeInvalidRequest,
+			`field "is_recorded" is true, but the cluster has no recorder; add two with "classroom add --roles recorder"`)
+	}
+	return nil
 }

@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"os"
 	"runtime/debug"
-	"slices"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -18,7 +17,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"zuhra.academy/classroom/internal/api"
-	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/floor/board"
@@ -64,23 +62,6 @@ func newUploadLimits() *uploadLimits {
 		limits.shardWrites[shard] = semaphore.NewWeighted(maxShardWriteCount)
 	}
 	return limits
-}
-
-// requireClassRole admits an admin, and whoever has one of roles in the class that the path names.
-func (g *Gateway) requireClassRole(handler apiHandler, roles ...auth.Role) apiHandler {
-	return func(ctx context.Context, request *http.Request) (any, error) {
-		claims, err := g.verifyBearer(ctx, request)
-		if err != nil {
-			return nil, err
-		}
-		if name := request.PathValue("name"); claims.Role != auth.RoleAdmin &&
-			(!slices.Contains(roles, claims.Role) || !claims.AllowsClassName(name)) {
-			return nil, newError(http.StatusForbidden, api.CodeForbidden,
-				"token has role %s in class %q, expected %s or one of %s in class %q", claims.Role, claims.Class,
-				auth.RoleAdmin, roles, name)
-		}
-		return handler(attachActor(ctx, &claims), request)
-	}
 }
 
 // parsePage returns the class that the request names, and a write with its page and session.

@@ -188,6 +188,9 @@ func findProblems(cluster *api.ClusterStatus) []string {
 		if report.ReachesNoCore {
 			addProblem("%s cannot connect to the media address of any core", node.Name)
 		}
+		if report.WebhookFailure != "" {
+			addProblem("%s cannot deliver the webhook of %s", node.Name, report.WebhookFailure)
+		}
 		if report.WHEPRefusal != "" {
 			addProblem("%s takes no more WHEP viewers: %s", node.Name, report.WHEPRefusal)
 		}

@@ -16,6 +16,7 @@ import (
 	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/gateway"
 	"zuhra.academy/classroom/internal/gateway/replay"
+	"zuhra.academy/classroom/internal/gateway/webhook"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/placement"
 	"zuhra.academy/classroom/internal/placement/reroute"
@@ -120,10 +121,16 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 		server.Run(ctx)
 		return nil
 	})
+	webhooks := &webhook.Sender{Log: server, Logger: p.logger, GetEndpoint: func() webhook.Endpoint { return p.settings.Load().webhook }}
+	p.startTask(ctx, func(ctx context.Context) error {
+		webhooks.Run(ctx)
+		return nil
+	})
 	return role{
 		isReady: server.IsReady,
 		inspect: func(_ context.Context, query status.Query, report *status.Report) error {
 			endpoints.FillReport(report)
+			report.WebhookFailure = webhooks.GetFailure()
 			if endpoints.IsWatching(query.Class, query.User) {
 				report.Connections = []status.Connection{{State: status.StateWHEP, Layer: -1}}
 			}

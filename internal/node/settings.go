@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"zuhra.academy/classroom/internal/config"
+	"zuhra.academy/classroom/internal/gateway/webhook"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/membership"
 	"zuhra.academy/classroom/internal/placement"
@@ -23,6 +24,7 @@ type fileSettings struct {
 	tokenKeyDigest string
 	// publicCertificate is nil unless the node is a gateway with one.
 	publicCertificate *tls.Certificate
+	webhook           webhook.Endpoint
 }
 
 // settings is a node's view of the cluster, which a reload or a change of the membership replaces. It is never modified.
@@ -48,7 +50,7 @@ func newFileSettings(file *config.Cluster, secrets *config.Secrets, formerRoles 
 	}
 	return fileSettings{
 		file: file, listedRoles: listedRoles, tokenKeyDigest: secrets.GetTokenKeyDigest(),
-		publicCertificate: secrets.PublicCertificate,
+		publicCertificate: secrets.PublicCertificate, webhook: webhook.Endpoint{URL: file.WebhookURL, Keys: secrets.WebhookKeys},
 	}
 }
 

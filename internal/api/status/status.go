@@ -151,6 +151,8 @@ type Report struct {
 	FullResource string `json:"full_resource,omitempty"`
 	// DamagedStores holds the paths of the stores that a floor node has set aside.
 	DamagedStores []string `json:"damaged_stores,omitempty"`
+	// WebhookFailure describes the last attempt of the webhook that a gateway is repeating.
+	WebhookFailure string `json:"webhook_failure,omitempty"`
 	// Settings holds the values that the node uses of its cluster file, by name. TokenKeys is a digest of a gateway's token keys.
 	// TicketKeys holds the IDs of the node's ticket keys, the sealing one first. They show whether a change has reached every node.
 	Settings   map[string]string `json:"settings"`

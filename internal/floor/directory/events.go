@@ -109,15 +109,18 @@ func (d *Directory) applyEventCommand(entryIndex uint64, command *Command, condi
 	}
 }
 
-// addMilestones ignores a milestone below one that the class has, so a delayed command cannot put its events out of order.
+// addMilestones ignores a start after the end, so a delayed command cannot put the events of a class out of order.
 func (d *Directory) addMilestones(id class.ID, added Milestones, conditions replicated.Conditions) {
 	index, isFound := d.indexByID[id]
 	if !isFound {
 		return
 	}
 	record := &d.entries[index].Record
+	if record.Milestones&MilestoneEnded != 0 {
+		added &^= MilestoneStarted
+	}
 	for milestone := MilestoneStarted; milestone <= MilestoneSettled; milestone <<= 1 {
-		if added&milestone == 0 || record.Milestones >= milestone {
+		if added&^record.Milestones&milestone == 0 {
 			continue
 		}
 		record.Milestones, d.digest = record.Milestones|milestone, 0

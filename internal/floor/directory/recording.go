@@ -13,6 +13,8 @@ type RecordingSettings struct {
 	IsDeleted bool `cbor:"3,keyasint,omitempty"`
 	// ErasedUsers lists the students whose voices are removed.
 	ErasedUsers []class.UserID `cbor:"4,keyasint,omitempty"`
+	// HiddenUsers lists the students whose names, questions and views no reply includes.
+	HiddenUsers []class.UserID `cbor:"311,keyasint,omitempty"`
 	// CaptionsPath, if set, is the path of the recording's object that holds its captions.
 	CaptionsPath string `cbor:"5,keyasint,omitempty"`
 }

@@ -1,0 +1,149 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/directory"
+	"zuhra.academy/classroom/internal/link"
+)
+
+// This file fills and serves the directory's event log. Every gateway reports what it observes, and the directory drops repetitions.
+
+const (
+	// settlementInterval is the period of the search for classes that have just ended. A class whose end has its event is checked
+	// only every lateCheckPeriod searches, because its attendance takes minutes to become final.
+	settlementInterval = 2 * time.Second
+	lateCheckPeriod    = 5
+	maxSettlementCount = 8
+	// emptyRecordingTimeout ends the wait for content that only a recorder that is down could have.
+	emptyRecordingTimeout = 24 * time.Hour
+)
+
+var eventTypes = map[directory.Milestones]string{
+	directory.MilestoneStarted: api.EventClassStarted, directory.MilestoneEnded: api.EventClassEnded,
+	directory.MilestoneAttendanceFinal: api.EventAttendanceFinalized, directory.MilestoneRecordingReady: api.EventRecordingReady,
+}
+
+// addMilestones returns no error, because each caller's next check repeats what fails.
+func (g *Gateway) addMilestones(ctx context.Context, id class.ID, milestones directory.Milestones) {
+	_, _ = g.config.Directory.RunCommand(ctx,
+		directory.Command{Operation: directory.OperationAddMilestones, Route: link.ClassRoute{ID: id}, Milestones: milestones})
+}
+
+// settleEndedClasses reports the remaining milestones of ended classes, until ctx is canceled.
+func (g *Gateway) settleEndedClasses(ctx context.Context) {
+	for round, ticks := 0, time.Tick(settlementInterval); ; round++ {
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return
+		}
+		// After an error there are no records.
+		unsettled, _ := g.config.Directory.RunCommand(ctx, directory.Command{Operation: directory.OperationListUnsettled})
+		var checks errgroup.Group
+		checks.SetLimit(maxSettlementCount)
+		for _, record := range unsettled.Records {
+			if record.Milestones&directory.MilestoneEnded == 0 || round%lateCheckPeriod == 0 {
+				checks.Go(func() error {
+					if reached := g.observeMilestones(ctx, record); reached != record.Milestones {
+						g.addMilestones(ctx, record.Route.ID, reached)
+					}
+					return nil
+				})
+			}
+		}
+		_ = checks.Wait()
+	}
+}
+
+// observeMilestones returns the milestones of an ended class that are stored or can be confirmed now.
+func (g *Gateway) observeMilestones(ctx context.Context, record directory.ClassRecord) directory.Milestones {
+	ctx, cancel := context.WithTimeout(ctx, notesTimeout)
+	defer cancel()
+	reached := record.Milestones
+	if record.IsDeleted || !record.MayHaveRun() {
+		return reached | directory.MilestoneEnded | directory.MilestoneSettled
+	}
+	report, err := g.config.Directory.ReadLifecycle(ctx, record.Route)
+	if err != nil {
+		return reached
+	}
+	if reached == 0 && report.IsArchived {
+		// Only the board's file still has the lifecycle.
+		state, err := g.readBoard(ctx, record)
+		if err != nil {
+			return reached
+		}
+		report.Lifecycle = state.Lifecycle
+	}
+	if !report.Lifecycle.HasStarted && reached&directory.MilestoneStarted == 0 {
+		return reached | directory.MilestoneEnded | directory.MilestoneSettled
+	}
+	reached |= directory.MilestoneStarted | directory.MilestoneEnded | g.observeRecording(ctx, &record)
+	if !report.IsArchived {
+		return reached &^ directory.MilestoneSettled
+	}
+	return reached | directory.MilestoneAttendanceFinal
+}
+
+// observeRecording returns directory.MilestoneSettled once the recording of an ended class needs no later event.
+func (g *Gateway) observeRecording(ctx context.Context, record *directory.ClassRecord) directory.Milestones {
+	state := getRecordingState(record)
+	if state == "" || state == api.RecordingDeleted || record.Milestones&directory.MilestoneRecordingReady != 0 {
+		return directory.MilestoneSettled
+	}
+	switch timeline, err := g.getLibrary().ReadTimeline(ctx, record); {
+	case err == nil && timeline.IsFinal && timeline.DurationSeconds > 0:
+		return directory.MilestoneRecordingReady | directory.MilestoneSettled
+	case err == nil && time.Since(convertUnixSeconds(record.EndUnixSeconds)) > emptyRecordingTimeout:
+		return directory.MilestoneSettled
+	default:
+		return 0
+	}
+}
+
+func convertEvents(result *directory.Result) []api.Event {
+	events := make([]api.Event, len(result.Events))
+	for index, event := range result.Events {
+		described := ConvertRecord(result.Records[index])
+		events[index] = api.Event{
+			ID: uint64(event.ID), Type: eventTypes[event.Milestone], Timestamp: convertUnixSeconds(event.UnixSeconds),
+			Data: api.EventClass{Name: described.Name, ID: described.ID, Schedule: described.Schedule},
+		}
+	}
+	return events
+}
+
+func (g *Gateway) listEvents(ctx context.Context, request *http.Request) (any, error) {
+	after, err := parseParameter(request, "after", 64, "the ID of an event")
+	if err != nil {
+		return nil, err
+	}
+	result, err := g.config.Directory.RunCommand(ctx,
+		directory.Command{Operation: directory.OperationListEvents, AfterEvent: directory.EventID(after)})
+	if err != nil {
+		return nil, newUnavailableError(err)
+	}
+	page := api.EventPage{Events: convertEvents(&result), NextAfter: after}
+	if count := len(page.Events); count > 0 {
+		page.NextAfter = page.Events[count-1].ID
+	}
+	return page, nil
+}
+
+// ClaimNextEvent implements webhook.Log.
+func (g *Gateway) ClaimNextEvent(ctx context.Context, deliveredID uint64) (event api.Event, exists bool, err error) {
+	result, err := g.config.Directory.RunCommand(ctx, directory.Command{
+		Operation: directory.OperationClaimDelivery, Gateway: g.config.Self.ID, AfterEvent: directory.EventID(deliveredID),
+	})
+	if len(result.Events) == 0 {
+		return event, false, err
+	}
+	return convertEvents(&result)[0], true, nil
+}

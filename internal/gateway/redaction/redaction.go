@@ -1,0 +1,150 @@
+// Package redaction removes one student's ID, name, answers and questions from a class's files and events. It leaves bans and audit
+// records, which the academy needs to keep its decisions in force.
+package redaction
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/questions"
+	"zuhra.academy/classroom/internal/floor/report"
+)
+
+// maxPageReadCount bounds the concurrent reads of one attendance report.
+const maxPageReadCount = 8
+
+// ReadFile returns a file of one class, or nil if it does not exist. It must be safe for concurrent use.
+type ReadFile func(floor.FileID) ([]byte, error)
+
+// blankTexts overwrites each text with as many spaces. The later bytes of its file thus keep their offsets, and few chunks change.
+func blankTexts(texts ...*string) {
+	for _, text := range texts {
+		*text = strings.Repeat(" ", len(*text))
+	}
+}
+
+// IsRedacted reports whether an erasure has blanked question.
+func IsRedacted(question *questions.ExportedQuestion) bool {
+	return strings.Trim(string(question.User)+question.Text, " ") == ""
+}
+
+// RedactState blanks the slots and the published question of users, and reports whether state had any.
+func RedactState(state *class.State, users ...class.UserID) (isChanged bool) {
+	for index := range state.Stage {
+		if slot := &state.Stage[index]; slices.Contains(users, slot.User) {
+			blankTexts((*string)(&slot.User), &slot.Name)
+			isChanged = true
+		}
+	}
+	if question := &state.Prompts.Question; slices.Contains(users, question.User) {
+		blankTexts((*string)(&question.User), &question.Name, &question.Text)
+		isChanged = true
+	}
+	return isChanged
+}
+
+// RedactEvent is RedactState for an event. It modifies nothing that event points to.
+func RedactEvent(event class.Event, users ...class.UserID) class.Event {
+	if slices.Contains(users, event.User) {
+		blankTexts((*string)(&event.User), &event.Name)
+	}
+	if event.Question != nil && slices.Contains(users, event.Question.User) {
+		event.Question = new(*event.Question)
+		blankTexts((*string)(&event.Question.User), &event.Question.Name, &event.Question.Text)
+	}
+	return event
+}
+
+// planner collects the chunks of one erasure.
+type planner struct {
+	user     class.UserID
+	readFile ReadFile
+	mutex    sync.Mutex
+	erasure  floor.Erasure
+}
+
+// PlanErasure returns the chunks that remove user from the files of a class. There are none if the files do not name user.
+func PlanErasure(user class.UserID, readFile ReadFile) (floor.Erasure, error) {
+	p := &planner{user: user, readFile: readFile}
+	pageCount, err := p.redactAttendancePage(0)
+	if err != nil {
+		return floor.Erasure{}, err
+	}
+	var reads errgroup.Group
+	reads.SetLimit(maxPageReadCount)
+	reads.Go(func() error { return p.redactFile(floor.QuestionsFile, p.redactQuestions) })
+	for index := uint32(1); index < pageCount; index++ {
+		reads.Go(func() error {
+			_, err := p.redactAttendancePage(index)
+			return err
+		})
+	}
+	// The board is the largest file, and names only students whom the others name too.
+	if err := reads.Wait(); err != nil || len(p.erasure.Chunks) == 0 {
+		return floor.Erasure{}, err
+	}
+	err = p.redactFile(floor.BoardFile, p.redactBoard)
+	return p.erasure, err
+}
+
+// redactFile replaces an existing file with the result of redact, unless that is nil.
+func (p *planner) redactFile(file floor.FileID, redact func([]byte) ([]byte, error)) error {
+	original, err := p.readFile(file)
+	if err != nil || original == nil {
+		return err
+	}
+	redacted, err := redact(original)
+	if err != nil {
+		return fmt.Errorf("decode file %d: %w", file, err)
+	}
+	if redacted != nil {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.erasure.ReplaceFile(file, original, redacted)
+	}
+	return nil
+}
+
+func (p *planner) redactAttendancePage(index uint32) (pageCount uint32, err error) {
+	var page report.Page
+	err = p.redactFile(floor.FirstAttendanceFile+floor.FileID(index), func(data []byte) ([]byte, error) {
+		isOwnRow := func(row report.StudentRecord) bool { return row.User == p.user }
+		if err := floor.DecodeBody(data, &page); err != nil || !slices.ContainsFunc(page.Students, isOwnRow) {
+			return nil, err
+		}
+		page.Students = slices.DeleteFunc(page.Students, isOwnRow)
+		page.UnverifiedAnswers = slices.DeleteFunc(page.UnverifiedAnswers, func(a report.UnverifiedAnswer) bool { return a.User == p.user })
+		return floor.EncodeBody(&page), nil
+	})
+	return page.PageCount, err
+}
+
+func (p *planner) redactQuestions(data []byte) ([]byte, error) {
+	var export questions.Export
+	isOwn := func(question questions.ExportedQuestion) bool {
+		return question.User == p.user && !IsRedacted(&question)
+	}
+	if err := floor.DecodeBody(data, &export); err != nil || !slices.ContainsFunc(export.Questions, isOwn) {
+		return nil, err
+	}
+	for index := range export.Questions {
+		if question := &export.Questions[index]; isOwn(*question) {
+			blankTexts((*string)(&question.User), &question.Name, &question.Text, &question.Reply)
+		}
+	}
+	return floor.EncodeBody(&export), nil
+}
+
+func (p *planner) redactBoard(data []byte) ([]byte, error) {
+	state, err := class.DecodeState(data)
+	if err != nil || !RedactState(&state, p.user) {
+		return nil, err
+	}
+	return class.AppendState(nil, &state), nil
+}

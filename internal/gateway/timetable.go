@@ -1,0 +1,162 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/floor/directory"
+)
+
+// maxStateReadCount bounds the concurrent reads of shards for the parameter "state".
+const maxStateReadCount = 64
+
+func parseFilter(request *http.Request) (directory.Filter, error) {
+	query := request.URL.Query()
+	filter := directory.Filter{Course: query.Get("course"), ExternalID: query.Get("external_id")}
+	for name, target := range map[string]*int64{"from": &filter.FromUnixSeconds, "until": &filter.UntilUnixSeconds} {
+		if !query.Has(name) {
+			continue
+		}
+		parsed, err := time.Parse(time.RFC3339, query.Get(name))
+		if err != nil {
+			return filter, newError(http.StatusBadRequest, api.CodeInvalidRequest,
+				`parameter %q is %q, expected a time such as 2027-01-09T18:00:00Z, with any "+" as %%2B`, name, query.Get(name))
+		}
+		*target = parsed.Unix()
+	}
+	return filter, nil
+}
+
+func (g *Gateway) findRunningClasses(ctx context.Context, request *http.Request) (any, error) {
+	filter, err := parseFilter(request)
+	if err != nil {
+		return nil, err
+	}
+	state, states := request.URL.Query().Get("state"), []string{api.StateScheduled, api.StateWaiting, api.StateLive, api.StateAway}
+	if state != "" && !slices.Contains(states, state) {
+		return nil, newError(http.StatusBadRequest, api.CodeInvalidRequest, `parameter "state" is %q, expected one of %v`, state, states)
+	}
+	list, err := g.listClasses(ctx)
+	list.Classes = slices.DeleteFunc(list.Classes,
+		func(c api.Class) bool { return !filter.Matches(c.Course, c.ExternalID, c.GetPlannedStart().Unix()) })
+	if err != nil || state == "" {
+		return list, err
+	}
+	var reads errgroup.Group
+	reads.SetLimit(maxStateReadCount)
+	for index, running := range list.Classes {
+		reads.Go(func() error {
+			actual := g.readClassInfo(ctx, running, false).State
+			if actual == api.StateUnknown {
+				return newUnavailableError(fmt.Errorf("the state of class %q is unknown", running.Name))
+			} else if actual != state {
+				list.Classes[index].ID = 0
+			}
+			return nil
+		})
+	}
+	err = reads.Wait()
+	return api.ClassList{Classes: slices.DeleteFunc(list.Classes, func(c api.Class) bool { return c.ID == 0 })}, err
+}
+
+// patchSchedule applies a JSON merge patch to the fields of schedule.
+func patchSchedule(schedule api.Schedule, patch map[string]json.RawMessage) (patched api.Schedule, err error) {
+	// ConvertRecord gives every schedule an encoding, and the values of patch are valid JSON.
+	var fields map[string]json.RawMessage
+	encoded, _ := json.Marshal(schedule)
+	_ = json.Unmarshal(encoded, &fields)
+	for name, value := range patch {
+		// The decoder ignores the letter case of names, so a field must not occur in two spellings.
+		fields[strings.ToLower(name)] = value
+	}
+	encoded, _ = json.Marshal(fields)
+	decoder := json.NewDecoder(bytes.NewReader(encoded))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&patched); err != nil {
+		return patched, newError(http.StatusBadRequest, api.CodeInvalidRequest, "invalid JSON request body: %s", err)
+	}
+	return patched, nil
+}
+
+// checkScheduleChange returns a 409 error if the class of record can no longer get schedule.
+func (g *Gateway) checkScheduleChange(ctx context.Context, record directory.ClassRecord, schedule directory.Schedule) error {
+	refuseField := func(field, reason string) error {
+		return newError(http.StatusConflict, api.CodeRefused, "field %q of class %q cannot change: %s", field, record.Name, reason)
+	}
+	const placedReason = "the class has its cores or has ended, so people may have joined with the old value"
+	switch isInUse := record.MayHaveRun() || record.Ended; {
+	case isInUse && schedule.IsRecorded != record.Schedule.IsRecorded:
+		return refuseField("is_recorded", placedReason)
+	case isInUse && schedule.MaxLayerCount != record.Schedule.MaxLayerCount:
+		return refuseField("max_video_layer", placedReason)
+	case schedule.StartUnixSeconds == record.Schedule.StartUnixSeconds:
+		return nil
+	case schedule.StartUnixSeconds == 0 || record.Schedule.StartUnixSeconds == 0:
+		return refuseField("scheduled_start", "it can be moved, but not added or removed; end the class and create it again")
+	}
+	switch state := g.readClassInfo(ctx, ConvertRecord(record), record.Ended).State; state {
+	case api.StateScheduled, api.StateWaiting:
+		return nil
+	case api.StateUnknown:
+		return newUnavailableError(fmt.Errorf("the state of class %q is unknown", record.Name))
+	default:
+		return refuseField("scheduled_start", "the class has the state "+state)
+	}
+}
+
+// updateClass applies the request's patch to the newest schedule, and again after a concurrent change. It writes also if nothing
+// differs, because the new revision keeps a delayed earlier write from taking effect after this one.
+func (g *Gateway) updateClass(ctx context.Context, request *http.Request) (any, error) {
+	defer g.recordChangeCount.Add(1)
+	return decodeBody(func(ctx context.Context, patch map[string]json.RawMessage) (any, error) {
+		record, err := g.findReportedClass(ctx, request)
+		for isStored := false; err == nil && !isStored; {
+			record, isStored, err = g.storePatch(ctx, record, patch)
+		}
+		if err != nil {
+			return nil, err
+		}
+		// The change is stored even if this refresh fails.
+		_, _ = g.classes.refreshClasses(ctx)
+		return ConvertRecord(record), nil
+	})(ctx, request)
+}
+
+// storePatch returns the newest record, and whether that has the patched schedule of record.
+func (g *Gateway) storePatch(
+	ctx context.Context, record directory.ClassRecord, patch map[string]json.RawMessage,
+) (newest directory.ClassRecord, isStored bool, err error) {
+	patched, err := patchSchedule(ConvertRecord(record).Schedule, patch)
+	if err != nil {
+		return record, false, err
+	}
+	schedule, err := parseSchedule(patched)
+	if err == nil && !record.Schedule.IsRecorded {
+		err = g.checkRecorders(patched)
+	}
+	if err == nil {
+		err = g.checkScheduleChange(ctx, record, schedule)
+	}
+	if err != nil {
+		return record, false, err
+	}
+	result, err := g.config.Directory.RunCommand(ctx, directory.Command{
+		Operation: directory.OperationSetSchedule, Route: record.Route, Schedule: schedule, ScheduleRevision: record.ScheduleRevision,
+	})
+	if err != nil {
+		return record, false, newUnavailableError(err)
+	} else if len(result.Records) == 0 {
+		return record, false, newClassNotFoundError(record.Name)
+	}
+	newest = result.Records[0]
+	return newest, newest.Schedule == schedule && newest.ScheduleRevision > record.ScheduleRevision, nil
+}
