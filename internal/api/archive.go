@@ -34,7 +34,7 @@ type EndedClassPage struct {
 // AuditRecord says who did something to a class.
 type AuditRecord struct {
 	Time time.Time `json:"time,omitzero"`
-	// Action is "create", "end", "remove", "ban", "unban" or "delete".
+	// Action is "create", "end", "remove", "ban", "unban", "erase" or "delete".
 	Action string `json:"action"`
 	// User and Role are those of the token. The cluster's own actions have no User, and a Role that names their cause.
 	User class.UserID `json:"user,omitempty"`

@@ -230,12 +230,8 @@ func (g *Gateway) joinClass(ctx context.Context, request api.Request) (*api.Repl
 }
 
 // AuthorizeToken returns the claims of a token that may join a class, with the name of that class, and counts one join of its person.
-func (g *Gateway) AuthorizeToken(ctx context.Context, token string) (auth.Claims, error) {
-	return g.authorizeTokenForClass(ctx, token, "")
-}
-
-// authorizeTokenForClass is AuthorizeToken with an api.Request.Class.
-func (g *Gateway) authorizeTokenForClass(ctx context.Context, token, className string) (auth.Claims, error) {
+// className is as api.Request.Class.
+func (g *Gateway) AuthorizeToken(ctx context.Context, token, className string) (auth.Claims, error) {
 	claims, err := g.verifyToken(ctx, token)
 	if err != nil {
 		return claims, err

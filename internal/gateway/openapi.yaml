@@ -55,6 +55,12 @@ paths:
     get:
       operationId: listClasses
       summary: List the running classes by name
+      parameters:
+        - {name: state, in: query, schema: {type: string, enum: [scheduled, waiting, live, away]}}
+        - $ref: "#/components/parameters/Course"
+        - $ref: "#/components/parameters/ExternalID"
+        - $ref: "#/components/parameters/From"
+        - $ref: "#/components/parameters/Until"
       responses:
         "200": {description: The list, content: {application/json: {schema: {$ref: "#/components/schemas/ClassList"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -66,6 +72,13 @@ paths:
       security: [admin: [], person: []]
       responses:
         "200": {description: At most a second old, content: {application/json: {schema: {$ref: "#/components/schemas/ClassInfo"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    patch:
+      operationId: updateClass
+      summary: Change the given fields of a class. Null removes one. The answer is 409 if it is too late for a change
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Schedule"}}}}
+      responses:
+        "200": {description: Changed, content: {application/json: {schema: {$ref: "#/components/schemas/Class"}}}}
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: endClass
@@ -236,13 +249,45 @@ paths:
       responses:
         "200": {description: About 1000 records, content: {application/json: {schema: {$ref: "#/components/schemas/AuditPage"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/courses/{course}:
+    parameters: [{name: course, in: path, required: true, schema: {type: string}}]
+    get:
+      operationId: getCourse
+      summary: List the lessons of a course. Everyone with a token of the course may call it too
+      security: [admin: [], person: []]
+      responses:
+        "200": {description: At most two seconds old, content: {application/json: {schema: {$ref: "#/components/schemas/Course"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/events:
+    parameters: [{name: after, in: query, description: Selects the events after the one with this ID, schema: {type: string}}]
+    get:
+      operationId: listEvents
+      summary: List up to 100 of the events that webhooks report, the oldest first
+      responses:
+        "200": {description: One page, content: {application/json: {schema: {$ref: "#/components/schemas/EventPage"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/students/{user}:
+    parameters:
+      - $ref: "#/components/parameters/User"
+      - $ref: "#/components/parameters/Course"
+      - {name: before, in: query, description: The previous reply's next_before, schema: {type: integer}}
+    delete:
+      operationId: eraseStudent
+      summary: Erase a student from up to 100 classes, the newest first. Repeat it while the reply has next_before
+      responses:
+        "200": {description: One page, content: {application/json: {schema: {$ref: "#/components/schemas/ErasurePage"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/ended-classes:
     parameters:
       - {name: name, in: query, description: Selects the classes with this name, schema: {type: string}}
       - {name: before, in: query, description: Selects the classes that were created before the existing one with this ID, schema: {type: integer}}
+      - $ref: "#/components/parameters/Course"
+      - $ref: "#/components/parameters/ExternalID"
+      - $ref: "#/components/parameters/From"
+      - $ref: "#/components/parameters/Until"
     get:
       operationId: listEndedClasses
-      summary: List up to 100 ended classes, the newest first. A person must pass the token's class as name
+      summary: List up to 100 ended classes, the newest first. A token of a class must pass that as name, and a token of a course gets its classes
       security: [admin: [], person: []]
       responses:
         "200": {description: One page, content: {application/json: {schema: {$ref: "#/components/schemas/EndedClassPage"}}}}
@@ -362,7 +407,7 @@ paths:
   /v1/whip:
     post:
       operationId: publishByWHIP
-      parameters: [{name: layers, in: query, schema: {type: string}}]
+      parameters: [{name: layers, in: query, schema: {type: string}}, {name: class, in: query, schema: {type: string}}]
       summary: Publish a teacher's audio and video (RFC 9725). DELETE on the Location ends the session
       <<: &offer
         security: [person: []]
@@ -373,7 +418,7 @@ paths:
   /v1/whep:
     post:
       operationId: watchByWHEP
-      parameters: [{name: layer, in: query, schema: {type: integer}}, {name: events, in: query, schema: {type: string, enum: [channel]}}]
+      parameters: [{name: layer, in: query, schema: {type: integer}}, {name: events, in: query, schema: {type: string, enum: [channel]}}, {name: class, in: query, schema: {type: string}}]
       summary: Watch a class. Location + "/events" streams the stage and the board, + "/slides/ID" is an image, and DELETE on it ends the session
       <<: *offer
   /v1/classes/{name}/recording:
@@ -453,12 +498,16 @@ paths:
       responses: *done
 components:
   securitySchemes:
-    admin: {type: http, scheme: bearer, bearerFormat: JWT, description: A token with role admin}
-    person: {type: http, scheme: bearer, bearerFormat: JWT, description: A token for a class}
+    admin: {type: http, scheme: bearer, bearerFormat: JWT, description: "A token with role admin. Role integration suffices except for status, nodes, members and join tokens"}
+    person: {type: http, scheme: bearer, bearerFormat: JWT, description: A token for a class or a course}
   parameters:
     Session: {name: session, in: query, schema: {type: string}, description: "The session of the join reply. The change is forbidden once a newer teacher's session has taken over"}
     Name: {name: name, in: path, required: true, schema: {type: string}}
     ClassID: {name: id, in: query, description: Selects one of the classes with the same name, schema: {type: integer}}
+    Course: {name: course, in: query, description: Selects the classes of this course, schema: {type: string}}
+    ExternalID: {name: external_id, in: query, description: Selects the classes with this external ID, schema: {type: string}}
+    From: {name: from, in: query, description: "The earliest scheduled start, or else creation", schema: {type: string, format: date-time}}
+    Until: {name: until, in: query, description: The exclusive end of that range, schema: {type: string, format: date-time}}
     Revision: {name: revision, in: query, description: "That of the manifest. The gateway ignores it, and a cache does not", schema: {type: integer}}
     User: {name: user, in: path, required: true, schema: {$ref: "#/components/schemas/User"}}
   responses:
@@ -584,6 +633,7 @@ components:
         fingerprint: {$ref: "#/components/schemas/Fingerprint"}
         region: {type: string, description: Defaults to the gateway's}
         is_tablet: {type: boolean, description: "With a teacher's token, opens a session with the role tablet, which only watches and changes the board"}
+        class: {type: string, description: "Selects a class of the token's course. The default is the current lesson"}
         rejoin_ticket: {type: string, description: "The ticket of a dismissal after a rollback. The new session then ends none that the person has started since, and the token may have expired"}
     TicketStatusRequest:
       type: object
@@ -639,9 +689,10 @@ components:
         gateway_urls: {type: array, items: {type: string}, description: "The gateways with a public_url, those of this region first"}
     TokenRequest:
       type: object
-      required: [class, role, user]
+      required: [role, user]
       properties:
         class: {type: string}
+        course: {type: string, description: Replaces class}
         role: {$ref: "#/components/schemas/Role"}
         user: {$ref: "#/components/schemas/User"}
         name: {type: string, description: Cut to 200 bytes}
@@ -656,6 +707,8 @@ components:
       properties:
         name: {type: string, maxLength: 128, description: "At least one letter or digit; no slash, backslash, invisible character, or space at either end"}
         <<: &schedule
+          course: {type: string, description: "Groups the lessons that one token opens. It has the rules of a class's name"}
+          external_id: {type: string, description: "The academy's own key, in at most 256 bytes. It need not be unique"}
           title: {type: string, description: "Replaces the name in the pages, in at most 256 bytes"}
           scheduled_start: {type: string, format: date-time, description: A class that has one is not live until its teacher starts it}
           away_timeout_seconds: {type: integer, default: 1800, description: The teacher's absence after which the class ends}
@@ -675,7 +728,51 @@ components:
         created_unix_seconds: {type: integer, description: "Present if it differs from start_unix_seconds"}
         region: {type: string, description: "The teacher's region, until the class has cores"}
         log_epoch: {type: integer, description: "Changes with each restore or forced recovery, and is absent before the first"}
+        has_started: {type: boolean, description: Set with the event class.started}
         <<: *schedule
+    Schedule:
+      type: object
+      properties:
+        <<: *schedule
+    Course:
+      type: object
+      properties:
+        current: {$ref: "#/components/schemas/Lesson"}
+        upcoming: {type: array, items: {$ref: "#/components/schemas/Lesson"}, description: "The other running classes, the earliest first"}
+        earlier: {type: array, items: {$ref: "#/components/schemas/Lesson"}, description: "The ended classes, the latest first"}
+        is_incomplete: {type: boolean, description: "Floor control did not answer, or over 1,000 classes have ended"}
+    Lesson:
+      type: object
+      properties:
+        name: {type: string}
+        id: {type: integer}
+        title: {type: string}
+        start: {type: string, format: date-time, description: "The scheduled start, or else the creation"}
+        recording: {type: string, enum: [published, unpublished, deleted]}
+    Event:
+      type: object
+      description: Also the body of a webhook
+      properties:
+        id: {type: string, description: A decimal number that grows with each event}
+        type: {type: string, enum: [class.started, class.ended, attendance.finalized, recording.ready]}
+        timestamp: {type: string, format: date-time}
+        data:
+          type: object
+          properties:
+            name: {type: string}
+            id: {type: integer}
+            <<: *schedule
+    EventPage:
+      type: object
+      properties:
+        events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        next_after: {type: string}
+    ErasurePage:
+      type: object
+      properties:
+        erased: {type: array, items: &reference {type: object, properties: {name: {type: string}, id: {type: integer}}}}
+        pending: {type: array, items: *reference, description: "Classes with the student that are running or have just ended"}
+        next_before: {type: integer}
     EndedClass:
       type: object
       properties:
@@ -692,7 +789,7 @@ components:
       type: object
       properties:
         time: {type: string, format: date-time}
-        action: {type: string, enum: [create, end, remove, ban, unban, delete, missing]}
+        action: {type: string, enum: [create, end, remove, ban, unban, delete, erase, missing]}
         user: {type: string, description: "The token's subject. Absent if the cluster itself acted"}
         role: {type: string, description: "The token's role, or the cause of the cluster's action"}
         student: {$ref: "#/components/schemas/User"}
@@ -836,6 +933,7 @@ components:
         reaches_no_core: {type: boolean, description: A relay without a class can connect to no core}
         full_resource: {type: string, enum: [memory, disk]}
         damaged_stores: {type: array, items: {type: string}}
+        webhook_failure: {type: string, description: The last attempt of the webhook that a gateway is repeating}
         whep_refusal: {type: string, description: Why a gateway takes no more WHEP viewers}
         recorder: {$ref: "#/components/schemas/Recorder"}
         encoders: {type: array, items: {$ref: "#/components/schemas/Encoder"}}

@@ -31,7 +31,7 @@ func (g *Gateway) openRejoinTicket(sealed string, claims *auth.Claims) *link.Ide
 // authorizeJoin is AuthorizeToken, but also accepts an expired token from a person whom a rollback has dismissed from that very class.
 func (g *Gateway) authorizeJoin(ctx context.Context, request *api.Request) (auth.Claims, error) {
 	if request.RejoinTicket == "" {
-		return g.authorizeTokenForClass(ctx, request.Token, request.Class)
+		return g.AuthorizeToken(ctx, request.Token, request.Class)
 	}
 	claims, err := g.config.Tokens.VerifyExpired(ctx, request.Token, time.Now())
 	dismissed := g.openRejoinTicket(request.RejoinTicket, &claims)
@@ -47,7 +47,7 @@ func (g *Gateway) authorizeJoin(ctx context.Context, request *api.Request) (auth
 			return claims, g.limitJoins(&claims)
 		}
 	}
-	return g.authorizeTokenForClass(ctx, request.Token, request.Class)
+	return g.AuthorizeToken(ctx, request.Token, request.Class)
 }
 
 // continueSession makes reply the direct successor of the dismissed session, so that it ends none that the person has started since.

@@ -18,7 +18,7 @@ func TestSessionTokenOutlastsTheLinkAndServesOnlyItsClass(t *testing.T) {
 	if _, err := f.config.Tokens.Verify(t.Context(), reply.SessionToken, time.Now().Add(auth.TicketLifetime)); err != nil {
 		t.Errorf("the session token expires before the ticket: %v", err)
 	}
-	if _, err := f.AuthorizeToken(t.Context(), reply.SessionToken); getErrorCode(err) != api.CodeForbidden {
+	if _, err := f.AuthorizeToken(t.Context(), reply.SessionToken, ""); getErrorCode(err) != api.CodeForbidden {
 		t.Errorf("join with the session token: error = %v, expected %s", err, api.CodeForbidden)
 	}
 	teacher := api.Client{GatewayURL: f.api.GatewayURL, AdminToken: reply.SessionToken}

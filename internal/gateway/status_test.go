@@ -58,6 +58,8 @@ func TestOpenAPIDescribesEveryOperationAndField(t *testing.T) {
 		"AttendanceGap": api.AttendanceGap{}, "EndedClass": api.EndedClass{}, "EndedClassPage": api.EndedClassPage{},
 		"AuditRecord": api.AuditRecord{}, "AuditPage": api.AuditPage{}, "Encoder": status.Encoder{},
 		"Notes": api.Notes{}, "NotesPage": api.NotesPage{}, "OwnResults": api.OwnResults{}, "OwnQuizResult": api.OwnQuizResult{},
+		"Course": api.Course{}, "Lesson": api.Lesson{}, "Event": api.Event{}, "EventPage": api.EventPage{},
+		"ErasurePage": api.ErasurePage{}, "Schedule": api.Schedule{},
 		"Report": status.Report{}, "Branch": status.Branch{}, "Replica": status.Replica{}, "Connection": status.Connection{},
 	}
 	for name, value := range types {

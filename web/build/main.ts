@@ -107,6 +107,7 @@ async function bundle(
 await bundle({ worker: "src/worker/main.ts", worklet: "src/worklet/main.ts", opus: "src/worker/opus.ts" });
 await bundle({ "pdf-worker": "src/worker/pdf.ts" });
 await bundle({ pdf: "src/page/pdf.ts" });
+await bundle({ course: "src/page/course.ts" });
 await bundle([
   { in: "src/replay/main.ts", out: "replay" },
   { in: "src/replay/replay.css", out: "replay" },

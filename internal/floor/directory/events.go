@@ -30,6 +30,8 @@ const (
 	EventPageLength = 100
 	// deliveryLeaseSeconds is the time after its last claim at which another gateway replaces the one that sends webhooks.
 	deliveryLeaseSeconds = 4
+	// backlogSeconds covers the time between the configuration of webhooks and the first claim.
+	backlogSeconds = 3600
 )
 
 // Milestones is a set of steps in a class's life. Events of one command are appended in ascending order of their values.
@@ -76,10 +78,10 @@ func (l *eventLog) getLastID() EventID {
 	return l.Events[len(l.Events)-1].ID
 }
 
-// claimDelivery reports whether command.Gateway has the lease. The first claim skips the events from before webhooks were configured.
+// claimDelivery reports whether command.Gateway has the lease. The first claim skips the events that are older than backlogSeconds.
 func (l *eventLog) claimDelivery(command *Command, unixSeconds uint32) bool {
-	if l.Sender == 0 {
-		l.DeliveredID = l.getLastID()
+	for index := 0; l.Sender == 0 && index < len(l.Events) && l.Events[index].UnixSeconds+backlogSeconds < unixSeconds; index++ {
+		l.DeliveredID = l.Events[index].ID
 	}
 	l.DeliveredID = max(l.DeliveredID, command.AfterEvent)
 	// A clock that has stepped back ends the lease too. Two senders only cause duplicates.

@@ -45,7 +45,7 @@ type offer struct {
 }
 
 // queryParameters lists the parameters of each endpoint by its path. A session's URLs take none.
-var queryParameters = map[string][]string{api.WHIPPath: {"layers"}, api.WHEPPath: {"layer", "events"}}
+var queryParameters = map[string][]string{api.WHIPPath: {"layers", "class"}, api.WHEPPath: {"layer", "events", "class"}}
 
 type handlerFunc func(w http.ResponseWriter, request *http.Request) error
 
@@ -146,7 +146,7 @@ func (s *Server) readOffer(request *http.Request) (*offer, error) {
 	if !strings.EqualFold(scheme, "Bearer") {
 		return nil, newError(http.StatusUnauthorized, api.CodeInvalidToken, `expected the header "Authorization: Bearer TOKEN"`)
 	}
-	claims, err := s.config.Gateway.AuthorizeToken(request.Context(), token)
+	claims, err := s.config.Gateway.AuthorizeToken(request.Context(), token, request.URL.Query().Get("class"))
 	if err != nil {
 		return nil, err
 	}

@@ -13,7 +13,7 @@ import (
 
 type permissiveGateway struct{ Gateway }
 
-func (permissiveGateway) AuthorizeToken(context.Context, string) (auth.Claims, error) {
+func (permissiveGateway) AuthorizeToken(context.Context, string, string) (auth.Claims, error) {
 	return auth.Claims{}, nil
 }
 

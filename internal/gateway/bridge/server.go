@@ -51,7 +51,7 @@ const (
 // Gateway checks tokens and admits people. Its refusals are of type *api.Error.
 type Gateway interface {
 	// AuthorizeToken returns the claims of a token that may join a class now.
-	AuthorizeToken(ctx context.Context, token string) (auth.Claims, error)
+	AuthorizeToken(ctx context.Context, token, className string) (auth.Claims, error)
 	AdmitPerson(ctx context.Context, claims auth.Claims, request api.Request) (*api.Reply, error)
 	FindClass(ctx context.Context, name string) (api.Class, error)
 	// NumberSession returns a number above those of earlier sessions.

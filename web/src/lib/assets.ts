@@ -9,6 +9,7 @@ type AssetName =
   | "opus.js"
   | "pdf.js"
   | "pdf-worker.js"
+  | "course.js"
   | "replay.js"
   | "replay.css"
   | "page.js"

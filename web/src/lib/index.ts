@@ -19,6 +19,7 @@ export {
   fetchQuestions,
   fetchQuestionsCsv,
 } from "./classes";
+export * from "./courses";
 export { getSupport, openCamera, openMicrophone, openScreen, type Support } from "./devices";
 export { JoinError } from "./join";
 export * from "./notes";

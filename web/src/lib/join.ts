@@ -176,12 +176,13 @@ export async function requestAdmission(
   token: string,
   { certificate, fingerprint }: ClientCertificate,
   rolledBackSession?: { getTicket(): string; logEpoch: number },
-  isTablet = false,
+  { isTablet, className }: { isTablet?: boolean | undefined; className?: string | undefined } = {},
 ): Promise<Admission> {
   const { gatewayUrl, reply } = await joinAny(
     gatewayUrls,
     JSON.stringify({
       token,
+      class: className || undefined,
       fingerprint,
       rejoin_ticket: rolledBackSession?.getTicket(),
       is_tablet: isTablet || undefined,

@@ -25,6 +25,8 @@ import { fetchTicketStatus } from "./ticket-status";
 export interface JoinOptions extends Gateways {
   /** The JWT that the academy signed for this person and class. */
   token: string;
+  /** Selects a class of the token's course. The default is the current lesson. */
+  className?: string | undefined;
   /** Receives everything that the session reports. */
   handleEvent(event: SessionEvent): void;
   /** Defaults to every layer and the speakers' video. */

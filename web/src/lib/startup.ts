@@ -99,7 +99,7 @@ async function waitForAdmission(
         token,
         await certificate,
         rolledBackSession,
-        options.isTablet,
+        options,
       );
       // This takes a phone about as long as the request's round trip.
       const preparing = carrier.then((carrier) => {

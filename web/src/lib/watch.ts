@@ -18,6 +18,8 @@ type GatewayEvent =
 
 export interface WatchOptions extends Gateways {
   token: string;
+  /** Selects a class of the token's course. The default is the current lesson. */
+  className?: string | undefined;
   /** The teacher's spatial layer, from 0 to 2. Without it there is no video. */
   layer: number | undefined;
   /** Receives the stage and the whiteboard. "disconnected" or "ended" is the last event; after the first, watch again. */
@@ -60,7 +62,7 @@ async function sendOffer(
   }
 }
 
-export async function watchClass({ token, layer, handleEvent, ...gateways }: WatchOptions): Promise<Watch> {
+export async function watchClass({ token, className, layer, handleEvent, ...gateways }: WatchOptions): Promise<Watch> {
   const connection = new RTCPeerConnection({ bundlePolicy: "max-bundle" });
   try {
     const addReceiver = (kind: string) => connection.addTransceiver(kind, { direction: "recvonly" }).receiver.track;
@@ -71,11 +73,16 @@ export async function watchClass({ token, layer, handleEvent, ...gateways }: Wat
     const offer = await connection.createOffer();
     await connection.setLocalDescription(offer);
     const headers = { Authorization: `Bearer ${token}` };
-    const { response, gatewayUrl } = await sendOffer(gateways, `/v1/whep?layer=${layer ?? 0}&events=channel`, {
-      method: "POST",
-      headers: { ...headers, "Content-Type": "application/sdp" },
-      body: offer.sdp ?? "",
-    });
+    const classQuery = className ? `&class=${encodeURIComponent(className)}` : "";
+    const { response, gatewayUrl } = await sendOffer(
+      gateways,
+      `/v1/whep?layer=${layer ?? 0}&events=channel${classQuery}`,
+      {
+        method: "POST",
+        headers: { ...headers, "Content-Type": "application/sdp" },
+        body: offer.sdp ?? "",
+      },
+    );
     const resourceUrl = new URL(response.headers.get("Location") ?? "", response.url).href;
     const sdp = await response.text();
 

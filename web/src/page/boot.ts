@@ -42,7 +42,7 @@ function requestTranslation(): void {
     .catch(() => undefined);
 }
 
-if (link !== undefined) {
+if (link !== undefined && (link.className !== "" || link.course === "")) {
   globalThis.classInfoRequest = fetchClassInfo(link);
   globalThis.classInfoRequest.catch(() => {});
 }

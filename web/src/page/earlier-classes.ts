@@ -6,10 +6,12 @@ import { showDialog } from "./dialog";
 import { createButton, createElement, setButtonText, setText } from "./dom";
 import { createDownloads } from "./downloads";
 import { describeError } from "./errors";
-import type { Link } from "./link";
+import { getLinkFragment, type Link } from "./link";
 import { formatTime, getString } from "./strings";
 
 export function createEarlierClassesButton(link: Link): HTMLElement {
+  if (link.course !== "")
+    return createButton("quiet", getString("course.list"), () => location.assign(getLinkFragment({ lessons: "all" })));
   return createButton("quiet", getString("earlier.open"), () => showEarlierClasses(link));
 }
 
@@ -24,7 +26,7 @@ function createRow(link: Link, { id, title, endedAt, isRecorded }: EndedClass): 
 }
 
 function showEarlierClasses(link: Link): void {
-  const list = createElement("ul", { id: "earlier-classes" });
+  const list = createElement("ul", { id: "earlier-classes", class: "class-list" });
   const stateText = createElement("p", { role: "status" });
   const moreButton = createButton("secondary", "", () => runBusy(moreButton, loadPage));
   const closeButton = createButton("secondary", getString("close"), () => dialog.close());

@@ -10,6 +10,8 @@ export interface Link extends ClassOptions {
   role: Role;
   user: string;
   name: string;
+  /** Empty unless the token is for all classes of a course. `className` is then empty until one is selected. */
+  course: string;
   fallbackGatewayUrls?: string[];
   /** The end of the class `classId`, which dates its files. */
   endedAt?: Date | undefined;
@@ -20,7 +22,15 @@ export interface Link extends ClassOptions {
 export class ClassEndedError extends Error {}
 
 export function parseLink(token: string): Link {
-  const link: Link = { gatewayUrl: location.origin, token, className: "", role: "student", user: "", name: "" };
+  const link: Link = {
+    gatewayUrl: location.origin,
+    token,
+    className: "",
+    course: "",
+    role: "student",
+    user: "",
+    name: "",
+  };
   try {
     const text = atob((token.split(".")[1] ?? "").replace(/-/g, "+").replace(/_/g, "/"));
     const json = new TextDecoder().decode(Uint8Array.from(text, (char) => char.charCodeAt(0)));
@@ -29,11 +39,23 @@ export function parseLink(token: string): Link {
     const claims = JSON.parse(json.replace(/"(?:[^"\\]|\\.)*"|-?\d[\d.eE+-]*/g, quoteNumber));
     const role = claims.role === "teacher" || claims.role === "moderator" ? claims.role : "student";
     const user = String(claims.sub ?? "");
-    return { ...link, role, user, name: String(claims.name ?? user), className: String(claims.class ?? "") };
+    Object.assign(link, { role, user, name: String(claims.name ?? user), className: String(claims.class ?? "") });
+    if (link.className !== "" || !claims.course) return link;
+    const parameters = new URLSearchParams(location.hash.slice(1));
+    const [className, classId] = [parameters.get("class") ?? "", Number(parameters.get("id")) || undefined];
+    return { ...link, course: String(claims.course), className, classId };
   } catch {
     // The gateway explains what is wrong with the token.
     return link;
   }
+}
+
+/** Returns the fragment of this page's link, with `selection` in place of the lesson that it selects. */
+export function getLinkFragment(selection: Record<string, string | number>): string {
+  const parameters = new URLSearchParams(location.hash.slice(1));
+  for (const name of ["class", "id", "recording", "lessons"]) parameters.delete(name);
+  for (const [name, value] of Object.entries(selection)) parameters.set(name, String(value));
+  return `#${parameters}`;
 }
 
 /** The error can come from another bundle, which has its own JoinError class. */

@@ -1,6 +1,7 @@
 /** The page's entry point: it leads from the link over the lobby into the class, and out of it. */
 
-import { type ClassInfo, getSupport, joinClass, type Session, type SessionEvent } from "../lib";
+import { type ClassInfo, fetchClassInfo, getSupport, joinClass, type Session, type SessionEvent } from "../lib";
+import { loadAssetUrl } from "../lib/assets";
 import { isFinalError } from "../lib/join";
 import { guardActivation } from "./activation";
 import { type CaptureDevices, createCaptureDevices } from "./capture";
@@ -176,7 +177,7 @@ async function openLink(link: Link): Promise<void> {
   const hasDownload = loadValue(getDownloadsKey(link)) !== undefined;
   let info: ClassInfo | undefined;
   try {
-    info = await globalThis.classInfoRequest;
+    info = await (globalThis.classInfoRequest ?? fetchClassInfo(link));
   } catch (error) {
     if (hasDownload && (!navigator.onLine || hasErrorCode(error, "invalid_token"))) return openReplay(link);
     // After any other failure, a person can join without the information.
@@ -199,6 +200,19 @@ async function openLink(link: Link): Promise<void> {
   if (hasDownload && info === undefined) document.querySelector(".card")?.append(createReplayButton(link));
 }
 
+/** Opens the class of `link`. For a link that names only a course, that is the current lesson or else the list of lessons. */
+async function selectClass(link: Link): Promise<void> {
+  if (link.course === "" || link.className !== "") return openLink(link);
+  const className = await loadAssetUrl("course.js")
+    .then((url): Promise<typeof import("./course")> => import(url))
+    .then(
+      ({ openCourse }) => openCourse(link, parameters.has("lessons"), showMessage),
+      () => void showMessage(link.course, getString("error.network")),
+    );
+  if (className === undefined) cancelPreload();
+  else await openLink({ ...link, className });
+}
+
 // The token is in the fragment, which a browser sends to no server and in no Referer header.
 const parameters = new URLSearchParams(location.hash.slice(1));
 const [token, recordingId] = [parameters.get("token"), Number(parameters.get("recording"))];
@@ -212,7 +226,7 @@ async function startPage(): Promise<void> {
   else cancelPreload();
   await Promise.all([loadTranslation(), globalThis.styleSheetRequest]);
   if (token && recordingId) void openReplay({ ...parseLink(token), classId: recordingId });
-  else if (token) void openLink(parseLink(token));
+  else if (token) void selectClass(parseLink(token));
   else showMessage(getString("link.missing"), getString("link.missingHint"));
 }
 

@@ -29,6 +29,8 @@ export interface PersonOptions extends ProbeOptions {
   tokenLifetime?: string;
   /** Defaults to a new profile. */
   profile?: BrowserContext;
+  /** Replaces the token for the fixture's class. */
+  token?: string;
 }
 
 /** A cluster and a browser. */
@@ -85,6 +87,7 @@ export class Fixture {
       link,
       profile,
       tokenLifetime,
+      token = this.cluster.issueToken(role, user, name, this.className, tokenLifetime),
       ...probeOptions
     } = options;
     probeOptions.keepsEndpoints = link === CLEAN_LINK;
@@ -94,9 +97,7 @@ export class Fixture {
     context.on("weberror", (error) => this.errors.push(error.error()));
     await context.addInitScript(`const probeOptions = ${JSON.stringify(probeOptions)};\n${probeScript}`);
     const page = await context.newPage();
-    await page.goto(
-      `${front.origin}/#token=${this.cluster.issueToken(role, user, name, this.className, tokenLifetime)}`,
-    );
+    await page.goto(`${front.origin}/#token=${token}`);
     return new Person(page, front, name);
   }
 

@@ -1,0 +1,79 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor"
+	floorclient "zuhra.academy/classroom/internal/floor/client"
+	"zuhra.academy/classroom/internal/floor/directory"
+	"zuhra.academy/classroom/internal/link"
+)
+
+// The tests of cmd/classroom run these two on real floor nodes.
+func (*fakeDirectory) RunCommand(context.Context, directory.Command) (directory.Result, error) {
+	return directory.Result{}, floorclient.ErrTimeout
+}
+
+func (*fakeDirectory) CommitErasure(context.Context, link.ClassRoute, floor.Erasure) error {
+	return floorclient.ErrTimeout
+}
+
+func TestCurrentLessonIsTheStartedOrNearestOne(t *testing.T) {
+	now := time.Now()
+	newClass := func(id class.ID, offset time.Duration, hasStarted bool) api.Class {
+		return api.Class{ID: id, HasStarted: hasStarted, Schedule: api.Schedule{ScheduledStart: now.Add(offset)}}
+	}
+	for name, c := range map[string]struct {
+		running  []api.Class
+		expected class.ID
+	}{
+		"tomorrow":    {[]api.Class{newClass(1, 24*time.Hour, false)}, 0},
+		"soon":        {[]api.Class{newClass(1, 50*time.Minute, false), newClass(2, 24*time.Hour, false)}, 1},
+		"overrun":     {[]api.Class{newClass(1, -2*time.Hour, true), newClass(2, 0, false)}, 1},
+		"never held":  {[]api.Class{newClass(1, -2*time.Hour, false), newClass(2, 10*time.Minute, false)}, 2},
+		"never ended": {[]api.Class{newClass(1, -2*time.Hour, true), newClass(2, -time.Minute, true)}, 2},
+		"early start": {[]api.Class{newClass(1, 0, false), newClass(2, 5*time.Hour, true)}, 2},
+	} {
+		if actual := selectCurrentLesson(c.running, now).ID; actual != c.expected {
+			t.Errorf("%s: the current lesson is %d, expected %d", name, actual, c.expected)
+		}
+	}
+}
+
+func TestIntegrationTokenOperatesNoNode(t *testing.T) {
+	f := newFixture(t)
+	f.api.AdminToken = f.signToken("", auth.RoleIntegration)
+	isNodeOperation, refusalCount := regexp.MustCompile(`/v1/(status|nodes|member|join-tokens)`).MatchString, 0
+	for pattern := range f.getOperations() {
+		if method, path, _ := strings.Cut(pattern, " "); isNodeOperation(path) {
+			request, response := httptest.NewRequestWithContext(t.Context(), method, path, nil), httptest.NewRecorder()
+			request.Header.Set("Authorization", "Bearer "+f.api.AdminToken)
+			if f.ServeHTTP(response, request); response.Code != http.StatusForbidden {
+				t.Errorf("%s has status %d, expected 403", pattern, response.Code)
+			}
+			refusalCount++
+		}
+	}
+	if refusalCount < 7 {
+		t.Errorf("the test has found %d operations on nodes, expected at least 7", refusalCount)
+	}
+	requireValue(f.api.CreateClass(t.Context(), api.CreateClassRequest{Name: "algebra"}))
+	requireValue(f.api.IssueToken(t.Context(), api.TokenRequest{Course: "maths", Role: auth.RoleTeacher, User: "t"}))
+	for _, invalid := range []api.TokenRequest{
+		{Role: auth.RoleAdmin, User: "u"}, {Role: auth.RoleIntegration, User: "u"},
+		{Class: "algebra", Course: "maths", Role: auth.RoleStudent, User: "u"},
+	} {
+		if _, err := f.api.IssueToken(t.Context(), invalid); getErrorCode(err) != api.CodeInvalidRequest {
+			t.Errorf("request %+v has the error %v, expected %s", invalid, err, api.CodeInvalidRequest)
+		}
+	}
+}

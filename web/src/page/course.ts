@@ -1,0 +1,68 @@
+/** The list of a course's lessons. It is a bundle of its own, because only a link with a course needs it. */
+
+import { type Course, fetchCourse, type Lesson } from "../lib/courses";
+import { createButton, createElement } from "./dom";
+import { describeError } from "./errors";
+import { getLinkFragment, hasErrorCode, type Link } from "./link";
+import type { showMessage } from "./lobby";
+import { formatTime, getString, type StringKey } from "./strings";
+
+function createAction(label: StringKey, parameters: Record<string, string | number>): HTMLElement {
+  return createElement("a", { href: getLinkFragment(parameters) }, getString(label));
+}
+
+function createSection(
+  name: "current" | "upcoming" | "earlier",
+  lessons: Lesson[],
+  createActions: (lesson: Lesson) => HTMLElement[],
+): HTMLElement[] {
+  const rows = lessons.map((lesson) =>
+    createElement(
+      "li",
+      {},
+      createElement("h3", { dir: "auto" }, lesson.title),
+      createElement("p", {}, formatTime(lesson.start)),
+      ...createActions(lesson),
+    ),
+  );
+  if (rows.length === 0) return [];
+  const heading = createElement("h2", {}, getString(`course.${name}`));
+  return [heading, createElement("ul", { id: `${name}-lessons`, class: "class-list" }, ...rows)];
+}
+
+function createSections({ current, upcoming, earlier }: Course, isStudent: boolean): HTMLElement[] {
+  const createEntry = ({ className }: Lesson) => [createAction("course.open", { class: className })];
+  const createReview = ({ className, classId, recording }: Lesson) => {
+    const isPlayable = recording === "published" || (recording === "unpublished" && !isStudent);
+    const replay = isPlayable ? [createAction("recording.watch", { class: className, recording: classId })] : [];
+    return [...replay, createAction("course.files", { class: className, id: classId })];
+  };
+  const nextLesson = current === undefined ? upcoming.slice(0, 1) : [];
+  const laterLessons = createSection("upcoming", upcoming.slice(nextLesson.length), createEntry);
+  return [
+    ...createSection("current", current ? [current] : nextLesson, createEntry),
+    ...createSection("earlier", earlier, createReview),
+    ...laterLessons,
+  ];
+}
+
+/** Resolves with the name of the current lesson. If there is none, or `showsList` is set, it shows all lessons instead. */
+export async function openCourse(
+  link: Link,
+  showsList: boolean,
+  show: typeof showMessage,
+): Promise<string | undefined> {
+  const retryButton = createButton("secondary", getString("earlier.retry"), () => location.reload());
+  try {
+    const course = await fetchCourse(link);
+    if (course.current !== undefined && !showsList) return course.current.className;
+    document.title = link.course;
+    const sections = createSections(course, link.role === "student");
+    if (course.isIncomplete) show(link.course, getString("course.incomplete"), retryButton, ...sections);
+    else show(link.course, sections.length === 0 ? getString("course.empty") : "", ...sections);
+  } catch (error) {
+    if (hasErrorCode(error, "invalid_token")) show(getString("link.invalid"), getString("error.invalid_token"));
+    else show(link.course, describeError(error), retryButton);
+  }
+  return undefined;
+}
