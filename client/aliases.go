@@ -326,9 +326,12 @@ type Refusal = class.Refusal
 //	    Region string
 //	    // LogEpoch changes when a restore or a forced recovery may have removed events of the class.
 //	    LogEpoch uint32
+//	    // HasStarted is set with EventClassStarted.
+//	    HasStarted bool
 //	    Schedule
 //	}
 //	func (c Class) GetCreationTime() time.Time
+//	func (c Class) GetPlannedStart() time.Time
 //	func (c Class) GetRoute() link.ClassRoute
 //	func (c Class) GetTitle() string
 //	func (c Class) IsPlaced() bool

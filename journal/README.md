@@ -442,6 +442,7 @@ Decisions:
 
 - [Deployment, status and the soak](deployment.md)
 - [Membership in the directory](membership.md)
+- [Courses, webhooks and erasure](timetable.md)
 
 Bugs:
 

@@ -41,7 +41,8 @@ func (c *eraseStudentCommand) Run(ctx context.Context, parent *studentCommand) e
 	case err != nil:
 		return err
 	case len(total.Pending) > 0:
-		return fmt.Errorf("student %q is in classes that are running or have just ended; repeat the command later: %+v", c.User, total.Pending)
+		return fmt.Errorf("student %q is in classes that are running or have just ended; repeat the command later: %+v",
+			c.User, total.Pending)
 	case len(total.Erased) == 0:
 		return fmt.Errorf("no class has data of student %q", c.User)
 	default:

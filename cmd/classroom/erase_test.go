@@ -39,7 +39,8 @@ func (c *recordedClass) readServedText(t *testing.T) string {
 func TestErasureRemovesOneStudentFromRepliesAndReplicas(t *testing.T) {
 	t.Parallel()
 	ctx, c := t.Context(), startRecordedClass(t)
-	erased := joinClass(t, c.cluster, "north", auth.RoleStudent, "erased-student")
+	token := requireValue(c.cluster.IssueToken(className, auth.RoleStudent, "erased-student", "erased-name"))
+	erased := joinClassWithToken(t, c.cluster.GetAdminClient().GatewayURL, token, nil)
 	kept := joinClass(t, c.cluster, "north", auth.RoleStudent, "kept-student")
 	requireSuccess(t, erased.AskQuestion(ctx, "erased-question"))
 	requireSuccess(t, kept.AskQuestion(ctx, "kept-question"))
@@ -77,15 +78,14 @@ func TestErasureRemovesOneStudentFromRepliesAndReplicas(t *testing.T) {
 	})
 	backup := requireValue(io.ReadAll(requireValue(gzip.NewReader(bytes.NewReader(requireValue(os.ReadFile(backupPath)))))))
 	for source, text := range map[string]string{"the API": c.readServedText(t), "the backup": string(backup)} {
-		for _, word := range []string{"erased-question", "kept-question", "kept-student"} {
+		for _, word := range []string{"erased-question", "erased-name", "kept-question", "kept-student"} {
 			if isPresent := strings.Contains(text, word); isPresent != strings.HasPrefix(word, "kept") {
 				t.Errorf("the presence of %q in %s is %t", word, source, isPresent)
 			}
 		}
 	}
-	// The directory lists the student once as hidden, and once as an erased voice.
-	if count := bytes.Count(backup, []byte("erased-student")); count != 2 || strings.Contains(c.readServedText(t), "erased-") {
-		t.Errorf("the API names an erased student, or the backup does so %d times, expected 2", count)
+	if strings.Contains(c.readServedText(t), "erased-") {
+		t.Error("the API serves the ID of an erased student")
 	}
 	var remnant error
 	for _, object := range c.readObjects(t, 0) {

@@ -28,7 +28,7 @@ type scheduleChanges struct {
 	Course          *string    `json:"course,omitempty" help:"New course. An empty one removes the class from its course."`
 	ExternalID      *string    `json:"external_id,omitempty" help:"New external ID."`
 	ExpectedViewers *uint32    `json:"expected_viewer_count,omitempty" help:"New audience for 'classroom capacity'."`
-	IsRecorded      *bool      `json:"is_recorded,omitempty" name:"record" negatable:"" help:"Whether to record a class that has no cores yet."`
+	IsRecorded      *bool      `json:"is_recorded,omitempty" name:"record" negatable:"" help:"Whether to record the class."`
 }
 
 type updateClassCommand struct {
@@ -65,7 +65,8 @@ func (c *eventsCommand) Run(ctx context.Context, parent *classCommand) error {
 				return printTable(rows)
 			}
 			for _, e := range page.Events {
-				rows = append(rows, fmt.Sprintf("%d\t%s\t%s\t%s\t%d", e.ID, e.Timestamp.Format(time.RFC3339), e.Type, e.Data.Name, e.Data.ID))
+				rows = append(rows,
+					fmt.Sprintf("%d\t%s\t%s\t%s\t%d", e.ID, e.Timestamp.Format(time.RFC3339), e.Type, e.Data.Name, e.Data.ID))
 			}
 			c.After = page.NextAfter
 		}

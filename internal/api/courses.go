@@ -10,7 +10,7 @@ import (
 	"zuhra.academy/classroom/internal/class"
 )
 
-// CoursesPath, followed by a Schedule.Course, lists the classes of that course.
+// CoursesPath with a Schedule.Course appended lists the classes of that course.
 const CoursesPath = "/v1/courses"
 
 // Course is the reply to GET /v1/courses/COURSE. It is at most two seconds old.

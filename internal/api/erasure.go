@@ -9,7 +9,7 @@ import (
 	"zuhra.academy/classroom/internal/class"
 )
 
-// StudentsPath, followed by a user ID, names the data of a student in all classes.
+// StudentsPath with a user ID appended names the data of a student in all classes.
 const StudentsPath = "/v1/students"
 
 // ErasurePage is the reply to DELETE /v1/students/USER, which searches as many classes as it can in a few seconds.

@@ -125,6 +125,7 @@ func parseToken(token string, now time.Time, getKey jwt.Keyfunc, options ...jwt.
 		Role:   parsed.Role,
 		User:   class.UserID(parsed.User),
 		Name:   TruncateName(cmp.Or(parsed.Name, string(parsed.User))),
+		Course: parsed.Course,
 		Expiry: parsed.ExpiresAt.Time,
 
 		SessionClass: parsed.SessionClass,

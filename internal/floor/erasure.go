@@ -19,7 +19,8 @@ type Erasure struct {
 	AuditCount uint32  `cbor:"3,keyasint,omitempty"`
 	Chunks     []Chunk `cbor:"4,keyasint,omitempty"`
 	Actor      Actor   `cbor:"5,keyasint"`
-	// WasArchived is LifecycleReport.IsArchived from before the reads. Without it, the erasure only archives an ended class, and is refused.
+	// WasArchived is LifecycleReport.IsArchived from before the reads. Without it, the erasure only archives an ended class,
+	// and is refused.
 	WasArchived bool `cbor:"6,keyasint,omitempty"`
 }
 
@@ -43,7 +44,8 @@ func (s *Shard) applyErasure(index uint64, origin link.Address, erasure *Erasure
 		return
 	}
 	isInvalid := func(chunk Chunk) bool {
-		return chunk.File < max(c.firstFile, BoardFile) || chunk.File >= FirstAuditFile || len(chunk.Data) == 0 || len(chunk.Data) > ChunkSize
+		return chunk.File < max(c.firstFile, BoardFile) || chunk.File >= FirstAuditFile ||
+			len(chunk.Data) == 0 || len(chunk.Data) > ChunkSize
 	}
 	answer := newRefusal(class.RefusalInvalid)
 	switch {

@@ -35,8 +35,8 @@ func TestEveryOperationRefusesAnUnknownParameter(t *testing.T) {
 	for pattern := range f.getOperations() {
 		method, path, _ := strings.Cut(strings.NewReplacer("{", "", "}", "").Replace(pattern), " ")
 		response := httptest.NewRecorder()
-		f.ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), method, path+"?state=live", nil))
-		if response.Code != http.StatusBadRequest || !strings.Contains(response.Body.String(), `\"state\" is unknown`) {
+		f.ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), method, path+"?status=live", nil))
+		if response.Code != http.StatusBadRequest || !strings.Contains(response.Body.String(), `\"status\" is unknown`) {
 			t.Errorf("%s: status %d, body %s, expected 400 with the parameter's name", pattern, response.Code, response.Body)
 		}
 	}

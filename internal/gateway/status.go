@@ -188,12 +188,7 @@ func findProblems(cluster *api.ClusterStatus) []string {
 		if report.ReachesNoCore {
 			addProblem("%s cannot connect to the media address of any core", node.Name)
 		}
-		if report.WebhookFailure != "" {
-			addProblem("%s cannot deliver the webhook of %s", node.Name, report.WebhookFailure)
-		}
-		if report.WHEPRefusal != "" {
-			addProblem("%s takes no more WHEP viewers: %s", node.Name, report.WHEPRefusal)
-		}
+		problems = append(problems, findGatewayProblems(node.Name, report)...)
 		for _, problem := range report.CredentialProblems {
 			addProblem("on %s, %s", node.Name, problem)
 		}
@@ -212,6 +207,16 @@ func findProblems(cluster *api.ClusterStatus) []string {
 		}
 	}
 	return append(problems, findClassProblems(cluster)...)
+}
+
+func findGatewayProblems(name string, report *status.Report) (problems []string) {
+	if report.WebhookFailure != "" {
+		problems = append(problems, fmt.Sprintf("%s cannot deliver the webhook of %s", name, report.WebhookFailure))
+	}
+	if report.WHEPRefusal != "" {
+		problems = append(problems, fmt.Sprintf("%s takes no more WHEP viewers: %s", name, report.WHEPRefusal))
+	}
+	return problems
 }
 
 func findClassProblems(cluster *api.ClusterStatus) (problems []string) {

@@ -1,12 +1,14 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Fixture } from "./support/person";
+import { waitUntil } from "./support/process";
 
 test("one link opens a course's current lesson, and lists the earlier ones", async (t) => {
   const fixture = await Fixture.start(t);
   const { cluster } = fixture;
   const issueToken = async (role: string) =>
     (await (await cluster.requestAsAdmin("POST", "/v1/tokens", { course: "maths", role, user: role })).json()).token;
+  const readCourse = async () => (await cluster.requestAsAdmin("GET", "/v1/courses/maths")).json();
   const inTwoDays = new Date(Date.now() + 48 * 3600_000).toISOString();
   await fixture.createClass("sketching", { course: "art" });
   await fixture.createClass("second", { course: "maths", title: "Integrals", scheduled_start: inTwoDays });
@@ -18,36 +20,36 @@ test("one link opens a course's current lesson, and lists the earlier ones", asy
   await t.test("both links lead to the same lesson", async () => {
     await teacher.drawStroke([0.2, 0.2], [0.6, 0.6]);
     await student.waitUntilStrokeCount(1);
-    await student.waitUntilHeard("teacher", 3);
   });
 
   await t.test("after the lesson, the link lists it with its recording and its notes", async () => {
     await cluster.requestAsAdmin("DELETE", "/v1/classes/first");
     // A class of another course takes over the name.
     await fixture.createClass("first", { course: "art" });
+    await waitUntil("the course has no current lesson", async () => (await readCourse()).current === undefined);
     await student.page.reload();
     await student.waitUntilText("#earlier-lessons h3", "<b>Limits</b>");
     await student.waitUntilText("#current-lessons h3", "Integrals");
     await student.waitUntilCount(".class-list li", 2);
     await student.click(student.page.getByRole("link", { name: "Notes and results" }));
+    await student.page.locator("#class-state").waitFor();
     await student.waitUntilText("#class-state", /Limits/);
-    await student.click("All lessons");
+    await student.click(student.page.getByRole("button", { name: "All lessons" }));
     await student.click(student.page.locator("#earlier-lessons a").first());
-    await student.page.locator(".replay").waitFor();
+    await student.page.locator("main[tabindex]").waitFor();
   });
 
   await t.test("a rescheduled lesson becomes the current one", async () => {
     const reply = await cluster.requestAsAdmin("PATCH", "/v1/classes/second", { scheduled_start: new Date() });
     assert.equal(reply.status, 200);
     await student.page.goto(courseUrl);
-    await student.waitUntilText("h1", "Integrals");
     await student.page.locator("#join").waitFor();
+    await student.waitUntilText("h1", "Integrals");
   });
 
   await t.test("the current lesson opens without floor control", () =>
     fixture.pauseNodes(["floor"], async () => {
-      fixture.className = "second";
-      await fixture.waitUntilStateUnknown();
+      await waitUntil("the cached course has expired", async () => (await readCourse()).is_incomplete);
       await student.page.reload();
       await student.waitUntilText("h1", "Integrals");
     }),

@@ -88,13 +88,9 @@ func (d *Directory) Apply(entryIndex uint64, proposal []byte) (*Result, error) {
 	case OperationLookup:
 		result.Records = d.lookupClass(command.Name, command.Route.ID)
 	case OperationMatchLink:
-		if conditions.HasRules(replicated.RulesOfFormat6) {
-			result.Records = d.matchLink(entryIndex, &command, conditions)
-		}
+		result.Records = d.matchLink(entryIndex, &command, conditions)
 	case OperationSetRecording:
-		if conditions.HasRules(replicated.RulesOfFormat8) {
-			result.Records = d.setRecording(entryIndex, &command)
-		}
+		result.Records = d.setRecording(entryIndex, &command, conditions)
 	case OperationList:
 		result.Records, result.Digest = d.listRunningClasses(command.Digest)
 		d.mergeSessionTime(entryIndex, command.SessionTime)

@@ -130,7 +130,8 @@ func (d *Directory) addMilestones(id class.ID, added Milestones, conditions repl
 			d.events.Unsettled = slices.DeleteFunc(d.events.Unsettled, func(other class.ID) bool { return other == id })
 		} else {
 			eventID := max(d.events.getLastID(), EventID(conditions.LogEpoch)<<32) + 1
-			d.events.Events = append(d.events.Events, Event{ID: eventID, Class: id, Milestone: milestone, UnixSeconds: conditions.UnixSeconds})
+			d.events.Events = append(d.events.Events,
+				Event{ID: eventID, Class: id, Milestone: milestone, UnixSeconds: conditions.UnixSeconds})
 		}
 	}
 }

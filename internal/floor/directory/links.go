@@ -11,6 +11,9 @@ const maxLinkCount, maxLinkCountOfFormat6 = 256, 32
 
 // matchLink applies OperationMatchLink.
 func (d *Directory) matchLink(entryIndex uint64, command *Command, conditions replicated.Conditions) (records []ClassRecord) {
+	if !conditions.HasRules(replicated.RulesOfFormat6) {
+		return nil
+	}
 	maxCount := maxLinkCountOfFormat6
 	if conditions.HasRules(replicated.RulesOfFormat7) {
 		maxCount = maxLinkCount

@@ -1,6 +1,9 @@
 package directory
 
-import "zuhra.academy/classroom/internal/class"
+import (
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/replicated"
+)
 
 // RecordingSettings holds the decisions about a class's recording. They are in the directory, and not beside the recording, so
 // that they also bind a recorder that was down when they were made.
@@ -20,9 +23,9 @@ type RecordingSettings struct {
 }
 
 // setRecording applies OperationSetRecording, and returns the class's record whether or not the revision has matched.
-func (d *Directory) setRecording(entryIndex uint64, command *Command) []ClassRecord {
+func (d *Directory) setRecording(entryIndex uint64, command *Command, conditions replicated.Conditions) []ClassRecord {
 	index, isFound := d.indexByID[command.Route.ID]
-	if !isFound {
+	if !isFound || !conditions.HasRules(replicated.RulesOfFormat8) {
 		return nil
 	}
 	record := &d.entries[index].Record

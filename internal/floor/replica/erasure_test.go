@@ -1,0 +1,55 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor"
+	floorclient "zuhra.academy/classroom/internal/floor/client"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+func TestErasureReachesAnAbsentReplicaAndRevertsNoOther(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3, 3, 1)
+	gateway := c.addGateway(100)
+	recordVisit(c, &link.Identity{Class: testRoute, User: "graduate"}, 7*time.Second)
+	gateway.commitRequest(testRoute, class.Request{Kind: class.RequestEnd})
+	c.kernel.RunFor(EndedClassLifetime + 3*archivalCheckInterval)
+	original, err := gateway.readFile(testRoute, floor.FirstAttendanceFile)
+	if !bytes.Contains(original, []byte("graduate")) {
+		t.Fatalf("the report lacks the student, with the error %v", err)
+	}
+	commitErasure := func(redacted []byte) error {
+		erasure := floor.Erasure{AuditCount: 1, WasArchived: true}
+		erasure.ReplaceFile(floor.FirstAttendanceFile, nil, redacted)
+		_, err := runOperation(gateway, func(now timeline.Instant, done func(struct{}, error)) {
+			gateway.CommitErasure(now, testRoute, erasure, func(err error) { done(struct{}{}, err) })
+		})
+		return err
+	}
+	c.killNode(3)
+	c.kernel.RunFor(3 * time.Second)
+	firstErr, staleErr := commitErasure(bytes.ReplaceAll(original, []byte("graduate"), []byte("        "))), commitErasure(original)
+	if firstErr != nil || !errors.Is(staleErr, floorclient.ErrRefused) {
+		t.Fatalf("the erasures have the errors %v and %v, expected none and a refusal", firstErr, staleErr)
+	}
+	for range 20 {
+		gateway.commitRequest(testRoute, class.Request{Kind: class.RequestReadLifecycle})
+	}
+	c.kernel.RunFor(time.Minute)
+	c.startNode(3)
+	c.requireEqualFiles()
+	c.kernel.RunFor(2 * time.Minute)
+	for id, disk := range c.disks {
+		for key, value := range disk.Pairs {
+			if bytes.Contains(value, []byte("graduate")) {
+				t.Errorf("node %d still names the student under the key %x", id, key)
+			}
+		}
+	}
+}
