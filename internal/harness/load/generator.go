@@ -376,6 +376,11 @@ func (g *generator) collectAttachments(ctx context.Context) (attachments []actor
 // monitorLoops reports progress, and fills in the outcome's health and usage at the end of the run.
 func (g *generator) monitorLoops(ctx context.Context, encoder *json.Encoder, outcome *generatorOutcome) (err error) {
 	end := g.start.Add(g.plan.Scenario.Duration - healthMargin)
+	// Like the servers', the generator's CPU time leaves out its start, in which it maps its heap.
+	initialUsage, err := readOwnUsage()
+	if err != nil {
+		return err
+	}
 	lagCauses := make(chan LagCauses, 1)
 	go func() { lagCauses <- g.measureLagCauses(ctx, end) }()
 	for next := g.start; next.Before(end) && sleepUntil(ctx, next); next = next.Add(progressInterval) {
@@ -403,6 +408,7 @@ func (g *generator) monitorLoops(ctx context.Context, encoder *json.Encoder, out
 	outcome.Health.LagCauses = <-lagCauses
 	outcome.Usage, err = readOwnUsage()
 	outcome.Usage.Name = g.options.Name
+	outcome.Usage.CPUSeconds -= initialUsage.CPUSeconds
 	return err
 }
 

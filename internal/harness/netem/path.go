@@ -85,6 +85,19 @@ func (p *Path) GetLeastDelay() time.Duration {
 	return least
 }
 
+// GetEarliestArrival returns a time before which no packet arrives that is sent at now or later. Neither the queue nor
+// the jitter lets a packet overtake another.
+func (p *Path) GetEarliestArrival(now time.Duration) time.Duration {
+	last := &p.periods[len(p.periods)-1]
+	if now < last.start {
+		return now + p.GetLeastDelay()
+	}
+	if last.params.BitsPerSecond > 0 && !last.params.Policer {
+		now = max(now, p.drainedAt)
+	}
+	return now + max(p.getInOrderDelay(&last.params, now), 0)
+}
+
 // GetStats returns the counters.
 func (p *Path) GetStats() Stats { return p.stats }
 
@@ -201,10 +214,7 @@ func (p *Path) passBlackout(at time.Duration, periodIndex int, bits uint64) Deli
 			return Delivery{}
 		}
 	}
-	delay := params.Delay - time.Duration(params.ReorderRate*float64(params.ReorderDelay))
-	if params.Jitter > 0 {
-		delay += computeJitter(p.jitterSeed, params.Jitter, at)
-	}
+	delay := p.getInOrderDelay(params, at)
 	if convertToUnit(uint32(bits>>32)) < params.ReorderRate {
 		delay += params.ReorderDelay
 	}
@@ -213,4 +223,13 @@ func (p *Path) passBlackout(at time.Duration, periodIndex int, bits uint64) Deli
 		return Delivery{Count: 2, Arrivals: [2]time.Duration{arrival, arrival + duplicateDelay}}
 	}
 	return Delivery{Count: 1, Arrivals: [2]time.Duration{arrival}}
+}
+
+// getInOrderDelay returns the delay of a packet that crosses the radio hop at the time at and is not reordered.
+func (p *Path) getInOrderDelay(params *Params, at time.Duration) time.Duration {
+	delay := params.Delay - time.Duration(params.ReorderRate*float64(params.ReorderDelay))
+	if params.Jitter > 0 {
+		delay += computeJitter(p.jitterSeed, params.Jitter, at)
+	}
+	return delay
 }

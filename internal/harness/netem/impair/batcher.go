@@ -11,8 +11,15 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 )
 
-// MaxSkew bounds how far a batched machine's clock is ahead of the real one, and how far behind it.
+// MaxSkew bounds a Batcher's lead and its slack.
 const MaxSkew = 40 * time.Millisecond
+
+const (
+	// maxBurstLead bounds how far a machine's clock is ahead of the real one after a burst.
+	maxBurstLead = 160 * time.Millisecond
+	// setupDuration covers the wait for the next flight of a handshake.
+	setupDuration = 500 * time.Millisecond
+)
 
 // maxIdleDuration keeps the times of a client without a deadline from overflowing.
 const maxIdleDuration = time.Hour
@@ -63,12 +70,16 @@ type event struct {
 // uplink's minimum delay, so it can wait that long. A call that only plays waits for the next one that can send.
 // The deadline that Advance returns is the end of that wait: any lag of the loop is lag on the wire.
 //
+// Nor can an unread packet overtake those in the downlink's queue. So a machine that reports a network deadline takes a burst as soon
+// as it is read, while the datagrams are still cached. Two bursts that meet in one tick then cause two calls of Advance.
+//
 // It is the link.Machine of the endpoint and the link.Network of the client, whose sockets are all dialed and
 // carry the tag that NewBatcher was given. Nothing else may send on the link or rebind the sockets.
 type Batcher struct {
 	poller   *Poller
 	endpoint Endpoint
 	machine  Machine
+	downlink *netem.Path
 	// A batch runs until lead after the real time, and starts at most slack after the first call that can send is due.
 	lead, slack timeline.Instant
 	// clock is the time of the last call into machine, and deadline the result of its last Advance.
@@ -76,6 +87,10 @@ type Batcher struct {
 	// batchAt is the real time of the next batch.
 	batchAt   timeline.Instant
 	isRunning bool
+	// hasNewBurst is set from a datagram until the next Advance. No burst is taken early before transportBusyUntil,
+	// because the transport's own packets would have to wait for the machine's clock.
+	hasNewBurst        bool
+	transportBusyUntil timeline.Instant
 	// events is sorted by time, then by insertion.
 	events    []event
 	hotMemory hotmemory.List
@@ -88,7 +103,9 @@ func (p *Poller) NewBatcher(access *Access, clientLink *netem.Link, endpoint End
 	getSkew := func(path *netem.Path) timeline.Instant {
 		return max(roundToTick(timeline.Instant(0).Add(min(path.GetLeastDelay()-time.Microsecond, MaxSkew)))-tickDuration, 0)
 	}
-	access.batcher = &Batcher{poller: p, endpoint: endpoint, lead: getSkew(&clientLink.Down), slack: getSkew(&clientLink.Up)}
+	access.batcher = &Batcher{
+		poller: p, endpoint: endpoint, downlink: &clientLink.Down, lead: getSkew(&clientLink.Down), slack: getSkew(&clientLink.Up),
+	}
 	return access.batcher
 }
 
@@ -99,6 +116,7 @@ func (b *Batcher) SetMachine(start timeline.Instant, machine Machine) {
 
 // Dial implements link.Network.
 func (b *Batcher) Dial(target link.Address, route link.ClassRoute) link.ConnID {
+	b.transportBusyUntil = max(b.transportBusyUntil, b.clock.Add(setupDuration))
 	return b.endpoint.Dial(target, route)
 }
 
@@ -130,7 +148,7 @@ func (b *Batcher) HandleClose(now timeline.Instant, conn link.ConnID) {
 // HandleDatagram implements link.Machine. The transport calls it while the Poller delivers a packet.
 func (b *Batcher) HandleDatagram(_ timeline.Instant, conn link.ConnID, datagram []byte) {
 	delivering := &b.poller.delivering
-	delivering.socket.hasKeys = true
+	delivering.socket.hasKeys, b.hasNewBurst = true, true
 	if payload := b.poller.copyPayload(datagram); payload != nil {
 		b.insertEvent(event{at: delivering.arrival, kind: eventDatagram, conn: conn, payload: payload})
 	}
@@ -138,10 +156,27 @@ func (b *Batcher) HandleDatagram(_ timeline.Instant, conn link.ConnID, datagram 
 
 // Advance implements link.Machine.
 func (b *Batcher) Advance(now timeline.Instant) timeline.Instant {
-	if now >= b.batchAt {
-		b.runBatch(b.getHorizon(now))
+	horizon := b.getHorizon(now)
+	isAhead := now > b.transportBusyUntil && b.machine.GetNetworkDeadline() != 0
+	if isAhead {
+		origin := b.poller.origin
+		earliest := origin.Add(b.downlink.GetEarliestArrival(now.Sub(origin)))
+		horizon = max(horizon, roundToTick(min(earliest, now.Add(maxBurstLead))))
 	}
+	if now >= b.batchAt || isAhead && b.hasNewBurst {
+		b.runBatch(horizon)
+	}
+	b.hasNewBurst = false
 	return b.batchAt
+}
+
+// scheduleRelease returns the real time at which the transport gets a packet of its own that arrives on s at arrival.
+func (b *Batcher) scheduleRelease(s *socket, arrival timeline.Instant) timeline.Instant {
+	b.transportBusyUntil = max(b.transportBusyUntil, arrival-b.lead)
+	if !s.hasKeys {
+		b.transportBusyUntil = max(b.transportBusyUntil, arrival.Add(setupDuration))
+	}
+	return arrival - b.lead
 }
 
 // getHorizon returns the client's time at the real time now. The transport's own packets are delivered and sent at that time.

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -72,13 +73,14 @@ func (e testEndpoint) Flush() {
 }
 
 // loggingMachine records its calls. It sends every 20 ms, and 3 ms after a datagram.
-// Every 7 ms it has a timer that sends nothing.
 type loggingMachine struct {
-	network         link.Network
-	log             []string
-	tickAt, replyAt timeline.Instant
+	network                 link.Network
+	log                     []string
+	tickAt, replyAt, sentAt timeline.Instant
 	// closeAt is when it closes its connection.
 	closeAt timeline.Instant
+	// isSteady reports a network deadline, and adds a timer every 7 ms that sends nothing.
+	isSteady bool
 }
 
 func (*loggingMachine) HandleOpen(timeline.Instant, link.ConnID, *link.Identity) {}
@@ -91,7 +93,9 @@ func (m *loggingMachine) HandleClose(now timeline.Instant, _ link.ConnID) {
 
 func (m *loggingMachine) HandleDatagram(now timeline.Instant, _ link.ConnID, datagram []byte) {
 	m.log = append(m.log, fmt.Sprintf("%d: %.8q", now, datagram))
-	m.replyAt = min(m.replyAt, now.Add(3*time.Millisecond))
+	if !m.isSteady || now > m.sentAt {
+		m.replyAt = min(m.replyAt, now.Add(3*time.Millisecond))
+	}
 }
 
 func (m *loggingMachine) Advance(now timeline.Instant) timeline.Instant {
@@ -105,22 +109,28 @@ func (m *loggingMachine) Advance(now timeline.Instant) timeline.Instant {
 	}
 	if now >= min(m.tickAt, m.replyAt) {
 		m.network.Send(testConn, [][]byte{fmt.Appendf(nil, "after %d calls", len(m.log))})
-		m.replyAt = timeline.Never
+		m.replyAt, m.sentAt = timeline.Never, now
 	}
 	if now >= m.tickAt {
 		m.tickAt = now.Add(20 * time.Millisecond)
 	}
-	const playInterval = 7 * tickDuration
-	return min(m.GetNetworkDeadline(), (now/playInterval+1)*playInterval)
+	deadline := min(m.tickAt, m.replyAt, m.closeAt)
+	if playInterval := 7 * tickDuration; m.isSteady {
+		deadline = min(deadline, (now/playInterval+1)*playInterval)
+	}
+	return deadline
 }
 
 func (m *loggingMachine) GetNetworkDeadline() timeline.Instant {
+	if !m.isSteady {
+		return 0
+	}
 	return min(m.tickAt, m.replyAt, m.closeAt)
 }
 
 type clientRun struct {
-	profile   netem.Profile
-	isBatched bool
+	profile             netem.Profile
+	isBatched, isSteady bool
 	// alertAt is when the server closes the connection, and closeAt when the machine does.
 	alertAt, closeAt timeline.Instant
 	// stall stops the loop at the start of each second.
@@ -135,7 +145,7 @@ func runClient(t *testing.T, run clientRun) (machineLog, wireLog []string, visit
 	d.poller.readClock, d.poller.wheel.nextTick = func() timeline.Instant { return d.now }, int64(testStart/tickDuration)
 	clientLink, endpoint := netem.NewLink(run.profile, 1), testEndpoint{d}
 	access, machine := NewAccess(clientLink), &loggingMachine{network: endpoint, replyAt: timeline.Never, closeAt: run.closeAt}
-	d.machine = machine
+	d.machine, machine.isSteady = machine, run.isSteady
 	if run.isBatched {
 		batcher := d.poller.NewBatcher(access, clientLink, endpoint)
 		batcher.SetMachine(testStart, machine)
@@ -210,6 +220,33 @@ func TestBatcherChangesNoCallAndNoPacket(t *testing.T) {
 	}
 }
 
+func TestSteadyMachineGetsItsCallsAndSendsAtTheSameTimes(t *testing.T) {
+	const endLength = 100
+	// Two bursts that meet in one tick cause a second Advance, which changes the order of the log and the text of the packets.
+	normalizeLogs := func(calls, packets []string, _ int) [2][]string {
+		for index := range packets {
+			packets[index], _, _ = strings.Cut(packets[index], ":")
+		}
+		for index, call := range calls {
+			calls[index] = strings.Repeat("0", 10-strings.Index(call, ":")) + call
+		}
+		slices.Sort(calls)
+		return [2][]string{slices.CompactFunc(calls, func(a, b string) bool { return a == b && strings.HasSuffix(a, "advance") }), packets}
+	}
+	for seed := range uint64(16) {
+		run := clientRun{profile: netem.DrawProfile(netem.Class(seed%netem.ClassCount), seed), isSteady: true, closeAt: timeline.Never}
+		expectedLogs := normalizeLogs(runClient(t, run))
+		run.isBatched = true
+		for logIndex, log := range normalizeLogs(runClient(t, run)) {
+			for index, expected := range expectedLogs[logIndex][:len(expectedLogs[logIndex])-endLength] {
+				if log[index] != expected {
+					t.Fatalf("seed %d: entry %d of log %d is %s, expected %s", seed, index, logIndex, log[index], expected)
+				}
+			}
+		}
+	}
+}
+
 // listArrivals returns the time at which the machine got each datagram.
 func listArrivals(t *testing.T, run clientRun) map[string]timeline.Instant {
 	t.Helper()
@@ -228,8 +265,9 @@ func listArrivals(t *testing.T, run clientRun) map[string]timeline.Instant {
 func TestStalledLoopMakesNoPacketEarlier(t *testing.T) {
 	const delay, stall = 30 * time.Millisecond, 300 * time.Millisecond
 	params := netem.Params{Delay: delay}
-	for _, isBatched := range []bool{false, true} {
-		run := clientRun{profile: netem.Profile{Up: params, Down: params}, isBatched: isBatched, closeAt: timeline.Never}
+	for _, run := range []clientRun{{}, {isBatched: true}, {isBatched: true, isSteady: true}} {
+		isBatched := run.isBatched
+		run.profile, run.closeAt = netem.Profile{Up: params, Down: params}, timeline.Never
 		timely := listArrivals(t, run)
 		run.stall = stall
 		delayedCount := 0

@@ -215,7 +215,7 @@ func (p *Poller) handlePacket(packet *udp.Packet) {
 			}
 			p.receive(packet)
 		default:
-			p.holdPacket(arrival-b.lead, held)
+			p.holdPacket(b.scheduleRelease(s, arrival), held)
 		}
 	}
 }
