@@ -90,13 +90,26 @@ func appendPayload(dst []byte, h *Header, size int, random *rand.Rand) []byte {
 	return binary.LittleEndian.AppendUint32(dst, crc32.Checksum(dst[start:], checksumTable))
 }
 
+// MaxHeaderSize bounds the bytes that encode a Header: the flags, four numbers of 32 bits and one of 63.
+const MaxHeaderSize = 1 + 4*binary.MaxVarintLen32 + binary.MaxVarintLen64
+
+// HasValidChecksum reports whether payload ends with the checksum of its other bytes.
+func HasValidChecksum(payload []byte) bool {
+	end := len(payload) - checksumSize
+	return end >= 0 && crc32.Checksum(payload[:end], checksumTable) == binary.LittleEndian.Uint32(payload[end:])
+}
+
 // VerifyPayload checks the checksum of payload and returns its header. It does not allocate.
 func VerifyPayload(payload []byte) (Header, error) {
-	end := len(payload) - checksumSize
-	if end < 0 || crc32.Checksum(payload[:end], checksumTable) != binary.LittleEndian.Uint32(payload[end:]) {
+	if !HasValidChecksum(payload) {
 		return Header{}, ErrCorrupt
 	}
-	r := codec.NewReader(payload[:end])
+	return ReadHeader(payload)
+}
+
+// ReadHeader is VerifyPayload for a payload that has passed HasValidChecksum, or is empty.
+func ReadHeader(payload []byte) (Header, error) {
+	r := codec.NewReader(payload[:max(len(payload)-checksumSize, 0)])
 	flags := r.ReadByteValue()
 	var h Header
 	h.Author = uint32(r.ReadUint(math.MaxUint32))

@@ -5,19 +5,25 @@ import (
 	"sync/atomic"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/dev/synth"
 	"zuhra.academy/classroom/internal/wire"
 )
 
 // sharedFrameCount is the number of a track's newest frames that are shared: five seconds of audio.
 const sharedFrameCount = 256
 
-// sharedPayloads is the playout.PayloadStore of all viewers of one class in a process. Each viewer decrypts and restores its own
-// payload, and gets the shared copy only if every byte is equal, so the checker still sees any corruption. Copies are immutable.
+// sharedPayloads is the playout.PayloadStore of all viewers of one class in a process. It verifies the checksum of each viewer's
+// own payload on arrival, while that is cached. An intact payload is replaced by a shared, immutable one with the same header and
+// size, which is all that the checker reads later. A corrupt one is replaced by nil, which the checker counts when it plays.
 type sharedPayloads [class.SlotCount][1 + wire.LayerCount][sharedFrameCount]atomic.Pointer[[]byte]
 
 func (s *sharedPayloads) RetainPayload(frame *wire.Frame) []byte {
+	if !synth.HasValidChecksum(frame.Payload) {
+		return nil
+	}
 	entry := &s[frame.Stream.Slot][frame.Stream.Track][frame.Sequence%sharedFrameCount]
-	if shared := entry.Load(); shared != nil && bytes.Equal(*shared, frame.Payload) {
+	header := frame.Payload[:min(len(frame.Payload), synth.MaxHeaderSize)]
+	if shared := entry.Load(); shared != nil && len(*shared) == len(frame.Payload) && bytes.HasPrefix(*shared, header) {
 		return *shared
 	}
 	payload := bytes.Clone(frame.Payload)

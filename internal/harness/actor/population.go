@@ -113,7 +113,7 @@ func (g *Group) NewActor(client *scenario.Client) *Actor {
 			IndependentLossRate: getIndependentLossRate(a.link.Down.GetParams(client.JoinAt)),
 			CapLifts:            findCapLifts(client, a.link),
 		},
-		Video: getVideoPreference(client), Start: toTrueTime(client.JoinAt),
+		Video: getVideoPreference(client), Start: toTrueTime(client.JoinAt), HasVerifyingStore: true,
 		ClassStart:  toTrueTime(a.classPlan.Start),
 		ScenarioEnd: toTrueTime(plan.Scenario.Duration), DescribePath: a.describePath,
 		GetTrueTime: func(local timeline.Instant) timeline.Instant {

@@ -160,8 +160,8 @@ func (r *Recorder) dropIdleTracks() {
 
 // verifyFrame returns the frame's own header and its track, which is nil if the payload is corrupt.
 func (r *Recorder) verifyFrame(now timeline.Instant, frame *wire.Frame, isVideo bool) (synth.Header, *track) {
-	header, err := synth.VerifyPayload(frame.Payload)
-	corrupt := err != nil || header.Video != isVideo
+	header, err := synth.ReadHeader(frame.Payload)
+	corrupt := err != nil || header.Video != isVideo || !r.config.HasVerifyingStore && !synth.HasValidChecksum(frame.Payload)
 	r.addVerdict(metricCorruptFrames, now, failIf(corrupt))
 	if corrupt {
 		return header, nil

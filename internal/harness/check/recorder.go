@@ -25,6 +25,8 @@ type RecorderConfig struct {
 	Teacher bool
 	Link    Link
 	Video   participant.VideoPreference
+	// HasVerifyingStore is set if the client's playout.PayloadStore empties every payload whose checksum is wrong.
+	HasVerifyingStore bool
 	// Start is the time at which the client begins to join. It is present from then, connected or not.
 	Start timeline.Instant
 	// ClassStart is the time at which the class's teacher begins to join.

@@ -17,8 +17,8 @@ const (
 	scanInterval = 128
 	// arrivingFrameCount is the number of a track's frames in one tick of a relay.
 	arrivingFrameCount = 4
-	// maxListedSize bounds what is prefetched of a payload. The CPU detects a longer scan by itself.
-	maxListedSize = 4096
+	// maxListedSize covers the header of a payload, which is all that the checker reads of it.
+	maxListedSize = 16
 )
 
 // Client finds the objects of a client by reflection, so the product has no code for the generator's prefetching.
