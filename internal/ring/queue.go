@@ -61,8 +61,8 @@ func (q *Queue[T]) Pop() {
 // maxPrefetchCount bounds one Prefetch. The CPU detects a longer scan by itself.
 const maxPrefetchCount = 48
 
-// getStorage returns the storage of count elements from index on, whether or not they are in the queue.
-func (q *Queue[T]) getStorage(index uint32, count int) (first, wrapped []T) {
+// GetStorage returns the storage of count elements from index on, whether or not they are in the queue.
+func (q *Queue[T]) GetStorage(index uint32, count int) (first, wrapped []T) {
 	if count = min(count, len(q.elements), maxPrefetchCount); count == 0 {
 		return nil, nil
 	}
@@ -72,7 +72,7 @@ func (q *Queue[T]) getStorage(index uint32, count int) (first, wrapped []T) {
 
 // Prefetch prefetches the storage of count elements from index on.
 func (q *Queue[T]) Prefetch(index uint32, count int) {
-	first, wrapped := q.getStorage(index, count)
+	first, wrapped := q.GetStorage(index, count)
 	prefetch.LoadSlice(first)
 	prefetch.LoadSlice(wrapped)
 }

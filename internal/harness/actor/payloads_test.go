@@ -9,7 +9,7 @@ import (
 )
 
 func TestSharedPayloadsShareIntactFramesAndRevealAnyCorruptByte(t *testing.T) {
-	source := synth.NewAudioSource(synth.DefaultAudio, synth.Origin{Author: 1}, 1, 1)
+	source := synth.NewAudioSource(synth.GetReferenceMedia().Audio, synth.Origin{Author: 1}, 1, 1)
 	intact := bytes.Clone(source.GenerateFrame().Payload)
 	store, frame := new(sharedPayloads), &wire.Frame{Payload: bytes.Clone(intact)}
 	first, second := store.RetainPayload(frame), store.RetainPayload(frame)

@@ -11,7 +11,7 @@ func (a *Actor) ListHotMemory(list *hotmemory.List, duration time.Duration) {
 	if a.participant != nil {
 		hotmemory.AddValue(list, a)
 		hotmemory.AddValue(list, &a.client.LeaveAt)
-		a.hotMemory.ListMemory(list, a.participant, duration)
+		a.hotMemory.ListMemory(list, duration, a.participant)
 		a.recorder.ListHotMemory(list)
 	}
 }

@@ -1,12 +1,12 @@
 package hotmemory
 
 import (
+	"crypto/cipher"
 	"reflect"
 	"slices"
 	"time"
 	"unsafe"
 
-	"zuhra.academy/classroom/internal/bufferpool"
 	"zuhra.academy/classroom/internal/ring"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
@@ -14,7 +14,7 @@ import (
 
 const (
 	// scanInterval is the number of calls, a few seconds' worth, after which a client's objects are found again.
-	scanInterval = 128
+	scanInterval = 32
 	// arrivingFrameCount is the number of a track's frames in one tick of a relay.
 	arrivingFrameCount = 4
 	// maxListedSize covers the header of a payload, which is all that the checker reads of it.
@@ -23,28 +23,27 @@ const (
 
 // Client finds the objects of a client by reflection, so the product has no code for the generator's prefetching.
 type Client struct {
-	objects     []object
+	objects     []unsafe.Pointer
 	frameQueues []*ring.Queue[wire.Frame]
-	callCount   int
+	// found holds the memory of the last scan.
+	found     List
+	callCount int
 }
 
-type object struct {
-	start unsafe.Pointer
-	size  uintptr
-}
-
-// ListMemory adds the structs that root reaches through pointers, and the frames that play within duration.
-func (c *Client) ListMemory(list *List, root any, duration time.Duration) {
+// ListMemory adds the structs and short slices that the pointers among roots reach, and the frames that play within duration.
+func (c *Client) ListMemory(list *List, duration time.Duration, roots ...any) {
 	if c.callCount%scanInterval == 0 {
 		c.objects, c.frameQueues = c.objects[:0], c.frameQueues[:0]
-		c.scanValue(reflect.ValueOf(root))
+		c.found.Reset()
+		for _, root := range roots {
+			if value := reflect.ValueOf(root); value.Kind() == reflect.Pointer {
+				c.scanObject(value.UnsafePointer(), value.Type().Elem())
+			}
+		}
+		AddSlice(&c.found, c.frameQueues)
 	}
 	c.callCount++
-	AddSlice(list, c.objects)
-	AddSlice(list, c.frameQueues)
-	for _, o := range c.objects {
-		list.addRange(o.start, o.size)
-	}
+	list.base = c.found.ranges
 	for _, frames := range c.frameQueues {
 		if frames.Len() > 0 {
 			listFrames(list, frames, frames.Front().Capture.Add(duration))
@@ -52,30 +51,43 @@ func (c *Client) ListMemory(list *List, root any, duration time.Duration) {
 	}
 }
 
-// scanValue follows no interface, map or buffer pool, and only slices of pointers, which keeps it within one client.
-func (c *Client) scanValue(value reflect.Value) {
-	switch value.Kind() {
-	case reflect.Pointer:
-		found := object{value.UnsafePointer(), value.Type().Elem().Size()}
-		if !value.IsNil() && value.Type() != reflect.TypeFor[*bufferpool.Pool]() && !slices.Contains(c.objects, found) {
-			c.objects = append(c.objects, found)
-			c.scanValue(value.Elem())
+func (c *Client) scanObject(start unsafe.Pointer, objectType reflect.Type) {
+	if start == nil || slices.Contains(c.objects, start) {
+		return
+	}
+	c.objects = append(c.objects, start)
+	objectLayout, offset := getLayout(objectType), uintptr(0)
+	for _, table := range objectLayout.tables {
+		c.found.addRange(unsafe.Add(start, offset), table.start-offset)
+		offset = table.end
+	}
+	if offset < objectType.Size() {
+		c.found.addRange(unsafe.Add(start, offset), objectType.Size()-offset)
+	}
+	for _, r := range objectLayout.references {
+		c.scanReference(unsafe.Add(start, r.offset), r)
+	}
+}
+
+func (c *Client) scanReference(field unsafe.Pointer, r reference) {
+	switch r.kind {
+	case referencePointer:
+		c.scanObject(*(*unsafe.Pointer)(field), r.element)
+	case referenceSlice:
+		// All slice headers have the same layout.
+		elements := *(*[]struct{})(field)
+		if size := uintptr(cap(elements)) * r.element.Size(); size > 0 && size <= maxTableSize {
+			c.found.addRange(unsafe.Pointer(unsafe.SliceData(elements)), size)
 		}
-	case reflect.Struct:
-		if value.Type() == reflect.TypeFor[ring.Queue[wire.Frame]]() {
-			c.frameQueues = append(c.frameQueues, (*ring.Queue[wire.Frame])(value.Addr().UnsafePointer()))
+		for index := 0; index < len(elements) && r.element.Kind() == reflect.Pointer; index++ {
+			c.scanObject((*(*[]unsafe.Pointer)(field))[index], r.element.Elem())
 		}
-		for index := range value.NumField() {
-			c.scanValue(value.Field(index))
+	case referenceCipher:
+		if state := reflect.ValueOf(*(*cipher.AEAD)(field)); state.Kind() == reflect.Pointer {
+			c.found.addRange(state.UnsafePointer(), state.Type().Elem().Size())
 		}
-	case reflect.Array, reflect.Slice:
-		kind := value.Type().Elem().Kind()
-		if kind == reflect.Pointer || value.Kind() == reflect.Array && (kind == reflect.Struct || kind == reflect.Array) {
-			for index := range value.Len() {
-				c.scanValue(value.Index(index))
-			}
-		}
-	default:
+	case referenceFrameQueue:
+		c.frameQueues = append(c.frameQueues, (*ring.Queue[wire.Frame])(field))
 	}
 }
 
@@ -87,10 +99,12 @@ func listFrames(list *List, frames *ring.Queue[wire.Frame], end timeline.ClassTi
 		AddSlice(list, payload[:min(len(payload), maxListedSize)])
 		dueCount++
 	}
-	for offset := range 2*dueCount + 2 {
-		AddValue(list, frames.At(frames.Start()+offset))
-	}
-	for offset := range uint32(1 + arrivingFrameCount) {
-		AddValue(list, frames.At(frames.End()-1+offset))
-	}
+	listElements(list, frames, frames.Start(), 2*dueCount+2)
+	listElements(list, frames, frames.End()-1, 1+max(dueCount, arrivingFrameCount))
+}
+
+func listElements(list *List, frames *ring.Queue[wire.Frame], index, count uint32) {
+	first, wrapped := frames.GetStorage(index, int(count))
+	AddSlice(list, first)
+	AddSlice(list, wrapped)
 }

@@ -26,7 +26,7 @@ func TestClientListsReachableStructsAndDueFrames(t *testing.T) {
 	child.queues[1].Push(wire.Frame{Capture: timeline.ClassTime(0).Add(time.Second), Payload: payloads[2048:2049]})
 	var client Client
 	var list List
-	client.ListMemory(&list, root, 80*time.Millisecond)
+	client.ListMemory(&list, 80*time.Millisecond, root)
 	isListed := func(value *byte) bool {
 		address := uintptr(unsafe.Pointer(value))
 		return slices.ContainsFunc(list.ranges, func(r addressRange) bool { return r.start <= address && address < r.end })

@@ -13,18 +13,24 @@ const lineSize = 64
 
 // List holds address ranges. An owner fills it at the end of a visit, while the pointers that lead to the ranges
 // are cached, and loads it at the start of the next. It does not keep the memory alive.
-type List struct{ ranges []addressRange }
+type List struct {
+	// base belongs to the one Client that has added to the list.
+	base, ranges []addressRange
+}
 
 type addressRange struct{ start, end uintptr }
 
 // Reset empties the list.
-func (l *List) Reset() { l.ranges = l.ranges[:0] }
+func (l *List) Reset() { l.base, l.ranges = nil, l.ranges[:0] }
 
 // Load prefetches every range.
 func (l *List) Load() {
+	prefetch.LoadSlice(l.base)
 	prefetch.LoadSlice(l.ranges)
-	for _, r := range l.ranges {
-		prefetch.LoadRange(r.start, r.end-r.start)
+	for _, ranges := range [...][]addressRange{l.base, l.ranges} {
+		for _, r := range ranges {
+			prefetch.LoadRange(r.start, r.end-r.start)
+		}
 	}
 }
 

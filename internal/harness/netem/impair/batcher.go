@@ -79,21 +79,24 @@ type Batcher struct {
 	poller   *Poller
 	endpoint Endpoint
 	machine  Machine
-	downlink *netem.Path
+	link     *netem.Link
 	// A batch runs until lead after the real time, and starts at most slack after the first call that can send is due.
 	lead, slack timeline.Instant
 	// clock is the time of the last call into machine, and deadline the result of its last Advance.
 	clock, deadline timeline.Instant
 	// batchAt is the real time of the next batch.
-	batchAt   timeline.Instant
-	isRunning bool
+	batchAt timeline.Instant
+	// isSteady is set while the machine reports a network deadline.
+	isRunning, isSteady bool
 	// hasNewBurst is set from a datagram until the next Advance. No burst is taken early before transportBusyUntil,
 	// because the transport's own packets would have to wait for the machine's clock.
 	hasNewBurst        bool
 	transportBusyUntil timeline.Instant
 	// events is sorted by time, then by insertion.
-	events    []event
-	hotMemory hotmemory.List
+	events []event
+	// Receiving or sending a packet touches packetMemory, and a batch also hotMemory.
+	hotMemory, packetMemory hotmemory.List
+	packetObjects           hotmemory.Client
 }
 
 // NewBatcher makes the Poller batch the client whose sockets have the tag access, which must be NewAccess of
@@ -104,7 +107,7 @@ func (p *Poller) NewBatcher(access *Access, clientLink *netem.Link, endpoint End
 		return max(roundToTick(timeline.Instant(0).Add(min(path.GetLeastDelay()-time.Microsecond, MaxSkew)))-tickDuration, 0)
 	}
 	access.batcher = &Batcher{
-		poller: p, endpoint: endpoint, downlink: &clientLink.Down, lead: getSkew(&clientLink.Down), slack: getSkew(&clientLink.Up),
+		poller: p, endpoint: endpoint, link: clientLink, lead: getSkew(&clientLink.Down), slack: getSkew(&clientLink.Up),
 	}
 	return access.batcher
 }
@@ -156,18 +159,27 @@ func (b *Batcher) HandleDatagram(_ timeline.Instant, conn link.ConnID, datagram 
 
 // Advance implements link.Machine.
 func (b *Batcher) Advance(now timeline.Instant) timeline.Instant {
-	horizon := b.getHorizon(now)
-	isAhead := now > b.transportBusyUntil && b.machine.GetNetworkDeadline() != 0
-	if isAhead {
-		origin := b.poller.origin
-		earliest := origin.Add(b.downlink.GetEarliestArrival(now.Sub(origin)))
-		horizon = max(horizon, roundToTick(min(earliest, now.Add(maxBurstLead))))
+	b.hasNewBurst = false
+	if now >= b.batchAt {
+		b.runBatch(max(b.getHorizon(now), b.getBurstHorizon(now)))
 	}
-	if now >= b.batchAt || isAhead && b.hasNewBurst {
+	return b.batchAt
+}
+
+// takeBurst follows the datagrams that were read at now.
+func (b *Batcher) takeBurst(now timeline.Instant) {
+	if horizon := b.getBurstHorizon(now); b.hasNewBurst && horizon != 0 {
 		b.runBatch(horizon)
 	}
-	b.hasNewBurst = false
-	return b.batchAt
+}
+
+// getBurstHorizon returns the tick in which the first packet can arrive that is unread at now, or 0 if the machine may not run to it.
+func (b *Batcher) getBurstHorizon(now timeline.Instant) timeline.Instant {
+	if !b.isSteady || now <= b.transportBusyUntil {
+		return 0
+	}
+	origin := b.poller.origin
+	return roundToTick(min(origin.Add(b.link.Down.GetEarliestArrival(now.Sub(origin))), now.Add(maxBurstLead)))
 }
 
 // scheduleRelease returns the real time at which the transport gets a packet of its own that arrives on s at arrival.
@@ -182,10 +194,12 @@ func (b *Batcher) scheduleRelease(s *socket, arrival timeline.Instant) timeline.
 // getHorizon returns the client's time at the real time now. The transport's own packets are delivered and sent at that time.
 func (b *Batcher) getHorizon(now timeline.Instant) timeline.Instant { return floorToTick(now) + b.lead }
 
-// prefetchForInsert prefetches the end of events, which decrypting the packet leaves time for.
-func (b *Batcher) prefetchForInsert() {
-	const typicalBurstSize = 8
-	prefetch.LoadSlice(b.events[max(len(b.events)-1, 0):min(len(b.events)+typicalBurstSize, cap(b.events))])
+// listPacketMemory lists the link, the connections and the storage of the next burst's events.
+func (b *Batcher) listPacketMemory() {
+	const typicalBurstSize = 14
+	b.packetMemory.Reset()
+	b.packetObjects.ListMemory(&b.packetMemory, 0, b.link, b.endpoint)
+	hotmemory.AddSlice(&b.packetMemory, b.events[:min(len(b.events)+typicalBurstSize, cap(b.events))])
 }
 
 func (b *Batcher) insertEvent(e event) {
@@ -216,9 +230,11 @@ func (b *Batcher) queueSend(now timeline.Instant, s *socket, packet []byte) {
 }
 
 func (b *Batcher) runBatch(horizon timeline.Instant) {
-	prefetch.LoadSlice(b.events)
+	if !b.hasNewBurst {
+		b.packetMemory.Load()
+	}
 	b.hotMemory.Load()
-	for index := 0; index < len(b.events) && b.events[index].at <= horizon; index++ {
+	for index := 0; !b.hasNewBurst && index < len(b.events) && b.events[index].at <= horizon; index++ {
 		prefetch.LoadSlice(b.events[index].payload)
 	}
 	b.endpoint.Flush()
@@ -243,10 +259,13 @@ func (b *Batcher) runBatch(horizon timeline.Instant) {
 		}
 	}
 	b.events, b.isRunning = slices.Delete(b.events, 0, doneCount), false
-	b.batchAt = min(max(b.deadline, b.machine.GetNetworkDeadline()), horizon.Add(maxIdleDuration)) + b.slack
+	networkDeadline := b.machine.GetNetworkDeadline()
+	b.isSteady = networkDeadline != 0
+	b.batchAt = min(max(b.deadline, networkDeadline), horizon.Add(maxIdleDuration)) + b.slack
 	if len(b.events) > 0 {
 		b.batchAt = min(b.batchAt, b.events[0].at+b.slack)
 	}
+	b.listPacketMemory()
 	b.hotMemory.Reset()
 	b.machine.ListHotMemory(&b.hotMemory, b.getHorizon(b.batchAt).Sub(horizon))
 }

@@ -168,6 +168,7 @@ func (p *Poller) Poll(deadline timeline.Instant, receive func(*udp.Packet)) erro
 	if err := p.Poller.Poll(p.wheel.findDeadline(deadline), p.handleInner); err != nil {
 		return err
 	}
+	p.finishBurst()
 	p.releaseDuePackets(p.readClock())
 	return nil
 }
@@ -185,14 +186,15 @@ func (p *Poller) GetMaxLateness() time.Duration { return time.Duration(p.maxLate
 
 func (p *Poller) handlePacket(packet *udp.Packet) {
 	s := p.delivering.socket
-	isNewBurst := s == nil || s.id != packet.Socket
-	if isNewBurst {
+	if s == nil || s.id != packet.Socket {
+		p.finishBurst()
 		if s = p.sockets[packet.Socket]; s == nil {
 			p.receive(packet)
 			return
 		}
 		if s.access.batcher != nil {
 			prefetch.LoadValue(s.access.batcher)
+			s.access.batcher.packetMemory.Load()
 		}
 	}
 	if p.batchTime == 0 {
@@ -210,13 +212,18 @@ func (p *Poller) handlePacket(packet *udp.Packet) {
 		case s.hasKeys && isSRTP(packet.Payload):
 			// The packet is decrypted while it is cached, and the Batcher holds the datagram until it arrives.
 			p.delivering = (inboundPacket{s, arrival})
-			if isNewBurst {
-				b.prefetchForInsert()
-			}
 			p.receive(packet)
 		default:
 			p.holdPacket(b.scheduleRelease(s, arrival), held)
 		}
+	}
+}
+
+// finishBurst lets the client of the last socket take its datagrams, whose buffers then serve the next socket while they are cached.
+func (p *Poller) finishBurst() {
+	if s := p.delivering.socket; s != nil && p.batchTime != 0 {
+		p.delivering.socket = nil
+		s.access.batcher.takeBurst(p.batchTime)
 	}
 }
 

@@ -1,0 +1,77 @@
+package hotmemory
+
+import (
+	"crypto/cipher"
+	"reflect"
+	"slices"
+	"sync"
+
+	"zuhra.academy/classroom/internal/ring"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+// maxTableSize bounds a slice or an array of numbers that is prefetched. A call reads only a few elements of a larger one.
+const maxTableSize = 512
+
+// sharedTypeNames are those of the objects that belong to an event loop, and not to one of its clients.
+var sharedTypeNames = []string{"bufferpool.Pool", "transport.Loop"}
+
+type referenceKind uint8
+
+const (
+	referencePointer referenceKind = iota
+	referenceSlice
+	referenceCipher
+	referenceFrameQueue
+)
+
+// reference is a field that leads to further memory. element is the type of that memory, for a pointer or a slice.
+type reference struct {
+	offset  uintptr
+	kind    referenceKind
+	element reflect.Type
+}
+
+// layout describes a type, so that a scan need not reflect on each field of each object.
+type layout struct {
+	references []reference
+	// tables holds the offsets of the arrays that exceed maxTableSize, in ascending order.
+	tables []addressRange
+}
+
+// layouts maps a reflect.Type to its *layout.
+var layouts sync.Map
+
+func getLayout(valueType reflect.Type) *layout {
+	cached, isCached := layouts.Load(valueType)
+	if !isCached {
+		built := new(layout)
+		built.addField(valueType, 0)
+		cached, _ = layouts.LoadOrStore(valueType, built)
+	}
+	return cached.(*layout)
+}
+
+// addField follows no map and no interface but a cipher, which keeps a scan within one client.
+func (l *layout) addField(fieldType reflect.Type, offset uintptr) {
+	switch kind := fieldType.Kind(); {
+	case fieldType == reflect.TypeFor[ring.Queue[wire.Frame]]():
+		l.references = append(l.references, reference{offset: offset, kind: referenceFrameQueue})
+	case fieldType == reflect.TypeFor[cipher.AEAD]():
+		l.references = append(l.references, reference{offset: offset, kind: referenceCipher})
+	case kind == reflect.Pointer && !slices.Contains(sharedTypeNames, fieldType.Elem().String()):
+		l.references = append(l.references, reference{offset, referencePointer, fieldType.Elem()})
+	case kind == reflect.Slice:
+		l.references = append(l.references, reference{offset, referenceSlice, fieldType.Elem()})
+	case kind == reflect.Struct:
+		for field := range fieldType.Fields() {
+			l.addField(field.Type, offset+field.Offset)
+		}
+	case kind == reflect.Array && fieldType.Elem().Kind() <= reflect.Float64 && fieldType.Size() > maxTableSize:
+		l.tables = append(l.tables, addressRange{offset, offset + fieldType.Size()})
+	case kind == reflect.Array:
+		for index := range fieldType.Len() {
+			l.addField(fieldType.Elem(), offset+uintptr(index)*fieldType.Elem().Size())
+		}
+	}
+}
