@@ -2,10 +2,25 @@
 
 **Problem.** A viewer-second cost 1,480 µs in `relay-loss.yaml`, and runs of 8,000 viewers filled 32 CPUs. The target is 650 µs.
 
-Local figures are measured with 600 viewers of the reference mix in two generators, for 20 s with the joins, on four CPUs of a shared machine.
-The servers' time in the same run corrects for the machine's speed.
+## Each change by itself
 
-| Change | Generators' time ÷ servers' time | Gain by itself |
-|---|---|---|
-| None | 1.80 | |
-| [Coalesced frames, and no batch for timers that only play](client-schedule.md) | 1.57, 1.55 | 13%. Batches fall from 29 to 16 a viewer-second |
+These are measured with 600 or 800 viewers of the reference mix in two generators, for about 20 s with the joins, on four CPUs of a shared machine.
+The figure is the generators' CPU time divided by the servers' in the same run, which corrects for the machine's speed. Compare only within a row.
+
+| Change | Before | After | Gain |
+|---|---|---|---|
+| [Coalesced frames, and no batch for timers that only play](client-schedule.md) | 1.80 | 1.57, 1.55 | 13%. Batches fall from 29 to 16 a viewer-second |
+| The audience's loops wake every 4 ms instead of 1 | 1.57, 1.55 | 1.48 | 5% |
+| A burst runs as soon as it is read, and the time to map the heap is no longer counted | 1.67 | 1.42 | 15%, of which about 5 points are the accounting |
+| Checksums on arrival, in place of a comparison then and a checksum at playout | 1.45 | 1.45 | None shown. The profile's share fell from 6 to 4% |
+| Prefetching of connections, keys and short slices, and a scan by cached layouts | 1.45 | 1.44 | None shown |
+| Those two, and a viewer runs before the next socket is read (side by side) | 1.39, 1.38 | 1.26, 1.26 | 9% |
+| *Rejected:* optimization with the generator's own profile (side by side) | 1.29, 1.28 | 1.34, 1.29 | None |
+
+- **Wake-ups.** In a virtual machine, a sleep exits to the host twice. The interval delays a packet by up to 3 ms in each direction, which can only worsen a figure.
+  The loops of teachers and volunteers keep 1 ms.
+- **Bursts.** Neither the link's queue nor its jitter lets a packet overtake another. So once a burst is read, no unread packet can arrive before its end,
+  and the viewer can run to that time at once, at most 160 ms ahead. Its calls keep their times, and its packets wait in the link model until they are due.
+  A viewer that dials, fails over or waits for an answer is batched as before. Most batches now have no timer, so the share of late timers rests on 5 timers a viewer-second instead of 29.
+- **Checksums.** Each viewer still computes the checksum of every payload that it has decrypted and restored.
+- **Wrong guess:** the player and the routes had 37% of the profile, so a sixth of the calls would save 30%. Much of that was the first access to memory, which moved to the remaining calls.
