@@ -396,15 +396,20 @@ type JoinReply = api.Reply
 //	func (e *Error) SetHeaders(header http.Header)
 type GatewayError = api.Error
 
-// Quiz is what students see of a multiple-choice question.
+// Quiz is what students see of a question.
 //
 //	type Quiz struct {
 //	    Text    string
 //	    Options []string
 //	    // Duration is the class time from the opening to the close, or 0 if only a request closes the quiz.
 //	    Duration time.Duration
+//	    Kind     QuizKind
+//	    // A correct answer gains Marks, or OneMark if that is 0. A wrong answer loses Penalty, and a missing one loses nothing.
+//	    Marks, Penalty Marks
 //	}
+//	func (q *Quiz) AcceptsChoice(choice Choice) bool
 //	func (q *Quiz) Clone() *Quiz
+//	func (q *Quiz) GetMarks() Marks
 type Quiz = class.Quiz
 
 // QuizState is the newest quiz of a class. The zero value means that there has been none.
@@ -431,15 +436,30 @@ type QuizPhase = class.QuizPhase
 // QuizResults is what students must not see while they can answer.
 //
 //	type QuizResults struct {
+//	    // Correct is Ungraded in a poll.
 //	    Correct Choice
 //	    // Counts holds the number of students who chose each option. Choice 1 is at index 0.
 //	    Counts [MaxOptionCount]uint32
+//	    // Tolerance is 0, or the number by which a correct answer to a QuizNumeric can differ from Correct.
+//	    Tolerance Choice
+//	    // Totals is set only for a QuizMultiple or a QuizNumeric. GetTotals serves every kind.
+//	    Totals QuizTotals
 //	}
+//	func (r *QuizResults) GetTotals() (totals QuizTotals)
+//	func (r *QuizResults) HasTotals() bool
+//	func (r *QuizResults) IsCorrect(choice Choice) bool
 type QuizResults = class.QuizResults
 
-// Choice is the number of an option, from 1. 0 means none.
+// Choice is an answer to a quiz: the number of an option from 1, a result of SelectOptions, or a result of ParseNumber.
+// 0 means none. Equal answers have equal values.
 //
-//	type Choice uint8
+//	type Choice uint64
+//	func (c Choice) FormatText() (text string)
+//	func (c Choice) GetDecimal() (mantissa int64, exponent int)
+//	func (c Choice) HasOption(option int) bool
+//	func (c Choice) IsNumber() bool
+//	func (c Choice) IsOption() bool
+//	func (c Choice) IsSelection() bool
 type Choice = class.Choice
 
 // Question is a student's written question.
@@ -491,6 +511,7 @@ type ClassID = class.ID
 //	    // Students is in order of user ID.
 //	    Students []StudentAttendance
 //	}
+//	func (a *Attendance) CountScoredQuizzes() (count int)
 //	func (a *Attendance) WriteCSV(output io.Writer, separator rune) error
 type Attendance = api.Attendance
 
@@ -500,7 +521,9 @@ type Attendance = api.Attendance
 //	    ID      class.EventIndex
 //	    Text    string
 //	    Options []string
+//	    // Correct is -1 unless exactly one option can be chosen and is correct.
 //	    Correct int
+//	    QuizScoring
 //	    // Counts holds the number of students who chose each option.
 //	    Counts []uint32
 //	}
@@ -519,13 +542,20 @@ type QuizSummary = api.QuizSummary
 //	    ReplaySeconds int
 //	    // Answers holds the chosen option of each of Attendance.Quizzes, or 0.
 //	    Answers []int
+//	    // AnswerTexts is set if the student has answered with a selection or a number, which Answers cannot hold. Use GetAnswerText.
+//	    AnswerTexts []string
 //	    // UnverifiedQuizzes holds the IDs of the quizzes that the student answered in time at a node that then failed.
 //	    // They are not scored.
 //	    UnverifiedQuizzes []class.EventIndex
 //	    // Score is the number of correct answers.
 //	    Score         int
 //	    QuestionCount int
+//	    // Marks is the sum of the marks and penalties.
+//	    // Rank is 1 plus the number of students with more, or 0 for one who has only replayed.
+//	    Marks float64
+//	    Rank  int
 //	}
+//	func (s *StudentAttendance) GetAnswerText(index int) string
 type StudentAttendance = api.StudentAttendance
 
 // Slide is the image under the strokes of a page, which takes its aspect ratio. The zero value is no image.
@@ -781,3 +811,34 @@ type LinkQuality = class.LinkQuality
 //	    Reply  string
 //	}
 type QuestionRecord = api.QuestionRecord
+
+// QuizKind says what answers a quiz.
+//
+//	type QuizKind uint8
+type QuizKind = class.QuizKind
+
+// QuizTotals counts the students who have answered a quiz.
+//
+//	type QuizTotals struct{ AnswerCount, CorrectCount uint32 }
+type QuizTotals = class.QuizTotals
+
+// Marks counts hundredths of a mark.
+//
+//	type Marks int64
+//	func (m Marks) ToFloat() float64
+type Marks = class.Marks
+
+// QuizScoring says how the answers to a quiz are scored.
+//
+//	type QuizScoring struct {
+//	    // Kind is one of class.QuizKindNames.
+//	    Kind string
+//	    // CorrectText has the form "B", "AC" or "9.81", and is empty in a poll. Tolerance is a number, or empty.
+//	    CorrectText string
+//	    Tolerance   string
+//	    // A correct answer gains Marks, and a wrong one loses Penalty.
+//	    Marks   float64
+//	    Penalty float64
+//	}
+//	func (s *QuizScoring) IsPoll() bool
+type QuizScoring = api.QuizScoring

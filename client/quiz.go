@@ -14,11 +14,41 @@ const (
 	QuizRevealed = class.QuizRevealed
 )
 
-// OpenQuiz shows quiz to the class and returns its ID. Students learn which option is correct, counted from
-// 1, only from EventQuizReveal. Only the teacher may call it.
+// Values of QuizKind.
+const (
+	QuizSingle   = class.QuizSingle
+	QuizMultiple = class.QuizMultiple
+	QuizNumeric  = class.QuizNumeric
+	QuizPoll     = class.QuizPoll
+)
+
+const (
+	// OneMark is the default of Quiz.Marks.
+	OneMark = class.OneMark
+	// Ungraded is the QuizResults.Correct of a poll.
+	Ungraded = class.Ungraded
+)
+
+// SelectOptions returns the answer to a QuizMultiple that selects options, which count from 1.
+func SelectOptions(options ...int) Choice { return class.SelectOptions(options...) }
+
+// ParseNumber returns the answer to a QuizNumeric that a person has typed, as in "9.81", "9,81" or "6.6e-34",
+// with the digits of any script.
+func ParseNumber(text string) (Choice, error) { return class.ParseNumber(text) }
+
+// OpenQuiz shows quiz to the class and returns its ID. Students learn the correct answer, which is 0 for a QuizPoll, only from
+// EventQuizReveal. Only the teacher may call it.
 func (c *Client) OpenQuiz(ctx context.Context, quiz Quiz, correct Choice) (EventIndex, error) {
 	// The request outlives this call if ctx is canceled.
 	answer, err := c.submitRequest(ctx, class.Request{Kind: class.RequestOpenQuiz, Quiz: quiz.Clone(), Choice: correct})
+	return answer.Index, err
+}
+
+// OpenNumericQuiz is OpenQuiz for a QuizNumeric, in which an answer within tolerance of correct is correct. Both come from ParseNumber.
+func (c *Client) OpenNumericQuiz(ctx context.Context, quiz Quiz, correct, tolerance Choice) (EventIndex, error) {
+	quiz.Kind = QuizNumeric
+	answer, err := c.submitRequest(ctx,
+		class.Request{Kind: class.RequestOpenQuiz, Quiz: quiz.Clone(), Choice: correct, Tolerance: tolerance})
 	return answer.Index, err
 }
 
@@ -28,7 +58,7 @@ func (c *Client) CloseQuiz(ctx context.Context, id EventIndex) error {
 	return err
 }
 
-// GetQuizResults returns the correct option and the answers so far. Only the teacher or a moderator may call it.
+// GetQuizResults returns the correct answer and the answers so far. Only the teacher or a moderator may call it.
 func (c *Client) GetQuizResults(ctx context.Context, id EventIndex) (QuizResults, error) {
 	status, err := c.submitQuizRequest(ctx, class.Request{Kind: class.RequestReadQuiz, QuizID: id})
 	if err == nil && status.Results.Correct == 0 {

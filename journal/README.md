@@ -68,7 +68,7 @@ Bugs:
 - [K55, K57 and K59: speech and video on a full, lossy link](k55-full-links.md)
 - [A teacher who drew on a narrow uplink overloaded it](audio-only-uplink.md)
 - [A viewer whose downlink collapses loses up to 0.7 s of the teacher](downlink-collapse.md)
-- [Slides freeze the video on a link that just carries it](slides-freeze-video.md)
+- [Slides freeze the video on a link that just carries it](slides-and-video.md)
 
 ## Playout and handoff
 
@@ -313,6 +313,7 @@ Bugs:
 Decisions:
 
 - [Closing a quiz fairly, and keeping its answer secret](quizzes.md)
+- [Exam quizzes](exam-quizzes.md)
 - [Quizzes and attendance claim only what is known](quiz-and-attendance-uncertainty.md)
 - [Moderating thousands of questions](question-moderation.md)
 

@@ -55,3 +55,9 @@ which plays 1.5 s past the newest watermark. A partition then kept the release f
 No frame said that it was a session's first, so a recording could not mark earlier ones as missing. The first byte of a frame has no free bit.
 Sequences that start at 0 would collide in a subscription's list of held audio, which names no incarnation. The sequence already started near the
 class time in units of 10 ms. It now starts exactly at the first capture, and the difference between the two counts the missing frames at no cost on the wire.
+
+## A syllable lost at the end of a rewind
+
+In one of five runs on three CPUs, the first syllable after a pause was neither replayed nor played live. The page chose the pause, told the worker to
+stop diverting frames, and collected the last ones 100 ms later. A busy worker diverts more frames after that. The cause is inferred from the log's
+times. The worker now finds the pause itself, and reports the end of the diversion after its last frame.

@@ -28,4 +28,4 @@ restarted, both copies were equal, and had every published frame of the audio an
 ## Open
 
 A segment that differs by one frame is stored twice. The exchange has goroutines, so the simulator cannot run it. Verification takes 2% of the
-time, so a pass over a large store is slow. A power loss has not been tested.
+time, so a pass over a large store is slow. A power loss is tested on a simulated file system, before each of its operations.

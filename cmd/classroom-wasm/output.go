@@ -85,6 +85,7 @@ func (o *output) HandleMutes(_ timeline.Instant, muted [class.SlotCount]bool) {
 }
 
 func (o *output) HandleAnswer(_ timeline.Instant, answer *class.Answer) {
+	o.model.RecordOwnChoice(answer)
 	w := beginEvent("answer")
 	w.WriteInt("sequence", int64(answer.Sequence))
 	w.WriteString("outcome", view.GetName(view.OutcomeNames, answer.Outcome))

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -14,7 +15,7 @@ import (
 var promptFields class.Request
 
 // The unused linter does not treat go:wasmexport as a use.
-var _ = []any{setPromptFields, addQuizOption, setQuestionQuery}
+var _ = []any{setPromptFields, addQuizOption, setQuizScoring, setChoiceText, setQuestionQuery}
 
 // setPromptFields begins the fields of the next submit. text is that of a quiz or of a question.
 //
@@ -32,6 +33,31 @@ func setPromptFields(quiz, choice, question, durationMs uint32, text string) {
 //go:wasmexport addQuizOption
 func addQuizOption(text string) {
 	promptFields.Quiz.Options = append(promptFields.Quiz.Options, strings.Clone(text))
+}
+
+// setQuizScoring sets the marks in hundredths and the kind of the quiz of setPromptFields. An unknown kindName makes it invalid.
+//
+//go:wasmexport setQuizScoring
+func setQuizScoring(marks, penalty uint32, kindName string) {
+	quiz := promptFields.Quiz
+	quiz.Marks, quiz.Penalty = class.Marks(marks), class.Marks(penalty)
+	quiz.Kind = class.QuizKind(slices.Index(class.QuizKindNames, kindName))
+}
+
+// setChoiceText parses the choice or the tolerance by the kind of setQuizScoring, or calls setError and returns false.
+//
+//go:wasmexport setChoiceText
+func setChoiceText(isTolerance bool, text string) bool {
+	choice, err := class.ParseChoice(promptFields.Quiz.Kind, text)
+	switch {
+	case err != nil:
+		setError(err.Error())
+	case isTolerance:
+		promptFields.Tolerance = choice
+	default:
+		promptFields.Choice = choice
+	}
+	return err == nil
 }
 
 // setQuestionQuery adds the view and the order of a listing of questions to setPromptFields.

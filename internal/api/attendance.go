@@ -35,7 +35,9 @@ type QuizSummary struct {
 	ID      class.EventIndex `json:"id"`
 	Text    string           `json:"text"`
 	Options []string         `json:"options"`
-	Correct int              `json:"correct"`
+	// Correct is -1 unless exactly one option can be chosen and is correct.
+	Correct int `json:"correct"`
+	QuizScoring
 	// Counts holds the number of students who chose each option.
 	Counts []uint32 `json:"counts"`
 }
@@ -52,12 +54,36 @@ type StudentAttendance struct {
 	ReplaySeconds int `json:"replay_seconds"`
 	// Answers holds the chosen option of each of Attendance.Quizzes, or 0.
 	Answers []int `json:"answers"`
+	// AnswerTexts is set if the student has answered with a selection or a number, which Answers cannot hold. Use GetAnswerText.
+	AnswerTexts []string `json:"answer_texts,omitempty"`
 	// UnverifiedQuizzes holds the IDs of the quizzes that the student answered in time at a node that then failed.
 	// They are not scored.
 	UnverifiedQuizzes []class.EventIndex `json:"unverified_quizzes,omitempty"`
 	// Score is the number of correct answers.
 	Score         int `json:"score"`
 	QuestionCount int `json:"question_count"`
+	// Marks is the sum of the marks and penalties.
+	// Rank is 1 plus the number of students with more, or 0 for one who has only replayed.
+	Marks float64 `json:"marks"`
+	Rank  int     `json:"rank"`
+}
+
+// GetAnswerText returns the answer to the quiz at index in the form "B", "AC" or "9.81", or "".
+func (s *StudentAttendance) GetAnswerText(index int) string {
+	if s.AnswerTexts != nil {
+		return s.AnswerTexts[index]
+	}
+	return class.Choice(s.Answers[index]).FormatText()
+}
+
+// CountScoredQuizzes returns the number of quizzes that are not polls.
+func (a *Attendance) CountScoredQuizzes() (count int) {
+	for index := range a.Quizzes {
+		if !a.Quizzes[index].IsPoll() {
+			count++
+		}
+	}
+	return count
 }
 
 // GetAttendance reads the report of the class with className and id. An id of 0 selects the newest class of that

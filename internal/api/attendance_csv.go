@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"zuhra.academy/classroom/internal/class"
 )
 
 // byteOrderMark makes Excel read a file as UTF-8.
@@ -25,11 +27,23 @@ func escapeCell(text string) string {
 	return formulaStart.ReplaceAllString(strings.ToValidUTF8(text, "\uFFFD"), "$1'$2")
 }
 
-func formatOption(number int) string {
-	if number == 0 {
-		return ""
+// localizeNumber gives text a decimal comma in a file with semicolons, whose reader takes a point for a thousands separator.
+func localizeNumber(text string, separator rune) string {
+	if separator == ';' {
+		return strings.Replace(text, ".", ",", 1)
 	}
-	return string(rune('A' + number - 1))
+	return text
+}
+
+func (q *QuizSummary) describeCorrectAnswer() string {
+	switch {
+	case q.IsPoll():
+		return "poll"
+	case q.Correct > 0:
+		return "correct: " + class.Choice(q.Correct).FormatText()
+	default:
+		return "correct: " + strings.TrimSuffix(q.CorrectText+" ± "+q.Tolerance, " ± ")
+	}
 }
 
 func formatTime(instant time.Time) string {
@@ -68,14 +82,21 @@ func (a *Attendance) WriteCSV(output io.Writer, separator rune) error {
 	}
 	for index, quiz := range a.Quizzes {
 		text := strings.Join(strings.Fields(quiz.Text), " ")
-		header = append(header, escapeCell("Quiz "+strconv.Itoa(index+1)+" (correct: "+formatOption(quiz.Correct)+"): "+text))
+		header = append(header, escapeCell("Quiz "+strconv.Itoa(index+1)+" ("+quiz.describeCorrectAnswer()+"): "+text))
 	}
 	if a.IsReplayIncomplete {
 		header = append(header, "Seconds replayed (INCOMPLETE: a recorder has not answered)")
 	} else if a.Class.IsRecorded {
 		header = append(header, "Seconds replayed")
 	}
-	rows := [][]string{header}
+	// While each quiz has one mark and no penalty, the marks equal the score.
+	hasMarks := slices.ContainsFunc(a.Quizzes, func(quiz QuizSummary) bool {
+		return quiz.Penalty != 0 || quiz.Marks != 0 && quiz.Marks != 1
+	})
+	if hasMarks {
+		header = append(header, "Marks", "Rank")
+	}
+	rows, quizCount := [][]string{header}, a.CountScoredQuizzes()
 	for _, student := range a.Students {
 		row := []string{
 			escapeCell(string(student.User)),
@@ -85,10 +106,10 @@ func (a *Attendance) WriteCSV(output io.Writer, separator rune) error {
 			strconv.Itoa(student.AttendedSeconds),
 			strconv.Itoa(student.QuestionCount),
 			strconv.Itoa(student.Score),
-			strconv.Itoa(len(a.Quizzes)),
+			strconv.Itoa(quizCount),
 		}
-		for index, answer := range student.Answers {
-			cell := formatOption(answer)
+		for index := range student.Answers {
+			cell := localizeNumber(student.GetAnswerText(index), separator)
 			if index < len(a.Quizzes) && slices.Contains(student.UnverifiedQuizzes, a.Quizzes[index].ID) {
 				cell = "UNVERIFIED"
 			}
@@ -96,6 +117,11 @@ func (a *Attendance) WriteCSV(output io.Writer, separator rune) error {
 		}
 		if a.Class.IsRecorded {
 			row = append(row, strconv.Itoa(student.ReplaySeconds))
+		}
+		if hasMarks && student.Rank == 0 {
+			row = append(row, "", "")
+		} else if hasMarks {
+			row = append(row, localizeNumber(strconv.FormatFloat(student.Marks, 'f', -1, 64), separator), strconv.Itoa(student.Rank))
 		}
 		rows = append(rows, row)
 	}

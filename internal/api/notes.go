@@ -45,15 +45,23 @@ type OwnResults struct {
 	Quizzes []OwnQuizResult `json:"quizzes"`
 	// Score is the number of correct answers.
 	Score int `json:"score"`
+	// Marks is the sum of the marks and penalties, out of MaxMarks.
+	Marks    float64 `json:"marks"`
+	MaxMarks float64 `json:"max_marks"`
 }
 
 // OwnQuizResult is a quiz and one student's answer. Options are numbered from 1.
 type OwnQuizResult struct {
 	Text    string   `json:"text"`
 	Options []string `json:"options"`
-	Correct int      `json:"correct"`
+	// Correct is as in QuizSummary.
+	Correct int `json:"correct"`
+	QuizScoring
 	// Answer is the chosen option, or 0.
 	Answer int `json:"answer"`
+	// AnswerText has the form of CorrectText, and is empty without an answer.
+	AnswerText string `json:"answer_text"`
+	IsCorrect  bool   `json:"is_correct"`
 	// IsUnverified is set if the student answered, but a node's failure kept the answer from being scored.
 	IsUnverified bool `json:"is_unverified"`
 }

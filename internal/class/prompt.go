@@ -24,7 +24,8 @@ const (
 	EventQuizOpen EventKind = iota + 32
 	// EventQuizClose closes the quiz at its stamp, unless the quiz's Duration has done so.
 	EventQuizClose
-	// EventQuizReveal carries Results. Floor control takes no answer that was sent after it.
+	// EventQuizReveal carries Results. Floor control takes no answer that was sent after it. Results with Totals are
+	// recounted by a further EventQuizReveal.
 	EventQuizReveal
 	// EventQuestionPublish shows Question, until the next one or EventQuestionHide.
 	EventQuestionPublish
@@ -41,7 +42,7 @@ const (
 
 // Request kinds of quizzes and written questions.
 const (
-	// RequestOpenQuiz, from the teacher, opens Quiz, whose correct option is Choice.
+	// RequestOpenQuiz, from the teacher, opens Quiz, whose correct answer is Choice within Tolerance. A poll has neither.
 	RequestOpenQuiz RequestKind = iota + 48
 	// RequestCloseQuiz, from the teacher, a moderator or a core, closes the quiz if it is open.
 	RequestCloseQuiz
@@ -194,7 +195,10 @@ func appendPromptRequest(dst []byte, request *Request) []byte {
 	}
 	switch request.Kind {
 	case RequestOpenQuiz:
-		return appendQuiz(codec.AppendUint(dst, request.Choice), request.Quiz)
+		if dst = codec.AppendUint(dst, request.Choice); request.Choice.IsNumber() {
+			dst = codec.AppendUint(dst, request.Tolerance)
+		}
+		return appendQuiz(dst, request.Quiz)
 	case RequestCloseQuiz, RequestRevealQuiz, RequestReadQuiz, RequestCancelQuiz:
 		return codec.AppendUint(dst, request.QuizID)
 	case RequestAnswerQuiz:
@@ -214,7 +218,11 @@ func readPromptRequest(reader *codec.Reader, request *Request) {
 	}
 	switch request.Kind {
 	case RequestOpenQuiz:
-		request.Choice, request.Quiz = readChoice(reader), readQuiz(reader)
+		request.Choice = readChoice(reader)
+		if request.Choice.IsNumber() {
+			request.Tolerance = readChoice(reader)
+		}
+		request.Quiz = readQuiz(reader)
 	case RequestCloseQuiz, RequestRevealQuiz, RequestReadQuiz, RequestCancelQuiz:
 		request.QuizID = readIndex(reader)
 	case RequestAnswerQuiz:
@@ -233,17 +241,12 @@ func (r *Request) validatePrompt() error {
 	}
 	switch r.Kind {
 	case RequestOpenQuiz:
-		if err := r.Quiz.validate(); err != nil {
-			return err
-		}
-		if r.Choice == 0 || int(r.Choice) > len(r.Quiz.Options) {
-			return ErrChoice
-		}
+		return r.validateOpening()
 	case RequestCloseQuiz, RequestRevealQuiz, RequestReadQuiz, RequestAnswerQuiz, RequestCancelQuiz:
 		if r.QuizID == 0 {
 			return ErrQuizID
 		}
-		if r.Kind == RequestAnswerQuiz && (r.Choice == 0 || r.Choice > MaxOptionCount) {
+		if r.Kind == RequestAnswerQuiz && !r.Choice.isAnswer() {
 			return ErrChoice
 		}
 	case RequestAskQuestion:

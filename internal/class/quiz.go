@@ -17,25 +17,77 @@ const (
 	MaxQuizSize     = 940
 	MinQuizDuration = 5 * time.Second
 	MaxQuizDuration = time.Hour
+	// MaxMarks bounds Quiz.Marks and Quiz.Penalty.
+	MaxMarks = 100 * OneMark
 )
 
 // Errors of Request.Validate.
 var (
-	ErrQuizOptions  = errors.New("quiz must have 2 to 6 Options")
+	ErrQuizOptions  = errors.New("quiz must have 2 to 6 Options, or none if it is numeric")
 	ErrQuizSize     = errors.New("quiz fields Text and Options must have at most 940 bytes together")
 	ErrQuizDuration = errors.New("quiz field Duration must be 0, or whole milliseconds from 5 s to 1 h")
-	ErrChoice       = errors.New("request field Choice must be the number of an option, from 1")
+	ErrChoice       = errors.New("request field Choice must be the number of an option, from 1, or the quiz's kind of answer")
+	ErrQuizKind     = errors.New("quiz field Kind must be single, multiple, numeric or poll")
+	ErrQuizMarks    = errors.New("quiz fields Marks and Penalty must be from 0 to 100 marks, and 0 in a poll")
+	ErrTolerance    = errors.New("request field Tolerance must be a number that is not negative, and requires a numeric quiz")
 )
 
-// Choice is the number of an option, from 1. 0 means none.
-type Choice uint8
+// QuizKind says what answers a quiz.
+type QuizKind uint8
 
-// Quiz is what students see of a multiple-choice question.
+// Quiz kinds.
+const (
+	// QuizSingle has one correct option.
+	QuizSingle QuizKind = iota
+	// QuizMultiple takes a selection, which is correct only if it has exactly the correct options.
+	QuizMultiple
+	// QuizNumeric has no options. It takes a number, which is correct within a tolerance.
+	QuizNumeric
+	// QuizPoll takes one option, and is not scored.
+	QuizPoll
+)
+
+// QuizKindNames holds the names in the HTTP API and the browser library.
+var QuizKindNames = []string{QuizSingle: "single", QuizMultiple: "multiple", QuizNumeric: "numeric", QuizPoll: "poll"}
+
+// Marks counts hundredths of a mark.
+type Marks int64
+
+// OneMark is the default value of a correct answer.
+const OneMark Marks = 100
+
+// ToFloat returns m in whole marks.
+func (m Marks) ToFloat() float64 { return float64(m) / float64(OneMark) }
+
+// Quiz is what students see of a question.
 type Quiz struct {
 	Text    string
 	Options []string
 	// Duration is the class time from the opening to the close, or 0 if only a request closes the quiz.
 	Duration time.Duration
+	Kind     QuizKind
+	// A correct answer gains Marks, or OneMark if that is 0. A wrong answer loses Penalty, and a missing one loses nothing.
+	Marks, Penalty Marks
+}
+
+// GetMarks returns what a correct answer gains, which is 0 in a poll.
+func (q *Quiz) GetMarks() Marks {
+	if q.Marks == 0 && q.Kind != QuizPoll {
+		return OneMark
+	}
+	return q.Marks
+}
+
+// AcceptsChoice reports whether choice is a possible answer to q.
+func (q *Quiz) AcceptsChoice(choice Choice) bool {
+	switch q.Kind {
+	case QuizMultiple:
+		return choice.IsSelection() && (choice-selectionBase)>>len(q.Options) == 0
+	case QuizNumeric:
+		return choice.IsNumber()
+	default:
+		return choice.IsOption() && int(choice) <= len(q.Options)
+	}
 }
 
 // Clone returns a copy that shares no memory with q, or nil if q is nil.
@@ -43,14 +95,41 @@ func (q *Quiz) Clone() *Quiz {
 	if q == nil {
 		return nil
 	}
-	return &Quiz{Text: q.Text, Options: slices.Clone(q.Options), Duration: q.Duration}
+	clone := *q
+	clone.Options = slices.Clone(q.Options)
+	return &clone
 }
 
 // QuizResults is what students must not see while they can answer.
 type QuizResults struct {
+	// Correct is Ungraded in a poll.
 	Correct Choice
 	// Counts holds the number of students who chose each option. Choice 1 is at index 0.
 	Counts [MaxOptionCount]uint32
+	// Tolerance is 0, or the number by which a correct answer to a QuizNumeric can differ from Correct.
+	Tolerance Choice
+	// Totals is set only for a QuizMultiple or a QuizNumeric. GetTotals serves every kind.
+	Totals QuizTotals
+}
+
+// QuizTotals counts the students who have answered a quiz.
+type QuizTotals struct{ AnswerCount, CorrectCount uint32 }
+
+// HasTotals reports whether Totals is in use, because it does not follow from Counts.
+func (r *QuizResults) HasTotals() bool { return r.Correct > Ungraded }
+
+// GetTotals returns the totals of a quiz of any kind.
+func (r *QuizResults) GetTotals() (totals QuizTotals) {
+	if r.HasTotals() {
+		return r.Totals
+	}
+	for _, count := range r.Counts {
+		totals.AnswerCount += count
+	}
+	if r.Correct.IsOption() {
+		totals.CorrectCount = r.Counts[r.Correct-1]
+	}
+	return totals
 }
 
 // QuizPhase is a quiz's position in its life cycle.
@@ -118,9 +197,38 @@ type QuizStatus struct {
 	Results QuizResults
 }
 
-func (q *Quiz) validate() error {
-	if q == nil || len(q.Options) < MinOptionCount || len(q.Options) > MaxOptionCount {
+// validateKind checks the fields whose limits depend on q.Kind.
+func (q *Quiz) validateKind() error {
+	switch {
+	case q == nil || q.Kind == QuizNumeric && len(q.Options) > 0,
+		q.Kind != QuizNumeric && (len(q.Options) < MinOptionCount || len(q.Options) > MaxOptionCount):
 		return ErrQuizOptions
+	case q.Kind > QuizPoll:
+		return ErrQuizKind
+	case min(q.Marks, q.Penalty) < 0 || max(q.Marks, q.Penalty) > MaxMarks || q.Kind == QuizPoll && q.Marks+q.Penalty != 0:
+		return ErrQuizMarks
+	}
+	return nil
+}
+
+// validateOpening checks a RequestOpenQuiz.
+func (r *Request) validateOpening() error {
+	if err := r.Quiz.validate(); err != nil {
+		return err
+	}
+	if isPoll := r.Quiz.Kind == QuizPoll; isPoll && r.Choice != 0 || !isPoll && !r.Quiz.AcceptsChoice(r.Choice) {
+		return ErrChoice
+	}
+	mantissa, _ := r.Tolerance.GetDecimal()
+	if r.Tolerance != 0 && (r.Quiz.Kind != QuizNumeric || !r.Tolerance.IsNumber() || mantissa < 0) {
+		return ErrTolerance
+	}
+	return nil
+}
+
+func (q *Quiz) validate() error {
+	if err := q.validateKind(); err != nil {
+		return err
 	}
 	size, isText := len(q.Text), isPlainText(q.Text)
 	for _, option := range q.Options {
@@ -139,6 +247,9 @@ func (q *Quiz) validate() error {
 
 func appendQuiz(dst []byte, quiz *Quiz) []byte {
 	dst = codec.AppendUint(codec.AppendBytes(dst, quiz.Text), quiz.Duration/time.Millisecond)
+	if quiz.Kind != QuizSingle || quiz.Marks != 0 || quiz.Penalty != 0 {
+		dst = codec.AppendUint(codec.AppendUint(append(dst, extensionMarker, byte(quiz.Kind)), quiz.Marks), quiz.Penalty)
+	}
 	dst = codec.AppendUint(dst, len(quiz.Options))
 	for _, option := range quiz.Options {
 		dst = codec.AppendBytes(dst, option)
@@ -149,20 +260,30 @@ func appendQuiz(dst []byte, quiz *Quiz) []byte {
 func readQuiz(reader *codec.Reader) *Quiz {
 	quiz := &Quiz{Text: string(reader.ReadBytes(MaxQuizSize))}
 	quiz.Duration = time.Duration(reader.ReadUint(uint64(MaxQuizDuration/time.Millisecond))) * time.Millisecond
+	if readExtensionMarker(reader) {
+		quiz.Kind = QuizKind(reader.ReadByteValue())
+		quiz.Marks, quiz.Penalty = Marks(reader.ReadUint(uint64(MaxMarks))), Marks(reader.ReadUint(uint64(MaxMarks)))
+	}
 	for range reader.ReadUint(MaxOptionCount) {
 		quiz.Options = append(quiz.Options, string(reader.ReadBytes(MaxQuizSize)))
 	}
 	return quiz
 }
 
-func readChoice(reader *codec.Reader) Choice { return Choice(reader.ReadUint(MaxOptionCount)) }
-
 func appendQuizResults(dst []byte, results *QuizResults) []byte {
-	return appendCounts(codec.AppendUint(dst, results.Correct), &results.Counts)
+	dst = appendCounts(codec.AppendUint(dst, results.Correct), &results.Counts)
+	if totals := results.Totals; results.HasTotals() {
+		dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, results.Tolerance), totals.AnswerCount), totals.CorrectCount)
+	}
+	return dst
 }
 
 func readQuizResults(reader *codec.Reader) QuizResults {
-	return QuizResults{Correct: readChoice(reader), Counts: readCounts(reader)}
+	results := QuizResults{Correct: readChoice(reader), Counts: readCounts(reader)}
+	if results.HasTotals() {
+		results.Tolerance, results.Totals = readChoice(reader), QuizTotals{readUint32(reader), readUint32(reader)}
+	}
+	return results
 }
 
 func appendCounts(dst []byte, counts *[MaxOptionCount]uint32) []byte {

@@ -237,15 +237,16 @@ type Request struct {
 	// Session belongs to RequestCloseSession.
 	Session uint64
 
-	Quiz     *Quiz
-	QuizID   EventIndex
-	Choice   Choice
-	Question QuestionID
-	View     QuestionView
-	Order    QuestionOrder
-	Text     string
-	Time     timeline.ClassTime
-	Receipt  Receipt
+	Quiz      *Quiz
+	QuizID    EventIndex
+	Choice    Choice
+	Tolerance Choice
+	Question  QuestionID
+	View      QuestionView
+	Order     QuestionOrder
+	Text      string
+	Time      timeline.ClassTime
+	Receipt   Receipt
 
 	// ArrivalTime is the class time at which the node that holds the request received it, or 0. It is not encoded.
 	ArrivalTime timeline.ClassTime

@@ -94,7 +94,7 @@ func (c *classState) archiveClass(firstFile FileID, output Output) {
 	if !c.isArchived {
 		// Nothing modifies the replaced components any more, so another goroutine can read them.
 		source, encodeBoard, shownPages := c.getReportSource(), c.prepareHeadState(), c.encodeShownPages()
-		encodeQuestions := c.questions.PrepareExport()
+		encodeQuestions, prepared := c.questions.PrepareExport(), c.preparedQuizzes.File
 		c.state.Conditions = new(c.shard.conditions)
 		c.changeFiles(FileChange{EncodeChunks: func() (chunks []Chunk) {
 			if firstFile <= BoardFile {
@@ -103,6 +103,9 @@ func (c *classState) archiveClass(firstFile FileID, output Output) {
 			}
 			if firstFile <= QuestionsFile && source.State.HasRules(replicated.RulesOfFormat8) {
 				chunks = appendChunks(chunks, QuestionsFile, encodeQuestions())
+			}
+			if firstFile <= PreparedQuizzesFile && prepared.Revision != 0 {
+				chunks = appendChunks(chunks, PreparedQuizzesFile, EncodeBody(&prepared))
 			}
 			for index := 0; firstFile <= FirstAttendanceFile && index < source.GetPageCount(); index++ {
 				chunks = appendChunks(chunks, FirstAttendanceFile+FileID(index), source.EncodePage(index))

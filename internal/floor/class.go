@@ -69,11 +69,13 @@ type classState struct {
 	hands     *hands.Queue
 	questions *questions.List
 	quizzes   *quizzes.Book
-	register  *attendance.Register
-	tracker   *availability.Tracker
-	removals  removals.Timers
-	writes    fence.History
-	scans     peopleScans
+	// preparedQuizzes never enters the class's events.
+	preparedQuizzes quizzes.Prepared
+	register        *attendance.Register
+	tracker         *availability.Tracker
+	removals        removals.Timers
+	writes          fence.History
+	scans           peopleScans
 }
 
 // routedCommand is a command and the client that awaits its result.

@@ -18,6 +18,8 @@ const (
 	ShownPagesFile = BoardFile + 1
 	// QuestionsFile is an encoded questions.Export. A class that was archived before disk format 8 lacks it.
 	QuestionsFile = BoardFile + 2
+	// PreparedQuizzesFile is an encoded quizzes.PreparedFile. An archived class lacks it if none was prepared.
+	PreparedQuizzesFile = BoardFile + 3
 	// FirstAttendanceFile plus a page index is an encoded report.Page.
 	FirstAttendanceFile FileID = 2 << 16
 	// FirstAuditFile plus a record index is an encoded AuditRecord.
@@ -111,6 +113,8 @@ func (s *Shard) applyFileRead(index uint64, origin link.Address, read *FileRead,
 		result.Source = newEncodingSource(c.prepareHeadState())
 	case file == QuestionsFile:
 		result.Source = newEncodingSource(c.questions.PrepareExport())
+	case file == PreparedQuizzesFile:
+		result.Data = EncodeBody(&c.preparedQuizzes.File)
 	case file == ShownPagesFile:
 		result.Data = c.encodeShownPages()
 	case file >= FirstAttendanceFile:

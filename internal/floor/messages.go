@@ -181,8 +181,9 @@ type Batch struct {
 	// Only logs of format version 2 have these. Some replicas may have carried them out before the upgrade.
 	Version2BoardDeletions  []class.ID `cbor:"3,keyasint,omitempty"`
 	Version2ReportDeletions []class.ID `cbor:"4,keyasint,omitempty"`
-	// Slide, Read, Erasure and Inventory come from a gateway, each in a batch of its own.
+	// Slide, Quizzes, Read, Erasure and Inventory come from a gateway, each in a batch of its own.
 	Slide     *SlideWrite    `cbor:"8,keyasint,omitempty"`
+	Quizzes   *QuizzesWrite  `cbor:"350,keyasint,omitempty"`
 	Read      *FileRead      `cbor:"61,keyasint,omitempty"`
 	Erasure   *Erasure       `cbor:"311,keyasint,omitzero"`
 	Inventory *InventoryRead `cbor:"160,keyasint,omitzero"`
@@ -198,6 +199,8 @@ type Result struct {
 	Source *DataSource `cbor:"-"`
 	// Slide replaces Answer for a SlideWrite that was not refused.
 	Slide *SlideProgress `cbor:"8,keyasint,omitempty"`
+	// NextOffset replaces Answer for a QuizzesWrite whose upload is not whole yet.
+	NextOffset int `cbor:"350,keyasint,omitempty"`
 	// Inventory answers an InventoryRead.
 	Inventory *directory.Inventory `cbor:"160,keyasint,omitzero"`
 	// Lifecycle and IsDeleted replace Answer for class.RequestReadLifecycle.

@@ -66,7 +66,8 @@ func (s *Shard) newClassFromSnapshot(snapshot *classSnapshot) *classState {
 		shownPages: snapshot.ShownPages, slides: snapshot.Slides, boardSession: snapshot.BoardSession,
 		members: members, sessions: roster.NewColumn(members, cloneSessions), banRefusals: roster.NewColumn[roster.Counter](members, nil),
 		hands: hands.New(state, members), questions: questions.New(state, members), register: register, tracker: tracker,
-		quizzes: quizzes.New(state, members, register, snapshot.Quizzes), writes: snapshot.Writes,
+		quizzes: quizzes.New(state, members, register, snapshot.Quizzes), preparedQuizzes: snapshot.PreparedQuizzes,
+		writes:   snapshot.Writes,
 		removals: removals.Timers{Idle: lifecycle.IdleRemovals, Delayed: lifecycle.DelayedRemovals},
 	}
 }

@@ -57,6 +57,9 @@ func (s *Shard) Apply(index uint64, origin link.Address, proposal []byte, output
 	if batch.Slide != nil {
 		s.applySlideWrite(index, origin, batch.Slide, output)
 	}
+	if batch.Quizzes != nil {
+		s.applyQuizzesWrite(index, origin, batch.Quizzes, output)
+	}
 	if batch.Read != nil {
 		s.applyFileRead(index, origin, batch.Read, output)
 	}

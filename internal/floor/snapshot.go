@@ -73,7 +73,7 @@ func (c *classState) takeSnapshot() classSnapshot {
 			HandCount: int(c.hands.GetCount()), LastHandNumber: c.hands.GetLastNumber(), Quizzes: c.quizzes.TakeSnapshot(),
 			Snapshot: c.questions.TakeSnapshot(), Recorders: register.Recorders, Gaps: register.Gaps, Lifecycle: lifecycle,
 			IsArchived: c.isArchived, FirstFile: c.firstFile, AuditCount: c.auditCount, Slides: c.slides, ShownPages: c.shownPages,
-			Writes: c.writes, EpochTeacherSession: c.teacherSession, Takeovers: c.takeovers,
+			Writes: c.writes, EpochTeacherSession: c.teacherSession, Takeovers: c.takeovers, PreparedQuizzes: c.preparedQuizzes,
 		},
 	}
 }

@@ -56,6 +56,7 @@ type snapshotSuffix struct {
 	EpochTeacherSession uint64               `cbor:"111,keyasint,omitempty"`
 	Takeovers           []timeline.ClassTime `cbor:"190,keyasint,omitempty"`
 	ShownPages          board.ShownPages     `cbor:"200,keyasint,omitzero"`
+	PreparedQuizzes     quizzes.Prepared     `cbor:"350,keyasint,omitzero"`
 }
 
 // lifecycleSnapshot holds what a classSnapshot stores about the time in which the class ran.
@@ -78,7 +79,7 @@ type memberRecord struct {
 	Sessions             sessionList             `cbor:"5,keyasint,omitempty"`
 	Row                  int                     `cbor:"6,keyasint,omitempty"`
 	Visits               attendance.VisitHistory `cbor:"7,keyasint,omitzero"`
-	Choices              []class.Choice          `cbor:"8,keyasint,omitempty"`
+	Choices              quizzes.Choices         `cbor:"8,keyasint,omitzero"`
 	AskedAt              timeline.ClassTime      `cbor:"9,keyasint,omitempty"`
 	QuestionCount        uint32                  `cbor:"10,keyasint,omitempty"`
 	WaitingQuestionCount uint32                  `cbor:"11,keyasint,omitempty"`

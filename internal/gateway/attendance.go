@@ -111,7 +111,8 @@ func (g *Gateway) readAttendance(ctx context.Context, request *http.Request) (*a
 	return g.readClassAttendance(ctx, record)
 }
 
-func (g *Gateway) readClassAttendance(ctx context.Context, record directory.ClassRecord) (*api.Attendance, error) {
+// readMergedPages returns the first page of a report with the students of all pages.
+func (g *Gateway) readMergedPages(ctx context.Context, record directory.ClassRecord) (report.Page, error) {
 	page, err := g.readAttendancePage(ctx, record, 0)
 	for attempt := 1; err == nil && page.IsEndUnstamped && attempt < endStampAttemptCount; attempt++ {
 		time.Sleep(endStampInterval)
@@ -120,6 +121,11 @@ func (g *Gateway) readClassAttendance(ctx context.Context, record directory.Clas
 	if err == nil {
 		err = g.appendLaterPages(ctx, record, &page)
 	}
+	return page, err
+}
+
+func (g *Gateway) readClassAttendance(ctx context.Context, record directory.ClassRecord) (*api.Attendance, error) {
+	page, err := g.readMergedPages(ctx, record)
 	if err != nil {
 		return nil, err
 	}
@@ -165,14 +171,8 @@ func newAttendance(record directory.ClassRecord, merged *report.Page) *api.Atten
 		Class: api.NewClass(record.Name, record.Route), HasEnded: record.Ended,
 		Quizzes: make([]api.QuizSummary, len(quizzes)), Students: make([]api.StudentAttendance, len(students)),
 	}
-	for index, quiz := range quizzes {
-		report.Quizzes[index] = api.QuizSummary{
-			ID:      quiz.ID,
-			Text:    quiz.Text,
-			Options: quiz.Options,
-			Correct: int(quiz.Correct),
-			Counts:  quiz.Counts[:len(quiz.Options)],
-		}
+	for index := range quizzes {
+		report.Quizzes[index] = summarizeQuiz(&quizzes[index])
 	}
 	getWallTime := func(classTime timeline.ClassTime) time.Time {
 		// A class that a rollback has dropped from the directory has no time of creation, from which class times count.
@@ -199,15 +199,10 @@ func newAttendance(record directory.ClassRecord, merged *report.Page) *api.Atten
 			QuestionCount:     int(student.QuestionCount),
 			UnverifiedQuizzes: unverifiedQuizzes[student.User],
 		}
-		// A later page can have the answers to a quiz that was revealed after the first page was read.
-		for quizIndex, choice := range student.Choices[:min(len(student.Choices), len(quizzes))] {
-			row.Answers[quizIndex] = int(choice)
-			if choice == quizzes[quizIndex].Correct {
-				row.Score++
-			}
-		}
+		scoreStudent(&row, student.Choices, quizzes)
 		report.Students[index] = row
 	}
+	rankStudents(report.Students)
 	slices.SortFunc(report.Students, func(a, b api.StudentAttendance) int { return cmp.Compare(a.User, b.User) })
 	return report
 }

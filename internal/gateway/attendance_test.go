@@ -68,11 +68,12 @@ func TestAttendanceJoinsPagesAndScores(t *testing.T) {
 	expected := []api.StudentAttendance{
 		{
 			User: "a", Name: "=1+1", FirstJoined: start.Add(time.Minute), LastSeen: start.Add(time.Hour), AttendedSeconds: 2000,
-			Answers: []int{2}, Score: 1,
+			Answers: []int{2}, Score: 1, Marks: 1, Rank: 1,
 		},
-		{User: "b", Name: "Бобур", Answers: []int{0}, QuestionCount: 1},
+		{User: "b", Name: "Бобур", Answers: []int{0}, QuestionCount: 1, Rank: 2},
 	}
 	quizzes := []api.QuizSummary{{ID: 7, Text: "2 + 2?", Options: []string{"3", "4"}, Correct: 2, Counts: []uint32{0, 1}}}
+	quizzes[0].QuizScoring = api.QuizScoring{Kind: "single", CorrectText: "B", Marks: 1}
 	if !reflect.DeepEqual(report.Students, expected) || !reflect.DeepEqual(report.Quizzes, quizzes) || !report.HasEnded {
 		t.Errorf("report = %+v, expected the students %+v", report, expected)
 	}

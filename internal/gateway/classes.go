@@ -59,6 +59,8 @@ type Directory interface {
 	// ReadFile makes a floor.FileRead, or returns floorclient.ErrNoFile.
 	ReadFile(ctx context.Context, route link.ClassRoute, file floor.FileID) ([]byte, error)
 	ReadLifecycle(ctx context.Context, route link.ClassRoute) (floor.LifecycleReport, error)
+	// WriteQuizzes commits a chunk of the prepared quizzes, and returns the next offset. A refusal is a floorclient.RefusedError.
+	WriteQuizzes(ctx context.Context, route link.ClassRoute, write floor.QuizzesWrite) (int, error)
 	// WriteSlide commits a chunk of a slide in the class's shard. A refusal is a floorclient.RefusedError.
 	WriteSlide(ctx context.Context, route link.ClassRoute, write floor.SlideWrite) (floor.SlideProgress, error)
 }

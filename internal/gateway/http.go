@@ -20,6 +20,7 @@ import (
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/enrolment"
 	"zuhra.academy/classroom/internal/gateway/operator"
+	"zuhra.academy/classroom/internal/gateway/quizfile"
 	"zuhra.academy/classroom/internal/gateway/replay"
 	"zuhra.academy/classroom/internal/gateway/slideimage"
 )
@@ -34,7 +35,7 @@ const maxClassReportCount = 2
 var crossOriginPaths = []string{
 	api.JoinPath, api.TicketStatusPath, api.HealthPath, classPath, slidePath, attendancePath, attendanceCSVPath, boardPDFPath, encoderPath,
 	api.EndedClassesPath, notesPath, notesPagePath, notesSlidePath, notesPDFPath, ownResultsPath, questionsPath, questionsCSVPath,
-	recordingPath, recordingFilePath, recordingAccessPath, viewsPath, coursePath,
+	recordingPath, recordingFilePath, recordingAccessPath, viewsPath, coursePath, quizzesPath, rankingPath,
 }
 
 //go:embed openapi.yaml
@@ -157,6 +158,11 @@ func (g *Gateway) getOperations() map[string]apiHandler {
 		"GET " + questionsPath:    g.requireClassRole(g.newQuestionsHandler(limitReplies), personRoles...),
 		"GET " + questionsCSVPath: g.requireClassRole(limitReplies(g.getQuestionsCSV), auth.RoleTeacher, auth.RoleModerator),
 
+		"GET " + quizzesPath:  g.requireClassRole(g.getQuizzes, auth.RoleTeacher, auth.RoleModerator),
+		"PUT " + quizzesPath:  g.requireClassRole(g.changeQuizzes, auth.RoleTeacher),
+		"POST " + quizzesPath: g.requireClassRole(g.changeQuizzes, auth.RoleTeacher),
+		"GET " + rankingPath:  g.requireClassRole(g.getRanking, personRoles...),
+
 		"POST " + api.TicketStatusPath: decodeBody(g.getTicketStatus),
 
 		"GET " + notesPath:      g.requireClassRole(g.listNotes, personRoles...),
@@ -208,7 +214,7 @@ func getRequestLimits(request *http.Request) (bodySize int64, timeout time.Durat
 		return slideimage.MaxFileSize, uploadTimeout
 	}
 	if strings.HasPrefix(request.Pattern, "GET "+attendancePath) || request.Pattern == "GET "+ownResultsPath ||
-		strings.HasPrefix(request.Pattern, "GET "+questionsPath) {
+		strings.HasPrefix(request.Pattern, "GET "+questionsPath) || request.Pattern == "GET "+rankingPath {
 		return maxBodySize, attendanceTimeout
 	}
 	if request.Pattern == "GET "+boardPDFPath || request.Pattern == "GET "+notesPDFPath {
@@ -219,6 +225,9 @@ func getRequestLimits(request *http.Request) (bodySize int64, timeout time.Durat
 	}
 	if strings.HasPrefix(request.Pattern, "DELETE "+api.StudentsPath) {
 		return maxBodySize, erasureTimeout
+	}
+	if request.Pattern == "PUT "+quizzesPath || request.Pattern == "POST "+quizzesPath {
+		return quizfile.MaxFileSize, attendanceTimeout
 	}
 	if request.Pattern == "PUT "+captionsPath {
 		return maxCaptionsSize, uploadTimeout

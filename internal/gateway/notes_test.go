@@ -81,11 +81,15 @@ func TestStudentsReadOnlyShownPagesAndTheirOwnResults(t *testing.T) {
 		checkReply("a", "/physics/results/me", http.StatusConflict, "running")
 
 		directory.hasEnded = true
-		checkReply("a", "/physics/results/me", http.StatusOK, `"correct":2,"answer":2,"is_unverified":false}],"score":1}`)
-		checkReply("b", "/physics/results/me", http.StatusOK, `"correct":2,"answer":0,"is_unverified":false}],"score":0}`)
+		const scoring = `"correct":2,"kind":"single","correct_text":"B","marks":1,"penalty":0,`
+		checkReply("a", "/physics/results/me", http.StatusOK,
+			scoring+`"answer":2,"answer_text":"B","is_correct":true,"is_unverified":false}],"score":1,"marks":1,"max_marks":1}`)
+		checkReply("b", "/physics/results/me", http.StatusOK,
+			scoring+`"answer":0,"answer_text":"","is_correct":false,"is_unverified":false}],"score":0,"marks":0,"max_marks":1}`)
 		checkReply("a", "/physics/notes.pdf", http.StatusOK, "%PDF")
 
-		suffixes, readCount := []string{"/notes", "/notes/1", "/notes/1/slides/1", "/notes.pdf", "/results/me"}, directory.readCount.Load()
+		suffixes := []string{"/notes", "/notes/1", "/notes/1/slides/1", "/notes.pdf", "/results/me", "/ranking"}
+		readCount := directory.readCount.Load()
 		var requests sync.WaitGroup
 		for _, suffix := range suffixes {
 			checkReply("banned", "/physics"+suffix, http.StatusForbidden, "banned")

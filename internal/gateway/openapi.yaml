@@ -241,6 +241,46 @@ paths:
       responses:
         "200": {description: The results, content: {application/json: {schema: {$ref: "#/components/schemas/OwnResults"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/classes/{name}/quizzes:
+    parameters: [$ref: "#/components/parameters/Name", $ref: "#/components/parameters/ClassID"]
+    get:
+      operationId: getQuizzes
+      summary: Read the prepared quizzes with their answers. Students are refused
+      security: [admin: [], person: []]
+      responses:
+        "200": {description: The list, content: {application/json: {schema: {$ref: "#/components/schemas/PreparedQuizzes"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: setQuizzes
+      summary: Replace the prepared quizzes
+      security: [admin: [], person: []]
+      parameters:
+        - {name: revision, in: query, description: Refuses the change unless the list has this revision, schema: {type: integer}}
+        - {name: unsupported, in: query, description: What to do with GIFT questions of other kinds, schema: {type: string, enum: [refuse, skip]}}
+      requestBody: {required: true, description: "A JSON or GIFT file, whatever its content type", content: {"*/*": {}}}
+      responses:
+        "200": {description: The new list, content: {application/json: {schema: {$ref: "#/components/schemas/PreparedQuizzes"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: addQuizzes
+      summary: Append the quizzes that the list lacks
+      security: [admin: [], person: []]
+      parameters:
+        - {name: revision, in: query, description: Refuses the change unless the list has this revision, schema: {type: integer}}
+        - {name: unsupported, in: query, description: What to do with GIFT questions of other kinds, schema: {type: string, enum: [refuse, skip]}}
+      requestBody: {required: true, description: "A JSON or GIFT file, whatever its content type", content: {"*/*": {}}}
+      responses:
+        "200": {description: The new list, content: {application/json: {schema: {$ref: "#/components/schemas/PreparedQuizzes"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/classes/{name}/ranking:
+    parameters: [$ref: "#/components/parameters/Name", $ref: "#/components/parameters/ClassID"]
+    get:
+      operationId: getRanking
+      summary: Read the ten best students and the rank of the token's student, also during the class
+      security: [admin: [], person: []]
+      responses:
+        "200": {description: The ranking, content: {application/json: {schema: {$ref: "#/components/schemas/Ranking"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/classes/{name}/audit:
     parameters: [$ref: "#/components/parameters/Name", $ref: "#/components/parameters/ClassID", {name: page, in: query, schema: {type: integer}}]
     get:
@@ -450,7 +490,7 @@ paths:
       - $ref: "#/components/parameters/Revision"
     get:
       operationId: getRecordingFile
-      summary: Read a file of a recording, as docs/recording.md specifies it
+      summary: Read a file of a recording, as package gateway/replay specifies it
       security: [admin: [], person: []]
       responses:
         "200": {description: The file, content: {"*/*": {}}}
@@ -610,7 +650,12 @@ components:
         id: {type: integer}
         text: {type: string}
         options: {type: array, items: {type: string}}
-        correct: {type: integer, description: "The number of an option, from 1"}
+        correct: {type: integer, description: "The number of an option, from 1, or -1 unless kind is single"}
+        kind: {$ref: "#/components/schemas/QuizKind"}
+        correct_text: {type: string, description: "As in B, AC or 9.81. Empty in a poll"}
+        tolerance: {type: string, description: The distance from correct_text up to which a number is correct}
+        marks: {type: number, description: What a correct answer gains}
+        penalty: {type: number, description: What a wrong answer loses}
         counts: {type: array, items: {type: integer}, description: The students who chose each option}
     StudentAttendance:
       type: object
@@ -622,6 +667,9 @@ components:
         attended_seconds: {type: integer}
         replay_seconds: {type: integer, description: The length of what the student has played of the recording}
         answers: {type: array, items: {type: integer}, description: "The option chosen in each quiz, or 0"}
+        answer_texts: {type: array, items: {type: string}, description: "Every answer in the form of correct_text, if any is a selection or a number"}
+        marks: {type: number, description: The sum of the marks and penalties}
+        rank: {type: integer, description: "1 plus the number of students with more marks, or 0 for a student who has only replayed"}
         unverified_quizzes: {type: array, items: {type: integer}, description: "IDs of the quizzes whose timely answer could not be verified, and is not scored"}
         score: {type: integer, description: The number of correct answers}
         question_count: {type: integer}
@@ -902,13 +950,55 @@ components:
       properties:
         quizzes: {type: array, items: {$ref: "#/components/schemas/OwnQuizResult"}}
         score: {type: integer}
+        marks: {type: number}
+        max_marks: {type: number}
+    QuizKind: {type: string, enum: [single, multiple, numeric, poll]}
+    PreparedQuizzes:
+      type: object
+      properties:
+        revision: {type: integer, description: Counts the changes of the list}
+        quizzes: {type: array, items: {$ref: "#/components/schemas/PreparedQuiz"}}
+        skipped: {type: array, items: {type: string}, description: The line and the kind of each unsupported question of the uploaded file}
+    PreparedQuiz:
+      type: object
+      properties:
+        kind: {$ref: "#/components/schemas/QuizKind"}
+        text: {type: string}
+        options: {type: array, items: {type: string}}
+        correct: {type: string, description: "As in B, AC or 9.81"}
+        tolerance: {type: string}
+        marks: {type: number}
+        penalty: {type: number}
+        duration_seconds: {type: integer, description: 0 if only the teacher or a moderator closes the quiz}
+        page: {type: integer, description: "The index of the board's page to which the quiz belongs, from 0"}
+    Ranking:
+      type: object
+      properties:
+        quiz_count: {type: integer, description: "The quizzes that can no longer be answered, without polls"}
+        max_marks: {type: number}
+        student_count: {type: integer}
+        top: {type: array, items: {$ref: "#/components/schemas/RankedStudent"}, description: Up to ten students whose marks are above 0}
+        own: {$ref: "#/components/schemas/RankedStudent"}
+    RankedStudent:
+      type: object
+      properties:
+        rank: {type: integer}
+        name: {type: string}
+        marks: {type: number}
     OwnQuizResult:
       type: object
       properties:
         text: {type: string}
         options: {type: array, items: {type: string}}
-        correct: {type: integer, description: Options are numbered from 1}
-        answer: {type: integer, description: 0 without an answer}
+        correct: {type: integer, description: "The number of an option, from 1, or -1 unless kind is single"}
+        kind: {$ref: "#/components/schemas/QuizKind"}
+        correct_text: {type: string, description: "As in B, AC or 9.81. Empty in a poll"}
+        tolerance: {type: string, description: The distance from correct_text up to which a number is correct}
+        marks: {type: number, description: What a correct answer gains}
+        penalty: {type: number, description: What a wrong answer loses}
+        answer: {type: integer, description: 0 unless the student has chosen a single option}
+        answer_text: {type: string, description: "In the form of correct_text, or empty"}
+        is_correct: {type: boolean}
         is_unverified: {type: boolean}
     Encoder:
       type: object

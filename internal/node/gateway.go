@@ -292,6 +292,12 @@ func (d *directoryDriver) WriteSlide(ctx context.Context, route link.ClassRoute,
 	})
 }
 
+func (d *directoryDriver) WriteQuizzes(ctx context.Context, route link.ClassRoute, write floor.QuizzesWrite) (int, error) {
+	return callDirectory(ctx, d, func(now timeline.Instant, done func(int, error)) {
+		d.getWriter(ctx, now).WriteQuizzes(now, route, write, done)
+	})
+}
+
 func (d *directoryDriver) LookupClass(ctx context.Context, name string, id class.ID) (directory.ClassRecord, error) {
 	return callDirectory(ctx, d, func(now timeline.Instant, done func(directory.ClassRecord, error)) {
 		d.client.LookupClassByID(now, name, id, done)

@@ -1,5 +1,12 @@
-// Package recording is the stored format of a recorded class, which docs/recording.md specifies. A recording is a set of immutable
+// Package recording is the stored format of a recorded class. A recording is a set of immutable
 // objects, each named after its content. So two copies merge by union, and a name is enough to detect damage.
+//
+// An object's path is CLASS/GROUP/EPOCH-NUMBER-TRACK-HASH. NUMBER counts segments of SegmentDuration or is a slide's ID, GROUP is NUMBER
+// divided by 8, EPOCH is the log epoch, TRACK is a Track, and HASH is the first half of the content's SHA-256. The events have a
+// checkpoint of the visible page at each page turn, and in each minute that has an event.
+//
+// Recorders that received different frames write different objects for one segment. Readers take their union with MergeObjects, and
+// Summary.FindGaps lists what that lacks.
 package recording
 
 import (

@@ -59,6 +59,8 @@ type Model struct {
 	// Emit receives each JSON event, which is valid only during the call.
 	Emit   func(event []byte)
 	writer Writer
+	// ownChoices holds the distinct answers that floor control has confirmed to this session, whatever their quiz.
+	ownChoices []class.Choice
 }
 
 // EmitState emits everything that a new page needs: "snapshot", "stage", "board", and the prompts.

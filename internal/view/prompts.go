@@ -1,6 +1,10 @@
 package view
 
-import "zuhra.academy/classroom/internal/class"
+import (
+	"slices"
+
+	"zuhra.academy/classroom/internal/class"
+)
 
 var quizPhaseNames = []string{class.QuizOpen: "open", class.QuizClosed: "closed", class.QuizRevealed: "revealed"}
 
@@ -42,6 +46,9 @@ func (m *Model) emitQuiz() {
 	w := m.writer.BeginEvent("quiz")
 	w.WriteInt("id", int64(state.ID))
 	w.WriteString("phase", GetName(quizPhaseNames, state.Phase))
+	w.WriteString("quizKind", GetName(class.QuizKindNames, state.Quiz.Kind))
+	w.WriteDecimal("marks", state.Quiz.GetMarks().ToFloat())
+	w.WriteDecimal("penalty", state.Quiz.Penalty.ToFloat())
 	w.WriteString("text", state.Quiz.Text)
 	w.BeginArray("options")
 	for _, option := range state.Quiz.Options {
@@ -51,7 +58,24 @@ func (m *Model) emitQuiz() {
 	w.WriteInt("durationMs", state.Quiz.Duration.Milliseconds())
 	w.WriteInt("closesAtUs", int64(state.ClosesAt))
 	writeQuizResults(w, &state.Results)
+	w.BeginArray("correctOwnAnswers")
+	for _, choice := range m.ownChoices {
+		if state.Results.IsCorrect(choice) {
+			w.WriteString("", choice.FormatText())
+		}
+	}
+	w.EndArray()
 	m.Emit(w.EndEvent())
+}
+
+// RecordOwnChoice lets the quiz's results grade the choice in answer. It emits a revealed quiz again if that choice is correct.
+func (m *Model) RecordOwnChoice(answer *class.Answer) {
+	if answer.Quiz != nil && !slices.Contains(m.ownChoices, answer.Quiz.Choice) {
+		m.ownChoices = append(m.ownChoices, answer.Quiz.Choice)
+		if m.State.Prompts.Quiz.Results.IsCorrect(answer.Quiz.Choice) {
+			m.emitQuiz()
+		}
+	}
 }
 
 func (m *Model) emitQuestion() {
@@ -62,13 +86,26 @@ func (m *Model) emitQuestion() {
 	m.Emit(w.EndEvent())
 }
 
+// writeChoice writes the number of a single option or 0 as key, and the text of any choice as key+"Text".
+func writeChoice(w *Writer, key string, choice class.Choice) {
+	w.WriteString(key+"Text", choice.FormatText())
+	if !choice.IsOption() {
+		choice = 0
+	}
+	w.WriteInt(key, int64(choice))
+}
+
 // writeQuizResults writes nothing for results that are withheld.
 func writeQuizResults(w *Writer, results *class.QuizResults) {
 	if results.Correct == 0 {
 		return
 	}
 	w.BeginObject("results")
-	w.WriteInt("correct", int64(results.Correct))
+	writeChoice(w, "correct", results.Correct)
+	w.WriteString("toleranceText", results.Tolerance.FormatText())
+	totals := results.GetTotals()
+	w.WriteInt("answerCount", int64(totals.AnswerCount))
+	w.WriteInt("correctCount", int64(totals.CorrectCount))
 	w.BeginArray("counts")
 	for _, count := range results.Counts {
 		w.WriteInt("", int64(count))
@@ -93,7 +130,7 @@ func writeQuestionFields(w *Writer, question *class.Question) {
 // WritePromptFields writes the members of an "answer" event that concern a quiz or questions.
 func WritePromptFields(w *Writer, answer *class.Answer) {
 	if status := answer.Quiz; status != nil {
-		w.WriteInt("choice", int64(status.Choice))
+		writeChoice(w, "choice", status.Choice)
 		writeQuizResults(w, &status.Results)
 	}
 	if answer.QuestionList != nil {

@@ -61,6 +61,7 @@ func generateTypeScript() string {
 		"QuestionOrder":      QuestionOrderNames,
 		"QuestionStatus":     class.QuestionStatusNames,
 		"QuestionView":       QuestionViewNames,
+		"QuizKind":           class.QuizKindNames,
 		"QuizPhase":          quizPhaseNames,
 		"Refusal":            RefusalNames,
 		"ReleaseReason":      releaseReasonNames,

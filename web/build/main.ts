@@ -94,6 +94,7 @@ async function bundle(
     outdir: "dist",
     bundle: true,
     minify: true,
+    loader: { ".woff2": "dataurl" },
     charset: "utf8",
     format,
     // The oldest browsers that the WHEP fallback is written for.
@@ -106,8 +107,9 @@ async function bundle(
 
 await bundle({ worker: "src/worker/main.ts", worklet: "src/worklet/main.ts", opus: "src/worker/opus.ts" });
 await bundle({ "pdf-worker": "src/worker/pdf.ts" });
-await bundle({ pdf: "src/page/pdf.ts" });
 await bundle({ course: "src/page/course.ts" });
+await bundle({ pdf: "src/page/pdf.ts", tex: "src/page/tex.ts" });
+await bundle({ tex: "node_modules/temml/dist/Temml-Local.css" });
 await bundle([
   { in: "src/replay/main.ts", out: "replay" },
   { in: "src/replay/replay.css", out: "replay" },

@@ -1,6 +1,7 @@
 /** A student's notes: the earlier pages during the class, and the PDF and the own results after it. */
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { test } from "node:test";
 import { browserTestOptions } from "./support/browser";
 import { CORNER_COLORS, takePhoto } from "./support/files";
@@ -13,6 +14,19 @@ function hasInk({ page }: Person): Promise<boolean> {
   return page.locator("#notes-board").evaluate((canvas: HTMLCanvasElement) => {
     const row = canvas.getContext("2d")?.getImageData(0, canvas.height / 2, canvas.width, 1);
     return row?.data.some(Boolean) ?? false;
+  });
+}
+
+/** Returns those of CORNER_COLORS that fill a run of pixels on any page that pdftoppm renders of the PDF at `path`. */
+function findCornerColors(path: string): string[] {
+  const images = execFileSync("pdftoppm", ["-scale-to", "400", path], { maxBuffer: 1e8, encoding: "latin1" });
+  const [pixels, runSize] = [Buffer.from(images.replace(/P6\n\d+ \d+\n255\n/g, ""), "latin1"), 30];
+  return CORNER_COLORS.filter((color) => {
+    const run = Buffer.alloc(runSize, color.slice(1), "hex");
+    return pixels.some(
+      (_, start) =>
+        start % 3 === 0 && run.every((value, index) => Math.abs(Number(pixels[start + index]) - value) < 16),
+    );
   });
 }
 
@@ -70,7 +84,9 @@ test("a student's notes", browserTestOptions, async (t) => {
     await watcher.clickButton("Your answers and score");
     await watcher.waitUntilText("dialog", /^Your score: 0 of 1\s.*You did not answer/s);
     await watcher.confirm("Close");
-    const pages = await describePdf(await watcher.saveFile("Notes (PDF)"));
+    const path = await watcher.saveFile("Notes (PDF)");
+    assert.deepEqual(findCornerColors(path), [CORNER_COLORS[0]]);
+    const pages = await describePdf(path);
     assert.deepEqual(pages, ["wide, 0 images, 1 paths", "tall, 1 images, 0 paths", "wide, 0 images, 2 paths"]);
   });
 

@@ -15,7 +15,7 @@ func (b *Book) ReadResults(request *class.Request) (*class.QuizStatus, class.Ref
 	if quizIndex < 0 {
 		return nil, class.RefusalInvalid
 	}
-	return &class.QuizStatus{Results: b.records[quizIndex].getResults()}, 0
+	return &class.QuizStatus{Results: *b.records[quizIndex].GetResults()}, 0
 }
 
 // ApplyStudentRequest applies a student's class.RequestAnswerQuiz or class.RequestReadQuiz. It calls isForbidden only for an answer
@@ -23,22 +23,22 @@ func (b *Book) ReadResults(request *class.Request) (*class.QuizStatus, class.Ref
 func (b *Book) ApplyStudentRequest(command *Command, isForbidden func() bool) (status *class.QuizStatus, refusal class.Refusal) {
 	quizIndex := b.findQuiz(command.Request.QuizID)
 	switch {
-	case quizIndex < 0 || int(command.Request.Choice) > len(b.records[quizIndex].Options):
+	case quizIndex < 0 || command.Request.Choice != 0 && !b.records[quizIndex].GetQuiz().AcceptsChoice(command.Request.Choice):
 		return nil, class.RefusalInvalid
 	case command.Request.Kind != class.RequestAnswerQuiz:
-	case b.choices[quizIndex].Get(command.Author) == 0 && !b.state.Head.Ended && isForbidden():
+	case b.choices[quizIndex].getChoice(command.Author) == 0 && !b.state.Head.Ended && isForbidden():
 		refusal = class.RefusalForbidden
 	default:
 		refusal = b.recordChoice(quizIndex, command)
 	}
-	return &class.QuizStatus{Choice: b.choices[quizIndex].Get(command.Author)}, refusal
+	return &class.QuizStatus{Choice: b.choices[quizIndex].getChoice(command.Author)}, refusal
 }
 
 // recordChoice keeps a student's first answer. A copy of it is accepted at any later time, from any
 // session, so its outcome does not depend on which transmission is answered.
 func (b *Book) recordChoice(quizIndex int, command *Command) class.Refusal {
 	request := command.Request
-	switch recorded := b.choices[quizIndex].Get(command.Author); {
+	switch recorded := b.choices[quizIndex].getChoice(command.Author); {
 	case recorded == request.Choice:
 		return 0
 	case recorded != 0:
@@ -49,8 +49,8 @@ func (b *Book) recordChoice(quizIndex int, command *Command) class.Refusal {
 		return b.refuseChoice(quizIndex, command)
 	}
 	b.register.EnrollStudent(command.Author)
-	*b.choices[quizIndex].Modify(command.Author) = request.Choice
-	b.records[quizIndex].Counts[request.Choice-1]++
+	b.choices[quizIndex].setChoice(command.Author, request.Choice)
+	b.records[quizIndex].countChoice(request.Choice)
 	b.scheduleRecount(request.QuizID)
 	return 0
 }
@@ -126,7 +126,8 @@ func (b *Book) IsAnswerUndecided(command *Command) bool {
 		return b.isQuizTimeUnknown(id)
 	}
 	quizIndex := b.findQuiz(id)
-	if quizIndex < 0 || b.state.Head.Ended || b.choices[quizIndex].Get(command.Author) != 0 || b.sheets.Get(command.Author).LateQuiz >= id {
+	if quizIndex < 0 || b.state.Head.Ended || b.choices[quizIndex].getChoice(command.Author) != 0 ||
+		b.sheets.Get(command.Author).LateQuiz >= id {
 		return false
 	}
 	timing, current, timeliness := &b.records[quizIndex].Timing, &b.state.Head.Prompts.Quiz, b.classifyAnswer(quizIndex, command)

@@ -3,6 +3,7 @@
 package quizzes
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -27,10 +28,48 @@ type Record struct {
 	// ClosesAt is set when the next quiz opens.
 	ClosesAt timeline.ClassTime `cbor:"6,keyasint,omitempty"`
 	Timing   quizTiming         `cbor:"7,keyasint,omitzero"`
+
+	Kind      class.QuizKind   `cbor:"350,keyasint,omitempty"`
+	Marks     class.Marks      `cbor:"351,keyasint,omitempty"`
+	Penalty   class.Marks      `cbor:"352,keyasint,omitempty"`
+	Tolerance class.Choice     `cbor:"353,keyasint,omitempty"`
+	Totals    class.QuizTotals `cbor:"354,keyasint,omitzero"`
 }
 
-func (r *Record) getResults() class.QuizResults {
-	return class.QuizResults{Correct: r.Correct, Counts: r.Counts}
+// GetQuiz returns the quiz without its duration.
+func (r *Record) GetQuiz() *class.Quiz {
+	return &class.Quiz{Text: r.Text, Options: r.Options, Kind: r.Kind, Marks: r.Marks, Penalty: r.Penalty}
+}
+
+// GetResults returns the results so far.
+func (r *Record) GetResults() *class.QuizResults {
+	return &class.QuizResults{Correct: r.Correct, Counts: r.Counts, Tolerance: r.Tolerance, Totals: r.Totals}
+}
+
+func (r *Record) countChoice(choice class.Choice) {
+	for index := range r.Options {
+		if choice.HasOption(index + 1) {
+			r.Counts[index]++
+		}
+	}
+	if results := r.GetResults(); results.HasTotals() {
+		r.Totals.AnswerCount++
+		if results.IsCorrect(choice) {
+			r.Totals.CorrectCount++
+		}
+	}
+}
+
+// ScoreChoice returns the marks that choice gains or, if they are negative, loses. Only a correct answer gains any.
+func (r *Record) ScoreChoice(choice class.Choice) class.Marks {
+	switch {
+	case choice == 0:
+		return 0
+	case r.GetResults().IsCorrect(choice):
+		return r.GetQuiz().GetMarks()
+	default:
+		return -r.Penalty
+	}
 }
 
 // Command is a request about a quiz.
@@ -60,7 +99,7 @@ func New(state *replicated.Class, members *roster.Roster, register *attendance.R
 	b := &Book{View: View{sheets: roster.NewColumn(members, cloneSheet)}, state: state, members: members, register: register,
 		records: records}
 	for range records {
-		b.choices = append(b.choices, roster.NewColumn[class.Choice](members, nil))
+		b.choices = append(b.choices, newChoiceColumn(members))
 	}
 	return b
 }
@@ -105,9 +144,10 @@ func (b *Book) StartQuiz(request *class.Request) (class.Event, class.Refusal) {
 	if count := len(b.records); count > 0 && b.state.HasRules(replicated.RulesOfFormat3) {
 		b.records[count-1].ClosesAt = b.getQuizClose(count - 1)
 	}
-	b.choices = append(b.choices, roster.NewColumn[class.Choice](b.members, nil))
+	b.choices = append(b.choices, newChoiceColumn(b.members))
 	b.records = append(b.records, Record{
-		ID: b.state.Head.Index + 1, Text: request.Quiz.Text, Options: request.Quiz.Options, Correct: request.Choice,
+		ID: b.state.Head.Index + 1, Text: request.Quiz.Text, Options: request.Quiz.Options, Correct: cmp.Or(request.Choice, class.Ungraded),
+		Kind: request.Quiz.Kind, Marks: request.Quiz.Marks, Penalty: request.Quiz.Penalty, Tolerance: request.Tolerance,
 	})
 	if b.state.HasRules(replicated.RulesOfFormat6) {
 		b.getNewest().Timing.OpenedUnixSeconds = b.state.UnixSeconds
@@ -124,7 +164,7 @@ func (b *Book) CancelQuiz(id class.EventIndex) (class.Event, class.Refusal) {
 		return class.Event{}, class.RefusalInvalid
 	}
 	b.records = b.records[:len(b.records)-1]
-	b.choices[len(b.records)].Clear()
+	b.choices[len(b.records)].clearChoices()
 	b.choices = b.choices[:len(b.records)]
 	return class.Event{Kind: class.EventQuizCancel}, 0
 }
@@ -143,7 +183,7 @@ func (b *Book) DecidePhase(command *Command) class.Event {
 		return class.Event{Kind: class.EventQuizClose}
 	case request.Kind == class.RequestRevealQuiz && quiz.Phase == class.QuizClosed:
 		b.selectSigners()
-		return class.Event{Kind: class.EventQuizReveal, Results: new(b.getNewest().getResults())}
+		return class.Event{Kind: class.EventQuizReveal, Results: b.getNewest().GetResults()}
 	}
 	return class.Event{}
 }
@@ -163,6 +203,9 @@ func (b *Book) NeedsRecount() bool { return b.needsRecount }
 func (b *Book) TakeRecount() (event class.Event) {
 	if b.needsRecount && b.state.Head.Prompts.Quiz.Phase == class.QuizRevealed && !b.state.Head.Ended {
 		event = class.Event{Kind: class.EventQuizRecount, Counts: new(b.getNewest().Counts)}
+		if results := b.getNewest().GetResults(); results.HasTotals() {
+			event = class.Event{Kind: class.EventQuizReveal, Results: results}
+		}
 	}
 	b.needsRecount = false
 	return event

@@ -30,7 +30,7 @@ func cloneSheet(sheet Sheet) Sheet {
 // View reads the students' answers.
 type View struct {
 	// choices is in the order of the quizzes.
-	choices []roster.Column[class.Choice]
+	choices []choiceColumn
 	sheets  roster.Column[Sheet]
 }
 
@@ -43,7 +43,7 @@ func (v *View) GetSheet(member roster.Index) Sheet { return v.sheets.Get(member)
 // ListChoices returns the choices of member in the first quizCount quizzes, up to the last that was answered.
 func (v *View) ListChoices(member roster.Index, quizCount int) (choices []class.Choice) {
 	for index := min(quizCount, len(v.choices)) - 1; index >= 0; index-- {
-		if choice := v.choices[index].Get(member); choice != 0 {
+		if choice := v.choices[index].getChoice(member); choice != 0 {
 			if choices == nil {
 				choices = make([]class.Choice, index+1)
 			}
@@ -60,7 +60,7 @@ func (b *Book) RestoreAnswers(member roster.Index, choices []class.Choice, sheet
 	}
 	for index, choice := range choices {
 		if choice != 0 {
-			*b.choices[index].Modify(member) = choice
+			b.choices[index].setChoice(member, choice)
 		}
 	}
 	if sheet.LateQuiz != 0 || sheet.WaitingQuiz != 0 || sheet.Signer != nil || len(sheet.UnverifiedQuizzes) > 0 {

@@ -34,7 +34,7 @@ func (b *Book) selectSigners() {
 }
 
 func (b *Book) hasAnsweredNewest(member roster.Index) bool {
-	return b.choices[len(b.choices)-1].Get(member) != 0
+	return b.choices[len(b.choices)-1].getChoice(member) != 0
 }
 
 // mayLackAnswers reports whether the reveal that command requests must wait for answers that reached a node before deadline.

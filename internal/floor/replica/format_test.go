@@ -201,7 +201,7 @@ func TestEveryFormatVersionOpens(t *testing.T) {
 		if version < 2 {
 			continue
 		}
-		const expected = "{2 + 2? [3 4] 0s} {2 [1 1 0 0 0 0]} {1 student Name of student Published?} " +
+		const expected = "{2 + 2? [3 4] 0s 0 0 0} {2 [1 1 0 0 0 0] 0 {0 0}} {1 student Name of student Published?} " +
 			"[{2 student Name of student In the snapshot?} {3 second Name of second In the log?}] " +
 			"Name of student:5s Name of second:2s Name of graduate:7s " + slideMarker
 		if described := describeVersion2State(gateway, teacher, &late.state); described != expected {

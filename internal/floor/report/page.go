@@ -26,7 +26,7 @@ type StudentRecord struct {
 	JoinedAt, LeftAt timeline.ClassTime
 	Attended         time.Duration
 	// Choices is in the order of the quizzes. It can be shorter than their list.
-	Choices       []class.Choice
+	Choices       quizzes.Choices
 	QuestionCount uint32
 }
 

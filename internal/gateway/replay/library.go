@@ -1,5 +1,11 @@
 // Package replay derives what a player reads from the objects at the recorders: a manifest, and small files that a cache can hold.
-// docs/recording.md specifies both.
+// GET /v1/classes/NAME/recording returns the manifest, which lists the segments. These files are below it, at /files/FILE?id=ID:
+//
+//   - EPOCH-NUMBER-state is the state at the segment's start: a JSON array of pairs of a stamp and an event of the browser library.
+//   - EPOCH-NUMBER-main has the length of such an array as a varint, the array with the segment's events, and the audio of all slots.
+//   - EPOCH-NUMBER-video0 to video2 have whole pictures of that layer, or of the nearest recorded one.
+//   - EPOCH-ID-slide is an image, and captions is WebVTT.
+//   - strokes is a JSON object with the stamp of each stroke, by EPOCH/PAGE/ID.
 package replay
 
 import (

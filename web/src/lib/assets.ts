@@ -14,6 +14,8 @@ type AssetName =
   | "replay.css"
   | "page.js"
   | "page.css"
+  | "tex.js"
+  | "tex.css"
   | "staff.js";
 
 /** Each file's content hash, which build/main.ts defines. A URL with it is cached without revalidation. */

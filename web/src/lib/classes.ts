@@ -41,14 +41,19 @@ function sendRequest(
   method: string,
   path: string,
   signal: AbortSignal,
+  body: BodyInit | null = null,
 ): Promise<Response> {
   const url = getApiUrl(gatewayUrl, `/v1/classes/${encodeURIComponent(className)}${path}`);
   if (classId !== undefined) url.searchParams.set("id", String(classId));
-  return fetchAuthorized(url, tokens, { method, signal });
+  return fetchAuthorized(url, tokens, { method, signal, body });
+}
+
+export async function downloadJson(options: ClassOptions, path: string, request?: RequestInit) {
+  return JSON.parse(await (await downloadFile(options, path, request)).text());
 }
 
 /** Downloads from one gateway. That takes as long as the link needs, so the timeout restarts with each chunk. */
-export async function downloadFile(options: ClassOptions, path: string): Promise<Blob> {
+export async function downloadFile(options: ClassOptions, path: string, request: RequestInit = {}): Promise<Blob> {
   const gatewayUrl = await selectGateway(options);
   const controller = new AbortController();
   const abortDownload = () => controller.abort(new DOMException(`no data for ${FILE_TIMEOUT_MS} ms`, "TimeoutError"));
@@ -62,7 +67,7 @@ export async function downloadFile(options: ClassOptions, path: string): Promise
     });
   try {
     const { body, headers } = await awaitGateway(
-      sendRequest({ ...options, gatewayUrl }, "GET", path, controller.signal),
+      sendRequest({ ...options, gatewayUrl }, request.method ?? "GET", path, controller.signal, request.body),
     );
     const reader = body?.getReader();
     const readChunk = () => reader && awaitGateway(reader.read());

@@ -23,6 +23,7 @@ export * from "./courses";
 export { getSupport, openCamera, openMicrophone, openScreen, type Support } from "./devices";
 export { JoinError } from "./join";
 export * from "./notes";
+export * from "./quizzes";
 export type { JoinOptions, Session } from "./session";
 export type { SlideStore } from "./slides";
 export { joinClass, loadModule } from "./startup";

@@ -1,7 +1,8 @@
 /** What a student can read of a class through a gateway (docs/api.md): the pages that were shown, and the own quiz results. */
 
+import type { QuizKind } from "../shared/generated";
 import type { Slide, Stroke } from "../shared/types";
-import { type ClassOptions, downloadFile } from "./classes";
+import { type ClassOptions, downloadFile, downloadJson } from "./classes";
 
 export interface NotesEntry {
   /** The page's index. */
@@ -17,13 +18,25 @@ export interface NotesPage {
 }
 
 export interface OwnResults {
+  /** The number of correct answers. */
   score: number;
-  /** Options are numbered from 1, and `answer` is 0 if there is none. An unverified answer could not be scored. */
-  quizzes: { text: string; options: string[]; correct: number; answer: number; isUnverified: boolean }[];
-}
-
-async function downloadJson(options: ClassOptions, path: string) {
-  return JSON.parse(await (await downloadFile(options, path)).text());
+  marks: number;
+  maxMarks: number;
+  quizzes: {
+    quizKind: QuizKind;
+    text: string;
+    options: string[];
+    /** The numbers of single options, from 1. Otherwise `correct` is -1, and `answer` is 0. */
+    correct: number;
+    answer: number;
+    /** These have the form "B", "AC" or "9.81", or are empty. */
+    correctText: string;
+    toleranceText: string;
+    answerText: string;
+    isCorrect: boolean;
+    /** An unverified answer could not be scored. */
+    isUnverified: boolean;
+  }[];
 }
 
 /** Lists the pages that the class has been shown and that are not blank. The list can be 2 s old. */
@@ -53,6 +66,15 @@ export function fetchNotesPdf(options: ClassOptions): Promise<Blob> {
 export async function fetchOwnResults(options: ClassOptions): Promise<OwnResults> {
   const reply = await downloadJson(options, "/results/me");
   const quizzes: OwnResults["quizzes"] = [];
-  for (const { is_unverified, ...quiz } of reply.quizzes) quizzes.push({ ...quiz, isUnverified: is_unverified });
-  return { score: reply.score, quizzes };
+  for (const { kind, correct_text, tolerance = "", answer_text, is_correct, is_unverified, ...quiz } of reply.quizzes)
+    quizzes.push({
+      ...quiz,
+      quizKind: kind,
+      correctText: correct_text,
+      toleranceText: tolerance,
+      answerText: answer_text,
+      isCorrect: is_correct,
+      isUnverified: is_unverified,
+    });
+  return { score: reply.score, marks: reply.marks, maxMarks: reply.max_marks, quizzes };
 }

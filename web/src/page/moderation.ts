@@ -51,11 +51,11 @@ export class Moderation implements RoleControls {
     const exportButton = createDownloadButton("questions", "icon-button", link, showError);
     room.facts.append(createDownloadButton("attendance", "quiet", link, showError));
     this.#questions = new QuestionPanel(session, { ...this.#actions, log: this.log, showCount }, exportButton);
-    this.quiz = new QuizPanel(session, this.log, room.element);
+    this.quiz = new QuizPanel(link, session, this.log, room.element);
     this.#people = new PeoplePanel(session, this.#actions);
     const panels = { hands: this.#queue, questions: this.#questions, quiz: this.quiz, people: this.#people };
     for (const key of TAB_KEYS) this.#tabs.addTab(key, getString(`tab.${key}`), panels[key].element);
-    this.#tabs.handleSelect = (key) => (key === "people" || key === "questions") && panels[key].refresh();
+    this.#tabs.handleSelect = (key) => key !== "hands" && panels[key].refresh();
     room.side.append(this.#tabs.element, ...TAB_KEYS.map((key) => panels[key].element), this.log.element);
   }
 

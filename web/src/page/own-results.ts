@@ -2,40 +2,48 @@
 
 import type { ClassOptions } from "../lib/classes";
 import { fetchOwnResults, type OwnResults } from "../lib/notes";
+import { fetchRanking } from "../lib/quizzes";
 import { showDialog } from "./dialog";
 import { createButton, createElement } from "./dom";
-import { getOptionLetter } from "./quiz-view";
+import { createTextWithFormulas } from "./formulas";
+import { describeAnswer, getOptionLetter } from "./quiz-view";
+import { describeRanking } from "./ranking";
 import { getString } from "./strings";
 
-function createRow({ text, options, correct, answer, isUnverified }: OwnResults["quizzes"][number]): HTMLElement {
-  const describeOption = (choice: number) => {
-    const [letter, option] = [getOptionLetter(choice - 1), options[choice - 1]];
+function describeOutcome(quiz: OwnResults["quizzes"][number]): [state: string, text: string] {
+  const describeOption = (index: number) => {
+    const [letter, option] = [getOptionLetter(index), quiz.options[index]];
     return option && option !== letter ? `${letter} (${option})` : letter;
   };
-  const state = answer === 0 ? "unanswered" : answer === correct ? "right" : "wrong";
   const values = {
-    letter: describeOption(answer),
-    correct: describeOption(correct),
+    letter: describeAnswer(quiz.answerText, "", describeOption),
+    correct: describeAnswer(quiz.correctText, quiz.toleranceText, describeOption),
     reason: getString("refusal.answerUnverified"),
   };
+  if (quiz.quizKind === "poll") return ["closed", getString(quiz.answerText ? "quiz.saved" : "quiz.isPoll", values)];
+  const state = quiz.answerText === "" ? "unanswered" : quiz.isCorrect ? "right" : "wrong";
+  return [state, getString(quiz.isUnverified ? "quiz.uncounted" : `quiz.${state}`, values)];
+}
+
+function createRow(quiz: OwnResults["quizzes"][number]): HTMLElement {
+  const [state, text] = describeOutcome(quiz);
   return createElement(
     "li",
     {},
-    createElement("p", { class: "user-text", dir: "auto" }, text),
-    createElement(
-      "p",
-      { class: "quiz-state", "data-state": state },
-      getString(isUnverified ? "quiz.uncounted" : `quiz.${state}`, values),
-    ),
+    createElement("p", { class: "user-text", dir: "auto" }, ...createTextWithFormulas(quiz.text)),
+    createElement("p", { class: "quiz-state", "data-state": state }, ...createTextWithFormulas(text)),
   );
 }
 
 export async function showOwnResults(options: ClassOptions): Promise<void> {
   const { score, quizzes } = await fetchOwnResults(options);
+  const count = quizzes.filter(({ quizKind }) => quizKind !== "poll").length;
+  const ranking = count === 0 ? [] : describeRanking(await fetchRanking(options));
   const dialog = showDialog(
-    getString(quizzes.length === 0 ? "results.empty" : "results.score", { score, count: quizzes.length }),
+    getString(quizzes.length === 0 ? "results.empty" : "results.score", { score, count }),
     // It takes the focus, so that a long list opens at its top.
     createElement("ol", { id: "own-results", tabindex: "0" }, ...quizzes.map(createRow)),
+    ...ranking,
     createButton("primary", getString("close"), () => dialog.close()),
   );
 }

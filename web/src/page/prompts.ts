@@ -16,7 +16,7 @@ export function showPrompts(room: Room, session?: Session): (event: SessionEvent
   // A card that comes or goes moves the others.
   new MutationObserver(() => deferActivation(container)).observe(container, { childList: true });
   const handlers = [
-    showQuizzes(container, session),
+    showQuizzes(container, room.link, session),
     showPublishedQuestion(container, session?.user ?? ""),
     showAnnouncement(container),
   ];

@@ -1,9 +1,10 @@
 /** The student's quiz: choose an option, send it once, and see the result. */
 
-import type { Answer, Quiz, Session, SessionEvent } from "../lib";
+import type { Answer, ClassOptions, Quiz, Session, SessionEvent } from "../lib";
 import { createButton, createElement, createIconButton, setButtonText, setText } from "./dom";
 import { describeRefusal } from "./errors";
-import { getOptionLetter, QuizView } from "./quiz-view";
+import { describeAnswer, describeInvalidNumber, QuizView } from "./quiz-view";
+import { closeRanking, createRankingButton } from "./ranking";
 import { loadValue, storeValue } from "./storage";
 import { getString } from "./strings";
 
@@ -20,16 +21,26 @@ class QuizCard {
   readonly #resultsLabel = createElement("p", { class: "hint" }, getString("quiz.receivedSoFar"));
   readonly #sendButton = createButton("primary", "", () => this.#sendAnswer());
   readonly #closeButton = createIconButton("close", getString("close"), () => this.element.remove());
-  /** The answer that floor control has recorded, or 0. */
-  #recordedChoice = 0;
+  readonly #rankingButton: HTMLElement;
+  /** The answer that floor control has recorded, or "". */
+  #recordedText = "";
+  /** The reason why the typed number was not sent. */
+  #inputError: string | undefined;
   #isSending = false;
   #isLoading = false;
   #refusal: string | undefined;
 
-  constructor(quiz: Quiz, session: Session | undefined) {
+  constructor(quiz: Quiz, link: ClassOptions, session: Session | undefined) {
     this.#session = session;
     this.view = new QuizView(quiz);
-    this.view.element.onchange = () => this.render();
+    this.view.element.oninput = () => {
+      this.#inputError = undefined;
+      this.render();
+    };
+    this.view.numberInput.onkeydown = ({ key, isComposing }) => {
+      if (key === "Enter" && !isComposing) this.#sendButton.click();
+    };
+    this.#rankingButton = createRankingButton("secondary", link);
     const title = createElement("h2", { id: "quiz-title" }, getString("quiz.title"));
     this.element = createElement(
       "section",
@@ -39,12 +50,13 @@ class QuizCard {
       this.#resultsLabel,
       this.#sendButton,
       this.#statusText,
+      this.#rankingButton,
     );
   }
 
   /** Reads the answer that an earlier session of the student may have given. */
   loadAnswer(): void {
-    if (this.#recordedChoice !== 0) return;
+    if (this.#recordedText !== "") return;
     this.#isLoading = this.#session !== undefined;
     // Without it the student can still answer, and then learns the recorded choice.
     this.#session?.submitRequest({ kind: "readQuiz", quiz: this.view.quiz.id }).then(this.#showRecorded, () => {});
@@ -52,18 +64,27 @@ class QuizCard {
 
   readonly #showRecorded = (answer: Answer): Answer => {
     this.#isLoading = false;
-    if (answer.choice) this.view.choice = this.#recordedChoice = answer.choice;
+    if (answer.choiceText) this.view.choiceText = this.#recordedText = answer.choiceText;
     this.render();
     return answer;
   };
 
   async #sendAnswer(): Promise<void> {
     if (this.#session === undefined || this.#isSending) return;
+    const [hadSentAnswer, { id, quizKind }] = [this.hasSentAnswer, this.view.quiz];
     this.#isSending = this.hasSentAnswer = true;
-    storeValue("answeredQuiz", { classId: this.#session.classId, user: this.#session.user, quizId: this.view.quiz.id });
+    storeValue("answeredQuiz", { classId: this.#session.classId, user: this.#session.user, quizId: id });
     this.render();
-    const request = { kind: "answerQuiz", quiz: this.view.quiz.id, choice: this.view.choice } as const;
-    this.#refusal = await describeRefusal(this.#session.submitRequest(request).then(this.#showRecorded));
+    const answerPromise = this.#session.submitRequest({
+      kind: "answerQuiz",
+      quiz: id,
+      quizKind,
+      choice: this.view.choiceText,
+    });
+    this.#inputError = await answerPromise.then(() => undefined, describeInvalidNumber);
+    if (this.#inputError === undefined) this.#refusal = await describeRefusal(answerPromise.then(this.#showRecorded));
+    else this.hasSentAnswer = hadSentAnswer;
+    if (!this.hasSentAnswer) storeValue("answeredQuiz", undefined);
     this.#isSending = false;
     this.render();
   }
@@ -72,13 +93,14 @@ class QuizCard {
     const { view } = this;
     const { results } = view.quiz;
     view.showTime(positionUs);
-    const canAnswer = this.#session !== undefined && view.isOpen() && this.#recordedChoice === 0;
-    if (!canAnswer && !this.#isSending) view.choice = this.#recordedChoice;
+    const canAnswer = this.#session !== undefined && view.isOpen() && this.#recordedText === "";
+    if (!canAnswer && !this.#isSending) view.choiceText = this.#recordedText;
     if (results !== undefined) view.showResults(results, "share");
     view.element.disabled = !canAnswer || this.#isSending;
     this.#closeButton.hidden = this.#resultsLabel.hidden = results === undefined;
-    this.#sendButton.hidden = !canAnswer && (!this.#isSending || this.#recordedChoice !== 0);
-    this.#sendButton.disabled = view.choice === 0;
+    this.#rankingButton.hidden = !results?.correctText;
+    this.#sendButton.hidden = !canAnswer && (!this.#isSending || this.#recordedText !== "");
+    this.#sendButton.disabled = view.choiceText === "";
     this.#sendButton.setAttribute("aria-busy", String(this.#isSending));
     setButtonText(this.#sendButton, getString(this.#isSending ? "quiz.sending" : "quiz.send"));
     const [state, text] = this.#describeState();
@@ -88,24 +110,35 @@ class QuizCard {
 
   #describeState(): [state: string, text: string] {
     const { results } = this.view.quiz;
-    const letter = getOptionLetter(this.#recordedChoice - 1);
+    const letter = describeAnswer(this.#recordedText);
     if (this.#isSending && letter === "") return ["pending", ""];
     if (results !== undefined && this.#isLoading) return ["pending", ""];
-    if (results !== undefined) {
-      const state = letter === "" ? "unanswered" : results.correct === this.#recordedChoice ? "right" : "wrong";
+    if (results?.correctText) {
+      const state =
+        letter === ""
+          ? "unanswered"
+          : this.view.quiz.correctOwnAnswers.includes(this.#recordedText)
+            ? "right"
+            : "wrong";
       const key = state === "unanswered" && this.hasSentAnswer ? "uncounted" : state;
       const reason = this.#refusal ?? getString("quiz.notCounted");
-      return [state, getString(`quiz.${key}`, { letter, reason, correct: getOptionLetter(results.correct - 1) })];
+      const correct = describeAnswer(results.correctText, results.toleranceText);
+      return [state, getString(`quiz.${key}`, { letter, reason, correct })];
     }
     if (letter !== "") return ["saved", getString("quiz.saved", { letter })];
     if (this.#refusal !== undefined) return ["wrong", this.#refusal];
     if (!this.view.isOpen()) return ["closed", getString("quiz.closed")];
+    if (this.#inputError !== undefined) return ["wrong", this.#inputError];
     return ["open", getString(this.#session === undefined ? "quiz.watchOnly" : "quiz.once")];
   }
 }
 
 /** Shows each quiz in `container`, and returns the event handler. Without `session` it cannot be answered. */
-export function showQuizzes(container: HTMLElement, session?: Session): (event: SessionEvent) => void {
+export function showQuizzes(
+  container: HTMLElement,
+  link: ClassOptions,
+  session?: Session,
+): (event: SessionEvent) => void {
   let card: QuizCard | undefined;
   /** The newest quiz that opened during this session. */
   let openedId = 0;
@@ -124,9 +157,10 @@ export function showQuizzes(container: HTMLElement, session?: Session): (event: 
     if (event.id !== card?.view.quiz.id) {
       card?.element.remove();
       // Of those who join after the result, only a student who answered has a use for it.
-      card = event.phase === "revealed" && !awaitsResult ? undefined : new QuizCard(event, session);
+      card = event.phase === "revealed" && !awaitsResult ? undefined : new QuizCard(event, link, session);
       if (card === undefined) return;
       card.hasSentAnswer = awaitsResult;
+      closeRanking();
       container.prepend(card.element);
       if (event.id !== openedId) card.loadAnswer();
     } else if (event.id !== openedId && event.phase === "revealed") {

@@ -1,41 +1,82 @@
-/** The dialog in which the teacher writes a quiz. It keeps the draft until the quiz has opened. */
+/** The dialog in which the teacher writes a quiz. It keeps the draft until its handler has accepted it. */
 
-import type { Session } from "../lib";
-import { MAX_OPTION_COUNT, MAX_QUIZ_SIZE, MIN_OPTION_COUNT } from "../shared/generated";
-import type { ActionLog } from "./action-log";
+import type { PreparedQuiz } from "../lib";
+import { MAX_OPTION_COUNT, MAX_QUIZ_SIZE, MIN_OPTION_COUNT, type QuizKind } from "../shared/generated";
+import { runBusy } from "./activation";
 import { createButton, createElement, createIconButton, setText } from "./dom";
-import { describeRefusal } from "./errors";
-import { getOptionLetter } from "./quiz-view";
-import { formatDuration, getString } from "./strings";
+import { createTextWithFormulas, hasFormula } from "./formulas";
+import { getOptionCode, getOptionLetter } from "./quiz-view";
+import { formatDuration, getString, type StringKey } from "./strings";
 
+const QUIZ_KINDS: QuizKind[] = ["single", "multiple", "numeric", "poll"];
 const DEFAULT_OPTION_COUNT = 4;
 const DURATIONS_S = [15, 30, 60, 120, 300, 0];
 const DEFAULT_DURATION_S = 60;
 
+/** Opens or saves a quiz. Resolves with the reason for a failure, or with undefined. */
+export type QuizHandler = (quiz: PreparedQuiz) => Promise<string | undefined>;
+
+function createField(key: StringKey, control: HTMLElement, isInline = false): HTMLElement {
+  return createElement("label", { class: `editor-field${isInline ? " is-inline" : ""}` }, getString(key), control);
+}
+
 export class QuizEditor {
   readonly dialog: HTMLDialogElement;
-  readonly #session: Session;
-  readonly #log: ActionLog;
+  readonly #handleQuiz: QuizHandler;
+  readonly #form = createElement("form");
+  readonly #submitButton: HTMLButtonElement;
+  readonly #kind = createElement(
+    "select",
+    {},
+    ...QUIZ_KINDS.map((kind) => new Option(getString(`quiz.kind.${kind}`), kind)),
+  );
+  readonly #preview = createElement("p", { class: "user-text", dir: "auto" });
+  readonly #optionFields = createElement("fieldset");
+  readonly #optionsHint = createElement("legend");
+  readonly #number = createElement("input", { type: "text", dir: "ltr", autocomplete: "off" });
+  readonly #tolerance = createElement("input", { type: "text", dir: "ltr", autocomplete: "off", placeholder: "0" });
+  readonly #numberFields = createElement(
+    "div",
+    { class: "editor-row" },
+    createField("quiz.number", this.#number),
+    createField("quiz.tolerance", this.#tolerance),
+  );
+  readonly #marks = createElement("input", {
+    type: "number",
+    min: "0.01",
+    max: "100",
+    step: "0.01",
+    value: "1",
+    required: "",
+  });
+  readonly #penalty = createElement("input", { type: "number", min: "0", max: "100", step: "0.01", value: "0" });
+  readonly #marksFields = createElement(
+    "fieldset",
+    { class: "editor-row" },
+    createField("quiz.marks", this.#marks),
+    createField("quiz.penalty", this.#penalty),
+  );
+  /** Its value is the index of a page. */
+  readonly #pageCheckbox = createElement("input", { type: "checkbox" });
   readonly #text = createElement("textarea", { rows: "2", dir: "auto", placeholder: getString("quiz.defaultText") });
   readonly #duration = createElement("select");
   readonly #errorText = createElement("p", { class: "error", role: "alert" });
-  readonly #openButton = createButton("primary", getString("quiz.open"), () => this.#openQuiz());
   readonly #addButton = createButton("quiet", getString("quiz.addOption"), () => this.#changeOptionCount(1), "plus");
   readonly #removeButton = createIconButton("close", getString("quiz.removeOption"), () => this.#changeOptionCount(-1));
   readonly #rows = Array.from({ length: MAX_OPTION_COUNT }, (_, index) => {
     const letter = getOptionLetter(index);
-    const radioLabel = getString("quiz.markCorrect", { letter });
-    const radio = createElement("input", { type: "radio", name: "correct", "aria-label": radioLabel });
+    const markerLabel = getString("quiz.markCorrect", { letter });
+    const marker = createElement("input", { type: "radio", name: "correct", "aria-label": markerLabel });
     const inputLabel = getString("quiz.option", { letter });
     const input = createElement("input", { type: "text", dir: "auto", "aria-label": inputLabel, autocomplete: "off" });
-    const label = createElement("label", {}, radio, createElement("span", { class: "letter" }, letter));
-    return { letter, radio, input, element: createElement("div", { class: "option-field" }, label, input) };
+    const label = createElement("label", {}, marker, createElement("span", { class: "letter" }, letter));
+    return { letter, marker, input, element: createElement("div", { class: "option-field" }, label, input) };
   });
   #optionCount = DEFAULT_OPTION_COUNT;
 
-  constructor(session: Session, log: ActionLog) {
-    this.#log = log;
-    this.#session = session;
+  constructor(titleKey: StringKey, submitKey: StringKey, handleQuiz: QuizHandler) {
+    this.#handleQuiz = handleQuiz;
+    this.#submitButton = createButton("primary", getString(submitKey), () => this.#submitQuiz());
     for (const seconds of DURATIONS_S) {
       const isDefault = seconds === DEFAULT_DURATION_S;
       this.#duration.add(
@@ -47,35 +88,29 @@ export class QuizEditor {
         ),
       );
     }
-    const form = createElement(
-      "form",
-      {},
-      createElement("h2", { id: "quiz-editor-title" }, getString("quiz.new")),
-      createElement("label", { class: "editor-field" }, getString("quiz.question"), this.#text),
-      createElement(
-        "fieldset",
-        {},
-        createElement("legend", {}, getString("quiz.optionsHint")),
-        ...this.#rows.map(({ element }) => element),
-        this.#addButton,
-      ),
-      createElement("label", { class: "editor-field is-inline" }, getString("quiz.duration"), this.#duration),
+    this.#optionFields.append(this.#optionsHint, ...this.#rows.map(({ element }) => element), this.#addButton);
+    const cancelButton = createButton("secondary", getString("cancel"), () => this.dialog.close());
+    this.#form.append(
+      createElement("h2", {}, getString(titleKey)),
+      createField("quiz.question", this.#text),
+      createField("quiz.kind", this.#kind, true),
+      this.#optionFields,
+      this.#numberFields,
+      this.#preview,
+      this.#marksFields,
+      createField("quiz.duration", this.#duration, true),
       this.#errorText,
-      createElement(
-        "div",
-        { class: "buttons" },
-        createButton("secondary", getString("cancel"), () => this.dialog.close()),
-        this.#openButton,
-      ),
+      createElement("div", { class: "buttons" }, cancelButton, this.#submitButton),
     );
-    form.oninput = () => setText(this.#errorText, "");
+    this.#form.oninput = () => this.#renderFields();
     // The form has no submit button, so Enter cannot open a quiz that is half written.
     for (const [index, { input }] of this.#rows.entries()) {
       input.onkeydown = ({ key }) => {
         if (key === "Enter") (this.#rows.slice(0, this.#optionCount)[index + 1]?.input ?? this.#duration).focus();
       };
     }
-    this.dialog = createElement("dialog", { class: "editor", "aria-labelledby": "quiz-editor-title" }, form);
+    this.dialog = createElement("dialog", { class: "editor", "aria-label": getString(titleKey) }, this.#form);
+    this.#renderFields();
     this.#changeOptionCount(0);
   }
 
@@ -89,28 +124,82 @@ export class QuizEditor {
     if (change !== 0) lastRow?.input.focus();
   }
 
-  async #openQuiz(): Promise<void> {
-    const rows = this.#rows.slice(0, this.#optionCount);
-    const text = this.#text.value.trim() || this.#text.placeholder;
-    const options = rows.map(({ input, letter }) => input.value.trim() || letter);
-    const correct = rows.findIndex(({ radio }) => radio.checked) + 1;
-    const excessShare = 1 - MAX_QUIZ_SIZE / new TextEncoder().encode(text + options.join("")).length;
-    if (correct === 0) return setText(this.#errorText, getString("quiz.needsCorrect"));
-    if (excessShare > 0) {
-      const count = Math.ceil(excessShare * (text + options.join("")).length);
-      return setText(this.#errorText, getString("quiz.tooLong", { count }));
-    }
+  /** Adds a checkbox that attaches the quiz to `attachedPage` if it has one, and otherwise to `currentPage`. */
+  offerPage(currentPage: number, attachedPage: number | undefined): void {
+    const page = attachedPage ?? currentPage;
+    Object.assign(this.#pageCheckbox, { value: String(page), checked: attachedPage !== undefined });
+    const label = getString(page === currentPage ? "prepared.attach" : "prepared.keepPage");
+    this.#errorText.before(createElement("label", { class: "option-field" }, this.#pageCheckbox, label));
+  }
+
+  fillForm(quiz: PreparedQuiz): void {
+    [this.#kind.value, this.#text.value, this.#tolerance.value] = [quiz.quizKind, quiz.text, quiz.tolerance];
+    [this.#marks.valueAsNumber, this.#penalty.valueAsNumber] = [quiz.marks || 1, quiz.penalty];
+    if (quiz.quizKind === "numeric") this.#number.value = quiz.correct;
+    else this.#changeOptionCount(quiz.options.length - this.#optionCount);
+    if (!DURATIONS_S.includes(quiz.durationMs / 1000))
+      this.#duration.add(
+        new Option(getString("quiz.seconds", { count: quiz.durationMs / 1000 }), String(quiz.durationMs)),
+      );
+    this.#duration.value = String(quiz.durationMs);
+    for (const [index, { input }] of this.#rows.entries()) input.value = quiz.options[index] ?? "";
+    // Several options can be marked only once this has made checkboxes of them.
+    this.#renderFields();
+    for (const [index, { marker }] of this.#rows.entries())
+      marker.checked = quiz.correct.includes(getOptionCode(index));
+  }
+
+  #renderFields(): void {
+    const { quizKind, text, options } = this.#readForm();
     setText(this.#errorText, "");
-    this.#openButton.setAttribute("aria-busy", "true");
-    const request = { kind: "openQuiz", text, options, correct, durationMs: Number(this.#duration.value) } as const;
-    const answerPromise = this.#session.submitRequest(request);
-    // The request outlives the dialog, which Cancel only closes.
-    void this.#log.trackRequest(getString("quiz.open"), answerPromise);
-    const refusal = await describeRefusal(answerPromise);
-    this.#openButton.removeAttribute("aria-busy");
-    if (refusal !== undefined) return setText(this.#errorText, refusal);
+    for (const { marker } of this.#rows) {
+      marker.type = quizKind === "multiple" ? "checkbox" : "radio";
+      marker.hidden = quizKind === "poll";
+      marker.checked &&= !marker.hidden;
+    }
+    const hintKeys = { single: "optionsHint", multiple: "selectAll", numeric: "options", poll: "options" } as const;
+    setText(this.#optionsHint, getString(`quiz.${hintKeys[quizKind]}`));
+    this.#optionFields.hidden = quizKind === "numeric";
+    this.#numberFields.hidden = quizKind !== "numeric";
+    this.#marksFields.hidden = this.#marksFields.disabled = quizKind === "poll";
+    const previewText = [text, ...options].filter(hasFormula).join("\n");
+    this.#preview.hidden = previewText === "";
+    this.#preview.replaceChildren(...createTextWithFormulas(previewText));
+  }
+
+  #readForm(): PreparedQuiz {
+    const quizKind = this.#kind.value as QuizKind;
+    const [isNumeric, isPoll] = [quizKind === "numeric", quizKind === "poll"];
+    const rows = this.#rows.slice(0, isNumeric ? 0 : this.#optionCount);
+    const codes = rows.map(({ marker }, index) => (marker.checked ? getOptionCode(index) : ""));
+    return {
+      quizKind,
+      text: this.#text.value.trim() || this.#text.placeholder,
+      options: rows.map(({ input, letter }) => input.value.trim() || letter),
+      correct: isNumeric ? this.#number.value.trim() : codes.join(""),
+      tolerance: isNumeric ? this.#tolerance.value.trim() : "",
+      marks: isPoll ? 0 : Number(this.#marks.value),
+      penalty: isPoll ? 0 : Number(this.#penalty.value),
+      durationMs: Number(this.#duration.value),
+      page: this.#pageCheckbox.checked ? Number(this.#pageCheckbox.value) : undefined,
+    };
+  }
+
+  async #submitQuiz(): Promise<void> {
+    const quiz = this.#readForm();
+    const allText = quiz.text + quiz.options.join("");
+    const excessShare = 1 - MAX_QUIZ_SIZE / new TextEncoder().encode(allText).length;
+    if (quiz.correct === "" && quiz.quizKind !== "poll")
+      return setText(this.#errorText, getString(quiz.quizKind === "numeric" ? "quiz.badNumber" : "quiz.needsCorrect"));
+    if (excessShare > 0)
+      return setText(this.#errorText, getString("quiz.tooLong", { count: Math.ceil(excessShare * allText.length) }));
+    setText(this.#errorText, "");
+    if (!this.#form.reportValidity()) return;
+    const failure = await runBusy(this.#submitButton, () => this.#handleQuiz(quiz));
+    if (failure !== undefined) return setText(this.#errorText, failure);
     this.dialog.close();
-    this.#text.value = "";
-    for (const { input, radio } of this.#rows) [input.value, radio.checked] = ["", false];
+    this.#text.value = this.#number.value = this.#tolerance.value = "";
+    for (const { input, marker } of this.#rows) [input.value, marker.checked] = ["", false];
+    this.#renderFields();
   }
 }

@@ -1,12 +1,15 @@
 /** The quiz as the teacher and moderators see it, with the live histogram. */
 
-import type { Quiz, QuizResults, Session, SessionEvent } from "../lib";
+import type { ClassOptions, PreparedQuiz, Quiz, QuizResults, Session, SessionEvent } from "../lib";
 import type { ActionLog } from "./action-log";
 import { deferActivation } from "./activation";
 import { chooseAction } from "./dialog";
 import { createButton, createElement, setText } from "./dom";
+import { describeRefusal } from "./errors";
+import { PreparedQuizList } from "./prepared-quizzes";
 import { QuizEditor } from "./quiz-editor";
-import { countAnswers, QuizView } from "./quiz-view";
+import { describeInvalidNumber, QuizView } from "./quiz-view";
+import { createRankingButton } from "./ranking";
 import { formatShare, getString } from "./strings";
 
 /** Each read is an entry in floor control's log. */
@@ -18,25 +21,38 @@ export class QuizPanel {
   readonly #log: ActionLog;
   readonly #title = createElement("h2", {}, getString("quiz.title"));
   readonly #summary = createElement("p", { id: "quiz-summary", class: "quiz-state" });
-  readonly #body = createElement("div", { class: "viewport", tabindex: "0" });
+  readonly #body = createElement("div");
   readonly #emptyText = createElement("p", { class: "empty" }, getString("quiz.empty"));
   readonly #newButton: HTMLButtonElement;
   readonly #closeButton: HTMLButtonElement;
+  readonly #rankingButton: HTMLButtonElement;
+  readonly #prepared: PreparedQuizList | undefined;
   #view: QuizView | undefined;
   #closingId: number | undefined;
   #readAtMs = 0;
   #isReading = false;
 
-  constructor(session: Session, log: ActionLog, dialogParent: HTMLElement) {
+  constructor(link: ClassOptions, session: Session, log: ActionLog, dialogParent: HTMLElement) {
     this.#session = session;
     this.#log = log;
-    const editor = new QuizEditor(session, log);
-    if (session.role === "teacher") dialogParent.append(editor.dialog);
+    const editor = new QuizEditor("quiz.new", "quiz.open", this.#openQuiz);
+    this.#rankingButton = createRankingButton("quiet", link);
+    const viewport = createElement("div", { class: "viewport", tabindex: "0" }, this.#body, this.#rankingButton);
+    if (session.role === "teacher") {
+      dialogParent.append(editor.dialog);
+      this.#prepared = new PreparedQuizList(link, this.#openQuiz);
+      viewport.append(this.#prepared.element);
+    }
     this.#newButton = createButton("small", getString("quiz.new"), () => editor.dialog.showModal(), "plus");
     this.#closeButton = createButton("small", getString("quiz.close"), () => this.#closeQuiz());
     const header = createElement("header", {}, this.#title, this.#newButton, this.#closeButton);
-    this.element = createElement("section", { id: "quiz", class: "panel" }, header, this.#summary, this.#body);
+    this.element = createElement("section", { id: "quiz", class: "panel" }, header, this.#summary, viewport);
     this.#removeQuiz();
+  }
+
+  /** Reads the prepared quizzes again. */
+  refresh(): void {
+    void this.#prepared?.refreshList();
   }
 
   handleEvent(event: SessionEvent): void {
@@ -45,6 +61,7 @@ export class QuizPanel {
       this.#newButton.disabled = event.needsStart;
       setText(this.#emptyText, getString(event.needsStart ? "quiz.needsStart" : "quiz.empty"));
     }
+    if (event.type === "board") this.#prepared?.setPage(event.page);
     if (event.type === "quiz") this.#showQuiz(event);
     if (event.type === "snapshot" || (event.type === "event" && event.kind === "quizCancel")) this.#removeQuiz();
     if (event.type !== "status") return;
@@ -63,6 +80,13 @@ export class QuizPanel {
     if (!(await this.#log.trackRequest(label, this.#session.submitRequest({ kind, quiz }))))
       this.#closingId = undefined;
   }
+
+  readonly #openQuiz = async ({ page: _, ...quiz }: PreparedQuiz): Promise<string | undefined> => {
+    const answerPromise = this.#session.submitRequest({ kind: "openQuiz", ...quiz });
+    // The request outlives the dialog, which Cancel only closes.
+    void this.#log.trackRequest(getString("quiz.open"), answerPromise);
+    return (await answerPromise.then(() => undefined, describeInvalidNumber)) ?? describeRefusal(answerPromise);
+  };
 
   async #closeQuiz(): Promise<void> {
     const quiz = this.#view?.quiz.id ?? 0;
@@ -86,6 +110,7 @@ export class QuizPanel {
       this.#view = new QuizView(quiz);
       this.#title.after(this.#view.timer);
       this.#body.replaceChildren(this.#view.element);
+      this.#body.parentElement?.scrollTo(0, 0);
     }
     this.#view.quiz = quiz;
     this.#render();
@@ -97,6 +122,8 @@ export class QuizPanel {
     view?.showTime(positionUs);
     const isInProgress = view !== undefined && view.quiz.phase !== "revealed";
     this.#newButton.hidden = isInProgress || this.#session.role !== "teacher";
+    this.#prepared?.setCanOpen(!isInProgress && !this.#newButton.disabled);
+    this.#rankingButton.hidden = view?.quiz.phase !== "revealed";
     this.#closeButton.hidden = !view?.isOpen();
     const phase = view === undefined ? "title" : view.isOpen() ? "isOpen" : isInProgress ? "isClosing" : "result";
     setText(this.#title, getString(`quiz.${phase}`));
@@ -114,9 +141,10 @@ export class QuizPanel {
   }
 
   #showResults(view: QuizView, results: QuizResults): void {
-    const count = countAnswers(results);
-    const share = formatShare((results.counts[results.correct - 1] ?? 0) / (count || 1));
+    const count = results.answerCount;
+    const share = formatShare(results.correctCount / (count || 1));
     view.showResults(results, "count");
-    setText(this.#summary, getString(count === 0 ? "quiz.noAnswers" : "quiz.summary", { count, share }));
+    const key = results.correctText === "" ? "quiz.pollSummary" : "quiz.summary";
+    setText(this.#summary, getString(count === 0 ? "quiz.noAnswers" : key, { count, share }));
   }
 }

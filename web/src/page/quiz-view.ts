@@ -2,23 +2,61 @@
 
 import type { Quiz, QuizResults } from "../lib";
 import { createElement, createIcon, setText } from "./dom";
-import { formatNumber, formatShare, getString } from "./strings";
+import { createTextWithFormulas } from "./formulas";
+import { formatNumber, formatShare, getString, language } from "./strings";
 
 /** From this time before the close, the countdown is highlighted. */
 const URGENT_DURATION_S = 5;
+
+const OPTION_CODES = "ABCDEF";
 
 export function getOptionLetter(index: number): string {
   return [...getString("quiz.letters")][index] ?? "";
 }
 
-export function countAnswers({ counts }: QuizResults): number {
-  return counts.reduce((sum, count) => sum + count, 0);
+/** Returns the letter by which the text of an answer names the option at `index`, in every language. */
+export function getOptionCode(index: number): string {
+  return OPTION_CODES.charAt(index);
+}
+
+export function formatMarks(marks: number): string {
+  return marks.toLocaleString(language);
+}
+
+/** Returns the text of an answer with the option letters of the page's language, and with its tolerance. */
+export function describeAnswer(text: string, toleranceText = "", describeOption = getOptionLetter): string {
+  if (/^[A-F]/.test(text)) return [...text].map((code) => describeOption(OPTION_CODES.indexOf(code))).join(", ");
+  return toleranceText === "" ? text : `${text} ± ${toleranceText}`;
+}
+
+/** Returns what to tell a person whose number `Session.submitRequest` has rejected with `error`, or undefined for another error. */
+export function describeInvalidNumber(error: unknown): string | undefined {
+  if (/comma is ambiguous/.test(String(error))) return getString("quiz.ambiguousNumber");
+  return /expected (one|a) number/.test(String(error)) ? getString("quiz.badNumber") : undefined;
+}
+
+function describeRules({ quizKind, marks, penalty }: Quiz): string {
+  if (quizKind === "poll") return getString("quiz.isPoll");
+  const values = { marks: formatMarks(marks), penalty: formatMarks(0 - penalty) };
+  const scoring = marks === 1 && penalty === 0 ? "" : getString("quiz.scoring", values);
+  return quizKind === "multiple" ? `${getString("quiz.selectAll")} ${scoring}` : scoring;
 }
 
 export class QuizView {
   readonly timer = createElement("span", { class: "quiz-timer", role: "timer", "aria-live": "off" });
   readonly element: HTMLFieldSetElement;
+  /** A numeric keyboard would lack the minus sign or the exponent on some phones. */
+  readonly numberInput = createElement("input", {
+    type: "text",
+    dir: "ltr",
+    autocomplete: "off",
+    maxlength: "40",
+    enterkeyhint: "send",
+    "aria-label": getString("quiz.yourNumber"),
+    placeholder: getString("quiz.yourNumber"),
+  });
   quiz: Quiz;
+  readonly #correctNumber = createElement("p");
   readonly #rows: { element: HTMLElement; input: HTMLInputElement; figure: HTMLElement; note: HTMLElement }[];
   #positionUs = 0;
 
@@ -26,7 +64,8 @@ export class QuizView {
     this.quiz = quiz;
     this.#rows = quiz.options.map((text, index) => {
       const letter = getOptionLetter(index);
-      const input = createElement("input", { type: "radio", name: "choice", class: "visually-hidden" });
+      const type = quiz.quizKind === "multiple" ? "checkbox" : "radio";
+      const input = createElement("input", { type, name: "choice", class: "visually-hidden" });
       const figure = createElement("span", { class: "figure" });
       const note = createElement("span", { class: "visually-hidden" });
       const element = createElement(
@@ -35,7 +74,11 @@ export class QuizView {
         input,
         createElement("span", { class: "letter" }, letter),
         // A quiz about the board has only letters.
-        createElement("span", { class: "user-text", dir: "auto" }, text === letter ? "" : text),
+        createElement(
+          "span",
+          { class: "user-text", dir: "auto" },
+          ...createTextWithFormulas(text === letter ? "" : text),
+        ),
         note,
         createIcon("check"),
         figure,
@@ -46,22 +89,33 @@ export class QuizView {
     this.element = createElement(
       "fieldset",
       { class: "quiz-options", disabled: "" },
-      createElement("legend", { class: isUntitled ? "visually-hidden" : "user-text", dir: "auto" }, quiz.text),
+      createElement(
+        "legend",
+        { class: isUntitled ? "visually-hidden" : "user-text", dir: "auto" },
+        ...createTextWithFormulas(quiz.text),
+      ),
       ...this.#rows.map(({ element }) => element),
     );
+    const rules = describeRules(quiz);
+    if (quiz.quizKind === "numeric") this.element.append(this.numberInput);
+    if (rules !== "") this.element.append(createElement("p", {}, rules));
     this.element.classList.toggle(
       "is-letters-only",
-      quiz.options.every((text, index) => text === getOptionLetter(index)),
+      quiz.quizKind === "single" &&
+        rules === "" &&
+        quiz.options.every((text, index) => text === getOptionLetter(index)),
     );
   }
 
-  /** The number of the selected option, or 0. */
-  get choice(): number {
-    return this.#rows.findIndex(({ input }) => input.checked) + 1;
+  /** The letters of the selected options, or the number as it was typed. */
+  get choiceText(): string {
+    const codes = this.#rows.map(({ input }, index) => (input.checked ? getOptionCode(index) : ""));
+    return codes.join("") + this.numberInput.value.trim();
   }
 
-  set choice(choice: number) {
-    for (const [index, { input }] of this.#rows.entries()) input.checked = index + 1 === choice;
+  set choiceText(text: string) {
+    if (this.quiz.quizKind === "numeric") this.numberInput.value = text;
+    for (const [index, { input }] of this.#rows.entries()) input.checked = text.includes(getOptionCode(index));
   }
 
   /** The time runs on the class's timeline, so it ends at the same word of the teacher for everyone. */
@@ -80,11 +134,17 @@ export class QuizView {
   }
 
   showResults(results: QuizResults, unit: "count" | "share"): void {
-    const total = countAnswers(results) || 1;
+    const total = results.answerCount || 1;
+    if (this.quiz.quizKind === "numeric") {
+      const correct = describeAnswer(results.correctText, results.toleranceText);
+      const share = unit === "share" ? ` (${formatShare(results.correctCount / total)})` : "";
+      setText(this.#correctNumber, getString("quiz.correctNumber", { correct }) + share);
+      this.numberInput.replaceWith(this.#correctNumber);
+    }
     this.element.classList.add("has-results");
     for (const [index, { element, figure, note }] of this.#rows.entries()) {
       const count = results.counts[index] ?? 0;
-      const isCorrect = index + 1 === results.correct;
+      const isCorrect = results.correctText.includes(getOptionCode(index));
       element.classList.toggle("is-correct", isCorrect);
       element.style.setProperty("--share", `${(100 * count) / total}%`);
       setText(note, isCorrect ? getString("quiz.correctOption") : "");

@@ -66,7 +66,7 @@ export class Room {
   handleClassEnd: () => void = () => {};
   /** Gets each event before the room. */
   observeEvent: (event: SessionEvent) => void = () => {};
-  readonly #link: Link;
+  readonly link: Link;
   readonly #main: HTMLElement;
   readonly #announcer = createElement("div", { class: "visually-hidden", "aria-live": "polite" });
   readonly #stage = createElement("section", { id: "stage", class: "stage", "aria-label": getString("stage.label") });
@@ -77,7 +77,7 @@ export class Room {
   #notesBrowser: NotesBrowser | undefined;
 
   constructor({ link, info, isRecorded, leave }: RoomOptions) {
-    this.#link = link;
+    this.link = link;
     this.info = info;
     this.state = new ClassStateView(link.role, info, this.notices);
     this.teacherTile.element.id = "teacher";
@@ -134,7 +134,7 @@ export class Room {
         break;
       case "board":
         // A phone that was scrolled to the speakers would hide the top of the new page.
-        if (event.page !== this.#page && this.#link.role === "student") this.#main.scrollTo(0, 0);
+        if (event.page !== this.#page && this.link.role === "student") this.#main.scrollTo(0, 0);
         this.#page = event.page;
         this.boardArea.showPage(event);
         this.notesButton.hidden = this.boardArea.countPages() < 2;
@@ -164,20 +164,20 @@ export class Room {
   }
 
   async #openNotes(): Promise<void> {
-    this.#notesBrowser ??= new NotesBrowser(this.#link, this);
+    this.#notesBrowser ??= new NotesBrowser(this.link, this);
     await this.#notesBrowser.open(this.boardArea.getPageNumber());
   }
 
   /** Hides the board in every connection state until the start is known, and with it the picture, which must not precede it. */
   #withholdBoard({ needsStart, isBoardWithheld = false }: { needsStart: boolean; isBoardWithheld?: boolean }): void {
-    if (this.#link.role === "teacher") return;
+    if (this.link.role === "teacher") return;
     this.boardArea.setWithheld(needsStart || isBoardWithheld);
     this.teacherTile.element.classList.toggle("is-withheld", needsStart || isBoardWithheld);
   }
 
   /** Returns the slot that this person holds. */
   findOwnSlot(): number | undefined {
-    const { role, user } = this.#link;
+    const { role, user } = this.link;
     return role === "teacher" ? 0 : this.slots.find((entry) => role === "student" && entry.user === user)?.slot;
   }
 
@@ -219,7 +219,7 @@ export class Room {
       tile.element.dataset.state = state;
       const name = current?.name ?? "";
       const hint = state === "speaking" ? "" : getString(`stage.${state}`);
-      tile.setPerson(current?.user === this.#link.user ? getString("you") : name, hint, name);
+      tile.setPerson(current?.user === this.link.user ? getString("you") : name, hint, name);
     }
     this.slots = slots;
     this.#stage.classList.toggle("is-empty", slots.length === 0);

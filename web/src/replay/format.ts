@@ -1,4 +1,4 @@
-/** Decodes the files of a recording (docs/recording.md). internal/recording/segment.go encodes their frames. */
+/** Decodes the files of a recording (internal/gateway/replay). internal/recording/segment.go encodes their frames. */
 
 import type { BoardChange, DueVideo } from "../shared/messages";
 import type { ClassEvent } from "../shared/types";

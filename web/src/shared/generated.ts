@@ -108,6 +108,12 @@ export type QuestionView =
   | "batch"
   | "shortlist";
 
+export type QuizKind =
+  | "single"
+  | "multiple"
+  | "numeric"
+  | "poll";
+
 export type QuizPhase =
   | "open"
   | "closed"

@@ -1,9 +1,16 @@
-/** The data types of quizzes and written questions. Options are numbered from 1. */
+/** The data types of quizzes and written questions. Options are numbered from 1. An answer's text is "B", "AC" or "9.81". */
 
-import type { QuestionOrder, QuestionStatus, QuestionView, QuizPhase, Refusal } from "./generated";
+import type { QuestionOrder, QuestionStatus, QuestionView, QuizKind, QuizPhase, Refusal } from "./generated";
 
 export interface QuizResults {
+  /** 0 unless the quiz has the kind "single". */
   correct: number;
+  /** Empty in a poll. */
+  correctText: string;
+  /** The distance from `correctText` up to which a number is correct, or empty. */
+  toleranceText: string;
+  answerCount: number;
+  correctCount: number;
   /** The number of students who chose each option. Elements beyond the quiz's options are 0. */
   counts: number[];
 }
@@ -12,6 +19,10 @@ export interface Quiz {
   /** The index of the event that opened it. */
   id: number;
   phase: QuizPhase;
+  quizKind: QuizKind;
+  /** What a correct answer gains, and what a wrong one loses. */
+  marks: number;
+  penalty: number;
   text: string;
   options: string[];
   /** 0 if only a request closes the quiz. */
@@ -20,6 +31,24 @@ export interface Quiz {
   closesAtUs: number;
   /** Present once `phase` is "revealed". */
   results?: QuizResults;
+  /** Of the values of `choiceText` that this session has got, those that `results` accept. */
+  correctOwnAnswers: string[];
+}
+
+/** A quiz as its teacher writes it. */
+export interface QuizDefinition {
+  /** Defaults to "single". */
+  quizKind?: QuizKind;
+  text: string;
+  /** Empty for the kind "numeric". */
+  options: string[];
+  /** The number of an option, or the text of an answer. It is empty in a poll. */
+  correct: number | string;
+  tolerance?: string;
+  /** Both are rounded to hundredths. `marks` of 0 stand for the default, which is 1. */
+  marks?: number;
+  penalty?: number;
+  durationMs: number;
 }
 
 export interface Question {
@@ -71,9 +100,11 @@ export interface QuestionSettings {
 }
 
 export type PromptRequest =
-  | { kind: "openQuiz"; text: string; options: string[]; correct: number; durationMs: number }
+  | ({ kind: "openQuiz" } & QuizDefinition)
   | { kind: "closeQuiz" | "cancelQuiz" | "readQuiz"; quiz: number }
   | { kind: "answerQuiz"; quiz: number; choice: number }
+  /** `choice` is the text of an answer. A number can have a decimal comma, and the digits of any script. */
+  | { kind: "answerQuiz"; quiz: number; choice: string; quizKind: QuizKind }
   | { kind: "askQuestion"; text: string }
   /** "listQuestions" reads those after `question`, and "dismissQuestions" discards those up to it. */
   | { kind: "listQuestions" | "publishQuestion" | "dismissQuestion" | "dismissQuestions"; question: number }
@@ -98,8 +129,9 @@ export type PromptRefusal = Extract<
 >;
 
 export interface PromptAnswer {
-  /** After "answerQuiz" and "readQuiz", the student's recorded answer, or 0. */
+  /** After "answerQuiz" and "readQuiz", the student's recorded option or 0, and the text of any recorded answer. */
   choice?: number;
+  choiceText?: string;
   /** After "readQuiz" of the teacher or a moderator, the results so far. */
   results?: QuizResults;
   /** After "listQuestions". */

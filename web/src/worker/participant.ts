@@ -77,6 +77,8 @@ interface Exports {
   addPoint(x: number, y: number, pressure: number): void;
   setPromptFields(quiz: number, choice: number, question: number, durationMs: number, ...text: Span): void;
   addQuizOption(...text: Span): void;
+  setQuizScoring(marks: number, penalty: number, ...kind: Span): void;
+  setChoiceText(isTolerance: boolean, ...text: Span): boolean;
   setQuestionQuery(...viewAndOrder: [...Span, ...Span]): void;
   submit(
     now: number,
@@ -314,9 +316,10 @@ export class Participant {
 
   #setPromptFields(request: FloorRequest): void {
     const quiz = request.kind === "openQuiz" ? request : undefined;
+    const choice = "choice" in request ? request.choice : (quiz?.correct ?? 0);
     this.#exports.setPromptFields(
       checkRange("quiz", "quiz" in request ? request.quiz : 0, 0xffffffff),
-      checkRange("choice", "choice" in request ? request.choice : (quiz?.correct ?? 0), 0xff),
+      checkRange("choice", typeof choice === "string" ? 0 : choice, 0xff),
       checkRange("question", "question" in request ? request.question : 0, 0xffffffff),
       checkRange("durationMs", quiz?.durationMs ?? 0, 0xffffffff),
       ...this.#writeBytes(encoder.encode("text" in request ? request.text : "")),
@@ -324,6 +327,18 @@ export class Participant {
     if (request.kind === "listQuestionGroups")
       this.#exports.setQuestionQuery(...this.#writeTextPair(request.view, request.order));
     for (const option of quiz?.options ?? []) this.#exports.addQuizOption(...this.#writeBytes(encoder.encode(option)));
+    this.#exports.setQuizScoring(
+      checkRange("marks * 100", Math.round(100 * (quiz?.marks ?? 0)), 0xffffffff),
+      checkRange("penalty * 100", Math.round(100 * (quiz?.penalty ?? 0)), 0xffffffff),
+      ...this.#writeBytes(encoder.encode(("quizKind" in request && request.quizKind) || "single")),
+    );
+    if (typeof choice === "string") this.#setChoiceText(false, choice);
+    this.#setChoiceText(true, String(quiz?.tolerance ?? ""));
+  }
+
+  #setChoiceText(isTolerance: boolean, text: string): void {
+    if (text !== "" && !this.#exports.setChoiceText(isTolerance, ...this.#writeBytes(encoder.encode(text))))
+      throw new InvalidRequestError(this.#lastError);
   }
 
   /** Copies `bytes` into the module's input buffer, where they stay until the next write. */

@@ -1,0 +1,23 @@
+# Slides freeze the video on a link that just carries it
+
+**Found by** an independent, model-run check of clients' records: at 760 kbit/s without loss, with a new slide every 8 s, the video was frozen for over 10% of the time.
+
+**Cause.** A shown slide that was not prefetched took half of the video's budget, and the choice of the layer ignored that.
+
+**Failed attempt.** A quarter ends the freeze, but narrow links then wait over 15 s for the slide, which fails two other tests.
+
+**Fix.** A slide reserves the rate that its deadline needs, up to half of the budget, and video is chosen from the rest. The next slide's deadline
+assumes that a page lasts as long as the previous one. Before, narrow links got that slide at 48 kbit/s, and lagged a whole page behind.
+
+`scenarios/recording.yaml` sends 150 KB every 9 s. Measured on real processes on three CPUs, one run each:
+
+| Rule | `slides_per_page_turn` (limit 0.99) | Teacher's video frozen, fair / poor links | Speakers' video frozen, fair / poor |
+|---|---|---|---|
+| Before | 0.987 | 0.9 / 1.4% | 2.9 / 9.4% |
+| Video leaves half to a missing shown slide | 0.987 | 0.6 / 1.4% | 4.8 / 12.7% |
+| The same with three quarters | 1.003 | 5.6 / 2.1% | 7.7 / 9.1% |
+| **Half, also for the next slide's deadline** | 1.000 | 1.2 / 1.7% | 3.2 / 15.6% |
+
+The speakers' video pays for it while pages turn that fast.
+
+**Test.** `TestSlidesFreezeNoVideoOnALinkThatJustCarriesIt`.

@@ -1,0 +1,43 @@
+/** Shows a quiz's text with its TeX formulas. A formula stays as its source until the renderer has loaded. */
+
+import { loadAssetUrl } from "../lib/assets";
+import { createElement } from "./dom";
+
+/** A single "$" has no space on its inner side, and no digit follows the closing one. So two prices are no formula. */
+const FORMULA_PATTERN = /(\\\(.+?\\\)|\\\[.+?\\\]|\$\$[^$]+\$\$|\$[^\s$](?:[^$\n]*[^\s$])?\$(?!\d))/s;
+
+let rendererPromise: Promise<typeof import("./tex")> | undefined;
+
+/** After a failure, the next formula tries again. */
+function loadRenderer(): Promise<typeof import("./tex")> {
+  rendererPromise = Promise.all([loadAssetUrl("tex.js"), loadAssetUrl("tex.css")]).then(([scriptUrl, href]) => {
+    document.head.append(createElement("link", { rel: "stylesheet", href }));
+    return import(scriptUrl);
+  });
+  rendererPromise.catch(() => {
+    rendererPromise = undefined;
+  });
+  return rendererPromise;
+}
+
+async function loadAndRender(element: HTMLElement, formula: string): Promise<void> {
+  // A browser without MathML would show a fraction's digits side by side.
+  if (!("MathMLElement" in globalThis)) return;
+  const { renderFormula } = await (rendererPromise ?? loadRenderer());
+  const delimiterLength = /^\$[^$]/.test(formula) ? 1 : 2;
+  renderFormula(element, formula.slice(delimiterLength, -delimiterLength), /^(\$\$|\\\[)/.test(formula));
+}
+
+export function hasFormula(text: string): boolean {
+  return FORMULA_PATTERN.test(text);
+}
+
+/** Returns the children of an element that shows `text`. */
+export function createTextWithFormulas(text: string): (string | HTMLElement)[] {
+  return text.split(FORMULA_PATTERN).map((part, index) => {
+    if (index % 2 === 0) return part;
+    const element = createElement("span", { class: "formula", dir: "ltr" }, part);
+    loadAndRender(element, part).catch(console.warn);
+    return element;
+  });
+}
