@@ -113,8 +113,6 @@ func RunGenerator(ctx context.Context, plan *scenario.Plan, options GeneratorOpt
 		return err
 	}
 	heap := manageHeap(ctx, len(message.Clients))
-	// Each loop raises this by two. More processors would only let the collector take CPUs from other processes.
-	runtime.GOMAXPROCS(1)
 	cluster, err := config.Load(options.Cluster)
 	if err != nil {
 		return err
@@ -178,6 +176,8 @@ func (g *generator) runClients(ctx context.Context, decoder *json.Decoder, encod
 		poller := impair.NewPoller(inner, origin)
 		g.loops = append(g.loops, &clientLoop{Loop: transport.NewLoop(poller), poller: poller, group: population.NewGroup(origin)})
 	}
+	// A loop keeps its processor, and the joins and the collector need others. More would only let it take CPUs from other processes.
+	runtime.GOMAXPROCS(2 * len(g.loops))
 	triggers := make(chan trigger, len(g.loops)*len(g.plan.Faults))
 	for _, loop := range g.loops {
 		loop.group.SetClock(udp.Now)
