@@ -47,6 +47,8 @@ var ErrClassEnded = errors.New("the class, or this session in it, has ended")
 type Options struct {
 	// Region selects the relays. It defaults to the gateway's region.
 	Region string
+	// ClassName selects a class of the token's course. It defaults to the current lesson.
+	ClassName string
 	// Video defaults to all layers of the teacher's video, and the speakers' video.
 	Video      *VideoPreference
 	HTTPClient *http.Client
@@ -116,7 +118,8 @@ func Join(ctx context.Context, gatewayURL, token string, options Options) (*Clie
 		writers = append(writers, &api.Client{GatewayURL: url, HTTPClient: options.HTTPClient, AdminToken: token})
 	}
 	return connectClient(options, writers, func(fingerprint Fingerprint) (*JoinReply, error) {
-		reply, _, err := api.JoinAny(ctx, gateways, api.Request{Token: token, Fingerprint: fingerprint, Region: options.Region})
+		request := api.Request{Token: token, Class: options.ClassName, Fingerprint: fingerprint, Region: options.Region}
+		reply, _, err := api.JoinAny(ctx, gateways, request)
 		return reply, err
 	})
 }

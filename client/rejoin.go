@@ -55,7 +55,7 @@ func (c *Client) startRejoin(now Instant) bool {
 // requestRejoin returns nil if a gateway refuses the token, or the client closes.
 func (c *Client) requestRejoin(ticket string) *JoinReply {
 	request := api.Request{Token: c.gateways[0].AdminToken, Fingerprint: c.rejoin.fingerprint, Region: c.options.Region}
-	request.RejoinTicket = ticket
+	request.Class, request.RejoinTicket = c.GetClass().Name, ticket
 	for {
 		if _, err := receiveValue(c.session, c, time.After(rand.N(maxRejoinDelay))); err != nil {
 			return nil

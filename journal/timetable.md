@@ -31,9 +31,13 @@ So each request checks the class's course, and then fixes its ID. The current le
 
 | Option | Result |
 |---|---|
-| Filter the replies | The data stays on disk and in every later backup. Recordings still work so (K95), because their objects are immutable |
+| Filter the replies | The data stays on disk and in every later backup |
 | The state machine rewrites the files | It cannot read them, and a read in the apply loop would stall the shard |
 | **A gateway proposes the changed chunks** | Chosen. The count of audit records is the version that it compares, and already makes a snapshot transfer fetch the files again |
 
-Deleting a question would shift every later byte of a file of many megabytes. It is overwritten with spaces, so an erasure writes at most 4 chunks of 32 KiB in the seeded test.
+Deleting a question would shift every later byte of a file of many megabytes. It is overwritten in place, so an erasure writes at most 4 chunks of 32 KiB in the seeded test.
 No index leads from a student to classes, because it would itself be personal data in the directory. So an erasure reads every report.
+
+Recordings at first only filtered their replies, because an object's path is the hash of its content. But the redaction is deterministic, so each recorder replaces its own objects, and all arrive at the same paths.
+A redacted grant no longer names its speaker, so a voice with a blank speaker counts as erased. Otherwise a recorder that was down could copy it back.
+The first filler was a space. A published question of spaces does not decode, which destroyed a segment in the test on real processes. The filler is now an asterisk, and each replacement is decoded before it is stored.

@@ -3,8 +3,11 @@ package main
 import (
 	"bytes"
 	"compress/gzip"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -17,7 +20,6 @@ import (
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/dev/synth"
 	"zuhra.academy/classroom/internal/floor/attendance"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/recording"
 )
 
@@ -60,16 +62,22 @@ func TestErasureRemovesOneStudentFromRepliesAndReplicas(t *testing.T) {
 
 	absent := c.cluster.Config.GetNodes(config.RoleFloor)[2]
 	requireSuccess(t, c.cluster.KillNode(absent.ID))
-	for _, user := range []string{"erased-student", "erased-viewer"} {
-		requireOutput(t, c.cluster, "student erase "+user, "Erased from class")
-		requireCommandFailure(t, c.cluster, "student erase "+user, "no class has data")
+	requireOutput(t, c.cluster, "student erase erased-viewer", "Erased from class")
+	requireSuccess(t, c.cluster.KillNode(c.recorders[1].ID))
+	requireOutput(t, c.cluster, "student erase erased-student", "Erased from class")
+	requireCommandFailure(t, c.cluster, "student erase erased-student", "no class has data")
+	waitUntil(t, "the running recorder has obeyed", func() bool { return !c.hasErasedData(t, 0) })
+	requireSuccess(t, errors.Join(c.cluster.StartNode(absent.ID), c.cluster.StartNode(c.recorders[1].ID)))
+	admin := c.cluster.GetAdminClient()
+	boardURL := admin.GatewayURL + api.ClassesPath + "/" + className + "/board.pdf"
+	if status, _, reply := sendEndpointRequest(t, http.MethodGet, boardURL, admin.AdminToken, "", ""); status != http.StatusOK {
+		t.Errorf("the redacted board has status %d: %s", status, reply)
 	}
-	requireSuccess(t, c.cluster.StartNode(absent.ID))
 	requireOutput(t, c.cluster, "class audit "+className, "erase")
 	waitForOutput(t, c.cluster, "class events", api.EventRecordingReady)
 	waitForOutput(t, c.cluster, "class events", api.EventAttendanceFinalized)
-	waitUntil(t, "no recorder has the voice", func() bool {
-		return !c.hasTrack(t, 0, recording.TrackVoices) && !c.hasTrack(t, 1, recording.TrackVoices)
+	c.waitForRecorders(t, "both have the same objects, and none of an erased student", func(node api.NodeStatus) bool {
+		return !c.hasErasedData(t, 0) && !c.hasErasedData(t, 1) && len(node.Report.Recorder.UnsavedClasses) == 0
 	})
 	backupPath := filepath.Join(t.TempDir(), "backup")
 	waitUntil(t, "the restarted replica has written a backup", func() bool {
@@ -87,11 +95,17 @@ func TestErasureRemovesOneStudentFromRepliesAndReplicas(t *testing.T) {
 	if strings.Contains(c.readServedText(t), "erased-") {
 		t.Error("the API serves the ID of an erased student")
 	}
-	var remnant error
-	for _, object := range c.readObjects(t, 0) {
-		if strings.Contains(object.Path, string(recording.TrackViews)) && bytes.Contains(object.Data, []byte("erased-viewer")) {
-			remnant = fmt.Errorf("the object %s names an erased student", object.Path)
-		}
+}
+
+// hasErasedData reports whether a recorder stores a voice, or an object that names an erased student.
+func (c *recordedClass) hasErasedData(t *testing.T, recorderIndex int) bool {
+	objects := c.readObjects(t, recorderIndex)
+	stored := requireValue(json.Marshal(requireValue(recording.MergeObjects(objects))[0].Entries))
+	for _, entry := range requireValue(recording.MergeObjects(objects))[0].Entries {
+		stored = append(stored, entry.Checkpoint...)
 	}
-	knownbug.ExpectFailure(t, "K95", remnant)
+	for _, object := range objects {
+		stored = append(stored, object.Data...)
+	}
+	return bytes.Contains(stored, []byte("erased-")) || c.hasTrack(t, recorderIndex, recording.TrackVoices)
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"zuhra.academy/classroom/client"
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
 	localcluster "zuhra.academy/classroom/internal/dev/cluster"
@@ -97,6 +98,8 @@ func TestCourseTokenOpensOnlyTheClassesOfItsCourse(t *testing.T) {
 		t.Errorf("the token joins class %d and lists %d, expected %d", reply.Class.ID, listed.ID, current.ID)
 	}
 	requireValue(teacher.GetAttendance(ctx, "monday", earlier.ID))
+	_, err := client.Join(ctx, teacher.GatewayURL, teacher.AdminToken, client.Options{ClassName: "monday"})
+	requireGatewayError(t, err, api.CodeForbidden)
 
 	session := api.Client{GatewayURL: teacher.GatewayURL, HTTPClient: teacher.HTTPClient, AdminToken: reply.SessionToken}
 	getError := func(_ any, err error) error { return err }

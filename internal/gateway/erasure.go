@@ -97,7 +97,7 @@ func (g *Gateway) eraseFromClass(ctx context.Context, record directory.ClassReco
 		return studentAbsent, nil
 	}
 	for outcome := studentAbsent; ; {
-		erasure, isArchived, err := g.planErasure(ctx, record, user)
+		erasure, hasEnded, err := g.planErasure(ctx, record, user)
 		if err != nil {
 			return outcome, newUnavailableError(err)
 		}
@@ -106,7 +106,8 @@ func (g *Gateway) eraseFromClass(ctx context.Context, record directory.ClassReco
 		switch {
 		case err != nil || !isInFiles && !isInRecording:
 			return outcome, err
-		case !isArchived && (!record.Ended || time.Since(convertUnixSeconds(record.EndUnixSeconds)) < minErasureAge):
+		case !erasure.WasArchived && (!hasEnded || !record.Ended ||
+			time.Since(convertUnixSeconds(record.EndUnixSeconds)) < minErasureAge):
 			return studentPending, nil
 		case isInRecording:
 			record, err = g.eraseFromRecording(ctx, record, user)
@@ -128,10 +129,10 @@ func (g *Gateway) commitErasure(ctx context.Context, record directory.ClassRecor
 	return nil
 }
 
-// planErasure returns an erasure without chunks if the files of record do not name user.
+// planErasure returns an erasure without chunks if the files of record do not name user, and whether the class has ended in its shard.
 func (g *Gateway) planErasure(
 	ctx context.Context, record directory.ClassRecord, user class.UserID,
-) (erasure floor.Erasure, isArchived bool, err error) {
+) (erasure floor.Erasure, hasEnded bool, err error) {
 	report, err := g.config.Directory.ReadLifecycle(ctx, record.Route)
 	if err != nil {
 		return erasure, false, err
@@ -144,7 +145,7 @@ func (g *Gateway) planErasure(
 		return data, err
 	})
 	erasure.AuditCount, erasure.Actor, erasure.WasArchived = report.AuditCount, GetActor(ctx), report.IsArchived
-	return erasure, report.IsArchived, err
+	return erasure, report.HasEnded, err
 }
 
 // isInRecording reports whether the recording of record may still show user. It needs every recorder, because each can have other views.

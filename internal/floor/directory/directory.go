@@ -184,6 +184,10 @@ func (d *Directory) changeRecord(command *Command, conditions replicated.Conditi
 		}
 	}
 	record.IsDeleted = record.IsDeleted || command.Operation == OperationMarkDeleted
+	if record.IsDeleted {
+		// Recorders remove the whole class, so nothing needs these students' IDs.
+		record.Recording.ErasedUsers, record.Recording.HiddenUsers = nil, nil
+	}
 	d.digest = 0
 	return []ClassRecord{*record}
 }

@@ -16,7 +16,7 @@ import (
 const (
 	// OperationAddMilestones appends an event for each of Milestones that the class Route.ID lacks.
 	OperationAddMilestones Operation = iota + 60
-	// OperationListUnsettled reads up to EndedPageLength ended classes that lack MilestoneSettled, the last to end first.
+	// OperationListUnsettled reads up to maxUnsettledCount ended classes that lack MilestoneSettled, the least advanced first.
 	OperationListUnsettled
 	// OperationListEvents reads up to EventPageLength events after AfterEvent.
 	OperationListEvents
@@ -27,7 +27,8 @@ const (
 
 const (
 	// EventPageLength bounds the events of one OperationListEvents.
-	EventPageLength = 100
+	EventPageLength   = 100
+	maxUnsettledCount = 500
 	// deliveryLeaseSeconds is the time after its last claim at which another gateway replaces the one that sends webhooks.
 	deliveryLeaseSeconds = 4
 	// backlogSeconds covers the time between the configuration of webhooks and the first claim.
@@ -98,9 +99,11 @@ func (d *Directory) applyEventCommand(entryIndex uint64, command *Command, condi
 		d.version.AdmitEntry(entryIndex)
 		d.addMilestones(command.Route.ID, command.Milestones, conditions)
 	case OperationListUnsettled:
-		for _, id := range slices.Backward(d.events.Unsettled[max(len(d.events.Unsettled)-EndedPageLength, 0):]) {
+		for _, id := range d.events.Unsettled {
 			result.Records = append(result.Records, d.entries[d.indexByID[id]].Record)
 		}
+		slices.SortStableFunc(result.Records, func(a, b ClassRecord) int { return cmp.Compare(a.Milestones, b.Milestones) })
+		result.Records = result.Records[:min(len(result.Records), maxUnsettledCount)]
 	case OperationClaimDelivery:
 		d.version.AdmitEntry(entryIndex)
 		if d.events.claimDelivery(command, conditions.UnixSeconds) {

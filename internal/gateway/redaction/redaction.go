@@ -1,4 +1,4 @@
-// Package redaction removes one student's ID, name, answers and questions from a class's files and events. It leaves bans and audit
+// Package redaction removes one student's ID, name, answers and questions from a class's files. It leaves bans and audit
 // records, which the academy needs to keep its decisions in force.
 package redaction
 
@@ -22,43 +22,9 @@ const maxPageReadCount = 8
 // ReadFile returns a file of one class, or nil if it does not exist. It must be safe for concurrent use.
 type ReadFile func(floor.FileID) ([]byte, error)
 
-// blankTexts overwrites each text with as many spaces. The later bytes of its file thus keep their offsets, and few chunks change.
-func blankTexts(texts ...*string) {
-	for _, text := range texts {
-		*text = strings.Repeat(" ", len(*text))
-	}
-}
-
 // IsRedacted reports whether an erasure has blanked question.
 func IsRedacted(question *questions.ExportedQuestion) bool {
-	return strings.Trim(string(question.User)+question.Text, " ") == ""
-}
-
-// RedactState blanks the slots and the published question of users, and reports whether state had any.
-func RedactState(state *class.State, users ...class.UserID) (isChanged bool) {
-	for index := range state.Stage {
-		if slot := &state.Stage[index]; slices.Contains(users, slot.User) {
-			blankTexts((*string)(&slot.User), &slot.Name)
-			isChanged = true
-		}
-	}
-	if question := &state.Prompts.Question; slices.Contains(users, question.User) {
-		blankTexts((*string)(&question.User), &question.Name, &question.Text)
-		isChanged = true
-	}
-	return isChanged
-}
-
-// RedactEvent is RedactState for an event. It modifies nothing that event points to.
-func RedactEvent(event class.Event, users ...class.UserID) class.Event {
-	if slices.Contains(users, event.User) {
-		blankTexts((*string)(&event.User), &event.Name)
-	}
-	if event.Question != nil && slices.Contains(users, event.Question.User) {
-		event.Question = new(*event.Question)
-		blankTexts((*string)(&event.Question.User), &event.Question.Name, &event.Question.Text)
-	}
-	return event
+	return strings.Trim(string(question.User)+question.Text, "*") == ""
 }
 
 // planner collects the chunks of one erasure.
@@ -135,7 +101,7 @@ func (p *planner) redactQuestions(data []byte) ([]byte, error) {
 	}
 	for index := range export.Questions {
 		if question := &export.Questions[index]; isOwn(*question) {
-			blankTexts((*string)(&question.User), &question.Name, &question.Text, &question.Reply)
+			class.BlankTexts((*string)(&question.User), &question.Name, &question.Text, &question.Reply)
 		}
 	}
 	return floor.EncodeBody(&export), nil
@@ -143,8 +109,11 @@ func (p *planner) redactQuestions(data []byte) ([]byte, error) {
 
 func (p *planner) redactBoard(data []byte) ([]byte, error) {
 	state, err := class.DecodeState(data)
-	if err != nil || !RedactState(&state, p.user) {
+	if err != nil || !class.RedactState(&state, p.user) {
 		return nil, err
 	}
-	return class.AppendState(nil, &state), nil
+	// The result replaces the only copy, so it must decode.
+	redacted := class.AppendState(nil, &state)
+	_, err = class.DecodeState(redacted)
+	return redacted, err
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/gateway/redaction"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/recording"
 	"zuhra.academy/classroom/internal/timeline"
@@ -28,28 +27,7 @@ func (b *fileBuilder) readEvents(ctx context.Context, epoch link.LogEpoch, numbe
 	if err != nil {
 		return nil, nil, err
 	}
-	if hidden := b.record.Recording.HiddenUsers; len(hidden) > 0 {
-		for index := range part.Entries {
-			if err := redactEntry(&part.Entries[index], hidden); err != nil {
-				return nil, nil, err
-			}
-		}
-	}
 	return encodeEvents(part.Entries, recording.GetSegmentStart(number))
-}
-
-func redactEntry(entry *recording.Entry, users []class.UserID) error {
-	if entry.Event != nil {
-		entry.Event = new(redaction.RedactEvent(*entry.Event, users...))
-	}
-	if entry.Checkpoint == nil {
-		return nil
-	}
-	state, err := class.DecodeState(entry.Checkpoint)
-	if err == nil && redaction.RedactState(&state, users...) {
-		entry.Checkpoint = class.AppendState(nil, &state)
-	}
-	return err
 }
 
 // encodeEvents returns the page's events for the state at start, and for the entries from then on. Each result is a JSON array of

@@ -81,7 +81,7 @@ func (b *fileBuilder) buildFile(ctx context.Context, name string) (File, error) 
 	return File{}, ErrNoFile
 }
 
-// readPart omits the erased voices, which a recorder may still have, and after an erasure also those whose speaker is unknown.
+// readPart omits what is erased, which a recorder may still have, and after an erasure also the voices whose speaker is unknown.
 func (b *fileBuilder) readPart(
 	ctx context.Context, epoch link.LogEpoch, numbers []uint32, tracks ...recording.Track,
 ) (*recording.Part, error) {
@@ -89,12 +89,18 @@ func (b *fileBuilder) readPart(
 	if err != nil {
 		return nil, err
 	}
-	erased := b.record.Recording.ErasedUsers
+	erased, hidden := b.record.Recording.ErasedUsers, b.record.Recording.HiddenUsers
+	for index := range objects {
+		objects[index], err = recording.RedactObject(objects[index], hidden)
+		if err != nil {
+			return nil, err
+		}
+	}
 	parts, err := recording.MergeObjects(slices.DeleteFunc(objects, func(object recording.Object) bool {
 		// MergeObjects reports an invalid path.
 		key, _ := recording.ParsePath(object.Path)
 		user, isVoice := b.summaries.FindSpeaker(key)
-		return isVoice && len(erased) > 0 && (user == "" || slices.Contains(erased, user))
+		return isVoice && len(erased) > 0 && (user == "" || slices.Contains(erased, user) || recording.IsRedactedSpeaker(user, hidden))
 	}))
 	return append(parts, &recording.Part{})[0], err
 }

@@ -103,6 +103,8 @@ func New(config Config) *Archive {
 
 // AddObject queues object for the store.
 func (a *Archive) AddObject(id class.ID, object recording.Object) {
+	// An object that cannot be decoded is stored as it is.
+	object, _ = recording.RedactObject(object, a.getHiddenUsers(id))
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	switch {

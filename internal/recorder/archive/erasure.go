@@ -15,7 +15,7 @@ import (
 // SetRecordingSettings has the objects removed that settings erase, now and whenever the class gets further objects.
 func (a *Archive) SetRecordingSettings(id class.ID, settings floordirectory.RecordingSettings) {
 	a.runLocked(func() {
-		if !settings.IsDeleted && len(settings.ErasedUsers) == 0 {
+		if !settings.IsDeleted && len(settings.ErasedUsers)+len(settings.HiddenUsers) == 0 {
 			delete(a.erasures, id)
 		} else if a.erasures[id].Revision != settings.Revision {
 			a.erasures[id], a.uncheckedErasures[id] = settings, true
@@ -29,17 +29,19 @@ func (a *Archive) newErasureFilter(ctx context.Context, id class.ID) (isErased f
 	var settings floordirectory.RecordingSettings
 	a.runLocked(func() { settings = a.erasures[id] })
 	var summaries recording.Summaries
-	if len(settings.ErasedUsers) > 0 && !settings.IsDeleted {
+	if len(settings.ErasedUsers)+len(settings.HiddenUsers) > 0 && !settings.IsDeleted {
 		_, summaries, err = a.readClassCatalog(ctx, id, false)
 	}
 	return func(key recording.Key) bool {
 		user, _ := summaries.FindSpeaker(key)
-		return settings.IsDeleted && key.Track != recording.TrackViews || slices.Contains(settings.ErasedUsers, user)
+		return settings.IsDeleted && key.Track != recording.TrackViews || slices.Contains(settings.ErasedUsers, user) ||
+			recording.IsRedactedSpeaker(user, settings.HiddenUsers)
 	}, err
 }
 
 // enforceErasures runs until ctx is canceled. It has its own goroutine, because one class can take seconds.
 func (a *Archive) enforceErasures(ctx context.Context) {
+	redactedCounts := map[class.ID]int{}
 	for ticks := time.Tick(a.config.Interval); ; {
 		select {
 		case <-ticks:
@@ -49,7 +51,7 @@ func (a *Archive) enforceErasures(ctx context.Context) {
 		var ids []class.ID
 		a.runLocked(func() { ids, a.uncheckedErasures = slices.Collect(maps.Keys(a.uncheckedErasures)), map[class.ID]bool{} })
 		for _, id := range ids {
-			if err := a.removeErasedObjects(ctx, id); err != nil && ctx.Err() == nil {
+			if err := errors.Join(a.removeErasedObjects(ctx, id), a.redactClass(ctx, id, redactedCounts)); err != nil && ctx.Err() == nil {
 				a.config.Logger.Warn("erasure in a recording failed, and will be repeated", "class", id, "error", err)
 				a.runLocked(func() { a.uncheckedErasures[id] = true })
 			}
