@@ -24,3 +24,10 @@ The figure is the generators' CPU time divided by the servers' in the same run, 
   A viewer that dials, fails over or waits for an answer is batched as before. Most batches now have no timer, so the share of late timers rests on 5 timers a viewer-second instead of 29.
 - **Checksums.** Each viewer still computes the checksum of every payload that it has decrypted and restored.
 - **Wrong guess:** the player and the routes had 37% of the profile, so a sixth of the calls would save 30%. Much of that was the first access to memory, which moved to the remaining calls.
+
+## Timers that did not fire
+
+Once handshakes ran inside the loops, the generator's first joins were up to 800 ms late in about one run of three, which voided it.
+The first guess, too few processors, was a fault too, but not this one. A loop that stopped parking ran on the thread that had waited in the runtime's poller,
+and that thread was also the one that watched the timers of idle processors. The loop never woke another, so a `time.Sleep` of 30 ms could last over 3 s (measured in a test).
+The handshakes' goroutines had hidden this. Relays and cores use the same poller. A loop now calls `runtime.Gosched` once when it stops parking.

@@ -4,6 +4,7 @@ package udp
 
 import (
 	"os"
+	"runtime"
 	"time"
 	"unsafe"
 
@@ -58,5 +59,7 @@ func (p *epollPoller) stopParking() {
 	if p.parkFile != nil {
 		_ = p.parkFile.Close()
 		p.parkFile = nil
+		// This thread was the one that watched the timers of idle processors. Unlike yieldLocally, Gosched wakes a successor.
+		runtime.Gosched()
 	}
 }
