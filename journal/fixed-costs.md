@@ -30,3 +30,44 @@ The second cluster has two CPUs, so its floor nodes had one processor before, an
 
 **Cores have gained nothing.** A core wakes 500 times a second, and its profile is flat: sends 22%, task switches 14%, the control connections and their threads 20%. Each remaining option
 costs the stage or failover some time, and none was built: a wake interval of 4 ms, batches of 40 ms to a hub's second parent, lazy acknowledgements between cores, and fewer probes of floor control.
+
+## A second pass, for the headline
+
+**Problem.** With 900 viewers of `bench.yaml`, floor nodes, cores and gateways took half of the servers' time. A count of one second showed why: the three floor nodes
+received 900 messages and made about 160 syncs, for 28 strokes. In a storm, nearly every hand from a lossy link had a Raft round of its own.
+
+`perf` divided the floor nodes' 300 millicores as follows: writing and syncing 68, the runtime's monitor thread 48, Raft's goroutine 48, sending 37, receiving 36,
+threads that look for work 35, and the state machines 18. Encoding took 5% and the collector less, so neither was changed.
+
+Each row adds one change to the row above. The figures are millicores, as means of the six phases of `experiments/measure-phases.py`, in three alternating runs on a
+busy machine. The relays' code is the same in all rows, so the ratio to their time removes most of the noise.
+
+| Measured | Floor | Floor in the storms | Floor ÷ relays | Cores | Gateways |
+|---|---|---|---|---|---|
+| `830a142` | 293, 305, 311 | 383, 405, 438 | 0.52, 0.52, 0.52 | 246, 262, 258 | 38, 44, 41 |
+| Visits, ticks and a storm's hands share rounds | 266, 293, 250 | 334, 359, 298 | 0.46, 0.45, 0.42 | 265, 300, 259 | 43, 46, 40 |
+| A heartbeat's response waits for the next packet to its node | 254, 278, 247 | 315, 347, 312 | 0.42, 0.42, 0.44 | 276, 284, 251 | 42, 44, 38 |
+| A timer slack of 2 ms | 206, 208, 196 | 256, 241, 231 | 0.36, 0.35, 0.34 | 258, 258, 261 | 43, 39, 41 |
+| Gateways probe idle shards every 250 ms, and connections report progress every 400 ms | 196, 219, 198 | 247, 273, 249 | 0.36, 0.36, 0.34 | 251, 279, 263 | 33, 37, 37 |
+
+- **Shared rounds.** The kind of a proposal says how long the leader may hold it: not at all, until 20 ms after the last round, or until the next heartbeat. So a storm has at most
+  50 rounds a second in a shard, whatever its size, and a teacher's request still waits for nothing. That is what the earlier attempt at [paced rounds](floor-isolation.md) lacked.
+  The p99 of a hand rose from 152 to 165 ms on clean links, and from 438 to 442 ms on bad ones (simulated, 30 seeds).
+- **Timer slack.** During a sync, the monitor polled every 20 µs, took the only processor away, and woke another thread for it. With the slack, most syncs end before it looks.
+- **A wrong guess.** Visits seemed to make 23 log entries a second. Two thirds of those messages were copies, because a client that has been idle sends to every replica. It no longer does so for visits.
+
+| Rejected | Result |
+|---|---|
+| Stamps wait whenever strokes are under 500 ms apart | 3 of about 45 rounds a second less. More answers came 150 ms later, and freezes on fair links in `rolling-restart.yaml` went from 1.4 to 1.7% (48 seeds, within the noise), which failed a test on its eight seeds |
+| Lazy acknowledgements between cores | Cores ÷ relays stayed at 0.45 |
+| A slack of 5 ms | Floor ÷ relays 0.33 instead of 0.35, but a slow sync would stop the node for up to 10 ms |
+| One processor for a gateway | 5 millicores less, but WHEP media would wait behind image conversions |
+| The third replica syncs lazily (not built) | 10% (estimated), and a commit would no longer take the faster of two followers |
+| A write-ahead log that is filled with zeros first (not built) | It would help only until Pebble recycles its logs, which is a benchmark's case and not a lesson's |
+
+**Roofline.** Thirty strokes a second need 90 syncs, and failure detection needs 150 packets. At this machine's 400 µs for a sync and 100 µs for a packet, and with
+seven packets for each stroke, that is about 75 millicores (estimated). The rest is the cores' probes, the rounds of stamps and of the directory, and the cold caches of each wake-up.
+
+**Cores have gained nothing again, and the aim of half was missed for all three roles.** A core's cost is media. The two make 4,200 sends a second (simulated): 35% to the stage, 28% to hubs, 28% to each other and 9% to backups.
+The kernel's part of those and of the 1,000 wake-ups is 110 millicores, which is the roofline at this delay. Sending video and silent frames only with the next spoken one would save about
+15% of the sends (estimated), which is 1% of the servers' time. It was not built, because the stage has no delay to spare.

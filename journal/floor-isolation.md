@@ -72,11 +72,26 @@ The share of a link with a round trip of 70 ms that one transfer uses (simulated
 | 1 Gbit/s | 10% | 77% |
 
 The first version stored a whole window of parts in one write, behind which all logs wait. `TestSnapshotsMoveOneClassAtATime` caught that.
-A backlog of log entries, which is at most two snapshot intervals long, still moves at 1 MiB per round trip.
+
+**The log's window.** Raft's own window is fixed, and was 1 MiB. That also limited a storm to 15 MB/s at a round trip of 70 ms. It is now 32 MiB, and `append_window.go`
+holds back what exceeds the bytes that the follower has acknowledged in the last 300 ms. A backlog uses 94% of 20 Mbit/s, 92% of 100 and 85% of 500 (simulated,
+`TestLogBacklogFillsMostOfALongLink`). The follower passes one large append to each write, so other groups wait no longer than before.
 
 **Elections (K50).** Heartbeats waited behind that backlog. It now takes the bulk connection, and so do later appends until it is acknowledged.
 That turns 8 needless elections into none (simulated, `TestSlowCatchUpCausesNoElection`). The test could not have passed as it was, because it also counted
 the election of the shard whose leader it kills.
+
+## Snapshots that write only what has changed
+
+Every tick changes a running class, so each snapshot of a shard wrote all of its largest class.
+
+| Option | Result |
+|---|---|
+| One key for each page of members | Not built. It changes the encoding of a part, which transfers and backups share, and does nothing for a board |
+| Compare segments at fixed offsets | Not built. One more byte near the start moves all others |
+| Split the part by its content, and list the segments in a manifest (chosen) | After one stroke, a snapshot writes 0.44 MB of a 4.4 MB board (simulated) |
+
+A storm changes every member, so the snapshot after it is still whole. So is the first one after a start or a transfer, because the digests are only in memory.
 
 ## What the searches found
 

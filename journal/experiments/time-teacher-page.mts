@@ -9,6 +9,7 @@ import { execFileSync } from "node:child_process";
 import { setTimeout as sleep } from "node:timers/promises";
 import { launchBrowser } from "../../web/test/support/browser";
 import { binary, runInScope } from "../../web/test/support/cluster";
+import { waitUntil } from "../../web/test/support/process";
 
 const [clusterFile, gatewayUrl, className] = process.argv.slice(2);
 const claims = ["--class", className, "--role", "teacher", "--user", "teacher"];
@@ -35,7 +36,7 @@ await runInScope(async (scope) => {
     await action();
     console.log(`${name}\t${Date.now() - start}\t${Math.round(await page.evaluate("longestFrameMs"))}`);
   }
-  const waitUntilTrue = (expression: string) => page.waitForFunction(expression, null, { polling: 50 });
+  const waitUntilTrue = (expression: string) => waitUntil(expression, () => page.evaluate<boolean>(expression));
   const clickButton = (name: string) => page.getByRole("button", { name, exact: true }).click();
 
   await timeStep("open the lobby", () => page.goto(`${gatewayUrl}/#token=${token}`).then(() => page.locator("#join").waitFor()));
