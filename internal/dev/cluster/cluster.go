@@ -97,6 +97,8 @@ type Cluster struct {
 	ports      *PortAllocator
 	signingKey ed25519.PrivateKey
 	adminToken string
+	// httpClient trusts the gateways' certificates.
+	httpClient *http.Client
 	members    []*Member
 
 	mutex     sync.Mutex
@@ -188,6 +190,11 @@ func (c *Cluster) writeFiles() (err error) {
 	if err != nil {
 		return err
 	}
+	transport, err := c.Config.NewGatewayTransport()
+	if err != nil {
+		return err
+	}
+	c.httpClient = &http.Client{Transport: transport}
 	return os.MkdirAll(filepath.Join(c.options.Directory, "logs"), 0o755)
 }
 
@@ -237,16 +244,12 @@ func (c *Cluster) Start(ctx context.Context) error {
 			return err
 		}
 	}
-	transport, err := c.Config.NewGatewayTransport()
-	if err != nil {
-		return err
-	}
-	defer transport.CloseIdleConnections()
+	defer c.httpClient.CloseIdleConnections()
 	for _, gateway := range nodes {
 		if gateway.Role != config.RoleGateway {
 			continue
 		}
-		apiClient := api.Client{GatewayURL: gateway.GetURL(), HTTPClient: &http.Client{Transport: transport}}
+		apiClient := api.Client{GatewayURL: gateway.GetURL(), HTTPClient: c.httpClient}
 		err := c.pollNode(ctx, gateway.ID, func(ctx context.Context) error {
 			health, err := apiClient.GetHealth(ctx)
 			if err == nil && (!health.DirectoryReachable || health.LiveRelayCount < health.RelayCount) {
@@ -306,7 +309,7 @@ func (c *Cluster) GetGatewayURL(region string) string {
 
 // GetAdminClient returns a client of the first gateway that can create, list and end classes.
 func (c *Cluster) GetAdminClient() *api.Client {
-	return &api.Client{GatewayURL: c.GetGatewayURL(""), AdminToken: c.adminToken}
+	return &api.Client{GatewayURL: c.GetGatewayURL(""), HTTPClient: c.httpClient, AdminToken: c.adminToken}
 }
 
 // IssueToken signs a token that is valid for a week.
