@@ -13,7 +13,7 @@ import (
 
 // Limits of a scenario, above the largest evening that the system is meant for.
 const (
-	maxDuration    = 6 * time.Hour
+	maxDuration    = 12 * time.Hour
 	MaxViewerCount = 1_000_000
 	MaxNodeCount   = 1000
 	maxShardCount  = 128
