@@ -57,7 +57,7 @@ func (c *coordinator) resizeFleet(ctx context.Context, start time.Time) error {
 		return nil
 	}
 	if c.owned == nil || len(c.layout.machines) > 1 && !c.layout.hasRegions() {
-		return errors.New("the scenario has fleet steps, which need a cluster that the run starts, on one machine or on machines with regions")
+		return errors.New("the scenario has fleet steps, which need the run's own cluster, on one machine or on machines with regions")
 	}
 	tokenPath, _, err := c.owned.CreateJoinToken(ctx, config.RoleRelay, c.plan.Scenario.Duration+time.Hour)
 	if err != nil {
