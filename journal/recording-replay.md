@@ -61,3 +61,9 @@ class time in units of 10 ms. It now starts exactly at the first capture, and th
 In one of five runs on three CPUs, the first syllable after a pause was neither replayed nor played live. The page chose the pause, told the worker to
 stop diverting frames, and collected the last ones 100 ms later. A busy worker diverts more frames after that. The cause is inferred from the log's
 times. The worker now finds the pause itself, and reports the end of the diversion after its last frame.
+
+## Firefox
+
+Nine of the ten subtests of `replay.test.ts` pass in Firefox ESR 153. The rewind fails: at 1.5×, the probe does not recognize 1 to 7 of about 200
+syllables. The same recording plays whole at 1×, and at 1.5× also fails outside a rewind, each time at other syllables. So the cause is probably
+Firefox's time scaling. Firefox also reports the failed preload of the module as a page error while the test is offline.

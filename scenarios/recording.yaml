@@ -1,6 +1,5 @@
 # A recorded class loses a recorder with its disk, the teacher's core, a relay, the teacher's page, floor control, and the region
 # of the other recorder. The recording is then compared with what was published, frame by frame and event by event.
-# On real processes the run passes T26, and fails slides_per_page_turn: 1 to 4% of the slides miss a viewer, also without faults.
 seed: 1
 duration: 76s
 

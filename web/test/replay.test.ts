@@ -7,6 +7,7 @@ import { writePdf } from "./support/files";
 import { Fixture } from "./support/person";
 import { waitUntil } from "./support/process";
 import {
+  delayDiversionCommands,
   findDiscontinuities,
   precacheProbeWorklet,
   readPosition,
@@ -33,6 +34,7 @@ test("a lesson is rewound and replayed", browserTestOptions, async (t) => {
   await student.waitUntilStrokeCount(2);
 
   await t.test("a rewind catches up, and returns to the live class without a gap or a repeat", async () => {
+    await delayDiversionCommands(student, 300);
     await student.clickButton("Back 30 s");
     await student.waitUntilText("#behind", "Behind live");
     await student.waitUntilStrokeCount(1);

@@ -24,6 +24,17 @@ export function precacheProbeWorklet({ page }: Person): Promise<void> {
   return page.evaluate(async (url) => (await caches.open("test-probe")).add(url), TAP_URL);
 }
 
+/** Delays each command that changes the diversion of the page's media by `delayMs`, as a busy worker does. */
+export function delayDiversionCommands({ page }: Person, delayMs: number): Promise<void> {
+  return page.evaluate((delayMs) => {
+    const { postMessage } = Worker.prototype;
+    Worker.prototype.postMessage = function (command, ...rest: unknown[]) {
+      if (command.type === "divertMedia") setTimeout(() => postMessage.call(this, command), delayMs);
+      else Reflect.apply(postMessage, this, [command, ...rest]);
+    };
+  }, delayMs);
+}
+
 /** Moves the slider, and resolves with the milliseconds until the audio can play and no slide is loading. */
 export function seekTo({ page }: Person, position: number): Promise<number> {
   return page.evaluate(async (position) => {
