@@ -51,6 +51,9 @@ func (s *Selector) maintainConnections(now timeline.Instant) {
 	if (s.failingSince != 0 || needsTree) && !s.conditions.IsFinished {
 		return
 	}
+	if second == nil {
+		second = s.findSilentStandby(first)
+	}
 	for index := len(s.parents) - 1; index >= 0; index-- {
 		if p := s.parents[index]; p != first && p != second && s.isSurplus(now, p) {
 			if !s.isUsable(p) && !p.observed.IsAnswered {
@@ -92,6 +95,15 @@ func (s *Selector) findTreeParents() (first, second *Parent) {
 		second = s.findBest(isOther)
 	}
 	return first, second
+}
+
+// findSilentStandby returns the parent beside first that stays connected until a successor works, or nil. On a lossy link, a
+// standby's silence is most likely chance, and a new handshake takes seconds.
+func (s *Selector) findSilentStandby(first *Parent) *Parent {
+	if s.config.TreeParentCount < 2 || s.conditions.LossRate < heavyLossRate {
+		return nil
+	}
+	return s.findBest(func(p *Parent) bool { return p != first && p.Tier == TierTree && p.defects&unusableDefects == isDown })
 }
 
 // planStandby returns the candidate to dial now for a missing standby, or nil.

@@ -11,8 +11,9 @@ func (s *Selector) CanDialsWait() bool {
 	return s.primary != nil && !s.isPrimaryLate && s.primary.defects&(isDown|isInOtherTier|isDraining) == 0
 }
 
-// mustWaitAtChallenger reports whether the primary has no connection, and the best other parent is full. That one sends no
-// heartbeats, by which it could otherwise take over. A shorter silence is no reason to give up a relay that serves this viewer.
+// mustWaitAtChallenger reports whether the best other parent is full, and the failed primary has no connection or is a core that
+// no longer serves this student. A full parent sends no heartbeats, by which it could otherwise take over. A shorter silence is no
+// reason to give up a relay that serves this viewer.
 func (s *Selector) mustWaitAtChallenger() bool {
-	return s.challenger.defects&isFull != 0 && !s.primary.observed.IsOpen
+	return s.challenger.defects&isFull != 0 && (!s.primary.observed.IsOpen || s.primary.Tier != s.conditions.Tier)
 }

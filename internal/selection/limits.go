@@ -22,6 +22,8 @@ const (
 	burstAllowancePerLoss = 300 * time.Millisecond
 	// assumedLossRate applies to a joiner's failover.
 	assumedLossRate = 0.4
+	// From heavyLossRate on, the own link can silence a live parent for longer than its timeout.
+	heavyLossRate = 0.1
 	// stageFailoverSpan is added for a core, whose shorter MaxAge a single burst often exceeds.
 	stageFailoverSpan = 3 * wire.HeartbeatInterval
 

@@ -1,0 +1,38 @@
+package selection
+
+import (
+	"testing"
+	"time"
+)
+
+func TestLossyViewerKeepsASilentStandbyUntilItsSuccessorIsOpen(t *testing.T) {
+	n := newViewer(t, 3)
+	n.policy.LossRate, n.nodes[2].isDead = 0.4, true
+	for range 20 * time.Second / stepDuration {
+		n.runFor(stepDuration)
+		if !n.nodes[2].isDialed && !n.nodes[3].observation.IsOpen {
+			t.Fatal("the standby was closed before its successor was open")
+		}
+	}
+	if n.nodes[2].isDialed && n.nodes[2].observation.IsOpen || !n.nodes[3].isDialed {
+		t.Error("after 20s, relay 3 has not replaced the dead standby")
+	}
+}
+
+func TestFormerSpeakerWaitsAtAFullRelayOnceTheCoresStopServing(t *testing.T) {
+	n := newViewer(t, 2)
+	n.addCores()
+	n.policy.Tier = TierStage
+	n.runFor(2 * time.Second)
+	n.expectPrimary(11)
+	for _, relay := range []*fakeNode{n.nodes[1], n.nodes[2]} {
+		relay.lacksPath, relay.state.IsFull = true, true
+	}
+	n.runFor(5 * time.Second)
+	n.nodes[11].lacksPath, n.nodes[12].lacksPath, n.nodes[13].lacksPath = true, true, true
+	n.policy.Tier = TierTree
+	n.runFor(3 * time.Second)
+	if !n.IsPrimaryFull() {
+		t.Errorf("the primary is %d, expected a full relay", n.GetPrimary().Address.Node)
+	}
+}
