@@ -45,7 +45,9 @@ type waitingList struct {
 	isFull bool
 	// allowance is the fraction of a viewer that earlier periods have had room for.
 	allowance float64
-	excessLag time.Duration
+	// vacancyCount served viewers have left while others waited.
+	vacancyCount int
+	excessLag    time.Duration
 }
 
 // GetWaitingCount returns the number of subscriptions that wait for CPU time.
@@ -57,6 +59,9 @@ func (w *waitingList) updateService(subscriber *Subscriber, isActive bool) {
 	switch {
 	case subscriber.isImmediate() || !subscriber.Identity.IsStudentDevice():
 	case !isActive:
+		if state.number != 0 && w.waitingCount > 0 && !subscriber.Session.Policy.IsBackup {
+			w.vacancyCount++
+		}
 		w.endService(state)
 	case state.isWaiting:
 	case w.isFullFor(subscriber):
@@ -118,6 +123,10 @@ func (c *Channel) updateRecentSpeakers(now timeline.Instant) {
 // serveOldest starts the service of as many waiting subscribers as idleShare has room for.
 func (w *waitingList) serveOldest(idleShare float64, resubscribe func(*Subscriber)) {
 	room := float64(max(w.servedCount, 1)) * max(idleShare-reservedIdleShare, 0) / max(1-idleShare, minIdleShare)
+	if idleShare > minIdleShare {
+		// The remaining viewers take part of the time that has become free, with shorter ticks.
+		w.allowance, w.vacancyCount = w.allowance+float64(w.vacancyCount), 0
+	}
 	for w.allowance += admissionGain * room; len(w.subscribers) > 0; w.subscribers = w.subscribers[1:] {
 		if subscriber := w.subscribers[0]; subscriber.service.isWaiting {
 			if w.allowance < 1 {
@@ -141,6 +150,7 @@ func (w *waitingList) suspendNewest(subscribers []*Subscriber, lag time.Duration
 		subscriber.service = service{isWaiting: true}
 		resubscribe(subscriber)
 	}
+	w.vacancyCount = 0
 	w.subscribers, w.waitingCount = slices.Concat(newest, w.subscribers), w.waitingCount+len(newest)
 }
 

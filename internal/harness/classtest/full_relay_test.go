@@ -30,7 +30,7 @@ func (c *cluster) joinCrowd(count int, interval time.Duration, relays ...link.No
 func startFullRelay(t *testing.T) (c *cluster, teacher *person, students []*person, servedCount int) {
 	c, teacher = startClass(t, clusterOptions{})
 	c.processes[firstRelay].GetHosts()[0].SetCPUCost(slowRelayCost)
-	students = c.joinCrowd(70, 250*time.Millisecond, firstRelay)
+	students = c.joinCrowd(110, 250*time.Millisecond, firstRelay)
 	c.RunFor(8 * time.Second)
 	if servedCount = slices.IndexFunc(students, (*person).IsWaitingForRelay); servedCount < 10 {
 		t.Fatalf("the first waiting student has index %d, expected at least 10", servedCount)
