@@ -34,3 +34,8 @@ The gain is far below the 47% of the CPU time that receiving took in the collaps
 ## What remains
 
 With that change, one run at full size gave admitted viewers 99.94 to 99.99% of the audio. But 0.9% of them got under 99%, against a limit of 0.5%. The cause was not traced.
+
+## Slots that become free
+
+A worker's idle time understates its room, because it shortens the ticks as soon as it can. When 31 of 63 viewers left a slowed relay, it had 20% of idle time, and admitted nobody for 2 s (simulated).
+Each viewer who leaves now frees one slot, provided that the worker has 10% of idle time.

@@ -30,3 +30,19 @@ Chromium and Firefox. No cryptographer has reviewed it.
 | State machine | 512, 509, 466 µs | 44 KB | 1,030, 1,487, 1,660 |
 
 P-256 now takes three quarters of the state machine's time, so little more can be gained there.
+
+## Where it computes
+
+Handshakes first kept their own threads. Admission limited their rate, but two thirds of the work follows a round trip after the start, and the kernel splits a CPU evenly between threads.
+So a crowd took half of a worker's CPU before its idle share showed that.
+
+Each computation takes under 0.2 ms, so the event loop now runs them itself: for 4 ms whenever it has nothing else due, and otherwise for an eighth of its time.
+Measured once each, with 1,400 viewers of `carrier-outage.yaml` and its four relays on one CPU of a busy machine:
+
+| | Own threads | In the loop |
+|---|---|---|
+| A relay's lag after the short outage | 149 ms | 162 ms |
+| After the long one, which needs new connections | 504 ms | None |
+| `BenchmarkHandshakeBurst`, three runs (`dtls.Conn`: 675 to 739 µs, 1,183 to 1,262 a second) | 414 to 483 µs, 1,606 to 1,945 a second | 390 to 443 µs, 1,754 to 2,005 a second |
+
+The simulator still charges 0.7 ms and splits the CPU evenly, so its surges are harder than real ones.

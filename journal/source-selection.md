@@ -117,3 +117,9 @@ Tried without gain:
 - T15's 3 s for video is missed by a few viewers on bad links. See [link-sharing.md](link-sharing.md#results).
 - Hands of viewers whose relay dies in a storm take 384 / 539 / 609 / 675 ms at p99 (`experiments/source-selection-storm.yaml`, 28 seeds). 200 ms of that is the detection.
 - A relay falls back to two edges of each region. A path that exists only through a third edge is not found.
+
+## A silent standby on a lossy link
+
+At 40% loss each way, all eleven pings to a live standby fail now and then. The viewer closed it and had none for about 2 s, so a few viewers met every failure cold.
+From 10% loss on, it now stays until its successor works. Simulated with 240 viewers on bad links for 75 s, that happened 7 times before and never after.
+A clean link still closes it, because a dead challenger delays a search by 600 ms.

@@ -79,6 +79,11 @@ Comparing sessions only when neither side has a quorum did not fix the seed.
 
 ## What remains of K23
 
-- **A teacher who reaches only a replaced core loses the speakers.** The successor holds the epoch, and its watermark cannot reach that teacher. Playing speakers without it could make seven audible.
-- **A core that was replaced before disk format 7** is in no record, so no relay knows that it should ask there. Asking every core of the cluster would find it, and was not built.
-- **A core at an address that only it knows** is found through a gateway. Asking the core itself over the mesh would work without one, and was not built.
+**A teacher who reaches only a replaced core loses the speakers.** The successor holds the epoch, and its watermark cannot reach that teacher. Playing speakers without it could make seven audible.
+The teacher could take the successor's events and watermarks from a relay, as a viewer does. That was not built, because the teacher's client also stamps and restores events, and
+would then hold two histories.
+
+Two other cases are fixed:
+
+- **A core that was replaced before disk format 7** is in no record. For a change without that record, a relay now takes every core of the cluster as a last candidate.
+- **A core that has missed its new address** was found only through a gateway. Each dial of a core now also asks it for its addresses over the mesh.

@@ -12,7 +12,6 @@ import (
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/config"
 	localcluster "zuhra.academy/classroom/internal/dev/cluster"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/harness/namespace"
 )
 
@@ -75,7 +74,7 @@ func TestFaultRestartedRelayFindsACoresOldAddressWithoutAGateway(t *testing.T) {
 	if !namespace.Enter(t) {
 		return
 	}
-	knownbug.ExpectFailure(t, "K23", checkRestartedRelayReachesCore(t, false))
+	requireSuccess(t, checkRestartedRelayReachesCore(t, false))
 }
 
 func checkRestartedRelayReachesCore(t *testing.T, resumesGateway bool) error {

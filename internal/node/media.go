@@ -88,6 +88,7 @@ func (p *process) startRelay(ctx context.Context) (role, error) {
 			WorkerCount:      p.self.GetWorkerCount(),
 			EgressLimit:      p.getEgressLimit() / congestion.Rate(p.self.GetWorkerCount()),
 			Floor:            p.getFloorConfig(),
+			ListCores:        func() []link.NodeID { return p.getTopology().ListCores() },
 			HasRelayDeparted: p.hasRelayDeparted,
 			GetParents:       func(route link.ClassRoute) []link.NodeID { return p.getTopology().GetParents(p.self.ID, route) },
 			RunJob:           newJobRunner(ctx, network),
@@ -238,6 +239,7 @@ func (p *process) resolveNode(target link.Address, route link.ClassRoute) (trans
 	if peer == nil || !peer.MediaAddress.IsValid() {
 		return transport.DialTarget{}, fmt.Errorf("the cluster has no core or relay with ID %d", target.Node)
 	}
+	p.requestAddresses(peer)
 	now := time.Now()
 	ticket, err := p.secrets.Tickets.Seal(auth.Ticket{
 		Identity:    link.Identity{Class: route, Role: link.RoleNode, Node: p.self.ID, Session: uint64(now.UnixNano())},

@@ -75,6 +75,7 @@ type process struct {
 	// minKeyGeneration follows keyGeneration after revocationDelay.
 	keyGeneration, minKeyGeneration atomic.Uint32
 	queries                         queryService
+	addressCorrections              addressCorrections
 }
 
 // role is a started role as the debug server sees it. Its functions are safe for concurrent use.
@@ -133,6 +134,7 @@ func (p *process) runProcess(
 	}
 	defer p.mesh.Close()
 	p.registerQueryPorts()
+	p.mesh.HandlePort(addressPort, p.handleAddressMessage)
 
 	// The tasks outlive the request to stop by the drain.
 	stop := ctx

@@ -137,7 +137,9 @@ func (p *process) mergeSettings(files fileSettings) *settings {
 	if p.enrolled != nil {
 		files = p.enrolled.getFileSettings(roster)
 	}
-	return newSettings(p.self.Role, files, roster)
+	merged := newSettings(p.self.Role, files, roster)
+	p.addressCorrections.applyTo(merged.nodes)
+	return merged
 }
 
 // storeSettings applies the result of mergeSettings. After the start, only the goroutine of the reloads calls it.

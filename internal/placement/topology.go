@@ -242,3 +242,11 @@ func mixBits(x uint64) uint64 {
 	x = (x ^ x>>27) * 0x94d049bb133111eb
 	return x ^ x>>31
 }
+
+// ListCores returns the IDs of all cores.
+func (t *Topology) ListCores() (ids []link.NodeID) {
+	for index := range t.Cores {
+		ids = append(ids, t.Cores[index].ID)
+	}
+	return ids
+}

@@ -121,3 +121,12 @@ func hasBetterPath(other, own *wire.Heartbeat) bool {
 	return own.IsStale() && !other.IsStale() || own.TeacherCore == 0 && other.TeacherCore != 0 || own.Epoch < other.Epoch ||
 		!own.HasQuorum && other.HasQuorum
 }
+
+// listReplacedCores returns the cores at which a teacher can join with a ticket from before change. Disk formats before 7 and
+// restored directories have no record of them, so any core may be one.
+func (w *Worker) listReplacedCores(change *link.CoreChange) []link.NodeID {
+	if recorded := change.ReplacedCores.GetNodes(); len(recorded) > 0 || w.config.ListCores == nil {
+		return recorded
+	}
+	return w.config.ListCores()
+}

@@ -31,6 +31,8 @@ type Config struct {
 	Floor       floorclient.Config
 	// GetParents returns the relay's parents for a class: two to use, then fallbacks.
 	GetParents func(link.ClassRoute) []link.NodeID
+	// ListCores, if set, returns every core of the cluster.
+	ListCores func() []link.NodeID
 	// HasRelayDeparted, if set, reports whether a relay is no longer a member.
 	HasRelayDeparted func(link.NodeID) bool
 	// EgressLimit is this worker's share of the relay's bandwidth, or 0 if it is unlimited.
@@ -167,7 +169,7 @@ func (w *Worker) changeCores(now timeline.Instant, change link.CoreChange) {
 			// Any other worker keeps the cores of its first ticket, which its home worker may lack as candidates.
 			if c.parents.ownHopCount > 0 {
 				c.parents.selector.ReplaceCores(c.upstream.SwapCores(change.Cores), change.Cores)
-				c.parents.selector.AddReplacedCores(change.ReplacedCores.GetNodes(), selection.TierTree)
+				c.parents.selector.AddReplacedCores(w.listReplacedCores(&change), selection.TierTree)
 			}
 			w.server.ChangeCores(now, c.channel, change)
 		}

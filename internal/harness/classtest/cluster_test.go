@@ -144,6 +144,7 @@ func startSerialCluster(t *testing.T, options clusterOptions) *cluster {
 						{Ticket: "ticket of " + string(identity.User)}, {Relays: []wire.Endpoint{{Node: firstRelay}, {Node: secondRelay}}},
 					}
 				},
+				ListCores: func() []link.NodeID { return []link.NodeID{firstCore, secondCore, thirdCore} },
 				GetParents: func(route link.ClassRoute) []link.NodeID {
 					if options.hasFallbackParents {
 						return append(route.Cores[:], firstRelay+secondRelay-id)

@@ -1,11 +1,9 @@
 package classtest
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
 )
@@ -26,9 +24,7 @@ func TestViewerFindsATeacherAtACoreReplacedBeforeTheUpgrade(t *testing.T) {
 	teacher := c.joinWithConfig(link.RoleTeacher, "teacher", cleanLink, participant.Config{})
 	c.setPartition(true, teacher.process, secondCore, thirdCore)
 	c.RunFor(20 * time.Second)
-	var err error
 	if len(viewer.played) == 0 {
-		err = fmt.Errorf("the viewer hears no teacher at node %d", viewer.getNode())
+		t.Errorf("the viewer hears no teacher at node %d", viewer.getNode())
 	}
-	knownbug.ExpectFailure(t, "K23", err)
 }
