@@ -9,7 +9,6 @@ import (
 	"github.com/pion/stun/v4"
 
 	"zuhra.academy/classroom/internal/link"
-	"zuhra.academy/classroom/internal/transport/dtlssrtp"
 	"zuhra.academy/classroom/internal/transport/udp"
 )
 
@@ -125,8 +124,7 @@ func (l *Loop) admitSession(username []byte, packet *udp.Packet) *connection {
 		} else if gateway := admission.Identity.Node; gateway != 0 {
 			c.credential = &nodeCredential{node: gateway}
 		}
-		credentials := dtlssrtp.Config{Certificate: l.server.config.Certificate, VerifyPeer: verifyPeer}
-		l.beginSetup(c, &setup{identity: &admission.Identity, credentials: credentials})
+		l.beginSetup(c, &setup{identity: &admission.Identity, certificate: l.server.config.Certificate, verifyPeer: verifyPeer})
 		if admission.Identity.IsStudentDevice() {
 			c.setup.entry = l.backlog.Add(l.now, c, readPriority(&l.stunInbound))
 		}

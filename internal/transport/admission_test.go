@@ -14,7 +14,6 @@ import (
 	"github.com/pion/stun/v4"
 
 	"zuhra.academy/classroom/internal/link"
-	"zuhra.academy/classroom/internal/transport/dtlssrtp"
 	"zuhra.academy/classroom/internal/transport/udp"
 )
 
@@ -200,7 +199,7 @@ func TestReplayedAndForgedPacketsDoNotMoveOrCloseAConnection(t *testing.T) {
 	writePacket(t, conn, log.getPacket(packetSRTP))
 	writePacket(t, conn, forged)
 	callOnLoop(t, dialed.endpoint, func() {
-		client.sendCopies(dialed.endpoint.findConnection(dialed.conn), new(dtlssrtp.RecordKeys).SealCloseNotify(), 1)
+		client.sendCopies(dialed.endpoint.findConnection(dialed.conn), new(alertKeys).sealCloseNotify(), 1)
 	})
 	waitUntil(t, "the packets are dropped", func() bool {
 		drops := server.GetStats().Drops
@@ -223,7 +222,7 @@ func FuzzReceivePacket(f *testing.F) {
 	sendDatagrams(f, dialed, []byte("seed"))
 	server.events.expectDatagram(f, []byte("seed"))
 	for _, packet := range [][]byte{
-		log.getPacket(packetSTUN), log.getPacket(packetDTLS), log.getPacket(packetSRTP), new(dtlssrtp.RecordKeys).SealCloseNotify(),
+		log.getPacket(packetSTUN), log.getPacket(packetDTLS), log.getPacket(packetSRTP), new(alertKeys).sealCloseNotify(),
 	} {
 		for _, size := range []int{0, 1, 12, 14, 20, 28, len(packet)} {
 			f.Add(packet[:size])

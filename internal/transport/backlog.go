@@ -52,19 +52,26 @@ func (l *Loop) queueHello(c *connection, datagram []byte) {
 
 func (l *Loop) startQueuedHandshake(c *connection) {
 	s := c.setup
+	l.computingCount++
 	l.startHandshake(c)
 	for _, datagram := range s.heldHello {
-		l.receiveHandshakeDatagram(c, datagram)
+		s.pipe.offerDatagram(datagram)
 	}
 	s.entry, s.heldHello = nil, nil
 }
 
 // getHandshakeRoom returns how many handshakes of the backlog may start, whatever the idle time.
 func (l *Loop) getHandshakeRoom() int {
-	return min(maxComputingCount-len(l.computeQueue.connections), maxStudentHandshakeCount-l.acceptedHandshakeCount)
+	return min(maxComputingCount-l.computingCount, maxStudentHandshakeCount-l.acceptedHandshakeCount)
 }
 
 func (l *Loop) advanceBacklog() {
-	l.backlog.RecordBusyTime(l.now, time.Duration(l.counters.busyMicroseconds.Load())*time.Microsecond-l.computeQueue.totalTime)
+	l.computingCount = 0
+	for _, c := range l.maintenance.pending {
+		if c.kind == kindAccepted && c.state == stateHandshaking && !c.setup.pipe.isWaitingForPeer.Load() {
+			l.computingCount++
+		}
+	}
+	l.backlog.RecordBusyTime(l.now, time.Duration(l.counters.busyMicroseconds.Load())*time.Microsecond)
 	l.backlog.Advance(l.now, l.getHandshakeRoom(), l.startQueuedHandshake)
 }

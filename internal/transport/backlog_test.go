@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"math"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -39,17 +38,17 @@ func (s *testServer) listQueuedPriorities(t *testing.T) (priorities []admission.
 	return priorities
 }
 
-// stallHandshakes takes the server's credit, and fills the room for computing handshakes, so that further ones stay in the backlog.
+// stallHandshakes takes the server's only slot, and fills the room for computing handshakes, so that further ones stay in the backlog.
 func stallHandshakes(t *testing.T, server *testServer) (client *testClient, resume func()) {
 	l := server.loops[0]
-	callOnLoop(t, l.acceptor, func() { l.computeQueue.credit = math.MinInt64 })
+	l.cryptoSlots <- struct{}{}
 	client = startClient(t)
 	client.dialStudents(server, maxComputingCount)
 	waitUntil(t, "the handshakes wait for the slot", func() (isFull bool) {
 		callOnLoop(t, l.acceptor, func() { isFull = l.acceptedHandshakeCount == maxComputingCount })
 		return isFull
 	})
-	return client, func() { callOnLoop(t, l.acceptor, func() { l.computeQueue.credit = 0 }) }
+	return client, func() { <-l.cryptoSlots }
 }
 
 func TestMassReconnectWaitsInTheBacklogAndThenCompletes(t *testing.T) {

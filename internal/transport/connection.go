@@ -7,7 +7,6 @@ import (
 
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
-	"zuhra.academy/classroom/internal/transport/dtlssrtp"
 	"zuhra.academy/classroom/internal/transport/udp"
 )
 
@@ -56,7 +55,7 @@ type connection struct {
 	setup *setup
 	// finalFlight is a server's last DTLS datagram, kept until SRTP shows that it arrived.
 	finalFlight []byte
-	recordKeys  dtlssrtp.RecordKeys
+	alertKeys   alertKeys
 	// credential is nil unless the peer is a node in another process.
 	credential *nodeCredential
 	// keyGeneration is that of the ticket if isPerson is set.
@@ -167,7 +166,7 @@ func (l *Loop) closeConnection(c *connection, notify notification) {
 			l.sendRequest(c, flagAttribute{attrAbandoned, true})
 		}
 	} else if c.kind != kindInProcess && notify&notifyPeer != 0 {
-		l.sendCopies(c, c.recordKeys.SealCloseNotify(), notificationCopyCount)
+		l.sendCopies(c, c.alertKeys.sealCloseNotify(), notificationCopyCount)
 	}
 	l.stopHandshake(c)
 	l.closeOtherSocket(c)

@@ -13,7 +13,6 @@ import (
 
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
-	"zuhra.academy/classroom/internal/transport/dtlssrtp"
 	"zuhra.academy/classroom/internal/transport/udp"
 )
 
@@ -117,7 +116,7 @@ func (l *Loop) dialRemote(c *connection, address link.Address, route link.ClassR
 		}
 		return verifyNode(config.VerifyNode, chain, address.Node)
 	})
-	l.beginSetup(c, &setup{credentials: dtlssrtp.Config{Certificate: config.Certificate, VerifyPeer: verifyPeer}})
+	l.beginSetup(c, &setup{certificate: config.Certificate, verifyPeer: verifyPeer})
 	c.setup.otherAddress, c.setup.switchAt = target.FallbackAddress, l.now.Add(addressSwitchInterval)
 	l.sendCheck(c)
 	return nil

@@ -2,163 +2,131 @@ package transport
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
-	"math/rand/v2"
-	"slices"
+	"fmt"
+	"io"
+	"net"
 	"time"
 
-	"github.com/pion/dtls/v3/pkg/protocol"
-	"github.com/pion/dtls/v3/pkg/protocol/handshake"
-	"github.com/pion/dtls/v3/pkg/protocol/recordlayer"
+	"github.com/pion/dtls/v3"
+	"github.com/pion/dtls/v3/pkg/crypto/elliptic"
+	"github.com/pion/logging"
 
-	"zuhra.academy/classroom/internal/transport/dtlssrtp"
+	"zuhra.academy/classroom/internal/link"
 )
 
-// runningHandshake is the loop's state for a connection in stateHandshaking.
-type runningHandshake struct {
-	machine *dtlssrtp.Handshake
-	// isQueued is set while the connection is in the loop's computeQueue.
-	isQueued bool
-	// lastDatagram is the newest from the peer, who sends several copies of each.
-	lastDatagram []byte
-	// flight is repeated until the peer has answered it.
-	flight      [][]byte
-	computeTime time.Duration
+// srtpExporterLabel is from RFC 5764, section 4.2.
+const srtpExporterLabel = "EXTRACTOR-dtls_srtp"
+
+// silentLoggers keeps peers from writing to the process's log. Failures are counted instead.
+var silentLoggers = &logging.DefaultLoggerFactory{Writer: io.Discard, DefaultLogLevel: logging.LogLevelDisabled}
+
+// sessionKeys is all that remains of a DTLS connection.
+type sessionKeys struct {
+	send, receive srtpCipher
+	alert         alertKeys
+	finalFlight   []byte
 }
 
-// startsWithMessage reports whether datagram's first record is a plaintext message of messageType.
-func startsWithMessage(datagram []byte, messageType handshake.Type) bool {
-	return len(datagram) > recordlayer.FixedHeaderSize &&
-		protocol.ContentType(datagram[0]) == protocol.ContentTypeHandshake &&
-		datagram[3] == 0 && datagram[4] == 0 && // Epoch 0.
-		handshake.Type(datagram[recordlayer.FixedHeaderSize]) == messageType
-}
-
-// getRecordBody returns what follows the first record header of a datagram that startsWithMessage has accepted.
-func getRecordBody(datagram []byte) []byte { return datagram[recordlayer.FixedHeaderSize:] }
-
-func (l *Loop) getHandshakeCount(c *connection) (count *int, limit int) {
-	if c.kind == kindAccepted {
-		return &l.acceptedHandshakeCount, maxAcceptedHandshakeCount
+// runHandshake runs DTLS 1.2 over pipe, and discards the DTLS connection without an alert. It returns
+// when the handshake ends or pipe is closed.
+func runHandshake(pipe *handshakePipe, certificate tls.Certificate, verifyPeer func(chain [][]byte) error) (*sessionKeys, error) {
+	defer func() { _ = pipe.Close() }()
+	// The first flight generates a key pair.
+	if !pipe.acquireSlot() {
+		return nil, net.ErrClosed
 	}
-	return &l.dialedHandshakeCount, maxDialedHandshakeCount
-}
-
-// startHandshake moves c from stateChecking to stateHandshaking, unless too many handshakes run.
-func (l *Loop) startHandshake(c *connection) {
-	count, limit := l.getHandshakeCount(c)
-	if *count >= limit {
-		return
-	}
-	*count++
-	h := &runningHandshake{}
-	c.state, c.setup.handshake = stateHandshaking, h
-	if c.kind == kindAccepted {
-		// The ticket and setup.sendBudget replace the cookie exchange, which costs a round trip.
-		h.machine = dtlssrtp.NewServer(c.setup.credentials)
-		return
-	}
-	machine, flight, err := dtlssrtp.NewClient(c.setup.credentials)
-	h.machine = machine
-	l.handleFlight(c, flight, err)
-}
-
-// receiveHandshakeDatagram passes a copy of datagram to c's handshake, and queues its computation once the peer's flight is complete.
-func (l *Loop) receiveHandshakeDatagram(c *connection, datagram []byte) {
-	if c.state != stateHandshaking {
-		l.countDrop(DropHandshakeLimit)
-		return
-	}
-	h := c.setup.handshake
-	if bytes.Equal(datagram, h.lastDatagram) {
-		return
-	}
-	h.lastDatagram = bytes.Clone(datagram)
-	if h.machine.AddDatagram(h.lastDatagram) != nil {
-		l.closeConnection(c, notifyMachine)
-	} else if !h.isQueued && h.machine.CanCompute() {
-		h.isQueued, h.flight = true, nil
-		l.computeQueue.addConnection(c)
-	}
-}
-
-func (l *Loop) computeFlight(c *connection) {
-	h, start := c.setup.handshake, l.now
-	flight, err := h.machine.Compute()
-	h.isQueued, h.computeTime = false, h.computeTime+l.readClock().Sub(start)
-	l.handleFlight(c, flight, err)
-}
-
-// handleFlight acts on a result of c's handshake. flight may be empty.
-func (l *Loop) handleFlight(c *connection, flight [][]byte, err error) {
-	h := c.setup.handshake
-	if keys := h.machine.GetKeys(); keys != nil {
-		l.completeHandshake(c, keys, slices.Concat(flight...))
-		return
-	}
-	if len(flight) > 0 {
-		h.flight, c.setup.flightStart, c.setup.quietUntil = flight, l.now, 0
-		l.sendFlight(c)
-	}
+	var log keyLog
+	conn, err := newDTLSConn(pipe, []dtls.Option{
+		dtls.WithCertificates(certificate),
+		// WebRTC's mandatory suite (RFC 8827), and the only one that alertKeys implements.
+		dtls.WithCipherSuites(dtls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256),
+		// The mandatory curve too. Its assembly code makes it faster than X25519.
+		dtls.WithEllipticCurves(elliptic.P256),
+		dtls.WithSRTPProtectionProfiles(dtls.SRTP_AEAD_AES_128_GCM),
+		dtls.WithExtendedMasterSecret(dtls.RequireExtendedMasterSecret),
+		// verifyPeer replaces the check against system roots and a host name.
+		dtls.WithInsecureSkipVerify(true),
+		dtls.WithVerifyPeerCertificate(func(chain [][]byte, _ [][]*x509.Certificate) error { return verifyPeer(chain) }),
+		// The loop repeats flights. pion would encode and cache each repeat again.
+		dtls.WithFlightInterval(time.Hour),
+		dtls.WithMTU(dtlsFragmentSize),
+		dtls.WithLoggerFactory(silentLoggers),
+		dtls.WithKeyLogWriter(&log),
+	})
 	if err != nil {
-		l.closeConnection(c, notifyMachine)
+		return nil, fmt.Errorf("configure DTLS: %w", err)
 	}
+	defer func() {
+		// Closing the pipe first discards the alert that conn.Close writes.
+		_ = pipe.Close()
+		_ = conn.Close()
+	}()
+	if err := conn.Handshake(); err != nil {
+		return nil, fmt.Errorf("DTLS handshake: %w", err)
+	}
+	return exportKeys(conn, pipe, &log)
 }
 
-func (l *Loop) sendFlight(c *connection) {
-	c.setup.nextRepeat = l.now.Add(flightInterval)
-	if l.now.Sub(c.setup.flightStart) >= fastCheckDuration {
-		c.setup.nextRepeat = l.now.Add(slowFlightInterval)
-	}
-	for _, datagram := range c.setup.handshake.flight {
-		copyCount := flightCopyCount
-		if c.kind == kindAccepted {
-			copyCount = min(copyCount, c.setup.sendBudget/len(datagram))
-			c.setup.sendBudget -= copyCount * len(datagram)
-			if copyCount == 0 {
-				l.countDrop(DropAmplificationLimit)
-			}
+func newDTLSConn(pipe *handshakePipe, options []dtls.Option) (*dtls.Conn, error) {
+	if !pipe.isServer {
+		var clientOptions []dtls.ClientOption
+		for _, option := range options {
+			clientOptions = append(clientOptions, option)
 		}
-		l.sendCopies(c, datagram, copyCount)
+		return dtls.ClientWithOptions(pipe, pipe.LocalAddr(), clientOptions...)
 	}
+	serverOptions := []dtls.ServerOption{
+		dtls.WithClientAuth(dtls.RequireAnyClientCert),
+		// The ticket and setup.sendBudget replace the cookie exchange, which costs a round trip.
+		dtls.WithInsecureSkipVerifyHello(true),
+	}
+	for _, option := range options {
+		serverOptions = append(serverOptions, option)
+	}
+	return dtls.ServerWithOptions(pipe, pipe.LocalAddr(), serverOptions...)
 }
 
-func (l *Loop) stopHandshake(c *connection) {
-	if c.setup != nil && c.setup.entry != nil {
-		c.setup.entry.Remove()
+func exportKeys(conn *dtls.Conn, pipe *handshakePipe, log *keyLog) (*sessionKeys, error) {
+	if profile, _ := conn.SelectedSRTPProtectionProfile(); profile != dtls.SRTP_AEAD_AES_128_GCM {
+		return nil, fmt.Errorf("SRTP profile is %#x, expected AEAD_AES_128_GCM", profile)
 	}
-	if c.setup != nil && c.setup.handshake != nil {
-		c.setup.handshake = nil
-		count, _ := l.getHandshakeCount(c)
-		*count--
+	state, hasState := conn.ConnectionState()
+	if !hasState || len(state.PeerCertificates) == 0 {
+		return nil, errors.New("the DTLS connection has no peer certificate")
 	}
+	material, err := state.ExportKeyingMaterial(srtpExporterLabel, nil, 2*(srtpKeySize+srtpSaltSize))
+	if err != nil {
+		return nil, fmt.Errorf("export SRTP keys: %w", err)
+	}
+	masterKeys, masterSalts := material[:2*srtpKeySize], material[2*srtpKeySize:]
+	client, clientErr := newSRTPCipher(masterKeys[:srtpKeySize], masterSalts[:srtpSaltSize])
+	server, serverErr := newSRTPCipher(masterKeys[srtpKeySize:], masterSalts[srtpSaltSize:])
+	serverRandom, finalFlight := pipe.getCaptures()
+	keys := &sessionKeys{send: server, receive: client, finalFlight: finalFlight}
+	if !pipe.isServer {
+		keys.send, keys.receive = client, server
+	}
+	keys.alert, err = deriveAlertKeys(log.line, serverRandom, pipe.isServer)
+	return keys, errors.Join(clientErr, serverErr, err)
 }
 
-// completeHandshake opens c. finalFlight is a server's last datagram.
-func (l *Loop) completeHandshake(c *connection, keys *dtlssrtp.Keys, finalFlight []byte) {
-	send, sendErr := newSRTPCipher(keys.Send.Key[:], keys.Send.Salt[:])
-	receive, receiveErr := newSRTPCipher(keys.Receive.Key[:], keys.Receive.Salt[:])
-	if errors.Join(sendErr, receiveErr) != nil {
-		l.closeConnection(c, notifyMachine)
-		return
+// verifyFingerprint checks that the SHA-256 digest of the leaf certificate starts with expected.
+func verifyFingerprint(chain [][]byte, expected []byte) error {
+	if len(chain) > 0 {
+		if digest := sha256.Sum256(chain[0]); bytes.HasPrefix(digest[:], expected) {
+			return nil
+		}
 	}
-	if c.kind == kindAccepted {
-		l.backlog.AddCostSample(c.setup.handshake.computeTime)
+	return fmt.Errorf("the peer's certificate does not have the fingerprint %x", expected)
+}
+
+func verifyNode(verify NodeVerifier, chain [][]byte, node link.NodeID) error {
+	if verify == nil {
+		return fmt.Errorf("cannot verify the certificate of node %d: VerifyNode is nil", node)
 	}
-	l.stopHandshake(c)
-	l.counters.completedHandshakes.Add(1)
-	c.sender = srtpSender{srtpCipher: send, origin: l.now, ssrc: ServerSSRC, payloadType: defaultPayloadType}
-	c.receiver = srtpReceiver{srtpCipher: receive}
-	c.recordKeys, c.finalFlight = keys.Records, finalFlight
-	c.state = stateOpen
-	identity := c.setup.identity
-	if c.kind == kindAccepted {
-		c.setup.nextRepeat = l.now
-		l.advanceSetup(c)
-	} else {
-		c.setup, c.nextCheck = nil, l.now.Add(consentInterval)
-		delete(c.endpoint.unprovenAddresses, c.credential.node)
-		c.sender.ssrc = rand.Uint32()
-	}
-	l.openConnection(c, identity)
+	return verify(chain, node)
 }

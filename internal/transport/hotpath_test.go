@@ -70,7 +70,7 @@ func stepLoop(t testing.TB, l *Loop, receive func(*udp.Packet)) {
 		t.Fatal(err)
 	}
 	l.drainInbox()
-	l.computeHandshakes(udp.Now(), l.advanceEndpoints())
+	l.advanceEndpoints()
 	l.flushBatch()
 }
 

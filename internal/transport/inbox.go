@@ -20,6 +20,8 @@ const (
 	itemPacket
 	// itemDatagram is a datagram of an in-process connection.
 	itemDatagram
+	// itemFlight is a DTLS datagram that connection's handshake wrote.
+	itemFlight
 )
 
 type item struct {
@@ -126,6 +128,8 @@ func (l *Loop) drainInbox() {
 			l.receiveForwardedPacket(c, &udp.Packet{Socket: l.listener, Remote: entry.remote, Local: entry.local, Payload: payload})
 		case itemDatagram:
 			l.deliverDatagram(c, payload)
+		case itemFlight:
+			l.beginFlight(c, payload)
 		}
 	}
 }

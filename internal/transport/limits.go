@@ -41,16 +41,20 @@ const (
 	// amplificationFactor bounds the bytes sent to a ticket holder's address, per byte received from
 	// it, until the handshake has proved that the address receives. QUIC uses the same factor.
 	amplificationFactor = 3
+	// dtlsFragmentSize leaves room for the record and handshake headers within 1,200 bytes.
+	dtlsFragmentSize = 1150
 	// A loop runs at most this many handshakes. Others wait, and their peers retransmit. Students leave room for teachers and nodes.
 	maxAcceptedHandshakeCount = maxStudentHandshakeCount + 128
 	maxStudentHandshakeCount  = 1024
 	maxDialedHandshakeCount   = 256
-	// No student's handshake starts while maxComputingCount wait for the loop's spare time.
+	// No student's handshake starts while maxComputingCount wait for a CPU, which bounds the wait of a teacher's or a node's.
 	maxComputingCount = 128
 	// initialHandshakeCost applies until a loop has measured its own handshakes.
-	initialHandshakeCost = 300 * time.Microsecond
+	initialHandshakeCost = 500 * time.Microsecond
 	// maxHelloFragmentCount bounds the datagrams that a waiting session holds. A browser's ClientHello has one or two.
 	maxHelloFragmentCount = 4
+	// handshakeQueueSize bounds the datagrams that wait for one handshake.
+	handshakeQueueSize = 8
 	// maxSessionsPerHolder bounds one person's or node's sessions in one class on a server. A session
 	// counts until sessionReleaseDelay after it ends, which also bounds the rate of handshakes.
 	maxSessionsPerHolder = 32

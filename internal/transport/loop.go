@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"sync"
 	"time"
 
 	"github.com/pion/stun/v4"
@@ -27,7 +28,10 @@ type Loop struct {
 	poller   udp.Poller
 	inbox    inbox
 	counters counters
-	stopped  chan struct{}
+	// cryptoSlots is a semaphore for the handshakes that compute. A server's loops share one.
+	cryptoSlots chan struct{}
+	handshakes  sync.WaitGroup
+	stopped     chan struct{}
 
 	// The remaining fields belong to the loop's goroutine.
 	now    timeline.Instant
@@ -44,9 +48,9 @@ type Loop struct {
 	// The numbers of running DTLS handshakes.
 	acceptedHandshakeCount, dialedHandshakeCount int
 	setupTimeout, idleTimeout                    time.Duration
-	// backlog holds the students' sessions whose handshakes have not started.
-	backlog      admission.Queue[*connection]
-	computeQueue computeQueue
+	// backlog holds the students' sessions whose handshakes have not started. computingCount handshakes wait for a slot or hold one.
+	backlog        admission.Queue[*connection]
+	computingCount int
 
 	// server, listener and acceptor are set on a server's worker.
 	server   *Server
@@ -68,6 +72,7 @@ type Loop struct {
 func NewLoop(poller udp.Poller) *Loop {
 	l := &Loop{
 		poller:       poller,
+		cryptoSlots:  make(chan struct{}, 1),
 		stopped:      make(chan struct{}),
 		now:          udp.Now(),
 		bySocket:     map[udp.SocketID]*connection{},
@@ -87,7 +92,7 @@ func NewLoop(poller udp.Poller) *Loop {
 // poller. It returns nil unless polling fails, and may be called once.
 func (l *Loop) Run(ctx context.Context) error {
 	if l.server == nil {
-		defer reserveProcessors(1)()
+		defer reserveProcessors(1 + cap(l.cryptoSlots))()
 	}
 	defer context.AfterFunc(ctx, l.poller.Wake)()
 	// busySince is 0 while the loop waits.
@@ -104,11 +109,10 @@ func (l *Loop) Run(ctx context.Context) error {
 			busySince = udp.Now()
 		}
 		l.drainInbox()
-		hasDueWork := l.advanceEndpoints()
+		l.advanceEndpoints()
 		l.flushBatch()
-		l.computeHandshakes(busySince, hasDueWork)
 		deadline := l.timers.getFirstDeadline()
-		if len(l.scheduled)+len(l.computeQueue.connections) > 0 {
+		if len(l.scheduled) > 0 {
 			deadline = l.now
 		}
 		l.counters.busyMicroseconds.Add(uint64(udp.Now() - busySince))
@@ -130,6 +134,7 @@ func (l *Loop) releaseResources() error {
 		}
 	}
 	l.flushBatch()
+	l.handshakes.Wait()
 	return l.poller.Close()
 }
 
@@ -147,8 +152,8 @@ func (l *Loop) readClock() timeline.Instant {
 }
 
 // advanceEndpoints advances every endpoint that is due or scheduled, once, so that a machine that is
-// always due cannot keep the loop from polling. It reports whether any is due again at once.
-func (l *Loop) advanceEndpoints() (hasDueWork bool) {
+// always due cannot keep the loop from polling.
+func (l *Loop) advanceEndpoints() {
 	for now := l.readClock(); l.timers.getFirstDeadline() <= now; {
 		e := l.timers.entries[0].endpoint
 		l.timers.setDeadline(e, timeline.Never)
@@ -165,10 +170,8 @@ func (l *Loop) advanceEndpoints() (hasDueWork bool) {
 			l.recordLag(now.Sub(e.deadline))
 		}
 		e.deadline = max(e.timer.Advance(now), now)
-		hasDueWork = hasDueWork || e.deadline == now
 		l.timers.setDeadline(e, e.deadline)
 		l.flushBatch()
 	}
 	clear(l.advancing)
-	return hasDueWork
 }

@@ -11,7 +11,7 @@ var reservedProcessors struct {
 	count int
 }
 
-// reserveProcessors raises GOMAXPROCS, if needed, to one more than the number of running loops,
+// reserveProcessors raises GOMAXPROCS, if needed, to the number of running loops and handshake slots,
 // and returns the function that ends the reservation. A loop keeps its scheduler processor while it
 // waits in the kernel. Without a spare one, other goroutines run only after the runtime's monitor has
 // taken it away, and the loop then queues behind them (journal/transport.md). The CPUs that the
@@ -20,8 +20,8 @@ func reserveProcessors(count int) (release func()) {
 	reservedProcessors.Lock()
 	defer reservedProcessors.Unlock()
 	reservedProcessors.count += count
-	if reservedProcessors.count >= runtime.GOMAXPROCS(0) {
-		runtime.GOMAXPROCS(reservedProcessors.count + 1)
+	if reservedProcessors.count > runtime.GOMAXPROCS(0) {
+		runtime.GOMAXPROCS(reservedProcessors.count)
 	}
 	return func() {
 		reservedProcessors.Lock()

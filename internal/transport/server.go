@@ -80,21 +80,23 @@ func Listen(config ServerConfig) (*Server, error) {
 		config.NewPoller = func() (udp.Poller, error) { return udp.NewPoller(udp.Options{}) }
 	}
 	s := &Server{config: config, address: config.Address, sessions: newSessionDirectory()}
+	// Each worker's idle time pays for its handshakes, so they take no more CPUs than the workers have.
+	cryptoSlots := make(chan struct{}, config.WorkerCount)
 	for range config.WorkerCount {
-		if err := s.addWorker(); err != nil {
+		if err := s.addWorker(cryptoSlots); err != nil {
 			return nil, errors.Join(fmt.Errorf("transport: listen on %v: %w", config.Address, err), s.Close())
 		}
 	}
 	return s, nil
 }
 
-func (s *Server) addWorker() error {
+func (s *Server) addWorker(cryptoSlots chan struct{}) error {
 	poller, err := s.config.NewPoller()
 	if err != nil {
 		return err
 	}
 	l := NewLoop(poller)
-	l.server = s
+	l.server, l.cryptoSlots = s, cryptoSlots
 	l.acceptor = l.NewEndpoint(DialConfig{
 		Certificate: s.config.Certificate, Resolve: s.config.Resolve, VerifyNode: s.config.VerifyNode, Tag: s.config.Tag,
 	})
@@ -134,7 +136,7 @@ func (s *Server) GetStats() Stats {
 
 // Run runs the workers until ctx is done or one fails, and releases the port. It may be called once.
 func (s *Server) Run(ctx context.Context) error {
-	defer reserveProcessors(len(s.loops))()
+	defer reserveProcessors(len(s.loops) + cap(s.loops[0].cryptoSlots))()
 	group, ctx := errgroup.WithContext(ctx)
 	for _, l := range s.loops {
 		group.Go(func() error { return l.Run(ctx) })

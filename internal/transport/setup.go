@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"crypto/tls"
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 
@@ -10,16 +12,16 @@ import (
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/transport/admission"
-	"zuhra.academy/classroom/internal/transport/dtlssrtp"
 	"zuhra.academy/classroom/internal/transport/udp"
 )
 
 // setup is the loop's state for a connection that is being established.
 type setup struct {
 	deadline    timeline.Instant
-	credentials dtlssrtp.Config
-	// handshake is set in stateHandshaking.
-	handshake *runningHandshake
+	certificate tls.Certificate
+	verifyPeer  func(chain [][]byte) error
+	// pipe leads to the handshake's goroutines in stateHandshaking.
+	pipe *handshakePipe
 	// isCheckAnswered is set when a dialer may start DTLS.
 	isCheckAnswered bool
 	// mappedAddress is where the server saw a dialer before its ClientHello.
@@ -55,7 +57,9 @@ func (l *Loop) beginSetup(c *connection, s *setup) {
 func (l *Loop) advanceSetup(c *connection) {
 	s := c.setup
 	if c.state == stateHandshaking && s.nextRepeat != 0 && l.now >= max(s.nextRepeat, s.quietUntil) {
-		l.sendFlight(c)
+		for _, datagram := range s.pipe.getFlight() {
+			l.sendFlight(c, datagram)
+		}
 	}
 	switch {
 	case c.state == stateOpen:
@@ -113,7 +117,9 @@ func (l *Loop) receiveDTLS(c *connection, packet *udp.Packet) {
 	if c.state == stateChecking {
 		l.startHandshake(c)
 	}
-	l.receiveHandshakeDatagram(c, datagram)
+	if c.state != stateHandshaking || !c.setup.pipe.offerDatagram(datagram) {
+		l.countDrop(DropHandshakeLimit)
+	}
 }
 
 // abortUnknownHandshake answers a client's second flight on a session that has had no ClientHello. The client began its
@@ -123,7 +129,7 @@ func (l *Loop) abortUnknownHandshake(c *connection, packet *udp.Packet) {
 		!slices.Contains(c.addresses, packet.Remote) {
 		return
 	}
-	if datagram := dtlssrtp.EncodeFailure(); len(datagram) <= len(packet.Payload) {
+	if datagram := encodeHandshakeFailure(); len(datagram) <= len(packet.Payload) {
 		l.sendPacket(udp.Message{Socket: l.listener, Remote: packet.Remote, Local: packet.Local}, datagram, 1)
 	}
 }
@@ -136,9 +142,98 @@ func (l *Loop) receiveLateDTLS(c *connection, datagram []byte) {
 		if len(c.finalFlight) > 0 {
 			l.sendCopies(c, c.finalFlight, min(finalFlightCopyCount, len(datagram)/len(c.finalFlight)))
 		}
-	case c.recordKeys.IsClosingAlert(datagram):
+	case c.alertKeys.isClosingAlert(datagram):
 		l.closeConnection(c, notifyMachine)
 	default:
 		l.countDrop(DropUnauthenticated)
 	}
+}
+
+// beginFlight sends a datagram that c's handshake has just written.
+func (l *Loop) beginFlight(c *connection, datagram []byte) {
+	if c.state == stateHandshaking {
+		c.setup.flightStart, c.setup.quietUntil = l.now, 0
+		l.sendFlight(c, datagram)
+	}
+}
+
+func (l *Loop) sendFlight(c *connection, datagram []byte) {
+	c.setup.nextRepeat = l.now.Add(flightInterval)
+	if l.now.Sub(c.setup.flightStart) >= fastCheckDuration {
+		c.setup.nextRepeat = l.now.Add(slowFlightInterval)
+	}
+	copyCount := flightCopyCount
+	if c.kind == kindAccepted {
+		copyCount = min(copyCount, c.setup.sendBudget/len(datagram))
+		c.setup.sendBudget -= copyCount * len(datagram)
+		if copyCount == 0 {
+			l.countDrop(DropAmplificationLimit)
+		}
+	}
+	l.sendCopies(c, datagram, copyCount)
+}
+
+func (l *Loop) getHandshakeCount(c *connection) (count *int, limit int) {
+	if c.kind == kindAccepted {
+		return &l.acceptedHandshakeCount, maxAcceptedHandshakeCount
+	}
+	return &l.dialedHandshakeCount, maxDialedHandshakeCount
+}
+
+// startHandshake moves c from stateChecking to stateHandshaking, unless too many handshakes run.
+func (l *Loop) startHandshake(c *connection) {
+	count, limit := l.getHandshakeCount(c)
+	if *count >= limit {
+		return
+	}
+	*count++
+	pipe := newHandshakePipe(c.kind == kindAccepted, l.cryptoSlots, func(datagram []byte) {
+		l.enqueue(&item{kind: itemFlight, connection: c}, datagram)
+	})
+	s := c.setup
+	c.state, s.pipe = stateHandshaking, pipe
+	l.handshakes.Go(func() {
+		keys, err := runHandshake(pipe, s.certificate, s.verifyPeer)
+		l.enqueue(&item{kind: itemControl, connection: c, task: func(timeline.Instant) {
+			if err != nil {
+				l.closeConnection(c, notifyMachine)
+			} else {
+				l.completeHandshake(c, keys)
+			}
+		}}, nil)
+	})
+}
+
+func (l *Loop) stopHandshake(c *connection) {
+	if c.setup != nil && c.setup.entry != nil {
+		c.setup.entry.Remove()
+	}
+	if c.setup != nil && c.setup.pipe != nil {
+		_ = c.setup.pipe.Close()
+		c.setup.pipe = nil
+		count, _ := l.getHandshakeCount(c)
+		*count--
+	}
+}
+
+func (l *Loop) completeHandshake(c *connection, keys *sessionKeys) {
+	if c.kind == kindAccepted {
+		l.backlog.AddCostSample(c.setup.pipe.getComputeTime())
+	}
+	l.stopHandshake(c)
+	l.counters.completedHandshakes.Add(1)
+	c.sender = srtpSender{srtpCipher: keys.send, origin: l.now, ssrc: ServerSSRC, payloadType: defaultPayloadType}
+	c.receiver = srtpReceiver{srtpCipher: keys.receive}
+	c.alertKeys, c.finalFlight = keys.alert, keys.finalFlight
+	c.state = stateOpen
+	identity := c.setup.identity
+	if c.kind == kindAccepted {
+		c.setup.nextRepeat = l.now
+		l.advanceSetup(c)
+	} else {
+		c.setup, c.nextCheck = nil, l.now.Add(consentInterval)
+		delete(c.endpoint.unprovenAddresses, c.credential.node)
+		c.sender.ssrc = rand.Uint32()
+	}
+	l.openConnection(c, identity)
 }

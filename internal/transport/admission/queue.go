@@ -30,8 +30,8 @@ const (
 	// MaxQuietTime bounds the time for which a waiting dialer sends nothing, so that it notices a node that has died.
 	MaxQuietTime = time.Second
 
-	// Handshakes get mediaIdleFactor times the idle time. A loop that has waited serves its viewers in larger batches, so it has more
-	// time to spare than it shows.
+	// Handshakes get mediaIdleFactor times the idle time. The kernel splits a CPU evenly between a loop and a handshake, so the
+	// loop's busy time already counts up to as much again.
 	mediaIdleFactor = 2
 	// minMediaShare of the time goes to handshakes even if the loop is never idle, because only a connection can tell a
 	// student to wait or to move.
@@ -103,7 +103,7 @@ func (q *Queue[Session]) AddCostSample(cost time.Duration) {
 	}
 }
 
-// RecordBusyTime credits the time since its last call. busyTime is the total of the loop's other work.
+// RecordBusyTime credits the time since its last call. busyTime is the total for which the loop has not waited.
 func (q *Queue[Session]) RecordBusyTime(now timeline.Instant, busyTime time.Duration) {
 	elapsed := now.Sub(q.updatedAt)
 	if elapsed <= 0 {
