@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { execFile, spawn, spawnSync } from "node:child_process";
-import { mkdirSync, readFileSync, writeFileSync } from "node:fs";
+import { existsSync, mkdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { pathToFileURL } from "node:url";
@@ -102,7 +102,11 @@ async function useBucket(scope: Scope, cluster: Cluster): Promise<() => void> {
   const [ports, cwd] = [await allocatePorts(8), join(cluster.directory, "seaweedfs")];
   mkdirSync(cwd);
   const startProcess = (command: string, args: string[]) => {
-    const child = spawn(command, args, { cwd, env, stdio: "ignore" });
+    const child = spawn(command, args, {
+      cwd,
+      env,
+      stdio: ["ignore", "ignore", command === binary ? "inherit" : "ignore"],
+    });
     scope.after(() => child.kill("SIGKILL"));
     return child;
   };
@@ -118,11 +122,14 @@ async function useBucket(scope: Scope, cluster: Cluster): Promise<() => void> {
   const config = join(cluster.directory, "bucket.yaml");
   const bucket = { endpoint: `http://127.0.0.1:${ports[0]}`, region: "us-east-1", name: "recordings" };
   writeFileSync(config, `${readFileSync(cluster.config, "utf8")}\nrecording_bucket: ${JSON.stringify(bucket)}\n`);
-  cluster.signalNodes("recorder", "SIGKILL");
-  const first = startProcess(binary, ["recorder", "recorder-1", "-c", config]);
+  const killedPids = cluster.signalNodes("recorder", "SIGKILL");
+  // A killed process holds its ports until it has exited.
+  await waitUntil("the recorders have exited", async () => !killedPids.some((pid) => existsSync(`/proc/${pid}`)));
+  const startRecorder = (name: string) => startProcess(binary, ["recorder", name, "-c", config, "--log-level=error"]);
+  const first = startRecorder("recorder-1");
   return () => {
     first.kill("SIGKILL");
-    startProcess(binary, ["recorder", "recorder-2", "-c", config]);
+    startRecorder("recorder-2");
   };
 }
 

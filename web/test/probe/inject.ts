@@ -142,7 +142,8 @@ if (!probeOptions.isUnobserved) {
     if (this.srcObject) void observeNode(context.createMediaStreamSource(this.srcObject as MediaStream), probe.heard);
     else if (!probe.replayElements.includes(this)) {
       probe.replayElements.push(this);
-      void observeNode(context.createMediaElementSource(this), probe.replayed);
+      // A reload or a network fault can abort the load of the tap. A test that needs these observations then times out.
+      observeNode(context.createMediaElementSource(this), probe.replayed).catch(console.warn);
     }
     return play.call(this);
   };

@@ -40,8 +40,8 @@ export interface Cluster extends ClusterDescription {
   issueToken(role: Role | "admin", user: string, name: string, className?: string, lifetime?: string): string;
   /** Sends a request with an operator's token. */
   requestAsAdmin(method: string, path: string, body?: object): Promise<Response>;
-  /** Sends `signal` to the nodes with the ID `selector`, or whose name starts with it. */
-  signalNodes(selector: number | string, signal: NodeJS.Signals): void;
+  /** Sends `signal` to the nodes with the ID `selector`, or whose name starts with it. Returns their process IDs. */
+  signalNodes(selector: number | string, signal: NodeJS.Signals): string[];
 }
 
 /** Runs `classroom dev`, without its own teacher, until the end of `scope`. */
@@ -79,6 +79,7 @@ export async function startCluster(scope: Scope, flags = ["--no-teacher"], binar
       );
       if (nodePids.length === 0) throw new Error(`no child of process ${pid} is the node ${selector}`);
       for (const nodePid of nodePids) process.kill(Number(nodePid), signal);
+      return nodePids;
     },
   };
 }
