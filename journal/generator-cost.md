@@ -16,6 +16,7 @@ The figure is the generators' CPU time divided by the servers' in the same run, 
 | Prefetching of connections, keys and short slices, and a scan by cached layouts | 1.45 | 1.44 | None shown |
 | Those two, and a viewer runs before the next socket is read (side by side) | 1.39, 1.38 | 1.26, 1.26 | 9% |
 | *Rejected:* optimization with the generator's own profile (side by side) | 1.29, 1.28 | 1.34, 1.29 | None |
+| *Rejected:* no prefetching of the client, now that it is visited less often (side by side) | 1.39, 1.33 | 1.44, 1.43 | It still saves 5% |
 
 - **Wake-ups.** In a virtual machine, a sleep exits to the host twice. The interval delays a packet by up to 3 ms in each direction, which can only worsen a figure.
   The loops of teachers and volunteers keep 1 ms.
@@ -24,6 +25,27 @@ The figure is the generators' CPU time divided by the servers' in the same run, 
   A viewer that dials, fails over or waits for an answer is batched as before. Most batches now have no timer, so the share of late timers rests on 5 timers a viewer-second instead of 29.
 - **Checksums.** Each viewer still computes the checksum of every payload that it has decrypted and restored.
 - **Wrong guess:** the player and the routes had 37% of the profile, so a sixth of the calls would save 30%. Much of that was the first access to memory, which moved to the remaining calls.
+
+With storms, the same servers were run twice with and twice without coalescing, early bursts and the longer wake-up. The ratio was 1.25 and 1.30 against 1.73 and 1.79.
+Rows of T1, T2, T3, T8, T16 and T18 differed by about their spread between runs. Clean hands took 174 and 166 ms at p99, against 154 and 166.
+T7's drift at clean viewers now includes the coalescing, and is about 20 ms.
+
+## What remains
+
+This is one `perf` profile of 800 viewers on shared sockets, with 1,094 µs a viewer-second on the loaded machine.
+
+| µs | Where |
+|---|---|
+| 235 | Kernel: 100 for sends, which include the delivery to the relay, 55 for receives and 66 for sleeps |
+| 177 | Parsing, restoring, merging and checksums |
+| 143 | The player and the checker |
+| 141 | Acknowledgements and routes, with those of the unbatched stage |
+| 98 | Prefetching |
+| 69 | Decryption |
+| 231 | Link model, transport, actor and runtime |
+
+Apart from system calls, prefetching and AES-GCM, no function has over 2%. Frames stored as runs and a checker of intervals were not built. They address at most the 143 µs and
+a part of the 177, and the player would need a second path. A generator that holds part of a class evaluates its frames after the run, so that work delays no timer.
 
 ## Timers that did not fire
 

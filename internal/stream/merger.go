@@ -149,7 +149,9 @@ func (m *Merger) getStream(id wire.StreamID) *streamState {
 
 // AddEvent merges a stamped event and retains it.
 func (m *Merger) AddEvent(now timeline.Instant, event *class.Event) {
-	if event.Index >= m.nextEvent && m.hasRoomFor(event) {
+	if event.Index == m.nextEvent && m.nextEvent != 0 && len(m.heldEvents) == 0 {
+		m.deliverEvent(now, event)
+	} else if event.Index >= m.nextEvent && m.hasRoomFor(event) {
 		m.heldEvents[event.Index] = event
 		m.releaseEvents(now)
 	}
@@ -183,12 +185,16 @@ func (m *Merger) releaseEvents(now timeline.Instant) {
 	for m.nextEvent != 0 && m.heldEvents[m.nextEvent] != nil {
 		event := m.heldEvents[m.nextEvent]
 		delete(m.heldEvents, m.nextEvent)
-		m.nextEvent++
-		if m.mutes.Apply(event) {
-			m.mutesVersion++
-		}
-		m.sink.HandleEvent(now, event)
+		m.deliverEvent(now, event)
 	}
+}
+
+func (m *Merger) deliverEvent(now timeline.Instant, event *class.Event) {
+	m.nextEvent++
+	if m.mutes.Apply(event) {
+		m.mutesVersion++
+	}
+	m.sink.HandleEvent(now, event)
 }
 
 // GetPosition returns where a new parent must start so that nothing from oldestNeeded on is missing. Audio starts
