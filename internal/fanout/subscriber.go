@@ -205,9 +205,7 @@ func (s *Subscriber) handleRequest(now timeline.Instant, request class.Request) 
 		s.requestSequence = request.Sequence
 		s.Session.Path.HoldUntil(now.Add(answerHold))
 	}
-	if request.Kind == class.RequestRaiseHand {
-		request.LinkQuality = class.RateLink(s.Session.Path.Loss.GetRate())
-	}
+	request.LinkQuality = class.RateLink(s.Session.Path.Loss.GetRate())
 	request.IsDuplicate = s.duplicates.AddRequest(&request)
 	s.channel.owner.HandleRequest(now, s, request)
 }

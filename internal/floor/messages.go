@@ -113,7 +113,9 @@ func NewCommand(author *link.Identity, request *class.Request) Command {
 	if request.Kind == class.RequestInvite {
 		command.ArrivalTime = request.ArrivalTime
 	}
-	command.LinkQuality = request.LinkQuality
+	if request.Kind == class.RequestRaiseHand {
+		command.LinkQuality = request.LinkQuality
+	}
 	return command
 }
 

@@ -16,7 +16,8 @@ const (
 	// The first after a pause, and every other request, leaves at once.
 	handBatchInterval = 5 * time.Millisecond
 	// A class is in a storm while its requests of those kinds exceed one each stormRequestInterval, after a burst. The leader may then
-	// hold them for a common round, and those from clean links first wait up to stormBatchInterval for the next batch.
+	// hold them for a common round, and those from clean links first wait up to stormBatchInterval for the next batch. Those from
+	// poor links have no time to spare.
 	stormRequestInterval = 200 * time.Millisecond
 	stormBurst           = 3 * stormRequestInterval
 	stormBatchInterval   = 40 * time.Millisecond
@@ -145,7 +146,7 @@ func (s *shardClient) selectUrgency(now timeline.Instant, command *floor.Command
 	}
 	s.classRates[command.Class] = rate
 	switch {
-	case now >= rate.stormUntil:
+	case now >= rate.stormUntil || request.LinkQuality == class.LinkPoor:
 		return floor.MessageProposal, 0
 	case request.HasCleanLink && request.Attempt == 0:
 		return floor.MessageDeferredProposal, now.Add(stormBatchInterval)

@@ -41,6 +41,14 @@ func TestHandsOfAStormShareRaftRounds(t *testing.T) {
 			hands = append(hands, student.submitRequest(class.Request{Kind: class.RequestRaiseHand, HasCleanLink: hasCleanLink}))
 			c.kernel.RunFor(handInterval)
 		}
+		for index := range 3 {
+			student := c.addPerson(link.RoleStudent, class.UserID(fmt.Sprint("poor", index)), c.cores[0])
+			hand := student.requireAccepted(class.Request{Kind: class.RequestRaiseHand, LinkQuality: class.LinkPoor})
+			if limit := raftRound + 7*time.Millisecond; hand.latency > limit {
+				t.Errorf("a hand from a poor link took %v, expected at most %v", hand.latency, limit)
+			}
+			c.kernel.RunFor(tickInterval - raftRound + time.Millisecond)
+		}
 		c.kernel.RunFor(time.Second)
 		roundInterval, maxWait := 20*time.Millisecond, 25*time.Millisecond
 		if hasCleanLink {

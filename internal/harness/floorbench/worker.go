@@ -18,6 +18,7 @@ const (
 	wakeInterval = 5 * time.Millisecond
 	inboxSize    = 4096
 	// One student in lossyLinkPeriod has a lossy link, as in the reference mix, so that its requests wait for no batch.
+	// Half of those links are poor.
 	lossyLinkPeriod = 3
 )
 
@@ -121,6 +122,9 @@ func (w *worker) repeatRequests(now timeline.Instant) {
 func (w *worker) submitRequest(now timeline.Instant, s *student) {
 	s.sentAt, s.request.ArrivalTime = now, s.clock.GetClassTime(now)
 	s.request.HasCleanLink = s.conn%lossyLinkPeriod != 0
+	if s.conn%(2*lossyLinkPeriod) == 0 {
+		s.request.LinkQuality = class.LinkPoor
+	}
 	w.client.Submit(now, s.conn, &s.identity, s.request)
 }
 
