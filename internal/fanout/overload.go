@@ -180,7 +180,7 @@ func (s *Subscriber) getMaxShardCount(lag time.Duration) int {
 	if s.Session.UsesLargeBlocks() {
 		shardSize = wire.LargeShardSize
 	}
-	return int(float64(rate)*(max(s.getServedTick(), feed.CleanTick)+laggingVideoMargin).Seconds())/shardSize + 1
+	return int(float64(rate)*(max(s.Session.GetTick(), feed.CleanTick)+laggingVideoMargin).Seconds())/shardSize + 1
 }
 
 func (s *Subscriber) setVideoLimit(now timeline.Instant, limit wire.VideoSet) {

@@ -12,8 +12,11 @@ const (
 	maxOffsetSize = 600
 )
 
-// phaseOffsets divides lossyTick by a relay's wake interval, in the order of use.
-var phaseOffsets = [...]time.Duration{0, lossyTick / 2, lossyTick / 4, lossyTick * 3 / 4}
+// WakeInterval is the period at which a busy relay worker runs. Every phase and tick is a multiple of it.
+const WakeInterval = lossyTick / 4
+
+// phaseOffsets divides lossyTick, in the order of use.
+var phaseOffsets = [...]time.Duration{0, 2 * WakeInterval, WakeInterval, 3 * WakeInterval}
 
 // phaseTable staggers subscribers across the tick. A phase is a multiple of lossyTick plus an offset. Each offset costs
 // blocks, parity and cold caches of its own, so one is filled before the next is used (journal/tick-length.md#fewer-phases).

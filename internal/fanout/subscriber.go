@@ -230,7 +230,7 @@ func (s *Subscriber) queueAnswers() {
 }
 
 func (s *Subscriber) flush(now timeline.Instant) {
-	s.Session.Policy.Tick, s.Session.Policy.HasLongTick = s.chooseTick()
+	s.Session.Policy.Tick, s.Session.Policy.LongTick = s.chooseTick()
 	s.queueAnswers()
 	s.Feed.Update(now)
 	if s.Identity.Role == link.RoleTeacher && s.channel.ingest != nil {

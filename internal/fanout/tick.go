@@ -17,8 +17,7 @@ const (
 	pageTick = lossyTick / 2
 	// phasePeriod is a multiple of every tick but saturatedTick.
 	phasePeriod = 2 * wire.LongTick
-	// saturatedTick replaces the long tick while the server lacks CPU time. It spends the viewers' tolerance for
-	// one lost heartbeat, before any of them loses video.
+	// saturatedTick replaces the long tick while the server lacks CPU time, before any viewer loses video.
 	saturatedTick = 180 * time.Millisecond
 	// maxLongTickLoad is the share of its path that a viewer's video may take at the long tick. A batch then
 	// queues for no longer than one of feed.CleanTick does on a path that is half full.
@@ -28,37 +27,33 @@ const (
 	minModerateLossDelay = 800 * time.Millisecond
 )
 
-// chooseTick returns the Tick and HasLongTick of the session's policy.
-func (s *Subscriber) chooseTick() (tick time.Duration, isLong bool) {
+// chooseTick returns the Tick and LongTick of the session's policy.
+func (s *Subscriber) chooseTick() (tick, longTick time.Duration) {
 	switch policy := &s.Session.Policy; {
 	case policy.IsUrgent && policy.Delay > maxUngroupedDelay:
-		return wire.AudioFrameDuration, false
+		return wire.AudioFrameDuration, 0
 	case s.isImmediate() || !s.Feed.IsActive():
-		return 0, false
+		return 0, 0
 	case s.Session.IsLossy() && s.hasSpareRepairRounds():
-		return feed.CleanTick, true
+		return feed.CleanTick, feed.CleanTick
+	case s.Session.IsLossy() && s.isServerSaturated && s.isAllVideoShed:
+		// Announcing a long tick halves the acknowledgements, which audio alone can spare.
+		return lossyTick, feed.CleanTick
 	case s.Session.IsLossy():
 		// One burst of loss erases a whole send, so a lossy viewer gets more and smaller ones.
-		// Announcing a long tick halves its acknowledgements, which audio alone can spare.
-		return lossyTick, s.isServerSaturated && s.isAllVideoShed
-	case s.hasHeadroom():
-		return wire.LongTick, true
+		return lossyTick, 0
+	case !s.hasHeadroom():
+		return feed.CleanTick, 0
+	case s.isServerSaturated:
+		return saturatedTick, saturatedTick
 	default:
-		return feed.CleanTick, false
+		return wire.LongTick, wire.LongTick
 	}
-}
-
-// getServedTick returns the session's tick, lengthened if the server is saturated.
-func (s *Subscriber) getServedTick() time.Duration {
-	if s.isServerSaturated && s.Session.Policy.Tick == wire.LongTick {
-		return saturatedTick
-	}
-	return s.Session.GetTick()
 }
 
 // getDeadline returns when the subscriber is next served, after a visit that was late by lag.
 func (s *Subscriber) getDeadline(now timeline.Instant, lag time.Duration) timeline.Instant {
-	tick := s.getServedTick()
+	tick := s.Session.GetTick()
 	switch {
 	case !s.Feed.IsActive():
 		return min(s.Session.GetDeadline(), now.Add(idleTick))
@@ -79,7 +74,8 @@ func (s *Subscriber) getDeadline(now timeline.Instant, lag time.Duration) timeli
 	case s.needsEarlyVisit():
 		tick = lossyTick
 	case tick == saturatedTick:
-		return now.Add(tick - lag)
+		// A deadline between two wake-ups would count as lag at every visit.
+		return s.alignToPhase(now.Add(tick-lag-WakeInterval), WakeInterval)
 	}
 	return s.alignToPhase(now, tick)
 }
@@ -102,7 +98,7 @@ func (s *Subscriber) hasSpareRepairRounds() bool {
 
 // needsEarlyVisit reports whether a repair or the rest of a keyframe would otherwise wait for a long tick.
 func (s *Subscriber) needsEarlyVisit() bool {
-	return s.Session.Policy.Tick == wire.LongTick && (s.Session.HasNewLoss() || s.Session.Path.IsLimitingVideo)
+	return s.Session.Policy.Tick >= wire.LongTick && (s.Session.HasNewLoss() || s.Session.Path.IsLimitingVideo)
 }
 
 // needsPageTick reports whether the tick, and not the link or the server, would decide for how long the viewer waits for video.

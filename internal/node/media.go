@@ -11,6 +11,7 @@ import (
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/core"
+	"zuhra.academy/classroom/internal/fanout"
 	"zuhra.academy/classroom/internal/fanout/feed"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/relay"
@@ -25,7 +26,7 @@ import (
 // interval to the mean delay (journal/wake-ups.md).
 const (
 	coreWakeInterval  = 2 * time.Millisecond
-	relayWakeInterval = 10 * time.Millisecond
+	relayWakeInterval = fanout.WakeInterval
 )
 
 // mediaMachine is a core or a relay worker.

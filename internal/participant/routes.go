@@ -19,9 +19,9 @@ const (
 	coreMaxAge  = 100 * time.Millisecond
 	// Cores announce a lost peer unasked, so a lossy link can outwait most of its bursts before it doubts one.
 	lossyCoreLateAge = 3 * coreMaxAge
-	// longTickMaxAge likewise outlasts one lost heartbeat at a relay's long tick, and maxBatchInterval a saturated relay's tick.
-	longTickMaxAge   = 2*wire.LongTick + 40*time.Millisecond
-	maxBatchInterval = 220 * time.Millisecond
+	// At a relay's long tick, a heartbeat is late heartbeatMargin after two ticks, and a batch batchMargin after one.
+	heartbeatMargin = 40 * time.Millisecond
+	batchMargin     = 100 * time.Millisecond
 	// lossyLongTickMaxAge just exceeds three of a lossy link's long ticks.
 	lossyLongTickMaxAge = 250 * time.Millisecond
 	// slowLateAge applies where a mistaken trial would make the primary later still: on a narrow link, and
@@ -174,7 +174,7 @@ func (r *routes) getConditions(now timeline.Instant, needsCores bool) selection.
 		}
 	} else if r.selector.IsEveryParentOverloaded() {
 		conditions.MaxAge = slowLateAge
-	} else if source := stream.GetSource(primary); source != nil && source.Session != nil && source.Session.HasPeerLongTick() {
+	} else if source := stream.GetSource(primary); source != nil && source.Session != nil && source.Session.GetPeerLongTick() > 0 {
 		conditions.MaxAge = r.getLongTickMaxAge(now, source)
 	}
 	if r.selector.IsPrimaryFull() {
@@ -193,11 +193,13 @@ func (r *routes) getLongTickMaxAge(now timeline.Instant, primary *stream.Source)
 	if primary.Session.IsLossy() {
 		return lossyLongTickMaxAge
 	}
-	if primary.Session.GetSilence(now) > maxBatchInterval && !r.isLossy() &&
-		r.upstream.Merger.HasTeacherVideoSince(primary.GetHeartbeat().Time.Add(-longTickMaxAge)) {
+	tick := max(primary.Session.GetPeerLongTick(), wire.LongTick)
+	maxAge := 2*tick + heartbeatMargin
+	if primary.Session.GetSilence(now) > tick+batchMargin && !r.isLossy() &&
+		r.upstream.Merger.HasTeacherVideoSince(primary.GetHeartbeat().Time.Add(-maxAge)) {
 		return relayMaxAge
 	}
-	return longTickMaxAge
+	return maxAge
 }
 
 func (r *routes) updateCores(now timeline.Instant) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/fanout/feed"
+	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/wire"
 )
 
@@ -41,4 +42,34 @@ func TestRepairDoesNotWaitForALongTick(t *testing.T) {
 	if delay, count := h.runUntilSend(), h.worker.GetStats().RepairShards; delay > feed.CleanTick/2 || count != 1 {
 		t.Errorf("%d parity shards were sent after %v, expected 1 within %v", count, delay, feed.CleanTick/2)
 	}
+}
+
+// A worker that shares its CPU is punctual for some viewers of each control period, and late for the others.
+func TestWorkerThatWaitsForItsCPULengthensAndAnnouncesTheTick(t *testing.T) {
+	c := newBusyCluster(false, 0)
+	viewers := c.addViewers(100, link.ClassRoute{ID: 1})
+	checkTicks := func(expected time.Duration) {
+		t.Helper()
+		for index, viewer := range viewers {
+			if tick, level := viewer.GetPeerLongTick(), c.worker.GetStats().ShedLevel; tick != expected || level != 0 {
+				t.Fatalf("viewer %d has a tick of %v at shed level %d, expected %v and 0", index, tick, level, expected)
+			}
+		}
+	}
+	c.runFor(5 * time.Second)
+	c.busyUntil = c.now.Add(100 * time.Millisecond)
+	c.runFor(time.Second)
+	checkTicks(wire.LongTick)
+	for range 30 {
+		c.busyUntil = c.now.Add(35 * time.Millisecond)
+		c.runFor(77 * time.Millisecond)
+	}
+	checkTicks(160 * time.Millisecond)
+	for range 30 {
+		c.busyUntil = c.now.Add(72 * time.Millisecond)
+		c.runFor(77 * time.Millisecond)
+	}
+	checkTicks(180 * time.Millisecond)
+	c.runFor(6 * time.Second)
+	checkTicks(wire.LongTick)
 }

@@ -57,7 +57,7 @@ type acknowledger struct {
 	immediateAckUntil timeline.Instant
 	// repeatAt is 0 while no repeat is scheduled.
 	repeatAt, repeatUntil timeline.Instant
-	hasPeerLongTick       bool
+	peerLongTick          time.Duration
 	slowCount             uint8
 
 	// The bitmap reaches down to oldest, which was the largest packet one to two ackCoverage ago.
@@ -100,7 +100,7 @@ func (a *acknowledger) recordPacket(now timeline.Instant, packetNumber uint32) (
 		}
 	}
 	previous := a.arrivals[(a.arrivalCount+len(a.arrivals)-1)%len(a.arrivals)]
-	if gap := time.Duration(uint32(now)-previous.time) * time.Microsecond; a.hasPeerLongTick && gap >= minSlowGap && gap < wire.LongTick/2 {
+	if gap := time.Duration(uint32(now)-previous.time) * time.Microsecond; a.peerLongTick > 0 && gap >= minSlowGap && gap < wire.LongTick/2 {
 		a.slowCount = min(a.slowCount+1, slowArrivalCount)
 	} else {
 		a.slowCount = 0
@@ -116,7 +116,7 @@ func (a *acknowledger) recordPacket(now timeline.Instant, packetNumber uint32) (
 
 // scaleInterval lengthens an interval between acknowledgements for a peer that acts on them less often.
 func (a *acknowledger) scaleInterval(interval time.Duration) time.Duration {
-	if a.hasPeerLongTick {
+	if a.peerLongTick > 0 {
 		return 2 * interval
 	}
 	return interval
@@ -124,7 +124,7 @@ func (a *acknowledger) scaleInterval(interval time.Duration) time.Duration {
 
 // getImmediateInterval returns the least time between two immediate acknowledgements.
 func (a *acknowledger) getImmediateInterval() time.Duration {
-	if a.hasPeerLongTick && a.loss.IsLossy() {
+	if a.peerLongTick > 0 && a.loss.IsLossy() {
 		return longTickAckInterval
 	}
 	// Slightly more than one audio frame, so that a publisher's next frame carries it.

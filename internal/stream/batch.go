@@ -41,7 +41,7 @@ func (w *batchWriter) startDatagram() {
 		w.audio = wire.AudioContext{}
 	}
 	*w.datagram = wire.AppendHeader(*w.datagram, wire.Header{
-		PacketNumber: s.sent.End(), ImmediateAck: w.now < s.immediateAckUntil, HasLongTick: s.Policy.HasLongTick,
+		PacketNumber: s.sent.End(), ImmediateAck: w.now < s.immediateAckUntil, LongTick: s.Policy.LongTick,
 	})
 	w.packet = s.sent.Push(sentPacket{})
 }

@@ -20,8 +20,8 @@ type Policy struct {
 	Delay time.Duration
 	// Tick is the period at which the owner flushes the session, or 0 if it follows GetDeadline.
 	Tick time.Duration
-	// HasLongTick is announced to the peer. See wire.Header.
-	HasLongTick bool
+	// LongTick is announced to the peer. See wire.Header.
+	LongTick time.Duration
 	// IsPublisher marks a person's session to a core while it carries that person's media.
 	IsPublisher bool
 	// IsBackup is set if another path is expected to deliver the same audio and events, which are then
@@ -173,8 +173,8 @@ func (s *Session) HasSpareCapacity() bool {
 // HasNewLoss reports whether data has been found lost since the last flush.
 func (s *Session) HasNewLoss() bool { return s.hasNewLoss }
 
-// HasPeerLongTick reports whether the peer's last datagram announced a long tick.
-func (s *Session) HasPeerLongTick() bool { return s.acknowledger.hasPeerLongTick }
+// GetPeerLongTick returns wire.Header.LongTick of the peer's last datagram.
+func (s *Session) GetPeerLongTick() time.Duration { return s.acknowledger.peerLongTick }
 
 // CountMalformed counts a chunk whose body the handler could not decode.
 func (s *Session) CountMalformed() { s.host.Stats.MalformedDatagrams++ }
@@ -191,7 +191,7 @@ func (s *Session) Receive(now timeline.Instant, datagram []byte, handler Handler
 		return
 	}
 	s.receivedAt, s.host.receivedAt = now, now
-	s.acknowledger.hasPeerLongTick = header.HasLongTick
+	s.acknowledger.peerLongTick = header.LongTick
 	chunk := &s.host.chunk
 	var audio wire.AudioContext
 	for reader.Len() > 0 && s.AdmitWork(now, chunkCost) {

@@ -259,7 +259,7 @@ func (s *Source) flushSession(now timeline.Instant) timeline.Instant {
 		return flushAt
 	}
 	// A ping that is nearly due leaves with a lazy acknowledgement, which saves the relay a datagram.
-	joinsAck := s.Session.HasPeerLongTick() && s.Session.IsAckDue(now) && now.Sub(s.pingedAt) > pingInterval-wire.LazyAckDelay
+	joinsAck := s.Session.GetPeerLongTick() > 0 && s.Session.IsAckDue(now) && now.Sub(s.pingedAt) > pingInterval-wire.LazyAckDelay
 	if now >= s.getPingDeadline(now) || joinsAck {
 		if s.Session.QueuePing(0); now >= s.getSilenceDeadline() {
 			s.Session.QueuePing(silencePingSize)
@@ -314,8 +314,8 @@ func (s *Source) getPingDeadline(now timeline.Instant) timeline.Instant {
 
 // getOverdueSilence outlasts the tick of a saturated parent, which would otherwise read a ping for each of its sends.
 func (s *Source) getOverdueSilence() time.Duration {
-	if s.Session.HasPeerLongTick() && !s.Session.IsLossy() {
-		return 2 * wire.LongTick
+	if tick := s.Session.GetPeerLongTick(); tick > 0 && !s.Session.IsLossy() {
+		return max(tick, wire.LongTick) + wire.LongTick
 	}
 	return activeOverdueSilence
 }

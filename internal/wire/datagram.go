@@ -20,15 +20,17 @@ type Header struct {
 	PacketNumber uint32
 	// ImmediateAck asks for an acknowledgement within ImmediateAckDelay instead of LazyAckDelay.
 	ImmediateAck bool
-	// HasLongTick says that batches are further apart than usual for the link, at most LongTick. The receiver
-	// then waits longer for a heartbeat, and acknowledges less often.
-	HasLongTick bool
+	// LongTick is 0, or the interval between batches if that is longer than usual for the link: a multiple of 20 ms from 80 to
+	// 200 ms. The receiver then waits longer for a heartbeat, and acknowledges less often.
+	LongTick time.Duration
 }
 
 const (
 	versionShift     = 4
 	immediateAckFlag = 0x01
-	longTickFlag     = 0x02
+	// The field holds the longTickUnits beyond longTickBase.
+	longTickShift, longTickMask = 1, 0x0e
+	longTickBase, longTickUnit  = 60 * time.Millisecond, 20 * time.Millisecond
 )
 
 // AppendHeader appends the encoding of header.
@@ -37,8 +39,8 @@ func AppendHeader(dst []byte, header Header) []byte {
 	if header.ImmediateAck {
 		first |= immediateAckFlag
 	}
-	if header.HasLongTick {
-		first |= longTickFlag
+	if header.LongTick > 0 {
+		first |= byte((header.LongTick-longTickBase)/longTickUnit) << longTickShift & longTickMask
 	}
 	return binary.BigEndian.AppendUint32(append(dst, first), header.PacketNumber)
 }
@@ -51,9 +53,9 @@ func ReadHeader(datagram []byte) (Header, codec.Reader, error) {
 	if datagram[0]>>versionShift != Version {
 		return Header{}, codec.Reader{}, ErrVersion
 	}
-	header := Header{
-		PacketNumber: binary.BigEndian.Uint32(datagram[1:]), ImmediateAck: datagram[0]&immediateAckFlag != 0,
-		HasLongTick: datagram[0]&longTickFlag != 0,
+	header := Header{PacketNumber: binary.BigEndian.Uint32(datagram[1:]), ImmediateAck: datagram[0]&immediateAckFlag != 0}
+	if unitCount := datagram[0] & longTickMask >> longTickShift; unitCount > 0 {
+		header.LongTick = longTickBase + time.Duration(unitCount)*longTickUnit
 	}
 	return header, codec.NewReader(datagram[HeaderSize:]), nil
 }
