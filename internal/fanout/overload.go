@@ -35,6 +35,10 @@ const (
 	drainingTimeout = 2 * time.Second
 	// The server is saturated for saturationHold after two periods in which it never caught up, and until its video has returned.
 	saturationHold = 3 * time.Second
+	// On CPUs that it shares, a worker catches up in every period until they are full. So it is also saturated while its wake-ups are
+	// late by saturatedWakeDelayShare of the time, averaged over about a second. maxWakeDelayShare keeps one stall below that.
+	saturatedWakeDelayShare, maxWakeDelayShare = 0.05, 0.2
+	wakeDelayWeight                            = 0.1
 	// egressTimeConstant spans half of a keyframe interval.
 	egressTimeConstant = time.Second
 
@@ -106,6 +110,8 @@ type overloadController struct {
 	timelyAt         timeline.Instant
 	hasDeferredStart bool
 	saturatedUntil   timeline.Instant
+	// wakeDelayShare is the moving average of the share of the time that the worker waited for a CPU after a sleep.
+	wakeDelayShare float64
 	// The lag shows the effect of the last increase of pressure at settledAt.
 	settledAt    timeline.Instant
 	relaxedCount int
@@ -221,6 +227,15 @@ func (g *overloadController) getPressureStep(now timeline.Instant, egressLimit c
 	}
 }
 
+// updateSaturation ends a period, of which the worker waited for a CPU for wakeDelayShare.
+func (g *overloadController) updateSaturation(now timeline.Instant, wakeDelayShare float64) {
+	g.wakeDelayShare += wakeDelayWeight * (min(wakeDelayShare, maxWakeDelayShare) - g.wakeDelayShare)
+	isLagging := len(g.channels) > 0 && g.previousMinLag != math.MaxInt64 && min(g.minLag, g.previousMinLag) >= relaxedLag
+	if isLagging || g.wakeDelayShare >= saturatedWakeDelayShare || g.maxPressure > 0 && now < g.saturatedUntil {
+		g.saturatedUntil = now.Add(saturationHold)
+	}
+}
+
 // controlLoad ends a period if it is due. Under overload the classes that cost at least the mean lose
 // video, so a small class keeps its video beside a large one. No class has any while a student waits for audio.
 func (s *Server) controlLoad(now timeline.Instant) {
@@ -234,14 +249,12 @@ func (s *Server) controlLoad(now timeline.Instant) {
 	if g.minLag < admissionLag || g.minLag < overloadLag && !g.hasDeferredStart || len(g.channels) == 0 {
 		g.timelyAt = now
 	}
-	isLagging := len(g.channels) > 0 && g.previousMinLag != math.MaxInt64 && min(g.minLag, g.previousMinLag) >= relaxedLag
-	if isLagging || g.maxPressure > 0 && now < g.saturatedUntil {
-		g.saturatedUntil = now.Add(saturationHold)
-	}
+	previousWakeDelay := g.load.WakeDelay
 	g.load = link.Load{IdleShare: 1}
 	if meter, isMeasured := s.host.Network.(link.LoadMeter); isMeasured {
 		g.load = meter.GetLoad()
 	}
+	g.updateSaturation(now, float64(g.load.WakeDelay-previousWakeDelay)/float64(elapsed))
 	step := g.getPressureStep(now, s.EgressLimit)
 	var totalCost, classCount uint64
 	for _, channel := range g.channels {

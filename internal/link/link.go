@@ -151,6 +151,8 @@ type Load struct {
 	IdleShare float64
 	// HandshakeWait is the time that a student without media is expected to wait for a handshake.
 	HandshakeWait time.Duration
+	// WakeDelay is the total time by which the goroutine has woken late, mostly because other threads had its CPU.
+	WakeDelay time.Duration
 }
 
 // LoadMeter is a Network that measures its load.

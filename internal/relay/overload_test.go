@@ -26,6 +26,7 @@ type busyCluster struct {
 	worker         *Worker
 	now, busyUntil timeline.Instant
 	hasCPUCost     bool
+	wakeDelay      time.Duration
 	// keyframeRatio is the size of a keyframe in other frames.
 	keyframeRatio int
 	// frameSizes has one element for each layer. If hasTemporalLayers is set, every second frame is discardable.
@@ -84,6 +85,8 @@ func (c *busyCluster) Dial(link.Address, link.ClassRoute) link.ConnID {
 
 func (c *busyCluster) Close(link.ConnID)           {}
 func (c *busyCluster) IsAnswered(link.ConnID) bool { return true }
+
+func (c *busyCluster) GetLoad() link.Load { return link.Load{IdleShare: 1, WakeDelay: c.wakeDelay} }
 
 func (c *busyCluster) Send(conn link.ConnID, datagrams [][]byte) {
 	peers, index := c.viewers, conn-1

@@ -44,7 +44,6 @@ func TestRepairDoesNotWaitForALongTick(t *testing.T) {
 	}
 }
 
-// A worker that shares its CPU is punctual for some viewers of each control period, and late for the others.
 func TestWorkerThatWaitsForItsCPULengthensAndAnnouncesTheTick(t *testing.T) {
 	c := newBusyCluster(false, 0)
 	viewers := c.addViewers(100, link.ClassRoute{ID: 1})
@@ -57,19 +56,14 @@ func TestWorkerThatWaitsForItsCPULengthensAndAnnouncesTheTick(t *testing.T) {
 		}
 	}
 	c.runFor(5 * time.Second)
-	c.busyUntil = c.now.Add(100 * time.Millisecond)
+	c.wakeDelay += 100 * time.Millisecond
 	c.runFor(time.Second)
 	checkTicks(wire.LongTick)
-	for range 30 {
-		c.busyUntil = c.now.Add(35 * time.Millisecond)
-		c.runFor(77 * time.Millisecond)
-	}
-	checkTicks(160 * time.Millisecond)
-	for range 30 {
-		c.busyUntil = c.now.Add(72 * time.Millisecond)
-		c.runFor(77 * time.Millisecond)
+	for range 100 {
+		c.wakeDelay += 2 * time.Millisecond
+		c.runFor(10 * time.Millisecond)
 	}
 	checkTicks(180 * time.Millisecond)
-	c.runFor(6 * time.Second)
+	c.runFor(5 * time.Second)
 	checkTicks(wire.LongTick)
 }

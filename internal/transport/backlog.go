@@ -17,7 +17,10 @@ var _ link.LoadMeter = (*Endpoint)(nil)
 // GetLoad implements link.LoadMeter.
 func (e *Endpoint) GetLoad() link.Load {
 	backlog := &e.loop.backlog
-	return link.Load{IdleShare: backlog.GetIdleShare(), HandshakeWait: backlog.GetWait(admission.PriorityMedia)}
+	return link.Load{
+		IdleShare: backlog.GetIdleShare(), HandshakeWait: backlog.GetWait(admission.PriorityMedia),
+		WakeDelay: time.Duration(e.loop.poller.GetStats().WakeDelayMicroseconds) * time.Microsecond,
+	}
 }
 
 // refuseIfBacklogged reports whether the backlog has no room for the authenticated request in l.stunInbound, and if so tells

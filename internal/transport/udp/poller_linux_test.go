@@ -129,6 +129,9 @@ func TestModeratedPollerDeliversAfterIdleAndKeepsItsInterval(t *testing.T) {
 	if elapsed := Now().Sub(start); elapsed < pollCount/2*interval {
 		t.Fatalf("%d polls took %v, expected about one per %v", pollCount, elapsed, interval)
 	}
+	if poller.GetStats().WakeDelayMicroseconds == 0 {
+		t.Error("WakeDelayMicroseconds = 0, expected at least the kernel's timer slack")
+	}
 }
 
 func TestOnePollReadsManyBatchesOfASocket(t *testing.T) {

@@ -140,6 +140,8 @@ type Stats struct {
 	SendDrops uint64
 	// SendErrors counts datagrams refused for another reason, such as an unreachable network.
 	SendErrors uint64
+	// WakeDelayMicroseconds totals the time by which the sleeps of Options.WakeInterval ended late.
+	WakeDelayMicroseconds uint64
 }
 
 // Add adds other to s.
@@ -151,11 +153,13 @@ func (s *Stats) Add(other Stats) {
 	s.ReceiveDrops += other.ReceiveDrops
 	s.SendDrops += other.SendDrops
 	s.SendErrors += other.SendErrors
+	s.WakeDelayMicroseconds += other.WakeDelayMicroseconds
 }
 
 type counters struct {
 	sentPackets, sentBytes, receivedPackets, receivedBytes atomic.Uint64
 	receiveDrops, sendDrops, sendErrors                    atomic.Uint64
+	wakeDelayMicroseconds                                  atomic.Uint64
 }
 
 // GetStats implements Poller.
@@ -164,6 +168,7 @@ func (c *counters) GetStats() Stats {
 		SentPackets: c.sentPackets.Load(), SentBytes: c.sentBytes.Load(),
 		ReceivedPackets: c.receivedPackets.Load(), ReceivedBytes: c.receivedBytes.Load(),
 		ReceiveDrops: c.receiveDrops.Load(), SendDrops: c.sendDrops.Load(), SendErrors: c.sendErrors.Load(),
+		WakeDelayMicroseconds: c.wakeDelayMicroseconds.Load(),
 	}
 }
 

@@ -99,8 +99,8 @@ func checkSegmentedExchange(t *testing.T, poller Poller, listen netip.AddrPort, 
 		}
 	}
 	byteCount := uint64(2 * (5 + len(payload) + 9 + 640))
-	if actual, expected := poller.GetStats(),
-		(Stats{SentPackets: 150, ReceivedPackets: 150, SentBytes: byteCount, ReceivedBytes: byteCount}); actual != expected {
+	actual, expected := poller.GetStats(), Stats{SentPackets: 150, ReceivedPackets: 150, SentBytes: byteCount, ReceivedBytes: byteCount}
+	if expected.WakeDelayMicroseconds = actual.WakeDelayMicroseconds; actual != expected {
 		t.Errorf("stats are %+v, expected %+v", actual, expected)
 	}
 }

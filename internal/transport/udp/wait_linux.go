@@ -32,9 +32,11 @@ func (p *epollPoller) moderateWakeUp(deadline timeline.Instant) timeline.Instant
 		p.watchBusySocket()
 		return (min(deadline, now.Add(maxRawWait)) + interval - 1) / interval * interval
 	}
-	for next := (p.polledAt/interval + 1) * interval; now < next; now = Now() {
+	for next := (p.polledAt/interval + 1) * interval; now < next; {
 		timespec := unix.NsecToTimespec(int64(next.Sub(now)))
 		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&timespec)), 0, 0)
+		now = Now()
+		p.wakeDelayMicroseconds.Add(uint64(max(now-next, 0)))
 	}
 	return now
 }
