@@ -51,6 +51,12 @@ func (s *Subscriber) chooseTick() (tick, longTick time.Duration) {
 	}
 }
 
+// getCohort returns a number that the subscribers with the same tick, class and tracks share. Served in a row, they find their code,
+// branch history and shards in the CPU's caches. The cohorts with a shorter tick have less time to spare, and lower numbers.
+func (s *Subscriber) getCohort() uint64 {
+	return uint64(s.Session.Policy.Tick.Milliseconds())<<48 | uint64(uint16(s.Identity.Class.ID))<<32 | uint64(s.Feed.GetSendingVideo())
+}
+
 // getDeadline returns when the subscriber is next served, after a visit that was late by lag.
 func (s *Subscriber) getDeadline(now timeline.Instant, lag time.Duration) timeline.Instant {
 	tick := s.Session.GetTick()

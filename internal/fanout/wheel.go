@@ -1,6 +1,8 @@
 package fanout
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"zuhra.academy/classroom/internal/cpu/prefetch"
@@ -13,14 +15,20 @@ const (
 	wheelSlotCount = 2048
 )
 
+// visit is an element of a wheel. It has a copy of Subscriber.getCohort, so that sorting reads no subscriber.
+type visit struct {
+	subscriber *Subscriber
+	cohort     uint64
+}
+
 // wheel schedules subscribers with a resolution of 1 ms, in constant time. A subscriber that is
 // rescheduled leaves a stale element behind, which its dueSlot identifies.
 type wheel struct {
-	slots [wheelSlotCount][]*Subscriber
+	slots [wheelSlotCount][]visit
 	// next is the first slot that has not been started, and unserved the remainder of the one before it.
 	// schedule never appends to that one.
 	next     int64
-	unserved []*Subscriber
+	unserved []visit
 	count    int
 }
 
@@ -32,7 +40,7 @@ func (w *wheel) schedule(now, deadline timeline.Instant, subscriber *Subscriber)
 	slot := min(max((int64(deadline)+wheelSlotMicroseconds-1)/wheelSlotMicroseconds, w.next), w.next+wheelSlotCount-2)
 	if subscriber.dueSlot == 0 || slot < subscriber.dueSlot {
 		subscriber.dueSlot = slot
-		w.slots[slot%wheelSlotCount] = append(w.slots[slot%wheelSlotCount], subscriber)
+		w.slots[slot%wheelSlotCount] = append(w.slots[slot%wheelSlotCount], visit{subscriber, subscriber.getCohort()})
 		w.count++
 	}
 }
@@ -41,7 +49,7 @@ func (w *wheel) schedule(now, deadline timeline.Instant, subscriber *Subscriber)
 func (w *wheel) cancel(subscriber *Subscriber) { subscriber.dueSlot = 0 }
 
 // serveDue calls serve for at most maxCount of the subscribers that are due, so that the driver receives
-// between batches, and returns the next deadline.
+// between batches, and returns the next deadline. It serves each slot in the order of the cohorts.
 func (w *wheel) serveDue(now timeline.Instant, maxCount int, serve func(*Subscriber)) timeline.Instant {
 	for servedCount := 0; w.count > 0; {
 		if len(w.unserved) == 0 {
@@ -50,14 +58,15 @@ func (w *wheel) serveDue(now timeline.Instant, maxCount int, serve func(*Subscri
 			}
 			due := &w.slots[w.next%wheelSlotCount]
 			w.unserved, *due = *due, (*due)[:0]
+			slices.SortStableFunc(w.unserved, func(a, b visit) int { return cmp.Compare(a.cohort, b.cohort) })
 			w.next++
 			continue
 		}
 		if servedCount == maxCount {
 			return now
 		}
-		subscriber := w.unserved[0]
-		w.unserved[0], w.unserved = nil, w.unserved[1:]
+		subscriber := w.unserved[0].subscriber
+		w.unserved[0], w.unserved = visit{}, w.unserved[1:]
 		if prefetchAhead(w.unserved); subscriber.dueSlot == w.next-1 {
 			subscriber.dueSlot = 0
 			serve(subscriber)
@@ -77,12 +86,12 @@ func (w *wheel) serveDue(now timeline.Instant, maxCount int, serve func(*Subscri
 
 // prefetchAhead prepares the visits to the next two subscribers. The first one's fields, which locate its
 // queues, were prefetched by the previous call.
-func prefetchAhead(subscribers []*Subscriber) {
-	if len(subscribers) > 1 {
-		prefetch.LoadValue(subscribers[1])
+func prefetchAhead(visits []visit) {
+	if len(visits) > 1 {
+		prefetch.LoadValue(visits[1].subscriber)
 	}
-	if len(subscribers) > 0 {
-		subscribers[0].Session.PrefetchForFlush()
+	if len(visits) > 0 {
+		visits[0].subscriber.Session.PrefetchForFlush()
 	}
 }
 
