@@ -99,9 +99,9 @@ func checkSegmentedExchange(t *testing.T, poller Poller, listen netip.AddrPort, 
 		}
 	}
 	byteCount := uint64(2 * (5 + len(payload) + 9 + 640))
-	actual, expected := poller.GetStats(), Stats{SentPackets: 150, ReceivedPackets: 150, SentBytes: byteCount, ReceivedBytes: byteCount}
-	if expected.WakeDelayMicroseconds = actual.WakeDelayMicroseconds; actual != expected {
-		t.Errorf("stats are %+v, expected %+v", actual, expected)
+	actual, expectedStats := poller.GetStats(), Stats{SentPackets: 150, ReceivedPackets: 150, SentBytes: byteCount, ReceivedBytes: byteCount}
+	if expectedStats.WakeDelayMicroseconds = actual.WakeDelayMicroseconds; actual != expectedStats {
+		t.Errorf("stats are %+v, expected %+v", actual, expectedStats)
 	}
 }
 
