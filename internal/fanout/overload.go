@@ -37,7 +37,7 @@ const (
 	saturationHold = 3 * time.Second
 	// On CPUs that it shares, a worker catches up in every period until they are full. So it is also saturated while its wake-ups are
 	// late by saturatedWakeDelayShare of the time, averaged over about a second. maxWakeDelayShare keeps one stall below that.
-	saturatedWakeDelayShare, maxWakeDelayShare = 0.05, 0.2
+	saturatedWakeDelayShare, maxWakeDelayShare = 0.025, 0.1
 	wakeDelayWeight                            = 0.1
 	// egressTimeConstant spans half of a keyframe interval.
 	egressTimeConstant = time.Second

@@ -7,6 +7,7 @@ import (
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/stream/congestion"
 	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
 )
 
 // capacityTimeConstant keeps one high estimate from giving a narrow link the delay of a wide one.
@@ -42,6 +43,7 @@ func (m *downlinkMeter) addSample(now timeline.Instant, session *stream.Session,
 		m.AddSample(now, playout.LinkSample{
 			PacketCount: packetCount - m.packetCount, LostCount: lostCount - m.lostCount,
 			RoundTripTime: session.Path.GetRoundTripTime(), Capacity: m.capacity, IsLossy: session.GetReceiveLoss().IsLossy(),
+			TickExtension: max(session.GetPeerLongTick()-wire.LongTick, 0),
 		})
 	}
 	m.session, m.packetCount, m.lostCount = session, packetCount, lostCount

@@ -58,7 +58,9 @@ func (p *Player) GetGoal(isStage bool, link *LinkMeter, outputDelay time.Duratio
 	clean, lossy := minStageTarget, goal.Ceiling
 	if !isStage {
 		lossy = maxAudienceTarget - outputDelay
-		clean = min(max(p.voices[0].path.audio.usual+repairAllowance+link.roundTripTime, minAudienceTarget), lossy)
+		// Half of a busy relay's longer tick comes out of the allowance, so that the delay follows the relay's load less.
+		allowance := repairAllowance - link.tickExtension/2
+		clean = min(max(p.voices[0].path.audio.usual+allowance+link.roundTripTime, minAudienceTarget), lossy)
 	} else if link.isNarrow() {
 		lossy = narrowStageTarget - outputDelay
 		if link.isLossy {
@@ -116,6 +118,8 @@ type LinkSample struct {
 	PacketCount, LostCount uint32
 	RoundTripTime          time.Duration
 	Capacity               congestion.Rate
+	// TickExtension is the part of the parent's tick beyond wire.LongTick.
+	TickExtension time.Duration
 	// IsLossy is the verdict on the mean loss.
 	IsLossy bool
 }
@@ -131,7 +135,7 @@ type LinkMeter struct {
 	isLossy                         bool
 	packetCount, lostCount          uint32
 	packetSum, lostSum              float64
-	roundTripTime                   time.Duration
+	roundTripTime, tickExtension    time.Duration
 	periodEnd, joinEnd, wideAt, now timeline.Instant
 }
 
@@ -140,7 +144,7 @@ func (m *LinkMeter) AddSample(now timeline.Instant, sample LinkSample) {
 	if m.periodEnd == 0 {
 		m.score, m.periodEnd, m.joinEnd = initialScore, now.Add(lossPeriod), now.Add(2*lossPeriod)
 	}
-	m.now, m.roundTripTime, m.isLossy = now, sample.RoundTripTime, sample.IsLossy
+	m.now, m.roundTripTime, m.tickExtension, m.isLossy = now, sample.RoundTripTime, sample.TickExtension, sample.IsLossy
 	if sample.Capacity >= congestion.WideCapacity {
 		m.wideAt = now
 	}

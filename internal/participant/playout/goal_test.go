@@ -56,3 +56,18 @@ func TestShortBurstsOfALowMeanLossAddNoDelay(t *testing.T) {
 		t.Errorf("1.75%% loss in bursts raised the target to %v, expected %v", largest, minAudienceTarget)
 	}
 }
+
+func TestLongerTickOfABusyRelayAddsHalfAsMuchDelay(t *testing.T) {
+	getTarget := func(extension time.Duration) time.Duration {
+		var (
+			player Player
+			meter  LinkMeter
+		)
+		player.voices[0].path.audio.usual = 250*time.Millisecond + extension
+		meter.AddSample(1, LinkSample{TickExtension: extension})
+		return player.GetGoal(false, &meter, 0).Target
+	}
+	if growth := getTarget(60*time.Millisecond) - getTarget(0); growth != 30*time.Millisecond {
+		t.Errorf("the target grew by %v, expected 30ms", growth)
+	}
+}
