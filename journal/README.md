@@ -29,6 +29,7 @@ Bugs:
 Decisions:
 
 - [The relay's hot path](relay-hot-path.md)
+- [Relays on shared CPUs](relay-density.md)
 - [The length of a viewer's tick](tick-length.md)
 - [Fewer sends between nodes](node-link-pacing.md)
 - [Wake-ups, and the collapse under overload](wake-ups.md)

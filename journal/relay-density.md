@@ -1,0 +1,59 @@
+# Relays on shared CPUs
+
+**Problem.** T17 asks for 1.4 times the headline of `0daae61`, and 0.85 of its CPU time per viewer. An earlier study blamed the hand-raise storm for 290 millicores at the relays.
+
+Measured with `experiments/measure-phases.py` on `bench.yaml` with 2,000 viewers, in millicores of relays / cores / floor / gateways, one run each on 32 idle CPUs:
+
+| | Last joins | First storm | Steady | Second storm |
+|---|---|---|---|---|
+| `0daae61` | 1,246 / 239 / 191 / 108 | 1,249 / 264 / 415 / 28 | 1,153 / 254 / 296 / 31 | 1,170 / 273 / 462 / 33 |
+| `c00c610` | 1,145 / 224 / 181 / 97 | 1,166 / 259 / 402 / 28 | 1,110 / 237 / 297 / 30 | 1,048 / 263 / 445 / 29 |
+
+**Wrong guess: the storm costs the relays.** The second storm adds nothing to them. The first one coincides with the last handshakes, and with new viewers' shorter ticks.
+In the simulator, a viewer causes 14.5 visits and 11.4 received datagrams a second in a storm, and 14.9 and 12.4 before it. So the tap's path at a relay was left alone.
+
+## Each change by itself
+
+`experiments/relay-pair.yaml` runs two builds side by side, one on each relay, and then swapped. Each figure is one such pair on a busy machine, measured within about 2 points.
+
+| Change | Relay's CPU time | Decision |
+|---|---|---|
+| Blocks refer to their frames instead of copying them | −2%, and a third less garbage | Kept |
+| 48 MB between two collections | −2%, and half as many collections | Kept. It adds up to 48 MB to a small relay |
+| Viewers of one tick, class and set of tracks are served in a row | Below the resolution. With the two above: −4% | Kept: lossy viewers now go first in each round |
+| Acknowledgements wait for the viewer's visit (`experiments/held-acknowledgements.patch`) | −1% | Rejected |
+| Huge pages for the program's text, with `MADV_COLLAPSE` | −1% | Rejected |
+| One phase for 1,024 subscribers instead of 32 | −3% | Rejected: such a round would take over 10 ms, which counts as lag |
+| Go 1.27.5 or 1.28rc1 | Not run. Neither has AES-GCM with VAES, and no library without cgo was found | |
+
+**A wrong measurement.** The first four rows first showed 7, 7, 4 and 7%. The cores and the floor node had run the second build's file, so that relay shared their cached code.
+The other nodes now run a third copy.
+
+## A longer tick before the CPUs are full
+
+The profile is flat: apart from the cipher, prefetching and copying, no function has 1%. Most of it is paid for each visit and each acknowledgement, so only fewer visits help.
+The tick of 180 ms saves a third of the clean viewers' visits, but it began only once a worker had been late for every viewer for 200 ms. On shared CPUs the least lag stayed below 5 ms
+up to 99% utilization. By then viewers had started their standbys, whose timeout of 220 ms left that tick only 40 ms.
+
+| Option | Result |
+|---|---|
+| Saturated from a mean lag of 4 ms (`experiments/mean-lag-tick.patch`) | Rejected. A keyframe's backlog also triggers it on a CPU of its own, where the oldest audio rose from under 200 to 229 ms (simulated) |
+| **Saturated while wake-ups are late by 2.5% of the time** | Kept. Full CPUs give 4 to 5% |
+| **The header announces the tick, and a viewer's timeouts follow it** | Kept. A saturated relay's death is noticed 60 ms later |
+| A tick of 200 ms | Rejected. Clean picture drift p99 rose from 37 to 63 ms (simulated, 18 seeds) |
+
+With these, 2,700 viewers kept their video (493 MB per viewer-hour), where `c00c610` had collapsed with 2,600 (373 MB and 97 failed rows). That run failed T4: the longer tick made the clean
+delay creep by 65 ms. Half of the extension now comes out of the playout's allowance for repair. No lossy link's tick has changed.
+
+## What separates the relays from their roofline
+
+Of 550 µs per viewer-second at 330 viewers a relay, the kernel takes 35%, the cipher 14%, receiving 9%, selecting 9%, feeding 6% and packing 6%. With a CPU of its own and 1,000 viewers, the same work takes 300 to 360 µs.
+The difference is most likely cache misses, because 13 processes alternate on two CPUs. The machine has no hardware counters.
+
+Kernel and cipher alone exceed the roofline of 130 µs, so the Goal of 0.6 needs almost free logic. Not built, with estimates from the profile:
+
+| Option | Gain | Why not |
+|---|---|---|
+| Packing a class onto fewer relays | 3% | Both hubs of a region carry each class anyway, and the benchmark has three relays a region |
+| A batch and send history shared by clean viewers | 5% | Keys, sends and acknowledgements stay per viewer, and a viewer loses a packet every two seconds |
+| No consent checks on connections with traffic | 3% | Browsers send them, so only the benchmark would gain |
