@@ -196,7 +196,7 @@ func (s *Server) HandleDatagram(now timeline.Instant, conn link.ConnID, datagram
 	case subscriber.isImmediate() && !subscriber.isPacedByHeartbeat || !subscriber.Feed.IsActive():
 		s.wheel.schedule(now, min(subscriber.Session.GetDeadline(), now.Add(idleTick)), subscriber)
 	case subscriber.Session.HasNewLoss() && subscriber.needsEarlyVisit():
-		s.wheel.schedule(now, subscriber.alignToPhase(now, lossyTick), subscriber)
+		s.wheel.schedule(now, subscriber.getRepairDeadline(now), subscriber)
 	}
 	return true
 }

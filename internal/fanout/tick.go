@@ -104,6 +104,14 @@ func (s *Subscriber) needsEarlyVisit() bool {
 	return s.Session.Policy.Tick >= wire.LongTick && (s.Session.HasNewLoss() || s.Session.Path.IsLimitingVideo)
 }
 
+// getRepairDeadline returns the early visit for a loss that is reported at now. saturatedTick leaves a repair no time to wait.
+func (s *Subscriber) getRepairDeadline(now timeline.Instant) timeline.Instant {
+	if s.Session.Policy.Tick == saturatedTick {
+		return s.alignToPhase(now, WakeInterval)
+	}
+	return s.alignToPhase(now, lossyTick)
+}
+
 // needsPageTick reports whether the tick, and not the link or the server, would decide for how long the viewer waits for video.
 func (s *Subscriber) needsPageTick() bool {
 	return s.Feed.IsQueueingShownPage() && !s.isServerSaturated && !s.Session.IsLossy() && !s.Session.IsNarrow()
