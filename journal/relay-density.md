@@ -39,11 +39,11 @@ up to 99% utilization. By then viewers had started their standbys, whose timeout
 |---|---|
 | Saturated from a mean lag of 4 ms (`experiments/mean-lag-tick.patch`) | Rejected. A keyframe's backlog also triggers it on a CPU of its own, where the oldest audio rose from under 200 to 229 ms (simulated) |
 | **Saturated while wake-ups are late by 2.5% of the time** | Kept. Full CPUs give 4 to 5% |
-| **The header announces the tick, and a viewer's timeouts follow it** | Kept. A saturated relay's death is noticed 60 ms later |
+| **The header announces the tick, and a viewer's timeouts follow it** | Kept. A saturated relay's death is noticed 30 ms later. With 60 ms, a clean handoff during the kill had a gap of 69 ms in one of 18 simulated seeds |
 | A tick of 200 ms | Rejected. Clean picture drift p99 rose from 37 to 63 ms (simulated, 18 seeds) |
 
 With these, 2,700 viewers kept their video (493 MB per viewer-hour), where `c00c610` had collapsed with 2,600 (373 MB and 97 failed rows). That run failed T4: the longer tick made the clean
-delay creep by 65 ms. Half of the extension now comes out of the playout's allowance for repair. No lossy link's tick has changed.
+delay creep by 65 ms. Half of the extension now comes out of the playout's allowance for repair, and such a repair leaves at the next wake-up. No lossy link's tick has changed.
 
 ## What separates the relays from their roofline
 

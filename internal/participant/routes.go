@@ -19,9 +19,10 @@ const (
 	coreMaxAge  = 100 * time.Millisecond
 	// Cores announce a lost peer unasked, so a lossy link can outwait most of its bursts before it doubts one.
 	lossyCoreLateAge = 3 * coreMaxAge
-	// At a relay's long tick, a heartbeat is late heartbeatMargin after two ticks, and a batch batchMargin after one.
+	// At a relay's long tick, a heartbeat is late heartbeatMargin after two ticks. A batch is late after minBatchTimeout plus
+	// half of a tick, which is the share of a longer tick that playout adds to its delay.
 	heartbeatMargin = 40 * time.Millisecond
-	batchMargin     = 100 * time.Millisecond
+	minBatchTimeout = 160 * time.Millisecond
 	// lossyLongTickMaxAge just exceeds three of a lossy link's long ticks.
 	lossyLongTickMaxAge = 250 * time.Millisecond
 	// slowLateAge applies where a mistaken trial would make the primary later still: on a narrow link, and
@@ -195,7 +196,7 @@ func (r *routes) getLongTickMaxAge(now timeline.Instant, primary *stream.Source)
 	}
 	tick := max(primary.Session.GetPeerLongTick(), wire.LongTick)
 	maxAge := 2*tick + heartbeatMargin
-	if primary.Session.GetSilence(now) > tick+batchMargin && !r.isLossy() &&
+	if primary.Session.GetSilence(now) > minBatchTimeout+tick/2 && !r.isLossy() &&
 		r.upstream.Merger.HasTeacherVideoSince(primary.GetHeartbeat().Time.Add(-maxAge)) {
 		return relayMaxAge
 	}

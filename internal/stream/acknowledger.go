@@ -100,7 +100,8 @@ func (a *acknowledger) recordPacket(now timeline.Instant, packetNumber uint32) (
 		}
 	}
 	previous := a.arrivals[(a.arrivalCount+len(a.arrivals)-1)%len(a.arrivals)]
-	if gap := time.Duration(uint32(now)-previous.time) * time.Microsecond; a.peerLongTick > 0 && gap >= minSlowGap && gap < wire.LongTick/2 {
+	gap := time.Duration(uint32(now)-previous.time) * time.Microsecond
+	if a.peerLongTick > 0 && gap >= minSlowGap && gap < wire.LongTick/2 {
 		a.slowCount = min(a.slowCount+1, slowArrivalCount)
 	} else {
 		a.slowCount = 0

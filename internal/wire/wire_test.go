@@ -230,8 +230,8 @@ func FuzzReadFrame(f *testing.F) {
 }
 
 func TestHeaderCarriesEveryLongTick(t *testing.T) {
-	for _, milliseconds := range []time.Duration{0, 80, 100, 120, 140, 160, 180, 200} {
-		expected := Header{PacketNumber: 7, ImmediateAck: milliseconds%40 == 0, LongTick: milliseconds * time.Millisecond}
+	for _, milliseconds := range []int{0, 80, 100, 120, 140, 160, 180, 200} {
+		expected := Header{PacketNumber: 7, ImmediateAck: milliseconds%40 == 0, LongTick: time.Duration(milliseconds) * time.Millisecond}
 		if header, _, err := ReadHeader(AppendHeader(nil, expected)); header != expected || err != nil {
 			t.Errorf("ReadHeader() = %+v, %v, expected %+v", header, err, expected)
 		}

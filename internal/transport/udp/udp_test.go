@@ -99,7 +99,8 @@ func checkSegmentedExchange(t *testing.T, poller Poller, listen netip.AddrPort, 
 		}
 	}
 	byteCount := uint64(2 * (5 + len(payload) + 9 + 640))
-	actual, expectedStats := poller.GetStats(), Stats{SentPackets: 150, ReceivedPackets: 150, SentBytes: byteCount, ReceivedBytes: byteCount}
+	actual := poller.GetStats()
+	expectedStats := Stats{SentPackets: 150, ReceivedPackets: 150, SentBytes: byteCount, ReceivedBytes: byteCount}
 	if expectedStats.WakeDelayMicroseconds = actual.WakeDelayMicroseconds; actual != expectedStats {
 		t.Errorf("stats are %+v, expected %+v", actual, expectedStats)
 	}
