@@ -79,6 +79,9 @@ func (s *Subscriber) getDeadline(now timeline.Instant, lag time.Duration) timeli
 		tick = pageTick
 	case s.needsEarlyVisit():
 		tick = lossyTick
+	case tick == saturatedTick:
+		// A deadline between two wake-ups would count as lag at every visit. pageTick is the longest period that divides all ticks.
+		return s.alignToPhase(now.Add(tick-lag-pageTick), pageTick)
 	}
 	return s.alignToPhase(now, tick)
 }
