@@ -262,7 +262,8 @@ func (s *Server) SendAnswer(now timeline.Instant, conn link.ConnID, answer *clas
 			subscriber.answers = append(subscriber.answers, wire.AppendBody(nil, wire.ChunkAnswer, class.AppendAnswer(nil, answer)))
 		}
 		subscriber.queueAnswers()
-		s.Wake(now, subscriber)
+		// Wake rounds up to the next slot, for which a relay waits a whole WakeInterval.
+		s.wheel.schedule(now, now-now%wheelSlotMicroseconds, subscriber)
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/fanout"
 	"zuhra.academy/classroom/internal/fanout/feed"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/wire"
@@ -66,4 +68,14 @@ func TestWorkerThatWaitsForItsCPULengthensAndAnnouncesTheTick(t *testing.T) {
 	checkTicks(180 * time.Millisecond)
 	c.runFor(5 * time.Second)
 	checkTicks(wire.LongTick)
+}
+
+func TestAnswerLeavesInTheWakeUpInWhichItArrives(t *testing.T) {
+	h := newHarness(1)
+	h.runUntilSend()
+	h.now = h.now.Add(fanout.WakeInterval + 100*time.Microsecond)
+	h.worker.server.SendAnswer(h.now, 1, &class.Answer{Sequence: 1, Outcome: class.OutcomeAccepted})
+	if h.worker.Advance(h.now); h.viewers[0].largestSentAt != h.now {
+		t.Errorf("the last send was %v ago, expected 0", h.now.Sub(h.viewers[0].largestSentAt))
+	}
 }
