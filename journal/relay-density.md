@@ -10,7 +10,8 @@ Measured with `experiments/measure-phases.py` on `bench.yaml` with 2,000 viewers
 | `c00c610` | 1,145 / 224 / 181 / 97 | 1,166 / 259 / 402 / 28 | 1,110 / 237 / 297 / 30 | 1,048 / 263 / 445 / 29 |
 
 **Wrong guess: the storm costs the relays.** The second storm adds nothing to them. The first one coincides with the last handshakes, and with new viewers' shorter ticks.
-In the simulator, a viewer causes 14.5 visits and 11.4 received datagrams a second in a storm, and 14.9 and 12.4 before it. So the tap's path at a relay was left alone.
+In the simulator, a viewer causes 14.5 visits and 11.4 received datagrams a second in a storm, and 14.9 and 12.4 before it. So the tap's path at a relay got only one change:
+an answer no longer waits for the next wake-up, which saves it 10 ms (computed).
 
 ## Each change by itself
 

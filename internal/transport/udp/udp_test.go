@@ -101,7 +101,8 @@ func checkSegmentedExchange(t *testing.T, poller Poller, listen netip.AddrPort, 
 	byteCount := uint64(2 * (5 + len(payload) + 9 + 640))
 	actual := poller.GetStats()
 	expectedStats := Stats{SentPackets: 150, ReceivedPackets: 150, SentBytes: byteCount, ReceivedBytes: byteCount}
-	if expectedStats.WakeDelayMicroseconds = actual.WakeDelayMicroseconds; actual != expectedStats {
+	expectedStats.WakeDelayMicroseconds = actual.WakeDelayMicroseconds
+	if actual != expectedStats {
 		t.Errorf("stats are %+v, expected %+v", actual, expectedStats)
 	}
 }
