@@ -59,8 +59,8 @@ class time in units of 10 ms. It now starts exactly at the first capture, and th
 ## A syllable lost at the end of a rewind
 
 In one of five runs on three CPUs, the first syllable after a pause was neither replayed nor played live. The page chose the pause, told the worker to
-stop diverting frames, and collected the last ones 100 ms later. A busy worker diverts more frames after that. The cause is inferred from the log's
-times. The worker now finds the pause itself, and reports the end of the diversion after its last frame.
+stop diverting frames, and collected the last ones 100 ms later. A busy worker diverts more frames after that. A delay of 300 ms in that command
+reproduced the loss, and is now part of the test. The worker now finds the pause itself, and reports the end of the diversion after its last frame.
 
 ## Firefox
 

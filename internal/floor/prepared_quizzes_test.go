@@ -47,4 +47,11 @@ func TestPreparedQuizzesAreReplacedWholeAndOnce(t *testing.T) {
 	if answer := applyWrite(first, "second").Answer; answer == nil || answer.Outcome != class.OutcomeAccepted {
 		t.Errorf("a late copy has the answer %+v, expected the first one", answer)
 	}
+	s.applyRequest(core, class.Request{Kind: class.RequestEnd})
+	s.applyBatch(20, Batch{Archivals: []class.ID{testRoute.ID}})
+	var archived quizzes.PreparedFile
+	err := DecodeBody(s.readFile(PreparedQuizzesFile), &archived)
+	if err != nil || string(archived.Data) != "second" || len(s.classes) > 0 {
+		t.Errorf("the archived file is %+v with error %v, expected the second", archived, err)
+	}
 }

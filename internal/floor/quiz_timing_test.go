@@ -15,7 +15,11 @@ import (
 const timedQuiz class.EventIndex = 2
 
 func newShardWithTimedQuiz(t *testing.T) *testShard {
-	s, opening := newTestShard(t), newOpenQuiz(10*time.Second, 2)
+	return newShardWithQuiz(t, newOpenQuiz(10*time.Second, 2))
+}
+
+func newShardWithQuiz(t *testing.T, opening class.Request) *testShard {
+	s := newTestShard(t)
 	s.claimEpoch(0, 7, 1)
 	opening.Sequence, opening.Oldest = 1, 1
 	s.applyRequest(teacher, opening)
@@ -143,5 +147,21 @@ func TestChangeOfNodesDoesNotRestartTheWaitOfAReceipt(t *testing.T) {
 		if isRefused != (wait == quizzes.ReceiptTimeout) {
 			t.Errorf("after %v the results are %+v, expected a refusal only after %v", wait, results, quizzes.ReceiptTimeout)
 		}
+	}
+}
+
+func TestRetainedSelectionIsRecountedWithItsTotals(t *testing.T) {
+	selection := class.SelectOptions(1, 3)
+	opening, answer := newOpenQuiz(10*time.Second, selection), newQuizAnswer(timedQuiz, selection, toClassTime(15))
+	opening.Quiz.Kind, answer.Receipt.Time = class.QuizMultiple, toClassTime(15)
+	s := newShardWithQuiz(t, opening)
+	s.applyQuizTimeout(class.RequestCloseQuiz, 20)
+	s.applyQuizTimeout(class.RequestRevealQuiz, 23)
+	s.applyTimedRequest(newStudent("a"), answer, quizzes.CommandTiming{ArrivedAt: toClassTime(15), IsRetained: true})
+	expected := class.QuizResults{
+		Correct: selection, Counts: [class.MaxOptionCount]uint32{1, 0, 1}, Totals: class.QuizTotals{AnswerCount: 1, CorrectCount: 1},
+	}
+	if results := s.classes[testRoute.ID].head.Prompts.Quiz.Results; results != expected {
+		t.Errorf("results = %+v, expected %+v", results, expected)
 	}
 }
