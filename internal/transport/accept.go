@@ -12,6 +12,10 @@ import (
 	"zuhra.academy/classroom/internal/transport/udp"
 )
 
+// activePasswordSuffix, appended to the ICE password, makes the server the DTLS client (a=setup:active). Its ClientHello then
+// accompanies the first check's response, which saves the dialer a round trip.
+const activePasswordSuffix = "/active"
+
 // receiveOnListener finds the session of a packet on the server's port. The kernel picks a worker by
 // the packet's addresses, so after an address change it is often not the session's owner.
 func (l *Loop) receiveOnListener(kind packetType, packet *udp.Packet) {
@@ -100,9 +104,13 @@ func (l *Loop) admitSession(username []byte, packet *udp.Packet) *connection {
 		return nil
 	}
 	password := stun.NewShortTermIntegrity(admission.Password)
-	if password.Check(&l.stunInbound) != nil {
-		l.countDrop(DropUnauthenticated)
-		return nil
+	isDTLSClient := password.Check(&l.stunInbound) != nil
+	if isDTLSClient {
+		password = stun.NewShortTermIntegrity(admission.Password + activePasswordSuffix)
+		if password.Check(&l.stunInbound) != nil {
+			l.countDrop(DropUnauthenticated)
+			return nil
+		}
 	}
 	if admission.Identity.IsStudentDevice() && l.refuseIfBacklogged(password, packet) {
 		return nil
@@ -125,6 +133,7 @@ func (l *Loop) admitSession(username []byte, packet *udp.Packet) *connection {
 			c.credential = &nodeCredential{node: gateway}
 		}
 		l.beginSetup(c, &setup{identity: &admission.Identity, certificate: l.server.config.Certificate, verifyPeer: verifyPeer})
+		c.setup.isDTLSClient = isDTLSClient
 		if admission.Identity.IsStudentDevice() {
 			c.setup.entry = l.backlog.Add(l.now, c, readPriority(&l.stunInbound))
 		}
@@ -158,9 +167,22 @@ func (l *Loop) answerCheck(c *connection, packet *udp.Packet) {
 	l.addAddress(c, packet.Remote)
 	if c.state != stateOpen {
 		c.setup.sendBudget += amplificationFactor*len(packet.Payload) - len(l.stunReply.Raw)
+		if c.state == stateChecking && c.setup.isDTLSClient {
+			l.initiateHandshake(c, packet)
+		}
 	} else if request.Contains(stun.AttrUseCandidate) && l.now.Sub(c.lastSRTP) >= stunMigrationSilence {
 		// STUN has no replay window, so it never takes a connection from an address that sends SRTP.
 		l.migrateConnection(c, packet)
+	}
+}
+
+// initiateHandshake sends a server's ClientHello to the address of check, at once or when the backlog reaches it.
+func (l *Loop) initiateHandshake(c *connection, check *udp.Packet) {
+	c.remote, c.local = check.Remote, check.Local
+	if c.setup.entry == nil {
+		l.startHandshake(c)
+	} else {
+		l.markHandshakeReady(c)
 	}
 }
 

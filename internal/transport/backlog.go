@@ -47,7 +47,13 @@ func (l *Loop) queueHello(c *connection, datagram []byte) {
 		l.countDrop(DropHandshakeLimit)
 		return
 	}
-	s.heldHello, s.entry.IsReady = append(s.heldHello, bytes.Clone(datagram)), true
+	s.heldHello = append(s.heldHello, bytes.Clone(datagram))
+	l.markHandshakeReady(c)
+}
+
+func (l *Loop) markHandshakeReady(c *connection) {
+	s := c.setup
+	s.entry.IsReady = true
 	if l.getHandshakeRoom() > 0 && l.backlog.TryStart(s.entry) {
 		l.startQueuedHandshake(c)
 	}

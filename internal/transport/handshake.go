@@ -39,6 +39,11 @@ func runHandshake(pipe *handshakePipe, certificate tls.Certificate, verifyPeer f
 	if !pipe.acquireSlot() {
 		return nil, net.ErrClosed
 	}
+	// Normally the loop repeats flights, because pion encodes and caches each repeat again.
+	repeatInterval := time.Hour
+	if pipe.renumbersRepeats {
+		repeatInterval = renumberedFlightInterval
+	}
 	var log keyLog
 	conn, err := newDTLSConn(pipe, []dtls.Option{
 		dtls.WithCertificates(certificate),
@@ -51,8 +56,8 @@ func runHandshake(pipe *handshakePipe, certificate tls.Certificate, verifyPeer f
 		// verifyPeer replaces the check against system roots and a host name.
 		dtls.WithInsecureSkipVerify(true),
 		dtls.WithVerifyPeerCertificate(func(chain [][]byte, _ [][]*x509.Certificate) error { return verifyPeer(chain) }),
-		// The loop repeats flights. pion would encode and cache each repeat again.
-		dtls.WithFlightInterval(time.Hour),
+		dtls.WithFlightInterval(repeatInterval),
+		dtls.WithDisableRetransmitBackoff(true),
 		dtls.WithMTU(dtlsFragmentSize),
 		dtls.WithLoggerFactory(silentLoggers),
 		dtls.WithKeyLogWriter(&log),

@@ -33,6 +33,8 @@ const (
 	// flightInterval is the DTLS retransmission timeout. It does not back off for fastCheckDuration, because loss is
 	// not congestion. A flight that is still unanswered then waits in a queue, which repeats would lengthen.
 	flightInterval, slowFlightInterval = 100 * time.Millisecond, 500 * time.Millisecond
+	// renumberedFlightInterval is that timeout if pion repeats the flights. It lets pion cache at most 50 repeats.
+	renumberedFlightInterval = 200 * time.Millisecond
 	// Each DTLS datagram is sent this many times. Only a server's final flight is small enough for three on a narrow link.
 	finalFlightCopyCount = 3
 	flightCopyCount      = 2

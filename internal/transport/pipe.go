@@ -23,6 +23,9 @@ type handshakePipe struct {
 	send        func(datagram []byte)
 	cryptoSlots chan struct{}
 	closed      chan struct{}
+	// renumbersRepeats lets pion repeat the flights in place of the loop. A browser that is the DTLS server repeats its lost final
+	// flight only for new record numbers.
+	renumbersRepeats bool
 
 	// lastOffered belongs to the loop's goroutine.
 	lastOffered []byte

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"crypto/tls"
+	"math"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -39,6 +40,8 @@ type setup struct {
 
 	// The remaining fields are a server's.
 	identity *link.Identity
+	// isDTLSClient is set if the peer's checks have activePasswordSuffix.
+	isDTLSClient bool
 	// sendBudget is the number of bytes that may be sent before the peer has proved its address.
 	sendBudget int
 	// repeatCount counts the repeats of the final flight.
@@ -56,7 +59,7 @@ func (l *Loop) beginSetup(c *connection, s *setup) {
 
 func (l *Loop) advanceSetup(c *connection) {
 	s := c.setup
-	if c.state == stateHandshaking && s.nextRepeat != 0 && l.now >= max(s.nextRepeat, s.quietUntil) {
+	if c.state == stateHandshaking && !s.pipe.renumbersRepeats && s.nextRepeat != 0 && l.now >= max(s.nextRepeat, s.quietUntil) {
 		for _, datagram := range s.pipe.getFlight() {
 			l.sendFlight(c, datagram)
 		}
@@ -153,6 +156,10 @@ func (l *Loop) receiveLateDTLS(c *connection, datagram []byte) {
 func (l *Loop) beginFlight(c *connection, datagram []byte) {
 	if c.state == stateHandshaking {
 		c.setup.flightStart, c.setup.quietUntil = l.now, 0
+		if c.setup.isDTLSClient && startsWithMessage(datagram, handshake.TypeCertificate) {
+			// The peer has proved its address by signing the ClientHello's random.
+			c.setup.sendBudget = math.MaxInt32 / 2
+		}
 		l.sendFlight(c, datagram)
 	}
 }
@@ -187,11 +194,11 @@ func (l *Loop) startHandshake(c *connection) {
 		return
 	}
 	*count++
-	pipe := newHandshakePipe(c.kind == kindAccepted, l.cryptoSlots, func(datagram []byte) {
+	pipe := newHandshakePipe(c.kind == kindAccepted && !c.setup.isDTLSClient, l.cryptoSlots, func(datagram []byte) {
 		l.enqueue(&item{kind: itemFlight, connection: c}, datagram)
 	})
 	s := c.setup
-	c.state, s.pipe = stateHandshaking, pipe
+	c.state, s.pipe, pipe.renumbersRepeats = stateHandshaking, pipe, s.isDTLSClient
 	l.handshakes.Go(func() {
 		keys, err := runHandshake(pipe, s.certificate, s.verifyPeer)
 		l.enqueue(&item{kind: itemControl, connection: c, task: func(timeline.Instant) {
@@ -227,10 +234,13 @@ func (l *Loop) completeHandshake(c *connection, keys *sessionKeys) {
 	c.alertKeys, c.finalFlight = keys.alert, keys.finalFlight
 	c.state = stateOpen
 	identity := c.setup.identity
-	if c.kind == kindAccepted {
+	switch {
+	case c.setup.isDTLSClient:
+		c.setup = nil
+	case c.kind == kindAccepted:
 		c.setup.nextRepeat = l.now
 		l.advanceSetup(c)
-	} else {
+	default:
 		c.setup, c.nextCheck = nil, l.now.Add(consentInterval)
 		delete(c.endpoint.unprovenAddresses, c.credential.node)
 		c.sender.ssrc = rand.Uint32()

@@ -42,7 +42,9 @@ a=ssrc:%[7]d cname:server
 }
 
 // connectPeer connects a stock PeerConnection to server, and returns the packets that it receives.
-func connectPeer(t *testing.T, server *testServer) (*webrtc.PeerConnection, *webrtc.TrackLocalStaticRTP, <-chan *rtp.Packet) {
+func connectPeer(
+	t *testing.T, server *testServer, isServerActive bool,
+) (*webrtc.PeerConnection, *webrtc.TrackLocalStaticRTP, <-chan *rtp.Packet) {
 	t.Helper()
 	opus := webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypeOpus, ClockRate: 48000, Channels: 2}
 	var media webrtc.MediaEngine
@@ -53,6 +55,8 @@ func connectPeer(t *testing.T, server *testServer) (*webrtc.PeerConnection, *web
 	settings.SetIPFilter(net.IP.IsLoopback)
 	settings.SetNetworkTypes([]webrtc.NetworkType{webrtc.NetworkTypeUDP4})
 	settings.SetICEMulticastDNSMode(ice.MulticastDNSModeDisabled)
+	// Browsers send no cookie either.
+	settings.SetDTLSInsecureSkipHelloVerify(true)
 	certificate := generateCertificate(t)
 	leaf, err := x509.ParseCertificate(certificate.Certificate[0])
 	requireNoError(t, err)
@@ -75,14 +79,24 @@ func connectPeer(t *testing.T, server *testServer) (*webrtc.PeerConnection, *web
 	requireNoError(t, err)
 	requireNoError(t, peer.SetLocalDescription(offer))
 	target, _ := server.issueTicket(getFingerprint(certificate))
-	requireNoError(t, peer.SetRemoteDescription(webrtc.SessionDescription{Type: webrtc.SDPTypeAnswer, SDP: buildAnswer(target)}))
+	answer := buildAnswer(target)
+	if isServerActive {
+		target.Password += activePasswordSuffix
+		answer = strings.Replace(buildAnswer(target), "setup:passive", "setup:active", 1)
+	}
+	requireNoError(t, peer.SetRemoteDescription(webrtc.SessionDescription{Type: webrtc.SDPTypeAnswer, SDP: answer}))
 	waitUntil(t, "the peer is connected", func() bool { return peer.ConnectionState() == webrtc.PeerConnectionStateConnected })
 	return peer, track, packets
 }
 
 func TestStockPeerConnectionExchangesDatagramsAndHangsUp(t *testing.T) {
+	t.Run("passive server", func(t *testing.T) { checkStockPeerExchange(t, false) })
+	t.Run("active server", func(t *testing.T) { checkStockPeerExchange(t, true) })
+}
+
+func checkStockPeerExchange(t *testing.T, isServerActive bool) {
 	server := startServer(t, ServerConfig{WorkerCount: 2})
-	peer, track, packets := connectPeer(t, server)
+	peer, track, packets := connectPeer(t, server, isServerActive)
 	accepted := server.events.expectEvent(t, eventOpen)
 
 	// The track discards packets until SRTP has started. Empty payloads must not be delivered.
@@ -118,7 +132,7 @@ func TestStockPeerConnectionExchangesDatagramsAndHangsUp(t *testing.T) {
 
 func TestStockPeerConnectionUnderstandsClose(t *testing.T) {
 	server := startServer(t, ServerConfig{})
-	peer, _, _ := connectPeer(t, server)
+	peer, _, _ := connectPeer(t, server, false)
 	accepted := server.events.expectEvent(t, eventOpen)
 	callOnLoop(t, accepted.endpoint, func() { accepted.endpoint.Close(accepted.conn) })
 	waitUntil(t, "the peer is closed", func() bool { return peer.ConnectionState() == webrtc.PeerConnectionStateClosed })

@@ -20,6 +20,8 @@ export interface Endpoint {
 export interface Credentials {
   ticket: string;
   password: string;
+  /** Makes the node the DTLS client, which saves a round trip. It then sends its flights only on the first path that reaches it. */
+  isNodeActive?: boolean;
 }
 
 /** The duration of a carrier frame in milliseconds, the shortest that browsers support. Each frame can carry one datagram. */
@@ -58,9 +60,9 @@ export function buildAnswer(offer: string, endpoint: Endpoint, credentials: Cred
   const transportLines = [
     "c=IN IP4 0.0.0.0",
     `a=ice-ufrag:${credentials.ticket}`,
-    `a=ice-pwd:${credentials.password}`,
+    `a=ice-pwd:${credentials.password}${credentials.isNodeActive ? "/active" : ""}`,
     `a=fingerprint:sha-256 ${endpoint.fingerprint}`,
-    "a=setup:passive",
+    `a=setup:${credentials.isNodeActive ? "active" : "passive"}`,
     "a=rtcp-mux",
   ];
   const audioLines = [

@@ -9,8 +9,8 @@ import { type Admission, generateCertificate, JoinError, requestAdmission } from
 import { ModuleDownload, type ModuleSource } from "./module-download";
 import { type JoinOptions, Session } from "./session";
 
-/** The duration of the join request and the handshake, on a link whose queue the download fills. */
-const CONNECTION_DURATION_MS = 3500;
+/** The duration of the handshake, on a link whose queue the download fills. */
+const HANDSHAKE_DURATION_MS = 2500;
 
 function postCommand(worker: Worker, command: Command, transfer: Transferable[] = []): void {
   worker.postMessage(command, transfer);
@@ -85,13 +85,11 @@ export async function loadModule(source?: ModuleSource): Promise<void> {
 
 async function waitForAdmission(
   options: JoinOptions,
-  { download, loading, certificate, carrier }: Preparation,
+  { loading, certificate, carrier }: Preparation,
 ): Promise<Admission> {
   const { gatewayUrl, fallbackGatewayUrls = [], token, waitForClass, rolledBackSession } = options;
-  // Admission replaces the person's previous session, so by default it waits until this one can start.
-  if (options.joinsWhileLoading)
-    await Promise.race([loading, download.waitUntilNearlyComplete(CONNECTION_DURATION_MS)]);
-  else await loading;
+  // The first connection replaces the person's previous session, so by default the join waits until this one can start.
+  if (!options.joinsWhileLoading) await loading;
   for (;;) {
     try {
       const request = requestAdmission(
@@ -126,9 +124,11 @@ async function dialEarly(
     carrier.close(EARLY_CONNECTION_ID);
     return;
   }
+  // A relay closes a connection that stays idle.
+  await preparation.download.waitUntilNearlyComplete(HANDSHAKE_DURATION_MS);
   postCommand(await preparation.worker, { type: "handleEarlyDial", node });
   // The caller builds its screen next, which would delay the dial.
-  await carrier.dial(EARLY_CONNECTION_ID, endpoint, credentials);
+  await carrier.dial(EARLY_CONNECTION_ID, endpoint, { ...credentials, isNodeActive: true });
 }
 
 /**
