@@ -142,6 +142,27 @@ test("a new microphone returns no echo until the canceller has converged", () =>
   assert.equal(Math.min(...peaks.slice(75)), 0.5);
 });
 
+test("an echo that is inverted, filtered, reflected and clipped is not taken for speech", () => {
+  const suppressor = new EchoSuppressor();
+  const output = Array.from({ length: 50 }, (_, index) => [...generateNoise(index)]).flat();
+  const gainsByDelay = [
+    [3001, -1],
+    [3004, -0.6],
+    [3020, 0.5],
+    [3500, 0.5],
+    [4777, -0.4],
+    [7013, 0.3],
+  ] as const;
+  const getEcho = (index: number) =>
+    gainsByDelay.reduce((sum, [delay, gain]) => sum + gain * (output[index - delay] ?? 0), 0);
+  for (let start = 0; start < output.length; start += FRAME_SIZE) {
+    suppressor.observeOutput(Float32Array.from(output.slice(start, start + FRAME_SIZE)));
+    const input = Float32Array.from({ length: FRAME_SIZE }, (_, offset) => Math.tanh(2 * getEcho(start + offset)) / 4);
+    suppressor.processInput(input);
+    assert.equal(getPeak(input), 0, `the frame at sample ${start} is audible`);
+  }
+});
+
 test("a person who speaks first is not silenced by another voice", () => {
   assert.equal(Math.min(...suppressEcho(10, 15).slice(10)), 0.5);
 });
