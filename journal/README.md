@@ -34,6 +34,7 @@ Decisions:
 - [Fewer sends between nodes](node-link-pacing.md)
 - [Wake-ups, and the collapse under overload](wake-ups.md)
 - [Fixed costs](fixed-costs.md)
+- [The time of every other interface](interface-times.md)
 
 ## Overload and placement
 

@@ -50,9 +50,10 @@ busy machine. The relays' code is the same in all rows, so the ratio to their ti
 | A timer slack of 2 ms | 206, 208, 196 | 256, 241, 231 | 0.36, 0.35, 0.34 | 258, 258, 261 | 43, 39, 41 |
 | Gateways probe idle shards every 250 ms, and connections report progress every 400 ms | 196, 219, 198 | 247, 273, 249 | 0.36, 0.36, 0.34 | 251, 279, 263 | 33, 37, 37 |
 
-- **Shared rounds.** The kind of a proposal says how long the leader may hold it: not at all, until 20 ms after the last round, or until the next heartbeat. So a storm has at most
-  50 rounds a second in a shard, whatever its size, and a teacher's request still waits for nothing. That is what the earlier attempt at [paced rounds](floor-isolation.md) lacked.
+- **Shared rounds.** The kind of a proposal says how long the leader may hold it: not at all, until 20 ms after the last round, or until the next heartbeat. So the held ones cause at most
+  50 rounds a second in a shard, whatever their number, and a teacher's request still waits for nothing. That is what the earlier attempt at [paced rounds](floor-isolation.md) lacked.
   The p99 of a hand rose from 152 to 165 ms on clean links, and from 438 to 442 ms on bad ones (simulated, 30 seeds).
+  T8 has no margin there, so hands from links that lose 20% or more now never wait, which gives 157 and 436 ms. The table precedes that change, and so overstates the gain in storms.
 - **Timer slack.** During a sync, the monitor polled every 20 µs, took the only processor away, and woke another thread for it. With the slack, most syncs end before it looks.
 - **A wrong guess.** Visits seemed to make 23 log entries a second. Two thirds of those messages were copies, because a client that has been idle sends to every replica. It no longer does so for visits.
 
