@@ -94,16 +94,10 @@ func (s *Summary) AddRecordingAudit(record *ClassRecord, objects []StoredObject)
 }
 
 // auditStoredFrames allows only intact frames of the teacher, and a speaker's audio from within the grant.
-// If a later epoch can have superseded the watermarks that a recorder followed, only the frames that a gateway serves count.
+// If an epoch opens during a turn, a recorder can follow superseded watermarks, and only the frames that a gateway serves count.
 func (a *recordingAudit) auditStoredFrames(summary *recording.Summary) {
-	var lastEpoch class.EventIndex
-	for _, entry := range a.part.Entries {
-		if entry.Event != nil && entry.Event.Kind == class.EventEpoch {
-			lastEpoch = entry.Index
-		}
-	}
 	for track, frames := range a.part.Frames {
-		if grant, isVoice := track.GetGrant(); isVoice && grant < lastEpoch {
+		if grant, isVoice := track.GetGrant(); isVoice && len(frames) > 0 && a.hasEpochBetween(grant, frames[len(frames)-1].Capture) {
 			frames = summary.RemoveReleasedSpeech(frames)
 		}
 		for _, frame := range frames {
@@ -121,6 +115,13 @@ func (a *recordingAudit) auditStoredFrames(summary *recording.Summary) {
 				Sample{Time: header.Capture, Event: frame.Stream.Grant})
 		}
 	}
+}
+
+// hasEpochBetween reports whether an epoch has opened after the event grant, and at or before the class time end.
+func (a *recordingAudit) hasEpochBetween(grant class.EventIndex, end timeline.ClassTime) bool {
+	return slices.ContainsFunc(a.part.Entries, func(entry recording.Entry) bool {
+		return entry.Event != nil && entry.Event.Kind == class.EventEpoch && entry.Index > grant && entry.Stamp <= end
+	})
 }
 
 // isWithinGrant accepts a frame whose grant, or whose release's final stamp, no client has learned.
