@@ -8,7 +8,7 @@ The module had 1,013 KB, and everything else waited for it. An earlier figure of
 ## The limit
 
 With a round trip of 150 ms, TCP and the page take two round trips. The join request, ICE, DTLS 1.2 (two) and the subscription take five.
-TCP delivers 48 and 193 KB/s on the two links, and a first visit is now 505 KB.
+TCP delivers 48 and 193 KB/s on the two links, and a first visit was 505 KB before the changes under [The full cache](#the-full-cache).
 
 | Case | Calculated limit | Measured |
 |---|---|---|
@@ -29,6 +29,11 @@ Each row adds to the one above. Sizes are measured, after Brotli. 100 KB are 2.1
 | SHA-256 and AES come from the host's `@noble` libraries, which drops the FIPS module. The worker grows by 7 KB, with the unpacker | 796 |
 | Packing (`web/src/worker/unpack.ts`) | 606 |
 | Stripping names, lines and the tracer (`web/build/strip.ts`) | 434 |
+| New features | 443 |
+| No diagnostics in the runtime (`runtime-overlay.ts`), and no unused types (`strip-types.ts`) | 355 |
+| New features | 372 |
+
+The last cut was measured only as a whole: the code lost 29 KB, the types and strings 42, and the other tables 16.
 
 Packing gains 130 KB on the code, by predicting return addresses, branch depths and jump targets. It gains 60 KB on the data, which Go's linker
 cuts into a segment at every eight zeros. Unpacking takes 50 to 80 ms in the worker on a server's core, and rules out streaming compilation.
@@ -47,20 +52,20 @@ What did not pay:
 ## The critical path
 
 An inline script requests the module. The worker, the certificate and the AudioContext are prepared in the lobby. A
-student's join request leaves 3.5 s before the download's expected end, and the main thread dials the first relay, whose connection the
-participant adopts. The time from the module's last byte to audio fell from 1.7 s to 0.45 s. The service worker starts the page's script
+student's join request leaves at the tap. The main thread dials the first relay 2.5 s before the download's expected end, and the
+participant adopts that connection. The time from the module's last byte to audio fell from 1.7 s to 0.45 s. The service worker starts the page's script
 at 80 ms instead of 390. The other changes were not measured one by one.
 
 Wrong turns:
 
-- Joining at once. The connection then sat idle for 5 s at 400 kbit/s, close to the relay's timeout, and was dialed again: 13.3 s.
+- Dialing at once. The connection then sat idle for 5 s at 400 kbit/s, close to the relay's timeout, and was dialed again: 13.3 s.
 - Requesting `worker.js` after the module. BBR's start overflows the link's queue, and the script took 1.6 to 1.8 s: 5.1 s at 1.6 Mbit/s.
 - Building the room before `setRemoteDescription`. The dial waited 0.5 s for the layout, and a full cache gained nothing.
 - A browser as the teacher, on four shared CPUs. Its encoders delayed the phone, and sent 17 to 23 frames a second.
 
-## The miss
+## The full cache
 
-With a full cache the ratio is 0.61, and the Must is 0.5. The lobby appears at 0.6 s, of which 0.3 s are the AudioContext and the first peer
+With a full cache the ratio was 0.61, and the Must is 0.5. The lobby appears at 0.6 s, of which 0.3 s are the AudioContext and the first peer
 connection on the throttled thread. The five round trips after the tap take 0.95 s with the playout. Joining before the tap would hide more,
 but then merely opening a link would end the student's session on another device. DTLS 1.3 would save one round trip.
 
@@ -72,4 +77,25 @@ Two later changes were measured only on four shared CPUs, three alternating runs
 | The lobby formats small numbers without locale data, which a profile showed at 100 ms | 1.46 to 1.64, against 2.17 to 3.02 for `0daae61`: still 0.64 |
 
 While other processes filled those CPUs, a series had 1.6 to 3.3 s against 2.8 to 3.4, which is no gain. New features had by then taken the module to 443 KB,
-and the ratios with an empty cache to 0.49 and 0.48. About 12 KB more would miss the Must at 400 kbit/s.
+and the ratios with an empty cache to 0.49 and 0.48.
+
+A trace then showed the main thread busy from the first script until the handshake's end. These changes followed. Their effects are from
+single runs on three shared CPUs, so they are rough.
+
+| Change | Effect |
+|---|---|
+| The inline script requests the class's description, and the service worker's revalidation has a low priority | The reply arrives about 200 ms after that script, not 320 |
+| The worker reads the stored module as a blob | 3.6 MB no longer pass through the main thread. Not timed alone |
+| The room is built only once ICE has started | ICE's state changes 20 to 150 ms after the join's reply, where it often took 400 |
+| The connection's tooltip is formatted on demand | 105 ms less on the main thread |
+| The relay is the DTLS client of the first dial | ICE and DTLS take 340 ms, not 510 |
+| The ticket is requested at the tap | With an empty cache at 1.6 Mbit/s its reply takes 0.2 s, not 1.3 s behind the download |
+
+The reversed handshake had a trap. The browser now sends the final flight, and repeats it only if the node's repetition has new record numbers.
+With the loop's byte-identical repetitions, one of 15 joins at 40% loss took 7.6 s. Now pion repeats the flights of these handshakes. The slowest
+of 25 such joins takes 2.5 s, the same as without the reversal. Only Chromium was tried, and every later dial keeps the usual roles.
+
+Not built, with estimated gains:
+
+- Requesting the ticket before the tap, 120 ms. Its session could be older than one that the student has since opened elsewhere, and every slow tap would cost a gateway two joins.
+- Showing the lobby before the class's description, 50 ms. The join would wait for a free TCP connection, and the lobby would lack the notice of a recording.
