@@ -27,6 +27,9 @@ cluster:
 links: {clean: 6, fair: 1, poor: 1, bad: 1}   # relative shares of the viewers; teachers are clean
 link_classes:                # example: further names for links, who and checks
   audio-only: {base: bad, down: {cap: 150000}}   # base supplies the other parameters and the limits; default clean
+# Example. After each interval until end (default: throughout), each student of a reference link class gets another loss and cap
+# of that class. Such links mix independent loss with bursts, reorder and duplicate packets, and have 50 to 100% of the cap upward.
+link_variation: {interval: 20s..100s, end: 30s}
 clocks: {max_offset: 10s, max_drift_ppm: 100}
 
 classes:

@@ -249,6 +249,7 @@ func (p *Plan) addClass(c *Class, random *rand.Rand) {
 	for index := range students {
 		slices.SortStableFunc(students[index].Hands, func(a, b HandChange) int { return cmp.Compare(a.At, b.At) })
 	}
+	assignLinkVariation(students, p.Scenario)
 	assignLinkChanges(p.Clients[classPlan.Teacher:], c.LinkChanges, random)
 	p.applyInterruptions(classPlan.Teacher, c.Interruptions, random)
 	classPlan.SessionCount = len(p.Clients) - classPlan.Teacher

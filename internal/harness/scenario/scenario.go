@@ -16,6 +16,8 @@ type Scenario struct {
 	Duration    time.Duration        `yaml:"duration"`
 	Cluster     Cluster              `yaml:"cluster"`
 	LinkClasses map[string]LinkClass `yaml:"link_classes"`
+	// LinkVariation applies to the students of the reference link classes.
+	LinkVariation LinkVariation `yaml:"link_variation"`
 	// Links gives the relative share of viewers in each link class.
 	Links        map[string]float64 `yaml:"links"`
 	Clocks       Clocks             `yaml:"clocks"`

@@ -15,6 +15,8 @@ const (
 	limitProbability = 0.2
 	// recordingProbability is that of a seed to have recorders.
 	recordingProbability = 0.25
+	// linkVariationProbability is that of a seed to vary its reference links.
+	linkVariationProbability = 0.4
 	// firstChangeTime lets some faults meet a class that is still starting.
 	firstChangeTime = time.Second
 	// faultsPerIntensity about doubles the mean number of faults.
@@ -65,6 +67,9 @@ func DrawCase(seed uint64, intensity int) Case {
 	}
 	if g.drawBool(memberChurnProbability) {
 		addMemberChurn(c.root)
+	}
+	if g.drawBool(linkVariationProbability) {
+		c.root = addKeys(c.root, "link_variation", newObject("interval", "1s..8s", "end", g.chaosEnd))
 	}
 	duration := g.chaosEnd.Truncate(time.Second) + settleDuration
 	// The clients' links depend on the duration, and the time for the board on the links.

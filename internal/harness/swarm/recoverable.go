@@ -1,6 +1,7 @@
 package swarm
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -60,6 +61,9 @@ func findTargetNodes(t *scenario.Target, nodes []scenario.Node) []scenario.Node 
 
 // findLastChange returns the time from which no node, link or session changes.
 func findLastChange(s *scenario.Scenario, nodes []scenario.Node) (end time.Duration) {
+	if s.LinkVariation.Interval.Max > 0 {
+		end = cmp.Or(s.LinkVariation.End, s.Duration)
+	}
 	for index := range s.Faults {
 		f := &s.Faults[index]
 		faultEnd := f.GetEnd(len(findTargetNodes(&f.Target, nodes)))
