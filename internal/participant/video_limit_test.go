@@ -47,7 +47,10 @@ func TestVideoReturnsSoonAfterStarvationOfAnyDuration(t *testing.T) {
 			if wait := d.waitForVideo(transit); wait > 3*time.Second {
 				t.Errorf("video returned %v after %d starved periods, expected at most 3s", wait, periodCount)
 			}
-			if d.runPeriods(70, 0, transit); d.removedCount != 0 || d.backoff != 0 {
+			if d.runPeriods(12, 0, transit); d.removedCount != 0 {
+				t.Errorf("6s later, removedCount = %d, expected 0", d.removedCount)
+			}
+			if d.runPeriods(58, 0, transit); d.removedCount != 0 || d.backoff != 0 {
 				t.Errorf("35s later, removedCount = %d and backoff = %v, expected 0", d.removedCount, d.backoff)
 			}
 		}
@@ -62,5 +65,12 @@ func TestVideoThatBuildsAQueueStopsBeforeAudioIsLostAndBacksOff(t *testing.T) {
 			t.Errorf("video returned after %v, expected %v to %v", wait, minWait, 3*minWait)
 		}
 		d.runPeriods(1, 0, queuedTransit)
+	}
+}
+
+func TestLossWithoutAQueueStopsNoVideo(t *testing.T) {
+	var d limitDriver
+	if d.runPeriods(20, 25, unqueuedTransit); d.removedCount != 0 {
+		t.Errorf("removedCount = %d, expected 0", d.removedCount)
 	}
 }

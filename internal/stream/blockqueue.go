@@ -21,6 +21,8 @@ const (
 	// backlogAge is the wait from which unsent video counts as a backlog rather than as a keyframe. A
 	// short playout delay lowers it.
 	backlogAge = 300 * time.Millisecond
+	// maxShardsBeforeKeyframe lets the usual repairs finish, which lack one or two shards.
+	maxShardsBeforeKeyframe = 3
 )
 
 // Priority orders blocks on a full path. The lowest value goes first.
@@ -93,10 +95,31 @@ func (s *Session) QueueBlock(now timeline.Instant, block *Block, priority Priori
 			sent.lastDeadline = max(sent.lastDeadline, deadline)
 		}
 	}
+	if block.content.Keyframes != 0 && s.IsLossy() && !s.Policy.IsPublisher && !s.Policy.IsProvisioned {
+		s.dropBacklog(block.content.Keyframes)
+	}
 	s.blocks.Push(sentBlock{
 		block: block, openTracks: block.content.References, priority: priority,
 		queuedAt: now, deadline: deadline, lastDeadline: deadline, missingCount: int16(block.encoder.GetSourceCount()),
 	})
+}
+
+// dropBacklog leaves at most maxShardsBeforeKeyframe unsent reference shards of tracks, which have a new keyframe. A longer
+// backlog would make that keyframe late too, and with it every frame until the next one.
+func (s *Session) dropBacklog(tracks wire.VideoSet) {
+	shardCount := 0
+	for index := s.blocks.Start(); index != s.blocks.End(); index++ {
+		sent := s.blocks.At(index)
+		if sent.block == nil || sent.block.content.Tracks&^tracks != 0 {
+			continue
+		}
+		if sent.block.content.References != 0 {
+			shardCount += int(max(sent.missingCount-sent.inFlightCount, 0))
+		}
+		if shardCount > maxShardsBeforeKeyframe {
+			s.expireBlock(sent)
+		}
+	}
 }
 
 // trimBlocks drops the blocks that can no longer make any frame appear in time.

@@ -129,13 +129,18 @@ func (s *Session) QueueAudio(queueID QueueID, chunk []byte, origin timeline.Inst
 
 // trimQueues drops what is delivered, and the audio that would arrive too late to play.
 func (s *Session) trimQueues(now timeline.Instant) {
+	roundTrip, measuredQueueDelay := s.Path.GetRoundTripTime(), min(s.Path.GetMeasuredQueueDelay(), maxQueueDelay)
+	if s.IsLossy() && s.Path.HasSample() && !s.IsOverfilled() {
+		// Both measurements include jitter and queues that have drained since, and a frame's last copies are the valuable ones.
+		roundTrip, measuredQueueDelay = s.Path.GetMinRoundTripTime(), 0
+	}
 	// Fresh frames are sent whatever the round trip, because only their acknowledgements can correct it.
-	audioExpiry := now.Add(min(s.Path.GetRoundTripTime(), MaxAudioAge)/2 - MaxAudioAge + playoutMargin)
+	audioExpiry := now.Add(min(roundTrip, MaxAudioAge)/2 - MaxAudioAge + playoutMargin)
 	for queueID := range queueCount {
 		switch {
 		case queueID == StageAudioQueue && !s.Policy.IsPublisher:
 			// A backlog is sent oldest first, so without the queue's delay every frame of it could arrive just too late.
-			queueDelay := max(s.Path.GetQueueDelay(now), min(s.Path.GetMeasuredQueueDelay(), maxQueueDelay))
+			queueDelay := max(s.Path.GetQueueDelay(now), measuredQueueDelay)
 			s.host.Stats.ExpiredAudioFrames += s.queues[queueID].trim(audioExpiry.Add(queueDelay))
 		case queueID.isAudio():
 			s.host.Stats.ExpiredAudioFrames += s.queues[queueID].trim(audioExpiry)

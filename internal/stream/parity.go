@@ -40,7 +40,7 @@ const (
 	freezeTimeout = 600 * time.Millisecond
 	// Once the last frame that arrived in time is longFreezeAge old, the layer gets longFreezeShare to catch up
 	// (journal/k54-search-behind-cores.md).
-	longFreezeAge   = 1400 * time.Millisecond
+	longFreezeAge   = time.Second
 	longFreezeShare = 0.45
 	// A speaker's frame gets minFrozenCopyCount independent copies before the keyframe that ends a freeze.
 	minFrozenCopyCount = 2.5

@@ -25,8 +25,9 @@ const (
 
 // Parts of the path that are reserved ahead of the speakers. The speakers have the rest before any more is taken.
 const (
-	teacherCopyShare = 0.25
-	eventShare       = 0.6
+	teacherCopyShare   = 0.25
+	minTeacherCopyRate = 56 * congestion.Kbps
+	eventShare         = 0.6
 	// bulkShare is reserved ahead of video, and crowdedBulkShare applies while audio fills the path.
 	bulkShare, crowdedBulkShare = 1.0 / 3, 1.0 / 20
 	// Beyond crowdedShare, audio and events leave video no room for the copies of a queue's head.
@@ -109,7 +110,12 @@ func (c *scheduler) takeReserved(r *reservation, share congestion.Rate, size int
 func (c *scheduler) selectBatch() {
 	s := c.session
 	c.findAllCopies()
-	c.selectMissing(TeacherAudioQueue, noLimit)
+	if s.Policy.IsBackup && !s.Policy.IsPublisher && c.isLossy && s.Path.GetCapacity() >= MinVideoCapacity {
+		// Most trials of a lossy link follow a burst, and their backlog at once would queue ahead of the primary's repairs.
+		c.selectReserved(TeacherAudioQueue, &s.teacherReservation, teacherCopyShare)
+	} else {
+		c.selectMissing(TeacherAudioQueue, noLimit)
+	}
 	c.selectMissing(MessageQueue, noLimit)
 	if s.Policy.IsPublisher {
 		c.selectMissing(StageAudioQueue, noLimit)
@@ -170,7 +176,7 @@ func (c *scheduler) admitReservedCopy(candidate copyCandidate, size int) bool {
 	case TeacherAudioQueue:
 		// While feedback could still repair the frame in time, a speaker's missing frame is worth more than its copy.
 		return c.isInLastRound(candidate) && c.mayExpire(candidate) && !s.isPeerAbsent(c.now) &&
-			c.takeReserved(&s.teacherReservation, teacherCopyShare, size)
+			c.takeReserved(&s.teacherReservation, s.getTeacherCopyShare(), size)
 	case EventQueue:
 		items := &s.queues[EventQueue].items
 		return candidate.index == items.Start() && items.Front().inFlightCount == 1 &&
@@ -178,6 +184,14 @@ func (c *scheduler) admitReservedCopy(candidate copyCandidate, size int) bool {
 	default:
 		return candidate.queueID == MessageQueue && c.hasBudget(reservedAllowance)
 	}
+}
+
+// getTeacherCopyShare halves the share on stage, down to minTeacherCopyRate. A late frame there only stalls the voice.
+func (s *Session) getTeacherCopyShare() congestion.Rate {
+	if !s.Policy.IsUrgent || s.Policy.IsBackup || s.Policy.IsPublisher {
+		return teacherCopyShare
+	}
+	return min(max(minTeacherCopyRate/s.Path.GetCapacity(), teacherCopyShare/2), teacherCopyShare)
 }
 
 // admitExpiringCopy admits the last copies of speech ahead of the events beyond eventShare, which are never lost.
@@ -255,12 +269,9 @@ func (c *scheduler) findAllCopies() {
 	slices.SortStableFunc(s.host.candidates, func(a, b copyCandidate) int { return cmp.Compare(a.rank, b.rank) })
 }
 
-// findCopies adds the candidates of queue to the host's. The speakers and events rank half a copy behind the teacher.
+// findCopies adds the candidates of queue to the host's.
 func (s *Session) findCopies(rule *repairRule, queueID QueueID) {
-	items, offset := &s.queues[queueID].items, float32(0)
-	if queueID == StageAudioQueue || queueID == EventQueue {
-		offset = 0.5
-	}
+	items := &s.queues[queueID].items
 	headCount, isCrowded := s.getHeadLength(queueID), s.essentialRate.rate > crowdedShare*s.Path.GetCapacity()
 	for index := items.Start(); index != items.End(); index++ {
 		item := items.At(index)
@@ -270,8 +281,7 @@ func (s *Session) findCopies(rule *repairRule, queueID QueueID) {
 		headCount--
 		isRequired := rule.needsCopy(&item.copyState, rule.required[queueID])
 		if isRequired || rule.needsCopy(&item.copyState, fullRedundancies[queueID]) {
-			rank := rule.getRank(&item.copyState) + offset
-			s.host.candidates = append(s.host.candidates, copyCandidate{index, rank, queueID, !isRequired})
+			s.host.candidates = append(s.host.candidates, copyCandidate{index, rule.getRank(&item.copyState), queueID, !isRequired})
 		} else if headCount >= 0 && rule.needsHeadCopy(&item.copyState) {
 			s.host.candidates = append(s.host.candidates, copyCandidate{index, math.MaxFloat32, queueID, isCrowded})
 		}

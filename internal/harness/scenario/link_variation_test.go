@@ -36,7 +36,8 @@ classes: [{viewers: 20, link_changes: [{at: 41s, duration: 2s, down: {cap: 10000
 }
 
 func TestInvalidLinkVariationIsRejected(t *testing.T) {
-	for variation, key := range map[string]string{"{interval: 0s..5s}": "interval", "{end: 5s}": "interval", "{interval: 5s, end: 1h}": "end"} {
+	keys := map[string]string{"{interval: 0s..5s}": "interval", "{end: 5s}": "interval", "{interval: 5s, end: 1h}": "end"}
+	for variation, key := range keys {
 		_, err := Parse([]byte("classes: [{viewers: 1}]\nlink_variation: " + variation))
 		if err == nil || !strings.Contains(err.Error(), "link_variation."+key) {
 			t.Errorf("error of %s = %v, expected one that names %s", variation, err, key)

@@ -52,6 +52,7 @@ func TestKnownMisses(t *testing.T) {
 		{bugID: "K56", path: directory + "relay-death-in-storm.yaml", metric: "hand_answer_p99"},
 		{bugID: "K56", path: directory + "mass-reconnect-beyond-handshake-rate.yaml", metric: "viewers_refused_audio"},
 		{bugID: "K57", path: directory + "handoff-skip-lossy-downlink.yaml", metric: "narrow_handoffs_without_skip"},
+		{bugID: "K57", path: directory + "handoffs-on-varying-links.yaml", metric: "handoffs_without_gap"},
 		{bugID: "K59", path: directory + "teacher-video-lossy-downlink.yaml", metric: "teacher_video_frozen"},
 		{bugID: "K59", path: directory + "speaker-video-lossy-downlink.yaml", metric: "student_video_frozen"},
 		{bugID: "K59", path: directory + "speaker-video-lossy-uplink.yaml", metric: "student_video_frozen"},

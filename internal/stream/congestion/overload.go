@@ -18,6 +18,8 @@ const (
 	// transientShare of the peak, unless the path passes less than collapseShare of what is offered. Below staleShare
 	// of the peak, the path has changed.
 	transientShare, collapseShare, staleShare = 0.85, 0.4, 0.25
+	// On a lossy link the second sender is a standby after a burst, when the repairs need the whole link.
+	lossyTransientShare = 0.97
 
 	// A queue above ownQueueDelay that outlasts minCompetitionOverloadCount overloads and competitionOnset is another
 	// flow's, or a longer route. The sender then takes competingShare of the bottleneck, until it has seen no
@@ -109,6 +111,9 @@ func (e *Estimator) handleOverload(now timeline.Instant, sentSize uint32, predic
 	e.peak = e.getConfirmedPeak()
 	if passedRate >= collapseShare*getRate(float64(sentSize), max(predictedDuration, timingGuard)) {
 		passedRate = max(passedRate, e.peak*transientShare)
+		if e.Loss.IsLossy() {
+			passedRate = max(passedRate, e.peak*lossyTransientShare)
+		}
 	} else if passedRate < e.peak*staleShare {
 		e.dispersion.forget()
 		e.provedPeak = 0

@@ -1,0 +1,67 @@
+# Spending a full, lossy link
+
+**Problem.** In the evening of 40,000, 93.3% of handoffs on narrow, bad links skipped no speech, against 95%. The simulated `bench.yaml` had 93.7% in 48 seeds.
+Most late returns of video in that evening were at bystanders, so they were long freezes that happened to meet a fault.
+
+Traces showed the same sequence for both. A long burst leaves the primary a backlog. The client meanwhile tries its standby, which sends the teacher's backlog at once
+into the same queue. The primary takes that queue for an overload and slows down, and drops speech early by a queue that has already drained.
+
+All figures are simulated failures in percent. *Excess* is the total of seconds by which freezes of the teacher's video exceeded 2.1 s, which is where T15 would fail.
+The caps were drawn by a temporary hook. Differences below a tenth are noise, and below a third for the excess.
+
+## Bounds
+
+Twelve bad links with bursts and caps of 0.4 to 1.1 Mbit/s, three clean links, a promotion every 3 s, and 60 seeds of a minute:
+
+| Variant | Speakers lost | Handoffs with a skip | Excess |
+|---|---|---|---|
+| Before | 0.52 | 14.9 | 231 |
+| No trial of a standby | 0.23 | 12.8 | 175 |
+| That, and no pause that drains the queue | 0.23 | 12.7 | 140 |
+| That, and no video | 0.17 | 8.5 | |
+
+## Each change
+
+The same workload. Rows that start with "And" have 90 seeds, and their excess is scaled to 60.
+
+| Change | Speakers lost | Skips | Gaps | Excess | Kept |
+|---|---|---|---|---|---|
+| None | 0.52 | 14.9 | 9.1 | 231 to 281 | |
+| The end of a trial is sent at once, with all its copies | 0.50 | 15.6 | 9.9 | 237 | No |
+| A standby paces the teacher's backlog at a quarter of the link | 0.43 | 15.3 | 9.3 | 250 | Yes |
+| A planned move tries the next parent with heartbeats only | 0.47 | 15.0 | 9.1 | 230 | No |
+| An overload leaves 97% of the peak, and a narrow stage link is paced at its whole estimate | 0.48 | 14.3 | 9.6 | 200 | Yes. Only the pacing was active in this row |
+| Copies start at once where the link carries no video | 0.49 | 14.9 | 9.9 | 249 | No |
+| Speech expires by the least delay, and a keyframe cancels a backlog | 0.48 | 14.1 | 8.5 | 237 | Yes |
+| The first of those, dense copies of a speaker's frames after 250 ms, and a late picture after 1 s of freeze | 0.46 | 14.6 | 8.4 | 189 | The picture, after 1.5 s |
+| And most of the above, with the speakers ranked like the teacher | 0.40 | 12.8 | 10.8 | 200 | Yes |
+| And at most 5.5 copies, with events ranked last | 0.41 | 12.6 | 13.5 | 183 | The limit only on stage |
+| And half of the teacher's reserved share | 0.32 | 10.6 | 14.7 | 144 | Only on stage |
+| And, in place of that, the keyframe rule, less video where none is carried, and video's larger share after 1 s | 0.37 | 12.0 | 12.9 | 139 | The first and the last |
+
+A tick of 40 ms below 600 kbit/s and more copies for the speakers gained nothing.
+
+## Result
+
+Three links of each class, lossy caps of 0.4 to 1 Mbit/s, a promotion every 2 s, 120 seeds. The figures are for the bad links, with 1,320 handoffs.
+
+| Version | Teacher lost | Speakers lost | Skips | Gaps (limit 15) | Excess, all links |
+|---|---|---|---|---|---|
+| Before | 0.015 | 0.24 | 10.1 | 6.3 | 145 |
+| The teacher's copies limited in the audience too, and any late picture after 1 s | 0.027 | 0.16 | 6.8 | 11.0 | 51 |
+| **Kept** | 0.020 | 0.17 | 7.7 | 10.0 | 89 |
+
+The second row failed two tests. A joiner at 520 kbit/s got 99.89% of the teacher, and links that mostly freeze missed T7 by their late pictures.
+
+**Cost.** The teacher's voice stalls more often on these stage links. After a relay's death, displaced viewers on bad links get 99.976% of the teacher, where they got 99.987%.
+
+## Wide links on stage
+
+With bursts and caps of 1 to 5 Mbit/s, 0.22% of speech misses T5 at bad listeners (48 seeds, limit 0.5). Most of those frames were due within 20 ms of the deadline.
+No trials give 0.20%, and no video 0.18%. Copies every 10 ms give 0.21%, and on the uplink too 0.23%, while more video freezes. So redundancy does not limit this row.
+Each millisecond of the path does, which is probably why real machines, with their clock error added, measured 0.6%.
+
+## What remains
+
+T15's 3 s for video is a maximum over all viewers, so an excess above zero fails a large class. No model shows that limit to be out of reach: a sender that knew the
+trace would need only one keyframe in two seconds. Copies of speech take two to four times its rate on these links, and a code for the audience's 900 ms is untried.
