@@ -33,9 +33,9 @@ The same workload. Rows that start with "And" have 90 seeds, and their excess is
 | An overload leaves 97% of the peak, and a narrow stage link is paced at its whole estimate | 0.48 | 14.3 | 9.6 | 200 | Yes. Only the pacing was active in this row |
 | Copies start at once where the link carries no video | 0.49 | 14.9 | 9.9 | 249 | No |
 | Speech expires by the least delay, and a keyframe cancels a backlog | 0.48 | 14.1 | 8.5 | 237 | Yes |
-| The first of those, dense copies of a speaker's frames after 250 ms, and a late picture after 1 s of freeze | 0.46 | 14.6 | 8.4 | 189 | The picture, after 1.5 s |
+| The first of those, dense copies of a speaker's frames after 250 ms, and a late picture after 1 s of freeze | 0.46 | 14.6 | 8.4 | 189 | No |
 | And most of the above, with the speakers ranked like the teacher | 0.40 | 12.8 | 10.8 | 200 | Yes |
-| And at most 5.5 copies, with events ranked last | 0.41 | 12.6 | 13.5 | 183 | The limit only on stage |
+| And at most 5.5 copies, with events ranked last | 0.41 | 12.6 | 13.5 | 183 | Only the limit, on stage |
 | And half of the teacher's reserved share | 0.32 | 10.6 | 14.7 | 144 | Only on stage |
 | And, in place of that, the keyframe rule, less video where none is carried, and video's larger share after 1 s | 0.37 | 12.0 | 12.9 | 139 | The first and the last |
 
@@ -49,9 +49,11 @@ Three links of each class, lossy caps of 0.4 to 1 Mbit/s, a promotion every 2 s,
 |---|---|---|---|---|---|
 | Before | 0.015 | 0.24 | 10.1 | 6.3 | 145 |
 | The teacher's copies limited in the audience too, and any late picture after 1 s | 0.027 | 0.16 | 6.8 | 11.0 | 51 |
-| **Kept** | 0.020 | 0.17 | 7.7 | 10.0 | 89 |
+| The limits only on stage, and two late pictures after 1.5 s | 0.020 | 0.17 | 7.7 | 10.0 | 89 |
+| **Kept:** that, with the old rule for late pictures, and events ranked like speech | 0.019 | 0.18 | 6.4 | 9.9 | 127 |
 
 The second row failed two tests. A joiner at 520 kbit/s got 99.89% of the teacher, and links that mostly freeze missed T7 by their late pictures.
+The third still missed T7, and its events came too late behind a policer. So most of the gain in long freezes, which came from the late pictures, is not in the product.
 
 **Cost.** The teacher's voice stalls more often on these stage links. After a relay's death, displaced viewers on bad links get 99.976% of the teacher, where they got 99.987%.
 
