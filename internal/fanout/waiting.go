@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -45,9 +46,9 @@ type waitingList struct {
 	isFull bool
 	// allowance is the fraction of a viewer that earlier periods have had room for.
 	allowance float64
-	// vacancyCount served viewers have left while others waited.
-	vacancyCount int
-	excessLag    time.Duration
+	// slotCount is the number of viewers for whom the server has found room while others wait.
+	slotCount int
+	excessLag time.Duration
 }
 
 // GetWaitingCount returns the number of subscriptions that wait for CPU time.
@@ -59,9 +60,6 @@ func (w *waitingList) updateService(subscriber *Subscriber, isActive bool) {
 	switch {
 	case subscriber.isImmediate() || !subscriber.Identity.IsStudentDevice():
 	case !isActive:
-		if state.number != 0 && w.waitingCount > 0 && !subscriber.Session.Policy.IsBackup {
-			w.vacancyCount++
-		}
 		w.endService(state)
 	case state.isWaiting:
 	case w.isFullFor(subscriber):
@@ -120,24 +118,32 @@ func (c *Channel) updateRecentSpeakers(now timeline.Instant) {
 	}
 }
 
-// serveOldest starts the service of as many waiting subscribers as idleShare has room for.
-func (w *waitingList) serveOldest(idleShare float64, resubscribe func(*Subscriber)) {
-	room := float64(max(w.servedCount, 1)) * max(idleShare-reservedIdleShare, 0) / max(1-idleShare, minIdleShare)
-	if idleShare > minIdleShare {
-		// The remaining viewers take part of the time that has become free, with shorter ticks.
-		w.allowance, w.vacancyCount = w.allowance+float64(w.vacancyCount), 0
+// serveOldest starts the service of a waiting subscriber for each viewer who has left, and of as many more as load has room for.
+func (w *waitingList) serveOldest(load link.Load, resubscribe func(*Subscriber)) {
+	// The idle time varies with each period, so a lack of it cancels a later surplus.
+	servedCount := float64(max(w.servedCount, 1))
+	room := servedCount * (load.IdleShare - reservedIdleShare) / max(1-load.IdleShare, minIdleShare)
+	if load.HandshakeWait >= sheddingHandshakeWait {
+		// Students without a connection cannot even be told to wait.
+		room = min(room, 0)
 	}
-	for w.allowance += admissionGain * room; len(w.subscribers) > 0; w.subscribers = w.subscribers[1:] {
-		if subscriber := w.subscribers[0]; subscriber.service.isWaiting {
-			if w.allowance < 1 {
-				return
-			}
-			w.allowance--
-			w.startService(subscriber)
-			resubscribe(subscriber)
+	w.allowance = max(w.allowance+admissionGain*room, -admissionGain*reservedIdleShare*servedCount)
+	for ; len(w.subscribers) > 0; w.subscribers = w.subscribers[1:] {
+		subscriber := w.subscribers[0]
+		switch {
+		case !subscriber.service.isWaiting:
+			continue
+		case w.servedCount < w.slotCount && load.IdleShare > minIdleShare:
+			// The remaining viewers take part of the time that has become free, with shorter ticks.
+		case w.allowance >= 1:
+			w.allowance, w.slotCount = w.allowance-1, w.slotCount+1
+		default:
+			return
 		}
+		w.startService(subscriber)
+		resubscribe(subscriber)
 	}
-	w.subscribers, w.allowance = nil, 0
+	w.subscribers, w.allowance, w.slotCount = nil, 0, w.servedCount
 }
 
 // suspendNewest moves the newest viewers to the front of the list. A failover activates thousands of standbys before their
@@ -150,7 +156,7 @@ func (w *waitingList) suspendNewest(subscribers []*Subscriber, lag time.Duration
 		subscriber.service = service{isWaiting: true}
 		resubscribe(subscriber)
 	}
-	w.vacancyCount = 0
+	w.slotCount = w.servedCount
 	w.subscribers, w.waitingCount = slices.Concat(newest, w.subscribers), w.waitingCount+len(newest)
 }
 
@@ -166,7 +172,7 @@ func (s *Server) controlWaiting(now timeline.Instant) {
 	w.excessLag += time.Duration(float64(lag-severeLag) * float64(now.Sub(g.startedAt)) / float64(controlPeriod))
 	if g.maxPressure < maxPressure || lag < severeLag || g.load.IdleShare > minIdleShare {
 		w.excessLag = 0
-		w.serveOldest(g.load.IdleShare, resubscribe)
+		w.serveOldest(g.load, resubscribe)
 	} else if w.excessLag >= maxExcessLag {
 		// The lag falls only after the next round of sends.
 		w.excessLag = -maxExcessLag

@@ -8,6 +8,7 @@ import (
 	"github.com/pion/stun/v4"
 
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/transport/admission"
 	"zuhra.academy/classroom/internal/transport/udp"
 )
@@ -174,5 +175,25 @@ func FuzzReadDelay(f *testing.F) {
 		if delay := readDelay(&message, attrRetryDelay); delay < 0 || delay > admission.MaxWait || len(value) != 2 && delay != 0 {
 			t.Errorf("readDelay(%x) = %v, expected 0 to %v, and 0 for a size other than 2", value, delay, admission.MaxWait)
 		}
+	})
+}
+
+type alwaysDueTimer struct{}
+
+func (alwaysDueTimer) Advance(now timeline.Instant) timeline.Instant { return now }
+
+// Such a loop spends nearly all of its time in Poll, as a late one does while handshakes take its CPU.
+func TestLoopThatStaysBehindReportsNoIdleTime(t *testing.T) {
+	l := startServer(t, ServerConfig{}).loops[0]
+	busy := l.NewEndpoint(DialConfig{})
+	callOnLoop(t, busy, func() { busy.timer = alwaysDueTimer{} })
+	time.Sleep(2 * maxCatchUpDuration)
+	waitUntil(t, "the loop is busy for 99% of an interval", func() bool {
+		var idleTimes [2]timeline.Instant
+		for index := range idleTimes {
+			callOnLoop(t, busy, func() { idleTimes[index] = udp.Now() - timeline.Instant(l.counters.busyMicroseconds.Load()) })
+			time.Sleep(100 * time.Millisecond)
+		}
+		return idleTimes[1].Sub(idleTimes[0]) < time.Millisecond
 	})
 }

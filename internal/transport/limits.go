@@ -51,6 +51,8 @@ const (
 	maxDialedHandshakeCount   = 256
 	// No student's handshake starts while maxComputingCount wait for a CPU, which bounds the wait of a teacher's or a node's.
 	maxComputingCount = 128
+	// maxCatchUpDuration exceeds the time in which a loop with idle time does the work of one wake-up.
+	maxCatchUpDuration = 20 * time.Millisecond
 	// initialHandshakeCost applies until a loop has measured its own handshakes.
 	initialHandshakeCost = 500 * time.Microsecond
 	// maxHelloFragmentCount bounds the datagrams that a waiting session holds. A browser's ClientHello has one or two.

@@ -95,8 +95,8 @@ func (l *Loop) Run(ctx context.Context) error {
 		defer reserveProcessors(1 + cap(l.cryptoSlots))()
 	}
 	defer context.AfterFunc(ctx, l.poller.Wake)()
-	// busySince is 0 while the loop waits.
-	var busySince timeline.Instant
+	// busySince is 0 while the loop waits. It has had due work ever since caughtUpAt, if that has passed.
+	busySince, caughtUpAt := timeline.Instant(0), timeline.Never
 	receive := func(packet *udp.Packet) {
 		if busySince == 0 {
 			busySince = udp.Now()
@@ -115,8 +115,15 @@ func (l *Loop) Run(ctx context.Context) error {
 		if len(l.scheduled) > 0 {
 			deadline = l.now
 		}
-		l.counters.busyMicroseconds.Add(uint64(udp.Now() - busySince))
+		now := udp.Now()
+		l.counters.busyMicroseconds.Add(uint64(now - busySince))
 		busySince = 0
+		if deadline > l.now {
+			caughtUpAt = deadline
+		} else if caughtUpAt = min(caughtUpAt, now); now.Sub(caughtUpAt) >= maxCatchUpDuration {
+			// Poll lets handshakes and the garbage collector run, but a loop that stays behind has no idle time.
+			busySince = now
+		}
 		err = l.poller.Poll(deadline, receive)
 	}
 	if err = errors.Join(err, l.releaseResources()); err != nil {
