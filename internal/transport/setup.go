@@ -112,6 +112,12 @@ func (l *Loop) receiveDTLS(c *connection, packet *udp.Packet) {
 			c.remote, c.local = packet.Remote, packet.Local
 		}
 		c.setup.sendBudget += amplificationFactor * len(datagram)
+		if c.isPerson && hasOversizedCertificate(datagram) {
+			l.countDrop(DropHandshakeLimit)
+			l.sendFlight(c, encodeHandshakeFailure())
+			l.closeConnection(c, notifyMachine)
+			return
+		}
 	}
 	if c.setup.entry != nil {
 		l.queueHello(c, datagram)
