@@ -37,3 +37,11 @@ both count a connection until it ends.
 
 At full size, the return from the short outage still makes a relay 105 to 281 ms late (two seeds), and other classes miss T1 on bad links. Several hundred returning viewers
 have also activated their standby on each relay, and their pending dials are answered at the same moment.
+
+## Two attempts that were not kept
+
+**Serving newcomers last** (`experiments/newcomer-queue.patch`). Beyond 50 ms of lag, viewers who had just joined, failed over or returned got a quarter of the visits.
+With [the cheaper handshake](handshake-cost.md), other classes had 99.856% on bad links without it. With it, one seed had 99.854% and one passed. It also did not save a resident of a relay
+that a failover fills three times over (simulated): that viewer's acknowledgements wait in the same socket as the crowd's repeated subscriptions, so the relay takes it for absent.
+
+**Halving the idle share after each tick without idle time.** That would stop handshakes sooner, but an idle worker then opened 1,031 to 1,185 connections a second instead of 1,119 to 1,268 (measured).

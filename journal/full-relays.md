@@ -39,3 +39,17 @@ With that change, one run at full size gave admitted viewers 99.94 to 99.99% of 
 
 A worker's idle time understates its room, because it shortens the ticks as soon as it can. When 31 of 63 viewers left a slowed relay, it had 20% of idle time, and admitted nobody for 2 s (simulated).
 Each viewer who leaves now frees one slot, provided that the worker has 10% of idle time.
+
+## Idle time that was not there
+
+The simulator passes `overload.yaml` with or without the faults below. They showed on real processes with 1,800 viewers, whose relays spun for seven times as long as each piece of work.
+Each row is one run on a busy machine, and adds to the one before.
+
+| Rule | Other classes' audio on clean links | Admitted viewers' |
+|---|---|---|
+| All time in the loop's poll is idle. Handshakes run there, so a relay that was 1 s late reported 30% and kept admitting | 57.5% | Not kept |
+| A loop that has been behind for 20 ms has no idle time | Meets T1 | 97.1% |
+| A lack of idle time cancels a later surplus, a trial's end frees no slot, and a queue of handshakes comes first | Meets T1 | 99.76% |
+
+The first run's handshakes were slowed somewhat more than the others'. In the second, peaks of the idle share raised the served viewers from 246 to 397. In the third they stayed under 270.
+Counting every poll after a missed deadline as busy failed: handshakes then used up their own allowance, and a third of the joiners waited for over 10 s.
