@@ -150,7 +150,9 @@ func (s *Server) serveViewer(now timeline.Instant, lag time.Duration, subscriber
 	if load.cost == 0 {
 		g.channels = append(g.channels, subscriber.channel)
 	}
-	subscriber.isServerSaturated = now < g.saturatedUntil && !load.isMinor
+	// The playout delay of a student who returns from the stage has no room for saturatedTick yet.
+	isReturning := subscriber.onStageAt != 0 && now.Sub(subscriber.onStageAt) < speakerExemption
+	subscriber.isServerSaturated = now < g.saturatedUntil && !load.isMinor && !isReturning
 	subscriber.Session.Policy.MaxShardCount = subscriber.getMaxShardCount(lag)
 	sentBytes := s.host.Stats.SentBytes
 	s.flushSubscriber(now, subscriber)

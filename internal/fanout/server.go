@@ -271,7 +271,7 @@ func (s *Server) SendAnswer(now timeline.Instant, conn link.ConnID, answer *clas
 func (s *Server) ServeChannel(now timeline.Instant, channel *Channel) {
 	s.updateAdmission(now, channel)
 	s.recordChildren(now, channel)
-	if s.host.State.IsOverloaded {
+	if s.host.State.IsOverloaded || now < s.overloadController.saturatedUntil {
 		channel.updateRecentSpeakers(now)
 	}
 	version := channel.GetVersion()

@@ -75,6 +75,8 @@ type Subscriber struct {
 	videoLimit   wire.VideoSet
 	group        uint8
 	subscribedAt timeline.Instant
+	// onStageAt is when a student was last on stage, as known at the last subscription, or 0.
+	onStageAt timeline.Instant
 	// isServerSaturated and isAllVideoShed are the state of overload control at a viewer's last visit.
 	isServerSaturated, isAllVideoShed bool
 	// isPacedByHeartbeat marks a core's hub, which gets one send per heartbeat. No frame reaches the stage
@@ -173,6 +175,7 @@ func (s *Subscriber) HandleChunk(now timeline.Instant, chunk *wire.Chunk) {
 			}
 			s.Session.AdmitWork(now, restartCost)
 			s.Subscription, s.subscribedAt = chunk.Subscription, now
+			s.onStageAt = s.channel.speakers.onStageAt[s.Identity.User]
 			s.requireVerification(&previous)
 			s.waiting.updateService(s, s.Subscription.Active)
 			s.applySubscription(now)

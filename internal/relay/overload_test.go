@@ -27,6 +27,7 @@ type busyCluster struct {
 	now, busyUntil timeline.Instant
 	hasCPUCost     bool
 	wakeDelay      time.Duration
+	state          class.State
 	// keyframeRatio is the size of a keyframe in other frames.
 	keyframeRatio int
 	// frameSizes has one element for each layer. If hasTemporalLayers is set, every second frame is discardable.
@@ -78,7 +79,7 @@ func (c *busyCluster) addPeer(conn link.ConnID, policy stream.Policy) *peerSessi
 func (c *busyCluster) Dial(link.Address, link.ClassRoute) link.ConnID {
 	conn := parentConn + link.ConnID(len(c.parents))
 	c.parents = append(c.parents, c.addPeer(conn, stream.Policy{Delay: time.Second, IsProvisioned: true}))
-	queueEmptySnapshot(&c.parents[len(c.parents)-1].Session)
+	queueSnapshot(&c.parents[len(c.parents)-1].Session, &c.state)
 	c.pending = append(c.pending, func() { c.worker.HandleOpen(c.now, conn, nil) })
 	return conn
 }

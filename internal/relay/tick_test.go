@@ -79,3 +79,21 @@ func TestAnswerLeavesInTheWakeUpInWhichItArrives(t *testing.T) {
 		t.Errorf("the last send was %v ago, expected 0", h.now.Sub(h.viewers[0].largestSentAt))
 	}
 }
+
+func TestStudentFromTheStageKeepsTheUsualTickAtASaturatedWorker(t *testing.T) {
+	c := newBusyCluster(false, 0)
+	c.state.Stage[1].User, c.state.Stage[1].Invitation = "2", 1
+	runSaturated := func() {
+		for range 500 {
+			c.wakeDelay += 2 * time.Millisecond
+			c.runFor(10 * time.Millisecond)
+		}
+	}
+	other := c.addViewers(1, link.ClassRoute{ID: 1})[0]
+	runSaturated()
+	speaker := c.addViewers(1, link.ClassRoute{ID: 1})[0]
+	runSaturated()
+	if speaker.GetPeerLongTick() != wire.LongTick || other.GetPeerLongTick() <= wire.LongTick {
+		t.Errorf("the ticks are %v and %v, expected %v and a longer one", speaker.GetPeerLongTick(), other.GetPeerLongTick(), wire.LongTick)
+	}
+}

@@ -63,8 +63,10 @@ func (h *harness) Send(conn link.ConnID, datagrams [][]byte) {
 	}
 }
 
-func queueEmptySnapshot(parent *stream.Session) {
-	parent.QueueChunk(stream.MessageQueue, wire.AppendBody(nil, wire.ChunkSnapshot, class.AppendStateHeader(nil, &class.State{})),
+func queueEmptySnapshot(parent *stream.Session) { queueSnapshot(parent, &class.State{}) }
+
+func queueSnapshot(parent *stream.Session, state *class.State) {
+	parent.QueueChunk(stream.MessageQueue, wire.AppendBody(nil, wire.ChunkSnapshot, class.AppendStateHeader(nil, state)),
 		stream.OriginControl)
 }
 
