@@ -20,7 +20,7 @@ The code is the same in `0daae61`, so this was no regression. The client's new v
 ## Change
 
 The session itself continues a measurement that has begun. `TestBoardLoadsIfVideoStopsDuringPathMeasurement` shows the fault without any overload: a student on a lossy link
-turns on the data saver just after joining.
+turns on the data saver just after joining. In a repeat of the run with the stopped generator, no viewer lacked an event.
 
 A simulated cold reconnect showed a second cause. A student who left the stage while every relay was full kept the silent core as the primary, and so was never told to wait.
 Such a student now waits at a relay like any other.
