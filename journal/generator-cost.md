@@ -2,6 +2,23 @@
 
 **Problem.** A viewer-second cost 1,480 µs in `relay-loss.yaml`, and runs of 8,000 viewers filled 32 CPUs. The target is 650 µs.
 
+## Result
+
+**The targets of 650 µs and 250 KB are missed.** The median CPU time fell by a third, and the generator is still late while 8,000 viewers fail over.
+These runs were measured in this order on a virtual machine with 32 AMD EPYC cores. They are the first 40 s of `relay-loss.yaml` with seed 41001, in which joins and the failover
+weigh more than in the whole. Before is c00c6100 and after is b32e114d, which also has cheaper handshakes and relays, and no longer counts the generator's start.
+
+| Code | Verdict | Generators, µs a viewer-second | Peak KB a viewer | Timers 16 ms late | Largest lag | Wait for the host's CPUs |
+|---|---|---|---|---|---|---|
+| Before | Inconclusive | 1,922 | 507 | 5.7% | 1,091 ms | 1 s |
+| After | Passed | 1,251 | 409 | 0.6% | 78 ms | 0 s |
+| Before | Passed | 1,773 | 408 | 1.6% | 263 ms | 0 s |
+| After | Passed | 1,280 | 399 | 1.2% | 97 ms | 1 s |
+| Before | Failed `lost_events` and T13 | 2,009 | 574 | 13% | 1,396 ms | 15 s |
+| After | Inconclusive | 1,707 | 460 | 13% | 1,018 ms | 11 s |
+
+At 7a68661c, one run with `--shared-sockets` took 1,242 µs, and a profiled one without, on a busier host, 1,426.
+
 ## Each change by itself
 
 These are measured with 600 or 800 viewers of the reference mix in two generators, for about 20 s with the joins, on four CPUs of a shared machine.
