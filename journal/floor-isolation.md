@@ -47,9 +47,20 @@ In the same runs, the storms of 250,000 had a p99 of at most 282 ms and no elect
 - The scaling run kept 32,000 requests in flight for one CPU and for four, which gives four CPUs a quarter of the time to cover each sync. It now keeps that many for each CPU.
 - The floor client grew a new slice for each batch and decoded each reply in two steps. It now reuses the slice, and decodes once.
 
-[Performance](../docs/performance.md#a-class-of-250000-in-floor-control) has the resulting figures. Their ratios are 3.1 to 3.7, partly because the rate with one CPU was lower
+The resulting ratios were 3.1 to 3.7, partly because the rate with one CPU was lower
 than before, for an unknown reason. Against the earlier 182,000 they would be 2.5 to 3.0. Two of 24 storms still raised the other classes' p99 by 74 and 79 ms, and the rest by at most 30 ms.
 That was not traced.
+
+**A wrong guess.** Those delays are one round trip, so the log's fixed window seemed to cause them. With the larger window and [shared rounds](fixed-costs.md), one of three runs still fails.
+Measured in alternating runs of `c00c610` and `07d2e93`, whose other figures are in [performance](../docs/performance.md#a-class-of-250000-in-floor-control):
+
+| | Before | After |
+|---|---|---|
+| Worst growth of other classes' p99, ms | 100, 27, 43 | 34, 31, 118 |
+| A floor node's CPU time, s | 39.4, 37.3, 36.8 | 33.2, 33.4, 31.8 |
+| Time for which the virtual CPUs waited for their host, s | 38, 0.3, 0.2 | 20, 1.2, 8.6 |
+
+The three runs on a quiet host passed, and two of the three on a busy one failed. That suggests a cause and proves none. A snapshot during the storm, on a node with two CPUs, is the other suspect.
 
 **Batches that grow with the rate.** A storm's requests from clean links wait up to 40 ms. By itself, in three alternating pairs, that gains nothing beyond the noise:
 a floor node used 37.3, 36.8 and 37.1 s of CPU with it, and 39.3, 37.7 and 36.5 s without. It adds about 9 ms to the p99 of hands. The likely cause is that a third of the links are lossy,
