@@ -92,6 +92,9 @@ test("an exam", browserTestOptions, async (t) => {
     await teacher.clickButton("Open quiz 1");
     await first.waitUntilCount("#quiz math", 2);
     await first.waitUntilCount("#quiz mfrac", 1);
+    await first.page.waitForFunction(() => [...document.fonts].some(({ family }) => family === "Temml"));
+    // It rejects if the Content-Security-Policy blocks the font.
+    await first.page.evaluate(async () => void (await document.fonts.load("16px Temml")));
     await first.waitUntilText("#quiz", /<b>velocity for \$5 or \$10.*\$\\unknown\$.*\+2 if correct, -0\.5 if wrong/s);
     await sendOptions(first, 0, 2);
     await sendOptions(second, 0);
