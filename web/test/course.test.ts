@@ -1,9 +1,10 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { browserTestOptions } from "./support/browser";
 import { Fixture } from "./support/person";
 import { waitUntil } from "./support/process";
 
-test("one link opens a course's current lesson, and lists the earlier ones", async (t) => {
+test("one link opens a course's current lesson, and lists the earlier ones", browserTestOptions, async (t) => {
   const fixture = await Fixture.start(t);
   const { cluster } = fixture;
   const issueToken = async (role: string) =>

@@ -43,6 +43,7 @@ func TestKnownMisses(t *testing.T) {
 		{bugID: "K48", path: directory + "board-behind-lossy-policer.yaml", metric: "unconverged_board"},
 		{bugID: "K51", path: directory + "downloads-fill-deep-queue.yaml", metric: "path_recovery_violations"},
 		{bugID: "K51", path: directory + "relays-with-lossy-input.yaml", metric: "unconverged_audio"},
+		{bugID: "K51", path: directory + "core-added-beside-delayed-core.yaml", metric: "path_recovery_violations"},
 		{bugID: "K51", path: directory + "long-bursts-between-nodes.yaml", metric: "unconverged_audio"},
 		{bugID: "K54", path: "../../../scenarios/node-faults.yaml", metric: "speaker_heard_again_max", seed: 8049, viewerCount: 27},
 		{bugID: "K55", path: directory + "speaker-audio-behind-strokes.yaml", metric: "narrow_speaker_audio_on_time"},
