@@ -75,3 +75,15 @@ Hubs come from the fixed relays. Choosing them among the relays older than the c
 - The promise check names a link by its address, and a member has one address for all dialers. So members first bypassed every partition, and were off by default.
   But a relay dials its parents and the floor nodes itself, at the addresses that those have registered. The check now makes these a separate set, and cuts it with the members' region.
 - Each node asks one gateway for changes every second, and gets only the changed records. Gateways also exchange the IDs that they have heard, about three bytes for each node and second.
+
+The promise check with members, with 22 students on 3 shared CPUs where it asks for 8:
+
+| Seed | Faults | Result |
+|---|---|---|
+| 4101 | 10 | All held. The two promises without a quorum had no samples |
+| 41102 | 24 | `teacher-audio` failed by 9 frames of one student. Its relay was revoked 1 s after its join, and a region died 1 s later. The history records neither the revocation nor the standby |
+| 41103 | 24 | `events-before-frames` failed for one frame at four viewers, and three promises about time failed too |
+| 41104 | 11 | `hand-latency` failed for 10 of 577 hands. The listed ones took about 530 ms |
+
+In seed 41103, a second session of the teacher joined while `old-disks` stalled the writes for 2 s, and sent that frame in the first session's epoch. The next event got its stamp from a later epoch, so the order held.
+That looks like a seal, which the rule admits only during a fault that takes the quorum. The seal itself was not confirmed, and the failures about time were not traced.
