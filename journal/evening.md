@@ -125,3 +125,7 @@ had to load all of them as the current page (K48). The scenario now turns the pa
 
 **Question.** What limits the harness or the product with 100 recorded classes and 100,000 viewers, before ten times as many machines are borrowed? 32 CPUs do not carry
 the 100 classes' teachers and cores beside any audience.
+
+## After the work on speed
+
+**Question.** Run 20 failed seven times as many rows as run 18. Is that the hosts, or a regression? Both versions run in turn on the same machines.
