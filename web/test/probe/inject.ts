@@ -127,7 +127,8 @@ if (!probeOptions.isUnobserved) {
   AudioNode.prototype.connect = function (this: AudioNode, destination: AudioNode) {
     if (destination instanceof AudioDestinationNode) {
       probe.outputContext = this.context as AudioContext;
-      void observeNode(this, probe.heard);
+      // A page that shows a replay closes its preloaded context, which aborts the load of the tap.
+      observeNode(this, probe.heard).catch(console.warn);
     }
     return connect.call(this, destination);
   } as AudioNode["connect"];
