@@ -119,13 +119,34 @@ either; a new relay's first connections to the floor nodes are the suspect. A re
 
 `exam-eve-ten-hours.yaml` takes seven minutes in the simulator. Its first version drew the reference's 10 strokes a second on one page. No enforced row failed, but writes never resumed
 after the floor leader's restart, and a clean student who joined in the tenth hour had no video for about a minute. 360,000 strokes exceed the board's 48 MiB, and that student
-had to load all of them as the current page (K48). The scenario now turns the page every three minutes, at 6 strokes a second.
+had to load all of them as the current page (K48). The scenario now turns the page every three minutes, at 6 strokes a second. Both effects are then gone:
+30 rows pass, and 25 have too few viewers.
 
 ## A tenth of the exam eve
 
 **Question.** What limits the harness or the product with 100 recorded classes and 100,000 viewers, before ten times as many machines are borrowed? 32 CPUs do not carry
 the 100 classes' teachers and cores beside any audience.
 
+**Runs 21 and 24:** b32e114d, seed 31021, 48 local relays, 53 machines with 388 CPUs, 90% on the data saver. Run 21 has no report, because its machines were released before five
+summaries were collected. A summary takes over 1 MB at 4,200 viewers.
+
+Run 24 failed 96 rows, and its clocks were 11 ms apart. 4,200 viewers and their two relays do not fit 8 CPUs: 11% of the timers were late, by up to 2.9 s. Viewers then left for
+the relays of other machines, which sent up to 516 Mbit/s. All joins succeeded, and T9 and T26 held. **`lost_events` failed for 293 of 64 million deliveries.** The worst samples are from the
+last five seconds, so those events may only have been late at the end, but that was not traced. A recorder received 214 Mbit/s and its machine kept 2.5 CPUs busy. At 2,500 viewers a
+machine, 2,048 CPUs would carry about 570,000 (extrapolated).
+
 ## After the work on speed
 
 **Question.** Run 20 failed seven times as many rows as run 18. Is that the hosts, or a regression? Both versions run in turn on the same machines.
+
+| # | Commit | Failed rows | Late timers | Most CPUs lost to a host | CPU seconds: relays, floor, cores, generators |
+|---|---|---|---|---|---|
+| 20 | b32e114d, on other machines | 307; void by the clocks | 5.0% | 4.4 of 8 | 2,786, 270, 597, 5,366 |
+| 22 | 8460fba1, which plays as run 18 does | 185, three of them the observed play rate | 1.3% | 3.6 | 2,587, 389, 513, 6,481 |
+| 23 | b32e114d | 100, none of safety; inconclusive | 0.5% | 2.8 | 2,282, 231, 514, 4,313 |
+
+All used seed 31002. The old version also failed four times as many rows as before, so the hosts decide. One pair cannot exclude a small regression: T5's stage row failed in 16 scopes
+against 9, with a clock allowance of 10.7 ms against 6.8. A conclusive run needs machines that keep their CPUs, or fewer than 1,200 viewers on each.
+
+**Not built: enrolled relays in the evening.** They get their peers' addresses from the directory, and so bypass the proxies that delay and cut the traffic between regions. Machines with
+real regions need no proxy, but then the viewers of a lost region fetch their video across the test network, which cannot carry it.
