@@ -82,7 +82,7 @@ That misses 0.8. At this size, cores and floor nodes take 28% of the time, and t
 **Question.** Which rows does the evening fail at 40,000 viewers, with its 40 classes, 24 cores and 12 shards, now that every class is recorded and a
 region is lost as well? 32 CPUs carry about 8,000 viewers, too few samples for the fault windows, and the 40 classes' fixed cost alone fills a third of them.
 
-**Run 18:** c00c6100, seed 31001, 53 machines with 380 CPUs. Inconclusive: 0.22% of the timers were late, nine tenths of them while the host took CPUs away. 45 rows failed.
+**Run 18:** c00c6100, seed 31001, 53 machines with 380 CPUs. Failed, because a safety row did. 0.22% of the timers were late, nine tenths of them while the host took CPUs away. 45 rows failed.
 
 | Rows | What |
 |---|---|
@@ -102,16 +102,16 @@ recorder lose anything? On one machine, enrolled relays bypass the proxies betwe
 The first attempt ended at once: the harness asked for its join token without trusting the gateways' certificates, which loopback addresses do not need.
 
 **Run 19:** 802bb928, seed 31011, `placement.yaml` cut to 18,000 viewers and 4 fixed relays a region, with 4 and then 2 enrolled ones. 68 machines with 284 CPUs.
-Inconclusive, with 0.104% of the timers late. The relay's machine lost power, and the lost region's processes were frozen.
+Failed, by the observed play rate, with 0.104% of the timers late. The relay's machine lost power, and the lost region's processes were frozen.
 
 | | Result |
 |---|---|
 | 24 relays enrol | They serve after 3.0 s, and load is within 20% after 17 s. Twelve leave in 7.1 s |
 | T1, T9, T10, T26 | No failed row, also after each fault |
 | The recorder that lost power | After its restart, all 16,977 files equal those of the other |
-| Failed | 4 rows of T5, 6 of T6 and 1 of T8 |
+| Failed | 5 rows of T5, 6 of T6 and 1 of T8 |
 
-Three of T6's rows have no share: three observed play rates in two rows, and 240 ms of skipped speech on a bad link. The generators lagged by up to 198 ms, which could explain
+T6's rows include three observed play rates in two rows, and 240 ms of skipped speech on a bad link. The generators lagged by up to 198 ms, which could explain
 them, but they were not traced. T8 failed on 7 of 597 clean hands, which took up to 1.17 s. The worst was raised 1.2 s after the new relays began to serve. That was not traced
 either; a new relay's first connections to the floor nodes are the suspect. A relay's machine sent at most 244 Mbit/s, so this is not yet the largest size that the network carries.
 
