@@ -150,3 +150,13 @@ against 9, with a clock allowance of 10.7 ms against 6.8. A conclusive run needs
 
 **Not built: enrolled relays in the evening.** They get their peers' addresses from the directory, and so bypass the proxies that delay and cut the traffic between regions. Machines with
 real regions need no proxy, but then the viewers of a lost region fetch their video across the test network, which cannot carry it.
+
+## Other scenarios up to release a7ea9ab
+
+| Earlier releases, one run each | Result |
+|---|---|
+| `hand-raise-storm.yaml`, 12,000 hands | Answered within 179, 397, 421 and 461 ms at p99. One row of T5 fails, with 99.2% on five pairs of links |
+| The same with the leader killed | 201, 398, 419 and 485 ms. T1 and T5 fail, most likely through one generator's saturated network |
+| The same with 48,000 hands, on local relays | Passes, with 152, 384, 419 and 462 ms |
+| `waiting-room.yaml`, 30,000 viewers | Passes. 99% hear the teacher within 0.8 s of the start on clean links, and 1.3 s on bad ones |
+| `long-lesson.yaml`, 20,000 viewers, 95% without video | Fails T1 at an overloaded generator, T18, and rows of lossy links |
