@@ -86,4 +86,4 @@ The promise check with members, with 22 students on 3 shared CPUs where it asks 
 | 41104 | 11 | `hand-latency` failed for 10 of 577 hands. The listed ones took about 530 ms |
 
 In seed 41103, a second session of the teacher joined while `old-disks` stalled the writes for 2 s, and sent that frame in the first session's epoch. The next event got its stamp from a later epoch, so the order held.
-That looks like a seal, which the rule admits only during a fault that takes the quorum. The seal itself was not confirmed, and the failures about time were not traced.
+That was [a seal during an election](seal-during-election.md), which the rule does not admit. The failures about time were not traced.

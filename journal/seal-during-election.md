@@ -1,0 +1,27 @@
+# The promise check fails a seal during a slow election
+
+Seed 41103 of `make check-promises` failed `events-before-frames` for one frame at four viewers. The product kept T10, and the rule is stricter than the guarantee.
+Neither was changed. This is a model's reading of the history, the nodes' logs and the code. No test reproduces the sequence.
+
+| Time, s | Record of class `promises-41103-1` |
+|---|---|
+| 153.5 | `old-disks` kills two of five floor nodes, one of them the leader of group 0. The teacher's session 56 holds epoch 1463 |
+| 153.86 | The teacher's session 67 joins. It reports no quorum from 154.27 to 155.49 |
+| 155.36 | Group 0 has a leader again, three terms later |
+| 155.79 | Session 67 captures the frame, at class time 165.666 s, with mark 1816 of epoch 1463 |
+| 155.96 to 156.00 | Four viewers show it. Each has applied the events through 1816 |
+| 156.01 | They apply events 1817 to 1826. Event 1826 opens an epoch for session 56, and stamps them all 165.294 s. No client saw another stamp for 1817 |
+| 156.03 | Stroke 1817 is acknowledged |
+| 156.68 | Session 67 gets epoch 1827 |
+
+**Epoch 1463 was sealed.** The history records no seals, but `Stamper` leaves no other explanation. A session that has held no epoch marks frames only after it has merged sealed stamps.
+Session 56 also claimed a new epoch, which a holder does only after its seal or a step back of the class clock.
+It was still open, so it sealed for session 67's claim. A core passes that claim on after 1 s without a leader's report of a quorum (`hasLostQuorum`), and cannot tell a slow election from a lost majority.
+That the class was in group 0 is inferred from the times. Why the election took three terms was not traced.
+
+**T10 held.** By class time alone, the frame is 371 ms after the stamp of event 1817. But the [guarantee](../docs/guarantees.md#always) orders by epoch first, and 1463 precedes 1826.
+
+**Why the rule fails.** `isFromHolder` admits an open session's seal only around a fault with the impact `no-quorum`, and `old-disks` is `tolerated`. The frame meets the rule's other conditions.
+Admitting a seal during every fault would also pass a second session that uses an epoch without one. An exact rule needs evidence of the seal or of the election in the history.
+
+**A side effect.** The sealed session's claim won before its successor's. One viewer, the only one examined, therefore hid the next 14 frames, as stamping rule 5 requires, and had no new picture for 0.9 s.
