@@ -61,7 +61,32 @@ The third still missed T7, and its events came too late behind a policer. So mos
 
 With bursts and caps of 1 to 5 Mbit/s, 0.22% of speech misses T5 at bad listeners (48 seeds, limit 0.5). Most of those frames were due within 20 ms of the deadline.
 No trials give 0.20%, and no video 0.18%. Copies every 10 ms give 0.21%, and on the uplink too 0.23%, while more video freezes. So redundancy does not limit this row.
-Each millisecond of the path does, which is probably why real machines, with their clock error added, measured 0.6%.
+
+That workload hid a regression, which is **still in the product**. Twelve seeds of `handoff.yaml` with 264 viewers fail no row at 0daae61. They now fail this row for fair
+and poor speakers at bad listeners, with 99.23 and 98.55%. One change of address in a long burst also skipped 360 ms of the teacher, against 200.
+
+The cause of the former is 0f0e0526, which gives a frozen picture 45% of the link on stage too. Percent on time at wide, bad listeners, in 60 seeds of twelve lossy students who speak without pauses:
+
+| Version | Fair speaker | Poor | Bad |
+|---|---|---|---|
+| 0daae61 | 99.74 | 99.88 | 99.73 |
+| c00c6100, before the changes above | 98.73 | 99.59 | 99.24 |
+| With the changes above | 99.23 | 99.42 | 99.54 |
+| And no such share on stage | 99.72 | 99.80 | 99.73 |
+| And that share only on narrow stage links | 99.74 | 99.69 | 99.69 |
+
+The last row adds `&& (!s.Policy.IsUrgent || s.IsNarrow())` to the test of `longFreezeAge` in `selectReservedVideo`. It fails
+`TestReferenceFrameEndsALongFreezeWhileSpeakersCopiesFillTheLink`, whose link has 1 Mbit/s. An age of 2 s on wide stage links might satisfy both, and is untried.
+
+## The suites
+
+| Scenario, viewers, seeds | 0daae61 | Now |
+|---|---|---|
+| `bench.yaml`, 200, 48 | No pooled row fails. Two seeds fail in the kill's window | The same |
+| Its narrow, bad handoffs without a skip; without a gap | 96.0; 96.0% | 97.3; 87.9% |
+| Its teacher's video frozen on fair, poor and bad links | 0.48, 0.92, 2.25% | 0.56, 1.01, 2.09% |
+| `lossy-phones.yaml`, 50, 48 | No row fails | The same |
+| `varying-links.yaml`, 36, 6 | Cannot run | Rows of T2, T5 and T6 fail, with gaps in 20% of narrow, bad handoffs. This was the third version of the result's table |
 
 ## What remains
 
