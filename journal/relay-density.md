@@ -46,6 +46,18 @@ up to 99% utilization. By then viewers had started their standbys, whose timeout
 With these, 2,700 viewers kept their video (493 MB per viewer-hour), where `c00c610` had collapsed with 2,600 (373 MB and 97 failed rows). That run failed T4: the longer tick made the clean
 delay creep by 65 ms. Half of the extension now comes out of the playout's allowance for repair, and such a repair leaves at the next wake-up. No lossy link's tick has changed.
 
+The longer tick also caused T6 gaps in 2 of 38 simulated seeds with clean links and permanent saturation, against 0 of 40 without it. Both were students who had just left the stage.
+Those now keep the usual tick for 15 s, and 80 seeds have no gap.
+
+## Result
+
+Both Musts are missed, and [performance.md](../docs/performance.md) has the figures of `7419d1d`. With 2,800 viewers, all three seeds filled the CPUs and failed T1.
+Starting each search there was a mistake: it then halved the audience, and three trials never returned above 1,978. The run with 2,700 above had been too hopeful a guide.
+In the same series 2,400 viewers had collapsed, as had 3,000.
+
+In the two quietest searches, 1,978 viewers passed at 82% utilization, and 2,000 failed at 100% on `0daae61`. The host delayed the CPUs by 19, 88, 58, 14, 4 and 1 s in total in the six searches.
+An earlier commit, without the new CPU profile, took 0.97, 1.01 and 0.86 of the release's time on `relay-load.yaml`. T17(a) and `make bench-dense` were not run.
+
 ## What separates the relays from their roofline
 
 Of 550 µs per viewer-second at 330 viewers a relay, the kernel takes 35%, the cipher 14%, receiving 9%, selecting 9%, feeding 6% and packing 6%. With a CPU of its own and 1,000 viewers, the same work takes 300 to 360 µs.
