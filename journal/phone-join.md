@@ -95,6 +95,9 @@ The reversed handshake had a trap. The browser now sends the final flight, and r
 With the loop's byte-identical repetitions, one of 15 joins at 40% loss took 7.6 s. Now pion repeats the flights of these handshakes. The slowest
 of 25 such joins takes 2.5 s, the same as without the reversal. Only Chromium was tried, and every later dial keeps the usual roles.
 
+On idle CPUs a full cache now takes 1.12, 1.15 and 1.24 s against 2.06, 2.28 and 2.30 (measured). The ratio of 0.505 still misses by 11 ms.
+Six round trips are 0.9 s of it: TCP, the description, the ticket, ICE, DTLS and the subscription.
+
 Not built, with estimated gains:
 
 - Requesting the ticket before the tap, 120 ms. Its session could be older than one that the student has since opened elsewhere, and every slow tap would cost a gateway two joins.
