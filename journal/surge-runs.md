@@ -16,3 +16,8 @@ These builds had [the handshake's state machine](handshake-cost.md), which is no
 | `overload.yaml` | Seed 1 passes | Fails: admitted viewers on clean links get 63% |
 
 For three seconds of the second cold reconnect, the servers took 10 to 12 CPUs and the generators 18 to 19. So that scenario still fills the machine.
+
+## With the product's handshake
+
+At `f200dc27`, `overload.yaml` fails on seed 37111. On clean links, admitted viewers get 68% of the audio, and another class 83%. At `c00c6100`, another seed had missed only one row narrowly,
+so this is probably a regression. [The changes to full relays](full-relays.md#idle-time-that-was-not-there) helped the slowed relays, but not this run. The cause is not traced.
