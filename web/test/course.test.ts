@@ -24,6 +24,9 @@ test("one link opens a course's current lesson, and lists the earlier ones", bro
   });
 
   await t.test("after the lesson, the link lists it with its recording and its notes", async () => {
+    // The page refuses to play a recording that has no segment yet.
+    const readManifest = async () => (await cluster.requestAsAdmin("GET", "/v1/classes/first/recording")).json();
+    await waitUntil("a segment is stored", async () => (await readManifest()).duration_seconds > 0, 500);
     await cluster.requestAsAdmin("DELETE", "/v1/classes/first");
     // A class of another course takes over the name.
     await fixture.createClass("first", { course: "art" });
