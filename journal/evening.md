@@ -160,3 +160,9 @@ real regions need no proxy, but then the viewers of a lost region fetch their vi
 | The same with 48,000 hands, on local relays | Passes, with 152, 384, 419 and 462 ms |
 | `waiting-room.yaml`, 30,000 viewers | Passes. 99% hear the teacher within 0.8 s of the start on clean links, and 1.3 s on bad ones |
 | `long-lesson.yaml`, 20,000 viewers, 95% without video | Fails T1 at an overloaded generator, T18, and rows of lossy links |
+
+## A regression of the stage
+
+`handoff.yaml` (12 simulated seeds) fails three rows that 0daae61 passes: T5 between wide lossy links at 99.23 and 98.55%, and one handoff that skips 360 ms. On real processes,
+`lesson.yaml` with seeds 31901 to 31903 fails two rows of T5 at bad listeners. The simulated T5 rows come from 0f0e0526. `experiments/wide-stage-speech-first.patch` restores about 99.7%,
+but fails that commit's test, because a frozen picture then recovers more slowly on a link of 1 Mbit/s. It is not applied yet.
