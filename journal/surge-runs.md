@@ -19,5 +19,21 @@ For three seconds of the second cold reconnect, the servers took 10 to 12 CPUs a
 
 ## With the product's handshake
 
-At `f200dc27`, `overload.yaml` fails on seed 37111. On clean links, admitted viewers get 68% of the audio, and another class 83%. At `c00c6100`, another seed had missed only one row narrowly,
-so this is probably a regression. [The changes to full relays](full-relays.md#idle-time-that-was-not-there) helped the slowed relays, but not this run. The cause is not traced.
+Three seeds were named in advance, but only the first, 37111, was run, at `f200dc27`. Neither `absent-teacher.yaml` nor `0daae61` was run.
+
+| Scenario | Result |
+|---|---|
+| `relay-loss.yaml`, `flash-crowd.yaml`, `carrier-outage.yaml` | Pass. Earlier builds missed the last narrowly in four of five runs, so one pass proves little |
+| `cold-reconnect.yaml` | Inconclusive, with 11% late timers. Bystanders on bad links get 98.2% of the audio |
+| `hand-raise-storm.yaml` | Inconclusive: T5 between two bad links |
+| `overload.yaml` | Fails. On clean links, admitted viewers get 68% of the audio, and another class 83% |
+
+That looked like a regression, so a second machine ran `overload.yaml` with the same seed, once for each version and without profile-guided optimization:
+
+| Version | Result |
+|---|---|
+| `c00c6100` | Fails five rows. Admitted viewers on bad links get 99.79% |
+| `f200dc27` without [the changes to full relays](full-relays.md#idle-time-that-was-not-there) and to standbys | Fails two rows, with 99.855% |
+| `f200dc27` | Passes |
+
+The first machine's collapse is not traced, and the older versions did not run there.
