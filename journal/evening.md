@@ -151,6 +151,11 @@ against 9, with a clock allowance of 10.7 ms against 6.8. A conclusive run needs
 **Not built: enrolled relays in the evening.** They get their peers' addresses from the directory, and so bypass the proxies that delay and cut the traffic between regions. Machines with
 real regions need no proxy, but then the viewers of a lost region fetch their video across the test network, which cannot carry it.
 
+## The full size
+
+**Question.** What breaks at 400,000 viewers that 40,000 do not show: the gateways at 13,000 joins a second, floor control, the trees of hundreds of relays, or the harness?
+The generators and relays need about 800 busy CPUs. A machine carries fewer than 2,500 viewers, and they need two local relays, so the run has more relays than the brief.
+
 ## Other scenarios up to release a7ea9ab
 
 | Earlier releases, one run each | Result |

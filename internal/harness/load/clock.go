@@ -9,8 +9,10 @@ import (
 )
 
 const (
-	clockProbeCount    = 24
-	clockProbeInterval = 5 * time.Millisecond
+	clockProbeCount = 48
+	// clockProbeSpacing is the mean time between two probes at the first machine, where they would otherwise queue.
+	clockProbeSpacing     = 400 * time.Microsecond
+	minClockProbeInterval = 5 * time.Millisecond
 	// clockDriftAllowance is added to the uncertainty of a clock at the start. A run in which a clock
 	// drifts further is void, so the machines need a service such as chrony that corrects their clocks' rates.
 	clockDriftAllowance = 2 * time.Millisecond
@@ -33,11 +35,13 @@ type ClockReading struct {
 	Uncertainty time.Duration `json:"uncertainty_nanoseconds"`
 }
 
-func (e *exchange) probeClock(ctx context.Context, regionRoundTrip time.Duration) (ClockReading, error) {
+func (e *exchange) probeClock(ctx context.Context, regionRoundTrip time.Duration, machineCount int) (ClockReading, error) {
 	if e.machineIndex == 0 {
 		return ClockReading{}, nil
 	}
 	best := ClockReading{RoundTrip: math.MaxInt64}
+	interval := max(minClockProbeInterval, clockProbeSpacing*time.Duration(machineCount))
+	sleepUntil(ctx, time.Now().Add(clockProbeSpacing*time.Duration(e.machineIndex)))
 	for range clockProbeCount {
 		sent := readClock()
 		reply, err := e.sendRequest(ctx, "/clock", nil)
@@ -56,7 +60,7 @@ func (e *exchange) probeClock(ctx context.Context, regionRoundTrip time.Duration
 				Uncertainty: (roundTrip - regionRoundTrip).Abs() / 2,
 			}
 		}
-		sleepUntil(ctx, time.Now().Add(clockProbeInterval))
+		sleepUntil(ctx, time.Now().Add(interval))
 	}
 	return best, nil
 }

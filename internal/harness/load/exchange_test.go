@@ -48,7 +48,7 @@ func TestMachineWithAnotherKeyIsRefused(t *testing.T) {
 }
 
 func TestClockProbeBoundsItsError(t *testing.T) {
-	reading, err := startExchanges(t, "key", "key")[1].probeClock(t.Context(), 0)
+	reading, err := startExchanges(t, "key", "key")[1].probeClock(t.Context(), 0, 2)
 	// Both exchanges read the same clock, so the true offset is 0. Halving rounds by a nanosecond.
 	if err != nil || reading.Uncertainty <= 0 || reading.Offset.Abs() > reading.Uncertainty+1 {
 		t.Errorf("reading = %+v, %v", reading, err)

@@ -87,7 +87,7 @@ func (c *coordinator) probeClock(ctx context.Context) (ClockReading, error) {
 	if machines := c.layout.machines; c.layout.hasRegions() {
 		regionRoundTrip = c.plan.GetRoundTrip(machines[0].Region, machines[c.MachineIndex].Region)
 	}
-	return c.exchange.probeClock(ctx, regionRoundTrip)
+	return c.exchange.probeClock(ctx, regionRoundTrip, len(c.layout.machines))
 }
 
 // startAgreement is what the machines agree on once all are ready.

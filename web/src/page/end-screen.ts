@@ -39,6 +39,6 @@ export function describeEndedClass({ title, endedAt }: ClassInfo): HTMLElement {
   return createElement(
     "p",
     { id: "class-state" },
-    endedAt ? getString("ended.time", { title, time: formatTime(endedAt) }) : "",
+    endedAt ? getString("ended.time", { title, time: formatTime(endedAt) }) : title,
   );
 }

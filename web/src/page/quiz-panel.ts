@@ -44,6 +44,7 @@ export class QuizPanel {
       viewport.append(this.#prepared.element);
     }
     this.#newButton = createButton("small", getString("quiz.new"), () => editor.dialog.showModal(), "plus");
+    this.#newButton.disabled = true;
     this.#closeButton = createButton("small", getString("quiz.close"), () => this.#closeQuiz());
     const header = createElement("header", {}, this.#title, this.#newButton, this.#closeButton);
     this.element = createElement("section", { id: "quiz", class: "panel" }, header, this.#summary, viewport);
@@ -57,8 +58,8 @@ export class QuizPanel {
 
   handleEvent(event: SessionEvent): void {
     if (event.type === "lifecycle") {
-      // A quiz would reach the students who wait.
-      this.#newButton.disabled = event.needsStart;
+      // A quiz would reach the students who wait. needsStart is unknown while the state is "connecting".
+      this.#newButton.disabled = event.needsStart || event.state === "connecting";
       setText(this.#emptyText, getString(event.needsStart ? "quiz.needsStart" : "quiz.empty"));
     }
     if (event.type === "board") this.#prepared?.setPage(event.page);
