@@ -47,8 +47,14 @@ which plays 1.5 s past the newest watermark. A partition then kept the release f
 |---|---|
 | Also end a turn at floor control's final stamp | All three seeds still failed, because the segment was already written |
 | Store only up to the newest watermark, and keep the next 1.5 s in memory until a watermark or the release decides (chosen) | All three pass, with the unchanged check of the stored objects |
-| Gateways drop frames at or after the release's final stamp (also chosen) | Covers a recorder that follows the watermarks of a superseded holder. Those frames stay on its disk, and nobody is served them |
+| Gateways drop frames at or after the release's final stamp (also chosen) | Covers a recorder that follows the watermarks of a superseded holder. Alone, it left those frames on its disk, and the check had to excuse them |
+| An archive trims each voice before it writes it, and trims the stored voices before it writes a release or a mute (also chosen) | No store holds both a decision and speech that it silences, so the check judges every stored frame again |
+| Trim in a periodic pass | Not built. Two archives could copy the original back and forth, and each restart would have to read every recording |
 | Store nothing until floor control confirms it | Not built. A long outage of floor control would leave all speakers' audio in memory alone |
+
+A partition can hide a mute in the same way. Floor control's events do not suffice there: they can lack an unmute from a time without a quorum, and
+trimming by them would destroy speech that students heard. So each recorder stores every mute and unmute that it sees, at once, and the union decides.
+If no recorder has stored an unmute by the time that its mute is written, the speech after it is removed too, which is the harmless side.
 
 ## A missing start (K80)
 

@@ -63,10 +63,11 @@ type capture struct {
 	missingSlides []class.SlideID
 	shownSlides   map[class.SlideID]bool
 	hasFrames     bool
+	mutes         muteLog
 }
 
 func newCapture(now timeline.Instant, r *Recorder, route link.ClassRoute) *capture {
-	c := &capture{recorder: r, route: route, unlistedAt: timeline.Never, shownSlides: map[class.SlideID]bool{}}
+	c := &capture{recorder: r, route: route, unlistedAt: timeline.Never, shownSlides: map[class.SlideID]bool{}, mutes: newMuteLog()}
 	c.upstream = stream.NewUpstream(r.host, route, c)
 	source := c.upstream.AddSource(link.Address{Node: r.config.Self, Port: RelayPort}, stream.Policy{IsProvisioned: true})
 	source.SetDemand(stream.Demand{Active: true, Delay: stream.MaxAudioAge, Video: wire.GetSlotVideo(class.TeacherSlot)})
@@ -141,6 +142,13 @@ func (c *capture) storeObject(key recording.Key, data []byte) {
 	c.recorder.config.Archive.AddObject(key.Class, recording.NewObject(key, data))
 }
 
+// storeMutes does not wait for a segment's end, so that an unmute is stored before the speech that it admits.
+func (c *capture) storeMutes(mutes *class.Mutes) {
+	for _, mute := range c.mutes.takeUnstored(mutes) {
+		c.storeObject(c.getKey(recording.TrackMutes, recording.GetSegmentNumber(mute.Decision.Version)), recording.EncodeMute(mute))
+	}
+}
+
 // HandleFrame implements stream.Sink.
 func (c *capture) HandleFrame(now timeline.Instant, frame *wire.Frame) {
 	if !frame.IsAudio() && frame.Stream.Slot != class.TeacherSlot {
@@ -156,6 +164,7 @@ func (c *capture) HandleHeartbeat(now timeline.Instant, _ *stream.Source, heartb
 	c.speakers.addWatermark(&heartbeat.Watermark)
 	mutes, _ := c.upstream.Merger.GetMutes()
 	c.speakers.addMutes(mutes)
+	c.storeMutes(mutes)
 	if heartbeat.TeacherAge <= maxHeartbeatGap {
 		c.extendCoverage(now, heartbeat.Time)
 	}
@@ -177,6 +186,7 @@ func (c *capture) extendCoverage(now timeline.Instant, end timeline.ClassTime) {
 // HandleEvent implements stream.Sink. The stream's events decide on speakers as they do for viewers, also without floor control.
 func (c *capture) HandleEvent(now timeline.Instant, event *class.Event) {
 	c.speakers.applyEvent(event)
+	c.mutes.addGrants(&c.speakers.stage)
 	if event.Kind == class.EventEnd {
 		c.extendCoverage(now, event.Stamp)
 	}
@@ -185,6 +195,7 @@ func (c *capture) HandleEvent(now timeline.Instant, event *class.Event) {
 // HandleSnapshot implements stream.Sink.
 func (c *capture) HandleSnapshot(_ timeline.Instant, header *class.State, _ []byte) {
 	c.speakers.setStage(&header.Stage)
+	c.mutes.addGrants(&header.Stage)
 }
 
 // HandlePage implements stream.Sink. The board comes from floor control instead.
@@ -202,6 +213,8 @@ func (c *capture) GetOldestNeeded(now timeline.Instant) timeline.ClassTime {
 func (c *capture) addEntry(now timeline.Instant, entry recording.Entry) {
 	segment := c.getSegment(now, recording.TrackEvents, entry.Stamp)
 	segment.entries = append(segment.entries, entry)
+	c.mutes.addGrants(&c.log.state.Stage)
+	c.storeMutes(&c.log.state.Mutes)
 	if id := c.log.getShownSlide(); id != 0 && !c.shownSlides[id] {
 		c.shownSlides[id], c.missingSlides = true, append(c.missingSlides, id)
 	}

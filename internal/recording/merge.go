@@ -18,6 +18,7 @@ type Part struct {
 	Entries  []Entry
 	Slides   map[class.SlideID][]byte
 	Coverage []Interval
+	Mutes    map[Mute]bool
 }
 
 // MergeObjects verifies and decodes objects of one class, from any recorders and in any order. It returns the oldest part first.
@@ -29,7 +30,9 @@ func MergeObjects(objects []Object) ([]*Part, error) {
 			return nil, err
 		}
 		if parts[key.LogEpoch] == nil {
-			parts[key.LogEpoch] = &Part{LogEpoch: key.LogEpoch, Frames: map[Track][]wire.Frame{}, Slides: map[class.SlideID][]byte{}}
+			parts[key.LogEpoch] = &Part{
+				LogEpoch: key.LogEpoch, Frames: map[Track][]wire.Frame{}, Slides: map[class.SlideID][]byte{}, Mutes: map[Mute]bool{},
+			}
 		}
 		if err := parts[key.LogEpoch].addObject(key, object.Data); err != nil {
 			return nil, fmt.Errorf("decode object %s: %w", object.Path, err)
@@ -51,6 +54,10 @@ func (p *Part) addObject(key Key, data []byte) error {
 	case TrackEvents:
 		entries, err := DecodeEntries(data)
 		p.Entries = append(p.Entries, entries...)
+		return err
+	case TrackMutes:
+		mute, err := decodeMute(data)
+		p.Mutes[mute] = true
 		return err
 	case TrackCoverage:
 		intervals, err := DecodeIntervals(data)

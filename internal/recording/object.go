@@ -43,6 +43,8 @@ const (
 	TrackEvents Track = "events"
 	// TrackCoverage holds the intervals in which a recorder was receiving the class.
 	TrackCoverage Track = "coverage"
+	// TrackMutes holds one Mute in each object.
+	TrackMutes Track = "mute"
 	// TrackSlides holds images as they were shown.
 	TrackSlides Track = "slide"
 	// TrackCaptions holds WebVTT files, and TrackViews holds Views. Their keys have the log epoch 0 and the number 0.

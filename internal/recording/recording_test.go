@@ -136,7 +136,7 @@ func TestNinetyMinutesOfAudioLeaveRoomForTheBoard(t *testing.T) {
 	}
 }
 
-func requireStableDecoding[T any](t *testing.T, data []byte, decode func([]byte) ([]T, error), encode func([]T) []byte) {
+func requireStableDecoding[T any](t *testing.T, data []byte, decode func([]byte) (T, error), encode func(T) []byte) {
 	if items, err := decode(data); err == nil {
 		if again, err := decode(encode(items)); err != nil || !reflect.DeepEqual(again, items) {
 			t.Errorf("%+v is decoded as %+v, %v", items, again, err)
@@ -148,6 +148,7 @@ func FuzzDecodeSegment(f *testing.F) {
 	f.Add(EncodeFrames(newAudioFrames(3, 4)))
 	event := &class.Event{Index: 1, Stamp: 2, Kind: class.EventEnd}
 	f.Add(EncodeEntries([]Entry{{Index: 1, Stamp: 2, Event: event, Checkpoint: []byte{1}}}))
+	f.Add(EncodeMute(Mute{Grant: 2, Decision: class.Mute{Invitation: 1, Version: 3, IsMuted: true}}))
 	f.Add(EncodeIntervals([]Interval{{1, 2}}))
 	f.Add([]byte(NewObject(Key{Track: TrackAudio}, nil).Path))
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -156,6 +157,7 @@ func FuzzDecodeSegment(f *testing.F) {
 			return EncodeFrames(frames)
 		})
 		requireStableDecoding(t, data, DecodeEntries, EncodeEntries)
+		requireStableDecoding(t, data, decodeMute, EncodeMute)
 		requireStableDecoding(t, data, DecodeIntervals, EncodeIntervals)
 		if _, err := ParsePath(string(data)); err == nil && slices.Contains(data, '.') {
 			t.Errorf("path %q is accepted", data)

@@ -27,6 +27,7 @@ type Summary struct {
 	SlideSizes map[class.SlideID]int
 	// Releases is indexed by the event.
 	Releases map[class.EventIndex]Release
+	Mutes    map[Mute]bool
 	// StrokeTimes has the stamp of each stroke's first points, by "PAGE/ID".
 	StrokeTimes map[string]timeline.ClassTime
 }
@@ -68,6 +69,7 @@ func newSummary() *Summary {
 	return &Summary{
 		Segments: map[uint32]SegmentSummary{}, Chapters: map[class.EventIndex]Chapter{}, Speakers: map[class.EventIndex]class.UserID{},
 		SlideSizes: map[class.SlideID]int{}, StrokeTimes: map[string]timeline.ClassTime{}, Releases: map[class.EventIndex]Release{},
+		Mutes: map[Mute]bool{},
 	}
 }
 
@@ -87,6 +89,7 @@ func (p *Part) BuildSummary() *Summary {
 	for index := range p.Entries {
 		s.addEntry(&p.Entries[index])
 	}
+	maps.Copy(s.Mutes, p.Mutes)
 	for id, image := range p.Slides {
 		s.SlideSizes[id] = len(image)
 	}
@@ -181,6 +184,7 @@ func MergeSummaries(sources []Summaries, hasStrokes bool) Summaries {
 			maps.Copy(s.Chapters, other.Chapters)
 			maps.Copy(s.Speakers, other.Speakers)
 			maps.Copy(s.Releases, other.Releases)
+			maps.Copy(s.Mutes, other.Mutes)
 			maps.Copy(s.SlideSizes, other.SlideSizes)
 			if hasStrokes {
 				for key, stamp := range other.StrokeTimes {

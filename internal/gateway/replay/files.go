@@ -118,7 +118,7 @@ func (b *fileBuilder) buildMain(ctx context.Context, epoch link.LogEpoch, number
 	}
 	var frames []wire.Frame
 	for _, track := range slices.Sorted(maps.Keys(part.Frames)) {
-		frames = append(frames, b.summaries[epoch].RemoveReleasedSpeech(part.Frames[track])...)
+		frames = append(frames, b.summaries[epoch].RemoveSilencedSpeech(part.Frames[track])...)
 	}
 	return newGzipFile(binaryType, append(codec.AppendBytes(nil, events), recording.EncodeFrames(frames)...)), nil
 }

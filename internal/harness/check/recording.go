@@ -86,7 +86,7 @@ func (s *Summary) AddRecordingAudit(record *ClassRecord, objects []StoredObject)
 		unfinished.Start = summary.GetCoverageEnd()
 	}
 	a.gaps = append(summary.FindGaps(), recording.Gap{Track: recording.TrackCoverage, Interval: unfinished})
-	a.auditStoredFrames(summary)
+	a.auditStoredFrames()
 	a.auditHeardFrames()
 	a.auditPublishedFrames()
 	a.auditEntries()
@@ -94,12 +94,8 @@ func (s *Summary) AddRecordingAudit(record *ClassRecord, objects []StoredObject)
 }
 
 // auditStoredFrames allows only intact frames of the teacher, and a speaker's audio from within the grant.
-// If an epoch opens during a turn, a recorder can follow superseded watermarks, and only the frames that a gateway serves count.
-func (a *recordingAudit) auditStoredFrames(summary *recording.Summary) {
-	for track, frames := range a.part.Frames {
-		if grant, isVoice := track.GetGrant(); isVoice && len(frames) > 0 && a.hasEpochBetween(grant, frames[len(frames)-1].Capture) {
-			frames = summary.RemoveReleasedSpeech(frames)
-		}
+func (a *recordingAudit) auditStoredFrames() {
+	for _, frames := range a.part.Frames {
 		for _, frame := range frames {
 			header, err := synth.VerifyPayload(frame.Payload)
 			if len(frame.Payload) == 0 {
@@ -115,13 +111,6 @@ func (a *recordingAudit) auditStoredFrames(summary *recording.Summary) {
 				Sample{Time: header.Capture, Event: frame.Stream.Grant})
 		}
 	}
-}
-
-// hasEpochBetween reports whether an epoch has opened after the event grant, and at or before the class time end.
-func (a *recordingAudit) hasEpochBetween(grant class.EventIndex, end timeline.ClassTime) bool {
-	return slices.ContainsFunc(a.part.Entries, func(entry recording.Entry) bool {
-		return entry.Event != nil && entry.Event.Kind == class.EventEpoch && entry.Index > grant && entry.Stamp <= end
-	})
 }
 
 // isWithinGrant accepts a frame whose grant, or whose release's final stamp, no client has learned.

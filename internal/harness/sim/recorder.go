@@ -25,11 +25,40 @@ type recorderDisk struct {
 	kernel *kernel.Kernel
 	// objects is indexed by path.
 	objects map[string]check.StoredObject
+	// decisions summarizes the objects of each class that have a release, a mute or an unmute.
+	decisions map[class.ID]recording.Summaries
 }
 
 func (d *recorderDisk) AddObject(_ class.ID, object recording.Object) {
-	if _, isStored := d.objects[object.Path]; !isStored {
-		d.objects[object.Path] = check.StoredObject{Object: object, StoredAt: d.kernel.GetTime()}
+	d.writeObject(check.StoredObject{Object: object, StoredAt: d.kernel.GetTime()})
+}
+
+// writeObject removes silenced speech as an archive does. The audit reports an object that cannot be decoded.
+func (d *recorderDisk) writeObject(object check.StoredObject) {
+	if _, isStored := d.objects[object.Path]; isStored {
+		return
+	}
+	key, _ := recording.ParsePath(object.Path)
+	canSilence := recording.NewSilencedFilter(object.Object)
+	if canSilence != nil || key.Track == recording.TrackMutes {
+		parts, _ := recording.MergeObjects([]recording.Object{object.Object})
+		for _, part := range parts {
+			sources := []recording.Summaries{d.decisions[key.Class], {part.LogEpoch: part.BuildSummary()}}
+			d.decisions[key.Class] = recording.MergeSummaries(sources, false)
+		}
+	}
+	if canSilence != nil {
+		for _, path := range slices.Sorted(maps.Keys(d.objects)) {
+			if storedKey, _ := recording.ParsePath(path); canSilence(storedKey) {
+				original := d.objects[path]
+				delete(d.objects, path)
+				d.writeObject(original)
+			}
+		}
+	}
+	object.Object, _ = d.decisions[key.Class].TrimObject(object.Object)
+	if _, isStored := d.objects[object.Path]; !isStored && object.Path != "" {
+		d.objects[object.Path] = object
 	}
 }
 
@@ -39,7 +68,9 @@ func (*recorderDisk) SetRecordingSettings(class.ID, floordirectory.RecordingSett
 // startRecorder builds the machines of node.startRecorder.
 func (c *cluster) startRecorder(n *node) {
 	if n.recordings == nil {
-		n.recordings = &recorderDisk{kernel: c.kernel, objects: map[string]check.StoredObject{}}
+		n.recordings = &recorderDisk{
+			kernel: c.kernel, objects: map[string]check.StoredObject{}, decisions: map[class.ID]recording.Summaries{},
+		}
 		c.copyObjects(n)
 	}
 	relayHost := n.process.AddHost(recorder.RelayPort)
@@ -62,7 +93,9 @@ func (c *cluster) startRecorder(n *node) {
 func (c *cluster) copyObjects(n *node) {
 	for _, other := range c.nodes {
 		if other != n && other.recordings != nil && other.isResponsive() && n.isResponsive() {
-			maps.Copy(n.recordings.objects, other.recordings.objects)
+			for _, path := range slices.Sorted(maps.Keys(other.recordings.objects)) {
+				n.recordings.writeObject(other.recordings.objects[path])
+			}
 		}
 	}
 	c.kernel.Schedule(c.kernel.GetTime()+copyInterval, func() { c.copyObjects(n) })

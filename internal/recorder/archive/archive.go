@@ -64,6 +64,8 @@ type queuedObject struct {
 	recording.Object
 	classID  class.ID
 	queuedAt time.Time
+	// isTrimmed says that its writer has removed silenced speech, so that the store gets another path or none.
+	isTrimmed bool
 }
 
 // Archive implements recorder.Archive. Its exported methods are safe for concurrent use.
@@ -77,6 +79,9 @@ type Archive struct {
 	// index and scrubQueue belong to the goroutine of Run. scrubQueue holds the groups that the current pass has yet to verify.
 	index      map[class.ID]classIndex
 	scrubQueue []groupID
+
+	// voiceMutex is held for reading while a voice is trimmed and written.
+	voiceMutex sync.RWMutex
 
 	mutex  sync.Mutex
 	status Status
@@ -192,7 +197,7 @@ func (a *Archive) tryWrite(ctx context.Context, object *queuedObject) bool {
 	var err error
 	isDeleted, _ := a.getClassState(object.classID)
 	if !isDeleted {
-		err = a.config.Store.WriteObject(ctx, object.Object)
+		err = a.writeObject(ctx, object)
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -202,6 +207,9 @@ func (a *Archive) tryWrite(ctx context.Context, object *queuedObject) bool {
 		return false
 	}
 	delete(a.queued, object.Path)
+	if object.isTrimmed {
+		a.catalog.Invalidate(path.Dir(object.Path))
+	}
 	a.status.QueuedBytes -= len(object.Data)
 	if !isDeleted {
 		a.status.WrittenObjects++

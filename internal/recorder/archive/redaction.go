@@ -33,7 +33,6 @@ func (a *Archive) redactClass(ctx context.Context, id class.ID, redactedCounts m
 	return err
 }
 
-// redactGroup writes each replacement before it removes the original, so a crash in between loses nothing.
 func (a *Archive) redactGroup(ctx context.Context, id groupID, users []class.UserID) error {
 	// In a shared store, another recorder may have replaced the objects already.
 	defer a.recordRemoval(id)
@@ -44,16 +43,11 @@ func (a *Archive) redactGroup(ctx context.Context, id groupID, users []class.Use
 	failures := []error{listErr, readErr}
 	for _, original := range originals {
 		redacted, err := recording.RedactObject(original, users)
-		switch {
-		case redacted.Path == original.Path:
-		case a.isQueued(original.Path):
-			err = errObjectQueued
-		default:
-			if err = a.config.Store.WriteObject(ctx, redacted); err == nil {
-				err = a.config.Store.RemoveAll(ctx, original.Path)
-			}
+		if redacted.Path != original.Path && a.isQueued(original.Path) {
+			failures = append(failures, errObjectQueued)
+			continue
 		}
-		failures = append(failures, err)
+		failures = append(failures, err, a.replaceObject(ctx, id.classID, original, redacted))
 	}
 	return errors.Join(failures...)
 }

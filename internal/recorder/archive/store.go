@@ -24,7 +24,7 @@ type Store interface {
 	ReadObject(ctx context.Context, objectPath string) (recording.Object, error)
 	// ListDirectory returns the sorted paths directly below directory, which is "" for the root. A missing directory is empty.
 	ListDirectory(ctx context.Context, directory string) ([]string, error)
-	// RemoveAll removes an object, or a directory with its content.
+	// RemoveAll durably removes an object, or a directory with its content.
 	RemoveAll(ctx context.Context, target string) error
 }
 
@@ -122,7 +122,13 @@ func (s DirectoryStore) ListDirectory(_ context.Context, directory string) (path
 	return paths, err
 }
 
-// RemoveAll implements Store. A power loss can undo it, after which the directory's record causes it again.
+// RemoveAll implements Store.
 func (s DirectoryStore) RemoveAll(_ context.Context, target string) error {
-	return s.files.RemoveAll(s.resolvePath(target))
+	if err := s.files.RemoveAll(s.resolvePath(target)); err != nil {
+		return err
+	}
+	if err := durable.SyncDirectory(s.files, filepath.Dir(s.resolvePath(target))); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }

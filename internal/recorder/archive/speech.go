@@ -1,0 +1,86 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"path"
+	"slices"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/recording"
+)
+
+// writeObject keeps silenced speech out of the store. A release or a mute is written only after the speech that it silences is gone, so
+// after a crash in between, the peer's copy of it repeats the removal. The catalog includes the queued objects, and so object itself.
+func (a *Archive) writeObject(ctx context.Context, object *queuedObject) error {
+	key, _ := recording.ParsePath(object.Path)
+	if _, isVoice := key.Track.GetGrant(); isVoice {
+		a.voiceMutex.RLock()
+		defer a.voiceMutex.RUnlock()
+		_, summaries, catalogErr := a.readClassCatalog(ctx, object.classID, false)
+		trimmed, err := summaries.TrimObject(object.Object)
+		object.isTrimmed = trimmed.Path != object.Path
+		if err = errors.Join(catalogErr, err); err != nil || trimmed.Path == "" {
+			return err
+		}
+		return a.config.Store.WriteObject(ctx, trimmed)
+	}
+	if canSilence := recording.NewSilencedFilter(object.Object); canSilence != nil {
+		if err := a.trimStoredVoices(ctx, object.classID, canSilence); err != nil {
+			return err
+		}
+	}
+	return a.config.Store.WriteObject(ctx, object.Object)
+}
+
+func (a *Archive) trimStoredVoices(ctx context.Context, id class.ID, canSilence func(recording.Key) bool) error {
+	a.waitForVoiceWrites()
+	if a.config.IsShared {
+		if err := a.refreshCatalog(ctx, id); err != nil {
+			return err
+		}
+	}
+	paths, summaries, err := a.readClassCatalog(ctx, id, false)
+	if err != nil {
+		return err
+	}
+	originals, err := a.readObjects(ctx, selectPaths(paths, canSilence))
+	for _, original := range originals {
+		trimmed, trimErr := summaries.TrimObject(original)
+		err = errors.Join(err, trimErr, a.replaceObject(ctx, id, original, trimmed))
+	}
+	return err
+}
+
+// waitForVoiceWrites waits for the writes that may have read the catalog before the caller's object was queued.
+func (a *Archive) waitForVoiceWrites() {
+	a.voiceMutex.Lock()
+	defer a.voiceMutex.Unlock()
+}
+
+// refreshCatalog outdates the groups of a class that another recorder has changed in a shared store.
+func (a *Archive) refreshCatalog(ctx context.Context, id class.ID) error {
+	directories, listErr := a.listWithQueue(ctx, recording.GetClassDirectory(id))
+	_, err := mapConcurrently(directories, func(directory string) (struct{}, error) {
+		paths, err := a.listWithQueue(ctx, directory)
+		if entry, isCached := a.catalog.GetIfPresent(directory); !isCached || !slices.Equal(entry.paths, paths) {
+			a.catalog.Invalidate(directory)
+		}
+		return struct{}{}, err
+	})
+	return errors.Join(listErr, err)
+}
+
+// replaceObject writes replacement before it removes original, so a crash in between loses nothing. replacement can be the zero Object.
+func (a *Archive) replaceObject(ctx context.Context, id class.ID, original, replacement recording.Object) error {
+	if replacement.Path == original.Path {
+		return nil
+	}
+	defer a.recordRemoval(groupID{id, path.Dir(original.Path)})
+	if replacement.Path != "" {
+		if err := a.config.Store.WriteObject(ctx, replacement); err != nil {
+			return err
+		}
+	}
+	return a.config.Store.RemoveAll(ctx, original.Path)
+}
