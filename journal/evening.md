@@ -169,5 +169,4 @@ The generators and relays need about 800 busy CPUs. A machine carries fewer than
 ## A regression of the stage
 
 `handoff.yaml` (12 simulated seeds) fails three rows that 0daae61 passes: T5 between wide lossy links at 99.23 and 98.55%, and one handoff that skips 360 ms. On real processes,
-`lesson.yaml` with seeds 31901 to 31903 fails two rows of T5 at bad listeners. The simulated T5 rows come from 0f0e0526. `experiments/wide-stage-speech-first.patch` restores about 99.7%,
-but fails that commit's test, because a frozen picture then recovers more slowly on a link of 1 Mbit/s. It is not applied yet.
+`lesson.yaml` with seeds 31901 to 31903 fails two rows of T5 at bad listeners. The simulated T5 rows come from 0f0e0526. [The fix](full-lossy-links.md#wide-links-on-stage) delays its rule on wide links.

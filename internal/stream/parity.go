@@ -42,6 +42,8 @@ const (
 	// (journal/k54-search-behind-cores.md).
 	longFreezeAge   = time.Second
 	longFreezeShare = 0.45
+	// On a wide stage link that share makes speech miss its shorter deadline, so it waits until a keyframe has failed to end the freeze.
+	wideStageFreezeAge = 2200 * time.Millisecond
 	// A speaker's frame gets minFrozenCopyCount independent copies before the keyframe that ends a freeze.
 	minFrozenCopyCount = 2.5
 )
@@ -208,7 +210,11 @@ func (c *scheduler) selectReservedVideo() {
 	if !c.needsVideoReservation() {
 		return
 	}
-	if c.now.Sub(s.shownCapture) > longFreezeAge {
+	freezeAge := longFreezeAge
+	if s.Policy.IsUrgent && !s.IsNarrow() {
+		freezeAge = wideStageFreezeAge
+	}
+	if c.now.Sub(s.shownCapture) > freezeAge {
 		c.selectCopiesBeforeVideo(func(candidate copyCandidate) bool { return c.mayExpire(candidate) && c.isInLastRound(candidate) })
 		c.selectReservedShards(false, longFreezeShare)
 	} else if c.now.Sub(s.referenceDeadline) > freezeTimeout {

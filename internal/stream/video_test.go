@@ -122,3 +122,37 @@ func checkFrozenVideoArrivesOnStage(t *testing.T, keyframes wire.VideoSet) {
 		}
 	}
 }
+
+func TestShortFreezeDelaysNoSpeechOnAWideStageLink(t *testing.T) {
+	unfrozenCount, frozenCount := countLateSpeechOnStage(0), countLateSpeechOnStage(1500*time.Millisecond)
+	if frozenCount > unfrozenCount {
+		t.Errorf("%d audio frames were late during a freeze of 1.5s, and %d without it", frozenCount, unfrozenCount)
+	}
+}
+
+// countLateSpeechOnStage counts the frames of three speakers that take over 200 ms, beside video that was last shown freezeAge ago.
+func countLateSpeechOnStage(freezeAge time.Duration) int {
+	params := netem.Params{Delay: 60 * time.Millisecond, LossRate: 0.35, BitsPerSecond: 1_000_000}
+	p := newPair(params, Policy{Delay: 200 * time.Millisecond, IsUrgent: true}, 1)
+	session := &p.sender.session
+	session.AssumeLoss(params.LossRate)
+	session.Path.AssumeCapacity(1000 * congestion.Kbps)
+	pendingDeadlines, sequence := map[uint32]time.Duration{}, uint32(0)
+	p.receiver.handle = func(chunk *wire.Chunk) {
+		if chunk.Frame.IsAudio() && p.now <= pendingDeadlines[chunk.Frame.Sequence] {
+			delete(pendingDeadlines, chunk.Frame.Sequence)
+		}
+	}
+	p.runFor(20*time.Second, func() {
+		for range 3 {
+			sequence++
+			pendingDeadlines[sequence] = p.now + session.Policy.Delay
+			frame := wire.Frame{Sequence: sequence, Payload: makePayload(0, 100)}
+			session.QueueChunk(StageAudioQueue, wire.AppendFrame(nil, &frame), p.sender.getNow())
+		}
+		session.AssumeShownVideo(p.sender.getNow().Add(-freezeAge))
+		p.queueVideo(sequence, 600)
+	})
+	p.runFor(session.Policy.Delay, nil)
+	return len(pendingDeadlines)
+}
