@@ -182,8 +182,8 @@ type capacityCommand struct {
 	scenarioFlags
 	processFlags
 	reportFlags
-	TimeLimit  time.Duration `default:"12m" help:"Start no trial that would end later than this."`
-	Seeds      int           `default:"3" help:"Require this many passed seeds for the result, and judge the speakers' rows on their pool."`
+	TimeLimit  time.Duration `default:"20m" help:"After the first audience, start no run that would end later than this."`
+	Seeds      int           `default:"3" help:"Run each audience on this many seeds, and judge the speakers' rows on their pool."`
 	ServerCPUs int           `help:"Replace the file's cluster.cpus." name:"server-cpus" placeholder:"COUNT"`
 }
 
@@ -203,6 +203,7 @@ func (c *capacityCommand) Run(ctx context.Context) error {
 	search := load.Search{
 		InitialCount: cmp.Or(c.Viewers, options.Scenario.GetViewerCount()), FirstSeed: options.Scenario.Seed, SeedCount: c.Seeds,
 		TimeLimit: c.TimeLimit, Progress: os.Stdout,
+		PoolRuns: func(runs []*load.Report) *load.Report { return load.PoolRuns(options.Scenario, runs) },
 	}
 	capacity, err := load.FindCapacity(ctx, search, func(ctx context.Context, viewerCount int, seed uint64) (*load.Report, error) {
 		fmt.Printf("trying %d viewers for %v with seed %d\n", viewerCount, options.Scenario.Duration, seed)
@@ -215,10 +216,8 @@ func (c *capacityCommand) Run(ctx context.Context) error {
 	if err := cmp.Or(capacity.Best, capacity.Limit).PrintTable(os.Stdout, c.Details); err != nil {
 		return err
 	}
-	capacity.PoolSeeds(options.Scenario)
-	fmt.Println(capacity.FormatPool())
 	fmt.Println(capacity.FormatResult())
-	return c.finishCommand(capacity, len(capacity.PooledSeeds) >= c.Seeds && len(capacity.PooledFailures) == 0)
+	return c.finishCommand(capacity, capacity.Best != nil)
 }
 
 type generateCommand struct {

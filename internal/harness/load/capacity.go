@@ -3,15 +3,14 @@ package load
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math"
 	"slices"
 	"time"
 
-	"zuhra.academy/classroom/internal/harness/actor"
 	"zuhra.academy/classroom/internal/harness/check"
-	"zuhra.academy/classroom/internal/harness/scenario"
 )
 
 const (
@@ -21,34 +20,29 @@ const (
 	minAudience = 50
 	// saturatedUtilization is the peak utilization from which a failure implies that larger audiences fail.
 	saturatedUtilization = 0.9
-	// Without an upper bound, the audience grows by a ratio between these.
-	minGrowth, maxGrowth = 1.2, 2
+	// Beyond the audiences that have been tried, the next one differs by a ratio between these.
+	minStepRatio, maxStepRatio = 1.1, 2
 	// maxDescribedCount bounds the failed checks that one line names.
 	maxDescribedCount = 3
 )
 
 // Capacity is the result of FindCapacity.
 type Capacity struct {
-	// Best is a run with the largest audience of which every run passed, and Limit the failed run with the next larger one.
-	// Either may be nil.
+	// Best is the last run of the largest audience that passed, and Limit that of the next larger one. Either may be nil.
 	Best  *Report `json:"best"`
 	Limit *Report `json:"limit"`
-	// Trials lists every run, by audience.
+	// Trials is sorted by audience.
 	Trials []Trial `json:"trials"`
-	// PooledSeeds are those of the passed runs with the audience of Best or a larger one. PooledFailures holds the rows that fail on
-	// their samples together. Both are set by PoolSeeds.
-	PooledSeeds    []uint64      `json:"pooled_seeds"`
-	PooledFailures []check.Check `json:"pooled_failures"`
 }
 
-// Trial summarizes one run of a search.
+// Trial summarizes the runs of one audience.
 type Trial struct {
-	ViewerCount int    `json:"viewers"`
-	Seed        uint64 `json:"seed"`
-	// Passed leaves the speakers' rows to the pool.
-	Passed  bool   `json:"passed"`
-	Outcome string `json:"outcome"`
-	report  *Report
+	ViewerCount int      `json:"viewers"`
+	Seeds       []uint64 `json:"seeds"`
+	Passed      bool     `json:"passed"`
+	Outcome     string   `json:"outcome"`
+	// report is that of the last run.
+	report *Report
 }
 
 // isUpperBound reports whether no larger audience can pass. A failure with idle CPU time proves no such
@@ -67,67 +61,110 @@ func isSafetyViolation(c check.Check) bool {
 // Search configures FindCapacity.
 type Search struct {
 	InitialCount int
-	// Trials have consecutive seeds from FirstSeed on. The result needs SeedCount passed trials with its audience or a larger one.
+	// Every audience runs on the same SeedCount consecutive seeds, from FirstSeed on.
 	FirstSeed uint64
 	SeedCount int
-	// After the first, no trial starts that would end after TimeLimit.
+	// PoolRuns evaluates the samples of runs together. It is called only if SeedCount exceeds 1.
+	PoolRuns func(runs []*Report) *Report
+	// After the first audience, no run starts that would end after TimeLimit.
 	TimeLimit time.Duration
 	Progress  io.Writer
 }
 
-// FindCapacity searches for the largest audience at which runTrial passes. It raises the audience until it has an upper bound,
-// then divides the widest interval between the audiences that it has tried from the best one to that bound. It then tries the best
-// audience with further seeds, and goes on below it if one fails. A void or inconclusive trial is repeated once. A safety
-// violation is an error.
-func FindCapacity(ctx context.Context, search Search,
-	runTrial func(ctx context.Context, viewerCount int, seed uint64) (*Report, error),
-) (*Capacity, error) {
+// RunFunc runs a scenario once.
+type RunFunc func(ctx context.Context, viewerCount int, seed uint64) (*Report, error)
+
+// errTimeLimit ends a search. The trial that it interrupts has no result.
+var errTimeLimit = errors.New("the next run would end after the time limit")
+
+// trialRunner runs the trials of one search.
+type trialRunner struct {
+	Search
+	run        RunFunc
+	longestRun time.Duration
+	// deadline is zero during the first trial.
+	deadline time.Time
+}
+
+// FindCapacity searches for the largest audience that passes. It raises the audience until it has an upper bound, and then divides
+// the widest interval between the audiences that it has tried from the best one to that bound. A safety violation is an error.
+func FindCapacity(ctx context.Context, search Search, run RunFunc) (*Capacity, error) {
 	var capacity Capacity
-	var longestTrial time.Duration
-	start, count, isRepeat := time.Now(), search.InitialCount, false
-	hasTimeFor := func(trialCount int) bool {
-		return time.Since(start)+time.Duration(trialCount)*longestTrial <= search.TimeLimit
-	}
-	for count > 0 && (longestTrial == 0 || hasTimeFor(1)) {
-		trialStart, seed := time.Now(), search.FirstSeed+uint64(len(capacity.Trials))
-		report, err := runTrial(ctx, count, seed)
-		if err != nil {
-			return nil, fmt.Errorf("trial with %d viewers: %w", count, err)
-		}
-		longestTrial = max(longestTrial, time.Since(trialStart))
-		outcome := describeOutcome(report)
-		fmt.Fprintln(search.Progress, outcome)
-		if index := slices.IndexFunc(report.Checks, isSafetyViolation); index >= 0 {
-			c := &report.Checks[index]
-			return nil, fmt.Errorf(
-				"trial with %d viewers violated %s %s [%s] %g times, so no audience counts",
-				count,
-				c.Target,
-				c.Metric,
-				c.Scope,
-				c.Value,
-			)
-		}
-		hasPassed := hasTrialPassed(report)
-		if isRepeat = !hasPassed && report.isLimitedByGenerator() && !isRepeat && hasTimeFor(1); isRepeat {
-			continue
-		}
-		capacity.addTrial(Trial{count, seed, hasPassed, outcome, report})
-		count = capacity.chooseNextCount()
-		missingCount := search.SeedCount - len(capacity.listPooledTrials())
-		if capacity.Best != nil && missingCount > 0 && (count == 0 || !hasTimeFor(search.SeedCount)) {
-			count = capacity.Best.ViewerCount
-		} else if missingCount <= 0 && !hasTimeFor(search.SeedCount) {
+	runner, deadline := trialRunner{Search: search, run: run}, time.Now().Add(search.TimeLimit)
+	for count := search.InitialCount; count > 0; count = capacity.chooseNextCount() {
+		trial, err := runner.runTrial(ctx, count)
+		if errors.Is(err, errTimeLimit) {
 			break
 		}
+		if err != nil {
+			return nil, err
+		}
+		capacity.addTrial(trial)
+		runner.deadline = deadline
 	}
 	return &capacity, nil
 }
 
-// decidesTrial leaves out the speakers' rows, of which half of all seeds fail one on idle servers (journal/headline-search.md).
+// runTrial passes viewerCount if no run fails a row that decides by itself, and no row fails on the pool of all seeds.
+func (r *trialRunner) runTrial(ctx context.Context, viewerCount int) (trial Trial, err error) {
+	trial.ViewerCount = viewerCount
+	var runs []*Report
+	for seed := r.FirstSeed; len(runs) < r.SeedCount; seed++ {
+		trial.report, err = r.runSeed(ctx, viewerCount, seed)
+		if err != nil {
+			return trial, err
+		}
+		runs, trial.Seeds, trial.Outcome = append(runs, trial.report), append(trial.Seeds, seed), describeOutcome(trial.report)
+		if !mayPassInPool(trial.report) {
+			return trial, nil
+		}
+	}
+	pool := trial.report
+	if len(runs) > 1 {
+		pool = r.PoolRuns(runs)
+	}
+	trial.Passed = pool.Passed
+	if !trial.Passed {
+		failures := slices.DeleteFunc(slices.Clone(pool.Checks), func(c check.Check) bool { return c.Verdict != check.Fail })
+		trial.Outcome = fmt.Sprintf("%d viewers failed on the pooled seeds %v%s", viewerCount, trial.Seeds, describeRows(failures))
+		fmt.Fprintln(r.Progress, trial.Outcome)
+	}
+	return trial, nil
+}
+
+// runSeed repeats a void or inconclusive run once.
+func (r *trialRunner) runSeed(ctx context.Context, viewerCount int, seed uint64) (*Report, error) {
+	if !r.hasTimeForRun() {
+		return nil, errTimeLimit
+	}
+	for isRepeat := false; ; isRepeat = true {
+		start := time.Now()
+		report, err := r.run(ctx, viewerCount, seed)
+		if err != nil {
+			return nil, fmt.Errorf("trial with %d viewers: %w", viewerCount, err)
+		}
+		r.longestRun = max(r.longestRun, time.Since(start))
+		fmt.Fprintln(r.Progress, describeOutcome(report))
+		if index := slices.IndexFunc(report.Checks, isSafetyViolation); index >= 0 {
+			c := &report.Checks[index]
+			return nil, fmt.Errorf("trial with %d viewers violated %s %s [%s] %g times, so no audience counts",
+				viewerCount, c.Target, c.Metric, c.Scope, c.Value)
+		}
+		if isRepeat || mayPassInPool(report) || !report.isLimitedByGenerator() || !r.hasTimeForRun() {
+			return report, nil
+		}
+	}
+}
+
+func (r *trialRunner) hasTimeForRun() bool {
+	return r.deadline.IsZero() || time.Until(r.deadline) >= r.longestRun
+}
+
+// decidesTrial leaves the speakers' rows to the pool, because half of all seeds fail one on idle servers (journal/headline-search.md).
 func decidesTrial(c check.Check) bool { return c.Verdict == check.Fail && !c.IsSpeakerRow }
 
-func hasTrialPassed(report *Report) bool {
+// mayPassInPool reports whether report has no failure but in speakers' rows.
+func mayPassInPool(report *Report) bool {
 	failsSpeakerRow := slices.ContainsFunc(report.Checks, func(c check.Check) bool { return c.Verdict == check.Fail && c.IsSpeakerRow })
 	return report.Passed || failsSpeakerRow && !slices.ContainsFunc(report.Checks, decidesTrial)
 }
@@ -137,48 +174,24 @@ func (c *Capacity) addTrial(trial Trial) {
 	slices.SortStableFunc(c.Trials, func(a, b Trial) int { return cmp.Compare(a.ViewerCount, b.ViewerCount) })
 	c.Best, c.Limit = nil, nil
 	for _, trial := range c.Trials {
-		if c.hasAudiencePassed(trial.ViewerCount) {
+		if trial.Passed {
 			c.Best, c.Limit = trial.report, nil
-		} else if c.Limit == nil && !trial.Passed {
+		} else if c.Limit == nil {
 			c.Limit = trial.report
 		}
 	}
 }
 
-// hasAudiencePassed reports whether no trial with viewerCount has failed.
-func (c *Capacity) hasAudiencePassed(viewerCount int) bool {
-	return !slices.ContainsFunc(c.Trials, func(t Trial) bool { return t.ViewerCount == viewerCount && !t.Passed })
-}
-
-func (c *Capacity) listPooledTrials() []Trial {
-	return slices.DeleteFunc(slices.Clone(c.Trials), func(t Trial) bool {
-		return c.Best == nil || !t.Passed || t.ViewerCount < c.Best.ViewerCount
-	})
-}
-
-// PoolSeeds sets PooledSeeds and PooledFailures. The trials were runs of s. A few seeds need not draw every pair of
-// links, so an empty row does not fail.
-func (c *Capacity) PoolSeeds(s *scenario.Scenario) {
-	pool := actor.Result{Summary: new(check.Summary)}
-	for _, trial := range c.listPooledTrials() {
-		pool.AddRun(trial.report.result, trial.Seed)
-		c.PooledSeeds = append(c.PooledSeeds, trial.Seed)
-	}
-	c.PooledFailures = slices.DeleteFunc(pool.EvaluateSuite(s), func(row check.Check) bool {
-		return !row.HasFailed() || row.SampleCount == 0
-	})
-}
-
 // chooseNextCount returns 0 when the search is complete.
 func (c *Capacity) chooseNextCount() int {
-	// counts holds the audiences from the best one, or from half of the smallest, to the upper bound.
+	// counts holds the audiences from the best one, or from a step below the smallest, to the upper bound.
 	var counts []float64
-	if half := c.Trials[0].ViewerCount / 2; half >= minAudience {
-		counts = append(counts, float64(half))
+	if lower := float64(c.Trials[0].ViewerCount) / min(math.Pow(minStepRatio, float64(len(c.Trials))), maxStepRatio); lower >= minAudience {
+		counts = append(counts, lower)
 	}
 	for index := range c.Trials {
 		trial := &c.Trials[index]
-		if c.hasAudiencePassed(trial.ViewerCount) {
+		if trial.Passed {
 			counts = counts[:0]
 		}
 		if counts = append(counts, float64(trial.ViewerCount)); trial.isUpperBound() {
@@ -191,7 +204,7 @@ func (c *Capacity) chooseNextCount() int {
 	// Fixed costs and batching make the audience grow faster than the utilization.
 	last := &c.Trials[len(c.Trials)-1]
 	utilization := last.report.Processes.PeakUtilization
-	return int(float64(last.ViewerCount) * min(max(1/(utilization*utilization), minGrowth), maxGrowth))
+	return int(float64(last.ViewerCount) * min(max(1/(utilization*utilization), minStepRatio), maxStepRatio))
 }
 
 // divideWidestInterval returns the geometric mean of the neighbours in counts with the highest ratio, the
@@ -212,7 +225,7 @@ func describeOutcome(report *Report) string {
 	verdict := "failed"
 	if report.Passed {
 		verdict = "passed"
-	} else if hasTrialPassed(report) {
+	} else if mayPassInPool(report) {
 		verdict = "passed, apart from speakers' rows,"
 	} else if report.Void {
 		verdict = "gave a void run, limited by the load generator,"
@@ -237,17 +250,12 @@ func describeRows(failures []check.Check) (text string) {
 	return text
 }
 
-// FormatPool returns one line with the result of PoolSeeds.
-func (c *Capacity) FormatPool() string {
-	return fmt.Sprintf("%d rows fail on the pooled seeds %v%s", len(c.PooledFailures), c.PooledSeeds, describeRows(c.PooledFailures))
-}
-
 // DescribeLimit returns what ended the search.
 func (c *Capacity) DescribeLimit() string {
 	if c.Limit == nil {
 		return "a lower bound, because the time limit ended the search"
 	}
-	return describeOutcome(c.Limit)
+	return c.Trials[slices.IndexFunc(c.Trials, func(t Trial) bool { return t.report == c.Limit })].Outcome
 }
 
 // FormatResult returns one line that ends with the audience per server core.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"zuhra.academy/classroom/internal/harness/check"
@@ -13,10 +14,17 @@ import (
 	"zuhra.academy/classroom/internal/harness/sim"
 )
 
-// searchWithRows runs a search on servers that are full at 3,000 viewers, in which getFailures lists a trial's failed rows.
+// searchWithRows runs a search on servers that are full at 3,000 viewers, in which getFailures lists a run's failed rows.
+// A pool fails if most of its runs do.
 func searchWithRows(t *testing.T, getFailures func(viewerCount int, seed uint64) []check.Check) *Capacity {
 	t.Helper()
 	search := Search{InitialCount: 1000, FirstSeed: 10, SeedCount: 3, TimeLimit: time.Hour, Progress: io.Discard}
+	search.PoolRuns = func(runs []*Report) *Report {
+		if failed := slices.DeleteFunc(slices.Clone(runs), func(run *Report) bool { return run.Passed }); 2*len(failed) > len(runs) {
+			return failed[0]
+		}
+		return &Report{Passed: true}
+	}
 	capacity, err := FindCapacity(t.Context(), search, func(_ context.Context, count int, seed uint64) (*Report, error) {
 		failures := getFailures(count, seed)
 		return &Report{
@@ -41,13 +49,38 @@ func TestSpeakerRowsOfOneSeedDoNotSteerTheSearch(t *testing.T) {
 	capacity := searchWithRows(t, func(count int, seed uint64) []check.Check {
 		return append(getFailures(count, seed), []check.Check{{Verdict: check.Fail, IsSpeakerRow: true}}[:seed%2]...)
 	})
-	seeds := map[uint64]bool{}
-	for _, trial := range capacity.listPooledTrials() {
-		seeds[trial.Seed] = true
+	seeds := capacity.Trials[slices.IndexFunc(capacity.Trials, func(trial Trial) bool { return trial.report == capacity.Best })].Seeds
+	if best := capacity.Best.ViewerCount; best != expected || best < 2850 || best > 3000 || !slices.Equal(seeds, []uint64{10, 11, 12}) {
+		t.Errorf("best = %d with the seeds %v, expected %d with 10 to 12", best, seeds, expected)
 	}
-	if best := capacity.Best.ViewerCount; best != expected || best < 2850 || best > 3000 || len(seeds) != 3 {
-		t.Errorf("best = %d with the seeds %v, expected %d with three", best, seeds, expected)
+}
+
+func TestPooledFailureOfSpeakerRowsLowersTheResult(t *testing.T) {
+	capacity := searchWithRows(t, func(count int, _ uint64) []check.Check {
+		if count > 2400 {
+			return []check.Check{{Verdict: check.Fail, IsSpeakerRow: count <= 3000}}
+		}
+		return nil
+	})
+	if best := capacity.Best.ViewerCount; best < 2280 || best > 2400 || !strings.Contains(capacity.DescribeLimit(), "pooled seeds") {
+		t.Errorf("best = %d (%s), expected at most 2400 because of the pool", best, capacity.DescribeLimit())
 	}
+}
+
+func TestAudienceWhoseSeedsTheTimeLimitCutsShortIsNotTheResult(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		search := Search{InitialCount: 1000, SeedCount: 3, TimeLimit: 5 * time.Minute, Progress: io.Discard}
+		search.PoolRuns = func(runs []*Report) *Report { return runs[0] }
+		runCount := 0
+		capacity, err := FindCapacity(t.Context(), search, func(_ context.Context, count int, _ uint64) (*Report, error) {
+			runCount++
+			time.Sleep(time.Minute)
+			return &Report{ViewerCount: count, Passed: true, Processes: &ProcessReport{PeakUtilization: 0.5}}, nil
+		})
+		if err != nil || runCount != 5 || capacity.Best.ViewerCount != 1000 {
+			t.Errorf("FindCapacity() = %+v, %v after %d runs, expected 1000 viewers after 5", capacity, err, runCount)
+		}
+	})
 }
 
 func TestAudienceThatFailsOnALaterSeedIsNotTheResult(t *testing.T) {
@@ -61,7 +94,7 @@ func TestAudienceThatFailsOnALaterSeedIsNotTheResult(t *testing.T) {
 	})
 	isRepeatedFailure := func(trial Trial) bool { return !trial.Passed && trial.ViewerCount <= 3000 }
 	index := slices.IndexFunc(capacity.Trials, isRepeatedFailure)
-	if index < 0 || capacity.Best.ViewerCount >= capacity.Trials[index].ViewerCount || len(capacity.listPooledTrials()) < 3 {
+	if index < 0 || capacity.Best.ViewerCount >= capacity.Trials[index].ViewerCount || trialCounts[capacity.Best.ViewerCount] != 3 {
 		t.Errorf("best = %d after the trials %+v", capacity.Best.ViewerCount, capacity.Trials)
 	}
 }
@@ -72,12 +105,14 @@ func TestPoolFailsASpeakerRowThatEverySeedMisses(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	var capacity Capacity
-	for loaded.Seed = 1; loaded.Seed <= 2; loaded.Seed++ {
+	search := Search{InitialCount: loaded.GetViewerCount(), FirstSeed: 1, SeedCount: 2, Progress: io.Discard}
+	search.PoolRuns = func(runs []*Report) *Report { return PoolRuns(loaded, runs) }
+	capacity, err := FindCapacity(t.Context(), search, func(ctx context.Context, _ int, seed uint64) (*Report, error) {
+		loaded.Seed = seed
 		plan := scenario.Expand(loaded)
-		result, err := sim.Run(t.Context(), plan, sim.Options{})
+		result, err := sim.Run(ctx, plan, sim.Options{})
 		if err != nil {
-			t.Fatal(err)
+			return nil, err
 		}
 		report := NewReport(plan, result.Result, nil)
 		for _, c := range slices.Concat(report.Checks, report.Reported) {
@@ -86,9 +121,13 @@ func TestPoolFailsASpeakerRowThatEverySeedMisses(t *testing.T) {
 				t.Errorf("IsSpeakerRow of %s [%s] is %v", c.Metric, c.Scope, c.IsSpeakerRow)
 			}
 		}
-		capacity.addTrial(Trial{ViewerCount: report.ViewerCount, Seed: loaded.Seed, Passed: hasTrialPassed(report), report: report})
+		report.Processes = new(ProcessReport)
+		return report, nil
+	})
+	if err != nil {
+		t.Fatal(err)
 	}
-	if capacity.PoolSeeds(loaded); !strings.Contains(capacity.FormatPool(), "seeds [1 2]; T2 "+metric) {
-		t.Errorf("FormatPool() = %q, expected a failure of %s on both seeds", capacity.FormatPool(), metric)
+	if capacity.Best != nil || !strings.Contains(capacity.DescribeLimit(), "seeds [1 2]; T2 "+metric) {
+		t.Errorf("FormatResult() = %q, expected no audience, and a failure of %s on both seeds", capacity.FormatResult(), metric)
 	}
 }

@@ -29,6 +29,16 @@ func NewSuite(s *scenario.Scenario) *Suite {
 	return &Suite{scenario: s, result: actor.Result{Summary: new(check.Summary)}}
 }
 
+// PoolRuns returns Suite.Pooled of runs, which were runs of s.
+func PoolRuns(s *scenario.Scenario, runs []*Report) *Report {
+	suite := NewSuite(s)
+	for _, run := range runs {
+		suite.AddRun(run)
+	}
+	suite.Finish()
+	return suite.Pooled
+}
+
 // AddRun pools the samples of report, and returns a line about the rows that it decides by itself.
 func (s *Suite) AddRun(report *Report) string {
 	s.result.AddRun(report.result, report.Seed)
