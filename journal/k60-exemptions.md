@@ -52,3 +52,17 @@ With these rules, every promise held in a run of 6 minutes with 30 students and 
 | `promises/` | Lossy students' stage delay and handoffs | Their limits need the excuses and the recovery rule that only the simulator's checker has |
 | `promises/` | `audio-only` and worse faults waive video, speakers, joins, hands, bans and the stage's delay. `any-path` and worse also waive handoffs, writes and quiz refusals | The fault log does not say when such a fault leaves a quorum, or which paths |
 | `promises/` | A joiner is owed only its first audio for 3 or 5 s | Not tried |
+
+## Pooled seeds in the simulator's tests
+
+For a while, a test pooled eight seeds only after its first had missed a share. That was a second chance, and is gone: a test now names one seed or eight in advance.
+Eight for every test take several times the package's 9 CPU-minutes. One such run failed 14 tests on their further seeds:
+
+| Tests | Rows |
+|---|---|
+| `node-faults`, `core-replacement`, `region-isolation` | T15's longest waits (K54), and narrow speech at 99.2% |
+| `quiz`, `long-lesson` | A bad speaker's speech at 98.8%; a creep of 53 ms |
+| Five regression scenarios | Their workload fits only their own seed: no samples, a dead target, or rejected requests |
+| `strokes-on-narrow-uplink`, seed 30010563 | One needless epoch change |
+| `answer-in-outage-after-clock-step`, 64001567; `answers-after-the-next-quiz`, 58301738 | Every sample of `quiz_answer_errors` is excused |
+| `video-off-after-starvation`, 2091635 | One viewer's video had not converged |

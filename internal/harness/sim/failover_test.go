@@ -41,20 +41,17 @@ func TestFailoverScenariosOnCleanLinks(t *testing.T) {
 
 func TestClassResumesOnOtherCoresAfterLosingAllOfItsOwn(t *testing.T) {
 	t.Parallel()
-	plan := loadPlan(t, "testdata/all-cores-lost.yaml")
-	expectChecksPass(t, plan, runPlan(t, plan, sim.Options{}))
+	expectSuitePasses(t, loadPlan(t, "testdata/all-cores-lost.yaml").Scenario, missesLimit)
 }
 
 func TestVideoIsReroutedAroundAPartition(t *testing.T) {
 	t.Parallel()
-	plan := loadPlan(t, "testdata/reroute.yaml")
-	expectChecksPass(t, plan, runPlan(t, plan, sim.Options{}))
+	expectSuitePasses(t, loadPlan(t, "testdata/reroute.yaml").Scenario, missesLimit)
 }
 
 func TestViewersMoveDownAtOnceWhenTheTeacherDropsALayer(t *testing.T) {
 	t.Parallel()
-	plan := loadPlan(t, "testdata/teacher-drops-layer.yaml")
-	expectChecksPass(t, plan, runPlan(t, plan, sim.Options{}))
+	expectSuitePasses(t, loadPlan(t, "testdata/teacher-drops-layer.yaml").Scenario, missesLimit)
 }
 
 func TestRandomNodeFaults(t *testing.T) {

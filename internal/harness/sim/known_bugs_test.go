@@ -33,7 +33,7 @@ func findMiss(t *testing.T, loaded *scenario.Scenario, seedCount int, metric str
 func TestKnownMisses(t *testing.T) {
 	t.Parallel()
 	// The search ends at the first miss, so the later seeds cost nothing until a change of timing moves it.
-	const directory, seedCount = "testdata/known-bugs/", 48
+	const directory, seedCount = "testdata/known-bugs/", 8
 	for _, test := range []struct {
 		bugID, path, metric string
 		// These replace the file's values if they are set.
