@@ -79,6 +79,7 @@ Bugs:
 Decisions:
 
 - [A delay for each voice, and waiting for late speech](playout.md)
+- [The play rate while a publisher's clock slews](play-rate-under-slewing.md)
 - [Handoff and playout](handoff.md). The single playout position and the skipping on stage are **superseded** by [playout.md](playout.md).
 - [Playing and publishing real media in a browser](browser-playout.md)
 

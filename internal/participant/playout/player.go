@@ -202,6 +202,10 @@ func (p *Player) Advance(now timeline.Instant, classNow timeline.ClassTime, goal
 		p.advancePicture(now, slot)
 	}
 	p.trimSilence()
+	for slot := range p.voices {
+		p.voices[slot].spacingError = p.voices[slot].getSpacingError()
+	}
+	p.lead.spacingError = p.voices[class.TeacherSlot].spacingError
 	p.dueAt = now.Add(p.getWait())
 	return p.dueAt
 }
@@ -283,7 +287,7 @@ func (p *Player) getWait() time.Duration {
 		}
 	}
 	if due, hasEvent := p.gate.getNextEventTime(); hasEvent && !p.voices[class.TeacherSlot].isStalled() {
-		includeDue(&cursor{p.position, p.lead.rate}, due)
+		includeDue(&cursor{p.position, p.lead.rate, p.lead.spacingError}, due)
 	}
 	return wait
 }

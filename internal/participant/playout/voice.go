@@ -132,6 +132,16 @@ func (v *audioQueue) isReplaced(frame *wire.Frame) bool {
 // getEnd returns the capture time of the frame that follows the last one.
 func (v *audioQueue) getEnd() timeline.ClassTime { return v.lastCapture.Add(wire.AudioFrameDuration) }
 
+// getSpacingError returns the value of cursor.spacingError.
+func (v *audioQueue) getSpacingError() time.Duration {
+	if v.frames.Len() > 0 {
+		if difference := v.frames.Front().Capture.Sub(v.getEnd()); difference.Abs() <= maxSpacingError {
+			return difference
+		}
+	}
+	return 0
+}
+
 func (v *audioQueue) isStalled() bool { return v.state == voiceWaiting && v.position >= v.getEnd() }
 
 // expectsFrameBefore reports whether the frame before next and its pause, the first queued frame of its voice, has
