@@ -24,3 +24,15 @@ turns on the data saver just after joining. In a repeat of the run with the stop
 
 A simulated cold reconnect showed a second cause. A student who left the stage while every relay was full kept the silent core as the primary, and so was never told to wait.
 Such a student now waits at a relay like any other.
+
+## Late at the end of a run
+
+A run of 100,000 viewers on saturated machines then failed the row for 293 of 64 million events. Those generators lagged by over a second until the end. The row could not tell a lost
+event from a late one, because every client closed when the scenario ended, and yet it failed the run regardless of lag.
+
+On real processes, clients now stay connected for a *drain* of a tenth of the scenario, at most 10 s, in which nobody publishes or requests anything. The same events fail as before.
+Those that the client applies in the drain, without a gap, fail `overdue_events`, and the others `lost_events`. Both rows are enforced in every run, so no run passes that failed before.
+Only the first lets a late generator make the run inconclusive.
+
+With 400 viewers whose generator was stopped for 0.3 to 1.4 s again and again until the end, 255 of 140,000 events were missing at the end, all on lossy links. All 255 arrived in the
+drain (measured, one run). Excusing the time of the lag was rejected, because lag would then improve a figure. A client that leaves before the end has no drain, and neither has the simulator.

@@ -74,6 +74,8 @@ type Actor struct {
 	flushAt       timeline.Instant
 	recordedBytes uint64
 	hasLeft       bool
+	// isDraining is set from the end of the scenario, if the population has a drain. The behavior then gets no output.
+	isDraining bool
 	// requestKinds holds the unanswered requests by sequence, for the triggers of faults.
 	requestKinds map[uint32]class.RequestKind
 	// deferredListings waits for the records of the students in other populations.
@@ -107,7 +109,11 @@ func (a *Actor) GetStatus(now timeline.Instant) (status participant.Status, isPr
 func (a *Actor) Start(now timeline.Instant, config participant.Config, network link.Network) {
 	config.Video = getVideoPreference(a.client)
 	config.Buffers, config.Payloads = &a.group.buffers, &a.group.population.payloads[a.client.ClassIndex]
-	config.HandleSlide = func(timeline.Instant, class.SlideID, []byte) { a.group.counters.SlideCount++ }
+	config.HandleSlide = func(timeline.Instant, class.SlideID, []byte) {
+		if !a.isDraining {
+			a.group.counters.SlideCount++
+		}
+	}
 	a.network, a.route = observedNetwork{Network: network}, config.Identity.Class
 	a.participant = participant.New(config, &a.network, &output{Recorder: a.recorder, actor: a})
 	a.recorder.RecordTicket(a.group.toTrue(now))
@@ -229,6 +235,11 @@ func (a *Actor) advanceDeparted(now timeline.Instant) timeline.Instant {
 			a.link.SetProfile(max(at, now.Sub(trueOrigin)), netem.Profile{Up: outage, Down: outage})
 		}
 	case scenario.DepartureClose:
+		p := a.group.population
+		if end := toTrueTime(a.client.LeaveAt + p.drainDuration); a.client.LeaveAt == p.plan.Scenario.Duration && now < end {
+			a.isDraining = true
+			return min(end, a.clock.toTrue(a.participant.Advance(a.clock.toLocal(now))))
+		}
 	}
 	a.participant.Close(a.clock.toLocal(now))
 	a.participant = nil
@@ -315,6 +326,9 @@ func (o *output) ApplySnapshot(local timeline.Instant, snapshot []byte) {
 
 func (o *output) ApplyEvent(local timeline.Instant, event *class.Event) {
 	o.Recorder.ApplyEvent(local, event)
+	if o.actor.isDraining {
+		return
+	}
 	if a := o.actor; event.Kind != class.EventBoard {
 		a.behavior.handleStageEvent(a.clock.toTrue(local), event)
 		a.stage.Apply(event)
@@ -335,6 +349,9 @@ func (o *output) ApplyPage(local timeline.Instant, page *class.PageImage) {
 }
 
 func (o *output) HandleAnswer(local timeline.Instant, answer *class.Answer) {
+	if o.actor.isDraining {
+		return
+	}
 	o.Recorder.HandleAnswer(local, answer)
 	o.actor.observeAnswer(o.actor.clock.toTrue(local), answer)
 	o.actor.behavior.handleAnswer(o.actor.clock.toTrue(local), answer)
@@ -342,6 +359,9 @@ func (o *output) HandleAnswer(local timeline.Instant, answer *class.Answer) {
 }
 
 func (o *output) HandlePhase(local timeline.Instant, phase participant.Phase) {
+	if o.actor.isDraining {
+		return
+	}
 	o.Recorder.HandlePhase(local, phase)
 	a := o.actor
 	now := a.clock.toTrue(local)

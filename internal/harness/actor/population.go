@@ -23,9 +23,10 @@ type Population struct {
 	records []*check.ClassRecord
 	groups  []*Group
 	// actorCounts and payloads are indexed like records.
-	payloads    []sharedPayloads
-	actorCounts []int
-	clockError  time.Duration
+	payloads      []sharedPayloads
+	actorCounts   []int
+	clockError    time.Duration
+	drainDuration time.Duration
 }
 
 // NewPopulation returns a population without actors.
@@ -40,6 +41,10 @@ func NewPopulation(plan *scenario.Plan) *Population {
 // SetClockError makes every output count as that much later, to allow for the error between the clocks of
 // the machines that run the plan. It precedes NewActor.
 func (p *Population) SetClockError(d time.Duration) { p.clockError = d }
+
+// SetDrainDuration keeps the clients that stay until the end of the scenario connected for d after it, without any action. Their
+// recorders can then tell an event that is late from one that never arrives.
+func (p *Population) SetDrainDuration(d time.Duration) { p.drainDuration = d }
 
 // holdsWholeClass reports whether the class's record is complete while the run lasts.
 func (p *Population) holdsWholeClass(classIndex int) bool {

@@ -36,6 +36,7 @@ func (e *eventState) reportDisplayed(data *classData) {
 func (r *Recorder) ApplyEvent(local timeline.Instant, event *class.Event) {
 	now, present := r.convertTime(local)
 	if !present {
+		r.drain.applyEvent(event)
 		return
 	}
 	e := &r.events
@@ -55,6 +56,7 @@ func (r *Recorder) ApplyEvent(local timeline.Instant, event *class.Event) {
 	}
 	r.addVerdict(metricEventOrder, now, failIf(!agrees || skippedCount > 0))
 	r.addVerdict(metricLostEvents, now, verdictPassed)
+	r.addVerdict(metricOverdueEvents, now, verdictPassed)
 	for range skippedCount {
 		r.addVerdict(metricLostEvents, now, verdictFailed)
 	}
@@ -92,6 +94,7 @@ func (r *Recorder) reportEvent(now timeline.Instant, event *class.Event) (agrees
 func (r *Recorder) ApplySnapshot(local timeline.Instant, snapshot []byte) {
 	now, present := r.convertTime(local)
 	if !present {
+		r.drain.applySnapshot(snapshot)
 		return
 	}
 	e := &r.events
@@ -147,26 +150,4 @@ func computeDigest(data []byte) uint64 {
 	digest := fnv.New64a()
 	_, _ = digest.Write(data) // A hash never returns an error.
 	return digest.Sum64()
-}
-
-// evaluateLostEvents counts the events acknowledged by the delivery limit that the client lacks.
-func (r *Recorder) evaluateLostEvents() {
-	due := r.findDeliveryLimit()
-	// The end of a wait at a full relay counts as a join. The rows of audio judge the wait itself.
-	if max(r.config.Start, r.wait.endedAt) > due.Add(-r.config.Link.getJoinAllowance()) {
-		return
-	}
-	record := r.config.Class
-	record.mutex.RLock()
-	defer record.mutex.RUnlock()
-	v := excuseIf(r.config.Link.isDeliveryExcused(due, r.end))
-	pageWait := due.Add(deliveryTimeout).Sub(r.events.loadedAt)
-	if missing := &r.events.missingPages; !missing.IsEmpty() && pageWait > record.data.getPageTimeout(missing) {
-		r.addVerdict(metricLostEvents, r.events.loadedAt, v)
-	}
-	for index := int(r.events.index) + 1; index < len(record.data.Events); index++ {
-		if acknowledgements := record.data.Events[index].Acknowledgements; len(acknowledgements) > 0 && acknowledgements[0].Time <= due {
-			r.addVerdict(metricLostEvents, acknowledgements[0].Time, v)
-		}
-	}
 }

@@ -349,6 +349,11 @@ func replayClients(clients []*client, record *ClassRecord, summary *Summary, flu
 	for _, r := range recorders {
 		r.Leave(getInstant(endTime))
 	}
+	for _, s := range steps {
+		if s.event != nil {
+			s.replayStep(s.recorder)
+		}
+	}
 	return recorders
 }
 

@@ -74,6 +74,7 @@ type Recorder struct {
 	recovery layerRecovery
 	handoff  handoffState
 	events   eventState
+	drain    drainState
 	requests []pendingRequest
 	// timedAnswers holds the taps of hands and of quizzes until Finish.
 	timedAnswers []timedAnswer
@@ -306,12 +307,13 @@ func (r *Recorder) Flush(now timeline.Instant) {
 }
 
 // Leave ends the client's presence. Frames whose deadline follows now are not expected, and later
-// output is ignored.
+// output only tells overdue events from lost ones.
 func (r *Recorder) Leave(now timeline.Instant) {
 	if r.end != timeline.Never {
 		return
 	}
 	r.end = now
+	r.drain = drainState{index: r.events.index}
 	r.expireHandoff(now)
 	r.endHandoff(now)
 	r.observeUnansweredRequests()

@@ -244,6 +244,7 @@ var violations = []violation{
 		skipped := l.viewer.findStep(matchStroke(8)).event
 		l.viewer.deleteSteps(func(s *step) bool { return s.event == skipped })
 	}},
+	{"events applied after the end", []metricID{metricOverdueEvents}, func(l *lesson) { l.delayEventsIntoDrain() }},
 	{"event applied twice", []metricID{metricDoubledEvents}, func(l *lesson) {
 		l.viewer.steps = append(l.viewer.steps, *l.viewer.findStep(matchStroke(8)))
 	}},

@@ -53,7 +53,7 @@ func (t *Trial) isUpperBound() bool {
 
 // isSafetyViolation reports a wrong output, which no load explains. An event can be missing only because it is late.
 func isSafetyViolation(c check.Check) bool {
-	isSafety := c.Target == "T9" || c.Target == "T10" && c.Metric != "lost_events" ||
+	isSafety := c.Target == "T9" || c.Target == "T10" && c.Metric != "lost_events" && c.Metric != "overdue_events" ||
 		slices.Contains([]string{"corrupt_frames", "broken_references", "doubled_frames", "own_voice_frames"}, c.Metric)
 	return isSafety && c.Verdict == check.Fail && c.Value > 0
 }

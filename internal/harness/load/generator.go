@@ -45,6 +45,12 @@ const (
 	clientsPerStageLoop = 32
 )
 
+// getDrainDuration returns the time after the scenario in which clients still receive the events that they lack (journal/lost-events.md).
+func getDrainDuration(plan *scenario.Plan) time.Duration {
+	const maxDrainDuration = 10 * time.Second
+	return min(plan.Scenario.Duration/10, maxDrainDuration)
+}
+
 // GeneratorOptions is a generator's share of a run. The tags describe its command line.
 type GeneratorOptions struct {
 	Cluster       string `help:"Cluster file, with the token signing key beside it." required:"" type:"existingfile"`
@@ -160,6 +166,7 @@ func getBackboneDelays(plan *scenario.Plan, cluster *config.Cluster) []map[netip
 func (g *generator) runClients(ctx context.Context, decoder *json.Decoder, encoder *json.Encoder) (*generatorOutcome, error) {
 	population := actor.NewPopulation(g.plan)
 	population.SetClockError(g.clockError)
+	population.SetDrainDuration(getDrainDuration(g.plan))
 	origin := udp.Now().Add(time.Until(g.start))
 	for index := range g.options.LoopCount + g.countStageLoops() {
 		wakeInterval := timerResolution.Sub(0)
@@ -202,7 +209,7 @@ func (g *generator) runClients(ctx context.Context, decoder *json.Decoder, encod
 			mergedRecords <- records
 		}
 	}()
-	runContext, stop := context.WithDeadline(ctx, g.start.Add(g.plan.Scenario.Duration+shutdownDelay))
+	runContext, stop := context.WithDeadline(ctx, g.start.Add(g.plan.Scenario.Duration+getDrainDuration(g.plan)+shutdownDelay))
 	defer stop()
 	group, runContext := errgroup.WithContext(runContext)
 	for _, loop := range g.loops {

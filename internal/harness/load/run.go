@@ -310,7 +310,7 @@ func (c *coordinator) runLesson(ctx context.Context, clusterPath string) (*actor
 		err = c.measureClockError(ctx)
 	}
 	if len(c.layout.machines) > 1 {
-		sleepUntil(ctx, end.Add(lingerTime))
+		sleepUntil(ctx, end.Add(getDrainDuration(c.plan)+lingerTime))
 	}
 	return result, errors.Join(err, context.Cause(ctx))
 }

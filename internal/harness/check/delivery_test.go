@@ -1,0 +1,34 @@
+package check
+
+import (
+	"testing"
+	"time"
+)
+
+func matchFinalEvent(s *step) bool { return s.event != nil && s.time >= getInstant(25) }
+
+func (l *lesson) delayEventsIntoDrain() { l.viewer.delaySteps(6*time.Second, matchFinalEvent) }
+
+// The drain only moves failures between the two rows. An event behind a gap stays lost.
+func TestDrainTellsOverdueEventsFromLostOnes(t *testing.T) {
+	undrained := newLesson()
+	undrained.viewer.deleteSteps(matchFinalEvent)
+	missingCount := int(findCheck(t, undrained.evaluateChecks(), metricLostEvents).Value)
+	if missingCount < 10 {
+		t.Fatalf("%d events are lost without a drain, expected at least 10", missingCount)
+	}
+	for _, deliveredCount := range []int{0, 3, missingCount} {
+		l := newLesson()
+		gapIndex := int(l.viewer.findStep(matchFinalEvent).event.Index) + deliveredCount
+		l.delayEventsIntoDrain()
+		l.viewer.deleteSteps(func(s *step) bool { return s.event != nil && int(s.event.Index) == gapIndex })
+		checks := l.evaluateChecks()
+		expectValue(t, checks, metricOverdueEvents, float64(deliveredCount))
+		expectValue(t, checks, metricLostEvents, float64(missingCount-deliveredCount))
+		withoutRules := Evaluate(l.computeSummary(), Policy{})
+		overdue, lost := findCheck(t, withoutRules, metricOverdueEvents), findCheck(t, withoutRules, metricLostEvents)
+		if overdue.HasFailed() != (deliveredCount > 0) || lost.HasFailed() != (deliveredCount < missingCount) || overdue.Safety || !lost.Safety {
+			t.Errorf("%d of %d events delivered in the drain: %+v and %+v", deliveredCount, missingCount, overdue, lost)
+		}
+	}
+}
