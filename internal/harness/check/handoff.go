@@ -204,7 +204,8 @@ func (r *Recorder) observeRate(current *playedFrame) {
 			longest  = time.Duration(float64(content) / minRate)
 		)
 		elapsed := current.time.Sub(run.start)
-		r.addVerdict(metricObservedRate, current.time, failIf(elapsed < shortest || elapsed-run.getStallDuration() > longest))
+		v := failIf(elapsed < shortest || elapsed-run.getStallDuration() > longest)
+		r.updateMeasures(metricObservedRate, current.time, func(m *Measure) { m.addVerdict(v, r.makeSample(current.time, elapsed)) })
 		*run = frameRun{}
 	}
 	run.addFrame(current)
