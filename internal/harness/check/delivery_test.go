@@ -27,7 +27,8 @@ func TestDrainTellsOverdueEventsFromLostOnes(t *testing.T) {
 		expectValue(t, checks, metricLostEvents, float64(missingCount-deliveredCount))
 		withoutRules := Evaluate(l.computeSummary(), Policy{})
 		overdue, lost := findCheck(t, withoutRules, metricOverdueEvents), findCheck(t, withoutRules, metricLostEvents)
-		if overdue.HasFailed() != (deliveredCount > 0) || lost.HasFailed() != (deliveredCount < missingCount) || overdue.Safety || !lost.Safety {
+		if overdue.HasFailed() != (deliveredCount > 0) || lost.HasFailed() != (deliveredCount < missingCount) ||
+			overdue.Safety || !lost.Safety {
 			t.Errorf("%d of %d events delivered in the drain: %+v and %+v", deliveredCount, missingCount, overdue, lost)
 		}
 	}
