@@ -36,6 +36,8 @@ type testDriver struct {
 	machine              link.Machine
 	deadline             timeline.Instant
 	isAnswered, isClosed bool
+	// readDuration, unless 0, passes before each packet of a Poll is read.
+	readDuration time.Duration
 }
 
 func (*testDriver) Open(udp.SocketConfig) (udp.SocketID, netip.AddrPort, error) {
@@ -50,7 +52,11 @@ func (d *testDriver) Send(messages []udp.Message) {
 
 func (d *testDriver) Poll(_ timeline.Instant, receive func(*udp.Packet)) error {
 	for _, payload := range d.inbound {
-		receive(&udp.Packet{Socket: testSocket, Payload: payload})
+		packet := udp.Packet{Socket: testSocket, Payload: payload}
+		if d.readDuration > 0 {
+			d.now, packet.BatchRemotes = d.now.Add(d.readDuration), make([]netip.AddrPort, 1)
+		}
+		receive(&packet)
 	}
 	d.inbound = nil
 	return nil
@@ -291,6 +297,24 @@ func TestStalledLoopMakesNoPacketEarlier(t *testing.T) {
 				t.Fatalf("batched %v: %s left during a stall (%v)", isBatched, packet, err)
 			}
 		}
+	}
+}
+
+func TestStallWithinAPollMakesNoPacketEarlier(t *testing.T) {
+	const delay = 30 * time.Millisecond
+	d := &testDriver{now: testStart, readDuration: 100 * time.Millisecond, inbound: [][]byte{{srtpMarker, 1}, {srtpMarker, 2}}}
+	poller := NewPoller(d, testStart)
+	poller.readClock, poller.wheel.nextTick = func() timeline.Instant { return d.now }, int64(testStart/tickDuration)
+	access := NewAccess(netem.NewLink(netem.Profile{Down: netem.Params{Delay: delay}}, 1))
+	if _, _, err := poller.Open(udp.SocketConfig{Remote: netip.MustParseAddrPort("127.0.0.1:1"), Tag: access}); err != nil {
+		t.Fatal(err)
+	}
+	var arrivals []time.Duration
+	for ; d.now < testStart.Add(time.Second); d.now += tickDuration {
+		_ = poller.Poll(d.now, func(*udp.Packet) { arrivals = append(arrivals, d.now.Sub(testStart)) })
+	}
+	if expected := []time.Duration{2 * d.readDuration, 2*d.readDuration + delay}; !slices.Equal(arrivals, expected) {
+		t.Errorf("arrivals = %v, expected the end of the Poll, then the second read plus the delay: %v", arrivals, expected)
 	}
 }
 

@@ -68,9 +68,10 @@ type Poller struct {
 	// cuts holds the remote addresses that are partitioned from the impaired sockets.
 	cuts map[cut]bool
 
-	// receive is the callback of the current Poll, and batchTime the arrival time of its batch or 0.
+	// receive is the callback of the current Poll. Its last read was of readSocket at readTime, or both are 0.
 	receive       func(*udp.Packet)
-	batchTime     timeline.Instant
+	readSocket    udp.SocketID
+	readTime      timeline.Instant
 	handleInner   func(*udp.Packet)
 	duePackets    []heldPacket
 	messages      []udp.Message
@@ -164,11 +165,11 @@ func (p *Poller) Send(messages []udp.Message) {
 
 // Poll implements udp.Poller.
 func (p *Poller) Poll(deadline timeline.Instant, receive func(*udp.Packet)) error {
-	p.receive, p.batchTime = receive, 0
+	p.receive, p.readSocket, p.readTime = receive, 0, 0
 	if err := p.Poller.Poll(p.wheel.findDeadline(deadline), p.handleInner); err != nil {
 		return err
 	}
-	p.finishBurst()
+	p.finishBurst(p.readTime)
 	p.releaseDuePackets(p.readClock())
 	return nil
 }
@@ -185,9 +186,13 @@ func (p *Poller) GetStats() udp.Stats {
 func (p *Poller) GetMaxLateness() time.Duration { return time.Duration(p.maxLateness.Load()) }
 
 func (p *Poller) handlePacket(packet *udp.Packet) {
-	s := p.delivering.socket
+	s, previousReadTime := p.delivering.socket, p.readTime
+	// Clients run between the reads of one Poll, so the time of its first read would make the later packets early.
+	if packet.Socket != p.readSocket || len(packet.BatchRemotes) > 0 {
+		p.readSocket, p.readTime = packet.Socket, p.readClock()
+	}
 	if s == nil || s.id != packet.Socket {
-		p.finishBurst()
+		p.finishBurst(previousReadTime)
 		if s = p.sockets[packet.Socket]; s == nil {
 			p.receive(packet)
 			return
@@ -197,14 +202,11 @@ func (p *Poller) handlePacket(packet *udp.Packet) {
 			s.access.batcher.packetMemory.Load()
 		}
 	}
-	if p.batchTime == 0 {
-		p.batchTime = p.readClock()
-	}
 	if s.isClosed {
 		return
 	}
 	held := heldPacket{socket: s, remote: packet.Remote, local: packet.Local, payload: packet.Payload}
-	arrivals, count := p.passLink(p.batchTime, &held)
+	arrivals, count := p.passLink(p.readTime, &held)
 	for _, arrival := range arrivals[:count] {
 		switch b := s.access.batcher; {
 		case b == nil:
@@ -220,10 +222,10 @@ func (p *Poller) handlePacket(packet *udp.Packet) {
 }
 
 // finishBurst lets the client of the last socket take its datagrams, whose buffers then serve the next socket while they are cached.
-func (p *Poller) finishBurst() {
-	if s := p.delivering.socket; s != nil && p.batchTime != 0 {
+func (p *Poller) finishBurst(readTime timeline.Instant) {
+	if s := p.delivering.socket; s != nil && readTime != 0 {
 		p.delivering.socket = nil
-		s.access.batcher.takeBurst(p.batchTime)
+		s.access.batcher.takeBurst(readTime)
 	}
 }
 
