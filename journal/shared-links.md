@@ -60,3 +60,21 @@ then stayed the base. The base now has a lower bound, and follows the route with
 
 The table's trials began after 0.5 s, and failed after a second of queue. That missed the limit of `TestStudentsBehindOneLinkKeepTheTeachersAudio` in 9 of 24 runs with shifted joins,
 where the guess had missed it in 2. Half a second of queue gave 1, a first backoff of 1 s gave 5, and both, which were kept, gave 1.
+
+## The first backoff is half a second again
+
+That first backoff of 1 s had needed longer limits in the unit tests, and the shared link's test had pooled eight runs. Both are strict again, and each of the eight runs must pass.
+The runs that failed had viewers who kept their video behind a full queue, because they themselves seldom missed audio.
+
+Simulated. The second column counts misses of the test's limit in 32 runs with shifted joins. The others give the percentage of the teacher's audio played in
+seconds 10 to 60 / 60 to 150, as means of three runs. Catching up can exceed 100.
+
+| Rule | Misses | 3 Mbit/s | 6 Mbit/s | 12 Mbit/s |
+|---|---|---|---|---|
+| Before | 4 | 93 / 93 | 93 / 96 | 99 / 97 |
+| A first wait of 1 to 2 s, all layers at once if no queue has drained, and the first sample as the base | 5 | 85 / 94 | 91 / 96 | 97 / 96 |
+| And one starved period stops video once a queue has stood for 2 s | 0 | 86 / 94 | 92 / 94 | 100 / 100 |
+| And a first wait of 0.5 to 1.5 s | 0 | 87 / 94 | 93 / 96 | 99 / 99 |
+| **Kept:** that, but all layers return at once only after 2 s without a miss, on a route that was never faster | 0 | 87 / 94 | 95 / 98 | 101 / 100 |
+
+The cost is the first minute at 3 Mbit/s, which is 100 kbit/s for each student.

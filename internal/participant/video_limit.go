@@ -1,6 +1,7 @@
 package participant
 
 import (
+	"cmp"
 	"math/bits"
 	"time"
 
@@ -17,13 +18,17 @@ const (
 	// Frames that arrive within maxUnqueuedTransit have met no long queue, so less video would not help.
 	maxUnqueuedTransit = 160 * time.Millisecond
 	// An outage starves one or two periods. Video stops at starvedPeriodLimit of the last eight, or at one during a trial.
-	starvedPeriodLimit = 3
+	// One also suffices once a queue has stood for queuedPeriodLimit periods, which no outage causes.
+	starvedPeriodLimit, queuedPeriodLimit = 3, 4
+	// A first stop is undone after healedPeriodCount periods without starvation, if the transit time has never been minQueueDelay lower.
+	healedPeriodCount = 4
+	minQueueDelay     = 50 * time.Millisecond
 	// A trial fails once the transit time of a period has risen by maxTrialQueueDelay, which is before audio is lost.
 	maxTrialQueueDelay = 80 * time.Millisecond
 	// The transit time of an empty queue follows a longer route with a time constant of basePeriodCount periods.
 	basePeriodCount = 64
 	// A layer returns after one to three times the backoff, which grows eightfold with each failed trial.
-	minVideoBackoff, maxVideoBackoff = time.Second, 32 * time.Second
+	minVideoBackoff, maxVideoBackoff = 500 * time.Millisecond, 32 * time.Second
 	// Once every layer has returned, the backoff halves with each trialDuration without a queue.
 	trialDuration = 20 * time.Second
 )
@@ -39,6 +44,10 @@ type videoLimit struct {
 	starvedPeriods uint8
 	// leastTransit covers the periods since starvedPeriods was 0. baseTransit is the transit time without a queue.
 	leastTransit, baseTransit time.Duration
+	// stopTransit is leastTransit at the first stop, and sessionTransit the least transit time of all periods.
+	stopTransit, sessionTransit time.Duration
+	// queuedPeriodCount counts the consecutive periods with a standing queue.
+	queuedPeriodCount int
 	// backoff is 0 unless video is stopped or on trial.
 	backoff             time.Duration
 	periodEnd, returnAt timeline.Instant
@@ -56,11 +65,14 @@ type receptionSample struct {
 // finishPeriod is due at periodEnd. seed spreads the returns of different viewers.
 func (l *videoLimit) finishPeriod(now timeline.Instant, sample receptionSample, seed uint64) {
 	hasQueue := l.detectQueue(sample.transit)
-	l.recordPeriod(now, sample)
+	l.recordPeriod(now, sample, hasQueue)
 	isStarved := l.starvedPeriods&1 != 0 && l.leastTransit > maxUnqueuedTransit
+	isPersistent := bits.OnesCount8(l.starvedPeriods) >= starvedPeriodLimit || l.queuedPeriodCount >= queuedPeriodLimit
 	switch {
-	case l.backoff == 0 && isStarved && bits.OnesCount8(l.starvedPeriods) >= starvedPeriodLimit:
-		l.removedCount, l.backoff = wire.LayerCount, minVideoBackoff
+	case l.backoff == 0 && isStarved && isPersistent:
+		l.removedCount, l.backoff, l.stopTransit = wire.LayerCount, minVideoBackoff, l.leastTransit
+	case l.isStopMistaken():
+		l.removedCount, l.baseTransit = 0, l.sessionTransit
 	case l.backoff > 0 && (isStarved || hasQueue):
 		// The backoff begins when the congestion ends.
 		if l.removedCount < wire.LayerCount {
@@ -82,6 +94,12 @@ func (l *videoLimit) finishPeriod(now timeline.Instant, sample receptionSample, 
 	}
 }
 
+// isStopMistaken reports whether the audio has healed on a route that was long, and not queued.
+func (l *videoLimit) isStopMistaken() bool {
+	return l.backoff == minVideoBackoff && bits.TrailingZeros8(l.starvedPeriods) == healedPeriodCount &&
+		l.stopTransit-l.sessionTransit < minQueueDelay
+}
+
 // detectQueue takes the transit time of a period, and reports whether that period had a standing queue.
 func (l *videoLimit) detectQueue(transit time.Duration) bool {
 	if transit >= playout.MaxDelay {
@@ -93,7 +111,12 @@ func (l *videoLimit) detectQueue(transit time.Duration) bool {
 	return transit-l.baseTransit > maxTrialQueueDelay
 }
 
-func (l *videoLimit) recordPeriod(now timeline.Instant, sample receptionSample) {
+func (l *videoLimit) recordPeriod(now timeline.Instant, sample receptionSample, hasQueue bool) {
+	l.sessionTransit = min(cmp.Or(l.sessionTransit, sample.transit), sample.transit)
+	l.queuedPeriodCount++
+	if !hasQueue {
+		l.queuedPeriodCount = 0
+	}
 	if l.starvedPeriods == 0 || sample.transit < l.leastTransit {
 		l.leastTransit = sample.transit
 	}

@@ -44,14 +44,14 @@ func TestVideoReturnsSoonAfterStarvationOfAnyDuration(t *testing.T) {
 			if d.runPeriods(periodCount, 25, queuedTransit); d.removedCount != wire.LayerCount {
 				t.Fatalf("video continues after %d starved periods", periodCount)
 			}
-			if wait := d.waitForVideo(transit); wait > 3*time.Second {
-				t.Errorf("video returned %v after %d starved periods, expected at most 3s", wait, periodCount)
+			if wait := d.waitForVideo(transit); wait > 2*time.Second {
+				t.Errorf("video returned %v after %d starved periods, expected at most 2s", wait, periodCount)
 			}
 			if d.runPeriods(12, 0, transit); d.removedCount != 0 {
 				t.Errorf("6s later, removedCount = %d, expected 0", d.removedCount)
 			}
-			if d.runPeriods(58, 0, transit); d.removedCount != 0 || d.backoff != 0 {
-				t.Errorf("35s later, removedCount = %d and backoff = %v, expected 0", d.removedCount, d.backoff)
+			if d.runPeriods(48, 0, transit); d.removedCount != 0 || d.backoff != 0 {
+				t.Errorf("30s later, removedCount = %d and backoff = %v, expected 0", d.removedCount, d.backoff)
 			}
 		}
 	}
@@ -60,7 +60,7 @@ func TestVideoReturnsSoonAfterStarvationOfAnyDuration(t *testing.T) {
 func TestVideoThatBuildsAQueueStopsBeforeAudioIsLostAndBacksOff(t *testing.T) {
 	var d limitDriver
 	d.runPeriods(starvedPeriodLimit, 25, queuedTransit)
-	for _, minWait := range []time.Duration{minVideoBackoff, 8 * time.Second, maxVideoBackoff, maxVideoBackoff} {
+	for _, minWait := range []time.Duration{minVideoBackoff, 4 * time.Second, maxVideoBackoff, maxVideoBackoff} {
 		if wait := d.waitForVideo(unqueuedTransit); wait < minWait || wait > 3*minWait {
 			t.Errorf("video returned after %v, expected %v to %v", wait, minWait, 3*minWait)
 		}
@@ -72,5 +72,30 @@ func TestLossWithoutAQueueStopsNoVideo(t *testing.T) {
 	var d limitDriver
 	if d.runPeriods(20, 25, unqueuedTransit); d.removedCount != 0 {
 		t.Errorf("removedCount = %d, expected 0", d.removedCount)
+	}
+}
+
+func TestVideoReturnsOnALossyLinkUnlessItHadFilledAQueue(t *testing.T) {
+	const transit = 300 * time.Millisecond
+	for drainedDelay, expectsVideo := range map[time.Duration]bool{0: true, 2 * minQueueDelay: false} {
+		var d limitDriver
+		if d.runPeriods(starvedPeriodLimit, 25, transit); d.removedCount == 0 {
+			t.Fatalf("video continues after %d starved periods", starvedPeriodLimit)
+		}
+		d.runPeriods(4, 0, transit-drainedDelay)
+		if hasVideo := d.removedCount == 0; hasVideo != expectsVideo {
+			t.Errorf("transit time fell by %v: hasVideo = %t, expected %t", drainedDelay, hasVideo, expectsVideo)
+		}
+	}
+}
+
+func TestFirstLossBehindAStandingQueueStopsVideo(t *testing.T) {
+	var d limitDriver
+	d.runPeriods(4, 0, unqueuedTransit)
+	if d.runPeriods(queuedPeriodLimit, 0, queuedTransit); d.removedCount != 0 {
+		t.Fatalf("removedCount = %d without lost audio, expected 0", d.removedCount)
+	}
+	if d.runPeriods(1, 1, queuedTransit); d.removedCount != wire.LayerCount {
+		t.Errorf("removedCount = %d, expected %d", d.removedCount, wire.LayerCount)
 	}
 }

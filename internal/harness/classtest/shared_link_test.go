@@ -1,7 +1,6 @@
 package classtest
 
 import (
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,15 +11,13 @@ const sharingStudentCount = 20
 
 func TestStudentsBehindOneLinkKeepTheTeachersAudio(t *testing.T) {
 	const runCount = 8
-	var total atomic.Int64
-	t.Run("join delays", func(t *testing.T) {
-		for index := range runCount {
-			delay := time.Duration(index) * 7 * time.Millisecond
-			t.Run(delay.String(), func(t *testing.T) { total.Add(int64(countFramesOnSharedLink(t, delay))) })
-		}
-	})
-	if count, expected := int(total.Load()), 995*sharingStudentCount*runCount; count < expected {
-		t.Errorf("%d audio frames played, expected at least %d", count, expected)
+	for index := range runCount {
+		delay := time.Duration(index) * 7 * time.Millisecond
+		t.Run(delay.String(), func(t *testing.T) {
+			if count, expected := countFramesOnSharedLink(t, delay), 995*sharingStudentCount; count < expected {
+				t.Errorf("%d audio frames played, expected at least %d", count, expected)
+			}
+		})
 	}
 }
 
