@@ -175,6 +175,7 @@ func (p *Participant) advanceNetwork(now timeline.Instant, goal playout.Goal) ti
 		video &^= wire.GetSlotVideo(class.TeacherSlot)
 	}
 	p.routes.expectsCores = p.hand.isNearHead()
+	p.routes.hasUnansweredRequests = p.outbox.GetDeadline() != timeline.Never
 	if p.routes.update(now, p.needsCores(), video, p.getDeadline(goal)) {
 		p.outbox.RepeatAll(now)
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/selection"
 	"zuhra.academy/classroom/internal/stream"
@@ -58,6 +59,10 @@ type routes struct {
 	// current is the primary's source once any has delivered, and requestSource takes the requests.
 	current, requestSource *stream.Source
 	requestSession         *stream.Session
+	// formerRequestSource may still answer until formerRequestsUntil, by when its requests have been repeated.
+	formerRequestSource   *stream.Source
+	formerRequestsUntil   timeline.Instant
+	hasUnansweredRequests bool
 	// coreSources holds every core that is dialed, and backupCores those that get a second copy of the published audio.
 	coreSources, backupCores []*stream.Source
 	primaryCore, standbyCore *stream.Source
@@ -164,6 +169,9 @@ func (r *routes) getConditions(now timeline.Instant, needsCores bool) selection.
 	conditions := selection.Conditions{
 		MaxAge: relayMaxAge, MoveDelay: relayMoveDelay, MaxBackoffCount: maxRelayBackoffCount, LossRate: r.upstream.GetLossRate(),
 		Leads: r.leads, DelegatesSearch: !needsCores && now < r.searchUntil,
+	}
+	if r.hasUnansweredRequests && now < r.formerRequestsUntil {
+		conditions.Awaited = r.formerRequestSource
 	}
 	if needsCores {
 		conditions.Tier = selection.TierStage
@@ -292,5 +300,6 @@ func (r *routes) updateRequestSource(now timeline.Instant, hasFailedOver bool) (
 		// The requests that were queued on a connection end with it.
 		return previousSession != nil && previousSession != r.requestSession
 	}
+	r.formerRequestSource, r.formerRequestsUntil = previous, now.Add(class.RepeatInterval)
 	return hasFailedOver || r.requestSource != r.current || !previous.GetHeartbeat().HasQuorum || !previous.IsResponsive(now)
 }

@@ -303,7 +303,7 @@ func (s *Selector) isSurplus(now timeline.Instant, p *Parent) bool {
 		return true
 	case p.IsPinned || p == s.primary || p == s.GetTrial():
 		return false
-	case p.Candidate == s.moveTarget || s.isLead(p.Candidate):
+	case p.Candidate == s.moveTarget || s.isLead(p.Candidate) || p.Connection == s.conditions.Awaited && s.isUsable(p):
 		return false
 	case isDialing(now, p):
 		// Of the dials that a search has left, only the one that may become the standby goes on.

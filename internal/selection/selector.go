@@ -70,6 +70,8 @@ type Conditions struct {
 	Leads []link.NodeID
 	// DelegatesSearch makes a fault above the parents no reason to dial or to close a connection. It changes no rank.
 	DelegatesSearch bool
+	// Awaited, if set, stays open while it is usable, because the owner expects answers on it.
+	Awaited Connection
 	// IsFinished ends the dialing of candidates that are not pinned.
 	IsFinished bool
 }
