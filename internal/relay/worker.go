@@ -125,6 +125,7 @@ func (w *Worker) joinClass(now timeline.Instant, route link.ClassRoute) *relayed
 	if c == nil {
 		c = newRelayedClass(w, route)
 		w.classes = append(w.classes, c)
+		w.floor.FindLeader(now, route)
 		w.changeCores(now, w.coreChanges.GetChange(route.ID))
 	}
 	return c

@@ -10,6 +10,18 @@ import (
 // reachTimeout spans several probes, and most elections.
 const reachTimeout = 500 * time.Millisecond
 
+// FindLeader sends one probe to the replicas of the class's shard unless its leader is known. That also opens the connections in
+// both directions, for which a first request would otherwise wait five round trips.
+func (c *Client) FindLeader(now timeline.Instant, route link.ClassRoute) {
+	if int(route.Shard) >= len(c.shards) {
+		return
+	}
+	if shard := c.shards[route.Shard]; shard.tracker.leader == 0 {
+		shard.tracker.setActive(now, true)
+		shard.tracker.sendProbe(now, shard.getWatches)
+	}
+}
+
 // ReachesQuorum reports whether the class's shard has lately answered with a quorum. A client that watches no class
 // probes only while it has requests, so it assumes a quorum until one of them has waited for reachTimeout.
 func (c *Client) ReachesQuorum(now timeline.Instant, route link.ClassRoute) bool {
