@@ -156,6 +156,8 @@ real regions need no proxy, but then the viewers of a lost region fetch their vi
 **Question.** What breaks at 400,000 viewers that 40,000 do not show: the gateways at 13,000 joins a second, floor control, the trees of hundreds of relays, or the harness?
 The generators and relays need about 800 busy CPUs. A machine carries fewer than 2,500 viewers, and they need two local relays, so the run has more relays than the brief.
 
+**Question.** Does half of the exam eve fit the same machines, and what limits it?
+
 ## Other scenarios up to release a7ea9ab
 
 | Earlier releases, one run each | Result |
