@@ -86,6 +86,8 @@ type mergeCommand struct {
 	htmlFlag
 	Summaries []string `arg:"" help:"The machines' summaries." type:"existingfile"`
 	Fault     []string `help:"Mark a fault from outside, at a time in Unix seconds. Repeatable." placeholder:"SECONDS=NAME" sep:"none"`
+
+	OmitLateMachines bool `help:"Print the table without the viewers of late generators. The exit status and the files still cover all."`
 }
 
 func (c *mergeCommand) Run() error {
@@ -100,7 +102,8 @@ func (c *mergeCommand) Run() error {
 			return err
 		}
 	}
-	report, err := load.MergeSummaries(scenario.Expand(s.WithViewerCount(c.Viewers)), summaries)
+	plan := scenario.Expand(s.WithViewerCount(c.Viewers))
+	report, err := load.MergeSummaries(plan, summaries)
 	if err != nil {
 		return err
 	}
@@ -114,5 +117,14 @@ func (c *mergeCommand) Run() error {
 			return fmt.Errorf("--fault: %w", err)
 		}
 	}
-	return errors.Join(report.PrintTable(os.Stdout, c.Details), c.writeHTML(report), c.finishCommand(report, report.Passed))
+	printed := report
+	if c.OmitLateMachines {
+		printed, err = load.MergeOnTimeSummaries(plan, summaries)
+		if err != nil {
+			return err
+		}
+		fmt.Printf("PARTIAL: only %d of %d machines, with %d of %d joins\n",
+			len(printed.Processes.Machines), len(summaries), printed.Processes.Joins.JoinedCount, report.Processes.Joins.JoinedCount)
+	}
+	return errors.Join(printed.PrintTable(os.Stdout, c.Details), c.writeHTML(report), c.finishCommand(report, report.Passed))
 }

@@ -53,7 +53,7 @@ type classData struct {
 	HandsLowered timeline.Instant
 
 	QuizCalls []quizCall
-	// HeardRuns is empty unless the class is recorded.
+	// HeardRuns is empty unless the class is recorded. Its elements do not overlap.
 	HeardRuns []heardRun
 }
 
@@ -208,6 +208,14 @@ func (c *ClassRecord) Replace(merged *ClassRecord) {
 	c.updateData(func(data *classData) { *data = merged.data })
 }
 
+// OmitQuizCalls returns a record that shares the data of c, without the quiz requests, which only Summary.AddAudit reads.
+func (c *ClassRecord) OmitQuizCalls() *ClassRecord {
+	result := new(ClassRecord)
+	result.Replace(c)
+	result.data.QuizCalls = nil
+	return result
+}
+
 func (d *classData) mergeData(other *classData) {
 	d.Publications = append(d.Publications, other.Publications...)
 	for key, played := range other.Played {
@@ -241,7 +249,7 @@ func (d *classData) mergeData(other *classData) {
 	}
 	d.HandsLowered = max(d.HandsLowered, other.HandsLowered)
 	d.QuizCalls = append(d.QuizCalls, other.QuizCalls...)
-	d.HeardRuns = append(d.HeardRuns, other.HeardRuns...)
+	d.addHeardRuns(other.HeardRuns)
 }
 
 func (d *classData) addPlayedRange(key uint64, played playedRange) {

@@ -322,7 +322,7 @@ func (r *Recorder) Leave(now timeline.Instant) {
 		for _, t := range r.tracks {
 			t.reportPlayedRange(data)
 		}
-		data.HeardRuns = append(data.HeardRuns, r.heardRuns...)
+		data.addHeardRuns(r.heardRuns)
 		r.events.reportDisplayed(data)
 		if r.hasClockOffset {
 			data.End = max(data.End, timeline.ClassTime(now)+r.clockOffset)

@@ -11,32 +11,6 @@ import (
 	"zuhra.academy/classroom/internal/wire"
 )
 
-// maxRunError bounds the distance of a frame's class time from the one that its heardRun implies.
-const maxRunError = 5 * time.Millisecond
-
-// heardRun is a series of the teacher's audio frames that a client has played.
-type heardRun struct {
-	Origin       synth.Origin
-	First, Count uint32
-	// Start is the class time of the first.
-	Start timeline.ClassTime
-}
-
-func (h *heardRun) getCapture(index uint32) timeline.ClassTime {
-	return h.Start.Add(time.Duration(index) * wire.AudioFrameDuration)
-}
-
-func (r *Recorder) observeHeardFrame(header *synth.Header, capture timeline.ClassTime) {
-	if count := len(r.heardRuns); count > 0 {
-		if last := &r.heardRuns[count-1]; last.Origin == header.Origin && last.First+last.Count == header.Counter &&
-			capture.Sub(last.getCapture(last.Count)).Abs() <= maxRunError {
-			last.Count++
-			return
-		}
-	}
-	r.heardRuns = append(r.heardRuns, heardRun{header.Origin, header.Counter, 1, capture})
-}
-
 // StoredObject is an object of a class's recording, and the scenario's time at which a recorder first had it.
 type StoredObject struct {
 	recording.Object
@@ -124,14 +98,9 @@ func (a *recordingAudit) isWithinGrant(frame *wire.Frame) bool {
 }
 
 func (a *recordingAudit) auditHeardFrames() {
-	isAudited := map[frameID]bool{}
 	for _, run := range a.HeardRuns {
 		for index := range run.Count {
 			id, capture := frameID{run.Origin, run.First + index, wire.TrackAudio}, run.getCapture(index)
-			if isAudited[id] {
-				continue
-			}
-			isAudited[id] = true
 			// While two sessions of the teacher overlap, a viewer hears one of them, and so does the recording.
 			other, hasAudio := a.teacherOrigins[getFrameNumber(capture)]
 			isMarked := a.isStored[id] || hasAudio && other != run.Origin || slices.ContainsFunc(a.gaps, func(gap recording.Gap) bool {

@@ -27,6 +27,7 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/transport"
 	"zuhra.academy/classroom/internal/transport/udp"
+	"zuhra.academy/classroom/internal/wire"
 )
 
 const (
@@ -299,6 +300,13 @@ func (g *generator) startActor(ctx context.Context, a loopActor) {
 		dialConfig.LocalAddress = netip.AddrFrom4([4]byte{127, byte(1 + client.Index>>16), byte(client.Index >> 8), byte(client.Index)})
 	}
 	loop, participantConfig := a.loop, dial.NewParticipantConfig(reply, participant.VideoPreference{})
+	if applyRenewal := participantConfig.HandleRenewal; a.relays != nil {
+		participantConfig.HandleRenewal = func(notice *wire.Notice) {
+			// Video from another machine's relay would saturate the network that --local-relays spares.
+			notice.Relays, notice.IsMove = nil, false
+			applyRenewal(notice)
+		}
+	}
 	endpoint := loop.NewEndpoint(dialConfig)
 	loop.Post(func(now timeline.Instant) {
 		if isOnStageLoop(client) || !a.CanBatch() {

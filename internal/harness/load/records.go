@@ -38,8 +38,11 @@ func (c *coordinator) mergeRecords(ctx context.Context, generatorRecords []class
 				for _, other := range all[1:] {
 					own.Merge(other)
 				}
-				return own, nil
+				return own.OmitQuizCalls(), nil
 			})
+			if c.MachineIndex == 0 {
+				record = own
+			}
 			mutex.Lock()
 			defer mutex.Unlock()
 			merged[classIndex] = record
@@ -61,7 +64,7 @@ func (c *coordinator) collectOutcomes(ctx context.Context, generatorRecords []cl
 	for index, generator := range c.generators {
 		records := make(classRecords)
 		for classIndex := range generatorRecords[index] {
-			records[classIndex] = merged[classIndex]
+			records[classIndex] = merged[classIndex].OmitQuizCalls()
 		}
 		group.Go(func() (err error) {
 			outcomes[index], err = generator.readOutcome(records)

@@ -103,6 +103,25 @@ func MergeSummaries(plan *scenario.Plan, summaries []*Summary) (*Report, error) 
 	return NewReport(plan, result, &processes), nil
 }
 
+// MergeOnTimeSummaries evaluates summaries, which MergeSummaries has accepted, without the machines whose viewers had a late
+// generator. That separates the product's misses from those of overloaded machines, and is no verdict on the run.
+func MergeOnTimeSummaries(plan *scenario.Plan, summaries []*Summary) (*Report, error) {
+	summaries = slices.DeleteFunc(slices.Clone(summaries), func(s *Summary) bool {
+		return s.Processes.wasLate() && slices.Contains(s.Processes.Machines[0].Roles, roleViewers)
+	})
+	if len(summaries) == 0 {
+		return nil, errors.New("the generators of all machines were late")
+	}
+	result, processes := &actor.Result{Summary: new(check.Summary)}, summaries[0].Processes
+	for position, s := range summaries {
+		result.Merge(s.Result)
+		if position > 0 {
+			processes.add(&s.Processes)
+		}
+	}
+	return NewReport(plan, result, &processes), nil
+}
+
 func (p *ProcessReport) add(other *ProcessReport) {
 	p.Servers, p.Generators = slices.Concat(p.Servers, other.Servers), slices.Concat(p.Generators, other.Generators)
 	p.Machines = slices.Concat(p.Machines, other.Machines)
