@@ -156,7 +156,22 @@ real regions need no proxy, but then the viewers of a lost region fetch their vi
 **Question.** What breaks at 400,000 viewers that 40,000 do not show: the gateways at 13,000 joins a second, floor control, the trees of hundreds of relays, or the harness?
 The generators and relays need about 800 busy CPUs. A machine carries fewer than 2,500 viewers, and they need two local relays, so the run has more relays than the brief.
 
+**Run 25:** 932ccd28, seed 41001, 456 fixed relays, 254 machines with 2,032 CPUs, 1,754 viewers on each of 228. **Failed** 367 rows, `lost_events` among them. 3.1% of the timers were late.
+
+All 400,040 joins succeeded, the slowest in 264 ms. Writes resumed 922 ms after the leader's death, and the recordings were complete. No gateway, floor node or core used over 0.6 CPUs.
+But only 97.2% of the students had no silence of 1 s. Eleven machines had 99% of the missed audio. Their hosts took 2 to 4 of their 8 CPUs, so their relays looked full,
+and the gateways moved viewers to relays on other machines. That is right for real students. Here it sent 550 to 910 Mbit/s back into the same machine through the test network, which does not carry that.
+This cause is inferred from the machines' traffic; no client was traced. `--local-relays` now ignores such moves, which leaves a viewer fewer relays to choose from.
+
+On the 102 machines whose generators kept time, with 178,948 students, none had a silence of 1 s, and 37 rows failed: 25 of T15's longest waits, 8 of the stage, 3 of T7 and 1 of T8.
+The stage's misses fell into stalls of the speakers' machines.
+
+Wrong guess: a probe at the start would identify the machines to leave out. The 138 with the least stolen time in the first 20 s still had 0.67% late timers, and one of them 17%.
+
 **Question.** Does half of the exam eve fit the same machines, and what limits it?
+
+**Run 26:** 932ccd28, seed 41011, 500,000 viewers. **No report:** the run was stopped 85 s after its last frame, while the harness was still evaluating. The class record held every clean viewer's
+runs of heard frames, so the recording's audit made about a billion lookups, and each machine was sent all quiz answers. Runs are now stored once, and only the first machine keeps the answers.
 
 ## Other scenarios up to release a7ea9ab
 
