@@ -41,7 +41,9 @@ type Config struct {
 	Tickets   *auth.TicketSealer
 	Directory Directory
 	QueryNode QueryNode
-	Recorders *replay.Recorders
+	// HasQueryRoute, if set, reports whether QueryNode reaches a node without a handshake.
+	HasQueryRoute func(link.NodeID) bool
+	Recorders     *replay.Recorders
 	// Members and Secrets serve enrolments and the operations on the membership.
 	Members *enrolment.Registrar
 	Secrets *config.Secrets

@@ -19,7 +19,7 @@ import (
 const (
 	// queryTimeout covers a handshake with a node in another region.
 	queryTimeout = 2 * time.Second
-	// querySlotCount bounds the queries that start together, because each can need two TLS handshakes, which share the CPU.
+	// querySlotCount bounds the concurrent queries without a route, because each can need two TLS handshakes, which share the CPU.
 	querySlotCount = 32
 	// querySlotTimeout frees the slot of a query that still waits, so that dead nodes delay the others little.
 	querySlotTimeout = 150 * time.Millisecond
@@ -46,9 +46,12 @@ func (g *Gateway) queryNodes(ctx context.Context, cluster *config.Cluster, query
 	var group sync.WaitGroup
 	slots := make(chan struct{}, querySlotCount)
 	for index := range nodes {
-		slots <- struct{}{}
+		releaseSlot := func() {}
+		if g.config.HasQueryRoute == nil || !g.config.HasQueryRoute(nodes[index].ID) {
+			slots <- struct{}{}
+			releaseSlot = sync.OnceFunc(func() { <-slots })
+		}
 		group.Go(func() {
-			releaseSlot := sync.OnceFunc(func() { <-slots })
 			defer releaseSlot()
 			defer time.AfterFunc(querySlotTimeout, releaseSlot).Stop()
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), queryTimeout)

@@ -40,3 +40,24 @@ func TestOnlyDeadNodesOfALargeClusterLackAReport(t *testing.T) {
 		}
 	})
 }
+
+func TestQueriesWithARouteTakeOneRoundTrip(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const roundTripTime = 100 * time.Millisecond
+		var cluster config.Cluster
+		for id := range link.NodeID(1000) {
+			cluster.Nodes = append(cluster.Nodes, config.Node{ID: id + 1, Role: config.RoleRelay})
+		}
+		g := &Gateway{config: Config{
+			HasQueryRoute: func(link.NodeID) bool { return true },
+			QueryNode: func(context.Context, link.NodeID, status.Query) (*status.Report, error) {
+				time.Sleep(roundTripTime)
+				return &status.Report{}, nil
+			},
+		}}
+		start := time.Now()
+		if g.queryNodes(t.Context(), &cluster, status.Query{}, config.RoleRelay); time.Since(start) != roundTripTime {
+			t.Errorf("the queries took %v, expected %v", time.Since(start), roundTripTime)
+		}
+	})
+}

@@ -71,6 +71,7 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 		Tickets:         p.secrets.Tickets,
 		Directory:       directory,
 		QueryNode:       p.queryNode,
+		HasQueryRoute:   p.hasQueryRoute,
 		Recorders:       recorders,
 		GetLogEpoch:     directory.logEpochs.getEpoch,
 		GetRevokedNodes: p.getRevokedNodes,

@@ -76,11 +76,13 @@ func (s *membershipService) handleRequest(from link.Address, _ uint8, message []
 func (s *membershipService) recordRequest(sender *config.Node, request *syncRequest) (isCurrent bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	now := udp.Now()
+	now, routes := udp.Now(), &s.process.queries.routes
 	s.liveness.RecordContact(now, sender.ID, true)
+	routes.recordContact(time.Now(), sender.ID, s.process.self.ID)
 	if sender.Role == config.RoleGateway {
 		for _, id := range request.Contacts {
 			s.liveness.RecordContact(now, id, false)
+			routes.recordContact(time.Now(), id, sender.ID)
 		}
 	}
 	if described := request.Description; described != nil && !sender.IsEnrolled() {

@@ -35,6 +35,9 @@ type queryMessage struct {
 	ID     uint64         `json:"id"`
 	Query  status.Query   `json:"query,omitzero"`
 	Report *status.Report `json:"report,omitempty"`
+	// Origin and Target are set if a second gateway forwards the query of the gateway Origin to the node Target, and the report back.
+	Origin link.NodeID `json:"origin,omitempty"`
+	Target link.NodeID `json:"target,omitempty"`
 }
 
 type receivedQuery struct {
@@ -53,6 +56,7 @@ type queryService struct {
 	requestDrain   func()
 	isDraining     atomic.Bool
 	drained        drainedNodes
+	routes         queryRoutes
 }
 
 // version is set by the Makefile.
@@ -72,6 +76,10 @@ func (p *process) registerQueryPorts() {
 			json.Unmarshal(data, &query.message) != nil {
 			return false
 		}
+		if target := query.message.Target; target != 0 && target != p.self.ID {
+			p.mesh.GetPort(queryPort).Send(link.Address{Node: target, Port: queryPort}, data)
+			return true
+		}
 		select {
 		case q.received <- query:
 			return true
@@ -84,7 +92,9 @@ func (p *process) registerQueryPorts() {
 		if json.Unmarshal(data, &message) != nil || message.Report == nil {
 			return false
 		}
-		if waiter, isWaiting := q.waiters.LoadAndDelete(message.ID); isWaiting {
+		if message.Origin != p.self.ID && p.hasRole(message.Origin, config.RoleGateway) {
+			p.mesh.GetPort(reportPort).Send(link.Address{Node: message.Origin, Port: reportPort}, data)
+		} else if waiter, isWaiting := q.waiters.LoadAndDelete(message.ID); isWaiting {
 			waiter.(chan *status.Report) <- message.Report
 		}
 		return true
@@ -99,13 +109,18 @@ func (p *process) sendQueryMessage(to link.Address, message queryMessage) error 
 	return err
 }
 
-// queryNode implements gateway.QueryNode.
+// queryNode implements gateway.QueryNode. Only the first attempt uses queryRoutes, because the other gateway may have failed.
 func (p *process) queryNode(ctx context.Context, node link.NodeID, query status.Query) (*status.Report, error) {
 	message, reports := queryMessage{ID: rand.Uint64(), Query: query}, make(chan *status.Report, 1)
 	p.queries.waiters.Store(message.ID, reports)
 	defer p.queries.waiters.Delete(message.ID)
-	for {
-		if err := p.sendQueryMessage(link.Address{Node: node, Port: queryPort}, message); err != nil {
+	message.Origin, message.Target = p.self.ID, node
+	nextHop := p.queries.routes.findGateway(time.Now(), node)
+	if nextHop == 0 || nextHop == p.self.ID {
+		nextHop = node
+	}
+	for ; ; nextHop = node {
+		if err := p.sendQueryMessage(link.Address{Node: nextHop, Port: queryPort}, message); err != nil {
 			return nil, err
 		}
 		select {
@@ -168,7 +183,7 @@ func (p *process) answerQueries(ctx context.Context, started role) error {
 				continue
 			}
 			if err := p.sendQueryMessage(link.Address{Node: query.from, Port: reportPort},
-				queryMessage{ID: query.message.ID, Report: &report}); err != nil {
+				queryMessage{ID: query.message.ID, Origin: query.message.Origin, Report: &report}); err != nil {
 				return err
 			}
 			if query.message.Query.Drain && p.startDrain != nil {
