@@ -48,6 +48,31 @@ func (m *Mutes) Merge(other *Mutes) (hasChanged bool) {
 	return hasChanged
 }
 
+// MergeEnforced is Merge for two sets that cores have both enforced, as on two sides of a partition. It keeps each mute that an earlier
+// decision with a higher TeacherStamp would displace. It keeps an unmute only if its session joined after that stamp, and so was not
+// replaced by it.
+func (m *Mutes) MergeEnforced(other *Mutes) (hasChanged bool) {
+	for slot := Slot(1); slot < SlotCount; slot++ {
+		newest, displaced := m[slot], other[slot]
+		if displaced.IsNewerThan(newest) {
+			newest, displaced = displaced, newest
+		}
+		mayOverride := displaced.IsMuted || displaced.JoinedAt > newest.TeacherStamp
+		if mayOverride && displaced.Invitation == newest.Invitation && displaced.Version > newest.Version {
+			displaced.TeacherStamp = newest.TeacherStamp
+			newest = displaced
+		}
+		m[slot], hasChanged = newest, hasChanged || newest != m[slot]
+	}
+	return hasChanged
+}
+
+// Includes reports whether MergeEnforced with other would leave m unchanged.
+func (m *Mutes) Includes(other *Mutes) bool {
+	merged := *m
+	return !merged.MergeEnforced(other)
+}
+
 // HasNewerThan reports whether any mute of m is newer than that of other.
 func (m *Mutes) HasNewerThan(other *Mutes) bool {
 	merged := *other

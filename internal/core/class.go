@@ -69,8 +69,9 @@ type hostedClass struct {
 func newHostedClass(now timeline.Instant, core *Core, route link.ClassRoute) *hostedClass {
 	h := &hostedClass{core: core, route: route, rank: slices.Index(route.Cores[:], core.config.Self), createdAt: now, idleSince: now}
 	h.upstream = stream.NewUpstream(core.host, route, h)
+	h.upstream.Merger.IgnoresLoggedMutes = true
 	h.channel = fanout.NewChannel(&h.upstream.Clock, h, h)
-	h.channel.ReplicateState(h.upstream, fanout.Signer{Route: route, Sign: core.config.Floor.Sign})
+	h.channel.ReplicateState(h.upstream, fanout.Signer{Route: route, Sign: core.config.Floor.Sign, CoreKeys: core.config.CoreKeys})
 	h.channel.RunJob = core.config.RunJob
 	h.upstream.Slides.HandleSlide = h.channel.AddSlide
 	h.restoreSeal()

@@ -22,8 +22,9 @@ import (
 
 // Config describes a core.
 type Config struct {
-	Self  link.NodeID
-	Floor floorclient.Config
+	Self     link.NodeID
+	Floor    floorclient.Config
+	CoreKeys link.CoreKeys
 	// GetUnixTime converts a local instant to wall-clock time. It only seeds a class clock that no
 	// core is running.
 	GetUnixTime func(timeline.Instant) time.Time

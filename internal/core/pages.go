@@ -34,6 +34,9 @@ func (h *hostedClass) findLivePeer(now timeline.Instant) *stream.Source {
 // still supply the pages that the peer has not.
 func (h *hostedClass) handleFloorSnapshot(now timeline.Instant, snapshot []byte) error {
 	merger := &h.upstream.Merger
+	if header, err := class.DecodeStateHeader(snapshot); err == nil {
+		merger.AddMutes(&header.Mutes)
+	}
 	if err := merger.AddSnapshot(now, snapshot); err != nil || merger.GetMissingPages().IsEmpty() {
 		return err
 	}

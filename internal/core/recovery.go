@@ -65,6 +65,7 @@ func (h *hostedClass) recoverFromRelay(now timeline.Instant, relay link.NodeID, 
 	if r.source == nil {
 		if isNeeded {
 			r.source = h.upstream.AddSource(link.Address{Node: relay}, stream.Policy{IsProvisioned: true})
+			r.source.IsUntrusted = true
 			r.source.SetDemand(stream.Demand{Active: true, IsBackup: true, Delay: stream.MaxAudioAge})
 		}
 		return

@@ -44,7 +44,7 @@ func (c *Core) openIfAttested(now timeline.Instant, conn link.ConnID, peer link.
 	delete(c.unassigned, conn)
 	signer := fanout.Signer{Route: peer.Class, Sign: c.config.Floor.Sign}
 	attestation := wire.FindAttestation(datagram, wire.AttestationCores)
-	if attestation != nil && signer.VerifyAttestation(attestation) && c.isAttestedCore(attestation) {
+	if attestation != nil && signer.VerifyAttestation(attestation) != link.SignatureInvalid && c.isAttestedCore(attestation) {
 		c.coreChanges.AddAttestation(now, peer.Class, attestation, c.changeCores)
 	}
 	if slices.Contains(c.coreChanges.UpdateIdentity(&peer).Class.Cores[:], c.config.Self) {

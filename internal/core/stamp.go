@@ -41,7 +41,7 @@ func (h *hostedClass) getEpoch() class.EventIndex { return h.stamping.Head.Epoch
 
 // handleCommittedEvent receives floor control's events, in order.
 func (h *hostedClass) handleCommittedEvent(now timeline.Instant, event class.Event) {
-	if event.Stamp == 0 {
+	if h.upstream.Merger.ApplyMuteEvent(&event); event.Stamp == 0 {
 		h.stamping.AddEvent(&event)
 	} else {
 		h.upstream.Merger.AddEvent(now, &event)

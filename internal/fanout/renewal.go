@@ -18,7 +18,6 @@ func (s *Server) Renew(subscriber *Subscriber) {
 	if subscriber.Identity.Role == link.RoleTeacher {
 		subscriber.channel.attestStateKeys()
 	}
-	subscriber.channel.renewSignatures()
 	subscriber.Session.RepeatAttestations()
 	if s.Admission.Renew == nil || subscriber.isDismissed {
 		return
@@ -33,6 +32,7 @@ func (s *Server) RenewAll(now timeline.Instant) {
 	s.Admission.hasReloaded, s.Admission.renewsNewcomersUntil = true, now.Add(presence.AnnounceInterval)
 	for _, subscriber := range s.subscribers {
 		subscriber.scheduleRenewal(now)
+		subscriber.channel.replication.renewAt = 0
 	}
 }
 

@@ -1,20 +1,32 @@
 package fanout
 
 import (
+	"encoding/binary"
 	"slices"
+	"time"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/codec"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/stream"
+	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
 
-// Signer signs the chunks of one class. A signature covers the encoding of its chunk with the signature 0.
+const (
+	// verificationCost is the CPU time of link.CoreKeys.VerifyStatement.
+	verificationCost = 60 * time.Microsecond
+	// signatureRenewalInterval repeats the signatures for a child node that adopts a key later than its parent.
+	signatureRenewalInterval = time.Minute
+)
+
+// Signer signs the chunks of one class. A signature covers the encoding of its chunk with an empty signature.
 type Signer struct {
 	Route link.ClassRoute
 	// Sign returns a signature of message under each key that the cluster accepts, the newest first.
 	Sign func(message []byte) []uint64
+	// CoreKeys signs the mutes, and the attestations for which NeedsCoreSignature is true.
+	CoreKeys link.CoreKeys
 }
 
 // getPrefix starts with 0, which is no class's ID, and so starts no quiz receipt's message.
@@ -26,36 +38,52 @@ func (s Signer) signMessage(message []byte) []uint64 {
 	return s.Sign(append(s.getPrefix(), message...))
 }
 
-func (s Signer) signMutes(signed wire.SignedMutes) []uint64 {
-	signed.Signature = 0
-	return s.signMessage(wire.AppendMutes(nil, &signed))
+func (s Signer) encodeMutes(mutes *class.Mutes) []byte {
+	return wire.AppendMutes(s.getPrefix(), &wire.SignedMutes{Mutes: *mutes})
 }
 
-func (s Signer) signAttestation(attestation wire.Attestation) []uint64 {
-	attestation.Signature = 0
-	return s.signMessage(wire.AppendAttestation(nil, &attestation))
+func (s Signer) encodeAttestation(attestation wire.Attestation) []byte {
+	attestation.Signature = ""
+	return wire.AppendAttestation(s.getPrefix(), &attestation)
 }
 
-// VerifyAttestation reports whether a node has signed attestation for the class.
-func (s Signer) VerifyAttestation(attestation *wire.Attestation) bool {
-	return slices.Contains(s.signAttestation(*attestation), attestation.Signature)
+func encodeSignature(signature uint64) string {
+	return string(binary.BigEndian.AppendUint64(nil, signature))
+}
+
+// VerifyMutes implements stream.Verifier.
+func (s Signer) VerifyMutes(signed *wire.SignedMutes) link.SignatureStatus {
+	return s.CoreKeys.VerifyStatement(s.encodeMutes(&signed.Mutes), signed.Signature)
+}
+
+// VerifyAttestation implements stream.Verifier.
+func (s Signer) VerifyAttestation(attestation *wire.Attestation) link.SignatureStatus {
+	message := s.encodeAttestation(*attestation)
+	if attestation.Kind.NeedsCoreSignature() {
+		return s.CoreKeys.VerifyStatement(message, attestation.Signature)
+	}
+	return link.GetSignatureStatus(slices.IndexFunc(s.Sign(message), func(signature uint64) bool {
+		return encodeSignature(signature) == attestation.Signature
+	}))
 }
 
 // replication passes a class's mutes and attestations both down and up the tree. Without floor control they must survive
-// in any node or client that has them. The signatures keep a student from returning what no node has sent.
+// in any node or client that has them. The signatures keep a student or a relay from returning what no core has sent.
 type replication struct {
 	Signer
 	upstream *stream.Upstream
-	// mutesVersion is the merger's version of the mutes that the subscribers get, with mutesSignature.
-	mutesVersion   uint32
-	mutesSignature uint64
-	publishedMutes class.Mutes
+	// publishedMutes are those that the subscribers get. mutesVersion is their version in the merger, signedVersion that of the signed
+	// sets, and renewalCount the last stream.Upstream.RenewalCount.
+	publishedMutes                            class.Mutes
+	mutesVersion, signedVersion, renewalCount uint32
+	renewAt                                   timeline.Instant
 }
 
 // ReplicateState makes the channel exchange the mutes and attestations of upstream with its subscribers. The owner calls
 // it before it adds any.
 func (c *Channel) ReplicateState(upstream *stream.Upstream, signer Signer) {
 	c.replication, c.Attestations = replication{Signer: signer, upstream: upstream}, &upstream.Attestations
+	upstream.Verifier = signer
 }
 
 // NewRestorer returns the Restorer for a teacher's connection.
@@ -63,73 +91,110 @@ func (c *Channel) NewRestorer() *stream.Restorer {
 	return stream.NewRestorer(c.replication.upstream, c.verifyState)
 }
 
-// SignAttestation passes attestation to every parent and subscriber, if it is the newest of its kind.
+// SignAttestation passes attestation to every parent and subscriber, if it is the newest of its kind and this node may sign it.
 func (c *Channel) SignAttestation(attestation wire.Attestation) {
-	attestation.Signature = c.replication.signAttestation(attestation)[0]
-	c.replication.upstream.AddAttestation(attestation)
+	r := &c.replication
+	switch message := r.encodeAttestation(attestation); {
+	case !attestation.Kind.NeedsCoreSignature():
+		attestation.Signature = encodeSignature(r.Sign(message)[0])
+	case c.ingest != nil:
+		attestation.Signature = r.CoreKeys.SignStatement(message)
+	default:
+		return
+	}
+	r.upstream.AddAttestation(attestation)
 }
 
 func (c *Channel) publishMutes() {
 	r := &c.replication
-	if _, version := r.upstream.Merger.GetMutes(); version != r.mutesVersion {
+	_, signedVersion := r.upstream.GetSignedMutes()
+	if _, version := r.upstream.Merger.GetMutes(); version != r.mutesVersion || signedVersion != r.signedVersion {
 		c.updateSignedMutes()
 	}
 }
 
+// updateSignedMutes gives the subscribers the signed sets. A core signs their union. A relay adds it without a signature, unless
+// one of the sets includes it.
 func (c *Channel) updateSignedMutes() {
 	r := &c.replication
-	r.restoreLaterMutes()
-	mutes, version := r.upstream.Merger.GetMutes()
-	if signature := r.signMutes(wire.SignedMutes{Mutes: *mutes})[0]; version != r.mutesVersion || signature != r.mutesSignature {
-		r.mutesVersion, r.mutesSignature, r.publishedMutes = version, signature, *mutes
-		c.SetMutes(&wire.SignedMutes{Mutes: *mutes, Signature: signature})
+	mutes, _ := r.upstream.Merger.GetMutes()
+	r.publishedMutes.MergeEnforced(mutes)
+	sets, _ := r.upstream.GetSignedMutes()
+	for index := range sets {
+		r.publishedMutes.MergeEnforced(&sets[index].Mutes)
 	}
+	union := wire.SignedMutes{Mutes: r.publishedMutes}
+	if c.ingest != nil {
+		union.Signature = r.CoreKeys.SignStatement(r.encodeMutes(&union.Mutes))
+	}
+	r.upstream.AddSignedMutes(&union)
+	var chunks []byte
+	if !r.upstream.HasSignedMutes(&union.Mutes) {
+		chunks = wire.AppendMutes(chunks, &union)
+	}
+	sets, r.signedVersion = r.upstream.GetSignedMutes()
+	for index := range sets {
+		chunks = wire.AppendMutes(chunks, &sets[index])
+	}
+	_, r.mutesVersion = r.upstream.Merger.GetMutes()
+	c.SetMutes(chunks)
 }
 
-// restoreLaterMutes keeps each published mute that an earlier decision with a higher TeacherStamp has displaced, as after a partition.
-// It keeps an unmute only if its session joined after that stamp, and so was not replaced by it.
-func (r *replication) restoreLaterMutes() {
-	merged, _ := r.upstream.Merger.GetMutes()
-	var restored class.Mutes
-	for slot, mute := range &r.publishedMutes {
-		mayOverride := mute.IsMuted || mute.JoinedAt > merged[slot].TeacherStamp
-		if mayOverride && mute.Invitation == merged[slot].Invitation && mute.Version > merged[slot].Version {
-			mute.TeacherStamp = merged[slot].TeacherStamp
-			restored[slot] = mute
-		}
+// renewSignatures signs the mutes and attestations with the key in use, so that their copies outlive the retirement of another.
+func (c *Channel) renewSignatures(now timeline.Instant) {
+	r := &c.replication
+	if now < r.renewAt {
+		return
 	}
-	r.upstream.Merger.AddMutes(&restored)
-}
-
-// renewSignatures signs the mutes and attestations with the current key, so that people's copies outlive the retirement of another.
-func (c *Channel) renewSignatures() {
-	if c.replication.mutesVersion != 0 {
-		c.updateSignedMutes()
+	r.renewAt = now.Add(signatureRenewalInterval)
+	if c.ingest != nil && r.mutesVersion != 0 {
+		signature := r.CoreKeys.SignStatement(r.encodeMutes(&r.publishedMutes))
+		r.upstream.AddSignedMutes(&wire.SignedMutes{Mutes: r.publishedMutes, Signature: signature})
 	}
 	for _, attestation := range c.Attestations {
 		if attestation.Version != 0 {
 			c.SignAttestation(attestation)
 		}
 	}
+	c.repeatSignaturesToNodes()
 }
 
-func (s *Subscriber) mergeMutes(signed *wire.SignedMutes) {
+// publishRenewedAttestations leaves out the people, who get the new signatures from Server.Renew.
+func (c *Channel) publishRenewedAttestations() {
+	if r := &c.replication; r.renewalCount != r.upstream.RenewalCount {
+		r.renewalCount = r.upstream.RenewalCount
+		c.repeatSignaturesToNodes()
+	}
+}
+
+func (c *Channel) repeatSignaturesToNodes() {
+	for _, subscriber := range c.immediate {
+		if subscriber.Identity.Role == link.RoleNode {
+			subscriber.Session.RepeatAttestations()
+			subscriber.Feed.RepeatMutes()
+		}
+	}
+}
+
+func (s *Subscriber) mergeMutes(now timeline.Instant, signed *wire.SignedMutes) {
 	if s.TeacherMutes != nil {
 		s.TeacherMutes.Merge(&signed.Mutes)
 		return
 	}
 	r := &s.channel.replication
-	known, _ := r.upstream.Merger.GetMutes()
-	if signed.Mutes.HasNewerThan(known) && (s.Identity.Role == link.RoleNode || slices.Contains(r.signMutes(*signed), signed.Signature)) {
-		r.upstream.Merger.AddMutes(&signed.Mutes)
+	isNew := !r.upstream.HasSignedMutes(&signed.Mutes)
+	if isNew && s.Session.AdmitWork(now, verificationCost) && r.VerifyMutes(signed) != link.SignatureInvalid {
+		r.upstream.AddSignedMutes(signed)
 	}
 }
 
-func (s *Subscriber) mergeAttestation(attestation *wire.Attestation) {
-	c := s.channel
-	isStart := attestation.Kind == wire.AttestationStart
-	isTrusted := s.Identity.Role == link.RoleNode || s.Identity.Role == link.RoleTeacher && isStart
-	if attestation.Version > c.Attestations[attestation.Kind].Version && (isTrusted || c.replication.VerifyAttestation(attestation)) {
+func (s *Subscriber) mergeAttestation(now timeline.Instant, attestation *wire.Attestation) {
+	switch c := s.channel; {
+	case attestation.Version <= c.Attestations[attestation.Kind].Version || !s.Session.AdmitWork(now, verificationCost):
+	case attestation.Kind == wire.AttestationStart && s.Identity.Role == link.RoleTeacher && c.ingest != nil,
+		s.Identity.Role == link.RoleNode && !attestation.Kind.NeedsCoreSignature():
 		c.SignAttestation(*attestation)
+	case c.replication.VerifyAttestation(attestation) != link.SignatureInvalid:
+		c.replication.upstream.AddAttestation(*attestation)
 	}
 }

@@ -41,8 +41,10 @@ func updateMedian(samples *[]uint32, sample uint32) uint32 {
 // ExchangeState passes upstream's mutes to the subscribers and the parents, and reports the audience and the missing
 // pages to the parent primary, which may be nil. The owner calls it before each Upstream.Advance.
 func (c *Channel) ExchangeState(now timeline.Instant, upstream *stream.Upstream, primary *stream.Source) {
+	c.renewSignatures(now)
 	c.publishMutes()
-	upstream.SendMutes()
+	c.publishRenewedAttestations()
+	upstream.ReturnMutes()
 	if c.ApplyPages(now) {
 		c.reloadExclusions()
 	}
@@ -128,10 +130,10 @@ func (s *Subscriber) handleStateChunk(now timeline.Instant, chunk *wire.Chunk) {
 	case wire.ChunkNodeList:
 		s.setCandidates(chunk.NodeList)
 	case wire.ChunkAttestation:
-		s.mergeAttestation(&chunk.Attestation)
+		s.mergeAttestation(now, &chunk.Attestation)
 	case wire.ChunkMutes:
 		if signed, err := wire.DecodeMutes(chunk.Body); err == nil {
-			s.mergeMutes(&signed)
+			s.mergeMutes(now, &signed)
 		} else {
 			s.Session.CountMalformed()
 		}

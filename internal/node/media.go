@@ -67,6 +67,7 @@ func (p *process) startCore(ctx context.Context) (role, error) {
 	newMachine := func(_ link.Address, network *transport.Endpoint, mesh link.Mesh) mediaMachine[core.Stats] {
 		return core.New(core.Config{
 			Self: p.self.ID, Floor: p.getFloorConfig(), GetUnixTime: udp.ToTime, Renew: p.renewAdmission, GetEndpoint: p.getEndpoint,
+			CoreKeys:        p.secrets.Tickets,
 			GetRevokedNodes: p.getRevokedNodes,
 			GetGateways:     func() []link.NodeID { return p.getCluster().GetNodeIDs(config.RoleGateway) },
 			RunJob:          newJobRunner(ctx, network),
@@ -89,6 +90,7 @@ func (p *process) startRelay(ctx context.Context) (role, error) {
 			WorkerCount:      p.self.GetWorkerCount(),
 			EgressLimit:      p.getEgressLimit() / congestion.Rate(p.self.GetWorkerCount()),
 			Floor:            p.getFloorConfig(),
+			CoreKeys:         p.secrets.Tickets,
 			ListCores:        func() []link.NodeID { return p.getTopology().ListCores() },
 			HasRelayDeparted: p.hasRelayDeparted,
 			GetParents:       func(route link.ClassRoute) []link.NodeID { return p.getTopology().GetParents(p.self.ID, route) },

@@ -60,7 +60,7 @@ func (p *process) startRecorder(ctx context.Context) (role, error) {
 	worker := relay.NewWorker(relay.Config{
 		Self: link.Address{Node: p.self.ID}, WorkerCount: 1, GetParents: p.getRecorderParents, RunJob: newJobRunner(ctx, relayEndpoint),
 		// Without shards the worker reports no attendance, so floor control never waits for it.
-		Floor: floorclient.Config{Sign: p.secrets.Tickets.SignMessage},
+		Floor: floorclient.Config{Sign: p.secrets.Tickets.SignMessage}, CoreKeys: p.secrets.Tickets,
 	}, relayEndpoint, p.mesh.GetPort(recorder.RelayPort))
 	relayEndpoint.Attach(worker)
 	r := &recorderProcess{endpoint: server.GetEndpoint(recorder.CapturePort), archive: recordings}

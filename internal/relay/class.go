@@ -48,7 +48,7 @@ func newRelayedClass(w *Worker, route link.ClassRoute) *relayedClass {
 	c := &relayedClass{worker: w, id: route.ID, route: route, probes: map[link.NodeID]*probe{}}
 	c.upstream = stream.NewUpstream(w.host, route, c)
 	c.channel = fanout.NewChannel(&c.upstream.Clock, c, nil)
-	c.channel.ReplicateState(c.upstream, fanout.Signer{Route: route, Sign: w.config.Floor.Sign})
+	c.channel.ReplicateState(c.upstream, fanout.Signer{Route: route, Sign: w.config.Floor.Sign, CoreKeys: w.config.CoreKeys})
 	c.channel.RunJob = c.worker.config.RunJob
 	c.upstream.Slides.HandleSlide = c.channel.AddSlide
 	c.home = link.Address{Node: w.config.Self.Node, Port: uint8(int(route.ID) % max(w.config.WorkerCount, 1))}

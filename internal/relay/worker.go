@@ -29,6 +29,8 @@ type Config struct {
 	Self        link.Address
 	WorkerCount int
 	Floor       floorclient.Config
+	// CoreKeys needs no private key.
+	CoreKeys link.CoreKeys
 	// GetParents returns the relay's parents for a class: two to use, then fallbacks.
 	GetParents func(link.ClassRoute) []link.NodeID
 	// ListCores, if set, returns every core of the cluster.

@@ -3,6 +3,7 @@ package stream
 import (
 	"slices"
 
+	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/wire"
 )
 
@@ -20,14 +21,30 @@ func (s *Session) QueueAttestations(attestations *wire.Attestations) (isQueued b
 // RepeatAttestations makes the next QueueAttestations queue all of them.
 func (s *Session) RepeatAttestations() { clear(s.attestationVersions[:]) }
 
-// AddAttestation stores a copy of attestation if it is the newest of its kind, or differs from that only in its signature,
-// which the caller has checked or made.
+// Verifier checks the signatures of one class.
+type Verifier interface {
+	VerifyAttestation(attestation *wire.Attestation) link.SignatureStatus
+	VerifyMutes(signed *wire.SignedMutes) link.SignatureStatus
+}
+
+// AddAttestation stores a copy of attestation if it is the newest of its kind, or renews the signature of that. It is from a parent,
+// or has a signature that the caller has checked or made. A node takes only a renewal with its own key in use, so that two nodes
+// never exchange two signatures in turn.
 func (u *Upstream) AddAttestation(attestation wire.Attestation) {
 	stored := &u.Attestations[attestation.Kind]
-	if attestation.Version > stored.Version {
+	switch {
+	case attestation.Version > stored.Version:
 		attestation.Value = slices.Clone(attestation.Value)
 		*stored = attestation
-	} else if attestation.Version == stored.Version && slices.Equal(attestation.Value, stored.Value) {
+	case attestation.Version < stored.Version || attestation.Signature == stored.Signature || !slices.Equal(attestation.Value, stored.Value):
+	case u.Verifier == nil || u.Verifier.VerifyAttestation(new(attestation)) == link.SignatureCurrent:
 		stored.Signature = attestation.Signature
+		u.RenewalCount++
+	}
+}
+
+func (u *Upstream) handleAttestation(source *Source, attestation wire.Attestation) {
+	if !source.IsUntrusted || u.Verifier.VerifyAttestation(new(attestation)) != link.SignatureInvalid {
+		u.AddAttestation(attestation)
 	}
 }

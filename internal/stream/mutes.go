@@ -1,26 +1,68 @@
 package stream
 
-import "zuhra.academy/classroom/internal/wire"
+import (
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/wire"
+)
 
-// SendMutes is OfferMutes for a node, whose mutes need no signature.
-func (u *Upstream) SendMutes() {
-	if u.Merger.mutesVersion != 0 {
-		u.OfferMutes(&wire.SignedMutes{Mutes: u.Merger.mutes})
-	}
+// signedMuteSets holds what cores have signed. Only a core can sign the union of two sets, so each stays until another includes it.
+type signedMuteSets struct {
+	sets []wire.SignedMutes
+	// version counts the changes of sets.
+	version uint32
 }
 
-// ReturnMutes is OfferMutes for a student or a moderator, who can only repeat what a node has signed.
+// GetSignedMutes returns the newest sets of mutes that cores have signed, and the count of their changes.
+func (u *Upstream) GetSignedMutes() (sets []wire.SignedMutes, version uint32) {
+	return u.signedMutes.sets, u.signedMutes.version
+}
+
+// HasSignedMutes reports whether one of the signed sets includes mutes.
+func (u *Upstream) HasSignedMutes(mutes *class.Mutes) bool {
+	for index := range u.signedMutes.sets {
+		if u.signedMutes.sets[index].Mutes.Includes(mutes) {
+			return true
+		}
+	}
+	return false
+}
+
+// AddSignedMutes merges signed, which is from a parent or has a signature that the caller has checked or made.
+func (u *Upstream) AddSignedMutes(signed *wire.SignedMutes) {
+	u.Merger.AddMutes(&signed.Mutes)
+	if signed.Signature == "" {
+		return
+	}
+	kept := []wire.SignedMutes{*signed}
+	for _, stored := range u.signedMutes.sets {
+		isRenewal := stored.Mutes == signed.Mutes && stored.Signature != signed.Signature &&
+			(u.Verifier == nil || u.Verifier.VerifyMutes(signed) == link.SignatureCurrent)
+		if !isRenewal && stored.Mutes.Includes(&signed.Mutes) {
+			return
+		}
+		if !signed.Mutes.Includes(&stored.Mutes) && len(kept) < link.MaxCoreCount {
+			kept = append(kept, stored)
+		}
+	}
+	u.signedMutes = signedMuteSets{sets: kept, version: u.signedMutes.version + 1}
+}
+
+// ReturnMutes sends each signed set on each connection that has not carried all of its mutes in either direction.
 func (u *Upstream) ReturnMutes() {
-	if u.signedMutes != nil {
-		u.OfferMutes(u.signedMutes)
+	for index := range u.signedMutes.sets {
+		u.sendMutes(&u.signedMutes.sets[index], true)
 	}
 }
 
-// OfferMutes sends signed on each connection that has not carried all of its mutes in either direction.
-func (u *Upstream) OfferMutes(signed *wire.SignedMutes) {
+// OfferMutes is ReturnMutes for a teacher's own decisions.
+func (u *Upstream) OfferMutes(signed *wire.SignedMutes) { u.sendMutes(signed, false) }
+
+func (u *Upstream) sendMutes(signed *wire.SignedMutes, isEnforced bool) {
 	for _, source := range u.sources {
 		mutes := source.replicated.mutes
-		if source.Session != nil && mutes.Merge(&signed.Mutes) && source.queueControl(wire.AppendMutes(nil, signed)) {
+		hasChanged := isEnforced && mutes.MergeEnforced(&signed.Mutes) || mutes.Merge(&signed.Mutes)
+		if source.Session != nil && hasChanged && source.queueControl(wire.AppendMutes(nil, signed)) {
 			source.replicated.mutes = mutes
 		}
 	}
@@ -28,13 +70,11 @@ func (u *Upstream) OfferMutes(signed *wire.SignedMutes) {
 
 func (u *Upstream) handleMutes(source *Source, body []byte) error {
 	signed, err := wire.DecodeMutes(body)
-	if err != nil {
+	if err != nil || source.IsUntrusted && u.Verifier.VerifyMutes(&signed) == link.SignatureInvalid {
 		return err
 	}
-	u.Merger.AddMutes(&signed.Mutes)
-	source.replicated.mutes.Merge(&signed.Mutes)
-	if u.signedMutes == nil || signed.Mutes == u.signedMutes.Mutes || signed.Mutes.HasNewerThan(&u.signedMutes.Mutes) {
-		u.signedMutes = &signed
+	if u.AddSignedMutes(&signed); signed.Signature != "" {
+		source.replicated.mutes.MergeEnforced(&signed.Mutes)
 	}
 	return nil
 }

@@ -89,6 +89,7 @@ func (r *Restorer) storeChunk(now timeline.Instant, chunk *wire.Chunk) error {
 			r.history.state = cmp.Or(r.history.state, &state)
 		} else if err == nil && state.Index >= r.nextEvent {
 			r.snapshot, r.nextEvent = slices.Clone(chunk.Body), state.Index+1
+			merger.AddMutes(&state.Mutes)
 		}
 		return err
 	case wire.ChunkEvent:
@@ -97,6 +98,7 @@ func (r *Restorer) storeChunk(now timeline.Instant, chunk *wire.Chunk) error {
 			r.history.events[event.Index] = &event
 		} else if err == nil {
 			r.events[event.Index] = &event
+			merger.ApplyMuteEvent(&event)
 		}
 		return err
 	default:

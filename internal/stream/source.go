@@ -102,6 +102,8 @@ type Source struct {
 	heartbeatAt, repeatedAt timeline.Instant
 	activeSince             timeline.Instant
 	downlink                transitMeter
+	// IsUntrusted marks a relay from which a core recovers. Its mutes and attestations need a valid signature.
+	IsUntrusted bool
 }
 
 // GetTarget returns the parent.

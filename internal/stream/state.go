@@ -69,6 +69,13 @@ func (m *Merger) AddMutes(mutes *class.Mutes) {
 	}
 }
 
+// ApplyMuteEvent merges the mute of event, if that is a class.EventMute.
+func (m *Merger) ApplyMuteEvent(event *class.Event) {
+	if m.mutes.Apply(event) {
+		m.mutesVersion++
+	}
+}
+
 // GetMutes returns the newest mutes from any parent, event or snapshot, and the count of their changes.
 func (m *Merger) GetMutes() (mutes *class.Mutes, version uint32) { return &m.mutes, m.mutesVersion }
 

@@ -59,8 +59,10 @@ type Upstream struct {
 	deferred        deferredSnapshot
 	hasRewound      bool
 	hasStandbyDials bool
-	// signedMutes is the newest ChunkMutes from any parent, or nil.
-	signedMutes *wire.SignedMutes
+	// Verifier is nil in a client. RenewalCount counts the signatures that have been replaced in Attestations.
+	Verifier     Verifier
+	RenewalCount uint32
+	signedMutes  signedMuteSets
 }
 
 // NewUpstream returns an Upstream without sources.
@@ -210,7 +212,7 @@ func (u *Upstream) handleChunk(now timeline.Instant, source *Source, chunk *wire
 	case wire.ChunkSnapshot:
 		err = u.handleSnapshot(now, source, slices.Clone(chunk.Body))
 	case wire.ChunkAttestation:
-		u.AddAttestation(chunk.Attestation)
+		u.handleAttestation(source, chunk.Attestation)
 	case wire.ChunkMutes:
 		err = u.handleMutes(source, chunk.Body)
 	case wire.ChunkEvent, wire.ChunkPageFragment:

@@ -32,13 +32,18 @@ const (
 	AttestationKindCount
 )
 
+// NeedsCoreSignature reports whether only a core may sign an attestation of kind k. Any media node signs the others.
+func (k AttestationKind) NeedsCoreSignature() bool {
+	return k != AttestationCores && k != AttestationStateKeys
+}
+
 // Attestation is a node's signed statement about a class, which media needs also without floor control. Every node and
 // client keeps the highest Version of each Kind and passes it on, so it crosses partitions and outlives restarts.
 type Attestation struct {
 	Kind      AttestationKind
 	Version   uint32
 	Value     []byte
-	Signature uint64
+	Signature string
 }
 
 // Attestations is indexed by kind. An element with Version 0 is absent.
@@ -47,13 +52,13 @@ type Attestations [AttestationKindCount]Attestation
 // AppendAttestation appends a ChunkAttestation.
 func AppendAttestation(dst []byte, a *Attestation) []byte {
 	dst = codec.AppendUint(append(dst, byte(ChunkAttestation), byte(a.Kind)), a.Version)
-	return codec.AppendUint(codec.AppendBytes(dst, a.Value), a.Signature)
+	return codec.AppendBytes(codec.AppendBytes(dst, a.Value), a.Signature)
 }
 
 func readAttestation(r *codec.Reader) Attestation {
 	return Attestation{
 		Kind: AttestationKind(r.ReadUint(uint64(AttestationKindCount - 1))), Version: uint32(r.ReadUint(math.MaxUint32)),
-		Value: r.ReadBytes(MaxBodySize), Signature: r.ReadUint(math.MaxUint64),
+		Value: r.ReadBytes(MaxBodySize), Signature: string(r.ReadBytes(link.CoreSignatureSize)),
 	}
 }
 

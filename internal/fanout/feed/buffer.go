@@ -142,9 +142,9 @@ func (b *Buffer) SetHeartbeat(heartbeat *wire.Heartbeat) {
 // GetHeartbeat returns the newest encoded heartbeat, and the number of heartbeats so far.
 func (b *Buffer) GetHeartbeat() (chunk []byte, count uint32) { return b.heartbeat, b.heartbeatCount }
 
-// SetMutes replaces the mutes that subscribers get.
-func (b *Buffer) SetMutes(signed *wire.SignedMutes) {
-	b.mutes = wire.AppendMutes(nil, signed)
+// SetMutes replaces the chunks of kind wire.ChunkMutes that subscribers get.
+func (b *Buffer) SetMutes(chunks []byte) {
+	b.mutes = chunks
 	b.mutesVersion++
 	b.version++
 }

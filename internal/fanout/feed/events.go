@@ -168,6 +168,9 @@ func (f *Feed) QueueMutes() {
 	}
 }
 
+// RepeatMutes makes the next QueueMutes queue the mutes, if there are any.
+func (f *Feed) RepeatMutes() { f.mutesVersion = 0 }
+
 // queueEvents queues the mutes if they have changed, and the events from the feed's position on or, if that is shorter,
 // a snapshot and the events after it.
 func (f *Feed) queueEvents(now timeline.Instant) {

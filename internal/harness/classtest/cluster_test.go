@@ -15,6 +15,7 @@ import (
 	floorclient "zuhra.academy/classroom/internal/floor/client"
 	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/floor/replica"
+	"zuhra.academy/classroom/internal/harness/mockkeys"
 	"zuhra.academy/classroom/internal/harness/netem"
 	"zuhra.academy/classroom/internal/harness/sim/kernel"
 	"zuhra.academy/classroom/internal/link"
@@ -43,6 +44,7 @@ const feedUser class.UserID = "whep-feed"
 
 var (
 	floorConfig = floorclient.Config{Shards: [][]link.NodeID{{floorNode}}, Directory: []link.NodeID{floorNode}, Sign: signMessage}
+	coreKeys    = mockkeys.NewCoreKeys()
 	cleanLink   = netem.Params{Delay: 15 * time.Millisecond}
 	badLink     = netem.Params{Delay: 30 * time.Millisecond, Jitter: 8 * time.Millisecond, LossRate: 0.4, ReorderRate: 0.05}
 )
@@ -128,7 +130,8 @@ func startSerialCluster(t *testing.T, options clusterOptions) *cluster {
 	for _, id := range cores.GetNodes() {
 		c.starters[id] = func() {
 			host := addHost(id)
-			machine := core.New(core.Config{Self: id, Floor: floorConfig, GetUnixTime: getUnixTime}, host.GetNetwork(), host.GetMesh())
+			config := core.Config{Self: id, Floor: floorConfig, CoreKeys: coreKeys, GetUnixTime: getUnixTime}
+			machine := core.New(config, host.GetNetwork(), host.GetMesh())
 			c.cores = append(c.cores, machine)
 			host.Start(machine)
 		}
@@ -138,7 +141,7 @@ func startSerialCluster(t *testing.T, options clusterOptions) *cluster {
 		c.starters[id] = func() {
 			host := addHost(id)
 			worker := relay.NewWorker(relay.Config{
-				Self: link.Address{Node: id}, WorkerCount: 1, Floor: floorConfig, EgressLimit: options.egressLimit,
+				Self: link.Address{Node: id}, WorkerCount: 1, Floor: floorConfig, CoreKeys: coreKeys, EgressLimit: options.egressLimit,
 				Renew: func(identity *link.Identity) []wire.Notice {
 					return []wire.Notice{
 						{Ticket: "ticket of " + string(identity.User)}, {Relays: []wire.Endpoint{{Node: firstRelay}, {Node: secondRelay}}},

@@ -131,6 +131,7 @@ func FuzzRelay(f *testing.F) {
 	addFuzzSeeds(f)
 	f.Fuzz(func(t *testing.T, sender uint8, input []byte) {
 		config := relay.Config{
+			CoreKeys:    coreKeys,
 			WorkerCount: 1, Floor: floorConfig, GetParents: func(route link.ClassRoute) []link.NodeID { return route.Cores[:] },
 		}
 		feedMachine(t, relay.NewWorker(config, &nullNetwork{}, nullMesh{}), sender, input)
@@ -141,6 +142,7 @@ func FuzzCore(f *testing.F) {
 	addFuzzSeeds(f)
 	f.Fuzz(func(t *testing.T, sender uint8, input []byte) {
 		config := core.Config{Self: firstCore, Floor: floorConfig, GetUnixTime: func(timeline.Instant) time.Time { return time.Unix(0, 0) }}
+		config.CoreKeys = coreKeys
 		feedMachine(t, core.New(config, &nullNetwork{}, nullMesh{}), sender, input)
 	})
 }

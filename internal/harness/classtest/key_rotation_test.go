@@ -12,15 +12,14 @@ import (
 
 // installSigningKeys returns the IDs of the keys that nodes accept, the signing key's first. t must not be parallel.
 func installSigningKeys(t *testing.T) *[]uint64 {
-	keyIDs := []uint64{1}
-	t.Cleanup(func() { floorConfig.Sign = signMessage })
+	t.Cleanup(func() { floorConfig.Sign, coreKeys.KeyIDs = signMessage, []uint64{1} })
 	floorConfig.Sign = func(message []byte) (signatures []uint64) {
-		for _, keyID := range keyIDs {
+		for _, keyID := range coreKeys.KeyIDs {
 			signatures = append(signatures, keyID<<56|signMessage(append([]byte{byte(keyID)}, message...))[0])
 		}
 		return signatures
 	}
-	return &keyIDs
+	return &coreKeys.KeyIDs
 }
 
 func (c *cluster) reloadNodes() {

@@ -70,7 +70,8 @@ func TestCoresEnforceAMuteOnAClientThatIgnoresIt(t *testing.T) {
 			raw.host.Call(func(timeline.Instant) {
 				raw.upstream.Merger.AddMutes(&class.Mutes{1: {Invitation: teacher.state.Stage[id.Slot].Invitation,
 					Version: class.MaxStamp}})
-				raw.upstream.SendMutes()
+				mutes, _ := raw.upstream.Merger.GetMutes()
+				raw.upstream.OfferMutes(&wire.SignedMutes{Mutes: *mutes})
 			})
 			raw.publishAs(id, 200)
 			c.RunFor(time.Second)

@@ -12,6 +12,7 @@ import (
 	floorclient "zuhra.academy/classroom/internal/floor/client"
 	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/floor/replica"
+	"zuhra.academy/classroom/internal/harness/mockkeys"
 	"zuhra.academy/classroom/internal/harness/netem"
 	"zuhra.academy/classroom/internal/harness/scenario"
 	"zuhra.academy/classroom/internal/harness/sim/kernel"
@@ -129,7 +130,8 @@ func (c *cluster) startNode(n *node) error {
 	case scenario.RoleCore:
 		host := n.process.AddHost(0)
 		n.core = core.New(core.Config{
-			Self: n.ID, Floor: c.floor, GetUnixTime: n.convertToUnixTime, GetGateways: func() []link.NodeID { return c.gateways },
+			CoreKeys: mockkeys.NewCoreKeys(),
+			Self:     n.ID, Floor: c.floor, GetUnixTime: n.convertToUnixTime, GetGateways: func() []link.NodeID { return c.gateways },
 		}, host.GetNetwork(), host.GetMesh())
 		host.Start(n.core)
 	case scenario.RoleRelay:
@@ -165,7 +167,8 @@ func (c *cluster) startRelay(n *node) {
 		host := n.process.AddHost(uint8(index))
 		n.workerHosts = append(n.workerHosts, host)
 		n.workers[index] = relay.NewWorker(relay.Config{
-			Self: link.Address{Node: n.ID, Port: uint8(index)}, WorkerCount: len(n.workers), Floor: c.floor,
+			CoreKeys: mockkeys.NewCoreKeys(),
+			Self:     link.Address{Node: n.ID, Port: uint8(index)}, WorkerCount: len(n.workers), Floor: c.floor,
 			GetParents: func(route link.ClassRoute) []link.NodeID { return c.topology.GetParents(n.ID, route) },
 		}, host.GetNetwork(), host.GetMesh())
 		if slowdown := c.plan.Scenario.Cluster.RelaySlowdown; slowdown > 0 {

@@ -10,6 +10,7 @@ import (
 	floorclient "zuhra.academy/classroom/internal/floor/client"
 	floordirectory "zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/harness/check"
+	"zuhra.academy/classroom/internal/harness/mockkeys"
 	"zuhra.academy/classroom/internal/harness/sim/kernel"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/recorder"
@@ -75,7 +76,7 @@ func (c *cluster) startRecorder(n *node) {
 	}
 	relayHost := n.process.AddHost(recorder.RelayPort)
 	relayHost.Start(relay.NewWorker(relay.Config{
-		Self: link.Address{Node: n.ID}, WorkerCount: 1, Floor: floorclient.Config{Sign: c.floor.Sign},
+		Self: link.Address{Node: n.ID}, WorkerCount: 1, Floor: floorclient.Config{Sign: c.floor.Sign}, CoreKeys: mockkeys.NewCoreKeys(),
 		GetParents: func(route link.ClassRoute) []link.NodeID { return recorder.ListParents(c.topology, route) },
 	}, relayHost.GetNetwork(), relayHost.GetMesh()))
 	captureHost, directoryHost := n.process.AddHost(recorder.CapturePort), n.process.AddHost(recorder.DirectoryPort)
