@@ -40,7 +40,7 @@ func startControlRelay(b *testing.B, cluster *config.Cluster, relay *config.Node
 	for _, node := range cluster.Nodes {
 		peers[node.ID] = node.ControlAddress
 	}
-	secrets := requireValue(cluster.LoadSecrets(relay))
+	secrets, proofKey := requireValue(cluster.LoadSecrets(relay)), requireValue(cluster.LoadProofKey())
 	network := requireValue(mesh.Listen(mesh.Config{
 		ListenAddress: relay.ControlAddress, Peers: peers, Authority: secrets.Authority, Certificate: secrets.Certificate,
 		Logger: slog.New(slog.DiscardHandler),
@@ -61,6 +61,8 @@ func startControlRelay(b *testing.B, cluster *config.Cluster, relay *config.Node
 		clock.Adjust(udp.Now(), timeline.ClassOrigin.Sub(timeline.ClassTime(udp.Now())))
 		for index, running := range classes {
 			student := link.Identity{Class: running.GetRoute(), User: class.UserID(fmt.Sprint(relay.Name, "-", port)), Session: 1}
+			student.Role = link.RoleStudent
+			student.SessionProof = proofKey.ProveSession(student.GetSessionClaim())
 			worker.StartVisit(udp.Now(), link.ConnID(index+1), &student, &clock)
 		}
 		go runControlWorker(b.Context(), worker, replies)

@@ -11,7 +11,7 @@ import (
 )
 
 // A relay key is the part of a ticket key that opens every ticket, and seals those of students and nodes. It lacks the private key
-// that signs the others, so a stolen relay cannot admit a teacher.
+// that signs the others and the cores' statements, and the ProofKey. So a stolen relay can admit nobody to a core or to floor control.
 const (
 	// symmetricKeySize covers an AES key, an HMAC key and the key's ID.
 	symmetricKeySize = 32 + 32 + 1
@@ -32,6 +32,7 @@ type signatureCache [256]atomic.Pointer[[]byte]
 type TicketKeys struct {
 	Keys       [][]byte `cbor:"1,keyasint"`
 	RetiredIDs []byte   `cbor:"2,keyasint,omitempty"`
+	ProofKey   []byte   `cbor:"440,keyasint,omitempty"`
 }
 
 // NewSealer returns a sealer with the keys of k.
@@ -39,6 +40,7 @@ func (k *TicketKeys) NewSealer() (*TicketSealer, error) {
 	sealer, err := NewTicketSealer(k.Keys...)
 	if err == nil {
 		sealer.SetRetiredKeyIDs(k.RetiredIDs)
+		err = sealer.SetProofKey(k.ProofKey)
 	}
 	return sealer, err
 }
@@ -51,6 +53,9 @@ func (s *TicketSealer) EncodeKeys(includesSigningKeys bool) (encoded TicketKeys)
 		} else {
 			encoded.Keys = append(encoded.Keys, key.relayKey)
 		}
+	}
+	if proofKey := s.GetProofKey(); includesSigningKeys && proofKey != nil {
+		encoded.ProofKey = proofKey.EncodeKey()
 	}
 	if retiredIDs := s.retiredIDs.Load(); retiredIDs != nil {
 		encoded.RetiredIDs = *retiredIDs

@@ -59,8 +59,8 @@ type Ticket struct {
 	Certificate FingerprintPrefix
 }
 
-// ticketHeader is the fixed-size start of a ticket's plaintext; the user ID and the name follow it.
-// With the key ID, nonce and tag, the largest ticket has all the 191 bytes that fit.
+// ticketHeader is the fixed-size start of a ticket's plaintext; the user ID and the name follow it, and then staff's signature
+// or the CertificateProof. With the key ID, nonce and tag, the largest ticket has all the 191 bytes that fit.
 type ticketHeader struct {
 	Class             link.ClassRoute
 	Role              link.Role
@@ -68,6 +68,7 @@ type ticketHeader struct {
 	Session           uint64
 	ExpiryUnixSeconds uint32
 	Certificate       FingerprintPrefix
+	SessionProof      link.Proof
 	UserSize          uint8
 }
 
@@ -78,6 +79,7 @@ type TicketSealer struct {
 	previous atomic.Pointer[TicketSealer]
 	// retiredIDs comes from the key file, so unlike previous it outlasts a restart.
 	retiredIDs atomic.Pointer[[]byte]
+	proofKey   atomic.Pointer[ProofKey]
 }
 
 type ticketKey struct {
@@ -111,7 +113,12 @@ func NewTicketSealer(keys ...[]byte) (*TicketSealer, error) {
 	}
 	sealer := &TicketSealer{}
 	sealer.keys.Store(&derivedKeys)
-	return sealer, nil
+	if !sealer.CanSign() {
+		return sealer, nil
+	}
+	proofKey, err := deriveProofKey(keys[0])
+	sealer.proofKey.Store(proofKey)
+	return sealer, err
 }
 
 func deriveTicketKey(key []byte) (ticketKey, error) {
@@ -140,6 +147,7 @@ func deriveTicketKey(key []byte) (ticketKey, error) {
 func (s *TicketSealer) AdoptKeys(other *TicketSealer) {
 	s.recordPreviousKeys(other)
 	s.keys.Store(other.keys.Load())
+	s.proofKey.Store(other.proofKey.Load())
 	s.retiredIDs.Store(other.retiredIDs.Load())
 }
 
@@ -170,6 +178,7 @@ func (s *TicketSealer) Seal(ticket Ticket) (string, error) {
 		Session:           identity.Session,
 		ExpiryUnixSeconds: uint32(ticket.Expiry.Unix()),
 		Certificate:       ticket.Certificate,
+		SessionProof:      identity.SessionProof,
 		UserSize:          userSize,
 	})
 	if err != nil {
@@ -181,6 +190,8 @@ func (s *TicketSealer) Seal(ticket Ticket) (string, error) {
 		if plaintext, err = key.appendSignature(plaintext); err != nil {
 			return "", err
 		}
+	} else {
+		plaintext = binary.BigEndian.AppendUint64(plaintext, uint64(identity.CertificateProof))
 	}
 	return ticketEncoding.EncodeToString(key.aead.Seal([]byte{key.id}, nil, plaintext, nil)), nil
 }
@@ -202,8 +213,11 @@ func (s *TicketSealer) Open(sealed string, now time.Time) (Ticket, error) {
 	}
 	var header ticketHeader
 	headerSize, err := binary.Decode(plaintext, binary.BigEndian, &header)
+	var certificateProof link.Proof
 	if err == nil && header.Role.IsStaff() {
 		plaintext, err = key.verifySignature(plaintext)
+	} else if size := len(plaintext) - link.ProofSize; err == nil {
+		plaintext, certificateProof = plaintext[:size], link.Proof(binary.BigEndian.Uint64(plaintext[size:]))
 	}
 	isDigest := header.UserSize == digestUserSize
 	if isDigest {
@@ -226,6 +240,8 @@ func (s *TicketSealer) Open(sealed string, now time.Time) (Ticket, error) {
 			IsDigest: isDigest,
 			Node:     header.Node,
 			Session:  header.Session,
+
+			SessionProof: header.SessionProof, CertificateProof: certificateProof,
 		},
 		Expiry:      expiry,
 		Certificate: header.Certificate,

@@ -70,10 +70,11 @@ func (c *Cluster) UseKey(kind KeyKind) error {
 			return keys, nil
 		}
 		keyInUse := &pem.Block{Type: keys[1].Type, Bytes: keys[1].Bytes}
-		if retiredIDs, exists := keys[0].Headers[retiredHeader]; exists {
-			keyInUse.Headers = map[string]string{retiredHeader: retiredIDs}
+		var err error
+		if kind == KeyTicket {
+			keyInUse.Headers, err = getInheritedHeaders(keys)
 		}
-		return []*pem.Block{keyInUse, newSecondKey(keys[0].Type, keys[0].Bytes, rotationPrevious)}, nil
+		return []*pem.Block{keyInUse, newSecondKey(keys[0].Type, keys[0].Bytes, rotationPrevious)}, err
 	})
 }
 

@@ -169,6 +169,11 @@ func ExportMachine(path, machine, directory string) ([]Node, error) {
 	if err := cluster.removeForeignSecrets(secretsDirectory, nodes); err != nil {
 		return nil, err
 	}
+	if !cluster.isOperatorDirectory(secretsDirectory) {
+		if err := cluster.exportProofKey(secretsDirectory, nodes); err != nil {
+			return nil, err
+		}
+	}
 	for index := range nodes {
 		for _, name := range cluster.listSecretFiles(&nodes[index]) {
 			content, err := os.ReadFile(cluster.getSecretPath(name))

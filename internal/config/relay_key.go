@@ -24,6 +24,7 @@ func (c *Cluster) encodeRelayKeyFile() (content []byte, err error) {
 	}
 	for index, key := range sealer.EncodeKeys(false).Keys {
 		blocks[index].Bytes = key
+		delete(blocks[index].Headers, proofKeyHeader)
 		content = append(content, pem.EncodeToMemory(blocks[index])...)
 	}
 	return content, nil

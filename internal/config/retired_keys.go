@@ -43,7 +43,7 @@ func loadTicketSealer(path string) (*auth.TicketSealer, error) {
 	if err != nil {
 		return nil, err
 	}
-	sealer, err := auth.NewTicketSealer(getBlockContents(keys)...)
+	sealer, err := newTicketSealer(keys)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}

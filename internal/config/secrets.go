@@ -45,8 +45,9 @@ type Secrets struct {
 	Certificate tls.Certificate
 	// AuthorityCertificate is the first certificate of Authority, in DER.
 	AuthorityCertificate []byte
-	// Tickets is nil on a floor node.
-	Tickets *auth.TicketSealer
+	// Tickets is nil on a floor node, and floorProofKey on every other.
+	Tickets       *auth.TicketSealer
+	floorProofKey *auth.ProofKey
 	// TokenKeys verify the cluster's own tokens, and ForeignTokenKeys those of other signers. PublicCertificate is presented
 	// to browsers. Only a gateway has them.
 	TokenKeys, ForeignTokenKeys []crypto.PublicKey
@@ -103,9 +104,11 @@ func (c *Cluster) LoadSecrets(node *Node) (*Secrets, error) {
 
 	if node.Role != RoleFloor {
 		secrets.Tickets, err = loadTicketSealer(c.getSecretPath(ticketKeyFile))
-		if err != nil {
-			return nil, err
-		}
+	} else {
+		secrets.floorProofKey, err = c.LoadProofKey()
+	}
+	if err != nil {
+		return nil, err
 	}
 	if needsTicketSigningKey([]Node{*node}) && !secrets.Tickets.CanSign() {
 		return nil, fmt.Errorf("%s was exported for a machine without a gateway or core; export this machine again", ticketKeyFile)

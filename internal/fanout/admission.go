@@ -51,8 +51,9 @@ type admissionState struct {
 	confirmedAt timeline.Instant
 	// From completeSince to completeAt, the channel had those events on a path that no partition hid any from.
 	completeSince, completeAt timeline.Instant
-	// announcement is sent to cores at announceAt, if it is not empty.
+	// announcement is sent to cores at announceAt, if it is not empty, with the proofs of its sessions.
 	announcement         []byte
+	announcedProofs      []link.Proof
 	announceAt           timeline.Instant
 	cores, replacedCores link.Cores
 	id                   class.ID
@@ -150,6 +151,7 @@ func (s *Server) announceSession(now timeline.Instant, subscriber *Subscriber) {
 		r.announceAt = now.Add(announceDelay)
 	}
 	r.announcement = presence.AppendSession(r.announcement, presence.GetPerson(&subscriber.Identity), subscriber.Identity.Session)
+	r.announcedProofs = append(r.announcedProofs, subscriber.Identity.SessionProof)
 }
 
 // reviewAdmission does a person's periodic work, and reports whether the connection may stay open.
@@ -180,9 +182,9 @@ func (s *Server) updateAdmission(now timeline.Instant, channel *Channel) {
 	if len(r.announcement) > 0 && now >= r.announceAt {
 		for _, core := range r.cores {
 			if core != 0 {
-				s.Admission.Mesh.Send(link.Address{Node: core}, slices.Clone(r.announcement))
+				s.Admission.Mesh.Send(link.Address{Node: core}, link.AttachProofs(slices.Clone(r.announcement), r.announcedProofs))
 			}
 		}
-		r.announcement = nil
+		r.announcement, r.announcedProofs = nil, nil
 	}
 }

@@ -1,41 +1,128 @@
 package floor
 
 import (
+	"cmp"
 	"reflect"
 	"slices"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/attendance"
 	"zuhra.academy/classroom/internal/link"
 )
 
-// IsRelayMessage reports whether data is a message that a relay may send to a replica: a probe without watches, or a shard's batch
-// of students' requests and attendance reports. Staff's requests, stamps, epochs, files and the directory belong to other roles.
-func IsRelayMessage(data []byte) bool {
+// RelayFilter reduces one message of a relay to what a relay may send to a replica: a probe without watches, or a shard's batch of
+// students' requests and attendance reports. Staff's requests, stamps, epochs, files and the directory belong to other roles.
+type RelayFilter struct {
+	// Proofs has one element for each student's request and each start of a visit, in the order of the batch.
+	Proofs        link.ProofReader
+	VerifySession func(link.SessionClaim, link.Proof) bool
+}
+
+// authorBatch is a Batch with only the authors of its commands, which are much faster to decode than the requests.
+type authorBatch struct {
+	Batch
+	Commands []commandAuthor `cbor:"1,keyasint"`
+}
+
+// commandAuthor has the keys of Command.
+type commandAuthor struct {
+	Class   class.ID     `cbor:"1,keyasint"`
+	Role    link.Role    `cbor:"3,keyasint"`
+	User    class.UserID `cbor:"4,keyasint"`
+	Session uint64       `cbor:"6,keyasint"`
+}
+
+// FilterMessage returns data without the requests and visits that lack a valid proof, or nil if data belongs to another role. It keeps
+// the rest of a batch, because an honest relay cannot verify the proof in a ticket that a stolen one has sealed.
+func (f RelayFilter) FilterMessage(data []byte) []byte {
+	message, err := ParseMessage(data)
+	if err != nil || message.Kind != MessageForwarded {
+		return f.filterDirectMessage(data)
+	}
+	var envelope ForwardedMessage
+	if message.Group == DirectoryGroup || DecodeBody(message.Body, &envelope) != nil {
+		return nil
+	}
+	if envelope.Message = f.filterDirectMessage(envelope.Message); envelope.Message == nil {
+		return nil
+	}
+	return EncodeMessage(MessageForwarded, message.Group, &envelope)
+}
+
+func (f RelayFilter) filterDirectMessage(data []byte) []byte {
 	message, err := ParseMessage(data)
 	if err != nil || message.Group == DirectoryGroup {
-		return false
-	}
-	if message.Kind == MessageForwarded {
-		var envelope ForwardedMessage
-		if DecodeBody(message.Body, &envelope) != nil {
-			return false
-		}
-		// After an error, the kind is 0.
-		message, _ = ParseMessage(envelope.Message)
+		return nil
 	}
 	switch message.Kind {
 	case MessageProbe:
-		var probe Probe
-		return DecodeBody(message.Body, &probe) == nil && len(probe.Watches) == 0
-	case MessageProposal, MessagePacedProposal, MessageDeferredProposal:
-		var batch Batch
-		if DecodeBody(message.Body, &batch) != nil || slices.ContainsFunc(batch.Commands, exceedsRelayAuthority) {
-			return false
+		if probe := new(Probe); DecodeBody(message.Body, probe) == nil && len(probe.Watches) == 0 {
+			return data
 		}
-		batch.Commands, batch.LogEpoch = nil, 0
-		return reflect.ValueOf(batch).IsZero()
+	case MessageProposal, MessagePacedProposal, MessageDeferredProposal:
+		var authors authorBatch
+		err := DecodeBody(message.Body, &authors)
+		if authors.LogEpoch = 0; err != nil || !reflect.ValueOf(&authors.Batch).Elem().IsZero() {
+			return nil
+		}
+		if f.hasOnlyProvenStudents(authors.Commands) {
+			return data
+		}
+		return f.filterCommands(data, message)
 	}
-	return false
+	return nil
+}
+
+func (f RelayFilter) hasOnlyProvenStudents(authors []commandAuthor) bool {
+	return !slices.ContainsFunc(authors, func(author commandAuthor) bool {
+		return author.Role != link.RoleStudent || !f.verifyNextProof(author.Class, author.User, author.Session)
+	})
+}
+
+func (f *RelayFilter) verifyNextProof(id class.ID, student class.UserID, session uint64) bool {
+	return f.VerifySession(link.SessionClaim{Class: id, Role: link.RoleStudent, User: student, Session: session}, f.Proofs.ReadProof())
+}
+
+// filterCommands is FilterMessage for the proposal data, which has been parsed as message.
+func (f *RelayFilter) filterCommands(data []byte, message Message) []byte {
+	var batch Batch
+	if DecodeBody(message.Body, &batch) != nil || slices.ContainsFunc(batch.Commands, exceedsRelayAuthority) {
+		return nil
+	}
+	kept, hasChanged := batch.Commands[:0], false
+	for _, command := range batch.Commands {
+		switch {
+		case command.Role == link.RoleNode:
+			kept, hasChanged = append(kept, command), f.filterVisits(command.Class, command.Visits) || hasChanged
+		case f.verifyNextProof(command.Class, command.User, command.Session):
+			kept = append(kept, command)
+		default:
+			hasChanged = true
+		}
+	}
+	switch batch.Commands = kept; {
+	case !hasChanged:
+		return data
+	case len(kept) == 0:
+		return nil
+	default:
+		return EncodeMessage(message.Kind, message.Group, &batch)
+	}
+}
+
+// filterVisits replaces the visits without a valid proof by a gap, so that the attendance is shown as incomplete.
+func (f *RelayFilter) filterVisits(id class.ID, report *attendance.VisitReport) (hasChanged bool) {
+	kept := report.Changes[:0]
+	for _, change := range report.Changes {
+		if change.IsEnd || f.verifyNextProof(id, change.User, change.Session) {
+			kept = append(kept, change)
+			continue
+		}
+		gap := &report.Gap
+		gap.Start, gap.End, hasChanged = min(cmp.Or(gap.Start, change.Time), change.Time), max(gap.End, report.Through), true
+	}
+	report.Changes = kept
+	return hasChanged
 }
 
 // exceedsRelayAuthority reports whether command is neither a student's request nor an attendance report that is marked as a relay's.

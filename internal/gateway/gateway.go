@@ -284,7 +284,7 @@ func (g *Gateway) AdmitPerson(ctx context.Context, claims auth.Claims, request a
 	if request.IsProxied {
 		api.SetProxy(reply, g.config.Self.ID, g.findMediaAddress)
 	}
-	reply.Ticket, err = g.config.Tickets.Seal(auth.Ticket{
+	reply.Ticket, err = g.config.Tickets.IssueTicket(auth.Ticket{
 		Identity:    reply.GetIdentity(),
 		Expiry:      time.Now().Add(auth.TicketLifetime),
 		Certificate: request.Fingerprint.GetPrefix(),

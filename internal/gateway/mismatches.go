@@ -52,6 +52,7 @@ func findAllMismatches(nodes []api.NodeStatus) []map[string]string {
 	mismatches := []map[string]string{
 		findMismatches(nodes, "version", func(r *status.Report) string { return r.Version }),
 		findMismatches(nodes, "ticket keys", func(r *status.Report) string { return r.TicketKeys }),
+		findMismatches(nodes, "proof key", func(r *status.Report) string { return r.ProofKey }),
 		findMismatches(nodes, "token keys", func(r *status.Report) string { return r.TokenKeys }),
 	}
 	for _, name := range listSettingNames(nodes) {

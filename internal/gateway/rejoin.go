@@ -25,6 +25,10 @@ func (g *Gateway) openRejoinTicket(sealed string, claims *auth.Claims) *link.Ide
 		ticket.Identity.User != user || ticket.Identity.Role != claims.Role.GetLinkRole() {
 		return nil
 	}
+	claim := ticket.Identity.GetSessionClaim()
+	if claim.User = claims.User; !g.config.Tickets.GetProofKey().VerifySession(claim, ticket.Identity.SessionProof) {
+		return nil
+	}
 	return &ticket.Identity
 }
 

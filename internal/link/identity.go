@@ -6,10 +6,10 @@ import (
 	"zuhra.academy/classroom/internal/primitive"
 )
 
-// MaxTicketPersonSize is the room for a user ID and a name in a ticket, which is an ICE username.
-const MaxTicketPersonSize = 111
+// MaxTicketPersonSize is the room for a user ID and a name in a student's ticket, which is an ICE username.
+const MaxTicketPersonSize = 95
 
-// TicketSignatureSize is the part of MaxTicketPersonSize that an Ed25519 signature takes, in a ticket that has one.
+// TicketSignatureSize is that of the Ed25519 signature that staff's tickets have instead of Identity.CertificateProof.
 const TicketSignatureSize = 64
 
 // IsStaff reports whether r is a role for which no relay can vouch. Its tickets have a signature that a relay can verify but not
@@ -20,7 +20,7 @@ func (r Role) IsStaff() bool { return r != RoleStudent && r != RoleNode }
 func (i *Identity) FitsTicket() bool {
 	size := len(i.User) + len(i.Name)
 	if i.Role.IsStaff() {
-		size += TicketSignatureSize
+		size += TicketSignatureSize - ProofSize
 	}
 	return size <= MaxTicketPersonSize
 }

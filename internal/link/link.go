@@ -98,6 +98,9 @@ type Identity struct {
 	Session uint64
 	// Certificate is the start of the fingerprint to which the ticket is bound. A renewed ticket keeps it.
 	Certificate [16]byte
+	// SessionProof shows a core or a floor node that a relay has opened this session's ticket. CertificateProof is set only for a student,
+	// and binds the session to Certificate. A renewed ticket keeps both.
+	SessionProof, CertificateProof Proof
 	// KeyGeneration is no part of the ticket. It is that of the node which opened it, and changes when that node's key is replaced.
 	KeyGeneration uint32
 	// NeedsRenewal is set by that node if it seals with another key than the ticket's.

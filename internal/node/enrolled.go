@@ -130,6 +130,7 @@ func (p *process) waitForMembership(stop, ctx context.Context) error {
 			p.storeSettings(fileSettings{}, false)
 		case sealer := <-p.sync.ticketKeys:
 			p.secrets.Tickets = sealer
+			p.proofKey.Store(sealer.GetProofKey())
 			p.enrolled.ticketKeyDigest.Store(sealer.GetKeyDigest())
 		case <-stop.Done():
 			return stop.Err()

@@ -224,6 +224,9 @@ func (p *process) openTicket(sealed string) (transport.Admission, error) {
 	if err != nil {
 		return transport.Admission{}, err
 	}
+	if key := p.proofKey.Load(); key != nil && !key.VerifyTicket(&ticket) {
+		return transport.Admission{}, auth.ErrTicketInvalid
+	}
 	if err := p.checkTicketNodes(&ticket.Identity); err != nil {
 		return transport.Admission{}, err
 	}

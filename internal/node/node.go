@@ -66,6 +66,8 @@ type process struct {
 	cacheChanges chan struct{}
 	cachePath    string
 
+	// proofKey is nil on a node without the whole ticket key, except on a floor node.
+	proofKey atomic.Pointer[auth.ProofKey]
 	// settings, tokens and the keys of secrets.Tickets follow reloads. handleReload, if set, is called after each change of settings.
 	settings        atomic.Pointer[settings]
 	tokens          auth.TokenVerifier
@@ -114,13 +116,14 @@ func (p *process) runProcess(
 	self := p.self
 	p.configureScheduling()
 	p.members, p.cacheChanges = enrolment.NewFollower(&cache.Roster), make(chan struct{}, 1)
+	p.proofKey.Store(p.secrets.GetProofKey())
 	p.sync.ticketKeys, p.sync.movePlans = make(chan *auth.TicketSealer, 1), make(chan []link.NodeID, 1)
 	p.settings.Store(p.mergeSettings(files))
 	meshConfig := mesh.Config{
 		ListenAddress: self.GetControlListenAddress(),
 		Peers:         p.settings.Load().getPeers(),
 		VerifyMember:  p.verifyMember,
-		IsPermitted:   p.isMessagePermitted,
+		FilterMessage: p.filterMessage,
 		Authority:     p.secrets.Authority,
 		Certificate:   p.secrets.Certificate,
 		Logger:        p.logger,

@@ -10,6 +10,7 @@ import (
 
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/config"
+	"zuhra.academy/classroom/internal/fanout/presence"
 	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/placement"
@@ -59,20 +60,41 @@ func (p *process) verifyMember(id link.NodeID, certificate *x509.Certificate) er
 	return nil
 }
 
-// isMessagePermitted keeps a relay, whose machine is the likeliest to be stolen, from sending the messages of another role.
-func (p *process) isMessagePermitted(from link.NodeID, port uint8, message []byte) bool {
+// filterMessage implements mesh.Config.FilterMessage. It keeps a relay, whose machine is the likeliest to be stolen, from sending the
+// messages of another role, and from naming a person whose ticket it has not opened.
+func (p *process) filterMessage(from link.NodeID, port uint8, message []byte) []byte {
+	var proofs link.ProofReader
+	isWorkerPort := port < membershipPort
+	if isWorkerPort && (p.self.Role == config.RoleFloor || p.self.Role == config.RoleCore) {
+		message, proofs = link.DetachProofs(message)
+	}
 	switch sender := p.settings.Load().nodes[from]; {
-	case sender == nil || sender.Role != config.RoleRelay:
-		return sender != nil
+	case sender == nil:
+		return nil
+	case sender.Role != config.RoleRelay:
+		return message
+	case p.self.Role == config.RoleCore && presence.IsMessage(message):
+		return presence.FilterAnnouncement(message, func(claim link.SessionClaim) bool {
+			return p.proofKey.Load().VerifySession(claim, proofs.ReadProof())
+		})
+	case p.self.Role == config.RoleFloor:
+		return floor.RelayFilter{Proofs: proofs, VerifySession: p.proofKey.Load().VerifySession}.FilterMessage(message)
+	case p.isRelayMessagePermitted(from, port, message):
+		return message
+	default:
+		return nil
+	}
+}
+
+func (p *process) isRelayMessagePermitted(from link.NodeID, port uint8, message []byte) bool {
+	switch {
 	case p.self.Role == config.RoleGateway && port == loadReportPort:
 		reports, err := placement.DecodeReports(message)
 		return err == nil && len(reports) == 1 && reports[0].Relay == from
 	case p.self.Role == config.RoleGateway:
 		return port == membershipPort || port == reportPort
-	case p.self.Role == config.RoleFloor:
-		return floor.IsRelayMessage(message)
 	default:
-		return p.self.Role != config.RoleRecorder && !reroute.IsChangeMessage(message)
+		return p.self.Role != config.RoleRecorder && !reroute.IsChangeMessage(message) && !presence.IsMessage(message)
 	}
 }
 

@@ -200,7 +200,7 @@ func (p *process) fillReport(ctx context.Context, started role, query status.Que
 	report.HasFailedReload, report.Settings = p.hasFailedReload.Load(), p.settings.Load().file.GetSettings(p.self.Role)
 	report.TokenKeys, report.ExpiryUnixSeconds = p.settings.Load().tokenKeyDigest, p.getCluster().GetExpiryUnixSeconds(time.Now())
 	report.CredentialProblems = p.findCredentialProblems(time.Now())
-	report.TicketKeys = p.secrets.GetTicketKeyIDs()
+	report.TicketKeys, report.ProofKey = p.secrets.GetTicketKeyIDs(), p.proofKey.Load().GetDigest()
 	if started.inspect == nil {
 		return nil
 	}

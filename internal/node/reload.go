@@ -103,7 +103,7 @@ func (p *process) applyCluster(ctx context.Context, cluster *config.Cluster) err
 		p.tokens.SetKeys(secrets.TokenKeys...)
 		p.tokens.SetForeignKeys(secrets.ForeignTokenKeys...)
 	}
-	if secrets.Tickets != nil {
+	if p.proofKey.Store(secrets.GetProofKey()); secrets.Tickets != nil {
 		p.adoptTicketKeys(secrets.Tickets)
 	}
 	p.storeSettings(newFileSettings(cluster, secrets, p.settings.Load().listedRoles), true)

@@ -132,7 +132,10 @@ func TestRelayCannotActInAnotherRole(t *testing.T) {
 		"session clock":  {config.RoleGateway, sessionClockPort, []byte{1}, false},
 	} {
 		p := newTestProcess(c.receiver, roster)
-		if p.isMessagePermitted(relayID, c.port, c.message) != c.isPermitted || !p.isMessagePermitted(coreID, c.port, c.message) {
+		if p.proofKey.Store(wholeKeys.GetProofKey()); c.receiver == config.RoleFloor {
+			c.message = link.AttachProofs(c.message, []link.Proof{p.proofKey.Load().ProveSession(link.SessionClaim{Role: link.RoleStudent})})
+		}
+		if (p.filterMessage(relayID, c.port, c.message) != nil) != c.isPermitted || p.filterMessage(coreID, c.port, c.message) == nil {
 			t.Errorf("%s: expected the permission %t for a relay, and true for a core", name, c.isPermitted)
 		}
 	}

@@ -18,5 +18,6 @@ func (p *process) adoptTicketKeys(next *auth.TicketSealer) {
 		defer p.keyGeneration.Add(1)
 		time.AfterFunc(revocationDelay, func() { p.minKeyGeneration.Store(generation) })
 	}
+	p.proofKey.Store(next.GetProofKey())
 	p.secrets.Tickets.AdoptKeys(next)
 }

@@ -158,6 +158,8 @@ type Report struct {
 	Settings   map[string]string `json:"settings"`
 	TicketKeys string            `json:"ticket_keys,omitempty"`
 	TokenKeys  string            `json:"token_keys,omitempty"`
+	// ProofKey is a digest of the key of link.Proof, if the node has it.
+	ProofKey string `json:"proof_key,omitempty"`
 	// ExpiryUnixSeconds is retention_days before the node's clock, or 0 if the node keeps every class.
 	ExpiryUnixSeconds uint32 `json:"expiry_unix_seconds,omitempty"`
 

@@ -67,6 +67,19 @@ func ReadSessions(message []byte, visit func(person Person, session uint64)) boo
 	return true
 }
 
+// IsMessage reports whether message belongs to this package.
+func IsMessage(message []byte) bool { return len(message) > 0 && message[0] == marker }
+
+// FilterAnnouncement calls isProven for each session of message in order, and returns a message with those that pass, or nil.
+func FilterAnnouncement(message []byte, isProven func(link.SessionClaim) bool) (filtered []byte) {
+	ReadSessions(message, func(person Person, session uint64) {
+		if isProven(link.SessionClaim{Class: person.Class, Role: person.Role, User: person.User, Session: session}) {
+			filtered = AppendSession(filtered, person, session)
+		}
+	})
+	return filtered
+}
+
 // record is a person's newest session and the workers that last announced it, the latest first.
 type record struct {
 	session uint64

@@ -107,6 +107,14 @@ func (c *Client) HasLostQuorum(now timeline.Instant, route link.ClassRoute) bool
 	return int(route.Shard) < len(c.shards) && c.shards[route.Shard].tracker.hasLostQuorum(now)
 }
 
+// MeasureQuorumLoss returns the time since the shard of a watched class last had a quorum.
+func (c *Client) MeasureQuorumLoss(now timeline.Instant, route link.ClassRoute) time.Duration {
+	if int(route.Shard) >= len(c.shards) {
+		return 0
+	}
+	return c.shards[route.Shard].tracker.measureQuorumLoss(now)
+}
+
 // Submit forwards a request that arrived on the connection origin, and takes ownership of its points.
 // It retries until floor control answers, or until the author stops repeating the request. A node's
 // own requests have RoleNode and origin 0. A refusal or a cached answer reaches the Sink at once.
@@ -149,7 +157,8 @@ func (c *Client) Submit(now timeline.Instant, origin link.ConnID, author *link.I
 	case len(shard.calls) >= maxCallCount:
 		c.stats.OverflowRequests++
 	default:
-		shard.startCall(now, origin, command).logEpoch = author.Class.LogEpoch
+		started := shard.startCall(now, origin, command)
+		started.logEpoch, started.proof = author.Class.LogEpoch, author.SessionProof
 	}
 }
 

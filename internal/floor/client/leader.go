@@ -101,7 +101,15 @@ func (t *leaderTracker) hasQuorum(now timeline.Instant) bool { return now < t.qu
 
 // hasLostQuorum reports whether probes have found no quorum for longer than an election takes.
 func (t *leaderTracker) hasLostQuorum(now timeline.Instant) bool {
-	return t.isActive && now.Sub(max(t.activeSince, t.quorumAt)) > time.Second
+	return t.measureQuorumLoss(now) > time.Second
+}
+
+// measureQuorumLoss returns the time for which probes have found no quorum.
+func (t *leaderTracker) measureQuorumLoss(now timeline.Instant) time.Duration {
+	if !t.isActive {
+		return 0
+	}
+	return now.Sub(max(t.activeSince, t.quorumAt))
 }
 
 // requestProbe makes a probe due, for an owner that needs a reply before the next periodic one.
@@ -159,18 +167,18 @@ func (t *leaderTracker) sendProbe(now timeline.Instant, getWatches func() []floo
 }
 
 // sendMessage sends to the leader, through forwarder unless that is 0.
-func (t *leaderTracker) sendMessage(forwarder link.NodeID, message []byte) {
+func (t *leaderTracker) sendMessage(forwarder link.NodeID, message []byte, proofs ...link.Proof) {
 	if forwarder == 0 {
-		t.mesh.Send(link.Address{Node: t.leader}, message)
+		t.mesh.Send(link.Address{Node: t.leader}, link.AttachProofs(message, proofs))
 	} else {
 		envelope := floor.ForwardedMessage{Message: message}
-		t.mesh.Send(link.Address{Node: forwarder}, floor.EncodeMessage(floor.MessageForwarded, t.group, &envelope))
+		t.mesh.Send(link.Address{Node: forwarder}, link.AttachProofs(floor.EncodeMessage(floor.MessageForwarded, t.group, &envelope), proofs))
 	}
 }
 
 // sendProposal requires a known leader. One that has been silent, as in an idle period, may have been replaced. A small, urgent
 // proposal then goes to every replica, so that it need not wait for leaderTimeout and a search. Followers discard it.
-func (t *leaderTracker) sendProposal(now timeline.Instant, kind floor.MessageKind, body any) {
+func (t *leaderTracker) sendProposal(now timeline.Instant, kind floor.MessageKind, body any, proofs ...link.Proof) {
 	if batch, isBatch := body.(*floor.Batch); isBatch {
 		batch.LogEpoch = t.getLogEpoch()
 	}
@@ -178,11 +186,11 @@ func (t *leaderTracker) sendProposal(now timeline.Instant, kind floor.MessageKin
 	if now.Sub(t.quorumAt) > leaderTimeout && len(message) <= maxBroadcastSize && kind != floor.MessageDeferredProposal {
 		for _, replica := range t.replicas {
 			if replica != t.leader {
-				t.mesh.Send(link.Address{Node: replica}, slices.Clone(message))
+				t.mesh.Send(link.Address{Node: replica}, link.AttachProofs(slices.Clone(message), proofs))
 			}
 		}
 	}
-	t.sendMessage(t.forwarder, message)
+	t.sendMessage(t.forwarder, message, proofs...)
 }
 
 func decodeReply(data []byte) (floor.Group, *floor.Reply, bool) {

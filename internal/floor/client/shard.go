@@ -46,6 +46,9 @@ const (
 type call struct {
 	command floor.Command
 	origin  link.ConnID
+	// proof is that of a person's session, and visitProofs are those of the visits that command starts.
+	proof       link.Proof
+	visitProofs []link.Proof
 	// logEpoch is that of the author's route.
 	logEpoch link.LogEpoch
 	// kind is the least urgent kind of message in which the command may travel.
@@ -74,6 +77,8 @@ type classRate struct {
 type outgoingBatch struct {
 	floor.Batch
 	kind floor.MessageKind
+	// proofs is as floor.RelayFilter.Proofs.
+	proofs []link.Proof
 }
 
 // shardClient is a Client's traffic with one shard.
@@ -93,8 +98,9 @@ type shardClient struct {
 	queueDeadline timeline.Instant
 	classRates    map[class.ID]classRate
 
-	// commandBuffer is empty between batches.
+	// commandBuffer and proofBuffer are empty between batches.
 	commandBuffer []floor.Command
+	proofBuffer   []link.Proof
 
 	retained retainedAnswers
 
@@ -321,7 +327,7 @@ func (s *shardClient) sendBatches(now timeline.Instant) timeline.Instant {
 	}
 	// Visits, which are large and not urgent, follow in a batch of their own.
 	batch, visits := outgoingBatch{kind: floor.MessageDeferredProposal}, outgoingBatch{kind: floor.MessageDeferredProposal}
-	batch.Commands, batch.Stamps = s.commandBuffer, stamps
+	batch.Commands, batch.proofs, batch.Stamps = s.commandBuffer, s.proofBuffer, stamps
 	if len(stamps) > 0 {
 		batch.kind = floor.MessageProposal
 	}
@@ -346,6 +352,9 @@ func (s *shardClient) sendBatches(now timeline.Instant) timeline.Instant {
 				target = &visits
 			}
 			target.Commands, target.kind = append(target.Commands, queued.command), min(target.kind, queued.kind)
+			if target.proofs = append(target.proofs, queued.visitProofs...); queued.command.Role == link.RoleStudent {
+				target.proofs = append(target.proofs, queued.proof)
+			}
 			if len(target.Commands) == maxBatchCommandCount {
 				s.sendBatch(now, target)
 			}
@@ -359,13 +368,14 @@ func (s *shardClient) sendBatches(now timeline.Instant) timeline.Instant {
 	if len(visits.Commands) > 0 {
 		s.sendBatch(now, &visits)
 	}
-	s.commandBuffer = batch.Commands
+	s.commandBuffer, s.proofBuffer = batch.Commands, batch.proofs
 	return timeline.Never
 }
 
 // sendBatch sends and empties batch.
 func (s *shardClient) sendBatch(now timeline.Instant, batch *outgoingBatch) {
-	s.tracker.sendProposal(now, batch.kind, &batch.Batch)
+	s.tracker.sendProposal(now, batch.kind, &batch.Batch, batch.proofs...)
+	batch.proofs = batch.proofs[:0]
 	s.client.stats.SentBatches++
 	s.client.stats.SentCommands += uint64(len(batch.Commands))
 	s.nextBatch = now.Add(handBatchInterval)

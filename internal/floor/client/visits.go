@@ -45,7 +45,9 @@ type visitRecorder struct {
 	id       uint64
 	sequence uint32
 	// changes have local times, because a new relay can learn the class clock after its first viewers.
-	changes   []attendance.VisitChange
+	changes []attendance.VisitChange
+	// proofs has an element for each of changes that starts a visit.
+	proofs    []link.Proof
 	openCount int
 	// unanswered is the last report, or nil if the recorder has been idle since.
 	unanswered          *call
@@ -86,6 +88,7 @@ func (c *Client) StartVisit(now timeline.Instant, conn link.ConnID, student *lin
 		return false
 	}
 	recorder.openCount++
+	recorder.proofs = append(recorder.proofs, student.SessionProof)
 	c.visits.addChange(now, recorder, attendance.VisitChange{
 		Visit: uint64(conn), User: student.User, Time: timeline.ClassTime(now), Name: student.Name, Session: student.Session,
 	})
@@ -252,7 +255,11 @@ func (r *visitRecorder) sendReport(now timeline.Instant, shard *shardClient) {
 	count := min(len(r.changes), maxReportedChangeCount)
 	report := &attendance.VisitReport{Changes: r.changes[:count:count], Through: r.clock.GetClassTime(now), CountsLiveOnly: true}
 	report.IsWHEP, report.IsRelay = shard.client.visits.isWHEP, shard.client.visits.isRelay
+	startCount := 0
 	for i := range report.Changes {
+		if !report.Changes[i].IsEnd {
+			startCount++
+		}
 		report.Changes[i].Time = r.clock.GetClassTime(timeline.Instant(report.Changes[i].Time))
 	}
 	for _, period := range r.periods {
@@ -287,6 +294,6 @@ func (r *visitRecorder) sendReport(now timeline.Instant, shard *shardClient) {
 	command := floor.NewCommand(&link.Identity{Class: r.route, Role: link.RoleNode},
 		&class.Request{Kind: class.RequestRecordAttendance, Sequence: r.sequence})
 	command.Session, command.Visits = r.id, report
-	shard.startCall(now, 0, command)
+	shard.startCall(now, 0, command).visitProofs, r.proofs = r.proofs[:startCount], r.proofs[startCount:]
 	r.unanswered = shard.calls[command.GetKey()]
 }

@@ -32,6 +32,10 @@ func (c *cluster) addClass(ctx context.Context, name string, studentCount int, m
 	if err != nil {
 		return link.ClassRoute{}, fmt.Errorf("create class %s: %w", name, err)
 	}
+	proofKey, err := c.Config.LoadProofKey()
+	if err != nil {
+		return link.ClassRoute{}, err
+	}
 	route, clock, now := created.GetRoute(), &timeline.Clock{}, udp.Now()
 	classTime := timeline.ClassOrigin.Add(time.Since(time.Unix(int64(route.StartUnixSeconds), 0)))
 	clock.Adjust(now, timeline.Instant(classTime).Sub(now))
@@ -45,6 +49,7 @@ func (c *cluster) addClass(ctx context.Context, name string, studentCount int, m
 				},
 				conn: link.ConnID(len(w.students) + 1), clock: ownClock, choice: class.Choice(1 + c.random.IntN(optionCount)),
 			}
+			added.identity.SessionProof = proofKey.ProveSession(added.identity.GetSessionClaim())
 			w.students, members[index] = append(w.students, added), append(members[index], added)
 		}
 		w.mutex.Unlock()

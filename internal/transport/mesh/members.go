@@ -27,8 +27,10 @@ func (m *Mesh) verifyChain(chain []*x509.Certificate, expectedName string) error
 
 // deliverMessage returns false if it dropped the message.
 func (m *Mesh) deliverMessage(from link.Address, port uint8, message []byte) bool {
-	if m.config.IsPermitted != nil && !m.config.IsPermitted(from.Node, port, message) {
-		return false
+	if m.config.FilterMessage != nil {
+		if message = m.config.FilterMessage(from.Node, port, message); len(message) == 0 {
+			return false
+		}
 	}
 	if handler := m.portHandlers[port]; handler != nil {
 		return handler(from, port, message)

@@ -82,9 +82,9 @@ type Config struct {
 	VerifyMember func(node link.NodeID, certificate *x509.Certificate) error
 	// GetCertificate, if set, replaces Certificate for each handshake.
 	GetCertificate func() *tls.Certificate
-	// IsPermitted, if set, decides whether a received message reaches its Handler.
-	IsPermitted func(from link.NodeID, port uint8, message []byte) bool
-	Logger      *slog.Logger
+	// FilterMessage, if set, returns what the Handler gets of a received message, or nil to drop it.
+	FilterMessage func(from link.NodeID, port uint8, message []byte) []byte
+	Logger        *slog.Logger
 	// IdleTimeout closes a connection without messages. 0 selects 90 s.
 	IdleTimeout time.Duration
 }

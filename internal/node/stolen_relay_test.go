@@ -1,0 +1,115 @@
+package node
+
+import (
+	"bytes"
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/config"
+	"zuhra.academy/classroom/internal/fanout/presence"
+	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/link"
+)
+
+const stolenRelayID = 1
+
+var (
+	wholeKeys, _ = auth.NewTicketSealer(make([]byte, auth.TicketKeySize))
+	relayKeys, _ = new(wholeKeys.EncodeKeys(false)).NewSealer()
+)
+
+// newKeyedProcess returns a node that has the keys of role, in a cluster with the relay stolenRelayID.
+func newKeyedProcess(role config.Role) *process {
+	p := newTestProcess(role, newTestRoster(newTestNode(stolenRelayID, config.RoleRelay, 1)))
+	if p.secrets = (&config.Secrets{Tickets: wholeKeys}); role == config.RoleRelay {
+		p.secrets.Tickets = relayKeys
+	}
+	p.proofKey.Store(p.secrets.GetProofKey())
+	return p
+}
+
+// presentTicket returns what a relay learns from the ticket of a student with the display name name.
+func presentTicket(t *testing.T, name string) auth.Ticket {
+	sealed, issueErr := wholeKeys.IssueTicket(auth.Ticket{
+		Identity: link.Identity{Class: link.ClassRoute{ID: 7}, Role: link.RoleStudent, User: "amina", Name: name, Session: 5},
+		Expiry:   time.Now().Add(time.Hour), Certificate: auth.FingerprintPrefix{1},
+	})
+	ticket, openErr := relayKeys.Open(sealed, time.Now())
+	if err := errors.Join(issueErr, openErr); err != nil {
+		t.Fatal(err)
+	}
+	ticket.Identity.User, ticket.Identity.Name, ticket.Identity.IsDigest = "amina", name, false
+	return ticket
+}
+
+var sessionForgeries = map[string]func(*auth.Ticket){
+	"unchanged":     func(*auth.Ticket) {},
+	"other user":    func(ticket *auth.Ticket) { ticket.Identity.User = "bilal" },
+	"other class":   func(ticket *auth.Ticket) { ticket.Identity.Class.ID++ },
+	"newer session": func(ticket *auth.Ticket) { ticket.Identity.Session++ },
+}
+
+func TestRelayCanRenewAStudentsTicketButNotForgeOneForACore(t *testing.T) {
+	checkForgery := func(name string, forgeTicket func(*auth.Ticket)) {
+		for _, displayName := range []string{"Amina", strings.Repeat("n", link.MaxTicketPersonSize)} {
+			ticket := presentTicket(t, displayName)
+			forgeTicket(&ticket)
+			sealed, err := relayKeys.Seal(ticket)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if _, err := newKeyedProcess(config.RoleCore).openTicket(sealed); (err == nil) != (name == "unchanged") {
+				t.Errorf("%s, with a name of %d bytes: openTicket returned %v", name, len(displayName), err)
+			}
+		}
+	}
+	for name, forgeTicket := range sessionForgeries {
+		checkForgery(name, forgeTicket)
+	}
+	checkForgery("other certificate", func(ticket *auth.Ticket) { ticket.Certificate[0]++ })
+	checkForgery("other name", func(ticket *auth.Ticket) { ticket.Identity.Name += "x" })
+	checkForgery("proxied", func(ticket *auth.Ticket) { ticket.Identity.Node = stolenRelayID })
+	if _, err := relayKeys.IssueTicket(presentTicket(t, "Amina")); !errors.Is(err, auth.ErrRelayKey) {
+		t.Errorf("IssueTicket returned %v, expected ErrRelayKey", err)
+	}
+}
+
+func TestRelayActsOnlyForSessionsWhoseTicketsItHasOpened(t *testing.T) {
+	for name, forgeTicket := range sessionForgeries {
+		ticket := presentTicket(t, "Amina")
+		forgeTicket(&ticket)
+		command := floor.NewCommand(&ticket.Identity, &class.Request{Kind: class.RequestRaiseHand})
+		announcement := presence.AppendSession(nil, presence.GetPerson(&ticket.Identity), ticket.Identity.Session)
+		for role, message := range map[config.Role][]byte{
+			config.RoleFloor: floor.EncodeMessage(floor.MessageProposal, 0, &floor.Batch{Commands: []floor.Command{command}}),
+			config.RoleCore:  announcement,
+		} {
+			data := link.AttachProofs(message, []link.Proof{ticket.Identity.SessionProof})
+			if name != "unchanged" {
+				message = nil
+			}
+			if filtered := newKeyedProcess(role).filterMessage(stolenRelayID, 0, data); !bytes.Equal(filtered, message) {
+				t.Errorf("%s: the %s node gets %x, expected %x", name, role, filtered, message)
+			}
+		}
+		if newKeyedProcess(config.RoleRelay).filterMessage(stolenRelayID, 0, announcement) != nil {
+			t.Errorf("%s: a relay takes a list of newest sessions from another relay", name)
+		}
+	}
+}
+
+func TestRelayVerifiesACoresStatementButCannotSignOne(t *testing.T) {
+	message := []byte("mutes")
+	signature := wholeKeys.SignStatement(message)
+	if status := relayKeys.VerifyStatement(message, signature); status != link.SignatureCurrent {
+		t.Errorf("a core's signature has the status %d, expected SignatureCurrent", status)
+	}
+	if relayKeys.VerifyStatement([]byte("start"), signature) != link.SignatureInvalid ||
+		wholeKeys.VerifyStatement(message, relayKeys.SignStatement(message)) != link.SignatureInvalid {
+		t.Error("expected SignatureInvalid for another message, and for a relay's signature")
+	}
+}
