@@ -76,7 +76,7 @@ func (h *hostedClass) HandleStampingState(now timeline.Instant, sender *link.Ide
 		})
 	}
 	// Rule 8: the holder seals the epoch for the claiming session. A peer passes the claim on, because the holder may be a core.
-	if claim := state.Claim; (claim.Time != 0 || sender.Role == link.RoleNode) && claim.Index >= h.getEpoch() && h.isCutOffFromQuorum(now) {
+	if claim := state.Claim; (claim.Time != 0 || sender.Role == link.RoleNode) && claim.Index >= h.getEpoch() && h.mayRequestSeal(now) {
 		s.Claim.Index = claim.Index
 	}
 	limit := h.upstream.Clock.GetClassTime(now).Add(timeline.StepThreshold)
