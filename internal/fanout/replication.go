@@ -76,13 +76,14 @@ type replication struct {
 	// sets, and renewalCount the last stream.Upstream.RenewalCount.
 	publishedMutes                            class.Mutes
 	mutesVersion, signedVersion, renewalCount uint32
-	renewAt                                   timeline.Instant
+	// renewAt is Never until the node's keys may have changed.
+	renewAt timeline.Instant
 }
 
 // ReplicateState makes the channel exchange the mutes and attestations of upstream with its subscribers. The owner calls
 // it before it adds any.
 func (c *Channel) ReplicateState(upstream *stream.Upstream, signer Signer) {
-	c.replication, c.Attestations = replication{Signer: signer, upstream: upstream}, &upstream.Attestations
+	c.replication, c.Attestations = replication{Signer: signer, upstream: upstream, renewAt: timeline.Never}, &upstream.Attestations
 	upstream.Verifier = signer
 }
 
@@ -196,5 +197,7 @@ func (s *Subscriber) mergeAttestation(now timeline.Instant, attestation *wire.At
 		c.SignAttestation(*attestation)
 	case c.replication.VerifyAttestation(attestation) != link.SignatureInvalid:
 		c.replication.upstream.AddAttestation(*attestation)
+		// The child's signature may be that of the previous key.
+		c.SignAttestation(*attestation)
 	}
 }

@@ -43,7 +43,8 @@ func (f RelayFilter) FilterMessage(data []byte) []byte {
 	if message.Group == DirectoryGroup || DecodeBody(message.Body, &envelope) != nil {
 		return nil
 	}
-	if envelope.Message = f.filterDirectMessage(envelope.Message); envelope.Message == nil {
+	envelope.Message = f.filterDirectMessage(envelope.Message)
+	if envelope.Message == nil {
 		return nil
 	}
 	return EncodeMessage(MessageForwarded, message.Group, &envelope)
@@ -62,7 +63,8 @@ func (f RelayFilter) filterDirectMessage(data []byte) []byte {
 	case MessageProposal, MessagePacedProposal, MessageDeferredProposal:
 		var authors authorBatch
 		err := DecodeBody(message.Body, &authors)
-		if authors.LogEpoch = 0; err != nil || !reflect.ValueOf(&authors.Batch).Elem().IsZero() {
+		authors.LogEpoch = 0
+		if err != nil || !reflect.ValueOf(&authors.Batch).Elem().IsZero() {
 			return nil
 		}
 		if f.hasOnlyProvenStudents(authors.Commands) {
@@ -100,7 +102,8 @@ func (f *RelayFilter) filterCommands(data []byte, message Message) []byte {
 			hasChanged = true
 		}
 	}
-	switch batch.Commands = kept; {
+	batch.Commands = kept
+	switch {
 	case !hasChanged:
 		return data
 	case len(kept) == 0:

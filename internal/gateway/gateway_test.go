@@ -147,7 +147,11 @@ func TestJoinReturnsTicketAndNodes(t *testing.T) {
 	for region, expected := range map[string]string{"": "north", "south": "south"} {
 		reply := requireValue(f.joinAs(t.Context(), "physics", auth.RoleStudent, region))
 		ticket := requireValue(f.config.Tickets.Open(reply.Ticket, time.Now().Add(2*time.Hour)))
-		identity := ticket.Identity
+		identity, proofKey := ticket.Identity, f.config.Tickets.GetProofKey()
+		if !proofKey.VerifyTicket(&ticket) || !proofKey.VerifySession(identity.GetSessionClaim(), identity.SessionProof) {
+			t.Errorf("ticket has %+v, expected valid proofs", identity)
+		}
+		identity.SessionProof, identity.CertificateProof = 0, 0
 		if identity != reply.GetIdentity() || identity.Role != link.RoleStudent || identity.User != "u1" || identity.Name != "Zuhra" ||
 			identity.Class.ID != 1 {
 			t.Errorf("ticket has %+v, reply has %+v", identity, reply.GetIdentity())

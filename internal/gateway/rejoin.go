@@ -26,7 +26,8 @@ func (g *Gateway) openRejoinTicket(sealed string, claims *auth.Claims) *link.Ide
 		return nil
 	}
 	claim := ticket.Identity.GetSessionClaim()
-	if claim.User = claims.User; !g.config.Tickets.GetProofKey().VerifySession(claim, ticket.Identity.SessionProof) {
+	claim.User = claims.User
+	if !g.config.Tickets.GetProofKey().VerifySession(claim, ticket.Identity.SessionProof) {
 		return nil
 	}
 	return &ticket.Identity

@@ -23,7 +23,7 @@ func (f *fixture) newRejoinRequest(alter func(*auth.Claims, *auth.Ticket)) api.R
 	alter(&claims, &ticket)
 	return api.Request{
 		Token: requireValue(auth.SignToken(f.signingKey, claims)), Fingerprint: clientFingerprint,
-		RejoinTicket: requireValue(f.config.Tickets.Seal(ticket)),
+		RejoinTicket: requireValue(f.config.Tickets.IssueTicket(ticket)),
 	}
 }
 
@@ -58,6 +58,17 @@ func TestOnlyTheTicketOfADismissalContinuesASessionOrExcusesAnExpiry(t *testing.
 		if test.isExcused && err != nil || !test.isExcused && getErrorCode(err) != api.CodeInvalidToken {
 			t.Errorf("%s: an expired token has error %v", name, err)
 		}
+	}
+}
+
+func TestRejoinTicketWithoutAProofContinuesNoSession(t *testing.T) {
+	f := newFixture(t)
+	request := f.newRejoinRequest(func(*auth.Claims, *auth.Ticket) {})
+	ticket := requireValue(f.config.Tickets.Open(request.RejoinTicket, time.Now()))
+	ticket.Identity.Session++
+	request.RejoinTicket = requireValue(f.config.Tickets.Seal(ticket))
+	if session := requireValue(f.api.Join(t.Context(), request)).Identity.Session; session <= ticket.Identity.Session+maxRejoinStep {
+		t.Errorf("session = %d, expected a new one", session)
 	}
 }
 

@@ -25,7 +25,8 @@ var (
 // newKeyedProcess returns a node that has the keys of role, in a cluster with the relay stolenRelayID.
 func newKeyedProcess(role config.Role) *process {
 	p := newTestProcess(role, newTestRoster(newTestNode(stolenRelayID, config.RoleRelay, 1)))
-	if p.secrets = (&config.Secrets{Tickets: wholeKeys}); role == config.RoleRelay {
+	p.secrets = &config.Secrets{Tickets: wholeKeys}
+	if role == config.RoleRelay {
 		p.secrets.Tickets = relayKeys
 	}
 	p.proofKey.Store(p.secrets.GetProofKey())

@@ -352,7 +352,8 @@ func (s *shardClient) sendBatches(now timeline.Instant) timeline.Instant {
 				target = &visits
 			}
 			target.Commands, target.kind = append(target.Commands, queued.command), min(target.kind, queued.kind)
-			if target.proofs = append(target.proofs, queued.visitProofs...); queued.command.Role == link.RoleStudent {
+			target.proofs = append(target.proofs, queued.visitProofs...)
+			if queued.command.Role == link.RoleStudent {
 				target.proofs = append(target.proofs, queued.proof)
 			}
 			if len(target.Commands) == maxBatchCommandCount {
