@@ -4,12 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/wire"
 )
 
-func TestSecondSessionShowsNoFrameUnderTheOldEpochDuringAnElection(t *testing.T) {
+func TestSecondSessionGetsNoSealDuringAnElection(t *testing.T) {
 	c, first, _, viewer := startSettledClass(t, clusterOptions{})
 	oldEpoch, observer := first.state.Epoch.Index, c.addObserver()
 	c.processes[floorNode].Pause()
@@ -22,12 +21,5 @@ func TestSecondSessionShowsNoFrameUnderTheOldEpochDuringAnElection(t *testing.T)
 	c.processes[floorNode].Resume()
 	first.waitUntilDismissed(wire.DismissalReplaced)
 	c.RunFor(2 * time.Second)
-	for _, frame := range observer.frames {
-		for _, event := range viewer.events {
-			if frame.Stream.Slot == class.TeacherSlot && frame.EventIndex != 0 && frame.EventIndex < event.Index && event.Stamp <= frame.Capture {
-				t.Logf("a frame with mark %d was captured %v after event %d %v", frame.EventIndex, frame.Capture.Sub(event.Stamp), event.Index, frame.Stream)
-			}
-		}
-	}
 	viewer.checkShowsVideo(second)
 }
