@@ -123,7 +123,7 @@ Decisions:
 Bugs:
 
 - [Without a quorum, video and speakers stopped although no device crashed](k52-seals.md)
-- [The promise check fails a seal during a slow election](seal-during-election.md)
+- [No seal during an election](seal-during-election.md)
 - [Speakers stop after a crash without a quorum, and go on briefly after a release](k62-k63-limits-of-stamping.md)
 - [Restarted cores adopted any state from the teacher's client](k22-forged-state.md)
 - [A tab with another class kept the stamping state from being saved](epoch-store-of-another-tab.md)
@@ -449,6 +449,7 @@ Decisions:
 
 - [Deployment, status and the soak](deployment.md)
 - [Membership in the directory](membership.md)
+- [What a relay's credentials allow](relay-authority.md)
 - [Courses, webhooks and erasure](timetable.md)
 
 Bugs:

@@ -27,7 +27,7 @@ leaves a dead core within 2.5 s, where it left a dead relay within about 0.3 s. 
 A relay can still seal a *student's* ticket with a teacher's user and session. Such requests shared the staff session's sequence numbers and cached answers, so they could displace real ones.
 Sessions, idempotency keys and rate limits now separate staff from students. Deriving the key's flag from the role changed the replay of old logs, so new commands carry it.
 
-Mutes and the start of a class also travel up the tree, so that they survive without a quorum. Relays merge and sign those again with the shared key, and so remain trusted with them.
+Mutes and the start of a class also travel up the tree, so that they survive without a quorum. Relays first signed those with the shared key. [Now only cores do](relay-authority.md).
 
 ## Node IDs
 

@@ -1,7 +1,7 @@
-# The promise check fails a seal during a slow election
+# No seal during an election
 
-Seed 41103 of `make check-promises` failed `events-before-frames` for one frame at four viewers. The product kept T10, and the rule is stricter than the guarantee.
-Neither was changed. This is a model's reading of the history, the nodes' logs and the code. No test reproduces the sequence.
+Seed 41103 of `make check-promises` failed `events-before-frames` for one frame at four viewers. The product was changed, and the rule was not.
+The trace is a model's reading of the history, the nodes' logs and the code.
 
 | Time, s | Record of class `promises-41103-1` |
 |---|---|
@@ -19,9 +19,23 @@ Session 56 also claimed a new epoch, which a holder does only after its seal or 
 It was still open, so it sealed for session 67's claim. A core passes that claim on after 1 s without a leader's report of a quorum (`hasLostQuorum`), and cannot tell a slow election from a lost majority.
 That the class was in group 0 is inferred from the times. Why the election took three terms was not traced.
 
-**T10 held.** By class time alone, the frame is 371 ms after the stamp of event 1817. But the [guarantee](../docs/guarantees.md#always) orders by epoch first, and 1463 precedes 1826.
+**The first reading was that T10 held.** By class time alone, the frame is 371 ms after the stamp of event 1817. But the [guarantee](../docs/guarantees.md#always) orders by epoch first, and 1463 precedes 1826.
 
 **Why the rule fails.** `isFromHolder` admits an open session's seal only around a fault with the impact `no-quorum`, and `old-disks` is `tolerated`. The frame meets the rule's other conditions.
 Admitting a seal during every fault would also pass a second session that uses an epoch without one. An exact rule needs evidence of the seal or of the election in the history.
 
 **A side effect.** The sealed session's claim won before its successor's. One viewer, the only one examined, therefore hid the next 14 frames, as stamping rule 5 requires, and had no new picture for 0.9 s.
+
+## Decision
+
+The brief says that viewers see an acknowledged event no later than the frame that it was stamped with, and T10 applies under any minority of failures. Neither mentions epochs.
+Only a minority had failed, and the frame was shown before a stroke whose stamp was 371 ms earlier. So the product was wrong.
+
+| Option | Result |
+|---|---|
+| Admit a seal during every fault in the rule | Rejected. It eases a safety check |
+| Stamp the next epoch after all frames of the sealed one | Impossible. The second session may be behind a partition |
+| **Pass a claim to the holder only after 3 s without a quorum** | Chosen. That is T11's limit for a leader's failover. A second device that joins in the first 3 s of a real outage waits up to 2 s longer for its video |
+
+`TestSecondSessionGetsNoSealDuringAnElection` fails with the former 1 s. It shows the seal, and not the late stroke.
+Ordering by epoch remains for a holder that is cut off and replaced, because its viewers cannot learn of the later events.

@@ -21,6 +21,7 @@ import (
 	"zuhra.academy/classroom/internal/dev/synth"
 	"zuhra.academy/classroom/internal/enrolment"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/membership"
 )
 
 func createJoinToken(t *testing.T, cluster *localcluster.Cluster, role config.Role, lifetime time.Duration) (path, id string) {
@@ -197,4 +198,23 @@ func TestNodeWithAPortInUseDoesNotEnrol(t *testing.T) {
 	if list := requireOutput(t, cluster, "member list", ""); strings.Contains(list, member.Node.Machine) {
 		t.Errorf("the node has enrolled:\n%s", list)
 	}
+}
+
+func TestStatusReachesAMemberThroughItsOwnGateway(t *testing.T) {
+	nodes := []localcluster.NodeSpec{{Role: config.RoleGateway, Region: "south"}, {Role: config.RoleGateway, Region: "south"}}
+	for _, role := range []config.Role{config.RoleGateway, config.RoleGateway, config.RoleFloor, config.RoleCore, config.RoleRelay} {
+		nodes = append(nodes, localcluster.NodeSpec{Role: role, Region: "north"})
+	}
+	cluster := requireValue(localcluster.Create(localcluster.Options{Directory: t.TempDir(), Binary: binaryPath, Nodes: nodes}))
+	t.Cleanup(func() { requireSuccess(t, cluster.Stop()) })
+	requireSuccess(t, cluster.Start(t.Context()))
+	token, _ := createJoinToken(t, cluster, config.RoleRelay, time.Hour)
+	waitForMember(t, cluster, startMember(t, cluster, config.RoleRelay, token))
+	time.Sleep(2 * membership.SyncInterval)
+	// A query that the other gateway does not forward is repeated directly after 500 ms.
+	waitUntil(t, "a complete status needs no repeated query", func() bool {
+		start := time.Now()
+		status := requireValue(cluster.GetAdminClient().GetStatus(t.Context()))
+		return time.Since(start) < 500*time.Millisecond && len(status.Problems) == 0 && len(status.Nodes) == len(nodes)+1
+	})
 }

@@ -2,11 +2,13 @@ package classtest
 
 import (
 	"encoding/binary"
+	"fmt"
 	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/codec"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
 	"zuhra.academy/classroom/internal/stream"
@@ -100,4 +102,17 @@ func TestRelayCannotStartAClassOrSealAnEpoch(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestRelayCannotDisconnectAStudentOfAnotherRelay(t *testing.T) {
+	c, _ := startClass(t, clusterOptions{})
+	student := c.joinStudents(1, cleanLink)[0]
+	// A relay cannot verify the proofs in this newer session's ticket.
+	connectRaw(c.addClient(link.RoleStudent, student.identity.User, cleanLink), student.readStatus().Node)
+	c.RunFor(time.Second)
+	var err error
+	if dismissal := student.readStatus().Dismissal; dismissal != 0 {
+		err = fmt.Errorf("the student has the dismissal %d", dismissal)
+	}
+	knownbug.ExpectFailure(t, "K71", err)
 }
