@@ -672,7 +672,9 @@ type Epoch = class.Epoch
 //	type Mutes [SlotCount]Mute
 //	func (m *Mutes) Apply(event *Event) (hasChanged bool)
 //	func (m *Mutes) HasNewerThan(other *Mutes) bool
+//	func (m *Mutes) Includes(other *Mutes) bool
 //	func (m *Mutes) Merge(other *Mutes) (hasChanged bool)
+//	func (m *Mutes) MergeEnforced(other *Mutes) (hasChanged bool)
 type Mutes = class.Mutes
 
 // Mute is the teacher's newest decision on the audio of one slot. Copies merge in any order, so it

@@ -166,13 +166,9 @@ func ExportMachine(path, machine, directory string) ([]Node, error) {
 	if err := os.MkdirAll(secretsDirectory, 0o700); err != nil {
 		return nil, err
 	}
-	if err := cluster.removeForeignSecrets(secretsDirectory, nodes); err != nil {
+	err = errors.Join(cluster.removeForeignSecrets(secretsDirectory, nodes), cluster.exportProofKey(secretsDirectory, nodes))
+	if err != nil {
 		return nil, err
-	}
-	if !cluster.isOperatorDirectory(secretsDirectory) {
-		if err := cluster.exportProofKey(secretsDirectory, nodes); err != nil {
-			return nil, err
-		}
 	}
 	for index := range nodes {
 		for _, name := range cluster.listSecretFiles(&nodes[index]) {

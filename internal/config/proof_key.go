@@ -68,6 +68,9 @@ func (c *Cluster) LoadProofKey() (*auth.ProofKey, error) {
 // exportProofKey writes proofKeyFile to directory if nodes need it, and otherwise deletes it.
 func (c *Cluster) exportProofKey(directory string, nodes []Node) error {
 	path := filepath.Join(directory, proofKeyFile)
+	if c.isOperatorDirectory(directory) {
+		return nil
+	}
 	if needsTicketSigningKey(nodes) || !slices.ContainsFunc(nodes, func(n Node) bool { return n.Role == RoleFloor }) {
 		return os.RemoveAll(path)
 	}

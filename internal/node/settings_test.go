@@ -133,7 +133,8 @@ func TestRelayCannotActInAnotherRole(t *testing.T) {
 	} {
 		p := newTestProcess(c.receiver, roster)
 		if p.proofKey.Store(wholeKeys.GetProofKey()); c.receiver == config.RoleFloor {
-			c.message = link.AttachProofs(c.message, []link.Proof{p.proofKey.Load().ProveSession(link.SessionClaim{Role: link.RoleStudent})})
+			proof := p.proofKey.Load().ProveSession(link.SessionClaim{Role: link.RoleStudent})
+			c.message = link.AttachProofs(c.message, []link.Proof{proof})
 		}
 		if (p.filterMessage(relayID, c.port, c.message) != nil) != c.isPermitted || p.filterMessage(coreID, c.port, c.message) == nil {
 			t.Errorf("%s: expected the permission %t for a relay, and true for a core", name, c.isPermitted)

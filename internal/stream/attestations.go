@@ -36,7 +36,8 @@ func (u *Upstream) AddAttestation(attestation wire.Attestation) {
 	case attestation.Version > stored.Version:
 		attestation.Value = slices.Clone(attestation.Value)
 		*stored = attestation
-	case attestation.Version < stored.Version || attestation.Signature == stored.Signature || !slices.Equal(attestation.Value, stored.Value):
+	case attestation.Version < stored.Version || attestation.Signature == stored.Signature:
+	case !slices.Equal(attestation.Value, stored.Value):
 	case u.Verifier == nil || u.Verifier.VerifyAttestation(new(attestation)) == link.SignatureCurrent:
 		stored.Signature = attestation.Signature
 		u.RenewalCount++

@@ -171,8 +171,8 @@ func (t *leaderTracker) sendMessage(forwarder link.NodeID, message []byte, proof
 	if forwarder == 0 {
 		t.mesh.Send(link.Address{Node: t.leader}, link.AttachProofs(message, proofs))
 	} else {
-		envelope := floor.ForwardedMessage{Message: message}
-		t.mesh.Send(link.Address{Node: forwarder}, link.AttachProofs(floor.EncodeMessage(floor.MessageForwarded, t.group, &envelope), proofs))
+		envelope := floor.EncodeMessage(floor.MessageForwarded, t.group, &floor.ForwardedMessage{Message: message})
+		t.mesh.Send(link.Address{Node: forwarder}, link.AttachProofs(envelope, proofs))
 	}
 }
 

@@ -29,5 +29,7 @@ func (k *CoreKeys) SignStatement(message []byte) string {
 
 // VerifyStatement implements link.CoreKeys.
 func (k *CoreKeys) VerifyStatement(message []byte, signature string) link.SignatureStatus {
-	return link.GetSignatureStatus(slices.IndexFunc(k.KeyIDs, func(keyID uint64) bool { return computeSignature(keyID, message) == signature }))
+	return link.GetSignatureStatus(slices.IndexFunc(k.KeyIDs, func(keyID uint64) bool {
+		return computeSignature(keyID, message) == signature
+	}))
 }
