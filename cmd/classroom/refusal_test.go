@@ -26,7 +26,8 @@ func (*dialer) HandleDatagram(timeline.Instant, link.ConnID, []byte)       {}
 func (*dialer) HandleClose(timeline.Instant, link.ConnID)                  {}
 
 func dialWithTicket(t *testing.T, node *config.Node, certificate tls.Certificate, sealer *auth.TicketSealer, ticket auth.Ticket) *dialer {
-	sealed, loop, machine := requireValue(sealer.Seal(ticket)), transport.NewLoop(requireValue(udp.NewPoller(udp.Options{}))), &dialer{}
+	sealed, loop, machine := requireValue(sealer.IssueTicket(ticket)),
+		transport.NewLoop(requireValue(udp.NewPoller(udp.Options{}))), &dialer{}
 	endpoint := loop.NewEndpoint(transport.DialConfig{Certificate: certificate,
 		Resolve: func(link.Address, link.ClassRoute) (transport.DialTarget, error) {
 			return transport.DialTarget{
