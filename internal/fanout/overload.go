@@ -265,6 +265,10 @@ func (s *Server) controlLoad(now timeline.Instant) {
 		}
 	}
 	g.maxPressure = 0
+	if s.waiting.waitingCount > 0 {
+		// A late server visits no viewer in some periods.
+		g.maxPressure = maxPressure
+	}
 	for _, channel := range g.channels {
 		load := &channel.load
 		load.isMinor = 4*load.cost*classCount < totalCost

@@ -15,8 +15,8 @@ import (
 // journal/full-relays.md has the measurements behind these values.
 const (
 	// A server with less than minIdleShare of idle time is busy. A full one admits viewers only while it has reservedIdleShare,
-	// which is for handshakes, garbage collection and further voices.
-	minIdleShare, reservedIdleShare = 0.1, 0.2
+	// which is for the connections of those who wait, handshakes, garbage collection and further voices.
+	minIdleShare, reservedIdleShare = 0.1, 0.3
 	// admissionGain is the share of that room which one control period gives away. A viewer's cost shows some periods later.
 	admissionGain = 0.15
 	// A server that sends no video makes its newest viewers wait once its lag beyond severeLag, summed over consecutive
@@ -32,7 +32,8 @@ type service struct {
 	// number orders the viewers by the start of their service. It is 0 unless the subscriber is served.
 	number    uint64
 	isWaiting bool
-	// isReserved is set once the subscriber has been served. It then returns from a mistaken failover without a wait.
+	// isReserved is set once the subscriber has been served as a primary. It then returns from a mistaken failover without a wait.
+	// A trial reserves nothing, because all viewers of a late relay try their standbys at once.
 	isReserved bool
 }
 
@@ -75,8 +76,9 @@ func (w *waitingList) startService(subscriber *Subscriber) {
 	if state.number == 0 {
 		w.endService(state)
 		w.lastNumber, w.servedCount = w.lastNumber+1, w.servedCount+1
-		state.number, state.isReserved = w.lastNumber, true
+		state.number = w.lastNumber
 	}
+	state.isReserved = state.isReserved || !subscriber.Subscription.IsBackup
 }
 
 func (w *waitingList) endService(state *service) {

@@ -48,8 +48,9 @@ func (w *wheel) schedule(now, deadline timeline.Instant, subscriber *Subscriber)
 // cancel drops the visit that subscriber is due for.
 func (w *wheel) cancel(subscriber *Subscriber) { subscriber.dueSlot = 0 }
 
-// serveDue calls serve for at most maxCount of the subscribers that are due, so that the driver receives
-// between batches, and returns the next deadline. It serves each slot in the order of the cohorts.
+// serveDue calls serve for the subscribers that are due, and returns the next deadline. It serves each slot in the order of the cohorts.
+// It stops after maxCount active subscribers, so that the driver receives between batches. An idle one only gets the answer
+// to a datagram, and thousands of those would leave the media no part of a batch.
 func (w *wheel) serveDue(now timeline.Instant, maxCount int, serve func(*Subscriber)) timeline.Instant {
 	for servedCount := 0; w.count > 0; {
 		if len(w.unserved) == 0 {
@@ -69,8 +70,9 @@ func (w *wheel) serveDue(now timeline.Instant, maxCount int, serve func(*Subscri
 		w.unserved[0], w.unserved = visit{}, w.unserved[1:]
 		if prefetchAhead(w.unserved); subscriber.dueSlot == w.next-1 {
 			subscriber.dueSlot = 0
-			serve(subscriber)
-			servedCount++
+			if serve(subscriber); subscriber.Feed.IsActive() {
+				servedCount++
+			}
 		}
 		w.count--
 	}
