@@ -42,8 +42,6 @@ const (
 	// audienceWakeInterval adds up to 3 ms to each direction of a viewer's link. In a virtual machine, a wake-up costs as
 	// much as a viewer's batch (journal/generator-cost.md).
 	audienceWakeInterval = 4 * time.Millisecond
-	// clientsPerStageLoop keeps such a loop idle most of the time, so that its timers are late by about timerResolution.
-	clientsPerStageLoop = 32
 )
 
 // getDrainDuration returns the time after the scenario in which clients still receive the events that they lack (journal/lost-events.md).
@@ -90,6 +88,7 @@ type loopActor struct {
 }
 
 type generator struct {
+	layout   loopLayout
 	plan     *scenario.Plan
 	options  GeneratorOptions
 	cluster  *config.Cluster
@@ -169,9 +168,14 @@ func (g *generator) runClients(ctx context.Context, decoder *json.Decoder, encod
 	population.SetClockError(g.clockError)
 	population.SetDrainDuration(getDrainDuration(g.plan))
 	origin := udp.Now().Add(time.Until(g.start))
-	for index := range g.options.LoopCount + g.countStageLoops() {
+	var clients []*scenario.Client
+	for _, assigned := range g.clients {
+		clients = append(clients, &g.plan.Clients[assigned.Index])
+	}
+	g.layout = planLoops(clients, g.options.LoopCount, runtime.NumCPU())
+	for index := range g.layout.totalCount {
 		wakeInterval := timerResolution.Sub(0)
-		if index < g.options.LoopCount {
+		if index < g.layout.audienceCount {
 			wakeInterval = audienceWakeInterval
 		}
 		inner, err := udp.NewPoller(udp.Options{DisableGRO: g.options.DisableGRO, WakeInterval: wakeInterval})
@@ -193,8 +197,7 @@ func (g *generator) runClients(ctx context.Context, decoder *json.Decoder, encod
 	}
 	var actors []loopActor
 	for position, assigned := range g.clients {
-		client := &g.plan.Clients[assigned.Index]
-		loop := g.getLoop(client, position)
+		client, loop := clients[position], g.loops[g.layout.indexes[position]]
 		actors = append(actors, loopActor{loop.group.NewActor(client), loop, assigned.Relays})
 	}
 	slices.SortStableFunc(actors, func(a, b loopActor) int { return cmp.Compare(a.GetClient().JoinAt, b.GetClient().JoinAt) })
@@ -251,31 +254,6 @@ func finishPopulation(population *actor.Population, encoder *json.Encoder, merge
 		population.AdoptRecord(classIndex, record)
 	}
 	return population.Finish(), nil
-}
-
-// countStageLoops returns the number of loops for the teachers and the volunteers. They take at most half of the CPUs.
-func (g *generator) countStageLoops() int {
-	clientCount := 0
-	for _, assigned := range g.clients {
-		if isOnStageLoop(&g.plan.Clients[assigned.Index]) {
-			clientCount++
-		}
-	}
-	return max(min(clientCount/clientsPerStageLoop, runtime.NumCPU()/2), 1)
-}
-
-// getLoop keeps the teachers and the volunteers on the last loops, so that the audience's bursts of
-// work do not count against the stage's short deadlines.
-func (g *generator) getLoop(client *scenario.Client, position int) *clientLoop {
-	if isOnStageLoop(client) {
-		stageLoops := g.loops[g.options.LoopCount:]
-		return stageLoops[position%len(stageLoops)]
-	}
-	return g.loops[position%g.options.LoopCount]
-}
-
-func isOnStageLoop(client *scenario.Client) bool {
-	return client.Role == link.RoleTeacher || client.IsVolunteer
 }
 
 // startActor joins through a gateway and attaches a to its loop.
@@ -415,7 +393,7 @@ func (g *generator) monitorLoops(ctx context.Context, encoder *json.Encoder, out
 	outcome.Health.closeSecond(g.loops)
 	for index, loop := range g.loops {
 		health := loop.getHealth()
-		if index >= g.options.LoopCount {
+		if index >= g.layout.audienceCount {
 			health.MaxStageLag = health.MaxLag
 		}
 		outcome.Health.add(health)
