@@ -48,6 +48,8 @@ const (
 	lossyHotStandbyCapacity = 2000 * congestion.Kbps
 	// delayResolutionDivisor keeps changes of the playout delay below 4% from causing subscriptions.
 	delayResolutionDivisor = 25
+	// An overloaded relay's lag changes the delay of all its viewers at once, and their subscriptions add to that lag.
+	overloadedResolutionDivisor = 5
 )
 
 // routes turns the selection's choice of parents into their subscriptions.
@@ -153,7 +155,11 @@ func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoS
 	}
 	r.updateCores(now)
 	r.upstream.SetStandbyDials(r.selector.CanDialsWait())
-	if (delay - r.delay).Abs() > delay/delayResolutionDivisor {
+	resolution := delay / delayResolutionDivisor
+	if primary.GetState().IsOverloaded {
+		resolution = delay / overloadedResolutionDivisor
+	}
+	if (delay - r.delay).Abs() > resolution {
 		r.delay = delay
 	}
 	for _, parent := range r.selector.GetParents() {
