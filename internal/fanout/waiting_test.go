@@ -4,17 +4,20 @@ import (
 	"testing"
 
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/stream"
+	"zuhra.academy/classroom/internal/timeline"
 )
 
 func TestFullServerAdmitsOnlyForLastingRoomOrADeparture(t *testing.T) {
+	const low, high = reservedIdleShare - 0.2, reservedIdleShare + 0.1
 	for name, test := range map[string]struct {
 		loads                        [2]link.Load
 		departedCount, expectedCount int
 	}{
-		"lasting room":        {[2]link.Load{{IdleShare: 0.3}, {IdleShare: 0.3}}, 0, 50},
-		"varying idle time":   {[2]link.Load{{IdleShare: 0}, {IdleShare: 0.3}}, 0, 0},
-		"queue of handshakes": {[2]link.Load{{IdleShare: 0.3, HandshakeWait: sheddingHandshakeWait}, {IdleShare: reservedIdleShare}}, 0, 0},
-		"departures":          {[2]link.Load{{IdleShare: 0.15}, {IdleShare: 0.15}}, 7, 7},
+		"lasting room":      {[2]link.Load{{IdleShare: high}, {IdleShare: high}}, 0, 50},
+		"varying idle time": {[2]link.Load{{IdleShare: low}, {IdleShare: high}}, 0, 0},
+		"handshake backlog": {[2]link.Load{{IdleShare: high, HandshakeWait: sheddingHandshakeWait}, {IdleShare: reservedIdleShare}}, 0, 0},
+		"departures":        {[2]link.Load{{IdleShare: 0.15}, {IdleShare: 0.15}}, 7, 7},
 	} {
 		w := waitingList{servedCount: 1000 - test.departedCount, slotCount: 1000, waitingCount: 50}
 		for range w.waitingCount {
@@ -27,5 +30,41 @@ func TestFullServerAdmitsOnlyForLastingRoomOrADeparture(t *testing.T) {
 		if admittedCount != test.expectedCount {
 			t.Errorf("%s: %d viewers were admitted, expected %d", name, admittedCount, test.expectedCount)
 		}
+	}
+}
+
+func TestOnlyAFormerPrimaryReturnsToAFullServerWithoutWaiting(t *testing.T) {
+	for _, wasPrimary := range []bool{false, true} {
+		var w waitingList
+		subscriber := &Subscriber{Identity: link.Identity{Role: link.RoleStudent}, channel: &Channel{}}
+		for _, isBackup := range []bool{true, !wasPrimary} {
+			subscriber.Subscription.IsBackup = isBackup
+			w.updateService(subscriber, true)
+		}
+		w.updateService(subscriber, false)
+		w.isFull, subscriber.Subscription.IsBackup = true, true
+		if w.updateService(subscriber, true); subscriber.service.isWaiting == wasPrimary {
+			t.Errorf("isWaiting and wasPrimary are both %t", wasPrimary)
+		}
+	}
+}
+
+func TestFullServerStaysOverloadedInAPeriodWithoutAVisit(t *testing.T) {
+	s := NewServer(&stream.Host{})
+	s.waiting.waitingCount = 1
+	if s.controlLoad(timeline.Instant(0).Add(controlPeriod)); !s.host.State.IsOverloaded {
+		t.Error("IsOverloaded is false while a student waits")
+	}
+}
+
+func TestIdleSubscribersDoNotEndABatchOfVisits(t *testing.T) {
+	const now = timeline.Instant(wheelSlotMicroseconds)
+	var w wheel
+	for range 3 * maxServedCount {
+		w.schedule(now, now, &Subscriber{Session: stream.NewSession(now, &stream.Host{}, 0, stream.Policy{})})
+	}
+	servedCount := 0
+	if w.serveDue(now, maxServedCount, func(*Subscriber) { servedCount++ }); servedCount != 3*maxServedCount {
+		t.Errorf("%d idle subscribers were served, expected %d", servedCount, 3*maxServedCount)
 	}
 }
