@@ -35,12 +35,13 @@ func (s *Shard) PreparePart(id PartID) (Part, Encoding) {
 	c := s.readClass(class.ID(id))
 	snapshot, view, stored := c.takeSnapshot(), c.freezeMembers(), c.storedMembers
 	prefix, suffix := EncodeBody(&snapshot.snapshotPrefix), EncodeBody(&snapshot.snapshotSuffix)
-	appendState, encoded := c.prepareState(class.AppendState(nil, c.final), c.finalBoard), &encodedMembers{source: c.members}
-	boardSize := c.head.Board.GetSize()
+	header, boardSize := class.AppendState(nil, c.final), c.head.Board.GetSize()
+	appendState, encoded := c.prepareState(header, c.finalBoard), &encodedMembers{source: c.members}
 	encoding := Encoding{SizeBound: len(prefix) + len(suffix) + c.members.GetCount()*typicalMemberSize + boardSize}
 	encoding.Encode = func() []byte {
 		encoded.encodePages(view, stored)
-		return appendState(encoded.joinSnapshot(prefix, suffix, boardSize))
+		// Without capacity for the state, appendState would copy all members. The board adds its page order to header.
+		return appendState(encoded.joinSnapshot(prefix, suffix, len(header)+class.MaxEncodedSize+boardSize))
 	}
 	return Part{ID: id, Index: c.version.ChangedIndex, finalIndex: c.final.Index, members: encoded}, encoding
 }

@@ -3,6 +3,7 @@ package floor
 import (
 	"bytes"
 	"fmt"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -76,5 +77,20 @@ func TestFullClassRefusesOnlyNewStudents(t *testing.T) {
 		if gaps := state.register.ListGaps(); (len(gaps) > 0) != (rules == CurrentRules) {
 			t.Errorf("rules %d: the gaps are %v, expected one for the omitted visit only with the current rules", rules, gaps)
 		}
+	}
+}
+
+// The runtime cannot preempt the copy of a large part, and a collection that waits for it stops all shards.
+func TestEncodingAllocatesThePartOnce(t *testing.T) {
+	c := &largeClass{Shard: NewShard(), tb: t, studentCount: 20_000, seconds: 1}
+	c.reportVisits(newVisitStart)
+	c.storeSnapshot()
+	_, encoding := c.PreparePart(PartID(testRoute.ID))
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	size := uint64(len(encoding.Encode()))
+	runtime.ReadMemStats(&after)
+	if allocated := after.TotalAlloc - before.TotalAlloc; allocated > 2*size {
+		t.Errorf("a part of %d bytes allocated %d, expected at most twice its size", size, allocated)
 	}
 }

@@ -1,9 +1,16 @@
 package replicated
 
-import "slices"
+import (
+	"runtime"
+	"slices"
+)
 
 // Major types of CBOR (RFC 8949, section 3.1), in the position that they have in the first byte of a data item.
 const majorTypeMask, arrayMajorType, mapMajorType = 7 << 5, 4 << 5, 5 << 5
+
+// yieldElementCount is the number of elements that JoinMaps copies before it yields. The runtime cannot preempt a copy into new memory,
+// and a collection spins on a second processor until it can (journal/floor-isolation.md).
+const yieldElementCount = 1024
 
 // EncodedArray is a map entry with an integer key, whose value is an array of elements that are encoded already.
 type EncodedArray struct {
@@ -26,6 +33,9 @@ func JoinMaps(prefix, suffix []byte, array EncodedArray) []byte {
 	}
 	for index := range array.Length {
 		joined = append(joined, array.GetElement(index)...)
+		if (index+1)%yieldElementCount == 0 {
+			runtime.Gosched()
+		}
 	}
 	return append(joined, suffixEntries...)
 }

@@ -2,9 +2,26 @@ package replicated
 
 import (
 	"maps"
+	"runtime"
 	"slices"
+	"sync/atomic"
 	"testing"
 )
+
+func TestJoinMapsYieldsItsProcessor(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	var hasRun atomic.Bool
+	empty, element := Encode(map[int]int{}), Encode(0)
+	JoinMaps(empty, empty, EncodedArray{Length: 4 * yieldElementCount, GetElement: func(index int) []byte {
+		if index == 0 {
+			go hasRun.Store(true)
+		}
+		return element
+	}})
+	if !hasRun.Load() {
+		t.Errorf("no other goroutine ran during %d elements", 4*yieldElementCount)
+	}
+}
 
 func FuzzJoinMaps(f *testing.F) {
 	for _, length := range []uint16{0, 1, 23, 24, 255, 256} {
