@@ -42,7 +42,7 @@ const (
 	// (journal/k54-search-behind-cores.md).
 	longFreezeAge   = time.Second
 	longFreezeShare = 0.45
-	// On a wide stage link that share makes speech miss its shorter deadline, so it waits until a keyframe has failed to end the freeze.
+	// On a wide stage link any reservation makes speech miss its shorter deadline, so it waits until a keyframe has failed.
 	wideStageFreezeAge = 2200 * time.Millisecond
 	// A speaker's frame gets minFrozenCopyCount independent copies before the keyframe that ends a freeze.
 	minFrozenCopyCount = 2.5
@@ -210,11 +210,13 @@ func (c *scheduler) selectReservedVideo() {
 	if !c.needsVideoReservation() {
 		return
 	}
-	freezeAge := longFreezeAge
 	if s.Policy.IsUrgent && !s.IsNarrow() {
-		freezeAge = wideStageFreezeAge
+		if c.now.Sub(s.shownCapture) > wideStageFreezeAge {
+			c.selectReservedShards(false, reservedVideoShare)
+		}
+		return
 	}
-	if c.now.Sub(s.shownCapture) > freezeAge {
+	if c.now.Sub(s.shownCapture) > longFreezeAge {
 		c.selectCopiesBeforeVideo(func(candidate copyCandidate) bool { return c.mayExpire(candidate) && c.isInLastRound(candidate) })
 		c.selectReservedShards(false, longFreezeShare)
 	} else if c.now.Sub(s.referenceDeadline) > freezeTimeout {

@@ -159,7 +159,8 @@ func (c *scheduler) selectBackupBatch() {
 	for _, queueID := range [...]QueueID{StageAudioQueue, EventQueue, CatchUpQueue, BulkQueue} {
 		c.selectReserved(queueID, &s.eventReservation, backupShare)
 	}
-	if !s.IsNarrow() && !s.isPeerAbsent(c.now) {
+	// A standby that is asked for no deadline runs beside a healthy primary. Its copies would grow with the queue that they build.
+	if !s.IsNarrow() && !s.isPeerAbsent(c.now) && s.Policy.Delay < MaxAudioAge {
 		c.selectCopies(func(candidate copyCandidate, size int) bool {
 			return !candidate.isSpare && c.takeReserved(&s.eventReservation, backupShare, size)
 		})
