@@ -23,7 +23,7 @@ func (l *Loop) receiveOnListener(kind packetType, packet *udp.Packet) {
 		l.receiveCheck(packet)
 		return
 	}
-	local, reason := l.byAddress[packet.Remote], DropUnknownPeer
+	local, reason := l.byAddress.findConnection(packet.Remote), DropUnknownPeer
 	if kind == packetSRTP && local != nil {
 		var isAccepted bool
 		if reason, isAccepted = l.receiveSRTP(local, packet); isAccepted {
@@ -214,7 +214,7 @@ func (c *connection) recordTransaction(id [stun.TransactionIDSize]byte) bool {
 }
 
 func (l *Loop) addAddress(c *connection, address netip.AddrPort) {
-	if l.byAddress[address] == c {
+	if l.byAddress.findConnection(address) == c {
 		return
 	}
 	if !slices.Contains(c.addresses, address) {
@@ -225,12 +225,12 @@ func (l *Loop) addAddress(c *connection, address netip.AddrPort) {
 		}
 		c.addresses = append(c.addresses, address)
 	}
-	l.byAddress[address] = c
+	l.byAddress.addAddress(address, c)
 	l.server.sessions.addAddress(c, address)
 }
 
 func (l *Loop) removeAddress(c *connection, address netip.AddrPort) {
-	deleteIfOwned(l.byAddress, address, c)
+	l.byAddress.removeAddress(address, c)
 	l.server.sessions.removeAddress(c, address)
 }
 

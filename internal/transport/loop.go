@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/netip"
 	"sync"
 	"time"
 
@@ -44,7 +43,7 @@ type Loop struct {
 	prefetchedConn link.ConnID
 	// bySocket holds the dialed connections, byAddress the accepted ones.
 	bySocket  map[udp.SocketID]*connection
-	byAddress map[netip.AddrPort]*connection
+	byAddress addressTable
 	// The numbers of running DTLS handshakes.
 	acceptedHandshakeCount, dialedHandshakeCount int
 	setupTimeout, idleTimeout                    time.Duration
@@ -76,7 +75,7 @@ func NewLoop(poller udp.Poller) *Loop {
 		stopped:      make(chan struct{}),
 		now:          udp.Now(),
 		bySocket:     map[udp.SocketID]*connection{},
-		byAddress:    map[netip.AddrPort]*connection{},
+		byAddress:    newAddressTable(),
 		setupTimeout: defaultSetupTimeout,
 		idleTimeout:  defaultIdleTimeout,
 		backlog:      admission.NewQueue[*connection](udp.Now(), initialHandshakeCost),

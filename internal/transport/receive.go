@@ -67,7 +67,7 @@ func (l *Loop) prefetchReceivers(remotes []netip.AddrPort) {
 		return
 	}
 	for _, remote := range remotes {
-		if c := l.byAddress[remote]; c != nil {
+		if c := l.byAddress.findConnection(remote); c != nil {
 			prefetch.LoadRange(uintptr(unsafe.Pointer(c)), unsafe.Offsetof(c.previous))
 			l.receivers = append(l.receivers, c)
 		}

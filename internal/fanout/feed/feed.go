@@ -78,6 +78,8 @@ type Feed struct {
 	slides          *slideSender
 	slideVersion    uint32
 	hasPagesToQueue bool
+	// slideRate would deliver the slide that is being queued by its deadline. It is 0 without such a slide or deadline.
+	slideRate congestion.Rate
 
 	videoCursor uint32
 	// choice is the target. sending holds the tracks whose dependency chain the subscriber has; it

@@ -137,16 +137,14 @@ type slideSender struct {
 	// shownAt is when the shown slide last changed. After a turn to the next page, pageDuration is the time on the previous one.
 	shownAt      timeline.Instant
 	pageDuration time.Duration
-	// requiredRate would deliver the slide that is being queued by its deadline. It is 0 without such a slide or deadline.
-	requiredRate congestion.Rate
 }
 
-// getReservedRate returns the part of budget that video must leave to the slide that is being queued.
-func (s *slideSender) getReservedRate(budget congestion.Budget) congestion.Rate {
-	return min(s.requiredRate, maxSlideShare*budget.Rate)
+// getReservedSlideRate returns the part of budget that video must leave to the slide that is being queued.
+func (f *Feed) getReservedSlideRate(budget congestion.Budget) congestion.Rate {
+	return min(f.slideRate, maxSlideShare*budget.Rate)
 }
 
-// getRequiredRate returns the requiredRate of a slide with chunkCount chunks at windowIndex.
+// getRequiredRate returns Feed.slideRate for a slide with chunkCount chunks at windowIndex.
 func (s *slideSender) getRequiredRate(windowIndex, chunkCount int) congestion.Rate {
 	switch {
 	case windowIndex == 0:
@@ -178,6 +176,7 @@ func (f *Feed) RequestSlides(now timeline.Instant, request *wire.SlideRequest, g
 	if isNewest = f.slides == nil || request.Version > f.slides.request.Version; isNewest {
 		delay := time.Duration(rand.NewPCG(uint64(now), 0).Uint64() % uint64(maxPrefetchDelay))
 		f.slides, f.slideVersion = &slideSender{request: *request, getsAllKeys: getsAllKeys, prefetchDelay: delay, shownAt: now}, 0
+		f.slideRate = 0
 	}
 	return isNewest
 }
@@ -186,7 +185,7 @@ func (f *Feed) RequestSlides(now timeline.Instant, request *wire.SlideRequest, g
 func (f *Feed) queueSlides(now timeline.Instant) {
 	s, cache := f.slides, &f.buffer.slides
 	window := cache.window[:]
-	s.requiredRate = 0
+	f.slideRate = 0
 	if f.mode != ModeNode {
 		window = window[:personWindowLength]
 	}
@@ -201,12 +200,12 @@ func (f *Feed) queueSlides(now timeline.Instant) {
 		if s.request.Present.Contains(id) || cache.chunks[id] == nil {
 			continue
 		}
-		s.requiredRate = s.getRequiredRate(index, len(cache.chunks[id]))
+		f.slideRate = s.getRequiredRate(index, len(cache.chunks[id]))
 		if index >= urgentWindowLength && !isPrefetchDue || !f.queueSlide(now, id, cache.chunks[id], index == 0) {
 			return
 		}
 	}
-	f.slideVersion, s.requiredRate = cache.version, 0
+	f.slideVersion, f.slideRate = cache.version, 0
 }
 
 // queueSlideKeys reports whether the queue had room. A key precedes the event of its page turn, and waits behind no image.
@@ -224,7 +223,7 @@ func (f *Feed) queueSlideKeys(ids []class.SlideID) bool {
 
 func (f *Feed) getSlideRate(now timeline.Instant, isShown bool) congestion.Rate {
 	budget, isOverloaded := f.session.GetVideoBudget(now), f.session.IsHostOverloaded()
-	minRate := max(f.slides.getReservedRate(budget)*congestion.Rate(1-budget.LossRate), minPrefetchRate)
+	minRate := max(f.getReservedSlideRate(budget)*congestion.Rate(1-budget.LossRate), minPrefetchRate)
 	switch {
 	case !isShown && isOverloaded:
 		return overloadedPrefetchRate

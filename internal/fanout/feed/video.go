@@ -126,7 +126,7 @@ func (f *Feed) chooseVideo(now timeline.Instant) congestion.Choice {
 func (f *Feed) getVideoBudget(now timeline.Instant) congestion.Budget {
 	budget := f.session.GetVideoBudget(now)
 	if f.mode == ModeViewer && f.slides != nil {
-		budget.Rate -= f.slides.getReservedRate(budget)
+		budget.Rate -= f.getReservedSlideRate(budget)
 	}
 	if f.mode == ModeViewer && f.choice.Tracks == 0 && f.session.Path.GetLinkCapacity(now) < stream.MinVideoCapacity {
 		// The first keyframe would delay the audio by most of a second.
