@@ -48,8 +48,6 @@ type item struct {
 	// chunk is nil once the item is delivered or expired.
 	chunk []byte
 	copyState
-	// isSentOnce makes the first copy count as delivered.
-	isSentOnce bool
 }
 
 type chunkQueue struct {

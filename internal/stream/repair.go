@@ -79,6 +79,8 @@ type copyState struct {
 	// The inFlightCount copies or shards in flight are as likely to fail as independentCount independent copies.
 	independentCount float32
 	inFlightCount    int16
+	// isSentOnce makes the first copy of a chunk count as delivered.
+	isSentOnce bool
 }
 
 func (c *copyState) addCopy(now timeline.Instant, weight float32) {
@@ -109,6 +111,10 @@ type repairRule struct {
 	tick, burstDuration, minSpacing time.Duration
 	// The copies begin at least minCopySpan before the deadline.
 	minCopySpan time.Duration
+	// The last results of getCopyWeight and getRank's logarithm. Neighbouring items were mostly sent together.
+	weighedAge               time.Duration
+	weight                   float32
+	rankedWeight, weightRank float32
 }
 
 func (s *Session) newRepairRule(plan *flushPlan) repairRule {
@@ -213,7 +219,10 @@ func (r *repairRule) needsHeadCopy(item *copyState) bool {
 // one to arrive. It counts the copies in flight, and those that a full link can still send before the item expires.
 func (r *repairRule) getRank(item *copyState) float32 {
 	remainingCount := max(float32(item.origin.Sub(r.now)+MaxAudioAge)/float32(fullLinkCopyInterval), 0)
-	return item.independentCount + remainingCount + float32(math.Log(float64(r.getCopyWeight(item)))/r.logLossRate)
+	if weight := r.getCopyWeight(item); weight != r.rankedWeight || weight == 0 {
+		r.rankedWeight, r.weightRank = weight, float32(math.Log(float64(weight))/r.logLossRate)
+	}
+	return item.independentCount + remainingCount + r.weightRank
 }
 
 // getCopyWeight returns the share of an independent copy that a copy of item sent now amounts to.
@@ -221,5 +230,8 @@ func (r *repairRule) getCopyWeight(item *copyState) float32 {
 	if r.correlationTime == 0 {
 		return 1
 	}
-	return float32(1 - math.Exp(-float64(r.now.Sub(item.sentAt))/float64(r.correlationTime)))
+	if age := r.now.Sub(item.sentAt); age != r.weighedAge {
+		r.weighedAge, r.weight = age, float32(1-math.Exp(-float64(age)/float64(r.correlationTime)))
+	}
+	return r.weight
 }

@@ -1,7 +1,6 @@
 package stream
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -267,7 +266,6 @@ func (c *scheduler) findAllCopies() {
 		s.findCopies(&c.rule, EventQueue)
 		s.findCopies(&c.rule, StageAudioQueue)
 	}
-	slices.SortStableFunc(s.host.candidates, func(a, b copyCandidate) int { return cmp.Compare(a.rank, b.rank) })
 }
 
 // findCopies adds the candidates of queue to the host's.
@@ -282,11 +280,21 @@ func (s *Session) findCopies(rule *repairRule, queueID QueueID) {
 		headCount--
 		isRequired := rule.needsCopy(&item.copyState, rule.required[queueID])
 		if isRequired || rule.needsCopy(&item.copyState, fullRedundancies[queueID]) {
-			s.host.candidates = append(s.host.candidates, copyCandidate{index, rule.getRank(&item.copyState), queueID, !isRequired})
+			s.host.insertCandidate(copyCandidate{index, rule.getRank(&item.copyState), queueID, !isRequired})
 		} else if headCount >= 0 && rule.needsHeadCopy(&item.copyState) {
-			s.host.candidates = append(s.host.candidates, copyCandidate{index, math.MaxFloat32, queueID, isCrowded})
+			s.host.insertCandidate(copyCandidate{index, math.MaxFloat32, queueID, isCrowded})
 		}
 	}
+}
+
+// insertCandidate keeps the candidates sorted by rank, and those of one rank in the order of their insertion.
+func (h *Host) insertCandidate(candidate copyCandidate) {
+	index := len(h.candidates)
+	h.candidates = append(h.candidates, candidate)
+	for ; index > 0 && h.candidates[index-1].rank > candidate.rank; index-- {
+		h.candidates[index] = h.candidates[index-1]
+	}
+	h.candidates[index] = candidate
 }
 
 // selectSpareCopies follows the video that is known to be needed, so its bytes do not lower video's budget.
