@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/cpu/prefetch"
 	"zuhra.academy/classroom/internal/fanout/feed"
 	"zuhra.academy/classroom/internal/fanout/presence"
 	"zuhra.academy/classroom/internal/link"
@@ -94,8 +93,7 @@ type Server struct {
 	// addedCount staggers subscribers across the tick.
 	addedCount int
 	phases     phaseTable
-	// prefetched is scratch space.
-	prefetched []*Subscriber
+	senders    senderPipeline
 }
 
 // NewServer returns a server without subscribers.
@@ -155,18 +153,16 @@ func (s *Server) HasActiveSubscriber(matches func(*link.Identity) bool) bool {
 	return false
 }
 
-// PrefetchSubscribers prefetches the subscribers among conns.
+// PrefetchSubscribers announces the connections whose datagrams follow, in their order.
 func (s *Server) PrefetchSubscribers(conns []link.ConnID) {
-	// Without the prefetches between them, the lookups' cache misses overlap.
+	s.senders = senderPipeline{subscribers: slices.Delete(s.senders.subscribers, 0, len(s.senders.subscribers))}
+	// Without other work between them, the lookups' cache misses overlap.
 	for _, conn := range conns {
 		if subscriber := s.subscribers[conn]; subscriber != nil {
-			s.prefetched = append(s.prefetched, subscriber)
+			s.senders.subscribers = append(s.senders.subscribers, subscriber)
 		}
 	}
-	for _, subscriber := range s.prefetched {
-		prefetch.LoadValue(subscriber)
-	}
-	s.prefetched = slices.Delete(s.prefetched, 0, len(s.prefetched))
+	s.senders.prefetchThrough(-1)
 }
 
 // HandleDatagram reports whether conn belongs to a subscriber, and if so processes datagram.
@@ -175,7 +171,7 @@ func (s *Server) HandleDatagram(now timeline.Instant, conn link.ConnID, datagram
 	if subscriber == nil {
 		return false
 	}
-	subscriber.Session.PrefetchForAck()
+	s.senders.advanceTo(subscriber)
 	version := subscriber.Subscription.Version
 	if subscriber.Feed.IsActive() && !subscriber.isImmediate() && subscriber.Session.ResumeAfterOutage(now) {
 		// The video restarts with a keyframe, so it is admitted like a new one.

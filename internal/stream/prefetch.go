@@ -1,5 +1,7 @@
 package stream
 
+import "zuhra.academy/classroom/internal/cpu/prefetch"
+
 // The numbers of elements that one flush typically adds to a session's queues.
 const (
 	flushPacketCount = 13
@@ -30,6 +32,9 @@ func (s *Session) PrefetchForFlush() {
 
 // PrefetchForAck prefetches the queue elements that an acknowledgement touches.
 func (s *Session) PrefetchForAck() {
+	if s.Budget != nil {
+		prefetch.LoadValue(s.Budget)
+	}
 	s.sent.Prefetch(s.sent.Start(), s.sent.Len())
 	s.itemRuns.Prefetch(s.itemRuns.Start(), s.itemRuns.Len())
 	for index := range s.queues {
