@@ -6,6 +6,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"zuhra.academy/classroom/internal/relay"
 )
 
 const (
@@ -34,6 +36,21 @@ func adjustGCPercent(ctx context.Context) error {
 		if percent := getGCPercent(samples[0].Value.Uint64()); percent != current {
 			current = percent
 			debug.SetGCPercent(percent)
+		}
+		return heapCheckInterval
+	})
+}
+
+// mapHeapAhead maps the heap up to its size at the next collection while the relay has viewers, until ctx is canceled. A worker
+// would otherwise stop for each new huge page, for milliseconds on a virtual machine (journal/relay-density.md).
+func (p *process) mapHeapAhead(ctx context.Context, media *mediaServer[relay.Stats]) error {
+	samples := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}}
+	return repeatUntilDone(ctx, func() time.Duration {
+		if workers, err := media.getMachineStats(ctx); err == nil && relay.GetLoad(workers).ViewerCount > 0 {
+			metrics.Read(samples)
+			if err := p.heap.MapPages(samples[0].Value.Uint64()); err != nil {
+				p.logger.Debug("the kernel refused to map the heap in advance", "error", err)
+			}
 		}
 		return heapCheckInterval
 	})

@@ -104,6 +104,7 @@ func (p *process) startRelay(ctx context.Context) (role, error) {
 	p.startTask(ctx, func(ctx context.Context) error { return p.reportLoad(ctx, media) })
 	p.startTask(ctx, func(ctx context.Context) error { return p.applyMovePlans(ctx, media) })
 	p.startTask(ctx, adjustGCPercent)
+	p.startTask(ctx, func(ctx context.Context) error { return p.mapHeapAhead(ctx, media) })
 	if p.enrolled != nil {
 		p.prepareDrain = func(ctx context.Context) { p.evacuateViewers(ctx, media) }
 	}

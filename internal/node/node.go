@@ -19,6 +19,7 @@ import (
 	"zuhra.academy/classroom/internal/api/status"
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/config"
+	"zuhra.academy/classroom/internal/cpu/hugepage"
 	"zuhra.academy/classroom/internal/enrolment"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
 	"zuhra.academy/classroom/internal/gateway"
@@ -41,6 +42,8 @@ type process struct {
 	secrets *config.Secrets
 	logger  *slog.Logger
 	mesh    *mesh.Mesh
+	// heap is empty except on a relay.
+	heap hugepage.Heap
 	// tasks end when the context passed to the role's start function is canceled. The first failure
 	// cancels that context.
 	tasks *errgroup.Group

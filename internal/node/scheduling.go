@@ -43,7 +43,9 @@ func (p *process) configureScheduling() {
 			p.logger.Debug("cannot set the timer slack", "error", err)
 		}
 	case config.RoleRelay:
-		if err := hugepage.AdviseHeap(min(p.self.GetWorkerCount()*workerHeapSize, maxAdvisedHeapSize)); err != nil {
+		var err error
+		p.heap, err = hugepage.AdviseHeap(min(p.self.GetWorkerCount()*workerHeapSize, maxAdvisedHeapSize))
+		if err != nil {
 			p.logger.Debug("the kernel refused huge pages", "error", err)
 		}
 	default:

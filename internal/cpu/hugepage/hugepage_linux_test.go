@@ -26,7 +26,7 @@ func TestAdvisingHugePagesLeavesTheMemoryUntouched(t *testing.T) {
 	runtime.GC()
 	before := readPeakMemory(t)
 	// A kernel without transparent huge pages refuses the advice, which is allowed.
-	_ = AdviseHeap(size)
+	_, _ = AdviseHeap(size)
 	if growth := readPeakMemory(t) - before; growth > size/4 {
 		t.Errorf("peak memory grew by %d MiB", growth>>20)
 	}
