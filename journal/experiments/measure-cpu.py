@@ -31,7 +31,7 @@ def read_cpu_nanoseconds(parent_id):
 def measure_run(start, end, command):
     with tempfile.NamedTemporaryFile("r") as report_file:
         run = subprocess.Popen([*command, "--report", report_file.name], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
-        origin = next(match[1] for line in run.stdout if (match := re.search(r"loops, from (\S+)", line)))
+        origin = next(match[1] for line in run.stdout if (match := re.search(r"loops?, from (\S+)", line)))
         samples = []
         for offset in (start, end):
             time.sleep(datetime.datetime.fromisoformat(origin).timestamp() + offset - time.time())
