@@ -44,11 +44,12 @@ func adjustGCPercent(ctx context.Context) error {
 // mapHeapAhead maps the heap up to its size at the next collection while the relay has viewers, until ctx is canceled. A worker
 // would otherwise stop for each new huge page, for milliseconds on a virtual machine (journal/relay-density.md).
 func (p *process) mapHeapAhead(ctx context.Context, media *mediaServer[relay.Stats]) error {
-	samples := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	return repeatUntilDone(ctx, func() time.Duration {
 		if workers, err := media.getMachineStats(ctx); err == nil && relay.GetLoad(workers).ViewerCount > 0 {
 			metrics.Read(samples)
-			if err := p.heap.MapPages(samples[0].Value.Uint64()); err != nil {
+			liveSize := max(samples[0].Value.Uint64(), minScaledHeapSize)
+			if err := p.heap.MapPages(liveSize + max(liveSize, minHeapGrowth)); err != nil {
 				p.logger.Debug("the kernel refused to map the heap in advance", "error", err)
 			}
 		}
