@@ -70,7 +70,9 @@ Hubs come from the fixed relays. Choosing them among the relays older than the c
 [Performance](../docs/performance.md#adding-and-removing-relays) has the figures. Their limits:
 
 - `scenarios/elastic.yaml` has one region, because the links of enrolled relays bypass the proxy that delays traffic between regions.
-- The first status of 1,000 relays took 1.6 s in a single run, and 2.3, 2.0 and 2.2 s in three later ones. It was not profiled. The likely cause is two TLS handshakes for each node, 32 nodes at a time.
+- The first status of 1,000 relays took 1.6 s in a single run, and 2.3, 2.0 and 2.2 s in three later ones. Each node cost the gateway two TLS handshakes.
+  A query now goes through the gateway with which the node synchronizes, and needs none: 0.11 to 0.13 s in three runs, not alternated with the old code.
+  More concurrent queries were not tried, because the mesh computes one handshake at a time. A status no longer shows that only the asking gateway is cut off from an enrolled node.
 - In the swarm, members are records without a process. It checks the directory's side, and moves viewers among its fixed relays.
 - The promise check names a link by its address, and a member has one address for all dialers. So members first bypassed every partition, and were off by default.
   But a relay dials its parents and the floor nodes itself, at the addresses that those have registered. The check now makes these a separate set, and cuts it with the members' region.
