@@ -36,16 +36,13 @@ func TestKnownMisses(t *testing.T) {
 	const directory, seedCount = "testdata/known-bugs/", 8
 	for _, test := range []struct {
 		bugID, path, metric string
-		// These replace the file's values if they are set.
-		seed        uint64
-		viewerCount int
 	}{
 		{bugID: "K48", path: directory + "board-behind-lossy-policer.yaml", metric: "unconverged_board"},
 		{bugID: "K51", path: directory + "downloads-fill-deep-queue.yaml", metric: "path_recovery_violations"},
 		{bugID: "K51", path: directory + "relays-with-lossy-input.yaml", metric: "unconverged_audio"},
 		{bugID: "K51", path: directory + "core-added-beside-delayed-core.yaml", metric: "path_recovery_violations"},
 		{bugID: "K51", path: directory + "long-bursts-between-nodes.yaml", metric: "unconverged_audio"},
-		{bugID: "K54", path: "../../../scenarios/node-faults.yaml", metric: "speaker_heard_again_max", seed: 8049, viewerCount: 27},
+		{bugID: "K54", path: directory + "narrow-links-in-faults.yaml", metric: "speaker_heard_again_max"},
 		{bugID: "K55", path: directory + "speaker-audio-behind-strokes.yaml", metric: "narrow_speaker_audio_on_time"},
 		{bugID: "K55", path: directory + "stage-at-100-kbits.yaml", metric: "stage_teacher_audio_on_time"},
 		{bugID: "K55", path: directory + "downlink-collapse.yaml", metric: "teacher_audio_on_time"},
@@ -63,10 +60,6 @@ func TestKnownMisses(t *testing.T) {
 		t.Run(test.bugID+"/"+filepath.Base(test.path), func(t *testing.T) {
 			t.Parallel()
 			loaded := loadPlan(t, test.path).Scenario
-			if test.viewerCount != 0 {
-				loaded = loaded.WithViewerCount(test.viewerCount)
-				loaded.Seed = test.seed
-			}
 			knownbug.ExpectFailure(t, test.bugID, findMiss(t, loaded, seedCount, test.metric))
 		})
 	}
