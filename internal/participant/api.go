@@ -6,11 +6,11 @@ package participant
 import (
 	"time"
 
-	"zuhra.academy/classroom/internal/bufferpool"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant/playout"
 	"zuhra.academy/classroom/internal/stamping"
+	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
@@ -33,10 +33,10 @@ type Config struct {
 	// update its routes once for each heartbeat. That saves half of the CPU time of Advance. It is off because those frames are
 	// up to 20 ms late, so that video at 30 frames/s is uneven. Set it where no person watches (journal/client-schedule.md).
 	CoalescesFrames bool
-	// Buffers and Payloads, if set, replace the participant's own memory for received media, so that many participants can
-	// share it. Those that share Buffers must run on one goroutine.
-	Buffers  *bufferpool.Pool
-	Payloads playout.PayloadStore
+	// Workspace and Payloads, if set, replace the participant's own memory for received media, so that many participants can
+	// share it. Those that share a Workspace must run on one goroutine.
+	Workspace *stream.Workspace
+	Payloads  playout.PayloadStore
 	// EpochStore, if set, lets a teacher who reloads while floor control has no quorum keep the video and the speakers.
 	EpochStore stamping.Store
 	// HandleRenewal, if set, receives a fresh ticket or relay list. The driver uses it for later dials.

@@ -85,7 +85,7 @@ func New(config Config, network link.Network, output Output) *Participant {
 		p.player.SetPayloadStore(config.Payloads)
 	}
 	host := stream.NewHost(network)
-	host.Buffers = cmp.Or(config.Buffers, host.Buffers)
+	host.Workspace = cmp.Or(config.Workspace, host.Workspace)
 	p.upstream = stream.NewUpstream(host, config.Identity.Class, upstreamOwner{p})
 	p.upstream.HandleNotice, p.upstream.Slides.HandleSlide = p.handleNotice, config.HandleSlide
 	if !config.Identity.FitsTicket() {

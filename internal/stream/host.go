@@ -43,9 +43,8 @@ type Stats struct {
 type Host struct {
 	Network link.Network
 	Stats   Stats
-	// Buffers supplies the memory of incomplete blocks and of frames that wait for a reference. Hosts on one
-	// goroutine may share it, if it is replaced before the first session or Upstream.
-	Buffers *bufferpool.Pool
+	// Workspace may be replaced before the first session or Upstream.
+	*Workspace
 	// State is reported to every child.
 	State wire.ParentState
 	// IsNode marks a host whose peers include other nodes. receivedAt is the time of the last datagram from any peer.
@@ -56,7 +55,12 @@ type Host struct {
 	prefetcher link.Prefetcher
 	// upstreams holds the owner of each source's open connection.
 	upstreams map[link.ConnID]*Upstream
+}
 
+// Workspace is the memory that a Host needs only during a call, and its free buffers. Hosts on one goroutine may share one.
+type Workspace struct {
+	// pool supplies the memory of incomplete blocks and of frames that wait for a reference.
+	pool bufferpool.Pool
 	// chunks and shards are selected for the batch that is being built.
 	chunks          []selectedChunk
 	shards          []selectedShard
@@ -93,7 +97,7 @@ type bufferedShard struct {
 // NewHost returns a Host that sends on network.
 func NewHost(network link.Network) *Host {
 	prefetcher, _ := network.(link.Prefetcher)
-	return &Host{Network: network, Buffers: new(bufferpool.Pool), prefetcher: prefetcher, upstreams: map[link.ConnID]*Upstream{}}
+	return &Host{Network: network, Workspace: new(Workspace), prefetcher: prefetcher, upstreams: map[link.ConnID]*Upstream{}}
 }
 
 // HandleParentDatagram passes datagram to the Upstream that has conn, if any.

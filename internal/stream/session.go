@@ -240,11 +240,11 @@ func (s *Session) handleChunk(now timeline.Instant, chunk *wire.Chunk, handler H
 }
 
 func (s *Session) handleShard(now timeline.Instant, shard *wire.Shard, handler Handler) (isValid bool) {
-	block := s.assembler.addShard(s.host.Buffers, shard)
+	block := s.assembler.addShard(&s.host.pool, shard)
 	if block == nil {
 		return true
 	}
-	defer s.host.Buffers.ReleaseBuffer(block)
+	defer s.host.pool.ReleaseBuffer(block)
 	return s.handleBlock(now, block, handler)
 }
 

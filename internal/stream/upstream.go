@@ -68,7 +68,7 @@ type Upstream struct {
 // NewUpstream returns an Upstream without sources.
 func NewUpstream(host *Host, route link.ClassRoute, owner UpstreamOwner) *Upstream {
 	u := &Upstream{Merger: NewMerger(owner), host: host, route: route, owner: owner}
-	u.Merger.buffers = host.Buffers
+	u.Merger.buffers = &host.pool
 	return u
 }
 

@@ -5,12 +5,12 @@ import (
 	"sync"
 	"time"
 
-	"zuhra.academy/classroom/internal/bufferpool"
 	"zuhra.academy/classroom/internal/harness/check"
 	"zuhra.academy/classroom/internal/harness/netem"
 	"zuhra.academy/classroom/internal/harness/reachability"
 	"zuhra.academy/classroom/internal/harness/scenario"
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
@@ -60,8 +60,8 @@ type Group struct {
 	counters   Counters
 	actors     []*Actor
 	paths      *reachability.Graph
-	// buffers is shared by the actors, so the next block is restored in memory that is still cached.
-	buffers bufferpool.Pool
+	// workspace is shared by the actors, so each parses, restores and sends in memory that is still cached.
+	workspace stream.Workspace
 	// armedFaults lists the indexes in Plan.Faults whose trigger has not occurred in this group.
 	armedFaults   []int
 	handleTrigger func(index int, at time.Duration)

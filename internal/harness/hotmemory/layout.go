@@ -13,8 +13,11 @@ import (
 // maxTableSize bounds a slice or an array of numbers that is prefetched. A call reads only a few elements of a larger one.
 const maxTableSize = 512
 
-// sharedTypeNames are those of the objects that belong to an event loop, and not to one of its clients.
-var sharedTypeNames = []string{"bufferpool.Pool", "transport.Loop"}
+// skippedTypeNames are those of the objects that belong to an event loop, and of those that a connected client does not read.
+var skippedTypeNames = []string{
+	"bufferpool.Pool", "stream.Workspace", "transport.Loop",
+	"x509.Certificate", "transport.nodeCredential", "netip.addrDetail", "stream.partialPage",
+}
 
 type referenceKind uint8
 
@@ -59,7 +62,7 @@ func (l *layout) addField(fieldType reflect.Type, offset uintptr) {
 		l.references = append(l.references, reference{offset: offset, kind: referenceFrameQueue})
 	case fieldType == reflect.TypeFor[cipher.AEAD]():
 		l.references = append(l.references, reference{offset: offset, kind: referenceCipher})
-	case kind == reflect.Pointer && !slices.Contains(sharedTypeNames, fieldType.Elem().String()):
+	case kind == reflect.Pointer && !slices.Contains(skippedTypeNames, fieldType.Elem().String()):
 		l.references = append(l.references, reference{offset, referencePointer, fieldType.Elem()})
 	case kind == reflect.Slice:
 		l.references = append(l.references, reference{offset, referenceSlice, fieldType.Elem()})
