@@ -210,11 +210,16 @@ func (r *routes) getLongTickMaxAge(now timeline.Instant, primary *stream.Source)
 	}
 	tick := max(primary.Session.GetPeerLongTick(), wire.LongTick)
 	maxAge := 2*tick + heartbeatMargin
-	if primary.Session.GetSilence(now) > minBatchTimeout+tick/2 && !r.isLossy() &&
+	if primary.Session.GetSilence(now) > getBatchTimeout(primary.Session) && !r.isLossy() &&
 		r.upstream.Merger.HasTeacherVideoSince(primary.GetHeartbeat().Time.Add(-maxAge)) {
 		return relayMaxAge
 	}
 	return maxAge
+}
+
+// getBatchTimeout returns the silence after which a batch of a relay with a long tick is late.
+func getBatchTimeout(session *stream.Session) time.Duration {
+	return minBatchTimeout + max(session.GetPeerLongTick(), wire.LongTick)/2
 }
 
 func (r *routes) updateCores(now timeline.Instant) {

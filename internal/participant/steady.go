@@ -1,14 +1,23 @@
 package participant
 
 import (
+	"time"
+
 	"zuhra.academy/classroom/internal/participant/playout"
 	"zuhra.academy/classroom/internal/selection"
+	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
 
-// steadyHeartbeatAge leaves the selector two updates before any primary relay can count as late.
-const steadyHeartbeatAge = relayMaxAge - 2*wire.HeartbeatInterval
+// getSteadyHeartbeatAge returns the age that leaves the selector two updates before the relay of session can count as late.
+func getSteadyHeartbeatAge(session *stream.Session) time.Duration {
+	lateAge := relayMaxAge
+	if session != nil && session.GetPeerLongTick() > 0 && !session.IsLossy() {
+		lateAge = getBatchTimeout(session)
+	}
+	return lateAge - 2*wire.HeartbeatInterval
+}
 
 // steadyPeriod is a time in which a viewer's goal, phase and routes need no update, so that Advance only plays and
 // acknowledges. Any chunk other than a frame ends it (journal/client-schedule.md).
@@ -27,7 +36,7 @@ func (p *Participant) startSteadyPeriod(now timeline.Instant, goal playout.Goal)
 	source := p.routes.getSource()
 	if p.config.CoalescesFrames && p.phase == PhaseAudience && source != nil &&
 		p.routes.selector.GetState() == selection.StateSteady && p.outbox.GetDeadline() == timeline.Never {
-		end := now.Add(steadyHeartbeatAge - source.GetHeartbeatAge(now))
+		end := now.Add(getSteadyHeartbeatAge(source.Session) - source.GetHeartbeatAge(now))
 		p.steady = steadyPeriod{end: end, goal: goal, controlChunkCount: p.upstream.GetControlChunkCount()}
 	}
 }

@@ -199,7 +199,9 @@ func (p *Player) Advance(now timeline.Instant, classNow timeline.ClassTime, goal
 		if slot != class.TeacherSlot {
 			p.advanceVoice(now, slot, elapsed)
 		}
-		p.advancePicture(now, slot)
+		if p.pictures[slot].frames.Len() > 0 {
+			p.advancePicture(now, slot)
+		}
 	}
 	p.trimSilence()
 	for slot := range p.voices {
@@ -273,31 +275,27 @@ func (p *Player) getWait() time.Duration {
 			wait = min(wait, c.getTimeUntil(due))
 		}
 	}
-	if teacher := &p.voices[class.TeacherSlot]; p.CoalescesFrames && teacher.state == voicePlaying && p.areVoicesAtLead() {
-		includeDue(&teacher.cursor, max(teacher.frames.Front().Capture, teacher.position+1))
-		return wait
-	}
+	isCoalescing := p.canCoalesceFrames()
 	for slot := range p.voices {
 		v, picture := &p.voices[slot], &p.pictures[slot]
-		if v.state == voicePlaying {
+		isExact := !isCoalescing || v.state == voiceWaiting || v.state == voicePlaying && v.position != p.lead.position
+		if v.state == voicePlaying && (isExact || slot == int(class.TeacherSlot)) {
 			includeDue(&v.cursor, max(v.frames.Front().Capture, v.position+1))
 		}
-		if picture.frames.Len() > 0 && !v.isStalled() {
+		if isExact && picture.frames.Len() > 0 && !v.isStalled() {
 			includeDue(&v.cursor, picture.frames.Front().Capture)
 		}
 	}
-	if due, hasEvent := p.gate.getNextEventTime(); hasEvent && !p.voices[class.TeacherSlot].isStalled() {
+	if due, hasEvent := p.gate.getNextEventTime(); hasEvent && !isCoalescing && !p.voices[class.TeacherSlot].isStalled() {
 		includeDue(&cursor{p.position, p.lead.rate, p.lead.spacingError}, due)
 	}
 	return wait
 }
 
-// areVoicesAtLead reports whether every voice plays at the audience's lead, and a further frame of delay stays within the limit.
-func (p *Player) areVoicesAtLead() bool {
-	for slot := range p.voices {
-		if v := &p.voices[slot]; v.state == voiceWaiting || v.state == voicePlaying && v.position != p.lead.position {
-			return false
-		}
-	}
-	return p.classNow >= p.followsVoicesFrom && p.classNow.Sub(p.lead.position) <= p.goal.Limit-wire.AudioFrameDuration
+// canCoalesceFrames reports whether the teacher plays at the audience's lead, and a further frame of delay stays within the limit.
+// The events and the other slots at the lead are then due with the teacher's frames.
+func (p *Player) canCoalesceFrames() bool {
+	teacher := &p.voices[class.TeacherSlot]
+	return p.CoalescesFrames && teacher.state == voicePlaying && teacher.position == p.lead.position &&
+		p.classNow >= p.followsVoicesFrom && p.classNow.Sub(p.lead.position) <= p.goal.Limit-wire.AudioFrameDuration
 }

@@ -219,6 +219,10 @@ func (p *Player) getReach(v *audioQueue, elapsed time.Duration) timeline.ClassTi
 // advanceVoice moves the voice of slot by elapsed, and plays the frames that it reaches.
 func (p *Player) advanceVoice(now timeline.Instant, slot class.Slot, elapsed time.Duration) {
 	v, oldest := &p.voices[slot], p.classNow.Add(-p.goal.Limit)
+	if v.frames.Len() == 0 && !p.expectsAudio(slot, oldest) {
+		p.idleVoice(v)
+		return
+	}
 	p.dropFramesBefore(v, max(p.startPosition, oldest.Add(-expiryTolerance)))
 	reach := max(p.getReach(v, elapsed), oldest)
 	for v.frames.Len() > 0 {
@@ -255,8 +259,12 @@ func (p *Player) advanceVoice(now timeline.Instant, slot class.Slot, elapsed tim
 	if p.expectsAudio(slot, oldest) {
 		p.moveVoice(v, voiceWaiting, min(reach, v.getEnd()))
 	} else {
-		v.state, v.position, v.rate = voiceIdle, min(p.lead.position, p.classNow.Add(-p.goal.Ceiling)), p.lead.rate
+		p.idleVoice(v)
 	}
+}
+
+func (p *Player) idleVoice(v *audioQueue) {
+	v.state, v.position, v.rate = voiceIdle, min(p.lead.position, p.classNow.Add(-p.goal.Ceiling)), p.lead.rate
 }
 
 // expectsAudio reports whether the voice of slot, which has no frame, may go on with one that is not before oldest.
