@@ -194,8 +194,8 @@ func (a *Actor) Advance(driverTime timeline.Instant) timeline.Instant {
 
 // GetNetworkDeadline returns the time before which Advance uses no network, unless a handler is called.
 func (a *Actor) GetNetworkDeadline() timeline.Instant {
-	// A student may answer as soon as playout shows a quiz.
-	if a.participant == nil || len(a.classPlan.Quizzes) > 0 {
+	s, isStudent := a.behavior.(*student)
+	if a.participant == nil || len(a.classPlan.Quizzes) > 0 && isStudent && s.quizzes.awaitsEvent() {
 		return 0
 	}
 	deadline := a.participant.GetNetworkDeadline()

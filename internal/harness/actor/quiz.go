@@ -82,6 +82,8 @@ type plannedTap struct {
 type quizTaker struct {
 	*Actor
 	id class.EventIndex
+	// nextIndex is the first of classPlan.Quizzes after the last one that the student has seen.
+	nextIndex int
 	// taps is in order of time. lateAt is the kind of event at which a late student taps, or 0.
 	taps   []plannedTap
 	lateAt class.EventKind
@@ -94,7 +96,7 @@ func (t *quizTaker) startQuiz(id class.EventIndex, quiz *class.Quiz) {
 		return
 	}
 	plan := &t.classPlan.Quizzes[index]
-	t.id, t.taps, t.lateAt = id, nil, 0
+	t.id, t.nextIndex, t.taps, t.lateAt = id, index+1, nil, 0
 	switch draw := t.random.Float64(); {
 	case draw < plan.Answers.Share:
 		// The product of two draws makes the histogram uneven.
@@ -109,6 +111,12 @@ func (t *quizTaker) startQuiz(id class.EventIndex, quiz *class.Quiz) {
 	case draw < plan.Answers.Share+plan.LateShare:
 		t.lateAt = class.EventQuizReveal
 	}
+}
+
+// awaitsEvent reports whether playout may show, before the next planned action, an event at which the student taps.
+func (t *quizTaker) awaitsEvent() bool {
+	quizzes := t.classPlan.Quizzes
+	return t.lateAt != 0 || t.nextIndex < len(quizzes) && toTrueTime(quizzes[t.nextIndex].At) <= t.actionAt
 }
 
 func (t *quizTaker) handleEvent(now timeline.Instant, event *class.Event) {
