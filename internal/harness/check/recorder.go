@@ -53,6 +53,9 @@ type Recorder struct {
 	pauses    []interval
 	heardRuns []heardRun
 
+	// The last conversion of convertTime. Several frames play at one time.
+	lastLocalTime, lastTrueTime timeline.Instant
+
 	ticketTime, firstAudioTime timeline.Instant
 	// audioStart and videoStart are the capture times from which frames are expected.
 	audioStart, videoStart timeline.Instant
@@ -201,12 +204,12 @@ func (r *Recorder) makeSample(at timeline.Instant, d time.Duration) Sample {
 }
 
 func (r *Recorder) addVerdict(id metricID, at timeline.Instant, v verdict) {
-	if v == verdictPassed && len(r.windows) == 1 {
-		r.windows[0].group.Measures[id].Total++ // The common case, several times for each frame.
-		return
-	}
 	for index := range r.windows {
-		if w := &r.windows[index]; w.containsTime(at) {
+		switch w := &r.windows[index]; {
+		case !w.containsTime(at):
+		case v == verdictPassed:
+			w.group.Measures[id].Total++ // The common case, several times for each frame.
+		default:
 			w.group.Measures[id].addVerdict(v, r.makeSample(at, 0))
 		}
 	}
@@ -218,10 +221,13 @@ func (r *Recorder) addDuration(id metricID, at timeline.Instant, d time.Duration
 
 // convertTime returns the true time of local, and whether the client is still present.
 func (r *Recorder) convertTime(local timeline.Instant) (now timeline.Instant, present bool) {
-	if r.config.GetTrueTime != nil {
-		local = r.config.GetTrueTime(local)
+	if r.config.GetTrueTime == nil {
+		return local, r.end == timeline.Never
 	}
-	return local, r.end == timeline.Never
+	if local != r.lastLocalTime || local == 0 {
+		r.lastLocalTime, r.lastTrueTime = local, r.config.GetTrueTime(local)
+	}
+	return r.lastTrueTime, r.end == timeline.Never
 }
 
 // RecordTicket notes that the join request has returned a ticket.

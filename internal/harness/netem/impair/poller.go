@@ -59,8 +59,9 @@ type socket struct {
 // resolution of 1 ms. Other sockets pass through.
 type Poller struct {
 	udp.Poller
-	origin  timeline.Instant
-	sockets map[udp.SocketID]*socket
+	origin timeline.Instant
+	// sockets is indexed by SocketID. The element of a closed or unimpaired socket is nil.
+	sockets []*socket
 	wheel   timerWheel
 	buffers bufferPool
 	// readClock is udp.Now, except in tests.
@@ -103,7 +104,7 @@ func (p *Poller) SetCut(remote netip.AddrPort, dropsSent, dropsReceived bool) {
 
 // NewPoller decorates inner. origin is the reading of udp.Now at netem's time 0.
 func NewPoller(inner udp.Poller, origin timeline.Instant) *Poller {
-	p := &Poller{Poller: inner, origin: origin, sockets: map[udp.SocketID]*socket{}, readClock: udp.Now}
+	p := &Poller{Poller: inner, origin: origin, readClock: udp.Now}
 	p.wheel.nextTick = int64(udp.Now() / tickDuration)
 	p.handleInner = p.handlePacket
 	return p
@@ -117,19 +118,29 @@ func (p *Poller) Open(config udp.SocketConfig) (udp.SocketID, netip.AddrPort, er
 		if s.remote.IsValid() {
 			s.backboneDelay = access.getBackboneDelay(s.remote)
 		}
+		for len(p.sockets) <= int(id) {
+			p.sockets = append(p.sockets, nil)
+		}
 		p.sockets[id] = s
 	}
 	return id, address, err
 }
 
+func (p *Poller) findSocket(id udp.SocketID) *socket {
+	if int(id) < len(p.sockets) {
+		return p.sockets[id]
+	}
+	return nil
+}
+
 // CloseSocket implements udp.Poller.
 func (p *Poller) CloseSocket(id udp.SocketID) {
-	if s := p.sockets[id]; s != nil {
+	if s := p.findSocket(id); s != nil {
 		s.isClosed = true
 		if s.outboundCount > 0 {
 			return
 		}
-		delete(p.sockets, id)
+		p.sockets[id] = nil
 	}
 	p.Poller.CloseSocket(id)
 }
@@ -139,7 +150,7 @@ func (p *Poller) Send(messages []udp.Message) {
 	now := p.readClock()
 	for index := range messages {
 		message := &messages[index]
-		s := p.sockets[message.Socket]
+		s := p.findSocket(message.Socket)
 		if s == nil {
 			p.Poller.Send(messages[index : index+1])
 			continue
@@ -193,7 +204,7 @@ func (p *Poller) handlePacket(packet *udp.Packet) {
 	}
 	if s == nil || s.id != packet.Socket {
 		p.finishBurst(previousReadTime)
-		if s = p.sockets[packet.Socket]; s == nil {
+		if s = p.findSocket(packet.Socket); s == nil {
 			p.receive(packet)
 			return
 		}
