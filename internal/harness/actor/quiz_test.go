@@ -17,15 +17,18 @@ func TestStudentAwaitsAQuizOnlyFromItsOpeningUntilItAppears(t *testing.T) {
 	plan := scenario.Expand(s)
 	taker := &NewPopulation(plan).NewGroup(1).NewActor(&plan.Clients[1]).behavior.(*student).quizzes
 	for actionAt, expected := range map[time.Duration]bool{19 * time.Second: false, 21 * time.Second: true} {
-		if taker.actionAt = toTrueTime(actionAt); taker.awaitsEvent() != expected {
+		taker.actionAt = toTrueTime(actionAt)
+		if taker.awaitsEvent() != expected {
 			t.Errorf("next action at %v: awaitsEvent = %v", actionAt, !expected)
 		}
 	}
 	taker.actionAt = toTrueTime(21 * time.Second)
-	if taker.startQuiz(7, &class.Quiz{Text: "0"}); taker.awaitsEvent() {
+	taker.startQuiz(7, &class.Quiz{Text: "0"})
+	if taker.awaitsEvent() {
 		t.Error("awaitsEvent = true after the only quiz has appeared")
 	}
-	if taker.lateAt = class.EventQuizClose; !taker.awaitsEvent() {
+	taker.lateAt = class.EventQuizClose
+	if !taker.awaitsEvent() {
 		t.Error("awaitsEvent = false for a student who taps at the close")
 	}
 }
