@@ -39,3 +39,10 @@ Only a minority had failed, and the frame was shown before a stroke whose stamp 
 
 `TestSecondSessionGetsNoSealDuringAnElection` fails with the former 1 s. It shows the seal, and not the late stroke.
 Ordering by epoch remains for a holder that is cut off and replaced, because its viewers cannot learn of the later events.
+
+After the change, with 22 students on 3 shared CPUs where the check asks for 8, one run each:
+
+| Seed | Result |
+|---|---|
+| 41102, 41103 | All promises with samples held |
+| 41104, 41205 | Every safety promise held. `teacher-video`, `stage-delay` and `hand-latency` were inconclusive, with 0.35% of the delayed packets late |
