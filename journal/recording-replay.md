@@ -48,7 +48,7 @@ which plays 1.5 s past the newest watermark. A partition then kept the release f
 | Also end a turn at floor control's final stamp | All three seeds still failed, because the segment was already written |
 | Store only up to the newest watermark, and keep the next 1.5 s in memory until a watermark or the release decides (chosen) | All three pass, with the unchanged check of the stored objects |
 | Gateways drop frames at or after the release's final stamp (also chosen) | Covers a recorder that follows the watermarks of a superseded holder. Alone, it left those frames on its disk, and the check had to excuse them |
-| An archive trims each voice before it writes it, and trims the stored voices before it writes a release or a mute (also chosen) | No store holds both a decision and speech that it silences, so the check judges every stored frame again |
+| An archive trims each voice before it writes it, and trims the stored voices before it writes a release or a mute (also chosen) | No store holds both a decision and speech that it silences, so the check judges every stored frame again. Without this, `recording-of-a-superseded-epoch.yaml` keeps 231 frames |
 | Trim in a periodic pass | Not built. Two archives could copy the original back and forth, and each restart would have to read every recording |
 | Store nothing until floor control confirms it | Not built. A long outage of floor control would leave all speakers' audio in memory alone |
 
