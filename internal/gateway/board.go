@@ -1,10 +1,10 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"mime"
 	"net/http"
 	"runtime"
@@ -29,21 +29,26 @@ const (
 	boardPDFTimeout = 4 * time.Minute
 	// maxHeldSlideCount bounds the converted slides of all exports. The largest board leaves a third of it to others.
 	maxHeldSlideCount = class.MaxPageCount * 3 / 2
+	// maxHeldBoardCount exports hold their compressed strokes while they wait for slides. A full board has 75 MB.
+	maxHeldBoardCount = 6
 	// An export reads maxSlideReadCount slides at a time. All exports together convert maxConversionCount, on at most half of the CPUs.
-	maxSlideReadCount, maxConversionCount = 8, 2
+	maxSlideReadCount, maxConversionCount = 8, 4
 )
 
 // exportLimits is safe for concurrent use.
 type exportLimits struct {
-	classes                 *classLimiter
-	heldSlides, conversions *semaphore.Weighted
+	classes                             *classLimiter
+	heldBoards, heldSlides, conversions *semaphore.Weighted
 	// notesReads bounds the boards that are being read for students' notes.
 	notesReads *semaphore.Weighted
 }
 
 func newExportLimits() exportLimits {
 	conversions := semaphore.NewWeighted(int64(min(max(runtime.GOMAXPROCS(0)/2, 1), maxConversionCount)))
-	return exportLimits{newClassLimiter(1), semaphore.NewWeighted(maxHeldSlideCount), conversions, semaphore.NewWeighted(maxNotesReadCount)}
+	return exportLimits{
+		classes: newClassLimiter(1), conversions: conversions, notesReads: semaphore.NewWeighted(maxNotesReadCount),
+		heldBoards: semaphore.NewWeighted(maxHeldBoardCount), heldSlides: semaphore.NewWeighted(maxHeldSlideCount),
+	}
 }
 
 // pdfReply is a reply that is sent as a file to save, not as JSON.
@@ -88,23 +93,47 @@ func (g *Gateway) renderBoard(ctx context.Context, record directory.ClassRecord,
 		return nil, err
 	}
 	defer release()
-	slides, err := runLimited(ctx, g.renderings, 1, func() (map[class.SlideID][]byte, error) {
-		return g.listSlides(ctx, record, isShownOnly)
-	})
-	if err != nil {
-		return nil, err
-	}
-	return runLimited(ctx, g.exports.heldSlides, int64(len(slides)), func() ([]byte, error) {
-		if err := g.convertSlides(ctx, record, slides); err != nil {
+	return runLimited(ctx, g.exports.heldBoards, 1, func() ([]byte, error) {
+		document, encoding, err := g.startDocument(ctx, record, isShownOnly)
+		if err != nil {
 			return nil, err
 		}
-		return runLimited(ctx, g.renderings, 1, func() ([]byte, error) { return g.assemblePDF(ctx, record, isShownOnly, slides) })
+		ids := document.ListSlides()
+		return runLimited(ctx, g.exports.heldSlides, int64(len(ids)), func() ([]byte, error) {
+			slides, err := g.convertSlides(ctx, record, ids)
+			if err = cmp.Or(err, encoding.Wait()); err != nil {
+				return nil, err
+			}
+			title := ConvertRecord(record).GetTitle()
+			return runLimited(ctx, g.renderings, 1, func() ([]byte, error) { return document.Render(title, slides) })
+		})
 	})
 }
 
-// convertSlides sets each value of slides to the JPEG image of its key.
-func (g *Gateway) convertSlides(ctx context.Context, record directory.ClassRecord, slides map[class.SlideID][]byte) error {
-	ids, images := slices.Collect(maps.Keys(slides)), make([][]byte, len(slides))
+// startDocument reads the board, and starts the encoding of its strokes. It holds g.renderings until that has ended.
+func (g *Gateway) startDocument(
+	ctx context.Context, record directory.ClassRecord, isShownOnly bool,
+) (document *boardpdf.Document, encoding *errgroup.Group, err error) {
+	if g.renderings.Acquire(ctx, 1) != nil {
+		return nil, nil, errBusy
+	}
+	state, pageIndexes, err := g.selectPages(ctx, record, isShownOnly)
+	if err != nil {
+		g.renderings.Release(1)
+		return nil, nil, err
+	}
+	document, encoding = boardpdf.NewDocument(&state.Board, pageIndexes), &errgroup.Group{}
+	encoding.Go(func() error {
+		defer g.renderings.Release(1)
+		return document.EncodeStrokes()
+	})
+	return document, encoding, nil
+}
+
+func (g *Gateway) convertSlides(
+	ctx context.Context, record directory.ClassRecord, ids []class.SlideID,
+) (map[class.SlideID]boardpdf.Slide, error) {
+	slides, images := map[class.SlideID]boardpdf.Slide{}, make([]boardpdf.Slide, len(ids))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxSlideReadCount)
 	for index := range ids {
@@ -114,7 +143,7 @@ func (g *Gateway) convertSlides(ctx context.Context, record directory.ClassRecor
 			}
 			file, err := g.readSlide(ctx, record, ids[index])
 			if err == nil {
-				convertFile := func() ([]byte, error) { return boardpdf.ConvertToJPEG(file) }
+				convertFile := func() (boardpdf.Slide, error) { return boardpdf.ConvertSlide(file) }
 				images[index], err = runLimited(ctx, g.exports.conversions, 1, convertFile)
 			}
 			if err != nil {
@@ -127,7 +156,7 @@ func (g *Gateway) convertSlides(ctx context.Context, record directory.ClassRecor
 	for index, id := range ids {
 		slides[id] = images[index]
 	}
-	return err
+	return slides, err
 }
 
 // selectPages returns the board and the indexes of the pages to export, in ascending order.
@@ -166,37 +195,4 @@ func hasContent(board *class.Board, pageIndex uint16) bool {
 		return true
 	}
 	return board.GetSlide(pageIndex).ID != 0
-}
-
-// listSlides returns a key for each slide on the exported pages.
-func (g *Gateway) listSlides(ctx context.Context, record directory.ClassRecord, isShownOnly bool) (map[class.SlideID][]byte, error) {
-	state, pageIndexes, err := g.selectPages(ctx, record, isShownOnly)
-	if err != nil {
-		return nil, err
-	}
-	slides := make(map[class.SlideID][]byte)
-	for _, page := range pageIndexes {
-		if id := state.Board.GetSlide(page).ID; id != 0 {
-			slides[id] = nil
-		}
-	}
-	return slides, nil
-}
-
-// assemblePDF empties converted, of which the PDF makes copies. The board of a running class can have newer slides.
-func (g *Gateway) assemblePDF(
-	ctx context.Context, record directory.ClassRecord, isShownOnly bool, converted map[class.SlideID][]byte,
-) ([]byte, error) {
-	state, pageIndexes, err := g.selectPages(ctx, record, isShownOnly)
-	if err != nil {
-		return nil, err
-	}
-	return boardpdf.Render(ConvertRecord(record).GetTitle(), &state.Board, pageIndexes, func(id class.SlideID) ([]byte, error) {
-		file, isConverted := converted[id]
-		if !isConverted {
-			return g.readSlide(ctx, record, id)
-		}
-		delete(converted, id)
-		return file, nil
-	})
 }

@@ -4,6 +4,7 @@
 Usage: SLIDE_COUNT=100 bin/classroom-bench floor --students 30000 --strokes 50000 --script journal/experiments/time-interfaces.py
 
 It prints the first call's milliseconds, then the slower of two repetitions where a call can be repeated. It needs ffmpeg.
+SLIDE_CODEC=libwebp selects the format that the teacher's page uploads.
 """
 import gzip
 import json
@@ -71,7 +72,8 @@ def generate_image(size, codec, number):
 
 
 def time_slides():
-    images = [generate_image("1920x1080", "png", number) for number in range(int(os.environ.get("SLIDE_COUNT", "4")))]
+    codec = os.environ.get("SLIDE_CODEC", "png")
+    images = [generate_image("1920x1080", codec, number) for number in range(int(os.environ.get("SLIDE_COUNT", "4")))]
     time_request("PUT", f"{CLASS_PATH}/pages/0/slide", images[0], count=1)
     time_request("PUT", f"{CLASS_PATH}/pages/1/slide", generate_image("4000x3000", "mjpeg", 0), count=1)
     time_request("PUT", f"{CLASS_PATH}/pages/2/slide", generate_image("8000x6000", "mjpeg", 0), count=1)

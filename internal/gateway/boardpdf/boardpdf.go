@@ -4,32 +4,75 @@ package boardpdf
 import (
 	"bytes"
 	"fmt"
-	"image"
-	"image/color"
-	"image/jpeg"
-	"math"
+	"runtime"
 	"slices"
-	"strconv"
 
 	"codeberg.org/go-pdf/fpdf"
-	"github.com/disintegration/imaging"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/text/encoding/unicode"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/gateway/slideimage"
 )
 
 const (
 	// pageLength is the longer side of every page in points, as on A4.
 	pageLength  = 842
 	blankAspect = 16.0 / 9
-	jpegQuality = 80
-	// pathUnit is the resolution of strokes in points, which is 1,440 dots an inch. The operators for one point take maxPointSize bytes.
-	pathUnit, maxPointSize = 0.05, 40
+	// maxEncoderCount pages have their strokes encoded at a time, on at most half of the CPUs.
+	maxEncoderCount = 8
 )
 
-// Render returns a PDF of the pages of board with pageIndexes. readSlide returns a JPEG, PNG or WebP image.
-func Render(title string, board *class.Board, pageIndexes []uint16, readSlide func(class.SlideID) ([]byte, error)) ([]byte, error) {
+// Document is a PDF in preparation. Its slides can be converted while EncodeStrokes runs.
+type Document struct {
+	pages []page
+}
+
+type page struct {
+	slide   class.Slide
+	hasGrid bool
+	// EncodeStrokes replaces strokes with form, which is a result of encodeForm.
+	strokes []*class.Stroke
+	form    []byte
+}
+
+// NewDocument returns the pages of board with pageIndexes.
+func NewDocument(board *class.Board, pageIndexes []uint16) *Document {
+	d := &Document{}
+	for _, index := range pageIndexes {
+		strokes := slices.Collect(board.GetStrokes(index))
+		d.pages = append(d.pages, page{slide: board.GetSlide(index), hasGrid: board.HasGrid(index), strokes: strokes})
+	}
+	return d
+}
+
+// ListSlides returns each slide of d once.
+func (d *Document) ListSlides() (ids []class.SlideID) {
+	for index := range d.pages {
+		if id := d.pages[index].slide.ID; id != 0 && !slices.Contains(ids, id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// EncodeStrokes must precede Render. Afterward d no longer refers to the board.
+func (d *Document) EncodeStrokes() error {
+	var encoders errgroup.Group
+	encoders.SetLimit(min(max(runtime.GOMAXPROCS(0)/2, 1), maxEncoderCount))
+	for index := range d.pages {
+		if p := &d.pages[index]; len(p.strokes) > 0 {
+			encoders.Go(func() (err error) {
+				p.form, err = encodeForm(p.strokes, getPageSize(p.slide))
+				p.strokes = nil
+				return err
+			})
+		}
+	}
+	return encoders.Wait()
+}
+
+// Render returns the PDF. slides has a result of ConvertSlide for each of ListSlides. Render empties it, because the PDF makes copies.
+func (d *Document) Render(title string, slides map[class.SlideID]Slide) ([]byte, error) {
 	document := fpdf.New("P", "pt", "A4", "")
 	// fpdf's own conversion garbles the characters above U+FFFF.
 	encodedTitle, err := unicode.UTF16(unicode.BigEndian, unicode.UseBOM).NewEncoder().String(title)
@@ -37,26 +80,24 @@ func Render(title string, board *class.Board, pageIndexes []uint16, readSlide fu
 		return nil, err
 	}
 	document.SetTitle(encodedTitle, false)
-	document.SetLineCapStyle("round")
-	document.SetLineJoinStyle("round")
-	for _, pageIndex := range pageIndexes {
-		slide, strokes := board.GetSlide(pageIndex), slices.Collect(board.GetStrokes(pageIndex))
-		size := getPageSize(slide)
+	for _, id := range d.ListSlides() {
+		options := fpdf.ImageOptions{ImageType: slides[id].format}
+		document.RegisterImageOptionsReader(fmt.Sprint(id), options, bytes.NewReader(slides[id].file))
+		delete(slides, id)
+	}
+	for index, p := range d.pages {
+		size := getPageSize(p.slide)
 		document.AddPageFormat("P", size)
-		if slide.ID != 0 {
-			if err := drawSlide(document, slide.ID, size, readSlide); err != nil {
-				return nil, err
-			}
+		if p.slide.ID != 0 {
+			document.ImageOptions(fmt.Sprint(p.slide.ID), 0, 0, size.Wd, size.Ht, false, fpdf.ImageOptions{}, 0, "")
 		}
-		if board.HasGrid(pageIndex) {
+		if p.hasGrid {
 			drawGrid(document, size)
 		}
-		for _, isHighlight := range []bool{true, false} {
-			for _, stroke := range strokes {
-				if stroke.IsHighlight == isHighlight {
-					drawStroke(document, stroke, size)
-				}
-			}
+		if name := fmt.Sprint("/Strokes", index); p.form != nil {
+			document.ImportObjects(map[string][]byte{name: p.form})
+			document.ImportTemplates(map[string]string{name: name})
+			document.RawWriteStr(name + " Do")
 		}
 	}
 	var file bytes.Buffer
@@ -72,83 +113,12 @@ func getPageSize(slide class.Slide) fpdf.SizeType {
 	return fpdf.SizeType{Wd: pageLength * min(aspect, 1), Ht: pageLength / max(aspect, 1)}
 }
 
-func drawSlide(document *fpdf.Fpdf, id class.SlideID, size fpdf.SizeType, readSlide func(class.SlideID) ([]byte, error)) error {
-	name, options := strconv.Itoa(int(id)), fpdf.ImageOptions{ImageType: "JPEG"}
-	if document.GetImageInfo(name) == nil {
-		file, err := readSlide(id)
-		if err != nil {
-			return err
-		}
-		if file, err = ConvertToJPEG(file); err != nil {
-			return fmt.Errorf("convert slide %d: %w", id, err)
-		}
-		document.RegisterImageOptionsReader(name, options, bytes.NewReader(file))
-	}
-	document.ImageOptions(name, 0, 0, size.Wd, size.Ht, false, options, 0, "")
-	return document.Error()
-}
-
-// ConvertToJPEG puts the image on white, as the board does. A PDF cannot hold WebP, and fpdf refuses a JPEG in RGB.
-func ConvertToJPEG(file []byte) ([]byte, error) {
-	config, err := jpeg.DecodeConfig(bytes.NewReader(file))
-	if err == nil && (config.ColorModel == color.YCbCrModel || config.ColorModel == color.GrayModel) {
-		return file, nil
-	}
-	decoded, err := slideimage.Decode(file)
-	if err != nil {
-		return nil, err
-	}
-	size := decoded.Bounds().Size()
-	var encoded bytes.Buffer
-	opaque := imaging.Overlay(imaging.New(size.X, size.Y, color.White), decoded, image.Point{}, 1)
-	err = jpeg.Encode(&encoded, opaque, &jpeg.Options{Quality: jpegQuality})
-	return encoded.Bytes(), err
-}
-
-func setDrawColor(document *fpdf.Fpdf, rgb uint32) {
-	document.SetDrawColor(int(rgb>>16), int(rgb>>8&0xFF), int(rgb&0xFF))
-}
-
 func drawGrid(document *fpdf.Fpdf, size fpdf.SizeType) {
 	spacing := class.GridSpacing * size.Wd / class.PageWidth
-	setDrawColor(document, class.GridColor)
+	document.SetDrawColor(class.GridColor>>16, class.GridColor>>8&0xFF, class.GridColor&0xFF)
 	document.SetLineWidth(class.GridLineWidth * size.Wd / class.PageWidth)
 	for offset := spacing; offset < pageLength; offset += spacing {
 		document.Line(offset, 0, offset, size.Ht)
 		document.Line(0, offset, size.Wd, offset)
 	}
 }
-
-// drawStroke draws one path for a highlight, and otherwise one for each run of points with the same width. It writes the operators
-// itself, with integers in path units, because formatting each number through fpdf took most of a large board's time.
-func drawStroke(document *fpdf.Fpdf, stroke *class.Stroke, size fpdf.SizeType) {
-	setDrawColor(document, stroke.Color)
-	if stroke.IsHighlight {
-		document.SetAlpha(class.HighlightOpacityPercent/100.0, "Normal")
-		defer document.SetAlpha(1, "Normal")
-	}
-	content := fmt.Appendf(make([]byte, 0, maxPointSize*(len(stroke.Points)+1)), "q %g 0 0 %[1]g 0 0 cm\n", pathUnit)
-	appendPoint := func(point class.Point, operator string) {
-		// The vertical axis of a PDF points up.
-		for _, length := range [2]float64{float64(point.X) * size.Wd, float64(math.MaxUint16-point.Y) * size.Ht} {
-			content = append(strconv.AppendInt(content, convertToPathUnits(length/math.MaxUint16), 10), ' ')
-		}
-		content = append(content, operator...)
-	}
-	getWidth := func(index int) int64 {
-		width := class.GetLineWidth(float64(stroke.Width), stroke.Points[index].Pressure, stroke.IsHighlight)
-		return convertToPathUnits(width * size.Wd / class.PageWidth)
-	}
-	for index := 0; index < len(stroke.Points); {
-		width := getWidth(index)
-		content = append(strconv.AppendInt(content, width, 10), " w "...)
-		appendPoint(stroke.Points[max(index-1, 0)], "m ")
-		for ; index < len(stroke.Points) && getWidth(index) == width; index++ {
-			appendPoint(stroke.Points[index], "l ")
-		}
-		content = append(content, "S\n"...)
-	}
-	document.RawWriteBuf(bytes.NewReader(append(content, 'Q')))
-}
-
-func convertToPathUnits(points float64) int64 { return int64(math.Round(points / pathUnit)) }

@@ -2,12 +2,18 @@ package boardpdf
 
 import (
 	"bytes"
+	"compress/zlib"
 	"encoding/base64"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"image"
+	"image/color"
+	"image/draw"
 	"image/jpeg"
-	"io/fs"
+	"image/png"
+	"io"
 	"math"
 	"slices"
 	"testing"
@@ -15,6 +21,7 @@ import (
 	"codeberg.org/go-pdf/fpdf"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/gateway/slideimage"
 )
 
 // whiteWebP is a lossy image of 32 by 16 white pixels.
@@ -29,9 +36,18 @@ func newBoard() *class.Board {
 	return board
 }
 
+func renderPages(pageIndexes []uint16, upload []byte) ([]byte, error) {
+	document := NewDocument(newBoard(), pageIndexes)
+	slide, err := ConvertSlide(upload)
+	if err = errors.Join(err, document.EncodeStrokes()); err != nil {
+		return nil, err
+	}
+	return document.Render("الفيزياء", map[class.SlideID]Slide{1: slide})
+}
+
 func TestRenderHasTheSelectedPagesAndStoresASlideOnce(t *testing.T) {
 	for expectedPageCount, pageIndexes := range map[int][]uint16{1: nil, 4: {0, 1, 2, 3}} {
-		file, err := Render("الفيزياء", newBoard(), pageIndexes, func(class.SlideID) ([]byte, error) { return whiteWebP, nil })
+		file, err := renderPages(pageIndexes, whiteWebP)
 		pageCount, imageCount := bytes.Count(file, []byte("/Type /Page\n")), bytes.Count(file, []byte("/Subtype /Image"))
 		if err != nil || pageCount != expectedPageCount || imageCount > 1 {
 			t.Errorf("%d pages and %d images, expected %d and at most 1: %v", pageCount, imageCount, expectedPageCount, err)
@@ -39,22 +55,66 @@ func TestRenderHasTheSelectedPagesAndStoresASlideOnce(t *testing.T) {
 	}
 }
 
-func TestRenderFailsWithoutAReadableSlide(t *testing.T) {
-	_, err := Render("", newBoard(), []uint16{0}, func(class.SlideID) ([]byte, error) { return nil, fs.ErrNotExist })
-	if !errors.Is(err, fs.ErrNotExist) {
-		t.Errorf("err = %v, expected that of readSlide", err)
+func TestMissingOrTruncatedSlideIsAnError(t *testing.T) {
+	if _, err := NewDocument(newBoard(), []uint16{0}).Render("", nil); err == nil {
+		t.Error("a missing slide causes no error")
 	}
-	if _, err := Render("", newBoard(), []uint16{0}, func(class.SlideID) ([]byte, error) { return whiteWebP[:24], nil }); err == nil {
+	if _, err := ConvertSlide(whiteWebP[:24]); err == nil {
 		t.Error("a truncated slide causes no error")
 	}
 }
 
-func TestWhiteWebPStaysWhite(t *testing.T) {
-	file, err := ConvertToJPEG(whiteWebP)
+func encodePNG(t testing.TB, source draw.Image, fill color.Color) []byte {
+	var file bytes.Buffer
+	draw.Draw(source, source.Bounds(), image.NewUniform(fill), image.Point{}, draw.Src)
+	if err := png.Encode(&file, source); err != nil {
+		t.Fatal(err)
+	}
+	return file.Bytes()
+}
+
+func TestOnlyAnOpaquePNGIsEmbeddedUnchanged(t *testing.T) {
+	bounds, palette := image.Rect(0, 0, 32, 16), color.Palette{color.White}
+	for _, source := range []draw.Image{image.NewRGBA(bounds), image.NewGray(bounds), image.NewPaletted(bounds, palette)} {
+		// The decoder of an upload ignores an empty pHYs chunk.
+		expected := encodePNG(t, source, color.White)
+		upload := slices.Concat(expected[:33], []byte("\x00\x00\x00\x00pHYs"),
+			binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE([]byte("pHYs"))), expected[33:])
+		slide, _ := ConvertSlide(upload)
+		if _, err := renderPages([]uint16{0}, upload); err != nil || !bytes.Equal(slide.file, expected) {
+			t.Errorf("the slide of a %T is %q, expected %q: %v", source, slide.file, expected, err)
+		}
+	}
+	for _, upload := range [][]byte{
+		encodePNG(t, image.NewRGBA64(bounds), color.White), encodePNG(t, image.NewNRGBA(bounds), color.Transparent),
+		encodePNG(t, image.NewPaletted(bounds, color.Palette{color.Transparent}), color.Transparent),
+	} {
+		requireWhiteJPEG(t, upload)
+	}
+}
+
+func FuzzAcceptedSlideIsRendered(f *testing.F) {
+	f.Add(encodePNG(f, image.NewPaletted(image.Rect(0, 0, 2, 2), color.Palette{color.White}), color.White))
+	f.Add(whiteWebP)
+	f.Fuzz(func(t *testing.T, upload []byte) {
+		stripOpaquePNG(upload)
+		if stored, err := slideimage.Convert(upload); err == nil {
+			if _, err := renderPages([]uint16{0}, stored.Data); err != nil {
+				t.Error(err)
+			}
+		}
+	})
+}
+
+func TestWhiteWebPStaysWhite(t *testing.T) { requireWhiteJPEG(t, whiteWebP) }
+
+func requireWhiteJPEG(t *testing.T, upload []byte) {
+	t.Helper()
+	slide, err := ConvertSlide(upload)
 	if err != nil {
 		t.Fatal(err)
 	}
-	decoded, err := jpeg.Decode(bytes.NewReader(file))
+	decoded, err := jpeg.Decode(bytes.NewReader(slide.file))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -70,29 +130,43 @@ func TestRenderAcceptsAJPEGInRGB(t *testing.T) {
 	}
 	// Transform 0 of the Adobe segment declares the components to be red, green and blue.
 	slide := slices.Insert(plain.Bytes(), 2, []byte("\xFF\xEE\x00\x0EAdobe\x00\x64\x00\x00\x00\x00\x00")...)
-	file, err := Render("", newBoard(), []uint16{0}, func(class.SlideID) ([]byte, error) { return slide, nil })
+	file, err := renderPages([]uint16{0}, slide)
 	if err != nil || !bytes.Contains(file, []byte("/Subtype /Image")) {
 		t.Errorf("the PDF has no image: %v", err)
 	}
 }
 
 func TestTitleKeepsSupplementaryCharacters(t *testing.T) {
-	if file, err := Render("\U0001F4D0", &class.Board{}, nil, nil); !bytes.Contains(file, []byte("/Title (\xFE\xFF\xD8\x3D\xDC\xD0)")) {
+	if file, err := (&Document{}).Render("\U0001F4D0", nil); !bytes.Contains(file, []byte("/Title (\xFE\xFF\xD8\x3D\xDC\xD0)")) {
 		t.Errorf("the PDF lacks the title in UTF-16: %v", err)
 	}
 }
 
-func TestStrokeHasOnePathForEachWidth(t *testing.T) {
-	document, size := fpdf.New("P", "pt", "A4", ""), fpdf.SizeType{Wd: 800, Ht: 400}
-	document.SetCompression(false)
-	document.AddPageFormat("P", size)
+func TestStrokeHasOnePathForEachWidthAndLiesAboveHighlights(t *testing.T) {
 	points := []class.Point{{}, {X: math.MaxUint16}, {X: math.MaxUint16 / 2, Y: math.MaxUint16, Pressure: math.MaxUint8}}
-	drawStroke(document, &class.Stroke{Width: 10, Points: points}, size)
+	strokes := []*class.Stroke{{Width: 10, Points: points}, {Color: 0xFF3300, Width: 40, Points: points, IsHighlight: true}}
+	form, err := encodeForm(strokes, fpdf.SizeType{Wd: 800, Ht: 400})
+	_, compressed, _ := bytes.Cut(form, []byte("stream\n"))
+	reader, readerErr := zlib.NewReader(bytes.NewReader(compressed))
+	if err = errors.Join(err, readerErr); err != nil {
+		t.Fatal(err)
+	}
 	getWidth := func(pressure uint8) float64 { return class.GetLineWidth(10, pressure, false) * 16000 / class.PageWidth }
-	expected := fmt.Sprintf("q 0.05 0 0 0.05 0 0 cm\n%.0f w 0 8000 m 0 8000 l 16000 8000 l S\n%.0f w 16000 8000 m 8000 0 l S\nQ\n",
-		getWidth(0), getWidth(math.MaxUint8))
-	var file bytes.Buffer
-	if err := document.Output(&file); err != nil || !bytes.Contains(file.Bytes(), []byte(expected)) {
-		t.Errorf("the PDF is %q, expected it to contain %q: %v", &file, expected, err)
+	expected := fmt.Sprintf("1 J 1 j 0.05 0 0 0.05 0 0 cm\n"+
+		"/Highlight gs\n1.000 0.200 0.000 RG\n%.0f w 0 8000 m 0 8000 l 16000 8000 l 8000 0 l S\n"+
+		"/Pen gs\n0.000 0.000 0.000 RG\n%.0f w 0 8000 m 0 8000 l 16000 8000 l S\n%.0f w 16000 8000 m 8000 0 l S\n",
+		40.0*16000/class.PageWidth, getWidth(0), getWidth(math.MaxUint8))
+	if content, err := io.ReadAll(reader); err != nil || string(content) != expected {
+		t.Errorf("the content is %q, expected %q: %v", content, expected, err)
+	}
+}
+
+func TestWidestStrokeInTheCornersFitsEveryPageShape(t *testing.T) {
+	points := []class.Point{{Pressure: math.MaxUint8}, {X: math.MaxUint16, Y: math.MaxUint16}}
+	for _, slide := range []class.Slide{{}, {ID: 1, Width: 1, Height: class.MaxSlideLength}, {ID: 1, Width: 1, Height: 1}} {
+		content := appendStroke(nil, &class.Stroke{Width: math.MaxUint8, Points: points}, getPageSize(slide))
+		if !bytes.Contains(content, []byte(" 16840 ")) {
+			t.Errorf("on the slide %+v the stroke is %q, expected it to reach the page's edge", slide, content)
+		}
 	}
 }

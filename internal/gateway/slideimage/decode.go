@@ -92,8 +92,12 @@ func readWebPMetadata(file []byte) []byte {
 // assumes. Without it, white paper is grey.
 func expandRange(video *image.YCbCr) {
 	expandSamples := func(samples []uint8, origin, newOrigin, span float64) {
+		var expanded [math.MaxUint8 + 1]uint8
+		for sample := range expanded {
+			expanded[sample] = uint8(min(max((float64(sample)-origin)*255/span+newOrigin+0.5, 0), 255))
+		}
 		for index, sample := range samples {
-			samples[index] = uint8(min(max((float64(sample)-origin)*255/span+newOrigin+0.5, 0), 255))
+			samples[index] = expanded[sample]
 		}
 	}
 	expandSamples(video.Y, 16, 0, 219)
