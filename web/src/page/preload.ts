@@ -3,6 +3,8 @@
 import { loadModule } from "../lib";
 import { getAssetPath } from "../lib/assets";
 import type { ModuleSource } from "../lib/module-download";
+import { prefetchAdmission } from "../lib/startup";
+import type { Link } from "./link";
 import { storePage } from "./offline";
 
 /** Keeps the service worker's installation from competing with the first seconds of the class for a phone's CPU. */
@@ -20,8 +22,10 @@ export function scheduleStorage(): void {
 }
 
 /** The download overlaps the time that the person takes to tap. `joinClass` reports its failure. */
-export function continuePreload(): void {
+export function continuePreload(link: Link): void {
   loadModule(takeRequest()).then(scheduleStorage, () => {});
+  // On a first visit, the download hides the request for the ticket, and would outlast its lifetime.
+  if (navigator.serviceWorker?.controller && link.role === "student" && link.className !== "") prefetchAdmission(link);
 }
 
 /** Frees the link for a screen that needs no module. */
