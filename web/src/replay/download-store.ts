@@ -16,6 +16,7 @@ export class DownloadStore {
   readonly isAvailable = "caches" in globalThis;
   readonly #link: Link;
   #classId = 0;
+  #hasSeenManifest = false;
 
   constructor(link: Link) {
     this.#link = link;
@@ -31,11 +32,17 @@ export class DownloadStore {
   async selectRecording({ id, erased_voice_count }: Manifest): Promise<void> {
     this.#classId = id;
     const stored: Manifest | undefined = await (await this.#matchKey(MANIFEST_KEY))?.json();
+    this.#hasSeenManifest = stored !== undefined;
     if (stored?.erased_voice_count !== erased_voice_count) await this.removeFiles();
   }
 
   isComplete(classId = this.#classId): boolean {
     return this.#listCompleteIds().includes(classId);
+  }
+
+  /** If it returns false, a reader need not wait for the storage. */
+  mayHaveFiles(): boolean {
+    return this.#hasSeenManifest || this.isComplete();
   }
 
   async hasStarted(): Promise<boolean> {
@@ -51,6 +58,7 @@ export class DownloadStore {
   }
 
   async writeManifest(manifest: Manifest): Promise<void> {
+    this.#hasSeenManifest = true;
     await (await this.#openCache()).put(MANIFEST_KEY, new Response(JSON.stringify(manifest)));
   }
 

@@ -162,21 +162,26 @@ export class Player implements VideoHost {
       [this.lastSegment, this.#loadedPosition] = [segment, index * SEGMENT_SECONDS];
       const slideLoads = this.#addContent({ events: [...state, ...events], audio }, segment, ++index * SEGMENT_SECONDS);
       this.#showDueEvents();
-      slidePriority ??= Promise.race([Promise.all(slideLoads), waitFor(SLIDE_PRIORITY_MS)]);
+      slidePriority ??= Promise.race([slideLoads, waitFor(SLIDE_PRIORITY_MS)]);
       if (this.#loadedPosition > position + SEEK_BUFFER_SECONDS) await slidePriority;
     }
   }
 
-  /** Returns the loads of the slides that are yet to be shown. */
-  #addContent({ events, audio }: Content, { offsetSeconds, logEpoch }: Segment, endPosition: number): Promise<void>[] {
+  /** Resolves once the slides that are yet to be shown have loaded. */
+  #addContent({ events, audio }: Content, { offsetSeconds, logEpoch }: Segment, endPosition: number): Promise<void> {
     this.audio.addFrames(audio, offsetSeconds, this.#loadedPosition, endPosition);
     this.#loadedPosition = endPosition;
     const added = events.map(([stampUs, event]) => ({ position: stampUs / 1e6 + offsetSeconds, event }));
     this.#events = this.#events.concat(added);
     const pages = added.filter(({ event }) => event.type === "board" || event.type === "boardChange");
-    return pages
-      .filter((_, index) => (pages[index + 1]?.position ?? Infinity) > this.position)
-      .map(({ event }) => this.scene.loadSlide(event, logEpoch, this.#controller.signal));
+    const upcoming = pages.filter((_, index) => (pages[index + 1]?.position ?? Infinity) > this.position);
+    return this.#loadSlides(upcoming, logEpoch);
+  }
+
+  /** Loads one at a time, so that the first has the whole link. */
+  async #loadSlides(pages: { event: RecordedEvent }[], logEpoch: number): Promise<void> {
+    const { signal } = this.#controller;
+    for (const { event } of pages) if (!signal.aborted) await this.scene.loadSlide(event, logEpoch, signal);
   }
 
   #showDueEvents(): void {

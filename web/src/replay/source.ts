@@ -104,7 +104,8 @@ export class RecordingSource {
 
   /** Repeats the request until it succeeds, the person loses the recording, or `signal` aborts. It never resolves after that. */
   async readFile(name: string, signal: AbortSignal): Promise<ArrayBuffer> {
-    let file = await this.download.readFile(name);
+    // Without a download the request leaves in this task, so a slide's does not wait until the strokes are drawn.
+    let file = this.download.mayHaveFiles() ? await this.download.readFile(name) : undefined;
     while (file === undefined && !signal.aborted) {
       file = await this.fetchFile(name, signal).catch(async (error) => {
         if (error instanceof JoinError && error.code === "invalid_token") throw error;
