@@ -12,19 +12,6 @@ import { type JoinOptions, Session } from "./session";
 /** The duration of the handshake, on a link whose queue the download fills. */
 const HANDSHAKE_DURATION_MS = 2500;
 
-/**
- * A ticket ranks among a person's sessions by its time of issue. So one from before the tap is used only while it is too new for that
- * person to have joined on another device since.
- */
-const PREFETCH_LIFETIME_MS = 5000;
-
-interface PrefetchedAdmission {
-  /** Resolves with undefined after any failure, and at the end of its lifetime. */
-  reply: Promise<Admission | undefined>;
-  /** The `Date.now()` of the request, because `performance.now()` pauses while a phone sleeps. */
-  startMs: number;
-}
-
 function postCommand(worker: Worker, command: Command, transfer: Transferable[] = []): void {
   worker.postMessage(command, transfer);
 }
@@ -47,7 +34,6 @@ class Preparation {
   /** Resolves with the player's port, once the worker has been given the module. */
   readonly loading: Promise<MessagePort>;
   readonly carrier: Promise<Carrier>;
-  prefetched: PrefetchedAdmission | undefined;
 
   constructor(source?: ModuleSource) {
     this.download = new ModuleDownload(source);
@@ -97,42 +83,28 @@ export async function loadModule(source?: ModuleSource): Promise<void> {
   }
 }
 
-/** Requests admission, and meanwhile creates the first connection, which takes a phone about as long as the round trip. */
-async function prepareDial(
-  options: Omit<JoinOptions, "handleEvent">,
-  { certificate, carrier }: Preparation,
+async function waitForAdmission(
+  options: JoinOptions,
+  { loading, certificate, carrier }: Preparation,
 ): Promise<Admission> {
-  const { gatewayUrl, fallbackGatewayUrls = [], token, rolledBackSession } = options;
-  const gatewayUrls = [gatewayUrl, ...fallbackGatewayUrls];
-  const request = requestAdmission(gatewayUrls, token, await certificate, rolledBackSession, options);
-  const preparing = carrier.then((carrier) => {
-    carrier.close(EARLY_CONNECTION_ID);
-    carrier.prepareConnection(EARLY_CONNECTION_ID);
-  });
-  return (await Promise.all([request, preparing]))[0];
-}
-
-/**
- * Requests the ticket of the next `joinClass`, which must have the same `options`. Call it after `loadModule`. It connects to no node,
- * so the class does not notice it, and the person's other session goes on.
- */
-export function prefetchAdmission(options: Pick<JoinOptions, "gatewayUrl" | "token" | "className">): void {
-  if (sparePreparation === undefined) return;
-  const expiry = new Promise<undefined>((resolve) => setTimeout(resolve, PREFETCH_LIFETIME_MS, undefined));
-  const reply = Promise.race([prepareDial(options, sparePreparation).catch(() => undefined), expiry]);
-  sparePreparation.prefetched = { reply, startMs: Date.now() };
-}
-
-async function waitForAdmission(options: JoinOptions, preparation: Preparation): Promise<Admission> {
-  const [{ waitForClass }, { loading }] = [options, preparation];
+  const { gatewayUrl, fallbackGatewayUrls = [], token, waitForClass, rolledBackSession } = options;
   // The first connection replaces the person's previous session, so by default the join waits until this one can start.
   if (!options.joinsWhileLoading) await loading;
-  const { prefetched } = preparation;
-  const isFresh = prefetched !== undefined && Math.abs(Date.now() - prefetched.startMs) < PREFETCH_LIFETIME_MS;
-  const admission = isFresh ? await prefetched.reply : undefined;
   for (;;) {
     try {
-      return admission ?? (await prepareDial(options, preparation));
+      const request = requestAdmission(
+        [gatewayUrl, ...fallbackGatewayUrls],
+        token,
+        await certificate,
+        rolledBackSession,
+        options,
+      );
+      // This takes a phone about as long as the request's round trip.
+      const preparing = carrier.then((carrier) => {
+        carrier.close(EARLY_CONNECTION_ID);
+        carrier.prepareConnection(EARLY_CONNECTION_ID);
+      });
+      return (await Promise.all([request, preparing]))[0];
     } catch (error) {
       if (!(error instanceof JoinError && error.code === "not_found") || waitForClass === undefined) throw error;
       await Promise.all([loading, waitForClass()]);

@@ -222,7 +222,7 @@ async function startPage(): Promise<void> {
   openParentChannel();
   refreshOfflinePlayer();
   reloadIfOutdated().catch(() => {});
-  if (token && !recordingId && getSupport().canJoin) continuePreload(parseLink(token));
+  if (token && !recordingId && getSupport().canJoin) continuePreload();
   else cancelPreload();
   await Promise.all([loadTranslation(), globalThis.styleSheetRequest]);
   if (token && recordingId) void openReplay({ ...parseLink(token), classId: recordingId });

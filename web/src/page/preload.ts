@@ -3,8 +3,6 @@
 import { loadModule } from "../lib";
 import { getAssetPath } from "../lib/assets";
 import type { ModuleSource } from "../lib/module-download";
-import { prefetchAdmission } from "../lib/startup";
-import type { Link } from "./link";
 import { storePage } from "./offline";
 
 /** Keeps the service worker's installation from competing with the first seconds of the class for a phone's CPU. */
@@ -22,10 +20,8 @@ export function scheduleStorage(): void {
 }
 
 /** The download overlaps the time that the person takes to tap. `joinClass` reports its failure. */
-export function continuePreload(link: Link): void {
+export function continuePreload(): void {
   loadModule(takeRequest()).then(scheduleStorage, () => {});
-  // On a first visit, the download hides the request for the ticket, and would outlast its lifetime.
-  if (navigator.serviceWorker?.controller && link.role === "student" && link.className !== "") prefetchAdmission(link);
 }
 
 /** Frees the link for a screen that needs no module. */
