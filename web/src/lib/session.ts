@@ -41,6 +41,8 @@ export interface JoinOptions extends Gateways {
    * even if the download fails, so it suits students and not teachers.
    */
   joinsWhileLoading?: boolean;
+  /** Awaited between the join request and the first connection. If it rejects, so does the join, which nobody then notices. */
+  waitForApproval?: (() => Promise<void>) | undefined;
   /** With a teacher's token, joins in the role "tablet", which changes the board and does not take the class over. */
   isTablet?: boolean;
   /** Receives the downloaded share of the client, from 0 to 1. */

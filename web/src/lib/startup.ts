@@ -104,7 +104,7 @@ async function waitForAdmission(
         carrier.close(EARLY_CONNECTION_ID);
         carrier.prepareConnection(EARLY_CONNECTION_ID);
       });
-      return (await Promise.all([request, preparing]))[0];
+      return (await Promise.all([request, preparing]).finally(options.waitForApproval))[0];
     } catch (error) {
       if (!(error instanceof JoinError && error.code === "not_found") || waitForClass === undefined) throw error;
       await Promise.all([loading, waitForClass()]);

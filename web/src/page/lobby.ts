@@ -4,6 +4,7 @@ import { type ClassInfo, fetchClassInfo, type Role } from "../lib";
 import { isFinalError } from "../lib/join";
 import { deferActivation, runBusy } from "./activation";
 import type { CaptureDevices } from "./capture";
+import type { ClassPreview } from "./class-preview";
 import { peekRecord } from "./class-storage";
 import { createQualityOptions } from "./data-settings";
 import { DeviceCheck } from "./device-check";
@@ -51,12 +52,30 @@ export class Lobby {
   readonly #actions: LobbyActions;
   readonly #devices: CaptureDevices;
   readonly #check: DeviceCheck | undefined;
+  readonly #card: HTMLElement;
+  readonly #isJoinable: Promise<boolean>;
+  #endPreview: ((isJoinable: boolean) => void) | undefined;
+  readonly #stateText = createElement("p", { id: "class-state" });
+  readonly #recordingHint = createElement("p", { id: "recorded" }, getString("recording.lobbyHint"));
+  readonly #options: HTMLElement;
   readonly #errorText = createElement("p", { id: "error", class: "error", role: "alert" });
   readonly #waitText = createElement("p", { id: "wait", role: "status" });
   readonly #progress = createElement("progress", { hidden: "", "aria-label": getString("lobby.loading") });
   readonly #joinButton = createButton("primary", "", () => runBusy(this.#joinButton, () => this.#joinClass("normal")));
 
-  constructor(link: Link, info: ClassInfo | undefined, devices: CaptureDevices, actions: LobbyActions) {
+  /** `preview` stands in for `info` until `replacePreview` or `cancelPreview`. */
+  constructor(
+    link: Link,
+    info: ClassInfo | undefined,
+    devices: CaptureDevices,
+    actions: LobbyActions,
+    preview?: ClassPreview,
+  ) {
+    this.#isJoinable = preview
+      ? new Promise((resolve) => {
+          this.#endPreview = resolve;
+        })
+      : Promise.resolve(true);
     this.link = link;
     this.info = info;
     this.#actions = actions;
@@ -65,18 +84,17 @@ export class Lobby {
     this.#joinButton.id = "join";
     this.#showJoinLabel();
     const encoderText = createElement("p", { id: "encoder", class: "error", role: "alert" });
+    this.#options = this.#check?.form ?? createQualityOptions();
     const card = createCard(
-      info?.title || link.className || getString("title"),
+      "",
       createElement("p", { class: "greeting" }, link.name && getString("lobby.greeting", { name: link.name })),
-      createElement("p", { id: "class-state" }, this.#describeClass()),
-      ...this.#createTurnHints(),
+      this.#stateText,
       createElement(
         "p",
         {},
         getString(this.#isPreparing() ? "lobby.prepareHint" : `lobby.${link.role as Exclude<Role, "tablet">}Hint`),
       ),
-      ...(info?.isRecorded ? [createElement("p", { id: "recorded" }, getString("recording.lobbyHint"))] : []),
-      this.#check?.form ?? createQualityOptions(),
+      this.#options,
       this.#joinButton,
       ...this.#createResumeButtons(),
       ...(this.#check ? [this.#createModeButton("tablet")] : []),
@@ -84,12 +102,29 @@ export class Lobby {
       createElement("div", { class: "outcome" }, this.#progress, this.#errorText, this.#waitText, encoderText),
       createEarlierClassesButton(link),
     );
-    const preview = this.#check ? [this.#check.preview.element] : [];
-    showScreen(createElement("main", { class: this.#check ? "lobby with-preview" : "lobby" }, ...preview, card));
+    this.#card = card;
+    this.#showClass(preview ?? info);
+    const camera = this.#check ? [this.#check.preview.element] : [];
+    showScreen(createElement("main", { class: this.#check ? "lobby with-preview" : "lobby" }, ...camera, card));
     // A teacher's join publishes the devices, so it needs the teacher's own tap.
     reportScreen({ screen: "lobby" }, this.#check ? {} : { join: () => this.#joinForParent() });
     // A teacher who joined would replace the encoder, so this screen is the only one that can report on it.
     if (this.#check) void pollEncoderProblems(link, card, (text) => setText(encoderText, text));
+  }
+
+  replacePreview(info: ClassInfo | undefined): void {
+    this.info = info;
+    this.#showClass(info);
+    this.#endPreview?.(true);
+  }
+
+  cancelPreview(): void {
+    this.#endPreview?.(false);
+  }
+
+  /** Resolves once no preview is shown. Rejects if the link has led to another screen. */
+  async waitForDescription(): Promise<void> {
+    if (!(await this.#isJoinable)) throw new Error("the class of the preview cannot be joined");
   }
 
   /** Resolves once a class that could not be found exists. Rejects with a ClassEndedError if it has ended. */
@@ -107,6 +142,14 @@ export class Lobby {
   showProgress(share: number): void {
     this.#progress.hidden = share === 0 || share === 1 || this.#joinButton.ariaBusy !== "true";
     this.#progress.value = share;
+  }
+
+  #showClass(shown: ClassPreview | undefined): void {
+    setText(this.#card.querySelector("bdi") as HTMLElement, shown?.title || this.link.className || getString("title"));
+    setText(this.#stateText, this.#describeClass());
+    this.#stateText.after(...this.#createTurnHints());
+    if (shown?.isRecorded) this.#options.before(this.#recordingHint);
+    else this.#recordingHint.remove();
   }
 
   #closeDevices(): void {

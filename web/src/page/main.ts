@@ -5,13 +5,14 @@ import { loadAssetUrl } from "../lib/assets";
 import { isFinalError } from "../lib/join";
 import { guardActivation } from "./activation";
 import { type CaptureDevices, createCaptureDevices } from "./capture";
+import { loadPreview, storePreview } from "./class-preview";
 import { ClassStorage } from "./class-storage";
 import { createElement } from "./dom";
 import { createEarlierClassesButton } from "./earlier-classes";
 import { pollEncoderProblems } from "./encoder-problems";
 import { describeEndedClass, type ExitReason, showEnd } from "./end-screen";
 import { fetchFallbackGatewayUrls, hasErrorCode, type Link, parseLink, pollClassEnd, pollClassInfo } from "./link";
-import { Lobby, showMessage } from "./lobby";
+import { Lobby, type LobbyActions, showMessage } from "./lobby";
 import { Moderation } from "./moderation";
 import { reloadIfOutdated } from "./offline";
 import { openParentChannel } from "./parent-channel";
@@ -82,6 +83,7 @@ async function enterClass(lobby: Lobby, devices: CaptureDevices, rolledBackSessi
     handleEvent,
     video: getVideoPreference(INITIAL_PICTURE_WIDTH),
     waitForClass: () => lobby.waitForClass(),
+    waitForApproval: () => lobby.waitForDescription(),
     rolledBackSession,
     isTablet: lobby.mode === "tablet",
     joinsWhileLoading: lobby.link.role === "student",
@@ -164,40 +166,50 @@ function showEndedClass(link: Link, ended: ClassInfo): void {
   pollClassInfo(link, ({ id }) => id !== ended.id, intervalMs).then(reloadPage, () => {});
 }
 
+/** Resolves with the class's description, if there is one. Resolves with undefined once it has shown another screen than the lobby. */
+async function resolveLink(link: Link, hasDownload: boolean): Promise<{ info: ClassInfo | undefined } | undefined> {
+  let info: ClassInfo | undefined;
+  try {
+    info = await (globalThis.classInfoRequest ?? fetchClassInfo(link));
+  } catch (error) {
+    if (hasDownload && (!navigator.onLine || hasErrorCode(error, "invalid_token"))) return void openReplay(link);
+    // After any other failure, a person can join without the information.
+    if (link.className === "" || hasErrorCode(error, "invalid_token"))
+      return void showMessage(getString("link.invalid"), getString("error.invalid_token"));
+  } finally {
+    storePreview(link, info);
+  }
+  document.title = info?.title || link.className || getString("title");
+  return info?.state === "ended" ? void showEndedClass(link, info) : { info };
+}
+
 async function openLink(link: Link): Promise<void> {
   const { canJoin, canWatch } = getSupport();
   if (!canJoin && !(canWatch && link.role === "student")) {
     showMessage(getString("browser.unsupported"), getString("browser.unsupportedHint"));
     return;
   }
-  // The join does not wait for the list.
-  void fetchFallbackGatewayUrls().then((urls) => {
-    link.fallbackGatewayUrls = urls;
-  });
   const hasDownload = loadValue(getDownloadsKey(link)) !== undefined;
-  let info: ClassInfo | undefined;
-  try {
-    info = await (globalThis.classInfoRequest ?? fetchClassInfo(link));
-  } catch (error) {
-    if (hasDownload && (!navigator.onLine || hasErrorCode(error, "invalid_token"))) return openReplay(link);
-    // After any other failure, a person can join without the information.
-    if (link.className === "" || hasErrorCode(error, "invalid_token")) {
-      showMessage(getString("link.invalid"), getString("error.invalid_token"));
-      return;
-    }
-  }
-  document.title = info?.title || link.className || getString("title");
-  if (info?.state === "ended") {
-    showEndedClass(link, info);
-    return;
-  }
-  const devices = createCaptureDevices(link.role);
-  new Lobby(link, info, devices, {
-    enterClass: (lobby) => (canJoin ? enterClass(lobby, devices) : startWatching(lobby)),
-    showEndedClass: (ended) => showEndedClass(link, ended),
+  const [preview, resolution] = [canJoin ? loadPreview(link) : undefined, resolveLink(link, hasDownload)];
+  // The join does not wait for the list. After a preview, its request would take the connection that an early tap needs.
+  void Promise.resolve(preview && resolution).then(async () => {
+    link.fallbackGatewayUrls = await fetchFallbackGatewayUrls();
   });
+  const showLobby = (info?: ClassInfo) => {
+    const devices = createCaptureDevices(link.role);
+    const actions: LobbyActions = {
+      enterClass: (lobby) => (canJoin ? enterClass(lobby, devices) : startWatching(lobby)),
+      showEndedClass: (ended) => showEndedClass(link, ended),
+    };
+    return new Lobby(link, info, devices, actions, preview);
+  };
+  const earlyLobby = preview && showLobby();
+  const resolved = await resolution;
+  if (resolved === undefined) return earlyLobby?.cancelPreview();
+  if (earlyLobby) earlyLobby.replacePreview(resolved.info);
+  else showLobby(resolved.info);
   // The link can lead to a newer class, or the network can be down.
-  if (hasDownload && info === undefined) document.querySelector(".card")?.append(createReplayButton(link));
+  if (hasDownload && resolved.info === undefined) document.querySelector(".card")?.append(createReplayButton(link));
 }
 
 /** Opens the class of `link`. For a link that names only a course, that is the current lesson or else the list of lessons. */

@@ -27,6 +27,8 @@ interface StoredValues {
   lowVideo: boolean;
   microphone: DeviceChoice;
   camera: DeviceChoice;
+  /** The last class whose lobby was shown. */
+  preview: { className: string; title: string; isRecorded: boolean };
   /** The quiz that the student has answered, until its result has been shown. */
   answeredQuiz: { classId: number; user: string; quizId: number };
   /** By the class's ID and the teacher's. Earlier versions wrote these, without the sequences that a replay needs. */
