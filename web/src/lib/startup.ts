@@ -1,11 +1,12 @@
 /** Starts a session. The download, the join request and the first handshake overlap (journal/phone-join.md). */
 
 import { type Command, EARLY_CONNECTION_ID } from "../shared/messages";
-import { getAssetPath, getGatewayUrl, loadAssetUrl, prefetchAssets, startWorker } from "./assets";
+import { getAssetPath, getGatewayUrl, loadAssetUrl, prefetchAssets } from "./assets";
 import { AudioGraph } from "./audio";
+import { type BackgroundStart, beginBackgroundStart } from "./background-start";
 import { Carrier } from "./carrier";
 import { getSupport } from "./devices";
-import { type Admission, generateCertificate, JoinError, requestAdmission } from "./join";
+import { type Admission, JoinError, requestAdmission } from "./join";
 import { ModuleDownload, type ModuleSource } from "./module-download";
 import { type JoinOptions, Session } from "./session";
 
@@ -16,45 +17,42 @@ function postCommand(worker: Worker, command: Command, transfer: Transferable[] 
   worker.postMessage(command, transfer);
 }
 
-function waitUntilRunning(worker: Worker): Promise<Worker> {
-  return new Promise((resolve, reject) => {
-    worker.onmessage = () => resolve(worker);
-    worker.onerror = () => reject(new Error("worker.js failed to load"));
-  });
-}
-
 /** The parts of a session that need neither a user gesture nor admission. */
 class Preparation {
-  readonly certificate = generateCertificate();
-  /** Resolves once the worker runs. */
-  readonly worker = startWorker("worker.js").then(waitUntilRunning);
-  /** Its AudioContext is suspended until `joinClass`. */
-  readonly audio: AudioGraph;
+  readonly start: BackgroundStart;
   readonly download: ModuleDownload;
   /** Resolves with the player's port, once the worker has been given the module. */
   readonly loading: Promise<MessagePort>;
   readonly carrier: Promise<Carrier>;
+  #audio: AudioGraph | undefined;
 
-  constructor(source?: ModuleSource) {
+  constructor(source?: ModuleSource, start = beginBackgroundStart()) {
+    this.start = start;
     this.download = new ModuleDownload(source);
-    this.audio = new AudioGraph();
     if (!("AudioDecoder" in globalThis)) prefetchAssets("opus.js");
-    this.carrier = Promise.all([this.certificate, this.worker]).then(([{ certificate }, worker]) => {
+    this.carrier = Promise.all([start.certificate, start.worker]).then(([{ certificate }, worker]) => {
       return new Carrier(worker, certificate, this.audio.context, {
         handleAnswer: (connectionId) => postCommand(worker, { type: "handleAnswer", connectionId }),
         handleOpen: (connectionId) => postCommand(worker, { type: "handleOpen", connectionId }),
         handleClose: (connectionId) => postCommand(worker, { type: "handleClose", connectionId }),
       });
     });
-    const posting = Promise.all([this.download.bytes, this.worker]).then(([packed, worker]) =>
+    const posting = Promise.all([this.download.bytes, start.worker]).then(([packed, worker]) =>
       postCommand(worker, { type: "loadModule", packed }, packed instanceof Blob ? [] : [packed.buffer]),
     );
-    this.loading = Promise.all([this.audio.startPlayer(), this.carrier, posting]).then(([playerPort]) => playerPort);
+    const player = start.worker.then(() => this.audio.startPlayer());
+    this.loading = Promise.all([player, this.carrier, posting]).then(([playerPort]) => playerPort);
+  }
+
+  /** Its AudioContext is suspended until `joinClass`. Creating that blocks this thread, which would delay a lobby and the worker's start. */
+  get audio(): AudioGraph {
+    this.#audio ??= new AudioGraph();
+    return this.#audio;
   }
 
   close(): void {
     this.carrier.then((carrier) => carrier.closeAll()).catch(() => {});
-    this.worker.then((worker) => worker.terminate()).catch(() => {});
+    this.start.worker.then((worker) => worker.terminate()).catch(() => {});
     this.audio.close();
   }
 }
@@ -69,10 +67,10 @@ let sparePreparation: Preparation | undefined;
 
 /**
  * Downloads and compiles the WebAssembly client for the next `joinClass`. Call it early to overlap that with the wait for a
- * tap. `source` is for a page that has requested classroom.wasm before this script has loaded.
+ * tap. The arguments are for a page that has begun before this script has loaded.
  */
-export async function loadModule(source?: ModuleSource): Promise<void> {
-  sparePreparation ??= new Preparation(source);
+export async function loadModule(source?: ModuleSource, start?: BackgroundStart): Promise<void> {
+  sparePreparation ??= new Preparation(source, start);
   const preparation = sparePreparation;
   try {
     await preparation.loading;
@@ -83,10 +81,7 @@ export async function loadModule(source?: ModuleSource): Promise<void> {
   }
 }
 
-async function waitForAdmission(
-  options: JoinOptions,
-  { loading, certificate, carrier }: Preparation,
-): Promise<Admission> {
+async function waitForAdmission(options: JoinOptions, { loading, start, carrier }: Preparation): Promise<Admission> {
   const { gatewayUrl, fallbackGatewayUrls = [], token, waitForClass, rolledBackSession } = options;
   // The first connection replaces the person's previous session, so by default the join waits until this one can start.
   if (!options.joinsWhileLoading) await loading;
@@ -95,7 +90,7 @@ async function waitForAdmission(
       const request = requestAdmission(
         [gatewayUrl, ...fallbackGatewayUrls],
         token,
-        await certificate,
+        start.readyCertificate ?? (await start.certificate),
         rolledBackSession,
         options,
       );
@@ -126,7 +121,7 @@ async function dialEarly(
   }
   // A relay closes a connection that stays idle.
   await preparation.download.waitUntilNearlyComplete(HANDSHAKE_DURATION_MS);
-  postCommand(await preparation.worker, { type: "handleEarlyDial", node });
+  postCommand(await preparation.start.worker, { type: "handleEarlyDial", node });
   // The caller builds its screen next, which would delay the dial.
   await carrier.dial(EARLY_CONNECTION_ID, endpoint, { ...credentials, isNodeActive: true });
 }
@@ -143,8 +138,6 @@ export async function joinClass(options: JoinOptions): Promise<Session> {
   const preparation = sparePreparation ?? new Preparation();
   sparePreparation = undefined;
   if (handleProgress !== undefined) preparation.download.observeProgress(handleProgress);
-  const { audio } = preparation;
-  audio.start();
   try {
     const connecting = Promise.all([preparation.carrier, waitForAdmission(options, preparation)]).then(
       async ([carrier, admission]) => {
@@ -152,10 +145,13 @@ export async function joinClass(options: JoinOptions): Promise<Session> {
         return { carrier, admission };
       },
     );
+    // This follows the join request, because it may have to create the AudioContext.
+    const { audio } = preparation;
+    audio.start();
     const [{ carrier, admission }, playerPort, worker, opusUrl] = await Promise.all([
       connecting,
       preparation.loading,
-      preparation.worker,
+      preparation.start.worker,
       getOpusUrl(),
     ]);
     const config = { ...admission.config, video };

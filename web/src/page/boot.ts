@@ -1,6 +1,7 @@
 /** Inlined in index.html. It loads the role's script, and starts everything that a join waits for before that script arrives. */
 
 import { loadAssetPath, loadAssetUrl, prefetchAssets } from "../lib/assets";
+import { type BackgroundStart, beginBackgroundStart } from "../lib/background-start";
 import { type ClassInfo, fetchClassInfo } from "../lib/classes";
 import { type ModuleSource, requestModule } from "../lib/module-download";
 import { parseLink } from "./link";
@@ -10,6 +11,7 @@ declare global {
   var moduleController: AbortController | undefined;
   var translationRequest: Promise<{ language: string; strings: Record<string, string> } | undefined> | undefined;
   var moduleRequest: ModuleSource | undefined;
+  var backgroundStart: BackgroundStart | undefined;
   var classInfoRequest: Promise<ClassInfo> | undefined;
   var styleSheetRequest: Promise<unknown>;
 }
@@ -62,7 +64,8 @@ declare const NETWORK_ERROR_TEXT: string;
 
 // A browser without VideoDecoder watches through WHEP, and needs no module.
 if ("VideoDecoder" in globalThis && link !== undefined) {
-  if (!hasServiceWorker) prefetchAssets("worker.js", "worklet.js");
+  if (hasServiceWorker) globalThis.backgroundStart = beginBackgroundStart();
+  else prefetchAssets("worker.js", "worklet.js");
   globalThis.moduleController = new AbortController();
   // It goes last, because it overflows a slow link's queue, and a later request waits for retransmissions.
   globalThis.moduleRequest = requestModule(globalThis.moduleController.signal, hasServiceWorker);

@@ -21,7 +21,7 @@ export function scheduleStorage(): void {
 
 /** The download overlaps the time that the person takes to tap. `joinClass` reports its failure. */
 export function continuePreload(): void {
-  loadModule(takeRequest()).then(scheduleStorage, () => {});
+  loadModule(takeRequest(), globalThis.backgroundStart).then(scheduleStorage, () => {});
 }
 
 /** Frees the link for a screen that needs no module. */
