@@ -82,6 +82,7 @@ export class AudioGraph {
   }
 
   close(): void {
-    void this.context.close();
+    // It rejects only if the context is closed already.
+    this.context.close().catch(() => {});
   }
 }

@@ -6,7 +6,7 @@ import { loadValue, storeValue } from "./storage";
 import { getString } from "./strings";
 
 /** MB an hour on an upright phone with a clean link and no speakers, rounded from `make bench-phone`. */
-const HOURLY_MEGABYTES = { standard: 150, low: 80, saver: 15 };
+const HOURLY_MEGABYTES = { standard: 145, low: 80, saver: 15 };
 /** The same for a window that is large enough for the highest layer. */
 const MAX_HOURLY_MEGABYTES = 600;
 const USAGE_INTERVAL_MS = 1000;
