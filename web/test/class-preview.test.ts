@@ -2,8 +2,10 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import type { Route } from "playwright-core";
 import { browserTestOptions } from "./support/browser";
 import { Fixture, type Person } from "./support/person";
+import { waitUntil } from "./support/process";
 
 declare const dialCount: number;
 
@@ -18,16 +20,26 @@ const COUNTING_SCRIPT = `{
 
 /** Reloads the page, and resolves with the function that lets the class's description through. */
 async function reloadWithoutDescription({ page }: Person): Promise<() => Promise<void>> {
-  const { promise, resolve } = Promise.withResolvers<() => Promise<void>>();
-  await page.route("**/v1/classes/*", (route) => resolve(() => route.continue()));
+  const routes: Route[] = [];
+  await page.route("**/v1/classes/*", (route) => routes.push(route));
   await page.reload();
-  return promise;
+  const route = (await waitUntil("the description is requested", () => routes[0])) as Route;
+  return () => route.continue();
 }
 
 test("the preview of a lobby", browserTestOptions, async (t) => {
   const fixture = await Fixture.start(t);
   await fixture.createClass("daily", { title: "Monday", is_recorded: true });
-  const endClass = async () => assert.ok((await fixture.cluster.requestAsAdmin("DELETE", "/v1/classes/daily")).ok);
+  // The gateway caches a description.
+  const waitUntilDescribed = (field: string, expected: string) =>
+    waitUntil(`the ${field} is ${expected}`, async () => {
+      const reply = await fixture.cluster.requestAsAdmin("GET", "/v1/classes/daily");
+      return (await reply.json())[field] === expected;
+    });
+  const endClass = async () => {
+    await fixture.cluster.requestAsAdmin("DELETE", "/v1/classes/daily");
+    await waitUntilDescribed("state", "ended");
+  };
   const student = await fixture.openLobby("student", "student", { isUnobserved: true });
   const { page } = student;
   await student.waitUntilText("h1", "Monday");
@@ -38,6 +50,7 @@ test("the preview of a lobby", browserTestOptions, async (t) => {
   await t.test("has the last title and notice, until the description replaces them", async () => {
     await endClass();
     await fixture.createClass("daily", { title: "Tuesday" });
+    await waitUntilDescribed("title", "Tuesday");
     const passDescription = await reloadWithoutDescription(student);
     await student.waitUntilText("h1", "Monday");
     await student.waitUntilCount("#recorded", 1);

@@ -109,7 +109,13 @@ export class Session {
     this.isRecorded = admission.isRecorded;
     this.logEpoch = config.logEpoch;
     this.gatewayUrl = admission.gatewayUrl;
-    const gateways = { gatewayUrl: admission.gatewayUrl, fallbackGatewayUrls: listGatewayUrls(options) };
+    const gateways = {
+      gatewayUrl: admission.gatewayUrl,
+      // The caller can extend its list after the join.
+      get fallbackGatewayUrls() {
+        return listGatewayUrls(options);
+      },
+    };
     const getTokens = () => ({ token: this.token, fallbackToken: options.token });
     this.slides = new SlideStore(gateways, getTokens, this.className, this.classId, admission.config.session);
     this.#handleEvent = options.handleEvent;

@@ -4,6 +4,7 @@ import { type ClassInfo, type ClassOptions, fetchClassInfo, type JoinError, type
 
 /** The mean time between two questions about a class that does not exist yet. It is jittered, because thousands wait. */
 const POLL_INTERVAL_MS = 5000;
+const MAX_LIST_DELAY_MS = 300;
 
 /** What the token says only selects the lobby; the servers verify it. */
 export interface Link extends ClassOptions {
@@ -76,6 +77,17 @@ export async function fetchFallbackGatewayUrls(): Promise<string[]> {
   } catch {
     return [location.origin];
   }
+}
+
+/**
+ * A join does not wait for the list, so it is filled in place, also for the copies of `link`. Its request briefly waits for
+ * `earlierRequest`, because the two together would take the connection that a join needs.
+ */
+export async function addFallbackGateways(link: Link, earlierRequest?: Promise<unknown>): Promise<void> {
+  const urls: string[] = [];
+  link.fallbackGatewayUrls = urls;
+  await Promise.race([earlierRequest, new Promise((resolve) => setTimeout(resolve, MAX_LIST_DELAY_MS))]);
+  urls.push(...(await fetchFallbackGatewayUrls()));
 }
 
 /**

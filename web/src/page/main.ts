@@ -11,7 +11,7 @@ import { createElement } from "./dom";
 import { createEarlierClassesButton } from "./earlier-classes";
 import { pollEncoderProblems } from "./encoder-problems";
 import { describeEndedClass, type ExitReason, showEnd } from "./end-screen";
-import { fetchFallbackGatewayUrls, hasErrorCode, type Link, parseLink, pollClassEnd, pollClassInfo } from "./link";
+import { addFallbackGateways, hasErrorCode, type Link, parseLink, pollClassEnd, pollClassInfo } from "./link";
 import { Lobby, type LobbyActions, showMessage } from "./lobby";
 import { Moderation } from "./moderation";
 import { reloadIfOutdated } from "./offline";
@@ -191,10 +191,7 @@ async function openLink(link: Link): Promise<void> {
   }
   const hasDownload = loadValue(getDownloadsKey(link)) !== undefined;
   const [preview, resolution] = [canJoin ? loadPreview(link) : undefined, resolveLink(link, hasDownload)];
-  // The join does not wait for the list. After a preview, its request would take the connection that an early tap needs.
-  void Promise.resolve(preview && resolution).then(async () => {
-    link.fallbackGatewayUrls = await fetchFallbackGatewayUrls();
-  });
+  void addFallbackGateways(link, preview && resolution);
   const showLobby = (info?: ClassInfo) => {
     const devices = createCaptureDevices(link.role);
     const actions: LobbyActions = {
