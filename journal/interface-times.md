@@ -13,7 +13,18 @@ strokes, which fill 87% of a board. Every point has another pressure, which is t
 | One slide of a deck, about 230 KB | 860 | 290 | 820 | 290 | Each 32 KiB took a commit. A write now has up to eight chunks: as many as the last one carried in 200 ms |
 | `board.pdf` | 1,100 | 690 | 26,900 | 13,000 | Slides were read and converted one after another, and every coordinate went through `Sprintf` |
 
-The two changes to the PDF were measured only together. It also shrank from 111 to 87 MB. It still reads the board twice, and the library compresses all pages on one CPU.
+The two changes to the PDF were measured only together. It also shrank from 111 to 87 MB.
+
+A second round took the large PDF to **2,821** ms, and 2,465 in a repetition (four CPUs, with 1,000 students). Its parts were timed alone on busy CPUs:
+
+| Change | Before | After |
+|---|---|---|
+| Each page's strokes are a form that is compressed by itself, on half of the CPUs, with numbers from a table | 4,590 | 1,610 on three CPUs |
+| A slide reaches the JPEG encoder in a type that has a fast path. A WebP slide of 1920 by 1080 pixels | 145 | 65 |
+| An opaque PNG slide is embedded as it is, which grew the file from 87 to 97 MB | 133 | No decoding |
+| The board is read once, and its strokes are encoded while the slides are converted | | Not timed alone |
+
+Coarser widths were not tried: with the worst case's random pressure, steps of 10% would merge only a sixth of the paths.
 
 ## The rest
 
@@ -54,7 +65,7 @@ The two changes to the PDF were measured only together. It also shrank from 111 
 
 ## What remains, worst first
 
-1. The PDF of a full board.
+1. The PDF of a full board with WebP slides, which must each be decoded and encoded.
 2. A student's results wait 2.2 s if the gateway's cache still has the running class. The large class's report then took another 1.2 s, as did `class attendance`. That matches the wait for the end's stamp, but was not traced.
 3. The page draws a new page's strokes in one task.
 4. A core still reads a slide at one chunk for each round trip.

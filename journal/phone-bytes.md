@@ -44,5 +44,8 @@ frames. So the page itself cuts silent frames to their first byte. The benchmark
 
 ## Result
 
+At a configured 275 kbit/s, the ratio was 0.636 against the Must's 0.65, with 0.8 points of VMAF to spare. 260 kbit/s shares the margin: 143 MB an
+hour, or 0.61, and 0.4 to 0.6 points (three pairs). The figures below are those of 275 kbit/s.
+
 150 MB an hour, and 15.3 in the data saver. Video gives 81 of the 88 MB saved. About 8 of the 15.3 are headers, heartbeats, strokes and the uplink,
 so the goal of 11 needs longer ticks.

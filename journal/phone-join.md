@@ -95,10 +95,27 @@ The reversed handshake had a trap. The browser now sends the final flight, and r
 With the loop's byte-identical repetitions, one of 15 joins at 40% loss took 7.6 s. Now pion repeats the flights of these handshakes. The slowest
 of 25 such joins takes 2.5 s, the same as without the reversal. Only Chromium was tried, and every later dial keeps the usual roles.
 
-On idle CPUs a full cache now takes 1.12, 1.15 and 1.24 s against 2.06, 2.28 and 2.30 (measured). The ratio of 0.505 still misses by 11 ms.
+On idle CPUs a full cache then took 1.12, 1.15 and 1.24 s against 2.06, 2.28 and 2.30 (measured). The ratio of 0.505 still missed by 11 ms.
 Six round trips are 0.9 s of it: TCP, the description, the ticket, ICE, DTLS and the subscription.
 
-Not built, with estimated gains:
+## Overlapping the description and the ticket
 
-- Requesting the ticket before the tap, 120 ms. Its session could be older than one that the student has since opened elsewhere, and every slow tap would cost a gateway two joins.
-- Showing the lobby before the class's description, 50 ms. The join would wait for a free TCP connection, and the lobby would lack the notice of a recording.
+A packet trace left little else to cut: the relay's polling adds 67 ms over three replies, and playout 60 ms. So one round trip had to overlap
+another. These are measured on three shared CPUs without throttling, where the page took about as long as a throttled one on idle CPUs.
+
+| Option | Full cache, ms |
+|---|---|
+| Before | 1,145 to 1,199 |
+| Request the ticket before the tap, and use it for 5 s (`experiments/ticket-prefetch.patch`) | 1,112 to 1,147 |
+| Show the lobby at once with the last title and recording notice of that class name, and request the list of gateways later (chosen) | 1,004 to 1,105, and once 1,201 |
+
+The estimate for the prefetch was 120 ms. It gained 45, because the request for the list of gateways had taken the only idle TCP connection.
+It was also wrong: `pending-actions.test.ts` joins on a second device between the lobby and the tap, and the older ticket then lost. With the
+preview, the ticket still dates from the tap. No node is dialed before the description has arrived, so an ended class or a new notice is never missed.
+The gain needs a class name that this browser has opened last. The price is that the lobby shows for one round trip when such a class has since ended.
+
+With throttling, the main thread then set the time. The inline script now starts the worker and the certificate, and the AudioContext follows the
+join request. At half the speed on busy CPUs, that took 1,529 to 1,738 ms down to 1,365 to 1,493.
+
+`make bench-phone` then measured 1,059, 1,064 and 1,106 ms against 2,632, 2,734 and 2,845. The three pairs ran side by side on 8 CPUs each, while
+another benchmark filled the remaining 8. That probably slowed `0daae61`, which depends more on the CPU.
