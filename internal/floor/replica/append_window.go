@@ -27,12 +27,14 @@ type appendWindow struct {
 	held                           []*raftpb.Message
 	inFlight, acknowledged         []sentAppend
 	inFlightSize, acknowledgedSize int
+	// latency is that of the last acknowledged append.
+	latency time.Duration
 }
 
 type sentAppend struct {
-	lastIndex      uint64
-	size           int
-	acknowledgedAt timeline.Instant
+	lastIndex              uint64
+	size                   int
+	sentAt, acknowledgedAt timeline.Instant
 }
 
 func getEntriesSize(entries []*raftpb.Entry) (size int) {
@@ -66,13 +68,14 @@ func (w *appendWindow) admitAppend(now timeline.Instant, message *raftpb.Message
 		w.held = append(w.held, message)
 		return nil
 	default:
-		w.recordAppend(message)
+		w.recordAppend(now, message)
 	}
 	return message
 }
 
-func (w *appendWindow) recordAppend(message *raftpb.Message) {
-	sent := sentAppend{lastIndex: message.GetIndex() + uint64(len(message.GetEntries())), size: getEntriesSize(message.GetEntries())}
+func (w *appendWindow) recordAppend(now timeline.Instant, message *raftpb.Message) {
+	entries := message.GetEntries()
+	sent := sentAppend{lastIndex: message.GetIndex() + uint64(len(entries)), size: getEntriesSize(entries), sentAt: now}
 	w.inFlight, w.inFlightSize = append(w.inFlight, sent), w.inFlightSize+sent.size
 }
 
@@ -81,7 +84,7 @@ func (g *group) releaseAppends(now timeline.Instant, follower *followerState, re
 	w := &follower.window
 	for !response.GetReject() && len(w.inFlight) > 0 && w.inFlight[0].lastIndex <= response.GetIndex() {
 		oldest := w.inFlight[0]
-		oldest.acknowledgedAt = now
+		oldest.acknowledgedAt, w.latency = now, now.Sub(oldest.sentAt)
 		w.inFlight, w.inFlightSize = w.inFlight[1:], w.inFlightSize-oldest.size
 		w.acknowledged, w.acknowledgedSize = append(w.acknowledged, oldest), w.acknowledgedSize+oldest.size
 	}
@@ -97,7 +100,7 @@ func (g *group) releaseAppends(now timeline.Instant, follower *followerState, re
 			next.Entries = slices.Concat(next.Entries, w.held[0].Entries)
 		}
 		next.Commit = new(max(next.GetCommit(), g.hardState.GetCommit()))
-		w.recordAppend(next)
+		w.recordAppend(now, next)
 		g.sendRaftMessage(now, next)
 	}
 }

@@ -88,6 +88,9 @@ type followerState struct {
 	// backlogIndex ends the last append of a backlog, and is 0 once the follower has acknowledged it.
 	backlogIndex uint64
 	window       appendWindow
+	// queuedAppend, whose entries have queuedSize bytes, waits for further entries. It can be nil.
+	queuedAppend *raftpb.Message
+	queuedSize   int
 }
 
 func (e *election) getDeadline() timeline.Instant {
@@ -228,7 +231,7 @@ func (e *election) observeMessage(now timeline.Instant, message *raftpb.Message)
 // isRedundant reports whether a leader may drop message, which saves two thirds of a busy group's messages:
 //   - An append that only announces a new commit index. The next append or heartbeat does that too, and an empty append that
 //     probes a follower is at worst repeated after the next heartbeat.
-//   - A heartbeat that accompanies entries, if the follower has answered since the last tick. Only a heartbeat is answered
+//   - A heartbeat that accompanies sent or queued entries, if the follower has answered since the last tick. Only a heartbeat is answered
 //     without a sync, so a follower with a slow disk still gets them.
 func (e *election) isRedundant(now timeline.Instant, message *raftpb.Message) bool {
 	if !e.isLeader {
@@ -237,7 +240,8 @@ func (e *election) isRedundant(now timeline.Instant, message *raftpb.Message) bo
 	follower := e.followers[message.GetTo()]
 	if kind := message.GetType(); kind != raftpb.MsgApp {
 		isPlainHeartbeat := kind == raftpb.MsgHeartbeat && len(message.GetContext()) == 0
-		return isPlainHeartbeat && follower.appendedAt == now && follower.hasAccepted && follower.unansweredTicks <= 1
+		hasEntries := follower.appendedAt == now || follower.queuedAppend != nil
+		return isPlainHeartbeat && hasEntries && follower.hasAccepted && follower.unansweredTicks <= 1
 	}
 	if len(message.GetEntries()) > 0 {
 		follower.appendedAt = now

@@ -341,6 +341,7 @@ func (g *group) runPendingWork(now timeline.Instant) (deadline timeline.Instant,
 	}
 	deadline = min(g.getProposalDeadline(), g.recovery.runTimers(now), g.snapshots.runTimers(now), g.transfer.runTimers(now))
 	hasWorked = g.processReady(now)
+	deadline = min(deadline, g.flushDueAppends(now))
 	hasWorked = g.startJobs(now, &g.jobs) || hasWorked
 	return deadline, g.startJobs(now, &g.fileJobs) || hasWorked
 }
@@ -375,9 +376,8 @@ func (g *group) routeMessages(now timeline.Instant, messages []*raftpb.Message) 
 			g.requireSuccess(g.raft.Step(message))
 		default:
 			if g.election.isLeader && message.GetType() == raftpb.MsgApp {
-				message = g.election.followers[message.GetTo()].window.admitAppend(now, message)
-			}
-			if message != nil {
+				g.queueAppend(now, message)
+			} else {
 				g.sendRaftMessage(now, message)
 			}
 		}
@@ -387,6 +387,10 @@ func (g *group) routeMessages(now timeline.Instant, messages []*raftpb.Message) 
 func (g *group) sendRaftMessage(now timeline.Instant, message *raftpb.Message) {
 	if g.election.isRedundant(now, message) || !g.election.addUnansweredTicks(message) {
 		return
+	}
+	if g.election.isLeader && message.GetType() == raftpb.MsgHeartbeat {
+		// The heartbeat's commit index would tell the follower that it lags.
+		g.flushAppend(now, g.election.followers[message.GetTo()])
 	}
 	g.prepareSend(now, message)
 	data, err := proto.MarshalOptions{}.MarshalAppend(floor.NewMessageHeader(floor.MessageRaft, g.id), message)
