@@ -118,6 +118,13 @@ func (t *leaderTracker) requestProbe(now timeline.Instant) {
 	t.nextProbe = now
 }
 
+// postponeProbe follows a reply with results. If that has just confirmed the leader's quorum, a probe would add nothing.
+func (t *leaderTracker) postponeProbe(now timeline.Instant) {
+	if t.quorumAt == now && t.forwarder == 0 {
+		t.nextProbe = now.Add(probeInterval)
+	}
+}
+
 // setActive starts or stops the probes. Silence during an idle period is not held against the leader.
 func (t *leaderTracker) setActive(now timeline.Instant, isActive bool) {
 	if isActive && !t.isActive && t.leader != 0 {

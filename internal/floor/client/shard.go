@@ -241,6 +241,9 @@ func (s *shardClient) handleReply(now timeline.Instant, from link.NodeID, reply 
 		// An outage, and no overload, has made these calls back off.
 		s.restartCalls(2)
 	}
+	if len(s.watches) == 0 && len(reply.Results) > 0 {
+		s.tracker.postponeProbe(now)
+	}
 	// Updates and results describe committed state, so they are valid from any replica in the same log epoch.
 	for i := range reply.Updates {
 		if watched := s.client.watches[reply.Updates[i].Class]; watched != nil && watched.logEpoch == reply.LogEpoch {

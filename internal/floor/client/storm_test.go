@@ -55,3 +55,21 @@ func TestWaveOfJoinsIsReportedInSmallSteps(t *testing.T) {
 		}
 	}
 }
+
+func TestResultsReplaceProbesUntilTheLeaderIsSilent(t *testing.T) {
+	s := newScriptedShard(t)
+	s.replyAsLeader(floor.Reply{})
+	s.submitRequest(student, class.Request{Sequence: 1, Kind: class.RequestRaiseHand})
+	for sequence := uint32(2); sequence < 20; sequence++ {
+		s.runFor(probeInterval / 2)
+		previous := s.batches[len(s.batches)-1].Commands[0].GetKey()
+		s.submitRequest(student, class.Request{Sequence: sequence, Kind: class.RequestRaiseHand})
+		s.replyAsLeader(floor.Reply{Results: []floor.Result{{Key: previous}}})
+	}
+	if len(s.probes) != 0 {
+		t.Errorf("%d probes were sent between the results, expected 0", len(s.probes))
+	}
+	if s.runFor(leaderTimeout); len(s.probes) != 4 {
+		t.Errorf("%d probes were sent in leaderTimeout, expected one to the leader and then one to each replica", len(s.probes))
+	}
+}
