@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
@@ -39,7 +38,7 @@ type Gap struct {
 // GetFirstCapture returns the earliest capture time of a frame that g can have lost. Coverage is in the time of arrival at a core.
 func (g Gap) GetFirstCapture() timeline.ClassTime {
 	if g.Track == TrackCoverage {
-		return g.Start.Add(-stream.MaxAudioAge)
+		return g.Start.Add(-wire.MaxAudioAge)
 	}
 	return g.Start
 }
@@ -96,7 +95,7 @@ func (s *Summary) FindGaps() (gaps []Gap) {
 		}
 		// At a takeover each node cuts off the earlier session at its own time, and no sequence number says what followed.
 		for _, earlier := range s.AudioRuns[:index] {
-			if run.Start > earlier.End && run.Start.Sub(earlier.End) <= stream.MaxAudioAge {
+			if run.Start > earlier.End && run.Start.Sub(earlier.End) <= wire.MaxAudioAge {
 				gaps = append(gaps, Gap{TrackAudio, Interval{earlier.End, run.Start}})
 			}
 		}

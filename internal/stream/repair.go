@@ -10,7 +10,7 @@ import (
 
 const (
 	// MaxAudioAge is the age after which no receiver plays a frame.
-	MaxAudioAge = time.Second
+	MaxAudioAge = wire.MaxAudioAge
 	// playoutMargin is how much earlier playout gives a frame up.
 	playoutMargin = 20 * time.Millisecond
 	// A publisher's audio should reach the core at these ages, which leave the rest of the stage's deadline,

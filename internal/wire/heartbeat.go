@@ -83,6 +83,9 @@ const MaxHopCount = 7
 // HeartbeatInterval is the period of a core's heartbeats.
 const HeartbeatInterval = 20 * time.Millisecond
 
+// MaxAudioAge is the age after which no receiver plays a frame.
+const MaxAudioAge = time.Second
+
 const hopCountShift, reachShift, reachMask, missesCoreShift = 2, 5, 3, 7
 
 // extendedReach in the path's byte says that a second byte has the Reach and two flags, and that TeacherSession follows.

@@ -119,7 +119,7 @@ func (g importGraph) findViolations() (violations []string) {
 	forbidImports("a client imports a server role", []string{"client", "cmd/classroom-wasm"}, roles)
 	forbidImports("the browser imports the control plane", []string{"cmd/classroom-wasm"}, []string{"floor", "placement"})
 	forbidImports("the browser imports a server", []string{"cmd/classroom-wasm"}, []string{"fanout", "-fanout/feed", "transport"})
-	forbidImports("the formats of the API import a client", []string{"api", "-api/dial"}, []string{"participant", "transport"})
+	forbidImports("the formats of the API import a client", []string{"api", "-api/dial"}, []string{"participant", "stream", "transport"})
 	forbidImports("the formats of the API import a server", []string{"api", "-api/dial"}, []string{"auth", "config", "floor"})
 	forbidImports("logic imports I/O", logicPackages, slices.Concat(ioPackages, driverPackages))
 	forbidImports("production code imports the test harness", productionPackages, []string{"harness"})
