@@ -97,6 +97,7 @@ Decisions:
 
 - [One source selection, on end-to-end heartbeats](source-selection.md)
 - [Isolating the shards of a floor node](floor-isolation.md)
+- [Hands during a move to a new relay](hands-during-a-move.md)
 - [Warm standby against cold reconnect](warm-standby.md)
 - [Replacing lost cores](core-replacement.md)
 - [One rule for finding the teacher](teacher-search.md)

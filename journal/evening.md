@@ -112,8 +112,8 @@ Failed, by the observed play rate, with 0.104% of the timers late. The relay's m
 | Failed | 5 rows of T5, 6 of T6 and 1 of T8 |
 
 T6's rows include three observed play rates in two rows, and 240 ms of skipped speech on a bad link. The generators lagged by up to 198 ms, which could explain
-them, but they were not traced. T8 failed on 7 of 597 clean hands, which took up to 1.17 s. The worst was raised 1.2 s after the new relays began to serve. That was not traced
-either; a new relay's first connections to the floor nodes are the suspect. A relay's machine sent at most 244 Mbit/s, so this is not yet the largest size that the network carries.
+them, but they were not traced. T8 failed on 7 of 597 clean hands, which took up to 1.17 s. The worst was raised 1.2 s after the new relays began to serve. A [move lost its answer](hands-during-a-move.md),
+judging by a reproduction with the same latency. A relay's machine sent at most 244 Mbit/s, so this is not yet the largest size that the network carries.
 
 ## Ten hours
 
