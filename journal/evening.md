@@ -115,6 +115,8 @@ T6's rows include three observed play rates in two rows, and 240 ms of skipped s
 them, but they were not traced. T8 failed on 7 of 597 clean hands, which took up to 1.17 s. The worst was raised 1.2 s after the new relays began to serve. A [move lost its answer](hands-during-a-move.md),
 judging by a reproduction with the same latency. A relay's machine sent at most 244 Mbit/s, so this is not yet the largest size that the network carries.
 
+**Question.** Does that hold at the scenario's own size, with 100,000 viewers and 138 relays that enrol at once? Their traffic needs about 220 machines of this network.
+
 ## Ten hours
 
 `exam-eve-ten-hours.yaml` takes seven minutes in the simulator. Its first version drew the reference's 10 strokes a second on one page. No enforced row failed, but writes never resumed
