@@ -117,6 +117,20 @@ judging by a reproduction with the same latency. A relay's machine sent at most 
 
 **Question.** Does that hold at the scenario's own size, with 100,000 viewers and 138 relays that enrol at once? Their traffic needs about 220 machines of this network.
 
+**Run 27:** 0c0549bb, seed 41021, the whole of `placement.yaml`. 248 machines with 1,112 CPUs: 3 for each pair of a fixed and an enrolled relay, and 7 for 1,190 viewers.
+**Inconclusive,** with 404 failed rows and 2.4% late timers. No safety row failed, and the recordings were complete.
+
+| | Result |
+|---|---|
+| 138 relays enrol | They serve after 3.6 s. **Load was not within 20% in the 70 s before the next step.** 42 leave in 31 s |
+| Students without a silence of 1 s | 91.8%. Six viewers' machines had most of the missed audio, from before any relay enrolled |
+| A region's servers are cut off | On the machines that kept time, clean bystanders got 99.55% of the teacher's audio, and that region's viewers 98.3% |
+
+The machines were too small, by an error in the plan. During the partition, most relays' machines had 2.5 to 2.9 of their 3 CPUs busy or stolen. A relay above 65% utilization takes no
+viewers, which would explain the uneven load. Neither cause was traced, so 18,000 remains the largest size at which placement has kept T1 and T23.
+
+The overloaded viewers' machines received 340 to 560 Mbit/s, against about 220 elsewhere. So viewers behind one saturated link still add redundancy, and with it load (K55).
+
 ## Ten hours
 
 `exam-eve-ten-hours.yaml` takes seven minutes in the simulator. Its first version drew the reference's 10 strokes a second on one page. No enforced row failed, but writes never resumed
