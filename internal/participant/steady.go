@@ -57,5 +57,13 @@ func (p *Participant) advanceSteadyPeriod(now timeline.Instant) (deadline timeli
 	return min(deadline, p.networkDueAt, p.steady.end), true
 }
 
+// AdvancePlayout is Advance for a driver that has datagrams which it has yet to pass on. It only plays.
+func (p *Participant) AdvancePlayout(now timeline.Instant) timeline.Instant {
+	if p.isClosed || !p.upstream.Clock.IsSet() {
+		return now.Add(wire.HeartbeatInterval)
+	}
+	return p.player.Advance(now, p.upstream.Clock.GetClassTime(now), p.getGoal(now))
+}
+
 // GetNetworkDeadline returns the time before which Advance does not use the network, unless another method is called.
 func (p *Participant) GetNetworkDeadline() timeline.Instant { return min(p.networkDueAt, p.steady.end) }

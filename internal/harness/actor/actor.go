@@ -192,6 +192,17 @@ func (a *Actor) Advance(driverTime timeline.Instant) timeline.Instant {
 	}
 }
 
+// AdvancePlayout calls the participant's method of that name, or Advance if an action is due.
+func (a *Actor) AdvancePlayout(driverTime timeline.Instant) timeline.Instant {
+	if now := a.group.toTrue(driverTime); a.participant != nil && now < a.actionAt {
+		// Output can make an action due.
+		if deadline := a.participant.AdvancePlayout(a.clock.toLocal(now)); now < a.actionAt {
+			return a.group.toDriver(min(a.actionAt, a.clock.toTrue(deadline)))
+		}
+	}
+	return a.Advance(driverTime)
+}
+
 // GetNetworkDeadline returns the time before which Advance uses no network, unless a handler is called.
 func (a *Actor) GetNetworkDeadline() timeline.Instant {
 	s, isStudent := a.behavior.(*student)

@@ -73,7 +73,14 @@ type clientLoop struct {
 type coarseActor struct{ *actor.Actor }
 
 func (a coarseActor) Advance(now timeline.Instant) timeline.Instant {
-	deadline := a.Actor.Advance(now)
+	return roundDeadline(a.Actor.Advance(now))
+}
+
+func (a coarseActor) AdvancePlayout(now timeline.Instant) timeline.Instant {
+	return roundDeadline(a.Actor.AdvancePlayout(now))
+}
+
+func roundDeadline(deadline timeline.Instant) timeline.Instant {
 	if deadline == timeline.Never {
 		return deadline
 	}

@@ -19,6 +19,8 @@ const (
 	maxBurstLead = 160 * time.Millisecond
 	// setupDuration covers the wait for the next flight of a handshake.
 	setupDuration = 500 * time.Millisecond
+	// maxUnreadDuration is the longest time without a read of its sockets that a machine may take for silence.
+	maxUnreadDuration = 40 * time.Millisecond
 )
 
 // maxIdleDuration keeps the times of a client without a deadline from overflowing.
@@ -38,6 +40,8 @@ type Machine interface {
 	link.Machine
 	// GetNetworkDeadline returns the time before which Advance uses no network, unless a handler is called.
 	GetNetworkDeadline() timeline.Instant
+	// AdvancePlayout is Advance without any decision about the network. Advance follows after the next datagram.
+	AdvancePlayout(now timeline.Instant) timeline.Instant
 	// ListHotMemory adds the memory that the calls within duration from now are likely to touch.
 	ListHotMemory(list *hotmemory.List, duration time.Duration)
 }
@@ -54,11 +58,13 @@ const (
 )
 
 type event struct {
-	at      timeline.Instant
-	kind    eventKind
-	conn    link.ConnID
-	socket  *socket
-	payload []byte
+	at   timeline.Instant
+	kind eventKind
+	// followsLag marks the first datagram of a read that may have been over maxUnreadDuration late.
+	followsLag bool
+	conn       link.ConnID
+	socket     *socket
+	payload    []byte
 }
 
 // Batcher runs a client about once per round trip of its link instead of once per packet and timer, which
@@ -73,6 +79,9 @@ type event struct {
 // Nor can an unread packet overtake those in the downlink's queue. So a machine that reports a network deadline takes a burst as soon
 // as it is read, while the datagrams are still cached. Two bursts that meet in one tick then cause two calls of Advance.
 //
+// A late loop leaves packets unread. They arrive no earlier than their read plus the link's delay, but until then the machine only
+// plays. It would otherwise fail over from a relay that works, which adds load and so more lag (journal/generator-lag.md).
+//
 // It is the link.Machine of the endpoint and the link.Network of the client, whose sockets are all dialed and
 // carry the tag that NewBatcher was given. Nothing else may send on the link or rebind the sockets.
 type Batcher struct {
@@ -84,8 +93,8 @@ type Batcher struct {
 	lead, slack timeline.Instant
 	// clock is the time of the last call into machine, and deadline the result of its last Advance.
 	clock, deadline timeline.Instant
-	// batchAt is the real time of the next batch.
-	batchAt timeline.Instant
+	// batchAt is the real time of the next batch, and readAt that of the last datagram's read.
+	batchAt, readAt timeline.Instant
 	// isSteady is set while the machine reports a network deadline.
 	isRunning, isSteady bool
 	// hasNewBurst is set from a datagram until the next Advance. No burst is taken early before transportBusyUntil,
@@ -152,8 +161,11 @@ func (b *Batcher) HandleClose(now timeline.Instant, conn link.ConnID) {
 func (b *Batcher) HandleDatagram(_ timeline.Instant, conn link.ConnID, datagram []byte) {
 	delivering := &b.poller.delivering
 	delivering.socket.hasKeys, b.hasNewBurst = true, true
+	readTime := b.poller.readTime
+	followsLag := readTime.Sub(max(b.poller.getUnreadStart(), b.readAt)) > maxUnreadDuration
+	b.readAt = max(b.readAt, readTime)
 	if payload := b.poller.copyPayload(datagram); payload != nil {
-		b.insertEvent(event{at: delivering.arrival, kind: eventDatagram, conn: conn, payload: payload})
+		b.insertEvent(event{at: delivering.arrival, kind: eventDatagram, followsLag: followsLag, conn: conn, payload: payload})
 	}
 }
 
@@ -161,7 +173,8 @@ func (b *Batcher) HandleDatagram(_ timeline.Instant, conn link.ConnID, datagram 
 func (b *Batcher) Advance(now timeline.Instant) timeline.Instant {
 	b.hasNewBurst = false
 	if now >= b.batchAt {
-		b.runBatch(max(b.getHorizon(now), b.getBurstHorizon(now)))
+		observedUntil := min(now, max(b.poller.pollTime, b.readAt).Add(maxUnreadDuration))
+		b.runBatch(max(b.getHorizon(observedUntil), b.getBurstHorizon(observedUntil)))
 	}
 	return b.batchAt
 }
@@ -249,14 +262,18 @@ func (b *Batcher) runBatch(horizon timeline.Instant) {
 			break
 		}
 		b.clock = next
-		needsAdvance := b.deadline == next
+		hasCalled := false
 		for ; doneCount < len(b.events) && b.events[doneCount].at == next; doneCount++ {
-			needsAdvance = b.dispatchEvent(&b.events[doneCount]) || needsAdvance
+			hasCalled = b.dispatchEvent(&b.events[doneCount]) || hasCalled
 		}
-		if needsAdvance {
+		switch {
+		case !hasCalled && b.deadline != next:
+		case !hasCalled && doneCount < len(b.events) && b.events[doneCount].followsLag:
+			b.deadline = max(b.machine.AdvancePlayout(next), next+1)
+		default:
 			b.deadline = max(b.machine.Advance(next), next+1)
-			b.endpoint.Flush()
 		}
+		b.endpoint.Flush()
 	}
 	b.events, b.isRunning = slices.Delete(b.events, 0, doneCount), false
 	networkDeadline := b.machine.GetNetworkDeadline()

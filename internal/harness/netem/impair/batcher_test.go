@@ -127,6 +127,11 @@ func (m *loggingMachine) Advance(now timeline.Instant) timeline.Instant {
 	return deadline
 }
 
+func (m *loggingMachine) AdvancePlayout(now timeline.Instant) timeline.Instant {
+	m.log = append(m.log, fmt.Sprintf("%d: play", now))
+	return now.Add(20 * time.Millisecond)
+}
+
 func (m *loggingMachine) GetNetworkDeadline() timeline.Instant {
 	if !m.isSteady {
 		return 0
@@ -296,6 +301,35 @@ func TestStalledLoopMakesNoPacketEarlier(t *testing.T) {
 			if _, err := fmt.Sscanf(packet, "%d:", &at); err != nil || at.Sub(testStart)%time.Second < stall {
 				t.Fatalf("batched %v: %s left during a stall (%v)", isBatched, packet, err)
 			}
+		}
+	}
+}
+
+// The machine may act on the first maxUnreadDuration of a stall, and must play throughout.
+func TestMachineOnlyPlaysWhileItsDatagramsAreUnread(t *testing.T) {
+	const delay, stall = 30 * time.Millisecond, 600 * time.Millisecond
+	params := netem.Params{Delay: delay}
+	for _, isSteady := range []bool{false, true} {
+		calls, _, _ := runClient(t, clientRun{
+			profile: netem.Profile{Up: params, Down: params}, isBatched: true, isSteady: isSteady, closeAt: timeline.Never, stall: stall,
+		})
+		counts := map[string]int{}
+		for _, call := range calls {
+			var at timeline.Instant
+			var name string
+			_, _ = fmt.Sscanf(call, "%d: %s", &at, &name)
+			switch offset := at.Sub(testStart) % time.Second; {
+			case at.Sub(testStart) < time.Second: // The connection has no keys yet.
+			case offset > maxUnreadDuration+delay && offset < stall:
+				counts[name+" in a stall"]++
+			case offset > stall+delay && offset < time.Second-2*delay: // A later call can wait for a batch after the next stall.
+				counts[name]++
+			}
+		}
+		minPlayCount := int(testDuration/time.Second-1) * int((stall-maxUnreadDuration-delay)/(20*time.Millisecond))
+		if counts["advance in a stall"] > 0 || counts["play in a stall"] < minPlayCount || counts["play"] > 0 || counts["advance"] == 0 {
+			t.Errorf("steady %v: Advance ran %d times in stalls and %d outside, AdvancePlayout %d and %d", isSteady,
+				counts["advance in a stall"], counts["advance"], counts["play in a stall"], counts["play"])
 		}
 	}
 }

@@ -5,7 +5,7 @@ const (
 	maxHeldPacketCount = 1 << 18
 	// Most packets are either feedback and audio or full video shards, so buffers come in two sizes.
 	smallBufferSize = 256
-	largeBufferSize = 1280
+	largeBufferSize = 1536
 )
 
 // bufferPool holds the payloads in flight. It reuses the most recently released buffer, which is still cached.

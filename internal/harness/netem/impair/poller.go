@@ -3,6 +3,7 @@
 package impair
 
 import (
+	"cmp"
 	"net/netip"
 	"sync/atomic"
 	"time"
@@ -69,6 +70,10 @@ type Poller struct {
 	// cuts holds the remote addresses that are partitioned from the impaired sockets.
 	cuts map[cut]bool
 
+	// pollTime is when the last Poll learned which sockets have packets, or 0 until it has.
+	pollTime, previousPollTime timeline.Instant
+	// The last Poll began at waitStart, and could wait for packets until waitEnd.
+	waitStart, waitEnd timeline.Instant
 	// receive is the callback of the current Poll. Its last read was of readSocket at readTime, or both are 0.
 	receive       func(*udp.Packet)
 	readSocket    udp.SocketID
@@ -177,10 +182,13 @@ func (p *Poller) Send(messages []udp.Message) {
 // Poll implements udp.Poller.
 func (p *Poller) Poll(deadline timeline.Instant, receive func(*udp.Packet)) error {
 	p.receive, p.readSocket, p.readTime = receive, 0, 0
-	if err := p.Poller.Poll(p.wheel.findDeadline(deadline), p.handleInner); err != nil {
+	p.waitEnd = p.wheel.findDeadline(deadline)
+	p.waitStart, p.previousPollTime, p.pollTime = p.readClock(), p.pollTime, 0
+	if err := p.Poller.Poll(p.waitEnd, p.handleInner); err != nil {
 		return err
 	}
 	p.finishBurst(p.readTime)
+	p.pollTime = cmp.Or(p.pollTime, p.readClock())
 	p.releaseDuePackets(p.readClock())
 	return nil
 }
@@ -201,6 +209,7 @@ func (p *Poller) handlePacket(packet *udp.Packet) {
 	// Clients run between the reads of one Poll, so the time of its first read would make the later packets early.
 	if packet.Socket != p.readSocket || len(packet.BatchRemotes) > 0 {
 		p.readSocket, p.readTime = packet.Socket, p.readClock()
+		p.pollTime = cmp.Or(p.pollTime, p.readTime)
 	}
 	if s == nil || s.id != packet.Socket {
 		p.finishBurst(previousReadTime)
@@ -230,6 +239,11 @@ func (p *Poller) handlePacket(packet *udp.Packet) {
 			p.holdPacket(b.scheduleRelease(s, arrival), held)
 		}
 	}
+}
+
+// getUnreadStart returns from when the current Poll's packets can have been unread. The time in which it waited for them does not count.
+func (p *Poller) getUnreadStart() timeline.Instant {
+	return p.previousPollTime + max(min(p.waitEnd, p.pollTime)-p.waitStart, 0)
 }
 
 // finishBurst lets the client of the last socket take its datagrams, whose buffers then serve the next socket while they are cached.
