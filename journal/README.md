@@ -491,6 +491,7 @@ Decisions:
 - [The load generator](load-generator.md)
 - [Allocation in the client and the load generator](generator-allocation.md)
 - [The load generator's CPU time](generator-cost.md)
+- [Lag that feeds itself](generator-lag.md)
 - [Which calls of the client do work](client-schedule.md)
 - [A repeatable headline search](headline-search.md)
 - [The baseline](baseline.md)

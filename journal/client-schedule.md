@@ -5,9 +5,9 @@ the parents. Those two took 37% of the load generator's CPU time. Every play tim
 
 **Decision.** `Config.CoalescesFrames`, which only the generator's batched viewers set, does three things.
 
-- While all voices play at the audience's lead, the player's only deadline is the teacher's next audio frame. Other frames and events are up to 20 ms late,
-  and the checker sees that lateness. A voice that waits or trails, a frame that arrives at an empty queue, and the stage keep exact times.
-- While the primary delivers and no request is pending, only a chunk other than a frame updates the routes. From 160 ms after the last heartbeat, they are
+- While the teacher plays at the audience's lead, that voice's next frame is the deadline of the events and of every slot at the lead. Those are up to 20 ms late,
+  and the checker sees that lateness. A slot whose voice waits or trails, a frame that arrives at an empty queue, and the stage keep exact times.
+- While the primary delivers and no request is pending, only a chunk other than a frame updates the routes. From 40 ms before the relay can count as late, they are
   updated every 20 ms as before, so a failover starts no later.
 - The client says when it can next send. The batcher runs timers that only play together with that call or the next datagram, still with their exact times.
 

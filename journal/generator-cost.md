@@ -70,3 +70,39 @@ Once handshakes ran inside the loops, the generator's first joins were up to 800
 The first guess, too few processors, was a fault too, but not this one. A loop that stopped parking ran on the thread that had waited in the runtime's poller,
 and that thread was also the one that watched the timers of idle processors. The loop never woke another, so a `time.Sleep` of 30 ms could last over 3 s (measured in a test).
 The handshakes' goroutines had hidden this. Relays and cores use the same poller. A loop now calls `runtime.Gosched` once when it stops parking.
+
+## A second attempt
+
+**The targets are still missed, and this attempt gained 2 to 4%.** These runs were measured in this order on 32 CPUs: the first 38 s of `relay-loss.yaml` with seed 41001.
+Before is 70adcd18. All six were late through the failover, which raises both figures, and none has the [rule for late reads](generator-lag.md). The small heap had 192 KB a viewer,
+and was collected at 1.5 times the live heap.
+
+| Code | µs a viewer-second | Peak KB a viewer | Timers 16 ms late | Largest lag | Wait for the host's CPUs |
+|---|---|---|---|---|---|
+| Before | 1,658 | 696 | 38% | 4.1 s | 206 s |
+| After | 1,669 | 715 | 32% | 2.8 s | 133 s |
+| Before | 1,651 | 605 | 26% | 1.9 s | 42 s |
+| After, small heap | 1,610 | 464 | 17% | 1.2 s | 13 s |
+| Before | 1,674 | 580 | 19% | 1.3 s | 10 s |
+| After, small heap, `--shared-sockets` | 1,555 | 347 | 13% | 0.6 s | 16 s |
+
+The first run failed `lost_events`, with a lag longer than its drain of 3.8 s. The others were inconclusive.
+
+**The work.** One viewer-second of the reference mix is 121 KB in 98 datagrams, 153 audio and 57 video frames, 15 reads, 14 sends, 13 batches, 89 calls of the player, 17 updates of the
+routes and 10,800 prefetched cache lines in 1,900 ranges (counted with 300 viewers).
+
+**The roofline.** In a profile with 1,430 µs, the kernel's sends, reads and polls took 290, AES-GCM 58, checksums 27 and the link model 20. No design with a socket for each connection avoids
+those 400 µs, which leaves 250 for the client, the checker and the loop. They take 1,030, and no function but the prefetch has over 2%. AES-GCM ran at only 2.3 GB/s there,
+so the host's other guests decide much of any figure: the same code took 1,024 µs in a quiet minute. Between 40 and 400 viewers, each further one cost 990.
+
+| Change | Result, side by side with 400 or 500 viewers unless counted |
+|---|---|
+| One `stream.Workspace` for each loop, no prefetch of certificates, coalescing by slot, idle slots skipped, a slice of sockets | 2% together, with a noise of 1%. 13% fewer prefetched lines |
+| A viewer stays steady through a saturated relay's tick of 180 ms | Not measured. Runs with that tick had had 19 and 33 updates of the routes a second |
+| Classes with quizzes are batched, except while a quiz is about to appear | Not measured. They had none of the first table's gains from steady batches |
+| `--shared-sockets` | 4% |
+| *Rejected:* prefetching in parts of 4 KB between a burst's decryptions | None. The guess is that page walks, and not the loads, are the cost |
+| *Rejected:* waking every 12 ms instead of 4 | 4%, for up to 8 ms more delay each way |
+
+**Memory.** A viewer keeps 110 to 120 KB alive until the generator is late, and up to 290 then. The rest of the peak is room for garbage, of which each handshake leaves 100 KB. The small heap
+was collected 11 times instead of 6, and a sixth of the late timers met a collection. It was not kept, because lag limits the runs and memory does not.
