@@ -50,6 +50,8 @@ type stormResult struct {
 	name       string
 	start, end timeline.Instant
 	samples    []sample
+	// stolenMilliseconds helps to explain a miss, and excuses none.
+	stolenMilliseconds float64
 }
 
 // MeasureStorms lets a large class join, raise its hands, lower them and answer a quiz, beside smaller classes in every shard. It fails
@@ -179,6 +181,10 @@ func (r *stormRun) runStorm(ctx context.Context, name string, newRequest request
 	if err != nil {
 		return err
 	}
+	initialTimes, err := readCPUTimes()
+	if err != nil {
+		return err
+	}
 	start := udp.Now()
 	requests := r.startLoad(r.members, newRequest, func(s *schedule) {
 		s.remainingCount, s.interval = len(s.students), r.options.StormDuration/time.Duration(len(s.students))
@@ -194,7 +200,13 @@ func (r *stormRun) runStorm(ctx context.Context, name string, newRequest request
 	if err != nil {
 		return fmt.Errorf("%s storm: %w", name, err)
 	}
-	r.storms = append(r.storms, stormResult{name: name, start: start, end: udp.Now(), samples: samples})
+	result := stormResult{name: name, start: start, end: udp.Now(), samples: samples}
+	finalTimes, err := readCPUTimes()
+	if err != nil {
+		return err
+	}
+	result.stolenMilliseconds = getStolenMilliseconds(initialTimes, finalTimes)
+	r.storms = append(r.storms, result)
 	// The other classes' last requests of the storm are answered first.
 	time.Sleep(maxP99Milliseconds * time.Millisecond)
 	runtime.GC()
@@ -208,6 +220,7 @@ func (r *stormRun) addLatencyRows(otherSamples []sample, baselineStart timeline.
 		r.rows = append(r.rows, newLimitedRow(storm.name+" p99, ms", getP99Milliseconds(storm.samples), maxP99Milliseconds))
 		growth := getP99Milliseconds(selectSamples(otherSamples, storm.start, storm.end)) - baseline
 		r.rows = append(r.rows, newLimitedRow(storm.name+", growth of other classes' p99, ms", growth, maxGrowthMilliseconds))
+		r.rows = append(r.rows, newRow(storm.name+", most time stolen from one CPU, ms", storm.stolenMilliseconds))
 	}
 	r.rows = append(r.rows,
 		newLimitedRow("last join until all visits are stored, ms",
