@@ -72,3 +72,35 @@ seven packets for each stroke, that is about 75 millicores (estimated). The rest
 **Cores have gained nothing again, and the aim of half was missed for all three roles.** A core's cost is media. The two make 4,200 sends a second (simulated): 35% to the stage, 28% to hubs, 28% to each other and 9% to backups.
 The kernel's part of those and of the 1,000 wake-ups is 110 millicores, which is the roofline at this delay. Sending video and silent frames only with the next spoken one would save about
 15% of the sends (estimated), which is 1% of the servers' time. It was not built, because the stage has no delay to spare.
+
+## A third pass, for storms
+
+**Problem.** The storms of `bench.yaml` set the headline, and they double the floor nodes' CPU time. A count of packets at 450 taps a second showed 122 Raft rounds a second, against about 55 without a storm.
+Most of the added ones are hands from poor links, which must not wait.
+
+**Spare followers (chosen).** A commit needs the leader and the quickest follower. The other one now gets one joined append in 40 ms, unless it has had none for that long. The leader ranks its followers
+by the time of their last acknowledgement, or by the age of an overdue one. If the quick follower dies, the commits of that moment are up to 40 ms later. After a leader's death in a storm,
+the spare follower may lack entries and lose the first vote, which adds 60 ms (estimated).
+
+**Fewer probes (chosen).** A relay no longer probes a leader that has just sent it results.
+
+Measured with `classroom-bench floor --runs storms --students 2000 --storm-duration 3s --round-trip 40ms`, which has about the headline's rate of taps. The variants ran side by side on the same three CPUs, so they shared the machine's noise.
+
+| Three floor nodes, three runs | Millicores | Writes a second |
+|---|---|---|
+| Before | 426, 406, 362 | 2,665, 2,586, 1,808 |
+| Spare followers | 388, 372, 341 | 2,227, 2,123, 1,589 |
+| Fewer probes too | 380, 376, 349 | 2,069, 2,015, 1,556 |
+
+So the first saves 6 to 9%, and the second 2 to 7% of the writes but no measurable time. With media and 250 viewers, one pair each gave 2% and 4%. The headline was not measured for them.
+
+| Rejected; one to two pairs, side by side, 50 viewers | Cores | Floor |
+|---|---|---|
+| Huge pages for the heap | −2, +2% | +1, −3% |
+| The relays' minimum heap growth | 0, −2% | +1, +4% |
+| Both, and huge pages for the program's text | −6, −2% | −1, −5% |
+| A core's wake interval of 4 ms | −1, −1% | |
+| A timer slack of 2 ms for cores | −2, −1% | |
+
+**A wrong guess.** A core's cost seemed to follow its wake-ups, but twice the interval saved nothing on this busy machine. In its profile, sends in the kernel take 18%, building them 18%,
+receiving 24%, and the control connections with their threads 20%. No function of ours exceeds 3%. So cores have gained nothing for the third time, and only fewer packets would help.

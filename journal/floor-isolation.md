@@ -62,6 +62,23 @@ Measured in alternating runs of `c00c610` and `07d2e93`, whose other figures are
 
 The three runs on a quiet host passed, and two of the three on a busy one failed. That suggests a cause and proves none. A snapshot during the storm, on a node with two CPUs, is the other suspect.
 
+**The snapshot stopped the whole node.** A build that logged every step above 25 ms ran the storms six times on a quiet host. The worst growths were 63, 41, 48, 31, 16 and 33 ms.
+Most groups of late requests fell at the end of a snapshot's encoding, just before a collection ended. In five of the runs, a goroutine that only slept woke 107 to 157 ms late there.
+An execution trace showed why. The allocation of the 25 MB part started a collection. The loop that fills the part spends its time in `memmove` and its page faults, where
+the runtime cannot preempt it. The collector spun on the other processor until it could scan that stack, so nothing else ran. The part also lacked capacity for the state's header, and was copied a second time.
+
+The loop now yields after each 1,024 members, and the part is allocated once. The two changes were measured only together. On two CPUs of a busy machine, the longest
+such wait of one node was then 33 ms in two runs, after 64 ms in one. With [spare followers](fixed-costs.md#a-third-pass-for-storms) too, `make bench-floor` gave:
+
+| Measured | Three runs |
+|---|---|
+| Worst growth of other classes' p99, ms | 127, 20, 17 |
+| A floor node's CPU time, s | 31.6, 29.0, 30.0 |
+| Time for which the virtual CPUs waited for their host, s | 6.4, 2.7, 0.5 |
+
+The first run included the failover and the scaling, and so took three times as long. Its miss is untraced. All three misses of 100 ms or more came in runs that waited 6 s or more for their host.
+The benchmark therefore now prints the stolen time of each storm.
+
 **Batches that grow with the rate.** A storm's requests from clean links wait up to 40 ms. By itself, in three alternating pairs, that gains nothing beyond the noise:
 a floor node used 37.3, 36.8 and 37.1 s of CPU with it, and 39.3, 37.7 and 36.5 s without. It adds about 9 ms to the p99 of hands. The likely cause is that a third of the links are lossy,
 and each of their requests sends the batch at once. Its effect on relays was not measured. One of the runs without it took 5.5 s for the attendance report.
