@@ -65,7 +65,7 @@ Coarser widths were not tried: with the worst case's random pressure, steps of 1
 
 ## What remains, worst first
 
-1. The PDF of a full board with WebP slides, which must each be decoded and encoded.
+1. The PDF of a full board with WebP slides, which must each be decoded and encoded: about 5 s on four CPUs (extrapolated).
 2. A student's results wait 2.2 s if the gateway's cache still has the running class. The large class's report then took another 1.2 s, as did `class attendance`. That matches the wait for the end's stamp, but was not traced.
 3. The page draws a new page's strokes in one task.
 4. A core still reads a slide at one chunk for each round trip.

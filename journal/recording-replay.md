@@ -71,5 +71,22 @@ reproduced the loss, and is now part of the test. The worker now finds the pause
 ## Firefox
 
 Nine of the ten subtests of `replay.test.ts` pass in Firefox ESR 153. The rewind fails: at 1.5×, the probe does not recognize 1 to 7 of about 200
-syllables. The same recording plays whole at 1×, and at 1.5× also fails outside a rewind, each time at other syllables. So the cause is probably
-Firefox's time scaling. Firefox also reports the failed preload of the module as a page error while the test is offline.
+syllables. The same recording plays whole at 1×, and at 1.5× also fails outside a rewind, each time at other syllables. The first guess was
+Firefox's time scaling, and it was wrong: a plain WAV file of the same voice kept all 320 syllables at 1.5×.
+
+The stored frames show the cause. The test's teacher in Firefox loses 20 to 60 ms of capture time about twice a second. The replay puts silence into
+each hole, and at 1.5× both halves of such a syllable can be shorter than the probe's 30 ms. Letting Opus conceal the holes was tried and reverted:
+the one run still failed, now with a repeated syllable. Why that capture stalls was not traced.
+
+Firefox also reports the failed preload of the module as a page error while the test is offline.
+
+## A slow seek
+
+On a phone's profile a seek took up to 1,125 ms. A trace showed that the slide's request left up to 290 ms after the state had arrived: its lookup in a
+download that did not exist put it behind the drawing of the strokes. The next page's slide also shared the link with the shown one. The player now
+skips that lookup, and loads slides in order. Six seeks went from 717–1,057 ms to 535–856 (measured together, one run each on three shared CPUs).
+
+## Slides in `recording.yaml`
+
+On real processes and three shared CPUs, seeds 61001 to 61003 pass every row of T26 and of safety. Only the last passes as a whole. The others have
+0.987 slides for each page turn against the workload's 0.99, as they did before voices were trimmed (0.985 and 0.9898). That was not traced.
