@@ -110,6 +110,7 @@ type overloadController struct {
 	timelyAt         timeline.Instant
 	hasDeferredStart bool
 	saturatedUntil   timeline.Instant
+	isDense          bool
 	// wakeDelayShare is the moving average of the share of the time that the worker waited for a CPU after a sleep.
 	wakeDelayShare float64
 	// The lag shows the effect of the last increase of pressure at settledAt.
@@ -150,9 +151,10 @@ func (s *Server) serveViewer(now timeline.Instant, lag time.Duration, subscriber
 	if load.cost == 0 {
 		g.channels = append(g.channels, subscriber.channel)
 	}
-	// The playout delay of a student who returns from the stage has no room for saturatedTick yet.
+	// The playout delay of a student who returns from the stage has no room for a longer tick yet.
 	isReturning := subscriber.onStageAt != 0 && now.Sub(subscriber.onStageAt) < speakerExemption
 	subscriber.isServerSaturated = now < g.saturatedUntil && !load.isMinor && !isReturning
+	subscriber.isServerDense = g.isDense && !isReturning
 	subscriber.Session.Policy.MaxShardCount = subscriber.getMaxShardCount(lag)
 	sentBytes := s.host.Stats.SentBytes
 	s.flushSubscriber(now, subscriber)
@@ -257,6 +259,7 @@ func (s *Server) controlLoad(now timeline.Instant) {
 		g.load = meter.GetLoad()
 	}
 	g.updateSaturation(now, float64(g.load.WakeDelay-previousWakeDelay)/float64(elapsed))
+	g.isDense = len(s.subscribers) >= minDenseCount || g.isDense && len(s.subscribers) > maxSparseCount
 	step := g.getPressureStep(now, s.EgressLimit)
 	var totalCost, classCount uint64
 	for _, channel := range g.channels {

@@ -192,7 +192,7 @@ func (s *Server) HandleDatagram(now timeline.Instant, conn link.ConnID, datagram
 	case subscriber.isImmediate() && !subscriber.isPacedByHeartbeat || !subscriber.Feed.IsActive():
 		s.wheel.schedule(now, min(subscriber.Session.GetDeadline(), now.Add(idleTick)), subscriber)
 	case subscriber.Session.HasNewLoss() && subscriber.needsEarlyVisit():
-		s.wheel.schedule(now, subscriber.getRepairDeadline(now), subscriber)
+		s.insertVisit(now, subscriber.getRepairDeadline(now), subscriber)
 	}
 	return true
 }
@@ -247,6 +247,7 @@ func (s *Server) CloseChannel(now timeline.Instant, channel *Channel) {
 
 // Wake serves subscriber without waiting for its tick.
 func (s *Server) Wake(now timeline.Instant, subscriber *Subscriber) {
+	subscriber.mediaDueAt = 0
 	s.wheel.schedule(now, now, subscriber)
 }
 
@@ -259,7 +260,7 @@ func (s *Server) SendAnswer(now timeline.Instant, conn link.ConnID, answer *clas
 		}
 		subscriber.queueAnswers()
 		// Wake rounds up to the next slot, for which a relay waits a whole WakeInterval.
-		s.wheel.schedule(now, now-now%wheelSlotMicroseconds, subscriber)
+		s.insertVisit(now, now-now%wheelSlotMicroseconds, subscriber)
 	}
 }
 
@@ -267,7 +268,7 @@ func (s *Server) SendAnswer(now timeline.Instant, conn link.ConnID, answer *clas
 func (s *Server) ServeChannel(now timeline.Instant, channel *Channel) {
 	s.updateAdmission(now, channel)
 	s.recordChildren(now, channel)
-	if s.host.State.IsOverloaded || now < s.overloadController.saturatedUntil {
+	if s.host.State.IsOverloaded || s.overloadController.isDense || now < s.overloadController.saturatedUntil {
 		channel.updateRecentSpeakers(now)
 	}
 	version := channel.GetVersion()

@@ -77,8 +77,10 @@ type Subscriber struct {
 	subscribedAt timeline.Instant
 	// onStageAt is when a student was last on stage, as known at the last subscription, or 0.
 	onStageAt timeline.Instant
-	// isServerSaturated and isAllVideoShed are the state of overload control at a viewer's last visit.
-	isServerSaturated, isAllVideoShed bool
+	// isServerDense, isServerSaturated and isAllVideoShed are the state of overload control at a viewer's last visit.
+	isServerDense, isServerSaturated, isAllVideoShed bool
+	// mediaDueAt is the deadline of the regular visit that follows an inserted one, or 0.
+	mediaDueAt timeline.Instant
 	// isPacedByHeartbeat marks a core's hub, which gets one send per heartbeat. No frame reaches the stage
 	// through it, and the tree below forwards those batches at once (journal/node-link-pacing.md).
 	isPacedByHeartbeat bool
@@ -235,7 +237,10 @@ func (s *Subscriber) queueAnswers() {
 func (s *Subscriber) flush(now timeline.Instant) {
 	s.Session.Policy.Tick, s.Session.Policy.LongTick = s.chooseTick()
 	s.queueAnswers()
-	s.Feed.Update(now)
+	if now >= s.mediaDueAt || s.Session.Policy.Tick <= wire.LongTick {
+		s.mediaDueAt = 0
+		s.Feed.Update(now)
+	}
 	if s.Identity.Role == link.RoleTeacher && s.channel.ingest != nil {
 		// The echo confirms a mute, also to a suspended session.
 		s.Feed.QueueMutes()

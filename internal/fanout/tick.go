@@ -15,10 +15,15 @@ const (
 	lossyTick = feed.CleanTick / 2
 	// pageTick lets a shown page load at up to 10 Mbit/s, because one visit sends only a burst of its fragments.
 	pageTick = lossyTick / 2
-	// phasePeriod is a multiple of every tick but saturatedTick.
+	// phasePeriod is a multiple of every tick up to the long one.
 	phasePeriod = 2 * wire.LongTick
 	// saturatedTick replaces the long tick while the server lacks CPU time, before any viewer loses video.
 	saturatedTick = 180 * time.Millisecond
+	// A server is dense from minDenseCount subscribers on, whose visits then outweigh its fixed costs, down to maxSparseCount.
+	minDenseCount, maxSparseCount = 400, 300
+	// denseTick then replaces the long tick if its video is within maxDenseBatchSize, which is about a long tick of the top layer.
+	// Larger batches make audio late when a link narrows behind a deep queue.
+	denseTick, maxDenseBatchSize = 160 * time.Millisecond, 22_400
 	// maxLongTickLoad is the share of its path that a viewer's video may take at the long tick. A batch then
 	// queues for no longer than one of feed.CleanTick does on a path that is half full.
 	maxLongTickLoad = 0.35
@@ -46,6 +51,8 @@ func (s *Subscriber) chooseTick() (tick, longTick time.Duration) {
 		return feed.CleanTick, 0
 	case s.isServerSaturated:
 		return saturatedTick, saturatedTick
+	case s.isServerDense && float64(s.channel.GetVideoRate(s.Feed.GetSendingVideo()))*denseTick.Seconds() < maxDenseBatchSize:
+		return denseTick, denseTick
 	default:
 		return wire.LongTick, wire.LongTick
 	}
@@ -63,6 +70,8 @@ func (s *Subscriber) getDeadline(now timeline.Instant, lag time.Duration) timeli
 	switch {
 	case !s.Feed.IsActive():
 		return min(s.Session.GetDeadline(), now.Add(idleTick))
+	case now < s.mediaDueAt && !s.needsEarlyVisit():
+		return s.mediaDueAt
 	case s.isImmediate() && tick > 0:
 		return now.Add(tick)
 	case s.isPacedByHeartbeat:
@@ -107,12 +116,22 @@ func (s *Subscriber) needsEarlyVisit() bool {
 	return s.Session.Policy.Tick >= wire.LongTick && (s.Session.HasNewLoss() || s.Session.Path.IsLimitingVideo)
 }
 
-// getRepairDeadline returns the early visit for a loss that is reported at now. saturatedTick leaves a repair no time to wait.
+// getRepairDeadline returns the early visit for a loss that is reported at now. A tick beyond the long one leaves a repair no time to wait.
 func (s *Subscriber) getRepairDeadline(now timeline.Instant) timeline.Instant {
-	if s.Session.Policy.Tick == saturatedTick {
+	if s.Session.Policy.Tick > wire.LongTick {
 		return s.alignToPhase(now, WakeInterval)
 	}
 	return s.alignToPhase(now, lossyTick)
+}
+
+// insertVisit serves subscriber at deadline. Within a tick beyond the long one, that visit queues no new media, so that the
+// subscriber keeps its phase, and shares its blocks with the others there.
+func (s *Server) insertVisit(now, deadline timeline.Instant, subscriber *Subscriber) {
+	dueSlot := subscriber.dueSlot
+	s.wheel.schedule(now, deadline, subscriber)
+	if subscriber.dueSlot < dueSlot && subscriber.mediaDueAt == 0 && subscriber.Session.Policy.Tick > wire.LongTick {
+		subscriber.mediaDueAt = timeline.Instant(dueSlot * wheelSlotMicroseconds)
+	}
 }
 
 // needsPageTick reports whether the tick, and not the link or the server, would decide for how long the viewer waits for video.

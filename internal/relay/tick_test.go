@@ -97,3 +97,27 @@ func TestStudentFromTheStageKeepsTheUsualTickAtASaturatedWorker(t *testing.T) {
 		t.Errorf("the ticks are %v and %v, expected %v and a longer one", speaker.GetPeerLongTick(), other.GetPeerLongTick(), wire.LongTick)
 	}
 }
+
+func TestOnlyADenseWorkerLengthensTheTickWithCPUTimeToSpare(t *testing.T) {
+	for viewerCount, expected := range map[int]time.Duration{399: wire.LongTick, 400: 160 * time.Millisecond} {
+		if longest := newHarness(viewerCount).findLongestInterval(); longest != expected {
+			t.Errorf("with %d viewers the longest interval between batches is %v, expected %v", viewerCount, longest, expected)
+		}
+	}
+}
+
+func TestRepairAtADenseWorkerIsPromptAndKeepsThePhase(t *testing.T) {
+	h := newHarness(400)
+	h.runUntilSend()
+	largest := h.viewers[0].largest
+	h.ack.Largest, h.ack.SentAt, h.ack.Arrivals[0].Age, h.ack.Bitmap[0] = largest, h.now, 0, 0xfd
+	h.worker.HandleDatagram(h.now, 1, wire.AppendAck(h.startDatagram(0), &h.ack))
+	h.ack.Bitmap[0] = 0xff
+	delay := h.runUntilSend()
+	if count := h.viewers[0].largest - largest; delay > fanout.WakeInterval || count != 2 {
+		t.Errorf("%d datagrams were sent after %v, expected a parity shard and a heartbeat within %v", count, delay, fanout.WakeInterval)
+	}
+	if interval := delay + h.runUntilSend(); interval != 160*time.Millisecond {
+		t.Errorf("the batches around the repair are %v apart, expected 160ms", interval)
+	}
+}
