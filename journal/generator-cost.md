@@ -98,11 +98,14 @@ so the host's other guests decide much of any figure: the same code took 1,024 Â
 | Change | Result, side by side with 400 or 500 viewers unless counted |
 |---|---|
 | One `stream.Workspace` for each loop, no prefetch of certificates, coalescing by slot, idle slots skipped, a slice of sockets | 2% together, with a noise of 1%. 13% fewer prefetched lines |
-| A viewer stays steady through a saturated relay's tick of 180 ms | Not measured. Runs with that tick had had 19 and 33 updates of the routes a second |
+| A viewer stays steady through a saturated relay's tick of 180 ms | Not measured. That tick had caused 2.4 of 19 updates of the routes a second in one count |
 | Classes with quizzes are batched, except while a quiz is about to appear | Not measured. They had none of the first table's gains from steady batches |
 | `--shared-sockets` | 4% |
 | *Rejected:* prefetching in parts of 4 KB between a burst's decryptions | None. The guess is that page walks, and not the loads, are the cost |
 | *Rejected:* waking every 12 ms instead of 4 | 4%, for up to 8 ms more delay each way |
 
 **Memory.** A viewer keeps 110 to 120 KB alive until the generator is late, and up to 290 then. The rest of the peak is room for garbage, of which each handshake leaves 100 KB. The small heap
-was collected 11 times instead of 6, and a sixth of the late timers met a collection. It was not kept, because lag limits the runs and memory does not.
+was collected 11 times instead of 6, and a fifth of the late timers met a collection instead of a ninth. It was not kept, because lag limits the runs and memory does not.
+A heap of 1 MB a viewer saved 3% of the CPU time through a failover, but 12 and 21% of the timers were late with it, against 13 and 21% (two pairs, side by side).
+
+**The peak.** A failover takes 1.8 times the steady CPU time for about 3 s. Handshakes, which have their own threads, are 15% of that peak, and collections about 3% (one profile).

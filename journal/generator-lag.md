@@ -1,6 +1,6 @@
 # Lag that feeds itself
 
-**Problem.** When 8,000 viewers of `relay-loss.yaml` moved to their standbys, the generators stayed over a second late for 7 s or more, although such a failover needs no handshake.
+**Problem.** When 8,000 viewers of `relay-loss.yaml` moved to their standbys, the generators stayed over a second late for 7 s or more.
 [generator-cost.md](generator-cost.md#a-second-attempt) lists those runs.
 
 ## A packet could arrive before its read
@@ -29,4 +29,5 @@ Both versions ran side by side on the same three CPUs of a shared machine, once 
 It helps at the edge of overload, and adds no capacity. It has not been compared at full size.
 
 **What remains.** Packets that are read late enter the link's queue together and overflow it. The incomplete blocks and held packets then double a viewer's live memory.
+Lengthening the queue by the lag was tried and dropped: in three pairs, the largest lag was 343, 665 and 816 ms against 409, 518 and 576.
 Teachers and volunteers are not batched, and still see a stall as silence.

@@ -8,7 +8,8 @@ Neither a real generator that was stopped for 20 to 200 ms once a second (1,183 
 
 **Cause.** The player moves along class time, and a publisher's class clock slews by 2% after a disturbed measurement. Its frames are then 19.6 or 20.4 ms apart on average, but still
 hold 20 ms of sound. The rates 1.24 and 0.81 became 1.265 and 0.794, which T6 forbids. The check's tolerance hid that unless a stall used it up as well. So the product was wrong.
-The large runs kept no trace of their frames, so it is inferred that this was their cause.
+The large runs kept no trace of their frames, so it is inferred that this was their cause. Run 18's failure fell in a second without a late timer, which this does not explain.
+Three further real runs of 200 s, with every process stalled at random, had no violation. A failed row now reports how long its 50 frames took.
 
 | `TestPlayerKeepsItsRateThroughStallsAndClockSlewing` (simulated) | Violations before | After |
 |---|---|---|
