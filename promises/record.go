@@ -19,7 +19,8 @@ type workloadFlags struct {
 	Binary   string        `default:"bin/classroom" type:"existingfile" help:"Path of the classroom binary."`
 }
 
-func (f *workloadFlags) startWorkload(ctx context.Context, config *cluster.Config, isLocal bool) (*workload.Workload, error) {
+// startWorkload completes options from the flags and config.
+func (f *workloadFlags) startWorkload(ctx context.Context, config *cluster.Config, options workload.Options) (*workload.Workload, error) {
 	if len(f.Students) == 0 || slices.Min(f.Students) < 1 {
 		return nil, fmt.Errorf("--students is %v: expected positive numbers", f.Students)
 	}
@@ -31,10 +32,9 @@ func (f *workloadFlags) startWorkload(ctx context.Context, config *cluster.Confi
 	if err != nil {
 		return nil, err
 	}
-	return workload.Start(ctx, workload.Options{
-		Seed: f.Seed, StudentCounts: f.Students, IsLocal: isLocal, GatewayURLs: config.ListGatewayURLs(), AdminToken: token,
-		Transport: transport,
-	})
+	options.Seed, options.StudentCounts, options.AdminToken, options.Transport = f.Seed, f.Students, token, transport
+	options.GatewayURLs, options.IsRecorded = config.ListGatewayURLs(), len(config.SelectNodes("recorder")) > 0
+	return workload.Start(ctx, options)
 }
 
 type recordCommand struct {
@@ -48,7 +48,7 @@ func (c *recordCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	load, err := c.startWorkload(ctx, config, false)
+	load, err := c.startWorkload(ctx, config, workload.Options{})
 	if err != nil {
 		return err
 	}

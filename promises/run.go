@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -14,6 +15,7 @@ import (
 	"zuhra.academy/classroom/promises/cluster"
 	"zuhra.academy/classroom/promises/faults"
 	"zuhra.academy/classroom/promises/rules"
+	"zuhra.academy/classroom/promises/workload"
 )
 
 type runCommand struct {
@@ -41,10 +43,19 @@ func (c *runCommand) recordAndCheck(ctx context.Context, directory string) error
 	if err != nil {
 		return err
 	}
+	options := workload.Options{
+		IsLocal: true, RecorderDirectories: local.ListDataDirectories("recorder"), Webhooks: &workload.WebhookReceiver{},
+	}
+	server := httptest.NewUnstartedServer(options.Webhooks)
+	defer server.Close()
+	if options.Webhooks.Secret, err = local.EnableWebhooks("http://" + server.Listener.Addr().String()); err != nil {
+		return err
+	}
+	server.Start()
 	if err := local.Repair(ctx); err != nil {
 		return err
 	}
-	load, err := c.startWorkload(ctx, local.Config, true)
+	load, err := c.startWorkload(ctx, local.Config, options)
 	if err != nil {
 		return err
 	}

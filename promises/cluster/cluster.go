@@ -32,7 +32,7 @@ type Cluster struct {
 	packetLag    history.Lag
 }
 
-// Create writes a cluster with 3 gateways, 5 floor replicas, 4 cores and 6 relays into directory, and starts no node.
+// Create writes a cluster with 3 gateways, 5 floor replicas, 4 cores, 6 relays and 2 recorders into directory, and starts no node.
 // The relays of ChurnMembers will be in memberRegion.
 func Create(binary, directory, memberRegion string) (*Cluster, error) {
 	arguments := []string{"init", "--directory", directory}
@@ -52,10 +52,8 @@ func Create(binary, directory, memberRegion string) (*Cluster, error) {
 		return nil, err
 	}
 	cluster := &Cluster{Config: config, binary: binary, directory: directory, memberRegion: memberRegion, processes: map[Host]*exec.Cmd{}}
-	for _, node := range config.Nodes {
-		if err := config.writeNodeConfig(node, cluster.getPath(node, ".yaml")); err != nil {
-			return nil, err
-		}
+	if err := cluster.distributeConfig(); err != nil {
+		return nil, err
 	}
 	return cluster, cluster.configureNetwork()
 }

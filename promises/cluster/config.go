@@ -22,6 +22,7 @@ type Node struct {
 	Name         string `yaml:"name"`
 	Role         string `yaml:"role"`
 	Region       string `yaml:"region"`
+	Machine      string `yaml:"machine"`
 	HTTPAddress  string `yaml:"http_address"`
 	DebugAddress string `yaml:"debug_address"`
 	PlainHTTP    bool   `yaml:"plain_http"`
@@ -92,12 +93,12 @@ func (c *Config) SignAdminToken(binary string) (string, error) {
 }
 
 // writeNodeConfig writes the copy of the cluster file for owner to path. In it, every node has the address of its link with owner.
-func (c *Config) writeNodeConfig(owner Node, path string) error {
+func (c *Config) writeNodeConfig(owner Node, secretsDirectory, path string) error {
 	var file map[string]any
 	if err := readYAML(c.path, &file); err != nil {
 		return err
 	}
-	file["data_directory"] = owner.Name + dataSuffix
+	file["data_directory"], file["secrets_directory"] = owner.Name+dataSuffix, secretsDirectory
 	for index, entry := range file["nodes"].([]any) {
 		fields, node := entry.(map[string]any), c.Nodes[index]
 		for _, service := range []string{"control", "media"} {

@@ -10,7 +10,15 @@ const (
 	copySuffix = ".copy"
 )
 
-// EraseDisk deletes the data directory of a stopped floor node.
+// ListDataDirectories returns the data directory of each node with role.
+func (c *Cluster) ListDataDirectories(role string) (directories []string) {
+	for _, node := range c.SelectNodes(role) {
+		directories = append(directories, c.getPath(node, dataSuffix))
+	}
+	return directories
+}
+
+// EraseDisk deletes the data directory of a stopped node.
 func (c *Cluster) EraseDisk(node Node) error {
 	return os.RemoveAll(c.getPath(node, dataSuffix))
 }

@@ -32,6 +32,8 @@ var kinds = []kind{
 	{"drain", history.Tolerated, func(i *injection) { i.drainNodes(slices.Concat(i.pickNodes("core", 1), i.pickNodes("relay", 1))) }},
 	{"empty-disks", history.Tolerated, eraseDisks},
 	{"old-disks", history.Tolerated, revertDisks},
+	{"erase-recorder", history.Tolerated, func(i *injection) { restartWithDisks(i, i.pickNodes("recorder", 1), i.cluster.EraseDisk) }},
+	{"rotate-ticket-key", history.Tolerated, rotateTicketKey},
 	{"isolate-region", history.Tolerated, func(i *injection) { _, inside, outside := i.pickRegion(); i.cutBothWays(inside, outside) }},
 	{"cut-outbound", history.Tolerated, func(i *injection) { _, inside, outside := i.pickRegion(); i.cutOneWay(inside, outside) }},
 	{"cut-inbound", history.Tolerated, func(i *injection) { _, inside, outside := i.pickRegion(); i.cutOneWay(outside, inside) }},
@@ -55,6 +57,16 @@ var kinds = []kind{
 func killRegion(i *injection) {
 	index, _, _ := i.pickRegion()
 	i.killSilently(i.cluster.SelectNodes(cluster.Regions[index]))
+}
+
+// rotateTicketKey runs all three steps while a core and a floor node are down. Those return with only the new key.
+func rotateTicketKey(i *injection) {
+	i.killSilently(slices.Concat(i.pickNodes("core", 1), i.pickNodes("floor", 1)))
+	for _, step := range []string{"add", "use", "retire"} {
+		// Clients need up to 3 s to renew their tickets.
+		i.sleepBetween(3*time.Second, 5*time.Second)
+		i.addError(i.cluster.RotateTicketKey(step))
+	}
 }
 
 func cutTwoRegions(i *injection) {

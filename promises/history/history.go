@@ -20,6 +20,8 @@ type History struct {
 	Origin  time.Time
 	Classes []*Class
 	Faults  []Fault
+	// Webhooks is nil unless the cluster sent them to this process.
+	Webhooks *Webhooks
 	// TimerLag describes the recorder's timers, and PacketLag the packets that it delayed on emulated links.
 	TimerLag, PacketLag Lag
 }
@@ -38,6 +40,14 @@ type Class struct {
 	AuditAnswers map[client.EventIndex]map[client.UserID]client.Choice
 	// HTTPLogs holds the writes that were sent to one gateway during this class.
 	HTTPLogs []*HTTPLog
+	// PreparedQuizzes has each appended quiz's text as an action, and the final list as its audit records.
+	PreparedQuizzes HTTPLog
+	// AuditScores and AuditQuestions are from the final reports.
+	AuditScores    map[client.UserID]Score
+	AuditQuestions []Question
+	StudentReports []StudentReport
+	// Recording is nil if the class was not recorded.
+	Recording *Recording
 }
 
 // Roles of a Session.

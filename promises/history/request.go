@@ -11,20 +11,23 @@ type Operation string
 
 // Values of Operation.
 const (
-	UpdateBoard   Operation = "UpdateBoard"
-	RaiseHand     Operation = "RaiseHand"
-	LowerHand     Operation = "LowerHand"
-	LowerAllHands Operation = "LowerAllHands"
-	ListHands     Operation = "ListHands"
-	Invite        Operation = "InviteStudent"
-	Accept        Operation = "AcceptInvitation"
-	Demote        Operation = "DemoteStudent"
-	Leave         Operation = "LeaveStage"
-	Ban           Operation = "BanStudent"
-	Unban         Operation = "UnbanStudent"
-	OpenQuiz      Operation = "OpenQuiz"
-	CloseQuiz     Operation = "CloseQuiz"
-	AnswerQuiz    Operation = "AnswerQuiz"
+	UpdateBoard      Operation = "UpdateBoard"
+	RaiseHand        Operation = "RaiseHand"
+	LowerHand        Operation = "LowerHand"
+	LowerAllHands    Operation = "LowerAllHands"
+	ListHands        Operation = "ListHands"
+	Invite           Operation = "InviteStudent"
+	Accept           Operation = "AcceptInvitation"
+	Demote           Operation = "DemoteStudent"
+	Leave            Operation = "LeaveStage"
+	Ban              Operation = "BanStudent"
+	Unban            Operation = "UnbanStudent"
+	OpenQuiz         Operation = "OpenQuiz"
+	CloseQuiz        Operation = "CloseQuiz"
+	AnswerQuiz       Operation = "AnswerQuiz"
+	AskQuestion      Operation = "AskQuestion"
+	Reply            Operation = "ReplyToQuestion"
+	ListOwnQuestions Operation = "ListOwnQuestions"
 	// Mute spans from SetMuted(true) to SetMuted(false) or to the end of the student's turn.
 	Mute Operation = "SetMuted"
 )
@@ -66,6 +69,9 @@ type Request struct {
 	// Position is the student's playout position just before AnswerQuiz.
 	Position client.ClassTime
 	Hands    []client.UserID
+	// Text is the question of an AskQuestion or a Reply, and Questions the result of a ListOwnQuestions.
+	Text, Reply string
+	Questions   []Question
 }
 
 // GetLatestEffect returns the latest time at which the request can have taken effect.

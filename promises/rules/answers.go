@@ -16,7 +16,7 @@ const (
 // writes are the operations whose call returns as soon as floor control answers.
 var writes = []history.Operation{
 	history.UpdateBoard, history.RaiseHand, history.LowerHand, history.LowerAllHands, history.Invite, history.Demote, history.Leave,
-	history.Ban, history.Unban, history.OpenQuiz, history.CloseQuiz, history.AnswerQuiz,
+	history.Ban, history.Unban, history.OpenQuiz, history.CloseQuiz, history.AnswerQuiz, history.AskQuestion, history.Reply,
 }
 
 // listQuorumLosses returns the intervals without a quorum, each shortened by the margins.

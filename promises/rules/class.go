@@ -13,7 +13,8 @@ import (
 // class is the history of one class with the indexes that the rules share. Rules only read it.
 type class struct {
 	*history.Class
-	faults []fault
+	faults   []fault
+	webhooks *history.Webhooks
 	// log holds the earliest observation of each event. It lacks an event that every client skipped by a snapshot.
 	log       map[client.EventIndex]*history.Event
 	lastIndex client.EventIndex
@@ -26,7 +27,7 @@ type class struct {
 func newClass(record *history.History, recorded *history.Class) *class {
 	c := &class{Class: recorded, faults: convertFaults(record), log: map[client.EventIndex]*history.Event{}}
 	slices.SortStableFunc(c.Requests, func(a, b history.Request) int { return cmp.Compare(a.Start, b.Start) })
-	c.stages = map[client.EventIndex]history.Stage{}
+	c.stages, c.webhooks = map[client.EventIndex]history.Stage{}, record.Webhooks
 	for _, event := range c.iterateEvents() {
 		c.lastIndex = max(c.lastIndex, event.Index)
 		if event.Snapshot != nil {

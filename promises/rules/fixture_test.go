@@ -73,6 +73,8 @@ func newFixture() fixture {
 	f.addRequests()
 	f.addMedia(teacherID, toTime(1), fixtureEnd)
 	f.addMedia(speakerID, toTime(12), toTime(30))
+	f.addReports()
+	f.addRecording()
 	return f
 }
 

@@ -7,7 +7,7 @@ import (
 )
 
 func checkHTTPWrites(c *class, r *result) {
-	for _, log := range c.HTTPLogs {
+	for _, log := range append([]*history.HTTPLog{&c.PreparedQuizzes}, c.HTTPLogs...) {
 		indexes := map[history.AuditRecord][]int{}
 		for index, record := range log.Audit {
 			indexes[record] = append(indexes[record], index)

@@ -22,10 +22,11 @@ var plantedViolations = map[string]map[string]func(fixture){
 		"older snapshot":    func(f fixture) { f.Sessions[viewerID].Events[auditIndex] = f.Sessions[viewerID].Events[0] },
 	},
 	"http-writes": {
-		"repeated":          func(f fixture) { f.HTTPLogs[0].Audit[0] = f.HTTPLogs[0].Audit[1] },
-		"lost":              func(f fixture) { f.HTTPLogs[0].Audit = nil },
-		"after a later one": func(f fixture) { slices.Reverse(f.HTTPLogs[0].Audit) },
-		"refused":           func(f fixture) { f.HTTPLogs[0].Writes[0].Outcome = history.Refused },
+		"lost prepared quiz": func(f fixture) { f.PreparedQuizzes.Audit = nil },
+		"repeated":           func(f fixture) { f.HTTPLogs[0].Audit[0] = f.HTTPLogs[0].Audit[1] },
+		"lost":               func(f fixture) { f.HTTPLogs[0].Audit = nil },
+		"after a later one":  func(f fixture) { slices.Reverse(f.HTTPLogs[0].Audit) },
+		"refused":            func(f fixture) { f.HTTPLogs[0].Writes[0].Outcome = history.Refused },
 	},
 	"six-speakers": {
 		"seventh slot":   func(f fixture) { f.changeEvent(inviteIndex, func(event *history.Event) { event.Slot = 7 }) },
@@ -110,6 +111,50 @@ var plantedViolations = map[string]map[string]func(fixture){
 				Operation: history.AnswerQuiz, Index: quizIndex, Refusal: client.RefusalQuizClosed, Position: toClassTime(toTime(17)),
 			})
 		},
+	},
+	"results": {
+		"another student's answer":  func(f fixture) { f.StudentReports[1].Quizzes = f.StudentReports[0].Quizzes },
+		"wrong correct option":      func(f fixture) { f.findRequest(15).Choice = 3 },
+		"wrong score":               func(f fixture) { f.StudentReports[0].Score = 0 },
+		"wrong rank":                func(f fixture) { f.AuditScores["joiner"] = history.Score{Rank: 1} },
+		"lost quiz":                 func(f fixture) { f.AuditAnswers, f.StudentReports = nil, nil },
+		"readable prepared quizzes": func(f fixture) { f.StudentReports[1].ForbiddenStatuses["/quizzes"] = 0 },
+	},
+	"questions": {
+		"lost":                func(f fixture) { f.AuditQuestions = nil },
+		"doubled":             func(f fixture) { f.AuditQuestions = slices.Repeat(f.AuditQuestions, 2) },
+		"wrong author":        func(f fixture) { f.AuditQuestions[0].User = "joiner" },
+		"refused question":    func(f fixture) { f.findRequest(24).Outcome = history.Refused },
+		"refused reply":       func(f fixture) { f.findRequest(25).Outcome = history.Refused },
+		"stale list":          func(f fixture) { f.findRequest(26).Questions[0].Reply = "" },
+		"leaked in the class": func(f fixture) { f.findRequest(26).User = "joiner" },
+		"leaked in a report":  func(f fixture) { f.StudentReports[1].Questions = f.AuditQuestions },
+	},
+	"recording": {
+		"not final":   func(f fixture) { f.Recording.IsFinal = false },
+		"lost event":  func(f fixture) { delete(f.Recording.StoredStamps, strokeIndex) },
+		"wrong stamp": func(f fixture) { f.Recording.StoredStamps[strokeIndex]++ },
+		"marked gap without a fault": func(f fixture) {
+			f.Recording.ServedFrames = slices.Delete(f.Recording.ServedFrames, 200, 202)
+			f.Recording.Gaps = []history.Gap{{End: toClassTime(fixtureEnd)}}
+		},
+		"unmarked gap in an outage": func(f fixture) {
+			f.Recording.ServedFrames, f.record.Faults[0] = nil, history.Fault{Impact: history.Outage, End: 70}
+		},
+	},
+	"recorded-speech": {
+		"stored after the release": func(f fixture) { appendSpeakerFrame(&f.Recording.StoredFrames, speakerID, audio, 40) },
+		"served after the release": func(f fixture) { appendSpeakerFrame(&f.Recording.ServedFrames, speakerID, audio, 40) },
+		"muted":                    func(f fixture) { appendSpeakerFrame(&f.Recording.StoredFrames, speakerID, audio, 30.2) },
+		"student's video":          func(f fixture) { appendSpeakerFrame(&f.Recording.StoredFrames, speakerID, video, 20) },
+		"another student":          func(f fixture) { appendSpeakerFrame(&f.Recording.StoredFrames, joinerID, audio, 20) },
+		"corrupt":                  func(f fixture) { f.Recording.ServedFrames[0].IsCorrupt = true },
+	},
+	"webhooks": {
+		"not delivered":        func(f fixture) { f.record.Webhooks.Delivered = f.record.Webhooks.Delivered[:1] },
+		"reordered":            func(f fixture) { f.record.Webhooks.Delivered = f.record.Webhooks.Delivered[1:] },
+		"end without an event": func(f fixture) { f.record.Webhooks.Listed = f.record.Webhooks.Listed[:1] },
+		"doubled":              func(f fixture) { f.record.Webhooks.Listed = slices.Repeat(f.record.Webhooks.Listed, 2) },
 	},
 	"sessions": {
 		"two remain":            func(f fixture) { f.Sessions[joinerID].User = "viewer" },

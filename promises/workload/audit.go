@@ -90,13 +90,17 @@ func (s *session) readBoard() (*history.FinalState, []client.BoardOperation) {
 }
 
 func (c *class) auditAnswers(ctx context.Context) error {
-	path := "/v1/classes/" + c.record.Name
+	path := c.getPath("")
 	if err := c.callAPI(ctx, http.MethodDelete, path, nil, &struct{}{}); err != nil {
 		return err
 	}
 	var report client.Attendance
 	if err := c.callAPI(ctx, http.MethodGet, path+"/attendance", nil, &report); err != nil {
 		return err
+	}
+	c.record.AuditScores = map[client.UserID]history.Score{}
+	for _, student := range report.Students {
+		c.record.AuditScores[student.User] = history.Score{CorrectCount: student.Score, Rank: student.Rank}
 	}
 	c.record.AuditAnswers = map[client.EventIndex]map[client.UserID]client.Choice{}
 	for index, quiz := range report.Quizzes {

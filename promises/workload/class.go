@@ -16,7 +16,6 @@ import (
 type class struct {
 	*Workload
 	students []client.UserID
-	tokens   map[client.UserID]string
 	// teacher is the newest session of the teacher.
 	teacher     atomic.Pointer[session]
 	moderator   *session
@@ -31,6 +30,7 @@ type class struct {
 	mutex    sync.Mutex
 	record   *history.Class
 	sessions []*session
+	tokens   map[client.UserID]string
 }
 
 func startClass(ctx context.Context, w *Workload, index, studentCount int) (*class, error) {
@@ -58,6 +58,8 @@ func startClass(ctx context.Context, w *Workload, index, studentCount int) (*cla
 	c.startActor(ctx, "listings", c.runListings)
 	c.startActor(ctx, "quizzes", c.runQuizzes)
 	c.startActor(ctx, "bans", c.runBans)
+	c.startActor(ctx, "replies", c.runReplies)
+	c.startActor(ctx, "prepared-quizzes", c.runPreparedQuizzes)
 	gatewayURL := w.GatewayURLs[index%len(w.GatewayURLs)]
 	c.startActor(ctx, "http-exclusions", func(ctx context.Context, random generator) { c.runHTTPExclusions(ctx, random, gatewayURL) })
 	c.startActor(ctx, "http-lifecycles", func(ctx context.Context, random generator) { c.runHTTPLifecycles(ctx, random, gatewayURL) })
@@ -74,7 +76,7 @@ func startClass(ctx context.Context, w *Workload, index, studentCount int) (*cla
 }
 
 func (c *class) createWithTokens(ctx context.Context, regionIndex int) error {
-	description := map[string]string{"name": c.record.Name}
+	description := map[string]any{"name": c.record.Name, "is_recorded": c.IsRecorded}
 	if c.IsLocal {
 		description["region"] = cluster.Regions[regionIndex]
 	}
@@ -82,14 +84,30 @@ func (c *class) createWithTokens(ctx context.Context, regionIndex int) error {
 		return err
 	}
 	for _, user := range append([]client.UserID{history.Teacher, history.Moderator, auditor}, c.students...) {
-		var reply struct{ Token string }
-		claims := map[string]string{"class": c.record.Name, "role": getRole(user), "user": string(user)}
-		if err := c.callAPI(ctx, http.MethodPost, "/v1/tokens", claims, &reply); err != nil {
+		if _, err := c.issueToken(ctx, user); err != nil {
 			return err
 		}
-		c.tokens[user] = reply.Token
 	}
 	return nil
+}
+
+// issueToken replaces the token of user.
+func (c *class) issueToken(ctx context.Context, user client.UserID) (string, error) {
+	var reply struct{ Token string }
+	claims := map[string]any{"class": c.record.Name, "role": getRole(user), "user": user}
+	if err := c.callAPI(ctx, http.MethodPost, "/v1/tokens", claims, &reply); err != nil {
+		return "", err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.tokens[user] = reply.Token
+	return reply.Token, nil
+}
+
+func (c *class) getToken(user client.UserID) string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.tokens[user]
 }
 
 // getRole returns the role of user. The teacher and the moderator have their role as their user ID.

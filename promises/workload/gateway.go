@@ -27,7 +27,7 @@ func getStatus(err error) int {
 }
 
 // callAPI sends an admin request to each gateway in turn until one accepts it, and decodes the JSON reply into reply.
-func (w *Workload) callAPI(ctx context.Context, method, path string, body map[string]string, reply any) (err error) {
+func (w *Workload) callAPI(ctx context.Context, method, path string, body map[string]any, reply any) (err error) {
 	var content []byte
 	if body != nil {
 		if content, err = json.Marshal(body); err != nil {
@@ -43,11 +43,16 @@ func (w *Workload) callAPI(ctx context.Context, method, path string, body map[st
 }
 
 func (w *Workload) callGateway(ctx context.Context, method, url string, content []byte, reply any) error {
+	return w.callWithToken(ctx, w.AdminToken, method, url, content, reply)
+}
+
+// callWithToken decodes the JSON reply into reply, or copies it if reply is a *[]byte.
+func (w *Workload) callWithToken(ctx context.Context, token, method, url string, content []byte, reply any) error {
 	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(content))
 	if err != nil {
 		return err
 	}
-	request.Header.Set("Authorization", "Bearer "+w.AdminToken)
+	request.Header.Set("Authorization", "Bearer "+token)
 	request.Header.Set("Content-Type", "application/json")
 	response, err := w.newHTTPClient(cluster.CleanClients).Do(request)
 	if err != nil {
@@ -57,6 +62,10 @@ func (w *Workload) callGateway(ctx context.Context, method, url string, content 
 	if response.StatusCode >= http.StatusMultipleChoices {
 		message, _ := io.ReadAll(response.Body)
 		return fmt.Errorf("%s %s: %w: %s", method, url, statusError(response.StatusCode), message)
+	}
+	if body, isBytes := reply.(*[]byte); isBytes {
+		*body, err = io.ReadAll(response.Body)
+		return err
 	}
 	return json.NewDecoder(response.Body).Decode(reply)
 }

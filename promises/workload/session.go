@@ -49,7 +49,7 @@ func (c *class) joinSession(ctx context.Context, user client.UserID, host cluste
 	}
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	gatewayIndex %= len(c.GatewayURLs)
-	joined, err := client.Join(ctx, c.GatewayURLs[gatewayIndex], c.tokens[user], client.Options{
+	joined, err := client.Join(ctx, c.GatewayURLs[gatewayIndex], c.getToken(user), client.Options{
 		HTTPClient:          c.newHTTPClient(host),
 		FallbackGatewayURLs: slices.Concat(c.GatewayURLs[gatewayIndex+1:], c.GatewayURLs[:gatewayIndex]),
 		OnAudio:             func(frame *client.Frame, rate float64) { s.recordFrame(frame, rate, false) },
@@ -58,6 +58,11 @@ func (c *class) joinSession(ctx context.Context, user client.UserID, host cluste
 	})
 	if err != nil {
 		s.endLifetime()
+		// A token ends with the ticket key that signed it.
+		if refusal, isRefused := errors.AsType[*client.GatewayError](err); isRefused && refusal.Code == "invalid_token" {
+			_, tokenErr := c.issueToken(ctx, user)
+			err = errors.Join(err, tokenErr)
+		}
 		return nil, err
 	}
 	s.Client = joined

@@ -33,6 +33,7 @@ func (c *class) runStudent(ctx context.Context, random generator, number int) {
 		if changesSessions {
 			duration = random.drawDuration(5*time.Second, 30*time.Second)
 		}
+		c.startActor(ctx, fmt.Sprint("questions", student.record.ID), student.runQuestions)
 		student.attendClass(ctx, random, duration)
 		if student.lifetime.Err() != nil || ctx.Err() == nil && random.drawPercent(60) {
 			student.closeSession()

@@ -22,6 +22,11 @@ type Options struct {
 	StudentCounts []int
 	// IsLocal assigns clients to the hosts of package cluster, which gives them lossy links and regional partitions.
 	IsLocal bool
+	// IsRecorded creates recorded classes. RecorderDirectories holds the recorders' data directories, if they are local.
+	IsRecorded          bool
+	RecorderDirectories []string
+	// Webhooks is nil unless the cluster sends them to this process.
+	Webhooks *WebhookReceiver
 }
 
 // Workload is a set of running classes.
@@ -58,15 +63,24 @@ func (w *Workload) NotifyFault() {
 
 // Finish stops the requests, audits and ends each class, and returns the history, even with an error.
 func (w *Workload) Finish(ctx context.Context) (*history.History, error) {
+	err := w.auditClasses(ctx, (*class).auditAndEnd)
+	w.stopMonitor()
+	w.monitor.Wait()
+	if w.IsRecorded {
+		err = errors.Join(err, w.auditClasses(ctx, (*class).auditRecording))
+	}
+	return w.record, errors.Join(err, w.auditClasses(ctx, (*class).auditReports), w.auditWebhooks(ctx))
+}
+
+// auditClasses runs audit on all classes concurrently.
+func (w *Workload) auditClasses(ctx context.Context, audit func(*class, context.Context) error) error {
 	var audits sync.WaitGroup
 	auditErrors := make([]error, len(w.classes))
 	for index, class := range w.classes {
-		audits.Go(func() { auditErrors[index] = class.auditAndEnd(ctx) })
+		audits.Go(func() { auditErrors[index] = audit(class, ctx) })
 	}
 	audits.Wait()
-	w.stopMonitor()
-	w.monitor.Wait()
-	return w.record, errors.Join(auditErrors...)
+	return errors.Join(auditErrors...)
 }
 
 func (w *Workload) readClock() history.Time { return time.Since(w.record.Origin) }

@@ -1,0 +1,99 @@
+package rules
+
+import (
+	"slices"
+	"time"
+
+	"zuhra.academy/classroom/client"
+	"zuhra.academy/classroom/promises/history"
+)
+
+// unsavedDuration is the newest part of a recording, which is only in the recorders' memory.
+const unsavedDuration = 5500 * time.Millisecond
+
+// listRecordingLosses returns the intervals in which a recording may have a marked gap.
+func (c *class) listRecordingLosses() intervals {
+	outages := c.listFaults(history.Outage, recoveryTime)
+	for index := range outages {
+		outages[index].from -= unsavedDuration
+	}
+	return slices.Concat(outages, c.listFaults(history.AnyPath, recoveryTime))
+}
+
+func isMarked(recording *history.Recording, at client.ClassTime) bool {
+	return slices.ContainsFunc(recording.Gaps, func(gap history.Gap) bool { return gap.Start <= at && at <= gap.End })
+}
+
+// checkRecording looks in the replay for each audio frame of the teacher that any client played.
+func checkRecording(c *class, r *result) {
+	if c.Recording == nil {
+		return
+	}
+	r.expectTrue(c.Recording.IsFinal, "the recording did not become final")
+	isServed, isChecked, losses := map[history.Payload]bool{}, map[history.Payload]bool{}, c.listRecordingLosses()
+	publishers := map[history.Time]int32{}
+	for _, frame := range c.Recording.ServedFrames {
+		if frame.Slot == client.TeacherSlot {
+			isServed[frame.Payload], publishers[frame.Capture.Sub(0)/client.AudioFrameDuration] = true, frame.Publisher
+		}
+	}
+	for _, frame := range c.iterateFrames() {
+		if frame.Slot != client.TeacherSlot || frame.Track != history.AudioTrack || isChecked[frame.Payload] {
+			continue
+		}
+		isChecked[frame.Payload] = true
+		// While two sessions of the teacher overlap, the recording has only one of them.
+		publisher, hasAudio := publishers[frame.Capture.Sub(0)/client.AudioFrameDuration]
+		mayLack := losses.containsTime(frame.Captured) || c.teacherChanges.containsTime(frame.Captured)
+		hasMark := isMarked(c.Recording, frame.Capture)
+		r.expectIn(c.findGroup(frame.Captured), isServed[frame.Payload] || hasAudio && publisher != frame.Publisher || mayLack && hasMark,
+			"the replay lacks %+v of class time %d; a gap is marked there: %t", frame.Payload, frame.Capture, hasMark)
+	}
+	checkRecordedEvents(c, r, losses)
+}
+
+func checkRecordedEvents(c *class, r *result, losses intervals) {
+	if !c.Recording.HasDisks {
+		return
+	}
+	collected := c.collectStamps()
+	for event := range c.iterateLog() {
+		final := collected[event.Index].final
+		stamp, isStored := c.Recording.StoredStamps[event.Index]
+		r.expectIn(c.findGroup(event.At), stamp == final || !isStored && losses.containsTime(event.At) && isMarked(c.Recording, final),
+			"the recorders have event %d with the stamp %d: expected %d", event.Index, stamp, final)
+	}
+}
+
+// checkRecordedSpeech checks the frames that a gateway served and those on the recorders' disks.
+func checkRecordedSpeech(c *class, r *result) {
+	if c.Recording == nil {
+		return
+	}
+	releases, collected, mutes := c.mapReleases(), c.collectStamps(), c.selectRequests(history.Mute)
+	mutedIntervals := map[client.EventIndex]intervals{}
+	for _, mute := range mutes {
+		muted := interval{c.findMuteArrival(mute) + maxStampLead, mute.End - maxStampLead}
+		mutedIntervals[mute.Index] = append(mutedIntervals[mute.Index], muted)
+	}
+	for source, frames := range map[string][]history.Frame{"served": c.Recording.ServedFrames, "stored": c.Recording.StoredFrames} {
+		for index := range frames {
+			frame, defect := &frames[index], ""
+			grant, release := c.log[frame.Grant], releases[frame.Grant]
+			switch {
+			case frame.IsCorrupt:
+				defect = "a corrupt payload"
+			case c.Sessions[frame.Publisher].Role == history.Teacher:
+			case frame.Track != history.AudioTrack:
+				defect = "a student's video"
+			case frame.Slot == client.TeacherSlot || grant != nil && grant.User != c.Sessions[frame.Publisher].User:
+				defect = "speech without a grant"
+			case release != 0 && frame.Capture >= collected[release].final:
+				defect = "speech after its release"
+			case mutedIntervals[c.stages[frame.Grant][frame.Slot].Invitation].containsTime(frame.Captured):
+				defect = "muted speech"
+			}
+			r.expectIn(source, defect == "", "the recording has %s: %+v", defect, frame)
+		}
+	}
+}
