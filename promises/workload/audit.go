@@ -38,6 +38,9 @@ func (c *class) auditSessions(ctx context.Context) error {
 			c.record.AuditIndex = max(c.record.AuditIndex, s.submitOperation(c.generateStroke(c.newGenerator("audit"), 0)).Index)
 		}
 	}
+	if _, err := c.issueToken(ctx, auditor); err != nil {
+		return err
+	}
 	joiner, err := c.joinSession(ctx, auditor, cluster.CleanClients, 0)
 	if err != nil {
 		return err

@@ -83,7 +83,7 @@ func (c *class) createWithTokens(ctx context.Context, regionIndex int) error {
 	if err := c.callAPI(ctx, http.MethodPost, "/v1/classes", description, &struct{}{}); err != nil {
 		return err
 	}
-	for _, user := range append([]client.UserID{history.Teacher, history.Moderator, auditor}, c.students...) {
+	for _, user := range append([]client.UserID{history.Teacher, history.Moderator}, c.students...) {
 		if _, err := c.issueToken(ctx, user); err != nil {
 			return err
 		}
