@@ -120,6 +120,7 @@ func (s *parentSet) mergeHeartbeat(now timeline.Instant, newest *wire.Heartbeat)
 	path, isDelivering := video.GetHeartbeat(), video.IsDelivering(now, lateAge)
 	if isDelivering {
 		merged = *path
+		merged.TeacherAge = path.GetTeacherAgeAt(newest.Time)
 	}
 	merged.Time, merged.TeacherCore, merged.HopCount, merged.HasChildren = newest.Time, 0, wire.MaxHopCount, false
 	if path.Time != 0 && path.HopCount+s.ownHopCount <= maxParentHopCount+1 {
@@ -130,7 +131,8 @@ func (s *parentSet) mergeHeartbeat(now timeline.Instant, newest *wire.Heartbeat)
 	}
 	for _, parent := range s.selector.GetParents() {
 		if source := stream.GetSource(parent); source.IsDelivering(now, lateAge) {
-			merged.TeacherAge = min(merged.TeacherAge, source.GetHeartbeat().TeacherAge)
+			// An age is relative to its heartbeat's Time. Copied unchanged, it would never grow among relays that are each other's parents.
+			merged.TeacherAge = min(merged.TeacherAge, source.GetHeartbeat().GetTeacherAgeAt(merged.Time))
 			// A core without a quorum may be cut off from the holder, and viewers play speakers only with a fresh watermark.
 			watermark := &source.GetHeartbeat().Watermark
 			if !merged.HasQuorum && watermark.Epoch >= merged.Watermark.Epoch && watermark.Time > merged.Watermark.Time {

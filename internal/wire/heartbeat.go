@@ -52,6 +52,11 @@ const minStaleAge = 200 * time.Millisecond
 // IsStale reports whether the sender's path may be cut off from the teacher.
 func (h *Heartbeat) IsStale() bool { return h.TeacherAge > minStaleAge }
 
+// GetTeacherAgeAt returns what TeacherAge implies for a heartbeat whose Time is later.
+func (h *Heartbeat) GetTeacherAgeAt(later timeline.ClassTime) time.Duration {
+	return h.TeacherAge + max(later.Sub(h.Time), 0)
+}
+
 // MayLackEvents reports whether events may have been stamped behind a partition, without reaching the sender.
 func (h *Heartbeat) MayLackEvents() bool { return h.MissesCore && !h.HasQuorum }
 
