@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -24,39 +25,58 @@ func isMarked(recording *history.Recording, at client.ClassTime) bool {
 	return slices.ContainsFunc(recording.Gaps, func(gap history.Gap) bool { return gap.Start <= at && at <= gap.End })
 }
 
-// checkRecording looks in the replay for each audio frame of the teacher that any client played.
-func checkRecording(c *class, r *result) {
-	if c.Recording == nil {
-		return
-	}
-	r.expectTrue(c.Recording.IsFinal, "the recording did not become final")
-	isServed, isChecked, losses := map[history.Payload]bool{}, map[history.Payload]bool{}, c.listRecordingLosses()
-	publishers := map[history.Time]int32{}
+// iterateHeardFrames yields each audio frame of the teacher that any client played, and whether the replay has it.
+func (c *class) iterateHeardFrames() iter.Seq2[*history.Frame, bool] {
+	isServed, isYielded, publishers := map[history.Payload]bool{}, map[history.Payload]bool{}, map[history.Time]int32{}
 	for _, frame := range c.Recording.ServedFrames {
 		if frame.Slot == client.TeacherSlot {
 			isServed[frame.Payload], publishers[frame.Capture.Sub(0)/client.AudioFrameDuration] = true, frame.Publisher
 		}
 	}
-	for _, frame := range c.iterateFrames() {
-		if frame.Slot != client.TeacherSlot || frame.Track != history.AudioTrack || isChecked[frame.Payload] {
-			continue
+	return func(yield func(*history.Frame, bool) bool) {
+		for _, frame := range c.iterateFrames() {
+			if frame.Slot != client.TeacherSlot || frame.Track != history.AudioTrack || isYielded[frame.Payload] {
+				continue
+			}
+			isYielded[frame.Payload] = true
+			// While two sessions of the teacher overlap, the recording has only one of them.
+			publisher, hasAudio := publishers[frame.Capture.Sub(0)/client.AudioFrameDuration]
+			if !yield(frame, isServed[frame.Payload] || hasAudio && publisher != frame.Publisher) {
+				return
+			}
 		}
-		isChecked[frame.Payload] = true
-		// While two sessions of the teacher overlap, the recording has only one of them.
-		publisher, hasAudio := publishers[frame.Capture.Sub(0)/client.AudioFrameDuration]
-		mayLack := losses.containsTime(frame.Captured) || c.teacherChanges.containsTime(frame.Captured)
-		hasMark := isMarked(c.Recording, frame.Capture)
-		r.expectIn(c.findGroup(frame.Captured), isServed[frame.Payload] || hasAudio && publisher != frame.Publisher || mayLack && hasMark,
-			"the replay lacks %+v of class time %d; a gap is marked there: %t", frame.Payload, frame.Capture, hasMark)
 	}
-	checkRecordedEvents(c, r, losses)
 }
 
-func checkRecordedEvents(c *class, r *result, losses intervals) {
+func checkRecordedAudio(c *class, r *result) {
+	if c.Recording == nil {
+		return
+	}
+	losses := slices.Concat(c.listRecordingLosses(), c.teacherChanges)
+	for frame, isServed := range c.iterateHeardFrames() {
+		if !losses.containsTime(frame.Captured) {
+			r.expectIn(c.findGroup(frame.Captured), isServed, "the replay lacks %+v of class time %d", frame.Payload, frame.Capture)
+		}
+	}
+}
+
+func checkRecording(c *class, r *result) {
+	if c.Recording == nil {
+		return
+	}
+	r.expectTrue(c.Recording.IsFinal, "the recording did not become final")
+	for frame, isServed := range c.iterateHeardFrames() {
+		r.expectIn(c.findGroup(frame.Captured), isServed || isMarked(c.Recording, frame.Capture),
+			"the replay lacks %+v of class time %d, and marks no gap", frame.Payload, frame.Capture)
+	}
+	checkRecordedEvents(c, r)
+}
+
+func checkRecordedEvents(c *class, r *result) {
 	if !c.Recording.HasDisks {
 		return
 	}
-	collected := c.collectStamps()
+	collected, losses := c.collectStamps(), c.listRecordingLosses()
 	for event := range c.iterateLog() {
 		final := collected[event.Index].final
 		stamp, isStored := c.Recording.StoredStamps[event.Index]

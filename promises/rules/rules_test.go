@@ -134,12 +134,14 @@ var plantedViolations = map[string]map[string]func(fixture){
 		"not final":   func(f fixture) { f.Recording.IsFinal = false },
 		"lost event":  func(f fixture) { delete(f.Recording.StoredStamps, strokeIndex) },
 		"wrong stamp": func(f fixture) { f.Recording.StoredStamps[strokeIndex]++ },
+		"unmarked gap in an outage": func(f fixture) {
+			f.Recording.ServedFrames, f.record.Faults[0] = nil, history.Fault{Impact: history.Outage, End: 70}
+		},
+	},
+	"recorded-audio": {
 		"marked gap without a fault": func(f fixture) {
 			f.Recording.ServedFrames = slices.Delete(f.Recording.ServedFrames, 200, 202)
 			f.Recording.Gaps = []history.Gap{{End: toClassTime(fixtureEnd)}}
-		},
-		"unmarked gap in an outage": func(f fixture) {
-			f.Recording.ServedFrames, f.record.Faults[0] = nil, history.Fault{Impact: history.Outage, End: 70}
 		},
 	},
 	"recorded-speech": {
