@@ -48,7 +48,8 @@ func (c *runCommand) recordAndCheck(ctx context.Context, directory string) error
 	}
 	server := httptest.NewUnstartedServer(options.Webhooks)
 	defer server.Close()
-	if options.Webhooks.Secret, err = local.EnableWebhooks("http://" + server.Listener.Addr().String()); err != nil {
+	options.Webhooks.Secret, err = local.EnableWebhooks("http://" + server.Listener.Addr().String())
+	if err != nil {
 		return err
 	}
 	server.Start()
