@@ -26,7 +26,8 @@ Both versions ran side by side on the same three CPUs of a shared machine, once 
 | 250 | One of two generators stops for 150 to 250 ms, again and again | 275, 269 | 100, 99.999% | 286, 284 |
 | 250 | The same for 300 to 450 ms | 1,394, 902 | 99.5, 99.8% | 298, 295 |
 
-It helps at the edge of overload, and adds no capacity. It has not been compared at full size.
+It helps at the edge of overload, and adds no capacity. It has not been compared at full size. While a loop is that late, its viewers send fewer pings and acknowledgements,
+and can notice a relay that is really dead later.
 
 **What remains.** Packets that are read late enter the link's queue together and overflow it. The incomplete blocks and held packets then double a viewer's live memory.
 Lengthening the queue by the lag was tried and dropped: in three pairs, the largest lag was 343, 665 and 816 ms against 409, 518 and 576.

@@ -6,8 +6,8 @@ import "zuhra.academy/classroom/internal/class"
 type drainState struct {
 	// index ends the prefix of the class's events that the client has applied without a gap.
 	index class.EventIndex
-	// hasLoadedPage is set by a page that was missing at Leave.
-	hasLoadedPage bool
+	// missingPages were missing at Leave, and have not been applied since.
+	missingPages class.PageSet
 }
 
 func (d *drainState) applyEvent(event *class.Event) {
@@ -43,7 +43,7 @@ func (r *Recorder) evaluateLostEvents() {
 	v := excuseIf(r.config.Link.isDeliveryExcused(due, r.end))
 	pageWait := due.Add(deliveryTimeout).Sub(r.events.loadedAt)
 	if missing := &r.events.missingPages; !missing.IsEmpty() && pageWait > record.data.getPageTimeout(missing) {
-		r.addVerdict(selectDeliveryMetric(r.drain.hasLoadedPage), r.events.loadedAt, v)
+		r.addVerdict(selectDeliveryMetric(r.drain.missingPages.IsEmpty()), r.events.loadedAt, v)
 	}
 	for index := int(r.events.index) + 1; index < len(record.data.Events); index++ {
 		if acknowledgements := record.data.Events[index].Acknowledgements; len(acknowledgements) > 0 && acknowledgements[0].Time <= due {

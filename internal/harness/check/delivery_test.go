@@ -3,6 +3,8 @@ package check
 import (
 	"testing"
 	"time"
+
+	"zuhra.academy/classroom/internal/class"
 )
 
 func matchFinalEvent(s *step) bool { return s.event != nil && s.time >= getInstant(25) }
@@ -30,6 +32,23 @@ func TestDrainTellsOverdueEventsFromLostOnes(t *testing.T) {
 		if overdue.HasFailed() != (deliveredCount > 0) || lost.HasFailed() != (deliveredCount < missingCount) ||
 			overdue.Safety || !lost.Safety {
 			t.Errorf("%d of %d events delivered in the drain: %+v and %+v", deliveredCount, missingCount, overdue, lost)
+		}
+	}
+}
+
+func TestPagesAreLostUnlessAllArriveInTheDrain(t *testing.T) {
+	for deliveredCount, expectedLostCount := range []uint64{1, 1, 0} {
+		r, _ := newHandoffEvaluator(Link{})
+		r.events.missingPages.Add(0)
+		r.events.missingPages.Add(1)
+		r.Leave(getInstant(40))
+		for page := range uint16(deliveredCount) {
+			r.ApplyPage(getInstant(41), &class.PageImage{Page: page})
+		}
+		r.evaluateLostEvents()
+		lost, overdue := r.windows[0].group.Measures[metricLostEvents], r.windows[0].group.Measures[metricOverdueEvents]
+		if lost.Failed != expectedLostCount || overdue.Failed != 1-expectedLostCount {
+			t.Errorf("%d of 2 pages delivered: %d lost and %d overdue", deliveredCount, lost.Failed, overdue.Failed)
 		}
 	}
 }

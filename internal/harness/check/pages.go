@@ -36,7 +36,7 @@ func (d *classData) getPageTimeout(missing *class.PageSet) time.Duration {
 func (r *Recorder) ApplyPage(local timeline.Instant, page *class.PageImage) {
 	now, present := r.convertTime(local)
 	if !present {
-		r.drain.hasLoadedPage = r.drain.hasLoadedPage || r.events.missingPages.Contains(page.Page)
+		r.drain.missingPages.Remove(page.Page)
 		return
 	}
 	e := &r.events

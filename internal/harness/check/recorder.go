@@ -319,7 +319,7 @@ func (r *Recorder) Leave(now timeline.Instant) {
 		return
 	}
 	r.end = now
-	r.drain = drainState{index: r.events.index}
+	r.drain = drainState{index: r.events.index, missingPages: r.events.missingPages}
 	r.expireHandoff(now)
 	r.endHandoff(now)
 	r.observeUnansweredRequests()
