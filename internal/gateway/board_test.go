@@ -92,3 +92,18 @@ func TestExportForStudentsHasOnlyShownPagesWithContent(t *testing.T) {
 		t.Errorf("without ShownPagesFile, err = %v, expected a refusal", err)
 	}
 }
+
+func TestExportFailsWithTheErrorOfASlidesRead(t *testing.T) {
+	var state class.State
+	state.Board.Apply(&class.BoardOperation{Kind: class.BoardSetSlide, Slide: class.Slide{ID: 7, Width: 16, Height: 9}})
+	gatewayConfig := newFixture(t).config
+	gatewayConfig.Directory = fileDirectory{files: map[floor.FileID][]byte{floor.BoardFile: class.AppendState(nil, &state)}}
+	g := New(gatewayConfig)
+	// An export that kept one of its limits would block a later one.
+	for range maxHeldBoardCount + 1 {
+		_, err := g.renderBoard(t.Context(), directory.ClassRecord{}, false)
+		if err == nil || !strings.Contains(err.Error(), `slide 7 of class "" with ID 0 has been deleted`) {
+			t.Fatalf("err = %v, expected that of the slide's read", err)
+		}
+	}
+}
