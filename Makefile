@@ -86,11 +86,11 @@ check-promises: build
 
 # Prints the headline number last: on-time viewers per server core, through one relay kill.
 bench: build
-	bin/classroom-bench capacity scenarios/bench.yaml $(ARGS)
+	bin/classroom-bench capacity scenarios/bench.yaml --viewers 2000 $(ARGS)
 
 # The same cluster on eight CPUs, which is nearer a real relay's density. It needs 32 CPUs.
 bench-dense: build
-	bin/classroom-bench capacity scenarios/bench.yaml --server-cpus 8 --viewers 10000 $(ARGS)
+	bin/classroom-bench capacity scenarios/bench.yaml --server-cpus 8 --viewers 8000 $(ARGS)
 
 # The same on clean links without a fault. Pass flags as in `make bench-clean ARGS=--no-gro`.
 bench-clean: build

@@ -9,15 +9,14 @@ Many misses were below 0.1 percentage points. The pool of all 18 still failed on
 | Option | Result |
 |---|---|
 | One seed for all trials, as before | Each audience draws other speakers, so each trial fails by chance about half of the time |
-| Pool three seeds in each trial, and search on the verdict | Not built. It takes three times as long, and a row that is at its limit on idle servers would still steer the search by chance |
-| Search on the other rows, and judge the speakers' rows on the pool at the result | **Chosen** |
+| Search on the other rows, and print the speakers' rows of the passed trials' pool beside the result | Built first, and judged weaker than before: a failure in the pool did not lower the number, and failed trials never entered it |
+| Run every audience on the same three seeds, and let their pool decide | **Chosen** |
 
-**The rule.** Each trial has the next seed. It passes unless it fails a row other than a speakers' row. Rows between a clean speaker and a clean listener
-are not speakers' rows, so shed student video and a slow stage still end the search. Neither is any limit without a share.
-An audience needs three passed seeds, of its own size or larger, and none of its own size that failed. Those runs are pooled.
-A row that fails in the pool is printed beside the number and makes the command fail: the number is then the servers' limit, but a Must is missed.
+**The rule.** A run fails its audience at once unless only speakers' rows fail. Rows between a clean speaker and a clean listener are not speakers' rows, and neither are
+limits without a share or the rows of a fault's cohort. After the third run, every row must also pass on the pool, exactly as in `run --seeds 3`.
 
-This is stricter than before for every other row, which now has to pass three times. It is weaker in one respect: a speakers' row of a fault's window is judged on the pool only.
+**The cost.** An audience that passes takes three runs. Chance also steers the search again, because the product has no margin in a few rows: on idle servers, 2 of 21 seeds failed a row
+that decides by itself, and 7 of 18 a speakers' row (simulated, 700 and 900 viewers). That is a true miss of a Must, so the search no longer hides it.
 
 **An older commit.** The generator speaks only its own version's protocol, so 0daae61 needs its own `classroom-bench`.
 `experiments/headline-search-0daae61.patch` gives that the same search, and changes no server, client, workload or limit:

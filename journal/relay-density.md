@@ -49,14 +49,61 @@ delay creep by 65 ms. Half of the extension now comes out of the playout's allow
 The longer tick also caused T6 gaps in 2 of 38 simulated seeds with clean links and permanent saturation, against 0 of 40 without it. Both were students who had just left the stage.
 Those now keep the usual tick for 15 s, and 80 seeds have no gap.
 
-## Result
+## The first result
 
-Both Musts are missed, and [performance.md](../docs/performance.md) has the figures of `7419d1d`. With 2,800 viewers, all three seeds filled the CPUs and failed T1.
+`7419d1d` missed both Musts, with 0.89 of the CPU time, and 700, 989 and 989 viewers a core against 1,000, 1,000 and 500. With 2,800 viewers, all three seeds filled the CPUs and failed T1.
 Starting each search there was a mistake: it then halved the audience, and three trials never returned above 1,978. The run with 2,700 above had been too hopeful a guide.
 In the same series 2,400 viewers had collapsed, as had 3,000.
 
 In the two quietest searches, 1,978 viewers passed at 82% utilization, and 2,000 failed at 100% on `0daae61`. The host delayed the CPUs by 19, 88, 58, 14, 4 and 1 s in total in the six searches.
 An earlier commit, without the new CPU profile, took 0.97, 1.01 and 0.86 of the release's time on `relay-load.yaml`. T17(a) and `make bench-dense` were not run.
+
+## What ends the search
+
+`experiments/trace-trial.py`, one run each on 32 CPUs, in % of one CPU (measured):
+
+| 2,400 viewers, every row passes | Relays | Cores | Floor | Gateways | Idle |
+|---|---|---|---|---|---|
+| Last joins | 123 | 20 | 14 | 10 | 31 |
+| First storm | 136 | 25 | 29 | 2 | 5 |
+| Second storm | 130 | 25 | 29 | 2 | 12 |
+| The kill | 102 | 22 | 14 | 3 | 56 |
+| The hands are lowered | 121 | 20 | 29 | 2 | 25 |
+
+So the storms set the limit, and neither the kill nor the generator does. The "wrong guess" above was itself wrong: its steady phase included the lowering of the first storm's hands.
+A tap costs about three visits and four datagrams each way (simulated), mostly because a lossy viewer gets the short tick until it has the answer.
+
+Four runs with 2,700 and 3,000 viewers failed T1 while the host took 5 to 18% of the servers' CPUs. The CPUs were then full during the joins, and stayed full without video.
+Two of them ran the relays under `SCHED_BATCH` at nice 5, which did not help.
+
+## The second round of changes
+
+| Change | Relay's CPU time | Decision |
+|---|---|---|
+| An integer key for IPv4 peers; a slide's rate in the feed | −1.5%; −0.6% (shares of a profile) | Kept |
+| A goroutine maps the heap before the worker allocates it | −1.4%, and −2.9% on `bench.yaml` (shares) | Kept. It gains only in a relay's first minute |
+| Copies are ranked by insertion, with cached logarithms | −0.7% (share) | Kept |
+| The next acknowledgement's session is prefetched during the current one | −0.6% (share) | Kept. With the three above: −3.6 and −1.4% in two swapped pairs |
+| A tick of 160 ms for every clean viewer with headroom | −8% (one swapped pair) | Rejected, see below |
+| **That tick only for batches up to 22 KB, from 400 subscribers on** | −4% (estimated: half of those viewers) | Kept. Clean delay p99 542 to 548 ms, picture drift 33 to 36 ms, equal bytes (simulated, 24 seeds) |
+| A repair or an answer within a longer tick queues no media | Not measured. At 180 ms such visits had added 14% to the messages (simulated) | Kept |
+| One phase for each class (`experiments/phases-by-class.patch`) | 0% (one swapped pair) | Rejected. It also made audio later in two tests of overload |
+| Prefetch sizes from the last tick, and trimming at the acknowledgement (`experiments/predicted-prefetch.patch`) | No change in the profile | Rejected |
+| One queue item for a run of audio frames | −3%, but 0.5% more bytes as padding (estimated) | Not built |
+
+**A longer tick costs T1.** The teacher's audio on time, in %, simulated on 40 seeds of two regression scenarios:
+
+| Clean tick | `cap-cut-deep-queue.yaml`, limit 99.9 | `outage-with-new-address.yaml`, limit 99.56 |
+|---|---|---|
+| 120 ms | 99.92 | 99.69 |
+| 160 ms; with the audio first in each batch | 99.73; 99.87 | 99.63; 99.70 |
+| 180 ms; with the audio first | 99.52; 99.76 | 99.50; 99.60 |
+| **160 ms up to 22 KB** | 99.92 | 99.64 |
+
+A saturated relay still uses 180 ms, so it misses those two limits before it would shed video. Beyond 160 ms, the number of messages did not fall any further (measured).
+
+**Two wrong measurements.** Two clusters on the same CPUs showed no gain from the longer tick, and 0.94 against the release. Each made the other's relay saturated, so only the release kept its tick.
+On separate CPUs of a busy host, the same code varies by a third.
 
 ## What separates the relays from their roofline
 

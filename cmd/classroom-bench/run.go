@@ -182,7 +182,7 @@ type capacityCommand struct {
 	scenarioFlags
 	processFlags
 	reportFlags
-	TimeLimit  time.Duration `default:"20m" help:"After the first audience, start no run that would end later than this."`
+	TimeLimit  time.Duration `default:"20m" help:"After the first, try no audience whose runs would end later than this."`
 	Seeds      int           `default:"3" help:"Run each audience on this many seeds, and judge the speakers' rows on their pool."`
 	ServerCPUs int           `help:"Replace the file's cluster.cpus." name:"server-cpus" placeholder:"COUNT"`
 }

@@ -3,7 +3,6 @@ package load
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -66,7 +65,7 @@ type Search struct {
 	SeedCount int
 	// PoolRuns evaluates the samples of runs together. It is called only if SeedCount exceeds 1.
 	PoolRuns func(runs []*Report) *Report
-	// After the first audience, no run starts that would end after TimeLimit.
+	// After the first, no trial starts that would end after TimeLimit.
 	TimeLimit time.Duration
 	Progress  io.Writer
 }
@@ -74,33 +73,28 @@ type Search struct {
 // RunFunc runs a scenario once.
 type RunFunc func(ctx context.Context, viewerCount int, seed uint64) (*Report, error)
 
-// errTimeLimit ends a search. The trial that it interrupts has no result.
-var errTimeLimit = errors.New("the next run would end after the time limit")
-
 // trialRunner runs the trials of one search.
 type trialRunner struct {
 	Search
 	run        RunFunc
 	longestRun time.Duration
-	// deadline is zero during the first trial.
-	deadline time.Time
+	deadline   time.Time
 }
 
 // FindCapacity searches for the largest audience that passes. It raises the audience until it has an upper bound, and then divides
 // the widest interval between the audiences that it has tried from the best one to that bound. A safety violation is an error.
 func FindCapacity(ctx context.Context, search Search, run RunFunc) (*Capacity, error) {
 	var capacity Capacity
-	runner, deadline := trialRunner{Search: search, run: run}, time.Now().Add(search.TimeLimit)
+	runner := trialRunner{Search: search, run: run, deadline: time.Now().Add(search.TimeLimit)}
 	for count := search.InitialCount; count > 0; count = capacity.chooseNextCount() {
 		trial, err := runner.runTrial(ctx, count)
-		if errors.Is(err, errTimeLimit) {
-			break
-		}
 		if err != nil {
 			return nil, err
 		}
 		capacity.addTrial(trial)
-		runner.deadline = deadline
+		if !runner.hasTimeFor(search.SeedCount) {
+			break
+		}
 	}
 	return &capacity, nil
 }
@@ -134,9 +128,6 @@ func (r *trialRunner) runTrial(ctx context.Context, viewerCount int) (trial Tria
 
 // runSeed repeats a void or inconclusive run once.
 func (r *trialRunner) runSeed(ctx context.Context, viewerCount int, seed uint64) (*Report, error) {
-	if !r.hasTimeForRun() {
-		return nil, errTimeLimit
-	}
 	for isRepeat := false; ; isRepeat = true {
 		start := time.Now()
 		report, err := r.run(ctx, viewerCount, seed)
@@ -150,14 +141,14 @@ func (r *trialRunner) runSeed(ctx context.Context, viewerCount int, seed uint64)
 			return nil, fmt.Errorf("trial with %d viewers violated %s %s [%s] %g times, so no audience counts",
 				viewerCount, c.Target, c.Metric, c.Scope, c.Value)
 		}
-		if isRepeat || mayPassInPool(report) || !report.isLimitedByGenerator() || !r.hasTimeForRun() {
+		if isRepeat || mayPassInPool(report) || !report.isLimitedByGenerator() || !r.hasTimeFor(1) {
 			return report, nil
 		}
 	}
 }
 
-func (r *trialRunner) hasTimeForRun() bool {
-	return r.deadline.IsZero() || time.Until(r.deadline) >= r.longestRun
+func (r *trialRunner) hasTimeFor(runCount int) bool {
+	return time.Until(r.deadline) >= time.Duration(runCount)*r.longestRun
 }
 
 // decidesTrial leaves the speakers' rows to the pool, because half of all seeds fail one on idle servers (journal/headline-search.md).

@@ -67,7 +67,7 @@ func TestPooledFailureOfSpeakerRowsLowersTheResult(t *testing.T) {
 	}
 }
 
-func TestAudienceWhoseSeedsTheTimeLimitCutsShortIsNotTheResult(t *testing.T) {
+func TestAudienceWhoseSeedsExceedTheTimeLimitIsNotTried(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		search := Search{InitialCount: 1000, SeedCount: 3, TimeLimit: 5 * time.Minute, Progress: io.Discard}
 		search.PoolRuns = func(runs []*Report) *Report { return runs[0] }
@@ -77,8 +77,8 @@ func TestAudienceWhoseSeedsTheTimeLimitCutsShortIsNotTheResult(t *testing.T) {
 			time.Sleep(time.Minute)
 			return &Report{ViewerCount: count, Passed: true, Processes: &ProcessReport{PeakUtilization: 0.5}}, nil
 		})
-		if err != nil || runCount != 5 || capacity.Best.ViewerCount != 1000 {
-			t.Errorf("FindCapacity() = %+v, %v after %d runs, expected 1000 viewers after 5", capacity, err, runCount)
+		if err != nil || runCount != 3 || capacity.Best.ViewerCount != 1000 {
+			t.Errorf("FindCapacity() = %+v, %v after %d runs, expected 1000 viewers after 3", capacity, err, runCount)
 		}
 	})
 }

@@ -152,3 +152,12 @@ func TestPeakUtilizationIsThatOfTheBusiestCPUOverAWholePeriod(t *testing.T) {
 		t.Errorf("peak = %v, expected 0.75", meter.peak)
 	}
 }
+
+func TestOverdueEventsOfAnOverloadDoNotEndTheSearch(t *testing.T) {
+	capacity := searchWithRows(t, func(count int, _ uint64) []check.Check {
+		return []check.Check{{Target: "T10", Metric: "overdue_events", Value: 1, Verdict: check.Fail}}[:min(count/3000, 1)]
+	})
+	if best := capacity.Best.ViewerCount; best < 2850 || best >= 3000 {
+		t.Errorf("best = %d, expected just below 3000", best)
+	}
+}
