@@ -19,7 +19,7 @@ const (
 	// While media arrives, newer ones replace those beyond maxRepeatedArrivalAge.
 	repeatedArrivalCount  = 5
 	maxRepeatedArrivalAge = 200 * time.Millisecond
-	// gapReportPeriod spans the sender's next tick.
+	// gapReportPeriod spans the sender's next tick, unless that is a long one.
 	gapReportPeriod = 100 * time.Millisecond
 	// On a lossy link an acknowledgement is repeated every ackRepeatInterval, which exceeds the sender's tick, until
 	// ackRepeatDuration after the last media. The sender then tells a burst on its way from one on the way back.
@@ -110,7 +110,7 @@ func (a *acknowledger) recordPacket(now timeline.Instant, packetNumber uint32) (
 	a.arrivalCount++
 	a.unackedCount++
 	if lead > 1 || a.slowCount == slowArrivalCount {
-		a.immediateAckUntil = now.Add(gapReportPeriod)
+		a.immediateAckUntil = now.Add(max(gapReportPeriod, a.peerLongTick+a.peerLongTick/4))
 	}
 	return true
 }
