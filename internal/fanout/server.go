@@ -94,6 +94,8 @@ type Server struct {
 	addedCount int
 	phases     phaseTable
 	senders    senderPipeline
+
+	silentParents silentParents
 }
 
 // NewServer returns a server without subscribers.
@@ -111,7 +113,7 @@ func (s *Server) AddSubscriber(now timeline.Instant, conn link.ConnID, identity 
 	isNode := identity.Role == link.RoleNode
 	policy := stream.Policy{Delay: stream.MaxAudioAge, IsProvisioned: isNode, IsUrgent: !isNode && channel.ingest != nil}
 	subscriber := &Subscriber{Identity: *identity, Session: stream.NewSession(now, s.host, conn, policy), channel: channel}
-	subscriber.waiting = &s.waiting
+	subscriber.waiting, subscriber.silentParents = &s.waiting, &s.silentParents
 	mode := feed.ModeViewer
 	if isNode {
 		mode = feed.ModeNode

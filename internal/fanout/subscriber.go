@@ -46,6 +46,8 @@ type Subscriber struct {
 	// waiting is the server's list, which owns service.
 	waiting *waitingList
 	service service
+	// silentParents is the server's.
+	silentParents *silentParents
 	// answers holds the chunks that wait for room in the session's queue.
 	answers [][]byte
 	// audience is what the child has reported or, for the teacher, what it has been sent.
@@ -109,6 +111,8 @@ func (s *Subscriber) SetSuspended(now timeline.Instant, isSuspended bool) {
 func (s *Subscriber) applySubscription(now timeline.Instant) {
 	subscription := s.Subscription
 	subscription.Active = subscription.Active && !s.isSuspended && !s.isRefused() && s.verification != unverified && !s.service.isWaiting
+	isOnlyParent := s.silentParents.containsNode(now, subscription.SilentParent)
+	subscription.TeacherOnly = subscription.TeacherOnly && !isOnlyParent
 	if s.verification == unverifiable {
 		subscription.TeacherOnly, subscription.Video = true, 0
 	}
@@ -121,7 +125,7 @@ func (s *Subscriber) applySubscription(now timeline.Instant) {
 	}
 	if subscription.Active {
 		s.Session.Policy.Delay = min(max(subscription.Delay, minDelay), stream.MaxAudioAge)
-		s.Session.Policy.IsBackup = yieldsToPrimary(&subscription)
+		s.Session.Policy.IsBackup = !isOnlyParent && yieldsToPrimary(&subscription)
 		if s.Session.Policy.IsBackup {
 			s.Session.Policy.Delay = max(s.Session.Policy.Delay, minBackupDelay)
 		}
@@ -138,8 +142,7 @@ func (s *Subscriber) applySubscription(now timeline.Instant) {
 // yieldsToPrimary reports whether another parent is most likely alive and filling the same link. It is not if a clean
 // link asks a backup for every voice by a deadline, because such a link is hardly ever silent by chance.
 func yieldsToPrimary(subscription *wire.Subscription) bool {
-	isLossy := subscription.LossPercent > 100*stream.CleanLossRate
-	return subscription.TeacherOnly || subscription.IsBackup && (isLossy || subscription.Delay >= stream.MaxAudioAge)
+	return subscription.TeacherOnly || subscription.IsBackup && (hasLossyLink(subscription) || subscription.Delay >= stream.MaxAudioAge)
 }
 
 // AcceptsChunk implements stream.Handler.
@@ -180,6 +183,7 @@ func (s *Subscriber) HandleChunk(now timeline.Instant, chunk *wire.Chunk) {
 			s.onStageAt = s.channel.speakers.onStageAt[s.Identity.User]
 			s.requireVerification(&previous)
 			s.waiting.updateService(s, s.Subscription.Active)
+			s.silentParents.addReport(now, &s.Subscription)
 			s.applySubscription(now)
 			s.channel.owner.HandleSubscription(now, s, &previous)
 		}
@@ -235,6 +239,9 @@ func (s *Subscriber) queueAnswers() {
 }
 
 func (s *Subscriber) flush(now timeline.Instant) {
+	if s.Session.Policy.IsBackup && s.Feed.IsActive() && s.silentParents.containsNode(now, s.Subscription.SilentParent) {
+		s.applySubscription(now)
+	}
 	s.Session.Policy.Tick, s.Session.Policy.LongTick = s.chooseTick()
 	s.queueAnswers()
 	if now >= s.mediaDueAt || s.Session.Policy.Tick <= wire.LongTick {

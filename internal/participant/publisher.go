@@ -17,6 +17,8 @@ const (
 	backupInterval = 50 * time.Millisecond
 	// forwardingAllowance is the time from a capture until a core has the frame and has passed it on.
 	forwardingAllowance = 60 * time.Millisecond
+	// peerLossReportDelay is the time in which a core's heartbeats report that it has lost another core.
+	peerLossReportDelay = 2 * coreMaxAge
 	maxOffsetError      = 2 * time.Millisecond
 	// maxSlewLead bounds the lead of a student's capture times while its class clock slews back.
 	maxSlewLead = stamping.MaxCaptureLead / 2
@@ -86,6 +88,8 @@ type publisher struct {
 	videoFeed *coreFeed
 	// screenUntil is the end of a shared screen unless it gets another frame, or 0.
 	screenUntil timeline.Instant
+	// audioStart is the local capture time before which every core has the audio, or 0. A feed that starts or resumes omits that.
+	audioStart timeline.Instant
 }
 
 // PublishAudio sends a frame and returns its identity. It returns false if the participant is not on
@@ -246,6 +250,7 @@ func (b *publisher) feedCores(now timeline.Instant, r *routes) {
 			subscription.From = b.moveVideo(now, outgoing, r.getMissedDuration(now))
 		}
 		b.updateFeed(now, outgoing, &subscription)
+		b.skipForwardedAudio(now, outgoing, peerLossReportDelay+outgoing.session.Path.GetRoundTripTime())
 	}
 	if now >= b.backupAt {
 		b.feedBackupCores(now, r)
@@ -299,29 +304,35 @@ func (b *publisher) getFeed(r *routes, source *stream.Source) *coreFeed {
 
 func (b *publisher) updateFeed(now timeline.Instant, f *coreFeed, subscription *wire.Subscription) {
 	f.feed.Subscribe(now, subscription)
+	f.feed.SkipAudioBefore(b.clock.GetClassTime(now).Add(b.audioStart.Sub(now)))
 	f.feed.Update(now)
 	if b.hasAudio || !f.session.IsPacedByAudio() {
 		f.source.RequestFlush()
 	}
 }
 
+// skipForwardedAudio advances audioStart past the frames that core has acknowledged and passed on, which would delay the missing ones.
+// The other cores may lack those of the last missedDuration in any case.
+func (b *publisher) skipForwardedAudio(now timeline.Instant, core *coreFeed, missedDuration time.Duration) {
+	if s := core.session; core.source.GetHeartbeat().Reach == wire.ReachCores {
+		missedDuration = max(missedDuration, s.GetSilence(now)+s.Path.GetRoundTripTime(), s.GetUndeliveredAudioAge(now))
+		b.audioStart = now.Add(-missedDuration - forwardingAllowance)
+	}
+}
+
 // moveVideo makes next the video feed, and returns the position from which it continues the previous
 // one's tracks without a keyframe.
-func (b *publisher) moveVideo(now timeline.Instant, next *coreFeed, missedDuration time.Duration) (from wire.Position) {
+func (b *publisher) moveVideo(now timeline.Instant, next *coreFeed, cutOffDuration time.Duration) (from wire.Position) {
 	previous := b.videoFeed
 	b.videoFeed = next
 	if previous == nil {
 		return from
 	}
 	next.session.Path.AssumeCapacity(previous.session.Path.GetCapacity())
-	missedDuration = max(missedDuration, previous.session.GetUndeliveredAge(now))
+	missedDuration := max(cutOffDuration, previous.session.GetUndeliveredAge(now))
 	from.Decoding, from.Video = previous.feed.GetSendingVideo(), b.clock.GetClassTime(now).Add(-missedDuration-forwardingAllowance)
 	from.StudentVideo = from.Video
-	if s := previous.session; previous.source.GetHeartbeat().Reach == wire.ReachCores {
-		// That core has passed on what it acknowledged, and those frames would delay the missing ones.
-		missedDuration = max(missedDuration, s.GetSilence(now)+s.Path.GetRoundTripTime(), s.GetUndeliveredAudioAge(now))
-		from.Audio = b.clock.GetClassTime(now).Add(-missedDuration - forwardingAllowance)
-	}
+	b.skipForwardedAudio(now, previous, cutOffDuration)
 	previous.feed.Subscribe(now, &wire.Subscription{Active: true})
 	// The next core gets the same audio, and repairs for a dead one would fill the uplink.
 	previous.session.CancelAudio()

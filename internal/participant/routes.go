@@ -263,6 +263,9 @@ func (r *routes) findCores() {
 
 func (r *routes) getDemand(now timeline.Instant, parent *selection.Parent, video wire.VideoSet) stream.Demand {
 	backup := stream.Demand{Active: true, IsBackup: true, Delay: r.delay}
+	if r.selector.IsPrimaryLate() {
+		backup.SilentParent = r.selector.GetPrimary().Address.Node
+	}
 	switch {
 	case parent == r.selector.GetPrimary():
 		return stream.Demand{Active: true, IsPrimary: true, Video: video, Delay: r.delay}

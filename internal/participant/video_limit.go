@@ -106,6 +106,7 @@ func (l *videoLimit) detectQueue(transit time.Duration) bool {
 		// No frame has arrived.
 		return false
 	}
+	l.baseTransit = cmp.Or(l.baseTransit, transit)
 	// The lower bound covers the short route from a core, and an error of the class clock.
 	l.baseTransit = max(min(l.baseTransit+(transit-l.baseTransit)/basePeriodCount, transit), maxUnqueuedTransit-maxTrialQueueDelay)
 	return transit-l.baseTransit > maxTrialQueueDelay

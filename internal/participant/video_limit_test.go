@@ -99,3 +99,12 @@ func TestFirstLossBehindAStandingQueueStopsVideo(t *testing.T) {
 		t.Errorf("removedCount = %d, expected %d", d.removedCount, wire.LayerCount)
 	}
 }
+
+func TestLongRouteOfAJoinerIsNoQueue(t *testing.T) {
+	const transit = 200 * time.Millisecond
+	var d limitDriver
+	d.runPeriods(2*queuedPeriodLimit, 0, transit)
+	if d.runPeriods(1, 1, transit); d.removedCount != 0 {
+		t.Errorf("removedCount = %d after one missed frame, expected 0", d.removedCount)
+	}
+}

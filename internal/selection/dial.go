@@ -12,6 +12,8 @@ import (
 type dialer struct {
 	// standbyAt is when a missing standby is dialed, or 0. incompleteAt is when one was last missing.
 	standbyAt, incompleteAt timeline.Instant
+	// diversityDialCount counts the attempts to replace a standby that works, but shares the primary's domain.
+	diversityDialCount uint8
 	// moveTarget is the cheaper candidate of the move in progress, or nil. moveAt starts a move or abandons that
 	// one, and is 0 while the primary is the cheapest.
 	moveTarget *Candidate
@@ -51,11 +53,9 @@ func (s *Selector) maintainConnections(now timeline.Instant) {
 	if (s.failingSince != 0 || needsTree) && !s.conditions.IsFinished {
 		return
 	}
-	if second == nil {
-		second = s.findSilentStandby(first)
-	}
+	silent := s.findSilentStandby(first, second)
 	for index := len(s.parents) - 1; index >= 0; index-- {
-		if p := s.parents[index]; p != first && p != second && s.isSurplus(now, p) {
+		if p := s.parents[index]; p != first && p != second && p != silent && s.isSurplus(now, p) {
 			if !s.isUsable(p) && !p.observed.IsAnswered {
 				p.rejectedAt = now
 			}
@@ -98,12 +98,16 @@ func (s *Selector) findTreeParents() (first, second *Parent) {
 }
 
 // findSilentStandby returns the parent beside first that stays connected until a successor works, or nil. On a lossy link, a
-// standby's silence is most likely chance, and a new handshake takes seconds.
-func (s *Selector) findSilentStandby(first *Parent) *Parent {
+// standby's silence is most likely chance, and a new handshake takes seconds. A second parent in the domain of first is no successor.
+func (s *Selector) findSilentStandby(first, second *Parent) *Parent {
 	if s.config.TreeParentCount < 2 || s.conditions.LossRate < heavyLossRate {
 		return nil
 	}
-	return s.findBest(func(p *Parent) bool { return p != first && p.Tier == TierTree && p.defects&unusableDefects == isDown })
+	return s.findBest(func(p *Parent) bool {
+		hasSuccessor := second != nil && (!second.isInDomainOf(first.Candidate) || p.isInDomainOf(first.Candidate) ||
+			!p.hasHeartbeatWithin(s.updatedAt, 2*observationPeriod))
+		return p != first && p.Tier == TierTree && p.defects&unusableDefects == isDown && !hasSuccessor
+	})
 }
 
 // planStandby returns the candidate to dial now for a missing standby, or nil.
@@ -111,7 +115,7 @@ func (s *Selector) planStandby(now timeline.Instant, first, second *Parent) *Can
 	delay := s.config.StandbyDelay
 	isWorking := second != nil || s.config.TreeParentCount < 2 && first != nil
 	if s.config.TreeParentCount == 0 || isWorking && (second == nil || !second.isInDomainOf(first.Candidate)) {
-		s.standbyAt = 0
+		s.standbyAt, s.diversityDialCount = 0, 0
 		return nil
 	}
 	s.incompleteAt = now
@@ -119,7 +123,7 @@ func (s *Selector) planStandby(now timeline.Instant, first, second *Parent) *Can
 		// Only another parent can show whether the primary is cut off.
 		delay = min(delay, dialInterval)
 	} else if isWorking {
-		delay *= diversityDelayFactor
+		delay *= time.Duration(1 + s.diversityDialCount)
 	}
 	if s.findBestDial(now) != nil {
 		s.standbyAt = 0
@@ -134,6 +138,8 @@ func (s *Selector) planStandby(now timeline.Instant, first, second *Parent) *Can
 	candidate := s.findUndialed(func(c *Candidate) bool { return c.Tier == TierTree && (!isWorking || !c.isInDomainOf(first.Candidate)) })
 	if candidate == nil {
 		s.standbyAt = 0
+	} else if isWorking {
+		s.diversityDialCount = min(s.diversityDialCount+1, maxDiversityDelayFactor-1)
 	}
 	return candidate
 }

@@ -35,8 +35,8 @@ const (
 	maxHandshakeCount = 2
 	// handshakeTimeout bounds the wait for a node that answers a dial, because a browser does not report that it has stopped.
 	handshakeTimeout = 6 * time.Second
-	// diversityDelayFactor multiplies Config.StandbyDelay while the standby works, but shares the primary's domain.
-	diversityDelayFactor = 5
+	// While the standby shares the primary's domain, Config.StandbyDelay grows with each failed dial, up to maxDiversityDelayFactor times.
+	maxDiversityDelayFactor = 5
 
 	overloadCost = 1 << 8
 )

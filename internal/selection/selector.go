@@ -154,6 +154,9 @@ func (s *Selector) GetTrial() *Parent {
 	return nil
 }
 
+// IsPrimaryLate reports whether the primary's heartbeats are overdue.
+func (s *Selector) IsPrimaryLate() bool { return s.isPrimaryLate }
+
 // IsPrimaryFailing reports whether frames may be missing from the primary.
 func (s *Selector) IsPrimaryFailing() bool {
 	return s.isPrimaryLate || s.primary != nil && s.primary.defects >= isStale

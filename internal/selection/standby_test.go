@@ -36,3 +36,29 @@ func TestFormerSpeakerWaitsAtAFullRelayOnceTheCoresStopServing(t *testing.T) {
 		t.Errorf("the primary is %d, expected a full relay", n.GetPrimary().Address.Node)
 	}
 }
+
+func TestStandbyInThePrimarysDomainIsSoonReplaced(t *testing.T) {
+	n := newViewer(t, 3)
+	n.nodes[2].isDead = true
+	for !n.nodes[3].observation.IsOpen {
+		n.runFor(stepDuration)
+	}
+	n.nodes[2].isDead = false
+	if n.runFor(3500 * time.Millisecond); !n.nodes[2].isDialed || !n.nodes[2].observation.IsOpen || n.nodes[3].isDialed {
+		t.Error("3.5s after its recovery, relay 2 of the other domain has not replaced relay 3 as the standby")
+	}
+}
+
+func TestLossyViewerKeepsASilentStandbyBesideOneInThePrimarysDomain(t *testing.T) {
+	n := newViewer(t, 3)
+	n.policy.LossRate, n.nodes[2].isDead = 0.4, true
+	for !n.nodes[3].observation.IsOpen {
+		n.runFor(stepDuration)
+	}
+	n.runFor(200 * time.Millisecond)
+	n.nodes[1].isDead, n.nodes[2].isDead, n.nodes[3].isDead = true, false, true
+	n.runFor(700 * time.Millisecond)
+	if n.expectPrimary(2); n.nodes[2].dialCount != 1 {
+		t.Errorf("relay 2 was dialed %d times, expected its first connection to take over", n.nodes[2].dialCount)
+	}
+}

@@ -44,6 +44,13 @@ const spareCopyShare = 0.4
 // backupShare bounds the events and the speakers' audio from a parent beside the primary, which may be filling the link.
 const backupShare = 0.25
 
+// Speech precedes newer frames from expiringSpeechAge on, and so do its copies below expiringSpeechRank (see getRank).
+const expiringSpeechAge, expiringSpeechRank = 450 * time.Millisecond, 3.5
+
+// A lossy audience link repeats its oldest request or answer in every flush, if that has at most maxEagerSize bytes and
+// under maxEagerCount copies in flight.
+const maxEagerSize, maxEagerCount = 128, 16
+
 // datagramOverhead is the IP bytes of a datagram without chunks.
 const datagramOverhead = wire.HeaderSize + congestion.PacketOverhead
 
@@ -123,6 +130,9 @@ func (c *scheduler) selectBatch() {
 		return
 	}
 	if s.Path.IsDraining(c.now) && !s.Policy.IsProvisioned {
+		c.selectCopies(func(candidate copyCandidate, _ int) bool {
+			return candidate.queueID == MessageQueue && s.isEagerMessage(candidate.index)
+		})
 		c.selectMissing(EventQueue, stageAudioAllowance)
 		c.selectMissing(StageAudioQueue, stageAudioAllowance)
 		return
@@ -130,7 +140,9 @@ func (c *scheduler) selectBatch() {
 	c.selectCopies(c.admitReservedCopy)
 	c.selectReserved(EventQueue, &s.eventReservation, eventShare)
 	c.selectReserved(CatchUpQueue, &s.eventReservation, eventShare)
+	c.selectExpiringSpeech()
 	c.selectMissing(StageAudioQueue, stageAudioAllowance)
+	c.selectOverdueVideo()
 	c.selectCopies(c.admitExpiringCopy)
 	c.selectMissing(EventQueue, stageAudioAllowance)
 	if !s.isPeerAbsent(c.now) {
@@ -149,6 +161,24 @@ func (c *scheduler) selectBatch() {
 	c.selectMissing(BulkQueue, 0)
 	s.Path.IsLimitingChunks = c.findMissing(StageAudioQueue) || c.findMissing(EventQueue) || c.findMissing(CatchUpQueue) ||
 		slices.ContainsFunc(s.host.candidates, func(candidate copyCandidate) bool { return !candidate.isSpare })
+}
+
+// selectExpiringSpeech puts the oldest speech of a full audience link ahead of the rest of its backlog, which is in order of arrival
+// and has time to spare.
+func (c *scheduler) selectExpiringSpeech() {
+	s := c.session
+	if !c.isLossy || !s.Path.IsLimitingChunks || s.Policy.IsUrgent {
+		return
+	}
+	queue := &s.queues[StageAudioQueue]
+	for index := queue.scanFrom; index != queue.items.End() && c.hasBudget(stageAudioAllowance); index++ {
+		if item := queue.items.At(index); item.chunk != nil && item.inFlightCount == 0 && c.now.Sub(item.origin) > expiringSpeechAge {
+			c.selectItem(StageAudioQueue, index, 1)
+		}
+	}
+	c.selectCopies(func(candidate copyCandidate, size int) bool {
+		return candidate.rank < expiringSpeechRank && c.admitExpiringCopy(candidate, size)
+	})
 }
 
 // selectBackupBatch gives the teacher's audio its copies, and everything else backupShare of the link.
@@ -182,8 +212,18 @@ func (c *scheduler) admitReservedCopy(candidate copyCandidate, size int) bool {
 		return candidate.index == items.Start() && items.Front().inFlightCount == 1 &&
 			c.takeReserved(&s.eventReservation, eventShare, size)
 	default:
-		return candidate.queueID == MessageQueue && c.hasBudget(reservedAllowance)
+		return candidate.queueID == MessageQueue && (c.hasBudget(reservedAllowance) || s.isEagerMessage(candidate.index))
 	}
+}
+
+// isEagerMessage reports whether the message at index is repeated whatever the budget and the measured loss. A viewer's uplink has too
+// few packets for a good measurement, and a request or an answer costs less than one audio frame.
+func (s *Session) isEagerMessage(index uint32) bool {
+	items := &s.queues[MessageQueue].items
+	item := items.At(index)
+	kind := wire.ChunkKind(item.chunk[0])
+	return index == items.Start() && (kind == wire.ChunkRequest || kind == wire.ChunkAnswer) && len(item.chunk) <= maxEagerSize &&
+		item.inFlightCount < maxEagerCount && s.IsLossy() && !s.Policy.IsUrgent && !s.IsOverfilled()
 }
 
 // getTeacherCopyShare halves the share on stage, down to minTeacherCopyRate. A late frame there only stalls the voice.
@@ -278,7 +318,8 @@ func (s *Session) findCopies(rule *repairRule, queueID QueueID) {
 			continue
 		}
 		headCount--
-		isRequired := rule.needsCopy(&item.copyState, rule.required[queueID])
+		isRequired := rule.needsCopy(&item.copyState, rule.required[queueID]) ||
+			queueID == MessageQueue && s.isEagerMessage(index) && rule.now.Sub(item.sentAt) >= lossyStageTick
 		if isRequired || rule.needsCopy(&item.copyState, fullRedundancies[queueID]) {
 			s.host.insertCandidate(copyCandidate{index, rule.getRank(&item.copyState), queueID, !isRequired})
 		} else if headCount >= 0 && rule.needsHeadCopy(&item.copyState) {

@@ -55,6 +55,7 @@ type Demand struct {
 	Active, TeacherOnly, IsBackup bool
 	Video                         wire.VideoSet
 	Delay                         time.Duration
+	SilentParent                  link.NodeID
 	// IsPrimary marks the source whose measurements of the link are passed on to new sources.
 	IsPrimary bool
 }
@@ -340,14 +341,15 @@ func (s *Source) getIdlePingInterval() time.Duration {
 
 func (s *Source) updateSubscription(now timeline.Instant) {
 	sent := &s.subscription
-	if (Demand{sent.Active, sent.TeacherOnly, sent.IsBackup, sent.Video, sent.Delay, s.demand.IsPrimary}) == s.demand && !s.isBehind {
+	sentDemand := Demand{sent.Active, sent.TeacherOnly, sent.IsBackup, sent.Video, sent.Delay, sent.SilentParent, s.demand.IsPrimary}
+	if sentDemand == s.demand && !s.isBehind {
 		return
 	}
 	lossRate := s.upstream.GetLossRate()
 	s.Session.AssumeLoss(lossRate)
 	next := wire.Subscription{
 		Version: sent.Version + 1, Active: s.demand.Active, TeacherOnly: s.demand.TeacherOnly, IsBackup: s.demand.IsBackup,
-		Video: s.demand.Video, Delay: s.demand.Delay,
+		Video: s.demand.Video, Delay: s.demand.Delay, SilentParent: s.demand.SilentParent,
 		LossPercent: uint8(100 * lossRate), CapacityKbps: s.upstream.report.CapacityKbps, EssentialKbps: s.upstream.report.EssentialKbps,
 		MinRoundTrip: s.Session.Path.GetMinRoundTripTime(), MinDownlinkDelay: s.Session.Path.GetMinBackwardDelay(),
 		From: s.upstream.Merger.GetPosition(s.upstream.owner.GetOldestNeeded(now)),

@@ -253,7 +253,9 @@ func (u *Upstream) handleChunk(now timeline.Instant, source *Source, chunk *wire
 func (u *Upstream) handleReport(now timeline.Instant, source *Source, report *wire.Report) {
 	source.parentState, source.hasReport = report.ParentState, true
 	u.followClock(now, source, report.ClockOffset)
-	if source.demand.Active && source.demand.IsPrimary {
+	// Until a new primary has the subscription, it reports an idle session's default, which must not replace a higher measurement.
+	isActivating := now.Sub(source.activeSince) < MaxAudioAge && source.Session.GetQueueLength(MessageQueue) > 0
+	if source.demand.Active && source.demand.IsPrimary && (!isActivating || report.CapacityKbps >= u.report.CapacityKbps) {
 		u.report = *report
 		if source.downlink.queueDelay > maxQueueDelay {
 			// The report is as old as the queue, and another parent would fill that again.

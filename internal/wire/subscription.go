@@ -7,6 +7,7 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/codec"
+	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
@@ -72,6 +73,8 @@ type Subscription struct {
 	TeacherOnly bool
 	// IsBackup marks a subscription beside the one that carries the media. It does not move the teacher.
 	IsBackup bool
+	// SilentParent is the primary whose heartbeats a backup's subscriber misses, or 0.
+	SilentParent link.NodeID
 	// Video holds the acceptable tracks. A node receives all of them, a person one layer per slot.
 	Video VideoSet
 	// Delay is the subscriber's playout delay, which sets the deadlines of repairs.
@@ -95,12 +98,13 @@ const (
 	teacherOnlyFlag
 	backupFlag
 	heldAudioFlag
+	silentParentFlag
 )
 
 // AppendSubscription appends a ChunkSubscription.
 func AppendSubscription(dst []byte, s *Subscription) []byte {
 	dst = codec.AppendUint(append(dst, byte(ChunkSubscription)), s.Version)
-	dst = codec.AppendUint(append(dst, packFlags(s.Active, s.TeacherOnly, s.IsBackup, len(s.From.Held) > 0)), s.Video)
+	dst = codec.AppendUint(append(dst, packFlags(s.Active, s.TeacherOnly, s.IsBackup, len(s.From.Held) > 0, s.SilentParent != 0)), s.Video)
 	dst = append(appendMilliseconds(dst, s.Delay), s.LossPercent)
 	dst = codec.AppendUint(codec.AppendUint(dst, s.CapacityKbps), s.EssentialKbps)
 	dst = appendOffset(appendMilliseconds(dst, s.MinRoundTrip), s.MinDownlinkDelay)
@@ -117,11 +121,14 @@ func AppendSubscription(dst []byte, s *Subscription) []byte {
 	for _, held := range s.From.Held {
 		dst = codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, held.Slot), held.Largest), held.Mask)
 	}
+	if s.SilentParent != 0 {
+		dst = codec.AppendUint(dst, s.SilentParent)
+	}
 	return dst
 }
 
 func readSubscription(r *codec.Reader) Subscription {
-	version, flags := uint32(r.ReadUint(math.MaxUint32)), r.ReadUint(activeFlag|teacherOnlyFlag|backupFlag|heldAudioFlag)
+	version, flags := uint32(r.ReadUint(math.MaxUint32)), r.ReadUint(activeFlag|teacherOnlyFlag|backupFlag|heldAudioFlag|silentParentFlag)
 	subscription := Subscription{
 		Version:          version,
 		Active:           flags&activeFlag != 0,
@@ -151,6 +158,9 @@ func readSubscription(r *codec.Reader) Subscription {
 				Mask: r.ReadUint(math.MaxUint64),
 			})
 		}
+	}
+	if flags&silentParentFlag != 0 {
+		subscription.SilentParent = link.NodeID(r.ReadUint(math.MaxUint16))
 	}
 	return subscription
 }

@@ -54,7 +54,7 @@ var (
 		}},
 		{Kind: ChunkSubscription, Subscription: Subscription{
 			Version: math.MaxUint32, Active: true, TeacherOnly: true, Video: AllVideo, Delay: time.Second, LossPercent: 100,
-			CapacityKbps: 5, EssentialKbps: 6, MinRoundTrip: time.Second, MinDownlinkDelay: -time.Hour,
+			CapacityKbps: 5, EssentialKbps: 6, SilentParent: math.MaxUint16, MinRoundTrip: time.Second, MinDownlinkDelay: -time.Hour,
 			From: Position{Audio: 1, NextEvent: 2, Decoding: 3, Video: 4},
 		}},
 		{

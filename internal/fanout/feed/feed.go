@@ -150,6 +150,11 @@ func (f *Feed) Subscribe(now timeline.Instant, subscription *wire.Subscription) 
 	f.isActive, f.isTeacherOnly, f.allowed = subscription.Active, subscription.TeacherOnly, allowed
 }
 
+// SkipAudioBefore omits the frames that were captured before capture, and are not queued yet.
+func (f *Feed) SkipAudioBefore(capture timeline.ClassTime) {
+	f.teacherAudio.from, f.stageAudio.from = max(f.teacherAudio.from, capture), max(f.stageAudio.from, capture)
+}
+
 // cancelQueued leaves the link to the viewer's next parent. The viewer's position says where its events resume.
 func (f *Feed) cancelQueued() {
 	f.session.CancelAudio()

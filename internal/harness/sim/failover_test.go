@@ -68,3 +68,8 @@ func TestRandomNodeFaults(t *testing.T) {
 		}
 	}
 }
+
+func TestNarrowLinksHearTheSpeakersThroughTheirRelaysDeath(t *testing.T) {
+	t.Parallel()
+	expectSuitePasses(t, loadPlan(t, "testdata/narrow-links-lose-their-relay.yaml").Scenario, missesLimit)
+}
