@@ -148,8 +148,11 @@ func (r *Recorder) dropIdleTracks() {
 		if t.isExpected || t.hasOutput && t.outputCapture >= r.evaluatedUntil.Add(-evaluationLag) {
 			return false
 		}
-		if t.isVideo && t.played.AsTeacher {
-			r.idleReferences = map[synth.Origin][synth.MaxLayerCount]uint32{t.origin: t.references}
+		if t.isVideo && t.hasOutput {
+			if r.idleReferences == nil {
+				r.idleReferences = map[synth.Origin][synth.MaxLayerCount]uint32{}
+			}
+			r.idleReferences[t.origin] = t.references
 		}
 		clear(r.recentTracks[:])
 		r.endFreeze(t, t.video.pendingDuration)

@@ -64,7 +64,7 @@ type Recorder struct {
 	tracks         []*track
 	// recentTracks caches the element of tracks that each slot last put out, audio then video.
 	recentTracks [class.SlotCount][2]*track
-	// idleReferences are those of the teacher's last dropped track, which another parent's cache can continue much later.
+	// idleReferences are those of the dropped video tracks, which another parent's cache can continue much later.
 	idleReferences map[synth.Origin][synth.MaxLayerCount]uint32
 	// clockOffset is the class time minus the true time in the last frame played, if hasClockOffset.
 	clockOffset    timeline.ClassTime
