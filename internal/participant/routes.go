@@ -26,6 +26,8 @@ const (
 	minBatchTimeout = 160 * time.Millisecond
 	// lossyLongTickMaxAge just exceeds three of a lossy link's long ticks.
 	lossyLongTickMaxAge = 250 * time.Millisecond
+	// maxRequestSilence exceeds a lossy link's long tick by its jitter.
+	maxRequestSilence = 110 * time.Millisecond
 	// slowLateAge applies where a mistaken trial would make the primary later still: on a narrow link, and
 	// between overloaded relays, whose ticks are longer than relayMaxAge.
 	slowLateAge = 600 * time.Millisecond
@@ -296,6 +298,18 @@ func (r *routes) hasRoomForTwoCores() bool {
 	return r.isOnCore() && (capacity >= lossyHotStandbyCapacity || capacity >= hotStandbyCapacity && !r.isLossy())
 }
 
+// chooseRequestSource moves a lossy viewer's requests before its primary counts as late, because a repeated request costs little.
+func (r *routes) chooseRequestSource(now timeline.Instant) *stream.Source {
+	if session := r.getSession(); session != nil && session.GetSilence(now) > maxRequestSilence && session.IsLossy() && !r.isOnCore() &&
+		!r.current.GetState().IsOverloaded && !r.selector.IsLinkCongested() {
+		standby := stream.GetSource(r.selector.GetLiveChallenger())
+		if standby != nil && !r.isCore(standby) && standby.GetHeartbeat().HasQuorum && standby.GetState() == (wire.ParentState{}) {
+			return standby
+		}
+	}
+	return stream.GetSource(r.selector.GetRequestParent())
+}
+
 // updateRequestSource leaves the pending requests with a previous source that works, because it still answers them.
 func (r *routes) updateRequestSource(now timeline.Instant, hasFailedOver bool) (repeatsRequests bool) {
 	previous, previousSession := r.requestSource, r.requestSession
@@ -307,7 +321,7 @@ func (r *routes) updateRequestSource(now timeline.Instant, hasFailedOver bool) (
 		return previousSession != nil && previousSession != r.requestSession
 	}
 	if r.current != nil || r.selector.IsPrimaryFull() {
-		r.requestSource = stream.GetSource(r.selector.GetRequestParent())
+		r.requestSource = r.chooseRequestSource(now)
 		r.requestSession = r.requestSource.Session
 	}
 	if previous == nil || previous == r.requestSource {

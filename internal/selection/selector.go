@@ -198,10 +198,18 @@ func (s *Selector) FindBestInTier(tier Tier, excluded *Parent) *Parent {
 	return s.findBest(func(p *Parent) bool { return p.Tier == tier && p != excluded })
 }
 
+// GetLiveChallenger returns the best parent beside the primary, or nil if that is down.
+func (s *Selector) GetLiveChallenger() *Parent {
+	if s.challenger == nil || s.challenger.defects >= isDown {
+		return nil
+	}
+	return s.challenger
+}
+
 // GetRequestParent returns the parent that takes requests, or nil. Any parent can, so they wait for no failover.
 func (s *Selector) GetRequestParent() *Parent {
-	if s.isPrimaryLate && s.challenger != nil && s.challenger.defects < isDown {
-		return s.challenger
+	if live := s.GetLiveChallenger(); s.isPrimaryLate && live != nil {
+		return live
 	}
 	if s.lacksQuorumSince == 0 {
 		return s.primary

@@ -28,7 +28,28 @@ func drawCrossing(random *rand.Rand, lossRate, openTime float64) float64 {
 	return elapsed
 }
 
+// printLateHands prints the share of the taps, in the second after a relay's death, that take over 500 ms on bad links with 80 ms for floor
+// control. A client sends to its standby after silence. Taps that are late anyway count as excused.
+func printLateHands(random *rand.Rand, silence float64) {
+	const tapCount = 1_000_000
+	lateCount := 0
+	for index := range tapCount {
+		lossRate, oneWay := 0.25+0.15*random.Float64(), 20+60*random.Float64()
+		duration := 2*oneWay + 80
+		if index%2 == 0 {
+			duration += drawCrossing(random, lossRate, 0) + drawCrossing(random, lossRate, 0)
+		}
+		if wait := oneWay + silence - 1000*random.Float64(); duration <= 500 && duration+wait > 500 {
+			lateCount++
+		}
+	}
+	fmt.Printf("standby after %3.0f ms of silence: %.1f%% of hands are late\n", silence, 100*float64(lateCount)/tapCount)
+}
+
 func main() {
+	for _, silence := range []float64{tick, 2 * tick, 200} {
+		printLateHands(rand.New(rand.NewPCG(2, 2)), silence)
+	}
 	random := rand.New(rand.NewPCG(1, 1))
 	// The targets let a packet cross in the third open slot of 20 ms, which is after 40 ms.
 	for _, openTime := range []float64{0, 40} {
