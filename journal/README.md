@@ -113,6 +113,7 @@ Bugs:
 - [A teacher's acknowledged strokes appeared on no board during a partition](events-at-a-third-core.md)
 - [K51: viewers with a live path heard no teacher](k51-silence.md)
 - [K54: a viewer who lost both relays missed a speaker's whole turn](k54-search-behind-cores.md)
+- [Failover on lossy links](failover-on-lossy-links.md)
 
 ## Stamping
 

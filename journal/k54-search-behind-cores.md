@@ -1,6 +1,6 @@
 # K54: a viewer who lost both relays missed a speaker's whole turn
 
-**Found by** `node-faults.yaml` with 27 viewers and seed 8049.
+**Found by** `node-faults.yaml` with 27 viewers and seed 8049. [Failover on lossy links](failover-on-lossy-links.md) continues this entry.
 
 **Cause.** The viewer was near the head of the queue of hands, and so was connecting to the cores. The search for a relay waited for their
 handshakes. An open core then counted as a usable challenger, although it serves no audience. The first relay was dialed 1.3 s after the
