@@ -66,7 +66,7 @@ was replaced only after 7 to 22 s. That delay now starts at 1.5 to 4.5 s and gro
 A tick of 20 ms for answers gained nothing. Holding video for 350 ms cut a further fifth, but raised the frozen time from 2.2 to 3.3%. In the late taps, the link's own bursts take 295 ms and floor control 99.
 So the simulated row has a margin of about 25 ms, which a late generator or a busy floor leader can use up.
 
-At a relay's death, a lossy viewer now repeats its requests at the standby after 110 ms of silence. In `relay-death-in-storm.yaml` (16 seeds, 1,205 taps), 26 are late instead of 57.
+At a relay's death, a lossy viewer now repeats its requests at the standby after 110 ms of silence. In `relay-death-in-storm.yaml` (16 seeds, 1,205 taps), 24 are late instead of 57.
 A bad link then sends each hand 1.28 times instead of 1.17. `experiments/failover-bound` gives an ideal client 1.2% late taps in the second after the death if it waits 200 ms, and 0.2% at 80 ms.
 So K56 is within physical reach, but only with a shorter tick or with every request sent twice.
 

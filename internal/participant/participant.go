@@ -176,6 +176,7 @@ func (p *Participant) advanceNetwork(now timeline.Instant, goal playout.Goal) ti
 	}
 	p.routes.expectsCores = p.hand.isNearHead()
 	p.routes.hasUnansweredRequests = p.outbox.GetDeadline() != timeline.Never
+	p.routes.hasDueRequest = now >= p.outbox.GetDeadline()
 	if p.routes.update(now, p.needsCores(), video, p.getDeadline(goal)) {
 		p.outbox.RepeatAll(now)
 	}

@@ -63,6 +63,8 @@ type routes struct {
 	// current is the primary's source once any has delivered, and requestSource takes the requests.
 	current, requestSource *stream.Source
 	requestSession         *stream.Session
+	// hasDueRequest is set by the owner while a request waits for its transmission.
+	hasDueRequest bool
 	// formerRequestSource may still answer until formerRequestsUntil, by when its requests have been repeated.
 	formerRequestSource   *stream.Source
 	formerRequestsUntil   timeline.Instant
@@ -299,9 +301,10 @@ func (r *routes) hasRoomForTwoCores() bool {
 }
 
 // chooseRequestSource moves a lossy viewer's requests before its primary counts as late, because a repeated request costs little.
+// A new request still goes to the primary first, which is most likely alive, and nearer.
 func (r *routes) chooseRequestSource(now timeline.Instant) *stream.Source {
 	if session := r.getSession(); session != nil && session.GetSilence(now) > maxRequestSilence && session.IsLossy() && !r.isOnCore() &&
-		!r.current.GetState().IsOverloaded && !r.selector.IsLinkCongested() {
+		r.hasUnansweredRequests && !r.hasDueRequest && !r.current.GetState().IsOverloaded && !r.selector.IsLinkCongested() {
 		standby := stream.GetSource(r.selector.GetLiveChallenger())
 		if standby != nil && !r.isCore(standby) && standby.GetHeartbeat().HasQuorum && standby.GetState() == (wire.ParentState{}) {
 			return standby
