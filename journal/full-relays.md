@@ -53,3 +53,30 @@ Each row is one run on a busy machine, and adds to the one before.
 
 The first run's handshakes were slowed somewhat more than the others'. In the second, peaks of the idle share raised the served viewers from 246 to 397. In the third they stayed under 270.
 Counting every poll after a missed deadline as busy failed: handshakes then used up their own allowance, and a third of the joiners waited for over 10 s.
+
+## A collapse that fed itself
+
+`overload.yaml` collapsed on one of two machines. To reproduce that, a spinning process took a third of each relay's CPU from 25 s on. These are one relay's
+control periods in such a run of `3e67f017`, measured at full size with seed 37111. Without the spinning process, the same seed passed with 3% of idle time.
+
+| Second | Lag | Idle | Connections | Served | Waiting |
+|---|---|---|---|---|---|
+| 26 | 76 ms | 7% | 7,645 | 3,549 | 1,156 |
+| 27 | 352 ms | 4% | 8,025 | **4,133** | 1,825 |
+| 29 | 1,136 ms | 6% | 8,267 | 2,514 | 4,141 |
+| 31 | 985 ms | 5% | 8,318 | 110 | 5,322 |
+| 40 | 492 ms | 5% | 8,182 | **16** | 5,218 |
+| 50 | 2 ms | 35% | 7,778 | 13 | 4,954 |
+
+Admitted viewers on clean links got 38% of the audio, and the other class 64%. Five rules were wrong:
+
+| Rule | Effect | Now |
+|---|---|---|
+| Any service, even a trial, reserved a slot | When both relays were late, their viewers tried each other's. A full relay took 600 more in a second | Only service as a primary reserves |
+| An idle connection's visit counted toward the 128 between two reads of up to 1,024 datagrams | With a full socket, answers to 8,000 connections made 16 viewers 500 ms late, so suspending viewers never lowered the lag | Only active subscribers count |
+| A period without a viewer's visit cleared `IsOverloaded` | Overdue clients then pinged ten times a second | It is set while anyone waits |
+| A viewer reported each 4% of change in its playout delay | Lag changes all delays at once. Simulated, 76 viewers sent 222 subscriptions a second, and each caused a send | 20% at an overloaded relay |
+| Admission kept 20% of idle time | The connections and handshakes of later arrivals took 17 points of that | 30% |
+
+The five were not measured separately. Not built: calling a worker full as soon as its viewers fall to the lowest layer. That would keep a reserve from the start,
+but every join near that load would take all video from every class.
