@@ -66,6 +66,9 @@ const (
 	deferringHandshakeWait = 250 * time.Millisecond
 	sheddingHandshakeWait  = time.Second
 	handshakePressureStep  = 4
+	// After a crowd has waited for handshakes on CPUs that other threads fill, each class starts 20 videos a second for saturationHold.
+	// The worker's own lag would show the cost of more only once all of those threads are late.
+	crowdVideoStartCost = videoStartBurst
 )
 
 // videoLevels is the order in which video is shed: students, the teacher's layers from the top, the discardable frames, and the rest.
@@ -111,6 +114,8 @@ type overloadController struct {
 	hasDeferredStart bool
 	saturatedUntil   timeline.Instant
 	isDense          bool
+	// crowdedUntil ends the use of crowdVideoStartCost.
+	crowdedUntil timeline.Instant
 	// wakeDelayShare is the moving average of the share of the time that the worker waited for a CPU after a sleep.
 	wakeDelayShare float64
 	// The lag shows the effect of the last increase of pressure at settledAt.
@@ -168,6 +173,9 @@ func (s *Server) serveViewer(now timeline.Instant, lag time.Duration, subscriber
 func (g *overloadController) admitVideoStart(now timeline.Instant, lag time.Duration, load *channelLoad) bool {
 	if g.load.HandshakeWait >= deferringHandshakeWait {
 		return false
+	}
+	if now < g.crowdedUntil {
+		return load.videoStarts.Take(now, crowdVideoStartCost, 3*crowdVideoStartCost)
 	}
 	if lag < admissionLag {
 		return load.videoStarts.Take(now, videoStartCost, videoStartBurst)
@@ -234,6 +242,9 @@ func (g *overloadController) getPressureStep(now timeline.Instant, egressLimit c
 // updateSaturation ends a period, of which the worker waited for a CPU for wakeDelayShare.
 func (g *overloadController) updateSaturation(now timeline.Instant, wakeDelayShare float64) {
 	g.wakeDelayShare += wakeDelayWeight * (min(wakeDelayShare, maxWakeDelayShare) - g.wakeDelayShare)
+	if g.load.IsContended && (g.load.HandshakeWait >= deferringHandshakeWait || now < g.crowdedUntil && g.hasDeferredStart) {
+		g.crowdedUntil = now.Add(saturationHold)
+	}
 	isLagging := len(g.channels) > 0 && g.previousMinLag != math.MaxInt64 && min(g.minLag, g.previousMinLag) >= relaxedLag
 	if isLagging || g.wakeDelayShare >= saturatedWakeDelayShare || g.maxPressure > 0 && now < g.saturatedUntil {
 		g.saturatedUntil = now.Add(saturationHold)

@@ -150,6 +150,8 @@ func SetStandbyDials(network Network, isStandby bool) {
 
 // Load is what a Network has measured about the goroutine that runs its Machine.
 type Load struct {
+	// IsContended is set while other threads use the time in which the loop is idle.
+	IsContended bool
 	// IdleShare is the recent share of the time, from 0 to 1, in which the goroutine waited.
 	IdleShare float64
 	// HandshakeWait is the time that a student without media is expected to wait for a handshake.

@@ -19,8 +19,12 @@ func (e *Endpoint) GetLoad() link.Load {
 	backlog := &e.loop.backlog
 	return link.Load{
 		IdleShare: backlog.GetIdleShare(), HandshakeWait: backlog.GetWait(admission.PriorityMedia),
-		WakeDelay: time.Duration(e.loop.poller.GetStats().WakeDelayMicroseconds) * time.Microsecond,
+		WakeDelay: e.loop.getWakeDelay(), IsContended: backlog.IsContended(),
 	}
+}
+
+func (l *Loop) getWakeDelay() time.Duration {
+	return time.Duration(l.poller.GetStats().WakeDelayMicroseconds) * time.Microsecond
 }
 
 // refuseIfBacklogged reports whether the backlog has no room for the authenticated request in l.stunInbound, and if so tells
@@ -81,6 +85,7 @@ func (l *Loop) advanceBacklog() {
 			l.computingCount++
 		}
 	}
+	l.backlog.RecordWakeDelay(l.now, l.getWakeDelay())
 	l.backlog.RecordBusyTime(l.now, time.Duration(l.counters.busyMicroseconds.Load())*time.Microsecond)
 	l.backlog.Advance(l.now, l.getHandshakeRoom(), l.startQueuedHandshake)
 }

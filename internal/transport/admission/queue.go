@@ -38,6 +38,12 @@ const (
 	minMediaShare = 0.1
 	// Standbys get standbyIdleShare of the idle time, and at least minStandbyShare of all time.
 	standbyIdleShare, minStandbyShare = 0.5, 0.02
+	// A loop that waits for a CPU for contendedDelayShare of the time has no idle time to spend, because other threads use it.
+	// That holds for contentionHold longer, in which the handshakes that have started compute their second flights.
+	contendedDelayShare = 0.08
+	contentionHold      = 500 * time.Millisecond
+	// It then counts its busy time, divided by contendedBusyDivisor, as spare.
+	contendedBusyDivisor = 3
 	// maxCredit bounds the computation that starts at once after a quiet period.
 	maxCredit = 2 * TickInterval
 	// idleTimeConstant spans the tick at which a relay serves its viewers.
@@ -86,6 +92,10 @@ type Queue[Session any] struct {
 	idleShare float64
 	busyTime  time.Duration
 	updatedAt timeline.Instant
+	// delayShare is the recent share of the time in which the loop waited for a CPU. It had waited for wakeDelay at updatedAt.
+	delayShare     float64
+	wakeDelay      time.Duration
+	contendedUntil timeline.Instant
 }
 
 // NewQueue returns the queue of an idle loop, which assumes initialCost for a handshake until AddCostSample corrects it.
@@ -102,6 +112,20 @@ func (q *Queue[Session]) AddCostSample(cost time.Duration) {
 		q.cost -= step
 	}
 }
+
+// RecordWakeDelay precedes RecordBusyTime. wakeDelay is the total for which the loop has waited for a CPU after its sleeps.
+func (q *Queue[Session]) RecordWakeDelay(now timeline.Instant, wakeDelay time.Duration) {
+	elapsed := max(now.Sub(q.updatedAt), TickInterval)
+	// The limit keeps one stall below contendedDelayShare.
+	share := min(float64(wakeDelay-q.wakeDelay)/float64(elapsed), 3*contendedDelayShare)
+	q.delayShare += (share - q.delayShare) * min(float64(elapsed)/float64(idleTimeConstant), 0.25)
+	if q.wakeDelay = wakeDelay; q.delayShare >= contendedDelayShare {
+		q.contendedUntil = now.Add(contentionHold)
+	}
+}
+
+// IsContended reports whether other threads use the time in which the loop is idle.
+func (q *Queue[Session]) IsContended() bool { return q.updatedAt < q.contendedUntil }
 
 // RecordBusyTime credits the time since its last call. busyTime is the total for which the loop has not waited.
 func (q *Queue[Session]) RecordBusyTime(now timeline.Instant, busyTime time.Duration) {
@@ -120,10 +144,15 @@ func (q *Queue[Session]) RecordBusyTime(now timeline.Instant, busyTime time.Dura
 
 // getShare returns the share of the time that handshakes of priority, together with those before them, may take.
 func (q *Queue[Session]) getShare(priority Priority) float64 {
-	if priority == PriorityMedia {
-		return min(max(mediaIdleFactor*q.idleShare, minMediaShare), 1)
+	spareShare := q.idleShare
+	if q.IsContended() {
+		// Loops that share full CPUs can each claim only a part of them, which their own work indicates.
+		spareShare = min(spareShare, (1-q.idleShare)/contendedBusyDivisor)
 	}
-	return max(standbyIdleShare*q.idleShare, minStandbyShare)
+	if priority == PriorityMedia {
+		return min(max(mediaIdleFactor*spareShare, minMediaShare), 1)
+	}
+	return max(standbyIdleShare*spareShare, minStandbyShare)
 }
 
 // GetIdleShare returns the recent share of the time, from 0 to 1, in which the loop waited.
