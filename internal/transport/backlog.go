@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"math/rand/v2"
+	"runtime"
 	"time"
 
 	"github.com/pion/stun/v4"
@@ -85,7 +86,10 @@ func (l *Loop) advanceBacklog() {
 			l.computingCount++
 		}
 	}
-	l.backlog.RecordWakeDelay(l.now, l.getWakeDelay())
+	// With fewer CPUs, a worker also waits for its own handshakes.
+	if l.server != nil && runtime.NumCPU() >= len(l.server.loops)+cap(l.cryptoSlots) {
+		l.backlog.RecordWakeDelay(l.now, l.getWakeDelay())
+	}
 	l.backlog.RecordBusyTime(l.now, time.Duration(l.counters.busyMicroseconds.Load())*time.Microsecond)
 	l.backlog.Advance(l.now, l.getHandshakeRoom(), l.startQueuedHandshake)
 }

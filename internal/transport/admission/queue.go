@@ -119,7 +119,8 @@ func (q *Queue[Session]) RecordWakeDelay(now timeline.Instant, wakeDelay time.Du
 	// The limit keeps one stall below contendedDelayShare.
 	share := min(float64(wakeDelay-q.wakeDelay)/float64(elapsed), 3*contendedDelayShare)
 	q.delayShare += (share - q.delayShare) * min(float64(elapsed)/float64(idleTimeConstant), 0.25)
-	if q.wakeDelay = wakeDelay; q.delayShare >= contendedDelayShare {
+	q.wakeDelay = wakeDelay
+	if q.delayShare >= contendedDelayShare {
 		q.contendedUntil = now.Add(contentionHold)
 	}
 }
