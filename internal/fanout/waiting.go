@@ -148,10 +148,16 @@ func (w *waitingList) serveOldest(load link.Load, resubscribe func(*Subscriber))
 	w.subscribers, w.allowance, w.slotCount = nil, 0, w.servedCount
 }
 
-// suspendNewest moves the newest viewers to the front of the list. A failover activates thousands of standbys before their
-// cost shows, and all would otherwise lose their audio.
+// suspendNewest moves the newest viewers of the largest classes to the front of the list. A failover activates thousands of
+// standbys before their cost shows, and all would otherwise lose their audio.
 func (w *waitingList) suspendNewest(subscribers []*Subscriber, lag time.Duration, resubscribe func(*Subscriber)) {
 	slices.SortFunc(subscribers, func(a, b *Subscriber) int { return cmp.Compare(a.service.number, b.service.number) })
+	ranks, classSizes := map[*Subscriber]int{}, map[*Channel]int{}
+	for _, subscriber := range subscribers[len(subscribers)-w.servedCount:] {
+		classSizes[subscriber.channel]++
+		ranks[subscriber] = classSizes[subscriber.channel]
+	}
+	slices.SortStableFunc(subscribers, func(a, b *Subscriber) int { return cmp.Compare(ranks[a], ranks[b]) })
 	newest := subscribers[len(subscribers)-int(time.Duration(w.servedCount)*lag/(lag+halvingLag)):]
 	for _, subscriber := range newest {
 		w.endService(&subscriber.service)

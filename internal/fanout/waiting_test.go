@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"slices"
 	"testing"
 
 	"zuhra.academy/classroom/internal/link"
@@ -66,5 +67,22 @@ func TestIdleSubscribersDoNotEndABatchOfVisits(t *testing.T) {
 	servedCount := 0
 	if w.serveDue(now, maxServedCount, func(*Subscriber) { servedCount++ }); servedCount != 3*maxServedCount {
 		t.Errorf("%d idle subscribers were served, expected %d", servedCount, 3*maxServedCount)
+	}
+}
+
+func TestSuspensionSparesASmallClassBesideALargeOne(t *testing.T) {
+	var w waitingList
+	var subscribers []*Subscriber
+	large, small := &Channel{}, &Channel{}
+	for _, channel := range []*Channel{large, large, large, large, large, large, small, small} {
+		subscriber := &Subscriber{channel: channel}
+		w.startService(subscriber)
+		subscribers = append(subscribers, subscriber)
+	}
+	w.suspendNewest(append(slices.Clone(subscribers), &Subscriber{channel: small}), halvingLag, func(*Subscriber) {})
+	for index, subscriber := range subscribers {
+		if expected := index >= 2 && subscriber.channel == large; subscriber.service.isWaiting != expected {
+			t.Errorf("isWaiting of subscriber %d is %t, expected %t", index, !expected, expected)
+		}
 	}
 }
