@@ -103,6 +103,8 @@ type Session struct {
 	acknowledger acknowledger
 	assembler    blockAssembler
 	pages        pageAssembler
+	// slides is set in a session with a parent.
+	slides *SlideReceiver
 	segments     segmentAssembler
 }
 
@@ -229,7 +231,7 @@ func (s *Session) handleChunk(now timeline.Instant, chunk *wire.Chunk, handler H
 		if !s.admitFragment(now, &chunk.Fragment) {
 			break
 		}
-		chunk.Body = s.pages.addFragment(&chunk.Fragment)
+		chunk.Body = s.addFragment(&chunk.Fragment)
 		if chunk.Body != nil {
 			handler.HandleChunk(now, chunk)
 		}

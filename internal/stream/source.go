@@ -382,6 +382,7 @@ func (s *Source) handleOpen(now timeline.Instant, conn link.ConnID) {
 		s.handleClose(now, s.conn)
 	}
 	session := NewSession(now, s.upstream.host, s.conn, s.policy)
+	session.slides = &s.upstream.Slides
 	s.Session, s.activeSince, s.upstream.host.upstreams[s.conn] = &session, now, s.upstream
 	// A core that has restarted alone sends no heartbeat, and so gets no subscription, until it has the class clock.
 	s.isBehind = s.upstream.LeadsClock && s.upstream.Clock.IsSet()

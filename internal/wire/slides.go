@@ -31,33 +31,60 @@ func (k *SlideKey) ApplyCipher(input []byte) []byte {
 	return primitive.ApplyCTR((*[primitive.KeySize]byte)(k), input)
 }
 
-// SlideSet is a set of slides: bit id%8 of byte id/8. The zero value is empty.
-type SlideSet []byte
+// Bitmap is a set of IDs: bit id%8 of byte id/8. The zero value is empty.
+type Bitmap[ID ~uint16 | ~int] []byte
+
+// SlideSet is a set of slides.
+type SlideSet = Bitmap[class.SlideID]
 
 // Contains reports whether id is in the set.
-func (s SlideSet) Contains(id class.SlideID) bool {
+func (s Bitmap[ID]) Contains(id ID) bool {
 	return int(id/8) < len(s) && s[id/8]&(1<<(id%8)) != 0
 }
 
 // Add adds id.
-func (s *SlideSet) Add(id class.SlideID) {
+func (s *Bitmap[ID]) Add(id ID) {
 	*s = append(*s, make([]byte, max(int(id/8)+1-len(*s), 0))...)
 	(*s)[id/8] |= 1 << (id % 8)
 }
 
+// MaxPartialSlideCount bounds SlideRequest.Partial, so that the largest request fits MaxBodySize.
+const MaxPartialSlideCount = 4
+
+// PartialSlide lists the indexes of the fragments that a child has of an incomplete image.
+type PartialSlide struct {
+	ID        class.SlideID
+	Fragments Bitmap[int]
+}
+
 // SlideRequest asks a parent, while IsActive is set, for the slides of the shown page and its neighbours,
-// except those in Present, and for the keys of those that are shown.
+// except those in Present and the fragments in Partial, and for the keys of those that are shown.
 // It replaces every request with a lower Version.
 type SlideRequest struct {
 	Version  uint32
 	IsActive bool
 	Present  SlideSet
+	Partial  []PartialSlide
+}
+
+// GetReceivedFragments returns the fragments of slide id that the request lists in Partial.
+func (r *SlideRequest) GetReceivedFragments(id class.SlideID) Bitmap[int] {
+	for _, slide := range r.Partial {
+		if slide.ID == id {
+			return slide.Fragments
+		}
+	}
+	return nil
 }
 
 // AppendSlideRequest appends a ChunkSlideRequest.
 func AppendSlideRequest(dst []byte, request *SlideRequest) []byte {
 	body := append(codec.AppendUint(nil, request.Version), packFlags(request.IsActive))
-	return AppendBody(dst, ChunkSlideRequest, codec.AppendBytes(body, request.Present))
+	body = codec.AppendBytes(body, request.Present)
+	for _, slide := range request.Partial {
+		body = codec.AppendBytes(codec.AppendUint(body, slide.ID), slide.Fragments)
+	}
+	return AppendBody(dst, ChunkSlideRequest, body)
 }
 
 // DecodeSlideRequest decodes the body of a ChunkSlideRequest. The result does not alias body.
@@ -67,6 +94,15 @@ func DecodeSlideRequest(body []byte) (SlideRequest, error) {
 		Version:  uint32(r.ReadUint(math.MaxUint32)),
 		IsActive: r.ReadUint(1) == 1,
 		Present:  slices.Clone(r.ReadBytes(class.MaxSlideCount/8 + 1)),
+	}
+	for r.Len() > 0 {
+		if len(request.Partial) == MaxPartialSlideCount {
+			return request, codec.ErrMalformed
+		}
+		request.Partial = append(request.Partial, PartialSlide{
+			ID:        class.SlideID(r.ReadUint(class.MaxSlideCount)),
+			Fragments: slices.Clone(r.ReadBytes(class.MaxSlideSize/MaxBodySize/8 + 1)),
+		})
 	}
 	return request, r.Err()
 }

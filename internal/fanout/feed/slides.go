@@ -251,8 +251,11 @@ func (f *Feed) queueSlide(now timeline.Instant, id class.SlideID, chunks [][]byt
 			window,
 		)
 	}
-	next := s.nextFragments[id]
+	next, received := s.nextFragments[id], s.request.GetReceivedFragments(id)
 	for ; next < len(chunks) && f.session.GetQueueLength(stream.BulkQueue) < window; next++ {
+		if received.Contains(next) {
+			continue
+		}
 		if !pacer.Take(now, cost, cost+CleanTick) {
 			break
 		}

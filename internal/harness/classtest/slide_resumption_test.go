@@ -1,0 +1,37 @@
+package classtest
+
+import (
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+)
+
+func TestNewParentResumesAnIncompleteSlide(t *testing.T) {
+	for name, changeParent := range map[string]func(teacher, student *person){
+		"promotion": func(teacher, student *person) {
+			teacher.commitRequest(class.Request{Kind: class.RequestInvite, User: student.identity.User})
+		},
+		"both relays restart": func(teacher, _ *person) { teacher.cluster.restartNodes(firstRelay, secondRelay) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, teacher := startClass(t, clusterOptions{})
+			teacher.videoSize = 750
+			c.uploadSlides(21)
+			slowLink := narrowLink
+			slowLink.LossRate = 0.1
+			student := c.joinStudents(1, slowLink)[0]
+			c.RunFor(10 * time.Second)
+			transferDuration := teacher.turnPage(10, student, 15*time.Second)
+			teacher.commitRequest(makeShowPage(20))
+			c.RunFor(transferDuration * 3 / 4)
+			student.failIf(student.hasSlideOf(20), "the slide is complete before the parent changes", transferDuration)
+			changeParent(teacher, student)
+			start := c.GetTime()
+			c.waitUntil("the slide is complete", 15*time.Second, func() bool { return student.hasSlideOf(20) })
+			if elapsed, limit := c.GetTime()-start, transferDuration*3/4; elapsed > limit {
+				t.Errorf("the last quarter of the slide took %v, expected at most %v", elapsed, limit)
+			}
+		})
+	}
+}
