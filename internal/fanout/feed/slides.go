@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -145,12 +146,14 @@ func (f *Feed) getReservedSlideRate(budget congestion.Budget) congestion.Rate {
 }
 
 // getRequiredRate returns Feed.slideRate for a slide with chunkCount chunks at windowIndex.
-func (s *slideSender) getRequiredRate(windowIndex, chunkCount int) congestion.Rate {
+func (s *slideSender) getRequiredRate(now timeline.Instant, windowIndex, chunkCount int) congestion.Rate {
 	switch {
 	case windowIndex == 0:
 		return maxShownRate
-	case windowIndex == 1 && s.pageDuration > 0:
-		return min(deadlineMargin*congestion.Rate(float64(chunkCount*wire.MaxBodySize)/s.pageDuration.Seconds()), maxPrefetchRate)
+	case windowIndex == 1:
+		// After a join, a change of parent or a jump, the time on the shown page is the only estimate.
+		duration := cmp.Or(s.pageDuration, max(now.Sub(s.shownAt), CleanTick))
+		return min(deadlineMargin*congestion.Rate(float64(chunkCount*wire.MaxBodySize)/duration.Seconds()), maxPrefetchRate)
 	default:
 		return 0
 	}
@@ -200,7 +203,7 @@ func (f *Feed) queueSlides(now timeline.Instant) {
 		if s.request.Present.Contains(id) || cache.chunks[id] == nil {
 			continue
 		}
-		f.slideRate = s.getRequiredRate(index, len(cache.chunks[id]))
+		f.slideRate = s.getRequiredRate(now, index, len(cache.chunks[id]))
 		if index >= urgentWindowLength && !isPrefetchDue || !f.queueSlide(now, id, cache.chunks[id], index == 0) {
 			return
 		}

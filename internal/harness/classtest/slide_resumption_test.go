@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/harness/netem"
 )
 
 func TestNewParentResumesAnIncompleteSlide(t *testing.T) {
@@ -18,9 +19,7 @@ func TestNewParentResumesAnIncompleteSlide(t *testing.T) {
 			c, teacher := startClass(t, clusterOptions{})
 			teacher.videoSize = 750
 			c.uploadSlides(21)
-			slowLink := narrowLink
-			slowLink.LossRate = 0.1
-			student := c.joinStudents(1, slowLink)[0]
+			student := c.joinStudents(1, getSlowFairLink())[0]
 			c.RunFor(10 * time.Second)
 			transferDuration := teacher.turnPage(10, student, 15*time.Second)
 			teacher.commitRequest(makeShowPage(20))
@@ -34,4 +33,20 @@ func TestNewParentResumesAnIncompleteSlide(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestNextSlideHasADeadlineBeforeTheFirstPageTurn(t *testing.T) {
+	c, teacher := startClass(t, clusterOptions{})
+	teacher.videoSize = 750
+	c.uploadSlides(2)
+	student := c.joinStudents(1, getSlowFairLink())[0]
+	prefetched := student.observePrefetch()
+	c.waitUntil("the shown slide is complete", 15*time.Second, func() bool { return student.hasSlideOf(0) })
+	c.waitUntil("the next slide is complete", 9*time.Second, func() bool { return prefetched[2] })
+}
+
+func getSlowFairLink() netem.Params {
+	params := narrowLink
+	params.LossRate = 0.1
+	return params
 }
