@@ -89,4 +89,4 @@ skips that lookup, and loads slides in order. Six seeks went from 717–1,057 ms
 ## Slides in `recording.yaml`
 
 On real processes and three shared CPUs, seeds 61001 to 61003 pass every row of T26 and of safety. Only the last passes as a whole. The others have
-0.987 slides for each page turn against the workload's 0.99, as they did before voices were trimmed (0.985 and 0.9898). That was not traced.
+0.987 slides for each page turn against the workload's 0.99, as they did before voices were trimmed (0.985 and 0.9898). [Slides and video](slides-and-video.md#a-new-parent-started-over) has the cause and the fix.

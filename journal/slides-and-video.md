@@ -21,3 +21,24 @@ assumes that a page lasts as long as the previous one. Before, narrow links got 
 The speakers' video pays for it while pages turn that fast.
 
 **Test.** `TestSlidesFreezeNoVideoOnALinkThatJustCarriesIt`.
+
+## A new parent started over
+
+Seeds 61001 and 61002 still had 0.987. A trace of each transfer showed that the missing slides belonged to one or two speakers on lossy links
+of 430 to 620 kbit/s. There, 150 KB take about as long as the page lasts, so lost time is never made up. Two rules lost time:
+
+1. Each promotion, demotion or failover restarted the image. One student began a slide three times. The client now combines the fragments of all
+   parents, and its request lists those that it has. It sends a bitmap, because up to 50 fragments are unacknowledged on such a link.
+2. Until a parent had seen a page turn, the next slide had no deadline, and got as little as 48 kbit/s. The time on the shown page now estimates its duration.
+
+Measured on real processes on three CPUs, with tracing, one run each (61001 / 61002):
+
+| Rule | `slides_per_page_turn` | Missing slides | Teacher's video frozen, poor links |
+|---|---|---|---|
+| Before | 0.977 / 0.9898 | 7 / 5 | 3.4 / 4.7% |
+| Resumption | 0.9898 / 0.992 | 4 / 4 | 4.9 / 4.7% |
+| **Both** | 0.995 / 0.992 | 2 / 4 | 6.4 / 6.2% |
+
+One student of each seed, below 500 kbit/s, still misses slides and gets others after their page. A larger share would freeze the video, as above.
+
+**Tests.** `TestNewParentResumesAnIncompleteSlide`, `TestNextSlideHasADeadlineBeforeTheFirstPageTurn`.
