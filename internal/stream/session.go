@@ -104,8 +104,8 @@ type Session struct {
 	assembler    blockAssembler
 	pages        pageAssembler
 	// slides is set in a session with a parent.
-	slides *SlideReceiver
-	segments     segmentAssembler
+	slides   *SlideReceiver
+	segments segmentAssembler
 }
 
 // NewSession returns the session of the open connection conn.

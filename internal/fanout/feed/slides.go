@@ -147,10 +147,10 @@ func (f *Feed) getReservedSlideRate(budget congestion.Budget) congestion.Rate {
 
 // getRequiredRate returns Feed.slideRate for a slide with chunkCount chunks at windowIndex.
 func (s *slideSender) getRequiredRate(now timeline.Instant, windowIndex, chunkCount int) congestion.Rate {
-	switch {
-	case windowIndex == 0:
+	switch windowIndex {
+	case 0:
 		return maxShownRate
-	case windowIndex == 1:
+	case 1:
 		// After a join, a change of parent or a jump, the time on the shown page is the only estimate.
 		duration := cmp.Or(s.pageDuration, max(now.Sub(s.shownAt), CleanTick))
 		return min(deadlineMargin*congestion.Rate(float64(chunkCount*wire.MaxBodySize)/duration.Seconds()), maxPrefetchRate)
