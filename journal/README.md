@@ -64,6 +64,7 @@ Decisions:
 - [Video on full and lossy links](video-scheduling.md)
 - [Several parents on one link](link-sharing.md)
 - [Spending a full, lossy link](full-lossy-links.md)
+- [What limits speech on lossy stage links](stage-repair.md)
 - [Students behind one link yield video to each other's audio](shared-links.md)
 - [Ordinary Wi-Fi got the delay of a lossy link](wifi-bursts.md)
 

@@ -62,7 +62,7 @@ The third still missed T7, and its events came too late behind a policer. So mos
 With bursts and caps of 1 to 5 Mbit/s, 0.22% of speech misses T5 at bad listeners (48 seeds, limit 0.5). Most of those frames were due within 20 ms of the deadline.
 No trials give 0.20%, and no video 0.18%. Copies every 10 ms give 0.21%, and on the uplink too 0.23%, while more video freezes. So redundancy does not limit this row.
 
-That workload hid a regression, which is **still in the product**. Twelve seeds of `handoff.yaml` with 264 viewers fail no row at 0daae61. They now fail this row for fair
+That workload hid a regression. Twelve seeds of `handoff.yaml` with 264 viewers fail no row at 0daae61. They then failed this row for fair
 and poor speakers at bad listeners, with 99.23 and 98.55%. One change of address in a long burst also skipped 360 ms of the teacher, against 200.
 
 The cause of the former is 0f0e0526, which gives a frozen picture 45% of the link on stage too. Percent on time at wide, bad listeners, in 60 seeds of twelve lossy students who speak without pauses:
@@ -76,7 +76,8 @@ The cause of the former is 0f0e0526, which gives a frozen picture 45% of the lin
 | And that share only on narrow stage links | 99.74 | 99.69 | 99.69 |
 
 The last row adds `&& (!s.Policy.IsUrgent || s.IsNarrow())` to the test of `longFreezeAge` in `selectReservedVideo`. It fails
-`TestReferenceFrameEndsALongFreezeWhileSpeakersCopiesFillTheLink`, whose link has 1 Mbit/s. An age of 2 s on wide stage links might satisfy both, and is untried.
+`TestReferenceFrameEndsALongFreezeWhileSpeakersCopiesFillTheLink`, whose link has 1 Mbit/s. An age of 2 s on wide stage links satisfies both, with 99.57, 99.76 and 99.68% in 80 seeds.
+The product waits 2.2 s, which exceeds a keyframe interval, and [reserves less](stage-repair.md#wide-links).
 
 ## The suites
 
@@ -91,4 +92,4 @@ The last row adds `&& (!s.Policy.IsUrgent || s.IsNarrow())` to the test of `long
 ## What remains
 
 T15's 3 s for video is a maximum over all viewers, so an excess above zero fails a large class. No model shows that limit to be out of reach: a sender that knew the
-trace would need only one keyframe in two seconds. Copies of speech take two to four times its rate on these links, and a code for the audience's 900 ms is untried.
+trace would need only one keyframe in two seconds. Copies of speech take two to four times its rate on these links, and [a code did worse](stage-repair.md#a-linear-code-for-audio).

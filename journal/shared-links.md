@@ -78,3 +78,4 @@ seconds 10 to 60 / 60 to 150, as means of three runs. Catching up can exceed 100
 | **Kept:** that, but all layers return at once only after 2 s without a miss, on a route that was never faster | 0 | 87 / 94 | 95 / 98 | 101 / 100 |
 
 The cost is the first minute at 3 Mbit/s, which is 100 kbit/s for each student.
+The base has since started at the first sample, as in the fourth row, so that a long route gets its video back after a failover.
