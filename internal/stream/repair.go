@@ -30,8 +30,6 @@ const (
 	maxBurstDuration = 80 * time.Millisecond
 	// A full link sends about one independent copy of a frame in fullLinkCopyInterval.
 	fullLinkCopyInterval = 150 * time.Millisecond
-	// On a narrow stage downlink, a frame is owed at most maxNarrowCopyCount independent copies. More displace other voices.
-	maxNarrowCopyCount = 5.5
 	// maxAckInterval exceeds the time between the immediate acknowledgements of a voice.
 	maxAckInterval = 30 * time.Millisecond
 	// tickTolerance lets a copy leave with a flush that is slightly early.
@@ -102,8 +100,6 @@ type repairRule struct {
 	lastOrigin  timeline.Instant
 	logLossRate float64
 	required    *queueRedundancies
-	// maxCopyCount bounds the independent copies that a chunk is owed.
-	maxCopyCount float64
 	// The copies of a queue's head begin headSlack before its deadline.
 	headSlack time.Duration
 	// Copies that are much closer than correlationTime share their fate. It is 0 without bursts.
@@ -119,7 +115,7 @@ type repairRule struct {
 
 func (s *Session) newRepairRule(plan *flushPlan) repairRule {
 	logLossRate, burst := math.Log(max(plan.lossRate, minLossRate)), s.Path.GetBurstDuration()
-	required, maxCopyCount := &wideRedundancies, math.Inf(1)
+	required := &wideRedundancies
 	switch isNarrow := s.IsNarrow(); {
 	case s.Policy.IsPublisher && isNarrow:
 		required = &narrowUplinkRedundancies
@@ -129,9 +125,6 @@ func (s *Session) newRepairRule(plan *flushPlan) repairRule {
 		required = &fairStageRedundancies
 	case isNarrow:
 		required = &narrowRedundancies
-		if s.Policy.IsUrgent && s.queues[StageAudioQueue].items.Len() > 0 {
-			maxCopyCount = maxNarrowCopyCount
-		}
 	}
 	headSlack := 2 * RepairInterval
 	if s.hasLowLoss() && plan.now.Sub(s.ackedAt) > maxAckInterval {
@@ -145,7 +138,7 @@ func (s *Session) newRepairRule(plan *flushPlan) repairRule {
 		minCopySpan = max(s.Policy.Delay-maxFeedbackAge, 0)
 	}
 	return repairRule{
-		minCopySpan: minCopySpan, headSlack: headSlack, maxCopyCount: maxCopyCount,
+		minCopySpan: minCopySpan, headSlack: headSlack,
 		required: required, now: plan.now, lastOrigin: plan.now.Add(plan.oneWay - s.getChunkDelay()),
 		logLossRate: logLossRate, correlationTime: time.Duration(-logLossRate * float64(burst)),
 		tick: plan.tick, burstDuration: min(burst, maxBurstDuration), minSpacing: max(plan.tick, min(burst, RepairInterval)),
@@ -177,7 +170,7 @@ func (r *repairRule) needsCopy(item *copyState, target redundancy) bool {
 	if !r.isSpaced(item, target.burstShare) {
 		return false
 	}
-	owedCount := math.Ceil(min(target.logMissRate/r.logLossRate, r.maxCopyCount) - float64(item.independentCount))
+	owedCount := math.Ceil(target.logMissRate/r.logLossRate - float64(item.independentCount))
 	// The next flush is a tick away, so each time is rounded to the nearest flush.
 	slack := item.origin.Sub(r.lastOrigin) - r.tick/2
 	canWait := slack > r.minCopySpan && float64(slack) > owedCount*max(waitMargin*float64(r.correlationTime), float64(r.tick))
