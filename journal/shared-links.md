@@ -79,3 +79,7 @@ seconds 10 to 60 / 60 to 150, as means of three runs. Catching up can exceed 100
 
 The cost is the first minute at 3 Mbit/s, which is 100 kbit/s for each student.
 The base has since started at the first sample, as in the fourth row, so that a long route gets its video back after a failover.
+
+One of 40 runs then missed the limit again. Viewers with few losses of their own kept their video behind a queue of 400 ms. Now any missed frame stops video once a queue
+of 200 ms has stood for 1 s, whatever the packet loss. None of 64 runs misses, and a lone viewer's own queue of about 100 ms no longer counts.
+Single runs gave 85, 93 and 99% in seconds 10 to 60, and 97, 99 and 99% in the third minute.

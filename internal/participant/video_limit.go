@@ -18,8 +18,10 @@ const (
 	// Frames that arrive within maxUnqueuedTransit have met no long queue, so less video would not help.
 	maxUnqueuedTransit = 160 * time.Millisecond
 	// An outage starves one or two periods. Video stops at starvedPeriodLimit of the last eight, or at one during a trial.
-	// One also suffices once a queue has stood for queuedPeriodLimit periods, which no outage causes.
-	starvedPeriodLimit, queuedPeriodLimit = 3, 4
+	starvedPeriodLimit = 3
+	// Any missed frame stops it once a queue of minFullQueueDelay has stood for queuedPeriodLimit periods. No outage or detour causes that.
+	queuedPeriodLimit = 2
+	minFullQueueDelay = 200 * time.Millisecond
 	// A first stop is undone after healedPeriodCount periods without starvation, if the transit time has never been minQueueDelay lower.
 	healedPeriodCount = 4
 	minQueueDelay     = 50 * time.Millisecond
@@ -46,7 +48,7 @@ type videoLimit struct {
 	leastTransit, baseTransit time.Duration
 	// stopTransit is leastTransit at the first stop, and sessionTransit the least transit time of all periods.
 	stopTransit, sessionTransit time.Duration
-	// queuedPeriodCount counts the consecutive periods with a standing queue.
+	// queuedPeriodCount counts the consecutive periods with a queue of minFullQueueDelay.
 	queuedPeriodCount int
 	// backoff is 0 unless video is stopped or on trial.
 	backoff             time.Duration
@@ -65,9 +67,9 @@ type receptionSample struct {
 // finishPeriod is due at periodEnd. seed spreads the returns of different viewers.
 func (l *videoLimit) finishPeriod(now timeline.Instant, sample receptionSample, seed uint64) {
 	hasQueue := l.detectQueue(sample.transit)
-	l.recordPeriod(now, sample, hasQueue)
-	isStarved := l.starvedPeriods&1 != 0 && l.leastTransit > maxUnqueuedTransit
-	isPersistent := bits.OnesCount8(l.starvedPeriods) >= starvedPeriodLimit || l.queuedPeriodCount >= queuedPeriodLimit
+	l.recordPeriod(now, sample)
+	isStarved := l.starvedPeriods&1 != 0 && (l.leastTransit > maxUnqueuedTransit || l.isQueueFull())
+	isPersistent := bits.OnesCount8(l.starvedPeriods) >= starvedPeriodLimit || l.isQueueFull()
 	switch {
 	case l.backoff == 0 && isStarved && isPersistent:
 		l.removedCount, l.backoff, l.stopTransit = wire.LayerCount, minVideoBackoff, l.leastTransit
@@ -94,6 +96,8 @@ func (l *videoLimit) finishPeriod(now timeline.Instant, sample receptionSample, 
 	}
 }
 
+func (l *videoLimit) isQueueFull() bool { return l.queuedPeriodCount >= queuedPeriodLimit }
+
 // isStopMistaken reports whether the audio has healed on a route that was long, and not queued.
 func (l *videoLimit) isStopMistaken() bool {
 	return l.backoff == minVideoBackoff && bits.TrailingZeros8(l.starvedPeriods) == healedPeriodCount &&
@@ -112,10 +116,10 @@ func (l *videoLimit) detectQueue(transit time.Duration) bool {
 	return transit-l.baseTransit > maxTrialQueueDelay
 }
 
-func (l *videoLimit) recordPeriod(now timeline.Instant, sample receptionSample, hasQueue bool) {
+func (l *videoLimit) recordPeriod(now timeline.Instant, sample receptionSample) {
 	l.sessionTransit = min(cmp.Or(l.sessionTransit, sample.transit), sample.transit)
 	l.queuedPeriodCount++
-	if !hasQueue {
+	if sample.transit >= playout.MaxDelay || sample.transit-l.baseTransit < minFullQueueDelay {
 		l.queuedPeriodCount = 0
 	}
 	if l.starvedPeriods == 0 || sample.transit < l.leastTransit {
@@ -123,7 +127,7 @@ func (l *videoLimit) recordPeriod(now timeline.Instant, sample receptionSample, 
 	}
 	l.starvedPeriods <<= 1
 	isLossy := (sample.lostCount-l.previous.lostCount)*lossyPeriodDivisor >= sample.packetCount-l.previous.packetCount
-	if isLossy && sample.missedCount > l.previous.missedCount {
+	if (isLossy || l.isQueueFull()) && sample.missedCount > l.previous.missedCount {
 		l.starvedPeriods |= 1
 	}
 	l.periodEnd, l.previous = now.Add(starvationPeriod), sample

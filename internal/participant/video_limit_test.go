@@ -95,6 +95,8 @@ func TestFirstLossBehindAStandingQueueStopsVideo(t *testing.T) {
 	if d.runPeriods(queuedPeriodLimit, 0, queuedTransit); d.removedCount != 0 {
 		t.Fatalf("removedCount = %d without lost audio, expected 0", d.removedCount)
 	}
+	// The next period loses no packet.
+	d.sample.lostCount -= 10
 	if d.runPeriods(1, 1, queuedTransit); d.removedCount != wire.LayerCount {
 		t.Errorf("removedCount = %d, expected %d", d.removedCount, wire.LayerCount)
 	}
