@@ -13,6 +13,8 @@ import (
 const (
 	// challengeInterval is the least time between two challenges to one address.
 	challengeInterval = 20 * time.Millisecond
+	// A send repeats a challenge that is challengeRepeatInterval old, because a burst of loss can hide the peer's further packets.
+	challengeRepeatInterval = 2 * challengeInterval
 	// challengeCopyCount challenges are less than amplificationFactor times the smallest SRTP packet.
 	challengeCopyCount = 2
 	challengeSize      = link.ProbeSize + srtpOverhead
@@ -47,7 +49,12 @@ func (l *Loop) migrateConnection(c *connection, packet *udp.Packet) {
 	}
 	c.candidate.local = packet.Local
 	c.candidate.sendBudget = min(c.candidate.sendBudget+amplificationFactor*len(packet.Payload), maxCandidateBudget)
-	if l.now.Sub(c.candidate.challengedAt) < challengeInterval {
+	l.challengeCandidate(c, challengeInterval)
+}
+
+// challengeCandidate challenges the candidate of c, if the last challenge is minInterval old and the budget has room.
+func (l *Loop) challengeCandidate(c *connection, minInterval time.Duration) {
+	if l.now.Sub(c.candidate.challengedAt) < minInterval || c.candidate.sendBudget < challengeCopyCount*challengeSize {
 		return
 	}
 	c.candidate.challengedAt = l.now

@@ -119,3 +119,34 @@ func TestUnprovenAddressGetsOnlyItsBudget(t *testing.T) {
 	sendDatagrams(t, accepted, []byte("proved"))
 	client.events.expectDatagram(t, []byte("proved"))
 }
+
+func TestLostChallengeIsRepeatedWithoutAPacketFromThePeer(t *testing.T) {
+	var passesChallenges atomic.Bool
+	server := startServer(t, ServerConfig{})
+	client := startFilteredClient(t, func(isOutbound bool, datagram []byte) bool {
+		if len(datagram) == challengeSize {
+			return passesChallenges.Load()
+		}
+		// A keepalive would cause a challenge too.
+		return !isOutbound || !passesChallenges.Load()
+	})
+	dialed, accepted := client.connectTo(t, server)
+	sendDatagrams(t, dialed, []byte("first"))
+	server.events.expectDatagram(t, []byte("first"))
+	callOnLoop(t, dialed.endpoint, func() {
+		if err := dialed.endpoint.Rebind(); err != nil {
+			t.Error(err)
+		}
+	})
+	moved := bytes.Repeat([]byte{1}, link.MaxDatagramSize)
+	sendDatagrams(t, dialed, moved)
+	server.events.expectDatagram(t, moved)
+	// The first challenges precede this datagram, so the filter has dropped them once it arrives.
+	sendDatagrams(t, accepted, []byte("audio"))
+	client.events.expectDatagram(t, []byte("audio"))
+	passesChallenges.Store(true)
+	waitUntil(t, "the server has migrated", func() bool {
+		sendDatagrams(t, accepted, []byte("audio"))
+		return server.GetStats().Migrations == 1
+	})
+}

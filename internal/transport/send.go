@@ -20,6 +20,7 @@ func (e *Endpoint) Send(conn link.ConnID, datagrams [][]byte) {
 	if c.candidate != nil && len(datagrams) > 0 {
 		// A batch starts with its audio, which then resumes a round trip before the move is complete.
 		l.sendToCandidate(c, datagrams[0], challengeCopyCount*challengeSize)
+		l.challengeCandidate(c, challengeRepeatInterval)
 		if !c.candidate.isOldAddressActive {
 			// The rest would only queue ahead of the challenges.
 			l.counters.drops[DropAmplificationLimit].Add(uint64(len(datagrams) - 1))

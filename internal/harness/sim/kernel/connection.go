@@ -92,6 +92,10 @@ func (n *hostNetwork) Send(conn link.ConnID, datagrams [][]byte) {
 			sender.candidateBudget -= size
 			sender.sendDatagram(datagram, sender.candidate)
 		}
+		if index == 0 && sender.candidate > sender.address && sender.candidateBudget >= challengeCost &&
+			n.kernel.now >= sender.challengeAt-challengeInterval+challengeRepeatInterval {
+			sender.challengeAddress(sender.candidate, 0)
+		}
 		if sender.candidate <= sender.address || sender.isOldAddressActive {
 			sender.sendDatagram(datagram, sender.address)
 		}

@@ -24,8 +24,9 @@ const (
 	// finalFlightDuration is how long the acceptor repeats its last flight unless a datagram arrives.
 	finalFlightDuration = 550 * time.Millisecond
 	// amplificationFactor bounds the bytes that an acceptor sends during a handshake, per byte that it has received.
-	amplificationFactor = 3
-	challengeInterval   = 20 * time.Millisecond
+	amplificationFactor     = 3
+	challengeInterval       = 20 * time.Millisecond
+	challengeRepeatInterval = 2 * challengeInterval
 	// challengeCost is the size of a challenge's copies.
 	challengeCost      = 2 * (srtpOverhead + link.ProbeSize)
 	maxCandidateBudget = 2 * link.MaxDatagramSize
