@@ -39,6 +39,7 @@ Measured on real processes on three CPUs, with tracing, one run each (61001 / 61
 | Resumption | 0.9898 / 0.992 | 4 / 4 | 4.9 / 4.7% |
 | **Both** | 0.995 / 0.992 | 2 / 4 | 6.4 / 6.2% |
 
-One student of each seed, below 500 kbit/s, still misses slides and gets others after their page. A larger share would freeze the video, as above.
+Without tracing, on six CPUs, seeds 61001 to 61003 pass with 0.997, 0.992 and 1.000 (one run each). One more missing slide would fail 61002.
+In the traces, one student of each seed, below 500 kbit/s, still misses slides and gets others after their page. A larger share would freeze the video, as above.
 
 **Tests.** `TestNewParentResumesAnIncompleteSlide`, `TestNextSlideHasADeadlineBeforeTheFirstPageTurn`.
