@@ -100,9 +100,10 @@ bench-clean: build
 bench-floor: build
 	bin/classroom-bench floor $(ARGS)
 
-# The handshake rate of T20 and the reconnection time of T14. The scenario needs 16 CPUs.
+# The handshake rate and the resumed writes of T20, and the reconnection time of T14. The scenario needs 16 CPUs.
 bench-surges: build
 	go test -run '^$$' -bench HandshakeBurst -benchtime 1x -count 3 ./internal/transport
+	go test -run '^$$' -bench FloorOutage -benchtime 1x ./cmd/classroom
 	bin/classroom-bench run scenarios/cold-reconnect-time.yaml $(ARGS)
 
 # Needs mediamtx and janus on the PATH. The network namespace has no route out, and an interface for Janus.

@@ -45,6 +45,7 @@ Decisions:
 - [The admission of handshakes](handshake-admission.md)
 - [A handshake without a DTLS connection](handshake-cost.md)
 - [Events that never arrived after a failover](lost-events.md)
+- [A crowd on shared CPUs](crowds-on-shared-cpus.md)
 - [Full-size runs of the surge scenarios](surge-runs.md)
 - [Placement](placement.md)
 

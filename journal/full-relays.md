@@ -80,3 +80,7 @@ Admitted viewers on clean links got 38% of the audio, and the other class 64%. F
 
 The five were not measured separately. Not built: calling a worker full as soon as its viewers fall to the lowest layer. That would keep a reserve from the start,
 but every join near that load would take all video from every class.
+
+With these rules and the same spinning process, the relay stopped admitting at 3,010 viewers, and never served fewer than 765. The other class got 88% of the audio on clean links.
+So the collapse is smaller, but not gone, and events were missing when that run ended. The relay's 8,000 waiting students, its standbys and 200 handshakes a second took most of what was left of its CPU.
+Cheaper waiting is the next step: a longer ping interval, and a timeout to match. Suspension now starts with the largest classes, which that run lacked.
