@@ -55,6 +55,8 @@ type capture struct {
 	// heartbeatTime is that of the newest heartbeat whose path had the teacher's stream, and heartbeatAt its arrival.
 	heartbeatTime timeline.ClassTime
 	heartbeatAt   timeline.Instant
+	// connectedTime is that of the newest heartbeat whose core heard the teacher's core, or every core.
+	connectedTime timeline.ClassTime
 	// unlistedAt is when the directory stopped listing the class as running, or timeline.Never.
 	unlistedAt timeline.Instant
 	// finalIndex is the newest event that floor control has reported as final.
@@ -165,7 +167,11 @@ func (c *capture) HandleHeartbeat(now timeline.Instant, _ *stream.Source, heartb
 	mutes, _ := c.upstream.Merger.GetMutes()
 	c.speakers.addMutes(mutes)
 	c.storeMutes(mutes)
-	if heartbeat.TeacherAge <= maxHeartbeatGap {
+	// TeacherAge does not suffice: it stays near 0 at a core that gets the teacher's watermarks, while a missing core gets the audio.
+	if heartbeat.TeacherCore != 0 || !heartbeat.MissesCore {
+		c.connectedTime = heartbeat.Time
+	}
+	if max(heartbeat.TeacherAge, heartbeat.Time.Sub(c.connectedTime)) <= maxHeartbeatGap {
 		c.extendCoverage(now, heartbeat.Time)
 	}
 }
