@@ -282,8 +282,9 @@ func (r *routes) getDemand(now timeline.Instant, parent *selection.Parent, video
 		}
 		return backup
 	case parent == r.selector.GetTrial():
-		// On a lossy link most suspicions are mistaken, and a narrow one has no room for them.
-		isUnconfirmed := r.isLossy() && r.upstream.GetCapacity() < congestion.WideCapacity && !r.selector.IsChallengerLeading()
+		// On a lossy link most suspicions are mistaken, and a narrow one has no room for them. The stage's copies fill a wider one too.
+		lacksRoom := r.upstream.GetCapacity() < congestion.WideCapacity || r.isOnCore() && !r.hasRoomForTwoCores()
+		isUnconfirmed := r.isLossy() && lacksRoom && !r.selector.IsChallengerLeading()
 		backup.TeacherOnly = (!r.selector.IsPrimaryFailing() || isUnconfirmed) && !r.selector.IsPrimaryIsolated()
 		return backup
 	case r.isTeacher && stream.GetSource(parent) == r.requestSource && !r.current.GetHeartbeat().HasQuorum:
