@@ -70,6 +70,19 @@ At a relay's death, a lossy viewer now repeats its requests at the standby after
 A bad link then sends each hand 1.28 times instead of 1.17. `experiments/failover-bound` gives an ideal client 1.2% late taps in the second after the death if it waits 200 ms, and 0.2% at 80 ms.
 So K56 is within physical reach, but only with a shorter tick or with every request sent twice.
 
+## Suites and cost
+
+| Simulated run | Result |
+|---|---|
+| `peak-evening.yaml --viewers 800 --relays-per-region 2`, seed 1, at 47c696ce (32 minutes) | 2 rows fail and 175 are insufficient: a poor speaker's video is frozen 7.1% of the time at poor listeners (5), and 93.1% of narrow, bad handoffs skip nothing (95). No row of T1, T8, T13 or T15 fails |
+| `bench.yaml --viewers 200 --seed 44001 --seeds 120`, at d1f2d696. Its suite has 2,400 seeds | 14 rows fail and 23 are insufficient. All 14 are bystanders' windows of single seeds, in T1, T2, T5, T7 and their copies in T13. No pooled row fails |
+
+Five of the seven seeds that those rows name also failed before these changes. They were not traced, and the other seeds were not run on the older code.
+
+With `bench.yaml`, 300 viewers and three seeds, 47c696ce sends 1.000 times the bytes of its parent. The simulated relays' CPU time, measured on a shared machine, was 4.6, 4.8 and 5.0 s against 4.8, 4.8 and 4.7.
+
+`TestStudentsBehindOneLinkKeepTheTeachersAudio` missed its limit in 3 of 192 shifted runs at d1f2d696. Three variants of the video limit only moved those misses to other runs.
+
 ## What remains
 
 T15 has no share, so its two rows still fail at the evening's size. The affected viewers' rate for speakers is now about a ninth of what it was, and [the ideal](k54-search-behind-cores.md) is above zero.
