@@ -22,7 +22,11 @@ Differences below about a seventh are noise.
 The standby's copies fed on themselves: they built a queue of 170 ms, which made frames overdue, which asked for more copies. At 2.4 Mbit/s, removing them took T5 from 0.22 to 0.09.
 The last reservation stays because T15 limits the longest freeze.
 
-None of these is in the product. They have 60 seeds, on which the kept version gives 0.21 and 6.3. The first three have 100.
+In seed 38 of `lossy-phones.yaml`, a link of 1.03 Mbit/s had a queue of 180 ms that its primary had not filled. A mistaken trial of the standby now asks only for the teacher
+below 2 Mbit/s, as it did on narrow links. That seed's late frames fell from 80 to about 10. With 36% loss in bursts at that rate, 90 seeds gave 0.71 for 0.81.
+The table's workload did not change, and no test covers this rule.
+
+The next changes are not in the product. The first three have the same 100 seeds. The others have 60, on which the kept version gives 0.21 and 6.3.
 
 | Further change | T5 | Teacher frozen |
 |---|---|---|
@@ -71,8 +75,21 @@ The second row is `PA=1 TP=1 AUD=1` in the environment, and the last `PK=3` on w
 | That, and the teacher's expiring frames rank like the speakers' | 7.8 | 17.2 |
 | A standing queue is detected sooner | 8.8 | 10.8 |
 | Seven copies, and pacing below the estimate | 9.1 | 9.6 |
+| The teacher's whole reserved share (70 seeds, against 8.2 and 12.0) | 9.0 | 10.5 |
+| **Kept:** no limit on the teacher's copies (the same seeds) | 9.6 | 9.4 |
 
-Every change trades one row for the other, so none was kept.
+Every change trades one row for the other. The last removes a rule, and `bench.yaml` had failed the row of gaps with 15.9. Its skips now have little margin.
+
+## The handoff that skipped 360 ms
+
+In seed 5 of `handoff.yaml`, a student's address changed at the end of a blackout of 500 ms. The server challenged a new address only when a packet came from it.
+A move thus needed openings of the uplink, the downlink and the uplink in a row. 0daae61 stalls there too, but one of its challenges happens to arrive.
+
+Each send now repeats a challenge that is 40 ms old, within the same budget. With four changes of address for each student and 35% loss in bursts, 60 seeds lost
+0.070 and 0.022% of the teacher at 1.2 and 2.4 Mbit/s, against 0.107 and 0.054%. At 600 kbit/s nothing changed. Skips of over 200 ms did not become rarer (8 against 4), so other seeds can still fail.
+
+More copies of the teacher's frames shortly before they expire did not shorten such skips. In 64 seeds of `experiments/long-bursts-on-stage.yaml`,
+0daae61 had 9 of them, and this version 12 before the change.
 
 ## The gap on a clean link
 
@@ -81,3 +98,31 @@ A receiver repeats such a report for 100 ms, which was meant to span the sender'
 
 The repetition now follows the announced tick. With 60 viewers at 1% loss for eight minutes, the teacher's voice stalled for over 40 ms twice, where it had 16 times.
 It costs one acknowledgement for each loss. A loss at the very end of a batch is reported a tick later, so a gap remains possible.
+
+## The suites
+
+These are far fewer seeds than the files name. The last four columns are for bad listeners, and T5's is the worst class of speakers.
+
+| Scenario, viewers, seeds | Commit | Failed rows | Clean median, ms | T5 (0.5) | Narrow skips (5) | Narrow gaps (15) | Late pictures of bad speakers (10) |
+|---|---|---|---|---|---|---|---|
+| `handoff.yaml`, 264, 12 | 173104c7 and fab534b0 | None | 120 | 0.21 | 3.4 | 8.9 | 8.3 |
+| `lossy-phones.yaml`, 50, 48 | fab534b0 | None | | | | | |
+| `lesson.yaml`, 108, 36 from 55001 | fab534b0 | None | 125 | 0.23 | | | 8.2 |
+| `bench.yaml`, 200, 30 from 42011 | 173104c7 | T7 at clean bystanders of the kill, in two seeds | 118 | 0.29 | 4.6 | 9.1 | 5.9 |
+| `experiments/small-evening.yaml`, 120, 12 | fab534b0 | These two, and 15 in the windows of faults | 135 | 0.13 | **9.2** | 10.8 | **12.1** |
+
+The first two had failed on one seed each, and those seeds were traced, so they are no independent evidence.
+
+`lesson.yaml --seeds 3` on real processes (measured):
+
+| First seed | Viewers | Result |
+|---|---|---|
+| 51001 | 300 | Inconclusive: T5 at bad listeners is 99.28 and 99.36%, with a late generator |
+| 52001 | 2,000 | Inconclusive: T5 between poor links is 98.26%, with a late generator. Nearly all misses are in one run's class with seven voices |
+| 53001 | 300 | Fails: T5 between bad links is 99.37%, on six pairs |
+| 54001 | 300 | Passes |
+
+The first two precede the repeated challenge, the narrower trial and the teacher's further copies. A row of three seeds has about 2,000 frames, so one stall of 200 ms decides it.
+
+**What remains.** No model shows that these misses, the narrow skips or K59 are out of reach. K54's test now uses `narrow-links-in-faults.yaml`, whose links are worse than the reference's,
+because eight seeds of `node-faults.yaml` no longer showed the miss.
