@@ -189,6 +189,8 @@ Wrong guess: a probe at the start would identify the machines to leave out. The 
 **Run 26:** 932ccd28, seed 41011, 500,000 viewers. **No report:** the run was stopped 85 s after its last frame, while the harness was still evaluating. The class record held every clean viewer's
 runs of heard frames, so the recording's audit made about a billion lookups, and each machine was sent all quiz answers. Runs are now stored once, and only the first machine keeps the answers.
 
+**Question.** What does the full evening fail once viewers stay on their machines, and with the faster failover? And does the class of 250,000 work with real media, among 99 others?
+
 ## Other scenarios up to release a7ea9ab
 
 | Earlier releases, one run each | Result |
