@@ -191,6 +191,8 @@ runs of heard frames, so the recording's audit made about a billion lookups, and
 
 **Question.** What does the full evening fail once viewers stay on their machines, and with the faster failover? And does the class of 250,000 work with real media, among 99 others?
 
+**Question.** Does the exam eve pass at 2,000 viewers a machine, with all 100 classes? The remaining budget covers 36 such machines.
+
 ## Other scenarios up to release a7ea9ab
 
 | Earlier releases, one run each | Result |
