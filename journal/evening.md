@@ -191,7 +191,20 @@ runs of heard frames, so the recording's audit made about a billion lookups, and
 
 **Question.** What does the full evening fail once viewers stay on their machines, and with the faster failover? And does the class of 250,000 work with real media, among 99 others?
 
+**Run 28:** 9e27bbac, seed 41002, laid out as run 25. **Inconclusive,** with 51 failed rows, none of safety, and 0.68% late timers. [Performance](../docs/performance.md#large-runs) has its table.
+No audience machine received over 50 Mbit/s from others. One, whose host took half of its CPUs, missed 240,000 frames of the teacher, and the next worst 1,414. The hosts were also
+calmer than in run 25, so the gain cannot be divided between them, the harness and the product.
+
+The 155 machines that kept time fail 34 rows: 20 of T15's video, 8 of its speakers (2.3 s at most), 3 of T5, 2 of T6 and 1 of T8. These are the product's misses, apart from stalls of speakers'
+machines. For some viewers on poor and bad links, video did not resume within a fault's window, also among bystanders. Run 25 had that on bad links only. They were not traced.
+
+**Run 29,** the class of 250,000 beside 250,000 others, **never started.** It was chained to run 28 on each machine. A recorder's machine finished early, reached the first machine's previous
+run, and was refused. The others waited for it until the budget was nearly spent. Start a run only when every machine has finished the last. That class has therefore met only `make bench-floor`, without media.
+
 **Question.** Does the exam eve pass at 2,000 viewers a machine, with all 100 classes? The remaining budget covers 36 such machines.
+
+**Run 30:** 9e27bbac, seed 41013, 72,000 viewers, 18,000 in the largest class. 56 machines with 408 CPUs. **Inconclusive,** with 1.4% late timers. T1, T4, T16, T26 and the safety rows hold.
+Seven rows fail: hands took 515 / 555 / 599 / 684 ms at p99, and speakers' video froze up to 2.8% of the time. The generators and the hosts limit the size; the cause of those rows is untraced.
 
 ## Other scenarios up to release a7ea9ab
 
