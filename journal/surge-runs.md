@@ -68,6 +68,9 @@ The cold reconnects pass although 7 to 9% of the generator's timers are late. On
 The failed overload had no trace, and only its first six failed rows were kept. In it, 39 of the other class's 267 clean viewers missed the limit, and one viewer lost 17 s.
 That suggests that they were suspended.
 
+`make bench-surges` did not run on the final code, so the manual keeps the earlier handshake rate, T14's time and resumed writes. One run of the last, on six CPUs of a busy machine,
+took 8.0 s after the pause and 21 s after the restart.
+
 Exploratory runs of `3e67f017`: `overload.yaml` passed seed 37111. `hand-raise-storm.yaml` failed three rows of T5 and one of T8 with seed 37201, with the generator on time.
 
 ## Why the hand-raise storm fails
