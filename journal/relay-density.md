@@ -105,6 +105,24 @@ A saturated relay still uses 180 ms, so it misses those two limits before it wou
 **Two wrong measurements.** Two clusters on the same CPUs showed no gain from the longer tick, and 0.94 against the release. Each made the other's relay saturated, so only the release kept its tick.
 On separate CPUs of a busy host, the same code varies by a third.
 
+## The second result
+
+`5d4a0c1` against `0daae61`, alternately, measured. Each turn ran `relay-load.yaml` (seeds 4301 to 4303), and then a search (seeds from 4311, 4321 and 4331).
+
+| Turn | Relay's µs | Audiences on two CPUs, in order |
+|---|---|---|
+| Release | 340 | 1,901 failed T7 on its second seed. **1,728 passed** |
+| New | 260 | 2,661 and 2,418 failed clean rows of T2 at 93 and 87% utilization, the latter also T6. 2,199 was inconclusive twice, while the host took a tenth of the CPUs |
+| Release | 445, while the host took CPU time | 1,901 and 1,728 failed T1. 1,427 failed T2 and T5 in the pool |
+| New | 376 | 2,661 and 2,418 failed T1. 1,999 failed T4 and T7 on its third seed |
+| Release | 447 | 1,901 failed T1, 1,728 T7 on its second seed, and 1,427 T6 on its third |
+| New | 382 | 2,661 failed T1. **2,418 passed** |
+
+- **The ratio of 0.83 probably flatters.** The changes above add up to about 0.9, and two profiles side by side, before the dense tick, showed no gain on the release. The release's second run was disturbed.
+- **The first turn's T2 failures are untraced.** They had idle CPUs and a quiet host, and one seed. The longer ticks are a possible cause.
+- Each version has its own generator. The new one keeps its viewers from failing over when it is late, which spares the servers in such runs.
+- T17(a) and `make bench-dense` had one run each, at the same time on separate CPUs, and Janus none.
+
 ## What separates the relays from their roofline
 
 Of 550 µs per viewer-second at 330 viewers a relay, the kernel takes 35%, the cipher 14%, receiving 9%, selecting 9%, feeding 6% and packing 6%. With a CPU of its own and 1,000 viewers, the same work takes 300 to 360 µs.
@@ -117,3 +135,6 @@ Kernel and cipher alone exceed the roofline of 130 µs, so the Goal of 0.6 needs
 | Packing a class onto fewer relays | 3% | Both hubs of a region carry each class anyway, and the benchmark has three relays a region |
 | A batch and send history shared by clean viewers | 5% | Keys, sends and acknowledgements stay per viewer, and a viewer loses a packet every two seconds |
 | No consent checks on connections with traffic | 3% | Browsers send them, so only the benchmark would gain |
+
+After the second round, one relay takes 260 to 382 µs, which is two to three times that roofline. On `bench.yaml` with 2,700 viewers, the kernel has 37% of the relays' time, the cipher 7%,
+receiving 16%, selecting 7%, packing 6% and feeding 5%. A lossy viewer costs about 2.4 times as much as a clean one, and its ticks and acknowledgements cannot be made rarer without a longer wait.
