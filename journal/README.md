@@ -479,6 +479,7 @@ Decisions:
 - [Due times, recovering frames and verdicts on suites](stage-checks.md)
 - [The swarm, and the oracle of T19](swarm.md)
 - [An independent check of the promises](promise-check.md)
+- [The last checks](last-checks.md)
 
 Bugs:
 
