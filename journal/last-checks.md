@@ -60,3 +60,20 @@ speakers reach both sides. Only `recording-of-a-superseded-epoch.yaml` and the a
 | 3 | 13 kinds | Held, also in `check-all.sh` |
 | 4, patched | 12 partitions | Held |
 | 44001 | Three kills, after an upgrade | Held. A cluster of `0daae61` on six exports was upgraded by the changelog, and got a new ticket key and recorders. Boards, a ban and attendance were intact |
+
+## The final runs
+
+These ran on `cd0ccf57`, three at a time on eight CPUs each. The seeds were named in advance, and none was repeated.
+
+| Seed | `make check-promises` | `check-all.sh`, patched |
+|---|---|---|
+| 44101 | Inconclusive in `teacher-audio`, `stage-delay` and `hand-latency`. Safety held | Passed |
+| 44102 | **Failed** `mutes`. Inconclusive in those three, `teacher-video`, `speakers-stay-on` and `handoff` | Passed |
+| 44103 | As 44101 | Passed |
+
+In each, 0.3 to 0.5% of the check's own timers were late, by up to 212 ms. Seed 3, which ran alone, had 0.02%.
+
+**The failure of `mutes` played no muted student.** After a full restart, one epoch gave the same stamp to a speaker's release and to the slot's next
+invitation, and the teacher muted the invited student. Clients reported the slot as muted, and still played the earlier speaker's last 0.4 s from before
+the release: 736 frames over all listeners of two classes. The rule, like the contract of `HandleMutes`, allows no audio in a slot that is reported as muted.
+Neither the player nor the rule has been changed, and no test covers this yet.
