@@ -77,3 +77,8 @@ In each, 0.3 to 0.5% of the check's own timers were late, by up to 212 ms. Seed 
 invitation, and the teacher muted the invited student. Clients reported the slot as muted, and still played the earlier speaker's last 0.4 s from before
 the release: 736 frames over all listeners of two classes. The rule, like the contract of `HandleMutes`, allows no audio in a slot that is reported as muted.
 Neither the player nor the rule has been changed, and no test covers this yet.
+
+**A fourth seed, 44104, ran alone. Every rule about time held, and `recording` failed for 2 of 36,861 samples.** In each of two classes, the last event
+before a loss of quorum is on no recorder's disk. A recorder stores an event once its stamp is final, and all nodes were killed 4 s after the quorum's
+return, within the 5.5 s that are only in memory. Both gaps are marked, so the manual holds. The new rule counts those 5.5 s from the event's arrival
+at a client instead, and still needs that correction.
