@@ -192,6 +192,7 @@ runs of heard frames, so the recording's audit made about a billion lookups, and
 **Question.** What does the full evening fail once viewers stay on their machines, and with the faster failover? And does the class of 250,000 work with real media, among 99 others?
 
 **Run 28:** 9e27bbac, seed 41002, laid out as run 25. **Inconclusive,** with 51 failed rows, none of safety, and 0.68% late timers. [Performance](../docs/performance.md#large-runs) has its table.
+The teacher's video was frozen for 0.3 / 0.5 / 1.1 / 2.0% of the time, and joins took 652 / 1,632 / 1,949 / 2,403 ms at p99.
 No audience machine received over 50 Mbit/s from others. One, whose host took half of its CPUs, missed 240,000 frames of the teacher, and the next worst 1,414. The hosts were also
 calmer than in run 25, so the gain cannot be divided between them, the harness and the product.
 

@@ -82,3 +82,16 @@ Neither the player nor the rule has been changed, and no test covers this yet.
 before a loss of quorum is on no recorder's disk. A recorder stores an event once its stamp is final, and all nodes were killed 4 s after the quorum's
 return, within the 5.5 s that are only in memory. Both gaps are marked, so the manual holds. The new rule counts those 5.5 s from the event's arrival
 at a client instead, and still needs that correction.
+
+## The swarm and the benchmarks
+
+All ran on the code of cd0ccf57.
+
+| Check | Result |
+|---|---|
+| Swarm, 5,000 seeds from 44100000 (simulated) | **4,997 pass** |
+| Seed 44101490 | `quiz_answer_errors`. After a region's clocks stepped by 418 ms, a student's playout reached the quiz's close 31 ms before its true end, and the tap was refused as late. Not fixed |
+| Seeds 44101608 and 44102354 | `converged_video` for one clean viewer each. Not traced |
+| `lesson.yaml --seed 62001 --seeds 3`, 2,000 viewers on 32 idle CPUs | Passes, with 65 insufficient rows |
+| `make bench-floor`, three runs | Two pass. In one, other classes' p99 grew by 54 ms, with at most 10 ms stolen from a CPU. So this miss is not the host's. Earlier ones were 118 and 127 ms |
+| `make bench-surges`, one run | Exits with 0, and T14's scenario passes. The figures of its two Go benchmarks were not kept |
