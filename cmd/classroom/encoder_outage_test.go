@@ -21,7 +21,9 @@ func TestWHIPStreamThatReachesNoCoreHasAProblem(t *testing.T) {
 	requireValue(peer.AddTrack(audio))
 	negotiateSession(t, peer, cluster.GetGatewayURL("")+api.WHIPPath, issueToken(auth.RoleTeacher, "teacher"))
 	go func() {
-		for ticks := time.Tick(client.AudioFrameDuration); t.Context().Err() == nil; <-ticks {
+		// A ticker would drop frames in a stall, and the timestamps would then lag for good.
+		for dueAt := time.Now(); t.Context().Err() == nil; dueAt = dueAt.Add(client.AudioFrameDuration) {
+			time.Sleep(time.Until(dueAt))
 			// A write fails only when the test has ended.
 			_ = audio.WriteSample(media.Sample{Data: []byte{0xfc, 1, 2, 3}, Duration: client.AudioFrameDuration})
 		}
