@@ -27,8 +27,10 @@ const (
 	RulesOfFormat7 RuleVersion = 7
 	// RulesOfFormat8 is the version of the entries of disk format 8.
 	RulesOfFormat8 RuleVersion = 8
+	// RulesOfFormat9 is the version of the entries of disk format 9.
+	RulesOfFormat9 RuleVersion = 9
 	// CurrentRules is the version that a leader gives to new entries.
-	CurrentRules = RulesOfFormat8
+	CurrentRules = RulesOfFormat9
 )
 
 // Conditions is what a leader observes when it appends a proposal to the log. It follows the proposal in the entry,
