@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"zuhra.academy/classroom/internal/api/status"
+	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/config"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
 	floordirectory "zuhra.academy/classroom/internal/floor/directory"
@@ -30,6 +31,8 @@ const (
 	archiveInterval = time.Second
 	// maxReportedUnsavedCount bounds status.Recorder.UnsavedClasses.
 	maxReportedUnsavedCount = 100
+	// These bound status.Recorder.PendingRemovals and status.Recorder.UnknownClasses.
+	maxReportedRemovalCount, maxReportedUnknownCount = 10, 1000
 )
 
 // recorderProcess holds the parts of a recorder. Only the goroutine of endpoint uses machine.
@@ -148,8 +151,22 @@ func (r *recorderProcess) fillReport(ctx context.Context, _ status.Query, report
 	}
 	slices.SortStableFunc(described.UnsavedClasses, func(a, b status.UnsavedClass) int { return b.AgeSeconds - a.AgeSeconds })
 	described.UnsavedClasses = described.UnsavedClasses[:min(len(described.UnsavedClasses), maxReportedUnsavedCount)]
+	described.PendingRemovals = describeRemovals(r.archive.ListPendingRemovals())
+	described.UnknownClasses = stored.UnknownClasses[:min(len(stored.UnknownClasses), maxReportedUnknownCount)]
 	report.Recorder = described
 	return nil
+}
+
+func describeRemovals(removals map[class.ID]archive.PendingRemoval) (described []status.PendingRemoval) {
+	for _, id := range slices.Sorted(maps.Keys(removals)) {
+		pending := status.PendingRemoval{Class: id, AgeSeconds: int(time.Since(removals[id].Since).Seconds())}
+		if err := removals[id].Err; err != nil {
+			pending.Error = err.Error()
+		}
+		described = append(described, pending)
+	}
+	slices.SortStableFunc(described, func(a, b status.PendingRemoval) int { return b.AgeSeconds - a.AgeSeconds })
+	return described[:min(len(described), maxReportedRemovalCount)]
 }
 
 // getRecordingMetrics names the classes that are not being recorded. Gateways export it, because the recorders may be down.

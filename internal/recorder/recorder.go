@@ -37,7 +37,7 @@ const (
 type Archive interface {
 	// AddObject takes ownership of object.
 	AddObject(id class.ID, object recording.Object)
-	// SetClassState and SetRecordingSettings pass on what the directory says about a recorded class.
+	// SetClassState and SetRecordingSettings pass on what the directory says about a class.
 	SetClassState(id class.ID, isDeleted bool)
 	SetRecordingSettings(id class.ID, settings floordirectory.RecordingSettings)
 }
@@ -199,11 +199,10 @@ func (r *Recorder) pollEndedClasses(now timeline.Instant) {
 		func(records []floordirectory.ClassRecord, _ error) {
 			// An error comes with no records, and restarts the cycle.
 			r.listEndedAt, r.endedCursor = now.Add(endedPollInterval), 0
+			// A restore of floor control can have unset Schedule.IsRecorded of a class that has a recording.
 			for _, record := range records {
-				if record.Schedule.IsRecorded {
-					r.config.Archive.SetClassState(record.Route.ID, record.IsDeleted)
-					r.config.Archive.SetRecordingSettings(record.Route.ID, record.Recording)
-				}
+				r.config.Archive.SetClassState(record.Route.ID, record.IsDeleted)
+				r.config.Archive.SetRecordingSettings(record.Route.ID, record.Recording)
 			}
 			if len(records) == floordirectory.EndedPageLength {
 				r.endedCursor = records[len(records)-1].Route.ID

@@ -26,6 +26,10 @@ const (
 	QueryViews
 	// QueryWrite stores Object, and is answered once that is durable.
 	QueryWrite
+	// QuerySearch reads Reply.Findings for User.
+	QuerySearch
+	// QueryRemoval starts Removal, unless that has started, and reads Reply.IsRemoved.
+	QueryRemoval
 )
 
 // Query is a gateway's request about the recording of Class.
@@ -35,6 +39,8 @@ type Query struct {
 	Class     class.ID
 	Selection Selection
 	Object    Object
+	User      class.UserID
+	Removal   Removal
 }
 
 // Selection names the objects that have LogEpoch, one of Numbers and one of Tracks. TrackVoices selects every voice.
@@ -63,6 +69,8 @@ type Reply struct {
 	Summaries Summaries
 	Objects   []Object
 	Views     Views
+	Findings  Findings
+	IsRemoved bool
 }
 
 // View is the time for which one page of a student has played a recording.

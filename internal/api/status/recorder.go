@@ -14,6 +14,18 @@ type Recorder struct {
 	WriteError string `json:"write_error,omitempty"`
 	// UnsavedClasses lists the recordings that have waited longest to be saved, oldest first.
 	UnsavedClasses []UnsavedClass `json:"unsaved_classes,omitempty"`
+	// PendingRemovals lists the oldest erasures and deletions that the recorder's store has not confirmed.
+	PendingRemovals []PendingRemoval `json:"pending_removals,omitempty"`
+	// UnknownClasses lists stored classes that the recorder has not found in the directory so far.
+	UnknownClasses []class.ID `json:"unknown_classes,omitempty"`
+}
+
+// PendingRemoval is an unfinished erasure or deletion in the recording of Class.
+type PendingRemoval struct {
+	Class      class.ID `json:"class"`
+	AgeSeconds int      `json:"age_seconds"`
+	// Error is the result of the last attempt.
+	Error string `json:"error,omitempty"`
 }
 
 // UnsavedClass is a recording of which a part is not yet confirmed by every recorder, or by the object store.

@@ -58,6 +58,8 @@ type Status struct {
 	WriteError error
 	// UnsavedSince has the classes of which an object is not known to be at every recorder, or in the shared store.
 	UnsavedSince map[class.ID]time.Time
+	// UnknownClasses lists the stored classes that the directory has not named to this process.
+	UnknownClasses []class.ID
 }
 
 type queuedObject struct {
@@ -93,6 +95,9 @@ type Archive struct {
 	// erasures has the settings that erase something, and uncheckedErasures the classes that may still have such objects.
 	erasures          map[class.ID]floordirectory.RecordingSettings
 	uncheckedErasures map[class.ID]bool
+	// removals has the classes whose store has not confirmed an erasure or a deletion. removalWake starts the next attempts.
+	removals    map[class.ID]*PendingRemoval
+	removalWake chan struct{}
 }
 
 // New returns an Archive, which works while Run does.
@@ -103,6 +108,7 @@ func New(config Config) *Archive {
 		queued: map[string]*queuedObject{}, changedGroups: map[groupID]bool{},
 		queries: make(chan receivedQuery, messageQueueLength), catalog: newCatalog(),
 		erasures: map[class.ID]floordirectory.RecordingSettings{}, uncheckedErasures: map[class.ID]bool{},
+		removals: map[class.ID]*PendingRemoval{}, removalWake: make(chan struct{}, 1),
 	}
 }
 
@@ -126,7 +132,7 @@ func (a *Archive) AddObject(id class.ID, object recording.Object) {
 
 // SetClassState allows copies of a class to be made, or has them removed.
 func (a *Archive) SetClassState(id class.ID, isDeleted bool) {
-	a.runLocked(func() { a.isDeleted[id] = isDeleted })
+	a.runLocked(func() { a.setClassState(id, isDeleted) })
 }
 
 func (a *Archive) getClassState(id class.ID) (isDeleted, isKnown bool) {

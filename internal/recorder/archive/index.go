@@ -54,23 +54,31 @@ func (a *Archive) maintainStore(ctx context.Context) error {
 	return err
 }
 
-// scanClasses removes the deleted classes from the store, and indexes those that an earlier process wrote.
+// scanClasses has the deleted classes removed from the store, and indexes those that an earlier process wrote.
 func (a *Archive) scanClasses(ctx context.Context) error {
 	directories, err := a.config.Store.ListDirectory(ctx, "")
 	deadline := time.Now().Add(a.config.Interval / indexTimeDivisor)
+	var unknown []class.ID
 	for _, directory := range directories {
 		number, parseErr := strconv.ParseUint(directory, 10, 32)
 		if parseErr != nil {
 			continue
 		}
 		id := class.ID(number)
-		if isDeleted, _ := a.getClassState(id); isDeleted {
-			delete(a.index, id)
-			err = errors.Join(err, a.config.Store.RemoveAll(ctx, directory))
+		isDeleted, isKnown := a.getClassState(id)
+		if !isKnown {
+			unknown = append(unknown, id)
+		}
+		if isDeleted {
+			a.runLocked(func() { a.uncheckedErasures[id] = true })
 		} else if !a.config.IsShared && time.Now().Before(deadline) {
 			err = errors.Join(err, a.indexClass(ctx, id))
 		}
 	}
+	a.runLocked(func() {
+		a.status.UnknownClasses = unknown
+		maps.DeleteFunc(a.index, func(id class.ID, _ classIndex) bool { return a.isDeleted[id] })
+	})
 	return err
 }
 

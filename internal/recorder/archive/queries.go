@@ -73,6 +73,10 @@ func (a *Archive) answerQuery(ctx context.Context, query *recording.Query) (repl
 		}
 	case recording.QueryWrite:
 		err = a.writeDurably(ctx, query.Object)
+	case recording.QuerySearch:
+		reply.Findings, err = a.searchClass(ctx, query.Class, query.User)
+	case recording.QueryRemoval:
+		reply.IsRemoved, err = a.answerRemoval(query.Class, &query.Removal)
 	default:
 		err = fmt.Errorf("query has the unknown kind %d", query.Kind)
 	}
@@ -102,6 +106,8 @@ func (a *Archive) writeDurably(ctx context.Context, object recording.Object) err
 	if err != nil {
 		return err
 	}
+	// A redaction changes the path. An object that cannot be decoded is stored as it is.
+	object, _ = recording.RedactObject(object, a.getHiddenUsers(key.Class))
 	a.AddObject(key.Class, object)
 	for a.isQueued(object.Path) {
 		if err := cmp.Or(a.GetStatus().WriteError, ctx.Err()); err != nil {

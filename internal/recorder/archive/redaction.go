@@ -1,53 +1,122 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/recording"
 )
-
-// errObjectQueued repeats a redaction whose original object is still to be written.
-var errObjectQueued = errors.New("an object that names an erased student is still in the write queue")
 
 func (a *Archive) getHiddenUsers(id class.ID) (users []class.UserID) {
 	a.runLocked(func() { users = a.erasures[id].HiddenUsers })
 	return users
 }
 
-// redactClass replaces the objects that name a hidden user. redactedCounts holds the number of hidden users for which it has done so in
-// each class. That needs no repetition, because AddObject redacts later objects.
-func (a *Archive) redactClass(ctx context.Context, id class.ID, redactedCounts map[class.ID]int) error {
+// redactClass replaces the objects that name a hidden user.
+func (a *Archive) redactClass(ctx context.Context, id class.ID) error {
 	users := a.getHiddenUsers(id)
-	if len(users) == redactedCounts[id] {
+	if len(users) == 0 {
 		return nil
 	}
 	directories, listErr := a.listWithQueue(ctx, recording.GetClassDirectory(id))
 	_, err := mapConcurrently(directories, func(directory string) (struct{}, error) {
 		return struct{}{}, a.redactGroup(ctx, groupID{id, directory}, users)
 	})
-	if err = errors.Join(listErr, err); err == nil {
-		redactedCounts[id] = len(users)
-	}
-	return err
+	return errors.Join(listErr, err)
 }
 
 func (a *Archive) redactGroup(ctx context.Context, id groupID, users []class.UserID) error {
 	// In a shared store, another recorder may have replaced the objects already.
 	defer a.recordRemoval(id)
-	paths, listErr := a.listWithQueue(ctx, id.directory)
-	originals, readErr := a.readObjects(ctx, selectPaths(paths, func(key recording.Key) bool {
-		return key.Track == recording.TrackEvents || key.Track == recording.TrackViews
-	}))
-	failures := []error{listErr, readErr}
+	_, originals, failure := a.readObjectsWithUsers(ctx, id.directory)
 	for _, original := range originals {
 		redacted, err := recording.RedactObject(original, users)
 		if redacted.Path != original.Path && a.isQueued(original.Path) {
-			failures = append(failures, errObjectQueued)
+			failure = cmp.Or(failure, errObjectQueued)
 			continue
 		}
-		failures = append(failures, err, a.replaceObject(ctx, id.classID, original, redacted))
+		failure = cmp.Or(failure, err, a.replaceObject(ctx, id.classID, original, redacted))
 	}
-	return errors.Join(failures...)
+	return failure
+}
+
+// readObjectsWithUsers returns the paths of a group, and its events and views. It fails if one of those stays listed but unreadable.
+func (a *Archive) readObjectsWithUsers(ctx context.Context, directory string) (paths []string, objects []recording.Object, err error) {
+	for previous := []string(nil); ; {
+		if paths, err = a.listWithQueue(ctx, directory); err != nil {
+			return nil, nil, err
+		}
+		selected := selectPaths(paths, func(key recording.Key) bool {
+			return key.Track == recording.TrackEvents || key.Track == recording.TrackViews
+		})
+		if objects, err = a.readObjects(ctx, selected); err == nil && len(objects) == len(selected) {
+			return paths, objects, nil
+		}
+		// A concurrent replacement changes the list.
+		if slices.Equal(selected, previous) {
+			return paths, objects, cmp.Or(err, fmt.Errorf("%d objects in %s are unreadable", len(selected)-len(objects), directory))
+		}
+		previous = selected
+	}
+}
+
+// groupSearch is the part of a search that one group contributes.
+type groupSearch struct {
+	recording.Findings
+	voices    []recording.Key
+	summaries recording.Summaries
+}
+
+// searchClass reads the store and the queue, and not the catalog, which has no names and can be outdated.
+func (a *Archive) searchClass(ctx context.Context, id class.ID, user class.UserID) (found recording.Findings, err error) {
+	users := []class.UserID{user}
+	directories, listErr := a.listWithQueue(ctx, recording.GetClassDirectory(id))
+	groups, err := mapConcurrently(directories, func(directory string) (groupSearch, error) { return a.searchGroup(ctx, directory, users) })
+	var voices []recording.Key
+	var summaries []recording.Summaries
+	for _, group := range groups {
+		found.AddFindings(group.Findings)
+		voices, summaries = append(voices, group.voices...), append(summaries, group.summaries)
+	}
+	merged := recording.MergeSummaries(summaries, false)
+	for _, key := range voices {
+		speaker, _ := merged.FindSpeaker(key)
+		found.AddFindings(recording.Findings{IsInContent: recording.IsRedactedSpeaker(speaker, users), HasUnknownSpeaker: speaker == ""})
+	}
+	if (found.IsInContent || found.IsInViews) && slices.Contains(a.getHiddenUsers(id), user) {
+		// The data has arrived after an attempt, or that attempt is unfinished.
+		a.catalog.InvalidateAll()
+		a.runLocked(func() { a.scheduleRemoval(id) })
+	}
+	return found, errors.Join(listErr, err)
+}
+
+func (a *Archive) searchGroup(ctx context.Context, directory string, users []class.UserID) (search groupSearch, err error) {
+	paths, objects, err := a.readObjectsWithUsers(ctx, directory)
+	for _, objectPath := range paths {
+		key, _ := recording.ParsePath(objectPath)
+		if _, isVoice := key.Track.GetGrant(); isVoice {
+			search.voices = append(search.voices, key)
+		}
+	}
+	var events []recording.Object
+	for _, object := range objects {
+		redacted, redactErr := recording.RedactObject(object, users)
+		err = cmp.Or(err, redactErr)
+		if key, _ := recording.ParsePath(object.Path); key.Track == recording.TrackViews {
+			search.IsInViews = search.IsInViews || redacted.Path != object.Path
+		} else {
+			search.IsInContent, events = search.IsInContent || redacted.Path != object.Path, append(events, object)
+		}
+	}
+	parts, mergeErr := recording.MergeObjects(events)
+	search.summaries = recording.Summaries{}
+	for _, part := range parts {
+		search.summaries[part.LogEpoch] = part.BuildSummary()
+	}
+	return search, cmp.Or(err, mergeErr)
 }

@@ -48,6 +48,10 @@ func (a *Archive) trimStoredVoices(ctx context.Context, id class.ID, canSilence 
 	for _, original := range originals {
 		trimmed, trimErr := summaries.TrimObject(original)
 		err = errors.Join(err, trimErr, a.replaceObject(ctx, id, original, trimmed))
+		if a.config.IsShared && trimmed.Path != original.Path {
+			// A bucket can retain the original as an old version.
+			a.runLocked(func() { a.uncheckedErasures[id] = true })
+		}
 	}
 	return err
 }

@@ -26,6 +26,8 @@ type Store interface {
 	ListDirectory(ctx context.Context, directory string) ([]string, error)
 	// RemoveAll durably removes an object, or a directory with its content.
 	RemoveAll(ctx context.Context, target string) error
+	// RemoveOldVersions removes what the store retains of the removed objects below directory.
+	RemoveOldVersions(ctx context.Context, directory string) error
 }
 
 // ReadClass returns every object of a class.
