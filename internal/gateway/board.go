@@ -168,16 +168,8 @@ func (g *Gateway) selectPages(ctx context.Context, record directory.ClassRecord,
 	}
 	var shown board.ShownPages
 	if isShownOnly {
-		// This read follows the board's, so that a page whose slide is replaced between them is omitted.
-		data, err := g.config.Directory.ReadFile(ctx, record.Route, floor.ShownPagesFile)
-		if errors.Is(err, floorclient.ErrNoFile) {
-			return nil, nil, newError(http.StatusConflict, api.CodeRefused,
-				"class %q started under a version that did not record which pages were shown", record.Name)
-		} else if err != nil {
-			return nil, nil, newUnavailableError(err)
-		}
-		if err := floor.DecodeBody(data, &shown); err != nil {
-			return nil, nil, fmt.Errorf("decode the shown pages of class %d: %w", record.Route.ID, err)
+		if shown, err = g.readShownPages(ctx, record); err != nil {
+			return nil, nil, err
 		}
 	}
 	var pageIndexes []uint16
@@ -187,6 +179,21 @@ func (g *Gateway) selectPages(ctx context.Context, record directory.ClassRecord,
 		}
 	}
 	return state, pageIndexes, nil
+}
+
+// readShownPages must follow the read of the board, so that a page whose slide is replaced between them counts as not shown.
+func (g *Gateway) readShownPages(ctx context.Context, record directory.ClassRecord) (shown board.ShownPages, err error) {
+	data, err := g.config.Directory.ReadFile(ctx, record.Route, floor.ShownPagesFile)
+	if errors.Is(err, floorclient.ErrNoFile) {
+		return shown, newError(http.StatusConflict, api.CodeRefused,
+			"class %q started under a version that did not record which pages were shown", record.Name)
+	} else if err != nil {
+		return shown, newUnavailableError(err)
+	}
+	if err := floor.DecodeBody(data, &shown); err != nil {
+		return shown, fmt.Errorf("decode the shown pages of class %d: %w", record.Route.ID, err)
+	}
+	return shown, nil
 }
 
 // hasContent reports whether the page has a slide or a stroke.

@@ -110,7 +110,6 @@ func New(gatewayConfig Config) *Gateway {
 		balancer:     placement.NewBalancer(gatewayConfig.Cluster.GetTopology()),
 		placement:    make(chan struct{}, 1),
 		uploads:      newUploadLimits(),
-		getLibrary:   sync.OnceValue(func() *replay.Library { return replay.NewLibrary(gatewayConfig.Recorders) }),
 		infos:        infoCache{entries: map[string]infoEntry{}},
 		bodyTimeout:  bodyTimeout,
 		replyTimeout: replyTimeout,
@@ -118,6 +117,7 @@ func New(gatewayConfig Config) *Gateway {
 		notes:        newReadCache(maxNotesCacheSize),
 		renderings:   semaphore.NewWeighted(1),
 	}
+	g.getLibrary = sync.OnceValue(func() *replay.Library { return replay.NewLibrary(gatewayConfig.Recorders, g.readFinalBoard) })
 	g.joinLimiter.seed = maphash.MakeSeed()
 	g.SetCluster(gatewayConfig.Cluster)
 	g.mux = g.newMux()

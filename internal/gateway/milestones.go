@@ -101,7 +101,7 @@ func (g *Gateway) observeRecording(ctx context.Context, record *directory.ClassR
 	switch timeline, err := g.getLibrary().ReadTimeline(ctx, record); {
 	case err == nil && timeline.IsFinal && timeline.DurationSeconds > 0:
 		return directory.MilestoneRecordingReady | directory.MilestoneSettled
-	case err == nil && time.Since(convertUnixSeconds(record.EndUnixSeconds)) > emptyRecordingTimeout:
+	case err == nil && timeline.DurationSeconds == 0 && time.Since(convertUnixSeconds(record.EndUnixSeconds)) > emptyRecordingTimeout:
 		return directory.MilestoneSettled
 	default:
 		return 0

@@ -16,6 +16,7 @@ import (
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/class"
+	floordirectory "zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/gateway/replay"
 	"zuhra.academy/classroom/internal/recording"
 )
@@ -164,4 +165,30 @@ func (g *Gateway) addReplaySeconds(ctx context.Context, report *api.Attendance, 
 			api.StudentAttendance{User: view.User, Name: view.Name, ReplaySeconds: view.Seconds, Answers: make([]int, len(report.Quizzes))})
 	}
 	slices.SortFunc(report.Students, func(a, b api.StudentAttendance) int { return cmp.Compare(a.User, b.User) })
+}
+
+// readFinalBoard implements replay.ReadFinalBoard.
+func (g *Gateway) readFinalBoard(ctx context.Context, record *floordirectory.ClassRecord) (recording.FinalBoard, error) {
+	final, err := runLimited(ctx, g.exports.notesReads, 1, func() (final recording.FinalBoard, err error) {
+		state, err := g.readBoard(ctx, *record)
+		if err != nil {
+			return final, err
+		}
+		shown, err := g.readShownPages(ctx, *record)
+		if err != nil {
+			return final, err
+		}
+		final.Board = &state.Board
+		for page := range uint16(state.Board.GetPageCount()) {
+			if shown.Contains(page, state.Index) {
+				final.ShownPages = append(final.ShownPages, page)
+			}
+		}
+		return final, nil
+	})
+	if refusal := new(api.Error); errors.As(err, &refusal) && refusal.Status < http.StatusInternalServerError {
+		// A restore has lost the board, so the repair marks what the recording alone cannot confirm.
+		return recording.FinalBoard{}, nil
+	}
+	return final, err
 }

@@ -62,15 +62,7 @@ func (l *EventLog) encodeCheckpoint() []byte {
 	shown, board := l.state, &l.state.Board
 	shown.Board, shown.Exclusions = class.Board{}, nil
 	if page := board.CurrentPage; shown.Lifecycle.HasStarted {
-		class.CopyLayout(&shown.Board, board)
-		shown.Board.Apply(&class.BoardOperation{Kind: class.BoardShowPage, Page: page})
-		shown.Board.Apply(&class.BoardOperation{Kind: class.BoardSetSlide, Page: page, Slide: board.GetSlide(page)})
-		for stroke := range board.GetStrokes(page) {
-			shown.Board.Apply(&class.BoardOperation{
-				Kind: class.BoardDraw, Page: page, StrokeID: stroke.ID, Color: stroke.Color, Width: stroke.Width, Points: stroke.Points,
-				IsHighlight: stroke.IsHighlight,
-			})
-		}
+		shown.Board = class.CopyPage(board, board.GetStrokes(page))
 	}
 	return class.AppendState(nil, &shown)
 }

@@ -7,12 +7,16 @@
 //
 // Recorders that received different frames write different objects for one segment. Readers take their union with MergeObjects, and
 // Summary.FindGaps lists what that lacks.
+//
+// Format 2 differs from format 1 only in a flag of each entry, which says that its checkpoint has the strokes of every length.
 package recording
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"path"
 	"regexp"
 	"strconv"
 	"strings"
@@ -50,6 +54,8 @@ const (
 	// TrackCaptions holds WebVTT files, and TrackViews holds Views. Their keys have the log epoch 0 and the number 0.
 	TrackCaptions Track = "captions"
 	TrackViews    Track = "views"
+	// TrackStrokes has no objects. It names the gaps of a StrokeRepair.
+	TrackStrokes Track = "strokes"
 	// TrackVoices is the prefix of the speakers' tracks.
 	TrackVoices Track = "voice"
 )
@@ -150,6 +156,12 @@ func ParsePath(path string) (Key, error) {
 		}
 	}
 	return Key{Class: class.ID(numbers[0]), LogEpoch: link.LogEpoch(numbers[1]), Number: uint32(numbers[2]), Track: Track(match[4])}, nil
+}
+
+// CompareCopyOrder orders paths by group, with each group's coverage last. An interrupted copy thus has a gap wherever it lacks objects.
+func CompareCopyOrder(a, b string) int {
+	getRank := func(objectPath string) byte { return getFlag(strings.Contains(objectPath, string(TrackCoverage)), 1) }
+	return cmp.Or(cmp.Compare(path.Dir(a), path.Dir(b)), cmp.Compare(getRank(a), getRank(b)), cmp.Compare(a, b))
 }
 
 // VerifyContent returns the key of o, or an error if Data is not what Path names.

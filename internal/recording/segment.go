@@ -24,7 +24,16 @@ type Entry struct {
 	Checkpoint []byte
 	// IsSnapshot marks a checkpoint from a recorder that lacks the event with Index.
 	IsSnapshot bool
+	// LacksLongStrokes marks a checkpoint of format 1, which a StrokeRepair completes.
+	LacksLongStrokes bool
 }
+
+// Flags of an encoded entry. Format 1 has no wholeCheckpointFlag.
+const (
+	snapshotFlag = 1 << iota
+	wholeCheckpointFlag
+	entryFlagLimit
+)
 
 // Interval is the class time from Start up to, but excluding, End.
 type Interval struct{ Start, End timeline.ClassTime }
@@ -133,7 +142,8 @@ func EncodeEntries(entries []Entry) []byte {
 		if entry.Event != nil {
 			event = class.AppendEvent(nil, entry.Event)
 		}
-		dst = codec.AppendUint(codec.AppendUint(append(dst, getFlag(entry.IsSnapshot, 1)), entry.Index), entry.Stamp)
+		flags := getFlag(entry.IsSnapshot, snapshotFlag) | getFlag(entry.Checkpoint != nil && !entry.LacksLongStrokes, wholeCheckpointFlag)
+		dst = codec.AppendUint(codec.AppendUint(append(dst, flags), entry.Index), entry.Stamp)
 		return codec.AppendBytes(codec.AppendBytes(dst, event), entry.Checkpoint)
 	})
 }
@@ -141,7 +151,8 @@ func EncodeEntries(entries []Entry) []byte {
 // DecodeEntries is the inverse of EncodeEntries. The checkpoints alias data.
 func DecodeEntries(data []byte) ([]Entry, error) {
 	return decodeSegment(data, func(reader *codec.Reader, _ Entry) Entry {
-		entry := Entry{IsSnapshot: reader.ReadUint(1) == 1, Index: class.EventIndex(readUint32(reader)), Stamp: readTimeAfter(reader, 0)}
+		flags := reader.ReadUint(entryFlagLimit - 1)
+		entry := Entry{IsSnapshot: flags&snapshotFlag != 0, Index: class.EventIndex(readUint32(reader)), Stamp: readTimeAfter(reader, 0)}
 		if encoded := reader.ReadBytes(len(data)); len(encoded) > 0 {
 			event, err := class.DecodeEvent(encoded)
 			entry.Event = &event
@@ -150,7 +161,7 @@ func DecodeEntries(data []byte) ([]Entry, error) {
 			}
 		}
 		if checkpoint := reader.ReadBytes(len(data)); len(checkpoint) > 0 {
-			entry.Checkpoint = checkpoint
+			entry.Checkpoint, entry.LacksLongStrokes = checkpoint, flags&wholeCheckpointFlag == 0
 		}
 		return entry
 	})

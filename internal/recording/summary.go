@@ -30,6 +30,10 @@ type Summary struct {
 	Mutes    map[Mute]bool
 	// StrokeTimes has the stamp of each stroke's first points, by "PAGE/ID".
 	StrokeTimes map[string]timeline.ClassTime
+	// Objects is indexed by segment number.
+	Objects map[uint32][]Fingerprint
+	// LastPartialCheckpoint is the last entry with LacksLongStrokes, or 0.
+	LastPartialCheckpoint class.EventIndex
 }
 
 // SegmentFlags says what the objects with one segment number hold. Its low bits are the video layers.
@@ -69,7 +73,7 @@ func newSummary() *Summary {
 	return &Summary{
 		Segments: map[uint32]SegmentSummary{}, Chapters: map[class.EventIndex]Chapter{}, Speakers: map[class.EventIndex]class.UserID{},
 		SlideSizes: map[class.SlideID]int{}, StrokeTimes: map[string]timeline.ClassTime{}, Releases: map[class.EventIndex]Release{},
-		Mutes: map[Mute]bool{},
+		Mutes: map[Mute]bool{}, Objects: map[uint32][]Fingerprint{},
 	}
 }
 
@@ -117,6 +121,9 @@ func (s *Summary) addEntry(entry *Entry) {
 	// A snapshot is an empty run, which the next event continues.
 	first := uint32(entry.Index) + uint32(getFlag(entry.IsSnapshot, 1))
 	s.EventRuns = append(s.EventRuns, Run{First: first, Last: uint32(entry.Index), Interval: Interval{entry.Stamp, entry.Stamp}})
+	if entry.LacksLongStrokes {
+		s.LastPartialCheckpoint = max(s.LastPartialCheckpoint, entry.Index)
+	}
 	if state, err := class.DecodeStateHeader(entry.Checkpoint); err == nil {
 		s.AddToSegment(GetSegmentNumber(entry.Stamp), HasEvents|HasCheckpoint, 0)
 		if state.Lifecycle.HasStarted {
@@ -179,6 +186,12 @@ func MergeSummaries(sources []Summaries, hasStrokes bool) Summaries {
 				known := s.Segments[number]
 				s.Segments[number] = SegmentSummary{Flags: known.Flags | segment.Flags, Size: max(known.Size, segment.Size)}
 			}
+			for number, fingerprints := range other.Objects {
+				for _, fingerprint := range fingerprints {
+					merged.addFingerprint(epoch, number, fingerprint)
+				}
+			}
+			s.LastPartialCheckpoint = max(s.LastPartialCheckpoint, other.LastPartialCheckpoint)
 			s.AudioRuns, s.EventRuns = append(s.AudioRuns, other.AudioRuns...), append(s.EventRuns, other.EventRuns...)
 			s.Coverage = append(s.Coverage, other.Coverage...)
 			maps.Copy(s.Chapters, other.Chapters)

@@ -24,6 +24,9 @@ func (b *fileBuilder) readEvents(ctx context.Context, epoch link.LogEpoch, numbe
 		}
 	}
 	part, err := b.readPart(ctx, epoch, numbers, recording.TrackEvents)
+	if repair := b.repairs[epoch]; err == nil && repair != nil {
+		err = repair.CompleteEntries(part.Entries)
+	}
 	if err != nil {
 		return nil, nil, err
 	}

@@ -66,9 +66,11 @@ func (b *fileBuilder) buildFile(ctx context.Context, name string) (File, error) 
 		return b.buildStrokes(ctx)
 	case name == api.FileCaptions:
 		return b.buildCaptions(ctx)
-	case err != nil || name != api.GetRecordingFileName(epoch, number, kind) || b.summaries[epoch] == nil:
+	case err != nil || name != api.GetRecordingFileName(epoch, number, kind):
 	case kind == api.FileSlide:
 		return b.buildSlide(ctx, epoch, class.SlideID(number))
+	case !b.isComplete && b.canLackContent(epoch, number):
+		return File{}, ErrUnavailable
 	case !b.timeline.HasSegment(epoch, number):
 	case kind == api.FileMain:
 		return b.buildMain(ctx, epoch, number)
@@ -81,13 +83,28 @@ func (b *fileBuilder) buildFile(ctx context.Context, name string) (File, error) 
 	return File{}, ErrNoFile
 }
 
-// readPart omits what is erased, which a recorder may still have, and after an erasure also the voices whose speaker is unknown.
+// canLackContent reports whether a recorder that is missing from the index can have more of a segment.
+func (b *fileBuilder) canLackContent(epoch link.LogEpoch, number uint32) bool {
+	if !b.timeline.HasSegment(epoch, number) {
+		return true
+	}
+	start, length := b.timeline.GetPosition(epoch, recording.GetSegmentStart(number)), recording.SegmentDuration.Seconds()
+	return slices.ContainsFunc(b.timeline.Gaps, func(gap api.RecordingGap) bool {
+		return isRecorderGap(gap) && gap.StartSeconds <= start+length && gap.EndSeconds >= start
+	})
+}
+
+// readPart fails unless every recorder has answered, or the others have all that the index lists.
+// It omits what is erased, which a recorder may still have, and after an erasure also the voices whose speaker is unknown.
 func (b *fileBuilder) readPart(
 	ctx context.Context, epoch link.LogEpoch, numbers []uint32, tracks ...recording.Track,
 ) (*recording.Part, error) {
-	objects, err := b.recorders.readObjects(ctx, b.record.Route.ID, recording.Selection{LogEpoch: epoch, Numbers: numbers, Tracks: tracks})
+	selection := recording.Selection{LogEpoch: epoch, Numbers: numbers, Tracks: tracks}
+	objects, isComplete, err := b.recorders.readObjects(ctx, b.record.Route.ID, selection)
 	if err != nil {
 		return nil, err
+	} else if !isComplete && !b.summaries.HasListedObjects(&selection, objects) {
+		return nil, ErrUnavailable
 	}
 	erased, hidden := b.record.Recording.ErasedUsers, b.record.Recording.HiddenUsers
 	for index := range objects {
@@ -117,7 +134,12 @@ func (b *fileBuilder) buildMain(ctx context.Context, epoch link.LogEpoch, number
 		return File{}, err
 	}
 	var frames []wire.Frame
-	for _, track := range slices.Sorted(maps.Keys(part.Frames)) {
+	// Players need the frames of a slot in the order of time, which is that of its grants. The teacher's track has the grant 0.
+	for _, track := range slices.SortedFunc(maps.Keys(part.Frames), func(a, b recording.Track) int {
+		grantA, _ := a.GetGrant()
+		grantB, _ := b.GetGrant()
+		return cmp.Compare(grantA, grantB)
+	}) {
 		frames = append(frames, b.summaries[epoch].RemoveSilencedSpeech(part.Frames[track])...)
 	}
 	return newGzipFile(binaryType, append(codec.AppendBytes(nil, events), recording.EncodeFrames(frames)...)), nil
@@ -168,13 +190,19 @@ func (b *fileBuilder) buildSlide(ctx context.Context, epoch link.LogEpoch, id cl
 	if err != nil {
 		return File{}, err
 	} else if part.Slides[id] == nil {
+		if summary := b.summaries[epoch]; !b.isComplete || summary != nil && summary.SlideSizes[id] > 0 {
+			return File{}, ErrUnavailable
+		}
 		return File{}, ErrNoFile
 	}
 	return File{ContentType: http.DetectContentType(part.Slides[id]), Data: part.Slides[id]}, nil
 }
 
 func (b *fileBuilder) buildStrokes(ctx context.Context) (File, error) {
-	summaries, _, readErr := b.recorders.readSummaries(ctx, b.record.Route.ID, recording.QueryStrokes)
+	summaries, isComplete, readErr := b.recorders.readSummaries(ctx, b.record.Route.ID, recording.QueryStrokes)
+	if !isComplete && (b.canLackObjects() || !summaries.HasObjectsOf(b.summaries)) {
+		return File{}, cmp.Or(readErr, ErrUnavailable)
+	}
 	stamps := map[string]int64{}
 	for epoch, summary := range summaries {
 		for key, stamp := range summary.StrokeTimes {
@@ -186,12 +214,18 @@ func (b *fileBuilder) buildStrokes(ctx context.Context) (File, error) {
 }
 
 func (b *fileBuilder) buildCaptions(ctx context.Context) (File, error) {
+	if b.record.Recording.CaptionsPath == "" {
+		return File{}, ErrNoFile
+	}
 	selection := recording.Selection{Numbers: []uint32{0}, Tracks: []recording.Track{recording.TrackCaptions}}
-	objects, err := b.recorders.readObjects(ctx, b.record.Route.ID, selection)
+	objects, isComplete, err := b.recorders.readObjects(ctx, b.record.Route.ID, selection)
 	for _, object := range objects {
 		if object.Path == b.record.Recording.CaptionsPath {
 			return newGzipFile("text/vtt; charset=utf-8", object.Data), nil
 		}
 	}
-	return File{}, cmp.Or(err, ErrNoFile)
+	if !isComplete {
+		return File{}, cmp.Or(err, ErrUnavailable)
+	}
+	return File{}, ErrNoFile
 }

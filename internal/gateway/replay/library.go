@@ -9,6 +9,7 @@
 package replay
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -20,6 +21,7 @@ import (
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/class"
 	floordirectory "zuhra.academy/classroom/internal/floor/directory"
+	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/recording"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -42,8 +44,23 @@ const (
 // index is what a Library knows about a recording. It is never modified.
 type index struct {
 	summaries recording.Summaries
-	timeline  api.RecordingTimeline
-	lifetime  time.Duration
+	// isComplete says that summaries include those of every recorder.
+	isComplete bool
+	repairs    map[link.LogEpoch]*recording.StrokeRepair
+	timeline   api.RecordingTimeline
+	lifetime   time.Duration
+}
+
+// isRecorderGap reports whether gap can come from objects that a recorder lacks. A shorter gap in the audio lies within objects that it
+// has, and mostly comes from the teacher's link.
+func isRecorderGap(gap api.RecordingGap) bool {
+	track := recording.Track(gap.Track)
+	return track != recording.TrackStrokes && (track != recording.TrackAudio || gap.MissingSeconds >= recording.SegmentDuration.Seconds())
+}
+
+// canLackObjects reports whether a recorder that is missing from the index can have what the others lack.
+func (i *index) canLackObjects() bool {
+	return !i.isComplete && slices.ContainsFunc(i.timeline.Gaps, isRecorderGap)
 }
 
 type fileKey struct {
@@ -57,14 +74,18 @@ type Library struct {
 	recorders *Recorders
 	indexes   *otter.Cache[class.ID, *index]
 	files     *otter.Cache[fileKey, File]
+	repairs   *otter.Cache[repairKey, *recording.StrokeRepair]
 	builds    *semaphore.Weighted
 	views     viewBatches
+
+	readFinalBoard ReadFinalBoard
 }
 
 // NewLibrary returns a Library with empty caches.
-func NewLibrary(recorders *Recorders) *Library {
+func NewLibrary(recorders *Recorders, readFinalBoard ReadFinalBoard) *Library {
 	return &Library{
 		recorders: recorders, builds: semaphore.NewWeighted(maxBuildCount), views: viewBatches{open: map[class.ID]*viewBatch{}},
+		repairs: newRepairCache(), readFinalBoard: readFinalBoard,
 		indexes: otter.Must(&otter.Options[class.ID, *index]{
 			MaximumSize: maxIndexCount,
 			ExpiryCalculator: otter.ExpiryWritingFunc(
@@ -97,8 +118,15 @@ func (l *Library) loadIndex(ctx context.Context, record *floordirectory.ClassRec
 			classEnd = timeline.ClassOrigin.Add(max(endedAt.Sub(time.Unix(int64(record.Route.StartUnixSeconds), 0)), 0))
 		}
 		summaries, isComplete, err := l.recorders.readSummaries(ctx, record.Route.ID, recording.QuerySummaries)
-		loaded := &index{summaries: summaries, timeline: buildTimeline(summaries, classEnd), lifetime: changingIndexLifetime}
-		if loaded.timeline.IsFinal && isComplete {
+		if err != nil {
+			return nil, err
+		}
+		loaded := &index{summaries: summaries, isComplete: isComplete, lifetime: changingIndexLifetime}
+		loaded.repairs, err = l.loadRepairs(ctx, record, loaded, classEnd != 0)
+		loaded.timeline = buildTimeline(summaries, loaded.repairs, classEnd)
+		if loaded.canLackObjects() {
+			loaded.timeline.IsFinal = false
+		} else if loaded.timeline.IsFinal && isComplete {
 			loaded.lifetime = FileLifetime
 		}
 		return loaded, err
@@ -116,13 +144,16 @@ func (l *Library) ReadTimeline(ctx context.Context, record *floordirectory.Class
 
 // HasSpeaker reports whether user has had a turn on the stage of a class.
 func (l *Library) HasSpeaker(ctx context.Context, record *floordirectory.ClassRecord, user class.UserID) (bool, error) {
-	summaries, _, err := l.recorders.readSummaries(ctx, record.Route.ID, recording.QuerySummaries)
+	summaries, isComplete, err := l.recorders.readSummaries(ctx, record.Route.ID, recording.QuerySummaries)
 	for _, summary := range summaries {
 		if slices.Contains(slices.Collect(maps.Values(summary.Speakers)), user) {
 			return true, nil
 		}
 	}
-	return false, err
+	if !isComplete {
+		return false, cmp.Or(err, ErrUnavailable)
+	}
+	return false, nil
 }
 
 // ReadFile returns a file of the recording of a class, or ErrNoFile.

@@ -25,8 +25,8 @@ const (
 	maxReplyElementCount = 1 << 22
 )
 
-// ErrUnavailable reports that no recorder has answered.
-var ErrUnavailable = errors.New("no recorder can be read")
+// ErrUnavailable reports that no recorder has answered, or that the answer depends on one that has not.
+var ErrUnavailable = errors.New("a recorder cannot be read")
 
 // The options are valid.
 var replyDecoder, _ = cbor.DecOptions{
@@ -145,19 +145,23 @@ func (r *Recorders) readSummaries(
 }
 
 // readObjects takes the data from the nearest responsive recorder. The others send their paths, and then only what that one lacks.
-func (r *Recorders) readObjects(ctx context.Context, id class.ID, selection recording.Selection) (objects []recording.Object, err error) {
-	nodes := r.listNodes()
+// isComplete says that every recorder has sent all that it was asked for.
+func (r *Recorders) readObjects(
+	ctx context.Context, id class.ID, selection recording.Selection,
+) (objects []recording.Object, isComplete bool, err error) {
+	nodes, isComplete := r.listNodes(), true
 	sourceIndex := max(slices.IndexFunc(nodes, r.isResponsive), 0)
 	for isFirstRound := true; isFirstRound || len(nodes) > 0; isFirstRound = false {
-		replies, _, err := r.queryNodes(ctx, nodes, objectsGracePeriod, func(node link.NodeID) recording.Query {
+		replies, isRoundComplete, err := r.queryNodes(ctx, nodes, objectsGracePeriod, func(node link.NodeID) recording.Query {
 			if isFirstRound && node != nodes[sourceIndex] {
 				return recording.Query{Kind: recording.QueryPaths, Class: id, Selection: selection}
 			}
 			return recording.Query{Kind: recording.QueryObjects, Class: id, Selection: selection}
 		})
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
+		isComplete = isComplete && isRoundComplete
 		for _, reply := range replies {
 			for _, object := range reply.Objects {
 				if object.Data != nil {
@@ -172,7 +176,7 @@ func (r *Recorders) readObjects(ctx context.Context, id class.ID, selection reco
 			}
 		}
 	}
-	return objects, nil
+	return objects, isComplete, nil
 }
 
 // WriteObject returns nil once object is durable at a recorder, from which the others copy it.

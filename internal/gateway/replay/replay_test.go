@@ -42,7 +42,10 @@ func FuzzAnyEntriesYieldJSON(f *testing.F) {
 	}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		entries, _ := recording.DecodeEntries(data)
-		buildTimeline(recording.Summaries{0: (&recording.Part{Entries: entries}).BuildSummary()}, 1)
+		buildTimeline(recording.Summaries{0: (&recording.Part{Entries: entries}).BuildSummary()}, nil, 1)
+		if repair, err := recording.BuildStrokeRepair(entries, recording.FinalBoard{}); err == nil {
+			_ = repair.CompleteEntries(entries)
+		}
 		if state, changes, err := encodeEvents(entries, 2); err == nil && (!json.Valid(state) || !json.Valid(changes)) {
 			t.Errorf("state %s or changes %s is not JSON", state, changes)
 		}

@@ -16,7 +16,9 @@ const minChapterSeconds = 2
 
 // buildTimeline joins the segments that have content, so that it skips a teacher's absence, a step of the class clock and a restore.
 // classEnd is the class time at which the class has ended, or 0 while the recording can grow.
-func buildTimeline(summaries recording.Summaries, classEnd timeline.ClassTime) api.RecordingTimeline {
+func buildTimeline(
+	summaries recording.Summaries, repairs map[link.LogEpoch]*recording.StrokeRepair, classEnd timeline.ClassTime,
+) api.RecordingTimeline {
 	isFinal := classEnd != 0
 	built := api.RecordingTimeline{
 		IsFinal: isFinal, Ranges: []api.SegmentRange{}, Chapters: []api.Chapter{}, Gaps: []api.RecordingGap{}, Slides: []string{},
@@ -33,6 +35,9 @@ func buildTimeline(summaries recording.Summaries, classEnd timeline.ClassTime) a
 		gaps := summary.FindGaps()
 		if covered := summary.GetCoverageEnd(); index == len(epochs)-1 && !summary.HasEnded && covered < classEnd {
 			gaps = append(gaps, recording.Gap{Track: recording.TrackCoverage, Interval: recording.Interval{Start: covered, End: classEnd}})
+		}
+		if repair := repairs[epoch]; repair != nil {
+			gaps = append(gaps, repair.Gaps...)
 		}
 		for _, gap := range gaps {
 			appendGap(&built, epoch, gap)

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"zuhra.academy/classroom/internal/class"
 	floordirectory "zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/gateway/replay"
 	"zuhra.academy/classroom/internal/link"
@@ -39,6 +40,9 @@ type Cluster struct {
 	Record floordirectory.ClassRecord
 	// IsDown drops the queries for the archive with that index.
 	IsDown []atomic.Bool
+	// Board and ShownPages are what floor control has of the class.
+	Board      *class.Board
+	ShownPages []uint16
 }
 
 type sendFunction func(to link.Address, data []byte)
@@ -68,7 +72,9 @@ func StartCluster(tb testing.TB, copies ...[]recording.Object) *Cluster {
 		run.Go(func() { _ = archives[index].Run(tb.Context()) })
 		tb.Cleanup(run.Wait)
 	}
-	c.Library = replay.NewLibrary(recorders)
+	c.Library = replay.NewLibrary(recorders, func(context.Context, *floordirectory.ClassRecord) (recording.FinalBoard, error) {
+		return recording.FinalBoard{Board: c.Board, ShownPages: c.ShownPages}, nil
+	})
 	return c
 }
 

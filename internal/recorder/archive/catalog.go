@@ -127,6 +127,7 @@ func (a *Archive) loadCatalogEntry(ctx context.Context, directory string) (*cata
 			summaries.GetOrCreateSummary(key.LogEpoch).AddToSegment(key.Number, recording.GetLayerFlag(layer), 0)
 		}
 	}
+	summaries.AddObjects(paths)
 	return &catalogEntry{paths, summaries}, err
 }
 

@@ -179,6 +179,7 @@ func (a *Archive) requestObjects(ctx context.Context, peer link.Address, offered
 		}
 	}
 	if len(missing) > 0 {
+		slices.SortFunc(missing, recording.CompareCopyOrder)
 		a.sendMessage(peer, &message{MissingPaths: missing})
 	}
 	return nil

@@ -180,9 +180,10 @@ export class Controls {
     const current = timeline.manifest.gaps.filter(
       (gap) => gap.start_seconds <= position && position < gap.end_seconds + GAP_NOTICE_SECONDS,
     );
-    const seconds = Math.max(0, ...current.map(({ missing_seconds }) => missing_seconds));
-    return seconds < MIN_SHOWN_GAP_SECONDS
-      ? ""
-      : getReplayString("gap", { duration: formatDuration(Math.ceil(seconds)) });
+    const losses = current.filter(({ track }) => track !== "strokes");
+    const seconds = Math.max(0, ...losses.map(({ missing_seconds }) => missing_seconds));
+    if (seconds >= MIN_SHOWN_GAP_SECONDS)
+      return getReplayString("gap", { duration: formatDuration(Math.ceil(seconds)) });
+    return losses.length < current.length ? getReplayString("gap.strokes") : "";
   }
 }

@@ -14,7 +14,7 @@ export interface Manifest {
   is_final: boolean;
   ranges: { log_epoch: number; first: number; count: number; has_screen: boolean }[];
   chapters: { start_seconds: number; page?: number; quiz?: string }[];
-  gaps: { start_seconds: number; end_seconds: number; missing_seconds: number }[];
+  gaps: { track: string; start_seconds: number; end_seconds: number; missing_seconds: number }[];
   slides: string[];
   download_size: number;
 }

@@ -18,6 +18,7 @@ export const en = {
   speakers: "On stage: {names}",
   loading: "Loading…",
   gap: "The recording lacks {duration} here.",
+  "gap.strokes": "Some writing may be missing from this page.",
   strokeHint: "Tap any writing to hear it explained.",
   "download.start": "Download ({size} MB)",
   "download.resume": "Resume download ({size} MB)",

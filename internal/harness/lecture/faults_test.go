@@ -1,0 +1,71 @@
+package lecture
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/gateway/replay"
+	"zuhra.academy/classroom/internal/recording"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+// One recorder has the whole recording and falls silent, before or after the gateway has read the index. The other is still copying.
+func TestEveryFileIsWholeOrUnavailableWhileARecorderIsSilent(t *testing.T) {
+	const duration = 24 * time.Second
+	captions := recording.NewObject(recording.Key{Class: 1, Track: recording.TrackCaptions}, []byte("WEBVTT\n"))
+	objects := append(generateLecture(duration), captions)
+	slices.SortFunc(objects, func(a, b recording.Object) int { return recording.CompareCopyOrder(a.Path, b.Path) })
+	whole := StartCluster(t, objects)
+	whole.Record.Recording.CaptionsPath = captions.Path
+	names := append([]string{api.FileStrokes, api.FileCaptions}, whole.readTimeline(t).Slides...)
+	for position := time.Duration(0); position < duration; position += recording.SegmentDuration {
+		names = append(names, getFileName(position, api.FileMain), getFileName(position, api.FileState), getFileName(position, "video0"))
+	}
+	// Each case waits for the gateway's grace periods, so all run at once.
+	var cases sync.WaitGroup
+	defer cases.Wait()
+	for copiedCount := range objects {
+		for _, isIndexComplete := range []bool{false, true} {
+			runCase := func(t *testing.T) {
+				c := StartCluster(t, objects, objects[:copiedCount])
+				// The class was created 10 s before its first segment.
+				c.Record.Recording.CaptionsPath, c.Record.EndUnixSeconds = captions.Path, uint32(10+duration.Seconds())
+				if isIndexComplete {
+					c.readTimeline(t)
+				}
+				c.IsDown[0].Store(true)
+				if built, err := c.Library.ReadTimeline(t.Context(), &c.Record); err == nil && built.IsFinal &&
+					built.DurationSeconds < duration.Seconds() {
+					t.Errorf("a timeline of %.0f s is final, expected %s", built.DurationSeconds, duration)
+				}
+				for _, name := range names {
+					data, err := c.ReadFile(t.Context(), name)
+					if !errors.Is(err, replay.ErrUnavailable) && !bytes.Equal(data, requireValue(whole.ReadFile(t.Context(), name))) {
+						t.Errorf("file %s has %d bytes and the error %v, expected the whole file or ErrUnavailable", name, len(data), err)
+					}
+				}
+			}
+			cases.Go(func() { t.Run(fmt.Sprintf("%d objects, complete index %t", copiedCount, isIndexComplete), runCase) })
+		}
+	}
+}
+
+func TestSlotsFramesAreInTheOrderOfTimeAcrossGrants(t *testing.T) {
+	objects, start := generateLecture(8*time.Second), recording.GetSegmentStart(FirstSegment)
+	for index, grant := range []class.EventIndex{950, 1200} {
+		frame := wire.Frame{Stream: wire.StreamID{Slot: 1, Grant: grant}, Capture: start.Add(time.Duration(index) * time.Second)}
+		key := recording.Key{Class: 1, Track: recording.GetTrack(frame.Stream), Number: FirstSegment}
+		objects = append(objects, recording.NewObject(key, recording.EncodeFrames([]wire.Frame{frame})))
+	}
+	frames := slices.DeleteFunc(StartCluster(t, objects).readAudioFrames(t, 0), func(frame wire.Frame) bool { return frame.Stream.Slot != 1 })
+	if len(frames) != 2 || !slices.IsSortedFunc(frames, recording.CompareFrames) {
+		t.Errorf("slot 1 has the frames %+v, expected two in the order of capture", frames)
+	}
+}
