@@ -267,8 +267,8 @@ func TestBackupOfEveryFormatVersionOpens(t *testing.T) {
 
 func TestForeignStoreIsRefused(t *testing.T) {
 	for expected, damage := range map[string]func(pairs map[string][]byte){
-		"format version 9 is not": func(pairs map[string][]byte) { pairs[string(keyHeader)][1] = 9 },
-		"no floor header":         func(pairs map[string][]byte) { delete(pairs, string(keyHeader)) },
+		fmt.Sprint("format version ", formatVersion+1, " is not"): func(pairs map[string][]byte) { pairs[string(keyHeader)][1] = formatVersion + 1 },
+		"no floor header": func(pairs map[string][]byte) { delete(pairs, string(keyHeader)) },
 	} {
 		disk := readDiskSample(t, 1)
 		damage(disk.Pairs)
