@@ -75,6 +75,7 @@ type classState struct {
 	tracker         *availability.Tracker
 	removals        removals.Timers
 	writes          fence.History
+	timetable       timetableState
 	scans           peopleScans
 }
 
@@ -105,6 +106,7 @@ func (c *classState) applyCommand(call *routedCommand, output Output) {
 		return
 	}
 	if command.Request.Kind == class.RequestReadLifecycle {
+		c.timetable.cancelTimeouts(command)
 		isDeleted := c.firstFile >= FirstAuditFile
 		output.SendResult(call.Origin, Result{Key: command.GetKey(), Lifecycle: c.readLifecycle(), IsDeleted: isDeleted})
 		return

@@ -4,11 +4,12 @@ import (
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor/fence"
 	"zuhra.academy/classroom/internal/floor/quizzes"
+	"zuhra.academy/classroom/internal/floor/replicated"
 	"zuhra.academy/classroom/internal/link"
 )
 
 // QuizzesWrite with the zero Fence stores one chunk of Upload, and reads a fence once Upload is whole. With that fence, it makes
-// Upload the class's PreparedQuizzesFile.
+// Upload the class's PreparedQuizzesFile. An empty Upload keeps the file, and only outdates the fences of earlier writes.
 type QuizzesWrite struct {
 	Class class.ID   `cbor:"1,keyasint"`
 	Cores link.Cores `cbor:"2,keyasint"`
@@ -38,8 +39,9 @@ func (s *Shard) applyQuizzesWrite(index uint64, origin link.Address, write *Quiz
 }
 
 func (c *classState) writePreparedQuizzes(key Key, write *QuizzesWrite) Result {
+	keepsFile := write.Upload.Size == 0 && c.state.HasRules(replicated.RulesOfFormat9)
 	switch {
-	case write.Fence.Index != 0:
+	case write.Fence.Index != 0 || keepsFile:
 	case c.head.Ended:
 		return Result{Key: key, Answer: &Answer{newRefusal(class.RefusalClassEnded)}}
 	case c.shard.conditions.IsFull():
@@ -50,9 +52,15 @@ func (c *classState) writePreparedQuizzes(key Key, write *QuizzesWrite) Result {
 		}
 	}
 	return c.applyFencedWrite(key, &write.Fence, preparedQuizzesTarget, func() class.Refusal {
-		if c.head.Ended {
+		switch {
+		case c.head.Ended:
 			return class.RefusalClassEnded
+		case !keepsFile:
+			return c.preparedQuizzes.CommitUpload(write.Upload, write.ExpectedRevision)
+		case write.ExpectedRevision != c.preparedQuizzes.File.Revision:
+			return class.RefusalInvalid
+		default:
+			return 0
 		}
-		return c.preparedQuizzes.CommitUpload(write.Upload, write.ExpectedRevision)
 	})
 }

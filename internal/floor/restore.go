@@ -67,7 +67,7 @@ func (s *Shard) newClassFromSnapshot(snapshot *classSnapshot) *classState {
 		members: members, sessions: roster.NewColumn(members, cloneSessions), banRefusals: roster.NewColumn[roster.Counter](members, nil),
 		hands: hands.New(state, members), questions: questions.New(state, members), register: register, tracker: tracker,
 		quizzes: quizzes.New(state, members, register, snapshot.Quizzes), preparedQuizzes: snapshot.PreparedQuizzes,
-		writes:   snapshot.Writes,
+		writes: snapshot.Writes, timetable: snapshot.Timetable,
 		removals: removals.Timers{Idle: lifecycle.IdleRemovals, Delayed: lifecycle.DelayedRemovals},
 	}
 }

@@ -57,6 +57,7 @@ type snapshotSuffix struct {
 	Takeovers           []timeline.ClassTime `cbor:"190,keyasint,omitempty"`
 	ShownPages          board.ShownPages     `cbor:"200,keyasint,omitzero"`
 	PreparedQuizzes     quizzes.Prepared     `cbor:"350,keyasint,omitzero"`
+	Timetable           timetableState       `cbor:"500,keyasint,omitzero"`
 }
 
 // lifecycleSnapshot holds what a classSnapshot stores about the time in which the class ran.

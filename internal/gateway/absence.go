@@ -26,6 +26,7 @@ type absenceWatch struct {
 	seenAt    time.Time
 	// recoveryUnixSeconds reveals a loss of the quorum between two checks.
 	recoveryUnixSeconds uint32
+	scheduledStart      time.Time
 }
 
 // endAbandonedClasses runs until ctx is canceled. Every gateway does so, because ending a class twice is harmless.
@@ -64,7 +65,9 @@ func (g *Gateway) checkAbsence(ctx context.Context, running api.Class, watch abs
 	if err != nil || !report.HasEnded && !lacksTeacher(&report, running.ScheduledStart) {
 		return absenceWatch{checkAt: watch.checkAt}
 	}
-	if watch.seenAt.IsZero() || watch.lifecycle != report.Lifecycle || watch.recoveryUnixSeconds != report.RecoveryUnixSeconds {
+	if watch.seenAt.IsZero() || watch.lifecycle != report.Lifecycle || watch.recoveryUnixSeconds != report.RecoveryUnixSeconds ||
+		!watch.scheduledStart.Equal(running.ScheduledStart) {
+		watch.scheduledStart = running.ScheduledStart
 		watch.lifecycle, watch.recoveryUnixSeconds, watch.seenAt = report.Lifecycle, report.RecoveryUnixSeconds, time.Now()
 	}
 	timeout, actor := running.GetStartTimeout(), floor.Actor{Role: "start_timeout"}

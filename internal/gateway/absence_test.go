@@ -10,6 +10,7 @@ import (
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/directory"
 )
 
 // startGatewayWithReport returns a gateway with the one class "physics", whose lifecycle is report.
@@ -56,3 +57,5 @@ func TestBanIsAnsweredAtItsStampOrTheTimeout(t *testing.T) {
 		})
 	}
 }
+
+func (*fakeDirectory) CancelTimeouts(context.Context, directory.ClassRecord) error { return nil }

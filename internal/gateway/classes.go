@@ -39,8 +39,10 @@ type Directory interface {
 	PlaceClass(ctx context.Context, name string, route link.ClassRoute) (directory.ClassRecord, error)
 	// EndClass selects the class as LookupClass does.
 	EndClass(ctx context.Context, name string, id class.ID) (found bool, err error)
-	// EndAbandonedClass ends a class only if it still has lifecycle.
+	// EndAbandonedClass ends a class only if it still has lifecycle, and the start and the timeouts of running.
 	EndAbandonedClass(ctx context.Context, running api.Class, lifecycle class.Lifecycle) error
+	// CancelTimeouts makes each EndAbandonedClass fail that had begun when record was read, unless it has ended the class.
+	CancelTimeouts(ctx context.Context, record directory.ClassRecord) error
 	// SubmitRequest commits a removal, a ban, its end or class.RequestSchedule in the class's shard.
 	SubmitRequest(ctx context.Context, route link.ClassRoute, request class.Request) error
 	// LookupClass returns the class with name and id, which may have ended, or floorclient.ErrClassNotFound. An id

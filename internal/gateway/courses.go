@@ -96,8 +96,13 @@ func (g *Gateway) pinCourseClass(ctx context.Context, claims *auth.Claims, reque
 		return err
 	}
 	described, isRunning := g.classes.getSnapshot().classes[request.PathValue("name")]
+	findRecord := g.loadClassRecord
+	if id == 0 && request.Method != http.MethodGet {
+		// The caches can hold the predecessor of a class that was created before the request.
+		isRunning, findRecord = false, g.findReportedClass
+	}
 	if !isRunning || id != 0 && class.ID(id) != described.ID {
-		record, err := g.loadClassRecord(ctx, request)
+		record, err := findRecord(ctx, request)
 		if err != nil {
 			return err
 		}

@@ -291,8 +291,19 @@ func decodeBody[Body, Reply any](handle func(context.Context, Body) (Reply, erro
 		if err != nil {
 			return nil, newError(http.StatusBadRequest, api.CodeInvalidRequest, "invalid JSON request body: %s", err)
 		}
+		ctx, cancel := restartTimeout(ctx, request)
+		defer cancel()
 		return handle(ctx, body)
 	}
+}
+
+// restartTimeout returns ctx with the whole timeout of request from now. A handler calls it after reading the body, whose only limit
+// is its pace.
+func restartTimeout(ctx context.Context, request *http.Request) (context.Context, context.CancelFunc) {
+	_, timeout := getRequestLimits(request)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
+	context.AfterFunc(request.Context(), cancel)
+	return ctx, cancel
 }
 
 func newError(status int, code, format string, arguments ...any) error {

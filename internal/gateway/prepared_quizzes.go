@@ -7,9 +7,11 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"reflect"
 	"slices"
+	"time"
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/class"
@@ -20,7 +22,10 @@ import (
 	"zuhra.academy/classroom/internal/link"
 )
 
-const quizzesPath = classPath + "/quizzes"
+const (
+	quizzesPath          = classPath + "/quizzes"
+	maxQuizzesRetryDelay = 200 * time.Millisecond
+)
 
 var errQuizzesChanged = newError(http.StatusConflict, api.CodeRefused,
 	"another request has changed the prepared quizzes; read them, and repeat the change")
@@ -87,49 +92,61 @@ func (g *Gateway) changeQuizzes(ctx context.Context, request *http.Request) (any
 	if err != nil {
 		return nil, err
 	}
-	stored, err := g.readQuizzes(ctx, running.GetRoute())
-	if err != nil {
-		return nil, err
+	ctx, cancel := restartTimeout(ctx, request)
+	defer cancel()
+	for {
+		stored, err := g.readQuizzes(ctx, running.GetRoute())
+		if err != nil {
+			return nil, err
+		}
+		hasRevision := request.URL.Query().Has("revision")
+		if hasRevision && uint32(revision) != stored.Revision {
+			return nil, errQuizzesChanged
+		}
+		changed := list
+		if request.Method == http.MethodPost {
+			changed.Quizzes = append(slices.Clip(stored.Quizzes), slices.DeleteFunc(slices.Clone(list.Quizzes), func(added api.PreparedQuiz) bool {
+				return slices.ContainsFunc(stored.Quizzes, func(quiz api.PreparedQuiz) bool { return reflect.DeepEqual(quiz, added) })
+			})...)
+		}
+		changed.Revision, err = g.storeQuizzes(ctx, running, changed.Quizzes, stored)
+		if !errors.Is(err, errQuizzesChanged) {
+			return changed, err
+		}
+		// Concurrent uploads discard each other's chunks.
+		time.Sleep(rand.N(maxQuizzesRetryDelay))
 	}
-	if request.Method == http.MethodPost {
-		list.Quizzes = append(slices.Clip(stored.Quizzes), slices.DeleteFunc(list.Quizzes, func(added api.PreparedQuiz) bool {
-			return slices.ContainsFunc(stored.Quizzes, func(quiz api.PreparedQuiz) bool { return reflect.DeepEqual(quiz, added) })
-		})...)
-	}
-	list.Revision = stored.Revision
-	switch {
-	case reflect.DeepEqual(list.Quizzes, stored.Quizzes):
-		return list, nil
-	case request.URL.Query().Has("revision") && uint32(revision) != stored.Revision:
-		return nil, errQuizzesChanged
-	case len(list.Quizzes) > quizzes.MaxCount:
-		return nil, newError(http.StatusConflict, api.CodeRefused, "class %q would have %d prepared quizzes, expected at most %d",
-			running.Name, len(list.Quizzes), quizzes.MaxCount)
-	}
-	list.Revision++
-	return list, g.storeQuizzes(ctx, running, list.Quizzes, stored.Revision)
 }
 
-// storeQuizzes commits list one chunk at a time, in place of the list with revision.
-func (g *Gateway) storeQuizzes(ctx context.Context, running api.Class, list []api.PreparedQuiz, revision uint32) error {
+// storeQuizzes commits list one chunk at a time in place of stored, and returns its revision. After errQuizzesChanged, no copy of the
+// write takes effect. An equal list has no chunk, and is committed too, so that no delayed earlier write can follow it.
+func (g *Gateway) storeQuizzes(
+	ctx context.Context, running api.Class, list []api.PreparedQuiz, stored api.PreparedQuizzes,
+) (revision uint32, err error) {
+	if len(list) > quizzes.MaxCount {
+		return 0, newError(http.StatusConflict, api.CodeRefused, "class %q would have %d prepared quizzes, expected at most %d",
+			running.Name, len(list), quizzes.MaxCount)
+	}
 	var encoded bytes.Buffer
-	encoder := json.NewEncoder(&encoded)
-	encoder.SetEscapeHTML(false)
-	err := encoder.Encode(list)
+	if revision = stored.Revision; !reflect.DeepEqual(list, stored.Quizzes) {
+		encoder := json.NewEncoder(&encoded)
+		encoder.SetEscapeHTML(false)
+		revision, err = revision+1, encoder.Encode(list)
+	}
 	data := encoded.Bytes()
-	write := floor.QuizzesWrite{Upload: quizzes.Upload{Digest: sha256.Sum256(data), Size: len(data)}, ExpectedRevision: revision}
-	for err == nil && write.Offset < len(data) {
+	write := floor.QuizzesWrite{Upload: quizzes.Upload{Digest: sha256.Sum256(data), Size: len(data)}, ExpectedRevision: stored.Revision}
+	for err == nil {
 		previous := write.Offset
 		write.Data = data[write.Offset:min(write.Offset+floor.ChunkSize, len(data))]
 		write.Offset, err = runLimited(ctx, g.uploads.shardWrites[running.Shard], 1, func() (int, error) {
 			return g.config.Directory.WriteQuizzes(ctx, running.GetRoute(), write)
 		})
-		if err == nil && write.Offset <= previous {
-			return errQuizzesChanged
+		switch {
+		case err == nil && write.Offset >= len(data):
+			return revision, nil
+		case err == nil && write.Offset <= previous, errors.Is(err, floorclient.RefusedError{Refusal: class.RefusalInvalid}):
+			return 0, errQuizzesChanged
 		}
 	}
-	if errors.Is(err, floorclient.RefusedError{Refusal: class.RefusalInvalid}) {
-		return errQuizzesChanged
-	}
-	return describeWriteError(running.Name, err)
+	return 0, describeWriteError(running.Name, err)
 }

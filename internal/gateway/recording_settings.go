@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"reflect"
 	"regexp"
 	"slices"
 	"unicode/utf8"
@@ -28,26 +27,20 @@ const (
 // captionsPattern matches the signature of a WebVTT file, and the timings of at least one cue.
 var captionsPattern = regexp.MustCompile(`(?s)^\x{FEFF}?WEBVTT([ \t\r\n].*)?[\r\n](\d+:)?\d\d:\d\d\.\d{3}[ \t]*-->`)
 
-// changeRecording applies change to the settings of the class that request names, and again after a concurrent change.
+// changeRecording applies change to the settings of the class that request names.
 func (g *Gateway) changeRecording(ctx context.Context, request *http.Request, change func(*floordirectory.ClassRecord) error) (any, error) {
-	defer g.recordChangeCount.Add(1)
-	record, err := g.findReportedClass(ctx, request)
+	found, err := g.findReportedClass(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	if err := checkRecordingExists(&record); err != nil {
-		return nil, err
-	}
-	for {
-		changed := record
-		if err := change(&changed); err != nil || reflect.DeepEqual(changed.Recording, record.Recording) {
-			return struct{}{}, err
+	return struct{}{}, g.changeRecord(ctx, found, func(record floordirectory.ClassRecord) (floordirectory.Command, error) {
+		err := checkRecordingExists(&record)
+		if err == nil {
+			err = change(&record)
 		}
-		changed.Recording.Revision++
-		if record, err = g.config.Directory.SetRecording(ctx, changed); err != nil {
-			return nil, newUnavailableError(err)
-		}
-	}
+		record.Recording.Revision++
+		return floordirectory.Command{Operation: floordirectory.OperationSetRecording, Recording: record.Recording}, err
+	})
 }
 
 // checkSelection refuses an irreversible change to the newest of several classes with one name, unless request has its ID.
@@ -127,6 +120,8 @@ func (g *Gateway) setCaptions(ctx context.Context, request *http.Request) (any, 
 		return nil, newError(http.StatusBadRequest, api.CodeInvalidRequest,
 			`expected WebVTT captions in UTF-8: the line "WEBVTT", then cues with timings such as "00:01.000 --> 00:04.000"`)
 	}
+	ctx, cancel := restartTimeout(ctx, request)
+	defer cancel()
 	return g.changeRecording(ctx, request, func(record *floordirectory.ClassRecord) error {
 		object := recording.NewObject(recording.Key{Class: record.Route.ID, Track: recording.TrackCaptions}, data)
 		record.Recording.CaptionsPath = object.Path

@@ -27,11 +27,12 @@ func (d *contendedDirectory) LookupClass(context.Context, string, class.ID) (flo
 	return found, nil
 }
 
-func (d *contendedDirectory) SetRecording(_ context.Context, record floordirectory.ClassRecord) (floordirectory.ClassRecord, error) {
-	if record.Recording.Revision == d.record.Recording.Revision+1 {
-		d.record = record
+func (d *contendedDirectory) RunCommand(_ context.Context, command floordirectory.Command) (floordirectory.Result, error) {
+	isConflict := command.Recording.Revision != d.record.Recording.Revision+1
+	if !isConflict {
+		d.record.Recording = command.Recording
 	}
-	return d.record, nil
+	return floordirectory.Result{Records: []floordirectory.ClassRecord{d.record}, IsConflict: isConflict}, nil
 }
 
 func TestConcurrentChangesOfARecordingBothApply(t *testing.T) {

@@ -99,7 +99,7 @@ func (g *Gateway) putSlide(ctx context.Context, request *http.Request) (any, err
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(context.WithValue(request.Context(), actorKey{}, GetActor(ctx)), uploadTimeout)
+	ctx, cancel := restartTimeout(ctx, request)
 	defer cancel()
 	id, err := g.storeSlide(ctx, running, write, image)
 	return api.Slide{ID: id, Width: image.Width, Height: image.Height, Size: len(image.Data)}, err

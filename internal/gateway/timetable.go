@@ -93,7 +93,7 @@ func (g *Gateway) checkScheduleChange(ctx context.Context, record directory.Clas
 		return newError(http.StatusConflict, api.CodeRefused, "field %q of class %q cannot change: %s", field, record.Name, reason)
 	}
 	const placedReason = "the class has its cores or has ended, so people may have joined with the old value"
-	switch isInUse := record.MayHaveRun() || record.Ended; {
+	switch isInUse := record.IsPlaced() || record.Ended; {
 	case isInUse && schedule.IsRecorded != record.Schedule.IsRecorded:
 		return refuseField("is_recorded", placedReason)
 	case isInUse && schedule.MaxLayerCount != record.Schedule.MaxLayerCount:
@@ -113,50 +113,48 @@ func (g *Gateway) checkScheduleChange(ctx context.Context, record directory.Clas
 	}
 }
 
-// updateClass applies the request's patch to the newest schedule, and again after a concurrent change. It writes also if nothing
-// differs, because the new revision keeps a delayed earlier write from taking effect after this one.
 func (g *Gateway) updateClass(ctx context.Context, request *http.Request) (any, error) {
-	defer g.recordChangeCount.Add(1)
 	return decodeBody(func(ctx context.Context, patch map[string]json.RawMessage) (any, error) {
-		record, err := g.findReportedClass(ctx, request)
-		for isStored := false; err == nil && !isStored; {
-			record, isStored, err = g.storePatch(ctx, record, patch)
+		patched, err := g.findReportedClass(ctx, request)
+		if err != nil {
+			return nil, err
 		}
+		err = g.changeRecord(ctx, patched, func(record directory.ClassRecord) (command directory.Command, err error) {
+			patched = record
+			patched.Schedule, err = g.preparePatch(ctx, record, patch)
+			return directory.Command{
+				Operation: directory.OperationSetSchedule, Schedule: patched.Schedule, ScheduleRevision: record.ScheduleRevision,
+			}, err
+		})
 		if err != nil {
 			return nil, err
 		}
 		// The change is stored even if this refresh fails.
 		_, _ = g.classes.refreshClasses(ctx)
-		return ConvertRecord(record), nil
+		return ConvertRecord(patched), nil
 	})(ctx, request)
 }
 
-// storePatch returns the newest record, and whether that has the patched schedule of record.
-func (g *Gateway) storePatch(
+// preparePatch returns the patched schedule of record, if the class can get it. No timeout of the earlier schedule ends the class
+// afterward, while record keeps its ScheduleRevision.
+func (g *Gateway) preparePatch(
 	ctx context.Context, record directory.ClassRecord, patch map[string]json.RawMessage,
-) (newest directory.ClassRecord, isStored bool, err error) {
+) (directory.Schedule, error) {
 	patched, err := patchSchedule(ConvertRecord(record).Schedule, patch)
 	if err != nil {
-		return record, false, err
+		return directory.Schedule{}, err
 	}
 	schedule, err := parseSchedule(patched)
 	if err == nil && !record.Schedule.IsRecorded {
 		err = g.checkRecorders(patched)
 	}
-	if err == nil {
-		err = g.checkScheduleChange(ctx, record, schedule)
-	}
 	if err != nil {
-		return record, false, err
+		return schedule, err
 	}
-	result, err := g.config.Directory.RunCommand(ctx, directory.Command{
-		Operation: directory.OperationSetSchedule, Route: record.Route, Schedule: schedule, ScheduleRevision: record.ScheduleRevision,
-	})
-	if err != nil {
-		return record, false, newUnavailableError(err)
-	} else if len(result.Records) == 0 {
-		return record, false, newClassNotFoundError(record.Name)
+	if record.MayHaveEnded && !record.Ended && schedule.HasLaterTimeouts(record.Schedule) {
+		if err := g.config.Directory.CancelTimeouts(ctx, record); err != nil {
+			return schedule, newUnavailableError(err)
+		}
 	}
-	newest = result.Records[0]
-	return newest, newest.Schedule == schedule && newest.ScheduleRevision > record.ScheduleRevision, nil
+	return schedule, g.checkScheduleChange(ctx, record, schedule)
 }

@@ -252,8 +252,19 @@ func (d *directoryDriver) EndClass(ctx context.Context, name string, id class.ID
 
 func (d *directoryDriver) EndAbandonedClass(ctx context.Context, running api.Class, lifecycle class.Lifecycle) error {
 	record := directory.ClassRecord{Name: running.Name, Route: running.GetRoute()}
+	record.Schedule.StartTimeoutSeconds, record.Schedule.AwayTimeoutSeconds = running.StartTimeoutSeconds, running.AwayTimeoutSeconds
+	if !running.ScheduledStart.IsZero() {
+		record.Schedule.StartUnixSeconds = running.ScheduledStart.Unix()
+	}
 	_, err := callDirectory(ctx, d, func(now timeline.Instant, done func(directory.ClassRecord, error)) {
 		d.getWriter(ctx, now).EndAbandonedClass(now, record, lifecycle, gateway.GetActor(ctx), done)
+	})
+	return err
+}
+
+func (d *directoryDriver) CancelTimeouts(ctx context.Context, record directory.ClassRecord) error {
+	_, err := callDirectory(ctx, d, func(now timeline.Instant, done func(struct{}, error)) {
+		d.getWriter(ctx, now).CancelTimeouts(now, record, func(err error) { done(struct{}{}, err) })
 	})
 	return err
 }

@@ -88,7 +88,8 @@ func (d *Directory) DeleteClass(
 	})
 }
 
-// EndAbandonedClass ends the class of record, or fails with ErrRefused if it no longer has lifecycle.
+// EndAbandonedClass ends the class of record, or fails with ErrRefused if it no longer has lifecycle or the timeouts
+// of record.Schedule.
 func (d *Directory) EndAbandonedClass(
 	now timeline.Instant, record directory.ClassRecord, lifecycle class.Lifecycle, actor floor.Actor,
 	done func(directory.ClassRecord, error),
@@ -96,6 +97,14 @@ func (d *Directory) EndAbandonedClass(
 	command := newGatewayCommand(record.Route, actor, class.RequestEnd)
 	command.ExpectedLifecycle = &lifecycle
 	d.submitThenPropose(now, record, command, done)
+}
+
+// CancelTimeouts makes each EndAbandonedClass fail that had begun when record was read, unless it has ended the class already. One that
+// begins later raises record.ScheduleRevision.
+func (d *Directory) CancelTimeouts(now timeline.Instant, record directory.ClassRecord, done func(error)) {
+	command := newGatewayCommand(record.Route, floor.Actor{}, class.RequestReadLifecycle)
+	command.ScheduleRevision = record.ScheduleRevision
+	d.submitCommand(now, record.Route, command, func(_ timeline.Instant, _ *floor.Result, err error) { done(err) })
 }
 
 func newGatewayCommand(route link.ClassRoute, actor floor.Actor, kind class.RequestKind) floor.Command {
@@ -113,7 +122,13 @@ func (d *Directory) submitThenPropose(
 		preparation, completion = directory.OperationPrepareDeletion, directory.OperationMarkDeleted
 	}
 	change := directory.Command{Operation: preparation, Name: record.Name, Route: record.Route}
-	d.proposeForClass(now, change, func(now timeline.Instant, _ directory.ClassRecord, err error) {
+	d.proposeForClass(now, change, func(now timeline.Instant, prepared directory.ClassRecord, err error) {
+		if err == nil && command.ExpectedLifecycle != nil {
+			command.ScheduleRevision = prepared.ScheduleRevision
+			if prepared.Schedule.HasLaterTimeouts(record.Schedule) {
+				err = ErrRefused
+			}
+		}
 		if err != nil {
 			done(record, err)
 			return

@@ -8,7 +8,7 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 )
 
-// RunCommand commits a command of the directory that needs no other step, and of which a late copy is harmless.
+// RunCommand commits a command of the directory that needs no other step.
 func (d *Directory) RunCommand(now timeline.Instant, command directory.Command, done func(directory.Result, error)) {
 	d.proposeCommand(now, command, func(_ timeline.Instant, result *directory.Result, err error) { done(*result, err) })
 }

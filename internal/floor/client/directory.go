@@ -174,16 +174,11 @@ func (d *Directory) proposeForClass(
 		switch {
 		case err != nil:
 			done(now, directory.ClassRecord{}, err)
-		case result.Fence != nil && d.limitFence(now, now, result.Fence):
-			command.Fence = result.Fence
-			d.proposeForClass(now, command, done)
-		case result.Fence != nil:
-			done(now, directory.ClassRecord{}, ErrTimeout)
 		case result.IsFull:
 			done(now, directory.ClassRecord{}, ErrFull)
 		case len(result.Records) == 0:
 			done(now, directory.ClassRecord{}, ErrClassNotFound)
-		case result.IsConflict:
+		case result.IsConflict && command.Operation == directory.OperationCreate:
 			done(now, result.Records[0], ErrClassExists)
 		default:
 			done(now, result.Records[0], nil)
@@ -191,6 +186,7 @@ func (d *Directory) proposeForClass(
 	})
 }
 
+// proposeCommand proposes a fenced write again with each fence that the directory returns.
 func (d *Directory) proposeCommand(
 	now timeline.Instant,
 	command directory.Command,
@@ -198,7 +194,24 @@ func (d *Directory) proposeCommand(
 ) {
 	d.lastToken++
 	command.Token = d.lastToken
-	d.startCall(now, &directoryCall{tracker: d.trackers[d.getShardCount()], token: command.Token, proposal: &command, done: done})
+	if command.Fence == nil && command.Operation.IsRecordWrite() {
+		command.Fence = &fence.Fence{}
+	}
+	call := &directoryCall{tracker: d.trackers[d.getShardCount()], token: command.Token, proposal: new(command)}
+	call.done = func(now timeline.Instant, result *directory.Result, err error) {
+		switch {
+		case result.IsOutcomeUnknown:
+			done(now, result, ErrOutcomeUnknown)
+		case command.Fence == nil || result.Fence == nil:
+			done(now, result, err)
+		case d.limitFence(now, now, result.Fence):
+			command.Fence = result.Fence
+			d.proposeCommand(now, command, done)
+		default:
+			done(now, result, ErrTimeout)
+		}
+	}
+	d.startCall(now, call)
 }
 
 func (d *Directory) startCall(now timeline.Instant, started *directoryCall) {

@@ -13,8 +13,8 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 )
 
-// ErrOutcomeUnknown reports that a shard has discarded its decision on a write. No further copy of the write takes effect.
-var ErrOutcomeUnknown = errors.New("the class's shard no longer has the outcome of the write")
+// ErrOutcomeUnknown reports that floor control has discarded its decision on a write. No further copy of the write takes effect.
+var ErrOutcomeUnknown = errors.New("floor control no longer has the outcome of the write")
 
 // Caller is whoever waits for an operation. The zero value waits forever.
 type Caller struct {

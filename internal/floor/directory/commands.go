@@ -99,7 +99,7 @@ type Command struct {
 	Milestones Milestones  `cbor:"312,keyasint,omitempty"`
 	AfterEvent EventID     `cbor:"313,keyasint,omitempty"`
 	Gateway    link.NodeID `cbor:"314,keyasint,omitempty"`
-	// TeacherRegion and Fence belong to OperationCreate.
+	// TeacherRegion belongs to OperationCreate, and Fence also to the operations for which IsRecordWrite is true.
 	TeacherRegion string       `cbor:"270,keyasint,omitempty"`
 	Fence         *fence.Fence `cbor:"110,keyasint,omitzero"`
 }
@@ -109,8 +109,10 @@ type Result struct {
 	Token uint64 `cbor:"1,keyasint"`
 	// Records is empty if the class was not found.
 	Records []ClassRecord `cbor:"2,keyasint,omitempty"`
-	// IsConflict reports that another command created the live class in Records.
+	// IsConflict reports that another command created the live class in Records, or that a precondition has refused a write to it.
 	IsConflict bool `cbor:"3,keyasint,omitempty"`
+	// IsOutcomeUnknown reports that the directory has discarded its decision on a write. No further copy takes effect.
+	IsOutcomeUnknown bool `cbor:"500,keyasint,omitempty"`
 	// IsFull reports that replicated.Conditions refused a creation.
 	IsFull bool `cbor:"4,keyasint,omitempty"`
 	// IsBeforeUnknown reports that no class has the ID in EndedQuery.Before.
@@ -125,6 +127,6 @@ type Result struct {
 	Usage Usage `cbor:"242,keyasint,omitzero"`
 	// Membership answers OperationMembership.
 	Membership *membership.Result `cbor:"240,keyasint,omitzero"`
-	// Fence answers a OperationCreate that has had no effect, and must be repeated with it. OperationList returns one for later creations.
+	// Fence answers a fenced write that has had no effect, and must be repeated with it. OperationList returns one for later creations.
 	Fence *fence.Fence `cbor:"110,keyasint,omitzero"`
 }

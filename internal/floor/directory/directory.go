@@ -68,8 +68,8 @@ func (d *Directory) Apply(entryIndex uint64, proposal []byte) (*Result, error) {
 		result.Membership = d.applyMembershipCommand(entryIndex, &command, conditions)
 	case OperationPlace:
 		result.Records = d.placeClass(entryIndex, &command, conditions)
-	case OperationSetSchedule:
-		result.Records = d.setSchedule(entryIndex, &command)
+	case OperationSetSchedule, OperationSetRecording:
+		d.applyRecordWrite(entryIndex, &command, conditions, &result)
 	case OperationAddMilestones, OperationListUnsettled, OperationListEvents, OperationClaimDelivery:
 		d.applyEventCommand(entryIndex, &command, conditions, &result)
 	case OperationUsage:
@@ -89,8 +89,6 @@ func (d *Directory) Apply(entryIndex uint64, proposal []byte) (*Result, error) {
 		result.Records = d.lookupClass(command.Name, command.Route.ID)
 	case OperationMatchLink:
 		result.Records = d.matchLink(entryIndex, &command, conditions)
-	case OperationSetRecording:
-		result.Records = d.setRecording(entryIndex, &command, conditions)
 	case OperationList:
 		result.Records, result.Digest = d.listRunningClasses(command.Digest)
 		d.mergeSessionTime(entryIndex, command.SessionTime)
@@ -170,6 +168,9 @@ func (d *Directory) changeRecord(command *Command, conditions replicated.Conditi
 		}
 	case command.Operation == OperationPrepareEnd:
 		record.MayHaveEnded = true
+		if conditions.HasRules(replicated.RulesOfFormat9) {
+			record.ScheduleRevision++
+		}
 	case command.Operation == OperationPrepareDeletion:
 		record.MayBeDeleted = true
 	case !record.Ended:
@@ -182,6 +183,10 @@ func (d *Directory) changeRecord(command *Command, conditions replicated.Conditi
 		if conditions.HasRules(replicated.RulesOfFormat8) {
 			d.events.Unsettled = append(d.events.Unsettled, record.Route.ID)
 		}
+	}
+	if command.Operation == OperationMarkDeleted && !record.IsDeleted && conditions.HasRules(replicated.RulesOfFormat9) {
+		// An OperationSetRecording that was derived from the earlier record would store the students' IDs again.
+		record.Recording.Revision++
 	}
 	record.IsDeleted = record.IsDeleted || command.Operation == OperationMarkDeleted
 	if record.IsDeleted {

@@ -35,7 +35,7 @@ type ClassRecord struct {
 	CreatedUnixSeconds uint32 `cbor:"271,keyasint,omitempty"`
 	// Recording applies if Schedule.IsRecorded is set.
 	Recording RecordingSettings `cbor:"230,keyasint,omitzero"`
-	// ScheduleRevision counts the changes of Schedule.
+	// ScheduleRevision counts the changes of Schedule, and the attempts to end the class, which conflict with them.
 	ScheduleRevision uint32 `cbor:"311,keyasint,omitempty"`
 	// Milestones holds those that a gateway has reported.
 	Milestones Milestones `cbor:"312,keyasint,omitempty"`

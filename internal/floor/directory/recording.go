@@ -22,16 +22,11 @@ type RecordingSettings struct {
 	CaptionsPath string `cbor:"5,keyasint,omitempty"`
 }
 
-// setRecording applies OperationSetRecording, and returns the class's record whether or not the revision has matched.
-func (d *Directory) setRecording(entryIndex uint64, command *Command, conditions replicated.Conditions) []ClassRecord {
-	index, isFound := d.indexByID[command.Route.ID]
-	if !isFound || !conditions.HasRules(replicated.RulesOfFormat8) {
-		return nil
+// setRecording reports whether an OperationSetRecording has the next revision, and then applies it.
+func (r *ClassRecord) setRecording(command *Command, _ replicated.Conditions) bool {
+	if command.Recording.Revision != r.Recording.Revision+1 {
+		return false
 	}
-	record := &d.entries[index].Record
-	if command.Recording.Revision == record.Recording.Revision+1 {
-		d.version.AdmitEntry(entryIndex)
-		record.Recording, d.digest = command.Recording, 0
-	}
-	return []ClassRecord{*record}
+	r.Recording = command.Recording
+	return true
 }

@@ -1,6 +1,10 @@
 package directory
 
-import "cmp"
+import (
+	"cmp"
+
+	"zuhra.academy/classroom/internal/floor/replicated"
+)
 
 // OperationSetSchedule gives Schedule to the class Route.ID, if that still has ScheduleRevision and the cores of Route.
 const OperationSetSchedule Operation = 70
@@ -26,17 +30,18 @@ func (f *Filter) matchesRecord(record *ClassRecord) bool {
 	return f.Matches(record.Schedule.Course, record.Schedule.ExternalID, start)
 }
 
-// setSchedule applies OperationSetSchedule, and returns the class's record whether or not it has changed. The cores are a condition
-// because some settings must not change once people can join.
-func (d *Directory) setSchedule(entryIndex uint64, command *Command) []ClassRecord {
-	index, isFound := d.indexByID[command.Route.ID]
-	if !isFound {
-		return nil
+// setSchedule reports whether the preconditions of an OperationSetSchedule hold, and then applies it. The cores are one because some
+// settings must not change once people can join.
+func (r *ClassRecord) setSchedule(command *Command, _ replicated.Conditions) bool {
+	if r.ScheduleRevision != command.ScheduleRevision || r.Route.Cores != command.Route.Cores {
+		return false
 	}
-	record := &d.entries[index].Record
-	if record.ScheduleRevision == command.ScheduleRevision && record.Route.Cores == command.Route.Cores {
-		d.version.AdmitEntry(entryIndex)
-		record.Schedule, record.ScheduleRevision, d.digest = command.Schedule, record.ScheduleRevision+1, 0
-	}
-	return []ClassRecord{*record}
+	r.Schedule, r.ScheduleRevision = command.Schedule, r.ScheduleRevision+1
+	return true
+}
+
+// HasLaterTimeouts reports whether a timeout of s can expire later than the same one of other.
+func (s *Schedule) HasLaterTimeouts(other Schedule) bool {
+	return s.StartUnixSeconds > other.StartUnixSeconds || s.StartTimeoutSeconds != other.StartTimeoutSeconds ||
+		s.AwayTimeoutSeconds != other.AwayTimeoutSeconds
 }

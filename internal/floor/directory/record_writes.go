@@ -1,0 +1,53 @@
+package directory
+
+import (
+	"fmt"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/fence"
+	"zuhra.academy/classroom/internal/floor/replicated"
+)
+
+// IsRecordWrite reports whether o replaces settings of a class, so that a late or repeated copy could revert a later write.
+func (o Operation) IsRecordWrite() bool {
+	return o == OperationSetSchedule || o == OperationSetRecording
+}
+
+// applyRecordWrite decides a command for which IsRecordWrite is true. The result has the class's newest record, unless the write is
+// undecided. Entries before disk format 9 have no fence.
+func (d *Directory) applyRecordWrite(entryIndex uint64, command *Command, conditions replicated.Conditions, result *Result) {
+	index, isFound := d.indexByID[command.Route.ID]
+	if !isFound || command.Operation == OperationSetRecording && !conditions.HasRules(replicated.RulesOfFormat8) {
+		return
+	}
+	record, change := &d.entries[index].Record, (*ClassRecord).setSchedule
+	if command.Operation == OperationSetRecording {
+		change = (*ClassRecord).setRecording
+	}
+	execute := func() class.Refusal {
+		if !change(record, command, conditions) {
+			return class.RefusalInvalid
+		}
+		d.version.AdmitEntry(entryIndex)
+		d.digest = 0
+		return 0
+	}
+	target := fence.HashTarget(fmt.Sprint(command.Operation, "/", command.Route.ID))
+	switch write := (fence.Write{Token: command.Token, Fence: command.Fence, Target: target}); {
+	case command.Fence == nil:
+		execute()
+	case command.Fence.Index == 0:
+		result.Fence = fence.New(entryIndex, conditions)
+	case !d.writes.CanDecide(entryIndex, write):
+		result.IsOutcomeUnknown = true
+	default:
+		d.version.AdmitEntry(entryIndex)
+		decision := d.writes.DecideWrite(entryIndex, conditions, write, execute)
+		if result.IsConflict = decision.Refusal != 0; !result.IsConflict && decision.Target == 0 {
+			result.Fence = fence.New(entryIndex, conditions)
+		}
+	}
+	if result.Fence == nil && !result.IsOutcomeUnknown {
+		result.Records = []ClassRecord{*record}
+	}
+}
