@@ -212,6 +212,7 @@ type State = class.State
 //	    Settings *QuestionSettings
 //	    Counts   *[MaxOptionCount]uint32
 //	    ClosesAt timeline.ClassTime
+//	    QuizID   EventIndex
 //	}
 //	func (e *Event) Clone() Event
 type Event = class.Event

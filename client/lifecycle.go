@@ -20,13 +20,15 @@ const (
 
 // Further values of EventKind and ReleaseReason.
 const (
-	EventSchedule      = class.EventSchedule
-	EventStart         = class.EventStart
-	EventHandsLowered  = class.EventHandsLowered
-	EventQuizCancel    = class.EventQuizCancel
-	EventQuizExtend    = class.EventQuizExtend
-	EventQuizRecount   = class.EventQuizRecount
-	ReleaseTeacherAway = class.ReleaseTeacherAway
+	EventSchedule       = class.EventSchedule
+	EventStart          = class.EventStart
+	EventHandsLowered   = class.EventHandsLowered
+	EventQuizCancel     = class.EventQuizCancel
+	EventQuizExtend     = class.EventQuizExtend
+	EventQuizRecount    = class.EventQuizRecount
+	EventQuizRestart    = class.EventQuizRestart
+	EventEarlierRecount = class.EventEarlierRecount
+	ReleaseTeacherAway  = class.ReleaseTeacherAway
 )
 
 // StartClass starts a class that has a scheduled start. Until then the teacher's frames are not sent.

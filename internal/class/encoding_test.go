@@ -32,6 +32,8 @@ var (
 		{Index: math.MaxUint32, Stamp: MaxStamp, Kind: EventQuizOpen, Quiz: largestQuiz},
 		{Index: 8, Stamp: 9, Kind: EventQuizClose},
 		{Index: 9, Kind: EventQuizExtend, ClosesAt: MaxStamp},
+		{Index: 9, Stamp: 10, Kind: EventQuizRestart},
+		{Index: 9, Kind: EventEarlierRecount, QuizID: 7, Results: &QuizResults{Correct: 2, Counts: [MaxOptionCount]uint32{1, 30_000}}},
 		{Index: 9, Kind: EventQuizRecount, Counts: &[MaxOptionCount]uint32{1, 0, 30_000}},
 		{Index: 9, Kind: EventQuizReveal, Results: &QuizResults{Correct: 6, Counts: [MaxOptionCount]uint32{1, 0, 30_000}}},
 		{Index: math.MaxUint32, Stamp: MaxStamp, Kind: EventQuestionPublish, Question: &largestQuestion},

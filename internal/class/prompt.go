@@ -38,6 +38,10 @@ const (
 	EventQuizRecount
 	// EventQuestionSettings replaces the announcement and the pause of questions with Settings.
 	EventQuestionSettings
+	// EventQuizRestart moves the close of an open quiz to its Duration after this event's stamp.
+	EventQuizRestart
+	// EventEarlierRecount carries the recounted Results of the revealed quiz QuizID, which a later quiz has replaced in Prompts.
+	EventEarlierRecount
 )
 
 // Request kinds of quizzes and written questions.
@@ -69,7 +73,7 @@ const (
 )
 
 // IsPrompt reports whether an event of this kind changes Prompts.
-func (k EventKind) IsPrompt() bool { return k >= EventQuizOpen && k <= EventQuestionSettings }
+func (k EventKind) IsPrompt() bool { return k >= EventQuizOpen && k <= EventEarlierRecount }
 
 // IsQuiz reports whether a request of this kind concerns a quiz.
 func (k RequestKind) IsQuiz() bool { return k >= RequestOpenQuiz && k <= RequestReadQuiz }
@@ -153,6 +157,8 @@ func appendPromptEvent(dst []byte, event *Event) []byte {
 		return codec.AppendUint(dst, event.ClosesAt)
 	case EventQuizRecount:
 		return appendCounts(dst, event.Counts)
+	case EventEarlierRecount:
+		return appendQuizResults(codec.AppendUint(dst, event.QuizID), event.Results)
 	case EventQuestionSettings:
 		return appendQuestionSettings(dst, event.Settings)
 	case EventQuestionPublish:
@@ -177,6 +183,9 @@ func readPromptEvent(reader *codec.Reader, event *Event) (isValid bool) {
 	case EventQuizRecount:
 		event.Counts = new(readCounts(reader))
 		return true
+	case EventEarlierRecount:
+		event.QuizID, event.Results = readIndex(reader), new(readQuizResults(reader))
+		return event.QuizID != 0 && event.Results.Correct != 0
 	case EventQuestionSettings:
 		event.Settings = new(readQuestionSettings(reader))
 		return event.Settings.Announcement == "" || isPlainText(event.Settings.Announcement)

@@ -169,10 +169,10 @@ func (s *QuizState) Apply(event *Event) {
 	switch {
 	case event.Kind == EventQuizOpen:
 		*s = QuizState{ID: event.Index, Quiz: *event.Quiz.Clone(), Phase: QuizOpen}
-		if event.Quiz.Duration != 0 {
-			s.ClosesAt = min(event.Stamp.Add(event.Quiz.Duration), MaxStamp)
-		}
+		s.startDuration(event.Stamp)
 	case s.ID == 0:
+	case event.Kind == EventQuizRestart:
+		s.startDuration(event.Stamp)
 	case event.Kind == EventQuizCancel:
 		*s = QuizState{}
 	case event.Kind == EventQuizClose:
@@ -186,6 +186,12 @@ func (s *QuizState) Apply(event *Event) {
 		s.ClosesAt = event.ClosesAt
 	case event.Kind == EventQuizRecount:
 		s.Results.Counts = *event.Counts
+	}
+}
+
+func (s *QuizState) startDuration(start timeline.ClassTime) {
+	if s.Quiz.Duration != 0 {
+		s.ClosesAt = min(start.Add(s.Quiz.Duration), MaxStamp)
 	}
 }
 

@@ -104,6 +104,7 @@ type Event struct {
 	Settings *QuestionSettings
 	Counts   *[MaxOptionCount]uint32
 	ClosesAt timeline.ClassTime
+	QuizID   EventIndex
 }
 
 // BoardOperationKind discriminates BoardOperation.

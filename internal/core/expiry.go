@@ -80,6 +80,7 @@ func (h *hostedClass) releaseAbandonedSlots(now timeline.Instant, classNow timel
 		switch {
 		case now.Sub(h.withoutQuorumAt) <= releaseRetryInterval:
 			// An acceptance or a report that has waited for a quorum gets time to arrive.
+		case timers.invitedAt != 0 && now.Sub(timers.invitedAt) <= InvitationTimeout && holder.Grant == 0:
 		case holder.Grant == 0 && classNow.Sub(holder.Since) > InvitationTimeout:
 			h.requestRelease(now, slot, class.ReleaseExpired)
 		case holder.Grant != 0 && timers.silence+heardLifetime > SpeakerGracePeriod:

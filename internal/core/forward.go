@@ -67,6 +67,9 @@ func (h *hostedClass) HandleEvent(now timeline.Instant, event *class.Event) {
 	if event.Kind == class.EventEnd {
 		h.endedAt = now
 	}
+	if event.Kind == class.EventInvite {
+		h.slots[event.Slot].invitedAt = now
+	}
 	if event.Kind != class.EventBoard {
 		h.stage.Apply(event)
 		h.updateGrants(now, event.Stamp)

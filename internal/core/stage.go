@@ -21,6 +21,8 @@ type grant struct {
 type slotTimers struct {
 	// heardAt is when the slot's holder was last heard from, through either core.
 	heardAt, releasedAt timeline.Instant
+	// invitedAt is when this core got the slot's last class.EventInvite, whose stamp can be much older.
+	invitedAt timeline.Instant
 	// silence is the time with a quorum since any core last heard the holder.
 	silence time.Duration
 	limit   publishLimit

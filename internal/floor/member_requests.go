@@ -80,7 +80,7 @@ func (c *classState) applyQuizRequest(author roster.Index, call *routedCommand, 
 // appendRecounts appends one event for all of an entry's answers to a revealed quiz.
 func (s *Shard) appendRecounts(output Output) {
 	for _, c := range s.recounted {
-		if event := c.quizzes.TakeRecount(); event.Kind != 0 {
+		for _, event := range c.quizzes.TakeRecounts() {
 			c.appendEvent(event, nil, output)
 		}
 	}

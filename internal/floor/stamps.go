@@ -101,11 +101,11 @@ func (s *Shard) applyStamping(index uint64, origin link.Address, batch *Batch, o
 	}
 }
 
-// openEpoch stamps every waiting event, so that the new holder inherits none. After the class's end it does only that.
+// openEpoch stamps every waiting event, and leaves only those of listRestarts to the new holder. After the class's end it only stamps.
 func (c *classState) openEpoch(claim *EpochClaim, output Output) {
 	c.recordAvailability()
 	c.register.EstimateEnd(claim.Time)
-	wasScheduled, previousTeacher := c.final.Lifecycle.NeedsStart, c.final.Epoch.Teacher
+	wasScheduled, previousTeacher, last := c.final.Lifecycle.NeedsStart, c.final.Epoch.Teacher, c.head.Index
 	if !c.head.Ended {
 		if claim.User != "" && c.state.HasRules(replicated.RulesOfFormat4) {
 			c.teacherSession = claim.Holder
@@ -113,13 +113,17 @@ func (c *classState) openEpoch(claim *EpochClaim, output Output) {
 		if claim.IsScheduled {
 			c.scheduleStart(output)
 		}
+		restarts := c.listRestarts(claim)
 		if extension := c.quizzes.AnnounceClose(claim.Time, claim.QuizID, claim.QuizClosesAt); extension.Kind != 0 {
 			c.appendEvent(extension, nil, output)
 		}
 		event := class.Event{Kind: class.EventEpoch, Holder: claim.Holder, FinalIndex: c.final.Index, User: claim.User, Name: claim.Name}
-		c.appendEvent(event, nil, output)
+		last = c.appendEvent(event, nil, output)
+		for _, restart := range restarts {
+			c.quizzes.RecordRestart(restart.Kind, c.appendEvent(restart, nil, output))
+		}
 	}
-	c.finalizeEvents(c.head.Index, claim.Time, output)
+	c.finalizeEvents(last, claim.Time, output)
 	c.recordTakeover(previousTeacher)
 	if claim.Wait > 0 && c.final.IsLive() && !wasScheduled {
 		c.register.BackdateLiveness(claim.Time.Add(-claim.Wait))

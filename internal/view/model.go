@@ -27,6 +27,8 @@ var (
 		class.EventQuizCancel:       "quizCancel",
 		class.EventQuizExtend:       "quizExtend",
 		class.EventQuizRecount:      "quizRecount",
+		class.EventQuizRestart:      "quizRestart",
+		class.EventEarlierRecount:   "earlierRecount",
 		class.EventQuestionSettings: "questionSettings",
 
 		class.EventRemove:       "remove",

@@ -48,7 +48,8 @@ func (s *session) recordEvent(event *client.Event) {
 	defer s.mutex.Unlock()
 	s.state.Apply(event)
 	quiz := &s.state.Prompts.Quiz
-	leaksResults := event.Kind != client.EventQuizReveal && event.Results != nil && *event.Results != client.QuizResults{} ||
+	isRevealed := event.Kind == client.EventQuizReveal || event.Kind == client.EventEarlierRecount
+	leaksResults := !isRevealed && event.Results != nil && *event.Results != client.QuizResults{} ||
 		quiz.Phase != client.QuizRevealed && quiz.Results != client.QuizResults{}
 	s.record.Events = append(s.record.Events,
 		history.Event{At: s.class.readClock(), Index: event.Index, Stamp: event.Stamp, Content: content, LeaksResults: leaksResults})

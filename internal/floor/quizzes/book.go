@@ -90,8 +90,8 @@ type Book struct {
 	register *attendance.Register
 	// records is in order of opening.
 	records []Record
-	// needsRecount is set from an answer to the revealed quiz until TakeRecount.
-	needsRecount bool
+	// recountedIDs lists each revealed quiz from an answer to it until TakeRecounts.
+	recountedIDs []class.EventIndex
 }
 
 // New returns a book without answers. records comes from TakeSnapshot, or is nil for a new class.
@@ -186,27 +186,4 @@ func (b *Book) DecidePhase(command *Command) class.Event {
 		return class.Event{Kind: class.EventQuizReveal, Results: b.getNewest().GetResults()}
 	}
 	return class.Event{}
-}
-
-// scheduleRecount follows a change of the counts of the quiz id.
-func (b *Book) scheduleRecount(id class.EventIndex) {
-	if quiz := &b.state.Head.Prompts.Quiz; quiz.ID == id && quiz.Phase == class.QuizRevealed &&
-		b.state.HasRules(replicated.RulesOfFormat4) {
-		b.needsRecount = true
-	}
-}
-
-// NeedsRecount reports whether TakeRecount must follow the commands of the entry being applied.
-func (b *Book) NeedsRecount() bool { return b.needsRecount }
-
-// TakeRecount returns one event for all of an entry's answers to the revealed quiz. The event is zero if none is needed.
-func (b *Book) TakeRecount() (event class.Event) {
-	if b.needsRecount && b.state.Head.Prompts.Quiz.Phase == class.QuizRevealed && !b.state.Head.Ended {
-		event = class.Event{Kind: class.EventQuizRecount, Counts: new(b.getNewest().Counts)}
-		if results := b.getNewest().GetResults(); results.HasTotals() {
-			event = class.Event{Kind: class.EventQuizReveal, Results: results}
-		}
-	}
-	b.needsRecount = false
-	return event
 }

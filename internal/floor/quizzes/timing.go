@@ -41,7 +41,8 @@ type CommandTiming struct {
 
 // quizTiming is what floor control knows of a quiz's close beside class.QuizState.
 type quizTiming struct {
-	// CloseIndex is that of the EventQuizClose, whose stamp follows CloseRequestedAt, and ExtensionIndex that of the last EventQuizExtend.
+	// CloseIndex is that of the EventQuizClose, whose stamp follows CloseRequestedAt, and ExtensionIndex that of the last event
+	// that has moved the close.
 	CloseIndex       class.EventIndex   `cbor:"1,keyasint,omitempty"`
 	CloseRequestedAt timeline.ClassTime `cbor:"2,keyasint,omitempty"`
 	ExtensionIndex   class.EventIndex   `cbor:"3,keyasint,omitempty"`
@@ -57,6 +58,8 @@ type quizTiming struct {
 	LogClock *quizLogClock `cbor:"8,keyasint,omitempty"`
 	// DefaultSigner applies to the students who have never had a Sheet.Signer.
 	DefaultSigner *Signer `cbor:"9,keyasint,omitempty"`
+	// RestartIndex is that of the last EventQuizRestart.
+	RestartIndex class.EventIndex `cbor:"540,keyasint,omitempty"`
 }
 
 // getArrivalDeadline returns the class time from which an answer that reaches a node may have been chosen with the result known.

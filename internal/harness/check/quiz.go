@@ -104,7 +104,7 @@ func arePromptsEqual(a, b *class.Event) bool {
 	encodeFields := func(event *class.Event) []byte {
 		return class.AppendEvent(nil, &class.Event{
 			Kind: event.Kind, Quiz: event.Quiz, Results: event.Results, Question: event.Question,
-			Counts: event.Counts, ClosesAt: event.ClosesAt,
+			Counts: event.Counts, ClosesAt: event.ClosesAt, QuizID: event.QuizID,
 		})
 	}
 	return !a.Kind.IsPrompt() || bytes.Equal(encodeFields(a), encodeFields(b))
@@ -125,6 +125,11 @@ func (a *audit) auditQuizzes() {
 		}
 		if event.Kind == class.EventQuizExtend {
 			a.markTapsOnTheOldClock(&current, event.ClosesAt)
+		}
+		if earlier, isKnown := quizzes[event.QuizID]; isKnown && event.Kind == class.EventEarlierRecount {
+			a.evaluateEvent(metricQuizLeaks, event.Index, earlier.Phase != class.QuizRevealed)
+			earlier.Results = *event.Results
+			quizzes[event.QuizID] = earlier
 		}
 		current.Apply(&event)
 		quizzes[current.ID] = current
@@ -180,7 +185,6 @@ func (a *audit) collectEvidence(
 	calls []*quizCall,
 ) (map[studentChoice]choiceEvidence, map[class.UserID]class.Choice) {
 	evidence, recorded := map[studentChoice]choiceEvidence{}, map[class.UserID]class.Choice{}
-	nextOpenedAt := a.findNextOpening(quiz.ID)
 	for _, call := range calls {
 		if call.Kind != class.RequestAnswerQuiz {
 			continue
@@ -198,7 +202,7 @@ func (a *audit) collectEvidence(
 		}
 		if call.isAccepted() || key.choice != call.Choice {
 			known.acknowledged = min(known.acknowledged, call.Answered)
-			isRecounted := call.Answered < nextOpenedAt && call.getAnswerTime() < a.End.Add(-2*writeDeadline)
+			isRecounted := call.getAnswerTime() < a.End.Add(-2*writeDeadline)
 			known.isInResults = known.isInResults || !call.mayFollowReveal(quiz) || isRecounted
 			if recorded[call.User] == 0 {
 				recorded[call.User] = key.choice
@@ -207,17 +211,6 @@ func (a *audit) collectEvidence(
 		evidence[key] = known
 	}
 	return evidence, recorded
-}
-
-// findNextOpening returns a lower bound of the true time at which the quiz after id opened and ended its recounts, or Never.
-func (a *audit) findNextOpening(id class.EventIndex) timeline.Instant {
-	openedAt := timeline.Never
-	for index := range a.QuizCalls {
-		if call := &a.QuizCalls[index]; call.Kind == class.RequestOpenQuiz && call.Quiz > id {
-			openedAt = min(openedAt, call.Sent)
-		}
-	}
-	return openedAt
 }
 
 // findEarliestClose returns a lower bound of the true time of quiz's close, or 0 if calls lack its opening.

@@ -69,6 +69,7 @@ type cluster struct {
 	route     link.ClassRoute
 	floorNode *replica.Node
 	floor     *replica.Node
+	disk      *kernel.Disk
 	cores     []*core.Core
 	relays    []*relay.Worker
 	processes map[link.NodeID]*kernel.Process
@@ -106,11 +107,11 @@ func startSerialCluster(t *testing.T, options clusterOptions) *cluster {
 			return floor.Conditions{UnixSeconds: options.startUnixSeconds + uint32(c.GetTime()/time.Second)}
 		}
 	}
-	disk := kernel.NewDisk(time.Millisecond)
+	c.disk = kernel.NewDisk(time.Millisecond)
 	var host *kernel.Host
 	c.starters[floorNode] = func() {
 		host = addHost(floorNode)
-		node, err := replica.NewNode(config, disk, host.GetMesh(), rand.New(rand.NewPCG(1, 1)))
+		node, err := replica.NewNode(config, c.disk, host.GetMesh(), rand.New(rand.NewPCG(1, 1)))
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -68,6 +68,8 @@ export type EventKind =
   | "quizExtend"
   | "quizRecount"
   | "questionSettings"
+  | "quizRestart"
+  | "earlierRecount"
   | "schedule"
   | "start"
   | "handsLowered";

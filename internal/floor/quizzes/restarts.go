@@ -1,0 +1,40 @@
+package quizzes
+
+import (
+	"cmp"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// ListRestarts returns the events that must follow an epoch which opens at epochTime, so that the quiz's close does not depend on that
+// time. The claimant already serves the quiz servedID, whose opening has no final stamp.
+func (b *Book) ListRestarts(epochTime timeline.ClassTime, servedID class.EventIndex) []class.Event {
+	head, final := &b.state.Head.Prompts.Quiz, &b.state.Final.Prompts.Quiz
+	if !head.IsInProgress() {
+		return nil
+	}
+	timing := &b.getNewest().Timing
+	isOpeningUnserved := head.ID > b.state.Final.Index && head.ID != servedID
+	switch {
+	case head.Phase == class.QuizOpen && head.Quiz.Duration != 0 && (isOpeningUnserved || timing.RestartIndex > b.state.Final.Index):
+		return []class.Event{{Kind: class.EventQuizRestart}}
+	case head.Phase == class.QuizClosed && final.ID == head.ID && final.Phase == class.QuizOpen && !final.IsLate(epochTime):
+		// Students go on answering until they get the close. A close never postpones an earlier one, so the extension undoes that.
+		return []class.Event{
+			{Kind: class.EventQuizExtend, ClosesAt: cmp.Or(final.ClosesAt, class.MaxStamp)}, {Kind: class.EventQuizClose},
+		}
+	default:
+		return nil
+	}
+}
+
+// RecordRestart takes the kind and the index of each event that follows an epoch.
+func (b *Book) RecordRestart(kind class.EventKind, index class.EventIndex) {
+	if kind == class.EventQuizRestart {
+		b.getNewest().Timing.RestartIndex = index
+	}
+	if kind == class.EventQuizRestart || kind == class.EventQuizClose {
+		b.getNewest().Timing.ExtensionIndex = index
+	}
+}

@@ -1,0 +1,93 @@
+package classtest
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/core"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/participant"
+)
+
+// durationTolerance covers the polling of waitUntil, and the time in which a client gets an event.
+const durationTolerance = 200 * time.Millisecond
+
+// stallDiskDuringReload submits request, and reloads the teacher, while the floor node's disk stalls for stallDuration. So both the
+// request and the new session's claim are appended when the stall starts, and committed when it ends.
+func (c *cluster) stallDiskDuringReload(teacher *person, request class.Request, stallDuration time.Duration) {
+	c.disk.SetFull(true)
+	teacher.submitRequest(request)
+	c.RunFor(4 * cleanLink.Delay)
+	teacher.reloadPage()
+	c.RunFor(stallDuration)
+	c.disk.SetFull(false)
+}
+
+func (p *person) waitUntilEvent(kind class.EventKind) {
+	p.cluster.t.Helper()
+	count := len(p.events)
+	p.cluster.waitUntil(fmt.Sprint("an event of kind ", kind, " arrives"), 10*time.Second, func() bool {
+		for ; count < len(p.events) && p.events[count].Kind != kind; count++ {
+		}
+		return count < len(p.events)
+	})
+}
+
+func TestEveryDurationCountsFromTheEventsArrivalAfterADiskStall(t *testing.T) {
+	const quizDuration = 10 * time.Second
+	quiz := &class.Quiz{Text: "?", Options: []string{"a", "b"}, Duration: quizDuration}
+	for name, test := range map[string]struct {
+		request class.Request
+		// checkDuration runs from the end of the stall.
+		checkDuration func(c *cluster, student *person)
+	}{
+		"quiz": {class.Request{Kind: class.RequestOpenQuiz, Quiz: quiz, Choice: correctChoice}, func(c *cluster, student *person) {
+			student.waitUntilEvent(class.EventQuizOpen)
+			c.RunFor(quizDuration - durationTolerance)
+			student.requireOutcome(student.tapOption(correctChoice), 0)
+			c.waitUntil("the quiz closes", time.Second, func() bool { return student.getTimeUntilQuizClose() <= 0 })
+		}},
+		"removal": {class.Request{Kind: class.RequestRemove, User: "student"}, func(c *cluster, student *person) {
+			c.waitUntil("the student is dismissed", 5*time.Second, func() bool { return student.phase != participant.PhaseAudience })
+			c.RunFor(class.RemovalDuration - 4*time.Second)
+			student.failIf(c.canStudentJoin(), "admitted within a minute of the dismissal", nil)
+			c.RunFor(2 * time.Second)
+			student.failIf(!c.canStudentJoin(), "refused over a minute after the dismissal", nil)
+		}},
+		"invitation": {class.Request{Kind: class.RequestInvite, User: "student"}, func(c *cluster, student *person) {
+			student.waitUntilPhase(participant.PhaseInvited)
+			c.RunFor(core.InvitationTimeout - durationTolerance)
+			student.failIf(student.phase != participant.PhaseInvited, "the invitation has expired early", student.phase)
+			student.waitUntilPhase(participant.PhaseAudience)
+		}},
+	} {
+		for _, stallDuration := range []time.Duration{4 * time.Second, 70 * time.Second} {
+			t.Run(fmt.Sprint(name, " after ", stallDuration), func(t *testing.T) {
+				c, teacher := startClass(t, withWallClock)
+				student := c.join(link.RoleStudent, "student", cleanLink)
+				student.allowsEarlyStamps = true
+				c.RunFor(3 * time.Second)
+				c.stallDiskDuringReload(teacher, test.request, stallDuration)
+				test.checkDuration(c, student)
+			})
+		}
+	}
+}
+
+func TestAnswerCountsUntilAStalledCloseArrives(t *testing.T) {
+	for _, duration := range []time.Duration{0, time.Minute} {
+		t.Run(fmt.Sprint("duration ", duration), func(t *testing.T) {
+			c, teacher := startClass(t, withWallClock)
+			students := c.joinStudents(2, cleanLink)
+			students[0].allowsEarlyStamps, students[1].allowsEarlyStamps = true, true
+			id := teacher.openQuiz(duration)
+			c.stallDiskDuringReload(teacher, class.Request{Kind: class.RequestCloseQuiz, QuizID: id}, 6*time.Second)
+			students[0].failIf(students[0].state.Prompts.Quiz.Phase != class.QuizOpen, "the close has arrived", nil)
+			students[0].requireOutcome(students[0].tapOption(correctChoice), 0)
+			c.RunFor(time.Second)
+			students[1].requireOutcome(students[1].tapOption(correctChoice), class.RefusalQuizClosed)
+		})
+	}
+}
