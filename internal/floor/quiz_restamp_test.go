@@ -14,14 +14,21 @@ func TestClientWithAnEarlierStampLearnsTheFinalClose(t *testing.T) {
 	request.Sequence = 1
 	s.applyRequest(teacher, request)
 	s.claimEpochAs("", 15)
-	var seen class.QuizState
-	for _, event := range s.ReadUpdate(testRoute.ID, 1).Events {
-		if event.Kind == class.EventQuizOpen {
-			event.Stamp = toClassTime(11)
+	requireClose := func(expectedSeconds int) {
+		var seen class.QuizState
+		for _, event := range s.ReadUpdate(testRoute.ID, 1).Events {
+			if event.Kind == class.EventQuizOpen {
+				event.Stamp = toClassTime(11)
+			}
+			if event.Stamp != 0 {
+				seen.Apply(&event.Event)
+			}
 		}
-		seen.Apply(&event.Event)
+		if final, expected := s.getPrompts().Quiz.ClosesAt, toClassTime(expectedSeconds); seen.ClosesAt != final || final != expected {
+			t.Errorf("the quiz closes at %d for the client and at %d in the log, expected %d", seen.ClosesAt, final, expected)
+		}
 	}
-	if final := s.getPrompts().Quiz.ClosesAt; seen.ClosesAt != final || final != toClassTime(35) {
-		t.Errorf("the quiz closes at %d for the client and at %d in the log, expected %d", seen.ClosesAt, final, toClassTime(35))
-	}
+	requireClose(35)
+	s.reportStamp(11, s.classes[testRoute.ID].head.Index, toClassTime(28), true)
+	requireClose(48)
 }
