@@ -1,6 +1,7 @@
 package quizfile
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/class"
@@ -20,6 +22,9 @@ import (
 // maxQuestionSize bounds the source of one question, with its markup and feedback.
 const maxQuestionSize = 16 << 10
 
+// blank stands for the answers of a missing-word question.
+const blank = "_____"
+
 var (
 	errUnsupported = errors.New("is not supported")
 	weightPattern  = regexp.MustCompile(`^\s*%(-?\d+(?:[.,]\d+)?)%`)
@@ -27,40 +32,70 @@ var (
 
 func newUnsupportedError(feature string) error { return fmt.Errorf("%s %w", feature, errUnsupported) }
 
-// splitQuestions yields the first line number and the source of each question. An empty line separates two, unless answers follow it.
+// block is a run of lines without the comments.
+type block struct {
+	lineNumber int
+	source     string
+}
+
+// splitBlocks ends a block at an empty line, and between a line that ends with the answers and one that starts with a title.
+func splitBlocks(text string) (blocks []block) {
+	var lines []string
+	lineNumber, firstLineNumber := 0, 0
+	for line := range strings.Lines(text + "\n\n") {
+		lineNumber++
+		line = strings.TrimRightFunc(line, unicode.IsSpace)
+		content := strings.TrimSpace(line)
+		if strings.HasPrefix(content, "//") || strings.HasPrefix(strings.ToUpper(content), "$CATEGORY:") {
+			continue
+		}
+		if last := len(lines) - 1; last >= 0 &&
+			(content == "" || strings.HasPrefix(content, "::") && strings.HasSuffix(newGIFTText(lines[last]).syntax, "}")) {
+			blocks, lines = append(blocks, block{firstLineNumber, strings.Join(lines, "\n")}), nil
+		}
+		if len(lines) == 0 {
+			firstLineNumber = lineNumber
+		}
+		if content != "" {
+			lines = append(lines, line)
+		}
+	}
+	return blocks
+}
+
+// splitQuestions yields the first line number and the source of each question. An empty line separates two, unless it lies within the
+// answers, or between a text without answers and answers without a text.
 func splitQuestions(text string) iter.Seq2[int, string] {
 	return func(yield func(int, string) bool) {
-		var lines []string
-		lineNumber, firstLineNumber, isAfterEmptyLine := 0, 0, false
-		for line := range strings.Lines(text) {
-			lineNumber++
-			switch line = strings.TrimSpace(line); {
-			case line == "":
-				isAfterEmptyLine = true
-				continue
-			case strings.HasPrefix(line, "//") || strings.HasPrefix(strings.ToUpper(line), "$CATEGORY:"):
-				continue
-			case len(lines) == 0:
-				firstLineNumber = lineNumber
-			case startsQuestion(lines[len(lines)-1], line, isAfterEmptyLine):
-				if !yield(firstLineNumber, strings.Join(lines, "\n")) {
-					return
+		for blocks := splitBlocks(text); len(blocks) > 0; {
+			sources, depth := []string{blocks[0].source}, getBraceDepth(blocks[0].source)
+			for _, next := range blocks[1:] {
+				isWithinAnswers := depth > 0 && strings.ContainsAny(strings.TrimSpace(next.source)[:1], "}=~#")
+				if !isWithinAnswers && (len(sources) > 1 || !areAnswersOf(next.source, sources[0])) {
+					break
 				}
-				lines, firstLineNumber = nil, lineNumber
+				sources, depth = append(sources, next.source), depth+getBraceDepth(next.source)
 			}
-			lines, isAfterEmptyLine = append(lines, line), false
-		}
-		if len(lines) > 0 {
-			yield(firstLineNumber, strings.Join(lines, "\n"))
+			if !yield(blocks[0].lineNumber, strings.Join(sources, "\n")) {
+				return
+			}
+			blocks = blocks[len(sources):]
 		}
 	}
 }
 
-func startsQuestion(previous, line string, isAfterEmptyLine bool) bool {
-	if strings.HasSuffix(previous, "}") && !strings.HasSuffix(previous, `\}`) {
-		return isAfterEmptyLine || strings.HasPrefix(line, "::")
+func getBraceDepth(source string) int {
+	syntax := newGIFTText(source).syntax
+	return strings.Count(syntax, "{") - strings.Count(syntax, "}")
+}
+
+func areAnswersOf(source, previousSource string) bool {
+	if source = strings.TrimSpace(source); source[0] != '{' || max(len(source), len(previousSource)) > maxQuestionSize {
+		return false
 	}
-	return isAfterEmptyLine && !strings.ContainsAny(line[:1], "{}=~#")
+	// parseQuestion reports the error.
+	previous, _ := newTypedText(previousSource)
+	return !strings.Contains(previous.syntax, "{") && (getBraceDepth(source) > 0 || strings.HasSuffix(source, "}"))
 }
 
 func parseGIFT(text string) (list api.PreparedQuizzes, err error) {
@@ -79,41 +114,81 @@ func parseGIFT(text string) (list api.PreparedQuizzes, err error) {
 	return list, nil
 }
 
-// splitQuestion returns the text of a question, with a blank in place of answers that stand inside it, and those answers.
-func splitQuestion(question giftText) (text string, answers giftText, err error) {
+// splitQuestion returns the text of a question as plain text, with a blank in place of answers that stand inside it, and those answers.
+func splitQuestion(question giftText) (text, format string, answers giftText, err error) {
 	var title giftText
 	if rest, hasTitle := question.cutPrefix("::"); hasTitle {
 		if title, question, hasTitle = rest.cutAt("::"); !hasTitle {
-			return "", answers, errors.New(`its title lacks the closing "::"`)
+			return "", "", answers, errors.New(`its title lacks the closing "::"`)
 		}
 	}
 	before, rest, hasAnswers := question.cutAt("{")
 	answers, after, isClosed := rest.cutAt("}")
 	switch {
 	case strings.Contains(before.syntax, "}") || hasAnswers && !isClosed:
-		err = errors.New(`its answers lack a "{" or a "}"`)
+		return "", "", answers, errors.New(`its answers lack a "{" or a "}"`)
 	case !hasAnswers:
-		err = newUnsupportedError("a text without answers")
+		return "", "", answers, newUnsupportedError("a text without answers")
 	case strings.ContainsAny(answers.syntax+after.syntax, "{}"):
-		err = errors.New(`it has a second pair of braces; put an empty line between questions, and write other braces as "\{" and "\}"`)
-	case strings.TrimSpace(tagPattern.ReplaceAllString(after.text, "")) != "":
-		text = before.text + "_____" + after.text
-	default:
-		text = cmp.Or(strings.TrimSpace(before.text), title.text)
+		return "", "", answers,
+			errors.New(`it has a second pair of braces; put an empty line between questions, and write other braces as "\{" and "\}"`)
 	}
-	return text, answers, err
+	text, format = cutFormat(before.text+blank+after.text, "")
+	text, err = convertMarkup(text, format)
+	if !strings.Contains(after.text, "_") {
+		text = strings.TrimSpace(strings.TrimSuffix(text, blank))
+	}
+	return cmp.Or(text, strings.TrimSpace(title.text)), format, answers, err
 }
 
+// parseQuestion reads source with its formulas as literals. It fails if Moodle, which knows no formulas, reads other answers.
 func parseQuestion(source string) (quiz api.PreparedQuiz, err error) {
 	if len(source) > maxQuestionSize {
 		return quiz, newUnsupportedError(fmt.Sprintf("a question of over %d KiB", maxQuestionSize>>10))
 	}
-	text, answers, err := splitQuestion(newGIFTText(source))
+	typed, err := newTypedText(source)
 	if err != nil {
 		return quiz, err
+	} else if strings.Contains(typed.syntax, `\`) && hasWordAfterLineFeed(typed) {
+		return quiz, errors.New(`it has single backslashes, and "\n" before a letter, which is a line break; write each backslash as "\\"`)
 	}
-	text, format := cutFormat(text, "")
-	if text, err = convertMarkup(text, format); err != nil {
+	quiz, err = convertQuestion(typed)
+	strict := newGIFTText(source)
+	if _, strictErr := convertQuestion(strict); strictErr == nil && (err != nil || listMarkers(typed) != listMarkers(strict)) {
+		return quiz, errors.New(`a "~", "=", "#" or brace in a formula, or between two dollar signs, can be GIFT's or the text's; ` +
+			`put a backslash before one of the text, and each option on its own line`)
+	}
+	return quiz, err
+}
+
+// listMarkers returns the characters that divide the answers of question.
+func listMarkers(question giftText) string {
+	_, answers, _ := question.cutAt("{")
+	answers, _, _ = answers.cutAt("}")
+	answers, _, _ = answers.cutAt("####")
+	var markers []byte
+	for _, character := range []byte(answers.syntax) {
+		// An answer's feedback is dropped, whatever it contains.
+		if character == '=' || character == '~' || character == '#' && !bytes.HasSuffix(markers, []byte("#")) {
+			markers = append(markers, character)
+		}
+	}
+	return string(markers)
+}
+
+// hasWordAfterLineFeed reports whether the escape of a line feed precedes a letter outside the formulas of question.
+func hasWordAfterLineFeed(question giftText) bool {
+	for index := range len(question.text) - 1 {
+		if question.text[index] == '\n' && question.syntax[index] == '_' && unicode.IsLetter(rune(question.syntax[index+1])) {
+			return true
+		}
+	}
+	return false
+}
+
+func convertQuestion(question giftText) (quiz api.PreparedQuiz, err error) {
+	text, format, answers, err := splitQuestion(question)
+	if err != nil {
 		return quiz, err
 	}
 	opening := newOpening(class.QuizSingle, text)
@@ -141,6 +216,8 @@ type giftAnswer struct {
 	// weight is the percentage of the marks that the answer gains.
 	weight float64
 	text   string
+	// source includes the feedback.
+	source giftText
 }
 
 func splitAnswers(source giftText) (answers []giftAnswer) {
@@ -150,7 +227,7 @@ func splitAnswers(source giftText) (answers []giftAnswer) {
 			end = len(source.text)
 		}
 		body, _, _ := source.getRange(0, end).cutAt("#")
-		answer := giftAnswer{marker: marker, text: strings.TrimSpace(body.text)}
+		answer := giftAnswer{marker: marker, text: strings.TrimSpace(body.text), source: source.getRange(0, end)}
 		if match := weightPattern.FindStringSubmatch(answer.text); match != nil {
 			// The pattern has checked the syntax.
 			answer.weight, _ = strconv.ParseFloat(strings.Replace(match[1], ",", ".", 1), 64)
@@ -187,6 +264,20 @@ func parseGIFTNumber(opening *class.Request, answers []giftAnswer) error {
 	return cmp.Or(lowErr, highErr, setNumber(opening, center, high.Sub(high, center)))
 }
 
+// checkOption refuses the last of answers if option, its text, has lost a "#" or what distinguishes it from one of earlierOptions.
+func checkOption(option string, answers []giftAnswer, earlierOptions []string) error {
+	answer := answers[len(answers)-1]
+	before, feedback, hasFeedback := answer.source.cutAt("#")
+	if hasFeedback && strings.TrimSpace(feedback.text) == "" && strings.HasSuffix(before.text, option) {
+		return fmt.Errorf(`option %.40q ends with a "#" that starts no feedback; write "\#" to show it`, option+"#")
+	}
+	index := slices.Index(earlierOptions, option)
+	if index >= 0 && strings.TrimSpace(answers[index].source.text) != strings.TrimSpace(answer.source.text) {
+		return fmt.Errorf(`two options are %.40q without their formatting and the feedback after "#"; write "\#" to show a "#"`, option)
+	}
+	return nil
+}
+
 func parseGIFTOptions(opening *class.Request, answers []giftAnswer, format string) error {
 	if !slices.ContainsFunc(answers, func(answer giftAnswer) bool { return answer.marker == '~' }) {
 		return newUnsupportedError("an essay, a short answer or a matching question")
@@ -202,6 +293,9 @@ func parseGIFTOptions(opening *class.Request, answers []giftAnswer, format strin
 			return err
 		} else if answer.marker == 0 {
 			return fmt.Errorf(`option %.40q does not start with "=" or "~"`, option)
+		}
+		if err := checkOption(option, answers[:index+1], opening.Quiz.Options); err != nil {
+			return err
 		}
 		opening.Quiz.Options = append(opening.Quiz.Options, option)
 		if answer.weight > 0 {

@@ -1,52 +1,194 @@
 package quizfile
 
 import (
+	"fmt"
 	"regexp"
+	"slices"
 	"strings"
-
-	"golang.org/x/net/html"
 )
 
+// Moodle's grammar knows no formulas, so it needs every brace, "=", "~", "#" and backslash in one escaped. Teachers type TeX as it is.
+// A question is therefore read both ways, and parseQuestion refuses it if the two readings are valid and differ.
+
+// escapedCharacters follow the backslash in GIFT's escapes.
+const escapedCharacters = `\~=#{}:n`
+
 var (
-	// formulaPattern matches the formulas that the page renders (web/src/page/formulas.ts), within one line and without GIFT's escapes.
-	// None contains its own opening delimiter, which keeps the search linear.
-	formulaPattern = `\\\((?:[^\\\n]|\\[^(\n])*?\\\)|\\\[(?:[^\\\n]|\\[^[\n])*?\\\]|` +
-		`\$\$[^$\n]+\$\$|\$[^\s$](?:[^$\n]*[^\s$])?\$\d?`
-	literalPattern = regexp.MustCompile(`\\[\\~=#{}:n]|` + formulaPattern)
-	escapePattern  = regexp.MustCompile(`\\[\\~=#{}:]`)
-	formatPattern  = regexp.MustCompile(`(?i)^\s*\[(html|moodle|plain|markdown)\]`)
-	// tagPattern does not match a comparison such as "a<b and c>d".
-	tagPattern        = regexp.MustCompile(`(?i)</(p|b|i|u|em|strong|span|div|sub|sup|li|td)>|<br ?/?>|<img |&(\w+|#\d+);`)
-	whitespacePattern = regexp.MustCompile(`[\s\x{a0}]+`)
-	lineBreakPattern  = regexp.MustCompile(` *\n[ \n]*`)
+	formatPattern = regexp.MustCompile(`(?i)^\s*\[(html|moodle|plain|markdown)\]`)
+	plainPattern  = regexp.MustCompile(`(?is)^\s*(::.*?::)?\s*\[plain\]`)
+	// referencePattern matches a numeric character reference, whose "#" starts no feedback.
+	referencePattern = regexp.MustCompile(`^&#(\d+|[xX][[:xdigit:]]+);`)
+	// argumentPattern matches what precedes a brace that opens an argument, apart from an earlier argument of the same command.
+	argumentPattern = regexp.MustCompile(`([_^]|\\sqrt\s*\[[^\]]*\]|\\([dtc]?frac|[dt]?binom|sqrt|text[a-z]*|math[a-z]+|boldsymbol|bm|` +
+		`(wide)?(hat|tilde)|vec|bar|d*dot|(over|under)(line|brace|set|[a-z]*arrow)|operatorname|begin|end|ce|pu|color|boxed|mbox|` +
+		`stackrel|substack|pmod|b?cancel|x(left|right)arrow|hspace|phantom))\s*$`)
+	// setPattern matches what precedes a brace that TeX is to show.
+	setPattern = regexp.MustCompile(`(^|[^\\A-Za-z])[A-Za-z]*$|[^A-Za-z]$|\\(left|[bB]igg?l?|in|notin|cup|cap|setminus|times|to|neq?|` +
+		`su[bp]set(eq)?|min|max|sup|inf)$`)
 )
 
 // giftText is GIFT source whose escapes are resolved. syntax has the length of text, and "_" in place of each byte that is literal.
 type giftText struct{ text, syntax string }
 
-// newGIFTText also takes a formula as literal, because teachers do not escape the braces and equals signs that they type in one.
-func newGIFTText(source string) giftText {
-	var text, syntax strings.Builder
-	for source != "" {
-		match := literalPattern.FindStringIndex(source)
-		if match == nil {
-			match = []int{len(source), len(source)}
-		}
-		literal := source[match[0]:match[1]]
-		switch {
-		case literal == `\n`:
-			literal = "\n"
-		case strings.HasPrefix(literal, "$") && !strings.HasSuffix(literal, "$"):
-			// These are two prices, as in "=$5~$10".
-			literal, match[1] = "$", match[0]+1
-		case !strings.ContainsAny(escapePattern.ReplaceAllString(literal, ""), "{}="):
-			literal = escapePattern.ReplaceAllStringFunc(literal, func(escape string) string { return escape[1:] })
-		}
-		text.WriteString(source[:match[0]] + literal)
-		syntax.WriteString(source[:match[0]] + strings.Repeat("_", len(literal)))
-		source = source[match[1]:]
+type giftBuilder struct{ text, syntax strings.Builder }
+
+func (b *giftBuilder) addLiteral(literal string) {
+	b.text.WriteString(literal)
+	b.syntax.WriteString(strings.Repeat("_", len(literal)))
+}
+
+// addToken adds the escape, the character reference or the byte that source starts with, and returns its length.
+func (b *giftBuilder) addToken(source string) int {
+	switch {
+	case strings.HasPrefix(source, `\n`):
+		b.addLiteral("\n")
+		return 2
+	case startsWithEscape(source):
+		b.addLiteral(source[1:2])
+		return 2
+	case source[0] == '&' && referencePattern.MatchString(source):
+		reference := referencePattern.FindString(source)
+		b.addLiteral(reference)
+		return len(reference)
+	default:
+		b.text.WriteByte(source[0])
+		b.syntax.WriteByte(source[0])
+		return 1
 	}
-	return giftText{text.String(), syntax.String()}
+}
+
+func startsWithEscape(source string) bool {
+	return len(source) > 1 && source[0] == '\\' && strings.IndexByte(escapedCharacters, source[1]) >= 0
+}
+
+// newGIFTText reads source by Moodle's grammar.
+func newGIFTText(source string) giftText {
+	var b giftBuilder
+	for source != "" {
+		source = source[b.addToken(source):]
+	}
+	return giftText{b.text.String(), b.syntax.String()}
+}
+
+// newTypedText reads source with each formula as a literal.
+func newTypedText(source string) (giftText, error) {
+	strict := newGIFTText(source)
+	// Only a program or a teacher who knows the grammar doubles backslashes.
+	isEscaped := !strings.Contains(strict.syntax, `\`) && (plainPattern.MatchString(source) || hasEscapedCommand(source))
+	var b giftBuilder
+	for isInAnswers := false; source != ""; {
+		if formula := getLeadingFormula(source); isTypedFormula(formula, isInAnswers) {
+			literal, err := newGIFTText(formula).text, error(nil)
+			if !isEscaped || hasBareBrace(formula) {
+				if literal, err = resolveFormula(formula); err != nil {
+					return giftText{}, err
+				}
+			}
+			b.addLiteral(literal)
+			source = source[len(formula):]
+			continue
+		}
+		if source[0] == '{' || source[0] == '}' {
+			isInAnswers = source[0] == '{'
+		}
+		source = source[b.addToken(source):]
+	}
+	return giftText{b.text.String(), b.syntax.String()}, nil
+}
+
+var escapedCommandPattern = regexp.MustCompile(`\\\\([A-Za-z(\[]|\\[{}])`)
+
+func hasEscapedCommand(source string) bool { return escapedCommandPattern.MatchString(source) }
+
+func hasBareBrace(source string) bool { return strings.ContainsAny(newGIFTText(source).syntax, "{}") }
+
+// isTypedFormula is false for what only lies between two dollar signs, as in "{=$HOME ~$PATH}" or "5$, then {=10$ ~15$}".
+func isTypedFormula(formula string, isInAnswers bool) bool {
+	syntax, depth := newGIFTText(formula).syntax, 0
+	for _, character := range []byte(syntax) {
+		if character == '{' {
+			depth++
+		} else if character == '}' {
+			if depth--; depth < 0 {
+				return false
+			}
+		}
+	}
+	content := strings.Trim(syntax, "$ ")
+	if depth != 0 || content == "" {
+		return false
+	}
+	return !isInAnswers || !strings.Contains(syntax, "\n") && !strings.ContainsAny(content[:1]+content[len(content)-1:], "=~#")
+}
+
+// resolveFormula returns a formula in which a backslash can start an escape of GIFT or a command of TeX.
+func resolveFormula(formula string) (string, error) {
+	hasGroups := hasBareBrace(formula)
+	isTeX := hasGroups || strings.Contains(formula, `\begin`)
+	var resolved strings.Builder
+	var braces braceReader
+	for rest := formula; rest != ""; {
+		token := rest[:1]
+		if startsWithEscape(rest) {
+			token = rest[:2]
+		}
+		output, after := token, rest[len(token):]
+		switch {
+		case token == `\\` && (strings.HasPrefix(after, `\\`) || !hasGroups && (strings.HasPrefix(after, `\{`) || strings.HasPrefix(after, `\}`))):
+			token, output = rest[:4], `\`+after[1:2]
+		case token == `\\` && (startsWithLineFeedCommand(after) || !isTeX && leadingWordPattern.MatchString(after)):
+			output = `\`
+		case token == `\n` && !startsWithLineFeedCommand(rest[1:]):
+			output = "\n"
+		case token == `\=` || (token == `\~` || token == `\:`) && !hasGroups:
+			output = token[1:]
+		case (token == `\{` || token == `\}`) && !hasGroups:
+			output = braces.readBrace(token[1:], resolved.String(), after)
+		}
+		resolved.WriteString(output)
+		rest = rest[len(token):]
+	}
+	if braces.isAmbiguous || braces.hasArgument && braces.hasSet {
+		return "", fmt.Errorf(`formula %.60q has escaped braces that can be shown or not; write a group as "{...}", and shown braces as `+
+			`"\lbrace" and "\rbrace"`, formula)
+	}
+	return resolved.String(), nil
+}
+
+// braceReader tells the escaped braces of an argument, as in "x^\{2\}", from those of a set, as in "\{1, 2\}".
+type braceReader struct {
+	// areArguments has one element for each open brace. argumentEnd is the length of the text at the end of the last argument.
+	areArguments                     []bool
+	argumentEnd                      int
+	hasArgument, hasSet, isAmbiguous bool
+}
+
+// readBrace returns brace as TeX, given the formula's text before and after it.
+func (r *braceReader) readBrace(brace, before, after string) string {
+	// No command is longer than this.
+	const maxContextLength = 64
+	isArgument := false
+	if brace == "{" {
+		context := strings.TrimRight(before[max(len(before)-maxContextLength, 0):], " ")
+		isArgument = argumentPattern.MatchString(context) || r.argumentEnd > 0 && strings.TrimSpace(before[r.argumentEnd:]) == "" ||
+			slices.ContainsFunc([]string{`\}^`, `\}_`, `,\}`}, func(group string) bool { return strings.HasPrefix(after, group) })
+		r.isAmbiguous = r.isAmbiguous || !isArgument && !setPattern.MatchString(context)
+		r.areArguments = append(r.areArguments, isArgument)
+	} else if last := len(r.areArguments) - 1; last >= 0 {
+		isArgument, r.areArguments = r.areArguments[last], r.areArguments[:last]
+		// A group can be the base of a power, and so can a set.
+		r.isAmbiguous = r.isAmbiguous || !isArgument && (strings.HasPrefix(after, "^") || strings.HasPrefix(after, "_")) &&
+			!strings.Contains(before, ",")
+	}
+	if !isArgument {
+		r.hasSet = true
+		return `\` + brace
+	}
+	r.hasArgument = true
+	if brace == "}" {
+		r.argumentEnd = len(before) + 1
+	}
+	return brace
 }
 
 func (t giftText) getRange(start, end int) giftText {
@@ -76,32 +218,4 @@ func cutFormat(text, inherited string) (rest, format string) {
 		return text[len(match[0]):], strings.ToLower(match[1])
 	}
 	return text, inherited
-}
-
-// convertMarkup returns text in format as plain text with TeX. Moodle's own format, which is the default, can hold HTML.
-func convertMarkup(text, format string) (string, error) {
-	if format == "plain" || !tagPattern.MatchString(text) && (format != "html" || !strings.HasPrefix(strings.TrimSpace(text), "<")) {
-		return strings.TrimSpace(text), nil
-	}
-	var plain strings.Builder
-	for tokenizer := html.NewTokenizer(strings.NewReader(text)); tokenizer.Next() != html.ErrorToken; {
-		token := tokenizer.Token()
-		if token.Type == html.TextToken {
-			plain.WriteString(whitespacePattern.ReplaceAllString(token.Data, " "))
-			continue
-		}
-		switch token.Data {
-		case "img", "svg", "table", "math", "audio", "video", "iframe", "object", "script", "style":
-			return "", newUnsupportedError("the HTML element <" + token.Data + ">")
-		case "p", "br", "div", "li":
-			plain.WriteByte('\n')
-		case "sup", "sub":
-			if token.Type == html.EndTagToken {
-				plain.WriteString(`}}\)`)
-			} else {
-				plain.WriteString(`\({}` + map[string]string{"sup": "^", "sub": "_"}[token.Data] + `{\text{`)
-			}
-		}
-	}
-	return strings.TrimSpace(lineBreakPattern.ReplaceAllString(plain.String(), "\n")), nil
 }

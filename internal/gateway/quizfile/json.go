@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -23,17 +22,14 @@ type scalar struct {
 	isNumber bool
 }
 
-// unescapedTeX matches what remains of \frac, \beta, \rho, \times or \neq in a JSON string whose author has not doubled the backslash.
-var unescapedTeX = regexp.MustCompile(`[\x08\f\r][a-z]|\t(imes|heta|ext\{|ilde\{|(au|an)[$\\_^(])|\n(abla|eq |u[$\\])`)
-
 func (s *scalar) UnmarshalJSON(data []byte) error {
 	switch data[0] {
 	case '{', '[':
 		return fmt.Errorf("%.40s is not a text or a number", data)
 	case '"', 'n':
 		err := json.Unmarshal(data, &s.text)
-		if unescapedTeX.MatchString(s.text) {
-			return fmt.Errorf(`%.60s has a single backslash in a formula; JSON requires two, as in \\frac`, data)
+		if command := findLostCommand(strings.ReplaceAll(s.text, "\r\n", "\n")); command != "" {
+			return fmt.Errorf(`%.60s has a single backslash in a formula; JSON requires two, as in \%s`, data, command)
 		}
 		s.text = strings.TrimSpace(lineEndings.Replace(s.text))
 		return err
@@ -186,7 +182,7 @@ func (q *jsonQuiz) setAnswer(opening *class.Request) (err error) {
 	}
 	letters := make([]string, len(values))
 	for index, value := range values {
-		letters[index], err = value.findLetters(opening.Quiz.Options)
+		letters[index], err = value.findLetters(opening.Quiz.Options, q.Kind.text != "")
 		if err != nil {
 			return err
 		}
@@ -200,7 +196,7 @@ func (q *jsonQuiz) setAnswer(opening *class.Request) (err error) {
 }
 
 // findLetters returns the letter of the option that s names by its number from 1 or by its text. Any other text is returned as it is.
-func (s scalar) findLetters(options []string) (string, error) {
+func (s scalar) findLetters(options []string, hasKind bool) (string, error) {
 	letters := s.text
 	if number, err := strconv.Atoi(s.text); err == nil && number >= 1 && number <= len(options) {
 		letters = class.Choice(number).FormatText()
@@ -208,14 +204,19 @@ func (s scalar) findLetters(options []string) (string, error) {
 		return "", fmt.Errorf("correct is %d, expected a letter, or a number from 1 to %d", number, len(options))
 	}
 	index := slices.Index(options, s.text)
-	// Capital letters in order never stand for a text, so that each answer has one unambiguous form.
+	if similar := slices.IndexFunc(options, func(option string) bool { return strings.EqualFold(option, s.text) }); index < 0 &&
+		similar >= 0 && len(s.text) > 1 && !hasKind {
+		return "", fmt.Errorf("correct is %q, but option %s is %q; write that letter", s.text, class.Choice(similar+1).FormatText(), options[similar])
+	}
+	// In a quiz that names its kind, as every reply does, capital letters in order never stand for a text.
 	selection, _ := class.ParseChoice(class.QuizMultiple, s.text)
-	if index < 0 || s.text == selection.FormatText() && (&class.Quiz{Kind: class.QuizMultiple, Options: options}).AcceptsChoice(selection) {
+	if index < 0 || hasKind && s.text == selection.FormatText() &&
+		(&class.Quiz{Kind: class.QuizMultiple, Options: options}).AcceptsChoice(selection) {
 		return letters, nil
 	}
 	byText := class.Choice(index + 1)
 	if named, err := class.ParseChoice(class.QuizSingle, letters); err == nil && int(named) <= len(options) && named != byText {
-		return "", fmt.Errorf("correct is %q, which can mean option %s or %s; write that letter",
+		return "", fmt.Errorf("correct is %q, which can mean option %s or %s; write that letter, and the quiz's kind",
 			s.text, named.FormatText(), byText.FormatText())
 	}
 	return byText.FormatText(), nil

@@ -80,7 +80,7 @@ func convertOpening(opening *class.Request) (api.PreparedQuiz, error) {
 		err = fmt.Errorf("the correct answer %s is not among its %d options", opening.Choice.FormatText(), len(quiz.Options))
 	case quiz.Text == "" || slices.Contains(quiz.Options, ""):
 		err = errors.New("its text or an option is empty")
-	case unescapedTeX.MatchString(quiz.Text) || slices.ContainsFunc(quiz.Options, unescapedTeX.MatchString):
+	case slices.ContainsFunc(append([]string{quiz.Text}, quiz.Options...), func(text string) bool { return findLostCommand(text) != "" }):
 		err = errors.New(`a formula has a single backslash, which is read as an escape; write \\nu for \nu`)
 	}
 	return api.PreparedQuiz{

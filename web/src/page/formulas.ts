@@ -3,8 +3,11 @@
 import { loadAssetUrl } from "../lib/assets";
 import { createElement } from "./dom";
 
-/** A single "$" has no space on its inner side, and no digit follows the closing one. So two prices are no formula. */
-const FORMULA_PATTERN = /(\\\(.+?\\\)|\\\[.+?\\\]|\$\$[^$]+\$\$|\$[^\s$](?:[^$\n]*[^\s$])?\$(?!\d))/s;
+/**
+ * A single "$" has no space on its inner side, no punctuation follows the opening one, and no digit the closing one.
+ * So two prices are no formula.
+ */
+const FORMULA_PATTERN = /(\\\(.+?\\\)|\\\[.+?\\\]|\$\$[^$]+\$\$|\$(?:[^\s$.,;:?!)]|\.\d)(?:[^$\n]*[^\s$])?\$(?!\d))/s;
 
 let rendererPromise: Promise<typeof import("./tex")> | undefined;
 

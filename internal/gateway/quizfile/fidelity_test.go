@@ -1,0 +1,126 @@
+package quizfile
+
+import (
+	"encoding/json"
+	"fmt"
+	"html"
+	"math/rand/v2"
+	"strings"
+	"testing"
+)
+
+func TestImportKeepsTheQuestionOrNamesTheCause(t *testing.T) {
+	for _, test := range [][2]string{
+		{`If $0<x<1$, which is <b>largest</b>? {=$1/x$ ~$x$}`, "|If $0<x<1$, which is largest?|$1/x$;$x$|A|"},
+		{`If $a<b$ and $c>0$, which is <b>not</b> true? {=$ac>bc$ ~$ac<bc$}`, "|If $a<b$ and $c>0$, which is not true?|$ac>bc$;$ac<bc$|"},
+		{`Let a<b and b<c.<br>Is a<b>c &deg; &notit; R&D? {T}`, "|Let a<b and b<c.\nIs a<b>c ° &notit; R&D?|"},
+		{`Is List<String> in <stdio.h>, or <p>? {=90&#176; ~<b>1</b>}`, "|Is List<String> in <stdio.h>, or <p>?|90°;1|"},
+		{`[html]<p>Consider\:</p><ol><li>Ice</li><li><p>Lead</p><ul><li>x</li></ul></li></ol><ol type\="I" start\="3"><li>Cork</ol>{T}`,
+			"|Consider:\n1. Ice\n2. Lead\n  • x\nIII. Cork|"},
+		{`[html]<h4>Part A</h4>2<pre>for i in r\:\n    x +\= i\nprint(x)</pre>{T}`, "|Part A\n2\nfor i in r:\n    x += i\nprint(x)|"},
+		{"if x:\n    y()\nruns? {T}", "|if x:\n    y()\nruns?|"},
+		{`<p>The <u>50% word</u> {T}</p>`, `|The \(\underline{\text{50\% word}}\)|`},
+		{`0.<span style\="text-decoration\: overline">3</span>? {T}`, `line 1: the style "text-decoration: overline" is not`},
+		{`2<sup>2<sup>2</sup></sup>? {T}`, "<sup> in <sup> is not"},
+		{`<s>a</s> b? {T}`, "<s> is not"},
+		{`[markdown]![a](a.png) {T}`, "an image is not"},
+		{`a? {=<b>re</b>cord ~re<b>cord</b>}`, `two options are "record"`},
+		{`a? {=Item #1 ~Item #2}`, `two options are "Item"`},
+		{`a? {=C# ~Java}`, `option "C#" ends with`},
+		{`Which? {=$HOME ~$PATH ~$USER}`, "|$HOME;$PATH;$USER|A|"},
+		{`Which? {=A1 ~A$1 ~$A$1}`, "|A1;A$1;$A$1|A|"},
+		{`A pen costs 5$. Two cost {=10$~15$~20$}`, "|A pen costs 5$. Two cost|10$;15$;20$|A|"},
+		{`Which? {=$5~m$ ~$6~m$}`, "can be GIFT's or the text's"},
+		{`Which? {~$x=1$ ~$y$}`, "can be GIFT's or the text's"},
+		{`$\mathbf{F}$ is a force`, "can be GIFT's or the text's"},
+		{`Which? {=$5~\mathrm{m}$ ~$x = 2$#as $y=1$}`, `|$5~\mathrm{m}$;$x = 2$|A|`},
+		{`If \(v = \frac\{s\}\{t\}\) and $$2^\{x+1\} = 8$$ and $\frac{1}{2} \= y$? {T}`,
+			`|If \(v = \frac{s}{t}\) and $$2^{x+1} = 8$$ and $\frac{1}{2} = y$?|`},
+		{`Empty? {=$\emptyset$ ~$\{\emptyset\}$ ~$\{0\}$ ~$x \in \{1,2\}$}`, `|$\emptyset$;$\{\emptyset\}$;$\{0\}$;$x \in \{1,2\}$|A|`},
+		{`$\{x^\{2\}\}$? {T}`, "escaped braces that can be shown or not"},
+		{"$$\n\\begin{matrix}a\\\\b\\end{matrix}\n$$ {T}", "|$$\n\\begin{matrix}a\\\\b\\end{matrix}\n$$|"},
+		{`Is C:\temp\new a path? {T}`, `write each backslash as "\\"`},
+		{"Water boils at {=100 ~90} degrees.\n\n{=Oxygen ~Helium} burns.\n\n{}", "error: line 5: an essay"},
+		{"A description\n\n{=Oxygen ~Helium} burns.", "error: line 1: a text without answers"},
+		{`[{"text": "Find $\tan x$.", "correct": 0}]`, `JSON requires two, as in \\tan`},
+		{`[{"text": "Is $a \ne b$?", "correct": 0}]`, `as in \\ne`},
+		{`[{"text": "$$\nx = 1\n\ty\n$$ costs 5$\nor 6$", "correct": 0}]`, "|$$\nx = 1\n\ty\n$$ costs 5$\nor 6$|"},
+		{`[{"text": "a", "options": ["O", "AB", "B", "A"], "correct": "A"}]`, "can mean option A or D"},
+		{`[{"text": "a", "options": ["x", "bad", "y", "z"], "correct": ["Bad"]}]`, `option B is "bad"`},
+	} {
+		if actual := describeFile(test[0]); !strings.Contains(actual, test[1]) {
+			t.Errorf("file %q yields %q, expected %q", test[0], actual, test[1])
+		}
+	}
+}
+
+// generateText returns words and formulas as teachers write them. Its first word is id.
+func generateText(random *rand.Rand, id string) string {
+	words := []string{"a<b", "c>d", "<", "50%", "R&D", "<int>", "я", "(i)", "5$", "$5"}
+	terms := []string{
+		"x", "0<x<1", "a>b", "= 2", `\frac{a}{b}`, `x^{2}`, `\in \{1,2\}`, `\nu`, `\ne`, `\tan x`, `\to`, `\sqrt[3]{y}`, `\text{m}`, "1:2",
+		`\left\{x\right\}`, `\begin{cases}a\\b\end{cases}`, `\beta`, `\rho`,
+	}
+	parts, hasPrice := []string{id}, false
+	for range random.IntN(4) {
+		if word := words[random.IntN(len(words))]; random.IntN(2) == 0 {
+			// The page pairs a price's sign with a later one.
+			hasPrice = hasPrice || strings.Contains(word, "$")
+			parts = append(parts, word)
+			continue
+		}
+		formula := "y"
+		for range 1 + random.IntN(3) {
+			formula += " " + terms[random.IntN(len(terms))]
+		}
+		delimiters := [][2]string{{`\(`, `\)`}, {`\[`, `\]`}, {"$", "$"}, {"$$", "$$"}}[random.IntN(4)]
+		if !hasPrice {
+			parts = append(parts, delimiters[0]+formula+delimiters[1])
+		}
+	}
+	return strings.Join(parts, " ")
+}
+
+func TestGeneratedQuizzesSurviveEveryWayOfWritingThem(t *testing.T) {
+	moodle := strings.NewReplacer(`\`, `\\`, "~", `\~`, "=", `\=`, "#", `\#`, "{", `\{`, "}", `\}`, ":", `\:`)
+	// The documentation of GIFT lists these escapes, and no doubled backslash.
+	manual := strings.NewReplacer(`\{`, `\\\{`, `\}`, `\\\}`, `\\`, `\\\\`, "=", `\=`, "{", `\{`, "}", `\}`, ":", `\:`)
+	encodeJSON := func(text string) string {
+		encoded, _ := json.Marshal(text)
+		return string(encoded)
+	}
+	for _, form := range []struct {
+		name, template string
+		encode         func(string) string
+		// maxRefusalShare is above 0 for a form that can be ambiguous or wrong.
+		maxRefusalShare float64
+	}{
+		{"typed", "%s {\n~%s\n=%s\n}", func(text string) string { return text }, 0},
+		{"typed on one line", "%s {~%s =%s}", func(text string) string { return text }, 0.05},
+		{"typed with bold words", "%s {\n~%s\n=%s\n}", func(text string) string { return "<b>" + text[:1] + "</b>" + text[1:] }, 0},
+		{"escaped by hand", "%s {\n~%s\n=%s\n}", manual.Replace, 0.01},
+		{"exported", "::t::%s{\n\t~%s\n\t=%s\n}", moodle.Replace, 0},
+		{"exported as HTML", "::t::[html]%s{\n\t~%s\n\t=%s\n}",
+			func(text string) string { return moodle.Replace("<p>" + html.EscapeString(text) + "</p>") }, 0},
+		{"JSON", `[{"text": %s, "options": [%s, %s], "correct": "B"}]`, encodeJSON, 0},
+		{"JSON with single backslashes", `[{"text": "%s", "options": ["%s", "%s"], "correct": "B"}]`,
+			func(text string) string { return strings.ReplaceAll(text, `\\`, `\\\\`) }, 1},
+	} {
+		const seedCount = 2000
+		refusals := []string{}
+		for seed := range uint64(seedCount) {
+			random := rand.New(rand.NewPCG(seed, 1))
+			text, wrong, right := generateText(random, "Q"), generateText(random, "W"), generateText(random, "R")
+			file := fmt.Sprintf(form.template, form.encode(text), form.encode(wrong), form.encode(right))
+			if actual := describeFile(file); strings.HasPrefix(actual, "error: ") {
+				refusals = append(refusals, file+"\n"+actual)
+			} else if expected := fmt.Sprintf("single|%s|%s;%s|B|.", text, wrong, right); actual != expected {
+				t.Errorf("%s, seed %d: file\n%s\nyields\n%s\nexpected\n%s", form.name, seed, file, actual, expected)
+				break
+			}
+		}
+		if float64(len(refusals)) > form.maxRefusalShare*seedCount {
+			t.Errorf("%s: %d of %d files are refused, such as\n%s", form.name, len(refusals), seedCount, refusals[0])
+		}
+	}
+}

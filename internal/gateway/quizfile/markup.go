@@ -1,0 +1,246 @@
+package quizfile
+
+import (
+	"cmp"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/net/html"
+	"golang.org/x/net/html/atom"
+)
+
+var (
+	// tagPattern matches a comment, or a tag whose attributes have values. So a comparison such as "a<b and c>d" is none.
+	tagPattern = regexp.MustCompile(`(?s)<!--.*?-->|</?[A-Za-z][A-Za-z0-9:]*` +
+		`(\s+([\w:-]+\s*=\s*("[^"<]*"|'[^'<]*'|[\w%#.-]+)|hidden|reversed|controls|allowfullscreen))*\s*/?>`)
+	entityPattern        = regexp.MustCompile(`&(\w+|#\w+);`)
+	whitespacePattern    = regexp.MustCompile(`[\s\x{a0}]+`)
+	markdownImagePattern = regexp.MustCompile(`!\[[^\]]*\][(\[]`)
+	// harmlessStylePattern matches the CSS declarations that a text can lose without a change of its meaning.
+	harmlessStylePattern = regexp.MustCompile(`(?i)^\s*((font|color|background|text-align|text-indent|margin|padding|line-height|` +
+		`letter-spacing|word-spacing|direction|orphans|widows|box-sizing|caret-color|mso-|-webkit-|text-decoration-)[\w-]*\s*:.*|` +
+		`display\s*:\s*(inline|block).*|white-space[\w-]*\s*:\s*(normal|pre-wrap|preserve)|` +
+		`(text-decoration|text-transform|vertical-align|float|border)\s*:\s*(none|initial|inherit|baseline|0|0px))?\s*$`)
+
+	voidElements  = []string{"br", "hr", "wbr", "img", "input", "embed", "source"}
+	blockElements = []string{"p", "div", "br", "hr", "h1", "h2", "h3", "h4", "h5", "h6", "blockquote", "pre", "ol", "ul", "li"}
+	// inlineElements only change the font.
+	inlineElements = []string{"span", "b", "strong", "i", "em", "font", "small", "big", "code", "tt", "kbd", "var", "samp", "cite", "wbr", "o:p"}
+	// formulaElements maps an element to the start of the formula that replaces it.
+	formulaElements = map[string]string{"sup": `\({}^{\text{`, "sub": `\({}_{\text{`, "u": `\(\underline{\text{`}
+	texEscaper      = strings.NewReplacer("%", `\%`, "&", `\&`, "#", `\#`, "_", `\_`, "{", `\{`, "}", `\}`)
+	romanNumerals   = strings.Fields("i ii iii iv v vi vii viii ix x xi xii xiii xiv xv xvi xvii xviii xix xx")
+)
+
+// tag is a match of tagPattern at text[start:end].
+type tag struct {
+	html.Token
+	start, end int
+}
+
+// findTags returns the tags of text that are markup. Any other is text, like "<int>", or the "<b>" of "a<b>c", which nothing closes.
+func findTags(text string, isHTML bool) []tag {
+	var tags []tag
+	isMarkup, openIndexes := map[int]bool{}, map[string][]int{}
+	for _, bounds := range tagPattern.FindAllStringIndex(text, -1) {
+		tokenizer := html.NewTokenizer(strings.NewReader(text[bounds[0]:bounds[1]]))
+		tokenizer.Next()
+		token, index := tokenizer.Token(), len(tags)
+		tags = append(tags, tag{token, bounds[0], bounds[1]})
+		switch open := openIndexes[token.Data]; {
+		case token.Type == html.CommentToken || token.Type == html.SelfClosingTagToken || slices.Contains(voidElements, token.Data):
+			isMarkup[index] = true
+		case token.Type == html.StartTagToken:
+			openIndexes[token.Data] = append(open, index)
+			// HTML lets these omit their end tags.
+			isMarkup[index] = token.DataAtom == atom.Li && len(openIndexes["ol"])+len(openIndexes["ul"]) > 0 ||
+				token.DataAtom == atom.P && isHTML
+		case len(open) > 0:
+			isMarkup[index], isMarkup[open[len(open)-1]], openIndexes[token.Data] = true, true, open[:len(open)-1]
+		}
+	}
+	var markup []tag
+	for index, candidate := range tags {
+		if isMarkup[index] {
+			markup = append(markup, candidate)
+		}
+	}
+	return markup
+}
+
+// markupWriter collects the plain text of a sequence of texts and tags.
+type markupWriter struct {
+	output []byte
+	// lists holds the open lists, and preDepth counts the open elements that keep white space.
+	lists    []list
+	preDepth int
+	// formulaElement is the open one of formulaElements, or "".
+	formulaElement string
+}
+
+type list struct {
+	// kind is the attribute "type" of an ordered list, or "" for an unordered one.
+	kind       string
+	nextNumber int
+}
+
+// convertMarkup returns text in format as plain text with TeX. Every format but "plain" can hold HTML.
+func convertMarkup(text, format string) (string, error) {
+	if format == "plain" {
+		return strings.TrimSpace(text), nil
+	} else if format == "markdown" && markdownImagePattern.MatchString(text) {
+		return "", newUnsupportedError("an image")
+	}
+	tags, isInFormula := findTags(text, format == "html"), markFormulas(text)
+	// Moodle shows the line breaks of its other formats.
+	collapsesSpace := format == "html" && len(tags) > 0
+	var w markupWriter
+	position := 0
+	for _, next := range append(tags, tag{html.Token{Type: html.CommentToken}, len(text), len(text)}) {
+		if err := w.writeText(text[position:next.start], collapsesSpace); err != nil {
+			return "", err
+		}
+		if formulaElements[next.Data] != "" && next.Type != html.CommentToken && isInFormula[next.start] {
+			return "", newUnsupportedError("the HTML element <" + next.Data + "> in a formula")
+		} else if err := w.writeTag(&next.Token); err != nil {
+			return "", err
+		}
+		position = next.end
+	}
+	return strings.TrimSpace(string(w.output)), nil
+}
+
+func (w *markupWriter) isAtLineStart() bool {
+	return len(w.output) == 0 || w.output[len(w.output)-1] == '\n'
+}
+
+func (w *markupWriter) writeText(text string, collapsesSpace bool) error {
+	text = strings.ReplaceAll(entityPattern.ReplaceAllStringFunc(text, decodeEntity), "\u00a0", " ")
+	if collapsesSpace && w.preDepth == 0 {
+		if text = whitespacePattern.ReplaceAllString(text, " "); w.isAtLineStart() || w.output[len(w.output)-1] == ' ' {
+			text = strings.TrimPrefix(text, " ")
+		}
+	} else if w.preDepth == 0 && w.isAtLineStart() {
+		// A line break in the source after that of a tag adds no empty line.
+		text = strings.TrimPrefix(text, "\n")
+	}
+	if w.formulaElement != "" {
+		if strings.ContainsAny(text, "\\$^~\n") {
+			return newUnsupportedError("a formula or a line break in the HTML element <" + w.formulaElement + ">")
+		}
+		text = texEscaper.Replace(text)
+	}
+	w.output = append(w.output, text...)
+	return nil
+}
+
+// decodeEntity keeps an unknown name, of which html.UnescapeString would decode a prefix such as "&not".
+func decodeEntity(entity string) string {
+	if decoded := html.UnescapeString(entity); decoded == ";" || !strings.HasSuffix(decoded, ";") {
+		return decoded
+	}
+	return entity
+}
+
+func getAttribute(token *html.Token, name string) (value string, exists bool) {
+	index := slices.IndexFunc(token.Attr, func(attribute html.Attribute) bool { return attribute.Key == name })
+	if index < 0 {
+		return "", false
+	}
+	return token.Attr[index].Val, true
+}
+
+func checkAttributes(token *html.Token) error {
+	for _, attribute := range token.Attr {
+		if attribute.Key == "hidden" || attribute.Key == "reversed" || attribute.Key == "value" {
+			return newUnsupportedError("the HTML attribute " + attribute.Key)
+		}
+		for declaration := range strings.SplitSeq(attribute.Val, ";") {
+			if attribute.Key == "style" && !harmlessStylePattern.MatchString(declaration) {
+				return newUnsupportedError("the style " + strconv.Quote(strings.TrimSpace(declaration)))
+			}
+		}
+	}
+	return nil
+}
+
+// writeTag refuses every element that it cannot represent.
+func (w *markupWriter) writeTag(token *html.Token) error {
+	name, isEnd := token.Data, token.Type == html.EndTagToken
+	switch {
+	case token.Type == html.CommentToken:
+		return nil
+	case slices.Contains(inlineElements, name):
+	case formulaElements[name] == "" && !slices.Contains(blockElements, name):
+		return newUnsupportedError("the HTML element <" + name + ">")
+	case isEnd && name == w.formulaElement:
+		w.output, w.formulaElement = append(w.output, `}}\)`...), ""
+	case w.formulaElement != "":
+		return newUnsupportedError("the HTML element <" + name + "> in <" + w.formulaElement + ">")
+	case formulaElements[name] == "":
+		return cmp.Or(checkAttributes(token), w.writeBlockTag(token))
+	case token.Type == html.StartTagToken:
+		w.output, w.formulaElement = append(w.output, formulaElements[name]...), name
+	}
+	return checkAttributes(token)
+}
+
+var itemStartPattern = regexp.MustCompile(`^ *(•|\w+\.) $`)
+
+func (w *markupWriter) writeBlockTag(token *html.Token) error {
+	name, isEnd := token.Data, token.Type == html.EndTagToken
+	line := string(w.output[1+strings.LastIndexByte(string(w.output), '\n'):])
+	if isItemStart := name != "li" && len(w.lists) > 0 && itemStartPattern.MatchString(line); !isItemStart {
+		w.output = []byte(strings.TrimRight(string(w.output), " "))
+		if !w.isAtLineStart() || name == "br" && w.preDepth > 0 {
+			w.output = append(w.output, '\n')
+		}
+	}
+	switch isList := name == "ol" || name == "ul"; {
+	case name == "pre" && isEnd:
+		w.preDepth--
+	case name == "pre":
+		w.preDepth++
+	case isList && isEnd:
+		w.lists = w.lists[:max(len(w.lists)-1, 0)]
+	case name == "ul":
+		w.lists = append(w.lists, list{})
+	case name == "ol":
+		kind, _ := getAttribute(token, "type")
+		start, _ := getAttribute(token, "start")
+		number, err := strconv.Atoi(cmp.Or(start, "1"))
+		if err != nil {
+			return newUnsupportedError("a list that starts at " + strconv.Quote(start))
+		}
+		w.lists = append(w.lists, list{cmp.Or(kind, "1"), number})
+	case name == "li" && !isEnd && len(w.lists) > 0:
+		marker, err := w.lists[len(w.lists)-1].takeMarker()
+		w.output = append(w.output, strings.Repeat("  ", len(w.lists)-1)+marker+" "...)
+		return err
+	}
+	return nil
+}
+
+// takeMarker returns the bullet or the number of the list's next item.
+func (l *list) takeMarker() (marker string, err error) {
+	number := l.nextNumber
+	l.nextNumber++
+	switch kind := strings.ToLower(l.kind); {
+	case kind == "":
+		return "•", nil
+	case kind == "1":
+		marker = strconv.Itoa(number)
+	case kind == "a" && number >= 1 && number <= 26:
+		marker = string(rune('a' + number - 1))
+	case kind == "i" && number >= 1 && number <= len(romanNumerals):
+		marker = romanNumerals[number-1]
+	default:
+		return "", newUnsupportedError("item " + strconv.Itoa(number) + " of a list of the type " + strconv.Quote(l.kind))
+	}
+	if l.kind != strings.ToLower(l.kind) {
+		marker = strings.ToUpper(marker)
+	}
+	return marker + ".", nil
+}

@@ -1,0 +1,21 @@
+# K117: Quiz imports changed questions and options
+
+**Found by** four independent, model-run tests: of floor control, of users' files, of plain use and of the pages. `If $0<x<1$, which is <b>largest</b>?` became `If $0largest?`.
+`{=$HOME ~$PATH}` became one option, `$\{0\}$` lost its braces, a list lost its numbers, and JSON's `$\tan x$` became a tab and "an x".
+
+**Cause.** Patterns guessed what a file meant, and whatever they did not know was dropped.
+
+**Fix.**
+
+- A question is read by Moodle's grammar, and again with each formula as a literal. If both readings are valid and divide the answers differently, it is refused.
+- Within a formula, each backslash is classified once. Escaped braces are an argument's or a set's by what precedes them, and a formula that has both, or an unknown command before one, is refused.
+- Only a well-formed tag that is closed is markup, and any other `<` is text. Elements, styles and attributes that cannot be shown are refused. The page keeps indentation.
+- An empty line ends a question, unless it lies inside the answers or directly before them.
+- An option that loses a `#`, or that becomes equal to another, is refused.
+- In JSON, a control character that is the start of a TeX command is refused. So is a letter that is also another option's text, unless the quiz names its `kind`, as every reply does.
+
+**Options.** Moodle's grammar alone was rejected: it refuses `$\frac{1}{2}$`, which is what teachers type, and silently splits `{=$5~m$ ~$6~m$}` into four options.
+
+**What remains.** Bold and italic text becomes plain. Two dollar signs that look like a formula, as in `$HOME/$USER`, are rendered as one. `\n` outside a formula is a line break, as in Moodle.
+
+**Tests.** `TestImportKeepsTheQuestionOrNamesTheCause`, and `TestGeneratedQuizzesSurviveEveryWayOfWritingThem`, which writes 2,000 quizzes in eight ways. Both failed before the fix.
