@@ -11,6 +11,7 @@ package replay
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -33,6 +34,10 @@ const (
 	FileLifetime = time.Minute
 	// changingIndexLifetime applies while a recording grows, or a recorder is silent.
 	changingIndexLifetime = 500 * time.Millisecond
+	// stallTimeout is the time for which a request waits for a recorder that its file depends on. It holds no share of maxBuildCount.
+	stallTimeout = 3 * time.Second
+	// minCoverageGap exceeds the time from a class's start to a recorder's first heartbeat.
+	minCoverageGap = 500 * time.Millisecond
 	// settleDuration is the time after the end of a class in which recorders can still store its last segments.
 	settleDuration = 10 * time.Second
 
@@ -54,8 +59,14 @@ type index struct {
 // isRecorderGap reports whether gap can come from objects that a recorder lacks. A shorter gap in the audio lies within objects that it
 // has, and mostly comes from the teacher's link.
 func isRecorderGap(gap api.RecordingGap) bool {
-	track := recording.Track(gap.Track)
-	return track != recording.TrackStrokes && (track != recording.TrackAudio || gap.MissingSeconds >= recording.SegmentDuration.Seconds())
+	switch recording.Track(gap.Track) {
+	case recording.TrackAudio:
+		return gap.MissingSeconds >= recording.SegmentDuration.Seconds()
+	case recording.TrackCoverage:
+		return gap.MissingSeconds >= minCoverageGap.Seconds()
+	default:
+		return gap.Track == string(recording.TrackEvents)
+	}
 }
 
 // canLackObjects reports whether a recorder that is missing from the index can have what the others lack.
@@ -160,14 +171,22 @@ func (l *Library) HasSpeaker(ctx context.Context, record *floordirectory.ClassRe
 func (l *Library) ReadFile(ctx context.Context, record *floordirectory.ClassRecord, name string) (File, error) {
 	key := fileKey{record.Route.ID, record.Recording.Revision, name}
 	return loadShared(ctx, l.files, key, ReadTimeout, func(ctx context.Context) (File, error) {
-		loaded, err := l.loadIndex(ctx, record)
-		if err != nil {
-			return File{}, err
+		for deadline := time.Now().Add(stallTimeout); ; time.Sleep(changingIndexLifetime) {
+			if file, err := l.buildFile(ctx, record, name); !errors.Is(err, ErrUnavailable) || time.Now().After(deadline) {
+				return file, err
+			}
 		}
-		if l.builds.Acquire(ctx, 1) != nil {
-			return File{}, ErrUnavailable
-		}
-		defer l.builds.Release(1)
-		return (&fileBuilder{l.recorders, record, loaded}).buildFile(ctx, name)
 	})
+}
+
+func (l *Library) buildFile(ctx context.Context, record *floordirectory.ClassRecord, name string) (File, error) {
+	loaded, err := l.loadIndex(ctx, record)
+	if err != nil {
+		return File{}, err
+	}
+	if l.builds.Acquire(ctx, 1) != nil {
+		return File{}, ErrUnavailable
+	}
+	defer l.builds.Release(1)
+	return (&fileBuilder{l.recorders, record, loaded}).buildFile(ctx, name)
 }

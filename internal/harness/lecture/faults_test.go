@@ -45,15 +45,31 @@ func TestEveryFileIsWholeOrUnavailableWhileARecorderIsSilent(t *testing.T) {
 					built.DurationSeconds < duration.Seconds() {
 					t.Errorf("a timeline of %.0f s is final, expected %s", built.DurationSeconds, duration)
 				}
+				var reads sync.WaitGroup
+				defer reads.Wait()
 				for _, name := range names {
-					data, err := c.ReadFile(t.Context(), name)
-					if !errors.Is(err, replay.ErrUnavailable) && !bytes.Equal(data, requireValue(whole.ReadFile(t.Context(), name))) {
-						t.Errorf("file %s has %d bytes and the error %v, expected the whole file or ErrUnavailable", name, len(data), err)
-					}
+					reads.Go(func() {
+						data, err := c.ReadFile(t.Context(), name)
+						if !errors.Is(err, replay.ErrUnavailable) && !bytes.Equal(data, requireValue(whole.ReadFile(t.Context(), name))) {
+							t.Errorf("file %s has %d bytes and the error %v, expected the whole file or ErrUnavailable", name, len(data), err)
+						}
+					})
 				}
 			}
 			cases.Go(func() { t.Run(fmt.Sprintf("%d objects, complete index %t", copiedCount, isIndexComplete), runCase) })
 		}
+	}
+}
+
+func TestFileWaitsForARecorderThatStallsBriefly(t *testing.T) {
+	t.Parallel()
+	objects, name := generateLecture(8*time.Second), getFileName(0, api.FileMain)
+	c := StartCluster(t, objects, nil)
+	c.readTimeline(t)
+	c.IsDown[0].Store(true)
+	time.AfterFunc(time.Second, func() { c.IsDown[0].Store(false) })
+	if !bytes.Equal(requireValue(c.ReadFile(t.Context(), name)), requireValue(StartCluster(t, objects).ReadFile(t.Context(), name))) {
+		t.Errorf("file %s differs", name)
 	}
 }
 

@@ -78,7 +78,7 @@ export async function allocatePorts(count: number): Promise<number[]> {
 /** Runs nginx with a file of deploy/ in front of the gateway, and resolves with its origin. */
 export async function startNginx(
   scope: Scope,
-  { directory, gateway_url }: Cluster,
+  { directory, gateway_url }: Pick<Cluster, "directory" | "gateway_url">,
   fileName = "nginx-recordings.conf",
 ): Promise<string> {
   const address = `127.0.0.1:${await allocatePorts(1)}`;
