@@ -329,6 +329,8 @@ type Refusal = class.Refusal
 //	    LogEpoch uint32
 //	    // HasStarted is set with EventClassStarted.
 //	    HasStarted bool
+//	    // IsDormant is internal to gateways.
+//	    IsDormant bool
 //	    Schedule
 //	}
 //	func (c Class) GetCreationTime() time.Time

@@ -50,10 +50,10 @@ func TestFutureClassIsPlacedByItsTimeOrItsFirstUse(t *testing.T) {
 	requireSuccess(t, teacher.StartClass(ctx))
 	joinClass(t, cluster, "south", auth.RoleStudent, "zuhra").waitForAudio(t, teacherAuthor)
 
-	waitUntil(t, "only one class lacks cores", func() bool { return requireValue(admin.GetStatus(ctx)).FutureClassCount == 1 })
+	waitUntil(t, "only two classes are not due or in use", func() bool { return requireValue(admin.GetStatus(ctx)).FutureClassCount == 2 })
 	for _, placed := range requireValue(admin.GetStatus(ctx)).Classes {
-		if region := cluster.Config.GetNode(placed.Cores[0]).Region; placed.Name == "unused" || region != "south" {
-			t.Errorf("class %q has its primary core in %s, expected a used class and south", placed.Name, region)
+		if region := cluster.Config.GetNode(placed.Cores[0]).Region; placed.Name != className && placed.Name != "due" || region != "south" {
+			t.Errorf("class %q has its primary core in %s, expected a joined or due class and south", placed.Name, region)
 		}
 	}
 	requireSuccess(t, admin.EndClass(ctx, "unused"))

@@ -25,6 +25,8 @@ type Class struct {
 	LogEpoch uint32 `json:"log_epoch,omitempty"`
 	// HasStarted is set with EventClassStarted.
 	HasStarted bool `json:"has_started,omitempty"`
+	// IsDormant is internal to gateways.
+	IsDormant bool `json:"-"`
 	Schedule
 }
 

@@ -106,7 +106,7 @@ func (c *classState) applyCommand(call *routedCommand, output Output) {
 		return
 	}
 	if command.Request.Kind == class.RequestReadLifecycle {
-		c.timetable.cancelTimeouts(command)
+		c.timetable.cancelPendingEnds(command)
 		isDeleted := c.firstFile >= FirstAuditFile
 		output.SendResult(call.Origin, Result{Key: command.GetKey(), Lifecycle: c.readLifecycle(), IsDeleted: isDeleted})
 		return

@@ -96,7 +96,7 @@ type Command struct {
 	Fence *fence.Fence `cbor:"110,keyasint,omitzero"`
 	// ExpectedLifecycle makes class.RequestEnd conditional, so that a timeout spares a class whose teacher has returned.
 	ExpectedLifecycle *class.Lifecycle `cbor:"111,keyasint,omitzero"`
-	// ScheduleRevision is the directory's when it prepared that end. A class.RequestReadLifecycle cancels the ends up to its own.
+	// ScheduleRevision is the directory's when it prepared an end. A class.RequestReadLifecycle cancels the ends up to its own.
 	ScheduleRevision uint32 `cbor:"500,keyasint,omitempty"`
 	// HasStaffKey is Key.IsStaff. Role does not imply it, because logs before format 8 lack it.
 	HasStaffKey bool `cbor:"310,keyasint,omitempty"`

@@ -33,7 +33,7 @@ func (s *Shard) applyQuizzesWrite(index uint64, origin link.Address, write *Quiz
 		len(write.Data) > min(size-write.Offset, ChunkSize) {
 		output.SendResult(origin, Result{Key: key, Answer: &Answer{newRefusal(class.RefusalInvalid)}})
 	} else if state := s.getOrCreateClass(write.Class, write.Cores); state.version.AdmitEntry(index) {
-		state.recordAvailability()
+		state.recordPreparation(write.Cores)
 		output.SendResult(origin, state.writePreparedQuizzes(key, write))
 	}
 }

@@ -84,7 +84,11 @@ func (s *Shard) applyRoutedCommand(index uint64, call *routedCommand, output Out
 	if !state.version.AdmitEntry(index) {
 		return
 	}
-	state.recordAvailability()
+	if call.Command.isPreparation() {
+		state.recordPreparation(call.Command.Cores)
+	} else {
+		state.recordAvailability()
+	}
 	state.tracker.RecordCores(call.Command.Cores, call.Command.Request.Kind)
 	switch command := &call.Command; {
 	case command.Fence != nil && command.Role == link.RoleNode && NeedsFence(command.Request.Kind):

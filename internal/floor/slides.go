@@ -90,7 +90,7 @@ func (s *Shard) applySlideWrite(index uint64, origin link.Address, write *SlideW
 	}
 	state := s.getOrCreateClass(write.Class, write.Cores)
 	if state.version.AdmitEntry(index) {
-		state.recordAvailability()
+		state.recordPreparation(write.Cores)
 		if write.IsScheduled && !state.head.Ended {
 			state.scheduleStart(output)
 		}

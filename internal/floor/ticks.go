@@ -32,6 +32,7 @@ func (s *Shard) applyTick(index uint64, statuses []availability.CoreStatus, outp
 	for _, state := range s.classes {
 		// A class that no entry has changed is in no snapshot, so only some replicas have it.
 		isIdle := state.version.ChangedIndex == 0 || state.head.Ended && len(state.tracker.ListWatchedCores()) == 0
+		isIdle = isIdle || state.tracker.IsUnplaced() && len(state.removals.Idle) == 0
 		if !isIdle && state.version.AdmitEntry(index) {
 			state.applyTick(statuses, output)
 		}
@@ -39,7 +40,9 @@ func (s *Shard) applyTick(index uint64, statuses []availability.CoreStatus, outp
 }
 
 func (c *classState) applyTick(statuses []availability.CoreStatus, output Output) {
-	c.recordAvailability()
+	if !c.tracker.IsUnplaced() {
+		c.recordAvailability()
+	}
 	for i := range statuses {
 		c.tracker.ApplyCoreStatus(&statuses[i], c.id, len(c.register.GetRows()) > 0)
 	}

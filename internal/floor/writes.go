@@ -48,7 +48,7 @@ func (c *classState) applyFencedCommand(call *routedCommand, output Output) {
 			return c.deleteContent(command, output).Refusal
 		case c.hasNewerTeacher(command.Actor.Session) && !c.head.Ended:
 			return class.RefusalForbidden
-		case c.isTimeoutOutdated(command) && !c.head.Ended:
+		case c.isEndOutdated(command) && !c.head.Ended:
 			return class.RefusalInvalid
 		}
 		c.applyNodeRequest(command, output)

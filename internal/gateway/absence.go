@@ -2,7 +2,10 @@ package gateway
 
 import (
 	"context"
+	"math"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/class"
@@ -15,6 +18,8 @@ const (
 	absenceCheckCount = 30
 	// maxAbsenceCheckInterval bounds the time for which a class that needs a core has none, because each read asks for one.
 	maxAbsenceCheckInterval = 10 * time.Second
+	// maxShardCheckCount bounds the checks of one shard's classes that are in progress.
+	maxShardCheckCount = 32
 )
 
 // absenceWatch is one gateway's observation of a class. It measures the absence on its own monotonic clock, so no step of a
@@ -30,8 +35,14 @@ type absenceWatch struct {
 }
 
 // endAbandonedClasses runs until ctx is canceled. Every gateway does so, because ending a class twice is harmless.
+// Each class has its own goroutine, so that a slow shard delays no other's checks.
 func (g *Gateway) endAbandonedClasses(ctx context.Context) {
-	watches := map[class.ID]absenceWatch{}
+	// A class's channel holds its watch, except during a check.
+	watches := map[class.ID]chan absenceWatch{}
+	var shardChecks [math.MaxUint8 + 1]*semaphore.Weighted
+	for shard := range shardChecks {
+		shardChecks[shard] = semaphore.NewWeighted(maxShardCheckCount)
+	}
 	for ticks := time.Tick(refreshInterval); ; {
 		select {
 		case <-ticks:
@@ -39,9 +50,25 @@ func (g *Gateway) endAbandonedClasses(ctx context.Context) {
 			return
 		}
 		previous := watches
-		watches = map[class.ID]absenceWatch{}
+		watches = map[class.ID]chan absenceWatch{}
 		for _, running := range g.classes.getSnapshot().listPlacedClasses() {
-			watches[running.ID] = g.checkAbsence(ctx, running, previous[running.ID])
+			idle := previous[running.ID]
+			if idle == nil {
+				idle = make(chan absenceWatch, 1)
+				idle <- absenceWatch{}
+			}
+			watches[running.ID] = idle
+			select {
+			case watch := <-idle:
+				go func() {
+					// This fails only once ctx is canceled.
+					watch, _ = runLimited(ctx, shardChecks[running.Shard], 1, func() (absenceWatch, error) {
+						return g.checkAbsence(ctx, running, watch), nil
+					})
+					idle <- watch
+				}()
+			default:
+			}
 		}
 	}
 }
@@ -61,6 +88,10 @@ func (g *Gateway) checkAbsence(ctx context.Context, running api.Class, watch abs
 	interval := min(running.GetAwayTimeout(), running.GetStartTimeout()) / absenceCheckCount
 	watch.checkAt = time.Now().Add(min(interval, maxAbsenceCheckInterval))
 	report, err := g.readLifecycle(ctx, running)
+	if report.Lifecycle.HasTeacher {
+		// A connected teacher's ticket is renewed. The next check repeats a failure.
+		_ = g.wakeClass(ctx, running)
+	}
 	// Without a quorum the teacher cannot return, so the timeout starts again.
 	if err != nil || !report.HasEnded && !lacksTeacher(&report, running.ScheduledStart) {
 		return absenceWatch{checkAt: watch.checkAt}

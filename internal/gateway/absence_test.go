@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"net/http/httptest"
 	"testing"
 	"testing/synctest"
@@ -11,6 +12,7 @@ import (
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/floor/directory"
+	"zuhra.academy/classroom/internal/link"
 )
 
 // startGatewayWithReport returns a gateway with the one class "physics", whose lifecycle is report.
@@ -58,4 +60,35 @@ func TestBanIsAnsweredAtItsStampOrTheTimeout(t *testing.T) {
 	}
 }
 
-func (*fakeDirectory) CancelTimeouts(context.Context, directory.ClassRecord) error { return nil }
+func (*fakeDirectory) CancelPendingEnds(context.Context, directory.ClassRecord) error { return nil }
+
+// stalledShardDirectory answers no read of a class in shard 0.
+type stalledShardDirectory struct{ *fakeDirectory }
+
+func (d stalledShardDirectory) ReadLifecycle(ctx context.Context, route link.ClassRoute) (floor.LifecycleReport, error) {
+	if route.Shard == 0 {
+		<-ctx.Done()
+		return floor.LifecycleReport{}, ctx.Err()
+	}
+	return d.fakeDirectory.ReadLifecycle(ctx, route)
+}
+
+func TestStalledShardAndDormantClassesDelayNoOtherCheck(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const classCount, duration = 200, time.Minute
+		fake := &fakeDirectory{classes: map[string]api.Class{}}
+		for index := range classCount {
+			name := fmt.Sprint(index)
+			fake.classes[name] = api.Class{Name: name, ID: class.ID(index + 1), Shard: uint8(index % 2), IsDormant: index%2 == 1 && index > 1}
+		}
+		g := &Gateway{config: Config{Directory: stalledShardDirectory{fake}}, classes: newClassCache(fake)}
+		go g.classes.run(t.Context())
+		go g.endAbandonedClasses(t.Context())
+		time.Sleep(duration)
+		fake.Lock()
+		defer fake.Unlock()
+		if expected := int(duration / maxAbsenceCheckInterval); fake.lifecycleReadCount != expected {
+			t.Errorf("the responsive shard has had %d reads, expected %d", fake.lifecycleReadCount, expected)
+		}
+	})
+}

@@ -41,8 +41,8 @@ type Directory interface {
 	EndClass(ctx context.Context, name string, id class.ID) (found bool, err error)
 	// EndAbandonedClass ends a class only if it still has lifecycle, and the start and the timeouts of running.
 	EndAbandonedClass(ctx context.Context, running api.Class, lifecycle class.Lifecycle) error
-	// CancelTimeouts makes each EndAbandonedClass fail that had begun when record was read, unless it has ended the class.
-	CancelTimeouts(ctx context.Context, record directory.ClassRecord) error
+	// CancelPendingEnds makes the shard refuse each end that had begun when record was read, unless it has ended the class.
+	CancelPendingEnds(ctx context.Context, record directory.ClassRecord) error
 	// SubmitRequest commits a removal, a ban, its end or class.RequestSchedule in the class's shard.
 	SubmitRequest(ctx context.Context, route link.ClassRoute, request class.Request) error
 	// LookupClass returns the class with name and id, which may have ended, or floorclient.ErrClassNotFound. An id
@@ -168,7 +168,7 @@ func (c *classCache) findClass(ctx context.Context, name string) (api.Class, err
 }
 
 // findChangedClass returns the running class that the request's path and its parameter "id" name. Unlike the cache, it never
-// returns the predecessor of a class that was created before the call. The class is placed, because a change needs a stamp.
+// returns the predecessor of a class that was created before the call.
 func (g *Gateway) findChangedClass(ctx context.Context, request *http.Request) (api.Class, error) {
 	name := request.PathValue("name")
 	id, err := parseParameter(request, "id", 32, "the ID of a class")
@@ -176,7 +176,7 @@ func (g *Gateway) findChangedClass(ctx context.Context, request *http.Request) (
 		return api.Class{}, err
 	}
 	if cached, isCached := g.classes.getSnapshot().classes[name]; isCached && cached.ID == class.ID(id) {
-		return g.ensurePlaced(ctx, cached)
+		return cached, nil
 	} else if isCached && cached.IsPlaced() && id == 0 {
 		if report, err := g.config.Directory.ReadLifecycle(ctx, cached.GetRoute()); err != nil {
 			return api.Class{}, newUnavailableError(err)
@@ -193,7 +193,7 @@ func (g *Gateway) findChangedClass(ctx context.Context, request *http.Request) (
 	case id != 0 && running.ID != class.ID(id):
 		return api.Class{}, newError(http.StatusNotFound, api.CodeNotFound, "no running class has the name %q and the ID %d", name, id)
 	default:
-		return g.ensurePlaced(ctx, running)
+		return running, nil
 	}
 }
 
@@ -246,10 +246,11 @@ func (g *Gateway) createClass(ctx context.Context, request api.CreateClassReques
 	}
 	record := directory.ClassRecord{Name: request.Name, Schedule: schedule, Creator: GetActor(ctx)}
 	if !isPlacementDue(request.ScheduledStart) {
-		record.Route.Shard, record.TeacherRegion = g.futureShards.chooseShard(g.layout.Load().topology, request.Region), request.Region
+		record.TeacherRegion = request.Region
+		record.Route.Shard = g.futureShards.chooseShard(g.layout.Load().topology, g.classes.getSnapshot(), ConvertRecord(record))
 		return g.storeClass(ctx, record)
 	}
-	return g.commitPlacement(ctx, request.Region, func(shard uint8, cores link.Cores) (api.Class, error) {
+	return g.commitPlacement(ctx, request.Region, request.ScheduledStart, func(shard uint8, cores link.Cores) (api.Class, error) {
 		record.Route.Shard, record.Route.Cores = shard, cores
 		return g.storeClass(ctx, record)
 	})

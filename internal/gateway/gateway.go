@@ -268,6 +268,11 @@ func (g *Gateway) AdmitPerson(ctx context.Context, claims auth.Claims, request a
 	if err := cmp.Or(err, checkCourse(&claims, joined)); err != nil {
 		return nil, err
 	}
+	if claims.Role != auth.RoleStudent {
+		if err := g.wakeClass(ctx, joined); err != nil {
+			return nil, err
+		}
+	}
 	joined.Cores = g.layout.Load().topology.MaskRelays(joined.Cores)
 	session, relays := g.assignSession(joined, cmp.Or(request.Region, g.config.Self.Region))
 	reply := &api.Reply{

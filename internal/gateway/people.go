@@ -103,7 +103,10 @@ func (g *Gateway) newExclusionHandler(kind class.RequestKind) apiHandler {
 		} else if err != nil {
 			return nil, newUnavailableError(err)
 		}
-		g.waitForStamps(ctx, running)
+		// A class without cores gets its stamps before anybody can attend.
+		if running.IsPlaced() {
+			g.waitForStamps(ctx, running)
+		}
 		return struct{}{}, nil
 	}
 }

@@ -4,73 +4,131 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
+	"maps"
+	"math"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/class"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
+	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/placement"
 )
 
-// This file gives classes their cores. A class that starts much later gets them only when it is about to be used. Until then it exists
-// only in the directory, and so causes no work for a shard, a core or a recorder.
+// This file gives classes their cores. A class that starts much later gets them only when somebody joins it. Until then it exists
+// only in the directory and, with its slides, quizzes and bans, in its shard. It causes no work for a core or a recorder.
 
 const (
 	// placementLeadTime is how long before its scheduled start a class gets its cores. It can thus start during an outage of floor
 	// control that began within this time.
-	placementLeadTime = time.Hour
-	// maxRecentRouteCount exceeds the number of lessons that a timetable has at the same time.
-	maxRecentRouteCount = 64
+	placementLeadTime = directory.PlacementLeadTime
+	// maxOverlapDistance is the difference of two starts up to which the classes are taken to run at the same time.
+	maxOverlapDistance = 90 * time.Minute
+	// maxRecentClassCount exceeds the number of classes that a gateway creates between two refreshes.
+	maxRecentClassCount = 4096
 )
 
 func isPlacementDue(scheduledStart time.Time) bool {
 	return time.Until(scheduledStart) <= placementLeadTime
 }
 
-// futureShards spreads consecutively created future classes over the shards, because those are likely to run at the same time. It is
-// safe for concurrent use.
-type futureShards struct {
-	mutex  sync.Mutex
-	recent []link.ClassRoute
+// overlapsStart reports whether other is expected to run together with a class that has scheduledStart.
+func overlapsStart(other *api.Class, scheduledStart, now time.Time) bool {
+	getStart := func(start time.Time) time.Time {
+		if start.Before(now) {
+			return now
+		}
+		return start
+	}
+	if other.HasStarted {
+		return scheduledStart.Before(now.Add(maxOverlapDistance))
+	}
+	return getStart(other.ScheduledStart).Sub(getStart(scheduledStart)).Abs() <= maxOverlapDistance
 }
 
-func (f *futureShards) chooseShard(topology *placement.Topology, teacherRegion string) uint8 {
+// listOverlappingRoutes returns the routes of the classes for which overlapsStart is true.
+func listOverlappingRoutes(classes iter.Seq[api.Class], scheduledStart time.Time) (routes []link.ClassRoute) {
+	now := time.Now()
+	for other := range classes {
+		if overlapsStart(&other, scheduledStart, now) {
+			routes = append(routes, other.GetRoute())
+		}
+	}
+	return routes
+}
+
+// futureShards spreads the future classes that will run at the same time over the shards. It is safe for concurrent use.
+type futureShards struct {
+	mutex sync.Mutex
+	// recent holds the classes that have got a shard, and that the last snapshot lacked.
+	recent []api.Class
+	// lastShard is the previous choice.
+	lastShard uint8
+}
+
+func (f *futureShards) chooseShard(topology *placement.Topology, snapshot directorySnapshot, created api.Class) uint8 {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	var route link.ClassRoute
-	route.Shard, route.Cores = topology.PlaceClass(teacherRegion, f.recent)
-	f.recent = append(f.recent[max(len(f.recent)+1-maxRecentRouteCount, 0):], route)
-	return route.Shard
+	f.recent = slices.DeleteFunc(f.recent, func(other api.Class) bool {
+		return other.Name == created.Name || snapshot.classes[other.Name].ID != 0
+	})
+	routes := append(listOverlappingRoutes(maps.Values(snapshot.classes), created.ScheduledStart),
+		listOverlappingRoutes(slices.Values(f.recent), created.ScheduledStart)...)
+	if len(routes) == 0 {
+		// Classes that overlap no other share the shards' storage too.
+		f.lastShard = uint8((int(f.lastShard) + 1) % topology.ShardCount)
+		created.Shard = f.lastShard
+	} else {
+		created.Shard, _ = topology.PlaceClass(created.Region, routes)
+	}
+	f.recent = append(f.recent[max(len(f.recent)+1-maxRecentClassCount, 0):], created)
+	return created.Shard
 }
 
-// listPlacedClasses returns the running classes that have cores.
+// listPlacedClasses returns the running classes that have cores, except the dormant ones.
 func (s directorySnapshot) listPlacedClasses() (placed []api.Class) {
 	for _, running := range s.classes {
-		if running.IsPlaced() {
+		if running.IsPlaced() && !running.IsDormant {
 			placed = append(placed, running)
 		}
 	}
 	return placed
 }
 
+// wakeClass has a class recorded and watched from now on, if it is not due and a teacher may start it all the same.
+func (g *Gateway) wakeClass(ctx context.Context, running api.Class) error {
+	if running.HasStarted || !running.IsDormant && isPlacementDue(running.ScheduledStart) {
+		return nil
+	}
+	command := directory.Command{Operation: directory.OperationWake, Route: running.GetRoute()}
+	if _, err := g.config.Directory.RunCommand(ctx, command); err != nil {
+		return newUnavailableError(err)
+	}
+	return nil
+}
+
 // commitPlacement chooses a shard and cores, and passes them to commit, which stores them in the directory and returns the class.
-// It then makes the class's first entry in its shard. Calls run one at a time, so that each choice accounts for the previous one.
+// It then makes the class's first entry in its shard. The choices are made one at a time, so that each accounts for the previous one.
 func (g *Gateway) commitPlacement(
-	ctx context.Context, teacherRegion string, commit func(shard uint8, cores link.Cores) (api.Class, error),
+	ctx context.Context, teacherRegion string, scheduledStart time.Time, commit func(shard uint8, cores link.Cores) (api.Class, error),
 ) (api.Class, error) {
 	select {
 	case g.placement <- struct{}{}:
-		defer func() { <-g.placement }()
 	case <-ctx.Done():
 		return api.Class{}, newUnavailableError(ctx.Err())
 	}
-	var running []link.ClassRoute
-	for _, entry := range g.classes.getSnapshot().listPlacedClasses() {
-		running = append(running, entry.GetRoute())
+	routes := listOverlappingRoutes(maps.Values(g.classes.getSnapshot().classes), scheduledStart)
+	placed, err := commit(g.layout.Load().topology.PlaceClass(teacherRegion, routes))
+	if err == nil {
+		// The class is placed even if this refresh fails, and the periodic one then finds it.
+		_, _ = g.classes.refreshClasses(ctx)
 	}
-	placed, err := commit(g.layout.Load().topology.PlaceClass(teacherRegion, running))
+	<-g.placement
 	if err != nil || !placed.IsPlaced() {
 		return placed, err
 	}
@@ -80,8 +138,6 @@ func (g *Gateway) commitPlacement(
 	} else if err := g.config.Directory.SubmitRequest(ctx, placed.GetRoute(), class.Request{Kind: class.RequestSchedule}); err != nil {
 		return api.Class{}, newUnavailableError(err)
 	}
-	// The class is placed even if this refresh fails, and the periodic one then finds it.
-	_, _ = g.classes.refreshClasses(ctx)
 	return placed, nil
 }
 
@@ -93,7 +149,7 @@ func (g *Gateway) ensurePlaced(ctx context.Context, running api.Class) (api.Clas
 	value, err, _ := g.placementCalls.Do(fmt.Sprint(running.ID), func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), directoryTimeout)
 		defer cancel()
-		return g.commitPlacement(ctx, running.Region, func(_ uint8, cores link.Cores) (api.Class, error) {
+		return g.commitPlacement(ctx, running.Region, running.ScheduledStart, func(_ uint8, cores link.Cores) (api.Class, error) {
 			route := link.ClassRoute{ID: running.ID, Cores: cores, StartUnixSeconds: uint32(time.Now().Unix())}
 			record, err := g.config.Directory.PlaceClass(ctx, running.Name, route)
 			if record.Ended || errors.Is(err, floorclient.ErrClassNotFound) {
@@ -109,18 +165,32 @@ func (g *Gateway) ensurePlaced(ctx context.Context, running api.Class) (api.Clas
 }
 
 // placeDueClasses runs until ctx is canceled. Every gateway does so, because only the first placement of a class takes effect.
+// Each shard has its own goroutine, so that one without a quorum delays no other's classes.
 func (g *Gateway) placeDueClasses(ctx context.Context) {
+	var isBusy [math.MaxUint8 + 1]atomic.Bool
 	for ticks := time.Tick(refreshInterval); ; {
 		select {
 		case <-ticks:
 		case <-ctx.Done():
 			return
 		}
+		dueByShard := map[uint8][]api.Class{}
 		for _, running := range g.classes.getSnapshot().classes {
-			if !running.IsPlaced() && isPlacementDue(running.ScheduledStart) && ctx.Err() == nil {
-				// The next tick repeats a placement that fails.
-				_, _ = g.ensurePlaced(ctx, running)
+			if !running.IsPlaced() && isPlacementDue(running.ScheduledStart) {
+				dueByShard[running.Shard] = append(dueByShard[running.Shard], running)
 			}
+		}
+		for shard, due := range dueByShard {
+			if isBusy[shard].Swap(true) {
+				continue
+			}
+			go func() {
+				defer isBusy[shard].Store(false)
+				for index := 0; index < len(due) && ctx.Err() == nil; index++ {
+					// The next tick repeats a placement that fails.
+					_, _ = g.ensurePlaced(ctx, due[index])
+				}
+			}()
 		}
 	}
 }

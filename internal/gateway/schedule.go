@@ -29,6 +29,7 @@ func ConvertRecord(record directory.ClassRecord) api.Class {
 		StartTimeoutSeconds: record.Schedule.StartTimeoutSeconds, IsRecorded: record.Schedule.IsRecorded,
 	}
 	converted.CreatedUnixSeconds, converted.HasStarted = record.CreatedUnixSeconds, record.Milestones&directory.MilestoneStarted != 0
+	converted.IsDormant = record.IsDormant
 	if !record.IsPlaced() {
 		converted.Region = record.TeacherRegion
 	}

@@ -151,8 +151,8 @@ func (g *Gateway) preparePatch(
 	if err != nil {
 		return schedule, err
 	}
-	if record.MayHaveEnded && !record.Ended && schedule.HasLaterTimeouts(record.Schedule) {
-		if err := g.config.Directory.CancelTimeouts(ctx, record); err != nil {
+	if record.MayHaveEnded && !record.Ended {
+		if err := g.config.Directory.CancelPendingEnds(ctx, record); err != nil {
 			return schedule, newUnavailableError(err)
 		}
 	}

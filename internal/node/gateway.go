@@ -262,9 +262,9 @@ func (d *directoryDriver) EndAbandonedClass(ctx context.Context, running api.Cla
 	return err
 }
 
-func (d *directoryDriver) CancelTimeouts(ctx context.Context, record directory.ClassRecord) error {
+func (d *directoryDriver) CancelPendingEnds(ctx context.Context, record directory.ClassRecord) error {
 	_, err := callDirectory(ctx, d, func(now timeline.Instant, done func(struct{}, error)) {
-		d.getWriter(ctx, now).CancelTimeouts(now, record, func(err error) { done(struct{}{}, err) })
+		d.getWriter(ctx, now).CancelPendingEnds(now, record, func(_ timeline.Instant, err error) { done(struct{}{}, err) })
 	})
 	return err
 }

@@ -165,7 +165,7 @@ func (r *Recorder) pollRunningClasses(now timeline.Instant) {
 func (r *Recorder) updateCaptures(now timeline.Instant, records []floordirectory.ClassRecord) {
 	isRunning := map[class.ID]bool{}
 	for _, record := range records {
-		if !record.Schedule.IsRecorded || !record.IsPlaced() {
+		if !record.Schedule.IsRecorded || !record.IsPlaced() || record.IsDormant {
 			continue
 		}
 		isRunning[record.Route.ID] = true

@@ -30,6 +30,8 @@ type OutageHistory struct {
 	Unconfirmed []unconfirmedOutage `cbor:"6,keyasint,omitempty"`
 	// HasUndatedEntries marks a class from disk formats 1 to 3, unless an Outage covers that time.
 	HasUndatedEntries bool `cbor:"7,keyasint,omitempty"`
+	// IsUnplaced marks a class that has had only entries from before it got its cores. Those date nothing.
+	IsUnplaced bool `cbor:"500,keyasint,omitempty"`
 }
 
 // unconfirmedOutage has the cores and the log epoch from before Outage, and counts each core's reports after it.
@@ -99,7 +101,7 @@ func (h *OutageHistory) removeOutage(removed Outage) {
 func (t *Tracker) isEarlierTimeUnrecorded() bool {
 	head := &t.state.Head
 	mayBeOfFormat1 := head.Epoch.Index == 0 && !head.Lifecycle.NeedsStart && t.state.HasRules(replicated.RulesOfFormat8)
-	return !t.hasReports && (head.Index == 0 || mayBeOfFormat1)
+	return !t.hasReports && (head.Index == 0 || mayBeOfFormat1 || t.outages.IsUnplaced)
 }
 
 // getOutageHistory includes the outage that the entry being applied ends.
@@ -109,7 +111,7 @@ func (t *Tracker) getOutageHistory() OutageHistory {
 		return history
 	}
 	start, end := history.AvailableUnixSeconds, t.state.UnixSeconds
-	history.AvailableUnixSeconds = end
+	history.AvailableUnixSeconds, history.IsUnplaced = end, false
 	// A step back to another leader's clock can hide an outage of any length.
 	start, end = min(start, end), max(start, end)
 	duration := time.Duration(end-start) * time.Second

@@ -51,6 +51,19 @@ func (t *Tracker) MarkReported() { t.hasReports = true }
 // RecordEntry precedes the other effects of an entry on the class.
 func (t *Tracker) RecordEntry() { t.outages = t.getOutageHistory() }
 
+// RecordUnplacedEntry takes the place of RecordEntry for a gateway's command that names no core, and reports whether it could. It can
+// until the class's first RecordEntry, which follows its placement.
+func (t *Tracker) RecordUnplacedEntry() bool {
+	isNew := t.outages.AvailableUnixSeconds == 0 && t.state.Head.Index == 0 && !t.hasReports
+	if isNew && t.state.HasRules(replicated.RulesOfFormat9) {
+		t.outages.IsUnplaced = true
+	}
+	return t.outages.IsUnplaced
+}
+
+// IsUnplaced reports whether the class has had RecordUnplacedEntry, and no RecordEntry.
+func (t *Tracker) IsUnplaced() bool { return t.outages.IsUnplaced }
+
 // GetCores returns the cores of the newest command that has named the class's cores.
 func (t *Tracker) GetCores() link.Cores { return t.outages.Cores }
 

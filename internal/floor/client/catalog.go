@@ -84,7 +84,7 @@ func (d *Directory) DeleteClass(
 			done(record, err)
 			return
 		}
-		d.submitThenPropose(now, record, newGatewayCommand(record.Route, actor, class.RequestDeleteAttendance), done)
+		d.submitThenPropose(now, record, newGatewayCommand(record.Route, actor, class.RequestDeleteAttendance), omitTime(done))
 	})
 }
 
@@ -96,15 +96,19 @@ func (d *Directory) EndAbandonedClass(
 ) {
 	command := newGatewayCommand(record.Route, actor, class.RequestEnd)
 	command.ExpectedLifecycle = &lifecycle
-	d.submitThenPropose(now, record, command, done)
+	d.submitThenPropose(now, record, command, omitTime(done))
 }
 
-// CancelTimeouts makes each EndAbandonedClass fail that had begun when record was read, unless it has ended the class already. One that
+// CancelPendingEnds makes the shard refuse each end that had begun when record was read, unless it has ended the class already. One that
 // begins later raises record.ScheduleRevision.
-func (d *Directory) CancelTimeouts(now timeline.Instant, record directory.ClassRecord, done func(error)) {
+func (d *Directory) CancelPendingEnds(now timeline.Instant, record directory.ClassRecord, done func(timeline.Instant, error)) {
+	if !record.MayHaveEnded {
+		done(now, nil)
+		return
+	}
 	command := newGatewayCommand(record.Route, floor.Actor{}, class.RequestReadLifecycle)
 	command.ScheduleRevision = record.ScheduleRevision
-	d.submitCommand(now, record.Route, command, func(_ timeline.Instant, _ *floor.Result, err error) { done(err) })
+	d.submitCommand(now, record.Route, command, func(now timeline.Instant, _ *floor.Result, err error) { done(now, err) })
 }
 
 func newGatewayCommand(route link.ClassRoute, actor floor.Actor, kind class.RequestKind) floor.Command {
@@ -115,7 +119,7 @@ func newGatewayCommand(route link.ClassRoute, actor floor.Actor, kind class.Requ
 
 // submitThenPropose marks record, commits an end or a deletion in the class's shard, and then records it in the directory.
 func (d *Directory) submitThenPropose(
-	now timeline.Instant, record directory.ClassRecord, command floor.Command, done func(directory.ClassRecord, error),
+	now timeline.Instant, record directory.ClassRecord, command floor.Command, done func(timeline.Instant, directory.ClassRecord, error),
 ) {
 	preparation, completion := directory.OperationPrepareEnd, directory.OperationEnd
 	if command.Request.Kind == class.RequestDeleteAttendance {
@@ -123,23 +127,21 @@ func (d *Directory) submitThenPropose(
 	}
 	change := directory.Command{Operation: preparation, Name: record.Name, Route: record.Route}
 	d.proposeForClass(now, change, func(now timeline.Instant, prepared directory.ClassRecord, err error) {
-		if err == nil && command.ExpectedLifecycle != nil {
-			command.ScheduleRevision = prepared.ScheduleRevision
-			if prepared.Schedule.HasLaterTimeouts(record.Schedule) {
-				err = ErrRefused
-			}
+		if err == nil && command.ExpectedLifecycle != nil && prepared.Schedule.HasLaterTimeouts(record.Schedule) {
+			err = ErrRefused
 		}
+		command.ScheduleRevision = prepared.ScheduleRevision
 		if err != nil {
-			done(record, err)
+			done(now, record, err)
 			return
 		}
 		d.submitCommand(now, record.Route, command, func(now timeline.Instant, _ *floor.Result, err error) {
 			if err != nil {
-				done(record, err)
+				done(now, record, err)
 				return
 			}
 			change.Operation = completion
-			d.proposeForClass(now, change, omitTime(done))
+			d.proposeForClass(now, change, done)
 		})
 	})
 }

@@ -104,12 +104,19 @@ func (d *Directory) CreateRecord(now timeline.Instant, record directory.ClassRec
 			done(existing, err)
 			return
 		}
-		d.completeChange(now, existing, func(now timeline.Instant, existing directory.ClassRecord, err error) {
-			if existing.Ended {
-				d.CreateRecord(now, record, done)
-			} else {
-				done(existing, cmp.Or(err, ErrClassExists))
+		// A delayed end must not follow the reply that the class is running.
+		d.CancelPendingEnds(now, existing, func(now timeline.Instant, err error) {
+			if err != nil {
+				done(existing, err)
+				return
 			}
+			d.completeChange(now, existing, func(now timeline.Instant, existing directory.ClassRecord, err error) {
+				if existing.Ended {
+					d.CreateRecord(now, record, done)
+				} else {
+					done(existing, cmp.Or(err, ErrClassExists))
+				}
+			})
 		})
 	})
 }
@@ -131,11 +138,29 @@ func (d *Directory) EndClassByID(
 ) {
 	lookup := directory.Command{Operation: directory.OperationLookup, Name: name, Route: link.ClassRoute{ID: id}}
 	d.proposeForClass(now, lookup, func(now timeline.Instant, record directory.ClassRecord, err error) {
-		if err != nil || record.Ended {
+		switch {
+		case err != nil:
 			done(record, err)
-			return
+		case record.Ended:
+			// This changes no class, but a delayed creation must not follow it.
+			d.proposeForClass(now, directory.Command{Operation: directory.OperationEnd, Name: name, Route: record.Route}, omitTime(done))
+		default:
+			d.endRunningClass(now, record, actor, done)
 		}
-		d.submitThenPropose(now, record, newGatewayCommand(record.Route, actor, class.RequestEnd), done)
+	})
+}
+
+// endRunningClass begins again if a concurrent write has called CancelPendingEnds.
+func (d *Directory) endRunningClass(
+	now timeline.Instant, record directory.ClassRecord, actor floor.Actor, done func(directory.ClassRecord, error),
+) {
+	command := newGatewayCommand(record.Route, actor, class.RequestEnd)
+	d.submitThenPropose(now, record, command, func(now timeline.Instant, ended directory.ClassRecord, err error) {
+		if errors.Is(err, RefusedError{class.RefusalInvalid}) {
+			d.endRunningClass(now, record, actor, done)
+		} else {
+			done(ended, err)
+		}
 	})
 }
 
@@ -194,7 +219,7 @@ func (d *Directory) proposeCommand(
 ) {
 	d.lastToken++
 	command.Token = d.lastToken
-	if command.Fence == nil && command.Operation.IsRecordWrite() {
+	if command.Fence == nil && command.NeedsFence() {
 		command.Fence = &fence.Fence{}
 	}
 	call := &directoryCall{tracker: d.trackers[d.getShardCount()], token: command.Token, proposal: new(command)}

@@ -99,7 +99,7 @@ type Command struct {
 	Milestones Milestones  `cbor:"312,keyasint,omitempty"`
 	AfterEvent EventID     `cbor:"313,keyasint,omitempty"`
 	Gateway    link.NodeID `cbor:"314,keyasint,omitempty"`
-	// TeacherRegion belongs to OperationCreate, and Fence also to the operations for which IsRecordWrite is true.
+	// TeacherRegion belongs to OperationCreate, and Fence also to the commands for which NeedsFence is true.
 	TeacherRegion string       `cbor:"270,keyasint,omitempty"`
 	Fence         *fence.Fence `cbor:"110,keyasint,omitzero"`
 }

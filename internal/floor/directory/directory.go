@@ -21,6 +21,8 @@ type classEntry struct {
 	CreateToken uint64       `cbor:"2,keyasint"`
 	LinkIDs     []uint64     `cbor:"170,keyasint,omitempty"`
 	Usage       usageAccount `cbor:"242,keyasint,omitzero"`
+	// WakeUnixSeconds dates the last sign that a teacher may use the class before it is due.
+	WakeUnixSeconds uint32 `cbor:"500,keyasint,omitempty"`
 }
 
 // Directory maps class names to routes.
@@ -65,7 +67,11 @@ func (d *Directory) Apply(entryIndex uint64, proposal []byte) (*Result, error) {
 	result := Result{Token: command.Token}
 	switch command.Operation {
 	case OperationMembership:
-		result.Membership = d.applyMembershipCommand(entryIndex, &command, conditions)
+		if d.admitMembershipCommand(entryIndex, &command, conditions) {
+			result.Membership = d.applyMembershipCommand(entryIndex, &command, conditions)
+		} else {
+			result.Fence = fence.New(entryIndex, conditions)
+		}
 	case OperationPlace:
 		result.Records = d.placeClass(entryIndex, &command, conditions)
 	case OperationSetSchedule, OperationSetRecording:
@@ -89,7 +95,10 @@ func (d *Directory) Apply(entryIndex uint64, proposal []byte) (*Result, error) {
 		result.Records = d.lookupClass(command.Name, command.Route.ID)
 	case OperationMatchLink:
 		result.Records = d.matchLink(entryIndex, &command, conditions)
+	case OperationWake:
+		d.wakeClass(entryIndex, command.Route.ID, conditions)
 	case OperationList:
+		d.updateDormancy(entryIndex, conditions)
 		result.Records, result.Digest = d.listRunningClasses(command.Digest)
 		d.mergeSessionTime(entryIndex, command.SessionTime)
 		result.Fence, result.SessionTime = fence.New(entryIndex, conditions), d.sessionTime
@@ -173,6 +182,8 @@ func (d *Directory) changeRecord(command *Command, conditions replicated.Conditi
 		}
 	case command.Operation == OperationPrepareDeletion:
 		record.MayBeDeleted = true
+	case record.Ended && command.Operation == OperationEnd && conditions.HasRules(replicated.RulesOfFormat9):
+		d.writes.AddRecord(fence.Record{Index: d.version.ChangedIndex, Target: getNameTarget(record.Name)})
 	case !record.Ended:
 		if conditions.HasRules(replicated.RulesOfFormat4) {
 			d.writes.AddRecord(fence.Record{Index: d.version.ChangedIndex, Target: getNameTarget(record.Name)})

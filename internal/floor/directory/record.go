@@ -39,6 +39,8 @@ type ClassRecord struct {
 	ScheduleRevision uint32 `cbor:"311,keyasint,omitempty"`
 	// Milestones holds those that a gateway has reported.
 	Milestones Milestones `cbor:"312,keyasint,omitempty"`
+	// IsDormant, in the result of an OperationList, marks a class with cores that is not due and that nobody can start.
+	IsDormant bool `cbor:"500,keyasint,omitempty"`
 }
 
 // MayPrecedeAttendance reports whether the class may be from disk format 1, which recorded no visits. Creator exists since format 3.

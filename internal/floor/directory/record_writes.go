@@ -8,13 +8,8 @@ import (
 	"zuhra.academy/classroom/internal/floor/replicated"
 )
 
-// IsRecordWrite reports whether o replaces settings of a class, so that a late or repeated copy could revert a later write.
-func (o Operation) IsRecordWrite() bool {
-	return o == OperationSetSchedule || o == OperationSetRecording
-}
-
-// applyRecordWrite decides a command for which IsRecordWrite is true. The result has the class's newest record, unless the write is
-// undecided. Entries before disk format 9 have no fence.
+// applyRecordWrite decides an OperationSetSchedule or OperationSetRecording. The result has the class's newest record, unless the
+// write is undecided. Entries before disk format 9 have no fence.
 func (d *Directory) applyRecordWrite(entryIndex uint64, command *Command, conditions replicated.Conditions, result *Result) {
 	index, isFound := d.indexByID[command.Route.ID]
 	if !isFound || command.Operation == OperationSetRecording && !conditions.HasRules(replicated.RulesOfFormat8) {
@@ -25,8 +20,13 @@ func (d *Directory) applyRecordWrite(entryIndex uint64, command *Command, condit
 		change = (*ClassRecord).setRecording
 	}
 	execute := func() class.Refusal {
-		if !change(record, command, conditions) {
+		start := record.Schedule.StartUnixSeconds
+		if !change(record, command) {
 			return class.RefusalInvalid
+		}
+		if record.Schedule.StartUnixSeconds > start && record.IsPlaced() && !record.IsDormant && conditions.HasRules(replicated.RulesOfFormat9) {
+			// A teacher who joined while the class was due has not woken it.
+			d.wakeClass(entryIndex, record.Route.ID, conditions)
 		}
 		d.version.AdmitEntry(entryIndex)
 		d.digest = 0

@@ -1,9 +1,6 @@
 package directory
 
-import (
-	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/floor/replicated"
-)
+import "zuhra.academy/classroom/internal/class"
 
 // RecordingSettings holds the decisions about a class's recording. They are in the directory, and not beside the recording, so
 // that they also bind a recorder that was down when they were made.
@@ -23,7 +20,7 @@ type RecordingSettings struct {
 }
 
 // setRecording reports whether an OperationSetRecording has the next revision, and then applies it.
-func (r *ClassRecord) setRecording(command *Command, _ replicated.Conditions) bool {
+func (r *ClassRecord) setRecording(command *Command) bool {
 	if command.Recording.Revision != r.Recording.Revision+1 {
 		return false
 	}

@@ -1,10 +1,6 @@
 package directory
 
-import (
-	"cmp"
-
-	"zuhra.academy/classroom/internal/floor/replicated"
-)
+import "cmp"
 
 // OperationSetSchedule gives Schedule to the class Route.ID, if that still has ScheduleRevision and the cores of Route.
 const OperationSetSchedule Operation = 70
@@ -32,7 +28,7 @@ func (f *Filter) matchesRecord(record *ClassRecord) bool {
 
 // setSchedule reports whether the preconditions of an OperationSetSchedule hold, and then applies it. The cores are one because some
 // settings must not change once people can join.
-func (r *ClassRecord) setSchedule(command *Command, _ replicated.Conditions) bool {
+func (r *ClassRecord) setSchedule(command *Command) bool {
 	if r.ScheduleRevision != command.ScheduleRevision || r.Route.Cores != command.Route.Cores {
 		return false
 	}

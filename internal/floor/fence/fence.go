@@ -107,6 +107,12 @@ func (h *History) CanDecide(index uint64, write Write) bool {
 	return write.Fence.Index >= max(h.DiscardedIndex, 1) && write.Fence.Index < index
 }
 
+// IsCurrent reports whether the fence of write has not expired at the entry at index, and no other write has had its target since.
+func (h *History) IsCurrent(index uint64, conditions replicated.Conditions, write Write) bool {
+	return h.CanDecide(index, write) && !write.Fence.isExpired(conditions) &&
+		h.findRecord(write.Fence.Index, func(other Record) bool { return other.Target == write.Target && other.Token != write.Token }) == nil
+}
+
 // DecideWrite returns the same record for every copy of write. It calls execute for the first, unless the fence has expired or the
 // target has been written since.
 func (h *History) DecideWrite(index uint64, conditions replicated.Conditions, write Write, execute func() class.Refusal) Record {
