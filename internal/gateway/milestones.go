@@ -10,6 +10,7 @@ import (
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor/directory"
+	"zuhra.academy/classroom/internal/gateway/webhook"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -137,13 +138,18 @@ func (g *Gateway) listEvents(ctx context.Context, request *http.Request) (any, e
 	return page, nil
 }
 
-// ClaimNextEvent implements webhook.Log.
-func (g *Gateway) ClaimNextEvent(ctx context.Context, deliveredID uint64) (event api.Event, exists bool, err error) {
+// ClaimDelivery implements webhook.Log.
+func (g *Gateway) ClaimDelivery(ctx context.Context, outcome webhook.Outcome) (webhook.Claim, error) {
 	result, err := g.config.Directory.RunCommand(ctx, directory.Command{
-		Operation: directory.OperationClaimDelivery, Gateway: g.config.Self.ID, AfterEvent: directory.EventID(deliveredID),
+		Operation: directory.OperationClaimDelivery, Gateway: g.config.Self.ID,
+		AfterEvent: directory.EventID(outcome.DeliveredID), FailedEvent: directory.EventID(outcome.FailedID),
 	})
-	if len(result.Events) == 0 {
-		return event, false, err
+	claim, events := webhook.Claim{HasLease: !result.IsConflict, DeferredCount: result.DeferredCount}, convertEvents(&result)
+	if claim.DeferredCount > 0 {
+		claim.Deferred, events = events[0], events[1:]
 	}
-	return convertEvents(&result)[0], true, nil
+	if len(events) > 0 {
+		claim.Next = events[0]
+	}
+	return claim, err
 }

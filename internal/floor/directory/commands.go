@@ -95,10 +95,11 @@ type Command struct {
 	Membership *membership.Command `cbor:"240,keyasint,omitzero"`
 	// ScheduleRevision belongs to OperationSetSchedule.
 	ScheduleRevision uint32 `cbor:"311,keyasint,omitempty"`
-	// Milestones, AfterEvent and Gateway belong to the operations on the event log.
-	Milestones Milestones  `cbor:"312,keyasint,omitempty"`
-	AfterEvent EventID     `cbor:"313,keyasint,omitempty"`
-	Gateway    link.NodeID `cbor:"314,keyasint,omitempty"`
+	// Milestones, AfterEvent, FailedEvent and Gateway belong to the operations on the event log.
+	Milestones  Milestones  `cbor:"312,keyasint,omitempty"`
+	AfterEvent  EventID     `cbor:"313,keyasint,omitempty"`
+	FailedEvent EventID     `cbor:"500,keyasint,omitempty"`
+	Gateway     link.NodeID `cbor:"314,keyasint,omitempty"`
 	// TeacherRegion belongs to OperationCreate, and Fence also to the commands for which NeedsFence is true.
 	TeacherRegion string       `cbor:"270,keyasint,omitempty"`
 	Fence         *fence.Fence `cbor:"110,keyasint,omitzero"`
@@ -123,6 +124,8 @@ type Result struct {
 	SessionTime time.Duration `cbor:"111,keyasint,omitempty"`
 	// Events has one element for each of Records, which holds its class.
 	Events []Event `cbor:"311,keyasint,omitempty"`
+	// DeferredCount answers OperationClaimDelivery.
+	DeferredCount int `cbor:"501,keyasint,omitempty"`
 	// Usage answers OperationUsage.
 	Usage Usage `cbor:"242,keyasint,omitzero"`
 	// Membership answers OperationMembership.

@@ -20,8 +20,8 @@ const (
 	OperationListUnsettled
 	// OperationListEvents reads up to EventPageLength events after AfterEvent.
 	OperationListEvents
-	// OperationClaimDelivery records that the events through AfterEvent are delivered. It then gives or renews the lease of Gateway and
-	// reads the next event, unless another gateway has the lease.
+	// OperationClaimDelivery records that AfterEvent is delivered, or that an attempt of FailedEvent has failed. It then gives or renews
+	// the lease of Gateway, or sets IsConflict, and reads the first deferred event and the next one in order, as far as those exist.
 	OperationClaimDelivery
 )
 
@@ -29,10 +29,6 @@ const (
 	// EventPageLength bounds the events of one OperationListEvents.
 	EventPageLength   = 100
 	maxUnsettledCount = 500
-	// deliveryLeaseSeconds is the time after its last claim at which another gateway replaces the one that sends webhooks.
-	deliveryLeaseSeconds = 4
-	// backlogSeconds covers the time between the configuration of webhooks and the first claim.
-	backlogSeconds = 3600
 )
 
 // Milestones is a set of steps in a class's life. Events of one command are appended in ascending order of their values.
@@ -65,11 +61,15 @@ type eventLog struct {
 	// Events is in ascending order of ID, and Unsettled in order of the classes' ends.
 	Events    []Event    `cbor:"1,keyasint,omitempty"`
 	Unsettled []class.ID `cbor:"2,keyasint,omitempty"`
-	// DeliveredID is the last event that needs no further webhook.
+	// DeliveredID is the last event that is delivered or deferred.
 	DeliveredID EventID `cbor:"3,keyasint,omitempty"`
 	// Sender is the gateway that last claimed the delivery, at ClaimUnixSeconds. It is 0 before the first claim.
 	Sender           link.NodeID `cbor:"4,keyasint,omitempty"`
 	ClaimUnixSeconds uint32      `cbor:"5,keyasint,omitempty"`
+	// Deferred holds the undelivered events for which later ones no longer wait, in the order of their next attempts.
+	Deferred []EventID `cbor:"500,keyasint,omitempty"`
+	// FailedSenders holds the gateways that have had a failed attempt since the last delivery, in the order of their last ones.
+	FailedSenders []link.NodeID `cbor:"501,keyasint,omitempty"`
 }
 
 func (l *eventLog) getLastID() EventID {
@@ -77,20 +77,6 @@ func (l *eventLog) getLastID() EventID {
 		return 0
 	}
 	return l.Events[len(l.Events)-1].ID
-}
-
-// claimDelivery reports whether command.Gateway has the lease. The first claim skips the events that are older than backlogSeconds.
-func (l *eventLog) claimDelivery(command *Command, unixSeconds uint32) bool {
-	for index := 0; l.Sender == 0 && index < len(l.Events) && l.Events[index].UnixSeconds+backlogSeconds < unixSeconds; index++ {
-		l.DeliveredID = l.Events[index].ID
-	}
-	l.DeliveredID = max(l.DeliveredID, command.AfterEvent)
-	// A clock that has stepped back ends the lease too. Two senders only cause duplicates.
-	if l.Sender != command.Gateway && l.Sender != 0 && unixSeconds-l.ClaimUnixSeconds <= deliveryLeaseSeconds {
-		return false
-	}
-	l.Sender, l.ClaimUnixSeconds = command.Gateway, unixSeconds
-	return true
 }
 
 func (d *Directory) applyEventCommand(entryIndex uint64, command *Command, conditions replicated.Conditions, result *Result) {
@@ -106,9 +92,7 @@ func (d *Directory) applyEventCommand(entryIndex uint64, command *Command, condi
 		result.Records = result.Records[:min(len(result.Records), maxUnsettledCount)]
 	case OperationClaimDelivery:
 		d.version.AdmitEntry(entryIndex)
-		if d.events.claimDelivery(command, conditions.UnixSeconds) {
-			d.readEvents(d.events.DeliveredID, 1, result)
-		}
+		d.applyClaim(command, conditions, result)
 	default:
 		d.readEvents(command.AfterEvent, EventPageLength, result)
 	}
@@ -139,14 +123,18 @@ func (d *Directory) addMilestones(id class.ID, added Milestones, conditions repl
 	}
 }
 
-func (d *Directory) readEvents(after EventID, maxCount int, result *Result) {
-	events := d.events.Events
-	start, isFound := slices.BinarySearchFunc(events, after, func(event Event, id EventID) int { return cmp.Compare(event.ID, id) })
+// listEventsAfter returns up to maxCount events, which alias l.
+func (l *eventLog) listEventsAfter(after EventID, maxCount int) []Event {
+	start, isFound := slices.BinarySearchFunc(l.Events, after, func(event Event, id EventID) int { return cmp.Compare(event.ID, id) })
 	if isFound {
 		start++
 	}
-	result.Events = slices.Clone(events[start:min(start+maxCount, len(events))])
-	for _, event := range result.Events {
-		result.Records = append(result.Records, d.entries[d.indexByID[event.Class]].Record)
+	return l.Events[start:min(start+maxCount, len(l.Events))]
+}
+
+// readEvents appends to result.
+func (d *Directory) readEvents(after EventID, maxCount int, result *Result) {
+	for _, event := range d.events.listEventsAfter(after, maxCount) {
+		result.Events, result.Records = append(result.Events, event), append(result.Records, d.entries[d.indexByID[event.Class]].Record)
 	}
 }

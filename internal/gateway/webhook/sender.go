@@ -1,9 +1,10 @@
-// Package webhook sends the directory's events to the academy as Standard Webhooks, in order and at least once. Every gateway runs a
-// Sender. The directory leases the delivery to one of them, and stores how far it has got.
+// Package webhook sends the directory's events to the academy as Standard Webhooks, at least once. Every gateway runs a Sender. The
+// directory leases the delivery to one of them, and stores how far it has got. Events go in order, except those that it has deferred.
 package webhook
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -24,18 +25,29 @@ const (
 	// claimInterval is a quarter of the directory's lease.
 	claimInterval  = time.Second
 	requestTimeout = 15 * time.Second
-	// The delay before the next attempt doubles from minRetryDelay to maxRetryDelay.
-	minRetryDelay, maxRetryDelay = time.Second, time.Minute
-	// maxEventAge is the age from which a failed attempt is an event's last. One that the receiver always refuses would otherwise
-	// block all later ones for good.
-	maxEventAge = 24 * time.Hour
+	// The delay before the next attempt doubles from minRetryDelay. With requestTimeout, maxRetryDelay stays under a minute.
+	minRetryDelay, maxRetryDelay = time.Second, 40 * time.Second
 )
+
+// defaultTransport reuses no connection. A timeout leaves an HTTP/2 connection in the pool, so one that a firewall has dropped would
+// fail every later attempt.
+var defaultTransport = &http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true}
+
+// Outcome names the event of an attempt in one of its fields, or is zero.
+type Outcome struct{ DeliveredID, FailedID uint64 }
+
+// Claim holds the events that are due. One that does not exist has the ID 0.
+type Claim struct {
+	HasLease bool
+	// Next is the next event in order. Deferred is one of the DeferredCount undelivered events for which it no longer waits.
+	Next, Deferred api.Event
+	DeferredCount  int
+}
 
 // Log is the directory's event log.
 type Log interface {
-	// ClaimNextEvent stores that the events through deliveredID need no further attempt, and takes or renews the lease. It returns the
-	// first undelivered event, unless there is none or another gateway has the lease.
-	ClaimNextEvent(ctx context.Context, deliveredID uint64) (event api.Event, exists bool, err error)
+	// ClaimDelivery stores outcome, and takes or renews the lease. After a failure, the lease passes to another gateway if one claims it.
+	ClaimDelivery(ctx context.Context, outcome Outcome) (Claim, error)
 }
 
 // Endpoint is the receiver of the webhooks. Each of Keys signs every request. An empty URL disables webhooks.
@@ -50,13 +62,13 @@ type Sender struct {
 	// GetEndpoint returns the configuration of the last reload.
 	GetEndpoint func() Endpoint
 	Logger      *slog.Logger
-	// Transport defaults to http.DefaultTransport.
+	// Transport is set only by tests.
 	Transport http.RoundTripper
 
 	failure atomic.Pointer[string]
 }
 
-// GetFailure describes the last attempt of the event that s is repeating, or is empty. It is safe for concurrent use.
+// GetFailure describes an undelivered event whose attempt has failed, or is empty. It is safe for concurrent use.
 func (s *Sender) GetFailure() string {
 	if failure := s.failure.Load(); failure != nil {
 		return *failure
@@ -64,20 +76,30 @@ func (s *Sender) GetFailure() string {
 	return ""
 }
 
-// delivery is the progress of the first undelivered event.
-type delivery struct {
-	event api.Event
-	// result is nil unless an attempt is in progress.
-	result     chan error
+// backoff paces the attempts of the next event, or those of all deferred events.
+type backoff struct {
 	retryAt    time.Time
 	retryDelay time.Duration
+	// failedID and err belong to the last attempt, if that has failed.
+	failedID uint64
+	err      error
+}
+
+func (b *backoff) isDue(event *api.Event) bool { return event.ID != 0 && !time.Now().Before(b.retryAt) }
+
+// attempt is a request in progress.
+type attempt struct {
+	id      uint64
+	backoff *backoff
+	result  chan error
 }
 
 // Run sends webhooks until ctx is canceled. It renews the lease also during an attempt, so a slow receiver causes no duplicate.
 func (s *Sender) Run(ctx context.Context) {
 	var (
-		deliveredID uint64
-		current     delivery
+		outcome        Outcome
+		next, deferred backoff
+		current        attempt
 	)
 	for ticks := time.Tick(claimInterval); ; {
 		select {
@@ -85,46 +107,57 @@ func (s *Sender) Run(ctx context.Context) {
 			return
 		case <-ticks:
 		case err := <-current.result:
-			if s.finishAttempt(&current, err) {
-				deliveredID = current.event.ID
-			}
+			outcome, current = s.finishAttempt(current, err), attempt{}
 		}
 		endpoint := s.GetEndpoint()
 		if endpoint.URL == "" {
 			s.failure.Store(nil)
 			continue
 		}
-		event, exists, err := s.Log.ClaimNextEvent(ctx, deliveredID)
-		if err != nil || current.result != nil {
+		claim, err := s.Log.ClaimDelivery(ctx, outcome)
+		if err != nil {
 			continue
 		}
-		if event.ID != current.event.ID {
-			current = delivery{event: event}
-			s.failure.Store(nil)
+		if outcome = (Outcome{}); claim.Next.ID != next.failedID {
+			next = backoff{}
 		}
-		if exists && !time.Now().Before(current.retryAt) {
-			result := make(chan error, 1)
-			current.result = result
-			go func() { result <- s.sendEvent(ctx, endpoint, event) }()
+		s.failure.Store(new(describeFailure(&claim, &next, &deferred)))
+		switch {
+		case !claim.HasLease || current.result != nil:
+		case deferred.isDue(&claim.Deferred):
+			current = s.startAttempt(ctx, endpoint, claim.Deferred, &deferred)
+		case next.isDue(&claim.Next):
+			current = s.startAttempt(ctx, endpoint, claim.Next, &next)
 		}
 	}
 }
 
-// finishAttempt reports whether the event needs no further attempt.
-func (s *Sender) finishAttempt(current *delivery, err error) (isFinal bool) {
-	current.result = nil
+func describeFailure(claim *Claim, next, deferred *backoff) string {
+	switch {
+	case next.err != nil:
+		return fmt.Sprintf("event %d: %s", next.failedID, next.err)
+	case claim.DeferredCount > 0 && deferred.err != nil:
+		return fmt.Sprintf("event %d, one of %d that are over a day old: %s", deferred.failedID, claim.DeferredCount, deferred.err)
+	default:
+		return ""
+	}
+}
+
+func (s *Sender) startAttempt(ctx context.Context, endpoint Endpoint, event api.Event, pacing *backoff) attempt {
+	started := attempt{id: event.ID, backoff: pacing, result: make(chan error, 1)}
+	go func() { started.result <- s.sendEvent(ctx, endpoint, event) }()
+	return started
+}
+
+func (s *Sender) finishAttempt(finished attempt, err error) Outcome {
 	if err == nil {
-		return true
+		*finished.backoff = backoff{}
+		return Outcome{DeliveredID: finished.id}
 	}
-	if time.Since(current.event.Timestamp) > maxEventAge {
-		s.Logger.Error("a webhook has failed for the last time", "event", current.event.ID, "error", err)
-		return true
-	}
-	current.retryDelay = min(max(2*current.retryDelay, minRetryDelay), maxRetryDelay)
-	current.retryAt = time.Now().Add(current.retryDelay)
-	s.Logger.Warn("a webhook has failed, and will be repeated", "event", current.event.ID, "error", err)
-	s.failure.Store(new(fmt.Sprintf("event %d: %s", current.event.ID, err)))
-	return false
+	delay := min(max(2*finished.backoff.retryDelay, minRetryDelay), maxRetryDelay)
+	*finished.backoff = backoff{retryAt: time.Now().Add(delay), retryDelay: delay, failedID: finished.id, err: err}
+	s.Logger.Warn("a webhook has failed, and will be repeated", "event", finished.id, "error", err)
+	return Outcome{FailedID: finished.id}
 }
 
 func (s *Sender) sendEvent(ctx context.Context, endpoint Endpoint, event api.Event) error {
@@ -133,7 +166,7 @@ func (s *Sender) sendEvent(ctx context.Context, endpoint Endpoint, event api.Eve
 		return err
 	}
 	client := http.Client{
-		Transport: s.Transport, Timeout: requestTimeout,
+		Transport: cmp.Or[http.RoundTripper](s.Transport, defaultTransport), Timeout: requestTimeout,
 		// A redirect would turn the request into a GET, whose success is no delivery.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
