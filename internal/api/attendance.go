@@ -50,6 +50,8 @@ type StudentAttendance struct {
 	FirstJoined     time.Time `json:"first_joined,omitzero"`
 	LastSeen        time.Time `json:"last_seen,omitzero"`
 	AttendedSeconds int       `json:"attended_seconds"`
+	// UncertainSeconds is the most by which AttendedSeconds can be wrong because a node has died.
+	UncertainSeconds int `json:"uncertain_seconds,omitempty"`
 	// ReplaySeconds is the length of what the student has played of the recording.
 	ReplaySeconds int `json:"replay_seconds"`
 	// Answers holds the chosen option of each of Attendance.Quizzes, or 0.
@@ -59,6 +61,8 @@ type StudentAttendance struct {
 	// UnverifiedQuizzes holds the IDs of the quizzes that the student answered in time at a node that then failed.
 	// They are not scored.
 	UnverifiedQuizzes []class.EventIndex `json:"unverified_quizzes,omitempty"`
+	// UnverifiedTexts holds the answer to each of UnverifiedQuizzes in the form of GetAnswerText, or "" if it was not stored.
+	UnverifiedTexts []string `json:"unverified_texts,omitempty"`
 	// Score is the number of correct answers.
 	Score         int `json:"score"`
 	QuestionCount int `json:"question_count"`

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"encoding/csv"
 	"io"
 	"regexp"
@@ -68,6 +69,18 @@ func (a *Attendance) getAttendedHeader() string {
 	return "Seconds attended (UNVERIFIED: visits may be missing " + strings.Join(periods, " and ") + " UTC)"
 }
 
+// describeUnverifiedAnswer returns the cell of an unverified answer to the quiz id, or "" if there is none.
+func (s *StudentAttendance) describeUnverifiedAnswer(id class.EventIndex) string {
+	switch index := slices.Index(s.UnverifiedQuizzes, id); {
+	case index < 0:
+		return ""
+	case index < len(s.UnverifiedTexts) && s.UnverifiedTexts[index] != "":
+		return "UNVERIFIED: " + s.UnverifiedTexts[index]
+	default:
+		return "UNVERIFIED"
+	}
+}
+
 // WriteCSV writes a header and one row for each student, as RFC 4180 with separator and a byte order mark.
 func (a *Attendance) WriteCSV(output io.Writer, separator rune) error {
 	header := []string{
@@ -96,6 +109,10 @@ func (a *Attendance) WriteCSV(output io.Writer, separator rune) error {
 	if hasMarks {
 		header = append(header, "Marks", "Rank")
 	}
+	hasUncertainTime := slices.ContainsFunc(a.Students, func(student StudentAttendance) bool { return student.UncertainSeconds > 0 })
+	if hasUncertainTime {
+		header = append(header, "Seconds uncertain")
+	}
 	rows, quizCount := [][]string{header}, a.CountScoredQuizzes()
 	for _, student := range a.Students {
 		row := []string{
@@ -109,11 +126,11 @@ func (a *Attendance) WriteCSV(output io.Writer, separator rune) error {
 			strconv.Itoa(quizCount),
 		}
 		for index := range student.Answers {
-			cell := localizeNumber(student.GetAnswerText(index), separator)
-			if index < len(a.Quizzes) && slices.Contains(student.UnverifiedQuizzes, a.Quizzes[index].ID) {
-				cell = "UNVERIFIED"
+			cell := student.GetAnswerText(index)
+			if index < len(a.Quizzes) {
+				cell = cmp.Or(student.describeUnverifiedAnswer(a.Quizzes[index].ID), cell)
 			}
-			row = append(row, cell)
+			row = append(row, localizeNumber(cell, separator))
 		}
 		if a.Class.IsRecorded {
 			row = append(row, strconv.Itoa(student.ReplaySeconds))
@@ -122,6 +139,9 @@ func (a *Attendance) WriteCSV(output io.Writer, separator rune) error {
 			row = append(row, "", "")
 		} else if hasMarks {
 			row = append(row, localizeNumber(strconv.FormatFloat(student.Marks, 'f', -1, 64), separator), strconv.Itoa(student.Rank))
+		}
+		if hasUncertainTime {
+			row = append(row, strconv.Itoa(student.UncertainSeconds))
 		}
 		rows = append(rows, row)
 	}

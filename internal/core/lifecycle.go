@@ -10,12 +10,8 @@ import (
 	"zuhra.academy/classroom/internal/wire"
 )
 
-const (
-	// startRetryInterval repeats a start that floor control has not committed.
-	startRetryInterval = time.Second
-	// teacherPeriodDuration is how long the teacher counts as present before each observation. It spans a core's stalls.
-	teacherPeriodDuration = time.Second
-)
+// startRetryInterval repeats a start that floor control has not committed.
+const startRetryInterval = time.Second
 
 // uncommittedLifecycle tracks what has happened without floor control.
 type uncommittedLifecycle struct {
@@ -52,7 +48,7 @@ func (h *hostedClass) recordTeacherGap(now timeline.Instant) {
 	// A teacher sends no media before the start.
 	hasStarted := h.path.frameTime != 0 || attestations.GetStart().Kind != wire.StartAbsent || h.channel.GetState(now).Lifecycle.HasStarted
 	if hasStarted && h.findTeacher() != nil {
-		h.core.floor.RecordPeriod(h.route, clock, attendance.TeacherNode, now.Add(-teacherPeriodDuration), now)
+		h.core.floor.RecordPeriod(h.route, clock, attendance.TeacherNode, now.Add(-attendance.TeacherPeriodLead), now)
 	}
 	if start, isFound := h.core.floor.FindOpenGap(now, h.route.ID); isFound {
 		// Every person gets each attestation, so one core's stands for all.

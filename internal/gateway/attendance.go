@@ -157,15 +157,21 @@ func (g *Gateway) appendLaterPages(ctx context.Context, record directory.ClassRe
 	for _, page := range pages {
 		merged.Students = append(merged.Students, page.Students...)
 		merged.UnverifiedAnswers = append(merged.UnverifiedAnswers, page.UnverifiedAnswers...)
+		merged.UncertainTimes = append(merged.UncertainTimes, page.UncertainTimes...)
 	}
 	return err
 }
 
 func newAttendance(record directory.ClassRecord, merged *report.Page) *api.Attendance {
 	quizzes, gaps, students := merged.Quizzes, merged.Gaps, merged.Students
-	unverifiedQuizzes := make(map[class.UserID][]class.EventIndex)
+	unverifiedQuizzes, unverifiedTexts := make(map[class.UserID][]class.EventIndex), make(map[class.UserID][]string)
 	for _, answer := range merged.UnverifiedAnswers {
 		unverifiedQuizzes[answer.User] = append(unverifiedQuizzes[answer.User], answer.QuizID)
+		unverifiedTexts[answer.User] = append(unverifiedTexts[answer.User], answer.Choice.FormatText())
+	}
+	uncertainSeconds := make(map[class.UserID]int)
+	for _, uncertain := range merged.UncertainTimes {
+		uncertainSeconds[uncertain.User] = int(uncertain.Duration.Round(time.Second).Seconds())
 	}
 	report := &api.Attendance{
 		Class: api.NewClass(record.Name, record.Route), HasEnded: record.Ended,
@@ -198,6 +204,8 @@ func newAttendance(record directory.ClassRecord, merged *report.Page) *api.Atten
 			Answers:           make([]int, len(quizzes)),
 			QuestionCount:     int(student.QuestionCount),
 			UnverifiedQuizzes: unverifiedQuizzes[student.User],
+			UnverifiedTexts:   unverifiedTexts[student.User],
+			UncertainSeconds:  uncertainSeconds[student.User],
 		}
 		scoreStudent(&row, student.Choices, quizzes)
 		report.Students[index] = row

@@ -26,10 +26,25 @@ func renderReport(page *report.Page) string {
 func TestReportListsAnUnverifiedAnswerWithoutAScore(t *testing.T) {
 	text := renderReport(&report.Page{
 		Quizzes:           []quizzes.Record{{ID: 4, Correct: 1}, {ID: 7, Correct: 1}},
-		Students:          []report.StudentRecord{{User: "a"}, {User: "b"}},
-		UnverifiedAnswers: []report.UnverifiedAnswer{{User: "b", QuizID: 7}},
+		Students:          []report.StudentRecord{{User: "a"}, {User: "b"}, {User: "c"}},
+		UnverifiedAnswers: []report.UnverifiedAnswer{{User: "b", QuizID: 7}, {User: "c", QuizID: 7, Choice: 2}},
 	})
-	for _, expected := range []string{`"unverified_quizzes":[7],"score":0`, "a,,,,0,0,0,2,,\r\n", "b,,,,0,0,0,2,,UNVERIFIED\r\n"} {
+	for _, expected := range []string{
+		`"unverified_quizzes":[7],"unverified_texts":["B"],"score":0`,
+		"a,,,,0,0,0,2,,\r\n", "b,,,,0,0,0,2,,UNVERIFIED\r\n", "c,,,,0,0,0,2,,UNVERIFIED: B\r\n",
+	} {
+		if !strings.Contains(text, expected) {
+			t.Errorf("the report is %q, expected it to contain %q", text, expected)
+		}
+	}
+}
+
+func TestReportMarksAnUncertainTime(t *testing.T) {
+	text := renderReport(&report.Page{
+		Students:       []report.StudentRecord{{User: "a"}, {User: "b"}},
+		UncertainTimes: []report.UncertainTime{{User: "b", Duration: 7 * time.Second}},
+	})
+	for _, expected := range []string{`"uncertain_seconds":7`, ",Seconds uncertain\r\n", "a,,,,0,0,0,0,0\r\n", "b,,,,0,0,0,0,7\r\n"} {
 		if !strings.Contains(text, expected) {
 			t.Errorf("the report is %q, expected it to contain %q", text, expected)
 		}

@@ -671,6 +671,8 @@ components:
         marks: {type: number, description: The sum of the marks and penalties}
         rank: {type: integer, description: "1 plus the number of students with more marks, or 0 for a student who has only replayed"}
         unverified_quizzes: {type: array, items: {type: integer}, description: "IDs of the quizzes whose timely answer could not be verified, and is not scored"}
+        unverified_texts: {type: array, items: {type: string}, description: "The answer to each of unverified_quizzes in the form of correct_text, or empty"}
+        uncertain_seconds: {type: integer, description: The most by which attended_seconds can be wrong because a node has died}
         score: {type: integer, description: The number of correct answers}
         question_count: {type: integer}
     JoinRequest:

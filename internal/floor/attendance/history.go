@@ -89,3 +89,11 @@ func (a *Register) getEndTime() timeline.ClassTime {
 	}
 	return stamp
 }
+
+// FindEndTime returns when the class has ended, or 0 if that is not known.
+func (a *Register) FindEndTime() timeline.ClassTime {
+	if end := a.getEndTime(); end != class.MaxStamp {
+		return end
+	}
+	return 0
+}

@@ -1,12 +1,20 @@
 package attendance
 
 import (
+	"slices"
+	"time"
+
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/replicated"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
 // This file finds the time that counts as attended. Only a core with a quorum ends a live period, so the log can have a teacher who
-// has left. But each core and relay reports, together with its visits, when it had the teacher.
+// has left, or lack one who is behind a partition. But each core and relay reports, together with its visits, when it had
+// the teacher.
+
+// TeacherPeriodLead is the time by which a core's period of TeacherNode starts before its observation. It spans a core's stalls.
+const TeacherPeriodLead = time.Second
 
 // recordRelayedTeacher applies a new report. Nothing is known of the time before the first of a relay, which therefore counts.
 func (h *History) recordRelayedTeacher(report *VisitReport) {
@@ -23,6 +31,20 @@ func (h *History) recordRelayedTeacher(report *VisitReport) {
 	}
 }
 
+// listLivePeriods returns the log's live periods, and the times in which a core had the teacher although another held the epoch.
+func (a *Register) listLivePeriods() []Interval {
+	if !a.state.HasRules(replicated.RulesOfFormat9) {
+		return a.liveness.LivePeriods
+	}
+	live := slices.Clone(a.liveness.LivePeriods)
+	for _, period := range a.history.TeacherPeriods {
+		if period.Start = period.Start.Add(TeacherPeriodLead); period.Start < period.End {
+			live = addInterval(live, period)
+		}
+	}
+	return live
+}
+
 // ListTaughtPeriods returns the live periods without the times in which no node had the teacher. The first maxCommitDelay of such a
 // time counts, as it does with a quorum. So does a recorded Gap, in which a rollback may have dropped the reports.
 func (a *Register) ListTaughtPeriods() []Interval {
@@ -30,10 +52,11 @@ func (a *Register) ListTaughtPeriods() []Interval {
 	if !a.liveness.CountsLiveOnly {
 		return []Interval{{Start: -class.MaxStamp, End: class.MaxStamp}}
 	}
+	live := a.listLivePeriods()
 	if len(h.RelayedTeacherPeriods) == 0 {
-		return a.liveness.LivePeriods
+		return live
 	}
-	absences := subtractIntervals(a.liveness.LivePeriods, []Interval{{Start: h.getReportedThrough(), End: class.MaxStamp}})
+	absences := subtractIntervals(live, []Interval{{Start: h.getReportedThrough(), End: class.MaxStamp}})
 	for _, union := range [][]Interval{h.TeacherPeriods, h.RelayedTeacherPeriods, a.gaps} {
 		absences = subtractIntervals(absences, union)
 	}
@@ -44,7 +67,7 @@ func (a *Register) ListTaughtPeriods() []Interval {
 			deducted = append(deducted, absence)
 		}
 	}
-	return subtractIntervals(a.liveness.LivePeriods, deducted)
+	return subtractIntervals(live, deducted)
 }
 
 // getReportedThrough returns the time through which every core and relay has reported, unless its report is overdue.

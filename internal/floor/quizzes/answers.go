@@ -2,7 +2,6 @@ package quizzes
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
@@ -26,7 +25,7 @@ func (b *Book) ApplyStudentRequest(command *Command, isForbidden func() bool) (s
 	case quizIndex < 0 || command.Request.Choice != 0 && !b.records[quizIndex].GetQuiz().AcceptsChoice(command.Request.Choice):
 		return nil, class.RefusalInvalid
 	case command.Request.Kind != class.RequestAnswerQuiz:
-	case b.choices[quizIndex].getChoice(command.Author) == 0 && !b.state.Head.Ended && isForbidden():
+	case b.choices[quizIndex].getChoice(command.Author) == 0 && !b.refusesAllAnswers() && isForbidden():
 		refusal = class.RefusalForbidden
 	default:
 		refusal = b.recordChoice(quizIndex, command)
@@ -43,7 +42,7 @@ func (b *Book) recordChoice(quizIndex int, command *Command) class.Refusal {
 		return 0
 	case recorded != 0:
 		return class.RefusalAlreadyAnswered
-	case b.state.Head.Ended:
+	case b.refusesAllAnswers():
 		return class.RefusalClassEnded
 	case !b.admitChoice(quizIndex, command):
 		return b.refuseChoice(quizIndex, command)
@@ -51,19 +50,35 @@ func (b *Book) recordChoice(quizIndex int, command *Command) class.Refusal {
 	b.register.EnrollStudent(command.Author)
 	b.choices[quizIndex].setChoice(command.Author, request.Choice)
 	b.records[quizIndex].countChoice(request.Choice)
+	b.clearUnverified(command)
 	b.scheduleRecount(request.QuizID)
 	return 0
+}
+
+// refusesAllAnswers reports whether the class has ended in a log from before disk format 9.
+func (b *Book) refusesAllAnswers() bool {
+	return b.state.Head.Ended && !b.state.HasRules(replicated.RulesOfFormat9)
+}
+
+// isResultSecret reports whether the quiz id is in progress. The end of the class publishes its result, as a reveal does.
+func (b *Book) isResultSecret(id class.EventIndex) bool {
+	return b.isUnrevealed(id) && !b.state.Head.Ended
+}
+
+func (b *Book) isUnrevealed(id class.EventIndex) bool {
+	current := &b.state.Head.Prompts.Quiz
+	return current.ID == id && current.IsInProgress()
 }
 
 // admitChoice reports whether an answer was chosen before the close, and reached a node before anyone could know the result.
 func (b *Book) admitChoice(quizIndex int, command *Command) bool {
 	id, timeliness := command.Request.QuizID, b.classifyAnswer(quizIndex, command)
-	if current := &b.state.Head.Prompts.Quiz; timeliness == answerChosenLate || current.ID == id && current.IsInProgress() {
+	if timeliness == answerChosenLate || b.isResultSecret(id) {
 		// Only in a log of formats 1 to 3 does an answer that has arrived late get here.
 		return timeliness != answerChosenLate
 	}
 	isProven := timeliness == answerRetained || timeliness == answerTimely && !b.state.HasRules(replicated.RulesOfFormat4)
-	if isProven && b.getQuizClose(quizIndex) != 0 && command.Request.Receipt.Time != 0 && b.sheets.Get(command.Author).LateQuiz < id {
+	if isProven && b.getAnswerLimits(quizIndex).closesAt != 0 && command.Request.Receipt.Time != 0 && b.sheets.Get(command.Author).LateQuiz < id {
 		return true
 	}
 	// A refusal is final, although another node may still hold a copy with an earlier receipt.
@@ -77,18 +92,14 @@ func (b *Book) admitChoice(quizIndex int, command *Command) bool {
 // refuseChoice returns the refusal of an answer that admitChoice has rejected. An answer with a timely receipt was not late, but
 // the student may hold a receipt for each option. So it is not scored, and the attendance report lists it as unverified.
 func (b *Book) refuseChoice(quizIndex int, command *Command) class.Refusal {
-	id := command.Request.QuizID
-	if slices.Contains(b.sheets.Get(command.Author).UnverifiedQuizzes, id) {
+	switch {
+	case b.state.HasRules(replicated.RulesOfFormat8) && b.markUnverified(quizIndex, command):
 		return class.RefusalAnswerUnverified
-	}
-	hasTimelyReceipt := command.Request.Receipt.Time != 0 && b.classifyAnswer(quizIndex, command) >= answerTimely
-	if !hasTimelyReceipt || !b.state.HasRules(replicated.RulesOfFormat8) {
+	case b.state.Head.Ended:
+		return class.RefusalClassEnded
+	default:
 		return class.RefusalQuizClosed
 	}
-	b.register.EnrollStudent(command.Author)
-	sheet := b.sheets.Modify(command.Author)
-	sheet.UnverifiedQuizzes = append(sheet.UnverifiedQuizzes, id)
-	return class.RefusalAnswerUnverified
 }
 
 type answerTimeliness uint8
@@ -103,15 +114,16 @@ const (
 )
 
 func (b *Book) classifyAnswer(quizIndex int, command *Command) answerTimeliness {
-	closesAt := b.getQuizClose(quizIndex)
-	switch deadline := b.records[quizIndex].Timing.getArrivalDeadline(closesAt); {
-	case closesAt == 0:
+	switch limits := b.getAnswerLimits(quizIndex); {
+	case limits.closesAt == 0:
 		return answerTimely
-	case command.Request.Time >= closesAt:
+	case command.Request.Time >= limits.closesAt:
 		return answerChosenLate
-	case command.Request.Receipt.Time >= deadline:
+	case command.Request.Receipt.Time >= limits.arrivalDeadline:
 		return answerArrivedLate
-	case command.Timing.IsRetained && command.Timing.ArrivedAt < deadline,
+	case command.Request.Receipt.Time >= limits.secretUntil:
+		return answerTimely
+	case command.Timing.IsRetained && command.Timing.ArrivedAt < limits.secretUntil,
 		cmp.Or(b.sheets.Get(command.Author).Signer, b.records[quizIndex].Timing.DefaultSigner).hasSigned(command.Request):
 		return answerRetained
 	default:
@@ -126,7 +138,7 @@ func (b *Book) IsAnswerUndecided(command *Command) bool {
 		return b.isQuizTimeUnknown(id)
 	}
 	quizIndex := b.findQuiz(id)
-	if quizIndex < 0 || b.state.Head.Ended || b.choices[quizIndex].getChoice(command.Author) != 0 ||
+	if quizIndex < 0 || b.refusesAllAnswers() || b.choices[quizIndex].getChoice(command.Author) != 0 ||
 		b.sheets.Get(command.Author).LateQuiz >= id {
 		return false
 	}
@@ -136,9 +148,12 @@ func (b *Book) IsAnswerUndecided(command *Command) bool {
 	switch {
 	case b.isQuizTimeUnknown(id) || timing.ExtensionIndex > b.state.Final.Index || mayFollowClose:
 		return true
-	case current.ID == id && current.IsInProgress():
+	case b.isResultSecret(id):
 		// The answer may only seem late because of a step that no core has reported yet.
 		return timeliness == answerArrivedLate || timeliness == answerChosenLate && current.Phase == class.QuizOpen
+	case b.state.Final.Ended && command.Request.Receipt.Time >= b.getAnswerLimits(quizIndex).secretUntil:
+		// No copy can prove it.
+		return false
 	default:
 		return timeliness == answerTimely && command.Request.Receipt.Time != 0 &&
 			b.measureWait(command) < ReceiptTimeout
@@ -161,11 +176,15 @@ func (b *Book) measureWait(command *Command) time.Duration {
 }
 
 // RecordWait takes each undecided answer. A client without a result tries other nodes, which must not restart ReceiptTimeout.
+// It can also leave before the refusal, so the answer is marked as unverified at once.
 func (b *Book) RecordWait(command *Command) {
-	id, current := command.Request.QuizID, &b.state.Head.Prompts.Quiz
-	isInProgress := current.ID == id && current.IsInProgress()
-	if isInProgress || command.Timing.ArrivedAt == 0 || !b.state.HasRules(replicated.RulesOfFormat8) {
+	id := command.Request.QuizID
+	if b.isResultSecret(id) || command.Timing.ArrivedAt == 0 || !b.state.HasRules(replicated.RulesOfFormat8) {
 		return
+	}
+	quizIndex := b.findQuiz(id)
+	if b.state.HasRules(replicated.RulesOfFormat9) && b.records[quizIndex].GetQuiz().AcceptsChoice(command.Request.Choice) {
+		b.markUnverified(quizIndex, command)
 	}
 	if b.sheets.Get(command.Author).WaitingQuiz < id {
 		sheet := b.sheets.Modify(command.Author)

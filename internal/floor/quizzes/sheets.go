@@ -13,8 +13,9 @@ import (
 type Sheet struct {
 	// LateQuiz is the newest quiz for which an answer was refused after the reveal.
 	LateQuiz class.EventIndex `cbor:"51,keyasint,omitempty"`
-	// UnverifiedQuizzes holds the IDs of the quizzes whose answers got class.RefusalAnswerUnverified.
+	// UnverifiedQuizzes holds the IDs of the quizzes whose answers have a timely receipt, and no proof so far.
 	UnverifiedQuizzes []class.EventIndex `cbor:"200,keyasint,omitempty"`
+	UnverifiedChoices []UnverifiedChoice `cbor:"540,keyasint,omitempty"`
 	// Signer is nil unless a reveal has found the student at a silent node.
 	Signer *Signer `cbor:"52,keyasint,omitempty"`
 	// WaitingQuiz is the newest quiz for which a receipt has waited for the copy of the node that signed it, since WaitingSince.
@@ -23,7 +24,7 @@ type Sheet struct {
 }
 
 func cloneSheet(sheet Sheet) Sheet {
-	sheet.UnverifiedQuizzes = slices.Clone(sheet.UnverifiedQuizzes)
+	sheet.UnverifiedQuizzes, sheet.UnverifiedChoices = slices.Clone(sheet.UnverifiedQuizzes), slices.Clone(sheet.UnverifiedChoices)
 	return sheet
 }
 

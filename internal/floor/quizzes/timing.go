@@ -1,6 +1,7 @@
 package quizzes
 
 import (
+	"cmp"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
@@ -80,6 +81,26 @@ func (b *Book) getQuizClose(quizIndex int) timeline.ClassTime {
 		return stamped.ClosesAt
 	}
 	return b.records[quizIndex].ClosesAt
+}
+
+// answerLimits holds the class times by which an answer is classified.
+type answerLimits struct {
+	// closesAt is 0 while it has no final stamp.
+	closesAt, arrivalDeadline timeline.ClassTime
+	// secretUntil precedes arrivalDeadline if the end of the class has published the result earlier. It is 0 while that time is unknown.
+	secretUntil timeline.ClassTime
+}
+
+func (b *Book) getAnswerLimits(quizIndex int) answerLimits {
+	quiz, closesAt, publishedAt := &b.records[quizIndex], b.getQuizClose(quizIndex), class.MaxStamp
+	if b.state.Head.Ended && b.isUnrevealed(quiz.ID) {
+		closesAt, publishedAt = cmp.Or(closesAt, class.MaxStamp), b.register.FindEndTime()
+		if b.state.Final.Ended {
+			closesAt = min(closesAt, b.state.Final.Stamp)
+		}
+	}
+	deadline := quiz.Timing.getArrivalDeadline(closesAt)
+	return answerLimits{closesAt: closesAt, arrivalDeadline: deadline, secretUntil: min(deadline, publishedAt)}
 }
 
 // ApplyTimer applies the steps of a core's command, and then closes or reveals the quiz if that is still due.

@@ -46,6 +46,8 @@ type Page struct {
 	DatedPeriods []attendance.DatedPeriod `cbor:"7,keyasint,omitempty"`
 	// UnverifiedAnswers belong to Students. A StudentRecord is stored as an array of fixed length, so it cannot hold them.
 	UnverifiedAnswers []UnverifiedAnswer `cbor:"200,keyasint,omitempty"`
+	// UncertainTimes belong to Students likewise.
+	UncertainTimes []UncertainTime `cbor:"540,keyasint,omitempty"`
 }
 
 // HasVisits reports whether any of Students has a recorded visit.
@@ -53,10 +55,19 @@ func (p *Page) HasVisits() bool {
 	return slices.ContainsFunc(p.Students, func(student StudentRecord) bool { return student.JoinedAt != 0 })
 }
 
-// UnverifiedAnswer names an answer that got class.RefusalAnswerUnverified.
+// UnverifiedAnswer is a timely answer that floor control could not verify.
 type UnverifiedAnswer struct {
 	User   class.UserID     `cbor:"1,keyasint"`
 	QuizID class.EventIndex `cbor:"2,keyasint"`
+	// Choice is 0 for an answer from before disk format 9.
+	Choice class.Choice `cbor:"540,keyasint,omitempty"`
+}
+
+// UncertainTime holds a result of attendance.Register.MeasureUncertainTime that is not 0.
+type UncertainTime struct {
+	_        struct{} `cbor:",toarray"`
+	User     class.UserID
+	Duration time.Duration
 }
 
 // DecodePage applies the page's DatedPeriods, and moves its Outages into its Gaps. The class was created at startUnixSeconds,

@@ -33,7 +33,7 @@ func (s Source) EncodePage(pageIndex int) []byte {
 	if pageIndex == 0 {
 		page.Quizzes, page.Gaps, page.Outages = finished, s.Register.ListGaps(), s.Register.ListOutages()
 	}
-	rows := s.Register.GetRows()[pageIndex*PageLength:]
+	rows, newestThrough := s.Register.GetRows()[pageIndex*PageLength:], s.Register.GetNewestThrough()
 	page.Students = make([]StudentRecord, min(len(rows), PageLength))
 	for index := range page.Students {
 		member := rows[index]
@@ -42,8 +42,13 @@ func (s Source) EncodePage(pageIndex int) []byte {
 			User: person.User, Name: person.Name, JoinedAt: times.JoinedAt, LeftAt: times.LeftAt, Attended: times.Attended,
 			Choices: s.Quizzes.ListChoices(member, len(finished)), QuestionCount: s.Questions.GetAuthor(member).AskedCount,
 		}
-		for _, id := range s.Quizzes.GetSheet(member).UnverifiedQuizzes {
-			page.UnverifiedAnswers = append(page.UnverifiedAnswers, UnverifiedAnswer{User: person.User, QuizID: id})
+		sheet := s.Quizzes.GetSheet(member)
+		for _, id := range sheet.UnverifiedQuizzes {
+			answer := UnverifiedAnswer{User: person.User, QuizID: id, Choice: sheet.FindUnverifiedChoice(id)}
+			page.UnverifiedAnswers = append(page.UnverifiedAnswers, answer)
+		}
+		if uncertain := s.Register.MeasureUncertainTime(member, taught, newestThrough); uncertain > 0 {
+			page.UncertainTimes = append(page.UncertainTimes, UncertainTime{User: person.User, Duration: uncertain})
 		}
 	}
 	return replicated.Encode(&page)

@@ -1,0 +1,53 @@
+package quizzes
+
+import (
+	"slices"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/replicated"
+)
+
+// UnverifiedChoice is the first choice with a timely receipt that the log got for the quiz QuizID.
+type UnverifiedChoice struct {
+	_      struct{} `cbor:",toarray"`
+	QuizID class.EventIndex
+	Choice class.Choice
+}
+
+// FindUnverifiedChoice returns the choice for one of UnverifiedQuizzes, or 0 if it precedes disk format 9.
+func (s *Sheet) FindUnverifiedChoice(id class.EventIndex) class.Choice {
+	for _, unverified := range s.UnverifiedChoices {
+		if unverified.QuizID == id {
+			return unverified.Choice
+		}
+	}
+	return 0
+}
+
+// markUnverified stores the answer of command if it has a timely receipt, and reports whether its author has an unverified answer.
+func (b *Book) markUnverified(quizIndex int, command *Command) (isMarked bool) {
+	request := command.Request
+	if slices.Contains(b.sheets.Get(command.Author).UnverifiedQuizzes, request.QuizID) {
+		return true
+	}
+	if request.Receipt.Time == 0 || b.classifyAnswer(quizIndex, command) < answerTimely {
+		return false
+	}
+	b.register.EnrollStudent(command.Author)
+	sheet := b.sheets.Modify(command.Author)
+	sheet.UnverifiedQuizzes = append(sheet.UnverifiedQuizzes, request.QuizID)
+	if b.state.HasRules(replicated.RulesOfFormat9) {
+		sheet.UnverifiedChoices = append(sheet.UnverifiedChoices, UnverifiedChoice{QuizID: request.QuizID, Choice: request.Choice})
+	}
+	return true
+}
+
+// clearUnverified follows the acceptance of the answer of command.
+func (b *Book) clearUnverified(command *Command) {
+	id := command.Request.QuizID
+	if index := slices.Index(b.sheets.Get(command.Author).UnverifiedQuizzes, id); index >= 0 && b.state.HasRules(replicated.RulesOfFormat9) {
+		sheet := b.sheets.Modify(command.Author)
+		sheet.UnverifiedQuizzes = slices.Delete(sheet.UnverifiedQuizzes, index, index+1)
+		sheet.UnverifiedChoices = slices.DeleteFunc(sheet.UnverifiedChoices, func(stored UnverifiedChoice) bool { return stored.QuizID == id })
+	}
+}
