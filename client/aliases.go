@@ -541,6 +541,8 @@ type QuizSummary = api.QuizSummary
 //	    FirstJoined     time.Time
 //	    LastSeen        time.Time
 //	    AttendedSeconds int
+//	    // UncertainSeconds is the most by which AttendedSeconds can be wrong because a node has died.
+//	    UncertainSeconds int
 //	    // ReplaySeconds is the length of what the student has played of the recording.
 //	    ReplaySeconds int
 //	    // Answers holds the chosen option of each of Attendance.Quizzes, or 0.
@@ -550,6 +552,8 @@ type QuizSummary = api.QuizSummary
 //	    // UnverifiedQuizzes holds the IDs of the quizzes that the student answered in time at a node that then failed.
 //	    // They are not scored.
 //	    UnverifiedQuizzes []class.EventIndex
+//	    // UnverifiedTexts holds the answer to each of UnverifiedQuizzes in the form of GetAnswerText, or "" if it was not stored.
+//	    UnverifiedTexts []string
 //	    // Score is the number of correct answers.
 //	    Score         int
 //	    QuestionCount int

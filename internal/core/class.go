@@ -75,6 +75,7 @@ func newHostedClass(now timeline.Instant, core *Core, route link.ClassRoute) *ho
 	h.channel.RunJob = core.config.RunJob
 	h.upstream.Slides.HandleSlide = h.channel.AddSlide
 	h.restoreSeal()
+	h.loadStoredMutes()
 	h.dialPeers()
 	core.floor.Watch(now, route, 0)
 	return h
@@ -126,6 +127,7 @@ func (h *hostedClass) runPeriodicTasks(now timeline.Instant) {
 	h.updateAccess(now)
 	h.releaseAbandonedSlots(now, classNow)
 	h.recordMutes(now)
+	h.storeUnloggedMutes(now)
 	h.commitAttestedStart(now)
 	h.recordTeacherGap(now)
 	h.recordAttestedGap(now, classNow)

@@ -36,6 +36,9 @@ type Config struct {
 	GetGateways func() []link.NodeID
 	// RunJob is optional. See feed.Buffer.
 	RunJob feed.JobRunner
+	// SaveMutes, if set, starts to replace the list on the disk, which the next process gets as StoredMutes. Nobody modifies a list.
+	SaveMutes   func([]StoredMutes)
+	StoredMutes []StoredMutes
 }
 
 // Stats describes a core.
@@ -62,6 +65,7 @@ type Core struct {
 	unassigned    map[link.ConnID]link.Identity
 	seals         retainedSeals
 	retainedMutes map[class.ID]*retainedMutes
+	storedMutes   []StoredMutes
 
 	stampedEvents, refusedFrames uint64
 }
@@ -69,7 +73,7 @@ type Core struct {
 // New returns a core without classes. It hosts a class from the first connection or gateway's request for it.
 func New(config Config, network link.Network, mesh link.Mesh) *Core {
 	c := &Core{config: config, host: stream.NewHost(network), unassigned: map[link.ConnID]link.Identity{}, seals: retainedSeals{}}
-	c.server, c.retainedMutes = fanout.NewServer(c.host), map[class.ID]*retainedMutes{}
+	c.server, c.retainedMutes, c.storedMutes = fanout.NewServer(c.host), map[class.ID]*retainedMutes{}, config.StoredMutes
 	c.mesh, c.server.Admission.Renew, c.server.Admission.GetEndpoint = mesh, config.Renew, config.GetEndpoint
 	c.floor = floorclient.New(config.Floor, mesh, floorSink{c})
 	c.server.Admission.Visits, c.server.Admission.GetRevokedNodes = c.floor, config.GetRevokedNodes

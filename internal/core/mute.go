@@ -16,9 +16,10 @@ const (
 	mutesTimeout = 3 * time.Second
 )
 
-// muteRecorder holds the mutes that a core has asked floor control to record.
+// muteRecorder holds the mutes that a core has asked floor control to record, and those that it has stored meanwhile.
 type muteRecorder struct {
 	submitted    class.Mutes
+	stored       class.Mutes
 	requestCount uint32
 }
 

@@ -14,7 +14,7 @@ const (
 	revealQuorumDuration = 2 * class.RepeatInterval
 	quizRetryInterval    = 200 * time.Millisecond
 	// maxStepCount bounds the steps of the class clock that a core remembers.
-	maxStepCount = 8
+	maxStepCount = 32
 )
 
 // quizTimer asks floor control, which has no clock, to extend, close and reveal a quiz. Every core does so.
@@ -25,6 +25,8 @@ type quizTimer struct {
 	checkedAt timeline.Instant
 	// steps holds the newest times that the class clock has skipped, or in which this core did not run.
 	steps []attendance.ClockStep
+	// reportUntil ends the reports of the newest step.
+	reportUntil timeline.Instant
 	// No quiz is closed before earliestCloseAt, and none revealed before earliestRevealAt.
 	earliestCloseAt, earliestRevealAt timeline.Instant
 }
@@ -35,16 +37,17 @@ func (t *quizTimer) observeClock(now timeline.Instant, classNow timeline.ClassTi
 		t.earliestCloseAt, t.earliestRevealAt = now.Add(class.RevealDelay), now.Add(class.RevealDelay)
 	}
 	expected := t.classTime.Add(now.Sub(t.checkedAt))
-	if t.classTime != 0 && now.Sub(t.checkedAt) > timeline.StepThreshold {
-		t.addStep(t.classTime, expected)
+	if t.classTime != 0 && now.Sub(t.checkedAt) > quizzes.MinStep {
+		t.addStep(now, t.classTime, expected)
 	}
-	if t.classTime != 0 && classNow.Sub(expected) > timeline.StepThreshold {
-		t.addStep(expected, classNow)
+	if t.classTime != 0 && classNow.Sub(expected) > quizzes.MinStep {
+		t.addStep(now, expected, classNow)
 	}
 	t.classTime, t.checkedAt = classNow, now
 }
 
-func (t *quizTimer) addStep(from, to timeline.ClassTime) {
+func (t *quizTimer) addStep(now timeline.Instant, from, to timeline.ClassTime) {
+	t.reportUntil = now.Add(class.RevealDelay)
 	t.steps = append(t.steps[max(len(t.steps)+1-maxStepCount, 0):], attendance.ClockStep{From: from, To: to})
 }
 
@@ -65,7 +68,7 @@ func (h *hostedClass) advanceQuiz(now timeline.Instant, classNow timeline.ClassT
 	if quiz.Phase == class.QuizClosed {
 		kind, isDue = class.RequestRevealQuiz, quiz.IsLate(classNow.Add(-class.RevealDelay)) && now >= timer.earliestRevealAt
 	}
-	hasNewSteps := len(timer.steps) > 0 && now < timer.earliestRevealAt
+	hasNewSteps := len(timer.steps) > 0 && now < max(timer.earliestRevealAt, timer.reportUntil)
 	if now < timer.retryAt || !isDue && !hasNewSteps {
 		return
 	}
@@ -74,5 +77,16 @@ func (h *hostedClass) advanceQuiz(now timeline.Instant, classNow timeline.ClassT
 	command.Timing.ResumedAt = classNow.Add(timer.earliestRevealAt.Sub(now))
 	if h.core.floor.SendTimeout(now, &command) {
 		timer.retryAt = now.Add(quizRetryInterval)
+	}
+}
+
+// recordLateOpening takes each event that this core has joined with the holder's stamp. The time for which the stamp of a quiz's
+// opening was in transit is lost to every student, as if the clock had skipped it.
+func (h *hostedClass) recordLateOpening(now timeline.Instant, event *class.Event) {
+	if event.Kind != class.EventQuizOpen && event.Kind != class.EventQuizRestart || !h.upstream.Clock.IsSet() {
+		return
+	}
+	if classNow := h.upstream.Clock.GetClassTime(now); classNow.Sub(event.Stamp) > timeline.StepThreshold {
+		h.quizTimer.addStep(now, event.Stamp, classNow)
 	}
 }

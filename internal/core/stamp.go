@@ -128,6 +128,7 @@ func (h *hostedClass) forwardStampedEvents(now timeline.Instant) {
 	merger := &h.upstream.Merger
 	for event := h.stamping.TakeEvent(merger.GetNextEvent()); event != nil; event = h.stamping.TakeEvent(merger.GetNextEvent()) {
 		h.core.stampedEvents++
+		h.recordLateOpening(now, event)
 		merger.AddEvent(now, event)
 	}
 }

@@ -64,6 +64,8 @@ func newJobRunner(ctx context.Context, endpoint *transport.Endpoint) feed.JobRun
 }
 
 func (p *process) startCore(ctx context.Context) (role, error) {
+	mutes := newMuteFile(p.getMuteFilePath(), p.logger)
+	p.startTask(ctx, mutes.writeOnChange)
 	newMachine := func(_ link.Address, network *transport.Endpoint, mesh link.Mesh) mediaMachine[core.Stats] {
 		return core.New(core.Config{
 			Self: p.self.ID, Floor: p.getFloorConfig(), GetUnixTime: udp.ToTime, Renew: p.renewAdmission, GetEndpoint: p.getEndpoint,
@@ -71,6 +73,8 @@ func (p *process) startCore(ctx context.Context) (role, error) {
 			GetRevokedNodes: p.getRevokedNodes,
 			GetGateways:     func() []link.NodeID { return p.getCluster().GetNodeIDs(config.RoleGateway) },
 			RunJob:          newJobRunner(ctx, network),
+			StoredMutes:     mutes.loadMutes(),
+			SaveMutes:       mutes.saveMutes,
 		}, network, mesh)
 	}
 	media, err := startMediaServer(ctx, p, coreWakeInterval, newMachine)

@@ -38,8 +38,8 @@ func (a *Register) listLivePeriods() []Interval {
 	}
 	live := slices.Clone(a.liveness.LivePeriods)
 	for _, period := range a.history.TeacherPeriods {
-		if period.Start = period.Start.Add(TeacherPeriodLead); period.Start < period.End {
-			live = addInterval(live, period)
+		if start := period.Start.Add(TeacherPeriodLead); start < period.End {
+			live = addInterval(live, Interval{Start: start, End: period.End})
 		}
 	}
 	return live

@@ -12,6 +12,9 @@ import (
 
 // This file keeps a forward step of the class clock from shortening a quiz.
 
+// MinStep is the class time that a step or a core's stall must exceed to extend a quiz. A playout delay varies by as much.
+const MinStep = 150 * time.Millisecond
+
 // RecordObservedStep takes the Step of each new attendance.VisitReport.
 func (b *Book) RecordObservedStep(step *attendance.ClockStep) {
 	if step != nil && b.state.Head.Prompts.Quiz.IsInProgress() {
@@ -53,8 +56,12 @@ func (b *Book) applySteps(steps []attendance.ClockStep) timeline.ClassTime {
 	if quiz.Phase == class.QuizOpen {
 		phaseStart = closesAt.Add(-quiz.Quiz.Duration)
 	}
+	minStep := MinStep
+	if !b.state.HasRules(replicated.RulesOfFormat9) {
+		minStep = timeline.StepThreshold
+	}
 	for _, step := range steps {
-		if step.To.Sub(max(step.From, phaseStart, timing.SteppedTo)) <= timeline.StepThreshold {
+		if step.To.Sub(max(step.From, phaseStart, timing.SteppedTo)) <= minStep {
 			continue
 		}
 		skipped := step.To.Sub(max(step.From, phaseStart.Add(-stepPropagationTime), timing.SteppedTo))

@@ -86,6 +86,7 @@ func (p *planner) redactAttendancePage(index uint32) (pageCount uint32, err erro
 		}
 		page.Students = slices.DeleteFunc(page.Students, isOwnRow)
 		page.UnverifiedAnswers = slices.DeleteFunc(page.UnverifiedAnswers, func(a report.UnverifiedAnswer) bool { return a.User == p.user })
+		page.UncertainTimes = slices.DeleteFunc(page.UncertainTimes, func(t report.UncertainTime) bool { return t.User == p.user })
 		return floor.EncodeBody(&page), nil
 	})
 	return page.PageCount, err

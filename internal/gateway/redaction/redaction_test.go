@@ -51,6 +51,7 @@ func TestErasuresRemoveExactlyTheirStudentsWithFewChunks(t *testing.T) {
 			user := class.UserID(fmt.Sprintf("<%d>", len(users)))
 			text := strings.Repeat("é", random.IntN(80)) + string(user)
 			users, page.Students = append(users, user), append(page.Students, report.StudentRecord{User: user, Name: text})
+			page.UncertainTimes = append(page.UncertainTimes, report.UncertainTime{User: user, Duration: 1})
 			export.Questions = append(export.Questions,
 				questions.ExportedQuestion{Question: questions.Question{User: user, Text: text, Reply: text}, Name: text})
 		}
@@ -76,8 +77,8 @@ func TestErasuresRemoveExactlyTheirStudentsWithFewChunks(t *testing.T) {
 		}
 		users = slices.Delete(users, index, index+1)
 		for _, user := range users[max(index-5, 0):min(index+5, len(users))] {
-			if count := bytes.Count(stored, []byte(user)); count != 6 {
-				t.Fatalf("the files name the other student %s %d times, expected 6", user, count)
+			if count := bytes.Count(stored, []byte(user)); count != 7 {
+				t.Fatalf("the files name the other student %s %d times, expected 7", user, count)
 			}
 		}
 	}

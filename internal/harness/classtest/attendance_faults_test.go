@@ -19,6 +19,8 @@ func TestFlappingLinkTakesNoTimeAttended(t *testing.T) {
 	student := c.joinWithConfig(link.RoleStudent, "student", cleanLink, participant.Config{Relays: []link.NodeID{firstRelay}})
 	joinedAt := c.GetTime()
 	teacher.allowsEarlyStamps, student.allowsEarlyStamps = true, true
+	// With a speaker on stage, the other core takes the epoch in each partition.
+	teacher.promoteStudent(student)
 	for range 8 {
 		for _, isCutOff := range []bool{true, false} {
 			c.RunFor(5 * time.Second)

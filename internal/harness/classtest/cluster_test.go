@@ -57,6 +57,7 @@ type clusterOptions struct {
 	// hasFallbackParents makes each relay the other's fallback parent, as the hubs of two regions are.
 	hasFallbackParents bool
 	hasThirdCore       bool
+	hasCoreDisks       bool
 	egressLimit        congestion.Rate
 	// startUnixSeconds, if set, is the wall time at the start, and gives the floor node a wall clock.
 	startUnixSeconds uint32
@@ -81,6 +82,8 @@ type cluster struct {
 	gateway      *kernel.Host
 	directory    *floorclient.Directory
 	sessionCount uint64
+	// storedMutes is the disk of each core.
+	storedMutes map[link.NodeID][]core.StoredMutes
 	// wallClockStep is added to the wall clock of every core.
 	wallClockStep time.Duration
 }
@@ -94,7 +97,7 @@ func startCluster(t *testing.T, options clusterOptions) *cluster {
 func startSerialCluster(t *testing.T, options clusterOptions) *cluster {
 	c := &cluster{starters: map[link.NodeID]func(){}, Kernel: kernel.New(1), t: t, clock: kernel.Clock{Offset: options.clockOffset}}
 	c.SetRegionParams(0, 0, netem.Params{Delay: time.Millisecond, MTU: options.mtu})
-	c.processes = make(map[link.NodeID]*kernel.Process)
+	c.processes, c.storedMutes = make(map[link.NodeID]*kernel.Process), make(map[link.NodeID][]core.StoredMutes)
 	addHost := func(id link.NodeID) *kernel.Host {
 		if c.processes[id] == nil {
 			c.processes[id] = c.AddNode(id, 0, c.clock)
@@ -132,6 +135,9 @@ func startSerialCluster(t *testing.T, options clusterOptions) *cluster {
 		c.starters[id] = func() {
 			host := addHost(id)
 			config := core.Config{Self: id, Floor: floorConfig, CoreKeys: coreKeys, GetUnixTime: getUnixTime}
+			if options.hasCoreDisks {
+				config.StoredMutes, config.SaveMutes = c.storedMutes[id], func(mutes []core.StoredMutes) { c.storedMutes[id] = mutes }
+			}
 			machine := core.New(config, host.GetNetwork(), host.GetMesh())
 			c.cores = append(c.cores, machine)
 			host.Start(machine)

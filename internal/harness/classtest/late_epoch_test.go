@@ -7,6 +7,7 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/core"
+	"zuhra.academy/classroom/internal/harness/netem"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
 )
@@ -74,6 +75,22 @@ func TestEveryDurationCountsFromTheEventsArrivalAfterADiskStall(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestQuizCountsFromItsArrivalAlthoughItsStampWasInTransit(t *testing.T) {
+	c, teacher := startClass(t, clusterOptions{})
+	student := c.joinStudents(1, cleanLink)[0]
+	student.allowsEarlyStamps, teacher.allowsEarlyStamps = true, true
+	quiz := &class.Quiz{Text: "?", Options: []string{"a", "b"}, Duration: 5 * time.Second}
+	teacher.submitRequest(class.Request{Kind: class.RequestOpenQuiz, Quiz: quiz, Choice: correctChoice})
+	c.RunFor(2 * cleanLink.Delay)
+	teacher.link.SetProfile(c.GetTime(), netem.Profile{Up: netem.Params{Outage: true}, Down: cleanLink})
+	c.RunFor(time.Second)
+	student.failIf(student.state.Prompts.Quiz.ID != 0, "the quiz has arrived", student.state.Prompts.Quiz)
+	teacher.setLink(cleanLink)
+	student.waitUntilQuizPhase(class.QuizOpen)
+	c.RunFor(quiz.Duration - durationTolerance)
+	student.requireOutcome(student.tapOption(correctChoice), 0)
 }
 
 func TestAnswerCountsUntilAStalledCloseArrives(t *testing.T) {

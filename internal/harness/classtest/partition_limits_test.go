@@ -1,6 +1,7 @@
 package classtest
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -18,29 +19,44 @@ func checkZero(count int, description string) error {
 	return fmt.Errorf("%d %s, expected 0", count, description)
 }
 
+// muteCopy names the only storage that has a mute after checkMuteAfterRestarts has restarted everything.
+type muteCopy uint8
+
+const (
+	copyInBrowser muteCopy = iota
+	copyOnCores
+	copyInLog
+)
+
 func TestMuteWithoutAQuorumOutlivesEveryNodeAndClient(t *testing.T) {
-	if err := checkMuteAfterRestarts(t, true); err != nil {
+	if err := checkMuteAfterRestarts(t, copyInBrowser); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestMuteWithoutAQuorumOutlivesTheTeachersBrowserStorageToo(t *testing.T) {
+	if err := checkMuteAfterRestarts(t, copyOnCores); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestMuteThatIsReportedAsSavedOutlivesTheTeachersBrowserStorageToo(t *testing.T) {
-	if err := checkMuteAfterRestarts(t, false); err != nil {
+	if err := checkMuteAfterRestarts(t, copyInLog); err != nil {
 		t.Error(err)
 	}
 }
 
-// checkMuteAfterRestarts mutes a speaker without a quorum, and restarts every core, relay and client. Unless keepsStore
-// is set, the teacher loses the browser's storage, and the restart follows as soon as Status.UnsavedMutes is empty.
-func checkMuteAfterRestarts(t *testing.T, keepsStore bool) error {
-	c, teacher, speaker, viewer := startSettledClass(t, clusterOptions{})
+// checkMuteAfterRestarts mutes a speaker without a quorum, and restarts every core, relay and client. With copyInLog,
+// the restart follows as soon as Status.UnsavedMutes is empty.
+func checkMuteAfterRestarts(t *testing.T, kept muteCopy) error {
+	c, teacher, speaker, viewer := startSettledClass(t, clusterOptions{hasCoreDisks: kept == copyOnCores})
 	c.setPartition(true, c.processes[floorNode], firstCore, secondCore)
 	teacher.setMuted(speaker, true)
 	c.RunFor(time.Second)
 	teacher.checkMuted(speaker)
 	isSaved := func() bool { return teacher.readStatus().UnsavedMutes == class.Mutes{} }
 	teacher.failIf(isSaved(), "the mute is reported as saved without a quorum", teacher.muted)
-	if !keepsStore {
+	if kept == copyInLog {
 		c.setPartition(false, c.processes[floorNode], firstCore, secondCore)
 		for elapsed := time.Duration(0); !isSaved(); elapsed += time.Millisecond {
 			if c.RunFor(time.Millisecond); elapsed > 10*time.Second {
@@ -54,13 +70,14 @@ func checkMuteAfterRestarts(t *testing.T, keepsStore bool) error {
 	c.restartNodes(firstCore, secondCore, firstRelay, secondRelay)
 	c.setPartition(false, c.processes[floorNode], firstCore, secondCore)
 	s := &muteScene{c, teacher, speaker, viewer}
-	if !keepsStore {
+	if kept != copyInBrowser {
 		teacher.store = nil
 	}
 	s.reloadTeacher()
 	s.reloadSpeaker()
 	c.RunFor(4 * time.Second)
-	return checkZero(s.teacher.countHeard(time.Second, s.speaker)[0], "frames of the muted speaker were played")
+	return errors.Join(checkZero(s.teacher.countHeard(time.Second, s.speaker)[0], "frames of the muted speaker were played"),
+		checkZero(len(c.storedMutes[firstCore])+len(c.storedMutes[secondCore]), "classes stay on the cores' disks after the commit"))
 }
 
 func TestJoinerGetsTheBoardFromTheTeacherOfAVeryLongSession(t *testing.T) {
