@@ -33,6 +33,7 @@ func reportStaleNodes(cluster *api.ClusterStatus, file *config.Cluster, keys *co
 			compareField(name, node.Report.Settings[name], settings[name])
 		}
 		compareField("ticket keys", node.Report.TicketKeys, ticketKeys)
+		compareField("proof key", node.Report.ProofKey, keys.GetProofKey().GetDigest())
 		compareField("token keys", node.Report.TokenKeys, tokenKeys)
 	}
 }

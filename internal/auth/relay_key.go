@@ -3,10 +3,7 @@ package auth
 import (
 	"bytes"
 	"crypto/ed25519"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
-	"slices"
 	"sync/atomic"
 )
 
@@ -33,6 +30,7 @@ type TicketKeys struct {
 	Keys       [][]byte `cbor:"1,keyasint"`
 	RetiredIDs []byte   `cbor:"2,keyasint,omitempty"`
 	ProofKey   []byte   `cbor:"440,keyasint,omitempty"`
+	Generation uint64   `cbor:"580,keyasint,omitempty"`
 }
 
 // NewSealer returns a sealer with the keys of k.
@@ -40,6 +38,7 @@ func (k *TicketKeys) NewSealer() (*TicketSealer, error) {
 	sealer, err := NewTicketSealer(k.Keys...)
 	if err == nil {
 		sealer.SetRetiredKeyIDs(k.RetiredIDs)
+		sealer.SetGeneration(k.Generation)
 		err = sealer.SetProofKey(k.ProofKey)
 	}
 	return sealer, err
@@ -47,6 +46,8 @@ func (k *TicketKeys) NewSealer() (*TicketSealer, error) {
 
 // EncodeKeys returns the keys of s if includesSigningKeys is set, and otherwise their relay keys.
 func (s *TicketSealer) EncodeKeys(includesSigningKeys bool) (encoded TicketKeys) {
+	// AdoptKeys stores the generation last, so the result never has a generation that is newer than its keys.
+	encoded.Generation = s.GetGeneration()
 	for _, key := range *s.keys.Load() {
 		if includesSigningKeys {
 			encoded.Keys = append(encoded.Keys, key.encoded)
@@ -88,19 +89,4 @@ func (k *ticketKey) verifySignature(signed []byte) ([]byte, error) {
 		slot.Store(&signed)
 	}
 	return signed[:size], nil
-}
-
-// GetKeyDigest identifies the keys and their order. Whole keys and their relay keys have the same digest.
-func (s *TicketSealer) GetKeyDigest() uint64 {
-	digest := sha256.New()
-	for _, key := range *s.keys.Load() {
-		digest.Write(key.verifyingKey)
-	}
-	return binary.BigEndian.Uint64(digest.Sum(nil))
-}
-
-// HasRetiredAnyKeyOf reports whether other is older than s by a whole rotation.
-func (s *TicketSealer) HasRetiredAnyKeyOf(other *TicketSealer) bool {
-	retiredIDs := s.EncodeKeys(false).RetiredIDs
-	return slices.ContainsFunc(other.GetKeyIDs(), func(id byte) bool { return slices.Contains(retiredIDs, id) })
 }

@@ -39,3 +39,9 @@ func (s *TicketSealer) HasHadKeyOf(sealed string) bool {
 	}
 	return false
 }
+
+// GetGeneration returns a number that grows with each step of a rotation, and so orders the contents of a key file.
+func (s *TicketSealer) GetGeneration() uint64 { return s.generation.Load() }
+
+// SetGeneration sets the result of GetGeneration.
+func (s *TicketSealer) SetGeneration(generation uint64) { s.generation.Store(generation) }

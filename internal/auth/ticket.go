@@ -80,6 +80,7 @@ type TicketSealer struct {
 	// retiredIDs comes from the key file, so unlike previous it outlasts a restart.
 	retiredIDs atomic.Pointer[[]byte]
 	proofKey   atomic.Pointer[ProofKey]
+	generation atomic.Uint64
 }
 
 type ticketKey struct {
@@ -149,6 +150,7 @@ func (s *TicketSealer) AdoptKeys(other *TicketSealer) {
 	s.keys.Store(other.keys.Load())
 	s.proofKey.Store(other.proofKey.Load())
 	s.retiredIDs.Store(other.retiredIDs.Load())
+	s.SetGeneration(other.GetGeneration())
 }
 
 // findKey returns the key that the first byte of sealed names, or else the sealing key, which cannot open it.

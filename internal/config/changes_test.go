@@ -29,6 +29,20 @@ func TestAddedNodeGetsNoRemovedNodesID(t *testing.T) {
 	}
 }
 
+func TestExportRemovesAKeyThatTheClusterDirectoryHasLost(t *testing.T) {
+	directory, output := t.TempDir(), t.TempDir()
+	machine := initializeCluster(t, directory, "a").Nodes[0].Machine
+	requireValue(ExportMachine(filepath.Join(directory, FileName), machine, output))
+	stalePath := filepath.Join(output, "secrets", "gateway-9.pem")
+	if err := os.WriteFile(stalePath, nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	requireValue(ExportMachine(filepath.Join(directory, FileName), machine, output))
+	if _, err := os.Stat(stalePath); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("%s has error %v, expected %v", stalePath, err, fs.ErrNotExist)
+	}
+}
+
 func TestExportRemovesTheKeyOfAMovedNode(t *testing.T) {
 	directory, output := t.TempDir(), t.TempDir()
 	cluster, path := initializeCluster(t, directory, "a", "b", "c"), filepath.Join(directory, FileName)

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"zuhra.academy/classroom/internal/auth"
 )
@@ -97,12 +98,19 @@ func (c *Cluster) editKeys(kind KeyKind, edit func(keys []*pem.Block) ([]*pem.Bl
 	if err != nil {
 		return err
 	}
+	generation, err := readKeyGeneration(before)
+	if err != nil {
+		return err
+	}
 	after, err := edit(slices.Clone(before))
 	if err == nil && kind == KeyToken {
 		err = c.replacePublicKeys(getBlockContents(before), getBlockContents(after))
 	}
 	if err != nil {
 		return err
+	}
+	if kind == KeyTicket && !slices.Equal(before, after) {
+		advanceKeyGeneration(after, generation, time.Now())
 	}
 	return writePEMBlocks(c.getSecretPath(name), after)
 }

@@ -7,7 +7,6 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"io/fs"
 	"math"
 	"net/netip"
 	"os"
@@ -196,19 +195,24 @@ func ExportMachine(path, machine, directory string) ([]Node, error) {
 	return nodes, ReplaceFile(filepath.Join(directory, FileName), data, 0o644)
 }
 
-// removeForeignSecrets deletes the copies of the cluster's secrets that an earlier export left in directory, and that none of
-// nodes needs. It leaves the cluster's own directory, and any other with the authority's key, as it is.
+// removeForeignSecrets deletes the keys that an earlier export left in directory, and that none of nodes needs, also those that the
+// cluster directory has lost since. It leaves the cluster's own directory, and any other with the authority's key, as it is.
 func (c *Cluster) removeForeignSecrets(directory string, nodes []Node) error {
-	entries, err := os.ReadDir(c.SecretsDirectory)
+	entries, err := os.ReadDir(directory)
 	if err != nil || c.isOperatorDirectory(directory) {
 		return err
 	}
 	for _, entry := range entries {
-		if entry.IsDir() || slices.ContainsFunc(nodes, func(n Node) bool { return slices.Contains(c.listSecretFiles(&n), entry.Name()) }) {
-			continue
-		}
-		if err := os.Remove(filepath.Join(directory, entry.Name())); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
+		name := entry.Name()
+		_, statErr := os.Stat(c.getSecretPath(name))
+		isSecret := statErr == nil || slices.Contains([]string{nodeFileExtension, ".key"}, filepath.Ext(name))
+		isNeeded := name == proofKeyFile || slices.ContainsFunc(nodes, func(n Node) bool {
+			return slices.Contains(append(c.listSecretFiles(&n), filepath.Base(n.TLSCertificate), filepath.Base(n.TLSKey)), name)
+		})
+		if !entry.IsDir() && isSecret && !isNeeded {
+			if err := os.Remove(filepath.Join(directory, name)); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

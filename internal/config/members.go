@@ -110,11 +110,13 @@ func ValidateEnrolledNode(described *membership.Description) error {
 }
 
 // MergeRoster returns c with the active members of roster that it lacks, the oldest first, but without the fixed ones that
-// admitsFixedNode denies. A node of c that has registered another public media address gets both of its own media addresses.
-func (c *Cluster) MergeRoster(roster *membership.Roster, admitsFixedNode func(link.NodeID) bool) *Cluster {
+// admitsFixedNode denies. It omits the nodes of c whose certificates roster has revoked, except self. A node of c that has registered
+// another public media address gets both of its own media addresses.
+func (c *Cluster) MergeRoster(roster *membership.Roster, self link.NodeID, admitsFixedNode func(link.NodeID) bool) *Cluster {
 	merged, indexes := c.Clone(), make(map[link.NodeID]int, len(c.Nodes))
-	for index := range c.Nodes {
-		indexes[c.Nodes[index].ID] = index
+	merged.Nodes = slices.DeleteFunc(merged.Nodes, func(n Node) bool { return n.ID != self && roster.IsCertificateRevoked(n.Fingerprint) })
+	for index := range merged.Nodes {
+		indexes[merged.Nodes[index].ID] = index
 	}
 	var added []*membership.Member
 	for position := range roster.Members {

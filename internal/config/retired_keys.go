@@ -51,6 +51,11 @@ func loadTicketSealer(path string) (*auth.TicketSealer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	generation, err := readKeyGeneration(keys)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
 	sealer.SetRetiredKeyIDs(retiredIDs)
+	sealer.SetGeneration(generation)
 	return sealer, nil
 }

@@ -28,6 +28,10 @@ const (
 	ChangeExpire
 	// ChangeConfirm clears Roster.UnconfirmedUnixSeconds.
 	ChangeConfirm
+	// ChangeRevokeCertificate revokes, for good, the fixed node's certificate with Member.Fingerprint.
+	ChangeRevokeCertificate
+	// ChangeRaiseKeyGeneration raises Roster.KeyGeneration to KeyGeneration.
+	ChangeRaiseKeyGeneration
 )
 
 // Change is one step of a Command. The gateway has authenticated its author.
@@ -37,6 +41,8 @@ type Change struct {
 	Token  Token      `cbor:"3,keyasint,omitzero"`
 	// ReservedIDs, in ChangeEnrol, holds the IDs from FirstEnrolledID up that the cluster file uses.
 	ReservedIDs []link.NodeID `cbor:"4,keyasint,omitempty"`
+	// KeyGeneration belongs to ChangeRaiseKeyGeneration.
+	KeyGeneration uint64 `cbor:"580,keyasint,omitempty"`
 }
 
 // Refusal is the reason why a Change has had no effect.
@@ -106,6 +112,15 @@ func (t *transaction) applyChange(change *Change) Refusal {
 		t.prepareChange()
 		t.UnconfirmedUnixSeconds = 0
 		return 0
+	case ChangeRevokeCertificate:
+		t.revokeCertificate(change.Member.Fingerprint)
+		return 0
+	case ChangeRaiseKeyGeneration:
+		if change.KeyGeneration > t.KeyGeneration {
+			t.prepareChange()
+			t.KeyGeneration = change.KeyGeneration
+		}
+		return 0
 	}
 	return RefusalInvalid
 }
@@ -166,10 +181,23 @@ func (t *transaction) registerMember(fixed *Member) Refusal {
 	if fixed.ID == 0 || known != nil && known.IsEnrolled() {
 		return RefusalInvalid
 	}
+	if t.IsCertificateRevoked(fixed.Fingerprint) {
+		return RefusalMemberRevoked
+	}
 	if known == nil || known.Status != StatusActive || known.Description != fixed.Description {
 		t.storeMember(Member{ID: fixed.ID, Description: fixed.Description, Status: StatusActive})
 	}
 	return 0
+}
+
+func (t *transaction) revokeCertificate(fingerprint [32]byte) {
+	if !t.IsCertificateRevoked(fingerprint) {
+		t.prepareChange()
+		t.RevokedCertificates = append(slices.Clip(t.RevokedCertificates), fingerprint)
+	}
+	if index := slices.IndexFunc(t.Members, func(m Member) bool { return !m.IsEnrolled() && m.Fingerprint == fingerprint }); index >= 0 {
+		t.endMembership(&t.Members[index], StatusRevoked)
+	}
 }
 
 func (t *transaction) endMembership(member *Member, status Status) Refusal {

@@ -35,6 +35,8 @@ type Entry struct {
 	LogEpoch    link.LogEpoch
 	// Seed is a random number from the proposer.
 	Seed uint64
+	// ReportsMerges lets a merge set Roster.UnconfirmedUnixSeconds. The entries before disk format 9 lack it.
+	ReportsMerges bool
 }
 
 // transaction derives the next roster from base. It copies base at the first change.
@@ -68,6 +70,8 @@ func (t *transaction) startHistory(entry Entry) {
 	if t.History != 0 {
 		t.NextIDOffset = uint16(entry.Seed % enrolledIDCount)
 	}
+	// The backup may be that of another cluster. The gateways raise the generation again.
+	t.KeyGeneration = 0
 	t.History, t.LogEpoch = max(entry.Seed, 1), cmp.Or(entry.LogEpoch, t.LogEpoch)
 }
 
@@ -80,8 +84,8 @@ func (r *Roster) ApplyCommand(command *Command, entry Entry) (*Roster, Result) {
 	}
 	result := Result{NeedsCache: known.History != 0 && known.History != t.History && command.Cache == nil}
 	if !result.NeedsCache {
-		if command.Cache != nil && command.Cache.History != t.History {
-			t.mergeCache(command.Cache)
+		if cache := command.Cache; cache != nil && cache.History != t.History && t.mergeCache(cache) && entry.ReportsMerges {
+			t.UnconfirmedUnixSeconds = cmp.Or(t.UnconfirmedUnixSeconds, cache.UnixSeconds, 1)
 		}
 		for index := range command.Changes {
 			result.Refusals = append(result.Refusals, t.applyChange(&command.Changes[index]))

@@ -6,8 +6,9 @@ import (
 )
 
 // mergeCache recovers what the directory has lost from a gateway's roster of an earlier History. The nodes that enrolled after a
-// backup thus keep their IDs, and the revocations after it apply again.
-func (t *transaction) mergeCache(cache *Roster) {
+// backup thus keep their IDs, and the revocations after it apply again. It reports whether it has added a token or an enrolled
+// member, of which a later revocation may be lost.
+func (t *transaction) mergeCache(cache *Roster) (hasAddedCredential bool) {
 	t.prepareChange()
 	t.Revision = max(t.Revision, cache.Revision+1)
 	// A merge can delete records, which a partial Update cannot express.
@@ -16,22 +17,27 @@ func (t *transaction) mergeCache(cache *Roster) {
 		if known := t.GetToken(token.ID); known != nil {
 			known.IsRevoked = known.IsRevoked || token.IsRevoked
 		} else {
-			t.Tokens = append(t.Tokens, token)
+			t.Tokens, hasAddedCredential = append(t.Tokens, token), true
 		}
 	}
 	for _, cached := range cache.Members {
-		t.mergeMember(cached)
+		hasAddedCredential = t.mergeMember(cached) && cached.IsEnrolled() || hasAddedCredential
 	}
+	for _, fingerprint := range slices.Concat(t.RevokedCertificates, cache.RevokedCertificates) {
+		t.revokeCertificate(fingerprint)
+	}
+	t.KeyGeneration = max(t.KeyGeneration, cache.KeyGeneration)
+	return hasAddedCredential
 }
 
 // mergeMember stores cached if it supersedes both the record with its ID and the one with its key.
-func (t *transaction) mergeMember(cached Member) {
+func (t *transaction) mergeMember(cached Member) (isStored bool) {
 	var sameKey *Member
 	if cached.IsEnrolled() {
 		sameKey = t.FindMemberByKey(cached.KeyDigest)
 	}
 	if !cached.supersedesRecord(t.GetMember(cached.ID)) || !cached.supersedesRecord(sameKey) {
-		return
+		return false
 	}
 	if sameKey != nil {
 		index, _ := t.searchMember(sameKey.ID)
@@ -39,6 +45,7 @@ func (t *transaction) mergeMember(cached Member) {
 	}
 	cached.Revision = t.Revision
 	t.setMember(cached)
+	return true
 }
 
 // supersedesRecord prefers a revocation, and then the later change. other may be nil.

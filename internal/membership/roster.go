@@ -120,6 +120,16 @@ type Roster struct {
 	LogEpoch link.LogEpoch `cbor:"8,keyasint,omitempty"`
 	// UnconfirmedUnixSeconds is set by a restore, until ChangeConfirm. Revocations after that time may have been lost.
 	UnconfirmedUnixSeconds uint32 `cbor:"9,keyasint,omitempty"`
+	// RevokedCertificates holds the fingerprints that a gateway's cluster file has lost. Unlike the records they are never purged,
+	// because a fixed node's certificate lasts ten years.
+	RevokedCertificates [][32]byte `cbor:"580,keyasint,omitempty"`
+	// KeyGeneration is that of the newest ticket keys that any gateway has loaded.
+	KeyGeneration uint64 `cbor:"581,keyasint,omitempty"`
+}
+
+// IsCertificateRevoked reports whether fingerprint is in RevokedCertificates.
+func (r *Roster) IsCertificateRevoked(fingerprint [32]byte) bool {
+	return slices.Contains(r.RevokedCertificates, fingerprint)
 }
 
 func (r *Roster) searchMember(id link.NodeID) (index int, isFound bool) {

@@ -22,7 +22,7 @@ type testDirectory struct {
 }
 
 func newTestDirectory() *testDirectory {
-	d := &testDirectory{roster: &Roster{}, gateway: &Roster{}, entry: Entry{UnixSeconds: startUnixSeconds}}
+	d := &testDirectory{roster: &Roster{}, gateway: &Roster{}, entry: Entry{UnixSeconds: startUnixSeconds, ReportsMerges: true}}
 	d.applyChange(Change{Kind: ChangeCreateToken, Token: Token{ID: 1, Role: "relay", ExpiryUnixSeconds: startUnixSeconds + 3000*day}})
 	return d
 }
@@ -134,9 +134,33 @@ func TestRestoreRecoversEnrolmentsAndRevocationsFromAGateway(t *testing.T) {
 			func(a, b Member) bool { return a.ID == b.ID && a.Status == b.Status && a.Description == b.Description }) {
 			t.Errorf("%s: members = %+v, expected %+v", name, d.gateway.Members, expected.Members)
 		}
-		if isReported := d.gateway.UnconfirmedUnixSeconds != 0; isReported == (name == "empty") {
-			t.Errorf("%s: UnconfirmedUnixSeconds = %d", name, d.gateway.UnconfirmedUnixSeconds)
+		if d.gateway.UnconfirmedUnixSeconds == 0 {
+			t.Errorf("%s: UnconfirmedUnixSeconds = 0, expected a time", name)
 		}
+	}
+}
+
+func TestRevokedCertificateAndKeyGenerationOutlastAPurgeAndARestore(t *testing.T) {
+	d := newTestDirectory()
+	registration := Change{Kind: ChangeRegister, Member: Member{ID: 1, Description: Description{Fingerprint: getKey(1)}}}
+	d.applyChange(registration)
+	backup := d.roster
+	d.applyChanges(Change{Kind: ChangeRevokeCertificate, Member: registration.Member}, Change{Kind: ChangeRaiseKeyGeneration, KeyGeneration: 5})
+	for _, disturb := range []func(){
+		func() {},
+		func() { d.entry.UnixSeconds += 2 * RevokedRetentionSeconds; d.applyChange(newChange(ChangeEnrol, 2)) },
+		func() { d.roster, d.entry.LogEpoch = backup, 5 },
+	} {
+		disturb()
+		refusal := d.applyChanges(registration, Change{Kind: ChangeRaiseKeyGeneration, KeyGeneration: 4})[0]
+		if member := d.gateway.GetMember(1); refusal != RefusalMemberRevoked || member != nil && member.Status != StatusRevoked ||
+			d.gateway.KeyGeneration != 5 {
+			t.Errorf("refusal = %d, member = %+v, KeyGeneration = %d, expected a revocation and 5", refusal, member, d.gateway.KeyGeneration)
+		}
+	}
+	registration.Member.Fingerprint = getKey(3)
+	if refusal := d.applyChange(registration); refusal != 0 || d.gateway.GetMember(1).Status != StatusActive {
+		t.Errorf("a new certificate of the same node has the refusal %d, expected 0", refusal)
 	}
 }
 

@@ -3,9 +3,11 @@ package node
 import (
 	"fmt"
 	"time"
+
+	"zuhra.academy/classroom/internal/config"
 )
 
-// findCredentialProblems returns what keeps browsers or the sign-in's users out, but not the operator's commands.
+// findCredentialProblems returns what keeps browsers, the sign-in's users or nodes out, but not the operator's commands.
 func (p *process) findCredentialProblems(now time.Time) (problems []string) {
 	public := p.settings.Load().publicCertificate
 	if public != nil && (now.Before(public.Leaf.NotBefore) || now.After(public.Leaf.NotAfter)) {
@@ -14,6 +16,15 @@ func (p *process) findCredentialProblems(now time.Time) (problems []string) {
 	}
 	if p.tokens.LacksKeySet() {
 		problems = append(problems, "no key has been fetched from jwks_url; its log has the cause")
+	}
+	if current := p.settings.Load(); p.self.Role == config.RoleGateway {
+		for _, name := range current.listRevokedEntries(current.roster) {
+			problems = append(problems, fmt.Sprintf(
+				"the cluster file lists %s, whose certificate is revoked; distribute the current file, or delete the entry and add a new node", name))
+		}
+		if p.secrets.Tickets.GetGeneration() < current.roster.KeyGeneration {
+			problems = append(problems, "ticket.key is older than one that a gateway has loaded, so enrolled nodes get no keys there")
+		}
 	}
 	return problems
 }

@@ -18,9 +18,9 @@ func TestStatusCoversWhatAdmitsPeopleOrDeletesData(t *testing.T) {
 		}
 		return &config.Secrets{TokenKeys: []crypto.PublicKey{key}}
 	}
-	reference := newFileSettings(&config.Cluster{}, newSecrets(), nil)
+	reference := newFileSettings(&config.Cluster{}, newSecrets(), listedNodes{})
 	for _, changed := range []config.Cluster{{RetentionDays: 1}, {Tokens: auth.Provider{Audience: "classroom"}}} {
-		settings, keyDigest := changed.GetSettings(config.RoleGateway), newFileSettings(&changed, newSecrets(), nil).tokenKeyDigest
+		settings, keyDigest := changed.GetSettings(config.RoleGateway), newFileSettings(&changed, newSecrets(), listedNodes{}).tokenKeyDigest
 		if maps.Equal(settings, reference.file.GetSettings(config.RoleGateway)) || keyDigest == reference.tokenKeyDigest {
 			t.Errorf("a changed file and token key give the settings %v and the digest %q, expected both to change", settings, keyDigest)
 		}

@@ -120,7 +120,7 @@ func (e *enrolledNode) getFileSettings(roster *membership.Roster) fileSettings {
 // waitForMembership returns once an enrolled node has the ticket keys and its own record, from its cache or from a gateway.
 func (p *process) waitForMembership(stop, ctx context.Context) error {
 	if p.secrets.Tickets != nil {
-		p.enrolled.ticketKeyDigest.Store(p.secrets.Tickets.GetKeyDigest())
+		p.enrolled.acceptKeys(p.secrets.Tickets)
 	}
 	for p.secrets.Tickets == nil || p.settings.Load().nodes[p.self.ID] == nil {
 		// The role replaces this handler.
@@ -129,9 +129,10 @@ func (p *process) waitForMembership(stop, ctx context.Context) error {
 		case <-p.members.Changes:
 			p.storeSettings(fileSettings{}, false)
 		case sealer := <-p.sync.ticketKeys:
-			p.secrets.Tickets = sealer
-			p.proofKey.Store(sealer.GetProofKey())
-			p.enrolled.ticketKeyDigest.Store(sealer.GetKeyDigest())
+			if p.enrolled.acceptKeys(sealer) {
+				p.secrets.Tickets = sealer
+				p.proofKey.Store(sealer.GetProofKey())
+			}
 		case <-stop.Done():
 			return stop.Err()
 		case <-ctx.Done():
@@ -141,11 +142,18 @@ func (p *process) waitForMembership(stop, ctx context.Context) error {
 	return nil
 }
 
-// adoptGatewayKeys ignores the keys of a gateway that has missed a rotation.
+// acceptKeys reports whether keys are newer than all before them, and if so records their generation.
+func (e *enrolledNode) acceptKeys(keys *auth.TicketSealer) bool {
+	isNewer := keys.GetGeneration() >= e.minTicketGeneration.Load()
+	if isNewer {
+		e.minTicketGeneration.Store(keys.GetGeneration() + 1)
+	}
+	return isNewer
+}
+
 func (p *process) adoptGatewayKeys(next *auth.TicketSealer) {
-	if next.GetKeyDigest() != p.secrets.Tickets.GetKeyDigest() && !p.secrets.Tickets.HasRetiredAnyKeyOf(next) {
+	if p.enrolled.acceptKeys(next) {
 		p.adoptTicketKeys(next)
-		p.enrolled.ticketKeyDigest.Store(next.GetKeyDigest())
 		p.storeSettings(fileSettings{}, true)
 	}
 }

@@ -46,7 +46,8 @@ type enrolledNode struct {
 
 	reply           atomic.Pointer[enrolment.Reply]
 	meshCertificate atomic.Pointer[tls.Certificate]
-	ticketKeyDigest atomic.Uint64
+	// minTicketGeneration is syncRequest.MinKeyGeneration.
+	minTicketGeneration atomic.Uint64
 }
 
 func (e *enrolledNode) getIdentityPath() string {

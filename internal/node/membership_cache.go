@@ -25,7 +25,8 @@ type membershipCache struct {
 	Roster      membership.Roster           `cbor:"2,keyasint"`
 	ListedRoles map[link.NodeID]config.Role `cbor:"3,keyasint,omitempty"`
 	// TicketKeys is set on an enrolled node.
-	TicketKeys *auth.TicketKeys `cbor:"4,keyasint,omitzero"`
+	TicketKeys         *auth.TicketKeys          `cbor:"4,keyasint,omitzero"`
+	ListedCertificates map[auth.Fingerprint]bool `cbor:"580,keyasint,omitempty"`
 }
 
 // loadCache returns an empty cache if the file is missing or damaged. A gateway then supplies its content again.
@@ -48,6 +49,7 @@ func (p *process) saveCache() {
 	current := p.settings.Load()
 	cache := membershipCache{
 		Authority: auth.GetFingerprint(p.secrets.AuthorityCertificate), Roster: *p.members.GetRoster(), ListedRoles: current.listedRoles,
+		ListedCertificates: current.listedCertificates,
 	}
 	if p.enrolled != nil {
 		cache.TicketKeys = new(p.secrets.Tickets.EncodeKeys(true))

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/enrolment"
 	"zuhra.academy/classroom/internal/floor"
@@ -16,7 +17,7 @@ import (
 )
 
 // membershipService is a gateway's side of the membership. It reads the directory, answers each syncRequest, registers fixed nodes
-// and removes silent ones.
+// and revokes deleted ones, and removes silent members.
 type membershipService struct {
 	process   *process
 	registrar *enrolment.Registrar
@@ -28,6 +29,8 @@ type membershipService struct {
 	// registrations holds the descriptions that fixed nodes have sent since the last read.
 	registrations map[link.NodeID]membership.Description
 	readAt        time.Time
+	// readKeys holds the ticket keys that this gateway had before the last read began.
+	readKeys *auth.TicketSealer
 }
 
 // startMembershipService must precede the start of the mesh.
@@ -65,11 +68,25 @@ func (s *membershipService) handleRequest(from link.Address, _ uint8, message []
 	}
 	p.usage.addUsage(request.Usage...)
 	reply.Update, reply.Moves = p.members.GetRoster().NewUpdate(request.Known), s.planMoves(sender.ID)
-	if sender.IsEnrolled() && request.TicketKeyDigest != p.secrets.Tickets.GetKeyDigest() {
-		reply.TicketKeys = new(p.secrets.Tickets.EncodeKeys(sender.Role == config.RoleCore))
+	if sender.IsEnrolled() && reply.IsCurrent {
+		reply.TicketKeys = s.selectTicketKeys(sender, request.MinKeyGeneration)
 	}
 	p.mesh.GetPort(membershipPort).Send(from, floor.EncodeBody(&reply))
 	return true
+}
+
+// selectTicketKeys returns nil unless this gateway has the cluster's newest keys, and has seen receiver as a member since it loaded
+// them. A revocation precedes the replacement of the key, so a revoked node never gets the replacement.
+func (s *membershipService) selectTicketKeys(receiver *config.Node, minGeneration uint64) *auth.TicketKeys {
+	s.mutex.Lock()
+	keys := s.readKeys
+	s.mutex.Unlock()
+	roster := s.registrar.GetRoster()
+	if member := roster.GetMember(receiver.ID); member == nil || member.Status != membership.StatusActive ||
+		member.KeyDigest != receiver.KeyDigest || keys.GetGeneration() < max(minGeneration, roster.KeyGeneration) {
+		return nil
+	}
+	return new(keys.EncodeKeys(receiver.Role == config.RoleCore))
 }
 
 // recordRequest returns syncReply.IsCurrent.
@@ -122,21 +139,30 @@ func (s *membershipService) takeRegistrations() (changes []membership.Change) {
 	return changes
 }
 
-// syncWithDirectory ignores failures, because the nodes repeat their descriptions and the next call finds the same expiries.
+// syncWithDirectory ignores failures, because the nodes repeat their descriptions and the next call finds the same changes.
 func (s *membershipService) syncWithDirectory(ctx context.Context) {
-	if _, err := s.registrar.CommitChanges(ctx, s.takeRegistrations()...); err != nil {
+	keys, err := new(s.process.secrets.Tickets.EncodeKeys(true)).NewSealer()
+	if err != nil {
 		return
 	}
-	file, roster := s.process.settings.Load().file, s.registrar.GetRoster()
+	changes := s.takeRegistrations()
+	if generation := keys.GetGeneration(); generation > s.registrar.GetRoster().KeyGeneration {
+		changes = append(changes, membership.Change{Kind: membership.ChangeRaiseKeyGeneration, KeyGeneration: generation})
+	}
+	if _, err := s.registrar.CommitChanges(ctx, changes...); err != nil {
+		return
+	}
+	current, roster := s.process.settings.Load(), s.registrar.GetRoster()
+	file := current.file
 	s.mutex.Lock()
-	s.readAt = time.Now()
+	s.readAt, s.readKeys = time.Now(), keys
 	expiries := s.liveness.ListExpiries(udp.Now(), roster, file.GetMemberTimeout(),
 		func(id link.NodeID) bool { return file.GetNode(id) != nil })
 	s.mutex.Unlock()
 	for _, expiry := range expiries {
 		s.process.logger.Warn("removing a silent member", "member", config.ConvertMember(roster.GetMember(expiry.Member.ID)).Name)
 	}
-	if len(expiries) > 0 {
-		_, _ = s.registrar.CommitChanges(ctx, expiries...)
+	if changes := append(current.listPendingRevocations(roster), expiries...); len(changes) > 0 {
+		_, _ = s.registrar.CommitChanges(ctx, changes...)
 	}
 }

@@ -22,8 +22,8 @@ type syncRequest struct {
 	Known membership.Version `cbor:"1,keyasint,omitzero"`
 	// Description is set by a fixed node whose record is missing or outdated.
 	Description *membership.Description `cbor:"2,keyasint,omitzero"`
-	// TicketKeyDigest identifies the keys of an enrolled node.
-	TicketKeyDigest uint64 `cbor:"3,keyasint,omitempty"`
+	// MinKeyGeneration is one more than the generation of an enrolled node's ticket keys, or 0 if it has none.
+	MinKeyGeneration uint64 `cbor:"580,keyasint,omitempty"`
 	// Contacts is the only field between gateways. It lists the nodes that the sender has heard since its last message.
 	Contacts []link.NodeID `cbor:"4,keyasint,omitempty"`
 	// Usage is what a core or relay has metered since it last sent any.
@@ -93,12 +93,12 @@ func (p *process) handleSyncReply(from link.Address, _ uint8, message []byte) bo
 // followMembership asks one gateway for changes, and moves on to the next when that one is silent or reaches no quorum.
 func (p *process) followMembership(ctx context.Context) error {
 	const maxOutdatedCount = 2
-	port, targetIndex := p.mesh.GetPort(membershipPort), 0
+	port, targetIndex, keySourceOffset := p.mesh.GetPort(membershipPort), 0, 0
 	return repeatUntilDone(ctx, func() time.Duration {
 		current, roster := p.settings.Load(), p.members.GetRoster()
 		request := syncRequest{Known: roster.Version}
 		if p.enrolled != nil {
-			request.TicketKeyDigest = p.enrolled.ticketKeyDigest.Load()
+			request.MinKeyGeneration = p.enrolled.minTicketGeneration.Load()
 		} else {
 			request.Description = p.findUnregisteredDescription(roster)
 		}
@@ -117,8 +117,16 @@ func (p *process) followMembership(ctx context.Context) error {
 				targets = append(targets, gateway.ID)
 			}
 		}
-		if len(targets) > 0 {
-			port.Send(link.Address{Node: targets[targetIndex%len(targets)], Port: membershipPort}, floor.EncodeBody(&request))
+		sendRequest := func(index int) {
+			if len(targets) > 0 {
+				port.Send(link.Address{Node: targets[index%len(targets)], Port: membershipPort}, floor.EncodeBody(&request))
+			}
+		}
+		sendRequest(targetIndex)
+		if p.enrolled != nil && roster.History != 0 && request.MinKeyGeneration <= roster.KeyGeneration {
+			// The gateway has reported newer keys without sending them, so the others are asked in turn.
+			keySourceOffset, request.Usage = keySourceOffset+1, nil
+			sendRequest(targetIndex + keySourceOffset)
 		}
 		return membership.SyncInterval
 	})

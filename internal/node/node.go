@@ -110,7 +110,7 @@ func Run(
 	}
 	p.cachePath = cluster.GetDataDirectory(self) + ".membership"
 	cache := p.loadCache()
-	return p.runProcess(ctx, newFileSettings(cluster, p.secrets, cache.ListedRoles), cache, reloads)
+	return p.runProcess(ctx, newFileSettings(cluster, p.secrets, listedNodes{cache.ListedRoles, cache.ListedCertificates}), cache, reloads)
 }
 
 func (p *process) runProcess(

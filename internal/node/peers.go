@@ -10,11 +10,7 @@ import (
 
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/config"
-	"zuhra.academy/classroom/internal/fanout/presence"
-	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/link"
-	"zuhra.academy/classroom/internal/placement"
-	"zuhra.academy/classroom/internal/placement/reroute"
 )
 
 func (p *process) hasRole(id link.NodeID, role config.Role) bool {
@@ -60,49 +56,14 @@ func (p *process) verifyMember(id link.NodeID, certificate *x509.Certificate) er
 	return nil
 }
 
-// filterMessage implements mesh.Config.FilterMessage. It keeps a relay, whose machine is the likeliest to be stolen, from sending the
-// messages of another role, and from naming a person whose ticket it has not opened.
-func (p *process) filterMessage(from link.NodeID, port uint8, message []byte) []byte {
-	var proofs link.ProofReader
-	isWorkerPort := port < membershipPort
-	if isWorkerPort && (p.self.Role == config.RoleFloor || p.self.Role == config.RoleCore) {
-		message, proofs = link.DetachProofs(message)
-	}
-	switch sender := p.settings.Load().nodes[from]; {
-	case sender == nil:
-		return nil
-	case sender.Role != config.RoleRelay:
-		return message
-	case p.self.Role == config.RoleCore && presence.IsMessage(message):
-		return presence.FilterAnnouncement(message, func(claim link.SessionClaim) bool {
-			return p.proofKey.Load().VerifySession(claim, proofs.ReadProof())
-		})
-	case p.self.Role == config.RoleFloor:
-		return floor.RelayFilter{Proofs: proofs, VerifySession: p.proofKey.Load().VerifySession}.FilterMessage(message)
-	case p.isRelayMessagePermitted(from, port, message):
-		return message
-	default:
-		return nil
-	}
-}
-
-func (p *process) isRelayMessagePermitted(from link.NodeID, port uint8, message []byte) bool {
-	switch {
-	case p.self.Role == config.RoleGateway && port == loadReportPort:
-		reports, err := placement.DecodeReports(message)
-		return err == nil && len(reports) == 1 && reports[0].Relay == from
-	case p.self.Role == config.RoleGateway:
-		return port == membershipPort || port == reportPort
-	default:
-		return p.self.Role != config.RoleRecorder && !reroute.IsChangeMessage(message) && !presence.IsMessage(message)
-	}
-}
-
-// checkTicketNodes refuses the ticket of a node that is no member. It also masks the relays among the ticket's cores, because a
-// relay can seal tickets, and would otherwise be taken for a core of the class.
+// checkTicketNodes refuses the ticket of a node that is no member. It also keeps relays and recorders out of the ticket's cores,
+// because they can seal tickets, and would otherwise be taken for a core of the class.
 func (p *process) checkTicketNodes(identity *link.Identity) error {
 	if identity.Node != 0 && p.settings.Load().nodes[identity.Node] == nil {
 		return fmt.Errorf("the ticket is that of node %d, which is no member", identity.Node)
+	}
+	if p.isRecorder(identity.Node) && slices.Contains(identity.Class.Cores[:], identity.Node) {
+		return fmt.Errorf("the ticket names the recorder %d as a core", identity.Node)
 	}
 	if slices.ContainsFunc(identity.Class.Cores[:], func(core link.NodeID) bool { return p.hasRole(core, config.RoleRelay) }) {
 		identity.Class.Cores = p.getTopology().MaskRelays(identity.Class.Cores)

@@ -89,6 +89,10 @@ func (p *process) applyCluster(ctx context.Context, cluster *config.Cluster) err
 	if !secrets.Authority.Equal(p.secrets.Authority) {
 		return errors.New("the authority's certificate ca.crt changed, which needs a restart")
 	}
+	if secrets.Tickets != nil && secrets.Tickets.GetGeneration() < p.secrets.Tickets.GetGeneration() {
+		return fmt.Errorf("ticket.key has generation %d, which is older than the generation %d in use; install the newer file, or rotate the key",
+			secrets.Tickets.GetGeneration(), p.secrets.Tickets.GetGeneration())
+	}
 	// These are the last steps that can fail, so that a reload that is refused for another reason binds nothing.
 	if p.bindMediaAddress != nil {
 		if err := p.bindMediaAddress(self.GetMediaListenAddress()); err != nil {
@@ -106,6 +110,6 @@ func (p *process) applyCluster(ctx context.Context, cluster *config.Cluster) err
 	if p.proofKey.Store(secrets.GetProofKey()); secrets.Tickets != nil {
 		p.adoptTicketKeys(secrets.Tickets)
 	}
-	p.storeSettings(newFileSettings(cluster, secrets, p.settings.Load().listedRoles), true)
+	p.storeSettings(newFileSettings(cluster, secrets, p.settings.Load().listedNodes), true)
 	return nil
 }

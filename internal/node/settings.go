@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/gateway/webhook"
 	"zuhra.academy/classroom/internal/link"
@@ -16,11 +17,16 @@ import (
 	"zuhra.academy/classroom/internal/wire"
 )
 
+// listedNodes holds what the cluster file lists or has ever listed. A node or a certificate that it now lacks has been revoked.
+type listedNodes struct {
+	listedRoles        map[link.NodeID]config.Role
+	listedCertificates map[auth.Fingerprint]bool
+}
+
 // fileSettings is what a node has read from its own files. An enrolled node has it from its enrolment.
 type fileSettings struct {
 	file *config.Cluster
-	// listedRoles holds every node that the cluster file lists or has ever listed. One that it now lacks has been revoked.
-	listedRoles    map[link.NodeID]config.Role
+	listedNodes
 	tokenKeyDigest string
 	// publicCertificate is nil unless the node is a gateway with one.
 	publicCertificate *tls.Certificate
@@ -42,22 +48,24 @@ type settings struct {
 	gateways, floors []*config.Node
 }
 
-func newFileSettings(file *config.Cluster, secrets *config.Secrets, formerRoles map[link.NodeID]config.Role) fileSettings {
-	listedRoles := map[link.NodeID]config.Role{}
-	maps.Copy(listedRoles, formerRoles)
+func newFileSettings(file *config.Cluster, secrets *config.Secrets, former listedNodes) fileSettings {
+	listed := listedNodes{map[link.NodeID]config.Role{}, map[auth.Fingerprint]bool{}}
+	maps.Copy(listed.listedRoles, former.listedRoles)
+	maps.Copy(listed.listedCertificates, former.listedCertificates)
 	for index := range file.Nodes {
-		listedRoles[file.Nodes[index].ID] = file.Nodes[index].Role
+		node := &file.Nodes[index]
+		listed.listedRoles[node.ID], listed.listedCertificates[node.Fingerprint] = node.Role, true
 	}
 	return fileSettings{
-		file: file, listedRoles: listedRoles, tokenKeyDigest: secrets.GetTokenKeyDigest(),
+		file: file, listedNodes: listed, tokenKeyDigest: secrets.GetTokenKeyDigest(),
 		publicCertificate: secrets.PublicCertificate, webhook: webhook.Endpoint{URL: file.WebhookURL, Keys: secrets.WebhookKeys},
 	}
 }
 
 // newSettings gives a gateway only the fixed nodes of its own file, because it vouches for them to the directory.
-func newSettings(ownRole config.Role, files fileSettings, roster *membership.Roster) *settings {
-	cluster := files.file.MergeRoster(roster,
-		func(id link.NodeID) bool { return ownRole != config.RoleGateway && files.listedRoles[id] == "" })
+func newSettings(self *config.Node, files fileSettings, roster *membership.Roster) *settings {
+	cluster := files.file.MergeRoster(roster, self.ID,
+		func(id link.NodeID) bool { return self.Role != config.RoleGateway && files.listedRoles[id] == "" })
 	s := &settings{
 		fileSettings: files, roster: roster, cluster: cluster, topology: cluster.GetTopology(),
 		nodes:    make(map[link.NodeID]*config.Node, len(cluster.Nodes)),
@@ -68,6 +76,35 @@ func newSettings(ownRole config.Role, files fileSettings, roster *membership.Ros
 	}
 	s.domains, s.revokedNodes = s.topology.GetDomains(), s.findRevokedCores()
 	return s
+}
+
+// listRevokedEntries returns the names of the nodes that the cluster file lists with a revoked certificate.
+func (f *fileSettings) listRevokedEntries(roster *membership.Roster) (names []string) {
+	for index := range f.file.Nodes {
+		if node := &f.file.Nodes[index]; roster.IsCertificateRevoked(node.Fingerprint) {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
+// listPendingRevocations returns a change for each certificate that the cluster file has lost, and that roster still accepts. A file
+// with a revoked entry revokes nothing: it is older than another gateway's, so what it lacks may have been added later.
+func (f *fileSettings) listPendingRevocations(roster *membership.Roster) (changes []membership.Change) {
+	if len(f.listRevokedEntries(roster)) > 0 {
+		return nil
+	}
+	deleted := maps.Clone(f.listedCertificates)
+	for index := range f.file.Nodes {
+		delete(deleted, f.file.Nodes[index].Fingerprint)
+	}
+	for fingerprint := range deleted {
+		if !roster.IsCertificateRevoked(fingerprint) {
+			revoked := membership.Member{Description: membership.Description{Fingerprint: fingerprint}}
+			changes = append(changes, membership.Change{Kind: membership.ChangeRevokeCertificate, Member: revoked})
+		}
+	}
+	return changes
 }
 
 // findRevokedCores returns the cores that an operator has revoked or deleted from the cluster file. If there are more than
@@ -137,7 +174,7 @@ func (p *process) mergeSettings(files fileSettings) *settings {
 	if p.enrolled != nil {
 		files = p.enrolled.getFileSettings(roster)
 	}
-	merged := newSettings(p.self.Role, files, roster)
+	merged := newSettings(p.self, files, roster)
 	p.addressCorrections.applyTo(merged.nodes)
 	return merged
 }

@@ -36,17 +36,17 @@ func newTestRoster(nodes ...config.Node) *membership.Roster {
 
 func newTestProcess(role config.Role, roster *membership.Roster) *process {
 	p := &process{self: &config.Node{Role: role}}
-	p.settings.Store(newSettings(config.RoleRelay, fileSettings{file: &config.Cluster{}}, roster))
+	p.settings.Store(newSettings(&config.Node{Role: config.RoleRelay}, fileSettings{file: &config.Cluster{}}, roster))
 	return p
 }
 
 func TestSettingsMergeTheClusterFileWithTheRoster(t *testing.T) {
 	kept, deleted, added := newTestNode(1, config.RoleCore, 1), newTestNode(2, config.RoleCore, 2), newTestNode(3, config.RoleCore, 3)
-	before := newFileSettings(&config.Cluster{Nodes: []config.Node{kept, deleted}}, &config.Secrets{}, nil)
-	files := newFileSettings(&config.Cluster{Nodes: []config.Node{kept}}, &config.Secrets{}, before.listedRoles)
+	before := newFileSettings(&config.Cluster{Nodes: []config.Node{kept, deleted}}, &config.Secrets{}, listedNodes{})
+	files := newFileSettings(&config.Cluster{Nodes: []config.Node{kept}}, &config.Secrets{}, before.listedNodes)
 	roster := newTestRoster(newTestNode(1, config.RoleCore, 9), deleted, added)
 	for _, role := range []config.Role{config.RoleRelay, config.RoleGateway} {
-		s := newSettings(role, files, roster)
+		s := newSettings(&config.Node{Role: role}, files, roster)
 		if s.nodes[deleted.ID] != nil || !slices.Equal(s.revokedNodes, []link.NodeID{deleted.ID}) {
 			t.Errorf("%s: revoked nodes = %v, expected only the core that has left the cluster file", role, s.revokedNodes)
 		}
@@ -56,6 +56,26 @@ func TestSettingsMergeTheClusterFileWithTheRoster(t *testing.T) {
 		if moved := s.nodes[kept.ID]; moved.GetPublicMediaAddress().Port() != 9 || s.getFallbackAddress(moved) != kept.MediaAddress {
 			t.Errorf("%s: node = %+v, expected the registered address, and the file's as the fallback", role, moved)
 		}
+	}
+}
+
+func TestOnlyAClusterFileWithoutARevokedEntryRevokesWhatItHasLost(t *testing.T) {
+	original, replacement := newTestNode(1, config.RoleFloor, 1), newTestNode(1, config.RoleFloor, 1)
+	replacement.Fingerprint[0]++
+	loadFile := func(node config.Node, former fileSettings) fileSettings {
+		return newFileSettings(&config.Cluster{Nodes: []config.Node{node}}, &config.Secrets{}, former.listedNodes)
+	}
+	replaced, roster := loadFile(replacement, loadFile(original, fileSettings{})), &membership.Roster{}
+	if changes := replaced.listPendingRevocations(roster); len(changes) != 1 || changes[0].Member.Fingerprint != original.Fingerprint {
+		t.Fatalf("changes = %+v, expected the revocation of the original certificate", changes)
+	}
+	roster.RevokedCertificates = [][32]byte{original.Fingerprint}
+	reverted := loadFile(original, replaced)
+	if changes := append(replaced.listPendingRevocations(roster), reverted.listPendingRevocations(roster)...); len(changes) > 0 {
+		t.Errorf("changes = %+v, expected none", changes)
+	}
+	if nodes := newSettings(&config.Node{Role: config.RoleCore}, reverted, roster).nodes; len(nodes) > 0 {
+		t.Errorf("nodes = %v, expected none", nodes)
 	}
 }
 
@@ -93,8 +113,9 @@ func TestMemberCertificateNeedsThePinnedKeyAndRoleAndExpiresByTheRostersTime(t *
 }
 
 func TestRelayCannotActInAnotherRole(t *testing.T) {
-	const relayID, coreID = 1, 2
-	roster := newTestRoster(newTestNode(relayID, config.RoleRelay, 1), newTestNode(coreID, config.RoleCore, 2))
+	const relayID, coreID, gatewayID, recorderID = 1, 2, 3, 4
+	roster := newTestRoster(newTestNode(relayID, config.RoleRelay, 1), newTestNode(coreID, config.RoleCore, 2),
+		newTestNode(gatewayID, config.RoleGateway, 3), newTestNode(recorderID, config.RoleRecorder, 4))
 	encodeRequest := func(role link.Role, kind class.RequestKind) []byte {
 		command := floor.NewCommand(&link.Identity{Role: role}, &class.Request{Kind: kind})
 		return floor.EncodeMessage(floor.MessageProposal, 0, &floor.Batch{Commands: []floor.Command{command}, LogEpoch: 1})
@@ -136,13 +157,17 @@ func TestRelayCannotActInAnotherRole(t *testing.T) {
 			proof := p.proofKey.Load().ProveSession(link.SessionClaim{Role: link.RoleStudent})
 			c.message = link.AttachProofs(c.message, []link.Proof{proof})
 		}
-		if (p.filterMessage(relayID, c.port, c.message) != nil) != c.isPermitted || p.filterMessage(coreID, c.port, c.message) == nil {
-			t.Errorf("%s: expected the permission %t for a relay, and true for a core", name, c.isPermitted)
+		if (p.filterMessage(relayID, c.port, c.message) != nil) != c.isPermitted || p.filterMessage(gatewayID, c.port, c.message) == nil {
+			t.Errorf("%s: expected the permission %t for a relay, and true for a gateway", name, c.isPermitted)
 		}
 	}
 	identity := link.Identity{Role: link.RoleNode, Node: relayID, Class: link.ClassRoute{Cores: link.Cores{coreID, relayID}}}
 	if err := newTestProcess(config.RoleCore, roster).checkTicketNodes(&identity); err != nil ||
 		slices.Contains(identity.Class.Cores[:], relayID) {
 		t.Errorf("a relay's ticket has the cores %v and the error %v, expected neither the relay nor an error", identity.Class.Cores, err)
+	}
+	identity = link.Identity{Role: link.RoleNode, Node: recorderID, Class: link.ClassRoute{Cores: link.Cores{coreID, recorderID}}}
+	if newTestProcess(config.RoleCore, roster).checkTicketNodes(&identity) == nil {
+		t.Error("a recorder passes for a core")
 	}
 }

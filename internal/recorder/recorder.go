@@ -70,6 +70,7 @@ func New(config Config, network link.Network, captureMesh, directoryMesh link.Me
 	r := &Recorder{config: config, host: stream.NewHost(network)}
 	r.floor = floorclient.New(config.Floor, captureMesh, floorSink{r})
 	r.directory = floorclient.NewDirectory(config.Floor, directoryMesh, config.Incarnation)
+	r.directory.SetReadOnly()
 	return r
 }
 

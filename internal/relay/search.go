@@ -90,10 +90,13 @@ func (w *Worker) sendProbe(to link.Address, message probeMessage) {
 	}
 }
 
+// IsProbeMessage reports whether encoded has the marker of a probeMessage.
+func IsProbeMessage(encoded []byte) bool { return len(encoded) > 0 && encoded[0] == probeMarker }
+
 // handleProbe reports whether encoded is a probeMessage.
 func (w *Worker) handleProbe(now timeline.Instant, from link.Address, encoded []byte) bool {
 	var message probeMessage
-	if len(encoded) == 0 || encoded[0] != probeMarker || cbor.Unmarshal(encoded[1:], &message) != nil {
+	if !IsProbeMessage(encoded) || cbor.Unmarshal(encoded[1:], &message) != nil {
 		return false
 	}
 	if message.Heartbeat == nil {

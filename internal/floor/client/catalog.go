@@ -43,13 +43,18 @@ func (d *Directory) ListClasses(now timeline.Instant, done func([]directory.Clas
 		if result.Fence != nil {
 			d.listFence, d.listedAt = *result.Fence, now
 		}
-		d.MergeSessionTime(result.SessionTime)
-		d.startCompletions(now, known.Records)
-		d.storeLogEpochs(now, known.Records)
-		d.reconcileShards(now)
+		if !d.isReadOnly {
+			d.MergeSessionTime(result.SessionTime)
+			d.startCompletions(now, known.Records)
+			d.storeLogEpochs(now, known.Records)
+			d.reconcileShards(now)
+		}
 		done(slices.Clone(known.Records), nil)
 	})
 }
+
+// SetReadOnly keeps the lists of d from repairing the directory, which only a gateway may change.
+func (d *Directory) SetReadOnly() { d.isReadOnly = true }
 
 // MergeSessionTime records the time of a session, and returns the latest one known. ListClasses exchanges it with the directory.
 func (d *Directory) MergeSessionTime(sessionTime time.Duration) time.Duration {

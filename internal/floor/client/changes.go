@@ -13,7 +13,7 @@ import (
 func (d *Directory) completeChange(
 	now timeline.Instant, record directory.ClassRecord, done func(timeline.Instant, directory.ClassRecord, error),
 ) {
-	if !record.HasPendingChange() {
+	if !record.HasPendingChange() || d.isReadOnly {
 		done(now, record, nil)
 		return
 	}

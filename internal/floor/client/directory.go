@@ -57,6 +57,7 @@ type directoryState struct {
 	// completions holds the classes for which startCompletions has a call in progress.
 	completions      map[class.ID]bool
 	followsLogEpochs bool
+	isReadOnly       bool
 	inventoryChecks  []inventoryCheck
 }
 

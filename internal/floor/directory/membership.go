@@ -12,8 +12,10 @@ func (d *Directory) applyMembershipCommand(entryIndex uint64, command *Command, 
 	if command.Membership == nil || !conditions.HasRules(replicated.RulesOfFormat8) {
 		return nil
 	}
-	next, result := d.roster.ApplyCommand(command.Membership,
-		membership.Entry{UnixSeconds: conditions.UnixSeconds, LogEpoch: conditions.LogEpoch, Seed: command.Token})
+	next, result := d.roster.ApplyCommand(command.Membership, membership.Entry{
+		UnixSeconds: conditions.UnixSeconds, LogEpoch: conditions.LogEpoch, Seed: command.Token,
+		ReportsMerges: conditions.HasRules(replicated.RulesOfFormat9),
+	})
 	if next != &d.roster {
 		d.version.AdmitEntry(entryIndex)
 		d.roster = *next
