@@ -1,12 +1,13 @@
 #cloud-config
 # User data for a relay in an autoscaling group. Replace the token, the region, both URLs and the archive's digest.
 # Behind one-to-one NAT, add --public-address to JOIN_FLAGS.
+# The debug port is unauthenticated and on loopback. For Prometheus, add --debug-address with the machine's private address.
 write_files:
   - path: /etc/classroom/relay.token
     permissions: "0600"
     content: classroom-join-REPLACE
   - path: /etc/classroom/relay.env
-    content: JOIN_FLAGS=--join https://10.0.0.1:7000 --region north --debug-address 0.0.0.0:7102
+    content: JOIN_FLAGS=--join https://10.0.0.1:7000 --region north
 runcmd:
   - set -e
   - mkdir -p /opt/classroom && cd /opt/classroom

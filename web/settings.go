@@ -15,7 +15,7 @@ const minAccentLuminance = 0.36
 type Settings struct {
 	// AssetBaseURL is that of a cache from which the page takes its assets.
 	AssetBaseURL string
-	// AllowedOrigins, separated by spaces, are the only sites that may embed the page.
+	// AllowedOrigins, separated by spaces, are the only other sites that may embed the page.
 	AllowedOrigins string
 	LogoURL        string
 	// Color is the accent color, as #RRGGBB.
@@ -56,10 +56,7 @@ func (s Settings) buildPolicy(scriptDigest string) string {
 	policy := fmt.Sprintf("default-src 'self'; script-src 'self' 'wasm-unsafe-eval' 'sha256-%s'%s; style-src 'self'%[2]s; "+
 		"img-src %s; font-src 'self' data:; media-src blob:; base-uri 'none'",
 		scriptDigest, blobSource, strings.TrimSpace("'self' data: blob: "+logoSource))
-	if s.AllowedOrigins != "" {
-		policy += "; frame-ancestors 'self' " + s.AllowedOrigins
-	}
-	return policy
+	return policy + strings.TrimSpace("; frame-ancestors 'self' "+s.AllowedOrigins)
 }
 
 // formatAttributes returns the attributes of the html element from which the page's scripts read the settings.

@@ -89,7 +89,7 @@ type Endpoint struct {
 
 // GetIdentity returns the identity that the reply's ticket holds.
 func (r *Reply) GetIdentity() link.Identity {
-	return link.Identity{
+	identity := link.Identity{
 		Class:   r.Class.GetRoute(),
 		Role:    r.Identity.Role.GetLinkRole(),
 		User:    r.Identity.User,
@@ -97,6 +97,10 @@ func (r *Reply) GetIdentity() link.Identity {
 		Node:    r.proxy,
 		Session: r.Identity.Session,
 	}
+	if layer := r.Class.MaxVideoLayer; layer != nil {
+		identity.MaxLayerCount = uint8(*layer + 1)
+	}
+	return identity
 }
 
 // ApplyRenewal replaces the ticket and the session token, and adds or updates relays and cores.

@@ -33,6 +33,7 @@ const (
 	icePasswordSize = 18
 	// digestUserSize is the UserSize of a ticket that holds link.Identity.GetDigest instead of the user ID and the name.
 	digestUserSize = 0xff
+	roleBitCount   = 5
 )
 
 // Errors of TicketSealer.Open.
@@ -62,8 +63,9 @@ type Ticket struct {
 // ticketHeader is the fixed-size start of a ticket's plaintext; the user ID and the name follow it, and then staff's signature
 // or the CertificateProof. With the key ID, nonce and tag, the largest ticket has all the 191 bytes that fit.
 type ticketHeader struct {
-	Class             link.ClassRoute
-	Role              link.Role
+	Class link.ClassRoute
+	// RoleAndLayers has the link.Role in its low roleBitCount bits, and link.Identity.MaxLayerCount above.
+	RoleAndLayers     uint8
 	Node              link.NodeID
 	Session           uint64
 	ExpiryUnixSeconds uint32
@@ -175,7 +177,7 @@ func (s *TicketSealer) Seal(ticket Ticket) (string, error) {
 	}
 	plaintext, err := binary.Append(nil, binary.BigEndian, ticketHeader{
 		Class:             identity.Class,
-		Role:              identity.Role,
+		RoleAndLayers:     uint8(identity.Role) | identity.MaxLayerCount<<roleBitCount,
 		Node:              identity.Node,
 		Session:           identity.Session,
 		ExpiryUnixSeconds: uint32(ticket.Expiry.Unix()),
@@ -216,7 +218,8 @@ func (s *TicketSealer) Open(sealed string, now time.Time) (Ticket, error) {
 	var header ticketHeader
 	headerSize, err := binary.Decode(plaintext, binary.BigEndian, &header)
 	var certificateProof link.Proof
-	if err == nil && header.Role.IsStaff() {
+	role := link.Role(header.RoleAndLayers & (1<<roleBitCount - 1))
+	if err == nil && role.IsStaff() {
 		plaintext, err = key.verifySignature(plaintext)
 	} else if size := len(plaintext) - link.ProofSize; err == nil {
 		plaintext, certificateProof = plaintext[:size], link.Proof(binary.BigEndian.Uint64(plaintext[size:]))
@@ -236,14 +239,14 @@ func (s *TicketSealer) Open(sealed string, now time.Time) (Ticket, error) {
 	return Ticket{
 		Identity: link.Identity{
 			Class:    header.Class,
-			Role:     header.Role,
+			Role:     role,
 			User:     class.UserID(text[:header.UserSize]),
 			Name:     text[header.UserSize:],
 			IsDigest: isDigest,
 			Node:     header.Node,
 			Session:  header.Session,
 
-			SessionProof: header.SessionProof, CertificateProof: certificateProof,
+			SessionProof: header.SessionProof, CertificateProof: certificateProof, MaxLayerCount: header.RoleAndLayers >> roleBitCount,
 		},
 		Expiry:      expiry,
 		Certificate: header.Certificate,

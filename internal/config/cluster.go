@@ -51,7 +51,7 @@ type Cluster struct {
 	ViewersPerWorker uint32 `yaml:"viewers_per_worker,omitempty"`
 	// AssetBaseURL, if set, is a cache in front of the gateways, from which browsers load the page's assets.
 	AssetBaseURL string `yaml:"asset_base_url,omitempty"`
-	// AllowedOrigins, if set, are the only sites that may embed the page. They also exchange messages with it.
+	// AllowedOrigins are the only other sites that may embed the page. They also exchange messages with it.
 	AllowedOrigins []string `yaml:"allowed_origins,omitempty,flow"`
 	Branding       Branding `yaml:"branding,omitzero"`
 	// WebhookURL, if set, receives the events of all classes.

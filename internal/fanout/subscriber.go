@@ -116,6 +116,9 @@ func (s *Subscriber) applySubscription(now timeline.Instant) {
 	if s.verification == unverifiable {
 		subscription.TeacherOnly, subscription.Video = true, 0
 	}
+	if layerCount := s.Identity.MaxLayerCount; layerCount != 0 {
+		subscription.Video &= wire.GetVideoSet(int(layerCount), true)
+	}
 	s.setAttending(now, subscription.Active && !subscription.IsBackup)
 	if !s.isImmediate() {
 		if !subscription.Active || subscription.Video == 0 {

@@ -97,6 +97,8 @@ type Gateway struct {
 	balancer    *placement.Balancer
 	joinLimiter joinLimiter
 
+	unauthorizedLimiter unauthorizedLimiter
+
 	joins, refusedRequests atomic.Uint64
 }
 
@@ -118,7 +120,7 @@ func New(gatewayConfig Config) *Gateway {
 		renderings:   semaphore.NewWeighted(1),
 	}
 	g.getLibrary = sync.OnceValue(func() *replay.Library { return replay.NewLibrary(gatewayConfig.Recorders, g.readFinalBoard) })
-	g.joinLimiter.seed = maphash.MakeSeed()
+	g.joinLimiter.seed, g.unauthorizedLimiter.seed = maphash.MakeSeed(), maphash.MakeSeed()
 	g.SetCluster(gatewayConfig.Cluster)
 	g.mux = g.newMux()
 	return g

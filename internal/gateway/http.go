@@ -58,7 +58,7 @@ func refuseUnknownOperation(_ context.Context, request *http.Request) (any, erro
 
 // ServeHTTP implements http.Handler.
 func (g *Gateway) ServeHTTP(w http.ResponseWriter, request *http.Request) {
-	writer := pacedWriter{w, g.replyTimeout}
+	writer := pacedWriter{unauthorizedWriter{w, g, request.RemoteAddr}, g.replyTimeout}
 	// The server writes what is still buffered after the handler, and clears the deadline for the next request.
 	defer writer.extendDeadline()
 	ctx, cancel := context.WithCancel(request.Context())

@@ -101,6 +101,8 @@ type Identity struct {
 	// SessionProof shows a core or a floor node that a relay has opened this session's ticket. CertificateProof is set only for a student,
 	// and binds the session to Certificate. A renewed ticket keeps both.
 	SessionProof, CertificateProof Proof
+	// MaxLayerCount is the number of the teacher's video layers that the peer may receive, or 0 for all.
+	MaxLayerCount uint8
 	// KeyGeneration is no part of the ticket. It is that of the node which opened it, and changes when that node's key is replaced.
 	KeyGeneration uint32
 	// NeedsRenewal is set by that node if it seals with another key than the ticket's.

@@ -74,14 +74,9 @@ test("another site", browserTestOptions, async (t) => {
     return { page, frame: page.frameLocator("iframe") };
   }
 
-  await t.test("exchanges no message without allowed_origins", async () => {
-    const { page, frame } = await embedPage(site, "student", `&return_url=${site}`);
-    await frame.locator("#join").click();
-    await frame.locator("#phase", { hasText: "Live" }).waitFor();
-    await postCommand(page, "leave");
-    await frame.getByRole("button", { name: "Leave" }).click();
-    await frame.getByRole("button", { name: "Join again" }).waitFor();
-    assert.deepEqual([await page.evaluate(() => events), await frame.locator("#return").count()], [[], 0]);
+  await t.test("cannot embed the page without allowed_origins", async () => {
+    const { page } = await embedPage(site);
+    assert.match(page.frames()[1]?.url() ?? "", /^chrome-error:/);
     await page.close();
   });
 

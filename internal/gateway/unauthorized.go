@@ -1,0 +1,62 @@
+package gateway
+
+import (
+	"hash/maphash"
+	"net/http"
+	"net/netip"
+	"sync"
+	"time"
+
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+const (
+	// An address gets 100 prompt replies with status 401, and then ten a second. Each further one waits for unauthorizedDelay.
+	unauthorizedCost  = 100 * time.Millisecond
+	unauthorizedBurst = 100 * unauthorizedCost
+	unauthorizedDelay = time.Second
+	// unauthorizedBucketCount keeps the memory fixed. Addresses whose hashes collide share a bucket.
+	unauthorizedBucketCount = 1 << 12
+	// ipv6NetworkBitCount is the prefix length of one subscriber's IPv6 addresses.
+	ipv6NetworkBitCount = 64
+)
+
+// unauthorizedLimiter paces the requests without a valid token by their source. It delays only their replies, because students with
+// valid tokens can share that address behind a NAT or a proxy. It is safe for concurrent use.
+type unauthorizedLimiter struct {
+	seed    maphash.Seed
+	mutex   sync.Mutex
+	buckets [unauthorizedBucketCount]timeline.Bucket
+}
+
+// getDelay counts one refusal for remoteAddress, and returns the time for which its reply must wait.
+func (l *unauthorizedLimiter) getDelay(now timeline.Instant, remoteAddress string) time.Duration {
+	// Invalid addresses share the zero prefix.
+	source, _ := netip.ParseAddrPort(remoteAddress)
+	address := source.Addr().Unmap()
+	network, _ := address.Prefix(min(address.BitLen(), ipv6NetworkBitCount))
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.buckets[maphash.Comparable(l.seed, network)%unauthorizedBucketCount].Take(now, unauthorizedCost, unauthorizedBurst) {
+		return 0
+	}
+	return unauthorizedDelay
+}
+
+// unauthorizedWriter applies a gateway's unauthorizedLimiter to one reply.
+type unauthorizedWriter struct {
+	http.ResponseWriter
+	gateway       *Gateway
+	remoteAddress string
+}
+
+// Unwrap serves http.ResponseController.
+func (w unauthorizedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+// WriteHeader also waits for a canceled request, so that a reset HTTP/2 stream keeps its connection's slot.
+func (w unauthorizedWriter) WriteHeader(status int) {
+	if status == http.StatusUnauthorized {
+		time.Sleep(w.gateway.unauthorizedLimiter.getDelay(w.gateway.readClock(), w.remoteAddress))
+	}
+	w.ResponseWriter.WriteHeader(status)
+}
