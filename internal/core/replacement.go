@@ -42,7 +42,7 @@ func (c *Core) updateIdentity(peer *link.Identity) *link.Identity {
 // otherwise closes it.
 func (c *Core) openIfAttested(now timeline.Instant, conn link.ConnID, peer link.Identity, datagram []byte) {
 	delete(c.unassigned, conn)
-	signer := fanout.Signer{Route: peer.Class, Sign: c.config.Floor.Sign}
+	signer := fanout.Signer{Route: peer.Class, CoreKeys: c.config.CoreKeys}
 	attestation := wire.FindAttestation(datagram, wire.AttestationCores)
 	if attestation != nil && signer.VerifyAttestation(attestation) != link.SignatureInvalid && c.isAttestedCore(attestation) {
 		c.coreChanges.AddAttestation(now, peer.Class, attestation, c.changeCores)

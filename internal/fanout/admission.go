@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 	dismissalLinger = 3 * time.Second
 	// announceDelay gathers the announcements of a wave of joins into few messages.
 	announceDelay = 50 * time.Millisecond
+	// maxResolvedSessionCount bounds the connections of one person that a further one announces again.
+	maxResolvedSessionCount = 8
 )
 
 // Admission connects a Server's people to the rest of the cluster. Every field is optional.
@@ -85,15 +88,27 @@ func (s *Server) admitPerson(now timeline.Instant, subscriber *Subscriber) {
 	if r := &subscriber.channel.admissionState; subscriber.isExcluded && !slices.Contains(r.unenforced, person.User) {
 		r.unenforced = append(r.unenforced, person.User)
 	}
-	newest := uint64(0)
-	for _, other := range s.people[person] {
-		newest = max(newest, other.Identity.Session)
-	}
-	s.dismissOlderSessions(now, person, newest)
-	s.announceSession(now, subscriber)
+	s.resolveSessions(now, subscriber)
 	isSearchingTeacher := person.Role == link.RoleTeacher && subscriber.channel.ingest == nil
 	if s.Admission.hasReloaded || state.generation > 0 || isSearchingTeacher {
 		s.queueCoresNotice(subscriber)
+	}
+}
+
+// resolveSessions ends all but the newest session of the person of admitted. A relay cannot tell a student's ticket from one that another
+// relay has sealed, so it leaves students to the cores. Those verify each announcement, and answer an older session that follows a newer.
+func (s *Server) resolveSessions(now timeline.Instant, admitted *Subscriber) {
+	person := presence.GetPerson(&admitted.Identity)
+	newestFirst := slices.SortedStableFunc(slices.Values(s.people[person]),
+		func(a, b *Subscriber) int { return cmp.Compare(b.Identity.Session, a.Identity.Session) })
+	if isAtCore := admitted.channel.ingest != nil; isAtCore || person.Role.IsStaff() {
+		s.dismissOlderSessions(now, person, newestFirst[0].Identity.Session)
+	}
+	// The limit keeps the announcements linear in the number of connections. The others follow at their reviews.
+	for index, subscriber := range newestFirst {
+		if index < maxResolvedSessionCount || subscriber == admitted {
+			s.announceSession(now, subscriber)
+		}
 	}
 }
 

@@ -11,7 +11,11 @@ import (
 
 // ChangeCores tells the people of channel its new cores, and soon gives them tickets that name those.
 func (s *Server) ChangeCores(now timeline.Instant, channel *Channel, change link.CoreChange) {
-	channel.SignAttestation(wire.NewCoresAttestation(change))
+	attestation, replication := wire.NewCoresAttestation(change), &channel.replication
+	if replication.VerifyAttestation(&attestation) != link.SignatureInvalid {
+		replication.upstream.AddAttestation(attestation)
+	}
+	channel.SignAttestation(attestation)
 	s.disconnectChangedPeers(now, channel, change.Cores)
 	channel.admissionState.cores, channel.admissionState.generation = change.Cores, change.Generation
 	channel.admissionState.replacedCores = change.ReplacedCores

@@ -51,6 +51,11 @@ func encodeSignature(signature uint64) string {
 	return string(binary.BigEndian.AppendUint64(nil, signature))
 }
 
+// SignCoreChange returns link.CoreChange.Signature.
+func (s Signer) SignCoreChange(change link.CoreChange) string {
+	return s.CoreKeys.SignStatement(s.encodeAttestation(wire.NewCoresAttestation(change)))
+}
+
 // VerifyMutes implements stream.Verifier.
 func (s Signer) VerifyMutes(signed *wire.SignedMutes) link.SignatureStatus {
 	return s.CoreKeys.VerifyStatement(s.encodeMutes(&signed.Mutes), signed.Signature)

@@ -82,6 +82,8 @@ type CoreChange struct {
 	Cores      Cores
 	// ReplacedCores holds the last core that each position had before, or 0 if the directory has recorded none.
 	ReplacedCores Cores
+	// Signature is a gateway's or a core's signature of the change as a wire.AttestationCores. A relay cannot make one.
+	Signature string
 }
 
 // Identity is the authenticated content of a peer's ticket. Every connection belongs to one class.

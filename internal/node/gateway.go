@@ -11,6 +11,7 @@ import (
 	"zuhra.academy/classroom/internal/api/status"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/config"
+	"zuhra.academy/classroom/internal/fanout"
 	"zuhra.academy/classroom/internal/floor"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
 	"zuhra.academy/classroom/internal/floor/directory"
@@ -83,6 +84,9 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 	directory.sessionClock = server.SessionClock
 	directory.client = reroute.NewMonitor(floorclient.NewDirectory(p.getFloorConfig(), port, rand.Uint64()), port, server.GetLayout)
 	directory.client.FollowLogEpochs()
+	directory.client.SignChange = func(route link.ClassRoute, change link.CoreChange) string {
+		return fanout.Signer{Route: route, CoreKeys: p.secrets.Tickets}.SignCoreChange(change)
+	}
 	endpoints, err := p.startBridge(ctx, server, directory)
 	if err != nil {
 		return role{}, err

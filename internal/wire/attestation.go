@@ -32,10 +32,8 @@ const (
 	AttestationKindCount
 )
 
-// NeedsCoreSignature reports whether only a core may sign an attestation of kind k. Any media node signs the others.
-func (k AttestationKind) NeedsCoreSignature() bool {
-	return k != AttestationCores && k != AttestationStateKeys
-}
+// NeedsCoreSignature reports whether an attestation of kind k needs the key of the cores and gateways. Any media node signs the other.
+func (k AttestationKind) NeedsCoreSignature() bool { return k != AttestationStateKeys }
 
 // Attestation is a node's signed statement about a class, which media needs also without floor control. Every node and
 // client keeps the highest Version of each Kind and passes it on, so it crosses partitions and outlives restarts.
@@ -76,10 +74,10 @@ func FindAttestation(datagram []byte, kind AttestationKind) *Attestation {
 	return nil
 }
 
-// NewCoresAttestation returns change without a signature.
+// NewCoresAttestation returns change with its own signature.
 func NewCoresAttestation(change link.CoreChange) Attestation {
 	value := appendCores(appendCores(nil, change.Cores), change.ReplacedCores)
-	return Attestation{Kind: AttestationCores, Version: change.Generation, Value: value}
+	return Attestation{Kind: AttestationCores, Version: change.Generation, Value: value, Signature: change.Signature}
 }
 
 func appendCores(dst []byte, cores link.Cores) []byte {
@@ -99,7 +97,9 @@ func readCores(reader *codec.Reader) (cores link.Cores) {
 // DecodeCoreChange decodes an AttestationCores of the class of route.
 func (a *Attestation) DecodeCoreChange(route link.ClassRoute) link.CoreChange {
 	reader := codec.NewReader(a.Value)
-	return link.CoreChange{Class: route.ID, Generation: a.Version, Cores: readCores(&reader), ReplacedCores: readCores(&reader)}
+	return link.CoreChange{
+		Class: route.ID, Generation: a.Version, Cores: readCores(&reader), ReplacedCores: readCores(&reader), Signature: a.Signature,
+	}
 }
 
 // NewSealAttestation returns sealed stamps without a signature.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"zuhra.academy/classroom/internal/fanout"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
 	"zuhra.academy/classroom/internal/wire"
@@ -15,6 +16,7 @@ func (c *cluster) attestReplacement(node link.NodeID, cores link.Cores) {
 }
 
 func (c *cluster) attestChange(node link.NodeID, change link.CoreChange) {
+	change.Signature = fanout.Signer{Route: c.route, CoreKeys: coreKeys}.SignCoreChange(change)
 	attestation := wire.NewCoresAttestation(change)
 	raw := connectRaw(c.addClient(link.RoleNode, "", cleanLink), node)
 	raw.sendChunks(wire.AppendAttestation(nil, &attestation))

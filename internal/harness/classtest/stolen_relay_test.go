@@ -2,13 +2,13 @@ package classtest
 
 import (
 	"encoding/binary"
-	"fmt"
 	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/codec"
-	"zuhra.academy/classroom/internal/harness/knownbug"
+	"zuhra.academy/classroom/internal/core"
+	"zuhra.academy/classroom/internal/fanout/presence"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
 	"zuhra.academy/classroom/internal/stream"
@@ -104,15 +104,50 @@ func TestRelayCannotStartAClassOrSealAnEpoch(t *testing.T) {
 	})
 }
 
+func TestRelayCannotAttestAChangeOfCores(t *testing.T) {
+	forEachRelayCredential(t, func(t *testing.T, connect func(*cluster) *rawClient) {
+		c, teacher := startClass(t, clusterOptions{})
+		viewer, intruder, observer := c.joinStudents(1, cleanLink)[0], connect(c), c.addObserver()
+		forged := wire.NewCoresAttestation(link.CoreChange{Generation: 1, Cores: link.Cores{thirdCore}})
+		intruder.sendControlChunk(wire.AppendAttestation(nil, &forged))
+		forged.Signature = c.signWithRelayKey(wire.AppendAttestation(nil, &forged))
+		intruder.sendControlChunk(wire.AppendAttestation(nil, &forged))
+		c.RunFor(5 * time.Second)
+		if observer.upstream.Attestations[wire.AttestationCores].Version != 0 {
+			t.Error("the observer has the forged cores")
+		}
+		viewer.checkHears(teacher)
+	})
+}
+
+// verifyingCore drops the announcements of forgedSession, as a core's process does for a session without a valid proof.
+type verifyingCore struct {
+	*core.Core
+	forgedSession uint64
+}
+
+func (v verifyingCore) HandleMessage(now timeline.Instant, from link.Address, message []byte) {
+	if presence.IsMessage(message) {
+		message = presence.FilterAnnouncement(message, func(claim link.SessionClaim) bool { return claim.Session != v.forgedSession })
+	}
+	v.Core.HandleMessage(now, from, message)
+}
+
 func TestRelayCannotDisconnectAStudentOfAnotherRelay(t *testing.T) {
 	c, _ := startClass(t, clusterOptions{})
 	student := c.joinStudents(1, cleanLink)[0]
-	// A relay cannot verify the proofs in this newer session's ticket.
-	connectRaw(c.addClient(link.RoleStudent, student.identity.User, cleanLink), student.readStatus().Node)
-	c.RunFor(time.Second)
-	var err error
-	if dismissal := student.readStatus().Dismissal; dismissal != 0 {
-		err = fmt.Errorf("the student has the dismissal %d", dismissal)
+	node, forged := student.readStatus().Node, c.addClient(link.RoleStudent, student.identity.User, cleanLink)
+	for index, id := range c.route.Cores.GetNodes() {
+		c.processes[id].GetHosts()[0].Start(verifyingCore{c.cores[index], forged.identity.Session})
 	}
-	knownbug.ExpectFailure(t, "K71", err)
+	connectRaw(forged, node)
+	c.RunFor(time.Second)
+	if dismissal := student.readStatus().Dismissal; dismissal != 0 {
+		t.Fatalf("after a forged session, the student has the dismissal %d", dismissal)
+	}
+	connectRaw(c.addClient(link.RoleStudent, student.identity.User, cleanLink), node)
+	c.RunFor(200 * time.Millisecond)
+	if dismissal := student.readStatus().Dismissal; dismissal != wire.DismissalReplaced {
+		t.Errorf("after a proven session, the student has the dismissal %d, expected DismissalReplaced", dismissal)
+	}
 }

@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/fanout"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
 	"zuhra.academy/classroom/internal/floor/directory"
+	"zuhra.academy/classroom/internal/harness/mockkeys"
 	"zuhra.academy/classroom/internal/harness/sim/kernel"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/membership"
@@ -32,6 +34,9 @@ func (c *cluster) startGateway(host *kernel.Host) *gateway {
 	g := &gateway{host: host, balancer: placement.NewBalancer(c.topology)}
 	g.directory = reroute.NewMonitor(floorclient.NewDirectory(c.floor, host.GetMesh(), c.random.Uint64()), host.GetMesh(),
 		func() (*placement.Topology, []placement.Node) { return g.balancer.GetLayout(host.GetInstant()) })
+	g.directory.SignChange = func(route link.ClassRoute, change link.CoreChange) string {
+		return fanout.Signer{Route: route, CoreKeys: mockkeys.NewCoreKeys()}.SignCoreChange(change)
+	}
 	host.Start(g.directory)
 	storeRecords := func(records []directory.ClassRecord, err error) {
 		if err != nil {

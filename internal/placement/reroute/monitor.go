@@ -32,6 +32,9 @@ const (
 // link.MessageHandler.
 type Monitor struct {
 	*floorclient.Directory
+	// SignChange returns link.CoreChange.Signature for the class of route. Without it, only the cores can pass a change on.
+	SignChange func(route link.ClassRoute, change link.CoreChange) string
+
 	mesh link.Mesh
 	// getLayout returns the current topology, and the relays that report to this gateway.
 	getLayout func() (*placement.Topology, []placement.Node)
@@ -178,10 +181,14 @@ func (m *Monitor) sendChanges(now timeline.Instant) {
 	topology, relays := m.getLayout()
 	for _, record := range m.records {
 		if record.Generation > 0 {
-			message = appendChange(message, link.CoreChange{
+			change := link.CoreChange{
 				Class: record.Route.ID, Generation: record.Generation, Cores: record.Route.Cores,
 				ReplacedCores: topology.MaskRelays(record.ReplacedCores),
-			})
+			}
+			if m.SignChange != nil {
+				change.Signature = m.SignChange(record.Route, change)
+			}
+			message = appendChange(message, change)
 		}
 	}
 	if len(message) == 0 {

@@ -34,7 +34,7 @@ func appendChange(message []byte, change link.CoreChange) []byte {
 	for _, core := range slices.Concat(change.Cores[:], change.ReplacedCores[:]) {
 		message = codec.AppendUint(message, core)
 	}
-	return message
+	return codec.AppendBytes(message, change.Signature)
 }
 
 type tableEntry struct {
@@ -69,6 +69,7 @@ func (t *Table) HandleMessage(now timeline.Instant, message []byte, applyChange 
 				cores[index] = link.NodeID(reader.ReadUint(math.MaxUint16))
 			}
 		}
+		change.Signature = string(reader.ReadBytes(link.CoreSignatureSize))
 		if reader.Err() == nil && t.addChange(now, change) {
 			applyChange(now, change)
 		}
