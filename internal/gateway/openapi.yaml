@@ -906,7 +906,8 @@ components:
       type: object
       properties:
         received_classes: {type: array, items: {type: integer}, description: The classes whose stream is arriving}
-        write_error: {type: string, description: Present while the store refuses writes}
+        write_error: {type: string, description: Present while neither the store nor the spool takes writes}
+        store_errors: {type: array, items: {type: string}, description: "Other lasting failures, such as a damaged file"}
         unsaved_classes: {type: array, items: {$ref: "#/components/schemas/UnsavedClass"}, description: The oldest 100}
     UnsavedClass:
       type: object

@@ -90,6 +90,9 @@ func (g *Gateway) findRecordingProblems(nodes []api.NodeStatus) (problems []stri
 		problems = append(problems, fmt.Sprintf("class %q is not being recorded", name))
 	}
 	for _, node := range nodes {
+		for _, message := range getRecorder(node).StoreErrors {
+			problems = append(problems, fmt.Sprintf("%s has a failing store of recordings: %s", node.Name, message))
+		}
 		if recorder := getRecorder(node); recorder.WriteError != "" {
 			problems = append(problems, fmt.Sprintf("%s cannot write recordings: %s", node.Name, recorder.WriteError))
 		} else if unsaved := recorder.UnsavedClasses; len(unsaved) > 0 && unsaved[0].AgeSeconds > maxUnsavedSeconds {

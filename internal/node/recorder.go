@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/netip"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -31,6 +32,8 @@ const (
 	archiveInterval = time.Second
 	// maxReportedUnsavedCount bounds status.Recorder.UnsavedClasses.
 	maxReportedUnsavedCount = 100
+	// maxReportedErrorLength bounds an element of status.Recorder.StoreErrors, which can join the errors of many objects.
+	maxReportedErrorLength = 500
 	// These bound status.Recorder.PendingRemovals and status.Recorder.UnknownClasses.
 	maxReportedRemovalCount, maxReportedUnknownCount = 10, 1000
 )
@@ -107,6 +110,10 @@ func (p *process) openArchive() (_ *archive.Archive, err error) {
 			return peers
 		},
 	}
+	spool, err := archive.OpenDirectory(filepath.Join(p.getCluster().GetDataDirectory(p.self), archive.SpoolDirectory))
+	if options.Spool = &spool; err != nil {
+		return nil, err
+	}
 	if options.IsShared {
 		options.Store, err = archive.OpenBucket(bucket.Endpoint, bucket.Region, bucket.Name)
 	} else {
@@ -124,7 +131,7 @@ func (p *process) getRecorderParents(route link.ClassRoute) []link.NodeID {
 	return recorder.ListParents(p.getTopology(), route)
 }
 
-// flushRecordings writes the open segments, or gives up after DrainTimeout.
+// flushRecordings writes the open segments to the store or the spool, or gives up after DrainTimeout.
 func (r *recorderProcess) flushRecordings(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, DrainTimeout)
 	defer cancel()
@@ -144,6 +151,9 @@ func (r *recorderProcess) fillReport(ctx context.Context, _ status.Query, report
 	}
 	if stored.WriteError != nil {
 		described.WriteError = stored.WriteError.Error()
+	}
+	for _, err := range stored.StoreErrors {
+		described.StoreErrors = append(described.StoreErrors, fmt.Sprintf("%.*s", maxReportedErrorLength, err))
 	}
 	for _, id := range slices.Sorted(maps.Keys(stored.UnsavedSince)) {
 		described.UnsavedClasses = append(described.UnsavedClasses,

@@ -30,6 +30,8 @@ type openSegment struct {
 	frames    []wire.Frame
 	entries   []recording.Entry
 	intervals []recording.Interval
+	// unjournaled holds those of frames that the filter has not admitted yet.
+	unjournaled []wire.Frame
 }
 
 // takeAdmittedFrames returns the frames that filter admits, and keeps only the undecided ones in s.
@@ -66,6 +68,8 @@ type capture struct {
 	shownSlides   map[class.SlideID]bool
 	hasFrames     bool
 	mutes         muteLog
+	// hasRefusedEntries is set while the archive has no room for entries. Further events then wait at floor control.
+	hasRefusedEntries bool
 }
 
 func newCapture(now timeline.Instant, r *Recorder, route link.ClassRoute) *capture {
@@ -119,36 +123,69 @@ func (c *capture) getSegment(now timeline.Instant, track recording.Track, classT
 	return segment
 }
 
-// flushSegments passes the segments that are due at now to the archive. A segment with undecided frames stays open for those.
+// flushSegments passes the segments that are due at now to the archive. Coverage comes last, so that it never claims a refused object.
 func (c *capture) flushSegments(now timeline.Instant) {
-	c.segments = slices.DeleteFunc(c.segments, func(segment *openSegment) bool {
-		if now < segment.closeAt {
-			return false
-		}
-		frames := segment.takeAdmittedFrames(&c.speakers)
-		switch {
-		case len(frames) > 0:
-			slices.SortFunc(frames, recording.CompareFrames)
-			c.storeObject(segment.key, recording.EncodeFrames(frames))
-		case len(segment.entries) > 0:
-			c.storeObject(segment.key, recording.EncodeEntries(segment.entries))
-		case len(segment.intervals) > 0 && (c.hasFrames || c.log.state.Lifecycle.HasStarted):
-			// A class can wait days for its start, and stores no coverage meanwhile.
-			c.storeObject(segment.key, recording.EncodeIntervals(segment.intervals))
-		}
-		return len(segment.frames) == 0
-	})
+	c.hasRefusedEntries = false
+	for _, isCoverage := range []bool{false, true} {
+		c.segments = slices.DeleteFunc(c.segments, func(segment *openSegment) bool {
+			return now >= segment.closeAt && (segment.key.Track == recording.TrackCoverage) == isCoverage && c.flushSegment(segment)
+		})
+	}
 }
 
-func (c *capture) storeObject(key recording.Key, data []byte) {
-	c.recorder.config.Archive.AddObject(key.Class, recording.NewObject(key, data))
+// flushSegment returns false if segment stays open for its undecided frames, or for entries that the archive has refused.
+func (c *capture) flushSegment(segment *openSegment) (isClosed bool) {
+	frames := segment.takeAdmittedFrames(&c.speakers)
+	switch {
+	case len(frames) > 0:
+		if !c.storeObject(segment.key, recording.EncodeFrames(recording.SortDistinctFrames(frames))) {
+			c.discardCoverage()
+		}
+		c.recorder.config.Archive.ReleaseFragments(segment.key)
+	case len(segment.entries) > 0:
+		c.hasRefusedEntries = c.hasRefusedEntries || !c.storeObject(segment.key, recording.EncodeEntries(segment.entries))
+		return !c.hasRefusedEntries
+	case len(segment.intervals) > 0 && (c.hasFrames || c.log.state.Lifecycle.HasStarted):
+		// A class can wait days for its start, and stores no coverage meanwhile.
+		c.storeObject(segment.key, recording.EncodeIntervals(segment.intervals))
+	case segment.key.Track.HasFrames():
+		c.recorder.config.Archive.ReleaseFragments(segment.key)
+	}
+	segment.unjournaled = slices.Clone(segment.frames)
+	return len(segment.frames) == 0
+}
+
+// discardCoverage marks the open segments as a gap.
+func (c *capture) discardCoverage() {
+	for _, segment := range c.segments {
+		segment.intervals = nil
+	}
+}
+
+func (c *capture) storeObject(key recording.Key, data []byte) (isAccepted bool) {
+	return c.recorder.config.Archive.AddObject(key.Class, recording.NewObject(key, data))
 }
 
 // storeMutes does not wait for a segment's end, so that an unmute is stored before the speech that it admits.
 func (c *capture) storeMutes(mutes *class.Mutes) {
 	for _, mute := range c.mutes.takeUnstored(mutes) {
-		c.storeObject(c.getKey(recording.TrackMutes, recording.GetSegmentNumber(mute.Decision.Version)), recording.EncodeMute(mute))
+		key, data := c.getKey(recording.TrackMutes, recording.GetSegmentNumber(mute.Decision.Version)), recording.EncodeMute(mute)
+		c.recorder.config.Archive.AddFragment(key, data)
+		// The next heartbeat repeats a refused one.
+		c.mutes.isStored[mute] = c.storeObject(key, data)
+		c.recorder.config.Archive.ReleaseFragments(key)
 	}
+}
+
+// journalFrames passes the frames of segment to the archive as soon as the filter admits them.
+func (c *capture) journalFrames(segment *openSegment) {
+	segment.unjournaled = slices.DeleteFunc(segment.unjournaled, func(frame wire.Frame) bool {
+		if c.speakers.admitsFrame(&frame) {
+			c.recorder.config.Archive.AddFragment(segment.key, recording.EncodeFrames([]wire.Frame{frame}))
+			return true
+		}
+		return false
+	})
 }
 
 // HandleFrame implements stream.Sink.
@@ -159,6 +196,8 @@ func (c *capture) HandleFrame(now timeline.Instant, frame *wire.Frame) {
 	segment, copied := c.getSegment(now, recording.GetTrack(frame.Stream), frame.Capture), *frame
 	copied.Payload = slices.Clone(frame.Payload)
 	segment.frames, c.hasFrames = append(segment.frames, copied), true
+	segment.unjournaled = append(segment.unjournaled, copied)
+	c.journalFrames(segment)
 }
 
 // HandleHeartbeat implements stream.UpstreamOwner.
@@ -167,6 +206,9 @@ func (c *capture) HandleHeartbeat(now timeline.Instant, _ *stream.Source, heartb
 	mutes, _ := c.upstream.Merger.GetMutes()
 	c.speakers.addMutes(mutes)
 	c.storeMutes(mutes)
+	for _, segment := range c.segments {
+		c.journalFrames(segment)
+	}
 	// TeacherAge does not suffice: it stays near 0 at a core that gets the teacher's watermarks, while a missing core gets the audio.
 	if heartbeat.TeacherCore != 0 || !heartbeat.MissesCore {
 		c.connectedTime = heartbeat.Time
@@ -228,6 +270,7 @@ func (c *capture) addEntry(now timeline.Instant, entry recording.Entry) {
 
 // AddSlide implements floorclient.SlideSink.
 func (c *capture) AddSlide(_ timeline.Instant, id class.SlideID, image []byte) {
-	c.missingSlides = slices.DeleteFunc(c.missingSlides, func(other class.SlideID) bool { return other == id })
-	c.storeObject(c.getKey(recording.TrackSlides, uint32(id)), image)
+	if c.storeObject(c.getKey(recording.TrackSlides, uint32(id)), image) {
+		c.missingSlides = slices.DeleteFunc(c.missingSlides, func(other class.SlideID) bool { return other == id })
+	}
 }

@@ -71,7 +71,7 @@ func (l *EventLog) encodeCheckpoint() []byte {
 type floorSink struct{ recorder *Recorder }
 
 func (s floorSink) HandleEvent(now timeline.Instant, id class.ID, event *class.Event) {
-	if c := s.recorder.findCapture(id); event.Stamp != 0 && event.Index == c.log.state.Index+1 {
+	if c := s.recorder.findCapture(id); event.Stamp != 0 && event.Index == c.log.state.Index+1 && !c.hasRefusedEntries {
 		c.addEntry(now, c.log.ApplyEvent(event))
 	}
 }

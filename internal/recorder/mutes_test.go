@@ -13,10 +13,26 @@ import (
 type objectList struct {
 	Archive
 	objects []recording.Object
+	// refusedTrack has no room.
+	refusedTrack recording.Track
+	fragments    map[recording.Key]int
 }
 
-func (l *objectList) AddObject(_ class.ID, object recording.Object) {
+func (l *objectList) AddFragment(key recording.Key, _ []byte) {
+	if l.fragments == nil {
+		l.fragments = map[recording.Key]int{}
+	}
+	l.fragments[key]++
+}
+
+func (l *objectList) ReleaseFragments(key recording.Key) { delete(l.fragments, key) }
+
+func (l *objectList) AddObject(_ class.ID, object recording.Object) bool {
+	if key, _ := recording.ParsePath(object.Path); key.Track == l.refusedTrack {
+		return false
+	}
 	l.objects = append(l.objects, object)
+	return true
 }
 
 func TestMutesOfTheStreamAndOfFloorControlAreStoredAtOnceAndOnce(t *testing.T) {

@@ -35,8 +35,12 @@ const (
 
 // Archive keeps recordings. Its methods never block.
 type Archive interface {
-	// AddObject takes ownership of object.
-	AddObject(id class.ID, object recording.Object)
+	// AddObject takes ownership of object, or returns false if it has no room.
+	AddObject(id class.ID, object recording.Object) bool
+	// AddFragment takes an object with a part of the open segment at key, which the archive stores if the process ends before
+	// ReleaseFragments.
+	AddFragment(key recording.Key, data []byte)
+	ReleaseFragments(key recording.Key)
 	// SetClassState and SetRecordingSettings pass on what the directory says about a class.
 	SetClassState(id class.ID, isDeleted bool)
 	SetRecordingSettings(id class.ID, settings floordirectory.RecordingSettings)

@@ -72,8 +72,7 @@ func (p *Part) addObject(key Key, data []byte) error {
 
 func (p *Part) removeDuplicates() {
 	for track, frames := range p.Frames {
-		slices.SortFunc(frames, CompareFrames)
-		p.Frames[track] = slices.CompactFunc(frames, func(a, b wire.Frame) bool { return CompareFrames(a, b) == 0 })
+		p.Frames[track] = SortDistinctFrames(frames)
 	}
 	// A snapshot follows the event with its index, and stays: the entries of its recorder continue from it.
 	compareEntries := func(a, b Entry) int {

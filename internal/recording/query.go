@@ -64,13 +64,15 @@ func (s *Selection) MatchesPath(objectPath string) bool {
 
 // Reply answers the Query with the same ID from one recorder's copy.
 type Reply struct {
-	ID        uint64
-	Error     string
-	Summaries Summaries
-	Objects   []Object
-	Views     Views
-	Findings  Findings
-	IsRemoved bool
+	ID    uint64
+	Error string
+	// DamagedPaths lists the objects that the reply omits because the recorder's copy is damaged. Summaries then mark a gap.
+	DamagedPaths []string
+	Summaries    Summaries
+	Objects      []Object
+	Views        Views
+	Findings     Findings
+	IsRemoved    bool
 }
 
 // View is the time for which one page of a student has played a recording.

@@ -10,8 +10,10 @@ import (
 type Recorder struct {
 	// ReceivedClasses lists the classes whose stream is arriving.
 	ReceivedClasses []class.ID `json:"received_classes,omitempty"`
-	// WriteError is set while the recorder's store refuses writes.
+	// WriteError is set while neither the recorder's store nor its spool takes writes.
 	WriteError string `json:"write_error,omitempty"`
+	// StoreErrors lists the store's other lasting failures, such as an outage of the bucket or a damaged file.
+	StoreErrors []string `json:"store_errors,omitempty"`
 	// UnsavedClasses lists the recordings that have waited longest to be saved, oldest first.
 	UnsavedClasses []UnsavedClass `json:"unsaved_classes,omitempty"`
 	// PendingRemovals lists the oldest erasures and deletions that the recorder's store has not confirmed.

@@ -76,7 +76,8 @@ func (r *Recorders) isResponsive(node link.NodeID) bool {
 	return !isSilent
 }
 
-// queryNodes sends each of nodes its query, and returns at least one successful reply. isComplete says that every node has sent one.
+// queryNodes sends each of nodes its query, and returns at least one successful reply. isComplete says that every node has sent a
+// whole one.
 func (r *Recorders) queryNodes(
 	ctx context.Context, nodes []link.NodeID, gracePeriod time.Duration, getQuery func(link.NodeID) recording.Query,
 ) (replies []receivedReply, isComplete bool, err error) {
@@ -113,7 +114,8 @@ func (r *Recorders) queryNodes(
 	if len(replies) == 0 {
 		return nil, false, errors.Join(ErrUnavailable, err)
 	}
-	return replies, len(replies) == len(nodes), nil
+	hasDamage := slices.ContainsFunc(replies, func(reply receivedReply) bool { return len(reply.DamagedPaths) > 0 })
+	return replies, len(replies) == len(nodes) && !hasDamage, nil
 }
 
 func (r *Recorders) sendQuery(node link.NodeID, id uint64, query recording.Query) {

@@ -26,12 +26,29 @@ type recorderDisk struct {
 	kernel *kernel.Kernel
 	// objects is indexed by path.
 	objects map[string]check.StoredObject
+	// fragments is the journal.
+	fragments map[recording.Key][]recording.Object
 	// decisions summarizes the objects of each class that have a release, a mute or an unmute.
 	decisions map[class.ID]recording.Summaries
 }
 
-func (d *recorderDisk) AddObject(_ class.ID, object recording.Object) {
+func (d *recorderDisk) AddObject(_ class.ID, object recording.Object) bool {
 	d.writeObject(check.StoredObject{Object: object, StoredAt: d.kernel.GetTime()})
+	return true
+}
+
+func (d *recorderDisk) AddFragment(key recording.Key, data []byte) {
+	d.fragments[key] = append(d.fragments[key], recording.NewObject(key, data))
+}
+
+func (d *recorderDisk) ReleaseFragments(key recording.Key) { delete(d.fragments, key) }
+
+// recoverFragments stores the segments that the previous process has left open.
+func (d *recorderDisk) recoverFragments() {
+	for _, object := range recording.JoinFragments(slices.Concat(slices.Collect(maps.Values(d.fragments))...)) {
+		d.AddObject(0, object)
+	}
+	clear(d.fragments)
 }
 
 // writeObject removes silenced speech as an archive does. The audit reports an object that cannot be decoded.
@@ -71,9 +88,11 @@ func (c *cluster) startRecorder(n *node) {
 	if n.recordings == nil {
 		n.recordings = &recorderDisk{
 			kernel: c.kernel, objects: map[string]check.StoredObject{}, decisions: map[class.ID]recording.Summaries{},
+			fragments: map[recording.Key][]recording.Object{},
 		}
 		c.copyObjects(n)
 	}
+	n.recordings.recoverFragments()
 	relayHost := n.process.AddHost(recorder.RelayPort)
 	relayHost.Start(relay.NewWorker(relay.Config{
 		Self: link.Address{Node: n.ID}, WorkerCount: 1, Floor: floorclient.Config{Sign: c.floor.Sign}, CoreKeys: mockkeys.NewCoreKeys(),

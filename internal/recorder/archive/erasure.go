@@ -64,12 +64,7 @@ func (a *Archive) scheduleRemoval(id class.ID) {
 	a.wakeRemovals()
 }
 
-func (a *Archive) wakeRemovals() {
-	select {
-	case a.removalWake <- struct{}{}:
-	default:
-	}
-}
+func (a *Archive) wakeRemovals() { sendWake(a.removalWake) }
 
 // ListPendingRemovals returns the classes whose erasure or deletion the store has not confirmed.
 func (a *Archive) ListPendingRemovals() map[class.ID]PendingRemoval {

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
-	"io/fs"
 	"maps"
 	"slices"
 	"strconv"
@@ -48,7 +47,10 @@ func (c classIndex) getDigest() (digest uint64) {
 func (a *Archive) maintainStore(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	err := errors.Join(a.scanClasses(ctx), a.scrubGroups(ctx), a.indexChangedGroups(ctx))
+	startedAt := time.Now()
+	err := errors.Join(a.scanClasses(ctx), a.scrubGroups(ctx), a.recheckDamagedObjects(ctx), a.indexChangedGroups(ctx))
+	a.reportTaskResult("maintenance", startedAt, err)
+	a.reportFailedWrites()
 	a.publishUnsavedClasses()
 	a.sendDigests()
 	return err
@@ -119,7 +121,7 @@ func (a *Archive) indexGroup(ctx context.Context, id groupID) ([]string, error) 
 	paths = slices.DeleteFunc(paths, func(objectPath string) bool {
 		_, err := recording.ParsePath(objectPath)
 		// A queued object can have its name before that is durable.
-		return err != nil || a.isQueued(objectPath)
+		return err != nil || a.isQueued(objectPath) || a.isDamaged(objectPath)
 	})
 	groups := a.index[id.classID]
 	hash := sha256.Sum256([]byte(strings.Join(paths, "\n")))
@@ -151,32 +153,9 @@ func (a *Archive) scrubGroups(ctx context.Context) (err error) {
 	}
 	for deadline := time.Now().Add(a.config.Interval / scrubTimeDivisor); len(a.scrubQueue) > 0 && time.Now().Before(deadline); {
 		paths, groupErr := a.indexGroup(ctx, a.scrubQueue[0])
-		a.scrubQueue, err = a.scrubQueue[1:], errors.Join(err, groupErr)
-		for _, objectPath := range paths {
-			_, readErr := a.readVerifiedObject(ctx, objectPath)
-			err = errors.Join(err, readErr)
-		}
+		a.scrubQueue, err = a.scrubQueue[1:], errors.Join(err, groupErr, a.verifyObjects(ctx, paths))
 	}
 	return err
-}
-
-// readVerifiedObject removes an object that turns out to be damaged, and then returns an error that wraps fs.ErrNotExist.
-func (a *Archive) readVerifiedObject(ctx context.Context, objectPath string) (recording.Object, error) {
-	id, err := getGroupID(objectPath)
-	if err != nil {
-		return recording.Object{}, err
-	}
-	object, err := a.config.Store.ReadObject(ctx, objectPath)
-	if err == nil {
-		if _, err = object.VerifyContent(); err != nil {
-			err = errors.Join(err, fs.ErrNotExist, a.config.Store.RemoveAll(ctx, objectPath))
-			a.runLocked(func() { a.status.DamagedObjects++ })
-		}
-	}
-	if errors.Is(err, fs.ErrNotExist) {
-		a.recordRemoval(id)
-	}
-	return object, err
 }
 
 // publishUnsavedClasses updates Status.UnsavedSince. Without a peer, nothing in a directory counts as saved.

@@ -146,8 +146,9 @@ func getGroupID(objectPath string) (groupID, error) {
 }
 
 func (a *Archive) hasRoomForCopies() bool {
-	status := a.GetStatus()
-	return status.QueuedBytes <= maxQueueSize/8 && status.WriteError == nil
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.status.QueuedBytes <= maxQueueSize/reserveDivisor && len(a.queued) <= maxQueueLength/reserveDivisor
 }
 
 func (a *Archive) requestObjects(ctx context.Context, peer link.Address, offered []string) error {
@@ -163,10 +164,16 @@ func (a *Archive) requestObjects(ctx context.Context, peer link.Address, offered
 		return err
 	}
 	isErased, err := a.newErasureFilter(ctx, first.classID)
-	if err != nil {
+	_, isEventDamaged := errors.AsType[*damageError](err)
+	if err != nil && !isEventDamaged {
 		return err
 	}
-	for _, objectPath := range selectPaths(offered, func(key recording.Key) bool { return !isErased(key) }) {
+	isRequested := func(key recording.Key) bool {
+		// Until a damaged event is restored, any voice may be an erased one.
+		_, isVoice := key.Track.GetGrant()
+		return !isErased(key) && (!isVoice || !isEventDamaged)
+	}
+	for _, objectPath := range selectPaths(offered, isRequested) {
 		id, err := getGroupID(objectPath)
 		if _, isListed := stored[id]; err == nil && !isListed {
 			stored[id], err = a.indexGroup(ctx, id)

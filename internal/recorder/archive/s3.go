@@ -46,15 +46,16 @@ func (s *BucketStore) WriteObject(ctx context.Context, object recording.Object) 
 
 // ReadObject implements Store.
 func (s *BucketStore) ReadObject(ctx context.Context, objectPath string) (recording.Object, error) {
-	reader, err := s.client.GetObject(ctx, s.bucket, objectPath, minio.GetObjectOptions{})
-	if err != nil {
-		return recording.Object{}, err
-	}
-	data, err := io.ReadAll(reader)
+	// The reader of Client.GetObject takes a cut response of unknown size for a whole one.
+	body, _, _, err := minio.Core{Client: s.client}.GetObject(ctx, s.bucket, objectPath, minio.GetObjectOptions{})
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		err = fs.ErrNotExist
 	}
-	return recording.Object{Path: objectPath, Data: data}, errors.Join(err, reader.Close())
+	if err != nil {
+		return recording.Object{}, err
+	}
+	data, err := io.ReadAll(body)
+	return recording.Object{Path: objectPath, Data: data}, errors.Join(err, body.Close())
 }
 
 // ListDirectory implements Store.

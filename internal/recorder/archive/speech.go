@@ -6,35 +6,54 @@ import (
 	"path"
 	"slices"
 
+	"golang.org/x/sync/semaphore"
+
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/recording"
 )
 
 // writeObject keeps silenced speech out of the store. A release or a mute is written only after the speech that it silences is gone, so
 // after a crash in between, the peer's copy of it repeats the removal. The catalog includes the queued objects, and so object itself.
-func (a *Archive) writeObject(ctx context.Context, object *queuedObject) error {
+func (a *Archive) writeObject(ctx context.Context, id class.ID, object recording.Object) (isTrimmed bool, err error) {
 	key, _ := recording.ParsePath(object.Path)
 	if _, isVoice := key.Track.GetGrant(); isVoice {
-		a.voiceMutex.RLock()
-		defer a.voiceMutex.RUnlock()
-		_, summaries, catalogErr := a.readClassCatalog(ctx, object.classID, false)
-		trimmed, err := summaries.TrimObject(object.Object)
-		object.isTrimmed = trimmed.Path != object.Path
-		if err = errors.Join(catalogErr, err); err != nil || trimmed.Path == "" {
-			return err
+		voiceWrites := a.getVoiceWrites(id)
+		if err := voiceWrites.Acquire(ctx, 1); err != nil {
+			return false, err
 		}
-		return a.config.Store.WriteObject(ctx, trimmed)
+		defer voiceWrites.Release(1)
+		_, summaries, catalogErr := a.readClassCatalog(ctx, id, false)
+		trimmed, err := summaries.TrimObject(object)
+		if err = errors.Join(catalogErr, err); err != nil {
+			return false, err
+		}
+		isTrimmed = trimmed.Path != object.Path
+		if isTrimmed && a.isDamaged(object.Path) {
+			return true, a.replaceObject(ctx, id, object, trimmed)
+		}
+		if trimmed.Path != "" {
+			err = a.config.Store.WriteObject(ctx, trimmed)
+		}
+		return isTrimmed, err
 	}
-	if canSilence := recording.NewSilencedFilter(object.Object); canSilence != nil {
-		if err := a.trimStoredVoices(ctx, object.classID, canSilence); err != nil {
-			return err
+	if canSilence := recording.NewSilencedFilter(object); canSilence != nil {
+		if err := a.trimStoredVoices(ctx, id, canSilence); err != nil {
+			return false, err
 		}
 	}
-	return a.config.Store.WriteObject(ctx, object.Object)
+	return false, a.config.Store.WriteObject(ctx, object)
+}
+
+// getVoiceWrites requires that the class has a queued object.
+func (a *Archive) getVoiceWrites(id class.ID) (voiceWrites *semaphore.Weighted) {
+	a.runLocked(func() { voiceWrites = a.classQueues[id].voiceWrites })
+	return voiceWrites
 }
 
 func (a *Archive) trimStoredVoices(ctx context.Context, id class.ID, canSilence func(recording.Key) bool) error {
-	a.waitForVoiceWrites()
+	if err := a.waitForVoiceWrites(ctx, id); err != nil {
+		return err
+	}
 	if a.config.IsShared {
 		if err := a.refreshCatalog(ctx, id); err != nil {
 			return err
@@ -57,9 +76,13 @@ func (a *Archive) trimStoredVoices(ctx context.Context, id class.ID, canSilence 
 }
 
 // waitForVoiceWrites waits for the writes that may have read the catalog before the caller's object was queued.
-func (a *Archive) waitForVoiceWrites() {
-	a.voiceMutex.Lock()
-	defer a.voiceMutex.Unlock()
+func (a *Archive) waitForVoiceWrites(ctx context.Context, id class.ID) error {
+	voiceWrites := a.getVoiceWrites(id)
+	err := voiceWrites.Acquire(ctx, maxVoiceWriteCount)
+	if err == nil {
+		voiceWrites.Release(maxVoiceWriteCount)
+	}
+	return err
 }
 
 // refreshCatalog outdates the groups of a class that another recorder has changed in a shared store.

@@ -30,24 +30,28 @@ type Store interface {
 	RemoveOldVersions(ctx context.Context, directory string) error
 }
 
+// listClass returns the path of every object of a class.
+func listClass(ctx context.Context, store Store, id class.ID) (paths []string, err error) {
+	groups, err := store.ListDirectory(ctx, recording.GetClassDirectory(id))
+	for _, group := range groups {
+		groupPaths, listErr := store.ListDirectory(ctx, group)
+		paths, err = append(paths, groupPaths...), errors.Join(err, listErr)
+	}
+	return paths, err
+}
+
 // ReadClass returns every object of a class.
 func ReadClass(ctx context.Context, store Store, id class.ID) (objects []recording.Object, err error) {
-	groups, err := store.ListDirectory(ctx, recording.GetClassDirectory(id))
+	paths, err := listClass(ctx, store, id)
 	if err != nil {
 		return nil, err
 	}
-	for _, group := range groups {
-		paths, err := store.ListDirectory(ctx, group)
+	for _, objectPath := range paths {
+		object, err := store.ReadObject(ctx, objectPath)
 		if err != nil {
 			return nil, err
 		}
-		for _, objectPath := range paths {
-			object, err := store.ReadObject(ctx, objectPath)
-			if err != nil {
-				return nil, err
-			}
-			objects = append(objects, object)
-		}
+		objects = append(objects, object)
 	}
 	return objects, nil
 }
