@@ -272,6 +272,8 @@ type Reply struct {
 	IsLeader bool `cbor:"2,keyasint,omitempty"`
 	// Sender is set if the reply takes a ForwardedMessage.
 	Sender link.NodeID `cbor:"30,keyasint,omitempty"`
+	// IsCommitOverdue reports that a majority may be unable to write, although it answers.
+	IsCommitOverdue bool `cbor:"540,keyasint,omitempty"`
 	// HasQuorum reports that the leader has recently heard from a majority.
 	HasQuorum bool               `cbor:"3,keyasint,omitempty"`
 	Updates   []Update           `cbor:"4,keyasint,omitempty"`

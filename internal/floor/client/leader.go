@@ -45,6 +45,8 @@ type leaderTracker struct {
 	searchAt    timeline.Instant
 	quorumUntil timeline.Instant
 	nextProbe   timeline.Instant
+	// isCommitOverdue is that of the leader's last reply.
+	isCommitOverdue bool
 	// activeSince is when the probes started, and quorumAt the last report of a quorum.
 	activeSince, quorumAt timeline.Instant
 	isActive              bool
@@ -85,7 +87,7 @@ func (t *leaderTracker) handleReply(now timeline.Instant, from link.NodeID, repl
 		t.nextProbe = now
 	}
 	t.leader, t.term, t.searchAt, t.quorumUntil = from, reply.Term, now.Add(leaderTimeout), 0
-	t.isLogEpochCommitted = reply.LogEpoch == t.getLogEpoch()
+	t.isLogEpochCommitted, t.isCommitOverdue = reply.LogEpoch == t.getLogEpoch(), reply.IsCommitOverdue
 	if reply.HasQuorum {
 		t.quorumUntil, t.quorumAt = now.Add(quorumLifetime), now
 	}

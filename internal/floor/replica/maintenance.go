@@ -32,6 +32,7 @@ type maintenance struct {
 	nextArchivalCheck, nextTick timeline.Instant
 	// coreStatuses go with the next tick.
 	coreStatuses []availability.CoreStatus
+	commitProbe  commitProbe
 }
 
 // isCurrentLeader reports whether this replica leads, and has applied an entry of its own term.
@@ -45,6 +46,7 @@ func (m *maintenance) runTimers(now timeline.Instant) {
 	if !isShard {
 		return
 	}
+	m.commitProbe.runTimers(now, g)
 	if g.isCurrentLeader() && m.leaderTerm != g.appliedTerm {
 		// The reports of visits that have waited for a leader precede the archival of their class.
 		m.leaderTerm, m.nextArchivalCheck = g.appliedTerm, now.Add(archivalCheckInterval)
@@ -73,6 +75,7 @@ func (m *maintenance) proposeTick(now timeline.Instant, hasRunningClass bool, co
 	if unixSeconds == 0 || !g.isCurrentLeader() {
 		return
 	}
+	m.commitProbe.isActive = hasRunningClass
 	if tick := (floor.Batch{IsTick: true, CoreStatuses: m.coreStatuses}); len(tick.CoreStatuses) > 0 || hasRunningClass {
 		g.handleProposal(now, link.Address{Node: g.node.config.Self}, floor.MessageDeferredProposal, floor.EncodeBody(&tick))
 	}

@@ -47,8 +47,10 @@ type gate struct {
 	marks    stamping.Gate
 	stage    class.Stage
 	released [class.SlotCount]releasedGrant
-	hasEnded bool
-	board    boardProgress
+	// isTrailing is set from a release until that voice has played its last frame. The slot is not reported as muted meanwhile.
+	isTrailing [class.SlotCount]bool
+	hasEnded   bool
+	board      boardProgress
 	// newestGrants are those of the last watermark, which can be ahead of the events.
 	newestGrants [class.SlotCount]class.EventIndex
 	hasWatermark bool
@@ -110,6 +112,18 @@ func (p *Player) SetMutes(now timeline.Instant, mutes *class.Mutes) {
 	p.gate.applyArrivedState(now)
 }
 
+// finishTrailingVoice follows each advance of the voice of slot.
+func (p *Player) finishTrailingVoice(now timeline.Instant, slot class.Slot) {
+	if !p.gate.isTrailing[slot] {
+		return
+	}
+	v, end := &p.voices[slot], p.gate.released[slot].end
+	if mayPlay := v.frames.Len() > 0 && v.frames.Front().Capture < end || v.state != voiceIdle && v.position < end; !mayPlay {
+		p.gate.isTrailing[slot] = false
+		p.gate.applyArrivedState(now)
+	}
+}
+
 // SetEpochInDoubt says whether the teacher's video may be that of a session that was replaced long ago.
 func (p *Player) SetEpochInDoubt(isInDoubt bool) { p.gate.mayLackEpoch = isInDoubt }
 
@@ -150,6 +164,7 @@ func (g *gate) applyEvents(now timeline.Instant, position timeline.ClassTime) {
 func (g *gate) applyEvent(now timeline.Instant, event *class.Event) {
 	if event.Kind == class.EventRelease && !g.muted[event.Slot] {
 		g.released[event.Slot] = releasedGrant{g.stage[event.Slot], min(event.Stamp, g.marks.GetSpeakerLimit(event.Slot))}
+		g.isTrailing[event.Slot] = true
 	}
 	g.stage.Apply(event)
 	g.marks.ApplyEvent(event)
@@ -231,7 +246,10 @@ func (g *gate) applyArrivedState(now timeline.Instant) {
 	})
 	var muted [class.SlotCount]bool
 	for slot, mute := range &g.mutes {
-		muted[slot] = mute.Silences(g.stage[slot].Invitation)
+		muted[slot] = mute.Silences(g.stage[slot].Invitation) && !g.isTrailing[slot]
+		if muted[slot] {
+			g.released[slot] = releasedGrant{}
+		}
 	}
 	if muted != g.muted {
 		g.muted = muted

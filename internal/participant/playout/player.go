@@ -198,6 +198,7 @@ func (p *Player) Advance(now timeline.Instant, classNow timeline.ClassTime, goal
 	for slot := range class.Slot(class.SlotCount) {
 		if slot != class.TeacherSlot {
 			p.advanceVoice(now, slot, elapsed)
+			p.finishTrailingVoice(now, slot)
 		}
 		if p.pictures[slot].frames.Len() > 0 {
 			p.advancePicture(now, slot)

@@ -22,6 +22,7 @@ type arrival struct {
 	at    timeline.ClassTime
 	frame *wire.Frame
 	event *class.Event
+	mutes *class.Mutes
 }
 
 // checker is an Output that fails the test at a broken invariant.
@@ -32,6 +33,7 @@ type checker struct {
 	delays       [class.SlotCount][]time.Duration
 	released     [class.SlotCount]releasedGrant
 	decoded      map[wire.StreamID]uint32
+	muted        [class.SlotCount]bool
 }
 
 func (c *checker) checkFrame(now timeline.Instant, frame *wire.Frame, earlier []wire.Frame) {
@@ -53,6 +55,9 @@ func (c *checker) checkFrame(now timeline.Instant, frame *wire.Frame, earlier []
 
 func (c *checker) PlayAudio(now timeline.Instant, frame *wire.Frame, rate float64) {
 	c.checkFrame(now, frame, c.heard[frame.Stream.Slot])
+	if c.muted[frame.Stream.Slot] {
+		c.t.Fatalf("frame %+v played in a slot that is reported as muted", frame)
+	}
 	if rate < 0.8 || rate > 1.25 {
 		c.t.Fatalf("rate = %v", rate)
 	}
@@ -75,7 +80,7 @@ func (c *checker) PlayVideo(now timeline.Instant, frame *wire.Frame, display boo
 
 func (c *checker) ApplyPage(timeline.Instant, *class.PageImage) {}
 
-func (c *checker) HandleMutes(timeline.Instant, [class.SlotCount]bool) {}
+func (c *checker) HandleMutes(_ timeline.Instant, muted [class.SlotCount]bool) { c.muted = muted }
 
 func (c *checker) ApplySnapshot(timeline.Instant, []byte) {}
 
@@ -97,6 +102,8 @@ func playArrivals(
 		for ; len(arrivals) > 0 && arrivals[0].at <= now; arrivals = arrivals[1:] {
 			if next := arrivals[0]; next.event != nil {
 				player.HandleEvent(timeline.Instant(now), next.event)
+			} else if next.mutes != nil {
+				player.SetMutes(timeline.Instant(now), next.mutes)
 			} else {
 				player.HandleFrame(timeline.Instant(now), next.frame)
 			}

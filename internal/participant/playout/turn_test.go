@@ -55,3 +55,36 @@ func TestSpeakersGrantsPlayInOrderAcrossSlots(t *testing.T) {
 		}
 	}
 }
+
+// The slot's next occupant is muted at once, while the last frames of the released speaker are late or lost.
+func TestSlotIsReportedAsMutedOnlyAfterTheLastWordsOfItsPreviousSpeaker(t *testing.T) {
+	const lateIndex, releaseIndex = 90, 100
+	for transit, expectedCount := range map[time.Duration]int{
+		60 * time.Millisecond: releaseIndex, 300 * time.Millisecond: releaseIndex, time.Minute: lateIndex,
+	} {
+		releasedAt := getCapture(releaseIndex)
+		arrivals := []arrival{
+			{at: classStart, event: &class.Event{Index: 1, Stamp: classStart, Kind: class.EventGrant, Slot: 1, User: "speaker"}},
+			{at: releasedAt, event: &class.Event{Index: 2, Stamp: releasedAt, Kind: class.EventRelease, Slot: 1, User: "speaker"}},
+			{at: releasedAt, event: &class.Event{Index: 3, Stamp: releasedAt, Kind: class.EventInvite, Slot: 1, User: "successor"}},
+			{at: releasedAt, mutes: &class.Mutes{1: {Invitation: 3, Version: releasedAt, IsMuted: true}}},
+		}
+		for index := range releaseIndex {
+			frame := &wire.Frame{Stream: wire.StreamID{Slot: 1, Grant: 1}, Sequence: uint32(index), Capture: getCapture(index)}
+			arrivedAt := frame.Capture.Add(60 * time.Millisecond)
+			if index >= lateIndex {
+				arrivedAt = frame.Capture.Add(transit)
+			}
+			if index == 0 {
+				frame.PauseLength = wire.MaxPauseLength
+			}
+			arrivals = append(arrivals, arrival{at: arrivedAt, frame: frame})
+		}
+		end := releasedAt.Add(MaxDelay + 2*wire.AudioFrameDuration)
+		output, _ := playArrivals(t, arrivals, end, func(timeline.ClassTime) Goal { return makeGoal(maxStageTarget) })
+		if len(output.heard[1]) != expectedCount || !output.muted[1] {
+			t.Errorf("transit %v: %d frames played and the mutes are %v, expected %d and a muted slot 1",
+				transit, len(output.heard[1]), output.muted, expectedCount)
+		}
+	}
+}
