@@ -33,6 +33,7 @@ const (
 	// EventQuizCancel withdraws a quiz that is not revealed.
 	EventQuizCancel
 	// EventQuizExtend moves the close of an open quiz to ClosesAt, after a step of the class clock or a new stamp of its opening.
+	// With MaxStamp, an EventQuizRestart or an EventQuizClose follows.
 	EventQuizExtend
 	// EventQuizRecount carries Counts that include the timely answers which were committed after the reveal.
 	EventQuizRecount

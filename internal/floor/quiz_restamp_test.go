@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/timeline"
 )
 
 func TestClientWithAnEarlierStampLearnsTheFinalClose(t *testing.T) {
@@ -14,7 +15,7 @@ func TestClientWithAnEarlierStampLearnsTheFinalClose(t *testing.T) {
 	request.Sequence = 1
 	s.applyRequest(teacher, request)
 	s.claimEpochAs("", 15)
-	requireClose := func(expectedSeconds int) {
+	requireClose := func(expected timeline.ClassTime) {
 		var seen class.QuizState
 		for _, event := range s.ReadUpdate(testRoute.ID, 1).Events {
 			if event.Kind == class.EventQuizOpen {
@@ -24,11 +25,11 @@ func TestClientWithAnEarlierStampLearnsTheFinalClose(t *testing.T) {
 				seen.Apply(&event.Event)
 			}
 		}
-		if final, expected := s.getPrompts().Quiz.ClosesAt, toClassTime(expectedSeconds); seen.ClosesAt != final || final != expected {
+		if final := s.getPrompts().Quiz.ClosesAt; seen.ClosesAt != final || final != expected {
 			t.Errorf("the quiz closes at %d for the client and at %d in the log, expected %d", seen.ClosesAt, final, expected)
 		}
 	}
-	requireClose(35)
+	requireClose(class.MaxStamp)
 	s.reportStamp(11, s.classes[testRoute.ID].head.Index, toClassTime(28), true)
-	requireClose(48)
+	requireClose(toClassTime(48))
 }

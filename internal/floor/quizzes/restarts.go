@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/replicated"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
@@ -11,13 +12,8 @@ import (
 // time. The claimant already serves the quiz servedID, whose opening has no final stamp.
 func (b *Book) ListRestarts(epochTime timeline.ClassTime, servedID class.EventIndex) []class.Event {
 	head, final := &b.state.Head.Prompts.Quiz, &b.state.Final.Prompts.Quiz
-	if !head.IsInProgress() {
-		return nil
-	}
-	timing := &b.getNewest().Timing
-	isOpeningUnserved := head.ID > b.state.Final.Index && head.ID != servedID
 	switch {
-	case head.Phase == class.QuizOpen && head.Quiz.Duration != 0 && (isOpeningUnserved || timing.RestartIndex > b.state.Final.Index):
+	case b.needsRestart(servedID):
 		return []class.Event{{Kind: class.EventQuizRestart}}
 	case head.Phase == class.QuizClosed && final.ID == head.ID && final.Phase == class.QuizOpen && !final.IsLate(epochTime):
 		// Students go on answering until they get the close. A close never postpones an earlier one, so the extension undoes that.
@@ -27,6 +23,13 @@ func (b *Book) ListRestarts(epochTime timeline.ClassTime, servedID class.EventIn
 	default:
 		return nil
 	}
+}
+
+// needsRestart reports whether the next epoch stamps the event from which the duration of the open quiz counts.
+func (b *Book) needsRestart(servedID class.EventIndex) bool {
+	quiz, finalIndex := &b.state.Head.Prompts.Quiz, b.state.Final.Index
+	return b.state.HasRules(replicated.RulesOfFormat9) && quiz.Phase == class.QuizOpen && quiz.Quiz.Duration != 0 &&
+		(quiz.ID > finalIndex && quiz.ID != servedID || b.getNewest().Timing.RestartIndex > finalIndex)
 }
 
 // RecordRestart takes the kind and the index of each event that follows an epoch.

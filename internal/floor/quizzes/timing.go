@@ -139,6 +139,10 @@ func (b *Book) hasFinalQuizClose() bool {
 // AnnounceClose returns the event that must precede an epoch which opens at epochTime, or a zero event. A client that has applied the
 // opening with an earlier stamp would keep an earlier close. The claimant serves the quiz servedID, if any, with servedClose.
 func (b *Book) AnnounceClose(epochTime timeline.ClassTime, servedID class.EventIndex, servedClose timeline.ClassTime) class.Event {
+	if b.needsRestart(servedID) {
+		// The quiz must not seem closed until playout reaches the restart.
+		return class.Event{Kind: class.EventQuizExtend, ClosesAt: class.MaxStamp}
+	}
 	quiz := &b.state.Head.Prompts.Quiz
 	if !b.state.HasRules(replicated.RulesOfFormat6) || quiz.Phase != class.QuizOpen || !b.isQuizTimeUnknown(quiz.ID) {
 		return class.Event{}

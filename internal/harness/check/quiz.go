@@ -123,7 +123,7 @@ func (a *audit) auditQuizzes() {
 		if event.Kind == class.EventQuizReveal {
 			a.evaluateEvent(metricQuizLeaks, event.Index, current.Phase != class.QuizClosed || !current.IsLate(event.Stamp))
 		}
-		if event.Kind == class.EventQuizExtend {
+		if event.Kind == class.EventQuizExtend && event.ClosesAt != class.MaxStamp {
 			a.markTapsOnTheOldClock(&current, event.ClosesAt)
 		}
 		if earlier, isKnown := quizzes[event.QuizID]; isKnown && event.Kind == class.EventEarlierRecount {

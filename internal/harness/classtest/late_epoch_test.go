@@ -7,6 +7,7 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/core"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/harness/netem"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
@@ -46,7 +47,9 @@ func TestEveryDurationCountsFromTheEventsArrivalAfterADiskStall(t *testing.T) {
 	}{
 		"quiz": {class.Request{Kind: class.RequestOpenQuiz, Quiz: quiz, Choice: correctChoice}, func(c *cluster, student *person) {
 			student.waitUntilEvent(class.EventQuizOpen)
-			c.RunFor(quizDuration - durationTolerance)
+			for end := c.GetTime() + quizDuration - durationTolerance; c.GetTime() < end; c.RunFor(10 * time.Millisecond) {
+				student.failIf(student.getTimeUntilQuizClose() <= 0, "the quiz seems closed", student.state.Prompts.Quiz)
+			}
 			student.requireOutcome(student.tapOption(correctChoice), 0)
 			c.waitUntil("the quiz closes", time.Second, func() bool { return student.getTimeUntilQuizClose() <= 0 })
 		}},
@@ -107,4 +110,17 @@ func TestAnswerCountsUntilAStalledCloseArrives(t *testing.T) {
 			students[1].requireOutcome(students[1].tapOption(correctChoice), class.RefusalQuizClosed)
 		})
 	}
+}
+
+func TestReleaseIsStampedAfterEveryPlayedFrameAlthoughADiskStalls(t *testing.T) {
+	c, teacher, speaker, viewer := startSettledClass(t, withWallClock)
+	viewer.allowsEarlyStamps, speaker.allowsEarlyStamps = true, true
+	slot, _ := viewer.state.Stage.FindUser(speaker.identity.User)
+	c.stallDiskDuringReload(teacher, class.Request{Kind: class.RequestDemote, User: speaker.identity.User}, 8*time.Second)
+	viewer.waitUntilEvent(class.EventRelease)
+	var err error
+	if lead := viewer.lastCaptures[slot][0].Sub(viewer.released[slot].end); lead > class.WatermarkLifetime {
+		err = fmt.Errorf("the speaker was played until %v after the release's stamp, expected at most %v", lead, class.WatermarkLifetime)
+	}
+	knownbug.ExpectFailure(t, "K121", err)
 }
