@@ -26,7 +26,7 @@ RACE_PACKAGES = $(filter $(UNIT_PACKAGES),$(shell go list $(sort $(dir \
 # This package runs both ways, because -short skips its simulations.
 REPLICA_PACKAGE := ./internal/floor/replica
 
-.PHONY: build install dist dist-files run test test-unit test-system test-simulations test-swarm test-browser test-faults test-alerts check-promises bench bench-dense bench-clean bench-surges bench-floor bench-peers update-pgo lint clean
+.PHONY: build install dist dist-files run test test-unit test-system test-simulations test-swarm test-browser test-faults test-limits test-alerts check-promises bench bench-dense bench-clean bench-surges bench-floor bench-peers update-pgo lint clean
 
 build: web-build
 	$(GO_BUILD) -o bin/ ./cmd/classroom ./cmd/classroom-bench
@@ -52,7 +52,7 @@ run: build
 test: test-unit test-system test-simulations test-swarm test-browser
 
 # web-build rewrites the files that these targets embed, so it has to finish first.
-test-unit test-system test-simulations test-faults web-lint: web-build
+test-unit test-system test-simulations test-faults test-limits web-lint: web-build
 
 test-unit:
 	$(GO_TEST) $(filter-out $(RACE_PACKAGES),$(UNIT_PACKAGES)) $(REPLICA_PACKAGE)
@@ -74,6 +74,11 @@ test-browser: build
 # Real processes under partitions and disk faults, each test in its own namespaces. Needs unshare, ip, nft and strace.
 test-faults:
 	$(GO_TEST) -tags faults -run '^TestFault' -parallel 8 -timeout 15m ./cmd/classroom ./internal/gateway/bridge $(ARGS)
+
+# Full classes, large uploads, WHEP on one core, and ffmpeg as an encoder. Needs 8 idle CPUs, taskset and ffmpeg 8.
+test-limits:
+	$(GO_TEST) ./cmd/classroom -run 'UnderAMemoryCap|OnOneCore|FromFFmpeg' -timeout 15m \
+		-full-classes 1 -floor-memory-mib 1024 -large-uploads 4 -whep-viewers 20 -whip-ffmpeg $(ARGS)
 
 # Needs promtool, from Prometheus.
 test-alerts:

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"flag"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -132,9 +133,11 @@ func TestWHEPBehindAReverseProxyFollowsRFC9725AndCountsEachViewer(t *testing.T) 
 	}
 }
 
+var hasWHIPMuxer = flag.Bool("whip-ffmpeg", false, "run the test that needs ffmpeg 8 on the PATH")
+
 func skipWithoutWHIPMuxer(t *testing.T) {
-	if help, _ := exec.Command("ffmpeg", "-hide_banner", "-h", "muxer=whip").Output(); !bytes.Contains(help, []byte("-authorization")) {
-		t.Skip("PATH has no ffmpeg with the whip muxer, which needs version 8")
+	if !*hasWHIPMuxer {
+		t.Skip("needs -whip-ffmpeg")
 	}
 }
 
