@@ -21,6 +21,7 @@ func (c *Client) checkTicket(joinTicket string) {
 			// The call fails only if the client has closed.
 			_ = c.callParticipant(c.session, func(now Instant) {
 				requester.HandleTicketStatus(now, status.IsAccepted, status.RevokedNodes)
+				requester.HandleRelayNotice(now, status.RelayNotice)
 				if api.AddAlternateAddresses(c.rejoin.reply, status.Addresses) {
 					requester.RestartUnansweredDials(now)
 				}

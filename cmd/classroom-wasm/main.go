@@ -40,7 +40,7 @@ var (
 var _ = []any{
 	reserveInput, setClass, setRole, setPerson, addRelay, start, advance, handleOpen, handleDatagram, handleClose,
 	setBoardOperation, addPoint, submit, accept, setMuted, resumeMute, publishAudio, publishVideo, setVideoPreference, emitStatus,
-	closeParticipant, handleTicketStatus, announceStart, withdrawStart, emitUndoHistory,
+	closeParticipant, handleTicketStatus, handleRelayNotice, announceStart, withdrawStart, emitUndoHistory,
 }
 
 // main is not called in a reactor module.
@@ -147,6 +147,13 @@ func handleTicketStatus(now float64, isAccepted, hasNewAddress bool, size uint32
 	if hasNewAddress {
 		machine.RestartUnansweredDials(timeline.Instant(now))
 	}
+}
+
+// handleRelayNotice reads the notice from the first size bytes of the input.
+//
+//go:wasmexport handleRelayNotice
+func handleRelayNotice(now float64, size uint32) {
+	machine.HandleRelayNotice(timeline.Instant(now), input[:size])
 }
 
 // setBoardOperation begins the board operation of the next submit. afterPage is negative unless it is an insertion.

@@ -14,8 +14,15 @@ import (
 	"zuhra.academy/classroom/internal/config"
 )
 
-func TestWHIPStreamThatReachesNoCoreHasAProblem(t *testing.T) {
+func TestWHIPStreamThatReachesNoCoreHasAProblem(t *testing.T) { checkCutOffEncoder(t, true) }
+
+func TestWHIPStreamThatHasNeverReachedACoreHasOnlyThatProblem(t *testing.T) { checkCutOffEncoder(t, false) }
+
+func checkCutOffEncoder(t *testing.T, reachesCoreFirst bool) {
 	ctx, cluster, issueToken := startEmptyClass(t)
+	if !reachesCoreFirst {
+		killNodes(t, cluster, config.RoleCore)
+	}
 	peer := newPeer(t)
 	audio := requireValue(webrtc.NewTrackLocalStaticSample(webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypeOpus}, "audio", "teacher"))
 	requireValue(peer.AddTrack(audio))
@@ -36,12 +43,12 @@ func TestWHIPStreamThatReachesNoCoreHasAProblem(t *testing.T) {
 			})
 		})
 	}
-	waitUntil(t, "the cores have the teacher", func() bool {
-		classes := requireValue(cluster.GetAdminClient().GetStatus(ctx)).Classes
-		return len(classes) > 0 && classes[0].HasTeacher
-	})
-	for _, core := range cluster.Config.GetNodes(config.RoleCore) {
-		requireSuccess(t, cluster.KillNode(core.ID))
+	if reachesCoreFirst {
+		waitUntil(t, "the cores have the teacher", func() bool {
+			classes := requireValue(cluster.GetAdminClient().GetStatus(ctx)).Classes
+			return len(classes) > 0 && classes[0].HasTeacher
+		})
+		killNodes(t, cluster, config.RoleCore)
 	}
 	waitForProblems("the encoder's gateway has reached no core for 4s")
 	for _, core := range cluster.Config.GetNodes(config.RoleCore) {

@@ -30,6 +30,8 @@ type TicketStatus struct {
 	RevokedNodes []link.NodeID `json:"revoked_nodes,omitempty"`
 	// Addresses has the UDP and TCP address of each requested core and relay, if IsAccepted.
 	Addresses map[link.NodeID]netip.AddrPort `json:"addresses,omitempty"`
+	// RelayNotice, if IsAccepted, is a wire.ChunkNotice with current relays. One that the request lists has no address.
+	RelayNotice []byte `json:"relay_notice,omitempty"`
 }
 
 // GetTicketStatus returns the first answer of any of gateways, which it asks as JoinAny does.

@@ -699,6 +699,7 @@ components:
         accepted: {type: boolean, description: Either ticket is valid. Otherwise the person must join again}
         revoked_nodes: {type: array, items: {type: integer}, description: At most 64 cores that an operator has revoked}
         addresses: {type: object, additionalProperties: {type: string}, description: "If accepted, the UDP and TCP address of each requested node. A gateway can have missed a reload, so also keep dialing the known address"}
+        relay_notice: {type: string, format: byte, description: "If accepted, a notice of the stream protocol with current relays. A requested node has no address in it"}
     JoinReply:
       type: object
       properties:

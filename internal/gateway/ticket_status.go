@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"math/rand/v2"
 	"net/http"
 	"net/netip"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/wire"
 )
 
 // getTicketStatus needs neither floor control nor a token, which may have expired since the join.
@@ -33,8 +35,27 @@ func (g *Gateway) getTicketStatus(_ context.Context, request api.TicketStatusReq
 		for _, endpoint := range g.getEndpoints(request.Nodes) {
 			status.Addresses[endpoint.Node] = endpoint.Address
 		}
+		status.RelayNotice = wire.AppendNotice(nil, &wire.Notice{Relays: g.sampleRelays(request.Nodes)})
 	}
 	return status, nil
+}
+
+// sampleRelays omits the addresses of knownNodes, because a renewal's address replaces the client's, which can be newer.
+func (g *Gateway) sampleRelays(knownNodes []link.NodeID) (relays []wire.Endpoint) {
+	g.mutex.Lock()
+	sample := g.balancer.SampleLiveRelays(g.readClock(), rand.Uint64(), wire.MaxNoticeRelayCount)
+	g.mutex.Unlock()
+	for _, endpoint := range g.getEndpoints(sample) {
+		relay := wire.Endpoint{Node: endpoint.Node, Domain: endpoint.Domain, Fingerprint: endpoint.Fingerprint}
+		if !slices.Contains(knownNodes, endpoint.Node) {
+			relay.Address = endpoint.Address.String()
+			if endpoint.SecondAddress.IsValid() {
+				relay.SecondAddress = endpoint.SecondAddress.String()
+			}
+		}
+		relays = append(relays, relay)
+	}
+	return relays
 }
 
 // hasLostJoinKey reports whether this gateway admitted the session with the key of its newest ticket, and has since restarted

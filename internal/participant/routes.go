@@ -318,9 +318,9 @@ func (r *routes) chooseRequestSource(now timeline.Instant) *stream.Source {
 func (r *routes) updateRequestSource(now timeline.Instant, hasFailedOver bool) (repeatsRequests bool) {
 	previous, previousSession := r.requestSource, r.requestSession
 	if r.isWatchingStaff {
-		r.requestSource, r.requestSession = r.primaryCore, nil
-		if r.primaryCore != nil {
-			r.requestSession = r.primaryCore.Session
+		r.requestSource, r.requestSession = stream.GetSource(r.selector.GetRequestCore()), nil
+		if r.requestSource != nil {
+			r.requestSession = r.requestSource.Session
 		}
 		return previousSession != nil && previousSession != r.requestSession
 	}

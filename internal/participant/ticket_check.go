@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"zuhra.academy/classroom/internal/codec"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
@@ -74,6 +75,22 @@ func (p *Participant) HandleTicketStatus(now timeline.Instant, isAccepted bool, 
 	if now.Sub(p.evidence.heartbeatAt) > ticketCheckDelay || now.Sub(c.refusedSince) > refusedTicketTimeout {
 		p.dismissal = cmp.Or(p.dismissal, wire.DismissalRevoked)
 	}
+}
+
+// HandleRelayNotice takes the wire.ChunkNotice of a gateway's answer. A session that reaches a core through a relay ignores it,
+// because each further relay that a class's viewers dial has to carry that class.
+func (p *Participant) HandleRelayNotice(now timeline.Instant, encoded []byte) {
+	var chunk wire.Chunk
+	wire.ReadChunk(new(codec.NewReader(encoded)), &chunk)
+	notice, err := wire.DecodeNotice(chunk.Body)
+	current := p.routes.current
+	isServed := now.Sub(p.evidence.heartbeatAt) < ticketCheckDelay && current != nil && current.GetHeartbeat().Reach != wire.ReachNone
+	if err != nil || isServed || len(notice.Relays) == 0 || p.config.HandleRenewal == nil {
+		return
+	}
+	p.requestUpdate()
+	p.config.HandleRenewal(&wire.Notice{Relays: notice.Relays})
+	p.routes.renewRelays(notice.Relays)
 }
 
 // RestartUnansweredDials follows a gateway's answer that has given the driver a new address.

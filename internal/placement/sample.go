@@ -1,10 +1,12 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
 )
 
 // SampleRelays returns up to count relays for a viewer who has lost its own: half of them in region,
@@ -28,4 +30,33 @@ func (t *Topology) SampleRelays(id class.ID, region string, session uint64, coun
 	}
 	local = samplePool(local, max(count/2, count-len(remote)))
 	return slices.Concat(local, samplePool(remote, count-len(local)))
+}
+
+// SampleLiveRelays returns up to count relays for a viewer who reaches none of its own: those that report and have room first. Different
+// seeds yield different relays, so repeated requests find every one.
+func (b *Balancer) SampleLiveRelays(now timeline.Instant, seed uint64, count int) (sample []link.NodeID) {
+	getRank := func(relay *Node) int {
+		switch load := b.loads[relay.ID]; {
+		case !load.isLive(now) || load.IsDraining:
+			return 2
+		case b.isFull(rankedRelay{Node: relay, load: load}):
+			return 1
+		default:
+			return 0
+		}
+	}
+	relays := getPointers(b.topology.Relays)
+	slices.SortFunc(relays, func(first, second *Node) int {
+		return cmp.Compare(hashPair(seed, uint64(first.ID)), hashPair(seed, uint64(second.ID)))
+	})
+	// The gateway's own view can be wrong, so the first relay of the random order stays in the sample, whatever its rank.
+	if len(relays) > count {
+		slices.SortStableFunc(relays[1:], func(first, second *Node) int { return getRank(first) - getRank(second) })
+		relays = relays[:count]
+	}
+	slices.SortStableFunc(relays, func(first, second *Node) int { return getRank(first) - getRank(second) })
+	for _, relay := range relays {
+		sample = append(sample, relay.ID)
+	}
+	return sample
 }

@@ -39,3 +39,22 @@ func TestRunningClassFallsBackToAnAddedRelay(t *testing.T) {
 		t.Errorf("the worker has dialed %v, expected node %d too", network.isDialed, added)
 	}
 }
+
+func TestOnlyAnUnreachableRelayThatIsStillAMemberIsALead(t *testing.T) {
+	const departed, unreachable link.NodeID = 8, 9
+	config := Config{
+		WorkerCount: 1, GetParents: func(link.ClassRoute) []link.NodeID { return nil },
+		HasRelayDeparted: func(node link.NodeID) bool { return node == departed },
+	}
+	now := timeline.Instant(100e6)
+	served := NewWorker(config, &silentNetwork{isDialed: map[link.NodeID]bool{}}, silentMesh{}).joinClass(now, link.ClassRoute{ID: 1})
+	for node, expected := range map[link.NodeID]bool{departed: false, unreachable: true} {
+		if served.probeRelay(now, node); served.probeRelay(now.Add(leadDelay), node) != expected {
+			t.Errorf("relay %d is a lead: %t, expected %t", node, !expected, expected)
+		}
+	}
+}
+
+type silentMesh struct{}
+
+func (silentMesh) Send(link.Address, []byte) {}

@@ -66,7 +66,9 @@ func (c *relayedClass) advanceSearch(now timeline.Instant) {
 // leadDelay been unreachable from this one, or had a better path.
 func (c *relayedClass) probeRelay(now timeline.Instant, node link.NodeID) (isLead bool) {
 	p := c.probes[node]
-	switch {
+	switch hasDeparted := c.worker.config.HasRelayDeparted; {
+	case hasDeparted != nil && hasDeparted(node):
+		return false
 	case p == nil && len(c.probes) == maxProbeCount:
 		return true
 	case p == nil:

@@ -4,6 +4,7 @@
 package selection
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -222,6 +223,18 @@ func (s *Selector) GetRequestParent() *Parent {
 		return other
 	}
 	return s.primary
+}
+
+// GetRequestCore is GetRequestParent for a person whose requests only cores take. A quorum outweighs everything that ranks cores for media.
+func (s *Selector) GetRequestCore() *Parent {
+	hasQuorum := func(p *Parent) bool {
+		return p.Tier == TierStage && p.defects&(isDown|lacksQuorum) == 0 && p.hasHeartbeatWithin(s.updatedAt, observationPeriod)
+	}
+	best := s.FindBestInTier(TierStage, nil)
+	if best == nil || best.defects&lacksQuorum == 0 {
+		return best
+	}
+	return cmp.Or(s.findBest(hasQuorum), best)
 }
 
 // Update ranks the parents, replaces the primary if that is due, and dials and closes connections. It reports

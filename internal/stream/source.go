@@ -75,8 +75,9 @@ type Source struct {
 	target   link.Address
 	conn     link.ConnID
 	dialAt   timeline.Instant
-	// backoff delays the next dial. It doubles with each connection that ends after its handshake and before any report.
-	backoff time.Duration
+	// backoff separates two dials. It doubles with each that ends before any report. dialedAt is the time of the last dial.
+	backoff  time.Duration
+	dialedAt timeline.Instant
 	// spareConn is a second dial while conn is unresponsive, or 0. It replaces conn if it opens first.
 	spareConn   link.ConnID
 	parentState wire.ParentState
@@ -241,13 +242,13 @@ func (s *Source) maintainConnection(now timeline.Instant) timeline.Instant {
 	if s.DefersRedial {
 		s.closeSpare()
 	} else if isNeeded && s.Session != nil && s.spareConn == 0 && now >= s.dialAt && !s.IsResponsive(now) {
-		s.spareConn = host.Network.Dial(s.target, s.upstream.route)
+		s.spareConn, s.dialedAt = host.Network.Dial(s.target, s.upstream.route), now
 	}
 	if s.conn == 0 {
 		if now < s.dialAt {
 			return s.dialAt
 		}
-		s.conn = host.Network.Dial(s.target, s.upstream.route)
+		s.conn, s.dialedAt = host.Network.Dial(s.target, s.upstream.route), now
 	}
 	return timeline.Never
 }
@@ -397,17 +398,28 @@ func (s *Source) handleOpen(now timeline.Instant, conn link.ConnID) {
 // handleClose continues with the spare connection if there is one, and otherwise schedules the next dial.
 func (s *Source) handleClose(now timeline.Instant, conn link.ConnID) {
 	if conn == s.spareConn {
-		s.spareConn, s.dialAt = 0, now.Add(redialDelay)
+		s.spareConn = 0
+		s.backoff, s.dialAt = s.getNextDial(now, s.dialedAt)
 		return
 	}
 	delete(s.upstream.host.upstreams, conn)
 	next := Source{upstream: s.upstream, policy: s.policy, target: s.target, conn: s.spareConn, demand: s.demand}
-	if s.Session != nil && !s.HasClassClock() && s.spareConn == 0 {
-		next.backoff = min(2*s.backoff+redialDelay, maxRedialBackoff)
+	switch {
+	case s.Session == nil:
+		next.backoff, next.dialAt = s.getNextDial(now, s.dialedAt)
+	case !s.HasClassClock() && s.spareConn == 0:
+		next.backoff, next.dialAt = s.getNextDial(now, now)
+	default:
+		next.dialAt, next.dialedAt = now.Add(redialDelay), s.dialedAt
 	}
-	// The low digits of now differ between children, and serve as the jitter.
-	next.dialAt = now.Add(redialDelay + next.backoff/2 + time.Duration(now)%(next.backoff/2+1))
 	*s = next
+}
+
+// getNextDial counts the backoff from start. A dial that has timed out has thus waited already, and an outage's end is noticed no later.
+func (s *Source) getNextDial(now, start timeline.Instant) (backoff time.Duration, dialAt timeline.Instant) {
+	backoff = min(2*s.backoff+redialDelay, maxRedialBackoff)
+	// The low digits of now differ between children, and serve as the jitter.
+	return backoff, max(now, start.Add(backoff/2+time.Duration(now)%(backoff/2+1))).Add(redialDelay)
 }
 
 func (s *Source) closeConnections() {

@@ -95,6 +95,15 @@ func (p *publisher) describeEncoder(now client.Instant) status.Encoder {
 	return encoder
 }
 
+// restartOutageTimeouts keeps the encoder from being blamed for playable frames that a client refuses before its first core answers.
+func (p *publisher) restartOutageTimeouts(now client.Instant) {
+	for _, track := range append([]*trackHealth{p.audio}, p.video...) {
+		if track != nil {
+			track.recordFrame(now)
+		}
+	}
+}
+
 // monitorCores maintains isCutOff until the teacher's client closes. That client accepts frames whether or not a core gets them.
 func (p *publisher) monitorCores() {
 	for reachedAt, ticks := client.ReadClock(), time.Tick(healthInterval); ; {
@@ -106,6 +115,8 @@ func (p *publisher) monitorCores() {
 		if current, err := p.teacher.GetStatus(); err == nil && current.Lifecycle.State != client.ClassConnecting &&
 			current.Lifecycle.State != client.ClassUnreachable {
 			reachedAt = client.ReadClock()
+		} else {
+			p.restartOutageTimeouts(client.ReadClock())
 		}
 		p.isCutOff.Store(client.ReadClock().Sub(reachedAt) > outageTimeout)
 	}

@@ -12,18 +12,28 @@ export async function fetchTicketStatus(
   joinTicket: string,
   session: string,
   nodes: number[],
-): Promise<{ isAccepted: boolean; revokedNodes: number[]; addresses: Record<number, string> }> {
+): Promise<{
+  isAccepted: boolean;
+  revokedNodes: number[];
+  addresses: Record<number, string>;
+  relayNotice: Uint8Array;
+}> {
   const headers = { "Content-Type": "application/json" };
   const body = JSON.stringify({ ticket, join_ticket: joinTicket, session, nodes });
   const askGateway = async (gatewayUrl: string | URL, signal: AbortSignal) => {
     const response = await fetch(getApiUrl(gatewayUrl, "/v1/ticket-status"), { method: "POST", headers, body, signal });
     await checkResponse(response);
-    const reply: { accepted?: boolean; revoked_nodes?: number[]; addresses?: Record<number, string> } =
-      await response.json();
+    const reply: {
+      accepted?: boolean;
+      revoked_nodes?: number[];
+      addresses?: Record<number, string>;
+      relay_notice?: string;
+    } = await response.json();
     return {
       isAccepted: reply.accepted !== false,
       revokedNodes: reply.revoked_nodes ?? [],
       addresses: reply.addresses ?? {},
+      relayNotice: Uint8Array.from(atob(reply.relay_notice ?? ""), (character) => character.charCodeAt(0)),
     };
   };
   return (await askAny(gatewayUrls, askGateway, startTimeout(TIMEOUT_MS))).reply;

@@ -116,7 +116,13 @@ export type Command =
   | { type: "handleAnswer" | "handleOpen" | "handleClose"; connectionId: number }
   | ({ type: "attachStreams"; options: TransformOptions } & ReadableWritablePair)
   | { type: "submit"; callId: number; request: FloorRequest }
-  | { type: "handleTicketStatus"; isAccepted: boolean; hasNewAddress: boolean; revokedNodes: number[] }
+  | {
+      type: "handleTicketStatus";
+      isAccepted: boolean;
+      hasNewAddress: boolean;
+      revokedNodes: number[];
+      relayNotice: Uint8Array;
+    }
   | { type: "accept" }
   | { type: "announceStart" }
   | { type: "withdrawStart" }

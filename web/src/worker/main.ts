@@ -239,6 +239,7 @@ function executeParticipantCommand(command: Command): void {
       break;
     case "handleTicketStatus":
       participant.handleTicketStatus(command.isAccepted, command.hasNewAddress, command.revokedNodes);
+      participant.handleRelayNotice(command.relayNotice);
       break;
     case "setMicrophoneOn":
       isMicrophoneOn = command.isOn;

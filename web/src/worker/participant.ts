@@ -102,6 +102,7 @@ interface Exports {
     isMuted: boolean,
   ): void;
   handleTicketStatus(now: number, isAccepted: boolean, hasNewAddress: boolean, size: number): void;
+  handleRelayNotice(now: number, size: number): void;
   publishAudio(now: number, capture: number, isSilent: boolean, size: number): number;
   publishVideo(
     now: number,
@@ -287,6 +288,11 @@ export class Participant {
   handleTicketStatus(isAccepted: boolean, hasNewAddress: boolean, revokedNodes: number[]): void {
     const [, size] = this.#writeBytes(new Uint8Array(Uint16Array.from(revokedNodes).buffer));
     this.#exports.handleTicketStatus(getNow(), isAccepted, hasNewAddress, size);
+  }
+
+  handleRelayNotice(notice: Uint8Array): void {
+    const [, size] = this.#writeBytes(notice);
+    this.#exports.handleRelayNotice(getNow(), size);
   }
 
   publishAudio({ captureMs, isSilent, payload }: AudioInput): void {

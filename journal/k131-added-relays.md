@@ -1,0 +1,16 @@
+# K131: Students never found a relay that was added after their last renewal
+
+**Found by** an independent, model-run test of cores and relays. With one relay, a second enrolled, and the first died. No student heard anything 90 s later.
+In another run, each of 20 students made 126 handshakes in 30 s with a relay that had restarted under a new ID.
+
+**Causes.** Only a serving node renewed a client's relays, and a gateway told an unserved client only the addresses of the nodes that it knew. A relay named a departed
+relay as a lead for being unreachable. A dial backed off only if its handshake had completed.
+
+**Fix.** `POST /v1/ticket-status` also returns six relays: the live ones first, and one at random, because the gateway's view can be wrong. A client takes them only while it reaches no core,
+since each relay that viewers dial must carry their class. A departed relay is no lead. Every failed dial backs off, counted from its start, so that a dial which has timed out
+waits no longer than before.
+
+**Cost.** A client asks after 3 to 8 s, and then every 10 to 60 s. After a refused connection, the next dial can take 2.2 s instead of 0.2 s.
+
+**Tests.** `TestStudentFindsARelayThatEnrolsAfterAllOthersHaveDied`, `TestLiveSampleStartsWithALiveRelayAndReachesEveryRelay`, `TestOnlyAnUnreachableRelayThatIsStillAMemberIsALead`
+and `TestDialsThatFailAtOnceBackOffAndThoseThatTimeOutDoNot`.
