@@ -47,8 +47,12 @@ test("a lesson is rewound and replayed", browserTestOptions, async (t) => {
     await student.waitUntilStrokeCount(3);
     await student.waitUntilText("#phase", "Live");
     await student.waitUntilHeard("teacher", 12);
+    // The observations are cut first. A syllable would otherwise be joined to the last one before the rewind, if their indexes are equal.
     const readSyllables = async (key: "replayed" | "heard") =>
-      findSyllables(await student.readProbe(key), "teacher").filter((syllable) => syllable.startMs > startMs);
+      findSyllables(
+        (await student.readProbe(key)).filter(({ timeMs }) => timeMs > startMs),
+        "teacher",
+      );
     const [replayed, live] = [await readSyllables("replayed"), await readSyllables("heard")];
     // A stall of the test's machine makes the teacher lose speech, which the manifest then lists.
     const gapCount = (await readManifest()).gaps.length;
