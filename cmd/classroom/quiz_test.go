@@ -97,9 +97,10 @@ func requireReportOutlivesItsName(
 		t.Errorf("after the name is used again, the reports have %d and %d students, expected 0 and 2", len(newest.Students),
 			len(earlier.Students))
 	}
-	requireSuccess(t, admin.DeleteAttendance(ctx, className, id))
+	requireValue(admin.DeleteAttendance(ctx, className, id))
 	_, err := getAttendance(id)
-	for code, err := range map[string]error{api.CodeNotFound: err, api.CodeRefused: admin.DeleteAttendance(ctx, className, 0)} {
+	_, deletionErr := admin.DeleteAttendance(ctx, className, 0)
+	for code, err := range map[string]error{api.CodeNotFound: err, api.CodeRefused: deletionErr} {
 		if refusal, isRefusal := errors.AsType[*client.GatewayError](err); !isRefusal || refusal.Code != code {
 			t.Errorf("error = %v, expected code %s", err, code)
 		}

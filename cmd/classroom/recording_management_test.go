@@ -57,10 +57,8 @@ func TestCommandsManageEveryCopyOfARecording(t *testing.T) {
 	requireValue(runCommand(t, directory, "student ban "+className+" banned"))
 	requireRefusal(c.newRecordingClient(auth.RoleStudent, "banned"), api.CodeBanned)
 	requireFailure("recording delete "+className, "is running")
-	for _, err := range []error{
-		student.SetState(ctx, api.RecordingUnpublished), student.DeleteCaptions(ctx),
-		c.newRecordingClient(auth.RoleTeacher, "teacher").DeleteRecording(ctx),
-	} {
+	_, deletionErr := c.newRecordingClient(auth.RoleTeacher, "teacher").DeleteRecording(ctx)
+	for _, err := range []error{student.SetState(ctx, api.RecordingUnpublished), student.DeleteCaptions(ctx), deletionErr} {
 		requireGatewayError(t, err, api.CodeForbidden)
 	}
 

@@ -37,8 +37,12 @@ type recordedClass struct {
 }
 
 func startRecordedClass(t *testing.T) *recordedClass {
+	return startRecordedClassWithBinary(t, binaryPath)
+}
+
+func startRecordedClassWithBinary(t *testing.T, binary string) *recordedClass {
 	nodes := append(localcluster.GetDefaultNodes(), localcluster.GetRecorderNodes()...)
-	cluster := requireValue(localcluster.Create(localcluster.Options{Directory: t.TempDir(), Binary: binaryPath, Nodes: nodes}))
+	cluster := requireValue(localcluster.Create(localcluster.Options{Directory: t.TempDir(), Binary: binary, Nodes: nodes}))
 	t.Cleanup(func() { requireSuccess(t, cluster.Stop()) })
 	requireSuccess(t, cluster.Start(t.Context()))
 	requireValue(runCommand(t, filepath.Dir(cluster.ConfigPath), "class create --record "+className))

@@ -98,8 +98,9 @@ func (c *Client) GetAttendance(ctx context.Context, className string, id class.I
 }
 
 // DeleteAttendance discards the report, board and slides of an ended class, which className and id select as in GetAttendance.
-func (c *Client) DeleteAttendance(ctx context.Context, className string, id class.ID) error {
-	return c.sendRequest(ctx, http.MethodDelete, getClassFilePath(className, id, "attendance"), nil, &struct{}{})
+func (c *Client) DeleteAttendance(ctx context.Context, className string, id class.ID) (removal Removal, err error) {
+	err = c.sendRequest(ctx, http.MethodDelete, getClassFilePath(className, id, "attendance"), nil, &removal)
+	return removal, err
 }
 
 func getClassFilePath(className string, id class.ID, fileName string) string {

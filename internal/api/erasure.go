@@ -16,10 +16,31 @@ const StudentsPath = "/v1/students"
 type ErasurePage struct {
 	// Erased holds the classes from which this request has erased the student.
 	Erased []ClassReference `json:"erased"`
-	// Pending holds the classes that have data of the student, but whose attendance is not final. They need a later request.
-	Pending []ClassReference `json:"pending"`
+	// Pending holds the classes of which a store may still have data of the student, or accept more. They need a later request.
+	Pending []PendingClass `json:"pending"`
+	// Removal is set on the last page.
+	Removal
 	// NextBefore is the parameter "before" of the next request, or 0 once all classes have been searched.
 	NextBefore class.ID `json:"next_before,omitempty"`
+}
+
+// Removal is the reply to a committed deletion or erasure.
+type Removal struct {
+	// Unconfirmed describes the nodes that may still store the data. Each removes it without a further request, and is a problem of
+	// ClusterStatus while it cannot.
+	Unconfirmed []string `json:"unconfirmed,omitempty"`
+}
+
+// DownloadStatus is the reply to GET CLASS/recording/download.
+type DownloadStatus struct {
+	// IsCurrent is unset if the person may no longer have the recording, or the download has data that has since been erased.
+	IsCurrent bool `json:"is_current"`
+}
+
+// PendingClass is a class whose erasure is incomplete. It has no name if floor control lacks it.
+type PendingClass struct {
+	ClassReference
+	Reason string `json:"reason"`
 }
 
 // ClassReference identifies a class.

@@ -49,6 +49,8 @@ type Recording struct {
 	HasCaptions bool   `json:"has_captions"`
 	// ErasedVoiceCount tells a player whether its download has a voice that has since been erased.
 	ErasedVoiceCount int `json:"erased_voice_count"`
+	// ErasedNameCount does so for a student's name and published questions.
+	ErasedNameCount int `json:"erased_name_count"`
 	// SessionToken lets a student finish a replay after the link has expired.
 	SessionToken string `json:"session_token,omitempty"`
 	RecordingTimeline
@@ -152,13 +154,15 @@ func (c RecordingClient) SetState(ctx context.Context, state RecordingState) err
 }
 
 // DeleteRecording removes the recording of an ended class, and keeps its board and attendance.
-func (c RecordingClient) DeleteRecording(ctx context.Context) error {
-	return c.sendRequest(ctx, http.MethodDelete, c.getPath(""), nil, &struct{}{})
+func (c RecordingClient) DeleteRecording(ctx context.Context) (removal Removal, err error) {
+	err = c.sendRequest(ctx, http.MethodDelete, c.getPath(""), nil, &removal)
+	return removal, err
 }
 
 // EraseVoice removes everything that user has said.
-func (c RecordingClient) EraseVoice(ctx context.Context, user class.UserID) error {
-	return c.sendRequest(ctx, http.MethodDelete, c.getPath("/voices/"+escapeSegment(string(user))), nil, &struct{}{})
+func (c RecordingClient) EraseVoice(ctx context.Context, user class.UserID) (removal Removal, err error) {
+	err = c.sendRequest(ctx, http.MethodDelete, c.getPath("/voices/"+escapeSegment(string(user))), nil, &removal)
+	return removal, err
 }
 
 // SetCaptions replaces the captions with a WebVTT file.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/replicated"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -19,8 +20,8 @@ type Erasure struct {
 	AuditCount uint32  `cbor:"3,keyasint,omitempty"`
 	Chunks     []Chunk `cbor:"4,keyasint,omitempty"`
 	Actor      Actor   `cbor:"5,keyasint"`
-	// WasArchived is LifecycleReport.IsArchived from before the reads. Without it, the erasure only archives an ended class,
-	// and is refused.
+	// WasArchived is LifecycleReport.IsArchived from before the reads. Without it, the erasure is refused. In the logs of
+	// disk format 8, it also archives an ended class.
 	WasArchived bool `cbor:"6,keyasint,omitempty"`
 }
 
@@ -51,7 +52,9 @@ func (s *Shard) applyErasure(index uint64, origin link.Address, erasure *Erasure
 	switch {
 	case c == nil || !c.head.Ended:
 	case !erasure.WasArchived:
-		c.archiveClass(0, output)
+		if !s.conditions.HasRules(replicated.RulesOfFormat9) {
+			c.archiveClass(0, output)
+		}
 	case c.isArchived && c.auditCount == erasure.AuditCount && !slices.ContainsFunc(erasure.Chunks, isInvalid):
 		c.changeFiles(FileChange{Chunks: erasure.Chunks, IsErasure: true})
 		c.recordAudit(AuditErase, &Command{Role: link.RoleNode, Actor: erasure.Actor})

@@ -3,22 +3,26 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
+	"strings"
+	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/floor"
-	"zuhra.academy/classroom/internal/floor/attendance"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
 	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/gateway/redaction"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/recording"
 )
 
-// This file erases one student from all classes. No index leads from a student to classes, so it searches each.
+// This file erases one student from all classes. No index leads from a student to classes, and a restore of floor control rolls back
+// what the directory and the files say about a recording. So it searches every store of every class.
 
 const (
 	studentPath = api.StudentsPath + "/{user}"
@@ -26,18 +30,26 @@ const (
 	erasureDuration    = 2 * time.Second
 	erasureTimeout     = 2 * time.Minute
 	erasureBatchLength = 8
-	// minErasureAge is the time after its end from which a class is archived for an erasure. It covers the last reports of visits.
-	minErasureAge = 2 * attendance.MaxReportDelay
+	// recorderErasureTimeout bounds a search, and a removal, at the recorders. It exceeds their own timeout.
+	recorderErasureTimeout = 35 * time.Second
+
+	reasonRunning        = "the class is running"
+	reasonAcceptsReports = "the class accepts reports of attendance until 15 minutes after its end"
+	reasonUnknownSpeaker = "the recording has a voice whose speaker is unknown; delete the recording"
 )
 
-// erasureOutcome is what an erasure has done in one class.
-type erasureOutcome uint8
+// classErasure erases user from the class of record.
+type classErasure struct {
+	gateway   *Gateway
+	user      class.UserID
+	record    directory.ClassRecord
+	recorders []api.NodeStatus
 
-const (
-	studentAbsent erasureOutcome = iota
-	studentErased
-	studentPending
-)
+	// isErased says that a store had data of user, whose removal is now committed.
+	isErased bool
+	// pendingReasons describes each store that may still hold such data, or accept more.
+	pendingReasons []string
+}
 
 func (g *Gateway) eraseStudent(ctx context.Context, request *http.Request) (any, error) {
 	defer g.recordChangeCount.Add(1)
@@ -52,92 +64,117 @@ func (g *Gateway) eraseStudent(ctx context.Context, request *http.Request) (any,
 	if err != nil {
 		return nil, describeListError(err, query)
 	}
-	page, startedAt := api.ErasurePage{Erased: []api.ClassReference{}, Pending: []api.ClassReference{}}, time.Now()
+	recorders := g.queryRole(ctx, config.RoleRecorder)
+	page, startedAt := api.ErasurePage{Erased: []api.ClassReference{}, Pending: []api.PendingClass{}}, time.Now()
 	for batch := range slices.Chunk(records, erasureBatchLength) {
 		if time.Since(startedAt) > erasureDuration {
 			return page, nil
 		}
-		if err := g.eraseFromClasses(ctx, batch, user, &page); err != nil {
-			return nil, err
-		}
+		g.eraseFromClasses(ctx, batch, user, recorders, &page)
 		page.NextBefore = batch[len(batch)-1].Route.ID
 	}
 	if len(records) < directory.EndedPageLength {
-		page.NextBefore = 0
+		page.NextBefore, page.Unconfirmed = 0, g.listUnconfirmedReplicas(ctx)
+		page.Pending = append(page.Pending, g.listUnreachedRecordings(ctx, recorders)...)
 	}
 	return page, nil
 }
 
-func (g *Gateway) eraseFromClasses(ctx context.Context, records []directory.ClassRecord, user class.UserID, page *api.ErasurePage) error {
-	var erasures errgroup.Group
-	outcomes := make([]erasureOutcome, len(records))
-	for index, record := range records {
-		erasures.Go(func() (err error) {
-			outcomes[index], err = g.eraseFromClass(ctx, record, user)
-			return err
-		})
+// listUnreachedRecordings returns the recordings to which no record of the directory is known to lead.
+func (g *Gateway) listUnreachedRecordings(ctx context.Context, recorders []api.NodeStatus) (pending []api.PendingClass) {
+	orphaned, unchecked := g.findOrphanedRecordings(ctx, recorders)
+	for _, id := range orphaned {
+		pending = append(pending, api.PendingClass{ClassReference: api.ClassReference{ID: id}, Reason: describeOrphanedRecording(id)})
 	}
-	err := erasures.Wait()
+	for _, id := range unchecked {
+		pending = append(pending,
+			api.PendingClass{ClassReference: api.ClassReference{ID: id}, Reason: "a recorder has not found the class in floor control yet"})
+	}
+	return pending
+}
+
+// eraseFromClasses lists a class whose erasure fails as pending, so that it does not keep the erasure from older classes.
+func (g *Gateway) eraseFromClasses(
+	ctx context.Context, records []directory.ClassRecord, user class.UserID, recorders []api.NodeStatus, page *api.ErasurePage,
+) {
+	var calls sync.WaitGroup
+	erasures := make([]classErasure, len(records))
 	for index, record := range records {
-		switch reference := (api.ClassReference{Name: record.Name, ID: record.Route.ID}); outcomes[index] {
-		case studentErased:
+		erasures[index] = classErasure{gateway: g, user: user, record: record, recorders: recorders}
+		calls.Go(func() { erasures[index].eraseFromStores(ctx) })
+	}
+	calls.Wait()
+	for index, record := range records {
+		erasure, reference := &erasures[index], api.ClassReference{Name: record.Name, ID: record.Route.ID}
+		if erasure.isErased {
 			page.Erased = append(page.Erased, reference)
-		case studentPending:
-			page.Pending = append(page.Pending, reference)
-		case studentAbsent:
+		}
+		if reasons := slices.Compact(slices.Sorted(slices.Values(erasure.pendingReasons))); len(reasons) > 0 {
+			page.Pending = append(page.Pending, api.PendingClass{ClassReference: reference, Reason: strings.Join(reasons, "; ")})
 		}
 	}
-	return err
 }
 
-// eraseFromClass changes the recording before the files. Only the files show that the recording's events may name the student, so a
-// request that fails in between can be repeated.
-func (g *Gateway) eraseFromClass(ctx context.Context, record directory.ClassRecord, user class.UserID) (erasureOutcome, error) {
-	if record.IsDeleted || !record.MayHaveRun() {
-		return studentAbsent, nil
+func (e *classErasure) eraseFromStores(ctx context.Context) {
+	switch record := &e.record; {
+	case record.IsDeleted:
+	case !record.Ended && record.IsPlaced():
+		e.pendingReasons = append(e.pendingReasons, reasonRunning)
+		return
+	default:
+		isInFiles, err := e.eraseFromFiles(ctx)
+		e.addFailure("the attendance", err)
+		e.addFailure("the recording", e.eraseFromRecording(ctx, isInFiles))
 	}
-	for outcome := studentAbsent; ; {
-		erasure, hasEnded, err := g.planErasure(ctx, record, user)
-		if err != nil {
-			return outcome, newUnavailableError(err)
-		}
-		isInFiles := len(erasure.Chunks) > 0
-		isInRecording, err := g.isInRecording(ctx, &record, user, isInFiles)
+	ctx, cancel := context.WithTimeout(ctx, recorderErasureTimeout)
+	defer cancel()
+	e.pendingReasons = append(e.pendingReasons, e.gateway.waitForRecorders(ctx, e.recorders, &e.record)...)
+}
+
+func (e *classErasure) addFailure(store string, err error) {
+	if err != nil {
+		e.pendingReasons = append(e.pendingReasons, fmt.Sprintf("the erasure from %s failed: %s", store, err))
+	}
+}
+
+// eraseFromFiles reports whether the files of the class have named the student. It changes only those of an archived class. It never
+// archives one, which would discard the late reports of other students.
+func (e *classErasure) eraseFromFiles(ctx context.Context) (isInFiles bool, err error) {
+	if !e.record.Ended && !e.record.MayHaveRun() {
+		// The class has admitted nobody, and a read would start its attendance.
+		return false, nil
+	}
+	for {
+		erasure, err := e.gateway.planErasure(ctx, e.record, e.user)
+		isInFiles = isInFiles || len(erasure.Chunks) > 0
 		switch {
-		case err != nil || !isInFiles && !isInRecording:
-			return outcome, err
-		case !erasure.WasArchived && (!hasEnded || !record.Ended ||
-			time.Since(convertUnixSeconds(record.EndUnixSeconds)) < minErasureAge):
-			return studentPending, nil
-		case isInRecording:
-			record, err = g.eraseFromRecording(ctx, record, user)
-		default:
-			err = g.commitErasure(ctx, record, erasure)
+		case err != nil:
+			return isInFiles, err
+		case !erasure.WasArchived && e.record.Ended:
+			e.pendingReasons = append(e.pendingReasons, reasonAcceptsReports)
+			return isInFiles, nil
+		case !erasure.WasArchived && isInFiles:
+			e.pendingReasons = append(e.pendingReasons, reasonRunning)
+			return true, nil
+		case len(erasure.Chunks) == 0:
+			e.isErased = isInFiles
+			return isInFiles, nil
 		}
-		if err != nil {
-			return outcome, err
+		// A refusal is no error, because the files are read again in either case.
+		err = e.gateway.config.Directory.CommitErasure(ctx, e.record.Route, erasure)
+		if err != nil && !errors.Is(err, floorclient.ErrRefused) {
+			return true, err
 		}
-		outcome = studentErased
 	}
 }
 
-// commitErasure takes a refusal for no error, because the caller reads the files again in either case.
-func (g *Gateway) commitErasure(ctx context.Context, record directory.ClassRecord, erasure floor.Erasure) error {
-	if err := g.config.Directory.CommitErasure(ctx, record.Route, erasure); err != nil && !errors.Is(err, floorclient.ErrRefused) {
-		return newUnavailableError(err)
-	}
-	return nil
-}
-
-// planErasure returns an erasure without chunks if the files of record do not name user, and whether the class has ended in its shard.
-func (g *Gateway) planErasure(
-	ctx context.Context, record directory.ClassRecord, user class.UserID,
-) (erasure floor.Erasure, hasEnded bool, err error) {
+// planErasure returns an erasure without chunks if the files of record do not name user.
+func (g *Gateway) planErasure(ctx context.Context, record directory.ClassRecord, user class.UserID) (floor.Erasure, error) {
 	report, err := g.config.Directory.ReadLifecycle(ctx, record.Route)
 	if err != nil {
-		return erasure, false, err
+		return floor.Erasure{}, err
 	}
-	erasure, err = redaction.PlanErasure(user, func(file floor.FileID) ([]byte, error) {
+	erasure, err := redaction.PlanErasure(user, func(file floor.FileID) ([]byte, error) {
 		data, err := g.config.Directory.ReadFile(ctx, record.Route, file)
 		if errors.Is(err, floorclient.ErrNoFile) {
 			return nil, nil
@@ -145,41 +182,61 @@ func (g *Gateway) planErasure(
 		return data, err
 	})
 	erasure.AuditCount, erasure.Actor, erasure.WasArchived = report.AuditCount, GetActor(ctx), report.IsArchived
-	return erasure, report.HasEnded, err
+	return erasure, err
 }
 
-// isInRecording reports whether the recording of record may still show user. It needs every recorder, because each can have other views.
-func (g *Gateway) isInRecording(ctx context.Context, record *directory.ClassRecord, user class.UserID, hasAttended bool) (bool, error) {
-	if !record.Schedule.IsRecorded || slices.Contains(record.Recording.HiddenUsers, user) {
-		return false, nil
-	} else if hasAttended {
-		return true, nil
-	}
-	views, isComplete := g.getLibrary().SumViews(ctx, record.Route.ID)
-	if _, hasViewed := views[user]; hasViewed || isComplete {
-		return hasViewed, nil
-	}
-	return false, newError(http.StatusServiceUnavailable, api.CodeUnavailable, "a recorder did not answer; repeat the request")
+// searchRecorders returns the union of the recorders' findings. isComplete says that each has answered.
+func (e *classErasure) searchRecorders(ctx context.Context) (found recording.Findings, isComplete bool) {
+	ctx, cancel := context.WithTimeout(ctx, recorderErasureTimeout)
+	defer cancel()
+	var mutex sync.Mutex
+	failures := callRecorders(e.recorders, func(node link.NodeID) error {
+		findings, err := e.gateway.config.Recorders.SearchUser(ctx, node, e.record.Route.ID, e.user)
+		mutex.Lock()
+		defer mutex.Unlock()
+		found.AddFindings(findings)
+		return err
+	})
+	e.pendingReasons = append(e.pendingReasons, failures...)
+	return found, len(failures) == 0
 }
 
-// eraseFromRecording returns the newest record, which lacks the change if another has preceded it.
-func (g *Gateway) eraseFromRecording(ctx context.Context, record directory.ClassRecord, user class.UserID) (directory.ClassRecord, error) {
-	settings := &record.Recording
-	if len(settings.HiddenUsers) == maxHiddenUserCount {
-		return record, newError(http.StatusConflict, api.CodeRefused,
-			"%d students are erased from class %q with ID %d, which is the limit; delete the class", maxHiddenUserCount, record.Name,
-			record.Route.ID)
+// eraseFromRecording adds the student to the recording's settings, which bind every gateway and recorder, if it may have the student.
+func (e *classErasure) eraseFromRecording(ctx context.Context, isInFiles bool) (err error) {
+	found, isComplete := e.searchRecorders(ctx)
+	if found.HasUnknownSpeaker {
+		e.pendingReasons = append(e.pendingReasons, reasonUnknownSpeaker)
 	}
-	settings.Revision, settings.HiddenUsers = settings.Revision+1, append(slices.Clip(settings.HiddenUsers), user)
-	isSpeaker, err := g.getLibrary().HasSpeaker(ctx, &record, user)
-	if err != nil && !settings.IsDeleted {
-		return record, convertReplayError(err)
+	// Until a later request knows, replays omit what may belong to a student who has attended.
+	isInContent := found.IsInContent || isInFiles && (found.HasUnknownSpeaker || !isComplete && e.record.Schedule.IsRecorded)
+	for (isInContent || found.IsInViews) && !e.record.IsDeleted {
+		changed := e.record
+		settings := &changed.Recording
+		settings.HiddenUsers = addUser(settings.HiddenUsers, e.user)
+		if isInContent && !settings.IsDeleted {
+			settings.ErasedUsers = addUser(settings.ErasedUsers, e.user)
+		}
+		switch stored := &e.record.Recording; {
+		case len(settings.HiddenUsers) == len(stored.HiddenUsers) && len(settings.ErasedUsers) == len(stored.ErasedUsers):
+			e.isErased = e.isErased || found.IsInContent || found.IsInViews
+			return nil
+		case len(settings.HiddenUsers) > maxHiddenUserCount:
+			return fmt.Errorf("%d students are erased from it, which is the limit; delete the class", maxHiddenUserCount)
+		}
+		settings.Revision++
+		// The result lacks the change if another has preceded it.
+		if changed, err = e.gateway.config.Directory.SetRecording(ctx, changed); err != nil {
+			return err
+		}
+		e.record = changed
 	}
-	if isSpeaker && !slices.Contains(settings.ErasedUsers, user) {
-		settings.ErasedUsers = append(slices.Clip(settings.ErasedUsers), user)
+	return nil
+}
+
+// addUser does not modify users.
+func addUser(users []class.UserID, user class.UserID) []class.UserID {
+	if slices.Contains(users, user) {
+		return users
 	}
-	if record, err = g.config.Directory.SetRecording(ctx, record); err != nil {
-		return record, newUnavailableError(err)
-	}
-	return record, nil
+	return append(slices.Clip(users), user)
 }

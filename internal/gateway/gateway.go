@@ -87,6 +87,8 @@ type Gateway struct {
 	getLibrary func() *replay.Library
 	// recordChangeCount outdates the cached records of classes whenever this gateway changes one.
 	recordChangeCount atomic.Uint64
+	// retentionFailure is the error of the last check for expired classes, or nil.
+	retentionFailure atomic.Pointer[error]
 	// Tests shorten these.
 	bodyTimeout, replyTimeout time.Duration
 	// renderings admits one PDF at a time, because a full board takes hundreds of megabytes.

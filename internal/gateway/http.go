@@ -35,7 +35,7 @@ const maxClassReportCount = 2
 var crossOriginPaths = []string{
 	api.JoinPath, api.TicketStatusPath, api.HealthPath, classPath, slidePath, attendancePath, attendanceCSVPath, boardPDFPath, encoderPath,
 	api.EndedClassesPath, notesPath, notesPagePath, notesSlidePath, notesPDFPath, ownResultsPath, questionsPath, questionsCSVPath,
-	recordingPath, recordingFilePath, recordingAccessPath, viewsPath, coursePath, quizzesPath, rankingPath,
+	recordingPath, recordingFilePath, recordingAccessPath, viewsPath, coursePath, quizzesPath, rankingPath, downloadPath,
 }
 
 //go:embed openapi.yaml
@@ -143,7 +143,7 @@ func (g *Gateway) getOperations() map[string]apiHandler {
 
 		"GET " + attendancePath:    g.requireClassRole(limitReplies(g.getAttendance), auth.RoleTeacher, auth.RoleModerator),
 		"GET " + attendanceCSVPath: g.requireClassRole(limitReplies(g.getAttendanceCSV), auth.RoleTeacher, auth.RoleModerator),
-		"DELETE " + attendancePath: g.requireManager(g.deleteAttendance),
+		"DELETE " + attendancePath: g.requireManager(g.confirmRemoval(g.deleteAttendance, true)),
 
 		"GET " + api.CapacityPath: g.requireManager(g.serveCapacity),
 		"GET " + usagePath:        g.requireManager(g.getClassUsage),

@@ -49,6 +49,21 @@ func getCacheKey(record directory.ClassRecord, parts ...any) string {
 	return fmt.Sprint(record.Route.ID, record.Route.StartUnixSeconds, record.Route.LogEpoch, parts)
 }
 
+// loadAuditCount returns the version of the files of an ended class, which each erasure raises.
+func (g *Gateway) loadAuditCount(ctx context.Context, notes *classNotes) (uint32, error) {
+	if !notes.state.Ended {
+		return 0, nil
+	}
+	return loadCached(ctx, g.notes, getCacheKey(notes.record, "audit", g.recordChangeCount.Load()), directoryTimeout,
+		func(ctx context.Context) (readResult[uint32], error) {
+			report, err := g.config.Directory.ReadLifecycle(ctx, notes.record.Route)
+			if err != nil {
+				err = newUnavailableError(err)
+			}
+			return readResult[uint32]{value: report.AuditCount, lifetime: changingNotesLifetime}, err
+		})
+}
+
 // loadClassRecord is findReportedClass for requests that a whole audience makes.
 func (g *Gateway) loadClassRecord(ctx context.Context, request *http.Request) (directory.ClassRecord, error) {
 	id, err := parseParameter(request, "id", 32, "the ID of a class")

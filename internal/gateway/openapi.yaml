@@ -152,8 +152,10 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: deleteAttendance
-      summary: Delete the report, board and slides of an ended class. Without id, the answer is 409 if an earlier class with the name is still stored
-      responses: *done
+      summary: Delete the report, board, slides and recording of an ended class. Without id, the answer is 409 if an earlier class with the name is still stored
+      responses: &removed
+        "200": {description: Committed, content: {application/json: {schema: {$ref: "#/components/schemas/Removal"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/classes/{name}/attendance.csv:
     parameters:
       - $ref: "#/components/parameters/Name"
@@ -481,7 +483,7 @@ paths:
     delete:
       operationId: deleteRecording
       summary: Remove every copy of an ended class's recording, and keep its board and attendance
-      responses: *done
+      responses: *removed
   /v1/classes/{name}/recording/files/{file}:
     parameters:
       - $ref: "#/components/parameters/Name"
@@ -502,6 +504,20 @@ paths:
       summary: Tell a caching proxy whether the token may read the files of a recording
       security: [admin: [], person: []]
       responses: *done
+  /v1/classes/{name}/recording/download:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+      - {name: id, in: query, required: true, description: The ID in the download's manifest, schema: {type: integer}}
+      - {name: student, in: query, description: The download's owner if that is a student, schema: {type: string}}
+      - {name: erased_voice_count, in: query, description: The value in the download's manifest, schema: {type: integer}}
+      - {name: erased_name_count, in: query, description: The value in the download's manifest, schema: {type: integer}}
+    get:
+      operationId: checkDownload
+      summary: Tell a browser whether it may keep a download
+      security: []
+      responses:
+        "200": {description: The decision, content: {application/json: {schema: {$ref: "#/components/schemas/DownloadStatus"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/classes/{name}/recording/views:
     parameters: [$ref: "#/components/parameters/Name", $ref: "#/components/parameters/ClassID"]
     post:
@@ -522,7 +538,7 @@ paths:
     delete:
       operationId: eraseVoice
       summary: Remove a student's voice from every copy of a recording
-      responses: *done
+      responses: *removed
   /v1/classes/{name}/recording/captions:
     parameters: [$ref: "#/components/parameters/Name", $ref: "#/components/parameters/ClassID"]
     put:
@@ -601,6 +617,7 @@ components:
         revision: {type: integer}
         has_captions: {type: boolean}
         erased_voice_count: {type: integer}
+        erased_name_count: {type: integer}
         session_token: {type: string, description: Lets a student finish a replay after the link has expired}
         is_final: {type: boolean, description: False while the recording can grow}
         duration_seconds: {type: number}
@@ -818,11 +835,23 @@ components:
       properties:
         events: {type: array, items: {$ref: "#/components/schemas/Event"}}
         next_after: {type: string}
+    DownloadStatus:
+      type: object
+      properties:
+        is_current: {type: boolean, description: "False if the person may no longer have the recording, or the download has erased data"}
+    Removal:
+      type: object
+      properties:
+        unconfirmed: &unconfirmed {type: array, items: {type: string}, description: "Nodes that may still store the data. Each removes it without a further request"}
     ErasurePage:
       type: object
       properties:
-        erased: {type: array, items: &reference {type: object, properties: {name: {type: string}, id: {type: integer}}}}
-        pending: {type: array, items: *reference, description: "Classes with the student that are running or have just ended"}
+        erased: {type: array, items: {type: object, properties: {name: {type: string}, id: {type: integer}}}}
+        pending:
+          type: array
+          description: Classes that may still have data of the student, or accept more. They need a later request
+          items: {type: object, properties: {name: {type: string}, id: {type: integer}, reason: {type: string}}}
+        unconfirmed: *unconfirmed
         next_before: {type: integer}
     EndedClass:
       type: object

@@ -39,6 +39,7 @@ var queryParameters = map[string][]string{
 	"DELETE " + recordingPath:       {"id"},
 	"GET " + recordingFilePath:      {"id", "revision"},
 	"GET " + recordingAccessPath:    {"id", "revision"},
+	"GET " + downloadPath:           {"id", "student", "erased_voice_count", "erased_name_count"},
 	"POST " + viewsPath:             {"id"},
 	"DELETE " + voicePath:           {"id"},
 	"PUT " + captionsPath:           {"id"},

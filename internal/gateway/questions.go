@@ -69,8 +69,12 @@ func (g *Gateway) getOwnQuestions(ctx context.Context, request *http.Request) (a
 	if err != nil {
 		return nil, err
 	}
+	auditCount, err := g.loadAuditCount(ctx, notes)
+	if err != nil {
+		return nil, err
+	}
 	type questionsByUser map[class.UserID][]api.QuestionRecord
-	byUser, err := loadCached(ctx, g.notes, getCacheKey(notes.record, "questions"), attendanceTimeout,
+	byUser, err := loadCached(ctx, g.notes, getCacheKey(notes.record, "questions", auditCount), attendanceTimeout,
 		func(ctx context.Context) (readResult[questionsByUser], error) {
 			result := readResult[questionsByUser]{value: questionsByUser{}, lifetime: finalNotesLifetime}
 			list, err := g.readQuestions(ctx, notes.record)

@@ -107,7 +107,12 @@ func (g *Gateway) loadScores(ctx context.Context, notes *classNotes) (*classScor
 	if notes.state.Ended {
 		lifetime = finalNotesLifetime
 	}
-	return loadCached(ctx, g.notes, getCacheKey(notes.record, "scores", quiz.ID, quiz.IsInProgress(), notes.state.Ended), attendanceTimeout,
+	auditCount, err := g.loadAuditCount(ctx, notes)
+	if err != nil {
+		return nil, err
+	}
+	key := getCacheKey(notes.record, "scores", quiz.ID, quiz.IsInProgress(), notes.state.Ended, auditCount)
+	return loadCached(ctx, g.notes, key, attendanceTimeout,
 		func(ctx context.Context) (result readResult[*classScores], err error) {
 			merged, err := g.readMergedPages(ctx, notes.record)
 			if err != nil {

@@ -49,8 +49,9 @@ func (g *Gateway) getRecordingOperations() map[string]apiHandler {
 		"PATCH " + recordingPath:  g.requireClassRole(g.setRecordingState, auth.RoleTeacher),
 		"PUT " + captionsPath:     g.requireClassRole(g.setCaptions, auth.RoleTeacher),
 		"DELETE " + captionsPath:  g.requireClassRole(g.deleteCaptions, auth.RoleTeacher),
-		"DELETE " + recordingPath: g.requireManager(g.deleteRecording),
-		"DELETE " + voicePath:     g.requireManager(g.eraseVoice),
+		"DELETE " + recordingPath: g.requireManager(g.confirmRemoval(g.deleteRecording, false)),
+		"DELETE " + voicePath:     g.requireManager(g.confirmRemoval(g.eraseVoice, false)),
+		"GET " + downloadPath:     g.newDownloadHandler(),
 	}
 }
 
@@ -75,7 +76,7 @@ func (g *Gateway) getManifest(ctx context.Context, request *http.Request) (any, 
 	manifest := api.Recording{
 		Name: record.Name, ID: record.Route.ID, Title: ConvertRecord(*record).GetTitle(), State: getRecordingState(record),
 		Revision: record.Recording.Revision, HasCaptions: record.Recording.CaptionsPath != "",
-		ErasedVoiceCount: len(record.Recording.ErasedUsers),
+		ErasedVoiceCount: len(record.Recording.ErasedUsers), ErasedNameCount: countErasedNames(&record.Recording),
 	}
 	claims, err := g.verifyBearer(ctx, request)
 	if err == nil && claims.Role == auth.RoleStudent && claims.SessionClass == 0 {
@@ -130,6 +131,9 @@ func (g *Gateway) addView(ctx context.Context, request *http.Request) (any, erro
 	record, err := g.authorizeReplay(ctx, request)
 	if err != nil {
 		return nil, err
+	}
+	if !record.MayHaveRun() {
+		return nil, newError(http.StatusConflict, api.CodeRefused, "class %q has not taken place, so it has no replay", record.Name)
 	}
 	return decodeBody(func(ctx context.Context, report api.ViewReport) (done struct{}, err error) {
 		if report.Device < 0 || report.Device >= deviceCount || report.Seconds < 1 || report.Seconds > maxViewSeconds {

@@ -2,7 +2,7 @@ package gateway
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -23,7 +23,11 @@ func (g *Gateway) enforceRetention(ctx context.Context) {
 		select {
 		case now := <-ticks:
 			// The next check repeats what has failed.
-			_ = g.deleteExpiredClasses(ctx, now)
+			if err := g.deleteExpiredClasses(ctx, now); err != nil {
+				g.retentionFailure.Store(&err)
+			} else {
+				g.retentionFailure.Store(nil)
+			}
 		case <-ctx.Done():
 			return
 		}
@@ -61,7 +65,9 @@ func (g *Gateway) deleteExpiredClasses(ctx context.Context, now time.Time) error
 		return err
 	}
 	for _, record := range expired {
-		err = errors.Join(err, g.config.Directory.DeleteClass(ctx, record))
+		if deletionErr := g.config.Directory.DeleteClass(ctx, record); deletionErr != nil {
+			err = fmt.Errorf("class %q with ID %d: %w", record.Name, record.Route.ID, deletionErr)
+		}
 	}
 	return err
 }

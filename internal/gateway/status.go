@@ -99,6 +99,7 @@ func (g *Gateway) getStatus(ctx context.Context) (any, error) {
 		reply.FutureClassCount = len(snapshot.classes) - len(reply.Classes)
 		slices.SortFunc(reply.Classes, func(a, b api.ClassStatus) int { return strings.Compare(a.Name, b.Name) })
 		reply.Problems = append(findProblems(&reply), g.findRecordingProblems(nodes)...)
+		reply.Problems = append(reply.Problems, g.findRemovalProblems(context.WithoutCancel(ctx), nodes)...)
 		reply.Problems = append(reply.Problems, g.findMembershipProblems(cluster)...)
 		return reply, nil
 	})

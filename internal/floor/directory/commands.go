@@ -54,14 +54,14 @@ type EndedQuery struct {
 	// ExpiryUnixSeconds selects the classes that are not deleted, and that started and ended before it.
 	ExpiryUnixSeconds uint32 `cbor:"3,keyasint,omitempty"`
 	Filter            Filter `cbor:"311,keyasint,omitzero"`
-	// IncludesRunning also selects the running classes that people may have joined.
+	// IncludesRunning also selects the classes that have not ended.
 	IncludesRunning bool `cbor:"312,keyasint,omitempty"`
 }
 
 func (q *EndedQuery) matches(record *ClassRecord) bool {
 	retentionStart := max(record.Route.StartUnixSeconds, record.EndUnixSeconds, record.RetentionUnixSeconds)
 	isExpired := !record.IsDeleted && retentionStart < q.ExpiryUnixSeconds
-	isListed := record.Ended || q.IncludesRunning && record.MayHaveRun()
+	isListed := record.Ended || q.IncludesRunning
 	return isListed && (q.Name == "" || q.Name == record.Name) && (q.ExpiryUnixSeconds == 0 || isExpired) &&
 		q.Filter.matchesRecord(record)
 }

@@ -53,3 +53,19 @@ func TestErasureReachesAnAbsentReplicaAndRevertsNoOther(t *testing.T) {
 		}
 	}
 }
+
+func TestErasureDoesNotDiscardTheLateVisitOfAnotherStudent(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3, 3, 1)
+	gateway := c.addGateway(100)
+	gateway.commitRequest(testRoute, class.Request{Kind: class.RequestEnd})
+	c.kernel.RunFor(time.Minute)
+	_, erasureErr := runOperation(gateway, func(now timeline.Instant, done func(struct{}, error)) {
+		gateway.CommitErasure(now, testRoute, floor.Erasure{AuditCount: 1}, func(err error) { done(struct{}{}, err) })
+	})
+	recordVisit(c, &link.Identity{Class: testRoute, User: "late-student"}, 7*time.Second)
+	report, err := gateway.readFile(testRoute, floor.FirstAttendanceFile)
+	if !errors.Is(erasureErr, floorclient.ErrRefused) || !bytes.Contains(report, []byte("late-student")) {
+		t.Errorf("the erasure has the error %v, and the report is %q, %v; expected a refusal and the student", erasureErr, report, err)
+	}
+}

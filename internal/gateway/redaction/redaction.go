@@ -51,12 +51,11 @@ func PlanErasure(user class.UserID, readFile ReadFile) (floor.Erasure, error) {
 			return err
 		})
 	}
-	// The board is the largest file, and names only students whom the others name too.
-	if err := reads.Wait(); err != nil || len(p.erasure.Chunks) == 0 {
+	reads.Go(func() error { return p.redactFile(floor.BoardFile, p.redactBoard) })
+	if err := reads.Wait(); err != nil {
 		return floor.Erasure{}, err
 	}
-	err = p.redactFile(floor.BoardFile, p.redactBoard)
-	return p.erasure, err
+	return p.erasure, nil
 }
 
 // redactFile replaces an existing file with the result of redact, unless that is nil.

@@ -193,10 +193,8 @@ func (a *Archive) removeErasedData(ctx context.Context, id class.ID, needsRedact
 
 func (a *Archive) removeClass(ctx context.Context, id class.ID) (err error) {
 	a.runLocked(func() {
-		for _, object := range a.queued {
-			if object.classID == id {
-				err = errObjectQueued
-			}
+		if a.classQueues[id] != nil {
+			err = errObjectQueued
 		}
 	})
 	if removeErr := a.config.Store.RemoveAll(ctx, recording.GetClassDirectory(id)); removeErr != nil {

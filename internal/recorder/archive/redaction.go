@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"zuhra.academy/classroom/internal/class"
@@ -46,22 +45,15 @@ func (a *Archive) redactGroup(ctx context.Context, id groupID, users []class.Use
 
 // readObjectsWithUsers returns the paths of a group, and its events and views. It fails if one of those stays listed but unreadable.
 func (a *Archive) readObjectsWithUsers(ctx context.Context, directory string) (paths []string, objects []recording.Object, err error) {
-	for previous := []string(nil); ; {
-		if paths, err = a.listWithQueue(ctx, directory); err != nil {
-			return nil, nil, err
+	err = repeatWhileListChanges(func() (_ []string, err error) {
+		if paths, err = a.listWithQueue(ctx, directory); err == nil {
+			objects, err = a.readObjects(ctx, selectPaths(paths, func(key recording.Key) bool {
+				return key.Track == recording.TrackEvents || key.Track == recording.TrackViews
+			}))
 		}
-		selected := selectPaths(paths, func(key recording.Key) bool {
-			return key.Track == recording.TrackEvents || key.Track == recording.TrackViews
-		})
-		if objects, err = a.readObjects(ctx, selected); err == nil && len(objects) == len(selected) {
-			return paths, objects, nil
-		}
-		// A concurrent replacement changes the list.
-		if slices.Equal(selected, previous) {
-			return paths, objects, cmp.Or(err, fmt.Errorf("%d objects in %s are unreadable", len(selected)-len(objects), directory))
-		}
-		previous = selected
-	}
+		return paths, err
+	})
+	return paths, objects, err
 }
 
 // groupSearch is the part of a search that one group contributes.

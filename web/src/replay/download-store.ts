@@ -5,6 +5,20 @@ import { getDownloadsKey, loadValue, storeValue } from "../page/storage";
 import type { Manifest } from "./timeline";
 
 const MANIFEST_KEY = "/recording/manifest";
+const CACHE_NAME_PATTERN = /^recording\/\d+\/(.*)$/s;
+
+/** What a gateway needs to decide whether a download may stay. */
+export interface StoredManifest extends Manifest {
+  /** Set for a teacher or a moderator, who also has unpublished recordings. */
+  is_staff?: boolean;
+}
+
+/** A complete or partial download of any person in this browser. */
+export interface StoredDownload {
+  user: string;
+  manifest: StoredManifest;
+  store: DownloadStore;
+}
 
 function getFileKey(name: string): string {
   return `/recording/files/${name}`;
@@ -22,18 +36,32 @@ export class DownloadStore {
     this.#link = link;
   }
 
+  /** Lists the downloads of all classes and people. */
+  async listAllDownloads(): Promise<StoredDownload[]> {
+    const downloads: StoredDownload[] = [];
+    for (const cacheName of this.isAvailable ? await caches.keys().catch(() => []) : []) {
+      const user = CACHE_NAME_PATTERN.exec(cacheName)?.[1];
+      if (user === undefined) continue;
+      const manifest: StoredManifest | undefined = await (await caches.match(MANIFEST_KEY, { cacheName }))?.json();
+      if (manifest === undefined) continue;
+      downloads.push({ user, manifest, store: new DownloadStore({ ...this.#link, className: manifest.name, user }) });
+    }
+    return downloads;
+  }
+
   /** Resolves with the manifest of a complete download: that of `classId`, or else the newest with the link's class name. */
   async readManifest(classId = this.#listCompleteIds().pop()): Promise<Manifest | undefined> {
     if (classId === undefined || !this.isComplete(classId)) return undefined;
     return (await this.#matchKey(MANIFEST_KEY, classId))?.json();
   }
 
-  /** Selects the recording for the other methods. A download that has a voice which has since been erased is removed. */
-  async selectRecording({ id, erased_voice_count }: Manifest): Promise<void> {
+  /** Selects the recording for the other methods. A download that has a voice or a name which has since been erased is removed. */
+  async selectRecording({ id, erased_voice_count, erased_name_count = 0 }: Manifest): Promise<void> {
     this.#classId = id;
     const stored: Manifest | undefined = await (await this.#matchKey(MANIFEST_KEY))?.json();
     this.#hasSeenManifest = stored !== undefined;
-    if (stored?.erased_voice_count !== erased_voice_count) await this.removeFiles();
+    if (stored?.erased_voice_count !== erased_voice_count || (stored.erased_name_count ?? 0) !== erased_name_count)
+      await this.removeFiles();
   }
 
   isComplete(classId = this.#classId): boolean {
@@ -59,7 +87,8 @@ export class DownloadStore {
 
   async writeManifest(manifest: Manifest): Promise<void> {
     this.#hasSeenManifest = true;
-    await (await this.#openCache()).put(MANIFEST_KEY, new Response(JSON.stringify(manifest)));
+    const stored: StoredManifest = { ...manifest, is_staff: this.#link.role !== "student" };
+    await (await this.#openCache()).put(MANIFEST_KEY, new Response(JSON.stringify(stored)));
   }
 
   markComplete(): void {

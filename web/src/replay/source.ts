@@ -5,7 +5,8 @@ import { listGatewayUrls } from "../lib/gateways";
 import { askAny, getApiUrl, JoinError } from "../lib/join";
 import { startTimeout } from "../lib/timeout";
 import type { Link } from "../page/link";
-import { DownloadStore } from "./download-store";
+import { removeRevokedDownloads } from "./download-check";
+import { DownloadStore, type StoredDownload } from "./download-store";
 import { type Manifest, Timeline } from "./timeline";
 
 /** Exceeds the gateway's own timeout. */
@@ -45,10 +46,15 @@ export class RecordingSource {
   static async openRecording(link: Link): Promise<RecordingSource> {
     const source = new RecordingSource(link);
     const stored = await source.download.readManifest(link.classId);
+    const isOpened = ({ user, manifest }: StoredDownload) => user === link.user && manifest.id === stored?.id;
+    const openedCheck = removeRevokedDownloads(link, isOpened);
+    void removeRevokedDownloads(link, (download) => !isOpened(download));
     try {
       await source.refreshManifest(stored && OFFLINE_TIMEOUT_MS);
     } catch (error) {
-      if (stored === undefined || isRefusal(error)) throw error;
+      // A gateway has answered, so it will also decide about the download.
+      if (error instanceof JoinError && error.code === "invalid_token") await openedCheck;
+      if (stored === undefined || isRefusal(error) || !source.download.isComplete(stored.id)) throw error;
       [source.timeline, source.#classId] = [new Timeline(stored), stored.id];
     }
     await source.download.selectRecording(source.timeline.manifest);

@@ -6,9 +6,12 @@ export const SEGMENT_US = SEGMENT_SECONDS * 1e6;
 /** The schema Recording of the API. */
 export interface Manifest {
   id: number;
+  name: string;
   title: string;
   revision: number;
   erased_voice_count: number;
+  /** Absent from the downloads of earlier versions. */
+  erased_name_count?: number;
   has_captions: boolean;
   session_token?: string | undefined;
   is_final: boolean;

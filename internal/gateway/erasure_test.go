@@ -1,0 +1,167 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/api/status"
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/config"
+	"zuhra.academy/classroom/internal/floor"
+	floorclient "zuhra.academy/classroom/internal/floor/client"
+	"zuhra.academy/classroom/internal/floor/directory"
+	"zuhra.academy/classroom/internal/floor/report"
+	"zuhra.academy/classroom/internal/gateway/replay"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/recording"
+)
+
+// erasedClass is what the stores have of student u1 in one class.
+type erasedClass struct {
+	record                               directory.ClassRecord
+	acceptsReports, hasRow, isShardDown  bool
+	findings                             recording.Findings
+	searchError, removalError            string
+	isHidden, isVoiceErased, isCommitted bool
+}
+
+// erasureStores is a directory and a recorder. The ID of a class is its index plus 1.
+type erasureStores struct {
+	Directory
+	mutex     sync.Mutex
+	classes   []erasedClass
+	recorders *replay.Recorders
+}
+
+func (s *erasureStores) accessClass(id class.ID, access func(*erasedClass)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	access(&s.classes[id-1])
+}
+
+func (s *erasureStores) ListEndedClasses(context.Context, directory.EndedQuery) (records []directory.ClassRecord, _ error) {
+	for _, c := range s.classes {
+		records = append(records, c.record)
+	}
+	return records, nil
+}
+
+func (s *erasureStores) ReadLifecycle(_ context.Context, route link.ClassRoute) (lifecycle floor.LifecycleReport, err error) {
+	s.accessClass(route.ID, func(c *erasedClass) {
+		if lifecycle.IsArchived = c.record.Ended && !c.acceptsReports; c.isShardDown {
+			err = floorclient.ErrTimeout
+		}
+	})
+	return lifecycle, err
+}
+
+func (s *erasureStores) ReadFile(_ context.Context, route link.ClassRoute, file floor.FileID) (data []byte, err error) {
+	err = floorclient.ErrNoFile
+	s.accessClass(route.ID, func(c *erasedClass) {
+		if file == floor.FirstAttendanceFile && c.hasRow && !c.isCommitted {
+			data, err = floor.EncodeBody(&report.Page{PageCount: 1, Students: []report.StudentRecord{{User: "u1"}}}), nil
+		}
+	})
+	return data, err
+}
+
+func (s *erasureStores) CommitErasure(_ context.Context, route link.ClassRoute, _ floor.Erasure) error {
+	s.accessClass(route.ID, func(c *erasedClass) { c.isCommitted = true })
+	return nil
+}
+
+func (s *erasureStores) SetRecording(_ context.Context, record directory.ClassRecord) (directory.ClassRecord, error) {
+	s.accessClass(record.Route.ID, func(c *erasedClass) {
+		c.isHidden, c.isVoiceErased = slices.Contains(record.Recording.HiddenUsers, "u1"), slices.Contains(record.Recording.ErasedUsers, "u1")
+	})
+	return record, nil
+}
+
+func (s *erasureStores) Send(to link.Address, data []byte) {
+	var query recording.Query
+	if cbor.Unmarshal(data, &query) != nil {
+		return
+	}
+	s.accessClass(query.Class, func(c *erasedClass) {
+		reply := recording.Reply{ID: query.ID, Findings: c.findings, Error: c.searchError}
+		if query.Kind == recording.QueryRemoval {
+			reply = recording.Reply{ID: query.ID, IsRemoved: c.removalError == "", Error: c.removalError}
+		}
+		s.recorders.HandleReply(to.Node, requireValue(cbor.Marshal(&reply)))
+	})
+}
+
+func TestErasureReachesEveryStoreOrNamesTheClassAsPending(t *testing.T) {
+	const recorderID = 1
+	route, inContent := link.ClassRoute{Cores: link.Cores{1}}, recording.Findings{IsInContent: true}
+	ended := directory.ClassRecord{Route: route, Ended: true, EndUnixSeconds: uint32(time.Now().Add(-time.Minute).Unix())}
+	recorded, full, future := ended, ended, directory.ClassRecord{Schedule: directory.Schedule{StartUnixSeconds: 1 << 32}}
+	recorded.Schedule.IsRecorded, full.Recording.HiddenUsers = true, make([]class.UserID, maxHiddenUserCount)
+	cases := []struct {
+		name string
+		erasedClass
+		// expected lists the effects, and reason is a part of api.PendingClass.Reason.
+		expected, reason string
+	}{
+		{"at the limit", erasedClass{record: full, findings: inContent, hasRow: true}, "files erased", "the limit"},
+		{"shard is down", erasedClass{record: ended, isShardDown: true, findings: inContent}, "hidden voice erased", "attendance failed"},
+		{"absent", erasedClass{record: recorded}, "", ""},
+		{"silent attendee", erasedClass{record: recorded, hasRow: true}, "files erased", ""},
+		{"running", erasedClass{record: directory.ClassRecord{Route: route}}, "", reasonRunning},
+		{"reported visit", erasedClass{record: ended, acceptsReports: true, hasRow: true}, "", reasonAcceptsReports},
+		{"unreported visit", erasedClass{record: ended, acceptsReports: true}, "", reasonAcceptsReports},
+		{"rolled back", erasedClass{record: ended, findings: inContent}, "hidden voice erased", ""},
+		{"lost", erasedClass{record: directory.ClassRecord{Ended: true}, hasRow: true, findings: inContent}, "files hidden voice erased", ""},
+		{"future", erasedClass{record: future, findings: recording.Findings{IsInViews: true}}, "hidden erased", ""},
+		{"failed search", erasedClass{record: recorded, hasRow: true, searchError: "EIO"}, "files hidden voice erased", "EIO"},
+		{"failed removal", erasedClass{record: ended, findings: inContent, removalError: "denied"}, "hidden voice erased", "denied"},
+		{"failed deletion", erasedClass{record: directory.ClassRecord{Ended: true, IsDeleted: true}, removalError: "denied"}, "", "denied"},
+		{
+			"unknown speaker", erasedClass{record: recorded, hasRow: true, findings: recording.Findings{HasUnknownSpeaker: true}},
+			"files hidden voice erased", reasonUnknownSpeaker,
+		},
+	}
+	stores := &erasureStores{}
+	for index, c := range cases {
+		c.record.Route.ID = class.ID(index + 1)
+		stores.classes = append(stores.classes, c.erasedClass)
+	}
+	stores.recorders = replay.NewRecorders(stores, func() []link.NodeID { return []link.NodeID{recorderID} })
+	g := &Gateway{classes: newClassCache(stores), config: Config{
+		Directory: stores, Recorders: stores.recorders,
+		QueryNode: func(context.Context, link.NodeID, status.Query) (*status.Report, error) { return &status.Report{}, nil },
+	}}
+	g.layout.Store(&layout{cluster: &config.Cluster{Nodes: []config.Node{{ID: recorderID, Role: config.RoleRecorder}}}})
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodDelete, "/", nil)
+	request.SetPathValue("user", "u1")
+	page := requireValue(g.eraseStudent(t.Context(), request)).(api.ErasurePage)
+
+	reasons := map[class.ID]string{}
+	for _, pending := range page.Pending {
+		reasons[pending.ID] = pending.Reason
+	}
+	for index, c := range cases {
+		stored, effects := stores.classes[index], ""
+		id := stored.record.Route.ID
+		for position, hasEffect := range []bool{
+			stored.isCommitted, stored.isHidden, stored.isVoiceErased, slices.Contains(page.Erased, api.ClassReference{ID: id}),
+		} {
+			if hasEffect {
+				effects = strings.TrimSpace(fmt.Sprint(effects, " ", []string{"files", "hidden", "voice", "erased"}[position]))
+			}
+		}
+		if effects != c.expected || !strings.Contains(reasons[id], c.reason) || (reasons[id] == "") != (c.reason == "") {
+			t.Errorf("%s: effects %q and reason %q, expected %q and %q", c.name, effects, reasons[id], c.expected, c.reason)
+		}
+	}
+}
