@@ -92,8 +92,12 @@ func (in *inputs) listDownloads() (downloads []download) {
 	for _, name := range copiedNames {
 		downloads = append(downloads, download{name, func(data []byte) error { return os.WriteFile(in.getPath(name), data, 0o600) }})
 	}
-	for _, segments := range in.manifest.Ranges {
+	for index, segments := range in.manifest.Ranges {
 		epoch := segments.LogEpoch
+		if index == 0 || epoch != in.manifest.Ranges[index-1].LogEpoch {
+			addState := func(data []byte) error { return in.addEvents(epoch, data) }
+			downloads = append(downloads, download{api.GetRecordingFileName(epoch, segments.First, api.FileState), addState})
+		}
 		addMain := func(data []byte) error { return in.addMain(epoch, data) }
 		addVideo := func(data []byte) error { return in.addVideo(epoch, data) }
 		for number := segments.First; number < segments.First+segments.Count; number++ {
@@ -119,10 +123,9 @@ func (in *inputs) getAudioFile(slot class.Slot) (*audioFile, error) {
 	return in.audio[name], nil
 }
 
-func (in *inputs) addMain(epoch link.LogEpoch, data []byte) error {
-	reader := codec.NewReader(data)
+func (in *inputs) addEvents(epoch link.LogEpoch, data []byte) error {
 	var events []json.RawMessage
-	if err := json.Unmarshal(reader.ReadBytes(len(data)), &events); err != nil {
+	if err := json.Unmarshal(data, &events); err != nil {
 		return err
 	}
 	for _, encoded := range events {
@@ -135,6 +138,14 @@ func (in *inputs) addMain(epoch link.LogEpoch, data []byte) error {
 		if slices.Contains(boardChangeTypes, change.Type) {
 			in.changes = append(in.changes, change)
 		}
+	}
+	return nil
+}
+
+func (in *inputs) addMain(epoch link.LogEpoch, data []byte) error {
+	reader := codec.NewReader(data)
+	if err := in.addEvents(epoch, reader.ReadBytes(len(data))); err != nil {
+		return err
 	}
 	frames, err := recording.DecodeFrames(data[len(data)-reader.Len():])
 	for index := 0; index < len(frames) && err == nil; index++ {

@@ -76,3 +76,18 @@ func (s Summaries) HasObjectsOf(other Summaries) bool {
 	}
 	return true
 }
+
+// RestoreCoverage moves DamagedCoverage to Coverage in each segment in which another copy has every one of damagedPaths.
+func (s Summaries) RestoreCoverage(damagedPaths []string) {
+	for _, objectPath := range damagedPaths {
+		key, fingerprint, exists := getFingerprint(objectPath)
+		if summary := s[key.LogEpoch]; exists && summary != nil && !slices.Contains(summary.Objects[key.Number], fingerprint) {
+			summary.DamagedCoverage = slices.DeleteFunc(summary.DamagedCoverage, func(interval Interval) bool {
+				return GetSegmentNumber(interval.Start) == key.Number
+			})
+		}
+	}
+	for _, summary := range s {
+		summary.Coverage, summary.DamagedCoverage = joinIntervals(append(summary.Coverage, summary.DamagedCoverage...)), nil
+	}
+}

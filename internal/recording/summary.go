@@ -32,6 +32,8 @@ type Summary struct {
 	StrokeTimes map[string]timeline.ClassTime
 	// Objects is indexed by segment number.
 	Objects map[uint32][]Fingerprint
+	// DamagedCoverage is the coverage of the segments in which this copy has damaged frames.
+	DamagedCoverage []Interval
 	// LastPartialCheckpoint is the last entry with LacksLongStrokes, or 0.
 	LastPartialCheckpoint class.EventIndex
 }
@@ -193,7 +195,7 @@ func MergeSummaries(sources []Summaries, hasStrokes bool) Summaries {
 			}
 			s.LastPartialCheckpoint = max(s.LastPartialCheckpoint, other.LastPartialCheckpoint)
 			s.AudioRuns, s.EventRuns = append(s.AudioRuns, other.AudioRuns...), append(s.EventRuns, other.EventRuns...)
-			s.Coverage = append(s.Coverage, other.Coverage...)
+			s.Coverage, s.DamagedCoverage = append(s.Coverage, other.Coverage...), append(s.DamagedCoverage, other.DamagedCoverage...)
 			maps.Copy(s.Chapters, other.Chapters)
 			maps.Copy(s.Speakers, other.Speakers)
 			maps.Copy(s.Releases, other.Releases)

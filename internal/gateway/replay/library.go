@@ -14,6 +14,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/maypok86/otter/v2"
@@ -22,6 +23,7 @@ import (
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/class"
 	floordirectory "zuhra.academy/classroom/internal/floor/directory"
+	"zuhra.academy/classroom/internal/floor/replicated"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/recording"
 	"zuhra.academy/classroom/internal/timeline"
@@ -40,6 +42,8 @@ const (
 	minCoverageGap = 500 * time.Millisecond
 	// settleDuration is the time after the end of a class in which recorders can still store its last segments.
 	settleDuration = 10 * time.Second
+	// missingEndTimeout outlasts a recorder's wait for the last events of a class.
+	missingEndTimeout = time.Minute + settleDuration
 
 	maxIndexCount, maxFileCacheSize = 1024, 256 << 20
 	// maxBuildCount files are built at once, which keeps their objects within the mesh's queue.
@@ -54,6 +58,18 @@ type index struct {
 	repairs    map[link.LogEpoch]*recording.StrokeRepair
 	timeline   api.RecordingTimeline
 	lifetime   time.Duration
+	// objectCounts has the number of objects up to each segment, by the start of its files' names. That of "" covers all.
+	objectCounts map[string]int
+}
+
+func (i *index) countObjects() {
+	i.objectCounts = map[string]int{}
+	for _, epoch := range slices.Sorted(maps.Keys(i.summaries)) {
+		for _, number := range slices.Sorted(maps.Keys(i.summaries[epoch].Objects)) {
+			i.objectCounts[""] += len(i.summaries[epoch].Objects[number])
+			i.objectCounts[api.GetRecordingFileName(epoch, number, "")] = i.objectCounts[""]
+		}
+	}
 }
 
 // isRecorderGap reports whether gap can come from objects that a recorder lacks. A shorter gap in the audio lies within objects that it
@@ -78,6 +94,8 @@ type fileKey struct {
 	classID  class.ID
 	revision uint32
 	name     string
+	// objectCount changes when a recorder adds an object that the file can depend on.
+	objectCount int
 }
 
 // Library serves the recordings of a cluster. It is safe for concurrent use.
@@ -86,8 +104,10 @@ type Library struct {
 	indexes   *otter.Cache[class.ID, *index]
 	files     *otter.Cache[fileKey, File]
 	repairs   *otter.Cache[repairKey, *recording.StrokeRepair]
-	builds    *semaphore.Weighted
-	views     viewBatches
+	// endTimes has the local time at which this gateway first saw that a class has ended.
+	endTimes *otter.Cache[class.ID, time.Time]
+	builds   *semaphore.Weighted
+	views    viewBatches
 
 	readFinalBoard ReadFinalBoard
 }
@@ -97,6 +117,7 @@ func NewLibrary(recorders *Recorders, readFinalBoard ReadFinalBoard) *Library {
 	return &Library{
 		recorders: recorders, builds: semaphore.NewWeighted(maxBuildCount), views: viewBatches{open: map[class.ID]*viewBatch{}},
 		repairs: newRepairCache(), readFinalBoard: readFinalBoard,
+		endTimes: otter.Must(&otter.Options[class.ID, time.Time]{MaximumSize: maxIndexCount}),
 		indexes: otter.Must(&otter.Options[class.ID, *index]{
 			MaximumSize: maxIndexCount,
 			ExpiryCalculator: otter.ExpiryWritingFunc(
@@ -122,22 +143,36 @@ func loadShared[Key comparable, Value any](
 	}))
 }
 
+// getEndedDuration returns a time for which a class has certainly been over. It compares no wall clocks, which can differ by a minute.
+func (l *Library) getEndedDuration(record *floordirectory.ClassRecord) time.Duration {
+	if !record.Ended {
+		return 0
+	} else if record.Milestones&(floordirectory.MilestoneRecordingReady|floordirectory.MilestoneSettled) != 0 {
+		return missingEndTimeout
+	}
+	seenAt, _ := l.endTimes.SetIfAbsent(record.Route.ID, time.Now())
+	return time.Since(seenAt)
+}
+
 func (l *Library) loadIndex(ctx context.Context, record *floordirectory.ClassRecord) (*index, error) {
 	return loadShared(ctx, l.indexes, record.Route.ID, ReadTimeout, func(ctx context.Context) (*index, error) {
-		var classEnd timeline.ClassTime
-		if endedAt := time.Unix(int64(record.EndUnixSeconds), 0); record.Ended && time.Since(endedAt).Abs() > settleDuration {
-			classEnd = timeline.ClassOrigin.Add(max(endedAt.Sub(time.Unix(int64(record.Route.StartUnixSeconds), 0)), 0))
-		}
+		// The age precedes the read, so that the summaries include what was stored until then.
+		endedDuration := l.getEndedDuration(record)
 		summaries, isComplete, err := l.recorders.readSummaries(ctx, record.Route.ID, recording.QuerySummaries)
 		if err != nil {
 			return nil, err
 		}
+		var classEnd timeline.ClassTime
+		if endedDuration >= settleDuration {
+			classEnd = timeline.ClassOrigin.Add(max(replicated.SubtractSeconds(record.EndUnixSeconds, record.Route.StartUnixSeconds), 0))
+		}
 		loaded := &index{summaries: summaries, isComplete: isComplete, lifetime: changingIndexLifetime}
 		loaded.repairs, err = l.loadRepairs(ctx, record, loaded, classEnd != 0)
 		loaded.timeline = buildTimeline(summaries, loaded.repairs, classEnd)
-		if loaded.canLackObjects() {
+		loaded.countObjects()
+		if loaded.canLackObjects() || !hasEndEvent(summaries) && endedDuration < missingEndTimeout {
 			loaded.timeline.IsFinal = false
-		} else if loaded.timeline.IsFinal && isComplete {
+		} else if loaded.timeline.IsFinal && isComplete && hasEndEvent(summaries) {
 			loaded.lifetime = FileLifetime
 		}
 		return loaded, err
@@ -169,7 +204,11 @@ func (l *Library) HasSpeaker(ctx context.Context, record *floordirectory.ClassRe
 
 // ReadFile returns a file of the recording of a class, or ErrNoFile.
 func (l *Library) ReadFile(ctx context.Context, record *floordirectory.ClassRecord, name string) (File, error) {
-	key := fileKey{record.Route.ID, record.Recording.Revision, name}
+	loaded, err := l.loadIndex(ctx, record)
+	if err != nil {
+		return File{}, err
+	}
+	key := fileKey{record.Route.ID, record.Recording.Revision, name, loaded.objectCounts[name[:strings.LastIndexByte(name, '-')+1]]}
 	return loadShared(ctx, l.files, key, ReadTimeout, func(ctx context.Context) (File, error) {
 		for deadline := time.Now().Add(stallTimeout); ; time.Sleep(changingIndexLifetime) {
 			if file, err := l.buildFile(ctx, record, name); !errors.Is(err, ErrUnavailable) || time.Now().After(deadline) {

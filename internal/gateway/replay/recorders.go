@@ -133,12 +133,15 @@ func (r *Recorders) queryAll(ctx context.Context, query recording.Query) (replie
 func (r *Recorders) readSummaries(
 	ctx context.Context, id class.ID, kind recording.QueryKind,
 ) (_ recording.Summaries, isComplete bool, err error) {
-	replies, isComplete, err := r.queryAll(ctx, recording.Query{Kind: kind, Class: id})
+	replies, _, err := r.queryAll(ctx, recording.Query{Kind: kind, Class: id})
 	var sources []recording.Summaries
+	var damagedPaths []string
 	for _, reply := range replies {
-		sources = append(sources, reply.Summaries)
+		sources, damagedPaths = append(sources, reply.Summaries), append(damagedPaths, reply.DamagedPaths...)
 	}
-	merged := recording.MergeSummaries(sources, true)
+	// An object that is damaged in every copy leaves a gap, for which no wait helps.
+	merged, isComplete := recording.MergeSummaries(sources, true), err == nil && len(replies) >= len(r.listNodes())
+	merged.RestoreCoverage(damagedPaths)
 	if err == nil && !isComplete && len(merged) == 0 {
 		// The silent recorder may have the only copy.
 		err = ErrUnavailable

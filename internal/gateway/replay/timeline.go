@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/recording"
 	"zuhra.academy/classroom/internal/timeline"
@@ -24,8 +25,10 @@ func buildTimeline(
 		IsFinal: isFinal, Ranges: []api.SegmentRange{}, Chapters: []api.Chapter{}, Gaps: []api.RecordingGap{}, Slides: []string{},
 	}
 	epochs := slices.Sorted(maps.Keys(summaries))
+	var previousEnd timeline.ClassTime
 	for index, epoch := range epochs {
-		summary := summaries[epoch]
+		summary := omitRepetition(summaries[epoch], previousEnd)
+		previousEnd = max(previousEnd, summary.GetCoverageEnd())
 		appendRanges(&built, epoch, summary, isFinal || index < len(epochs)-1)
 		appendChapters(&built, epoch, summary)
 		for _, id := range slices.Sorted(maps.Keys(summary.SlideSizes)) {
@@ -33,8 +36,8 @@ func buildTimeline(
 			built.DownloadSize += summary.SlideSizes[id]
 		}
 		gaps := summary.FindGaps()
-		if covered := summary.GetCoverageEnd(); index == len(epochs)-1 && !summary.HasEnded && covered < classEnd {
-			gaps = append(gaps, recording.Gap{Track: recording.TrackCoverage, Interval: recording.Interval{Start: covered, End: classEnd}})
+		if isFinal && index == len(epochs)-1 && !summary.HasEnded {
+			gaps = append(gaps, findEndGaps(summary, classEnd)...)
 		}
 		if repair := repairs[epoch]; repair != nil {
 			gaps = append(gaps, repair.Gaps...)
@@ -45,6 +48,40 @@ func buildTimeline(
 	}
 	slices.SortStableFunc(built.Gaps, func(a, b api.RecordingGap) int { return cmp.Compare(a.StartSeconds, b.StartSeconds) })
 	return built
+}
+
+func hasEndEvent(summaries recording.Summaries) bool {
+	return len(summaries) > 0 && summaries[slices.Max(slices.Collect(maps.Keys(summaries)))].HasEnded
+}
+
+// findEndGaps returns what a summary without the class's last event can lack after its own.
+func findEndGaps(summary *recording.Summary, classEnd timeline.ClassTime) (gaps []recording.Gap) {
+	covered, lastStamp := summary.GetCoverageEnd(), summary.Start
+	if count := len(summary.EventRuns); count > 0 {
+		lastStamp = max(lastStamp, summary.EventRuns[count-1].End)
+	}
+	// classEnd comes from wall clocks, so it can be too early.
+	end := max(classEnd, covered.Add(recording.SegmentDuration))
+	uncovered := recording.Gap{Track: recording.TrackCoverage, Interval: recording.Interval{Start: covered, End: end}}
+	if lastStamp = max(lastStamp, timeline.ClassOrigin); lastStamp < uncovered.GetFirstCapture() {
+		gaps = append(gaps, recording.Gap{Track: recording.TrackEvents, Interval: recording.Interval{Start: lastStamp, End: covered}})
+	}
+	return append(gaps, uncovered)
+}
+
+// omitRepetition returns the summary of a log epoch as if the class had started at previousEnd, where the earlier epochs end. A recorder
+// stores the events of a restored class again from the first.
+func omitRepetition(summary *recording.Summary, previousEnd timeline.ClassTime) *recording.Summary {
+	if len(summary.Coverage) > 0 {
+		previousEnd = min(previousEnd, summary.Coverage[0].Start)
+	}
+	if summary.Start == 0 || summary.Start >= previousEnd {
+		return summary
+	}
+	trimmed := *summary
+	trimmed.Start, trimmed.Chapters = previousEnd, maps.Clone(summary.Chapters)
+	maps.DeleteFunc(trimmed.Chapters, func(_ class.EventIndex, chapter recording.Chapter) bool { return chapter.Stamp < previousEnd })
+	return &trimmed
 }
 
 func appendGap(built *api.RecordingTimeline, epoch link.LogEpoch, gap recording.Gap) {

@@ -38,6 +38,8 @@ type Cluster struct {
 	Library *replay.Library
 	// Record is that of an ended class with the ID 1.
 	Record floordirectory.ClassRecord
+	// Archives has the archive of each copy.
+	Archives []*archive.Archive
 	// IsDown drops the queries for the archive with that index.
 	IsDown []atomic.Bool
 	// Board and ShownPages are what floor control has of the class.
@@ -51,7 +53,8 @@ func (f sendFunction) Send(to link.Address, data []byte) { f(to, data) }
 
 // StartCluster runs one archive for each of copies until the end of the test.
 func StartCluster(tb testing.TB, copies ...[]recording.Object) *Cluster {
-	c := &Cluster{Record: floordirectory.ClassRecord{Route: link.ClassRoute{ID: 1}, Ended: true}, IsDown: make([]atomic.Bool, len(copies))}
+	c := &Cluster{IsDown: make([]atomic.Bool, len(copies))}
+	c.Record = floordirectory.ClassRecord{Route: link.ClassRoute{ID: 1}, Ended: true, Milestones: floordirectory.MilestoneSettled}
 	archives, nodes := make([]*archive.Archive, len(copies)), make([]link.NodeID, len(copies))
 	recorders := replay.NewRecorders(sendFunction(func(to link.Address, data []byte) {
 		if !c.IsDown[to.Node].Load() {
@@ -72,6 +75,7 @@ func StartCluster(tb testing.TB, copies ...[]recording.Object) *Cluster {
 		run.Go(func() { _ = archives[index].Run(tb.Context()) })
 		tb.Cleanup(run.Wait)
 	}
+	c.Archives = archives
 	c.Library = replay.NewLibrary(recorders, func(context.Context, *floordirectory.ClassRecord) (recording.FinalBoard, error) {
 		return recording.FinalBoard{Board: c.Board, ShownPages: c.ShownPages}, nil
 	})

@@ -114,16 +114,20 @@ func selectPaths(paths []string, isSelected func(recording.Key) bool) []string {
 	})
 }
 
-// summarizeObjects adds the damaged objects to damagedPaths. It omits the coverage of a segment with damaged frames, which marks a gap.
+// summarizeObjects adds the damaged objects to damagedPaths. The coverage of a segment with damaged frames is DamagedCoverage.
 func (a *Archive) summarizeObjects(ctx context.Context, paths []string, damagedPaths *[]string) (recording.Summaries, error) {
 	objects, readErr := a.readObjects(ctx, paths)
 	found, readErr := splitDamage(readErr)
 	*damagedPaths = slices.Compact(slices.Sorted(slices.Values(append(*damagedPaths, found...))))
+	var withheld []recording.Object
 	for _, damagedPath := range *damagedPaths {
 		if damaged, _ := recording.ParsePath(damagedPath); damaged.Track.HasFrames() {
 			damaged.Track = recording.TrackCoverage
 			objects = slices.DeleteFunc(objects, func(object recording.Object) bool {
 				key, _ := recording.ParsePath(object.Path)
+				if key == damaged {
+					withheld = append(withheld, object)
+				}
 				return key == damaged
 			})
 		}
@@ -133,7 +137,11 @@ func (a *Archive) summarizeObjects(ctx context.Context, paths []string, damagedP
 	for _, part := range parts {
 		summaries[part.LogEpoch] = part.BuildSummary()
 	}
-	return summaries, errors.Join(readErr, err)
+	withheldParts, withheldErr := recording.MergeObjects(withheld)
+	for _, part := range withheldParts {
+		summaries.GetOrCreateSummary(part.LogEpoch).DamagedCoverage = part.Coverage
+	}
+	return summaries, errors.Join(readErr, err, withheldErr)
 }
 
 func (a *Archive) loadCatalogEntry(ctx context.Context, directory string) (entry *catalogEntry, err error) {

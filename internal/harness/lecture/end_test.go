@@ -1,0 +1,84 @@
+package lecture
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/recording"
+)
+
+// splitByKey returns the objects that isSelected selects, and the others.
+func splitByKey(objects []recording.Object, isSelected func(recording.Key) bool) (selected, others []recording.Object) {
+	for _, object := range objects {
+		if isSelected(requireValue(recording.ParsePath(object.Path))) {
+			selected = append(selected, object)
+		} else {
+			others = append(others, object)
+		}
+	}
+	return selected, others
+}
+
+func TestRecordingIsNotFinalAtItsEndWhateverTheClocks(t *testing.T) {
+	objects := generateLecture(8 * time.Second)
+	for _, skew := range []time.Duration{-time.Hour, -15 * time.Second, 0, 15 * time.Second, time.Hour} {
+		c := StartCluster(t, objects)
+		c.Record.Milestones, c.Record.EndUnixSeconds = 0, uint32(time.Now().Add(skew).Unix())
+		if c.readTimeline(t).IsFinal {
+			t.Errorf("with a skew of %s, the recording is final at the end of its class", skew)
+		}
+	}
+}
+
+func TestMissingLastEventsAreMarkedAndServedOnceTheyArrive(t *testing.T) {
+	objects, name := generateLecture(16*time.Second), getFileName(8*time.Second, api.FileMain)
+	late, early := splitByKey(objects, func(key recording.Key) bool { return key.Track == recording.TrackEvents && key.Number > FirstSegment })
+	c := StartCluster(t, early)
+	if gaps := c.readTimeline(t).Gaps; !slices.ContainsFunc(gaps, func(gap api.RecordingGap) bool {
+		return gap.Track == "events" && gap.StartSeconds <= 4 && gap.EndSeconds == 16
+	}) {
+		t.Errorf("gaps = %+v, expected one of the events from 4 s to 16 s", gaps)
+	}
+	requireValue(c.ReadFile(t.Context(), name))
+	for _, object := range late {
+		c.Archives[0].AddObject(1, object)
+	}
+	for deadline := time.Now().Add(10 * time.Second); len(c.readTimeline(t).Gaps) > 0; time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("the gaps %+v remain", c.readTimeline(t).Gaps)
+		}
+	}
+	if !bytes.Equal(requireValue(c.ReadFile(t.Context(), name)), requireValue(StartCluster(t, objects).ReadFile(t.Context(), name))) {
+		t.Errorf("file %s lacks its events under a manifest without gaps", name)
+	}
+}
+
+func TestObjectThatIsDamagedInEveryCopyIsAGap(t *testing.T) {
+	damaged, intact := splitByKey(generateLecture(12*time.Second), func(key recording.Key) bool {
+		return key.Track == recording.TrackAudio && key.Number == FirstSegment+1
+	})
+	damaged[0].Data = []byte("damaged")
+	c := StartCluster(t, append(damaged, intact...), append(damaged, intact...))
+	built := c.readTimeline(t)
+	if !built.IsFinal || !slices.ContainsFunc(built.Gaps, func(gap api.RecordingGap) bool { return gap.Track == "coverage" }) {
+		t.Errorf("timeline = %+v, expected a final one with a gap in the coverage", built)
+	}
+	requireValue(c.ReadFile(t.Context(), getFileName(4*time.Second, api.FileMain)))
+}
+
+func TestRestoredClassDoesNotRepeatItsEarlierEvents(t *testing.T) {
+	const restoreSegment = FirstSegment + 7
+	before, _ := splitByKey(generateLecture(40*time.Second), func(key recording.Key) bool { return key.Number < restoreSegment })
+	after, _ := splitByKey(requireValue(GenerateObjects(link.ClassRoute{ID: 1, LogEpoch: 3}, 40*time.Second)), func(key recording.Key) bool {
+		return key.Number >= restoreSegment || key.Track == recording.TrackEvents || key.Track == recording.TrackSlides
+	})
+	built := StartCluster(t, append(before, after...)).readTimeline(t)
+	if built.DurationSeconds != 40 || len(built.Chapters) != 2 ||
+		slices.ContainsFunc(built.Gaps, func(gap api.RecordingGap) bool { return gap.Track == "coverage" }) {
+		t.Errorf("timeline = %+v, expected 40 s with two chapters and whole coverage", built)
+	}
+}
