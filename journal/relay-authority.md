@@ -40,5 +40,5 @@ events and snapshots, unless they come from floor control or the teacher, becaus
 
 ## What remains
 
-[K71](../docs/known-issues.md#floor-nodes-and-keys) lists three cases. Gateways would have to sign changes of the cores, relays would have to verify a signature for each
+K71 listed three cases, which [K115](k115-stolen-relay.md) continues. Gateways would have to sign changes of the cores, relays would have to verify a signature for each
 student's join, and cores would have to sign the events and snapshots that relays keep.

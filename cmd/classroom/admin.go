@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"slices"
 	"time"
 
 	"zuhra.academy/classroom/internal/api"
@@ -85,23 +86,30 @@ func newAdminClient(cluster *config.Cluster, gateway *config.Node) (*api.Client,
 	}, err
 }
 
-// callGateway runs call with an admin token against each gateway in turn, until one gives an answer.
+// callGateway runs call with an admin token against each gateway in turn, until one gives an answer. It starts with one that
+// has just answered a health check, so that a gateway that hangs costs no timeout.
 func (c *configFlag) callGateway(call func(*api.Client) error) error {
 	cluster, err := config.Load(c.Config)
 	if err != nil {
 		return err
 	}
-	var failures []error
+	var apiClients []*api.Client
+	names := map[*api.Client]string{}
 	for _, gateway := range cluster.GetNodes(config.RoleGateway) {
 		apiClient, err := newAdminClient(cluster, gateway)
 		if err != nil {
 			return err
 		}
+		apiClients, names[apiClient] = append(apiClients, apiClient), gateway.Name
+	}
+	firstIndex := slices.Index(apiClients, api.SelectGateway(context.Background(), apiClients))
+	var failures []error
+	for _, apiClient := range slices.Concat(apiClients[firstIndex:], apiClients[:firstIndex]) {
 		err = call(apiClient)
 		if refusal, isRefusal := errors.AsType[*api.Error](err); err == nil || isRefusal && refusal.Code != api.CodeUnavailable {
 			return err
 		}
-		failures = append(failures, fmt.Errorf("%s: %w", gateway.Name, err))
+		failures = append(failures, fmt.Errorf("%s: %w", names[apiClient], err))
 	}
 	return errors.Join(failures...)
 }

@@ -218,3 +218,21 @@ func TestStatusReachesAMemberThroughItsOwnGateway(t *testing.T) {
 		return time.Since(start) < 500*time.Millisecond && len(status.Problems) == 0 && len(status.Nodes) == len(nodes)+1
 	})
 }
+
+func TestMemberLeavesAndCommandsAnswerWhileTheFirstGatewayIsPaused(t *testing.T) {
+	cluster, _ := startTwoGatewayCluster(t)
+	token, _ := createJoinToken(t, cluster, config.RoleCore, time.Hour)
+	core := startMember(t, cluster, config.RoleCore, token)
+	name := waitForMember(t, cluster, core).Name
+	// The member needs the record of the second gateway.
+	time.Sleep(2 * membership.SyncInterval)
+	requireSuccess(t, cluster.PauseNode(cluster.Config.Nodes[0].ID))
+	core.SendSignal(syscall.SIGTERM)
+	requireSuccess(t, core.WaitForExit(t.Context()))
+	start := time.Now()
+	requireOutput(t, cluster, "member list", name+" .* left")
+	if elapsed := time.Since(start); elapsed > 5*time.Second {
+		t.Errorf("the command took %v, expected no wait for the paused gateway's timeout", elapsed)
+	}
+	requireSuccess(t, cluster.ResumeNode(cluster.Config.Nodes[0].ID))
+}

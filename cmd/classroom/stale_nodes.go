@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -34,6 +35,11 @@ func reportStaleNodes(cluster *api.ClusterStatus, file *config.Cluster, keys *co
 		}
 		compareField("ticket keys", node.Report.TicketKeys, ticketKeys)
 		compareField("proof key", node.Report.ProofKey, keys.GetProofKey().GetDigest())
+		compareField("webhook keys", node.Report.WebhookKeys, config.GetWebhookKeyDigest(keys.WebhookKeys))
+		// A gateway without a tls_certificate reports none.
+		if expected := file.LoadPublicCertificateDigest(node.ID); expected != "" {
+			compareField("tls_certificate", cmp.Or(node.Report.TLSCertificate, "unset"), expected)
+		}
 		compareField("token keys", node.Report.TokenKeys, tokenKeys)
 	}
 }

@@ -96,6 +96,15 @@ func SelectGateway(ctx context.Context, gateways []*Client) *Client {
 	return cmp.Or(selected, gateways[0])
 }
 
+// PostToAny sends body to gateways as JoinAny does, and returns the first reply. A repetition of the request must have no effect.
+func PostToAny[Reply any](ctx context.Context, gateways []*Client, path string, body any) (Reply, error) {
+	reply, _, err := askAny(ctx, gateways, func(ctx context.Context, gateway *Client) (reply Reply, err error) {
+		err = gateway.PostJSON(ctx, path, body, &reply)
+		return reply, err
+	})
+	return reply, err
+}
+
 func askAny[T any](ctx context.Context, gateways []*Client, ask func(context.Context, *Client) (T, error)) (reply T, _ *Client, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

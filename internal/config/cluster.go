@@ -37,29 +37,29 @@ const (
 type Cluster struct {
 	// SecretsDirectory holds keys and certificates, and DataDirectory a subdirectory per floor node and recorder. In
 	// the file they may be relative to the file's own directory; Load resolves them.
-	SecretsDirectory string `yaml:"secrets_directory" roles:""`
+	SecretsDirectory string `yaml:"secrets_directory" roles:"" restart:""`
 	DataDirectory    string `yaml:"data_directory" roles:""`
 	// TranslationDirectory, if set, holds the page's translations on each gateway's machine. A gateway reads it only at its start.
-	TranslationDirectory string `yaml:"translation_directory,omitempty" roles:""`
+	TranslationDirectory string `yaml:"translation_directory,omitempty" roles:"" restart:"gateway"`
 	// Tokens names a sign-in service whose tokens gateways accept, besides the cluster's own.
-	Tokens auth.Provider `yaml:"tokens,omitzero"`
+	Tokens auth.Provider `yaml:"tokens,omitzero" restart:""`
 	// RetentionDays, if set, is the time after its end at which a class's slides, board, attendance and recording are deleted.
-	RetentionDays int `yaml:"retention_days,omitempty" roles:"gateway floor"`
+	RetentionDays int `yaml:"retention_days,omitempty" roles:"gateway floor" restart:""`
 	// MemberTimeoutSeconds, if set, is the silence after which an enrolled node is removed.
-	MemberTimeoutSeconds uint32 `yaml:"member_timeout_seconds,omitempty"`
+	MemberTimeoutSeconds uint32 `yaml:"member_timeout_seconds,omitempty" restart:""`
 	// ViewersPerWorker, if set, is the load for which the capacity plans each relay worker.
-	ViewersPerWorker uint32 `yaml:"viewers_per_worker,omitempty"`
+	ViewersPerWorker uint32 `yaml:"viewers_per_worker,omitempty" restart:""`
 	// AssetBaseURL, if set, is a cache in front of the gateways, from which browsers load the page's assets.
-	AssetBaseURL string `yaml:"asset_base_url,omitempty"`
+	AssetBaseURL string `yaml:"asset_base_url,omitempty" restart:""`
 	// AllowedOrigins are the only other sites that may embed the page. They also exchange messages with it.
-	AllowedOrigins []string `yaml:"allowed_origins,omitempty,flow"`
-	Branding       Branding `yaml:"branding,omitzero"`
+	AllowedOrigins []string `yaml:"allowed_origins,omitempty,flow" restart:""`
+	Branding       Branding `yaml:"branding,omitzero" restart:""`
 	// WebhookURL, if set, receives the events of all classes.
-	WebhookURL string `yaml:"webhook_url,omitempty"`
+	WebhookURL string `yaml:"webhook_url,omitempty" restart:""`
 	// RecordingBucket, if set, holds the recordings in place of the recorders' data directories. A recorder reads it only at its start.
-	RecordingBucket Bucket `yaml:"recording_bucket,omitzero" roles:"recorder"`
+	RecordingBucket Bucket `yaml:"recording_bucket,omitzero" roles:"recorder" restart:"recorder"`
 	Floor           Floor  `yaml:"floor" roles:"gateway floor core relay recorder"`
-	Nodes           []Node `yaml:"nodes" roles:""`
+	Nodes           []Node `yaml:"nodes" roles:"" restart:""`
 }
 
 // Floor lists the replicas of each Raft group.
@@ -162,7 +162,7 @@ func (n *Node) FindFixedDifference(running *Node) string {
 		{"http_address", n.GetHTTPListenAddress() == running.GetHTTPListenAddress()},
 		{"webrtc_address", n.WebRTCAddress == running.WebRTCAddress},
 		{"webrtc_listen_address", n.WebRTCListenAddress == running.WebRTCListenAddress},
-		{"egress_mbps", n.EgressMbps == running.EgressMbps},
+		{"egress_mbps", n.EgressMbps == running.EgressMbps}, {"has_predecessor", n.HasPredecessor == running.HasPredecessor},
 		{"debug_address", n.DebugAddress == running.DebugAddress}, {"plain_http or tls_certificate", n.UsesTLS() == running.UsesTLS()},
 	} {
 		if !field.isEqual {

@@ -1,13 +1,20 @@
 package config
 
 import (
+	"crypto/sha256"
+	"crypto/tls"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
+	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 
 	"github.com/goccy/go-yaml"
+
+	"zuhra.academy/classroom/internal/link"
 )
 
 // Settings maps the name of each setting that a node uses to its value as text, which is never empty. Status compares them, and so
@@ -35,12 +42,35 @@ func (c *Cluster) GetSettings(role Role) Settings {
 	}
 	switch role {
 	case RoleGateway:
-		settings["public_url"] = formatSetting(publicURLs)
+		settings["public_url"], settings["nodes"] = formatSetting(publicURLs), c.describeCertificates()
 	case RoleFloor:
 		settings["has_predecessor"] = formatSetting(successors)
 	default:
 	}
 	return settings
+}
+
+// describeCertificates identifies the set of nodes that the file admits.
+func (c *Cluster) describeCertificates() string {
+	var sum uint32
+	for index := range c.Nodes {
+		sum += crc32.ChecksumIEEE(c.Nodes[index].Fingerprint[:])
+	}
+	return fmt.Sprintf("%08x (%d entries)", sum, len(c.Nodes))
+}
+
+// FindFixedDifference returns a field that differs from running and that a node with role applies only at its start, or "". The tag
+// `restart` of a field of Cluster lists those roles. Without the tag, every role needs a restart.
+func (c *Cluster) FindFixedDifference(running *Cluster, role Role) string {
+	for field, value := range reflect.ValueOf(c).Elem().Fields() {
+		roles, hasTag := field.Tag.Lookup("restart")
+		if (!hasTag || strings.Contains(roles, string(role))) &&
+			!reflect.DeepEqual(value.Interface(), reflect.ValueOf(running).Elem().FieldByIndex(field.Index).Interface()) {
+			name, _, _ := strings.Cut(field.Tag.Get("yaml"), ",")
+			return name
+		}
+	}
+	return ""
 }
 
 // formatSetting returns value in YAML's flow style.
@@ -61,7 +91,7 @@ func (s *Secrets) GetTicketKeyIDs() string {
 	return fmt.Sprintf("%x", s.Tickets.GetKeyIDs())
 }
 
-// LoadSharedKeys returns those of the ticket keys and token keys that the secrets directory has.
+// LoadSharedKeys returns those of the ticket keys, token keys and webhook keys that the secrets directory has.
 func (c *Cluster) LoadSharedKeys() (secrets *Secrets, err error) {
 	secrets = &Secrets{}
 	secrets.Tickets, err = loadTicketSealer(c.getSecretPath(ticketKeyFile))
@@ -72,5 +102,42 @@ func (c *Cluster) LoadSharedKeys() (secrets *Secrets, err error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
+	secrets.WebhookKeys, err = c.loadWebhookKeys()
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
 	return secrets, nil
+}
+
+// LoadPublicCertificateDigest returns GetCertificateDigest of the tls_certificate of the node id. It is empty unless the secrets
+// directory has a valid one.
+func (c *Cluster) LoadPublicCertificateDigest(id link.NodeID) string {
+	node := c.GetNode(id)
+	if node == nil || node.TLSCertificate == "" || filepath.IsAbs(node.TLSCertificate) {
+		return ""
+	}
+	certificate, err := loadKeyPair(c.getSecretPath(node.TLSCertificate), c.getSecretPath(node.TLSKey))
+	if err != nil {
+		return ""
+	}
+	return GetCertificateDigest(certificate)
+}
+
+// GetCertificateDigest identifies the chain of certificate. It is empty for nil.
+func GetCertificateDigest(certificate *tls.Certificate) string {
+	if certificate == nil {
+		return ""
+	}
+	return computeDigest(certificate.Certificate)
+}
+
+// GetWebhookKeyDigest identifies keys. It is empty without any.
+func GetWebhookKeyDigest(keys [][]byte) string { return computeDigest(keys) }
+
+// computeDigest reveals nothing about parts that are secret keys.
+func computeDigest(parts [][]byte) string {
+	if len(parts) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%.4x", sha256.Sum256(slices.Concat(parts...)))
 }

@@ -54,6 +54,7 @@ func findAllMismatches(nodes []api.NodeStatus) []map[string]string {
 		findMismatches(nodes, "ticket keys", func(r *status.Report) string { return r.TicketKeys }),
 		findMismatches(nodes, "proof key", func(r *status.Report) string { return r.ProofKey }),
 		findMismatches(nodes, "token keys", func(r *status.Report) string { return r.TokenKeys }),
+		findMismatches(nodes, "webhook keys", func(r *status.Report) string { return r.WebhookKeys }),
 	}
 	for _, name := range listSettingNames(nodes) {
 		mismatches = append(mismatches, findMismatches(nodes, name, func(r *status.Report) string { return r.Settings[name] }))

@@ -1061,6 +1061,8 @@ components:
         recorder: {$ref: "#/components/schemas/Recorder"}
         encoders: {type: array, items: {$ref: "#/components/schemas/Encoder"}}
         settings: {type: object, additionalProperties: {type: string}, description: "The values that the node uses of its cluster file, by name"}
+        webhook_keys: {type: string, description: "A digest of a gateway's webhook keys"}
+        tls_certificate: {type: string, description: "A digest of a gateway's tls_certificate"}
         token_keys: {type: string, description: "A digest of a gateway's token keys"}
         expiry_unix_seconds: {type: integer, description: "retention_days before the node's clock"}
         ticket_keys: {type: string, description: "The IDs of the ticket keys in hexadecimal, the sealing one first"}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/config"
+	"zuhra.academy/classroom/internal/membership"
 )
 
 // findCredentialProblems returns what keeps browsers, the sign-in's users or nodes out, but not the operator's commands.
@@ -17,14 +18,31 @@ func (p *process) findCredentialProblems(now time.Time) (problems []string) {
 	if p.tokens.LacksKeySet() {
 		problems = append(problems, "no key has been fetched from jwks_url; its log has the cause")
 	}
-	if current := p.settings.Load(); p.self.Role == config.RoleGateway {
-		for _, name := range current.listRevokedEntries(current.roster) {
-			problems = append(problems, fmt.Sprintf(
-				"the cluster file lists %s, whose certificate is revoked; distribute the current file, or delete the entry and add a new node", name))
+	if failure := p.cacheFailure.Load(); failure != nil {
+		problems = append(problems, "the membership cannot be cached: "+*failure)
+	}
+	return append(problems, p.findMembershipProblems()...)
+}
+
+// findMembershipProblems compares this node's files with the roster.
+func (p *process) findMembershipProblems() (problems []string) {
+	current := p.settings.Load()
+	if p.self.Role != config.RoleGateway {
+		// A gateway that has lost its cache cannot tell a deleted node from one that it has yet to learn of, and only lets it expire.
+		for index := range current.file.Nodes {
+			node := &current.file.Nodes[index]
+			if member := current.roster.GetMember(node.ID); member != nil && member.Status == membership.StatusExpired {
+				problems = append(problems, fmt.Sprintf("the cluster file still admits %s, which that of a gateway lacks", node.Name))
+			}
 		}
-		if p.secrets.Tickets.GetGeneration() < current.roster.KeyGeneration {
-			problems = append(problems, "ticket.key is older than one that a gateway has loaded, so enrolled nodes get no keys there")
-		}
+		return problems
+	}
+	for _, name := range current.listRevokedEntries(current.roster) {
+		problems = append(problems, fmt.Sprintf("the cluster file lists %s, whose certificate is revoked; "+
+			"distribute the current file, or delete the entry and add a new node", name))
+	}
+	if p.secrets.Tickets.GetGeneration() < current.roster.KeyGeneration {
+		problems = append(problems, "ticket.key is older than one that a gateway has loaded, so enrolled nodes get no keys there")
 	}
 	return problems
 }

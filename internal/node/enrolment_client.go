@@ -62,7 +62,8 @@ func getRefusalCode(err error) string {
 	return ""
 }
 
-// sendStatement tries the URLs of the options and then those of the gateways in roster, until one accepts or refuses.
+// sendStatement tries the URLs of the options and then those of the gateways in roster, until one accepts or refuses. It does
+// not wait for a slow gateway.
 func (e *enrolledNode) sendStatement(ctx context.Context, roster *membership.Roster, isLeaving bool) (reply enrolment.Reply, err error) {
 	request, err := e.identity.SignRequest(enrolment.Statement{Description: e.Self.GetDescription(), IsLeaving: isLeaving}, &e.Token)
 	if err != nil {
@@ -81,13 +82,11 @@ func (e *enrolledNode) sendStatement(ctx context.Context, roster *membership.Ros
 		DialContext: (&net.Dialer{Timeout: enrolmentDialTimeout}).DialContext, DisableKeepAlives: true,
 		TLSClientConfig: &tls.Config{InsecureSkipVerify: true},
 	}}
+	var gateways []*api.Client
 	for _, url := range urls {
-		err = (&api.Client{GatewayURL: url, HTTPClient: httpClient}).PostJSON(ctx, enrolment.Path, request, &reply)
-		if err == nil || getRefusalCode(err) != "" {
-			break
-		}
+		gateways = append(gateways, &api.Client{GatewayURL: url, HTTPClient: httpClient})
 	}
-	return reply, err
+	return api.PostToAny[enrolment.Reply](ctx, gateways, enrolment.Path, request)
 }
 
 func (e *enrolledNode) adoptReply(reply *enrolment.Reply) error {

@@ -58,7 +58,9 @@ func (p *process) saveCache() {
 	if err == nil {
 		err = config.ReplaceFile(p.cachePath, floor.EncodeBody(&cache), 0o600)
 	}
-	if err != nil {
+	if err == nil {
+		p.cacheFailure.Store(nil)
+	} else if p.cacheFailure.Swap(new(err.Error())) == nil {
 		p.logger.Warn("cannot cache the membership, so a restart will need a gateway", "path", p.cachePath, "error", err)
 	}
 }
@@ -66,7 +68,13 @@ func (p *process) saveCache() {
 // saveCacheOnChange runs until ctx is canceled.
 func (p *process) saveCacheOnChange(ctx context.Context) error {
 	for ctx.Err() == nil || len(p.cacheChanges) > 0 {
+		var retry <-chan time.Time
+		if p.cacheFailure.Load() != nil {
+			retry = time.After(membership.SyncInterval)
+		}
 		select {
+		case <-retry:
+			sendSignal(p.cacheChanges)
 		case <-p.cacheChanges:
 			p.saveCache()
 			sleepUnlessCanceled(ctx, time.Duration(len(p.members.GetRoster().Members))*cachePausePerMember)

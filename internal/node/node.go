@@ -68,6 +68,8 @@ type process struct {
 	// cacheChanges asks for a write of the membershipCache to cachePath.
 	cacheChanges chan struct{}
 	cachePath    string
+	// cacheFailure is the error of the last such write, or nil.
+	cacheFailure atomic.Pointer[string]
 
 	// proofKey is nil on a node without the whole ticket key, except on a floor node.
 	proofKey atomic.Pointer[auth.ProofKey]

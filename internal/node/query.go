@@ -199,6 +199,8 @@ func (p *process) fillReport(ctx context.Context, started role, query status.Que
 	report.Version, report.IsReady, report.IsDraining = GetVersion(), started.isReady(), p.queries.isDraining.Load()
 	report.HasFailedReload, report.Settings = p.hasFailedReload.Load(), p.settings.Load().file.GetSettings(p.self.Role)
 	report.TokenKeys, report.ExpiryUnixSeconds = p.settings.Load().tokenKeyDigest, p.getCluster().GetExpiryUnixSeconds(time.Now())
+	report.WebhookKeys = config.GetWebhookKeyDigest(p.settings.Load().webhook.Keys)
+	report.TLSCertificate = config.GetCertificateDigest(p.settings.Load().publicCertificate)
 	report.CredentialProblems = p.findCredentialProblems(time.Now())
 	report.TicketKeys, report.ProofKey = p.secrets.GetTicketKeyIDs(), p.proofKey.Load().GetDigest()
 	if started.inspect == nil {

@@ -79,8 +79,8 @@ func (p *process) applyCluster(ctx context.Context, cluster *config.Cluster) err
 	if field := self.FindFixedDifference(p.self); field != "" {
 		return fmt.Errorf("field %s of this node changed, which needs a restart", field)
 	}
-	if p.self.Role == config.RoleFloor && cluster.DataDirectory != p.getCluster().DataDirectory {
-		return errors.New("field data_directory changed, which needs a restart")
+	if field := cluster.FindFixedDifference(p.getCluster(), p.self.Role); field != "" {
+		return fmt.Errorf("field %s changed, which needs a restart", field)
 	}
 	secrets, err := cluster.LoadSecrets(self)
 	if err != nil {

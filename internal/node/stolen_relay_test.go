@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +13,8 @@ import (
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/fanout/presence"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/attendance"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -113,4 +116,27 @@ func TestRelayVerifiesACoresStatementButCannotSignOne(t *testing.T) {
 		wholeKeys.VerifyStatement(message, relayKeys.SignStatement(message)) != link.SignatureInvalid {
 		t.Error("expected SignatureInvalid for another message, and for a relay's signature")
 	}
+}
+
+// filterRelayCommand returns an error if a floor node takes command from the relay with proofs.
+func filterRelayCommand(command floor.Command, proofs ...link.Proof) error {
+	message := floor.EncodeMessage(floor.MessageProposal, 0, &floor.Batch{Commands: []floor.Command{command}})
+	if newKeyedProcess(config.RoleFloor).filterMessage(stolenRelayID, 0, link.AttachProofs(message, proofs)) != nil {
+		return fmt.Errorf("the floor node takes a request of kind %d", command.Request.Kind)
+	}
+	return nil
+}
+
+func TestRelayCannotInventARequestOfItsOwnStudent(t *testing.T) {
+	identity := presentTicket(t, "Amina").Identity
+	hand := floor.NewCommand(&identity, &class.Request{Kind: class.RequestRaiseHand})
+	knownbug.ExpectFailure(t, "K115", filterRelayCommand(hand, identity.SessionProof))
+}
+
+func TestRelayCannotMarkTheAttendanceOfAClassWithoutItsStudentsAsIncomplete(t *testing.T) {
+	identity := link.Identity{Class: link.ClassRoute{ID: 7}, Role: link.RoleNode}
+	report := floor.NewCommand(&identity, &class.Request{Kind: class.RequestRecordAttendance})
+	report.Visits = &attendance.VisitReport{IsRelay: true}
+	report.Visits.Gap.Start, report.Visits.Gap.End = 1, 2
+	knownbug.ExpectFailure(t, "K115", filterRelayCommand(report))
 }

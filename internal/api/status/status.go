@@ -143,7 +143,7 @@ type Report struct {
 	SentMbps float64 `json:"sent_mbps"`
 	// HasFailedReload reports that the node runs with older files than the operator gave it.
 	HasFailedReload bool `json:"has_failed_reload"`
-	// CredentialProblems describes a gateway's invalid tls_certificate, and its lack of the sign-in's keys.
+	// CredentialProblems describes the node's invalid, missing or outdated credentials.
 	CredentialProblems []string `json:"credential_problems,omitempty"`
 	// ReachesNoCore is set by a relay without a class that can connect to no core's media address over TCP.
 	ReachesNoCore bool `json:"reaches_no_core,omitempty"`
@@ -158,6 +158,9 @@ type Report struct {
 	Settings   map[string]string `json:"settings"`
 	TicketKeys string            `json:"ticket_keys,omitempty"`
 	TokenKeys  string            `json:"token_keys,omitempty"`
+	// WebhookKeys and TLSCertificate are digests of a gateway's webhook.key and tls_certificate.
+	WebhookKeys    string `json:"webhook_keys,omitempty"`
+	TLSCertificate string `json:"tls_certificate,omitempty"`
 	// ProofKey is a digest of the key of link.Proof, if the node has it.
 	ProofKey string `json:"proof_key,omitempty"`
 	// ExpiryUnixSeconds is retention_days before the node's clock, or 0 if the node keeps every class.

@@ -50,7 +50,9 @@ func TestUncertainTimeBoundsTheErrorOfARelaysDeath(t *testing.T) {
 			leaver.process.Kill()
 			c.RunFor(20 * time.Second)
 			lessonDuration := c.GetTime() - joinedAt
-			c.gateway.Call(func(now timeline.Instant) { c.directory.EndClass(now, className, func(directory.ClassRecord, error) {}) })
+			c.gateway.Call(func(now timeline.Instant) {
+				c.directory.EndClass(now, className, func(directory.ClassRecord, error) {})
+			})
 			c.RunFor(attendance.MaxReportDelay)
 			var page report.Page
 			c.gateway.Call(func(now timeline.Instant) {

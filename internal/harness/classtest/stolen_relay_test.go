@@ -133,13 +133,17 @@ func (v verifyingCore) HandleMessage(now timeline.Instant, from link.Address, me
 	v.Core.HandleMessage(now, from, message)
 }
 
+func (c *cluster) refuseSession(forgedSession uint64) {
+	for index, id := range c.route.Cores.GetNodes() {
+		c.processes[id].GetHosts()[0].Start(verifyingCore{c.cores[index], forgedSession})
+	}
+}
+
 func TestRelayCannotDisconnectAStudentOfAnotherRelay(t *testing.T) {
 	c, _ := startClass(t, clusterOptions{})
 	student := c.joinStudents(1, cleanLink)[0]
 	node, forged := student.readStatus().Node, c.addClient(link.RoleStudent, student.identity.User, cleanLink)
-	for index, id := range c.route.Cores.GetNodes() {
-		c.processes[id].GetHosts()[0].Start(verifyingCore{c.cores[index], forged.identity.Session})
-	}
+	c.refuseSession(forged.identity.Session)
 	connectRaw(forged, node)
 	c.RunFor(time.Second)
 	if dismissal := student.readStatus().Dismissal; dismissal != 0 {

@@ -1,0 +1,30 @@
+# K111: revocations did not reach every node, and keys could move backward
+
+**Found by** an independent, model-run test of the operator's tools (the first four cases), and by a review of the design (the last two). The review's cases were
+reproduced on real processes before the fix.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A deleted relay kept the media, and a deleted gateway created a class | A node that had not reloaded trusted its own file over the directory. A deletion was only an expiry, which any outdated gateway undid | A gateway revokes every certificate that its file has listed and lists no more. The roster keeps those fingerprints for good, and every node drops them | `TestDeletedNodeIsRevokedEverywhereAndAnOutdatedGatewayCannotReadmitIt` |
+| An enrolled relay returned to the old ticket key | Keys had no order before the step `retire` | Each step raises a generation in `ticket.key`. A node takes only a higher one, and a reload refuses a lower one. The roster has the highest, so an outdated gateway gives no key, and its nodes ask the others | `TestEnrolledNodeFollowsOnlyTheNewestTicketKeys` |
+| `install.sh` kept a leaked key, which a floor node then preferred | It only added files | It removes what the export lacks, and `status` compares the proof key with the cluster directory | `TestInstallerRemovesTheSecretsThatTheExportLacks` |
+| A restore readmitted a revoked relay without a report | Only the restored roster was checked for tokens | A merge that adds a token or an enrolled member sets the report too, from disk format 9 on | `TestRestoreRecoversEnrolmentsAndRevocationsFromAGateway` |
+| A gateway that was cut off gave a revoked core the replacement key | It answered from its cached roster | It sends only keys that it had before its last read of the directory began, and only within 3 s of that read | `TestCutOffGatewayGivesARevokedCoreNoKey` |
+| A recorder's or a core's certificate created a join token for cores | The mesh restricted only relays | One table lists each role's ports and messages, and all else is dropped. A recorder can no longer pass for a core in a ticket either | `TestEachRoleSendsOnlyItsOwnMessagesOnTheMesh`, `TestOnlyAGatewaysCertificateCreatesAJoinToken` |
+
+## Rejected on paper
+
+- **Dropping every expired fixed node.** A gateway whose file precedes an `add` lets the new node expire. Floor nodes would then refuse a new gateway, which could never register again.
+  So only a gateway that has listed a certificate revokes it. If every gateway has lost its cache, the node only expires, and `status` names the nodes that still admit it.
+- **A revoked record in place of a list of fingerprints.** Records are purged after 30 days, and `replica replace` keeps the ID.
+- **Revoking from any file.** An old file that is installed again after `replica replace` would revoke the replacement too. A file with a revoked entry therefore revokes nothing.
+- **A plain counter as the generation.** After a restore of the cluster directory, enrolled nodes would ignore the next rotations. It follows the wall clock instead.
+
+The first table refused too much: a recorder's directory client had also completed other gateways' pending ends and deletions. It is now read-only.
+
+## Cost and limits
+
+- A deleted entry cannot be added back. `classroom add` issues a new node. Each deletion adds 32 bytes to every update of the roster.
+- Enrolled nodes get new keys up to about 2 s later, and none without a quorum.
+- Gateways and cores hold the whole ticket key, so the table does not contain a stolen one. A stolen gateway can also withhold its own revocation from the nodes that follow it, until they reload.
+- A fixed node that *starts* with an older `ticket.key` uses it, and `status` names it.
