@@ -33,9 +33,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has no path to the cores of {{ $value }} classes"
       - alert: ClassroomNoQuorum
-        # Every group is on at least three nodes, so one isolated node does not fire this. Nor do two of five.
+        # Every group is on at least three nodes, so one isolated node does not fire this. Nor do two of five. A group that no scraped
+        # node leads does, unless a single failed scrape explains it.
         expr: >
-          (count(classroom_floor_leaderless_group_count > 0) >= 2
+          (sum(classroom_floor_led_group_count) < max(classroom_floor_cluster_group_count)
+            and (count(classroom_floor_leaderless_group_count > 0) or count(up{job="classroom"} == 0) >= 2))
+          or (count(classroom_floor_leaderless_group_count > 0) >= 2
             unless sum(classroom_floor_led_group_count) >= max(classroom_floor_cluster_group_count))
           or (count(classroom_floor_group_count) == 1 and count(classroom_floor_leaderless_group_count > 0))
           or absent(classroom_floor_group_count)

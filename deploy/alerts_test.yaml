@@ -61,6 +61,24 @@ tests:
       - {series: 'classroom_floor_cluster_group_count{instance="c"}', values: 5x5}
     alert_rule_test:
       - {eval_time: 2m, alertname: ClassroomNoQuorum, exp_alerts: []}
+  - name: a spread shard with one replica or none has no quorum, unlike one whose leader is only not scraped
+    interval: 1m
+    input_series:
+      - {series: 'classroom_floor_group_count{instance="a"}', values: 2x9}
+      - {series: 'classroom_floor_group_count{instance="b"}', values: 2x9}
+      - {series: 'classroom_floor_led_group_count{instance="a"}', values: 2x9}
+      - {series: 'classroom_floor_cluster_group_count{instance="a"}', values: 3x9}
+      - {series: 'classroom_floor_leaderless_group_count{instance="c"}', values: 0x2 1x2 stale}
+      - {series: 'up{job="classroom",instance="c"}', values: 1x5 0x3}
+      - {series: 'up{job="classroom",instance="d"}', values: 0x9}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: ClassroomNoQuorum, exp_alerts: []}
+      - eval_time: 5m
+        alertname: ClassroomNoQuorum
+        exp_alerts: &no_quorum
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "Floor control has no quorum, so promotions are refused and strokes wait"}
+      - {eval_time: 9m, alertname: ClassroomNoQuorum, exp_alerts: *no_quorum}
   - name: a drain hides no outage at the same loopback address of another machine
     interval: 1m
     input_series:

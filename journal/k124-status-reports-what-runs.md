@@ -1,6 +1,6 @@
 # K124: status passed for changes that nodes did not use
 
-**Found by** an independent, model-run test of the operator's tools. This entry covers the settings and the keys.
+**Found by** an independent, model-run test of the operator's tools. This entry covers the settings, the keys and one alert.
 
 **How it showed.** After a reload, recorders reported a `recording_bucket` that they ignored, and their next restart hid the recordings. A gateway with an outdated `webhook.key` was not named.
 
@@ -9,6 +9,8 @@
 **Fix.** A reload refuses a change of any field of the cluster file, unless the field's tag says that the role can follow it. That adds `recording_bucket`, `translation_directory`,
 `data_directory` on every role, and the node's own `has_predecessor`. Gateways report digests of their webhook keys, their `tls_certificate` and their file's nodes, which
 the command compares with the cluster directory. A node also reports a membership file that it cannot write, and repeats the write.
+
+`ClassroomNoQuorum` needed two leaderless nodes, so it missed a spread shard with one replica or none. It now also fires when fewer groups are led than the cluster has (`deploy/alerts_test.yaml`).
 
 **Cost.** A refused reload also holds back its other changes, until the node restarts. The bucket's credentials are in the environment, and are not compared.
 
