@@ -1,6 +1,6 @@
 # K124: status passed for changes that nodes did not use
 
-**Found by** an independent, model-run test of the operator's tools. This entry covers the settings, the keys and one alert.
+**Found by** an independent, model-run test of the operator's tools. This entry covers the settings, the keys, one alert and `capacity`.
 
 **How it showed.** After a reload, recorders reported a `recording_bucket` that they ignored, and their next restart hid the recordings. A gateway with an outdated `webhook.key` was not named.
 
@@ -11,6 +11,9 @@
 the command compares with the cluster directory. A node also reports a membership file that it cannot write, and repeats the write.
 
 `ClassroomNoQuorum` needed two leaderless nodes, so it missed a spread shard with one replica or none. It now also fires when fewer groups are led than the cluster has (`deploy/alerts_test.yaml`).
+
+`capacity` counted one class's surplus viewers against another's estimate, because load reports have no count for each class. It now asks the relays, once for each request or scrape,
+while viewers are present and a class has an estimate (`TestCapacityCountsEachClassesViewersAgainstItsOwnEstimate`). An upper bound without those counts would have doubled the plan for a full evening.
 
 **Cost.** A refused reload also holds back its other changes, until the node restarts. The bucket's credentials are in the environment, and are not compared.
 

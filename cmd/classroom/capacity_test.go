@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"zuhra.academy/classroom/client"
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/config"
@@ -60,4 +61,17 @@ func TestCapacityUsageAndScrapeTargetsFollowTheCluster(t *testing.T) {
 	}
 	requireSuccess(t, admin.EndClass(ctx, className))
 	requireOutput(t, cluster, "class usage "+className, `MINUTES\n[1-9]\d+ +0\.[1-9]$`)
+}
+
+func TestCapacityCountsEachClassesViewersAgainstItsOwnEstimate(t *testing.T) {
+	_, cluster, _ := startEmptyClass(t)
+	requireOutput(t, cluster, "class update "+className+" --expected-viewers 1", className)
+	requireOutput(t, cluster, "class create upcoming --expected-viewers 10 --start "+time.Now().Add(20*time.Minute).Format(time.RFC3339), "")
+	requireOutput(t, cluster, "class create empty --expected-viewers 100", "")
+	for _, user := range []client.UserID{"amina", "bilal", "zuhra"} {
+		joinClass(t, cluster, "north", auth.RoleStudent, user)
+	}
+	waitForOutput(t, cluster, "capacity", `north +\d+ +3 +1 +113 `)
+	requireOutput(t, cluster, "class update "+className+" --expected-viewers 5", className)
+	requireOutput(t, cluster, "capacity", `north +\d+ +3 +1 +115 `)
 }

@@ -3,30 +3,37 @@ package gateway
 import (
 	"context"
 	"net/http"
+	"sync"
 	"time"
 
 	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/api/status"
+	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/placement"
 )
 
 const usagePath = classPath + "/usage"
 
-// countPlannedViewers returns the viewers of the classes that start before horizon has passed, given viewerCount present ones.
-func (g *Gateway) countPlannedViewers(viewerCount int, horizon time.Duration) int {
-	var started, upcoming, unplanned int
-	for _, running := range g.classes.getSnapshot().classes {
-		switch delay := time.Until(running.ScheduledStart); {
-		case delay > horizon:
-		case delay > 0:
-			upcoming += int(running.ExpectedViewerCount)
-		case running.ExpectedViewerCount > 0:
-			started += int(running.ExpectedViewerCount)
-		default:
-			// Relays report no count for each class, so all present viewers may be in this one.
-			unplanned = viewerCount
+// countComingViewers returns the expected viewers who have yet to join the classes that start before horizon has passed. Load
+// reports have no count for each class, so it asks the relays if viewerCount, the number of all present viewers, is not 0.
+func (g *Gateway) countComingViewers(viewerCount int, horizon time.Duration) (comingCount int) {
+	listRelays := sync.OnceValue(func() []api.NodeStatus {
+		relays, _, _ := g.statusCalls.Do("relays", func() (any, error) {
+			return g.queryNodes(context.Background(), g.layout.Load().cluster, status.Query{}, config.RoleRelay), nil
+		})
+		return relays.([]api.NodeStatus)
+	})
+	for _, planned := range g.classes.getSnapshot().classes {
+		missingCount := int(planned.ExpectedViewerCount)
+		if missingCount == 0 || time.Until(planned.ScheduledStart) > horizon {
+			continue
 		}
+		if viewerCount > 0 {
+			missingCount -= describeClass(planned, listRelays()).ViewerCount
+		}
+		comingCount += max(missingCount, 0)
 	}
-	return max(viewerCount, max(started, unplanned)+upcoming)
+	return comingCount
 }
 
 // GetCapacity divides the viewers that are still to come among the regions as the cluster file divides its relay workers.
@@ -38,7 +45,7 @@ func (g *Gateway) GetCapacity(horizon time.Duration) (capacity api.Capacity) {
 	for _, load := range loads {
 		viewerCount, fixedWorkerCount = viewerCount+load.ViewerCount, fixedWorkerCount+load.FixedWorkerCount
 	}
-	comingCount := g.countPlannedViewers(viewerCount, horizon) - viewerCount
+	comingCount := g.countComingViewers(viewerCount, horizon)
 	var present, planned []int
 	for _, load := range loads {
 		present = append(present, load.ViewerCount)
