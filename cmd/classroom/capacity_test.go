@@ -66,7 +66,8 @@ func TestCapacityUsageAndScrapeTargetsFollowTheCluster(t *testing.T) {
 func TestCapacityCountsEachClassesViewersAgainstItsOwnEstimate(t *testing.T) {
 	_, cluster, _ := startEmptyClass(t)
 	requireOutput(t, cluster, "class update "+className+" --expected-viewers 1", className)
-	requireOutput(t, cluster, "class create upcoming --expected-viewers 10 --start "+time.Now().Add(20*time.Minute).Format(time.RFC3339), "")
+	start := time.Now().Add(20 * time.Minute).Format(time.RFC3339)
+	requireOutput(t, cluster, "class create upcoming --expected-viewers 10 --start "+start, "")
 	requireOutput(t, cluster, "class create empty --expected-viewers 100", "")
 	for _, user := range []client.UserID{"amina", "bilal", "zuhra"} {
 		joinClass(t, cluster, "north", auth.RoleStudent, user)

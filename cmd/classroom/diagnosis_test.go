@@ -30,14 +30,23 @@ func TestReloadRefusesSettingsThatNeedARestart(t *testing.T) {
 	gateways, relays := changed.GetNodes(config.RoleGateway), changed.GetNodes(config.RoleRelay)
 	gateways[0].WebRTCAddress = netip.AddrPortFrom(gateways[0].WebRTCAddress.Addr(), 9)
 	gateways[1].WebRTCListenAddress = netip.AddrPortFrom(gateways[1].WebRTCAddress.Addr(), 10)
-	relays[0].EgressMbps, changed.DataDirectory = 1, t.TempDir()
+	relays[0].EgressMbps = 1
 	requireSuccess(t, changed.Save(cluster.ConfigPath))
 	reloadNodes(t, cluster)
 	for node, expected := range map[*config.Node]float64{
-		gateways[0]: 1, gateways[1]: 1, relays[0]: 1, changed.GetNodes(config.RoleFloor)[0]: 1, relays[1]: 0,
+		gateways[0]: 1, gateways[1]: 1, relays[0]: 1, changed.GetNodes(config.RoleFloor)[0]: 0, relays[1]: 0,
 	} {
 		if failed := readMetric(t, node, "classroom_config_last_reload_failed"); failed != expected {
 			t.Errorf("%s has last_reload_failed %v, expected %v", node.Name, failed, expected)
+		}
+	}
+	changed = cluster.Config.Clone()
+	changed.DataDirectory = t.TempDir()
+	requireSuccess(t, changed.Save(cluster.ConfigPath))
+	reloadNodes(t, cluster)
+	for index := range changed.Nodes {
+		if node := &changed.Nodes[index]; readMetric(t, node, "classroom_config_last_reload_failed") != 1 {
+			t.Errorf("%s has accepted another data_directory", node.Name)
 		}
 	}
 }

@@ -26,7 +26,8 @@ func TestEachStepOfARotationRaisesTheKeyGeneration(t *testing.T) {
 			generation := requireValue(loadTicketSealer(path)).GetGeneration()
 			relayKeys, _ := pem.Decode(requireValue(cluster.encodeRelayKeyFile()))
 			if err != nil || generation <= previous || hasHeader && requireValue(readKeyGeneration([]*pem.Block{relayKeys})) != generation {
-				t.Fatalf("step %d: generation %d after %d, error %v, a relay's headers %v", index, generation, previous, err, relayKeys.Headers)
+				t.Fatalf("step %d: generation %d after %d, error %v, a relay's headers %v",
+					index, generation, previous, err, relayKeys.Headers)
 			}
 			previous = generation
 		}

@@ -116,9 +116,7 @@ func (s *Subscriber) applySubscription(now timeline.Instant) {
 	if s.verification == unverifiable {
 		subscription.TeacherOnly, subscription.Video = true, 0
 	}
-	if layerCount := s.Identity.MaxLayerCount; layerCount != 0 {
-		subscription.Video &= wire.GetVideoSet(int(layerCount), true)
-	}
+	subscription.Video = s.applyLayerLimit(subscription.Video)
 	s.setAttending(now, subscription.Active && !subscription.IsBackup)
 	if !s.isImmediate() {
 		if !subscription.Active || subscription.Video == 0 {
@@ -140,6 +138,14 @@ func (s *Subscriber) applySubscription(now timeline.Instant) {
 		}
 	}
 	s.Feed.Subscribe(now, &subscription)
+}
+
+// applyLayerLimit returns the part of video that the subscriber's ticket allows.
+func (s *Subscriber) applyLayerLimit(video wire.VideoSet) wire.VideoSet {
+	if s.Identity.MaxLayerCount == 0 {
+		return video
+	}
+	return video & wire.GetVideoSet(int(s.Identity.MaxLayerCount), true)
 }
 
 // yieldsToPrimary reports whether another parent is most likely alive and filling the same link. It is not if a clean

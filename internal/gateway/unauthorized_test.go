@@ -19,7 +19,8 @@ func TestRequestsWithoutAValidTokenArePacedByTheirSource(t *testing.T) {
 		measureRequests := func(count int, remoteAddress, token string, expectedStatus int) time.Duration {
 			start := time.Now()
 			for range count {
-				request, response := httptest.NewRequestWithContext(t.Context(), http.MethodPost, api.TokensPath, nil), httptest.NewRecorder()
+				request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, api.TokensPath, nil)
+				response := httptest.NewRecorder()
 				request.RemoteAddr = remoteAddress
 				request.Header.Set("Authorization", "Bearer "+token)
 				if g.ServeHTTP(response, request); response.Code != expectedStatus {

@@ -145,7 +145,8 @@ func TestRevokedCertificateAndKeyGenerationOutlastAPurgeAndARestore(t *testing.T
 	registration := Change{Kind: ChangeRegister, Member: Member{ID: 1, Description: Description{Fingerprint: getKey(1)}}}
 	d.applyChange(registration)
 	backup := d.roster
-	d.applyChanges(Change{Kind: ChangeRevokeCertificate, Member: registration.Member}, Change{Kind: ChangeRaiseKeyGeneration, KeyGeneration: 5})
+	d.applyChanges(Change{Kind: ChangeRevokeCertificate, Member: registration.Member},
+		Change{Kind: ChangeRaiseKeyGeneration, KeyGeneration: 5})
 	for _, disturb := range []func(){
 		func() {},
 		func() { d.entry.UnixSeconds += 2 * RevokedRetentionSeconds; d.applyChange(newChange(ChangeEnrol, 2)) },
@@ -155,7 +156,8 @@ func TestRevokedCertificateAndKeyGenerationOutlastAPurgeAndARestore(t *testing.T
 		refusal := d.applyChanges(registration, Change{Kind: ChangeRaiseKeyGeneration, KeyGeneration: 4})[0]
 		if member := d.gateway.GetMember(1); refusal != RefusalMemberRevoked || member != nil && member.Status != StatusRevoked ||
 			d.gateway.KeyGeneration != 5 {
-			t.Errorf("refusal = %d, member = %+v, KeyGeneration = %d, expected a revocation and 5", refusal, member, d.gateway.KeyGeneration)
+			t.Errorf("refusal = %d, member = %+v, KeyGeneration = %d, expected a revocation and 5",
+				refusal, member, d.gateway.KeyGeneration)
 		}
 	}
 	registration.Member.Fingerprint = getKey(3)

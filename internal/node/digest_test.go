@@ -20,7 +20,8 @@ func TestStatusCoversWhatAdmitsPeopleOrDeletesData(t *testing.T) {
 	}
 	reference := newFileSettings(&config.Cluster{}, newSecrets(), listedNodes{})
 	for _, changed := range []config.Cluster{{RetentionDays: 1}, {Tokens: auth.Provider{Audience: "classroom"}}} {
-		settings, keyDigest := changed.GetSettings(config.RoleGateway), newFileSettings(&changed, newSecrets(), listedNodes{}).tokenKeyDigest
+		settings := changed.GetSettings(config.RoleGateway)
+		keyDigest := newFileSettings(&changed, newSecrets(), listedNodes{}).tokenKeyDigest
 		if maps.Equal(settings, reference.file.GetSettings(config.RoleGateway)) || keyDigest == reference.tokenKeyDigest {
 			t.Errorf("a changed file and token key give the settings %v and the digest %q, expected both to change", settings, keyDigest)
 		}

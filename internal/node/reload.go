@@ -90,7 +90,7 @@ func (p *process) applyCluster(ctx context.Context, cluster *config.Cluster) err
 		return errors.New("the authority's certificate ca.crt changed, which needs a restart")
 	}
 	if secrets.Tickets != nil && secrets.Tickets.GetGeneration() < p.secrets.Tickets.GetGeneration() {
-		return fmt.Errorf("ticket.key has generation %d, which is older than the generation %d in use; install the newer file, or rotate the key",
+		return fmt.Errorf("ticket.key has generation %d, but %d is in use; install the newer file, or rotate the key",
 			secrets.Tickets.GetGeneration(), p.secrets.Tickets.GetGeneration())
 	}
 	// These are the last steps that can fail, so that a reload that is refused for another reason binds nothing.

@@ -26,6 +26,7 @@ func TestRelayEnforcesTheTicketsVideoLimit(t *testing.T) {
 	}
 	expected := []wire.Track{wire.TrackAudio, wire.GetVideoTrack(0)}
 	if !slices.Equal(listTracks(limited), expected) || !slices.Contains(listTracks(unlimited), wire.GetVideoTrack(wire.LayerCount-1)) {
-		t.Errorf("tracks = %v, and %v without a limit, expected %v and the highest layer", listTracks(limited), listTracks(unlimited), expected)
+		t.Errorf("tracks = %v, and %v without a limit, expected %v and the highest layer",
+			listTracks(limited), listTracks(unlimited), expected)
 	}
 }
