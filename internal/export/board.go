@@ -5,15 +5,15 @@ import (
 	"image/color"
 	"io"
 	"math"
+	"os"
 	"slices"
 
-	"github.com/disintegration/imaging"
 	"golang.org/x/image/draw"
 	"golang.org/x/image/vector"
-	_ "golang.org/x/image/webp" // Slides can be WebP files.
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/gateway/slideimage"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -183,7 +183,8 @@ func (r *boardRenderer) drawBackground(name string, shown slide) {
 	draw.Draw(r.background, r.background.Rect, image.Black, image.Point{}, draw.Src)
 	draw.Draw(r.background, r.page, image.White, image.Point{}, draw.Src)
 	// A page without a slide has no file, nor has one whose slide no recorder has received.
-	if decoded, err := imaging.Open(r.in.getPath(name), imaging.AutoOrientation(true)); err == nil {
+	file, _ := os.ReadFile(r.in.getPath(name))
+	if decoded, err := slideimage.Decode(file); err == nil {
 		draw.CatmullRom.Scale(r.background, r.page, decoded, decoded.Bounds(), draw.Over, nil)
 	}
 }

@@ -6,17 +6,19 @@ import (
 	"errors"
 	"io"
 	"os"
+	"time"
 
 	"github.com/pion/rtp"
 	"github.com/pion/webrtc/v4/pkg/media/oggwriter"
 
 	"zuhra.academy/classroom/internal/wire"
+	"zuhra.academy/classroom/internal/wire/bitstream"
 )
 
 const (
-	sampleRate, frameSampleCount = 48000, 960
-	// skippedFrameCount is the pre-skip that oggwriter declares.
-	skippedFrameCount = 4
+	sampleRate = 48000
+	// preSkipDuration is what oggwriter declares.
+	preSkipDuration = 80 * time.Millisecond
 	// Frames follow each other without a break until they are maxDriftSeconds from their positions.
 	maxDriftSeconds = 0.03
 	// maxFreezeSeconds is the time for which a picture stays. A still screen has one every 3 s.
@@ -28,37 +30,32 @@ var opusSilence = []byte{0xf8, 0xff, 0xfe}
 // audioFile is the Ogg Opus file of one slot. It has silence wherever the recording has no frame.
 type audioFile struct {
 	writer *oggwriter.OggWriter
-	// frameCount is the length of the file without the pre-skip.
-	frameCount int
+	// duration is the length of the file without the pre-skip.
+	duration time.Duration
 }
 
 func createAudioFile(path string) (*audioFile, error) {
 	writer, err := oggwriter.New(path, sampleRate, 1)
-	return &audioFile{writer: writer, frameCount: -skippedFrameCount}, err
+	return &audioFile{writer: writer, duration: -preSkipDuration}, err
 }
 
-func (f *audioFile) getEndPosition() float64 {
-	return float64(f.frameCount) * wire.AudioFrameDuration.Seconds()
+func (f *audioFile) getEndPosition() float64 { return f.duration.Seconds() }
+
+// writePacket counts the packet's own duration, as oggwriter does.
+func (f *audioFile) writePacket(packet []byte) error {
+	f.duration += bitstream.GetOpusDuration(packet)
+	return f.writer.WriteRTP(&rtp.Packet{Payload: packet})
 }
 
-// writeFrame only counts an empty payload, which stands for the rest of a longer packet.
-func (f *audioFile) writeFrame(payload []byte) error {
-	f.frameCount++
-	if len(payload) == 0 {
-		return nil
-	}
-	timestamp := uint32((f.frameCount + skippedFrameCount) * frameSampleCount)
-	return f.writer.WriteRTP(&rtp.Packet{Header: rtp.Header{Timestamp: timestamp}, Payload: payload})
-}
-
+// addFrame ignores a payload without a duration. An empty one stands for the rest of a longer packet.
 func (f *audioFile) addFrame(position float64, payload []byte) (err error) {
 	for position-f.getEndPosition() > maxDriftSeconds && err == nil {
-		err = f.writeFrame(opusSilence)
+		err = f.writePacket(opusSilence)
 	}
-	if err != nil || f.getEndPosition()-position > maxDriftSeconds {
+	if err != nil || f.getEndPosition()-position > maxDriftSeconds || bitstream.GetOpusDuration(payload) == 0 {
 		return err
 	}
-	return f.writeFrame(payload)
+	return f.writePacket(payload)
 }
 
 // finishFile appends a second of silence, so that no file is empty.

@@ -17,12 +17,14 @@ import (
 )
 
 const (
-	outputName, metadataName = "output.mp4", "metadata.txt"
+	outputName, metadataName, captionsName = "output.mp4", "metadata.txt", "captions.mp4"
 	// The camera is to the right of the board, which a shared screen covers.
 	boardWidth, cameraWidth, outputHeight = 1280, 320, 900
 	frameRate                             = 15
 	// maxLogSize bounds the end of ffmpeg's log that an error repeats.
 	maxLogSize = 2000
+	// maxSpanCount keeps the filters within Linux's limit of 128 KiB for one argument.
+	maxSpanCount = 300
 )
 
 var metadataEscaper = strings.NewReplacer(`\`, `\\`, "=", `\=`, ";", `\;`, "#", `\#`, "\n", " ", "\r", " ")
@@ -56,13 +58,27 @@ func encodeMetadata(manifest *api.Recording) []byte {
 	return data
 }
 
-// formatSpans returns an expression that is true within spans.
+// formatSpans returns an expression that is true within spans. Beyond maxSpanCount, it also covers the shortest breaks between them.
 func formatSpans(spans []span) string {
-	terms := []string{"0"}
-	for _, s := range spans {
-		terms = append(terms, fmt.Sprintf("between(t,%.3f,%.3f)", s.start, s.end))
+	for minBreakSeconds := 1.0; len(spans) > maxSpanCount; minBreakSeconds *= 2 {
+		var joined []span
+		for _, s := range spans {
+			if last := len(joined) - 1; last >= 0 && s.start-joined[last].end < minBreakSeconds {
+				s.start = joined[last].end
+			}
+			joined = addSpan(joined, s)
+		}
+		spans = joined
 	}
-	return "(" + strings.Join(terms, "+") + ")"
+	// A binary search keeps the expression within the depth that ffmpeg parses.
+	switch middle := len(spans) / 2; len(spans) {
+	case 0:
+		return "0"
+	case 1:
+		return fmt.Sprintf("between(t,%.3f,%.3f)", spans[0].start, spans[0].end)
+	default:
+		return fmt.Sprintf("if(lt(t,%.3f),%s,%s)", spans[middle].start, formatSpans(spans[:middle]), formatSpans(spans[middle:]))
+	}
 }
 
 // listArguments returns ffmpeg's arguments. The board is its standard input.
@@ -96,12 +112,12 @@ func (in *inputs) listArguments() []string {
 		index++
 	}
 	fmt.Fprintf(&graph, "%samix=inputs=%d:normalize=0,apad[a]", &voices, len(names))
-	if in.manifest.HasCaptions {
-		arguments, selections = append(arguments, "-f", "webvtt", "-i", api.FileCaptions), append(selections, "-map", strconv.Itoa(index))
+	if in.hasCaptions {
+		arguments, selections = append(arguments, "-i", captionsName), append(selections, "-map", strconv.Itoa(index))
 	}
 	// Without -copyts, ffmpeg would move the first picture of each file to the start.
 	return slices.Concat(arguments, []string{"-filter_complex", graph.String()}, selections, strings.Fields(fmt.Sprintf(
-		"-copyts -map_metadata 1 -map_chapters 1 -t %.3f -c:v libx264 -preset veryfast -crf 26 -c:a aac -b:a 64k -c:s mov_text "+
+		"-copyts -map_metadata 1 -map_chapters 1 -t %.3f -c:v libx264 -preset veryfast -crf 26 -c:a aac -b:a 64k -c:s copy "+
 			"-movflags +faststart %s", in.manifest.DurationSeconds, outputName)))
 }
 

@@ -16,6 +16,7 @@ import (
 	"zuhra.academy/classroom/internal/codec"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/recording"
+	"zuhra.academy/classroom/internal/recording/captions"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
@@ -36,6 +37,10 @@ type inputs struct {
 	changes []boardChange
 	// screenSpans lists when the teacher shares a screen.
 	screenSpans []span
+	// isScreenShared is what the teacher's last audio frame says, which is at teacherPosition.
+	isScreenShared  bool
+	teacherPosition float64
+	hasCaptions     bool
 }
 
 // download is a file of the recording, and what is done with its content.
@@ -85,11 +90,10 @@ func downloadInputs(
 }
 
 func (in *inputs) listDownloads() (downloads []download) {
-	copiedNames := slices.Clone(in.manifest.Slides)
 	if in.manifest.HasCaptions {
-		copiedNames = append(copiedNames, api.FileCaptions)
+		downloads = append(downloads, download{api.FileCaptions, in.addCaptions})
 	}
-	for _, name := range copiedNames {
+	for _, name := range in.manifest.Slides {
 		downloads = append(downloads, download{name, func(data []byte) error { return os.WriteFile(in.getPath(name), data, 0o600) }})
 	}
 	for index, segments := range in.manifest.Ranges {
@@ -123,6 +127,27 @@ func (in *inputs) getAudioFile(slot class.Slot) (*audioFile, error) {
 	return in.audio[name], nil
 }
 
+func (in *inputs) addCaptions(file []byte) error {
+	// An earlier release can have stored a file with defects, of which the player shows the same cues.
+	cues, _ := captions.Parse(file)
+	in.hasCaptions = len(cues) > 0
+	return os.WriteFile(in.getPath(captionsName), encodeTimedText(cues), 0o600)
+}
+
+// addTeacherFrame keeps a screen shared through a dropout of the audio, and ends it at the first frame that says so.
+func (in *inputs) addTeacherFrame(position float64, isScreenShared bool) {
+	last := len(in.screenSpans) - 1
+	switch {
+	case isScreenShared && in.isScreenShared:
+		in.screenSpans = addSpan(in.screenSpans, span{in.teacherPosition, position + screenFlagSeconds})
+	case isScreenShared:
+		in.screenSpans = addSpan(in.screenSpans, span{position, position + screenFlagSeconds})
+	case last >= 0:
+		in.screenSpans[last].end = min(in.screenSpans[last].end, position+screenFlagSeconds)
+	}
+	in.isScreenShared, in.teacherPosition = isScreenShared, position
+}
+
 func (in *inputs) addEvents(epoch link.LogEpoch, data []byte) error {
 	var events []json.RawMessage
 	if err := json.Unmarshal(data, &events); err != nil {
@@ -150,8 +175,8 @@ func (in *inputs) addMain(epoch link.LogEpoch, data []byte) error {
 	frames, err := recording.DecodeFrames(data[len(data)-reader.Len():])
 	for index := 0; index < len(frames) && err == nil; index++ {
 		frame, position := &frames[index], in.manifest.GetPosition(epoch, frames[index].Capture)
-		if frame.IsScreen {
-			in.screenSpans = addSpan(in.screenSpans, span{position, position + screenFlagSeconds})
+		if frame.Stream.Slot == class.TeacherSlot {
+			in.addTeacherFrame(position, frame.IsScreen)
 		}
 		var file *audioFile
 		if file, err = in.getAudioFile(frame.Stream.Slot); err == nil {
@@ -165,6 +190,11 @@ func (in *inputs) addVideo(epoch link.LogEpoch, data []byte) error {
 	frames, err := recording.DecodeFrames(data)
 	for index := 0; index < len(frames) && err == nil; index++ {
 		frame := &frames[index]
+		position := in.manifest.GetPosition(epoch, frame.Capture)
+		if frame.IsScreen && position > in.teacherPosition+screenFlagSeconds {
+			// The teacher shares a screen without a microphone.
+			in.screenSpans = addSpan(in.screenSpans, span{position, position + maxFreezeSeconds})
+		}
 		name := fmt.Sprintf("%s-%t.ivf", detectFourCC(frame.Payload), frame.IsScreen)
 		if in.video[name] == nil && frame.IsKeyframe() {
 			file, err := createVideoFile(in.getPath(name), frame)
@@ -174,7 +204,7 @@ func (in *inputs) addVideo(epoch link.LogEpoch, data []byte) error {
 			in.video[name] = file
 		}
 		if in.video[name] != nil {
-			err = in.video[name].addPicture(in.manifest.GetPosition(epoch, frame.Capture), frame.Payload)
+			err = in.video[name].addPicture(position, frame.Payload)
 		}
 	}
 	return err

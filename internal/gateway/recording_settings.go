@@ -5,14 +5,13 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"regexp"
 	"slices"
-	"unicode/utf8"
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/class"
 	floordirectory "zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/recording"
+	"zuhra.academy/classroom/internal/recording/captions"
 )
 
 const (
@@ -23,9 +22,6 @@ const (
 	// maxHiddenUserCount does so for the students who are erased from a recorded class.
 	maxHiddenUserCount = 4096
 )
-
-// captionsPattern matches the signature of a WebVTT file, and the timings of at least one cue.
-var captionsPattern = regexp.MustCompile(`(?s)^\x{FEFF}?WEBVTT([ \t\r\n].*)?[\r\n](\d+:)?\d\d:\d\d\.\d{3}[ \t]*-->`)
 
 // changeRecording applies change to the settings of the class that request names.
 func (g *Gateway) changeRecording(ctx context.Context, request *http.Request, change func(*floordirectory.ClassRecord) error) (any, error) {
@@ -116,9 +112,9 @@ func (g *Gateway) setCaptions(ctx context.Context, request *http.Request) (any, 
 		return nil, newError(http.StatusRequestEntityTooLarge, api.CodeTooLarge, "captions exceed %d bytes", maxCaptionsSize)
 	case err != nil:
 		return nil, newError(http.StatusBadRequest, api.CodeInvalidRequest, "read the captions: %s", err)
-	case !utf8.Valid(data) || !captionsPattern.Match(data):
-		return nil, newError(http.StatusBadRequest, api.CodeInvalidRequest,
-			`expected WebVTT captions in UTF-8: the line "WEBVTT", then cues with timings such as "00:01.000 --> 00:04.000"`)
+	}
+	if _, err := captions.Parse(data); err != nil {
+		return nil, newError(http.StatusBadRequest, api.CodeInvalidRequest, "expected WebVTT captions: %s", err)
 	}
 	ctx, cancel := restartTimeout(ctx, request)
 	defer cancel()

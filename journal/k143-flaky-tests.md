@@ -1,0 +1,14 @@
+# K143: CI failed now and then, and skipped tests without their programs
+
+**Found by** CI itself: two of five runs failed.
+
+**The rewind's lost syllable** occurred in 4 of 15 runs on three busy CPUs, always at the first live syllable. The first guess was a late worker that diverted too many frames, as in an earlier bug.
+It was the test: `findSyllables` joins neighbours with the same index, so the first live syllable was joined to the last one before the rewind, 20 s earlier, whenever both had the index 0.
+The test now cuts the observations before it finds syllables. With both forms computed side by side, the old one lost the syllable exactly in the runs with that coincidence.
+One further run of the 15 lost a syllable in a stall of 640 ms, while compilers saturated those CPUs. That is an overloaded device, which K53 covers.
+
+**`TestWHIPStreamThatReachesNoCoreHasAProblem`** failed in 1 of 40 runs under load. The status had a second problem, "no playable audio frame has arrived", although frames arrived. The test kills the cores as soon as one
+has the teacher, which can precede the gateway's client being on stage, and that client then refuses every frame. The product blamed the encoder for it. A track's timeout now restarts while no core is reached.
+That window was inferred from the code. `TestWHIPStreamThatHasNeverReachedACoreHasOnlyThatProblem` forces it, and failed before the fix with the same symptom.
+
+**Missing programs.** `.ci/run` now installs SeaweedFS and ffmpeg 8 or stops, and sets `CI=true`. `make test-limits` runs the tests that needed flags.
