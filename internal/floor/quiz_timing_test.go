@@ -115,7 +115,8 @@ func TestTimelyAnswerIsUnverifiedAfterItsSignerHasDied(t *testing.T) {
 	}
 	page, err := report.DecodePage(s.readFile(FirstAttendanceFile), creationUnixSeconds)
 	if err != nil || len(page.Students) != 1 || len(page.Students[0].Choices) != 0 || page.Quizzes[0].Counts[1] != 0 ||
-		len(page.UnverifiedAnswers) != 1 || page.UnverifiedAnswers[0] != (report.UnverifiedAnswer{User: "a", QuizID: timedQuiz, Choice: 2}) {
+		len(page.UnverifiedAnswers) != 1 ||
+		page.UnverifiedAnswers[0] != (report.UnverifiedAnswer{User: "a", QuizID: timedQuiz, Choice: 2}) {
 		t.Errorf("the report is %+v with error %v, expected one unscored and unverified answer of user a", page, err)
 	}
 }

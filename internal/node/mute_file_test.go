@@ -24,7 +24,8 @@ func TestMuteFileHasTheNewestMutesAfterAFailedWrite(t *testing.T) {
 		}
 		file := newMuteFile(filepath.Join(directory, "core.mutes"), slog.New(slog.DiscardHandler))
 		expected := []core.StoredMutes{{
-			Route: link.ClassRoute{ID: 3, LogEpoch: 4}, Mutes: class.Mutes{2: {Invitation: 5, Version: 6, IsMuted: true}}, SavedUnixSeconds: 7,
+			Route: link.ClassRoute{ID: 3, LogEpoch: 4}, SavedUnixSeconds: 7,
+			Mutes: class.Mutes{2: {Invitation: 5, Version: 6, IsMuted: true}},
 		}}
 		file.saveMutes(nil)
 		file.saveMutes(expected)

@@ -101,6 +101,10 @@ func (t *leaderTracker) isReplica(node link.NodeID) bool { return slices.Contain
 
 func (t *leaderTracker) hasQuorum(now timeline.Instant) bool { return now < t.quorumUntil }
 
+func (t *leaderTracker) acceptsPromotions(now timeline.Instant) bool {
+	return t.hasQuorum(now) && !t.isCommitOverdue
+}
+
 // hasLostQuorum reports whether probes have found no quorum for longer than an election takes.
 func (t *leaderTracker) hasLostQuorum(now timeline.Instant) bool {
 	return t.measureQuorumLoss(now) > time.Second

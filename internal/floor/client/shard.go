@@ -340,7 +340,7 @@ func (s *shardClient) sendBatches(now timeline.Instant) timeline.Instant {
 		case queued.isFinished:
 		case !queued.isValidInEpoch(s.tracker.getLogEpoch()):
 			queued.retryAt = now.Add(retryInterval)
-		case queued.isRefusable && (!s.tracker.hasQuorum(now) || s.tracker.isCommitOverdue):
+		case queued.isRefusable && !s.tracker.acceptsPromotions(now):
 			// Once a promotion has left, it can no longer be refused.
 			withheld = append(withheld, queued)
 		default:

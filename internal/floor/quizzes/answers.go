@@ -78,7 +78,8 @@ func (b *Book) admitChoice(quizIndex int, command *Command) bool {
 		return timeliness != answerChosenLate
 	}
 	isProven := timeliness == answerRetained || timeliness == answerTimely && !b.state.HasRules(replicated.RulesOfFormat4)
-	if isProven && b.getAnswerLimits(quizIndex).closesAt != 0 && command.Request.Receipt.Time != 0 && b.sheets.Get(command.Author).LateQuiz < id {
+	hasClose := b.getAnswerLimits(quizIndex).closesAt != 0
+	if isProven && hasClose && command.Request.Receipt.Time != 0 && b.sheets.Get(command.Author).LateQuiz < id {
 		return true
 	}
 	// A refusal is final, although another node may still hold a copy with an earlier receipt.

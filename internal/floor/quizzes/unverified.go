@@ -45,9 +45,10 @@ func (b *Book) markUnverified(quizIndex int, command *Command) (isMarked bool) {
 // clearUnverified follows the acceptance of the answer of command.
 func (b *Book) clearUnverified(command *Command) {
 	id := command.Request.QuizID
-	if index := slices.Index(b.sheets.Get(command.Author).UnverifiedQuizzes, id); index >= 0 && b.state.HasRules(replicated.RulesOfFormat9) {
+	index := slices.Index(b.sheets.Get(command.Author).UnverifiedQuizzes, id)
+	if index >= 0 && b.state.HasRules(replicated.RulesOfFormat9) {
 		sheet := b.sheets.Modify(command.Author)
 		sheet.UnverifiedQuizzes = slices.Delete(sheet.UnverifiedQuizzes, index, index+1)
-		sheet.UnverifiedChoices = slices.DeleteFunc(sheet.UnverifiedChoices, func(stored UnverifiedChoice) bool { return stored.QuizID == id })
+		sheet.UnverifiedChoices = slices.DeleteFunc(sheet.UnverifiedChoices, func(c UnverifiedChoice) bool { return c.QuizID == id })
 	}
 }

@@ -132,8 +132,9 @@ func (c *cluster) startNode(n *node) error {
 	case scenario.RoleCore:
 		host := n.process.AddHost(0)
 		n.core = core.New(core.Config{
-			CoreKeys: mockkeys.NewCoreKeys(), StoredMutes: n.storedMutes, SaveMutes: func(mutes []core.StoredMutes) { n.storedMutes = mutes },
-			Self: n.ID, Floor: c.floor, GetUnixTime: n.convertToUnixTime, GetGateways: func() []link.NodeID { return c.gateways },
+			CoreKeys: mockkeys.NewCoreKeys(), StoredMutes: n.storedMutes,
+			SaveMutes: func(mutes []core.StoredMutes) { n.storedMutes = mutes },
+			Self:      n.ID, Floor: c.floor, GetUnixTime: n.convertToUnixTime, GetGateways: func() []link.NodeID { return c.gateways },
 		}, host.GetNetwork(), host.GetMesh())
 		host.Start(n.core)
 	case scenario.RoleRelay:
