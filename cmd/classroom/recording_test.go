@@ -122,6 +122,11 @@ func (c *recordedClass) endAndVerify(t *testing.T, tracks ...recording.Track) *r
 	// The end of a class discards the frames in flight.
 	time.Sleep(500 * time.Millisecond)
 	requireSuccess(t, c.teacher.EndClass(t.Context()))
+	return c.verifyCopies(t, tracks...)
+}
+
+func (c *recordedClass) verifyCopies(t *testing.T, tracks ...recording.Track) *recording.Part {
+	t.Helper()
 	c.waitForRecorders(t, "the recording is saved", func(node api.NodeStatus) bool {
 		parts := requireValue(recording.MergeObjects(c.readObjects(t, 0)))
 		hasEnd := len(parts) == 1 && slices.ContainsFunc(parts[0].Entries, func(entry recording.Entry) bool {
@@ -295,15 +300,45 @@ func TestUnrecordedTimeIsReportedAndMarkedAndSparesTheClass(t *testing.T) {
 	})
 	viewer.waitForAudio(t, teacherAuthor)
 
-	part := c.endAndVerify(t)
+	part := c.endAndVerify(t, recording.TrackAudio)
 	requireEvents(t, part, viewer, 1)
 	gaps := findGapsAfterFirstFrame(part)
-	if len(gaps) != 2 || gaps[0].Track != recording.TrackAudio || gaps[1].Track != recording.TrackCoverage {
-		t.Errorf("gaps = %+v, expected one in the audio and one in the coverage", gaps)
+	if len(gaps) != 1 || gaps[0].Track != recording.TrackCoverage {
+		t.Errorf("gaps = %+v, expected one in the coverage", gaps)
 	}
 	waitUntil(t, "the attendance is complete", func() bool {
 		return !requireValue(admin.GetAttendance(t.Context(), className, 0)).IsIncomplete
 	})
+}
+
+// The recorders miss more events than a watch has, and the end of the class.
+func TestRecordersThatReturnAfterTheEndGetAllEventsAndAudio(t *testing.T) {
+	t.Parallel()
+	c := startRecordedClass(t)
+	viewer := joinClass(t, c.cluster, "south", auth.RoleStudent, "viewer")
+	viewer.waitForAudio(t, teacherAuthor)
+	for _, node := range c.recorders {
+		requireSuccess(t, c.cluster.KillNode(node.ID))
+	}
+	for id := range uint64(1100) {
+		c.drawStroke(t, 0, id+1)
+	}
+	c.stopPublishing()
+	// The end of a class discards the frames in flight.
+	time.Sleep(500 * time.Millisecond)
+	requireSuccess(t, c.teacher.EndClass(t.Context()))
+	for _, node := range c.recorders {
+		requireSuccess(t, c.cluster.StartNode(node.ID))
+	}
+	waitUntil(t, "the audio is stored", func() bool {
+		parts := requireValue(recording.MergeObjects(c.readObjects(t, 0)))
+		return len(parts) == 1 && len(parts[0].Frames[recording.TrackAudio]) >= len(c.published[recording.TrackAudio])
+	})
+	part := c.verifyCopies(t, recording.TrackAudio)
+	requireEvents(t, part, viewer, 1)
+	if len(part.Frames["video0"]) == 0 {
+		t.Error("the recording lacks the video that had reached the recorders")
+	}
 }
 
 func TestCreationFailsIfTheClassWouldNotBeRecorded(t *testing.T) {

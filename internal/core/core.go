@@ -15,6 +15,7 @@ import (
 	floorclient "zuhra.academy/classroom/internal/floor/client"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/placement/reroute"
+	"zuhra.academy/classroom/internal/recording"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
@@ -66,6 +67,7 @@ type Core struct {
 	seals         retainedSeals
 	retainedMutes map[class.ID]*retainedMutes
 	storedMutes   []StoredMutes
+	backlogs      audioBacklogs
 
 	stampedEvents, refusedFrames uint64
 }
@@ -75,6 +77,7 @@ func New(config Config, network link.Network, mesh link.Mesh) *Core {
 	c := &Core{config: config, host: stream.NewHost(network), unassigned: map[link.ConnID]link.Identity{}, seals: retainedSeals{}}
 	c.server, c.retainedMutes, c.storedMutes = fanout.NewServer(c.host), map[class.ID]*retainedMutes{}, config.StoredMutes
 	c.mesh, c.server.Admission.Renew, c.server.Admission.GetEndpoint = mesh, config.Renew, config.GetEndpoint
+	c.backlogs.byClass = map[backlogKey]*audioBacklog{}
 	c.floor = floorclient.New(config.Floor, mesh, floorSink{c})
 	c.server.Admission.Visits, c.server.Admission.GetRevokedNodes = c.floor, config.GetRevokedNodes
 	return c
@@ -165,6 +168,8 @@ func (c *Core) HandleClose(now timeline.Instant, conn link.ConnID) {
 func (c *Core) HandleMessage(now timeline.Instant, from link.Address, message []byte) {
 	if route, isHostRequest := floorclient.DecodeHostRequest(message); isHostRequest {
 		c.handleHostRequest(now, route)
+	} else if position, isBacklogRequest := recording.DecodeBacklogRequest(message); isBacklogRequest {
+		c.answerBacklogRequest(now, from, position)
 	} else if !c.sessions.HandleMessage(now, from, message, c.mesh) && !c.coreChanges.HandleMessage(now, message, c.changeCores) {
 		c.floor.HandleMessage(now, from, message)
 	}
@@ -173,7 +178,7 @@ func (c *Core) HandleMessage(now timeline.Instant, from link.Address, message []
 // Advance implements link.Machine.
 func (c *Core) Advance(now timeline.Instant) timeline.Instant {
 	c.sessions.Advance(now)
-	deadline := c.sendAliveMessages(now)
+	deadline := min(c.sendAliveMessages(now), c.backlogs.trimExpiredFrames(now))
 	c.applyAttestedChanges(now)
 	c.classes = slices.DeleteFunc(c.classes, func(h *hostedClass) bool {
 		return h.closeIfIdle(now) || h.closeIfRolledBack(now) || h.closeIfReplaced(now)

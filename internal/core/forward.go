@@ -22,6 +22,7 @@ func (h *hostedClass) HandleFrame(now timeline.Instant, frame *wire.Frame) {
 		h.core.refusedFrames++
 	case slot == class.TeacherSlot:
 		h.channel.AddFrame(now, frame, h.isIngesting)
+		h.addToBacklog(now, frame)
 	case len(*held) > 0 || h.isReleasing(slot):
 		stored := *frame
 		stored.Payload = bytes.Clone(frame.Payload)

@@ -112,6 +112,9 @@ func (c *classState) archiveClass(firstFile FileID, output Output) {
 			}
 			return chunks
 		}})
+		if c.state.HasRules(replicated.RulesOfFormat9) {
+			c.deleteEventFiles()
+		}
 		*c = *c.shard.expandArchive(c.id, new(c.getArchive()))
 		c.shard.expanded = append(c.shard.expanded, c)
 		output.NotifyEvent(c.id)

@@ -57,6 +57,8 @@ type FileChange struct {
 	Chunks      []Chunk
 	// IsErasure is set if Chunks overwrite personal data.
 	IsErasure bool
+	// DeletesEvents deletes the files from FirstEventFile to EndEventFile.
+	DeletesEvents bool
 	// EncodeChunks, if set, returns Chunks. It can take long, and may run on any goroutine.
 	EncodeChunks func() []Chunk
 }
@@ -107,6 +109,8 @@ func (s *Shard) applyFileRead(index uint64, origin link.Address, read *FileRead,
 	case file < c.firstFile:
 	case file >= FirstAuditFile:
 		result.Source = &DataSource{First: file, End: min(file+AuditPageLength, FirstAuditFile+FileID(c.auditCount))}
+	case file.IsEventFile():
+		result.Source = c.getEventSource(file)
 	case c.isArchived || file < BoardFile:
 		result.Source = &DataSource{First: file, End: file + 1}
 	case file == BoardFile:

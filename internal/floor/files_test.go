@@ -16,7 +16,9 @@ func (f testFiles) applyChanges(changes []FileChange) {
 		for _, chunk := range change.Chunks {
 			f[[2]uint32{uint32(chunk.File), uint32(chunk.Number)}] = chunk.Data
 		}
-		maps.DeleteFunc(f, func(key [2]uint32, _ []byte) bool { return FileID(key[0]) < change.DeleteBelow })
+		maps.DeleteFunc(f, func(key [2]uint32, _ []byte) bool {
+			return FileID(key[0]) < change.DeleteBelow || change.DeletesEvents && FileID(key[0]).IsEventFile()
+		})
 	}
 }
 

@@ -1,13 +1,14 @@
 package floor
 
 import (
+	"bytes"
 	"slices"
 
 	"zuhra.academy/classroom/internal/floor/directory"
 )
 
-// IsRecorderMessage reports whether a recorder may send data to a replica. It may watch classes, read slides and list classes, and
-// change nothing.
+// IsRecorderMessage reports whether a recorder may send data to a replica. It may watch classes, read slides and events, and list
+// classes, and change nothing.
 func IsRecorderMessage(data []byte) bool {
 	message, err := ParseMessage(data)
 	if err != nil || message.Kind != MessageForwarded {
@@ -30,12 +31,21 @@ func isReadMessage(message Message) bool {
 		return DecodeBody(message.Body, &probe) == nil &&
 			!slices.ContainsFunc(probe.Watches, func(watch Watch) bool { return watch.HolderTime != 0 || watch.HeardSlots != 0 })
 	case MessageProposal:
+		if message.Group != DirectoryGroup {
+			return isEventFileRead(message.Body)
+		}
 		var command directory.Command
 		// SessionTime moves the gateways' clock, and ExpiryUnixSeconds starts the retention of undated classes.
-		return message.Group == DirectoryGroup && DecodeBody(message.Body, &command) == nil &&
+		return DecodeBody(message.Body, &command) == nil &&
 			(command.Operation == directory.OperationList || command.Operation == directory.OperationListEnded) &&
 			command.SessionTime == 0 && command.Ended.ExpiryUnixSeconds == 0
 	default:
 		return false
 	}
+}
+
+func isEventFileRead(body []byte) bool {
+	var batch Batch
+	return DecodeBody(body, &batch) == nil && batch.Read != nil && batch.Read.File.IsEventFile() &&
+		bytes.Equal(body, EncodeBody(&Batch{Read: batch.Read}))
 }

@@ -42,6 +42,9 @@ func (s *Shard) DecodePart(part *Part) (install func() (isRestored bool), err er
 		if state.firstFile != 0 {
 			state.changeFiles(FileChange{DeleteBelow: state.firstFile})
 		}
+		if state.isArchived && s.classes[state.id] != nil {
+			state.deleteEventFiles()
+		}
 		s.classes[state.id] = state
 		delete(s.archives, state.id)
 		if state.isArchived {

@@ -141,6 +141,7 @@ func (c *classState) finalizeEvents(last class.EventIndex, stamp timeline.ClassT
 		c.applyFinalEvent(&event.Event)
 		c.recent = append(c.recent, event)
 		c.recent = c.recent[max(0, len(c.recent)-maxRecentCount):]
+		c.storeEventFile()
 		if oldest.Waiter != nil {
 			c.answerWaiter(oldest.Waiter, &event.Event, output)
 		}

@@ -65,6 +65,7 @@ var meshPermissions = func() map[meshRoute]messageFilter {
 		{roles{core}, roles{gateway}, []uint8{presencePort}, permitIf(presence.IsMessage)},
 		{roles{core}, roles{relayNode}, []uint8{workerPort}, permitIf(presence.IsMessage)},
 		{roles{core}, roles{core, relayNode, recorderNode}, []uint8{addressPort}, permitAll},
+		{roles{core}, roles{recorderNode}, []uint8{recorder.CapturePort}, permitIf(isBacklogReply)},
 		{roles{relayNode, recorderNode}, roles{core}, []uint8{addressPort}, permitIf(isAddressRequest)},
 
 		{roles{relayNode}, roles{floorNode}, []uint8{workerPort}, filterRelayProposal},
@@ -73,6 +74,7 @@ var meshPermissions = func() map[meshRoute]messageFilter {
 		{roles{relayNode}, roles{relayNode}, []uint8{workerPort}, permitIf(relay.IsProbeMessage)},
 
 		{roles{recorderNode}, roles{floorNode}, []uint8{workerPort}, permitIf(floor.IsRecorderMessage)},
+		{roles{recorderNode}, roles{core}, []uint8{workerPort}, permitIf(isBacklogRequest)},
 		{roles{recorderNode}, roles{gateway}, []uint8{recording.QueryPort}, permitAll},
 		{roles{recorderNode}, roles{recorderNode}, []uint8{recorder.ArchivePort}, permitAll},
 	} {
@@ -128,6 +130,16 @@ func isShardMessage(data []byte) bool {
 func isAliveMessage(data []byte) bool { return bytes.Equal(data, reroute.NewAliveMessage()) }
 
 func isAddressRequest(data []byte) bool { return string(data) == addressRequest }
+
+func isBacklogRequest(data []byte) bool {
+	_, isRequest := recording.DecodeBacklogRequest(data)
+	return isRequest
+}
+
+func isBacklogReply(data []byte) bool {
+	_, isReply := recording.DecodeBacklogReply(data)
+	return isReply
+}
 
 func filterRelayProposal(message meshMessage) []byte {
 	return floor.RelayFilter{Proofs: message.proofs, VerifySession: message.verifySession}.FilterMessage(message.data)

@@ -16,6 +16,7 @@ import (
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/placement"
 	"zuhra.academy/classroom/internal/placement/reroute"
+	"zuhra.academy/classroom/internal/recording"
 )
 
 const permissionSenderID = 1
@@ -35,12 +36,19 @@ func encodeSampleMessages() map[string][]byte {
 	list := encodeOperation(directory.Command{Operation: directory.OperationList})
 	enrolment := encodeOperation(directory.Command{Operation: directory.OperationMembership})
 	return map[string][]byte{
-		"floor.shard.probe":   floor.EncodeMessage(floor.MessageProbe, 0, &floor.Probe{}),
-		"floor.shard.watch":   floor.EncodeMessage(floor.MessageProbe, 0, &floor.Probe{Watches: []floor.Watch{{Class: 1}}}),
-		"floor.shard.holder":  floor.EncodeMessage(floor.MessageProbe, 0, &floor.Probe{Watches: []floor.Watch{{HolderTime: 1}}}),
-		"floor.shard.slide":   floor.EncodeMessage(floor.MessageSlideRead, 0, &floor.SlideRead{}),
-		"floor.shard.hand":    encodeRequest(link.RoleStudent, class.RequestRaiseHand),
-		"floor.shard.end":     encodeRequest(link.RoleNode, class.RequestEnd),
+		"floor.shard.probe":  floor.EncodeMessage(floor.MessageProbe, 0, &floor.Probe{}),
+		"floor.shard.watch":  floor.EncodeMessage(floor.MessageProbe, 0, &floor.Probe{Watches: []floor.Watch{{Class: 1}}}),
+		"floor.shard.holder": floor.EncodeMessage(floor.MessageProbe, 0, &floor.Probe{Watches: []floor.Watch{{HolderTime: 1}}}),
+		"floor.shard.slide":  floor.EncodeMessage(floor.MessageSlideRead, 0, &floor.SlideRead{}),
+		"floor.shard.hand":   encodeRequest(link.RoleStudent, class.RequestRaiseHand),
+		"floor.shard.end":    encodeRequest(link.RoleNode, class.RequestEnd),
+		"floor.shard.events": floor.EncodeMessage(floor.MessageProposal, 0, &floor.Batch{Read: &floor.FileRead{File: floor.FirstEventFile}}),
+		"floor.shard.attendance": floor.EncodeMessage(floor.MessageProposal, 0,
+			&floor.Batch{Read: &floor.FileRead{File: floor.FirstAttendanceFile}}),
+		"floor.shard.archival": floor.EncodeMessage(floor.MessageProposal, 0,
+			&floor.Batch{Read: &floor.FileRead{File: floor.FirstEventFile}, Archivals: []class.ID{1}}),
+		"backlogRequest":      recording.EncodeBacklogRequest(recording.BacklogPosition{}),
+		"backlogReply":        recording.EncodeBacklogReply(recording.BacklogReply{}),
 		"floor.list":          list,
 		"floor.listEnded":     encodeOperation(directory.Command{Operation: directory.OperationListEnded}),
 		"floor.listForwarded": forwardMessage(list),
@@ -72,7 +80,8 @@ func TestEachRoleSendsOnlyItsOwnMessagesOnTheMesh(t *testing.T) {
 		"relay>floor:0": "floor.shard.probe floor.shard.hand", "relay>gateway:1": "ownLoad", "relay>core:0": "sessions",
 		"relay>core:251": "addressRequest", "relay>relay:0": "probe",
 
-		"recorder>floor:0":     "floor.shard.probe floor.shard.watch floor.shard.slide floor.list",
+		"recorder>floor:0": "floor.shard.probe floor.shard.watch floor.shard.slide floor.shard.events floor.list",
+		"recorder>core:0":  "backlogRequest", "core>recorder:1": "backlogReply",
 		"recorder>gateway:230": "*", "recorder>recorder:3": "*", "recorder>core:251": "addressRequest",
 	}
 	roles := []config.Role{config.RoleGateway, config.RoleFloor, config.RoleCore, config.RoleRelay, config.RoleRecorder}

@@ -70,8 +70,9 @@ func (p *process) startRecorder(ctx context.Context) (role, error) {
 	}, relayEndpoint, p.mesh.GetPort(recorder.RelayPort))
 	relayEndpoint.Attach(worker)
 	r := &recorderProcess{endpoint: server.GetEndpoint(recorder.CapturePort), archive: recordings}
-	r.machine = recorder.New(recorder.Config{Self: p.self.ID, Floor: p.getFloorConfig(), Archive: recordings, Incarnation: rand.Uint64()},
-		r.endpoint, p.mesh.GetPort(recorder.CapturePort), p.mesh.GetPort(recorder.DirectoryPort))
+	r.machine = recorder.New(recorder.Config{
+		Self: p.self.ID, Floor: p.getFloorConfig(), Archive: recordings, GetUnixTime: udp.ToTime, Incarnation: rand.Uint64(),
+	}, r.endpoint, p.mesh.GetPort(recorder.CapturePort), p.mesh.GetPort(recorder.DirectoryPort))
 	r.endpoint.Attach(r.machine)
 	p.flushRecordings = r.flushRecordings
 	p.mesh.Start(func(from link.Address, port uint8, message []byte) bool {
@@ -111,9 +112,10 @@ func (p *process) openArchive() (_ *archive.Archive, err error) {
 		},
 	}
 	spool, err := archive.OpenDirectory(filepath.Join(p.getCluster().GetDataDirectory(p.self), archive.SpoolDirectory))
-	if options.Spool = &spool; err != nil {
+	if err != nil {
 		return nil, err
 	}
+	options.Spool = &spool
 	if options.IsShared {
 		options.Store, err = archive.OpenBucket(bucket.Endpoint, bucket.Region, bucket.Name)
 	} else {

@@ -1,6 +1,7 @@
 package recorder
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -21,6 +22,8 @@ const (
 	maxHeartbeatGap = stream.MaxAudioAge / 2
 	// endTimeout bounds the wait for the last events and slides of a class that the directory no longer lists.
 	endTimeout = time.Minute
+	// slideTimeout exceeds the transfer of the largest slide between any two regions.
+	slideTimeout = 20 * time.Second
 )
 
 // openSegment collects the content of one object until closeAt. Its track decides which of the slices it uses.
@@ -70,27 +73,54 @@ type capture struct {
 	mutes         muteLog
 	// hasRefusedEntries is set while the archive has no room for entries. Further events then wait at floor control.
 	hasRefusedEntries bool
+	// catchUp is nil while the watch has the next event.
+	catchUp *catchUp
+	// slideDeadline ends the attempt to load the first of missingSlides, or is 0 before that.
+	slideDeadline timeline.Instant
+	// backlogs is indexed by core. teacherFrames has the teacher's audio frames that those or the stream have delivered.
+	backlogs      map[link.NodeID]*backlogReader
+	teacherFrames frameSet
 }
 
+// newCapture returns a capture that has only floor control and the cores' backlogs as its sources.
 func newCapture(now timeline.Instant, r *Recorder, route link.ClassRoute) *capture {
-	c := &capture{recorder: r, route: route, unlistedAt: timeline.Never, shownSlides: map[class.SlideID]bool{}, mutes: newMuteLog()}
+	c := &capture{
+		recorder: r, route: route, unlistedAt: timeline.Never, shownSlides: map[class.SlideID]bool{}, mutes: newMuteLog(),
+		backlogs: map[link.NodeID]*backlogReader{}, teacherFrames: frameSet{},
+	}
 	c.upstream = stream.NewUpstream(r.host, route, c)
-	source := c.upstream.AddSource(link.Address{Node: r.config.Self, Port: RelayPort}, stream.Policy{IsProvisioned: true})
-	source.SetDemand(stream.Demand{Active: true, Delay: stream.MaxAudioAge, Video: wire.GetSlotVideo(class.TeacherSlot)})
 	r.floor.Watch(now, route, 1)
 	return c
 }
 
+func (c *capture) subscribeToStream() {
+	source := c.upstream.AddSource(link.Address{Node: c.recorder.config.Self, Port: RelayPort}, stream.Policy{IsProvisioned: true})
+	source.SetDemand(stream.Demand{Active: true, Delay: stream.MaxAudioAge, Video: wire.GetSlotVideo(class.TeacherSlot)})
+}
+
 func (c *capture) handleTick(now timeline.Instant) {
-	if c.finalIndex > c.log.state.Index {
+	if c.catchUp != nil {
+		c.readEventFile(now)
+	} else if c.finalIndex > c.log.state.Index && !c.hasRefusedEntries {
 		// A watch delivers each event once, mostly before its stamp is final. A new one repeats it with the stamp.
 		c.recorder.floor.Watch(now, c.route, c.log.state.Index+1)
 		c.finalIndex = 0
 	}
-	if len(c.missingSlides) > 0 {
-		c.recorder.floor.ReadSlide(now, c.route.ID, c.missingSlides[0], c)
-	}
+	c.readMissingSlide(now)
+	c.requestBacklogs(now)
 	c.flushSegments(now)
+}
+
+// readMissingSlide gives each slide slideTimeout, so that one which floor control cannot send blocks no other.
+func (c *capture) readMissingSlide(now timeline.Instant) {
+	if len(c.missingSlides) == 0 {
+		return
+	}
+	if c.slideDeadline != 0 && now >= c.slideDeadline {
+		c.missingSlides, c.slideDeadline = append(c.missingSlides[1:], c.missingSlides[0]), 0
+	}
+	c.slideDeadline = cmp.Or(c.slideDeadline, now.Add(slideTimeout))
+	c.recorder.floor.ReadSlide(now, c.route.ID, c.missingSlides[0], c)
 }
 
 func (c *capture) isFinished(now timeline.Instant) bool {
@@ -98,7 +128,7 @@ func (c *capture) isFinished(now timeline.Instant) bool {
 		return false
 	}
 	elapsed := now.Sub(c.unlistedAt)
-	return elapsed > endTimeout || elapsed > settleDelay && c.log.state.Ended && len(c.missingSlides) == 0
+	return elapsed > endTimeout || elapsed > settleDelay && c.log.state.Ended && len(c.missingSlides) == 0 && c.hasReadBacklogs(now)
 }
 
 func (c *capture) getKey(track recording.Track, number uint32) recording.Key {
@@ -190,7 +220,8 @@ func (c *capture) journalFrames(segment *openSegment) {
 
 // HandleFrame implements stream.Sink.
 func (c *capture) HandleFrame(now timeline.Instant, frame *wire.Frame) {
-	if !frame.IsAudio() && frame.Stream.Slot != class.TeacherSlot {
+	isTeacher := frame.Stream.Slot == class.TeacherSlot
+	if !frame.IsAudio() && !isTeacher || frame.IsAudio() && isTeacher && !c.teacherFrames.addFrame(frame) {
 		return
 	}
 	segment, copied := c.getSegment(now, recording.GetTrack(frame.Stream), frame.Capture), *frame
@@ -272,5 +303,6 @@ func (c *capture) addEntry(now timeline.Instant, entry recording.Entry) {
 func (c *capture) AddSlide(_ timeline.Instant, id class.SlideID, image []byte) {
 	if c.storeObject(c.getKey(recording.TrackSlides, uint32(id)), image) {
 		c.missingSlides = slices.DeleteFunc(c.missingSlides, func(other class.SlideID) bool { return other == id })
+		c.slideDeadline = 0
 	}
 }

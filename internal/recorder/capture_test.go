@@ -37,7 +37,7 @@ func TestRefusedObjectIsRepeatedOrMarkedAsAGap(t *testing.T) {
 		"": {audio, video, events, coverage}, audio: {video, events}, video: {audio, events}, events: {audio, video, coverage, events},
 	} {
 		archive := &objectList{refusedTrack: refused}
-		c := &capture{recorder: &Recorder{config: Config{Archive: archive}}, mutes: newMuteLog()}
+		c := &capture{recorder: &Recorder{config: Config{Archive: archive}}, mutes: newMuteLog(), teacherFrames: frameSet{}}
 		c.extendCoverage(0, getTime(1000))
 		c.extendCoverage(0, getTime(1200))
 		for _, track := range []wire.Track{wire.TrackAudio, wire.GetVideoTrack(0)} {

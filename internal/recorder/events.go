@@ -71,17 +71,14 @@ func (l *EventLog) encodeCheckpoint() []byte {
 type floorSink struct{ recorder *Recorder }
 
 func (s floorSink) HandleEvent(now timeline.Instant, id class.ID, event *class.Event) {
-	if c := s.recorder.findCapture(id); event.Stamp != 0 && event.Index == c.log.state.Index+1 && !c.hasRefusedEntries {
-		c.addEntry(now, c.log.ApplyEvent(event))
-	}
+	s.recorder.findCapture(id).applyEvent(now, event)
 }
 
-func (s floorSink) HandleSnapshot(now timeline.Instant, id class.ID, snapshot []byte) {
+func (s floorSink) HandleSnapshot(_ timeline.Instant, id class.ID, snapshot []byte) {
 	c := s.recorder.findCapture(id)
 	// After an error the log stays behind, so the next tick asks again.
-	if state, err := class.DecodeState(snapshot); err == nil && state.Index > c.log.state.Index {
-		c.log.state = state
-		c.addEntry(now, recording.Entry{Index: state.Index, Stamp: state.Stamp, Checkpoint: c.log.encodeCheckpoint(), IsSnapshot: true})
+	if state, err := class.DecodeState(snapshot); err == nil && state.Index > c.log.state.Index && c.catchUp == nil {
+		c.catchUp = &catchUp{snapshot: &state}
 	}
 }
 

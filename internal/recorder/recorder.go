@@ -4,6 +4,7 @@
 package recorder
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -29,6 +30,8 @@ const (
 	runningPollInterval = 250 * time.Millisecond
 	// endedPollInterval separates two pages of the ended classes, from which a recorder learns of deletions.
 	endedPollInterval = time.Second
+	// endedCaptureDuration is the time after its end for which floor control has the events of a class.
+	endedCaptureDuration = 15 * time.Minute
 	// tickInterval is the resolution of the recorder's own timers.
 	tickInterval = 100 * time.Millisecond
 )
@@ -51,6 +54,8 @@ type Config struct {
 	Self    link.NodeID
 	Floor   floorclient.Config
 	Archive Archive
+	// GetUnixTime converts a local instant to wall-clock time. It only selects the classes that have ended recently.
+	GetUnixTime func(timeline.Instant) time.Time
 	// Incarnation differs between the runs of the process.
 	Incarnation uint64
 }
@@ -61,7 +66,11 @@ type Recorder struct {
 	host      *stream.Host
 	floor     *floorclient.Client
 	directory *floorclient.Directory
-	captures  []*capture
+	// mesh sends from CapturePort.
+	mesh     link.Mesh
+	captures []*capture
+	// finishedAt has the recent classes that this process has recorded to their end.
+	finishedAt map[class.ID]timeline.Instant
 	// listRunningAt and listEndedAt are the times of the next reads of the directory, or timeline.Never during one.
 	listRunningAt, listEndedAt timeline.Instant
 	// endedCursor is the last class of the previous page of ended classes, or 0 before the first page.
@@ -71,7 +80,7 @@ type Recorder struct {
 
 // New returns a recorder without classes. The two meshes send from CapturePort and DirectoryPort.
 func New(config Config, network link.Network, captureMesh, directoryMesh link.Mesh) *Recorder {
-	r := &Recorder{config: config, host: stream.NewHost(network)}
+	r := &Recorder{config: config, host: stream.NewHost(network), mesh: captureMesh, finishedAt: map[class.ID]timeline.Instant{}}
 	r.floor = floorclient.New(config.Floor, captureMesh, floorSink{r})
 	r.directory = floorclient.NewDirectory(config.Floor, directoryMesh, config.Incarnation)
 	r.directory.SetReadOnly()
@@ -98,7 +107,7 @@ func (r *Recorder) GetMessageHandler(port uint8) link.MessageHandler {
 	if port == DirectoryPort {
 		return r.directory
 	}
-	return r.floor
+	return captureHandler{r}
 }
 
 // Advance implements link.Machine.
@@ -111,6 +120,9 @@ func (r *Recorder) Advance(now timeline.Instant) timeline.Instant {
 		for _, c := range slices.Clone(r.captures) {
 			if c.handleTick(now); c.isFinished(now) {
 				r.closeCapture(c)
+				if c.log.state.Ended {
+					r.finishedAt[c.route.ID] = now
+				}
 			}
 		}
 	}
@@ -178,10 +190,14 @@ func (r *Recorder) updateCaptures(now timeline.Instant, records []floordirectory
 		if c := r.findCapture(record.Route.ID); c != nil && c.route.LogEpoch != record.Route.LogEpoch {
 			r.closeCapture(c)
 		}
-		if r.findCapture(record.Route.ID) == nil {
+		c := r.findCapture(record.Route.ID)
+		if c == nil {
 			r.config.Archive.SetClassState(record.Route.ID, false)
-			r.captures = append(r.captures, newCapture(now, r, record.Route))
+			c = newCapture(now, r, record.Route)
+			c.subscribeToStream()
+			r.captures = append(r.captures, c)
 		}
+		c.route.Cores = record.Route.Cores
 	}
 	for _, c := range r.captures {
 		if isRunning[c.route.ID] {
@@ -208,10 +224,24 @@ func (r *Recorder) pollEndedClasses(now timeline.Instant) {
 			for _, record := range records {
 				r.config.Archive.SetClassState(record.Route.ID, record.IsDeleted)
 				r.config.Archive.SetRecordingSettings(record.Route.ID, record.Recording)
+				r.captureEndedClass(now, &record)
 			}
+			maps.DeleteFunc(r.finishedAt, func(_ class.ID, at timeline.Instant) bool { return now.Sub(at) > 2*endedCaptureDuration })
 			if len(records) == floordirectory.EndedPageLength {
 				r.endedCursor = records[len(records)-1].Route.ID
 			}
 		},
 	)
+}
+
+// captureEndedClass reads what floor control and the cores still have of a class whose end this process has missed.
+func (r *Recorder) captureEndedClass(now timeline.Instant, record *floordirectory.ClassRecord) {
+	_, isFinished := r.finishedAt[record.Route.ID]
+	age := r.config.GetUnixTime(now).Sub(time.Unix(int64(record.EndUnixSeconds), 0))
+	if !record.Schedule.IsRecorded || !record.IsPlaced() || record.IsDeleted || record.Recording.IsDeleted || isFinished ||
+		age.Abs() > endedCaptureDuration || r.findCapture(record.Route.ID) != nil {
+		return
+	}
+	c := newCapture(now, r, record.Route)
+	c.unlistedAt, r.captures = now, append(r.captures, c)
 }

@@ -3,23 +3,10 @@ package rules
 import (
 	"iter"
 	"slices"
-	"time"
 
 	"zuhra.academy/classroom/client"
 	"zuhra.academy/classroom/promises/history"
 )
-
-// unsavedDuration is the newest part of a recording, which is only in the recorders' memory.
-const unsavedDuration = 5500 * time.Millisecond
-
-// listRecordingLosses returns the intervals in which a recording may have a marked gap.
-func (c *class) listRecordingLosses() intervals {
-	outages := c.listFaults(history.Outage, recoveryTime)
-	for index := range outages {
-		outages[index].from -= unsavedDuration
-	}
-	return slices.Concat(outages, c.listFaults(history.AnyPath, recoveryTime))
-}
 
 func isMarked(recording *history.Recording, at client.ClassTime) bool {
 	return slices.ContainsFunc(recording.Gaps, func(gap history.Gap) bool { return gap.Start <= at && at <= gap.End })
@@ -27,10 +14,10 @@ func isMarked(recording *history.Recording, at client.ClassTime) bool {
 
 // iterateHeardFrames yields each audio frame of the teacher that any client played, and whether the replay has it.
 func (c *class) iterateHeardFrames() iter.Seq2[*history.Frame, bool] {
-	isServed, isYielded, publishers := map[history.Payload]bool{}, map[history.Payload]bool{}, map[history.Time]int32{}
+	isServed, isYielded := map[history.Payload]bool{}, map[history.Payload]bool{}
 	for _, frame := range c.Recording.ServedFrames {
 		if frame.Slot == client.TeacherSlot {
-			isServed[frame.Payload], publishers[frame.Capture.Sub(0)/client.AudioFrameDuration] = true, frame.Publisher
+			isServed[frame.Payload] = true
 		}
 	}
 	return func(yield func(*history.Frame, bool) bool) {
@@ -39,9 +26,7 @@ func (c *class) iterateHeardFrames() iter.Seq2[*history.Frame, bool] {
 				continue
 			}
 			isYielded[frame.Payload] = true
-			// While two sessions of the teacher overlap, the recording has only one of them.
-			publisher, hasAudio := publishers[frame.Capture.Sub(0)/client.AudioFrameDuration]
-			if !yield(frame, isServed[frame.Payload] || hasAudio && publisher != frame.Publisher) {
+			if !yield(frame, isServed[frame.Payload]) {
 				return
 			}
 		}
@@ -52,7 +37,8 @@ func checkRecordedAudio(c *class, r *result) {
 	if c.Recording == nil {
 		return
 	}
-	losses := slices.Concat(c.listRecordingLosses(), c.teacherChanges)
+	// In an outage, the cores that have a frame can die before it reaches a recorder.
+	losses := c.listFaults(history.Outage, recoveryTime)
 	for frame, isServed := range c.iterateHeardFrames() {
 		if !losses.containsTime(frame.Captured) {
 			r.expectIn(c.findGroup(frame.Captured), isServed, "the replay lacks %+v of class time %d", frame.Payload, frame.Capture)
@@ -76,11 +62,11 @@ func checkRecordedEvents(c *class, r *result) {
 	if !c.Recording.HasDisks {
 		return
 	}
-	collected, losses := c.collectStamps(), c.listRecordingLosses()
+	collected := c.collectStamps()
 	for event := range c.iterateLog() {
 		final := collected[event.Index].final
-		stamp, isStored := c.Recording.StoredStamps[event.Index]
-		r.expectIn(c.findGroup(event.At), stamp == final || !isStored && losses.containsTime(event.At) && isMarked(c.Recording, final),
+		stamp := c.Recording.StoredStamps[event.Index]
+		r.expectIn(c.findGroup(event.At), stamp == final,
 			"the recorders have event %d with the stamp %d: expected %d", event.Index, stamp, final)
 	}
 }

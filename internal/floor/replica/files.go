@@ -66,6 +66,10 @@ func encodeFileChange(id floor.Group, change *floor.FileChange) (mutations []lin
 		key := newChunkKey(id, change.Class, chunk.File, chunk.Number)
 		mutations = append(mutations, link.Mutation{Key: key, Value: slices.Concat(chunk.Data, trailer[:])})
 	}
+	if change.DeletesEvents {
+		mutations = append(mutations,
+			link.Mutation{Key: newFileKey(id, change.Class, floor.FirstEventFile), End: newFileKey(id, change.Class, floor.EndEventFile)})
+	}
 	if change.DeleteBelow != 0 {
 		mutations = append(mutations,
 			link.Mutation{Key: newFileKey(id, change.Class, 0), End: newFileKey(id, change.Class, change.DeleteBelow)})

@@ -23,10 +23,6 @@ type frameID struct {
 	track   wire.Track
 }
 
-func getFrameNumber(capture timeline.ClassTime) int64 {
-	return int64(capture.Sub(0) / wire.AudioFrameDuration)
-}
-
 // recordingAudit compares a recording with what the class's clients published, played and had acknowledged.
 type recordingAudit struct {
 	audit
@@ -34,8 +30,6 @@ type recordingAudit struct {
 	// gaps includes the time after the last coverage, which a manifest marks because the recording lacks the end of the class.
 	gaps     []recording.Gap
 	isStored map[frameID]bool
-	// teacherOrigins has the session whose audio is stored, by the result of getFrameNumber.
-	teacherOrigins map[int64]synth.Origin
 	// clockOffsets holds the class time minus the true time of the last stored frame of each origin.
 	clockOffsets map[synth.Origin]timeline.ClassTime
 }
@@ -46,7 +40,7 @@ func (s *Summary) AddRecordingAudit(record *ClassRecord, objects []StoredObject)
 	defer record.mutex.RUnlock()
 	a := recordingAudit{
 		audit:    audit{classData: &record.data, summary: s, measures: &s.getGroup(Scope{Class: record.data.Name}).Measures},
-		isStored: map[frameID]bool{}, clockOffsets: map[synth.Origin]timeline.ClassTime{}, teacherOrigins: map[int64]synth.Origin{},
+		isStored: map[frameID]bool{}, clockOffsets: map[synth.Origin]timeline.ClassTime{},
 	}
 	var plain []recording.Object
 	for _, object := range objects {
@@ -77,9 +71,6 @@ func (a *recordingAudit) auditStoredFrames() {
 			}
 			a.isStored[frameID{header.Origin, header.Counter, frame.Stream.Track}] = true
 			a.clockOffsets[header.Origin] = frame.Capture - timeline.ClassTime(header.Capture)
-			if frame.Stream.Slot == class.TeacherSlot && frame.IsAudio() {
-				a.teacherOrigins[getFrameNumber(frame.Capture)] = header.Origin
-			}
 			isAllowed := frame.Stream.Slot == class.TeacherSlot || frame.IsAudio() && a.isWithinGrant(&frame)
 			a.measures[metricRecordingContent].addVerdict(failIf(err != nil || header.Video == frame.IsAudio() || !isAllowed),
 				Sample{Time: header.Capture, Event: frame.Stream.Grant})
@@ -101,9 +92,7 @@ func (a *recordingAudit) auditHeardFrames() {
 	for _, run := range a.HeardRuns {
 		for index := range run.Count {
 			id, capture := frameID{run.Origin, run.First + index, wire.TrackAudio}, run.getCapture(index)
-			// While two sessions of the teacher overlap, a viewer hears one of them, and so does the recording.
-			other, hasAudio := a.teacherOrigins[getFrameNumber(capture)]
-			isMarked := a.isStored[id] || hasAudio && other != run.Origin || slices.ContainsFunc(a.gaps, func(gap recording.Gap) bool {
+			isMarked := a.isStored[id] || slices.ContainsFunc(a.gaps, func(gap recording.Gap) bool {
 				return gap.Track != recording.TrackEvents && gap.GetFirstCapture() <= capture.Add(maxRunError) &&
 					capture.Add(-maxRunError) <= gap.End
 			})

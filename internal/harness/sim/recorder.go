@@ -99,8 +99,9 @@ func (c *cluster) startRecorder(n *node) {
 		GetParents: func(route link.ClassRoute) []link.NodeID { return recorder.ListParents(c.topology, route) },
 	}, relayHost.GetNetwork(), relayHost.GetMesh()))
 	captureHost, directoryHost := n.process.AddHost(recorder.CapturePort), n.process.AddHost(recorder.DirectoryPort)
-	machine := recorder.New(recorder.Config{Self: n.ID, Floor: c.floor, Archive: n.recordings, Incarnation: c.random.Uint64()},
-		captureHost.GetNetwork(), captureHost.GetMesh(), directoryHost.GetMesh())
+	machine := recorder.New(recorder.Config{
+		Self: n.ID, Floor: c.floor, Archive: n.recordings, GetUnixTime: n.convertToUnixTime, Incarnation: c.random.Uint64(),
+	}, captureHost.GetNetwork(), captureHost.GetMesh(), directoryHost.GetMesh())
 	type port struct {
 		link.Machine
 		link.MessageHandler

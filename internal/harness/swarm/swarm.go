@@ -21,6 +21,7 @@ const checksSection = `checks:
     - {target: quiz, metrics: [quiz_answer_errors, quiz_histogram_errors, quiz_leaks]}
     - {target: T19, metrics: [path_recovery_violations]}
     - {target: convergence}
+    - {target: T26, metrics: [recording_missing_audio, recording_missing_events]}
 `
 
 // Failure is one way in which a case failed.

@@ -51,7 +51,8 @@ func (l *lanes[Key]) takeNextTask(key Key) (task func()) {
 		task, current.waiting[0], current.waiting = current.waiting[0], nil, current.waiting[1:]
 		return task
 	}
-	if current.runningCount--; current.runningCount == 0 {
+	current.runningCount--
+	if current.runningCount == 0 {
 		delete(l.active, key)
 	}
 	return nil

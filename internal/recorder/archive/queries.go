@@ -82,7 +82,8 @@ func (a *Archive) answerQueries(ctx context.Context) {
 // buildReply returns a reply that is whole, names the damaged objects that it lacks, or has only an error.
 func (a *Archive) buildReply(ctx context.Context, query *recording.Query) recording.Reply {
 	reply, err := a.answerQuery(ctx, query)
-	if reply.DamagedPaths, err = splitDamage(err); err != nil {
+	reply.DamagedPaths, err = splitDamage(err)
+	if err != nil {
 		reply = recording.Reply{Error: err.Error()}
 	}
 	reply.ID = query.ID
@@ -105,7 +106,9 @@ func (a *Archive) answerQuery(ctx context.Context, query *recording.Query) (repl
 	case recording.QueryWrite:
 		_, err = a.writeDurably(ctx, query.Object)
 	case recording.QuerySearch:
-		if reply.Findings, err = a.searchClass(ctx, query.Class, query.User); err != nil {
+		reply.Findings, err = a.searchClass(ctx, query.Class, query.User)
+		if err != nil {
+			// A search that skips damaged objects has no result.
 			err = fmt.Errorf("search: %w", err)
 		}
 	case recording.QueryRemoval:

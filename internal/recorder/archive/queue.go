@@ -203,7 +203,8 @@ func (a *Archive) tryWrite(ctx context.Context, object *queuedObject) bool {
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if object.err = err; err != nil {
+	object.err = err
+	if err != nil {
 		a.status.FailedWrites++
 		return false
 	}

@@ -1,4 +1,4 @@
-# The only recorder returns after more events than floor control retains. The audio before its snapshot must be marked as a gap.
+# The only recorder returns after more events than a watch has. It reads them from floor control's files.
 seed: 20668
 duration: 32s
 cluster: {floors: 1, cores: 1, shards: 1, relays_per_region: 1, recorders: 1}
@@ -11,3 +11,4 @@ checks:
     - {target: safety}
     - {target: T19, metrics: [path_recovery_violations]}
     - {target: convergence}
+    - {target: T26, metrics: [recording_missing_audio, recording_missing_events]}

@@ -29,3 +29,4 @@ checks:
     - {target: safety}
     - {target: T19, metrics: [path_recovery_violations]}
     - {target: convergence}
+    - {target: T26, metrics: [recording_missing_audio, recording_missing_events]}

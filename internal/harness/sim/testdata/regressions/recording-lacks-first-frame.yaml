@@ -1,4 +1,4 @@
-# One viewer plays the first frame of a teacher's session, which the recorder never gets.
+# One viewer plays the first frame of a teacher's session, which the recorder gets only from a core's backlog.
 seed: 30780
 duration: 37s
 cluster: {regions: [west, east, north], floors: 1, cores: 2, shards: 1, relays_per_region: 1, recorders: 1}
@@ -20,3 +20,4 @@ checks:
     - {target: safety}
     - {target: T19, metrics: [path_recovery_violations]}
     - {target: convergence}
+    - {target: T26, metrics: [recording_missing_audio, recording_missing_events]}

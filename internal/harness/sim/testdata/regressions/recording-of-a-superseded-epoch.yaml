@@ -17,4 +17,4 @@ faults:
   - {at: 9s, action: partition, target: {region: north, select: all}, cut: clients, client_regions: [west], duration: 18s}
 checks:
   enforce:
-    - {target: T26, metrics: [recording_wrong_content]}
+    - {target: T26, metrics: [recording_wrong_content, recording_unmarked_gaps, recording_missing_audio, recording_missing_events]}

@@ -1,4 +1,4 @@
-# A third session takes over from the first, which has outlasted the second. The time between them must be marked as a gap.
+# A third session takes over from the first, which has outlasted the second. The recording has the played audio of each.
 seed: 37100501
 duration: 36s
 cluster: {regions: [west, east, north], floors: 2, cores: 3, shards: 1, relays_per_region: 1, recorders: 1}
@@ -16,3 +16,4 @@ checks:
     - {target: safety}
     - {target: T19, metrics: [path_recovery_violations]}
     - {target: convergence}
+    - {target: T26, metrics: [recording_missing_audio]}

@@ -13,3 +13,4 @@ checks:
     - {target: safety}
     - {target: T19, metrics: [path_recovery_violations]}
     - {target: convergence}
+    - {target: T26, metrics: [recording_missing_audio]}

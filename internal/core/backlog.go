@@ -1,0 +1,118 @@
+package core
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/recording"
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+const (
+	// unrequestedBacklogDuration applies until a recorder asks for a class, because a core does not know which classes are recorded.
+	unrequestedBacklogDuration = 15 * time.Second
+	backlogTrimInterval        = time.Second
+	// maxBacklogReplySize bounds the payloads in one reply, and payloadBlockSize is the size of the allocations that hold them.
+	maxBacklogReplySize, payloadBlockSize = 128 << 10, 4 << 10
+)
+
+type backlogKey struct {
+	classID  class.ID
+	logEpoch link.LogEpoch
+}
+
+type backlogFrame struct {
+	wire.Frame
+	arrivedAt timeline.Instant
+}
+
+// audioBacklog holds the teacher's recent audio frames in the order of their arrival. It can outlast its hostedClass.
+type audioBacklog struct {
+	id     int64
+	frames []backlogFrame
+	// expiredCount frames have preceded frames.
+	expiredCount int
+	// payloads is the block that takes the next payload.
+	payloads   []byte
+	isRecorded bool
+	// usedAt is the time of the last frame or request.
+	usedAt timeline.Instant
+}
+
+func (b *audioBacklog) getDuration() time.Duration {
+	if b.isRecorded {
+		return recording.BacklogDuration
+	}
+	return unrequestedBacklogDuration
+}
+
+// audioBacklogs holds the backlogs of a core.
+type audioBacklogs struct {
+	byClass map[backlogKey]*audioBacklog
+	trimAt  timeline.Instant
+}
+
+func (c *Core) getOrCreateBacklog(now timeline.Instant, key backlogKey) *audioBacklog {
+	backlog := c.backlogs.byClass[key]
+	if backlog == nil {
+		backlog = &audioBacklog{id: c.config.GetUnixTime(now).UnixNano()}
+		c.backlogs.byClass[key] = backlog
+	}
+	backlog.usedAt = now
+	return backlog
+}
+
+// addToBacklog takes each frame of the teacher that the core forwards.
+func (h *hostedClass) addToBacklog(now timeline.Instant, frame *wire.Frame) {
+	if !frame.IsAudio() {
+		return
+	}
+	b, stored := h.core.getOrCreateBacklog(now, backlogKey{h.route.ID, h.route.LogEpoch}), backlogFrame{*frame, now}
+	if cap(b.payloads)-len(b.payloads) < len(frame.Payload) {
+		b.payloads = make([]byte, 0, max(payloadBlockSize, len(frame.Payload)))
+	}
+	b.payloads = append(b.payloads, frame.Payload...)
+	stored.Payload = b.payloads[len(b.payloads)-len(frame.Payload):]
+	b.frames = append(b.frames, stored)
+}
+
+func (c *Core) answerBacklogRequest(now timeline.Instant, from link.Address, position recording.BacklogPosition) {
+	b := c.getOrCreateBacklog(now, backlogKey{position.Class, position.LogEpoch})
+	b.isRecorded = true
+	index := 0
+	if position.BacklogID == b.id {
+		index = min(max(position.FrameCount, b.expiredCount)-b.expiredCount, len(b.frames))
+	}
+	var frames []wire.Frame
+	for size := 0; index < len(b.frames) && size < maxBacklogReplySize; index++ {
+		frames, size = append(frames, b.frames[index].Frame), size+len(b.frames[index].Payload)
+	}
+	position.BacklogID, position.FrameCount = b.id, b.expiredCount+index
+	c.mesh.Send(from, recording.EncodeBacklogReply(recording.BacklogReply{
+		Next: position, Frames: recording.EncodeFrames(recording.SortDistinctFrames(frames)), HasMore: index < len(b.frames),
+	}))
+}
+
+// trimExpiredFrames returns the time of its next effect.
+func (s *audioBacklogs) trimExpiredFrames(now timeline.Instant) timeline.Instant {
+	if len(s.byClass) == 0 {
+		return timeline.Never
+	}
+	if now >= s.trimAt {
+		s.trimAt = now.Add(backlogTrimInterval)
+		maps.DeleteFunc(s.byClass, func(_ backlogKey, b *audioBacklog) bool {
+			count := slices.IndexFunc(b.frames, func(frame backlogFrame) bool { return now.Sub(frame.arrivedAt) < b.getDuration() })
+			if count < 0 {
+				count = len(b.frames)
+			}
+			clear(b.frames[:count])
+			b.frames, b.expiredCount = b.frames[count:], b.expiredCount+count
+			return now.Sub(b.usedAt) >= b.getDuration()
+		})
+	}
+	return s.trimAt
+}

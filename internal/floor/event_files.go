@@ -1,0 +1,59 @@
+package floor
+
+import (
+	"fmt"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/replicated"
+)
+
+// Until a class is archived, its finally stamped events are also in files, from which a recorder reads those that a watch no longer has.
+
+const (
+	// FirstEventFile plus n is an encoded []Event with the EventFileLength events that follow the index n times EventFileLength.
+	FirstEventFile = BoardFile + 1<<15
+	// EventFileLength is at most maxRecentCount, so every event is in a file before it leaves classState.recent.
+	EventFileLength = 512
+	// EndEventFile follows the last file of events. The files hold about 58 hours of continuous writing.
+	EndEventFile = FirstEventFile + 1<<12
+)
+
+// GetEventFile returns the file with the event at index, which is at least 1.
+func GetEventFile(index class.EventIndex) FileID {
+	return FirstEventFile + FileID((index-1)/EventFileLength)
+}
+
+// IsEventFile reports whether f holds events.
+func (f FileID) IsEventFile() bool { return f >= FirstEventFile && f < EndEventFile }
+
+// DecodeEventFile decodes the data of a FileRead of events.
+func DecodeEventFile(data []byte) (events []Event, err error) {
+	if err = DecodeBody(data, &events); err == nil && len(events) != EventFileLength {
+		return nil, fmt.Errorf("file has %d events, expected %d", len(events), EventFileLength)
+	}
+	return events, err
+}
+
+// storeEventFile follows each event that is added to c.recent.
+func (c *classState) storeEventFile() {
+	file := GetEventFile(c.final.Index)
+	if c.final.Index%EventFileLength == 0 && len(c.recent) >= EventFileLength && file.IsEventFile() &&
+		c.state.HasRules(replicated.RulesOfFormat9) {
+		c.changeFiles(FileChange{Chunks: appendChunks(nil, file, EncodeBody(c.recent[len(c.recent)-EventFileLength:]))})
+	}
+}
+
+// getEventSource returns nil for a file that the class has not reached, which a restored backup can have from another history.
+func (c *classState) getEventSource(file FileID) *DataSource {
+	if c.isArchived || file >= GetEventFile(c.final.Index+1) {
+		return nil
+	}
+	return &DataSource{First: file, End: file + 1}
+}
+
+// deleteEventFiles accompanies the archival, because the events name students, and an Erasure does not change them.
+func (c *classState) deleteEventFiles() {
+	if c.final.Index >= EventFileLength {
+		c.changeFiles(FileChange{DeletesEvents: true})
+	}
+}
