@@ -106,7 +106,7 @@ func printStatus(cluster *api.ClusterStatus) error {
 			formatShare(c.OnTimeCount, c.ViewerCount), c.LayerCounts))
 	}
 	if cluster.FutureClassCount > 0 {
-		rows = append(rows, "", fmt.Sprint("Future classes without cores: ", cluster.FutureClassCount))
+		rows = append(rows, "", fmt.Sprint("Future classes: ", cluster.FutureClassCount))
 	}
 	return printTable(rows)
 }

@@ -23,7 +23,7 @@ type ClusterStatus struct {
 	Nodes   []NodeStatus  `json:"nodes"`
 	Groups  []GroupStatus `json:"groups"`
 	Classes []ClassStatus `json:"classes"`
-	// FutureClassCount counts the scheduled classes that have no cores yet. Classes omits them.
+	// FutureClassCount counts the scheduled classes that are neither due nor in use. Classes omits them.
 	FutureClassCount int `json:"future_class_count,omitempty"`
 	// Problems is empty for a healthy cluster.
 	Problems []string `json:"problems"`

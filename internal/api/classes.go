@@ -13,7 +13,7 @@ type Class struct {
 	Name  string   `json:"name"`
 	ID    class.ID `json:"id"`
 	Shard uint8    `json:"shard"`
-	// Cores is empty until the class is placed, which is shortly before its scheduled start or at its first use.
+	// Cores is empty until the class is placed, which is shortly before its scheduled start or at its first join.
 	Cores link.Cores `json:"cores"`
 	// StartUnixSeconds is the origin of the class clock: the time of the placement, or of the creation before that.
 	StartUnixSeconds uint32 `json:"start_unix_seconds"`

@@ -47,6 +47,8 @@ const (
 	MessageCapacity MessageKind = 21
 	// MessageCommit carries a leader's term and commit index to a follower that lags.
 	MessageCommit MessageKind = 22
+	// MessageArchiveDigest carries the digest of an archived class's files from a leader to its followers.
+	MessageArchiveDigest MessageKind = 23
 	// MessageHostRequest carries, from a gateway to a core, the link.ClassRoute of a class with LifecycleReport.NeedsCore.
 	MessageHostRequest MessageKind = 30
 	// MessageCoreQuery carries a availability.CoreQuery from a shard's leader to a core, and MessageCoreStatus the answer.

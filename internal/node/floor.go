@@ -61,6 +61,7 @@ func (p *process) startFloor(ctx context.Context) (role, error) {
 					State:     group.DescribeState(),
 
 					LaggingFollowers: group.LaggingFollowers,
+					DifferingClasses: group.DifferingClasses,
 				})
 			}
 			return nil

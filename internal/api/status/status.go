@@ -109,6 +109,8 @@ type Replica struct {
 	State     string `json:"state"`
 	// LaggingFollowers lists those that lack an entry a second after this leader has committed it.
 	LaggingFollowers []link.NodeID `json:"lagging_followers,omitempty"`
+	// DifferingClasses lists archived classes whose files differed from the leader's at their last comparison.
+	DifferingClasses []class.ID `json:"differing_classes,omitempty"`
 }
 
 // Encoder is a teacher's WHIP session at a gateway.

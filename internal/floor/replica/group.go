@@ -86,6 +86,7 @@ type group struct {
 	election    election
 	clients     clientTable
 	maintenance maintenance
+	scrubber    scrubber
 	barrier     readBarrier
 	clocks      wallClocks
 }
@@ -128,7 +129,7 @@ func newGroup(node *Node, id floor.Group, replicas []link.NodeID, stored *stored
 	}
 	g.peers = slices.DeleteFunc(slices.Clone(g.replicas), func(replica link.NodeID) bool { return replica == node.config.Self })
 	g.recovery, g.service, g.election.group, g.snapshots.group = newRecovery(g), newService(g), g, g
-	g.maintenance.group, g.dataRequests = g, make(map[dataRequest]timeline.Instant)
+	g.maintenance.group, g.scrubber.group, g.dataRequests = g, g, make(map[dataRequest]timeline.Instant)
 	g.clients = clientTable{group: g, expiries: map[link.Address]timeline.Instant{}, forwardingPaths: map[link.Address]forwardingPath{}}
 	g.snapshots.storedSegments = make(map[floor.PartID][]segment)
 	g.deletionIndex = stored.snapshot.GetMetadata().GetIndex()
@@ -226,6 +227,8 @@ func (g *group) handleMessage(now timeline.Instant, from link.Address, message f
 		return isPeer && dispatchBody(now, from.Node, message.Body, g.capacity.handleReport)
 	case floor.MessageCommit:
 		return isPeer && dispatchBody(now, from.Node, message.Body, g.handleCommit)
+	case floor.MessageArchiveDigest:
+		return isPeer && dispatchBody(now, from.Node, message.Body, g.scrubber.handleDigest)
 	case floor.MessageParts:
 		if isPeer {
 			g.transfer.queueResponse(message.Body)
@@ -332,6 +335,7 @@ func (g *group) runTimers(now timeline.Instant) {
 	g.election.runTimers(now)
 	g.capacity.runTimers(now)
 	g.maintenance.runTimers(now)
+	g.scrubber.runTimers(now)
 }
 
 // runPendingWork returns the next deadline, and whether it did anything that can cause more work.

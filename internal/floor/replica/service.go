@@ -27,6 +27,8 @@ type shardMachine interface {
 	PreparePart(id floor.PartID) (floor.Part, floor.Encoding)
 	DecodePart(part *floor.Part) (install func() bool, err error)
 	ListEndedClasses() []class.ID
+	ListArchivedClasses() []class.ID
+	GetArchiveVersion(id class.ID) floor.ArchiveVersion
 	HasRunningClass() bool
 	ListWatchedCores() []link.NodeID
 	ReleaseBoard(part *floor.Part)

@@ -2,9 +2,11 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
@@ -38,6 +40,8 @@ type GroupStatus struct {
 	WaitingFor []link.NodeID
 	// LaggingFollowers is set by a leader.
 	LaggingFollowers []link.NodeID
+	// DifferingClasses lists archived classes whose files differed from a leader's at their last comparison.
+	DifferingClasses []class.ID
 	// HasLostData is set until a replica with an empty or replaced store has caught up.
 	HasLostData bool
 	// Leader is 0 while the replica knows of none.
@@ -104,7 +108,8 @@ func (g *group) getStatus() GroupStatus {
 	status := GroupStatus{
 		Group: g.id, State: StateServing, Leader: link.NodeID(g.raft.BasicStatus().Lead), IsLeader: g.election.isLeader,
 		Term: g.hardState.GetTerm(), AppliedIndex: g.appliedIndex, SnapshotIndex: g.snapshots.metadata.GetIndex(),
-		HasLostData: g.recovery.hasLostData || !g.recovery.isCaughtUp && g.lastPosition == initialPosition,
+		HasLostData:      g.recovery.hasLostData || !g.recovery.isCaughtUp && g.lastPosition == initialPosition,
+		DifferingClasses: slices.Clone(g.scrubber.differingClasses),
 	}
 	for _, peer := range g.peers {
 		if status.IsLeader && g.election.followers[uint64(peer)].isLagging {
