@@ -23,5 +23,6 @@ an early start would lose up to 10 s. Refusing students' early joins: the course
 and `max_video_layer`, because that student has been told their values, and the shard's ticks then include the class. Rules of disk format 9.
 
 **Tests.** `TestTermOfPreparedLessonsCostsNothingAndItsEveningIsSpread` has 5,000 lessons with a real floor node and gateway, but no core or recorder.
+`TestPreparedLessonIsRecordedOnlyOnceATeacherHasJoined` runs one lesson on real processes.
 `TestNoHTTPWriteGivesAFutureClassItsCores`, `TestPlacedClassIsDormantUnlessItIsDueOrATeacherCanStartIt`,
 `TestClassWithoutCoresIgnoresTicksAndThenStartsLikeANewOne`, `TestStalledShardAndDormantClassesDelayNoOtherCheck`, `TestRestoreLeavesFutureLessonsChangeable`.

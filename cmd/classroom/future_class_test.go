@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"zuhra.academy/classroom/client"
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/class"
 	localcluster "zuhra.academy/classroom/internal/dev/cluster"
 	"zuhra.academy/classroom/internal/dev/synth"
 )
@@ -75,5 +77,37 @@ func BenchmarkTimetableImport(b *testing.B) {
 		if err := group.Wait(); err != nil {
 			b.Fatal(err)
 		}
+	}
+}
+
+func TestPreparedLessonIsRecordedOnlyOnceATeacherHasJoined(t *testing.T) {
+	ctx, nodes := t.Context(), append(localcluster.GetDefaultNodes(), localcluster.GetRecorderNodes()...)
+	cluster := requireValue(localcluster.Create(localcluster.Options{Directory: t.TempDir(), Binary: binaryPath, Nodes: nodes}))
+	t.Cleanup(func() { requireSuccess(t, cluster.Stop()) })
+	requireSuccess(t, cluster.Start(ctx))
+	admin, recorded := cluster.GetAdminClient(), &recordedClass{cluster: cluster}
+	schedule := api.Schedule{ScheduledStart: time.Now().Add(48 * time.Hour), IsRecorded: true}
+	requireValue(admin.CreateClass(ctx, api.CreateClassRequest{Name: className, Schedule: schedule}))
+	requireValue(admin.SetSlide(ctx, className, 0, newSlideFile(1)))
+	requireSuccess(t, admin.BanStudent(ctx, className, "banned"))
+	joinClass(t, cluster, "south", auth.RoleStudent, "banned").requireDismissal(t, client.DismissalBanned)
+	student := joinClass(t, cluster, "south", auth.RoleStudent, "zuhra")
+
+	// A recorder that has the later class has also seen the earlier one with its cores.
+	other := requireValue(admin.CreateClass(ctx, api.CreateClassRequest{Name: "other", Schedule: api.Schedule{IsRecorded: true}}))
+	recorded.waitForRecorders(t, "both receive only the unscheduled class", func(node api.NodeStatus) bool {
+		return slices.Equal(node.Report.Recorder.ReceivedClasses, []class.ID{other.ID})
+	})
+	teacher := joinClass(t, cluster, "north", auth.RoleTeacher, "teacher")
+	requireSuccess(t, teacher.WaitForPhase(ctx, client.PhaseOnStage))
+	recorded.waitForRecorders(t, "both receive the lesson", func(node api.NodeStatus) bool {
+		return len(node.Report.Recorder.ReceivedClasses) == 2
+	})
+	teacher.startPublishing(t, teacherAuthor, synth.GetReferenceMedia().TeacherVideo)
+	requireSuccess(t, teacher.StartClass(ctx))
+	student.waitForAudio(t, teacherAuthor)
+	student.waitForSlide(t, 0, newSlideFile(1), 0)
+	if report := requireValue(admin.GetAttendance(ctx, className, 0)); report.IsIncomplete {
+		t.Errorf("the attendance has the gaps %v, expected none", report.Gaps)
 	}
 }

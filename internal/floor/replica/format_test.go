@@ -160,7 +160,7 @@ func TestEveryFormatVersionOpens(t *testing.T) {
 	if *writeSample {
 		writeDiskSample(t)
 	}
-	versions := map[string]int{"testdata/disk-version-3-prerelease.txt": 3}
+	versions := map[string]int{"testdata/disk-version-3-prerelease.txt": 3, "testdata/disk-version-8-prerelease.txt": 8}
 	for version := 1; version <= formatVersion; version++ {
 		versions[getSamplePath(version)] = version
 	}
