@@ -23,6 +23,9 @@ The timeout for floor control ran while the body arrived.
 so the directory must take part too. We also took creations and ends for fenced. The new test showed that a `DELETE` of an ended class let a delayed
 creation follow it, and by the same rule a `POST` that returned the running class let a delayed end follow. Both now outdate the earlier write.
 
+**Leads.** In a list, an empty `course=` or `external_id=` and `until` at the epoch selected all classes, and a repeated parameter was ignored. They now get 400.
+A restart of all floor nodes still starts the 15 minutes of `attendance.finalized` again. That only delays the event, and keeps it independent of wall clocks.
+
 **Cost.** One more commit for each `PATCH`, change of a recording and enrolment, and for a `DELETE` of an ended class. A write that changes nothing raises
 the recording's `revision`. A repeated `PUT` of quizzes with an outdated `revision` gets 409, as `openapi.yaml` always said. Rules of disk format 9.
 

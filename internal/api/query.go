@@ -11,9 +11,12 @@ import (
 // URL.Query would drop a malformed pair, and a write without its "id" reaches the newest class.
 func ValidateQuery(rawQuery string, knownNames []string) error {
 	query, err := url.ParseQuery(rawQuery)
-	for name := range query {
-		if !slices.Contains(knownNames, name) {
+	for name, values := range query {
+		switch {
+		case !slices.Contains(knownNames, name):
 			err = fmt.Errorf("parameter %.40q is unknown; this operation takes %q", name, knownNames)
+		case len(values) > 1:
+			err = fmt.Errorf("parameter %q occurs %d times, expected once", name, len(values))
 		}
 	}
 	if err != nil {

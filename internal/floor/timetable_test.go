@@ -24,7 +24,8 @@ func TestClassWithoutCoresIgnoresTicksAndThenStartsLikeANewOne(t *testing.T) {
 		placement := Batch{Commands: newCommand(testRoute.Cores, class.Request{Kind: class.RequestSchedule})}
 		for index, batch := range []Batch{preparation, {IsTick: true}, placement} {
 			conditions := Conditions{RuleVersion: CurrentRules, UnixSeconds: creationUnixSeconds + uint32(index)*86400}
-			if err := shard.Apply(uint64(index+1), link.Address{}, AppendConditions(EncodeBody(&batch), conditions), &recordedOutput{}); err != nil {
+			entry := AppendConditions(EncodeBody(&batch), conditions)
+			if err := shard.Apply(uint64(index+1), link.Address{}, entry, &recordedOutput{}); err != nil {
 				t.Fatal(err)
 			}
 			if changed := shard.ListParts(uint64(index)); batch.IsTick && len(changed) > 0 {

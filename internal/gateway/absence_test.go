@@ -78,8 +78,8 @@ func TestStalledShardAndDormantClassesDelayNoOtherCheck(t *testing.T) {
 		const classCount, duration = 200, time.Minute
 		fake := &fakeDirectory{classes: map[string]api.Class{}}
 		for index := range classCount {
-			name := fmt.Sprint(index)
-			fake.classes[name] = api.Class{Name: name, ID: class.ID(index + 1), Shard: uint8(index % 2), IsDormant: index%2 == 1 && index > 1}
+			name, isDormant := fmt.Sprint(index), index%2 == 1 && index > 1
+			fake.classes[name] = api.Class{Name: name, ID: class.ID(index + 1), Shard: uint8(index % 2), IsDormant: isDormant}
 		}
 		g := &Gateway{config: Config{Directory: stalledShardDirectory{fake}}, classes: newClassCache(fake)}
 		go g.classes.run(t.Context())

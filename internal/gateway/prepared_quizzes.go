@@ -105,9 +105,10 @@ func (g *Gateway) changeQuizzes(ctx context.Context, request *http.Request) (any
 		}
 		changed := list
 		if request.Method == http.MethodPost {
-			changed.Quizzes = append(slices.Clip(stored.Quizzes), slices.DeleteFunc(slices.Clone(list.Quizzes), func(added api.PreparedQuiz) bool {
+			isStored := func(added api.PreparedQuiz) bool {
 				return slices.ContainsFunc(stored.Quizzes, func(quiz api.PreparedQuiz) bool { return reflect.DeepEqual(quiz, added) })
-			})...)
+			}
+			changed.Quizzes = append(slices.Clip(stored.Quizzes), slices.DeleteFunc(slices.Clone(list.Quizzes), isStored)...)
 		}
 		changed.Revision, err = g.storeQuizzes(ctx, running, changed.Quizzes, stored)
 		if !errors.Is(err, errQuizzesChanged) {

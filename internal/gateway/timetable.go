@@ -22,12 +22,19 @@ const maxStateReadCount = 64
 func parseFilter(request *http.Request) (directory.Filter, error) {
 	query := request.URL.Query()
 	filter := directory.Filter{Course: query.Get("course"), ExternalID: query.Get("external_id")}
+	for _, name := range []string{"course", "external_id"} {
+		if query.Has(name) && query.Get(name) == "" {
+			return filter, newError(http.StatusBadRequest, api.CodeInvalidRequest,
+				"parameter %q is empty; omit it to select all classes", name)
+		}
+	}
 	for name, target := range map[string]*int64{"from": &filter.FromUnixSeconds, "until": &filter.UntilUnixSeconds} {
 		if !query.Has(name) {
 			continue
 		}
 		parsed, err := time.Parse(time.RFC3339, query.Get(name))
-		if err != nil {
+		// In a filter, 0 selects all.
+		if err != nil || name == "until" && parsed.Unix() == 0 {
 			return filter, newError(http.StatusBadRequest, api.CodeInvalidRequest,
 				`parameter %q is %q, expected a time such as 2027-01-09T18:00:00Z, with any "+" as %%2B`, name, query.Get(name))
 		}

@@ -55,7 +55,8 @@ func startWebhookFixture(ctx context.Context, gatewayCount int, answer answerWeb
 			eventID := request.Header.Get("Webhook-Id")
 			status := answer(id, eventID)
 			f.mutex.Lock()
-			if f.attemptIDs = append(f.attemptIDs, eventID); status == http.StatusOK {
+			f.attemptIDs = append(f.attemptIDs, eventID)
+			if status == http.StatusOK {
 				f.deliveredIDs = append(f.deliveredIDs, eventID)
 			}
 			f.mutex.Unlock()

@@ -59,9 +59,10 @@ func encodeSlide(width int) string {
 
 func listWriteCases() []writeCase {
 	const quizzes, slide, ban = classPath + "/quizzes", classPath + "/pages/{page}/slide", classPath + "/people/{user}/ban"
+	const creation = `{"name": "{name}", "scheduled_start": "2999-01-01T00:00:00Z", "is_recorded": true}`
 	const recording, captions = classPath + "/recording", "WEBVTT\n\n00:01.000 --> 00:04.000\n"
 	var (
-		create      = writeRequest{"POST " + api.ClassesPath, `{"name": "{name}", "scheduled_start": "2999-01-01T00:00:00Z", "is_recorded": true}`}
+		create      = writeRequest{"POST " + api.ClassesPath, creation}
 		end         = writeRequest{target: "DELETE " + classPath}
 		putQuiz     = writeRequest{"PUT " + quizzes, `[{"text": "A", "correct": 1}]`}
 		putSlide    = writeRequest{"PUT " + slide, encodeSlide(16)}
@@ -126,7 +127,8 @@ func runInterruptedWrite(t *testing.T, first, second *gatewayFixture, test write
 		}
 	}
 	var copies [][]byte
-	initial, interrupted, unreachable := describeClass(t.Context(), second, name), make(chan struct{}), link.Address{Node: firstGatewayID - 2}
+	initial := describeClass(t.Context(), second, name)
+	interrupted, unreachable := make(chan struct{}), link.Address{Node: firstGatewayID - 2}
 	first.setInterceptor(func(data []byte) bool {
 		if !slices.ContainsFunc(copies, func(other []byte) bool { return bytes.Equal(other, data) }) {
 			if copies = append(copies, data); len(copies) == step+1 {

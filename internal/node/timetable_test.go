@@ -60,7 +60,8 @@ func TestTermOfPreparedLessonsCostsNothingAndItsEveningIsSpread(t *testing.T) {
 					{"PUT /v1/classes/" + request.Name + "/pages/0/slide", slide},
 					{"PUT /v1/classes/" + request.Name + "/quizzes", `[{"text": "A", "correct": 1}]`},
 				} {
-					if response := g.sendRequest(t.Context(), token, write.target, strings.NewReader(write.body)); response.Code != http.StatusOK {
+					response := g.sendRequest(t.Context(), token, write.target, strings.NewReader(write.body))
+					if response.Code != http.StatusOK {
 						return fmt.Errorf("%s has status %d: %s", write.target, response.Code, response.Body)
 					}
 				}

@@ -29,10 +29,12 @@ func (d *Directory) applyClaim(command *Command, conditions replicated.Condition
 	if command.FailedEvent != 0 {
 		l.recordFailure(command.Gateway, command.FailedEvent, unixSeconds)
 	}
-	if result.IsConflict = !l.takeLease(command.Gateway, unixSeconds); result.IsConflict && !conditions.HasRules(replicated.RulesOfFormat9) {
+	result.IsConflict = !l.takeLease(command.Gateway, unixSeconds)
+	if result.IsConflict && !conditions.HasRules(replicated.RulesOfFormat9) {
 		return
 	}
-	if result.DeferredCount = len(l.Deferred); result.DeferredCount > 0 {
+	result.DeferredCount = len(l.Deferred)
+	if result.DeferredCount > 0 {
 		d.readEvents(l.Deferred[0]-1, 1, result)
 	}
 	d.readEvents(l.DeliveredID, 1, result)

@@ -67,11 +67,7 @@ func (d *Directory) Apply(entryIndex uint64, proposal []byte) (*Result, error) {
 	result := Result{Token: command.Token}
 	switch command.Operation {
 	case OperationMembership:
-		if d.admitMembershipCommand(entryIndex, &command, conditions) {
-			result.Membership = d.applyMembershipCommand(entryIndex, &command, conditions)
-		} else {
-			result.Fence = fence.New(entryIndex, conditions)
-		}
+		d.applyFencedMembershipCommand(entryIndex, &command, conditions, &result)
 	case OperationPlace:
 		result.Records = d.placeClass(entryIndex, &command, conditions)
 	case OperationSetSchedule, OperationSetRecording:

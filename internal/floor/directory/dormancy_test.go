@@ -11,8 +11,8 @@ func TestPlacedClassIsDormantUnlessItIsDueOrATeacherCanStartIt(t *testing.T) {
 	const day = 24 * time.Hour
 	d := newFencedDirectory(t)
 	schedule := Schedule{StartUnixSeconds: int64(d.conditions.UnixSeconds) + int64(2*day/time.Second)}
-	route := d.applyCopy(Command{Operation: OperationCreate, Name: "physics", Schedule: schedule, Route: link.ClassRoute{Cores: link.Cores{1}}}).
-		Records[0].Route
+	creation := Command{Operation: OperationCreate, Name: "physics", Schedule: schedule, Route: link.ClassRoute{Cores: link.Cores{1}}}
+	route := d.applyCopy(creation).Records[0].Route
 	postponed := Schedule{StartUnixSeconds: schedule.StartUnixSeconds + int64(2*day/time.Second)}
 	for index, step := range []struct {
 		delay     time.Duration
@@ -29,7 +29,8 @@ func TestPlacedClassIsDormantUnlessItIsDueOrATeacherCanStartIt(t *testing.T) {
 		{command: Command{Operation: OperationAddMilestones, Milestones: MilestoneStarted}},
 	} {
 		d.conditions.UnixSeconds += uint32(step.delay / time.Second)
-		if step.command.Route = route; step.command.Operation != 0 {
+		step.command.Route = route
+		if step.command.Operation != 0 {
 			d.applyCopy(step.command)
 		}
 		if record := d.applyCopy(Command{Operation: OperationList}).Records[0]; record.IsDormant != step.isDormant {

@@ -31,6 +31,14 @@ func (c *Command) listMembershipTargets() (targets []fence.Target) {
 	return targets
 }
 
+func (d *Directory) applyFencedMembershipCommand(entryIndex uint64, command *Command, conditions replicated.Conditions, result *Result) {
+	if d.admitMembershipCommand(entryIndex, command, conditions) {
+		result.Membership = d.applyMembershipCommand(entryIndex, command, conditions)
+	} else {
+		result.Fence = fence.New(entryIndex, conditions)
+	}
+}
+
 // admitMembershipCommand reports whether command may be applied. Its changes are idempotent, so each copy is, until its fence expires or
 // another command has changed one of its targets.
 func (d *Directory) admitMembershipCommand(entryIndex uint64, command *Command, conditions replicated.Conditions) bool {

@@ -24,7 +24,8 @@ func (d *Directory) applyRecordWrite(entryIndex uint64, command *Command, condit
 		if !change(record, command) {
 			return class.RefusalInvalid
 		}
-		if record.Schedule.StartUnixSeconds > start && record.IsPlaced() && !record.IsDormant && conditions.HasRules(replicated.RulesOfFormat9) {
+		if record.Schedule.StartUnixSeconds > start && record.IsPlaced() && !record.IsDormant &&
+			conditions.HasRules(replicated.RulesOfFormat9) {
 			// A teacher who joined while the class was due has not woken it.
 			d.wakeClass(entryIndex, record.Route.ID, conditions)
 		}
@@ -43,7 +44,8 @@ func (d *Directory) applyRecordWrite(entryIndex uint64, command *Command, condit
 	default:
 		d.version.AdmitEntry(entryIndex)
 		decision := d.writes.DecideWrite(entryIndex, conditions, write, execute)
-		if result.IsConflict = decision.Refusal != 0; !result.IsConflict && decision.Target == 0 {
+		result.IsConflict = decision.Refusal != 0
+		if !result.IsConflict && decision.Target == 0 {
 			result.Fence = fence.New(entryIndex, conditions)
 		}
 	}

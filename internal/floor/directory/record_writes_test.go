@@ -57,14 +57,17 @@ func TestLateCopyRevertsNoChangeOfTheMembership(t *testing.T) {
 	for _, kind := range []membership.ChangeKind{membership.ChangeEnrol, membership.ChangeRegister, membership.ChangeConfirm} {
 		d, command := newFencedDirectory(t), newCommand(membership.Change{Kind: kind, Member: membership.Member{ID: 7}})
 		first := d.readFence(command)
-		if d.applyCopy(first).Membership == nil || d.applyCopy(first).Membership == nil {
-			t.Errorf("kind %d: a timely copy was not applied", kind)
+		for range 2 {
+			if d.applyCopy(first).Membership == nil {
+				t.Errorf("kind %d: a timely copy was not applied", kind)
+			}
 		}
 		second := d.readFence(command)
 		if d.applyCopy(second).Membership == nil || d.applyCopy(first).Membership != nil {
 			t.Errorf("kind %d: expected the later change to be applied, and then no copy of the earlier one", kind)
 		}
-		if d.conditions.UnixSeconds += second.Fence.LifetimeSeconds; d.applyCopy(second).Membership != nil {
+		d.conditions.UnixSeconds += second.Fence.LifetimeSeconds
+		if d.applyCopy(second).Membership != nil {
 			t.Errorf("kind %d: an expired copy was applied", kind)
 		}
 	}

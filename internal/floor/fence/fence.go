@@ -109,8 +109,8 @@ func (h *History) CanDecide(index uint64, write Write) bool {
 
 // IsCurrent reports whether the fence of write has not expired at the entry at index, and no other write has had its target since.
 func (h *History) IsCurrent(index uint64, conditions replicated.Conditions, write Write) bool {
-	return h.CanDecide(index, write) && !write.Fence.isExpired(conditions) &&
-		h.findRecord(write.Fence.Index, func(other Record) bool { return other.Target == write.Target && other.Token != write.Token }) == nil
+	conflicts := func(other Record) bool { return other.Target == write.Target && other.Token != write.Token }
+	return h.CanDecide(index, write) && !write.Fence.isExpired(conditions) && h.findRecord(write.Fence.Index, conflicts) == nil
 }
 
 // DecideWrite returns the same record for every copy of write. It calls execute for the first, unless the fence has expired or the

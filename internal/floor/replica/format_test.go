@@ -267,7 +267,9 @@ func TestBackupOfEveryFormatVersionOpens(t *testing.T) {
 
 func TestForeignStoreIsRefused(t *testing.T) {
 	for expected, damage := range map[string]func(pairs map[string][]byte){
-		fmt.Sprint("format version ", formatVersion+1, " is not"): func(pairs map[string][]byte) { pairs[string(keyHeader)][1] = formatVersion + 1 },
+		fmt.Sprint("format version ", formatVersion+1, " is not"): func(pairs map[string][]byte) {
+			pairs[string(keyHeader)][1] = formatVersion + 1
+		},
 		"no floor header": func(pairs map[string][]byte) { delete(pairs, string(keyHeader)) },
 	} {
 		disk := readDiskSample(t, 1)

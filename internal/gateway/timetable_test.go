@@ -1,0 +1,33 @@
+package gateway
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/floor/directory"
+)
+
+func TestRestoreLeavesFutureLessonsChangeable(t *testing.T) {
+	// A restore raises the generation of every running class.
+	record := directory.ClassRecord{Generation: 1, Schedule: directory.Schedule{StartUnixSeconds: time.Now().Add(48 * time.Hour).Unix()}}
+	changed := record.Schedule
+	changed.IsRecorded = true
+	if err := new(Gateway).checkScheduleChange(t.Context(), record, changed); err != nil {
+		t.Errorf("the change of a class without cores has error %v, expected none", err)
+	}
+}
+
+func TestAmbiguousFilterIsRefusedAndDoesNotSelectAllClasses(t *testing.T) {
+	f := newFixture(t)
+	for _, query := range []string{"course=", "external_id=", "course=a&course=b", "until=1970-01-01T00:00:00Z"} {
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, api.ClassesPath+"?"+query, nil)
+response := httptest.NewRecorder()
+		request.Header.Set("Authorization", "Bearer "+f.api.AdminToken)
+		if f.ServeHTTP(response, request); response.Code != http.StatusBadRequest {
+			t.Errorf("query %q: status %d, expected 400", query, response.Code)
+		}
+	}
+}
