@@ -24,7 +24,7 @@ func TestAmbiguousFilterIsRefusedAndDoesNotSelectAllClasses(t *testing.T) {
 	f := newFixture(t)
 	for _, query := range []string{"course=", "external_id=", "course=a&course=b", "until=1970-01-01T00:00:00Z"} {
 		request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, api.ClassesPath+"?"+query, nil)
-response := httptest.NewRecorder()
+		response := httptest.NewRecorder()
 		request.Header.Set("Authorization", "Bearer "+f.api.AdminToken)
 		if f.ServeHTTP(response, request); response.Code != http.StatusBadRequest {
 			t.Errorf("query %q: status %d, expected 400", query, response.Code)

@@ -215,25 +215,6 @@ func (g *group) sendMessage(peer link.NodeID, kind floor.MessageKind, body any) 
 func (g *group) handleMessage(now timeline.Instant, from link.Address, message floor.Message) bool {
 	isPeer := slices.Contains(g.peers, from.Node)
 	switch message.Kind {
-	case floor.MessageRaft:
-		return isPeer && g.handleRaftMessage(now, from.Node, message.Body)
-	case floor.MessageRecoveryQuery:
-		return isPeer && dispatchBody(now, from.Node, message.Body, g.recovery.handleQuery)
-	case floor.MessageRecoveryReport:
-		return isPeer && dispatchBody(now, from.Node, message.Body, g.recovery.handleReport)
-	case floor.MessagePartRequest:
-		return isPeer && dispatchBody(now, from.Node, message.Body, g.transfer.handleRequest)
-	case floor.MessageCapacity:
-		return isPeer && dispatchBody(now, from.Node, message.Body, g.capacity.handleReport)
-	case floor.MessageCommit:
-		return isPeer && dispatchBody(now, from.Node, message.Body, g.handleCommit)
-	case floor.MessageArchiveDigest:
-		return isPeer && dispatchBody(now, from.Node, message.Body, g.scrubber.handleDigest)
-	case floor.MessageParts:
-		if isPeer {
-			g.transfer.queueResponse(message.Body)
-		}
-		return isPeer
 	case floor.MessageProposal, floor.MessagePacedProposal, floor.MessageDeferredProposal, floor.MessageProbe:
 		g.clients.observeDirectMessage(now, from)
 		return g.handleClientMessage(now, from, message)
@@ -243,6 +224,31 @@ func (g *group) handleMessage(now timeline.Instant, from link.Address, message f
 		return dispatchBody(now, from.Node, message.Body, g.maintenance.handleCoreStatus)
 	case floor.MessageSlideRead:
 		return g.handleSlideRead(from, message.Body)
+	default:
+		return isPeer && g.handlePeerMessage(now, from.Node, message)
+	}
+}
+
+// handlePeerMessage is handleMessage for the kinds that only another replica may send.
+func (g *group) handlePeerMessage(now timeline.Instant, peer link.NodeID, message floor.Message) bool {
+	switch message.Kind {
+	case floor.MessageRaft:
+		return g.handleRaftMessage(now, peer, message.Body)
+	case floor.MessageRecoveryQuery:
+		return dispatchBody(now, peer, message.Body, g.recovery.handleQuery)
+	case floor.MessageRecoveryReport:
+		return dispatchBody(now, peer, message.Body, g.recovery.handleReport)
+	case floor.MessagePartRequest:
+		return dispatchBody(now, peer, message.Body, g.transfer.handleRequest)
+	case floor.MessageCapacity:
+		return dispatchBody(now, peer, message.Body, g.capacity.handleReport)
+	case floor.MessageCommit:
+		return dispatchBody(now, peer, message.Body, g.handleCommit)
+	case floor.MessageArchiveDigest:
+		return dispatchBody(now, peer, message.Body, g.scrubber.handleDigest)
+	case floor.MessageParts:
+		g.transfer.queueResponse(message.Body)
+		return true
 	default:
 		return false
 	}
