@@ -1094,6 +1094,7 @@ components:
         term: {type: integer}
         is_serving: {type: boolean}
         lagging_followers: {$ref: "#/components/schemas/NodeIDs"}
+        differing_classes: {type: array, items: {type: integer}, description: "Archived classes whose files differ from the leader's"}
         state: {type: string}
     PersonStatus:
       type: object

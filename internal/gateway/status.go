@@ -193,6 +193,7 @@ func findProblems(cluster *api.ClusterStatus) []string {
 			addProblem("%s cannot connect to the media address of any core", node.Name)
 		}
 		problems = append(problems, findGatewayProblems(node.Name, report)...)
+		problems = append(problems, findArchiveDifferences(node.Name, report)...)
 		for _, problem := range report.CredentialProblems {
 			addProblem("on %s, %s", node.Name, problem)
 		}

@@ -27,6 +27,8 @@ type webhookFixture struct {
 	state                    *directory.Directory
 	lastIndex                uint64
 	attemptIDs, deliveredIDs []string
+	// clockOffset is added to the time of the log.
+	clockOffset time.Duration
 }
 
 // answerWebhook returns the receiver's status, or 0 if the request gets no answer.
@@ -36,7 +38,7 @@ func (f *webhookFixture) RunCommand(_ context.Context, command directory.Command
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.lastIndex++
-	conditions := floor.Conditions{RuleVersion: floor.CurrentRules, UnixSeconds: uint32(time.Now().Unix())}
+	conditions := floor.Conditions{RuleVersion: floor.CurrentRules, UnixSeconds: uint32(time.Now().Add(f.clockOffset).Unix())}
 	return *requireValue(f.state.Apply(f.lastIndex, floor.AppendConditions(floor.EncodeBody(&command), conditions))), nil
 }
 
@@ -103,7 +105,7 @@ func (f *webhookFixture) requireState(t *testing.T, duration time.Duration, expe
 func TestRefusedEventDelaysItsSuccessorForADayAndIsNeverDropped(t *testing.T) {
 	for _, refusal := range []int{http.StatusFound, http.StatusBadRequest, http.StatusServiceUnavailable, 0} {
 		synctest.Test(t, func(t *testing.T) {
-			repairedAt := time.Now().Add(25 * time.Hour)
+			repairedAt := time.Now().Add(2 * time.Hour)
 			f := startWebhookFixture(t.Context(), 1, func(_ link.NodeID, eventID string) int {
 				if eventID == "1" && time.Now().Before(repairedAt) {
 					return refusal
@@ -113,7 +115,11 @@ func TestRefusedEventDelaysItsSuccessorForADayAndIsNeverDropped(t *testing.T) {
 			if count := f.requireState(t, time.Hour, nil, true); count < 60 || count > 100 {
 				t.Errorf("status %d: %d attempts in an hour, expected 60 to 100", refusal, count)
 			}
-			f.requireState(t, 23*time.Hour+2*time.Minute, []string{"2"}, true)
+			f.mutex.Lock()
+			f.clockOffset = 23*time.Hour - 5*time.Minute
+			f.mutex.Unlock()
+			f.requireState(t, 4*time.Minute, nil, true)
+			f.requireState(t, 3*time.Minute, []string{"2"}, true)
 			f.requireState(t, time.Until(repairedAt)+time.Minute, []string{"2", "1"}, false)
 		})
 	}

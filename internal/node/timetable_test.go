@@ -42,7 +42,11 @@ func (g *gatewayFixture) listActiveClasses(t *testing.T) (names []string) {
 }
 
 func TestTermOfPreparedLessonsCostsNothingAndItsEveningIsSpread(t *testing.T) {
-	const courseCount, weekCount, week = 125, 40, 7 * 24 * time.Hour
+	const courseCount, week = 125, 7 * 24 * time.Hour
+	weekCount := 40
+	if testing.Short() {
+		weekCount = 4
+	}
 	if directory.WakeDuration <= auth.TicketLifetime {
 		t.Fatalf("WakeDuration is %v, expected more than TicketLifetime", directory.WakeDuration)
 	}
