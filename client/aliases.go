@@ -317,7 +317,7 @@ type Refusal = class.Refusal
 //	    Name  string
 //	    ID    class.ID
 //	    Shard uint8
-//	    // Cores is empty until the class is placed, which is shortly before its scheduled start or at its first use.
+//	    // Cores is empty until the class is placed, which is shortly before its scheduled start or at its first join.
 //	    Cores link.Cores
 //	    // StartUnixSeconds is the origin of the class clock: the time of the placement, or of the creation before that.
 //	    StartUnixSeconds uint32
