@@ -189,6 +189,10 @@ func TestErasureRemovesOneStudentFromRepliesAndReplicas(t *testing.T) {
 	if row := getKeptRow(); !reflect.DeepEqual(row, keptRow) {
 		t.Errorf("the other student's row has changed from %+v to %+v", keptRow, row)
 	}
+	waitUntil(t, "no file of a floor node has the student's name or question", func() bool {
+		text := c.readDiskText(t, config.RoleFloor)
+		return !strings.Contains(text, "erased-name") && !strings.Contains(text, "erased-question")
+	})
 }
 
 func TestErasureAndDeletionReachRecordingsThatARestoredBackupLacks(t *testing.T) {

@@ -63,6 +63,9 @@ type pebbleDisk struct {
 	// failures carries the first error of a read or of Pebble's background work that is neither damage nor a full disk.
 	failures  chan error
 	reclaimer spaceReclaimer
+	purger    remnantPurger
+	// logFiles wraps files for Pebble.
+	logFiles *logReuseFS
 }
 
 func openPebbleDisk(directory string, files vfs.FS, logger *slog.Logger) (*pebbleDisk, error) {
@@ -78,7 +81,7 @@ func openPebbleDisk(directory string, files vfs.FS, logger *slog.Logger) (*pebbl
 		return nil, fmt.Errorf("lock floor data directory %s: %w", directory, err)
 	}
 	d.files.ballast = openBallast(files, d.directory)
-	d.reclaimer.ballast = d.files.ballast
+	d.reclaimer.ballast, d.logFiles = d.files.ballast, &logReuseFS{FS: d.files}
 	d.damage = markDamage(d.openDatabase())
 	if d.damage != nil && !errors.Is(d.damage, link.ErrDamagedStore) {
 		return nil, errors.Join(fmt.Errorf("open floor data directory %s: %w", directory, d.damage), d.closeDatabase())
@@ -164,7 +167,7 @@ func (d *pebbleDisk) openDatabase() (err error) {
 		LBaseMaxBytes:               int64(depth) * pebbleMemTableSize / 2,
 		CompactionConcurrencyRange:  d.files.getCompactionConcurrency,
 		L0StopWritesThreshold:       pebbleMaxLevel0Depth,
-		FS:                          d.files,
+		FS:                          d.logFiles,
 		Merger:                      sumMerger,
 		Logger:                      libraryLogger{d.logger},
 		EventListener:               &pebble.EventListener{DataCorruption: d.recordCorruption, BackgroundError: d.recordFailure},
@@ -258,6 +261,7 @@ func (d *pebbleDisk) commitMutations(mutations []link.Mutation) error {
 	}
 	if err == nil {
 		d.reclaimer.addDeletions(d.database, mutations)
+		d.schedulePurges(mutations)
 	}
 	return errors.Join(err, batch.Close())
 }
@@ -273,6 +277,7 @@ func (d *pebbleDisk) closeDatabase() error {
 	}
 	d.writer.Wait()
 	d.reclaimer.stopCompactions()
+	d.purger.stopPurges()
 	if d.database == nil {
 		return d.lock.Close()
 	}
