@@ -28,8 +28,8 @@ type parentSet struct {
 	// ownHopCount is 0 on a worker whose parent is in the same process.
 	ownHopCount uint8
 	updateAt    timeline.Instant
-	// hasEnded stops the dialing of fallbacks. Each dial keeps the class on another relay, so hubs whose
-	// heartbeats are sometimes late would otherwise keep an ended class alive on each other.
+	// hasEnded leaves only the primary. Each parent keeps the class, so hubs that are each other's standby or fallback would
+	// otherwise keep an ended class alive on each other.
 	hasEnded bool
 	// isUnattended is set by limitSearch.
 	isUnattended bool
@@ -80,7 +80,7 @@ func (s *parentSet) updateDemand(now timeline.Instant, video wire.VideoSet) time
 		s.updateAt = now.Add(wire.HeartbeatInterval / 2)
 		s.updateCosts()
 		s.selector.Update(now, selection.Conditions{
-			MaxAge: lateAge, LateAge: lateAge, MoveDelay: moveDelay, IsFinished: s.hasEnded || s.isUnattended, Leads: s.leads,
+			MaxAge: lateAge, LateAge: lateAge, MoveDelay: moveDelay, IsFinished: s.isUnattended, HasEnded: s.hasEnded, Leads: s.leads,
 		})
 	} else if source := s.getVideoSource(); source == nil || source.GetDemand().Video == video {
 		return now.Add(wire.HeartbeatInterval * 3 / 2)

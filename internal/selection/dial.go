@@ -33,6 +33,14 @@ func (s *Selector) isLead(c *Candidate) bool {
 
 // maintainConnections dials at most one candidate, and closes the parents that have no use.
 func (s *Selector) maintainConnections(now timeline.Instant) {
+	if s.conditions.HasEnded {
+		for _, p := range slices.Clone(s.parents) {
+			if p != s.primary {
+				s.closeParent(p)
+			}
+		}
+		return
+	}
 	queueDelay := s.primary.observed.QueueDelay
 	s.hasLongQueue = queueDelay > maxLag || s.hasLongQueue && queueDelay > drainedQueueDelay
 	first, second := s.findTreeParents()

@@ -75,6 +75,8 @@ type Conditions struct {
 	Awaited Connection
 	// IsFinished ends the dialing of candidates that are not pinned.
 	IsFinished bool
+	// HasEnded ends all dialing, and closes every parent but the primary.
+	HasEnded bool
 }
 
 // Selector holds the candidates of one class at one child.

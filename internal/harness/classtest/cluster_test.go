@@ -57,8 +57,10 @@ type clusterOptions struct {
 	// hasFallbackParents makes each relay the other's fallback parent, as the hubs of two regions are.
 	hasFallbackParents bool
 	hasThirdCore       bool
-	hasCoreDisks       bool
-	egressLimit        congestion.Rate
+	// hasSiblingParents makes each relay the other's second parent, as the hubs of a class with one core are.
+	hasSiblingParents bool
+	hasCoreDisks      bool
+	egressLimit       congestion.Rate
 	// startUnixSeconds, if set, is the wall time at the start, and gives the floor node a wall clock.
 	startUnixSeconds uint32
 }
@@ -156,6 +158,9 @@ func startSerialCluster(t *testing.T, options clusterOptions) *cluster {
 				},
 				ListCores: func() []link.NodeID { return []link.NodeID{firstCore, secondCore, thirdCore} },
 				GetParents: func(route link.ClassRoute) []link.NodeID {
+					if options.hasSiblingParents {
+						return []link.NodeID{firstCore, firstRelay + secondRelay - id}
+					}
 					if options.hasFallbackParents {
 						return append(route.Cores[:], firstRelay+secondRelay-id)
 					}

@@ -163,6 +163,19 @@ func TestHubsWithLateHeartbeatsDoNotKeepAnEndedClassOnEachOther(t *testing.T) {
 	}
 }
 
+func TestHubsOfOneCoreDoNotKeepAnEndedClassOnEachOther(t *testing.T) {
+	c, teacher := startClass(t, clusterOptions{hasSiblingParents: true})
+	viewer := c.joinStudents(1, cleanLink)[0]
+	c.gateway.Call(func(now timeline.Instant) {
+		c.directory.EndClass(now, className, func(directory.ClassRecord, error) {})
+	})
+	teacher.waitUntilPhase(participant.PhaseEnded)
+	viewer.waitUntilPhase(participant.PhaseEnded)
+	c.waitUntil("no node has the class", 2*time.Minute, func() bool {
+		return c.cores[0].GetStats().ClassCount+c.relays[0].GetStats().ClassCount+c.relays[1].GetStats().ClassCount == 0
+	})
+}
+
 // The relay's snapshot still shows the slot, and no core serves the student once it is released.
 func TestSpeakerWhoRejoinsWhileNoCoreServesItHearsTheRelay(t *testing.T) {
 	c, teacher := startClass(t, clusterOptions{})
