@@ -40,6 +40,9 @@ func (c *eraseStudentCommand) Run(ctx context.Context, parent *studentCommand) e
 			}
 		}
 	})
+	if len(total.Erased) > 0 {
+		fmt.Println("Bans, audit records and captions stay, and a class whose recording had the student keeps the ID until you delete it.")
+	}
 	switch err = printRemoval(total.Removal, err); {
 	case err != nil:
 		return err

@@ -24,6 +24,7 @@ import (
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/dev/synth"
 	"zuhra.academy/classroom/internal/floor/attendance"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/recorder/archive"
 	"zuhra.academy/classroom/internal/recording"
 )
@@ -154,6 +155,7 @@ func TestErasureRemovesOneStudentFromRepliesAndReplicas(t *testing.T) {
 		return rows[slices.IndexFunc(rows, func(row api.StudentAttendance) bool { return row.User == "kept-student" })]
 	}
 	keptRow := getKeptRow()
+	requireOutput(t, c.cluster, "replica backup floor-1 unerased.backup", "")
 	// This fills the other gateway's caches.
 	c.readServedText(t, "south")
 
@@ -193,6 +195,19 @@ func TestErasureRemovesOneStudentFromRepliesAndReplicas(t *testing.T) {
 		text := c.readDiskText(t, config.RoleFloor)
 		return !strings.Contains(text, "erased-name") && !strings.Contains(text, "erased-question")
 	})
+
+	restoreFloorNodes(ctx, t, c.cluster, "unerased.backup", func() {})
+	var restored api.Attendance
+	waitUntil(t, "the attendance can be read", func() bool {
+		restored, err = admin.GetAttendance(ctx, className, 0)
+		return err == nil
+	})
+	if slices.ContainsFunc(restored.Students, func(row api.StudentAttendance) bool { return row.User == "erased-student" }) {
+		err = errors.New("the restore of an earlier backup has brought back the erased student's row")
+	}
+	knownbug.ExpectFailure(t, "K112", err)
+	requireOutput(t, c.cluster, "student erase erased-student", "Erased from class")
+	c.requireMarkers(t, "the API", c.readServedText(t, "north"), true, "student", "name", "question", "voice", "")
 }
 
 func TestErasureAndDeletionReachRecordingsThatARestoredBackupLacks(t *testing.T) {

@@ -175,7 +175,10 @@ func (d *pebbleDisk) openDatabase() (err error) {
 	if err != nil {
 		return err
 	}
-	return d.loadWriteCount()
+	if err := d.loadWriteCount(); err != nil {
+		return err
+	}
+	return d.resumePurges()
 }
 
 // markDamage wraps link.ErrDamagedStore around every error that comes from the store's content. An error of the
@@ -215,6 +218,7 @@ func (d *pebbleDisk) Scan(start, end []byte, visit func(key, value []byte) error
 
 // Replace keeps the damaged store beside the new one, for the operator to inspect or delete.
 func (d *pebbleDisk) Replace(mutations []link.Mutation) error {
+	d.purger.stopPurges()
 	if d.database != nil {
 		if err := d.database.Close(); err != nil {
 			d.logger.Warn("cannot close the damaged store", slog.Any("error", err))
@@ -248,7 +252,8 @@ func (d *pebbleDisk) commitMutations(mutations []link.Mutation) error {
 		size += len(mutation.Key) + len(mutation.Value) + len(mutation.End) + batchOverhead
 	}
 	batch := d.database.NewBatchWithSize(size)
-	err := d.countWrite(batch)
+	purges, err := d.preparePurges(mutations)
+	err = errors.Join(err, d.countWrite(batch))
 	for _, mutation := range mutations {
 		if mutation.End == nil {
 			err = errors.Join(err, batch.Set(mutation.Key, mutation.Value, nil))
@@ -261,7 +266,7 @@ func (d *pebbleDisk) commitMutations(mutations []link.Mutation) error {
 	}
 	if err == nil {
 		d.reclaimer.addDeletions(d.database, mutations)
-		d.schedulePurges(mutations)
+		d.startPurges(purges)
 	}
 	return errors.Join(err, batch.Close())
 }

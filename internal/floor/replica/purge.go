@@ -1,10 +1,14 @@
 package replica
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -14,12 +18,17 @@ import (
 	"github.com/cockroachdb/pebble/v2/wal"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/durable"
 	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/link"
 )
 
-// purgeDelay lets one purge cover the classes of one erasure.
-const purgeDelay = 2 * time.Second
+const (
+	// purgeDelay lets one purge cover the classes of one erasure.
+	purgeDelay = 2 * time.Second
+	// purgeFlagFormat takes the fields of a purgedChange.
+	purgeFlagFormat = "PURGE-%d-%d-%d"
+)
 
 // remnantPurger removes erased and deleted data from Pebble's files. Pebble keeps an overwritten value until a compaction covers its
 // key, and the content of a write-ahead log until it has reused that much of the file.
@@ -31,7 +40,7 @@ type remnantPurger struct {
 	awaitingSnapshot []purgedChange
 
 	mutex sync.Mutex
-	due   []link.Mutation
+	due   []purgedChange
 }
 
 // purgedChange is an erasure or a deletion in the entry at index.
@@ -55,10 +64,15 @@ func parsePurgedChange(mutation *link.Mutation) (change purgedChange, isPurged b
 		record.Action == floor.AuditErase || record.Action == floor.AuditDelete
 }
 
-// schedulePurges takes the committed mutations of one write. Calls must not overlap each other or stopPurges.
-func (d *pebbleDisk) schedulePurges(mutations []link.Mutation) {
+// getFlagName returns the name of the empty file that lets the next process finish the purge of c.
+func (c purgedChange) getFlagName() string {
+	return fmt.Sprintf(purgeFlagFormat, c.group, c.owner, c.index)
+}
+
+// preparePurges precedes the commit of mutations, and returns the changes that are due after it. Its calls and those of startPurges
+// must not overlap each other or stopPurges.
+func (d *pebbleDisk) preparePurges(mutations []link.Mutation) (due []purgedChange, err error) {
 	p := &d.purger
-	var ranges []link.Mutation
 	for index := range mutations {
 		mutation := &mutations[index]
 		if change, isPurged := parsePurgedChange(mutation); isPurged {
@@ -68,41 +82,64 @@ func (d *pebbleDisk) schedulePurges(mutations []link.Mutation) {
 			continue
 		}
 		// The deletion of a log's prefix is the last write of a snapshot.
-		previousCount := len(ranges)
 		p.awaitingSnapshot = slices.DeleteFunc(p.awaitingSnapshot, func(c purgedChange) bool {
-			isCovered := slices.Equal(mutation.Key, newEntryKey(c.group, 0)) && slices.Compare(mutation.End, newEntryKey(c.group, c.index)) > 0
-			if part := floor.PartID(c.owner); isCovered {
-				ranges = append(ranges, link.Mutation{Key: newPartKey(c.group, part), End: newPartEndKey(c.group, part)},
-					link.Mutation{Key: newFileKey(c.group, c.owner, 0), End: newFileKey(c.group, c.owner, floor.FirstAuditFile)})
+			isCovered := bytes.Equal(mutation.Key, newEntryKey(c.group, 0)) && bytes.Compare(mutation.End, newEntryKey(c.group, c.index)) > 0
+			if isCovered {
+				due = append(due, c)
 			}
 			return isCovered
 		})
-		if len(ranges) > previousCount {
-			ranges = append(ranges, *mutation)
+	}
+	for _, change := range due {
+		flag, err := d.files.Create(filepath.Join(d.getStorePath(), change.getFlagName()), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return nil, err
+		}
+		if err := flag.Close(); err != nil {
+			return nil, err
 		}
 	}
-	if len(ranges) == 0 {
+	if len(due) > 0 {
+		err = durable.SyncDirectory(d.files, d.getStorePath())
+	}
+	return due, err
+}
+
+// resumePurges starts those that an earlier process has not finished.
+func (d *pebbleDisk) resumePurges() error {
+	names, err := d.files.List(d.getStorePath())
+	for _, name := range names {
+		var c purgedChange
+		if _, parseErr := fmt.Sscanf(name, purgeFlagFormat, &c.group, &c.owner, &c.index); parseErr == nil {
+			d.startPurges([]purgedChange{c})
+		}
+	}
+	return err
+}
+
+func (d *pebbleDisk) startPurges(changes []purgedChange) {
+	if len(changes) == 0 {
 		return
 	}
-	p.addRanges(ranges)
-	if p.cancel == nil {
+	p := &d.purger
+	if p.addChanges(changes); p.cancel == nil {
 		var ctx context.Context
 		ctx, p.cancel = context.WithCancel(context.Background())
 		p.running.Go(func() { d.runPurges(ctx) })
 	}
 }
 
-func (p *remnantPurger) addRanges(ranges []link.Mutation) {
+func (p *remnantPurger) addChanges(changes []purgedChange) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.due = append(p.due, ranges...)
+	p.due = append(p.due, changes...)
 }
 
-func (p *remnantPurger) takeRanges() (ranges []link.Mutation) {
+func (p *remnantPurger) takeChanges() (changes []purgedChange) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	ranges, p.due = p.due, nil
-	return ranges
+	changes, p.due = p.due, nil
+	return changes
 }
 
 func (d *pebbleDisk) runPurges(ctx context.Context) {
@@ -116,13 +153,13 @@ func (d *pebbleDisk) runPurges(ctx context.Context) {
 		if d.needsSpaceForDeletions() {
 			continue
 		}
-		ranges := d.purger.takeRanges()
-		if len(ranges) == 0 {
+		changes := d.purger.takeChanges()
+		if len(changes) == 0 {
 			continue
 		}
-		if err := purgeRanges(ctx, d.database, d.logFiles, d.getStorePath(), ranges); err != nil && ctx.Err() == nil {
+		if err := d.purgeChanges(ctx, changes); err != nil && ctx.Err() == nil {
 			d.logger.Warn("cannot remove erased data from the store's files, and will try again", slog.Any("error", err))
-			d.purger.addRanges(ranges)
+			d.purger.addChanges(changes)
 		}
 	}
 }
@@ -133,14 +170,24 @@ func (p *remnantPurger) stopPurges() {
 		p.cancel()
 		p.running.Wait()
 	}
+	p.cancel, p.due, p.awaitingSnapshot = nil, nil, nil
 }
 
-func purgeRanges(ctx context.Context, database *pebble.DB, files *logReuseFS, storePath string, ranges []link.Mutation) error {
-	if err := removeOldLogs(ctx, database, files, storePath); err != nil {
+func (d *pebbleDisk) purgeChanges(ctx context.Context, changes []purgedChange) error {
+	if err := removeOldLogs(ctx, d.database, d.logFiles, d.getStorePath()); err != nil {
 		return err
 	}
-	for _, purged := range ranges {
-		if err := errors.Join(ctx.Err(), database.Compact(ctx, purged.Key, purged.End, false)); err != nil {
+	for _, c := range changes {
+		for _, purged := range []link.Mutation{
+			{Key: newEntryKey(c.group, 0), End: newEntryKey(c.group, c.index)},
+			{Key: newPartKey(c.group, floor.PartID(c.owner)), End: newPartEndKey(c.group, floor.PartID(c.owner))},
+			{Key: newFileKey(c.group, c.owner, 0), End: newFileKey(c.group, c.owner, floor.FirstAuditFile)},
+		} {
+			if err := cmp.Or(d.database.Compact(ctx, purged.Key, purged.End, false), ctx.Err()); err != nil {
+				return err
+			}
+		}
+		if err := d.logFiles.removeIfPresent(filepath.Join(d.getStorePath(), c.getFlagName())); err != nil {
 			return err
 		}
 	}

@@ -33,9 +33,10 @@ func readStoreFiles(t *testing.T, files vfs.FS, storePath string) (content []byt
 }
 
 // The marker is in an entry, a part and a file, after a varying amount of other writes that leave it in any of Pebble's files.
+// In two cases, a power loss precedes the purge.
 func TestPurgeRemovesErasedDataFromEveryFileAndKeepsTheRest(t *testing.T) {
 	const group, owner = 0, 7
-	for seed, action := range slices.Repeat([]floor.AuditAction{floor.AuditErase, floor.AuditDelete}, 2) {
+	for seed, action := range slices.Repeat([]floor.AuditAction{floor.AuditErase, floor.AuditDelete}, 3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			files, random := vfs.NewCrashableMem(), rand.NewChaCha8([32]byte{byte(seed)})
@@ -71,10 +72,10 @@ func TestPurgeRemovesErasedDataFromEveryFileAndKeepsTheRest(t *testing.T) {
 			}
 			// Random bytes survive compression.
 			marker := newValue(64)
-			commitOtherData(25 * seed)
+			commitOtherData(15 * seed)
 			commit(link.Mutation{Key: newEntryKey(group, 1), Value: marker}, link.Mutation{Key: newPartKey(group, owner), Value: marker},
 				newChunk(floor.FirstAttendanceFile, 1, marker))
-			commitOtherData(35 * seed)
+			commitOtherData(25 * seed)
 			if !bytes.Contains(readStoreFiles(t, files, disk.getStorePath()), marker) {
 				t.Fatal("no file has the marker before the erasure")
 			}
@@ -82,6 +83,10 @@ func TestPurgeRemovesErasedDataFromEveryFileAndKeepsTheRest(t *testing.T) {
 				newChunk(floor.FirstAuditFile, 2, floor.EncodeBody(&floor.AuditRecord{Action: action})))
 			commit(link.Mutation{Key: newPartKey(group, owner), Value: []byte("*")},
 				link.Mutation{Key: newEntryKey(group, 0), End: newEntryKey(group, 3)})
+			if seed == 2 || seed == 3 {
+				files = files.CrashClone(vfs.CrashCloneCfg{})
+				disk = openDisk(files)
+			}
 			deadline := time.Now().Add(time.Minute)
 			for ; bytes.Contains(readStoreFiles(t, files, disk.getStorePath()), marker); time.Sleep(purgeDelay / 4) {
 				if time.Now().After(deadline) {

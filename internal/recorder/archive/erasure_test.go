@@ -19,6 +19,7 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	floordirectory "zuhra.academy/classroom/internal/floor/directory"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/recording"
 	"zuhra.academy/classroom/internal/wire"
 )
@@ -212,6 +213,23 @@ func TestViewOfAnErasedStudentDoesNotFailItsBatch(t *testing.T) {
 		if countObjectsWithText(t, store, classID, "erased") != 0 || countObjectsWithText(t, store, classID, "others") != 1 {
 			t.Error("the store does not have exactly the other student's view")
 		}
+	})
+}
+
+func TestReplacedCaptionsAreRemoved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, store := startFaultyArchive(t)
+		for revision, text := range []string{"words of erased", "words of others"} {
+			object := recording.NewObject(recording.Key{Class: classID, Track: recording.TrackCaptions}, []byte(text))
+			requireSuccess(t, store.WriteObject(t.Context(), object))
+			a.SetRecordingSettings(classID, floordirectory.RecordingSettings{Revision: uint32(revision + 1), CaptionsPath: object.Path})
+		}
+		time.Sleep(time.Minute)
+		var err error
+		if countObjectsWithText(t, store, classID, "erased") > 0 {
+			err = errors.New("the store keeps the replaced captions")
+		}
+		knownbug.ExpectFailure(t, "K112", err)
 	})
 }
 

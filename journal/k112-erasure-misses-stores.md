@@ -1,0 +1,55 @@
+# K112: an erasure or a deletion succeeded, but the data stayed or returned
+
+**Found by** independent, model-run tests of the recorders, the operator's tools, floor control, the HTTP API, outside services and the pages,
+and by a review of the design (D3 to D6).
+
+**Cause.** The gateway inferred from floor control's files and flags where a student's data was, and reported success once it had committed
+its decision. A restore rolls back those files but not the recorders, a relay can report later, and no store ever confirmed anything.
+
+**Rule now.** An erasure searches every store of every class. A class is pending, with a reason, until each store has confirmed it and accepts no more.
+
+| Evidence | Symptom | Fix |
+|---|---|---|
+| V7, O2 | After a restore, the voice, name and question stayed in the recording | Each recorder searches the stored events, views and voices of every class |
+| O9 | After a restore had unset `is_recorded`, a deletion left the recording | Recorders apply the record of every ended class |
+| F12, R5 | A relay's late report added the erased student | Every class that is not archived is pending |
+| C14 | A view of a canceled lesson stayed | Such a lesson refuses views, and future lessons are searched too |
+| A2 | A bucket with versioning kept everything | Each removal ends by deleting the class's old versions, and then their delete markers |
+| A3 | A refused deletion was only logged | A recorder tracks each removal until it succeeds. Replies and `status` name it |
+| W5 | A download outlived its revocation, unless it was opened with a valid link | A player asks about every download in the browser, through a route that needs no token |
+| D3 | A voice whose grant is in no stored event was kept and served | Replays omit it after the erasure of an attendee, and the class stays pending |
+| D4 | A download kept the name of an erased student who never spoke | The manifest counts erased names |
+| D5 | A class at its limit of 4,096 erasures stopped the search | Any failing class is pending, and the search goes on |
+| D6 | One stalled read stopped all of a recorder's erasures | Each attempt has a timeout, and 16 classes run at once |
+| E6 | Gateways served the student for ten minutes | The keys of cached scores and questions have the class's audit count |
+| E6 | The name stayed in the floor store's files | See below |
+| E6 | No command reached a recording whose class a restored backup lacks | `status` and the erasure name it |
+
+D3 to D6 were all real. A voice without a known speaker is not deleted, because it may be another student's.
+
+**The floor store.** A search of the floor nodes' files found the name long after the erasure, in tables and in write-ahead logs that Pebble keeps for
+reuse. After the snapshot that follows an erasure or a deletion, a node now flushes, removes the logs that existed before, and compacts the log's
+prefix and the class's part and files. An empty file lets the next process finish that. Turning off the reuse of logs would have been simpler, but it
+makes every commit sync the file's size. The trigger is the audit record, because a replica that gets a snapshot transfer sees no log entry.
+
+**Choices.**
+- A deletion answers 200 with `unconfirmed`, and its command exits with 0, because it completes without a repetition. An erasure fails while a class
+  is pending, because it needs one.
+- The recording's settings list a student only if the search finds the student, or cannot tell. Listing every attendee, as before, would fill the
+  4,096 entries, and would now remove every classmate's download.
+- The check of a download takes no token, because a receipt signed with the ticket key would end at the next rotation. It needs the class's ID, and answers
+  one bit that the class's people already have.
+- The removal of versions is a step of its own, and not a part of `RemoveAll`. Credentials that cannot list versions thus fail `status`, but do not block
+  the writes that remove muted speech.
+
+**Cost.** An erasure reads every class's board, and each recorder reads every recording's events and views. It fails while any class runs, ended under
+15 minutes ago, or has a recorder down. A deletion's reply takes up to 3 s. A purge rewrites the tables that hold the class.
+
+**Still open.** A restore brings back the attendance of an erased student, because no record of the erasure survives it: such a record would keep
+the IDs that were to be erased, outside the backup. The command says to repeat it. Replaced captions stay on the recorders until the recording is deleted.
+Removing every other version would race with an upload, whose object precedes its commit; the object's key would need the revision.
+
+**Tests.** `TestErasureRemovesOneStudentFromRepliesAndReplicas` and `TestErasureAndDeletionReachRecordingsThatARestoredBackupLacks` search the disks, a
+backup and the replies of real processes. `TestErasureReachesEveryStoreOrNamesTheClassAsPending` has each state of a class, `recorder/archive/erasure_test.go`
+each fault of a store and the bucket's versions, `TestPurgeRemovesErasedDataFromEveryFileAndKeepsTheRest` the floor store, and
+`web/test/download-removal.test.ts` the downloads.
