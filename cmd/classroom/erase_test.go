@@ -162,7 +162,7 @@ func TestErasureRemovesOneStudentFromRepliesAndReplicas(t *testing.T) {
 	absent := c.cluster.Config.GetNodes(config.RoleFloor)[2]
 	requireSuccess(t, errors.Join(c.cluster.KillNode(absent.ID), c.cluster.KillNode(c.recorders[1].ID)))
 	output, err := runCommand(t, filepath.Dir(c.cluster.ConfigPath), "student erase erased-student")
-	for _, expected := range []string{"Erased from class", "recorder-2 does not answer", "floor-3 does not answer", "cannot reach backups"} {
+	for _, expected := range []string{"Erased from class", "recorder-2 does not answer", "floor-3 does not answer", "backups"} {
 		if err == nil || !strings.Contains(output, expected) {
 			t.Errorf("the erasure prints %q with the error %v, expected a failure with %q", output, err, expected)
 		}

@@ -144,11 +144,15 @@ type eraseVoiceCommand struct {
 }
 
 func (c *eraseVoiceCommand) Run(ctx context.Context, parent *recordingCommand) error {
-	return parent.callRecording(c.classSelector, func(target api.RecordingClient) error { return printRemoval(target.EraseVoice(ctx, c.User)) })
+	return parent.callRecording(c.classSelector, func(target api.RecordingClient) error {
+		return printRemoval(target.EraseVoice(ctx, c.User))
+	})
 }
 
 type deleteRecordingCommand struct{ classSelector }
 
 func (c *deleteRecordingCommand) Run(ctx context.Context, parent *recordingCommand) error {
-	return parent.callRecording(c.classSelector, func(target api.RecordingClient) error { return printRemoval(target.DeleteRecording(ctx)) })
+	return parent.callRecording(c.classSelector, func(target api.RecordingClient) error {
+		return printRemoval(target.DeleteRecording(ctx))
+	})
 }

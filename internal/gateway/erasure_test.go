@@ -58,7 +58,8 @@ func (s *erasureStores) ListEndedClasses(context.Context, directory.EndedQuery) 
 
 func (s *erasureStores) ReadLifecycle(_ context.Context, route link.ClassRoute) (lifecycle floor.LifecycleReport, err error) {
 	s.accessClass(route.ID, func(c *erasedClass) {
-		if lifecycle.IsArchived = c.record.Ended && !c.acceptsReports; c.isShardDown {
+		lifecycle.IsArchived = c.record.Ended && !c.acceptsReports
+		if c.isShardDown {
 			err = floorclient.ErrTimeout
 		}
 	})
@@ -82,7 +83,8 @@ func (s *erasureStores) CommitErasure(_ context.Context, route link.ClassRoute, 
 
 func (s *erasureStores) SetRecording(_ context.Context, record directory.ClassRecord) (directory.ClassRecord, error) {
 	s.accessClass(record.Route.ID, func(c *erasedClass) {
-		c.isHidden, c.isVoiceErased = slices.Contains(record.Recording.HiddenUsers, "u1"), slices.Contains(record.Recording.ErasedUsers, "u1")
+		c.isHidden = slices.Contains(record.Recording.HiddenUsers, "u1")
+		c.isVoiceErased = slices.Contains(record.Recording.ErasedUsers, "u1")
 	})
 	return record, nil
 }
@@ -121,7 +123,10 @@ func TestErasureReachesEveryStoreOrNamesTheClassAsPending(t *testing.T) {
 		{"reported visit", erasedClass{record: ended, acceptsReports: true, hasRow: true}, "", reasonAcceptsReports},
 		{"unreported visit", erasedClass{record: ended, acceptsReports: true}, "", reasonAcceptsReports},
 		{"rolled back", erasedClass{record: ended, findings: inContent}, "hidden voice erased", ""},
-		{"lost", erasedClass{record: directory.ClassRecord{Ended: true}, hasRow: true, findings: inContent}, "files hidden voice erased", ""},
+		{
+			"lost", erasedClass{record: directory.ClassRecord{Ended: true}, hasRow: true, findings: inContent},
+			"files hidden voice erased", "",
+		},
 		{"future", erasedClass{record: future, findings: recording.Findings{IsInViews: true}}, "hidden erased", ""},
 		{"failed search", erasedClass{record: recorded, hasRow: true, searchError: "EIO"}, "files hidden voice erased", "EIO"},
 		{"failed removal", erasedClass{record: ended, findings: inContent, removalError: "denied"}, "hidden voice erased", "denied"},

@@ -121,7 +121,8 @@ func (g *Gateway) findOrphanedRecordings(ctx context.Context, nodes []api.NodeSt
 			unchecked = append(unchecked, id)
 			continue
 		}
-		if _, err := g.config.Directory.ListEndedClasses(ctx, directory.EndedQuery{Before: id}); errors.Is(err, floorclient.ErrClassNotFound) {
+		_, err := g.config.Directory.ListEndedClasses(ctx, directory.EndedQuery{Before: id})
+		if errors.Is(err, floorclient.ErrClassNotFound) {
 			orphaned = append(orphaned, id)
 		} else if err != nil {
 			unchecked = append(unchecked, id)

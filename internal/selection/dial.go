@@ -31,16 +31,16 @@ func (s *Selector) isLead(c *Candidate) bool {
 	return slices.Contains(s.conditions.Leads, c.Address.Node)
 }
 
+func (s *Selector) closeStandbys() {
+	for _, p := range slices.Clone(s.parents) {
+		if p != s.primary {
+			s.closeParent(p)
+		}
+	}
+}
+
 // maintainConnections dials at most one candidate, and closes the parents that have no use.
 func (s *Selector) maintainConnections(now timeline.Instant) {
-	if s.conditions.HasEnded {
-		for _, p := range slices.Clone(s.parents) {
-			if p != s.primary {
-				s.closeParent(p)
-			}
-		}
-		return
-	}
 	queueDelay := s.primary.observed.QueueDelay
 	s.hasLongQueue = queueDelay > maxLag || s.hasLongQueue && queueDelay > drainedQueueDelay
 	first, second := s.findTreeParents()

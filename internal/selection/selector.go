@@ -258,7 +258,11 @@ func (s *Selector) Update(now timeline.Instant, conditions Conditions) (hasFaile
 		s.replacePrimary(now)
 	}
 	s.unpinReplacedCores(now)
-	s.maintainConnections(now)
+	if conditions.HasEnded {
+		s.closeStandbys()
+	} else {
+		s.maintainConnections(now)
+	}
 	s.updatedAt = now
 	return hasFailedOver
 }

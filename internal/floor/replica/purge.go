@@ -83,7 +83,8 @@ func (d *pebbleDisk) preparePurges(mutations []link.Mutation) (due []purgedChang
 		}
 		// The deletion of a log's prefix is the last write of a snapshot.
 		p.awaitingSnapshot = slices.DeleteFunc(p.awaitingSnapshot, func(c purgedChange) bool {
-			isCovered := bytes.Equal(mutation.Key, newEntryKey(c.group, 0)) && bytes.Compare(mutation.End, newEntryKey(c.group, c.index)) > 0
+			isCovered := bytes.Equal(mutation.Key, newEntryKey(c.group, 0)) &&
+				bytes.Compare(mutation.End, newEntryKey(c.group, c.index)) > 0
 			if isCovered {
 				due = append(due, c)
 			}
@@ -122,7 +123,8 @@ func (d *pebbleDisk) startPurges(changes []purgedChange) {
 		return
 	}
 	p := &d.purger
-	if p.addChanges(changes); p.cancel == nil {
+	p.addChanges(changes)
+	if p.cancel == nil {
 		var ctx context.Context
 		ctx, p.cancel = context.WithCancel(context.Background())
 		p.running.Go(func() { d.runPurges(ctx) })

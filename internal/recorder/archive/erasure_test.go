@@ -131,9 +131,11 @@ func TestRemovalIsPendingUntilTheStoreConfirmsItAndBlocksNoOtherClass(t *testing
 					if !isRemoved(classID, 2*storeTimeout) {
 						t.Fatalf("pending removals = %+v after the fault, expected none", a.ListPendingRemovals())
 					}
-					erasedCount, otherCount := countObjectsWithText(t, store, classID, "erased"), countObjectsWithText(t, store, classID, "others")
+					erasedCount := countObjectsWithText(t, store, classID, "erased")
+					otherCount := countObjectsWithText(t, store, classID, "others")
 					if erasedCount != c.erasedCount || otherCount != c.otherCount {
-						t.Errorf("the students have %d and %d objects, expected %d and %d", erasedCount, otherCount, c.erasedCount, c.otherCount)
+						t.Errorf("the students have %d and %d objects, expected %d and %d",
+							erasedCount, otherCount, c.erasedCount, c.otherCount)
 					}
 				})
 			})
