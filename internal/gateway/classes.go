@@ -247,7 +247,7 @@ func (g *Gateway) createClass(ctx context.Context, request api.CreateClassReques
 	record := directory.ClassRecord{Name: request.Name, Schedule: schedule, Creator: GetActor(ctx)}
 	if !isPlacementDue(request.ScheduledStart) {
 		record.TeacherRegion = request.Region
-		record.Route.Shard = g.futureShards.chooseShard(g.layout.Load().topology, g.classes.getSnapshot(), ConvertRecord(record))
+		record.Route.Shard = g.futureShards.chooseShard(g.getPlacementTopology(), g.classes.getSnapshot(), ConvertRecord(record))
 		return g.storeClass(ctx, record)
 	}
 	return g.commitPlacement(ctx, request.Region, request.ScheduledStart, func(shard uint8, cores link.Cores) (api.Class, error) {

@@ -145,8 +145,9 @@ func (g *Gateway) readCourse(ctx context.Context, name string) api.Course {
 			break
 		}
 		endedIDs[record.Route.ID] = true
-		// A class that has ended without a start was canceled.
-		if isCanceled := record.Milestones != 0 && record.Milestones&directory.MilestoneStarted == 0; !record.IsDeleted && !isCanceled {
+		// A class that has ended without a start or a recording was canceled.
+		isCanceled := record.Milestones != 0 && record.Milestones&(directory.MilestoneStarted|directory.MilestoneRecordingReady) == 0
+		if !record.IsDeleted && !isCanceled {
 			lesson := newLesson(ConvertRecord(record))
 			lesson.Recording = getRecordingState(&record)
 			course.Earlier = append(course.Earlier, lesson)

@@ -84,13 +84,29 @@ func (g *Gateway) observeMilestones(ctx context.Context, record directory.ClassR
 		report.Lifecycle = state.Lifecycle
 	}
 	if !report.Lifecycle.HasStarted && reached&directory.MilestoneStarted == 0 {
-		return reached | directory.MilestoneEnded | directory.MilestoneSettled
+		return reached | directory.MilestoneEnded | g.observeLostLesson(ctx, &record)
 	}
 	reached |= directory.MilestoneStarted | directory.MilestoneEnded | g.observeRecording(ctx, &record)
 	if !report.IsArchived {
 		return reached &^ directory.MilestoneSettled
 	}
 	return reached | directory.MilestoneAttendanceFinal
+}
+
+// observeLostLesson returns the further milestones of an ended class whose shard knows of no start. A rollback may have dropped a lesson
+// that the recorders still have.
+func (g *Gateway) observeLostLesson(ctx context.Context, record *directory.ClassRecord) directory.Milestones {
+	if !record.Schedule.IsRecorded || record.Route.LogEpoch == 0 && record.Generation == 0 {
+		return directory.MilestoneSettled
+	}
+	switch timeline, err := g.getLibrary().ReadTimeline(ctx, record); {
+	case err == nil && timeline.DurationSeconds > 0 && record.Milestones == 0:
+		return directory.MilestoneStarted
+	case err == nil && timeline.DurationSeconds == 0 && timeline.IsFinal:
+		return directory.MilestoneSettled
+	default:
+		return g.observeRecording(ctx, record)
+	}
 }
 
 // observeRecording returns directory.MilestoneSettled once the recording of an ended class needs no later event.

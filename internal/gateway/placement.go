@@ -62,12 +62,23 @@ func listOverlappingRoutes(classes iter.Seq[api.Class], scheduledStart time.Time
 	return routes
 }
 
+// getPlacementTopology returns the topology with the shards for which this gateway knows no leader with a quorum.
+func (g *Gateway) getPlacementTopology() *placement.Topology {
+	topology := *g.layout.Load().topology
+	for shard := range uint8(topology.ShardCount) {
+		if _, isCurrent := g.selectLogEpoch(link.ClassRoute{Shard: shard}); !isCurrent {
+			topology.UnavailableShards = append(topology.UnavailableShards, shard)
+		}
+	}
+	return &topology
+}
+
 // futureShards spreads the future classes that will run at the same time over the shards. It is safe for concurrent use.
 type futureShards struct {
 	mutex sync.Mutex
 	// recent holds the classes that have got a shard, and that the last snapshot lacked.
 	recent []api.Class
-	// lastShard is the previous choice.
+	// lastShard is the last whose turn it was.
 	lastShard uint8
 }
 
@@ -79,11 +90,10 @@ func (f *futureShards) chooseShard(topology *placement.Topology, snapshot direct
 	})
 	routes := append(listOverlappingRoutes(maps.Values(snapshot.classes), created.ScheduledStart),
 		listOverlappingRoutes(slices.Values(f.recent), created.ScheduledStart)...)
-	if len(routes) == 0 {
-		// Classes that overlap no other share the shards' storage too.
-		f.lastShard = uint8((int(f.lastShard) + 1) % topology.ShardCount)
-		created.Shard = f.lastShard
-	} else {
+	// Classes that overlap no other take the shards in turn, and so share their storage too.
+	f.lastShard = uint8((int(f.lastShard) + 1) % topology.ShardCount)
+	created.Shard = f.lastShard
+	if len(routes) > 0 || slices.Contains(topology.UnavailableShards, created.Shard) {
 		created.Shard, _ = topology.PlaceClass(created.Region, routes)
 	}
 	f.recent = append(f.recent[max(len(f.recent)+1-maxRecentClassCount, 0):], created)
@@ -123,7 +133,7 @@ func (g *Gateway) commitPlacement(
 		return api.Class{}, newUnavailableError(ctx.Err())
 	}
 	routes := listOverlappingRoutes(maps.Values(g.classes.getSnapshot().classes), scheduledStart)
-	placed, err := commit(g.layout.Load().topology.PlaceClass(teacherRegion, routes))
+	placed, err := commit(g.getPlacementTopology().PlaceClass(teacherRegion, routes))
 	if err == nil {
 		// The class is placed even if this refresh fails, and the periodic one then finds it.
 		_, _ = g.classes.refreshClasses(ctx)

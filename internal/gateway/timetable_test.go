@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/floor/directory"
+	"zuhra.academy/classroom/internal/link"
 )
 
 func TestRestoreLeavesFutureLessonsChangeable(t *testing.T) {
@@ -28,6 +30,22 @@ func TestAmbiguousFilterIsRefusedAndDoesNotSelectAllClasses(t *testing.T) {
 		request.Header.Set("Authorization", "Bearer "+f.api.AdminToken)
 		if f.ServeHTTP(response, request); response.Code != http.StatusBadRequest {
 			t.Errorf("query %q: status %d, expected 400", query, response.Code)
+		}
+	}
+}
+
+func TestNoClassIsPlacedOnAShardWithoutAQuorum(t *testing.T) {
+	for availableShard := range uint8(2) {
+		f := newFixture(t)
+		g := New(f.config)
+		g.config.GetLogEpoch = func(shard uint8) (link.LogEpoch, bool) { return 0, shard == availableShard }
+		go g.classes.run(t.Context())
+		for index, days := range []time.Duration{0, 0, 0, 1, 1, 1, 2, 3, 4} {
+			request := api.CreateClassRequest{Name: fmt.Sprint("class-", index), Region: []string{"north", "south"}[index%2]}
+			request.ScheduledStart = time.Now().Add(days * 24 * time.Hour)
+			if created := requireValue(g.createClass(t.Context(), request)); created.Shard != availableShard {
+				t.Errorf("class %d has shard %d, expected %d", index, created.Shard, availableShard)
+			}
 		}
 	}
 }

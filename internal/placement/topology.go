@@ -35,6 +35,8 @@ type Topology struct {
 	ShardCount    int
 	// LeaderRegions holds the region of each shard's preferred leader. It may be empty.
 	LeaderRegions []string
+	// UnavailableShards lists those without a quorum, which PlaceClass avoids.
+	UnavailableShards []uint8
 }
 
 // PlaceClass returns the shard and the cores of a new class, given the running classes. The primary
@@ -42,6 +44,10 @@ type Topology struct {
 // another machine, else any other. The spare is as independent of both as the cluster allows.
 func (t *Topology) PlaceClass(teacherRegion string, running []link.ClassRoute) (shard uint8, cores link.Cores) {
 	shardLoads := make([]int, t.ShardCount)
+	for _, unavailable := range t.UnavailableShards {
+		// It is still chosen if every shard is unavailable.
+		shardLoads[unavailable] = 2*len(running) + 1
+	}
 	// coreLoads counts each core's classes by its index in their routes.
 	var coreLoads [link.MaxCoreCount]map[link.NodeID]int
 	for index := range coreLoads {

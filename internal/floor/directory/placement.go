@@ -1,6 +1,8 @@
 package directory
 
 import (
+	"time"
+
 	"zuhra.academy/classroom/internal/floor/replicated"
 	"zuhra.academy/classroom/internal/link"
 )
@@ -28,12 +30,30 @@ func (d *Directory) placeClass(entryIndex uint64, command *Command, conditions r
 	record := &d.entries[index].Record
 	if !record.IsPlaced() && !record.Ended {
 		d.version.AdmitEntry(entryIndex)
-		// The attendance has a gap from Route.StartUnixSeconds to the shard's first entry, which is right only after a rollback.
-		if !record.MayHaveRun() {
-			record.CreatedUnixSeconds = record.Route.StartUnixSeconds
-			record.Route.StartUnixSeconds = selectCreationTime(conditions, command.Route.StartUnixSeconds)
+		if origin, isMoved := record.selectOrigin(selectCreationTime(conditions, command.Route.StartUnixSeconds), conditions); isMoved {
+			record.CreatedUnixSeconds, record.Route.StartUnixSeconds = record.Route.StartUnixSeconds, origin
 		}
 		record.Route.Cores, d.digest = command.Route.Cores, 0
 	}
 	return []ClassRecord{*record}
+}
+
+// selectOrigin returns the Route.StartUnixSeconds of a class that is placed at placedUnixSeconds, unless it keeps that of its creation.
+// The attendance has a gap from there to the shard's first entry, which is right only if a rollback has dropped a part of the lesson.
+func (r *ClassRecord) selectOrigin(placedUnixSeconds uint32, conditions replicated.Conditions) (unixSeconds uint32, isMoved bool) {
+	const leadSeconds = int64(PlacementLeadTime / time.Second)
+	// Only enterLogEpoch raises the Generation of a class without cores, to the time of the rollback.
+	createdAt, dueAt, rolledBackAt := int64(r.Route.StartUnixSeconds), r.Schedule.StartUnixSeconds-leadSeconds, int64(r.Generation)
+	switch {
+	case !r.MayHaveRun():
+		return placedUnixSeconds, true
+	case !conditions.HasRules(replicated.RulesOfFormat9) || rolledBackAt < createdAt:
+		return 0, false
+	case dueAt <= rolledBackAt:
+		// The rollback has dropped the regular placement.
+		return uint32(dueAt), createdAt < dueAt && dueAt <= int64(placedUnixSeconds)
+	default:
+		// A join soon after the rollback can continue a lesson that was started early.
+		return placedUnixSeconds, int64(placedUnixSeconds) >= min(dueAt, rolledBackAt+leadSeconds)
+	}
 }

@@ -39,3 +39,26 @@ func TestOnlyTheFirstPlacementOfARunningClassTakesEffect(t *testing.T) {
 		}
 	}
 }
+
+func TestRollbackMarksOnlyTheLessonsThatItCanHaveInterrupted(t *testing.T) {
+	const hour, createdAt = 3600, 1_000_000
+	const start, dueAt = createdAt + 720*hour, createdAt + 719*hour
+	for name, test := range map[string]struct{ rolledBackAt, placedAt, expectedOrigin uint32 }{
+		"weeks before the lesson":       {createdAt + hour, dueAt + 1, dueAt + 1},
+		"just before it is due":         {dueAt - 60, dueAt + 1, dueAt + 1},
+		"days before an early join":     {createdAt + hour, createdAt + 72*hour, createdAt + 72*hour},
+		"a minute before an early join": {createdAt + hour, createdAt + hour + 60, createdAt},
+		"during the lesson":             {start + 600, start + 601, dueAt},
+	} {
+		d, route := newFencedDirectory(t), link.ClassRoute{ID: 7, StartUnixSeconds: createdAt}
+		d.conditions.UnixSeconds = createdAt
+		d.applyCommand(Command{Operation: OperationCreate, Name: "physics", Route: route, Schedule: Schedule{StartUnixSeconds: start}})
+		d.conditions.UnixSeconds, d.conditions.LogEpoch = test.rolledBackAt, 1
+		d.applyCommand(Command{Operation: OperationList})
+		d.conditions.UnixSeconds, route.StartUnixSeconds, route.Cores = test.placedAt, test.placedAt, link.Cores{11}
+		record := d.applyCommand(Command{Operation: OperationPlace, Route: route})[0]
+		if origin := record.Route.StartUnixSeconds; origin != test.expectedOrigin || cmp.Or(record.CreatedUnixSeconds, origin) != createdAt {
+			t.Errorf("rollback %s: the record is %+v, expected the origin %d", name, record, test.expectedOrigin)
+		}
+	}
+}
