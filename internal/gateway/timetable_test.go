@@ -40,9 +40,9 @@ func TestNoClassIsPlacedOnAShardWithoutAQuorum(t *testing.T) {
 		g := New(f.config)
 		g.config.GetLogEpoch = func(shard uint8) (link.LogEpoch, bool) { return 0, shard == availableShard }
 		go g.classes.run(t.Context())
-		for index, days := range []time.Duration{0, 0, 0, 1, 1, 1, 2, 3, 4} {
+		for index, days := range []int{0, 0, 0, 1, 1, 1, 2, 3, 4} {
 			request := api.CreateClassRequest{Name: fmt.Sprint("class-", index), Region: []string{"north", "south"}[index%2]}
-			request.ScheduledStart = time.Now().Add(days * 24 * time.Hour)
+			request.ScheduledStart = time.Now().AddDate(0, 0, days)
 			if created := requireValue(g.createClass(t.Context(), request)); created.Shard != availableShard {
 				t.Errorf("class %d has shard %d, expected %d", index, created.Shard, availableShard)
 			}

@@ -57,7 +57,8 @@ func TestRollbackMarksOnlyTheLessonsThatItCanHaveInterrupted(t *testing.T) {
 		d.applyCommand(Command{Operation: OperationList})
 		d.conditions.UnixSeconds, route.StartUnixSeconds, route.Cores = test.placedAt, test.placedAt, link.Cores{11}
 		record := d.applyCommand(Command{Operation: OperationPlace, Route: route})[0]
-		if origin := record.Route.StartUnixSeconds; origin != test.expectedOrigin || cmp.Or(record.CreatedUnixSeconds, origin) != createdAt {
+		origin := record.Route.StartUnixSeconds
+		if origin != test.expectedOrigin || cmp.Or(record.CreatedUnixSeconds, origin) != createdAt {
 			t.Errorf("rollback %s: the record is %+v, expected the origin %d", name, record, test.expectedOrigin)
 		}
 	}
