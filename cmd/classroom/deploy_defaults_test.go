@@ -17,3 +17,13 @@ func TestNoExampleBindsTheDebugPortToEveryAddress(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryUnitCanBindPort443(t *testing.T) {
+	for _, path := range requireValue(filepath.Glob("../../deploy/*.service")) {
+		for _, setting := range []string{"AmbientCapabilities", "CapabilityBoundingSet"} {
+			if !regexp.MustCompile(`(?m)^` + setting + `=CAP_NET_BIND_SERVICE$`).Match(requireValue(os.ReadFile(path))) {
+				t.Errorf("%s lacks %s=CAP_NET_BIND_SERVICE", path, setting)
+			}
+		}
+	}
+}

@@ -13,6 +13,8 @@ import (
 type Follower struct {
 	// Changes receives a value after one or more updates.
 	Changes chan struct{}
+	// Clock is set by the same exchanges as the roster.
+	Clock Clock
 
 	mutex  sync.Mutex
 	roster atomic.Pointer[membership.Roster]
@@ -51,5 +53,6 @@ type Registrar struct {
 func (r *Registrar) CommitChanges(ctx context.Context, changes ...membership.Change) (membership.Refusal, error) {
 	result, err := r.Propose(ctx, r.GetRoster(), changes)
 	r.ApplyUpdate(result.Update)
+	r.Clock.SetAgreedTime(result.UnixSeconds)
 	return slices.Max(append(result.Refusals, 0)), err
 }

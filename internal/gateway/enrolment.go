@@ -5,7 +5,6 @@ import (
 	"maps"
 	"net/http"
 	"slices"
-	"time"
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
@@ -73,7 +72,7 @@ func (g *Gateway) enrolNode(ctx context.Context, request enrolment.Request) (rep
 	for _, node := range cluster.GetNodes(config.RoleGateway) {
 		reply.Gateways = append(reply.Gateways, membership.Member{ID: node.ID, Description: node.GetDescription()})
 	}
-	reply.Chain, err = auth.IssueMemberChain(&secrets.Certificate, member.ID, member.Role, publicKey, time.Now())
+	reply.Chain, err = auth.IssueMemberChain(&secrets.Certificate, member.ID, member.Role, publicKey, g.config.Clock.GetTime())
 	return reply, err
 }
 

@@ -46,6 +46,8 @@ type Config struct {
 	Recorders     *replay.Recorders
 	// Members and Secrets serve enrolments and the operations on the membership.
 	Members *enrolment.Registrar
+	// Clock dates tickets and members' certificates.
+	Clock   *enrolment.Clock
 	Secrets *config.Secrets
 	// ReadUsage returns the stored total of a class.
 	ReadUsage func(ctx context.Context, id class.ID) (directory.Usage, error)
@@ -295,7 +297,7 @@ func (g *Gateway) AdmitPerson(ctx context.Context, claims auth.Claims, request a
 	}
 	reply.Ticket, err = g.config.Tickets.IssueTicket(auth.Ticket{
 		Identity:    reply.GetIdentity(),
-		Expiry:      time.Now().Add(auth.TicketLifetime),
+		Expiry:      g.config.Clock.GetTime().Add(auth.TicketLifetime),
 		Certificate: request.Fingerprint.GetPrefix(),
 	})
 	if err != nil {

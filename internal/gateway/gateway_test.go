@@ -20,6 +20,7 @@ import (
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/config"
+	"zuhra.academy/classroom/internal/enrolment"
 	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/link"
@@ -113,7 +114,10 @@ func newFixture(t testing.TB) *fixture {
 	f := &fixture{directory: &fakeDirectory{classes: make(map[string]api.Class)}, signingKey: requireValue(cluster.LoadTokenSigningKey())}
 	tokens := &auth.TokenVerifier{Tickets: secrets.Tickets}
 	tokens.SetKeys(secrets.TokenKeys...)
+	clock := &enrolment.Clock{}
+	clock.SetAgreedTime(uint32(time.Now().Unix()))
 	f.Gateway = New(Config{
+		Clock:   clock,
 		Cluster: cluster, Self: cluster.GetNode(1), Tokens: tokens, Tickets: secrets.Tickets, Directory: f.directory,
 		Web: http.NotFoundHandler(),
 	})

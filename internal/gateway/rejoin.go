@@ -16,7 +16,7 @@ const maxRejoinStep = 1 << 15
 // openRejoinTicket returns the session that a rollback has ended, in the new log epoch, or nil unless sealed proves one of the person
 // that claims names. Only the ticket of such a dismissal has no certificate.
 func (g *Gateway) openRejoinTicket(sealed string, claims *auth.Claims) *link.Identity {
-	ticket, err := g.config.Tickets.Open(sealed, time.Now())
+	ticket, err := g.config.Tickets.Open(sealed, g.config.Clock.GetTime())
 	user := claims.User
 	if ticket.Identity.IsDigest {
 		user = (&link.Identity{User: claims.User, Name: claims.Name}).GetDigest()

@@ -2,11 +2,11 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"net/http"
 	"net/netip"
 	"slices"
-	"time"
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
@@ -19,10 +19,16 @@ func (g *Gateway) getTicketStatus(_ context.Context, request api.TicketStatusReq
 	if request.Ticket == "" {
 		return status, newError(http.StatusBadRequest, api.CodeInvalidRequest, `field "ticket" is required`)
 	}
+	var hasExpired bool
 	status.IsAccepted = slices.ContainsFunc([]string{request.Ticket, request.JoinTicket}, func(sealed string) bool {
-		_, err := g.config.Tickets.Open(sealed, time.Now())
+		_, err := g.config.Tickets.Open(sealed, g.config.Clock.GetTime())
+		hasExpired = hasExpired || errors.Is(err, auth.ErrTicketExpired)
 		return err == nil
 	})
+	if !status.IsAccepted && hasExpired && !g.config.Clock.IsSet() {
+		return status, newError(http.StatusServiceUnavailable, api.CodeUnavailable,
+			"the ticket has expired by this gateway's clock, which floor control has not confirmed; ask another")
+	}
 	if !status.IsAccepted && !g.config.Tickets.HasHadKeyOf(request.Ticket) && !g.hasLostJoinKey(&request) {
 		return status, newError(http.StatusServiceUnavailable, api.CodeUnavailable,
 			"this gateway has never had the ticket's key, and may have missed a reload; ask another")

@@ -26,6 +26,8 @@ type Result struct {
 	// Refusals has an element for each change, which is 0 if it has been applied.
 	Refusals []Refusal `cbor:"2,keyasint,omitempty"`
 	Update   *Update   `cbor:"3,keyasint,omitzero"`
+	// UnixSeconds is the directory's time of the command, or 0 if the replicas' clocks leave it open.
+	UnixSeconds uint32 `cbor:"580,keyasint,omitempty"`
 }
 
 // Entry is what the directory's log holds beside a Command.

@@ -18,6 +18,12 @@ func (p *process) findCredentialProblems(now time.Time) (problems []string) {
 	if p.tokens.LacksKeySet() {
 		problems = append(problems, "no key has been fetched from jwks_url; its log has the cause")
 	}
+	if difference := p.clock.GetLocalError(); difference != 0 {
+		problems = append(problems, fmt.Sprintf("the clock differs from that of floor control by %v", difference.Round(time.Second)))
+	}
+	if p.enrolled != nil && p.enrolled.getCertificateAge(p.clock) > 2*renewalAge {
+		problems = append(problems, "no gateway has renewed the certificate for two days; the node's log has the cause")
+	}
 	if failure := p.cacheFailure.Load(); failure != nil {
 		problems = append(problems, "the membership cannot be cached: "+*failure)
 	}

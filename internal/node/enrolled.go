@@ -54,16 +54,26 @@ func RunEnrolled(ctx context.Context, options JoinOptions, logger *slog.Logger) 
 	}
 }
 
-// checkAddressesFree binds all addresses of self at once, and releases them.
+// checkAddressesFree binds all addresses of self, and releases them. The second address has its own turn, because it may share its port
+// with a wildcard address.
 func checkAddressesFree(self *config.Node) error {
-	for _, address := range []netip.AddrPort{self.GetMediaListenAddress(), self.GetControlListenAddress(), self.DebugAddress} {
+	err := probeAddresses(self.GetMediaListenAddress(), self.GetControlListenAddress(), self.DebugAddress)
+	if err == nil && self.SecondMediaAddress.IsValid() {
+		err = probeAddresses(self.SecondMediaAddress)
+	}
+	return err
+}
+
+// probeAddresses binds all its arguments at once over TCP, and mediaAddress also over UDP.
+func probeAddresses(mediaAddress netip.AddrPort, others ...netip.AddrPort) error {
+	for _, address := range append(others, mediaAddress) {
 		listener, err := net.Listen("tcp", address.String())
 		if err != nil {
 			return err
 		}
 		defer listener.Close()
 	}
-	socket, err := net.ListenPacket("udp", self.GetMediaListenAddress().String())
+	socket, err := net.ListenPacket("udp", mediaAddress.String())
 	if err != nil {
 		return err
 	}

@@ -43,6 +43,8 @@ type enrolledNode struct {
 	authority *x509.CertPool
 	// enrolledAt is zero if the node has started from its cache.
 	enrolledAt time.Time
+	// firstURLIndex grows with each renewal that leaves the certificate old, so that the next request starts with another gateway.
+	firstURLIndex int
 
 	reply           atomic.Pointer[enrolment.Reply]
 	meshCertificate atomic.Pointer[tls.Certificate]
@@ -83,20 +85,26 @@ func (e *enrolledNode) sendStatement(ctx context.Context, roster *membership.Ros
 		TLSClientConfig: &tls.Config{InsecureSkipVerify: true},
 	}}
 	var gateways []*api.Client
-	for _, url := range urls {
-		gateways = append(gateways, &api.Client{GatewayURL: url, HTTPClient: httpClient})
+	for index := range urls {
+		gateways = append(gateways, &api.Client{GatewayURL: urls[(e.firstURLIndex+index)%len(urls)], HTTPClient: httpClient})
 	}
 	return api.PostToAny[enrolment.Reply](ctx, gateways, enrolment.Path, request)
 }
 
+// adoptReply keeps the node's certificate if that of reply expires no later, as one from a gateway with a slow clock does.
 func (e *enrolledNode) adoptReply(reply *enrolment.Reply) error {
 	certificate, authority, err := e.identity.VerifyReply(reply, &e.Token)
-	if err == nil {
-		e.identity.Reply, e.authority = *reply, authority
-		e.reply.Store(new(*reply))
-		e.meshCertificate.Store(certificate)
+	if err != nil {
+		return err
 	}
-	return err
+	previous := e.meshCertificate.Load()
+	if previous != nil && reply.ID == e.identity.Reply.ID && !certificate.Leaf.NotAfter.After(previous.Leaf.NotAfter) {
+		certificate, reply.Chain = previous, previous.Certificate
+	}
+	e.identity.Reply, e.authority = *reply, authority
+	e.reply.Store(new(*reply))
+	e.meshCertificate.Store(certificate)
+	return nil
 }
 
 // requestCertificate enrols the node, or renews its certificate if it is a member.
@@ -132,11 +140,16 @@ func (e *enrolledNode) enrolWithRetries(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// getCertificateAge is safe for concurrent use.
+func (e *enrolledNode) getCertificateAge(clock *enrolment.Clock) time.Duration {
+	return auth.MemberCertificateLifetime - e.meshCertificate.Load().Leaf.NotAfter.Sub(clock.GetTime())
+}
+
 // maintainEnrolment renews the certificate, and enrols again when no gateway answers on the mesh. It fails after a revocation.
 func (p *process) maintainEnrolment(ctx context.Context) error {
 	e, delay := p.enrolled, minEnrolmentDelay
 	for ; ctx.Err() == nil; sleepUnlessCanceled(ctx, membership.SyncInterval) {
-		isFresh := time.Until(e.meshCertificate.Load().Leaf.NotAfter) > auth.MemberCertificateLifetime-renewalAge
+		isFresh := e.getCertificateAge(p.clock) < renewalAge
 		if p.sync.unansweredCount.Add(1) <= maxUnansweredSyncCount && isFresh {
 			delay = minEnrolmentDelay
 			continue
@@ -151,6 +164,9 @@ func (p *process) maintainEnrolment(ctx context.Context) error {
 		default:
 			// The reply may name other gateways.
 			sendSignal(p.members.Changes)
+		}
+		if e.getCertificateAge(p.clock) > renewalAge {
+			e.firstURLIndex++
 		}
 		delay = waitBeforeRetry(ctx, delay)
 	}

@@ -65,6 +65,7 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 	server := gateway.New(gateway.Config{
 		Cluster:         p.getCluster(),
 		Members:         members.registrar,
+		Clock:           p.clock,
 		ReadUsage:       directory.readUsage,
 		Secrets:         p.secrets,
 		Self:            p.self,

@@ -225,7 +225,7 @@ func (m *mediaServer[Stats]) getRole(name config.Role) role {
 
 func (p *process) openTicket(sealed string) (transport.Admission, error) {
 	keyGeneration := p.keyGeneration.Load()
-	ticket, err := p.secrets.Tickets.Open(sealed, time.Now())
+	ticket, err := p.secrets.Tickets.Open(sealed, p.clock.GetTime())
 	if err != nil {
 		return transport.Admission{}, err
 	}
@@ -252,10 +252,9 @@ func (p *process) resolveNode(target link.Address, route link.ClassRoute) (trans
 		return transport.DialTarget{}, fmt.Errorf("the cluster has no core or relay with ID %d", target.Node)
 	}
 	p.requestAddresses(peer)
-	now := time.Now()
 	ticket, err := p.secrets.Tickets.Seal(auth.Ticket{
-		Identity:    link.Identity{Class: route, Role: link.RoleNode, Node: p.self.ID, Session: uint64(now.UnixNano())},
-		Expiry:      now.Add(auth.TicketLifetime),
+		Identity:    link.Identity{Class: route, Role: link.RoleNode, Node: p.self.ID, Session: uint64(time.Now().UnixNano())},
+		Expiry:      p.clock.GetTime().Add(auth.TicketLifetime),
 		Certificate: p.self.Fingerprint.GetPrefix(),
 	})
 	return transport.DialTarget{

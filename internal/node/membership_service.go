@@ -68,6 +68,9 @@ func (s *membershipService) handleRequest(from link.Address, _ uint8, message []
 	}
 	p.usage.addUsage(request.Usage...)
 	reply.Update, reply.Moves = p.members.GetRoster().NewUpdate(request.Known), s.planMoves(sender.ID)
+	if reply.IsCurrent && p.clock.IsSet() {
+		reply.UnixSeconds = uint32(p.clock.GetTime().Unix())
+	}
 	if sender.IsEnrolled() && reply.IsCurrent {
 		reply.TicketKeys = s.selectTicketKeys(sender, request.MinKeyGeneration)
 	}

@@ -38,6 +38,8 @@ type syncReply struct {
 	TicketKeys *auth.TicketKeys   `cbor:"3,keyasint,omitzero"`
 	// Moves is the result of placement.Balancer.PlanMoves for a relay.
 	Moves []link.NodeID `cbor:"4,keyasint,omitempty"`
+	// UnixSeconds is the time of the gateway's enrolment.Clock, or 0 if that is not set or IsCurrent is false.
+	UnixSeconds uint32 `cbor:"580,keyasint,omitempty"`
 }
 
 // syncState is a node's side of that exchange.
@@ -77,6 +79,7 @@ func (p *process) handleSyncReply(from link.Address, _ uint8, message []byte) bo
 		p.sync.outdatedCount.Store(0)
 	}
 	p.members.ApplyUpdate(reply.Update)
+	p.clock.SetAgreedTime(reply.UnixSeconds)
 	if len(reply.Moves) > 0 {
 		sendUnlessFull(p.sync.movePlans, reply.Moves)
 	}

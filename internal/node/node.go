@@ -63,8 +63,10 @@ type process struct {
 	// enrolled is nil on a node of the cluster file.
 	enrolled *enrolledNode
 	members  *enrolment.Follower
-	sync     syncState
-	usage    usageLedger
+	// clock is that of members.
+	clock *enrolment.Clock
+	sync  syncState
+	usage usageLedger
 	// cacheChanges asks for a write of the membershipCache to cachePath.
 	cacheChanges chan struct{}
 	cachePath    string
@@ -121,6 +123,7 @@ func (p *process) runProcess(
 	self := p.self
 	p.configureScheduling()
 	p.members, p.cacheChanges = enrolment.NewFollower(&cache.Roster), make(chan struct{}, 1)
+	p.clock = &p.members.Clock
 	p.proofKey.Store(p.secrets.GetProofKey())
 	p.sync.ticketKeys, p.sync.movePlans = make(chan *auth.TicketSealer, 1), make(chan []link.NodeID, 1)
 	p.settings.Store(p.mergeSettings(files))

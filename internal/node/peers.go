@@ -50,7 +50,7 @@ func (p *process) verifyMember(id link.NodeID, certificate *x509.Certificate) er
 	case auth.GetKeyDigest(certificate) != node.KeyDigest ||
 		!slices.Equal(certificate.Subject.OrganizationalUnit, []string{string(node.Role)}):
 		return fmt.Errorf("the certificate lacks the key or the role of %s", node.Name)
-	case min(time.Now().Unix(), int64(current.roster.UnixSeconds)) > certificate.NotAfter.Unix():
+	case min(p.clock.GetTime().Unix(), int64(current.roster.UnixSeconds)) > certificate.NotAfter.Unix():
 		return fmt.Errorf("the certificate of %s expired at %s", node.Name, certificate.NotAfter.Format(time.RFC3339))
 	}
 	return nil

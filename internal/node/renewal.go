@@ -2,7 +2,6 @@ package node
 
 import (
 	"errors"
-	"time"
 
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/link"
@@ -39,7 +38,7 @@ func (p *process) renewAdmission(identity *link.Identity) []wire.Notice {
 // or a moderator, who then keeps those from the gateway or from a core.
 func (p *process) renewCredentials(identity *link.Identity) (credentials wire.Notice, sessionToken string) {
 	ticket, err := p.secrets.Tickets.Seal(auth.Ticket{
-		Identity: *identity, Expiry: time.Now().Add(auth.TicketLifetime), Certificate: identity.Certificate,
+		Identity: *identity, Expiry: p.clock.GetTime().Add(auth.TicketLifetime), Certificate: identity.Certificate,
 	})
 	if err != nil {
 		if !errors.Is(err, auth.ErrRelayKey) {
@@ -47,7 +46,7 @@ func (p *process) renewCredentials(identity *link.Identity) (credentials wire.No
 		}
 		return wire.Notice{}, ""
 	}
-	token, err := p.secrets.Tickets.RenewSessionToken(identity, time.Now())
+	token, err := p.secrets.Tickets.RenewSessionToken(identity, p.clock.GetTime())
 	if err != nil || len(token) > wire.MaxSessionTokenSize {
 		p.logger.Error("cannot renew a session token", "class", identity.Class.ID, "size", len(token), "error", err)
 		token = ""

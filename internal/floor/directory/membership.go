@@ -20,5 +20,8 @@ func (d *Directory) applyMembershipCommand(entryIndex uint64, command *Command, 
 		d.version.AdmitEntry(entryIndex)
 		d.roster = *next
 	}
+	if conditions.HasRules(replicated.RulesOfFormat9) && conditions.MaxUnixSeconds == 0 {
+		result.UnixSeconds = conditions.UnixSeconds
+	}
 	return &result
 }
