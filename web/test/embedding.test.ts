@@ -134,6 +134,47 @@ test("another site", browserTestOptions, async (t) => {
     await page.close();
   });
 
+  await t.test("changes the hand whatever the page remembers, and leaves without a dialog", async () => {
+    const inviteButton = teacher.page.getByRole("button", { name: /^Invite .Amina/ });
+    const enterClass = async () => {
+      const { page } = await embedPage(site);
+      await waitUntilState(page, { screen: "lobby" });
+      await page.click("button");
+      assert.equal(await runCommand(page, "join"), "ok");
+      return page;
+    };
+    const firstDevice = await enterClass();
+    assert.equal(await runCommand(firstDevice, "raiseHand"), "ok");
+    await inviteButton.waitFor();
+    await firstDevice.close();
+    const page = await enterClass();
+    const sentCommands = [await runCommand(page, "lowerHand")];
+    // The hand of a student who is connected stays raised, unless the command has lowered it.
+    await inviteButton.waitFor({ state: "hidden" });
+    for (const command of ["raiseHand", "leave"]) sentCommands.push(await runCommand(page, command));
+    assert.deepEqual(sentCommands, ["ok", "ok", "ok"]);
+    await waitUntilState(page, { screen: "ended", endReason: "left" });
+    await inviteButton.waitFor({ state: "hidden" });
+    await page.close();
+  });
+
+  await t.test("keeps its session after a request of the wrong shape", async () => {
+    const page = await fixture.browser.newPage();
+    await page.goto(otherSite);
+    await page.click("button");
+    const outcomes = await page.evaluate(`import("${cluster.gateway_url}/classroom.js").then(async ({ joinClass }) => {
+      const options = { gatewayUrl: "${cluster.gateway_url}", token: "${cluster.issueToken("student", "sara", "Sara")}" };
+      const session = await joinClass({ ...options, handleEvent: () => {} });
+      const draw = { kind: "draw", page: 0, stroke: { id: "1", color: 0, width: 1, points: [{ x: 1, y: 1 }] } };
+      const outcomes = [];
+      for (const request of [{ kind: "board" }, { kind: "board", operation: draw }, { kind: "lowerHand" }])
+        outcomes.push(await session.submitRequest(request).then(({ outcome }) => outcome, () => "rejected"));
+      return outcomes;
+    })`);
+    assert.deepEqual(outcomes, ["rejected", "rejected", "accepted"]);
+    await page.close();
+  });
+
   await t.test("cannot join for a teacher", async () => {
     const { page } = await embedPage(site, "teacher");
     await waitUntilState(page, { screen: "lobby" });

@@ -145,8 +145,11 @@ func (b *fileBuilder) buildMain(ctx context.Context, epoch link.LogEpoch, number
 	return newGzipFile(binaryType, append(codec.AppendBytes(nil, events), recording.EncodeFrames(frames)...)), nil
 }
 
-// buildVideo takes the highest recorded layer up to maxLayer, or else the lowest.
+// buildVideo takes the highest recorded layer up to maxLayer and the class's own limit, or else the lowest.
 func (b *fileBuilder) buildVideo(ctx context.Context, epoch link.LogEpoch, number uint32, maxLayer int) (File, error) {
+	if limit := int(b.record.Schedule.MaxLayerCount); limit > 0 {
+		maxLayer = min(maxLayer, limit-1)
+	}
 	selected := -1
 	for layer := range wire.LayerCount {
 		if b.summaries[epoch].Segments[number].Flags&recording.GetLayerFlag(layer) != 0 && (selected < 0 || layer <= maxLayer) {

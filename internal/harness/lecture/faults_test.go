@@ -85,3 +85,14 @@ func TestSlotsFramesAreInTheOrderOfTimeAcrossGrants(t *testing.T) {
 		t.Errorf("slot 1 has the frames %+v, expected two in the order of capture", frames)
 	}
 }
+
+func TestVideoFilesKeepTheClassesLimit(t *testing.T) {
+	objects, name := generateLecture(4*time.Second), getFileName(0, "video2")
+	frame := wire.Frame{Stream: wire.StreamID{Track: wire.GetVideoTrack(2)}, Capture: recording.GetSegmentStart(FirstSegment), Payload: []byte{1}}
+	key := recording.Key{Class: 1, Track: recording.GetLayerTrack(2), Number: FirstSegment}
+	c := StartCluster(t, append(objects, recording.NewObject(key, recording.EncodeFrames([]wire.Frame{frame}))))
+	c.Record.Schedule.MaxLayerCount = 1
+	if layer := requireValue(recording.DecodeFrames(requireValue(c.ReadFile(t.Context(), name))))[0].Stream.Track.GetLayer(); layer != 0 {
+		t.Errorf("file %s has layer %d, expected 0", name, layer)
+	}
+}

@@ -14,7 +14,7 @@ import { createEarlierClassesButton } from "./earlier-classes";
 import { pollEncoderProblems } from "./encoder-problems";
 import { describeError } from "./errors";
 import { ClassEndedError, type Link, pollClassInfo, readClassInfo } from "./link";
-import { reportScreen } from "./parent-channel";
+import { getScreen, reportScreen } from "./parent-channel";
 import { formatTime, getString } from "./strings";
 
 /** Floor control keeps the slot of a disconnected speaker for this time. */
@@ -227,8 +227,9 @@ export class Lobby {
 
   /** Resolves with the description of a failure, or with "". */
   async #joinForParent(): Promise<string | null> {
-    if (this.#joinButton.ariaBusy !== "true") await runBusy(this.#joinButton, () => this.#joinClass("normal"));
-    return this.#errorText.textContent;
+    if (this.#joinButton.ariaBusy === "true") return "a join is in progress";
+    await runBusy(this.#joinButton, () => this.#joinClass("normal"));
+    return this.#errorText.textContent || (getScreen() === "class" ? null : "the class cannot be joined");
   }
 
   async #joinClass(mode: JoinMode): Promise<void> {

@@ -100,7 +100,13 @@ async function enterClass(lobby: Lobby, devices: CaptureDevices, rolledBackSessi
     },
     fallbackToken: lobby.link.token,
   };
-  const room = new Room({ link, info: lobby.info, isRecorded: session.isRecorded, leave: confirmAndLeave });
+  const room = new Room({
+    link,
+    info: lobby.info,
+    isRecorded: session.isRecorded,
+    leave: confirmAndLeave,
+    leaveForParent,
+  });
   const storage = new ClassStorage(session);
   const controls = startRole(link, session, room, devices, storage, lobby.mode === "resumeStart");
   if (session.isRecorded && link.role !== "student") void pollRecordingState(link, room);
@@ -115,7 +121,16 @@ async function enterClass(lobby: Lobby, devices: CaptureDevices, rolledBackSessi
   }
 
   async function confirmAndLeave(): Promise<void> {
-    if ((await controls.prepareLeave?.()) !== false && room.element.isConnected) leaveClass("left");
+    if ((await controls.prepareLeave?.()) === false) return;
+    await controls.releaseClaims?.();
+    leaveClass("left");
+  }
+
+  async function leaveForParent(): Promise<string | undefined> {
+    if (controls.hasUnsavedChanges?.()) return "the page has changes that are not saved yet";
+    await controls.releaseClaims?.();
+    leaveClass("left");
+    return undefined;
   }
 
   function leaveClass(reason: ExitReason): void {

@@ -16,7 +16,7 @@ export class NotesBrowser {
   readonly #area = new BoardArea(false, "notes-");
   readonly #previousButton = createIconButton("previous", getString("board.previous"), () => this.#turnPage(-1));
   readonly #nextButton = createIconButton("next", getString("board.next"), () => this.#turnPage(1));
-  readonly #followButton = createButton("primary", getString("notes.follow"), () => this.#close());
+  readonly #followButton = createButton("primary", getString("notes.follow"), () => this.close());
   /** The number of the page that the next turn starts from. */
   #number = 0;
   /** Identifies the newest turn, so that a slow reply shows no page after a later turn or after Follow the teacher. */
@@ -38,7 +38,7 @@ export class NotesBrowser {
     this.#followButton.focus();
   }
 
-  #close(): void {
+  close(): void {
     this.#generation++;
     this.#room.element.classList.remove("is-browsing");
     this.#room.notesButton.focus();

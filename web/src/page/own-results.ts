@@ -8,12 +8,13 @@ import { createButton, createElement } from "./dom";
 import { createTextWithFormulas } from "./formulas";
 import { describeAnswer, getOptionLetter } from "./quiz-view";
 import { describeRanking } from "./ranking";
-import { getString } from "./strings";
+import { fillTemplate, getString } from "./strings";
 
-function describeOutcome(quiz: OwnResults["quizzes"][number]): [state: string, text: string] {
+export function describeOutcome(quiz: OwnResults["quizzes"][number]): [state: string, text: string] {
   const describeOption = (index: number) => {
     const [letter, option] = [getOptionLetter(index), quiz.options[index]];
-    return option && option !== letter ? `${letter} (${option})` : letter;
+    // The option is isolated, because a translated letter would otherwise give "7 - 9" its direction.
+    return option && option !== letter ? fillTemplate(`${letter} ({option})`, { option }) : letter;
   };
   const values = {
     letter: describeAnswer(quiz.answerText, "", describeOption),

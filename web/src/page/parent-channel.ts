@@ -31,6 +31,10 @@ export function reportState(change: Partial<EmbeddedState>): void {
   if (JSON.stringify(newState) !== JSON.stringify(state)) reportScreen(newState, commands);
 }
 
+export function getScreen(): EmbeddedState["screen"] {
+  return state.screen;
+}
+
 /** Adds commands to the current screen. */
 export function offerCommands(added: Commands): void {
   Object.assign(commands, added);

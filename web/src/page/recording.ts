@@ -14,7 +14,7 @@ import { listKeys, loadValue, storeValue } from "./storage";
 import { formatDuration, getString } from "./strings";
 import { loadStyleSheet } from "./style-sheet";
 
-const REWIND_US = 30e6;
+const REWIND_SECONDS = 30;
 /** A student who has missed more is offered a rewind, to RESUME_LEAD_US before the interruption. */
 const MIN_MISSED_US = 10e6;
 const RESUME_LEAD_US = 3e6;
@@ -61,16 +61,18 @@ export function offerRewind(link: Link, session: Session, room: Room): (event: S
   let heardUs = isStored ? stored.timeUs : 0;
   let rewind: Rewind | undefined;
 
-  async function rewindTo(timeUs: number): Promise<void> {
+  async function rewindTo(timeUs: number, backSeconds = 0): Promise<void> {
+    // The offer stays while the student is invited or on stage.
+    if (button.hidden) return room.notices.showBriefly("afterTurn", getString("recording.afterTurn"));
     room.notices.hide("rewind");
     let describeFailure = describeError;
     try {
       const player = await loadPlayer();
       describeFailure = player.describeReplayError;
       const source = rewind?.isBehind ? undefined : await player.openRecording(link);
-      if (rewind?.isBehind) rewind.seekTo({ logEpoch, timeUs });
+      if (rewind?.isBehind) rewind.seekTo({ logEpoch, timeUs }, backSeconds);
       else if (source && !button.hidden)
-        rewind = new player.Rewind({ session, room, rewindTo }, source, { logEpoch, timeUs });
+        rewind = new player.Rewind({ session, room, rewindTo }, source, { logEpoch, timeUs }, backSeconds);
     } catch (error) {
       room.notices.showBriefly("rewind", describeFailure(error));
     }
@@ -93,7 +95,7 @@ export function offerRewind(link: Link, session: Session, room: Room): (event: S
   }
 
   const getPlayedTime = () => (rewind?.isBehind ? rewind.getClassTime().timeUs : heardUs);
-  const button = createButton("quiet", getString("recording.back"), () => rewindTo(getPlayedTime() - REWIND_US));
+  const button = createButton("quiet", getString("recording.back"), () => rewindTo(getPlayedTime(), REWIND_SECONDS));
   button.id = "rewind";
   button.hidden = true;
   room.side.append(button);

@@ -19,6 +19,8 @@ export interface RoomOptions {
   info: ClassInfo | undefined;
   isRecorded: boolean;
   leave(): void;
+  /** Replaces `leave` for an embedding site's command, which opens no dialog. It resolves with the description of a failure. */
+  leaveForParent?(): Promise<string | undefined>;
 }
 
 /** What a role adds to the room. */
@@ -27,6 +29,8 @@ export interface RoleControls {
   handleEvent(event: SessionEvent): void;
   /** Runs at a tap on Leave, and resolves with whether to go on. */
   prepareLeave?(): Promise<boolean>;
+  /** Gives up a slot or a raised hand, before the person leaves. */
+  releaseClaims?(): Promise<void>;
   hasUnsavedChanges?(): boolean;
   /** Runs before the session closes. */
   close?(): void;
@@ -76,7 +80,7 @@ export class Room {
   #page = 0;
   #notesBrowser: NotesBrowser | undefined;
 
-  constructor({ link, info, isRecorded, leave }: RoomOptions) {
+  constructor({ link, info, isRecorded, leave, leaveForParent = async () => void leave() }: RoomOptions) {
     this.link = link;
     this.info = info;
     this.state = new ClassStateView(link.role, info, this.notices);
@@ -101,7 +105,7 @@ export class Room {
     this.element = createElement("div", { class: `room ${link.role}` }, header, this.#main, footer);
     this.#withholdBoard({ needsStart: info === undefined || info.scheduledStart !== undefined });
     this.signal = showScreen(this.element);
-    reportScreen({ screen: "class", classId: link.classId ?? info?.id }, { leave });
+    reportScreen({ screen: "class", classId: link.classId ?? info?.id }, { leave: leaveForParent });
     keepScreenOn(this.signal);
     if (link.role === "student") this.boardArea.element.append(createFullScreenButton(this));
     title.focus();
@@ -161,6 +165,10 @@ export class Room {
         this.#showTeacher();
         break;
     }
+  }
+
+  closeNotes(): void {
+    this.#notesBrowser?.close();
   }
 
   async #openNotes(): Promise<void> {

@@ -94,7 +94,8 @@ export class StudentControls implements RoleControls {
     devices.microphone.observe(() => this.#render());
     const setHand = (isRaised: boolean) => {
       if (this.#hasSlot()) return "the student is invited or on stage";
-      return (isRaised !== this.#hand.isRaised || this.#hand.isPending) && this.#setHand(isRaised);
+      // Another device can have changed the hand. A repeated request keeps its position in the queue.
+      return this.#setHand(isRaised);
     };
     offerCommands({ raiseHand: () => setHand(true), lowerHand: () => setHand(false) });
     void this.#hand.shouldRepeatRequest().then((shouldRepeat) => (shouldRepeat ? this.#toggleHand() : undefined));
@@ -116,10 +117,13 @@ export class StudentControls implements RoleControls {
     const hasSlot = this.#hasSlot();
     if (!hasSlot && !this.#hand.isRaised && !this.#hand.isPending) return true;
     const hint = getString(hasSlot ? "leave.slotHint" : "leave.handHint");
-    if (!(await confirmAction(getString("leave.studentTitle"), hint, getString("leave")))) return false;
+    return confirmAction(getString("leave.studentTitle"), hint, getString("leave"));
+  }
+
+  async releaseClaims(): Promise<void> {
+    if (!this.#hasSlot() && !this.#hand.isRaised && !this.#hand.isPending) return;
     const timeout = new Promise((resolve) => setTimeout(resolve, LEAVE_TIMEOUT_MS));
     await Promise.race([this.#hasSlot() ? this.#leaveSlot() : this.#hand.setRaised(false), timeout]);
-    return true;
   }
 
   close(): void {

@@ -1,5 +1,6 @@
 /** The controls of a player, and the line that says why it waits. */
 
+import { allowRepeats } from "../page/activation";
 import { MAX_COORDINATE } from "../page/board-view";
 import { getQuality, setSavingData } from "../page/data-settings";
 import { createButton, createElement, createIconButton, setButtonText, setPressed, setText } from "../page/dom";
@@ -59,7 +60,7 @@ export class Controls {
     const createSkipButton = (key: "back" | "forward", text: string, seconds: number) => {
       const button = createButton("secondary", text, () => player.seekTo(player.position + seconds));
       button.title = getReplayString(key);
-      return button;
+      return allowRepeats(button);
     };
     const createRow = (...children: HTMLElement[]) => createElement("div", { class: "replay-row" }, ...children);
     this.options = createRow(this.#chapters, this.#createModeButton(), this.#captions.button);

@@ -14,9 +14,12 @@ export class Progress {
   readonly #handleVisibilityChange = () => void this.#reportSeconds();
   #stored: ReplayProgress;
   #countedSeconds = 0;
+  /** The position at the last write. It is undefined for a rewind, whose position is not remembered. */
+  #storedPosition: number | undefined;
 
-  constructor(player: Player) {
+  constructor(player: Player, remembersPosition = true) {
     this.#player = player;
+    this.#storedPosition = remembersPosition ? player.position : undefined;
     this.#key = `replay/${player.timeline.manifest.id}/${player.source.link.user}`;
     const device = Math.floor(Math.random() * DEVICE_COUNT);
     this.#stored = loadValue(this.#key) ?? { device, seconds: 0, reportedSeconds: 0, logEpoch: 0, timeUs: 0 };
@@ -48,8 +51,11 @@ export class Progress {
   }
 
   #storeProgress(): void {
-    const { timeline, position, playedSeconds, isLive } = this.#player;
-    const classTime = timeline.getClassTime(isLive || this.#player.isAtEnd() ? 0 : position);
+    const { timeline, position, playedSeconds } = this.#player;
+    // A paused tab leaves the position to one that plays.
+    const hasMoved = this.#storedPosition !== undefined && position !== this.#storedPosition;
+    const classTime = hasMoved ? timeline.getClassTime(this.#player.isAtEnd() ? 0 : position) : {};
+    if (hasMoved) this.#storedPosition = position;
     this.#updateRecord(({ seconds }) => ({ ...classTime, seconds: seconds + playedSeconds - this.#countedSeconds }));
     this.#countedSeconds = playedSeconds;
   }

@@ -50,12 +50,12 @@ export class Rewind {
   #diversion: Diversion = "audio";
   #caughtUpAtMs = Infinity;
 
-  constructor(host: RewindHost, source: RecordingSource, start: ClassTime) {
+  constructor(host: RewindHost, source: RecordingSource, start: ClassTime, backSeconds: number) {
     const { session, room } = host;
     this.#host = host;
     const player = new Player(source);
     this.#player = player;
-    this.#progress = new Progress(player);
+    this.#progress = new Progress(player, false);
     this.#controls = new Controls(player, matchMedia("(min-width: 60rem)").matches);
     const liveButton = createButton("danger", getReplayString("rewind.live"), () => this.close());
     liveButton.id = "go-live";
@@ -67,16 +67,18 @@ export class Rewind {
     room.controls.before(this.#controls.element);
     room.element.classList.add("is-behind");
     player.observers.push(() => this.#handleTick());
-    this.seekTo(start);
+    this.seekTo(start, backSeconds);
   }
 
   getClassTime(): ClassTime {
     return this.#player.timeline.getClassTime(this.#player.position);
   }
 
-  seekTo(start: ClassTime): void {
+  /** `backSeconds` counts in the recording, which skips the teacher's absences. */
+  seekTo(start: ClassTime, backSeconds: number): void {
+    this.#host.room.closeNotes();
     this.#player.rate = CATCH_UP_RATE;
-    this.#player.seekTo(this.#player.timeline.getPosition(start));
+    this.#player.seekTo(this.#player.timeline.getEarlierPosition(start, backSeconds));
     this.#player.setPaused(false);
   }
 

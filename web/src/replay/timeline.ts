@@ -75,6 +75,12 @@ export class Timeline {
     return segmentCount * SEGMENT_SECONDS;
   }
 
+  /** Returns the position `backSeconds` before a class time, of which two segments may not be recorded yet. */
+  getEarlierPosition(time: ClassTime, backSeconds: number): number {
+    const unrecordedSeconds = (time.timeUs - this.getClassTime(this.durationSeconds).timeUs) / 1e6;
+    return this.getPosition(time) + Math.min(Math.max(unrecordedSeconds, 0), 2 * SEGMENT_SECONDS) - backSeconds;
+  }
+
   /** Returns whether every position of `earlier` means the same in this timeline. */
   extendsTimeline(earlier: Timeline): boolean {
     return earlier.segments.every(({ offsetSeconds }, index) => this.segments[index]?.offsetSeconds === offsetSeconds);

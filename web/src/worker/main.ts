@@ -93,8 +93,9 @@ const host: Host = {
         if (diversion !== "none") reports.push({ ...event, type: "divertedAudio" });
         return media.playAudio(event, Math.max(performance.now() - timerDeadlineMs, 0), diversion === "none");
       case "video":
-        if (diversion !== "none") return void (event.slot === 0 && reports.push({ ...event, type: "divertedVideo" }));
-        return media.playVideo(event);
+        if (diversion !== "none" && event.slot === 0) reports.push({ ...event, type: "divertedVideo" });
+        // A relay sends a still screen's picture only once, so the live decoder needs it too.
+        return diversion === "none" || event.isScreen ? media.playVideo(event) : undefined;
       case "slide":
         // An image element reads the format from the content.
         reports.push({ type: "slide", id: event.id, image: new Blob([event.payload]) });
@@ -208,7 +209,8 @@ function executeParticipantCommand(command: Command): void {
       try {
         reports.push({ type: "submitted", callId: command.callId, sequence: participant.submit(command.request) });
       } catch (error) {
-        if (!(error instanceof InvalidRequestError)) throw error;
+        // A request of the wrong shape causes a TypeError before the participant gets it.
+        if (!(error instanceof InvalidRequestError || error instanceof TypeError)) throw error;
         reports.push({ type: "submitError", callId: command.callId, message: error.message });
       }
       break;

@@ -304,6 +304,7 @@ export const en = {
   "recording.watch": "Watch the recording",
   "recording.back": "Back 30 s",
   "recording.missed": "You missed {duration} of the class.",
+  "recording.afterTurn": "You can resume after your turn.",
   "recording.resume": "Resume where you dropped out",
   "recording.interrupted": "The class is not being recorded right now. Tell your academy’s support.",
   "invitation.title": "The teacher invites you to speak",
