@@ -219,6 +219,12 @@ func TestErasureAndDeletionReachRecordingsThatARestoredBackupLacks(t *testing.T)
 	requireCommandFailure(t, c.cluster, "student erase erased-student", "Erased from class")
 	c.requireMarkers(t, "the recorders", c.readDiskText(t, config.RoleRecorder), true, "student", "name", "question", "voice", "")
 
+	requireOutput(t, c.cluster, "class delete "+className, "cannot reach backups")
+	waitUntil(t, "no file has anything of either student", func() bool {
+		text := c.readDiskText(t, config.RoleFloor) + c.readDiskText(t, config.RoleRecorder)
+		return !strings.Contains(text, "erased-") && !strings.Contains(text, "kept-")
+	})
+
 	// A restore can also unset is_recorded of a class that has a recording, and drop a class altogether.
 	unrecorded := requireValue(admin.CreateClass(ctx, api.CreateClassRequest{Name: "unrecorded"}))
 	const orphanedID = 7

@@ -20,6 +20,9 @@ func (d *Directory) Apply(index uint64, origin link.Address, proposal []byte, ou
 	return err
 }
 
+// GetRemnantIndex implements StateMachine.
+func (d *Directory) GetRemnantIndex() uint64 { return d.state.GetRemnantIndex() }
+
 // ListParts implements StateMachine.
 func (d *Directory) ListParts(afterIndex uint64) []PartID {
 	if d.state.GetChangedIndex() <= afterIndex {

@@ -7,5 +7,5 @@ func (s *Shard) recordRemnant(index uint64, state *classState, command *Command)
 	}
 }
 
-// GetRemnantIndex returns the index of the last entry that can hold personal data of a class that was already deleted.
+// GetRemnantIndex implements StateMachine. A deletion itself requires a snapshot, so only later entries count.
 func (s *Shard) GetRemnantIndex() uint64 { return s.remnantIndex }

@@ -41,6 +41,8 @@ type StateMachine interface {
 	EncodePart(id PartID) Part
 	// RestorePart replaces a part unless the current one is newer, and reports whether it did.
 	RestorePart(part *Part) (bool, error)
+	// GetRemnantIndex returns the index of the last entry up to which the log can hold personal data of a deleted class.
+	GetRemnantIndex() uint64
 }
 
 // PartID names a part of a StateMachine: a class's ID in a shard, and 0 in the directory.

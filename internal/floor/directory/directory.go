@@ -46,6 +46,8 @@ type Directory struct {
 	logEpoch link.LogEpoch
 	roster   membership.Roster
 	events   eventLog
+	// remnantIndex is in no snapshot.
+	remnantIndex uint64
 }
 
 // New returns an empty directory.
@@ -190,6 +192,9 @@ func (d *Directory) changeRecord(command *Command, conditions replicated.Conditi
 		if conditions.HasRules(replicated.RulesOfFormat8) {
 			d.events.Unsettled = append(d.events.Unsettled, record.Route.ID)
 		}
+	}
+	if command.Operation == OperationMarkDeleted && !record.IsDeleted && record.Recording.Revision != 0 {
+		d.remnantIndex = d.version.ChangedIndex
 	}
 	if command.Operation == OperationMarkDeleted && !record.IsDeleted && conditions.HasRules(replicated.RulesOfFormat9) {
 		// An OperationSetRecording that was derived from the earlier record would store the students' IDs again.

@@ -18,6 +18,9 @@ func (d *Directory) applyRecordWrite(entryIndex uint64, command *Command, condit
 	record, change := &d.entries[index].Record, (*ClassRecord).setSchedule
 	if command.Operation == OperationSetRecording {
 		change = (*ClassRecord).setRecording
+		if record.IsDeleted {
+			d.remnantIndex = entryIndex
+		}
 	}
 	execute := func() class.Refusal {
 		start := record.Schedule.StartUnixSeconds

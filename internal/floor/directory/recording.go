@@ -27,3 +27,6 @@ func (r *ClassRecord) setRecording(command *Command) bool {
 	r.Recording = command.Recording
 	return true
 }
+
+// GetRemnantIndex returns the index of the last entry up to which the log can name the erased students of a deleted class.
+func (d *Directory) GetRemnantIndex() uint64 { return d.remnantIndex }

@@ -92,7 +92,7 @@ func (g *group) queueEntries(entries []*raftpb.Entry, responses []*raftpb.Messag
 			g.node.stats.MalformedMessages += malformedCount
 			g.snapshots.appliedSize += size
 			g.snapshots.windowSize += size
-			g.snapshots.remnantIndex = remnantIndex
+			g.snapshots.setRemnantIndex(remnantIndex)
 			// Raft may have installed a later snapshot meanwhile.
 			g.appliedIndex, g.appliedTerm = max(g.appliedIndex, last.GetIndex()), max(g.appliedTerm, last.GetTerm())
 			g.routeMessages(now, responses)
@@ -103,9 +103,7 @@ func (g *group) queueEntries(entries []*raftpb.Entry, responses []*raftpb.Messag
 				malformedCount++
 			}
 		}
-		if shard, isShard := g.machine.(shardMachine); isShard {
-			remnantIndex = shard.GetRemnantIndex()
-		}
+		remnantIndex = g.machine.GetRemnantIndex()
 		g.service.setAppliedTerm(last.GetTerm())
 		g.takeFileChanges()
 	})

@@ -3,12 +3,15 @@ package replica
 import (
 	"bytes"
 	"errors"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
+	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -67,5 +70,43 @@ func TestErasureDoesNotDiscardTheLateVisitOfAnotherStudent(t *testing.T) {
 	report, err := gateway.readFile(testRoute, floor.FirstAttendanceFile)
 	if !errors.Is(erasureErr, floorclient.ErrRefused) || !bytes.Contains(report, []byte("late-student")) {
 		t.Errorf("the erasure has the error %v, and the report is %q, %v; expected a refusal and the student", erasureErr, report, err)
+	}
+}
+
+func TestDeletionRemovesErasedStudentsFromTheLogOfTheDirectory(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3, 3, 1)
+	c.nodes[1].config.SnapshotLogSize = defaultSnapshotLogSize
+	gateway := c.addGateway(100)
+	record, err := gateway.createClass("physics")
+	if err != nil {
+		t.Fatal(err)
+	}
+	record.Recording = directory.RecordingSettings{Revision: 1, HiddenUsers: []class.UserID{"graduate"}}
+	setRecording := func(now timeline.Instant, done func(directory.ClassRecord, error)) {
+		gateway.SetRecording(now, record, done)
+	}
+	isStored := func() bool {
+		return slices.ContainsFunc(slices.Collect(maps.Values(c.disks[1].Pairs)), func(value []byte) bool {
+			return bytes.Contains(value, []byte("graduate"))
+		})
+	}
+	if _, err := runOperation(gateway, setRecording); err != nil || !isStored() {
+		t.Fatalf("the disk lacks the student before the deletion, with the error %v", err)
+	}
+	_, err = gateway.runByName(gateway.EndClass, "physics")
+	requireSuccess(t, err)
+	gateway.requireDeletion(t, "physics")
+	c.kernel.RunFor(time.Minute)
+	if isStored() {
+		t.Error("the disk names the student a minute after the deletion")
+	}
+	// This is a request that the deletion has overtaken.
+	if _, err := runOperation(gateway, setRecording); err != nil {
+		t.Fatal(err)
+	}
+	c.kernel.RunFor(time.Minute)
+	if isStored() {
+		t.Error("the disk names the student a minute after a late erasure")
 	}
 }

@@ -36,14 +36,13 @@ type remnantPurger struct {
 	// cancel is nil until the first purge.
 	cancel  context.CancelFunc
 	running sync.WaitGroup
-	// awaitingSnapshot holds the changes that the log of their group may still precede.
-	awaitingSnapshot []purgedChange
 
 	mutex sync.Mutex
-	due   []purgedChange
+	// awaitingSnapshot holds the changes that the log of their group may still precede.
+	awaitingSnapshot, due []purgedChange
 }
 
-// purgedChange is an erasure or a deletion in the entry at index.
+// purgedChange is an erasure or a deletion in the entry at index. The owner 0 stands for the directory's part, and for no class.
 type purgedChange struct {
 	group floor.Group
 	owner class.ID
@@ -72,24 +71,13 @@ func (c purgedChange) getFlagName() string {
 // preparePurges precedes the commit of mutations, and returns the changes that are due after it. Its calls and those of startPurges
 // must not overlap each other or stopPurges.
 func (d *pebbleDisk) preparePurges(mutations []link.Mutation) (due []purgedChange, err error) {
-	p := &d.purger
 	for index := range mutations {
 		mutation := &mutations[index]
 		if change, isPurged := parsePurgedChange(mutation); isPurged {
-			p.awaitingSnapshot = append(p.awaitingSnapshot, change)
+			d.purger.awaitSnapshot(change)
+		} else if mutation.End != nil && mutation.Key[0] == keyEntry {
+			due = append(due, d.purger.takeCoveredChanges(mutation)...)
 		}
-		if mutation.End == nil || mutation.Key[0] != keyEntry {
-			continue
-		}
-		// The deletion of a log's prefix is the last write of a snapshot.
-		p.awaitingSnapshot = slices.DeleteFunc(p.awaitingSnapshot, func(c purgedChange) bool {
-			isCovered := bytes.Equal(mutation.Key, newEntryKey(c.group, 0)) &&
-				bytes.Compare(mutation.End, newEntryKey(c.group, c.index)) > 0
-			if isCovered {
-				due = append(due, c)
-			}
-			return isCovered
-		})
 	}
 	for _, change := range due {
 		flag, err := d.files.Create(filepath.Join(d.getStorePath(), change.getFlagName()), vfs.WriteCategoryUnspecified)
@@ -104,6 +92,29 @@ func (d *pebbleDisk) preparePurges(mutations []link.Mutation) (due []purgedChang
 		err = durable.SyncDirectory(d.files, d.getStorePath())
 	}
 	return due, err
+}
+
+func (p *remnantPurger) awaitSnapshot(change purgedChange) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	// The late requests of a deleted class's people would otherwise cause a purge each.
+	p.awaitingSnapshot = append(slices.DeleteFunc(p.awaitingSnapshot, func(c purgedChange) bool {
+		return c.group == change.group && c.owner == change.owner && c.index <= change.index
+	}), change)
+}
+
+// takeCoveredChanges returns the changes whose entries deletion removes with the prefix of a log, which is the last write of a snapshot.
+func (p *remnantPurger) takeCoveredChanges(deletion *link.Mutation) (covered []purgedChange) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.awaitingSnapshot = slices.DeleteFunc(p.awaitingSnapshot, func(c purgedChange) bool {
+		isCovered := bytes.Equal(deletion.Key, newEntryKey(c.group, 0)) && bytes.Compare(deletion.End, newEntryKey(c.group, c.index)) > 0
+		if isCovered {
+			covered = append(covered, c)
+		}
+		return isCovered
+	})
+	return covered
 }
 
 // resumePurges starts those that an earlier process has not finished.
@@ -172,7 +183,8 @@ func (p *remnantPurger) stopPurges() {
 		p.cancel()
 		p.running.Wait()
 	}
-	p.cancel, p.due, p.awaitingSnapshot = nil, nil, nil
+	p.cancel = nil
+	p.takeChanges()
 }
 
 func (d *pebbleDisk) purgeChanges(ctx context.Context, changes []purgedChange) error {
@@ -181,7 +193,7 @@ func (d *pebbleDisk) purgeChanges(ctx context.Context, changes []purgedChange) e
 	}
 	for _, c := range changes {
 		for _, purged := range []link.Mutation{
-			{Key: newEntryKey(c.group, 0), End: newEntryKey(c.group, c.index)},
+			{Key: newEntryKey(c.group, 0), End: newEntryKey(c.group, c.index+1)},
 			{Key: newPartKey(c.group, floor.PartID(c.owner)), End: newPartEndKey(c.group, floor.PartID(c.owner))},
 			{Key: newFileKey(c.group, c.owner, 0), End: newFileKey(c.group, c.owner, floor.FirstAuditFile)},
 		} {

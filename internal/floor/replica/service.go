@@ -35,7 +35,6 @@ type shardMachine interface {
 	HasArchive(part *floor.Part) bool
 	HasDeletedFiles(id floor.PartID) bool
 	TakeFileChanges() []floor.FileChange
-	GetRemnantIndex() uint64
 	GetSlideSize(read floor.SlideRead) int
 }
 

@@ -47,7 +47,7 @@ type snapshots struct {
 	storedSegments map[floor.PartID][]segment
 	// isRequired starts the next snapshot at once.
 	isRequired bool
-	// remnantIndex is the result of floor.Shard.GetRemnantIndex after the last entry.
+	// remnantIndex is the result of floor.StateMachine.GetRemnantIndex after the last entry.
 	remnantIndex        uint64
 	nextRemnantSnapshot timeline.Instant
 }
@@ -88,6 +88,14 @@ func (s *snapshots) runTimers(now timeline.Instant) timeline.Instant {
 // scheduleWrite paces the write that follows one of size bytes.
 func (s *snapshots) scheduleWrite(size int) {
 	s.group.node.storage.runWhenDurable(func(now timeline.Instant) { s.nextWrite = now.Add(getPacingDelay(size)) })
+}
+
+// setRemnantIndex also has the entries up to index purged from the disk's files, once a snapshot has deleted them.
+func (s *snapshots) setRemnantIndex(index uint64) {
+	if disk, hasFiles := s.group.node.storage.disk.(*pebbleDisk); hasFiles && index > s.remnantIndex {
+		disk.purger.awaitSnapshot(purgedChange{group: s.group.id, index: index})
+	}
+	s.remnantIndex = index
 }
 
 // checkRemnants requires a snapshot if the log holds requests or visits that have followed their class's deletion.
