@@ -59,7 +59,7 @@ func RunCase(ctx context.Context, c Case) (*Outcome, error) {
 	}
 	outcome := &Outcome{Result: result.Result}
 	for _, row := range result.Evaluate(plan) {
-		if hasFailed(&row) && !outcome.hasFailure(row.Metric) {
+		if hasFailed(&row) && !isWaived(&row, plan, result.Faults) && !outcome.hasFailure(row.Metric) {
 			outcome.Failures = append(outcome.Failures, Failure{row.Metric, fmt.Sprintf("%s: %s", row.Scope, row.Note)})
 		}
 	}

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -364,5 +365,40 @@ func TestViewsAreMergedWithoutLoss(t *testing.T) {
 		}
 		store.setFaults(nil)
 		time.Sleep(time.Minute)
+	})
+}
+
+// The archives' rounds are half an interval apart, and a gateway writes views to both between any two rounds.
+func TestGroupThatKeepsChangingIsSavedWhileThePeerHasItsObjects(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var pair [2]*Archive
+		stores := [2]*faultyStore{newFaultyStore(), newFaultyStore()}
+		for index := range pair {
+			pair[index] = newTimedArchive(t, stores[index], false, nil)
+			pair[index].config.GetPeers = func() []link.Address { return []link.Address{{Node: link.NodeID(1 - index)}} }
+			pair[index].config.Mesh = meshFunction(func(to link.Address, data []byte) {
+				pair[to.Node].HandleMessage(link.Address{Node: link.NodeID(index)}, data)
+			})
+		}
+		for _, a := range pair {
+			runArchive(t, a)
+			time.Sleep(a.config.Interval / 2)
+		}
+		getAgeAfterWrites := func(prefix string) time.Duration {
+			for number := range 150 {
+				time.Sleep(470 * time.Millisecond)
+				for _, a := range pair {
+					a.AddObject(classID, newViews(fmt.Sprint(prefix, number), 5))
+				}
+			}
+			return time.Since(cmp.Or(pair[0].GetStatus().UnsavedSince[classID], time.Now()))
+		}
+		if age := getAgeAfterWrites("a"); age > 20*time.Second {
+			t.Errorf("the class is unsaved for %v, although both have its objects", age)
+		}
+		stores[1].setFaults(func(method, _ string) storeFault { return map[string]storeFault{"write": faultError}[method] })
+		if age := getAgeAfterWrites("b"); age < time.Minute {
+			t.Errorf("the class is unsaved for only %v, although the peer stores nothing", age)
+		}
 	})
 }

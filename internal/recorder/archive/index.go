@@ -31,6 +31,19 @@ type group struct {
 	// confirmedBy lists the peers that have reported the same digest. unsavedSince is zero once that is all of them.
 	confirmedBy  []link.Address
 	unsavedSince time.Time
+	// includedAt is when each peer last offered all objects that the group had then. One that keeps changing has no equal digests.
+	includedAt map[link.Address]time.Time
+}
+
+// advanceUnsavedSince takes the time up to which all of peers are known to have the objects.
+func (g *group) advanceUnsavedSince(peers []link.Address) {
+	if len(peers) == 0 {
+		return
+	}
+	slowest := slices.MinFunc(peers, func(a, b link.Address) int { return g.includedAt[a].Compare(g.includedAt[b]) })
+	if includedAt := g.includedAt[slowest]; includedAt.After(g.unsavedSince) {
+		g.unsavedSince = includedAt
+	}
 }
 
 // classIndex holds a class's groups by directory.
@@ -126,8 +139,9 @@ func (a *Archive) indexGroup(ctx context.Context, id groupID) ([]string, error) 
 	groups := a.index[id.classID]
 	hash := sha256.Sum256([]byte(strings.Join(paths, "\n")))
 	updated, previous := &group{digest: binary.BigEndian.Uint64(hash[:]), unsavedSince: time.Now()}, groups[id.directory]
+	updated.includedAt = map[link.Address]time.Time{}
 	if previous != nil && !previous.unsavedSince.IsZero() {
-		updated.unsavedSince = previous.unsavedSince
+		updated.unsavedSince, updated.includedAt = previous.unsavedSince, previous.includedAt
 	}
 	if len(paths) == 0 {
 		delete(groups, id.directory)
@@ -176,6 +190,7 @@ func (a *Archive) publishUnsavedClasses() {
 			if g.unsavedSince.IsZero() {
 				g.unsavedSince = time.Now()
 			}
+			g.advanceUnsavedSince(peers)
 			addClass(id, g.unsavedSince)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"path"
 	"slices"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -183,6 +184,12 @@ func (a *Archive) requestObjects(ctx context.Context, peer link.Address, offered
 		}
 		if !slices.Contains(stored[id], objectPath) && !a.isQueued(objectPath) {
 			missing = append(missing, objectPath)
+		}
+	}
+	for id, paths := range stored {
+		isUnoffered := func(objectPath string) bool { return !slices.Contains(offered, objectPath) }
+		if g := a.index[id.classID][id.directory]; g != nil && !slices.ContainsFunc(paths, isUnoffered) {
+			g.includedAt[peer] = time.Now()
 		}
 	}
 	if len(missing) > 0 {
