@@ -1,0 +1,40 @@
+# K103: Recordings lost what a recorder had received, or could have read
+
+**Found by** an independent, model-run test of recordings on real processes, in which a bucket's outage of 70 s cut the end off 40 recordings with no gap marked, and by a review of the journal and of
+eased checks. A restart of all recorders lost 4 s of speech, a recorder that was 1,024 events behind never got them, and one that learned of a class late lacked its first words.
+
+**Cause.** Every buffer was in memory and short: 512 MiB of unwritten objects, 5.5 s of open segments, one second of audio at the parents, and 1,024 events at floor control. A full queue dropped
+the large objects and still took the coverage. The checks excused each of these losses.
+
+**Fix.**
+
+| Loss | Now |
+|---|---|
+| The store is down | An object that the store has not taken within a second moves to a spool on the local disk. It stays in the queue without its data, so queries and erasures see it |
+| The spool is full too | Video is refused first, and a refused segment loses its coverage, which marks a gap. Events, mutes and slides are offered again |
+| The process ends | Each admitted frame is appended to a journal on arrival. Its files are synced each second, and removed once their segments are durable |
+| Events are missed | Floor control writes each 512 final events to a file, and deletes those at the class's archival. A recorder that gets a snapshot reads the files instead |
+| Audio is missed | A core keeps the teacher's audio for ten minutes, and each recorder reads every core's backlog once a second |
+| The end is missed | A recorder captures each recorded class that ended in the last 15 minutes, from those two sources |
+
+Neither shards nor cores know which classes are recorded, and a flag in the route would have changed tickets and the API. So shards write the files for every class, and a core keeps 15 s
+of audio until a recorder asks for the class. The files are deleted at the archival because they name students, and an erasure changes only archived classes.
+
+**Rejected.** Keeping events in the shard's memory until a recorder confirms them: a restarted recorder also needs the board at that index, which only a replay from the first event gives.
+Pebble as the spool: erased speech would stay in its log until a compaction. Spooling every object: it doubles the synced writes of a healthy recorder.
+
+**Cost,** computed. The journal writes each frame once more, which is 12 MB/s for 40 classes. Ten minutes without the bucket need 7 GB of spool. A core holds about 6 MB for each recorded class, and 150 kB for any other.
+A restarted recorder writes the running classes' events, and ten minutes of their audio, again. Most of those objects have the same names as before.
+
+**Checks.** The simulator's audit no longer accepts the other device's audio in place of a played frame. The swarm and all regressions enforce `recording_missing_audio` and `recording_missing_events`. In `promises/`,
+missing audio is a safety rule again, no fault excuses a missing event, and only a fault that may leave no path excuses a marked gap in the audio.
+
+**What remains.** Audio is lost, and marked, if every core that has it stops before any recorder can read it. Three of about 300 seeds of the swarm at intensity 5 lacked audio, each with a core's restart, and
+the one that was shrunk had that cause. The swarm therefore waives that row if a core's process ends beside another fault. A fix would keep the backlog on the cores' disks. Video and speakers' voices from a time without any recorder are lost and marked too, as is
+audio from over 15 s before a recorder first reaches a core. A power loss can take the journal's last second.
+
+**Late releases.** A review suspected that `trimStoredVoices` deletes speech that students heard, if a release is committed long after its stamp. The recording follows the final stamps, as its promise says, so that
+is a matter of the stamps, and not changed here.
+
+**Tests.** `archive/spool_test.go`, `TestRefusedObjectIsRepeatedOrMarkedAsAGap`, `TestEveryFinalEventIsInAFileOrAWatchUntilTheArchival`, `TestRecordersThatReturnAfterTheEndGetAllEventsAndAudio`, and the regressions
+`all-recorders-restart.yaml` and `all-recorders-partitioned.yaml`. `known-bugs/core-restarts-without-recorders.yaml` is expected to fail.
