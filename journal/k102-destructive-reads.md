@@ -14,17 +14,14 @@ whole one. It knew no other damage. `readObjects` silently omitted a listed obje
 - Speech is trimmed only while all events and mutes of its class can be read, because a missing unmute would delete speech that students heard.
 - Writes run in lanes: three for each class, for plain objects, for those that read the catalog, and for those that have failed. Queries have a lane for each class and kind, and a repeated query that is still running is dropped.
 - `status` reports maintenance, writes and the spool once they have failed for 5 s, so a dead bucket shows between classes too. A disk that stalls for 30 s counts as refusing writes.
-- Views are merged once a class has over 32 objects of them. A group that keeps changing counts as saved up to the time at which the peer last offered all its objects.
+- In a bucket, views are merged once a class has over 32 objects of them. A group that keeps changing counts as saved up to the time at which the peer last offered all its objects.
 
 **Rejected.** An error for the whole recording while one object is damaged: in a bucket nothing restores it, so four seconds would have cost the lesson. Removing an object after several bad reads: a
 proxy can be wrong for longer than any count.
 
-**A wrong guess.** The first version kept a `sync.RWMutex` between voices and mutes. A mute then waited for a stalled voice without a timeout, and the test of every fault hung. It is now a semaphore.
+**Wrong guesses.** Views were first merged in directories too. Each recorder then copied back what the other had not merged yet, without end. The first version kept a `sync.RWMutex` between voices and mutes. A mute then waited for a stalled voice without a timeout, and the test of every fault hung. It is now a semaphore.
 
 **Cost.** If an object is damaged in every copy, `status` fails until an operator removes or replaces the file. If that object has events or a mute, the class's later voices wait in the spool meanwhile.
-
-**Leads.** An erasure after a forced recovery, and the deletion of a lost class's recording, belong to K112. Replaced or removed captions stay on the recorders until the recording is deleted, although
-they are never served. That is confirmed by reading, and not fixed: a recorder cannot tell them from captions whose upload is not committed yet, unless the directory lists them.
 
 **Tests.** `TestNoStoreFaultLosesAnObjectOrGivesAWrongReply` makes each call to the store fail, stall, truncate and report absence, once and always. The other tests of `archive/faults_test.go` cover the
 restoration, the lanes, the status and the views.

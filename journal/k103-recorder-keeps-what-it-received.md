@@ -28,13 +28,14 @@ A restarted recorder writes the running classes' events, and ten minutes of thei
 
 **Checks.** The simulator's audit no longer accepts the other device's audio in place of a played frame. The swarm and all regressions enforce `recording_missing_audio` and `recording_missing_events`. In `promises/`,
 missing audio is a safety rule again, no fault excuses a missing event, and only a fault that may leave no path excuses a marked gap in the audio.
+In that form, seed 44104 held through two full restarts, with 13 students and only the five kinds of fault that had been excused or concern recorders.
 
 **What remains.** Audio is lost, and marked, if every core that has it stops before any recorder can read it. Three of about 300 seeds of the swarm at intensity 5 lacked audio, each with a core's restart, and
 the one that was shrunk had that cause. The swarm therefore waives that row if a core's process ends beside another fault. A fix would keep the backlog on the cores' disks. Video and speakers' voices from a time without any recorder are lost and marked too, as is
 audio from over 15 s before a recorder first reaches a core. A power loss can take the journal's last second.
 
-**Late releases.** A review suspected that `trimStoredVoices` deletes speech that students heard, if a release is committed long after its stamp. The recording follows the final stamps, as its promise says, so that
-is a matter of the stamps, and not changed here.
+**Late releases.** A review found that `trimStoredVoices` deletes speech that students heard, and marks no gap, if a release is committed long after its stamp (K121). Keeping the speech would break the
+promise that a recording has none after a turn. So an object of the track `speech` now marks a gap before a recorder removes speech from over a second after a release.
 
 **Tests.** `archive/spool_test.go`, `TestRefusedObjectIsRepeatedOrMarkedAsAGap`, `TestEveryFinalEventIsInAFileOrAWatchUntilTheArchival`, `TestRecordersThatReturnAfterTheEndGetAllEventsAndAudio`, and the regressions
 `all-recorders-restart.yaml` and `all-recorders-partitioned.yaml`. `known-bugs/core-restarts-without-recorders.yaml` is expected to fail.

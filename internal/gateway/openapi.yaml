@@ -632,7 +632,7 @@ components:
           items:
             type: object
             properties:
-              track: {type: string, enum: [audio, events, coverage, strokes], description: "With coverage, any track may lack something. With strokes, the board may lack long strokes"}
+              track: {type: string, enum: [audio, events, coverage, strokes, speech], description: "With coverage, any track may lack something. With speech, a voice was removed after a late release. With strokes, the board may lack long strokes"}
               start_seconds: {type: number}
               end_seconds: {type: number}
               missing_seconds: {type: number, description: The length of the gap in the class}

@@ -100,6 +100,9 @@ func (s *Summary) FindGaps() (gaps []Gap) {
 			}
 		}
 	}
+	for _, interval := range s.LateSpeech {
+		gaps = append(gaps, Gap{TrackLateSpeech, interval})
+	}
 	last, covered := Run{}, s.Start
 	for _, run := range s.EventRuns {
 		if run.First > last.Last+1 {

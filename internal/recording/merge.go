@@ -13,12 +13,13 @@ import (
 
 // Part is the content of a recording in one log epoch. Its slices are sorted, and hold each frame and event once.
 type Part struct {
-	LogEpoch link.LogEpoch
-	Frames   map[Track][]wire.Frame
-	Entries  []Entry
-	Slides   map[class.SlideID][]byte
-	Coverage []Interval
-	Mutes    map[Mute]bool
+	LogEpoch   link.LogEpoch
+	Frames     map[Track][]wire.Frame
+	Entries    []Entry
+	Slides     map[class.SlideID][]byte
+	Coverage   []Interval
+	LateSpeech []Interval
+	Mutes      map[Mute]bool
 }
 
 // MergeObjects verifies and decodes objects of one class, from any recorders and in any order. It returns the oldest part first.
@@ -62,6 +63,10 @@ func (p *Part) addObject(key Key, data []byte) error {
 	case TrackCoverage:
 		intervals, err := DecodeIntervals(data)
 		p.Coverage = append(p.Coverage, intervals...)
+		return err
+	case TrackLateSpeech:
+		intervals, err := DecodeIntervals(data)
+		p.LateSpeech = joinIntervals(append(p.LateSpeech, intervals...))
 		return err
 	default:
 		frames, err := DecodeFrames(data)

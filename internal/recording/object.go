@@ -8,7 +8,8 @@
 // Recorders that received different frames write different objects for one segment. Readers take their union with MergeObjects, and
 // Summary.FindGaps lists what that lacks.
 //
-// Format 2 differs from format 1 only in a flag of each entry, which says that its checkpoint has the strokes of every length.
+// Format 2 differs from format 1 only in a flag of each entry, which says that its checkpoint has the strokes of every length,
+// and in TrackLateSpeech.
 package recording
 
 import (
@@ -56,6 +57,8 @@ const (
 	TrackViews    Track = "views"
 	// TrackStrokes has no objects. It names the gaps of a StrokeRepair.
 	TrackStrokes Track = "strokes"
+	// TrackLateSpeech holds the intervals of speech that was removed because its release arrived long after its stamp.
+	TrackLateSpeech Track = "speech"
 	// TrackVoices is the prefix of the speakers' tracks.
 	TrackVoices Track = "voice"
 )

@@ -45,12 +45,7 @@ func (s *Summary) RemoveSilencedSpeech(frames []wire.Frame) []wire.Frame {
 	if len(frames) == 0 || frames[0].Stream.Slot == class.TeacherSlot {
 		return frames
 	}
-	stream, end := frames[0].Stream, class.MaxStamp
-	for index, release := range s.Releases {
-		if index > stream.Grant && (release.IsClassEnd || release.Slot == stream.Slot) {
-			end = min(end, release.Stamp)
-		}
-	}
+	stream, end := frames[0].Stream, s.findTurnEnd(frames[0].Stream)
 	var decisions []class.Mute
 	for mute := range s.Mutes {
 		if mute.Grant == stream.Grant {
@@ -58,6 +53,34 @@ func (s *Summary) RemoveSilencedSpeech(frames []wire.Frame) []wire.Frame {
 		}
 	}
 	return slices.DeleteFunc(frames, func(frame wire.Frame) bool { return frame.Capture >= end || isMutedAt(decisions, frame.Capture) })
+}
+
+// findTurnEnd returns the stamp of the release of a speaker's stream, or class.MaxStamp.
+func (s *Summary) findTurnEnd(stream wire.StreamID) timeline.ClassTime {
+	end := class.MaxStamp
+	for index, release := range s.Releases {
+		if index > stream.Grant && (release.IsClassEnd || release.Slot == stream.Slot) {
+			end = min(end, release.Stamp)
+		}
+	}
+	return end
+}
+
+// MarkLateSpeech returns the object of TrackLateSpeech for a voice that TrimObject cuts more than wire.MaxAudioAge after its release, or
+// else the zero Object. Students can have heard that speech, because they too lacked the release.
+func (s Summaries) MarkLateSpeech(object Object) Object {
+	key, _ := ParsePath(object.Path)
+	// TrimObject reports an object that cannot be decoded.
+	frames, _ := DecodeFrames(object.Data)
+	if _, isVoice := key.Track.GetGrant(); !isVoice || s[key.LogEpoch] == nil || len(frames) == 0 {
+		return Object{}
+	}
+	end, last := s[key.LogEpoch].findTurnEnd(frames[0].Stream), frames[len(frames)-1].Capture
+	if last <= end || last.Sub(end) <= wire.MaxAudioAge {
+		return Object{}
+	}
+	key.Track = TrackLateSpeech
+	return NewObject(key, EncodeIntervals([]Interval{{end, last.Add(wire.AudioFrameDuration)}}))
 }
 
 func isMutedAt(decisions []class.Mute, capture timeline.ClassTime) bool {

@@ -21,6 +21,8 @@ type Summary struct {
 	Segments             map[uint32]SegmentSummary
 	AudioRuns, EventRuns []Run
 	Coverage             []Interval
+	// LateSpeech has the intervals of TrackLateSpeech.
+	LateSpeech []Interval
 	// Chapters is indexed by the chapter's event, and Speakers by grant.
 	Chapters   map[class.EventIndex]Chapter
 	Speakers   map[class.EventIndex]class.UserID
@@ -96,6 +98,7 @@ func (p *Part) BuildSummary() *Summary {
 		s.addEntry(&p.Entries[index])
 	}
 	maps.Copy(s.Mutes, p.Mutes)
+	s.LateSpeech = p.LateSpeech
 	for id, image := range p.Slides {
 		s.SlideSizes[id] = len(image)
 	}
@@ -196,6 +199,7 @@ func MergeSummaries(sources []Summaries, hasStrokes bool) Summaries {
 			s.LastPartialCheckpoint = max(s.LastPartialCheckpoint, other.LastPartialCheckpoint)
 			s.AudioRuns, s.EventRuns = append(s.AudioRuns, other.AudioRuns...), append(s.EventRuns, other.EventRuns...)
 			s.Coverage, s.DamagedCoverage = append(s.Coverage, other.Coverage...), append(s.DamagedCoverage, other.DamagedCoverage...)
+			s.LateSpeech = joinIntervals(append(s.LateSpeech, other.LateSpeech...))
 			maps.Copy(s.Chapters, other.Chapters)
 			maps.Copy(s.Speakers, other.Speakers)
 			maps.Copy(s.Releases, other.Releases)

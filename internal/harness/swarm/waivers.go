@@ -17,10 +17,10 @@ const UncheckedDescription = "the times of T11 to T15; requests that a full outb
 
 // isWaived reports whether row can fail because a core has lost its backlog while no recorder could read it. The gap must still be marked.
 func isWaived(row *check.Check, plan *scenario.Plan, faults []fault.Record) bool {
+	endingActions := []scenario.Action{scenario.ActionKill, scenario.ActionRestart, scenario.ActionDrain}
 	isCore := func(id link.NodeID) bool { return !plan.HasNode(id) || plan.Nodes[id-1].Role == scenario.RoleCore }
 	return row.Metric == "recording_missing_audio" && len(faults) > 1 && slices.ContainsFunc(faults, func(record fault.Record) bool {
 		action, _, _ := strings.Cut(record.Name, " ")
-		endsProcess := slices.Contains([]scenario.Action{scenario.ActionKill, scenario.ActionRestart, scenario.ActionDrain}, scenario.Action(action))
-		return endsProcess && record.Skipped == "" && slices.ContainsFunc(record.Nodes, isCore)
+		return slices.Contains(endingActions, scenario.Action(action)) && record.Skipped == "" && slices.ContainsFunc(record.Nodes, isCore)
 	})
 }

@@ -151,7 +151,9 @@ func (a *Archive) Run(ctx context.Context) error {
 	}
 	workers.Go(func() { a.writeObjects(ctx) })
 	workers.Go(func() { a.answerQueries(ctx) })
-	workers.Go(func() { a.maintainViews(ctx) })
+	if a.config.IsShared {
+		workers.Go(func() { a.maintainViews(ctx) })
+	}
 	workers.Go(func() { a.enforceErasures(ctx) })
 	for ticks := time.Tick(a.config.Interval); ; {
 		var err error

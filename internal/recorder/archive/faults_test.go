@@ -178,11 +178,14 @@ func runStoreWorkload(
 ) (replies [2][]recording.Reply, paths []string) {
 	synctest.Test(t, func(t *testing.T) {
 		voices := newVoices()
-		store := newFaultyStore(voices[2], voices[4], newMute(unmuteSecond, false), newAudio(0), newAudio(32), newCoverage(0), newViews("a", 5))
+		store := newFaultyStore(voices[2], voices[4], voices[8], newMute(unmuteSecond, false),
+			newAudio(0), newAudio(32), newCoverage(0), newViews("a", 5))
 		store.setFaults(getFault)
 		a := newTimedArchive(t, store, isShared, vfs.NewMem())
 		runArchive(t, a)
-		selection := recording.Selection{Numbers: []uint32{0, 2, 4, 8}, Tracks: []recording.Track{recording.TrackAudio, recording.TrackVoices}}
+		selection := recording.Selection{
+			Numbers: []uint32{0, 2, 4, 8}, Tracks: []recording.Track{recording.TrackAudio, recording.TrackVoices},
+		}
 		runQueries := func() (replies []recording.Reply) {
 			for _, kind := range []recording.QueryKind{
 				recording.QuerySummaries, recording.QueryStrokes, recording.QueryPaths, recording.QueryObjects, recording.QueryViews,
@@ -218,7 +221,7 @@ func TestNoStoreFaultLosesAnObjectOrGivesAWrongReply(t *testing.T) {
 			calls[[2]string{method, target}]++
 			return ""
 		})
-		if replies := expectedReplies[0]; len(replies[3].Objects) != 4 || len(replies[4].Views) != 1 || !replies[5].Findings.IsInViews {
+		if replies := expectedReplies[0]; len(replies[3].Objects) != 5 || len(replies[4].Views) != 1 || !replies[5].Findings.IsInViews {
 			t.Fatalf("without a fault, the replies are %+v", replies)
 		}
 		for call, callCount := range calls {
@@ -240,7 +243,8 @@ func TestNoStoreFaultLosesAnObjectOrGivesAWrongReply(t *testing.T) {
 						}
 					}
 					if !slices.Equal(paths, expectedPaths) || !reflect.DeepEqual(replies[1], expectedReplies[1]) {
-						t.Fatalf("%s: the store ends with %v and %+v, expected %v and %+v", name, paths, replies[1], expectedPaths, expectedReplies[1])
+						t.Fatalf("%s: the store ends with %v and %+v, expected %v and %+v",
+							name, paths, replies[1], expectedPaths, expectedReplies[1])
 					}
 				}
 			}
@@ -302,14 +306,16 @@ func TestUnreadableFileIsReportedMarkedAndRestored(t *testing.T) {
 		}
 		checkArchive := func(index, coverageSeconds int, damagedPaths ...string) {
 			t.Helper()
-			reply, covered := pair[index].buildReply(t.Context(), &recording.Query{Kind: recording.QuerySummaries, Class: classID}), timeline.ClassTime(0)
+			reply := pair[index].buildReply(t.Context(), &recording.Query{Kind: recording.QuerySummaries, Class: classID})
+			var covered timeline.ClassTime
 			for _, interval := range reply.Summaries[0].Coverage {
 				covered += interval.End - interval.Start
 			}
 			failures := errors.Join(pair[index].GetStatus().StoreErrors...)
 			if !slices.Equal(reply.DamagedPaths, damagedPaths) || covered != getClassTime(coverageSeconds) ||
 				(failures == nil) != (damagedPaths == nil) || !slices.Equal(stores[index].listPaths(), listPaths(objects...)) {
-				t.Errorf("archive %d has the damaged paths %v, a coverage of %d and the errors %v", index, reply.DamagedPaths, covered, failures)
+				t.Errorf("archive %d has the damaged paths %v, a coverage of %d and the errors %v",
+					index, reply.DamagedPaths, covered, failures)
 			}
 		}
 		time.Sleep(time.Minute)
@@ -353,7 +359,8 @@ func TestViewsAreMergedWithoutLoss(t *testing.T) {
 			defer func() {
 				reply := pair[index].buildReply(t.Context(), &recording.Query{Kind: recording.QueryViews, Class: classID})
 				if objectCount := len(store.listPaths()); len(reply.Views) != viewCount || objectCount > maxViewsCount {
-					t.Errorf("archive %d has %d of %d views in %d objects: %s", index, len(reply.Views), viewCount, objectCount, reply.Error)
+					t.Errorf("archive %d has %d of %d views in %d objects: %s",
+						index, len(reply.Views), viewCount, objectCount, reply.Error)
 				}
 			}()
 		}

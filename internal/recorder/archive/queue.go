@@ -100,7 +100,9 @@ func (a *Archive) insertObject(object *queuedObject) {
 		return
 	}
 	if a.classQueues[object.classID] == nil {
-		a.classQueues[object.classID] = &classQueue{groups: map[string]map[string]bool{}, voiceWrites: semaphore.NewWeighted(maxVoiceWriteCount)}
+		a.classQueues[object.classID] = &classQueue{
+			groups: map[string]map[string]bool{}, voiceWrites: semaphore.NewWeighted(maxVoiceWriteCount),
+		}
 	}
 	groups, directory := a.classQueues[object.classID].groups, path.Dir(object.Path)
 	if groups[directory] == nil {

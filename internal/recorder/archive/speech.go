@@ -27,6 +27,9 @@ func (a *Archive) writeObject(ctx context.Context, id class.ID, object recording
 		if err = errors.Join(catalogErr, err); err != nil {
 			return false, err
 		}
+		if err := a.markLateSpeech(ctx, id, summaries, object); err != nil {
+			return false, err
+		}
 		isTrimmed = trimmed.Path != object.Path
 		if isTrimmed && a.isDamaged(object.Path) {
 			return true, a.replaceObject(ctx, id, object, trimmed)
@@ -42,6 +45,16 @@ func (a *Archive) writeObject(ctx context.Context, id class.ID, object recording
 		}
 	}
 	return false, a.config.Store.WriteObject(ctx, object)
+}
+
+// markLateSpeech precedes the trimming of voice, so that no crash leaves the loss without its gap.
+func (a *Archive) markLateSpeech(ctx context.Context, id class.ID, summaries recording.Summaries, voice recording.Object) error {
+	mark := summaries.MarkLateSpeech(voice)
+	if mark.Path == "" {
+		return nil
+	}
+	defer a.recordRemoval(groupID{id, path.Dir(mark.Path)})
+	return a.config.Store.WriteObject(ctx, mark)
 }
 
 // getVoiceWrites requires that the class has a queued object.
@@ -65,6 +78,9 @@ func (a *Archive) trimStoredVoices(ctx context.Context, id class.ID, canSilence 
 	}
 	originals, err := a.readObjects(ctx, selectPaths(paths, canSilence))
 	for _, original := range originals {
+		if markErr := a.markLateSpeech(ctx, id, summaries, original); markErr != nil {
+			return markErr
+		}
 		trimmed, trimErr := summaries.TrimObject(original)
 		err = errors.Join(err, trimErr, a.replaceObject(ctx, id, original, trimmed))
 		if a.config.IsShared && trimmed.Path != original.Path {

@@ -124,6 +124,14 @@ func TestNoStoreKeepsSilencedSpeechInAnyOrderOfWrites(t *testing.T) {
 				if actual := readStoredSeconds(t, a.config.Store); !reflect.DeepEqual(actual, expected) {
 					t.Errorf("seed %d: store %d has the seconds %v, expected %v", seed, index, actual, expected)
 				}
+				// A catalog overlooks what another archive has added to a shared store.
+				a.catalog.InvalidateAll()
+				_, summaries, err := a.readClassCatalog(t.Context(), classID, false)
+				requireSuccess(t, err)
+				late := recording.Interval{Start: getClassTime(releaseSecond), End: getClassTime(turnLength - 1).Add(wire.AudioFrameDuration)}
+				if gaps := summaries[0].FindGaps(); !slices.Contains(gaps, recording.Gap{Track: recording.TrackLateSpeech, Interval: late}) {
+					t.Errorf("seed %d: archive %d has the gaps %v, expected the speech after the release", seed, index, gaps)
+				}
 				if unsaved := a.GetStatus().UnsavedSince; len(unsaved) > 0 {
 					t.Errorf("seed %d: archive %d has the unsaved classes %v", seed, index, unsaved)
 				}

@@ -59,7 +59,8 @@ func TestTenMinutesWithoutTheStoreLoseNothing(t *testing.T) {
 					a.maxQueueSize, stop = 4*classCount*1000, startArchive(t, a)
 				}
 				for id := classID; id < classID+classCount; id++ {
-					object := recording.NewObject(recording.Key{Class: id, Track: recording.GetLayerTrack(2), Number: number}, make([]byte, 1000))
+					key := recording.Key{Class: id, Track: recording.GetLayerTrack(2), Number: number}
+					object := recording.NewObject(key, make([]byte, 1000))
 					if !a.AddObject(id, object) {
 						t.Fatalf("with %s, segment %d is refused", fault, number)
 					}

@@ -17,7 +17,8 @@ import (
 // A class's objects of views are merged once it has more than maxViewsCount, and at most maxMergedCount of them at a time.
 const maxViewsCount, maxMergedCount = 32, 256
 
-// maintainViews runs until ctx is canceled. It bounds the objects that a recording.QueryViews reads.
+// maintainViews runs until ctx is canceled. It bounds the objects that a recording.QueryViews reads from a shared store. In
+// directories, which are fast to read, the peers would keep restoring each other's merged objects.
 func (a *Archive) maintainViews(ctx context.Context) {
 	for ticks := time.Tick(a.config.Interval); ; {
 		select {
