@@ -92,6 +92,10 @@ func (g *group) queueFileChange(change *floor.FileChange) {
 		// The log and the class's stored part still hold the deleted data.
 		g.snapshots.isRequired, g.deletionIndex = true, max(g.deletionIndex, change.Index)
 	}
+	if len(change.Chunks) > 0 && change.Chunks[0].File.IsEventFile() {
+		g.storeEventFile(change)
+		return
+	}
 	if change.EncodeChunks == nil {
 		g.runAfterClassFileChanges(change.Class, func(timeline.Instant) { g.node.storage.putMutations(encodeFileChange(g.id, change)) })
 		return
@@ -102,6 +106,21 @@ func (g *group) queueFileChange(change *floor.FileChange) {
 		work:   func() { mutations = encodeFileChange(g.id, change) },
 		finish: func(timeline.Instant) { g.storeChunks(change.Class, mutations) },
 	})
+}
+
+// storeEventFile puts at most one such file in each write, because the replay of a log yields many at once.
+func (g *group) storeEventFile(change *floor.FileChange) {
+	g.fileJobs.addJob(job{owner: change.Class, isBulk: true, finish: func(timeline.Instant) {
+		mutations := encodeFileChange(g.id, change)
+		g.runBulkWrite(change.Class, func() bool {
+			isFirstWrite := mutations != nil
+			if isFirstWrite {
+				g.node.storage.putMutations(mutations)
+			}
+			mutations = nil
+			return isFirstWrite
+		})
+	}})
 }
 
 // storeChunks spreads mutations over writes of maxBulkWriteSize.
