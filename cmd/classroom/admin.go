@@ -28,7 +28,7 @@ type tokenCommand struct {
 	configFlag
 	Role     auth.Role     `enum:"student,teacher,moderator,integration,admin" default:"student" help:"One of ${enum}."`
 	Class    string        `xor:"scope" help:"Name of the class. A person needs this or --course."`
-	Course   string        `xor:"scope" help:"Course whose classes the token opens."`
+	Course   string        `xor:"scope" help:"Course whose classes a person's token opens."`
 	User     class.UserID  `required:"" help:"The person's unique ID."`
 	Name     string        `help:"Display name. Defaults to the user ID."`
 	Lifetime time.Duration `default:"12h" help:"Time until the token expires."`

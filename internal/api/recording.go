@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
@@ -53,6 +54,9 @@ type Recording struct {
 	ErasedNameCount int `json:"erased_name_count"`
 	// SessionToken lets a student finish a replay after the link has expired.
 	SessionToken string `json:"session_token,omitempty"`
+	// Course and Start, which is Class.GetPlannedStart, identify a download while no gateway answers.
+	Course string    `json:"course,omitempty"`
+	Start  time.Time `json:"start"`
 	RecordingTimeline
 }
 

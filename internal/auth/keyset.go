@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/MicahParks/jwkset"
@@ -37,9 +38,11 @@ var keySetClient = &http.Client{Transport: &http.Transport{Proxy: http.ProxyFrom
 type keySet struct {
 	url    string
 	logger *slog.Logger
-	// storage is replaced as a whole, and only by a set that has a signing key.
+	// storage is replaced as a whole.
 	storage *jwkset.MemoryJWKSet
 	wake    chan struct{}
+	// hasHadKeys is set by the first fetch that yields a signing key.
+	hasHadKeys atomic.Bool
 
 	mutex sync.Mutex
 	// next is the fetch that has not started yet.
@@ -64,7 +67,7 @@ func (s *keySet) refreshKeys(ctx context.Context) {
 	var earliestFetch time.Time
 	for ctx.Err() == nil {
 		interval := keySetRefreshInterval
-		if s.isEmpty() {
+		if !s.hasHadKeys.Load() {
 			// The gateway fails its health check meanwhile, so no token may arrive to cause a fetch.
 			interval = minFetchInterval
 		}
@@ -77,11 +80,6 @@ func (s *keySet) refreshKeys(ctx context.Context) {
 		earliestFetch = time.Now().Add(minFetchInterval)
 		s.runFetch(ctx)
 	}
-}
-
-func (s *keySet) isEmpty() bool {
-	keys, err := s.storage.KeyReadAll(context.Background())
-	return err != nil || len(keys) == 0
 }
 
 func (s *keySet) runFetch(ctx context.Context) {
@@ -125,9 +123,11 @@ func (s *keySet) fetchKeys(ctx context.Context) error {
 			keys = append(keys, key)
 		}
 	}
-	if len(keys) == 0 {
+	// A list without a signing key withdraws every key. A reply without the list is a failure of the provider.
+	if len(keys) == 0 && (published.Keys == nil || !s.hasHadKeys.Load()) {
 		return fmt.Errorf("none of the reply's %d keys is a usable signing key", len(published.Keys))
 	}
+	defer s.hasHadKeys.Store(true)
 	return s.storage.KeyReplaceAll(ctx, keys)
 }
 

@@ -69,9 +69,9 @@ func TestTokensOfANewKeyShareOneFetch(t *testing.T) {
 	}
 }
 
-func TestReplyWithoutSigningKeysKeepsThePreviousKeys(t *testing.T) {
+func TestReplyThatIsNoKeySetKeepsThePreviousKeys(t *testing.T) {
 	t.Parallel()
-	for _, body := range []string{`{"error":"maintenance"}`, `{"keys":[]}`, "<html>", formatKeySet(`{"kty":"RSA"}`)} {
+	for _, body := range []string{`{"error":"maintenance"}`, `{"keys":null}`, "<html>"} {
 		p := startProvider(t, formatKey(1, ""))
 		p.body.Store(body)
 		if err := p.verifyWithKey(t, 2); !errors.Is(err, ErrKeySetUnavailable) {
@@ -79,6 +79,23 @@ func TestReplyWithoutSigningKeysKeepsThePreviousKeys(t *testing.T) {
 		}
 		if err := p.verifyWithKey(t, 1); err != nil {
 			t.Errorf("reply %s: the known key has error %v", body, err)
+		}
+	}
+}
+
+func TestSetWithoutSigningKeysWithdrawsEveryKey(t *testing.T) {
+	t.Parallel()
+	for _, body := range []string{formatKeySet(), formatKeySet(`{"kty":"RSA"}`), formatKeySet(formatKey(1, `,"use":"enc"`))} {
+		p := startProvider(t, formatKey(1, ""))
+		p.body.Store(body)
+		// The unknown key causes the fetch.
+		for _, seed := range []byte{2, 1} {
+			if err := p.verifyWithKey(t, seed); err == nil || errors.Is(err, ErrKeySetUnavailable) {
+				t.Errorf("reply %s: key %d has the error %v, expected a refusal", body, seed, err)
+			}
+		}
+		if p.LacksKeySet() {
+			t.Errorf("reply %s: LacksKeySet = true, which would stop the cluster's own tokens too", body)
 		}
 	}
 }

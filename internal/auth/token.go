@@ -97,11 +97,14 @@ func (s *subject) UnmarshalJSON(data []byte) error {
 }
 
 func (c *Claims) validate() error {
-	if !c.Role.ManagesClasses() && c.Role.GetLinkRole() == 0 || c.Role == RoleTablet {
+	if !c.Role.ManagesClasses() && c.Role.GetLinkRole() == 0 || c.Role == RoleTablet && c.SessionClass == 0 {
 		return fmt.Errorf(`claim "role" is %q, expected student, teacher, moderator, integration or admin`, c.Role)
 	}
 	if !c.Role.ManagesClasses() && c.Class == "" && c.Course == "" && c.SessionClass == 0 {
 		return fmt.Errorf(`claim "class" is required for role %s, unless the token has "course"`, c.Role)
+	}
+	if c.Role.ManagesClasses() && (c.Class != "" || c.Course != "" || c.SessionClass != 0) {
+		return fmt.Errorf(`role %s applies to all classes, so its token must have neither "class" nor "course"`, c.Role)
 	}
 	// Truncating a user ID could merge two people, so an over-long one is refused.
 	if len(c.User) == 0 || len(c.User) > class.MaxUserIDSize {
@@ -109,6 +112,9 @@ func (c *Claims) validate() error {
 	}
 	return nil
 }
+
+// AllowsCourse is false if c names a course other than course.
+func (c *Claims) AllowsCourse(course string) bool { return c.Course == "" || c.Course == course }
 
 // SignToken returns claims as a JWT signed with EdDSA.
 func SignToken(key ed25519.PrivateKey, claims Claims) (string, error) {

@@ -80,7 +80,7 @@ func (v *TokenVerifier) SetProvider(ctx context.Context, provider Provider, logg
 // LacksKeySet reports whether the provider has a KeySetURL of which no fetch has succeeded.
 func (v *TokenVerifier) LacksKeySet() bool {
 	provider := v.provider.Load()
-	return provider != nil && provider.keys != nil && provider.keys.isEmpty()
+	return provider != nil && provider.keys != nil && !provider.keys.hasHadKeys.Load()
 }
 
 // Verify checks the algorithm, signature, expiry and claims of token and, unless the cluster has signed it, its

@@ -12,7 +12,7 @@ const (
 	RoleTeacher Role = "teacher"
 	// RoleModerator watches, and manages the stage, the hands and exclusions. It cannot draw or publish.
 	RoleModerator Role = "moderator"
-	// RoleTablet is that of a session that a teacher's token has opened on a second device. No token has it.
+	// RoleTablet is that of a session that a teacher's token has opened on a second device. Only its session token has it.
 	RoleTablet Role = "tablet"
 	// RoleIntegration is the academy's own system. It manages all classes and their data, and cannot join one.
 	RoleIntegration Role = "integration"

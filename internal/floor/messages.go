@@ -165,8 +165,10 @@ func isPermitted(role link.Role, kind class.RequestKind) bool {
 		class.RequestPublishQuestion, class.RequestHideQuestion, class.RequestDismissQuestion, class.RequestDismissQuestions,
 		class.RequestCancelQuiz, class.RequestFindStudents, class.RequestListBans:
 		return role == link.RoleTeacher || role == link.RoleModerator
+	case class.RequestBoard, class.RequestOpenQuiz:
+		return role == link.RoleTeacher
 	default:
-		return role == link.RoleTeacher || role == link.RoleModerator && kind.IsModeration()
+		return kind.IsModeration() && (role == link.RoleTeacher || role == link.RoleModerator)
 	}
 }
 

@@ -33,13 +33,9 @@ func parseParameter(request *http.Request, name string, bitCount int, expected s
 	return value, nil
 }
 
-// listEndedClasses gives a person the classes that the token authorizes by their name or course. A session token authorizes only one.
+// listEndedClasses gives a person the classes that the token authorizes by their name or course.
 func (g *Gateway) listEndedClasses(ctx context.Context, request *http.Request) (any, error) {
-	claims, err := g.verifyBearer(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	name := request.URL.Query().Get("name")
+	claims, name := getClaims(ctx), request.URL.Query().Get("name")
 	filter, err := parseFilter(request)
 	switch {
 	case err != nil:
@@ -47,7 +43,7 @@ func (g *Gateway) listEndedClasses(ctx context.Context, request *http.Request) (
 	case claims.Role.ManagesClasses():
 	case claims.Course != "" && cmp.Or(filter.Course, claims.Course) == claims.Course:
 		filter.Course = claims.Course
-	case claims.SessionClass != 0 || claims.Class != name || name == "":
+	case claims.Class != name || name == "":
 		return nil, newError(http.StatusForbidden, api.CodeForbidden,
 			`token has role %s in class %q, expected %s or a person of the class in parameter "name", %q`,
 			claims.Role, claims.Class, auth.RoleAdmin, name)
@@ -61,12 +57,21 @@ func (g *Gateway) listEndedClasses(ctx context.Context, request *http.Request) (
 	if err != nil {
 		return nil, describeListError(err, query)
 	}
-	page := api.EndedClassPage{Classes: make([]api.EndedClass, len(records))}
-	for index, record := range records {
-		page.Classes[index] = api.EndedClass{
+	var newest directory.ClassRecord
+	if claims.Class != "" && len(records) > 0 {
+		if newest, err = g.lookUpRecord(ctx, name, 0); err != nil {
+			return nil, err
+		}
+	}
+	page := api.EndedClassPage{Classes: []api.EndedClass{}}
+	for _, record := range records {
+		if claims.Class != "" && record.Schedule.Course != newest.Schedule.Course {
+			continue
+		}
+		page.Classes = append(page.Classes, api.EndedClass{
 			Class: ConvertRecord(record), EndedAt: convertUnixSeconds(record.EndUnixSeconds), IsDeleted: record.IsDeleted,
 			Recording: getRecordingState(&record),
-		}
+		})
 	}
 	if len(records) == directory.EndedPageLength {
 		page.NextBefore = records[len(records)-1].Route.ID

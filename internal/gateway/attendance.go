@@ -46,8 +46,8 @@ type csvReply struct {
 
 func (r csvReply) writeReply(w http.ResponseWriter) {
 	name := r.described.Name
-	if start := r.described.StartUnixSeconds; start != 0 {
-		name += " " + time.Unix(int64(start), 0).UTC().Format(time.DateOnly)
+	if start := r.described.GetPlannedStart(); start.Unix() != 0 {
+		name += " " + start.Format(time.DateOnly)
 	}
 	w.Header().Set("Content-Type", "text/csv; charset=utf-8")
 	w.Header().Set(
@@ -60,12 +60,16 @@ func (r csvReply) writeReply(w http.ResponseWriter) {
 
 // findReportedClass returns the class that the request's path and its parameter "id" name. It may have ended.
 func (g *Gateway) findReportedClass(ctx context.Context, request *http.Request) (directory.ClassRecord, error) {
-	name := request.PathValue("name")
 	id, err := parseParameter(request, "id", 32, "the ID of a class")
 	if err != nil {
 		return directory.ClassRecord{}, err
 	}
-	record, err := g.config.Directory.LookupClass(ctx, name, class.ID(id))
+	return g.lookUpRecord(ctx, request.PathValue("name"), class.ID(id))
+}
+
+// lookUpRecord is Directory.LookupClass with the API's errors.
+func (g *Gateway) lookUpRecord(ctx context.Context, name string, id class.ID) (directory.ClassRecord, error) {
+	record, err := g.config.Directory.LookupClass(ctx, name, id)
 	switch {
 	case errors.Is(err, floorclient.ErrClassNotFound) && id != 0:
 		err = newError(http.StatusNotFound, api.CodeNotFound, "no class has the name %q and the ID %d", name, id)
@@ -174,7 +178,7 @@ func newAttendance(record directory.ClassRecord, merged *report.Page) *api.Atten
 		uncertainSeconds[uncertain.User] = int(uncertain.Duration.Round(time.Second).Seconds())
 	}
 	report := &api.Attendance{
-		Class: api.NewClass(record.Name, record.Route), HasEnded: record.Ended,
+		Class: ConvertRecord(record), HasEnded: record.Ended,
 		Quizzes: make([]api.QuizSummary, len(quizzes)), Students: make([]api.StudentAttendance, len(students)),
 	}
 	for index := range quizzes {

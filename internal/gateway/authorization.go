@@ -2,69 +2,113 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"net/http"
-	"slices"
 	"strings"
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/directory"
 )
+
+type claimsKey struct{}
+
+// getClaims returns the claims that requirePermission has accepted for the request of ctx.
+func getClaims(ctx context.Context) auth.Claims {
+	claims, _ := ctx.Value(claimsKey{}).(auth.Claims)
+	return claims
+}
 
 func (g *Gateway) verifyBearer(ctx context.Context, request *http.Request) (auth.Claims, error) {
 	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") {
 		return auth.Claims{}, newError(http.StatusUnauthorized, api.CodeInvalidToken, `expected the header "Authorization: Bearer TOKEN"`)
 	}
-	claims, err := g.verifyToken(ctx, token)
-	if err != nil {
-		return claims, err
+	return g.verifyToken(ctx, token)
+}
+
+// requirePermission calls handler only for the callers that permissions lists for pattern.
+func (g *Gateway) requirePermission(pattern string, handler apiHandler) apiHandler {
+	permitted := permissions[pattern]
+	if permitted == anyCaller {
+		return handler
 	}
-	return claims, checkSessionClass(&claims, request)
-}
-
-// requireAdmin guards the operations on nodes.
-func (g *Gateway) requireAdmin(handler apiHandler) apiHandler {
-	return g.requireRole(handler, auth.RoleAdmin)
-}
-
-// requireManager guards the operations on classes that no person of a class may call.
-func (g *Gateway) requireManager(handler apiHandler) apiHandler {
-	return g.requireRole(handler, auth.RoleIntegration)
-}
-
-// requireRole admits role, and auth.RoleAdmin.
-func (g *Gateway) requireRole(handler apiHandler, role auth.Role) apiHandler {
-	expected := strings.Join(slices.Compact([]string{string(auth.RoleAdmin), string(role)}), " or ")
 	return func(ctx context.Context, request *http.Request) (any, error) {
 		claims, err := g.verifyBearer(ctx, request)
 		if err != nil {
 			return nil, err
 		}
-		if claims.Role != auth.RoleAdmin && claims.Role != role {
-			return nil, newError(http.StatusForbidden, api.CodeForbidden, "token has role %s, expected %s", claims.Role, expected)
+		kind, description := linkKinds[claims.Role], "token"
+		if claims.SessionClass != 0 {
+			kind, description = sessionKinds[claims.Role], "session token"
 		}
-		return handler(attachActor(ctx, &claims), request)
-	}
-}
-
-// requireClassRole admits an admin, and whoever has one of roles in the class that the path names.
-func (g *Gateway) requireClassRole(handler apiHandler, roles ...auth.Role) apiHandler {
-	return func(ctx context.Context, request *http.Request) (any, error) {
-		claims, err := g.verifyBearer(ctx, request)
-		if err != nil {
-			return nil, err
+		if permitted&kind == 0 {
+			return nil, newError(http.StatusForbidden, api.CodeForbidden, "%s has role %s, which does not permit %s", description,
+				claims.Role, pattern)
 		}
-		if name := request.PathValue("name"); !claims.Role.ManagesClasses() &&
-			(!slices.Contains(roles, claims.Role) || claims.Course == "" && !claims.AllowsClassName(name)) {
-			return nil, newError(http.StatusForbidden, api.CodeForbidden,
-				"token has role %s in class %q, expected %s or one of %s in class %q", claims.Role, claims.Class,
-				auth.RoleAdmin, roles, name)
-		}
-		if claims.Course != "" && !claims.Role.ManagesClasses() {
-			if err := g.pinCourseClass(ctx, &claims, request); err != nil {
+		if !claims.Role.ManagesClasses() && strings.Contains(pattern, " "+classPath) {
+			if err := g.checkClassScope(ctx, &claims, request); err != nil {
 				return nil, err
 			}
 		}
-		return handler(attachActor(ctx, &claims), request)
+		return handler(context.WithValue(attachActor(ctx, &claims), claimsKey{}, claims), request)
 	}
+}
+
+// checkClassScope returns a 403 error unless a person's token covers the class of request. Where the decision depends on the class's
+// record, the request then has its ID in the parameter "id", so that the handler cannot reach another class with the same name.
+func (g *Gateway) checkClassScope(ctx context.Context, claims *auth.Claims, request *http.Request) error {
+	parameter, err := parseParameter(request, "id", 32, "the ID of a class")
+	name, id := request.PathValue("name"), class.ID(parameter)
+	switch {
+	case claims.Course == "" && !claims.AllowsClassName(name):
+		return newError(http.StatusForbidden, api.CodeForbidden, "token has role %s in class %q, expected class %q", claims.Role,
+			claims.Class, name)
+	case err != nil:
+		return err
+	case claims.SessionClass != 0 && id != claims.SessionClass:
+		return newError(http.StatusForbidden, api.CodeForbidden, `parameter "id" is %d, expected %d for this session token`, id,
+			claims.SessionClass)
+	case claims.SessionClass != 0 || claims.Course == "" && id == 0:
+		return nil
+	}
+	// A whole audience shares cached reads. The other listed requests concern only a running class, and work without the directory.
+	usesCache := claims.Role == auth.RoleStudent || request.Pattern == "GET "+classPath || request.Pattern == "GET "+encoderPath ||
+		id != 0 && strings.HasSuffix(request.Pattern, slidePath)
+	requested, err := g.resolveClass(ctx, name, id, usesCache)
+	if err != nil {
+		return err
+	}
+	if claims.Course != "" {
+		query := request.URL.Query()
+		query.Set("id", fmt.Sprint(requested.ID))
+		request.URL.RawQuery, claims.Class = query.Encode(), name
+		return checkCourse(claims, requested)
+	}
+	newest, err := g.resolveClass(ctx, name, 0, usesCache)
+	if err == nil && newest.Course != requested.Course && usesCache {
+		// The cached class can be the predecessor of the requested one.
+		var record directory.ClassRecord
+		record, err = g.lookUpRecord(ctx, name, 0)
+		newest = ConvertRecord(record)
+	}
+	if err == nil && newest.Course != requested.Course {
+		return newError(http.StatusForbidden, api.CodeForbidden,
+			"class %q with ID %d is in another course than the newest class with that name, so it needs a token of its course", name, id)
+	}
+	return err
+}
+
+// resolveClass returns the class with name and id, which may have ended. An id of 0 selects the newest.
+func (g *Gateway) resolveClass(ctx context.Context, name string, id class.ID, usesCache bool) (api.Class, error) {
+	findRecord := g.lookUpRecord
+	if usesCache {
+		if running, isRunning := g.classes.getSnapshot().classes[name]; isRunning && (id == 0 || id == running.ID) {
+			return running, nil
+		}
+		findRecord = g.loadRecord
+	}
+	record, err := findRecord(ctx, name, id)
+	return ConvertRecord(record), err
 }

@@ -82,7 +82,7 @@ func (g *Gateway) getBoardPDF(ctx context.Context, request *http.Request) (any, 
 }
 
 func newPDFReply(record directory.ClassRecord, data []byte) pdfReply {
-	date := time.Unix(int64(record.Route.StartUnixSeconds), 0).UTC().Format(time.DateOnly)
+	date := ConvertRecord(record).GetPlannedStart().Format(time.DateOnly)
 	return pdfReply{fileName: record.Name + " " + date + ".pdf", data: data}
 }
 

@@ -82,37 +82,10 @@ func (g *Gateway) selectJoinedClass(ctx context.Context, claims *auth.Claims, re
 
 // checkCourse returns a 403 error if claims names a course that described is not in.
 func checkCourse(claims *auth.Claims, described api.Class) error {
-	if claims.Course != "" && claims.Course != described.Course {
+	if !claims.AllowsCourse(described.Course) {
 		return newError(http.StatusForbidden, api.CodeForbidden, "class %q is not in the token's course %q", described.Name, claims.Course)
 	}
 	return nil
-}
-
-// pinCourseClass checks that the class of request is in the course of claims. It sets the request's parameter "id", so that the handler
-// cannot reach a class of another course that has the same name.
-func (g *Gateway) pinCourseClass(ctx context.Context, claims *auth.Claims, request *http.Request) error {
-	id, err := parseParameter(request, "id", 32, "the ID of a class")
-	if err != nil {
-		return err
-	}
-	described, isRunning := g.classes.getSnapshot().classes[request.PathValue("name")]
-	findRecord := g.loadClassRecord
-	if id == 0 && request.Method != http.MethodGet {
-		// The caches can hold the predecessor of a class that was created before the request.
-		isRunning, findRecord = false, g.findReportedClass
-	}
-	if !isRunning || id != 0 && class.ID(id) != described.ID {
-		record, err := findRecord(ctx, request)
-		if err != nil {
-			return err
-		}
-		described = ConvertRecord(record)
-	}
-	query := request.URL.Query()
-	query.Set("id", fmt.Sprint(described.ID))
-	request.URL.RawQuery = query.Encode()
-	claims.Class = described.Name
-	return checkCourse(claims, described)
 }
 
 func newLesson(described api.Class) api.Lesson {
@@ -120,11 +93,7 @@ func newLesson(described api.Class) api.Lesson {
 }
 
 func (g *Gateway) getCourse(ctx context.Context, request *http.Request) (any, error) {
-	claims, err := g.verifyBearer(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	name := request.PathValue("course")
+	claims, name := getClaims(ctx), request.PathValue("course")
 	if !claims.Role.ManagesClasses() && claims.Course != name {
 		return nil, newError(http.StatusForbidden, api.CodeForbidden, `token has the claim "course" %q, expected %q`, claims.Course, name)
 	}

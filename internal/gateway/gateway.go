@@ -232,6 +232,7 @@ func (g *Gateway) joinClass(ctx context.Context, request api.Request) (*api.Repl
 	reply.GatewayURLs = urls[:min(len(urls), maxReplyGatewayCount)]
 	// A student needs it only to rewind.
 	if claims.Role != auth.RoleStudent || reply.Class.IsRecorded {
+		claims.Role = reply.Identity.Role
 		reply.SessionToken, err = g.issueSessionToken(claims, reply.Class.ID)
 	}
 	return reply, err

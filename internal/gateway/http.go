@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/api"
-	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/enrolment"
 	"zuhra.academy/classroom/internal/gateway/operator"
@@ -107,78 +106,77 @@ func (g *Gateway) newMux() *http.ServeMux {
 	}
 	mux.Handle("/v1/", g.encodeReply(refuseUnknownOperation))
 	for pattern, handler := range g.getOperations() {
-		handler = requireKnownParameters(pattern, handler)
+		handler = requireKnownParameters(pattern, g.requirePermission(pattern, handler))
 		mux.Handle(pattern, g.encodeReply(handler))
 		g.handleSlashUser(mux, pattern, handler)
 	}
 	return mux
 }
 
-// getOperations returns the JSON operations by their pattern. openapi.yaml describes each.
+// getOperations returns the JSON operations by their pattern. openapi.yaml describes each, and permissions says who may call it.
 func (g *Gateway) getOperations() map[string]apiHandler {
 	limitReplies := newClassLimiter(maxClassReportCount).limitReplies
 	limitBoards := newClassLimiter(maxClassReportCount).limitReplies
-	personRoles := []auth.Role{auth.RoleTeacher, auth.RoleModerator, auth.RoleStudent}
 	operations := map[string]apiHandler{
 		"POST " + api.JoinPath:    decodeBody(g.joinClass),
-		"POST " + api.ClassesPath: g.requireManager(decodeBody(g.createClass)),
-		"GET " + api.ClassesPath:  g.requireManager(g.findRunningClasses),
-		"PATCH " + classPath:      g.requireManager(g.updateClass),
-		"GET " + classPath:        g.requireClassRole(g.getClassInfo, personRoles...),
-		"DELETE " + classPath:     g.requireClassRole(g.deleteClass, auth.RoleTeacher),
-		"GET " + boardPDFPath:     g.requireClassRole(limitBoards(g.getBoardPDF), auth.RoleTeacher, auth.RoleModerator),
+		"POST " + api.ClassesPath: decodeBody(g.createClass),
+		"GET " + api.ClassesPath:  g.findRunningClasses,
+		"PATCH " + classPath:      g.updateClass,
+		"GET " + classPath:        g.getClassInfo,
+		"DELETE " + classPath:     g.deleteClass,
+		"GET " + boardPDFPath:     limitBoards(g.getBoardPDF),
 		"GET " + api.HealthPath:   g.checkHealth,
-		"GET " + api.StatusPath:   g.requireAdmin(func(ctx context.Context, _ *http.Request) (any, error) { return g.getStatus(ctx) }),
-		"POST " + api.NodesPath + "/{name}/drain": g.requireAdmin(func(ctx context.Context, request *http.Request) (any, error) {
+		"GET " + api.StatusPath:   func(ctx context.Context, _ *http.Request) (any, error) { return g.getStatus(ctx) },
+		"POST " + api.NodesPath + "/{name}/drain": func(ctx context.Context, request *http.Request) (any, error) {
 			return struct{}{}, g.drainNode(ctx, request.PathValue("name"))
-		}),
-		"POST " + api.TokensPath:        g.requireManager(decodeBody(g.issueToken)),
-		"GET " + personPath:             g.requireManager(g.findPerson),
-		"DELETE " + personPath:          g.requireManager(g.newExclusionHandler(class.RequestRemove)),
-		"PUT " + personPath + "/ban":    g.requireManager(g.newExclusionHandler(class.RequestBan)),
-		"DELETE " + personPath + "/ban": g.requireManager(g.newExclusionHandler(class.RequestUnban)),
+		},
+		"POST " + api.TokensPath:        decodeBody(g.issueToken),
+		"GET " + personPath:             g.findPerson,
+		"DELETE " + personPath:          g.newExclusionHandler(class.RequestRemove),
+		"PUT " + personPath + "/ban":    g.newExclusionHandler(class.RequestBan),
+		"DELETE " + personPath + "/ban": g.newExclusionHandler(class.RequestUnban),
 
-		"PUT " + slidePath:    g.requireClassRole(g.putSlide, auth.RoleTeacher),
-		"DELETE " + slidePath: g.requireClassRole(g.deleteSlide, auth.RoleTeacher),
+		"PUT " + slidePath:    g.putSlide,
+		"DELETE " + slidePath: g.deleteSlide,
 
-		"GET " + attendancePath:    g.requireClassRole(limitReplies(g.getAttendance), auth.RoleTeacher, auth.RoleModerator),
-		"GET " + attendanceCSVPath: g.requireClassRole(limitReplies(g.getAttendanceCSV), auth.RoleTeacher, auth.RoleModerator),
-		"DELETE " + attendancePath: g.requireManager(g.confirmRemoval(g.deleteAttendance, true)),
+		"GET " + attendancePath:    limitReplies(g.getAttendance),
+		"GET " + attendanceCSVPath: limitReplies(g.getAttendanceCSV),
+		"DELETE " + attendancePath: g.confirmRemoval(g.deleteAttendance, true),
 
-		"GET " + api.CapacityPath: g.requireManager(g.serveCapacity),
-		"GET " + usagePath:        g.requireManager(g.getClassUsage),
+		"GET " + api.CapacityPath: g.serveCapacity,
+		"GET " + usagePath:        g.getClassUsage,
 
 		"POST " + enrolment.Path:                   decodeBody(g.enrolNode),
-		"POST " + api.JoinTokensPath:               g.requireAdmin(decodeBody(g.createJoinToken)),
-		"DELETE " + api.JoinTokensPath + "/{name}": g.requireAdmin(g.revokeJoinToken),
-		"GET " + api.MembersPath:                   g.requireAdmin(g.getMembership),
-		"DELETE " + api.MembersPath + "/{name}":    g.requireAdmin(g.revokeMember),
-		"POST " + api.ConfirmationPath:             g.requireAdmin(g.confirmMembership),
+		"POST " + api.JoinTokensPath:               decodeBody(g.createJoinToken),
+		"DELETE " + api.JoinTokensPath + "/{name}": g.revokeJoinToken,
+		"GET " + api.MembersPath:                   g.getMembership,
+		"DELETE " + api.MembersPath + "/{name}":    g.revokeMember,
+		"POST " + api.ConfirmationPath:             g.confirmMembership,
 
-		"GET " + questionsPath:    g.requireClassRole(g.newQuestionsHandler(limitReplies), personRoles...),
-		"GET " + questionsCSVPath: g.requireClassRole(limitReplies(g.getQuestionsCSV), auth.RoleTeacher, auth.RoleModerator),
+		"GET " + questionsPath:    g.newQuestionsHandler(limitReplies),
+		"GET " + questionsCSVPath: limitReplies(g.getQuestionsCSV),
 
-		"GET " + quizzesPath:  g.requireClassRole(g.getQuizzes, auth.RoleTeacher, auth.RoleModerator),
-		"PUT " + quizzesPath:  g.requireClassRole(g.changeQuizzes, auth.RoleTeacher),
-		"POST " + quizzesPath: g.requireClassRole(g.changeQuizzes, auth.RoleTeacher),
-		"GET " + rankingPath:  g.requireClassRole(g.getRanking, personRoles...),
+		"GET " + quizzesPath:  g.getQuizzes,
+		"PUT " + quizzesPath:  g.changeQuizzes,
+		"POST " + quizzesPath: g.changeQuizzes,
+		"GET " + rankingPath:  g.getRanking,
 
 		"POST " + api.TicketStatusPath: decodeBody(g.getTicketStatus),
 
-		"GET " + notesPath:      g.requireClassRole(g.listNotes, personRoles...),
-		"GET " + notesPagePath:  g.requireClassRole(g.getNotesPage, personRoles...),
-		"GET " + notesSlidePath: g.requireClassRole(g.getNotesSlide, personRoles...),
-		"GET " + notesPDFPath:   g.requireClassRole(g.getNotesPDF, personRoles...),
-		"GET " + ownResultsPath: g.requireClassRole(g.getOwnResults, auth.RoleStudent),
+		"GET " + notesPath:      g.listNotes,
+		"GET " + notesPagePath:  g.getNotesPage,
+		"GET " + notesSlidePath: g.getNotesSlide,
+		"GET " + notesPDFPath:   g.getNotesPDF,
+		"GET " + ownResultsPath: g.getOwnResults,
 
-		"GET " + encoderPath: g.requireClassRole(g.getEncoder, auth.RoleTeacher, auth.RoleModerator),
+		"GET " + encoderPath: g.getEncoder,
 
 		"GET " + coursePath:     g.getCourse,
-		"GET " + api.EventsPath: g.requireManager(g.listEvents),
-		"DELETE " + studentPath: g.requireManager(g.eraseStudent),
+		"GET " + api.EventsPath: g.listEvents,
+		"DELETE " + studentPath: g.eraseStudent,
 
 		"GET " + api.EndedClassesPath: g.listEndedClasses,
-		"GET " + auditPath:            g.requireManager(g.getAuditPage),
+		"GET " + auditPath:            g.getAuditPage,
 	}
 	maps.Copy(operations, g.getRecordingOperations())
 	return operations

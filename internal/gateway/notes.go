@@ -70,10 +70,15 @@ func (g *Gateway) loadClassRecord(ctx context.Context, request *http.Request) (d
 	if err != nil {
 		return directory.ClassRecord{}, err
 	}
-	key := fmt.Sprint("class/", g.recordChangeCount.Load(), id, "/", request.PathValue("name"))
+	return g.loadRecord(ctx, request.PathValue("name"), class.ID(id))
+}
+
+// loadRecord is lookUpRecord for requests that a whole audience makes.
+func (g *Gateway) loadRecord(ctx context.Context, name string, id class.ID) (directory.ClassRecord, error) {
+	key := fmt.Sprint("class/", g.recordChangeCount.Load(), id, "/", name)
 	return loadCached(ctx, g.notes, key, directoryTimeout,
 		func(ctx context.Context) (readResult[directory.ClassRecord], error) {
-			record, err := g.findReportedClass(ctx, request)
+			record, err := g.lookUpRecord(ctx, name, id)
 			return readResult[directory.ClassRecord]{value: record, lifetime: changingNotesLifetime}, err
 		})
 }

@@ -619,6 +619,8 @@ components:
         erased_voice_count: {type: integer}
         erased_name_count: {type: integer}
         session_token: {type: string, description: Lets a student finish a replay after the link has expired}
+        course: {type: string}
+        start: {type: string, format: date-time, description: "The scheduled start, or else the time of the creation"}
         is_final: {type: boolean, description: False while the recording can grow}
         duration_seconds: {type: number}
         ranges:
@@ -726,7 +728,7 @@ components:
         ice_password: {type: string}
         provisional: {type: boolean, description: "The gateway does not reach floor control, so the ticket's log epoch may be outdated. Prefer another gateway's reply"}
         gateway_urls: {type: array, items: {type: string}, description: "Up to three gateways with a public_url, for /v1/ticket-status"}
-        session_token: {type: string, description: "For a teacher or moderator, a bearer token of 24 hours for requests whose parameter id names this class. It cannot join"}
+        session_token: {type: string, description: "A bearer token of 24 hours for requests whose parameter id names this class. It cannot join. A tablet's only reads the class and changes slides. A student gets one in a recorded class, and it only plays the recording"}
         relays: {type: array, items: {$ref: "#/components/schemas/Endpoint"}, description: "The active relay, the standby, then candidates"}
         cores: {type: array, items: {$ref: "#/components/schemas/Endpoint"}}
     Identity:

@@ -35,22 +35,19 @@ const (
 
 // getRecordingOperations returns the part of getOperations below recordingPath.
 func (g *Gateway) getRecordingOperations() map[string]apiHandler {
-	requireMember := func(handler apiHandler) apiHandler {
-		return g.requireClassRole(handler, auth.RoleTeacher, auth.RoleModerator, auth.RoleStudent)
-	}
 	return map[string]apiHandler{
-		"GET " + recordingPath:     requireMember(g.getManifest),
-		"GET " + recordingFilePath: requireMember(g.getRecordingFile),
-		"POST " + viewsPath:        requireMember(g.addView),
-		"GET " + recordingAccessPath: requireMember(func(ctx context.Context, request *http.Request) (any, error) {
+		"GET " + recordingPath:     g.getManifest,
+		"GET " + recordingFilePath: g.getRecordingFile,
+		"POST " + viewsPath:        g.addView,
+		"GET " + recordingAccessPath: func(ctx context.Context, request *http.Request) (any, error) {
 			_, err := g.authorizeReplay(ctx, request)
 			return struct{}{}, err
-		}),
-		"PATCH " + recordingPath:  g.requireClassRole(g.setRecordingState, auth.RoleTeacher),
-		"PUT " + captionsPath:     g.requireClassRole(g.setCaptions, auth.RoleTeacher),
-		"DELETE " + captionsPath:  g.requireClassRole(g.deleteCaptions, auth.RoleTeacher),
-		"DELETE " + recordingPath: g.requireManager(g.confirmRemoval(g.deleteRecording, false)),
-		"DELETE " + voicePath:     g.requireManager(g.confirmRemoval(g.eraseVoice, false)),
+		},
+		"PATCH " + recordingPath:  g.setRecordingState,
+		"PUT " + captionsPath:     g.setCaptions,
+		"DELETE " + captionsPath:  g.deleteCaptions,
+		"DELETE " + recordingPath: g.confirmRemoval(g.deleteRecording, false),
+		"DELETE " + voicePath:     g.confirmRemoval(g.eraseVoice, false),
 		"GET " + downloadPath:     g.newDownloadHandler(),
 	}
 }
@@ -76,10 +73,10 @@ func (g *Gateway) getManifest(ctx context.Context, request *http.Request) (any, 
 	manifest := api.Recording{
 		Name: record.Name, ID: record.Route.ID, Title: ConvertRecord(*record).GetTitle(), State: getRecordingState(record),
 		Revision: record.Recording.Revision, HasCaptions: record.Recording.CaptionsPath != "",
+		Course: record.Schedule.Course, Start: ConvertRecord(*record).GetPlannedStart(),
 		ErasedVoiceCount: len(record.Recording.ErasedUsers), ErasedNameCount: countErasedNames(&record.Recording),
 	}
-	claims, err := g.verifyBearer(ctx, request)
-	if err == nil && claims.Role == auth.RoleStudent && claims.SessionClass == 0 {
+	if claims := getClaims(ctx); claims.Role == auth.RoleStudent && claims.SessionClass == 0 {
 		manifest.SessionToken, err = g.issueSessionToken(claims, record.Route.ID)
 	}
 	if err == nil {
@@ -141,9 +138,9 @@ func (g *Gateway) addView(ctx context.Context, request *http.Request) (any, erro
 				`fields "device" and "seconds" are %d and %d, expected 0 to %d and 1 to %d`, report.Device, report.Seconds, deviceCount-1,
 				maxViewSeconds)
 		}
-		claims, err := g.verifyBearer(ctx, request)
-		if err != nil || claims.Role != auth.RoleStudent {
-			return done, err
+		claims := getClaims(ctx)
+		if claims.Role != auth.RoleStudent {
+			return done, nil
 		}
 		view := recording.View{User: claims.User, Name: claims.Name, Seconds: report.Seconds}
 		return done, convertReplayError(

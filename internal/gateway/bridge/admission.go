@@ -21,6 +21,16 @@ const (
 	sessionPollInterval, maxQuerySize = 2 * time.Second, 8 << 10
 )
 
+// findOfferedClass resolves the class of received. Its name can have passed to another course while the offer was read.
+func (s *Server) findOfferedClass(ctx context.Context, received *offer) (api.Class, error) {
+	running, err := s.config.Gateway.FindClass(ctx, received.claims.Class)
+	if err == nil && !received.claims.AllowsCourse(running.Course) {
+		err = newError(http.StatusForbidden, api.CodeForbidden, "class %q is not in the token's course %q", running.Name,
+			received.claims.Course)
+	}
+	return running, err
+}
+
 // waitForLog returns once the feed knows every exclusion that was acknowledged before the call.
 func (f *feed) waitForLog(ctx context.Context, running api.Class) error {
 	// Without a quorum the indexes are 0, and viewers are admitted by what the feed knows.

@@ -138,7 +138,7 @@ func (f *feed) runClient() {
 	claims := auth.Claims{Class: f.key.className, Role: auth.RoleModerator, User: class.UserID("whep-" + rand.Text())}
 	ctx, cancel := context.WithTimeout(f.ctx, requestTimeout)
 	defer cancel()
-	joined, err := f.server.connectClient(ctx, claims, 0, client.Options{
+	joined, err := f.server.connectClient(ctx, claims, f.key.classID, client.Options{
 		Video:   &client.VideoPreference{LayerCount: f.key.layer + 1},
 		OnAudio: func(frame *client.Frame, _ float64) { f.forwardAudio(frame) },
 		OnVideo: f.queueVideo,

@@ -60,7 +60,7 @@ func (s *Server) startPublisher(ctx context.Context, opened *session, received *
 	if err != nil {
 		return "", err
 	}
-	running, err := s.config.Gateway.FindClass(ctx, received.claims.Class)
+	running, err := s.findOfferedClass(ctx, received)
 	if err != nil {
 		return "", err
 	}

@@ -48,3 +48,15 @@ func TestPendingEncoderDoesNotConnectToALaterClassWithTheSameName(t *testing.T) 
 		t.Errorf("error = %v with the client %p, expected %v without one", err, p.teacher, errClassEnded)
 	}
 }
+
+func TestOfferReachesNoClassOfAnotherCourse(t *testing.T) {
+	pair := createPeerPair(t, false, false)
+	pair.server.config.Gateway = recreatedClass{}
+	section := &sdp.MediaDescription{MediaName: sdp.MediaName{Media: "audio"}}
+	section.WithCodec(111, "opus", audioClockRate, 2, "")
+	_, err := pair.server.startViewer(t.Context(), pair.session,
+		&offer{claims: auth.Claims{Course: "physics"}, audio: []*sdp.MediaDescription{section}})
+	if refusal, isRefusal := errors.AsType[*api.Error](err); !isRefusal || refusal.Code != api.CodeForbidden {
+		t.Errorf("error = %v, expected the code %s", err, api.CodeForbidden)
+	}
+}

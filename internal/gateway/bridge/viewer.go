@@ -99,7 +99,7 @@ func (s *Server) startViewer(ctx context.Context, opened *session, received *off
 		return "", newError(http.StatusBadRequest, api.CodeInvalidRequest,
 			`parameter "events" is %.40q, expected "channel" and an offer with a data channel`, received.query.Get("events"))
 	}
-	running, err := s.config.Gateway.FindClass(ctx, received.claims.Class)
+	running, err := s.findOfferedClass(ctx, received)
 	if err != nil {
 		return "", err
 	}

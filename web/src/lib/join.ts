@@ -36,6 +36,7 @@ export interface Admission {
   isRecorded: boolean;
   /** For HTTP requests about the class. */
   token: string;
+  replayToken?: string | undefined;
   credentials: Credentials;
   endpoints: Map<number, Endpoint>;
   config: Omit<ParticipantConfig, "video">;
@@ -191,12 +192,14 @@ export async function requestAdmission(
     rolledBackSession?.logEpoch,
   );
   const relays = reply.relays ?? [];
+  const isStudent = reply.identity.role === "student";
   return {
     gatewayUrl,
     certificate,
     className: reply.class.name,
     isRecorded: reply.class.is_recorded ?? false,
-    token: reply.session_token ?? token,
+    token: isStudent ? token : (reply.session_token ?? token),
+    replayToken: isStudent ? reply.session_token : undefined,
     credentials: { ticket: reply.ticket, password: reply.ice_password },
     endpoints: new Map([...relays, ...reply.cores].map((endpoint) => [endpoint.node, endpoint])),
     config: {

@@ -145,11 +145,17 @@ export class Session {
   }
 
   /**
-   * For HTTP requests that name `classId`. A teacher's or moderator's outlasts the token of the join.
+   * For HTTP requests that name `classId`. A teacher's or moderator's outlasts the token of the join. A tablet's
+   * only reads the class and changes slides.
    * Read it for each request, because nodes renew it.
    */
   get token(): string {
     return this.#admission.token;
+  }
+
+  /** Plays a student's recording of this class, also after the token of the join has expired. */
+  get replayToken(): string | undefined {
+    return this.#admission.replayToken;
   }
 
   /** Returns the newest ticket. After the end "rolledBack", it proves this session to a gateway. */

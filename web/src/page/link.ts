@@ -13,6 +13,8 @@ export interface Link extends ClassOptions {
   name: string;
   /** Empty unless the token is for all classes of a course. `className` is then empty until one is selected. */
   course: string;
+  /** As `Session.replayToken`. */
+  replayToken?: string | undefined;
   fallbackGatewayUrls?: string[];
   /** The end of the class `classId`, which dates its files. */
   endedAt?: Date | undefined;

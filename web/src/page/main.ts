@@ -96,9 +96,11 @@ async function enterClass(lobby: Lobby, devices: CaptureDevices, rolledBackSessi
     classId: session.classId,
     isRecorded: session.isRecorded,
     get token() {
-      return session.token;
+      // A tablet's own token does not download the teacher's files.
+      return session.role === "tablet" ? lobby.link.token : session.token;
     },
-    fallbackToken: lobby.link.token,
+    fallbackToken: session.role === "tablet" ? session.token : lobby.link.token,
+    replayToken: session.replayToken,
   };
   const room = new Room({
     link,

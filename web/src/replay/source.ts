@@ -39,6 +39,7 @@ export class RecordingSource {
   private constructor(link: Link) {
     this.link = link;
     this.#classId = link.classId;
+    this.#sessionToken = link.replayToken;
     this.#gatewayUrl = link.gatewayUrl;
     this.download = new DownloadStore(link);
   }
