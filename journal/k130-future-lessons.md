@@ -19,7 +19,8 @@ and the placement balanced the number of placed classes whatever their starts. `
 **Rejected.** Taking the cores away again: a teacher could reconnect with a ticket that names them. Recording only from the `class.started` milestone:
 an early start would lose up to 10 s. Refusing students' early joins: the course page offers them.
 
-**Cost.** A lesson that a teacher opens early is captured for 13 hours. Such a join always needs a quorum. A student's early join still fixes `is_recorded`
+**Cost.** A lesson that a teacher opens early is captured for 13 hours. Such a join always needs a quorum, and recorders need about a second after it, so a start
+within that second gives a marked gap (76 ms in one run). A student's early join still fixes `is_recorded`
 and `max_video_layer`, because that student has been told their values, and the shard's ticks then include the class. Rules of disk format 9.
 
 **Tests.** `TestTermOfPreparedLessonsCostsNothingAndItsEveningIsSpread` has 5,000 lessons with a real floor node and gateway, but no core or recorder.
