@@ -39,13 +39,13 @@ func (g *Gateway) requirePermission(pattern string, handler apiHandler) apiHandl
 		if err != nil {
 			return nil, err
 		}
-		kind, description := linkKinds[claims.Role], "token"
+		kinds, suffix := linkKinds, ""
 		if claims.SessionClass != 0 {
-			kind, description = sessionKinds[claims.Role], "session token"
+			kinds, suffix = sessionKinds, " in a token that is no session token"
 		}
-		if permitted&kind == 0 {
-			return nil, newError(http.StatusForbidden, api.CodeForbidden, "%s has role %s, which does not permit %s", description,
-				claims.Role, pattern)
+		if permitted&kinds[claims.Role] == 0 {
+			return nil, newError(http.StatusForbidden, api.CodeForbidden, "token has role %s, expected %s%s", claims.Role,
+				permitted.describeRoles(), suffix)
 		}
 		if !claims.Role.ManagesClasses() && strings.Contains(pattern, " "+classPath) {
 			if err := g.checkClassScope(ctx, &claims, request); err != nil {

@@ -1,6 +1,9 @@
 package gateway
 
 import (
+	"slices"
+	"strings"
+
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/enrolment"
@@ -42,6 +45,18 @@ var (
 		auth.RoleTablet: tabletSession,
 	}
 )
+
+// describeRoles lists the roles of the tokens in c, apart from session tokens.
+func (c callers) describeRoles() string {
+	var roles []string
+	for role, kind := range linkKinds {
+		if c&kind != 0 {
+			roles = append(roles, string(role))
+		}
+	}
+	slices.Sort(roles)
+	return strings.Join(roles, " or ")
+}
 
 // permissions lists who may call each operation, by its pattern. An operation without a row refuses everybody. Below classPath, a
 // person's token must also cover the class. The two lists of classes that people may read check the token's scope themselves.

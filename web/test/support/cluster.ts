@@ -54,7 +54,8 @@ export async function startCluster(scope: Scope, flags = ["--no-teacher"], binar
     rmSync(directory, { recursive: true });
   });
   const issueToken: Cluster["issueToken"] = (role, user, name, className = description.class, lifetime = "12h") => {
-    const claims = ["--class", className, "--role", role, "--user", user, "--name", name, "--lifetime", lifetime];
+    const scopeFlags = role === "admin" ? [] : ["--class", className];
+    const claims = [...scopeFlags, "--role", role, "--user", user, "--name", name, "--lifetime", lifetime];
     return execFileSync(binaryPath, ["token", "--config", description.config, ...claims], { encoding: "utf8" }).trim();
   };
   return {
