@@ -19,4 +19,4 @@ still says "not saved yet" until floor control has it. The mute is lost if every
 
 ## Tests
 
-`TestMuteWithoutAQuorumOutlivesTheTeachersBrowserStorageToo` is the original test again. `TestMuteFileHasTheNewestMutesAfterAFailedWrite` covers the file.
+`TestMuteWithoutAQuorumOutlivesTheTeachersBrowserStorageToo` is the original test again. `TestCoreFileHasTheNewestEntriesAfterAFailedWrite` covers the file.

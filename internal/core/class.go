@@ -38,6 +38,7 @@ type hostedClass struct {
 	// childClock is the most advanced class clock of a trusted child.
 	childClock    timeline.Clock
 	hasHeardChild bool
+	clockBounds   clockBounds
 
 	// teachers holds the people with that role.
 	people, teachers []*person
@@ -76,6 +77,7 @@ func newHostedClass(now timeline.Instant, core *Core, route link.ClassRoute) *ho
 	h.upstream.Slides.HandleSlide = h.channel.AddSlide
 	h.restoreSeal()
 	h.loadStoredMutes()
+	h.loadStoredClock()
 	h.dialPeers()
 	core.floor.Watch(now, route, 0)
 	return h

@@ -54,10 +54,12 @@ func (c *Core) isWallClockConfirmed(now timeline.Instant) bool {
 	return c.config.GetUnixTime(now).Sub(time.Unix(int64(c.floor.GetUnixSeconds(now)), 0)).Abs() <= attendance.MaxWallClockSkew
 }
 
-// startClockIfDue starts the class clock if no peer has one: from a child's, or else at the class's age.
+// startClockIfDue starts the class clock if no peer has one: from a child's, or else at the class's age, but after
+// every time that it may have had.
 func (h *hostedClass) startClockIfDue(now timeline.Instant) {
+	reached := max(h.stamping.lastStamp, h.clockBounds.getReachedTime())
 	if h.upstream.Clock.IsSet() {
-		h.upstream.RaiseClock(now, h.stamping.lastStamp, timeline.StepThreshold)
+		h.upstream.RaiseClock(now, reached, timeline.StepThreshold)
 		return
 	}
 	// A peer that has acknowledged a packet without reporting a clock has none.
@@ -72,9 +74,9 @@ func (h *hostedClass) startClockIfDue(now timeline.Instant) {
 	if (mayHavePeerClock || !h.hasHeardChild || needsWallTime) && now.Sub(h.createdAt) < timeout {
 		return
 	}
-	start := h.estimateClassTime(now)
+	start := max(h.estimateClassTime(now), h.clockBounds.getUnusedTime())
 	if h.childClock.IsSet() {
 		start = h.childClock.GetClassTime(now)
 	}
-	h.upstream.Clock.Adjust(now, max(start, h.stamping.lastStamp).Sub(timeline.ClassTime(now)))
+	h.upstream.Clock.Adjust(now, max(start, reached).Sub(timeline.ClassTime(now)))
 }

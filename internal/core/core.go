@@ -40,6 +40,9 @@ type Config struct {
 	// SaveMutes, if set, starts to replace the list on the disk, which the next process gets as StoredMutes. Nobody modifies a list.
 	SaveMutes   func([]StoredMutes)
 	StoredMutes []StoredMutes
+	// SaveClocks and StoredClocks are the same for the class clocks.
+	SaveClocks   func([]StoredClock)
+	StoredClocks []StoredClock
 }
 
 // Stats describes a core.
@@ -67,6 +70,8 @@ type Core struct {
 	seals         retainedSeals
 	retainedMutes map[class.ID]*retainedMutes
 	storedMutes   []StoredMutes
+	storedClocks  []StoredClock
+	clocksSaveAt  timeline.Instant
 	backlogs      audioBacklogs
 
 	stampedEvents, refusedFrames uint64
@@ -75,7 +80,8 @@ type Core struct {
 // New returns a core without classes. It hosts a class from the first connection or gateway's request for it.
 func New(config Config, network link.Network, mesh link.Mesh) *Core {
 	c := &Core{config: config, host: stream.NewHost(network), unassigned: map[link.ConnID]link.Identity{}, seals: retainedSeals{}}
-	c.server, c.retainedMutes, c.storedMutes = fanout.NewServer(c.host), map[class.ID]*retainedMutes{}, config.StoredMutes
+	c.server, c.retainedMutes = fanout.NewServer(c.host), map[class.ID]*retainedMutes{}
+	c.storedMutes, c.storedClocks = config.StoredMutes, config.StoredClocks
 	c.mesh, c.server.Admission.Renew, c.server.Admission.GetEndpoint = mesh, config.Renew, config.GetEndpoint
 	c.backlogs.byClass = map[backlogKey]*audioBacklog{}
 	c.floor = floorclient.New(config.Floor, mesh, floorSink{c})
@@ -186,6 +192,7 @@ func (c *Core) Advance(now timeline.Instant) timeline.Instant {
 	for _, hosted := range c.classes {
 		deadline = min(deadline, hosted.advance(now))
 	}
+	c.storeClocks(now)
 	return min(deadline, c.floor.Advance(now), c.server.Advance(now))
 }
 

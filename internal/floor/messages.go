@@ -256,6 +256,8 @@ type Update struct {
 	HolderTime timeline.ClassTime `cbor:"30,keyasint,omitempty"`
 	// HeardSlots is the union of every Watch.HeardSlots.
 	HeardSlots wire.SlotSet `cbor:"80,keyasint,omitempty"`
+	// TaughtThrough accompanies a Snapshot, and is the last time at which a core has reported the teacher.
+	TaughtThrough timeline.ClassTime `cbor:"540,keyasint,omitempty"`
 }
 
 // ForwardedMessage is a probe, a proposal or a reply that passes through a follower, around a partition between

@@ -119,7 +119,7 @@ func (s *Shard) ReadUpdate(id class.ID, next class.EventIndex) Update {
 	update.Head.Head = wire.NewHead(state.head, state.final)
 	firstRetained := state.final.Index + 1 - class.EventIndex(len(state.recent))
 	if next < firstRetained {
-		update.First = state.final.Index + 1
+		update.First, update.TaughtThrough = state.final.Index+1, state.register.GetTaughtThrough()
 	}
 	for index := update.First; index <= state.head.Index; index++ {
 		if index <= state.final.Index {

@@ -64,8 +64,7 @@ func newJobRunner(ctx context.Context, endpoint *transport.Endpoint) feed.JobRun
 }
 
 func (p *process) startCore(ctx context.Context) (role, error) {
-	mutes := newMuteFile(p.getMuteFilePath(), p.logger)
-	p.startTask(ctx, mutes.writeOnChange)
+	mutes, clocks := startCoreFile[core.StoredMutes](ctx, p, "mutes"), startCoreFile[core.StoredClock](ctx, p, "clocks")
 	newMachine := func(_ link.Address, network *transport.Endpoint, mesh link.Mesh) mediaMachine[core.Stats] {
 		return core.New(core.Config{
 			Self: p.self.ID, Floor: p.getFloorConfig(), GetUnixTime: udp.ToTime, Renew: p.renewAdmission, GetEndpoint: p.getEndpoint,
@@ -73,8 +72,10 @@ func (p *process) startCore(ctx context.Context) (role, error) {
 			GetRevokedNodes: p.getRevokedNodes,
 			GetGateways:     func() []link.NodeID { return p.getCluster().GetNodeIDs(config.RoleGateway) },
 			RunJob:          newJobRunner(ctx, network),
-			StoredMutes:     mutes.loadMutes(),
-			SaveMutes:       mutes.saveMutes,
+			StoredMutes:     mutes.loadEntries(),
+			SaveMutes:       mutes.saveEntries,
+			StoredClocks:    clocks.loadEntries(),
+			SaveClocks:      clocks.saveEntries,
 		}, network, mesh)
 	}
 	media, err := startMediaServer(ctx, p, coreWakeInterval, newMachine)

@@ -89,3 +89,11 @@ func (h *History) getReportedThrough() timeline.ClassTime {
 	}
 	return through
 }
+
+// GetTaughtThrough returns the last time at which a core has reported the teacher, or 0.
+func (a *Register) GetTaughtThrough() timeline.ClassTime {
+	if periods := a.history.TeacherPeriods; len(periods) > 0 {
+		return periods[len(periods)-1].End
+	}
+	return 0
+}

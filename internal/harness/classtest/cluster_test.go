@@ -134,11 +134,13 @@ func startSerialCluster(t *testing.T, options clusterOptions) *cluster {
 		cores[2] = thirdCore
 	}
 	for _, id := range cores.GetNodes() {
+		var storedClocks []core.StoredClock
 		c.starters[id] = func() {
 			host := addHost(id)
 			config := core.Config{Self: id, Floor: floorConfig, CoreKeys: coreKeys, GetUnixTime: getUnixTime}
 			if options.hasCoreDisks {
 				config.StoredMutes, config.SaveMutes = c.storedMutes[id], func(mutes []core.StoredMutes) { c.storedMutes[id] = mutes }
+				config.StoredClocks, config.SaveClocks = storedClocks, func(clocks []core.StoredClock) { storedClocks = clocks }
 			}
 			machine := core.New(config, host.GetNetwork(), host.GetMesh())
 			c.cores = append(c.cores, machine)

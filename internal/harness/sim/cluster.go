@@ -54,8 +54,9 @@ type node struct {
 	workerHosts []*kernel.Host
 	gateway     *gateway
 	recordings  *recorderDisk
-	// storedMutes is the disk of a core.
-	storedMutes []core.StoredMutes
+	// storedMutes and storedClocks are the disk of a core.
+	storedMutes  []core.StoredMutes
+	storedClocks []core.StoredClock
 }
 
 // cluster builds the nodes of a plan, as cmd/classroom builds them from a configuration.
@@ -133,8 +134,9 @@ func (c *cluster) startNode(n *node) error {
 		host := n.process.AddHost(0)
 		n.core = core.New(core.Config{
 			CoreKeys: mockkeys.NewCoreKeys(), StoredMutes: n.storedMutes,
-			SaveMutes: func(mutes []core.StoredMutes) { n.storedMutes = mutes },
-			Self:      n.ID, Floor: c.floor, GetUnixTime: n.convertToUnixTime, GetGateways: func() []link.NodeID { return c.gateways },
+			SaveMutes:    func(mutes []core.StoredMutes) { n.storedMutes = mutes },
+			StoredClocks: n.storedClocks, SaveClocks: func(clocks []core.StoredClock) { n.storedClocks = clocks },
+			Self: n.ID, Floor: c.floor, GetUnixTime: n.convertToUnixTime, GetGateways: func() []link.NodeID { return c.gateways },
 		}, host.GetNetwork(), host.GetMesh())
 		host.Start(n.core)
 	case scenario.RoleRelay:
