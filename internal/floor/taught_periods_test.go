@@ -1,10 +1,12 @@
 package floor
 
 import (
+	"slices"
 	"testing"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor/attendance"
+	"zuhra.academy/classroom/internal/floor/report"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -49,4 +51,15 @@ func TestTimeWhoseReportsARollbackDropsIsAttended(t *testing.T) {
 		t.Fatal(err)
 	}
 	s.requireAttended(map[class.UserID]int{"a": 50})
+}
+
+func TestTimeThatDiesWithTheTeachersCoreIsUncertain(t *testing.T) {
+	s, batch := newLiveShard(t), newTeacherBatch(1, 10, 20)
+	batch.Commands[0].Visits.Changes = []attendance.VisitChange{newVisitStart("a", 1, 10)}
+	s.applyBatch(testRoute.Cores[0], batch)
+	s.applyBatch(testRoute.Cores[1], newTeacherBatch(1, 40, 60))
+	page, err := report.DecodePage(s.readFile(FirstAttendanceFile), creationUnixSeconds)
+	if expected := []report.UncertainTime{{User: "a", Duration: attendance.MaxReportDelay}}; !slices.Equal(page.UncertainTimes, expected) {
+		t.Errorf("the uncertain times are %v with error %v, expected %v", page.UncertainTimes, err, expected)
+	}
 }

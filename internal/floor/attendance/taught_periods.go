@@ -31,8 +31,8 @@ func (h *History) recordRelayedTeacher(report *VisitReport) {
 	}
 }
 
-// listLivePeriods returns the log's live periods, and the times in which a core had the teacher although another held the epoch.
-func (a *Register) listLivePeriods() []Interval {
+// ListLivePeriods returns the log's live periods, and the times in which a core had the teacher although another held the epoch.
+func (a *Register) ListLivePeriods() []Interval {
 	if !a.state.HasRules(replicated.RulesOfFormat9) {
 		return a.liveness.LivePeriods
 	}
@@ -52,7 +52,7 @@ func (a *Register) ListTaughtPeriods() []Interval {
 	if !a.liveness.CountsLiveOnly {
 		return []Interval{{Start: -class.MaxStamp, End: class.MaxStamp}}
 	}
-	live := a.listLivePeriods()
+	live := a.ListLivePeriods()
 	if len(h.RelayedTeacherPeriods) == 0 {
 		return live
 	}

@@ -8,9 +8,10 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 )
 
-// MeasureUncertainTime returns the most by which the time attended of member can be wrong outside a Gap, given ListTaughtPeriods and
+// MeasureUncertainTime returns the most by which the time attended of member can be wrong outside a Gap, given ListLivePeriods and
 // GetNewestThrough. A recorder that dies loses what happened after its last report, so it is unknown whether an open visit went on.
-func (a *Register) MeasureUncertainTime(member roster.Index, taught []Interval, newestThrough timeline.ClassTime) (total time.Duration) {
+// Its report of the teacher's presence can be lost too, so ListTaughtPeriods may lack that time.
+func (a *Register) MeasureUncertainTime(member roster.Index, live []Interval, newestThrough timeline.ClassTime) (total time.Duration) {
 	history, now := a.students.Get(member).Visits, max(newestThrough, a.state.Final.Stamp)
 	var unknown []Interval
 	for _, visit := range history.Open {
@@ -31,7 +32,7 @@ func (a *Register) MeasureUncertainTime(member roster.Index, taught []Interval, 
 		unknown = subtractIntervals(unknown, []Interval{{Start: visit.Start, End: a.recorders[visit.RecorderIndex].Through}})
 	}
 	for _, part := range unknown {
-		total += measureOverlap(taught, part)
+		total += measureOverlap(live, part)
 	}
 	return total
 }

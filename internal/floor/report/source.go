@@ -33,7 +33,8 @@ func (s Source) EncodePage(pageIndex int) []byte {
 	if pageIndex == 0 {
 		page.Quizzes, page.Gaps, page.Outages = finished, s.Register.ListGaps(), s.Register.ListOutages()
 	}
-	rows, newestThrough := s.Register.GetRows()[pageIndex*PageLength:], s.Register.GetNewestThrough()
+	rows := s.Register.GetRows()[pageIndex*PageLength:]
+	live, newestThrough := s.Register.ListLivePeriods(), s.Register.GetNewestThrough()
 	page.Students = make([]StudentRecord, min(len(rows), PageLength))
 	for index := range page.Students {
 		member := rows[index]
@@ -47,7 +48,7 @@ func (s Source) EncodePage(pageIndex int) []byte {
 			answer := UnverifiedAnswer{User: person.User, QuizID: id, Choice: sheet.FindUnverifiedChoice(id)}
 			page.UnverifiedAnswers = append(page.UnverifiedAnswers, answer)
 		}
-		if uncertain := s.Register.MeasureUncertainTime(member, taught, newestThrough); uncertain > 0 {
+		if uncertain := s.Register.MeasureUncertainTime(member, live, newestThrough); uncertain > 0 {
 			page.UncertainTimes = append(page.UncertainTimes, UncertainTime{User: person.User, Duration: uncertain})
 		}
 	}
