@@ -53,13 +53,27 @@ func (g *Gateway) listEndedClasses(ctx context.Context, request *http.Request) (
 		return nil, err
 	}
 	query := directory.EndedQuery{Name: name, Before: class.ID(before), Filter: filter}
-	records, err := g.config.Directory.ListEndedClasses(ctx, query)
-	if err != nil {
-		return nil, describeListError(err, query)
+	listRecords := func(ctx context.Context) (result readResult[[]directory.ClassRecord], err error) {
+		result.value, err = g.config.Directory.ListEndedClasses(ctx, query)
+		if err != nil {
+			err = describeListError(err, query)
+		}
+		return result, err
 	}
+	var listed readResult[[]directory.ClassRecord]
+	if claims.Role == auth.RoleStudent {
+		// Students share a read while it is in progress.
+		listed.value, err = loadCached(ctx, g.notes, fmt.Sprintf("ended/%#v", query), directoryTimeout, listRecords)
+	} else {
+		listed, err = listRecords(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	records := listed.value
 	var newest directory.ClassRecord
 	if claims.Class != "" && len(records) > 0 {
-		if newest, err = g.lookUpRecord(ctx, name, 0); err != nil {
+		if newest, err = g.loadRecord(ctx, name, 0); err != nil {
 			return nil, err
 		}
 	}

@@ -47,12 +47,14 @@ func (g *Gateway) requirePermission(pattern string, handler apiHandler) apiHandl
 			return nil, newError(http.StatusForbidden, api.CodeForbidden, "token has role %s, expected %s%s", claims.Role,
 				permitted.describeRoles(), suffix)
 		}
+		// The actor precedes the check, whose reads count as the student's.
+		ctx = attachActor(ctx, &claims)
 		if !claims.Role.ManagesClasses() && strings.Contains(pattern, " "+classPath) {
 			if err := g.checkClassScope(ctx, &claims, request); err != nil {
 				return nil, err
 			}
 		}
-		return handler(context.WithValue(attachActor(ctx, &claims), claimsKey{}, claims), request)
+		return handler(context.WithValue(ctx, claimsKey{}, claims), request)
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"mime"
 	"net/http"
 	"runtime"
 	"slices"
@@ -51,19 +50,6 @@ func newExportLimits() exportLimits {
 	}
 }
 
-// pdfReply is a reply that is sent as a file to save, not as JSON.
-type pdfReply struct {
-	fileName string
-	data     []byte
-}
-
-func (r pdfReply) writeReply(w http.ResponseWriter) {
-	w.Header().Set("Content-Type", "application/pdf")
-	w.Header().Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": r.fileName}))
-	// Writing fails only if the client has gone.
-	_, _ = w.Write(r.data)
-}
-
 func (g *Gateway) getBoardPDF(ctx context.Context, request *http.Request) (any, error) {
 	pages := request.URL.Query()["pages"]
 	isShownOnly := slices.Equal(pages, []string{"shown"})
@@ -78,12 +64,11 @@ func (g *Gateway) getBoardPDF(ctx context.Context, request *http.Request) (any, 
 	if err != nil {
 		return nil, err
 	}
-	return newPDFReply(record, data), nil
-}
-
-func newPDFReply(record directory.ClassRecord, data []byte) pdfReply {
-	date := ConvertRecord(record).GetPlannedStart().Format(time.DateOnly)
-	return pdfReply{fileName: record.Name + " " + date + ".pdf", data: data}
+	reply, err := g.newPDFReply(record, data)
+	if err == nil {
+		context.AfterFunc(request.Context(), func() { closeValue(reply) })
+	}
+	return reply, err
 }
 
 // renderBoard takes turns with other classes for each slide.

@@ -53,6 +53,8 @@ type Config struct {
 	ReadUsage func(ctx context.Context, id class.ID) (directory.Usage, error)
 	// GetLogEpoch, if set, returns the last epoch that a shard has confirmed. The directory's copy can be a second older.
 	GetLogEpoch func(shard uint8) (epoch link.LogEpoch, isCurrent bool)
+	// SpoolDirectory holds the PDF files that are being sent. It is the system's temporary directory if it is empty.
+	SpoolDirectory string
 	// GetRevokedNodes, if set, returns api.TicketStatus.RevokedNodes.
 	GetRevokedNodes func() []link.NodeID
 	// Web serves every path outside the API.
@@ -84,7 +86,7 @@ type Gateway struct {
 	infos          infoCache
 	stampReads     stampReads
 	recordings     recordingMonitor
-	notes          *readCache
+	notes, pdfs    *readCache
 	// The library's caches have goroutines, so the first replay creates it.
 	getLibrary func() *replay.Library
 	// recordChangeCount outdates the cached records of classes whenever this gateway changes one.
@@ -121,6 +123,7 @@ func New(gatewayConfig Config) *Gateway {
 		replyTimeout: replyTimeout,
 		exports:      newExportLimits(),
 		notes:        newReadCache(maxNotesCacheSize),
+		pdfs:         newReadCache(maxPDFCacheSize),
 		renderings:   semaphore.NewWeighted(1),
 	}
 	g.getLibrary = sync.OnceValue(func() *replay.Library { return replay.NewLibrary(gatewayConfig.Recorders, g.readFinalBoard) })

@@ -240,7 +240,7 @@ func (g *Gateway) encodeReply(handler apiHandler) http.HandlerFunc {
 	return func(w http.ResponseWriter, request *http.Request) {
 		sizeLimit, timeout := getRequestLimits(request)
 		request.Body = http.MaxBytesReader(w, request.Body, sizeLimit)
-		ctx, cancel := context.WithTimeout(request.Context(), timeout)
+		ctx, cancel := context.WithTimeout(context.WithValue(request.Context(), replyContextKey{}, request.Context()), timeout)
 		defer cancel()
 		reply, err := handler(ctx, request)
 		w.Header().Set("Content-Type", "application/json")

@@ -32,8 +32,8 @@ const (
 	finalNotesLifetime = 10 * time.Minute
 	maxNotesCacheSize  = 256 << 20
 	maxNotesReadCount  = 4
-	// notesTimeout covers the transfer of the largest board.
-	notesTimeout = 30 * time.Second
+	// notesTimeout bounds a request. The read of a board that it has started goes on for boardReadTimeout, and serves its repetition.
+	notesTimeout, boardReadTimeout = 30 * time.Second, 2 * time.Minute
 )
 
 // classNotes is a class's state at one time. Requests share it, and must not modify it.
@@ -91,7 +91,7 @@ func (g *Gateway) loadNotes(ctx context.Context, request *http.Request) (*classN
 	} else if record.IsDeleted {
 		return nil, newError(http.StatusNotFound, api.CodeNotFound, "class %q with ID %d has been deleted", record.Name, record.Route.ID)
 	}
-	notes, err := loadCached(ctx, g.notes, getCacheKey(record, "board"), notesTimeout,
+	notes, err := loadCached(ctx, g.notes, getCacheKey(record, "board"), boardReadTimeout,
 		func(ctx context.Context) (readResult[*classNotes], error) { return g.readNotes(ctx, record) })
 	if actor := GetActor(ctx); err == nil && actor.Role == string(auth.RoleStudent) && notes.state.Exclusions[actor.User].IsBan {
 		return nil, newError(http.StatusForbidden, api.CodeForbidden, "student %q is banned from class %q", actor.User, record.Name)
@@ -232,9 +232,13 @@ func (g *Gateway) getNotesPDF(ctx context.Context, request *http.Request) (any, 
 	if err != nil {
 		return nil, err
 	}
-	return loadCached(ctx, g.notes, getCacheKey(notes.record, "pdf"), boardPDFTimeout,
+	return loadCached(ctx, g.pdfs, getCacheKey(notes.record, "pdf"), boardPDFTimeout,
 		func(ctx context.Context) (readResult[pdfReply], error) {
 			data, err := g.renderBoard(ctx, notes.record, true)
-			return readResult[pdfReply]{newPDFReply(notes.record, data), len(data), finalNotesLifetime}, err
+			var reply pdfReply
+			if err == nil {
+				reply, err = g.newPDFReply(notes.record, data)
+			}
+			return readResult[pdfReply]{reply, len(data), finalNotesLifetime}, err
 		})
 }

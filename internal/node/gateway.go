@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -69,6 +70,7 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 		ReadUsage:       directory.readUsage,
 		Secrets:         p.secrets,
 		Self:            p.self,
+		SpoolDirectory:  filepath.Dir(p.cachePath),
 		Tokens:          &p.tokens,
 		Tickets:         p.secrets.Tickets,
 		Directory:       directory,

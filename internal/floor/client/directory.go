@@ -63,12 +63,12 @@ type directoryState struct {
 
 // directoryCall is an unanswered proposal to the directory, or the end of a class in its shard.
 type directoryCall struct {
-	tracker         *leaderTracker
-	token           uint64
-	proposal        any
-	retryAt, expiry timeline.Instant
-	caller          Caller
-	done            func(now timeline.Instant, result *directory.Result, err error)
+	tracker                    *leaderTracker
+	token                      uint64
+	proposal                   any
+	startedAt, retryAt, expiry timeline.Instant
+	caller                     Caller
+	done                       func(now timeline.Instant, result *directory.Result, err error)
 	// shardResult is set before done is called with a shard's answer.
 	shardResult floor.Result
 }
@@ -245,7 +245,7 @@ func (d *Directory) startCall(now timeline.Instant, started *directoryCall) {
 		started.done(now, &directory.Result{}, ErrOverloaded)
 		return
 	}
-	started.expiry, started.caller = now.Add(directoryTimeout), d.caller
+	started.startedAt, started.expiry, started.caller = now, now.Add(directoryTimeout), d.caller
 	d.calls = append(d.calls, started)
 }
 
@@ -287,13 +287,18 @@ func (d *Directory) HandleMessage(now timeline.Instant, from link.Address, messa
 
 // Advance implements link.Timer. Its deadline is the next probe, which also paces retries and timeouts.
 func (d *Directory) Advance(now timeline.Instant) timeline.Instant {
-	for len(d.calls) > 0 && now >= d.calls[0].expiry {
-		d.finishCall(now, &directory.Result{Token: d.calls[0].token}, ErrTimeout)
+	isExpired := func(c *directoryCall) bool { return now >= c.expiry }
+	for index := slices.IndexFunc(d.calls, isExpired); index >= 0; index = slices.IndexFunc(d.calls, isExpired) {
+		d.finishCall(now, &directory.Result{Token: d.calls[index].token}, ErrTimeout)
 	}
 	for _, unanswered := range d.calls {
 		if now >= unanswered.retryAt && unanswered.tracker.leader != 0 && unanswered.caller.isWaiting(now) {
 			unanswered.tracker.sendProposal(now, floor.MessageProposal, unanswered.proposal)
 			unanswered.retryAt = now.Add(retryInterval)
+			if elapsed := now.Sub(unanswered.startedAt); elapsed >= directoryTimeout {
+				// A large reply is probably on its way, and each repetition can queue another copy.
+				unanswered.retryAt = now.Add(2 * elapsed)
+			}
 		}
 	}
 	deadline := timeline.Never
