@@ -26,7 +26,8 @@ func TestLargeFileMayTakeLongOnlyAfterAQuorumHasAnswered(t *testing.T) {
 				read := client.calls[0].proposal.(*floor.Batch).Read
 				if hasQuorum && (read.File != file || now.Sub(start) >= transferDuration) {
 					client.HandleMessage(now, link.Address{Node: 1}, floor.EncodeMessage(floor.MessageReply, 0, &floor.Reply{
-						Term: 1, IsLeader: true, HasQuorum: true, Results: []floor.Result{{Key: floor.Key{Session: read.Token}, Data: []byte{1}}},
+						Term: 1, IsLeader: true, HasQuorum: true,
+						Results: []floor.Result{{Key: floor.Key{Session: read.Token}, Data: []byte{1}}},
 					}))
 				}
 				client.Advance(now)

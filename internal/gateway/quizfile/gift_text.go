@@ -78,11 +78,11 @@ func newTypedText(source string) (giftText, error) {
 	var b giftBuilder
 	for isInAnswers := false; source != ""; {
 		if formula := getLeadingFormula(source); isTypedFormula(formula, isInAnswers) {
-			literal, err := newGIFTText(formula).text, error(nil)
-			if !isEscaped || hasBareBrace(formula) {
-				if literal, err = resolveFormula(formula); err != nil {
-					return giftText{}, err
-				}
+			literal, err := resolveFormula(formula)
+			if isEscaped && !hasBareBrace(formula) {
+				literal = newGIFTText(formula).text
+			} else if err != nil {
+				return giftText{}, err
 			}
 			b.addLiteral(literal)
 			source = source[len(formula):]
@@ -106,9 +106,10 @@ func hasBareBrace(source string) bool { return strings.ContainsAny(newGIFTText(s
 func isTypedFormula(formula string, isInAnswers bool) bool {
 	syntax, depth := newGIFTText(formula).syntax, 0
 	for _, character := range []byte(syntax) {
-		if character == '{' {
+		switch character {
+		case '{':
 			depth++
-		} else if character == '}' {
+		case '}':
 			if depth--; depth < 0 {
 				return false
 			}
@@ -128,22 +129,9 @@ func resolveFormula(formula string) (string, error) {
 	var resolved strings.Builder
 	var braces braceReader
 	for rest := formula; rest != ""; {
-		token := rest[:1]
-		if startsWithEscape(rest) {
-			token = rest[:2]
-		}
-		output, after := token, rest[len(token):]
-		switch {
-		case token == `\\` && (strings.HasPrefix(after, `\\`) || !hasGroups && (strings.HasPrefix(after, `\{`) || strings.HasPrefix(after, `\}`))):
-			token, output = rest[:4], `\`+after[1:2]
-		case token == `\\` && (startsWithLineFeedCommand(after) || !isTeX && leadingWordPattern.MatchString(after)):
-			output = `\`
-		case token == `\n` && !startsWithLineFeedCommand(rest[1:]):
-			output = "\n"
-		case token == `\=` || (token == `\~` || token == `\:`) && !hasGroups:
-			output = token[1:]
-		case (token == `\{` || token == `\}`) && !hasGroups:
-			output = braces.readBrace(token[1:], resolved.String(), after)
+		token, output := resolveToken(rest, hasGroups, isTeX)
+		if (token == `\{` || token == `\}`) && !hasGroups {
+			output = braces.readBrace(token[1:], resolved.String(), rest[len(token):])
 		}
 		resolved.WriteString(output)
 		rest = rest[len(token):]
@@ -153,6 +141,27 @@ func resolveFormula(formula string) (string, error) {
 			`"\lbrace" and "\rbrace"`, formula)
 	}
 	return resolved.String(), nil
+}
+
+// resolveToken returns the token that a formula's rest starts with, and its meaning as TeX. It leaves an escaped brace as it is.
+func resolveToken(rest string, hasGroups, isTeX bool) (token, output string) {
+	if !startsWithEscape(rest) {
+		return rest[:1], rest[:1]
+	}
+	token, after := rest[:2], rest[2:]
+	precedesBrace := strings.HasPrefix(after, `\{`) || strings.HasPrefix(after, `\}`)
+	switch {
+	case token == `\\` && (strings.HasPrefix(after, `\\`) || !hasGroups && precedesBrace):
+		return rest[:4], `\` + after[1:2]
+	case token == `\\` && (startsWithLineFeedCommand(after) || !isTeX && leadingWordPattern.MatchString(after)):
+		return token, `\`
+	case token == `\n` && !startsWithLineFeedCommand(rest[1:]):
+		return token, "\n"
+	case token == `\=` || (token == `\~` || token == `\:`) && !hasGroups:
+		return token, token[1:]
+	default:
+		return token, token
+	}
 }
 
 // braceReader tells the escaped braces of an argument, as in "x^\{2\}", from those of a set, as in "\{1, 2\}".

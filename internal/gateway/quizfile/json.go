@@ -206,7 +206,8 @@ func (s scalar) findLetters(options []string, hasKind bool) (string, error) {
 	index := slices.Index(options, s.text)
 	if similar := slices.IndexFunc(options, func(option string) bool { return strings.EqualFold(option, s.text) }); index < 0 &&
 		similar >= 0 && len(s.text) > 1 && !hasKind {
-		return "", fmt.Errorf("correct is %q, but option %s is %q; write that letter", s.text, class.Choice(similar+1).FormatText(), options[similar])
+		return "", fmt.Errorf("correct is %q, but option %s is %q; write that letter",
+			s.text, class.Choice(similar+1).FormatText(), options[similar])
 	}
 	// In a quiz that names its kind, as every reply does, capital letters in order never stand for a text.
 	selection, _ := class.ParseChoice(class.QuizMultiple, s.text)

@@ -27,7 +27,7 @@ var (
 	voidElements  = []string{"br", "hr", "wbr", "img", "input", "embed", "source"}
 	blockElements = []string{"p", "div", "br", "hr", "h1", "h2", "h3", "h4", "h5", "h6", "blockquote", "pre", "ol", "ul", "li"}
 	// inlineElements only change the font.
-	inlineElements = []string{"span", "b", "strong", "i", "em", "font", "small", "big", "code", "tt", "kbd", "var", "samp", "cite", "wbr", "o:p"}
+	inlineElements = strings.Fields("span b strong i em font small big code tt kbd var samp cite wbr o:p")
 	// formulaElements maps an element to the start of the formula that replaces it.
 	formulaElements = map[string]string{"sup": `\({}^{\text{`, "sub": `\({}_{\text{`, "u": `\(\underline{\text{`}
 	texEscaper      = strings.NewReplacer("%", `\%`, "&", `\&`, "#", `\#`, "_", `\_`, "{", `\{`, "}", `\}`)

@@ -162,6 +162,7 @@ func (l *Library) loadIndex(ctx context.Context, record *floordirectory.ClassRec
 		if err != nil {
 			return nil, err
 		}
+		removeEmptyEpochs(summaries)
 		var classEnd timeline.ClassTime
 		if endedDuration >= settleDuration {
 			classEnd = timeline.ClassOrigin.Add(max(replicated.SubtractSeconds(record.EndUnixSeconds, record.Route.StartUnixSeconds), 0))

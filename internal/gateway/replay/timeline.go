@@ -50,6 +50,29 @@ func buildTimeline(
 	return built
 }
 
+// removeEmptyEpochs removes each log epoch that follows the class's end and has neither a frame nor more events. A restore of an
+// older directory runs an ended class again, until it learns of the end.
+func removeEmptyEpochs(summaries recording.Summaries) {
+	getLastIndex := func(summary *recording.Summary) (last uint32) {
+		for _, run := range summary.EventRuns {
+			last = max(last, run.Last)
+		}
+		return last
+	}
+	hasFrames := func(segment recording.SegmentSummary) bool {
+		return segment.Flags&^(recording.HasEvents|recording.HasCheckpoint) != 0
+	}
+	var previous *recording.Summary
+	for _, epoch := range slices.Sorted(maps.Keys(summaries)) {
+		if summary := summaries[epoch]; previous != nil && previous.HasEnded && getLastIndex(summary) <= getLastIndex(previous) &&
+			!slices.ContainsFunc(slices.Collect(maps.Values(summary.Segments)), hasFrames) {
+			delete(summaries, epoch)
+		} else {
+			previous = summary
+		}
+	}
+}
+
 func hasEndEvent(summaries recording.Summaries) bool {
 	return len(summaries) > 0 && summaries[slices.Max(slices.Collect(maps.Keys(summaries)))].HasEnded
 }

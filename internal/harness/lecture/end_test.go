@@ -2,6 +2,7 @@ package lecture
 
 import (
 	"bytes"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -36,7 +37,9 @@ func TestRecordingIsNotFinalAtItsEndWhateverTheClocks(t *testing.T) {
 
 func TestMissingLastEventsAreMarkedAndServedOnceTheyArrive(t *testing.T) {
 	objects, name := generateLecture(16*time.Second), getFileName(8*time.Second, api.FileMain)
-	late, early := splitByKey(objects, func(key recording.Key) bool { return key.Track == recording.TrackEvents && key.Number > FirstSegment })
+	late, early := splitByKey(objects, func(key recording.Key) bool {
+		return key.Track == recording.TrackEvents && key.Number > FirstSegment
+	})
 	c := StartCluster(t, early)
 	if gaps := c.readTimeline(t).Gaps; !slices.ContainsFunc(gaps, func(gap api.RecordingGap) bool {
 		return gap.Track == "events" && gap.StartSeconds <= 4 && gap.EndSeconds == 16
@@ -73,12 +76,29 @@ func TestObjectThatIsDamagedInEveryCopyIsAGap(t *testing.T) {
 func TestRestoredClassDoesNotRepeatItsEarlierEvents(t *testing.T) {
 	const restoreSegment = FirstSegment + 7
 	before, _ := splitByKey(generateLecture(40*time.Second), func(key recording.Key) bool { return key.Number < restoreSegment })
-	after, _ := splitByKey(requireValue(GenerateObjects(link.ClassRoute{ID: 1, LogEpoch: 3}, 40*time.Second)), func(key recording.Key) bool {
+	restored := requireValue(GenerateObjects(link.ClassRoute{ID: 1, LogEpoch: 3}, 40*time.Second))
+	after, _ := splitByKey(restored, func(key recording.Key) bool {
 		return key.Number >= restoreSegment || key.Track == recording.TrackEvents || key.Track == recording.TrackSlides
 	})
 	built := StartCluster(t, append(before, after...)).readTimeline(t)
 	if built.DurationSeconds != 40 || len(built.Chapters) != 2 ||
 		slices.ContainsFunc(built.Gaps, func(gap api.RecordingGap) bool { return gap.Track == "coverage" }) {
 		t.Errorf("timeline = %+v, expected 40 s with two chapters and whole coverage", built)
+	}
+}
+
+func TestRestoreAfterTheEndChangesNoTimeline(t *testing.T) {
+	objects := generateLecture(16 * time.Second)
+	restored := requireValue(GenerateObjects(link.ClassRoute{ID: 1, LogEpoch: 3}, 16*time.Second))
+	repeated, _ := splitByKey(restored, func(key recording.Key) bool {
+		return key.Track == recording.TrackEvents && key.Number <= FirstSegment+1
+	})
+	const monthLater = FirstSegment + 30*24*900
+	covered := []recording.Interval{{Start: recording.GetSegmentStart(monthLater), End: recording.GetSegmentStart(monthLater + 1)}}
+	key := recording.Key{Class: 1, LogEpoch: 3, Track: recording.TrackCoverage, Number: monthLater}
+	repeated = append(repeated, recording.NewObject(key, recording.EncodeIntervals(covered)))
+	actual, expected := StartCluster(t, append(repeated, objects...)).readTimeline(t), StartCluster(t, objects).readTimeline(t)
+	if !reflect.DeepEqual(actual, expected) {
+		t.Errorf("timeline = %+v, expected %+v", actual, expected)
 	}
 }

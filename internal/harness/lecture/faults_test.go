@@ -51,7 +51,7 @@ func TestEveryFileIsWholeOrUnavailableWhileARecorderIsSilent(t *testing.T) {
 					reads.Go(func() {
 						data, err := c.ReadFile(t.Context(), name)
 						if !errors.Is(err, replay.ErrUnavailable) && !bytes.Equal(data, requireValue(whole.ReadFile(t.Context(), name))) {
-							t.Errorf("file %s has %d bytes and the error %v, expected the whole file or ErrUnavailable", name, len(data), err)
+							t.Errorf("file %s has %d bytes and the error %v, expected all or ErrUnavailable", name, len(data), err)
 						}
 					})
 				}
@@ -80,7 +80,8 @@ func TestSlotsFramesAreInTheOrderOfTimeAcrossGrants(t *testing.T) {
 		key := recording.Key{Class: 1, Track: recording.GetTrack(frame.Stream), Number: FirstSegment}
 		objects = append(objects, recording.NewObject(key, recording.EncodeFrames([]wire.Frame{frame})))
 	}
-	frames := slices.DeleteFunc(StartCluster(t, objects).readAudioFrames(t, 0), func(frame wire.Frame) bool { return frame.Stream.Slot != 1 })
+	frames := StartCluster(t, objects).readAudioFrames(t, 0)
+	frames = slices.DeleteFunc(frames, func(frame wire.Frame) bool { return frame.Stream.Slot != 1 })
 	if len(frames) != 2 || !slices.IsSortedFunc(frames, recording.CompareFrames) {
 		t.Errorf("slot 1 has the frames %+v, expected two in the order of capture", frames)
 	}
@@ -88,7 +89,8 @@ func TestSlotsFramesAreInTheOrderOfTimeAcrossGrants(t *testing.T) {
 
 func TestVideoFilesKeepTheClassesLimit(t *testing.T) {
 	objects, name := generateLecture(4*time.Second), getFileName(0, "video2")
-	frame := wire.Frame{Stream: wire.StreamID{Track: wire.GetVideoTrack(2)}, Capture: recording.GetSegmentStart(FirstSegment), Payload: []byte{1}}
+	frame := wire.Frame{Stream: wire.StreamID{Track: wire.GetVideoTrack(2)}, Payload: []byte{1}}
+	frame.Capture = recording.GetSegmentStart(FirstSegment)
 	key := recording.Key{Class: 1, Track: recording.GetLayerTrack(2), Number: FirstSegment}
 	c := StartCluster(t, append(objects, recording.NewObject(key, recording.EncodeFrames([]wire.Frame{frame}))))
 	c.Record.Schedule.MaxLayerCount = 1
