@@ -25,7 +25,8 @@ its decision. A restore rolls back those files but not the recorders, a relay ca
 | E6 | The name stayed in the floor store's files | See below |
 | E6 | No command reached a recording whose class a restored backup lacks | `status` and the erasure name it |
 
-D3 to D6 were all real. A voice without a known speaker is not deleted, because it may be another student's.
+Tests on the last release reproduced D3, D5 and D6. The browser test fails there too, but W5 alone explains that, so D4 by itself was only read.
+A voice without a known speaker is not deleted, because it may be another student's.
 
 **The floor store.** A search of the floor nodes' files found the name long after the erasure, in tables and in write-ahead logs that Pebble keeps for
 reuse. After the snapshot that follows an erasure or a deletion, a node now flushes, removes the logs that existed before, and compacts the log's
