@@ -193,12 +193,14 @@ func (d *Directory) changeRecord(command *Command, conditions replicated.Conditi
 			d.events.Unsettled = append(d.events.Unsettled, record.Route.ID)
 		}
 	}
-	if command.Operation == OperationMarkDeleted && !record.IsDeleted && record.Recording.Revision != 0 {
-		d.remnantIndex = d.version.ChangedIndex
-	}
-	if command.Operation == OperationMarkDeleted && !record.IsDeleted && conditions.HasRules(replicated.RulesOfFormat9) {
-		// An OperationSetRecording that was derived from the earlier record would store the students' IDs again.
-		record.Recording.Revision++
+	if command.Operation == OperationMarkDeleted && !record.IsDeleted {
+		if record.Recording.Revision != 0 {
+			d.remnantIndex = d.version.ChangedIndex
+		}
+		if conditions.HasRules(replicated.RulesOfFormat9) {
+			// An OperationSetRecording that was derived from the earlier record would store the students' IDs again.
+			record.Recording.Revision++
+		}
 	}
 	record.IsDeleted = record.IsDeleted || command.Operation == OperationMarkDeleted
 	if record.IsDeleted {
