@@ -19,6 +19,8 @@ any scope that the role does not use. A class was resolved by name once for the 
 - `checkClassScope` resolves the class once and pins its ID. For teachers and moderators it reads the directory, and not a cache.
 - A token for a name covers the newest class with that name, and the earlier ones with the same `course`.
 - WHIP and WHEP check the course of the class that they resolve after the body, and a feed joins its class by ID.
+- The service worker gave a frame the stored page, with the `allowed_origins` of an earlier visit. A frame now gets the gateway's page,
+  and the stored one only after a network failure. That costs an embedded page one round trip.
 
 **Rejected.** Refusing the classes that ended before a token was issued would close every recording to a fresh link, and tokens
 need not have `iat`. Answering 401 to a session token outside its routes would have made old clients fall back to the link's token,
@@ -30,4 +32,5 @@ Classes without a course count as one course. Students' reads share caches, so a
 **Cost.** One or two more reads of the directory for a request of a teacher's or moderator's link.
 
 **Tests.** `TestEveryTokenPermitsOnlyItsOperations`, `TestServedOperationsCheckTheirPermission`, `TestEveryRoleMakesOnlyItsRequests`,
-`TestRoleOfAllClassesTakesNoScope`, `TestReusedNameOpensNoClassOfAnotherCourse` and `TestOfferReachesNoClassOfAnotherCourse`.
+`TestRoleOfAllClassesTakesNoScope`, `TestReusedNameOpensNoClassOfAnotherCourse`, `TestOfferReachesNoClassOfAnotherCourse` and
+`web/test/stored-policy.test.ts`.

@@ -22,6 +22,8 @@ type Course struct {
 	Earlier  []Lesson `json:"earlier"`
 	// IsIncomplete reports that Earlier lacks classes, because floor control did not answer or the course has too many.
 	IsIncomplete bool `json:"is_incomplete,omitempty"`
+	// IsProvisional reports that Current may be outdated, because floor control did not answer. Another gateway may know better.
+	IsProvisional bool `json:"provisional,omitempty"`
 }
 
 // Lesson is what the people of a course are told about one of its classes.
@@ -31,6 +33,8 @@ type Lesson struct {
 	Title string   `json:"title"`
 	// Start is Class.GetPlannedStart.
 	Start time.Time `json:"start"`
+	// IsLive is set for Course.Current if it has StateLive.
+	IsLive bool `json:"is_live,omitempty"`
 	// Recording is empty for a class that is running or was not recorded.
 	Recording RecordingState `json:"recording,omitempty"`
 }

@@ -81,6 +81,8 @@ type ClassInfo struct {
 	State string `json:"state"`
 	// EndedAt is zero unless the directory has the time of the class's end.
 	EndedAt time.Time `json:"ended_at,omitzero"`
+	// IsCanceled is set for a scheduled class that has ended without a start.
+	IsCanceled bool `json:"is_canceled,omitempty"`
 	// Teacher is the one who is in the class now. Students are not told the ID.
 	Teacher *Teacher `json:"teacher,omitempty"`
 	// IsRecordingInterrupted is set while no recorder is recording a running class that has IsRecorded.

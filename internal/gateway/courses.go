@@ -37,20 +37,6 @@ func indexCourses(running []api.Class) map[string][]api.Class {
 	return courses
 }
 
-// selectCurrentLesson returns the class of running whose start is nearest to now, and prefers those that have started. It returns the
-// zero value if all start more than placementLeadTime later.
-func selectCurrentLesson(running []api.Class, now time.Time) (current api.Class) {
-	getDistance := func(lesson api.Class) time.Duration { return lesson.GetPlannedStart().Sub(now).Abs() }
-	for _, lesson := range running {
-		switch {
-		case !lesson.HasStarted && (current.HasStarted || lesson.ScheduledStart.Sub(now) > placementLeadTime):
-		case current.ID == 0 || lesson.HasStarted != current.HasStarted || getDistance(lesson) <= getDistance(current):
-			current = lesson
-		}
-	}
-	return current
-}
-
 // selectJoinedClass sets claims.Class to the class that a token of a course joins: the one named requestedName, or else the current one.
 func (g *Gateway) selectJoinedClass(ctx context.Context, claims *auth.Claims, requestedName string) error {
 	if claims.Course == "" {
@@ -65,12 +51,12 @@ func (g *Gateway) selectJoinedClass(ctx context.Context, claims *auth.Claims, re
 		claims.Class = requestedName
 		return cmp.Or(err, checkCourse(claims, running))
 	}
-	current := selectCurrentLesson(g.classes.getSnapshot().courses[claims.Course], time.Now())
+	current := g.findJoinedLesson(ctx, claims.Course)
 	if current.ID == 0 {
 		if _, err := g.classes.refreshClasses(ctx); err != nil {
 			return err
 		}
-		current = selectCurrentLesson(g.classes.getSnapshot().courses[claims.Course], time.Now())
+		current = g.findJoinedLesson(ctx, claims.Course)
 	}
 	if current.ID == 0 {
 		return newError(http.StatusNotFound, api.CodeNotFound, "no class of course %q is running or starts within %v", claims.Course,
@@ -97,39 +83,60 @@ func (g *Gateway) getCourse(ctx context.Context, request *http.Request) (any, er
 	if !claims.Role.ManagesClasses() && claims.Course != name {
 		return nil, newError(http.StatusForbidden, api.CodeForbidden, `token has the claim "course" %q, expected %q`, claims.Course, name)
 	}
-	return loadCached(ctx, g.notes, fmt.Sprint("course/", g.recordChangeCount.Load(), "/", name), directoryTimeout,
+	view, read := request.URL.Query().Get("view"), g.readCourse
+	if view == "current" {
+		read = g.readCurrentLesson
+	} else if view != "" {
+		return nil, newError(http.StatusBadRequest, api.CodeInvalidRequest, `parameter "view" is %.40q, expected "current"`, view)
+	}
+	return loadCached(ctx, g.notes, fmt.Sprint("course/", g.recordChangeCount.Load(), view, "/", name), directoryTimeout,
 		func(ctx context.Context) (readResult[api.Course], error) {
-			return readResult[api.Course]{value: g.readCourse(ctx, name), lifetime: courseLifetime}, nil
+			return readResult[api.Course]{value: read(ctx, name), lifetime: courseLifetime}, nil
 		})
+}
+
+// readCurrentLesson returns the course with name without its lists.
+func (g *Gateway) readCurrentLesson(ctx context.Context, name string) api.Course {
+	snapshot := g.classes.getSnapshot()
+	states := g.loadLessonStates(ctx, snapshot, name)
+	course := api.Course{Upcoming: []api.Lesson{}, Earlier: []api.Lesson{}, IsProvisional: snapshot.err != nil}
+	for _, info := range states {
+		course.IsProvisional = course.IsProvisional || info.State == api.StateUnknown
+	}
+	if current := selectCurrentLesson(snapshot.courses[name], states, time.Now()); current.ID != 0 {
+		course.Current = new(newLesson(current))
+		course.Current.IsLive = states[current.ID].State == api.StateLive
+	}
+	return course
 }
 
 // readCourse lists the running classes also without floor control, so that their people can still join.
 func (g *Gateway) readCourse(ctx context.Context, name string) api.Course {
+	course, endedIDs := g.readCurrentLesson(ctx, name), map[class.ID]bool{}
 	ctx, cancel := context.WithTimeout(ctx, lifecycleTimeout)
 	defer cancel()
-	course, endedIDs := api.Course{Upcoming: []api.Lesson{}, Earlier: []api.Lesson{}}, map[class.ID]bool{}
 	for record, err := range g.iterateEndedClasses(ctx, directory.EndedQuery{Filter: directory.Filter{Course: name}}) {
 		if err != nil || len(course.Earlier) == maxEarlierLessonCount {
-			course.IsIncomplete = true
+			course.IsIncomplete, course.IsProvisional = true, course.IsProvisional || len(endedIDs) == 0
 			break
 		}
 		endedIDs[record.Route.ID] = true
-		// A class that has ended without a start or a recording was canceled.
-		isCanceled := record.Milestones != 0 && record.Milestones&(directory.MilestoneStarted|directory.MilestoneRecordingReady) == 0
-		if !record.IsDeleted && !isCanceled {
+		if !record.IsDeleted && !hasEndedWithoutStart(&record) {
 			lesson := newLesson(ConvertRecord(record))
 			lesson.Recording = getRecordingState(&record)
 			course.Earlier = append(course.Earlier, lesson)
 		}
 	}
 	slices.SortStableFunc(course.Earlier, func(a, b api.Lesson) int { return b.Start.Compare(a.Start) })
-	running := slices.DeleteFunc(slices.Clone(g.classes.getSnapshot().courses[name]),
-		func(cached api.Class) bool { return endedIDs[cached.ID] })
-	current := selectCurrentLesson(running, time.Now())
-	for _, entry := range running {
-		if entry.ID == current.ID {
-			course.Current = new(newLesson(entry))
-		} else {
+	if course.Current != nil && endedIDs[course.Current.ID] {
+		// The cache of running classes is behind. The course has no current lesson if this refresh fails too.
+		_, err := g.classes.refreshClasses(ctx)
+		if course.Current = nil; err == nil {
+			course.Current = g.readCurrentLesson(ctx, name).Current
+		}
+	}
+	for _, entry := range g.classes.getSnapshot().courses[name] {
+		if !endedIDs[entry.ID] && (course.Current == nil || entry.ID != course.Current.ID) {
 			course.Upcoming = append(course.Upcoming, newLesson(entry))
 		}
 	}

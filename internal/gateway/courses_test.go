@@ -43,9 +43,59 @@ func TestCurrentLessonIsTheStartedOrNearestOne(t *testing.T) {
 		"never ended": {[]api.Class{newClass(1, -2*time.Hour, true), newClass(2, -time.Minute, true)}, 2},
 		"early start": {[]api.Class{newClass(1, 0, false), newClass(2, 5*time.Hour, true)}, 2},
 	} {
-		if actual := selectCurrentLesson(c.running, now).ID; actual != c.expected {
+		if actual := selectCurrentLesson(c.running, nil, now).ID; actual != c.expected {
 			t.Errorf("%s: the current lesson is %d, expected %d", name, actual, c.expected)
 		}
+	}
+}
+
+func TestCurrentLessonIsTheTeachers(t *testing.T) {
+	now, teacher := time.Now(), &api.Teacher{}
+	live, away := api.ClassInfo{State: api.StateLive, Teacher: teacher}, api.ClassInfo{State: api.StateAway}
+	empty, ended := api.ClassInfo{State: api.StateWaiting}, api.ClassInfo{State: api.StateEnded}
+	prepared, overdue := api.ClassInfo{State: api.StateScheduled, Teacher: teacher}, api.ClassInfo{State: api.StateWaiting, Teacher: teacher}
+	for name, c := range map[string]struct {
+		// The first lesson's start was 10 minutes ago, so it is the nearer one.
+		first, second api.ClassInfo
+		secondOffset  time.Duration
+		expected      class.ID
+	}{
+		"started after an abandoned one": {away, live, 20 * time.Minute, 2},
+		"started a day early":            {empty, live, 24 * time.Hour, 2},
+		"entered after an abandoned one": {away, overdue, -time.Hour, 2},
+		"prepared during a reconnection": {away, prepared, 20 * time.Minute, 1},
+		"prepared during a lesson":       {live, overdue, -time.Minute, 1},
+		"prepared before its start":      {empty, prepared, 20 * time.Minute, 2},
+		"prepared a day early":           {empty, prepared, 24 * time.Hour, 1},
+		"after an ended one":             {ended, empty, 20 * time.Minute, 2},
+	} {
+		running := []api.Class{
+			{ID: 1, Schedule: api.Schedule{ScheduledStart: now.Add(-10 * time.Minute)}},
+			{ID: 2, Schedule: api.Schedule{ScheduledStart: now.Add(c.secondOffset)}},
+		}
+		if actual := selectCurrentLesson(running, lessonStates{1: c.first, 2: c.second}, now).ID; actual != c.expected {
+			t.Errorf("%s: the current lesson is %d, expected %d", name, actual, c.expected)
+		}
+	}
+}
+
+func TestCourseIsProvisionalWithoutFloorControl(t *testing.T) {
+	f := newFixture(t)
+	schedule := api.Schedule{Course: "maths", ScheduledStart: time.Now()}
+	for _, name := range []string{"first", "second"} {
+		requireValue(f.api.CreateClass(t.Context(), api.CreateClassRequest{Name: name, Schedule: schedule}))
+	}
+	// The directory never learns of this start.
+	f.directory.setLifecycle(class.Lifecycle{HasStarted: true, HasTeacher: true}, nil)
+	if course := f.readCourse(t.Context(), "maths"); course.IsProvisional || course.Current == nil || !course.Current.IsLive {
+		t.Errorf("course = %+v, expected a confirmed live lesson", course)
+	}
+	f.directory.Lock()
+	f.directory.err = floorclient.ErrTimeout
+	f.directory.Unlock()
+	_, _ = f.classes.refreshClasses(t.Context())
+	if course := f.readCourse(t.Context(), "maths"); !course.IsProvisional || course.Current == nil || course.Current.IsLive {
+		t.Errorf("course = %+v, expected a provisional lesson that is not marked as live", course)
 	}
 }
 

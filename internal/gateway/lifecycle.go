@@ -76,6 +76,7 @@ func (g *Gateway) getClassInfo(ctx context.Context, request *http.Request) (any,
 			return api.ClassInfo{}, err
 		}
 		described := g.readClassInfo(ctx, ConvertRecord(record), record.Ended)
+		described.IsCanceled = described.IsCanceled || g.isCanceled(ctx, &record)
 		if record.EndUnixSeconds != 0 {
 			described.EndedAt = time.Unix(int64(record.EndUnixSeconds), 0).UTC()
 		}
@@ -116,6 +117,7 @@ func (g *Gateway) readClassInfo(ctx context.Context, described api.Class, hasEnd
 	case err != nil:
 		info.State = api.StateUnknown
 	case report.HasEnded:
+		info.IsCanceled = !described.ScheduledStart.IsZero() && !described.HasStarted && !lifecycle.HasStarted && !report.IsArchived
 		return info
 	case lifecycle.IsAway():
 		info.State = api.StateAway
@@ -131,6 +133,23 @@ func (g *Gateway) readClassInfo(ctx context.Context, described api.Class, hasEnd
 		info.Teacher = &api.Teacher{User: report.Teacher, Name: report.Lifecycle.TeacherName}
 	}
 	return info
+}
+
+// hasEndedWithoutStart is false until the end of the class has its milestone. After a restore, only its recording may prove a start.
+func hasEndedWithoutStart(record *directory.ClassRecord) bool {
+	return record.Milestones != 0 && record.Milestones&(directory.MilestoneStarted|directory.MilestoneRecordingReady) == 0
+}
+
+// isCanceled returns api.ClassInfo.IsCanceled.
+func (g *Gateway) isCanceled(ctx context.Context, record *directory.ClassRecord) bool {
+	switch {
+	case !record.Ended || record.Schedule.StartUnixSeconds == 0:
+		return false
+	case record.Milestones != 0:
+		return hasEndedWithoutStart(record)
+	default:
+		return !record.MayHaveRun() || g.readClassInfo(ctx, ConvertRecord(*record), false).IsCanceled
+	}
 }
 
 func (g *Gateway) deleteClass(ctx context.Context, request *http.Request) (any, error) {

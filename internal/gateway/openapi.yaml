@@ -295,6 +295,7 @@ paths:
     parameters: [{name: course, in: path, required: true, schema: {type: string}}]
     get:
       operationId: getCourse
+      parameters: [{name: view, in: query, description: Leaves both lists empty, schema: {type: string, enum: [current]}}]
       summary: List the lessons of a course. Everyone with a token of the course may call it too
       security: [admin: [], person: []]
       responses:
@@ -811,6 +812,7 @@ components:
         upcoming: {type: array, items: {$ref: "#/components/schemas/Lesson"}, description: "The other running classes, the earliest first"}
         earlier: {type: array, items: {$ref: "#/components/schemas/Lesson"}, description: "The ended classes, the latest first"}
         is_incomplete: {type: boolean, description: "Floor control did not answer, or over 1,000 classes have ended"}
+        provisional: {type: boolean, description: "Floor control did not answer, so current may be outdated. Prefer another gateway's reply"}
     Lesson:
       type: object
       properties:
@@ -818,6 +820,7 @@ components:
         id: {type: integer}
         title: {type: string}
         start: {type: string, format: date-time, description: "The scheduled start, or else the creation"}
+        is_live: {type: boolean, description: Set for the current lesson if its state is live}
         recording: {type: string, enum: [published, unpublished, deleted]}
     Event:
       type: object
@@ -889,6 +892,7 @@ components:
         state: {type: string, enum: [scheduled, waiting, live, away, ended, unknown]}
         is_recording_interrupted: {type: boolean, description: No recorder is recording this recorded class}
         ended_at: {type: string, format: date-time}
+        is_canceled: {type: boolean, description: This scheduled class has ended without a start}
         teacher: {$ref: "#/components/schemas/Teacher"}
     Teacher:
       type: object

@@ -50,6 +50,7 @@ var queryParameters = map[string][]string{
 	"GET " + api.EndedClassesPath:   {"name", "before", "course", "external_id", "from", "until"},
 	"GET " + api.ClassesPath:        {"state", "course", "external_id", "from", "until"},
 	"PATCH " + classPath:            {"id"},
+	"GET " + coursePath:             {"view"},
 	"GET " + api.EventsPath:         {"after"},
 	"DELETE " + studentPath:         {"before", "course"},
 }

@@ -10,6 +10,7 @@ import (
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/floor/quizzes"
 )
 
@@ -104,7 +105,8 @@ func (s *classScores) findStudent(user class.UserID) *api.StudentAttendance {
 // loadScores shares one read of the attendance among all students of the class of notes.
 func (g *Gateway) loadScores(ctx context.Context, notes *classNotes) (*classScores, error) {
 	quiz, lifetime := &notes.state.Prompts.Quiz, runningScoresLifetime
-	if notes.state.Ended {
+	// Relays report visits for minutes after the end.
+	if notes.record.Milestones&directory.MilestoneAttendanceFinal != 0 {
 		lifetime = finalNotesLifetime
 	}
 	auditCount, err := g.loadAuditCount(ctx, notes)

@@ -24,6 +24,8 @@ export interface ClassInfo {
   /** "unknown" means that the class runs, and floor control did not answer. */
   state: "scheduled" | "waiting" | "live" | "away" | "ended" | "unknown";
   endedAt: Date | undefined;
+  /** Set for a scheduled class that has ended without a start. */
+  isCanceled: boolean;
   /** The teacher who is in the class now. */
   teacher: Person | undefined;
   isRecorded: boolean;
@@ -100,6 +102,7 @@ export async function fetchClassInfo(options: ClassOptions): Promise<ClassInfo> 
     awayTimeoutSeconds: reply.away_timeout_seconds,
     state: reply.state,
     endedAt: reply.ended_at && new Date(reply.ended_at),
+    isCanceled: reply.is_canceled ?? false,
     teacher: reply.teacher,
     isRecorded: reply.is_recorded ?? false,
     isRecordingInterrupted: reply.is_recording_interrupted ?? false,

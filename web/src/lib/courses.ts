@@ -7,6 +7,8 @@ import { startTimeout } from "./timeout";
 
 /** Exceeds the gateway's wait for floor control. */
 const COURSE_TIMEOUT_MS = 8000;
+/** The wait for another gateway after a provisional reply. */
+const PROVISIONAL_TIMEOUT_MS = 2000;
 
 export interface CourseOptions extends Gateways, Tokens {
   course: string;
@@ -18,6 +20,8 @@ export interface Lesson {
   title: string;
   /** The scheduled start, or else the time of the creation. */
   start: Date;
+  /** Set for the current lesson while its teacher holds it. */
+  isLive: boolean;
   /** Set for an ended class that was recorded. */
   recording: "published" | "unpublished" | "deleted" | undefined;
 }
@@ -33,17 +37,48 @@ export interface Course {
   isIncomplete: boolean;
 }
 
-type LessonReply = Pick<Lesson, "title" | "recording"> & { name: string; id: number; start: string };
+type LessonReply = Pick<Lesson, "title" | "recording"> & { name: string; id: number; start: string; is_live?: boolean };
 
-function convertLesson({ name, id, title, start, recording }: LessonReply): Lesson {
-  return { className: name, classId: id, title, start: new Date(start), recording };
+interface CourseReply {
+  current?: LessonReply;
+  upcoming: LessonReply[];
+  earlier: LessonReply[];
+  is_incomplete?: boolean;
+  provisional?: boolean;
+}
+
+function convertLesson({ name, id, title, start, recording, is_live }: LessonReply): Lesson {
+  return { className: name, classId: id, title, start: new Date(start), isLive: is_live ?? false, recording };
+}
+
+/** Resolves with a provisional reply only if no gateway has another. */
+async function requestCourse(options: CourseOptions, query: string): Promise<CourseReply> {
+  const path = `/v1/courses/${encodeURIComponent(options.course)}${query}`;
+  const controller = startTimeout(COURSE_TIMEOUT_MS);
+  let provisional: CourseReply | undefined;
+  const readJson = async (gatewayUrl: string | URL, signal: AbortSignal) => {
+    const reply: CourseReply = await (await fetchAuthorized(getApiUrl(gatewayUrl, path), options, { signal })).json();
+    if (!reply.provisional) return reply;
+    provisional ??= reply;
+    setTimeout(() => controller.abort(), PROVISIONAL_TIMEOUT_MS);
+    throw new Error("the gateway does not reach floor control");
+  };
+  try {
+    return (await askAny(listGatewayUrls(options), readJson, controller)).reply;
+  } catch (error) {
+    if (provisional === undefined) throw error;
+    return provisional;
+  }
+}
+
+/** Resolves with `Course.current`, and transfers no other lesson. */
+export async function fetchCurrentLesson(options: CourseOptions): Promise<Lesson | undefined> {
+  const { current } = await requestCourse(options, "?view=current");
+  return current && convertLesson(current);
 }
 
 export async function fetchCourse(options: CourseOptions): Promise<Course> {
-  const path = `/v1/courses/${encodeURIComponent(options.course)}`;
-  const readJson = async (gatewayUrl: string | URL, signal: AbortSignal) =>
-    (await fetchAuthorized(getApiUrl(gatewayUrl, path), options, { signal })).json();
-  const { reply } = await askAny(listGatewayUrls(options), readJson, startTimeout(COURSE_TIMEOUT_MS));
+  const reply = await requestCourse(options, "");
   return {
     current: reply.current && convertLesson(reply.current),
     upcoming: reply.upcoming.map(convertLesson),

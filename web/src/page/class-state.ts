@@ -7,6 +7,8 @@ import { formatShare, formatTime, getString } from "./strings";
 
 /** A join that takes longer than this is explained. */
 const SLOW_CONNECT_MS = 8000;
+/** Nobody is asked to stay on the page for a later start. */
+const MAX_WAIT_MS = 2 * 3600_000;
 
 function getQuality({ lossRate, roundTripTimeMs }: Status): "good" | "fair" | "poor" {
   if (lossRate > 0.15 || roundTripTimeMs > 400) return "poor";
@@ -21,9 +23,10 @@ export class ClassStateView {
   lifecycle: Lifecycle = { state: "connecting", needsStart: false, teacherName: "" };
   readonly #role: Role;
   readonly #notices: Notices;
-  readonly #scheduledStart: Date | undefined;
+  #scheduledStart: Date | undefined;
   readonly #qualityText = createElement("span");
   readonly #waitingTitle = createElement("h2");
+  readonly #waitingHint = createElement("p");
   readonly #createdAtMs = performance.now();
   #phase: Phase = "connecting";
   #hasInterruptedStart = false;
@@ -41,7 +44,7 @@ export class ClassStateView {
       { id: "waiting-room", hidden: "" },
       createElement("span", { class: "logo" }, createIcon("clock")),
       this.#waitingTitle,
-      createElement("p", {}, getString("class.waitHint")),
+      this.#waitingHint,
     );
     this.#render();
   }
@@ -61,6 +64,16 @@ export class ClassStateView {
   setLeavingStage(isLeaving: boolean): void {
     this.#isLeavingStage = isLeaving;
     this.#render();
+  }
+
+  setScheduledStart(start: Date | undefined): void {
+    this.#scheduledStart = start;
+    this.#render();
+  }
+
+  /** Returns whether an end of the class at this time cancels it. */
+  isBeforeScheduledClass(): boolean {
+    return this.lifecycle.state === "waiting" && this.#scheduledStart !== undefined;
   }
 
   isConnected(): boolean {
@@ -96,6 +109,8 @@ export class ClassStateView {
       this.#waitingTitle,
       isEarly ? getString("class.startsAt", { time: formatTime(start) }) : getString("class.waiting"),
     );
+    const isDistant = isEarly && start.getTime() - Date.now() > MAX_WAIT_MS;
+    setText(this.#waitingHint, getString(isDistant ? "class.returnHint" : "class.waitHint"));
     const notice = this.#describeState();
     if (notice === undefined) this.#notices.hide("state");
     else this.#notices.show("state", notice);

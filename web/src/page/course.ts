@@ -1,9 +1,9 @@
 /** The list of a course's lessons. It is a bundle of its own, because only a link with a course needs it. */
 
-import { type Course, fetchCourse, type Lesson } from "../lib/courses";
+import type { Course, Lesson } from "../lib/courses";
 import { createButton, createElement } from "./dom";
-import { describeError } from "./errors";
-import { getLinkFragment, hasErrorCode, type Link } from "./link";
+import { offerLiveLesson } from "./lesson-watch";
+import { getLinkFragment, type Link } from "./link";
 import type { showMessage } from "./lobby";
 import { formatTime, getString, type StringKey } from "./strings";
 
@@ -46,23 +46,12 @@ function createSections({ current, upcoming, earlier }: Course, isStudent: boole
   ];
 }
 
-/** Resolves with the name of the current lesson. If there is none, or `showsList` is set, it shows all lessons instead. */
-export async function openCourse(
-  link: Link,
-  showsList: boolean,
-  show: typeof showMessage,
-): Promise<string | undefined> {
+export function showCourse(link: Link, course: Course, show: typeof showMessage): void {
+  document.title = link.course;
   const retryButton = createButton("secondary", getString("earlier.retry"), () => location.reload());
-  try {
-    const course = await fetchCourse(link);
-    if (course.current !== undefined && !showsList) return course.current.className;
-    document.title = link.course;
-    const sections = createSections(course, link.role === "student");
-    if (course.isIncomplete) show(link.course, getString("course.incomplete"), retryButton, ...sections);
-    else show(link.course, sections.length === 0 ? getString("course.empty") : "", ...sections);
-  } catch (error) {
-    if (hasErrorCode(error, "invalid_token")) show(getString("link.invalid"), getString("error.invalid_token"));
-    else show(link.course, describeError(error), retryButton);
-  }
-  return undefined;
+  const sections = createSections(course, link.role === "student");
+  const card = course.isIncomplete
+    ? show(link.course, getString("course.incomplete"), retryButton, ...sections)
+    : show(link.course, sections.length === 0 ? getString("course.empty") : "", ...sections);
+  offerLiveLesson(link, card, () => true, course.current);
 }

@@ -4,6 +4,7 @@ import type { ClassInfo, EndReason } from "../lib";
 import { createButton, createElement } from "./dom";
 import { createDownloads } from "./downloads";
 import { findReturnUrl } from "./embedding";
+import { offerLiveLesson } from "./lesson-watch";
 import { type Link, pollClassEnd } from "./link";
 import { showMessage } from "./lobby";
 import { reportScreen } from "./parent-channel";
@@ -14,9 +15,11 @@ export type ExitReason = EndReason | "left" | "error";
 /** Returns the screen's card. */
 export function showEnd(link: Link, reason: ExitReason, ...notes: HTMLElement[]): HTMLElement {
   const elements = [...notes];
+  const isCanceled = reason === "classEnded" && link.isCanceled && link.role === "student";
   if (reason !== "classEnded")
     elements.push(createButton("primary", getString("ended.rejoin"), () => location.reload()));
   const getText = (suffix: "" | "Hint") => {
+    if (isCanceled) return getString(`ended.canceled${suffix}`);
     const roleKey = `ended.${link.role}.${reason}${suffix}`;
     return getString(isStringKey(roleKey) ? roleKey : `ended.${reason}${suffix}`);
   };
@@ -24,11 +27,12 @@ export function showEnd(link: Link, reason: ExitReason, ...notes: HTMLElement[])
     getText(""),
     getText("Hint"),
     ...elements,
-    ...createDownloads(link, reason === "classEnded"),
+    ...createDownloads(link, reason === "classEnded" && !isCanceled),
   );
   const href = findReturnUrl();
   if (href) card.append(createElement("a", { id: "return", href, target: "_top" }, getString("ended.return")));
   reportScreen({ screen: "ended", endReason: reason });
+  if (reason === "classEnded" && link.role !== "teacher") offerLiveLesson(link, card);
   if (link.role !== "student" && reason !== "classEnded")
     void pollClassEnd(link, card, () => showEnd(link, "classEnded", ...notes));
   return card;

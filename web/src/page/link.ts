@@ -1,10 +1,12 @@
 /** The join link, and what the gateway says about its class. */
 
 import { type ClassInfo, type ClassOptions, fetchClassInfo, type JoinError, type Role } from "../lib";
+import { startTimeout } from "../lib/timeout";
 
 /** The mean time between two questions about a class that does not exist yet. It is jittered, because thousands wait. */
 const POLL_INTERVAL_MS = 5000;
 const MAX_LIST_DELAY_MS = 300;
+const LIST_TIMEOUT_MS = 10_000;
 
 /** What the token says only selects the lobby; the servers verify it. */
 export interface Link extends ClassOptions {
@@ -20,6 +22,10 @@ export interface Link extends ClassOptions {
   endedAt?: Date | undefined;
   /** Set once the class is known to have a recording. */
   isRecorded?: boolean | undefined;
+  /** As `ClassInfo.isCanceled`. */
+  isCanceled?: boolean | undefined;
+  /** Set if the class was selected as the course's current lesson, and not by the person. */
+  followsCourse?: boolean;
 }
 
 export class ClassEndedError extends Error {}
@@ -74,7 +80,9 @@ export function readClassInfo(link: Link): Promise<ClassInfo | undefined> {
 /** Resolves with the page's own gateway, which is a fallback once another has answered the join, and those that it lists. */
 export async function fetchFallbackGatewayUrls(): Promise<string[]> {
   try {
-    const health: { gateway_urls?: string[] } = await (await fetch("/v1/health")).json();
+    const health: { gateway_urls?: string[] } = await (
+      await fetch("/v1/health", { signal: startTimeout(LIST_TIMEOUT_MS).signal })
+    ).json();
     return [location.origin, ...(health.gateway_urls ?? []).filter((url) => new URL(url).origin !== location.origin)];
   } catch {
     return [location.origin];

@@ -13,6 +13,7 @@ import { createBrandLogo, createButton, createElement, createIcon, setButtonText
 import { createEarlierClassesButton } from "./earlier-classes";
 import { pollEncoderProblems } from "./encoder-problems";
 import { describeError } from "./errors";
+import { offerLiveLesson, pollWhileShown } from "./lesson-watch";
 import { ClassEndedError, type Link, pollClassInfo, readClassInfo } from "./link";
 import { getScreen, reportScreen } from "./parent-channel";
 import { formatTime, getString } from "./strings";
@@ -110,6 +111,30 @@ export class Lobby {
     reportScreen({ screen: "lobby" }, this.#check ? {} : { join: () => this.#joinForParent() });
     // A teacher who joined would replace the encoder, so this screen is the only one that can report on it.
     if (this.#check) void pollEncoderProblems(link, card, (text) => setText(encoderText, text));
+    if (link.role !== "teacher") offerLiveLesson(link, card, () => this.info?.state !== "live");
+    const isBeforeStart = () => this.info?.state === "scheduled" || this.info?.state === "waiting";
+    void pollWhileShown(
+      card,
+      () => isBeforeStart() && this.#joinButton.ariaBusy !== "true",
+      () => this.#refreshInfo(),
+    );
+  }
+
+  /** Joins without a tap, for a person who has tapped in another lesson's lobby. */
+  joinAgain(): void {
+    void runBusy(this.#joinButton, () => this.#joinClass("normal"));
+  }
+
+  async #refreshInfo(): Promise<void> {
+    const info = await fetchClassInfo(this.link);
+    if (!this.#card.isConnected || this.#joinButton.ariaBusy === "true" || info.state === "unknown") return;
+    this.info = info;
+    if (info.state === "ended") {
+      this.#closeDevices();
+      return this.#actions.showEndedClass(info);
+    }
+    setText(this.#stateText, this.#describeClass());
+    this.#showJoinLabel();
   }
 
   replacePreview(info: ClassInfo | undefined): void {

@@ -2,16 +2,27 @@
 
 import { type ClassInfo, fetchClassInfo, getSupport, joinClass, type Session, type SessionEvent } from "../lib";
 import { loadAssetUrl } from "../lib/assets";
+import { fetchCourse } from "../lib/courses";
 import { isFinalError } from "../lib/join";
 import { guardActivation } from "./activation";
 import { type CaptureDevices, createCaptureDevices } from "./capture";
 import { loadPreview, storePreview } from "./class-preview";
 import { ClassStorage } from "./class-storage";
-import { createElement } from "./dom";
+import { createButton, createElement } from "./dom";
 import { createEarlierClassesButton } from "./earlier-classes";
 import { pollEncoderProblems } from "./encoder-problems";
 import { describeEndedClass, type ExitReason, showEnd } from "./end-screen";
-import { addFallbackGateways, hasErrorCode, type Link, parseLink, pollClassEnd, pollClassInfo } from "./link";
+import { describeError } from "./errors";
+import { watchWaitingRoom } from "./lesson-watch";
+import {
+  addFallbackGateways,
+  fetchFallbackGatewayUrls,
+  hasErrorCode,
+  type Link,
+  parseLink,
+  pollClassEnd,
+  pollClassInfo,
+} from "./link";
 import { Lobby, type LobbyActions, showMessage } from "./lobby";
 import { Moderation } from "./moderation";
 import { reloadIfOutdated } from "./offline";
@@ -19,7 +30,7 @@ import { openParentChannel } from "./parent-channel";
 import { startMediaSession } from "./phone";
 import { cancelPreload, continuePreload, scheduleStorage } from "./preload";
 import { getVideoPreference, manageReception } from "./reception";
-import { createReplayButton, offerRewind, openReplay, refreshOfflinePlayer } from "./recording";
+import { createReplayButton, offerDownloads, offerRewind, openReplay, refreshOfflinePlayer } from "./recording";
 import { pollRecordingState } from "./recording-notice";
 import { type RoleControls, Room } from "./room";
 import { getDownloadsKey, loadValue } from "./storage";
@@ -117,6 +128,12 @@ async function enterClass(lobby: Lobby, devices: CaptureDevices, rolledBackSessi
   // The preload may have failed, and the join have repeated it.
   scheduleStorage();
   addEventListener("pagehide", () => leaveClass("left"));
+  if (session.role === "student") {
+    watchWaitingRoom(room, ({ className }) => {
+      leaveClass("left");
+      void openLink({ ...lobby.link, className }, true);
+    });
+  } else if (session.role === "moderator") watchWaitingRoom(room);
   room.handleClassEnd = () => leaveClass("classEnded");
   if (link.role !== "student") {
     void pollClassEnd(link, room.element, room.handleClassEnd, () => !room.state.isConnected());
@@ -138,12 +155,17 @@ async function enterClass(lobby: Lobby, devices: CaptureDevices, rolledBackSessi
   function leaveClass(reason: ExitReason): void {
     if (!room.element.isConnected) return;
     const warnings = controls.hasUnsavedChanges?.() ? [getString("leave.unsaved")] : [];
+    const isCanceled = room.state.isBeforeScheduledClass();
     controls.close?.();
     storage.close();
     for (const device of Object.values(devices)) device.close();
     session.close();
     if (reason === "classEnded") storage.deleteRecords();
-    showEnd(link, reason, ...warnings.map((text) => createElement("p", { id: "unsaved", class: "error" }, text)));
+    showEnd(
+      { ...link, isCanceled },
+      reason,
+      ...warnings.map((text) => createElement("p", { id: "unsaved", class: "error" }, text)),
+    );
   }
 
   function handleEvent(event: SessionEvent): void {
@@ -171,9 +193,11 @@ async function enterClass(lobby: Lobby, devices: CaptureDevices, rolledBackSessi
 function showEndedClass(link: Link, ended: ClassInfo): void {
   cancelPreload();
   const reloadPage = () => location.reload();
-  const notes = [describeEndedClass(ended), createElement("p", {}, getString("ended.successorHint"))];
+  const notes = [describeEndedClass(ended)];
+  // A course's next lesson usually has another name.
+  if (link.course === "") notes.push(createElement("p", {}, getString("ended.successorHint")));
   const card = showEnd(
-    { ...link, classId: ended.id, endedAt: ended.endedAt, isRecorded: ended.isRecorded },
+    { ...link, classId: ended.id, endedAt: ended.endedAt, isRecorded: ended.isRecorded, isCanceled: ended.isCanceled },
     "classEnded",
     ...notes,
   );
@@ -200,7 +224,8 @@ async function resolveLink(link: Link, hasDownload: boolean): Promise<{ info: Cl
   return info?.state === "ended" ? void showEndedClass(link, info) : { info };
 }
 
-async function openLink(link: Link): Promise<void> {
+/** `isJoined` is set for a student who comes from the room of another lesson. */
+async function openLink(link: Link, isJoined = false): Promise<void> {
   const { canJoin, canWatch } = getSupport();
   if (!canJoin && !(canWatch && link.role === "student")) {
     showMessage(getString("browser.unsupported"), getString("browser.unsupportedHint"));
@@ -220,8 +245,9 @@ async function openLink(link: Link): Promise<void> {
   const earlyLobby = preview && showLobby();
   const resolved = await resolution;
   if (resolved === undefined) return earlyLobby?.cancelPreview();
-  if (earlyLobby) earlyLobby.replacePreview(resolved.info);
-  else showLobby(resolved.info);
+  earlyLobby?.replacePreview(resolved.info);
+  const lobby = earlyLobby ?? showLobby(resolved.info);
+  if (isJoined) lobby.joinAgain();
   // The link can lead to a newer class, or the network can be down.
   if (hasDownload && resolved.info === undefined) document.querySelector(".card")?.append(createReplayButton(link));
 }
@@ -229,14 +255,21 @@ async function openLink(link: Link): Promise<void> {
 /** Opens the class of `link`. For a link that names only a course, that is the current lesson or else the list of lessons. */
 async function selectClass(link: Link): Promise<void> {
   if (link.course === "" || link.className !== "") return openLink(link);
-  const className = await loadAssetUrl("course.js")
-    .then((url): Promise<typeof import("./course")> => import(url))
-    .then(
-      ({ openCourse }) => openCourse(link, parameters.has("lessons"), showMessage),
-      () => void showMessage(link.course, getString("error.network")),
-    );
-  if (className === undefined) cancelPreload();
-  else await openLink({ ...link, className });
+  try {
+    // A gateway without floor control can name a lesson that has ended, so the others must be known.
+    const course = await fetchCourse({ ...link, fallbackGatewayUrls: await fetchFallbackGatewayUrls() });
+    if (course.current !== undefined && !parameters.has("lessons"))
+      return void openLink({ ...link, className: course.current.className, followsCourse: true });
+    const { showCourse }: typeof import("./course") = await import(await loadAssetUrl("course.js"));
+    showCourse(link, course, showMessage);
+  } catch (error) {
+    const retryButton = createButton("secondary", getString("earlier.retry"), () => location.reload());
+    const card = hasErrorCode(error, "invalid_token")
+      ? showMessage(getString("link.invalid"), getString("error.invalid_token"))
+      : showMessage(link.course, describeError(error), retryButton);
+    void offerDownloads(link, card);
+  }
+  cancelPreload();
 }
 
 // The token is in the fragment, which a browser sends to no server and in no Referer header.

@@ -35,6 +35,12 @@ export function refreshOfflinePlayer(): void {
   if (listKeys("downloads/").length > 0) loadPlayer().catch(() => {});
 }
 
+/** Adds the downloads that `link` covers to `card`, a screen that no gateway could fill. */
+export async function offerDownloads(link: Link, card: HTMLElement): Promise<void> {
+  if (listKeys("downloads/").length === 0) return;
+  await loadPlayer().then(({ appendDownloads }) => appendDownloads(link, card), console.warn);
+}
+
 export async function openReplay(link: Link): Promise<void> {
   const reloadButton = createButton("primary", getString("recording.watch"), () => location.reload());
   await loadPlayer().then(

@@ -5,6 +5,7 @@ import { type Gateways, listGatewayUrls } from "../lib/gateways";
 import { createElement, setText } from "./dom";
 import { type ExitReason, showEnd } from "./end-screen";
 import { describeError } from "./errors";
+import { watchWaitingRoom } from "./lesson-watch";
 import { hasErrorCode, readClassInfo } from "./link";
 import { type Lobby, showMessage } from "./lobby";
 import { showPrompts } from "./prompts";
@@ -48,10 +49,15 @@ export async function startWatching(lobby: Lobby): Promise<void> {
   const handlePromptEvent = showPrompts(room);
   const players: HTMLAudioElement[] = [];
 
+  watchWaitingRoom(room);
+
   function stop(reason: ExitReason): void {
     isStopped = true;
     watch?.close();
-    showEnd({ ...classLink, isRecorded: lobby.info?.isRecorded }, reason);
+    showEnd(
+      { ...classLink, isRecorded: lobby.info?.isRecorded, isCanceled: room.state.isBeforeScheduledClass() },
+      reason,
+    );
   }
 
   function startPlayers(): void {

@@ -49,8 +49,21 @@ export class DownloadStore {
     return downloads;
   }
 
-  /** Resolves with the manifest of a complete download: that of `classId`, or else the newest with the link's class name. */
-  async readManifest(classId = this.#listCompleteIds().pop()): Promise<Manifest | undefined> {
+  /** Lists the complete downloads that the link covers, the latest lesson first. One whose course is unknown may be in any. */
+  async listManifests(): Promise<Manifest[]> {
+    const { className, course } = this.#link;
+    const isCovered = ({ name, start, course: storedCourse }: Manifest) =>
+      (className === "" || className === name) && (course === "" || start === undefined || course === storedCourse);
+    return (await this.listAllDownloads())
+      .filter(
+        ({ user, manifest, store }) => user === this.#link.user && store.isComplete(manifest.id) && isCovered(manifest),
+      )
+      .map(({ manifest }) => manifest)
+      .sort((a, b) => new Date(b.start ?? 0).getTime() - new Date(a.start ?? 0).getTime());
+  }
+
+  /** Resolves with the manifest of the download of `classId`, if that is complete. */
+  async readManifest(classId: number | undefined): Promise<Manifest | undefined> {
     if (classId === undefined || !this.isComplete(classId)) return undefined;
     return (await this.#matchKey(MANIFEST_KEY, classId))?.json();
   }

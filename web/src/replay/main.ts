@@ -8,11 +8,14 @@ import { getString } from "../page/strings";
 import { canPlayAudio } from "./audio";
 import { Controls } from "./controls";
 import { createDownloadButton } from "./download";
+import { createDownloadList } from "./download-list";
+import { DownloadStore } from "./download-store";
 import { Player } from "./player";
 import { Progress } from "./progress";
 import { RecordingSource } from "./source";
 import { describeReplayError, getReplayString, ReplayError } from "./strings";
 
+export { appendDownloads } from "./download-list";
 export { Rewind } from "./rewind";
 export { describeReplayError };
 
@@ -67,7 +70,13 @@ function showPlayer(source: RecordingSource): void {
 /** Replaces the page with the player, or with the reason why there is none. */
 export async function showReplay(link: Link, showFailure: typeof showMessage): Promise<void> {
   try {
-    showPlayer(await openRecording(link));
+    // A token names no lesson, so the person selects among several downloads.
+    const manifests = link.classId === undefined ? await new DownloadStore(link).listManifests() : [];
+    if (manifests.length > 1) {
+      const title = link.className || link.course;
+      return void showFailure(title, getReplayString("download.select"), createDownloadList(manifests));
+    }
+    showPlayer(await openRecording(manifests[0] ? { ...link, classId: manifests[0].id } : link));
   } catch (error) {
     const retryButton = createButton("primary", getReplayString("retry"), () => void showReplay(link, showFailure));
     showFailure(getReplayString("unavailable"), describeReplayError(error), retryButton);

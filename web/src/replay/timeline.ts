@@ -8,6 +8,9 @@ export interface Manifest {
   id: number;
   name: string;
   title: string;
+  /** Both are absent from the downloads of earlier versions. */
+  course?: string;
+  start?: string;
   revision: number;
   erased_voice_count: number;
   /** Absent from the downloads of earlier versions. */

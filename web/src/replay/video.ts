@@ -8,6 +8,8 @@ import { getFileName, SEGMENT_SECONDS } from "./timeline";
 
 const BUFFER_SECONDS = 6;
 const POLL_INTERVAL_MS = 100;
+/** The time for reading a downloaded screen before it is shown. */
+const SCREEN_LEAD_SECONDS = 0.5;
 /** A download that takes more than the first share of its playing time lowers the layer, and one below the second raises it. */
 const SLOW_SHARE = 0.7;
 const FAST_SHARE = 0.15;
@@ -84,6 +86,19 @@ export class ReplayVideo {
     if (frames.length > 0) this.#queue = [...this.#queue, ...frames].sort((a, b) => a.position - b.position);
   }
 
+  /** Resolves with undefined after a failure, and once a downloaded screen after segment `index` is due, which needs no network. */
+  async #fetchVideo(name: string, index: number): Promise<ArrayBuffer | undefined> {
+    const { download, timeline } = this.#source;
+    const request = this.#source.fetchFile(name, this.#signal).catch(() => undefined);
+    if (!download.isComplete()) return request;
+    for (;;) {
+      const dueIndex = timeline.getIndex(this.#host.position + SCREEN_LEAD_SECONDS);
+      if (dueIndex > index && timeline.segments[dueIndex]?.hasScreen) return undefined;
+      const result = await Promise.race([request, waitFor(POLL_INTERVAL_MS).then(() => "pending" as const)]);
+      if (result !== "pending") return result;
+    }
+  }
+
   /** Resolves with no frames after a failure. */
   async #readFrames(index: number, layer: number): Promise<QueuedFrame[]> {
     const segment = this.#source.timeline.segments[index];
@@ -91,7 +106,7 @@ export class ReplayVideo {
     const startMs = performance.now();
     const file =
       (await this.#source.download.readFile(getFileName(segment, "video0"))) ??
-      (await this.#source.fetchFile(getFileName(segment, `video${layer}`), this.#signal).catch(() => undefined));
+      (await this.#fetchVideo(getFileName(segment, `video${layer}`), index));
     const share = ((performance.now() - startMs) * this.#host.rate) / (SEGMENT_SECONDS * 1000);
     if (share > SLOW_SHARE) this.#maxLayer = Math.max(layer - 1, 0);
     else if (share < FAST_SHARE && file !== undefined) this.#maxLayer = layer + 1;

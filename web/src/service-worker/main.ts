@@ -42,6 +42,11 @@ function findResponse(url: string): Promise<Response | undefined> {
 async function servePage(event: FetchEvent): Promise<Response> {
   const cached = await findResponse(PAGE_URL);
   const revalidation = refreshPage(cached?.clone()).catch(() => false);
+  if (cached !== undefined && event.request.destination !== "document") {
+    // The page says which sites may frame and command it, so a frame gets the stored one only if the gateway is unreachable.
+    event.waitUntil(revalidation);
+    return fetch(event.request).catch(() => cached);
+  }
   revalidations.set(event.resultingClientId, revalidation);
   event.waitUntil(revalidation);
   return cached ?? fetch(event.request);

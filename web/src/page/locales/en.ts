@@ -43,6 +43,7 @@ export const en = {
 
   "class.startsAt": "The class starts at {time}",
   "class.waiting": "Waiting for the teacher",
+  "class.returnHint": "Open this link again at that time.",
   "class.waitHint": "Stay on this page. You will hear the teacher as soon as the class starts.",
   "start.button": "Start class",
   "start.title": "Start the class?",
@@ -112,6 +113,8 @@ export const en = {
 
   "ended.classEnded": "The class has ended",
   "ended.classEndedHint": "Thank you for joining.",
+  "ended.canceled": "The class was canceled",
+  "ended.canceledHint": "It did not take place. Ask your academy about another time.",
   "ended.revoked": "The class was interrupted",
   "ended.revokedHint": "The servers' keys were changed, so everybody must join again.",
   "ended.rolledBack": "The class was interrupted",
@@ -141,7 +144,9 @@ export const en = {
   "course.earlier": "Earlier lessons",
   "course.open": "Open",
   "course.files": "Notes and results",
-  "course.empty": "This course has no lessons yet.",
+  "course.empty": "No lesson has this course name yet. If you expected one, ask your academy to check the link.",
+  "course.live": "{title} is live now.",
+  "course.join": "Go to that lesson",
   "course.incomplete": "Some earlier lessons cannot be listed right now.",
   "earlier.open": "Earlier classes",
   "earlier.empty": "No earlier class with this name is stored.",

@@ -24,6 +24,7 @@ export const en = {
   "download.resume": "Resume download ({size} MB)",
   "download.pause": "Pause download ({percent}%)",
   "download.remove": "Downloaded. Remove",
+  "download.select": "These lessons are downloaded on this device.",
   "download.full": "This device has no room for the download. Free some space, then resume it.",
   "rewind.start": "From the start",
   "rewind.live": "Go live",

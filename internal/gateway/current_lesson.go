@@ -1,0 +1,104 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/class"
+)
+
+// This file selects the lesson that a token of a course joins. The directory learns of a start seconds late, and never of a teacher's
+// presence, so the selection asks the lessons' shards.
+
+// lessonStates holds the information of the lessons that can have a teacher.
+type lessonStates map[class.ID]api.ClassInfo
+
+// lessonPriority orders the lessons of a course. One with priorityNone is never current.
+type lessonPriority int
+
+const (
+	priorityNone lessonPriority = iota
+	// priorityDue is for a lesson that starts within placementLeadTime, and priorityPrepared for such a one with its teacher.
+	priorityDue
+	priorityPrepared
+	// priorityStarted lets a teacher who has lost the connection return to the same lesson.
+	priorityStarted
+	// priorityOverdue is for a lesson whose teacher is present after its scheduled start, and has not started it.
+	priorityOverdue
+	priorityLive
+)
+
+// getLessonPriority takes the zero value for an info that has not been read.
+func getLessonPriority(lesson *api.Class, info api.ClassInfo, now time.Time) lessonPriority {
+	switch {
+	case info.State == api.StateEnded:
+		return priorityNone
+	case info.State == api.StateLive:
+		return priorityLive
+	case info.State == api.StateWaiting && info.Teacher != nil:
+		return priorityOverdue
+	case info.State == api.StateAway || lesson.HasStarted:
+		return priorityStarted
+	case lesson.ScheduledStart.Sub(now) > placementLeadTime:
+		return priorityNone
+	case info.Teacher != nil:
+		return priorityPrepared
+	default:
+		return priorityDue
+	}
+}
+
+// selectCurrentLesson returns the class of running with the highest priority, and of several the one whose start is nearest to now.
+// It returns the zero value if none has a priority.
+func selectCurrentLesson(running []api.Class, states lessonStates, now time.Time) (current api.Class) {
+	getDistance := func(lesson api.Class) time.Duration { return lesson.GetPlannedStart().Sub(now).Abs() }
+	highest := priorityNone
+	for _, lesson := range running {
+		priority := getLessonPriority(&lesson, states[lesson.ID], now)
+		if priority > highest || priority != priorityNone && priority == highest && getDistance(lesson) <= getDistance(current) {
+			current, highest = lesson, priority
+		}
+	}
+	return current
+}
+
+// listActiveLessons returns the lessons of course that can have a teacher.
+func (s directorySnapshot) listActiveLessons(course string) []api.Class {
+	return slices.DeleteFunc(slices.Clone(s.courses[course]), func(lesson api.Class) bool { return !lesson.IsPlaced() || lesson.IsDormant })
+}
+
+// loadLessonStates shares each read among the concurrent calls. It returns nil while the directory does not answer.
+func (g *Gateway) loadLessonStates(ctx context.Context, snapshot directorySnapshot, course string) lessonStates {
+	lessons := snapshot.listActiveLessons(course)
+	if snapshot.err != nil || len(lessons) == 0 {
+		return nil
+	}
+	// This fails only once ctx is canceled.
+	states, _ := loadCached(ctx, g.notes, "lessons/"+course, lifecycleTimeout, func(ctx context.Context) (readResult[lessonStates], error) {
+		infos := make([]api.ClassInfo, len(lessons))
+		var reads sync.WaitGroup
+		for index, lesson := range lessons {
+			reads.Go(func() { infos[index] = g.readClassInfo(ctx, lesson, false) })
+		}
+		reads.Wait()
+		states := lessonStates{}
+		for _, info := range infos {
+			states[info.ID] = info
+		}
+		return readResult[lessonStates]{value: states}, nil
+	})
+	return states
+}
+
+// findJoinedLesson returns the current lesson of course. It reads no shard if that cannot change the result.
+func (g *Gateway) findJoinedLesson(ctx context.Context, course string) api.Class {
+	snapshot := g.classes.getSnapshot()
+	current := selectCurrentLesson(snapshot.courses[course], nil, time.Now())
+	if slices.ContainsFunc(snapshot.listActiveLessons(course), func(other api.Class) bool { return other.ID != current.ID }) {
+		return selectCurrentLesson(snapshot.courses[course], g.loadLessonStates(ctx, snapshot, course), time.Now())
+	}
+	return current
+}

@@ -1,0 +1,85 @@
+/** Keeps a screen without a live class current: the class can be moved, and the teacher can be in another lesson of the course. */
+
+import { fetchClassInfo } from "../lib/classes";
+import { fetchCurrentLesson, type Lesson } from "../lib/courses";
+import { createButton, createElement } from "./dom";
+import { getLinkFragment, hasErrorCode, type Link } from "./link";
+import type { Room } from "./room";
+import { getString } from "./strings";
+
+/** The mean time between two questions. It is jittered, because thousands wait. */
+const WATCH_INTERVAL_MS = 8000;
+
+/** Calls `refresh` periodically while `isNeeded` holds, until `screen` is replaced or the link has expired. */
+export async function pollWhileShown(
+  screen: Element,
+  isNeeded: () => boolean,
+  refresh: () => Promise<void>,
+): Promise<void> {
+  for (;;) {
+    await new Promise((resolve) => setTimeout(resolve, WATCH_INTERVAL_MS * (0.5 + Math.random())));
+    if (!screen.isConnected) return;
+    try {
+      if (isNeeded()) await refresh();
+    } catch (error) {
+      if (hasErrorCode(error, "invalid_token")) return;
+    }
+  }
+}
+
+function selectOtherLiveLesson({ className, classId }: Link, current: Lesson | undefined): Lesson | undefined {
+  const isOwn = classId === undefined ? current?.className === className : current?.classId === classId;
+  return current?.isLive && !isOwn ? current : undefined;
+}
+
+function openLesson({ className }: Lesson): void {
+  const fragment = getLinkFragment({ class: className });
+  if (fragment === location.hash) location.reload();
+  else location.assign(fragment);
+}
+
+/** Shows below the heading of `card` which other lesson of the link's course is live. `current` is a value to start with. */
+export function offerLiveLesson(link: Link, card: HTMLElement, isNeeded = () => true, current?: Lesson): void {
+  if (link.course === "") return;
+  const offer = createElement("div", { id: "live-lesson", role: "status" });
+  let offeredId: number | undefined;
+  const showOffer = (current: Lesson | undefined) => {
+    const lesson = selectOtherLiveLesson(link, current);
+    if (lesson?.classId === offeredId) return;
+    offeredId = lesson?.classId;
+    if (lesson === undefined) return offer.remove();
+    offer.replaceChildren(
+      createElement("p", {}, getString("course.live", { title: lesson.title })),
+      createButton("primary", getString("course.join"), () => openLesson(lesson)),
+    );
+    card.querySelector("h1")?.after(offer);
+  };
+  showOffer(current);
+  void pollWhileShown(card, isNeeded, async () => showOffer(await fetchCurrentLesson(link)));
+}
+
+/**
+ * Updates the start that `room` shows, and leads to another lesson that is live while this one has no teacher. It calls `moveTo`
+ * unless the person may mean to stay, and otherwise offers the lesson.
+ */
+export function watchWaitingRoom(room: Room, moveTo?: (lesson: Lesson) => void): void {
+  const { link, notices } = room;
+  const getState = () => room.state.lifecycle.state;
+  const lacksTeacher = () => room.element.isConnected && (getState() === "waiting" || getState() === "away");
+  void pollWhileShown(
+    room.element,
+    () => getState() === "waiting",
+    async () => room.state.setScheduledStart((await fetchClassInfo(link)).scheduledStart),
+  );
+  if (link.course === "") return;
+  const followTeacher = async () => {
+    const lesson = selectOtherLiveLesson(link, lacksTeacher() ? await fetchCurrentLesson(link) : undefined);
+    if (lesson === undefined || !lacksTeacher()) return notices.hide("lesson");
+    // A lesson that was already running beside this one is another group's, and this one's teacher may return.
+    const isSuccessor = getState() === "waiting" || lesson.start > (room.info?.scheduledStart ?? 0);
+    if (moveTo && link.followsCourse && isSuccessor) return moveTo(lesson);
+    const action = { label: getString("course.join"), handleClick: () => openLesson(lesson) };
+    notices.show("lesson", getString("course.live", { title: lesson.title }), action);
+  };
+  void pollWhileShown(room.element, () => true, followTeacher);
+}

@@ -1,0 +1,27 @@
+/** The list of a link's downloads, for a page that no gateway serves. */
+
+import { createElement } from "../page/dom";
+import { getLinkFragment, type Link } from "../page/link";
+import { formatTime, getString } from "../page/strings";
+import { DownloadStore } from "./download-store";
+import { getReplayString } from "./strings";
+import type { Manifest } from "./timeline";
+
+export function createDownloadList(manifests: Manifest[]): HTMLElement {
+  const rows = manifests.map(({ name, id, title, start }) =>
+    createElement(
+      "li",
+      {},
+      createElement("h3", { dir: "auto" }, title),
+      createElement("p", {}, start === undefined ? "" : formatTime(new Date(start))),
+      createElement("a", { href: getLinkFragment({ class: name, recording: id }) }, getString("recording.watch")),
+    ),
+  );
+  return createElement("ul", { id: "downloaded-lessons", class: "class-list" }, ...rows);
+}
+
+export async function appendDownloads(link: Link, card: HTMLElement): Promise<void> {
+  const manifests = await new DownloadStore(link).listManifests();
+  if (manifests.length > 0)
+    card.append(createElement("p", {}, getReplayString("download.select")), createDownloadList(manifests));
+}

@@ -1,0 +1,79 @@
+/** Pages that are already open when the teacher starts another lesson, or when their lesson is moved or canceled. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { browserTestOptions } from "./support/browser";
+import { Fixture, type Person } from "./support/person";
+import { waitUntil } from "./support/process";
+
+const getStart = (minutes: number) => new Date(Date.now() + minutes * 60_000);
+
+test("open pages follow a course's teacher and timetable", browserTestOptions, async (t) => {
+  const fixture = await Fixture.start(t);
+  const { cluster } = fixture;
+  const openCourse = async (role: "teacher" | "student", user: string, course: string, selection = "") => {
+    const { token } = await (await cluster.requestAsAdmin("POST", "/v1/tokens", { course, role, user })).json();
+    return fixture.openLobby(role, user, { token: token + selection });
+  };
+  const joinCourse = async (user: string, course: string, selection = "") => {
+    const student = await openCourse("student", user, course, selection);
+    await student.submitJoin();
+    await student.page.locator("#phase").waitFor();
+    return student;
+  };
+  const startLesson = async (course: string, name: string) => {
+    const teacher = await openCourse("teacher", "teacher", course, `&class=${name}`);
+    await teacher.submitJoin();
+    await teacher.clickAndConfirm("Start class");
+    await teacher.waitUntilText("#phase", "Live");
+    return teacher;
+  };
+  const waitUntilLive = async (student: Person, title: string) => {
+    await student.waitUntilText(".room h1", title);
+    await student.waitUntilText("#phase", "Live");
+  };
+
+  await t.test("students reach the lesson that the teacher starts", async () => {
+    await fixture.createClass("first", { course: "maths", scheduled_start: getStart(-5) });
+    await fixture.createClass("second", { course: "maths", scheduled_start: getStart(30) });
+    await fixture.createClass("third", { course: "maths", scheduled_start: getStart(300) });
+    const follower = await joinCourse("follower", "maths");
+    const chooser = await joinCourse("chooser", "maths", "&class=first");
+    const reader = await openCourse("student", "reader", "maths", "&lessons=all");
+    await follower.waitUntilText(".room h1", "first");
+    const teacher = await startLesson("maths", "second");
+    await waitUntilLive(follower, "second");
+    // A lesson that the student has selected is left only on request.
+    await chooser.waitUntilText('[data-key="lesson"] > span', "second is live now.");
+    await reader.clickButton("Go to that lesson");
+    await reader.waitUntilText("h1", "second");
+    await reader.submitJoin();
+    await waitUntilLive(reader, "second");
+
+    // The teacher abandons that lesson, and the chooser's is canceled.
+    await teacher.close();
+    await cluster.requestAsAdmin("DELETE", "/v1/classes/first");
+    const returned = await startLesson("maths", "third");
+    await waitUntilLive(follower, "third");
+    await chooser.waitUntilText("#live-lesson p", "third is live now.");
+    await Promise.all([follower, chooser, reader, returned].map((person) => person.close()));
+  });
+
+  await t.test("a moved lesson shows its new start, and a canceled one says so", async () => {
+    await fixture.createClass("optics", { course: "physics", scheduled_start: getStart(20) });
+    const [waiting, inLobby] = [await joinCourse("waiting", "physics"), await fixture.openLobby("student", "early")];
+    await waiting.waitUntilText("#waiting-room p", /^Stay on this page/);
+    await inLobby.waitUntilText("#class-state", /starts at/);
+    const oldText = await inLobby.readText("#class-state");
+    await cluster.requestAsAdmin("PATCH", "/v1/classes/optics", { scheduled_start: getStart(48 * 60) });
+    await waitUntil("the lobby has another start", async () => (await inLobby.readText("#class-state")) !== oldText);
+    await waiting.waitUntilText("#waiting-room h2", await inLobby.readText("#class-state"));
+    await waiting.waitUntilText("#waiting-room p", "Open this link again at that time.");
+    await cluster.requestAsAdmin("DELETE", "/v1/classes/optics");
+    for (const student of [await fixture.openLobby("student", "late"), waiting, inLobby]) {
+      await student.waitUntilText("h1", "The class was canceled");
+      assert.equal(await student.page.getByRole("button", { name: /notes|results|score/i }).count(), 0);
+    }
+  });
+  assert.deepEqual(fixture.errors, []);
+});

@@ -1,0 +1,60 @@
+/** A link that no gateway answers offers the downloads that it covers. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { browserTestOptions } from "./support/browser";
+import { Fixture } from "./support/person";
+import { waitUntil } from "./support/process";
+
+test("offline or with a refused token, a link lists its downloads", browserTestOptions, async (t) => {
+  const fixture = await Fixture.start(t);
+  const { cluster } = fixture;
+  const lessons = [
+    { name: "phys", title: "Monday", course: "physics", id: 0 },
+    { name: "phys", title: "Tuesday", course: "physics", id: 0 },
+    { name: "sketch", title: "Sketching", course: "art", id: 0 },
+  ];
+  const readManifest = async ({ name, id }: { name: string; id: number }) =>
+    (await cluster.requestAsAdmin("GET", `/v1/classes/${name}/recording?id=${id}`)).json();
+  for (const lesson of lessons) {
+    await fixture.createClass(lesson.name, { title: lesson.title, course: lesson.course, is_recorded: true });
+    const teacher = await fixture.enterClass("teacher", "teacher", { voice: "teacher" });
+    await waitUntil("a segment is recorded", async () => (await readManifest(lesson)).duration_seconds > 0, 500);
+    lesson.id = (await readManifest(lesson)).id;
+    await cluster.requestAsAdmin("DELETE", `/v1/classes/${lesson.name}`);
+    await teacher.close();
+  }
+  const viewer = await fixture.openLobby("student", "viewer");
+  const { page } = viewer;
+  const openLink = async (fragment: string) => {
+    await page.goto("about:blank");
+    await page.goto(`${viewer.front.origin}/#token=${fragment}`);
+  };
+  for (const lesson of lessons) {
+    await waitUntil("the recording is final", async () => (await readManifest(lesson)).is_final, 500);
+    await openLink(`${cluster.issueToken("student", "viewer", "Viewer", lesson.name)}&recording=${lesson.id}`);
+    await viewer.clickButton("Download (1 MB)");
+    await viewer.waitUntilText("#download", "Downloaded. Remove");
+    await waitUntil("the page is stored", () => page.evaluate(() => navigator.serviceWorker.controller !== null));
+  }
+  const claims = { course: "physics", role: "student", user: "viewer" };
+  const tokens: Record<string, string> = {
+    name: cluster.issueToken("student", "viewer", "Viewer", "phys"),
+    course: (await (await cluster.requestAsAdmin("POST", "/v1/tokens", claims)).json()).token,
+  };
+  for (const isOffline of [false, true]) {
+    await page.context().setOffline(isOffline);
+    for (const [scope, token] of Object.entries(tokens)) {
+      await t.test(`the link of a ${scope}, ${isOffline ? "offline" : "with a refused token"}`, async () => {
+        // A gateway answers a wrong signature as it does an expired token.
+        await openLink(isOffline ? token : token.replace(/[^.]*$/, "A".repeat(86)));
+        await viewer.waitUntilCount("#downloaded-lessons li", 2);
+        assert.deepEqual(await page.locator("#downloaded-lessons h3").allTextContents(), ["Tuesday", "Monday"]);
+        await viewer.click(page.locator("#downloaded-lessons a").last());
+        await viewer.waitUntilText("#replay h1", "Monday");
+        await viewer.waitUntilText("#download", "Downloaded. Remove");
+      });
+    }
+  }
+  assert.deepEqual(fixture.errors, []);
+});
