@@ -26,6 +26,10 @@ Pebble as the spool: erased speech would stay in its log until a compaction. Spo
 **Cost,** computed. The journal writes each frame once more, which is 12 MB/s for 40 classes. Ten minutes without the bucket need 7 GB of spool. A core holds about 6 MB for each recorded class, and 150 kB for any other.
 A restarted recorder writes the running classes' events, and ten minutes of their audio, again. Most of those objects have the same names as before.
 
+**Measured** once, on real processes: 40 classes of 2.4 Mbit/s, a bucket that was paused for 200 s, and both recorders killed halfway. Every recording had all its audio, and a recorder's resident memory was
+570 to 680 MB. Ten minutes are tested only in virtual time, with smaller objects. The journal has no coverage, because a fragment that it has dropped would then go unmarked. So a kill marks a gap of up to
+5.5 s more than the recorders have missed.
+
 **Checks.** The simulator's audit no longer accepts the other device's audio in place of a played frame. The swarm and all regressions enforce `recording_missing_audio` and `recording_missing_events`. In `promises/`,
 missing audio is a safety rule again, no fault excuses a missing event, and only a fault that may leave no path excuses a marked gap in the audio.
 In that form, seed 44104 held through two full restarts, with 13 students and only the five kinds of fault that had been excused or concern recorders.
