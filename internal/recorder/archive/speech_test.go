@@ -128,8 +128,9 @@ func TestNoStoreKeepsSilencedSpeechInAnyOrderOfWrites(t *testing.T) {
 				a.catalog.InvalidateAll()
 				_, summaries, err := a.readClassCatalog(t.Context(), classID, false)
 				requireSuccess(t, err)
-				late := recording.Interval{Start: getClassTime(releaseSecond), End: getClassTime(turnLength - 1).Add(wire.AudioFrameDuration)}
-				if gaps := summaries[0].FindGaps(); !slices.Contains(gaps, recording.Gap{Track: recording.TrackLateSpeech, Interval: late}) {
+				late := recording.Gap{Track: recording.TrackLateSpeech}
+				late.Start, late.End = getClassTime(releaseSecond), getClassTime(turnLength-1).Add(wire.AudioFrameDuration)
+				if gaps := summaries[0].FindGaps(); !slices.Contains(gaps, late) {
 					t.Errorf("seed %d: archive %d has the gaps %v, expected the speech after the release", seed, index, gaps)
 				}
 				if unsaved := a.GetStatus().UnsavedSince; len(unsaved) > 0 {
