@@ -15,7 +15,7 @@ import (
 // classSelector names a running or ended class.
 type classSelector struct {
 	Name string   `arg:"" help:"Name of the class."`
-	ID   class.ID `help:"ID of an earlier class with that name. Defaults to the newest."`
+	ID   class.ID `help:"ID of a class with that name. Defaults to the newest, but a deletion requires it if there are several."`
 }
 
 // getOperatorID returns the user of the commands' tokens, which audit records show.

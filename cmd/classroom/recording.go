@@ -20,7 +20,7 @@ type recordingCommand struct {
 	configFlag
 	List      listRecordingsCommand  `cmd:"" help:"List the recorded classes, the newest first."`
 	Export    exportRecordingCommand `cmd:"" help:"Write a recording as an MP4 file. Needs ffmpeg."`
-	Captions  captionsCommand        `cmd:"" help:"Set or remove a recording's WebVTT captions."`
+	Captions  captionsCommand        `cmd:"" help:"Set or remove a recording's WebVTT captions. Pass either --file or --remove."`
 	Unpublish unpublishCommand       `cmd:"" help:"Close a recording to students."`
 	Publish   publishCommand         `cmd:"" help:"Open an unpublished recording to students."`
 	Erase     eraseVoiceCommand      `cmd:"" help:"Remove one student's voice from a recording, for good."`

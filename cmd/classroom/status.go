@@ -141,7 +141,7 @@ func (c *drainCommand) Run(ctx context.Context) error {
 type studentCommand struct {
 	configFlag
 	Show   showStudentCommand   `cmd:"" help:"Look up a person's connections, and the likeliest cause of a silence."`
-	Remove removeStudentCommand `cmd:"" help:"Disconnect a student, who can return after a minute."`
+	Remove removeStudentCommand `cmd:"" help:"Disconnect a student for at least a minute."`
 	Ban    banStudentCommand    `cmd:"" help:"Keep a student out of a class."`
 	Unban  unbanStudentCommand  `cmd:"" help:"End a ban or a removal."`
 	Erase  eraseStudentCommand  `cmd:"" help:"Erase a student's attendance, answers, questions and voice from all ended classes, for good."`
