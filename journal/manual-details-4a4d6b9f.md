@@ -1,0 +1,121 @@
+# Runs and details that left the manual after 4a4d6b9f
+
+The manual describes the present product, and has a cap on its length. These passages stood in it at commit `4a4d6b9f` or soon after. They are single runs,
+comparisons with earlier commits, and tuning details. [Performance](../docs/performance.md) has the current figures and their commands.
+
+## From docs/performance.md
+
+The largest audience that passes, divided by the two CPUs that 13 servers share. The versions alternated, and each search was cut to six runs.
+
+| `make bench ARGS="--viewers N --time-limit 350s"`, per core | This version, from N = 2,660 | `0daae61`, from N = 1,900 |
+|---|---|---|
+| Passed on three seeds, through a relay's death | none, none, **1,209** | 864, none, none |
+| The smallest audience that failed | 1,209, 999, 1,330 | 950, 713, 713 |
+
+**The target of 1.4 times the release is not shown.** No pair has two results.
+The host was noisy. Storms fill the CPUs first. Below that, some seeds fail T2, T6 or T7.
+On eight CPUs (`make bench-dense`, one seed), 1,000 a core passed, and 1,397 overloaded the generator.
+
+`bin/classroom-bench run scenarios/relay-load.yaml` has 1,000 viewers of the reference mix. These are means of three alternating pairs, with one seed in each.
+
+| | This version | `0daae61` | Ratio (range of the pairs) | Must, Goal |
+|---|---|---|---|---|
+| The relay's CPU µs per viewer-second, after the joins | 339 | 411 | **0.83** (0.76 to 0.855) | 0.85, 0.6 |
+| The same with core, floor node and gateway | 424 | 520 | 0.82 (0.76 to 0.86) | |
+| Egress, MB per viewer-hour | 430 | 430 | 1.00 | 1.01 |
+
+The mean meets the Must, and the worst pair does not. Profiles explain only about 0.9.
+
+With a full cache, `0daae61` took 2.28 s in another series, which would make that ratio 0.47.
+
+The Goal is 10.
+One short run of `5d4a0c1` is inconclusive: 3,090 against at least 465 for MediaMTX.
+
+| Server | Viewers per core, three runs | Next audiences, which failed | KB per viewer |
+|---|---|---|---|
+| MediaMTX | 551, 526, 524 | 604, 551, 542 | 504 |
+| Janus | not run, 420, 420 | 460, 460 | 207 |
+| This product | 4,034, 4,219, 3,210 | 4,418, 4,416, 3,360 | 27 |
+
+Measured on 32 virtual AMD EPYC CPUs with `make bench-surges` and `classroom-bench run`:
+
+| Run | Result |
+|---|---|
+| Dials at an idle worker, 100 ms round trip | 1,419 to 1,494 a second |
+| `cold-reconnect-time.yaml`, one seed | 99% of clean links hear again within 3.0 s |
+| `cold-reconnect.yaml`, `flash-crowd.yaml`, `absent-teacher.yaml` | Three of three seeds pass |
+| `relay-loss.yaml` | Two pass; one is inconclusive |
+| `overload.yaml` | Two pass; in one, another class gets 95.8% of the audio |
+| `carrier-outage.yaml` | One passes; in two, bystanders on bad links get 99.8% |
+| `hand-raise-storm.yaml` | One passes; one misses T5 between bad links |
+
+**Two of three runs of the storms meet T22.** In the first, other classes' p99 grew too much once. `make bench-floor` measures this without media.
+In the storms, three floor nodes are 70 ms apart, and each has two CPUs. The rates are for nine shards without delay.
+
+| Measured | Each run | Limit |
+|---|---|---|
+| p99 of the slowest storm | 250, 189, 198 ms | 500 ms |
+| Growth of other classes' p99, from 153 ms | **54**, 31, 21 ms | 50 ms |
+| Elections | 0, 0, 0 | 0 |
+| Writes resume after the leader is killed | 572, 581, 640 ms | 3 s |
+| A floor node's peak memory | 575, 615, 604 MB | |
+| Attendance report | 6.1, 4.3, 4.1 s | |
+| Requests a second with one CPU | 187,000, 180,000, 148,000 | |
+| Requests a second with four CPUs | 480,000, 580,000, 535,000 | 2.5 times as many |
+
+Of the 272,000 students whose generators kept time (`merge --omit-late-machines`), none had such a silence, but 34 rows still fail. 28 are T15's longest waits.
+By a model, even an ideal failover leaves a few viewers without a speaker for over 1 s. Servers kept 184 cores busy and sent 476 MB per viewer-hour.
+
+| Other scenario, one run each | Result |
+|---|---|
+| `placement.yaml`, cut to 18,000 viewers, with enrolled relays and power losses | T1, T9, T10, T23 and T26 hold. Twelve rows of T5, T6 and T8 fail |
+| The same with 100,000 | Inconclusive on saturated machines. 404 rows fail, T1 and T23 among them |
+| `exam-eve.yaml`, cut to 72,000 viewers, 90% on the data saver | Inconclusive. Seven rows of T2 and T8 fail. No size has passed |
+| `exam-eve-ten-hours.yaml`, five viewers, simulated | No row fails |
+
+The journal has every run.
+
+**Recovery of the control plane and the teacher.**
+
+Measured on 32 CPUs, three runs each.
+
+| Run | Result |
+|---|---|
+| `go test ./cmd/classroom -run '^$' -bench FloorOutage -benchtime 1x`: 900 relays without media | Writes resume 2.2 to 2.3 s after a pause of all floor nodes, and 3.8 to 4.2 s after their restart |
+| `absent-teacher.yaml`, 16,200 viewers | 0.2 to 1.0 handshakes for each waiting viewer. **Inconclusive** for T1: other classes got 96.9 to 99.96% of their audio, with a late generator |
+
+**Adding and removing relays.**
+
+Measured in three runs on commit `576ce5f1`, on 32 AMD EPYC cores. `bin/classroom-bench run scenarios/elastic.yaml` has 3,300 viewers in three classes, and used 16 or 24 cores.
+Seeds 41201 to 41203 all pass, with T1 and T2.
+
+| Relays | Gateways have applied the change after | Every relay is within 20% of the mean after |
+|---|---|---|
+| From 3 to 6 | 3.0 s | 18 s |
+| From 6 to 30, while a floor leader dies | 3.1 s | 28 s |
+| From 30 to 3 | 18 to 21 s | 20 to 23 s |
+
+In `go test ./cmd/classroom -run '^$' -bench Fleet -benchtime 1x`, 1,000 idle relays start and enrol in 8.0 to 9.9 s, and leave in 4.5 to 6.2 s. The first
+status takes 0.11 to 0.13 s, against a target of 2 s.
+
+## From docs/testing.md
+
+For each viewer, a generator
+took 1.3 to 1.7 ms of CPU time a second and 0.4 to 0.7 MB in measured failovers of 8,000 viewers, with 0.6 to 32% of its timers late. Its audience plays speakers and video up to 20 ms late.
+
+`make bench-floor` checks T22 on three floor nodes, 70 ms apart. The students and their relays' workers run in the benchmark's process, without media.
+It runs the storms, repeats them with the leader killed, and then compares one CPU with four. Any wrong answer, hand count or attendance row fails it.
+
+## From docs/failover.md
+
+**Control connections.**
+
+Nodes send control messages over TCP with mutual TLS. After 850 ms without progress, a node dials a successor, with backoff and one handshake at a time.
+It keeps the old connection until that succeeds, so the end of a pause needs no handshake. A process computes one relay's handshake at a time,
+and those of floor nodes, cores and gateways to a floor node skip that queue.
+
+The viewer then lists its candidates to its relays. Each relay asks those for their heartbeat over the control mesh, five times a second for all
+its viewers together. A candidate that has been unreachable, or has had a better path, for 800 ms is a *lead*. The viewer dials only the leads that none of its
+connected relays rules out. So a dead core causes no dial, and a partition causes one lasting connection to its other side.
+
+Relays find their own leads in the same way, and also dial all their candidates while their path is stale. They stop 10 s after the last viewer has asked.
