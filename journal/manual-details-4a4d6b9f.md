@@ -98,6 +98,21 @@ Seeds 41201 to 41203 all pass, with T1 and T2.
 In `go test ./cmd/classroom -run '^$' -bench Fleet -benchtime 1x`, 1,000 idle relays start and enrol in 8.0 to 9.9 s, and leave in 4.5 to 6.2 s. The first
 status takes 0.11 to 0.13 s, against a target of 2 s.
 
+Simulated figures are of `sim scenarios/bench.yaml --viewers 150 --seed 4100 --seeds 24`. The journal has the other commands.
+
+| Goal | Result |
+|---|---|
+| T4: clean delay p99 of 500 ms | 491 to 497, plus up to 20 at dense workers; 536 through a relay's death (simulated) |
+| T5: clean median of 130 ms; 90% plainly on time with one clean link; narrow median of 300 ms | 128 ms; 92.5% or more; 268 to **430** ms (simulated) |
+| T8: 150 ms in the servers, with ten storms | **Not shown:** 118 ms, but with 1,200 hands in each instead of 12,000 |
+| T16: clean join p99 of 500 ms | **512** (simulated) |
+| T18: 1.10 on clean links; 2.0 at 40% loss | **1.13**; **2.34** (simulated) |
+| T24: 5, 2 and 1 s. T25: 0.45 and 0.5 | **Missed**; see Phones |
+
+The last two hold the face, which is enlarged from a small webcam picture, and the speech. `--video` and `--speech` select your own files.
+
+With 1,250 viewers each (`relay-workers.yaml`, one run), 1, 2, 4 and 8 workers keep 0.45, 0.91, 1.98 and 4.36 cores busy. Four workers serve 8,000 viewers with 3.3 cores.
+
 ## From docs/testing.md
 
 For each viewer, a generator
@@ -105,6 +120,21 @@ took 1.3 to 1.7 ms of CPU time a second and 0.4 to 0.7 MB in measured failovers 
 
 `make bench-floor` checks T22 on three floor nodes, 70 ms apart. The students and their relays' workers run in the benchmark's process, without media.
 It runs the storms, repeats them with the leader killed, and then compares one CPU with four. Any wrong answer, hand count or attendance row fails it.
+
+`--intensity` adds faults. Some seeds vary their links (`link_variation`), enrol, remove and revoke members, and move viewers. It enforces
+
+`--report FILE` writes JSON:
+
+| Field | Content |
+|---|---|
+| `passed`, `void`, `inconclusive` | The run's verdict |
+| `checks` | The enforced rows, each with `target`, `metric`, `scope`, `value`, `limit`, `verdict` and its `worst` sample |
+| `reported` | All other rows |
+| `unchecked` | What a pass does not show |
+| `workload` | Promotions and demotions by link class |
+| `egress_bytes_per_viewer_hour` | IP bytes sent toward clients, lost ones included |
+| `series` | The teacher's audio in each second |
+| `processes` | CPU time, memory, faults and the generators' lag, on real processes |
 
 ## From docs/failover.md
 
@@ -119,3 +149,36 @@ its viewers together. A candidate that has been unreachable, or has had a better
 connected relays rules out. So a dead core causes no dial, and a partition causes one lasting connection to its other side.
 
 Relays find their own leads in the same way, and also dial all their candidates while their path is stale. They stop 10 s after the last viewer has asked.
+
+While the primary is suspect, the best other parent sends audio too, within a quarter of a lossy link. Once a clean viewer has reported the same primary as silent, it sends every voice at the full rate. A new parent inherits the link's measurements.
+If no connected parent can take over, further candidates are dialed. Behind a queue of 400 ms, a client with a working primary dials and tries nothing.
+
+Lossy viewers without video acknowledge half as often.
+
+The standby is in another failure domain. On a lossy link, a silent one stays until its successor works |
+
+## From docs/guarantees.md
+
+list the misses of these promises.
+
+Simulated on commit `495c7ff` with `classroom-bench sim scenarios/handoff.yaml --suite --seed 40000`, with no excuses:
+
+| Listener's link | Clean | Fair | Poor | Bad |
+|---|---|---|---|---|
+| Speech that comes after 300 ms, wide links, for the speakers' class nearest its limit, % | 7 | 19 | 22 | 29 |
+| Handoffs that lose speech, wide links, % | 0 | 0.1 | 0.1 | 0.4 |
+| The same if either link is narrow, % | 0.1 | 0.4 | 1.4 | 3.1 |
+
+In one run on separate machines, a bad listener got 15% of a clean speaker's speech after 300 ms, and 42% of a bad speaker's.
+
+## From docs/operations.md
+
+a core for every 12.5 machines (at least one in each region), and three floor replicas, or five with five machines, unless one of three regions would then hold three.
+
+## From docs/data.md
+
+have a live heap of up to 1.9 GiB, and peak at 3.6 GiB resident, on a floor node of 4 GiB
+
+## From docs/transport.md
+
+On contended CPUs, a relay with two per worker admits crowds and their video more slowly.

@@ -1,0 +1,43 @@
+# K146: the documents contradicted each other
+
+**Found by** a model-run comparison of every promise in the manual, the changelog, `openapi.yaml` and the command's help. It listed 26 contradictions, X1 to X26.
+
+**Cause.** A fact stood in up to four places, and a change rewrote only one. Known bugs were also written into the manual as if they were the design.
+
+**Fix.** Each was compared with the code. The stronger promise stays, unless it was plainly a mistake. Where the code misses it, that is an open bug.
+
+| No. | Subject | Resolution |
+|---|---|---|
+| X1 | A restricted relay's false events | The promise stays. **Open:** K115 |
+| X2 | `DELETE CLASS/attendance` | It deletes the recording too, as `class delete` does |
+| X3 | The default of `--id` | The help was wrong. A deletion requires it if several classes have the name |
+| X4 | Who deletes a recording or a voice | Only `admin` and `integration`, as `gateway/permissions.go` enforces |
+| X5 | Metrics' labels | No label may name a class. **Open:** `classroom_recording_interrupted` has one |
+| X6 | A quiz's duration | It stays a minimum. [K106](k106-timely-answers.md) lowered the threshold. **Open:** a forward clock step of up to 150 ms |
+| X7 | Audio on an overloaded relay | It stays for those who are served, and new students wait, as T21 says. **Open:** K56 |
+| X8 | Students on one link | They give up video for each other's audio. K55 has the misses |
+| X9 | Erasure "for good" | The promise stays. **Open:** K112, after a restore. The audit action `erase` names no student |
+| X10 | A repeated creation | Any setting but the region must be equal, as `checkSameSettings` enforces |
+| X11 | A core's silence | The changelog's "every silence" was a mistake. [K11](k11-unflagged-attendance.md) defines a silence as over 15 s, because nodes report only every 10 s |
+| X12 | A student's session token | It lasts 24 hours, only plays the recording, and cannot renew itself |
+| X13 | The teacher's ID | Students must not get it. The HTTP API omits it. **Open:** `EventEpoch` has it |
+| X14 | Restricted keys | A machine without a gateway or core gets them, as `needsTicketSigningKey` decides |
+| X15 | Downloads | The table of personal data has them |
+| X16 | The number of targets | T1 to T26 |
+| X17 | Webhooks | [K108](k108-webhooks-at-least-once.md) made "at least once" true |
+| X18 | A removal | At least a minute |
+| X19 | Ranking, result and `POST` of quizzes | The short texts omitted conditions: marks above 0, the wait for timely answers, and quizzes that the list has |
+| X20 | The CSV's columns | One list, in the order of `WriteCSV` |
+| X21 | Two pairs of figures | 3.1% is of `handoff.yaml`, and K57's range also covers other scenarios. A relay takes 0.34 cores |
+| X22 | Firefox | Teachers may use it. **Open:** K53 |
+| X23 | Roles and bodies | `integration` was missing. No issued token has the role `tablet`. Files have their own limits |
+| X24 | The time to stop | 8 s is a fixed node's handover. An enrolled one needs up to 37 s |
+| X25 | Lists in the operations page | They have the four alerts, `recorder` and `webhook.key` |
+| X26 | `recording captions` | The help says that the two flags are alternatives |
+
+The changelog also omitted that `JoinReply` lost `GetDialConfig` and `GetParticipantConfig`.
+
+**Cost.** To stay under the manual's cap, single runs and tuning details moved to [a page of the journal](manual-details-4a4d6b9f.md).
+
+**Tests.** No test compares sentences. `TestEveryLinkInTheArchiveResolves` and `TestManualIsShortAndNamesExistingSources` check links, sources and length.
+X5, X6 and X13 were found by reading the code, and were not reproduced on running processes.
