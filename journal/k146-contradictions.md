@@ -28,7 +28,7 @@
 | X18 | A removal | At least a minute |
 | X19 | Ranking, result and `POST` of quizzes | The short texts omitted conditions: marks above 0, the wait for timely answers, and quizzes that the list has |
 | X20 | The CSV's columns | One list, in the order of `WriteCSV` |
-| X21 | Two pairs of figures | 3.1% is of `handoff.yaml`, and K57's range also covers other scenarios. A relay takes 0.34 cores |
+| X21 | Two pairs of figures | 3.1% is the figure of one suite, and lies within K57's range. A relay takes 0.34 cores |
 | X22 | Firefox | Teachers may use it. **Open:** K53 |
 | X23 | Roles and bodies | `integration` was missing. No issued token has the role `tablet`. Files have their own limits |
 | X24 | The time to stop | 8 s is a fixed node's handover. An enrolled one needs up to 37 s |

@@ -182,3 +182,7 @@ have a live heap of up to 1.9 GiB, and peak at 3.6 GiB resident, on a floor node
 ## From docs/transport.md
 
 On contended CPUs, a relay with two per worker admits crowds and their video more slowly.
+
+## From docs/recording.md
+
+Recorders check 100 ended classes a second.
