@@ -113,6 +113,16 @@ The last two hold the face, which is enlarged from a small webcam picture, and t
 
 With 1,250 viewers each (`relay-workers.yaml`, one run), 1, 2, 4 and 8 workers keep 0.45, 0.91, 1.98 and 4.36 cores busy. Four workers serve 8,000 viewers with 3.3 cores.
 
+Three seeds pass on commit `576ce5f1`, with T1 and T2.
+
+| Relays | Gateways have applied the change after | Every relay is within 20% of the mean after |
+|---|---|---|
+| From 3 to 6 | 3.0 s | 18 s |
+| From 6 to 30, while a floor leader dies | 3.1 s | 28 s |
+| From 30 to 3 | 18 to 21 s | 20 to 23 s |
+
+8,471, 6,050 and 5,070 from the gateway's cache; 833, 856 and 628 without it
+
 ## From docs/testing.md
 
 For each viewer, a generator
@@ -136,6 +146,12 @@ It runs the storms, repeats them with the leader killed, and then compares one C
 | `series` | The teacher's audio in each second |
 | `processes` | CPU time, memory, faults and the generators' lag, on real processes |
 
+The search of `make bench` raises the audience until a run fails with a server CPU 90% busy, then narrows the result to 5%. Each audience must pass on the same three seeds.
+Speakers' rows on lossy links vary too much to decide one run, so they are judged on those seeds together.
+A void or inconclusive run is repeated once. A safety violation ends the search without a result.
+
+On loopback, the receivers' `UDP_GRO` and `--shared-sockets` lower the servers' cost. `--no-gro` turns the former off.
+
 ## From docs/failover.md
 
 **Control connections.**
@@ -157,6 +173,14 @@ Lossy viewers without video acknowledge half as often.
 
 The standby is in another failure domain. On a lossy link, a silent one stays until its successor works |
 
+The worker admits those who stay in the order of
+their arrival, as others leave or while it has over 30% of idle time.
+
+Behind a partition, another relay may have a teacher that a viewer's primary lacks. The primary shows this possibility: it reaches no core,
+or it has no teacher while a core is missing or replaced, or it misses a core and the quorum.
+
+The viewer then
+
 ## From docs/guarantees.md
 
 list the misses of these promises.
@@ -175,6 +199,15 @@ In one run on separate machines, a bad listener got 15% of a clean speaker's spe
 
 a core for every 12.5 machines (at least one in each region), and three floor replicas, or five with five machines, unless one of three regions would then hold three.
 
+| Metric | Meaning |
+|---|---|
+| `classroom_audience_viewer_count`, `classroom_audience_on_time_count` | All and on-time viewers |
+| `classroom_transport_busy_microseconds_total`, `classroom_transport_lag_seconds` | The event loops' busy time and timer lag |
+| `classroom_transport_udp_sent_bytes_total` | Traffic |
+| `classroom_transport_drops_total` | Refused packets by reason |
+| `classroom_floor_leaderless_group_count`, `classroom_floor_unavailable_group_count` | Leaderless Raft groups, and replicas that do not serve |
+| `classroom_gateway_joins_total`, `classroom_gateway_refused_requests_total` | Requests |
+
 ## From docs/data.md
 
 have a live heap of up to 1.9 GiB, and peak at 3.6 GiB resident, on a floor node of 4 GiB
@@ -186,3 +219,11 @@ On contended CPUs, a relay with two per worker admits crowds and their video mor
 ## From docs/recording.md
 
 Recorders check 100 ended classes a second.
+
+## From docs/targets.md
+
+An event that is missing at the end fails `lost_events` or, if it arrives soon after, `overdue_events`, which is no safety row.
+The report marks each *stall*, in which the host took over 50 ms from a CPU. Its misses still count.
+
+A suite pools
+their bytes, and reports its highest run above that.
