@@ -264,7 +264,8 @@ type ReleaseReason = class.ReleaseReason
 //	    ExtendsSweep bool
 //	    // IsHighlight makes a draw's stroke translucent, and puts it under the other strokes.
 //	    IsHighlight bool
-//	    // IsInsertion makes a BoardShowPage create Page directly behind AfterPage. It is refused unless Page is at least the page count.
+//	    // IsInsertion makes a BoardShowPage create Page directly behind AfterPage. It gets RefusalPageTaken if Page exists, so
+//	    // operations on the new page must wait for its answer.
 //	    IsInsertion bool
 //	    AfterPage   uint16
 //	}
@@ -773,7 +774,7 @@ type QuestionList = class.QuestionList
 //	type QuestionEntry struct {
 //	    // Question has no User and Name in a student's own list, where a long Reply can also shorten its Text.
 //	    Question Question
-//	    // PageNumber is that of the board's current page when the question arrived, from 1, or 0 if it is unknown.
+//	    // PageNumber is the present number, from 1, of the page on which the question arrived. It is 0 if that page is unknown or deleted.
 //	    PageNumber uint16
 //	    // Count is the number of questions in the group, or 0 in a student's own list.
 //	    Count  uint16

@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/credential"
 )
 
 // callGateway runs call with the person's token and, if that has expired, with the session token. Either can outlast the other.
@@ -17,7 +18,8 @@ func (c *Client) callGateway(ctx context.Context, call func(gateway *api.Client)
 		return ErrClassEnded
 	}
 	gateway := *api.SelectGateway(ctx, c.gateways)
-	gateway.TeacherSession = c.GetIdentity().Session
+	identity := c.GetIdentity()
+	gateway.TeacherSession, gateway.IsTablet = identity.Session, identity.Role == credential.RoleTablet
 	err := call(&gateway)
 	if refusal, isRefusal := errors.AsType[*GatewayError](err); isRefusal && refusal.Code == api.CodeInvalidToken {
 		token, closeErr := callForValue(c, func(Instant) string { return c.rejoin.reply.SessionToken })

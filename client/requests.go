@@ -39,6 +39,8 @@ var refusalDescriptions = map[Refusal]string{
 	RefusalLimitReached:     "the class has 200 quizzes, 10,000 waiting questions or 50,000 in all, or the student has asked 200",
 	RefusalQuestionsPaused:  "questions are paused",
 	RefusalQuestionTaken:    "the question no longer waits, or is in another moderator's batch",
+	RefusalPageTaken:        "the page exists already",
+	RefusalPageNotShown:     "students have not been shown the page",
 }
 
 func (e *RefusedError) Error() string {

@@ -26,6 +26,17 @@ func (c *Client) SetSlide(ctx context.Context, page uint16, file []byte) (Slide,
 	return Slide{ID: stored.ID, Width: stored.Width, Height: stored.Height}, err
 }
 
+// AddSlide is SetSlide for a page that the board does not have yet. If another device has created page meanwhile, it fails with
+// the code "page_taken", where SetSlide could put a hidden slide on the page that students see.
+func (c *Client) AddSlide(ctx context.Context, page uint16, file []byte) (Slide, error) {
+	var stored api.Slide
+	err := c.callGateway(ctx, func(gateway *api.Client) (err error) {
+		stored, err = gateway.AddSlide(ctx, c.class.Name, c.class.ID, page, file)
+		return err
+	})
+	return Slide{ID: stored.ID, Width: stored.Width, Height: stored.Height}, err
+}
+
 // RemoveSlide is SetSlide with no image.
 func (c *Client) RemoveSlide(ctx context.Context, page uint16) error {
 	return c.callGateway(ctx, func(gateway *api.Client) error { return gateway.RemoveSlide(ctx, c.class.Name, c.class.ID, page) })

@@ -97,6 +97,8 @@ const (
 	RefusalAnswerUnverified = class.RefusalAnswerUnverified
 	RefusalQuestionsPaused  = class.RefusalQuestionsPaused
 	RefusalQuestionTaken    = class.RefusalQuestionTaken
+	RefusalPageTaken        = class.RefusalPageTaken
+	RefusalPageNotShown     = class.RefusalPageNotShown
 	RefusalClassFull        = class.RefusalClassFull
 	RefusalAlreadyAnswered  = class.RefusalAlreadyAnswered
 	RefusalTooManyQuestions = class.RefusalTooManyQuestions

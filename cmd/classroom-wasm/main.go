@@ -180,15 +180,16 @@ func addPoint(x, y, pressure uint32) {
 	boardOperation.Points = append(boardOperation.Points, class.Point{X: uint16(x), Y: uint16(y), Pressure: uint8(pressure)})
 }
 
-// submit queues a request and returns its sequence number, or calls setError and returns 0.
+// submit queues a request and returns its sequence number, or calls setError and returns 0. startPage is -1 if there is none.
 //
 //go:wasmexport submit
-func submit(now float64, offset, afterHand uint32, session uint64, lowersWhenAbsent bool, kind, user string) uint32 {
+func submit(now float64, offset, afterHand, seenIndex uint32, startPage int32, session uint64, lowersWhenAbsent bool, kind, user string) uint32 {
 	request := promptFields
 	promptFields = class.Request{}
 	request.Kind = view.FindValue[class.RequestKind](view.RequestNames, kind)
 	request.User, request.Offset = class.UserID(strings.Clone(user)), offset
 	request.Hands.After, request.LowersWhenAbsent, request.Session = afterHand, lowersWhenAbsent, session
+	request.SeenIndex, request.HasPage, request.Board.Page = class.EventIndex(seenIndex), startPage >= 0, uint16(max(startPage, 0))
 	if request.Kind == class.RequestBoard {
 		request.Board = boardOperation
 	}

@@ -16,7 +16,9 @@ import (
 
 func TestWHIPStreamThatReachesNoCoreHasAProblem(t *testing.T) { checkCutOffEncoder(t, true) }
 
-func TestWHIPStreamThatHasNeverReachedACoreHasOnlyThatProblem(t *testing.T) { checkCutOffEncoder(t, false) }
+func TestWHIPStreamThatHasNeverReachedACoreHasOnlyThatProblem(t *testing.T) {
+	checkCutOffEncoder(t, false)
+}
 
 func checkCutOffEncoder(t *testing.T, reachesCoreFirst bool) {
 	ctx, cluster, issueToken := startEmptyClass(t)

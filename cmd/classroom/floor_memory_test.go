@@ -138,6 +138,11 @@ func (c *cappedCluster) drawStrokes(ctx context.Context, running api.Class) erro
 			StrokeID: id,
 			Points:   make([]client.Point, fullStrokeLength),
 		}
+		if id%200 == 0 {
+			if _, err := teacher.UpdateBoard(ctx, client.BoardOperation{Kind: client.BoardShowPage, Page: draw.Page}); err != nil {
+				return errors.Join(group.Wait(), err)
+			}
+		}
 		for index := range draw.Points {
 			draw.Points[index] = client.Point{X: uint16(rand.Uint32()), Y: uint16(rand.Uint32()), Pressure: uint8(rand.Uint32())}
 		}

@@ -37,6 +37,7 @@ const (
 	CodeNotFound       = "not_found"
 	CodeTooLarge       = "too_large"
 	CodeRefused        = "refused"
+	CodePageTaken      = "page_taken"
 	CodeRateLimited    = "rate_limited"
 	CodeUnavailable    = "unavailable"
 	CodeInternal       = "internal"

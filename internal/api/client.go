@@ -25,6 +25,8 @@ type Client struct {
 	AdminToken string
 	// TeacherSession, if not 0, makes a change of a slide and EndClassByID fail once a newer session has taken over.
 	TeacherSession uint64
+	// IsTablet says that TeacherSession is a tablet's.
+	IsTablet bool
 }
 
 // Join exchanges a token for a ticket and a list of nodes.

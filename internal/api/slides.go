@@ -17,7 +17,11 @@ type Slide struct {
 }
 
 func (c *Client) getSlidePath(className string, id class.ID, page uint16) string {
-	return fmt.Sprintf("%s/%s/pages/%d/slide?id=%d&session=%d", ClassesPath, escapeSegment(className), page, id, c.TeacherSession)
+	path := fmt.Sprintf("%s/%s/pages/%d/slide?id=%d&session=%d", ClassesPath, escapeSegment(className), page, id, c.TeacherSession)
+	if c.IsTablet {
+		path += "&is_tablet=true"
+	}
+	return path
 }
 
 // SetSlide stores file, a JPEG, PNG or WebP image, as the slide of page. AdminToken may be the teacher's token.
@@ -28,6 +32,12 @@ func (c *Client) SetSlide(ctx context.Context, className string, page uint16, fi
 // SetSlideByID is SetSlide that spares another class with className, unless id is 0.
 func (c *Client) SetSlideByID(ctx context.Context, className string, id class.ID, page uint16, file []byte) (slide Slide, err error) {
 	err = c.sendBytes(ctx, http.MethodPut, c.getSlidePath(className, id, page), "application/octet-stream", file, &slide)
+	return slide, err
+}
+
+// AddSlide is SetSlideByID for a new page. It fails with CodePageTaken if another device has created page.
+func (c *Client) AddSlide(ctx context.Context, className string, id class.ID, page uint16, file []byte) (slide Slide, err error) {
+	err = c.sendBytes(ctx, http.MethodPut, c.getSlidePath(className, id, page)+"&is_new=true", "application/octet-stream", file, &slide)
 	return slide, err
 }
 

@@ -158,6 +158,12 @@ func AppendRequest(dst []byte, request *Request) []byte {
 		dst = appendReceipt(dst, request.Receipt)
 	case request.Kind == RequestRaiseHand && request.LowersWhenAbsent:
 		dst[kindIndex] |= hasExtensionFlag
+	case request.Kind == RequestCloseSession && request.SeenIndex != 0:
+		dst[kindIndex] |= hasExtensionFlag
+		dst = codec.AppendUint(dst, request.SeenIndex)
+	case request.Kind == RequestStart && request.HasPage:
+		dst[kindIndex] |= hasExtensionFlag
+		dst = codec.AppendUint(dst, request.Board.Page)
 	}
 	return dst
 }
@@ -200,6 +206,12 @@ func DecodeRequest(data []byte) (Request, error) {
 		request.Receipt = readReceipt(&reader)
 	case request.Kind == RequestRaiseHand:
 		request.LowersWhenAbsent = true
+	case request.Kind == RequestCloseSession:
+		if request.SeenIndex = readIndex(&reader); request.SeenIndex == 0 {
+			reader.Fail()
+		}
+	case request.Kind == RequestStart:
+		request.HasPage, request.Board.Page = true, uint16(reader.ReadUint(math.MaxUint16))
 	default:
 		reader.Fail()
 	}

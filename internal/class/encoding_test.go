@@ -44,6 +44,8 @@ var (
 		{Sequence: 1, Kind: RequestListQuestionGroups, Offset: 20, View: ViewShortlist, Order: OrderNewest, Text: "why"},
 		{Sequence: 1, Kind: RequestReplyToGroup, Question: math.MaxUint32, Text: largestQuestion.Text},
 		{Sequence: 1, Kind: RequestRaiseHand},
+		{Sequence: 1, Kind: RequestStart, HasPage: true, Board: BoardOperation{Page: MaxPageCount - 1}},
+		{Sequence: 1, Kind: RequestCloseSession, Session: 2, SeenIndex: 3},
 		{Sequence: 5, Attempt: 2, After: 4, Oldest: 3, Kind: RequestInvite, User: longestUser},
 		{Sequence: 2, Kind: RequestAccept, Fence: 9},
 		{Kind: RequestRelease, Slot: 2, Fence: 9, Reason: ReleaseDisconnected},

@@ -38,6 +38,12 @@ func (b *Board) ListPages() []uint16 {
 	return slices.DeleteFunc(b.orderPages(b.GetPageCount()), b.IsPageDeleted)
 }
 
+// AppendsPage reports whether an insertion gives its new page the position that it would have without IsInsertion.
+func AppendsPage(b *Board, insertion *BoardOperation) bool {
+	pages := b.orderPages(int(insertion.Page))
+	return !slices.ContainsFunc(pages[slices.Index(pages, insertion.AfterPage)+1:], func(page uint16) bool { return !b.IsPageDeleted(page) })
+}
+
 // GetPageNumber returns the number by which people know a page: its position in ListPages, from 1.
 func (b *Board) GetPageNumber(pageIndex uint16) uint16 {
 	pages := b.orderPages(int(pageIndex) + 1)
@@ -59,12 +65,12 @@ func (l *layout) orderPages(minCount int) []uint16 {
 	return pages
 }
 
-// CopyLayout gives the pages of target the numbers and grids that they have in source. As a method, it would be part of the Go
-// client's API.
+// CopyLayout gives target the pages of source with their numbers and grids, but not their content. As a method, it would be part of
+// the Go client's API.
 func CopyLayout(target, source *Board) {
 	target.layout, target.insertions = source.layout, slices.Clip(source.insertions)
-	if count := len(source.insertions); count > 0 {
-		target.addPages(source.insertions[count-1].page)
+	if len(source.pages) > 0 {
+		target.addPages(uint16(len(source.pages) - 1))
 	}
 }
 

@@ -93,7 +93,7 @@ var ErrQuestionView = errors.New("request fields View and Order must have known 
 type QuestionEntry struct {
 	// Question has no User and Name in a student's own list, where a long Reply can also shorten its Text.
 	Question Question
-	// PageNumber is that of the board's current page when the question arrived, from 1, or 0 if it is unknown.
+	// PageNumber is the present number, from 1, of the page on which the question arrived. It is 0 if that page is unknown or deleted.
 	PageNumber uint16
 	// Count is the number of questions in the group, or 0 in a student's own list.
 	Count  uint16

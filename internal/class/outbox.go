@@ -27,6 +27,9 @@ var ErrOutboxFull = errors.New("request window is full: a request 1024 sequences
 
 // Outbox holds a session's unanswered requests. The zero value is ready for use.
 type Outbox struct {
+	// HoldsDraws suspends the transmission of draws, which floor control refuses before the class's start.
+	HoldsDraws bool
+
 	lastSequence uint32
 	// entries is in sequence order.
 	entries []outboxEntry
@@ -69,6 +72,8 @@ type outboxEntry struct {
 	isSuperseded bool
 	// isNamedByRaise is set once a later raise can carry out the lowering that this entry is or stands for.
 	isNamedByRaise bool
+	// followsRefusal is set once an earlier change of the board that can hide something has been refused.
+	followsRefusal bool
 }
 
 // Add validates request, copies it, makes it due at now and returns its sequence.
@@ -182,7 +187,7 @@ func (o *Outbox) findEntry(sequence uint32) int {
 func (o *Outbox) getTransmissionTime(entry *outboxEntry) timeline.Instant {
 	readyAt := o.getBudget(entry).getReadyTime()
 	switch kind := entry.request.Kind; {
-	case entry.isSuperseded:
+	case entry.isSuperseded, o.HoldsDraws && kind == RequestBoard && entry.request.Board.Kind == BoardDraw:
 		return timeline.Never
 	case entry.transmissionCount > 0 || kind == RequestBoard:
 		return max(entry.due, readyAt)
@@ -245,6 +250,9 @@ func (o *Outbox) HandleAnswer(answer *Answer) (isNew bool) {
 		return false
 	}
 	o.getBudget(entry).credit(2 * entry.size)
+	if answer.Outcome == OutcomeRefused {
+		o.recordRefusal(index)
+	}
 	o.entries = slices.Delete(o.entries, index, index+1)
 	if answer.Outcome != OutcomeAccepted {
 		o.resumeNewestHandChange()

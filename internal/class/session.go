@@ -14,7 +14,8 @@ type ClosedSession struct {
 	LastSequence uint32
 	// LastIndex is at least the index of every event that the session has caused.
 	LastIndex EventIndex
-	// IsSuperseded reports that a session between the closed one and the author's has changed the board or, for a student, the hand.
+	// IsSuperseded reports that a third session has changed the board since the closed one's last operation and Request.SeenIndex.
+	// For a student, it reports that a session between the closed one and the author's has changed the hand.
 	IsSuperseded bool
 }
 

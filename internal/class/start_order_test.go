@@ -12,3 +12,16 @@ func TestStartFollowsEveryBoardChangeThatCanHideContent(t *testing.T) {
 		}
 	}
 }
+
+func TestRefusedBoardChangeStillPrecedesTheStart(t *testing.T) {
+	var outbox Outbox
+	for _, request := range []Request{{Kind: RequestBoard, Board: BoardOperation{Kind: BoardShowPage}}, {Kind: RequestStart}} {
+		if _, err := outbox.Add(1, request); err != nil {
+			t.Fatal(err)
+		}
+	}
+	outbox.HandleAnswer(&Answer{Sequence: 1, Outcome: OutcomeRefused, Refusal: RefusalPageTaken})
+	if !outbox.HasBoardChangeBeforeStart() {
+		t.Error("the start behind a refused turn is unconditional")
+	}
+}

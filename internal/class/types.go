@@ -155,7 +155,8 @@ type BoardOperation struct {
 	ExtendsSweep bool
 	// IsHighlight makes a draw's stroke translucent, and puts it under the other strokes.
 	IsHighlight bool
-	// IsInsertion makes a BoardShowPage create Page directly behind AfterPage. It is refused unless Page is at least the page count.
+	// IsInsertion makes a BoardShowPage create Page directly behind AfterPage. It gets RefusalPageTaken if Page exists, so
+	// operations on the new page must wait for its answer.
 	IsInsertion bool
 	AfterPage   uint16
 }
@@ -235,8 +236,12 @@ type Request struct {
 	Mute   Mute
 	// LowersWhenAbsent, on RequestRaiseHand, lets floor control lower the hand once the student has left the class.
 	LowersWhenAbsent bool
-	// Session belongs to RequestCloseSession.
-	Session uint64
+	// Session and SeenIndex belong to RequestCloseSession. SeenIndex is the newest event that the board of Session had when it
+	// made its oldest unanswered operation, or 0 if that is unknown.
+	Session   uint64
+	SeenIndex EventIndex
+	// HasPage makes a RequestStart depend on Board.Page being the current page.
+	HasPage bool
 
 	Quiz      *Quiz
 	QuizID    EventIndex
@@ -308,6 +313,11 @@ const (
 	RefusalQuestionsPaused
 	// RefusalQuestionTaken refuses a decision on a question that no longer waits, or that is in another moderator's batch.
 	RefusalQuestionTaken
+	// RefusalPageTaken refuses the creation of a page whose index another device has used.
+	RefusalPageTaken
+	// RefusalPageNotShown refuses a draw on a page that students have not been shown, and a start that names another page than
+	// the current one.
+	RefusalPageNotShown
 	// refusalEnd is above every refusal.
 	refusalEnd
 )

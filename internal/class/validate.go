@@ -45,7 +45,11 @@ func (r *Request) Validate() error {
 		}
 		return r.Board.validate()
 	case RequestRaiseHand, RequestLowerHand, RequestLeave, RequestListHands, RequestLowerAllHands, RequestEnd,
-		RequestRecordAttendance, RequestReadAttendance, RequestDeleteAttendance, RequestSchedule, RequestStart, RequestReadLifecycle:
+		RequestRecordAttendance, RequestReadAttendance, RequestDeleteAttendance, RequestSchedule, RequestReadLifecycle:
+	case RequestStart:
+		if r.HasPage && r.Board.Page >= MaxPageCount {
+			return ErrPage
+		}
 	case RequestCloseSession:
 	case RequestReadHand, RequestFindStudents, RequestListBans:
 		return r.validatePeopleRead()

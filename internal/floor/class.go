@@ -58,6 +58,7 @@ type classState struct {
 	slides     board.Slides
 	// boardSession is the newest session that has changed the board.
 	boardSession uint64
+	devices      deviceHistory
 
 	members  *roster.Roster
 	sessions roster.Column[sessionList]

@@ -20,15 +20,15 @@ func (c *classState) closeSession(author roster.Index, command *Command) class.A
 		return newRefusal(class.RefusalInvalid)
 	}
 	closed.discardBelow(math.MaxUint32)
-	lastWriter, lastSequence := c.boardSession, closed.Last
+	isSuperseded, lastSequence := c.isBoardSuperseded(command), closed.Last
 	if newest := c.hands.GetHand(author).Newest; command.Role == link.RoleStudent {
-		lastWriter, lastSequence = newest.Session, 0
-		if lastWriter == id {
+		isSuperseded, lastSequence = newest.Session > id && newest.Session != command.Session, 0
+		if newest.Session == id {
 			lastSequence = newest.Sequence
 		}
 	}
 	return class.Answer{Outcome: class.OutcomeAccepted, ClosedSession: &class.ClosedSession{
-		LastSequence: lastSequence, LastIndex: c.head.Index, IsSuperseded: lastWriter > id && lastWriter != command.Session,
+		LastSequence: lastSequence, LastIndex: c.head.Index, IsSuperseded: isSuperseded,
 	}}
 }
 

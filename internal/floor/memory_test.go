@@ -99,7 +99,7 @@ func TestFullClassHoldsNoPointAndNoSlideInMemory(t *testing.T) {
 		}
 		state.head.Board.Apply(&class.BoardOperation{Kind: class.BoardUndo})
 		shard.conditions.IsMemoryFull = true
-		if _, refusal := board.DecideEvent(state.state, &draw); refusal != class.RefusalStorageFull {
+		if _, refusal := board.DecideEvent(state.state, board.ShownPages{}, draw); refusal != class.RefusalStorageFull {
 			t.Errorf("a draw on a large board has refusal %d while memory is full", refusal)
 		}
 	}

@@ -94,3 +94,37 @@ func TestHistoryOfAStudentsQuestionsIsBounded(t *testing.T) {
 	}
 	s.requireAnswer(student, newQuestion("why?", time.Hour), class.RefusalLimitReached)
 }
+
+func TestQuestionsStayWithTheirPageWhenItsNumberChanges(t *testing.T) {
+	s := newTestShard(t)
+	s.showPage(1)
+	s.askQuestions("Why?")
+	s.requireAnswer(teacher, newInsertion(2), 0)
+	s.askQuestions("Why?")
+	s.showPage(1)
+	s.askQuestions("Why?")
+	s.requireGroups(class.Request{}, [3]int{1, 2, 3}, [3]int{2, 1, 2})
+	s.requireAnswer(teacher, newBoardRequest(class.BoardDeletePage, 2), 0)
+	s.requireGroups(class.Request{}, [3]int{1, 2, 2}, [3]int{2, 1, 0})
+	var export questions.Export
+	if err := DecodeBody(s.classes[testRoute.ID].questions.PrepareExport()(), &export); err != nil || export.Questions[0].PageNumber != 2 {
+		t.Errorf("the export is %+v with error %v, expected PageNumber 2 for the first question", export, err)
+	}
+}
+
+func TestNoRequestClosesAQuestionInAnotherModeratorsBatch(t *testing.T) {
+	for kind, expected := range map[class.RequestKind]class.Refusal{
+		class.RequestPublishQuestion: class.RefusalQuestionTaken, class.RequestDismissQuestion: class.RefusalQuestionTaken,
+		class.RequestReplyToQuestion: class.RefusalQuestionTaken, class.RequestReplyToGroup: class.RefusalQuestionTaken,
+		class.RequestPublishGroup: class.RefusalQuestionTaken, class.RequestDismissGroup: class.RefusalQuestionTaken,
+		class.RequestDismissQuestions: 0,
+	} {
+		s, request := newTestShard(t), class.Request{Kind: kind, Question: 1, Text: "Because"}
+		s.askQuestions("one")
+		s.requireAnswer(newModerator("first"), class.Request{Kind: class.RequestClaimQuestions}, 0)
+		s.requireAnswer(newModerator("second"), request, expected)
+		s.requireGroups(class.Request{}, [3]int{1, 1, 1})
+		s.requireAnswer(newModerator("first"), request, 0)
+		s.requireGroups(class.Request{})
+	}
+}

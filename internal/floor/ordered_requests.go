@@ -23,7 +23,8 @@ func (c *classState) isReplaced(author roster.Index, current *session) bool {
 	if current.Role == link.RoleTeacher {
 		return c.teacherSession != 0 && current.ID != c.teacherSession && !c.head.Ended
 	}
-	if current.Role == link.RoleStudent && c.register.HasLaterSession(author, current.ID) {
+	if current.Role == link.RoleStudent && c.register.HasLaterSession(author, current.ID) ||
+		current.Role == link.RoleTablet && c.isTabletReplaced(c.members.GetPerson(author).User) {
 		return true
 	}
 	return slices.ContainsFunc(c.sessions.Get(author),
@@ -176,7 +177,12 @@ func (c *classState) decideEvent(command *Command) (class.Event, class.Refusal) 
 	case class.RequestCloseQuiz:
 		return c.quizzes.DecidePhase(newQuizCommand(command, 0)), 0
 	case class.RequestBoard:
-		return board.DecideEvent(c.state, &request.Board)
+		return board.DecideEvent(c.state, c.shownPages, request.Board)
+	case class.RequestStart:
+		if request.HasPage && !c.head.Lifecycle.HasStarted && request.Board.Page != c.head.Board.CurrentPage {
+			return class.Event{}, class.RefusalPageNotShown
+		}
+		return class.Event{}, 0
 	default:
 		return class.Event{}, 0
 	}

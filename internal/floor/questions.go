@@ -2,6 +2,7 @@ package floor
 
 import (
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/replicated"
 	"zuhra.academy/classroom/internal/floor/roster"
 	"zuhra.academy/classroom/internal/link"
 )
@@ -9,7 +10,14 @@ import (
 // executeQuestionRequest carries out an ordered request about questions, and returns the event that
 // must be appended next, which is zero if there is none.
 func (c *classState) executeQuestionRequest(author roster.Index, command *Command) (class.Event, class.Refusal) {
-	switch request := &command.Request.Request; request.Kind {
+	// Before disk format 9, these requests ignored the batches.
+	ignoresBatches := command.Role == link.RoleTeacher || !c.state.HasRules(replicated.RulesOfFormat9)
+	request := &command.Request.Request
+	if (request.Kind == class.RequestPublishQuestion || request.Kind == class.RequestDismissQuestion) &&
+		!ignoresBatches && c.questions.IsHeldByOther(request.Question, command.User) {
+		return class.Event{}, class.RefusalQuestionTaken
+	}
+	switch request.Kind {
 	case class.RequestAskQuestion:
 		if c.head.Exclusions[command.User].IsBan {
 			return class.Event{}, class.RefusalForbidden
@@ -31,7 +39,7 @@ func (c *classState) executeQuestionRequest(author roster.Index, command *Comman
 	case class.RequestDismissQuestion:
 		c.questions.CloseQuestion(request.Question, class.QuestionDismissed)
 	case class.RequestDismissQuestions:
-		c.questions.DismissThrough(request.Question)
+		c.questions.DismissThrough(request.Question, command.User, ignoresBatches)
 	}
 	return class.Event{}, 0
 }

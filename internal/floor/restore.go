@@ -66,7 +66,7 @@ func (s *Shard) newClassFromSnapshot(snapshot *classSnapshot) *classState {
 		isArchived: snapshot.IsArchived, firstFile: snapshot.FirstFile, auditCount: snapshot.AuditCount,
 		state: state, head: &state.Head, final: &state.Final, lastReleases: snapshot.LastReleases,
 		teacher: lifecycle.Teacher, teacherSession: snapshot.EpochTeacherSession, takeovers: snapshot.Takeovers,
-		shownPages: snapshot.ShownPages, slides: snapshot.Slides, boardSession: snapshot.BoardSession,
+		shownPages: snapshot.ShownPages, slides: snapshot.Slides, boardSession: snapshot.BoardSession, devices: snapshot.Devices,
 		members: members, sessions: roster.NewColumn(members, cloneSessions), banRefusals: roster.NewColumn[roster.Counter](members, nil),
 		hands: hands.New(state, members), questions: questions.New(state, members), register: register, tracker: tracker,
 		quizzes: quizzes.New(state, members, register, snapshot.Quizzes), preparedQuizzes: snapshot.PreparedQuizzes,

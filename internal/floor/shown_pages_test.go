@@ -88,3 +88,20 @@ func TestShownPagesOfAClassThatStartedInFormat7AreUnknown(t *testing.T) {
 		t.Errorf("the shown pages are %x before the end and %x after it, expected no file", running, archived)
 	}
 }
+
+func TestPageIsShownAgainOnceItHasOnlyShownContent(t *testing.T) {
+	s := newTestShard(t)
+	s.requireAnswer(teacher, class.Request{Kind: class.RequestStart}, 0)
+	s.requireUpload(1, 1, SlideWrite{}, 0)
+	s.showPage(1)
+	s.showPage(2)
+	for page := range uint16(2) {
+		s.requireUpload(page, 2, SlideWrite{}, 0)
+	}
+	s.requireUpload(3, 1, SlideWrite{}, 0)
+	s.requireShownPages(s.showPage(2), 2)
+	s.applyWrite(SlideWrite{Class: testRoute.ID, Cores: testRoute.Cores})
+	s.applyWrite(SlideWrite{Class: testRoute.ID, Cores: testRoute.Cores, Page: 3})
+	s.requireUpload(1, 1, SlideWrite{}, 0)
+	s.requireShownPages(s.showPage(2), 0, 1, 2)
+}

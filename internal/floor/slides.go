@@ -1,11 +1,13 @@
 package floor
 
 import (
+	"cmp"
 	"slices"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor/board"
 	"zuhra.academy/classroom/internal/floor/fence"
+	"zuhra.academy/classroom/internal/floor/replicated"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -30,6 +32,10 @@ type SlideWrite struct {
 	IsScheduled bool `cbor:"9,keyasint,omitempty"`
 	// Session is the teacher's session that selected Page, or 0. A later session may have put other content there.
 	Session uint64 `cbor:"96,keyasint,omitempty"`
+	// TabletUser is the user of Session if that is a tablet's.
+	TabletUser class.UserID `cbor:"620,keyasint,omitempty"`
+	// IsNew refuses the write if Page has another slide, or if a turn has created it.
+	IsNew bool `cbor:"621,keyasint,omitempty"`
 }
 
 // SlideProgress answers a SlideWrite that was not refused.
@@ -134,10 +140,8 @@ func (c *classState) recordSlideWrite(write *SlideWrite, output Output) (SlidePr
 	if c.head.Ended {
 		return SlideProgress{}, class.RefusalClassEnded
 	}
-	// An upload selects pages that do not exist yet, one of which the teacher's tablet may since have inserted and shown.
-	if c.hasNewerTeacher(write.Session) ||
-		write.Session != 0 && c.head.Board.IsPageInserted(write.Page) && c.head.Board.GetSlide(write.Page).ID == 0 {
-		return SlideProgress{}, class.RefusalForbidden
+	if refusal := c.checkSlideWrite(write); refusal != 0 {
+		return SlideProgress{}, refusal
 	}
 	if len(c.unstamped) >= MaxUnstampedCount {
 		return SlideProgress{}, class.RefusalRateLimited
@@ -152,9 +156,25 @@ func (c *classState) recordSlideWrite(write *SlideWrite, output Output) (SlidePr
 	slide := class.Slide{ID: progress.ID, Width: write.Image.Width, Height: write.Image.Height}
 	if (write.Fence == nil || write.isFenced()) && progress.StoredSize == write.Image.Size && c.head.Board.GetSlide(write.Page) != slide {
 		operation := class.BoardOperation{Kind: class.BoardSetSlide, Page: write.Page, Slide: slide}
-		c.appendEvent(class.Event{Kind: class.EventBoard, Board: operation}, nil, output)
+		event := class.Event{Kind: class.EventBoard, Board: operation}
+		event.Index = c.appendEvent(event, nil, output)
+		c.recordBoardWriter(cmp.Or(write.Session, c.head.Epoch.Teacher), &event)
 	}
 	return progress, 0
+}
+
+// checkSlideWrite refuses the write of a replaced teacher, and one whose new page another device has created meanwhile.
+func (c *classState) checkSlideWrite(write *SlideWrite) class.Refusal {
+	present, isInserted := c.head.Board.GetSlide(write.Page).ID, c.head.Board.IsPageInserted(write.Page)
+	id, _ := c.slides.FindSlide(write.Image)
+	switch {
+	case c.isTabletReplaced(write.TabletUser), write.TabletUser == "" && c.hasNewerTeacher(write.Session),
+		!c.state.HasRules(replicated.RulesOfFormat9) && write.Session != 0 && isInserted && present == 0:
+		return class.RefusalForbidden
+	case write.IsNew && (isInserted || c.devices.CreatedPages.Contains(write.Page) || present != 0 && present != id):
+		return class.RefusalPageTaken
+	}
+	return 0
 }
 
 // GetSlideSize returns the size of the slide that read names, or 0 if this replica lacks that chunk of it.

@@ -58,6 +58,7 @@ type snapshotSuffix struct {
 	ShownPages          board.ShownPages     `cbor:"200,keyasint,omitzero"`
 	PreparedQuizzes     quizzes.Prepared     `cbor:"350,keyasint,omitzero"`
 	Timetable           timetableState       `cbor:"500,keyasint,omitzero"`
+	Devices             deviceHistory        `cbor:"620,keyasint,omitzero"`
 }
 
 // lifecycleSnapshot holds what a classSnapshot stores about the time in which the class ran.

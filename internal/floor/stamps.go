@@ -68,9 +68,10 @@ func (c *classState) appendEvent(event class.Event, author *waiter, output Outpu
 		c.lastReleases[event.Slot] = event.Index
 	}
 	tracksShownPages := c.tracksShownPages()
+	c.recordDevices(&event, author)
 	c.head.Apply(&event)
 	if tracksShownPages {
-		c.shownPages.RecordEvent(&event, c.head)
+		c.shownPages.RecordEvent(&event, c.state)
 	}
 	c.recordBoardSession(&event, author)
 	if event.Kind == class.EventEpoch && event.User != "" {

@@ -30,22 +30,27 @@ func TestInsertionThatRacesAnUploadRevealsNoSlide(t *testing.T) {
 	s := newTestShard(t)
 	uploadSlide := func(page uint16) Result {
 		write := newSlideWrites(page, newImage(1, 10))[0]
-		write.Session = teacher.Session
+		write.Session, write.IsNew = teacher.Session, true
 		return s.applyWrite(write)
 	}
 	uploadSlide(1)
 	s.reportStamp(testRoute.Cores[0], 1, 1, true)
-	s.requireAnswer(newTablet(), newInsertion(1), class.RefusalInvalid)
+	s.requireAnswer(newTablet(), newInsertion(1), class.RefusalPageTaken)
 	s.requireAnswer(newTablet(), newInsertion(2), 0)
-	if result := uploadSlide(2); result.Answer == nil || result.Answer.Refusal != class.RefusalForbidden {
-		t.Errorf("upload to the inserted page: result = %+v, expected RefusalForbidden", result)
+	if result := uploadSlide(2); result.Answer == nil || result.Answer.Refusal != class.RefusalPageTaken {
+		t.Errorf("upload to the inserted page: result = %+v, expected RefusalPageTaken", result)
 	}
 }
 
 func TestInsertionsAreLimited(t *testing.T) {
 	s := newTestShard(t)
+	s.showPage(1)
 	for page := range uint16(class.MaxInsertedPageCount) {
-		s.requireAnswer(teacher, newInsertion(page+1), 0)
+		s.requireAnswer(teacher, newInsertion(page+2), 0)
 	}
-	s.requireAnswer(teacher, newInsertion(class.MaxInsertedPageCount+1), class.RefusalLimitReached)
+	s.requireAnswer(teacher, newInsertion(class.MaxInsertedPageCount+2), class.RefusalLimitReached)
+	last := newInsertion(class.MaxInsertedPageCount + 2)
+	last.Board.AfterPage = 1
+	s.requireAnswer(teacher, last, 0)
+	s.requireAnswer(newTablet(), last, class.RefusalPageTaken)
 }

@@ -55,8 +55,3 @@ func (c *classState) applyFencedCommand(call *routedCommand, output Output) {
 		return 0
 	}))
 }
-
-// hasNewerTeacher reports whether a teacher has taken over from the session that a gateway's write names, unless that is 0.
-func (c *classState) hasNewerTeacher(session uint64) bool {
-	return session != 0 && session < c.teacherSession
-}

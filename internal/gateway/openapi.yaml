@@ -127,8 +127,11 @@ paths:
       - $ref: "#/components/parameters/ClassID"
       - {name: page, in: path, required: true, schema: {type: integer, minimum: 0, maximum: 1023}}
       - $ref: "#/components/parameters/Session"
+      - {name: is_tablet, in: query, schema: {type: boolean}, description: "The session is a tablet's, which only another user's takeover replaces"}
     put:
       operationId: setSlide
+      parameters:
+        - {name: is_new, in: query, schema: {type: boolean}, description: The answer is page_taken if the page has another slide or a page turn has created it}
       summary: Store a JPEG, PNG or WebP image of at most 25 MiB under the strokes of a page. The class's teacher may call it too
       description: A deleted page stays out of the board and its PDF until it is shown again
       security: [admin: [], person: []]
@@ -604,7 +607,7 @@ components:
       type: object
       required: [code, message]
       properties:
-        code: {type: string, enum: [invalid_request, invalid_token, forbidden, banned, removed, not_found, refused, too_large, rate_limited, unavailable, internal]}
+        code: {type: string, enum: [invalid_request, invalid_token, forbidden, banned, removed, not_found, refused, page_taken, too_large, rate_limited, unavailable, internal]}
         message: {type: string}
     Recording:
       type: object

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -75,8 +76,26 @@ func (g *Gateway) parsePage(ctx context.Context, request *http.Request) (api.Cla
 	if err != nil {
 		return api.Class{}, floor.SlideWrite{}, err
 	}
+	isTablet, tabletErr := parseFlag(request, "is_tablet")
+	isNew, err := parseFlag(request, "is_new")
+	if err = cmp.Or(tabletErr, err); err != nil {
+		return api.Class{}, floor.SlideWrite{}, err
+	}
+	write := floor.SlideWrite{Page: uint16(page), Session: session, IsNew: isNew}
+	if isTablet {
+		write.TabletUser = GetActor(ctx).User
+	}
 	running, err := g.findChangedClass(ctx, request)
-	return running, floor.SlideWrite{Page: uint16(page), Session: session}, err
+	return running, write, err
+}
+
+// parseFlag returns the boolean query parameter name, which is false by default.
+func parseFlag(request *http.Request, name string) (bool, error) {
+	text := request.URL.Query().Get(name)
+	if request.URL.Query().Has(name) && text != "true" && text != "false" {
+		return false, newError(http.StatusBadRequest, api.CodeInvalidRequest, "parameter %q is %q, expected true or false", name, text)
+	}
+	return text == "true", nil
 }
 
 func (g *Gateway) putSlide(ctx context.Context, request *http.Request) (any, error) {
@@ -207,6 +226,8 @@ func describeWriteError(className string, err error) error {
 		return newClassNotFoundError(className)
 	case refused.Refusal == class.RefusalForbidden:
 		return newError(http.StatusForbidden, api.CodeForbidden, "a newer teacher's session has replaced this one in class %q", className)
+	case refused.Refusal == class.RefusalPageTaken:
+		return newError(http.StatusConflict, api.CodePageTaken, "is_new is true, but another device has created the page in class %q", className)
 	case refused.Refusal == class.RefusalBoardFull:
 		return newError(http.StatusConflict, api.CodeRefused,
 			"class %q has reached its limit of %d images or %d MiB of slides, replaced ones included", className, class.MaxSlideCount,

@@ -147,6 +147,11 @@ func (p *Participant) HasInterruptedStart() bool {
 	return p.needsStart() && p.upstream.Attestations.GetStart().Kind == wire.StartAfterBoardChange
 }
 
+// awaitsAttestedStart reports whether the class runs through a start that a core has yet to commit. A draw could overtake that.
+func (p *Participant) awaitsAttestedStart() bool {
+	return !p.evidence.lifecycle.HasStarted && p.upstream.Attestations.GetStart().Kind == wire.StartUnconditional
+}
+
 // attestStart lets the teacher's next session be heard even if no running node has the class's events. Without those or a
 // quorum, the teacher's own request stands for the event, because audio never waits for floor control.
 func (p *Participant) attestStart(now timeline.Instant) {

@@ -215,6 +215,7 @@ func (p *Participant) sendRequests(now timeline.Instant) {
 	if p.hasEarlyAnswer && p.firstPosition == 0 {
 		return
 	}
+	p.outbox.HoldsDraws = p.awaitsAttestedStart()
 	source := p.routes.getRequestSource()
 	for source != nil && source.Session != nil && now >= max(p.outbox.GetDeadline(), p.nextRequestAt) {
 		request := p.outbox.TakeFirstDue(now, 1)[0]
@@ -328,6 +329,9 @@ func (o upstreamOwner) HandleAnswer(now timeline.Instant, answer *class.Answer) 
 		shared := *answer
 		shared.Sequence = sequence
 		o.HandleAnswer(now, &shared)
+	}
+	if answer.Refusal == class.RefusalPageNotShown && o.outbox.IsStart(answer.Sequence) {
+		o.evidence.hasRequestedStart = false
 	}
 	if replaced := o.outbox.GetReplacedSequences(answer.Sequence); o.outbox.HandleAnswer(answer) {
 		for _, sequence := range replaced {

@@ -35,7 +35,7 @@ func (p *Participant) requestUpdate() { p.networkDueAt, p.steady.end = 0, 0 }
 func (p *Participant) startSteadyPeriod(now timeline.Instant, goal playout.Goal) {
 	source := p.routes.getSource()
 	if p.config.CoalescesFrames && p.phase == PhaseAudience && source != nil &&
-		p.routes.selector.GetState() == selection.StateSteady && p.outbox.GetDeadline() == timeline.Never {
+		p.routes.selector.GetState() == selection.StateSteady && p.outbox.GetDeadline() == timeline.Never && !p.outbox.HoldsDraws {
 		end := now.Add(getSteadyHeartbeatAge(source.Session) - source.GetHeartbeatAge(now))
 		p.steady = steadyPeriod{end: end, goal: goal, controlChunkCount: p.upstream.GetControlChunkCount()}
 	}

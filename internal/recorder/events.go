@@ -32,11 +32,14 @@ func (l *EventLog) ApplyEvent(event *class.Event) recording.Entry {
 		kind, _, _ := class.GetUndoTarget(board, operation.Page)
 		revealsStrokes = kind != class.BoardDraw
 	}
+	pageCount := board.GetPageCount()
 	l.state.Apply(event)
+	// The numbers that people see depend on the pages that are not shown, too.
+	changesLayout := hadStarted && isBoard && (operation.Kind == class.BoardDeletePage || board.GetPageCount() != pageCount)
 	if isBoard && !l.isVisible(operation) {
 		entry.Event, revealsStrokes = nil, false
 	}
-	if needsCheckpoint || revealsStrokes || hadStarted != l.state.Lifecycle.HasStarted {
+	if needsCheckpoint || revealsStrokes || changesLayout || hadStarted != l.state.Lifecycle.HasStarted {
 		entry.Checkpoint = l.encodeCheckpoint()
 	}
 	return entry
@@ -45,7 +48,7 @@ func (l *EventLog) ApplyEvent(event *class.Event) recording.Entry {
 // isVisible reports whether students saw the operation that has just been applied.
 func (l *EventLog) isVisible(operation *class.BoardOperation) bool {
 	board := &l.state.Board
-	return l.state.Lifecycle.HasStarted && operation.Page == board.CurrentPage &&
+	return l.state.Lifecycle.HasStarted && (operation.Page == board.CurrentPage || operation.Kind == class.BoardDeletePage) &&
 		(operation.Kind != class.BoardDraw || board.FindVisibleStroke(operation.Page, operation.StrokeID) != nil)
 }
 

@@ -3,6 +3,7 @@ package recorder
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -63,6 +64,9 @@ func TestReplayShowsTheCurrentPageAndNothingUnshown(t *testing.T) {
 			if page := log.state.Board.CurrentPage; index >= 20 {
 				actual, expected := describePage(&replayed.Board, replayed.Board.CurrentPage), describePage(&log.state.Board, page)
 				wasShown[expected] = true
+				if actual, expected := replayed.Board.ListPages(), log.state.Board.ListPages(); !slices.Equal(actual, expected) {
+					t.Fatalf("seed %d, event %d (%+v): the replay has the pages %v, expected %v", seed, index, event.Board, actual, expected)
+				}
 				if actual != expected || replayed.Board.CurrentPage != page {
 					t.Fatalf("seed %d, event %d (%+v): the replay shows %s, expected %s", seed, index, event.Board, actual, expected)
 				}

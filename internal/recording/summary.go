@@ -63,7 +63,7 @@ type SegmentSummary struct {
 	Size int
 }
 
-// Chapter is a page turn or, if Quiz is set, the opening of the quiz with that text.
+// Chapter is a page turn, a page's deletion or, if Quiz is set, the opening of the quiz with that text.
 type Chapter struct {
 	Stamp timeline.ClassTime
 	Page  uint16
@@ -158,6 +158,11 @@ func (s *Summary) addEntry(entry *Entry) {
 		// Without a checkpoint, the empty board numbers the pages by their indexes.
 		shown, _ := class.DecodeStateHeader(entry.Checkpoint)
 		s.Chapters[entry.Index] = Chapter{Stamp: entry.Stamp, Page: shown.Board.GetPageNumber(event.Board.Page) - 1}
+	case isBoard && event.Board.Kind == class.BoardDeletePage:
+		// The shown page may have another number from here on.
+		if shown, err := class.DecodeStateHeader(entry.Checkpoint); err == nil {
+			s.Chapters[entry.Index] = Chapter{Stamp: entry.Stamp, Page: shown.Board.GetPageNumber(shown.Board.CurrentPage) - 1}
+		}
 	case isBoard && event.Board.Kind == class.BoardDraw:
 		key := fmt.Sprintf("%d/%d", event.Board.Page, event.Board.StrokeID)
 		s.StrokeTimes[key] = getEarlierTime(s.StrokeTimes[key], entry.Stamp)

@@ -110,6 +110,8 @@ var (
 		class.RefusalLimitReached:     "limitReached",
 		class.RefusalQuestionsPaused:  "questionsPaused",
 		class.RefusalQuestionTaken:    "questionTaken",
+		class.RefusalPageTaken:        "pageTaken",
+		class.RefusalPageNotShown:     "pageNotShown",
 	}
 	LinkQualityNames   = []string{class.LinkUnknown: "unknown", class.LinkGood: "good", class.LinkFair: "fair", class.LinkPoor: "poor"}
 	QuestionViewNames  = []string{class.ViewAll: "all", class.ViewBatch: "batch", class.ViewShortlist: "shortlist"}

@@ -10,6 +10,10 @@ import (
 
 // runBoard makes ten board operations a second, without waiting for their answers.
 func (c *class) runBoard(ctx context.Context, random generator) {
+	// Floor control refuses a draw on a page that has not been shown.
+	for page := range uint16(history.AppendOnlyPageCount + 1) {
+		c.teacher.Load().submitOperation(client.BoardOperation{Kind: client.BoardShowPage, Page: page})
+	}
 	for random.sleepBetween(ctx, 0, 200*time.Millisecond) {
 		teacher, operation := c.teacher.Load(), c.generateOperation(random)
 		c.actors.Go(func() { teacher.submitOperation(operation) })

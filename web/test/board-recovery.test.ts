@@ -248,7 +248,7 @@ test("one delayed answer does not overflow the session's request window", async 
   };
   const storage = new ClassStorage({ id: "1", classId: 1, logEpoch: 0, role: "teacher", user: "teacher" });
   const queue = new BoardQueue(session, storage, { handleChange() {}, handleResult() {}, handleObsoleteBoard() {} });
-  for (const page of listIntegers(MAX_REQUEST_WINDOW + 100)) queue.addOperation({ kind: "showPage", page: page % 2 });
+  for (const page of listIntegers(MAX_REQUEST_WINDOW + 100)) queue.addOperation({ kind: "showGrid", page: page % 2 });
   await runPendingTasks();
   assert.equal(lastSequence, MAX_REQUEST_WINDOW / 2);
 });

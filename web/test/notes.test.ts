@@ -59,10 +59,8 @@ test("a student's notes", browserTestOptions, async (t) => {
     await student.waitUntilText("#notes-page", "Page 1 of 4");
     assert.ok(await hasInk(student));
     await teacher.drawStroke([0.4, 0.4], [0.4, 0.6]);
-    for (const number of [2, 4]) {
-      await student.clickButton("Next page");
-      await student.waitUntilText("#notes-page", `Page ${number} of 4`);
-    }
+    await student.clickButton("Next page");
+    await student.waitUntilText("#notes-page", "Page 2 of 4");
     await student.clickButton("Follow the teacher");
     await student.waitUntilStrokeCount(2);
     assert.deepEqual(
@@ -72,8 +70,22 @@ test("a student's notes", browserTestOptions, async (t) => {
     await checkScreen(student, "student-following");
   });
 
-  await t.test("after the class, each student gets those pages as a PDF, and only the own answers", async () => {
+  await t.test("the teacher's page is the live board, and no copy of it", async () => {
+    await student.clickButton("Earlier pages");
+    await student.waitUntilText("#notes-page", "Page 2 of 4");
+    await student.clickButton("Next page");
+    await student.page.locator("#board").waitFor();
+    assert.equal(await student.readText("#page"), "Page 4 of 4");
+  });
+
+  await t.test("a quiz returns a student to the live board", async () => {
+    await student.clickButton("Earlier pages");
+    await student.page.locator("#notes-board").waitFor();
     await teacher.openQuiz();
+    await student.page.locator("#board").waitFor();
+  });
+
+  await t.test("after the class, each student gets those pages as a PDF, and only the own answers", async () => {
     await student.click(student.page.locator("#quiz label").first());
     await student.clickButton("Send answer");
     await student.waitUntilText("#quiz .quiz-state", /is saved/);

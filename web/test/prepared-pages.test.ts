@@ -14,9 +14,9 @@ test("Delete page shows no prepared page after a start on another device", brows
     await person.waitUntilText("#phase", "Not started");
     return person;
   };
-  await fixture.drawInAdvance();
+  await fixture.preparePage();
   const teacher = await joinTeacher();
-  await teacher.waitUntilStrokeCount(1);
+  await teacher.waitUntilPrepared();
   await teacher.clickButton("New page");
   await teacher.waitUntilText("#page", "Page 2 of 2");
   await teacher.clickButton("Previous page");

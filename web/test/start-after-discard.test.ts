@@ -25,7 +25,7 @@ test("Start class reveals no slide if the preceding page turn is discarded", bro
   await teacher.clickButton("Previous page");
   await teacher.page.reload();
 
-  await fixture.drawInAdvance(1);
+  await fixture.preparePage(1);
 
   await fixture.pauseNodes(["floor"], async () => {
     await joinBeforeStart(teacher);
@@ -37,7 +37,7 @@ test("Start class reveals no slide if the preceding page turn is discarded", bro
   await sleep(3000);
   const isSlideVisible = await student.page.locator("#slide img").isVisible();
   assert.ok(!isSlideVisible, "the student sees the slide of page 2");
-  assert.ok(!(await student.page.locator("#board").isVisible()), "the student sees the stroke of page 2");
+  assert.ok(!(await student.page.locator("#board").isVisible()), "the student sees the grid of page 2");
 
   await teacher.waitUntilText('[data-key="startCancelled"]', /choose Start class/);
   await teacher.clickButton("Previous page");

@@ -1,4 +1,4 @@
-/** Start class without a quorum, while a turn away from a page with prepared strokes is pending. */
+/** Start class without a quorum, while a turn away from a page with prepared content is pending. */
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
@@ -6,10 +6,10 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { browserTestOptions } from "./support/browser";
 import { Fixture } from "./support/person";
 
-test("Start class reveals no strokes of a page that the teacher has left", browserTestOptions, async (t) => {
+test("Start class reveals nothing of a page that the teacher has left", browserTestOptions, async (t) => {
   const fixture = await Fixture.start(t);
   await fixture.createClass("physics", { scheduled_start: new Date(Date.now() + 1_200_000).toISOString() });
-  await fixture.drawInAdvance();
+  await fixture.preparePage();
   const teacher = await fixture.openLobby("teacher", "teacher", { isUnobserved: true });
   const student = await fixture.openLobby("student", "student", { isUnobserved: true });
   const moderator = await fixture.openLobby("moderator", "moderator", { isUnobserved: true });
@@ -21,7 +21,7 @@ test("Start class reveals no strokes of a page that the teacher has left", brows
     await person.waitUntilText("#phase", "Not started");
   }
   await teacher.waitUntilText("#page", "Page 1 of 1");
-  await teacher.waitUntilStrokeCount(1);
+  await teacher.waitUntilPrepared();
 
   await fixture.pauseNodes(["floor"], async () => {
     await teacher.clickButton("New page");
@@ -32,7 +32,7 @@ test("Start class reveals no strokes of a page that the teacher has left", brows
     await lateStudent.click("#join");
     for (const [index, viewer] of viewers.entries()) {
       await viewer.waitUntilText("#phase", "Starting…");
-      assert.ok(!(await viewer.page.locator("#board").isVisible()), `viewer ${index} sees the stroke of page 1`);
+      assert.ok(!(await viewer.page.locator("#board").isVisible()), `viewer ${index} sees the grid of page 1`);
     }
   });
   await Promise.all(

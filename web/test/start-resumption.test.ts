@@ -48,7 +48,7 @@ test("a start that a reload has interrupted", browserTestOptions, async (t) => {
     await teacher.page.evaluate("Worker.prototype.postMessage = () => {}; undefined");
     await teacher.clickAndConfirm("Start class");
     await teacher.page.reload();
-    await fixture.drawInAdvance(1);
+    await fixture.preparePage(1);
     await resumeStart(teacher);
     await teacher.waitUntilText('[data-key="startCancelled"]', /choose Start class/);
     for (const person of [teacher, student]) assert.equal(await person.readText("#phase"), "Not started");

@@ -8,12 +8,12 @@ import { writePdf } from "./support/files";
 import { CLEAN_LINK } from "./support/front";
 import { Fixture, type Person } from "./support/person";
 
-/** Appends to `strokeTimesMs` the time of each animation frame in which a stroke is visible. */
-const RECORDER_SCRIPT = `window.strokeTimesMs = [];
+/** Appends to `visibleTimesMs` the time of each animation frame in which the prepared first page is visible. */
+const RECORDER_SCRIPT = `window.visibleTimesMs = [];
 requestAnimationFrame(function recordFrame(timeMs) {
   const board = document.querySelector("#board");
-  if (board?.checkVisibility({ visibilityProperty: true }) && board.width > 0 && probe.countStrokes() > 0)
-    strokeTimesMs.push(Math.round(timeMs));
+  if (board?.checkVisibility({ visibilityProperty: true }) && board.width > 0 && /page 1 of/.test(board.ariaLabel))
+    visibleTimesMs.push(Math.round(timeMs));
   requestAnimationFrame(recordFrame);
 })`;
 
@@ -23,37 +23,37 @@ async function joinBeforeStart(person: Person): Promise<Person> {
   return person;
 }
 
-test("a connecting page reveals no strokes before Start class", browserTestOptions, async (t) => {
+test("a connecting page reveals no page before Start class", browserTestOptions, async (t) => {
   const fixture = await Fixture.start(t);
   await fixture.createClass("physics", { scheduled_start: new Date(Date.now() + 1_200_000).toISOString() });
-  await fixture.drawInAdvance();
+  await fixture.preparePage();
   const teacher = await joinBeforeStart(await fixture.openLobby("teacher", "teacher", { isUnobserved: true }));
   await teacher.waitUntilText("#page", "Page 1 of 1");
-  await teacher.waitUntilStrokeCount(1);
+  await teacher.waitUntilPrepared();
   await sleep(1500);
 
   const student = await fixture.openLobby("student", "student", { isUnobserved: true });
-  let strokeTimesMs: number[] = [];
+  let visibleTimesMs: number[] = [];
   // The snapshot races with the status timer of 250 ms.
-  for (let attempt = 0; attempt < 4 && strokeTimesMs.length === 0; attempt++) {
+  for (let attempt = 0; attempt < 4 && visibleTimesMs.length === 0; attempt++) {
     await student.page.reload();
     await student.page.evaluate(RECORDER_SCRIPT);
     await joinBeforeStart(student);
-    strokeTimesMs = await student.page.evaluate<number[]>("strokeTimesMs");
+    visibleTimesMs = await student.page.evaluate<number[]>("visibleTimesMs");
   }
-  assert.deepEqual(strokeTimesMs, []);
+  assert.deepEqual(visibleTimesMs, []);
 });
 
-test("a lost connection reveals no strokes before Start class", browserTestOptions, async (t) => {
+test("a lost connection reveals no page before Start class", browserTestOptions, async (t) => {
   const fixture = await Fixture.start(t);
   await fixture.createClass("physics", { scheduled_start: new Date(Date.now() + 1_200_000).toISOString() });
-  await fixture.drawInAdvance();
+  await fixture.preparePage();
   const teacher = await joinBeforeStart(await fixture.openLobby("teacher", "teacher", { isUnobserved: true }));
   const student = await joinBeforeStart(
     await fixture.openLobby("student", "student", { isUnobserved: true, link: CLEAN_LINK }),
   );
   await teacher.waitUntilText("#page", "Page 1 of 1");
-  await teacher.waitUntilStrokeCount(1);
+  await teacher.waitUntilPrepared();
   await sleep(1500);
   assert.ok(!(await student.page.locator("#board").isVisible()), "the connected student sees the board");
 
@@ -61,22 +61,21 @@ test("a lost connection reveals no strokes before Start class", browserTestOptio
   await student.page.waitForSelector('#phase[data-phase="unreachable"]');
   await sleep(500);
   const isVisible = await student.page.locator("#board").isVisible();
-  const visibleStrokeCount = isVisible ? await student.page.evaluate("probe.countStrokes()") : 0;
   student.front.setMediaPaused(false);
-  assert.equal(visibleStrokeCount, 0);
+  assert.ok(!isVisible, "the disconnected student sees the board");
 });
 
-test("a connecting page reveals no strokes of a withheld board", browserTestOptions, async (t) => {
+test("a connecting page reveals nothing of a withheld board", browserTestOptions, async (t) => {
   const fixture = await Fixture.start(t);
   await fixture.createClass("physics", { scheduled_start: new Date(Date.now() + 1_200_000).toISOString() });
-  await fixture.drawInAdvance();
+  await fixture.preparePage();
   const teacher = await joinBeforeStart(await fixture.openLobby("teacher", "teacher", { isUnobserved: true }));
   await teacher.waitUntilText("#page", "Page 1 of 1");
-  await teacher.waitUntilStrokeCount(1);
+  await teacher.waitUntilPrepared();
   await sleep(1500);
 
   const student = await fixture.openLobby("student", "student", { isUnobserved: true });
-  let strokeTimesMs: number[] = [];
+  let visibleTimesMs: number[] = [];
   await fixture.pauseNodes(["floor"], async () => {
     await teacher.clickButton("New page");
     await teacher.clickAndConfirm("Start class");
@@ -87,27 +86,27 @@ test("a connecting page reveals no strokes of a withheld board", browserTestOpti
       .evaluate((video) => getComputedStyle(video).visibility);
     assert.equal(visibility, "hidden", "the picture precedes the board");
     // The snapshot races with the status timer of 250 ms.
-    for (let attempt = 0; attempt < 4 && strokeTimesMs.length === 0; attempt++) {
+    for (let attempt = 0; attempt < 4 && visibleTimesMs.length === 0; attempt++) {
       await student.page.reload();
       await student.page.evaluate(RECORDER_SCRIPT);
       await student.click("#join");
       await student.waitUntilText("#phase", "Starting…");
-      strokeTimesMs = await student.page.evaluate<number[]>("strokeTimesMs");
+      visibleTimesMs = await student.page.evaluate<number[]>("visibleTimesMs");
     }
   });
-  assert.deepEqual(strokeTimesMs, []);
+  assert.deepEqual(visibleTimesMs, []);
 });
 
 test("Start class reveals no previous page after a stall of the teacher's link", browserTestOptions, async (t) => {
   const fixture = await Fixture.start(t);
   await fixture.createClass("physics", { scheduled_start: new Date(Date.now() + 1_200_000).toISOString() });
-  await fixture.drawInAdvance();
+  await fixture.preparePage();
   const teacher = await joinBeforeStart(
     await fixture.openLobby("teacher", "teacher", { isUnobserved: true, link: CLEAN_LINK }),
   );
   const student = await joinBeforeStart(await fixture.openLobby("student", "student", { isUnobserved: true }));
   await teacher.waitUntilText("#page", "Page 1 of 1");
-  await teacher.waitUntilStrokeCount(1);
+  await teacher.waitUntilPrepared();
   await sleep(1500);
   await student.page.evaluate(RECORDER_SCRIPT);
 
@@ -117,8 +116,8 @@ test("Start class reveals no previous page after a stall of the teacher's link",
   teacher.front.setMediaPaused(false);
   await student.waitUntilText("#phase", "Live");
   await student.waitUntilText("#page", "Page 2 of 2");
-  const strokeTimesMs = await student.page.evaluate<number[]>("strokeTimesMs");
-  assert.deepEqual(strokeTimesMs, []);
+  const visibleTimesMs = await student.page.evaluate<number[]>("visibleTimesMs");
+  assert.deepEqual(visibleTimesMs, []);
 });
 
 test("a cancelled start stays cancelled when the quorum is lost", browserTestOptions, async (t) => {
@@ -133,7 +132,7 @@ test("a cancelled start stays cancelled when the quorum is lost", browserTestOpt
   await teacher.clickButton("Previous page");
   await teacher.page.reload();
 
-  await fixture.drawInAdvance(1);
+  await fixture.preparePage(1);
 
   await Promise.all([teacher.page.waitForResponse("**/v1/join"), teacher.click("#join")]);
   // This pause is too short for the page to consider the quorum lost.

@@ -76,14 +76,17 @@ func (b *Buffer) FindMissingSlide() class.SlideID {
 }
 
 func changesSlideWindow(event *class.Event) bool {
+	kind := event.Board.Kind
 	return event.Kind == class.EventSchedule || event.Kind == class.EventStart ||
-		event.Kind == class.EventBoard && (event.Board.Kind == class.BoardShowPage || event.Board.Kind == class.BoardSetSlide)
+		event.Kind == class.EventBoard && (kind == class.BoardShowPage || kind == class.BoardSetSlide || kind == class.BoardDeletePage)
 }
 
 // updateSlideWindow follows the newest events, so that a slide is on its way before playout reaches its page.
 func (b *Buffer) updateSlideWindow() {
 	l := &b.events
-	page, replaced := l.state.Board.CurrentPage, make(map[uint16]class.SlideID)
+	// layout has the order of the pages after the newest event, and no strokes.
+	layout, replaced := class.Board{CurrentPage: l.state.Board.CurrentPage}, make(map[uint16]class.SlideID)
+	class.CopyLayout(&layout, &l.state.Board)
 	getSlide := func(page uint16) class.SlideID {
 		if id, isReplaced := replaced[page]; isReplaced {
 			return id
@@ -93,7 +96,7 @@ func (b *Buffer) updateSlideWindow() {
 	var shown []class.SlideID
 	lifecycle := l.state.Lifecycle
 	recordShownSlide := func() {
-		if id := getSlide(page); !lifecycle.NeedsStart && !slices.Contains(shown, id) {
+		if id := getSlide(layout.CurrentPage); !lifecycle.NeedsStart && !slices.Contains(shown, id) {
 			shown = append(shown, id)
 		}
 	}
@@ -104,15 +107,18 @@ func (b *Buffer) updateSlideWindow() {
 			lifecycle.Apply(event)
 		case event.Board.Kind == class.BoardSetSlide:
 			replaced[event.Board.Page] = event.Board.Slide.ID
-		case event.Board.Kind == class.BoardShowPage:
-			page = event.Board.Page
+		}
+		if event := *l.unapplied.At(position); event.Kind == class.EventBoard && changesSlideWindow(event) {
+			layout.Apply(&event.Board)
 		}
 		recordShownSlide()
 	}
 	var window [len(slideOffsets)]class.SlideID
+	pages := layout.ListPages()
+	position := slices.Index(pages, layout.CurrentPage)
 	for index, offset := range slideOffsets {
-		if neighbour := int(page) + offset; neighbour >= 0 {
-			window[index] = getSlide(uint16(neighbour))
+		if neighbour := position + offset; neighbour >= 0 && neighbour < len(pages) {
+			window[index] = getSlide(pages[neighbour])
 		}
 	}
 	if window != b.slides.window || !slices.Equal(shown, b.slides.shown) {

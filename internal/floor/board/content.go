@@ -15,23 +15,32 @@ import (
 const reservedBoardSize = 2 << 20
 
 // DecideEvent returns the event for a teacher's operation, or the reason why the board cannot take it.
-func DecideEvent(state *replicated.Class, operation *class.BoardOperation) (class.Event, class.Refusal) {
-	board := &state.Head.Board
+func DecideEvent(state *replicated.Class, shown ShownPages, operation class.BoardOperation) (class.Event, class.Refusal) {
+	board, hasFormat9 := &state.Head.Board, state.HasRules(replicated.RulesOfFormat9)
 	isInsertion := operation.Kind == class.BoardShowPage && operation.IsInsertion
 	switch {
 	case (isInsertion || operation.IsHighlight || operation.Kind > class.BoardDeletePage) && !state.HasRules(replicated.RulesOfFormat8):
 		return class.Event{}, class.RefusalInvalid
 	case isInsertion && int(operation.Page) < board.GetPageCount():
 		// Another device has created the page, perhaps with a slide that students must not see yet.
+		if hasFormat9 {
+			return class.Event{}, class.RefusalPageTaken
+		}
 		return class.Event{}, class.RefusalInvalid
+	case isInsertion && hasFormat9 && class.AppendsPage(board, &operation):
+		// The layout needs no record of this page, so it does not count towards class.MaxInsertedPageCount.
+		operation.IsInsertion, operation.AfterPage = false, 0
 	case isInsertion && board.GetInsertedPageCount() >= class.MaxInsertedPageCount:
 		return class.Event{}, class.RefusalLimitReached
-	case !board.HasCapacity(operation):
+	case operation.Kind == class.BoardDraw && hasFormat9 && !shown.isPublic(operation.Page, &state.Head):
+		// Every student's device receives every stroke.
+		return class.Event{}, class.RefusalPageNotShown
+	case !board.HasCapacity(&operation):
 		return class.Event{}, class.RefusalBoardFull
 	case operation.Kind == class.BoardDraw && state.IsMemoryFull && board.GetSize() >= reservedBoardSize:
 		return class.Event{}, class.RefusalStorageFull
 	}
-	return class.Event{Kind: class.EventBoard, Board: *operation, DiscardsHistories: board.NeedsHistoryCapacity(operation)}, 0
+	return class.Event{Kind: class.EventBoard, Board: operation, DiscardsHistories: board.NeedsHistoryCapacity(&operation)}, 0
 }
 
 // Content is the board of the finally stamped events. No decision reads it, so most of it stays on disk. A copy is a

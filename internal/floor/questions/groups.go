@@ -19,8 +19,8 @@ const (
 
 // groupKey is equal for questions that mean the same.
 type groupKey struct {
-	pageNumber uint16
-	text       string
+	pageID, pageNumber uint16
+	text               string
 }
 
 // normalizeText keeps every character that can matter in a formula, such as "!" and superscripts.
@@ -94,10 +94,11 @@ func (l *List) ListGroups(reader class.UserID, request *class.Request) *class.Qu
 		return isInView && strings.Contains(listed.key.text, query)
 	})
 	groups = groups[min(int(request.Offset), len(groups)):]
+	numbers := l.listPageNumbers()
 	fillList(list, len(groups), func(index int) class.QuestionEntry {
 		listed := groups[index]
 		return class.QuestionEntry{
-			Question: l.describeQuestion(listed.questions[0]), PageNumber: listed.key.pageNumber,
+			Question: l.describeQuestion(listed.questions[0]), PageNumber: numbers.getNumber(&listed.questions[0].Question),
 			Count: uint16(len(listed.questions)), Status: listed.getStatus(),
 		}
 	})
@@ -129,6 +130,16 @@ func (l *List) ClaimBatch(holder class.UserID) {
 	}
 }
 
+// IsHeldByOther reports whether the question with id waits in the batch of somebody other than user.
+func (l *List) IsHeldByOther(id class.QuestionID, user class.UserID) bool {
+	index, isWaiting := l.findQuestion(id)
+	if !isWaiting {
+		return false
+	}
+	holder := l.waiting[index].group.getHolder(l.state.UnixSeconds)
+	return holder != "" && holder != user
+}
+
 // DecideGroup applies a request of author for which class.RequestKind.IsGroupDecision is true, and returns the question that it
 // names. Only a teacher can decide a group that somebody else holds.
 func (l *List) DecideGroup(author class.UserID, isTeacher bool, request *class.Request) (class.Question, class.Refusal) {
@@ -137,7 +148,7 @@ func (l *List) DecideGroup(author class.UserID, isTeacher bool, request *class.R
 		return class.Question{}, class.RefusalQuestionTaken
 	}
 	decided, question := l.waiting[index].group, l.describeQuestion(l.waiting[index])
-	if holder := decided.getHolder(l.state.UnixSeconds); holder != "" && holder != author && !isTeacher {
+	if !isTeacher && l.IsHeldByOther(request.Question, author) {
 		return class.Question{}, class.RefusalQuestionTaken
 	}
 	switch request.Kind {

@@ -24,11 +24,15 @@ func (l *List) ListOwnQuestions(member roster.Index, after class.QuestionID) *cl
 	}
 	own = slices.DeleteFunc(own, func(question Question) bool { return question.ID <= after })
 	slices.SortFunc(own, func(a, b Question) int { return cmp.Compare(a.ID, b.ID) })
+	var numbers pageNumbers
+	if len(own) > 0 {
+		numbers = l.listPageNumbers()
+	}
 	fillList(list, len(own), func(index int) class.QuestionEntry {
 		const ellipsis = "…"
 		question := &own[index]
 		entry := class.QuestionEntry{
-			Question: class.Question{ID: question.ID, Text: question.Text}, PageNumber: question.PageNumber,
+			Question: class.Question{ID: question.ID, Text: question.Text}, PageNumber: numbers.getNumber(question),
 			Status: question.Status, Reply: question.Reply,
 		}
 		if excessSize := entry.GetEncodedSize() - class.MaxQuestionListSize; excessSize > 0 {
@@ -52,7 +56,7 @@ type ExportedQuestion struct {
 
 // PrepareExport returns the function, for any goroutine, that encodes the present Export.
 func (l *List) PrepareExport() func() []byte {
-	members, view := l.members.Freeze(), l.View
+	members, view, numbers := l.members.Freeze(), l.View, l.listPageNumbers()
 	waitingByUser := make(map[class.UserID][]Question, len(l.waitingByUser))
 	for _, waiting := range l.waiting {
 		waitingByUser[waiting.User] = append(waitingByUser[waiting.User], waiting.getCurrent())
@@ -62,7 +66,7 @@ func (l *List) PrepareExport() func() []byte {
 		for member := range roster.Index(members.GetCount()) {
 			if author, person := view.GetAuthor(member), members.GetPerson(member); author.AskedCount > 0 {
 				for _, question := range slices.Concat(author.Closed, waitingByUser[person.User]) {
-					question.User = person.User
+					question.User, question.PageNumber = person.User, numbers.getNumber(&question)
 					export.Questions = append(export.Questions, ExportedQuestion{Question: question, Name: person.Name})
 				}
 			}

@@ -28,8 +28,10 @@ type Question struct {
 	// User is empty in Author.Closed.
 	User class.UserID `cbor:"2,keyasint"`
 	Text string       `cbor:"3,keyasint"`
-	// PageNumber is as in class.QuestionEntry.
+	// PageNumber is as in class.QuestionEntry. It is stored only by the entries of disk format 8, and in an Export.
 	PageNumber uint16 `cbor:"270,keyasint,omitempty"`
+	// PageID is one more than the index of the page on which the question arrived, or 0 before disk format 9.
+	PageID uint16 `cbor:"620,keyasint,omitempty"`
 	// Status and Reply are set when the question stops waiting.
 	Status class.QuestionStatus `cbor:"271,keyasint,omitempty"`
 	Reply  string               `cbor:"272,keyasint,omitempty"`
@@ -93,7 +95,9 @@ func (l *List) AddQuestion(member roster.Index, request *class.Request) class.Re
 	changed.AskedAt, changed.AskedCount, changed.WaitingCount = request.Time, author.AskedCount+1, author.WaitingCount+1
 	l.lastID++
 	added := &waitingQuestion{Question: Question{ID: l.lastID, User: l.members.GetPerson(member).User, Text: request.Text}}
-	if board := &l.state.Head.Board; keepsHistory {
+	if board := &l.state.Head.Board; l.state.HasRules(replicated.RulesOfFormat9) {
+		added.PageID = board.CurrentPage + 1
+	} else if keepsHistory {
 		added.PageNumber = board.GetPageNumber(board.CurrentPage)
 	}
 	l.addWaiting(added)
@@ -104,13 +108,33 @@ func (l *List) addWaiting(added *waitingQuestion) {
 	if l.groups == nil {
 		l.groups, l.waitingByUser = make(map[groupKey]*group), make(map[class.UserID][]*waitingQuestion)
 	}
-	key := groupKey{pageNumber: added.PageNumber, text: normalizeText(added.Text)}
+	key := groupKey{pageID: added.PageID, pageNumber: added.PageNumber, text: normalizeText(added.Text)}
 	if l.groups[key] == nil {
 		l.groups[key] = &group{key: key}
 	}
 	added.group = l.groups[key]
 	added.group.questions = append(added.group.questions, added)
 	l.waiting, l.waitingByUser[added.User] = append(l.waiting, added), append(l.waitingByUser[added.User], added)
+}
+
+// pageNumbers holds the number of each page by its index, or 0 for a deleted page.
+type pageNumbers []uint16
+
+func (l *List) listPageNumbers() pageNumbers {
+	board := &l.state.Head.Board
+	numbers := make(pageNumbers, board.GetPageCount())
+	for position, page := range board.ListPages() {
+		numbers[page] = uint16(position + 1)
+	}
+	return numbers
+}
+
+// getNumber returns class.QuestionEntry.PageNumber for question.
+func (n pageNumbers) getNumber(question *Question) uint16 {
+	if question.PageID == 0 || int(question.PageID) > len(n) {
+		return question.PageNumber
+	}
+	return n[question.PageID-1]
 }
 
 func (l *List) findQuestion(id class.QuestionID) (int, bool) {
@@ -132,9 +156,13 @@ func (l *List) CloseQuestion(id class.QuestionID, status class.QuestionStatus) (
 	return question, wasWaiting
 }
 
-// DismissThrough dismisses the waiting questions whose ID is at most id.
-func (l *List) DismissThrough(id class.QuestionID) {
-	l.closeQuestions(l.waiting[:l.countThrough(id)], class.QuestionDismissed, "")
+// DismissThrough dismisses the waiting questions whose ID is at most id. Unless ignoresBatches is set, it spares those that
+// somebody other than author holds.
+func (l *List) DismissThrough(id class.QuestionID, author class.UserID, ignoresBatches bool) {
+	dismissed := slices.DeleteFunc(slices.Clone(l.waiting[:l.countThrough(id)]), func(question *waitingQuestion) bool {
+		return !ignoresBatches && l.IsHeldByOther(question.ID, author)
+	})
+	l.closeQuestions(dismissed, class.QuestionDismissed, "")
 }
 
 // DismissByUser dismisses the waiting questions of user.

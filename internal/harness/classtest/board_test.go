@@ -20,9 +20,17 @@ func makeShowPage(page uint16) class.Request {
 	return class.Request{Kind: class.RequestBoard, Board: class.BoardOperation{Kind: class.BoardShowPage, Page: page}}
 }
 
+// showPages turns to each page in order, after which floor control takes draws on it.
+func (p *person) showPages(pages ...uint16) {
+	for _, page := range pages {
+		p.commitRequest(makeShowPage(page))
+	}
+}
+
 // fillBoard draws strokes of 30 points on each page, and shows the last.
 func (p *person) fillBoard(pageCount, strokesPerPage int) {
 	for page := range uint16(pageCount) {
+		p.showPages(page)
 		p.host.Call(func(now timeline.Instant) {
 			for index := range strokesPerPage {
 				_, err := p.Submit(now, makeDraw(uint64(int(page)*strokesPerPage+index), page, 30))

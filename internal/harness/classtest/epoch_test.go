@@ -103,6 +103,7 @@ func TestSecondDeviceKeepsTheClassWhenTheQuorumReturns(t *testing.T) {
 func TestClassGoesOnAfterAllCoresAndRelaysRestartWithoutFloorControl(t *testing.T) {
 	c, teacher, speaker, viewer := startSettledClass(t, clusterOptions{hasThirdCore: true})
 	teacher.commitRequest(class.Request{Kind: class.RequestBan, User: "banned"})
+	teacher.showPages(1, 2, 0)
 	for stroke := range uint64(60) {
 		teacher.commitRequest(makeDraw(stroke, uint16(stroke%3), 100))
 	}

@@ -61,6 +61,7 @@ func TestCoreWithoutAQuorumTakesNoForgedStateFromTheTeacher(t *testing.T) {
 func TestCoresRecoverTheBoardAndBansFromATeacherWhoJoinedLate(t *testing.T) {
 	c, teacher, speaker, viewer := startSettledClass(t, clusterOptions{hasThirdCore: true})
 	teacher.commitRequest(class.Request{Kind: class.RequestBan, User: "banned"})
+	teacher.showPages(1, 2, 0)
 	for stroke := range uint64(60) {
 		if teacher.commitRequest(makeDraw(stroke, uint16(stroke%3), 100)); stroke == 30 {
 			c.RunFor(4 * time.Second)
@@ -98,6 +99,7 @@ func TestCoresRecoverAPageThatTheTeacherGotWithADelta(t *testing.T) {
 
 func TestSpeakersResumeBeforeTheTeacherHasUploadedALongHistory(t *testing.T) {
 	c, teacher, speaker, viewer := startSettledClass(t, clusterOptions{})
+	teacher.showPages(1, 2, 0)
 	for stroke := range uint64(2200) {
 		switch teacher.commitRequest(makeDraw(stroke, uint16(stroke/800), 180)); stroke {
 		case 20:

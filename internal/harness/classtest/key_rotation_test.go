@@ -99,6 +99,7 @@ func TestTeacherRestoresTheClassAfterAKeyRotation(t *testing.T) {
 			teacher := c.join(link.RoleTeacher, "teacher", cleanLink)
 			teacher.waitUntilPlaying()
 			speaker, _ := startSpeaker(c, teacher)
+			teacher.showPages(1, 2, 0)
 			teacher.commitRequest(makeDraw(100, 1, 4))
 			c.RunFor(3 * time.Second)
 			viewer := c.joinStudents(1, cleanLink)[0]

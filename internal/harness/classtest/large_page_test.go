@@ -27,6 +27,7 @@ func TestLaterJoinersDoNotRestartTheTransferOfALargePage(t *testing.T) {
 	const measuredCount = 4
 	cappedLink := cleanLink
 	cappedLink.BitsPerSecond, cappedLink.QueueDepth = 1_600_000, 100*time.Millisecond
+	teacher.showPages(1, 0)
 	var joiners []*person
 	for round := range uint64(28) {
 		// Once an erasure is permanent, every later byte of the page's encoding moves.
@@ -65,6 +66,7 @@ func TestClientThatDiscardsAnAcknowledgedEventSubscribesAgain(t *testing.T) {
 
 func TestPageTurnsDoNotRestartAJoinersTransfers(t *testing.T) {
 	c, teacher := startClass(t, clusterOptions{})
+	teacher.showPages(1, 0)
 	for stroke := range uint64(1600) {
 		teacher.commitRequest(makeDraw(stroke, uint16(stroke%2), 180))
 	}

@@ -25,6 +25,7 @@ func checkPagesAfterKeyChanges(t *testing.T, keySets [][]uint64) error {
 	c := startSerialCluster(t, clusterOptions{})
 	teacher := c.join(link.RoleTeacher, "teacher", cleanLink)
 	teacher.waitUntilPlaying()
+	teacher.showPages(2, 0)
 	for stroke := range uint64(3000) {
 		if request := makeDraw(stroke, 2, 180); stroke%15 == 14 {
 			teacher.commitRequest(request)

@@ -9,6 +9,7 @@ func TestAudienceCountsOnceWhileCoresRecoverFromARelay(t *testing.T) {
 	c, teacher := startClass(t, clusterOptions{})
 	const viewerCount = 3
 	c.joinStudents(viewerCount, cleanLink)
+	teacher.showPages(1, 0)
 	for stroke := range uint64(7000) {
 		if request := makeDraw(stroke, 1, 180); stroke%100 == 99 {
 			teacher.commitRequest(request)

@@ -94,6 +94,7 @@ func TestAbandonedSlotsAreFreedAndOthersKept(t *testing.T) {
 func TestLateJoinerGetsTheBoardAndTheStage(t *testing.T) {
 	c, teacher := startClass(t, clusterOptions{})
 	speaker, _ := startSpeaker(c, teacher)
+	teacher.showPages(1, 2, 0)
 	for strokeID := range uint64(30) {
 		teacher.commitRequest(makeDraw(strokeID, uint16(strokeID%3), 180))
 	}

@@ -2,6 +2,7 @@ package floorbench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -77,7 +78,10 @@ func (r *stormRun) drawStrokes(ctx context.Context, count int) error {
 	for index := range count {
 		source.Page = uint16(index / pageStrokeCount)
 		if index%pageStrokeCount == 0 {
-			submitOperation(class.BoardOperation{Kind: class.BoardShowPage, Page: source.Page})
+			// Concurrent calls have no order, and a draw must follow the turn to its page.
+			if _, err := r.teacher.UpdateBoard(ctx, class.BoardOperation{Kind: class.BoardShowPage, Page: source.Page}); err != nil {
+				return errors.Join(err, group.Wait())
+			}
 		}
 		submitOperation(source.GenerateStroke())
 	}

@@ -117,7 +117,14 @@ export class Session {
       },
     };
     const getTokens = () => ({ token: this.token, fallbackToken: options.token });
-    this.slides = new SlideStore(gateways, getTokens, this.className, this.classId, admission.config.session);
+    this.slides = new SlideStore(
+      gateways,
+      getTokens,
+      this.className,
+      this.classId,
+      admission.config.session,
+      this.role === "tablet",
+    );
     this.#handleEvent = options.handleEvent;
     this.#admission = admission;
     const joinTicket = this.getTicket();

@@ -5,28 +5,42 @@ import { fetchAuthorized, type Tokens } from "./authorization";
 import { type Gateways, runWhileResponsive, selectGateway } from "./gateways";
 import { getApiUrl } from "./join";
 
+type SlideRequest = RequestInit & { isNew?: boolean };
+
 export class SlideStore {
   readonly #gateways: Gateways;
   readonly #classPath: string;
   readonly #getTokens: () => Tokens;
   readonly #classId: number;
-  readonly #sessionId: string;
+  readonly #sessionQuery: string;
   #lastRequest: Promise<unknown> = Promise.resolve();
 
-  constructor(gateways: Gateways, getTokens: () => Tokens, className: string, classId: number, sessionId: string) {
+  constructor(
+    gateways: Gateways,
+    getTokens: () => Tokens,
+    className: string,
+    classId: number,
+    sessionId: string,
+    isTablet = false,
+  ) {
     this.#gateways = gateways;
     this.#classPath = `/v1/classes/${encodeURIComponent(className)}`;
     this.#getTokens = getTokens;
     this.#classId = classId;
-    this.#sessionId = sessionId;
+    this.#sessionQuery = `session=${sessionId}${isTablet ? "&is_tablet=true" : ""}`;
   }
 
   /**
    * Uploads `image`, a JPEG, PNG or WebP file, as the slide of `page`, and resolves once that is durable.
-   * Only the teacher's newest session may call it. A refusal is a JoinError, and repeating the call is safe.
+   * Only the teacher's newest session and tablet may call it. A refusal is a JoinError, and repeating the call is safe.
    */
   async setSlide(page: number, image: Blob, signal?: AbortSignal): Promise<Slide> {
     return this.#queueRequest(page, { method: "PUT", body: image }, signal);
+  }
+
+  /** Is `setSlide` for a new page. Rejects with the code "page_taken" if another device has created `page` meanwhile. */
+  async addSlide(page: number, image: Blob, signal?: AbortSignal): Promise<Slide> {
+    return this.#queueRequest(page, { method: "PUT", body: image, isNew: true }, signal);
   }
 
   async removeSlide(page: number): Promise<void> {
@@ -34,7 +48,7 @@ export class SlideStore {
   }
 
   /** Sends one request at a time. Many would make the browser queue the probes of `runWhileResponsive` behind them. */
-  #queueRequest(page: number, options: RequestInit, signal?: AbortSignal): Promise<Slide> {
+  #queueRequest(page: number, options: SlideRequest, signal?: AbortSignal): Promise<Slide> {
     return new Promise((resolve, reject) => {
       const handleAbort = () => reject(signal?.reason);
       if (signal?.aborted) return handleAbort();
@@ -46,8 +60,8 @@ export class SlideStore {
     });
   }
 
-  async #sendRequest(page: number, options: RequestInit, signal?: AbortSignal) {
-    const path = `${this.#classPath}/pages/${page}/slide?id=${this.#classId}&session=${this.#sessionId}`;
+  async #sendRequest(page: number, { isNew, ...options }: SlideRequest, signal?: AbortSignal) {
+    const path = `${this.#classPath}/pages/${page}/slide?id=${this.#classId}&${this.#sessionQuery}${isNew ? "&is_new=true" : ""}`;
     const gatewayUrl = await selectGateway(this.#gateways);
     const readJson = async (signal: AbortSignal) =>
       (await fetchAuthorized(getApiUrl(gatewayUrl, path), this.#getTokens(), { ...options, signal })).json();

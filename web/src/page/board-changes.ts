@@ -4,6 +4,7 @@ import type { Answer, Session, SessionEvent, Status, Stroke } from "../lib";
 import type { ActionLog } from "./action-log";
 import { BoardHistory } from "./board-history";
 import { BoardQueue } from "./board-queue";
+import type { PageMapper } from "./board-rebase";
 import { BoardUndo } from "./board-undo";
 import type { ClassStorage } from "./class-storage";
 import { createElement, setText } from "./dom";
@@ -13,7 +14,7 @@ import { loadValue, storeValue } from "./storage";
 import { getString } from "./strings";
 
 /** Shorter saves are not shown as delayed, so that the indicator does not flicker while the teacher writes. */
-const SLOW_SAVE_MS = 600;
+export const SLOW_SAVE_MS = 600;
 
 export class BoardChanges {
   readonly saveState = createElement("span", { id: "save-state", class: "state" });
@@ -24,6 +25,8 @@ export class BoardChanges {
   pendingStrokes = new Map<string, Stroke>();
   /** Called when the queue's entries have changed. */
   handleChange: () => void = () => {};
+  /** Is `QueueObserver.handleMovedPages`. */
+  handleMovedPages: (mapPage: PageMapper) => void = () => {};
   readonly #log: ActionLog;
   /** The page whose strokes the board on this page has. */
   #loadedPage: number | undefined;
@@ -49,6 +52,11 @@ export class BoardChanges {
       handleObsoleteBoard: (discardedCount) => {
         this.#discardGestures();
         if (discardedCount > 0) reportLoss();
+      },
+      handleMovedPages: (mapPage) => {
+        this.history.movePages(mapPage);
+        this.undo.movePages(mapPage);
+        this.handleMovedPages(mapPage);
       },
     });
     this.history = new BoardHistory(this.queue, storage, (page) => {
@@ -81,6 +89,7 @@ export class BoardChanges {
       this.queue.shownPage = event.page;
     } else if (event.type === "status") {
       this.#status = event;
+      this.queue.setHoldsTurns(!event.hasQuorum);
       this.#renderState();
     }
   }

@@ -47,7 +47,7 @@ export class BoardEditor {
     this.#session = session;
     this.#log = log;
     this.changes = new BoardChanges(session, room, log, storage);
-    this.pages = new BoardPages(this.changes, storage, session.role === "tablet");
+    this.pages = new BoardPages(this.changes, storage, room.notices, session.role === "tablet");
     this.#pen = new BoardPen(room.boardArea.board, this.changes, this.pages, new BoardPointer(session, room.boardArea));
     this.#pen.overlay.underlay.before(this.#turnCover);
     this.#removeSlideButton.id = "remove-slide";

@@ -6,6 +6,7 @@
 import type { Stroke } from "../lib";
 import { MAX_OPERATION_POINT_COUNT, MAX_UNDO_DEPTH } from "../shared/generated";
 import type { BoardQueue, UndoEffect } from "./board-queue";
+import { moveMapKeys, type PageMapper } from "./board-rebase";
 import type { ClassStorage } from "./class-storage";
 
 /** Bounds the stored erased strokes. On the pages that were edited before these, a reloaded page cannot predict an undo. */
@@ -142,6 +143,11 @@ export class BoardHistory {
   discardGestures(page?: number): void {
     if (page === undefined) this.#pages.clear();
     else this.#pages.delete(page);
+    this.#storePages();
+  }
+
+  movePages(mapPage: PageMapper): void {
+    moveMapKeys(this.#pages, mapPage);
     this.#storePages();
   }
 

@@ -3,10 +3,12 @@
 import type { SessionEvent } from "../lib";
 import { MAX_PAGE_COUNT } from "../shared/generated";
 import { listPages } from "./board-area";
-import type { BoardChanges } from "./board-changes";
+import { type BoardChanges, SLOW_SAVE_MS } from "./board-changes";
+import { isInsertion, isTurn } from "./board-rebase";
 import type { ClassStorage } from "./class-storage";
 import { confirmAction } from "./dialog";
 import { createElement, createIconButton, setLabel, setPressed, setText } from "./dom";
+import type { Notices } from "./notices";
 import { getString } from "./strings";
 
 export class BoardPages {
@@ -19,6 +21,7 @@ export class BoardPages {
   handleChange: () => void = () => {};
   readonly #changes: BoardChanges;
   readonly #storage: ClassStorage;
+  readonly #notices: Notices;
   readonly #label = createElement("span", { class: "page-label" });
   readonly #previousButton = createIconButton("previous", getString("board.previous"), () => this.turnPage(-1));
   readonly #nextButton = createIconButton("next", getString("board.next"), () => this.turnPage(1));
@@ -41,10 +44,13 @@ export class BoardPages {
   #unconfirmedEnd = 0;
   #hasShownSlide = false;
   #hasStarted = false;
+  #needsStart = false;
   /** Until this is set, the page after `#pageCount` can hold a slide that an earlier session has uploaded. */
   #hasTakenOver = false;
 
-  constructor(changes: BoardChanges, storage: ClassStorage, isTablet: boolean) {
+  constructor(changes: BoardChanges, storage: ClassStorage, notices: Notices, isTablet: boolean) {
+    this.#notices = notices;
+    changes.queue.getFreePage = () => this.#getFreePage();
     this.#isTablet = this.#hasTakenOver = isTablet;
     this.#storage = storage;
     this.#shownPages = storage.loadRecord("shownPages") ?? [];
@@ -78,6 +84,7 @@ export class BoardPages {
   handleEvent(event: SessionEvent): void {
     if (event.type === "lifecycle") {
       this.#hasStarted = event.state === "live" || event.state === "away";
+      this.#needsStart = event.needsStart;
       this.#recordShownPage();
     }
     if (event.type === "status" && !this.#isTablet && event.hasTakenOver !== this.#hasTakenOver) {
@@ -102,7 +109,7 @@ export class BoardPages {
 
   /** Returns whether `page` exists only through a queued turn, and so has no saved content. */
   isOnNewPage(): boolean {
-    return this.page >= Math.max(this.#pageCount, this.#filledEnd, this.#reservedEnd, this.#unconfirmedEnd);
+    return this.page >= this.#getFreePage();
   }
 
   /** Returns the number by which people know `page`, or 0 if it is deleted. */
@@ -111,12 +118,15 @@ export class BoardPages {
   }
 
   /**
-   * With `insertionPoint`, `page` is created behind that page. A tablet inserts every new page, because floor control then
-   * refuses one that the other device's upload has filled.
+   * With `insertionPoint`, `page` is created behind that page. Every new page is an insertion, because floor control then
+   * refuses an index that the other device has used.
    */
   showPage(page: number, insertionPoint?: number): void {
-    const afterPage =
-      insertionPoint ?? (this.#isTablet && page >= this.#getPageCount() ? this.#listPages().at(-1) : undefined);
+    const pageCount = this.#getPageCount();
+    // An upload fills the pages between `pageCount` and `page`.
+    const lastPage = page > pageCount ? page - 1 : this.#listPages().at(-1);
+    const afterPage = insertionPoint ?? (page >= pageCount ? lastPage : undefined);
+    this.#reportRevealedPages(page);
     this.#changes.queue.addOperation({ kind: "showPage", page, ...(afterPage !== undefined && { afterPage }) });
   }
 
@@ -128,9 +138,11 @@ export class BoardPages {
     return queued ? queued.operation.kind === "showGrid" : this.#hasShownGrid && this.page === this.shownPage;
   }
 
-  /** An earlier page's requests can add pages until its session is closed. */
+  /** An earlier page's requests can add pages until its session is closed, and an unsaved page can get another index. */
   isPageCountKnown(): boolean {
-    return this.hasBoard && this.#hasTakenOver && !this.#changes.queue.isRecovering();
+    const { queue } = this.#changes;
+    const hasUnsavedPage = queue.listUnsavedEntries().some(({ operation }) => isInsertion(operation));
+    return this.hasBoard && this.#hasTakenOver && !queue.isRecovering() && !hasUnsavedPage;
   }
 
   /** Returns the first of `count` pages after all others, so the class sees none of them. "New page" skips them. */
@@ -139,6 +151,11 @@ export class BoardPages {
     this.#reservedStart = first;
     this.#reservedEnd = first + count;
     return first;
+  }
+
+  /** Reserves a page in place of a reserved one that another device has created. */
+  extendReservation(): void {
+    this.#reservedEnd++;
   }
 
   recordFilledPage(page: number): void {
@@ -153,6 +170,19 @@ export class BoardPages {
   releasePages(): void {
     this.#reservedEnd = 0;
     this.#render();
+  }
+
+  /** Tells the teacher of the sent turns to unseen pages that a turn to `target` comes too late to take back. */
+  #reportRevealedPages(target: number): void {
+    for (const { operation, sequence, queuedAtMs } of this.#needsStart ? [] : this.#changes.queue.entries) {
+      const { page } = operation;
+      if (!isTurn(operation) || sequence === undefined || page === target) continue;
+      if (page === this.shownPage || this.#shownPages.includes(page)) continue;
+      const number = this.getPageNumber(page);
+      const isPagingForward = this.getPageNumber(target) > number && Date.now() - queuedAtMs <= SLOW_SAVE_MS;
+      if (!isPagingForward)
+        this.#notices.showMessage(`revealedPage/${page}`, getString("board.turnTooLate", { page: number }));
+    }
   }
 
   /** Students do not see the pages that the teacher looks at before the start. */
@@ -222,8 +252,12 @@ export class BoardPages {
     return this.#changes.queue.entries.flatMap(({ operation }) => (operation.kind === kind ? operation.page : []));
   }
 
+  #getFreePage(): number {
+    return Math.max(this.#pageCount, this.#filledEnd, this.#reservedEnd, this.#unconfirmedEnd);
+  }
+
   #getEnd(): number {
-    return Math.max(this.#getPageCount(), this.#reservedEnd, this.#unconfirmedEnd);
+    return Math.max(this.#getPageCount(), this.#getFreePage());
   }
 
   #render(): void {

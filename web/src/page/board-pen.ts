@@ -68,6 +68,9 @@ export class BoardPen {
     this.#board = board;
     this.#changes = changes;
     this.#pages = pages;
+    changes.handleMovedPages = (mapPage) => {
+      if (this.#gesture !== undefined) this.#gesture.page = mapPage(this.#gesture.page);
+    };
     const { canvas } = this.overlay;
     canvas.className = "overlay";
     board.canvas.after(this.overlay.underlay, canvas);

@@ -5,7 +5,7 @@
 
 import type { Answer, BoardOperation, ClosedSession, Session } from "../lib";
 import { MAX_REQUEST_WINDOW } from "../shared/generated";
-import { rebaseEntries } from "./board-rebase";
+import { cancelUnsentTurns, isInsertion, isTurn, moveNewPages, type PageMapper, rebaseEntries } from "./board-rebase";
 import type { ClassStorage } from "./class-storage";
 
 /** Further operations wait in the queue. The rest of the session's window is for other requests. */
@@ -24,6 +24,8 @@ export interface QueueEntry {
   queuedAtMs: number;
   /** The session in which the teacher made the operation. */
   authorSession: string;
+  /** The last event that the board had when the teacher made the operation, or when a recovery found it still valid. */
+  seenIndex?: number;
   /** That of the request, from just before it is sent. */
   sequence?: number | undefined;
   /** Set once floor control has decided the request. The board has the operation when it has this event. */
@@ -39,6 +41,8 @@ export interface StoredQueue {
    * newest writes, so a session that floor control has seen go further may have changed the board in any way.
    */
   lastSequences: Record<string, number>;
+  /** The last event that the board of `session` had at this write. */
+  seenIndex?: number;
 }
 
 export interface QueueObserver {
@@ -48,6 +52,8 @@ export interface QueueObserver {
   handleResult(operation: BoardOperation, answerPromise: Promise<Answer>, isAccepted: boolean): void;
   /** Called if the board is no longer the one that the earlier page knew, and `discardedCount` operations were for that one. */
   handleObsoleteBoard(discardedCount: number): void;
+  /** Called when the queue's new pages have got other indexes, because another device has used one of theirs. */
+  handleMovedPages?(mapPage: PageMapper): void;
 }
 
 export type QueueSession = Pick<Session, "id" | "submitRequest" | "getNextSequence">;
@@ -59,7 +65,11 @@ export class BoardQueue {
   isStored = true;
   /** Undefined until the board has arrived. */
   shownPage: number | undefined;
-  /** The number of entries that this page has dropped as obsolete. */
+  /** Returns the lowest index that no page has or will get from an upload, apart from the queue's new pages. */
+  getFreePage: () => number = () => 0;
+  /** The newest "showPage" that this page has sent. */
+  lastSentTurn: BoardOperation | undefined;
+  /** The number of entries that this page has dropped as obsolete, or with a new page that was refused. */
   droppedEntryCount = 0;
   /** Set if the board is as this browser's earlier page left it. It is final once `isRecovering` is false. */
   continuesEarlierPage: boolean;
@@ -70,6 +80,10 @@ export class BoardQueue {
   #sendingSession: string;
   #lastSequences: StoredQueue["lastSequences"];
   #appliedIndex = 0;
+  /** `StoredQueue.seenIndex` of the earlier page. */
+  readonly #storedSeenIndex: number;
+  #holdsTurns = false;
+  #holdsDraws = false;
   #isFlushScheduled = false;
   #isClosed = false;
 
@@ -81,6 +95,7 @@ export class BoardQueue {
     this.entries = stored?.entries ?? [];
     this.#sendingSession = stored?.session ?? session.id;
     this.#lastSequences = stored?.lastSequences ?? {};
+    this.#storedSeenIndex = stored?.seenIndex ?? 0;
     this.continuesEarlierPage = this.isRecovering();
     if (this.isRecovering()) void this.#closeEarlierSession();
   }
@@ -95,15 +110,31 @@ export class BoardQueue {
 
   /** Returns whether a request could overtake an operation that hides something from the class. */
   hasUnsentChange(): boolean {
-    return this.listUnsavedEntries().some(
-      ({ operation, sequence }) => operation.kind !== "draw" && (sequence === undefined || this.isRecovering()),
-    );
+    for (const { operation, sequence } of this.listUnsavedEntries()) {
+      if (operation.kind === "draw" && this.#holdsDraws) break;
+      // An insertion may have to be sent again.
+      if (operation.kind !== "draw" && (sequence === undefined || this.isRecovering() || isInsertion(operation)))
+        return true;
+    }
+    return false;
+  }
+
+  /** A turn that is held while floor control cannot store it can still be taken back. */
+  setHoldsTurns(holdsTurns: boolean): void {
+    if (holdsTurns !== this.#holdsTurns) this.#scheduleFlush();
+    this.#holdsTurns = holdsTurns;
+  }
+
+  /** Floor control refuses a draw that precedes the class's start, so draws and their successors are held until that is submitted. */
+  setHoldsDraws(holdsDraws: boolean): void {
+    if (holdsDraws !== this.#holdsDraws) this.#scheduleFlush();
+    this.#holdsDraws = holdsDraws;
   }
 
   addOperation(operation: BoardOperation, undoEffect?: UndoEffect): void {
     this.entries = [
-      ...this.entries,
-      { operation, undoEffect, queuedAtMs: Date.now(), authorSession: this.#session.id },
+      ...(operation.kind === "showPage" ? cancelUnsentTurns(this.entries) : this.entries),
+      { operation, undoEffect, queuedAtMs: Date.now(), authorSession: this.#session.id, seenIndex: this.#appliedIndex },
     ];
     this.#scheduleFlush();
   }
@@ -135,18 +166,24 @@ export class BoardQueue {
   async #closeEarlierSession(): Promise<void> {
     let session = this.#sendingSession;
     let supersededSession: string | undefined;
+    let lastIndex = 0;
+    let oldest = this.listUnsavedEntries().find(({ authorSession }) => BigInt(authorSession) <= BigInt(session));
     while (session !== this.#session.id) {
-      const answerPromise = this.#session.submitRequest({ kind: "closeSession", session });
+      const seenIndex = oldest === undefined ? this.#storedSeenIndex : (oldest.seenIndex ?? 0);
+      const answerPromise = this.#session.submitRequest({ kind: "closeSession", session, seenIndex });
       this.storeLastSequence();
       const answer = await answerPromise.catch(() => undefined);
       if (this.#isClosed || answer?.refusal === "classEnded") return;
       const closed = answer?.closedSession;
       if (closed !== undefined && session === this.#sendingSession) this.#settleSentEntries(closed);
+      lastIndex = closed?.lastIndex ?? lastIndex;
       if (closed?.isSuperseded === false && closed.lastSequence <= (this.#lastSequences[session] ?? 0)) break;
       supersededSession = session;
-      session = this.entries[this.#countEntriesThrough(session)]?.authorSession ?? this.#session.id;
+      oldest = this.entries[this.#countEntriesThrough(session)];
+      session = oldest?.authorSession ?? this.#session.id;
     }
     if (supersededSession !== undefined) this.#discardObsoleteEntries(this.#countEntriesThrough(supersededSession));
+    for (const entry of this.entries) entry.seenIndex = Math.max(entry.seenIndex ?? 0, lastIndex);
     this.#sendingSession = this.#session.id;
     this.#lastSequences = {};
     this.#scheduleFlush();
@@ -198,29 +235,68 @@ export class BoardQueue {
     // The session's window spans all sequences from its oldest unanswered one.
     const spanLength = this.#session.getNextSequence() - (unsaved[0]?.sequence ?? this.#session.getNextSequence());
     const freeCount = this.isRecovering() ? 0 : Math.max(MAX_IN_FLIGHT_COUNT - spanLength, 0);
-    const unsent = unsaved.filter(({ sequence }) => sequence === undefined).slice(0, freeCount);
+    const unsent = this.#selectSendableEntries(unsaved).slice(0, freeCount);
     for (const [offset, entry] of unsent.entries()) entry.sequence = this.#session.getNextSequence() + offset;
     this.#storeEntries(unsent.length);
     for (const entry of unsent) void this.#sendEntry(entry);
     this.#observer.handleChange();
   }
 
+  /** What follows an insertion waits for its answer, because the new page's index may turn out to be another device's page. */
+  #selectSendableEntries(unsaved: readonly QueueEntry[]): QueueEntry[] {
+    const sendable: QueueEntry[] = [];
+    for (const entry of unsaved) {
+      const { operation } = entry;
+      if (entry.sequence === undefined) {
+        if ((this.#holdsTurns && isTurn(operation)) || (this.#holdsDraws && operation.kind === "draw")) break;
+        sendable.push(entry);
+      }
+      if (isInsertion(operation)) break;
+    }
+    return sendable;
+  }
+
   /** `unsentCount` entries have a sequence that the session is about to use. */
   #storeEntries(unsentCount = 0): void {
     this.#lastSequences[this.#session.id] = this.#session.getNextSequence() - 1 + unsentCount;
-    const record = { session: this.#sendingSession, entries: this.entries, lastSequences: this.#lastSequences };
+    const seenIndex = this.isRecovering() ? this.#storedSeenIndex : this.#appliedIndex;
+    const record = {
+      session: this.#sendingSession,
+      entries: this.entries,
+      lastSequences: this.#lastSequences,
+      seenIndex,
+    };
     this.isStored = this.#storage.storeRecord("boardQueue", record);
   }
 
   async #sendEntry(entry: QueueEntry): Promise<void> {
+    if (entry.operation.kind === "showPage") this.lastSentTurn = entry.operation;
     const answerPromise = this.#session.submitRequest({ kind: "board", operation: entry.operation });
     const answer = await answerPromise.catch(() => undefined);
     // The operation stays unsaved, which the screen after the class reports.
     if (this.#isClosed || answer?.refusal === "classEnded") return;
+    this.#scheduleFlush();
+    if (answer?.refusal === "pageTaken") return this.#repeatInsertion(entry);
     const isAccepted = answer?.outcome === "accepted";
     if (isAccepted) entry.index = answer.index;
+    else if (isInsertion(entry.operation)) this.#dropNewPage(entry);
     else this.entries = this.entries.filter((other) => other !== entry);
     this.#observer.handleResult(entry.operation, answerPromise, isAccepted);
-    this.#scheduleFlush();
+  }
+
+  #repeatInsertion(insertion: QueueEntry): void {
+    insertion.sequence = undefined;
+    const offset = Math.max(this.getFreePage() - insertion.operation.page, 1);
+    const mapPage = moveNewPages(this.entries.slice(this.entries.indexOf(insertion)), offset);
+    this.#observer.handleMovedPages?.(mapPage);
+  }
+
+  /** Drops a refused insertion, and the operations on its page. */
+  #dropNewPage(insertion: QueueEntry): void {
+    const remaining = this.entries.filter(
+      ({ operation, index }) => index !== undefined || operation.page !== insertion.operation.page,
+    );
+    this.droppedEntryCount += this.entries.length - remaining.length;
+    this.entries = remaining;
   }
 }

@@ -1,6 +1,48 @@
-/** Separates the unsent operations on the board from earlier ones that another device has made obsolete. */
+/** Rewrites the unsent operations on the board after another device's change, or after a later operation has made them void. */
 
+import type { BoardOperation } from "../lib";
 import type { QueueEntry } from "./board-queue";
+
+export function isInsertion(operation: BoardOperation): boolean {
+  return operation.kind === "showPage" && operation.afterPage !== undefined;
+}
+
+/** Returns whether `operation` shows a page that exists already, and so can reveal its slide. */
+export function isTurn(operation: BoardOperation): boolean {
+  return operation.kind === "showPage" && operation.afterPage === undefined;
+}
+
+/** Returns `entries` without the unsent turns that no operation depends on, if another turn follows. */
+export function cancelUnsentTurns(entries: readonly QueueEntry[]): QueueEntry[] {
+  const lastKeptIndex = entries.findLastIndex(
+    ({ operation, sequence }) =>
+      sequence !== undefined || !(isTurn(operation) || operation.kind === "showGrid" || operation.kind === "hideGrid"),
+  );
+  return entries.filter(({ operation }, index) => index <= lastKeptIndex || !isTurn(operation));
+}
+
+/** Maps the present index of a page to its new one. */
+export type PageMapper = (page: number) => number;
+
+/** Adds `offset` to the index of each page that one of `entries` creates, in all of them. Returns the mapping. */
+export function moveNewPages(entries: readonly QueueEntry[], offset: number): PageMapper {
+  const newPages = new Set(entries.flatMap(({ operation }) => (isInsertion(operation) ? operation.page : [])));
+  const mapPage = (page: number) => (newPages.has(page) ? page + offset : page);
+  for (const entry of entries) {
+    const operation = { ...entry.operation, page: mapPage(entry.operation.page) };
+    if (operation.kind === "showPage" && operation.afterPage !== undefined)
+      operation.afterPage = mapPage(operation.afterPage);
+    entry.operation = operation;
+  }
+  return mapPage;
+}
+
+/** Changes the keys of `values` by `mapPage`. A moved value replaces one that stays. */
+export function moveMapKeys<Value>(values: Map<number, Value>, mapPage: PageMapper): void {
+  const moved = [...values].filter(([page]) => mapPage(page) !== page);
+  for (const [page] of moved) values.delete(page);
+  for (const [page, value] of moved) values.set(mapPage(page), value);
+}
 
 /** Returns `entries` without each undo that reverts one of them, and without what it reverts. */
 export function cancelRevertedEntries(entries: readonly QueueEntry[]): QueueEntry[] {

@@ -6,7 +6,7 @@
 import type { Session, Stroke, UndoStep } from "../lib";
 import { type BoardHistory, createStrokeId } from "./board-history";
 import type { BoardQueue, QueueEntry, UndoEffect } from "./board-queue";
-import { cancelRevertedEntries } from "./board-rebase";
+import { cancelRevertedEntries, moveMapKeys, type PageMapper } from "./board-rebase";
 
 const NO_EFFECT: UndoEffect = { removedIds: [], restoredIds: [] };
 
@@ -108,6 +108,10 @@ export class BoardUndo {
   discardRedoSteps(page?: number): void {
     if (page === undefined) this.#redoSteps.clear();
     else this.#redoSteps.delete(page);
+  }
+
+  movePages(mapPage: PageMapper): void {
+    moveMapKeys(this.#redoSteps, mapPage);
   }
 
   /** Returns the strokes that queued undos restore on the loaded `page`. `handleChange` follows if some must be read first. */

@@ -1,5 +1,6 @@
 /** Lets a student look at the pages that the class was shown earlier, in place of the live board. The sound goes on meanwhile. */
 
+import type { SessionEvent } from "../lib";
 import type { ClassOptions } from "../lib/classes";
 import { fetchNotes, fetchNotesPage } from "../lib/notes";
 import { allowRepeats } from "./activation";
@@ -17,8 +18,13 @@ export class NotesBrowser {
   readonly #previousButton = createIconButton("previous", getString("board.previous"), () => this.#turnPage(-1));
   readonly #nextButton = createIconButton("next", getString("board.next"), () => this.#turnPage(1));
   readonly #followButton = createButton("primary", getString("notes.follow"), () => this.close());
-  /** The number of the page that the next turn starts from. */
-  #number = 0;
+  /** The page that the next turn starts from. Its number applies only if the notes lack its index. */
+  #position: { page?: number; number: number } = { number: 0 };
+  /** The index of the live board's page. */
+  #livePage = 0;
+  #isOpen = false;
+  /** The newest quiz that has opened. */
+  #quizId = 0;
   /** Identifies the newest turn, so that a slow reply shows no page after a later turn or after Follow the teacher. */
   #generation = 0;
 
@@ -30,15 +36,30 @@ export class NotesBrowser {
     room.boardArea.element.after(createElement("div", { class: "notes buttons" }, ...buttons), this.#area.element);
   }
 
-  /** Shows the page before the one with `currentNumber`, or else the first one. */
-  async open(currentNumber: number): Promise<void> {
+  /** Returns to the live board when a quiz opens, which may refer to it, and when the teacher turns to the browsed page. */
+  handleEvent(event: SessionEvent): void {
+    if (event.type === "board") this.#livePage = event.page;
+    const opensQuiz = event.type === "quiz" && event.phase === "open" && event.id !== this.#quizId;
+    if (opensQuiz) this.#quizId = event.id;
+    if (this.#isOpen && (opensQuiz || this.#isLive(this.#position.page))) this.close();
+  }
+
+  /** Shows the page before `livePage`, whose number is `currentNumber`, or else the first other one. */
+  async open(livePage: number, currentNumber: number): Promise<void> {
+    this.#livePage = livePage;
+    this.#isOpen = true;
     // A shared screen hides the current page too.
-    this.#number = this.#room.isScreenShared ? currentNumber + 1 : currentNumber;
+    this.#position = { number: this.#room.isScreenShared ? currentNumber + 1 : currentNumber };
     await this.#turnPage(-1);
     this.#followButton.focus();
   }
 
+  #isLive(page: number | undefined): boolean {
+    return page === this.#livePage && !this.#room.isScreenShared;
+  }
+
   close(): void {
+    this.#isOpen = false;
     this.#generation++;
     this.#room.element.classList.remove("is-browsing");
     this.#room.notesButton.focus();
@@ -50,14 +71,21 @@ export class NotesBrowser {
     notices.hide("notes");
     try {
       const entries = await fetchNotes(this.#options);
+      if (generation !== this.#generation) return;
+      const start = (entries.find(({ page }) => page === this.#position.page) ?? this.#position).number;
       const entry =
         step < 0
-          ? (entries.findLast(({ number }) => number < this.#number) ?? entries[0])
-          : (entries.find(({ number }) => number > this.#number) ?? entries.at(-1));
-      if (entry === undefined) return notices.showBriefly("notes", getString("notes.empty"));
+          ? (entries.findLast(({ number }) => number < start) ?? entries.find(({ page }) => !this.#isLive(page)))
+          : (entries.find(({ number }) => number > start) ?? entries.at(-1));
+      if (entry === undefined) {
+        this.close();
+        return notices.showBriefly("notes", getString("notes.empty"));
+      }
+      // A copy of the live page would not show what the teacher writes next.
+      if (this.#isLive(entry.page)) return this.close();
       const content = await fetchNotesPage(this.#options, entry.page, boardArea.slideFiles);
       if (generation !== this.#generation) return;
-      this.#number = entry.number;
+      this.#position = entry;
       this.#area.discardSlides();
       if (content.slide) this.#area.addSlide(content.slide.id, content.slide.image);
       const pageCount = Math.max(boardArea.countPages(), entry.number);

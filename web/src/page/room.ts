@@ -114,6 +114,7 @@ export class Room {
   handleEvent(event: SessionEvent): void {
     this.observeEvent(event);
     this.state.handleEvent(event);
+    this.#notesBrowser?.handleEvent(event);
     switch (event.type) {
       case "picture":
         // Pictures trail the stage's events by the delay of the audio output.
@@ -173,7 +174,7 @@ export class Room {
 
   async #openNotes(): Promise<void> {
     this.#notesBrowser ??= new NotesBrowser(this.link, this);
-    await this.#notesBrowser.open(this.boardArea.getPageNumber());
+    await this.#notesBrowser.open(this.#page, this.boardArea.getPageNumber());
   }
 
   /** Hides the board in every connection state until the start is known, and with it the picture, which must not precede it. */

@@ -156,7 +156,7 @@ export class SlideUpload {
     this.#room.notices.showMessage(key, text);
   }
 
-  /** An upload replaces whatever its pages hold, so it needs the class's present number of pages. */
+  /** An upload fills the pages behind the last one, so it needs the class's present number of pages. */
   #isBoardCurrent(): boolean {
     return this.#pages.isPageCountKnown() && this.#room.state.isConnected();
   }
@@ -164,15 +164,15 @@ export class SlideUpload {
   async #addFile(file: File, signal: AbortSignal): Promise<void> {
     setText(this.#progress, getString("slides.opening"));
     const { name } = file;
-    while (!this.#isBoardCurrent() && !signal.aborted) await sleep(BOARD_POLL_INTERVAL_MS);
     const source = await openSlideSource(file, this.#gateways);
     try {
       const count = source.pageCount;
       const blankPages: number[] = [];
-      const firstPage = this.#pages.reservePages(count);
-      if (firstPage + count > MAX_PAGE_COUNT)
-        throw new SlideError(getString("slides.tooManyPages", { name, count, free: MAX_PAGE_COUNT - firstPage }));
-      for (let index = 0; index < count; index++) {
+      while (!this.#isBoardCurrent() && !signal.aborted) await sleep(BOARD_POLL_INTERVAL_MS);
+      let page = this.#pages.reservePages(count);
+      if (page + count > MAX_PAGE_COUNT)
+        throw new SlideError(getString("slides.tooManyPages", { name, count, free: MAX_PAGE_COUNT - page }));
+      for (let index = 0; index < count; index++, page++) {
         setText(this.#progress, getString("slides.progress", { page: index + 1, count }));
         const { image, isBlank } = await renderSlide(source, index).catch((error) => {
           if (error.name === "NetworkError") throw error;
@@ -187,9 +187,13 @@ export class SlideUpload {
           );
         }
         const startMs = performance.now();
-        await this.#uploadImage(firstPage + index, image, signal);
-        this.#pages.recordFilledPage(firstPage + index);
-        if (index === 0) this.#offerPage(name, firstPage);
+        while (!(await this.#uploadImage(page, image, signal))) {
+          if (++page + count - index > MAX_PAGE_COUNT)
+            throw new SlideError(getString("slides.failed", { name, reason: getString("slides.full") }));
+          this.#pages.extendReservation();
+        }
+        this.#pages.recordFilledPage(page);
+        if (index === 0) this.#offerPage(name, page);
         // The upload shares the teacher's uplink with the sound, so it leaves that idle for half of the time.
         await sleep(Math.min(performance.now() - startMs, RETRY_DELAYS_MS[0] as number));
       }
@@ -204,13 +208,16 @@ export class SlideUpload {
     }
   }
 
-  async #uploadImage(page: number, image: Blob, signal: AbortSignal): Promise<void> {
+  /** Resolves with false if another device has created `page`. */
+  async #uploadImage(page: number, image: Blob, signal: AbortSignal): Promise<boolean> {
     signal.throwIfAborted();
     for (let attempt = 0; ; attempt++) {
       try {
-        const { id } = await this.#session.slides.setSlide(page, image, signal);
-        return this.#room.boardArea.addSlide(id, image);
+        const { id } = await this.#session.slides.addSlide(page, image, signal);
+        this.#room.boardArea.addSlide(id, image);
+        return true;
       } catch (error) {
+        if (hasErrorCode(error, "page_taken")) return false;
         const delayMs = RETRY_DELAYS_MS[attempt];
         if (error instanceof JoinError && error.code !== "unavailable") throw error;
         this.#pages.recordUnconfirmedPage(page);

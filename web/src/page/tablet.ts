@@ -17,7 +17,9 @@ export class TabletControls implements RoleControls {
     // Its sound would reach the microphone of the teacher's other device.
     session.setOutputMuted(true);
     session.setVideoPreference({ layerCount: 0, students: false });
-    this.#editor = new BoardEditor(session, room, new ActionLog(storage, room.notices), storage);
+    const log = new ActionLog(storage, room.notices);
+    this.#editor = new BoardEditor(session, room, log, storage);
+    room.side.append(log.element);
     room.content.prepend(this.#editor.toolbar);
     room.element.classList.add("teacher");
     room.boardArea.screenTile.setPerson("", getString("screen.shared"));

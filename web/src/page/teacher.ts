@@ -65,6 +65,7 @@ export class TeacherControls implements RoleControls {
     session.setVideoPreference({ layerCount: 0, students: true });
     this.#moderation = new Moderation(link, session, room, storage);
     this.#editor = new BoardEditor(session, room, this.#moderation.log, storage);
+    this.#editor.changes.queue.setHoldsDraws(resumesStart);
     this.#screenShare = new ScreenShare(session, room, (isShared) => this.#editor.setEnabled(!isShared));
     this.#upload = new SlideUpload(link, session, room, this.#editor.pages, storage);
     this.#upload.element.prepend(this.#screenShare.button);
@@ -95,6 +96,7 @@ export class TeacherControls implements RoleControls {
       // The teacher has not seen the board in this page, so it must be the one that the earlier page left.
       if (this.#resumesStart && event.needsStart)
         void this.#requestStart(() => !this.#editor.changes.queue.continuesEarlierPage);
+      else this.#editor.changes.queue.setHoldsDraws(false);
     }
   }
 
@@ -160,21 +162,24 @@ export class TeacherControls implements RoleControls {
     const { droppedEntryCount } = this.#editor.changes.queue;
     if (!(await confirmAction(getString("start.title"), getString("start.hint"), label, "primary"))) return;
     const { notices } = this.#room;
+    const { pages, changes } = this.#editor;
+    const [confirmedPage, lastTurn] = [pages.hasBoard ? pages.page : undefined, changes.queue.lastSentTurn];
+    const getPage = () => (changes.queue.lastSentTurn === lastTurn ? confirmedPage : changes.queue.lastSentTurn?.page);
     const isStarting =
       this.#editor.pendingRemovalCount === 0 || (await runBusy(this.#startButton, () => this.#waitUntilRemoved()));
     notices.hide("start");
     if (!isStarting) return;
     if (this.#editor.failedRemovalCount > failedRemovalCount)
       notices.showMessage("start", getString("start.removalFailed"));
-    else await this.#requestStart(() => this.#editor.changes.queue.droppedEntryCount !== droppedEntryCount);
+    else await this.#requestStart(() => this.#editor.changes.queue.droppedEntryCount !== droppedEntryCount, getPage);
   }
 
   /** If this page closes first, the next lobby offers to resume the start. */
-  async #requestStart(hasBoardChanged: () => boolean): Promise<void> {
+  async #requestStart(hasBoardChanged: () => boolean, getPage?: () => number | undefined): Promise<void> {
     this.#isStartPending = true;
     this.#storage.storeRecord("hasPendingStart", true);
     await runBusy(this.#startButton, () =>
-      this.#moderation.log.showRequest(getString("start.button"), this.#submitStart(hasBoardChanged)),
+      this.#moderation.log.showRequest(getString("start.button"), this.#submitStart(hasBoardChanged, getPage)),
     );
     this.#isStartPending = false;
     this.#storage.storeRecord("hasPendingStart", undefined);
@@ -195,21 +200,29 @@ export class TeacherControls implements RoleControls {
 
   /**
    * The start reveals the board, so it follows the changes that the queue still holds. Rejects if `hasBoardChanged`
-   * then finds another board than the one that the teacher has confirmed.
+   * then finds another board than the one that the teacher has confirmed. Floor control refuses it on another page
+   * than `getPage` returns.
    */
-  async #submitStart(hasBoardChanged: () => boolean): Promise<Answer> {
+  async #submitStart(hasBoardChanged: () => boolean, getPage?: () => number | undefined): Promise<Answer> {
+    const { queue } = this.#editor.changes;
+    queue.setHoldsDraws(true);
     if (!this.#isBoardSettled()) {
       this.#session.announceStart();
       await new Promise<void>((resolve) => {
         this.#resolveSending = resolve;
       });
     }
+    // The queue sends in a microtask, and so behind the start.
+    queue.setHoldsDraws(false);
     this.#setStartCancelled(hasBoardChanged());
     if (this.#isStartCancelled) {
       this.#session.withdrawStart();
       throw new Error("startClass was not submitted: preceding board operations were dropped");
     }
-    return this.#session.submitRequest({ kind: "startClass" });
+    const page = getPage?.();
+    const answer = await this.#session.submitRequest({ kind: "startClass", ...(page !== undefined && { page }) });
+    if (answer.refusal === "pageNotShown") this.#setStartCancelled(true);
+    return answer;
   }
 
   #isBoardSettled(): boolean {

@@ -140,7 +140,9 @@ export type Refusal =
   | "answerUnverified"
   | "classFull"
   | "questionsPaused"
-  | "questionTaken";
+  | "questionTaken"
+  | "pageTaken"
+  | "pageNotShown";
 
 export type ReleaseReason =
   | "demoted"

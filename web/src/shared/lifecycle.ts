@@ -26,7 +26,8 @@ export type LifecycleEvent =
 
 /** A read's answer has its people in `hands`. Its `nextAfter` is not 0 if more follow. */
 export type LifecycleRequest =
-  | { kind: "startClass" }
+  /** With `page`, it gets "pageNotShown" unless that is the current page. */
+  | { kind: "startClass"; page?: number }
   /** Reads the student's own hand if it is raised. */
   | { kind: "readHand" }
   /** Reads the students whose name or ID contains `text`. */

@@ -62,7 +62,7 @@ export type BoardOperation = WithKinds<
   | { kind: "draw"; page: number; stroke: Stroke }
   /** `extendsSweep` joins it to the page's newest undo step, if that is an erase too. */
   | { kind: "erase"; page: number; strokeId: string; extendsSweep?: boolean }
-  /** With `afterPage`, it creates `page` directly behind that one, and is refused unless `page` is at least the page count. */
+  /** With `afterPage`, it creates `page` directly behind that one, or gets "pageTaken". Wait for the answer before drawing. */
   | { kind: "showPage"; page: number; afterPage?: number }
   /** Shows the pointer for 2 s, or hides it. */
   | { kind: "point"; page: number; points: [Point] | [] }
@@ -78,8 +78,11 @@ export type FloorRequest = WithKinds<
   | { kind: "invite" | "demote" | "remove" | "ban" | "unban"; user: string }
   | { kind: "listHands"; offset: number; after?: number }
   | { kind: "board"; operation: BoardOperation }
-  /** Keeps the unanswered requests of this teacher's earlier `session`, a `Session.id`, from taking effect later. */
-  | { kind: "closeSession"; session: string }
+  /**
+   * Keeps the unanswered requests of this teacher's earlier `session`, a `Session.id`, from taking effect later.
+   * `seenIndex` is the last event that its board had when it made the oldest of them.
+   */
+  | { kind: "closeSession"; session: string; seenIndex?: number }
   | PromptRequest
   | LifecycleRequest
 >;
@@ -120,7 +123,10 @@ export interface ClosedSession {
   lastSequence: number;
   /** At least the index of every event that the session has caused. */
   lastIndex: number;
-  /** Whether a session between that one and this one has changed the board or, for a student, the hand. */
+  /**
+   * Whether a third session has changed the board since that one's last operation and `seenIndex`. For a student,
+   * whether a session between that one and this one has changed the hand.
+   */
   isSuperseded: boolean;
 }
 

@@ -84,6 +84,8 @@ interface Exports {
     now: number,
     offset: number,
     afterHand: number,
+    seenIndex: number,
+    startPage: number,
     session: bigint,
     lowersWhenAbsent: boolean,
     ...kindAndUser: [...Span, ...Span]
@@ -254,7 +256,23 @@ export class Participant {
     const lowersWhenAbsent = request.kind === "raiseHand" && request.lowersWhenAbsent === true;
     const session = parseId("session", request.kind === "closeSession" ? request.session : "0");
     const kindAndUser = this.#writeTextPair(request.kind, user);
-    const sequence = this.#exports.submit(getNow(), offset, after, session, lowersWhenAbsent, ...kindAndUser);
+    const seenIndex = checkRange(
+      "seenIndex",
+      request.kind === "closeSession" ? (request.seenIndex ?? 0) : 0,
+      0xffffffff,
+    );
+    const page =
+      request.kind === "startClass" && request.page !== undefined ? checkRange("page", request.page, 0xffff) : -1;
+    const sequence = this.#exports.submit(
+      getNow(),
+      offset,
+      after,
+      seenIndex,
+      page,
+      session,
+      lowersWhenAbsent,
+      ...kindAndUser,
+    );
     if (sequence === 0) throw new InvalidRequestError(this.#lastError);
     return sequence;
   }

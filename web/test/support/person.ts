@@ -1,5 +1,6 @@
 /** People who use the served pages through the mouse, with generated devices. */
 
+import assert from "node:assert/strict";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Browser, BrowserContext, Locator, Page } from "playwright-core";
 import type { Role, Stroke } from "../../src/lib";
@@ -101,11 +102,11 @@ export class Fixture {
     return new Person(page, front, name);
   }
 
-  /** Draws a stroke across the middle row of `page` through the library, which needs no Start class. It replaces the teacher. */
-  async drawInAdvance(page = 0): Promise<void> {
+  /** Puts a grid on `page` through the library, and requires that a stroke before Start class is refused. It replaces the teacher. */
+  async preparePage(page = 0): Promise<void> {
     const host = await this.openLobby("student", "host", { isUnobserved: true });
     const token = this.cluster.issueToken("teacher", "teacher", "teacher", this.className);
-    await host.page.evaluate(
+    const results = await host.page.evaluate(
       async ({ token, page }) => {
         const library: typeof import("../../src/lib") = await import(`${location.origin}/classroom.js`);
         const session = await library.joinClass({ token, gatewayUrl: location.origin, handleEvent: Object });
@@ -118,12 +119,15 @@ export class Fixture {
             [32768, 40000, 128],
           ],
         };
-        await session.submitRequest({ kind: "board", operation: { kind: "draw", page, stroke } });
+        const draw = await session.submitRequest({ kind: "board", operation: { kind: "draw", page, stroke } });
+        const grid = await session.submitRequest({ kind: "board", operation: { kind: "showGrid", page } });
         session.close();
         await new Promise((resolve) => setTimeout(resolve, 200));
+        return [draw.refusal, grid.outcome];
       },
       { token, page },
     );
+    assert.deepEqual(results, ["pageNotShown", "accepted"]);
     await host.close();
   }
 
@@ -241,6 +245,11 @@ export class Person {
   async showSlides(...files: TestFile[]): Promise<void> {
     await this.addSlides(...files);
     await this.clickButton("Show its first page");
+  }
+
+  /** Waits until the teacher's page has the grid of `Fixture.preparePage`. */
+  async waitUntilPrepared(): Promise<void> {
+    await this.page.getByRole("button", { name: "Grid", pressed: true }).waitFor();
   }
 
   close(): Promise<void> {

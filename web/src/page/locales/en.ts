@@ -205,6 +205,8 @@ export const en = {
   "board.cannotSave": "Changes will be saved when the servers are back",
   "board.turning": "Turning to page {page}…",
   "board.turningPenWaits": "Turning to page {page}… You can write once it appears.",
+  "board.turnTooLate":
+    "The turn to page {page} was already sent, so students can see that page. Delete page takes it out of their notes.",
   "board.saved": "Saved",
   "board.action": "Change the whiteboard",
   "zoom.in": "Zoom in",
@@ -550,6 +552,8 @@ export const en = {
   "refusal.classFull": "This class is full. You can only watch it.",
   "refusal.questionsPaused": "Questions are paused for now.",
   "refusal.questionTaken": "Someone else has taken or closed this question.",
+  "refusal.pageTaken": "Another device has added this page. Try again.",
+  "refusal.pageNotShown": "Students are not on this page. Check the board, then try again.",
   "refusal.boardFull": "The whiteboard is full. Clear a page to go on.",
   "refusal.quizInProgress": "The previous quiz has no result yet. Wait for it, then try again.",
   "refusal.answerUnverified": "You answered in time, but a server failed, so your answer is not scored.",

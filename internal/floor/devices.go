@@ -1,0 +1,91 @@
+package floor
+
+import (
+	"slices"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/replicated"
+)
+
+// This file orders the devices of a class's teachers by the log. Their session numbers cannot do that, because a laptop and
+// a tablet run side by side, and because a session with a lower number can take over.
+
+// Bounds of a deviceHistory.
+const (
+	maxBoardWriterCount     = 16
+	maxReplacedTeacherCount = 64
+)
+
+// deviceHistory is empty until an entry of disk format 9.
+type deviceHistory struct {
+	// BoardWriters holds the newest change of the board by each session, oldest first.
+	BoardWriters []boardWriter `cbor:"1,keyasint,omitempty"`
+	// CreatedPages holds the pages that a turn has created, and not an upload.
+	CreatedPages class.PageSet `cbor:"2,keyasint,omitzero"`
+	// HighestTeacherSession is the highest session that has held a teacher's epoch.
+	HighestTeacherSession uint64 `cbor:"3,keyasint,omitempty"`
+	// ReplacedTeachers holds the users from whom another has taken over, and who have not taken the class back.
+	ReplacedTeachers []class.UserID `cbor:"4,keyasint,omitempty"`
+}
+
+type boardWriter struct {
+	Session uint64           `cbor:"1,keyasint"`
+	Index   class.EventIndex `cbor:"2,keyasint"`
+}
+
+// appendBounded appends value, and drops the oldest elements beyond maxCount.
+func appendBounded[T any](values []T, value T, maxCount int) []T {
+	return append(values[max(len(values)+1-maxCount, 0):], value)
+}
+
+// recordDevices takes each new event before head has it.
+func (c *classState) recordDevices(event *class.Event, author *waiter) {
+	switch d := &c.devices; {
+	case !c.state.HasRules(replicated.RulesOfFormat9):
+	case event.Kind == class.EventBoard && author != nil:
+		c.recordBoardWriter(author.Key.Session, event)
+		if event.Board.Kind == class.BoardShowPage && int(event.Board.Page) >= c.head.Board.GetPageCount() {
+			d.CreatedPages.Add(event.Board.Page)
+		}
+	case event.Kind == class.EventEpoch && event.User != "":
+		d.HighestTeacherSession = max(d.HighestTeacherSession, c.head.Epoch.Teacher, event.Holder)
+		if c.teacher != "" && c.teacher != event.User {
+			others := slices.DeleteFunc(d.ReplacedTeachers, func(user class.UserID) bool { return user == event.User })
+			d.ReplacedTeachers = appendBounded(others, c.teacher, maxReplacedTeacherCount)
+		}
+	}
+}
+
+// recordBoardWriter attributes event, which is a class.EventBoard with its Index, to session.
+func (c *classState) recordBoardWriter(session uint64, event *class.Event) {
+	if event.Board.Kind != class.BoardPoint && c.state.HasRules(replicated.RulesOfFormat9) {
+		others := slices.DeleteFunc(c.devices.BoardWriters, func(writer boardWriter) bool { return writer.Session == session })
+		c.devices.BoardWriters = appendBounded(others, boardWriter{session, event.Index}, maxBoardWriterCount)
+	}
+}
+
+// isBoardSuperseded returns class.ClosedSession.IsSuperseded for the command of a teacher or a tablet.
+func (c *classState) isBoardSuperseded(command *Command) bool {
+	closed, knownIndex, writers := command.Request.Session, command.Request.SeenIndex, c.devices.BoardWriters
+	if index := slices.IndexFunc(writers, func(writer boardWriter) bool { return writer.Session == closed }); index >= 0 {
+		knownIndex = max(knownIndex, writers[index].Index)
+	}
+	if knownIndex == 0 || len(writers) == 0 {
+		// The log has nothing to compare, so only a session that joined later is known to have written later.
+		return c.boardSession > closed && c.boardSession != command.Session
+	}
+	return slices.ContainsFunc(writers, func(writer boardWriter) bool {
+		return writer.Index > knownIndex && writer.Session != command.Session
+	})
+}
+
+// isTabletReplaced reports whether another teacher has taken the class from user.
+func (c *classState) isTabletReplaced(user class.UserID) bool {
+	return slices.Contains(c.devices.ReplacedTeachers, user)
+}
+
+// hasNewerTeacher reports whether a teacher has taken over from the session that a gateway's write names, unless that is 0.
+// A session above all that have held an epoch has yet to take over.
+func (c *classState) hasNewerTeacher(session uint64) bool {
+	return session != 0 && session != c.teacherSession && session <= max(c.teacherSession, c.devices.HighestTeacherSession)
+}

@@ -1,0 +1,147 @@
+package floor
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
+)
+
+func (s *testShard) takeOver(session link.Identity) {
+	claim := EpochClaim{Class: testRoute.ID, Holder: session.Session, Time: 1, User: session.User}
+	if state := s.classes[testRoute.ID]; state != nil {
+		claim.Previous = state.head.Epoch.Index
+	}
+	s.applyBatch(11, Batch{Claims: []EpochClaim{claim}})
+}
+
+func newBoardRequest(kind class.BoardOperationKind, page uint16) class.Request {
+	operation := class.BoardOperation{Kind: kind, Page: page}
+	if kind == class.BoardDraw {
+		operation.Points = []class.Point{{X: 1}}
+	}
+	return class.Request{Kind: class.RequestBoard, Board: operation}
+}
+
+// requireUpload puts the image with seed on page through a write that has the session fields of fields.
+func (s *testShard) requireUpload(page uint16, seed byte, fields SlideWrite, expected class.Refusal) {
+	s.t.Helper()
+	write := newSlideWrites(page, newImage(seed, 10))[0]
+	write.Session, write.TabletUser, write.IsNew = fields.Session, fields.TabletUser, fields.IsNew
+	var actual class.Refusal
+	if result := s.applyWrite(write); result.Answer != nil {
+		actual = result.Answer.Refusal
+	}
+	if actual != expected {
+		s.t.Fatalf("the upload to page %d with %+v has refusal %d, expected %d", page, fields, actual, expected)
+	}
+	s.reportStamp(11, s.classes[testRoute.ID].head.Index, 100, true)
+}
+
+func TestSessionIsSupersededExactlyByAnotherDevicesLaterChange(t *testing.T) {
+	for seed := range uint64(60) {
+		s, random := newTestShard(t), rand.New(rand.NewPCG(seed, 0))
+		devices := [2]link.Identity{newTeacherSession(teacher.User, 1), newTeacherSession(teacher.User, 2)}
+		devices[random.IntN(2)].Role = link.RoleTablet
+		var lastIndexes [2]class.EventIndex
+		for range 1 + random.IntN(4) {
+			device := random.IntN(2)
+			lastIndexes[device] = s.requireAnswer(devices[device], newBoardRequest(class.BoardDraw, 0), 0).Index
+		}
+		closed := random.IntN(2)
+		seenIndex := class.EventIndex(random.IntN(int(max(lastIndexes[0], lastIndexes[1])) + 1))
+		if lastIndexes[closed] == 0 {
+			seenIndex = max(seenIndex, 1)
+		}
+		successor := devices[closed]
+		successor.Session = 3
+		request := class.Request{Kind: class.RequestCloseSession, Session: devices[closed].Session, SeenIndex: seenIndex}
+		actual := s.requireAnswer(successor, request, 0).ClosedSession.IsSuperseded
+		if expected := lastIndexes[1-closed] > max(lastIndexes[closed], seenIndex); actual != expected {
+			t.Errorf("seed %d: IsSuperseded of device %d is %t with the last changes %v and SeenIndex %d",
+				seed, closed, actual, lastIndexes, seenIndex)
+		}
+	}
+}
+
+func TestTabletChangesTheBoardUntilAnotherUserTakesOver(t *testing.T) {
+	s, tablet := newTestShard(t), newTablet()
+	fields, clearing := SlideWrite{Session: tablet.Session, TabletUser: tablet.User}, newBoardRequest(class.BoardClear, 0)
+	s.takeOver(teacher)
+	s.takeOver(newTeacherSession(teacher.User, 5))
+	s.requireAnswer(tablet, clearing, 0)
+	s.requireUpload(1, 1, fields, 0)
+	s.takeOver(newTeacherSession("substitute", 6))
+	if outcome := s.requireAnswer(tablet, clearing, 0).Outcome; outcome != class.OutcomeReplaced {
+		t.Errorf("the replaced teacher's tablet has outcome %d, expected OutcomeReplaced", outcome)
+	}
+	s.requireUpload(1, 2, fields, class.RefusalForbidden)
+	s.takeOver(newTeacherSession(teacher.User, 7))
+	s.requireUpload(1, 2, fields, 0)
+}
+
+func TestLogDecidesWhichTeacherIsNewer(t *testing.T) {
+	s := newTestShard(t)
+	s.takeOver(newTeacherSession(teacher.User, 9))
+	s.takeOver(newTeacherSession("substitute", 4))
+	for session, expected := range map[uint64]class.Refusal{3: class.RefusalForbidden, 4: 0, 9: class.RefusalForbidden, 10: 0} {
+		s.requireUpload(1, 1, SlideWrite{Session: session}, expected)
+	}
+	end := s.prepareWrite(class.Request{Kind: class.RequestEnd})
+	end.Actor.Session = 9
+	if result := s.applyCopy(end); result.Answer == nil || result.Answer.Refusal != class.RefusalForbidden {
+		t.Errorf("the replaced session's end has the result %+v, expected RefusalForbidden", result)
+	}
+}
+
+func TestOnlyAnUploadOfANewPageIsRefusedOnAnExistingOne(t *testing.T) {
+	s, fields := newTestShard(t), SlideWrite{Session: teacher.Session, IsNew: true}
+	s.requireAnswer(teacher, newInsertion(1), 0)
+	s.requireAnswer(teacher, newInsertion(2), 0)
+	for page := uint16(1); page <= 2; page++ {
+		s.requireUpload(page, 1, fields, class.RefusalPageTaken)
+		s.requireUpload(page, 1, SlideWrite{Session: teacher.Session}, 0)
+	}
+	s.requireUpload(3, 2, fields, 0)
+	s.requireUpload(3, 2, fields, 0)
+	s.requireUpload(3, 3, fields, class.RefusalPageTaken)
+}
+
+func TestDrawIsRefusedUntilItsPageIsShown(t *testing.T) {
+	s := newTestShard(t)
+	requireDrawablePages := func(expected ...uint16) {
+		t.Helper()
+		for page := range uint16(4) {
+			refusal := class.RefusalPageNotShown
+			if slices.Contains(expected, page) {
+				refusal = 0
+			}
+			s.requireAnswer(teacher, newBoardRequest(class.BoardDraw, page), refusal)
+			s.requireAnswer(newTablet(), newBoardRequest(class.BoardDraw, page), refusal)
+		}
+	}
+	s.requireAnswer(core, class.Request{Kind: class.RequestSchedule}, 0)
+	s.showPage(1)
+	requireDrawablePages()
+	s.requireAnswer(teacher, class.Request{Kind: class.RequestStart}, 0)
+	requireDrawablePages(1)
+	s.showPage(3)
+	requireDrawablePages(1, 3)
+	s.requireUpload(1, 1, SlideWrite{}, 0)
+	requireDrawablePages(3)
+}
+
+func TestStartIsRefusedOnAnotherPageThanItNames(t *testing.T) {
+	s := newTestShard(t)
+	s.requireAnswer(core, class.Request{Kind: class.RequestSchedule}, 0)
+	s.requireAnswer(newTablet(), newBoardRequest(class.BoardShowPage, 1), 0)
+	start := class.Request{Kind: class.RequestStart, HasPage: true}
+	s.requireAnswer(teacher, start, class.RefusalPageNotShown)
+	if s.readClass(testRoute.ID).head.Lifecycle.HasStarted {
+		t.Fatal("the refused start has started the class")
+	}
+	start.Board.Page = 1
+	s.requireShownPages(s.requireAnswer(teacher, start, 0).Index, 1)
+}
