@@ -16,7 +16,7 @@ test("Delete page shows no prepared page after a start on another device", brows
   };
   await fixture.preparePage();
   const teacher = await joinTeacher();
-  await teacher.waitUntilPrepared();
+  await teacher.waitUntilCount("#slide img", 1);
   await teacher.clickButton("New page");
   await teacher.waitUntilText("#page", "Page 2 of 2");
   await teacher.clickButton("Previous page");

@@ -37,7 +37,7 @@ test("Start class reveals no slide if the preceding page turn is discarded", bro
   await sleep(3000);
   const isSlideVisible = await student.page.locator("#slide img").isVisible();
   assert.ok(!isSlideVisible, "the student sees the slide of page 2");
-  assert.ok(!(await student.page.locator("#board").isVisible()), "the student sees the grid of page 2");
+  assert.ok(!(await student.page.locator("#board").isVisible()), "the student sees the board at page 2");
 
   await teacher.waitUntilText('[data-key="startCancelled"]', /choose Start class/);
   await teacher.clickButton("Previous page");

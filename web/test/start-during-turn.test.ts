@@ -1,4 +1,4 @@
-/** Start class without a quorum, while a turn away from a page with prepared content is pending. */
+/** Start class without a quorum, while a turn away from a page with a prepared slide is pending. */
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
@@ -21,7 +21,7 @@ test("Start class reveals nothing of a page that the teacher has left", browserT
     await person.waitUntilText("#phase", "Not started");
   }
   await teacher.waitUntilText("#page", "Page 1 of 1");
-  await teacher.waitUntilPrepared();
+  await teacher.waitUntilCount("#slide img", 1);
 
   await fixture.pauseNodes(["floor"], async () => {
     await teacher.clickButton("New page");
@@ -32,7 +32,7 @@ test("Start class reveals nothing of a page that the teacher has left", browserT
     await lateStudent.click("#join");
     for (const [index, viewer] of viewers.entries()) {
       await viewer.waitUntilText("#phase", "Starting…");
-      assert.ok(!(await viewer.page.locator("#board").isVisible()), `viewer ${index} sees the grid of page 1`);
+      assert.ok(!(await viewer.page.locator("#board").isVisible()), `viewer ${index} sees the slide of page 1`);
     }
   });
   await Promise.all(

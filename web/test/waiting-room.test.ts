@@ -29,7 +29,7 @@ test("a connecting page reveals no page before Start class", browserTestOptions,
   await fixture.preparePage();
   const teacher = await joinBeforeStart(await fixture.openLobby("teacher", "teacher", { isUnobserved: true }));
   await teacher.waitUntilText("#page", "Page 1 of 1");
-  await teacher.waitUntilPrepared();
+  await teacher.waitUntilCount("#slide img", 1);
   await sleep(1500);
 
   const student = await fixture.openLobby("student", "student", { isUnobserved: true });
@@ -53,7 +53,7 @@ test("a lost connection reveals no page before Start class", browserTestOptions,
     await fixture.openLobby("student", "student", { isUnobserved: true, link: CLEAN_LINK }),
   );
   await teacher.waitUntilText("#page", "Page 1 of 1");
-  await teacher.waitUntilPrepared();
+  await teacher.waitUntilCount("#slide img", 1);
   await sleep(1500);
   assert.ok(!(await student.page.locator("#board").isVisible()), "the connected student sees the board");
 
@@ -71,7 +71,7 @@ test("a connecting page reveals nothing of a withheld board", browserTestOptions
   await fixture.preparePage();
   const teacher = await joinBeforeStart(await fixture.openLobby("teacher", "teacher", { isUnobserved: true }));
   await teacher.waitUntilText("#page", "Page 1 of 1");
-  await teacher.waitUntilPrepared();
+  await teacher.waitUntilCount("#slide img", 1);
   await sleep(1500);
 
   const student = await fixture.openLobby("student", "student", { isUnobserved: true });
@@ -106,7 +106,7 @@ test("Start class reveals no previous page after a stall of the teacher's link",
   );
   const student = await joinBeforeStart(await fixture.openLobby("student", "student", { isUnobserved: true }));
   await teacher.waitUntilText("#page", "Page 1 of 1");
-  await teacher.waitUntilPrepared();
+  await teacher.waitUntilCount("#slide img", 1);
   await sleep(1500);
   await student.page.evaluate(RECORDER_SCRIPT);
 

@@ -102,11 +102,11 @@ export class Fixture {
     return new Person(page, front, name);
   }
 
-  /** Puts a grid on `page` through the library, and requires that a stroke before Start class is refused. It replaces the teacher. */
+  /** Puts a slide on `page` through the library, and requires that a stroke before Start class is refused. It replaces the teacher. */
   async preparePage(page = 0): Promise<void> {
     const host = await this.openLobby("student", "host", { isUnobserved: true });
     const token = this.cluster.issueToken("teacher", "teacher", "teacher", this.className);
-    const results = await host.page.evaluate(
+    const refusal = await host.page.evaluate(
       async ({ token, page }) => {
         const library: typeof import("../../src/lib") = await import(`${location.origin}/classroom.js`);
         const session = await library.joinClass({ token, gatewayUrl: location.origin, handleEvent: Object });
@@ -120,14 +120,16 @@ export class Fixture {
           ],
         };
         const draw = await session.submitRequest({ kind: "board", operation: { kind: "draw", page, stroke } });
-        const grid = await session.submitRequest({ kind: "board", operation: { kind: "showGrid", page } });
+        const canvas = new OffscreenCanvas(160, 90);
+        canvas.getContext("2d")?.fillRect(0, 0, 80, 90);
+        await session.slides.setSlide(page, await canvas.convertToBlob());
         session.close();
         await new Promise((resolve) => setTimeout(resolve, 200));
-        return [draw.refusal, grid.outcome];
+        return draw.refusal;
       },
       { token, page },
     );
-    assert.deepEqual(results, ["pageNotShown", "accepted"]);
+    assert.equal(refusal, "pageNotShown");
     await host.close();
   }
 
@@ -245,11 +247,6 @@ export class Person {
   async showSlides(...files: TestFile[]): Promise<void> {
     await this.addSlides(...files);
     await this.clickButton("Show its first page");
-  }
-
-  /** Waits until the teacher's page has the grid of `Fixture.preparePage`. */
-  async waitUntilPrepared(): Promise<void> {
-    await this.page.getByRole("button", { name: "Grid", pressed: true }).waitFor();
   }
 
   close(): Promise<void> {
