@@ -207,7 +207,8 @@ func DecodeRequest(data []byte) (Request, error) {
 	case request.Kind == RequestRaiseHand:
 		request.LowersWhenAbsent = true
 	case request.Kind == RequestCloseSession:
-		if request.SeenIndex = readIndex(&reader); request.SeenIndex == 0 {
+		request.SeenIndex = readIndex(&reader)
+		if request.SeenIndex == 0 {
 			reader.Fail()
 		}
 	case request.Kind == RequestStart:

@@ -100,8 +100,10 @@ func TestPageIsShownAgainOnceItHasOnlyShownContent(t *testing.T) {
 	}
 	s.requireUpload(3, 1, SlideWrite{}, 0)
 	s.requireShownPages(s.showPage(2), 2)
-	s.applyWrite(SlideWrite{Class: testRoute.ID, Cores: testRoute.Cores})
-	s.applyWrite(SlideWrite{Class: testRoute.ID, Cores: testRoute.Cores, Page: 3})
+	for _, page := range []uint16{0, 3} {
+		s.applyWrite(SlideWrite{Class: testRoute.ID, Cores: testRoute.Cores, Page: page})
+		s.reportStamp(11, s.classes[testRoute.ID].head.Index, 100, true)
+	}
 	s.requireUpload(1, 1, SlideWrite{}, 0)
 	s.requireShownPages(s.showPage(2), 0, 1, 2)
 }

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/floor/board"
@@ -82,8 +83,8 @@ func (g *Gateway) parsePage(ctx context.Context, request *http.Request) (api.Cla
 		return api.Class{}, floor.SlideWrite{}, err
 	}
 	write := floor.SlideWrite{Page: uint16(page), Session: session, IsNew: isNew}
-	if isTablet {
-		write.TabletUser = GetActor(ctx).User
+	if actor := GetActor(ctx); isTablet || actor.Role == string(auth.RoleTablet) {
+		write.TabletUser = actor.User
 	}
 	running, err := g.findChangedClass(ctx, request)
 	return running, write, err
