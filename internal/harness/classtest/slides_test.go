@@ -245,9 +245,12 @@ func TestBannedStudentGetsNoSlide(t *testing.T) {
 
 func TestJoinerGetsTheLastOf1024Pages(t *testing.T) {
 	c, teacher := startClass(t, clusterOptions{})
+	for page := range uint16(class.MaxPageCount) {
+		teacher.showPages(page)
+	}
 	for _, page := range []uint16{256, class.MaxPageCount - 1} {
-		teacher.commitRequest(makeShowPage(page))
 		teacher.commitRequest(makeDraw(uint64(page), page, 3))
+		teacher.commitRequest(makeShowPage(page))
 	}
 	teacher.commitRequest(class.Request{Kind: class.RequestBan, User: "banned"})
 	c.RunFor(4 * time.Second)
