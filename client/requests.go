@@ -148,7 +148,7 @@ func (c *Client) DemoteStudent(ctx context.Context, user UserID) error {
 	return c.submitCommand(ctx, class.RequestDemote, user)
 }
 
-// RemoveStudent disconnects user, who can return after a minute.
+// RemoveStudent disconnects user for at least a minute.
 func (c *Client) RemoveStudent(ctx context.Context, user UserID) error {
 	return c.submitCommand(ctx, class.RequestRemove, user)
 }

@@ -227,3 +227,20 @@ The report marks each *stall*, in which the host took over 50 ms from a CPU. Its
 
 A suite pools
 their bytes, and reports its highest run above that.
+
+## From docs/floor.md
+
+A lone hand is committed at once. During a class's storm, hands and answers share Raft rounds: they wait up to 80 ms on clean links, 20 ms on lossy ones, and not at all from 20% loss. If they get no answer,
+the relay repeats them after 500 ms, and doubles that interval up to 4 s. Followers outside the quickest majority get their entries once in 40 ms.
+
+A replica that is far behind gets its backlog on a second connection, apart from the heartbeats. Its window grows with the link, up to 32 MiB for the log and 64 MiB for a snapshot.
+
+One goroutine runs Raft for all groups of a node. Each group's state machine has another, and its snapshots are encoded on a third. So a busy shard
+delays neither heartbeats nor other shards.
+
+A class keeps its members in copy-on-write pages of 256. A snapshot therefore
+freezes them without copying, and another goroutine encodes the pages that have changed.
+
+## From docs/clients.md
+
+While a new canceller adapts, speech over another voice is sent 240 ms late, and input with an echo is silenced for at most 1.5 s.

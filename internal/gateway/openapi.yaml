@@ -3,7 +3,8 @@ info:
   title: Classroom gateway
   version: "1"
   description: >-
-    Every gateway serves this API. Bodies are JSON of at most 16 KiB, and unknown fields and query parameters are refused.
+    Every gateway serves this API. Bodies other than uploaded files and SDP offers are JSON of at most 16 KiB.
+    Unknown fields, and unknown or repeated query parameters, are refused.
     Repeating a request after a 503 is safe.
 security:
   - admin: []
@@ -20,7 +21,7 @@ paths:
   /v1/ticket-status:
     post:
       operationId: getTicketStatus
-      summary: Tell an outage from the end of a session's ticket, and list the revoked nodes
+      summary: Tell an outage from the end of a session's ticket, and list the revoked nodes and the current relays
       security: []
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/TicketStatusRequest"}}}}
       responses:
@@ -108,7 +109,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: removeStudent
-      summary: Disconnect a student, who can return after a minute
+      summary: Disconnect a student for at least a minute
       parameters: [$ref: "#/components/parameters/ClassID"]
       responses: *done
   /v1/classes/{name}/people/{user}/ban:
@@ -622,7 +623,7 @@ components:
         has_captions: {type: boolean}
         erased_voice_count: {type: integer}
         erased_name_count: {type: integer}
-        session_token: {type: string, description: Lets a student finish a replay after the link has expired}
+        session_token: {type: string, description: "Lets a student finish a replay after the link has expired. It lasts 24 hours, and only plays this recording"}
         course: {type: string}
         start: {type: string, format: date-time, description: "The scheduled start, or else the time of the creation"}
         is_final: {type: boolean, description: False while the recording can grow}
@@ -767,7 +768,7 @@ components:
       properties:
         class: {type: string}
         course: {type: string, description: Replaces class}
-        role: {$ref: "#/components/schemas/Role"}
+        role: {type: string, enum: [student, teacher, moderator]}
         user: {$ref: "#/components/schemas/User"}
         name: {type: string, description: Cut to 200 bytes}
         lifetime_seconds: {type: integer, minimum: 1, maximum: 604800, default: 43200}
