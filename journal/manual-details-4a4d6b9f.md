@@ -123,6 +123,14 @@ Three seeds pass on commit `576ce5f1`, with T1 and T2.
 
 8,471, 6,050 and 5,070 from the gateway's cache; 833, 856 and 628 without it
 
+The command of the peak evening, with its six regions and five faults:
+
+```sh
+machines=$(echo control-{1..24},gateway+floor+core+teachers store-{1,2},recorder audience-{1..228},relay+viewers)
+classroom-bench share scenarios/peak-evening.yaml --relays-per-region 76 --local-relays --generators 4 \
+  --prepared prepared --index N --summary N.json.gz $machines
+```
+
 ## From docs/testing.md
 
 For each viewer, a generator
@@ -240,6 +248,8 @@ delays neither heartbeats nor other shards.
 
 A class keeps its members in copy-on-write pages of 256. A snapshot therefore
 freezes them without copying, and another goroutine encodes the pages that have changed.
+
+A node's batch of requests is one entry, and all groups share each fsync.
 
 ## From docs/clients.md
 
