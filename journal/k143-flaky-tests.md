@@ -12,3 +12,4 @@ has the teacher, which can precede the gateway's client being on stage, and that
 That window was inferred from the code. `TestWHIPStreamThatHasNeverReachedACoreHasOnlyThatProblem` forces it, and failed before the fix with the same symptom.
 
 **Missing programs.** `.ci/run` now installs SeaweedFS and ffmpeg 8 or stops, and sets `CI=true`. `make test-limits` runs the tests that needed flags.
+One of them, `TestFullClassesUnderAMemoryCap`, already failed at 4a4d6b9f, because its visits lacked the proofs that floor nodes require of a relay.

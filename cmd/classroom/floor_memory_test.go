@@ -193,6 +193,7 @@ func (c *cappedCluster) recordStudents(classes []api.Class) {
 				Name:    fmt.Sprint("Дилноза Рахимова ", index),
 				Session: rand.Uint64(),
 			}
+			student.SessionProof = secrets.Tickets.GetProofKey().ProveSession(student.GetSessionClaim())
 			relay.StartVisit(udp.Now(), link.ConnID(index), &student, &clock)
 		}
 	}
