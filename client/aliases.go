@@ -774,7 +774,7 @@ type QuestionList = class.QuestionList
 //	type QuestionEntry struct {
 //	    // Question has no User and Name in a student's own list, where a long Reply can also shorten its Text.
 //	    Question Question
-//	    // PageNumber is the present number, from 1, of the page on which the question arrived. It is 0 if that page is unknown or deleted.
+//	    // PageNumber is the present number, from 1, of the page on which the question arrived. It is 0 for an unknown or deleted page.
 //	    PageNumber uint16
 //	    // Count is the number of questions in the group, or 0 in a student's own list.
 //	    Count  uint16

@@ -183,7 +183,9 @@ func addPoint(x, y, pressure uint32) {
 // submit queues a request and returns its sequence number, or calls setError and returns 0. startPage is -1 if there is none.
 //
 //go:wasmexport submit
-func submit(now float64, offset, afterHand, seenIndex uint32, startPage int32, session uint64, lowersWhenAbsent bool, kind, user string) uint32 {
+func submit(
+	now float64, offset, afterHand, seenIndex uint32, startPage int32, session uint64, lowersWhenAbsent bool, kind, user string,
+) uint32 {
 	request := promptFields
 	promptFields = class.Request{}
 	request.Kind = view.FindValue[class.RequestKind](view.RequestNames, kind)

@@ -41,7 +41,8 @@ func (b *Board) ListPages() []uint16 {
 // AppendsPage reports whether an insertion gives its new page the position that it would have without IsInsertion.
 func AppendsPage(b *Board, insertion *BoardOperation) bool {
 	pages := b.orderPages(int(insertion.Page))
-	return !slices.ContainsFunc(pages[slices.Index(pages, insertion.AfterPage)+1:], func(page uint16) bool { return !b.IsPageDeleted(page) })
+	following := pages[slices.Index(pages, insertion.AfterPage)+1:]
+	return !slices.ContainsFunc(following, func(page uint16) bool { return !b.IsPageDeleted(page) })
 }
 
 // GetPageNumber returns the number by which people know a page: its position in ListPages, from 1.

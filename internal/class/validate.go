@@ -45,11 +45,7 @@ func (r *Request) Validate() error {
 		}
 		return r.Board.validate()
 	case RequestRaiseHand, RequestLowerHand, RequestLeave, RequestListHands, RequestLowerAllHands, RequestEnd,
-		RequestRecordAttendance, RequestReadAttendance, RequestDeleteAttendance, RequestSchedule, RequestReadLifecycle:
-	case RequestStart:
-		if r.HasPage && r.Board.Page >= MaxPageCount {
-			return ErrPage
-		}
+		RequestRecordAttendance, RequestReadAttendance, RequestDeleteAttendance, RequestSchedule, RequestStart, RequestReadLifecycle:
 	case RequestCloseSession:
 	case RequestReadHand, RequestFindStudents, RequestListBans:
 		return r.validatePeopleRead()

@@ -228,7 +228,8 @@ func describeWriteError(className string, err error) error {
 	case refused.Refusal == class.RefusalForbidden:
 		return newError(http.StatusForbidden, api.CodeForbidden, "a newer teacher's session has replaced this one in class %q", className)
 	case refused.Refusal == class.RefusalPageTaken:
-		return newError(http.StatusConflict, api.CodePageTaken, "is_new is true, but another device has created the page in class %q", className)
+		return newError(http.StatusConflict, api.CodePageTaken,
+			"is_new is true, but another device has created the page in class %q", className)
 	case refused.Refusal == class.RefusalBoardFull:
 		return newError(http.StatusConflict, api.CodeRefused,
 			"class %q has reached its limit of %d images or %d MiB of slides, replaced ones included", className, class.MaxSlideCount,

@@ -65,7 +65,7 @@ func TestReplayShowsTheCurrentPageAndNothingUnshown(t *testing.T) {
 				actual, expected := describePage(&replayed.Board, replayed.Board.CurrentPage), describePage(&log.state.Board, page)
 				wasShown[expected] = true
 				if actual, expected := replayed.Board.ListPages(), log.state.Board.ListPages(); !slices.Equal(actual, expected) {
-					t.Fatalf("seed %d, event %d (%+v): the replay has the pages %v, expected %v", seed, index, event.Board, actual, expected)
+					t.Fatalf("seed %d, event %d (%+v): the pages are %v, expected %v", seed, index, event.Board, actual, expected)
 				}
 				if actual != expected || replayed.Board.CurrentPage != page {
 					t.Fatalf("seed %d, event %d (%+v): the replay shows %s, expected %s", seed, index, event.Board, actual, expected)

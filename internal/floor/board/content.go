@@ -21,17 +21,8 @@ func DecideEvent(state *replicated.Class, shown ShownPages, operation class.Boar
 	switch {
 	case (isInsertion || operation.IsHighlight || operation.Kind > class.BoardDeletePage) && !state.HasRules(replicated.RulesOfFormat8):
 		return class.Event{}, class.RefusalInvalid
-	case isInsertion && int(operation.Page) < board.GetPageCount():
-		// Another device has created the page, perhaps with a slide that students must not see yet.
-		if hasFormat9 {
-			return class.Event{}, class.RefusalPageTaken
-		}
-		return class.Event{}, class.RefusalInvalid
-	case isInsertion && hasFormat9 && class.AppendsPage(board, &operation):
-		// The layout needs no record of this page, so it does not count towards class.MaxInsertedPageCount.
-		operation.IsInsertion, operation.AfterPage = false, 0
-	case isInsertion && board.GetInsertedPageCount() >= class.MaxInsertedPageCount:
-		return class.Event{}, class.RefusalLimitReached
+	case isInsertion:
+		return decideInsertion(board, operation, hasFormat9)
 	case operation.Kind == class.BoardDraw && hasFormat9 && !shown.isPublic(operation.Page, &state.Head):
 		// Every student's device receives every stroke.
 		return class.Event{}, class.RefusalPageNotShown
@@ -41,6 +32,22 @@ func DecideEvent(state *replicated.Class, shown ShownPages, operation class.Boar
 		return class.Event{}, class.RefusalStorageFull
 	}
 	return class.Event{Kind: class.EventBoard, Board: operation, DiscardsHistories: board.NeedsHistoryCapacity(&operation)}, 0
+}
+
+func decideInsertion(board *class.Board, operation class.BoardOperation, hasFormat9 bool) (class.Event, class.Refusal) {
+	switch isTaken := int(operation.Page) < board.GetPageCount(); {
+	case isTaken && hasFormat9:
+		// Another device has created the page, perhaps with a slide that students must not see yet.
+		return class.Event{}, class.RefusalPageTaken
+	case isTaken:
+		return class.Event{}, class.RefusalInvalid
+	case hasFormat9 && class.AppendsPage(board, &operation):
+		// The layout needs no record of this page, so it does not count towards class.MaxInsertedPageCount.
+		operation.IsInsertion, operation.AfterPage = false, 0
+	case board.GetInsertedPageCount() >= class.MaxInsertedPageCount:
+		return class.Event{}, class.RefusalLimitReached
+	}
+	return class.Event{Kind: class.EventBoard, Board: operation}, 0
 }
 
 // Content is the board of the finally stamped events. No decision reads it, so most of it stays on disk. A copy is a
