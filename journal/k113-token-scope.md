@@ -33,4 +33,4 @@ Classes without a course count as one course. Students' reads share caches, so a
 
 **Tests.** `TestEveryTokenPermitsOnlyItsOperations`, `TestServedOperationsCheckTheirPermission`, `TestEveryRoleMakesOnlyItsRequests`,
 `TestRoleOfAllClassesTakesNoScope`, `TestReusedNameOpensNoClassOfAnotherCourse`, `TestOfferReachesNoClassOfAnotherCourse` and
-`web/test/stored-policy.test.ts`.
+`web/test/embedding.test.ts`.

@@ -42,6 +42,11 @@ test("offline or with a refused token, a link lists its downloads", browserTestO
     name: cluster.issueToken("student", "viewer", "Viewer", "phys"),
     course: (await (await cluster.requestAsAdmin("POST", "/v1/tokens", claims)).json()).token,
   };
+  await t.test("a link of another course removes no download", async () => {
+    await openLink(`${tokens.course}&class=sketch&recording=${lessons[2]?.id}`);
+    await viewer.waitUntilText("h1", "The recording cannot be played");
+    assert.ok((await page.evaluate(() => caches.keys())).includes(`recording/${lessons[2]?.id}/viewer`));
+  });
   for (const isOffline of [false, true]) {
     await page.context().setOffline(isOffline);
     for (const [scope, token] of Object.entries(tokens)) {

@@ -64,8 +64,8 @@ test("another site", browserTestOptions, async (t) => {
   const [site, otherSite] = [await startSite(t), await startSite(t)];
   const teacher = await fixture.enterClass("teacher", "teacher", { isUnobserved: true });
 
-  async function embedPage(origin: string, role: Role = "student", suffix = "") {
-    const page = await fixture.browser.newPage();
+  async function embedPage(origin: string, role: Role = "student", suffix = "", earlierPage?: Page) {
+    const page = earlierPage ?? (await fixture.browser.newPage());
     await page.goto(origin);
     const url = `${cluster.gateway_url}/#token=${cluster.issueToken(role, "amina", "Amina")}${suffix}`;
     await page.evaluate(
@@ -213,6 +213,27 @@ test("another site", browserTestOptions, async (t) => {
       encoding: "utf8",
     });
     assert.deepEqual([stdout, status], ["", 0]);
+  });
+
+  await t.test("is judged by the current list in a browser that has stored the page", async () => {
+    const original = readFileSync(cluster.config, "utf8");
+    const allowSite = async (origin: string) => {
+      writeFileSync(cluster.config, original.replace(`[${site}/]`, `[${origin}/]`));
+      cluster.signalNodes("gateway", "SIGHUP");
+      await waitUntil("the page names the site", async () =>
+        (await (await fetch(cluster.gateway_url)).text()).includes(`data-allowed-origins="${origin}"`),
+      );
+    };
+    const { page } = await embedPage(site);
+    await waitUntil("the page is stored", () =>
+      page.frames()[1]?.evaluate(() => navigator.serviceWorker.controller !== null),
+    );
+    await allowSite(otherSite);
+    await embedPage(site, "student", "", page);
+    const url = page.frames()[1]?.url() ?? "";
+    await allowSite(site);
+    assert.match(url, /^chrome-error:/);
+    await page.close();
   });
 
   await t.test("learns of the class's end", async () => {

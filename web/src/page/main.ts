@@ -26,7 +26,7 @@ import {
 import { Lobby, type LobbyActions, showMessage } from "./lobby";
 import { Moderation } from "./moderation";
 import { reloadIfOutdated } from "./offline";
-import { openParentChannel } from "./parent-channel";
+import { openParentChannel, reportScreen } from "./parent-channel";
 import { startMediaSession } from "./phone";
 import { cancelPreload, continuePreload, scheduleStorage } from "./preload";
 import { getVideoPreference, manageReception } from "./reception";
@@ -129,8 +129,11 @@ async function enterClass(lobby: Lobby, devices: CaptureDevices, rolledBackSessi
   scheduleStorage();
   addEventListener("pagehide", () => leaveClass("left"));
   if (session.role === "student") {
-    watchWaitingRoom(room, ({ className }) => {
+    watchWaitingRoom(room, ({ className, title }) => {
       leaveClass("left");
+      // Neither the student nor an embedding site must take this for the end.
+      showMessage(title, getString("lobby.joining"));
+      reportScreen({ screen: "loading" });
       void openLink({ ...lobby.link, className }, true);
     });
   } else if (session.role === "moderator") watchWaitingRoom(room);

@@ -62,7 +62,7 @@ export class RecordingSource {
     return source;
   }
 
-  /** A refusal also removes the download. */
+  /** A refusal also removes the download, if that is revoked. */
   async refreshManifest(timeoutMs = MANIFEST_TIMEOUT_MS): Promise<void> {
     const readManifest = async (gatewayUrl: string | URL, signal: AbortSignal): Promise<Manifest> =>
       (await this.sendRequest("", { signal }, gatewayUrl)).json();
@@ -73,7 +73,10 @@ export class RecordingSource {
       [this.#gatewayUrl, this.#classId] = [gatewayUrl, reply.id];
       this.timeline = new Timeline({ ...reply, session_token: undefined });
     } catch (error) {
-      if (isRefusal(error)) await this.download.removeFiles(this.#classId);
+      // A token can be refused for its scope alone, which revokes no download.
+      if (isRefusal(error) && error.code === "forbidden")
+        await removeRevokedDownloads(this.link, ({ manifest }) => manifest.id === this.#classId);
+      else if (isRefusal(error)) await this.download.removeFiles(this.#classId);
       throw error;
     }
   }
