@@ -9,8 +9,8 @@ nor removed. A course's link showed only an error, offline and after its expiry.
 only after a gateway had named a class.
 
 **Fix.** The manifest has the class's `course` and `start`. `DownloadStore.listManifests` returns the downloads that a link covers. A
-link for a name plays the only one, or lists several with their dates. A course's link lists them below its error. The list is in the
-player's bundle, which every browser with a download has stored. A 403 now removes a download only if the check without a token
+link plays the only one, or lists several with their dates. A first version also listed a course's only download, which cost a tap.
+The list is in the player's bundle, which every browser with a download has stored. A 403 now removes a download only if the check without a token
 confirms it, because a link of another course is refused too.
 
 **Limit.** A download of an earlier version has no course and no date, so every course's link of that person lists it.

@@ -61,5 +61,10 @@ test("offline or with a refused token, a link lists its downloads", browserTestO
       });
     }
   }
+  await t.test("the link of a course plays its only download", async () => {
+    const { token } = await (await cluster.requestAsAdmin("POST", "/v1/tokens", { ...claims, course: "art" })).json();
+    await openLink(token);
+    await viewer.waitUntilText("#replay h1", "Sketching");
+  });
   assert.deepEqual(fixture.errors, []);
 });

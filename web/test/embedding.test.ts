@@ -221,7 +221,11 @@ test("another site", browserTestOptions, async (t) => {
       writeFileSync(cluster.config, original.replace(`[${site}/]`, `[${origin}/]`));
       cluster.signalNodes("gateway", "SIGHUP");
       await waitUntil("the page names the site", async () =>
-        (await (await fetch(cluster.gateway_url)).text()).includes(`data-allowed-origins="${origin}"`),
+        (await fetch(cluster.gateway_url)).headers
+          .get("Content-Security-Policy")
+          ?.match(/frame-ancestors[^;]*/)?.[0]
+          .split(" ")
+          .includes(`${origin}/`),
       );
     };
     const { page } = await embedPage(site);

@@ -210,13 +210,18 @@ function showEndedClass(link: Link, ended: ClassInfo): void {
   pollClassInfo(link, ({ id }) => id !== ended.id, intervalMs).then(reloadPage, () => {});
 }
 
+/** Returns whether no repetition can lead past `error` to a class, so that a download is all that the link can open. */
+function isLinkUnusable(error: unknown): boolean {
+  return !navigator.onLine || hasErrorCode(error, "invalid_token");
+}
+
 /** Resolves with the class's description, if there is one. Resolves with undefined once it has shown another screen than the lobby. */
 async function resolveLink(link: Link, hasDownload: boolean): Promise<{ info: ClassInfo | undefined } | undefined> {
   let info: ClassInfo | undefined;
   try {
     info = await (globalThis.classInfoRequest ?? fetchClassInfo(link));
   } catch (error) {
-    if (hasDownload && (!navigator.onLine || hasErrorCode(error, "invalid_token"))) return void openReplay(link);
+    if (hasDownload && isLinkUnusable(error)) return void openReplay(link);
     // After any other failure, a person can join without the information.
     if (link.className === "" || hasErrorCode(error, "invalid_token"))
       return void showMessage(getString("link.invalid"), getString("error.invalid_token"));
@@ -270,7 +275,7 @@ async function selectClass(link: Link): Promise<void> {
     const card = hasErrorCode(error, "invalid_token")
       ? showMessage(getString("link.invalid"), getString("error.invalid_token"))
       : showMessage(link.course, describeError(error), retryButton);
-    void offerDownloads(link, card);
+    offerDownloads(link, card, isLinkUnusable(error)).catch(console.warn);
   }
   cancelPreload();
 }

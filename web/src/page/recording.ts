@@ -35,10 +35,14 @@ export function refreshOfflinePlayer(): void {
   if (listKeys("downloads/").length > 0) loadPlayer().catch(() => {});
 }
 
-/** Adds the downloads that `link` covers to `card`, a screen that no gateway could fill. */
-export async function offerDownloads(link: Link, card: HTMLElement): Promise<void> {
+/** Adds the downloads that `link` covers to `card`, a screen that no gateway could fill. With `playsSingle`, it plays the only one. */
+export async function offerDownloads(link: Link, card: HTMLElement, playsSingle: boolean): Promise<void> {
   if (listKeys("downloads/").length === 0) return;
-  await loadPlayer().then(({ appendDownloads }) => appendDownloads(link, card), console.warn);
+  const { appendDownloads, listDownloads } = await loadPlayer();
+  const manifests = await listDownloads(link);
+  const single = playsSingle && manifests.length === 1 ? manifests[0] : undefined;
+  if (single) await openReplay({ ...link, className: single.name, classId: single.id });
+  else appendDownloads(card, manifests);
 }
 
 export async function openReplay(link: Link): Promise<void> {

@@ -20,8 +20,11 @@ export function createDownloadList(manifests: Manifest[]): HTMLElement {
   return createElement("ul", { id: "downloaded-lessons", class: "class-list" }, ...rows);
 }
 
-export async function appendDownloads(link: Link, card: HTMLElement): Promise<void> {
-  const manifests = await new DownloadStore(link).listManifests();
+export function appendDownloads(card: HTMLElement, manifests: Manifest[]): void {
   if (manifests.length > 0)
     card.append(createElement("p", {}, getReplayString("download.select")), createDownloadList(manifests));
+}
+
+export function listDownloads(link: Link): Promise<Manifest[]> {
+  return new DownloadStore(link).listManifests();
 }

@@ -8,14 +8,13 @@ import { getString } from "../page/strings";
 import { canPlayAudio } from "./audio";
 import { Controls } from "./controls";
 import { createDownloadButton } from "./download";
-import { createDownloadList } from "./download-list";
-import { DownloadStore } from "./download-store";
+import { createDownloadList, listDownloads } from "./download-list";
 import { Player } from "./player";
 import { Progress } from "./progress";
 import { RecordingSource } from "./source";
 import { describeReplayError, getReplayString, ReplayError } from "./strings";
 
-export { appendDownloads } from "./download-list";
+export { appendDownloads, listDownloads } from "./download-list";
 export { Rewind } from "./rewind";
 export { describeReplayError };
 
@@ -71,7 +70,7 @@ function showPlayer(source: RecordingSource): void {
 export async function showReplay(link: Link, showFailure: typeof showMessage): Promise<void> {
   try {
     // A token names no lesson, so the person selects among several downloads.
-    const manifests = link.classId === undefined ? await new DownloadStore(link).listManifests() : [];
+    const manifests = link.classId === undefined ? await listDownloads(link) : [];
     if (manifests.length > 1) {
       const title = link.className || link.course;
       return void showFailure(title, getReplayString("download.select"), createDownloadList(manifests));
