@@ -22,7 +22,8 @@ func TestEveryRoleMakesOnlyItsRequests(t *testing.T) {
 	expected := map[link.Role][]class.RequestKind{
 		link.RoleStudent: {
 			class.RequestRaiseHand, class.RequestLowerHand, class.RequestAccept, class.RequestLeave, class.RequestAnswerQuiz,
-			class.RequestAskQuestion, class.RequestReadHand, class.RequestListOwnQuestions, class.RequestCloseSession, class.RequestReadQuiz,
+			class.RequestAskQuestion, class.RequestReadHand, class.RequestListOwnQuestions, class.RequestCloseSession,
+			class.RequestReadQuiz,
 		},
 		link.RoleTablet:    {class.RequestBoard, class.RequestCloseSession},
 		link.RoleModerator: moderation,

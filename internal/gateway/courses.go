@@ -130,8 +130,8 @@ func (g *Gateway) readCourse(ctx context.Context, name string) api.Course {
 	slices.SortStableFunc(course.Earlier, func(a, b api.Lesson) int { return b.Start.Compare(a.Start) })
 	if course.Current != nil && endedIDs[course.Current.ID] {
 		// The cache of running classes is behind. The course has no current lesson if this refresh fails too.
-		_, err := g.classes.refreshClasses(ctx)
-		if course.Current = nil; err == nil {
+		course.Current = nil
+		if _, err := g.classes.refreshClasses(ctx); err == nil {
 			course.Current = g.readCurrentLesson(ctx, name).Current
 		}
 	}

@@ -53,7 +53,8 @@ func TestCurrentLessonIsTheTeachers(t *testing.T) {
 	now, teacher := time.Now(), &api.Teacher{}
 	live, away := api.ClassInfo{State: api.StateLive, Teacher: teacher}, api.ClassInfo{State: api.StateAway}
 	empty, ended := api.ClassInfo{State: api.StateWaiting}, api.ClassInfo{State: api.StateEnded}
-	prepared, overdue := api.ClassInfo{State: api.StateScheduled, Teacher: teacher}, api.ClassInfo{State: api.StateWaiting, Teacher: teacher}
+	prepared := api.ClassInfo{State: api.StateScheduled, Teacher: teacher}
+	overdue := api.ClassInfo{State: api.StateWaiting, Teacher: teacher}
 	for name, c := range map[string]struct {
 		// The first lesson's start was 10 minutes ago, so it is the nearer one.
 		first, second api.ClassInfo

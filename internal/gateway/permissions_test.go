@@ -102,7 +102,8 @@ func TestEveryTokenPermitsOnlyItsOperations(t *testing.T) {
 		}
 	}
 	for kind, token := range tokens {
-		if _, err := f.AuthorizeToken(t.Context(), token, ""); (err == nil) != slices.Contains([]string{"teacher", "moderator", "student"}, kind) {
+		canJoin := slices.Contains([]string{"teacher", "moderator", "student"}, kind)
+		if _, err := f.AuthorizeToken(t.Context(), token, ""); (err == nil) != canJoin {
 			t.Errorf("a join with the token %q has the error %v", kind, err)
 		}
 	}
