@@ -131,6 +131,8 @@ classroom-bench share scenarios/peak-evening.yaml --relays-per-region 76 --local
   --prepared prepared --index N --summary N.json.gz $machines
 ```
 
+`cold-reconnect.yaml`, `flash-crowd.yaml` and `absent-teacher.yaml` pass on three seeds, and `relay-loss.yaml` on two, with one inconclusive. These fail on some seeds:
+
 ## From docs/testing.md
 
 For each viewer, a generator
@@ -159,6 +161,9 @@ Speakers' rows on lossy links vary too much to decide one run, so they are judge
 A void or inconclusive run is repeated once. A safety violation ends the search without a result.
 
 On loopback, the receivers' `UDP_GRO` and `--shared-sockets` lower the servers' cost. `--no-gro` turns the former off.
+
+`viewers_without_silence` is the share of students for whom the teacher's voice never stopped for over 1 s, apart from blackouts of their own link.
+`plain_viewers_without_silence` counts those too.
 
 ## From docs/failover.md
 
@@ -254,3 +259,25 @@ A node's batch of requests is one entry, and all groups share each fsync.
 ## From docs/clients.md
 
 While a new canceller adapts, speech over another voice is sent 240 ms late, and input with an echo is silenced for at most 1.5 s.
+
+## From docs/media.md
+
+A lossy link sends first the shard that saves the most frames, and a surplus one only if that is
+worth the bytes that it may waste (`stream/parity.go`).
+
+sets the delays:
+
+| Listener | Delay |
+|---|---|
+| Audience | 475 ms, or 900 ms while over 2.2% loss persists. A link that was clean tolerates 6 s of it |
+| Stage | What each voice needs, up to 265 ms |
+| Stage, narrow lossy link | 470 ms |
+
+A voice waits for a missing frame until that is 975 ms old. It then catches up by trimming silence and playing 1.24 times as fast.
+The audience slows down by up to 200 ms for a voice that trails, and stays 200 ms back for a lossy uplink too small for video, but only to 900 ms in all.
+A joiner starts when every voice is buffered.
+
+## From docs/fleet.md
+
+A relay with at most
+100 viewers for each worker keeps them. One that is over 85% busy gives viewers to those below 65%.
