@@ -146,12 +146,14 @@ func connectClient(options Options, gateways []*api.Client, requestJoin func(Fin
 		return nil, err
 	}
 	loop := transport.NewLoop(icetcp.NewFallbackPoller(poller, reply.FindTCPAddress))
+	dialConfig := dial.NewTransportConfig(reply, certificate)
+	dialConfig.FindSourceAddress = udp.FindSourceAddress
 	c := &Client{
 		identity:     reply.Identity,
 		class:        reply.Class,
 		gateways:     gateways,
 		options:      options,
-		endpoint:     loop.NewEndpoint(dial.NewTransportConfig(reply, certificate)),
+		endpoint:     loop.NewEndpoint(dialConfig),
 		callbacks:    make(chan func(), callbackQueueLength),
 		loopDone:     make(chan struct{}),
 		callbackDone: make(chan struct{}),

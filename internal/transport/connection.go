@@ -65,6 +65,8 @@ type connection struct {
 	// username is the STUN USERNAME, "ticket:client fragment".
 	username string
 	password stun.MessageIntegrity
+	// source is the result of DialConfig.FindSourceAddress when the socket was opened.
+	source netip.Addr
 	// nextCheck is when a dialer sends its next STUN request.
 	nextCheck timeline.Instant
 	// The remaining fields are set on an accepted connection.

@@ -209,6 +209,29 @@ func TestRebindMigratesAcrossWorkers(t *testing.T) {
 	}
 }
 
+func TestConnectionFollowsTheSourceAddress(t *testing.T) {
+	server, client := startServer(t, ServerConfig{}), startClient(t)
+	target, _ := server.issueTicket(getFingerprint(client.certificate))
+	var hasChanged atomic.Bool
+	client.dialTarget(target, DialConfig{FindSourceAddress: func(remote netip.AddrPort) netip.Addr {
+		if hasChanged.Load() {
+			return udp.FindSourceAddress(remote).Next()
+		}
+		return udp.FindSourceAddress(remote)
+	}})
+	dialed := client.events.expectEvent(t, eventOpen)
+	server.events.expectEvent(t, eventOpen)
+	for expectedCount, isChanged := range []bool{false, true} {
+		hasChanged.Store(isChanged)
+		for range 2 {
+			time.Sleep(2 * sourceCheckInterval)
+			sendDatagrams(t, dialed, []byte("hello"))
+			server.events.expectDatagram(t, []byte("hello"))
+		}
+		waitUntil(t, "the server has counted the migrations", func() bool { return server.GetStats().Migrations == uint64(expectedCount) })
+	}
+}
+
 func TestRebindBeforeAnySRTPMigrates(t *testing.T) {
 	server, client := startServer(t, ServerConfig{WorkerCount: 4}), startClient(t)
 	dialed, accepted := client.connectTo(t, server)

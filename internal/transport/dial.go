@@ -44,6 +44,8 @@ type DialConfig struct {
 	VerifyNode  NodeVerifier
 	// LocalAddress, if valid, is the source address. Each address of 127.0.0.0/8 has its own ports.
 	LocalAddress netip.Addr
+	// FindSourceAddress, if set, makes the connections follow a change of the device's address. See udp.FindSourceAddress.
+	FindSourceAddress func(remote netip.AddrPort) netip.Addr
 	// Tag becomes the udp.SocketConfig.Tag of the endpoint's sockets.
 	Tag any
 }
@@ -159,6 +161,9 @@ func (l *Loop) openDialedSocket(c *connection) error {
 	}
 	l.closeDialedSocket(c.socket)
 	c.socket, l.bySocket[socket] = socket, c
+	if config.FindSourceAddress != nil {
+		c.source = config.FindSourceAddress(c.remote)
+	}
 	return nil
 }
 

@@ -23,6 +23,8 @@ type Endpoint struct {
 	// Every node answers a ticket's checks, so another node may have that address.
 	unprovenAddresses map[link.NodeID]netip.AddrPort
 	hasStandbyDials   bool
+	// sourceCheckAt is the earliest time of the next call of DialConfig.FindSourceAddress.
+	sourceCheckAt timeline.Instant
 
 	deadline    timeline.Instant
 	timerIndex  int

@@ -17,6 +17,9 @@ func (e *Endpoint) Send(conn link.ConnID, datagrams [][]byte) {
 		return
 	}
 	c.sender.prefetchKeys()
+	if e.config.FindSourceAddress != nil {
+		e.followSourceAddress(c)
+	}
 	if c.candidate != nil && len(datagrams) > 0 {
 		// A batch starts with its audio, which then resumes a round trip before the move is complete.
 		l.sendToCandidate(c, datagrams[0], challengeCopyCount*challengeSize)
