@@ -76,9 +76,14 @@ func (h *hostedClass) sendHeartbeat(now timeline.Instant, classNow timeline.Clas
 // A slow link from a peer does.
 func (h *hostedClass) updateCompleteness(now timeline.Instant, classNow timeline.ClassTime) {
 	s := &h.path
-	if teacherTime := max(s.frameTime, h.stamping.teacherTime); teacherTime > s.teacherTime {
+	teacherTime, hasTeacher := s.frameTime, h.findTeacher() != nil
+	if hasTeacher {
+		// A watermark shows that a teacher without media is there. It also reaches the cores that its audio does not.
+		teacherTime = max(teacherTime, h.stamping.teacherTime)
+	}
+	if teacherTime > s.teacherTime {
 		s.teacherTime, s.completeAt = teacherTime, classNow
-		if h.findTeacher() == nil {
+		if !hasTeacher {
 			s.completeAt = min(classNow, teacherTime.Add(stream.TransitAllowance))
 		}
 	}
