@@ -117,9 +117,16 @@ func (a *Actor) Start(now timeline.Instant, config participant.Config, network l
 	a.network, a.route = observedNetwork{Network: network}, config.Identity.Class
 	a.participant = participant.New(config, &a.network, &output{Recorder: a.recorder, actor: a})
 	a.recorder.RecordTicket(a.group.toTrue(now))
-	a.paths.RecordJoin(a.group.toTrue(now).Sub(trueOrigin), a.route.Cores, config.Relays)
+	a.paths.RecordJoin(a.group.toTrue(now).Sub(trueOrigin), a.route.Cores)
 	// The random phase spreads the flushes of a join wave.
 	a.flushAt = a.group.toTrue(now).Add(scenario.DurationRange{Max: flushInterval}.Draw(a.random))
+}
+
+// HandleRelayNotice takes the relays of a gateway's answer after participant.Config.CheckTicket.
+func (a *Actor) HandleRelayNotice(now timeline.Instant, encoded []byte) {
+	if a.participant != nil && !a.hasLeft {
+		a.participant.HandleRelayNotice(a.toLocal(now), encoded)
+	}
 }
 
 func getVideoPreference(client *scenario.Client) participant.VideoPreference {

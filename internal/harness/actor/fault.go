@@ -78,6 +78,9 @@ func (g *Group) RecordFault(now timeline.Instant, fault *Fault) {
 	}
 }
 
+// RecordFleet notes that the driver carries out the scenario's fleet steps.
+func (g *Group) RecordFleet() { g.paths.AddFleet(g.population.plan.Scenario.Fleet) }
+
 // RecordCores notes that the directory has given a class other cores.
 func (g *Group) RecordCores(at time.Duration, classIndex int, cores link.Cores) {
 	g.paths.ChangeCores(at, classIndex, cores)

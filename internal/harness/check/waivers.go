@@ -9,7 +9,6 @@ var waivers = []struct{ target, description string }{
 	{"T9", "a speaker's frames in the 1.5 s after its release"},
 	{"T15", "T2, T3 and T8 after a fault whose window overlaps another's, apart from the rows of the whole run"},
 	{"T19", "paths with an MTU under 1,280, or a link between nodes that is slower than 200 ms, or than 120 ms with loss"},
-	{"T19", "paths through relays that a fleet step has enrolled"},
 	{quizTarget, "a refusal of a late tap from a client that has played nothing"},
 	{quizTarget, "a refusal of a tap that reached no node before the reveal"},
 	{quizTarget, "whether the revealed counts have an answer that was acknowledged after the next quiz's opening"},

@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/api/dial"
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/harness/actor"
@@ -200,6 +201,7 @@ func (g *generator) runClients(ctx context.Context, decoder *json.Decoder, encod
 	triggers := make(chan trigger, len(g.loops)*len(g.plan.Faults))
 	for _, loop := range g.loops {
 		loop.group.SetClock(udp.Now)
+		loop.group.RecordFleet()
 		loop.group.ObserveTriggers(func(index int, at time.Duration) { triggers <- trigger{index, at} })
 	}
 	var actors []loopActor
@@ -293,6 +295,14 @@ func (g *generator) startActor(ctx context.Context, a loopActor) {
 		}
 	}
 	endpoint := loop.NewEndpoint(dialConfig)
+	participantConfig.CheckTicket = func() {
+		request := api.TicketStatusRequest{Ticket: reply.Ticket, Session: reply.Identity.Session, Nodes: api.ListNodes(reply)}
+		go func() {
+			if status, err := g.gateways.getTicketStatus(ctx, client, request); err == nil {
+				loop.Post(func(now timeline.Instant) { a.HandleRelayNotice(now, status.RelayNotice) })
+			}
+		}()
+	}
 	loop.Post(func(now timeline.Instant) {
 		if isOnStageLoop(client) || !a.CanBatch() {
 			a.Start(now, participantConfig, endpoint)

@@ -85,6 +85,19 @@ func newGatewayClient(plan *scenario.Plan, cluster *config.Cluster, runID string
 }
 
 // getClassName keeps the classes of two runs on one cluster apart.
+func (c *gatewayClient) getTicketStatus(
+	ctx context.Context, client *scenario.Client, request api.TicketStatusRequest,
+) (api.TicketStatus, error) {
+	const timeout = 10 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var gateways []*api.Client
+	for _, gateway := range c.gateways[client.RegionIndex] {
+		gateways = append(gateways, &api.Client{GatewayURL: gateway.GetURL(), HTTPClient: c.httpClient})
+	}
+	return api.GetTicketStatus(ctx, gateways, request)
+}
+
 func (c *gatewayClient) getClassName(classIndex int) string {
 	return c.plan.Classes[classIndex].Name + "-" + c.runID
 }

@@ -71,6 +71,7 @@ type Graph struct {
 	// coreChanges and teachers are indexed like Plan.Classes. The latter has an element for each session.
 	coreChanges [][]coreChange
 	teachers    [][]*Viewer
+	fleet       []scenario.FleetStep
 	// reachable caches findReachableNodes.
 	reachable map[query][]bool
 }

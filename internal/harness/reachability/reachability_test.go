@@ -34,26 +34,28 @@ func newViewer(t *testing.T, classKeys string) (*reachability.Graph, *reachabili
 	plan := scenario.Expand(s)
 	graph := reachability.NewGraph(plan)
 	viewer := graph.NewViewer(&plan.Clients[1], plan.Clients[1].NewLink())
-	viewer.RecordJoin(time.Second, link.Cores{core1, core2}, nodes{relay1})
+	viewer.RecordJoin(time.Second, link.Cores{core1, core2})
 	return graph, viewer
 }
 
 func TestPathNeedsAtMostThreeLiveHops(t *testing.T) {
 	cutCores := reachability.Outage{Nodes: nodes{core1, core2}, Peers: nodes{relay1, relay3, relay4}}
 	cutRelay2 := reachability.Outage{Nodes: nodes{relay2}, Peers: nodes{relay1, relay4}}
+	cutOthers := reachability.Outage{Nodes: nodes{relay2, relay3, relay4}, CutsClients: true}
 	for name, testCase := range map[string]struct {
 		outages []reachability.Outage
 		isAlive bool
 	}{
-		"one core down":                 {[]reachability.Outage{{Nodes: nodes{core1}, IsDown: true}}, true},
-		"only another class's core up":  {[]reachability.Outage{{Nodes: nodes{core1, core2}, IsDown: true}}, false},
-		"cores cut from clients":        {[]reachability.Outage{{Nodes: nodes{core1, core2}, CutsClients: true}}, false},
-		"listed relay cut from clients": {[]reachability.Outage{{Nodes: nodes{relay1}, CutsClients: true}}, false},
-		"cut from another region's clients": {[]reachability.Outage{{
+		"one core down":                {[]reachability.Outage{{Nodes: nodes{core1}, IsDown: true}}, true},
+		"only another class's core up": {[]reachability.Outage{{Nodes: nodes{core1, core2}, IsDown: true}}, false},
+		"cores cut from clients":       {[]reachability.Outage{{Nodes: nodes{core1, core2}, CutsClients: true}}, false},
+		"one relay cut from clients":   {[]reachability.Outage{{Nodes: nodes{relay1}, CutsClients: true}}, true},
+		"all relays cut from clients":  {[]reachability.Outage{cutOthers, {Nodes: nodes{relay1}, CutsClients: true}}, false},
+		"cut from another region's clients": {[]reachability.Outage{cutOthers, {
 			Nodes: nodes{relay1}, CutsClients: true, ClientRegions: []string{"east"},
 		}}, true},
-		"three hops": {[]reachability.Outage{cutCores, cutRelay2}, true},
-		"four hops": {[]reachability.Outage{cutCores, cutRelay2, {Nodes: nodes{relay1}, Peers: nodes{relay3}}},
+		"three hops": {[]reachability.Outage{cutOthers, cutCores, cutRelay2}, true},
+		"four hops": {[]reachability.Outage{cutOthers, cutCores, cutRelay2, {Nodes: nodes{relay1}, Peers: nodes{relay3}}},
 			false},
 	} {
 		graph, viewer := newViewer(t, "")
@@ -67,6 +69,18 @@ func TestPathNeedsAtMostThreeLiveHops(t *testing.T) {
 		}
 		if state := viewer.DescribePath(10*time.Second, 13*time.Second); !state.IsAlive || state.HasFault {
 			t.Errorf("%s: state after the outages = %+v", name, state)
+		}
+	}
+}
+
+func TestPathMayPassAnEnrolledRelay(t *testing.T) {
+	graph, viewer := newViewer(t, "")
+	graph.AddOutage(reachability.Outage{Nodes: nodes{relay1, relay2, relay3, relay4}, IsDown: true, End: reachability.Never})
+	graph.AddOutage(reachability.Outage{Nodes: nodes{core1, core2}, IsDown: true, Start: 20 * time.Second, End: 22 * time.Second})
+	graph.AddFleet([]scenario.FleetStep{{At: 2 * time.Second, RelaysPerRegion: 1}, {At: 30 * time.Second}})
+	for second, expected := range map[time.Duration]bool{11: false, 12: true, 19: false, 22: true, 28: false, 31: false} {
+		if isAlive := viewer.DescribePath(second*time.Second, (second+3)*time.Second).IsAlive; isAlive != expected {
+			t.Errorf("from second %d, IsAlive = %t, expected %t", second, isAlive, expected)
 		}
 	}
 }

@@ -100,10 +100,9 @@ type Viewer struct {
 	graph  *Graph
 	client *scenario.Client
 	link   accessLink
-	// joinedAt is Never until the join reply, which supplies cores and relays.
+	// joinedAt is Never until the join reply, which supplies cores.
 	joinedAt time.Duration
 	cores    link.Cores
-	relays   []link.NodeID
 }
 
 // NewViewer returns the oracle of client, whose access link is model.
@@ -111,11 +110,8 @@ func (g *Graph) NewViewer(client *scenario.Client, model *netem.Link) *Viewer {
 	return &Viewer{graph: g, client: client, link: describeAccessLink(g.plan, client, model), joinedAt: Never}
 }
 
-// RecordJoin notes the nodes that the join reply lists. The graph has no path through a relay that a fleet step has enrolled.
-func (v *Viewer) RecordJoin(at time.Duration, cores link.Cores, relays []link.NodeID) {
-	relays = slices.DeleteFunc(slices.Clone(relays), func(relay link.NodeID) bool { return !v.graph.plan.HasNode(relay) })
-	v.joinedAt, v.cores, v.relays = at, cores, relays
-}
+// RecordJoin notes the cores that the join reply lists. A path may end at any relay, whether or not the reply lists it.
+func (v *Viewer) RecordJoin(at time.Duration, cores link.Cores) { v.joinedAt, v.cores = at, cores }
 
 // DescribePath describes the best path that lasted from start to end.
 func (v *Viewer) DescribePath(start, end time.Duration) check.PathState {
@@ -127,8 +123,9 @@ func (v *Viewer) DescribePath(start, end time.Duration) check.PathState {
 	teacher := g.findTeacher(classIndex, start)
 	ends := endpoints{g.getLastingCores(classIndex, v.cores, start, end), teacher.client.RegionIndex, v.client.RegionIndex}
 	reachable := g.getReachableNodes(ends, start, end)
+	isReachableRelay := func(node scenario.Node) bool { return node.Role == scenario.RoleRelay && reachable[node.ID] }
 	state := check.PathState{
-		IsAlive:     slices.ContainsFunc(v.relays, func(relay link.NodeID) bool { return reachable[relay] }),
+		IsAlive:     slices.ContainsFunc(g.plan.Nodes, isReachableRelay) || g.hasEnrolledPath(ends.cores, start, end),
 		IsClean:     true,
 		IsDisturbed: containsTimeBetween(g.disturbances, start, end),
 		HasFault:    hasFault,

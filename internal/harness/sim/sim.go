@@ -192,9 +192,10 @@ func (s *simulation) joinClass(a *actor.Actor) {
 	s.clients = append(s.clients, s.kernel.AddClient(client.RegionIndex, kernel.Clock{}, a.GetLink(), identity))
 	host := s.clients[len(s.clients)-1].AddHost(0)
 	clientConfig := participant.Config{Identity: identity, Relays: relays, RelayDomains: s.cluster.domains}
-	if s.plan.Scenario.Cluster.ChurnsMembers {
-		// A client takes relays from a notice only if its driver can learn their addresses. The simulator needs none.
-		clientConfig.HandleRenewal = func(*wire.Notice) {}
+	// A client takes relays from a notice only if its driver can learn their addresses. The simulator needs none.
+	clientConfig.HandleRenewal = func(*wire.Notice) {}
+	clientConfig.CheckTicket = func() {
+		s.kernel.Schedule(s.kernel.GetTime()+ticketStatusDuration, func() { s.answerTicketCheck(a, host, region) })
 	}
 	a.Start(host.GetInstant(), clientConfig, host.GetNetwork())
 	host.Start(a)
