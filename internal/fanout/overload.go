@@ -122,10 +122,11 @@ type overloadController struct {
 	settledAt    timeline.Instant
 	relaxedCount int
 	// channels holds the classes with a cost in this period.
-	channels    []*Channel
-	sentBytes   uint64
-	egress      congestion.Rate
-	maxPressure int
+	channels []*Channel
+	// sentBytes and egressTotal are the server's and the process's counts at the start of the period.
+	sentBytes, egressTotal uint64
+	egress                 congestion.Rate
+	maxPressure            int
 	// load is the transport's measurement at the end of the last period.
 	load link.Load
 }
@@ -259,7 +260,12 @@ func (s *Server) controlLoad(now timeline.Instant) {
 	if elapsed < controlPeriod {
 		return
 	}
-	rate := congestion.Rate(float64(s.host.Stats.SentBytes-g.sentBytes) / elapsed.Seconds())
+	egressTotal := s.host.Stats.SentBytes
+	if s.AddEgress != nil {
+		egressTotal = s.AddEgress(s.host.Stats.SentBytes - g.sentBytes)
+	}
+	rate := congestion.Rate(float64(egressTotal-g.egressTotal) / elapsed.Seconds())
+	g.egressTotal = egressTotal
 	g.egress += (rate - g.egress) * congestion.Rate(min(elapsed.Seconds()/egressTimeConstant.Seconds(), 1))
 	if g.minLag < admissionLag || g.minLag < overloadLag && !g.hasDeferredStart || len(g.channels) == 0 {
 		g.timelyAt = now

@@ -81,7 +81,11 @@ type Server struct {
 	people      map[presence.Person][]*Subscriber
 	idleBudgets idleBudgets
 
-	// EgressLimit is the rate above which viewers lose video, or 0.
+	// Node is the relay's ID, or 0 on a core.
+	Node link.NodeID
+	// EgressLimit is the rate above which viewers lose video, or 0. AddEgress, if set, adds to the bytes that all servers of
+	// the process have sent, and returns their total. The limit then applies to that.
+	AddEgress          func(size uint64) uint64
 	EgressLimit        congestion.Rate
 	overloadController overloadController
 	waiting            waitingList
@@ -112,6 +116,7 @@ func NewServer(host *stream.Host) *Server {
 func (s *Server) AddSubscriber(now timeline.Instant, conn link.ConnID, identity *link.Identity, channel *Channel) *Subscriber {
 	isNode := identity.Role == link.RoleNode
 	policy := stream.Policy{Delay: stream.MaxAudioAge, IsProvisioned: isNode, IsUrgent: !isNode && channel.ingest != nil}
+	policy.IsInProcess = isNode && identity.Node == s.Node && s.Node != 0
 	subscriber := &Subscriber{Identity: *identity, Session: stream.NewSession(now, s.host, conn, policy), channel: channel}
 	subscriber.waiting, subscriber.silentParents = &s.waiting, &s.silentParents
 	mode := feed.ModeViewer

@@ -17,7 +17,8 @@ const (
 	pageTick = lossyTick / 2
 	// phasePeriod is a multiple of every tick up to the long one.
 	phasePeriod = 2 * wire.LongTick
-	// saturatedTick replaces the long tick while the server lacks CPU time, before any viewer loses video.
+	// saturatedTick replaces the long tick while the server lacks CPU time, if its video is within maxDenseBatchSize. A viewer of
+	// a larger layer keeps the shorter tick until that layer is shed.
 	saturatedTick = 180 * time.Millisecond
 	// A server is dense from minDenseCount subscribers on, whose visits then outweigh its fixed costs, down to maxSparseCount.
 	minDenseCount, maxSparseCount = 400, 300
@@ -49,13 +50,18 @@ func (s *Subscriber) chooseTick() (tick, longTick time.Duration) {
 		return lossyTick, 0
 	case !s.hasHeadroom():
 		return feed.CleanTick, 0
-	case s.isServerSaturated:
+	case s.isServerSaturated && s.fitsBatch(saturatedTick):
 		return saturatedTick, saturatedTick
-	case s.isServerDense && float64(s.channel.GetVideoRate(s.Feed.GetSendingVideo()))*denseTick.Seconds() < maxDenseBatchSize:
+	case s.isServerDense && s.fitsBatch(denseTick):
 		return denseTick, denseTick
 	default:
 		return wire.LongTick, wire.LongTick
 	}
+}
+
+// fitsBatch reports whether the subscriber's video of one tick is within maxDenseBatchSize.
+func (s *Subscriber) fitsBatch(tick time.Duration) bool {
+	return float64(s.channel.GetVideoRate(s.Feed.GetSendingVideo()))*tick.Seconds() < maxDenseBatchSize
 }
 
 // getCohort returns a number that the subscribers with the same tick, class and tracks share. Served in a row, they find their code,
@@ -74,7 +80,7 @@ func (s *Subscriber) getDeadline(now timeline.Instant, lag time.Duration) timeli
 		return s.mediaDueAt
 	case s.isImmediate() && tick > 0:
 		return now.Add(tick)
-	case s.isPacedByHeartbeat:
+	case s.isPacedByHeartbeat && !s.Session.IsBatchFull():
 		return now.Add(wire.HeartbeatInterval * 3 / 2)
 	case s.isImmediate():
 		return min(s.Session.GetDeadline(), now.Add(2*wire.HeartbeatInterval))
@@ -113,7 +119,9 @@ func (s *Subscriber) hasSpareRepairRounds() bool {
 
 // needsEarlyVisit reports whether a repair or the rest of a keyframe would otherwise wait for a long tick.
 func (s *Subscriber) needsEarlyVisit() bool {
-	return s.Session.Policy.Tick >= wire.LongTick && (s.Session.HasNewLoss() || s.Session.Path.IsLimitingVideo)
+	tick := s.Session.Policy.Tick
+	return tick >= wire.LongTick && (s.Session.HasNewLoss() || s.Session.Path.IsLimitingVideo) ||
+		tick > stream.FullBatchTick && s.Session.IsBatchFull()
 }
 
 // getRepairDeadline returns the early visit for a loss that is reported at now. A tick beyond the long one leaves a repair no time to wait.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"sync/atomic"
 	"time"
 
 	"zuhra.academy/classroom/internal/api/status"
@@ -15,7 +16,6 @@ import (
 	"zuhra.academy/classroom/internal/fanout/feed"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/relay"
-	"zuhra.academy/classroom/internal/stream/congestion"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/transport"
 	"zuhra.academy/classroom/internal/transport/icetcp"
@@ -86,6 +86,7 @@ func (p *process) startCore(ctx context.Context) (role, error) {
 }
 
 func (p *process) startRelay(ctx context.Context) (role, error) {
+	egressTotal := new(atomic.Uint64)
 	newMachine := func(self link.Address, network *transport.Endpoint, mesh link.Mesh) mediaMachine[relay.Stats] {
 		return relay.NewWorker(relay.Config{
 			Self:             self,
@@ -93,7 +94,8 @@ func (p *process) startRelay(ctx context.Context) (role, error) {
 			GetEndpoint:      p.getEndpoint,
 			GetRevokedNodes:  p.getRevokedNodes,
 			WorkerCount:      p.self.GetWorkerCount(),
-			EgressLimit:      p.getEgressLimit() / congestion.Rate(p.self.GetWorkerCount()),
+			EgressLimit:      p.getEgressLimit(),
+			AddEgress:        egressTotal.Add,
 			Floor:            p.getFloorConfig(),
 			CoreKeys:         p.secrets.Tickets,
 			ListCores:        func() []link.NodeID { return p.getTopology().ListCores() },

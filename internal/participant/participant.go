@@ -18,6 +18,8 @@ import (
 const (
 	minRequestShare = 0.2
 	requestBurst    = 50 * time.Millisecond
+	// Behind a queue of maxRequestQueueDelay, a publisher has at most maxQueuedMessageCount unacknowledged messages.
+	maxRequestQueueDelay, maxQueuedMessageCount = 100 * time.Millisecond, 8
 )
 
 // Participant is one person's client in one class. It implements link.Machine, and its driver calls
@@ -163,11 +165,7 @@ func (p *Participant) Advance(now timeline.Instant) timeline.Instant {
 // advanceNetwork chooses the sources, sends what is due, and returns the next deadline.
 func (p *Participant) advanceNetwork(now timeline.Instant, goal playout.Goal) timeline.Instant {
 	p.downlink.addSample(now, p.routes.getSession(), p.upstream.GetCapacity())
-	if now >= p.videoLimit.periodEnd {
-		sample := p.downlink.reception
-		sample.missedCount, sample.transit = p.player.GetMissedFrameCount(), p.player.TakeTransitTime()
-		p.videoLimit.finishPeriod(now, sample, p.config.Identity.Session)
-	}
+	p.updateVideoLimit(now)
 	preference := p.config.Video
 	preference.LayerCount = min(preference.LayerCount, cmp.Or(p.config.MaxLayerCount, wire.LayerCount))
 	video := p.videoLimit.restrictVideo(preference)
@@ -210,6 +208,13 @@ func (p *Participant) Submit(now timeline.Instant, request class.Request) (seque
 	return sequence, err
 }
 
+// isUplinkQueued reports whether a further request of a publisher would lengthen a queue ahead of its audio and watermarks.
+// The estimate of the capacity follows a fall only after that queue has grown.
+func isUplinkQueued(session *stream.Session) bool {
+	return session.Policy.IsPublisher && session.Path.GetMeasuredQueueDelay() > maxRequestQueueDelay &&
+		session.GetQueueLength(stream.MessageQueue) >= maxQueuedMessageCount
+}
+
 func (p *Participant) sendRequests(now timeline.Instant) {
 	p.firstPosition = cmp.Or(p.firstPosition, p.player.GetPosition())
 	if p.hasEarlyAnswer && p.firstPosition == 0 {
@@ -217,7 +222,7 @@ func (p *Participant) sendRequests(now timeline.Instant) {
 	}
 	p.outbox.HoldsDraws = p.awaitsAttestedStart()
 	source := p.routes.getRequestSource()
-	for source != nil && source.Session != nil && now >= max(p.outbox.GetDeadline(), p.nextRequestAt) {
+	for source != nil && source.Session != nil && now >= max(p.outbox.GetDeadline(), p.nextRequestAt) && !isUplinkQueued(source.Session) {
 		request := p.outbox.TakeFirstDue(now, 1)[0]
 		if request.Kind.IsPromotion() && request.Attempt == 0 && now < p.noQuorumUntil {
 			refusal := class.NoQuorumReport

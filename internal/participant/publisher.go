@@ -93,7 +93,7 @@ type publisher struct {
 }
 
 // PublishAudio sends a frame and returns its identity. It returns false if the participant is not on
-// stage, is muted, or the payload is too large.
+// stage or is muted, if the payload is too large, or if the capture is over stamping.MaxCaptureLead ahead of now.
 func (p *Participant) PublishAudio(now timeline.Instant, input AudioInput) (wire.StreamID, uint32, bool) {
 	frame := wire.Frame{Silent: input.Silent, IsScreen: p.isSharingScreen(now), Payload: input.Payload}
 	isSent := len(input.Payload) <= wire.GetMaxAudioSize(p.getOwnSlot()) && !p.isMuted() &&
@@ -101,8 +101,8 @@ func (p *Participant) PublishAudio(now timeline.Instant, input AudioInput) (wire
 	return frame.Stream, frame.Sequence, isSent
 }
 
-// PublishVideo is PublishAudio for video. It also returns false until the layer's first keyframe.
-// Students publish only layer 0.
+// PublishVideo is PublishAudio for video. It also returns false until the layer's first keyframe, and from a refused
+// frame that is not discardable until the next keyframe. Students publish only layer 0.
 func (p *Participant) PublishVideo(now timeline.Instant, input VideoInput) (wire.StreamID, uint32, bool) {
 	return p.publishPicture(now, input, false)
 }
@@ -120,11 +120,15 @@ func (p *Participant) publishPicture(now timeline.Instant, input VideoInput, isS
 	if p.isTeacher() {
 		layerCount = wire.LayerCount
 	}
+	if input.Layer < 0 || input.Layer >= layerCount {
+		return wire.StreamID{}, 0, false
+	}
+	isReference := input.Keyframe || !input.Discardable
 	if len(input.Payload) > maxSize && p.isTeacher() && !isScreen {
 		partSize, maxSize, input.Discardable = wire.PicturePartSize, wire.MaxPictureSize, false
 	}
 	var frame wire.Frame
-	isSent := len(input.Payload) <= maxSize && input.Layer >= 0 && input.Layer < layerCount
+	isSent := len(input.Payload) <= maxSize
 	for offset := 0; isSent && (offset == 0 || frame.IsPartial); offset += partSize {
 		end := min(offset+partSize, len(input.Payload))
 		frame = wire.Frame{
@@ -135,6 +139,8 @@ func (p *Participant) publishPicture(now timeline.Instant, input VideoInput, isS
 	}
 	if isSent {
 		p.publisher.recordPicture(now, isScreen)
+	} else if isReference && p.publisher != nil {
+		p.publisher.tracks[wire.GetVideoTrack(input.Layer)].hasReference = false
 	}
 	return frame.Stream, frame.Sequence, isSent
 }
@@ -184,7 +190,8 @@ func (p *Participant) publishFrame(
 		// This origin outruns any frame rate that a core admits. So it follows an earlier session, even one with the same incarnation.
 		*track = publishedTrack{stream: frame.Stream, next: uint32(p.upstream.Clock.GetClassTime(now) / wire.SequenceUnit)}
 	}
-	if !isIndependent && !track.hasReference {
+	// A core would refuse this frame, and every later one that had to follow its capture time.
+	if capture.Sub(now) > stamping.MaxCaptureLead || !isIndependent && !track.hasReference {
 		return false
 	}
 	// The grant arrived before this capture, so a class time before its stamp is an error of the clock.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/participant/playout"
+	"zuhra.academy/classroom/internal/stream/congestion"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
@@ -15,6 +16,8 @@ const (
 	// A period is lossy if the downlink was silent or lost 1/lossyPeriodDivisor of its packets, and starved if the teacher's frames
 	// were missed too.
 	lossyPeriodDivisor = 20
+	// Of the delay before the parent, a transit time includes at most about maxUpstreamDelay. Less video cannot shorten that part.
+	maxUpstreamDelay = 40 * time.Millisecond
 	// Frames that arrive within maxUnqueuedTransit have met no long queue, so less video would not help.
 	maxUnqueuedTransit = 160 * time.Millisecond
 	// An outage starves one or two periods. Video stops at starvedPeriodLimit of the last eight, or at one during a trial.
@@ -33,11 +36,14 @@ const (
 	minVideoBackoff, maxVideoBackoff = 500 * time.Millisecond, 32 * time.Second
 	// Once every layer has returned, the backoff halves with each trialDuration without a queue.
 	trialDuration = 20 * time.Second
+	// A queue is the viewer's own if its traffic takes minOwnLinkShare of the bottleneck, with a time constant of ownRatePeriodCount
+	// periods. The parent's estimator then controls it. Loss up to maxOwnLossRate counts as having passed the bottleneck.
+	minOwnLinkShare, ownRatePeriodCount, maxOwnLossRate = 1.0 / 3, 4, 0.4
 )
 
 // videoLimit gives up video while the downlink loses the teacher's audio. Viewers behind one link each take the others for a competing
 // download, so together they overfill it. Once they have all stopped, that link looks like a single viewer's that has recovered.
-// So the layers return soon, on trial, and only video that builds a queue again stays off for longer.
+// So the layers return soon, on trial, and video stays off for longer only if a queue of others' traffic builds again.
 // journal/shared-links.md has the measurements.
 type videoLimit struct {
 	// removedCount is the number of layers, from the highest, that the participant does not ask for.
@@ -53,6 +59,10 @@ type videoLimit struct {
 	// backoff is 0 unless video is stopped or on trial.
 	backoff             time.Duration
 	periodEnd, returnAt timeline.Instant
+	// ownRate is the mean rate of the viewer's traffic at the bottleneck, whose rate is 0 if it is unknown.
+	ownRate, bottleneck congestion.Rate
+	// transitLimit is the period's least stream.Source.GetHopDelay plus maxUpstreamDelay, or 0.
+	transitLimit time.Duration
 	// previous is the sample at the start of the period.
 	previous receptionSample
 }
@@ -60,13 +70,45 @@ type videoLimit struct {
 // receptionSample holds running counts of the downlink's packets and of the teacher's missed audio frames.
 type receptionSample struct {
 	packetCount, lostCount, missedCount uint32
-	// transit is the least age at which the teacher's frames arrived in the period.
+	// receivedSize is the running count of IP bytes, and bottleneck the rate of the slowest link, or 0 if that is unknown.
+	receivedSize uint64
+	bottleneck   congestion.Rate
+	lossRate     float64
+	// transit is the least age at which the teacher's frames arrived in the period, up to videoLimit.transitLimit.
 	transit time.Duration
+	// isParentOverloaded is set if the parent lacks CPU time or bandwidth, so that its own lag can look like a queue.
+	isParentOverloaded bool
+}
+
+// updateVideoLimit samples the downlink, and finishes the period if that is due.
+func (p *Participant) updateVideoLimit(now timeline.Instant) {
+	l := &p.videoLimit
+	var parentState wire.ParentState
+	if source := p.routes.getSource(); source != nil {
+		if delay, isKnown := source.GetHopDelay(l.periodEnd.Add(-starvationPeriod)); isKnown {
+			l.transitLimit = min(cmp.Or(l.transitLimit, playout.MaxDelay), delay+maxUpstreamDelay)
+		}
+		parentState = source.GetState()
+	}
+	if now < l.periodEnd {
+		return
+	}
+	sample := p.downlink.reception
+	sample.missedCount = p.player.GetMissedFrameCount()
+	sample.transit = min(p.player.TakeTransitTime(), cmp.Or(l.transitLimit, playout.MaxDelay))
+	sample.receivedSize, sample.bottleneck = p.upstream.GetReceivedSize(), p.upstream.GetBottleneckRate()
+	sample.lossRate, sample.isParentOverloaded = p.upstream.GetLossRate(), parentState.IsOverloaded
+	if parentState.IsFull {
+		// A viewer who waits at a full relay is sent no audio, whatever its link.
+		*l = videoLimit{previous: sample}
+	}
+	l.finishPeriod(now, sample, p.config.Identity.Session)
 }
 
 // finishPeriod is due at periodEnd. seed spreads the returns of different viewers.
 func (l *videoLimit) finishPeriod(now timeline.Instant, sample receptionSample, seed uint64) {
-	hasQueue := l.detectQueue(sample.transit)
+	mayBeShared := l.updateLinkShare(&sample) < minOwnLinkShare && !sample.isParentOverloaded
+	hasQueue := l.detectQueue(sample.transit) && mayBeShared
 	l.recordPeriod(now, sample)
 	isStarved := l.starvedPeriods&1 != 0 && (l.leastTransit > maxUnqueuedTransit || l.isQueueFull())
 	isPersistent := bits.OnesCount8(l.starvedPeriods) >= starvedPeriodLimit || l.isQueueFull()
@@ -78,7 +120,10 @@ func (l *videoLimit) finishPeriod(now timeline.Instant, sample receptionSample, 
 	case l.backoff > 0 && (isStarved || hasQueue):
 		// The backoff begins when the congestion ends.
 		if l.removedCount < wire.LayerCount {
-			l.removedCount, l.backoff = wire.LayerCount, min(8*l.backoff, maxVideoBackoff)
+			l.removedCount = wire.LayerCount
+			if mayBeShared {
+				l.backoff = min(8*l.backoff, maxVideoBackoff)
+			}
 		}
 	case now < l.returnAt:
 		return
@@ -94,6 +139,21 @@ func (l *videoLimit) finishPeriod(now timeline.Instant, sample receptionSample, 
 	if l.removedCount == 0 {
 		l.returnAt = l.returnAt.Add(trialDuration)
 	}
+}
+
+// updateLinkShare takes the sample of a period, and returns the share of the bottleneck that the viewer's own packets take, or 0 if
+// that is unknown.
+func (l *videoLimit) updateLinkShare(sample *receptionSample) congestion.Rate {
+	size := float64(sample.receivedSize-l.previous.receivedSize) / (1 - min(sample.lossRate, maxOwnLossRate))
+	l.ownRate += (congestion.Rate(size/starvationPeriod.Seconds()) - l.ownRate) / ownRatePeriodCount
+	// A new parent has no measurement until it has sent video.
+	if sample.bottleneck > 0 || l.backoff == 0 {
+		l.bottleneck = sample.bottleneck
+	}
+	if l.bottleneck == 0 {
+		return 0
+	}
+	return l.ownRate / l.bottleneck
 }
 
 func (l *videoLimit) isQueueFull() bool { return l.queuedPeriodCount >= queuedPeriodLimit }
@@ -130,7 +190,7 @@ func (l *videoLimit) recordPeriod(now timeline.Instant, sample receptionSample) 
 	if (isLossy || l.isQueueFull()) && sample.missedCount > l.previous.missedCount {
 		l.starvedPeriods |= 1
 	}
-	l.periodEnd, l.previous = now.Add(starvationPeriod), sample
+	l.periodEnd, l.transitLimit, l.previous = now.Add(starvationPeriod), 0, sample
 }
 
 // restrictVideo returns the part of preference that the limit allows. The students' video returns with the second layer.

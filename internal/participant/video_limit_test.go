@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/participant/playout"
+	"zuhra.academy/classroom/internal/stream/congestion"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
@@ -108,5 +109,33 @@ func TestLongRouteOfAJoinerIsNoQueue(t *testing.T) {
 	d.runPeriods(2*queuedPeriodLimit, 0, transit)
 	if d.runPeriods(1, 1, transit); d.removedCount != 0 {
 		t.Errorf("removedCount = %d after one missed frame, expected 0", d.removedCount)
+	}
+}
+
+func TestOnlyAQueueOfOthersTrafficLengthensTheBackoff(t *testing.T) {
+	const bottleneck, periodSize = 500 * congestion.Kbps, 30_000
+	for name, test := range map[string]struct {
+		sample       receptionSample
+		expectsVideo bool
+	}{
+		"own queue":         {receptionSample{bottleneck: bottleneck}, true},
+		"overloaded parent": {receptionSample{isParentOverloaded: true}, true},
+		"shared link":       {receptionSample{bottleneck: 4 * bottleneck}, false},
+	} {
+		d := limitDriver{sample: test.sample}
+		runCongested := func(missedCount uint32) {
+			d.sample.receivedSize += periodSize
+			d.runPeriods(1, missedCount, queuedTransit)
+		}
+		for range 3 {
+			for range starvedPeriodLimit {
+				runCongested(25)
+			}
+			d.waitForVideo(unqueuedTransit)
+		}
+		runCongested(0)
+		if hasVideo := d.removedCount < wire.LayerCount && d.backoff == minVideoBackoff; hasVideo != test.expectsVideo {
+			t.Errorf("%s: removedCount = %d and backoff = %v, expected hasVideo = %t", name, d.removedCount, d.backoff, test.expectsVideo)
+		}
 	}
 }

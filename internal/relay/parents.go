@@ -41,7 +41,7 @@ type parentSet struct {
 func newParentSet(upstream *stream.Upstream, self link.Address, candidates []link.Address) *parentSet {
 	config := selection.Config{
 		Dial: func(c *selection.Candidate) selection.Connection {
-			return upstream.AddSource(c.Address, stream.Policy{IsProvisioned: true})
+			return upstream.AddSource(c.Address, stream.Policy{IsProvisioned: true, IsInProcess: c.Address.Node == self.Node})
 		},
 		MaxHopCount: maxParentHopCount, TreeParentCount: parentCount, SurplusLifetime: 2 * moveDelay,
 		MoveHoldTime: lateAge / 2, Seed: uint64(self.Node),

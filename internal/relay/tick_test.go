@@ -48,6 +48,7 @@ func TestRepairDoesNotWaitForALongTick(t *testing.T) {
 
 func TestWorkerThatWaitsForItsCPULengthensAndAnnouncesTheTick(t *testing.T) {
 	c := newBusyCluster(false, 0)
+	c.frameSizes[2] = 4800
 	viewers := c.addViewers(100, link.ClassRoute{ID: 1})
 	checkTicks := func(expected time.Duration) {
 		t.Helper()
@@ -70,6 +71,19 @@ func TestWorkerThatWaitsForItsCPULengthensAndAnnouncesTheTick(t *testing.T) {
 	checkTicks(wire.LongTick)
 }
 
+// A larger batch makes audio late when a link narrows behind a deep queue.
+func TestSaturatedWorkerKeepsTheUsualTickForALargeLayer(t *testing.T) {
+	c := newBusyCluster(false, 0)
+	viewer := c.addViewers(1, link.ClassRoute{ID: 1})[0]
+	for range 500 {
+		c.wakeDelay += 2 * time.Millisecond
+		c.runFor(10 * time.Millisecond)
+	}
+	if tick := viewer.GetPeerLongTick(); tick != wire.LongTick {
+		t.Errorf("the tick is %v, expected %v", tick, wire.LongTick)
+	}
+}
+
 func TestAnswerLeavesInTheWakeUpInWhichItArrives(t *testing.T) {
 	h := newHarness(1)
 	h.runUntilSend()
@@ -82,6 +96,7 @@ func TestAnswerLeavesInTheWakeUpInWhichItArrives(t *testing.T) {
 
 func TestStudentFromTheStageKeepsTheUsualTickAtASaturatedWorker(t *testing.T) {
 	c := newBusyCluster(false, 0)
+	c.frameSizes[2] = 4800
 	c.state.Stage[1].User, c.state.Stage[1].Invitation = "2", 1
 	runSaturated := func() {
 		for range 500 {

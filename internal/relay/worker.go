@@ -37,8 +37,9 @@ type Config struct {
 	ListCores func() []link.NodeID
 	// HasRelayDeparted, if set, reports whether a relay is no longer a member.
 	HasRelayDeparted func(link.NodeID) bool
-	// EgressLimit is this worker's share of the relay's bandwidth, or 0 if it is unlimited.
+	// EgressLimit is the relay's bandwidth, or 0 if it is unlimited. Several workers must then share AddEgress (see fanout.Server).
 	EgressLimit congestion.Rate
+	AddEgress   func(size uint64) uint64
 	// Renew, GetEndpoint and GetRevokedNodes are optional. See fanout.Admission.
 	Renew           func(*link.Identity) []wire.Notice
 	GetEndpoint     func(link.NodeID) wire.Endpoint
@@ -78,7 +79,7 @@ func NewWorker(config Config, network link.Network, mesh link.Mesh) *Worker {
 	w := &Worker{config: config, host: stream.NewHost(network), mesh: mesh}
 	w.server = fanout.NewServer(w.host)
 	w.server.Admission = fanout.Admission{Mesh: mesh, Renew: config.Renew, GetEndpoint: config.GetEndpoint}
-	w.server.EgressLimit = config.EgressLimit
+	w.server.Node, w.server.EgressLimit, w.server.AddEgress = config.Self.Node, config.EgressLimit, config.AddEgress
 	config.Floor.IsRelay = true
 	w.floor = floorclient.New(config.Floor, mesh, answerSink{server: w.server})
 	w.server.Admission.Visits, w.server.Admission.GetRevokedNodes = w.floor, config.GetRevokedNodes

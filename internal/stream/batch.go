@@ -53,7 +53,9 @@ func (w *batchWriter) finishDatagram() {
 	s := w.session
 	w.packet.SendRecord = s.Path.RecordSend(w.now, len(*w.datagram))
 	w.packet.IsFirst = len(s.host.batch) == 1
-	s.host.Stats.SentBytes += uint64(len(*w.datagram) + congestion.PacketOverhead)
+	if !s.Policy.IsInProcess {
+		s.host.Stats.SentBytes += uint64(len(*w.datagram) + congestion.PacketOverhead)
+	}
 	w.datagram, w.packet = nil, nil
 }
 
@@ -86,7 +88,9 @@ func (w *batchWriter) padDatagram(segmentSize int) bool {
 	}
 	// A zero byte starts a ping, which extends to the end of the datagram.
 	*w.datagram = append(*w.datagram, make([]byte, size)...)
-	w.session.host.Stats.PaddingBytes += uint64(size)
+	if !w.session.Policy.IsInProcess {
+		w.session.host.Stats.PaddingBytes += uint64(size)
+	}
 	return true
 }
 
@@ -112,7 +116,7 @@ func (w *batchWriter) writeShard(shard *selectedShard) {
 	}
 	*w.datagram = (*w.datagram)[:buffered.end]
 	host.buffers[len(host.batch)-1].shard = buffered
-	w.packet.block, w.packet.hasShard = shard.number, true
+	w.packet.block, w.packet.shardIndex, w.packet.hasShard = shard.number, shard.Index, true
 }
 
 // writeShards writes the shards in their order of priority. The first may join the chunks before it.

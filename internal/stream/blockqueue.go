@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/stream/erasure"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
@@ -31,7 +32,7 @@ type Priority uint8
 // PriorityCount bounds Priority.
 const PriorityCount = 6
 
-// sentBlock is one session's progress with a block. Any shard replaces any other, so counts suffice.
+// sentBlock is one session's progress with a block. Any shard replaces any other.
 type sentBlock struct {
 	// block is nil once the block is delivered or cancelled.
 	block *Block
@@ -48,6 +49,20 @@ type sentBlock struct {
 	// that are not in flight, overdueCount have only timed out, and may have arrived.
 	missingCount, overdueCount, sentCount int16
 	priority                              Priority
+	// nextIndex wraps around after the last index, and delivered has a bit for each index that the receiver is known to have.
+	nextIndex uint8
+	delivered [erasure.ShardIndexCount / 64]uint64
+}
+
+func (b *sentBlock) isDelivered(index uint8) bool { return b.delivered[index/64]&(1<<(index%64)) != 0 }
+
+// takeShardIndex returns the next index that is not delivered. An incomplete block always has one.
+func (b *sentBlock) takeShardIndex() uint8 {
+	for b.isDelivered(b.nextIndex) {
+		b.nextIndex++
+	}
+	b.nextIndex++
+	return b.nextIndex - 1
 }
 
 func (b *sentBlock) addShard(now timeline.Instant) {
@@ -60,7 +75,7 @@ func (b *sentBlock) addShard(now timeline.Instant) {
 	b.addCopy(now, weight/float32(b.missingCount))
 }
 
-func (b *sentBlock) recordOutcome(previous, next packetState) {
+func (b *sentBlock) recordOutcome(index uint8, previous, next packetState) {
 	switch previous {
 	case packetInFlight:
 		b.removeCopy()
@@ -72,6 +87,10 @@ func (b *sentBlock) recordOutcome(previous, next packetState) {
 	case packetOverdue:
 		b.overdueCount++
 	case packetDelivered:
+		if b.isDelivered(index) {
+			return
+		}
+		b.delivered[index/64] |= 1 << (index % 64)
 		b.missingCount--
 		if b.missingCount <= 0 {
 			b.block = nil

@@ -42,29 +42,42 @@ func TestLossyViewerRepeatsARequestOnAFullLink(t *testing.T) {
 	}
 }
 
-func TestOverdueVideoAdvancesBesideABacklogOfSpeech(t *testing.T) {
+// countLateSpeech returns how many frames of two speakers miss their deadline in a backlog on a full, lossy link.
+func countLateSpeech(seed uint64, hasVideo bool) (lateCount int) {
+	const age, delay = 650 * time.Millisecond, 900 * time.Millisecond
 	params := netem.Params{Delay: 80 * time.Millisecond, LossRate: 0.35, BitsPerSecond: 620_000, QueueDepth: 200 * time.Millisecond}
-	p := newPair(params, Policy{Delay: 900 * time.Millisecond, Tick: wire.AudioFrameDuration}, 1)
+	p := newPair(params, Policy{Delay: delay, Tick: wire.AudioFrameDuration}, seed)
 	s := &p.sender.session
 	s.AssumeLink(p.sender.getNow(), &wire.Subscription{LossPercent: 35, CapacityKbps: 620})
-	videoCount, sequence := 0, uint32(0)
+	pendingDeadlines, sequence := map[uint32]time.Duration{}, uint32(0)
 	p.receiver.handle = func(chunk *wire.Chunk) {
-		if !chunk.Frame.IsAudio() {
-			videoCount++
+		if frame := &chunk.Frame; frame.IsAudio() && frame.Stream.Slot != class.TeacherSlot && p.now <= pendingDeadlines[frame.Sequence] {
+			delete(pendingDeadlines, frame.Sequence)
 		}
 	}
 	p.runFor(3*time.Second, func() {
 		sequence++
 		p.queueTeacherAudio(sequence)
 		for slot := range class.Slot(2) {
-			frame := wire.Frame{Stream: wire.StreamID{Slot: slot + 1}, Sequence: sequence, Payload: makePayload(sequence, 90)}
-			s.QueueChunk(StageAudioQueue, wire.AppendFrame(nil, &frame), p.sender.getNow().Add(-650*time.Millisecond))
+			frame := wire.Frame{Stream: wire.StreamID{Slot: slot + 1}, Sequence: 2*sequence + uint32(slot), Payload: makePayload(sequence, 90)}
+			pendingDeadlines[frame.Sequence] = p.now + delay - age
+			s.QueueChunk(StageAudioQueue, wire.AppendFrame(nil, &frame), p.sender.getNow().Add(-age))
 		}
-		if sequence%5 == 1 {
+		if hasVideo && sequence%5 == 1 {
 			p.queueVideo(sequence, 1100)
 		}
 	})
-	if videoCount < 16 {
-		t.Errorf("%d of 30 video frames arrived, expected at least 16", videoCount)
+	p.runFor(delay, nil)
+	return len(pendingDeadlines)
+}
+
+func TestFrozenVideoYieldsToABacklogOfSpeech(t *testing.T) {
+	const seedCount, maxLateCount = 20, 140
+	lateCount, baseCount := 0, 0
+	for seed := range uint64(seedCount) {
+		lateCount, baseCount = lateCount+countLateSpeech(seed, true), baseCount+countLateSpeech(seed, false)
+	}
+	if lateCount > maxLateCount {
+		t.Errorf("%d of 6,000 frames were late, and %d without video, expected at most %d", lateCount, baseCount, maxLateCount)
 	}
 }

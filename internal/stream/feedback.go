@@ -40,10 +40,11 @@ type sentPacket struct {
 	congestion.SendRecord
 	block uint32
 	// The packet's items are runCount elements of Session.itemRuns from firstRun on.
-	firstRun uint32
-	runCount uint16
-	hasShard bool
-	state    packetState
+	firstRun   uint32
+	runCount   uint16
+	hasShard   bool
+	shardIndex uint8
+	state      packetState
 }
 
 // handleAck returns false if ack reports a packet that was never sent.
@@ -179,7 +180,7 @@ func (s *Session) setPacketState(packet *sentPacket, state packetState) {
 	s.recordItemOutcomes(packet, state)
 	if packet.hasShard && s.blocks.Contains(packet.block) {
 		sent := s.blocks.At(packet.block)
-		sent.recordOutcome(packet.state, state)
+		sent.recordOutcome(packet.shardIndex, packet.state, state)
 		if sent.missingCount == 0 && sent.priority == 0 {
 			s.referenceDeadline = max(s.referenceDeadline, sent.deadline)
 			if s.ackedAt.Sub(sent.deadline) < displayGracePeriod+s.Path.GetRoundTripTime() {

@@ -12,6 +12,8 @@ import (
 const (
 	// RepairInterval is the period at which a session with unacknowledged data and without a tick is flushed.
 	RepairInterval = 20 * time.Millisecond
+	// FullBatchTick is the longest time for which an owner lets a session wait while IsBatchFull holds.
+	FullBatchTick = 40 * time.Millisecond
 	// lossyStageTick gives a wide link twice as many flushes, and so twice as many independent copies in a given time.
 	lossyStageTick = RepairInterval / 2
 	// overfilledTick lets a long queue drain. Without it, headers and acknowledgements alone take over 100 kbit/s on stage.
@@ -97,11 +99,19 @@ func (s *Session) IsPacedByAudio() bool {
 	return s.Policy.IsPublisher && s.GetTick() == wire.AudioFrameDuration
 }
 
-// GetVideoBudget returns the part of the path's capacity that audio and messages leave.
+// getBatchRate returns the rate of one full batch of video in each tick.
+func getBatchRate(tick time.Duration) congestion.Rate {
+	return maxShardBatchSize * (wire.MaxShardSize + datagramOverhead) / congestion.Rate(tick.Seconds())
+}
+
+// GetVideoBudget returns what audio and messages leave of the path's capacity, or of the rate of full batches if that is lower.
 func (s *Session) GetVideoBudget(now timeline.Instant) congestion.Budget {
-	lossRate := s.Path.Loss.GetSteadyRate()
+	lossRate, capacity := s.Path.Loss.GetSteadyRate(), s.Path.GetLinkCapacity(now)
+	if tick := s.GetTick(); tick > 0 {
+		capacity = min(capacity, getBatchRate(min(tick, FullBatchTick)))
+	}
 	return congestion.Budget{
-		Rate:     max(s.Path.GetLinkCapacity(now)-max(s.essentialRate.rate, minEssentialRate), s.getReservedVideoRate()),
+		Rate:     max(capacity-max(s.essentialRate.rate, minEssentialRate), s.getReservedVideoRate()),
 		LossRate: lossRate, IsUrgent: s.Policy.IsUrgent,
 		Backlog: congestion.Rate(s.getBacklogSize(now)) * congestion.GetVideoCost(lossRate),
 	}
@@ -121,7 +131,7 @@ func (s *Session) Flush(now timeline.Instant, annotations Annotations) {
 		// CatchUpQueue and BulkQueue wait for the result, so the measurement must end even if the video that began it has stopped.
 		s.ProbeNewPath(now)
 	}
-	s.hasNewLoss = false
+	s.hasNewLoss, s.isBatchFull = false, false
 	s.host.startBatch()
 	c := s.newScheduler(now)
 	s.flushedAt, s.resumeAt = now, now.Add(min(c.tick, RepairInterval))
@@ -180,11 +190,16 @@ func (c *scheduler) selectAnnotations(annotations Annotations) {
 	state := wire.ParentState{IsDraining: s.host.State.IsDraining || annotations.IsDraining, IsOverloaded: s.host.State.IsOverloaded}
 	state.IsFull = annotations.IsFull
 	if (hasAck || annotations.Heartbeat != nil && state != wire.ParentState{}) && annotations.Clock != nil && annotations.Clock.IsSet() {
-		chunks = wire.AppendReport(chunks, wire.Report{
+		report := wire.Report{
 			ClockOffset: annotations.Clock.GetOffset(now), ParentState: state,
 			CapacityKbps:  uint32(s.Path.GetLinkCapacity(now) / congestion.Kbps),
 			EssentialKbps: uint32(s.essentialRate.rate / congestion.Kbps),
-		})
+		}
+		if rate := s.Path.GetBottleneckRate(); s.blocks.End() > 0 && !s.Policy.IsProvisioned && rate < getBatchRate(FullBatchTick) {
+			// Only a person whose own video can fill the link needs it.
+			report.BottleneckKbps = uint32(rate / congestion.Kbps)
+		}
+		chunks = wire.AppendReport(chunks, report)
 	}
 	if len(chunks) > 0 {
 		c.selectChunk(selectedChunk{data: chunks, queueID: queueCount})

@@ -16,6 +16,7 @@ const maxBatchSize = 48
 
 // Stats counts the traffic of a Host's sessions, and drops by reason.
 type Stats struct {
+	// SentBytes omits the sessions with Policy.IsInProcess.
 	SentDatagrams, SentBytes uint64
 	// PaddingBytes is the part of SentBytes that gives the datagrams of a batch one size.
 	PaddingBytes      uint64
@@ -50,6 +51,8 @@ type Host struct {
 	// IsNode marks a host whose peers include other nodes. receivedAt is the time of the last datagram from any peer.
 	IsNode     bool
 	receivedAt timeline.Instant
+	// receivedSize totals the IP bytes of all datagrams.
+	receivedSize uint64
 
 	// prefetcher is Network, or nil.
 	prefetcher link.Prefetcher

@@ -32,18 +32,16 @@ const (
 var priorityValues = [PriorityCount]float64{9, 3, 2, 1, 0.5, 0.17}
 
 const (
-	// reservedVideoShare of a lossy link is reserved for the teacher's lowest layer, if minReservedVideoGoodput is left after the loss and
-	// one and a half times the audio. That is below one and a half times the layer, because the estimates err low on a full link.
+	// reservedVideoShare of a lossy link is reserved for the teacher's lowest layer, if minReservedVideoGoodput
+	// is left after the loss and one and a half times the audio.
 	reservedVideoShare      = 0.25
-	minReservedVideoGoodput = 160 * congestion.Kbps
-	// minStageVideoGoodput replaces it on stage and behind a long queue, where speech has no time to spare.
-	minStageVideoGoodput = 200 * congestion.Kbps
+	minReservedVideoGoodput = 200 * congestion.Kbps
 	// freezeTimeout is the time past the deadline of the last delivered reference frame from which the picture is frozen.
 	freezeTimeout = 600 * time.Millisecond
 	// Once the last frame that arrived in time is longFreezeAge old, the layer gets longFreezeShare to catch up
-	// (journal/k54-search-behind-cores.md). In the audience that share precedes all copies of the speakers, from overdueVideoAge on.
-	longFreezeAge, overdueVideoAge = time.Second, 1200 * time.Millisecond
-	longFreezeShare                = 0.45
+	// (journal/k54-search-behind-cores.md).
+	longFreezeAge   = time.Second
+	longFreezeShare = 0.45
 	// On a wide stage link any reservation makes speech miss its shorter deadline, so it waits until a keyframe has failed.
 	wideStageFreezeAge = 2200 * time.Millisecond
 	// A speaker's frame gets minFrozenCopyCount independent copies before the keyframe that ends a freeze.
@@ -190,12 +188,9 @@ func (c *scheduler) getCopyOdds(sent *sentBlock) float64 {
 
 // getReservedVideoRate returns the rate that the speakers' copies leave to the teacher's lowest layer.
 func (s *Session) getReservedVideoRate() congestion.Rate {
-	capacity, minGoodput := s.Path.GetCapacity(), minReservedVideoGoodput
-	if s.Policy.IsUrgent || s.IsOverfilled() {
-		minGoodput = minStageVideoGoodput
-	}
+	capacity := s.Path.GetCapacity()
 	if s.Policy.IsPublisher || !s.IsLossy() ||
-		capacity*congestion.Rate(1-s.Path.Loss.GetSteadyRate())-1.5*s.audioRate.rate < minGoodput {
+		capacity*congestion.Rate(1-s.Path.Loss.GetSteadyRate())-1.5*s.audioRate.rate < minReservedVideoGoodput {
 		return 0
 	}
 	return capacity * reservedVideoShare
@@ -205,19 +200,6 @@ func (s *Session) getReservedVideoRate() congestion.Rate {
 func (c *scheduler) needsVideoReservation() bool {
 	s := c.session
 	return s.Path.IsLimitingVideo && !s.Path.IsHolding(c.now) && s.getReservedVideoRate() > 0 && !c.findMissing(CatchUpQueue)
-}
-
-// selectOverdueVideo puts the teacher's lowest layer ahead of the speakers' copies while a viewer's picture is frozen.
-// After a burst or a failover every frame of speech is about to expire, so those copies would take the whole link for seconds.
-func (c *scheduler) selectOverdueVideo() {
-	s := c.session
-	if !c.isLossy || s.Policy.IsUrgent || c.now.Sub(s.shownCapture) <= overdueVideoAge {
-		return
-	}
-	// Behind a long queue, the loss is congestion.
-	if c.needsVideoReservation() && !s.isPeerAbsent(c.now) && !s.IsOverfilled() {
-		c.selectReservedShards(false, longFreezeShare)
-	}
 }
 
 // selectReservedVideo keeps the speakers' copies, which can fill any link below 1.5 Mbit/s, from freezing the teacher's

@@ -142,7 +142,6 @@ func (c *scheduler) selectBatch() {
 	c.selectReserved(CatchUpQueue, &s.eventReservation, eventShare)
 	c.selectExpiringSpeech()
 	c.selectMissing(StageAudioQueue, stageAudioAllowance)
-	c.selectOverdueVideo()
 	c.selectCopies(c.admitExpiringCopy)
 	c.selectMissing(EventQueue, stageAudioAllowance)
 	if !s.isPeerAbsent(c.now) {

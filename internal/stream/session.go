@@ -36,6 +36,8 @@ type Policy struct {
 	HasLazyAcks bool
 	// IsProvisioned marks a link between nodes, which is not paced.
 	IsProvisioned bool
+	// IsInProcess marks a link between two workers of one relay, whose datagrams use no bandwidth.
+	IsInProcess bool
 }
 
 // Handler consumes the chunks of a session.
@@ -66,6 +68,8 @@ type Session struct {
 	resumedAt timeline.Instant
 	// hasNewLoss is set if data has been found lost since the last flush.
 	hasNewLoss bool
+	// isBatchFull is set if the last flush was mostly video, and maxShardBatchSize held back more.
+	isBatchFull bool
 	// resumeAt is when unacknowledged data next needs a flush.
 	resumeAt timeline.Instant
 
@@ -175,6 +179,9 @@ func (s *Session) HasSpareCapacity() bool {
 // HasNewLoss reports whether data has been found lost since the last flush.
 func (s *Session) HasNewLoss() bool { return s.hasNewLoss }
 
+// IsBatchFull reports whether the size of a batch, and not the path, held back video in the last flush.
+func (s *Session) IsBatchFull() bool { return s.isBatchFull }
+
 // GetPeerLongTick returns wire.Header.LongTick of the peer's last datagram.
 func (s *Session) GetPeerLongTick() time.Duration { return s.acknowledger.peerLongTick }
 
@@ -184,6 +191,7 @@ func (s *Session) CountMalformed() { s.host.Stats.MalformedDatagrams++ }
 // Receive processes one datagram. It drops a malformed datagram from the first bad chunk on.
 func (s *Session) Receive(now timeline.Instant, datagram []byte, handler Handler) {
 	s.host.Stats.ReceivedDatagrams++
+	s.host.receivedSize += uint64(len(datagram) + congestion.PacketOverhead)
 	header, reader, err := wire.ReadHeader(datagram)
 	if err != nil {
 		s.host.Stats.MalformedDatagrams++

@@ -3,7 +3,6 @@ package stream
 import (
 	"time"
 
-	"zuhra.academy/classroom/internal/stream/erasure"
 	"zuhra.academy/classroom/internal/wire"
 )
 
@@ -71,9 +70,12 @@ func (c *scheduler) getShardCount(sent *sentBlock, replacesOverdue bool) int {
 func (c *scheduler) selectBlock(number uint32, shardCount int, allowance time.Duration) bool {
 	s, sent := c.session, c.session.blocks.At(number)
 	encoder := &sent.block.encoder
-	// A shard index is never reused: a duplicate would be counted as progress.
-	for range min(shardCount, erasure.ShardIndexCount-int(sent.sentCount)) {
-		if c.datagramCount >= maxShardBatchSize || !c.hasBudget(allowance) && !c.admitPair() {
+	for range shardCount {
+		if c.datagramCount >= maxShardBatchSize {
+			s.isBatchFull = 2*len(s.host.shards) > maxShardBatchSize
+			return false
+		}
+		if !c.hasBudget(allowance) && !c.admitPair() {
 			return false
 		}
 		if limit := s.Policy.MaxShardCount; limit > 0 && len(s.host.shards) >= limit {
@@ -87,7 +89,7 @@ func (c *scheduler) selectBlock(number uint32, shardCount int, allowance time.Du
 		if isParity {
 			s.host.Stats.RepairShards++
 		}
-		shard := sent.block.getShardHeader(number, int(sent.sentCount))
+		shard := sent.block.getShardHeader(number, int(sent.takeShardIndex()))
 		s.host.shards = append(s.host.shards, selectedShard{shard, sent.block, number})
 		c.size += datagramOverhead + shard.GetEncodedSize()
 		c.datagramCount++

@@ -200,6 +200,14 @@ func (u *Upstream) GetCapacity() congestion.Rate {
 	return congestion.Rate(u.report.CapacityKbps) * congestion.Kbps
 }
 
+// GetBottleneckRate returns the primary source's measurement of the downlink's slowest link, or 0 if there is none.
+func (u *Upstream) GetBottleneckRate() congestion.Rate {
+	return congestion.Rate(u.report.BottleneckKbps) * congestion.Kbps
+}
+
+// GetReceivedSize returns the IP bytes that the host has received.
+func (u *Upstream) GetReceivedSize() uint64 { return u.host.receivedSize }
+
 // GetControlChunkCount returns a number that changes when a source receives anything but a frame, a ping or an acknowledgement.
 func (u *Upstream) GetControlChunkCount() uint32 { return u.controlChunkCount }
 

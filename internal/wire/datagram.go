@@ -167,6 +167,8 @@ type Report struct {
 	ClockOffset time.Duration
 	// CapacityKbps is the parent's estimate of the path to the child, and EssentialKbps the part of it that precedes video.
 	CapacityKbps, EssentialKbps uint32
+	// BottleneckKbps is the rate of the path's slowest link, including what other flows take of it, or 0 if it is unknown or high.
+	BottleneckKbps uint32
 	ParentState
 }
 
@@ -193,15 +195,22 @@ func readOffset(r *codec.Reader) time.Duration {
 func AppendReport(dst []byte, report Report) []byte {
 	dst = appendOffset(append(dst, byte(ChunkReport)), report.ClockOffset)
 	dst = codec.AppendUint(codec.AppendUint(dst, report.CapacityKbps), report.EssentialKbps)
-	return append(dst, packFlags(report.IsDraining, report.IsOverloaded, report.IsFull))
+	dst = append(dst, packFlags(report.IsDraining, report.IsOverloaded, report.IsFull, report.BottleneckKbps != 0))
+	if report.BottleneckKbps != 0 {
+		dst = codec.AppendUint(dst, report.BottleneckKbps)
+	}
+	return dst
 }
 
 func readReport(r *codec.Reader) Report {
 	report := Report{
 		ClockOffset: readOffset(r), CapacityKbps: uint32(r.ReadUint(math.MaxUint32)), EssentialKbps: uint32(r.ReadUint(math.MaxUint32)),
 	}
-	flags := r.ReadUint(7)
+	flags := r.ReadUint(15)
 	report.IsDraining, report.IsOverloaded, report.IsFull = flags&1 != 0, flags&2 != 0, flags&4 != 0
+	if flags&8 != 0 {
+		report.BottleneckKbps = uint32(r.ReadUint(math.MaxUint32))
+	}
 	return report
 }
 

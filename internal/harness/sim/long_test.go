@@ -61,3 +61,19 @@ func TestLongLessonHasNoCreep(t *testing.T) {
 		t.Errorf("the heap grew from %d KiB at half time to %d KiB, expected at most %d KiB more", heapSizes[1], last, allowance)
 	}
 }
+
+// These links freeze often (K59). A viewer's own limit once added freezes of over a minute.
+func TestPhonesOnNarrowLinksNeverLoseVideoForLong(t *testing.T) {
+	t.Parallel()
+	const maxFreeze = 25 * time.Second
+	plan := loadPlan(t, "testdata/long-lesson-on-narrow-links.yaml")
+	var longestFreeze time.Duration
+	for _, c := range runPlan(t, plan, sim.Options{}).Evaluate(plan) {
+		if c.Metric == "teacher_video_frozen" {
+			longestFreeze = max(longestFreeze, c.Worst.Duration)
+		}
+	}
+	if t.Log(longestFreeze); longestFreeze == 0 || longestFreeze > maxFreeze {
+		t.Errorf("the longest freeze took %v, expected one of at most %v", longestFreeze, maxFreeze)
+	}
+}

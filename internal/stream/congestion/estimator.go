@@ -111,6 +111,14 @@ func (e *Estimator) GetLinkCapacity(now timeline.Instant) Rate {
 	return max(e.capacity, min(e.getConfirmedPeak()*safeShare, e.overflow.policer.getRate(now)))
 }
 
+// GetBottleneckRate returns the rate that the spacing of arrivals shows, which other flows do not lower, or 0 if it is unknown.
+func (e *Estimator) GetBottleneckRate() Rate {
+	if !e.dispersion.hasSample() {
+		return 0
+	}
+	return e.dispersion.limitRate(maxCapacity)
+}
+
 func (e *Estimator) updateCapacity(now timeline.Instant) {
 	congested := min(e.overload.bound.getRate(now), e.overflow.policer.getRate(now))
 	e.capacity = max(min(e.peak, congested, e.competition.getRate(now, e.getConfirmedPeak())), minCapacity)
