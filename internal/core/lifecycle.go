@@ -37,10 +37,14 @@ func (h *hostedClass) commitAttestedStart(now timeline.Instant) {
 	}
 }
 
+func (h *hostedClass) hasLiveTeacher() bool {
+	return slices.ContainsFunc(h.teachers, func(p *person) bool { return !p.isSilent && !p.IsDismissed() })
+}
+
 // recordTeacherGap reports when the class has its teacher, whatever the log says. No node is a core's parent, so a core that cannot
 // report tells the teacher's client, which passes that on to every core that it reaches.
 func (h *hostedClass) recordTeacherGap(now timeline.Instant) {
-	if !slices.ContainsFunc(h.teachers, func(p *person) bool { return !p.isSilent && !p.IsDismissed() }) {
+	if !h.hasLiveTeacher() {
 		return
 	}
 	clock, attestations := &h.upstream.Clock, &h.upstream.Attestations

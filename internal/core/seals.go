@@ -40,6 +40,14 @@ func (h *hostedClass) sealOwnEpoch() {
 	}
 }
 
+// continueSealedEpoch keeps the speakers on after the planned stop of the core that held the epoch, while no core can claim the next.
+// It leaves that to a teacher's session if there is one, because that session may know of a later epoch.
+func (h *hostedClass) continueSealedEpoch(now timeline.Instant, classNow timeline.ClassTime) {
+	if h.stamping.IsSealedByCore() && h.isCutOffFromQuorum(now) && !h.hasLiveTeacher() {
+		h.stamping.RenewWatermark(classNow)
+	}
+}
+
 // GetSealedEpoch returns the last epoch of the class id that this core has held, if it has sealed that epoch, and otherwise 0.
 func (c *Core) GetSealedEpoch(id class.ID) class.EventIndex {
 	if hosted := c.findClass(id); hosted != nil && hosted.stamping.stamper.Output.Stamps.IsSealed {

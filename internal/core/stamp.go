@@ -88,7 +88,7 @@ func (h *hostedClass) HandleStampingState(now timeline.Instant, sender *link.Ide
 }
 
 func (h *hostedClass) sendClaim(now timeline.Instant, claim floor.EpochClaim) {
-	claim.Class, claim.Time = h.route.ID, h.upstream.Clock.GetClassTime(now)
+	claim.Class, claim.Time, claim.NextIndex = h.route.ID, h.upstream.Clock.GetClassTime(now), h.stamping.Head.Index+1
 	if quiz := &h.channel.GetState(now).Prompts.Quiz; quiz.Phase == class.QuizOpen && quiz.ID > h.stamping.Head.FinalIndex {
 		claim.QuizID, claim.QuizClosesAt = quiz.ID, quiz.ClosesAt
 	}
@@ -106,6 +106,7 @@ func (h *hostedClass) advanceStamping(now timeline.Instant) {
 		h.sealIdleEpoch(classNow)
 	}
 	h.exchangeSeal()
+	h.continueSealedEpoch(now, classNow)
 	h.mergeTeacherMutes()
 	h.forwardStampedEvents(now)
 	h.releaseHeldFrames(now)

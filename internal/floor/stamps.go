@@ -1,6 +1,7 @@
 package floor
 
 import (
+	"slices"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
@@ -35,6 +36,8 @@ type EpochClaim struct {
 	// that close from a relay, but not the stamp.
 	QuizID       class.EventIndex   `cbor:"120,keyasint,omitempty"`
 	QuizClosesAt timeline.ClassTime `cbor:"121,keyasint,omitempty"`
+	// NextIndex is the first event whose commit the core did not know at Time. It is 0 in an entry before format 9.
+	NextIndex class.EventIndex `cbor:"700,keyasint,omitempty"`
 }
 
 // StampReport is the stamp that the holder of Epoch has given to the events through Index. A batch has a class's reports in
@@ -96,10 +99,19 @@ func (s *Shard) applyStamping(index uint64, origin link.Address, batch *Batch, o
 			continue
 		}
 		state := s.getOrCreateClass(claim.Class, link.Cores{})
-		if claim.Previous == state.head.Epoch.Index && state.version.AdmitEntry(index) {
+		if claim.Previous == state.head.Epoch.Index && !state.hasUnknownRelease(&claim) && state.version.AdmitEntry(index) {
 			state.openEpoch(&claim, output)
 		}
 	}
+}
+
+// hasUnknownRelease reports whether claim would stamp a release, or the class's end, of which its core did not know. A core forwards
+// a speaker until it knows the release, so claim.Time can precede any amount of played speech. The core then claims again.
+func (c *classState) hasUnknownRelease(claim *EpochClaim) bool {
+	return claim.NextIndex != 0 && slices.ContainsFunc(c.unstamped, func(waiting unstampedEvent) bool {
+		event := &waiting.Event
+		return event.Index >= claim.NextIndex && (event.Kind == class.EventRelease || event.Kind == class.EventEnd)
+	})
 }
 
 // openEpoch stamps every waiting event, and leaves only those of listRestarts to the new holder. After the class's end it only stamps.

@@ -82,14 +82,23 @@ func (s *Sequencer) IsWaitingFor(index class.EventIndex) bool {
 	return s.waiting.Len() > 0 && s.waiting.Front().Index <= index
 }
 
+// IsSealedByCore reports whether a core has held the current epoch and sealed it.
+func (s *Sequencer) IsSealedByCore() bool { return s.Stamps.IsSealed && !s.Head.Epoch.IsHeldByTeacher() }
+
+// RenewWatermark moves the watermark to classNow if that is due and it names a grant. By rule 8, the epoch must be sealed.
+func (s *Sequencer) RenewWatermark(classNow timeline.ClassTime) {
+	if s.Stamps.Grants != (wire.Grants{}) && classNow.Sub(s.Stamps.Time) >= watermarkInterval {
+		s.Stamps.Time = classNow
+	}
+}
+
 // NeedsHolder reports whether a core should claim the epoch. heardAt is when other cores last heard the holder.
 func (s *Sequencer) NeedsHolder(now timeline.Instant, classNow, heardAt timeline.ClassTime, hasEnded bool) bool {
 	silence := classNow.Sub(max(s.Stamps.Time, heardAt))
 	switch {
 	case s.waiting.Len() > 0:
 		s.stalledAt = cmp.Or(s.stalledAt, now)
-		hasCoreSealed := s.Stamps.IsSealed && !s.Head.Epoch.IsHeldByTeacher()
-		return hasCoreSealed || silence > holderTimeout || now.Sub(s.stalledAt) > stampTimeout
+		return s.IsSealedByCore() || silence > holderTimeout || now.Sub(s.stalledAt) > stampTimeout
 	case s.Head.Grants != wire.Grants{}:
 		return silence > holderTimeout
 	default:

@@ -2,6 +2,7 @@ package classtest
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -113,14 +114,33 @@ func TestAnswerCountsUntilAStalledCloseArrives(t *testing.T) {
 }
 
 func TestReleaseIsStampedAfterEveryPlayedFrameAlthoughADiskStalls(t *testing.T) {
+	for name, kind := range map[string]class.RequestKind{
+		"demotion": class.RequestDemote, "removal": class.RequestRemove, "ban": class.RequestBan,
+	} {
+		for _, stallDuration := range []time.Duration{2 * time.Second, 8 * time.Second} {
+			t.Run(fmt.Sprint(name, " after ", stallDuration), func(t *testing.T) {
+				c, teacher, speaker, viewer := startSettledClass(t, withWallClock)
+				viewer.allowsEarlyStamps, speaker.allowsEarlyStamps = true, true
+				slot, _ := viewer.state.Stage.FindUser(speaker.identity.User)
+				c.stallDiskDuringReload(teacher, class.Request{Kind: kind, User: speaker.identity.User}, stallDuration)
+				viewer.waitUntilEvent(class.EventRelease)
+				lead := viewer.lastCaptures[slot][0].Sub(viewer.released[slot].end)
+				viewer.failIf(lead > 0, "played the speaker after the release's stamp", lead)
+			})
+		}
+	}
+}
+
+func TestStrokeIsStampedAfterEveryShownFrameAlthoughADiskStalls(t *testing.T) {
 	c, teacher, speaker, viewer := startSettledClass(t, withWallClock)
 	viewer.allowsEarlyStamps, speaker.allowsEarlyStamps = true, true
-	slot, _ := viewer.state.Stage.FindUser(speaker.identity.User)
-	c.stallDiskDuringReload(teacher, class.Request{Kind: class.RequestDemote, User: speaker.identity.User}, 8*time.Second)
-	viewer.waitUntilEvent(class.EventRelease)
+	c.stallDiskDuringReload(teacher, makeDraw(1, 0, 4), 8*time.Second)
+	lastShown := viewer.lastCaptures[class.TeacherSlot][1]
+	viewer.waitUntilEvent(class.EventBoard)
+	stroke := viewer.events[slices.IndexFunc(viewer.events, func(event class.Event) bool { return event.Kind == class.EventBoard })]
 	var err error
-	if lead := viewer.lastCaptures[slot][0].Sub(viewer.released[slot].end); lead > class.WatermarkLifetime {
-		err = fmt.Errorf("the speaker was played until %v after the release's stamp, expected at most %v", lead, class.WatermarkLifetime)
+	if lastShown >= stroke.Stamp {
+		err = fmt.Errorf("the teacher's video was shown until %v after the stamp of a stroke that the viewer lacked", lastShown.Sub(stroke.Stamp))
 	}
 	knownbug.ExpectFailure(t, "K121", err)
 }

@@ -1,12 +1,10 @@
 package classtest
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -93,13 +91,16 @@ func TestSpeakersGoOnAfterTheEpochsCoreDrainsWithoutFloorControl(t *testing.T) {
 	c.RunFor(3 * time.Second)
 	viewer.checkHears(speaker)
 	holder := link.NodeID(viewer.state.Epoch.Holder)
-	c.cores[holder-firstCore].StartDrain(0)
-	c.waitUntil("the holder is drained", 5*time.Second, c.cores[holder-firstCore].IsDrained)
-	c.restartNodes(holder)
-	c.RunFor(5 * time.Second)
-	var err error
-	if count := viewer.countHeard(time.Second, speaker)[0]; count < 39 {
-		err = fmt.Errorf("the viewer played %d of the speaker's 50 frames", count)
+	for _, node := range []link.NodeID{holder, firstCore + secondCore - holder} {
+		c.cores[node-firstCore].StartDrain(0)
+		c.waitUntil("the core is drained", 5*time.Second, c.cores[node-firstCore].IsDrained)
+		c.restartNodes(node)
+		viewer.checkHears(speaker)
+		c.RunFor(5 * time.Second)
+		viewer.checkHears(speaker)
 	}
-	knownbug.ExpectFailure(t, "K62", err)
+	c.restartNodes(floorNode)
+	c.RunFor(3 * time.Second)
+	viewer.checkHears(speaker)
+	viewer.checkEpochs("", "")
 }
