@@ -122,7 +122,7 @@ func (c *testCluster) getClientConfig() floorclient.Config {
 func (c *testCluster) startNode(id link.NodeID) {
 	host := c.kernel.GetNode(id).AddHost(0)
 	config := c.config
-	config.Self = id
+	config.Self, config.Witness = id, &c.disks[id].Witness
 	var node *Node
 	runAfter := func(delay time.Duration, work func(), finish func(timeline.Instant)) {
 		// The work sees the entries that were applied meanwhile, as it would on another goroutine.

@@ -295,6 +295,11 @@ func (g *group) filterRaftMessage(now timeline.Instant, peer link.NodeID, messag
 		if !bytes.Equal(message.GetContext(), binary.BigEndian.AppendUint64(nil, g.node.incarnation)) {
 			return true
 		}
+	case raftpb.MsgAppResp:
+		if g.rejectsMatchedEntry(message) {
+			g.election.observeMessage(now, message)
+			return true
+		}
 	case raftpb.MsgTimeoutNow:
 		if !g.recovery.canSupport(g.lastPosition) {
 			return true
@@ -470,6 +475,7 @@ func (g *group) writeLog(now timeline.Instant, message *raftpb.Message) {
 	if len(entries) > 0 {
 		store.deleteEntries(g.id, entries[0].GetIndex(), g.lastPosition.Index)
 		store.putEntries(g.id, entries)
+		g.recovery.observeMarkers(entries)
 		last := entries[len(entries)-1]
 		g.lastPosition = logPosition{Term: last.GetTerm(), Index: last.GetIndex()}
 	}

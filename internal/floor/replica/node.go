@@ -35,6 +35,8 @@ type Config struct {
 	RunStateMachine func(id floor.Group, work func(), finish func(now timeline.Instant))
 	// ObserveConditions, if set, returns the wall clock and whether this node is full. It must not block.
 	ObserveConditions func() floor.Conditions
+	// Witness is optional. Without it, a restarted replica always waits for a marker or for every peer.
+	Witness Witness
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -64,6 +66,9 @@ type Node struct {
 	// incarnation tells this run of the node from all others. It is random, because the disk may be old.
 	incarnation uint64
 	isStalled   bool
+	// lastWrite is of this incarnation. previousWrite is the last of the one before, if the Witness has confirmed it.
+	lastWrite, previousWrite writeRecord
+	incarnationHistories     map[link.NodeID]incarnationHistory
 }
 
 // NewNode restores a node from disk. It initializes an empty disk, and replaces a damaged one.
@@ -79,8 +84,12 @@ func NewNode(config Config, disk link.Disk, mesh link.Mesh, random *rand.Rand) (
 	}
 	node := &Node{config: config, mesh: mesh, random: random, storage: &storage{disk: disk}, incarnation: random.Uint64() | 1}
 	node.outbox = peerOutbox{node: node, sentAt: make(map[link.NodeID]timeline.Instant)}
+	node.incarnationHistories = make(map[link.NodeID]incarnationHistory)
 	loader := newLogLoader(config.Self)
 	err := disk.Load([]byte{keyFile}, loader.loadPair)
+	if err == nil && config.Witness != nil {
+		node.previousWrite, err = loadWitnessedRecord(disk, config.Witness)
+	}
 	if err == nil {
 		err = node.storage.upgradeLogs(loader)
 	}
@@ -89,7 +98,7 @@ func NewNode(config Config, disk link.Disk, mesh link.Mesh, random *rand.Rand) (
 	}
 	if errors.Is(err, link.ErrDamagedStore) {
 		config.Logger.Error("replacing the damaged store; the replicas recover from their peers", slog.Any("error", err))
-		node.groups, node.storage = nil, &storage{disk: disk}
+		node.groups, node.storage, node.previousWrite = nil, &storage{disk: disk}, writeRecord{}
 		if err = node.addGroups(nil, true); err == nil {
 			err = disk.Replace(node.storage.mutations)
 			node.storage.mutations = nil
@@ -198,6 +207,7 @@ func (n *Node) Advance(now timeline.Instant) timeline.Instant {
 			hasWork = n.groups[i].startTasks(now)
 		}
 	}
+	n.recordWrite()
 	deadline = min(deadline, n.outbox.sendDue(now), n.storage.flushWrites(now))
 	for _, g := range n.groups {
 		if len(n.storage.mutations) == 0 && g.resumeAppends(now) {

@@ -65,6 +65,8 @@ type recoveryReport struct {
 	UnixSeconds uint32      `cbor:"11,keyasint,omitempty"`
 	// IsUnconfirmedReplacement is set by a new replacement that some peer has never answered.
 	IsUnconfirmedReplacement bool `cbor:"13,keyasint,omitempty"`
+	// PreviousIncarnation is the one that has directly preceded that of Query, or 0 if the replica cannot confirm one.
+	PreviousIncarnation uint64 `cbor:"700,keyasint,omitempty"`
 }
 
 // recovery makes a restart safe whatever the disk holds. An old disk looks healthy, so after every start
@@ -77,7 +79,8 @@ type recoveryReport struct {
 //     still count a forgotten vote or acknowledgement.
 //
 // Admission yields a term, in which the replica does not vote, and a log position, below which it supports
-// no candidate. Both are safe while at most a minority has lost data and not yet caught up.
+// no candidate. Both are safe while at most a minority has lost data and not yet caught up. witness.go has a third way,
+// for a disk that is shown to be current.
 type recovery struct {
 	group *group
 
@@ -125,6 +128,9 @@ func (r *recovery) runTimers(now timeline.Instant) timeline.Instant {
 		return timeline.Never
 	}
 	r.evaluateReports(now)
+	if len(r.reports) < len(g.peers) && r.mayResumeIncarnation(now) {
+		r.admitReplica(now, g.hardState.GetTerm(), g.lastPosition)
+	}
 	hasEntries := r.isAdmitted && comparePositions(g.getDurablePosition(), r.required) >= 0
 	hasFlag := r.hasLostData || r.isRestored
 	if hasEntries && hasFlag && !r.isClearingFlag {
@@ -174,7 +180,10 @@ func (r *recovery) handleQuery(now timeline.Instant, peer link.NodeID, query *re
 	g := r.group
 	// The report must cover the effects of every message that was stepped before it.
 	g.processReady(now)
-	g.sendMessage(peer, floor.MessageRecoveryReport, r.newReport(now, *query))
+	r.observeIncarnation(peer, query.Incarnation, true)
+	report := r.newReport(now, *query)
+	report.PreviousIncarnation = r.findPreviousIncarnation(peer, query.Incarnation)
+	g.sendMessage(peer, floor.MessageRecoveryReport, report)
 	if !r.isCaughtUp && r.reports[peer] == nil && r.markers[peer].incarnation != query.Incarnation {
 		// The peer has just started, so it has missed the last query.
 		r.sendQuery(peer)
@@ -214,6 +223,9 @@ func (r *recovery) handleReport(now timeline.Instant, peer link.NodeID, report *
 		return
 	}
 	r.unansweredCounts[peer] = 0
+	if !report.IsMarker {
+		r.observeIncarnation(peer, report.Incarnation, true)
+	}
 	r.group.clocks.recordReading(now, peer, report.UnixSeconds)
 	if report.IsForced && now >= r.forcedUntil {
 		r.startOverride(now)

@@ -1,6 +1,10 @@
 package replica
 
-import "go.etcd.io/raft/v3/raftpb"
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+)
 
 // maxRepeatedAppendSize is the size up to which a repetition of entries costs less than the round trip that asks for them.
 const maxRepeatedAppendSize = 16 << 10
@@ -39,4 +43,18 @@ func (f *followerState) observeAppendResponse(response *raftpb.Message) {
 	if f.hasAccepted && response.GetIndex() >= f.backlogIndex {
 		f.backlogIndex = 0
 	}
+}
+
+// rejectsMatchedEntry reports whether response tells this leader that a follower lacks an entry that it has acknowledged, as after the
+// loss of its disk. Raft never lowers a follower's progress, so it would answer each such rejection at once with the same append.
+func (g *group) rejectsMatchedEntry(response *raftpb.Message) (isMatched bool) {
+	if !response.GetReject() {
+		return false
+	}
+	if status := g.raft.BasicStatus(); status.RaftState == raft.StateLeader && response.GetTerm() == status.GetTerm() {
+		g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+			isMatched = isMatched || id == response.GetFrom() && response.GetIndex() <= progress.Match
+		})
+	}
+	return isMatched
 }

@@ -30,6 +30,7 @@ type Server struct {
 	nodeMutex     sync.Mutex
 	node          *Node
 	disk          *pebbleDisk
+	witness       *fileWitness
 	inbox         chan inboundMessage
 	forceRequests chan struct{}
 	// calls is unbuffered, so the node's goroutine runs each function that is sent.
@@ -88,9 +89,14 @@ func openServer(config Config, files vfs.FS, dataDirectory string, mesh link.Mes
 	config.RunStateMachine = func(id floor.Group, work func(), finish func(timeline.Instant)) {
 		s.machineQueues[id] <- func() { runJob(work, finish) }
 	}
+	if s.witness, err = openWitness(dataDirectory); err == nil {
+		config.Witness = s.witness
+	} else {
+		config.Logger.Warn("cannot open the witness, so a restart may have to wait for every other replica", slog.Any("error", err))
+	}
 	s.node, err = NewNode(config, disk, mesh, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("floor data directory %s: %w", dataDirectory, err), disk.closeDatabase())
+		return nil, errors.Join(fmt.Errorf("floor data directory %s: %w", dataDirectory, err), s.witness.closeFile(), disk.closeDatabase())
 	}
 	disk.reclaimer.resumeDeletions(disk.database, s.node.listDeletedRanges())
 	return s, nil
@@ -126,7 +132,7 @@ func (s *Server) Run(ctx context.Context) error {
 	s.diskMutex.Lock()
 	defer s.diskMutex.Unlock()
 	s.isClosed = true
-	return errors.Join(err, s.disk.closeDatabase())
+	return errors.Join(err, s.witness.closeFile(), s.disk.closeDatabase())
 }
 
 // ForceRecovery is Node.ForceRecovery. It never blocks, and is safe for concurrent use.

@@ -155,7 +155,7 @@ func (c *cluster) startFloor(n *node) error {
 	}
 	host := n.process.AddHost(0)
 	var err error
-	replicaConfig := replica.Config{Self: n.ID, Shards: c.floor.Shards, Directory: c.floor.Directory}
+	replicaConfig := replica.Config{Self: n.ID, Shards: c.floor.Shards, Directory: c.floor.Directory, Witness: &n.disk.Witness}
 	replicaConfig.ObserveConditions = c.newFloorWallClock(n)
 	n.replica, err = replica.NewNode(replicaConfig, n.disk, host.GetMesh(), rand.New(rand.NewPCG(c.random.Uint64(), uint64(n.ID))))
 	if err != nil {

@@ -24,6 +24,8 @@ type Disk struct {
 	// Unsynced becomes durable at SyncedAt.
 	Unsynced []link.Mutation
 	SyncedAt timeline.Instant
+	// Witness is the memory of the disk's machine. No fault of the disk changes it.
+	Witness Witness
 	// undo reverts the last durable write. A nil value stands for an absent key.
 	undo map[string][]byte
 }
@@ -145,3 +147,12 @@ func (d *Disk) PollWrite(now timeline.Instant) (bool, timeline.Instant) {
 	d.CompleteWrite()
 	return true, timeline.Never
 }
+
+// Witness is a replica.Witness. Its zero value is that of a machine after a reboot.
+type Witness struct{ record []byte }
+
+// Load returns what was last saved, or nil.
+func (w *Witness) Load() []byte { return w.record }
+
+// Save keeps record.
+func (w *Witness) Save(record []byte) { w.record = record }

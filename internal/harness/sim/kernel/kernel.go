@@ -13,12 +13,17 @@
 package kernel
 
 import (
+	"fmt"
 	"hash/crc32"
 	"time"
 
 	"zuhra.academy/classroom/internal/harness/netem"
 	"zuhra.academy/classroom/internal/link"
 )
+
+// maxSimultaneousEventCount bounds the events of one instant. Machines that answer each other without end, on a path without delay,
+// exceed it. It is far above the number of hosts in any scenario.
+const maxSimultaneousEventCount = 1 << 21
 
 // Stats counts the kernel's work and its drops outside netem's paths.
 type Stats struct {
@@ -37,6 +42,8 @@ type Kernel struct {
 	freeEvents []*event
 	// pendingHosts have been called at now and are owed an Advance.
 	pendingHosts []*Host
+	// simultaneousEventCount is the number of events that have been processed at now.
+	simultaneousEventCount int
 
 	processCount int
 	nodes        map[link.NodeID]*Process
@@ -88,11 +95,21 @@ func (k *Kernel) RunUntil(end time.Duration) {
 			k.now = max(k.now, end)
 			return
 		}
-		k.now = at
-		k.stats.EventCount++
+		k.countEvent(at)
 		if e := k.queue.removeEarliest(); e.host == nil || e.host.cpu == nil || !e.host.deferIfBusy(e) {
 			k.dispatchEvent(e)
 		}
+	}
+}
+
+// countEvent moves the time to at, which is that of the next event. It panics if the time has stood still for maxSimultaneousEventCount.
+func (k *Kernel) countEvent(at time.Duration) {
+	if at != k.now {
+		k.now, k.simultaneousEventCount = at, 0
+	}
+	k.stats.EventCount++
+	if k.simultaneousEventCount++; k.simultaneousEventCount > maxSimultaneousEventCount {
+		panic(fmt.Sprintf("kernel: the time stands still at %v, after %d events at that time", at, maxSimultaneousEventCount))
 	}
 }
 

@@ -1,0 +1,110 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/harness/knownbug"
+	"zuhra.academy/classroom/internal/harness/sim/kernel"
+	"zuhra.academy/classroom/internal/link"
+)
+
+// killMinority kills the largest minority of the nodes, which does not include nodes 1 and 2.
+func (c *testCluster) killMinority() {
+	for index := range len(c.disks) / 2 {
+		c.killNode(link.NodeID(3 + index))
+	}
+	c.kernel.RunFor(2 * time.Second)
+}
+
+func TestReplicaWithACurrentDiskServesAfterARestartWhileAMinorityIsDead(t *testing.T) {
+	for _, replicaCount := range []int{3, 5} {
+		t.Run(fmt.Sprint(replicaCount, " replicas"), func(t *testing.T) {
+			c := newTestCluster(t, 62, replicaCount, 1)
+			c.killMinority()
+			lookUp := c.acknowledgeClass(t)
+			for _, id := range []link.NodeID{1, 2, 2, 1} {
+				c.killNode(id)
+				c.kernel.RunFor(time.Duration(id-1) * time.Second)
+				c.startNode(id)
+				c.waitUntil(2*time.Second, "the restarted replica serves", func() bool { return c.isServing(id) && c.findLeader() != 0 })
+				requireSuccess(t, lookUp())
+			}
+		})
+	}
+}
+
+func TestReplicaWhoseDiskMayBeOldWaitsWhileAMinorityIsDead(t *testing.T) {
+	// runOnAnotherMachine runs node 1 with a copy of its disk, and leaves the first machine's disk and witness as they were.
+	runOnAnotherMachine := func(c *testCluster) {
+		original := c.disks[1]
+		c.disks[1] = original.TakeCopy()
+		c.startNode(1)
+		c.waitUntil(3*time.Second, "the copy serves", func() bool { return c.isServing(1) })
+		c.killNode(1)
+		c.disks[1] = original
+	}
+	for name, applyFault := range map[string]func(c *testCluster, oldCopy *kernel.Disk){
+		"an old copy of the same run": func(c *testCluster, oldCopy *kernel.Disk) { c.disks[1].RestoreCopy(oldCopy) },
+		"a torn tail":                 func(c *testCluster, _ *kernel.Disk) { c.disks[1].TearTail() },
+		"an empty disk":               func(c *testCluster, _ *kernel.Disk) { c.disks[1].Wipe() },
+		"a damaged disk":              func(c *testCluster, _ *kernel.Disk) { c.disks[1].Corrupt() },
+		"a reboot":                    func(c *testCluster, _ *kernel.Disk) { c.disks[1].Witness = kernel.Witness{} },
+		"a run on another machine":    func(c *testCluster, _ *kernel.Disk) { runOnAnotherMachine(c) },
+		"a run on another machine, which node 2 knows only from its marker": func(c *testCluster, _ *kernel.Disk) {
+			c.waitUntil(3*time.Second, "node 3 leads", func() bool {
+				for _, g := range c.nodes[2].groups {
+					g.raft.TransferLeader(3)
+				}
+				return c.findLeader() == 3
+			})
+			c.setPairBlocked(1, 2, true)
+			runOnAnotherMachine(c)
+			c.setPairBlocked(1, 2, false)
+		},
+		"an old copy after a run that nobody has heard": func(c *testCluster, oldCopy *kernel.Disk) {
+			c.setIsolated(1, true, true)
+			c.disks[1].RestoreCopy(oldCopy)
+			c.startNode(1)
+			c.kernel.RunFor(time.Second)
+			c.killNode(1)
+			c.disks[1].RestoreCopy(oldCopy)
+			c.setIsolated(1, false, false)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, 63, 3, 1)
+			oldCopy := c.disks[1].TakeCopy()
+			lookUp := c.acknowledgeClass(t)
+			c.requireEqualReplicas()
+			c.killNode(1)
+			applyFault(c, oldCopy)
+			c.killMinority()
+			c.startNode(1)
+			c.kernel.RunFor(5 * time.Second)
+			for _, g := range c.nodes[1].groups {
+				if g.recovery.isAdmitted {
+					t.Errorf("group %d was admitted, expected a wait for node 3", g.id)
+				}
+			}
+			c.startNode(3)
+			requireSuccess(t, lookUp())
+		})
+	}
+}
+
+func TestReplicaServesAfterARebootWhileAnotherOfThreeIsDead(t *testing.T) {
+	c := newTestCluster(t, 64, 3, 1)
+	c.killMinority()
+	c.killNode(1)
+	c.disks[1].Witness = kernel.Witness{}
+	c.startNode(1)
+	c.kernel.RunFor(5 * time.Second)
+	var err error
+	if !c.isServing(1) {
+		err = errors.New(c.getShardStatus(1).DescribeState())
+	}
+	knownbug.ExpectFailure(t, "K61", err)
+}
