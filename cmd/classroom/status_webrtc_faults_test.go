@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/harness/namespace"
 )
 
@@ -19,9 +20,7 @@ func TestFaultStatusNamesAnUnreachablePublicWebRTCAddress(t *testing.T) {
 	address := netip.MustParseAddr("192.0.2.9")
 	requireSuccess(t, exec.CommandContext(t.Context(), "ip", "address", "add", address.String(), "dev", "lo").Run())
 	cluster := startIdleCluster(t)
-	if checkStatusWithWrongWebRTCAddress(t, cluster, address) == nil {
-		t.Error("status fails, expected exit code 0 for an address that may be a NAT's")
-	}
+	knownbug.ExpectFailure(t, "K145", checkStatusWithWrongWebRTCAddress(t, cluster, address))
 	for flag, expected := range map[string]string{
 		"--json=false": "unverified from this machine; run selftest", "--json": `"unverified":["the webrtc_address of`,
 	} {

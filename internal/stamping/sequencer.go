@@ -83,7 +83,9 @@ func (s *Sequencer) IsWaitingFor(index class.EventIndex) bool {
 }
 
 // IsSealedByCore reports whether a core has held the current epoch and sealed it.
-func (s *Sequencer) IsSealedByCore() bool { return s.Stamps.IsSealed && !s.Head.Epoch.IsHeldByTeacher() }
+func (s *Sequencer) IsSealedByCore() bool {
+	return s.Stamps.IsSealed && !s.Head.Epoch.IsHeldByTeacher()
+}
 
 // RenewWatermark moves the watermark to classNow if that is due and it names a grant. By rule 8, the epoch must be sealed.
 func (s *Sequencer) RenewWatermark(classNow timeline.ClassTime) {

@@ -7,6 +7,7 @@ import { deflateSync } from "node:zlib";
 import { browserTestOptions, isFirefox } from "./support/browser";
 import { writeEncryptedDrawing } from "./support/encrypted-pdf";
 import { CORNER_COLORS, printPaper, takePhoto, writeDrawing, writePdf } from "./support/files";
+import { expectFailure } from "./support/known-bug";
 import { Fixture } from "./support/person";
 import { checkScreen } from "./support/screen";
 
@@ -130,6 +131,7 @@ test("files and their pages", { ...browserTestOptions, skip }, async (t) => {
     const names: string[] = (await teacher.readText(".notice")).match(/\S+(?= is damaged in part)/g) ?? [];
     // JPEG has no checksum, so the image in photo.pdf is still valid with its overwritten quantization table.
     assert.deepEqual(names.sort(), ["commands.pdf", "encrypted.pdf", "font.pdf"]);
+    await expectFailure("K145", () => assert.ok(names.includes("photo.pdf"), "a damaged JPEG image is not reported"));
   });
 
   await t.test("the next page names the files of an upload that a reload has interrupted", async () => {

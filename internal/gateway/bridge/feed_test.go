@@ -17,6 +17,7 @@ import (
 	"zuhra.academy/classroom/client"
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
@@ -128,14 +129,29 @@ func openEventStream(t *testing.T, v *viewer) (hasEnded <-chan struct{}) {
 
 // The socket stands for a reverse proxy, which acknowledges the events before the viewer has them.
 // A reader of /events acknowledges nothing itself, so the gateway can wait only for TCP.
-func TestVideoFollowsEventsThatTCPHasAcknowledged(t *testing.T) {
+// forwardFrameAfterUnreadEvents returns the number of frames that a viewer gets whose socket has acknowledged events that it has not
+// read. The socket stands for a reverse proxy.
+func forwardFrameAfterUnreadEvents(t *testing.T) int {
 	f, v := createWatchedFeed(t)
 	openEventStream(t, v)
 	waitUntil(t, "TCP has delivered the events", func() bool { return v.stream.deliveredCount.Load() == v.stream.queuedCount.Load() })
 	f.queueVideo(createPicture('K', 0, 1), true)
-	if f.forwardVideo(); len(v.frames) != 1 {
-		t.Errorf("the viewer has %d frames, expected 1", len(v.frames))
+	f.forwardVideo()
+	return len(v.frames)
+}
+
+func TestVideoFollowsEventsThatTCPHasAcknowledged(t *testing.T) {
+	if frameCount := forwardFrameAfterUnreadEvents(t); frameCount != 1 {
+		t.Errorf("the viewer has %d frames, expected 1", frameCount)
 	}
+}
+
+func TestVideoWaitsForEventsThatTheNetworkDelays(t *testing.T) {
+	var err error
+	if forwardFrameAfterUnreadEvents(t) > 0 {
+		err = errors.New("a frame was sent before the viewer had read the events before it")
+	}
+	knownbug.ExpectFailure(t, "K145", err)
 }
 
 func TestEventStreamThatIsNotReadRetainsLittle(t *testing.T) {

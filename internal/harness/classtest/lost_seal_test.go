@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
 )
@@ -51,11 +52,12 @@ func TestFirstTeacherIsSeenAtACoreThatIsCutOffAroundItsSeal(t *testing.T) {
 	}
 }
 
-func TestFirstTeachersVideoWaitsForTheEndOfAPartitionThatHidesTheSeal(t *testing.T) {
+// joinFirstTeacherBehindPartition joins the teacher at a core whose seal has reached no node outside its partition.
+func joinFirstTeacherBehindPartition(t *testing.T) (teacher, viewer *person, endPartition func()) {
 	c := startCluster(t, clusterOptions{})
 	c.addRelay(spareRelay)
 	config := participant.Config{Relays: []link.NodeID{firstRelay, secondRelay, spareRelay}}
-	viewer := c.joinWithConfig(link.RoleStudent, "viewer", cleanLink, config)
+	viewer = c.joinWithConfig(link.RoleStudent, "viewer", cleanLink, config)
 	c.waitUntil("the first epoch opens", 4*time.Second, func() bool { return viewer.state.Epoch.Index != 0 })
 	holder := link.NodeID(viewer.state.Epoch.Holder)
 	otherCore := firstCore + secondCore - holder
@@ -65,17 +67,34 @@ func TestFirstTeachersVideoWaitsForTheEndOfAPartitionThatHidesTheSeal(t *testing
 	c.setPartition(true, viewer.process, spareRelay)
 	c.RunFor(12 * time.Second)
 	c.setPartition(false, viewer.process, spareRelay)
-	teacher := c.joinWithConfig(link.RoleTeacher, "teacher", cleanLink, participant.Config{})
+	teacher = c.joinWithConfig(link.RoleTeacher, "teacher", cleanLink, participant.Config{})
 	c.setPartition(true, teacher.process, otherCore)
 	c.RunFor(12 * time.Second)
 	viewer.checkHears(teacher)
-	viewer.failIf(len(viewer.shown) > 0, "showed video of a replaced epoch", len(viewer.shown))
-	for _, node := range []link.NodeID{holder, spareRelay} {
-		c.setPartition(false, c.processes[node], floorNode, otherCore, firstRelay, secondRelay)
+	return teacher, viewer, func() {
+		for _, node := range []link.NodeID{holder, spareRelay} {
+			c.setPartition(false, c.processes[node], floorNode, otherCore, firstRelay, secondRelay)
+		}
+		c.setPartition(false, teacher.process, otherCore)
 	}
-	c.setPartition(false, teacher.process, otherCore)
-	c.RunFor(5 * time.Second)
+}
+
+func TestFirstTeachersVideoWaitsForTheEndOfAPartitionThatHidesTheSeal(t *testing.T) {
+	teacher, viewer, endPartition := joinFirstTeacherBehindPartition(t)
+	viewer.failIf(len(viewer.shown) > 0, "showed video of a replaced epoch", len(viewer.shown))
+	endPartition()
+	viewer.cluster.RunFor(5 * time.Second)
 	viewer.checkShowsVideo(teacher)
+}
+
+func TestFirstTeacherIsSeenAtACoreWhoseSealReachedNobody(t *testing.T) {
+	teacher, viewer, _ := joinFirstTeacherBehindPartition(t)
+	knownbug.ExpectFailure(t, "K136", viewer.findMissingVideo(teacher))
+}
+
+func TestFirstTeacherIsSeenIfTheQuorumFailsSoonAfterAnUnsealedCore(t *testing.T) {
+	teacher, viewer := crashCoreBeforeIdleSeal(t, 3*time.Second)
+	knownbug.ExpectFailure(t, "K136", viewer.findMissingVideo(teacher))
 }
 
 func TestFirstTeacherIsSeenAfterTheFirstEpochsCoreCrashesBeforeItsSeal(t *testing.T) {

@@ -1,10 +1,12 @@
 package classtest
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -22,7 +24,8 @@ func TestTeachersAbsenceWithoutAQuorumIsNotAttended(t *testing.T) {
 }
 
 // A new session publishes nothing by itself, because it may be another device whose teacher expects to prepare unseen.
-func TestStartAfterAPageTurnIsResumedWithoutAQuorum(t *testing.T) {
+// rejoinAfterPageTurnAndStart returns the second session of a teacher who has turned a page and started the class without a quorum.
+func rejoinAfterPageTurnAndStart(t *testing.T) *person {
 	c := startCluster(t, clusterOptions{})
 	c.setFloorCutOff(true)
 	teacher := c.joinScheduledClass(link.RoleTeacher, "teacher")
@@ -32,6 +35,20 @@ func TestStartAfterAPageTurnIsResumedWithoutAQuorum(t *testing.T) {
 	teacher.process.Kill()
 	teacher = c.joinScheduledClass(link.RoleTeacher, "teacher")
 	c.RunFor(4 * time.Second)
+	return teacher
+}
+
+func TestStartAfterAPageTurnWithoutAQuorumSurvivesAReload(t *testing.T) {
+	var err error
+	if teacher := rejoinAfterPageTurnAndStart(t); teacher.GetStatus(teacher.host.GetInstant()).Lifecycle.NeedsStart {
+		err = errors.New("the teacher has to start the class again")
+	}
+	knownbug.ExpectFailure(t, "K136", err)
+}
+
+func TestStartAfterAPageTurnIsResumedWithoutAQuorum(t *testing.T) {
+	teacher := rejoinAfterPageTurnAndStart(t)
+	c := teacher.cluster
 	if !teacher.HasInterruptedStart() {
 		t.Fatal("the new session does not report the interrupted start")
 	}

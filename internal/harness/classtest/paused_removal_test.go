@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
 )
@@ -71,4 +72,8 @@ func TestOnlyAPauseAtTheRemovalCountsTowardsItsMinute(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRemovalEndsAfterItsMinuteAlthoughTheCoresAreCutOff(t *testing.T) {
+	knownbug.ExpectFailure(t, "K145", checkRemovalEndsOnTime(t, (*cluster).setFloorCutOff))
 }

@@ -1,10 +1,12 @@
 package classtest
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -39,4 +41,13 @@ func TestLeaveThatPrecedesTheReportOfASuccessorReleasesTheSlotForEveryone(t *tes
 		p.requireSlot(second.identity.User, false)
 	}
 	second.checkHears(teacher)
+}
+
+func TestLeaveOfAReplacedSessionSparesASuccessorInItsFirstSecond(t *testing.T) {
+	second, _, viewer := delayLeaveOfReplacedSession(t, 400*time.Millisecond)
+	var err error
+	if _, hasSlot := viewer.state.Stage.FindUser(second.identity.User); !hasSlot {
+		err = errors.New("the second session has lost its slot")
+	}
+	knownbug.ExpectFailure(t, "K145", err)
 }

@@ -1,9 +1,11 @@
 package classtest
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
 	"zuhra.academy/classroom/internal/timeline"
@@ -102,4 +104,14 @@ func TestRefusedTicketEndsATeacherWhomOneCoreGoesOnServing(t *testing.T) {
 	teacher.failIf(teacher.readStatus().Dismissal != 0, "has ended before a renewal was due", teacher.readStatus().Dismissal)
 	c.RunFor(time.Minute)
 	teacher.failIf(teacher.readStatus().Dismissal != wire.DismissalRevoked, "has not ended as revoked", teacher.readStatus().Dismissal)
+}
+
+func TestRevocationByRestartEndsASessionWithoutAGateway(t *testing.T) {
+	c, _, _, viewer := startSettledClass(t, clusterOptions{})
+	c.replaceTicketKeyByRestart(viewer)
+	var err error
+	if dismissal := viewer.readStatus().Dismissal; dismissal != wire.DismissalRevoked {
+		err = fmt.Errorf("the dismissal is %d, expected DismissalRevoked", dismissal)
+	}
+	knownbug.ExpectFailure(t, "K136", err)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
 	"zuhra.academy/classroom/internal/timeline"
@@ -89,8 +90,9 @@ func (p *person) checkWaitsForBanStatus() {
 	p.failIf(len(p.shown) > 0, "got video", len(p.shown))
 }
 
-func TestCoresWithoutAQuorumDismissNoStudentWhomAGatewayHasUnbanned(t *testing.T) {
-	c, teacher, _, _ := startSettledClass(t, clusterOptions{})
+// joinUnbannedStudentWithoutQuorum joins a student whose unban the cores lack.
+func joinUnbannedStudentWithoutQuorum(t *testing.T) (c *cluster, teacher, unbanned *person) {
+	c, teacher, _, _ = startSettledClass(t, clusterOptions{})
 	teacher.commitRequest(class.Request{Kind: class.RequestBan, User: "unbanned"})
 	c.setPartition(true, c.processes[floorNode], firstCore, secondCore)
 	isAcknowledged := false
@@ -99,8 +101,18 @@ func TestCoresWithoutAQuorumDismissNoStudentWhomAGatewayHasUnbanned(t *testing.T
 		c.directory.SubmitRequest(now, c.route, request, func(err error) { isAcknowledged = err == nil })
 	})
 	c.waitUntil("the unban is acknowledged", 3*time.Second, func() bool { return isAcknowledged })
-	unbanned := c.join(link.RoleStudent, "unbanned", cleanLink)
+	unbanned = c.join(link.RoleStudent, "unbanned", cleanLink)
 	c.RunFor(4 * time.Second)
+	return c, teacher, unbanned
+}
+
+func TestUnbannedStudentHearsTheTeacherWhileNoCoreHasAQuorum(t *testing.T) {
+	_, teacher, unbanned := joinUnbannedStudentWithoutQuorum(t)
+	knownbug.ExpectFailure(t, "K136", unbanned.findMissingAudio(teacher))
+}
+
+func TestCoresWithoutAQuorumDismissNoStudentWhomAGatewayHasUnbanned(t *testing.T) {
+	c, teacher, unbanned := joinUnbannedStudentWithoutQuorum(t)
 	unbanned.checkWaitsForBanStatus()
 	c.setPartition(false, c.processes[floorNode], firstCore, secondCore)
 	c.RunFor(4 * time.Second)

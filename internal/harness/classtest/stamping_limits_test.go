@@ -5,10 +5,12 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 )
 
-func TestSpeakerIsSilentInItsSlotAfterTheEpochsHolderCrashesWithoutFloorControl(t *testing.T) {
+// runAfterHolderCrash calls check without a quorum, once for a teacher and once for a core as the epoch's crashed holder.
+func runAfterHolderCrash(t *testing.T, check func(t *testing.T, teacher, speaker, viewer *person)) {
 	for name, isCoreHolder := range map[string]bool{"teacher": false, "core": true} {
 		t.Run(name, func(t *testing.T) {
 			c, teacher, speaker, viewer := startSettledClass(t, clusterOptions{})
@@ -22,11 +24,41 @@ func TestSpeakerIsSilentInItsSlotAfterTheEpochsHolderCrashesWithoutFloorControl(
 			teacher = c.join(link.RoleTeacher, "teacher", cleanLink)
 			c.RunFor(5 * time.Second)
 			viewer.checkHears(teacher)
-			frameCount := viewer.countHeard(time.Second, speaker)[0]
-			viewer.failIf(frameCount > 0, "played a speaker whom the crashed holder may have released", frameCount)
-			viewer.requireSlot(speaker.identity.User, true)
+			check(t, teacher, speaker, viewer)
 		})
 	}
+}
+
+func TestSpeakerIsSilentInItsSlotAfterTheEpochsHolderCrashesWithoutFloorControl(t *testing.T) {
+	runAfterHolderCrash(t, func(_ *testing.T, _, speaker, viewer *person) {
+		frameCount := viewer.countHeard(time.Second, speaker)[0]
+		viewer.failIf(frameCount > 0, "played a speaker whom the crashed holder may have released", frameCount)
+		viewer.requireSlot(speaker.identity.User, true)
+	})
+}
+
+func TestMediaGoOnAfterTheEpochsHolderCrashesWithoutFloorControl(t *testing.T) {
+	runAfterHolderCrash(t, func(t *testing.T, teacher, speaker, viewer *person) {
+		knownbug.ExpectFailure(t, "K136", viewer.findMissingAudio(speaker))
+		knownbug.ExpectFailure(t, "K136", viewer.findMissingVideo(teacher))
+	})
+}
+
+// findMissingAudio is checkHears for an expected failure.
+func (p *person) findMissingAudio(speaker *person) error {
+	return checkZero(max(39-p.countHeard(time.Second, speaker)[0], 0), "audio frames are missing")
+}
+
+// findMissingVideo is checkShowsVideo for an expected failure.
+func (p *person) findMissingVideo(teacher *person) error {
+	first := len(p.shown)
+	p.cluster.RunFor(time.Second)
+	return checkZero(max(20-countFramesOf(teacher, p.shown[first:]), 0), "video frames are missing")
+}
+
+func TestFirstTeacherIsSeenIfFloorControlFailsBeforeAnyJoin(t *testing.T) {
+	teacher, viewer := joinFirstTeacherWithoutQuorum(t, 0)
+	knownbug.ExpectFailure(t, "K136", viewer.findMissingVideo(teacher))
 }
 
 func TestFirstTeacherOfAClassIsSeenWithoutFloorControl(t *testing.T) {
@@ -67,7 +99,8 @@ func (p *person) checkVideoStartsWithTheQuorum(teacher *person) {
 	p.checkShowsVideo(teacher)
 }
 
-func TestViewerWhoLacksAReleaseStopsTheSpeakerWithinTheLease(t *testing.T) {
+// releaseSpeakerBehindPartition returns a viewer who lacks the release of grant, which answer has acknowledged.
+func releaseSpeakerBehindPartition(t *testing.T) (viewer *person, grant class.EventIndex, answer class.Answer) {
 	c, teacher, viewer := startSplitClass(t)
 	speaker, id := startSpeaker(c, teacher)
 	speaker.allowsEarlyStamps = true
@@ -76,10 +109,26 @@ func TestViewerWhoLacksAReleaseStopsTheSpeakerWithinTheLease(t *testing.T) {
 	c.setPartition(true, c.processes[secondCore], firstCore, floorNode)
 	c.setPartition(true, speaker.process, firstCore, firstRelay)
 	c.setPartition(true, teacher.process, secondCore)
-	answer := teacher.commitRequest(class.Request{Kind: class.RequestDemote, User: speaker.identity.User})
+	answer = teacher.commitRequest(class.Request{Kind: class.RequestDemote, User: speaker.identity.User})
 	c.RunFor(4 * time.Second)
-	viewer.checkRelease(id.Grant, answer.Stamp.Add(maxReleaseDelay))
 	viewer.failIf(viewer.state.Index >= answer.Index, "has the release despite the partition", viewer.state.Index)
+	return viewer, id.Grant, answer
+}
+
+func TestViewerWhoLacksAReleaseStopsTheSpeakerWithinTheLease(t *testing.T) {
+	viewer, grant, answer := releaseSpeakerBehindPartition(t)
+	viewer.checkRelease(grant, answer.Stamp.Add(maxReleaseDelay))
+}
+
+func TestViewerWhoLacksAReleaseStopsTheSpeakerAtItsStamp(t *testing.T) {
+	viewer, grant, answer := releaseSpeakerBehindPartition(t)
+	lateCount := 0
+	for _, frame := range viewer.played {
+		if frame.Stream.Grant == grant && frame.Capture >= answer.Stamp {
+			lateCount++
+		}
+	}
+	knownbug.ExpectFailure(t, "K145", checkZero(lateCount, "frames from after the release were played"))
 }
 
 func TestSpeakersGoOnAfterTheEpochsCoreDrainsWithoutFloorControl(t *testing.T) {
