@@ -76,6 +76,7 @@ func newHostedClass(now timeline.Instant, core *Core, route link.ClassRoute) *ho
 	h.channel.RunJob = core.config.RunJob
 	h.upstream.Slides.HandleSlide = h.channel.AddSlide
 	h.restoreSeal()
+	h.sealStoredEpoch()
 	h.loadStoredMutes()
 	h.loadStoredClock()
 	h.dialPeers()
@@ -151,6 +152,7 @@ func (h *hostedClass) closeIfIdle(now timeline.Instant) bool {
 
 func (h *hostedClass) closeClass(now timeline.Instant) {
 	h.retainSeal(now)
+	h.selectStampStore(0)
 	h.upstream.Close()
 	h.core.server.CloseChannel(now, h.channel)
 	h.core.floor.Unwatch(h.route.ID)

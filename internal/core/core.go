@@ -43,6 +43,8 @@ type Config struct {
 	// SaveClocks and StoredClocks are the same for the class clocks.
 	SaveClocks   func([]StoredClock)
 	StoredClocks []StoredClock
+	// OpenStampStore is optional, and can return nil. route has no cores.
+	OpenStampStore func(route link.ClassRoute) StampStore
 }
 
 // Stats describes a core.

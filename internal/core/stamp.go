@@ -22,7 +22,8 @@ const firstEpochDelay = 2 * time.Second
 type stampingState struct {
 	stamping.Sequencer
 	// stamper has no ID until this core first claims an epoch.
-	stamper stamping.Stamper
+	stamper   stamping.Stamper
+	heldStore heldStampStore
 	// startedAt is when the class's clock was first set on this core.
 	startedAt timeline.Instant
 	// claimAt is when this core claims the epoch unless it stops needing a holder.
@@ -100,10 +101,13 @@ func (h *hostedClass) advanceStamping(now timeline.Instant) {
 	s, classNow := &h.stamping, h.upstream.Clock.GetClassTime(now)
 	isHolder := s.stamper.ID != 0 && s.stamper.ID == s.Head.Epoch.Holder
 	if isHolder {
+		h.selectStampStore(h.getEpoch())
 		s.stamper.MergeState(&s.StampingState)
 		s.stamper.Advance(classNow)
 		s.AddStamps(&s.stamper.Output.Stamps)
 		h.sealIdleEpoch(classNow)
+	} else {
+		h.selectStampStore(0)
 	}
 	h.exchangeSeal()
 	h.continueSealedEpoch(now, classNow)

@@ -76,6 +76,7 @@ func (p *process) startCore(ctx context.Context) (role, error) {
 			SaveMutes:       mutes.saveEntries,
 			StoredClocks:    clocks.loadEntries(),
 			SaveClocks:      clocks.saveEntries,
+			OpenStampStore:  p.openStampStore,
 		}, network, mesh)
 	}
 	media, err := startMediaServer(ctx, p, coreWakeInterval, newMachine)

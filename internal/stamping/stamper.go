@@ -119,14 +119,22 @@ func (s *Stamper) loadState(classNow timeline.ClassTime) {
 	if s.Store == nil {
 		return
 	}
-	var saved wire.Chunk
-	reader := codec.NewReader(s.Store.Load())
-	wire.ReadChunk(&reader, &saved)
-	state := saved.Stamping
-	if reader.Err() == nil && state != nil && state.Head.Epoch == s.head.Epoch && classNow.Sub(state.Stamps.Time) < maxResumeAge {
-		state.Stamps.IsSealed = true
+	state := LoadSealedState(s.Store)
+	if state != nil && state.Head.Epoch == s.head.Epoch && classNow.Sub(state.Stamps.Time) < maxResumeAge {
 		s.MergeState(state)
 	}
+}
+
+// LoadSealedState returns the last state in store with its epoch sealed, or nil if there is none. Its holder must have ended.
+func LoadSealedState(store Store) *wire.StampingState {
+	var saved wire.Chunk
+	reader := codec.NewReader(store.Load())
+	wire.ReadChunk(&reader, &saved)
+	if reader.Err() != nil || saved.Stamping == nil {
+		return nil
+	}
+	saved.Stamping.Stamps.IsSealed = true
+	return saved.Stamping
 }
 
 // SealEpoch gives up stamping, so that another session can continue the epoch. The later time makes Output the newest state.

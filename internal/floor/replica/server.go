@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/volatile"
 )
 
 // maxGroupJobCount covers a group's state machine and its two queues of jobs.
@@ -30,7 +32,7 @@ type Server struct {
 	nodeMutex     sync.Mutex
 	node          *Node
 	disk          *pebbleDisk
-	witness       *fileWitness
+	witness       *volatile.File
 	inbox         chan inboundMessage
 	forceRequests chan struct{}
 	// calls is unbuffered, so the node's goroutine runs each function that is sent.
@@ -96,10 +98,25 @@ func openServer(config Config, files vfs.FS, dataDirectory string, mesh link.Mes
 	}
 	s.node, err = NewNode(config, disk, mesh, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("floor data directory %s: %w", dataDirectory, err), s.witness.closeFile(), disk.closeDatabase())
+		return nil, errors.Join(fmt.Errorf("floor data directory %s: %w", dataDirectory, err), s.closeWitness(), disk.closeDatabase())
 	}
 	disk.reclaimer.resumeDeletions(disk.database, s.node.listDeletedRanges())
 	return s, nil
+}
+
+func openWitness(dataDirectory string) (*volatile.File, error) {
+	path, err := filepath.Abs(dataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	return volatile.Open("witness " + path)
+}
+
+func (s *Server) closeWitness() error {
+	if s.witness == nil {
+		return nil
+	}
+	return s.witness.Close()
 }
 
 // Deliver queues a mesh message and takes ownership of it. It never blocks, and is safe for concurrent use.
@@ -132,7 +149,7 @@ func (s *Server) Run(ctx context.Context) error {
 	s.diskMutex.Lock()
 	defer s.diskMutex.Unlock()
 	s.isClosed = true
-	return errors.Join(err, s.witness.closeFile(), s.disk.closeDatabase())
+	return errors.Join(err, s.closeWitness(), s.disk.closeDatabase())
 }
 
 // ForceRecovery is Node.ForceRecovery. It never blocks, and is safe for concurrent use.

@@ -16,6 +16,7 @@ import (
 	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/floor/replica"
 	"zuhra.academy/classroom/internal/harness/mockkeys"
+	"zuhra.academy/classroom/internal/harness/mockstamps"
 	"zuhra.academy/classroom/internal/harness/netem"
 	"zuhra.academy/classroom/internal/harness/sim/kernel"
 	"zuhra.academy/classroom/internal/link"
@@ -135,12 +136,14 @@ func startSerialCluster(t *testing.T, options clusterOptions) *cluster {
 	}
 	for _, id := range cores.GetNodes() {
 		var storedClocks []core.StoredClock
+		var stampStores mockstamps.Stores
 		c.starters[id] = func() {
 			host := addHost(id)
 			config := core.Config{Self: id, Floor: floorConfig, CoreKeys: coreKeys, GetUnixTime: getUnixTime}
 			if options.hasCoreDisks {
 				config.StoredMutes, config.SaveMutes = c.storedMutes[id], func(mutes []core.StoredMutes) { c.storedMutes[id] = mutes }
 				config.StoredClocks, config.SaveClocks = storedClocks, func(clocks []core.StoredClock) { storedClocks = clocks }
+				config.OpenStampStore = stampStores.OpenStore
 			}
 			machine := core.New(config, host.GetNetwork(), host.GetMesh())
 			c.cores = append(c.cores, machine)

@@ -153,3 +153,31 @@ func TestSpeakersGoOnAfterTheEpochsCoreDrainsWithoutFloorControl(t *testing.T) {
 	viewer.checkHears(speaker)
 	viewer.checkEpochs("", "")
 }
+
+func TestMediaGoOnAfterTheEpochsCoreCrashesAndRestartsWithoutFloorControl(t *testing.T) {
+	for name, restartsBoth := range map[string]bool{"the holder": false, "both cores": true} {
+		t.Run(name, func(t *testing.T) {
+			c, teacher, speaker, viewer := startSettledClass(t, clusterOptions{hasCoreDisks: true})
+			teacher.process.Kill()
+			c.RunFor(4 * time.Second)
+			viewer.checkEpochs("")
+			c.processes[floorNode].Kill()
+			c.RunFor(3 * time.Second)
+			nodes := []link.NodeID{link.NodeID(viewer.state.Epoch.Holder)}
+			if restartsBoth {
+				nodes = []link.NodeID{firstCore, secondCore}
+			}
+			c.crashNodes(time.Second, nodes...)
+			c.RunFor(5 * time.Second)
+			viewer.checkHears(speaker)
+			teacher = c.join(link.RoleTeacher, "teacher", cleanLink)
+			c.RunFor(5 * time.Second)
+			viewer.checkHears(teacher, speaker)
+			viewer.checkShowsVideo(teacher)
+			c.restartNodes(floorNode)
+			answer := teacher.commitRequest(class.Request{Kind: class.RequestDemote, User: speaker.identity.User})
+			c.RunFor(3 * time.Second)
+			viewer.failIf(viewer.countHeard(time.Second, speaker)[0] > 0, "played a released speaker", answer.Index)
+		})
+	}
+}

@@ -13,6 +13,7 @@ import (
 	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/floor/replica"
 	"zuhra.academy/classroom/internal/harness/mockkeys"
+	"zuhra.academy/classroom/internal/harness/mockstamps"
 	"zuhra.academy/classroom/internal/harness/netem"
 	"zuhra.academy/classroom/internal/harness/scenario"
 	"zuhra.academy/classroom/internal/harness/sim/kernel"
@@ -57,6 +58,7 @@ type node struct {
 	// storedMutes and storedClocks are the disk of a core.
 	storedMutes  []core.StoredMutes
 	storedClocks []core.StoredClock
+	stampStores  mockstamps.Stores
 }
 
 // cluster builds the nodes of a plan, as cmd/classroom builds them from a configuration.
@@ -133,7 +135,7 @@ func (c *cluster) startNode(n *node) error {
 	case scenario.RoleCore:
 		host := n.process.AddHost(0)
 		n.core = core.New(core.Config{
-			CoreKeys: mockkeys.NewCoreKeys(), StoredMutes: n.storedMutes,
+			CoreKeys: mockkeys.NewCoreKeys(), StoredMutes: n.storedMutes, OpenStampStore: n.stampStores.OpenStore,
 			SaveMutes:    func(mutes []core.StoredMutes) { n.storedMutes = mutes },
 			StoredClocks: n.storedClocks, SaveClocks: func(clocks []core.StoredClock) { n.storedClocks = clocks },
 			Self: n.ID, Floor: c.floor, GetUnixTime: n.convertToUnixTime, GetGateways: func() []link.NodeID { return c.gateways },
