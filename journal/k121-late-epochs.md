@@ -25,9 +25,17 @@ A released speaker's voice can trail the events, and the slot's next occupant wa
 voice has ended, which is at most the playout limit later. The muted student's own audio is dropped at once, as before. Discarding the last words
 would have been simpler, but loses speech. `TestSlotIsReportedAsMutedOnlyAfterTheLastWordsOfItsPreviousSpeaker` shows the fix.
 
-## Still open: a release's stamp precedes speech that was played
+## A release's stamp preceded speech that was played
 
-If an epoch stamps a release and commits late, its speaker goes on in the earlier epoch until the commit. Nobody has the release before then, and it is
-not acknowledged, so the order by epochs holds. But by class time, the stamp precedes frames that viewers have played. Replicas cannot refuse such a claim,
-because they cannot see the delay. A fix needs the holder to stamp the waiting events, which changes stamping rule 1.
-`TestReleaseIsStampedAfterEveryPlayedFrameAlthoughADiskStalls` is expected to fail.
+If an epoch stamped a release and committed late, its speaker went on in the earlier epoch until the commit, 7.5 s in the test. Replicas cannot see
+that delay, so they cannot refuse an old claim. Letting the holder stamp the waiting events would add a round to every claim.
+
+A claim now names the first event that its core did not know, and has no effect if a release or the class's end waits from there on. The core claims again.
+By then it holds back the speaker's frames, so a stall of the second claim does no harm. The cost is one more claim, up to 200 ms and a round, when a release
+races with one. `TestReleaseIsStampedAfterEveryPlayedFrameAlthoughADiskStalls` shows the fix.
+
+## Still open: a stroke's stamp precedes video that was shown
+
+The same stall gives a stroke an old stamp, while the reloaded session's video goes on in the sealed epoch. Nobody has the stroke before then, and it is not
+acknowledged. The rule above does not extend to it: a teacher who keeps drawing would never get an epoch, and nothing holds back video during the second claim.
+`TestStrokeIsStampedAfterEveryShownFrameAlthoughADiskStalls` is expected to fail.

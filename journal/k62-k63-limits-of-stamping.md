@@ -7,7 +7,7 @@ ordinary bursts of loss. Without any limit, a viewer behind a partition would pl
 viewer would keep a release from being acknowledged. A crashed holder looks like one behind a partition, so neither is changed.
 
 An independent, model-run test of the fixes showed that SIGTERM of a core that holds the epoch stops the speakers too. The drain seals the
-epoch, but only a teacher continues a sealed epoch. That is not fixed.
+epoch, but only a teacher continues a sealed epoch. [K136](k136-speakers-without-a-quorum.md) has fixed that since, and [K145](k145-misses-listed-as-guarantees.md) has today's tests.
 
 **Tests, expected to fail.** `TestSpeakersGoOnAfterTheEpochsCoreDrainsWithoutFloorControl`,
 `TestSpeakersGoOnAfterTheEpochsHolderCrashesWithoutFloorControl` and

@@ -29,6 +29,7 @@ var pauseRelayCount = flag.Int("pause-relays", 900, "relays in BenchmarkWritesAf
 
 const (
 	floorOutageDuration = 12 * time.Second
+	maxDelayAfterPause  = 3 * time.Second
 	outageFloorCount    = 3
 	outageShardCount    = 4
 	controlWorkerCount  = 2
@@ -164,6 +165,10 @@ func BenchmarkWritesAfterAFloorOutage(b *testing.B) {
 		for _, floor := range cluster.Config.GetNodeIDs(config.RoleFloor) {
 			requireValue(0, outage.end(floor))
 		}
-		b.ReportMetric(timeStrokes(b, teachers, uint64(index+2)).Seconds(), outage.unit)
+		duration := timeStrokes(b, teachers, uint64(index+2))
+		b.ReportMetric(duration.Seconds(), outage.unit)
+		if outage.unit == "s-after-pause" && duration > maxDelayAfterPause {
+			b.Errorf("writes resumed %v after the pause, expected at most %v", duration, maxDelayAfterPause)
+		}
 	}
 }

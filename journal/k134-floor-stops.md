@@ -1,0 +1,39 @@
+# K134: Writes stopped although a majority ran, and a swarm seed never ended
+
+An independent, model-run review of the journal and the known issues found these cases, and the seed among 600 new ones.
+
+## Swarm seed 45500454 never ended
+
+A follower had restarted with an empty disk. Raft never lowers a follower's progress, so the leader answered each rejection at once with the same append,
+until its handover of the leadership ended. That is a busy loop at the speed of the link. The seed's link reordered packets by omitting their delay, so the time stood still.
+The first guess, a deadline of `Node.Advance`, was wrong.
+
+The leader no longer passes Raft a rejection of an entry that the follower has acknowledged, so heartbeats pace the probes. The simulator fails a run after two million
+events at one instant, and names the seed. `TestLeaderPacesItsAppendsToAFollowerThatHasLostEntries` and `TestRunWhoseTimeStandsStillPanics` show both, and the seed passes.
+
+## One of three floor nodes is dead, and another restarts (K61)
+
+An old disk looks healthy, so the restarted replica waited for a marker or for every peer, and neither could come.
+
+Each write now stores the incarnation, its own number and the groups that have caught up. Before anything acts on the write, the first two also go to a *witness*, a file
+in tmpfs. If the store has that write, it is current, and a replica that had caught up is as good as one that has paused. It resumes after 500 ms without the other two admissions.
+
+The witness alone is not enough. An operator can run a copy of the node on another machine, and return to the first, whose disk and witness then agree and are both old.
+So half of the peers must also confirm that they have heard the witnessed incarnation, and know of none since. Another was admitted by every peer's report, or by a marker in
+the logs of more than half of them, so one of those would know it. A peer that has restarted confirms only an incarnation that it has heard since.
+
+`TestReplicaWithACurrentDiskServesAfterARestartWhileAMinorityIsDead`, the regression `floor-kill-restart.yaml` and, on real processes,
+`TestWritesResumeAfterARestartWhileAMinorityOfFloorNodesIsDead` show the fix. `TestReplicaWhoseDiskMayBeOldWaitsWhileAMinorityIsDead` has eight cases, and failed for each
+of four planted omissions: the number, the incarnation, the peers and the markers. 400 schedules of `TestRandomFaults` passed with the witness. The recovery model does not include it.
+
+The cost is about 25 bytes and one write to tmpfs for each sync, and a file of 4 KiB in `/dev/shm` until the reboot.
+
+## Still open
+
+| Case | Why | Expected failure |
+|---|---|---|
+| The machine reboots, or the container is created anew, while another of three is dead | No fix is possible without trusting the disk. A current disk and a copy from before the last write, which only this node and the dead one acknowledged, look the same to both running nodes. The wait also remains if both survivors restart together | `TestReplicaServesAfterARebootWhileAnotherOfThreeIsDead` |
+| A replacement does not serve while another node is dead (K61) | Designed, not built. The marker would have to name the new certificate, every Raft message its sender's, and snapshots would have to keep that. Without all three, a peer that still accepts the old machine can lead a second quorum with it | `TestReplacementServesWhileAnotherOfFiveIsDown` |
+| A class cannot start after an hour without a quorum | Not built. An earlier placement only moves the limit, and brings back [K130](k130-future-lessons.md). Gateways would have to keep the directory and the bans on their disks, and to agree on cores without a log | `TestTeacherJoinsAClassWithoutCoresWithoutFloorControl` |
+| The board is full after about seven hours at 10 strokes a second | Not tried. Floor nodes, cores, relays and clients would all have to keep old pages outside memory | `TestBoardHoldsTenHoursOfStrokesAtTheReferenceRate` |
+| With 900 relays on busy CPUs, writes resumed 8 s after a pause of all floor nodes | Not traced. It depends on the machine's load, so a test that must fail would be flaky | None. `BenchmarkWritesAfterAFloorOutage` now fails above T20's 3 s |
