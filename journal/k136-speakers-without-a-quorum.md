@@ -8,7 +8,7 @@ until the quorum returned.
 **Causes.** A drain sealed the epoch, but only a teacher continued a sealed one. A crash left it unsealed, because the core kept its stamps only in memory.
 
 **Fix.** A core that is cut off from the quorum, and has no teacher, renews the watermark of a core's sealed epoch. It then does what the holder did, and stamps nothing.
-With a teacher it leaves that to the session, which may know of a later epoch. The holder also saves its stamps in tmpfs before it sends them, and the next process seals them.
+With a teacher it leaves that to the session, which may know of a later epoch. The holder also saves its stamps in tmpfs before it sends them, and the next process seals them after 3 s without a quorum, so never [during an election](seal-during-election.md).
 A file on a disk could be old, and would need a sync before each stamp.
 
 **Cost.** Ten small writes to tmpfs a second while a core holds an epoch. A crash leaves a file of 4 KiB until the class is hosted again or the machine reboots.

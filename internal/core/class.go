@@ -76,7 +76,7 @@ func newHostedClass(now timeline.Instant, core *Core, route link.ClassRoute) *ho
 	h.channel.RunJob = core.config.RunJob
 	h.upstream.Slides.HandleSlide = h.channel.AddSlide
 	h.restoreSeal()
-	h.sealStoredEpoch()
+	h.loadStoredStamps()
 	h.loadStoredMutes()
 	h.loadStoredClock()
 	h.dialPeers()

@@ -24,6 +24,8 @@ type stampingState struct {
 	// stamper has no ID until this core first claims an epoch.
 	stamper   stamping.Stamper
 	heldStore heldStampStore
+	// storedState is what an earlier process has left, or nil.
+	storedState *wire.StampingState
 	// startedAt is when the class's clock was first set on this core.
 	startedAt timeline.Instant
 	// claimAt is when this core claims the epoch unless it stops needing a holder.
@@ -109,6 +111,7 @@ func (h *hostedClass) advanceStamping(now timeline.Instant) {
 	} else {
 		h.selectStampStore(0)
 	}
+	h.sealStoredEpoch(now)
 	h.exchangeSeal()
 	h.continueSealedEpoch(now, classNow)
 	h.mergeTeacherMutes()

@@ -3,6 +3,7 @@ package core
 import (
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/stamping"
+	"zuhra.academy/classroom/internal/timeline"
 )
 
 // StampStore keeps the state of a core that holds a class's epoch, so that the next process can seal that epoch after a crash. It must
@@ -26,16 +27,21 @@ func (h *hostedClass) openStampStore() StampStore {
 	return h.core.config.OpenStampStore(h.getSealKey())
 }
 
-// sealStoredEpoch seals the epoch that an earlier process of this core has held at its end.
-func (h *hostedClass) sealStoredEpoch() {
+func (h *hostedClass) loadStoredStamps() {
 	if store := h.openStampStore(); store != nil {
-		if state := stamping.LoadSealedState(store); state != nil {
-			// As after Stamper.SealEpoch, the later time makes this the newest state.
-			state.Stamps.Time++
-			h.stamping.AddHead(&state.Head)
-			h.stamping.AddStamps(&state.Stamps)
-		}
+		h.stamping.storedState = stamping.LoadSealedState(store)
 		_ = store.Remove()
+	}
+}
+
+// sealStoredEpoch seals the epoch that an earlier process of this core has held at its end, unless a later one is known by then.
+func (h *hostedClass) sealStoredEpoch(now timeline.Instant) {
+	if s := &h.stamping; s.storedState != nil && h.mayRequestSeal(now) {
+		// As after Stamper.SealEpoch, the later time makes this the newest state.
+		s.storedState.Stamps.Time++
+		s.AddHead(&s.storedState.Head)
+		s.AddStamps(&s.storedState.Stamps)
+		s.storedState = nil
 	}
 }
 
