@@ -40,8 +40,8 @@ func (h *hostedClass) sealOwnEpoch() {
 	}
 }
 
-// continueSealedEpoch keeps the speakers on after the planned stop or the restart of the core that held the epoch, while no core can claim the next.
-// It leaves that to a teacher's session if there is one, because that session may know of a later epoch.
+// continueSealedEpoch keeps the speakers on after the planned stop or the restart of the core that held the epoch, while no core can
+// claim the next. It leaves that to a teacher's session if there is one, because that session may know of a later epoch.
 func (h *hostedClass) continueSealedEpoch(now timeline.Instant, classNow timeline.ClassTime) {
 	if h.stamping.IsSealedByCore() && h.isCutOffFromQuorum(now) && !h.hasLiveTeacher() {
 		h.stamping.RenewWatermark(classNow)

@@ -140,7 +140,7 @@ func TestStrokeIsStampedAfterEveryShownFrameAlthoughADiskStalls(t *testing.T) {
 	stroke := viewer.events[slices.IndexFunc(viewer.events, func(event class.Event) bool { return event.Kind == class.EventBoard })]
 	var err error
 	if lastShown >= stroke.Stamp {
-		err = fmt.Errorf("the teacher's video was shown until %v after the stamp of a stroke that the viewer lacked", lastShown.Sub(stroke.Stamp))
+		err = fmt.Errorf("video was shown until %v after the stamp of a stroke that the viewer lacked", lastShown.Sub(stroke.Stamp))
 	}
 	knownbug.ExpectFailure(t, "K121", err)
 }
