@@ -12,4 +12,4 @@ has the teacher, which can precede the gateway's client being on stage, and that
 That window was inferred from the code. `TestWHIPStreamThatHasNeverReachedACoreHasOnlyThatProblem` forces it, and failed before the fix with the same symptom.
 
 **Missing programs.** `.ci/run` now installs SeaweedFS and ffmpeg 8 or stops, and sets `CI=true`. `make test-limits` runs the tests that needed flags.
-One of them, `TestFullClassesUnderAMemoryCap`, already failed at 4a4d6b9f, because its visits lacked the proofs that floor nodes require of a relay.
+One of them, `TestFullClassesUnderAMemoryCap`, already failed at 4a4d6b9f: floor nodes answered none of the visits that it reported in the name of a relay. Adding the sessions' proofs was not enough. It passes since it also has a relay's signer and settings, and gives its students their role.

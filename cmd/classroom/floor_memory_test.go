@@ -177,7 +177,8 @@ func (c *cappedCluster) recordStudents(classes []api.Class) {
 	}))
 	defer network.Close()
 	answers, replies := &answerCounter{}, make(chan func(), 1<<12)
-	relay := floorclient.New(floorclient.Config{Shards: c.Config.Floor.Shards}, network.GetPort(0), answers)
+	settings := floorclient.Config{Shards: c.Config.Floor.Shards, Sign: secrets.Tickets.SignMessage, IsRelay: true}
+	relay := floorclient.New(settings, network.GetPort(0), answers)
 	network.Start(func(from link.Address, _ uint8, message []byte) bool {
 		replies <- func() { relay.HandleMessage(udp.Now(), from, message) }
 		return true
@@ -189,6 +190,7 @@ func (c *cappedCluster) recordStudents(classes []api.Class) {
 			user := class.UserID(fmt.Sprintf("%016x-%019d", rand.Uint64(), index))
 			student := link.Identity{
 				Class:   running.GetRoute(),
+				Role:    link.RoleStudent,
 				User:    user,
 				Name:    fmt.Sprint("Дилноза Рахимова ", index),
 				Session: rand.Uint64(),
