@@ -75,6 +75,31 @@ func TestDeletedNodeIsRevokedEverywhereAndAnOutdatedGatewayCannotReadmitIt(t *te
 	requireOutput(t, cluster, "member list", relay.Name+` .* revoked`)
 }
 
+func TestAddedNodesRegisterAndOnlyTheDeletionOfTheirEntryRevokesThem(t *testing.T) {
+	cluster, _ := startTwoGatewayCluster(t)
+	gateway, previous := &cluster.Config.Nodes[0], requireValue(os.ReadFile(cluster.ConfigPath))
+	reloadGateway := func(content []byte) {
+		requireSuccess(t, os.WriteFile(cluster.ConfigPath, content, 0o644))
+		count := readMetric(t, gateway, "classroom_config_reloads_total")
+		requireSuccess(t, cluster.ReloadNode(gateway.ID))
+		waitUntil(t, "the gateway has reloaded", func() bool { return readMetric(t, gateway, "classroom_config_reloads_total") > count })
+	}
+	requireOutput(t, cluster, "add added,north,127.0.0.1 --roles gateway", "gateway-3")
+	added, current := requireValue(cluster.AdoptAddedNodes())[0], requireValue(os.ReadFile(cluster.ConfigPath))
+	reloadGateway(current)
+	requireSuccess(t, cluster.StartNode(added))
+	waitForOutput(t, cluster, "member list", `gateway-3 .* active`)
+	requireSuccess(t, cluster.WaitUntilReady(t.Context(), added))
+
+	reloadGateway(previous)
+	time.Sleep(2 * membership.SyncInterval)
+	reloadGateway(current)
+	waitForOutput(t, cluster, "member list", `gateway-3 .* active`)
+
+	reloadGateway(current[:bytes.LastIndex(current, []byte("- id:"))])
+	waitForOutput(t, cluster, "member list", `gateway-3 .* revoked`)
+}
+
 func TestCutOffGatewayGivesARevokedCoreNoKey(t *testing.T) {
 	cluster, cutOffGateway := startTwoGatewayCluster(t)
 	token, _ := createJoinToken(t, cluster, config.RoleCore, time.Hour)

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 )
 
@@ -26,6 +27,37 @@ func TestAddedNodeGetsNoRemovedNodesID(t *testing.T) {
 	machine := Machine{Name: "new", Region: "a", Address: netip.MustParseAddr("192.0.2.9")}
 	if added := requireValue(AddNodes(path, machine, []Role{RoleCore}, 7000, 1))[0]; added.ID != removed.ID+1 {
 		t.Errorf("the added node has ID %d, expected %d", added.ID, removed.ID+1)
+	}
+}
+
+func TestAdditionRecordsTheLastNodeIDInEveryLayoutOfTheFile(t *testing.T) {
+	for name, editText := range map[string]func(string) string{
+		"unchanged": func(text string) string { return text },
+		"indented":  func(text string) string { return "  " + strings.ReplaceAll(text, "\n", "\n  ") },
+		"comments":  func(text string) string { return "# a\n---\n" + strings.Replace(text, "\nnodes:", "\n# b\nnodes:", 1) },
+		"set":       func(text string) string { return "# a\n\"last_node_id\": 900 # b\n" + text },
+		"empty":     func(text string) string { return "last_node_id:\n" + text },
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory := t.TempDir()
+			initializeCluster(t, directory, "a")
+			path := filepath.Join(directory, FileName)
+			edited := editText(string(requireValue(os.ReadFile(path))))
+			if err := os.WriteFile(path, []byte(edited), 0o600); err != nil {
+				t.Fatal(err)
+			}
+			machine := Machine{Name: "new", Region: "a", Address: netip.MustParseAddr("192.0.2.9")}
+			for range 2 {
+				previousID := requireValue(Load(path)).LastNodeID
+				added := requireValue(AddNodes(path, machine, []Role{RoleCore, RoleRelay}, 7000, 1))
+				if lastID := requireValue(Load(path)).LastNodeID; lastID != added[1].ID || added[0].ID <= previousID {
+					t.Errorf("last_node_id went from %d to %d with the nodes %d and %d", previousID, lastID, added[0].ID, added[1].ID)
+				}
+			}
+			if text := string(requireValue(os.ReadFile(path))); strings.Count(text, "#") != strings.Count(edited, "#") {
+				t.Errorf("the file has lost a comment:\n%s", text)
+			}
+		})
 	}
 }
 

@@ -59,7 +59,10 @@ type Cluster struct {
 	// RecordingBucket, if set, holds the recordings in place of the recorders' data directories. A recorder reads it only at its start.
 	RecordingBucket Bucket `yaml:"recording_bucket,omitzero" roles:"recorder" restart:"recorder"`
 	Floor           Floor  `yaml:"floor" roles:"gateway floor core relay recorder"`
-	Nodes           []Node `yaml:"nodes" roles:"" restart:""`
+	// LastNodeID is the ID of the last node that AddNodes has written to the file, or 0. It outlasts that node's entry, and so
+	// distinguishes a deletion from a copy that precedes the addition.
+	LastNodeID link.NodeID `yaml:"last_node_id,omitempty" restart:""`
+	Nodes      []Node      `yaml:"nodes" roles:"" restart:""`
 }
 
 // Floor lists the replicas of each Raft group.

@@ -35,6 +35,7 @@ func AddNodes(path string, machine Machine, nodeRoles []Role, firstPort uint16, 
 	if err != nil {
 		return nil, err
 	}
+	lastID = max(lastID, cluster.LastNodeID)
 	firstIndex, files := len(cluster.Nodes), make(map[string][]byte)
 	for _, role := range nodeRoles {
 		node, err := cluster.newNode(lastID, machine, role, firstPort, relayWorkerCount)
@@ -98,6 +99,9 @@ func appendNodes(path string, nodes []Node) ([]byte, error) {
 	added, err := encodeYAML(nodes)
 	if err == nil {
 		err = (&yaml.PathBuilder{}).Root().Child("nodes").Build().MergeFromReader(SelectContent(document), bytes.NewReader(added))
+	}
+	if err == nil {
+		err = setLastNodeID(document, nodes[len(nodes)-1].ID)
 	}
 	return []byte(document.String()), err
 }

@@ -6,6 +6,10 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
+
+	"github.com/goccy/go-yaml/ast"
+	"github.com/goccy/go-yaml/parser"
 
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/link"
@@ -53,4 +57,30 @@ func encodeLastNodeID(nodes []Node) []byte {
 		lastID = max(lastID, node.ID)
 	}
 	return fmt.Appendf(nil, "%d\n", lastID)
+}
+
+// setLastNodeID sets Cluster.LastNodeID in a valid cluster file. A new field precedes the list of nodes, so that a deletion of the
+// last entry does not take it along.
+func setLastNodeID(document *ast.File, id link.NodeID) error {
+	const key = "last_node_id"
+	root, isMapping := SelectContent(document).Docs[0].Body.(*ast.MappingNode)
+	if !isMapping {
+		return fmt.Errorf("cannot set %s: expected a plain mapping at the top of the cluster file", key)
+	}
+	parsed, err := parser.ParseBytes(fmt.Appendf(nil, "%s: %d", key, id), 0)
+	if err != nil {
+		return err
+	}
+	field := parsed.Docs[0].Body.(*ast.MappingNode).Values[0]
+	findField := func(name string) int {
+		return slices.IndexFunc(root.Values, func(other *ast.MappingValueNode) bool { return other.Key.GetToken().Value == name })
+	}
+	if index := findField(key); index >= 0 {
+		// SetComment never fails.
+		_ = field.Value.SetComment(root.Values[index].Value.GetComment())
+		return root.Values[index].Replace(field.Value)
+	}
+	field.AddColumn(root.Values[0].Key.GetToken().Position.Column - 1)
+	root.Values = slices.Insert(root.Values, max(findField("nodes"), 0), field)
+	return nil
 }

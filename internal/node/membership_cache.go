@@ -25,8 +25,8 @@ type membershipCache struct {
 	Roster      membership.Roster           `cbor:"2,keyasint"`
 	ListedRoles map[link.NodeID]config.Role `cbor:"3,keyasint,omitempty"`
 	// TicketKeys is set on an enrolled node.
-	TicketKeys         *auth.TicketKeys          `cbor:"4,keyasint,omitzero"`
-	ListedCertificates map[auth.Fingerprint]bool `cbor:"580,keyasint,omitempty"`
+	TicketKeys         *auth.TicketKeys                 `cbor:"4,keyasint,omitzero"`
+	ListedCertificates map[auth.Fingerprint]link.NodeID `cbor:"580,keyasint,omitempty"`
 }
 
 // loadCache returns an empty cache if the file is missing or damaged. A gateway then supplies its content again.

@@ -116,9 +116,11 @@ func (s *membershipService) recordRequest(sender *config.Node, request *syncRequ
 	return time.Since(s.readAt) < 3*membership.SyncInterval
 }
 
+// shareContacts also asks the other gateways to register this one, because floor nodes whose files lack it refuse it until then.
 func (s *membershipService) shareContacts() time.Duration {
+	own := s.process.findUnregisteredDescription(s.registrar.GetRoster())
 	s.mutex.Lock()
-	message := floor.EncodeBody(&syncRequest{Contacts: s.liveness.TakeDirectContacts()})
+	message := floor.EncodeBody(&syncRequest{Description: own, Contacts: s.liveness.TakeDirectContacts()})
 	s.mutex.Unlock()
 	for _, other := range s.process.settings.Load().gateways {
 		if other.ID != s.process.self.ID {

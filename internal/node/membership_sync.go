@@ -24,7 +24,7 @@ type syncRequest struct {
 	Description *membership.Description `cbor:"2,keyasint,omitzero"`
 	// MinKeyGeneration is one more than the generation of an enrolled node's ticket keys, or 0 if it has none.
 	MinKeyGeneration uint64 `cbor:"580,keyasint,omitempty"`
-	// Contacts is the only field between gateways. It lists the nodes that the sender has heard since its last message.
+	// Contacts, between gateways, lists the nodes that the sender has heard since its last message.
 	Contacts []link.NodeID `cbor:"4,keyasint,omitempty"`
 	// Usage is what a core or relay has metered since it last sent any.
 	Usage []directory.Usage `cbor:"5,keyasint,omitempty"`

@@ -17,10 +17,11 @@ import (
 	"zuhra.academy/classroom/internal/wire"
 )
 
-// listedNodes holds what the cluster file lists or has ever listed. A node or a certificate that it now lacks has been revoked.
+// listedNodes holds what the cluster file lists or has ever listed.
 type listedNodes struct {
-	listedRoles        map[link.NodeID]config.Role
-	listedCertificates map[auth.Fingerprint]bool
+	listedRoles map[link.NodeID]config.Role
+	// listedCertificates has the lowest config.Cluster.LastNodeID of a file that does not precede the certificate's node.
+	listedCertificates map[auth.Fingerprint]link.NodeID
 }
 
 // fileSettings is what a node has read from its own files. An enrolled node has it from its enrolment.
@@ -49,12 +50,15 @@ type settings struct {
 }
 
 func newFileSettings(file *config.Cluster, secrets *config.Secrets, former listedNodes) fileSettings {
-	listed := listedNodes{map[link.NodeID]config.Role{}, map[auth.Fingerprint]bool{}}
+	listed := listedNodes{map[link.NodeID]config.Role{}, map[auth.Fingerprint]link.NodeID{}}
 	maps.Copy(listed.listedRoles, former.listedRoles)
 	maps.Copy(listed.listedCertificates, former.listedCertificates)
 	for index := range file.Nodes {
 		node := &file.Nodes[index]
-		listed.listedRoles[node.ID], listed.listedCertificates[node.Fingerprint] = node.Role, true
+		listed.listedRoles[node.ID] = node.Role
+		if _, isKnown := listed.listedCertificates[node.Fingerprint]; !isKnown {
+			listed.listedCertificates[node.Fingerprint] = min(node.ID, file.LastNodeID)
+		}
 	}
 	return fileSettings{
 		file: file, listedNodes: listed, tokenKeyDigest: secrets.GetTokenKeyDigest(),
@@ -89,17 +93,20 @@ func (f *fileSettings) listRevokedEntries(roster *membership.Roster) (names []st
 }
 
 // listPendingRevocations returns a change for each certificate that the cluster file has lost, and that roster still accepts. A file
-// with a revoked entry revokes nothing: it is older than another gateway's, so what it lacks may have been added later.
+// has not lost a node whose addition it precedes. A file with a revoked entry revokes nothing: it is older than another gateway's, so
+// what it lacks may have been added later.
 func (f *fileSettings) listPendingRevocations(roster *membership.Roster) (changes []membership.Change) {
 	if len(f.listRevokedEntries(roster)) > 0 {
 		return nil
 	}
 	deleted := maps.Clone(f.listedCertificates)
+	lastID := f.file.LastNodeID
 	for index := range f.file.Nodes {
 		delete(deleted, f.file.Nodes[index].Fingerprint)
+		lastID = max(lastID, f.file.Nodes[index].ID)
 	}
-	for fingerprint := range deleted {
-		if !roster.IsCertificateRevoked(fingerprint) {
+	for fingerprint, minLastID := range deleted {
+		if lastID >= minLastID && !roster.IsCertificateRevoked(fingerprint) {
 			revoked := membership.Member{Description: membership.Description{Fingerprint: fingerprint}}
 			changes = append(changes, membership.Change{Kind: membership.ChangeRevokeCertificate, Member: revoked})
 		}

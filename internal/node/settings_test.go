@@ -79,6 +79,42 @@ func TestOnlyAClusterFileWithoutARevokedEntryRevokesWhatItHasLost(t *testing.T) 
 	}
 }
 
+func TestClusterFileRevokesOnlyTheNodesWhoseAdditionItFollows(t *testing.T) {
+	newFile := func(lastID link.NodeID, ids ...link.NodeID) *config.Cluster {
+		file := &config.Cluster{LastNodeID: lastID}
+		for _, id := range ids {
+			file.Nodes = append(file.Nodes, newTestNode(id, config.RoleRelay, 1))
+		}
+		return file
+	}
+	type files = []*config.Cluster
+	for name, c := range map[string]struct {
+		files    files
+		expected []link.NodeID
+	}{
+		"copy before the first addition":  {files{newFile(0, 1, 2), newFile(4, 1, 2, 3, 4), newFile(0, 1, 2)}, nil},
+		"copy before the second addition": {files{newFile(4, 1, 2, 3, 4), newFile(3, 1, 2, 3)}, nil},
+		"deletion of the newest nodes":    {files{newFile(0, 1, 2), newFile(4, 1, 2, 3, 4), newFile(4, 1, 2)}, []link.NodeID{3, 4}},
+		"deletion without last_node_id":   {files{newFile(0, 1, 2, 3), newFile(0, 1, 2)}, []link.NodeID{3}},
+		"deletion and loss of the field":  {files{newFile(3, 1, 2, 3), newFile(0, 1, 3)}, []link.NodeID{2}},
+		"deletion in an old copy":         {files{newFile(0, 1, 2), newFile(3, 1, 2, 3), newFile(0, 1)}, []link.NodeID{2}},
+		"deletion after an old copy":      {files{newFile(3, 1, 2, 3), newFile(0, 1, 2), newFile(3, 1, 2)}, []link.NodeID{3}},
+		"deletion together with addition": {files{newFile(0, 1, 2), newFile(3, 1, 3)}, []link.NodeID{2}},
+	} {
+		var settings fileSettings
+		for _, file := range c.files {
+			settings = newFileSettings(file, &config.Secrets{}, settings.listedNodes)
+		}
+		var revoked []link.NodeID
+		for _, change := range settings.listPendingRevocations(&membership.Roster{}) {
+			revoked = append(revoked, link.NodeID(change.Member.Fingerprint[0]))
+		}
+		if slices.Sort(revoked); !slices.Equal(revoked, c.expected) {
+			t.Errorf("%s: revoked nodes = %v, expected %v", name, revoked, c.expected)
+		}
+	}
+}
+
 func TestMemberCertificateNeedsThePinnedKeyAndRoleAndExpiresByTheRostersTime(t *testing.T) {
 	now := time.Now()
 	issuer, _ := auth.NewClientCertificate(now)
