@@ -512,3 +512,65 @@ Decisions:
 - [The tree's boundaries, and the manual](layout.md)
 - [The code against what it relies on](assumptions.md)
 - [Real media for the demo teacher](demo-media.md)
+
+## Bugs of 4a4d6b9f and later
+
+- [K101: Recordings lost every stroke of over 180 points](k101-long-strokes.md)
+- [K102: A read destroyed the only copy, and one unreadable file stopped every write](k102-destructive-reads.md)
+- [K103: Recordings lost what a recorder had received, or could have read](k103-recorder-keeps-what-it-received.md)
+- [K104: an HTTP write took effect twice, late or not at all](k104-writes-decided-once.md)
+- [K105: erasing one student discarded other students' attendance](k105-erasure-discards-attendance.md)
+- [K105: A flapping link or a relay's death took time attended without a mark](k105-time-attended.md)
+- [K106: A timely quiz answer was refused, or neither scored nor marked](k106-timely-answers.md)
+- [K107: Replays were served empty, and called ready too early](k107-partial-replays.md)
+- [K108: webhooks stopped for 16 minutes, or were dropped after a day](k108-webhooks-at-least-once.md)
+- [K109: a tablet's new page collided with the laptop's upload](k109-new-pages-of-two-devices.md)
+- [K110: replicas could hold different archived files unnoticed](k110-archived-files-differ.md)
+- [K110: A mute from a time without a quorum could be lost](k110-mutes-on-disk.md)
+- [K111: revocations did not reach every node, and keys could move backward](k111-revocations-and-keys.md)
+- [K112: an erasure or a deletion succeeded, but the data stayed or returned](k112-erasure-misses-stores.md)
+- [K113: a replaced teacher's devices kept their authority, and moderators bypassed each other's batches](k113-replaced-teachers-and-batches.md)
+- [K113: users' tokens exceeded their scope](k113-token-scope.md)
+- [K114: students got parts of pages that they had not been shown](k114-unshown-pages.md)
+- [K115: a stolen relay could harm more than its own viewers](k115-stolen-relay.md)
+- [K116: four defaults were open](k116-closed-defaults.md)
+- [K117: Quiz imports changed questions and options](k117-quiz-imports.md)
+- [K118: a course's link left students in another lesson than the teacher's](k118-current-lesson.md)
+- [K119: offline, a link played the wrong lesson, and a course's link played none](k119-offline-downloads.md)
+- [K120: inserted and deleted pages confused questions, uploads, notes, chapters and the prefetch](k120-pages-by-index.md)
+- [K121: After a stall of disks, a removal ended early and a promotion was not refused](k121-late-epochs.md)
+- [K122: an erased student's replay failed other students' reports](k122-erased-student-fails-views.md)
+- [K122: After a restore, a recording repeated the lesson without sound](k122-restored-lesson.md)
+- [K123: Exports lost or changed captions, drifted, turned slides gray, or failed](k123-exports.md)
+- [K124: status passed for changes that nodes did not use](k124-status-reports-what-runs.md)
+- [K125: A quiz's revealed counts lacked accepted answers](k125-earlier-recounts.md)
+- [K125: a stale final ranking, and reports without their class's fields](k125-stale-ranking-and-report-fields.md)
+- [K126: Embedded commands succeeded without effect, and a malformed request ended the session](k126-embedded-commands.md)
+- [K129: The end of an evening exhausted a gateway](k129-gateway-reads.md)
+- [K130: a term's timetable with slides overloaded the cluster](k130-future-lessons.md)
+- [K131: Students never found a relay that was added after their last renewal](k131-added-relays.md)
+- [K133: A moderator could not act in a partition, although two cores had a quorum](k133-staff-requests.md)
+- [K134: Writes stopped although a majority ran, and a swarm seed never ended](k134-floor-stops.md)
+- [K136: Without a quorum, a core's stop or crash silenced the speakers](k136-speakers-without-a-quorum.md)
+- [K138: an enrolled node could not leave while one gateway hung](k138-departure-behind-a-stalled-gateway.md)
+- [K138: two relays kept an ended class for ever](k138-relays-keep-ended-classes.md)
+- [K143: CI failed now and then, and skipped tests without their programs](k143-flaky-tests.md)
+- [K145: Bugs had become guarantees](k145-misses-listed-as-guarantees.md)
+- [K146: the documents contradicted each other](k146-contradictions.md)
+- [K201: After a power loss, the class time ran twice](k201-class-time-runs-twice.md)
+- [K202 and K204: A recording was final without its end, and marked no gap](k202-final-recordings.md)
+- [K203: new classes were placed on a shard without a quorum](k203-shard-without-quorum.md)
+- [K205: a gateway with a fast clock dismissed a class](k205-fast-gateway-dismisses.md)
+- [K206: a relay with a slow clock renewed tickets with expired ones](k206-slow-relay-expires-tickets.md)
+- [K207: a reopened tablet sent an old Clear page, and a reload discarded pending writing](k207-superseded-board-queue.md)
+- [K208: a tablet could not remove a slide, and showed no error](k208-tablet-removes-no-slide.md)
+- [K209, K216 and K217: An old screen after a rewind, reversed options, and rewinds beyond a class's video limit](k209-rewind-and-player.md)
+- [K210: a restore marked every later lesson as unverified, and misdated its files](k210-restore-marks-later-lessons.md)
+- [K211: backups named an erased student long after the class's deletion](k211-directory-log-names-erased-students.md)
+- [K212: a gateway with a slow clock renewed a certificate with an expired one](k212-expired-renewal.md)
+- [K213: Backups of different ages gave a whole recording a gap of 30 days](k213-restore-after-the-end.md)
+- [K214: after a restore, a course omitted lessons with intact recordings](k214-course-omits-restored-lesson.md)
+- [K215: an enrolled relay could not bind port 443](k215-enrolled-port-443.md)
+- [K218: a withdrawn key stayed valid while the JWK Set had no other signing key](k218-withdrawn-key.md)
+- [K219: a downloaded screen waited for a gateway that did not answer](k219-downloaded-screen-waits.md)
+- [Runs and details that left the manual after 4a4d6b9f](manual-details-4a4d6b9f.md)
