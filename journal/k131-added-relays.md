@@ -14,3 +14,11 @@ waits no longer than before.
 
 **Tests.** `TestStudentFindsARelayThatEnrolsAfterAllOthersHaveDied`, `TestLiveSampleStartsWithALiveRelayAndReachesEveryRelay`, `TestOnlyAnUnreachableRelayThatIsStillAMemberIsALead`
 and `TestDialsThatFailAtOnceBackOffAndThoseThatTimeOutDoNot`.
+
+## The checker's excuse
+
+T19 counted only paths through the relays of the join reply, and none through a relay that a fleet step had enrolled. It now counts every relay, and an enrolled one from 10 s after its step
+while a core is free of faults. Simulated clients and the load generator's ask a gateway for relays, as real ones do (`TestPathMayPassAnEnrolledRelay`, `TestViewersFindARelayThatTheirJoinDidNotList`).
+
+That shows a miss. A viewer who has lost all of its relays asks only after 3 to 8 s, so it can exceed T19's 3 s (`only-an-unlisted-relay-lives.yaml` in `TestKnownMisses`).
+Asking within a second would send every viewer of a class to the gateways during each failover of its cores. That was not tried.

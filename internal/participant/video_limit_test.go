@@ -1,9 +1,11 @@
 package participant
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/participant/playout"
 	"zuhra.academy/classroom/internal/stream/congestion"
 	"zuhra.academy/classroom/internal/timeline"
@@ -138,4 +140,18 @@ func TestOnlyAQueueOfOthersTrafficLengthensTheBackoff(t *testing.T) {
 			t.Errorf("%s: removedCount = %d and backoff = %v, expected hasVideo = %t", name, d.removedCount, d.backoff, test.expectsVideo)
 		}
 	}
+}
+
+func TestVideoReturnsSoonAfterOtherTrafficHasLeftTheLink(t *testing.T) {
+	var d limitDriver
+	d.runPeriods(starvedPeriodLimit, 25, queuedTransit)
+	for range 2 {
+		d.waitForVideo(unqueuedTransit)
+		d.runPeriods(1, 0, queuedTransit)
+	}
+	var err error
+	if wait := d.waitForVideo(unqueuedTransit); wait > 3*time.Second {
+		err = fmt.Errorf("video returned after %v, expected at most 3s", wait)
+	}
+	knownbug.ExpectFailure(t, "K132", err)
 }

@@ -240,7 +240,7 @@ func (c *capture) HandleHeartbeat(now timeline.Instant, _ *stream.Source, heartb
 	for _, segment := range c.segments {
 		c.journalFrames(segment)
 	}
-	// TeacherAge does not suffice: it stays near 0 at a core that gets the teacher's watermarks, while a missing core gets the audio.
+	// TeacherAge does not suffice: any frame of the teacher resets it, although a missing core may get the others.
 	if heartbeat.TeacherCore != 0 || !heartbeat.MissesCore {
 		c.connectedTime = heartbeat.Time
 	}

@@ -1,10 +1,12 @@
 package stream
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/harness/netem"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/stream/congestion"
@@ -59,7 +61,8 @@ func countLateSpeech(seed uint64, hasVideo bool) (lateCount int) {
 		sequence++
 		p.queueTeacherAudio(sequence)
 		for slot := range class.Slot(2) {
-			frame := wire.Frame{Stream: wire.StreamID{Slot: slot + 1}, Sequence: 2*sequence + uint32(slot), Payload: makePayload(sequence, 90)}
+			frame := wire.Frame{Stream: wire.StreamID{Slot: slot + 1}, Sequence: 2*sequence + uint32(slot)}
+			frame.Payload = makePayload(sequence, 90)
 			pendingDeadlines[frame.Sequence] = p.now + delay - age
 			s.QueueChunk(StageAudioQueue, wire.AppendFrame(nil, &frame), p.sender.getNow().Add(-age))
 		}
@@ -80,4 +83,9 @@ func TestFrozenVideoYieldsToABacklogOfSpeech(t *testing.T) {
 	if lateCount > maxLateCount {
 		t.Errorf("%d of 6,000 frames were late, and %d without video, expected at most %d", lateCount, baseCount, maxLateCount)
 	}
+	var err error
+	if lateCount > baseCount*3/2 {
+		err = fmt.Errorf("%d frames were late beside video, and %d without it", lateCount, baseCount)
+	}
+	knownbug.ExpectFailure(t, "K139", err)
 }

@@ -190,19 +190,23 @@ func (c *scheduler) selectAnnotations(annotations Annotations) {
 	state := wire.ParentState{IsDraining: s.host.State.IsDraining || annotations.IsDraining, IsOverloaded: s.host.State.IsOverloaded}
 	state.IsFull = annotations.IsFull
 	if (hasAck || annotations.Heartbeat != nil && state != wire.ParentState{}) && annotations.Clock != nil && annotations.Clock.IsSet() {
-		report := wire.Report{
+		chunks = wire.AppendReport(chunks, wire.Report{
 			ClockOffset: annotations.Clock.GetOffset(now), ParentState: state,
 			CapacityKbps:  uint32(s.Path.GetLinkCapacity(now) / congestion.Kbps),
-			EssentialKbps: uint32(s.essentialRate.rate / congestion.Kbps),
-		}
-		if rate := s.Path.GetBottleneckRate(); s.blocks.End() > 0 && !s.Policy.IsProvisioned && rate < getBatchRate(FullBatchTick) {
-			// Only a person whose own video can fill the link needs it.
-			report.BottleneckKbps = uint32(rate / congestion.Kbps)
-		}
-		chunks = wire.AppendReport(chunks, report)
+			EssentialKbps: uint32(s.essentialRate.rate / congestion.Kbps), BottleneckKbps: s.getReportedBottleneck(),
+		})
 	}
 	if len(chunks) > 0 {
 		c.selectChunk(selectedChunk{data: chunks, queueID: queueCount})
 	}
 	s.host.scratch = chunks
+}
+
+// getReportedBottleneck returns wire.Report.BottleneckKbps, which only a person whose own video can fill the link needs.
+func (s *Session) getReportedBottleneck() uint32 {
+	rate := s.Path.GetBottleneckRate()
+	if s.blocks.End() == 0 || s.Policy.IsProvisioned || rate >= getBatchRate(FullBatchTick) {
+		return 0
+	}
+	return uint32(rate / congestion.Kbps)
 }

@@ -78,8 +78,9 @@ func TestPathMayPassAnEnrolledRelay(t *testing.T) {
 	graph.AddOutage(reachability.Outage{Nodes: nodes{relay1, relay2, relay3, relay4}, IsDown: true, End: reachability.Never})
 	graph.AddOutage(reachability.Outage{Nodes: nodes{core1, core2}, IsDown: true, Start: 20 * time.Second, End: 22 * time.Second})
 	graph.AddFleet([]scenario.FleetStep{{At: 2 * time.Second, RelaysPerRegion: 1}, {At: 30 * time.Second}})
-	for second, expected := range map[time.Duration]bool{11: false, 12: true, 19: false, 22: true, 28: false, 31: false} {
-		if isAlive := viewer.DescribePath(second*time.Second, (second+3)*time.Second).IsAlive; isAlive != expected {
+	for second, expected := range map[int]bool{11: false, 12: true, 19: false, 22: true, 28: false, 31: false} {
+		start := time.Duration(second) * time.Second
+		if isAlive := viewer.DescribePath(start, start+3*time.Second).IsAlive; isAlive != expected {
 			t.Errorf("from second %d, IsAlive = %t, expected %t", second, isAlive, expected)
 		}
 	}

@@ -2,8 +2,11 @@ package sim_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
+	"zuhra.academy/classroom/internal/harness/check"
 	"zuhra.academy/classroom/internal/harness/scenario"
 	"zuhra.academy/classroom/internal/harness/sim"
 )
@@ -72,4 +75,16 @@ func TestRandomNodeFaults(t *testing.T) {
 func TestNarrowLinksHearTheSpeakersThroughTheirRelaysDeath(t *testing.T) {
 	t.Parallel()
 	expectSuitePasses(t, loadPlan(t, "testdata/narrow-links-lose-their-relay.yaml").Scenario, missesLimit)
+}
+
+func TestViewersFindARelayThatTheirJoinDidNotList(t *testing.T) {
+	t.Parallel()
+	const maxSilence = 9 * time.Second
+	plan := loadPlan(t, "testdata/known-bugs/only-an-unlisted-relay-lives.yaml")
+	checks := runPlan(t, plan, sim.Options{}).Evaluate(plan)
+	c := checks[slices.IndexFunc(checks, func(c check.Check) bool { return c.Metric == "path_recovery_violations" })]
+	if c.SampleCount != 8 || c.Worst.Duration > maxSilence {
+		t.Errorf("%d viewers had a path, and one heard nothing for %v, expected 8 and at most %v",
+			c.SampleCount, c.Worst.Duration, maxSilence)
+	}
 }

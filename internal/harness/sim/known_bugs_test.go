@@ -55,6 +55,7 @@ func TestKnownMisses(t *testing.T) {
 		{bugID: "K59", path: directory + "speaker-video-lossy-downlink.yaml", metric: "student_video_frozen"},
 		{bugID: "K59", path: directory + "speaker-video-lossy-uplink.yaml", metric: "student_video_frozen"},
 		{bugID: "K60", path: "testdata/regressions/joiner-without-board.yaml", metric: "teacher_audio_on_time"},
+		{bugID: "K131", path: directory + "only-an-unlisted-relay-lives.yaml", metric: "path_recovery_violations"},
 		{bugID: "K103", path: directory + "core-restarts-without-recorders.yaml", metric: "recording_missing_audio"},
 	} {
 		t.Run(test.bugID+"/"+filepath.Base(test.path), func(t *testing.T) {

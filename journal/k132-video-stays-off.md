@@ -1,0 +1,49 @@
+# K132: Students had no video although link and relay could carry it
+
+**Found by** independent, model-run tests of cores and relays (also as K220), by swarm seeds 44101608 and 44102354, and in lessons of five to seven minutes,
+where single phones had no video for 100 to 170 s. All figures below are simulated unless they say otherwise.
+
+## The viewer's own limit
+
+`participant/video_limit.go` stops video behind a queue, and lengthens its backoff to 32 s, a wait of up to 96 s, whenever a trial builds a queue again.
+That is right for students who [share a link](shared-links.md). It also fired in three other cases:
+
+| Case | Trace | Fix |
+|---|---|---|
+| Frames are late before the parent | Both swarm seeds: a transit time of 280 to 460 ms, with a queue of 1 to 3 ms on the viewer's link | The transit time is at most the last hop's round trip and queue, plus 40 ms |
+| The relay lacks CPU time | After an overload, clean viewers waited for up to 97 s (measured) | An overloaded parent fails no trial, and a full one resets the limit |
+| One phone on a narrow, bursty link | An invitation or a burst causes a first stop. The parent's own pacing then leaves queues of 80 to 170 ms, which failed two trials without one missed frame | The parent reports the bottleneck's rate, from the spacing of arrivals. A viewer whose traffic takes a third of it fails no trial |
+
+The last row is the long freeze. In `long-lesson-on-narrow-links.yaml` it fell from 101 s to 14 s. The real lessons were not repeated.
+Those links still freeze half of the time, which is K59.
+
+| Tried and dropped | Result |
+|---|---|
+| Only the last hop's delay, without the frames' transit time | A full link drops most heartbeats. The shared link's test missed its limit in 10 of 192 runs |
+| The viewer's share of one period, at 75% | A burst hides the bytes of a period, so 3 of 8 lessons kept a freeze of over 20 s |
+| Any full queue of others' traffic stops video | 5 of 384 runs of the shared link missed, against 7, but one download would stop a lone viewer's video |
+
+`TestStudentsBehindOneLinkKeepTheTeachersAudio` now misses its limit in 7 of 384 shifted runs, and did in 6 before.
+
+## The sender's limits
+
+- **Egress.** A relay counted its workers' copies in memory against `egress_mbps`, and gave each worker an equal share, although a class's home worker also serves the child relays.
+  It now counts only datagrams for sockets, and applies the limit to the sum of all workers. `status` and placement read the same counter.
+- **Layers beyond a batch.** A batch has 44 shards, so a viewer's tick limits its rate. The choice of a layer now respects that, and a batch that video fills is followed
+  within 40 ms, or at once between nodes. A viewer thus gets layers of up to about 8 Mbit/s.
+- **Large frames.** A block has 256 shard indexes, too few for 222 KB at 40% loss. The sender now repeats the indexes that are not acknowledged, and counts each once.
+
+**A lead.** At first, a batch that slides filled also brought the next one forward. `TestSlidesFreezeNoVideoOnALinkThatJustCarriesIt` froze
+for up to 840 ms in 23 of 24 runs. The guess was that slides reached the relay too soon, but two further students on wide links, who load them first, cause no freeze in 24 runs. It was not traced.
+
+**Cost.** A report has up to two more bytes, and a block 33 more bytes of state. `lossy-phones.yaml` sends 0.2% more bytes on bad links, and the same on clean ones.
+CPU time was not measured.
+
+## Still open
+
+- A viewer cannot tell other students' video from a download. If either builds a queue in two trials, video returns up to 96 s after that traffic has ended.
+- A late joiner's video waits for the shown page ([K48](k48-large-pages.md)). No further attempt was made.
+
+**Tests.** `video-off-after-upstream-delay.yaml`, `stage-video-off-after-upstream-delay.yaml` and `layer-beyond-a-batch.yaml` in `TestRegressionScenarios`,
+`TestPhonesOnNarrowLinksNeverLoseVideoForLong`, `TestOnlyAQueueOfOthersTrafficLengthensTheBackoff`, `relay/egress_test.go` and `TestLargestFrameArrivesAtHeavyLoss`.
+`TestVideoReturnsSoonAfterOtherTrafficHasLeftTheLink` is expected to fail.
