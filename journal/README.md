@@ -573,4 +573,7 @@ Decisions:
 - [K215: an enrolled relay could not bind port 443](k215-enrolled-port-443.md)
 - [K218: a withdrawn key stayed valid while the JWK Set had no other signing key](k218-withdrawn-key.md)
 - [K219: a downloaded screen waited for a gateway that did not answer](k219-downloaded-screen-waits.md)
+- [K221: an old cluster file revoked the nodes that were added since](k221-old-file-revokes-added-nodes.md)
+- [K223: an added gateway never became ready](k223-added-gateway-never-ready.md)
+- [K225: A clock step while no core ran shortened a quiz](k225-step-while-no-core-runs.md)
 - [Runs and details that left the manual after 4a4d6b9f](manual-details-4a4d6b9f.md)

@@ -77,6 +77,8 @@ func (h *hostedClass) startClockIfDue(now timeline.Instant) {
 	start := max(h.estimateClassTime(now), h.clockBounds.getUnusedTime())
 	if h.childClock.IsSet() {
 		start = h.childClock.GetClassTime(now)
+		// A lead over the class's age can be a step of the child's clock that no core has observed.
+		h.quizTimer.addStep(now, max(h.estimateClassTime(now), reached), start)
 	}
 	h.upstream.Clock.Adjust(now, max(start, reached).Sub(timeline.ClassTime(now)))
 }
