@@ -32,8 +32,9 @@ The cost is about 25 bytes and one write to tmpfs for each sync, and a file of 4
 
 | Case | Why | Expected failure |
 |---|---|---|
-| The machine reboots, or the container is created anew, while another of three is dead | No fix is possible without trusting the disk. A current disk and a copy from before the last write, which only this node and the dead one acknowledged, look the same to both running nodes. The wait also remains if both survivors restart together | `TestReplicaServesAfterARebootWhileAnotherOfThreeIsDead` |
+| The machine reboots, or the container is created anew, while another of three is dead | No fix is possible without trusting the disk. A current disk and a copy from before the last write, which only this node and the dead one acknowledged, look the same to both running nodes. The wait also remains if both survivors restart together, because neither then remembers the other's incarnation | `TestReplicaServesAfterARebootWhileAnotherOfThreeIsDead`, `TestBothSurvivorsOfThreeServeAfterTheyRestartTogether` |
 | A replacement does not serve while another node is dead (K61) | Designed, not built. The marker would have to name the new certificate, every Raft message its sender's, and snapshots would have to keep that. Without all three, a peer that still accepts the old machine can lead a second quorum with it | `TestReplacementServesWhileAnotherOfFiveIsDown` |
 | A class cannot start after an hour without a quorum | Not built. An earlier placement only moves the limit, and brings back [K130](k130-future-lessons.md). Gateways would have to keep the directory and the bans on their disks, and to agree on cores without a log | `TestTeacherJoinsAClassWithoutCoresWithoutFloorControl` |
+| A gateway that restarts without a quorum admits nobody | Not built. It needs the same copy on its disk | `TestGatewayThatRestartsWithoutFloorControlAdmitsAStudent` |
 | The board is full after about seven hours at 10 strokes a second | Not tried. Floor nodes, cores, relays and clients would all have to keep old pages outside memory | `TestBoardHoldsTenHoursOfStrokesAtTheReferenceRate` |
 | With 900 relays on busy CPUs, writes resumed 8 s after a pause of all floor nodes | Not traced. It depends on the machine's load, so a test that must fail would be flaky | None. `BenchmarkWritesAfterAFloorOutage` now fails above T20's 3 s |

@@ -14,7 +14,8 @@ A file on a disk could be old, and would need a sync before each stamp.
 **Cost.** Ten small writes to tmpfs a second while a core holds an epoch. A crash leaves a file of 4 KiB until the class is hosted again or the machine reboots.
 A viewer who is cut off with a core that continues the epoch hears an old but consistent class, as with the holder itself.
 
-**Tests.** `TestSpeakersGoOnAfterTheEpochsCoreDrainsWithoutFloorControl`, `TestMediaGoOnAfterTheEpochsCoreCrashesAndRestartsWithoutFloorControl`.
+**Tests.** `TestSpeakersGoOnAfterTheEpochsCoreDrainsWithoutFloorControl`, `TestMediaGoOnAfterTheEpochsCoreCrashesAndRestartsWithoutFloorControl` and, on real processes,
+`TestSpeakerIsHeardAfterAllCoresCrashWithoutTheTeacherAndFloorControl`.
 
 ## Still open
 

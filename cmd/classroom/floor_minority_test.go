@@ -9,15 +9,14 @@ import (
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/config"
+	localcluster "zuhra.academy/classroom/internal/dev/cluster"
 	"zuhra.academy/classroom/internal/harness/knownbug"
 )
 
 func TestWritesResumeAfterARestartWhileAMinorityOfFloorNodesIsDead(t *testing.T) {
 	ctx, cluster := t.Context(), startDefaultCluster(t)
 	floors := cluster.Config.GetNodeIDs(config.RoleFloor)
-	for _, id := range floors[:len(floors)/2] {
-		requireSuccess(t, cluster.KillNode(id))
-	}
+	requireSuccess(t, cluster.KillNode(floors[0]))
 	createClass := func(name string) {
 		waitUntil(t, "class "+name+" exists", func() bool {
 			_, _ = cluster.GetAdminClient().CreateClass(ctx, api.CreateClassRequest{Name: name})
@@ -37,15 +36,39 @@ func TestTeacherJoinsAClassWithoutCoresWithoutFloorControl(t *testing.T) {
 	ctx, cluster := t.Context(), startDefaultCluster(t)
 	schedule := api.Schedule{ScheduledStart: time.Now().Add(48 * time.Hour)}
 	requireValue(cluster.GetAdminClient().CreateClass(ctx, api.CreateClassRequest{Name: className, Schedule: schedule}))
-	token := requireValue(cluster.IssueToken(className, auth.RoleTeacher, "teacher", ""))
+	killFloorNodes(t, cluster)
+	knownbug.ExpectFailure(t, "K134", attemptJoin(t, cluster, auth.RoleTeacher))
+}
+
+func TestGatewayThatRestartsWithoutFloorControlAdmitsAStudent(t *testing.T) {
+	_, cluster, _ := startClass(t)
+	requireSuccess(t, attemptJoin(t, cluster, auth.RoleStudent))
+	killFloorNodes(t, cluster)
+	requireSuccess(t, attemptJoin(t, cluster, auth.RoleStudent))
+	for _, id := range cluster.Config.GetNodeIDs(config.RoleGateway) {
+		requireSuccess(t, cluster.KillNode(id))
+		requireSuccess(t, cluster.StartNode(id))
+	}
+	knownbug.ExpectFailure(t, "K134", attemptJoin(t, cluster, auth.RoleStudent))
+}
+
+func killFloorNodes(t *testing.T, cluster *localcluster.Cluster) {
 	for _, id := range cluster.Config.GetNodeIDs(config.RoleFloor) {
 		requireSuccess(t, cluster.KillNode(id))
 	}
-	joinCtx, cancel := context.WithTimeout(ctx, 5*time.Second)
+}
+
+// attemptJoin repeats a join for up to 5 s, and returns its last error.
+func attemptJoin(t *testing.T, cluster *localcluster.Cluster, role auth.Role) (err error) {
+	token := requireValue(cluster.IssueToken(className, role, "joiner", ""))
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 	defer cancel()
-	teacher, err := client.Join(joinCtx, cluster.GetGatewayURL(""), token, client.Options{})
-	if err == nil {
-		teacher.Close()
+	for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+		var joined *client.Client
+		if joined, err = client.Join(ctx, cluster.GetGatewayURL(""), token, client.Options{}); err == nil {
+			joined.Close()
+			break
+		}
 	}
-	knownbug.ExpectFailure(t, "K134", err)
+	return err
 }

@@ -108,3 +108,18 @@ func TestReplicaServesAfterARebootWhileAnotherOfThreeIsDead(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "K61", err)
 }
+
+func TestBothSurvivorsOfThreeServeAfterTheyRestartTogether(t *testing.T) {
+	c := newTestCluster(t, 65, 3, 1)
+	c.killMinority()
+	c.killNode(1)
+	c.killNode(2)
+	c.startNode(1)
+	c.startNode(2)
+	c.kernel.RunFor(5 * time.Second)
+	var err error
+	if c.findLeader() == 0 {
+		err = errors.New(c.getShardStatus(1).DescribeState())
+	}
+	knownbug.ExpectFailure(t, "K61", err)
+}
