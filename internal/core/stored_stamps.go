@@ -55,7 +55,8 @@ func (h *hostedClass) selectStampStore(heldEpoch class.EventIndex) {
 		// A file that remains is empty.
 		_ = held.store.Remove()
 	}
-	if *held = (heldStampStore{epoch: heldEpoch}); heldEpoch != 0 {
+	*held = heldStampStore{epoch: heldEpoch}
+	if heldEpoch != 0 {
 		held.store = h.openStampStore()
 	}
 	h.stamping.stamper.Store = held.store

@@ -27,7 +27,8 @@ func (f *File) Load() []byte { return f.record }
 // Save replaces the record, or clears it if record exceeds the file. It stops the process after an error, because the next would take
 // the earlier record for the last.
 func (f *File) Save(record []byte) {
-	if f.record = record; len(record) > fileSize-lengthSize {
+	f.record = record
+	if len(record) > fileSize-lengthSize {
 		f.record = nil
 	}
 	if _, err := f.file.WriteAt(append(binary.BigEndian.AppendUint16(nil, uint16(len(f.record))), f.record...), 0); err != nil {

@@ -91,7 +91,8 @@ func openServer(config Config, files vfs.FS, dataDirectory string, mesh link.Mes
 	config.RunStateMachine = func(id floor.Group, work func(), finish func(timeline.Instant)) {
 		s.machineQueues[id] <- func() { runJob(work, finish) }
 	}
-	if s.witness, err = openWitness(dataDirectory); err == nil {
+	s.witness, err = openWitness(dataDirectory)
+	if err == nil {
 		config.Witness = s.witness
 	} else {
 		config.Logger.Warn("cannot open the witness, so a restart may have to wait for every other replica", slog.Any("error", err))

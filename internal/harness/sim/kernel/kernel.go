@@ -108,7 +108,8 @@ func (k *Kernel) countEvent(at time.Duration) {
 		k.now, k.simultaneousEventCount = at, 0
 	}
 	k.stats.EventCount++
-	if k.simultaneousEventCount++; k.simultaneousEventCount > maxSimultaneousEventCount {
+	k.simultaneousEventCount++
+	if k.simultaneousEventCount > maxSimultaneousEventCount {
 		panic(fmt.Sprintf("kernel: the time stands still at %v, after %d events at that time", at, maxSimultaneousEventCount))
 	}
 }
