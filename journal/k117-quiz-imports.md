@@ -16,6 +16,10 @@
 
 **Options.** Moodle's grammar alone was rejected: it refuses `$\frac{1}{2}$`, which is what teachers type, and silently splits `{=$5~m$ ~$6~m$}` into four options.
 
+**K229.** An independent, model-run test of this fix found six more cases, three of them new. With `kind`, an array's element `"AB"` was read as two letters, although it was an option's text.
+Moodle's export of a formula without a command was read as typed, so `{10}^{-3}` was refused. `\\x` lost its line break. `&nbsp;` and `pre-wrap` lost their indentation, `text-decoration-line` was dropped, and an image with a `<` in its `alt` became text.
+Only the form of a reply now stands for letters. An export is recognized by its comment, or by its title and format. A doubled backslash before one or two variables is a line break, and an indented paragraph is refused.
+
 **What remains.** Bold and italic text becomes plain. Two dollar signs that look like a formula, as in `$HOME/$USER`, are rendered as one. `\n` outside a formula is a line break, as in Moodle.
 
 **Tests.** `TestImportKeepsTheQuestionOrNamesTheCause`, and `TestGeneratedQuizzesSurviveEveryWayOfWritingThem`, which writes 2,000 quizzes in eight ways. Both failed before the fix.

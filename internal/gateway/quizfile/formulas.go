@@ -22,7 +22,10 @@ var (
 		nleq nleqq nleqslant nless nmid nobreak nobreakspace noexpand nolimits nonumber norm normalsize not notag notin notni nparallel
 		nprec npreceq nrightarrow nshortmid nshortparallel nsim nsubset nsubseteq nsubseteqq nsucc nsucceq nsupset nsupseteq nsupseteqq
 		ntriangleleft ntrianglelefteq ntriangleright ntrianglerighteq nu nvDash nvdash nwarrow`)
-	escapeLetters = map[byte]string{'\b': "b", '\f': "f", '\r': "r", '\t': "t", '\n': "n"}
+	// twoLetterCommands are the renderer's commands of that length, and numberSetCommands those of one letter that formulas use.
+	twoLetterCommands = strings.Fields("Im Mu Nu Pi Pr Re Xi bf bm ce ge gg gt in it le lg ll ln lt mp mu ne ni nu pi pm pu rm tg to wp xi")
+	numberSetCommands = []string{"N", "R", "Z"}
+	escapeLetters     = map[byte]string{'\b': "b", '\f': "f", '\r': "r", '\t': "t", '\n': "n"}
 )
 
 // getLeadingFormula returns the formula that text starts with, or "".
@@ -52,6 +55,12 @@ func markFormulas(text string) []bool {
 
 func startsWithLineFeedCommand(text string) bool {
 	return slices.Contains(lineFeedCommands, leadingWordPattern.FindString(text))
+}
+
+// startsWithCommand is false if text starts with no word, or with one or two variables.
+func startsWithCommand(text string) bool {
+	word := leadingWordPattern.FindString(text)
+	return len(word) > 2 || slices.Contains(twoLetterCommands, word)
 }
 
 // findLostCommand returns a TeX command whose backslash and first letter are a control character in text, or "".

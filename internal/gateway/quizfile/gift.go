@@ -26,8 +26,9 @@ const maxQuestionSize = 16 << 10
 const blank = "_____"
 
 var (
-	errUnsupported = errors.New("is not supported")
-	weightPattern  = regexp.MustCompile(`^\s*%(-?\d+(?:[.,]\d+)?)%`)
+	errUnsupported       = errors.New("is not supported")
+	exportCommentPattern = regexp.MustCompile(`^// question: \d+ +name:`)
+	weightPattern        = regexp.MustCompile(`^\s*%(-?\d+(?:[.,]\d+)?)%`)
 )
 
 func newUnsupportedError(feature string) error { return fmt.Errorf("%s %w", feature, errUnsupported) }
@@ -36,25 +37,30 @@ func newUnsupportedError(feature string) error { return fmt.Errorf("%s %w", feat
 type block struct {
 	lineNumber int
 	source     string
+	// isExported is set if the comment that Moodle's export writes precedes the block.
+	isExported bool
 }
 
 // splitBlocks ends a block at an empty line, and between a line that ends with the answers and one that starts with a title.
 func splitBlocks(text string) (blocks []block) {
 	var lines []string
-	lineNumber, firstLineNumber := 0, 0
+	lineNumber, firstLineNumber, isExported := 0, 0, false
 	for line := range strings.Lines(text + "\n\n") {
 		lineNumber++
 		line = strings.TrimRightFunc(line, unicode.IsSpace)
 		content := strings.TrimSpace(line)
 		if strings.HasPrefix(content, "//") || strings.HasPrefix(strings.ToUpper(content), "$CATEGORY:") {
+			isExported = isExported || len(lines) == 0 && exportCommentPattern.MatchString(content)
 			continue
 		}
 		if last := len(lines) - 1; last >= 0 &&
 			(content == "" || strings.HasPrefix(content, "::") && strings.HasSuffix(newGIFTText(lines[last]).syntax, "}")) {
-			blocks, lines = append(blocks, block{firstLineNumber, strings.Join(lines, "\n")}), nil
+			blocks = append(blocks, block{firstLineNumber, strings.Join(lines, "\n"), isExported})
+			lines, isExported = nil, false
 		}
 		if len(lines) == 0 {
-			firstLineNumber = lineNumber
+			// The export has such a comment before a category too.
+			firstLineNumber, isExported = lineNumber, isExported && content != ""
 		}
 		if content != "" {
 			lines = append(lines, line)
@@ -63,10 +69,10 @@ func splitBlocks(text string) (blocks []block) {
 	return blocks
 }
 
-// splitQuestions yields the first line number and the source of each question. An empty line separates two, unless it lies within the
+// splitQuestions yields a block for each question. An empty line separates two, unless it lies within the
 // answers, or between a text without answers and answers without a text.
-func splitQuestions(text string) iter.Seq2[int, string] {
-	return func(yield func(int, string) bool) {
+func splitQuestions(text string) iter.Seq[block] {
+	return func(yield func(block) bool) {
 		for blocks := splitBlocks(text); len(blocks) > 0; {
 			sources, depth := []string{blocks[0].source}, getBraceDepth(blocks[0].source)
 			for _, next := range blocks[1:] {
@@ -76,7 +82,7 @@ func splitQuestions(text string) iter.Seq2[int, string] {
 				}
 				sources, depth = append(sources, next.source), depth+getBraceDepth(next.source)
 			}
-			if !yield(blocks[0].lineNumber, strings.Join(sources, "\n")) {
+			if !yield(block{blocks[0].lineNumber, strings.Join(sources, "\n"), blocks[0].isExported}) {
 				return
 			}
 			blocks = blocks[len(sources):]
@@ -94,19 +100,19 @@ func areAnswersOf(source, previousSource string) bool {
 		return false
 	}
 	// parseQuestion reports the error.
-	previous, _ := newTypedText(previousSource)
+	previous, _ := newTypedText(previousSource, false)
 	return !strings.Contains(previous.syntax, "{") && (getBraceDepth(source) > 0 || strings.HasSuffix(source, "}"))
 }
 
 func parseGIFT(text string) (list api.PreparedQuizzes, err error) {
-	for lineNumber, source := range splitQuestions(text) {
-		switch quiz, err := parseQuestion(source); {
+	for question := range splitQuestions(text) {
+		switch quiz, err := parseQuestion(question.source, question.isExported); {
 		case max(len(list.Quizzes), len(list.Skipped)) == quizzes.MaxCount:
 			return list, errTooMany
 		case errors.Is(err, errUnsupported):
-			list.Skipped = append(list.Skipped, fmt.Sprintf("line %d: %s", lineNumber, err))
+			list.Skipped = append(list.Skipped, fmt.Sprintf("line %d: %s", question.lineNumber, err))
 		case err != nil:
-			return list, fmt.Errorf("question at line %d: %w", lineNumber, err)
+			return list, fmt.Errorf("question at line %d: %w", question.lineNumber, err)
 		default:
 			list.Quizzes = append(list.Quizzes, quiz)
 		}
@@ -142,11 +148,11 @@ func splitQuestion(question giftText) (text, format string, answers giftText, er
 }
 
 // parseQuestion reads source with its formulas as literals. It fails if Moodle, which knows no formulas, reads other answers.
-func parseQuestion(source string) (quiz api.PreparedQuiz, err error) {
+func parseQuestion(source string, isExported bool) (quiz api.PreparedQuiz, err error) {
 	if len(source) > maxQuestionSize {
 		return quiz, newUnsupportedError(fmt.Sprintf("a question of over %d KiB", maxQuestionSize>>10))
 	}
-	typed, err := newTypedText(source)
+	typed, err := newTypedText(source, isExported)
 	if err != nil {
 		return quiz, err
 	} else if strings.Contains(typed.syntax, `\`) && hasWordAfterLineFeed(typed) {

@@ -15,7 +15,8 @@ const escapedCharacters = `\~=#{}:n`
 
 var (
 	formatPattern = regexp.MustCompile(`(?i)^\s*\[(html|moodle|plain|markdown)\]`)
-	plainPattern  = regexp.MustCompile(`(?is)^\s*(::.*?::)?\s*\[plain\]`)
+	// strictStartPattern matches "[plain]", and the title and format with which Moodle's export starts a question.
+	strictStartPattern = regexp.MustCompile(`(?is)^\s*((::.*?::)?\s*\[plain\]|::.*?::\[(html|markdown)\])`)
 	// referencePattern matches a numeric character reference, whose "#" starts no feedback.
 	referencePattern = regexp.MustCompile(`^&#(\d+|[xX][[:xdigit:]]+);`)
 	// argumentPattern matches what precedes a brace that opens an argument, apart from an earlier argument of the same command.
@@ -71,10 +72,11 @@ func newGIFTText(source string) giftText {
 }
 
 // newTypedText reads source with each formula as a literal.
-func newTypedText(source string) (giftText, error) {
+func newTypedText(source string, isExported bool) (giftText, error) {
 	strict := newGIFTText(source)
 	// Only a program or a teacher who knows the grammar doubles backslashes.
-	isEscaped := !strings.Contains(strict.syntax, `\`) && (plainPattern.MatchString(source) || hasEscapedCommand(source))
+	isEscaped := !strings.Contains(strict.syntax, `\`) &&
+		(isExported || strictStartPattern.MatchString(source) || hasEscapedCommand(source))
 	var b giftBuilder
 	for isInAnswers := false; source != ""; {
 		if formula := getLeadingFormula(source); isTypedFormula(formula, isInAnswers) {
@@ -96,9 +98,13 @@ func newTypedText(source string) (giftText, error) {
 	return giftText{b.text.String(), b.syntax.String()}, nil
 }
 
-var escapedCommandPattern = regexp.MustCompile(`\\\\([A-Za-z(\[]|\\[{}])`)
+var escapedCommandPattern = regexp.MustCompile(`\\\\([A-Za-z]+|[(\[]|\\[{}])`)
 
-func hasEscapedCommand(source string) bool { return escapedCommandPattern.MatchString(source) }
+func hasEscapedCommand(source string) bool {
+	return slices.ContainsFunc(escapedCommandPattern.FindAllStringSubmatch(source, -1), func(match []string) bool {
+		return !leadingWordPattern.MatchString(match[1]) || startsWithCommand(match[1])
+	})
+}
 
 func hasBareBrace(source string) bool { return strings.ContainsAny(newGIFTText(source).syntax, "{}") }
 
@@ -130,6 +136,10 @@ func resolveFormula(formula string) (string, error) {
 	var braces braceReader
 	for rest := formula; rest != ""; {
 		token, output := resolveToken(rest, hasGroups, isTeX)
+		if word := leadingWordPattern.FindString(rest[len(token):]); output == `\\` && !isTeX && slices.Contains(numberSetCommands, word) {
+			return "", fmt.Errorf(`formula %.60q has "\\%s", which can be a line break or a command; put a space after a line break`,
+				formula, word)
+		}
 		if (token == `\{` || token == `\}`) && !hasGroups {
 			output = braces.readBrace(token[1:], resolved.String(), rest[len(token):])
 		}
@@ -153,7 +163,7 @@ func resolveToken(rest string, hasGroups, isTeX bool) (token, output string) {
 	switch {
 	case token == `\\` && (strings.HasPrefix(after, `\\`) || !hasGroups && precedesBrace):
 		return rest[:4], `\` + after[1:2]
-	case token == `\\` && (startsWithLineFeedCommand(after) || !isTeX && leadingWordPattern.MatchString(after)):
+	case token == `\\` && (startsWithLineFeedCommand(after) || !isTeX && startsWithCommand(after)):
 		return token, `\`
 	case token == `\n` && !startsWithLineFeedCommand(rest[1:]):
 		return token, "\n"

@@ -180,9 +180,15 @@ func (q *jsonQuiz) setAnswer(opening *class.Request) (err error) {
 	case kind == class.QuizPoll:
 		return nil
 	}
+	// Every reply names the kind, and has capital letters in order in one string. So those never stand for a text.
+	if choice, err := class.ParseChoice(kind, values[0].text); err == nil && q.Kind.text != "" && !q.Correct.isArray &&
+		choice.FormatText() == values[0].text && opening.Quiz.AcceptsChoice(choice) {
+		opening.Choice = choice
+		return nil
+	}
 	letters := make([]string, len(values))
 	for index, value := range values {
-		letters[index], err = value.findLetters(opening.Quiz.Options, q.Kind.text != "")
+		letters[index], err = value.findLetters(opening.Quiz.Options)
 		if err != nil {
 			return err
 		}
@@ -196,7 +202,7 @@ func (q *jsonQuiz) setAnswer(opening *class.Request) (err error) {
 }
 
 // findLetters returns the letter of the option that s names by its number from 1 or by its text. Any other text is returned as it is.
-func (s scalar) findLetters(options []string, hasKind bool) (string, error) {
+func (s scalar) findLetters(options []string) (string, error) {
 	letters := s.text
 	if number, err := strconv.Atoi(s.text); err == nil && number >= 1 && number <= len(options) {
 		letters = class.Choice(number).FormatText()
@@ -205,19 +211,16 @@ func (s scalar) findLetters(options []string, hasKind bool) (string, error) {
 	}
 	index := slices.Index(options, s.text)
 	if similar := slices.IndexFunc(options, func(option string) bool { return strings.EqualFold(option, s.text) }); index < 0 &&
-		similar >= 0 && len(s.text) > 1 && !hasKind {
+		similar >= 0 && len(s.text) > 1 {
 		return "", fmt.Errorf("correct is %q, but option %s is %q; write that letter",
 			s.text, class.Choice(similar+1).FormatText(), options[similar])
 	}
-	// In a quiz that names its kind, as every reply does, capital letters in order never stand for a text.
-	selection, _ := class.ParseChoice(class.QuizMultiple, s.text)
-	if index < 0 || hasKind && s.text == selection.FormatText() &&
-		(&class.Quiz{Kind: class.QuizMultiple, Options: options}).AcceptsChoice(selection) {
+	if index < 0 {
 		return letters, nil
 	}
 	byText := class.Choice(index + 1)
 	if named, err := class.ParseChoice(class.QuizSingle, letters); err == nil && int(named) <= len(options) && named != byText {
-		return "", fmt.Errorf("correct is %q, which can mean option %s or %s; write that letter, and the quiz's kind",
+		return "", fmt.Errorf("correct is %q, which can mean option %s or %s; write the quiz's kind, and the letters as one string",
 			s.text, named.FormatText(), byText.FormatText())
 	}
 	return byText.FormatText(), nil

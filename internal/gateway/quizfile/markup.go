@@ -12,17 +12,21 @@ import (
 )
 
 var (
-	// tagPattern matches a comment, or a tag whose attributes have values. So a comparison such as "a<b and c>d" is none.
-	tagPattern = regexp.MustCompile(`(?s)<!--.*?-->|</?[A-Za-z][A-Za-z0-9:]*` +
-		`(\s+([\w:-]+\s*=\s*("[^"<]*"|'[^'<]*'|[\w%#.-]+)|hidden|reversed|controls|allowfullscreen))*\s*/?>`)
+	// tagPattern matches a comment, an image, or a tag whose attributes have values. So a comparison such as "a<b and c>d" is none.
+	tagPattern = regexp.MustCompile(`(?s)<!--.*?-->|<!\[(if [^\]]*|endif)\]>|<img\s("[^"]*"|[^">])*>|</?[A-Za-z][A-Za-z0-9:]*` +
+		`(\s+([\w:-]+\s*=\s*("[^"]*"|'[^']*'|[\w%#.-]+)|hidden|reversed|controls|allowfullscreen|class|style|data-[\w-]+))*\s*/?>`)
 	entityPattern        = regexp.MustCompile(`&(\w+|#\w+);`)
-	whitespacePattern    = regexp.MustCompile(`[\s\x{a0}]+`)
+	whitespacePattern    = regexp.MustCompile(`\s+`)
 	markdownImagePattern = regexp.MustCompile(`!\[[^\]]*\][(\[]`)
 	// harmlessStylePattern matches the CSS declarations that a text can lose without a change of its meaning.
 	harmlessStylePattern = regexp.MustCompile(`(?i)^\s*((font|color|background|text-align|text-indent|margin|padding|line-height|` +
-		`letter-spacing|word-spacing|direction|orphans|widows|box-sizing|caret-color|mso-|-webkit-|text-decoration-)[\w-]*\s*:.*|` +
-		`display\s*:\s*(inline|block).*|white-space[\w-]*\s*:\s*(normal|pre-wrap|preserve)|` +
-		`(text-decoration|text-transform|vertical-align|float|border)\s*:\s*(none|initial|inherit|baseline|0|0px))?\s*$`)
+		`letter-spacing|word-spacing|direction|orphans|widows|box-sizing|caret-color|mso-|-webkit-|tab-stops|text-wrap|` +
+		`text-decoration-(color|skip|style|thickness))[\w-]*\s*:.*|` +
+		`display\s*:\s*(inline|block).*|white-space[\w-]*\s*:\s*(normal|pre|pre-wrap|preserve)|` +
+		`(text-decoration(-line)?|text-transform|vertical-align|float|border)\s*:\s*(none|initial|inherit|baseline|0|0px))?\s*$`)
+	// indentationStylePattern matches an editor's indentation, which can be a program's.
+	indentationStylePattern  = regexp.MustCompile(`(?i)^\s*(margin|padding)-(left|inline-start)\s*:\s*[0.]*[1-9]`)
+	preformattedStylePattern = regexp.MustCompile(`(?i)white-space[\w-]*\s*:\s*pre`)
 
 	voidElements  = []string{"br", "hr", "wbr", "img", "input", "embed", "source"}
 	blockElements = []string{"p", "div", "br", "hr", "h1", "h2", "h3", "h4", "h5", "h6", "blockquote", "pre", "ol", "ul", "li"}
@@ -95,7 +99,7 @@ func convertMarkup(text, format string) (string, error) {
 	}
 	tags, isInFormula := findTags(text, format == "html"), markFormulas(text)
 	// Moodle shows the line breaks of its other formats.
-	collapsesSpace := format == "html" && len(tags) > 0
+	collapsesSpace := format == "html" && len(tags) > 0 && !preformattedStylePattern.MatchString(text)
 	var w markupWriter
 	position := 0
 	for _, next := range append(tags, tag{html.Token{Type: html.CommentToken}, len(text), len(text)}) {
@@ -109,7 +113,7 @@ func convertMarkup(text, format string) (string, error) {
 		}
 		position = next.end
 	}
-	return strings.TrimSpace(string(w.output)), nil
+	return strings.TrimSpace(strings.ReplaceAll(string(w.output), "\u00a0", " ")), nil
 }
 
 func (w *markupWriter) isAtLineStart() bool {
@@ -117,7 +121,7 @@ func (w *markupWriter) isAtLineStart() bool {
 }
 
 func (w *markupWriter) writeText(text string, collapsesSpace bool) error {
-	text = strings.ReplaceAll(entityPattern.ReplaceAllStringFunc(text, decodeEntity), "\u00a0", " ")
+	text = entityPattern.ReplaceAllStringFunc(text, decodeEntity)
 	if collapsesSpace && w.preDepth == 0 {
 		if text = whitespacePattern.ReplaceAllString(text, " "); w.isAtLineStart() || w.output[len(w.output)-1] == ' ' {
 			text = strings.TrimPrefix(text, " ")
@@ -158,7 +162,8 @@ func checkAttributes(token *html.Token) error {
 			return newUnsupportedError("the HTML attribute " + attribute.Key)
 		}
 		for declaration := range strings.SplitSeq(attribute.Val, ";") {
-			if attribute.Key == "style" && !harmlessStylePattern.MatchString(declaration) {
+			isIndented := indentationStylePattern.MatchString(declaration) && (token.DataAtom == atom.P || token.DataAtom == atom.Div)
+			if attribute.Key == "style" && (isIndented || !harmlessStylePattern.MatchString(declaration)) {
 				return newUnsupportedError("the style " + strconv.Quote(strings.TrimSpace(declaration)))
 			}
 		}
@@ -193,7 +198,7 @@ func (w *markupWriter) writeBlockTag(token *html.Token) error {
 	name, isEnd := token.Data, token.Type == html.EndTagToken
 	line := string(w.output[1+strings.LastIndexByte(string(w.output), '\n'):])
 	if isItemStart := name != "li" && len(w.lists) > 0 && itemStartPattern.MatchString(line); !isItemStart {
-		w.output = []byte(strings.TrimRight(string(w.output), " "))
+		w.output = []byte(strings.TrimRight(string(w.output), " \u00a0"))
 		if !w.isAtLineStart() || name == "br" && w.preDepth > 0 {
 			w.output = append(w.output, '\n')
 		}
