@@ -546,14 +546,18 @@ Decisions:
 - [K125: A quiz's revealed counts lacked accepted answers](k125-earlier-recounts.md)
 - [K125: a stale final ranking, and reports without their class's fields](k125-stale-ranking-and-report-fields.md)
 - [K126: Embedded commands succeeded without effect, and a malformed request ended the session](k126-embedded-commands.md)
+- [K128: One bad frame silenced the teacher or corrupted the picture, and two false signals about the teacher](k128-refused-frames.md)
 - [K129: The end of an evening exhausted a gateway](k129-gateway-reads.md)
 - [K130: a term's timetable with slides overloaded the cluster](k130-future-lessons.md)
 - [K131: Students never found a relay that was added after their last renewal](k131-added-relays.md)
+- [K132: Students had no video although link and relay could carry it](k132-video-stays-off.md)
 - [K133: A moderator could not act in a partition, although two cores had a quorum](k133-staff-requests.md)
 - [K134: Writes stopped although a majority ran, and a swarm seed never ended](k134-floor-stops.md)
 - [K136: Without a quorum, a core's stop or crash silenced the speakers](k136-speakers-without-a-quorum.md)
 - [K138: an enrolled node could not leave while one gateway hung](k138-departure-behind-a-stalled-gateway.md)
 - [K138: two relays kept an ended class for ever](k138-relays-keep-ended-classes.md)
+- [K139: Speech yielded to overdue video and to a longer tick](k139-audio-before-video.md)
+- [K140: The Go client did not migrate to a new address](k140-go-client-address.md)
 - [K143: CI failed now and then, and skipped tests without their programs](k143-flaky-tests.md)
 - [K145: Bugs had become guarantees](k145-misses-listed-as-guarantees.md)
 - [K146: the documents contradicted each other](k146-contradictions.md)
@@ -576,4 +580,5 @@ Decisions:
 - [K221: an old cluster file revoked the nodes that were added since](k221-old-file-revokes-added-nodes.md)
 - [K223: an added gateway never became ready](k223-added-gateway-never-ready.md)
 - [K225: A clock step while no core ran shortened a quiz](k225-step-while-no-core-runs.md)
+- [K230: A gateway with a full disk answered every request for a PDF with 500](k230-pdf-on-a-full-disk.md)
 - [Runs and details that left the manual after 4a4d6b9f](manual-details-4a4d6b9f.md)

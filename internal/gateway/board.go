@@ -40,6 +40,8 @@ type exportLimits struct {
 	heldBoards, heldSlides, conversions *semaphore.Weighted
 	// notesReads bounds the boards that are being read for students' notes.
 	notesReads *semaphore.Weighted
+	// pdfMemory counts the bytes of the PDFs that the disk has refused.
+	pdfMemory *semaphore.Weighted
 }
 
 func newExportLimits() exportLimits {
@@ -47,6 +49,7 @@ func newExportLimits() exportLimits {
 	return exportLimits{
 		classes: newClassLimiter(1), conversions: conversions, notesReads: semaphore.NewWeighted(maxNotesReadCount),
 		heldBoards: semaphore.NewWeighted(maxHeldBoardCount), heldSlides: semaphore.NewWeighted(maxHeldSlideCount),
+		pdfMemory: semaphore.NewWeighted(maxPDFMemorySize),
 	}
 }
 

@@ -1,9 +1,9 @@
 package gateway
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
-	"fmt"
 	"io"
 	"mime"
 	"net/http"
@@ -11,36 +11,58 @@ import (
 	"strconv"
 	"time"
 
+	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/floor/directory"
 )
 
-// maxPDFCacheSize bytes of disk hold the notes of an evening's classes.
-const maxPDFCacheSize = 4 << 30
+const (
+	// maxPDFCacheSize bytes of disk hold the notes of an evening's classes.
+	maxPDFCacheSize = 4 << 30
+	// maxPDFMemorySize bounds the PDFs that a gateway with a full disk holds.
+	maxPDFMemorySize = 256 << 20
+)
 
 // pdfReply is a reply that is sent as a file to save. Slow downloads of many classes would exhaust the memory, so it is a file on disk
-// without a name. Its owner must close it.
+// without a name, unless the disk refuses it. Its owner must close it.
 type pdfReply struct {
 	fileName string
-	file     *os.File
+	content  io.ReaderAt
 	size     int
+	release  func() error
 }
 
 func (g *Gateway) newPDFReply(record directory.ClassRecord, data []byte) (pdfReply, error) {
-	path := cmp.Or(g.config.SpoolDirectory, os.TempDir())
+	date := ConvertRecord(record).GetPlannedStart().Format(time.DateOnly)
+	reply, size := pdfReply{fileName: record.Name + " " + date + ".pdf", size: len(data)}, int64(len(data))
+	switch file, err := writeUnnamedFile(cmp.Or(g.config.SpoolDirectory, os.TempDir()), data); {
+	case err == nil:
+		reply.content, reply.release = file, file.Close
+	case g.exports.pdfMemory.TryAcquire(size):
+		reply.content, reply.release = bytes.NewReader(data), func() error {
+			g.exports.pdfMemory.Release(size)
+			return nil
+		}
+	default:
+		return pdfReply{}, newError(http.StatusServiceUnavailable, api.CodeUnavailable,
+			"the gateway's disk cannot store a PDF of %d bytes; repeat the request", size)
+	}
+	return reply, nil
+}
+
+func writeUnnamedFile(directoryPath string, data []byte) (*os.File, error) {
 	// Any failure recurs at the creation of the file.
-	_ = os.MkdirAll(path, 0o750)
-	file, err := os.CreateTemp(path, "pdf-")
+	_ = os.MkdirAll(directoryPath, 0o750)
+	file, err := os.CreateTemp(directoryPath, "pdf-")
 	if err != nil {
-		return pdfReply{}, fmt.Errorf("store the PDF: %w", err)
+		return nil, err
 	}
 	if err = os.Remove(file.Name()); err == nil {
 		_, err = file.Write(data)
 	}
 	if err != nil {
-		return pdfReply{}, fmt.Errorf("store the PDF: %w", errors.Join(err, file.Close()))
+		return nil, errors.Join(err, file.Close())
 	}
-	date := ConvertRecord(record).GetPlannedStart().Format(time.DateOnly)
-	return pdfReply{fileName: record.Name + " " + date + ".pdf", file: file, size: len(data)}, nil
+	return file, nil
 }
 
 func (r pdfReply) writeReply(w http.ResponseWriter) {
@@ -48,8 +70,8 @@ func (r pdfReply) writeReply(w http.ResponseWriter) {
 	w.Header().Set("Content-Length", strconv.Itoa(r.size))
 	w.Header().Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": r.fileName}))
 	// After a failure, the client misses a part of Content-Length.
-	_, _ = io.Copy(w, io.NewSectionReader(r.file, 0, int64(r.size)))
+	_, _ = io.Copy(w, io.NewSectionReader(r.content, 0, int64(r.size)))
 }
 
 // Close implements io.Closer.
-func (r pdfReply) Close() error { return r.file.Close() }
+func (r pdfReply) Close() error { return r.release() }
