@@ -580,5 +580,8 @@ Decisions:
 - [K221: an old cluster file revoked the nodes that were added since](k221-old-file-revokes-added-nodes.md)
 - [K223: an added gateway never became ready](k223-added-gateway-never-ready.md)
 - [K225: A clock step while no core ran shortened a quiz](k225-step-while-no-core-runs.md)
+- [K226: A floor node that was down during two erasures kept the names in its files](k226-purge-after-a-transfer.md)
+- [K227: One early join to a future lesson made every erasure fail](k227-future-lesson-fails-erasures.md)
 - [K230: A gateway with a full disk answered every request for a PDF with 500](k230-pdf-on-a-full-disk.md)
+- [K231: A student read a quiz's result after the end, answered, and was scored](k231-answer-after-the-result.md)
 - [Runs and details that left the manual after 4a4d6b9f](manual-details-4a4d6b9f.md)

@@ -118,7 +118,7 @@ func (g *Gateway) eraseFromClasses(
 func (e *classErasure) eraseFromStores(ctx context.Context) {
 	switch record := &e.record; {
 	case record.IsDeleted:
-	case !record.Ended && record.IsPlaced():
+	case mayBeRunning(record):
 		e.pendingReasons = append(e.pendingReasons, reasonRunning)
 		return
 	default:
@@ -129,6 +129,12 @@ func (e *classErasure) eraseFromStores(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, recorderErasureTimeout)
 	defer cancel()
 	e.pendingReasons = append(e.pendingReasons, e.gateway.waitForRecorders(ctx, e.recorders, &e.record)...)
+}
+
+// mayBeRunning is false for a future lesson that has only been opened early.
+func mayBeRunning(record *directory.ClassRecord) bool {
+	isDue := time.Until(time.Unix(record.Schedule.StartUnixSeconds, 0)) <= placementLeadTime
+	return !record.Ended && record.IsPlaced() && (isDue || record.Milestones&directory.MilestoneStarted != 0)
 }
 
 func (e *classErasure) addFailure(store string, err error) {

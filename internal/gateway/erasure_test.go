@@ -109,6 +109,10 @@ func TestErasureReachesEveryStoreOrNamesTheClassAsPending(t *testing.T) {
 	ended := directory.ClassRecord{Route: route, Ended: true, EndUnixSeconds: uint32(time.Now().Add(-time.Minute).Unix())}
 	recorded, full, future := ended, ended, directory.ClassRecord{Schedule: directory.Schedule{StartUnixSeconds: 1 << 32}}
 	recorded.Schedule.IsRecorded, full.Recording.HiddenUsers = true, make([]class.UserID, maxHiddenUserCount)
+	opened := future
+	opened.Route = route
+	started := opened
+	started.Milestones = directory.MilestoneStarted
 	cases := []struct {
 		name string
 		erasedClass
@@ -128,6 +132,9 @@ func TestErasureReachesEveryStoreOrNamesTheClassAsPending(t *testing.T) {
 			"files hidden voice erased", "",
 		},
 		{"future", erasedClass{record: future, findings: recording.Findings{IsInViews: true}}, "hidden erased", ""},
+		{"future, opened by another student", erasedClass{record: opened}, "", ""},
+		{"future, opened by the student", erasedClass{record: opened, hasRow: true}, "", reasonRunning},
+		{"started early", erasedClass{record: started}, "", reasonRunning},
 		{"failed search", erasedClass{record: recorded, hasRow: true, searchError: "EIO"}, "files hidden voice erased", "EIO"},
 		{"failed removal", erasedClass{record: ended, findings: inContent, removalError: "denied"}, "hidden voice erased", "denied"},
 		{"failed deletion", erasedClass{record: directory.ClassRecord{Ended: true, IsDeleted: true}, removalError: "denied"}, "", "denied"},

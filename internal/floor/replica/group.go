@@ -494,7 +494,12 @@ func (g *group) writeLog(now timeline.Instant, message *raftpb.Message) {
 // storeSnapshot replaces the stored log with a snapshot whose parts are already stored.
 func (g *group) storeSnapshot(snapshot *raftpb.Snapshot) {
 	metadata := snapshot.GetMetadata()
-	g.node.storage.deleteEntries(g.id, 0, g.lastPosition.Index)
+	if g.id == floor.DirectoryGroup {
+		// The directory has no audit records, which would show an erasure or a deletion among the skipped entries.
+		g.snapshots.setRemnantIndex(metadata.GetIndex())
+	}
+	// The deletion's end starts the purges of the changes before it, also of those that this log has never had.
+	g.node.storage.deleteEntries(g.id, 0, max(g.lastPosition.Index, metadata.GetIndex()))
 	g.node.storage.putSnapshot(g.id, snapshot)
 	g.snapshots.adoptMetadata(metadata)
 	g.lastPosition = logPosition{Term: metadata.GetTerm(), Index: metadata.GetIndex()}

@@ -107,3 +107,23 @@ func TestPurgeRemovesErasedDataFromEveryFileAndKeepsTheRest(t *testing.T) {
 		})
 	}
 }
+
+// A replica that was down during an erasure has a log that ends before it, and gets the erasure in a snapshot.
+func TestReceivedSnapshotStartsThePurgesThatItCovers(t *testing.T) {
+	for _, id := range []floor.Group{0, floor.DirectoryGroup} {
+		disk, err := openPebbleDisk("/floor", vfs.NewMem(), slog.New(slog.DiscardHandler))
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = disk.closeDatabase() })
+		g := &group{id: id, node: &Node{storage: &storage{disk: disk}}, lastPosition: logPosition{Term: 1, Index: 3}}
+		g.snapshots.group = g
+		if id != floor.DirectoryGroup {
+			disk.purger.awaitSnapshot(purgedChange{group: id, owner: 7, index: 8})
+		}
+		g.storeSnapshot(newSnapshot(nil, logPosition{Term: 1, Index: 9}))
+		if due, err := disk.preparePurges(g.node.storage.mutations); err != nil || len(due) != 1 {
+			t.Errorf("group %d: the due purges are %v with the error %v, expected one", id, due, err)
+		}
+	}
+}
