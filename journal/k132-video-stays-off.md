@@ -14,7 +14,7 @@ That is right for students who [share a link](shared-links.md). It also fired in
 | The relay lacks CPU time | After an overload, clean viewers waited for up to 97 s (measured) | An overloaded parent fails no trial, and a full one resets the limit |
 | One phone on a narrow, bursty link | An invitation or a burst causes a first stop. The parent's own pacing then leaves queues of 80 to 170 ms, which failed two trials without one missed frame | The parent reports the bottleneck's rate, from the spacing of arrivals. A viewer whose traffic takes a third of it fails no trial |
 
-The last row is the long freeze. In `long-lesson-on-narrow-links.yaml` it fell from 101 s to 14 s. The real lessons were not repeated.
+The last row is the long freeze. In `long-lesson-on-narrow-links.yaml` it fell from 101 s to 12 s. The real lessons were not repeated.
 Those links still freeze half of the time, which is K59.
 
 | Tried and dropped | Result |
