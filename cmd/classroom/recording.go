@@ -93,7 +93,8 @@ func (c *exportRecordingCommand) Run(ctx context.Context, parent *recordingComma
 			if gap.Track == string(recording.TrackCoverage) {
 				fmt.Fprintf(os.Stderr, "warning: at %.0f s, no recorder was receiving for %.2f s\n", gap.StartSeconds, gap.MissingSeconds)
 			} else if gap.Track == string(recording.TrackStrokes) {
-				fmt.Fprintf(os.Stderr, "warning: from %.0f s to %.0f s, the board may lack long strokes\n", gap.StartSeconds, gap.EndSeconds)
+				fmt.Fprintf(os.Stderr, "warning: from %.0f s to %.0f s, the board may lack long strokes\n",
+					gap.StartSeconds, gap.EndSeconds)
 			} else {
 				fmt.Fprintf(os.Stderr, "warning: at %.0f s, track %s lacks %.2f s\n", gap.StartSeconds, gap.Track, gap.MissingSeconds)
 			}
