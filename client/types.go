@@ -47,7 +47,7 @@ const (
 	EventBoard   = class.EventBoard
 	EventEnd     = class.EventEnd
 	EventMute    = class.EventMute
-	// EventEpoch makes the teacher User, or a server if User is empty, the one who stamps later events.
+	// EventEpoch makes the teacher Name, or a server if User is empty, the one who stamps later events. A teacher's User is "*".
 	EventEpoch = class.EventEpoch
 
 	EventQuizOpen         = class.EventQuizOpen

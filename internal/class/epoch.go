@@ -8,9 +8,13 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 )
 
-// EventEpoch makes Holder the only one who stamps events. User and Name are the teacher's, or empty for a core.
+// EventEpoch makes Holder the only one who stamps events. For a teacher, User is RedactedTeacher and Name the display name.
+// Both are empty for a core. Before disk format 9, User was the teacher's ID.
 // Floor control stamps this event itself, and with it the events after FinalIndex. Package stamping has the rules.
 const EventEpoch EventKind = 8
+
+// RedactedTeacher replaces the teacher's ID in an EventEpoch, which every student receives.
+const RedactedTeacher UserID = "*"
 
 // WatermarkLifetime is how far past the holder's newest watermark a client plays speakers. So a client that
 // lacks a release plays its speaker for at most this long, and the slot's next grant starts no sooner.

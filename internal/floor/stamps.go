@@ -79,6 +79,9 @@ func (c *classState) appendEvent(event class.Event, author *waiter, output Outpu
 	c.recordBoardSession(&event, author)
 	if event.Kind == class.EventEpoch && event.User != "" {
 		c.teacher = event.User
+		if c.state.HasRules(replicated.RulesOfFormat9) {
+			event.User = class.RedactedTeacher
+		}
 	}
 	c.unstamped = append(c.unstamped, unstampedEvent{Event: Event{event}, Waiter: author})
 	output.NotifyEvent(c.id)

@@ -39,7 +39,9 @@ func (p *person) checkEpochs(users ...class.UserID) {
 	var holders []class.UserID
 	for _, event := range p.events {
 		if event.Kind == class.EventEpoch {
-			holders = append(holders, event.User)
+			// A person's name equals the ID in these tests.
+			holders = append(holders, class.UserID(event.Name))
+			p.failIf((event.User == "") != (event.Name == ""), "the epoch has only one of User and Name", event)
 		}
 	}
 	p.failIf(!slices.Equal(holders, users), fmt.Sprintf("expected the holders %q", users), fmt.Sprintf("%q", holders))
