@@ -107,7 +107,7 @@ groups:
         annotations:
           summary: "A certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"
       - alert: ClassroomClassNotRecorded
-        expr: max by (class) (classroom_recording_interrupted) == 1
+        expr: max(classroom_recording_interrupted) > 0
         labels: {severity: page}
         annotations:
-          summary: "Class {{ $labels.class }} is not being recorded"
+          summary: "Classes that are not being recorded: {{ $value }}. classroom status names them"

@@ -93,18 +93,18 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, job: classroom, instance: "127.0.0.1:7011", machine: m2}
             exp_annotations: {summary: "127.0.0.1:7011 does not answer"}
-  - name: two gateways raise one alert for a class that is not being recorded
+  - name: two gateways raise one alert for the classes that are not being recorded
     interval: 1m
     input_series:
       - {series: 'classroom_recording_interrupted{instance="a"}', values: 0x2}
-      - {series: 'classroom_recording_interrupted{instance="a",class="physics"}', values: 1x2}
-      - {series: 'classroom_recording_interrupted{instance="b",class="physics"}', values: 1x2}
+      - {series: 'classroom_recording_interrupted{instance="b"}', values: 2x2}
+      - {series: 'classroom_recording_interrupted{instance="c"}', values: 2x2}
     alert_rule_test:
       - eval_time: 1m
         alertname: ClassroomClassNotRecorded
         exp_alerts:
-          - exp_labels: {severity: page, class: physics}
-            exp_annotations: {summary: Class physics is not being recorded}
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "Classes that are not being recorded: 2. classroom status names them"}
   - name: a lasting lack of relays and an unconfirmed restore raise one alert each
     interval: 1m
     input_series:

@@ -293,7 +293,13 @@ func TestUnrecordedTimeIsReportedAndMarkedAndSparesTheClass(t *testing.T) {
 	if problems := c.getStatus(t).Problems; !slices.Contains(problems, fmt.Sprintf("class %q is not being recorded", className)) {
 		t.Errorf("problems = %q, expected the class", problems)
 	}
-	readMetric(t, c.cluster.Config.GetNodes(config.RoleGateway)[0], fmt.Sprintf("classroom_recording_interrupted{class=%q}", className))
+	gateway := c.cluster.Config.GetNodes(config.RoleGateway)[0]
+	if count := readMetric(t, gateway, "classroom_recording_interrupted"); count != 1 {
+		t.Errorf("classroom_recording_interrupted = %v, expected 1", count)
+	}
+	if strings.Contains(string(readMetrics(t, gateway)), fmt.Sprintf("=%q", className)) {
+		t.Errorf("a metric's label has the class name %q", className)
+	}
 	viewer.waitForAudio(t, teacherAuthor)
 	c.drawStroke(t, 0, 1)
 	for _, node := range c.recorders {

@@ -181,18 +181,13 @@ func describeRemovals(removals map[class.ID]archive.PendingRemoval) (described [
 	return described[:min(len(described), maxReportedRemovalCount)]
 }
 
-// getRecordingMetrics names the classes that are not being recorded. Gateways export it, because the recorders may be down.
-func (p *process) getRecordingMetrics() (metrics []prometheus.Metric) {
+// getRecordingMetrics counts the classes that are not being recorded. Gateways export it, because the recorders may be down.
+func (p *process) getRecordingMetrics() []prometheus.Metric {
 	if p.listInterruptedRecordings == nil {
 		return nil
 	}
-	description := prometheus.NewDesc("classroom_recording_interrupted", "A class that no recorder is recording.", []string{"class"}, nil)
-	// The series without a class lets a rule find the metric in a healthy cluster.
-	metrics = append(metrics, prometheus.MustNewConstMetric(description, prometheus.GaugeValue, 0, ""))
-	for _, name := range p.listInterruptedRecordings() {
-		metrics = append(metrics, prometheus.MustNewConstMetric(description, prometheus.GaugeValue, 1, name))
-	}
-	return metrics
+	description := prometheus.NewDesc("classroom_recording_interrupted", "The number of classes that no recorder is recording.", nil, nil)
+	return []prometheus.Metric{prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(len(p.listInterruptedRecordings())))}
 }
 
 // listRecordersByDistance starts with the recorders of this node's region.
