@@ -12,7 +12,7 @@ with the other deferred ones, and `status` fails until that queue is empty.
 **Rejected.** A sender that only stays silent during its backoff: two isolated gateways then pass the lease to each other for minutes. A count of failures
 in place of their order: after a long outage of the receiver, a restarted gateway that is isolated would keep the lease for as long.
 
-**Cost.** A TLS handshake for each event. Events that are over a day late can arrive out of order. Each gateway that gets no answer delays an event by 15 s,
+**Cost.** A TLS handshake for each event. Events that are over a day late can arrive out of order (`TestWebhooksKeepTheirOrderAfterADayOfRefusals`, an expected failure). Each gateway that gets no answer delays an event by 15 s,
 so more than three of them exceed a minute. A failing receiver gets up to one attempt every 40 s from each gateway.
 
 **Remains, only read.** A class that starts, ends and is deleted before any gateway has read its start gets no `class.started`.

@@ -26,5 +26,5 @@ The first table refused too much: a recorder's directory client had also complet
 
 - A deleted entry cannot be added back. `classroom add` issues a new node. Each deletion adds 32 bytes to every update of the roster.
 - Enrolled nodes get new keys up to about 2 s later, and none without a quorum.
-- Gateways and cores hold the whole ticket key, so the table does not contain a stolen one. A stolen gateway can also withhold its own revocation from the nodes that follow it, until they reload.
+- Gateways and cores hold the whole ticket key, so the table does not contain a stolen one. A stolen gateway can also withhold its own revocation from the nodes that follow it, until they reload (`TestStolenGatewayCannotWithholdItsRevocationFromARelay`, an expected failure).
 - A fixed node that *starts* with an older `ticket.key` uses it, and `status` names it.

@@ -21,4 +21,4 @@ while viewers are present and a class has an estimate (`TestCapacityCountsEachCl
 
 **Still open.** While a core is missing, `status` calls each recorded class without a teacher unrecorded, because a recorder cannot rule out that the teacher is at that core
 (`TestStatusPassesForARecordedClassWithoutATeacherAfterACoresDrain`). The gateway could ask floor control whether the teacher is away. Nor does `status` show that only the asking gateway is cut off from an
-enrolled node. That case was read, and has no test. No fix of either was tried.
+enrolled node. That case is `TestFaultStatusNamesAnEnrolledNodeThatCannotReachTheAskingGateway`. No fix of either was tried.

@@ -12,15 +12,15 @@
 | X2 | `DELETE CLASS/attendance` | It deletes the recording too, as `class delete` does |
 | X3 | The default of `--id` | The help was wrong. A deletion requires it if several classes have the name |
 | X4 | Who deletes a recording or a voice | Only `admin` and `integration`, as `gateway/permissions.go` enforces |
-| X5 | Metrics' labels | No label may name a class. **Open:** `classroom_recording_interrupted` has one |
-| X6 | A quiz's duration | It stays a minimum. [K106](k106-timely-answers.md) lowered the threshold. **Open:** a forward clock step of up to 150 ms |
+| X5 | Metrics' labels | No label may name a class. `classroom_recording_interrupted` had one. It is now a count, and the alert refers to `status` for the names (`TestUnrecordedTimeIsReportedAndMarkedAndSparesTheClass`) |
+| X6 | A quiz's duration | It stays a minimum. [K106](k106-timely-answers.md) lowered the threshold. **Open:** a forward clock step of up to 150 ms (`TestQuizKeepsItsDurationThroughASmallClockStep`) |
 | X7 | Audio on an overloaded relay | It stays for those who are served, and new students wait, as T21 says. **Open:** K56 |
 | X8 | Students on one link | They give up video for each other's audio. K55 has the misses |
 | X9 | Erasure "for good" | The promise stays. **Open:** K112, after a restore. The audit action `erase` names no student |
 | X10 | A repeated creation | Any setting but the region must be equal, as `checkSameSettings` enforces |
 | X11 | A core's silence | The changelog's "every silence" was a mistake. [K11](k11-unflagged-attendance.md) defines a silence as over 15 s, because nodes report only every 10 s |
 | X12 | A student's session token | It lasts 24 hours, only plays the recording, and cannot renew itself |
-| X13 | The teacher's ID | Students must not get it. The HTTP API omits it. **Open:** `EventEpoch` has it |
+| X13 | The teacher's ID | Students must not get it. The HTTP API omits it. `EventEpoch` had it, and has `*` from disk format 9 on (`TestNoEventGivesAStudentTheTeachersID`). Earlier events and recordings keep it, because old logs must replay to the same state |
 | X14 | Restricted keys | A machine without a gateway or core gets them, as `needsTicketSigningKey` decides |
 | X15 | Downloads | The table of personal data has them |
 | X16 | The number of targets | T1 to T26 |
@@ -40,4 +40,4 @@ The changelog also omitted that `JoinReply` lost `GetDialConfig` and `GetPartici
 **Cost.** To stay under the manual's cap, single runs and tuning details moved to [a page of the journal](manual-details-4a4d6b9f.md).
 
 **Tests.** No test compares sentences. `TestEveryLinkInTheArchiveResolves` and `TestManualIsShortAndNamesExistingSources` check links, sources and length.
-X5, X6 and X13 were found by reading the code, and were not reproduced on running processes.
+X5, X6 and X13 were found by reading the code, and were then shown by those tests.

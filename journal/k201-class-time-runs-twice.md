@@ -24,4 +24,4 @@ A core with a class makes one small synced write a second. After a restart, the 
 A time can still repeat if a wall clock was ahead and the core that restarts the clock has no current file: by up to 10 s if floor control's bound
 arrives late or is no newer than the file, and by the wall clock's error until another core or a quorum returns. No running node knows that time.
 
-`TestClassTimeNeverRunsTwiceAfterAPowerLoss` shows each bound alone.
+`TestClassTimeNeverRunsTwiceAfterAPowerLoss` shows each bound alone. `TestClassTimeNeverRunsTwiceWithoutAClockFileOrAQuorum` is the expected failure without either.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/gateway/webhook"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -123,6 +125,34 @@ func TestRefusedEventDelaysItsSuccessorForADayAndIsNeverDropped(t *testing.T) {
 			f.requireState(t, time.Until(repairedAt)+time.Minute, []string{"2", "1"}, false)
 		})
 	}
+}
+
+func TestWebhooksKeepTheirOrderAfterADayOfRefusals(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		repairedAt := time.Now().Add(10 * time.Minute)
+		f := startWebhookFixture(t.Context(), 1, func(_ link.NodeID, eventID string) int {
+			if eventID == "1" && time.Now().Before(repairedAt) {
+				return http.StatusServiceUnavailable
+			}
+			return http.StatusOK
+		})
+		f.requireState(t, time.Minute, nil, true)
+		f.mutex.Lock()
+		f.clockOffset = 24 * time.Hour
+		f.mutex.Unlock()
+		time.Sleep(time.Until(repairedAt) + 2*time.Minute)
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		expectedIDs := []string{"1", "2"}
+		if !slices.Equal(slices.Sorted(slices.Values(f.deliveredIDs)), expectedIDs) {
+			t.Fatalf("the deliveries are %q, expected each of %q", f.deliveredIDs, expectedIDs)
+		}
+		var err error
+		if !slices.Equal(f.deliveredIDs, expectedIDs) {
+			err = fmt.Errorf("the order of the deliveries is %q, expected %q", f.deliveredIDs, expectedIDs)
+		}
+		knownbug.ExpectFailure(t, "K108", err)
+	})
 }
 
 func TestGatewaysThatCannotReachTheReceiverDelayAWebhookByUnderAMinute(t *testing.T) {

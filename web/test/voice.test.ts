@@ -221,6 +221,43 @@ test("a new speaker whose canceller still passes another voice is heard from the
   await expectFailure("K53", () => assert.ok(Math.max(...peaks) > 0, "the first 500 ms are silenced"));
 });
 
+/** Returns the peak that is sent of 1 s of echo. The reflections together have `gain` times the direct amplitude. */
+function measureRoomEcho(roomSeed: number, gain: number): number {
+  const [reflectionCount, frameCount, directDelay] = [150, 50, 2 * FRAME_SIZE];
+  const bytes = createHash("shake256", { outputLength: 4 * reflectionCount })
+    .update(`room ${roomSeed}`)
+    .digest();
+  const paths = Array.from({ length: reflectionCount }, (_, index) => ({
+    delay: directDelay + (bytes.readUInt16LE(4 * index) % (200 * SAMPLES_PER_MS)),
+    amplitude: (Math.sign(bytes.readInt16LE(4 * index + 2)) * gain) / Math.sqrt(reflectionCount),
+  })).concat({ delay: directDelay, amplitude: 1 });
+  const output = Float32Array.from({ length: frameCount * FRAME_SIZE }, (_, offset) =>
+    generateSample("teacher", offset / SAMPLES_PER_MS),
+  );
+  const echo = new Float32Array(output.length);
+  for (const { delay, amplitude } of paths) {
+    for (let offset = delay; offset < echo.length; offset++) {
+      (echo[offset] as number) += (amplitude * (output[offset - delay] as number)) / 8;
+    }
+  }
+  const suppressor = new EchoSuppressor();
+  suppressor.restart();
+  let peak = 0;
+  for (let offset = 0; offset < output.length; offset += FRAME_SIZE) {
+    suppressor.observeOutput(output.slice(offset, offset + FRAME_SIZE));
+    const input = echo.slice(offset, offset + FRAME_SIZE);
+    suppressor.processInput(input);
+    peak = Math.max(peak, getPeak(input));
+  }
+  return peak;
+}
+
+test("echo in a room whose reverberation exceeds the direct sound by 12 dB is not sent", async () => {
+  assert.equal(measureRoomEcho(0, 0), 0, "echo without reverberation is sent");
+  const peak = measureRoomEcho(1, 4);
+  await expectFailure("K53", () => assert.ok(peak < 0.02, "the echo is audible"));
+});
+
 test("echo that the canceller passes again after a lost device buffer is not sent", async () => {
   const [lossIndex, echoDelayFrameCount] = [250, 5];
   const generateFrame = (index: number) =>

@@ -1,11 +1,13 @@
 package classtest
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor/attendance"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -41,8 +43,8 @@ func TestQuickRestartOfCoresMarksNoEmptyReport(t *testing.T) {
 	}
 }
 
-// Floor control sees the same entries as in TestLostPartOfALessonStaysAGap.
-func TestCoresDeathBeforeARecordedLessonIsAGap(t *testing.T) {
+// Floor control sees the same entries as in TestLostPartOfALessonStaysAGap, which requires the gap.
+func TestCoresDeathBeforeARecordedLessonIsNoGap(t *testing.T) {
 	c := startCluster(t, withWallClock)
 	c.pollLifecycleFor(time.Second)
 	c.processes[secondCore].Kill()
@@ -50,9 +52,11 @@ func TestCoresDeathBeforeARecordedLessonIsAGap(t *testing.T) {
 	c.join(link.RoleTeacher, "teacher", cleanLink).waitUntilPlaying()
 	c.joinStudents(1, cleanLink)
 	c.RunFor(3 * time.Second)
-	if duration := c.readGapDuration(); duration < time.Minute {
-		t.Errorf("the gaps last %v, expected the minute of the core's silence", duration)
+	var err error
+	if duration := c.readGapDuration(); duration > 0 {
+		err = fmt.Errorf("the complete report has gaps of %v", duration)
 	}
+	knownbug.ExpectFailure(t, "K125", err)
 }
 
 // The status of a core that has served a lesson in the outage must not stand in for its reports.

@@ -1,0 +1,70 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/config"
+	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/harness/knownbug"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/membership"
+	"zuhra.academy/classroom/internal/transport/mesh"
+)
+
+func TestStolenGatewayCannotWithholdItsRevocationFromARelay(t *testing.T) {
+	// These are membershipPort and syncReply of package node.
+	const membershipPort = 252
+	reply := floor.EncodeBody(&struct {
+		IsCurrent bool `cbor:"1,keyasint"`
+	}{true})
+
+	cluster, stolen := startTwoGatewayCluster(t)
+	honest, relay := cluster.Config.GetNodes(config.RoleGateway)[0], cluster.Config.GetNodes(config.RoleRelay)[0]
+	waitForOutput(t, cluster, "member list", stolen.Name+` .* active`)
+	requireSuccess(t, cluster.KillNode(stolen.ID))
+	secrets := requireValue(cluster.Config.LoadSecrets(stolen))
+	endpoint := requireValue(mesh.Listen(mesh.Config{
+		ListenAddress: stolen.ControlAddress, Peers: map[link.NodeID]netip.AddrPort{relay.ID: relay.ControlAddress},
+		Authority: secrets.Authority, Certificate: secrets.Certificate, Logger: slog.New(slog.DiscardHandler),
+	}))
+	t.Cleanup(endpoint.Close)
+	var requestCount atomic.Int32
+	var isSilent atomic.Bool
+	endpoint.HandlePort(membershipPort, func(from link.Address, _ uint8, _ []byte) bool {
+		if requestCount.Add(1); !isSilent.Load() {
+			endpoint.GetPort(membershipPort).Send(from, slices.Clone(reply))
+		}
+		return true
+	})
+	endpoint.Start(func(link.Address, uint8, []byte) bool { return true })
+	requireSuccess(t, cluster.KillNode(honest.ID))
+	waitUntil(t, "the relay follows the stolen gateway", func() bool { return requestCount.Load() > 4 })
+	requireSuccess(t, cluster.StartNode(honest.ID))
+	waitForOutput(t, cluster, "member list", stolen.Name+` .* active`)
+
+	edited := *cluster.Config
+	edited.Nodes = slices.DeleteFunc(slices.Clone(edited.Nodes), func(node config.Node) bool { return node.ID == stolen.ID })
+	requireSuccess(t, edited.Save(cluster.ConfigPath))
+	requireSuccess(t, cluster.ReloadNode(honest.ID))
+	hasDroppedGateway := func(node *config.Node) bool {
+		return readMetric(t, node, "classroom_config_node_count") == float64(len(edited.Nodes))
+	}
+	waitUntil(t, "the other relay has dropped the gateway", func() bool {
+		return hasDroppedGateway(cluster.Config.GetNodes(config.RoleRelay)[1])
+	})
+	time.Sleep(5 * membership.SyncInterval)
+	var err error
+	if !hasDroppedGateway(relay) {
+		err = fmt.Errorf("%s still admits the revoked %s, which answers each of its requests", relay.Name, stolen.Name)
+	}
+	knownbug.ExpectFailure(t, "K111", err)
+
+	isSilent.Store(true)
+	waitUntil(t, "the relay has dropped the silent gateway", func() bool { return hasDroppedGateway(relay) })
+}
