@@ -65,6 +65,9 @@ func (c *swarmCommand) Run(ctx context.Context) error {
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
+			for _, waived := range outcome.Waived {
+				fmt.Printf("waived: seed %d fails %s, because %s\n", seed, waived.Kind, waived.Detail)
+			}
 			if pool.AddOutcome(outcome, seed); len(outcome.Failures) == 0 {
 				return nil
 			}

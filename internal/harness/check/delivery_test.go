@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/timeline"
 )
 
 func matchFinalEvent(s *step) bool { return s.event != nil && s.time >= getInstant(25) }
@@ -30,7 +31,7 @@ func TestDrainTellsOverdueEventsFromLostOnes(t *testing.T) {
 		withoutRules := Evaluate(l.computeSummary(), Policy{})
 		overdue, lost := findCheck(t, withoutRules, metricOverdueEvents), findCheck(t, withoutRules, metricLostEvents)
 		if overdue.HasFailed() != (deliveredCount > 0) || lost.HasFailed() != (deliveredCount < missingCount) ||
-			overdue.Safety || !lost.Safety {
+			!overdue.Safety || !lost.Safety {
 			t.Errorf("%d of %d events delivered in the drain: %+v and %+v", deliveredCount, missingCount, overdue, lost)
 		}
 	}
@@ -49,6 +50,22 @@ func TestPagesAreLostUnlessAllArriveInTheDrain(t *testing.T) {
 		lost, overdue := r.windows[0].group.Measures[metricLostEvents], r.windows[0].group.Measures[metricOverdueEvents]
 		if lost.Failed != expectedLostCount || overdue.Failed != 1-expectedLostCount {
 			t.Errorf("%d of 2 pages delivered: %d lost and %d overdue", deliveredCount, lost.Failed, overdue.Failed)
+		}
+	}
+}
+
+func TestOnlyAJoinersWaitAtAFullRelayExcusesMissingEvents(t *testing.T) {
+	for firstAudioTime, expectedLostCount := range map[timeline.Instant]uint64{timeline.Never: 0, getInstant(1): 1} {
+		r, _ := newHandoffEvaluator(Link{})
+		r.firstAudioTime = firstAudioTime
+		r.config.Class.data.Events = []eventRecord{{}, {Acknowledgements: []acknowledgement{{Time: getInstant(20)}}}}
+		r.events.index = 0
+		r.windows[0].group.Scope.Targets = overloadTarget
+		r.RecordWaiting(getInstant(10), true)
+		r.Leave(getInstant(40))
+		r.evaluateLostEvents()
+		if lost := r.windows[0].group.Measures[metricLostEvents]; r.wait.endedAt != timeline.Never || lost.Failed != expectedLostCount {
+			t.Errorf("first audio at %v: %d lost events in the wait %+v, expected %d", firstAudioTime, lost.Failed, r.wait, expectedLostCount)
 		}
 	}
 }

@@ -214,8 +214,6 @@ type metric struct {
 	dependsOnSpeaker bool
 	// isSafety metrics fail even when the load generator is late. It is implied for T9 and T10.
 	isSafety bool
-	// isDeadline exempts a metric of T10 from that. It is still enforced in every run.
-	isDeadline bool
 	// classWide metrics have no link class.
 	classWide bool
 	// poolsLinks metrics are enforced over the enforced link classes together, and reported for each.
@@ -337,7 +335,7 @@ var metrics = [metricCount]metric{
 	metricForbiddenRequests: {target: "T9", name: "forbidden_requests_accepted", mayLackSamples: true},
 
 	metricLostEvents:     {target: "T10", name: "lost_events"},
-	metricOverdueEvents:  {target: "T10", name: "overdue_events", isDeadline: true, mayLackSamples: true},
+	metricOverdueEvents:  {target: "T10", name: "overdue_events", mayLackSamples: true},
 	metricDoubledEvents:  {target: "T10", name: "doubled_events"},
 	metricEventContent:   {target: "T10", name: "event_request_mismatches", classWide: true},
 	metricStamps:         {target: "T10", name: "stamp_violations", classWide: true},

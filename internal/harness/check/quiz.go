@@ -290,8 +290,7 @@ func (a *audit) auditQuizAnswer(quiz *class.QuizState, call *quizCall, recorded 
 		if v = verdictPassed; !quiz.IsLate(call.Position) {
 			// No playout is further behind than liveDeadline, so a later tap is that of a suspended or disconnected client.
 			isStale := quiz.IsLate(call.SentClassTime.Add(-liveDeadline))
-			// A client that has played nothing has no known class time, so its refusal cannot be checked.
-			v = excuseIf(call.SentClassTime == 0 && call.earliestCloseAt != 0 || call.mayFollowReveal(quiz) && (call.IsExcused || isStale))
+			v = excuseIf(call.mayFollowReveal(quiz) && (call.IsExcused || isStale))
 		}
 	}
 	a.measures[metricQuizAnswerErrors].addVerdict(v, sample)

@@ -105,7 +105,7 @@ func (m *metric) makeCheck(measure *Measure, limit float64) Check {
 	allowedShare := m.getAllowedShare(limit)
 	c := Check{
 		Target: m.target, Metric: m.name, Unit: reductionUnits[m.reduction], Comparison: "<=", Limit: limit, Verdict: Insufficient,
-		PerRun: allowedShare < shareTolerance, Safety: m.isSafetyMetric() && !m.isDeadline, SampleCount: measure.Total,
+		PerRun: allowedShare < shareTolerance, Safety: m.isSafetyMetric(), SampleCount: measure.Total,
 		StallMissCount: measure.StallMissCount,
 	}
 	if m.reduction == reducePassedPercent {

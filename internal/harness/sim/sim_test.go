@@ -3,7 +3,6 @@ package sim_test
 import (
 	"context"
 	"errors"
-	"fmt"
 	"reflect"
 	"slices"
 	"strings"
@@ -63,16 +62,9 @@ func TestLessonMeetsItsChecks(t *testing.T) {
 		pooled.AddRun(result.Result, loaded.Seed)
 	}
 	// One run has about one speaker of each lossy link class. The pool's clean listeners must meet even insufficient rows.
-	// K59 has few samples here, so it occurs in only some pools. TestKnownMisses expects it on links that always show it.
-	const minKnownMissPercent = 70
 	for _, c := range append(checks, pooled.EvaluateSuite(loaded)...) {
 		if (c.Link == "" || c.Link == "clean" || c.HasFailed()) && c.Enforced && !c.Passed && (c.SampleCount > 0 || c.PerRun) {
-			err := fmt.Errorf("%s %s (%s) = %v, expected %s %v. %s", c.Target, c.Metric, c.Scope, c.Value, c.Comparison, c.Limit, c.Note)
-			if c.Metric == "student_video_on_time" && c.Link == "bad" && c.SpeakerLink == "bad" && c.Value >= minKnownMissPercent {
-				t.Log(err)
-			} else {
-				t.Error(err)
-			}
+			t.Errorf("%s %s (%s) = %v, expected %s %v. %s", c.Target, c.Metric, c.Scope, c.Value, c.Comparison, c.Limit, c.Note)
 		}
 	}
 }

@@ -35,6 +35,8 @@ type Failure struct {
 type Outcome struct {
 	// Failures has one element for each kind.
 	Failures []Failure
+	// Waived holds the failed rows that findWaiver excuses, with the reason as Detail.
+	Waived []Failure
 	// Result is nil after a Failure of the kind "error".
 	Result *actor.Result
 }
@@ -59,7 +61,12 @@ func RunCase(ctx context.Context, c Case) (*Outcome, error) {
 	}
 	outcome := &Outcome{Result: result.Result}
 	for _, row := range result.Evaluate(plan) {
-		if hasFailed(&row) && !isWaived(&row, plan, result.Faults) && !outcome.hasFailure(row.Metric) {
+		if !hasFailed(&row) || outcome.hasFailure(row.Metric) {
+			continue
+		}
+		if reason := findWaiver(&row, plan, result.Faults); reason != "" {
+			outcome.Waived = append(outcome.Waived, Failure{row.Metric, reason})
+		} else {
 			outcome.Failures = append(outcome.Failures, Failure{row.Metric, fmt.Sprintf("%s: %s", row.Scope, row.Note)})
 		}
 	}
