@@ -22,5 +22,8 @@ and events if every recorder is killed for good. Seeds 47300035 and 52000135 had
 **Not restored.** The test of a snapshot's encoding still has no goroutine, and `tick_test.go` still sets the wake delay. The promise check's partitions still cut
 media links only in part, and its workload is not extended.
 
+**The promise check** ran twice with the new seed 53101, on four shared CPUs where it needs eight, and passed neither time. Beside a compilation, the nodes starved and lost their quorum,
+and `events-before-frames` and `sessions` failed, presumably because the fault log had no such fault. Without it, 30 rules held through 13 faults, and `hand-latency` and `write-latency` were inconclusive.
+
 **Cost.** A run fails a safety row if a viewer who has had audio waits at a full relay until its end, or if events are overdue on an overloaded generator.
 Large runs that were inconclusive can now fail.

@@ -187,7 +187,7 @@ func TestErasureRemovesOneStudentFromRepliesAndReplicas(t *testing.T) {
 	// This student has only watched the recording, so no ban or audit record has the ID.
 	var remainingID error
 	if index := bytes.Index(backup, []byte("erased-viewer")); index >= 0 {
-		remainingID = fmt.Errorf("a backup from after the erasure has the student's ID in %q", backup[max(index-20, 0):index+len("erased-viewer")])
+		remainingID = fmt.Errorf("a backup from after the erasure has the student's ID after %q", backup[max(index-20, 0):index])
 	}
 	knownbug.ExpectFailure(t, "K112", remainingID)
 	for _, region := range []string{"north", "south"} {

@@ -187,7 +187,8 @@ func (p *process) getRecordingMetrics() []prometheus.Metric {
 		return nil
 	}
 	description := prometheus.NewDesc("classroom_recording_interrupted", "The number of classes that no recorder is recording.", nil, nil)
-	return []prometheus.Metric{prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(len(p.listInterruptedRecordings())))}
+	count := len(p.listInterruptedRecordings())
+	return []prometheus.Metric{prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(count))}
 }
 
 // listRecordersByDistance starts with the recorders of this node's region.

@@ -65,7 +65,7 @@ func TestOnlyAJoinersWaitAtAFullRelayExcusesMissingEvents(t *testing.T) {
 		r.Leave(getInstant(40))
 		r.evaluateLostEvents()
 		if lost := r.windows[0].group.Measures[metricLostEvents]; r.wait.endedAt != timeline.Never || lost.Failed != expectedLostCount {
-			t.Errorf("first audio at %v: %d lost events in the wait %+v, expected %d", firstAudioTime, lost.Failed, r.wait, expectedLostCount)
+			t.Errorf("first audio at %v: %d lost events in %+v, expected %d", firstAudioTime, lost.Failed, r.wait, expectedLostCount)
 		}
 	}
 }
