@@ -21,6 +21,8 @@ reproduced on real processes before the fix.
 - **A plain counter as the generation.** After a restore of the cluster directory, enrolled nodes would ignore the next rotations. It follows the wall clock instead.
 
 The first table refused too much: a recorder's directory client had also completed other gateways' pending ends and deletions. It is now read-only.
+A later review suspected that the table also drops a recorder's probes to relays. By the code it sends none: a relay worker probes only after a viewer has listed candidates or another relay
+has probed it, and a capture lists none.
 
 ## Cost and limits
 

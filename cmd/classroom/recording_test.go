@@ -41,11 +41,20 @@ func startRecordedClass(t *testing.T) *recordedClass {
 }
 
 func startRecordedClassWithBinary(t *testing.T, binary string) *recordedClass {
+	cluster := startRecordingCluster(t, binary)
+	requireValue(runCommand(t, filepath.Dir(cluster.ConfigPath), "class create --record "+className))
+	return startRecordedTeacher(t, cluster)
+}
+
+func startRecordingCluster(t *testing.T, binary string) *localcluster.Cluster {
 	nodes := append(localcluster.GetDefaultNodes(), localcluster.GetRecorderNodes()...)
 	cluster := requireValue(localcluster.Create(localcluster.Options{Directory: t.TempDir(), Binary: binary, Nodes: nodes}))
 	t.Cleanup(func() { requireSuccess(t, cluster.Stop()) })
 	requireSuccess(t, cluster.Start(t.Context()))
-	requireValue(runCommand(t, filepath.Dir(cluster.ConfigPath), "class create --record "+className))
+	return cluster
+}
+
+func startRecordedTeacher(t *testing.T, cluster *localcluster.Cluster) *recordedClass {
 	c := &recordedClass{
 		cluster: cluster, recorders: cluster.Config.GetNodes(config.RoleRecorder), published: map[recording.Track][][]byte{},
 	}

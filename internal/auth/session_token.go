@@ -3,6 +3,8 @@ package auth
 import (
 	"time"
 
+	"github.com/golang-jwt/jwt/v5"
+
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -24,4 +26,11 @@ func (s *TicketSealer) RenewSessionToken(identity *link.Identity, now time.Time)
 // AllowsClassName reports whether c names the class name or, as a renewed session token does, only a class's ID.
 func (c *Claims) AllowsClassName(name string) bool {
 	return c.Class == name || c.Class == "" && c.SessionClass != 0
+}
+
+// IsSessionToken reports whether token has Claims.SessionClass. It verifies nothing.
+func IsSessionToken(token string) bool {
+	var unverified jwtClaims
+	_, _, err := jwt.NewParser().ParseUnverified(token, &unverified)
+	return err == nil && unverified.SessionClass != 0
 }

@@ -51,7 +51,7 @@ func (g *Gateway) endAbandonedClasses(ctx context.Context) {
 		}
 		previous := watches
 		watches = map[class.ID]chan absenceWatch{}
-		for _, running := range g.classes.getSnapshot().listPlacedClasses() {
+		for _, running := range g.classes.getSnapshot().listPlacedClasses(g.config.Clock.GetTime()) {
 			idle := previous[running.ID]
 			if idle == nil {
 				idle = make(chan absenceWatch, 1)

@@ -80,6 +80,10 @@ func TestStalledShardAndDormantClassesDelayNoOtherCheck(t *testing.T) {
 		for index := range classCount {
 			name, isDormant := fmt.Sprint(index), index%2 == 1 && index > 1
 			fake.classes[name] = api.Class{Name: name, ID: class.ID(index + 1), Shard: uint8(index % 2), IsDormant: isDormant}
+			if dormant := fake.classes[name]; isDormant {
+				dormant.ScheduledStart = time.Now().Add(2 * placementLeadTime)
+				fake.classes[name] = dormant
+			}
 		}
 		g := &Gateway{config: Config{Directory: stalledShardDirectory{fake}}, classes: newClassCache(fake)}
 		go g.classes.run(t.Context())

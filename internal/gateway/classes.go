@@ -245,7 +245,7 @@ func (g *Gateway) createClass(ctx context.Context, request api.CreateClassReques
 		return api.Class{}, err
 	}
 	record := directory.ClassRecord{Name: request.Name, Schedule: schedule, Creator: GetActor(ctx)}
-	if !isPlacementDue(request.ScheduledStart) {
+	if !isPlacementDue(request.ScheduledStart, g.config.Clock.GetTime()) {
 		record.TeacherRegion = request.Region
 		record.Route.Shard = g.futureShards.chooseShard(g.getPlacementTopology(), g.classes.getSnapshot(), ConvertRecord(record))
 		return g.storeClass(ctx, record)

@@ -66,13 +66,13 @@ func selectCurrentLesson(running []api.Class, states lessonStates, now time.Time
 }
 
 // listActiveLessons returns the lessons of course that can have a teacher.
-func (s directorySnapshot) listActiveLessons(course string) []api.Class {
-	return slices.DeleteFunc(slices.Clone(s.courses[course]), func(lesson api.Class) bool { return !lesson.IsPlaced() || lesson.IsDormant })
+func (s directorySnapshot) listActiveLessons(course string, now time.Time) []api.Class {
+	return slices.DeleteFunc(slices.Clone(s.courses[course]), func(lesson api.Class) bool { return !isActive(&lesson, now) })
 }
 
 // loadLessonStates shares each read among the concurrent calls. It returns nil while the directory does not answer.
 func (g *Gateway) loadLessonStates(ctx context.Context, snapshot directorySnapshot, course string) lessonStates {
-	lessons := snapshot.listActiveLessons(course)
+	lessons := snapshot.listActiveLessons(course, g.config.Clock.GetTime())
 	if snapshot.err != nil || len(lessons) == 0 {
 		return nil
 	}
@@ -97,7 +97,8 @@ func (g *Gateway) loadLessonStates(ctx context.Context, snapshot directorySnapsh
 func (g *Gateway) findJoinedLesson(ctx context.Context, course string) api.Class {
 	snapshot := g.classes.getSnapshot()
 	current := selectCurrentLesson(snapshot.courses[course], nil, time.Now())
-	if slices.ContainsFunc(snapshot.listActiveLessons(course), func(other api.Class) bool { return other.ID != current.ID }) {
+	active := snapshot.listActiveLessons(course, g.config.Clock.GetTime())
+	if slices.ContainsFunc(active, func(other api.Class) bool { return other.ID != current.ID }) {
 		return selectCurrentLesson(snapshot.courses[course], g.loadLessonStates(ctx, snapshot, course), time.Now())
 	}
 	return current

@@ -339,7 +339,7 @@ func (g *Gateway) getEndpoints(nodes []link.NodeID) []api.Endpoint {
 }
 
 func (g *Gateway) verifyToken(ctx context.Context, token string) (auth.Claims, error) {
-	claims, err := g.config.Tokens.Verify(ctx, token, time.Now())
+	claims, err := g.config.Tokens.Verify(ctx, token, g.getTokenTime(token))
 	if errors.Is(err, auth.ErrKeySetUnavailable) {
 		return claims, newError(http.StatusServiceUnavailable, api.CodeUnavailable, "%s; repeat the request", auth.ErrKeySetUnavailable)
 	} else if err != nil {

@@ -33,8 +33,13 @@ const (
 	maxRecentClassCount = 4096
 )
 
-func isPlacementDue(scheduledStart time.Time) bool {
-	return time.Until(scheduledStart) <= placementLeadTime
+func isPlacementDue(scheduledStart, now time.Time) bool {
+	return scheduledStart.Sub(now) <= placementLeadTime
+}
+
+// isActive reports whether running has cores and can have a teacher at now. Without a quorum, IsDormant stays set once it is due.
+func isActive(running *api.Class, now time.Time) bool {
+	return running.IsPlaced() && (!running.IsDormant || isPlacementDue(running.ScheduledStart, now))
 }
 
 // overlapsStart reports whether other is expected to run together with a class that has scheduledStart.
@@ -101,9 +106,9 @@ func (f *futureShards) chooseShard(topology *placement.Topology, snapshot direct
 }
 
 // listPlacedClasses returns the running classes that have cores, except the dormant ones.
-func (s directorySnapshot) listPlacedClasses() (placed []api.Class) {
+func (s directorySnapshot) listPlacedClasses(now time.Time) (placed []api.Class) {
 	for _, running := range s.classes {
-		if running.IsPlaced() && !running.IsDormant {
+		if isActive(&running, now) {
 			placed = append(placed, running)
 		}
 	}
@@ -112,7 +117,7 @@ func (s directorySnapshot) listPlacedClasses() (placed []api.Class) {
 
 // wakeClass has a class recorded and watched from now on, if it is not due and a teacher may start it all the same.
 func (g *Gateway) wakeClass(ctx context.Context, running api.Class) error {
-	if running.HasStarted || !running.IsDormant && isPlacementDue(running.ScheduledStart) {
+	if running.HasStarted || isPlacementDue(running.ScheduledStart, g.config.Clock.GetTime()) {
 		return nil
 	}
 	command := directory.Command{Operation: directory.OperationWake, Route: running.GetRoute()}
@@ -186,7 +191,7 @@ func (g *Gateway) placeDueClasses(ctx context.Context) {
 		}
 		dueByShard := map[uint8][]api.Class{}
 		for _, running := range g.classes.getSnapshot().classes {
-			if !running.IsPlaced() && isPlacementDue(running.ScheduledStart) {
+			if !running.IsPlaced() && isPlacementDue(running.ScheduledStart, g.config.Clock.GetTime()) {
 				dueByShard[running.Shard] = append(dueByShard[running.Shard], running)
 			}
 		}

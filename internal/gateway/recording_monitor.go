@@ -64,7 +64,7 @@ func (g *Gateway) pollRecorders(ctx context.Context) {
 	for ticks := time.Tick(recorderPollInterval); ; {
 		select {
 		case <-ticks:
-			classes := g.classes.getSnapshot().listPlacedClasses()
+			classes := g.classes.getSnapshot().listPlacedClasses(g.config.Clock.GetTime())
 			if recorded := slices.DeleteFunc(classes, func(c api.Class) bool { return !c.IsRecorded }); len(recorded) > 0 {
 				g.recordings.updateClasses(recorded, g.queryNodes(ctx, g.layout.Load().cluster, status.Query{}, config.RoleRecorder))
 			}

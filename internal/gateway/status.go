@@ -93,7 +93,7 @@ func (g *Gateway) getStatus(ctx context.Context) (any, error) {
 		}
 		reply.Groups = append(reply.Groups, describeGroup("directory", floor.DirectoryGroup, cluster.Floor.Directory, nodes))
 		snapshot := g.classes.getSnapshot()
-		for _, running := range snapshot.listPlacedClasses() {
+		for _, running := range snapshot.listPlacedClasses(g.config.Clock.GetTime()) {
 			reply.Classes = append(reply.Classes, describeClass(running, nodes))
 		}
 		reply.FutureClassCount = len(snapshot.classes) - len(reply.Classes)

@@ -27,3 +27,23 @@ func TestGatewayDeclaresATicketExpiredOnlyByTheAgreedTime(t *testing.T) {
 		agreedTime = time.Now()
 	}
 }
+
+func TestOnlySessionTokensFollowTheAgreedTime(t *testing.T) {
+	for _, offset := range []time.Duration{-2 * auth.SessionTokenLifetime, 2 * auth.SessionTokenLifetime} {
+		config := newFixture(t).config
+		g, agreedTime := New(config), time.Now().Add(offset)
+		config.Clock.SetAgreedTime(uint32(agreedTime.Unix()))
+		identity := &link.Identity{Role: link.RoleTeacher, User: "teacher", Class: link.ClassRoute{ID: 1}}
+		claims := auth.Claims{Class: "physics", Role: auth.RoleTeacher, User: "teacher", Expiry: time.Now().Add(time.Hour)}
+		for name, token := range map[string]string{
+			"issued":   requireValue(g.issueSessionToken(claims, 1)),
+			"renewed":  requireValue(config.Tickets.RenewSessionToken(identity, agreedTime)),
+			"expired":  requireValue(config.Tickets.RenewSessionToken(identity, agreedTime.Add(-auth.SessionTokenLifetime-time.Hour))),
+			"ordinary": requireValue(config.Tickets.SignToken(claims)),
+		} {
+			if _, err := g.verifyToken(t.Context(), token); (err != nil) != (name == "expired") {
+				t.Errorf("with the agreed time %v ahead, the %s token has the error %v", offset, name, err)
+			}
+		}
+	}
+}

@@ -71,7 +71,8 @@ func (p *process) startRecorder(ctx context.Context) (role, error) {
 	relayEndpoint.Attach(worker)
 	r := &recorderProcess{endpoint: server.GetEndpoint(recorder.CapturePort), archive: recordings}
 	r.machine = recorder.New(recorder.Config{
-		Self: p.self.ID, Floor: p.getFloorConfig(), Archive: recordings, GetUnixTime: udp.ToTime, Incarnation: rand.Uint64(),
+		Self: p.self.ID, Floor: p.getFloorConfig(), Archive: recordings, Incarnation: rand.Uint64(),
+		GetUnixTime: func(timeline.Instant) time.Time { return p.clock.GetTime() },
 	}, r.endpoint, p.mesh.GetPort(recorder.CapturePort), p.mesh.GetPort(recorder.DirectoryPort))
 	r.endpoint.Attach(r.machine)
 	p.flushRecordings = r.flushRecordings

@@ -54,7 +54,7 @@ type Config struct {
 	Self    link.NodeID
 	Floor   floorclient.Config
 	Archive Archive
-	// GetUnixTime converts a local instant to wall-clock time. It only selects the classes that have ended recently.
+	// GetUnixTime converts a local instant to wall-clock time. It only selects the classes that are due or have ended recently.
 	GetUnixTime func(timeline.Instant) time.Time
 	// Incarnation differs between the runs of the process.
 	Incarnation uint64
@@ -69,6 +69,8 @@ type Recorder struct {
 	// mesh sends from CapturePort.
 	mesh     link.Mesh
 	captures []*capture
+	// dormantRecords holds the recorded classes of the last list that have cores and are still dormant.
+	dormantRecords []floordirectory.ClassRecord
 	// finishedAt has the recent classes that this process has recorded to their end.
 	finishedAt map[class.ID]timeline.Instant
 	// listRunningAt and listEndedAt are the times of the next reads of the directory, or timeline.Never during one.
@@ -115,6 +117,7 @@ func (r *Recorder) Advance(now timeline.Instant) timeline.Instant {
 	if now >= r.tickAt {
 		r.tickAt = now.Add(tickInterval)
 		r.pollRunningClasses(now)
+		r.captureDueClasses(now)
 		r.pollEndedClasses(now)
 		// Closing calls into the floor client, whose sink searches r.captures.
 		for _, c := range slices.Clone(r.captures) {
@@ -180,32 +183,50 @@ func (r *Recorder) pollRunningClasses(now timeline.Instant) {
 
 // updateCaptures takes the directory's list of running classes.
 func (r *Recorder) updateCaptures(now timeline.Instant, records []floordirectory.ClassRecord) {
-	isRunning := map[class.ID]bool{}
+	isRunning, unixTime := map[class.ID]bool{}, r.config.GetUnixTime(now)
+	r.dormantRecords = nil
 	for _, record := range records {
-		if !record.Schedule.IsRecorded || !record.IsPlaced() || record.IsDormant {
-			continue
+		switch {
+		case !record.Schedule.IsRecorded || !record.IsPlaced():
+		case record.IsDormantAt(unixTime):
+			r.dormantRecords = append(r.dormantRecords, record)
+		default:
+			isRunning[record.Route.ID] = true
+			r.captureRunningClass(now, &record)
 		}
-		isRunning[record.Route.ID] = true
-		r.config.Archive.SetRecordingSettings(record.Route.ID, record.Recording)
-		if c := r.findCapture(record.Route.ID); c != nil && c.route.LogEpoch != record.Route.LogEpoch {
-			r.closeCapture(c)
-		}
-		c := r.findCapture(record.Route.ID)
-		if c == nil {
-			r.config.Archive.SetClassState(record.Route.ID, false)
-			c = newCapture(now, r, record.Route)
-			c.subscribeToStream()
-			r.captures = append(r.captures, c)
-		}
-		c.route.Cores = record.Route.Cores
 	}
 	for _, c := range r.captures {
-		if isRunning[c.route.ID] {
-			c.unlistedAt = timeline.Never
-		} else {
+		if !isRunning[c.route.ID] {
 			c.unlistedAt = min(c.unlistedAt, now)
 		}
 	}
+}
+
+// captureDueClasses ends the dormancy of classes while the directory does not answer.
+func (r *Recorder) captureDueClasses(now timeline.Instant) {
+	unixTime := r.config.GetUnixTime(now)
+	r.dormantRecords = slices.DeleteFunc(r.dormantRecords, func(record floordirectory.ClassRecord) bool {
+		isDue := !record.IsDormantAt(unixTime)
+		if isDue {
+			r.captureRunningClass(now, &record)
+		}
+		return isDue
+	})
+}
+
+func (r *Recorder) captureRunningClass(now timeline.Instant, record *floordirectory.ClassRecord) {
+	r.config.Archive.SetRecordingSettings(record.Route.ID, record.Recording)
+	if c := r.findCapture(record.Route.ID); c != nil && c.route.LogEpoch != record.Route.LogEpoch {
+		r.closeCapture(c)
+	}
+	c := r.findCapture(record.Route.ID)
+	if c == nil {
+		r.config.Archive.SetClassState(record.Route.ID, false)
+		c = newCapture(now, r, record.Route)
+		c.subscribeToStream()
+		r.captures = append(r.captures, c)
+	}
+	c.route.Cores, c.unlistedAt = record.Route.Cores, timeline.Never
 }
 
 // pollEndedClasses cycles through all ended classes, so a recorder that was down needs no message to learn of a deletion.

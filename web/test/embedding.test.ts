@@ -80,6 +80,19 @@ test("another site", browserTestOptions, async (t) => {
     await page.close();
   });
 
+  await t.test("gets no link from return_url without allowed_origins", async () => {
+    const page = await fixture.browser.newPage();
+    await page.goto(
+      `${cluster.gateway_url}/#token=${cluster.issueToken("student", "amina", "Amina")}&return_url=${site}`,
+    );
+    await page.locator("#join").click();
+    await page.locator("#phase", { hasText: "Live" }).waitFor();
+    await page.getByRole("button", { name: "Leave" }).click();
+    await page.getByRole("button", { name: "Join again" }).waitFor();
+    assert.equal(await page.locator("#return").count(), 0);
+    await page.close();
+  });
+
   appendFileSync(
     cluster.config,
     `allowed_origins: [${site}/]\nbranding: {logo_url: "${site}/logo.svg?size=2", color: "#000080"}\n`,

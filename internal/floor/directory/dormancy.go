@@ -18,7 +18,15 @@ const (
 	PlacementLeadTime = time.Hour
 	// WakeDuration exceeds the lifetime of a ticket.
 	WakeDuration = 13 * time.Hour
+	// maxClockDifference exceeds the difference between the clocks of two nodes, which follow the directory's to within a minute.
+	maxClockDifference = 3 * time.Minute
 )
+
+// IsDormantAt reports whether no gateway can have admitted a teacher at now. Without a quorum nothing clears IsDormant, and a gateway
+// admits teachers as soon as the class is due by its own clock.
+func (r *ClassRecord) IsDormantAt(now time.Time) bool {
+	return r.IsDormant && r.Schedule.StartUnixSeconds > now.Add(PlacementLeadTime+maxClockDifference).Unix()
+}
 
 func (d *Directory) wakeClass(entryIndex uint64, id class.ID, conditions replicated.Conditions) {
 	if index, isFound := d.indexByID[id]; isFound {
@@ -27,7 +35,7 @@ func (d *Directory) wakeClass(entryIndex uint64, id class.ID, conditions replica
 	}
 }
 
-// updateDormancy precedes each OperationList, so that no reader of ClassRecord.IsDormant needs a wall clock.
+// updateDormancy precedes each OperationList.
 func (d *Directory) updateDormancy(entryIndex uint64, conditions replicated.Conditions) {
 	if !conditions.HasRules(replicated.RulesOfFormat9) || conditions.UnixSeconds == 0 {
 		return

@@ -38,3 +38,18 @@ func TestPlacedClassIsDormantUnlessItIsDueOrATeacherCanStartIt(t *testing.T) {
 		}
 	}
 }
+
+func TestPostponementWakesAClassThatHasBecomeDueSinceTheLastList(t *testing.T) {
+	const daySeconds = 24 * 60 * 60
+	d := newFencedDirectory(t)
+	schedule := Schedule{StartUnixSeconds: int64(d.conditions.UnixSeconds) + daySeconds}
+	creation := Command{Operation: OperationCreate, Name: "physics", Schedule: schedule, Route: link.ClassRoute{Cores: link.Cores{1}}}
+	route := d.applyCopy(creation).Records[0].Route
+	d.applyCopy(Command{Operation: OperationList})
+	d.conditions.UnixSeconds += daySeconds
+	schedule.StartUnixSeconds += daySeconds
+	d.applyCopy(Command{Operation: OperationSetSchedule, Route: route, Schedule: schedule})
+	if d.applyCopy(Command{Operation: OperationList}).Records[0].IsDormant {
+		t.Error("the class is dormant, although a teacher can have joined it while it was due")
+	}
+}

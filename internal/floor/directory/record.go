@@ -39,7 +39,7 @@ type ClassRecord struct {
 	ScheduleRevision uint32 `cbor:"311,keyasint,omitempty"`
 	// Milestones holds those that a gateway has reported.
 	Milestones Milestones `cbor:"312,keyasint,omitempty"`
-	// IsDormant, in the result of an OperationList, marks a class with cores that is not due and that nobody can start.
+	// IsDormant, in the result of an OperationList, marks a class with cores that nobody can start until it is due.
 	IsDormant bool `cbor:"500,keyasint,omitempty"`
 }
 

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"fmt"
+	"time"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor/fence"
@@ -23,12 +24,11 @@ func (d *Directory) applyRecordWrite(entryIndex uint64, command *Command, condit
 		}
 	}
 	execute := func() class.Refusal {
-		start := record.Schedule.StartUnixSeconds
+		start, wasDormant := record.Schedule.StartUnixSeconds, record.IsDormantAt(time.Unix(int64(conditions.UnixSeconds), 0))
 		if !change(record, command) {
 			return class.RefusalInvalid
 		}
-		if record.Schedule.StartUnixSeconds > start && record.IsPlaced() && !record.IsDormant &&
-			conditions.HasRules(replicated.RulesOfFormat9) {
+		if record.Schedule.StartUnixSeconds > start && record.IsPlaced() && !wasDormant && conditions.HasRules(replicated.RulesOfFormat9) {
 			// A teacher who joined while the class was due has not woken it.
 			d.wakeClass(entryIndex, record.Route.ID, conditions)
 		}
