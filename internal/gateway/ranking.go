@@ -132,7 +132,8 @@ func (g *Gateway) loadScores(ctx context.Context, notes *classNotes) (*classScor
 				return result, err
 			}
 			if acceptsAnswers(notes, &merged) {
-				return result, newError(http.StatusServiceUnavailable, api.CodeUnavailable, "the last quiz is not final yet; repeat the request")
+				return result, newError(http.StatusServiceUnavailable, api.CodeUnavailable,
+					"the last quiz is not final yet; repeat the request")
 			}
 			report := newAttendance(notes.record, &merged)
 			size := len(report.Students) * (studentRowSize + answerSize*len(report.Quizzes))
