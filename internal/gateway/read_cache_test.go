@@ -61,6 +61,8 @@ func TestOneStudentStartsFewReadsAndDelaysNoOther(t *testing.T) {
 			}()
 		}
 		time.Sleep(2 * time.Second)
+		cache.mutex.Lock()
+		defer cache.mutex.Unlock()
 		if len(readCounts) != maxStudentReadCount+1 || len(cache.readCounts) > 0 {
 			t.Errorf("%d reads have started, expected %d of one student and 1 of the other", len(readCounts), maxStudentReadCount)
 		}
