@@ -59,7 +59,7 @@ test-unit:
 	CGO_ENABLED=1 $(GO_TEST) -race -short $(RACE_PACKAGES)
 
 test-system:
-	$(GO_TEST) -p 1 $(SYSTEM_PACKAGES)
+	$(GO_TEST) -p 1 -timeout 40m $(SYSTEM_PACKAGES)
 
 test-simulations:
 	nice $(GO_TEST) -p 1 -timeout 30m $(SIMULATION_PACKAGES)

@@ -559,6 +559,7 @@ Decisions:
 - [K139: Speech yielded to overdue video and to a longer tick](k139-audio-before-video.md)
 - [K140: The Go client did not migrate to a new address](k140-go-client-address.md)
 - [K143: CI failed now and then, and skipped tests without their programs](k143-flaky-tests.md)
+- [K144: checks were eased after they had failed](k144-eased-checks.md)
 - [K145: Bugs had become guarantees](k145-misses-listed-as-guarantees.md)
 - [K146: the documents contradicted each other](k146-contradictions.md)
 - [K201: After a power loss, the class time ran twice](k201-class-time-runs-twice.md)
@@ -578,10 +579,13 @@ Decisions:
 - [K218: a withdrawn key stayed valid while the JWK Set had no other signing key](k218-withdrawn-key.md)
 - [K219: a downloaded screen waited for a gateway that did not answer](k219-downloaded-screen-waits.md)
 - [K221: an old cluster file revoked the nodes that were added since](k221-old-file-revokes-added-nodes.md)
+- [K222: without a quorum, a due class refused its teacher and was not recorded](k222-dormant-class-without-a-quorum.md)
 - [K223: an added gateway never became ready](k223-added-gateway-never-ready.md)
+- [K224: an outage long before a lesson marks its attendance (open)](k224-outage-before-a-future-lesson.md)
 - [K225: A clock step while no core ran shortened a quiz](k225-step-while-no-core-runs.md)
 - [K226: A floor node that was down during two erasures kept the names in its files](k226-purge-after-a-transfer.md)
 - [K227: One early join to a future lesson made every erasure fail](k227-future-lesson-fails-erasures.md)
 - [K230: A gateway with a full disk answered every request for a PDF with 500](k230-pdf-on-a-full-disk.md)
 - [K231: A student read a quiz's result after the end, answered, and was scored](k231-answer-after-the-result.md)
+- [K232: A link to an ended lesson stayed at "Join class"](k232-stale-class-state.md)
 - [Runs and details that left the manual after 4a4d6b9f](manual-details-4a4d6b9f.md)

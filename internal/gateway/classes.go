@@ -231,6 +231,7 @@ func validateName(field, name string) error {
 }
 
 func (g *Gateway) createClass(ctx context.Context, request api.CreateClassRequest) (api.Class, error) {
+	defer g.recordChangeCount.Add(1)
 	if err := validateName("name", request.Name); err != nil {
 		return api.Class{}, err
 	}
@@ -289,6 +290,7 @@ func (g *Gateway) listClasses(ctx context.Context) (api.ClassList, error) {
 }
 
 func (g *Gateway) endClass(ctx context.Context, name string, id class.ID) error {
+	defer g.recordChangeCount.Add(1)
 	found, err := g.config.Directory.EndClass(ctx, name, id)
 	if errors.Is(err, floorclient.RefusedError{Refusal: class.RefusalForbidden}) {
 		return describeWriteError(name, err)

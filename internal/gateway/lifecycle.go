@@ -64,7 +64,7 @@ func (g *Gateway) getClassInfo(ctx context.Context, request *http.Request) (any,
 	if err != nil {
 		return nil, err
 	}
-	info, err := g.infos.loadInfo(fmt.Sprint(id, "/", name), func() (api.ClassInfo, error) {
+	info, err := g.infos.loadInfo(fmt.Sprint(g.recordChangeCount.Load(), id, "/", name), func() (api.ClassInfo, error) {
 		// Other requests wait for this one's read.
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), directoryTimeout)
 		defer cancel()

@@ -128,3 +128,18 @@ func TestClassEndsOnlyAfterOneWholeAbsence(t *testing.T) {
 		}
 	})
 }
+
+func TestClassInfoFollowsTheGatewaysOwnEndAndCreation(t *testing.T) {
+	f := newFixture(t)
+	expectEnded := func(isEnded bool) {
+		t.Helper()
+		if info := requireValue(f.api.GetClassInfo(t.Context(), "physics")); (info.State == api.StateEnded) != isEnded {
+			t.Errorf("the state is %q, expected an ended class: %v", info.State, isEnded)
+		}
+	}
+	expectEnded(false)
+	requireValue(0, f.api.EndClass(t.Context(), "physics"))
+	expectEnded(true)
+	requireValue(f.api.CreateClass(t.Context(), api.CreateClassRequest{Name: "physics"}))
+	expectEnded(false)
+}

@@ -80,6 +80,8 @@ func (w *batchWriter) fillDatagram(size int) {
 	s.host.chunks = s.host.chunks[:remainingCount]
 }
 
+var zeroPadding [maxPaddingSize]byte
+
 // padDatagram extends the open datagram to segmentSize if that is cheap, and reports whether it has that size.
 func (w *batchWriter) padDatagram(segmentSize int) bool {
 	size := segmentSize - len(*w.datagram)
@@ -87,7 +89,7 @@ func (w *batchWriter) padDatagram(segmentSize int) bool {
 		return false
 	}
 	// A zero byte starts a ping, which extends to the end of the datagram.
-	*w.datagram = append(*w.datagram, make([]byte, size)...)
+	*w.datagram = append(*w.datagram, zeroPadding[:size]...)
 	if !w.session.Policy.IsInProcess {
 		w.session.host.Stats.PaddingBytes += uint64(size)
 	}

@@ -43,6 +43,18 @@ test("one link opens a course's current lesson, and lists the earlier ones", bro
     await student.page.locator("main[tabindex]").waitFor();
   });
 
+  await t.test("a link to an ended lesson shows it although the first read fails", async () => {
+    const { id } = (await readCourse()).earlier[0];
+    let readCount = 0;
+    const isInfoUrl = (url: URL) => url.pathname === "/v1/classes/first";
+    await student.page.route(isInfoUrl, (route) => (++readCount === 1 ? route.abort() : route.continue()));
+    await student.page.goto("about:blank");
+    await student.page.goto(`${courseUrl}&class=first&id=${id}`);
+    await student.waitUntilText("#class-state", /Limits/);
+    assert.ok(readCount > 1);
+    await student.page.unroute(isInfoUrl);
+  });
+
   await t.test("a rescheduled lesson becomes the current one", async () => {
     const reply = await cluster.requestAsAdmin("PATCH", "/v1/classes/second", { scheduled_start: new Date() });
     assert.equal(reply.status, 200);

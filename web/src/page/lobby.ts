@@ -112,10 +112,12 @@ export class Lobby {
     // A teacher who joined would replace the encoder, so this screen is the only one that can report on it.
     if (this.#check) void pollEncoderProblems(link, card, (text) => setText(encoderText, text));
     if (link.role !== "teacher") offerLiveLesson(link, card, () => this.info?.state !== "live");
-    const isBeforeStart = () => this.info?.state === "scheduled" || this.info?.state === "waiting";
+    // A link with an ID is mostly that of an ended class, which a gateway can report as running for a second.
+    const isUnsettled = () =>
+      link.classId !== undefined || (this.info?.state !== "live" && this.info?.state !== "away");
     void pollWhileShown(
       card,
-      () => isBeforeStart() && this.#joinButton.ariaBusy !== "true",
+      () => isUnsettled() && this.#joinButton.ariaBusy !== "true",
       () => this.#refreshInfo(),
     );
   }
