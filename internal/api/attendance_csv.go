@@ -16,16 +16,24 @@ import (
 // byteOrderMark makes Excel read a file as UTF-8.
 const byteOrderMark = "\uFEFF"
 
-// formulaStart matches what a spreadsheet evaluates at the start of a cell. A cell also starts after a separator or
-// line break within the text, if the file is opened with another separator than it was written with.
-var formulaStart = regexp.MustCompile(`(^|[,;\t\r\n])([\s\pZ"]*[=+\-@＝＋－＠])`)
+// formulaStarts holds, by the file's separator, the pattern of what a spreadsheet evaluates at the start of a cell. A cell also
+// starts after another separator or a line break within the text, if the file is opened with that separator. The file's own
+// separator starts no cell, because the text is then quoted.
+var formulaStarts = map[rune]*regexp.Regexp{',': compileFormulaStart(";"), ';': compileFormulaStart(",")}
+
+// defaultFormulaStart applies to a separator that formulaStarts lacks.
+var defaultFormulaStart = compileFormulaStart(",;")
+
+func compileFormulaStart(otherSeparators string) *regexp.Regexp {
+	return regexp.MustCompile(`(^|[` + otherSeparators + `\t\r\n])([\s\pZ"]*[=+\-@＝＋－＠])`)
+}
 
 // escapeCell inserts an apostrophe wherever a spreadsheet would otherwise not keep a user's text as text.
-func escapeCell(text string) string {
+func escapeCell(text string, separator rune) string {
 	if isConvertible(text) {
 		text = "'" + text
 	}
-	return formulaStart.ReplaceAllString(strings.ToValidUTF8(text, "\uFFFD"), "$1'$2")
+	return cmp.Or(formulaStarts[separator], defaultFormulaStart).ReplaceAllString(strings.ToValidUTF8(text, "\uFFFD"), "$1'$2")
 }
 
 // localizeNumber gives text a decimal comma in a file with semicolons, whose reader takes a point for a thousands separator.
@@ -95,7 +103,7 @@ func (a *Attendance) WriteCSV(output io.Writer, separator rune) error {
 	}
 	for index, quiz := range a.Quizzes {
 		text := strings.Join(strings.Fields(quiz.Text), " ")
-		header = append(header, escapeCell("Quiz "+strconv.Itoa(index+1)+" ("+quiz.describeCorrectAnswer()+"): "+text))
+		header = append(header, escapeCell("Quiz "+strconv.Itoa(index+1)+" ("+quiz.describeCorrectAnswer()+"): "+text, separator))
 	}
 	if a.IsReplayIncomplete {
 		header = append(header, "Seconds replayed (INCOMPLETE: a recorder has not answered)")
@@ -116,8 +124,8 @@ func (a *Attendance) WriteCSV(output io.Writer, separator rune) error {
 	rows, quizCount := [][]string{header}, a.CountScoredQuizzes()
 	for _, student := range a.Students {
 		row := []string{
-			escapeCell(string(student.User)),
-			escapeCell(student.Name),
+			escapeCell(string(student.User), separator),
+			escapeCell(student.Name, separator),
 			formatTime(student.FirstJoined),
 			formatTime(student.LastSeen),
 			strconv.Itoa(student.AttendedSeconds),

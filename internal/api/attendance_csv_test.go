@@ -11,11 +11,19 @@ func TestCellsStayText(t *testing.T) {
 		"زهرة رحيمي": "زهرة رحيمي", "Анна-Мария": "Анна-Мария", "u1@academy.example": "u1@academy.example", "48151623": "48151623",
 		"=1+1": "'=1+1", "+998901234567": "'+998901234567", "-x": "'-x", "@SUM(A1)": "'@SUM(A1)", "＝1+1": "'＝1+1",
 		" =1+1": "' =1+1", "\t=1+1": "'\t=1+1", "\u00a0=1": "'\u00a0=1", `"=1"`: `'"=1"`,
-		"a;=1+1": "a;'=1+1", "a, @b": "a,' @b", "a\n=1": "a\n'=1", "a;=1;-2": "a;'=1;'-2",
+		"a;=1+1": "a;'=1+1", "roots are 2, -3": "roots are 2, -3", "a\n=1": "a\n'=1", "a;=1;-2": "a;'=1;'-2",
 		"007": "'007", "12345678901234567": "'12345678901234567", "1/2": "'1/2", "12E3": "'12E3", "a\xff": "a\uFFFD",
 	} {
-		if escaped := escapeCell(text); escaped != expected {
+		if escaped := escapeCell(text, ','); escaped != expected {
 			t.Errorf("escapeCell(%q) = %q, expected %q", text, escaped, expected)
+		}
+	}
+}
+
+func TestOnlyTheOtherSeparatorStartsACell(t *testing.T) {
+	for separator, expected := range map[rune]string{',': "a, @b;' @c", ';': "a,' @b; @c", '\t': "a,' @b;' @c"} {
+		if escaped := escapeCell("a, @b; @c", separator); escaped != expected {
+			t.Errorf("escapeCell with the separator %q = %q, expected %q", separator, escaped, expected)
 		}
 	}
 }

@@ -45,8 +45,8 @@ func (q *Questions) WriteCSV(output io.Writer, separator rune) error {
 			page = strconv.Itoa(question.PageNumber)
 		}
 		rows = append(rows, []string{
-			strconv.Itoa(int(question.ID)), escapeCell(string(question.User)), escapeCell(question.Name), page,
-			escapeCell(question.Text), question.Status, escapeCell(question.Reply),
+			strconv.Itoa(int(question.ID)), escapeCell(string(question.User), separator), escapeCell(question.Name, separator), page,
+			escapeCell(question.Text, separator), question.Status, escapeCell(question.Reply, separator),
 		})
 	}
 	return writeRows(output, rows, separator)

@@ -48,7 +48,10 @@ function getVersion(name: string): string {
     .slice(0, VERSION_LENGTH);
 }
 
-/** PDF.js has no API for a file's decrypted streams or malformed JPEG scans, so this makes it pass them to src/worker/pdf.ts. */
+/**
+ * PDF.js has no API for a file's decrypted streams or malformed JPEG scans, so this makes it pass them to src/worker/pdf.ts.
+ * It also corrects two of its results.
+ */
 const decryptedStreamPlugin: Plugin = {
   name: "decrypted-streams",
   setup({ onLoad }) {
@@ -61,6 +64,11 @@ const decryptedStreamPlugin: Plugin = {
         // Only a restart marker may precede a scan's last block.
         "bitsCount = 0;\n    fileMarker = findNextFileMarker(data, view, offset);":
           "if (mcu < mcuExpected && !/ffd[0-7]/.test(fileMarker?.marker.toString(16))) recordJpegDamage();",
+        // A form field that is lower than half a line would get an infinite line height.
+        "let numberOfLines = Math.round(height / lineHeight);": "numberOfLines ||= 1;",
+        // OpenJPEG converts subsampled YCbCr only if numComponents is 0, and then returns RGBA.
+        "const padComponents = numComponents !== undefined;": `if (numComponents === 3 && hasSubsampledChroma(bytes))
+          return (await this.decode(bytes, { numComponents: 0, reducePower })).filter((_, index) => index % 4 !== 3);`,
       };
       let contents = readFileSync(path, "utf8");
       for (const [existing, added] of Object.entries(additions)) {

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Probe } from "./probe/inject";
 import { browserTestOptions, isFirefox } from "./support/browser";
+import { expectFailure } from "./support/known-bug";
 import { DESKTOP, Fixture } from "./support/person";
 
 declare const probe: Probe;
@@ -53,10 +54,56 @@ test("the teacher's devices", { ...browserTestOptions, skip }, async (t) => {
     await teacher.waitUntilText("#save-state", "Saved");
     const marks = await Promise.all([0.1, 0.2, 0.3, 0.8, 0.9].map((x) => teacher.page.evaluate(hasInk(x))));
     assert.deepEqual(marks, [true, true, true, false, false]);
+
+    // A finger erases after it has drawn. After the stylus, the palm erases nothing, whichever buttons a finger has tapped.
+    const tapButton = (name: string) => teacher.page.getByRole("button", { name, exact: true }).tap();
+    await tapButton("Eraser");
+    await startTouch(0.3);
+    await endTouch();
+    await teacher.waitUntilStrokeCount(2);
+    await tapButton("Pen");
+    await tapStylus(0.4);
+    await teacher.waitUntilStrokeCount(3);
+    for (const name of ["Pen", "Eraser"]) await tapButton(name);
+    await startTouch(0.1);
+    await endTouch();
+    await tapStylus(0.4);
+    await teacher.page.waitForFunction(() => probe.countStrokes() < 3);
+    assert.ok(await teacher.page.evaluate(hasInk(0.1)), "the palm has erased a stroke");
+    await teacher.clickButton("Pen");
+  });
+
+  await t.test("Undo, Redo and Clear page work on a new page during an outage", async () => {
+    await fixture.pauseNodes(["floor"], async () => {
+      await teacher.clickButton("New page");
+      await teacher.drawStroke([0.1, 0.4], [0.1, 0.6]);
+      await teacher.clickButton("Clear page");
+      for (const x of [0.2, 0.3, 0.4]) await teacher.drawStroke([x, 0.4], [x, 0.6]);
+      for (const label of ["Undo", "Undo", "Redo"]) await teacher.clickButton(label);
+    });
+    await teacher.waitUntilText("#page", "Page 2 of 2");
+    await teacher.waitUntilText("#save-state", "Saved");
+    await teacher.waitUntilStrokeCount(2);
+  });
+
+  await t.test("the arrow keys turn pages after a click on a side tab", async () => {
+    await teacher.click("#tab-quiz");
+    await teacher.page.keyboard.press("ArrowLeft");
+    assert.equal(await teacher.readText(".page-label"), "Page 1 of 2");
+  });
+
+  await t.test("the installed page opens the class", async () => {
+    const page = await profile.newPage();
+    const manifestUrl = `${teacher.front.origin}/manifest.webmanifest`;
+    await page.goto(new URL((await (await fetch(manifestUrl)).json()).start_url, manifestUrl).href);
+    const title = await page.innerText("h1");
+    await page.close();
+    await expectFailure("K127", () => assert.notEqual(title, "This link is incomplete"));
   });
 
   await t.test("the default microphone replaces one whose track has ended", async () => {
     const student = await fixture.enterClass("student", "student");
+    await teacher.waitUntilText(".facts", /hear on time/);
     const unplugMicrophone = (deviceError: string) =>
       teacher.page.evaluate((deviceError) => {
         probe.deviceError = deviceError;

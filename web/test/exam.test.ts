@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { browserTestOptions } from "./support/browser";
+import { expectFailure } from "./support/known-bug";
 import { Fixture, type Person } from "./support/person";
 import { checkScreen } from "./support/screen";
 
@@ -88,6 +89,28 @@ test("an exam", browserTestOptions, async (t) => {
     );
   });
 
+  await t.test("a draft outlasts Escape, and replaces a quiz that was changed elsewhere", async () => {
+    const path = "/v1/classes/physics/quizzes";
+    const readQuizzes = async () => (await fixture.cluster.requestAsAdmin("GET", path)).json();
+    await teacher.clickButton("Edit quiz 2");
+    await fillFields(teacher, { Question: "Find $g$ on Earth.", "Tolerance (±)": "-0.1" });
+    await teacher.page.keyboard.press("Escape");
+    await teacher.waitUntilText("dialog[open] h2", "Discard what you have written?");
+    await teacher.confirm("Cancel");
+    await teacher.clickButton("Save quiz");
+    await teacher.waitUntilText("dialog[open] .error", "The tolerance cannot be negative.");
+    await fillFields(teacher, { "Tolerance (±)": "0.01" });
+    const { quizzes, revision } = await readQuizzes();
+    quizzes[1].text = "Changed elsewhere";
+    assert.ok((await fixture.cluster.requestAsAdmin("PUT", `${path}?revision=${revision}`, quizzes)).ok);
+    await teacher.clickButton("Save quiz");
+    await teacher.waitUntilText("dialog[open] .error", /^Nothing was saved/);
+    await teacher.clickAndConfirm("Save quiz", "Replace it");
+    await teacher.waitUntilCount("dialog[open]", 0);
+    const texts = (await readQuizzes()).quizzes.map(({ text }: { text: string }) => text);
+    assert.deepEqual(texts.slice(1), ["Find $g$ on Earth."]);
+  });
+
   await t.test("a selection must have exactly the correct options, and only valid formulas are rendered", async () => {
     await teacher.clickButton("Open quiz 1");
     await first.waitUntilCount("#quiz math", 2);
@@ -122,17 +145,38 @@ test("an exam", browserTestOptions, async (t) => {
     await second.waitUntilText("#quiz .quiz-state", "Your answer 9.8 is correct.");
   });
 
+  await t.test("an opened quiz keeps its mark at a reload, and opens again only after a confirmation", async () => {
+    await teacher.reloadAndJoin();
+    await teacher.click("#tab-quiz");
+    await teacher.waitUntilText("#prepared-quizzes .question-details", /Opened\n.*Opened$/);
+    await teacher.clickButton("Open quiz 1");
+    await teacher.waitUntilText("dialog[open] h2", "Open this quiz again?");
+    await teacher.confirm("Cancel");
+  });
+
   await t.test("a student sees the own rank and the top ten, until a poll opens", async () => {
     await first.clickButton("Ranking");
     await first.waitUntilText("#own-rank", "Your rank: 2 of 2. Your marks: 1 of 6.");
     await first.waitUntilText("#ranking", /1\s*second\s*3\.5\s*2\s*first\s*1$/);
     await checkScreen(first, "exam-ranking");
     await teacher.openQuiz(async () => void (await selectKind("poll")));
+    await first.waitUntilText("#quiz", /Choose an option/);
     await sendOptions(first, 1);
     await teacher.waitUntilText("#quiz-summary", "Answers received so far: 1");
     await closeQuiz();
     await first.waitUntilText("#quiz", /100%.*Your answer B is saved\./s);
     assert.equal(await first.page.locator("#quiz .is-correct").count(), 0);
+  });
+
+  await t.test("New quiz accepts a relative tolerance", async () => {
+    await teacher.clickButton("New quiz");
+    await selectKind("numeric");
+    await fillFields(teacher, { "Correct number": "10", "Tolerance (±)": "1%" });
+    await teacher.clickButton("Open quiz");
+    await teacher.page.waitForSelector('dialog[open] .error:not(:empty), #quiz h2:text-is("Open")');
+    const errorText = await teacher.readText("dialog[open] .error");
+    await expectFailure("K127", () => assert.equal(errorText, ""));
+    await teacher.confirm("Cancel");
   });
 
   await t.test("the results and the spreadsheet have the marks and the ranks", async () => {

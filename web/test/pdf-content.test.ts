@@ -21,6 +21,17 @@ const SYMBOL_FILE = writePage(
   "/Resources <</Font <</F <</Type /Font /Subtype /Type1 /BaseFont /ZapfDingbats>>>>>>",
 );
 
+/** A JPEG 2000 image of 64 x 64 pixels in the color #c04020, as YCbCr with 4:2:0 subsampling. */
+const SUBSAMPLED_IMAGE = Buffer.from(
+  "AAAADGpQICANCocKAAAAFGZ0eXBqcDIgAAAAAGpwMiAAAAAtanAyaAAAABZpaGRyAAAAQAAAAEAAAwcHAAAAAAAPY29scgEAAAAAABIAAAC1anAyY/9P/1EALwAAAAAAQAAAAEAAAAAAAAAAAAAAAEAAAABAAAAAAAAAAAAAAwcBAQcCAgcCAv9SAAwAAAABAAUEBAAB/1wAE0BASEhQSEhQSEhQSEhQSEhQ/2QAJQABQ3JlYXRlZCBieSBPcGVuSlBFRyB2ZXJzaW9uIDIuNS4w/5AACgAAAAAALgAB/5PD5wgIhN5/x9QEBz/H1AQAX4CAgICAgICAgICAgICAgP/Z",
+  "base64",
+);
+
+/** Adds `content` to `file` as its object 5. */
+function appendObject(file: TestFile, content: string): TestFile {
+  return { ...file, buffer: Buffer.from(String(file.buffer).replace("trailer", `5 0 obj ${content} endobj\ntrailer`)) };
+}
+
 test("a PDF's slides", browserTestOptions, async (t) => {
   const { cluster, browser } = await Fixture.start(t);
   await publishGatewayUrl(cluster);
@@ -67,6 +78,32 @@ test("a PDF's slides", browserTestOptions, async (t) => {
     // U+25A0 is a square, which fonts without Japanese glyphs have too.
     const file = writePage("japanese.pdf", "1 0 0 rg BT /F 600 Tf 70 200 Td <25a0> Tj ET", resources);
     assert.deepEqual(await readCenter(file), [true, false, false]);
+  });
+
+  await t.test("have the colors of a JPEG 2000 image with subsampled chroma", async () => {
+    const data = SUBSAMPLED_IMAGE.toString("hex");
+    const entries = "/Subtype /Image /Width 64 /Height 64 /BitsPerComponent 8 /ColorSpace /DeviceRGB";
+    const image = `<<${entries} /Filter [/ASCIIHexDecode /JPXDecode] /Length ${data.length}>> stream\n${data}\nendstream`;
+    const file = writePage("photo.pdf", "595 0 0 842 0 0 cm /I Do", "/Resources <</XObject <</I 5 0 R>>>>");
+    assert.deepEqual(await readCenter(appendObject(file, image)), [true, false, false]);
+  });
+
+  await t.test("are not called damaged for a form field that is lower than half a line", async () => {
+    const field =
+      "<</Type /Annot /Subtype /Widget /FT /Tx /Ff 4096 /F 4 /T (a) /V (Twelve) /DA (0 g /F 11 Tf) /Rect [40 100 300 107]>>";
+    const { buffer, ...file } = appendObject(writePage("form.pdf", "10 10 99 99 re f", "/Annots [5 0 R]"), field);
+    const form =
+      "/AcroForm <</Fields [5 0 R] /NeedAppearances true /DR <</Font <</F <</Type /Font /Subtype /Type1 /BaseFont /Helvetica>>>>>>>>";
+    await readCenter({ ...file, buffer: Buffer.from(String(buffer).replace("/Catalog", `/Catalog ${form}`)) });
+    await page.waitForSelector("#slide-progress", { state: "hidden" });
+    assert.equal(await teacher.readText('[data-key^="damagedSlides"]'), "");
+  });
+
+  await t.test("are joined by an SVG image with its HTML labels", async () => {
+    const label = '<div xmlns="http://www.w3.org/1999/xhtml" style="height: 90px; background: lime">Label</div>';
+    const svg = `<svg xmlns="http://www.w3.org/2000/svg" width="160" height="90"><foreignObject width="160" height="90">${label}</foreignObject></svg>`;
+    const file = { name: "diagram.svg", mimeType: "image/svg+xml", buffer: Buffer.from(svg) };
+    assert.deepEqual(await readCenter(file), [false, true, false]);
   });
 
   await t.test("are not called damaged if PDF.js lacks the decoder for an image", async () => {

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { browserTestOptions } from "./support/browser";
+import { expectFailure } from "./support/known-bug";
 import { Fixture, type Person } from "./support/person";
 import { checkScreen } from "./support/screen";
 
@@ -71,14 +72,34 @@ test("moderation of questions and hands", browserTestOptions, async (t) => {
     await student.click("#ask");
     await student.waitUntilText(".own-questions .question-details", "Passed to the teacher");
     await student.confirm("Cancel");
+    await student.page.reload();
     await teacher.clickButton("Reply to {name}", student);
-    await submitText(teacher, REPLY, "Send to all 2");
+    await teacher.page.locator("dialog[open] textarea").fill(REPLY);
+    await teacher.page.keyboard.press("Escape");
+    await teacher.waitUntilText("dialog[open] h2", "Discard what you have written?");
+    await teacher.page.keyboard.press("Escape");
+    await teacher.confirm("Send to all 2");
+    await teacher.waitUntilCount("dialog[open]", 0);
+    await student.joinClass();
+  });
+
+  await t.test("under All, a question of another moderator's batch offers no reply", async () => {
+    await first.page.selectOption("#question-view", "all");
+    await first.waitUntilText(LISTED_TEXTS, OTHER_QUESTIONS.join("\n"));
+    const lastRow = first.page.locator("#waiting-questions li").last();
+    const buttonCount = await lastRow.locator('button[aria-label^="Reply to"]:enabled').count();
+    await expectFailure("K127", () => assert.equal(buttonCount, 0));
   });
 
   await t.test("a hand shows the link and the turns, and the teacher invites someone who has not spoken", async () => {
     await teacher.click("#tab-hands");
     await student.click("#hand");
     await teacher.waitUntilText(".hand-details", "Good connection");
+    await teacher.clickButton("Invite someone who has not spoken");
+    await student.waitUntilText("#phase", "Invited");
+    await teacher.clickButton("Remove {name} from the stage", student);
+    await student.waitUntilText('[data-key="request"] > span', "The teacher has withdrawn the invitation.");
+    await student.click("#hand");
     await teacher.clickButton("Invite someone who has not spoken");
     await student.click("#accept");
     await student.waitUntilText("#phase", "On stage");

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { browserTestOptions } from "./support/browser";
-import { Fixture, type Person } from "./support/person";
+import { DESKTOP, Fixture, type Person } from "./support/person";
 import { checkScreen } from "./support/screen";
 
 const QUIZ_TEXT = "A ball is thrown straight up. What is its acceleration at the top?";
@@ -176,6 +176,11 @@ test("quizzes, questions and attendance", browserTestOptions, async (t) => {
 
     await checkScreen(other, "student-question-published");
     await checkScreen(teacher, "teacher-questions");
+    await teacher.page.setViewportSize({ width: 1366, height: 650 });
+    const { height } = (await teacher.page.locator("#questions .viewport").boundingBox()) as DOMRect;
+    assert.ok(height >= 80, `the list of waiting questions is ${height} px high, expected at least 80`);
+    await teacher.page.getByRole("button", { name: "Hide" }).click({ trial: true });
+    await teacher.page.setViewportSize(DESKTOP);
     await teacher.clickButton("Invite {name}", student);
     await student.waitUntilText("#phase", "Invited");
     await teacher.clickButton("Hide");

@@ -93,10 +93,20 @@ test("files and their pages", { ...browserTestOptions, skip }, async (t) => {
   await t.test("a file that is dropped during an upload follows it", async () => {
     await teacher.drawStroke([0.5, 0.1], [0.5, 0.2]);
     const photo = await takePhoto(teacher.page, "photo.jpg", RED);
-    await teacher.page.route(SLIDE_URL, (route) => teacher.addSlides(photo).then(() => route.continue()), { times: 1 });
+    // The route lasts until the upload's end. With `times`, Playwright disables the interception while requests are in flight.
+    let dropPromise: Promise<void> | undefined;
+    const progressTexts: string[] = [];
+    await teacher.page.route(SLIDE_URL, async (route) => {
+      dropPromise ??= teacher.addSlides(photo);
+      await dropPromise;
+      progressTexts.push(await teacher.readText("#slide-progress"));
+      await route.continue();
+    });
     await teacher.addSlides(writePdf("lesson.pdf", 2));
     await teacher.waitUntilText(".page-label", /of 4$/);
     await waitUntilUploaded();
+    await teacher.page.unroute(SLIDE_URL);
+    assert.equal(progressTexts.at(-1), "Adding 2 of 2…", "the photo is not counted as the second of two files");
   });
 
   await t.test("the removal of an upright slide does not stretch its strokes", async () => {

@@ -17,6 +17,20 @@ requestAnimationFrame(function recordFrame(timeMs) {
   requestAnimationFrame(recordFrame);
 })`;
 
+/** Holds the page's requests until it has announced the start. The recovery thus ends after that, with no loss of the quorum. */
+const HOLD_REQUESTS_SCRIPT = `{
+  const { postMessage } = Worker.prototype;
+  const heldCommands = [];
+  Worker.prototype.postMessage = function (command, transfer) {
+    if (command.type === "submit") return void heldCommands.push(command);
+    postMessage.call(this, command, transfer);
+    if (command.type !== "announceStart") return;
+    Worker.prototype.postMessage = postMessage;
+    for (const heldCommand of heldCommands) this.postMessage(heldCommand);
+  };
+  undefined;
+}`;
+
 async function joinBeforeStart(person: Person): Promise<Person> {
   await person.submitJoin();
   await person.waitUntilText("#phase", "Not started");
@@ -134,9 +148,9 @@ test("a cancelled start stays cancelled when the quorum is lost", browserTestOpt
 
   await fixture.preparePage(1);
 
-  await Promise.all([teacher.page.waitForResponse("**/v1/join"), teacher.click("#join")]);
-  // This pause is too short for the page to consider the quorum lost.
-  await fixture.pauseNodes(["floor"], () => teacher.clickAndConfirm("Start class"));
+  await teacher.page.evaluate(HOLD_REQUESTS_SCRIPT);
+  await joinBeforeStart(teacher);
+  await teacher.clickAndConfirm("Start class");
   await teacher.waitUntilText('[data-key="startCancelled"]', /choose Start class/);
   await sleep(2000);
   assert.equal(await student.readText("#phase"), "Not started");

@@ -47,7 +47,7 @@ export class BoardEditor {
     this.#session = session;
     this.#log = log;
     this.changes = new BoardChanges(session, room, log, storage);
-    this.pages = new BoardPages(this.changes, storage, room.notices, session.role === "tablet");
+    this.pages = new BoardPages(this.changes, storage, room.notices, session.role === "tablet", session.isRecorded);
     this.#pen = new BoardPen(room.boardArea.board, this.changes, this.pages, new BoardPointer(session, room.boardArea));
     this.#pen.overlay.underlay.before(this.#turnCover);
     this.#removeSlideButton.id = "remove-slide";
@@ -109,8 +109,8 @@ export class BoardEditor {
         page: this.pages.getPageNumber(),
       }),
     );
-    this.#undoButton.disabled = this.#clearButton.disabled = isTurning;
-    this.#redoButton.disabled = isTurning || !this.changes.undo.canRedo(page);
+    this.#undoButton.disabled = this.#clearButton.disabled = isContentHidden;
+    this.#redoButton.disabled = isContentHidden || !this.changes.undo.canRedo(page);
     this.#removeSlideButton.disabled = isTurning || this.#slide === undefined;
     this.#pen.renderOverlay();
   }
@@ -121,7 +121,7 @@ export class BoardEditor {
       getString("slides.confirmRemoval", { page: this.pages.getPageNumber() }),
       getString("slides.remove"),
     ];
-    if (!(await confirmAction(title, getString("slides.removalHint"), label))) return;
+    if (!(await confirmAction(title, this.pages.describeRemoval("slides.removalHint"), label))) return;
     const setState = this.#log.addEntry(label);
     setState("pending", getString("action.pending"));
     this.pendingRemovalCount++;

@@ -9,7 +9,7 @@ import type { ClassStorage } from "./class-storage";
 import { confirmAction } from "./dialog";
 import { createElement, createIconButton, setLabel, setPressed, setText } from "./dom";
 import type { Notices } from "./notices";
-import { getString } from "./strings";
+import { getString, type StringKey } from "./strings";
 
 export class BoardPages {
   readonly controls: HTMLElement[];
@@ -33,6 +33,7 @@ export class BoardPages {
   #savedPages = [0];
   #hasShownGrid = false;
   readonly #isTablet: boolean;
+  readonly #isRecorded: boolean;
   /** The pages that the class has been shown during this browser's sessions, the current one last. */
   #shownPages: number[];
   /** The page after those that an upload is filling, or 0. */
@@ -48,7 +49,8 @@ export class BoardPages {
   /** Until this is set, the page after `#pageCount` can hold a slide that an earlier session has uploaded. */
   #hasTakenOver = false;
 
-  constructor(changes: BoardChanges, storage: ClassStorage, notices: Notices, isTablet: boolean) {
+  constructor(changes: BoardChanges, storage: ClassStorage, notices: Notices, isTablet: boolean, isRecorded: boolean) {
+    this.#isRecorded = isRecorded;
     this.#notices = notices;
     changes.queue.getFreePage = () => this.#getFreePage();
     this.#isTablet = this.#hasTakenOver = isTablet;
@@ -167,6 +169,11 @@ export class BoardPages {
     this.#unconfirmedEnd = Math.max(this.#unconfirmedEnd, page + 1);
   }
 
+  /** Returns the string `key`, with a warning if the recording has the current page. */
+  describeRemoval(key: StringKey): string {
+    return getString(key) + (this.#isRecorded && this.#hasStarted ? ` ${getString("board.recordingKeeps")}` : "");
+  }
+
   releasePages(): void {
     this.#reservedEnd = 0;
     this.#render();
@@ -207,7 +214,10 @@ export class BoardPages {
       successorNumber > 0
         ? getString("board.deletionTurn", { page: successorNumber })
         : getString("board.deletionNewPage");
-    if (!(await confirmAction(title, `${getString("board.deletionHint")} ${turn}`, getString("board.delete")))) return;
+    if (
+      !(await confirmAction(title, `${this.describeRemoval("board.deletionHint")} ${turn}`, getString("board.delete")))
+    )
+      return;
     // The current page cannot be deleted. An upload may have reserved further pages during the dialog.
     if (this.page === page) this.showPage(this.#selectSuccessor(page));
     this.#changes.queue.addOperation({ kind: "deletePage", page });

@@ -55,6 +55,8 @@ export class BoardPen {
   style = { color: 0, width: 0, tool: "pen" as Tool };
   /** Set once a stylus has touched the board, after which a touch counts as the palm. */
   ignoresTouch = false;
+  /** Set from a stylus's contact until a touch has completed a stroke. Meanwhile no touch erases, whatever `ignoresTouch` is. */
+  #isStylusInUse = false;
   readonly #board: BoardView;
   readonly #changes: BoardChanges;
   readonly #pages: BoardPages;
@@ -148,11 +150,12 @@ export class BoardPen {
     // Button 5 is the eraser end of a stylus.
     if ((event.button !== 0 && event.button !== 5) || !this.#isEnabled) return;
     if (event.pointerType === "pen") {
-      this.ignoresTouch = true;
+      this.ignoresTouch = this.#isStylusInUse = true;
       this.#revertTouch();
     }
     const isTouch = event.pointerType === "touch";
-    if (this.#gesture !== undefined || (isTouch && this.ignoresTouch)) return;
+    const isPalm = isTouch && (this.style.tool === "eraser" ? this.#isStylusInUse : this.ignoresTouch);
+    if (this.#gesture !== undefined || isPalm) return;
     this.overlay.canvas.setPointerCapture(event.pointerId);
     const { tool: selectedTool, ...ink } = this.style;
     const tool = event.button === 5 ? "eraser" : selectedTool;
@@ -202,7 +205,9 @@ export class BoardPen {
   }
 
   #endGesture(event: PointerEvent): void {
-    if (this.#gesture?.pointerId === event.pointerId) this.finishGesture();
+    if (this.#gesture?.pointerId !== event.pointerId) return;
+    if (this.#gesture.isTouch && this.#gesture.stroke !== undefined) this.#isStylusInUse = false;
+    this.finishGesture();
   }
 
   #addPoint(gesture: Gesture, point: Point, isConstrained = false): void {

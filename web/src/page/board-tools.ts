@@ -27,9 +27,9 @@ export function createToolButtons(pen: BoardPen): Record<"writing" | "colors" | 
       selectStyle({ tool }),
     );
     button.id = `${tool}-tool`;
-    // A teacher who has put the stylus away selects a tool with a finger.
+    // A teacher who has put the stylus away selects the pen with a finger.
     button.onpointerdown = ({ pointerType }) => {
-      if (tool === "pen" || tool === "eraser") pen.ignoresTouch &&= pointerType !== "touch";
+      if (tool === "pen") pen.ignoresTouch &&= pointerType !== "touch";
     };
     toolButtons.set(button, tool);
     return button;

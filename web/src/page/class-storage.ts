@@ -20,8 +20,10 @@ interface ClassRecords {
   hasPendingStart: true;
   /** When a speaker's page closed without leaving the stage. */
   turnInterruptedAtMs: number;
-  /** Set while a student's page must read its questions for a reply. */
-  hasWaitingQuestion: true;
+  /** The IDs of the student's questions that were waiting at the last read. */
+  waitingQuestions: number[];
+  /** The JSON of each prepared quiz that this browser has asked to open, unless that was refused. */
+  openedQuizzes: string[];
   pendingMutes: PendingMute[];
   /** The descriptions of the unanswered actions that the next page does not repeat. */
   pendingActions: string[];

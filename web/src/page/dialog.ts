@@ -35,6 +35,19 @@ export function chooseAction<Key extends string>(
   );
 }
 
+/** Asks before Escape discards what has been typed into `dialog`. A browser can refuse to keep it open, so it is opened again. */
+export function protectDraft(dialog: HTMLDialogElement): void {
+  let hasDraft = false;
+  dialog.addEventListener("input", () => (hasDraft = true));
+  dialog.addEventListener("cancel", async () => {
+    if (!hasDraft) return;
+    await new Promise((resolve) => dialog.addEventListener("close", resolve, { once: true }));
+    if (await confirmAction(getString("draft.title"), getString("draft.hint"), getString("draft.discard"))) return;
+    document.body.append(dialog);
+    dialog.showModal();
+  });
+}
+
 export async function confirmAction(
   title: string,
   hint: string,

@@ -28,6 +28,11 @@ function describeFailure(error: unknown, { role }: Link): string {
   return hasErrorCode(error, "not_found") ? getString("download.missing") : describeError(error);
 }
 
+/** Returns YYYY-MM-DD in the device's time zone. */
+function formatLocalDate(time: Date): string {
+  return new Date(time.getTime() - time.getTimezoneOffset() * 60_000).toISOString().slice(0, 10);
+}
+
 /** The dialogs that a student can open after the class. */
 const DIALOGS = { "results.open": showOwnResults, "question.own": showOwnQuestions };
 
@@ -59,7 +64,7 @@ export function createDownloadButton(
     showError("");
     try {
       const href = URL.createObjectURL(await FILES[kind].fetchFile(options));
-      const date = (options.endedAt ?? new Date()).toISOString().slice(0, 10);
+      const date = formatLocalDate(options.endedAt ?? new Date());
       createElement("a", { href, download: `${options.className} ${date}${FILES[kind].suffix}` }).click();
       setTimeout(() => URL.revokeObjectURL(href), FILE_LIFETIME_MS);
     } catch (error) {

@@ -51,7 +51,7 @@ export class Moderation implements RoleControls {
     const exportButton = createDownloadButton("questions", "icon-button", link, showError);
     room.facts.append(createDownloadButton("attendance", "quiet", link, showError));
     this.#questions = new QuestionPanel(session, { ...this.#actions, log: this.log, showCount }, exportButton);
-    this.quiz = new QuizPanel(link, session, this.log, room.element);
+    this.quiz = new QuizPanel(link, session, this.log, room.element, storage);
     this.#people = new PeoplePanel(session, this.#actions);
     const panels = { hands: this.#queue, questions: this.#questions, quiz: this.quiz, people: this.#people };
     for (const key of TAB_KEYS) this.#tabs.addTab(key, getString(`tab.${key}`), panels[key].element);

@@ -23,7 +23,7 @@ function createRow(question: OwnQuestion): HTMLElement {
 
 export interface OwnQuestionObserver {
   /** Follows each read. */
-  handleRead(hasWaitingQuestion: boolean): void;
+  handleRead(waitingIds: number[]): void;
   /** Takes a question that was waiting, and now has a final status. */
   handleClosure(question: OwnQuestion): void;
 }
@@ -35,13 +35,17 @@ export class OwnQuestions {
   readonly #observer: OwnQuestionObserver;
   /** In ascending order of ID. */
   readonly #questions = new Map<number, OwnQuestion>();
+  readonly #waitingIds: Set<number>;
   #readAtMs = Number.POSITIVE_INFINITY;
   #isReading = false;
 
-  constructor(session: Session, list: HTMLElement, observer: OwnQuestionObserver) {
+  /** `waitingIds` are those of an earlier page's last read. */
+  constructor(session: Session, list: HTMLElement, waitingIds: number[], observer: OwnQuestionObserver) {
     this.#session = session;
     this.#list = list;
     this.#observer = observer;
+    this.#waitingIds = new Set(waitingIds);
+    if (waitingIds.length > 0) this.refresh();
   }
 
   /** Makes the next `pollQuestions` read. */
@@ -61,7 +65,7 @@ export class OwnQuestions {
     const questions = [...this.#questions.values()];
     if (!questions.some(isWaiting) && this.#readAtMs !== 0) this.#readAtMs = Number.POSITIVE_INFINITY;
     this.#list.replaceChildren(...questions.reverse().map(createRow));
-    this.#observer.handleRead(questions.some(isWaiting));
+    this.#observer.handleRead([...this.#waitingIds]);
   }
 
   /** Skips the questions before the first that waits, because their statuses are final. */
@@ -72,8 +76,8 @@ export class OwnQuestions {
       const { questionList } = await this.#session.submitRequest({ kind: "listOwnQuestions", question: after });
       if (questionList === undefined) return false;
       for (const question of questionList.entries) {
-        const previous = this.#questions.get(question.id);
-        if (previous && isWaiting(previous) && !isWaiting(question)) this.#observer.handleClosure(question);
+        if (isWaiting(question)) this.#waitingIds.add(question.id);
+        else if (this.#waitingIds.delete(question.id)) this.#observer.handleClosure(question);
         this.#questions.set(question.id, question);
         after = question.id;
       }

@@ -3,7 +3,8 @@
 import { type ClassOptions, JoinError } from "../lib";
 import { fetchQuizzes, importQuizzes, type PreparedQuiz, type PreparedQuizzes, storeQuizzes } from "../lib/quizzes";
 import { deferActivation, runBusy } from "./activation";
-import { confirmAction } from "./dialog";
+import type { ClassStorage } from "./class-storage";
+import { chooseAction, confirmAction, protectDraft } from "./dialog";
 import { createButton, createElement, createIconButton, setText } from "./dom";
 import { describeError } from "./errors";
 import { createTextWithFormulas } from "./formulas";
@@ -16,20 +17,38 @@ function describeFailure(error: unknown): string {
   return isExplained ? getString("prepared.refused", { reason: error.message }) : describeError(error);
 }
 
+/** Returns the elements of `quizzes` that equal none of `others`. */
+function subtractQuizzes(quizzes: PreparedQuiz[], others: PreparedQuiz[]): PreparedQuiz[] {
+  const keys = new Set(others.map((quiz) => JSON.stringify(quiz)));
+  return quizzes.filter((quiz) => !keys.has(JSON.stringify(quiz)));
+}
+
+/** Returns what `quiz` of `previous` has probably become in `current`, if it has changed. A quiz has no ID, so only the order tells. */
+function findChangedVersion(
+  quiz: PreparedQuiz,
+  previous: PreparedQuiz[],
+  current: PreparedQuiz[],
+): PreparedQuiz | undefined {
+  const [removed, added] = [subtractQuizzes(previous, current), subtractQuizzes(current, previous)];
+  return removed.includes(quiz) ? (added[removed.indexOf(quiz)] ?? added.at(-1)) : undefined;
+}
+
 export class PreparedQuizList {
   readonly element: HTMLElement;
   readonly #link: ClassOptions;
   readonly #openQuiz: QuizHandler;
   readonly #rows = createElement("ol");
   readonly #statusText = createElement("p", { class: "user-text hint", role: "status" });
-  /** The JSON of each quiz that this page has opened. */
-  readonly #openedKeys = new Set<string>();
+  readonly #storage: ClassStorage;
+  /** The record "openedQuizzes". */
+  readonly #openedKeys: Set<string>;
   #list: PreparedQuizzes = { revision: 0, quizzes: [], skipped: [] };
   #page = 0;
   #canOpen = false;
 
-  constructor(link: ClassOptions, openQuiz: QuizHandler) {
-    [this.#link, this.#openQuiz] = [link, openQuiz];
+  constructor(link: ClassOptions, openQuiz: QuizHandler, storage: ClassStorage) {
+    [this.#link, this.#openQuiz, this.#storage] = [link, openQuiz, storage];
+    this.#openedKeys = new Set(storage.loadRecord("openedQuizzes"));
     const fileInput = createElement("input", { type: "file", accept: ".gift,.txt,.json" });
     const importButton = createButton("quiet", getString("prepared.import"), () => fileInput.click(), "slides");
     fileInput.onchange = async () => {
@@ -100,7 +119,16 @@ export class PreparedQuizList {
   }
 
   #editQuiz(quiz?: PreparedQuiz): void {
-    const editor = new QuizEditor("prepared.add", "prepared.save", (edited) => this.#replaceQuiz(quiz, edited));
+    const { quizzes } = this.#list;
+    const editor = new QuizEditor("prepared.add", "prepared.save", async (edited) => {
+      const changed = quiz && findChangedVersion(quiz, quizzes, this.#list.quizzes);
+      if (changed === undefined) return this.#replaceQuiz(quiz, edited);
+      const labels = { replace: getString("prepared.replace"), keep: getString("prepared.keepBoth") };
+      const choice = await chooseAction(getString("prepared.changedTitle"), changed.text, labels, "keep");
+      if (choice === undefined) return getString("prepared.notSaved");
+      return this.#replaceQuiz(choice === "replace" ? changed : undefined, edited);
+    });
+    protectDraft(editor.dialog);
     editor.offerPage(this.#page, quiz?.page);
     if (quiz !== undefined) editor.fillForm(quiz);
     editor.dialog.onclose = () => editor.dialog.remove();
@@ -113,14 +141,25 @@ export class PreparedQuizList {
       setText(this.#statusText, (await this.#replaceQuiz(quiz)) ?? "");
   }
 
+  /** The key is stored before the request leaves, because a reload does not withdraw that. */
+  async #openPreparedQuiz(quiz: PreparedQuiz): Promise<void> {
+    const key = JSON.stringify(quiz);
+    const wasOpened = this.#openedKeys.has(key);
+    const [title, hint] = [getString("prepared.reopenTitle"), getString("prepared.reopenHint")];
+    if (wasOpened && !(await confirmAction(title, hint, getString("prepared.reopen")))) return;
+    this.#storage.storeRecord("openedQuizzes", [...this.#openedKeys.add(key)]);
+    const failure = await this.#openQuiz(quiz);
+    if (failure !== undefined && !wasOpened) this.#openedKeys.delete(key);
+    this.#storage.storeRecord("openedQuizzes", [...this.#openedKeys]);
+    setText(this.#statusText, failure ?? "");
+    this.#renderRows();
+  }
+
   #createRow(quiz: PreparedQuiz, number: number): HTMLElement {
     const key = JSON.stringify(quiz);
-    const openButton: HTMLButtonElement = createButton("small", getString("prepared.open", { number }), async () => {
-      const failure = await runBusy(openButton, () => this.#openQuiz(quiz));
-      setText(this.#statusText, failure ?? "");
-      if (failure === undefined) this.#openedKeys.add(key);
-      this.#renderRows();
-    });
+    const openButton: HTMLButtonElement = createButton("small", getString("prepared.open", { number }), () =>
+      runBusy(openButton, () => this.#openPreparedQuiz(quiz)),
+    );
     openButton.disabled = !this.#canOpen;
     const details = [getString(`quiz.kind.${quiz.quizKind}`)];
     if (quiz.page === this.#page) details.push(getString("prepared.isOnPage"));

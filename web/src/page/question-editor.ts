@@ -49,8 +49,8 @@ export class QuestionEditor {
     this.#dialog.onclose = () => this.#resetError();
     room.element.append(this.#dialog);
     this.#render();
-    this.#ownQuestions = new OwnQuestions(session, this.#ownList, {
-      handleRead: (hasWaitingQuestion) => storage.storeRecord("hasWaitingQuestion", hasWaitingQuestion || undefined),
+    this.#ownQuestions = new OwnQuestions(session, this.#ownList, storage.loadRecord("waitingQuestions") ?? [], {
+      handleRead: (waitingIds) => storage.storeRecord("waitingQuestions", waitingIds),
       handleClosure: ({ status }) => {
         if (status === "answered" && !this.#dialog.open)
           room.notices.showMessage("reply", getString("question.hasReply"), {
@@ -59,7 +59,6 @@ export class QuestionEditor {
           });
       },
     });
-    if (storage.loadRecord("hasWaitingQuestion")) this.#ownQuestions.refresh();
   }
 
   /** The dialog gives way to what has a time limit. */

@@ -58,7 +58,7 @@ export class QuizEditor {
   );
   /** Its value is the index of a page. */
   readonly #pageCheckbox = createElement("input", { type: "checkbox" });
-  readonly #text = createElement("textarea", { rows: "2", dir: "auto", placeholder: getString("quiz.defaultText") });
+  readonly #text = createElement("textarea", { rows: "2", dir: "auto" });
   readonly #duration = createElement("select");
   readonly #errorText = createElement("p", { class: "error", role: "alert" });
   readonly #addButton = createButton("quiet", getString("quiz.addOption"), () => this.#changeOptionCount(1), "plus");
@@ -150,6 +150,13 @@ export class QuizEditor {
   }
 
   #renderFields(): void {
+    this.#text.placeholder = getString(
+      this.#kind.value === "poll"
+        ? "quiz.defaultPollText"
+        : this.#kind.value === "numeric"
+          ? "quiz.defaultNumericText"
+          : "quiz.defaultText",
+    );
     const { quizKind, text, options } = this.#readForm();
     setText(this.#errorText, "");
     for (const { marker } of this.#rows) {
@@ -191,6 +198,7 @@ export class QuizEditor {
     const excessShare = 1 - MAX_QUIZ_SIZE / new TextEncoder().encode(allText).length;
     if (quiz.correct === "" && quiz.quizKind !== "poll")
       return setText(this.#errorText, getString(quiz.quizKind === "numeric" ? "quiz.badNumber" : "quiz.needsCorrect"));
+    if (/^[-−]/.test(quiz.tolerance)) return setText(this.#errorText, getString("quiz.negativeTolerance"));
     if (excessShare > 0)
       return setText(this.#errorText, getString("quiz.tooLong", { count: Math.ceil(excessShare * allText.length) }));
     setText(this.#errorText, "");

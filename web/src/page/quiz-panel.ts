@@ -3,6 +3,7 @@
 import type { ClassOptions, PreparedQuiz, Quiz, QuizResults, Session, SessionEvent } from "../lib";
 import type { ActionLog } from "./action-log";
 import { deferActivation } from "./activation";
+import type { ClassStorage } from "./class-storage";
 import { chooseAction } from "./dialog";
 import { createButton, createElement, setText } from "./dom";
 import { describeRefusal } from "./errors";
@@ -32,7 +33,7 @@ export class QuizPanel {
   #readAtMs = 0;
   #isReading = false;
 
-  constructor(link: ClassOptions, session: Session, log: ActionLog, dialogParent: HTMLElement) {
+  constructor(link: ClassOptions, session: Session, log: ActionLog, dialogParent: HTMLElement, storage: ClassStorage) {
     this.#session = session;
     this.#log = log;
     const editor = new QuizEditor("quiz.new", "quiz.open", this.#openQuiz);
@@ -40,7 +41,7 @@ export class QuizPanel {
     const viewport = createElement("div", { class: "viewport", tabindex: "0" }, this.#body, this.#rankingButton);
     if (session.role === "teacher") {
       dialogParent.append(editor.dialog);
-      this.#prepared = new PreparedQuizList(link, this.#openQuiz);
+      this.#prepared = new PreparedQuizList(link, this.#openQuiz, storage);
       viewport.append(this.#prepared.element);
     }
     this.#newButton = createButton("small", getString("quiz.new"), () => editor.dialog.showModal(), "plus");

@@ -10,7 +10,7 @@ import type { Link } from "./link";
 import { showMessage } from "./lobby";
 import { reportScreen } from "./parent-channel";
 import type { Room } from "./room";
-import { listKeys, loadValue, storeValue } from "./storage";
+import { listKeys, loadValue, type MissedInterval, storeValue } from "./storage";
 import { formatDuration, getString } from "./strings";
 import { loadStyleSheet } from "./style-sheet";
 
@@ -18,6 +18,8 @@ const REWIND_SECONDS = 30;
 /** A student who has missed more is offered a rewind, to RESUME_LEAD_US before the interruption. */
 const MIN_MISSED_US = 10e6;
 const RESUME_LEAD_US = 3e6;
+/** A rewind that takes longer to open shows a notice. */
+const SLOW_REWIND_MS = 2000;
 
 let hasStyleSheet = false;
 
@@ -69,12 +71,32 @@ export function offerRewind(link: Link, session: Session, room: Room): (event: S
   const stored = loadValue("lastHeard");
   const isStored = stored?.classId === classId && stored.logEpoch === logEpoch && stored.user === user;
   let heardUs = isStored ? stored.timeUs : 0;
+  let missed = isStored ? stored.missed : undefined;
+  let hasInheritedOffer = missed !== undefined;
   let rewind: Rewind | undefined;
+
+  const storePosition = () => storeValue("lastHeard", { classId, user, logEpoch, timeUs: getPlayedTime(), missed });
+
+  function withdrawOffer(): void {
+    missed = undefined;
+    room.notices.hide("rewind");
+    storePosition();
+  }
+
+  function offerResumption({ startUs, durationUs }: MissedInterval): void {
+    room.notices.show(
+      "rewind",
+      getString("recording.missed", { duration: formatDuration(durationUs / 1e6) }),
+      { label: getString("recording.resume"), handleClick: () => rewindTo(startUs - RESUME_LEAD_US) },
+      { label: getString("notice.dismiss"), handleClick: withdrawOffer },
+    );
+  }
 
   async function rewindTo(timeUs: number, backSeconds = 0): Promise<void> {
     // The offer stays while the student is invited or on stage.
     if (button.hidden) return room.notices.showBriefly("afterTurn", getString("recording.afterTurn"));
-    room.notices.hide("rewind");
+    room.notices.hide("rewindState");
+    const timerId = setTimeout(() => room.notices.show("rewindState", getString("list.loading")), SLOW_REWIND_MS);
     let describeFailure = describeError;
     try {
       const player = await loadPlayer();
@@ -83,25 +105,25 @@ export function offerRewind(link: Link, session: Session, room: Room): (event: S
       if (rewind?.isBehind) rewind.seekTo({ logEpoch, timeUs }, backSeconds);
       else if (source && !button.hidden)
         rewind = new player.Rewind({ session, room, rewindTo }, source, { logEpoch, timeUs }, backSeconds);
+      room.notices.hide("rewindState");
+      if (rewind?.isBehind) withdrawOffer();
     } catch (error) {
-      room.notices.showBriefly("rewind", describeFailure(error));
+      room.notices.showBriefly("rewindState", describeFailure(error));
     }
+    clearTimeout(timerId);
   }
 
   function recordPosition({ phase, positionUs }: Status): void {
     const { state } = room.state.lifecycle;
     button.hidden = phase !== "audience" || state === "waiting" || state === "connecting";
     if ((state !== "live" && state !== "away") || positionUs < heardUs + 1e6) return;
-    if (heardUs > 0 && positionUs - heardUs > MIN_MISSED_US && !rewind?.isBehind) {
-      const resumeUs = heardUs - RESUME_LEAD_US;
-      const text = getString("recording.missed", { duration: formatDuration((positionUs - heardUs) / 1e6) });
-      room.notices.showMessage("rewind", text, {
-        label: getString("recording.resume"),
-        handleClick: () => rewindTo(resumeUs),
-      });
-    }
+    const hasMissed = heardUs > 0 && positionUs - heardUs > MIN_MISSED_US && !rewind?.isBehind;
+    if (hasMissed)
+      missed = { startUs: missed?.startUs ?? heardUs, durationUs: (missed?.durationUs ?? 0) + positionUs - heardUs };
+    if (missed !== undefined && (hasMissed || hasInheritedOffer)) offerResumption(missed);
+    hasInheritedOffer = false;
     heardUs = positionUs;
-    storeValue("lastHeard", { classId, user, logEpoch, timeUs: getPlayedTime() });
+    storePosition();
   }
 
   const getPlayedTime = () => (rewind?.isBehind ? rewind.getClassTime().timeUs : heardUs);

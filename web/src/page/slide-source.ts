@@ -42,6 +42,15 @@ const createCanvas: CanvasFactory = (width, height, maxScale) => {
   return canvas;
 };
 
+function readDataUrl(file: Blob): Promise<string> {
+  return new Promise((resolve, reject) => {
+    const reader = new FileReader();
+    reader.onload = () => resolve(reader.result as string);
+    reader.onerror = () => reject(reader.error);
+    reader.readAsDataURL(file);
+  });
+}
+
 /** The element applies the EXIF orientation. */
 async function openImage(file: Blob): Promise<SlideSource> {
   const isVector = file.type === "image/svg+xml";
@@ -49,10 +58,12 @@ async function openImage(file: Blob): Promise<SlideSource> {
   if (!isVector) (await createImageBitmap(file)).close();
   const image = new Image();
   const close = () => URL.revokeObjectURL(image.src);
+  // An SVG image with a foreignObject taints the canvas if it has a blob URL.
+  const url = isVector ? await readDataUrl(file) : URL.createObjectURL(file);
   await new Promise((resolve, reject) => {
     image.onload = resolve;
     image.onerror = reject;
-    image.src = URL.createObjectURL(file);
+    image.src = url;
   }).finally(close);
   return {
     pageCount: 1,

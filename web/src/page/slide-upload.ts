@@ -122,10 +122,10 @@ export class SlideUpload {
     if (this.#controller !== undefined || files.length === 0) return;
     for (const key of ["slides", "blankSlides", "addedSlides"]) this.#room.notices.hide(key);
     this.#offeredPage = undefined;
-    for (let file = this.#files[0]; file !== undefined; file = this.#files[0]) {
+    for (let fileIndex = 0, file = this.#files[0]; file !== undefined; fileIndex++, file = this.#files[0]) {
       const signal = this.#ensureSignal();
       try {
-        await this.#addFile(file, signal);
+        await this.#addFile(file, fileIndex, signal);
       } catch (error) {
         if (!signal.aborted) this.#showFailure(file.name, error, this.#files.splice(1).length);
       }
@@ -161,7 +161,8 @@ export class SlideUpload {
     return this.#pages.isPageCountKnown() && this.#room.state.isConnected();
   }
 
-  async #addFile(file: File, signal: AbortSignal): Promise<void> {
+  /** `fileIndex` is the number of finished files, which the progress of a file with one page counts. */
+  async #addFile(file: File, fileIndex: number, signal: AbortSignal): Promise<void> {
     setText(this.#progress, getString("slides.opening"));
     const { name } = file;
     const source = await openSlideSource(file, this.#gateways);
@@ -173,7 +174,9 @@ export class SlideUpload {
       if (page + count > MAX_PAGE_COUNT)
         throw new SlideError(getString("slides.tooManyPages", { name, count, free: MAX_PAGE_COUNT - page }));
       for (let index = 0; index < count; index++, page++) {
-        setText(this.#progress, getString("slides.progress", { page: index + 1, count }));
+        const progress =
+          count === 1 ? { page: fileIndex + 1, count: fileIndex + this.#files.length } : { page: index + 1, count };
+        setText(this.#progress, getString("slides.progress", progress));
         const { image, isBlank } = await renderSlide(source, index).catch((error) => {
           if (error.name === "NetworkError") throw error;
           console.warn(error);

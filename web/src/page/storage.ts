@@ -18,6 +18,12 @@ export interface ReplayProgress {
   timeUs: number;
 }
 
+/** The class time at which a student first dropped out, and the sum of the interruptions since. */
+export interface MissedInterval {
+  startUs: number;
+  durationUs: number;
+}
+
 export function getDownloadsKey({ className, user }: { className: string; user: string }): `downloads/${string}` {
   return `downloads/${JSON.stringify([className, user])}`;
 }
@@ -33,8 +39,8 @@ interface StoredValues {
   answeredQuiz: { classId: number; user: string; quizId: number };
   /** By the class's ID and the teacher's. Earlier versions wrote these, without the sequences that a replay needs. */
   [key: `pendingOperations/${string}`]: BoardOperation[];
-  /** The class time up to which a student has heard a recorded class. */
-  lastHeard: { classId: number; user: string; logEpoch: number; timeUs: number };
+  /** The class time up to which a student has heard a recorded class, and the earlier interval that the page offers to play. */
+  lastHeard: { classId: number; user: string; logEpoch: number; timeUs: number; missed?: MissedInterval | undefined };
   /** By the class's ID and the person's. */
   [key: `replay/${string}`]: ReplayProgress;
   /** The IDs of the classes whose recordings are downloaded, oldest first. */

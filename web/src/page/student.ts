@@ -44,6 +44,8 @@ export class StudentControls implements RoleControls {
   /** The invitations of the turns that an earlier page has left, without an answer. */
   #inheritedReleases: number[];
   #hasQuorum = true;
+  /** Whether the newest invitation has led to the stage. */
+  #hasSpoken = false;
 
   constructor(
     session: Session,
@@ -149,8 +151,9 @@ export class StudentControls implements RoleControls {
   }
 
   #explainRelease({ user, reason }: SessionEvent & { type: "event" }): void {
-    if (user === this.#session.user && reason !== undefined && reason !== "left" && reason !== "unknown")
-      this.#room.notices.showMessage(reason === "teacherAway" ? reason : "request", getString(`release.${reason}`));
+    if (user !== this.#session.user || reason === undefined || reason === "left" || reason === "unknown") return;
+    const key = reason === "demoted" && !this.#hasSpoken ? "withdrawn" : reason;
+    this.#room.notices.showMessage(reason === "teacherAway" ? reason : "request", getString(`release.${key}`));
   }
 
   #changePhase(phase: Phase): void {
@@ -159,6 +162,7 @@ export class StudentControls implements RoleControls {
     const hadFocus = document.activeElement === document.body || this.#room.controls.contains(document.activeElement);
     this.#phase = phase;
     if (!hadSlot && !this.#hasSlot()) return;
+    this.#hasSpoken = phase === "onStage" || (hadSlot && this.#hasSpoken);
     this.#pending = undefined;
     if (!hadSlot) {
       this.#hand.handleInvitation();

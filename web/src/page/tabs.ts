@@ -27,6 +27,8 @@ export class Tabs<Key extends string> {
     const button = createButton("tab", label, () => this.selectTab(key));
     const badge = button.appendChild(createElement("span", { class: "badge", hidden: "" }));
     button.id = `tab-${key}`;
+    // After a click with a pointer, the arrow keys must still turn the board's pages.
+    button.addEventListener("click", ({ detail }) => detail > 0 && button.blur());
     button.setAttribute("role", "tab");
     panel.setAttribute("role", "tabpanel");
     panel.setAttribute("aria-labelledby", button.id);

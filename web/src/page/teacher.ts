@@ -24,6 +24,7 @@ export class TeacherControls implements RoleControls {
   readonly #link: Link;
   readonly #session: Session;
   readonly #room: Room;
+  readonly #devices: CaptureDevices;
   readonly #storage: ClassStorage;
   readonly #moderation: Moderation;
   readonly #editor: BoardEditor;
@@ -62,6 +63,7 @@ export class TeacherControls implements RoleControls {
     this.#link = link;
     this.#session = session;
     this.#room = room;
+    this.#devices = devices;
     session.setVideoPreference({ layerCount: 0, students: true });
     this.#moderation = new Moderation(link, session, room, storage);
     this.#editor = new BoardEditor(session, room, this.#moderation.log, storage);
@@ -134,7 +136,7 @@ export class TeacherControls implements RoleControls {
       this.#viewerText,
       getString(state === "live" ? "audience.count" : "audience.waiting", { count: viewerCount }),
     );
-    this.#onTime.hidden = state !== "live" || viewerCount === 0;
+    this.#onTime.hidden = state !== "live" || viewerCount === 0 || this.#devices.microphone.track === undefined;
     const share = onTimeCount / (viewerCount || 1);
     this.#onTime.classList.toggle("is-low", share < LOW_ON_TIME_SHARE);
     setText(this.#onTimeText, getString("audience.onTime", { share: formatShare(share) }));

@@ -1,7 +1,7 @@
 /** The dialog in which a teacher or moderator writes a reply or an announcement. It keeps the text until that is saved. */
 
 import { runBusy } from "./activation";
-import { showDialog } from "./dialog";
+import { protectDraft, showDialog } from "./dialog";
 import { createButton, createElement, setText } from "./dom";
 import { MAX_TEXT_LENGTH } from "./question-view";
 import { getString } from "./strings";
@@ -40,4 +40,5 @@ export function showTextDialog(title: string, hint: string, initialText: string,
     createElement("div", { class: "buttons" }, cancelButton, ...buttons),
   );
   dialog.className = "editor";
+  protectDraft(dialog);
 }

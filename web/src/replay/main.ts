@@ -11,7 +11,7 @@ import { createDownloadButton } from "./download";
 import { createDownloadList, listDownloads } from "./download-list";
 import { Player } from "./player";
 import { Progress } from "./progress";
-import { RecordingSource } from "./source";
+import { isRefusal, RecordingSource } from "./source";
 import { describeReplayError, getReplayString, ReplayError } from "./strings";
 
 export { appendDownloads, listDownloads } from "./download-list";
@@ -78,6 +78,7 @@ export async function showReplay(link: Link, showFailure: typeof showMessage): P
     showPlayer(await openRecording(manifests[0] ? { ...link, classId: manifests[0].id } : link));
   } catch (error) {
     const retryButton = createButton("primary", getReplayString("retry"), () => void showReplay(link, showFailure));
-    showFailure(getReplayString("unavailable"), describeReplayError(error), retryButton);
+    const isDeleted = isRefusal(error) && error.code === "not_found";
+    showFailure(getReplayString("unavailable"), describeReplayError(error), ...(isDeleted ? [] : [retryButton]));
   }
 }

@@ -60,6 +60,13 @@ const decryptors = new Map<number, () => Uint8Array<ArrayBuffer>>();
 type Filter = { name?: string } | undefined;
 Object.assign(globalThis, {
   // build/main.ts adds the calls.
+  /** Reads the SIZ segment of a JPEG 2000 image, which follows the start of the codestream. */
+  hasSubsampledChroma(bytes: Uint8Array): boolean {
+    const markers = [0xff, 0x4f, 0xff, 0x51];
+    const start = bytes.findIndex((_, offset) => markers.every((value, index) => bytes[offset + index] === value));
+    const [componentCount, , lumaStep, , , chromaStep = 0] = bytes.subarray(start + 41, start + 47);
+    return start >= 0 && componentCount === 3 && lumaStep === 1 && chromaStep > 1;
+  },
   recordJpegDamage() {
     isDamaged = true;
   },

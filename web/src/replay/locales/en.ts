@@ -37,5 +37,5 @@ export const en = {
   "error.unsupported": "This browser cannot play recordings. Use a current Chrome, Edge or Firefox.",
   "error.banned": "You were banned from this class.",
   "error.forbidden": "Your academy has not published this recording.",
-  "error.not_found": "This recording has been deleted.",
+  "error.not_found": "This recording has been deleted, or has never existed.",
 };
