@@ -26,6 +26,8 @@ type deviceHistory struct {
 	HighestTeacherSession uint64 `cbor:"3,keyasint,omitempty"`
 	// ReplacedTeachers holds the users from whom another has taken over, and who have not taken the class back.
 	ReplacedTeachers []class.UserID `cbor:"4,keyasint,omitempty"`
+	// TakeoverSession is HighestTeacherSession at the last takeover from another user.
+	TakeoverSession uint64 `cbor:"5,keyasint,omitempty"`
 }
 
 type boardWriter struct {
@@ -51,7 +53,7 @@ func (c *classState) recordDevices(event *class.Event, author *waiter) {
 		d.HighestTeacherSession = max(d.HighestTeacherSession, c.head.Epoch.Teacher, event.Holder)
 		if c.teacher != "" && c.teacher != event.User {
 			others := slices.DeleteFunc(d.ReplacedTeachers, func(user class.UserID) bool { return user == event.User })
-			d.ReplacedTeachers = appendBounded(others, c.teacher, maxReplacedTeacherCount)
+			d.ReplacedTeachers, d.TakeoverSession = appendBounded(others, c.teacher, maxReplacedTeacherCount), d.HighestTeacherSession
 		}
 	}
 }
@@ -79,9 +81,10 @@ func (c *classState) isBoardSuperseded(command *Command) bool {
 	})
 }
 
-// isTabletReplaced reports whether another teacher has taken the class from user.
-func (c *classState) isTabletReplaced(user class.UserID) bool {
-	return slices.Contains(c.devices.ReplacedTeachers, user)
+// isTabletReplaced reports whether another teacher has taken the class from user since the tablet's session joined. A later join
+// is admitted, because the other teacher can be the user's own encoder.
+func (c *classState) isTabletReplaced(user class.UserID, session uint64) bool {
+	return session < c.devices.TakeoverSession && slices.Contains(c.devices.ReplacedTeachers, user)
 }
 
 // hasNewerTeacher reports whether a teacher has taken over from the session that a gateway's write names, unless that is 0.

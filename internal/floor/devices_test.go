@@ -1,11 +1,13 @@
 package floor
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -144,4 +146,22 @@ func TestStartIsRefusedOnAnotherPageThanItNames(t *testing.T) {
 	}
 	start.Board.Page = 1
 	s.requireShownPages(s.requireAnswer(teacher, start, 0).Index, 1)
+}
+
+// Floor control cannot tell the teacher's own encoder from another teacher.
+func TestTabletWritesBesideAnEncoderWithAnotherUserID(t *testing.T) {
+	s, earlier, later := newTestShard(t), newTablet(), newTablet()
+	clearing := newBoardRequest(class.BoardClear, 0)
+	s.takeOver(teacher)
+	s.takeOver(newTeacherSession("encoder", 6))
+	var err error
+	if s.requireAnswer(earlier, clearing, 0).Outcome == class.OutcomeReplaced {
+		err = errors.New("the tablet that joined before the encoder is replaced")
+	}
+	later.Session = 7
+	if outcome := s.requireAnswer(later, clearing, 0).Outcome; outcome != class.OutcomeAccepted {
+		t.Errorf("the tablet that joined after the encoder has outcome %d, expected OutcomeAccepted", outcome)
+	}
+	s.requireUpload(1, 1, SlideWrite{Session: later.Session, TabletUser: later.User}, 0)
+	knownbug.ExpectFailure(t, "K237", err)
 }

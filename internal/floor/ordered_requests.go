@@ -24,7 +24,7 @@ func (c *classState) isReplaced(author roster.Index, current *session) bool {
 		return c.teacherSession != 0 && current.ID != c.teacherSession && !c.head.Ended
 	}
 	if current.Role == link.RoleStudent && c.register.HasLaterSession(author, current.ID) ||
-		current.Role == link.RoleTablet && c.isTabletReplaced(c.members.GetPerson(author).User) {
+		current.Role == link.RoleTablet && c.isTabletReplaced(c.members.GetPerson(author).User, current.ID) {
 		return true
 	}
 	return slices.ContainsFunc(c.sessions.Get(author),

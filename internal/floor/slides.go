@@ -168,7 +168,7 @@ func (c *classState) checkSlideWrite(write *SlideWrite) class.Refusal {
 	present, isInserted := c.head.Board.GetSlide(write.Page).ID, c.head.Board.IsPageInserted(write.Page)
 	id, _ := c.slides.FindSlide(write.Image)
 	switch {
-	case c.isTabletReplaced(write.TabletUser), write.TabletUser == "" && c.hasNewerTeacher(write.Session),
+	case c.isTabletReplaced(write.TabletUser, write.Session), write.TabletUser == "" && c.hasNewerTeacher(write.Session),
 		!c.state.HasRules(replicated.RulesOfFormat9) && write.Session != 0 && isInserted && present == 0:
 		return class.RefusalForbidden
 	case write.IsNew && (isInserted || c.devices.CreatedPages.Contains(write.Page) || present != 0 && present != id):

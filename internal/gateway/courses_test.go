@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"regexp"
@@ -15,6 +16,7 @@ import (
 	"zuhra.academy/classroom/internal/floor"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
 	"zuhra.academy/classroom/internal/floor/directory"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -78,6 +80,22 @@ func TestCurrentLessonIsTheTeachers(t *testing.T) {
 			t.Errorf("%s: the current lesson is %d, expected %d", name, actual, c.expected)
 		}
 	}
+}
+
+func TestLessonStaysCurrentWhileItsTeacherReconnectsBesideAnotherThatOverruns(t *testing.T) {
+	now := time.Now()
+	running := []api.Class{
+		{ID: 1, Schedule: api.Schedule{ScheduledStart: now.Add(-70 * time.Minute)}},
+		{ID: 2, Schedule: api.Schedule{ScheduledStart: now.Add(-10 * time.Minute)}},
+	}
+	states := lessonStates{
+		1: {State: api.StateLive, Teacher: &api.Teacher{User: "first"}}, 2: {State: api.StateAway, Teacher: &api.Teacher{User: "second"}},
+	}
+	var err error
+	if selectCurrentLesson(running, states, now).ID != 2 {
+		err = errors.New("the other teacher's lesson is the current one")
+	}
+	knownbug.ExpectFailure(t, "K240", err)
 }
 
 func TestCourseIsProvisionalWithoutFloorControl(t *testing.T) {

@@ -11,7 +11,12 @@ const getStart = (minutes: number) => new Date(Date.now() + minutes * 60_000);
 test("open pages follow a course's teacher and timetable", browserTestOptions, async (t) => {
   const fixture = await Fixture.start(t);
   const { cluster } = fixture;
-  const openCourse = async (role: "teacher" | "student", user: string, course: string, selection = "") => {
+  const openCourse = async (
+    role: "teacher" | "student" | "moderator",
+    user: string,
+    course: string,
+    selection = "",
+  ) => {
     const { token } = await (await cluster.requestAsAdmin("POST", "/v1/tokens", { course, role, user })).json();
     return fixture.openLobby(role, user, { token: token + selection });
   };
@@ -21,8 +26,8 @@ test("open pages follow a course's teacher and timetable", browserTestOptions, a
     await student.page.locator("#phase").waitFor();
     return student;
   };
-  const startLesson = async (course: string, name: string) => {
-    const teacher = await openCourse("teacher", "teacher", course, `&class=${name}`);
+  const startLesson = async (course: string, name: string, user = "teacher") => {
+    const teacher = await openCourse("teacher", user, course, `&class=${name}`);
     await teacher.submitJoin();
     await teacher.clickAndConfirm("Start class");
     await teacher.waitUntilText("#phase", "Live");
@@ -57,6 +62,21 @@ test("open pages follow a course's teacher and timetable", browserTestOptions, a
     await waitUntilLive(follower, "third");
     await chooser.waitUntilText("#live-lesson p", "third is live now.");
     await Promise.all([follower, chooser, reader, returned].map((person) => person.close()));
+  });
+
+  await t.test("another teacher's lesson is only offered, also to a moderator", async () => {
+    await fixture.createClass("algebra", { course: "groups", scheduled_start: getStart(1) });
+    await fixture.createClass("geometry", { course: "groups", scheduled_start: getStart(30) });
+    const first = await startLesson("groups", "algebra", "amina");
+    const people = [await joinCourse("student", "groups"), await openCourse("moderator", "moderator", "groups")];
+    await people[1]?.submitJoin();
+    const second = await startLesson("groups", "geometry", "omar");
+    await first.close();
+    for (const person of people) {
+      await person.waitUntilText('[data-key="lesson"] > span', "geometry is live now.");
+      assert.equal(await person.readText(".room h1"), "algebra");
+    }
+    await Promise.all([...people, second].map((person) => person.close()));
   });
 
   await t.test("a moved lesson shows its new start, and a canceled one says so", async () => {

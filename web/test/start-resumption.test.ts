@@ -43,6 +43,23 @@ test("a start that a reload has interrupted", browserTestOptions, async (t) => {
     await Promise.all([teacher.close(), student.close()]);
   });
 
+  await t.test("keeps its writing for the next start if the teacher only enters", async () => {
+    const [teacher, student] = await prepareClass("entered");
+    await fixture.pauseNodes(["floor"], async () => {
+      await teacher.clickButton("Previous page");
+      await teacher.clickAndConfirm("Start class");
+      await teacher.waitUntilText("#phase", "Live");
+      await teacher.drawStroke([0.2, 0.2], [0.6, 0.6]);
+      await teacher.page.reload();
+      await teacher.submitJoin();
+    });
+    await student.waitUntilText("#phase", "Not started");
+    await teacher.waitUntilText("#page", "Page 1 of 2");
+    await teacher.clickAndConfirm("Start class");
+    await student.waitUntilStrokeCount(1);
+    await Promise.all([teacher.close(), student.close()]);
+  });
+
   await t.test("is not resumed on a board that another device has changed", async () => {
     const [teacher, student] = await prepareClass("changed");
     await teacher.page.evaluate("Worker.prototype.postMessage = () => {}; undefined");

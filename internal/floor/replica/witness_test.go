@@ -123,3 +123,36 @@ func TestBothSurvivorsOfThreeServeAfterTheyRestartTogether(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "K61", err)
 }
+
+func TestSurvivorOfThreeServesAfterAnIncarnationThatItsPeerCannotConfirm(t *testing.T) {
+	for name, applyFaults := range map[string]func(c *testCluster){
+		"two quick restarts": func(c *testCluster) {
+			c.killMinority()
+			c.killNode(1)
+			c.startNode(1)
+			c.kernel.RunFor(rollbackDelay / 2)
+		},
+		"the peer's restart during a partition": func(c *testCluster) {
+			c.setIsolated(1, true, true)
+			c.killNode(2)
+			c.startNode(2)
+			c.waitUntil(5*time.Second, "node 2 serves", func() bool { return c.isServing(2) })
+			c.setIsolated(1, false, false)
+			c.kernel.RunFor(10 * time.Second)
+			c.killMinority()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, 66, 3, 1)
+			applyFaults(c)
+			c.killNode(1)
+			c.startNode(1)
+			c.kernel.RunFor(5 * time.Second)
+			var err error
+			if !c.isServing(1) {
+				err = errors.New(c.getShardStatus(1).DescribeState())
+			}
+			knownbug.ExpectFailure(t, "K234", err)
+		})
+	}
+}

@@ -3,11 +3,13 @@ package lecture
 import (
 	"bytes"
 	"reflect"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/recording"
 )
@@ -101,4 +103,24 @@ func TestRestoreAfterTheEndChangesNoTimeline(t *testing.T) {
 	if !reflect.DeepEqual(actual, expected) {
 		t.Errorf("timeline = %+v, expected %+v", actual, expected)
 	}
+}
+
+// Recorders that were down at the end of a class store the rest when they return.
+func TestFinalRecordingDoesNotGrowWhenRecordersCatchUp(t *testing.T) {
+	late, early := splitByKey(generateLecture(40*time.Second), func(key recording.Key) bool { return key.Number > FirstSegment+3 })
+	c := StartCluster(t, early)
+	first := c.readTimeline(t)
+	for _, object := range late {
+		c.Archives[0].AddObject(1, object)
+	}
+	for deadline := time.Now().Add(10 * time.Second); len(c.readTimeline(t).Gaps) > 0; time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("the gaps %+v remain", c.readTimeline(t).Gaps)
+		}
+	}
+	var err error
+	if duration := c.readTimeline(t).DurationSeconds; first.IsFinal && duration != first.DurationSeconds {
+		err = fmt.Errorf("a final recording of %v s has grown to %v s", first.DurationSeconds, duration)
+	}
+	knownbug.ExpectFailure(t, "K228", err)
 }

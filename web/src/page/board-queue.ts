@@ -84,6 +84,7 @@ export class BoardQueue {
   readonly #storedSeenIndex: number;
   #holdsTurns = false;
   #holdsDraws = false;
+  #holdsEarlierDraws = false;
   #isFlushScheduled = false;
   #isClosed = false;
 
@@ -111,7 +112,7 @@ export class BoardQueue {
   /** Returns whether a request could overtake an operation that hides something from the class. */
   hasUnsentChange(): boolean {
     for (const { operation, sequence } of this.listUnsavedEntries()) {
-      if (operation.kind === "draw" && this.#holdsDraws) break;
+      if (this.#isHeldDraw(operation)) break;
       // An insertion may have to be sent again.
       if (operation.kind !== "draw" && (sequence === undefined || this.isRecovering() || isInsertion(operation)))
         return true;
@@ -131,7 +132,18 @@ export class BoardQueue {
     this.#holdsDraws = holdsDraws;
   }
 
+  /** Holds the draws of a start that was interrupted or canceled until the next start. A new operation cannot wait, and ends that. */
+  setHoldsEarlierDraws(holdsEarlierDraws: boolean): void {
+    if (holdsEarlierDraws !== this.#holdsEarlierDraws) this.#scheduleFlush();
+    this.#holdsEarlierDraws = holdsEarlierDraws;
+  }
+
+  #isHeldDraw({ kind }: BoardOperation): boolean {
+    return kind === "draw" && (this.#holdsDraws || this.#holdsEarlierDraws);
+  }
+
   addOperation(operation: BoardOperation, undoEffect?: UndoEffect): void {
+    this.#holdsEarlierDraws = false;
     this.entries = [
       ...(operation.kind === "showPage" ? cancelUnsentTurns(this.entries) : this.entries),
       { operation, undoEffect, queuedAtMs: Date.now(), authorSession: this.#session.id, seenIndex: this.#appliedIndex },
@@ -248,7 +260,7 @@ export class BoardQueue {
     for (const entry of unsaved) {
       const { operation } = entry;
       if (entry.sequence === undefined) {
-        if ((this.#holdsTurns && isTurn(operation)) || (this.#holdsDraws && operation.kind === "draw")) break;
+        if ((this.#holdsTurns && isTurn(operation)) || this.#isHeldDraw(operation)) break;
         sendable.push(entry);
       }
       if (isInsertion(operation)) break;

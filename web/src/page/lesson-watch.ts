@@ -32,6 +32,11 @@ function selectOtherLiveLesson({ className, classId }: Link, current: Lesson | u
   return current?.isLive && !isOwn ? current : undefined;
 }
 
+/** The session token of a teacher or moderator covers only its class, so this uses the link's own. */
+function fetchLessonOfLink(link: Link): Promise<Lesson | undefined> {
+  return fetchCurrentLesson({ ...link, token: link.fallbackToken ?? link.token });
+}
+
 function openLesson({ className }: Lesson): void {
   const fragment = getLinkFragment({ class: className });
   if (fragment === location.hash) location.reload();
@@ -55,7 +60,7 @@ export function offerLiveLesson(link: Link, card: HTMLElement, isNeeded = () => 
     card.querySelector("h1")?.after(offer);
   };
   showOffer(current);
-  void pollWhileShown(card, isNeeded, async () => showOffer(await fetchCurrentLesson(link)));
+  void pollWhileShown(card, isNeeded, async () => showOffer(await fetchLessonOfLink(link)));
 }
 
 /**
@@ -72,12 +77,15 @@ export function watchWaitingRoom(room: Room, moveTo?: (lesson: Lesson) => void):
     async () => room.state.setScheduledStart((await fetchClassInfo(link)).scheduledStart),
   );
   if (link.course === "") return;
+  // An earlier lesson, or another teacher's, is another group's, and this one's teacher may return.
+  const isSuccessor = async ({ className, classId, start }: Lesson) =>
+    getState() === "waiting" ||
+    (start > (room.info?.scheduledStart ?? 0) &&
+      (await fetchClassInfo({ ...link, className, classId })).teacher?.name === room.state.lifecycle.teacherName);
   const followTeacher = async () => {
-    const lesson = selectOtherLiveLesson(link, lacksTeacher() ? await fetchCurrentLesson(link) : undefined);
+    const lesson = selectOtherLiveLesson(link, lacksTeacher() ? await fetchLessonOfLink(link) : undefined);
     if (lesson === undefined || !lacksTeacher()) return notices.hide("lesson");
-    // A lesson that was already running beside this one is another group's, and this one's teacher may return.
-    const isSuccessor = getState() === "waiting" || lesson.start > (room.info?.scheduledStart ?? 0);
-    if (moveTo && link.followsCourse && isSuccessor) return moveTo(lesson);
+    if (moveTo && link.followsCourse && (await isSuccessor(lesson)) && lacksTeacher()) return moveTo(lesson);
     const action = { label: getString("course.join"), handleClick: () => openLesson(lesson) };
     notices.show("lesson", getString("course.live", { title: lesson.title }), action);
   };

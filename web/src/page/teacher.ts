@@ -67,7 +67,7 @@ export class TeacherControls implements RoleControls {
     session.setVideoPreference({ layerCount: 0, students: true });
     this.#moderation = new Moderation(link, session, room, storage);
     this.#editor = new BoardEditor(session, room, this.#moderation.log, storage);
-    this.#editor.changes.queue.setHoldsDraws(resumesStart);
+    this.#editor.changes.queue.setHoldsDraws(true);
     this.#screenShare = new ScreenShare(session, room, (isShared) => this.#editor.setEnabled(!isShared));
     this.#upload = new SlideUpload(link, session, room, this.#editor.pages, storage);
     this.#upload.element.prepend(this.#screenShare.button);
@@ -99,7 +99,9 @@ export class TeacherControls implements RoleControls {
       if (this.#resumesStart && event.needsStart)
         void this.#requestStart(() => !this.#editor.changes.queue.continuesEarlierPage);
       else this.#editor.changes.queue.setHoldsDraws(false);
+      this.#editor.changes.queue.setHoldsEarlierDraws(true);
     }
+    if (event.type === "lifecycle" && !event.needsStart) this.#editor.changes.queue.setHoldsEarlierDraws(false);
   }
 
   prepareLeave(): Promise<boolean> {
@@ -217,6 +219,7 @@ export class TeacherControls implements RoleControls {
     // The queue sends in a microtask, and so behind the start.
     queue.setHoldsDraws(false);
     this.#setStartCancelled(hasBoardChanged());
+    queue.setHoldsEarlierDraws(this.#isStartCancelled && this.#room.state.lifecycle.needsStart);
     if (this.#isStartCancelled) {
       this.#session.withdrawStart();
       throw new Error("startClass was not submitted: preceding board operations were dropped");

@@ -1,0 +1,61 @@
+package classtest
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/harness/knownbug"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/participant"
+)
+
+func TestSpeakersGoOnAfterTheEpochsCoreCrashesTwiceWithoutFloorControl(t *testing.T) {
+	c, teacher, speaker, viewer := startSettledClass(t, clusterOptions{hasCoreDisks: true})
+	teacher.process.Kill()
+	c.RunFor(4 * time.Second)
+	c.processes[floorNode].Kill()
+	c.RunFor(3 * time.Second)
+	holder := link.NodeID(viewer.state.Epoch.Holder)
+	c.crashNodes(time.Second, holder)
+	c.RunFor(2 * time.Second)
+	c.crashNodes(time.Second, holder)
+	c.RunFor(10 * time.Second)
+	var err error
+	if viewer.countHeard(time.Second, speaker)[0] == 0 {
+		err = errors.New("the viewer does not hear the speaker")
+	}
+	knownbug.ExpectFailure(t, "K235", err)
+}
+
+func TestReleasedSpeakerStopsForAViewerWhoIsCutOffWithTheEpochsCore(t *testing.T) {
+	for name, crashesHolder := range map[string]bool{"a running core": false, "a restarted core": true} {
+		t.Run(name, func(t *testing.T) {
+			c, teacher, speaker, _ := startSettledClass(t, clusterOptions{hasCoreDisks: true})
+			viewer := c.joinWithConfig(link.RoleStudent, "cut-off", cleanLink, participant.Config{Relays: []link.NodeID{firstRelay}})
+			viewer.allowsEarlyStamps, speaker.allowsEarlyStamps = true, true
+			teacher.process.Kill()
+			c.RunFor(5 * time.Second)
+			holder := link.NodeID(viewer.state.Epoch.Holder)
+			other := firstCore + secondCore - holder
+			isolateHolder := func() { c.setPartition(true, c.processes[holder], other, floorNode, secondRelay) }
+			isolateHolder()
+			c.setPartition(true, c.processes[firstRelay], other, floorNode, secondRelay)
+			c.setPartition(true, speaker.process, other, secondRelay)
+			if crashesHolder {
+				c.processes[holder].Kill()
+			}
+			teacher = c.join(link.RoleTeacher, "teacher", cleanLink)
+			c.setPartition(true, teacher.process, holder, firstRelay)
+			c.RunFor(5 * time.Second)
+			teacher.commitRequest(class.Request{Kind: class.RequestDemote, User: speaker.identity.User})
+			if crashesHolder {
+				c.starters[holder]()
+				isolateHolder()
+			}
+			c.RunFor(20 * time.Second)
+			knownbug.ExpectFailure(t, "K233", checkZero(viewer.countHeard(time.Second, speaker)[0], "frames were played 20 s after the release"))
+		})
+	}
+}
