@@ -546,6 +546,7 @@ Decisions:
 - [K125: A quiz's revealed counts lacked accepted answers](k125-earlier-recounts.md)
 - [K125: a stale final ranking, and reports without their class's fields](k125-stale-ranking-and-report-fields.md)
 - [K126: Embedded commands succeeded without effect, and a malformed request ended the session](k126-embedded-commands.md)
+- [K127: The pages lost writing and drafts, and drew slides wrongly](k127-pages-lose-state.md)
 - [K128: One bad frame silenced the teacher or corrupted the picture, and two false signals about the teacher](k128-refused-frames.md)
 - [K129: The end of an evening exhausted a gateway](k129-gateway-reads.md)
 - [K130: a term's timetable with slides overloaded the cluster](k130-future-lessons.md)
@@ -585,7 +586,14 @@ Decisions:
 - [K225: A clock step while no core ran shortened a quiz](k225-step-while-no-core-runs.md)
 - [K226: A floor node that was down during two erasures kept the names in its files](k226-purge-after-a-transfer.md)
 - [K227: One early join to a future lesson made every erasure fail](k227-future-lesson-fails-erasures.md)
+- [K228: A recording is final while returned recorders catch up](k228-final-before-catch-up.md)
 - [K230: A gateway with a full disk answered every request for a PDF with 500](k230-pdf-on-a-full-disk.md)
 - [K231: A student read a quiz's result after the end, answered, and was scored](k231-answer-after-the-result.md)
 - [K232: A link to an ended lesson stayed at "Join class"](k232-stale-class-state.md)
+- [K233: A viewer who is cut off with the epoch's core keeps hearing a released speaker](k233-released-speaker-behind-a-partition.md)
+- [K234: A survivor of three floor nodes does not resume after two more kinds of restart](k234-unconfirmed-incarnations.md)
+- [K235: A second crash of the epoch's core within 3 s silences the speakers](k235-second-core-crash.md)
+- [K236: Writing from an outage was refused after a reload](k236-writing-after-an-interrupted-start.md)
+- [K237: An encoder locked out the teacher's tablet](k237-encoder-replaces-the-tablet.md)
+- [K238, K239 and K240: Overlapping lessons of a course, and its moderators](k238-overlapping-lessons.md)
 - [Runs and details that left the manual after 4a4d6b9f](manual-details-4a4d6b9f.md)
