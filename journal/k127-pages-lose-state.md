@@ -17,3 +17,11 @@
 The CSV files changed "2, -3", because they escaped a formula after their own separator, which quoting already covers (`TestOnlyTheOtherSeparatorStartsACell`). A file with semicolons still changes it, because a reader that splits at commas would evaluate the rest.
 
 **Flaky tests.** "A cancelled start" raced a pause of the floor nodes against the page's recovery; it now holds the requests until the start is announced. "Dropped during an upload" did not fail in 18 runs. It no longer disables Playwright's interception during the upload, which is only a suspected cause.
+
+## Still open, without a test
+
+- With the network cut, a download says "Loading…". With unreachable servers, a downloaded lesson's link shows no notice.
+- Only the browser that opened a prepared quiz knows that it was opened.
+- On a phone, a replayed quiz lies below the video. A quiz that covers the board at 360 × 560 did not reproduce in one attempt.
+- Earlier pages and the score have a wrong text for an expired token and for a banned student. An unended past lesson is under "Later lessons", chapters show raw TeX, and a numeric result has a wrong heading.
+- Delete page before the start, and Stop adding slides, leave blank pages. An upload's progress moves the board at 1280 px.

@@ -5,6 +5,7 @@ import { test } from "node:test";
 import { browserTestOptions } from "./support/browser";
 import { writePdf } from "./support/files";
 import { Fixture, type Person } from "./support/person";
+import { waitUntil } from "./support/process";
 
 test("a start that a reload has interrupted", browserTestOptions, async (t) => {
   const fixture = await Fixture.start(t);
@@ -46,15 +47,20 @@ test("a start that a reload has interrupted", browserTestOptions, async (t) => {
   await t.test("keeps its writing for the next start if the teacher only enters", async () => {
     const [teacher, student] = await prepareClass("entered");
     await fixture.pauseNodes(["floor"], async () => {
-      await teacher.clickButton("Previous page");
+      await teacher.clickButton("New page");
       await teacher.clickAndConfirm("Start class");
       await teacher.waitUntilText("#phase", "Live");
       await teacher.drawStroke([0.2, 0.2], [0.6, 0.6]);
       await teacher.page.reload();
       await teacher.submitJoin();
     });
-    await student.waitUntilText("#phase", "Not started");
-    await teacher.waitUntilText("#page", "Page 1 of 2");
+    await teacher.waitUntilText("#page", "Page 3 of 3");
+    // Once floor control answers, it refuses a draw that has been sent before the start.
+    await waitUntil("floor control answers", async () => {
+      const reply = await fixture.cluster.requestAsAdmin("GET", "/v1/classes/entered");
+      return (await reply.json()).state === "scheduled";
+    });
+    await teacher.waitUntilText("#phase", "Not started");
     await teacher.clickAndConfirm("Start class");
     await student.waitUntilStrokeCount(1);
     await Promise.all([teacher.close(), student.close()]);

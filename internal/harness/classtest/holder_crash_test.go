@@ -55,7 +55,8 @@ func TestReleasedSpeakerStopsForAViewerWhoIsCutOffWithTheEpochsCore(t *testing.T
 				isolateHolder()
 			}
 			c.RunFor(20 * time.Second)
-			knownbug.ExpectFailure(t, "K233", checkZero(viewer.countHeard(time.Second, speaker)[0], "frames were played 20 s after the release"))
+			frameCount := viewer.countHeard(time.Second, speaker)[0]
+			knownbug.ExpectFailure(t, "K233", checkZero(frameCount, "frames were played 20 s after the release"))
 		})
 	}
 }

@@ -2,8 +2,8 @@ package lecture
 
 import (
 	"bytes"
-	"reflect"
 	"fmt"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
