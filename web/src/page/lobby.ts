@@ -114,7 +114,7 @@ export class Lobby {
     if (link.role !== "teacher") offerLiveLesson(link, card, () => this.info?.state !== "live");
     // A link with an ID is mostly that of an ended class, which a gateway can report as running for a second.
     const isUnsettled = () =>
-      link.classId !== undefined || (this.info?.state !== "live" && this.info?.state !== "away");
+      link.classId !== undefined || this.info?.state === "scheduled" || this.info?.state === "waiting";
     void pollWhileShown(
       card,
       () => isUnsettled() && this.#joinButton.ariaBusy !== "true",
