@@ -161,7 +161,9 @@ func TestWHIPFromFFmpegWithOrdinarySettings(t *testing.T) {
 				OnVideo: func(frame *client.Frame, _ bool) { pictures = append(pictures, frame.Payload) },
 			}))
 			defer student.Close()
-			arguments := strings.Fields("-loglevel warning -re -f lavfi -t 8 -i " + slide + "anoisesrc=r=48000:c=pink[out1] " +
+			// The gateway absorbs a burst at 5% of real time, which would outlast the stream. A camera sends none.
+			const pacing = "-re -readrate_initial_burst 0.001 -readrate_catchup 1"
+			arguments := strings.Fields("-loglevel warning " + pacing + " -f lavfi -t 8 -i " + slide + "anoisesrc=r=48000:c=pink[out1] " +
 				"-c:v libx264 -preset veryfast -tune zerolatency -pix_fmt yuv420p -g 60 -c:a libopus -ac 2 " + options + " -f whip")
 			arguments = append(arguments, "-authorization", issueToken(auth.RoleTeacher, "teacher"), cluster.GetGatewayURL("")+api.WHIPPath)
 			if output, err := exec.CommandContext(ctx, "ffmpeg", arguments...).CombinedOutput(); err != nil {
@@ -173,7 +175,7 @@ func TestWHIPFromFFmpegWithOrdinarySettings(t *testing.T) {
 				t.Fatalf("%d audio and %d video frames were played", len(captures), len(pictures))
 			}
 			compareSizes := func(a, b []byte) int { return len(a) - len(b) }
-			// ffmpeg starts faster than real time, so only the last 3 s count.
+			// The encoders start with a delay, so only the last 3 s count.
 			span, sound := captures[len(captures)-1].Sub(captures[len(captures)-151]), time.Duration(0)
 			for _, packet := range packets[len(packets)-150:] {
 				sound += bitstream.GetOpusDuration(packet)
