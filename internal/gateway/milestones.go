@@ -160,10 +160,7 @@ func (g *Gateway) ClaimDelivery(ctx context.Context, outcome webhook.Outcome) (w
 		Operation: directory.OperationClaimDelivery, Gateway: g.config.Self.ID,
 		AfterEvent: directory.EventID(outcome.DeliveredID), FailedEvent: directory.EventID(outcome.FailedID),
 	})
-	claim, events := webhook.Claim{HasLease: !result.IsConflict, DeferredCount: result.DeferredCount}, convertEvents(&result)
-	if claim.DeferredCount > 0 {
-		claim.Deferred, events = events[0], events[1:]
-	}
+	claim, events := webhook.Claim{HasLease: !result.IsConflict}, convertEvents(&result)
 	if len(events) > 0 {
 		claim.Next = events[0]
 	}

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"net/http"
 	"slices"
@@ -16,7 +15,6 @@ import (
 	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/gateway/webhook"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -104,7 +102,7 @@ func (f *webhookFixture) requireState(t *testing.T, duration time.Duration, expe
 	return len(f.attemptIDs)
 }
 
-func TestRefusedEventDelaysItsSuccessorForADayAndIsNeverDropped(t *testing.T) {
+func TestRefusedEventIsNeverDroppedOrOvertaken(t *testing.T) {
 	for _, refusal := range []int{http.StatusFound, http.StatusBadRequest, http.StatusServiceUnavailable, 0} {
 		synctest.Test(t, func(t *testing.T) {
 			repairedAt := time.Now().Add(2 * time.Hour)
@@ -118,11 +116,10 @@ func TestRefusedEventDelaysItsSuccessorForADayAndIsNeverDropped(t *testing.T) {
 				t.Errorf("status %d: %d attempts in an hour, expected 60 to 100", refusal, count)
 			}
 			f.mutex.Lock()
-			f.clockOffset = 23*time.Hour - 5*time.Minute
+			f.clockOffset = 30 * 24 * time.Hour
 			f.mutex.Unlock()
-			f.requireState(t, 4*time.Minute, nil, true)
-			f.requireState(t, 3*time.Minute, []string{"2"}, true)
-			f.requireState(t, time.Until(repairedAt)+time.Minute, []string{"2", "1"}, false)
+			f.requireState(t, 7*time.Minute, nil, true)
+			f.requireState(t, time.Until(repairedAt)+time.Minute, []string{"1", "2"}, false)
 		})
 	}
 }
@@ -140,18 +137,7 @@ func TestWebhooksKeepTheirOrderAfterADayOfRefusals(t *testing.T) {
 		f.mutex.Lock()
 		f.clockOffset = 24 * time.Hour
 		f.mutex.Unlock()
-		time.Sleep(time.Until(repairedAt) + 2*time.Minute)
-		f.mutex.Lock()
-		defer f.mutex.Unlock()
-		expectedIDs := []string{"1", "2"}
-		if !slices.Equal(slices.Sorted(slices.Values(f.deliveredIDs)), expectedIDs) {
-			t.Fatalf("the deliveries are %q, expected each of %q", f.deliveredIDs, expectedIDs)
-		}
-		var err error
-		if !slices.Equal(f.deliveredIDs, expectedIDs) {
-			err = fmt.Errorf("the order of the deliveries is %q, expected %q", f.deliveredIDs, expectedIDs)
-		}
-		knownbug.ExpectFailure(t, "K108", err)
+		f.requireState(t, time.Until(repairedAt)+2*time.Minute, []string{"1", "2"}, false)
 	})
 }
 

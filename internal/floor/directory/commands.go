@@ -124,8 +124,6 @@ type Result struct {
 	SessionTime time.Duration `cbor:"111,keyasint,omitempty"`
 	// Events has one element for each of Records, which holds its class.
 	Events []Event `cbor:"311,keyasint,omitempty"`
-	// DeferredCount answers OperationClaimDelivery.
-	DeferredCount int `cbor:"501,keyasint,omitempty"`
 	// Usage answers OperationUsage.
 	Usage Usage `cbor:"242,keyasint,omitzero"`
 	// Membership answers OperationMembership.

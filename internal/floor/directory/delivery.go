@@ -14,9 +14,6 @@ const (
 	deliveryLeaseSeconds = 4
 	// backlogSeconds covers the time between the configuration of webhooks and the first claim.
 	backlogSeconds = 3600
-	// deferralSeconds is the age from which a failed attempt defers an event. One that the receiver always refuses would otherwise block
-	// all later ones for good.
-	deferralSeconds = 24 * 3600
 )
 
 // applyClaim applies OperationClaimDelivery. The first claim skips the events that are older than backlogSeconds.
@@ -27,15 +24,11 @@ func (d *Directory) applyClaim(command *Command, conditions replicated.Condition
 	}
 	l.recordDelivery(command.AfterEvent)
 	if command.FailedEvent != 0 {
-		l.recordFailure(command.Gateway, command.FailedEvent, unixSeconds)
+		l.recordFailure(command.Gateway, command.FailedEvent)
 	}
 	result.IsConflict = !l.takeLease(command.Gateway, unixSeconds)
 	if result.IsConflict && !conditions.HasRules(replicated.RulesOfFormat9) {
 		return
-	}
-	result.DeferredCount = len(l.Deferred)
-	if result.DeferredCount > 0 {
-		d.readEvents(l.Deferred[0]-1, 1, result)
 	}
 	d.readEvents(l.DeliveredID, 1, result)
 }
@@ -44,18 +37,11 @@ func (l *eventLog) recordDelivery(id EventID) {
 	if id > l.DeliveredID {
 		l.DeliveredID, l.FailedSenders = id, nil
 	}
-	l.Deferred = removeValue(l.Deferred, id)
 }
 
-func (l *eventLog) recordFailure(gateway link.NodeID, id EventID, unixSeconds uint32) {
-	next := l.listEventsAfter(l.DeliveredID, 1)
-	isNext := len(next) > 0 && next[0].ID == id
-	if !isNext && !slices.Contains(l.Deferred, id) {
-		return
-	}
-	l.FailedSenders = append(removeValue(l.FailedSenders, gateway), gateway)
-	if !isNext || unixSeconds > next[0].UnixSeconds+deferralSeconds {
-		l.Deferred, l.DeliveredID = append(removeValue(l.Deferred, id), id), max(l.DeliveredID, id)
+func (l *eventLog) recordFailure(gateway link.NodeID, id EventID) {
+	if next := l.listEventsAfter(l.DeliveredID, 1); len(next) > 0 && next[0].ID == id {
+		l.FailedSenders = append(slices.DeleteFunc(l.FailedSenders, func(other link.NodeID) bool { return other == gateway }), gateway)
 	}
 }
 
@@ -68,8 +54,4 @@ func (l *eventLog) takeLease(gateway link.NodeID, unixSeconds uint32) bool {
 	}
 	l.Sender, l.ClaimUnixSeconds = gateway, unixSeconds
 	return true
-}
-
-func removeValue[T comparable](values []T, removed T) []T {
-	return slices.DeleteFunc(values, func(value T) bool { return value == removed })
 }

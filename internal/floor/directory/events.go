@@ -21,7 +21,7 @@ const (
 	// OperationListEvents reads up to EventPageLength events after AfterEvent.
 	OperationListEvents
 	// OperationClaimDelivery records that AfterEvent is delivered, or that an attempt of FailedEvent has failed. It then gives or renews
-	// the lease of Gateway, or sets IsConflict, and reads the first deferred event and the next one in order, as far as those exist.
+	// the lease of Gateway, or sets IsConflict, and reads the first undelivered event, if there is one.
 	OperationClaimDelivery
 )
 
@@ -61,13 +61,11 @@ type eventLog struct {
 	// Events is in ascending order of ID, and Unsettled in order of the classes' ends.
 	Events    []Event    `cbor:"1,keyasint,omitempty"`
 	Unsettled []class.ID `cbor:"2,keyasint,omitempty"`
-	// DeliveredID is the last event that is delivered or deferred.
+	// DeliveredID is the last event that is delivered.
 	DeliveredID EventID `cbor:"3,keyasint,omitempty"`
 	// Sender is the gateway that last claimed the delivery, at ClaimUnixSeconds. It is 0 before the first claim.
 	Sender           link.NodeID `cbor:"4,keyasint,omitempty"`
 	ClaimUnixSeconds uint32      `cbor:"5,keyasint,omitempty"`
-	// Deferred holds the undelivered events for which later ones no longer wait, in the order of their next attempts.
-	Deferred []EventID `cbor:"500,keyasint,omitempty"`
 	// FailedSenders holds the gateways that have had a failed attempt since the last delivery, in the order of their last ones.
 	FailedSenders []link.NodeID `cbor:"501,keyasint,omitempty"`
 }

@@ -1,5 +1,5 @@
 // Package webhook sends the directory's events to the academy as Standard Webhooks, at least once. Every gateway runs a Sender. The
-// directory leases the delivery to one of them, and stores how far it has got. Events go in order, except those that it has deferred.
+// directory leases the delivery to one of them, and stores how far it has got. An event waits until every earlier one is delivered.
 package webhook
 
 import (
@@ -36,12 +36,11 @@ var defaultTransport = &http.Transport{Proxy: http.ProxyFromEnvironment, Disable
 // Outcome names the event of an attempt in one of its fields, or is zero.
 type Outcome struct{ DeliveredID, FailedID uint64 }
 
-// Claim holds the events that are due. One that does not exist has the ID 0.
+// Claim is the directory's answer to a Sender.
 type Claim struct {
 	HasLease bool
-	// Next is the next event in order. Deferred is one of the DeferredCount undelivered events for which it no longer waits.
-	Next, Deferred api.Event
-	DeferredCount  int
+	// Next is the first undelivered event, or has the ID 0.
+	Next api.Event
 }
 
 // Log is the directory's event log.
@@ -76,7 +75,7 @@ func (s *Sender) GetFailure() string {
 	return ""
 }
 
-// backoff paces the attempts of the next event, or those of all deferred events.
+// backoff paces the attempts of the next event.
 type backoff struct {
 	retryAt    time.Time
 	retryDelay time.Duration
@@ -89,17 +88,16 @@ func (b *backoff) isDue(event *api.Event) bool { return event.ID != 0 && !time.N
 
 // attempt is a request in progress.
 type attempt struct {
-	id      uint64
-	backoff *backoff
-	result  chan error
+	id     uint64
+	result chan error
 }
 
 // Run sends webhooks until ctx is canceled. It renews the lease also during an attempt, so a slow receiver causes no duplicate.
 func (s *Sender) Run(ctx context.Context) {
 	var (
-		outcome        Outcome
-		next, deferred backoff
-		current        attempt
+		outcome Outcome
+		next    backoff
+		current attempt
 	)
 	for ticks := time.Tick(claimInterval); ; {
 		select {
@@ -107,7 +105,7 @@ func (s *Sender) Run(ctx context.Context) {
 			return
 		case <-ticks:
 		case err := <-current.result:
-			outcome, current = s.finishAttempt(current, err), attempt{}
+			outcome, current = s.finishAttempt(current.id, &next, err), attempt{}
 		}
 		endpoint := s.GetEndpoint()
 		if endpoint.URL == "" {
@@ -121,43 +119,35 @@ func (s *Sender) Run(ctx context.Context) {
 		if outcome = (Outcome{}); claim.Next.ID != next.failedID {
 			next = backoff{}
 		}
-		s.failure.Store(new(describeFailure(&claim, &next, &deferred)))
-		switch {
-		case !claim.HasLease || current.result != nil:
-		case deferred.isDue(&claim.Deferred):
-			current = s.startAttempt(ctx, endpoint, claim.Deferred, &deferred)
-		case next.isDue(&claim.Next):
-			current = s.startAttempt(ctx, endpoint, claim.Next, &next)
+		s.failure.Store(new(next.describeFailure()))
+		if claim.HasLease && current.result == nil && next.isDue(&claim.Next) {
+			current = s.startAttempt(ctx, endpoint, claim.Next)
 		}
 	}
 }
 
-func describeFailure(claim *Claim, next, deferred *backoff) string {
-	switch {
-	case next.err != nil:
-		return fmt.Sprintf("event %d: %s", next.failedID, next.err)
-	case claim.DeferredCount > 0 && deferred.err != nil:
-		return fmt.Sprintf("event %d, one of %d that are over a day old: %s", deferred.failedID, claim.DeferredCount, deferred.err)
-	default:
+func (b *backoff) describeFailure() string {
+	if b.err == nil {
 		return ""
 	}
+	return fmt.Sprintf("event %d: %s", b.failedID, b.err)
 }
 
-func (s *Sender) startAttempt(ctx context.Context, endpoint Endpoint, event api.Event, pacing *backoff) attempt {
-	started := attempt{id: event.ID, backoff: pacing, result: make(chan error, 1)}
+func (s *Sender) startAttempt(ctx context.Context, endpoint Endpoint, event api.Event) attempt {
+	started := attempt{id: event.ID, result: make(chan error, 1)}
 	go func() { started.result <- s.sendEvent(ctx, endpoint, event) }()
 	return started
 }
 
-func (s *Sender) finishAttempt(finished attempt, err error) Outcome {
+func (s *Sender) finishAttempt(eventID uint64, pacing *backoff, err error) Outcome {
 	if err == nil {
-		*finished.backoff = backoff{}
-		return Outcome{DeliveredID: finished.id}
+		*pacing = backoff{}
+		return Outcome{DeliveredID: eventID}
 	}
-	delay := min(max(2*finished.backoff.retryDelay, minRetryDelay), maxRetryDelay)
-	*finished.backoff = backoff{retryAt: time.Now().Add(delay), retryDelay: delay, failedID: finished.id, err: err}
-	s.Logger.Warn("a webhook has failed, and will be repeated", "event", finished.id, "error", err)
-	return Outcome{FailedID: finished.id}
+	delay := min(max(2*pacing.retryDelay, minRetryDelay), maxRetryDelay)
+	*pacing = backoff{retryAt: time.Now().Add(delay), retryDelay: delay, failedID: eventID, err: err}
+	s.Logger.Warn("a webhook has failed, and will be repeated", "event", eventID, "error", err)
+	return Outcome{FailedID: eventID}
 }
 
 func (s *Sender) sendEvent(ctx context.Context, endpoint Endpoint, event api.Event) error {
