@@ -16,5 +16,6 @@ runcmd:
   - tar -xzf archive.tar.gz --strip-components 1
   - install -m 755 bin/classroom /usr/local/bin/
   - install -m 644 deploy/60-classroom.conf /etc/sysctl.d/ && sysctl -q -p /etc/sysctl.d/60-classroom.conf
+  - useradd --system --user-group --shell /usr/sbin/nologin classroom-relay
   - install -m 644 deploy/classroom-enrolled@.service /etc/systemd/system/
   - systemctl enable --now classroom-enrolled@relay

@@ -27,3 +27,13 @@ func TestEveryUnitCanBindPort443(t *testing.T) {
 		}
 	}
 }
+
+// Cores and floor nodes pass state to their next process through /dev/shm.
+func TestNoUnitLosesItsSharedMemoryAtARestart(t *testing.T) {
+	removal := regexp.MustCompile(`(?m)^(DynamicUser|RemoveIPC|TemporaryFileSystem)=.*`)
+	for _, path := range requireValue(filepath.Glob("../../deploy/*.service")) {
+		if match := removal.Find(requireValue(os.ReadFile(path))); match != nil {
+			t.Errorf("%s has %s, which discards the unit's files in /dev/shm when it stops", path, match)
+		}
+	}
+}
