@@ -17,6 +17,8 @@ const (
 	// childClockTimeout replaces it once a child has reported the class clock. It leaves a live peer time to
 	// supply a more exact one.
 	childClockTimeout = 400 * time.Millisecond
+	// floorBoundTimeout is the time without a quorum after which a core starts a clock without floor control's clockBounds.
+	floorBoundTimeout = 500 * time.Millisecond
 	// maxTeacherClockLead bounds how far a teacher's client can put the clock ahead of the class's age.
 	maxTeacherClockLead = 24 * time.Hour
 )
@@ -59,6 +61,10 @@ func (c *Core) isWallClockConfirmed(now timeline.Instant) bool {
 func (h *hostedClass) startClockIfDue(now timeline.Instant) {
 	reached := max(h.stamping.lastStamp, h.clockBounds.getReachedTime())
 	if h.upstream.Clock.IsSet() {
+		if h.clockBounds.getReachedTime().Sub(h.upstream.Clock.GetClassTime(now)) > timeline.StepThreshold {
+			// The clock was restarted without this bound.
+			reached = max(reached, h.clockBounds.getUnusedTime())
+		}
 		h.upstream.RaiseClock(now, reached, timeline.StepThreshold)
 		return
 	}
@@ -71,7 +77,8 @@ func (h *hostedClass) startClockIfDue(now timeline.Instant) {
 		timeout = childClockTimeout
 	}
 	needsWallTime := !h.childClock.IsSet() && !h.core.isWallClockConfirmed(now) && !h.core.floor.HasQuorum(now, h.route.ID)
-	if (mayHavePeerClock || !h.hasHeardChild || needsWallTime) && now.Sub(h.createdAt) < timeout {
+	needsBound := !h.childClock.IsSet() && !h.clockBounds.hasFloorUpdate && h.core.floor.MeasureQuorumLoss(now, h.route) < floorBoundTimeout
+	if (mayHavePeerClock || !h.hasHeardChild || needsWallTime || needsBound) && now.Sub(h.createdAt) < timeout {
 		return
 	}
 	start := max(h.estimateClassTime(now), h.clockBounds.getUnusedTime())

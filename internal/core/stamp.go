@@ -54,7 +54,7 @@ func (h *hostedClass) handleCommittedEvent(now timeline.Instant, event class.Eve
 // handleProgress takes floor control's head, and asks for the final stamps that have not come from the holder.
 func (h *hostedClass) handleProgress(now timeline.Instant, update *floor.Update) {
 	h.stamping.heardAt, h.speakers.reportedSlots = update.HolderTime, update.HeardSlots
-	h.clockBounds.taughtThrough = max(h.clockBounds.taughtThrough, update.TaughtThrough)
+	h.clockBounds.taughtThrough, h.clockBounds.hasFloorUpdate = max(h.clockBounds.taughtThrough, update.TaughtThrough), true
 	h.stamping.AddHead(&update.Head.Head)
 	h.forwardStampedEvents(now)
 	if h.stamping.IsWaitingFor(update.Head.FinalIndex) {

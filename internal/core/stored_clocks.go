@@ -32,22 +32,23 @@ type StoredClock struct {
 type clockBounds struct {
 	// stored is from this core's disk, and taughtThrough is floor.Update.TaughtThrough. Each is 0 if it is not known.
 	stored, taughtThrough timeline.ClassTime
+	// hasFloorUpdate is set once floor control has answered, with or without taughtThrough.
+	hasFloorUpdate bool
 }
 
 // getReachedTime returns a class time that the clock has had.
 func (b *clockBounds) getReachedTime() timeline.ClassTime { return max(b.stored, b.taughtThrough) }
 
-// getUnusedTime returns a class time that the clock cannot have passed before its cores stopped, or 0.
-func (b *clockBounds) getUnusedTime() timeline.ClassTime {
-	switch {
-	case b.taughtThrough > b.stored.Add(maxUnsavedTime):
-		// The class has gone on without this core.
-		return b.taughtThrough.Add(attendance.VisitCheckpointInterval + clockSaveInterval)
-	case b.stored != 0:
-		return b.stored.Add(maxUnsavedTime)
-	default:
-		return 0
+// getUnusedTime returns a class time that the clock cannot have passed before its cores stopped, or 0. Both bounds count, because the
+// class may have gone on without this core.
+func (b *clockBounds) getUnusedTime() (unused timeline.ClassTime) {
+	if b.taughtThrough != 0 {
+		unused = b.taughtThrough.Add(attendance.VisitCheckpointInterval + clockSaveInterval)
 	}
+	if b.stored != 0 {
+		unused = max(unused, b.stored.Add(maxUnsavedTime))
+	}
+	return unused
 }
 
 func (h *hostedClass) loadStoredClock() {
