@@ -66,9 +66,11 @@ type Node struct {
 	// incarnation tells this run of the node from all others. It is random, because the disk may be old.
 	incarnation uint64
 	isStalled   bool
-	// lastWrite is of this incarnation. previousWrite is the last of the one before, if the Witness has confirmed it.
-	lastWrite, previousWrite writeRecord
-	incarnationHistories     map[link.NodeID]incarnationHistory
+	// lastWrite is of this incarnation.
+	lastWrite writeRecord
+	// lineage ends with this incarnation. Each earlier one has left all its writes to the next, as the Witness has confirmed.
+	lineage              []uint64
+	incarnationHistories map[link.NodeID]incarnationHistory
 }
 
 // NewNode restores a node from disk. It initializes an empty disk, and replaces a damaged one.
@@ -87,8 +89,12 @@ func NewNode(config Config, disk link.Disk, mesh link.Mesh, random *rand.Rand) (
 	node.incarnationHistories = make(map[link.NodeID]incarnationHistory)
 	loader := newLogLoader(config.Self)
 	err := disk.Load([]byte{keyFile}, loader.loadPair)
+	var (
+		previousWrite writeRecord
+		lineage       []uint64
+	)
 	if err == nil && config.Witness != nil {
-		node.previousWrite, err = loadWitnessedRecord(disk, config.Witness)
+		previousWrite, lineage, err = loadWitnessedRecord(disk, config.Witness)
 	}
 	if err == nil {
 		err = node.storage.upgradeLogs(loader)
@@ -98,7 +104,7 @@ func NewNode(config Config, disk link.Disk, mesh link.Mesh, random *rand.Rand) (
 	}
 	if errors.Is(err, link.ErrDamagedStore) {
 		config.Logger.Error("replacing the damaged store; the replicas recover from their peers", slog.Any("error", err))
-		node.groups, node.storage, node.previousWrite = nil, &storage{disk: disk}, writeRecord{}
+		node.groups, node.storage, previousWrite, lineage = nil, &storage{disk: disk}, writeRecord{}, nil
 		if err = node.addGroups(nil, true); err == nil {
 			err = disk.Replace(node.storage.mutations)
 			node.storage.mutations = nil
@@ -107,6 +113,7 @@ func NewNode(config Config, disk link.Disk, mesh link.Mesh, random *rand.Rand) (
 	if err != nil {
 		return nil, err
 	}
+	node.extendLineage(&previousWrite, lineage)
 	return node, nil
 }
 

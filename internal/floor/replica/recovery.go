@@ -45,6 +45,8 @@ func comparePositions(a, b logPosition) int {
 type recoveryQuery struct {
 	Incarnation uint64 `cbor:"1,keyasint"`
 	Round       uint64 `cbor:"2,keyasint,omitempty"`
+	// IsProbe is set by a replica that has caught up, and asks only for the incarnation. Round is then the version of its history.
+	IsProbe bool `cbor:"700,keyasint,omitempty"`
 }
 
 // recoveryReport answers Query. With IsMarker, Position is a committed marker, and Term its term.
@@ -65,8 +67,8 @@ type recoveryReport struct {
 	UnixSeconds uint32      `cbor:"11,keyasint,omitempty"`
 	// IsUnconfirmedReplacement is set by a new replacement that some peer has never answered.
 	IsUnconfirmedReplacement bool `cbor:"13,keyasint,omitempty"`
-	// PreviousIncarnation is the one that has directly preceded that of Query, or 0 if the replica cannot confirm one.
-	PreviousIncarnation uint64 `cbor:"700,keyasint,omitempty"`
+	// Incarnations is the history of the node that sent Query. Only a replica that has caught up reports it.
+	Incarnations []observedIncarnation `cbor:"700,keyasint,omitempty"`
 }
 
 // recovery makes a restart safe whatever the disk holds. An old disk looks healthy, so after every start
@@ -86,6 +88,8 @@ type recovery struct {
 
 	isAdmitted, isCaughtUp bool
 	required, marker       logPosition
+	// origin is the incarnation that this replica may resume, as witness.go defines. It is 0 if there is none, and from the admission on.
+	origin uint64
 	// hasLostData is set for a damaged or empty disk, and isRestored for one from a backup, until the replica has caught up.
 	hasLostData, isRestored, isClearingFlag bool
 	// isMajorityLost is set while the reports show that too many replicas have lost their data.
@@ -125,6 +129,7 @@ func newRecovery(g *group) recovery {
 func (r *recovery) runTimers(now timeline.Instant) timeline.Instant {
 	g := r.group
 	if r.isCaughtUp {
+		r.probeIncarnations(now)
 		return timeline.Never
 	}
 	r.evaluateReports(now)
@@ -178,11 +183,17 @@ func (r *recovery) newReport(now timeline.Instant, query recoveryQuery) *recover
 
 func (r *recovery) handleQuery(now timeline.Instant, peer link.NodeID, query *recoveryQuery) {
 	g := r.group
+	if query.IsProbe {
+		g.sendMessage(peer, floor.MessageRecoveryReport, &recoveryReport{Query: *query, Incarnation: g.node.incarnation})
+		return
+	}
 	// The report must cover the effects of every message that was stepped before it.
 	g.processReady(now)
 	r.observeIncarnation(peer, query.Incarnation, true)
 	report := r.newReport(now, *query)
-	report.PreviousIncarnation = r.findPreviousIncarnation(peer, query.Incarnation)
+	if r.isCaughtUp {
+		report.Incarnations = g.node.incarnationHistories[peer].observed
+	}
 	g.sendMessage(peer, floor.MessageRecoveryReport, report)
 	if !r.isCaughtUp && r.reports[peer] == nil && r.markers[peer].incarnation != query.Incarnation {
 		// The peer has just started, so it has missed the last query.
@@ -214,6 +225,10 @@ func (r *recovery) applyMarker(entry *raftpb.Entry, marker []byte) {
 }
 
 func (r *recovery) handleReport(now timeline.Instant, peer link.NodeID, report *recoveryReport) {
+	if report.Query.IsProbe {
+		r.handleProbeAnswer(peer, report)
+		return
+	}
 	if r.group.isOverruledBy(report) {
 		r.required, r.marker = report.Position, report.Position
 		r.group.node.resetGroup(now, r.group, report.Term)
@@ -348,7 +363,7 @@ func (r *recovery) applyOverride(now timeline.Instant, term uint64, required log
 
 func (r *recovery) admitReplica(now timeline.Instant, term uint64, required logPosition) {
 	g := r.group
-	r.isAdmitted, r.required, r.hasEpochConflict = true, required, false
+	r.isAdmitted, r.required, r.hasEpochConflict, r.origin = true, required, false, 0
 	if g.hardState.GetTerm() == initialPosition.Term && required != initialPosition {
 		// The new term would hide that the disk was empty.
 		r.hasLostData = true

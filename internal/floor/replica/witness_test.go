@@ -19,6 +19,17 @@ func (c *testCluster) killMinority() {
 	c.kernel.RunFor(2 * time.Second)
 }
 
+func (c *testCluster) transferLeadershipToThirdNode() {
+	c.waitUntil(3*time.Second, "node 3 leads", func() bool {
+		for _, node := range []link.NodeID{1, 2} {
+			for i := 0; c.nodes[node] != nil && i < len(c.nodes[node].groups); i++ {
+				c.nodes[node].groups[i].raft.TransferLeader(3)
+			}
+		}
+		return c.findLeader() == 3
+	})
+}
+
 func TestReplicaWithACurrentDiskServesAfterARestartWhileAMinorityIsDead(t *testing.T) {
 	for _, replicaCount := range []int{3, 5} {
 		t.Run(fmt.Sprint(replicaCount, " replicas"), func(t *testing.T) {
@@ -54,15 +65,32 @@ func TestReplicaWhoseDiskMayBeOldWaitsWhileAMinorityIsDead(t *testing.T) {
 		"a reboot":                    func(c *testCluster, _ *kernel.Disk) { c.disks[1].Witness = kernel.Witness{} },
 		"a run on another machine":    func(c *testCluster, _ *kernel.Disk) { runOnAnotherMachine(c) },
 		"a run on another machine, which node 2 knows only from its marker": func(c *testCluster, _ *kernel.Disk) {
-			c.waitUntil(3*time.Second, "node 3 leads", func() bool {
-				for _, g := range c.nodes[2].groups {
-					g.raft.TransferLeader(3)
-				}
-				return c.findLeader() == 3
-			})
+			c.transferLeadershipToThirdNode()
 			c.setPairBlocked(1, 2, true)
 			runOnAnotherMachine(c)
 			c.setPairBlocked(1, 2, false)
+		},
+		"a run on another machine after one that was not admitted": func(c *testCluster, _ *kernel.Disk) {
+			c.setIsolated(1, true, false)
+			c.setPairBlocked(1, 3, true)
+			c.startNode(1)
+			c.kernel.RunFor(time.Second)
+			c.killNode(1)
+			c.setIsolated(1, false, false)
+			runOnAnotherMachine(c)
+		},
+		"a copy from before the last run": func(c *testCluster, _ *kernel.Disk) {
+			copied := c.disks[1].TakeCopy()
+			c.startNode(1)
+			c.waitUntil(3*time.Second, "node 1 serves", func() bool { return c.isServing(1) })
+			c.kernel.RunFor(time.Second)
+			c.killNode(1)
+			c.disks[1].RestoreCopy(copied)
+		},
+		"an old copy after a run without a write": func(c *testCluster, oldCopy *kernel.Disk) {
+			c.startNode(1)
+			c.killNode(1)
+			c.disks[1].RestoreCopy(oldCopy)
 		},
 		"an old copy after a run that nobody has heard": func(c *testCluster, oldCopy *kernel.Disk) {
 			c.setIsolated(1, true, true)
@@ -82,11 +110,14 @@ func TestReplicaWhoseDiskMayBeOldWaitsWhileAMinorityIsDead(t *testing.T) {
 			c.killNode(1)
 			applyFault(c, oldCopy)
 			c.killMinority()
-			c.startNode(1)
-			c.kernel.RunFor(5 * time.Second)
-			for _, g := range c.nodes[1].groups {
-				if g.recovery.isAdmitted {
-					t.Errorf("group %d was admitted, expected a wait for node 3", g.id)
+			for run := range 3 {
+				c.killNode(1)
+				c.startNode(1)
+				c.kernel.RunFor(5 * time.Second)
+				for _, g := range c.nodes[1].groups {
+					if g.recovery.isAdmitted {
+						t.Errorf("run %d: group %d was admitted, expected a wait for node 3", run, g.id)
+					}
 				}
 			}
 			c.startNode(3)
@@ -132,6 +163,23 @@ func TestSurvivorOfThreeServesAfterAnIncarnationThatItsPeerCannotConfirm(t *test
 			c.startNode(1)
 			c.kernel.RunFor(rollbackDelay / 2)
 		},
+		"a crash between a run's first write and its witness": func(c *testCluster) {
+			c.killMinority()
+			c.killNode(1)
+			c.startNode(1)
+			witness := c.disks[1].Witness
+			c.kernel.RunFor(rollbackDelay / 2)
+			c.disks[1].Witness = witness
+		},
+		"a restart that the peer knows only from its marker": func(c *testCluster) {
+			c.transferLeadershipToThirdNode()
+			c.setPairBlocked(1, 2, true)
+			c.killNode(1)
+			c.startNode(1)
+			c.waitUntil(3*time.Second, "node 1 serves", func() bool { return c.isServing(1) })
+			c.setPairBlocked(1, 2, false)
+			c.killMinority()
+		},
 		"the peer's restart during a partition": func(c *testCluster) {
 			c.setIsolated(1, true, true)
 			c.killNode(2)
@@ -148,11 +196,26 @@ func TestSurvivorOfThreeServesAfterAnIncarnationThatItsPeerCannotConfirm(t *test
 			c.killNode(1)
 			c.startNode(1)
 			c.kernel.RunFor(5 * time.Second)
-			var err error
 			if !c.isServing(1) {
-				err = errors.New(c.getShardStatus(1).DescribeState())
+				t.Error(c.getShardStatus(1).DescribeState())
 			}
-			knownbug.ExpectFailure(t, "K234", err)
 		})
+	}
+}
+
+func TestSurvivorOfThreeServesAfterRestartsAtAnyInterval(t *testing.T) {
+	c := newTestCluster(t, 67, 3, 1)
+	c.killMinority()
+	lookUp := c.acknowledgeClass(t)
+	for _, first := range []time.Duration{0, rollbackDelay} {
+		for lifetime := first; lifetime < first+4*syncLatency; lifetime += syncLatency / 2 {
+			for range 10 {
+				c.killNode(1)
+				c.startNode(1)
+				c.kernel.RunFor(lifetime)
+			}
+			c.waitUntil(2*time.Second, fmt.Sprint("node 1 serves after runs of ", lifetime), func() bool { return c.isServing(1) })
+			requireSuccess(t, lookUp())
+		}
 	}
 }
