@@ -14,6 +14,7 @@
 | A viewer whom a partition keeps from a release hears the speaker for up to 1.5 s | No fix is possible. That viewer cannot tell the partition from a loss of the quorum, in which speakers must stay on. The release could wait 1.5 s for its stamp, but the speaker would be heard just as long | `TestViewerWhoLacksAReleaseStopsTheSpeakerAtItsStamp` |
 | A WHEP player that reads `/events` can show video before an earlier stroke | No fix is possible for a player that acknowledges nothing. Behind a proxy, the gateway sees the same whether or not the player has the event | `TestVideoWaitsForEventsThatTheNetworkDelays` |
 | A speaker who rejoins can lose the slot to an old request to leave | Floor control does not know the new session yet. After a reload, that session could close the old one first, which was not tried | `TestLeaveOfAReplacedSessionSparesASuccessorInItsFirstSecond` |
-| A removal lasts until a minute after the cores return | Its minute starts when it takes effect. Otherwise the student might never be removed | `TestRemovalEndsAfterItsMinuteAlthoughTheCoresAreCutOff` |
 | `status` exits with 0 for an unreachable public `webrtc_address` | From inside, a NAT's address looks the same. An exit code of its own was not tried | `TestFaultStatusNamesAnUnreachablePublicWebRTCAddress` |
 | A damaged JPEG in a PDF gives a wrong slide without a warning | No fix is possible. JPEG has no checksum, so the damaged image is another valid one | `web/test/slide-upload.test.ts` |
+
+A removal that lasted until a minute after the return of cut-off cores [is fixed](k21-exclusions-in-empty-classes.md#the-same-with-cut-off-cores).

@@ -33,9 +33,7 @@ together (`TestRemovalOutlastsAPartitionBehindWhichItsStudentAttends` fails).
 commit, and none that answers has run throughout, the removal ends a minute after its commit. It lasts at least 5 s from its stamp, so that a student who has
 stayed connected is dismissed.
 
-**Cost.** An optional field of format 7. If the cores were only cut off, or a running core replaces them, the minute still begins at the stamp,
-because the student may have attended until then. An independent, model-run review found that the known issues lacked this case
-(`TestRemovalEndsAfterItsMinuteAlthoughTheCoresAreCutOff` is expected to fail).
+**Cost.** An optional field of format 7.
 
 **Tests.** `TestRemovalEndsAfterItsMinuteAlthoughALiveClassHasLostItsCores`, `TestLateRemovalDismissesAStudentWhoHasStayedConnected`.
 
@@ -50,3 +48,17 @@ because the student may have attended until then. An independent, model-run revi
 **Cost.** Two optional fields of the status. A pause that the machine's monotonic clock does not show is still taken for a partition.
 
 **Tests.** `TestRemovalEndsAfterItsMinuteAlthoughTheCoresArePaused`, `TestOnlyAPauseAtTheRemovalCountsTowardsItsMinute`.
+
+## The same with cut-off cores
+
+**Found by** that review too (K145). A student who had stayed away for the whole minute of a partition was refused for another minute.
+
+**Cause.** A core that has kept running may have served the student, so the minute always began at the stamp.
+
+**Fix.** The attendance tells. Such a removal now ends once the student has been out for a minute: since the stamp by its enforcement, and before it by the reports of all cores and of every node that
+a parent has seen. If a report is missing, the minute counts from the stamp, because the student may have attended there.
+
+**Cost.** An optional field of format 9.
+
+**Tests.** `TestRemovalEndsAfterItsMinuteAlthoughTheCoresAreCutOff` and `TestRemovalWhileTheCoresAreCutOffEndsAMinuteAfterTheStudentsLastVisit`. The second replaces a test that
+demanded the refusal of the absent student, and fails if the rule ignores visits or missing reports.

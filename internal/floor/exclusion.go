@@ -2,8 +2,10 @@ package floor
 
 import (
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/attendance"
 	"zuhra.academy/classroom/internal/floor/replicated"
 	"zuhra.academy/classroom/internal/floor/roster"
+	"zuhra.academy/classroom/internal/timeline"
 )
 
 var exclusionEvents = map[class.RequestKind]class.EventKind{
@@ -68,6 +70,13 @@ func (c *classState) applyNodeExclusion(command *Command, output Output) class.A
 func (c *classState) mayAttend(user class.UserID) bool {
 	student, isMember := c.members.FindMember(user)
 	return c.head.Lifecycle.HasTeacher || isMember && c.register.MayBePresent(student, c.register.GetNewestThrough())
+}
+
+// isProvenAbsent implements removals.AbsenceCheck.
+func (c *classState) isProvenAbsent(user class.UserID, start, end timeline.ClassTime) bool {
+	student, isMember := c.members.FindMember(user)
+	return c.register.IsPeriodReported(attendance.Interval{Start: max(start, 0), End: end}) &&
+		(!isMember || !c.register.HasVisitAfter(student, start))
 }
 
 // refuseForBan reports whether an unordered command of author is refused for a ban, now or when an earlier copy arrived.

@@ -62,7 +62,7 @@ func (c *classState) takeSnapshot() classSnapshot {
 	register := c.register.TakeSnapshot()
 	lifecycle := lifecycleSnapshot{
 		Teacher: c.teacher, Liveness: register.Liveness, History: register.History,
-		IdleRemovals: c.removals.Idle, DelayedRemovals: c.removals.Delayed,
+		IdleRemovals: c.removals.Idle, DelayedRemovals: c.removals.Delayed, CutOffRemovals: c.removals.CutOff,
 	}
 	lifecycle.Outages, lifecycle.Cores = c.tracker.TakeSnapshot()
 	return classSnapshot{

@@ -70,6 +70,7 @@ type lifecycleSnapshot struct {
 	IdleRemovals    []removals.IdleRemoval    `cbor:"16,keyasint,omitempty"`
 	Cores           availability.CoreHistory  `cbor:"17,keyasint,omitzero"`
 	DelayedRemovals []removals.DelayedRemoval `cbor:"18,keyasint,omitempty"`
+	CutOffRemovals  []removals.DelayedRemoval `cbor:"710,keyasint,omitempty"`
 }
 
 // memberRecord holds what all components store about one member. The components document the fields.

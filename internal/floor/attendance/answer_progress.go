@@ -97,14 +97,10 @@ func (a *Register) hasAwaitedStudent(isAwaited []bool, query *RevealQuery) bool 
 func (a *Register) isQuizReported(cores link.Cores, deadline timeline.ClassTime) bool {
 	h, quiz := &a.history, &a.state.Final.Prompts.Quiz
 	period := Interval{Start: max(quiz.ClosesAt.Add(-cmp.Or(quiz.Quiz.Duration, maxFailoverGap)), 0), End: deadline}
-	lacksCore := slices.ContainsFunc(cores.GetNodes(), func(core link.NodeID) bool {
-		index, isFound := h.findNode(core)
-		return !isFound || len(subtractIntervals([]Interval{period}, h.Nodes[index].Reported)) > 0
-	})
 	lacksRelay := slices.ContainsFunc(h.Nodes, func(n nodeCoverage) bool {
 		return !n.IsGateway && measureOverlap(n.Unreported, period) > 0
 	})
-	return a.state.HasRules(replicated.RulesOfFormat6) && !lacksCore && !lacksRelay
+	return a.state.HasRules(replicated.RulesOfFormat6) && h.haveCoresReportedPeriod(cores, period) && !lacksRelay
 }
 
 func (h *History) hasForwardedAnswers(recorderIndex int, through timeline.ClassTime) bool {

@@ -86,6 +86,19 @@ func (h *History) hasCutOffNode(seenAfter, reportDueAt timeline.ClassTime) bool 
 	})
 }
 
+func (h *History) haveCoresReportedPeriod(cores link.Cores, period Interval) bool {
+	return !slices.ContainsFunc(cores.GetNodes(), func(core link.NodeID) bool {
+		index, isFound := h.findNode(core)
+		return !isFound || len(subtractIntervals([]Interval{period}, h.Nodes[index].Reported)) > 0
+	})
+}
+
+// IsPeriodReported reports whether the class's cores, and every node that a parent has seen, have reported on all of period.
+func (a *Register) IsPeriodReported(period Interval) bool {
+	return a.history.haveCoresReportedPeriod(a.tracker.GetCores(), period) &&
+		!slices.ContainsFunc(a.history.Nodes, func(n nodeCoverage) bool { return measureOverlap(n.Unreported, period) > 0 })
+}
+
 // listUncoveredPeriods returns the times before end that a node has not reported, or for which the log is wrong about the teacher.
 func (a *Register) listUncoveredPeriods(end timeline.ClassTime) (periods []Interval) {
 	h, cores := &a.history, a.tracker.GetCores()

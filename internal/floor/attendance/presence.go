@@ -14,6 +14,12 @@ func (a *Register) HasOpenVisit(member roster.Index) bool {
 	return len(a.students.Get(member).Visits.Open) > 0
 }
 
+// HasVisitAfter reports whether a reported visit of member is open, or has ended after start.
+func (a *Register) HasVisitAfter(member roster.Index, start timeline.ClassTime) bool {
+	ended := a.students.Get(member).Visits.Intervals
+	return a.HasOpenVisit(member) || len(ended) > 0 && ended[len(ended)-1].End > start
+}
+
 // MayBePresent reports whether member has an open visit. A silent recorder may be only cut off, so its visit counts
 // while its node gets media, and for some time if that is not known.
 func (a *Register) MayBePresent(member roster.Index, now timeline.ClassTime) bool {

@@ -14,7 +14,7 @@ import (
 const minRemovalEnforcement = 5 * time.Second
 
 // DelayedRemoval is a removal from a class that may be going on, whose stamp may be late. Its minute counts from the commit if the
-// class's cores prove to have been down or paused, and from the stamp if one has kept running, because the student may have attended there.
+// class's cores prove to have been down or paused. If one has kept running, it counts from the student's last attendance.
 type DelayedRemoval struct {
 	_     struct{} `cbor:",toarray"`
 	User  class.UserID
@@ -32,8 +32,9 @@ func (t *Timers) RecordRemoval(state *replicated.Class, user class.UserID) {
 }
 
 func (t *Timers) discardDelayedRemoval(user class.UserID) {
-	t.Delayed = append([]DelayedRemoval(nil),
-		slices.DeleteFunc(t.Delayed, func(removal DelayedRemoval) bool { return removal.User == user })...)
+	for _, list := range []*[]DelayedRemoval{&t.Delayed, &t.CutOff} {
+		*list = append([]DelayedRemoval(nil), slices.DeleteFunc(*list, func(removal DelayedRemoval) bool { return removal.User == user })...)
+	}
 }
 
 // expireDelayedRemovals applies a tick with statuses.
@@ -50,8 +51,12 @@ func (t *Timers) expireDelayedRemovals(
 		hasSurvivor := removal.applyStatuses(statuses, watchedCores, now)
 		sinceStamp := replicated.SubtractSeconds(now, removal.UnstampedUnixSeconds)
 		switch {
-		case hasSurvivor || sinceStamp > class.RemovalDuration:
+		case sinceStamp > class.RemovalDuration:
 		case isStamped && replicated.SubtractSeconds(removal.UnstampedUnixSeconds, removal.UnixSeconds) < maxRemovalStampDelay:
+		case hasSurvivor:
+			if state.HasRules(replicated.RulesOfFormat9) {
+				t.CutOff = append(t.CutOff, removal)
+			}
 		case removal.HasCoreRestarted && sinceStamp > minRemovalEnforcement &&
 			replicated.SubtractSeconds(now, removal.UnixSeconds) > class.RemovalDuration:
 			expired = append(expired, removal.User)

@@ -18,6 +18,8 @@ const maxRemovalStampDelay = 4 * time.Second
 type Timers struct {
 	Idle    []IdleRemoval
 	Delayed []DelayedRemoval
+	// CutOff takes each of Delayed whose stamp is late although a core has kept running, where the student may have attended.
+	CutOff []DelayedRemoval
 }
 
 // CancelRemoval forgets the removal of user.
@@ -27,6 +29,9 @@ func (t *Timers) CancelRemoval(user class.UserID) {
 }
 
 // ExpireRemovals applies a tick with statuses, and returns the students whose removals must end now.
-func (t *Timers) ExpireRemovals(state *replicated.Class, statuses []availability.CoreStatus, watchedCores []link.NodeID) []class.UserID {
-	return append(t.expireIdleRemovals(state), t.expireDelayedRemovals(state, statuses, watchedCores)...)
+func (t *Timers) ExpireRemovals(
+	state *replicated.Class, statuses []availability.CoreStatus, watchedCores []link.NodeID, isAbsent AbsenceCheck,
+) []class.UserID {
+	expired := append(t.expireIdleRemovals(state), t.expireDelayedRemovals(state, statuses, watchedCores)...)
+	return append(expired, t.expireCutOffRemovals(state, isAbsent)...)
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
 )
@@ -44,10 +43,41 @@ func TestRemovalEndsAfterItsMinuteAlthoughTheCoresArePaused(t *testing.T) {
 	}
 }
 
-func TestRemovalWhileTheCoresAreCutOffEndsAMinuteAfterTheirReturn(t *testing.T) {
-	// checkRemovalEndsOnTime itself fails the test if the removal outlasts that minute.
-	if checkRemovalEndsOnTime(t, (*cluster).setFloorCutOff) == nil {
-		t.Error("the student is admitted 10 s after the cores have learned of the removal")
+func TestRemovalWhileTheCoresAreCutOffEndsAMinuteAfterTheStudentsLastVisit(t *testing.T) {
+	for name, test := range map[string]struct {
+		// The student attends from 20 s after the removal for visitDuration.
+		visitDuration time.Duration
+		// cutOffNodes reach floor control only at the end of the test.
+		cutOffNodes []link.NodeID
+		// The student is refused at refusedAge after the removal, and admitted at admittedAge.
+		refusedAge, admittedAge time.Duration
+	}{
+		"a visit within the partition": {visitDuration: 10 * time.Second, refusedAge: 85 * time.Second, admittedAge: 105 * time.Second},
+		"a visit until the stamp":      {visitDuration: 45 * time.Second, refusedAge: 115 * time.Second, admittedAge: 130 * time.Second},
+		"an unreported visit": {
+			visitDuration: 35 * time.Second, cutOffNodes: []link.NodeID{firstRelay, secondRelay},
+			refusedAge: 110 * time.Second, admittedAge: 130 * time.Second,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, _ := startClass(t, withWallClock)
+			c.RunFor(time.Second)
+			c.setFloorCutOff(true)
+			c.excludeThroughGateway(class.RequestRemove)
+			removedAt := c.GetTime()
+			c.RunFor(20 * time.Second)
+			student := c.join(link.RoleStudent, "student", cleanLink)
+			c.Schedule(c.GetTime()+test.visitDuration, student.process.Kill)
+			c.RunUntil(removedAt + class.RemovalDuration)
+			c.setFloorCutOff(false)
+			c.setPartition(true, c.processes[floorNode], test.cutOffNodes...)
+			if c.RunUntil(removedAt + test.refusedAge); c.canStudentJoin() {
+				t.Errorf("the student is admitted %v after the removal", test.refusedAge)
+			}
+			if c.RunUntil(removedAt + test.admittedAge); !c.canStudentJoin() {
+				t.Errorf("the student is refused %v after the removal", test.admittedAge)
+			}
+		})
 	}
 }
 
@@ -75,5 +105,7 @@ func TestOnlyAPauseAtTheRemovalCountsTowardsItsMinute(t *testing.T) {
 }
 
 func TestRemovalEndsAfterItsMinuteAlthoughTheCoresAreCutOff(t *testing.T) {
-	knownbug.ExpectFailure(t, "K145", checkRemovalEndsOnTime(t, (*cluster).setFloorCutOff))
+	if err := checkRemovalEndsOnTime(t, (*cluster).setFloorCutOff); err != nil {
+		t.Error(err)
+	}
 }
