@@ -24,7 +24,8 @@ func (t *Timers) expireCutOffRemovals(state *replicated.Class, isAbsent AbsenceC
 		end := exclusion.Since.Add(-maxRemovalStampDelay)
 		switch {
 		case sinceStamp > class.RemovalDuration:
-		case isListed && sinceStamp > minRemovalEnforcement && replicated.SubtractSeconds(now, removal.UnixSeconds) > class.RemovalDuration &&
+		case isListed && sinceStamp > minRemovalEnforcement &&
+			replicated.SubtractSeconds(now, removal.UnixSeconds) > class.RemovalDuration &&
 			isAbsent(removal.User, end.Add(sinceStamp-class.RemovalDuration), end):
 			expired = append(expired, removal.User)
 		default:

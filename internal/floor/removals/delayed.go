@@ -33,7 +33,8 @@ func (t *Timers) RecordRemoval(state *replicated.Class, user class.UserID) {
 
 func (t *Timers) discardDelayedRemoval(user class.UserID) {
 	for _, list := range []*[]DelayedRemoval{&t.Delayed, &t.CutOff} {
-		*list = append([]DelayedRemoval(nil), slices.DeleteFunc(*list, func(removal DelayedRemoval) bool { return removal.User == user })...)
+		*list = append([]DelayedRemoval(nil),
+			slices.DeleteFunc(*list, func(removal DelayedRemoval) bool { return removal.User == user })...)
 	}
 }
 

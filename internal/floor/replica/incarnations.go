@@ -61,7 +61,8 @@ func (r *recovery) probeIncarnations(now timeline.Instant) {
 	g := r.group
 	for _, peer := range g.peers {
 		if history := g.node.incarnationHistories[peer]; len(history.observed) == 0 || !history.observed[len(history.observed)-1].WasHeard {
-			g.sendMessage(peer, floor.MessageRecoveryQuery, &recoveryQuery{Incarnation: g.node.incarnation, Round: history.version, IsProbe: true})
+			g.sendMessage(peer, floor.MessageRecoveryQuery,
+				&recoveryQuery{Incarnation: g.node.incarnation, Round: history.version, IsProbe: true})
 		}
 	}
 }
@@ -74,7 +75,7 @@ func (r *recovery) handleProbeAnswer(peer link.NodeID, report *recoveryReport) {
 	if report.Query.Incarnation != n.incarnation || report.Query.Round != history.version {
 		return
 	}
-	history.observed = slices.DeleteFunc(history.observed, func(observed observedIncarnation) bool { return observed.ID == report.Incarnation })
+	history.observed = slices.DeleteFunc(history.observed, func(other observedIncarnation) bool { return other.ID == report.Incarnation })
 	n.incarnationHistories[peer] = history
 	r.observeIncarnation(peer, report.Incarnation, true)
 }
@@ -82,5 +83,6 @@ func (r *recovery) handleProbeAnswer(peer link.NodeID, report *recoveryReport) {
 // confirmsOrigin reports whether a peer has heard origin, and has since observed only incarnations of lineage.
 func confirmsOrigin(history []observedIncarnation, origin uint64, lineage []uint64) bool {
 	index := slices.Index(history, observedIncarnation{ID: origin, WasHeard: true})
-	return index >= 0 && !slices.ContainsFunc(history[index:], func(later observedIncarnation) bool { return !slices.Contains(lineage, later.ID) })
+	return index >= 0 &&
+		!slices.ContainsFunc(history[index:], func(later observedIncarnation) bool { return !slices.Contains(lineage, later.ID) })
 }

@@ -95,7 +95,7 @@ func loadWitnessedRecord(disk link.Disk, witness Witness) (stored writeRecord, l
 
 // extendLineage precedes the first message of this incarnation, so that the next one knows it even if it never writes.
 func (n *Node) extendLineage(previousWrite *writeRecord, lineage []uint64) {
-	n.lineage = append(lineage[max(0, len(lineage)-maxIncarnationCount+1):], n.incarnation)
+	n.lineage = slices.Concat(lineage[max(0, len(lineage)-maxIncarnationCount+1):], []uint64{n.incarnation})
 	for _, g := range n.groups {
 		for _, origin := range previousWrite.origins {
 			if origin.group == g.id {
