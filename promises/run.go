@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
@@ -48,6 +49,9 @@ func (c *runCommand) recordAndCheck(ctx context.Context, directory string) error
 	}
 	server := httptest.NewUnstartedServer(options.Webhooks)
 	defer server.Close()
+	if server.Listener, err = net.Listen("tcp", cluster.FormatAddress(cluster.CleanClients)+":0"); err != nil {
+		return err
+	}
 	options.Webhooks.Secret, err = local.EnableWebhooks("http://" + server.Listener.Addr().String())
 	if err != nil {
 		return err

@@ -1,4 +1,4 @@
-// Package cluster runs the nodes of a three-region cluster as child processes in a private network namespace.
+// Package cluster runs the nodes of a three-region cluster as child processes in a network namespace each.
 package cluster
 
 import (
@@ -9,11 +9,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"sync"
 	"syscall"
 	"time"
-
-	"zuhra.academy/classroom/promises/history"
 )
 
 const readyTimeout = 30 * time.Second
@@ -24,12 +21,11 @@ var Regions = []string{"north", "south", "east"}
 // Cluster owns the processes. It is not safe for concurrent use.
 type Cluster struct {
 	*Config
+	*network
 	binary, directory string
 	// memberRegion is the region of every enrolled relay.
 	memberRegion string
 	processes    map[Host]*exec.Cmd
-	lagMutex     sync.Mutex
-	packetLag    history.Lag
 }
 
 // Create writes a cluster with 3 gateways, 5 floor replicas, 4 cores, 6 relays and 2 recorders into directory, and starts no node.
@@ -47,15 +43,18 @@ func Create(binary, directory, memberRegion string) (*Cluster, error) {
 	if _, err := runCommand("", binary, arguments...); err != nil {
 		return nil, err
 	}
+	if err := assignAddresses(path); err != nil {
+		return nil, err
+	}
 	config, err := ReadConfig(path)
 	if err != nil {
 		return nil, err
 	}
 	cluster := &Cluster{Config: config, binary: binary, directory: directory, memberRegion: memberRegion, processes: map[Host]*exec.Cmd{}}
-	if err := cluster.distributeConfig(); err != nil {
+	if cluster.network, err = startNetwork(cluster.mapRegionIndexes()); err != nil {
 		return nil, err
 	}
-	return cluster, cluster.configureNetwork()
+	return cluster, cluster.distributeConfig()
 }
 
 func (c *Cluster) getPath(node Node, suffix string) string {
@@ -64,7 +63,8 @@ func (c *Cluster) getPath(node Node, suffix string) string {
 
 // Repair removes all cuts, resumes the paused nodes, starts the stopped ones, and waits until every node is ready.
 func (c *Cluster) Repair(ctx context.Context) error {
-	if err := errors.Join(c.SetCuts(nil), c.SignalNodes(syscall.SIGCONT, c.Nodes), c.StartNodes(c.Nodes)); err != nil {
+	c.SetCuts(nil)
+	if err := errors.Join(c.SignalNodes(syscall.SIGCONT, c.Nodes), c.StartNodes(c.Nodes)); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
@@ -103,10 +103,8 @@ func (c *Cluster) StartNodes(nodes []Node) error {
 		if err != nil {
 			return err
 		}
-		// A starting node must not delay the emulated links of the others, so nodes have a lower priority.
-		command := exec.Command("nice", "-n", "5", c.binary, "node", node.Name, "--config", c.getPath(node, ".yaml"))
+		command := c.namespaces[node.ID].newCommand(c.binary, "node", node.Name, "--config", c.getPath(node, ".yaml"))
 		command.Stderr = logFile
-		command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 		if err := errors.Join(command.Start(), logFile.Close()); err != nil {
 			return err
 		}

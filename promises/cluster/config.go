@@ -92,37 +92,46 @@ func (c *Config) SignAdminToken(binary string) (string, error) {
 	return runCommand("", binary, "token", "--config", c.path, "--role", "admin", "--user", "promises")
 }
 
-// writeNodeConfig writes the copy of the cluster file for owner to path. In it, every node has the address of its link with owner.
-func (c *Config) writeNodeConfig(owner Node, secretsDirectory, path string) error {
-	var file map[string]any
-	if err := readYAML(c.path, &file); err != nil {
-		return err
-	}
-	file["data_directory"], file["secrets_directory"] = owner.Name+dataSuffix, secretsDirectory
-	for index, entry := range file["nodes"].([]any) {
-		fields, node := entry.(map[string]any), c.Nodes[index]
-		for _, service := range []string{"control", "media"} {
-			address, hasService := fields[service+"_address"].(string)
-			if !hasService {
-				continue
-			}
-			port := address[strings.LastIndex(address, ":"):]
-			fields[service+"_address"] = formatLinkAddress(owner.ID, node.ID) + port
-			if node.ID == owner.ID {
-				// A node registers its own entry in the directory, where the enrolled relays find it.
-				fields[service+"_address"] = formatLinkAddress(Members, node.ID) + port
-			}
-			fields[service+"_listen_address"] = "0.0.0.0" + port
-			if service == "media" {
-				fields["public_media_address"] = formatLinkAddress(CleanClients, node.ID) + port
+// assignAddresses gives each node of the cluster file at path the address of its own namespace.
+func assignAddresses(path string) error {
+	return copyYAML(path, path, func(file map[string]any) {
+		for _, entry := range file["nodes"].([]any) {
+			fields := entry.(map[string]any)
+			for _, service := range []string{"control", "media", "http", "webrtc", "debug"} {
+				address, hasService := fields[service+"_address"].(string)
+				if !hasService {
+					continue
+				}
+				port := address[strings.LastIndex(address, ":"):]
+				fields[service+"_address"] = FormatAddress(Host(fields["id"].(uint64))) + port
+				if service == "media" {
+					// Each group of clients dials another address.
+					fields["media_listen_address"] = "0.0.0.0" + port
+				}
 			}
 		}
+	})
+}
+
+// writeNodeConfig writes the copy of the cluster file for owner to path.
+func (c *Config) writeNodeConfig(owner Node, secretsDirectory, path string) error {
+	return copyYAML(c.path, path, func(file map[string]any) {
+		file["data_directory"], file["secrets_directory"] = owner.Name+dataSuffix, secretsDirectory
+	})
+}
+
+// copyYAML writes the file at sourcePath to destinationPath, after change has modified it.
+func copyYAML(sourcePath, destinationPath string, change func(file map[string]any)) error {
+	var file map[string]any
+	if err := readYAML(sourcePath, &file); err != nil {
+		return err
 	}
+	change(file)
 	content, err := yaml.Marshal(file)
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, content, 0o600)
+	return os.WriteFile(destinationPath, content, 0o600)
 }
 
 func readYAML(path string, value any) error {

@@ -16,23 +16,20 @@ import (
 )
 
 const (
-	// Members take the hosts from firstMemberHost, and three ports each from firstMemberPort, in turn.
-	firstMemberHost, firstMemberPort, memberSlotCount = 200, 7800, 30
+	// Members take three ports each from firstMemberPort, in turn.
+	firstMemberPort, memberSlotCount = 7800, 30
 	// memberTimeout outlasts every fault that takes the quorum.
 	memberTimeout = 90 * time.Second
 )
 
 // ChurnMembers enrols one relay after another until ctx is canceled, and in turn stops, revokes or kills each. It can run beside
-// the other methods. The links that a member dials, which carry its media and requests, have the cuts and delays of its region. Those
-// that others dial have none, because it has one address for all dialers.
+// the other methods. A member has the cuts and delays of its region.
 func (c *Cluster) ChurnMembers(ctx context.Context, seed uint64) error {
 	random := rand.New(rand.NewPCG(seed, firstMemberPort))
 	for index := 0; ctx.Err() == nil; index++ {
 		port := firstMemberPort + 3*(index%memberSlotCount)
 		member := Node{
-			ID: Host(firstMemberHost + index%memberSlotCount), Name: fmt.Sprint("member-", index),
-			Region:       c.memberRegion,
-			DebugAddress: fmt.Sprint("127.0.0.1:", port+2),
+			Name: fmt.Sprint("member-", index), Region: c.memberRegion, DebugAddress: fmt.Sprint(FormatAddress(Members), ":", port+2),
 		}
 		command, err := c.startMember(member, port)
 		if err != nil {
@@ -61,21 +58,16 @@ func (c *Cluster) runOperatorCommand(arguments ...string) (output string, err er
 
 // startMember returns once the member is ready.
 func (c *Cluster) startMember(member Node, port int) (*exec.Cmd, error) {
-	var routes strings.Builder
-	for _, dialer := range c.ListHosts() {
-		fmt.Fprintf(&routes, "route replace local %s dev lo src %[1]s table local\n", formatLinkAddress(dialer, member.ID))
-	}
-	_, routeErr := runCommand(routes.String(), "ip", "-batch", "-")
 	token, tokenErr := c.runOperatorCommand("join-token", "create")
 	logFile, logErr := os.Create(c.getPath(member, ".log"))
-	if err := errors.Join(routeErr, tokenErr, logErr, os.WriteFile(c.getPath(member, ".token"), []byte(token), 0o600)); err != nil {
+	if err := errors.Join(tokenErr, logErr, os.WriteFile(c.getPath(member, ".token"), []byte(token), 0o600)); err != nil {
 		return nil, err
 	}
-	command := exec.Command("nice", "-n", "5", c.binary, "relay", "--join", strings.Join(c.ListGatewayURLs(), ","),
+	command := c.namespaces[Members].newCommand(c.binary, "relay", "--join", strings.Join(c.ListGatewayURLs(), ","),
 		"--token-file", c.getPath(member, ".token"), "--region", member.Region, "--machine", member.Name, "--workers", "2",
-		"--address", formatLinkAddress(CleanClients, member.ID), "--listen-address", "0.0.0.0", "--first-port", strconv.Itoa(port),
-		"--state-directory", c.getPath(member, dataSuffix))
-	command.Stderr, command.SysProcAttr = logFile, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+		"--address", FormatAddress(Members), "--listen-address", "0.0.0.0", "--first-port", strconv.Itoa(port),
+		"--debug-address", member.DebugAddress, "--state-directory", c.getPath(member, dataSuffix))
+	command.Stderr = logFile
 	if err := errors.Join(command.Start(), logFile.Close()); err != nil {
 		return nil, err
 	}

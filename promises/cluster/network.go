@@ -1,52 +1,79 @@
 package cluster
 
 import (
-	"errors"
 	"fmt"
-	"net"
+	"math/rand/v2"
 	"slices"
-	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"zuhra.academy/classroom/promises/history"
 )
 
-// Host is one end of a link: a node's ID, or one of the groups of clients below.
-//
-// Host S dials node D at 127.0.S.D, and a route makes that the source address too. A packet's address therefore names its link,
-// and the position of the listening port its direction, although all processes share one loopback interface.
+// Host is one end of a link: a node's ID, or one of the groups below. It is the last byte of each address of that end.
 type Host uint8
 
-// Groups of clients.
+// Groups of processes that share a host.
 const (
-	CleanClients Host = 0
+	// CleanClients also has the operator's commands, and the servers of webhooks and of the bucket.
+	CleanClients Host = 99
 	LossyClients Host = 100
 	// FirstTeachers + i is the host of the teachers in Regions[i].
 	FirstTeachers Host = 101
-	// Members is the host of the enrolled relays, in the connections that they dial.
+	// Members is the host of the enrolled relays.
 	Members Host = 110
 )
 
 const (
-	listeningPorts = "7000-7999"
 	// lossPercent is the independent loss of LossyClients in each direction.
 	lossPercent = 20
+	lossyDelay  = 40 * time.Millisecond
+	// queueLength bounds the packets in flight on one link.
+	queueLength   = 1 << 12
+	maxPacketSize = 1<<16 - 1
 )
+
+// regionDelays holds the one-way delay between each pair of Regions.
+var regionDelays = [][]time.Duration{
+	{0, 10 * time.Millisecond, 20 * time.Millisecond},
+	{10 * time.Millisecond, 0, 30 * time.Millisecond},
+	{20 * time.Millisecond, 30 * time.Millisecond, 0},
+}
 
 // Cut drops every packet from one host to another.
 type Cut struct{ From, To Host }
 
-// FormatAddressPrefix returns the first three bytes of the addresses at which dialer reaches the nodes.
-func FormatAddressPrefix(dialer Host) string { return fmt.Sprintf("127.0.%d.", dialer) }
-
-func formatLinkAddress(dialer, listener Host) string {
-	return fmt.Sprintf("%s%d", FormatAddressPrefix(dialer), listener)
+// network forwards every packet between the namespaces, so that no connection escapes a cut, whichever address it has dialed.
+type network struct {
+	namespaces map[Host]*namespace
+	// regionIndexes lacks CleanClients and LossyClients, which are in no region.
+	regionIndexes map[Host]int
+	cuts          atomic.Pointer[map[Cut]bool]
+	lagMutex      sync.Mutex
+	packetLag     history.Lag
 }
 
-// ListHosts returns every node and every group of clients.
-func (c *Cluster) ListHosts() []Host {
-	hosts := []Host{CleanClients, LossyClients, Members}
+// FormatAddressPrefix returns the first three bytes of the addresses at which the clients of group reach the nodes. All groups
+// share one namespace, so the prefix selects their source address. Nodes reach each other with the prefix of CleanClients.
+func FormatAddressPrefix(group Host) string { return fmt.Sprintf("127.1.%d.", group) }
+
+// FormatAddress returns the address at which the nodes reach host.
+func FormatAddress(host Host) string { return fmt.Sprint(FormatAddressPrefix(CleanClients), host) }
+
+func listClientGroups() []Host {
+	groups := []Host{CleanClients, LossyClients}
 	for index := range Regions {
-		hosts = append(hosts, FirstTeachers+Host(index))
+		groups = append(groups, FirstTeachers+Host(index))
 	}
-	return append(hosts, ListIDs(c.Nodes)...)
+	return groups
+}
+
+// ListHosts returns every node and every group.
+func (c *Cluster) ListHosts() []Host {
+	return slices.Concat(listClientGroups(), []Host{Members}, ListIDs(c.Nodes))
 }
 
 // ListIDs returns the ID of each of nodes.
@@ -57,53 +84,115 @@ func ListIDs(nodes []Node) (ids []Host) {
 	return ids
 }
 
-// configureNetwork adds the route of every link. It refuses a namespace that is in use, because SetCuts replaces the firewall.
-func (c *Cluster) configureNetwork() error {
-	interfaces, err := net.Interfaces()
+// startNetwork puts the clients in this process's namespace, and each other host in a new one. Its goroutines run until the process exits.
+func startNetwork(regionIndexes map[Host]int) (*network, error) {
+	clients, err := configureClientNamespace()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	for _, networkInterface := range interfaces {
-		if networkInterface.Flags&net.FlagUp != 0 {
-			return fmt.Errorf("interface %s is up: expected a new namespace from `unshare --net --map-root-user`", networkInterface.Name)
+	n := &network{namespaces: map[Host]*namespace{}, regionIndexes: regionIndexes}
+	n.cuts.Store(&map[Cut]bool{})
+	sources := []*namespace{clients}
+	for _, group := range listClientGroups() {
+		n.namespaces[group] = clients
+	}
+	for host := range regionIndexes {
+		if n.namespaces[host] != nil {
+			continue
 		}
-	}
-	var script strings.Builder
-	script.WriteString("link set lo up\n")
-	for _, dialer := range c.ListHosts() {
-		for _, node := range c.Nodes {
-			fmt.Fprintf(&script, "route replace local %s dev lo src %[1]s table local\n", formatLinkAddress(dialer, node.ID))
+		if n.namespaces[host], err = createNamespace(host); err != nil {
+			return nil, err
 		}
+		sources = append(sources, n.namespaces[host])
 	}
-	if _, err := runCommand(script.String(), "ip", "-batch", "-"); err != nil {
-		return err
+	for _, source := range sources {
+		go n.forwardPackets(source)
 	}
-	return errors.Join(c.startDelayDevice(), c.SetCuts(nil))
+	return n, nil
+}
+
+func (c *Cluster) mapRegionIndexes() map[Host]int {
+	regionIndexes := map[Host]int{Members: slices.Index(Regions, c.memberRegion)}
+	for index := range Regions {
+		regionIndexes[FirstTeachers+Host(index)] = index
+	}
+	for _, node := range c.Nodes {
+		regionIndexes[node.ID] = slices.Index(Regions, node.Region)
+	}
+	return regionIndexes
+}
+
+// getDelay returns the one-way delay between two hosts.
+func (n *network) getDelay(from, to Host) time.Duration {
+	switch {
+	case from == LossyClients || to == LossyClients:
+		return lossyDelay
+	case from == CleanClients || to == CleanClients:
+		return 0
+	default:
+		return regionDelays[n.regionIndexes[from]][n.regionIndexes[to]]
+	}
+}
+
+type delayedPacket struct {
+	due     time.Time
+	content []byte
+}
+
+func (n *network) forwardPackets(source *namespace) {
+	const ipVersion, sourceHostOffset, destinationHostOffset = 4, 15, 19 // In the IPv4 header.
+	queues, buffer := map[Cut]chan delayedPacket{}, make([]byte, maxPacketSize)
+	for {
+		size, err := unix.Read(source.device, buffer)
+		if err != nil {
+			panic(fmt.Errorf("read the TUN device: %w", err))
+		}
+		link := Cut{From: Host(buffer[sourceHostOffset]), To: Host(buffer[destinationHostOffset])}
+		isLost := (link.From == LossyClients || link.To == LossyClients) && rand.IntN(100) < lossPercent
+		destination := n.namespaces[link.To]
+		if buffer[0]>>4 != ipVersion || destination == nil || isLost || (*n.cuts.Load())[link] {
+			continue
+		}
+		delay := n.getDelay(link.From, link.To)
+		if delay == 0 {
+			destination.writePacket(buffer[:size])
+			continue
+		}
+		if queues[link] == nil {
+			queues[link] = make(chan delayedPacket, queueLength)
+			go n.writeDelayedPackets(destination, queues[link])
+		}
+		queues[link] <- delayedPacket{time.Now().Add(delay), slices.Clone(buffer[:size])}
+	}
+}
+
+func (n *network) writeDelayedPackets(destination *namespace, queue <-chan delayedPacket) {
+	for packet := range queue {
+		time.Sleep(time.Until(packet.due))
+		n.lagMutex.Lock()
+		n.packetLag.AddSample(time.Since(packet.due))
+		n.lagMutex.Unlock()
+		destination.writePacket(packet.content)
+	}
+}
+
+// GetPacketLag returns how late the delayed packets have been so far.
+func (n *network) GetPacketLag() history.Lag {
+	n.lagMutex.Lock()
+	defer n.lagMutex.Unlock()
+	return n.packetLag
+}
+
+func (n *network) storeCuts(cuts []Cut) {
+	isCut := map[Cut]bool{}
+	for _, cut := range cuts {
+		isCut[cut] = true
+	}
+	n.cuts.Store(&isCut)
 }
 
 // SetCuts atomically replaces the set of cut links.
-func (c *Cluster) SetCuts(cuts []Cut) error {
-	var script strings.Builder
-	script.WriteString("flush ruleset\ntable ip promises {\nchain input {\ntype filter hook input priority 0\n")
-	fmt.Fprintf(&script, "ip daddr %s0/24 numgen random mod 100 < %d drop\n", FormatAddressPrefix(LossyClients), lossPercent)
-	if len(cuts) > 0 {
-		var forward, backward []string
-		for _, cut := range slices.Concat(cuts, c.listMemberCuts(cuts)) {
-			forward, backward = append(forward, formatLinkAddress(cut.From, cut.To)), append(backward, formatLinkAddress(cut.To, cut.From))
-		}
-		const rule = "ip daddr { %s } meta l4proto { tcp, udp } th %s " + listeningPorts + " drop\n"
-		fmt.Fprintf(&script, rule, strings.Join(forward, ", "), "dport")
-		fmt.Fprintf(&script, rule, strings.Join(backward, ", "), "sport")
-	}
-	var delayed []string
-	for link := range c.mapDelays() {
-		delayed = append(delayed, formatLinkAddress(link.dialer, link.listener))
-	}
-	script.WriteString("}\nchain output {\ntype route hook output priority 0\n")
-	fmt.Fprintf(&script, "ip daddr { %s } meta mark set %d\n}\n}\n", strings.Join(delayed, ", "), delayMark)
-	_, err := runCommand(script.String(), "nft", "--file", "-")
-	return err
-}
+func (c *Cluster) SetCuts(cuts []Cut) { c.storeCuts(slices.Concat(cuts, c.listMemberCuts(cuts))) }
 
 // listMemberCuts cuts Members from each node as cuts does all other nodes of their region, so that they bridge no partition.
 func (c *Cluster) listMemberCuts(cuts []Cut) (added []Cut) {

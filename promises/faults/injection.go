@@ -68,14 +68,14 @@ func (i *injection) addCuts(sources, destinations []cluster.Host) {
 func (i *injection) cutOneWay(sources, destinations []cluster.Host) {
 	i.targets = append(i.targets, fmt.Sprintf("cut:%d->%d", sources, destinations))
 	i.addCuts(sources, destinations)
-	i.addError(i.cluster.SetCuts(i.cuts))
+	i.cluster.SetCuts(i.cuts)
 }
 
 func (i *injection) cutBothWays(first, second []cluster.Host) {
 	i.targets = append(i.targets, fmt.Sprintf("cut:%d<->%d", first, second))
 	i.addCuts(first, second)
 	i.addCuts(second, first)
-	i.addError(i.cluster.SetCuts(i.cuts))
+	i.cluster.SetCuts(i.cuts)
 }
 
 func (i *injection) killNodes(nodes []cluster.Node) {
