@@ -23,6 +23,7 @@ type runCommand struct {
 	workloadFlags
 	Faults       []string `help:"Kinds of faults, from: ${faults}. The default is all."`
 	ChurnMembers bool     `default:"true" negatable:"" help:"Enrol, stop, revoke and kill relays throughout the run."`
+	Bucket       bool     `default:"true" negatable:"" help:"Store the recordings in a bucket of SeaweedFS, and not on the recorders' disks."`
 }
 
 // Run keeps the history and the nodes' logs in a temporary directory unless every promise held.
@@ -44,8 +45,13 @@ func (c *runCommand) recordAndCheck(ctx context.Context, directory string) error
 	if err != nil {
 		return err
 	}
+	if c.Bucket {
+		if err := local.EnableBucket(ctx); err != nil {
+			return err
+		}
+	}
 	options := workload.Options{
-		IsLocal: true, RecorderDirectories: local.ListDataDirectories("recorder"), Webhooks: &workload.WebhookReceiver{},
+		IsLocal: true, VisitRecordings: local.VisitRecordings, Webhooks: &workload.WebhookReceiver{},
 	}
 	server := httptest.NewUnstartedServer(options.Webhooks)
 	defer server.Close()

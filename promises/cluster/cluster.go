@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"syscall"
 	"time"
+
+	"github.com/minio/minio-go/v7"
 )
 
 const readyTimeout = 30 * time.Second
@@ -26,6 +28,9 @@ type Cluster struct {
 	// memberRegion is the region of every enrolled relay.
 	memberRegion string
 	processes    map[Host]*exec.Cmd
+	tracers      []*exec.Cmd
+	// bucket is nil unless the recorders use one.
+	bucket *minio.Client
 }
 
 // Create writes a cluster with 3 gateways, 5 floor replicas, 4 cores, 6 relays and 2 recorders into directory, and starts no node.
@@ -61,10 +66,10 @@ func (c *Cluster) getPath(node Node, suffix string) string {
 	return filepath.Join(c.directory, node.Name+suffix)
 }
 
-// Repair removes all cuts, resumes the paused nodes, starts the stopped ones, and waits until every node is ready.
+// Repair removes all cuts, resumes the paused nodes and disks, starts the stopped ones, and waits until every node is ready.
 func (c *Cluster) Repair(ctx context.Context) error {
 	c.SetCuts(nil)
-	if err := errors.Join(c.SignalNodes(syscall.SIGCONT, c.Nodes), c.StartNodes(c.Nodes)); err != nil {
+	if err := errors.Join(c.resumeDisks(), c.SignalNodes(syscall.SIGCONT, c.Nodes), c.StartNodes(c.Nodes)); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
@@ -99,18 +104,23 @@ func (c *Cluster) StartNodes(nodes []Node) error {
 		if c.processes[node.ID] != nil {
 			continue
 		}
-		logFile, err := os.OpenFile(c.getPath(node, ".log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
-		if err != nil {
-			return err
-		}
 		command := c.namespaces[node.ID].newCommand(c.binary, "node", node.Name, "--config", c.getPath(node, ".yaml"))
-		command.Stderr = logFile
-		if err := errors.Join(command.Start(), logFile.Close()); err != nil {
+		if err := c.startWithLog(command, node); err != nil {
 			return err
 		}
 		c.processes[node.ID] = command
 	}
 	return nil
+}
+
+// startWithLog starts command, and appends its standard error to the log of node.
+func (c *Cluster) startWithLog(command *exec.Cmd, node Node) error {
+	logFile, err := os.OpenFile(c.getPath(node, ".log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+	if err != nil {
+		return err
+	}
+	command.Stderr = logFile
+	return errors.Join(command.Start(), logFile.Close())
 }
 
 // SignalNodes sends signal to those of nodes that have a process.

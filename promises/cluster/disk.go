@@ -1,8 +1,15 @@
 package cluster
 
 import (
+	"context"
 	"errors"
+	"fmt"
+	"io/fs"
 	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"syscall"
 )
 
 const (
@@ -10,12 +17,44 @@ const (
 	copySuffix = ".copy"
 )
 
-// ListDataDirectories returns the data directory of each node with role.
-func (c *Cluster) ListDataDirectories(role string) (directories []string) {
-	for _, node := range c.SelectNodes(role) {
-		directories = append(directories, c.getPath(node, dataSuffix))
+// FileVisitor is called with the path of a stored file, and a function that reads it.
+type FileVisitor func(path string, readContent func() ([]byte, error)) error
+
+// VisitRecordings calls visit for each file on the recorders' disks and in the bucket.
+func (c *Cluster) VisitRecordings(ctx context.Context, visit FileVisitor) (err error) {
+	if c.bucket != nil {
+		err = c.visitBucket(ctx, visit)
 	}
-	return directories
+	for _, node := range c.SelectNodes("recorder") {
+		err = errors.Join(err, filepath.WalkDir(c.getPath(node, dataSuffix), func(path string, _ fs.DirEntry, err error) error {
+			return errors.Join(err, visit(path, func() ([]byte, error) { return os.ReadFile(path) }))
+		}))
+	}
+	return err
+}
+
+// StallDisk blocks each sync call of a running node until Repair. It needs strace.
+func (c *Cluster) StallDisk(node Node) error {
+	tracer := exec.Command("strace", "-f", "-qq", "-o", os.DevNull, "-p", strconv.Itoa(c.processes[node.ID].Process.Pid),
+		"-e", "trace=fsync,fdatasync", "-e", "inject=fsync,fdatasync:delay_enter=60s")
+	tracer.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if err := c.startWithLog(tracer, Node{Name: "strace"}); err != nil {
+		return err
+	}
+	c.tracers = append(c.tracers, tracer)
+	return nil
+}
+
+// resumeDisks fails for a tracer that had exited by itself, and so stalled nothing.
+func (c *Cluster) resumeDisks() (err error) {
+	for _, tracer := range c.tracers {
+		err = errors.Join(err, tracer.Process.Signal(syscall.SIGTERM))
+		if waitError := tracer.Wait(); tracer.ProcessState.ExitCode() > 0 {
+			err = errors.Join(err, fmt.Errorf("strace has failed, see strace.log in %s: %w", c.directory, waitError))
+		}
+	}
+	c.tracers = nil
+	return err
 }
 
 // EraseDisk deletes the data directory of a stopped node.

@@ -59,16 +59,14 @@ func (c *Cluster) runOperatorCommand(arguments ...string) (output string, err er
 // startMember returns once the member is ready.
 func (c *Cluster) startMember(member Node, port int) (*exec.Cmd, error) {
 	token, tokenErr := c.runOperatorCommand("join-token", "create")
-	logFile, logErr := os.Create(c.getPath(member, ".log"))
-	if err := errors.Join(tokenErr, logErr, os.WriteFile(c.getPath(member, ".token"), []byte(token), 0o600)); err != nil {
+	if err := errors.Join(tokenErr, os.WriteFile(c.getPath(member, ".token"), []byte(token), 0o600)); err != nil {
 		return nil, err
 	}
 	command := c.namespaces[Members].newCommand(c.binary, "relay", "--join", strings.Join(c.ListGatewayURLs(), ","),
 		"--token-file", c.getPath(member, ".token"), "--region", member.Region, "--machine", member.Name, "--workers", "2",
 		"--address", FormatAddress(Members), "--listen-address", "0.0.0.0", "--first-port", strconv.Itoa(port),
 		"--debug-address", member.DebugAddress, "--state-directory", c.getPath(member, dataSuffix))
-	command.Stderr = logFile
-	if err := errors.Join(command.Start(), logFile.Close()); err != nil {
+	if err := c.startWithLog(command, member); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), memberTimeout)

@@ -18,13 +18,15 @@ type Host uint8
 
 // Groups of processes that share a host.
 const (
-	// CleanClients also has the operator's commands, and the servers of webhooks and of the bucket.
+	// CleanClients also has the operator's commands, and the receiver of webhooks.
 	CleanClients Host = 99
 	LossyClients Host = 100
 	// FirstTeachers + i is the host of the teachers in Regions[i].
 	FirstTeachers Host = 101
 	// Members is the host of the enrolled relays.
 	Members Host = 110
+	// Bucket is the host of the S3 server, which is in the first region.
+	Bucket Host = 111
 )
 
 const (
@@ -73,7 +75,7 @@ func listClientGroups() []Host {
 
 // ListHosts returns every node and every group.
 func (c *Cluster) ListHosts() []Host {
-	return slices.Concat(listClientGroups(), []Host{Members}, ListIDs(c.Nodes))
+	return slices.Concat(listClientGroups(), []Host{Members, Bucket}, ListIDs(c.Nodes))
 }
 
 // ListIDs returns the ID of each of nodes.
@@ -112,7 +114,7 @@ func startNetwork(regionIndexes map[Host]int) (*network, error) {
 }
 
 func (c *Cluster) mapRegionIndexes() map[Host]int {
-	regionIndexes := map[Host]int{Members: slices.Index(Regions, c.memberRegion)}
+	regionIndexes := map[Host]int{Members: slices.Index(Regions, c.memberRegion), Bucket: 0}
 	for index := range Regions {
 		regionIndexes[FirstTeachers+Host(index)] = index
 	}

@@ -99,6 +99,24 @@ func (i *injection) pauseNodes(nodes []cluster.Node) {
 	i.addError(i.cluster.SignalNodes(syscall.SIGSTOP, nodes))
 }
 
+func (i *injection) stallDisks(nodes []cluster.Node) {
+	i.addTargets("stall", nodes)
+	for _, node := range nodes {
+		i.addError(i.cluster.StallDisk(node))
+	}
+}
+
+// flapLinks cuts and restores the links between first and second several times, and leaves them cut.
+func (i *injection) flapLinks(first, second []cluster.Host) {
+	i.cutBothWays(first, second)
+	for range 3 {
+		i.sleepBetween(time.Second, 4*time.Second)
+		i.cluster.SetCuts(nil)
+		i.sleepBetween(time.Second, 4*time.Second)
+		i.cluster.SetCuts(i.cuts)
+	}
+}
+
 func (i *injection) drainNodes(nodes []cluster.Node) {
 	i.addTargets("drain", nodes)
 	i.addError(i.cluster.StopNodes(syscall.SIGTERM, nodes))

@@ -39,6 +39,12 @@ var kinds = []kind{
 	{"cut-inbound", history.Tolerated, func(i *injection) { _, inside, outside := i.pickRegion(); i.cutOneWay(outside, inside) }},
 	{"cut-two-regions", history.Tolerated, cutTwoRegions},
 	{"short-partitions", history.Tolerated, cutGatewaysBriefly},
+	{"stall-minority-disks", history.Tolerated, func(i *injection) { i.stallDisks(i.pickNodes("floor", minorityCount)) }},
+	{"cut-bucket", history.Tolerated, func(i *injection) {
+		i.cutBothWays([]cluster.Host{cluster.Bucket}, i.cluster.ListHosts())
+		i.outlastTimeouts()
+	}},
+	{"stall-majority-disks", history.NoQuorum, func(i *injection) { i.stallDisks(i.pickNodes("floor", majorityCount)) }},
 	{"kill-majority", history.NoQuorum, func(i *injection) { i.killNodes(i.pickNodes("floor", majorityCount)) }},
 	{"pause-majority", history.NoQuorum, func(i *injection) { i.pauseNodes(i.pickNodes("floor", majorityCount)) }},
 	{"long-quorum-loss", history.NoQuorum, func(i *injection) {
@@ -47,10 +53,12 @@ var kinds = []kind{
 	}},
 	{"restart-only-informed-core", history.AudioOnly, restartOnlyInformedCore},
 	{"stale-majority", history.AudioOnly, formStaleMajority},
+	{"flap-region", history.AudioOnly, func(i *injection) { _, inside, outside := i.pickRegion(); i.flapLinks(inside, outside) }},
 	{"split-teachers", history.AnyPath, splitTeachers},
 	{"isolate-all-regions", history.AnyPath, isolateAllRegions},
 	{"kill-most-media-nodes", history.AnyPath, killMostMediaNodes},
 	{"full-restart", history.Outage, func(i *injection) { i.killNodes(i.cluster.Nodes) }},
+	{"flap-students", history.Outage, func(i *injection) { i.flapLinks([]cluster.Host{cluster.LossyClients}, i.cluster.ListHosts()) }},
 	{"overlapping", history.Outage, overlapFaults},
 }
 

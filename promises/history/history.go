@@ -36,6 +36,13 @@ type Class struct {
 	AuditIndex client.EventIndex
 	// AuditStrokes maps each stroke ID on the append-only pages of a joiner after AuditIndex to its digest.
 	AuditStrokes map[uint64]uint32
+	// AuditPages has that joiner's pages in their order.
+	AuditPages []uint16
+	// AuditVisits and AttendanceGaps are from the final attendance report.
+	AuditVisits    map[client.UserID]Visits
+	AttendanceGaps []AttendanceGap
+	// Erasure is nil unless this process has the cluster to itself.
+	Erasure *Erasure
 	// AuditAnswers maps each quiz and student of the final attendance report to the recorded choice.
 	AuditAnswers map[client.EventIndex]map[client.UserID]client.Choice
 	// HTTPLogs holds the writes that were sent to one gateway during this class.

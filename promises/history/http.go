@@ -8,6 +8,9 @@ type HTTPLog struct {
 	Writes  []HTTPWrite
 	// Audit holds the final audit records of that class, followed by those of a later class with ClassName.
 	Audit []AuditRecord
+	// Updates holds the PATCH requests, which write no audit record. Each sets the title to its Action. FinalTitle is from the audit.
+	Updates    []HTTPWrite
+	FinalTitle string
 }
 
 // AuditRecord identifies a write within its HTTPLog.

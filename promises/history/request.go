@@ -45,6 +45,9 @@ const (
 // AppendOnlyPageCount is the number of pages, from page 0, on which the workload never erases, undoes or clears.
 const AppendOnlyPageCount = 3
 
+// ReplayedPage is the page that each class shows last, and InsertionPage the one behind which the workload inserts pages.
+const ReplayedPage, InsertionPage = 0, 1
+
 // QuizDuration is the duration of every quiz of the workload.
 const QuizDuration = 5 * time.Second
 
@@ -63,7 +66,12 @@ type Request struct {
 	Page     uint16
 	StrokeID uint64
 	Digest   uint32
-	Choice   client.Choice
+	// StrokeDigest covers all draws so far of a stroke that has several, and is 0 otherwise.
+	StrokeDigest uint32
+	// Kind and IsInsertion are those of an UpdateBoard.
+	Kind        client.BoardOperationKind
+	IsInsertion bool
+	Choice      client.Choice
 	// LastPublished is the capture time of the last frame that the session had offered to its client before an Accept.
 	LastPublished Time
 	// Position is the student's playout position just before AnswerQuiz.

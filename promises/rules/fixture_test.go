@@ -47,7 +47,7 @@ func toClassTime(at history.Time) client.ClassTime { return client.ClassTime(at.
 
 func newFixture() fixture {
 	f := fixture{Class: &history.Class{
-		AuditIndex: auditIndex, AuditStrokes: map[uint64]uint32{1: 101, 2: 102},
+		AuditIndex: auditIndex, AuditStrokes: map[uint64]uint32{1: 101, 2: 102}, AuditPages: []uint16{0, 1, 2, 3},
 		AuditAnswers: map[client.EventIndex]map[client.UserID]client.Choice{quizIndex: {"viewer": 2}},
 	}}
 	f.record = &history.History{

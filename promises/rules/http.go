@@ -8,6 +8,7 @@ import (
 
 func checkHTTPWrites(c *class, r *result) {
 	for _, log := range append([]*history.HTTPLog{&c.PreparedQuizzes}, c.HTTPLogs...) {
+		checkUpdates(log, r)
 		indexes := map[history.AuditRecord][]int{}
 		for index, record := range log.Audit {
 			indexes[record] = append(indexes[record], index)
@@ -24,4 +25,22 @@ func checkHTTPWrites(c *class, r *result) {
 			}
 		}
 	}
+}
+
+// checkUpdates requires the title of the last acknowledged update, or of a later one with an unknown outcome.
+func checkUpdates(log *history.HTTPLog, r *result) {
+	if len(log.Updates) == 0 {
+		return
+	}
+	titles := []string{""}
+	for _, update := range log.Updates {
+		switch update.Outcome {
+		case history.Accepted:
+			titles = []string{update.Action}
+		case history.Unknown:
+			titles = append(titles, update.Action)
+		case history.Refused:
+		}
+	}
+	r.expectTrue(slices.Contains(titles, log.FinalTitle), "%s has the title %q after %+v", log.ClassName, log.FinalTitle, log.Updates)
 }

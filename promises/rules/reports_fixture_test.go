@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"maps"
 	"net/http"
 	"slices"
 
@@ -23,6 +24,18 @@ func (f fixture) addReports() {
 		{User: "viewer", Quizzes: []history.OwnAnswer{{Correct: 2, Answer: 2}}, Score: 1, Questions: []history.Question{question}},
 		{User: "joiner", Quizzes: []history.OwnAnswer{{Correct: 2}}, ForbiddenStatuses: map[string]int{"/quizzes": http.StatusForbidden}},
 	}
+	f.AuditVisits = map[client.UserID]history.Visits{
+		"speaker": {Attended: toTime(69)}, "viewer": {Attended: toTime(69)}, "banned": {Attended: toTime(20)},
+		"joiner": {Attended: toTime(40), Uncertain: toTime(10)},
+	}
+	f.AttendanceGaps = []history.AttendanceGap{{Start: toTime(50), End: toTime(62)}}
+	f.Erasure = &history.Erasure{
+		User: "banned", Before: map[client.UserID]uint32{"banned": 1, "viewer": 2}, After: map[client.UserID]uint32{"viewer": 2},
+	}
+	f.HTTPLogs[0].FinalTitle, f.HTTPLogs[0].Updates = "second", []history.HTTPWrite{
+		{AuditRecord: history.AuditRecord{Action: "first"}, Outcome: history.Unknown},
+		{AuditRecord: history.AuditRecord{Action: "second"}, Outcome: history.Accepted},
+	}
 	prepared := history.AuditRecord{Action: "Prepared 0"}
 	f.PreparedQuizzes.Writes = []history.HTTPWrite{{AuditRecord: prepared, Outcome: history.Accepted}}
 	f.PreparedQuizzes.Audit = []history.AuditRecord{prepared}
@@ -35,7 +48,7 @@ func (f fixture) addRecording() {
 	viewer := f.Sessions[viewerID]
 	f.Recording = &history.Recording{
 		IsFinal: true, HasDisks: true, ServedFrames: slices.Clone(viewer.Frames), StoredFrames: slices.Clone(viewer.Frames),
-		StoredStamps: map[client.EventIndex]client.ClassTime{},
+		StoredStamps: map[client.EventIndex]client.ClassTime{}, FinalStrokes: maps.Clone(f.AuditStrokes),
 	}
 	for _, event := range viewer.Events {
 		f.Recording.StoredStamps[event.Index] = event.Stamp

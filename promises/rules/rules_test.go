@@ -23,6 +23,7 @@ var plantedViolations = map[string]map[string]func(fixture){
 	},
 	"http-writes": {
 		"lost prepared quiz": func(f fixture) { f.PreparedQuizzes.Audit = nil },
+		"late update":        func(f fixture) { f.HTTPLogs[0].FinalTitle = "first" },
 		"repeated":           func(f fixture) { f.HTTPLogs[0].Audit[0] = f.HTTPLogs[0].Audit[1] },
 		"lost":               func(f fixture) { f.HTTPLogs[0].Audit = nil },
 		"after a later one":  func(f fixture) { slices.Reverse(f.HTTPLogs[0].Audit) },
@@ -53,14 +54,49 @@ var plantedViolations = map[string]map[string]func(fixture){
 		"accepted later":         func(f fixture) { f.findRequest(12).LastPublished = toTime(12) },
 	},
 	"durable-strokes": {
-		"lost":            func(f fixture) { delete(f.AuditStrokes, 1) },
-		"changed":         func(f fixture) { f.changeEvent(strokeIndex, func(event *history.Event) { event.Digest++ }) },
-		"never submitted": func(f fixture) { f.AuditStrokes[9] = 109 },
-		"refused":         func(f fixture) { f.findRequest(10).Outcome = history.Refused },
-		"reordered":       func(f fixture) { f.findRequest(10).Start = toTime(66) },
+		"lost":                 func(f fixture) { delete(f.AuditStrokes, 1) },
+		"changed":              func(f fixture) { f.changeEvent(strokeIndex, func(event *history.Event) { event.Digest++ }) },
+		"never submitted":      func(f fixture) { f.AuditStrokes[9] = 109 },
+		"changed on the board": func(f fixture) { f.AuditStrokes[1]++ },
+		"lost second draw": func(f fixture) {
+			f.addRequest(66, history.Request{Operation: history.UpdateBoard, StrokeID: 2, StrokeDigest: 202, Index: auditIndex + 1})
+		},
+		"refused":   func(f fixture) { f.findRequest(10).Outcome = history.Refused },
+		"reordered": func(f fixture) { f.findRequest(10).Start = toTime(66) },
 		"doubled": func(f fixture) {
 			f.changeEvent(quizIndex, func(event *history.Event) { event.Kind, event.StrokeID = client.EventBoard, 1 })
 		},
+	},
+	"pages": {
+		"lost": func(f fixture) {
+			f.addRequest(66, history.Request{Operation: history.UpdateBoard, IsInsertion: true, Page: 4})
+		},
+		"never inserted": func(f fixture) { f.AuditPages = []uint16{0, 1, 4, 2, 3} },
+		"appended": func(f fixture) {
+			f.addRequest(66, history.Request{Operation: history.UpdateBoard, IsInsertion: true, Page: 4})
+			f.AuditPages = []uint16{0, 1, 2, 3, 4}
+		},
+		"not deleted": func(f fixture) {
+			f.addRequest(66, history.Request{Operation: history.UpdateBoard, IsInsertion: true, Page: 4})
+			f.addRequest(67, history.Request{Operation: history.UpdateBoard, Kind: client.BoardDeletePage, Page: 4})
+			f.AuditPages = []uint16{0, 1, 4, 2, 3}
+		},
+	},
+	"replayed-board": {
+		"lost":            func(f fixture) { delete(f.Recording.FinalStrokes, 1) },
+		"truncated":       func(f fixture) { f.Recording.FinalStrokes[1]++ },
+		"on another page": func(f fixture) { f.findRequest(10).Page = 1 },
+	},
+	"attendance": {
+		"too short": func(f fixture) { f.AuditVisits["viewer"] = history.Visits{Attended: toTime(50)} },
+		"too long":  func(f fixture) { f.AuditVisits["banned"] = history.Visits{Attended: toTime(45)} },
+		"no row":    func(f fixture) { delete(f.AuditVisits, "viewer") },
+		"unmarked":  func(f fixture) { f.AttendanceGaps = nil },
+	},
+	"erasure": {
+		"still listed":        func(f fixture) { f.Erasure.After["banned"] = 1 },
+		"changes another row": func(f fixture) { f.Erasure.After["viewer"]++ },
+		"removes another row": func(f fixture) { delete(f.Erasure.After, "viewer") },
 	},
 	"durable-changes": {
 		"lost":                  func(f fixture) { f.addRequest(45, history.Request{Operation: history.Invite, User: "speaker"}) },

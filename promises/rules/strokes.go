@@ -1,6 +1,9 @@
 package rules
 
 import (
+	"cmp"
+	"slices"
+
 	"zuhra.academy/classroom/client"
 	"zuhra.academy/classroom/promises/history"
 )
@@ -10,10 +13,16 @@ func checkStrokes(c *class, r *result) {
 	for event := range c.iterateLog(client.EventBoard) {
 		eventCounts[event.StrokeID]++
 	}
-	submitted, isIndexUsed := map[uint64]uint32{}, map[client.EventIndex]bool{}
+	// The draws of one stroke are sequential, and end with the first that is not acknowledged.
+	// finalDigests has what each stroke may be on the final board: its acknowledged draws, with or without an unknown one.
+	drawCounts, finalDigests, isIndexUsed := map[uint64]int{}, map[uint64][]uint32{}, map[client.EventIndex]bool{}
 	for _, request := range c.selectRequests(history.UpdateBoard) {
 		if request.Outcome != history.Refused {
-			submitted[request.StrokeID] = request.Digest
+			if request.Outcome == history.Accepted {
+				finalDigests[request.StrokeID] = nil
+			}
+			drawCounts[request.StrokeID]++
+			finalDigests[request.StrokeID] = append(finalDigests[request.StrokeID], cmp.Or(request.StrokeDigest, request.Digest))
 		}
 		if request.Outcome != history.Accepted {
 			continue
@@ -23,15 +32,15 @@ func checkStrokes(c *class, r *result) {
 			"%+v started after index %d was committed, and its event is %+v", request, after, event)
 		isIndexUsed[request.Index] = true
 		if request.StrokeID != 0 && request.Page < history.AppendOnlyPageCount {
-			r.expectTrue(c.AuditStrokes[request.StrokeID] == request.Digest,
-				"%+v has digest %d on the final board", request, c.AuditStrokes[request.StrokeID])
+			_, isOnBoard := c.AuditStrokes[request.StrokeID]
+			r.expectTrue(isOnBoard, "the final board lacks %+v", request)
 		}
 	}
 	for id, count := range eventCounts {
-		_, isSubmitted := submitted[id]
-		r.expectTrue(id == 0 || isSubmitted && count == 1, "stroke %d has %d events; submitted and not refused: %v", id, count, isSubmitted)
+		r.expectTrue(id == 0 || count <= drawCounts[id], "stroke %d has %d events, and %d draws that were not refused", id, count, drawCounts[id])
 	}
 	for id, digest := range c.AuditStrokes {
-		r.expectTrue(submitted[id] == digest, "the final board has stroke %d with digest %d: expected %d", id, digest, submitted[id])
+		r.expectTrue(slices.Contains(finalDigests[id], digest),
+			"the final board has stroke %d with digest %d: expected one of %d", id, digest, finalDigests[id])
 	}
 }

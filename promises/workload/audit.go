@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/client"
+	"zuhra.academy/classroom/internal/recording"
 	"zuhra.academy/classroom/promises/cluster"
 	"zuhra.academy/classroom/promises/history"
 )
@@ -25,6 +26,8 @@ func (c *class) auditAndEnd(ctx context.Context) error {
 	c.stopActors()
 	c.actors.Wait()
 	err := c.auditSessions(ctx)
+	// The replay's last segment must start after the last stroke.
+	sleepFor(ctx, recording.SegmentDuration+time.Second)
 	for _, s := range c.sessions {
 		s.closeSession()
 	}
@@ -35,7 +38,8 @@ func (c *class) auditSessions(ctx context.Context) error {
 	// The log decides between two sessions of the teacher, so the remaining one need not be the newest.
 	for _, s := range c.sessions {
 		if s.record.Role == history.Teacher {
-			c.record.AuditIndex = max(c.record.AuditIndex, s.submitOperation(c.generateStroke(c.newGenerator("audit"), 0)).Index)
+			s.submitOperation(client.BoardOperation{Kind: client.BoardShowPage, Page: history.ReplayedPage})
+			c.record.AuditIndex = max(c.record.AuditIndex, s.submitOperation(c.generateStroke(c.newGenerator("audit"), history.ReplayedPage)).Index)
 		}
 	}
 	if _, err := c.issueToken(ctx, auditor); err != nil {
@@ -53,6 +57,9 @@ func (c *class) auditSessions(ctx context.Context) error {
 	c.record.AuditStrokes = map[uint64]uint32{}
 	_, operations := joiner.readBoard()
 	for _, operation := range operations {
+		if operation.IsInsertion {
+			c.record.AuditPages = append(c.record.AuditPages, operation.Page)
+		}
 		if operation.Kind == client.BoardDraw && operation.Page < history.AppendOnlyPageCount {
 			c.record.AuditStrokes[operation.StrokeID] = computeDigest(operation)
 		}
@@ -77,7 +84,8 @@ func (s *session) readBoard() (*history.FinalState, []client.BoardOperation) {
 	defer s.mutex.Unlock()
 	state := &history.FinalState{Index: s.state.Index}
 	operations := []client.BoardOperation{{Kind: client.BoardShowPage, Page: s.state.Board.CurrentPage}}
-	for page := range uint16(history.AppendOnlyPageCount + 1) {
+	for _, page := range s.state.Board.ListPages() {
+		operations = append(operations, client.BoardOperation{Kind: client.BoardShowPage, Page: page, IsInsertion: true})
 		if s.state.Board.IsPageMissing(page) {
 			state.MissingPageCount++
 			continue
@@ -101,8 +109,21 @@ func (c *class) auditAnswers(ctx context.Context) error {
 	if err := c.callAPI(ctx, http.MethodGet, path+"/attendance", nil, &report); err != nil {
 		return err
 	}
-	c.record.AuditScores = map[client.UserID]history.Score{}
+	for _, gap := range report.Gaps {
+		period := history.AttendanceGap{End: c.readClock()} // A time that is unknown stands for the class's start or end.
+		if !gap.Start.IsZero() {
+			period.Start = gap.Start.Sub(c.Workload.record.Origin)
+		}
+		if !gap.End.IsZero() {
+			period.End = gap.End.Sub(c.Workload.record.Origin)
+		}
+		c.record.AttendanceGaps = append(c.record.AttendanceGaps, period)
+	}
+	c.record.AuditScores, c.record.AuditVisits = map[client.UserID]history.Score{}, map[client.UserID]history.Visits{}
 	for _, student := range report.Students {
+		c.record.AuditVisits[student.User] = history.Visits{
+			Attended: time.Duration(student.AttendedSeconds) * time.Second, Uncertain: time.Duration(student.UncertainSeconds) * time.Second,
+		}
 		c.record.AuditScores[student.User] = history.Score{CorrectCount: student.Score, Rank: student.Rank}
 	}
 	c.record.AuditAnswers = map[client.EventIndex]map[client.UserID]client.Choice{}

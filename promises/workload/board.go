@@ -14,6 +14,8 @@ func (c *class) runBoard(ctx context.Context, random generator) {
 	for page := range uint16(history.AppendOnlyPageCount + 1) {
 		c.teacher.Load().submitOperation(client.BoardOperation{Kind: client.BoardShowPage, Page: page})
 	}
+	c.startActor(ctx, "long-strokes", c.runLongStrokes)
+	c.startActor(ctx, "insertions", c.runInsertions)
 	for random.sleepBetween(ctx, 0, 200*time.Millisecond) {
 		teacher, operation := c.teacher.Load(), c.generateOperation(random)
 		c.actors.Go(func() { teacher.submitOperation(operation) })
@@ -37,18 +39,29 @@ func (c *class) generateOperation(random generator) client.BoardOperation {
 }
 
 func (c *class) generateStroke(random generator, page uint16) client.BoardOperation {
-	points := make([]client.Point, 1+random.IntN(20))
-	for index := range points {
-		points[index] = client.Point{X: uint16(random.Uint32()), Y: uint16(random.Uint32()), Pressure: uint8(random.Uint32())}
-	}
+	points := generatePoints(random, 1+random.IntN(20))
 	return client.BoardOperation{
 		Kind: client.BoardDraw, Page: page, StrokeID: c.lastStrokeID.Add(1), Color: random.Uint32N(1 << 24), Width: 3, Points: points,
 	}
 }
 
+func generatePoints(random generator, pointCount int) []client.Point {
+	points := make([]client.Point, pointCount)
+	for index := range points {
+		points[index] = client.Point{X: uint16(random.Uint32()), Y: uint16(random.Uint32()), Pressure: uint8(random.Uint32())}
+	}
+	return points
+}
+
 func (s *session) submitOperation(operation client.BoardOperation) *history.Request {
+	return s.submitDraw(operation, 0)
+}
+
+// submitDraw is submitOperation with a history.Request.StrokeDigest.
+func (s *session) submitDraw(operation client.BoardOperation, strokeDigest uint32) *history.Request {
 	request := &history.Request{
 		Operation: history.UpdateBoard, Page: operation.Page, StrokeID: getDrawnStrokeID(operation), Digest: computeDigest(operation),
+		StrokeDigest: strokeDigest, Kind: operation.Kind, IsInsertion: operation.IsInsertion,
 	}
 	return s.recordCall(request, func(ctx context.Context) (err error) {
 		request.Index, err = s.UpdateBoard(ctx, operation)

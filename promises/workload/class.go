@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"zuhra.academy/classroom/client"
 	"zuhra.academy/classroom/promises/cluster"
@@ -16,6 +17,8 @@ import (
 type class struct {
 	*Workload
 	students []client.UserID
+	// course is set in every second class. Its people have tokens for the course instead of the class.
+	course string
 	// teacher is the newest session of the teacher.
 	teacher     atomic.Pointer[session]
 	moderator   *session
@@ -37,6 +40,9 @@ func startClass(ctx context.Context, w *Workload, index, studentCount int) (*cla
 	c := &class{
 		Workload: w, tokens: map[client.UserID]string{}, faultStarts: make(chan struct{}),
 		record: &history.Class{Name: fmt.Sprintf("promises-%d-%d", w.Seed, index)},
+	}
+	if index%2 == 1 {
+		c.course = c.record.Name + "-course"
 	}
 	for number := range studentCount {
 		c.students = append(c.students, client.UserID(fmt.Sprintf("s%d", number)))
@@ -77,6 +83,14 @@ func startClass(ctx context.Context, w *Workload, index, studentCount int) (*cla
 
 func (c *class) createWithTokens(ctx context.Context, regionIndex int) error {
 	description := map[string]any{"name": c.record.Name, "is_recorded": c.IsRecorded}
+	if c.course != "" {
+		description["course"] = c.course
+		// A course's token must not lead to its next lesson.
+		next := map[string]any{"name": c.record.Name + "-next", "course": c.course, "scheduled_start": time.Now().Add(24 * time.Hour)}
+		if err := c.callAPI(ctx, http.MethodPost, "/v1/classes", next, &struct{}{}); err != nil {
+			return err
+		}
+	}
 	if c.IsLocal {
 		description["region"] = cluster.Regions[regionIndex]
 	}
@@ -95,6 +109,10 @@ func (c *class) createWithTokens(ctx context.Context, regionIndex int) error {
 func (c *class) issueToken(ctx context.Context, user client.UserID) (string, error) {
 	var reply struct{ Token string }
 	claims := map[string]any{"class": c.record.Name, "role": getRole(user), "user": user}
+	if c.course != "" {
+		delete(claims, "class")
+		claims["course"] = c.course
+	}
 	if err := c.callAPI(ctx, http.MethodPost, "/v1/tokens", claims, &reply); err != nil {
 		return "", err
 	}

@@ -40,14 +40,26 @@ func (w *httpWriter) createClass(ctx context.Context, reply any) error {
 }
 
 func (w *httpWriter) recordWrite(record history.AuditRecord, send func() error) (isAccepted bool) {
+	write := w.callWrite(record, send)
+	w.Writes = append(w.Writes, write)
+	return write.Outcome == history.Accepted
+}
+
+func (w *httpWriter) updateTitle(ctx context.Context, title string) {
+	w.Updates = append(w.Updates, w.callWrite(history.AuditRecord{Action: title}, func() error {
+		url, body := w.classesURL+"/"+w.ClassName, fmt.Appendf(nil, `{"title":%q}`, title)
+		return w.callGateway(context.WithoutCancel(ctx), http.MethodPatch, url, body, &struct{}{})
+	}))
+}
+
+func (w *httpWriter) callWrite(record history.AuditRecord, send func() error) history.HTTPWrite {
 	write := history.HTTPWrite{AuditRecord: record, Start: w.readClock(), Outcome: history.Unknown}
 	if err := send(); err == nil {
 		write.Outcome = history.Accepted
 	} else if getStatus(err)/100 == 4 {
 		write.Outcome = history.Refused
 	}
-	w.Writes = append(w.Writes, write)
-	return write.Outcome == history.Accepted
+	return write
 }
 
 func (w *httpWriter) sendWrite(ctx context.Context, method, path, action, student string) (isAccepted bool) {
@@ -70,11 +82,13 @@ func (c *class) runHTTPExclusions(ctx context.Context, random generator, gateway
 	}
 }
 
-// runHTTPLifecycles ends each class right after a creation and a deletion that have no effect while it runs.
+// runHTTPLifecycles ends each class right after two updates, and a creation and a deletion that have no effect while it runs.
 func (c *class) runHTTPLifecycles(ctx context.Context, random generator, gatewayURL string) {
 	for round := 0; random.sleepBetween(ctx, 0, time.Second); round++ {
 		if w := c.createWriter(ctx, gatewayURL, fmt.Sprint(round)); w != nil {
 			_ = w.createClass(ctx, &struct{}{})
+			w.updateTitle(ctx, "first")
+			w.updateTitle(ctx, "second")
 			w.sendWrite(ctx, http.MethodDelete, "/attendance", "delete", "")
 			w.sendWrite(ctx, http.MethodDelete, "", "end", "")
 		}
@@ -88,14 +102,20 @@ func (c *class) auditHTTPLogs(ctx context.Context) error {
 	for _, log := range c.record.HTTPLogs {
 		audits.Go(func() error {
 			path := "/v1/classes/" + log.ClassName
-			var newest struct{ ID uint32 }
+			var newest struct {
+				ID    uint32
+				Title string
+			}
 			err := c.callAPI(ctx, http.MethodGet, path, nil, &newest)
 			if getStatus(err) == http.StatusNotFound {
 				return nil
 			}
+			updated := newest
 			if log.ClassID != 0 && log.ClassID != newest.ID {
-				err = errors.Join(err, c.readAuditRecords(ctx, log, log.ClassID))
+				err = errors.Join(err, c.readAuditRecords(ctx, log, log.ClassID),
+					c.callAPI(ctx, http.MethodGet, fmt.Sprint(path, "?id=", log.ClassID), nil, &updated))
 			}
+			log.FinalTitle = updated.Title
 			return errors.Join(err, c.readAuditRecords(ctx, log, newest.ID), c.callAPI(ctx, http.MethodDelete, path, nil, &struct{}{}))
 		})
 	}

@@ -3,11 +3,10 @@ package workload
 import (
 	"context"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"net/http"
-	"os"
 	"strings"
 	"time"
 
@@ -29,12 +28,15 @@ func (c *class) auditRecording(ctx context.Context) (err error) {
 		err = c.callAPI(ctx, http.MethodGet, c.getPath("/recording"), nil, &manifest)
 	}
 	c.record.Recording = &history.Recording{IsFinal: manifest.IsFinal, StoredStamps: map[client.EventIndex]client.ClassTime{}}
+	getFilePath := func(name string) string {
+		return c.getPath(fmt.Sprintf("/recording/files/%s?id=%d", name, manifest.ID))
+	}
 	var segmentStarts []client.ClassTime
 	for _, segments := range manifest.Ranges {
 		for number := segments.First; number < segments.First+segments.Count; number++ {
 			segmentStarts = append(segmentStarts, recording.GetSegmentStart(number))
 			name := api.GetRecordingFileName(segments.LogEpoch, number, api.FileMain)
-			err = errors.Join(err, c.readServedSegment(ctx, c.getPath(fmt.Sprintf("/recording/files/%s?id=%d", name, manifest.ID))))
+			err = errors.Join(err, c.readServedSegment(ctx, getFilePath(name)))
 		}
 	}
 	if len(segmentStarts) == 0 {
@@ -47,10 +49,11 @@ func (c *class) auditRecording(ctx context.Context) (err error) {
 			Start: convertPosition(segmentStarts, gap.StartSeconds-rounding), End: convertPosition(segmentStarts, gap.EndSeconds+rounding),
 		})
 	}
-	for _, directory := range c.RecorderDirectories {
-		err = errors.Join(err, c.readRecorderDisk(os.DirFS(directory), manifest.ID))
+	if c.VisitRecordings != nil {
+		err = errors.Join(err, c.readStoredObjects(ctx, manifest.ID))
 	}
-	return err
+	last := manifest.Ranges[len(manifest.Ranges)-1]
+	return errors.Join(err, c.readFinalStrokes(ctx, getFilePath(api.GetRecordingFileName(last.LogEpoch, last.First+last.Count-1, api.FileState))))
 }
 
 func convertPosition(segmentStarts []client.ClassTime, seconds float64) client.ClassTime {
@@ -73,21 +76,48 @@ func (c *class) readServedSegment(ctx context.Context, path string) error {
 	return err
 }
 
-// readRecorderDisk reads the objects of the class with id from one recorder's data directory.
-func (c *class) readRecorderDisk(disk fs.FS, id client.ClassID) error {
+// readFinalStrokes reads the page that a player shows after a seek to the segment whose state is at path.
+func (c *class) readFinalStrokes(ctx context.Context, path string) error {
+	var entries [][2]json.RawMessage // A stamp and an event.
+	err := c.callAPI(ctx, http.MethodGet, path, nil, &entries)
+	c.record.Recording.FinalStrokes = map[uint64]uint32{}
+	for _, entry := range entries {
+		var event struct {
+			Strokes []struct {
+				ID     uint64 `json:"id,string"`
+				Color  uint32
+				Width  uint8
+				Points [][3]uint16
+			}
+		}
+		err = errors.Join(err, json.Unmarshal(entry[1], &event))
+		for _, stroke := range event.Strokes {
+			draw := client.BoardOperation{
+				Kind: client.BoardDraw, Page: history.ReplayedPage, StrokeID: stroke.ID, Color: stroke.Color, Width: stroke.Width,
+			}
+			for _, point := range stroke.Points {
+				draw.Points = append(draw.Points, client.Point{X: point[0], Y: point[1], Pressure: uint8(point[2])})
+			}
+			c.record.Recording.FinalStrokes[stroke.ID] = computeDigest(draw)
+		}
+	}
+	return err
+}
+
+// readStoredObjects reads the objects of the class with id from the recorders' stores.
+func (c *class) readStoredObjects(ctx context.Context, id client.ClassID) error {
 	const elementCount = 3 // CLASS/GROUP/NAME
 	c.record.Recording.HasDisks = true
-	return fs.WalkDir(disk, ".", func(path string, _ fs.DirEntry, err error) error {
+	return c.VisitRecordings(ctx, func(path string, readContent func() ([]byte, error)) error {
 		elements := strings.Split(path, "/")
-		key, pathErr := recording.ParsePath(strings.Join(elements[max(0, len(elements)-elementCount):], "/"))
-		if pathErr != nil || key.Class != id {
-			return err
+		if key, err := recording.ParsePath(strings.Join(elements[max(0, len(elements)-elementCount):], "/")); err == nil && key.Class == id {
+			content, err := readContent()
+			if err != nil {
+				return err
+			}
+			return c.addStoredObject(key.Track, content)
 		}
-		content, err := fs.ReadFile(disk, path)
-		if err != nil {
-			return err
-		}
-		return c.addStoredObject(key.Track, content)
+		return nil
 	})
 }
 

@@ -62,6 +62,11 @@ func (c *class) auditStudent(ctx context.Context, number int) error {
 	for _, suffix := range []string{"/quizzes", "/attendance", "/questions.csv", "/board.pdf"} {
 		report.ForbiddenStatuses[suffix] = getStatus(readReply(suffix, new([]byte)))
 	}
+	for _, other := range c.classes {
+		if path := other.getPath("/results/me"); other != c {
+			report.ForbiddenStatuses[path] = getStatus(c.callWithToken(ctx, token, http.MethodGet, c.GatewayURLs[0]+path, nil, new([]byte)))
+		}
+	}
 	if err := errors.Join(readReply("/results/me", &report), readReply("/questions", &report)); err != nil {
 		return fmt.Errorf("read the reports of %s: %w", report.User, err)
 	}

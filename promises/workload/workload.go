@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"zuhra.academy/classroom/promises/cluster"
 	"zuhra.academy/classroom/promises/history"
 )
 
@@ -22,9 +23,9 @@ type Options struct {
 	StudentCounts []int
 	// IsLocal assigns clients to the hosts of package cluster, which gives them lossy links and regional partitions.
 	IsLocal bool
-	// IsRecorded creates recorded classes. RecorderDirectories holds the recorders' data directories, if they are local.
-	IsRecorded          bool
-	RecorderDirectories []string
+	// IsRecorded creates recorded classes. VisitRecordings reads the recorders' stores, and is nil unless they are local.
+	IsRecorded      bool
+	VisitRecordings func(context.Context, cluster.FileVisitor) error
 	// Webhooks is nil unless the cluster sends them to this process.
 	Webhooks *WebhookReceiver
 }
@@ -69,7 +70,12 @@ func (w *Workload) Finish(ctx context.Context) (*history.History, error) {
 	if w.IsRecorded {
 		err = errors.Join(err, w.auditClasses(ctx, (*class).auditRecording))
 	}
-	return w.record, errors.Join(err, w.auditClasses(ctx, (*class).auditReports), w.auditWebhooks(ctx))
+	err = errors.Join(err, w.auditClasses(ctx, (*class).auditReports), w.auditWebhooks(ctx))
+	// On a shared cluster, an erasure would reach the classes of other processes.
+	if w.IsLocal {
+		err = errors.Join(err, w.auditErasure(ctx))
+	}
+	return w.record, err
 }
 
 // auditClasses runs audit on all classes concurrently.
