@@ -84,7 +84,7 @@ test-limits:
 test-alerts:
 	promtool test rules deploy/alerts_test.yaml
 
-# Needs nft, ip and /dev/net/tun. Pass flags as in `make check-promises ARGS="--seed 7"`.
+# Needs ip, strace, weed and /dev/net/tun. Pass flags as in `make check-promises ARGS="--seed 7"`.
 check-promises: build
 	$(GO_BUILD) -o bin/ ./promises
 	unshare --net --map-root-user bin/promises run $(ARGS)

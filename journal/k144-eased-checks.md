@@ -19,8 +19,13 @@ and events if every recorder is killed for good. Seeds 47300035 and 52000135 had
 
 **Kept, and named in reports.** A hidden page's timeout grows with its size, because a fixed one [fails a page that is still loading](hidden-page-timeout.md).
 
-**Not restored.** The test of a snapshot's encoding still has no goroutine, and `tick_test.go` still sets the wake delay. The promise check's partitions still cut
-media links only in part, and its workload is not extended.
+**Not restored.** The test of a snapshot's encoding still has no goroutine, and `tick_test.go` still sets the wake delay.
+
+**The promise check's network.** Nodes dial a peer's registered address, so addresses on one loopback interface could not identify a link. Each node now has a namespace
+with one TUN device, and the check forwards, delays or drops each packet by its two hosts. That also replaced the firewall rules and the policy routing.
+
+**Its workload** now has strokes of several full draws, inserted and deleted pages, `PATCH`, course tokens, an erasure and a bucket. Its faults include flapping links, stalled disks and
+a cut-off bucket. The rules `pages`, `replayed-board`, `attendance` and `erasure` are new, each with planted violations. The stalled disks found [K248](k248-promotion-behind-a-stalled-leader.md).
 
 **The promise check** ran twice with the new seed 53101, on four shared CPUs where it needs eight, and passed neither time. Beside a compilation, the nodes starved and lost their quorum,
 and `events-before-frames` and `sessions` failed, presumably because the fault log had no such fault. Without it, 30 rules held through 13 faults, and `hand-latency` and `write-latency` were inconclusive.

@@ -23,7 +23,7 @@ type runCommand struct {
 	workloadFlags
 	Faults       []string `help:"Kinds of faults, from: ${faults}. The default is all."`
 	ChurnMembers bool     `default:"true" negatable:"" help:"Enrol, stop, revoke and kill relays throughout the run."`
-	Bucket       bool     `default:"true" negatable:"" help:"Store the recordings in a bucket of SeaweedFS, and not on the recorders' disks."`
+	Bucket       bool     `default:"true" negatable:"" help:"Store the recordings in a bucket of SeaweedFS."`
 }
 
 // Run keeps the history and the nodes' logs in a temporary directory unless every promise held.
@@ -55,7 +55,8 @@ func (c *runCommand) recordAndCheck(ctx context.Context, directory string) error
 	}
 	server := httptest.NewUnstartedServer(options.Webhooks)
 	defer server.Close()
-	if server.Listener, err = net.Listen("tcp", cluster.FormatAddress(cluster.CleanClients)+":0"); err != nil {
+	server.Listener, err = net.Listen("tcp", cluster.FormatAddress(cluster.CleanClients)+":0")
+	if err != nil {
 		return err
 	}
 	options.Webhooks.Secret, err = local.EnableWebhooks("http://" + server.Listener.Addr().String())

@@ -23,7 +23,8 @@ const (
 func (c *Cluster) EnableBucket(ctx context.Context) (err error) {
 	endpoint, directory := fmt.Sprint(FormatAddress(Bucket), ":", bucketPort), filepath.Join(c.directory, "bucket")
 	// The server and the recorders inherit the credentials.
-	err = errors.Join(os.Setenv("AWS_ACCESS_KEY_ID", bucketKey), os.Setenv("AWS_SECRET_ACCESS_KEY", bucketSecret), os.Mkdir(directory, 0o700))
+	err = errors.Join(os.Setenv("AWS_ACCESS_KEY_ID", bucketKey), os.Setenv("AWS_SECRET_ACCESS_KEY", bucketSecret),
+		os.Mkdir(directory, 0o700))
 	if err != nil {
 		return err
 	}
@@ -33,7 +34,8 @@ func (c *Cluster) EnableBucket(ctx context.Context) (err error) {
 	if err := c.startWithLog(command, Node{Name: "bucket"}); err != nil {
 		return err
 	}
-	if c.bucket, err = minio.New(endpoint, &minio.Options{Creds: credentials.NewEnvAWS(), Region: bucketRegion}); err != nil {
+	c.bucket, err = minio.New(endpoint, &minio.Options{Creds: credentials.NewEnvAWS(), Region: bucketRegion})
+	if err != nil {
 		return err
 	}
 	for deadline := time.Now().Add(readyTimeout); c.bucket.MakeBucket(ctx, bucketName, minio.MakeBucketOptions{}) != nil; {

@@ -56,7 +56,8 @@ func Create(binary, directory, memberRegion string) (*Cluster, error) {
 		return nil, err
 	}
 	cluster := &Cluster{Config: config, binary: binary, directory: directory, memberRegion: memberRegion, processes: map[Host]*exec.Cmd{}}
-	if cluster.network, err = startNetwork(cluster.mapRegionIndexes()); err != nil {
+	cluster.network, err = startNetwork(cluster.mapRegionIndexes())
+	if err != nil {
 		return nil, err
 	}
 	return cluster, cluster.distributeConfig()

@@ -29,7 +29,8 @@ func configureClientNamespace() (*namespace, error) {
 	}
 	for _, networkInterface := range interfaces {
 		if networkInterface.Flags&net.FlagUp != 0 {
-			return nil, fmt.Errorf("interface %s is up: expected a new namespace from `unshare --net --map-root-user`", networkInterface.Name)
+			return nil, fmt.Errorf("interface %s is up: expected a new namespace from `unshare --net --map-root-user`",
+				networkInterface.Name)
 		}
 	}
 	device, err := createDevice(func(group Host) Host { return group })
@@ -59,7 +60,7 @@ func (n *namespace) configureOnThread(host Host) error {
 	return err
 }
 
-// createDevice adds a TUN device to the calling thread's namespace. Its address in the subnet of each client group ends with getHost(group).
+// createDevice adds a TUN device to the calling thread's namespace. Its address in each client group's subnet ends with getHost(group).
 func createDevice(getHost func(group Host) Host) (descriptor int, err error) {
 	if descriptor, err = unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC, 0); err != nil {
 		return 0, fmt.Errorf("open /dev/net/tun: %w", err)

@@ -102,7 +102,8 @@ func startNetwork(regionIndexes map[Host]int) (*network, error) {
 		if n.namespaces[host] != nil {
 			continue
 		}
-		if n.namespaces[host], err = createNamespace(host); err != nil {
+		n.namespaces[host], err = createNamespace(host)
+		if err != nil {
 			return nil, err
 		}
 		sources = append(sources, n.namespaces[host])

@@ -45,8 +45,11 @@ const (
 // AppendOnlyPageCount is the number of pages, from page 0, on which the workload never erases, undoes or clears.
 const AppendOnlyPageCount = 3
 
-// ReplayedPage is the page that each class shows last, and InsertionPage the one behind which the workload inserts pages.
-const ReplayedPage, InsertionPage = 0, 1
+// ReplayedPage is the page that each class shows last.
+const ReplayedPage = 0
+
+// InsertionPage is the page behind which the workload inserts pages.
+const InsertionPage = 1
 
 // QuizDuration is the duration of every quiz of the workload.
 const QuizDuration = 5 * time.Second

@@ -24,7 +24,8 @@ func checkPages(c *class, r *result) {
 		mayExist, mayLack := insertion != history.Refused && deletion != history.Accepted,
 			insertion != history.Accepted || deletion != history.Refused
 		r.expectTrue(isListed && mayExist || !isListed && mayLack,
-			"the insertion of page %d is %s and its deletion %s, and the final board has the pages %v", page, insertion, deletion, c.AuditPages)
+			"the insertion of page %d is %s and its deletion %s, and the final board has the pages %v",
+			page, insertion, deletion, c.AuditPages)
 	}
 	// An insertion with an unknown outcome can commit after a later one.
 	order := slices.DeleteFunc(slices.Clone(c.AuditPages), func(page uint16) bool { return insertions[page] == history.Unknown })

@@ -37,7 +37,8 @@ func checkStrokes(c *class, r *result) {
 		}
 	}
 	for id, count := range eventCounts {
-		r.expectTrue(id == 0 || count <= drawCounts[id], "stroke %d has %d events, and %d draws that were not refused", id, count, drawCounts[id])
+		r.expectTrue(id == 0 || count <= drawCounts[id],
+			"stroke %d has %d events, and %d draws that were not refused", id, count, drawCounts[id])
 	}
 	for id, digest := range c.AuditStrokes {
 		r.expectTrue(slices.Contains(finalDigests[id], digest),

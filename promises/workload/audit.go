@@ -39,7 +39,8 @@ func (c *class) auditSessions(ctx context.Context) error {
 	for _, s := range c.sessions {
 		if s.record.Role == history.Teacher {
 			s.submitOperation(client.BoardOperation{Kind: client.BoardShowPage, Page: history.ReplayedPage})
-			c.record.AuditIndex = max(c.record.AuditIndex, s.submitOperation(c.generateStroke(c.newGenerator("audit"), history.ReplayedPage)).Index)
+			stroke := c.generateStroke(c.newGenerator("audit"), history.ReplayedPage)
+			c.record.AuditIndex = max(c.record.AuditIndex, s.submitOperation(stroke).Index)
 		}
 	}
 	if _, err := c.issueToken(ctx, auditor); err != nil {
@@ -122,7 +123,8 @@ func (c *class) auditAnswers(ctx context.Context) error {
 	c.record.AuditScores, c.record.AuditVisits = map[client.UserID]history.Score{}, map[client.UserID]history.Visits{}
 	for _, student := range report.Students {
 		c.record.AuditVisits[student.User] = history.Visits{
-			Attended: time.Duration(student.AttendedSeconds) * time.Second, Uncertain: time.Duration(student.UncertainSeconds) * time.Second,
+			Attended:  time.Duration(student.AttendedSeconds) * time.Second,
+			Uncertain: time.Duration(student.UncertainSeconds) * time.Second,
 		}
 		c.record.AuditScores[student.User] = history.Score{CorrectCount: student.Score, Rank: student.Rank}
 	}

@@ -53,7 +53,8 @@ func (c *class) auditRecording(ctx context.Context) (err error) {
 		err = errors.Join(err, c.readStoredObjects(ctx, manifest.ID))
 	}
 	last := manifest.Ranges[len(manifest.Ranges)-1]
-	return errors.Join(err, c.readFinalStrokes(ctx, getFilePath(api.GetRecordingFileName(last.LogEpoch, last.First+last.Count-1, api.FileState))))
+	name := api.GetRecordingFileName(last.LogEpoch, last.First+last.Count-1, api.FileState)
+	return errors.Join(err, c.readFinalStrokes(ctx, getFilePath(name)))
 }
 
 func convertPosition(segmentStarts []client.ClassTime, seconds float64) client.ClassTime {
@@ -110,7 +111,8 @@ func (c *class) readStoredObjects(ctx context.Context, id client.ClassID) error 
 	c.record.Recording.HasDisks = true
 	return c.VisitRecordings(ctx, func(path string, readContent func() ([]byte, error)) error {
 		elements := strings.Split(path, "/")
-		if key, err := recording.ParsePath(strings.Join(elements[max(0, len(elements)-elementCount):], "/")); err == nil && key.Class == id {
+		objectPath := strings.Join(elements[max(0, len(elements)-elementCount):], "/")
+		if key, err := recording.ParsePath(objectPath); err == nil && key.Class == id {
 			content, err := readContent()
 			if err != nil {
 				return err
