@@ -2,6 +2,7 @@ package floor
 
 import (
 	"cmp"
+	"time"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor/attendance"
@@ -278,8 +279,8 @@ type Reply struct {
 	IsLeader bool `cbor:"2,keyasint,omitempty"`
 	// Sender is set if the reply takes a ForwardedMessage.
 	Sender link.NodeID `cbor:"30,keyasint,omitempty"`
-	// IsCommitOverdue reports that a majority may be unable to write, although it answers.
-	IsCommitOverdue bool `cbor:"540,keyasint,omitempty"`
+	// CommitAge is the time since the leader's last commit, or 0 if it expects none. A majority that answers may be unable to write.
+	CommitAge time.Duration `cbor:"540,keyasint,omitempty"`
 	// HasQuorum reports that the leader has recently heard from a majority.
 	HasQuorum bool               `cbor:"3,keyasint,omitempty"`
 	Updates   []Update           `cbor:"4,keyasint,omitempty"`

@@ -25,6 +25,9 @@ const (
 	// quorumLifetime is how long a leader's report of a quorum lets promotions through. With the
 	// leader's own window, it keeps the refusal of promotions within 1 s of a loss of quorum.
 	quorumLifetime = 400 * time.Millisecond
+	// commitTimeout is the time without a commit after which promotions are withheld. With a reply's delay, it keeps their refusal
+	// within 1 s of a stall of a majority's disks. The client counts it, because a leader whose own disk stalls stops answering.
+	commitTimeout = 850 * time.Millisecond
 	// maxBroadcastSize is about 50 hands.
 	maxBroadcastSize = 4096
 )
@@ -45,8 +48,8 @@ type leaderTracker struct {
 	searchAt    timeline.Instant
 	quorumUntil timeline.Instant
 	nextProbe   timeline.Instant
-	// isCommitOverdue is that of the leader's last reply.
-	isCommitOverdue bool
+	// commitDueAt is commitTimeout after the last commit that the leader has reported.
+	commitDueAt timeline.Instant
 	// activeSince is when the probes started, and quorumAt the last report of a quorum.
 	activeSince, quorumAt timeline.Instant
 	isActive              bool
@@ -87,7 +90,7 @@ func (t *leaderTracker) handleReply(now timeline.Instant, from link.NodeID, repl
 		t.nextProbe = now
 	}
 	t.leader, t.term, t.searchAt, t.quorumUntil = from, reply.Term, now.Add(leaderTimeout), 0
-	t.isLogEpochCommitted, t.isCommitOverdue = reply.LogEpoch == t.getLogEpoch(), reply.IsCommitOverdue
+	t.isLogEpochCommitted, t.commitDueAt = reply.LogEpoch == t.getLogEpoch(), now.Add(commitTimeout-reply.CommitAge)
 	if reply.HasQuorum {
 		t.quorumUntil, t.quorumAt = now.Add(quorumLifetime), now
 	}
@@ -102,7 +105,7 @@ func (t *leaderTracker) isReplica(node link.NodeID) bool { return slices.Contain
 func (t *leaderTracker) hasQuorum(now timeline.Instant) bool { return now < t.quorumUntil }
 
 func (t *leaderTracker) acceptsPromotions(now timeline.Instant) bool {
-	return t.hasQuorum(now) && !t.isCommitOverdue
+	return t.hasQuorum(now) && now < t.commitDueAt
 }
 
 // hasLostQuorum reports whether probes have found no quorum for longer than an election takes.

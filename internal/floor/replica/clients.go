@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/link"
@@ -54,7 +55,7 @@ type replyEncoder struct {
 	self                link.NodeID
 	term                uint64
 	isLeader, hasQuorum bool
-	isCommitOverdue     bool
+	commitAge           time.Duration
 	// logEpoch is that of the state which the replies describe.
 	logEpoch        link.LogEpoch
 	unixSeconds     uint32
@@ -66,7 +67,7 @@ func (c *clientTable) newReplyEncoder(now timeline.Instant) replyEncoder {
 	encoder := replyEncoder{
 		group: g.id, self: g.node.config.Self, term: g.hardState.GetTerm(), isLeader: g.election.isLeader,
 		hasQuorum: g.election.hasQuorum(now), logEpoch: floor.GetLogEpoch(g.appliedTerm), unixSeconds: g.capacity.agreedUnixSeconds,
-		isCommitOverdue: g.maintenance.commitProbe.isCommitOverdue(now, g),
+		commitAge: g.maintenance.commitProbe.getCommitAge(now, g),
 	}
 	if len(c.forwardingPaths) > 0 {
 		encoder.forwardingPaths = maps.Clone(c.forwardingPaths)
@@ -77,7 +78,7 @@ func (c *clientTable) newReplyEncoder(now timeline.Instant) replyEncoder {
 // encodeReply completes reply, and returns its first hop and its message.
 func (e *replyEncoder) encodeReply(to link.Address, reply *floor.Reply) (link.Address, []byte) {
 	reply.Term, reply.IsLeader, reply.HasQuorum = e.term, e.isLeader, e.hasQuorum
-	reply.LogEpoch, reply.UnixSeconds, reply.IsCommitOverdue = e.logEpoch, e.unixSeconds, e.isCommitOverdue
+	reply.LogEpoch, reply.UnixSeconds, reply.CommitAge = e.logEpoch, e.unixSeconds, e.commitAge
 	follower := e.forwardingPaths[to].follower
 	if follower == 0 {
 		return to, floor.EncodeMessage(floor.MessageReply, e.group, reply)

@@ -8,17 +8,12 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 )
 
-const (
-	// commitProbeInterval is the time without a commit after which a leader proposes an empty entry.
-	commitProbeInterval = 450 * time.Millisecond
-	// commitTimeout is the time without a commit after which promotions are withheld. With a client's probe and its reply, it keeps
-	// their refusal within 1 s of a stall of a majority's disks.
-	commitTimeout = 800 * time.Millisecond
-)
+// commitProbeInterval is the time without a commit after which a leader proposes an empty entry.
+const commitProbeInterval = 450 * time.Millisecond
 
 // commitProbe tests whether a majority can still write. Heartbeats do not: a replica answers them until stallTimeout after its next write.
 type commitProbe struct {
-	// isActive is set while the replica proposes ticks for a running class.
+	// isActive is set while the replica proposes ticks for a running class, and in a new leader until its first tick.
 	isActive bool
 	// commitIndex was first seen at committedAt.
 	commitIndex uint64
@@ -27,17 +22,22 @@ type commitProbe struct {
 }
 
 func (p *commitProbe) runTimers(now timeline.Instant, g *group) {
-	p.isActive = p.isActive && g.isCurrentLeader()
-	if index := g.hardState.GetCommit(); index != p.commitIndex || !p.isActive {
+	wasActive := p.isActive
+	// A new leader expects the commit of its term's first entry.
+	p.isActive = g.election.isLeader && (p.isActive || !g.isCurrentLeader())
+	if index := g.hardState.GetCommit(); index != p.commitIndex || !wasActive {
 		p.commitIndex, p.committedAt, p.isProposed = index, now, false
 	}
-	if !p.isProposed && now.Sub(p.committedAt) >= commitProbeInterval {
+	if p.isActive && g.isCurrentLeader() && !p.isProposed && now.Sub(p.committedAt) >= commitProbeInterval {
 		p.isProposed = true
 		g.handleProposal(now, link.Address{Node: g.node.config.Self}, floor.MessageDeferredProposal, floor.EncodeBody(&floor.Batch{}))
 	}
 }
 
-// isCommitOverdue returns floor.Reply.IsCommitOverdue.
-func (p *commitProbe) isCommitOverdue(now timeline.Instant, g *group) bool {
-	return p.isActive && g.hardState.GetCommit() == p.commitIndex && now.Sub(p.committedAt) >= commitTimeout
+// getCommitAge returns floor.Reply.CommitAge.
+func (p *commitProbe) getCommitAge(now timeline.Instant, g *group) time.Duration {
+	if !p.isActive || g.hardState.GetCommit() != p.commitIndex {
+		return 0
+	}
+	return now.Sub(p.committedAt)
 }
