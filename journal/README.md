@@ -596,5 +596,6 @@ Decisions:
 - [K236: Writing from an outage was refused after a reload](k236-writing-after-an-interrupted-start.md)
 - [K237: An encoder locked out the teacher's tablet](k237-encoder-replaces-the-tablet.md)
 - [K238, K239 and K240: Overlapping lessons of a course, and its moderators](k238-overlapping-lessons.md)
+- [K241: systemd deleted a crashed core's stamps](k241-dynamic-user.md)
 - [K248: A promotion took effect late after the leader's disk had stalled](k248-promotion-behind-a-stalled-leader.md)
 - [Runs and details that left the manual after 4a4d6b9f](manual-details-4a4d6b9f.md)
