@@ -35,8 +35,17 @@ missing audio is a safety rule again, no fault excuses a missing event, and only
 In that form, seed 44104 held through two full restarts, with 13 students and only the five kinds of fault that had been excused or concern recorders.
 
 **What remains.** Audio is lost, and marked, if every core that has it stops before any recorder can read it. Three of about 300 seeds of the swarm at intensity 5 lacked audio, each with a core's restart, and
-the one that was shrunk had that cause. The swarm therefore waives that row if a core's process ends beside another fault. A fix would keep the backlog on the cores' disks. Video and speakers' voices from a time without any recorder are lost and marked too, as is
-audio from over 15 s before a recorder first reaches a core. A power loss can take the journal's last second.
+the one that was shrunk had that cause. The swarm therefore waives that row if a core's process ends beside another fault. A fix would keep the backlog on the cores' disks. Video and speakers' voices from a time without any recorder are lost and marked too.
+A power loss can take the journal's last second.
+
+**Events after the archival.** The first fix still lost acknowledged events if no recorder ran within 15 minutes of the end. Now the end of a recorded class tells its shard to keep the files, and the archival
+adds the last, shorter one. A recorder captures every ended class whose recording is not settled, and reads slides as files, which an archived class still has. A gateway releases the events one check after
+`recording.ready` is committed, or when the recording is deleted or empty. Until then an erasure names the class as pending, so that its purge covers those files.
+Delaying the archival would have been shorter, but it delays `attendance.finalized`, and a full memory would still lose the events. The cost is the files' disk space while recorders are down.
+`TestRecorderThatFirstRunsAfterTheArchivalGetsEveryEventAndSlide` shows it.
+
+**The first 15 s.** A core now keeps ten minutes of every class, so the audio no longer depends on an earlier request of a recorder (`TestBacklogKeepsAudioBeforeAnyRecorderHasAsked`).
+That costs about 6 MB on each core of an unrecorded class with a teacher, instead of 150 kB.
 
 **Late releases.** A review found that `trimStoredVoices` deletes speech that students heard, and marks no gap, if a release is committed long after its stamp (K121). Keeping the speech would break the
 promise that a recording has none after a turn. So an object of the track `speech` now marks a gap before a recorder removes speech from over a second after a release.

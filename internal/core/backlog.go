@@ -13,9 +13,7 @@ import (
 )
 
 const (
-	// unrequestedBacklogDuration applies until a recorder asks for a class, because a core does not know which classes are recorded.
-	unrequestedBacklogDuration = 15 * time.Second
-	backlogTrimInterval        = time.Second
+	backlogTrimInterval = time.Second
 	// maxBacklogReplySize bounds the payloads in one reply, and payloadBlockSize is the size of the allocations that hold them.
 	maxBacklogReplySize, payloadBlockSize = 128 << 10, 4 << 10
 )
@@ -37,20 +35,12 @@ type audioBacklog struct {
 	// expiredCount frames have preceded frames.
 	expiredCount int
 	// payloads is the block that takes the next payload.
-	payloads   []byte
-	isRecorded bool
+	payloads []byte
 	// usedAt is the time of the last frame or request.
 	usedAt timeline.Instant
 }
 
-func (b *audioBacklog) getDuration() time.Duration {
-	if b.isRecorded {
-		return recording.BacklogDuration
-	}
-	return unrequestedBacklogDuration
-}
-
-// audioBacklogs holds the backlogs of a core.
+// audioBacklogs holds the backlogs of a core. Every class has one, because a core does not know which classes are recorded.
 type audioBacklogs struct {
 	byClass map[backlogKey]*audioBacklog
 	trimAt  timeline.Instant
@@ -82,7 +72,6 @@ func (h *hostedClass) addToBacklog(now timeline.Instant, frame *wire.Frame) {
 
 func (c *Core) answerBacklogRequest(now timeline.Instant, from link.Address, position recording.BacklogPosition) {
 	b := c.getOrCreateBacklog(now, backlogKey{position.Class, position.LogEpoch})
-	b.isRecorded = true
 	index := 0
 	if position.BacklogID == b.id {
 		index = min(max(position.FrameCount, b.expiredCount)-b.expiredCount, len(b.frames))
@@ -105,13 +94,13 @@ func (s *audioBacklogs) trimExpiredFrames(now timeline.Instant) timeline.Instant
 	if now >= s.trimAt {
 		s.trimAt = now.Add(backlogTrimInterval)
 		maps.DeleteFunc(s.byClass, func(_ backlogKey, b *audioBacklog) bool {
-			count := slices.IndexFunc(b.frames, func(frame backlogFrame) bool { return now.Sub(frame.arrivedAt) < b.getDuration() })
+			count := slices.IndexFunc(b.frames, func(frame backlogFrame) bool { return now.Sub(frame.arrivedAt) < recording.BacklogDuration })
 			if count < 0 {
 				count = len(b.frames)
 			}
 			clear(b.frames[:count])
 			b.frames, b.expiredCount = b.frames[count:], b.expiredCount+count
-			return now.Sub(b.usedAt) >= b.getDuration()
+			return now.Sub(b.usedAt) >= recording.BacklogDuration
 		})
 	}
 	return s.trimAt

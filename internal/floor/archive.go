@@ -11,23 +11,25 @@ import (
 
 // archivedClass is all that memory holds of an archived class.
 type archivedClass struct {
-	version    replicated.Version
-	endIndex   class.EventIndex
-	endStamp   timeline.ClassTime
-	firstFile  FileID
-	auditCount uint32
+	version     replicated.Version
+	endIndex    class.EventIndex
+	endStamp    timeline.ClassTime
+	firstFile   FileID
+	auditCount  uint32
+	keepsEvents bool
 	// writeIndex is that of the last entry that decided a write.
 	writeIndex uint64
 }
 
 func (c *classState) getArchive() archivedClass {
 	return archivedClass{
-		version:    c.version,
-		endIndex:   c.head.Index,
-		endStamp:   c.final.Stamp,
-		firstFile:  c.firstFile,
-		auditCount: c.auditCount,
-		writeIndex: c.writes.GetLastIndex(),
+		version:     c.version,
+		endIndex:    c.head.Index,
+		endStamp:    c.final.Stamp,
+		firstFile:   c.firstFile,
+		auditCount:  c.auditCount,
+		keepsEvents: c.keepsEvents,
+		writeIndex:  c.writes.GetLastIndex(),
 	}
 }
 
@@ -36,7 +38,7 @@ func (s *Shard) expandArchive(id class.ID, archived *archivedClass) *classState 
 	state, ended := s.newClassState(id, link.Cores{}), class.State{Index: archived.endIndex, Stamp: archived.endStamp, Ended: true}
 	state.isArchived, *state.final, *state.head = true, ended, ended
 	state.version, state.firstFile, state.auditCount = archived.version, archived.firstFile, archived.auditCount
-	state.writes.DiscardedIndex = archived.writeIndex
+	state.writes.DiscardedIndex, state.keepsEvents = archived.writeIndex, archived.keepsEvents
 	return state
 }
 
@@ -113,7 +115,7 @@ func (c *classState) archiveClass(firstFile FileID, output Output) {
 			return chunks
 		}})
 		if c.state.HasRules(replicated.RulesOfFormat9) {
-			c.deleteEventFiles()
+			c.archiveEvents()
 		}
 		*c = *c.shard.expandArchive(c.id, new(c.getArchive()))
 		c.shard.expanded = append(c.shard.expanded, c)
@@ -131,6 +133,7 @@ func (c *classState) deleteContent(command *Command, output Output) class.Answer
 		return newRefusal(class.RefusalInvalid)
 	}
 	if c.firstFile < FirstAuditFile {
+		c.releaseEvents()
 		c.archiveClass(FirstAuditFile, output)
 		c.recordAudit(AuditDelete, command)
 	}

@@ -35,6 +35,8 @@ type classState struct {
 	isArchived bool
 	firstFile  FileID
 	auditCount uint32
+	// keepsEvents is set from an end with Command.KeepsEvents until Command.ReleasesEvents or the deletion.
+	keepsEvents bool
 
 	// state is shared with the components. head and final point into it.
 	state       *replicated.Class
@@ -108,6 +110,9 @@ func (c *classState) applyCommand(call *routedCommand, output Output) {
 	}
 	if command.Request.Kind == class.RequestReadLifecycle {
 		c.timetable.cancelPendingEnds(command)
+		if command.ReleasesEvents {
+			c.releaseEvents()
+		}
 		isDeleted := c.firstFile >= FirstAuditFile
 		output.SendResult(call.Origin, Result{Key: command.GetKey(), Lifecycle: c.readLifecycle(), IsDeleted: isDeleted})
 		return
@@ -154,6 +159,7 @@ func (c *classState) applyNodeRequest(command *Command, output Output) {
 	switch request := &command.Request.Request; {
 	case c.head.Ended:
 	case request.Kind == class.RequestEnd:
+		c.keepsEvents = command.KeepsEvents
 		c.hands.LowerAllHands()
 		c.appendEvent(class.Event{Kind: class.EventEnd}, nil, output)
 		c.recordAudit(AuditEnd, command)

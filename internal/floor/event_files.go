@@ -7,10 +7,12 @@ import (
 	"zuhra.academy/classroom/internal/floor/replicated"
 )
 
-// Until a class is archived, its finally stamped events are also in files, from which a recorder reads those that a watch no longer has.
+// The finally stamped events of a class are also in files, from which a recorder reads those that a watch no longer has. The archival
+// deletes the files, unless classState.keepsEvents is set.
 
 const (
 	// FirstEventFile plus n is an encoded []Event with the EventFileLength events that follow the index n times EventFileLength.
+	// The last file of an archived class has fewer.
 	FirstEventFile = BoardFile + 1<<15
 	// EventFileLength is at most maxRecentCount, so every event is in a file before it leaves classState.recent.
 	EventFileLength = 512
@@ -28,8 +30,8 @@ func (f FileID) IsEventFile() bool { return f >= FirstEventFile && f < EndEventF
 
 // DecodeEventFile decodes the data of a FileRead of events.
 func DecodeEventFile(data []byte) (events []Event, err error) {
-	if err = DecodeBody(data, &events); err == nil && len(events) != EventFileLength {
-		return nil, fmt.Errorf("file has %d events, expected %d", len(events), EventFileLength)
+	if err = DecodeBody(data, &events); err == nil && len(events) > EventFileLength {
+		return nil, fmt.Errorf("file has %d events, expected at most %d", len(events), EventFileLength)
 	}
 	return events, err
 }
@@ -45,15 +47,28 @@ func (c *classState) storeEventFile() {
 
 // getEventSource returns nil for a file that the class has not reached, which a restored backup can have from another history.
 func (c *classState) getEventSource(file FileID) *DataSource {
-	if c.isArchived || file >= GetEventFile(c.final.Index+1) {
+	if c.isArchived && !c.keepsEvents || !c.isArchived && file >= GetEventFile(c.final.Index+1) {
 		return nil
 	}
 	return &DataSource{First: file, End: file + 1}
 }
 
-// deleteEventFiles accompanies the archival, because the events name students, and an Erasure does not change them.
-func (c *classState) deleteEventFiles() {
-	if c.final.Index >= EventFileLength {
+// archiveEvents completes the files of a class with keepsEvents. It deletes those of any other, because the events name students, and
+// an Erasure does not change them.
+func (c *classState) archiveEvents() {
+	file, count := GetEventFile(c.final.Index+1), int(c.final.Index%EventFileLength)
+	switch {
+	case c.keepsEvents && file.IsEventFile():
+		c.changeFiles(FileChange{Chunks: appendChunks(nil, file, EncodeBody(c.recent[max(len(c.recent)-count, 0):]))})
+	case !c.keepsEvents && c.final.Index >= EventFileLength:
 		c.changeFiles(FileChange{DeletesEvents: true})
 	}
+}
+
+// releaseEvents applies Command.ReleasesEvents.
+func (c *classState) releaseEvents() {
+	if c.keepsEvents && c.isArchived {
+		c.changeFiles(FileChange{DeletesEvents: true})
+	}
+	c.keepsEvents = false
 }

@@ -25,13 +25,15 @@ type LifecycleReport struct {
 	// IsArchived is set once the class has only files, so that its attendance is final. AuditCount is the number of its audit records.
 	IsArchived bool   `cbor:"311,keyasint,omitempty"`
 	AuditCount uint32 `cbor:"312,keyasint,omitempty"`
+	// KeepsEvents is set while an ended class keeps its events for the recorders.
+	KeepsEvents bool `cbor:"700,keyasint,omitempty"`
 }
 
 func (c *classState) readLifecycle() LifecycleReport {
 	report := LifecycleReport{
 		Lifecycle: c.head.Lifecycle, Teacher: c.teacher, HasEnded: c.head.Ended, UnixSeconds: c.shard.conditions.UnixSeconds,
 		RecoveryUnixSeconds: c.tracker.GetRecoveryUnixSeconds(), Index: c.head.Index, FinalIndex: c.final.Index,
-		NeedsCore: c.needsCore(),
+		NeedsCore: c.needsCore(), KeepsEvents: c.keepsEvents,
 	}
 	if c.state.HasRules(replicated.RulesOfFormat8) {
 		report.IsArchived, report.AuditCount = c.isArchived, c.auditCount

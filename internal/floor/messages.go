@@ -101,6 +101,10 @@ type Command struct {
 	ExpectedLifecycle *class.Lifecycle `cbor:"111,keyasint,omitzero"`
 	// ScheduleRevision is the directory's when it prepared an end. A class.RequestReadLifecycle cancels the ends up to its own.
 	ScheduleRevision uint32 `cbor:"500,keyasint,omitempty"`
+	// KeepsEvents, in the class.RequestEnd of a recorded class, keeps the files of its events beyond the archival, until a
+	// class.RequestReadLifecycle with ReleasesEvents.
+	KeepsEvents    bool `cbor:"700,keyasint,omitempty"`
+	ReleasesEvents bool `cbor:"701,keyasint,omitempty"`
 	// HasStaffKey is Key.IsStaff. Role does not imply it, because logs before format 8 lack it.
 	HasStaffKey bool `cbor:"310,keyasint,omitempty"`
 }

@@ -32,7 +32,7 @@ func isReadMessage(message Message) bool {
 			!slices.ContainsFunc(probe.Watches, func(watch Watch) bool { return watch.HolderTime != 0 || watch.HeardSlots != 0 })
 	case MessageProposal:
 		if message.Group != DirectoryGroup {
-			return isEventFileRead(message.Body)
+			return isRecordedFileRead(message.Body)
 		}
 		var command directory.Command
 		// SessionTime moves the gateways' clock, and ExpiryUnixSeconds starts the retention of undated classes.
@@ -44,8 +44,8 @@ func isReadMessage(message Message) bool {
 	}
 }
 
-func isEventFileRead(body []byte) bool {
+func isRecordedFileRead(body []byte) bool {
 	var batch Batch
-	return DecodeBody(body, &batch) == nil && batch.Read != nil && batch.Read.File.IsEventFile() &&
+	return DecodeBody(body, &batch) == nil && batch.Read != nil && (batch.Read.File.IsEventFile() || batch.Read.File < BoardFile) &&
 		bytes.Equal(body, EncodeBody(&Batch{Read: batch.Read}))
 }

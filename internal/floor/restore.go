@@ -42,8 +42,8 @@ func (s *Shard) DecodePart(part *Part) (install func() (isRestored bool), err er
 		if state.firstFile != 0 {
 			state.changeFiles(FileChange{DeleteBelow: state.firstFile})
 		}
-		if state.isArchived && s.classes[state.id] != nil {
-			state.deleteEventFiles()
+		if state.isArchived && !state.keepsEvents && (s.classes[state.id] != nil || s.archives[state.id].keepsEvents) {
+			state.changeFiles(FileChange{DeletesEvents: true})
 		}
 		s.classes[state.id] = state
 		delete(s.archives, state.id)
@@ -63,7 +63,7 @@ func (s *Shard) newClassFromSnapshot(snapshot *classSnapshot) *classState {
 		&attendance.Snapshot{Recorders: snapshot.Recorders, Gaps: snapshot.Gaps, Liveness: lifecycle.Liveness, History: lifecycle.History})
 	return &classState{
 		shard: s, id: snapshot.ID, cores: snapshot.Cores, legacy: snapshot.legacyStamping,
-		isArchived: snapshot.IsArchived, firstFile: snapshot.FirstFile, auditCount: snapshot.AuditCount,
+		isArchived: snapshot.IsArchived, firstFile: snapshot.FirstFile, auditCount: snapshot.AuditCount, keepsEvents: snapshot.KeepsEvents,
 		state: state, head: &state.Head, final: &state.Final, lastReleases: snapshot.LastReleases,
 		teacher: lifecycle.Teacher, teacherSession: snapshot.EpochTeacherSession, takeovers: snapshot.Takeovers,
 		shownPages: snapshot.ShownPages, slides: snapshot.Slides, boardSession: snapshot.BoardSession, devices: snapshot.Devices,

@@ -59,6 +59,7 @@ type snapshotSuffix struct {
 	PreparedQuizzes     quizzes.Prepared     `cbor:"350,keyasint,omitzero"`
 	Timetable           timetableState       `cbor:"500,keyasint,omitzero"`
 	Devices             deviceHistory        `cbor:"620,keyasint,omitzero"`
+	KeepsEvents         bool                 `cbor:"700,keyasint,omitempty"`
 }
 
 // lifecycleSnapshot holds what a classSnapshot stores about the time in which the class ran.

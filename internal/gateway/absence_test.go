@@ -62,6 +62,8 @@ func TestBanIsAnsweredAtItsStampOrTheTimeout(t *testing.T) {
 
 func (*fakeDirectory) CancelPendingEnds(context.Context, directory.ClassRecord) error { return nil }
 
+func (*fakeDirectory) ReleaseEvents(context.Context, link.ClassRoute) error { return nil }
+
 // stalledShardDirectory answers no read of a class in shard 0.
 type stalledShardDirectory struct{ *fakeDirectory }
 

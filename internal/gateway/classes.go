@@ -54,6 +54,8 @@ type Directory interface {
 	DeleteClass(ctx context.Context, record directory.ClassRecord) error
 	// SetRecording stores record.Recording if its revision follows the stored one, and returns the stored record.
 	SetRecording(ctx context.Context, record directory.ClassRecord) (directory.ClassRecord, error)
+	// ReleaseEvents unsets floor.LifecycleReport.KeepsEvents.
+	ReleaseEvents(ctx context.Context, route link.ClassRoute) error
 	// RunCommand commits a command of the directory that needs no other step.
 	RunCommand(ctx context.Context, command directory.Command) (directory.Result, error)
 	// CommitErasure returns floorclient.ErrRefused if the class's files have changed since they were read.

@@ -35,6 +35,7 @@ const (
 
 	reasonRunning        = "the class is running"
 	reasonAcceptsReports = "the class accepts reports of attendance until 15 minutes after its end"
+	reasonKeepsEvents    = "floor control keeps the events of the class until its recording is final or deleted"
 	reasonUnknownSpeaker = "the recording has a voice whose speaker is unknown; delete the recording"
 )
 
@@ -151,7 +152,11 @@ func (e *classErasure) eraseFromFiles(ctx context.Context) (isInFiles bool, err 
 		return false, nil
 	}
 	for {
-		erasure, err := e.gateway.planErasure(ctx, e.record, e.user)
+		report, err := e.gateway.config.Directory.ReadLifecycle(ctx, e.record.Route)
+		if err != nil {
+			return isInFiles, err
+		}
+		erasure, err := e.gateway.planErasure(ctx, e.record, &report, e.user)
 		isInFiles = isInFiles || len(erasure.Chunks) > 0
 		switch {
 		case err != nil:
@@ -162,6 +167,10 @@ func (e *classErasure) eraseFromFiles(ctx context.Context) (isInFiles bool, err 
 		case !erasure.WasArchived && isInFiles:
 			e.pendingReasons = append(e.pendingReasons, reasonRunning)
 			return true, nil
+		case report.KeepsEvents:
+			// The purge that follows the erasure must cover those files too.
+			e.pendingReasons = append(e.pendingReasons, reasonKeepsEvents)
+			return isInFiles, nil
 		case len(erasure.Chunks) == 0:
 			e.isErased = isInFiles
 			return isInFiles, nil
@@ -174,12 +183,10 @@ func (e *classErasure) eraseFromFiles(ctx context.Context) (isInFiles bool, err 
 	}
 }
 
-// planErasure returns an erasure without chunks if the files of record do not name user.
-func (g *Gateway) planErasure(ctx context.Context, record directory.ClassRecord, user class.UserID) (floor.Erasure, error) {
-	report, err := g.config.Directory.ReadLifecycle(ctx, record.Route)
-	if err != nil {
-		return floor.Erasure{}, err
-	}
+// planErasure returns an erasure without chunks if the files of record do not name user. report precedes the call.
+func (g *Gateway) planErasure(
+	ctx context.Context, record directory.ClassRecord, report *floor.LifecycleReport, user class.UserID,
+) (floor.Erasure, error) {
 	erasure, err := redaction.PlanErasure(user, func(file floor.FileID) ([]byte, error) {
 		data, err := g.config.Directory.ReadFile(ctx, record.Route, file)
 		if errors.Is(err, floorclient.ErrNoFile) {

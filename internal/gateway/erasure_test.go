@@ -30,6 +30,7 @@ import (
 type erasedClass struct {
 	record                               directory.ClassRecord
 	acceptsReports, hasRow, isShardDown  bool
+	keepsEvents                          bool
 	findings                             recording.Findings
 	searchError, removalError            string
 	isHidden, isVoiceErased, isCommitted bool
@@ -58,7 +59,7 @@ func (s *erasureStores) ListEndedClasses(context.Context, directory.EndedQuery) 
 
 func (s *erasureStores) ReadLifecycle(_ context.Context, route link.ClassRoute) (lifecycle floor.LifecycleReport, err error) {
 	s.accessClass(route.ID, func(c *erasedClass) {
-		lifecycle.IsArchived = c.record.Ended && !c.acceptsReports
+		lifecycle.IsArchived, lifecycle.KeepsEvents = c.record.Ended && !c.acceptsReports, c.keepsEvents
 		if c.isShardDown {
 			err = floorclient.ErrTimeout
 		}
@@ -126,6 +127,7 @@ func TestErasureReachesEveryStoreOrNamesTheClassAsPending(t *testing.T) {
 		{"running", erasedClass{record: directory.ClassRecord{Route: route}}, "", reasonRunning},
 		{"reported visit", erasedClass{record: ended, acceptsReports: true, hasRow: true}, "", reasonAcceptsReports},
 		{"unreported visit", erasedClass{record: ended, acceptsReports: true}, "", reasonAcceptsReports},
+		{"unrecorded events", erasedClass{record: recorded, keepsEvents: true, hasRow: true}, "", reasonKeepsEvents},
 		{"rolled back", erasedClass{record: ended, findings: inContent}, "hidden voice erased", ""},
 		{
 			"lost", erasedClass{record: directory.ClassRecord{Ended: true}, hasRow: true, findings: inContent},

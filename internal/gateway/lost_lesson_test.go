@@ -44,13 +44,14 @@ func TestCourseListsALessonThatOnlyTheRecordersRemember(t *testing.T) {
 		Start: 1, HasEnded: true, Segments: map[uint32]recording.SegmentSummary{1: {Flags: recording.HasAudio}},
 		Coverage: []recording.Interval{{Start: 1, End: end}},
 	}}}
+	finished := recording.Reply{IsCaptureFinished: true}
 	for name, test := range map[string]struct {
 		firstReply, laterReply recording.Reply
 		expectedCount          int
 	}{
 		"recorded":           {recorded, recorded, 1},
 		"recorder down":      {recording.Reply{Error: "down"}, recorded, 1},
-		"canceled, restored": {expectedCount: 0},
+		"canceled, restored": {finished, finished, 0},
 	} {
 		// The library's caches have goroutines that outlive the test, so they start outside the bubble.
 		stores := &restoredStores{reply: test.firstReply}

@@ -9,6 +9,7 @@ import (
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/gateway/webhook"
 	"zuhra.academy/classroom/internal/link"
@@ -84,13 +85,26 @@ func (g *Gateway) observeMilestones(ctx context.Context, record directory.ClassR
 		report.Lifecycle = state.Lifecycle
 	}
 	if !report.Lifecycle.HasStarted && reached&directory.MilestoneStarted == 0 {
-		return reached | directory.MilestoneEnded | g.observeLostLesson(ctx, &record)
+		return g.releaseEvents(ctx, &record, &report, reached|directory.MilestoneEnded|g.observeLostLesson(ctx, &record))
 	}
-	reached |= directory.MilestoneStarted | directory.MilestoneEnded | g.observeRecording(ctx, &record)
+	reached = g.releaseEvents(ctx, &record, &report,
+		reached|directory.MilestoneStarted|directory.MilestoneEnded|g.observeRecording(ctx, &record))
 	if !report.IsArchived {
 		return reached &^ directory.MilestoneSettled
 	}
 	return reached | directory.MilestoneAttendanceFinal
+}
+
+// releaseEvents returns reached, but without directory.MilestoneSettled while the shard keeps the events of the class. A recording can
+// be final before its last objects are durable, so the release waits for the check that follows directory.MilestoneRecordingReady.
+func (g *Gateway) releaseEvents(
+	ctx context.Context, record *directory.ClassRecord, report *floor.LifecycleReport, reached directory.Milestones,
+) directory.Milestones {
+	if report.KeepsEvents && (reached&directory.MilestoneSettled == 0 ||
+		(reached&^record.Milestones)&directory.MilestoneRecordingReady != 0 || g.config.Directory.ReleaseEvents(ctx, record.Route) != nil) {
+		return reached &^ directory.MilestoneSettled
+	}
+	return reached
 }
 
 // observeLostLesson returns the further milestones of an ended class whose shard knows of no start. A rollback may have dropped a lesson
@@ -118,7 +132,8 @@ func (g *Gateway) observeRecording(ctx context.Context, record *directory.ClassR
 	switch timeline, err := g.getLibrary().ReadTimeline(ctx, record); {
 	case err == nil && timeline.IsFinal && timeline.DurationSeconds > 0:
 		return directory.MilestoneRecordingReady | directory.MilestoneSettled
-	case err == nil && timeline.DurationSeconds == 0 && time.Since(convertUnixSeconds(record.EndUnixSeconds)) > emptyRecordingTimeout:
+	case err == nil && timeline.DurationSeconds == 0 && time.Since(convertUnixSeconds(record.EndUnixSeconds)) > emptyRecordingTimeout &&
+		g.getLibrary().IsCaptureFinished(ctx, record):
 		return directory.MilestoneSettled
 	default:
 		return 0

@@ -209,3 +209,10 @@ func (d *directoryDriver) SetRecording(ctx context.Context, record floordirector
 		d.getWriter(ctx, now).SetRecording(now, record, done)
 	})
 }
+
+func (d *directoryDriver) ReleaseEvents(ctx context.Context, route link.ClassRoute) error {
+	_, err := callDirectory(ctx, d, func(now timeline.Instant, done func(struct{}, error)) {
+		d.getWriter(ctx, now).ReleaseEvents(now, route, func(err error) { done(struct{}{}, err) })
+	})
+	return err
+}

@@ -1,11 +1,13 @@
 package recorder
 
 import (
-	"cmp"
+	"errors"
 	"slices"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor"
+	floorclient "zuhra.academy/classroom/internal/floor/client"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/recording"
 	"zuhra.academy/classroom/internal/stream"
@@ -22,8 +24,6 @@ const (
 	maxHeartbeatGap = stream.MaxAudioAge / 2
 	// endTimeout bounds the wait for the last events and slides of a class that the directory no longer lists.
 	endTimeout = time.Minute
-	// slideTimeout exceeds the transfer of the largest slide between any two regions.
-	slideTimeout = 20 * time.Second
 )
 
 // openSegment collects the content of one object until closeAt. Its track decides which of the slices it uses.
@@ -66,6 +66,8 @@ type capture struct {
 	unlistedAt timeline.Instant
 	// finalIndex is the newest event that floor control has reported as final.
 	finalIndex class.EventIndex
+	// caughtUpAt is the time of the last update of floor control if the log then had every final event, and else 0.
+	caughtUpAt timeline.Instant
 	// missingSlides have been shown and are not loaded yet. shownSlides holds the loaded ones too.
 	missingSlides []class.SlideID
 	shownSlides   map[class.SlideID]bool
@@ -74,9 +76,8 @@ type capture struct {
 	// hasRefusedEntries is set while the archive has no room for entries. Further events then wait at floor control.
 	hasRefusedEntries bool
 	// catchUp is nil while the watch has the next event.
-	catchUp *catchUp
-	// slideDeadline ends the attempt to load the first of missingSlides, or is 0 before that.
-	slideDeadline timeline.Instant
+	catchUp        *catchUp
+	isReadingSlide bool
 	// backlogs is indexed by core. teacherFrames has the teacher's audio frames that those or the stream have delivered.
 	backlogs      map[link.NodeID]*backlogReader
 	teacherFrames frameSet
@@ -111,16 +112,24 @@ func (c *capture) handleTick(now timeline.Instant) {
 	c.flushSegments(now)
 }
 
-// readMissingSlide gives each slide slideTimeout, so that one which floor control cannot send blocks no other.
+// readMissingSlide moves a slide whose read fails to the end of c.missingSlides, so that it blocks no other.
 func (c *capture) readMissingSlide(now timeline.Instant) {
-	if len(c.missingSlides) == 0 {
+	if len(c.missingSlides) == 0 || c.isReadingSlide {
 		return
 	}
-	if c.slideDeadline != 0 && now >= c.slideDeadline {
-		c.missingSlides, c.slideDeadline = append(c.missingSlides[1:], c.missingSlides[0]), 0
-	}
-	c.slideDeadline = cmp.Or(c.slideDeadline, now.Add(slideTimeout))
-	c.recorder.floor.ReadSlide(now, c.route.ID, c.missingSlides[0], c)
+	c.isReadingSlide = true
+	id := c.missingSlides[0]
+	c.recorder.directory.ReadFile(now, c.route, floor.FileID(id), func(image []byte, err error) {
+		c.isReadingSlide, c.missingSlides = false, c.missingSlides[1:]
+		if !errors.Is(err, floorclient.ErrNoFile) && (err != nil || !c.storeObject(c.getKey(recording.TrackSlides, uint32(id)), image)) {
+			c.missingSlides = append(c.missingSlides, id)
+		}
+	})
+}
+
+// isComplete reports whether the archive has all that floor control has of an unlisted class. Without a core, the end gets no stamp.
+func (c *capture) isComplete() bool {
+	return (c.log.state.Ended || c.caughtUpAt > c.unlistedAt) && len(c.missingSlides) == 0 && !c.hasRefusedEntries
 }
 
 func (c *capture) isFinished(now timeline.Instant) bool {
@@ -296,13 +305,5 @@ func (c *capture) addEntry(now timeline.Instant, entry recording.Entry) {
 	c.storeMutes(&c.log.state.Mutes)
 	if id := c.log.getShownSlide(); id != 0 && !c.shownSlides[id] {
 		c.shownSlides[id], c.missingSlides = true, append(c.missingSlides, id)
-	}
-}
-
-// AddSlide implements floorclient.SlideSink.
-func (c *capture) AddSlide(_ timeline.Instant, id class.SlideID, image []byte) {
-	if c.storeObject(c.getKey(recording.TrackSlides, uint32(id)), image) {
-		c.missingSlides = slices.DeleteFunc(c.missingSlides, func(other class.SlideID) bool { return other == id })
-		c.slideDeadline = 0
 	}
 }

@@ -13,7 +13,7 @@ import (
 
 // catchUp is the state of a capture that reads floor control's files of events, because a watch has sent a snapshot in their place.
 type catchUp struct {
-	// snapshot is stored only if the file with the next event does not exist. It is nil once a file has been read.
+	// snapshot is stored only if no file has the next event. It is nil once a full file has been read.
 	snapshot  *class.State
 	isReading bool
 }
@@ -43,7 +43,10 @@ func (c *capture) readEventFile(now timeline.Instant) {
 		for index := range events {
 			c.applyEvent(now, &events[index].Event)
 		}
-		if err == nil {
+		if c.hasRefusedEntries {
+			return
+		}
+		if err == nil && len(events) == floor.EventFileLength {
 			// The time for an ended class counts from the last progress.
 			current.snapshot, c.unlistedAt = nil, max(c.unlistedAt, now)
 			return

@@ -85,8 +85,12 @@ func (s floorSink) HandleSnapshot(_ timeline.Instant, id class.ID, snapshot []by
 	}
 }
 
-func (s floorSink) HandleProgress(_ timeline.Instant, update *floor.Update) {
-	s.recorder.findCapture(update.Class).finalIndex = update.Head.FinalIndex
+func (s floorSink) HandleProgress(now timeline.Instant, update *floor.Update) {
+	c := s.recorder.findCapture(update.Class)
+	c.finalIndex, c.caughtUpAt = update.Head.FinalIndex, 0
+	if c.finalIndex <= c.log.state.Index && s.recorder.floor.HasQuorum(now, update.Class) {
+		c.caughtUpAt = now
+	}
 }
 
 func (floorSink) HandleAnswer(timeline.Instant, link.ConnID, *class.Answer) {}

@@ -4,7 +4,6 @@
 package recorder
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -30,7 +29,7 @@ const (
 	runningPollInterval = 250 * time.Millisecond
 	// endedPollInterval separates two pages of the ended classes, from which a recorder learns of deletions.
 	endedPollInterval = time.Second
-	// endedCaptureDuration is the time after its end for which floor control has the events of a class.
+	// endedCaptureDuration is the time after its end for which floor control has the events of a class whose recording is settled.
 	endedCaptureDuration = 15 * time.Minute
 	// tickInterval is the resolution of the recorder's own timers.
 	tickInterval = 100 * time.Millisecond
@@ -47,6 +46,8 @@ type Archive interface {
 	// SetClassState and SetRecordingSettings pass on what the directory says about a class.
 	SetClassState(id class.ID, isDeleted bool)
 	SetRecordingSettings(id class.ID, settings floordirectory.RecordingSettings)
+	// SetCaptureFinished says whether the archive has got every object that the recorder will add to a class.
+	SetCaptureFinished(id class.ID, isFinished bool)
 }
 
 // Config describes a recorder.
@@ -71,8 +72,8 @@ type Recorder struct {
 	captures []*capture
 	// dormantRecords holds the recorded classes of the last list that have cores and are still dormant.
 	dormantRecords []floordirectory.ClassRecord
-	// finishedAt has the recent classes that this process has recorded to their end.
-	finishedAt map[class.ID]timeline.Instant
+	// isFinished has the classes that this process has recorded to their end, while needsCapture applies to them.
+	isFinished map[class.ID]bool
 	// listRunningAt and listEndedAt are the times of the next reads of the directory, or timeline.Never during one.
 	listRunningAt, listEndedAt timeline.Instant
 	// endedCursor is the last class of the previous page of ended classes, or 0 before the first page.
@@ -82,7 +83,7 @@ type Recorder struct {
 
 // New returns a recorder without classes. The two meshes send from CapturePort and DirectoryPort.
 func New(config Config, network link.Network, captureMesh, directoryMesh link.Mesh) *Recorder {
-	r := &Recorder{config: config, host: stream.NewHost(network), mesh: captureMesh, finishedAt: map[class.ID]timeline.Instant{}}
+	r := &Recorder{config: config, host: stream.NewHost(network), mesh: captureMesh, isFinished: map[class.ID]bool{}}
 	r.floor = floorclient.New(config.Floor, captureMesh, floorSink{r})
 	r.directory = floorclient.NewDirectory(config.Floor, directoryMesh, config.Incarnation)
 	r.directory.SetReadOnly()
@@ -123,9 +124,8 @@ func (r *Recorder) Advance(now timeline.Instant) timeline.Instant {
 		for _, c := range slices.Clone(r.captures) {
 			if c.handleTick(now); c.isFinished(now) {
 				r.closeCapture(c)
-				if c.log.state.Ended {
-					r.finishedAt[c.route.ID] = now
-				}
+				r.isFinished[c.route.ID] = c.isComplete()
+				r.config.Archive.SetCaptureFinished(c.route.ID, c.isComplete())
 			}
 		}
 	}
@@ -222,6 +222,8 @@ func (r *Recorder) captureRunningClass(now timeline.Instant, record *floordirect
 	c := r.findCapture(record.Route.ID)
 	if c == nil {
 		r.config.Archive.SetClassState(record.Route.ID, false)
+		r.config.Archive.SetCaptureFinished(record.Route.ID, false)
+		delete(r.isFinished, record.Route.ID)
 		c = newCapture(now, r, record.Route)
 		c.subscribeToStream()
 		r.captures = append(r.captures, c)
@@ -247,7 +249,6 @@ func (r *Recorder) pollEndedClasses(now timeline.Instant) {
 				r.config.Archive.SetRecordingSettings(record.Route.ID, record.Recording)
 				r.captureEndedClass(now, &record)
 			}
-			maps.DeleteFunc(r.finishedAt, func(_ class.ID, at timeline.Instant) bool { return now.Sub(at) > 2*endedCaptureDuration })
 			if len(records) == floordirectory.EndedPageLength {
 				r.endedCursor = records[len(records)-1].Route.ID
 			}
@@ -255,14 +256,22 @@ func (r *Recorder) pollEndedClasses(now timeline.Instant) {
 	)
 }
 
+// needsCapture reports whether floor control or the cores can have a part of the recording of an ended class.
+func (r *Recorder) needsCapture(now timeline.Instant, record *floordirectory.ClassRecord) bool {
+	age := r.config.GetUnixTime(now).Sub(time.Unix(int64(record.EndUnixSeconds), 0))
+	return record.Schedule.IsRecorded && record.IsPlaced() && !record.IsDeleted && !record.Recording.IsDeleted &&
+		(!record.IsRecordingSettled() || age.Abs() <= endedCaptureDuration)
+}
+
 // captureEndedClass reads what floor control and the cores still have of a class whose end this process has missed.
 func (r *Recorder) captureEndedClass(now timeline.Instant, record *floordirectory.ClassRecord) {
-	_, isFinished := r.finishedAt[record.Route.ID]
-	age := r.config.GetUnixTime(now).Sub(time.Unix(int64(record.EndUnixSeconds), 0))
-	if !record.Schedule.IsRecorded || !record.IsPlaced() || record.IsDeleted || record.Recording.IsDeleted || isFinished ||
-		age.Abs() > endedCaptureDuration || r.findCapture(record.Route.ID) != nil {
-		return
+	switch id := record.Route.ID; {
+	case r.findCapture(id) != nil:
+	case !r.needsCapture(now, record):
+		delete(r.isFinished, id)
+		r.config.Archive.SetCaptureFinished(id, true)
+	case !r.isFinished[id]:
+		c := newCapture(now, r, record.Route)
+		c.unlistedAt, r.captures = now, append(r.captures, c)
 	}
-	c := newCapture(now, r, record.Route)
-	c.unlistedAt, r.captures = now, append(r.captures, c)
 }

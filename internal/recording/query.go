@@ -73,6 +73,8 @@ type Reply struct {
 	Views        Views
 	Findings     Findings
 	IsRemoved    bool
+	// IsCaptureFinished accompanies Summaries once the recorder has read all that floor control and the cores have of an ended class.
+	IsCaptureFinished bool
 }
 
 // View is the time for which one page of a student has played a recording.

@@ -135,7 +135,7 @@ func (d *Directory) submitThenPropose(
 		if err == nil && command.ExpectedLifecycle != nil && prepared.Schedule.HasLaterTimeouts(record.Schedule) {
 			err = ErrRefused
 		}
-		command.ScheduleRevision = prepared.ScheduleRevision
+		command.ScheduleRevision, command.KeepsEvents = prepared.ScheduleRevision, prepared.Schedule.IsRecorded && prepared.IsPlaced()
 		if err != nil {
 			done(now, record, err)
 			return

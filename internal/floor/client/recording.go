@@ -1,7 +1,10 @@
 package client
 
 import (
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/floor/directory"
+	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
@@ -11,4 +14,11 @@ func (d *Directory) SetRecording(now timeline.Instant, record directory.ClassRec
 		Operation: directory.OperationSetRecording, Name: record.Name, Route: record.Route, Recording: record.Recording,
 	}
 	d.proposeForClass(now, command, func(_ timeline.Instant, stored directory.ClassRecord, err error) { done(stored, err) })
+}
+
+// ReleaseEvents lets the shard of route delete the events of an ended class, which no recorder needs any more.
+func (d *Directory) ReleaseEvents(now timeline.Instant, route link.ClassRoute, done func(error)) {
+	command := newGatewayCommand(route, floor.Actor{}, class.RequestReadLifecycle)
+	command.ReleasesEvents = true
+	d.submitCommand(now, route, command, func(_ timeline.Instant, _ *floor.Result, err error) { done(err) })
 }

@@ -30,3 +30,8 @@ func (r *ClassRecord) setRecording(command *Command) bool {
 
 // GetRemnantIndex returns the index of the last entry up to which the log can name the erased students of a deleted class.
 func (d *Directory) GetRemnantIndex() uint64 { return d.remnantIndex }
+
+// IsRecordingSettled reports whether a gateway has found that the recording of the class is final, or that it will have none.
+func (r *ClassRecord) IsRecordingSettled() bool {
+	return r.Milestones&(MilestoneRecordingReady|MilestoneSettled) != 0
+}

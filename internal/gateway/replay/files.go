@@ -202,12 +202,12 @@ func (b *fileBuilder) buildSlide(ctx context.Context, epoch link.LogEpoch, id cl
 }
 
 func (b *fileBuilder) buildStrokes(ctx context.Context) (File, error) {
-	summaries, isComplete, readErr := b.recorders.readSummaries(ctx, b.record.Route.ID, recording.QueryStrokes)
-	if !isComplete && (b.canLackObjects() || !summaries.HasObjectsOf(b.summaries)) {
+	merged, readErr := b.recorders.readSummaries(ctx, b.record.Route.ID, recording.QueryStrokes)
+	if !merged.isComplete && (b.canLackObjects() || !merged.summaries.HasObjectsOf(b.summaries)) {
 		return File{}, cmp.Or(readErr, ErrUnavailable)
 	}
 	stamps := map[string]int64{}
-	for epoch, summary := range summaries {
+	for epoch, summary := range merged.summaries {
 		for key, stamp := range summary.StrokeTimes {
 			stamps[fmt.Sprint(epoch, "/", key)] = int64(stamp)
 		}

@@ -42,8 +42,6 @@ const (
 	minCoverageGap = 500 * time.Millisecond
 	// settleDuration is the time after the end of a class in which recorders can still store its last segments.
 	settleDuration = 10 * time.Second
-	// missingEndTimeout outlasts a recorder's wait for the last events of a class.
-	missingEndTimeout = time.Minute + settleDuration
 
 	maxIndexCount, maxFileCacheSize = 1024, 256 << 20
 	// maxBuildCount files are built at once, which keeps their objects within the mesh's queue.
@@ -52,9 +50,9 @@ const (
 
 // index is what a Library knows about a recording. It is never modified.
 type index struct {
-	summaries recording.Summaries
-	// isComplete says that summaries include those of every recorder.
-	isComplete bool
+	mergedSummaries
+	// hasSettled says that the class had been over for settleDuration, so that timeline lists every segment.
+	hasSettled bool
 	repairs    map[link.LogEpoch]*recording.StrokeRepair
 	timeline   api.RecordingTimeline
 	lifetime   time.Duration
@@ -88,6 +86,11 @@ func isRecorderGap(gap api.RecordingGap) bool {
 // canLackObjects reports whether a recorder that is missing from the index can have what the others lack.
 func (i *index) canLackObjects() bool {
 	return !i.isComplete && slices.ContainsFunc(i.timeline.Gaps, isRecorderGap)
+}
+
+// canGrow reports whether a recorder that still captures the class can add what the index lacks.
+func (i *index) canGrow() bool {
+	return i.isCapturing && (!hasEndEvent(i.summaries) || slices.ContainsFunc(i.timeline.Gaps, isRecorderGap))
 }
 
 type fileKey struct {
@@ -147,8 +150,8 @@ func loadShared[Key comparable, Value any](
 func (l *Library) getEndedDuration(record *floordirectory.ClassRecord) time.Duration {
 	if !record.Ended {
 		return 0
-	} else if record.Milestones&(floordirectory.MilestoneRecordingReady|floordirectory.MilestoneSettled) != 0 {
-		return missingEndTimeout
+	} else if record.IsRecordingSettled() {
+		return settleDuration
 	}
 	seenAt, _ := l.endTimes.SetIfAbsent(record.Route.ID, time.Now())
 	return time.Since(seenAt)
@@ -158,22 +161,23 @@ func (l *Library) loadIndex(ctx context.Context, record *floordirectory.ClassRec
 	return loadShared(ctx, l.indexes, record.Route.ID, ReadTimeout, func(ctx context.Context) (*index, error) {
 		// The age precedes the read, so that the summaries include what was stored until then.
 		endedDuration := l.getEndedDuration(record)
-		summaries, isComplete, err := l.recorders.readSummaries(ctx, record.Route.ID, recording.QuerySummaries)
+		merged, err := l.recorders.readSummaries(ctx, record.Route.ID, recording.QuerySummaries)
 		if err != nil {
 			return nil, err
 		}
+		summaries := merged.summaries
 		removeEmptyEpochs(summaries)
 		var classEnd timeline.ClassTime
 		if endedDuration >= settleDuration {
 			classEnd = timeline.ClassOrigin.Add(max(replicated.SubtractSeconds(record.EndUnixSeconds, record.Route.StartUnixSeconds), 0))
 		}
-		loaded := &index{summaries: summaries, isComplete: isComplete, lifetime: changingIndexLifetime}
+		loaded := &index{mergedSummaries: merged, hasSettled: classEnd != 0, lifetime: changingIndexLifetime}
 		loaded.repairs, err = l.loadRepairs(ctx, record, loaded, classEnd != 0)
 		loaded.timeline = buildTimeline(summaries, loaded.repairs, classEnd)
 		loaded.countObjects()
-		if loaded.canLackObjects() || !hasEndEvent(summaries) && endedDuration < missingEndTimeout {
+		if loaded.canLackObjects() || loaded.canGrow() && !record.IsRecordingSettled() {
 			loaded.timeline.IsFinal = false
-		} else if loaded.timeline.IsFinal && isComplete && hasEndEvent(summaries) {
+		} else if loaded.timeline.IsFinal && loaded.isComplete && hasEndEvent(summaries) {
 			loaded.lifetime = FileLifetime
 		}
 		return loaded, err
@@ -189,15 +193,21 @@ func (l *Library) ReadTimeline(ctx context.Context, record *floordirectory.Class
 	return loaded.timeline, nil
 }
 
+// IsCaptureFinished reports whether the recorders that answer have read all that floor control and the cores have of an ended class.
+func (l *Library) IsCaptureFinished(ctx context.Context, record *floordirectory.ClassRecord) bool {
+	loaded, err := l.loadIndex(ctx, record)
+	return err == nil && !loaded.isCapturing && loaded.hasSettled
+}
+
 // HasSpeaker reports whether user has had a turn on the stage of a class.
 func (l *Library) HasSpeaker(ctx context.Context, record *floordirectory.ClassRecord, user class.UserID) (bool, error) {
-	summaries, isComplete, err := l.recorders.readSummaries(ctx, record.Route.ID, recording.QuerySummaries)
-	for _, summary := range summaries {
+	merged, err := l.recorders.readSummaries(ctx, record.Route.ID, recording.QuerySummaries)
+	for _, summary := range merged.summaries {
 		if slices.Contains(slices.Collect(maps.Values(summary.Speakers)), user) {
 			return true, nil
 		}
 	}
-	if !isComplete {
+	if !merged.isComplete {
 		return false, cmp.Or(err, ErrUnavailable)
 	}
 	return false, nil

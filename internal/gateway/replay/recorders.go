@@ -129,10 +129,17 @@ func (r *Recorders) queryAll(ctx context.Context, query recording.Query) (replie
 	return r.queryNodes(ctx, r.listNodes(), classGracePeriod, func(link.NodeID) recording.Query { return query })
 }
 
+// mergedSummaries is the union of the recorders' summaries of a class.
+type mergedSummaries struct {
+	summaries recording.Summaries
+	// isComplete says that summaries include those of every recorder.
+	isComplete bool
+	// isCapturing says that a recorder's reply lacks recording.Reply.IsCaptureFinished.
+	isCapturing bool
+}
+
 // readSummaries takes recording.QuerySummaries or recording.QueryStrokes.
-func (r *Recorders) readSummaries(
-	ctx context.Context, id class.ID, kind recording.QueryKind,
-) (_ recording.Summaries, isComplete bool, err error) {
+func (r *Recorders) readSummaries(ctx context.Context, id class.ID, kind recording.QueryKind) (mergedSummaries, error) {
 	replies, _, err := r.queryAll(ctx, recording.Query{Kind: kind, Class: id})
 	var sources []recording.Summaries
 	var damagedPaths []string
@@ -146,7 +153,8 @@ func (r *Recorders) readSummaries(
 		// The silent recorder may have the only copy.
 		err = ErrUnavailable
 	}
-	return merged, isComplete, err
+	isCapturing := slices.ContainsFunc(replies, func(reply receivedReply) bool { return !reply.IsCaptureFinished })
+	return mergedSummaries{merged, isComplete, isCapturing}, err
 }
 
 // readObjects takes the data from the nearest responsive recorder. The others send their paths, and then only what that one lacks.

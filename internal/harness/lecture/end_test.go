@@ -2,14 +2,12 @@ package lecture
 
 import (
 	"bytes"
-	"fmt"
 	"reflect"
 	"slices"
 	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/api"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/recording"
 )
@@ -105,22 +103,41 @@ func TestRestoreAfterTheEndChangesNoTimeline(t *testing.T) {
 	}
 }
 
-// Recorders that were down at the end of a class store the rest when they return.
+// Recorders that were down at the end of a class store the rest when they return, the events possibly before the audio.
 func TestFinalRecordingDoesNotGrowWhenRecordersCatchUp(t *testing.T) {
-	late, early := splitByKey(generateLecture(40*time.Second), func(key recording.Key) bool { return key.Number > FirstSegment+3 })
-	c := StartCluster(t, early)
-	first := c.readTimeline(t)
-	for _, object := range late {
-		c.Archives[0].AddObject(1, object)
+	t.Parallel()
+	var clusters []*Cluster
+	var lateObjects [][]recording.Object
+	for _, hasAllEvents := range []bool{false, true} {
+		late, early := splitByKey(generateLecture(40*time.Second), func(key recording.Key) bool {
+			return key.Number > FirstSegment+3 && (!hasAllEvents || key.Track != recording.TrackEvents)
+		})
+		c := StartCluster(t, early)
+		c.Record.Milestones = 0
+		clusters, lateObjects = append(clusters, c), append(lateObjects, late)
 	}
-	for deadline := time.Now().Add(10 * time.Second); len(c.readTimeline(t).Gaps) > 0; time.Sleep(50 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("the gaps %+v remain", c.readTimeline(t).Gaps)
+	// This exceeds the 10 s after which a recording without a capturing recorder is final.
+	for deadline := time.Now().Add(11 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		for index, c := range clusters {
+			if built := c.readTimeline(t); built.IsFinal {
+				t.Fatalf("recording %d is final at %v s while its recorder captures the class", index, built.DurationSeconds)
+			}
 		}
 	}
-	var err error
-	if duration := c.readTimeline(t).DurationSeconds; first.IsFinal && duration != first.DurationSeconds {
-		err = fmt.Errorf("a final recording of %v s has grown to %v s", first.DurationSeconds, duration)
+	for index, c := range clusters {
+		for _, object := range lateObjects[index] {
+			if key := requireValue(recording.ParsePath(object.Path)); key.Track != recording.TrackCoverage {
+				c.Archives[0].AddObject(1, object)
+			}
+		}
+		c.Archives[0].SetCaptureFinished(1, true)
+		for deadline := time.Now().Add(10 * time.Second); !c.readTimeline(t).IsFinal; time.Sleep(50 * time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatalf("recording %d is not final after its capture", index)
+			}
+		}
+		if duration := c.readTimeline(t).DurationSeconds; duration != 40 {
+			t.Errorf("recording %d is final at %v s, expected 40 s", index, duration)
+		}
 	}
-	knownbug.ExpectFailure(t, "K228", err)
 }

@@ -81,6 +81,8 @@ type Archive struct {
 	status Status
 	// isDeleted has the classes that the directory has named.
 	isDeleted map[class.ID]bool
+	// isCaptureFinished lacks the classes to which the recorder can still add objects.
+	isCaptureFinished map[class.ID]bool
 	// queued has the unwritten objects by path, and changedGroups the groups whose entry in index is outdated.
 	queued        map[string]*queuedObject
 	changedGroups map[groupID]bool
@@ -111,7 +113,7 @@ type Archive struct {
 func New(config Config) *Archive {
 	return &Archive{
 		config: config, maxQueueSize: maxQueueSize, messages: make(chan receivedMessage, messageQueueLength),
-		index: map[class.ID]classIndex{}, isDeleted: map[class.ID]bool{},
+		index: map[class.ID]classIndex{}, isDeleted: map[class.ID]bool{}, isCaptureFinished: map[class.ID]bool{},
 		queued: map[string]*queuedObject{}, changedGroups: map[groupID]bool{},
 		queries: make(chan receivedQuery, messageQueueLength), catalog: newCatalog(),
 		erasures: map[class.ID]floordirectory.RecordingSettings{}, uncheckedErasures: map[class.ID]bool{},
@@ -125,6 +127,11 @@ func New(config Config) *Archive {
 // SetClassState allows copies of a class to be made, or has them removed.
 func (a *Archive) SetClassState(id class.ID, isDeleted bool) {
 	a.runLocked(func() { a.setClassState(id, isDeleted) })
+}
+
+// SetCaptureFinished sets recording.Reply.IsCaptureFinished of a class.
+func (a *Archive) SetCaptureFinished(id class.ID, isFinished bool) {
+	a.runLocked(func() { a.isCaptureFinished[id] = isFinished })
 }
 
 func (a *Archive) getClassState(id class.ID) (isDeleted, isKnown bool) {

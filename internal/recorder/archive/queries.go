@@ -93,6 +93,8 @@ func (a *Archive) buildReply(ctx context.Context, query *recording.Query) record
 func (a *Archive) answerQuery(ctx context.Context, query *recording.Query) (reply recording.Reply, err error) {
 	switch query.Kind {
 	case recording.QuerySummaries, recording.QueryStrokes:
+		// The flag precedes the read, so that the summaries include every object that was added before it.
+		a.runLocked(func() { reply.IsCaptureFinished = a.isCaptureFinished[query.Class] })
 		_, reply.Summaries, err = a.readClassGroups(ctx, query.Class, query.Kind == recording.QueryStrokes)
 	case recording.QueryObjects, recording.QueryPaths:
 		reply.Objects, err = a.readSelection(ctx, query.Class, &query.Selection, query.Kind == recording.QueryObjects)

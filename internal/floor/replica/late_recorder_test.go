@@ -1,0 +1,118 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor"
+	floorclient "zuhra.academy/classroom/internal/floor/client"
+	"zuhra.academy/classroom/internal/floor/directory"
+	"zuhra.academy/classroom/internal/harness/sim/kernel"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/recorder"
+	"zuhra.academy/classroom/internal/recording"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// memoryArchive implements recorder.Archive for one class without frames.
+type memoryArchive struct {
+	recorder.Archive
+	objects    []recording.Object
+	isFinished bool
+}
+
+func (a *memoryArchive) AddObject(_ class.ID, object recording.Object) bool {
+	a.objects = append(a.objects, object)
+	return true
+}
+
+func (a *memoryArchive) SetCaptureFinished(_ class.ID, isFinished bool)           { a.isFinished = isFinished }
+func (*memoryArchive) SetClassState(class.ID, bool)                               {}
+func (*memoryArchive) SetRecordingSettings(class.ID, directory.RecordingSettings) {}
+
+type discardingMesh struct{ link.Mesh }
+
+func (m discardingMesh) Send(to link.Address, data []byte) {
+	if _, isBacklogRequest := recording.DecodeBacklogRequest(data); !isBacklogRequest {
+		m.Mesh.Send(to, data)
+	}
+}
+
+// addRecorder starts a recorder that reaches no core. Its two ports are the nodes id and id+1.
+func (c *testCluster) addRecorder(id link.NodeID, archive recorder.Archive) {
+	hosts := []*kernel.Host{c.kernel.AddNode(id, 0, kernel.Clock{}).AddHost(3), c.kernel.AddNode(id+1, 0, kernel.Clock{}).AddHost(3)}
+	machine := recorder.New(recorder.Config{
+		Self: id, Floor: c.getClientConfig(), Archive: archive, Incarnation: c.random.Uint64(),
+		GetUnixTime: func(now timeline.Instant) time.Time { return time.Unix(0, 0).Add(now.Sub(kernel.Origin)) },
+	}, hosts[0].GetNetwork(), discardingMesh{faultyMesh{c, hosts[0], id}}, faultyMesh{c, hosts[1], id + 1})
+	for index, port := range []uint8{recorder.CapturePort, recorder.DirectoryPort} {
+		hosts[index].Start(struct {
+			link.Machine
+			link.MessageHandler
+		}{machine, machine.GetMessageHandler(port)})
+	}
+}
+
+func TestRecorderThatFirstRunsAfterTheArchivalGetsEveryEventAndSlide(t *testing.T) {
+	t.Parallel()
+	// The other events are the epoch, the start, the slide and the end.
+	for _, drawCount := range []uint64{3, floor.EventFileLength - 4, floor.EventFileLength + 10} {
+		c := newTestCluster(t, 3, 3, 1<<20)
+		gateway, teacher := c.addGateway(100), c.addPerson(link.RoleTeacher, "teacher", c.cores[0])
+		created := directory.ClassRecord{Name: "physics", Route: testRoute, Schedule: directory.Schedule{IsRecorded: true}}
+		if _, err := runOperation(gateway, func(now timeline.Instant, done func(directory.ClassRecord, error)) {
+			gateway.CreateRecord(now, created, done)
+		}); err != nil {
+			t.Fatal(err)
+		}
+		gateway.commitRequest(testRoute, class.Request{Kind: class.RequestSchedule})
+		gateway.commitRequest(testRoute, class.Request{Kind: class.RequestStart})
+		gateway.uploadSlide(testRoute, 0, func() {})
+		for id := range drawCount - 1 {
+			teacher.requireAccepted(newDraw(id + 1))
+		}
+		if _, err := gateway.runByName(gateway.EndClass, created.Name); err != nil {
+			t.Fatal(err)
+		}
+		c.kernel.RunFor(EndedClassLifetime + 3*archivalCheckInterval)
+		// Each replica gets the files, and the flag that keeps them, from a snapshot.
+		for id := link.NodeID(1); id <= 3; id++ {
+			c.killNode(id)
+			c.disks[id].Wipe()
+			c.startNode(id)
+			c.requireEqualFiles()
+		}
+
+		archive := &memoryArchive{}
+		c.addRecorder(200, archive)
+		c.waitUntil(3*time.Minute, "the capture is finished", func() bool { return archive.isFinished })
+		parts, err := recording.MergeObjects(archive.objects)
+		if err != nil || len(parts) != 1 {
+			t.Fatalf("%d draws: the recording has %d parts, expected 1: %v", drawCount, len(parts), err)
+		}
+		summary := parts[0].BuildSummary()
+		if len(parts[0].Entries) != len(c.events) || !summary.HasEnded || !bytes.Equal(parts[0].Slides[1], newSlideImage(0)) ||
+			slices.ContainsFunc(summary.FindGaps(), func(gap recording.Gap) bool { return gap.Track == recording.TrackEvents }) {
+			t.Errorf("%d draws: the recording has %d of %d events and %d slides", drawCount, len(parts[0].Entries), len(c.events),
+				len(parts[0].Slides))
+		}
+
+		c.killNode(3)
+		if _, err := runOperation(gateway, func(now timeline.Instant, done func(struct{}, error)) {
+			gateway.ReleaseEvents(now, testRoute, func(err error) { done(struct{}{}, err) })
+		}); err != nil {
+			t.Fatal(err)
+		}
+		c.startNode(3)
+		c.requireEqualFiles()
+		_, err = gateway.readFile(testRoute, floor.FirstEventFile)
+		firstChunk := string(newChunkKey(0, testRoute.ID, floor.FirstEventFile, 0))
+		if _, isStored := listChunks(c.disks[3])[firstChunk]; isStored || !errors.Is(err, floorclient.ErrNoFile) {
+			t.Errorf("%d draws: after the release, a read of the events has the error %v, and stored = %v", drawCount, err, isStored)
+		}
+	}
+}
