@@ -46,9 +46,23 @@ makes every commit sync the file's size. The trigger is the audit record, becaus
 **Cost.** An erasure reads every class's board, and each recorder reads every recording's events and views. It fails while any class runs, ended under
 15 minutes ago, or has a recorder down. A deletion's reply takes up to 3 s. A purge rewrites the tables that hold the class.
 
-**Still open.** A restore brings back the attendance of an erased student, because no record of the erasure survives it: such a record would keep
-the IDs that were to be erased, outside the backup. The command says to repeat it. Replaced captions stay on the recorders until the recording is deleted.
-Removing every other version would race with an upload, whose object precedes its commit; the object's key would need the revision.
+**Restores.** No record of an erasure survived a restore. A gateway now syncs one file for each class before it commits an erasure, with a hash of the class and the ID, and the shard's log epoch.
+When the epoch changes, it finds the student among the class's people by that hash, and erases again until every store has confirmed. It spares later classes of the same student.
+Whoever has that disk can test a guessed ID against the hash, which any record that prevents a return must allow.
+
+**Captions.** An upload precedes its commit, so removing every other version would race with it. The object's number is now the revision that is to commit it, and a recorder removes the
+others up to the committed revision. A restored backup can therefore name captions that are gone, whose file gets 404 until they are set again (`TestReplacedCaptionsAreRemoved`).
+
+**Copies from before a bucket.** Such a copy can be the only one, so a recorder removes it only with its class. Until the operator has moved it, a search or a removal in that class fails with its path
+(`TestCopyFromBeforeABucketKeepsErasuresPendingAndIsDeleted`).
+
+**Why an erasure cannot complete in the 15 minutes after a class, or in a future lesson that the student has opened.** A relay that is cut off holds the student's ID and name in a report, and no node
+knows which relays have one. When it arrives, it is a log entry on every replica's disk, and in the next backup, before any state machine can filter it. A mark in the shard could keep the row out of the
+attendance, but the answer "every store has confirmed" would be false. Refusing the report would lose the other students in it, which was [K105](k105-erasure-discards-attendance.md).
+So the class is pending until it accepts no report, and the recording is erased at once. A check that expects success 30 s after the end has to wait for `attendance.finalized`.
+
+**Still open.** The student is served between a restore and the repetition, and for good if the gateway's disk is lost too. Copying the hashes to the other gateways would narrow that, and was not tried.
+A recording's settings keep the ID, because gateways and recorders must recognize late objects and views.
 
 **Tests.** `TestErasureRemovesOneStudentFromRepliesAndReplicas` and `TestErasureAndDeletionReachRecordingsThatARestoredBackupLacks` search the disks, a
 backup and the replies of real processes. `TestErasureReachesEveryStoreOrNamesTheClassAsPending` has each state of a class, `recorder/archive/erasure_test.go`

@@ -20,7 +20,7 @@
 | X10 | A repeated creation | Any setting but the region must be equal, as `checkSameSettings` enforces |
 | X11 | A core's silence | The changelog's "every silence" was a mistake. [K11](k11-unflagged-attendance.md) defines a silence as over 15 s, because nodes report only every 10 s |
 | X12 | A student's session token | It lasts 24 hours, only plays the recording, and cannot renew itself |
-| X13 | The teacher's ID | Students must not get it. The HTTP API omits it. `EventEpoch` had it, and has `*` from disk format 9 on (`TestNoEventGivesAStudentTheTeachersID`). Earlier events and recordings keep it, because old logs must replay to the same state |
+| X13 | The teacher's ID | Students must not get it. The HTTP API omits it. `EventEpoch` had it, and has `*` from disk format 9 on (`TestNoEventGivesAStudentTheTeachersID`). Earlier events keep it, because old logs must replay to the same state. That their replays give it to students was a wrong guess: a gateway serves only the page's events, which lack it (`TestReplayOmitsTheTeachersIDOfAnEarlierRelease`) |
 | X14 | Restricted keys | A machine without a gateway or core gets them, as `needsTicketSigningKey` decides |
 | X15 | Downloads | The table of personal data has them |
 | X16 | The number of targets | T1 to T26 |

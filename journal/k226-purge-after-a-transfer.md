@@ -5,6 +5,7 @@ An independent, model-run test of [K112](k112-erasure-misses-stores.md)'s fix fo
 A purge starts when a snapshot deletes the log up to the erasure's index. A received snapshot deleted only the entries that the replica had, which ended before that index.
 It now deletes up to the snapshot's index. The directory has no audit records that would show an erasure, so each of its received snapshots starts a purge.
 
-A crash between the transfer of the audit record and the end of that transfer can still lose the purge, which leaves the remnants until Pebble compacts them. That was only read.
+A crash between the transfer of the audit record and the end of that transfer also lost the purge, because only memory said that it awaited a snapshot. The purge's flag file now precedes the audit record,
+and stays until a purge follows a snapshot. That costs one more sync for each erasure or deletion, and a second purge after a restart. `TestCrashBetweenAnAuditRecordAndItsSnapshotLosesNoPurge` reproduced it.
 
-`TestReceivedSnapshotStartsThePurgesThatItCovers` shows the fix.
+`TestReceivedSnapshotStartsThePurgesThatItCovers` shows the first fix.

@@ -63,6 +63,7 @@ func printRemoval(removal api.Removal, err error) error {
 	for _, unconfirmed := range removal.Unconfirmed {
 		fmt.Printf("Pending: %s. `classroom status` names the node while it cannot remove the data.\n", unconfirmed)
 	}
-	fmt.Println("This cannot reach backups, exported files, or a download whose browser stays offline. Repeat it after restoring a backup.")
+	fmt.Println("This cannot reach backups, exported files, or a download whose browser stays offline.")
+	fmt.Println("This gateway repeats it after a restore of floor control, unless the gateway's disk is lost.")
 	return nil
 }

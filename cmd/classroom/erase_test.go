@@ -203,16 +203,14 @@ func TestErasureRemovesOneStudentFromRepliesAndReplicas(t *testing.T) {
 	})
 
 	restoreFloorNodes(ctx, t, c.cluster, "unerased.backup", func() {})
-	var restored api.Attendance
-	waitUntil(t, "the attendance can be read", func() bool {
-		restored, err = admin.GetAttendance(ctx, className, 0)
-		return err == nil
+	waitUntil(t, "the gateway has repeated the erasure", func() bool {
+		restored, err := admin.GetAttendance(ctx, className, 0)
+		return err == nil && len(restored.Students) > 0 &&
+			!slices.ContainsFunc(restored.Students, func(row api.StudentAttendance) bool { return row.User == "erased-student" })
 	})
-	if slices.ContainsFunc(restored.Students, func(row api.StudentAttendance) bool { return row.User == "erased-student" }) {
-		err = errors.New("the restore of an earlier backup has brought back the erased student's row")
+	if row := getKeptRow(); !reflect.DeepEqual(row, keptRow) {
+		t.Errorf("after the restore, the other student's row has changed from %+v to %+v", keptRow, row)
 	}
-	knownbug.ExpectFailure(t, "K112", err)
-	requireOutput(t, c.cluster, "student erase erased-student", "Erased from class")
 	c.requireMarkers(t, "the API", c.readServedText(t, "north"), true, "student", "name", "question", "voice", "")
 }
 

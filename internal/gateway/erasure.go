@@ -45,6 +45,8 @@ type classErasure struct {
 	user      class.UserID
 	record    directory.ClassRecord
 	recorders []api.NodeStatus
+	// isRepeated says that the ledger has the erasure.
+	isRepeated bool
 
 	// isErased says that a store had data of user, whose removal is now committed.
 	isErased bool
@@ -175,6 +177,9 @@ func (e *classErasure) eraseFromFiles(ctx context.Context) (isInFiles bool, err 
 			e.isErased = isInFiles
 			return isInFiles, nil
 		}
+		if err := e.addToLedger(); err != nil {
+			return true, fmt.Errorf("store the erasure on the gateway's disk: %w", err)
+		}
 		// A refusal is no error, because the files are read again in either case.
 		err = e.gateway.config.Directory.CommitErasure(ctx, e.record.Route, erasure)
 		if err != nil && !errors.Is(err, floorclient.ErrRefused) {
@@ -183,17 +188,31 @@ func (e *classErasure) eraseFromFiles(ctx context.Context) (isInFiles bool, err 
 	}
 }
 
-// planErasure returns an erasure without chunks if the files of record do not name user. report precedes the call.
-func (g *Gateway) planErasure(
-	ctx context.Context, record directory.ClassRecord, report *floor.LifecycleReport, user class.UserID,
-) (floor.Erasure, error) {
-	erasure, err := redaction.PlanErasure(user, func(file floor.FileID) ([]byte, error) {
-		data, err := g.config.Directory.ReadFile(ctx, record.Route, file)
+// addToLedger precedes the commit, so the entry's log epoch is not later than the commit's.
+func (e *classErasure) addToLedger() error {
+	if e.isRepeated {
+		return nil
+	}
+	route := link.ClassRoute{ID: e.record.Route.ID, Shard: e.record.Route.Shard}
+	route.LogEpoch, _ = e.gateway.selectLogEpoch(route)
+	return e.gateway.erasures.writeEntry(ledgerEntry{Name: e.record.Name, Route: route, Digest: computeUserDigest(route.ID, e.user)})
+}
+
+func (g *Gateway) newFileReader(ctx context.Context, route link.ClassRoute) redaction.ReadFile {
+	return func(file floor.FileID) ([]byte, error) {
+		data, err := g.config.Directory.ReadFile(ctx, route, file)
 		if errors.Is(err, floorclient.ErrNoFile) {
 			return nil, nil
 		}
 		return data, err
-	})
+	}
+}
+
+// planErasure returns an erasure without chunks if the files of record do not name user. report precedes the call.
+func (g *Gateway) planErasure(
+	ctx context.Context, record directory.ClassRecord, report *floor.LifecycleReport, user class.UserID,
+) (floor.Erasure, error) {
+	erasure, err := redaction.PlanErasure(user, g.newFileReader(ctx, record.Route))
 	erasure.AuditCount, erasure.Actor, erasure.WasArchived = report.AuditCount, GetActor(ctx), report.IsArchived
 	return erasure, err
 }

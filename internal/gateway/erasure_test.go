@@ -155,6 +155,7 @@ func TestErasureReachesEveryStoreOrNamesTheClassAsPending(t *testing.T) {
 		Directory: stores, Recorders: stores.recorders,
 		QueryNode: func(context.Context, link.NodeID, status.Query) (*status.Report, error) { return &status.Report{}, nil },
 	}}
+	g.erasures.directory = t.TempDir()
 	g.layout.Store(&layout{cluster: &config.Cluster{Nodes: []config.Node{{ID: recorderID, Role: config.RoleRecorder}}}})
 	request := httptest.NewRequestWithContext(t.Context(), http.MethodDelete, "/", nil)
 	request.SetPathValue("user", "u1")

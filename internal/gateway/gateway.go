@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
+	"log/slog"
 	"net/http"
 	"net/netip"
 	"slices"
@@ -55,6 +56,9 @@ type Config struct {
 	GetLogEpoch func(shard uint8) (epoch link.LogEpoch, isCurrent bool)
 	// SpoolDirectory holds the PDF files that are being sent. It is the system's temporary directory if it is empty.
 	SpoolDirectory string
+	// ErasureDirectory holds the erasureLedger.
+	ErasureDirectory string
+	Logger           *slog.Logger
 	// GetRevokedNodes, if set, returns api.TicketStatus.RevokedNodes.
 	GetRevokedNodes func() []link.NodeID
 	// Web serves every path outside the API.
@@ -77,6 +81,7 @@ type Gateway struct {
 	classes   *classCache
 	mux       *http.ServeMux
 	startedAt time.Time
+	erasures  erasureLedger
 	// placement admits one commitPlacement at a time.
 	placement      chan struct{}
 	placementCalls singleflight.Group
@@ -115,6 +120,7 @@ func New(gatewayConfig Config) *Gateway {
 		config:       gatewayConfig,
 		classes:      newClassCache(gatewayConfig.Directory),
 		startedAt:    time.Now(),
+		erasures:     erasureLedger{directory: gatewayConfig.ErasureDirectory},
 		balancer:     placement.NewBalancer(gatewayConfig.Cluster.GetTopology()),
 		placement:    make(chan struct{}, 1),
 		uploads:      newUploadLimits(),
@@ -171,6 +177,7 @@ func (g *Gateway) Run(ctx context.Context) {
 	go g.endAbandonedClasses(ctx)
 	go g.placeDueClasses(ctx)
 	go g.settleEndedClasses(ctx)
+	go g.repeatErasures(ctx)
 	g.classes.run(ctx)
 }
 

@@ -119,7 +119,8 @@ func (g *Gateway) setCaptions(ctx context.Context, request *http.Request) (any, 
 	ctx, cancel := restartTimeout(ctx, request)
 	defer cancel()
 	return g.changeRecording(ctx, request, func(record *floordirectory.ClassRecord) error {
-		object := recording.NewObject(recording.Key{Class: record.Route.ID, Track: recording.TrackCaptions}, data)
+		key := recording.Key{Class: record.Route.ID, Track: recording.TrackCaptions, Number: record.Recording.Revision + 1}
+		object := recording.NewObject(key, data)
 		record.Recording.CaptionsPath = object.Path
 		return convertReplayError(g.config.Recorders.WriteObject(ctx, object))
 	})

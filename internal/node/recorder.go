@@ -118,6 +118,7 @@ func (p *process) openArchive() (_ *archive.Archive, err error) {
 	}
 	options.Spool = &spool
 	if options.IsShared {
+		options.EarlierStore = new(archive.NewDirectoryStore(p.getCluster().GetDataDirectory(p.self)))
 		options.Store, err = archive.OpenBucket(bucket.Endpoint, bucket.Region, bucket.Name)
 	} else {
 		options.Store, err = archive.OpenDirectory(p.getCluster().GetDataDirectory(p.self))

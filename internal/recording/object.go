@@ -9,7 +9,7 @@
 // Summary.FindGaps lists what that lacks.
 //
 // Format 2 differs from format 1 only in a flag of each entry, which says that its checkpoint has the strokes of every length,
-// and in TrackLateSpeech.
+// in TrackLateSpeech, and in the number of TrackCaptions.
 package recording
 
 import (
@@ -52,7 +52,8 @@ const (
 	TrackMutes Track = "mute"
 	// TrackSlides holds images as they were shown.
 	TrackSlides Track = "slide"
-	// TrackCaptions holds WebVTT files, and TrackViews holds Views. Their keys have the log epoch 0 and the number 0.
+	// TrackCaptions holds WebVTT files, and TrackViews holds Views. Their keys have the log epoch 0. The number of captions is
+	// the revision of the recording's settings that selects them, or 0 in format 1. That of views is 0.
 	TrackCaptions Track = "captions"
 	TrackViews    Track = "views"
 	// TrackStrokes has no objects. It names the gaps of a StrokeRepair.

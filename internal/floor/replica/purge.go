@@ -71,15 +71,18 @@ func (c purgedChange) getFlagName() string {
 // preparePurges precedes the commit of mutations, and returns the changes that are due after it. Its calls and those of startPurges
 // must not overlap each other or stopPurges.
 func (d *pebbleDisk) preparePurges(mutations []link.Mutation) (due []purgedChange, err error) {
+	// A received snapshot does not repeat an audit record that precedes a crash, so the flag of a change precedes its record.
+	var flagged, superseded []purgedChange
 	for index := range mutations {
 		mutation := &mutations[index]
 		if change, isPurged := parsePurgedChange(mutation); isPurged {
-			d.purger.awaitSnapshot(change)
+			flagged, superseded = append(flagged, change), append(superseded, d.purger.awaitSnapshot(change)...)
 		} else if mutation.End != nil && mutation.Key[0] == keyEntry {
 			due = append(due, d.purger.takeCoveredChanges(mutation)...)
 		}
 	}
-	for _, change := range due {
+	flagged = append(flagged, due...)
+	for _, change := range flagged {
 		flag, err := d.files.Create(filepath.Join(d.getStorePath(), change.getFlagName()), vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return nil, err
@@ -88,19 +91,36 @@ func (d *pebbleDisk) preparePurges(mutations []link.Mutation) (due []purgedChang
 			return nil, err
 		}
 	}
-	if len(due) > 0 {
-		err = durable.SyncDirectory(d.files, d.getStorePath())
+	if len(flagged) == 0 {
+		return nil, nil
 	}
-	return due, err
+	return due, cmp.Or(durable.SyncDirectory(d.files, d.getStorePath()), d.removeFlags(superseded))
 }
 
-func (p *remnantPurger) awaitSnapshot(change purgedChange) {
+// removeFlags keeps the flags of the changes that await a snapshot.
+func (d *pebbleDisk) removeFlags(changes []purgedChange) (err error) {
+	d.purger.mutex.Lock()
+	changes = slices.DeleteFunc(slices.Clone(changes), func(c purgedChange) bool { return slices.Contains(d.purger.awaitingSnapshot, c) })
+	d.purger.mutex.Unlock()
+	for _, c := range changes {
+		err = errors.Join(err, d.logFiles.removeIfPresent(filepath.Join(d.getStorePath(), c.getFlagName())))
+	}
+	return err
+}
+
+// awaitSnapshot returns the awaiting changes whose purges that of change includes.
+func (p *remnantPurger) awaitSnapshot(change purgedChange) (superseded []purgedChange) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	// The late requests of a deleted class's people would otherwise cause a purge each.
 	p.awaitingSnapshot = append(slices.DeleteFunc(p.awaitingSnapshot, func(c purgedChange) bool {
-		return c.group == change.group && c.owner == change.owner && c.index <= change.index
+		isSuperseded := c.group == change.group && c.owner == change.owner && c.index <= change.index
+		if isSuperseded {
+			superseded = append(superseded, c)
+		}
+		return isSuperseded
 	}), change)
+	return superseded
 }
 
 // takeCoveredChanges returns the changes whose entries deletion removes with the prefix of a log, which is the last write of a snapshot.
@@ -117,12 +137,14 @@ func (p *remnantPurger) takeCoveredChanges(deletion *link.Mutation) (covered []p
 	return covered
 }
 
-// resumePurges starts those that an earlier process has not finished.
+// resumePurges starts those that an earlier process has not finished. It cannot tell whether their snapshots are complete, so the next
+// snapshot repeats them.
 func (d *pebbleDisk) resumePurges() error {
 	names, err := d.files.List(d.getStorePath())
 	for _, name := range names {
 		var c purgedChange
 		if _, parseErr := fmt.Sscanf(name, purgeFlagFormat, &c.group, &c.owner, &c.index); parseErr == nil {
+			d.purger.awaitSnapshot(c)
 			d.startPurges([]purgedChange{c})
 		}
 	}
@@ -201,7 +223,7 @@ func (d *pebbleDisk) purgeChanges(ctx context.Context, changes []purgedChange) e
 				return err
 			}
 		}
-		if err := d.logFiles.removeIfPresent(filepath.Join(d.getStorePath(), c.getFlagName())); err != nil {
+		if err := d.removeFlags([]purgedChange{c}); err != nil {
 			return err
 		}
 	}

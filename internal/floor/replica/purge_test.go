@@ -127,3 +127,32 @@ func TestReceivedSnapshotStartsThePurgesThatItCovers(t *testing.T) {
 		}
 	}
 }
+
+func TestCrashBetweenAnAuditRecordAndItsSnapshotLosesNoPurge(t *testing.T) {
+	files := vfs.NewCrashableMem()
+	audit := []floor.Chunk{{File: floor.FirstAuditFile, Data: floor.EncodeBody(&floor.AuditRecord{Action: floor.AuditErase}), IsLast: true}}
+	for crashCount := range 3 {
+		disk, err := openPebbleDisk("/floor", files, slog.New(slog.DiscardHandler))
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = disk.closeDatabase() })
+		expected := []purgedChange{{owner: 7, index: 8}}
+		switch crashCount {
+		case 0:
+			err = disk.commitMutations(encodeFileChange(0, &floor.FileChange{Class: 7, Index: 8, Chunks: audit}))
+		case 1:
+			// This purge precedes the snapshot, so it does not suffice.
+			err = disk.purgeChanges(t.Context(), expected)
+		default:
+			var due []purgedChange
+			if due, err = disk.preparePurges([]link.Mutation{{Key: newEntryKey(0, 0), End: newEntryKey(0, 10)}}); !slices.Equal(due, expected) {
+				t.Errorf("the snapshot starts the purges %v, expected %v", due, expected)
+			}
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		files = files.CrashClone(vfs.CrashCloneCfg{})
+	}
+}

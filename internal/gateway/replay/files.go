@@ -217,10 +217,12 @@ func (b *fileBuilder) buildStrokes(ctx context.Context) (File, error) {
 }
 
 func (b *fileBuilder) buildCaptions(ctx context.Context) (File, error) {
-	if b.record.Recording.CaptionsPath == "" {
+	key, err := recording.ParsePath(b.record.Recording.CaptionsPath)
+	if err != nil {
+		// The path is empty.
 		return File{}, ErrNoFile
 	}
-	selection := recording.Selection{Numbers: []uint32{0}, Tracks: []recording.Track{recording.TrackCaptions}}
+	selection := recording.Selection{Numbers: []uint32{key.Number}, Tracks: []recording.Track{recording.TrackCaptions}}
 	objects, isComplete, err := b.recorders.readObjects(ctx, b.record.Route.ID, selection)
 	for _, object := range objects {
 		if object.Path == b.record.Recording.CaptionsPath {

@@ -3,10 +3,12 @@ package replay
 import (
 	"encoding/json"
 	"slices"
+	"strings"
 	"testing"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/recording"
+	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
 
@@ -50,4 +52,18 @@ func FuzzAnyEntriesYieldJSON(f *testing.F) {
 			t.Errorf("state %s or changes %s is not JSON", state, changes)
 		}
 	})
+}
+
+func TestReplayOmitsTheTeachersIDOfAnEarlierRelease(t *testing.T) {
+	event := class.Event{Index: 1, Stamp: 5, Kind: class.EventEpoch, User: "teacher-id", Name: "Amina"}
+	var state class.State
+	state.Apply(&event)
+	for _, checkpoint := range [][]byte{nil, class.AppendState(nil, &state)} {
+		for _, start := range []timeline.ClassTime{0, 10} {
+			first, changes, err := encodeEvents([]recording.Entry{{Index: 1, Stamp: 5, Event: &event, Checkpoint: checkpoint}}, start)
+			if text := string(first) + string(changes); err != nil || strings.Contains(text, "teacher-id") || !strings.Contains(text, "stage") {
+				t.Errorf("events = %s with the error %v, expected a state without the teacher's ID", text, err)
+			}
+		}
+	}
 }

@@ -28,6 +28,8 @@ type Config struct {
 	Store Store
 	// Spool is a local directory for the journal, and for the objects that wait for Store. With nil, those stay in memory.
 	Spool *DirectoryStore
+	// EarlierStore, if set, is the directory that was Store before a shared one replaced it.
+	EarlierStore *DirectoryStore
 	// IsShared says that all recorders write to Store, which keeps its own redundant copies.
 	IsShared bool
 	// GetPeers returns the archives of the other recorders. It and Mesh must be safe for concurrent use.
@@ -104,6 +106,7 @@ type Archive struct {
 	// erasures has the settings that erase something, and uncheckedErasures the classes that may still have such objects.
 	erasures          map[class.ID]floordirectory.RecordingSettings
 	uncheckedErasures map[class.ID]bool
+	captions          map[class.ID]captionsVersion
 	// removals has the classes whose store has not confirmed an erasure or a deletion. removalWake starts the next attempts.
 	removals    map[class.ID]*PendingRemoval
 	removalWake chan struct{}
@@ -120,7 +123,7 @@ func New(config Config) *Archive {
 		removals: map[class.ID]*PendingRemoval{}, removalWake: make(chan struct{}, 1),
 		classQueues: map[class.ID]*classQueue{}, unspooled: map[*queuedObject]bool{}, writeWake: make(chan struct{}, 1),
 		journal: newJournal(), damaged: map[string]error{}, failures: map[string]taskFailure{}, changedViews: map[class.ID]bool{},
-		runningQueries: map[queryID]bool{},
+		runningQueries: map[queryID]bool{}, captions: map[class.ID]captionsVersion{},
 	}
 }
 

@@ -29,7 +29,10 @@ type PendingRemoval struct {
 
 // SetRecordingSettings has the objects removed that settings erase, now and whenever the class gets further objects.
 func (a *Archive) SetRecordingSettings(id class.ID, settings floordirectory.RecordingSettings) {
-	a.runLocked(func() { a.setErasure(id, settings) })
+	a.runLocked(func() {
+		a.setErasure(id, settings)
+		a.setCaptionsVersion(id, &settings)
+	})
 }
 
 // setErasure requires the mutex. It compares the content, because a restore of floor control reuses revisions.
@@ -108,19 +111,24 @@ func includesRemoval(settings *floordirectory.RecordingSettings, removal *record
 		(settings.IsDeleted || !removal.IsRecordingDeleted && includesAll(settings.ErasedUsers, removal.ErasedUsers))
 }
 
-// newErasureFilter returns a function that reports whether the settings of a class erase the object at a key. Views stay after a
+// newErasureFilter returns a function that reports whether the settings of a class erase the object at a path. Views stay after a
 // deletion of the recording, because they belong to the attendance.
-func (a *Archive) newErasureFilter(ctx context.Context, id class.ID) (isErased func(recording.Key) bool, err error) {
+func (a *Archive) newErasureFilter(ctx context.Context, id class.ID) (isErased func(objectPath string) bool, err error) {
 	var settings floordirectory.RecordingSettings
-	a.runLocked(func() { settings = a.erasures[id] })
+	var captions captionsVersion
+	a.runLocked(func() { settings, captions = a.erasures[id], a.captions[id] })
 	var summaries recording.Summaries
 	if len(settings.ErasedUsers)+len(settings.HiddenUsers) > 0 && !settings.IsDeleted {
 		_, summaries, err = a.readClassCatalog(ctx, id, false)
 	}
-	return func(key recording.Key) bool {
+	return func(objectPath string) bool {
+		key, err := recording.ParsePath(objectPath)
+		if err != nil {
+			return false
+		}
 		user, _ := summaries.FindSpeaker(key)
 		return settings.IsDeleted && key.Track != recording.TrackViews || slices.Contains(settings.ErasedUsers, user) ||
-			recording.IsRedactedSpeaker(user, settings.HiddenUsers)
+			recording.IsRedactedSpeaker(user, settings.HiddenUsers) || captions.isReplaced(objectPath)
 	}, err
 }
 
@@ -183,7 +191,7 @@ func (a *Archive) removeErasedData(ctx context.Context, id class.ID, needsRedact
 	if isDeleted, _ := a.getClassState(id); isDeleted {
 		err = a.removeClass(ctx, id)
 	} else if err = a.removeErasedObjects(ctx, id); needsRedaction {
-		err = errors.Join(err, a.redactClass(ctx, id))
+		err = errors.Join(err, a.redactClass(ctx, id), a.checkNoUnmovedCopy(ctx, id))
 	}
 	if versionsErr := a.config.Store.RemoveOldVersions(ctx, recording.GetClassDirectory(id)); versionsErr != nil {
 		err = errors.Join(err, fmt.Errorf("remove old object versions: %w", versionsErr))
@@ -197,7 +205,11 @@ func (a *Archive) removeClass(ctx context.Context, id class.ID) (err error) {
 			err = errObjectQueued
 		}
 	})
-	if removeErr := a.config.Store.RemoveAll(ctx, recording.GetClassDirectory(id)); removeErr != nil {
+	removeErr := a.config.Store.RemoveAll(ctx, recording.GetClassDirectory(id))
+	if a.config.EarlierStore != nil {
+		removeErr = errors.Join(removeErr, a.config.EarlierStore.RemoveAll(ctx, recording.GetClassDirectory(id)))
+	}
+	if removeErr != nil {
 		return removeErr
 	}
 	return err
@@ -208,7 +220,7 @@ func (a *Archive) removeErasedObjects(ctx context.Context, id class.ID) error {
 	directories, listErr := a.listWithQueue(ctx, recording.GetClassDirectory(id))
 	_, err := mapConcurrently(directories, func(directory string) (struct{}, error) {
 		paths, err := a.listWithQueue(ctx, directory)
-		for _, objectPath := range selectPaths(paths, isErased) {
+		for _, objectPath := range slices.DeleteFunc(paths, func(objectPath string) bool { return !isErased(objectPath) }) {
 			if a.isQueued(objectPath) {
 				err = cmp.Or(err, errObjectQueued)
 				continue

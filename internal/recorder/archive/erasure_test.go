@@ -19,7 +19,6 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	floordirectory "zuhra.academy/classroom/internal/floor/directory"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/recording"
 	"zuhra.academy/classroom/internal/wire"
 )
@@ -221,17 +220,62 @@ func TestViewOfAnErasedStudentDoesNotFailItsBatch(t *testing.T) {
 func TestReplacedCaptionsAreRemoved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a, store := startFaultyArchive(t)
-		for revision, text := range []string{"words of erased", "words of others"} {
-			object := recording.NewObject(recording.Key{Class: classID, Track: recording.TrackCaptions}, []byte(text))
-			requireSuccess(t, store.WriteObject(t.Context(), object))
-			a.SetRecordingSettings(classID, floordirectory.RecordingSettings{Revision: uint32(revision + 1), CaptionsPath: object.Path})
+		uploadCaptions := func(revision uint32, text string) string {
+			object := recording.NewObject(recording.Key{Class: classID, Track: recording.TrackCaptions, Number: revision}, []byte(text))
+			_, err := a.answerQuery(t.Context(), &recording.Query{Kind: recording.QueryWrite, Object: object})
+			requireSuccess(t, err)
+			return object.Path
 		}
-		time.Sleep(time.Minute)
-		var err error
-		if countObjectsWithText(t, store, classID, "erased") > 0 {
-			err = errors.New("the store keeps the replaced captions")
+		requireTexts := func(expected ...string) {
+			t.Helper()
+			time.Sleep(time.Minute)
+			stored := slices.DeleteFunc([]string{"format 1", "first", "second", "restored"}, func(text string) bool {
+				return countObjectsWithText(t, store, classID, text) == 0
+			})
+			if !slices.Equal(stored, expected) {
+				t.Fatalf("the store has the captions %q, expected %q", stored, expected)
+			}
 		}
-		knownbug.ExpectFailure(t, "K112", err)
+		commitCaptions := func(revision uint32, path string) {
+			a.SetRecordingSettings(classID, floordirectory.RecordingSettings{Revision: revision, CaptionsPath: path})
+		}
+		commitCaptions(1, uploadCaptions(0, "format 1"))
+		requireTexts("format 1")
+		first, second := uploadCaptions(2, "first"), uploadCaptions(3, "second")
+		commitCaptions(2, first)
+		requireTexts("first", "second")
+		// A gateway's removal has no path of captions.
+		_, _ = a.answerRemoval(classID, &recording.Removal{Revision: 3, HiddenUsers: []class.UserID{"erased"}})
+		requireTexts("first", "second")
+		commitCaptions(3, second)
+		requireTexts("second")
+		commitCaptions(9, "")
+		requireTexts()
+		uploadCaptions(2, "restored")
+		_, _ = a.answerRemoval(classID, &recording.Removal{Revision: 9, HiddenUsers: []class.UserID{"other"}})
+		requireTexts("restored")
+	})
+}
+
+func TestCopyFromBeforeABucketKeepsErasuresPendingAndIsDeleted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		earlier := DirectoryStore{vfs.NewMem(), "/"}
+		a := newArchive(DirectoryStore{vfs.NewMem(), "/"}, nil)
+		a.config.Interval, a.config.EarlierStore = time.Second, &earlier
+		t.Cleanup(func() { a.catalog.StopAllGoroutines() })
+		runArchive(t, a)
+		writeStudents(t, earlier, classID)
+		if _, err := a.searchClass(t.Context(), classID, "erased"); err == nil {
+			t.Error("a search succeeds although it has not read the earlier copy")
+		}
+		for _, removal := range []recording.Removal{{Revision: 1, IsRecordingDeleted: true}, {IsClassDeleted: true}} {
+			_, _ = a.answerRemoval(classID, &removal)
+			time.Sleep(time.Minute)
+			isRemoved, _ := a.answerRemoval(classID, &removal)
+			if hasCopy := countObjectsWithText(t, earlier, classID, "erased") > 0; isRemoved == hasCopy || isRemoved != removal.IsClassDeleted {
+				t.Errorf("%+v: isRemoved = %v and hasCopy = %v", removal, isRemoved, hasCopy)
+			}
+		}
 	})
 }
 

@@ -154,6 +154,7 @@ func (a *Archive) writeDurably(ctx context.Context, object recording.Object) (st
 	if err != nil {
 		return "", err
 	}
+	a.admitCaptions(key)
 	queued, err := a.queueObject(key.Class, object)
 	for isQueued := err == nil; isQueued && err == nil; {
 		time.Sleep(writePollInterval)

@@ -84,7 +84,7 @@ func (a *Archive) searchClass(ctx context.Context, id class.ID, user class.UserI
 		a.catalog.InvalidateAll()
 		a.runLocked(func() { a.scheduleRemoval(id) })
 	}
-	return found, errors.Join(listErr, err)
+	return found, errors.Join(listErr, err, a.checkNoUnmovedCopy(ctx, id))
 }
 
 func (a *Archive) searchGroup(ctx context.Context, directory string, users []class.UserID) (search groupSearch, err error) {

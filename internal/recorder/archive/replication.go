@@ -172,9 +172,9 @@ func (a *Archive) requestObjects(ctx context.Context, peer link.Address, offered
 	isRequested := func(key recording.Key) bool {
 		// Until a damaged event is restored, any voice may be an erased one.
 		_, isVoice := key.Track.GetGrant()
-		return !isErased(key) && (!isVoice || !isEventDamaged)
+		return !isVoice || !isEventDamaged
 	}
-	for _, objectPath := range selectPaths(offered, isRequested) {
+	for _, objectPath := range slices.DeleteFunc(selectPaths(offered, isRequested), isErased) {
 		id, err := getGroupID(objectPath)
 		if _, isListed := stored[id]; err == nil && !isListed {
 			stored[id], err = a.indexGroup(ctx, id)

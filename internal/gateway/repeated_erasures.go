@@ -1,0 +1,120 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/config"
+	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/gateway/redaction"
+	"zuhra.academy/classroom/internal/link"
+)
+
+// This file repeats the erasures of the ledger after a restore or a forced recovery has given their shard another log epoch.
+
+const (
+	epochCheckInterval = 250 * time.Millisecond
+	// erasureRetryInterval applies while a restored class runs or accepts reports, or a store does not answer.
+	erasureRetryInterval = 10 * time.Second
+)
+
+// restoreActor is the actor in the audit record of a repeated erasure.
+var restoreActor = floor.Actor{Role: "rollback"}
+
+// erasureRepeater belongs to one goroutine.
+type erasureRepeater struct {
+	gateway *Gateway
+	// users has the students of unfinished repetitions, whom the files may no longer name.
+	users map[userDigest]class.UserID
+}
+
+// repeatErasures runs until ctx is canceled.
+func (g *Gateway) repeatErasures(ctx context.Context) {
+	ctx = context.WithValue(ctx, actorKey{}, restoreActor)
+	repeater := erasureRepeater{gateway: g, users: map[userDigest]class.UserID{}}
+	var checkedEpochs map[uint8]link.LogEpoch
+	var retry <-chan time.Time
+	for ticks := time.Tick(epochCheckInterval); ; {
+		select {
+		case <-ticks:
+		case <-retry:
+			checkedEpochs = nil
+		case <-ctx.Done():
+			return
+		}
+		epochs, hasChanged := map[uint8]link.LogEpoch{}, false
+		for shard := range uint8(len(g.layout.Load().cluster.Floor.Shards)) {
+			if epoch, isCurrent := g.selectLogEpoch(link.ClassRoute{Shard: shard}); isCurrent {
+				checked, isChecked := checkedEpochs[shard]
+				epochs[shard], hasChanged = epoch, hasChanged || !isChecked || checked != epoch
+			}
+		}
+		checkedEpochs = epochs
+		if hasChanged && !repeater.repeatOutdatedEntries(ctx, epochs) {
+			retry = time.After(erasureRetryInterval)
+		}
+	}
+}
+
+// repeatOutdatedEntries reports whether every entry of the shards in epochs holds in its shard's epoch.
+func (r *erasureRepeater) repeatOutdatedEntries(ctx context.Context, epochs map[uint8]link.LogEpoch) (isComplete bool) {
+	entries, err := r.gateway.erasures.readEntries()
+	outdated := map[class.ID][]ledgerEntry{}
+	for _, entry := range entries {
+		if epoch, isCurrent := epochs[entry.Route.Shard]; isCurrent && epoch != entry.Route.LogEpoch {
+			entry.Route.LogEpoch = epoch
+			outdated[entry.Route.ID] = append(outdated[entry.Route.ID], entry)
+		}
+	}
+	for _, classEntries := range outdated {
+		err = errors.Join(err, r.repeatInClass(ctx, classEntries))
+	}
+	if err != nil && ctx.Err() == nil {
+		r.gateway.config.Logger.Warn("erasures that a restore may have undone are pending, and will be repeated", slog.Any("error", err))
+	}
+	return err == nil
+}
+
+// repeatInClass takes entries of one class, and stores each once no store has its student.
+func (r *erasureRepeater) repeatInClass(ctx context.Context, entries []ledgerEntry) error {
+	ctx, cancel := context.WithTimeout(ctx, erasureTimeout)
+	defer cancel()
+	g, route := r.gateway, entries[0].Route
+	users, err := redaction.ListUsers(g.newFileReader(ctx, route))
+	if err != nil {
+		return err
+	}
+	for _, user := range users {
+		digest := computeUserDigest(route.ID, user)
+		if slices.ContainsFunc(entries, func(entry ledgerEntry) bool { return entry.Digest == digest }) {
+			r.users[digest] = user
+		}
+	}
+	for _, entry := range entries {
+		err = errors.Join(err, r.repeatEntry(ctx, entry))
+	}
+	return err
+}
+
+func (r *erasureRepeater) repeatEntry(ctx context.Context, entry ledgerEntry) error {
+	g := r.gateway
+	if user, isFound := r.users[entry.Digest]; isFound {
+		record, err := g.config.Directory.LookupClass(ctx, entry.Name, entry.Route.ID)
+		if err != nil {
+			return err
+		}
+		// The ledger's entry must keep its epoch until every store has confirmed.
+		erasure := classErasure{gateway: g, user: user, record: record, recorders: g.queryRole(ctx, config.RoleRecorder), isRepeated: true}
+		erasure.eraseFromStores(ctx)
+		g.recordChangeCount.Add(1)
+		if len(erasure.pendingReasons) > 0 {
+			return errors.New("class " + entry.Name + ": " + erasure.pendingReasons[0])
+		}
+	}
+	delete(r.users, entry.Digest)
+	return g.erasures.writeEntry(entry)
+}
