@@ -582,7 +582,7 @@ Decisions:
 - [K221: an old cluster file revoked the nodes that were added since](k221-old-file-revokes-added-nodes.md)
 - [K222: without a quorum, a due class refused its teacher and was not recorded](k222-dormant-class-without-a-quorum.md)
 - [K223: an added gateway never became ready](k223-added-gateway-never-ready.md)
-- [K224: an outage long before a lesson marks its attendance (open)](k224-outage-before-a-future-lesson.md)
+- [K224: an outage long before a lesson marks its attendance](k224-outage-before-a-future-lesson.md)
 - [K225: A clock step while no core ran shortened a quiz](k225-step-while-no-core-runs.md)
 - [K226: A floor node that was down during two erasures kept the names in its files](k226-purge-after-a-transfer.md)
 - [K227: One early join to a future lesson made every erasure fail](k227-future-lesson-fails-erasures.md)

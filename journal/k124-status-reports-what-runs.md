@@ -19,6 +19,9 @@ while viewers are present and a class has an estimate (`TestCapacityCountsEachCl
 
 **Tests.** `TestEveryChangedFieldIsRefusedOrReportedByANodeThatUsesIt` and `TestStatusNamesAGatewayWithAnOutdatedSecretOrWithoutItsCache`.
 
-**Still open.** While a core is missing, `status` calls each recorded class without a teacher unrecorded, because a recorder cannot rule out that the teacher is at that core
-(`TestStatusPassesForARecordedClassWithoutATeacherAfterACoresDrain`). The gateway could ask floor control whether the teacher is away. Nor does `status` show that only the asking gateway is cut off from an
+**A class without a teacher.** While a core was missing, `status` called each such class unrecorded, because a recorder cannot rule out that the teacher is at that core. A recorder now also lists the classes
+whose heartbeats arrive, and the gateway asks floor control whether one of those has a teacher. Without an answer, the class stays a problem. The recording still marks that absence as a gap, because the teacher
+may have been behind a partition. The cost is one read a second for each such class and gateway (`TestStatusPassesForARecordedClassWithoutATeacherAfterACoresDrain`).
+
+**Still open.** `status` does not show that only the asking gateway is cut off from an
 enrolled node. That case is `TestFaultStatusNamesAnEnrolledNodeThatCannotReachTheAskingGateway`. No fix of either was tried.

@@ -1,4 +1,4 @@
-# K224: an outage long before a lesson marks its attendance (open)
+# K224: an outage long before a lesson marks its attendance
 
 **Found by** an independent, model-run test of recent fixes.
 
@@ -8,7 +8,12 @@ as an upgrade requires. The lesson then ran without a fault, and its attendance 
 **Cause.** A shard records the outages of every class with cores, because a teacher can start one without a quorum. Only the directory knows that a class
 is dormant, and it keeps no history of that.
 
-**No fix was tried.** One would store the periods of dormancy, and omit the gaps inside them. It must keep the gaps in which a teacher can have
-had a ticket, and earlier releases recorded no such time. Until then the report errs toward the mark, and its visits are right.
+**Fix.** A class's record has the periods in which no teacher can have had a ticket: from its placement until it is due, without the 13 hours after each visit of a teacher. A change of the schedule, a start and
+a restore end a period. The report omits a gap that lies in such periods, apart from at most 10 s, which is no gap anywhere. The entries that change a period do so themselves, because no list is read during an outage.
 
-**Test.** `TestOutageWhileAClassIsDormantLeavesItsAttendanceComplete` is expected to fail.
+**What keeps its mark.** Earlier releases recorded no teacher's visit, and a restore can drop one. The first period then starts 13 hours after the upgrade or the restore. So the outage of the upgrade itself marks a class
+that 4a4d6b9f has given cores: a teacher with a ticket could have taught in it, and no store can tell.
+
+**Cost.** Up to 16 periods of about 12 bytes in the record of a class that gets its cores early.
+
+**Tests.** `TestOutageWhileAClassIsDormantLeavesItsAttendanceComplete`, and `TestDormantPeriodsExcludeEveryTimeAtWhichATeacherCanHaveHadATicket` for each end of a period.

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"fmt"
 	"testing"
 	"time"
 
@@ -12,7 +11,6 @@ import (
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/floor/availability"
 	"zuhra.academy/classroom/internal/floor/directory"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/recording"
 )
 
@@ -69,9 +67,7 @@ func TestOutageWhileAClassIsDormantLeavesItsAttendanceComplete(t *testing.T) {
 	teacher := joinClass(t, cluster, "north", auth.RoleTeacher, "teacher")
 	requireSuccess(t, teacher.StartClass(ctx))
 	requireSuccess(t, admin.EndClass(ctx, className))
-	var err error
 	if report := requireValue(admin.GetAttendance(ctx, className, 0)); report.IsIncomplete {
-		err = fmt.Errorf("the report has the gaps %v, expected none", report.Gaps)
+		t.Errorf("the report has the gaps %v, expected none", report.Gaps)
 	}
-	knownbug.ExpectFailure(t, "K224", err)
 }

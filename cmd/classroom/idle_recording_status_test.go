@@ -9,10 +9,10 @@ import (
 
 	"zuhra.academy/classroom/internal/config"
 	localcluster "zuhra.academy/classroom/internal/dev/cluster"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 )
 
 func TestStatusPassesForARecordedClassWithoutATeacherAfterACoresDrain(t *testing.T) {
+	t.Parallel()
 	nodes := append(localcluster.GetDefaultNodes(), localcluster.GetRecorderNodes()...)
 	cluster := requireValue(localcluster.Create(localcluster.Options{Directory: t.TempDir(), Binary: binaryPath, Nodes: nodes}))
 	t.Cleanup(func() { requireSuccess(t, cluster.Stop()) })
@@ -26,5 +26,5 @@ func TestStatusPassesForARecordedClassWithoutATeacherAfterACoresDrain(t *testing
 			err = errors.New(problems[index])
 		}
 	}
-	knownbug.ExpectFailure(t, "K124", err)
+	requireSuccess(t, err)
 }

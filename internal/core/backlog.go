@@ -94,7 +94,7 @@ func (s *audioBacklogs) trimExpiredFrames(now timeline.Instant) timeline.Instant
 	if now >= s.trimAt {
 		s.trimAt = now.Add(backlogTrimInterval)
 		maps.DeleteFunc(s.byClass, func(_ backlogKey, b *audioBacklog) bool {
-			count := slices.IndexFunc(b.frames, func(frame backlogFrame) bool { return now.Sub(frame.arrivedAt) < recording.BacklogDuration })
+			count := slices.IndexFunc(b.frames, func(f backlogFrame) bool { return now.Sub(f.arrivedAt) < recording.BacklogDuration })
 			if count < 0 {
 				count = len(b.frames)
 			}

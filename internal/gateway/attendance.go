@@ -14,6 +14,7 @@ import (
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/availability"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
 	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/floor/report"
@@ -192,7 +193,11 @@ func newAttendance(record directory.ClassRecord, merged *report.Page) *api.Atten
 		return time.Unix(int64(record.Route.StartUnixSeconds), 0).Add(classTime.Sub(timeline.ClassOrigin)).Round(time.Second).UTC()
 	}
 	for _, gap := range gaps {
-		report.Gaps = append(report.Gaps, api.AttendanceGap{Start: getWallTime(gap.Start), End: getWallTime(gap.End)})
+		start, end := getWallTime(gap.Start), getWallTime(gap.End)
+		// An outage of at most ReportInterval is no gap, so neither is such a remainder of one.
+		if dormant := record.GetDormantDuration(start, end); dormant == 0 || end.Sub(start)-dormant > availability.ReportInterval {
+			report.Gaps = append(report.Gaps, api.AttendanceGap{Start: start, End: end})
+		}
 	}
 	if record.MayPrecedeAttendance() && !merged.HasVisits() {
 		report.Gaps = []api.AttendanceGap{{}}

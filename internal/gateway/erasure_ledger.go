@@ -49,7 +49,8 @@ func (l *erasureLedger) writeEntry(entry ledgerEntry) error {
 	if err := durable.CreateDirectory(vfs.Default, l.directory); err != nil {
 		return err
 	}
-	return config.ReplaceFile(filepath.Join(l.directory, fmt.Sprintf("%x%s", entry.Digest, ledgerFileSuffix)), floor.EncodeBody(&entry), 0o600)
+	path := filepath.Join(l.directory, fmt.Sprintf("%x%s", entry.Digest, ledgerFileSuffix))
+	return config.ReplaceFile(path, floor.EncodeBody(&entry), 0o600)
 }
 
 // readEntries returns the entries that it can read, also with an error.

@@ -946,6 +946,7 @@ components:
       type: object
       properties:
         received_classes: {type: array, items: {type: integer}, description: The classes whose stream is arriving}
+        subscribed_classes: {type: array, items: {type: integer}, description: Also those whose teacher may be at a missing core}
         write_error: {type: string, description: Present while neither the store nor the spool takes writes}
         store_errors: {type: array, items: {type: string}, description: "Other lasting failures, such as a damaged file"}
         unsaved_classes: {type: array, items: {$ref: "#/components/schemas/UnsavedClass"}, description: The oldest 100}

@@ -27,15 +27,12 @@ type recordingMonitor struct {
 	unrecordedSince map[class.ID]time.Time
 }
 
-func (m *recordingMonitor) updateClasses(recorded []api.Class, recorders []api.NodeStatus) {
+func (m *recordingMonitor) updateClasses(unrecorded []api.Class) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	previous := m.unrecordedSince
 	m.unrecordedSince = map[class.ID]time.Time{}
-	for _, running := range recorded {
-		if slices.ContainsFunc(recorders, func(node api.NodeStatus) bool { return getRecorder(node).IsRecording(running.ID) }) {
-			continue
-		}
+	for _, running := range unrecorded {
 		since, isListed := previous[running.ID]
 		if !isListed {
 			since = time.Now()
@@ -66,12 +63,38 @@ func (g *Gateway) pollRecorders(ctx context.Context) {
 		case <-ticks:
 			classes := g.classes.getSnapshot().listPlacedClasses(g.config.Clock.GetTime())
 			if recorded := slices.DeleteFunc(classes, func(c api.Class) bool { return !c.IsRecorded }); len(recorded) > 0 {
-				g.recordings.updateClasses(recorded, g.queryNodes(ctx, g.layout.Load().cluster, status.Query{}, config.RoleRecorder))
+				recorders := g.queryNodes(ctx, g.layout.Load().cluster, status.Query{}, config.RoleRecorder)
+				g.recordings.updateClasses(g.selectUnrecordedClasses(ctx, recorded, recorders))
 			}
 		case <-ctx.Done():
 			return
 		}
 	}
+}
+
+// selectUnrecordedClasses returns those of recorded that no recorder is recording. A recorder cannot rule out that a missing core has
+// the teacher, so floor control decides whether a class that it is subscribed to has anything to record.
+func (g *Gateway) selectUnrecordedClasses(ctx context.Context, recorded []api.Class, recorders []api.NodeStatus) (unrecorded []api.Class) {
+	var reads sync.WaitGroup
+	isRecorded := make([]bool, len(recorded))
+	for index, running := range recorded {
+		isRecorded[index] = slices.ContainsFunc(recorders, func(n api.NodeStatus) bool { return getRecorder(n).IsRecording(running.ID) })
+		if !isRecorded[index] && slices.ContainsFunc(recorders, func(node api.NodeStatus) bool {
+			return getRecorder(node).WriteError == "" && slices.Contains(getRecorder(node).SubscribedClasses, running.ID)
+		}) {
+			reads.Go(func() {
+				report, err := g.readLifecycle(ctx, running)
+				isRecorded[index] = err == nil && !report.Lifecycle.HasTeacher
+			})
+		}
+	}
+	reads.Wait()
+	for index, running := range recorded {
+		if !isRecorded[index] {
+			unrecorded = append(unrecorded, running)
+		}
+	}
+	return unrecorded
 }
 
 // ListInterruptedRecordings returns the names of the recorded classes that no recorder is recording.

@@ -149,7 +149,7 @@ func (r *recorderProcess) flushRecordings(ctx context.Context) {
 func (r *recorderProcess) fillReport(ctx context.Context, _ status.Query, report *status.Report) error {
 	stored, described := r.archive.GetStatus(), &status.Recorder{}
 	if err := r.endpoint.Call(ctx, func(now timeline.Instant) {
-		described.ReceivedClasses = r.machine.ListReceivedClasses(now)
+		described.ReceivedClasses, described.SubscribedClasses = r.machine.ListReceivedClasses(now), r.machine.ListSubscribedClasses(now)
 	}); err != nil {
 		return err
 	}

@@ -60,6 +60,8 @@ type capture struct {
 	// heartbeatTime is that of the newest heartbeat whose path had the teacher's stream, and heartbeatAt its arrival.
 	heartbeatTime timeline.ClassTime
 	heartbeatAt   timeline.Instant
+	// subscribedAt is the arrival of the newest heartbeat, or 0.
+	subscribedAt timeline.Instant
 	// connectedTime is that of the newest heartbeat whose core heard the teacher's core, or every core.
 	connectedTime timeline.ClassTime
 	// unlistedAt is when the directory stopped listing the class as running, or timeline.Never.
@@ -242,6 +244,7 @@ func (c *capture) HandleFrame(now timeline.Instant, frame *wire.Frame) {
 
 // HandleHeartbeat implements stream.UpstreamOwner.
 func (c *capture) HandleHeartbeat(now timeline.Instant, _ *stream.Source, heartbeat *wire.Heartbeat) {
+	c.subscribedAt = now
 	c.speakers.addWatermark(&heartbeat.Watermark)
 	mutes, _ := c.upstream.Merger.GetMutes()
 	c.speakers.addMutes(mutes)

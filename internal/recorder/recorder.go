@@ -153,6 +153,16 @@ func (r *Recorder) ListReceivedClasses(now timeline.Instant) (ids []class.ID) {
 	return ids
 }
 
+// ListSubscribedClasses returns the classes whose heartbeats are arriving, even if they come without the teacher's stream.
+func (r *Recorder) ListSubscribedClasses(now timeline.Instant) (ids []class.ID) {
+	for _, c := range r.captures {
+		if c.subscribedAt != 0 && now.Sub(c.subscribedAt) < stream.MaxAudioAge {
+			ids = append(ids, c.route.ID)
+		}
+	}
+	return ids
+}
+
 func (r *Recorder) findCapture(id class.ID) *capture {
 	if index := slices.IndexFunc(r.captures, func(c *capture) bool { return c.route.ID == id }); index >= 0 {
 		return r.captures[index]

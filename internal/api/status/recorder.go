@@ -10,6 +10,8 @@ import (
 type Recorder struct {
 	// ReceivedClasses lists the classes whose stream is arriving.
 	ReceivedClasses []class.ID `json:"received_classes,omitempty"`
+	// SubscribedClasses also has those whose heartbeats arrive while a core is missing, which may have the teacher.
+	SubscribedClasses []class.ID `json:"subscribed_classes,omitempty"`
 	// WriteError is set while neither the recorder's store nor its spool takes writes.
 	WriteError string `json:"write_error,omitempty"`
 	// StoreErrors lists the store's other lasting failures, such as an outage of the bucket or a damaged file.

@@ -32,6 +32,7 @@ func (d *Directory) wakeClass(entryIndex uint64, id class.ID, conditions replica
 	if index, isFound := d.indexByID[id]; isFound {
 		d.version.AdmitEntry(entryIndex)
 		d.entries[index].WakeUnixSeconds = conditions.UnixSeconds
+		d.continueDormantPeriods(&d.entries[index], conditions)
 	}
 }
 
@@ -49,6 +50,10 @@ func (d *Directory) updateDormancy(entryIndex uint64, conditions replicated.Cond
 		if isDormant != record.IsDormant {
 			d.version.AdmitEntry(entryIndex)
 			record.IsDormant, d.digest = isDormant, 0
+			if isDormant && record.DormantPeriods == nil {
+				// The class has got its cores before disk format 9.
+				d.restartDormantPeriods(entry, conditions)
+			}
 		}
 	}
 }

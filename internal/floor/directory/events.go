@@ -111,6 +111,7 @@ func (d *Directory) addMilestones(id class.ID, added Milestones, conditions repl
 			continue
 		}
 		record.Milestones, d.digest = record.Milestones|milestone, 0
+		d.continueDormantPeriods(&d.entries[index], conditions)
 		if milestone == MilestoneSettled {
 			d.events.Unsettled = slices.DeleteFunc(d.events.Unsettled, func(other class.ID) bool { return other == id })
 		} else {

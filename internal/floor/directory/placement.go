@@ -33,7 +33,13 @@ func (d *Directory) placeClass(entryIndex uint64, command *Command, conditions r
 		if origin, isMoved := record.selectOrigin(selectCreationTime(conditions, command.Route.StartUnixSeconds), conditions); isMoved {
 			record.CreatedUnixSeconds, record.Route.StartUnixSeconds = record.Route.StartUnixSeconds, origin
 		}
+		mayHaveRun := record.MayHaveRun()
 		record.Route.Cores, d.digest = command.Route.Cores, 0
+		if mayHaveRun {
+			d.restartDormantPeriods(&d.entries[index], conditions)
+		} else {
+			d.resetDormantPeriods(&d.entries[index], 0, 0, conditions)
+		}
 	}
 	return []ClassRecord{*record}
 }

@@ -41,6 +41,8 @@ type ClassRecord struct {
 	Milestones Milestones `cbor:"312,keyasint,omitempty"`
 	// IsDormant, in the result of an OperationList, marks a class with cores that nobody can start until it is due.
 	IsDormant bool `cbor:"500,keyasint,omitempty"`
+	// DormantPeriods is in ascending order. The last can lie in the future.
+	DormantPeriods []DormantPeriod `cbor:"700,keyasint,omitempty"`
 }
 
 // MayPrecedeAttendance reports whether the class may be from disk format 1, which recorded no visits. Creator exists since format 3.

@@ -32,6 +32,9 @@ func (d *Directory) applyRecordWrite(entryIndex uint64, command *Command, condit
 			// A teacher who joined while the class was due has not woken it.
 			d.wakeClass(entryIndex, record.Route.ID, conditions)
 		}
+		if record.Schedule.StartUnixSeconds != start {
+			d.continueDormantPeriods(&d.entries[index], conditions)
+		}
 		d.version.AdmitEntry(entryIndex)
 		d.digest = 0
 		return 0

@@ -72,6 +72,7 @@ func (d *Directory) enterLogEpoch(entryIndex uint64, conditions replicated.Condi
 	for _, index := range d.running {
 		record := &d.entries[index].Record
 		record.Generation = max(record.Generation+1, conditions.UnixSeconds)
+		d.restartDormantPeriods(&d.entries[index], conditions)
 	}
 }
 

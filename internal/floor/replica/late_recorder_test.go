@@ -110,8 +110,8 @@ func TestRecorderThatFirstRunsAfterTheArchivalGetsEveryEventAndSlide(t *testing.
 		c.startNode(3)
 		c.requireEqualFiles()
 		_, err = gateway.readFile(testRoute, floor.FirstEventFile)
-		firstChunk := string(newChunkKey(0, testRoute.ID, floor.FirstEventFile, 0))
-		if _, isStored := listChunks(c.disks[3])[firstChunk]; isStored || !errors.Is(err, floorclient.ErrNoFile) {
+		firstChunk := newChunkKey(0, testRoute.ID, floor.FirstEventFile, 0)
+		if _, isStored := listChunks(c.disks[3])[string(firstChunk)]; isStored || !errors.Is(err, floorclient.ErrNoFile) {
 			t.Errorf("%d draws: after the release, a read of the events has the error %v, and stored = %v", drawCount, err, isStored)
 		}
 	}

@@ -146,7 +146,8 @@ func TestCrashBetweenAnAuditRecordAndItsSnapshotLosesNoPurge(t *testing.T) {
 			err = disk.purgeChanges(t.Context(), expected)
 		default:
 			var due []purgedChange
-			if due, err = disk.preparePurges([]link.Mutation{{Key: newEntryKey(0, 0), End: newEntryKey(0, 10)}}); !slices.Equal(due, expected) {
+			due, err = disk.preparePurges([]link.Mutation{{Key: newEntryKey(0, 0), End: newEntryKey(0, 10)}})
+			if !slices.Equal(due, expected) {
 				t.Errorf("the snapshot starts the purges %v, expected %v", due, expected)
 			}
 		}

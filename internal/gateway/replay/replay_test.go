@@ -61,7 +61,8 @@ func TestReplayOmitsTheTeachersIDOfAnEarlierRelease(t *testing.T) {
 	for _, checkpoint := range [][]byte{nil, class.AppendState(nil, &state)} {
 		for _, start := range []timeline.ClassTime{0, 10} {
 			first, changes, err := encodeEvents([]recording.Entry{{Index: 1, Stamp: 5, Event: &event, Checkpoint: checkpoint}}, start)
-			if text := string(first) + string(changes); err != nil || strings.Contains(text, "teacher-id") || !strings.Contains(text, "stage") {
+			text := string(first) + string(changes)
+			if err != nil || strings.Contains(text, "teacher-id") || !strings.Contains(text, "stage") {
 				t.Errorf("events = %s with the error %v, expected a state without the teacher's ID", text, err)
 			}
 		}

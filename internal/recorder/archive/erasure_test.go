@@ -272,7 +272,8 @@ func TestCopyFromBeforeABucketKeepsErasuresPendingAndIsDeleted(t *testing.T) {
 			_, _ = a.answerRemoval(classID, &removal)
 			time.Sleep(time.Minute)
 			isRemoved, _ := a.answerRemoval(classID, &removal)
-			if hasCopy := countObjectsWithText(t, earlier, classID, "erased") > 0; isRemoved == hasCopy || isRemoved != removal.IsClassDeleted {
+			hasCopy := countObjectsWithText(t, earlier, classID, "erased") > 0
+			if isRemoved == hasCopy || isRemoved != removal.IsClassDeleted {
 				t.Errorf("%+v: isRemoved = %v and hasCopy = %v", removal, isRemoved, hasCopy)
 			}
 		}
