@@ -555,6 +555,7 @@ Decisions:
 - [K133: A moderator could not act in a partition, although two cores had a quorum](k133-staff-requests.md)
 - [K134: Writes stopped although a majority ran, and a swarm seed never ended](k134-floor-stops.md)
 - [K136: Without a quorum, a core's stop or crash silenced the speakers](k136-speakers-without-a-quorum.md)
+- [K137: WHIP and WHEP stop with their gateway or event stream, and lose speech after a stall (open)](k137-whip-and-whep.md)
 - [K138: an enrolled node could not leave while one gateway hung](k138-departure-behind-a-stalled-gateway.md)
 - [K138: two relays kept an ended class for ever](k138-relays-keep-ended-classes.md)
 - [K139: Speech yielded to overdue video and to a longer tick](k139-audio-before-video.md)

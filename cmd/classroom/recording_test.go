@@ -194,9 +194,8 @@ func TestRecordingHoldsWhatStudentsSawAndHeard(t *testing.T) {
 	c.drawStroke(t, 0, 1)
 	requireValue(c.teacher.UpdateBoard(ctx, client.BoardOperation{Kind: client.BoardShowGrid, Page: 1}))
 	hidden := client.BoardOperation{Kind: client.BoardDraw, Page: 1, StrokeID: 2, Points: []client.Point{{X: 1}}}
-	if _, err := c.teacher.UpdateBoard(ctx, hidden); err == nil {
-		t.Error("the draw on the unshown page 1 was accepted")
-	}
+	_, err := c.teacher.UpdateBoard(ctx, hidden)
+	requireRefusal(t, err, client.RefusalPageNotShown)
 	requireSuccess(t, speaker.AskQuestion(ctx, "a private question"))
 	requireSuccess(t, c.teacher.InviteStudent(ctx, "speaker"))
 	requireSuccess(t, speaker.WaitForPhase(ctx, client.PhaseInvited))

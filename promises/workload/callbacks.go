@@ -48,7 +48,7 @@ func (s *session) recordEvent(event *client.Event) {
 	defer s.mutex.Unlock()
 	s.state.Apply(event)
 	quiz := &s.state.Prompts.Quiz
-	isRevealed := event.Kind == client.EventQuizReveal || event.Kind == client.EventEarlierRecount
+	isRevealed := event.Kind == client.EventQuizReveal || event.Kind == client.EventEarlierRecount && event.QuizID < quiz.ID
 	leaksResults := !isRevealed && event.Results != nil && *event.Results != client.QuizResults{} ||
 		quiz.Phase != client.QuizRevealed && quiz.Results != client.QuizResults{}
 	s.record.Events = append(s.record.Events,
