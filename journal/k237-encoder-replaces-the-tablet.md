@@ -4,6 +4,10 @@ An independent, model-run test of [K113](k113-replaced-teachers-and-batches.md)'
 
 Floor control took the encoder for another teacher. A takeover now ends only the tablets that had joined before it. Whoever can join a new tablet has a teacher's token, and could take the class back.
 
-A tablet that joined before the encoder still ends once, and loses that stroke, because no session says that it is an encoder's.
+A tablet that had joined before the encoder still ended once, and lost that stroke, because no session said that it was an encoder's. The claim of an epoch now does (wire version 8, disk format 9).
+An encoder has no board, so it takes the board from nobody. The earlier teachers' tablets end when a device with a board takes over, or when a tablet of the encoder's user writes.
+The client sets the flag. A false one only weakens its own takeover.
 
-`TestTabletWritesBesideAnEncoderWithAnotherUserID` shows the fix, and expects the failure of the rest.
+**Cost.** One byte in a claim. A substitute who uses only an encoder does not end the earlier teacher's tablet.
+
+**Tests.** `TestTabletWritesBesideAnEncoderWithAnotherUserID` covers eight orders of takeovers, and `encoder.test.ts` runs a real encoder.

@@ -8,5 +8,14 @@ An independent, model-run test of [K118](k118-current-lesson.md)'s fix found thr
 
 "another teacher's lesson is only offered, also to a moderator" in `course-changes.test.ts` shows both.
 
-**K240 is open.** While a teacher reconnects, the course's link opens a colleague's lesson that overruns, which 4a4d6b9f did not. Any live lesson ranks above one whose teacher is away. Ranking them equally for different teachers was
-considered and not built: an abandoned lesson would then hide a colleague's early start, which is K118. `TestLessonStaysCurrentWhileItsTeacherReconnectsBesideAnotherThatOverruns` is expected to fail.
+**K240.** While a teacher reconnected, the course's link opened a colleague's lesson that overran, which 4a4d6b9f did not. The ranking could not tell a reconnection from an abandoned lesson, so each earlier fix
+was right for only one of them.
+
+The shard now records when a teacher left. For 2 minutes that teacher counts as present, unless the same user is in another lesson of the course. The ranking is otherwise unchanged, so no reconnection changes
+the current lesson, in any state. Meanwhile the course's reply names a colleague's live lesson in `other_live`, which pages offer but do not move to.
+
+Ranking by the scheduled starts alone was rejected: it fails the mirrored case, in which the colleague has started early.
+
+**Cost.** The link can open an abandoned lesson for 2 minutes although a colleague is live, if it would also have done so with its teacher present.
+
+`TestAbsenceChangesTheCurrentLessonOnlyIfItIsNoReconnection` covers 864 combinations, and the browser test above lets a student join during the absence.

@@ -17,6 +17,8 @@ const CoursesPath = "/v1/courses"
 type Course struct {
 	// Current is the class that a token of the course joins now, or nil.
 	Current *Lesson `json:"current,omitempty"`
+	// OtherLive is a class with StateLive while the teacher of Current is reconnecting, or nil.
+	OtherLive *Lesson `json:"other_live,omitempty"`
 	// Upcoming holds the other running classes, the earliest first, and Earlier the ended ones that are not deleted, the latest first.
 	Upcoming []Lesson `json:"upcoming"`
 	Earlier  []Lesson `json:"earlier"`
@@ -33,7 +35,7 @@ type Lesson struct {
 	Title string   `json:"title"`
 	// Start is Class.GetPlannedStart.
 	Start time.Time `json:"start"`
-	// IsLive is set for Course.Current if it has StateLive.
+	// IsLive is set for Course.Current and Course.OtherLive if it has StateLive.
 	IsLive bool `json:"is_live,omitempty"`
 	// Recording is empty for a class that is running or was not recorded.
 	Recording RecordingState `json:"recording,omitempty"`

@@ -64,6 +64,11 @@ func SetProxy(reply *Reply, gateway link.NodeID, findAddress func(link.NodeID) n
 	reply.proxy, reply.findNodeAddress = gateway, findAddress
 }
 
+// IsEncoder reports whether the client of reply is a gateway's for a teacher's WHIP session.
+func IsEncoder(reply *Reply) bool {
+	return reply.proxy != 0 && reply.GetIdentity().Role == link.RoleTeacher
+}
+
 // Identity is the person that a token names.
 type Identity struct {
 	Role credential.Role `json:"role"`

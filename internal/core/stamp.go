@@ -76,7 +76,7 @@ func (h *hostedClass) HandleStampingState(now timeline.Instant, sender *link.Ide
 		wait := s.teacherClaims.recordClaim(now, claim.Index)
 		h.sendClaim(now, floor.EpochClaim{
 			Previous: claim.Index, Holder: sender.Session, User: sender.User, Name: sender.Name, Wait: wait,
-			IsScheduled: state.IsScheduled,
+			IsScheduled: state.IsScheduled, IsEncoder: state.IsEncoder,
 		})
 	}
 	// Rule 8: the holder seals the epoch for the claiming session. A peer passes the claim on, because the holder may be a core.

@@ -32,9 +32,10 @@ func (c *classState) closeSession(author roster.Index, command *Command) class.A
 	}}
 }
 
-// recordBoardSession attributes a change of the board to its author or, for an upload, to the newest teacher.
+// recordBoardSession attributes a change of the board to its author or, for an upload before disk format 9, to the newest teacher.
 func (c *classState) recordBoardSession(event *class.Event, author *waiter) {
-	if event.Kind != class.EventBoard || !c.state.HasRules(replicated.RulesOfFormat4) {
+	if event.Kind != class.EventBoard || !c.state.HasRules(replicated.RulesOfFormat4) ||
+		author == nil && c.state.HasRules(replicated.RulesOfFormat9) {
 		return
 	}
 	id := c.head.Epoch.Teacher

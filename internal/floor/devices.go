@@ -28,6 +28,10 @@ type deviceHistory struct {
 	ReplacedTeachers []class.UserID `cbor:"4,keyasint,omitempty"`
 	// TakeoverSession is HighestTeacherSession at the last takeover from another user.
 	TakeoverSession uint64 `cbor:"5,keyasint,omitempty"`
+	// BoardUsers holds the users from whom only an encoder has taken over. They keep the board, because an encoder has none.
+	BoardUsers []class.UserID `cbor:"6,keyasint,omitempty"`
+	// DepartureUnixSeconds is the leader's wall clock when a core last took the epoch from a teacher.
+	DepartureUnixSeconds uint32 `cbor:"7,keyasint,omitempty"`
 }
 
 type boardWriter struct {
@@ -42,20 +46,43 @@ func appendBounded[T any](values []T, value T, maxCount int) []T {
 
 // recordDevices takes each new event before head has it.
 func (c *classState) recordDevices(event *class.Event, author *waiter) {
+	if event.Kind != class.EventBoard || author == nil || !c.state.HasRules(replicated.RulesOfFormat9) {
+		return
+	}
+	c.recordBoardWriter(author.Key.Session, event)
+	if event.Board.Kind == class.BoardShowPage && int(event.Board.Page) >= c.head.Board.GetPageCount() {
+		c.devices.CreatedPages.Add(event.Board.Page)
+	}
+	if author.Key.User == c.teacher {
+		c.devices.replaceBoardUsers()
+	}
+}
+
+// recordEpochClaim takes a claim before head has its epoch.
+func (c *classState) recordEpochClaim(claim *EpochClaim) {
 	switch d := &c.devices; {
 	case !c.state.HasRules(replicated.RulesOfFormat9):
-	case event.Kind == class.EventBoard && author != nil:
-		c.recordBoardWriter(author.Key.Session, event)
-		if event.Board.Kind == class.BoardShowPage && int(event.Board.Page) >= c.head.Board.GetPageCount() {
-			d.CreatedPages.Add(event.Board.Page)
+	case claim.User != "":
+		d.HighestTeacherSession = max(d.HighestTeacherSession, c.head.Epoch.Teacher, claim.Holder)
+		if c.teacher != "" && c.teacher != claim.User {
+			isClaimant := func(user class.UserID) bool { return user == claim.User }
+			d.ReplacedTeachers = slices.DeleteFunc(d.ReplacedTeachers, isClaimant)
+			d.BoardUsers = appendBounded(slices.DeleteFunc(d.BoardUsers, isClaimant), c.teacher, maxReplacedTeacherCount)
 		}
-	case event.Kind == class.EventEpoch && event.User != "":
-		d.HighestTeacherSession = max(d.HighestTeacherSession, c.head.Epoch.Teacher, event.Holder)
-		if c.teacher != "" && c.teacher != event.User {
-			others := slices.DeleteFunc(d.ReplacedTeachers, func(user class.UserID) bool { return user == event.User })
-			d.ReplacedTeachers, d.TakeoverSession = appendBounded(others, c.teacher, maxReplacedTeacherCount), d.HighestTeacherSession
+		if !claim.IsEncoder {
+			d.replaceBoardUsers()
 		}
+	case c.head.Lifecycle.HasTeacher:
+		d.DepartureUnixSeconds = c.shard.conditions.UnixSeconds
 	}
+}
+
+// replaceBoardUsers ends the tablets of BoardUsers, because the newest teacher has a device with a board.
+func (d *deviceHistory) replaceBoardUsers() {
+	for _, user := range d.BoardUsers {
+		d.ReplacedTeachers, d.TakeoverSession = appendBounded(d.ReplacedTeachers, user, maxReplacedTeacherCount), d.HighestTeacherSession
+	}
+	d.BoardUsers = nil
 }
 
 // recordBoardWriter attributes event, which is a class.EventBoard with its Index, to session.
@@ -82,7 +109,7 @@ func (c *classState) isBoardSuperseded(command *Command) bool {
 }
 
 // isTabletReplaced reports whether another teacher has taken the class from user since the tablet's session joined. A later join
-// is admitted, because the other teacher can be the user's own encoder.
+// is admitted, because its token could also take the class back.
 func (c *classState) isTabletReplaced(user class.UserID, session uint64) bool {
 	return session < c.devices.TakeoverSession && slices.Contains(c.devices.ReplacedTeachers, user)
 }

@@ -1,18 +1,19 @@
 package floor
 
 import (
-	"errors"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 )
 
+// takeOver claims as an encoder if the user ID ends in "encoder".
 func (s *testShard) takeOver(session link.Identity) {
 	claim := EpochClaim{Class: testRoute.ID, Holder: session.Session, Time: 1, User: session.User}
+	claim.IsEncoder = strings.HasSuffix(string(session.User), "encoder")
 	if state := s.classes[testRoute.ID]; state != nil {
 		claim.Previous = state.head.Epoch.Index
 	}
@@ -121,7 +122,9 @@ func TestDrawIsRefusedUntilItsPageIsShown(t *testing.T) {
 				refusal = 0
 			}
 			s.requireAnswer(teacher, newBoardRequest(class.BoardDraw, page), refusal)
-			s.requireAnswer(newTablet(), newBoardRequest(class.BoardDraw, page), refusal)
+			for _, kind := range []class.BoardOperationKind{class.BoardDraw, class.BoardErase, class.BoardUndo} {
+				s.requireAnswer(newTablet(), newBoardRequest(kind, page), refusal)
+			}
 		}
 	}
 	s.requireAnswer(core, class.Request{Kind: class.RequestSchedule}, 0)
@@ -148,20 +151,70 @@ func TestStartIsRefusedOnAnotherPageThanItNames(t *testing.T) {
 	s.requireShownPages(s.requireAnswer(teacher, start, 0).Index, 1)
 }
 
-// Floor control cannot tell the teacher's own encoder from another teacher.
 func TestTabletWritesBesideAnEncoderWithAnotherUserID(t *testing.T) {
-	s, earlier, later := newTestShard(t), newTablet(), newTablet()
-	clearing := newBoardRequest(class.BoardClear, 0)
-	s.takeOver(teacher)
-	s.takeOver(newTeacherSession("encoder", 6))
-	var err error
-	if s.requireAnswer(earlier, clearing, 0).Outcome == class.OutcomeReplaced {
-		err = errors.New("the tablet that joined before the encoder is replaced")
+	for name, c := range map[string]struct {
+		successors         []class.UserID
+		hasSuccessorsWrite bool
+		expected           class.Outcome
+	}{
+		"an encoder":                           {[]class.UserID{"encoder"}, false, class.OutcomeAccepted},
+		"an encoder that reconnects":           {[]class.UserID{"encoder", "encoder"}, false, class.OutcomeAccepted},
+		"two encoders":                         {[]class.UserID{"encoder", "spare encoder"}, false, class.OutcomeAccepted},
+		"the laptop after an encoder":          {[]class.UserID{"encoder", teacher.User}, false, class.OutcomeAccepted},
+		"an encoder after the laptop's return": {[]class.UserID{"substitute", teacher.User, "encoder"}, false, class.OutcomeAccepted},
+		"a substitute after an encoder":        {[]class.UserID{"encoder", "substitute"}, false, class.OutcomeReplaced},
+		"an encoder after a substitute":        {[]class.UserID{"substitute", "encoder"}, false, class.OutcomeReplaced},
+		"a substitute's encoder and tablet":    {[]class.UserID{"encoder"}, true, class.OutcomeReplaced},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, earlier, later := newTestShard(t), newTablet(), newTablet()
+			clearing := newBoardRequest(class.BoardClear, 0)
+			s.takeOver(teacher)
+			for index, user := range c.successors {
+				s.takeOver(newTeacherSession(user, uint64(6+index)))
+			}
+			if c.hasSuccessorsWrite {
+				other := newTablet()
+				other.User, other.Session = c.successors[0], 10
+				s.requireAnswer(other, clearing, 0)
+			}
+			if actual := s.requireAnswer(earlier, clearing, 0).Outcome; actual != c.expected {
+				t.Errorf("the tablet that joined first has outcome %d, expected %d", actual, c.expected)
+			}
+			later.Session = 11
+			if actual := s.requireAnswer(later, clearing, 0).Outcome; actual != class.OutcomeAccepted {
+				t.Errorf("the tablet that joined last has outcome %d, expected OutcomeAccepted", actual)
+			}
+			s.requireUpload(1, 1, SlideWrite{Session: later.Session, TabletUser: later.User}, 0)
+		})
 	}
-	later.Session = 7
-	if outcome := s.requireAnswer(later, clearing, 0).Outcome; outcome != class.OutcomeAccepted {
-		t.Errorf("the tablet that joined after the encoder has outcome %d, expected OutcomeAccepted", outcome)
+}
+
+func TestUploadWithoutASessionIsNoDevicesChange(t *testing.T) {
+	for name, c := range map[string]struct{ isTabletClosed, hasTabletWrite, expected bool }{
+		"the tablet's pending writing is kept":          {true, true, false},
+		"the tablet's first writing is kept":            {true, false, false},
+		"the tablet's change still precedes the upload": {false, true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, tablet, laptop := newTestShard(t), newTablet(), newTeacherSession(teacher.User, 5)
+			s.takeOver(laptop)
+			request := class.Request{Kind: class.RequestCloseSession, SeenIndex: s.classes[testRoute.ID].head.Index}
+			if c.hasTabletWrite {
+				s.requireAnswer(tablet, newBoardRequest(class.BoardDraw, 0), 0)
+			}
+			s.requireUpload(1, 1, SlideWrite{}, 0)
+			successor := laptop
+			if c.isTabletClosed {
+				successor = tablet
+			}
+			request.Session, successor.Session = successor.Session, 6
+			if !c.isTabletClosed {
+				s.takeOver(successor)
+			}
+			if actual := s.requireAnswer(successor, request, 0).ClosedSession.IsSuperseded; actual != c.expected {
+				t.Errorf("IsSuperseded = %t, expected %t", actual, c.expected)
+			}
+		})
 	}
-	s.requireUpload(1, 1, SlideWrite{Session: later.Session, TabletUser: later.User}, 0)
-	knownbug.ExpectFailure(t, "K237", err)
 }

@@ -27,6 +27,8 @@ type LifecycleReport struct {
 	AuditCount uint32 `cbor:"312,keyasint,omitempty"`
 	// KeepsEvents is set while an ended class keeps its events for the recorders.
 	KeepsEvents bool `cbor:"700,keyasint,omitempty"`
+	// DepartureUnixSeconds is UnixSeconds at Lifecycle.DepartureIndex, or 0 if that preceded disk format 9.
+	DepartureUnixSeconds uint32 `cbor:"623,keyasint,omitempty"`
 }
 
 func (c *classState) readLifecycle() LifecycleReport {
@@ -34,6 +36,7 @@ func (c *classState) readLifecycle() LifecycleReport {
 		Lifecycle: c.head.Lifecycle, Teacher: c.teacher, HasEnded: c.head.Ended, UnixSeconds: c.shard.conditions.UnixSeconds,
 		RecoveryUnixSeconds: c.tracker.GetRecoveryUnixSeconds(), Index: c.head.Index, FinalIndex: c.final.Index,
 		NeedsCore: c.needsCore(), KeepsEvents: c.keepsEvents,
+		DepartureUnixSeconds: c.devices.DepartureUnixSeconds,
 	}
 	if c.state.HasRules(replicated.RulesOfFormat8) {
 		report.IsArchived, report.AuditCount = c.isArchived, c.auditCount

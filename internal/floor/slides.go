@@ -1,7 +1,6 @@
 package floor
 
 import (
-	"cmp"
 	"slices"
 
 	"zuhra.academy/classroom/internal/class"
@@ -158,7 +157,11 @@ func (c *classState) recordSlideWrite(write *SlideWrite, output Output) (SlidePr
 		operation := class.BoardOperation{Kind: class.BoardSetSlide, Page: write.Page, Slide: slide}
 		event := class.Event{Kind: class.EventBoard, Board: operation}
 		event.Index = c.appendEvent(event, nil, output)
-		c.recordBoardWriter(cmp.Or(write.Session, c.head.Epoch.Teacher), &event)
+		// An upload without a session is no device's change, so it makes no device's pending operations obsolete.
+		if write.Session != 0 && c.state.HasRules(replicated.RulesOfFormat9) {
+			c.boardSession = max(c.boardSession, write.Session)
+			c.recordBoardWriter(write.Session, &event)
+		}
 	}
 	return progress, 0
 }

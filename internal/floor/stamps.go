@@ -38,6 +38,8 @@ type EpochClaim struct {
 	QuizClosesAt timeline.ClassTime `cbor:"121,keyasint,omitempty"`
 	// NextIndex is the first event whose commit the core did not know at Time. It is 0 in an entry before format 9.
 	NextIndex class.EventIndex `cbor:"700,keyasint,omitempty"`
+	// IsEncoder is set if Holder is a teacher's session without a board.
+	IsEncoder bool `cbor:"622,keyasint,omitempty"`
 }
 
 // StampReport is the stamp that the holder of Epoch has given to the events through Index. A batch has a class's reports in
@@ -134,6 +136,7 @@ func (c *classState) openEpoch(claim *EpochClaim, output Output) {
 			c.appendEvent(extension, nil, output)
 		}
 		event := class.Event{Kind: class.EventEpoch, Holder: claim.Holder, FinalIndex: c.final.Index, User: claim.User, Name: claim.Name}
+		c.recordEpochClaim(claim)
 		last = c.appendEvent(event, nil, output)
 		for _, restart := range restarts {
 			c.quizzes.RecordRestart(restart.Kind, c.appendEvent(restart, nil, output))

@@ -107,6 +107,13 @@ func (g *Gateway) readCurrentLesson(ctx context.Context, name string) api.Course
 		course.Current = new(newLesson(current))
 		course.Current.IsLive = states[current.ID].State == api.StateLive
 	}
+	live := slices.DeleteFunc(slices.Clone(snapshot.courses[name]), func(lesson api.Class) bool {
+		return states[lesson.ID].State != api.StateLive
+	})
+	if nearest := selectCurrentLesson(live, states, time.Now()); nearest.ID != 0 && !course.Current.IsLive {
+		course.OtherLive = new(newLesson(nearest))
+		course.OtherLive.IsLive = true
+	}
 	return course
 }
 

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"net/http/httptest"
 	"regexp"
@@ -16,7 +15,6 @@ import (
 	"zuhra.academy/classroom/internal/floor"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
 	"zuhra.academy/classroom/internal/floor/directory"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -76,26 +74,71 @@ func TestCurrentLessonIsTheTeachers(t *testing.T) {
 			{ID: 1, Schedule: api.Schedule{ScheduledStart: now.Add(-10 * time.Minute)}},
 			{ID: 2, Schedule: api.Schedule{ScheduledStart: now.Add(c.secondOffset)}},
 		}
-		if actual := selectCurrentLesson(running, lessonStates{1: c.first, 2: c.second}, now).ID; actual != c.expected {
+		states := lessonStates{1: {ClassInfo: c.first}, 2: {ClassInfo: c.second}}
+		if actual := selectCurrentLesson(running, states, now).ID; actual != c.expected {
 			t.Errorf("%s: the current lesson is %d, expected %d", name, actual, c.expected)
 		}
 	}
 }
 
-func TestLessonStaysCurrentWhileItsTeacherReconnectsBesideAnotherThatOverruns(t *testing.T) {
+// The test covers every pair of states and starts of two lessons, and every kind of absence from the first.
+func TestAbsenceChangesTheCurrentLessonOnlyIfItIsNoReconnection(t *testing.T) {
 	now := time.Now()
-	running := []api.Class{
-		{ID: 1, Schedule: api.Schedule{ScheduledStart: now.Add(-70 * time.Minute)}},
-		{ID: 2, Schedule: api.Schedule{ScheduledStart: now.Add(-10 * time.Minute)}},
+	type lesson struct {
+		offset     time.Duration
+		hasStarted bool
 	}
-	states := lessonStates{
-		1: {State: api.StateLive, Teacher: &api.Teacher{User: "first"}}, 2: {State: api.StateAway, Teacher: &api.Teacher{User: "second"}},
+	var lessons []lesson
+	for _, offset := range []time.Duration{-70 * time.Minute, -10 * time.Minute, 0, 5 * time.Minute, 40 * time.Minute, 24 * time.Hour} {
+		lessons = append(lessons, lesson{offset, false}, lesson{offset, true})
 	}
-	var err error
-	if selectCurrentLesson(running, states, now).ID != 2 {
-		err = errors.New("the other teacher's lesson is the current one")
+	// An absence of 0 means that user is present. The empty user has never come.
+	newState := func(described lesson, user class.UserID, absence time.Duration) lessonState {
+		report := floor.LifecycleReport{Teacher: user, UnixSeconds: uint32(now.Unix())}
+		report.Lifecycle.HasTeacher = user != "" && absence == 0
+		info := api.ClassInfo{State: api.StateWaiting}
+		switch {
+		case described.hasStarted && report.Lifecycle.HasTeacher:
+			info.State = api.StateLive
+		case described.hasStarted:
+			info.State = api.StateAway
+		case described.offset > 0:
+			info.State = api.StateScheduled
+		}
+		if report.Lifecycle.HasTeacher {
+			info.Teacher = &api.Teacher{User: user}
+		} else if user != "" {
+			report.DepartureUnixSeconds = uint32(now.Add(-absence).Unix())
+		}
+		return newLessonState(info, report)
 	}
-	knownbug.ExpectFailure(t, "K240", err)
+	for _, first := range lessons {
+		for _, second := range lessons {
+			running := []api.Class{
+				{ID: 1, Schedule: api.Schedule{ScheduledStart: now.Add(first.offset)}},
+				{ID: 2, Schedule: api.Schedule{ScheduledStart: now.Add(second.offset)}},
+			}
+			for _, c := range []struct {
+				absence        time.Duration
+				otherTeacher   class.UserID
+				isReconnection bool
+			}{
+				{5 * time.Second, "", true}, {5 * time.Second, "omar", true}, {reconnectionTimeout - time.Second, "omar", true},
+				{5 * time.Second, "amina", false}, {reconnectionTimeout, "omar", false}, {reconnectionTimeout, "", false},
+			} {
+				selectLesson := func(state lessonState) class.ID {
+					return selectCurrentLesson(running, lessonStates{1: state, 2: newState(second, c.otherTeacher, 0)}, now).ID
+				}
+				expected := selectLesson(newState(first, "", 0))
+				if c.isReconnection {
+					expected = selectLesson(newState(first, "amina", 0))
+				}
+				if actual := selectLesson(newState(first, "amina", c.absence)); actual != expected {
+					t.Errorf("lessons %+v and %+v, case %+v: the current lesson is %d, expected %d", first, second, c, actual, expected)
+				}
+			}
+		}
+	}
 }
 
 func TestCourseIsProvisionalWithoutFloorControl(t *testing.T) {

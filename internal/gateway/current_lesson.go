@@ -8,13 +8,44 @@ import (
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor"
 )
 
 // This file selects the lesson that a token of a course joins. The directory learns of a start seconds late, and never of a teacher's
 // presence, so the selection asks the lessons' shards.
 
+// reconnectionTimeout is the absence after which a teacher no longer counts as present in a lesson.
+const reconnectionTimeout = 2 * time.Minute
+
+type lessonState struct {
+	api.ClassInfo
+	// departedTeacher is the lesson's last teacher if that one left under reconnectionTimeout ago, and otherwise empty.
+	departedTeacher class.UserID
+}
+
+func newLessonState(info api.ClassInfo, report floor.LifecycleReport) lessonState {
+	state := lessonState{ClassInfo: info}
+	absence := time.Duration(int64(report.UnixSeconds)-int64(report.DepartureUnixSeconds)) * time.Second
+	if !report.Lifecycle.HasTeacher && report.DepartureUnixSeconds != 0 && absence < reconnectionTimeout {
+		state.departedTeacher = report.Teacher
+	}
+	return state
+}
+
 // lessonStates holds the information of the lessons that can have a teacher.
-type lessonStates map[class.ID]api.ClassInfo
+type lessonStates map[class.ID]lessonState
+
+// hasTeacher reports whether a teacher is in the lesson id, or is reconnecting to it: has just left, and is in no other lesson.
+// A reconnection therefore never changes the current lesson.
+func (s lessonStates) hasTeacher(id class.ID) bool {
+	departed := s[id].departedTeacher
+	for _, other := range s {
+		if other.Teacher != nil && other.Teacher.User == departed {
+			departed = ""
+		}
+	}
+	return s[id].Teacher != nil || departed != ""
+}
 
 // lessonPriority orders the lessons of a course. One with priorityNone is never current.
 type lessonPriority int
@@ -24,27 +55,28 @@ const (
 	// priorityDue is for a lesson that starts within placementLeadTime, and priorityPrepared for such a one with its teacher.
 	priorityDue
 	priorityPrepared
-	// priorityStarted lets a teacher who has lost the connection return to the same lesson.
+	// priorityStarted lets a teacher return to the same lesson after a longer absence.
 	priorityStarted
 	// priorityOverdue is for a lesson whose teacher is present after its scheduled start, and has not started it.
 	priorityOverdue
 	priorityLive
 )
 
-// getLessonPriority takes the zero value for an info that has not been read.
-func getLessonPriority(lesson *api.Class, info api.ClassInfo, now time.Time) lessonPriority {
+// getLessonPriority accepts states that lack the lesson.
+func getLessonPriority(lesson *api.Class, states lessonStates, now time.Time) lessonPriority {
+	info, hasTeacher := states[lesson.ID], states.hasTeacher(lesson.ID)
 	switch {
 	case info.State == api.StateEnded:
 		return priorityNone
-	case info.State == api.StateLive:
+	case info.State == api.StateLive || info.State == api.StateAway && hasTeacher:
 		return priorityLive
-	case info.State == api.StateWaiting && info.Teacher != nil:
+	case info.State == api.StateWaiting && hasTeacher:
 		return priorityOverdue
 	case info.State == api.StateAway || lesson.HasStarted:
 		return priorityStarted
 	case lesson.ScheduledStart.Sub(now) > placementLeadTime:
 		return priorityNone
-	case info.Teacher != nil:
+	case hasTeacher:
 		return priorityPrepared
 	default:
 		return priorityDue
@@ -57,7 +89,7 @@ func selectCurrentLesson(running []api.Class, states lessonStates, now time.Time
 	getDistance := func(lesson api.Class) time.Duration { return lesson.GetPlannedStart().Sub(now).Abs() }
 	highest := priorityNone
 	for _, lesson := range running {
-		priority := getLessonPriority(&lesson, states[lesson.ID], now)
+		priority := getLessonPriority(&lesson, states, now)
 		if priority > highest || priority != priorityNone && priority == highest && getDistance(lesson) <= getDistance(current) {
 			current, highest = lesson, priority
 		}
@@ -78,10 +110,10 @@ func (g *Gateway) loadLessonStates(ctx context.Context, snapshot directorySnapsh
 	}
 	// This fails only once ctx is canceled.
 	states, _ := loadCached(ctx, g.notes, "lessons/"+course, lifecycleTimeout, func(ctx context.Context) (readResult[lessonStates], error) {
-		infos := make([]api.ClassInfo, len(lessons))
+		infos := make([]lessonState, len(lessons))
 		var reads sync.WaitGroup
 		for index, lesson := range lessons {
-			reads.Go(func() { infos[index] = g.readClassInfo(ctx, lesson, false) })
+			reads.Go(func() { infos[index] = newLessonState(g.readClassInfoWithReport(ctx, lesson, false)) })
 		}
 		reads.Wait()
 		states := lessonStates{}

@@ -100,10 +100,16 @@ func (g *Gateway) readLifecycle(ctx context.Context, running api.Class) (floor.L
 }
 
 func (g *Gateway) readClassInfo(ctx context.Context, described api.Class, hasEnded bool) api.ClassInfo {
+	info, _ := g.readClassInfoWithReport(ctx, described, hasEnded)
+	return info
+}
+
+// readClassInfoWithReport also returns the shard's report, which is zero unless the class runs and its shard has answered.
+func (g *Gateway) readClassInfoWithReport(ctx context.Context, described api.Class, hasEnded bool) (api.ClassInfo, floor.LifecycleReport) {
 	info := api.ClassInfo{Name: described.Name, ID: described.ID, Schedule: described.Schedule, State: api.StateEnded}
 	info.AwayTimeoutSeconds = uint32(described.GetAwayTimeout().Seconds())
 	if hasEnded {
-		return info
+		return info, floor.LifecycleReport{}
 	}
 	var (
 		report floor.LifecycleReport
@@ -118,7 +124,7 @@ func (g *Gateway) readClassInfo(ctx context.Context, described api.Class, hasEnd
 		info.State = api.StateUnknown
 	case report.HasEnded:
 		info.IsCanceled = !described.ScheduledStart.IsZero() && !described.HasStarted && !lifecycle.HasStarted && !report.IsArchived
-		return info
+		return info, floor.LifecycleReport{}
 	case lifecycle.IsAway():
 		info.State = api.StateAway
 	case lifecycle.HasStarted:
@@ -132,7 +138,7 @@ func (g *Gateway) readClassInfo(ctx context.Context, described api.Class, hasEnd
 	if report.Lifecycle.HasTeacher {
 		info.Teacher = &api.Teacher{User: report.Teacher, Name: report.Lifecycle.TeacherName}
 	}
-	return info
+	return info, report
 }
 
 // hasEndedWithoutStart is false until the end of the class has its milestone. After a restore, only its recording may prove a start.

@@ -813,6 +813,7 @@ components:
       type: object
       properties:
         current: {$ref: "#/components/schemas/Lesson"}
+        other_live: {$ref: "#/components/schemas/Lesson", description: "A live lesson, while the current one's teacher is reconnecting"}
         upcoming: {type: array, items: {$ref: "#/components/schemas/Lesson"}, description: "The other running classes, the earliest first"}
         earlier: {type: array, items: {$ref: "#/components/schemas/Lesson"}, description: "The ended classes, the latest first"}
         is_incomplete: {type: boolean, description: "Floor control did not answer, or over 1,000 classes have ended"}
@@ -824,7 +825,7 @@ components:
         id: {type: integer}
         title: {type: string}
         start: {type: string, format: date-time, description: "The scheduled start, or else the creation"}
-        is_live: {type: boolean, description: Set for the current lesson if its state is live}
+        is_live: {type: boolean, description: Set for current and other_live if the state is live}
         recording: {type: string, enum: [published, unpublished, deleted]}
     Event:
       type: object

@@ -27,6 +27,8 @@ type Config struct {
 	MaxLayerCount int
 	// IsScheduled is set for a class with a scheduled start, whose teacher sends no frame before class.EventStart.
 	IsScheduled bool
+	// IsEncoder is set for a teacher's session that has no board.
+	IsEncoder bool
 	// OutputDelay is the time that the driver's codecs and audio queue add. The limits of the delay include it.
 	OutputDelay time.Duration
 	// CoalescesFrames lets the audience present other frames and events together with the teacher's next audio frame, and

@@ -99,7 +99,7 @@ func New(config Config, network link.Network, output Output) *Participant {
 		if config.EpochStore != nil {
 			p.stamper.Store = &muteStore{store: config.EpochStore, merger: &p.upstream.Merger}
 		}
-		p.stamper.Output.IsScheduled = config.IsScheduled
+		p.stamper.Output.IsScheduled, p.stamper.Output.IsEncoder = config.IsScheduled, config.IsEncoder
 		p.mirror = &stateMirror{stamper: p.stamper, log: stream.NewSignedLog(), feeds: map[*stream.Session]*mirrorFeed{}}
 		p.upstream.SignedLog, p.upstream.HandleTeacherChunk = p.mirror.log, p.mirror.handleTeacherChunk
 	}

@@ -23,6 +23,8 @@ type StampingState struct {
 	Claim Stamp
 	// IsScheduled, from a teacher, says that the class has a scheduled start.
 	IsScheduled bool
+	// IsEncoder, from a teacher with a Claim, says that the session has no board.
+	IsEncoder bool
 	// HeardSlots names the speakers of a core that cannot report them to floor control.
 	HeardSlots SlotSet
 }
@@ -125,6 +127,9 @@ func AppendStampingState(dst []byte, state *StampingState) []byte {
 	stamps := &state.Stamps
 	dst = AppendHead(append(dst, byte(ChunkStamping)), &state.Head)
 	dst = codec.AppendUint(codec.AppendUint(dst, state.Claim.Index), state.Claim.Time)
+	if state.Claim.Time != 0 {
+		dst = append(dst, packFlags(state.IsEncoder))
+	}
 	dst = append(appendWatermark(dst, &stamps.Watermark), packFlags(stamps.IsSealed)|byte(state.HeardSlots))
 	dst[len(dst)-1] |= packFlags(state.IsScheduled) * scheduledFlag
 	dst = codec.AppendUint(codec.AppendUint(dst, stamps.FinalIndex), len(stamps.Recent))
@@ -138,6 +143,7 @@ func AppendStampingState(dst []byte, state *StampingState) []byte {
 
 func readStampingState(r *codec.Reader) *StampingState {
 	head, claim := ReadHead(r), Stamp{Index: readEventIndex(r), Time: readClassTime(r)}
+	isEncoder := claim.Time != 0 && r.ReadUint(1) == 1
 	watermark, flags := readWatermark(r), r.ReadByteValue()
 	stamps := Stamps{Watermark: watermark, IsSealed: flags&1 != 0, FinalIndex: readEventIndex(r)}
 	previous := Stamp{Index: stamps.FinalIndex}
@@ -151,5 +157,6 @@ func readStampingState(r *codec.Reader) *StampingState {
 	stamps.Index = previous.Index
 	return &StampingState{
 		Head: head, Stamps: stamps, Claim: claim, IsScheduled: flags&scheduledFlag != 0, HeardSlots: SlotSet(flags &^ (1 | scheduledFlag)),
+		IsEncoder: isEncoder,
 	}
 }

@@ -43,6 +43,7 @@ var (
 		{Kind: ChunkHeartbeat, Heartbeat: Heartbeat{Reach: ReachCores, LacksRelays: true}},
 		{Kind: ChunkHeartbeat, Heartbeat: Heartbeat{Reach: ReachRelays, TeacherSession: math.MaxUint64, AwaitsEpoch: true}},
 		{Kind: ChunkStamping, Stamping: &StampingState{Claim: Stamp{1, 2}}},
+		{Kind: ChunkStamping, Stamping: &StampingState{Claim: Stamp{1, 2}, IsEncoder: true}},
 		{Kind: ChunkStamping, Stamping: &StampingState{
 			Head: Head{
 				Epoch: class.Epoch{Index: 2, Stamp: maxTime, FinalIndex: 1, Holder: math.MaxUint64, Teacher: 3},

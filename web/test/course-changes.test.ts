@@ -76,7 +76,10 @@ test("open pages follow a course's teacher and timetable", browserTestOptions, a
       await person.waitUntilText('[data-key="lesson"] > span', "geometry is live now.");
       assert.equal(await person.readText(".room h1"), "algebra");
     }
-    await Promise.all([...people, second].map((person) => person.close()));
+    // The first teacher may be reconnecting, so the course's link still opens that lesson.
+    const late = await joinCourse("late", "groups");
+    assert.equal(await late.readText(".room h1"), "algebra");
+    await Promise.all([...people, late, second].map((person) => person.close()));
   });
 
   await t.test("a moved lesson shows its new start, and a canceled one says so", async () => {

@@ -44,8 +44,9 @@ test("a start that a reload has interrupted", browserTestOptions, async (t) => {
     await Promise.all([teacher.close(), student.close()]);
   });
 
-  await t.test("keeps its writing for the next start if the teacher only enters", async () => {
-    const [teacher, student] = await prepareClass("entered");
+  /** Returns the people of a class whose teacher has written on page 3 after a start that a reload has interrupted. */
+  async function interruptStart(name: string): Promise<[Person, Person]> {
+    const [teacher, student] = await prepareClass(name);
     await fixture.pauseNodes(["floor"], async () => {
       await teacher.clickButton("New page");
       await teacher.clickAndConfirm("Start class");
@@ -57,12 +58,31 @@ test("a start that a reload has interrupted", browserTestOptions, async (t) => {
     await teacher.waitUntilText("#page", "Page 3 of 3");
     // Once floor control answers, it refuses a draw that has been sent before the start.
     await waitUntil("floor control answers", async () => {
-      const reply = await fixture.cluster.requestAsAdmin("GET", "/v1/classes/entered");
+      const reply = await fixture.cluster.requestAsAdmin("GET", `/v1/classes/${name}`);
       return (await reply.json()).state === "scheduled";
     });
     await teacher.waitUntilText("#phase", "Not started");
+    return [teacher, student];
+  }
+
+  await t.test("keeps its writing for the next start if the teacher only enters", async () => {
+    const [teacher, student] = await interruptStart("entered");
     await teacher.clickAndConfirm("Start class");
     await student.waitUntilStrokeCount(1);
+    await Promise.all([teacher.close(), student.close()]);
+  });
+
+  await t.test("keeps its writing until its page is shown if the teacher starts on another", async () => {
+    const [teacher, student] = await interruptStart("turned");
+    await teacher.clickButton("Previous page");
+    await teacher.waitUntilText('[data-key="deferred"]', /writing on page 3 is kept/);
+    await teacher.clickAndConfirm("Start class");
+    await student.waitUntilText("#page", "Page 2 of 3");
+    await teacher.reloadAndJoin();
+    await teacher.waitUntilText("#save-state", "Some writing is not saved");
+    await teacher.clickButton("Next page");
+    await student.waitUntilStrokeCount(1);
+    await teacher.waitUntilText("#save-state", "Saved");
     await Promise.all([teacher.close(), student.close()]);
   });
 

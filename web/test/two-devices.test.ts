@@ -122,5 +122,32 @@ test("a laptop and a tablet", browserTestOptions, async (t) => {
     await tablet.waitUntilStrokeCount(2);
   });
 
+  await t.test("a disconnected tablet keeps its writing on a page whose slide is replaced meanwhile", async () => {
+    await delayDevice(tablet, async () => {
+      await drawStrokes(tablet, 3);
+      await tablet.clickButton("Undo");
+      await laptop.clickButton("Previous page");
+      await laptop.waitUntilText("#page", "Page 9 of 11");
+      await laptop.page.evaluate(
+        async (token) => {
+          const canvas = new OffscreenCanvas(160, 90);
+          canvas.getContext("2d")?.fillRect(0, 0, 80, 90);
+          const request = {
+            method: "PUT",
+            headers: { Authorization: `Bearer ${token}` },
+            body: await canvas.convertToBlob(),
+          };
+          const reply = await fetch("/v1/classes/physics/pages/9/slide", request);
+          if (!reply.ok) throw new Error(await reply.text());
+        },
+        fixture.cluster.issueToken("teacher", "teacher", "teacher", "physics"),
+      );
+      tablet.front.setMediaPaused(false);
+      await tablet.waitUntilText('[data-key="deferred"]', /writing on page 10 is kept/);
+      await laptop.clickButton("Next page");
+    });
+    await laptop.waitUntilStrokeCount(4);
+  });
+
   assert.deepEqual(fixture.errors, []);
 });

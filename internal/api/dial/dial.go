@@ -19,7 +19,7 @@ import (
 func NewParticipantConfig(reply *api.Reply, video participant.VideoPreference) participant.Config {
 	config := participant.Config{Identity: reply.GetIdentity(), Video: video}
 	config.HandleRenewal = func(notice *wire.Notice) { api.ApplyRenewal(reply, notice) }
-	config.IsScheduled = !reply.Class.ScheduledStart.IsZero()
+	config.IsScheduled, config.IsEncoder = !reply.Class.ScheduledStart.IsZero(), api.IsEncoder(reply)
 	if layer := reply.Class.MaxVideoLayer; layer != nil {
 		config.MaxLayerCount = *layer + 1
 	}

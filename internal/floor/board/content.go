@@ -18,13 +18,14 @@ const reservedBoardSize = 2 << 20
 func DecideEvent(state *replicated.Class, shown ShownPages, operation class.BoardOperation) (class.Event, class.Refusal) {
 	board, hasFormat9 := &state.Head.Board, state.HasRules(replicated.RulesOfFormat9)
 	isInsertion := operation.Kind == class.BoardShowPage && operation.IsInsertion
+	isWriting := operation.Kind == class.BoardDraw || operation.Kind == class.BoardErase || operation.Kind == class.BoardUndo
 	switch {
 	case (isInsertion || operation.IsHighlight || operation.Kind > class.BoardDeletePage) && !state.HasRules(replicated.RulesOfFormat8):
 		return class.Event{}, class.RefusalInvalid
 	case isInsertion:
 		return decideInsertion(board, operation, hasFormat9)
-	case operation.Kind == class.BoardDraw && hasFormat9 && !shown.isPublic(operation.Page, &state.Head):
-		// Every student's device receives every stroke.
+	case isWriting && hasFormat9 && !shown.isPublic(operation.Page, &state.Head):
+		// Every student's device receives every stroke. An erase or an undo can refer to a draw that has just been refused.
 		return class.Event{}, class.RefusalPageNotShown
 	case !board.HasCapacity(&operation):
 		return class.Event{}, class.RefusalBoardFull

@@ -41,6 +41,7 @@ type LessonReply = Pick<Lesson, "title" | "recording"> & { name: string; id: num
 
 interface CourseReply {
   current?: LessonReply;
+  other_live?: LessonReply;
   upcoming: LessonReply[];
   earlier: LessonReply[];
   is_incomplete?: boolean;
@@ -71,10 +72,13 @@ async function requestCourse(options: CourseOptions, query: string): Promise<Cou
   }
 }
 
-/** Resolves with `Course.current`, and transfers no other lesson. */
-export async function fetchCurrentLesson(options: CourseOptions): Promise<Lesson | undefined> {
-  const { current } = await requestCourse(options, "?view=current");
-  return current && convertLesson(current);
+/** Resolves with `Course.current` or, while its teacher reconnects, with another live lesson. It transfers no lists. */
+export async function fetchOfferedLesson(
+  options: CourseOptions,
+): Promise<(Lesson & { isCurrent: boolean }) | undefined> {
+  const { current, other_live } = await requestCourse(options, "?view=current");
+  const offered = other_live ?? current;
+  return offered && { ...convertLesson(offered), isCurrent: offered === current };
 }
 
 export async function fetchCourse(options: CourseOptions): Promise<Course> {

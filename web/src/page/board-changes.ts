@@ -126,8 +126,10 @@ export class BoardChanges {
   }
 
   #describeState({ hasQuorum }: Status): [state: string, text: string] {
-    const [oldest] = this.queue.listUnsavedEntries();
+    const [oldest] = this.queue.listActiveEntries();
     if (this.#refusal !== undefined) return ["refused", this.#refusal];
+    if (oldest === undefined && this.queue.listDeferredPages().length > 0)
+      return ["pending", getString("board.deferred")];
     if (oldest === undefined)
       return hasQuorum ? ["saved", getString("board.saved")] : ["pending", getString("board.cannotSave")];
     if (Date.now() - oldest.queuedAtMs <= SLOW_SAVE_MS) return ["pending", getString("board.saving")];

@@ -278,6 +278,9 @@ export class BoardPages {
     // A slide that is uploaded to a deleted page would never be shown.
     const awaitsSlide = this.page >= Math.max(this.#reservedStart, this.#filledEnd) && this.page < this.#reservedEnd;
     this.#addButton.disabled = this.insertButton.disabled = !this.#hasTakenOver;
+    const [deferredPage] = this.#changes.queue.listDeferredPages();
+    if (deferredPage === undefined) this.#notices.hide("deferred");
+    else this.#notices.show("deferred", getString("board.deferredHint", { page: this.getPageNumber(deferredPage) }));
     setPressed(this.gridButton, this.hasGrid());
     this.#deleteButton.disabled = !this.#hasTakenOver || count === 1 || awaitsSlide || this.page !== this.shownPage;
     this.handleChange();

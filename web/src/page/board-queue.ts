@@ -30,6 +30,12 @@ export interface QueueEntry {
   sequence?: number | undefined;
   /** Set once floor control has decided the request. The board has the operation when it has this event. */
   index?: number;
+  /** Set while the operation waits for its page to be shown. It is the board's last event when the refused request was sent. */
+  deferredAtIndex?: number | undefined;
+}
+
+function isDeferred({ deferredAtIndex }: QueueEntry): boolean {
+  return deferredAtIndex !== undefined;
 }
 
 export interface StoredQueue {
@@ -109,9 +115,19 @@ export class BoardQueue {
     return this.entries.filter(({ index }) => index === undefined);
   }
 
+  /** Returns the unsaved entries that do not wait for their page. */
+  listActiveEntries(): QueueEntry[] {
+    return this.listUnsavedEntries().filter((entry) => !isDeferred(entry));
+  }
+
+  /** Returns the pages with writing that is sent once they are shown. */
+  listDeferredPages(): number[] {
+    return [...new Set(this.entries.filter(isDeferred).map(({ operation }) => operation.page))];
+  }
+
   /** Returns whether a request could overtake an operation that hides something from the class. */
   hasUnsentChange(): boolean {
-    for (const { operation, sequence } of this.listUnsavedEntries()) {
+    for (const { operation, sequence } of this.listActiveEntries()) {
       if (this.#isHeldDraw(operation)) break;
       // An insertion may have to be sent again.
       if (operation.kind !== "draw" && (sequence === undefined || this.isRecovering() || isInsertion(operation)))
@@ -132,7 +148,7 @@ export class BoardQueue {
     this.#holdsDraws = holdsDraws;
   }
 
-  /** Holds the draws of a start that was interrupted or canceled until the next start. A new operation cannot wait, and ends that. */
+  /** Holds the draws of a start that was interrupted or canceled until the next start. A new operation cannot wait, so they are deferred. */
   setHoldsEarlierDraws(holdsEarlierDraws: boolean): void {
     if (holdsEarlierDraws !== this.#holdsEarlierDraws) this.#scheduleFlush();
     this.#holdsEarlierDraws = holdsEarlierDraws;
@@ -241,9 +257,14 @@ export class BoardQueue {
 
   #flushEntries(): void {
     // Answers can overtake each other. An entry that stayed without its successors would seem to be the last change.
-    const firstUnapplied = this.entries.findIndex(({ index = Infinity }) => index > this.#appliedIndex);
-    this.entries = firstUnapplied < 0 ? [] : this.entries.slice(firstUnapplied);
-    const unsaved = this.listUnsavedEntries();
+    const firstUnapplied = this.entries.findIndex(
+      (entry) => !isDeferred(entry) && (entry.index ?? Infinity) > this.#appliedIndex,
+    );
+    this.entries = this.entries.filter(
+      (entry, index) => isDeferred(entry) || (firstUnapplied >= 0 && index >= firstUnapplied),
+    );
+    this.#resumeDeferredEntries();
+    const unsaved = this.listActiveEntries();
     // The session's window spans all sequences from its oldest unanswered one.
     const spanLength = this.#session.getNextSequence() - (unsaved[0]?.sequence ?? this.#session.getNextSequence());
     const freeCount = this.isRecovering() ? 0 : Math.max(MAX_IN_FLIGHT_COUNT - spanLength, 0);
@@ -252,6 +273,17 @@ export class BoardQueue {
     this.#storeEntries(unsent.length);
     for (const entry of unsent) void this.#sendEntry(entry);
     this.#observer.handleChange();
+  }
+
+  /** Queues the deferred entries of the shown page again, once an event may have made it public and no answer for it is due. */
+  #resumeDeferredEntries(): void {
+    const page = this.shownPage;
+    const deferred = this.entries.filter((entry) => isDeferred(entry) && entry.operation.page === page);
+    if (deferred.length === 0 || this.isRecovering() || this.#holdsDraws || this.#holdsEarlierDraws) return;
+    if (deferred.some(({ deferredAtIndex = 0 }) => deferredAtIndex >= this.#appliedIndex)) return;
+    if (this.listActiveEntries().some(({ operation }) => operation.page === page)) return;
+    for (const entry of deferred) Object.assign(entry, { deferredAtIndex: undefined, authorSession: this.#session.id });
+    this.entries = [...this.entries.filter((entry) => !deferred.includes(entry)), ...deferred];
   }
 
   /** What follows an insertion waits for its answer, because the new page's index may turn out to be another device's page. */
@@ -283,13 +315,24 @@ export class BoardQueue {
 
   async #sendEntry(entry: QueueEntry): Promise<void> {
     if (entry.operation.kind === "showPage") this.lastSentTurn = entry.operation;
+    const sentAtIndex = this.#appliedIndex;
     const answerPromise = this.#session.submitRequest({ kind: "board", operation: entry.operation });
     const answer = await answerPromise.catch(() => undefined);
     // The operation stays unsaved, which the screen after the class reports.
     if (this.#isClosed || answer?.refusal === "classEnded") return;
     this.#scheduleFlush();
     if (answer?.refusal === "pageTaken") return this.#repeatInsertion(entry);
+    if (answer?.refusal === "pageNotShown") {
+      Object.assign(entry, { sequence: undefined, deferredAtIndex: sentAtIndex });
+      return;
+    }
     const isAccepted = answer?.outcome === "accepted";
+    const { kind, page } = entry.operation;
+    if (isAccepted && (kind === "clear" || kind === "deletePage")) {
+      const earlier = this.entries.slice(0, this.entries.indexOf(entry));
+      const removed = new Set(earlier.filter((other) => isDeferred(other) && other.operation.page === page));
+      this.entries = this.entries.filter((other) => !removed.has(other));
+    }
     if (isAccepted) entry.index = answer.index;
     else if (isInsertion(entry.operation)) this.#dropNewPage(entry);
     else this.entries = this.entries.filter((other) => other !== entry);

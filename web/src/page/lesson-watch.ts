@@ -1,7 +1,7 @@
 /** Keeps a screen without a live class current: the class can be moved, and the teacher can be in another lesson of the course. */
 
 import { fetchClassInfo } from "../lib/classes";
-import { fetchCurrentLesson, type Lesson } from "../lib/courses";
+import { fetchOfferedLesson, type Lesson } from "../lib/courses";
 import { createButton, createElement } from "./dom";
 import { getLinkFragment, hasErrorCode, type Link } from "./link";
 import type { Room } from "./room";
@@ -33,8 +33,8 @@ function selectOtherLiveLesson({ className, classId }: Link, current: Lesson | u
 }
 
 /** The session token of a teacher or moderator covers only its class, so this uses the link's own. */
-function fetchLessonOfLink(link: Link): Promise<Lesson | undefined> {
-  return fetchCurrentLesson({ ...link, token: link.fallbackToken ?? link.token });
+function fetchLessonOfLink(link: Link): ReturnType<typeof fetchOfferedLesson> {
+  return fetchOfferedLesson({ ...link, token: link.fallbackToken ?? link.token });
 }
 
 function openLesson({ className }: Lesson): void {
@@ -83,9 +83,11 @@ export function watchWaitingRoom(room: Room, moveTo?: (lesson: Lesson) => void):
     (start > (room.info?.scheduledStart ?? 0) &&
       (await fetchClassInfo({ ...link, className, classId })).teacher?.name === room.state.lifecycle.teacherName);
   const followTeacher = async () => {
-    const lesson = selectOtherLiveLesson(link, lacksTeacher() ? await fetchLessonOfLink(link) : undefined);
+    const offered = lacksTeacher() ? await fetchLessonOfLink(link) : undefined;
+    const lesson = selectOtherLiveLesson(link, offered);
     if (lesson === undefined || !lacksTeacher()) return notices.hide("lesson");
-    if (moveTo && link.followsCourse && (await isSuccessor(lesson)) && lacksTeacher()) return moveTo(lesson);
+    if (moveTo && link.followsCourse && offered?.isCurrent && (await isSuccessor(lesson)) && lacksTeacher())
+      return moveTo(lesson);
     const action = { label: getString("course.join"), handleClick: () => openLesson(lesson) };
     notices.show("lesson", getString("course.live", { title: lesson.title }), action);
   };

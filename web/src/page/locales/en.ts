@@ -201,6 +201,9 @@ export const en = {
   "board.recordingKeeps": "The recording keeps what students have seen.",
   "board.notRepeated":
     "Your last changes on this device may not have been saved, and the board may have changed since. Check it, and repeat them if needed.",
+  "board.deferred": "Some writing is not saved",
+  "board.deferredHint":
+    "Your writing on page {page} is kept on this device. It is saved when the class sees that page.",
   "board.notStored": "Pending: do not reload this page",
   "board.deletionNewPage": "The class will see a new, blank page.",
   "board.deletionTurn": "The class will see what is now page {page}.",
