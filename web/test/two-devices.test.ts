@@ -124,7 +124,7 @@ test("a laptop and a tablet", browserTestOptions, async (t) => {
 
   await t.test("a disconnected tablet keeps its writing on a page whose slide is replaced meanwhile", async () => {
     await delayDevice(tablet, async () => {
-      await drawStrokes(tablet, 3);
+      for (const x of [0.3, 0.4, 0.5]) await tablet.drawStroke([x, 0.4], [x, 0.6]);
       await tablet.clickButton("Undo");
       await laptop.clickButton("Previous page");
       await laptop.waitUntilText("#page", "Page 9 of 11");
