@@ -23,3 +23,15 @@ Only the form of a reply now stands for letters. An export is recognized by its 
 **What remains.** Bold and italic text becomes plain. Two dollar signs that look like a formula, as in `$HOME/$USER`, are rendered as one. `\n` outside a formula is a line break, as in Moodle.
 
 **Tests.** `TestImportKeepsTheQuestionOrNamesTheCause`, and `TestGeneratedQuizzesSurviveEveryWayOfWritingThem`, which writes 2,000 quizzes in eight ways. Both failed before the fix.
+
+## Word and Google Docs
+
+A review found that the fix refused much of what these programs write, because they use styles in place of elements. `styles.go` now reads a span's `vertical-align` and underline, `list-style-type`, and a paragraph's
+indentation, which becomes spaces. Bookmarks, `<meta>` and more harmless styles are dropped. The samples in the test were written by hand from the programs' known output; neither program was run.
+
+The same work found silent changes. Text in the font Symbol ("p" for π) and hidden text are now refused. The indentation of `text-indent` and of the `margin` shorthand was lost. In text files, Google Docs' page break
+became part of a question, and a weight with an en dash part of an option. Word's line and page breaks were refused as control characters.
+
+94 variants of three sample files, with other encodings, line endings and typing errors, gave the same quizzes or a message with the cause.
+
+**Tests.** `styles_test.go`.

@@ -61,7 +61,7 @@ func TestImportKeepsTheQuestionOrNamesTheCause(t *testing.T) {
 		{`$$V=IR\\R=5$$ {T}`, "a line break or a command"},
 		{`[html]<p>for i in r\:<br>&nbsp; &nbsp; x&nbsp;<br>y</p><p>&nbsp;</p>{T}`, "|for i in r:\n    x\ny|"},
 		{`[html]<p style\="white-space\: pre-wrap">if a\:<br>    b</p>{T}`, "|if a:\n    b|"},
-		{`[html]<p>if a\:</p><p style\="padding-left\: 40px">b</p>{T}`, `the style "padding-left: 40px" is not`},
+		{`[html]<p>if a\:</p><p style\="padding-left\: 40px">b</p>{T}`, "|if a:\n   b|"},
 		{`[html]<p style\="margin-left\: 0cm; tab-stops\: 36pt; text-wrap-mode\: wrap"><![if !supportLists]>1.<![endif]> a</p>{T}`,
 			"|1. a|"},
 		{`<span style\="text-decoration-line\: line-through">3</span>? {T}`, `the style "text-decoration-line: line-through" is not`},

@@ -25,10 +25,14 @@ const maxQuestionSize = 16 << 10
 // blank stands for the answers of a missing-word question.
 const blank = "_____"
 
+// docsPageBreak is the line that Google Docs saves for a page break or a horizontal line.
+const docsPageBreak = "________________"
+
 var (
 	errUnsupported       = errors.New("is not supported")
 	exportCommentPattern = regexp.MustCompile(`^// question: \d+ +name:`)
-	weightPattern        = regexp.MustCompile(`^\s*%(-?\d+(?:[.,]\d+)?)%`)
+	weightPattern        = regexp.MustCompile(`^\s*%([-–−]?\d+(?:[.,]\d+)?)%`)
+	weightReplacer       = strings.NewReplacer(",", ".", "–", "-", "−", "-")
 )
 
 func newUnsupportedError(feature string) error { return fmt.Errorf("%s %w", feature, errUnsupported) }
@@ -41,20 +45,25 @@ type block struct {
 	isExported bool
 }
 
-// splitBlocks ends a block at an empty line, and between a line that ends with the answers and one that starts with a title.
+// splitBlocks ends a block at an empty line, and between a line that ends with the answers and one that starts with a title or a page.
 func splitBlocks(text string) (blocks []block) {
 	var lines []string
 	lineNumber, firstLineNumber, isExported := 0, 0, false
 	for line := range strings.Lines(text + "\n\n") {
 		lineNumber++
 		line = strings.TrimRightFunc(line, unicode.IsSpace)
+		// Word saves a line break as a vertical tab, and a page break as a form feed.
+		line, startsPage := strings.CutPrefix(strings.ReplaceAll(line, "\v", "\n"), "\f")
 		content := strings.TrimSpace(line)
+		isAfterAnswers := func() bool { return len(lines) > 0 && strings.HasSuffix(newGIFTText(lines[len(lines)-1]).syntax, "}") }
+		if content == docsPageBreak && (len(lines) == 0 || isAfterAnswers()) {
+			content = ""
+		}
 		if strings.HasPrefix(content, "//") || strings.HasPrefix(strings.ToUpper(content), "$CATEGORY:") {
 			isExported = isExported || len(lines) == 0 && exportCommentPattern.MatchString(content)
 			continue
 		}
-		if last := len(lines) - 1; last >= 0 &&
-			(content == "" || strings.HasPrefix(content, "::") && strings.HasSuffix(newGIFTText(lines[last]).syntax, "}")) {
+		if len(lines) > 0 && (content == "" || (startsPage || strings.HasPrefix(content, "::")) && isAfterAnswers()) {
 			blocks = append(blocks, block{firstLineNumber, strings.Join(lines, "\n"), isExported})
 			lines, isExported = nil, false
 		}
@@ -236,7 +245,7 @@ func splitAnswers(source giftText) (answers []giftAnswer) {
 		answer := giftAnswer{marker: marker, text: strings.TrimSpace(body.text), source: source.getRange(0, end)}
 		if match := weightPattern.FindStringSubmatch(answer.text); match != nil {
 			// The pattern has checked the syntax.
-			answer.weight, _ = strconv.ParseFloat(strings.Replace(match[1], ",", ".", 1), 64)
+			answer.weight, _ = strconv.ParseFloat(weightReplacer.Replace(match[1]), 64)
 			answer.text = answer.text[len(match[0]):]
 		} else if marker != '~' {
 			answer.weight = 100

@@ -15,23 +15,15 @@ var (
 	// tagPattern matches a comment, an image, or a tag whose attributes have values. So a comparison such as "a<b and c>d" is none.
 	tagPattern = regexp.MustCompile(`(?s)<!--.*?-->|<!\[(if [^\]]*|endif)\]>|<img\s("[^"]*"|[^">])*>|</?[A-Za-z][A-Za-z0-9:]*` +
 		`(\s+([\w:-]+\s*=\s*("[^"]*"|'[^']*'|[\w%#.-]+)|hidden|reversed|controls|allowfullscreen|class|style|data-[\w-]+))*\s*/?>`)
-	entityPattern        = regexp.MustCompile(`&(\w+|#\w+);`)
-	whitespacePattern    = regexp.MustCompile(`\s+`)
-	markdownImagePattern = regexp.MustCompile(`!\[[^\]]*\][(\[]`)
-	// harmlessStylePattern matches the CSS declarations that a text can lose without a change of its meaning.
-	harmlessStylePattern = regexp.MustCompile(`(?i)^\s*((font|color|background|text-align|text-indent|margin|padding|line-height|` +
-		`letter-spacing|word-spacing|direction|orphans|widows|box-sizing|caret-color|mso-|-webkit-|tab-stops|text-wrap|` +
-		`text-decoration-(color|skip|style|thickness))[\w-]*\s*:.*|` +
-		`display\s*:\s*(inline|block).*|white-space[\w-]*\s*:\s*(normal|pre|pre-wrap|preserve)|` +
-		`(text-decoration(-line)?|text-transform|vertical-align|float|border)\s*:\s*(none|initial|inherit|baseline|0|0px))?\s*$`)
-	// indentationStylePattern matches an editor's indentation, which can be a program's.
-	indentationStylePattern  = regexp.MustCompile(`(?i)^\s*(margin|padding)-(left|inline-start)\s*:\s*[0.]*[1-9]`)
+	entityPattern            = regexp.MustCompile(`&(\w+|#\w+);`)
+	whitespacePattern        = regexp.MustCompile(`\s+`)
+	markdownImagePattern     = regexp.MustCompile(`!\[[^\]]*\][(\[]`)
 	preformattedStylePattern = regexp.MustCompile(`(?i)white-space[\w-]*\s*:\s*pre`)
 
 	voidElements  = []string{"br", "hr", "wbr", "img", "input", "embed", "source"}
 	blockElements = []string{"p", "div", "br", "hr", "h1", "h2", "h3", "h4", "h5", "h6", "blockquote", "pre", "ol", "ul", "li"}
 	// inlineElements only change the font.
-	inlineElements = strings.Fields("span b strong i em font small big code tt kbd var samp cite wbr o:p")
+	inlineElements = strings.Fields("span b strong i em font small big code tt kbd var samp cite wbr o:p a meta")
 	// formulaElements maps an element to the start of the formula that replaces it.
 	formulaElements = map[string]string{"sup": `\({}^{\text{`, "sub": `\({}_{\text{`, "u": `\(\underline{\text{`}
 	texEscaper      = strings.NewReplacer("%", `\%`, "&", `\&`, "#", `\#`, "_", `\_`, "{", `\{`, "}", `\}`)
@@ -42,6 +34,8 @@ var (
 type tag struct {
 	html.Token
 	start, end int
+	// style is that of the element, also in its end tag.
+	style style
 }
 
 // findTags returns the tags of text that are markup. Any other is text, like "<int>", or the "<b>" of "a<b>c", which nothing closes.
@@ -52,7 +46,7 @@ func findTags(text string, isHTML bool) []tag {
 		tokenizer := html.NewTokenizer(strings.NewReader(text[bounds[0]:bounds[1]]))
 		tokenizer.Next()
 		token, index := tokenizer.Token(), len(tags)
-		tags = append(tags, tag{token, bounds[0], bounds[1]})
+		tags = append(tags, tag{token, bounds[0], bounds[1], parseStyle(&token)})
 		switch open := openIndexes[token.Data]; {
 		case token.Type == html.CommentToken || token.Type == html.SelfClosingTagToken || slices.Contains(voidElements, token.Data):
 			isMarkup[index] = true
@@ -60,14 +54,16 @@ func findTags(text string, isHTML bool) []tag {
 			openIndexes[token.Data] = append(open, index)
 			// HTML lets these omit their end tags.
 			isMarkup[index] = token.DataAtom == atom.Li && len(openIndexes["ol"])+len(openIndexes["ul"]) > 0 ||
-				token.DataAtom == atom.P && isHTML
+				(token.DataAtom == atom.P || token.DataAtom == atom.Meta) && isHTML
 		case len(open) > 0:
+			tags[index].style = tags[open[len(open)-1]].style
 			isMarkup[index], isMarkup[open[len(open)-1]], openIndexes[token.Data] = true, true, open[:len(open)-1]
 		}
 	}
 	var markup []tag
 	for index, candidate := range tags {
 		if isMarkup[index] {
+			candidate.Data = cmp.Or(candidate.style.formulaElement, candidate.Data)
 			markup = append(markup, candidate)
 		}
 	}
@@ -82,6 +78,10 @@ type markupWriter struct {
 	preDepth int
 	// formulaElement is the open one of formulaElements, or "".
 	formulaElement string
+	// blocks holds the open paragraphs and divisions, and fonts the open elements that select a font.
+	blocks, fonts []tag
+	// firstLineIndentation is the text-indent of a block that has no text yet, in points.
+	firstLineIndentation float64
 }
 
 type list struct {
@@ -102,18 +102,18 @@ func convertMarkup(text, format string) (string, error) {
 	collapsesSpace := format == "html" && len(tags) > 0 && !preformattedStylePattern.MatchString(text)
 	var w markupWriter
 	position := 0
-	for _, next := range append(tags, tag{html.Token{Type: html.CommentToken}, len(text), len(text)}) {
+	for _, next := range append(tags, tag{html.Token{Type: html.CommentToken}, len(text), len(text), style{}}) {
 		if err := w.writeText(text[position:next.start], collapsesSpace); err != nil {
 			return "", err
 		}
 		if formulaElements[next.Data] != "" && next.Type != html.CommentToken && isInFormula[next.start] {
 			return "", newUnsupportedError("the HTML element <" + next.Data + "> in a formula")
-		} else if err := w.writeTag(&next.Token); err != nil {
+		} else if err := cmp.Or(next.style.err, w.writeTag(&next)); err != nil {
 			return "", err
 		}
 		position = next.end
 	}
-	return strings.TrimSpace(strings.ReplaceAll(string(w.output), "\u00a0", " ")), nil
+	return strings.TrimSpace(strings.ReplaceAll(resolveIndentation(string(w.output)), "\u00a0", " ")), nil
 }
 
 func (w *markupWriter) isAtLineStart() bool {
@@ -130,14 +130,51 @@ func (w *markupWriter) writeText(text string, collapsesSpace bool) error {
 		// A line break in the source after that of a tag adds no empty line.
 		text = strings.TrimPrefix(text, "\n")
 	}
+	if content := strings.TrimSpace(text); content != "" && len(w.fonts) > 0 && w.fonts[len(w.fonts)-1].style.hasSymbolFont {
+		// Word writes its bullets in such fonts.
+		if !w.isAtLineStart() || !slices.Contains([]string{"·", "§", "Ø"}, content) {
+			return newUnsupportedError("the text " + strconv.Quote(content) + " in a font of symbols")
+		}
+		text = strings.Replace(text, content, "•", 1)
+	}
 	if w.formulaElement != "" {
 		if strings.ContainsAny(text, "\\$^~\n") {
 			return newUnsupportedError("a formula or a line break in the HTML element <" + w.formulaElement + ">")
 		}
 		text = texEscaper.Replace(text)
 	}
-	w.output = append(w.output, text...)
+	for line := range strings.Lines(text) {
+		w.writeIndented(line)
+	}
 	return nil
+}
+
+// writeIndented appends a part of one line, behind the indentation of the open blocks if it starts that line.
+func (w *markupWriter) writeIndented(text string) {
+	if w.isAtLineStart() && text != "\n" {
+		points := w.firstLineIndentation
+		for _, block := range w.blocks {
+			points += block.style.indentation
+		}
+		w.output, w.firstLineIndentation = append(w.output, formatIndentation(points)...), 0
+	}
+	w.output = append(w.output, text...)
+}
+
+// trackElement returns open after next, which is the start or the end of an element. A paragraph can lack its end tag.
+func trackElement(open []tag, next *tag) []tag {
+	last := len(open) - 1
+	if last >= 0 && open[last].Data == "p" && slices.Contains(blockElements, next.Data) && next.Data != "br" {
+		if open = open[:last]; next.Type == html.EndTagToken && next.Data == "p" {
+			return open
+		}
+	}
+	if next.Type == html.StartTagToken {
+		return append(open, *next)
+	} else if last = len(open) - 1; last >= 0 && next.Type == html.EndTagToken && open[last].Data == next.Data {
+		return open[:last]
+	}
+	return open
 }
 
 // decodeEntity keeps an unknown name, of which html.UnescapeString would decode a prefix such as "&not".
@@ -158,22 +195,26 @@ func getAttribute(token *html.Token, name string) (value string, exists bool) {
 
 func checkAttributes(token *html.Token) error {
 	for _, attribute := range token.Attr {
-		if attribute.Key == "hidden" || attribute.Key == "reversed" || attribute.Key == "value" {
+		if slices.Contains([]string{"hidden", "reversed", "value", "href"}, attribute.Key) {
 			return newUnsupportedError("the HTML attribute " + attribute.Key)
-		}
-		for declaration := range strings.SplitSeq(attribute.Val, ";") {
-			isIndented := indentationStylePattern.MatchString(declaration) && (token.DataAtom == atom.P || token.DataAtom == atom.Div)
-			if attribute.Key == "style" && (isIndented || !harmlessStylePattern.MatchString(declaration)) {
-				return newUnsupportedError("the style " + strconv.Quote(strings.TrimSpace(declaration)))
-			}
 		}
 	}
 	return nil
 }
 
 // writeTag refuses every element that it cannot represent.
-func (w *markupWriter) writeTag(token *html.Token) error {
+func (w *markupWriter) writeTag(next *tag) error {
+	token := &next.Token
 	name, isEnd := token.Data, token.Type == html.EndTagToken
+	if next.style.hasFont {
+		w.fonts = trackElement(w.fonts, next)
+	}
+	if name == "p" || name == "div" {
+		w.blocks, w.firstLineIndentation = trackElement(w.blocks, next), 0
+		if !isEnd {
+			w.firstLineIndentation = next.style.firstLineIndentation
+		}
+	}
 	switch {
 	case token.Type == html.CommentToken:
 		return nil
@@ -185,20 +226,22 @@ func (w *markupWriter) writeTag(token *html.Token) error {
 	case w.formulaElement != "":
 		return newUnsupportedError("the HTML element <" + name + "> in <" + w.formulaElement + ">")
 	case formulaElements[name] == "":
-		return cmp.Or(checkAttributes(token), w.writeBlockTag(token))
+		return cmp.Or(checkAttributes(token), w.writeBlockTag(token, next.style.listKind))
 	case token.Type == html.StartTagToken:
-		w.output, w.formulaElement = append(w.output, formulaElements[name]...), name
+		w.writeIndented(formulaElements[name])
+		w.formulaElement = name
 	}
 	return checkAttributes(token)
 }
 
-var itemStartPattern = regexp.MustCompile(`^ *(•|\w+\.) $`)
+var itemStartPattern = regexp.MustCompile(`^[\x00 ]*(•|\w+\.) $`)
 
-func (w *markupWriter) writeBlockTag(token *html.Token) error {
+// writeBlockTag takes the list's kind that a style selects, or nil.
+func (w *markupWriter) writeBlockTag(token *html.Token, listKind *string) error {
 	name, isEnd := token.Data, token.Type == html.EndTagToken
 	line := string(w.output[1+strings.LastIndexByte(string(w.output), '\n'):])
 	if isItemStart := name != "li" && len(w.lists) > 0 && itemStartPattern.MatchString(line); !isItemStart {
-		w.output = []byte(strings.TrimRight(string(w.output), " \u00a0"))
+		w.output = []byte(strings.TrimRight(string(w.output), " \u00a0"+indentationMarker))
 		if !w.isAtLineStart() || name == "br" && w.preDepth > 0 {
 			w.output = append(w.output, '\n')
 		}
@@ -211,7 +254,7 @@ func (w *markupWriter) writeBlockTag(token *html.Token) error {
 	case isList && isEnd:
 		w.lists = w.lists[:max(len(w.lists)-1, 0)]
 	case name == "ul":
-		w.lists = append(w.lists, list{})
+		w.lists = append(w.lists, list{*cmp.Or(listKind, new("")), 1})
 	case name == "ol":
 		kind, _ := getAttribute(token, "type")
 		start, _ := getAttribute(token, "start")
@@ -219,10 +262,12 @@ func (w *markupWriter) writeBlockTag(token *html.Token) error {
 		if err != nil {
 			return newUnsupportedError("a list that starts at " + strconv.Quote(start))
 		}
-		w.lists = append(w.lists, list{cmp.Or(kind, "1"), number})
+		w.lists = append(w.lists, list{*cmp.Or(listKind, new(cmp.Or(kind, "1"))), number})
 	case name == "li" && !isEnd && len(w.lists) > 0:
-		marker, err := w.lists[len(w.lists)-1].takeMarker()
-		w.output = append(w.output, strings.Repeat("  ", len(w.lists)-1)+marker+" "...)
+		current := &w.lists[len(w.lists)-1]
+		current.kind = *cmp.Or(listKind, &current.kind)
+		marker, err := current.takeMarker()
+		w.writeIndented(strings.Repeat("  ", len(w.lists)-1) + marker + " ")
 		return err
 	}
 	return nil
