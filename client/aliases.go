@@ -779,7 +779,9 @@ type QuestionList = class.QuestionList
 //	    // Count is the number of questions in the group, or 0 in a student's own list.
 //	    Count  uint16
 //	    Status QuestionStatus
-//	    Reply  string
+//	    // IsHeldByOther is set for a group in the batch of another moderator than the reader. Only the teacher can decide it.
+//	    IsHeldByOther bool
+//	    Reply         string
 //	}
 //	func (e *QuestionEntry) GetEncodedSize() int
 type QuestionEntry = class.QuestionEntry

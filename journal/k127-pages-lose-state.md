@@ -18,10 +18,23 @@ The CSV files changed "2, -3", because they escaped a formula after their own se
 
 **Flaky tests.** "A cancelled start" raced a pause of the floor nodes against the page's recovery; it now holds the requests until the start is announced. "Dropped during an upload" did not fail in 18 runs. It no longer disables Playwright's interception during the upload, which is only a suspected cause.
 
-## Still open, without a test
+## The smaller cases
 
-- With the network cut, a download says "Loading…". With unreachable servers, a downloaded lesson's link shows no notice.
-- Only the browser that opened a prepared quiz knows that it was opened.
-- On a phone, a replayed quiz lies below the video. A quiz that covers the board at 360 × 560 did not reproduce in one attempt.
-- Earlier pages and the score have a wrong text for an expired token and for a banned student. An unended past lesson is under "Later lessons", chapters show raw TeX, and a numeric result has a wrong heading.
-- Delete page before the start, and Stop adding slides, leave blank pages. An upload's progress moves the board at 1280 px.
+| How it showed | Fix | Test in `web/test` |
+|---|---|---|
+| "Watch the recording" stayed after a deletion | A class's description has `is_recording_deleted` | `recording` |
+| Under All, another moderator's question looked free | The list marks it (wire version 8), and its buttons are disabled | `question-moderation` |
+| New quiz refused the tolerance "1%" | The page and the import share `ParseTolerance` | `exam` |
+| The installed page said "This link is incomplete" | Without `start_url`, a browser installs the present link. Storing the last token was rejected, because the next user of a shared computer would get it | `devices` |
+| A stalled replay or download said only "Loading…" | It says that the servers cannot be reached | `replay` |
+| A replayed quiz lay below the video on a phone | It comes first | `replay` |
+| A lobby without a gateway did not explain its download | It has a line of text | `download-list` |
+| An unended past lesson was under "Later lessons" | It has its own section | `course` |
+| A quiz with letters and marks covered the board at 360 × 560 | The marks no longer turn off the layout in one row | `small-screens` |
+| Delete page before the start, and Stop adding slides, left blank pages | The first turns to a neighbor. The second deletes the unfilled pages that the class has not seen | `small-screens` |
+| An upload's progress moved the board | It floats below the toolbar | `small-screens` |
+| Wrong texts for a final result, an expired link and a ban | Each has its own | `small-screens` |
+| Chapters showed raw TeX | A formula with markup becomes an ellipsis, because an `option` has only text | `formulas` |
+| Another browser opened a prepared quiz again without asking | The ranking gives the staff the finished quizzes, which the page matches by content | `exam` |
+
+**Limit.** Prepared quizzes with the same text, options and answer are marked only in the browser that opened them, because floor control keeps no link from a quiz to its prepared entry.

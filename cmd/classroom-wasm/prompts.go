@@ -49,6 +49,9 @@ func setQuizScoring(marks, penalty uint32, kindName string) {
 //go:wasmexport setChoiceText
 func setChoiceText(isTolerance bool, text string) bool {
 	choice, err := class.ParseChoice(promptFields.Quiz.Kind, text)
+	if isTolerance {
+		choice, err = class.ParseTolerance(text, promptFields.Choice)
+	}
 	switch {
 	case err != nil:
 		setError(err.Error())

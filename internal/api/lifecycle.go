@@ -83,6 +83,8 @@ type ClassInfo struct {
 	EndedAt time.Time `json:"ended_at,omitzero"`
 	// IsCanceled is set for a scheduled class that has ended without a start.
 	IsCanceled bool `json:"is_canceled,omitempty"`
+	// IsRecordingDeleted is set for an ended class with IsRecorded whose recording has been deleted.
+	IsRecordingDeleted bool `json:"is_recording_deleted,omitempty"`
 	// Teacher is the one who is in the class now. Students are not told the ID.
 	Teacher *Teacher `json:"teacher,omitempty"`
 	// IsRecordingInterrupted is set while no recorder is recording a running class that has IsRecorded.

@@ -58,6 +58,8 @@ type Ranking struct {
 	Top []RankedStudent `json:"top"`
 	// Own is set for a student who has joined the class.
 	Own *RankedStudent `json:"own,omitempty"`
+	// Quizzes is Attendance.Quizzes. Students do not get it.
+	Quizzes []QuizSummary `json:"quizzes,omitempty"`
 }
 
 // RankedStudent is a row of a Ranking.

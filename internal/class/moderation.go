@@ -84,6 +84,8 @@ const (
 	MaxQuestionListSize = MaxQuestionPageSize + maxEntryHeaderSize
 	// maxEntryHeaderSize covers the page, the count, the status and the reply's length.
 	maxEntryHeaderSize = 2 + 2 + 1 + 2
+	// heldStatus encodes QuestionWaiting with QuestionEntry.IsHeldByOther. No batch has a shortlisted group.
+	heldStatus = QuestionDismissed + 1
 )
 
 // ErrQuestionView is an error of Request.Validate.
@@ -98,7 +100,9 @@ type QuestionEntry struct {
 	// Count is the number of questions in the group, or 0 in a student's own list.
 	Count  uint16
 	Status QuestionStatus
-	Reply  string
+	// IsHeldByOther is set for a group in the batch of another moderator than the reader. Only the teacher can decide it.
+	IsHeldByOther bool
+	Reply         string
 }
 
 // GetEncodedSize returns an upper bound of the bytes that e adds to an encoded answer.
@@ -167,7 +171,11 @@ func appendQuestionList(dst []byte, list *QuestionList) []byte {
 	for i := range list.Entries {
 		entry := &list.Entries[i]
 		dst = codec.AppendUint(codec.AppendUint(appendQuestion(dst, &entry.Question), entry.PageNumber), entry.Count)
-		dst = codec.AppendBytes(append(dst, byte(entry.Status)), entry.Reply)
+		status := entry.Status
+		if entry.IsHeldByOther {
+			status = heldStatus
+		}
+		dst = codec.AppendBytes(append(dst, byte(status)), entry.Reply)
 	}
 	return dst
 }
@@ -176,11 +184,15 @@ func readQuestionList(reader *codec.Reader) *QuestionList {
 	list := &QuestionList{WaitingCount: readUint32(reader), ShortlistCount: readUint32(reader), RemainingCount: readUint32(reader)}
 	list.LastID = QuestionID(readUint32(reader))
 	for range readCount(reader, 8) {
-		list.Entries = append(list.Entries, QuestionEntry{
+		entry := QuestionEntry{
 			Question: readQuestion(reader), PageNumber: uint16(reader.ReadUint(MaxPageCount)),
 			Count:  uint16(reader.ReadUint(math.MaxUint16)),
-			Status: QuestionStatus(reader.ReadUint(uint64(QuestionDismissed))), Reply: string(reader.ReadBytes(MaxQuestionSize)),
-		})
+			Status: QuestionStatus(reader.ReadUint(uint64(heldStatus))), Reply: string(reader.ReadBytes(MaxQuestionSize)),
+		}
+		if entry.Status == heldStatus {
+			entry.Status, entry.IsHeldByOther = QuestionWaiting, true
+		}
+		list.Entries = append(list.Entries, entry)
 	}
 	return list
 }

@@ -135,6 +135,25 @@ func ParseNumber(text string) (Choice, error) {
 	return packNumber(isNegative, mantissa, exponent), err
 }
 
+// ParseTolerance is ParseNumber for a text that can start with "±", and can be a percentage of the number correct, as in "2%".
+func ParseTolerance(text string, correct Choice) (Choice, error) {
+	text, isRelative := strings.CutSuffix(strings.TrimPrefix(strings.TrimSpace(text), "±"), "%")
+	tolerance, err := ParseNumber(text)
+	if err != nil || !isRelative {
+		return tolerance, err
+	} else if !correct.IsNumber() {
+		return 0, ErrNumber
+	}
+	mantissa, exponent := correct.GetDecimal()
+	percentMantissa, percentExponent := tolerance.GetDecimal()
+	mantissa = max(mantissa, -mantissa)
+	product := mantissa * percentMantissa
+	if mantissa != 0 && product/mantissa != percentMantissa {
+		return 0, ErrNumberRange
+	}
+	return ParseNumber(strconv.FormatInt(product, 10) + "e" + strconv.Itoa(exponent+percentExponent-2))
+}
+
 // isSumNegative reports exactly whether the sum of mantissas[i] times 10 to the power of exponents[i] is below 0.
 func isSumNegative(mantissas [3]int64, exponents [3]int) bool {
 	sum, last := int64(0), slices.Min(exponents[:])

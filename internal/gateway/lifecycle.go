@@ -77,6 +77,7 @@ func (g *Gateway) getClassInfo(ctx context.Context, request *http.Request) (any,
 		}
 		described := g.readClassInfo(ctx, ConvertRecord(record), record.Ended)
 		described.IsCanceled = described.IsCanceled || g.isCanceled(ctx, &record)
+		described.IsRecordingDeleted = getRecordingState(&record) == api.RecordingDeleted
 		if record.EndUnixSeconds != 0 {
 			described.EndedAt = time.Unix(int64(record.EndUnixSeconds), 0).UTC()
 		}

@@ -897,6 +897,7 @@ components:
         state: {type: string, enum: [scheduled, waiting, live, away, ended, unknown]}
         is_recording_interrupted: {type: boolean, description: No recorder is recording this recorded class}
         ended_at: {type: string, format: date-time}
+        is_recording_deleted: {type: boolean}
         is_canceled: {type: boolean, description: This scheduled class has ended without a start}
         teacher: {$ref: "#/components/schemas/Teacher"}
     Teacher:
@@ -1024,6 +1025,7 @@ components:
         student_count: {type: integer}
         top: {type: array, items: {$ref: "#/components/schemas/RankedStudent"}, description: Up to ten students whose marks are above 0}
         own: {$ref: "#/components/schemas/RankedStudent"}
+        quizzes: {type: array, items: {$ref: "#/components/schemas/QuizSummary"}, description: Students do not get it}
     RankedStudent:
       type: object
       properties:

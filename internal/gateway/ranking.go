@@ -154,5 +154,8 @@ func (g *Gateway) getRanking(ctx context.Context, request *http.Request) (any, e
 	if own := scores.findStudent(actor.User); own.Rank != 0 && actor.Role == string(auth.RoleStudent) {
 		ranking.Own = &api.RankedStudent{Rank: own.Rank, Name: own.Name, Marks: own.Marks}
 	}
+	if actor.Role != string(auth.RoleStudent) {
+		ranking.Quizzes = scores.report.Quizzes
+	}
 	return ranking, nil
 }

@@ -163,6 +163,7 @@ func writeQuestionList(w *Writer, list *class.QuestionList) {
 		w.WriteInt("pageNumber", int64(entry.PageNumber))
 		w.WriteInt("count", int64(entry.Count))
 		w.WriteString("status", GetName(class.QuestionStatusNames, entry.Status))
+		w.WriteBool("isHeldByOther", entry.IsHeldByOther)
 		w.WriteString("reply", entry.Reply)
 		w.EndObject()
 	}

@@ -63,6 +63,15 @@ test("one link opens a course's current lesson, and lists the earlier ones", bro
     await student.waitUntilText("h1", "Integrals");
   });
 
+  await t.test("a past lesson that has not ended is no later one", async () => {
+    await fixture.createClass("missed", { course: "maths", scheduled_start: new Date(Date.now() - 3600_000) });
+    await waitUntil("the course lists it", async () => (await readCourse()).upcoming.length > 0);
+    const list = await fixture.openLobby("student", "list", { token: `${await issueToken("student")}&lessons=all` });
+    await list.waitUntilText("#overdue-lessons h3", "missed");
+    await list.waitUntilCount("#upcoming-lessons", 0);
+    await list.close();
+  });
+
   await t.test("the current lesson opens without floor control", () =>
     fixture.pauseNodes(["floor"], async () => {
       await waitUntil("the cached course has expired", async () => (await readCourse()).is_incomplete);

@@ -4,7 +4,6 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Probe } from "./probe/inject";
 import { browserTestOptions, isFirefox } from "./support/browser";
-import { expectFailure } from "./support/known-bug";
 import { DESKTOP, Fixture } from "./support/person";
 
 declare const probe: Probe;
@@ -93,12 +92,11 @@ test("the teacher's devices", { ...browserTestOptions, skip }, async (t) => {
   });
 
   await t.test("the installed page opens the class", async () => {
+    const { manifest } = await (await profile.newCDPSession(teacher.page)).send("Page.getAppManifest");
     const page = await profile.newPage();
-    const manifestUrl = `${teacher.front.origin}/manifest.webmanifest`;
-    await page.goto(new URL((await (await fetch(manifestUrl)).json()).start_url, manifestUrl).href);
-    const title = await page.innerText("h1");
+    await page.goto(manifest.startUrl ?? "");
+    await page.locator("#join").waitFor();
     await page.close();
-    await expectFailure("K127", () => assert.notEqual(title, "This link is incomplete"));
   });
 
   await t.test("the default microphone replaces one whose track has ended", async () => {

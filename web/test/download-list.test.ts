@@ -47,6 +47,16 @@ test("offline or with a refused token, a link lists its downloads", browserTestO
     await viewer.waitUntilText("h1", "The recording cannot be played");
     assert.ok((await page.evaluate(() => caches.keys())).includes(`recording/${lessons[2]?.id}/viewer`));
   });
+  await t.test("the lobby says so if no gateway answers", async () => {
+    const tab = await page.context().newPage();
+    // A machine whose only interface is loopback counts as offline.
+    await tab.addInitScript('Object.defineProperty(navigator, "onLine", { value: true })');
+    await page.context().route(/\/v1\//, (route) => route.abort());
+    await tab.goto(`${viewer.front.origin}/#token=${tokens.name}`);
+    await tab.getByText("a lesson is downloaded on this device").waitFor();
+    await tab.close();
+    await page.context().unroute(/\/v1\//);
+  });
   for (const isOffline of [false, true]) {
     await page.context().setOffline(isOffline);
     for (const [scope, token] of Object.entries(tokens)) {

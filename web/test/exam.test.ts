@@ -4,7 +4,6 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { browserTestOptions } from "./support/browser";
-import { expectFailure } from "./support/known-bug";
 import { Fixture, type Person } from "./support/person";
 import { checkScreen } from "./support/screen";
 
@@ -154,6 +153,14 @@ test("an exam", browserTestOptions, async (t) => {
     await teacher.confirm("Cancel");
   });
 
+  await t.test("a browser that has not opened the quizzes marks them too", async () => {
+    await teacher.page.reload();
+    await teacher.page.evaluate(() => localStorage.clear());
+    await teacher.joinClass();
+    await teacher.click("#tab-quiz");
+    await teacher.waitUntilText("#prepared-quizzes .question-details", /Opened\n.*Opened$/);
+  });
+
   await t.test("a student sees the own rank and the top ten, until a poll opens", async () => {
     await first.clickButton("Ranking");
     await first.waitUntilText("#own-rank", "Your rank: 2 of 2. Your marks: 1 of 6.");
@@ -175,12 +182,11 @@ test("an exam", browserTestOptions, async (t) => {
     await teacher.clickButton("Open quiz");
     await teacher.page.waitForSelector('dialog[open] .error:not(:empty), #quiz h2:text-is("Open")');
     const errorText = await teacher.readText("dialog[open] .error");
-    await expectFailure("K127", () => assert.equal(errorText, ""));
-    await teacher.confirm("Cancel");
+    assert.equal(errorText, "");
   });
 
   await t.test("the results and the spreadsheet have the marks and the ranks", async () => {
-    await teacher.clickAndConfirm("End class");
+    await teacher.clickAndConfirm("End class", "End and discard the quiz");
     await second.clickButton("Your answers and score");
     await second.waitUntilText(
       "dialog",

@@ -4,7 +4,6 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { browserTestOptions } from "./support/browser";
-import { expectFailure } from "./support/known-bug";
 import { Fixture, type Person } from "./support/person";
 import { checkScreen } from "./support/screen";
 
@@ -88,7 +87,10 @@ test("moderation of questions and hands", browserTestOptions, async (t) => {
     await first.waitUntilText(LISTED_TEXTS, OTHER_QUESTIONS.join("\n"));
     const lastRow = first.page.locator("#waiting-questions li").last();
     const buttonCount = await lastRow.locator('button[aria-label^="Reply to"]:enabled').count();
-    await expectFailure("K127", () => assert.equal(buttonCount, 0));
+    assert.equal(buttonCount, 0);
+    assert.match(await lastRow.innerText(), /In a moderator's batch/);
+    const firstRow = first.page.locator("#waiting-questions li").first();
+    assert.equal(await firstRow.locator('button[aria-label^="Reply to"]:enabled').count(), 1);
   });
 
   await t.test("a hand shows the link and the turns, and the teacher invites someone who has not spoken", async () => {

@@ -4,7 +4,6 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { browserTestOptions } from "./support/browser";
 import { CLEAN_LINK } from "./support/front";
-import { expectFailure } from "./support/known-bug";
 import { Fixture } from "./support/person";
 import { waitUntil } from "./support/process";
 
@@ -41,7 +40,7 @@ test("the pages say that a class is recorded, and tell its teacher when it is no
   await student.page.reload();
   await student.waitUntilText("h1", "The class has ended");
   const buttonTexts = await student.readText("button");
-  await expectFailure("K127", () => assert.doesNotMatch(buttonTexts, /Watch the recording/));
+  assert.doesNotMatch(buttonTexts, /Watch the recording/);
   const url = student.page.url();
   // A change of only the fragment would reload the page after goto has returned.
   await student.page.goto("about:blank");

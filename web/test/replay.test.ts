@@ -125,6 +125,10 @@ test("a lesson is rewound and replayed", browserTestOptions, async (t) => {
     await absent.clickButton("Pause");
     await absent.page.selectOption("#chapters", { index: 2 });
     await absent.waitUntilCount("#recorded-quiz", 1);
+    const [quizBox, videoBox] = await Promise.all(
+      ["#recorded-quiz", "#teacher"].map((id) => absent.page.locator(id).boundingBox()),
+    );
+    assert.ok(quizBox && videoBox && quizBox.y < videoBox.y, "the quiz lies below the video on a phone");
     await absent.waitUntilCount("#slide img", 1);
     await absent.waitUntilStrokeCount(0);
     await checkScreen(absent, "replay");
@@ -186,6 +190,7 @@ test("a lesson is rewound and replayed", browserTestOptions, async (t) => {
     await context.route(isLastFile, (route) => route.abort());
     await absent.clickButton("Download (1 MB)");
     await absent.waitUntilText("#download", /Pause download \(9\d%\)/);
+    await absent.waitUntilText("#replay-status", /cannot be reached/);
     await absent.page.reload();
     await context.unroute(isLastFile);
     absent.front.paths.length = 0;

@@ -7,13 +7,25 @@ import { browserTestOptions } from "./support/browser";
 import { writePdf } from "./support/files";
 import { CLEAN_LINK } from "./support/front";
 import { Fixture, type Person } from "./support/person";
+import { waitUntil } from "./support/process";
 
-/** Appends to `visibleTimesMs` the time of each animation frame in which the prepared first page is visible. */
+/**
+ * Appends to `visibleTimesMs` the time of each animation frame in which the prepared first page is visible, by its label or by
+ * the pixels of its slide or of any stroke. `evidence` has both results for the newest frame.
+ */
 const RECORDER_SCRIPT = `window.visibleTimesMs = [];
 requestAnimationFrame(function recordFrame(timeMs) {
+  const isVisible = (element) => element?.checkVisibility({ visibilityProperty: true }) && element.width > 0;
   const board = document.querySelector("#board");
-  if (board?.checkVisibility({ visibilityProperty: true }) && board.width > 0 && /page 1 of/.test(board.ariaLabel))
-    visibleTimesMs.push(Math.round(timeMs));
+  const context = new OffscreenCanvas(160, 90).getContext("2d", { willReadFrequently: true });
+  for (const layer of document.querySelectorAll("#board, #slide img")) {
+    if (isVisible(layer)) context.drawImage(layer, 0, 0, 160, 90);
+  }
+  window.evidence = {
+    hasLabel: Boolean(isVisible(board) && /page 1 of/.test(board.ariaLabel)),
+    hasPixels: context.getImageData(0, 0, 160, 90).data.some((value) => value !== 0),
+  };
+  if (evidence.hasLabel || evidence.hasPixels) visibleTimesMs.push(Math.round(timeMs));
   requestAnimationFrame(recordFrame);
 })`;
 
@@ -132,6 +144,12 @@ test("Start class reveals no previous page after a stall of the teacher's link",
   await student.waitUntilText("#page", "Page 2 of 2");
   const visibleTimesMs = await student.page.evaluate<number[]>("visibleTimesMs");
   assert.deepEqual(visibleTimesMs, []);
+
+  // The recorder does detect the page.
+  await teacher.clickButton("Previous page");
+  await waitUntil("the page has its label and its pixels", () =>
+    student.page.evaluate<boolean>("evidence.hasLabel && evidence.hasPixels"),
+  );
 });
 
 test("a cancelled start stays cancelled when the quorum is lost", browserTestOptions, async (t) => {

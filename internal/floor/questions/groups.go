@@ -8,6 +8,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/replicated"
 )
 
 const (
@@ -100,6 +101,7 @@ func (l *List) ListGroups(reader class.UserID, request *class.Request) *class.Qu
 		return class.QuestionEntry{
 			Question: l.describeQuestion(listed.questions[0]), PageNumber: numbers.getNumber(&listed.questions[0].Question),
 			Count: uint16(len(listed.questions)), Status: listed.getStatus(),
+			IsHeldByOther: l.state.HasRules(replicated.RulesOfFormat9) && l.IsHeldByOther(listed.questions[0].ID, reader),
 		}
 	})
 	return list

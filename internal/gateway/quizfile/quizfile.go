@@ -45,6 +45,9 @@ func ParseFile(file []byte, skipsUnsupported bool) (list api.PreparedQuizzes, er
 	if index := strings.IndexAny(text, "\x00"+string(utf8.RuneError)); index >= 0 {
 		return list, fmt.Errorf("line %d is not valid UTF-8; save the file as plain text in UTF-8", getLineNumber(text, index))
 	}
+	if strings.HasPrefix(text, `{\rtf`) {
+		return list, errors.New("the file is in Rich Text Format; save it as plain text in UTF-8")
+	}
 	if jsonStart.MatchString(text) {
 		list.Quizzes, err = parseJSON(text)
 		return list, err
@@ -118,11 +121,18 @@ func setNumber(opening *class.Request, correct, tolerance *big.Rat) (err error) 
 
 // parseNumericAnswer is setNumber for texts. toleranceText can be empty, or a percentage of the answer as in "2%".
 func parseNumericAnswer(opening *class.Request, correctText, toleranceText string) error {
-	toleranceText, isRelative := strings.CutSuffix(strings.TrimPrefix(strings.TrimSpace(toleranceText), "±"), "%")
-	correct, correctErr := parseRational(correctText)
-	tolerance, toleranceErr := parseRational(cmp.Or(toleranceText, "0"))
-	if isRelative {
-		tolerance.Mul(tolerance, new(big.Rat).Abs(correct)).Mul(tolerance, big.NewRat(1, 100))
+	correct, err := class.ParseNumber(correctText)
+	if err != nil {
+		return fmt.Errorf("%.40q: %w", strings.TrimSpace(correctText), err)
 	}
-	return cmp.Or(correctErr, toleranceErr, setNumber(opening, correct, tolerance))
+	toleranceText = cmp.Or(strings.TrimSpace(toleranceText), "0")
+	tolerance, err := class.ParseTolerance(toleranceText, correct)
+	if err != nil {
+		return fmt.Errorf("%.40q: %w", toleranceText, err)
+	}
+	opening.Choice = correct
+	if mantissa, _ := tolerance.GetDecimal(); mantissa != 0 {
+		opening.Tolerance = tolerance
+	}
+	return nil
 }

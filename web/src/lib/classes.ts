@@ -28,6 +28,7 @@ export interface ClassInfo {
   isCanceled: boolean;
   /** The teacher who is in the class now. */
   teacher: Person | undefined;
+  /** False again once the recording has been deleted. */
   isRecorded: boolean;
   /** Set while no recorder is recording a running class that has `isRecorded`. */
   isRecordingInterrupted: boolean;
@@ -104,7 +105,7 @@ export async function fetchClassInfo(options: ClassOptions): Promise<ClassInfo> 
     endedAt: reply.ended_at && new Date(reply.ended_at),
     isCanceled: reply.is_canceled ?? false,
     teacher: reply.teacher,
-    isRecorded: reply.is_recorded ?? false,
+    isRecorded: Boolean(reply.is_recorded && !reply.is_recording_deleted),
     isRecordingInterrupted: reply.is_recording_interrupted ?? false,
   };
 }

@@ -71,3 +71,15 @@ export async function fetchRanking(options: ClassOptions): Promise<Ranking> {
   const { quiz_count, max_marks, student_count, top, own } = await downloadJson(options, "/ranking");
   return { quizCount: quiz_count, maxMarks: max_marks, studentCount: student_count, top, own };
 }
+
+export type QuizContent = Pick<PreparedQuiz, "text" | "options" | "correct">;
+
+/** Returns the quizzes whose results the class has. A student gets none. */
+export async function fetchFinishedQuizzes(options: ClassOptions): Promise<QuizContent[]> {
+  const reply: { quizzes?: (QuizContent & { correct_text?: string })[] } = await downloadJson(options, "/ranking");
+  return (reply.quizzes ?? []).map(({ text, options, correct_text = "" }) => ({
+    text,
+    options,
+    correct: correct_text,
+  }));
+}

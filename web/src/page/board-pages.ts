@@ -174,6 +174,16 @@ export class BoardPages {
     return getString(key) + (this.#isRecorded && this.#hasStarted ? ` ${getString("board.recordingKeeps")}` : "");
   }
 
+  /** Deletes the reserved pages that exist only because a new page lies behind them, and that the class has not been shown. */
+  deleteUnfilledPages(): void {
+    if (this.#getPageCount() <= this.#reservedEnd) return;
+    const start = Math.max(this.#reservedStart, this.#filledEnd);
+    for (const page of this.#listPages()) {
+      if (page >= start && page < this.#reservedEnd && page !== this.page && !this.#shownPages.includes(page))
+        this.#changes.queue.addOperation({ kind: "deletePage", page });
+    }
+  }
+
   releasePages(): void {
     this.#reservedEnd = 0;
     this.#render();
@@ -199,11 +209,13 @@ export class BoardPages {
     this.#storage.storeRecord("shownPages", this.#shownPages);
   }
 
-  /** Returns the page to show in place of `page`. A neighbour can be a slide that the class has not seen, so it is the last choice. */
+  /** Returns the page to show in place of `page`. A neighbour can be a slide that the class has not seen, so after the start it is the last choice. */
   #selectSuccessor(page: number): number {
     const others = this.#listPages().filter((other) => other !== page);
     const successor = this.#shownPages.findLast((shown) => others.includes(shown)) ?? this.#getEnd();
-    return successor < MAX_PAGE_COUNT ? successor : (others.findLast((other) => other < page) ?? (others[0] as number));
+    return successor < MAX_PAGE_COUNT && !this.#needsStart
+      ? successor
+      : (others.findLast((other) => other < page) ?? (others[0] as number));
   }
 
   async #deletePage(): Promise<void> {

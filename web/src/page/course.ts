@@ -12,7 +12,7 @@ function createAction(label: StringKey, parameters: Record<string, string | numb
 }
 
 function createSection(
-  name: "current" | "upcoming" | "earlier",
+  name: "current" | "upcoming" | "overdue" | "earlier",
   lessons: Lesson[],
   createActions: (lesson: Lesson) => HTMLElement[],
 ): HTMLElement[] {
@@ -37,10 +37,13 @@ function createSections({ current, upcoming, earlier }: Course, isStudent: boole
     const replay = isPlayable ? [createAction("recording.watch", { class: className, recording: classId })] : [];
     return [...replay, createAction("course.files", { class: className, id: classId })];
   };
-  const nextLesson = current === undefined ? upcoming.slice(0, 1) : [];
-  const laterLessons = createSection("upcoming", upcoming.slice(nextLesson.length), createEntry);
+  const overdue = upcoming.filter(({ start }) => start.getTime() < Date.now());
+  const future = upcoming.filter((lesson) => !overdue.includes(lesson));
+  const nextLesson = current === undefined ? future.slice(0, 1) : [];
+  const laterLessons = createSection("upcoming", future.slice(nextLesson.length), createEntry);
   return [
     ...createSection("current", current ? [current] : nextLesson, createEntry),
+    ...createSection("overdue", overdue, createEntry),
     ...createSection("earlier", earlier, createReview),
     ...laterLessons,
   ];

@@ -25,6 +25,8 @@ const FILES = {
 function describeFailure(error: unknown, { role }: Link): string {
   if (hasErrorCode(error, "refused"))
     return getString(role === "student" ? "download.noNotes" : "download.shownUnknown");
+  // A student's link that has led to the class is forbidden only by a ban.
+  if (role === "student" && hasErrorCode(error, "forbidden")) return getString("ended.banned");
   return hasErrorCode(error, "not_found") ? getString("download.missing") : describeError(error);
 }
 

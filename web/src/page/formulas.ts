@@ -23,12 +23,17 @@ function loadRenderer(): Promise<typeof import("./tex")> {
   return rendererPromise;
 }
 
+/** Returns `formula` without its delimiters. */
+function getSource(formula: string): string {
+  const delimiterLength = /^\$[^$]/.test(formula) ? 1 : 2;
+  return formula.slice(delimiterLength, -delimiterLength);
+}
+
 async function loadAndRender(element: HTMLElement, formula: string): Promise<void> {
   // A browser without MathML would show a fraction's digits side by side.
   if (!("MathMLElement" in globalThis)) return;
   const { renderFormula } = await (rendererPromise ?? loadRenderer());
-  const delimiterLength = /^\$[^$]/.test(formula) ? 1 : 2;
-  renderFormula(element, formula.slice(delimiterLength, -delimiterLength), /^(\$\$|\\\[)/.test(formula));
+  renderFormula(element, getSource(formula), /^(\$\$|\\\[)/.test(formula));
 }
 
 export function hasFormula(text: string): boolean {
@@ -43,4 +48,13 @@ export function createTextWithFormulas(text: string): (string | HTMLElement)[] {
     loadAndRender(element, part).catch(console.warn);
     return element;
   });
+}
+
+/** Returns `text` for an element that can show no formula. One with TeX markup becomes an ellipsis. */
+export function formatPlainText(text: string): string {
+  const formatFormula = (formula: string) => (/[\\{^_]/.test(getSource(formula)) ? "…" : getSource(formula));
+  return text
+    .split(FORMULA_PATTERN)
+    .map((part, index) => (index % 2 === 0 ? part : formatFormula(part)))
+    .join("");
 }

@@ -257,7 +257,10 @@ async function openLink(link: Link, isJoined = false): Promise<void> {
   const lobby = earlyLobby ?? showLobby(resolved.info);
   if (isJoined) lobby.joinAgain();
   // The link can lead to a newer class, or the network can be down.
-  if (hasDownload && resolved.info === undefined) document.querySelector(".card")?.append(createReplayButton(link));
+  if (hasDownload && resolved.info === undefined)
+    document
+      .querySelector(".card")
+      ?.append(createElement("p", {}, getString("download.offered")), createReplayButton(link));
 }
 
 /** Opens the class of `link`. For a link that names only a course, that is the current lesson or else the list of lessons. */

@@ -95,8 +95,8 @@ export class NotesBrowser {
       element.classList.add("is-browsing");
     } catch (error) {
       const isMissing = hasErrorCode(error, "not_found") || hasErrorCode(error, "refused");
-      if (generation === this.#generation)
-        notices.showMessage("notes", isMissing ? getString("notes.missing") : describeError(error));
+      const key = isMissing ? "notes.missing" : hasErrorCode(error, "invalid_token") ? "notes.expired" : undefined;
+      if (generation === this.#generation) notices.showMessage("notes", key ? getString(key) : describeError(error));
     }
   }
 }

@@ -1,7 +1,15 @@
 /** The teacher's list of prepared quizzes. Floor control stores it, so it is the same on every device. */
 
 import { type ClassOptions, JoinError } from "../lib";
-import { fetchQuizzes, importQuizzes, type PreparedQuiz, type PreparedQuizzes, storeQuizzes } from "../lib/quizzes";
+import {
+  fetchFinishedQuizzes,
+  fetchQuizzes,
+  importQuizzes,
+  type PreparedQuiz,
+  type PreparedQuizzes,
+  type QuizContent,
+  storeQuizzes,
+} from "../lib/quizzes";
 import { deferActivation, runBusy } from "./activation";
 import type { ClassStorage } from "./class-storage";
 import { chooseAction, confirmAction, protectDraft } from "./dialog";
@@ -33,6 +41,10 @@ function findChangedVersion(
   return removed.includes(quiz) ? (added[removed.indexOf(quiz)] ?? added.at(-1)) : undefined;
 }
 
+function getContentKey({ text, options, correct }: QuizContent): string {
+  return JSON.stringify([text, options, correct]);
+}
+
 export class PreparedQuizList {
   readonly element: HTMLElement;
   readonly #link: ClassOptions;
@@ -42,6 +54,8 @@ export class PreparedQuizList {
   readonly #storage: ClassStorage;
   /** The record "openedQuizzes". */
   readonly #openedKeys: Set<string>;
+  /** The content of the class's finished quizzes, which another browser may have opened. */
+  #finishedKeys: Set<string> | undefined;
   #list: PreparedQuizzes = { revision: 0, quizzes: [], skipped: [] };
   #page = 0;
   #canOpen = false;
@@ -69,6 +83,18 @@ export class PreparedQuizList {
   /** Reads the list, which another device or the HTTP API can have changed. */
   async refreshList(): Promise<void> {
     setText(this.#statusText, (await this.#showReply(fetchQuizzes(this.#link))) ?? "");
+    // Only this page can open further quizzes, so one read is enough. The next refresh repeats a failed one.
+    if (this.#finishedKeys !== undefined || this.#list.quizzes.length === 0) return;
+    const finished = await fetchFinishedQuizzes(this.#link).catch(() => undefined);
+    this.#finishedKeys = finished && new Set(finished.map(getContentKey));
+    if (finished?.length) this.#renderRows();
+  }
+
+  /** Prepared quizzes with equal content, such as untitled ones about different pages, are known only from this browser's record. */
+  #wasOpened(quiz: PreparedQuiz): boolean {
+    const key = getContentKey(quiz);
+    const isUnique = () => this.#list.quizzes.filter((other) => getContentKey(other) === key).length === 1;
+    return this.#openedKeys.has(JSON.stringify(quiz)) || (this.#finishedKeys?.has(key) === true && isUnique());
   }
 
   /** Lists the quizzes of the board's `page` first. */
@@ -144,7 +170,7 @@ export class PreparedQuizList {
   /** The key is stored before the request leaves, because a reload does not withdraw that. */
   async #openPreparedQuiz(quiz: PreparedQuiz): Promise<void> {
     const key = JSON.stringify(quiz);
-    const wasOpened = this.#openedKeys.has(key);
+    const wasOpened = this.#wasOpened(quiz);
     const [title, hint] = [getString("prepared.reopenTitle"), getString("prepared.reopenHint")];
     if (wasOpened && !(await confirmAction(title, hint, getString("prepared.reopen")))) return;
     this.#storage.storeRecord("openedQuizzes", [...this.#openedKeys.add(key)]);
@@ -156,14 +182,13 @@ export class PreparedQuizList {
   }
 
   #createRow(quiz: PreparedQuiz, number: number): HTMLElement {
-    const key = JSON.stringify(quiz);
     const openButton: HTMLButtonElement = createButton("small", getString("prepared.open", { number }), () =>
       runBusy(openButton, () => this.#openPreparedQuiz(quiz)),
     );
     openButton.disabled = !this.#canOpen;
     const details = [getString(`quiz.kind.${quiz.quizKind}`)];
     if (quiz.page === this.#page) details.push(getString("prepared.isOnPage"));
-    if (this.#openedKeys.has(key)) details.push(getString("prepared.wasOpened"));
+    if (this.#wasOpened(quiz)) details.push(getString("prepared.wasOpened"));
     return createElement(
       "li",
       { class: "question" },

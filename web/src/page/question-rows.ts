@@ -45,6 +45,8 @@ export class GroupRow {
   readonly #actions: RowActions;
   readonly #details = createElement("p", { class: "question-details" });
   readonly #shortlistButton: HTMLElement;
+  /** The buttons that another moderator's batch disables. The teacher has none. */
+  readonly #decisionButtons: HTMLElement[];
   #group: QuestionEntry;
 
   constructor(group: QuestionEntry, actions: RowActions, canShortlist: boolean) {
@@ -62,6 +64,7 @@ export class GroupRow {
     const dismissButton = createIconButton("trash", getString("question.dismissName", { name }), () =>
       this.#closeGroup("dismiss"),
     );
+    this.#decisionButtons = canShortlist ? [publishButton, replyButton, dismissButton] : [];
     const iconButtons = canShortlist ? [this.#shortlistButton, dismissButton] : [dismissButton];
     this.element = createRow(group, actions, [name, this.#details], [publishButton, replyButton], iconButtons);
   }
@@ -72,9 +75,12 @@ export class GroupRow {
       group.count > 1 && getString("question.count", { count: group.count }),
       group.pageNumber > 0 && getString("question.page", { number: group.pageNumber }),
       group.status === "shortlisted" && getString("question.shortlisted"),
+      group.isHeldByOther && getString("question.held"),
     ];
     setText(this.#details, details.filter(Boolean).join(" · "));
-    this.#shortlistButton.toggleAttribute("disabled", group.status === "shortlisted");
+    const isHeld = group.isHeldByOther === true;
+    for (const button of this.#decisionButtons) button.toggleAttribute("disabled", isHeld);
+    this.#shortlistButton.toggleAttribute("disabled", isHeld || group.status === "shortlisted");
   }
 
   /** The dialog quotes the question, so that nobody publishes or deletes another than they meant. */

@@ -146,7 +146,11 @@ export class QuizPanel {
     const count = results.answerCount;
     const share = formatShare(results.correctCount / (count || 1));
     view.showResults(results, "count");
-    const key = results.correctText === "" ? "quiz.pollSummary" : "quiz.summary";
+    const [pollKey, quizKey] =
+      view.quiz.results === undefined
+        ? (["quiz.pollSummary", "quiz.summary"] as const)
+        : (["quiz.finalPollSummary", "quiz.finalSummary"] as const);
+    const key = results.correctText === "" ? pollKey : quizKey;
     setText(this.#summary, getString(count === 0 ? "quiz.noAnswers" : key, { count, share }));
   }
 }

@@ -101,9 +101,7 @@ export class QuizView {
     if (rules !== "") this.element.append(createElement("p", {}, rules));
     this.element.classList.toggle(
       "is-letters-only",
-      quiz.quizKind === "single" &&
-        rules === "" &&
-        quiz.options.every((text, index) => text === getOptionLetter(index)),
+      quiz.quizKind === "single" && quiz.options.every((text, index) => text === getOptionLetter(index)),
     );
   }
 

@@ -40,7 +40,11 @@ export class SlideUpload {
   });
   readonly #openButton = createButton("tool", getString("slides.open"), () => this.#input.click(), "slides");
   readonly #progress = createElement("span", { id: "slide-progress", hidden: "" });
-  readonly #cancelButton = createIconButton("close", getString("slides.cancel"), () => this.cancelUpload());
+  readonly #cancelButton = createIconButton("close", getString("slides.cancel"), () => {
+    // Without a connection, this page cannot know whether the other device has written on those pages.
+    if (this.#isBoardCurrent()) this.#pages.deleteUnfilledPages();
+    this.cancelUpload();
+  });
   /** The files that are not finished. The first is being added. */
   readonly #files: File[] = [];
   /** Undefined while nothing is uploaded. */
@@ -109,7 +113,7 @@ export class SlideUpload {
   #setController(controller: AbortController | undefined): void {
     const hadFocus = this.element.contains(document.activeElement);
     this.#controller = controller;
-    this.#openButton.hidden = controller !== undefined;
+    this.#openButton.classList.toggle("is-replaced", controller !== undefined);
     this.#progress.hidden = this.#cancelButton.hidden = controller === undefined;
     deferActivation(controller ? this.#cancelButton : this.#openButton);
     if (hadFocus) (controller ? this.#cancelButton : this.#openButton).focus();

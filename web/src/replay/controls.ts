@@ -4,6 +4,7 @@ import { allowRepeats } from "../page/activation";
 import { MAX_COORDINATE } from "../page/board-view";
 import { getQuality, setSavingData } from "../page/data-settings";
 import { createButton, createElement, createIconButton, setButtonText, setPressed, setText } from "../page/dom";
+import { formatPlainText } from "../page/formulas";
 import { formatDuration, getString } from "../page/strings";
 import { Captions } from "./captions";
 import { decodeJson } from "./format";
@@ -133,7 +134,10 @@ export class Controls {
     const { manifest, durationSeconds } = timeline;
     this.#slider.max = String(durationSeconds);
     const options = manifest.chapters.map(({ start_seconds, page = 0, quiz }) => {
-      const title = getReplayString(quiz ? "chapter.quiz" : "chapter.page", { page, text: quiz ?? "" });
+      const title = getReplayString(quiz ? "chapter.quiz" : "chapter.page", {
+        page,
+        text: formatPlainText(quiz ?? ""),
+      });
       return new Option(`${formatPosition(start_seconds)} ${title}`, String(start_seconds));
     });
     // A replacement would close the list while the person chooses.
@@ -177,6 +181,7 @@ export class Controls {
       if (failure !== this.#failure?.error) this.#failure = { error: failure, text: describeReplayError(failure) };
       return this.#failure.text;
     }
+    if (this.#player.source.isRetrying()) return getReplayString("retrying");
     if (this.#player.isLoading()) return getReplayString("loading");
     const current = timeline.manifest.gaps.filter(
       (gap) => gap.start_seconds <= position && position < gap.end_seconds + GAP_NOTICE_SECONDS,

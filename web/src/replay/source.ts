@@ -35,6 +35,8 @@ export class RecordingSource {
   #classId: number | undefined;
   #sessionToken: string | undefined;
   #gatewayUrl: string | URL;
+  /** The reads whose last attempt has failed without an answer. */
+  readonly #failingReads = new Set<object>();
 
   private constructor(link: Link) {
     this.link = link;
@@ -112,19 +114,29 @@ export class RecordingSource {
     }
   }
 
+  isRetrying(): boolean {
+    return this.#failingReads.size > 0;
+  }
+
   /** Repeats the request until it succeeds, the person loses the recording, or `signal` aborts. It never resolves after that. */
   async readFile(name: string, signal: AbortSignal): Promise<ArrayBuffer> {
     // Without a download the request leaves in this task, so a slide's does not wait until the strokes are drawn.
     let file = this.download.mayHaveFiles() ? await this.download.readFile(name) : undefined;
-    while (file === undefined && !signal.aborted) {
-      file = await this.fetchFile(name, signal).catch(async (error) => {
-        if (error instanceof JoinError && error.code === "invalid_token") throw error;
-        // One gateway can lack the newest file of a running class, so the manifest decides.
-        if (isRefusal(error) && this.timeline.manifest.is_final) throw error;
-        if (isRefusal(error)) await this.refreshManifest();
-        await waitFor(RETRY_DELAY_MS * (0.5 + Math.random()));
-        return undefined;
-      });
+    const read = {};
+    try {
+      while (file === undefined && !signal.aborted) {
+        file = await this.fetchFile(name, signal).catch(async (error) => {
+          if (error instanceof JoinError && error.code === "invalid_token") throw error;
+          // One gateway can lack the newest file of a running class, so the manifest decides.
+          if (isRefusal(error) && this.timeline.manifest.is_final) throw error;
+          if (isRefusal(error)) await this.refreshManifest();
+          else if (!(error instanceof JoinError) && !signal.aborted) this.#failingReads.add(read);
+          await waitFor(RETRY_DELAY_MS * (0.5 + Math.random()));
+          return undefined;
+        });
+      }
+    } finally {
+      this.#failingReads.delete(read);
     }
     if (file === undefined || signal.aborted) throw new DOMException(`the read of ${name} was aborted`, "AbortError");
     return file;

@@ -72,6 +72,8 @@ export interface QuestionEntry extends Question {
   /** The number of questions in the group, or 0 in a student's own list. */
   count: number;
   status: QuestionStatus;
+  /** Set for a group in another moderator's batch, which only that moderator and the teacher can decide. */
+  isHeldByOther?: boolean;
   reply: string;
 }
 

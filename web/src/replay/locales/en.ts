@@ -17,6 +17,7 @@ export const en = {
   quiz: "Quiz",
   speakers: "On stage: {names}",
   loading: "Loading…",
+  retrying: "The servers cannot be reached. Trying again…",
   gap: "The recording lacks {duration} here.",
   "gap.strokes": "Some writing may be missing from this page.",
   strokeHint: "Tap any writing to hear it explained.",
