@@ -1,9 +1,11 @@
 package recorder
 
 import (
+	"slices"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	floordirectory "zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/recording"
 	"zuhra.academy/classroom/internal/timeline"
@@ -13,13 +15,16 @@ import (
 const (
 	// backlogInterval separates the requests to one core. It is below settleDelay, so a frame that the stream lacks joins its segment.
 	backlogInterval = time.Second
-	// backlogTimeout is how long an ended class waits for further cores, once the backlog of one is read.
-	backlogTimeout   = 5 * time.Second
-	frameSetWordSize = 64
+	// minBacklogTimeout is the least time for which an ended class waits for a core.
+	minBacklogTimeout = 5 * time.Second
+	// maxClockDifference bounds the error of a class's age, which comes from two wall clocks.
+	maxClockDifference = 2 * time.Minute
+	frameSetWordSize   = 64
 )
 
 // backlogReader follows one core's backlog of the teacher's audio.
 type backlogReader struct {
+	core      link.NodeID
 	next      recording.BacklogPosition
 	requestAt timeline.Instant
 	// drainedAt is the time of the last reply without further frames.
@@ -41,20 +46,34 @@ func (s frameSet) addFrame(frame *wire.Frame) (isNew bool) {
 	return isNew
 }
 
-func (c *capture) requestBacklogs(now timeline.Instant) {
-	for _, core := range c.route.Cores.GetNodes() {
-		if c.backlogs[core] == nil {
-			c.backlogs[core] = &backlogReader{next: recording.BacklogPosition{Class: c.route.ID, LogEpoch: c.route.LogEpoch}}
+func (c *capture) findBacklogReader(core link.NodeID) *backlogReader {
+	if index := slices.IndexFunc(c.backlogs, func(reader *backlogReader) bool { return reader.core == core }); index >= 0 {
+		return c.backlogs[index]
+	}
+	return nil
+}
+
+// addBacklogReaders removes no reader, because a replaced core can have had the teacher behind a partition.
+func (c *capture) addBacklogReaders(record *floordirectory.ClassRecord) {
+	for _, core := range slices.Concat(record.Route.Cores[:], record.ReplacedCores[:]) {
+		if core != 0 && c.findBacklogReader(core) == nil {
+			c.backlogs = append(c.backlogs,
+				&backlogReader{core: core, next: recording.BacklogPosition{Class: c.route.ID, LogEpoch: c.route.LogEpoch}})
 		}
-		if reader := c.backlogs[core]; now >= reader.requestAt {
+	}
+}
+
+func (c *capture) requestBacklogs(now timeline.Instant) {
+	for _, reader := range c.backlogs {
+		if now >= reader.requestAt {
 			reader.requestAt = now.Add(backlogInterval)
-			c.recorder.mesh.Send(link.Address{Node: core}, recording.EncodeBacklogRequest(reader.next))
+			c.recorder.mesh.Send(link.Address{Node: reader.core}, recording.EncodeBacklogRequest(reader.next))
 		}
 	}
 }
 
 func (c *capture) handleBacklog(now timeline.Instant, core link.NodeID, reply *recording.BacklogReply) {
-	reader := c.backlogs[core]
+	reader := c.findBacklogReader(core)
 	frames, err := recording.DecodeFrames(reply.Frames)
 	if err != nil || reader == nil || reply.Next.LogEpoch != c.route.LogEpoch {
 		return
@@ -74,15 +93,10 @@ func (c *capture) handleBacklog(now timeline.Instant, core link.NodeID, reply *r
 	}
 }
 
-// hasReadBacklogs reports whether the cores of an unlisted class have no further frames.
+// hasReadBacklogs reports whether the cores of an unlisted class have no further frames. A silent core has some until they expire.
 func (c *capture) hasReadBacklogs(now timeline.Instant) bool {
-	cores, drainedCount := c.route.Cores.GetNodes(), 0
-	for _, core := range cores {
-		if reader := c.backlogs[core]; reader != nil && reader.drainedAt > c.unlistedAt {
-			drainedCount++
-		}
-	}
-	return drainedCount == len(cores) || drainedCount > 0 && now.Sub(c.unlistedAt) > backlogTimeout
+	return now.Sub(c.unlistedAt) > max(recording.BacklogDuration-c.ageWhenUnlisted, minBacklogTimeout) ||
+		!slices.ContainsFunc(c.backlogs, func(reader *backlogReader) bool { return reader.drainedAt <= c.unlistedAt })
 }
 
 // captureHandler receives the messages for CapturePort.

@@ -66,6 +66,10 @@ type capture struct {
 	connectedTime timeline.ClassTime
 	// unlistedAt is when the directory stopped listing the class as running, or timeline.Never.
 	unlistedAt timeline.Instant
+	// ageWhenUnlisted is a time for which the class had certainly been over at unlistedAt.
+	ageWhenUnlisted time.Duration
+	// isSubscribed says that upstream has a source.
+	isSubscribed bool
 	// finalIndex is the newest event that floor control has reported as final.
 	finalIndex class.EventIndex
 	// caughtUpAt is the time of the last update of floor control if the log then had every final event, and else 0.
@@ -80,8 +84,8 @@ type capture struct {
 	// catchUp is nil while the watch has the next event.
 	catchUp        *catchUp
 	isReadingSlide bool
-	// backlogs is indexed by core. teacherFrames has the teacher's audio frames that those or the stream have delivered.
-	backlogs      map[link.NodeID]*backlogReader
+	// backlogs has one reader for each core. teacherFrames has the teacher's audio frames that those or the stream have delivered.
+	backlogs      []*backlogReader
 	teacherFrames frameSet
 }
 
@@ -89,7 +93,7 @@ type capture struct {
 func newCapture(now timeline.Instant, r *Recorder, route link.ClassRoute) *capture {
 	c := &capture{
 		recorder: r, route: route, unlistedAt: timeline.Never, shownSlides: map[class.SlideID]bool{}, mutes: newMuteLog(),
-		backlogs: map[link.NodeID]*backlogReader{}, teacherFrames: frameSet{},
+		teacherFrames: frameSet{},
 	}
 	c.upstream = stream.NewUpstream(r.host, route, c)
 	r.floor.Watch(now, route, 1)
@@ -97,6 +101,7 @@ func newCapture(now timeline.Instant, r *Recorder, route link.ClassRoute) *captu
 }
 
 func (c *capture) subscribeToStream() {
+	c.isSubscribed = true
 	source := c.upstream.AddSource(link.Address{Node: c.recorder.config.Self, Port: RelayPort}, stream.Policy{IsProvisioned: true})
 	source.SetDemand(stream.Demand{Active: true, Delay: stream.MaxAudioAge, Video: wire.GetSlotVideo(class.TeacherSlot)})
 }
@@ -110,6 +115,9 @@ func (c *capture) handleTick(now timeline.Instant) {
 		c.finalIndex = 0
 	}
 	c.readMissingSlide(now)
+	if c.isSubscribed && c.hasReadEvents(now) && now.Sub(c.unlistedAt) > minBacklogTimeout {
+		c.unsubscribeFromStream()
+	}
 	c.requestBacklogs(now)
 	c.flushSegments(now)
 }
@@ -134,12 +142,23 @@ func (c *capture) isComplete() bool {
 	return (c.log.state.Ended || c.caughtUpAt > c.unlistedAt) && len(c.missingSlides) == 0 && !c.hasRefusedEntries
 }
 
-func (c *capture) isFinished(now timeline.Instant) bool {
+// hasReadEvents reports whether the class is unlisted, and the wait for its last events and slides is over.
+func (c *capture) hasReadEvents(now timeline.Instant) bool {
 	if c.unlistedAt == timeline.Never {
 		return false
 	}
 	elapsed := now.Sub(c.unlistedAt)
-	return elapsed > endTimeout || elapsed > settleDelay && c.log.state.Ended && len(c.missingSlides) == 0 && c.hasReadBacklogs(now)
+	return elapsed > endTimeout || elapsed > settleDelay && c.log.state.Ended && len(c.missingSlides) == 0
+}
+
+func (c *capture) isFinished(now timeline.Instant) bool {
+	return c.hasReadEvents(now) && c.hasReadBacklogs(now)
+}
+
+// unsubscribeFromStream lets the nodes release a class whose capture only waits for a silent core.
+func (c *capture) unsubscribeFromStream() {
+	c.upstream.Close()
+	c.upstream, c.isSubscribed = stream.NewUpstream(c.recorder.host, c.route, c), false
 }
 
 func (c *capture) getKey(track recording.Track, number uint32) recording.Key {

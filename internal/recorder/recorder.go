@@ -235,10 +235,13 @@ func (r *Recorder) captureRunningClass(now timeline.Instant, record *floordirect
 		r.config.Archive.SetCaptureFinished(record.Route.ID, false)
 		delete(r.isFinished, record.Route.ID)
 		c = newCapture(now, r, record.Route)
-		c.subscribeToStream()
 		r.captures = append(r.captures, c)
 	}
-	c.route.Cores, c.unlistedAt = record.Route.Cores, timeline.Never
+	c.route.Cores, c.unlistedAt, c.ageWhenUnlisted = record.Route.Cores, timeline.Never, 0
+	c.addBacklogReaders(record)
+	if !c.isSubscribed {
+		c.subscribeToStream()
+	}
 }
 
 // pollEndedClasses cycles through all ended classes, so a recorder that was down needs no message to learn of a deletion.
@@ -266,22 +269,29 @@ func (r *Recorder) pollEndedClasses(now timeline.Instant) {
 	)
 }
 
+func (r *Recorder) getEndAge(now timeline.Instant, record *floordirectory.ClassRecord) time.Duration {
+	return r.config.GetUnixTime(now).Sub(time.Unix(int64(record.EndUnixSeconds), 0))
+}
+
 // needsCapture reports whether floor control or the cores can have a part of the recording of an ended class.
 func (r *Recorder) needsCapture(now timeline.Instant, record *floordirectory.ClassRecord) bool {
-	age := r.config.GetUnixTime(now).Sub(time.Unix(int64(record.EndUnixSeconds), 0))
 	return record.Schedule.IsRecorded && record.IsPlaced() && !record.IsDeleted && !record.Recording.IsDeleted &&
-		(!record.IsRecordingSettled() || age.Abs() <= endedCaptureDuration)
+		(!record.IsRecordingSettled() || r.getEndAge(now, record).Abs() <= endedCaptureDuration)
 }
 
 // captureEndedClass reads what floor control and the cores still have of a class whose end this process has missed.
 func (r *Recorder) captureEndedClass(now timeline.Instant, record *floordirectory.ClassRecord) {
 	switch id := record.Route.ID; {
 	case r.findCapture(id) != nil:
+		// The list of running classes can have missed the last replacement.
+		r.findCapture(id).addBacklogReaders(record)
 	case !r.needsCapture(now, record):
 		delete(r.isFinished, id)
 		r.config.Archive.SetCaptureFinished(id, true)
 	case !r.isFinished[id]:
 		c := newCapture(now, r, record.Route)
-		c.unlistedAt, r.captures = now, append(r.captures, c)
+		c.unlistedAt, c.ageWhenUnlisted = now, max(r.getEndAge(now, record)-maxClockDifference, 0)
+		c.addBacklogReaders(record)
+		r.captures = append(r.captures, c)
 	}
 }

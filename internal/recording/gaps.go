@@ -116,6 +116,10 @@ func (s *Summary) FindGaps() (gaps []Gap) {
 	}
 	if covered != 0 {
 		for _, interval := range append(slices.Clip(s.Coverage), Interval{last.End, last.End}) {
+			if s.HasEnded {
+				// A stream that returns after the end has missed nothing since then.
+				interval.Start = min(interval.Start, last.End)
+			}
 			if interval.Start > covered {
 				gaps = append(gaps, Gap{TrackCoverage, Interval{covered, interval.Start}})
 			}
