@@ -56,6 +56,10 @@ A partition can hide a mute in the same way. Floor control's events do not suffi
 trimming by them would destroy speech that students heard. So each recorder stores every mute and unmute that it sees, at once, and the union decides.
 If no recorder has stored an unmute by the time that its mute is written, the speech after it is removed too, which is the harmless side.
 
+A later test found that a replay lacks about one heard frame for each unmute. That reproduces (4 of 189 frames in four unmutes), and is no loss of what a recording promises. A speaker's device sends a frame after
+its capture, so the first that it sends after an unmute began during the mute. A recording goes by the capture time, and omits muted speech. Every heard frame that was captured from the unmute on is stored
+(`TestRecordingHasEveryHeardFrameThatWasCapturedAfterAnUnmute`).
+
 ## A missing start (K80)
 
 No frame said that it was a session's first, so a recording could not mark earlier ones as missing. The first byte of a frame has no free bit.
