@@ -50,6 +50,9 @@ makes every commit sync the file's size. The trigger is the audit record, becaus
 When the epoch changes, it finds the student among the class's people by that hash, and erases again until every store has confirmed. It spares later classes of the same student.
 Whoever has that disk can test a guessed ID against the hash, which any record that prevents a return must allow.
 
+**IDs in a recording's settings.** Gateways and recorders must recognize late objects and views, so the settings listed the ID, and every new backup had it. They now list a hash of the class and the ID, and the ID's length,
+by which a blanked speaker is recognized. A guessed ID can be tested against it. The lists of 4a4d6b9f still apply, and keep their IDs (`TestHashedAndPlainListsSelectTheSameStudents`).
+
 **Captions.** An upload precedes its commit, so removing every other version would race with it. The object's number is now the revision that is to commit it, and a recorder removes the
 others up to the committed revision. A restored backup can therefore name captions that are gone, whose file gets 404 until they are set again (`TestReplacedCaptionsAreRemoved`).
 
@@ -62,7 +65,7 @@ attendance, but the answer "every store has confirmed" would be false. Refusing 
 So the class is pending until it accepts no report, and the recording is erased at once. A check that expects success 30 s after the end has to wait for `attendance.finalized`.
 
 **Still open.** The student is served between a restore and the repetition, and for good if the gateway's disk is lost too. Copying the hashes to the other gateways would narrow that, and was not tried.
-A recording's settings keep the ID, because gateways and recorders must recognize late objects and views.
+An erasure from a future lesson would have to remove a member from a running state machine, and was not tried. Bans and audit records keep the ID, because the academy needs them in force.
 
 **Tests.** `TestErasureRemovesOneStudentFromRepliesAndReplicas` and `TestErasureAndDeletionReachRecordingsThatARestoredBackupLacks` search the disks, a
 backup and the replies of real processes. `TestErasureReachesEveryStoreOrNamesTheClassAsPending` has each state of a class, `recorder/archive/erasure_test.go`

@@ -24,7 +24,6 @@ import (
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/dev/synth"
 	"zuhra.academy/classroom/internal/floor/attendance"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/recorder/archive"
 	"zuhra.academy/classroom/internal/recording"
 )
@@ -185,11 +184,9 @@ func TestErasureRemovesOneStudentFromRepliesAndReplicas(t *testing.T) {
 	backup := requireValue(io.ReadAll(requireValue(gzip.NewReader(bytes.NewReader(requireValue(os.ReadFile(backupPath)))))))
 	c.requireMarkers(t, "the backup", string(backup), true, "name", "question")
 	// This student has only watched the recording, so no ban or audit record has the ID.
-	var remainingID error
 	if index := bytes.Index(backup, []byte("erased-viewer")); index >= 0 {
-		remainingID = fmt.Errorf("a backup from after the erasure has the student's ID after %q", backup[max(index-20, 0):index])
+		t.Errorf("a backup from after the erasure has the student's ID after %q", backup[max(index-20, 0):index])
 	}
-	knownbug.ExpectFailure(t, "K112", remainingID)
 	for _, region := range []string{"north", "south"} {
 		c.requireMarkers(t, "the API", c.readServedText(t, region), true, "student", "name", "question", "voice", "")
 	}

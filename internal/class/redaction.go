@@ -40,3 +40,20 @@ func RedactEvent(event *Event, users ...UserID) (isChanged bool) {
 	}
 	return isChanged
 }
+
+// ListUsers returns the fields that RedactState compares, of which some can be empty.
+func (s *State) ListUsers() []UserID {
+	users := []UserID{s.Prompts.Question.User}
+	for index := range s.Stage {
+		users = append(users, s.Stage[index].User)
+	}
+	return users
+}
+
+// ListUsers returns the fields that RedactEvent compares, of which some can be empty.
+func (e *Event) ListUsers() []UserID {
+	if e.Question == nil {
+		return []UserID{e.User}
+	}
+	return []UserID{e.User, e.Question.User}
+}

@@ -244,9 +244,9 @@ func (e *classErasure) eraseFromRecording(ctx context.Context, isInFiles bool) (
 	for (isInContent || found.IsInViews) && !e.record.IsDeleted {
 		changed := e.record
 		settings := &changed.Recording
-		settings.HiddenUsers = addUser(settings.HiddenUsers, e.user)
+		settings.HiddenUsers = recording.AddUser(e.record.Route.ID, settings.HiddenUsers, e.user)
 		if isInContent && !settings.IsDeleted {
-			settings.ErasedUsers = addUser(settings.ErasedUsers, e.user)
+			settings.ErasedUsers = recording.AddUser(e.record.Route.ID, settings.ErasedUsers, e.user)
 		}
 		switch stored := &e.record.Recording; {
 		case len(settings.HiddenUsers) == len(stored.HiddenUsers) && len(settings.ErasedUsers) == len(stored.ErasedUsers):
@@ -263,12 +263,4 @@ func (e *classErasure) eraseFromRecording(ctx context.Context, isInFiles bool) (
 		e.record = changed
 	}
 	return nil
-}
-
-// addUser does not modify users.
-func addUser(users []class.UserID, user class.UserID) []class.UserID {
-	if slices.Contains(users, user) {
-		return users
-	}
-	return append(slices.Clip(users), user)
 }

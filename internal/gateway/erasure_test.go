@@ -22,6 +22,7 @@ import (
 	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/floor/report"
 	"zuhra.academy/classroom/internal/gateway/replay"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/recording"
 )
@@ -84,8 +85,8 @@ func (s *erasureStores) CommitErasure(_ context.Context, route link.ClassRoute, 
 
 func (s *erasureStores) SetRecording(_ context.Context, record directory.ClassRecord) (directory.ClassRecord, error) {
 	s.accessClass(record.Route.ID, func(c *erasedClass) {
-		c.isHidden = slices.Contains(record.Recording.HiddenUsers, "u1")
-		c.isVoiceErased = slices.Contains(record.Recording.ErasedUsers, "u1")
+		c.isHidden = recording.ListsUser(record.Route.ID, record.Recording.HiddenUsers, "u1")
+		c.isVoiceErased = recording.ListsUser(record.Route.ID, record.Recording.ErasedUsers, "u1")
 	})
 	return record, nil
 }
@@ -179,4 +180,18 @@ func TestErasureReachesEveryStoreOrNamesTheClassAsPending(t *testing.T) {
 			t.Errorf("%s: effects %q and reason %q, expected %q and %q", c.name, effects, reasons[id], c.expected, c.reason)
 		}
 	}
+}
+
+func TestStudentIsErasedFromAFutureLessonThatTheyHaveOpened(t *testing.T) {
+	record := directory.ClassRecord{Route: link.ClassRoute{ID: 1, Cores: link.Cores{1}}}
+	record.Schedule.StartUnixSeconds = 1 << 32
+	stores := &erasureStores{classes: []erasedClass{{record: record, hasRow: true}}}
+	erasure := classErasure{gateway: &Gateway{config: Config{Directory: stores}}, user: "u1", record: record}
+	erasure.gateway.erasures.directory = t.TempDir()
+	requireValue(erasure.eraseFromFiles(t.Context()))
+	var err error
+	if !erasure.isErased {
+		err = fmt.Errorf("the lesson is pending: %v", erasure.pendingReasons)
+	}
+	knownbug.ExpectFailure(t, "K112", err)
 }

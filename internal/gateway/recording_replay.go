@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"slices"
 	"strconv"
@@ -152,9 +153,9 @@ func (g *Gateway) addView(ctx context.Context, request *http.Request) (any, erro
 // addReplaySeconds completes the attendance of a recorded class, also with the students who have only played its recording.
 func (g *Gateway) addReplaySeconds(ctx context.Context, report *api.Attendance, hiddenUsers []class.UserID) {
 	totals, isComplete := g.getLibrary().SumViews(ctx, report.Class.ID)
-	for _, user := range hiddenUsers {
-		delete(totals, user)
-	}
+	maps.DeleteFunc(totals, func(user class.UserID, _ recording.View) bool {
+		return recording.ListsUser(report.Class.ID, hiddenUsers, user)
+	})
 	report.Class.IsRecorded, report.IsReplayIncomplete = true, !isComplete
 	for index := range report.Students {
 		student := &report.Students[index]

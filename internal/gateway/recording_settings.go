@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"slices"
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/class"
@@ -77,7 +76,7 @@ func (g *Gateway) eraseVoice(ctx context.Context, request *http.Request) (any, e
 	user := class.UserID(request.PathValue("user"))
 	return g.changeRecording(ctx, request, func(record *floordirectory.ClassRecord) error {
 		erased := record.Recording.ErasedUsers
-		if err := g.checkSelection(ctx, request, *record); err != nil || slices.Contains(erased, user) {
+		if err := g.checkSelection(ctx, request, *record); err != nil || recording.ListsUser(record.Route.ID, erased, user) {
 			return err
 		}
 		// A mistyped ID must not pass for an erasure.
@@ -100,7 +99,7 @@ func (g *Gateway) eraseVoice(ctx context.Context, request *http.Request) (any, e
 				len(erased),
 			)
 		}
-		record.Recording.ErasedUsers = append(slices.Clip(erased), user)
+		record.Recording.ErasedUsers = recording.AddUser(record.Route.ID, erased, user)
 		return nil
 	})
 }

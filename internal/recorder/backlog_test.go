@@ -71,7 +71,8 @@ func TestCaptureReadsEveryCoreThatAnswersBeforeItsBacklogExpires(t *testing.T) {
 			for _, core := range mesh.askedCores {
 				reply := recording.BacklogReply{Next: recording.BacklogPosition{Class: 1}, Frames: recording.EncodeFrames(nil)}
 				if core == teacherCore {
-					reply.Frames = recording.EncodeFrames([]wire.Frame{{Stream: wire.StreamID{Track: wire.TrackAudio}, Capture: getTime(1000)}})
+					frame := wire.Frame{Stream: wire.StreamID{Track: wire.TrackAudio}, Capture: getTime(1000)}
+					reply.Frames = recording.EncodeFrames([]wire.Frame{frame})
 				}
 				if core != teacherCore || now.Sub(endAt) >= test.returnDelay {
 					r.GetMessageHandler(CapturePort).HandleMessage(now, link.Address{Node: core}, recording.EncodeBacklogReply(reply))

@@ -16,9 +16,9 @@ func RedactObject(object Object, users []class.UserID) (Object, error) {
 	switch {
 	case err != nil || len(users) == 0:
 	case key.Track == TrackEvents:
-		redacted, err = redactEntries(object.Data, users)
+		redacted, err = redactEntries(key.Class, object.Data, users)
 	case key.Track == TrackViews:
-		redacted, err = redactViews(object, users)
+		redacted, err = redactViews(key.Class, object, users)
 	}
 	if redacted == nil {
 		return object, err
@@ -26,17 +26,13 @@ func RedactObject(object Object, users []class.UserID) (Object, error) {
 	return NewObject(key, redacted), nil
 }
 
-// IsRedactedSpeaker reports whether speaker is one of users, or what RedactObject leaves of one.
-func IsRedactedSpeaker(speaker class.UserID, users []class.UserID) bool {
-	return slices.ContainsFunc(users, func(user class.UserID) bool {
-		blanked := string(user)
-		class.BlankTexts(&blanked)
-		return speaker == user || string(speaker) == blanked
-	})
+// selectListed returns those of candidates that users lists.
+func selectListed(id class.ID, users []class.UserID, candidates ...class.UserID) []class.UserID {
+	return slices.DeleteFunc(candidates, func(user class.UserID) bool { return !ListsUser(id, users, user) })
 }
 
 // redactEntries returns nil if data names none of users.
-func redactEntries(data []byte, users []class.UserID) ([]byte, error) {
+func redactEntries(id class.ID, data []byte, users []class.UserID) ([]byte, error) {
 	entries, err := DecodeEntries(data)
 	if err != nil {
 		return nil, err
@@ -44,7 +40,7 @@ func redactEntries(data []byte, users []class.UserID) ([]byte, error) {
 	isChanged := false
 	for index := range entries {
 		entry := &entries[index]
-		if entry.Event != nil && class.RedactEvent(entry.Event, users...) {
+		if entry.Event != nil && class.RedactEvent(entry.Event, selectListed(id, users, entry.Event.ListUsers()...)...) {
 			isChanged = true
 		}
 		if entry.Checkpoint == nil {
@@ -54,7 +50,7 @@ func redactEntries(data []byte, users []class.UserID) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		if class.RedactState(&state, users...) {
+		if class.RedactState(&state, selectListed(id, users, state.ListUsers()...)...) {
 			entry.Checkpoint, isChanged = class.AppendState(nil, &state), true
 		}
 	}
@@ -70,10 +66,10 @@ func redactEntries(data []byte, users []class.UserID) ([]byte, error) {
 }
 
 // redactViews returns nil if object names none of users.
-func redactViews(object Object, users []class.UserID) ([]byte, error) {
+func redactViews(id class.ID, object Object, users []class.UserID) ([]byte, error) {
 	views, err := MergeViews([]Object{object})
 	originalCount := len(views)
-	maps.DeleteFunc(views, func(_ string, view View) bool { return slices.Contains(users, view.User) })
+	maps.DeleteFunc(views, func(_ string, view View) bool { return ListsUser(id, users, view.User) })
 	if len(views) == originalCount {
 		return nil, err
 	}

@@ -11,7 +11,7 @@ type RecordingSettings struct {
 	IsUnpublished bool `cbor:"2,keyasint,omitempty"`
 	// IsDeleted has the recording removed. The class's board and attendance stay.
 	IsDeleted bool `cbor:"3,keyasint,omitempty"`
-	// ErasedUsers lists the students whose voices are removed.
+	// ErasedUsers lists the students whose voices are removed, as recording.AddUser does. So does HiddenUsers.
 	ErasedUsers []class.UserID `cbor:"4,keyasint,omitempty"`
 	// HiddenUsers lists the students whose names, questions and views no reply includes.
 	HiddenUsers []class.UserID `cbor:"311,keyasint,omitempty"`

@@ -33,10 +33,7 @@ func ListUsers(readFile ReadFile) (users []class.UserID, err error) {
 	}
 	decodeFile(floor.BoardFile, func(data []byte) error {
 		state, err := class.DecodeState(data)
-		for _, slot := range &state.Stage {
-			users = append(users, slot.User)
-		}
-		users = append(users, state.Prompts.Question.User)
+		users = append(users, state.ListUsers()...)
 		return err
 	})
 	return users, err

@@ -117,7 +117,8 @@ func (b *fileBuilder) readPart(
 		// MergeObjects reports an invalid path.
 		key, _ := recording.ParsePath(object.Path)
 		user, isVoice := b.summaries.FindSpeaker(key)
-		return isVoice && len(erased) > 0 && (user == "" || slices.Contains(erased, user) || recording.IsRedactedSpeaker(user, hidden))
+		return isVoice && len(erased) > 0 &&
+			(user == "" || recording.ListsUser(key.Class, erased, user) || recording.IsRedactedSpeaker(key.Class, user, hidden))
 	}))
 	return append(parts, &recording.Part{})[0], err
 }

@@ -127,8 +127,8 @@ func (a *Archive) newErasureFilter(ctx context.Context, id class.ID) (isErased f
 			return false
 		}
 		user, _ := summaries.FindSpeaker(key)
-		return settings.IsDeleted && key.Track != recording.TrackViews || slices.Contains(settings.ErasedUsers, user) ||
-			recording.IsRedactedSpeaker(user, settings.HiddenUsers) || captions.isReplaced(objectPath)
+		return settings.IsDeleted && key.Track != recording.TrackViews || recording.ListsUser(id, settings.ErasedUsers, user) ||
+			recording.IsRedactedSpeaker(id, user, settings.HiddenUsers) || captions.isReplaced(objectPath)
 	}, err
 }
 

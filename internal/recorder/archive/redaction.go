@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/recording"
@@ -77,9 +76,10 @@ func (a *Archive) searchClass(ctx context.Context, id class.ID, user class.UserI
 	merged := recording.MergeSummaries(summaries, false)
 	for _, key := range voices {
 		speaker, _ := merged.FindSpeaker(key)
-		found.AddFindings(recording.Findings{IsInContent: recording.IsRedactedSpeaker(speaker, users), HasUnknownSpeaker: speaker == ""})
+		isOwn := recording.IsRedactedSpeaker(id, speaker, users)
+		found.AddFindings(recording.Findings{IsInContent: isOwn, HasUnknownSpeaker: speaker == ""})
 	}
-	if (found.IsInContent || found.IsInViews) && slices.Contains(a.getHiddenUsers(id), user) {
+	if (found.IsInContent || found.IsInViews) && recording.ListsUser(id, a.getHiddenUsers(id), user) {
 		// The data has arrived after an attempt, or that attempt is unfinished.
 		a.catalog.InvalidateAll()
 		a.runLocked(func() { a.scheduleRemoval(id) })
