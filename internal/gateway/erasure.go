@@ -169,6 +169,12 @@ func (e *classErasure) eraseFromFiles(ctx context.Context) (isInFiles bool, err 
 		case !erasure.WasArchived && isInFiles:
 			e.pendingReasons = append(e.pendingReasons, reasonRunning)
 			return true, nil
+		case report.KeepsEvents && (!e.record.Schedule.IsRecorded || e.record.Milestones&directory.MilestoneSettled != 0):
+			// A restore has undone the release, or has lost the record, so no settlement repeats it.
+			if err := e.gateway.config.Directory.ReleaseEvents(ctx, e.record.Route); err != nil {
+				return isInFiles, err
+			}
+			continue
 		case report.KeepsEvents:
 			// The purge that follows the erasure must cover those files too.
 			e.pendingReasons = append(e.pendingReasons, reasonKeepsEvents)

@@ -83,6 +83,11 @@ func (s *erasureStores) CommitErasure(_ context.Context, route link.ClassRoute, 
 	return nil
 }
 
+func (s *erasureStores) ReleaseEvents(_ context.Context, route link.ClassRoute) error {
+	s.accessClass(route.ID, func(c *erasedClass) { c.keepsEvents = false })
+	return nil
+}
+
 func (s *erasureStores) SetRecording(_ context.Context, record directory.ClassRecord) (directory.ClassRecord, error) {
 	s.accessClass(record.Route.ID, func(c *erasedClass) {
 		c.isHidden = recording.ListsUser(record.Route.ID, record.Recording.HiddenUsers, "u1")
@@ -111,6 +116,8 @@ func TestErasureReachesEveryStoreOrNamesTheClassAsPending(t *testing.T) {
 	ended := directory.ClassRecord{Route: route, Ended: true, EndUnixSeconds: uint32(time.Now().Add(-time.Minute).Unix())}
 	recorded, full, future := ended, ended, directory.ClassRecord{Schedule: directory.Schedule{StartUnixSeconds: 1 << 32}}
 	recorded.Schedule.IsRecorded, full.Recording.HiddenUsers = true, make([]class.UserID, maxHiddenUserCount)
+	settled := recorded
+	settled.Milestones = directory.MilestoneSettled
 	opened := future
 	opened.Route = route
 	started := opened
@@ -129,6 +136,8 @@ func TestErasureReachesEveryStoreOrNamesTheClassAsPending(t *testing.T) {
 		{"reported visit", erasedClass{record: ended, acceptsReports: true, hasRow: true}, "", reasonAcceptsReports},
 		{"unreported visit", erasedClass{record: ended, acceptsReports: true}, "", reasonAcceptsReports},
 		{"unrecorded events", erasedClass{record: recorded, keepsEvents: true, hasRow: true}, "", reasonKeepsEvents},
+		{"restored events", erasedClass{record: settled, keepsEvents: true, hasRow: true}, "files erased", ""},
+		{"events without a record", erasedClass{record: ended, keepsEvents: true, hasRow: true}, "files erased", ""},
 		{"rolled back", erasedClass{record: ended, findings: inContent}, "hidden voice erased", ""},
 		{
 			"lost", erasedClass{record: directory.ClassRecord{Ended: true}, hasRow: true, findings: inContent},
