@@ -15,19 +15,29 @@ The planned fix for the first was a signature in each student's ticket. The core
 **Cost.** An older session on the same relay worker ends 50 ms and one round trip to a core later, as one on another relay does. While the relay reaches no core on the mesh it stays,
 until the next announcement, which follows every minute. A change of the cores is 57 bytes longer.
 
+### False events for a core
+
+**Cause.** Without a quorum, a core that was behind dialed the relay that claimed the most events, and merged all that it sent, frames and notices included. A relay also had the key
+that signed the teacher's copy. And a false claim kept the core from asking anyone else.
+
+**Fix.** A core dials no relay. Relays keep a `stream.SignedLog` of what their parent cores have signed with the proof key, and return it to the `Restorer` that already served the teacher.
+The core asks every relay that is ahead, and the teacher. Signatures do not cross a hop between relays. A relay that has had events from another loads the board again when it returns to a core.
+
+**Tests.** `TestRelayCannotGiveACoreAForgedEvent`, `classtest/relay_recovery_test.go`.
+
+**Cost.** 8 bytes and an HMAC for each event to a hub, and a snapshot with its two small pages every 64 KiB. A hub keeps the encoded board and the events since for each class.
+If the cores, all hubs and the teacher fail without a quorum, the edges can no longer restore the class. Restarted cores get no slides from relays, so a node that lacks one waits for floor control.
+
+**A failed attempt.** Cores that never recover from a relay broke five tests of promises without a quorum, and that was undone.
+
 ## Still open
 
 | Power | Expected failure | Possible fix |
 |---|---|---|
-| Giving a core false events without a quorum, including a mute or a start | `TestRelayCannotGiveACoreAForgedEvent` | See below |
 | Naming false cores in a ticket, at a relay that does not have the class yet | `TestRelayCannotGiveAnotherRelayFalseCoresInATicket` | Gateways send every running class's route to the relays. A ticket has no room for a signature |
 | Marking any class's attendance as incomplete | `TestRelayCannotMarkTheAttendanceOfAClassWithoutItsStudentsAsIncomplete` | A gap needs the proof of one session of that class |
 | Watching any class | `TestRelayCannotWatchAClassWithoutAViewer` | A subscription needs such a proof, which hubs and recorders lack |
 | Showing its viewers false events or media | `TestRelayCannotShowItsViewersAForgedEvent` | Clients verify the cores' signatures |
 | Making requests for its own students | `TestRelayCannotInventARequestOfItsOwnStudent` | Clients sign their requests |
-
-**A failed attempt.** Cores that never recover from a relay take no false event. That broke five tests of promises without a quorum, among them
-`TestClassGoesOnAfterAllCoresRestartWithoutFloorControl` and `TestQuizKeepsItsCloseAlthoughTheCoresLoseItsStamp`, and was undone. A relay must instead keep a
-`stream.SignedLog`, as the teacher does, for a core's `Restorer`. That needs state keys that relays lack, and signatures that survive a hop between relays.
 
 **A lead.** A forged connection shares its student's work budget at that worker. One simulated flood of requests did not delay the student's hand. The allowance for pages was not tried.

@@ -39,7 +39,11 @@ An independent, model-run test of failovers found that the next `key add` droppe
 the key that encrypts it is retired too. A teacher who has not loaded the board again by then still has useless pages (`classtest/next_rotation_test.go`). Keeping the whole chain
 was rejected: the attestation would outgrow a datagram, and a leaked key would stay valid for the class's life.
 
-**Cost.** 8 bytes for each event toward the teacher, a snapshot a minute, and a SHA-256 of each page that a teacher loads. Signatures have 56 secret bits.
+**The last case went with its cause.** The signatures depended on the ticket key at all. They now use the proof key, which [outlasts rotations](relay-authority.md) and which
+only a replacement changes. That ends every session, and so every teacher's copy. The state keys, their attestation and the reload of the board after a rotation are deleted
+(`TestTeacherRestoresPagesAfterTwoKeyRotations`). A leaked proof key stays valid until it is replaced, as it already did for students' requests.
+
+**Cost.** 8 bytes for each event toward the teacher, and a SHA-256 of each page that a teacher loads.
 Joiners wait for the upload of up to 16 MiB of strokes.
 
-**Tests.** `classtest/forged_state_test.go`, `TestJoinerGetsTheBoardFromTheTeacherOfAVeryLongSession`, `classtest/key_rotation_test.go`, `TestStateSignatureOutlivesOnlyARotation`.
+**Tests.** `classtest/forged_state_test.go`, `TestJoinerGetsTheBoardFromTheTeacherOfAVeryLongSession`, `classtest/key_rotation_test.go`, `TestStateSignatureOutlastsRotationsAndNeedsTheProofKey`.

@@ -16,7 +16,7 @@ import (
 const ProofKeySize = 32
 
 // The first byte of the message of each kind of proof.
-const sessionProofLabel, certificateProofLabel, digestLabel = 1, 2, 3
+const sessionProofLabel, certificateProofLabel, digestLabel, stateLabel = 1, 2, 3, 4
 
 // ProofKey computes link.Proof values. Gateways, cores and floor nodes have it, and relays do not. It outlasts the rotations of the
 // ticket key, because a relay that renews a ticket can only copy its proofs. It is safe for concurrent use.
@@ -58,7 +58,7 @@ func (k *ProofKey) GetDigest() string {
 	return fmt.Sprintf("%08x", uint32(k.computeProof(digestLabel, link.SessionClaim{}, nil)))
 }
 
-// computeProof requires that all values of binding with one label have the same size.
+// computeProof requires that all values of binding with one label have the same size, unless claim has no User.
 func (k *ProofKey) computeProof(label byte, claim link.SessionClaim, binding []byte) link.Proof {
 	h := k.hashers.Get().(*proofHasher)
 	defer k.hashers.Put(h)
@@ -104,6 +104,15 @@ func (s *TicketSealer) IssueTicket(ticket Ticket) (string, error) {
 	ticket.Identity.SessionProof = key.ProveSession(ticket.Identity.GetSessionClaim())
 	ticket.Identity.CertificateProof = key.proveCertificate(&ticket)
 	return s.Seal(ticket)
+}
+
+// SignState implements link.CoreKeys.
+func (s *TicketSealer) SignState(message []byte) uint64 {
+	key := s.GetProofKey()
+	if key == nil {
+		return 0
+	}
+	return uint64(key.computeProof(stateLabel, link.SessionClaim{}, message))
 }
 
 // GetProofKey returns nil if s has only relay keys.

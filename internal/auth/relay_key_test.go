@@ -62,3 +62,25 @@ func TestTeacherTicketWithAnotherSignatureIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestStateSignatureOutlastsRotationsAndNeedsTheProofKey(t *testing.T) {
+	newSealer := func(keys TicketKeys) *TicketSealer {
+		sealer, err := keys.NewSealer()
+		if err != nil {
+			t.Fatal(err)
+		}
+		return sealer
+	}
+	message, nextKeys := []byte("event"), [][]byte{bytes.Repeat([]byte{3}, TicketKeySize)}
+	first := newSealer(TicketKeys{Keys: [][]byte{make([]byte, TicketKeySize)}})
+	signature := first.SignState(message)
+	if rotated := newSealer(TicketKeys{Keys: nextKeys, ProofKey: first.GetProofKey().EncodeKey()}); rotated.SignState(message) != signature {
+		t.Error("a rotation has changed the signature")
+	}
+	if newSealer(TicketKeys{Keys: nextKeys}).SignState(message) == signature || first.SignState([]byte("other")) == signature {
+		t.Error("a replaced key or another message has the same signature")
+	}
+	if actual := newSealer(first.EncodeKeys(false)).SignState(message); actual != 0 {
+		t.Errorf("a relay's signature is %d, expected 0", actual)
+	}
+}

@@ -1,7 +1,6 @@
 package core
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -58,7 +57,8 @@ type hostedClass struct {
 	// pagesReloadAt is when missing pages are requested from floor control, or 0 if none is missing.
 	pagesReloadAt timeline.Instant
 	stamping      stampingState
-	recovery      relayRecovery
+	// relays holds the connected relays that keep a stream.SignedLog.
+	relays []*fanout.Subscriber
 	// isIngesting is set while the merger handles a frame straight from its publisher.
 	isIngesting bool
 
@@ -70,9 +70,8 @@ type hostedClass struct {
 func newHostedClass(now timeline.Instant, core *Core, route link.ClassRoute) *hostedClass {
 	h := &hostedClass{core: core, route: route, rank: slices.Index(route.Cores[:], core.config.Self), createdAt: now, idleSince: now}
 	h.upstream = stream.NewUpstream(core.host, route, h)
-	h.upstream.Merger.IgnoresLoggedMutes = true
 	h.channel = fanout.NewChannel(&h.upstream.Clock, h, h)
-	h.channel.ReplicateState(h.upstream, fanout.Signer{Route: route, Sign: core.config.Floor.Sign, CoreKeys: core.config.CoreKeys})
+	h.channel.ReplicateState(h.upstream, fanout.Signer{Route: route, CoreKeys: core.config.CoreKeys})
 	h.channel.RunJob = core.config.RunJob
 	h.upstream.Slides.HandleSlide = h.channel.AddSlide
 	h.restoreSeal()
@@ -116,7 +115,7 @@ func (h *hostedClass) advance(now timeline.Instant) timeline.Instant {
 		h.heartbeatAt = now.Add(wire.HeartbeatInterval)
 		h.runPeriodicTasks(now)
 	}
-	h.channel.ExchangeState(now, h.upstream, cmp.Or(h.recovery.source, h.findLivePeer(now)))
+	h.channel.ExchangeState(now, h.upstream, h.findLivePeer(now))
 	h.core.server.ServeChannel(now, h.channel)
 	return min(h.heartbeatAt, h.upstream.Advance(now))
 }
@@ -170,7 +169,7 @@ func (h *hostedClass) HandleRequest(now timeline.Instant, subscriber *fanout.Sub
 // HandleSubscription implements fanout.Owner. A core has every track whether or not a child wants it.
 func (h *hostedClass) HandleSubscription(now timeline.Instant, subscriber *fanout.Subscriber, _ *wire.Subscription) {
 	h.recordChildClock(now, subscriber)
-	h.recovery.recordSubscription(subscriber)
+	h.addRestoringRelay(subscriber)
 }
 
 // HandleLeave implements fanout.Owner.
@@ -180,7 +179,7 @@ func (h *hostedClass) HandleLeave(now timeline.Instant, subscriber *fanout.Subsc
 		h.idleSince = now
 		hasLeft := func(p *person) bool { return p.Subscriber == subscriber }
 		h.people, h.teachers = slices.DeleteFunc(h.people, hasLeft), slices.DeleteFunc(h.teachers, hasLeft)
-		h.recovery.relays = slices.DeleteFunc(h.recovery.relays, func(relay *fanout.Subscriber) bool { return relay == subscriber })
+		h.relays = slices.DeleteFunc(h.relays, func(relay *fanout.Subscriber) bool { return relay == subscriber })
 	}
 }
 

@@ -14,10 +14,6 @@ const renewalSpread = 2 * time.Second
 
 // Renew queues fresh signatures, and a fresh ticket and relay list for a person who has not been dismissed.
 func (s *Server) Renew(subscriber *Subscriber) {
-	subscriber.Feed.RequestSnapshotRenewal()
-	if subscriber.Identity.Role == link.RoleTeacher {
-		subscriber.channel.attestStateKeys()
-	}
 	subscriber.Session.RepeatAttestations()
 	if s.Admission.Renew == nil || subscriber.isDismissed {
 		return

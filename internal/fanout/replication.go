@@ -1,8 +1,6 @@
 package fanout
 
 import (
-	"encoding/binary"
-	"slices"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
@@ -22,20 +20,13 @@ const (
 
 // Signer signs the chunks of one class. A signature covers the encoding of its chunk with an empty signature.
 type Signer struct {
-	Route link.ClassRoute
-	// Sign returns a signature of message under each key that the cluster accepts, the newest first.
-	Sign func(message []byte) []uint64
-	// CoreKeys signs the mutes, and the attestations for which NeedsCoreSignature is true.
+	Route    link.ClassRoute
 	CoreKeys link.CoreKeys
 }
 
 // getPrefix starts with 0, which is no class's ID, and so starts no quiz receipt's message.
 func (s Signer) getPrefix() []byte {
 	return codec.AppendUint(codec.AppendUint(codec.AppendUint([]byte{0}, s.Route.ID), s.Route.StartUnixSeconds), s.Route.LogEpoch)
-}
-
-func (s Signer) signMessage(message []byte) []uint64 {
-	return s.Sign(append(s.getPrefix(), message...))
 }
 
 func (s Signer) encodeMutes(mutes *class.Mutes) []byte {
@@ -45,10 +36,6 @@ func (s Signer) encodeMutes(mutes *class.Mutes) []byte {
 func (s Signer) encodeAttestation(attestation wire.Attestation) []byte {
 	attestation.Signature = ""
 	return wire.AppendAttestation(s.getPrefix(), &attestation)
-}
-
-func encodeSignature(signature uint64) string {
-	return string(binary.BigEndian.AppendUint64(nil, signature))
 }
 
 // SignCoreChange returns link.CoreChange.Signature.
@@ -63,13 +50,7 @@ func (s Signer) VerifyMutes(signed *wire.SignedMutes) link.SignatureStatus {
 
 // VerifyAttestation implements stream.Verifier.
 func (s Signer) VerifyAttestation(attestation *wire.Attestation) link.SignatureStatus {
-	message := s.encodeAttestation(*attestation)
-	if attestation.Kind.NeedsCoreSignature() {
-		return s.CoreKeys.VerifyStatement(message, attestation.Signature)
-	}
-	return link.GetSignatureStatus(slices.IndexFunc(s.Sign(message), func(signature uint64) bool {
-		return encodeSignature(signature) == attestation.Signature
-	}))
+	return s.CoreKeys.VerifyStatement(s.encodeAttestation(*attestation), attestation.Signature)
 }
 
 // replication passes a class's mutes and attestations both down and up the tree. Without floor control they must survive
@@ -92,23 +73,25 @@ func (c *Channel) ReplicateState(upstream *stream.Upstream, signer Signer) {
 	upstream.Verifier = signer
 }
 
-// NewRestorer returns the Restorer for a teacher's connection.
-func (c *Channel) NewRestorer() *stream.Restorer {
-	return stream.NewRestorer(c.replication.upstream, c.verifyState)
+// signState returns 0 on a relay, also on one that has the key, because another relay may have forged its state.
+func (c *Channel) signState(message []byte) uint64 {
+	if c.ingest == nil {
+		return 0
+	}
+	return c.replication.CoreKeys.SignState(append(c.replication.getPrefix(), message...))
 }
 
-// SignAttestation passes attestation to every parent and subscriber, if it is the newest of its kind and this node may sign it.
+// NewRestorer returns the Restorer for the connection of a teacher or a relay to a core.
+func (c *Channel) NewRestorer() *stream.Restorer {
+	return stream.NewRestorer(c.replication.upstream, c.signState)
+}
+
+// SignAttestation passes attestation to every parent and subscriber, if it is the newest of its kind and this node is a core.
 func (c *Channel) SignAttestation(attestation wire.Attestation) {
-	r := &c.replication
-	switch message := r.encodeAttestation(attestation); {
-	case !attestation.Kind.NeedsCoreSignature():
-		attestation.Signature = encodeSignature(r.Sign(message)[0])
-	case c.ingest != nil:
-		attestation.Signature = r.CoreKeys.SignStatement(message)
-	default:
-		return
+	if r := &c.replication; c.ingest != nil {
+		attestation.Signature = r.CoreKeys.SignStatement(r.encodeAttestation(attestation))
+		r.upstream.AddAttestation(attestation)
 	}
-	r.upstream.AddAttestation(attestation)
 }
 
 func (c *Channel) publishMutes() {
@@ -197,8 +180,7 @@ func (s *Subscriber) mergeMutes(now timeline.Instant, signed *wire.SignedMutes) 
 func (s *Subscriber) mergeAttestation(now timeline.Instant, attestation *wire.Attestation) {
 	switch c := s.channel; {
 	case attestation.Version <= c.Attestations[attestation.Kind].Version || !s.Session.AdmitWork(now, verificationCost):
-	case attestation.Kind == wire.AttestationStart && s.Identity.Role == link.RoleTeacher && c.ingest != nil,
-		s.Identity.Role == link.RoleNode && !attestation.Kind.NeedsCoreSignature():
+	case attestation.Kind == wire.AttestationStart && s.Identity.Role == link.RoleTeacher && c.ingest != nil:
 		c.SignAttestation(*attestation)
 	case c.replication.VerifyAttestation(attestation) != link.SignatureInvalid:
 		c.replication.upstream.AddAttestation(*attestation)

@@ -128,7 +128,6 @@ func (s *Server) AddSubscriber(now timeline.Instant, conn link.ConnID, identity 
 	subscriber.Feed = feed.NewFeed(mode, channel.Buffer, &subscriber.Session)
 	if identity.Role == link.RoleTeacher {
 		subscriber.TeacherMutes = &class.Mutes{}
-		subscriber.Feed.Sign = channel.signState
 	}
 	if subscriber.isImmediate() {
 		channel.immediate = append(channel.immediate, subscriber)

@@ -69,9 +69,6 @@ func (c *Channel) HasLiveRelay(now timeline.Instant) bool {
 
 // setAudience replaces the subscriber's part of its channel's sums. A student counts as one at most.
 func (s *Subscriber) setAudience(audience wire.Audience) {
-	if s.channel.ingest == nil && s.Identity.Role == link.RoleNode && slices.Contains(s.Identity.Class.Cores[:], s.Identity.Node) {
-		return // A core that recovers from this relay has counted the relay's own viewers.
-	}
 	if s.Identity.Role == link.RoleStudent {
 		audience.ViewerCount, audience.OnTimeCount = min(audience.ViewerCount, 1), min(audience.OnTimeCount, 1)
 	}

@@ -37,7 +37,7 @@ type Subscriber struct {
 	// Subscription is the newest that the child has sent.
 	Subscription wire.Subscription
 	Identity     link.Identity
-	// Restorer is set only for a teacher at a core.
+	// Restorer is set only at a core, for a teacher or a relay.
 	Restorer *stream.Restorer
 	// TeacherMutes collects the mutes that a teacher has sent, and is nil for anyone else. A core decides whether they apply.
 	TeacherMutes *class.Mutes
@@ -168,7 +168,7 @@ func (s *Subscriber) AcceptsChunk(kind wire.ChunkKind) bool {
 	case wire.ChunkFrame, wire.ChunkShard:
 		return isAdmitted && s.channel.ingest != nil && !s.isSuspended
 	case wire.ChunkSegment:
-		return s.Identity.Role == link.RoleTeacher && s.channel.ingest != nil
+		return s.Restorer != nil
 	case wire.ChunkStamping:
 		return s.channel.ingest != nil && (s.Identity.Role == link.RoleTeacher || s.Feed.IsLocalOnly)
 	case wire.ChunkEvent, wire.ChunkSnapshot, wire.ChunkPageFragment:
@@ -189,6 +189,9 @@ func (s *Subscriber) HandleChunk(now timeline.Instant, chunk *wire.Chunk) {
 			}
 			s.Session.AdmitWork(now, restartCost)
 			s.Subscription, s.subscribedAt = chunk.Subscription, now
+			if chunk.Subscription.IsSigned && (s.Identity.Role == link.RoleTeacher || s.Identity.Role == link.RoleNode) {
+				s.Feed.Sign = s.channel.signState
+			}
 			s.onStageAt = s.channel.speakers.onStageAt[s.Identity.User]
 			s.requireVerification(&previous)
 			s.waiting.updateService(s, s.Subscription.Active)

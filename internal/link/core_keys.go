@@ -31,4 +31,7 @@ type CoreKeys interface {
 	// SignStatement returns CoreSignatureSize bytes, or "" without the private key.
 	SignStatement(message []byte) string
 	VerifyStatement(message []byte, signature string) SignatureStatus
+	// SignState returns a message authentication code that outlasts the rotations of the ticket key, or 0 without its key.
+	// Only a node that can make it can verify it.
+	SignState(message []byte) uint64
 }

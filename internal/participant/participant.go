@@ -58,9 +58,8 @@ type Participant struct {
 	// last Advance that did more.
 	networkDueAt, networkPolledAt timeline.Instant
 	steady                        steadyPeriod
-	// stamper and mirror are nil for all but a teacher, whose first Advance was at startedAt.
+	// stamper is nil for all but a teacher, whose first Advance was at startedAt.
 	stamper   *stamping.Stamper
-	mirror    *stateMirror
 	startedAt timeline.Instant
 	// lastTeacher is the session that a core last named as the teacher.
 	lastTeacher  uint64
@@ -100,8 +99,8 @@ func New(config Config, network link.Network, output Output) *Participant {
 			p.stamper.Store = &muteStore{store: config.EpochStore, merger: &p.upstream.Merger}
 		}
 		p.stamper.Output.IsScheduled, p.stamper.Output.IsEncoder = config.IsScheduled, config.IsEncoder
-		p.mirror = &stateMirror{stamper: p.stamper, log: stream.NewSignedLog(), feeds: map[*stream.Session]*mirrorFeed{}}
-		p.upstream.SignedLog, p.upstream.HandleTeacherChunk = p.mirror.log, p.mirror.handleTeacherChunk
+		p.upstream.SignedLog = stream.NewSignedLog()
+		p.upstream.HandleTeacherChunk = func(_ timeline.Instant, _ *stream.Source, chunk *wire.Chunk) { p.stamper.MergeState(chunk.Stamping) }
 	}
 	return p
 }
@@ -180,7 +179,6 @@ func (p *Participant) advanceNetwork(now timeline.Instant, goal playout.Goal) ti
 	}
 	if p.isTeacher() {
 		p.advanceStamping(now)
-		p.mirror.feedCores()
 	}
 	p.questions.sendDue(now, &p.outbox)
 	p.sendRequests(now)

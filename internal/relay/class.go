@@ -2,6 +2,7 @@ package relay
 
 import (
 	"math/bits"
+	"slices"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
@@ -48,13 +49,17 @@ func newRelayedClass(w *Worker, route link.ClassRoute) *relayedClass {
 	c := &relayedClass{worker: w, id: route.ID, route: route, probes: map[link.NodeID]*probe{}}
 	c.upstream = stream.NewUpstream(w.host, route, c)
 	c.channel = fanout.NewChannel(&c.upstream.Clock, c, nil)
-	c.channel.ReplicateState(c.upstream, fanout.Signer{Route: route, Sign: w.config.Floor.Sign, CoreKeys: w.config.CoreKeys})
+	c.channel.ReplicateState(c.upstream, fanout.Signer{Route: route, CoreKeys: w.config.CoreKeys})
 	c.channel.RunJob = c.worker.config.RunJob
 	c.upstream.Slides.HandleSlide = c.channel.AddSlide
 	c.home = link.Address{Node: w.config.Self.Node, Port: uint8(int(route.ID) % max(w.config.WorkerCount, 1))}
 	if c.home != w.config.Self {
 		c.parents = newParentSet(c.upstream, w.config.Self, []link.Address{c.home})
 		return c
+	}
+	if w.config.ListCores != nil {
+		c.upstream.SignedLog = stream.NewSignedLog()
+		c.upstream.SignedLog.IsCore = func(node link.NodeID) bool { return slices.Contains(w.config.ListCores(), node) }
 	}
 	var candidates []link.Address
 	for _, node := range w.config.GetParents(route) {

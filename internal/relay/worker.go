@@ -33,7 +33,7 @@ type Config struct {
 	CoreKeys link.CoreKeys
 	// GetParents returns the relay's parents for a class: two to use, then fallbacks.
 	GetParents func(link.ClassRoute) []link.NodeID
-	// ListCores, if set, returns every core of the cluster.
+	// ListCores, if set, returns every core of the cluster. Without it, the worker keeps no stream.SignedLog.
 	ListCores func() []link.NodeID
 	// HasRelayDeparted, if set, reports whether a relay is no longer a member.
 	HasRelayDeparted func(link.NodeID) bool

@@ -45,10 +45,9 @@ func (u *Upstream) AddAttestation(attestation wire.Attestation) {
 }
 
 // handleAttestation makes a node verify new cores also from a parent, because it would keep those after it has left that parent.
-func (u *Upstream) handleAttestation(source *Source, attestation wire.Attestation) {
+func (u *Upstream) handleAttestation(attestation wire.Attestation) {
 	namesNewCores := attestation.Kind == wire.AttestationCores && attestation.Version > u.Attestations[attestation.Kind].Version
-	if isTrusted := !source.IsUntrusted && (!namesNewCores || u.Verifier == nil); isTrusted ||
-		u.Verifier.VerifyAttestation(new(attestation)) != link.SignatureInvalid {
+	if !namesNewCores || u.Verifier == nil || u.Verifier.VerifyAttestation(new(attestation)) != link.SignatureInvalid {
 		u.AddAttestation(attestation)
 	}
 }

@@ -66,8 +66,6 @@ type Merger struct {
 	// mutesVersion counts the changes of mutes.
 	mutes        class.Mutes
 	mutesVersion uint32
-	// IgnoresLoggedMutes keeps events and snapshots from changing mutes. A core sets it, because it can recover those from a relay.
-	IgnoresLoggedMutes bool
 }
 
 // NewMerger returns a Merger that delivers to sink.
@@ -172,9 +170,7 @@ func (m *Merger) AddSnapshot(now timeline.Instant, snapshot []byte) error {
 	}
 	m.nextEvent = header.Index + 1
 	m.missingPages, m.snapshotIndex = header.Board.GetMissingPages(), header.Index
-	if !m.IgnoresLoggedMutes {
-		m.AddMutes(&header.Mutes)
-	}
+	m.AddMutes(&header.Mutes)
 	for index := range m.heldEvents {
 		if index < m.nextEvent {
 			delete(m.heldEvents, index)
@@ -195,9 +191,7 @@ func (m *Merger) releaseEvents(now timeline.Instant) {
 
 func (m *Merger) deliverEvent(now timeline.Instant, event *class.Event) {
 	m.nextEvent++
-	if !m.IgnoresLoggedMutes {
-		m.ApplyMuteEvent(event)
-	}
+	m.ApplyMuteEvent(event)
 	m.sink.HandleEvent(now, event)
 }
 

@@ -70,7 +70,7 @@ func (u *Upstream) sendMutes(signed *wire.SignedMutes, isEnforced bool) {
 
 func (u *Upstream) handleMutes(source *Source, body []byte) error {
 	signed, err := wire.DecodeMutes(body)
-	if err != nil || source.IsUntrusted && u.Verifier.VerifyMutes(&signed) == link.SignatureInvalid {
+	if err != nil {
 		return err
 	}
 	if u.AddSignedMutes(&signed); signed.Signature != "" {

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/codec"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/wire"
 )
@@ -18,22 +17,6 @@ func (s namedSignatures) VerifyAttestation(a *wire.Attestation) link.SignatureSt
 func (s namedSignatures) VerifyMutes(m *wire.SignedMutes) link.SignatureStatus { return s[m.Signature] }
 
 var testSignatures = namedSignatures{"old": link.SignatureValid, "new": link.SignatureCurrent}
-
-func TestUntrustedSourceNeedsValidSignatures(t *testing.T) {
-	for signature, isValid := range map[string]bool{"": false, "forged": false, "old": true} {
-		u, source := &Upstream{Verifier: testSignatures}, &Source{IsUntrusted: true}
-		encoded := wire.AppendMutes(nil, &wire.SignedMutes{Mutes: class.Mutes{1: {Invitation: 3, IsMuted: true}}, Signature: signature})
-		encoded = wire.AppendAttestation(encoded, &wire.Attestation{Kind: wire.AttestationStart, Version: 1, Signature: signature})
-		for reader := codec.NewReader(encoded); reader.Len() > 0; {
-			var chunk wire.Chunk
-			wire.ReadChunk(&reader, &chunk)
-			u.handleChunk(0, source, &chunk)
-		}
-		if mutes, _ := u.Merger.GetMutes(); mutes[1].IsMuted != isValid || (u.Attestations[wire.AttestationStart].Version == 1) != isValid {
-			t.Errorf("signature %q: mutes = %v and attestations = %v, expected acceptance %t", signature, mutes, u.Attestations, isValid)
-		}
-	}
-}
 
 func TestSignedSetsStayUntilOneIncludesThem(t *testing.T) {
 	u := &Upstream{Verifier: testSignatures}

@@ -14,10 +14,10 @@ import (
 const maxRestoredSize = wire.MaxPageSize
 
 // Restorer takes a class's snapshot, events and pages from a child, on the child's own connection. A core uses it to
-// recover from the teacher, whom it cannot dial. It takes only what a node has signed, so the result is a prefix of the log.
+// recover from the teacher and from relays. It takes only what a core has signed, so the result is a prefix of the log.
 type Restorer struct {
-	upstream      *Upstream
-	verifyMessage func(message []byte, signature uint64) bool
+	upstream    *Upstream
+	signMessage func(message []byte) uint64
 	// subscription and pageRequest are the last that were sent.
 	subscription wire.Subscription
 	pageRequest  wire.PageRequest
@@ -33,9 +33,9 @@ type Restorer struct {
 }
 
 // NewRestorer returns an inactive Restorer that delivers to upstream.
-func NewRestorer(upstream *Upstream, verifyMessage func(message []byte, signature uint64) bool) *Restorer {
+func NewRestorer(upstream *Upstream, signMessage func(message []byte) uint64) *Restorer {
 	return &Restorer{
-		upstream: upstream, verifyMessage: verifyMessage, events: map[class.EventIndex]*class.Event{}, history: newPageHistory(),
+		upstream: upstream, signMessage: signMessage, events: map[class.EventIndex]*class.Event{}, history: newPageHistory(),
 	}
 }
 
@@ -69,9 +69,9 @@ func (r *Restorer) HandleChunk(now timeline.Instant, chunk *wire.Chunk) error {
 	if !chunk.IsClassState() {
 		return nil
 	}
-	if signature, err := chunk.CutSignature(); err != nil || !r.verifyMessage(chunk.EncodeSignedMessage(), signature) {
+	if signature, err := chunk.CutSignature(); err != nil || signature == 0 || signature != r.signMessage(chunk.EncodeSignedMessage()) {
 		r.receivedSize = maxRestoredSize // A connection costs at most one failed verification.
-		return errors.New("no node has signed the chunk")
+		return errors.New("no core has signed the chunk")
 	}
 	if err := r.storeChunk(now, chunk); err != nil {
 		return err
@@ -89,7 +89,6 @@ func (r *Restorer) storeChunk(now timeline.Instant, chunk *wire.Chunk) error {
 			r.history.state = cmp.Or(r.history.state, &state)
 		} else if err == nil && state.Index >= r.nextEvent {
 			r.snapshot, r.nextEvent = slices.Clone(chunk.Body), state.Index+1
-			merger.AddMutes(&state.Mutes)
 		}
 		return err
 	case wire.ChunkEvent:
@@ -98,7 +97,6 @@ func (r *Restorer) storeChunk(now timeline.Instant, chunk *wire.Chunk) error {
 			r.history.events[event.Index] = &event
 		} else if err == nil {
 			r.events[event.Index] = &event
-			merger.ApplyMuteEvent(&event)
 		}
 		return err
 	default:

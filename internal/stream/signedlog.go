@@ -1,10 +1,11 @@
 package stream
 
 import (
-	"maps"
+	"cmp"
 	"math"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/wire"
 )
 
@@ -15,8 +16,6 @@ const (
 	maxSignedEventsSize = maxRestoredSize / 2
 	// From boardRenewalSize of events on, the board is loaded again, so that they can be discarded.
 	boardRenewalSize = maxSignedEventsSize / 2
-	// A signature's top byte identifies its key.
-	keyIDShift = 56
 )
 
 // signedPage is a completed transfer. fragment has no Data.
@@ -45,39 +44,45 @@ func (s *signedSnapshot) addPage(page signedPage) {
 	}
 }
 
-// SignedLog keeps a teacher's snapshots, pages and events as the nodes have signed them, for a core's Restorer.
+// SignedLog keeps snapshots, pages and events as the cores have signed them, for a core's Restorer. So a class outlives the restart
+// of its cores while floor control has no quorum.
 type SignedLog struct {
+	// IsCore, if set, selects the parents that are asked for signatures.
+	IsCore func(link.NodeID) bool
 	// first is the last snapshot with the board. It is nil once its events exceed maxSignedEventsSize. newest is first or a later
 	// one with the extra pages, and pending the one that still waits for pages, or nil.
 	first, newest, pending *signedSnapshot
 	// events holds chunks.
 	events     map[class.EventIndex][]byte
 	eventsSize int
-	// keyID is that of the last chunk. hasMixedKeys is set if the newest board, or anything after it, may have another.
-	keyID        uint64
-	hasMixedKeys bool
+	// The events before oldestEvent are discarded. nextEvent is the first from there on that has not arrived with a signature.
+	oldestEvent, nextEvent class.EventIndex
 }
 
 // NewSignedLog returns an empty log.
 func NewSignedLog() *SignedLog { return &SignedLog{events: map[class.EventIndex][]byte{}} }
 
-// addChunk keeps chunk if it is new, and removes its signature.
+// isSigner is false if l is nil.
+func (l *SignedLog) isSigner(parent link.NodeID) bool {
+	return l != nil && (l.IsCore == nil || l.IsCore(parent))
+}
+
+// addChunk keeps chunk if it is new and from a core, and removes its signature.
 func (l *SignedLog) addChunk(merger *Merger, chunk *wire.Chunk) error {
 	signed := signedPage{chunk.Fragment, chunk.Body}
 	signature, err := chunk.CutSignature()
-	if err != nil {
+	if err != nil || signature == 0 {
 		return err
 	}
-	l.keyID, l.hasMixedKeys = signature>>keyIDShift, l.hasMixedKeys || signature>>keyIDShift != l.keyID
 	switch chunk.Kind {
 	case wire.ChunkSnapshot:
 		if header, err := class.DecodeStateHeader(chunk.Body); err == nil {
 			l.addSnapshot(&header, wire.AppendBody(nil, chunk.Kind, signed.data), header.Index >= merger.nextEvent)
 		}
 	case wire.ChunkEvent:
-		if event, err := class.DecodeEvent(chunk.Body); err == nil && event.Index >= merger.nextEvent && l.events[event.Index] == nil {
+		if event, err := class.DecodeEvent(chunk.Body); err == nil && event.Index >= l.oldestEvent && l.events[event.Index] == nil {
 			l.events[event.Index] = wire.AppendBody(nil, chunk.Kind, signed.data)
-			l.eventsSize += len(signed.data)
+			l.eventsSize += len(l.events[event.Index])
 		}
 	default:
 		signed.fragment.Data = nil
@@ -99,6 +104,13 @@ func (l *SignedLog) addChunk(merger *Merger, chunk *wire.Chunk) error {
 		l.first = nil
 		l.discardOldEvents()
 	}
+	if l.eventsSize > maxSignedEventsSize {
+		// The pages of a newer snapshot have not arrived, as when the primary parent is a relay.
+		*l = SignedLog{IsCore: l.IsCore, events: map[class.EventIndex][]byte{}}
+	}
+	for l.events[l.nextEvent] != nil {
+		l.nextEvent++
+	}
 	return nil
 }
 
@@ -106,11 +118,12 @@ func (l *SignedLog) addSnapshot(header *class.State, chunk []byte, isMerged bool
 	added := &signedSnapshot{chunk: chunk, index: header.Index, pages: map[uint16]signedPage{}, missing: header.Board.GetMissingPages()}
 	switch {
 	case isMerged:
-		l.first, l.newest, l.pending, l.hasMixedKeys = added, added, nil, l.hasOtherKeyAfter(header.Index)
+		l.first, l.newest, l.pending = added, added, nil
 		l.discardOldEvents()
-	case l.newest == nil || header.Index < l.newest.index:
-	case l.hasMixedKeys || l.pending == nil && (l.first == nil || l.eventsSize > boardRenewalSize):
-		added.hasBoard, l.pending, l.hasMixedKeys = true, added, l.hasOtherKeyAfter(header.Index)
+	case l.newest != nil && header.Index < l.newest.index:
+	case header.Index >= l.nextEvent && !l.hasEventsAfterPending(header.Index),
+		l.pending == nil && (l.first == nil || l.eventsSize > boardRenewalSize):
+		added.hasBoard, l.pending = true, added
 	case l.pending == nil && header.Index > l.newest.index:
 		for page := range uint16(class.MaxPageCount) {
 			added.missing.Remove(page)
@@ -119,36 +132,41 @@ func (l *SignedLog) addSnapshot(header *class.State, chunk []byte, isMerged bool
 	}
 }
 
-// hasOtherKeyAfter reports whether the signature of an event that follows last has another key than keyID.
-func (l *SignedLog) hasOtherKeyAfter(last class.EventIndex) bool {
-	for index, chunk := range l.events {
-		if index > last && uint64(chunk[len(chunk)-wire.SignatureSize]) != l.keyID {
-			return true
-		}
+// hasEventsAfterPending reports whether a board is being loaded, and the events from that through last are kept.
+func (l *SignedLog) hasEventsAfterPending(last class.EventIndex) bool {
+	if l.pending == nil || !l.pending.hasBoard {
+		return false
 	}
-	return false
+	for last > l.pending.index && l.events[last] != nil {
+		last--
+	}
+	return last <= l.pending.index
 }
 
 func (l *SignedLog) discardOldEvents() {
-	maps.DeleteFunc(l.events, func(index class.EventIndex, _ []byte) bool { return index <= l.newest.index })
-	l.eventsSize = 0
+	l.oldestEvent, l.nextEvent = l.newest.index+1, l.newest.index+1
+	for index, chunk := range l.events {
+		if index < l.oldestEvent {
+			delete(l.events, index)
+			l.eventsSize -= len(chunk)
+		}
+	}
 }
 
-// requestPages asks source for the pages of the pending snapshot. l may be nil.
+// requestPages asks source for the pages of the pending snapshot, or for those of the first that a relay has sent instead.
 func (l *SignedLog) requestPages(source *Source) {
-	if l == nil || l.pending == nil {
+	snapshot, sent := cmp.Or(l.pending, l.first), &source.replicated.pageRequest
+	if snapshot == nil || snapshot.missing.IsEmpty() {
 		return
 	}
-	pending, sent := l.pending, &source.replicated.pageRequest
-	if pending.requestSession != source.Session || pending.requestVersion != sent.Version {
-		pending.requestSession, pending.requestVersion = source.Session, sent.Version+1
-		source.sendPageRequest(pending.missing, pending.index)
+	if snapshot.requestSession != source.Session || snapshot.requestVersion != sent.Version {
+		snapshot.requestSession, snapshot.requestVersion = source.Session, sent.Version+1
+		source.sendPageRequest(snapshot.missing, snapshot.index)
 	}
 }
 
-// SignedLogSender serves Log to the Restorer at the other end of one session.
+// SignedLogSender serves a SignedLog to the Restorer at the other end of one session.
 type SignedLogSender struct {
-	Log *SignedLog
 	// subscription.From.NextEvent is the next event to queue. A page leaves request when its transfer starts.
 	subscription wire.Subscription
 	request      wire.PageRequest
@@ -170,16 +188,16 @@ func (s *SignedLogSender) HandleChunk(chunk *wire.Chunk) {
 }
 
 // QueueChunks queues what the Restorer has asked for, as far as the window allows.
-func (s *SignedLogSender) QueueChunks(session *Session) (isQueued bool) {
-	for s.subscription.Active && s.Log.newest != nil &&
+func (s *SignedLogSender) QueueChunks(log *SignedLog, session *Session) (isQueued bool) {
+	for s.subscription.Active && log.newest != nil &&
 		session.GetQueueLength(CatchUpQueue)+session.GetQueueLength(BulkQueue) < restoreWindow {
-		queueID, chunks := CatchUpQueue, s.Log.takeEvents(s.Log.newest, &s.subscription.From.NextEvent, math.MaxUint32)
+		queueID, chunks := CatchUpQueue, log.takeEvents(log.newest, &s.subscription.From.NextEvent, math.MaxUint32)
 		if chunks == nil {
 			// Viewers who have the board need the teacher's video sooner.
-			queueID, chunks = BulkQueue, s.takeFragment()
+			queueID, chunks = BulkQueue, s.takeFragment(log)
 		}
-		if first := s.Log.first; chunks == nil && first != nil && first.index < s.lastOldEvent {
-			chunks = s.Log.takeEvents(first, &s.nextOldEvent, s.lastOldEvent)
+		if first := log.first; chunks == nil && first != nil && first.index < s.lastOldEvent {
+			chunks = log.takeEvents(first, &s.nextOldEvent, s.lastOldEvent)
 		}
 		if chunks == nil {
 			break
@@ -209,13 +227,13 @@ func (l *SignedLog) findPage(number uint16) (page signedPage, isKept bool) {
 }
 
 // takeFragment returns nil if no requested page is left. The exclusions precede the board.
-func (s *SignedLogSender) takeFragment() []byte {
+func (s *SignedLogSender) takeFragment(log *SignedLog) []byte {
 	for number := range s.request.Pages.IterateBackward() {
 		if len(s.page.data) > 0 {
 			break
 		}
 		s.request.Pages.Remove(number)
-		if page, isKept := s.Log.findPage(number); isKept {
+		if page, isKept := log.findPage(number); isKept {
 			page.fragment.Transfer, page.fragment.Index, page.fragment.ResumedRequest = s.page.fragment.Transfer+1, 0, 0
 			s.page = page
 		}

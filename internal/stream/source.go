@@ -104,8 +104,8 @@ type Source struct {
 	heartbeatAt, repeatedAt timeline.Instant
 	activeSince             timeline.Instant
 	downlink                transitMeter
-	// IsUntrusted marks a relay from which a core recovers. Its mutes and attestations need a valid signature.
-	IsUntrusted bool
+	// isSigned is wire.Subscription.IsSigned of this connection.
+	isSigned bool
 }
 
 // GetTarget returns the parent.
@@ -182,7 +182,7 @@ func (s *Source) IsDelivering(now timeline.Instant, maxAge time.Duration) bool {
 
 // AcceptsChunk implements Handler.
 func (s *Source) AcceptsChunk(kind wire.ChunkKind) bool {
-	return kind != wire.ChunkRequest && (kind != wire.ChunkSubscription || s.upstream.HandleTeacherChunk != nil)
+	return kind != wire.ChunkRequest && (kind != wire.ChunkSubscription || s.isSigned || s.upstream.HandleTeacherChunk != nil)
 }
 
 // HandleChunk implements Handler.
@@ -207,7 +207,7 @@ func (s *Source) HandleChunk(now timeline.Instant, chunk *wire.Chunk) {
 	if chunk.Kind == wire.ChunkReport && s.Session.ackedAt == now && s.Session.Path.HasSample() {
 		s.downlink.queueDelay = max(s.Session.ackTransit-s.Session.Path.GetMinBackwardDelay(), 0)
 	}
-	if log := s.upstream.SignedLog; log != nil && chunk.IsClassState() && log.addChunk(&s.upstream.Merger, chunk) != nil {
+	if s.isSigned && chunk.IsClassState() && s.upstream.SignedLog.addChunk(&s.upstream.Merger, chunk) != nil {
 		s.Session.CountMalformed()
 		return
 	}
@@ -350,7 +350,7 @@ func (s *Source) updateSubscription(now timeline.Instant) {
 	s.Session.AssumeLoss(lossRate)
 	next := wire.Subscription{
 		Version: sent.Version + 1, Active: s.demand.Active, TeacherOnly: s.demand.TeacherOnly, IsBackup: s.demand.IsBackup,
-		Video: s.demand.Video, Delay: s.demand.Delay, SilentParent: s.demand.SilentParent,
+		Video: s.demand.Video, Delay: s.demand.Delay, SilentParent: s.demand.SilentParent, IsSigned: s.isSigned,
 		LossPercent: uint8(100 * lossRate), CapacityKbps: s.upstream.report.CapacityKbps, EssentialKbps: s.upstream.report.EssentialKbps,
 		MinRoundTrip: s.Session.Path.GetMinRoundTripTime(), MinDownlinkDelay: s.Session.Path.GetMinBackwardDelay(),
 		From: s.upstream.Merger.GetPosition(s.upstream.owner.GetOldestNeeded(now)),
@@ -383,7 +383,7 @@ func (s *Source) handleOpen(now timeline.Instant, conn link.ConnID) {
 		s.handleClose(now, s.conn)
 	}
 	session := NewSession(now, s.upstream.host, s.conn, s.policy)
-	session.slides = &s.upstream.Slides
+	session.slides, s.isSigned = &s.upstream.Slides, s.upstream.SignedLog.isSigner(s.target.Node)
 	s.Session, s.activeSince, s.upstream.host.upstreams[s.conn] = &session, now, s.upstream
 	// A core that has restarted alone sends no heartbeat, and so gets no subscription, until it has the class clock.
 	s.isBehind = s.upstream.LeadsClock && s.upstream.Clock.IsSet()

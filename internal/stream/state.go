@@ -26,6 +26,7 @@ type sourceState struct {
 	slideRequestVersion uint32
 	requestsSlides      bool
 	search              NodeLists
+	logSender           SignedLogSender
 }
 
 // NodeLists holds the newest wire.NodeList of each direction of a connection.
@@ -115,7 +116,8 @@ func (u *Upstream) ReportState(primary *Source, audience wire.Audience, isReport
 			}
 			if u.Merger.needsPageRequest(&source.replicated.pageRequest) {
 				source.sendPageRequest(u.Merger.missingPages, u.Merger.snapshotIndex)
-			} else if u.Merger.missingPages.IsEmpty() {
+			} else if source.isSigned && u.Merger.missingPages.IsEmpty() && u.deferred.dueAt == 0 {
+				// The merger would lose the pages of a snapshot that is still deferred.
 				u.SignedLog.requestPages(source)
 			}
 		} else if !source.replicated.pageRequest.Pages.IsEmpty() {

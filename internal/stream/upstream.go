@@ -32,11 +32,11 @@ type Upstream struct {
 	Attestations wire.Attestations
 	// LeadsClock makes the teacher correct every core whose clock is behind, because capture times cannot go back.
 	LeadsClock bool
-	// SignedLog is set for a teacher, whose snapshots, events and pages have signatures.
+	// SignedLog is set for a teacher and a relay.
 	SignedLog *SignedLog
 	// IdentityChunk, if set, is the first message of each connection.
 	IdentityChunk []byte
-	// HandleTeacherChunk, if set, receives what a core sends only to a teacher: stamping states, and the requests of a Restorer.
+	// HandleTeacherChunk, if set, receives stamping states, and those requests of a Restorer that no SignedLog serves.
 	HandleTeacherChunk func(now timeline.Instant, source *Source, chunk *wire.Chunk)
 	// HandleNotice, if set, receives each notice, possibly more than once.
 	HandleNotice func(now timeline.Instant, notice *wire.Notice)
@@ -167,6 +167,9 @@ func (u *Upstream) HandleDatagram(now timeline.Instant, conn link.ConnID, datagr
 func (u *Upstream) Advance(now timeline.Instant) timeline.Instant {
 	deadline := u.applyDeferredSnapshot(now)
 	for _, source := range u.sources {
+		if source.Session != nil && source.replicated.logSender.QueueChunks(u.SignedLog, source.Session) {
+			source.RequestFlush()
+		}
 		previousSize := u.host.Stats.SentBytes
 		deadline = min(deadline, source.advance(now))
 		if size := u.host.Stats.SentBytes - previousSize; size > 0 && !source.demand.IsPrimary && u.getPrimarySession() != nil {
@@ -220,7 +223,7 @@ func (u *Upstream) handleChunk(now timeline.Instant, source *Source, chunk *wire
 	case wire.ChunkSnapshot:
 		err = u.handleSnapshot(now, source, slices.Clone(chunk.Body))
 	case wire.ChunkAttestation:
-		u.handleAttestation(source, chunk.Attestation)
+		u.handleAttestation(chunk.Attestation)
 	case wire.ChunkMutes:
 		err = u.handleMutes(source, chunk.Body)
 	case wire.ChunkEvent, wire.ChunkPageFragment:
@@ -243,7 +246,9 @@ func (u *Upstream) handleChunk(now timeline.Instant, source *Source, chunk *wire
 			u.IsRolledBack, u.NewLogEpoch = true, notice.LogEpoch
 		}
 	case wire.ChunkStamping, wire.ChunkSubscription, wire.ChunkPageRequest:
-		if u.HandleTeacherChunk != nil {
+		if source.isSigned && chunk.Kind != wire.ChunkStamping {
+			source.replicated.logSender.HandleChunk(chunk)
+		} else if u.HandleTeacherChunk != nil {
 			u.HandleTeacherChunk(now, source, chunk)
 		}
 	case wire.ChunkHeartbeat:

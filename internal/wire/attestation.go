@@ -26,16 +26,10 @@ const (
 	// AttestationGap states that a core with the teacher could not report. Its version is the period's end, and its value the
 	// period's start, both in seconds of class time, and then the cores that it knows.
 	AttestationGap
-	// AttestationStateKeys has the two keys that sign a teacher's state during a rotation, each encrypted with the other.
-	// The key that the previous rotation retired may follow.
-	AttestationStateKeys
 	AttestationKindCount
 )
 
-// NeedsCoreSignature reports whether an attestation of kind k needs the key of the cores and gateways. Any media node signs the other.
-func (k AttestationKind) NeedsCoreSignature() bool { return k != AttestationStateKeys }
-
-// Attestation is a node's signed statement about a class, which media needs also without floor control. Every node and
+// Attestation is a core's or gateway's signed statement about a class, which media needs also without floor control. Every node and
 // client keeps the highest Version of each Kind and passes it on, so it crosses partitions and outlives restarts.
 type Attestation struct {
 	Kind      AttestationKind

@@ -9,7 +9,8 @@ import (
 	"zuhra.academy/classroom/internal/primitive"
 )
 
-// Between a node and a teacher, each snapshot, event and page ends with the node's signature. In a page it is part of the delta.
+// Under Subscription.IsSigned, each snapshot, event and page ends with a core's signature, or with 0 from a relay. In a page it is
+// part of the delta.
 
 // SignatureSize is the size of that signature.
 const SignatureSize = 8

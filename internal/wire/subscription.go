@@ -73,6 +73,9 @@ type Subscription struct {
 	TeacherOnly bool
 	// IsBackup marks a subscription beside the one that carries the media. It does not move the teacher.
 	IsBackup bool
+	// IsSigned asks for signatures on snapshots, events and pages, which the child keeps for a core's recovery. It is the same in
+	// all subscriptions of a connection.
+	IsSigned bool
 	// SilentParent is the primary whose heartbeats a backup's subscriber misses, or 0.
 	SilentParent link.NodeID
 	// Video holds the acceptable tracks. A node receives all of them, a person one layer per slot.
@@ -99,12 +102,14 @@ const (
 	backupFlag
 	heldAudioFlag
 	silentParentFlag
+	signedFlag
 )
 
 // AppendSubscription appends a ChunkSubscription.
 func AppendSubscription(dst []byte, s *Subscription) []byte {
 	dst = codec.AppendUint(append(dst, byte(ChunkSubscription)), s.Version)
-	dst = codec.AppendUint(append(dst, packFlags(s.Active, s.TeacherOnly, s.IsBackup, len(s.From.Held) > 0, s.SilentParent != 0)), s.Video)
+	flags := packFlags(s.Active, s.TeacherOnly, s.IsBackup, len(s.From.Held) > 0, s.SilentParent != 0, s.IsSigned)
+	dst = codec.AppendUint(append(dst, flags), s.Video)
 	dst = append(appendMilliseconds(dst, s.Delay), s.LossPercent)
 	dst = codec.AppendUint(codec.AppendUint(dst, s.CapacityKbps), s.EssentialKbps)
 	dst = appendOffset(appendMilliseconds(dst, s.MinRoundTrip), s.MinDownlinkDelay)
@@ -128,12 +133,13 @@ func AppendSubscription(dst []byte, s *Subscription) []byte {
 }
 
 func readSubscription(r *codec.Reader) Subscription {
-	version, flags := uint32(r.ReadUint(math.MaxUint32)), r.ReadUint(activeFlag|teacherOnlyFlag|backupFlag|heldAudioFlag|silentParentFlag)
+	version, flags := uint32(r.ReadUint(math.MaxUint32)), r.ReadUint(signedFlag<<1-1)
 	subscription := Subscription{
 		Version:          version,
 		Active:           flags&activeFlag != 0,
 		TeacherOnly:      flags&teacherOnlyFlag != 0,
 		IsBackup:         flags&backupFlag != 0,
+		IsSigned:         flags&signedFlag != 0,
 		Video:            VideoSet(r.ReadUint(uint64(AllVideo))),
 		Delay:            readMilliseconds(r),
 		LossPercent:      uint8(r.ReadUint(100)),

@@ -28,9 +28,8 @@ const (
 )
 
 type loggedEvent struct {
-	// signedChunk is nil until a teacher needs it.
-	chunk, signedChunk []byte
-	stamp              timeline.ClassTime
+	chunk []byte
+	stamp timeline.ClassTime
 	// offset is the size of all earlier chunks since the log's snapshot.
 	offset int
 	// changedPage is the board page whose image the event changes, noPage or everyPage.

@@ -46,7 +46,7 @@ type Feed struct {
 	IsLocalOnly bool
 	// IsBaseOnly omits the discardable frames, whatever the path carries.
 	IsBaseOnly bool
-	// Sign is set for a teacher, and signs the snapshots, events and pages.
+	// Sign is set by wire.Subscription.IsSigned, and signs the snapshots, events and pages.
 	Sign func(message []byte) uint64
 
 	mode    Mode
@@ -68,7 +68,8 @@ type Feed struct {
 	overtakingCount class.EventIndex
 	// renewedOffset is the offset in the event log of the last renewSnapshot.
 	renewedOffset int
-	// renewalEnd follows the last event that the snapshot of RequestSnapshotRenewal must have, and is 0 without a request.
+	// renewalEnd follows the events that the subscriber had when it subscribed, possibly without signatures. It is 0 once a
+	// renewed snapshot has them.
 	renewalEnd class.EventIndex
 	// held applies to the audio that the buffer has when a subscription turns on.
 	held []wire.HeldAudio
@@ -122,7 +123,7 @@ func (f *Feed) Subscribe(now timeline.Instant, subscription *wire.Subscription) 
 		start.from = f.buffer.clock.GetClassTime(now).Add(-subscription.Delay)
 	}
 	if !f.isActive || f.isTeacherOnly {
-		f.stageAudio, f.nextEvent = start, max(f.nextEvent, from.NextEvent)
+		f.stageAudio, f.nextEvent, f.renewalEnd = start, max(f.nextEvent, from.NextEvent), from.NextEvent
 	}
 	if !f.isActive || f.isTeacherOnly && !subscription.TeacherOnly {
 		f.held = from.Held

@@ -9,14 +9,11 @@ import (
 	"zuhra.academy/classroom/internal/wire"
 )
 
-// snapshotRenewalSize is the size of the events after which a teacher gets a newer snapshot. Restarted cores need the
+// snapshotRenewalSize is the size of the events after which a subscriber with signatures gets a newer snapshot. Restarted cores need the
 // events since that one before speakers and video resume.
 const snapshotRenewalSize = 64 << 10
 
-// RequestSnapshotRenewal gives a teacher a snapshot after all events so far, because the key that signed them may soon be retired.
-func (f *Feed) RequestSnapshotRenewal() { f.renewalEnd = f.buffer.events.getEnd() }
-
-// renewSnapshot waits until the teacher has acknowledged every event, so that the snapshot replaces none.
+// renewSnapshot waits until the subscriber has acknowledged every event, so that the snapshot replaces none.
 func (f *Feed) renewSnapshot(now timeline.Instant) {
 	l := &f.buffer.events
 	if f.Sign == nil || l.first == 0 || f.nextEvent < l.getEnd() ||
@@ -53,10 +50,7 @@ func (f *Feed) getEventChunk(index class.EventIndex) []byte {
 	if f.Sign == nil {
 		return event.chunk
 	}
-	if event.signedChunk == nil {
-		event.signedChunk = f.signChunk(event.chunk)
-	}
-	return event.signedChunk
+	return f.signChunk(event.chunk)
 }
 
 // signImage returns image as of the event index, with a signature at the end of its delta.

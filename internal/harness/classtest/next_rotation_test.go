@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -15,7 +14,9 @@ func TestTeacherRestoresPagesDuringTheNextKeyRotation(t *testing.T) {
 }
 
 func TestTeacherRestoresPagesAfterTwoKeyRotations(t *testing.T) {
-	knownbug.ExpectFailure(t, "K22", checkPagesAfterKeyChanges(t, [][]uint64{{2, 1}, {2}, {3, 2}, {3}}))
+	if err := checkPagesAfterKeyChanges(t, [][]uint64{{2, 1}, {2}, {3, 2}, {3}}); err != nil {
+		t.Error(err)
+	}
 }
 
 // checkPagesAfterKeyChanges installs each of keySets before the teacher has loaded its board again,

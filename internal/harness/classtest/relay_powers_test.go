@@ -54,7 +54,9 @@ func TestRelayCannotGiveACoreAForgedEvent(t *testing.T) {
 	c.restartNodes(firstCore, secondCore)
 	viewer := c.joinAt("other", secondRelay)
 	c.RunFor(8 * time.Second)
-	knownbug.ExpectFailure(t, "K115", findForgedInvitation(viewer))
+	if err := findForgedInvitation(viewer); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestRelayCannotWatchAClassWithoutAViewer(t *testing.T) {

@@ -3,6 +3,7 @@ package mockkeys
 
 import (
 	"crypto/sha512"
+	"encoding/binary"
 	"slices"
 
 	"zuhra.academy/classroom/internal/link"
@@ -32,4 +33,10 @@ func (k *CoreKeys) VerifyStatement(message []byte, signature string) link.Signat
 	return link.GetSignatureStatus(slices.IndexFunc(k.KeyIDs, func(keyID uint64) bool {
 		return computeSignature(keyID, message) == signature
 	}))
+}
+
+// SignState implements link.CoreKeys.
+func (k *CoreKeys) SignState(message []byte) uint64 {
+	digest := sha512.Sum512(message)
+	return binary.BigEndian.Uint64(digest[:])
 }

@@ -177,6 +177,7 @@ func (c *cluster) startRelay(n *node) {
 			CoreKeys: mockkeys.NewCoreKeys(),
 			Self:     link.Address{Node: n.ID, Port: uint8(index)}, WorkerCount: len(n.workers), Floor: c.floor,
 			GetParents: func(route link.ClassRoute) []link.NodeID { return c.topology.GetParents(n.ID, route) },
+			ListCores:  func() []link.NodeID { return c.topology.ListCores() },
 		}, host.GetNetwork(), host.GetMesh())
 		if slowdown := c.plan.Scenario.Cluster.RelaySlowdown; slowdown > 0 {
 			host.SetCPUCost(workerCost.Multiply(slowdown))
