@@ -30,14 +30,31 @@ If the cores, all hubs and the teacher fail without a quorum, the edges can no l
 
 **A failed attempt.** Cores that never recover from a relay broke five tests of promises without a quorum, and that was undone.
 
+### Any class, and any route
+
+**Cause.** A relay seals its own tickets, and every node believed the route in one: the class, its shard, start, log epoch and cores. Attendance reports named any class.
+
+**Fix.** A gateway puts a `link.RouteProof` into each ticket, an HMAC of the route without its cores. Relays copy it into their own tickets and reports, and cores and floor nodes verify it.
+A relay cannot verify it, so only equal routes share a tree and a visit recorder there. A forged route gets a tree of its own, which no core serves. Recorders get the proof's key from a gateway, for their fallback relays.
+
+The cores change, and relays renew tickets, so no proof can cover them. Gateways list each class's first cores to all cores, and later ones are signed. Those and a ticket of staff
+override what a relay has named.
+
+**Tests.** `TestRelayCannotWatchAClassWithoutAViewer`, `TestCoreAdmitsARelayOnlyWithTheRouteOfAnIssuedTicket`, `TestRelayCannotMarkTheAttendanceOfAClassWithoutItsStudentsAsIncomplete`,
+`TestRelayCannotGiveAnotherRelayFalseCoresInATicket`, `TestRelayCannotGiveACoreFalseCoresInATicket`.
+
+**Cost.** A ticket has 7 bytes less for the user ID and the name, and a report 16 more. Each gateway sends each core about 6 bytes per class twice a second. A relay that has missed a change of the cores
+can receive a class twice, until the older tree's viewers leave. A recorder that has heard no gateway since its start can use only the cores. After a replacement of the key, a relay's reports on
+the ended sessions are refused, so the attendance is marked as incomplete. Between a class's placement and the next list, about a second, a core can still host it with false cores.
+
+**Rejected.** Passing a viewer's session proof up the tree would let a hub make that student's requests. Listing all routes to all relays would send the whole list to each for every new class.
+
 ## Still open
 
-| Power | Expected failure | Possible fix |
-|---|---|---|
-| Naming false cores in a ticket, at a relay that does not have the class yet | `TestRelayCannotGiveAnotherRelayFalseCoresInATicket` | Gateways send every running class's route to the relays. A ticket has no room for a signature |
-| Marking any class's attendance as incomplete | `TestRelayCannotMarkTheAttendanceOfAClassWithoutItsStudentsAsIncomplete` | A gap needs the proof of one session of that class |
-| Watching any class | `TestRelayCannotWatchAClassWithoutAViewer` | A subscription needs such a proof, which hubs and recorders lack |
-| Showing its viewers false events or media | `TestRelayCannotShowItsViewersAForgedEvent` | Clients verify the cores' signatures |
-| Making requests for its own students | `TestRelayCannotInventARequestOfItsOwnStudent` | Clients sign their requests |
+| Power | Expected failure |
+|---|---|
+| Showing its viewers false events or media | `TestRelayCannotShowItsViewersAForgedEvent` |
+| Making requests for its own students | `TestRelayCannotInventARequestOfItsOwnStudent` |
+| Stepping the clock of a class that it carries, found by reading the code for this fix | `TestRelayCannotStepTheClassClock` |
 
 **A lead.** A forged connection shares its student's work budget at that worker. One simulated flood of requests did not delay the student's hand. The allowance for pages was not tried.

@@ -16,13 +16,14 @@ import (
 const ProofKeySize = 32
 
 // The first byte of the message of each kind of proof.
-const sessionProofLabel, certificateProofLabel, digestLabel, stateLabel = 1, 2, 3, 4
+const sessionProofLabel, certificateProofLabel, digestLabel, stateLabel, routeKeyLabel = 1, 2, 3, 4, 5
 
 // ProofKey computes link.Proof values. Gateways, cores and floor nodes have it, and relays do not. It outlasts the rotations of the
 // ticket key, because a relay that renews a ticket can only copy its proofs. It is safe for concurrent use.
 type ProofKey struct {
-	encoded []byte
-	hashers sync.Pool
+	RouteKey RouteKey
+	encoded  []byte
+	hashers  sync.Pool
 }
 
 // proofHasher is an HMAC with its buffer, so that a proof allocates nothing.
@@ -36,7 +37,8 @@ func NewProofKey(encoded []byte) (*ProofKey, error) {
 	if len(encoded) != ProofKeySize {
 		return nil, fmt.Errorf("proof key has %d bytes, expected %d", len(encoded), ProofKeySize)
 	}
-	return &ProofKey{encoded: encoded, hashers: sync.Pool{New: func() any { return &proofHasher{mac: hmac.New(sha256.New, encoded)} }}}, nil
+	newHasher := func() any { return &proofHasher{mac: hmac.New(sha256.New, encoded)} }
+	return &ProofKey{RouteKey: deriveRouteKey(encoded), encoded: encoded, hashers: sync.Pool{New: newHasher}}, nil
 }
 
 func deriveProofKey(ticketKey []byte) (*ProofKey, error) {
@@ -101,6 +103,7 @@ func (s *TicketSealer) IssueTicket(ticket Ticket) (string, error) {
 	if key == nil {
 		return "", ErrRelayKey
 	}
+	ticket.Identity.Class.Proof = key.RouteKey.ProveRoute(ticket.Identity.Class)
 	ticket.Identity.SessionProof = key.ProveSession(ticket.Identity.GetSessionClaim())
 	ticket.Identity.CertificateProof = key.proveCertificate(&ticket)
 	return s.Seal(ticket)

@@ -66,6 +66,7 @@ type Core struct {
 	mesh        link.Mesh
 	sessions    presence.Registry
 	coreChanges reroute.Table
+	firstCores  reroute.FirstCores
 	aliveAt     timeline.Instant
 	// unassigned holds the connections for classes of which this node is not known to be a core, until their first datagram.
 	unassigned    map[link.ConnID]link.Identity
@@ -122,7 +123,11 @@ func (c *Core) HandleOpen(now timeline.Instant, conn link.ConnID, peer *link.Ide
 		c.refuseLogEpoch(now, conn, peer)
 		return
 	}
+	if hosted := c.findClass(peer.Class.ID); hosted != nil && peer.Role.IsStaff() {
+		c.closeIfCoresAreForged(now, hosted, peer.Class.Cores)
+	}
 	hosted := c.hostClass(now, peer.Class)
+	hosted.hasSignedCores = hosted.hasSignedCores || peer.Role.IsStaff() && peer.Class.Cores == hosted.route.Cores
 	hosted.newestSession = max(hosted.newestSession, getPersonSession(peer))
 	hosted.addSubscriber(now, c.server.AddSubscriber(now, conn, peer, hosted.channel))
 }
@@ -131,6 +136,7 @@ func (c *Core) HandleOpen(now timeline.Instant, conn link.ConnID, peer *link.Ide
 func (c *Core) hostClass(now timeline.Instant, route link.ClassRoute) *hostedClass {
 	hosted := c.findClass(route.ID)
 	if hosted == nil {
+		route.Proof = link.RouteProof{} // A peer and a gateway send none, and the route is a key of stored state.
 		hosted = newHostedClass(now, c, route)
 		c.classes = append(c.classes, hosted)
 		c.changeCores(now, c.coreChanges.GetChange(route.ID))
@@ -178,6 +184,8 @@ func (c *Core) HandleMessage(now timeline.Instant, from link.Address, message []
 		c.handleHostRequest(now, route)
 	} else if position, isBacklogRequest := recording.DecodeBacklogRequest(message); isBacklogRequest {
 		c.answerBacklogRequest(now, from, position)
+	} else if first := reroute.DecodeFirstCores(message); first != nil {
+		c.setFirstCores(now, first)
 	} else if !c.sessions.HandleMessage(now, from, message, c.mesh) && !c.coreChanges.HandleMessage(now, message, c.changeCores) {
 		c.floor.HandleMessage(now, from, message)
 	}

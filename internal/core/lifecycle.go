@@ -54,7 +54,7 @@ func (h *hostedClass) recordTeacherGap(now timeline.Instant) {
 	if hasStarted && h.findTeacher() != nil {
 		h.core.floor.RecordPeriod(h.route, clock, attendance.TeacherNode, now.Add(-attendance.TeacherPeriodLead), now)
 	}
-	if start, isFound := h.core.floor.FindOpenGap(now, h.route.ID); isFound {
+	if start, isFound := h.core.floor.FindOpenGap(now, h.route); isFound {
 		// Every person gets each attestation, so one core's stands for all.
 		if _, end, _ := attestations[wire.AttestationGap].DecodeGap(); classNow.Sub(end) >= attendance.VisitCheckpointInterval {
 			h.channel.SignAttestation(wire.NewGapAttestation(clock.GetClassTime(start), classNow, h.route.Cores))

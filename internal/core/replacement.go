@@ -35,7 +35,28 @@ func (c *Core) updateIdentity(peer *link.Identity) *link.Identity {
 		peer = new(*peer)
 		peer.Class.Cores = hosted.route.Cores
 	}
+	if cores, isListed := c.firstCores[peer.Class.ID]; isListed && hosted == nil && !peer.Role.IsStaff() {
+		peer = new(*peer)
+		peer.Class.Cores = cores
+	}
 	return c.coreChanges.UpdateIdentity(peer)
+}
+
+func (c *Core) setFirstCores(now timeline.Instant, first reroute.FirstCores) {
+	c.firstCores = first
+	for _, hosted := range slices.Clone(c.classes) {
+		if cores, isListed := first[hosted.route.ID]; isListed {
+			c.closeIfCoresAreForged(now, hosted, cores)
+		}
+	}
+}
+
+// closeIfCoresAreForged closes a class that a relay's ticket may have opened with other cores than trueCores.
+func (c *Core) closeIfCoresAreForged(now timeline.Instant, hosted *hostedClass, trueCores link.Cores) {
+	if trueCores != hosted.route.Cores && !hosted.hasSignedCores && c.coreChanges.GetChange(hosted.route.ID).Generation == 0 {
+		hosted.closeClass(now)
+		c.classes = slices.DeleteFunc(c.classes, func(h *hostedClass) bool { return h == hosted })
+	}
 }
 
 // openIfAttested opens the unassigned connection conn if its first datagram shows that this node is a core of the class, and

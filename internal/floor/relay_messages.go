@@ -13,9 +13,11 @@ import (
 // RelayFilter reduces one message of a relay to what a relay may send to a replica: a probe without watches, or a shard's batch of
 // students' requests and attendance reports. Staff's requests, stamps, epochs, files and the directory belong to other roles.
 type RelayFilter struct {
-	// Proofs has one element for each student's request and each start of a visit, in the order of the batch.
+	// Proofs has one element for each student's request and each start of a visit, in the order of the batch. Those of an attendance
+	// report follow the result of link.AppendRouteProof.
 	Proofs        link.ProofReader
 	VerifySession func(link.SessionClaim, link.Proof) bool
+	VerifyRoute   func(link.ClassRoute) bool
 }
 
 // authorBatch is a Batch with only the authors of its commands, which are much faster to decode than the requests.
@@ -95,7 +97,8 @@ func (f *RelayFilter) filterCommands(data []byte, message Message) []byte {
 	for _, command := range batch.Commands {
 		switch {
 		case command.Role == link.RoleNode:
-			kept, hasChanged = append(kept, command), f.filterVisits(command.Class, command.Visits) || hasChanged
+			hasChanged = f.filterReport(uint8(message.Group), &command) || hasChanged
+			kept = append(kept, command)
 		case f.verifyNextProof(command.Class, command.User, command.Session):
 			kept = append(kept, command)
 		default:
@@ -111,6 +114,16 @@ func (f *RelayFilter) filterCommands(data []byte, message Message) []byte {
 	default:
 		return EncodeMessage(message.Kind, message.Group, &batch)
 	}
+}
+
+// filterReport makes a report without its class's proof a request that the shard refuses. After a replacement of the key, an honest
+// relay would repeat a dropped one for ever.
+func (f *RelayFilter) filterReport(shard uint8, command *Command) (hasChanged bool) {
+	isProven := f.VerifyRoute(f.Proofs.ReadRoute(command.Class, shard))
+	if hasChanged = f.filterVisits(command.Class, command.Visits); !isProven {
+		command.Request.Request, command.Visits = class.Request{Kind: class.RequestRaiseHand, Sequence: command.Request.Sequence}, nil
+	}
+	return hasChanged || !isProven
 }
 
 // filterVisits replaces the visits without a valid proof by a gap, so that the attendance is shown as incomplete.

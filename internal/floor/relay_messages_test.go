@@ -30,7 +30,7 @@ func newProvenHands(count int) (batch Batch, proofs []link.Proof) {
 
 func filterRelayMessage(data []byte) []byte {
 	message, proofs := link.DetachProofs(data)
-	return RelayFilter{Proofs: proofs, VerifySession: testProofKey.VerifySession}.FilterMessage(message)
+	return RelayFilter{Proofs: proofs, VerifySession: testProofKey.VerifySession, VerifyRoute: testProofKey.VerifyRoute}.FilterMessage(message)
 }
 
 func TestRelayFilterKeepsExactlyTheProvenRequests(t *testing.T) {
@@ -78,7 +78,10 @@ func TestRelayFilterReplacesAnUnprovenVisitByAGap(t *testing.T) {
 		command.Visits = &attendance.VisitReport{Changes: changes, Through: 40, IsRelay: true, Gap: gap}
 		return EncodeMessage(MessageDeferredProposal, 0, &Batch{Commands: []Command{command}})
 	}
-	filtered := filterRelayMessage(link.AttachProofs(encodeReport(attendance.Gap{}, end, forged, proven), slices.Repeat(proofs, 2)))
+	route := link.ClassRoute{ID: 7}
+	route.Proof = testProofKey.RouteKey.ProveRoute(route)
+	proofs = append(link.AppendRouteProof(nil, route), slices.Repeat(proofs, 2)...)
+	filtered := filterRelayMessage(link.AttachProofs(encodeReport(attendance.Gap{}, end, forged, proven), proofs))
 	if expected := encodeReport(attendance.Gap{Start: 20, End: 40}, end, proven); !bytes.Equal(filtered, expected) {
 		t.Errorf("filtered message = %x, expected %x", filtered, expected)
 	}
@@ -96,7 +99,8 @@ func FuzzRelayFilter(f *testing.F) {
 			return
 		}
 		for _, command := range batch.Commands {
-			if exceedsRelayAuthority(command) || command.Role == link.RoleStudent && command.User != proven.Commands[0].User {
+			isRefused := command.Check() != 0 && command.Visits == nil
+			if !isRefused && exceedsRelayAuthority(command) || command.Role == link.RoleStudent && command.User != proven.Commands[0].User {
 				t.Errorf("the filter passed %+v", command)
 			}
 		}

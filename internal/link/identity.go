@@ -7,7 +7,7 @@ import (
 )
 
 // MaxTicketPersonSize is the room for a user ID and a name in a student's ticket, which is an ICE username.
-const MaxTicketPersonSize = 95
+const MaxTicketPersonSize = 88
 
 // TicketSignatureSize is that of the Ed25519 signature that staff's tickets have instead of Identity.CertificateProof.
 const TicketSignatureSize = 64

@@ -69,6 +69,14 @@ type ClassRoute struct {
 	StartUnixSeconds uint32
 	// LogEpoch is that of Shard. With ID, it identifies the history that an event index refers to.
 	LogEpoch LogEpoch `cbor:",omitempty"`
+	// Proof is set only in tickets and at relays. A relay needs it to subscribe to the class and to report attendance.
+	Proof RouteProof `cbor:",omitzero" json:"-"`
+}
+
+// EqualsExceptCores reports whether r and other can differ only by a change of the class's cores.
+func (r ClassRoute) EqualsExceptCores(other ClassRoute) bool {
+	r.Cores = other.Cores
+	return r == other
 }
 
 // LogEpoch identifies a group's log between two restores or forced recoveries, each of which can drop committed entries. It is 0

@@ -19,6 +19,21 @@ const (
 	proofsHeaderSize = 1 + 4
 )
 
+// RouteProof is a message authentication code of a ClassRoute without its cores, which change. Relays lack its key, so a relay has
+// it only for the classes that a viewer or another relay has brought to it. Its size is what a ticket of staff has left.
+type RouteProof [7]byte
+
+// AppendRouteProof appends what ReadRoute needs, besides the ID and the shard of route.
+func AppendRouteProof(proofs []Proof, route ClassRoute) []Proof {
+	return append(proofs, Proof(route.StartUnixSeconds)<<32|Proof(route.LogEpoch), Proof(binary.BigEndian.Uint64(append(route.Proof[:], 0))))
+}
+
+// ReadRoute reverses AppendRouteProof. The result has no cores.
+func (r *ProofReader) ReadRoute(id class.ID, shard uint8) ClassRoute {
+	times, proof := r.ReadProof(), binary.BigEndian.AppendUint64(nil, uint64(r.ReadProof()))
+	return ClassRoute{ID: id, Shard: shard, StartUnixSeconds: uint32(times >> 32), LogEpoch: LogEpoch(times), Proof: RouteProof(proof)}
+}
+
 // SessionClaim is what Identity.SessionProof covers.
 type SessionClaim struct {
 	Class   class.ID

@@ -233,7 +233,7 @@ func (p *process) openTicket(sealed string) (transport.Admission, error) {
 	if err != nil {
 		return transport.Admission{}, err
 	}
-	if key := p.proofKey.Load(); key != nil && !key.VerifyTicket(&ticket) {
+	if key := p.proofKey.Load(); key != nil && (!key.VerifyTicket(&ticket) || !p.mayJoinRoute(key, &ticket.Identity)) {
 		return transport.Admission{}, auth.ErrTicketInvalid
 	}
 	if err := p.checkTicketNodes(&ticket.Identity); err != nil {
@@ -256,6 +256,9 @@ func (p *process) resolveNode(target link.Address, route link.ClassRoute) (trans
 		return transport.DialTarget{}, fmt.Errorf("the cluster has no core or relay with ID %d", target.Node)
 	}
 	p.requestAddresses(peer)
+	if key := p.sync.routeKey.Load(); key != nil {
+		route.Proof = key.ProveRoute(route)
+	}
 	ticket, err := p.secrets.Tickets.Seal(auth.Ticket{
 		Identity:    link.Identity{Class: route, Role: link.RoleNode, Node: p.self.ID, Session: uint64(time.Now().UnixNano())},
 		Expiry:      p.clock.GetTime().Add(auth.TicketLifetime),

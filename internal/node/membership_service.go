@@ -74,6 +74,11 @@ func (s *membershipService) handleRequest(from link.Address, _ uint8, message []
 	if sender.IsEnrolled() && reply.IsCurrent {
 		reply.TicketKeys = s.selectTicketKeys(sender, request.MinKeyGeneration)
 	}
+	if sender.Role == config.RoleRecorder && reply.IsCurrent {
+		s.mutex.Lock()
+		reply.RouteKey = &s.readKeys.GetProofKey().RouteKey
+		s.mutex.Unlock()
+	}
 	p.mesh.GetPort(membershipPort).Send(from, floor.EncodeBody(&reply))
 	return true
 }

@@ -40,6 +40,8 @@ type syncReply struct {
 	Moves []link.NodeID `cbor:"4,keyasint,omitempty"`
 	// UnixSeconds is the time of the gateway's enrolment.Clock, or 0 if that is not set or IsCurrent is false.
 	UnixSeconds uint32 `cbor:"580,keyasint,omitempty"`
+	// RouteKey lets a recorder take a class from a relay, which cannot verify a route.
+	RouteKey *auth.RouteKey `cbor:"581,keyasint,omitzero"`
 }
 
 // syncState is a node's side of that exchange.
@@ -51,6 +53,8 @@ type syncState struct {
 	// movePlans passes syncReply.Moves to a relay's workers. plannedAt is the time of the last.
 	movePlans chan []link.NodeID
 	plannedAt atomic.Pointer[time.Time]
+	// routeKey is the last syncReply.RouteKey, or nil.
+	routeKey atomic.Pointer[auth.RouteKey]
 }
 
 // startMembership precedes the start of the role. It returns false if stop or ctx is canceled before the node can serve.
@@ -80,6 +84,9 @@ func (p *process) handleSyncReply(from link.Address, _ uint8, message []byte) bo
 	}
 	p.members.ApplyUpdate(reply.Update)
 	p.clock.SetAgreedTime(reply.UnixSeconds)
+	if reply.RouteKey != nil {
+		p.sync.routeKey.Store(reply.RouteKey)
+	}
 	if len(reply.Moves) > 0 {
 		sendUnlessFull(p.sync.movePlans, reply.Moves)
 	}

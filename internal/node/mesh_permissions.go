@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/fanout/presence"
 	"zuhra.academy/classroom/internal/floor"
@@ -20,8 +21,8 @@ type meshMessage struct {
 	sender link.NodeID
 	data   []byte
 	proofs link.ProofReader
-	// verifySession is the receiver's auth.ProofKey.VerifySession.
-	verifySession func(link.SessionClaim, link.Proof) bool
+	// key is the receiver's, and may be nil.
+	key *auth.ProofKey
 }
 
 // messageFilter returns the part of a message that its sender may send, or nil.
@@ -52,7 +53,8 @@ var meshPermissions = func() map[meshRoute]messageFilter {
 		{everyRole, roles{gateway}, []uint8{membershipPort, reportPort}, permitAll},
 		{roles{gateway}, roles{gateway}, []uint8{loadReportPort, sessionClockPort}, permitAll},
 		{roles{gateway}, roles{floorNode}, []uint8{workerPort}, permitAll},
-		{roles{gateway}, roles{core}, []uint8{workerPort}, permitIf(isFloorMessage, reroute.IsChangeMessage, presence.IsMessage)},
+		{roles{gateway}, roles{core}, []uint8{workerPort},
+			permitIf(isFloorMessage, reroute.IsChangeMessage, reroute.IsFirstCoresMessage, presence.IsMessage)},
 		{roles{gateway}, roles{relayNode}, []uint8{workerPort}, permitIf(reroute.IsChangeMessage)},
 		{roles{gateway}, roles{recorderNode}, []uint8{recording.QueryPort}, permitAll},
 
@@ -95,7 +97,7 @@ func (p *process) filterMessage(from link.NodeID, port uint8, data []byte) []byt
 	if sender == nil {
 		return nil
 	}
-	message := meshMessage{sender: from, data: data, verifySession: p.proofKey.Load().VerifySession}
+	message := meshMessage{sender: from, data: data, key: p.proofKey.Load()}
 	if port < addressPort && receiver != config.RoleGateway && receiver != config.RoleRecorder {
 		port = workerPort
 		message.data, message.proofs = link.DetachProofs(data)
@@ -142,13 +144,14 @@ func isBacklogReply(data []byte) bool {
 }
 
 func filterRelayProposal(message meshMessage) []byte {
-	return floor.RelayFilter{Proofs: message.proofs, VerifySession: message.verifySession}.FilterMessage(message.data)
+	filter := floor.RelayFilter{Proofs: message.proofs, VerifySession: message.key.VerifySession, VerifyRoute: message.key.VerifyRoute}
+	return filter.FilterMessage(message.data)
 }
 
 // filterAnnouncement keeps a relay from naming a person whose ticket it has not opened.
 func filterAnnouncement(message meshMessage) []byte {
 	return presence.FilterAnnouncement(message.data, func(claim link.SessionClaim) bool {
-		return message.verifySession(claim, message.proofs.ReadProof())
+		return message.key.VerifySession(claim, message.proofs.ReadProof())
 	})
 }
 

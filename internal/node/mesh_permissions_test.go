@@ -126,7 +126,7 @@ func FuzzMeshPermissions(f *testing.F) {
 		f.Add(message)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		message := meshMessage{sender: permissionSenderID, data: data, verifySession: wholeKeys.GetProofKey().VerifySession}
+		message := meshMessage{sender: permissionSenderID, data: data, key: wholeKeys.GetProofKey()}
 		for route, filter := range meshPermissions {
 			parsed, err := floor.ParseMessage(filter(message))
 			isMediaNode := route.sender == config.RoleCore || route.sender == config.RoleRelay

@@ -70,3 +70,9 @@ func (p *process) checkTicketNodes(identity *link.Identity) error {
 	}
 	return nil
 }
+
+// mayJoinRoute reports whether a gateway has issued the route of identity, or identity is a node that may join every class.
+func (p *process) mayJoinRoute(key *auth.ProofKey, identity *link.Identity) bool {
+	isExempt := identity.Role == link.RoleNode && (p.hasRole(identity.Node, config.RoleCore) || p.isRecorder(identity.Node))
+	return isExempt || key.VerifyRoute(identity.Class)
+}

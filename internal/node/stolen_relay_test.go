@@ -133,10 +133,50 @@ func TestRelayCannotInventARequestOfItsOwnStudent(t *testing.T) {
 	knownbug.ExpectFailure(t, "K115", filterRelayCommand(hand, identity.SessionProof))
 }
 
+var routeForgeries = map[string]func(*link.ClassRoute){
+	"unchanged":       func(*link.ClassRoute) {},
+	"no proof":        func(route *link.ClassRoute) { route.Proof = link.RouteProof{} },
+	"other class":     func(route *link.ClassRoute) { route.ID++ },
+	"other shard":     func(route *link.ClassRoute) { route.Shard++ },
+	"other start":     func(route *link.ClassRoute) { route.StartUnixSeconds++ },
+	"other log epoch": func(route *link.ClassRoute) { route.LogEpoch++ },
+}
+
 func TestRelayCannotMarkTheAttendanceOfAClassWithoutItsStudentsAsIncomplete(t *testing.T) {
-	identity := link.Identity{Class: link.ClassRoute{ID: 7}, Role: link.RoleNode}
-	report := floor.NewCommand(&identity, &class.Request{Kind: class.RequestRecordAttendance})
-	report.Visits = &attendance.VisitReport{IsRelay: true}
-	report.Visits.Gap.Start, report.Visits.Gap.End = 1, 2
-	knownbug.ExpectFailure(t, "K115", filterRelayCommand(report))
+	for name, forgeRoute := range routeForgeries {
+		route := presentTicket(t, "Amina").Identity.Class
+		forgeRoute(&route)
+		report := floor.NewCommand(&link.Identity{Class: route, Role: link.RoleNode}, &class.Request{Kind: class.RequestRecordAttendance, Sequence: 3})
+		report.Visits = &attendance.VisitReport{IsRelay: true, Gap: attendance.Gap{Start: 1, End: 2}}
+		data := floor.EncodeMessage(floor.MessageProposal, floor.Group(route.Shard), &floor.Batch{Commands: []floor.Command{report}})
+		data = link.AttachProofs(data, link.AppendRouteProof(nil, route))
+		var batch floor.Batch
+		message, err := floor.ParseMessage(newKeyedProcess(config.RoleFloor).filterMessage(stolenRelayID, 0, data))
+		if err := errors.Join(err, floor.DecodeBody(message.Body, &batch)); err != nil {
+			t.Fatalf("%s: %v", name, err)
+		}
+		filtered := &batch.Commands[0]
+		if (filtered.Check() == 0) != (name == "unchanged") || filtered.GetKey() != report.GetKey() {
+			t.Errorf("%s: the command %+v has the refusal %d", name, filtered, filtered.Check())
+		}
+	}
+}
+
+func TestCoreAdmitsARelayOnlyWithTheRouteOfAnIssuedTicket(t *testing.T) {
+	for _, role := range []config.Role{config.RoleRelay, config.RoleCore, config.RoleRecorder} {
+		p := newTestProcess(config.RoleCore, newTestRoster(newTestNode(stolenRelayID, role, 1)))
+		p.secrets = &config.Secrets{Tickets: wholeKeys}
+		p.proofKey.Store(wholeKeys.GetProofKey())
+		for name, forgeRoute := range routeForgeries {
+			identity := link.Identity{Class: presentTicket(t, "Amina").Identity.Class, Role: link.RoleNode, Node: stolenRelayID}
+			forgeRoute(&identity.Class)
+			sealed, err := relayKeys.Seal(auth.Ticket{Identity: identity, Expiry: time.Now().Add(time.Hour)})
+			if err != nil {
+				t.Fatal(err)
+			}
+			if _, err := p.openTicket(sealed); (err == nil) != (name == "unchanged" || role != config.RoleRelay) {
+				t.Errorf("%s from a %s: openTicket returned %v", name, role, err)
+			}
+		}
+	}
 }

@@ -104,13 +104,26 @@ func (w *Worker) handleProbe(now timeline.Instant, from link.Address, encoded []
 	if message.Heartbeat == nil {
 		c := w.joinClass(now, message.Class)
 		c.idleSince, c.searchUntil = now, max(c.searchUntil, now.Add(message.Lease))
-		w.sendProbe(from, probeMessage{Class: message.Class, Heartbeat: c.getLiveHeartbeat()})
-	} else if c := w.findClass(message.Class); c != nil && c.probes[from.Node] != nil {
-		if !hasBetterPath(message.Heartbeat, c.getLiveHeartbeat()) {
-			c.probes[from.Node].clearedAt = now
+		w.sendProbe(from, probeMessage{Class: message.Class, Heartbeat: w.findBestHeartbeat(c)})
+		return true
+	}
+	for _, c := range w.classes {
+		if p := c.probes[from.Node]; c.route == message.Class && p != nil && !hasBetterPath(message.Heartbeat, c.getLiveHeartbeat()) {
+			p.clearedAt = now
 		}
 	}
 	return true
+}
+
+// findBestHeartbeat also considers the class under other cores, because a partition can keep their change from this relay.
+func (w *Worker) findBestHeartbeat(probed *relayedClass) *wire.Heartbeat {
+	best := probed.getLiveHeartbeat()
+	for _, c := range w.classes {
+		if c.route.EqualsExceptCores(probed.route) && hasBetterPath(c.getLiveHeartbeat(), best) {
+			best = c.getLiveHeartbeat()
+		}
+	}
+	return best
 }
 
 // getLiveHeartbeat returns the last heartbeat, or one without any teacher, epoch or quorum if that has expired.

@@ -112,10 +112,11 @@ func (w *Worker) HandleOpen(now timeline.Instant, conn link.ConnID, peer *link.I
 	w.server.AddSubscriber(now, conn, w.coreChanges.UpdateIdentity(peer), c.channel)
 }
 
-// findClass returns the class of route, or nil.
+// findClass returns the class of route, or nil. Any relay can seal a ticket with any route, so only equal routes share a class.
+// A signed change of the cores overrides those of both.
 func (w *Worker) findClass(route link.ClassRoute) *relayedClass {
 	for _, c := range w.classes {
-		if c.id == route.ID && c.route.LogEpoch == route.LogEpoch {
+		if c.route == route || c.route.EqualsExceptCores(route) && w.coreChanges.GetChange(route.ID).Generation > 0 {
 			return c
 		}
 	}

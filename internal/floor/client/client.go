@@ -138,7 +138,7 @@ func (c *Client) Submit(now timeline.Instant, origin link.ConnID, author *link.I
 		c.deliverAnswer(now, origin, key, class.Answer{Outcome: class.OutcomeRefused, Refusal: refusal})
 		return
 	}
-	c.recordArrival(&command, author.Class.LogEpoch)
+	c.recordArrival(&command, author.Class)
 	shard := c.shards[author.Class.Shard]
 	if existing := shard.calls[key]; existing != nil && !existing.isValidInEpoch(author.Class.LogEpoch) {
 		// A node uses its keys again in each epoch.

@@ -14,10 +14,10 @@ import (
 const maxRetainedAnswerCount = 8
 
 // recordArrival adds to command the times by which floor control decides it.
-func (c *Client) recordArrival(command *floor.Command, logEpoch link.LogEpoch) {
+func (c *Client) recordArrival(command *floor.Command, route link.ClassRoute) {
 	request := &command.Request
 	if request.Kind.HasReceipt() {
-		request.Receipt = c.getReceipt(command, logEpoch)
+		request.Receipt = c.getReceipt(command, route)
 	}
 	if request.Kind == class.RequestAskQuestion {
 		request.Time = cmp.Or(request.Receipt.Time, request.Time)
@@ -28,10 +28,10 @@ func (c *Client) recordArrival(command *floor.Command, logEpoch link.LogEpoch) {
 }
 
 // getReceipt returns the receipt that a request carries if a node has signed it, and otherwise a new one.
-func (c *Client) getReceipt(command *floor.Command, logEpoch link.LogEpoch) class.Receipt {
+func (c *Client) getReceipt(command *floor.Command, route link.ClassRoute) class.Receipt {
 	request := &command.Request
 	sign := func(receipt class.Receipt) []uint64 {
-		message := codec.AppendBytes(codec.AppendUint(codec.AppendUint(nil, command.Class), logEpoch), command.User)
+		message := codec.AppendBytes(codec.AppendUint(codec.AppendUint(nil, command.Class), route.LogEpoch), command.User)
 		if request.Kind == class.RequestAskQuestion {
 			// The QuizID of an answer is never 0.
 			message = codec.AppendUint(codec.AppendUint(append(message, 0), command.Session), request.Sequence)
@@ -42,14 +42,14 @@ func (c *Client) getReceipt(command *floor.Command, logEpoch link.LogEpoch) clas
 	if presented := request.Receipt; presented.Time != 0 && slices.Contains(sign(presented), presented.Signature) {
 		return presented
 	}
-	receipt := class.Receipt{Time: request.ArrivalTime, Signer: c.takeSigner(command)}
+	receipt := class.Receipt{Time: request.ArrivalTime, Signer: c.takeSigner(command, route)}
 	receipt.Signature = sign(receipt)[0]
 	return receipt
 }
 
 // takeSigner returns class.Receipt.Signer, which is 0 unless command is its student's first answer to a quiz at this node.
-func (c *Client) takeSigner(command *floor.Command) uint64 {
-	recorder, request := c.visits.findRecorder(command.Class), &command.Request
+func (c *Client) takeSigner(command *floor.Command, route link.ClassRoute) uint64 {
+	recorder, request := c.visits.findRecorder(route), &command.Request
 	if recorder == nil || request.Kind != class.RequestAnswerQuiz || request.QuizID <= recorder.signedQuizzes[command.User] {
 		return 0
 	}

@@ -46,7 +46,7 @@ const (
 type call struct {
 	command floor.Command
 	origin  link.ConnID
-	// proof is that of a person's session, and visitProofs are those of the visits that command starts.
+	// proof is that of a person's session, and visitProofs are those of a relay's report.
 	proof       link.Proof
 	visitProofs []link.Proof
 	// logEpoch is that of the author's route.

@@ -101,7 +101,7 @@ func (c *Client) EndVisit(now timeline.Instant, conn link.ConnID, student *link.
 	if v.detectPause(now); heardAt >= v.resumedAt && heardAt.Sub(v.resumedAt) < backlogDuration {
 		heardAt = v.pausedAt
 	}
-	recorder := v.findRecorder(student.Class.ID)
+	recorder := v.findRecorder(student.Class)
 	recorder.openCount--
 	end := attendance.VisitChange{Visit: uint64(conn), User: student.User, Time: timeline.ClassTime(heardAt), IsEnd: true}
 	if now.Sub(heardAt) >= minLossSilence {
@@ -110,9 +110,9 @@ func (c *Client) EndVisit(now timeline.Instant, conn link.ConnID, student *link.
 	v.addChange(now, recorder, end)
 }
 
-// FindOpenGap returns since when the visits of the class id have been unreported, if that is at least attendance.MaxReportDelay.
-func (c *Client) FindOpenGap(now timeline.Instant, id class.ID) (start timeline.Instant, isFound bool) {
-	if recorder := c.visits.findRecorder(id); recorder != nil && now >= recorder.getGapDeadline() {
+// FindOpenGap returns since when the visits of the class of route have been unreported, if that is at least attendance.MaxReportDelay.
+func (c *Client) FindOpenGap(now timeline.Instant, route link.ClassRoute) (start timeline.Instant, isFound bool) {
+	if recorder := c.visits.findRecorder(route); recorder != nil && now >= recorder.getGapDeadline() {
 		return recorder.unreportedSince, true
 	}
 	return 0, false
@@ -127,7 +127,7 @@ func (c *Client) HasUnreportedVisits() bool {
 }
 
 func (v *visitRecorders) getOrCreateRecorder(route link.ClassRoute, clock *timeline.Clock) *visitRecorder {
-	recorder := v.findRecorder(route.ID)
+	recorder := v.findRecorder(route)
 	if recorder == nil {
 		recorder = &visitRecorder{route: route, clock: clock, reportAt: timeline.Never, signedQuizzes: map[class.UserID]class.EventIndex{}}
 		v.recorders = append(v.recorders, recorder)
@@ -136,8 +136,12 @@ func (v *visitRecorders) getOrCreateRecorder(route link.ClassRoute, clock *timel
 	return recorder
 }
 
-func (v *visitRecorders) findRecorder(id class.ID) *visitRecorder {
-	if index := slices.IndexFunc(v.recorders, func(r *visitRecorder) bool { return r.route.ID == id }); index >= 0 {
+// findRecorder keeps different routes apart on a relay, which cannot tell which of them is forged.
+func (v *visitRecorders) findRecorder(route link.ClassRoute) *visitRecorder {
+	isMatch := func(r *visitRecorder) bool {
+		return r.route.ID == route.ID && (!v.isRelay || r.route.EqualsExceptCores(route))
+	}
+	if index := slices.IndexFunc(v.recorders, isMatch); index >= 0 {
 		return v.recorders[index]
 	}
 	return nil
@@ -294,6 +298,10 @@ func (r *visitRecorder) sendReport(now timeline.Instant, shard *shardClient) {
 	command := floor.NewCommand(&link.Identity{Class: r.route, Role: link.RoleNode},
 		&class.Request{Kind: class.RequestRecordAttendance, Sequence: r.sequence})
 	command.Session, command.Visits = r.id, report
-	shard.startCall(now, 0, command).visitProofs, r.proofs = r.proofs[:startCount], r.proofs[startCount:]
+	var proofs []link.Proof
+	if report.IsRelay {
+		proofs = append(link.AppendRouteProof(nil, r.route), r.proofs[:startCount]...)
+	}
+	shard.startCall(now, 0, command).visitProofs, r.proofs = proofs, r.proofs[startCount:]
 	r.unanswered = shard.calls[command.GetKey()]
 }

@@ -122,6 +122,7 @@ func (m *Monitor) Advance(now timeline.Instant) timeline.Instant {
 		m.sendAt = now.Add(Interval)
 		m.replaceLostCores(now)
 		m.sendChanges(now)
+		m.sendFirstCores(now)
 	}
 	return min(m.Directory.Advance(now), m.sendAt)
 }

@@ -21,7 +21,7 @@ import (
 
 const (
 	// The first byte of a message. Floor control's and presence's, on the same mesh ports, have others.
-	changesMarker, aliveMarker = 0xA2, 0xA3
+	changesMarker, aliveMarker, firstCoresMarker = 0xA2, 0xA3, 0xAC
 	// entryLifetime is how long a node keeps a change that gateways no longer repeat.
 	entryLifetime = time.Hour
 )
