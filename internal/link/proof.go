@@ -23,8 +23,11 @@ const (
 // it only for the classes that a viewer or another relay has brought to it. Its size is what a ticket of staff has left.
 type RouteProof [7]byte
 
-// AppendRouteProof appends what ReadRoute needs, besides the ID and the shard of route.
+// AppendRouteProof appends what ReadRoute needs, besides the ID and the shard of route, or zeros if route has no proof.
 func AppendRouteProof(proofs []Proof, route ClassRoute) []Proof {
+	if route.Proof == (RouteProof{}) {
+		return append(proofs, 0, 0)
+	}
 	return append(proofs, Proof(route.StartUnixSeconds)<<32|Proof(route.LogEpoch), Proof(binary.BigEndian.Uint64(append(route.Proof[:], 0))))
 }
 
