@@ -42,9 +42,9 @@ func (c *Client) startRejoin(now Instant) bool {
 	c.rejoin.isInProgress = len(c.gateways) > 0 && c.identity.Role != auth.RoleTeacher &&
 		c.participant.GetStatus(now).Dismissal == DismissalRolledBack
 	if c.rejoin.isInProgress {
-		ticket := c.rejoin.reply.Ticket
+		ticket, proof := c.rejoin.reply.Ticket, c.rejoin.reply.RejoinProof
 		go func() {
-			reply := c.requestRejoin(ticket)
+			reply := c.requestRejoin(ticket, proof)
 			// The call fails only if the client has closed.
 			_ = c.callParticipant(context.Background(), func(Instant) { c.finishRejoin(reply) })
 		}()
@@ -53,9 +53,9 @@ func (c *Client) startRejoin(now Instant) bool {
 }
 
 // requestRejoin returns nil if a gateway refuses the token, or the client closes.
-func (c *Client) requestRejoin(ticket string) *JoinReply {
+func (c *Client) requestRejoin(ticket, proof string) *JoinReply {
 	request := api.Request{Token: c.gateways[0].AdminToken, Fingerprint: c.rejoin.fingerprint, Region: c.options.Region}
-	request.Class, request.RejoinTicket = c.GetClass().Name, ticket
+	request.Class, request.RejoinTicket, request.RejoinProof = c.GetClass().Name, ticket, proof
 	for {
 		if _, err := receiveValue(c.session, c, time.After(rand.N(maxRejoinDelay))); err != nil {
 			return nil

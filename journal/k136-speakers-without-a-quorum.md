@@ -33,4 +33,4 @@ In each of the following, two histories look the same, and the system takes the 
 | A start after a page turn must be repeated after a reload | The board is not the one that the teacher meant to reveal | `TestStartAfterAPageTurnWithoutAQuorumSurvivesAReload` |
 | A client without a gateway keeps dialing after the ticket key's replacement | An outage, in which anybody could forge the refusal | `TestRevocationByRestartEndsASessionWithoutAGateway` |
 
-[K23](teacher-search.md), [K18](rejoin-after-a-rotation.md) and K22 are unchanged, and keep their expected failures.
+[K23](teacher-search.md) is unchanged, and keeps its expected failure.

@@ -4,7 +4,11 @@
 
 **Cause.** A rejoin needs the dismissal's ticket and the original token. It excuses that token's expiry, but not its signature.
 
-**Open (K18).** No code was tried. Taking the ticket as proof for an unverified token was rejected by reasoning: that ticket is bound to no certificate, and `retire` promises to end the
-old key's tokens. A safe fix renews each student's token during the lesson, as nodes do for teachers, which costs a signature for every student and renewal.
+**Fix (K18).** The join's reply has a `rejoin_proof`, an HMAC of the token and the class's ID under the proof key, which outlasts rotations. With it and the dismissal's ticket, a gateway takes the
+token's claims without verifying it again. This replaces the excuse for the expiry, and also covers a key that a sign-in has withdrawn. A replacement of the proof key, as after a leak, voids it.
 
-**Test.** `TestStudentRejoinsAfterAKeyRotationAndARestore` is expected to fail.
+**Rejected.** The ticket alone is no proof, because a relay can seal one for its own students. Renewing each student's token would cost a signature for every student and renewal.
+
+**Cost.** One HMAC for each join. A client must send the proof to rejoin with an expired token.
+
+**Tests.** `TestStudentRejoinsAfterAKeyRotationAndARestore`, `TestOnlyTheProofOfItsJoinExcusesATokensRetiredKey`.

@@ -6,7 +6,6 @@ import (
 
 	"zuhra.academy/classroom/client"
 	"zuhra.academy/classroom/internal/auth"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 )
 
 func TestStudentRejoinsAfterAKeyRotationAndARestore(t *testing.T) {
@@ -23,5 +22,5 @@ func TestStudentRejoinsAfterAKeyRotationAndARestore(t *testing.T) {
 	waitUntil(t, "the result of the rejoin", func() bool {
 		return student.GetIdentity().Session != firstSession || requireValue(student.GetStatus()).Phase == client.PhaseEnded
 	})
-	knownbug.ExpectFailure(t, "K18", student.RaiseHand(ctx))
+	requireSuccess(t, student.RaiseHand(ctx))
 }

@@ -25,8 +25,10 @@ type Request struct {
 	// Region defaults to the gateway's.
 	Region string `json:"region,omitempty"`
 	// RejoinTicket is that of a wire.DismissalRolledBack. The new session then ends none that the person has started since the
-	// dismissed one, and Token may have expired. Any other ticket is ignored.
+	// dismissed one. Any other ticket is ignored.
 	RejoinTicket string `json:"rejoin_ticket,omitempty"`
+	// RejoinProof is that of the dismissed session's Reply. With RejoinTicket, Token may have expired or have a retired key.
+	RejoinProof string `json:"rejoin_proof,omitempty"`
 	// IsTablet, with a teacher's Token, opens a session with auth.RoleTablet, which does not take the class over.
 	IsTablet bool `json:"is_tablet,omitempty"`
 }
@@ -41,6 +43,8 @@ type Reply struct {
 	// SessionToken replaces a teacher's or moderator's token in requests that name Class.ID, also after that token has
 	// expired. It cannot join.
 	SessionToken string `json:"session_token,omitempty"`
+	// RejoinProof is for Request.RejoinProof. Unlike the ticket, it reaches no relay.
+	RejoinProof string `json:"rejoin_proof,omitempty"`
 	// Relays lists the active relay, the standby, then further candidates. A teacher uses them only to
 	// learn the replacements of cores that are all lost.
 	Relays []Endpoint `json:"relays"`

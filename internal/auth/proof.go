@@ -16,7 +16,7 @@ import (
 const ProofKeySize = 32
 
 // The first byte of the message of each kind of proof.
-const sessionProofLabel, certificateProofLabel, digestLabel, stateLabel, routeKeyLabel = 1, 2, 3, 4, 5
+const sessionProofLabel, certificateProofLabel, digestLabel, stateLabel, routeKeyLabel, joinProofLabel = 1, 2, 3, 4, 5, 6
 
 // ProofKey computes link.Proof values. Gateways, cores and floor nodes have it, and relays do not. It outlasts the rotations of the
 // ticket key, because a relay that renews a ticket can only copy its proofs. It is safe for concurrent use.

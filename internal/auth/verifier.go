@@ -120,15 +120,20 @@ func parseToken(token string, now time.Time, getKey jwt.Keyfunc, options ...jwt.
 	if _, err := jwt.ParseWithClaims(token, &parsed, getKey, options...); err != nil {
 		return Claims{}, err
 	}
-	claims := Claims{
-		Class:  parsed.Class,
-		Role:   parsed.Role,
-		User:   class.UserID(parsed.User),
-		Name:   TruncateName(cmp.Or(parsed.Name, string(parsed.User))),
-		Course: parsed.Course,
-		Expiry: parsed.ExpiresAt.Time,
+	return parsed.convertClaims()
+}
 
-		SessionClass: parsed.SessionClass,
+// convertClaims requires ExpiresAt.
+func (c *jwtClaims) convertClaims() (Claims, error) {
+	claims := Claims{
+		Class:  c.Class,
+		Role:   c.Role,
+		User:   class.UserID(c.User),
+		Name:   TruncateName(cmp.Or(c.Name, string(c.User))),
+		Course: c.Course,
+		Expiry: c.ExpiresAt.Time,
+
+		SessionClass: c.SessionClass,
 	}
 	if err := claims.validate(); err != nil {
 		return Claims{}, err

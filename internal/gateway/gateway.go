@@ -238,6 +238,7 @@ func (g *Gateway) joinClass(ctx context.Context, request api.Request) (*api.Repl
 	if err != nil {
 		return nil, err
 	}
+	reply.RejoinProof = g.config.Tickets.GetProofKey().ProveJoin(request.Token, reply.Class.ID)
 	urls := g.listPublicURLs()
 	reply.GatewayURLs = urls[:min(len(urls), maxReplyGatewayCount)]
 	// A student needs it only to rewind.

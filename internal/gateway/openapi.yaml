@@ -708,7 +708,8 @@ components:
         region: {type: string, description: Defaults to the gateway's}
         is_tablet: {type: boolean, description: "With a teacher's token, opens a session with the role tablet, which only watches and changes the board"}
         class: {type: string, description: "Selects a class of the token's course. The default is the current lesson"}
-        rejoin_ticket: {type: string, description: "The ticket of a dismissal after a rollback. The new session then ends none that the person has started since, and the token may have expired"}
+        rejoin_ticket: {type: string, description: "The ticket of a dismissal after a rollback. The new session then ends none that the person has started since"}
+        rejoin_proof: {type: string, description: "That of the dismissed session's reply. With rejoin_ticket, the token may have expired or have a retired key"}
     TicketStatusRequest:
       type: object
       required: [ticket]
@@ -731,6 +732,7 @@ components:
         identity: {$ref: "#/components/schemas/Identity"}
         ticket: {type: string, description: The ICE username fragment of every node}
         ice_password: {type: string}
+        rejoin_proof: {type: string, description: For a join after a rollback}
         provisional: {type: boolean, description: "The gateway does not reach floor control, so the ticket's log epoch may be outdated. Prefer another gateway's reply"}
         gateway_urls: {type: array, items: {type: string}, description: "Up to three gateways with a public_url, for /v1/ticket-status"}
         session_token: {type: string, description: "A bearer token of 24 hours for requests whose parameter id names this class. It cannot join. A tablet's only reads the class and changes slides. A student gets one in a recorded class, and it only plays the recording"}

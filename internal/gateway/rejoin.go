@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"math/rand/v2"
-	"time"
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
@@ -33,14 +32,14 @@ func (g *Gateway) openRejoinTicket(sealed string, claims *auth.Claims) *link.Ide
 	return &ticket.Identity
 }
 
-// authorizeJoin is AuthorizeToken, but also accepts an expired token from a person whom a rollback has dismissed from that very class.
+// authorizeJoin is AuthorizeToken, but verifies no token again for a person whom a rollback has dismissed from that very class.
 func (g *Gateway) authorizeJoin(ctx context.Context, request *api.Request) (auth.Claims, error) {
-	if request.RejoinTicket == "" {
+	ticket, err := g.config.Tickets.Open(request.RejoinTicket, g.config.Clock.GetTime())
+	if err != nil {
 		return g.AuthorizeToken(ctx, request.Token, request.Class)
 	}
-	claims, err := g.config.Tokens.VerifyExpired(ctx, request.Token, time.Now())
-	dismissed := g.openRejoinTicket(request.RejoinTicket, &claims)
-	if err == nil && dismissed != nil && claims.SessionClass == 0 {
+	claims, err := g.config.Tickets.GetProofKey().ReadProvenClaims(request.Token, ticket.Identity.Class.ID, request.RejoinProof)
+	if dismissed := g.openRejoinTicket(request.RejoinTicket, &claims); err == nil && dismissed != nil {
 		if err := g.selectJoinedClass(ctx, &claims, request.Class); err != nil {
 			return claims, err
 		}

@@ -21,8 +21,9 @@ func (f *fixture) newRejoinRequest(alter func(*auth.Claims, *auth.Ticket)) api.R
 		Expiry:   claims.Expiry,
 	}
 	alter(&claims, &ticket)
+	token := requireValue(auth.SignToken(f.signingKey, claims))
 	return api.Request{
-		Token: requireValue(auth.SignToken(f.signingKey, claims)), Fingerprint: clientFingerprint,
+		Token: token, Fingerprint: clientFingerprint, RejoinProof: f.config.Tickets.GetProofKey().ProveJoin(token, running.ID),
 		RejoinTicket: requireValue(f.config.Tickets.IssueTicket(ticket)),
 	}
 }
@@ -57,6 +58,26 @@ func TestOnlyTheTicketOfADismissalContinuesASessionOrExcusesAnExpiry(t *testing.
 		}))
 		if test.isExcused && err != nil || !test.isExcused && getErrorCode(err) != api.CodeInvalidToken {
 			t.Errorf("%s: an expired token has error %v", name, err)
+		}
+	}
+}
+
+func TestOnlyTheProofOfItsJoinExcusesATokensRetiredKey(t *testing.T) {
+	f := newFixture(t)
+	request := f.newRejoinRequest(func(*auth.Claims, *auth.Ticket) {})
+	request.RejoinProof = requireValue(f.api.Join(t.Context(), api.Request{Token: request.Token, Fingerprint: clientFingerprint})).RejoinProof
+	f.config.Tokens.SetKeys(newFixture(t).signingKey.Public())
+	otherToken := f.newRejoinRequest(func(claims *auth.Claims, _ *auth.Ticket) { claims.Expiry = claims.Expiry.Add(time.Hour) }).Token
+	for name, alter := range map[string]func(*api.Request){
+		"unchanged":   func(*api.Request) {},
+		"no proof":    func(r *api.Request) { r.RejoinProof = "" },
+		"no ticket":   func(r *api.Request) { r.RejoinTicket = "" },
+		"other token": func(r *api.Request) { r.Token = otherToken },
+	} {
+		altered := request
+		alter(&altered)
+		if _, err := f.api.Join(t.Context(), altered); (err == nil) != (name == "unchanged") {
+			t.Errorf("%s: error = %v", name, err)
 		}
 	}
 }

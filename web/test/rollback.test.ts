@@ -40,6 +40,7 @@ test("pages follow a rollback", browserTestOptions, async (t) => {
     const request = student.page.waitForRequest("**/v1/join");
     await worker?.evaluate('postMessage([{ type: "ended", reason: "rolledBack" }])');
     assert.match((await request).postDataJSON().rejoin_ticket, /^[\w+/]{64,}$/);
+    assert.match((await request).postDataJSON().rejoin_proof, /^[0-9a-f]{16}$/);
     await waitUntil("the second join request", () => joinCount > 1);
     await student.waitUntilText("#phase", "Live");
   });

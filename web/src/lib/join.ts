@@ -21,6 +21,7 @@ interface Reply {
   ticket: string;
   ice_password: string;
   session_token?: string;
+  rejoin_proof?: string;
   provisional?: boolean;
   relays: NodeEndpoint[] | null;
   cores: NodeEndpoint[];
@@ -37,6 +38,7 @@ export interface Admission {
   /** For HTTP requests about the class. */
   token: string;
   replayToken?: string | undefined;
+  rejoinProof?: string | undefined;
   credentials: Credentials;
   endpoints: Map<number, Endpoint>;
   config: Omit<ParticipantConfig, "video">;
@@ -176,7 +178,7 @@ export async function requestAdmission(
   gatewayUrls: readonly (string | URL)[],
   token: string,
   { certificate, fingerprint }: ClientCertificate,
-  rolledBackSession?: { getTicket(): string; logEpoch: number },
+  rolledBackSession?: { getTicket(): string; getRejoinProof(): string | undefined; logEpoch: number },
   { isTablet, className }: { isTablet?: boolean | undefined; className?: string | undefined } = {},
 ): Promise<Admission> {
   const { gatewayUrl, reply } = await joinAny(
@@ -186,6 +188,7 @@ export async function requestAdmission(
       class: className || undefined,
       fingerprint,
       rejoin_ticket: rolledBackSession?.getTicket(),
+      rejoin_proof: rolledBackSession?.getRejoinProof(),
       is_tablet: isTablet || undefined,
     }),
     startTimeout(JOIN_TIMEOUT_MS),
@@ -200,6 +203,7 @@ export async function requestAdmission(
     isRecorded: reply.class.is_recorded ?? false,
     token: isStudent ? token : (reply.session_token ?? token),
     replayToken: isStudent ? reply.session_token : undefined,
+    rejoinProof: reply.rejoin_proof,
     credentials: { ticket: reply.ticket, password: reply.ice_password },
     endpoints: new Map([...relays, ...reply.cores].map((endpoint) => [endpoint.node, endpoint])),
     config: {

@@ -170,6 +170,11 @@ export class Session {
     return this.#admission.credentials.ticket;
   }
 
+  /** Returns the proof that a gateway has accepted the token of this session. */
+  getRejoinProof(): string | undefined {
+    return this.#admission.rejoinProof;
+  }
+
   /**
    * Sends `request` until floor control answers, and resolves with the final answer, which may be a
    * refusal. It rejects if the request is invalid or the session closes first.
