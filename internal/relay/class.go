@@ -66,6 +66,12 @@ func newRelayedClass(w *Worker, route link.ClassRoute) *relayedClass {
 		candidates = append(candidates, link.Address{Node: node})
 	}
 	c.parents = newParentSet(c.upstream, w.config.Self, candidates)
+	for _, other := range w.classes {
+		// A partition can keep a change of the cores from this relay, and the new cores too.
+		if other.route.EqualsExceptCores(route) {
+			c.parents.addFallbacks(other.route.Cores.GetNodes())
+		}
+	}
 	return c
 }
 

@@ -104,7 +104,7 @@ func (w *Worker) handleProbe(now timeline.Instant, from link.Address, encoded []
 	if message.Heartbeat == nil {
 		c := w.joinClass(now, message.Class)
 		c.idleSince, c.searchUntil = now, max(c.searchUntil, now.Add(message.Lease))
-		w.sendProbe(from, probeMessage{Class: message.Class, Heartbeat: w.findBestHeartbeat(c)})
+		w.sendProbe(from, probeMessage{Class: message.Class, Heartbeat: c.getLiveHeartbeat()})
 		return true
 	}
 	for _, c := range w.classes {
@@ -113,17 +113,6 @@ func (w *Worker) handleProbe(now timeline.Instant, from link.Address, encoded []
 		}
 	}
 	return true
-}
-
-// findBestHeartbeat also considers the class under other cores, because a partition can keep their change from this relay.
-func (w *Worker) findBestHeartbeat(probed *relayedClass) *wire.Heartbeat {
-	best := probed.getLiveHeartbeat()
-	for _, c := range w.classes {
-		if c.route.EqualsExceptCores(probed.route) && hasBetterPath(c.getLiveHeartbeat(), best) {
-			best = c.getLiveHeartbeat()
-		}
-	}
-	return best
 }
 
 // getLiveHeartbeat returns the last heartbeat, or one without any teacher, epoch or quorum if that has expired.
