@@ -152,10 +152,11 @@ func TestJoinReturnsTicketAndNodes(t *testing.T) {
 		reply := requireValue(f.joinAs(t.Context(), "physics", auth.RoleStudent, region))
 		ticket := requireValue(f.config.Tickets.Open(reply.Ticket, time.Now().Add(2*time.Hour)))
 		identity, proofKey := ticket.Identity, f.config.Tickets.GetProofKey()
-		if !proofKey.VerifyTicket(&ticket) || !proofKey.VerifySession(identity.GetSessionClaim(), identity.SessionProof) {
+		if !proofKey.VerifyTicket(&ticket) || !proofKey.VerifySession(identity.GetSessionClaim(), identity.SessionProof) ||
+			!proofKey.VerifyRoute(identity.Class) {
 			t.Errorf("ticket has %+v, expected valid proofs", identity)
 		}
-		identity.SessionProof, identity.CertificateProof = 0, 0
+		identity.SessionProof, identity.CertificateProof, identity.Class.Proof = 0, 0, link.RouteProof{}
 		if identity != reply.GetIdentity() || identity.Role != link.RoleStudent || identity.User != "u1" || identity.Name != "Zuhra" ||
 			identity.Class.ID != 1 {
 			t.Errorf("ticket has %+v, reply has %+v", identity, reply.GetIdentity())
