@@ -28,5 +28,18 @@ has probed it, and a capture lists none.
 
 - A deleted entry cannot be added back. `classroom add` issues a new node. Each deletion adds 32 bytes to every update of the roster.
 - Enrolled nodes get new keys up to about 2 s later, and none without a quorum.
-- Gateways and cores hold the whole ticket key, so the table does not contain a stolen one. A stolen gateway can also withhold its own revocation from the nodes that follow it, until they reload (`TestStolenGatewayCannotWithholdItsRevocationFromARelay`, an expected failure).
+- Gateways and cores hold the whole ticket key, so the table does not contain a stolen one.
 - A fixed node that *starts* with an older `ticket.key` uses it, and `status` names it.
+
+## A gateway withheld its own revocation
+
+**Cause.** A node asked one gateway for as long as that answered. A forged revision also made it ignore every honest update.
+
+**Fix.** Each second a node also asks one of the other gateways, in turn, and lists the gateways that it admits. If one of those is revoked, the answer is the whole roster,
+which a node takes whatever its revision (`TestStolenGatewayCannotWithholdItsRevocationFromARelay`).
+
+**Cost.** One more small request a second, and a mesh connection from each node to every gateway. Each node loads the whole roster once when a gateway is revoked.
+
+**Still open.** A stolen gateway can send a roster that revokes the others first (`TestStolenGatewayCannotRevokeTheOthersAtANode`, an expected failure). Any gateway may revoke any other, so a node
+that hears "A is revoked" from B, and the reverse from A, cannot tell which is stolen. Signatures of the floor nodes would not help, because the thief can commit its revocation there too.
+Only the operator can decide, so a fix needs revocations that `ca.key` has signed, and thus another procedure than deleting an entry.

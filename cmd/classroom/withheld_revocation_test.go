@@ -1,17 +1,14 @@
 package main
 
 import (
-	"fmt"
 	"log/slog"
 	"net/netip"
 	"slices"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/floor"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/membership"
 	"zuhra.academy/classroom/internal/transport/mesh"
@@ -20,9 +17,12 @@ import (
 func TestStolenGatewayCannotWithholdItsRevocationFromARelay(t *testing.T) {
 	// These are membershipPort and syncReply of package node.
 	const membershipPort = 252
-	reply := floor.EncodeBody(&struct {
-		IsCurrent bool `cbor:"1,keyasint"`
-	}{true})
+	type syncMessage struct {
+		IsCurrent bool               `cbor:"1,keyasint"`
+		Update    *membership.Update `cbor:"2,keyasint"`
+	}
+	// No later roster has a higher revision.
+	reply := floor.EncodeBody(&syncMessage{true, &membership.Update{Roster: membership.Roster{Version: membership.Version{Revision: 1 << 63}}}})
 
 	cluster, stolen := startTwoGatewayCluster(t)
 	honest, relay := cluster.Config.GetNodes(config.RoleGateway)[0], cluster.Config.GetNodes(config.RoleRelay)[0]
@@ -35,16 +35,14 @@ func TestStolenGatewayCannotWithholdItsRevocationFromARelay(t *testing.T) {
 	}))
 	t.Cleanup(endpoint.Close)
 	var requestCount atomic.Int32
-	var isSilent atomic.Bool
 	endpoint.HandlePort(membershipPort, func(from link.Address, _ uint8, _ []byte) bool {
-		if requestCount.Add(1); !isSilent.Load() {
-			endpoint.GetPort(membershipPort).Send(from, slices.Clone(reply))
-		}
+		requestCount.Add(1)
+		endpoint.GetPort(membershipPort).Send(from, slices.Clone(reply))
 		return true
 	})
 	endpoint.Start(func(link.Address, uint8, []byte) bool { return true })
 	requireSuccess(t, cluster.KillNode(honest.ID))
-	waitUntil(t, "the relay follows the stolen gateway", func() bool { return requestCount.Load() > 4 })
+	waitUntil(t, "the relay follows the stolen gateway", func() bool { return requestCount.Load() > 8 })
 	requireSuccess(t, cluster.StartNode(honest.ID))
 	waitForOutput(t, cluster, "member list", stolen.Name+` .* active`)
 
@@ -58,13 +56,5 @@ func TestStolenGatewayCannotWithholdItsRevocationFromARelay(t *testing.T) {
 	waitUntil(t, "the other relay has dropped the gateway", func() bool {
 		return hasDroppedGateway(cluster.Config.GetNodes(config.RoleRelay)[1])
 	})
-	time.Sleep(5 * membership.SyncInterval)
-	var err error
-	if !hasDroppedGateway(relay) {
-		err = fmt.Errorf("%s still admits the revoked %s, which answers each of its requests", relay.Name, stolen.Name)
-	}
-	knownbug.ExpectFailure(t, "K111", err)
-
-	isSilent.Store(true)
-	waitUntil(t, "the relay has dropped the silent gateway", func() bool { return hasDroppedGateway(relay) })
+	waitUntil(t, "the relay has dropped the gateway that it follows", func() bool { return hasDroppedGateway(relay) })
 }

@@ -62,12 +62,19 @@ func (s *membershipService) handleRequest(from link.Address, _ uint8, message []
 	if sender == nil || floor.DecodeBody(message, &request) != nil {
 		return false
 	}
+	update := p.members.GetRoster().NewAuditedUpdate(request.Known, request.Gateways)
+	if request.IsAudit {
+		if update != nil {
+			p.mesh.GetPort(membershipPort).Send(from, floor.EncodeBody(&syncReply{Update: update}))
+		}
+		return true
+	}
 	reply := syncReply{IsCurrent: s.recordRequest(sender, &request)}
 	if sender.Role == config.RoleGateway {
 		return true
 	}
 	p.usage.addUsage(request.Usage...)
-	reply.Update, reply.Moves = p.members.GetRoster().NewUpdate(request.Known), s.planMoves(sender.ID)
+	reply.Update, reply.Moves = update, s.planMoves(sender.ID)
 	if reply.IsCurrent && p.clock.IsSet() {
 		reply.UnixSeconds = uint32(p.clock.GetTime().Unix())
 	}

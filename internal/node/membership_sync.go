@@ -28,6 +28,10 @@ type syncRequest struct {
 	Contacts []link.NodeID `cbor:"4,keyasint,omitempty"`
 	// Usage is what a core or relay has metered since it last sent any.
 	Usage []directory.Usage `cbor:"5,keyasint,omitempty"`
+	// Gateways has the certificates of the gateways that the node admits. If one is revoked, it may have forged the node's roster.
+	Gateways [][32]byte `cbor:"581,keyasint,omitempty"`
+	// IsAudit marks a request to another gateway than the one that the node follows. Its reply has only an Update.
+	IsAudit bool `cbor:"582,keyasint,omitempty"`
 }
 
 // syncReply holds only what the node lacks.
@@ -101,9 +105,10 @@ func (p *process) handleSyncReply(from link.Address, _ uint8, message []byte) bo
 }
 
 // followMembership asks one gateway for changes, and moves on to the next when that one is silent or reaches no quorum.
+// It also asks the others in turn, so that a stolen gateway cannot withhold a revocation.
 func (p *process) followMembership(ctx context.Context) error {
 	const maxOutdatedCount = 2
-	port, targetIndex, keySourceOffset := p.mesh.GetPort(membershipPort), 0, 0
+	port, targetIndex, keySourceOffset, auditCount := p.mesh.GetPort(membershipPort), 0, 0, 0
 	return repeatUntilDone(ctx, func() time.Duration {
 		current, roster := p.settings.Load(), p.members.GetRoster()
 		request := syncRequest{Known: roster.Version}
@@ -123,6 +128,7 @@ func (p *process) followMembership(ctx context.Context) error {
 		// A relay is already connected to the targets of its load reports.
 		targets := selectReportTargets(current.gateways, p.self)
 		for _, gateway := range current.gateways {
+			request.Gateways = append(request.Gateways, current.nodes[gateway.ID].Fingerprint)
 			if !slices.Contains(targets, gateway.ID) {
 				targets = append(targets, gateway.ID)
 			}
@@ -137,6 +143,10 @@ func (p *process) followMembership(ctx context.Context) error {
 			// The gateway has reported newer keys without sending them, so the others are asked in turn.
 			keySourceOffset, request.Usage = keySourceOffset+1, nil
 			sendRequest(targetIndex + keySourceOffset)
+		}
+		if auditCount++; len(targets) > 1 {
+			request = syncRequest{Known: request.Known, Gateways: request.Gateways, IsAudit: true}
+			sendRequest(targetIndex + 1 + auditCount%(len(targets)-1))
 		}
 		return membership.SyncInterval
 	})
