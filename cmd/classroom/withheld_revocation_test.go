@@ -22,7 +22,8 @@ func TestStolenGatewayCannotWithholdItsRevocationFromARelay(t *testing.T) {
 		Update    *membership.Update `cbor:"2,keyasint"`
 	}
 	// No later roster has a higher revision.
-	reply := floor.EncodeBody(&syncMessage{true, &membership.Update{Roster: membership.Roster{Version: membership.Version{Revision: 1 << 63}}}})
+	forged := membership.Roster{Version: membership.Version{Revision: 1 << 63}}
+	reply := floor.EncodeBody(&syncMessage{true, &membership.Update{Roster: forged}})
 
 	cluster, stolen := startTwoGatewayCluster(t)
 	honest, relay := cluster.Config.GetNodes(config.RoleGateway)[0], cluster.Config.GetNodes(config.RoleRelay)[0]

@@ -74,7 +74,8 @@ func TestStateSignatureOutlastsRotationsAndNeedsTheProofKey(t *testing.T) {
 	message, nextKeys := []byte("event"), [][]byte{bytes.Repeat([]byte{3}, TicketKeySize)}
 	first := newSealer(TicketKeys{Keys: [][]byte{make([]byte, TicketKeySize)}})
 	signature := first.SignState(message)
-	if rotated := newSealer(TicketKeys{Keys: nextKeys, ProofKey: first.GetProofKey().EncodeKey()}); rotated.SignState(message) != signature {
+	rotated := newSealer(TicketKeys{Keys: nextKeys, ProofKey: first.GetProofKey().EncodeKey()})
+	if rotated.SignState(message) != signature {
 		t.Error("a rotation has changed the signature")
 	}
 	if newSealer(TicketKeys{Keys: nextKeys}).SignState(message) == signature || first.SignState([]byte("other")) == signature {

@@ -30,7 +30,8 @@ func newProvenHands(count int) (batch Batch, proofs []link.Proof) {
 
 func filterRelayMessage(data []byte) []byte {
 	message, proofs := link.DetachProofs(data)
-	return RelayFilter{Proofs: proofs, VerifySession: testProofKey.VerifySession, VerifyRoute: testProofKey.VerifyRoute}.FilterMessage(message)
+	filter := RelayFilter{Proofs: proofs, VerifySession: testProofKey.VerifySession, VerifyRoute: testProofKey.VerifyRoute}
+	return filter.FilterMessage(message)
 }
 
 func TestRelayFilterKeepsExactlyTheProvenRequests(t *testing.T) {

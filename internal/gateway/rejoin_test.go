@@ -65,7 +65,8 @@ func TestOnlyTheTicketOfADismissalContinuesASessionOrExcusesAnExpiry(t *testing.
 func TestOnlyTheProofOfItsJoinExcusesATokensRetiredKey(t *testing.T) {
 	f := newFixture(t)
 	request := f.newRejoinRequest(func(*auth.Claims, *auth.Ticket) {})
-	request.RejoinProof = requireValue(f.api.Join(t.Context(), api.Request{Token: request.Token, Fingerprint: clientFingerprint})).RejoinProof
+	reply := requireValue(f.api.Join(t.Context(), api.Request{Token: request.Token, Fingerprint: clientFingerprint}))
+	request.RejoinProof = reply.RejoinProof
 	f.config.Tokens.SetKeys(newFixture(t).signingKey.Public())
 	otherToken := f.newRejoinRequest(func(claims *auth.Claims, _ *auth.Ticket) { claims.Expiry = claims.Expiry.Add(time.Hour) }).Token
 	for name, alter := range map[string]func(*api.Request){

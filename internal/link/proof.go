@@ -28,7 +28,8 @@ func AppendRouteProof(proofs []Proof, route ClassRoute) []Proof {
 	if route.Proof == (RouteProof{}) {
 		return append(proofs, 0, 0)
 	}
-	return append(proofs, Proof(route.StartUnixSeconds)<<32|Proof(route.LogEpoch), Proof(binary.BigEndian.Uint64(append(route.Proof[:], 0))))
+	times := Proof(route.StartUnixSeconds)<<32 | Proof(route.LogEpoch)
+	return append(proofs, times, Proof(binary.BigEndian.Uint64(append(route.Proof[:], 0))))
 }
 
 // ReadRoute reverses AppendRouteProof. The result has no cores.

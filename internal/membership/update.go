@@ -37,7 +37,8 @@ func (r *Roster) NewAuditedUpdate(known Version, admittedGateways [][32]byte) *U
 // isOutdatedBy trusts a revocation more than a revision, which a stolen gateway can raise.
 func (r *Roster) isOutdatedBy(update *Update) bool {
 	isMissing := func(fingerprint [32]byte) bool { return !r.IsCertificateRevoked(fingerprint) }
-	return update.Roster.Revision > r.Revision || update.BaseRevision == 0 && slices.ContainsFunc(update.Roster.RevokedCertificates, isMissing)
+	return update.Roster.Revision > r.Revision ||
+		update.BaseRevision == 0 && slices.ContainsFunc(update.Roster.RevokedCertificates, isMissing)
 }
 
 // ApplyUpdate returns the roster that update describes. It returns r if update is nil, is not newer, or builds on changes that r lacks.

@@ -146,7 +146,8 @@ func TestRelayCannotMarkTheAttendanceOfAClassWithoutItsStudentsAsIncomplete(t *t
 	for name, forgeRoute := range routeForgeries {
 		route := presentTicket(t, "Amina").Identity.Class
 		forgeRoute(&route)
-		report := floor.NewCommand(&link.Identity{Class: route, Role: link.RoleNode}, &class.Request{Kind: class.RequestRecordAttendance, Sequence: 3})
+		report := floor.NewCommand(&link.Identity{Class: route, Role: link.RoleNode},
+			&class.Request{Kind: class.RequestRecordAttendance, Sequence: 3})
 		report.Visits = &attendance.VisitReport{IsRelay: true, Gap: attendance.Gap{Start: 1, End: 2}}
 		data := floor.EncodeMessage(floor.MessageProposal, floor.Group(route.Shard), &floor.Batch{Commands: []floor.Command{report}})
 		data = link.AttachProofs(data, link.AppendRouteProof(nil, route))

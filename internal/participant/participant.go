@@ -100,7 +100,9 @@ func New(config Config, network link.Network, output Output) *Participant {
 		}
 		p.stamper.Output.IsScheduled, p.stamper.Output.IsEncoder = config.IsScheduled, config.IsEncoder
 		p.upstream.SignedLog = stream.NewSignedLog()
-		p.upstream.HandleTeacherChunk = func(_ timeline.Instant, _ *stream.Source, chunk *wire.Chunk) { p.stamper.MergeState(chunk.Stamping) }
+		p.upstream.HandleTeacherChunk = func(_ timeline.Instant, _ *stream.Source, chunk *wire.Chunk) {
+			p.stamper.MergeState(chunk.Stamping)
+		}
 	}
 	return p
 }

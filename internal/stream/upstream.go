@@ -246,11 +246,7 @@ func (u *Upstream) handleChunk(now timeline.Instant, source *Source, chunk *wire
 			u.IsRolledBack, u.NewLogEpoch = true, notice.LogEpoch
 		}
 	case wire.ChunkStamping, wire.ChunkSubscription, wire.ChunkPageRequest:
-		if source.isSigned && chunk.Kind != wire.ChunkStamping {
-			source.replicated.logSender.HandleChunk(chunk)
-		} else if u.HandleTeacherChunk != nil {
-			u.HandleTeacherChunk(now, source, chunk)
-		}
+		u.handleCoreChunk(now, source, chunk)
 	case wire.ChunkHeartbeat:
 		u.handleHeartbeat(now, source, &chunk.Heartbeat)
 	case wire.ChunkReport:
@@ -260,6 +256,15 @@ func (u *Upstream) handleChunk(now timeline.Instant, source *Source, chunk *wire
 	if err != nil {
 		source.hasLostEvent = source.hasLostEvent || errors.Is(err, errEventDiscarded)
 		source.Session.CountMalformed()
+	}
+}
+
+// handleCoreChunk takes a stamping state, or a request of a Restorer.
+func (u *Upstream) handleCoreChunk(now timeline.Instant, source *Source, chunk *wire.Chunk) {
+	if source.isSigned && chunk.Kind != wire.ChunkStamping {
+		source.replicated.logSender.HandleChunk(chunk)
+	} else if u.HandleTeacherChunk != nil {
+		u.HandleTeacherChunk(now, source, chunk)
 	}
 }
 
