@@ -49,12 +49,23 @@ the ended sessions are refused, so the attendance is marked as incomplete. Betwe
 
 **Rejected.** Passing a viewer's session proof up the tree would let a hub make that student's requests. Listing all routes to all relays would send the whole list to each for every new class.
 
+### Invented requests
+
+**Cause.** A request's proof was that of the session, which the relay reads in the ticket.
+
+**Fix.** The join's reply gives a student a key that derives from the proof key, the session and the name. It is in no ticket. The client signs each request with it, and a floor node derives the key again
+and verifies. A relay can still set the arrival time. The filter also refuses a student's command with a staff's idempotency key, which would have let a relay apply a request twice.
+
+**Tests.** `TestRelayCannotInventARequestOfItsOwnStudent`, `TestRelayCannotChangeARequestOfItsOwnStudent`.
+
+**Cost.** 9 bytes for each request, which the simulator's clients omit. The filter decodes every command again. A batch of 64 hands takes 447 to 461 µs instead of 85 to 95 (`BenchmarkRelayFilter`, three runs on a loaded machine),
+so 250,000 hands take about 1.8 CPU-seconds of a floor node (extrapolated).
+
 ## Still open
 
 | Power | Expected failure |
 |---|---|
 | Showing its viewers false events or media | `TestRelayCannotShowItsViewersAForgedEvent` |
-| Making requests for its own students | `TestRelayCannotInventARequestOfItsOwnStudent` |
 | Stepping the clock of a class that it carries, found by reading the code for this fix | `TestRelayCannotStepTheClassClock` |
 
-**A lead.** A forged connection shares its student's work budget at that worker. One simulated flood of requests did not delay the student's hand. The allowance for pages was not tried.
+**A lead.** A forged connection shares its student's work budget at that worker. One simulated flood of requests did not delay the student's hand. The allowance for pages was not tried. Nor was a forged request that takes a sequence number at the student's other relay, and so delays the true one.

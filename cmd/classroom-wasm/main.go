@@ -80,6 +80,11 @@ func setPerson(session uint64, user, name string) {
 	identity.Session, identity.User, identity.Name = session, class.UserID(strings.Clone(user)), strings.Clone(name)
 }
 
+// setRequestKey sets participant.Config.RequestKey, before start.
+//
+//go:wasmexport setRequestKey
+func setRequestKey(key string) { config.RequestKey = strings.Clone(key) }
+
 // addRelay appends to the list of relays, before start.
 //
 //go:wasmexport addRelay

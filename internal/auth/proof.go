@@ -5,10 +5,12 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
+	"encoding/hex"
 	"fmt"
 	"hash"
 	"sync"
 
+	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -16,7 +18,15 @@ import (
 const ProofKeySize = 32
 
 // The first byte of the message of each kind of proof.
-const sessionProofLabel, certificateProofLabel, digestLabel, stateLabel, routeKeyLabel, joinProofLabel = 1, 2, 3, 4, 5, 6
+const (
+	sessionProofLabel = iota + 1
+	certificateProofLabel
+	digestLabel
+	stateLabel
+	routeKeyLabel
+	joinProofLabel
+	requestKeyLabel
+)
 
 // ProofKey computes link.Proof values. Gateways, cores and floor nodes have it, and relays do not. It outlasts the rotations of the
 // ticket key, because a relay that renews a ticket can only copy its proofs. It is safe for concurrent use.
@@ -60,8 +70,13 @@ func (k *ProofKey) GetDigest() string {
 	return fmt.Sprintf("%08x", uint32(k.computeProof(digestLabel, link.SessionClaim{}, nil)))
 }
 
-// computeProof requires that all values of binding with one label have the same size, unless claim has no User.
 func (k *ProofKey) computeProof(label byte, claim link.SessionClaim, binding []byte) link.Proof {
+	mac := k.computeMAC(label, claim, binding)
+	return link.Proof(binary.BigEndian.Uint64(mac[:]))
+}
+
+// computeMAC requires that all values of binding with one label have the same size, unless claim has no User.
+func (k *ProofKey) computeMAC(label byte, claim link.SessionClaim, binding []byte) [sha256.Size]byte {
 	h := k.hashers.Get().(*proofHasher)
 	defer k.hashers.Put(h)
 	h.buffer = binary.BigEndian.AppendUint32(append(h.buffer[:0], label, byte(claim.Role)), uint32(claim.Class))
@@ -69,7 +84,7 @@ func (k *ProofKey) computeProof(label byte, claim link.SessionClaim, binding []b
 	h.mac.Reset()
 	h.mac.Write(h.buffer)
 	h.buffer = h.mac.Sum(h.buffer[:0])
-	return link.Proof(binary.BigEndian.Uint64(h.buffer))
+	return [sha256.Size]byte(h.buffer)
 }
 
 // ProveSession returns link.Identity.SessionProof.
@@ -80,6 +95,19 @@ func (k *ProofKey) ProveSession(claim link.SessionClaim) link.Proof {
 // VerifySession reports whether proof is that of claim. It is false if k is nil.
 func (k *ProofKey) VerifySession(claim link.SessionClaim, proof link.Proof) bool {
 	return k != nil && k.ProveSession(claim) == proof
+}
+
+// DeriveRequestKey returns the argument of link.SignRequest for the session of author. It also covers the name.
+func (k *ProofKey) DeriveRequestKey(author *link.Identity) string {
+	claim := author.GetSessionClaim()
+	claim.User = author.GetDigest()
+	mac := k.computeMAC(requestKeyLabel, claim, nil)
+	return hex.EncodeToString(mac[:sha256.Size/2])
+}
+
+// VerifyRequest reports whether the client of author has signed request. It is false if k is nil.
+func (k *ProofKey) VerifyRequest(author *link.Identity, request *class.Request, signature link.Proof) bool {
+	return k != nil && link.SignRequest(k.DeriveRequestKey(author), *request) == uint64(signature)
 }
 
 func (k *ProofKey) proveCertificate(ticket *Ticket) link.Proof {

@@ -254,6 +254,8 @@ type Request struct {
 	Time      timeline.ClassTime
 	Receipt   Receipt
 
+	// Signature is a student's link.SignRequest, or 0. Only the wire has it.
+	Signature uint64
 	// ArrivalTime is the class time at which the node that holds the request received it, or 0. It is not encoded.
 	ArrivalTime timeline.ClassTime
 	// IsDuplicate is the result of the DuplicateFilter of the connection on which that node received it. It is not encoded.

@@ -200,7 +200,7 @@ func (s *Subscriber) HandleChunk(now timeline.Instant, chunk *wire.Chunk) {
 			s.channel.owner.HandleSubscription(now, s, &previous)
 		}
 	case wire.ChunkRequest:
-		if request, err := class.DecodeRequest(chunk.Body); err == nil {
+		if request, err := wire.DecodeRequest(chunk.Body); err == nil {
 			s.handleRequest(now, request)
 		} else {
 			s.Session.CountMalformed()

@@ -13,25 +13,12 @@ import (
 // RelayFilter reduces one message of a relay to what a relay may send to a replica: a probe without watches, or a shard's batch of
 // students' requests and attendance reports. Staff's requests, stamps, epochs, files and the directory belong to other roles.
 type RelayFilter struct {
-	// Proofs has one element for each student's request and each start of a visit, in the order of the batch. Those of an attendance
-	// report follow the result of link.AppendRouteProof.
+	// Proofs has the signature of each student's request and the session's proof for each start of a visit, in the order of the batch.
+	// Those of an attendance report follow the result of link.AppendRouteProof.
 	Proofs        link.ProofReader
 	VerifySession func(link.SessionClaim, link.Proof) bool
+	VerifyRequest func(*link.Identity, *class.Request, link.Proof) bool
 	VerifyRoute   func(link.ClassRoute) bool
-}
-
-// authorBatch is a Batch with only the authors of its commands, which are much faster to decode than the requests.
-type authorBatch struct {
-	Batch
-	Commands []commandAuthor `cbor:"1,keyasint"`
-}
-
-// commandAuthor has the keys of Command.
-type commandAuthor struct {
-	Class   class.ID     `cbor:"1,keyasint"`
-	Role    link.Role    `cbor:"3,keyasint"`
-	User    class.UserID `cbor:"4,keyasint"`
-	Session uint64       `cbor:"6,keyasint"`
 }
 
 // FilterMessage returns data without the requests and visits that lack a valid proof, or nil if data belongs to another role. It keeps
@@ -63,24 +50,16 @@ func (f RelayFilter) filterDirectMessage(data []byte) []byte {
 			return data
 		}
 	case MessageProposal, MessagePacedProposal, MessageDeferredProposal:
-		var authors authorBatch
-		err := DecodeBody(message.Body, &authors)
-		authors.LogEpoch = 0
-		if err != nil || !reflect.ValueOf(&authors.Batch).Elem().IsZero() {
-			return nil
-		}
-		if f.hasOnlyProvenStudents(authors.Commands) {
-			return data
-		}
 		return f.filterCommands(data, message)
 	}
 	return nil
 }
 
-func (f RelayFilter) hasOnlyProvenStudents(authors []commandAuthor) bool {
-	return !slices.ContainsFunc(authors, func(author commandAuthor) bool {
-		return author.Role != link.RoleStudent || !f.verifyNextProof(author.Class, author.User, author.Session)
-	})
+func (f *RelayFilter) verifyNextSignature(command *Command) bool {
+	author := link.Identity{
+		Class: link.ClassRoute{ID: command.Class}, Role: command.Role, User: command.User, Name: command.Name, Session: command.Session,
+	}
+	return f.VerifyRequest(&author, &command.Request.Request, f.Proofs.ReadProof())
 }
 
 func (f *RelayFilter) verifyNextProof(id class.ID, student class.UserID, session uint64) bool {
@@ -93,13 +72,17 @@ func (f *RelayFilter) filterCommands(data []byte, message Message) []byte {
 	if DecodeBody(message.Body, &batch) != nil || slices.ContainsFunc(batch.Commands, exceedsRelayAuthority) {
 		return nil
 	}
+	rest := batch
+	if rest.Commands, rest.LogEpoch = nil, 0; !reflect.ValueOf(&rest).Elem().IsZero() {
+		return nil
+	}
 	kept, hasChanged := batch.Commands[:0], false
 	for _, command := range batch.Commands {
 		switch {
 		case command.Role == link.RoleNode:
 			hasChanged = f.filterReport(uint8(message.Group), &command) || hasChanged
 			kept = append(kept, command)
-		case f.verifyNextProof(command.Class, command.User, command.Session):
+		case f.verifyNextSignature(&command):
 			kept = append(kept, command)
 		default:
 			hasChanged = true
@@ -146,5 +129,5 @@ func exceedsRelayAuthority(command Command) bool {
 	if command.Role == link.RoleNode {
 		return command.Request.Kind != class.RequestRecordAttendance || command.Visits == nil || !command.Visits.IsRelay
 	}
-	return command.Role.IsStaff()
+	return command.Role.IsStaff() || command.HasStaffKey
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"testing"
 
 	"zuhra.academy/classroom/internal/auth"
@@ -23,14 +22,16 @@ func newProvenHands(count int) (batch Batch, proofs []link.Proof) {
 			User: class.UserID(user), Name: "Name of " + user, Session: 1 << 60,
 		}
 		batch.Commands = append(batch.Commands, NewCommand(&student, &class.Request{Kind: class.RequestRaiseHand, Sequence: 1}))
-		proofs = append(proofs, testProofKey.ProveSession(student.GetSessionClaim()))
+		signature := link.SignRequest(testProofKey.DeriveRequestKey(&student), batch.Commands[index].Request.Request)
+		proofs = append(proofs, link.Proof(signature))
 	}
 	return batch, proofs
 }
 
 func filterRelayMessage(data []byte) []byte {
 	message, proofs := link.DetachProofs(data)
-	filter := RelayFilter{Proofs: proofs, VerifySession: testProofKey.VerifySession, VerifyRoute: testProofKey.VerifyRoute}
+	key := testProofKey
+	filter := RelayFilter{Proofs: proofs, VerifySession: key.VerifySession, VerifyRequest: key.VerifyRequest, VerifyRoute: key.VerifyRoute}
 	return filter.FilterMessage(message)
 }
 
@@ -70,7 +71,7 @@ func TestRelayFilterKeepsExactlyTheProvenRequests(t *testing.T) {
 }
 
 func TestRelayFilterReplacesAnUnprovenVisitByAGap(t *testing.T) {
-	hands, proofs := newProvenHands(1)
+	hands, _ := newProvenHands(1)
 	proven := attendance.VisitChange{Visit: 2, User: hands.Commands[0].User, Session: hands.Commands[0].Session, Time: 30}
 	forged, end := attendance.VisitChange{Visit: 3, User: "absent", Time: 20}, attendance.VisitChange{Visit: 1, Time: 10, IsEnd: true}
 	encodeReport := func(gap attendance.Gap, changes ...attendance.VisitChange) []byte {
@@ -81,7 +82,8 @@ func TestRelayFilterReplacesAnUnprovenVisitByAGap(t *testing.T) {
 	}
 	route := link.ClassRoute{ID: 7}
 	route.Proof = testProofKey.RouteKey.ProveRoute(route)
-	proofs = append(link.AppendRouteProof(nil, route), slices.Repeat(proofs, 2)...)
+	proof := testProofKey.ProveSession(link.SessionClaim{Class: 7, Role: link.RoleStudent, User: proven.User, Session: proven.Session})
+	proofs := append(link.AppendRouteProof(nil, route), proof, proof)
 	filtered := filterRelayMessage(link.AttachProofs(encodeReport(attendance.Gap{}, end, forged, proven), proofs))
 	if expected := encodeReport(attendance.Gap{Start: 20, End: 40}, end, proven); !bytes.Equal(filtered, expected) {
 		t.Errorf("filtered message = %x, expected %x", filtered, expected)

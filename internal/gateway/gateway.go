@@ -315,6 +315,9 @@ func (g *Gateway) AdmitPerson(ctx context.Context, claims auth.Claims, request a
 	if err != nil {
 		return nil, fmt.Errorf("seal ticket: %w", err)
 	}
+	if identity := reply.GetIdentity(); identity.Role == link.RoleStudent {
+		reply.RequestKey = g.config.Tickets.GetProofKey().DeriveRequestKey(&identity)
+	}
 	reply.ICEPassword = g.config.Tickets.GetICEPassword(reply.Ticket)
 	g.joins.Add(1)
 	return reply, nil

@@ -732,6 +732,7 @@ components:
         identity: {$ref: "#/components/schemas/Identity"}
         ticket: {type: string, description: The ICE username fragment of every node}
         ice_password: {type: string}
+        request_key: {type: string, description: "Signs a student's requests in the stream protocol"}
         rejoin_proof: {type: string, description: For a join after a rollback}
         provisional: {type: boolean, description: "The gateway does not reach floor control, so the ticket's log epoch may be outdated. Prefer another gateway's reply"}
         gateway_urls: {type: array, items: {type: string}, description: "Up to three gateways with a public_url, for /v1/ticket-status"}

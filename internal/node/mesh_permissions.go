@@ -144,8 +144,10 @@ func isBacklogReply(data []byte) bool {
 }
 
 func filterRelayProposal(message meshMessage) []byte {
-	filter := floor.RelayFilter{Proofs: message.proofs, VerifySession: message.key.VerifySession, VerifyRoute: message.key.VerifyRoute}
-	return filter.FilterMessage(message.data)
+	key := message.key
+	return floor.RelayFilter{
+		Proofs: message.proofs, VerifySession: key.VerifySession, VerifyRequest: key.VerifyRequest, VerifyRoute: key.VerifyRoute,
+	}.FilterMessage(message.data)
 }
 
 // filterAnnouncement keeps a relay from naming a person whose ticket it has not opened.

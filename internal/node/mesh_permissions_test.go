@@ -92,7 +92,11 @@ func TestEachRoleSendsOnlyItsOwnMessagesOnTheMesh(t *testing.T) {
 		}
 	}
 	messages := encodeSampleMessages()
-	proofs := []link.Proof{wholeKeys.GetProofKey().ProveSession(link.SessionClaim{Role: link.RoleStudent})}
+	proofs := map[config.Role][]link.Proof{
+		config.RoleFloor: {signRequest(&link.Identity{Role: link.RoleStudent}, class.Request{Kind: class.RequestRaiseHand})},
+		config.RoleCore:  {wholeKeys.GetProofKey().ProveSession(link.SessionClaim{Role: link.RoleStudent})},
+		config.RoleRelay: {1},
+	}
 	for _, sender := range roles {
 		for _, receiver := range roles {
 			p := newTestProcess(receiver, newTestRoster(newTestNode(permissionSenderID, sender, 1)))
@@ -105,7 +109,7 @@ func TestEachRoleSendsOnlyItsOwnMessagesOnTheMesh(t *testing.T) {
 				}
 				for name, message := range messages {
 					if isWorkerPort {
-						message = link.AttachProofs(message, proofs)
+						message = link.AttachProofs(message, proofs[receiver])
 					}
 					isExpected := slices.ContainsFunc(strings.Fields(expectedPrefixes[route]),
 						func(prefix string) bool { return prefix == "*" || strings.HasPrefix(name, prefix) })

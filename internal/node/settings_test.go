@@ -190,7 +190,7 @@ func TestRelayCannotActInAnotherRole(t *testing.T) {
 	} {
 		p := newTestProcess(c.receiver, roster)
 		if p.proofKey.Store(wholeKeys.GetProofKey()); c.receiver == config.RoleFloor {
-			proof := p.proofKey.Load().ProveSession(link.SessionClaim{Role: link.RoleStudent})
+			proof := signRequest(&link.Identity{Role: link.RoleStudent}, class.Request{Kind: class.RequestRaiseHand})
 			c.message = link.AttachProofs(c.message, []link.Proof{proof})
 		}
 		if (p.filterMessage(relayID, c.port, c.message) != nil) != c.isPermitted || p.filterMessage(gatewayID, c.port, c.message) == nil {

@@ -14,7 +14,6 @@ import (
 	"zuhra.academy/classroom/internal/fanout/presence"
 	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/floor/attendance"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -85,14 +84,18 @@ func TestRelayCanRenewAStudentsTicketButNotForgeOneForACore(t *testing.T) {
 func TestRelayActsOnlyForSessionsWhoseTicketsItHasOpened(t *testing.T) {
 	for name, forgeTicket := range sessionForgeries {
 		ticket := presentTicket(t, "Amina")
+		request := class.Request{Kind: class.RequestRaiseHand}
+		proofs := map[config.Role]link.Proof{
+			config.RoleFloor: signRequest(&ticket.Identity, request), config.RoleCore: ticket.Identity.SessionProof,
+		}
 		forgeTicket(&ticket)
-		command := floor.NewCommand(&ticket.Identity, &class.Request{Kind: class.RequestRaiseHand})
+		command := floor.NewCommand(&ticket.Identity, &request)
 		announcement := presence.AppendSession(nil, presence.GetPerson(&ticket.Identity), ticket.Identity.Session)
 		for role, message := range map[config.Role][]byte{
 			config.RoleFloor: floor.EncodeMessage(floor.MessageProposal, 0, &floor.Batch{Commands: []floor.Command{command}}),
 			config.RoleCore:  announcement,
 		} {
-			data := link.AttachProofs(message, []link.Proof{ticket.Identity.SessionProof})
+			data := link.AttachProofs(message, []link.Proof{proofs[role]})
 			if name != "unchanged" {
 				message = nil
 			}
@@ -127,10 +130,45 @@ func filterRelayCommand(command floor.Command, proofs ...link.Proof) error {
 	return nil
 }
 
+func signRequest(author *link.Identity, request class.Request) link.Proof {
+	return link.Proof(link.SignRequest(wholeKeys.GetProofKey().DeriveRequestKey(author), request))
+}
+
 func TestRelayCannotInventARequestOfItsOwnStudent(t *testing.T) {
 	identity := presentTicket(t, "Amina").Identity
-	hand := floor.NewCommand(&identity, &class.Request{Kind: class.RequestRaiseHand})
-	knownbug.ExpectFailure(t, "K115", filterRelayCommand(hand, identity.SessionProof))
+	hand := class.Request{Kind: class.RequestRaiseHand, Sequence: 4}
+	if err := filterRelayCommand(floor.NewCommand(&identity, &hand), identity.SessionProof); err != nil {
+		t.Errorf("with the session's proof: %v", err)
+	}
+}
+
+func TestRelayCannotChangeARequestOfItsOwnStudent(t *testing.T) {
+	identity := presentTicket(t, "Amina").Identity
+	hand := class.Request{Kind: class.RequestRaiseHand, Sequence: 4}
+	answer := class.Request{Kind: class.RequestAnswerQuiz, Sequence: 4, QuizID: 9, Choice: 1, Time: 5}
+	question := class.Request{Kind: class.RequestAskQuestion, Sequence: 4, Text: "Why?"}
+	for name, test := range map[string]struct {
+		request   class.Request
+		alter     func(*floor.Command)
+		isAllowed bool
+	}{
+		"attempt":           {hand, func(c *floor.Command) { c.Request.Attempt++ }, true},
+		"question's time":   {question, func(c *floor.Command) { c.Request.Time, c.Request.Receipt.Time = 5, 5 }, true},
+		"kind":              {hand, func(c *floor.Command) { c.Request.Kind = class.RequestLeave }, false},
+		"sequence":          {hand, func(c *floor.Command) { c.Request.Sequence++ }, false},
+		"predecessor":       {hand, func(c *floor.Command) { c.Request.After = 3 }, false},
+		"idempotency key":   {hand, func(c *floor.Command) { c.HasStaffKey = true }, false},
+		"name":              {hand, func(c *floor.Command) { c.Name = "Bilal" }, false},
+		"choice":            {answer, func(c *floor.Command) { c.Request.Choice++ }, false},
+		"answer's position": {answer, func(c *floor.Command) { c.Request.Time++ }, false},
+		"text":              {question, func(c *floor.Command) { c.Request.Text = "Why not?" }, false},
+	} {
+		command := floor.NewCommand(&identity, &test.request)
+		test.alter(&command)
+		if isTaken := filterRelayCommand(command, signRequest(&identity, test.request)) != nil; isTaken != test.isAllowed {
+			t.Errorf("%s: the floor node takes the changed request: %t", name, isTaken)
+		}
+	}
 }
 
 var routeForgeries = map[string]func(*link.ClassRoute){

@@ -43,6 +43,8 @@ type Config struct {
 	EpochStore stamping.Store
 	// HandleRenewal, if set, receives a fresh ticket or relay list. The driver uses it for later dials.
 	HandleRenewal func(notice *wire.Notice)
+	// RequestKey is that of a student's join. Floor control takes no request from a relay without its signature.
+	RequestKey string
 	// CheckTicket, if set, asks a gateway about the session. The driver later passes any answer to HandleTicketStatus.
 	CheckTicket func()
 	// HandleSlide, if set, receives the image of each slide once, when its key has arrived, and may

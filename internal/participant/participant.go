@@ -233,7 +233,10 @@ func (p *Participant) sendRequests(now timeline.Instant) {
 		if request.Kind == class.RequestAnswerQuiz {
 			request.Time = cmp.Or(request.Time, p.firstPosition)
 		}
-		chunk := wire.AppendBody(nil, wire.ChunkRequest, class.AppendRequest(nil, &request))
+		if p.config.RequestKey != "" {
+			request.Signature = link.SignRequest(p.config.RequestKey, request)
+		}
+		chunk := wire.AppendRequest(nil, &request)
 		source.Session.QueueChunk(stream.MessageQueue, chunk, stream.OriginControl)
 		source.RequestFlush()
 		if source.Session.Policy.IsPublisher {

@@ -17,7 +17,7 @@ import (
 // NewParticipantConfig returns the configuration of the client's state machine, which then writes
 // renewals to reply on its goroutine.
 func NewParticipantConfig(reply *api.Reply, video participant.VideoPreference) participant.Config {
-	config := participant.Config{Identity: reply.GetIdentity(), Video: video}
+	config := participant.Config{Identity: reply.GetIdentity(), Video: video, RequestKey: reply.RequestKey}
 	config.HandleRenewal = func(notice *wire.Notice) { api.ApplyRenewal(reply, notice) }
 	config.IsScheduled, config.IsEncoder = !reply.Class.ScheduledStart.IsZero(), api.IsEncoder(reply)
 	if layer := reply.Class.MaxVideoLayer; layer != nil {

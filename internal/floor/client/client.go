@@ -158,7 +158,7 @@ func (c *Client) Submit(now timeline.Instant, origin link.ConnID, author *link.I
 		c.stats.OverflowRequests++
 	default:
 		started := shard.startCall(now, origin, command)
-		started.logEpoch, started.proof = author.Class.LogEpoch, author.SessionProof
+		started.logEpoch = author.Class.LogEpoch
 	}
 }
 

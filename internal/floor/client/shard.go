@@ -46,8 +46,7 @@ const (
 type call struct {
 	command floor.Command
 	origin  link.ConnID
-	// proof is that of a person's session, and visitProofs are those of a relay's report.
-	proof       link.Proof
+	// visitProofs are those of a relay's report.
 	visitProofs []link.Proof
 	// logEpoch is that of the author's route.
 	logEpoch link.LogEpoch
@@ -193,7 +192,7 @@ func (s *shardClient) repeatCall(now timeline.Instant, repeated *call, origin li
 		repeated.answerAt = s.getAnswerDeadline(now, &repeated.command)
 	}
 	hasNewPredecessor := request.After != stored.After
-	stored.Attempt, stored.After, stored.Oldest = request.Attempt, request.After, request.Oldest
+	stored.Attempt, stored.After, stored.Oldest, stored.Signature = request.Attempt, request.After, request.Oldest, request.Signature
 	if hasNewPredecessor || repeated.command.Timing.IsAbandoned {
 		s.enqueueCall(repeated)
 	}
@@ -357,7 +356,7 @@ func (s *shardClient) sendBatches(now timeline.Instant) timeline.Instant {
 			target.Commands, target.kind = append(target.Commands, queued.command), min(target.kind, queued.kind)
 			target.proofs = append(target.proofs, queued.visitProofs...)
 			if queued.command.Role == link.RoleStudent {
-				target.proofs = append(target.proofs, queued.proof)
+				target.proofs = append(target.proofs, link.Proof(queued.command.Request.Signature))
 			}
 			if len(target.Commands) == maxBatchCommandCount {
 				s.sendBatch(now, target)

@@ -22,6 +22,7 @@ interface Reply {
   ice_password: string;
   session_token?: string;
   rejoin_proof?: string;
+  request_key?: string;
   provisional?: boolean;
   relays: NodeEndpoint[] | null;
   cores: NodeEndpoint[];
@@ -214,6 +215,7 @@ export async function requestAdmission(
       startUnixSeconds: reply.class.start_unix_seconds,
       isScheduled: reply.class.scheduled_start !== undefined,
       maxLayerCount: (reply.class.max_video_layer ?? -1) + 1,
+      requestKey: reply.request_key ?? "",
       role: reply.identity.role,
       user: reply.identity.user,
       name: reply.identity.name,

@@ -29,6 +29,7 @@ export interface ParticipantConfig {
   startUnixSeconds: number;
   isScheduled: boolean;
   maxLayerCount: number;
+  requestKey: string;
   role: Role;
   user: string;
   name: string;

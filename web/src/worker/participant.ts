@@ -57,6 +57,7 @@ interface Exports {
   ): void;
   setRole(...role: Span): void;
   setPerson(session: bigint, ...userAndName: [...Span, ...Span]): void;
+  setRequestKey(...key: Span): void;
   addRelay(node: number, domain: number): void;
   useEpochStore(logEpoch: number): void;
   start(layerCount: number, maxLayerCount: number, students: boolean): void;
@@ -200,6 +201,7 @@ export class Participant {
     );
     wasm.setRole(...this.#writeBytes(encoder.encode(config.role)));
     wasm.setPerson(BigInt(config.session), ...this.#writeTextPair(config.user, config.name));
+    wasm.setRequestKey(...this.#writeBytes(encoder.encode(config.requestKey)));
     for (const { node, domain } of config.relays) wasm.addRelay(node, domain);
     if (config.role === "teacher") {
       void epochStore.open();
