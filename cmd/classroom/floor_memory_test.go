@@ -195,6 +195,7 @@ func (c *cappedCluster) recordStudents(classes []api.Class) {
 				Name:    fmt.Sprint("Дилноза Рахимова ", index),
 				Session: rand.Uint64(),
 			}
+			student.Class.Proof = secrets.Tickets.GetProofKey().RouteKey.ProveRoute(student.Class)
 			student.SessionProof = secrets.Tickets.GetProofKey().ProveSession(student.GetSessionClaim())
 			relay.StartVisit(udp.Now(), link.ConnID(index), &student, &clock)
 		}

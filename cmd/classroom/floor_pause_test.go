@@ -63,6 +63,7 @@ func startControlRelay(b *testing.B, cluster *config.Cluster, relay *config.Node
 		for index, running := range classes {
 			student := link.Identity{Class: running.GetRoute(), User: class.UserID(fmt.Sprint(relay.Name, "-", port)), Session: 1}
 			student.Role = link.RoleStudent
+			student.Class.Proof = proofKey.RouteKey.ProveRoute(student.Class)
 			student.SessionProof = proofKey.ProveSession(student.GetSessionClaim())
 			worker.StartVisit(udp.Now(), link.ConnID(index+1), &student, &clock)
 		}

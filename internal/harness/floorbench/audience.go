@@ -37,6 +37,7 @@ func (c *cluster) addClass(ctx context.Context, name string, studentCount int, m
 		return link.ClassRoute{}, err
 	}
 	route, clock, now := created.GetRoute(), &timeline.Clock{}, udp.Now()
+	route.Proof = proofKey.RouteKey.ProveRoute(route)
 	classTime := timeline.ClassOrigin.Add(time.Since(time.Unix(int64(route.StartUnixSeconds), 0)))
 	clock.Adjust(now, timeline.Instant(classTime).Sub(now))
 	for index, w := range c.workers {
@@ -50,6 +51,7 @@ func (c *cluster) addClass(ctx context.Context, name string, studentCount int, m
 				conn: link.ConnID(len(w.students) + 1), clock: ownClock, choice: class.Choice(1 + c.random.IntN(optionCount)),
 			}
 			added.identity.SessionProof = proofKey.ProveSession(added.identity.GetSessionClaim())
+			added.requestKey = proofKey.DeriveRequestKey(&added.identity)
 			w.students, members[index] = append(w.students, added), append(members[index], added)
 		}
 		w.mutex.Unlock()

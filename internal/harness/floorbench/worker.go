@@ -37,11 +37,12 @@ type worker struct {
 }
 
 type student struct {
-	identity link.Identity
-	conn     link.ConnID
-	clock    *timeline.Clock
-	isRaised bool
-	choice   class.Choice
+	identity   link.Identity
+	requestKey string
+	conn       link.ConnID
+	clock      *timeline.Clock
+	isRaised   bool
+	choice     class.Choice
 	// schedule is set while request has no final answer.
 	schedule      *schedule
 	request       class.Request
@@ -125,6 +126,7 @@ func (w *worker) submitRequest(now timeline.Instant, s *student) {
 	if s.conn%(2*lossyLinkPeriod) == 0 {
 		s.request.LinkQuality = class.LinkPoor
 	}
+	s.request.Signature = link.SignRequest(s.requestKey, s.request)
 	w.client.Submit(now, s.conn, &s.identity, s.request)
 }
 
