@@ -73,7 +73,8 @@ func (f *RelayFilter) filterCommands(data []byte, message Message) []byte {
 		return nil
 	}
 	rest := batch
-	if rest.Commands, rest.LogEpoch = nil, 0; !reflect.ValueOf(&rest).Elem().IsZero() {
+	rest.Commands, rest.LogEpoch = nil, 0
+	if !reflect.ValueOf(&rest).Elem().IsZero() {
 		return nil
 	}
 	kept, hasChanged := batch.Commands[:0], false
