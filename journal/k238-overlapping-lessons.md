@@ -1,4 +1,4 @@
-# K238, K239 and K240: Overlapping lessons of a course, and its moderators
+# K238, K239, K240 and K242: Overlapping lessons of a course, and its moderators
 
 An independent, model-run test of [K118](k118-current-lesson.md)'s fix found three cases.
 
@@ -19,3 +19,6 @@ Ranking by the scheduled starts alone was rejected: it fails the mirrored case, 
 **Cost.** The link can open an abandoned lesson for 2 minutes although a colleague is live, if it would also have done so with its teacher present.
 
 `TestAbsenceChangesTheCurrentLessonOnlyIfItIsNoReconnection` covers 864 combinations, and the browser test above lets a student join during the absence.
+
+**K242.** An independent, model-run test of the clients opened a teacher's course link on her tablet while a colleague's lesson was live too. The tablet wrote on his board, because the selection ignored who asked.
+A teacher's token now selects among the lessons in which that user is present, by the same definition, and among all only if there is none. Both tests above cover it.

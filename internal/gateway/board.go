@@ -148,7 +148,8 @@ func (g *Gateway) convertSlides(
 }
 
 // selectPages returns the board and the indexes of the pages to export, in ascending order.
-// isShownOnly omits the blank pages, and those that students never saw.
+// isShownOnly omits the blank pages, and those that students never saw. If they saw a page with another slide, its slide
+// gets the ID 0 and keeps its size, so that the strokes keep their shape.
 func (g *Gateway) selectPages(ctx context.Context, record directory.ClassRecord, isShownOnly bool) (*class.State, []uint16, error) {
 	state, err := g.readBoard(ctx, record)
 	if err != nil {
@@ -162,7 +163,12 @@ func (g *Gateway) selectPages(ctx context.Context, record directory.ClassRecord,
 	}
 	var pageIndexes []uint16
 	for _, page := range state.Board.ListPages() {
-		if !isShownOnly || shown.Contains(page, state.Index) && hasContent(&state.Board, page) {
+		isShown := shown.Contains(page, state.Index)
+		if slide := state.Board.GetSlide(page); !isShown && shown.HasBeenCurrent(page) {
+			slide.ID, isShown = 0, true
+			state.Board.Apply(&class.BoardOperation{Kind: class.BoardSetSlide, Page: page, Slide: slide})
+		}
+		if !isShownOnly || isShown && hasContent(&state.Board, page) {
 			pageIndexes = append(pageIndexes, page)
 		}
 	}

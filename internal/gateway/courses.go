@@ -51,12 +51,12 @@ func (g *Gateway) selectJoinedClass(ctx context.Context, claims *auth.Claims, re
 		claims.Class = requestedName
 		return cmp.Or(err, checkCourse(claims, running))
 	}
-	current := g.findJoinedLesson(ctx, claims.Course)
+	current := g.findJoinedLesson(ctx, claims.Course, getTeacherUser(*claims))
 	if current.ID == 0 {
 		if _, err := g.classes.refreshClasses(ctx); err != nil {
 			return err
 		}
-		current = g.findJoinedLesson(ctx, claims.Course)
+		current = g.findJoinedLesson(ctx, claims.Course, getTeacherUser(*claims))
 	}
 	if current.ID == 0 {
 		return newError(http.StatusNotFound, api.CodeNotFound, "no class of course %q is running or starts within %v", claims.Course,
@@ -89,21 +89,22 @@ func (g *Gateway) getCourse(ctx context.Context, request *http.Request) (any, er
 	} else if view != "" {
 		return nil, newError(http.StatusBadRequest, api.CodeInvalidRequest, `parameter "view" is %.40q, expected "current"`, view)
 	}
-	return loadCached(ctx, g.notes, fmt.Sprint("course/", g.recordChangeCount.Load(), view, "/", name), directoryTimeout,
+	teacher := getTeacherUser(claims)
+	return loadCached(ctx, g.notes, fmt.Sprintf("course/%d/%s/%q/%q", g.recordChangeCount.Load(), view, name, teacher), directoryTimeout,
 		func(ctx context.Context) (readResult[api.Course], error) {
-			return readResult[api.Course]{value: read(ctx, name), lifetime: courseLifetime}, nil
+			return readResult[api.Course]{value: read(ctx, name, teacher), lifetime: courseLifetime}, nil
 		})
 }
 
 // readCurrentLesson returns the course with name without its lists.
-func (g *Gateway) readCurrentLesson(ctx context.Context, name string) api.Course {
+func (g *Gateway) readCurrentLesson(ctx context.Context, name string, teacher class.UserID) api.Course {
 	snapshot := g.classes.getSnapshot()
 	states := g.loadLessonStates(ctx, snapshot, name)
 	course := api.Course{Upcoming: []api.Lesson{}, Earlier: []api.Lesson{}, IsProvisional: snapshot.err != nil}
 	for _, info := range states {
 		course.IsProvisional = course.IsProvisional || info.State == api.StateUnknown
 	}
-	if current := selectCurrentLesson(snapshot.courses[name], states, time.Now()); current.ID != 0 {
+	if current := selectOwnLesson(snapshot.courses[name], states, teacher, time.Now()); current.ID != 0 {
 		course.Current = new(newLesson(current))
 		course.Current.IsLive = states[current.ID].State == api.StateLive
 	}
@@ -118,8 +119,8 @@ func (g *Gateway) readCurrentLesson(ctx context.Context, name string) api.Course
 }
 
 // readCourse lists the running classes also without floor control, so that their people can still join.
-func (g *Gateway) readCourse(ctx context.Context, name string) api.Course {
-	course, endedIDs := g.readCurrentLesson(ctx, name), map[class.ID]bool{}
+func (g *Gateway) readCourse(ctx context.Context, name string, teacher class.UserID) api.Course {
+	course, endedIDs := g.readCurrentLesson(ctx, name, teacher), map[class.ID]bool{}
 	ctx, cancel := context.WithTimeout(ctx, lifecycleTimeout)
 	defer cancel()
 	for record, err := range g.iterateEndedClasses(ctx, directory.EndedQuery{Filter: directory.Filter{Course: name}}) {
@@ -139,7 +140,7 @@ func (g *Gateway) readCourse(ctx context.Context, name string) api.Course {
 		// The cache of running classes is behind. The course has no current lesson if this refresh fails too.
 		course.Current = nil
 		if _, err := g.classes.refreshClasses(ctx); err == nil {
-			course.Current = g.readCurrentLesson(ctx, name).Current
+			course.Current = g.readCurrentLesson(ctx, name, teacher).Current
 		}
 	}
 	for _, entry := range g.classes.getSnapshot().courses[name] {

@@ -136,6 +136,15 @@ func TestAbsenceChangesTheCurrentLessonOnlyIfItIsNoReconnection(t *testing.T) {
 				if actual := selectLesson(newState(first, "amina", c.absence)); actual != expected {
 					t.Errorf("lessons %+v and %+v, case %+v: the current lesson is %d, expected %d", first, second, c, actual, expected)
 				}
+				states := lessonStates{1: newState(first, "amina", c.absence), 2: newState(second, c.otherTeacher, 0)}
+				if expected = selectLesson(states[1]); c.isReconnection && (first.hasStarted || first.offset <= placementLeadTime) {
+					expected = 1
+				} else if c.otherTeacher == "amina" && (second.hasStarted || second.offset <= placementLeadTime) {
+					expected = 2
+				}
+				if actual := selectOwnLesson(running, states, "amina", now).ID; actual != expected {
+					t.Errorf("lessons %+v and %+v, case %+v: the teacher's lesson is %d, expected %d", first, second, c, actual, expected)
+				}
 			}
 		}
 	}
@@ -149,14 +158,14 @@ func TestCourseIsProvisionalWithoutFloorControl(t *testing.T) {
 	}
 	// The directory never learns of this start.
 	f.directory.setLifecycle(class.Lifecycle{HasStarted: true, HasTeacher: true}, nil)
-	if course := f.readCourse(t.Context(), "maths"); course.IsProvisional || course.Current == nil || !course.Current.IsLive {
+	if course := f.readCourse(t.Context(), "maths", ""); course.IsProvisional || course.Current == nil || !course.Current.IsLive {
 		t.Errorf("course = %+v, expected a confirmed live lesson", course)
 	}
 	f.directory.Lock()
 	f.directory.err = floorclient.ErrTimeout
 	f.directory.Unlock()
 	_, _ = f.classes.refreshClasses(t.Context())
-	if course := f.readCourse(t.Context(), "maths"); !course.IsProvisional || course.Current == nil || course.Current.IsLive {
+	if course := f.readCourse(t.Context(), "maths", ""); !course.IsProvisional || course.Current == nil || course.Current.IsLive {
 		t.Errorf("course = %+v, expected a provisional lesson that is not marked as live", course)
 	}
 }

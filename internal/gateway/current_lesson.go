@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
 )
@@ -35,16 +36,39 @@ func newLessonState(info api.ClassInfo, report floor.LifecycleReport) lessonStat
 // lessonStates holds the information of the lessons that can have a teacher.
 type lessonStates map[class.ID]lessonState
 
-// hasTeacher reports whether a teacher is in the lesson id, or is reconnecting to it: has just left, and is in no other lesson.
+// getTeacher returns the teacher who is in the lesson id, or is reconnecting to it: has just left, and is in no other lesson.
 // A reconnection therefore never changes the current lesson.
-func (s lessonStates) hasTeacher(id class.ID) bool {
+func (s lessonStates) getTeacher(id class.ID) (user class.UserID, exists bool) {
+	if present := s[id].Teacher; present != nil {
+		return present.User, true
+	}
 	departed := s[id].departedTeacher
 	for _, other := range s {
 		if other.Teacher != nil && other.Teacher.User == departed {
-			departed = ""
+			return "", false
 		}
 	}
-	return s[id].Teacher != nil || departed != ""
+	return departed, departed != ""
+}
+
+// selectOwnLesson is selectCurrentLesson among the lessons that teacher is in, or among all if there is none.
+func selectOwnLesson(running []api.Class, states lessonStates, teacher class.UserID, now time.Time) api.Class {
+	own := slices.DeleteFunc(slices.Clone(running), func(lesson api.Class) bool {
+		user, exists := states.getTeacher(lesson.ID)
+		return !exists || user != teacher
+	})
+	if current := selectCurrentLesson(own, states, now); current.ID != 0 {
+		return current
+	}
+	return selectCurrentLesson(running, states, now)
+}
+
+// getTeacherUser returns the user of a teacher's token, and otherwise "".
+func getTeacherUser(claims auth.Claims) class.UserID {
+	if claims.Role == auth.RoleTeacher {
+		return claims.User
+	}
+	return ""
 }
 
 // lessonPriority orders the lessons of a course. One with priorityNone is never current.
@@ -64,7 +88,8 @@ const (
 
 // getLessonPriority accepts states that lack the lesson.
 func getLessonPriority(lesson *api.Class, states lessonStates, now time.Time) lessonPriority {
-	info, hasTeacher := states[lesson.ID], states.hasTeacher(lesson.ID)
+	info := states[lesson.ID]
+	_, hasTeacher := states.getTeacher(lesson.ID)
 	switch {
 	case info.State == api.StateEnded:
 		return priorityNone
@@ -126,12 +151,12 @@ func (g *Gateway) loadLessonStates(ctx context.Context, snapshot directorySnapsh
 }
 
 // findJoinedLesson returns the current lesson of course. It reads no shard if that cannot change the result.
-func (g *Gateway) findJoinedLesson(ctx context.Context, course string) api.Class {
+func (g *Gateway) findJoinedLesson(ctx context.Context, course string, teacher class.UserID) api.Class {
 	snapshot := g.classes.getSnapshot()
 	current := selectCurrentLesson(snapshot.courses[course], nil, time.Now())
 	active := snapshot.listActiveLessons(course, g.config.Clock.GetTime())
 	if slices.ContainsFunc(active, func(other api.Class) bool { return other.ID != current.ID }) {
-		return selectCurrentLesson(snapshot.courses[course], g.loadLessonStates(ctx, snapshot, course), time.Now())
+		return selectOwnLesson(snapshot.courses[course], g.loadLessonStates(ctx, snapshot, course), teacher, time.Now())
 	}
 	return current
 }

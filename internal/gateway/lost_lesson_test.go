@@ -70,7 +70,7 @@ func TestCourseListsALessonThatOnlyTheRecordersRemember(t *testing.T) {
 				time.Sleep(time.Minute)
 			}
 			isSettled := stores.record.Milestones&(directory.MilestoneSettled|directory.MilestoneStarted) != 0
-			if earlier := g.readCourse(t.Context(), "physics").Earlier; len(earlier) != test.expectedCount || !isSettled {
+			if earlier := g.readCourse(t.Context(), "physics", "").Earlier; len(earlier) != test.expectedCount || !isSettled {
 				t.Errorf("%s: the course has the earlier lessons %+v with the milestones %b, expected %d", name, earlier,
 					stores.record.Milestones, test.expectedCount)
 			}

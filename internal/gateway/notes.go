@@ -7,6 +7,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"image"
+	"image/color"
+	"image/png"
 	"net/http"
 	"slices"
 	"strconv"
@@ -196,7 +199,7 @@ func encodeJSON(value any, isCompressed bool) ([]byte, error) {
 
 func convertPage(board *class.Board, pageIndex uint16) api.NotesPage {
 	page := api.NotesPage{Strokes: []api.NotesStroke{}, HasGrid: board.HasGrid(pageIndex)}
-	if slide := board.GetSlide(pageIndex); slide.ID != 0 {
+	if slide := board.GetSlide(pageIndex); slide.Height != 0 {
 		page.Slide = &api.NotesSlide{ID: uint16(slide.ID), Width: slide.Width, Height: slide.Height}
 	}
 	for stroke := range board.GetStrokes(pageIndex) {
@@ -210,20 +213,30 @@ func convertPage(board *class.Board, pageIndex uint16) api.NotesPage {
 	return page
 }
 
+// encodeWhiteSlide returns the image that stands for a slide which students have not been shown.
+func encodeWhiteSlide() (encodedReply, error) {
+	var data bytes.Buffer
+	err := png.Encode(&data, image.NewPaletted(image.Rect(0, 0, 1, 1), color.Palette{color.White}))
+	return encodedReply{contentType: "image/png", data: data.Bytes()}, err
+}
+
 func (g *Gateway) getNotesSlide(ctx context.Context, request *http.Request) (any, error) {
 	notes, page, err := g.loadNotesPage(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	id := notes.state.Board.GetSlide(page).ID
-	if id == 0 || strconv.Itoa(int(id)) != request.PathValue("slide") {
+	slide := notes.state.Board.GetSlide(page)
+	id := slide.ID
+	if slide.Height == 0 || strconv.Itoa(int(id)) != request.PathValue("slide") {
 		return nil, newError(http.StatusNotFound, api.CodeNotFound, "page %d has no slide %q", page, request.PathValue("slide"))
+	} else if id == 0 {
+		return encodeWhiteSlide()
 	}
 	return loadCached(ctx, g.notes, getCacheKey(notes.record, "slide", id), notesTimeout,
 		func(ctx context.Context) (readResult[encodedReply], error) {
-			image, err := g.readSlide(ctx, notes.record, id)
-			reply := encodedReply{contentType: http.DetectContentType(image), data: image}
-			return readResult[encodedReply]{reply, len(image), finalNotesLifetime}, err
+			file, err := g.readSlide(ctx, notes.record, id)
+			reply := encodedReply{contentType: http.DetectContentType(file), data: file}
+			return readResult[encodedReply]{reply, len(file), finalNotesLifetime}, err
 		})
 }
 

@@ -71,7 +71,10 @@ test("open pages follow a course's teacher and timetable", browserTestOptions, a
     const people = [await joinCourse("student", "groups"), await openCourse("moderator", "moderator", "groups")];
     await people[1]?.submitJoin();
     const second = await startLesson("groups", "geometry", "omar");
-    await first.close();
+    const tablet = await openCourse("teacher", "omar", "groups");
+    await tablet.clickButton("Use as a drawing tablet");
+    await tablet.waitUntilText(".room h1", "geometry");
+    await Promise.all([first.close(), tablet.close()]);
     for (const person of people) {
       await person.waitUntilText('[data-key="lesson"] > span', "geometry is live now.");
       assert.equal(await person.readText(".room h1"), "algebra");

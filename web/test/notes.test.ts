@@ -114,3 +114,34 @@ test("a student's notes", browserTestOptions, async (t) => {
 
   assert.deepEqual(fixture.errors, []);
 });
+
+test(
+  "a shown page keeps its writing in the notes if it gets a slide that is not shown",
+  browserTestOptions,
+  async (t) => {
+    const fixture = await Fixture.start(t);
+    await fixture.createClass("physics");
+    const teacher = await fixture.enterClass("teacher", "teacher", { isUnobserved: true });
+    await teacher.drawStroke([0.5, 0.4], [0.5, 0.6]);
+    await teacher.clickButton("New page");
+    await teacher.waitUntilText("#page", "Page 2 of 2");
+    const { buffer } = await takePhoto(teacher.page, "solution.jpg", CORNER_COLORS[0]);
+    const headers = {
+      Authorization: `Bearer ${fixture.cluster.issueToken("teacher", "teacher", "teacher", "physics")}`,
+    };
+    const url = `${teacher.front.origin}/v1/classes/physics/pages/0/slide`;
+    assert.ok((await fetch(url, { method: "PUT", headers, body: new Uint8Array(buffer) })).ok);
+
+    const student = await fixture.enterClass("student", "student", { isUnobserved: true });
+    await student.clickButton("Earlier pages");
+    await student.waitUntilText("#notes-page", "Page 1 of 2");
+    assert.ok(await hasInk(student));
+    const { width, height } = (await student.page.locator("#notes-board").boundingBox()) as DOMRect;
+    assert.ok(height > width, "the page lacks the shape of its upright slide");
+    const readWidth = (image: HTMLImageElement) => image.decode().then(() => image.naturalWidth);
+    assert.equal(await student.page.locator("#notes-slide img").evaluate(readWidth), 1);
+    await teacher.clickAndConfirm("End class");
+    assert.deepEqual(await describePdf(await student.saveFile("Notes (PDF)")), ["tall, 0 images, 1 paths"]);
+    assert.deepEqual(fixture.errors, []);
+  },
+);

@@ -82,6 +82,22 @@ test("a lesson on small screens", browserTestOptions, async (t) => {
     await teacher.waitUntilText("#quiz-summary", "Answers: 1 · correct: 100%");
   });
 
+  await t.test("an edited quiz keeps an option's lines, and shows an option that equals its letter", async () => {
+    const quiz = { text: "Which?", options: ["1\n2", "12", "C"], correct: "A", kind: "single" };
+    assert.ok((await fixture.cluster.requestAsAdmin("PUT", "/v1/classes/physics/quizzes", [quiz])).ok);
+    for (const tab of ["#tab-hands", "#tab-quiz"]) await teacher.click(tab);
+    await teacher.clickButton("Edit quiz 1");
+    await checkScreen(teacher, "teacher-edited-quiz");
+    await teacher.page.locator("dialog[open] [type=number]").first().fill("2");
+    await teacher.confirm("Save quiz");
+    await teacher.waitUntilCount("dialog[open]", 0);
+    await teacher.clickButton("Open quiz 1");
+    await student.waitUntilText("#quiz", /Which\?/);
+    assert.deepEqual(await student.page.locator("#quiz .quiz-option .user-text").allInnerTexts(), quiz.options);
+    await teacher.clickAndConfirm("Close quiz", "Show the result");
+    await teacher.waitUntilText("#quiz h2", "Result");
+  });
+
   await t.test("Earlier pages says what an expired link means, and the score names a ban", async () => {
     const json = { code: "invalid_token", message: "the token has expired" };
     await student.page.route(/\/notes/, (route) => route.fulfill({ status: 401, json }));

@@ -26,6 +26,11 @@ func (s ShownPages) Contains(pageIndex uint16, stateIndex class.EventIndex) bool
 	return int(pageIndex) < len(s.FirstEvents) && s.FirstEvents[pageIndex] != 0 && s.FirstEvents[pageIndex] <= stateIndex
 }
 
+// HasBeenCurrent reports whether students have been shown the page with any slide. They have then received all of its strokes.
+func (s ShownPages) HasBeenCurrent(pageIndex uint16) bool {
+	return int(pageIndex) < len(s.Slides) && len(s.Slides[pageIndex]) > 0
+}
+
 // IsKnown is false for a class that started before disk format 8, because a recorded start always shows a page.
 func (s ShownPages) IsKnown(hasStarted bool) bool { return !hasStarted || len(s.FirstEvents) > 0 }
 
@@ -66,5 +71,5 @@ func (s *ShownPages) RecordEvent(event *class.Event, shared *replicated.Class) {
 
 // hasShownSlide reports whether the page with the slide id has nothing that students have not been shown.
 func (s *ShownPages) hasShownSlide(pageIndex uint16, id class.SlideID) bool {
-	return int(pageIndex) < len(s.Slides) && len(s.Slides[pageIndex]) > 0 && (id == 0 || slices.Contains(s.Slides[pageIndex], id))
+	return s.HasBeenCurrent(pageIndex) && (id == 0 || slices.Contains(s.Slides[pageIndex], id))
 }

@@ -107,7 +107,7 @@ func (d *Document) Render(title string, slides map[class.SlideID]Slide) ([]byte,
 
 func getPageSize(slide class.Slide) fpdf.SizeType {
 	aspect := blankAspect
-	if slide.ID != 0 {
+	if slide.Height != 0 {
 		aspect = float64(slide.Width) / float64(slide.Height)
 	}
 	return fpdf.SizeType{Wd: pageLength * min(aspect, 1), Ht: pageLength / max(aspect, 1)}

@@ -6,7 +6,7 @@ import { fetchRanking } from "../lib/quizzes";
 import { showDialog } from "./dialog";
 import { createButton, createElement } from "./dom";
 import { createTextWithFormulas } from "./formulas";
-import { describeAnswer, getOptionLetter } from "./quiz-view";
+import { describeAnswer, getOptionLetter, hasOnlyLetters } from "./quiz-view";
 import { describeRanking } from "./ranking";
 import { fillTemplate, getString } from "./strings";
 
@@ -14,7 +14,7 @@ export function describeOutcome(quiz: OwnResults["quizzes"][number]): [state: st
   const describeOption = (index: number) => {
     const [letter, option] = [getOptionLetter(index), quiz.options[index]];
     // The option is isolated, because a translated letter would otherwise give "7 - 9" its direction.
-    return option && option !== letter ? fillTemplate(`${letter} ({option})`, { option }) : letter;
+    return option && !hasOnlyLetters(quiz.options) ? fillTemplate(`${letter} ({option})`, { option }) : letter;
   };
   const values = {
     letter: describeAnswer(quiz.answerText, "", describeOption),

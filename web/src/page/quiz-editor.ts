@@ -68,7 +68,8 @@ export class QuizEditor {
     const markerLabel = getString("quiz.markCorrect", { letter });
     const marker = createElement("input", { type: "radio", name: "correct", "aria-label": markerLabel });
     const inputLabel = getString("quiz.option", { letter });
-    const input = createElement("input", { type: "text", dir: "auto", "aria-label": inputLabel, autocomplete: "off" });
+    // An imported option can have several lines, which an `input` would join.
+    const input = createElement("textarea", { rows: "1", dir: "auto", "aria-label": inputLabel, autocomplete: "off" });
     const label = createElement("label", {}, marker, createElement("span", { class: "letter" }, letter));
     return { letter, marker, input, element: createElement("div", { class: "option-field" }, label, input) };
   });
@@ -105,8 +106,10 @@ export class QuizEditor {
     this.#form.oninput = () => this.#renderFields();
     // The form has no submit button, so Enter cannot open a quiz that is half written.
     for (const [index, { input }] of this.#rows.entries()) {
-      input.onkeydown = ({ key }) => {
-        if (key === "Enter") (this.#rows.slice(0, this.#optionCount)[index + 1]?.input ?? this.#duration).focus();
+      input.onkeydown = (event) => {
+        if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
+        event.preventDefault();
+        (this.#rows.slice(0, this.#optionCount)[index + 1]?.input ?? this.#duration).focus();
       };
     }
     this.dialog = createElement("dialog", { class: "editor", "aria-label": getString(titleKey) }, this.#form);
@@ -159,7 +162,8 @@ export class QuizEditor {
     );
     const { quizKind, text, options } = this.#readForm();
     setText(this.#errorText, "");
-    for (const { marker } of this.#rows) {
+    for (const { marker, input } of this.#rows) {
+      input.rows = input.value.split("\n").length;
       marker.type = quizKind === "multiple" ? "checkbox" : "radio";
       marker.hidden = quizKind === "poll";
       marker.checked &&= !marker.hidden;

@@ -14,6 +14,11 @@ export function getOptionLetter(index: number): string {
   return [...getString("quiz.letters")][index] ?? "";
 }
 
+/** A quiz about the board has only letters. One option that equals its letter, such as the blood group B, is a text. */
+export function hasOnlyLetters(options: readonly string[]): boolean {
+  return options.every((text, index) => text === getOptionLetter(index));
+}
+
 /** Returns the letter by which the text of an answer names the option at `index`, in every language. */
 export function getOptionCode(index: number): string {
   return OPTION_CODES.charAt(index);
@@ -73,11 +78,10 @@ export class QuizView {
         { class: "quiz-option" },
         input,
         createElement("span", { class: "letter" }, letter),
-        // A quiz about the board has only letters.
         createElement(
           "span",
           { class: "user-text", dir: "auto" },
-          ...createTextWithFormulas(text === letter ? "" : text),
+          ...createTextWithFormulas(hasOnlyLetters(quiz.options) ? "" : text),
         ),
         note,
         createIcon("check"),
@@ -99,10 +103,7 @@ export class QuizView {
     const rules = describeRules(quiz);
     if (quiz.quizKind === "numeric") this.element.append(this.numberInput);
     if (rules !== "") this.element.append(createElement("p", {}, rules));
-    this.element.classList.toggle(
-      "is-letters-only",
-      quiz.quizKind === "single" && quiz.options.every((text, index) => text === getOptionLetter(index)),
-    );
+    this.element.classList.toggle("is-letters-only", quiz.quizKind === "single" && hasOnlyLetters(quiz.options));
   }
 
   /** The letters of the selected options, or the number as it was typed. */
