@@ -544,6 +544,7 @@ Decisions:
 - [K123: Exports lost or changed captions, drifted, turned slides gray, or failed](k123-exports.md)
 - [K124: status passed for changes that nodes did not use](k124-status-reports-what-runs.md)
 - [K125: A quiz's revealed counts lacked accepted answers](k125-earlier-recounts.md)
+- [K125: A silent core marks a complete attendance report (open)](k125-silent-cores.md)
 - [K125: a stale final ranking, and reports without their class's fields](k125-stale-ranking-and-report-fields.md)
 - [K126: Embedded commands succeeded without effect, and a malformed request ended the session](k126-embedded-commands.md)
 - [K127: The pages lost writing and drafts, and drew slides wrongly](k127-pages-lose-state.md)
@@ -554,6 +555,7 @@ Decisions:
 - [K132: Students had no video although link and relay could carry it](k132-video-stays-off.md)
 - [K133: A moderator could not act in a partition, although two cores had a quorum](k133-staff-requests.md)
 - [K134: Writes stopped although a majority ran, and a swarm seed never ended](k134-floor-stops.md)
+- [K134: Replays and rewinds pause without a quorum (open)](k134-replays-without-a-quorum.md)
 - [K136: Without a quorum, a core's stop or crash silenced the speakers](k136-speakers-without-a-quorum.md)
 - [K137: WHIP and WHEP stop with their gateway or event stream, and lose speech after a stall (open)](k137-whip-and-whep.md)
 - [K138: an enrolled node could not leave while one gateway hung](k138-departure-behind-a-stalled-gateway.md)
@@ -598,5 +600,8 @@ Decisions:
 - [K237: An encoder locked out the teacher's tablet](k237-encoder-replaces-the-tablet.md)
 - [K238, K239 and K240: Overlapping lessons of a course, and its moderators](k238-overlapping-lessons.md)
 - [K241: systemd deleted a crashed core's stamps](k241-dynamic-user.md)
+- [K245 and K246: A recorder gave up on a core that still had the teacher's audio](k245-backlogs-of-silent-cores.md)
 - [K248: A promotion took effect late after the leader's disk had stalled](k248-promotion-behind-a-stalled-leader.md)
+- [K257: An older cluster file made nodes refuse those that were added since](k257-older-file-excludes-added-nodes.md)
+- [K258: `status` took a replaced ticket key for the current one](k258-keys-with-one-id.md)
 - [Runs and details that left the manual after 4a4d6b9f](manual-details-4a4d6b9f.md)

@@ -83,12 +83,12 @@ func formatSetting(value any) string {
 	return strings.TrimSpace(string(encoded))
 }
 
-// GetTicketKeyIDs returns the IDs of the ticket keys, the sealing one first.
+// GetTicketKeyIDs returns the IDs of the ticket keys, the sealing one first, and their digest. Two successors of one key have the same ID.
 func (s *Secrets) GetTicketKeyIDs() string {
 	if s.Tickets == nil {
 		return ""
 	}
-	return fmt.Sprintf("%x", s.Tickets.GetKeyIDs())
+	return fmt.Sprintf("%x (digest %s)", s.Tickets.GetKeyIDs(), computeDigest(s.Tickets.EncodeKeys(false).Keys))
 }
 
 // LoadSharedKeys returns those of the ticket keys, token keys and webhook keys that the secrets directory has.

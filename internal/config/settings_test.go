@@ -56,3 +56,26 @@ func TestGatewayReportsAReplacedCertificateOfANode(t *testing.T) {
 		t.Errorf("both files have the settings %v", settings)
 	}
 }
+
+func TestStatusDistinguishesTwoSuccessorsOfOneTicketKey(t *testing.T) {
+	var descriptions []string
+	for range 2 {
+		key, err := auth.GenerateNextTicketKey(make([]byte, auth.TicketKeySize), nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		whole, wholeErr := auth.NewTicketSealer(key)
+		relay, relayErr := new(whole.EncodeKeys(false)).NewSealer()
+		if wholeErr != nil || relayErr != nil {
+			t.Fatal(wholeErr, relayErr)
+		}
+		description := (&Secrets{Tickets: whole}).GetTicketKeyIDs()
+		if actual := (&Secrets{Tickets: relay}).GetTicketKeyIDs(); actual != description {
+			t.Errorf("the relay key is %q, expected %q as for the whole key", actual, description)
+		}
+		descriptions = append(descriptions, description)
+	}
+	if descriptions[0] == descriptions[1] {
+		t.Errorf("both keys are %q", descriptions[0])
+	}
+}

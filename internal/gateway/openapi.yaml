@@ -1082,7 +1082,7 @@ components:
         tls_certificate: {type: string, description: "A digest of a gateway's tls_certificate"}
         token_keys: {type: string, description: "A digest of a gateway's token keys"}
         expiry_unix_seconds: {type: integer, description: "retention_days before the node's clock"}
-        ticket_keys: {type: string, description: "The IDs of the ticket keys in hexadecimal, the sealing one first"}
+        ticket_keys: {type: string, description: "The IDs of the ticket keys in hexadecimal, the sealing one first, and then their digest"}
         proof_key: {type: string, description: A digest of the key that verifies the sessions that relays name}
         drained_nodes: {type: array, items: {type: integer}, description: The nodes that a gateway knows to have been drained}
         branches: {type: array, items: {$ref: "#/components/schemas/Branch"}}

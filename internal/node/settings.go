@@ -68,8 +68,9 @@ func newFileSettings(file *config.Cluster, secrets *config.Secrets, former liste
 
 // newSettings gives a gateway only the fixed nodes of its own file, because it vouches for them to the directory.
 func newSettings(self *config.Node, files fileSettings, roster *membership.Roster) *settings {
+	deletedRoles := files.mapDeletedRoles(roster)
 	cluster := files.file.MergeRoster(roster, self.ID,
-		func(id link.NodeID) bool { return self.Role != config.RoleGateway && files.listedRoles[id] == "" })
+		func(id link.NodeID) bool { return self.Role != config.RoleGateway && deletedRoles[id] == "" })
 	s := &settings{
 		fileSettings: files, roster: roster, cluster: cluster, topology: cluster.GetTopology(),
 		nodes:    make(map[link.NodeID]*config.Node, len(cluster.Nodes)),
@@ -78,8 +79,29 @@ func newSettings(self *config.Node, files fileSettings, roster *membership.Roste
 	for index := range cluster.Nodes {
 		s.nodes[cluster.Nodes[index].ID] = &cluster.Nodes[index]
 	}
-	s.domains, s.revokedNodes = s.topology.GetDomains(), s.findRevokedCores()
+	s.domains, s.revokedNodes = s.topology.GetDomains(), s.findRevokedCores(deletedRoles)
 	return s
+}
+
+// findLastNodeID returns the ID of the newest node whose addition the cluster file follows.
+func (f *fileSettings) findLastNodeID() link.NodeID {
+	lastID := f.file.LastNodeID
+	for index := range f.file.Nodes {
+		lastID = max(lastID, f.file.Nodes[index].ID)
+	}
+	return lastID
+}
+
+// mapDeletedRoles returns the role of each node that the cluster file has deleted if it lacks the node. That is every node that a
+// file has listed, except the members of roster whose addition this file precedes.
+func (f *fileSettings) mapDeletedRoles(roster *membership.Roster) map[link.NodeID]config.Role {
+	roles, lastID := maps.Clone(f.listedRoles), f.findLastNodeID()
+	for index := range roster.Members {
+		if member := &roster.Members[index]; f.listedCertificates[member.Fingerprint] > lastID {
+			delete(roles, member.ID)
+		}
+	}
+	return roles
 }
 
 // listRevokedEntries returns the names of the nodes that the cluster file lists with a revoked certificate.
@@ -100,10 +122,9 @@ func (f *fileSettings) listPendingRevocations(roster *membership.Roster) (change
 		return nil
 	}
 	deleted := maps.Clone(f.listedCertificates)
-	lastID := f.file.LastNodeID
+	lastID := f.findLastNodeID()
 	for index := range f.file.Nodes {
 		delete(deleted, f.file.Nodes[index].Fingerprint)
-		lastID = max(lastID, f.file.Nodes[index].ID)
 	}
 	for fingerprint, minLastID := range deleted {
 		if lastID >= minLastID && !roster.IsCertificateRevoked(fingerprint) {
@@ -116,9 +137,9 @@ func (f *fileSettings) listPendingRevocations(roster *membership.Roster) (change
 
 // findRevokedCores returns the cores that an operator has revoked or deleted from the cluster file. If there are more than
 // wire.MaxRevokedNodeCount, it returns the latest, to which clients may still be connected.
-func (s *settings) findRevokedCores() []link.NodeID {
+func (s *settings) findRevokedCores(deletedRoles map[link.NodeID]config.Role) []link.NodeID {
 	revisions := map[link.NodeID]uint64{}
-	for id, role := range s.listedRoles {
+	for id, role := range deletedRoles {
 		if role == config.RoleCore && s.nodes[id] == nil {
 			revisions[id] = 0
 		}
@@ -126,7 +147,7 @@ func (s *settings) findRevokedCores() []link.NodeID {
 	for index := range s.roster.Members {
 		switch member := &s.roster.Members[index]; {
 		case member.Role != string(config.RoleCore) || s.nodes[member.ID] != nil:
-		case member.Status == membership.StatusActive && s.listedRoles[member.ID] != "":
+		case member.Status == membership.StatusActive && deletedRoles[member.ID] != "":
 			// The directory has yet to learn of the deletion.
 			revisions[member.ID] = math.MaxUint64
 		case member.Status == membership.StatusRevoked || !member.IsEnrolled() && member.Status != membership.StatusActive:
