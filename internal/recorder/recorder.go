@@ -46,6 +46,8 @@ type Archive interface {
 	// SetClassState and SetRecordingSettings pass on what the directory says about a class.
 	SetClassState(id class.ID, isDeleted bool)
 	SetRecordingSettings(id class.ID, settings floordirectory.RecordingSettings)
+	// ResetClassStates follows a rollback of the directory, which may have lost any class.
+	ResetClassStates()
 	// SetCaptureFinished says whether the archive has got every object that the recorder will add to a class.
 	SetCaptureFinished(id class.ID, isFinished bool)
 }
@@ -74,6 +76,8 @@ type Recorder struct {
 	dormantRecords []floordirectory.ClassRecord
 	// isFinished has the classes that this process has recorded to their end, while needsCapture applies to them.
 	isFinished map[class.ID]bool
+	// directoryEpoch is the log epoch of the states that the archive has.
+	directoryEpoch link.LogEpoch
 	// listRunningAt and listEndedAt are the times of the next reads of the directory, or timeline.Never during one.
 	listRunningAt, listEndedAt timeline.Instant
 	// endedCursor is the last class of the previous page of ended classes, or 0 before the first page.
@@ -117,6 +121,7 @@ func (r *Recorder) GetMessageHandler(port uint8) link.MessageHandler {
 func (r *Recorder) Advance(now timeline.Instant) timeline.Instant {
 	if now >= r.tickAt {
 		r.tickAt = now.Add(tickInterval)
+		r.followDirectoryEpoch(now)
 		r.pollRunningClasses(now)
 		r.captureDueClasses(now)
 		r.pollEndedClasses(now)
@@ -177,6 +182,17 @@ func (r *Recorder) closeCapture(c *capture) {
 	r.captures = slices.DeleteFunc(r.captures, func(other *capture) bool { return other == c })
 }
 
+// followDirectoryEpoch also restarts the cycle through the ended classes, unless a read is in progress.
+func (r *Recorder) followDirectoryEpoch(now timeline.Instant) {
+	if epoch := r.directory.GetDirectoryLogEpoch(); epoch != r.directoryEpoch {
+		r.directoryEpoch = epoch
+		r.config.Archive.ResetClassStates()
+		if r.listEndedAt != timeline.Never {
+			r.listEndedAt, r.endedCursor = now, 0
+		}
+	}
+}
+
 func (r *Recorder) pollRunningClasses(now timeline.Instant) {
 	if now < r.listRunningAt {
 		return
@@ -196,6 +212,9 @@ func (r *Recorder) updateCaptures(now timeline.Instant, records []floordirectory
 	isRunning, unixTime := map[class.ID]bool{}, r.config.GetUnixTime(now)
 	r.dormantRecords = nil
 	for _, record := range records {
+		// A class that is not captured now can have objects from a rehearsal, an earlier release or before a restore.
+		r.config.Archive.SetRecordingSettings(record.Route.ID, record.Recording)
+		r.config.Archive.SetClassState(record.Route.ID, false)
 		switch {
 		case !record.Schedule.IsRecorded || !record.IsPlaced():
 		case record.IsDormantAt(unixTime):
@@ -225,13 +244,11 @@ func (r *Recorder) captureDueClasses(now timeline.Instant) {
 }
 
 func (r *Recorder) captureRunningClass(now timeline.Instant, record *floordirectory.ClassRecord) {
-	r.config.Archive.SetRecordingSettings(record.Route.ID, record.Recording)
 	if c := r.findCapture(record.Route.ID); c != nil && c.route.LogEpoch != record.Route.LogEpoch {
 		r.closeCapture(c)
 	}
 	c := r.findCapture(record.Route.ID)
 	if c == nil {
-		r.config.Archive.SetClassState(record.Route.ID, false)
 		r.config.Archive.SetCaptureFinished(record.Route.ID, false)
 		delete(r.isFinished, record.Route.ID)
 		c = newCapture(now, r, record.Route)
@@ -258,8 +275,8 @@ func (r *Recorder) pollEndedClasses(now timeline.Instant) {
 			r.listEndedAt, r.endedCursor = now.Add(endedPollInterval), 0
 			// A restore of floor control can have unset Schedule.IsRecorded of a class that has a recording.
 			for _, record := range records {
-				r.config.Archive.SetClassState(record.Route.ID, record.IsDeleted)
 				r.config.Archive.SetRecordingSettings(record.Route.ID, record.Recording)
+				r.config.Archive.SetClassState(record.Route.ID, record.IsDeleted)
 				r.captureEndedClass(now, &record)
 			}
 			if len(records) == floordirectory.EndedPageLength {

@@ -60,6 +60,11 @@ func (d *Directory) GetLogEpoch(now timeline.Instant, shard uint8) (epoch link.L
 	return max(d.trackers[shard].confirmedEpoch, d.trackers[shard].getLogEpoch()), d.trackers[shard].isLogEpochCurrent(now)
 }
 
+// GetDirectoryLogEpoch returns the epoch that the directory's leader has last confirmed, or 0.
+func (d *Directory) GetDirectoryLogEpoch() link.LogEpoch {
+	return d.trackers[d.getShardCount()].confirmedEpoch
+}
+
 // storeLogEpochs corrects the running classes in the directory. The next list repeats a correction that has failed.
 func (d *Directory) storeLogEpochs(now timeline.Instant, running []directory.ClassRecord) {
 	for shard := range uint8(d.getShardCount()) {

@@ -81,6 +81,7 @@ func (d *recorderDisk) writeObject(object check.StoredObject) {
 }
 
 func (*recorderDisk) SetClassState(class.ID, bool)                                    {}
+func (*recorderDisk) ResetClassStates()                                               {}
 func (*recorderDisk) SetCaptureFinished(class.ID, bool)                               {}
 func (*recorderDisk) SetRecordingSettings(class.ID, floordirectory.RecordingSettings) {}
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"sync"
 	"time"
 
@@ -130,6 +131,11 @@ func New(config Config) *Archive {
 // SetClassState allows copies of a class to be made, or has them removed.
 func (a *Archive) SetClassState(id class.ID, isDeleted bool) {
 	a.runLocked(func() { a.setClassState(id, isDeleted) })
+}
+
+// ResetClassStates makes each class unknown until the next SetClassState, unless it is deleted.
+func (a *Archive) ResetClassStates() {
+	a.runLocked(func() { maps.DeleteFunc(a.isDeleted, func(_ class.ID, isDeleted bool) bool { return !isDeleted }) })
 }
 
 // SetCaptureFinished sets recording.Reply.IsCaptureFinished of a class.
