@@ -23,5 +23,5 @@ while viewers are present and a class has an estimate (`TestCapacityCountsEachCl
 whose heartbeats arrive, and the gateway asks floor control whether one of those has a teacher. Without an answer, the class stays a problem. The recording still marks that absence as a gap, because the teacher
 may have been behind a partition. The cost is one read a second for each such class and gateway (`TestStatusPassesForARecordedClassWithoutATeacherAfterACoresDrain`).
 
-**Still open.** `status` does not show that only the asking gateway is cut off from an
-enrolled node. That case is `TestFaultStatusNamesAnEnrolledNodeThatCannotReachTheAskingGateway`. No fix of either was tried.
+**A node that is cut off from one gateway.** Its report came through another gateway, which hid the broken path. Every node now asks each gateway in turn for revocations, so a gateway names an enrolled node that
+answers, but whose own requests have not arrived for a round and 2 s (`TestFaultStatusNamesAnEnrolledNodeThatCannotReachTheAskingGateway`). That costs no message.

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/config"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/harness/namespace"
 	"zuhra.academy/classroom/internal/membership"
 )
@@ -49,7 +48,7 @@ func TestFaultStatusNamesAnEnrolledNodeThatCannotReachTheAskingGateway(t *testin
 			break
 		}
 	}
-	knownbug.ExpectFailure(t, "K124", err)
+	requireSuccess(t, err)
 
 	requireSuccess(t, cluster.KillNode(cluster.Config.GetNodes(config.RoleGateway)[0].ID))
 	waitUntil(t, "the cut shows without the other gateway", isMemberNamed)

@@ -44,7 +44,9 @@ type Config struct {
 	QueryNode QueryNode
 	// HasQueryRoute, if set, reports whether QueryNode reaches a node without a handshake.
 	HasQueryRoute func(link.NodeID) bool
-	Recorders     *replay.Recorders
+	// GetLastContact, if set, returns the time of a node's last request for the membership to this gateway, or the zero time.
+	GetLastContact func(link.NodeID) time.Time
+	Recorders      *replay.Recorders
 	// Members and Secrets serve enrolments and the operations on the membership.
 	Members *enrolment.Registrar
 	// Clock dates tickets and members' certificates.

@@ -100,6 +100,7 @@ func (g *Gateway) getStatus(ctx context.Context) (any, error) {
 		slices.SortFunc(reply.Classes, func(a, b api.ClassStatus) int { return strings.Compare(a.Name, b.Name) })
 		reply.Problems = append(findProblems(&reply), g.findRecordingProblems(nodes)...)
 		reply.Problems = append(reply.Problems, g.findRemovalProblems(context.WithoutCancel(ctx), nodes)...)
+		reply.Problems = append(reply.Problems, g.findUnheardNodes(cluster, nodes)...)
 		reply.Problems = append(reply.Problems, g.findMembershipProblems(cluster)...)
 		return reply, nil
 	})

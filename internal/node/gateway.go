@@ -78,6 +78,7 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 		Directory:        directory,
 		QueryNode:        p.queryNode,
 		HasQueryRoute:    p.hasQueryRoute,
+		GetLastContact:   p.queries.routes.getLastContact,
 		Recorders:        recorders,
 		GetLogEpoch:      directory.logEpochs.getEpoch,
 		GetRevokedNodes:  p.getRevokedNodes,

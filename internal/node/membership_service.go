@@ -62,6 +62,7 @@ func (s *membershipService) handleRequest(from link.Address, _ uint8, message []
 	if sender == nil || floor.DecodeBody(message, &request) != nil {
 		return false
 	}
+	p.queries.routes.contactTimes.Store(from.Node, time.Now())
 	update := p.members.GetRoster().NewAuditedUpdate(request.Known, request.Gateways)
 	if request.IsAudit {
 		if update != nil {

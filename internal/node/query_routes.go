@@ -13,7 +13,11 @@ const queryRouteLifetime = 3 * membership.SyncInterval
 
 // queryRoutes records the gateway with which each enrolled node synchronizes. That gateway has open connections to the node, whereas
 // any other would need two TLS handshakes for a query. It is safe for concurrent use.
-type queryRoutes struct{ routeByNode sync.Map }
+type queryRoutes struct {
+	routeByNode sync.Map
+	// contactTimes has the time of each node's last request to this gateway itself.
+	contactTimes sync.Map
+}
 
 type queryRoute struct {
 	gateway link.NodeID
@@ -33,6 +37,13 @@ func (r *queryRoutes) findGateway(now time.Time, node link.NodeID) link.NodeID {
 		return route.gateway
 	}
 	return 0
+}
+
+// getLastContact implements gateway.Config.GetLastContact.
+func (r *queryRoutes) getLastContact(node link.NodeID) time.Time {
+	stored, _ := r.contactTimes.Load(node)
+	contactedAt, _ := stored.(time.Time)
+	return contactedAt
 }
 
 // hasQueryRoute implements gateway.Config.HasQueryRoute.
