@@ -35,7 +35,7 @@ missing audio is a safety rule again, no fault excuses a missing event, and only
 In that form, seed 44104 held through two full restarts, with 13 students and only the five kinds of fault that had been excused or concern recorders.
 
 **What remains.** Audio is lost, and marked, if every core that has it stops before any recorder can read it. Three of about 300 seeds of the swarm at intensity 5 lacked audio, each with a core's restart, and
-the one that was shrunk had that cause. The swarm therefore waives that row if a core's process ends beside another fault. A fix would keep the backlog on the cores' disks. Video and speakers' voices from a time without any recorder are lost and marked too.
+the one that was shrunk had that cause. The swarm therefore waives that row if a core's process ends beside another fault. A fix would keep the backlog on the cores' disks. It was not tried, and must first tell cores which classes are recorded, or it would store the others' speech too. Video and speakers' voices from a time without any recorder are lost and marked too.
 A power loss can take the journal's last second.
 
 **Events after the archival.** The first fix still lost acknowledged events if no recorder ran within 15 minutes of the end. Now the end of a recorded class tells its shard to keep the files, and the archival

@@ -28,7 +28,8 @@ func TestArchiveKnowsExactlyTheClassesOfTheDirectorysLogEpoch(t *testing.T) {
 		}
 	}
 	recordings := archive.New(archive.Config{
-		Store: store, Interval: 10 * time.Millisecond, GetPeers: func() []link.Address { return nil }, Logger: slog.New(slog.DiscardHandler),
+		Store: store, Interval: 10 * time.Millisecond, GetPeers: func() []link.Address { return nil },
+		Logger: slog.New(slog.DiscardHandler),
 	})
 	var run sync.WaitGroup
 	// Run returns nil.
