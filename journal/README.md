@@ -600,8 +600,10 @@ Decisions:
 - [K237: An encoder locked out the teacher's tablet](k237-encoder-replaces-the-tablet.md)
 - [K238, K239 and K240: Overlapping lessons of a course, and its moderators](k238-overlapping-lessons.md)
 - [K241: systemd deleted a crashed core's stamps](k241-dynamic-user.md)
+- [K243 and K244: The page hid or changed a quiz's options](k243-quiz-options-in-the-page.md)
 - [K245 and K246: A recorder gave up on a core that still had the teacher's audio](k245-backlogs-of-silent-cores.md)
 - [K248: A promotion took effect late after the leader's disk had stalled](k248-promotion-behind-a-stalled-leader.md)
+- [K249: A written page dropped out of the notes when its slide changed](k249-notes-lose-a-written-page.md)
 - [K257: An older cluster file made nodes refuse those that were added since](k257-older-file-excludes-added-nodes.md)
 - [K258: `status` took a replaced ticket key for the current one](k258-keys-with-one-id.md)
 - [Runs and details that left the manual after 4a4d6b9f](manual-details-4a4d6b9f.md)

@@ -153,7 +153,7 @@ func (h *hostedClass) closeIfIdle(now timeline.Instant) bool {
 
 func (h *hostedClass) closeClass(now timeline.Instant) {
 	h.retainSeal(now)
-	h.selectStampStore(0)
+	h.removeStampStore()
 	h.upstream.Close()
 	h.core.server.CloseChannel(now, h.channel)
 	h.core.floor.Unwatch(h.route.ID)

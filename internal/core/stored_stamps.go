@@ -14,7 +14,8 @@ type StampStore interface {
 	Remove() error
 }
 
-// heldStampStore is the store for the epoch that this core holds. store is nil if the core holds none, or could not open one.
+// heldStampStore is the store for the epoch that this core holds. With epoch 0, it has the state of an earlier process, which a further
+// crash needs again. store is nil if there is neither, or the core could not open one.
 type heldStampStore struct {
 	epoch class.EventIndex
 	store StampStore
@@ -29,8 +30,10 @@ func (h *hostedClass) openStampStore() StampStore {
 
 func (h *hostedClass) loadStoredStamps() {
 	if store := h.openStampStore(); store != nil {
-		h.stamping.storedState = stamping.LoadSealedState(store)
-		_ = store.Remove()
+		h.stamping.storedState, h.stamping.heldStore.store = stamping.LoadSealedState(store), store
+		if h.stamping.storedState == nil {
+			h.removeStampStore()
+		}
 	}
 }
 
@@ -51,13 +54,17 @@ func (h *hostedClass) selectStampStore(heldEpoch class.EventIndex) {
 	if held.epoch == heldEpoch {
 		return
 	}
-	if held.store != nil {
-		// A file that remains is empty.
-		_ = held.store.Remove()
-	}
-	*held = heldStampStore{epoch: heldEpoch}
+	h.removeStampStore()
 	if heldEpoch != 0 {
-		held.store = h.openStampStore()
+		*held = heldStampStore{epoch: heldEpoch, store: h.openStampStore()}
+		h.stamping.stamper.Store = held.store
 	}
-	h.stamping.stamper.Store = held.store
+}
+
+func (h *hostedClass) removeStampStore() {
+	if store := h.stamping.heldStore.store; store != nil {
+		// A file that remains is empty.
+		_ = store.Remove()
+	}
+	h.stamping.heldStore, h.stamping.stamper.Store = heldStampStore{}, nil
 }

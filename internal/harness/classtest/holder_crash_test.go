@@ -1,7 +1,6 @@
 package classtest
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -12,21 +11,24 @@ import (
 )
 
 func TestSpeakersGoOnAfterTheEpochsCoreCrashesTwiceWithoutFloorControl(t *testing.T) {
-	c, teacher, speaker, viewer := startSettledClass(t, clusterOptions{hasCoreDisks: true})
-	teacher.process.Kill()
-	c.RunFor(4 * time.Second)
-	c.processes[floorNode].Kill()
-	c.RunFor(3 * time.Second)
-	holder := link.NodeID(viewer.state.Epoch.Holder)
-	c.crashNodes(time.Second, holder)
-	c.RunFor(2 * time.Second)
-	c.crashNodes(time.Second, holder)
-	c.RunFor(10 * time.Second)
-	var err error
-	if viewer.countHeard(time.Second, speaker)[0] == 0 {
-		err = errors.New("the viewer does not hear the speaker")
+	// The restarted core seals the epoch after 3 s.
+	for _, uptime := range []time.Duration{500 * time.Millisecond, 2 * time.Second, 3100 * time.Millisecond, 6 * time.Second} {
+		t.Run(uptime.String(), func(t *testing.T) {
+			c, teacher, speaker, viewer := startSettledClass(t, clusterOptions{hasCoreDisks: true})
+			teacher.process.Kill()
+			c.RunFor(4 * time.Second)
+			c.processes[floorNode].Kill()
+			c.RunFor(3 * time.Second)
+			holder := link.NodeID(viewer.state.Epoch.Holder)
+			c.crashNodes(time.Second, holder)
+			c.RunFor(uptime)
+			c.crashNodes(time.Second, holder)
+			c.RunFor(10 * time.Second)
+			if viewer.countHeard(time.Second, speaker)[0] == 0 {
+				t.Error("the viewer does not hear the speaker")
+			}
+		})
 	}
-	knownbug.ExpectFailure(t, "K235", err)
 }
 
 func TestReleasedSpeakerStopsForAViewerWhoIsCutOffWithTheEpochsCore(t *testing.T) {
