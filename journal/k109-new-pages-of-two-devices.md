@@ -20,3 +20,10 @@ their way with that index. The laptop's New page was a plain turn, which joined 
 **Limit.** A reload while the collision is unresolved discards the pending writing with a notice, as after any change by another device.
 
 **Tests.** `web/test/two-devices.test.ts`, `TestOnlyAnUploadOfANewPageIsRefusedOnAnExistingOne` and `TestInsertionsAreLimited`.
+
+## K252: the pages that a new page skips
+
+An independent, model-run test of this fix tapped New page during a slow upload, which also creates the upload's unfilled pages. The tablet turned to one and wrote, and the upload later put a hidden slide under
+that writing. On a page that the tablet had deleted, the slide was lost. Only the turn's target counted as taken. A blank page that has been shown or deleted now does too, so its slide goes to the next free page.
+
+**Cost.** The PDF's last slides can then follow the new page. **Test.** `TestUploadOfANewPageFillsOnlyAnUntouchedBlankOne`.

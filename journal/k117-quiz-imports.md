@@ -20,6 +20,9 @@
 Moodle's export of a formula without a command was read as typed, so `{10}^{-3}` was refused. `\\x` lost its line break. `&nbsp;` and `pre-wrap` lost their indentation, `text-decoration-line` was dropped, and an image with a `<` in its `alt` became text.
 Only the form of a reply now stands for letters. An export is recognized by its comment, or by its title and format. A doubled backslash before one or two variables is a line break, and an indented paragraph is refused.
 
+**K254.** Another such test found three more. `"correct": 2` named the second option although another was `2.0` or `$2$`; that is now refused. TeX's space `\:` became a colon; it is now kept beside an operator or an
+unescaped `=`, and refused before a unit. `\neq` and `\tan` became control characters between dollar signs with inner spaces, and are now refused there too.
+
 **What remains.** Bold and italic text becomes plain. Two dollar signs that look like a formula, as in `$HOME/$USER`, are rendered as one. `\n` outside a formula is a line break, as in Moodle.
 
 **Tests.** `TestImportKeepsTheQuestionOrNamesTheCause`, and `TestGeneratedQuizzesSurviveEveryWayOfWritingThem`, which writes 2,000 quizzes in eight ways. Both failed before the fix.

@@ -1,4 +1,4 @@
-# K238, K239, K240 and K242: Overlapping lessons of a course, and its moderators
+# K238, K239, K240, K242 and K253: Overlapping lessons of a course, and its moderators
 
 An independent, model-run test of [K118](k118-current-lesson.md)'s fix found three cases.
 
@@ -22,3 +22,7 @@ Ranking by the scheduled starts alone was rejected: it fails the mirrored case, 
 
 **K242.** An independent, model-run test of the clients opened a teacher's course link on her tablet while a colleague's lesson was live too. The tablet wrote on his board, because the selection ignored who asked.
 A teacher's token now selects among the lessons in which that user is present, by the same definition, and among all only if there is none. Both tests above cover it.
+
+**K253.** The same test found that the next teacher's link, or encoder, took over a colleague's abandoned or overrunning lesson although the own one was due. No lesson names its teacher in advance, so the start
+decides: a lesson that no colleague has taught wins if its start is nearer. While the colleague is present, it must also start within 15 minutes. Without that bound, an encoder with another user ID, or a substitute,
+would get the next lesson from the middle of this one. **Limit:** within those 15 minutes they do, and need `class`. `TestTeachersLinkLeavesAColleaguesLessonForANearerOne` has the cases.

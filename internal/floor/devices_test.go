@@ -112,6 +112,22 @@ func TestOnlyAnUploadOfANewPageIsRefusedOnAnExistingOne(t *testing.T) {
 	s.requireUpload(3, 3, fields, class.RefusalPageTaken)
 }
 
+func TestUploadOfANewPageFillsOnlyAnUntouchedBlankOne(t *testing.T) {
+	s, fields := newTestShard(t), SlideWrite{Session: teacher.Session, IsNew: true}
+	s.requireAnswer(teacher, class.Request{Kind: class.RequestStart}, 0)
+	for _, page := range []uint16{5, 4, 3} {
+		s.showPage(page)
+	}
+	s.requireAnswer(newTablet(), newBoardRequest(class.BoardDeletePage, 2), 0)
+	for page := uint16(2); page <= 5; page++ {
+		s.requireUpload(page, 1, fields, class.RefusalPageTaken)
+	}
+	s.requireUpload(1, 1, fields, 0)
+	// A repetition is accepted although the slide has been shown.
+	s.showPage(1)
+	s.requireUpload(1, 1, fields, 0)
+}
+
 func TestDrawIsRefusedUntilItsPageIsShown(t *testing.T) {
 	s := newTestShard(t)
 	requireDrawablePages := func(expected ...uint16) {

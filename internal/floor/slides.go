@@ -174,7 +174,9 @@ func (c *classState) checkSlideWrite(write *SlideWrite) class.Refusal {
 	case c.isTabletReplaced(write.TabletUser, write.Session), write.TabletUser == "" && c.hasNewerTeacher(write.Session),
 		!c.state.HasRules(replicated.RulesOfFormat9) && write.Session != 0 && isInserted && present == 0:
 		return class.RefusalForbidden
-	case write.IsNew && (isInserted || c.devices.CreatedPages.Contains(write.Page) || present != 0 && present != id):
+	case write.IsNew && (isInserted || c.devices.CreatedPages.Contains(write.Page) || present != 0 && present != id),
+		// A turn to a later page has created this one blank, and the teacher has since shown or deleted it.
+		write.IsNew && present == 0 && (c.shownPages.HasBeenCurrent(write.Page) || c.head.Board.IsPageDeleted(write.Page)):
 		return class.RefusalPageTaken
 	}
 	return 0

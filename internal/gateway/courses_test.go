@@ -141,11 +141,44 @@ func TestAbsenceChangesTheCurrentLessonOnlyIfItIsNoReconnection(t *testing.T) {
 					expected = 1
 				} else if c.otherTeacher == "amina" && (second.hasStarted || second.offset <= placementLeadTime) {
 					expected = 2
+				} else if c.otherTeacher == "omar" {
+					// TestTeachersLinkLeavesAColleaguesLessonForANearerOne covers the rest.
+					continue
 				}
 				if actual := selectOwnLesson(running, states, "amina", now).ID; actual != expected {
 					t.Errorf("lessons %+v and %+v, case %+v: the teacher's lesson is %d, expected %d", first, second, c, actual, expected)
 				}
 			}
+		}
+	}
+}
+
+func TestTeachersLinkLeavesAColleaguesLessonForANearerOne(t *testing.T) {
+	now := time.Now()
+	live := lessonState{ClassInfo: api.ClassInfo{State: api.StateLive, Teacher: &api.Teacher{User: "amina"}}, lastTeacher: "amina"}
+	away := lessonState{ClassInfo: api.ClassInfo{State: api.StateAway}, lastTeacher: "amina"}
+	for name, c := range map[string]struct {
+		first                       lessonState
+		firstMinutes, secondMinutes int
+		teacher                     class.UserID
+		expected                    string
+	}{
+		"the next teacher after an abandoned lesson":   {away, -60, 0, "omar", "second"},
+		"an early teacher after an abandoned lesson":   {away, -60, 30, "omar", "second"},
+		"the next teacher beside an overrun":           {live, -60, 0, "omar", "second"},
+		"a substitute after a dropout":                 {away, -10, 50, "omar", "first"},
+		"an encoder in the middle of a lesson":         {live, -35, 25, "encoder", "first"},
+		"an encoder at the start, before a short slot": {live, 0, 10, "encoder", "first"},
+		"the returning teacher of an overrun":          {away, -60, 0, "amina", "first"},
+		"a student beside an overrun":                  {live, -60, 0, "", "first"},
+		"a teacher without another lesson today":       {away, -60, 1440, "omar", "first"},
+	} {
+		running := []api.Class{
+			{ID: 1, Name: "first", Schedule: api.Schedule{ScheduledStart: now.Add(time.Duration(c.firstMinutes) * time.Minute)}},
+			{ID: 2, Name: "second", Schedule: api.Schedule{ScheduledStart: now.Add(time.Duration(c.secondMinutes) * time.Minute)}},
+		}
+		if actual := selectOwnLesson(running, lessonStates{1: c.first}, c.teacher, now).Name; actual != c.expected {
+			t.Errorf("%s: the lesson is %q, expected %q", name, actual, c.expected)
 		}
 	}
 }

@@ -18,14 +18,20 @@ import (
 // reconnectionTimeout is the absence after which a teacher no longer counts as present in a lesson.
 const reconnectionTimeout = 2 * time.Minute
 
+// handoverLeadTime is how early a lesson is taken for the next teacher's while a colleague is in another. Before that, a
+// teacher's token is more likely a substitute's or an encoder's.
+const handoverLeadTime = 15 * time.Minute
+
 type lessonState struct {
 	api.ClassInfo
 	// departedTeacher is the lesson's last teacher if that one left under reconnectionTimeout ago, and otherwise empty.
 	departedTeacher class.UserID
+	// lastTeacher is the newest teacher, who can have left long ago.
+	lastTeacher class.UserID
 }
 
 func newLessonState(info api.ClassInfo, report floor.LifecycleReport) lessonState {
-	state := lessonState{ClassInfo: info}
+	state := lessonState{ClassInfo: info, lastTeacher: report.Teacher}
 	absence := time.Duration(int64(report.UnixSeconds)-int64(report.DepartureUnixSeconds)) * time.Second
 	if !report.Lifecycle.HasTeacher && report.DepartureUnixSeconds != 0 && absence < reconnectionTimeout {
 		state.departedTeacher = report.Teacher
@@ -51,7 +57,8 @@ func (s lessonStates) getTeacher(id class.ID) (user class.UserID, exists bool) {
 	return departed, departed != ""
 }
 
-// selectOwnLesson is selectCurrentLesson among the lessons that teacher is in, or among all if there is none.
+// selectOwnLesson returns the lesson that teacher is in, or else the current one. In place of a colleague's, it returns one that no
+// colleague has taught if that starts nearer to now. teacher is empty for the other roles.
 func selectOwnLesson(running []api.Class, states lessonStates, teacher class.UserID, now time.Time) api.Class {
 	own := slices.DeleteFunc(slices.Clone(running), func(lesson api.Class) bool {
 		user, exists := states.getTeacher(lesson.ID)
@@ -60,7 +67,20 @@ func selectOwnLesson(running []api.Class, states lessonStates, teacher class.Use
 	if current := selectCurrentLesson(own, states, now); current.ID != 0 {
 		return current
 	}
-	return selectCurrentLesson(running, states, now)
+	current := selectCurrentLesson(running, states, now)
+	isColleagues := func(lesson api.Class) bool {
+		return !slices.Contains([]class.UserID{"", teacher}, states[lesson.ID].lastTeacher)
+	}
+	if teacher == "" || !isColleagues(current) {
+		return current
+	}
+	_, hasColleague := states.getTeacher(current.ID)
+	next := selectCurrentLesson(slices.DeleteFunc(slices.Clone(running), isColleagues), states, now)
+	lead := next.GetPlannedStart().Sub(now)
+	if next.ID != 0 && lead.Abs() < current.GetPlannedStart().Sub(now).Abs() && (!hasColleague || lead <= handoverLeadTime) {
+		return next
+	}
+	return current
 }
 
 // getTeacherUser returns the user of a teacher's token, and otherwise "".

@@ -132,7 +132,7 @@ paths:
     put:
       operationId: setSlide
       parameters:
-        - {name: is_new, in: query, schema: {type: boolean}, description: The answer is page_taken if the page has another slide or a page turn has created it}
+        - {name: is_new, in: query, schema: {type: boolean}, description: "The answer is page_taken if the page has another slide, or is blank and was created by a turn or shown or deleted"}
       summary: Store a JPEG, PNG or WebP image of at most 25 MiB under the strokes of a page. The class's teacher may call it too
       description: A deleted page stays out of the board and its PDF until it is shown again
       security: [admin: [], person: []]

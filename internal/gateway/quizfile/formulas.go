@@ -77,9 +77,11 @@ func findLostCommand(text string) string {
 		command, control := restoreCommand(text[bounds[0]:bounds[1]]), text[bounds[0]]
 		// A tab at the start of a line indents it.
 		isIndentation := strings.HasSuffix(strings.TrimRight(text[:bounds[0]], "\t "), "\n")
+		// With inner spaces, the page renders no formula, but its author has meant one.
+		isInMath := isInFormula[bounds[0]] || strings.Count(text[:bounds[0]], "$")%2 == 1 && strings.Contains(text[bounds[0]:], "$")
 		switch {
-		case control == '\n' && isInFormula[bounds[0]] && startsWithLineFeedCommand(command[1:]),
-			control == '\t' && (isInFormula[bounds[0]] && !isIndentation || command == `\times` || command == `\theta`),
+		case control == '\n' && isInMath && startsWithLineFeedCommand(command[1:]),
+			control == '\t' && (isInMath && !isIndentation || command == `\times` || command == `\theta`),
 			control != '\n' && control != '\t':
 			return command
 		}

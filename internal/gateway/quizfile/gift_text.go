@@ -23,6 +23,9 @@ var (
 	argumentPattern = regexp.MustCompile(`([_^]|\\sqrt\s*\[[^\]]*\]|\\([dtc]?frac|[dt]?binom|sqrt|text[a-z]*|math[a-z]+|boldsymbol|bm|` +
 		`(wide)?(hat|tilde)|vec|bar|d*dot|(over|under)(line|brace|set|[a-z]*arrow)|operatorname|begin|end|ce|pu|color|boxed|mbox|` +
 		`stackrel|substack|pmod|b?cancel|x(left|right)arrow|hspace|phantom))\s*$`)
+	// operatorSpacingPattern and unitSpacingPattern match TeX's medium space beside an operator, and where it can be one before a unit.
+	operatorSpacingPattern = regexp.MustCompile(`[+<>-]\\:|\\:[+<>]`)
+	unitSpacingPattern     = regexp.MustCompile(`\d\\:\\?[A-Za-z]`)
 	// setPattern matches what precedes a brace that TeX is to show.
 	setPattern = regexp.MustCompile(`(^|[^\\A-Za-z])[A-Za-z]*$|[^A-Za-z]$|\\(left|[bB]igg?l?|in|notin|cup|cap|setminus|times|to|neq?|` +
 		`su[bp]set(eq)?|min|max|sup|inf)$`)
@@ -132,10 +135,18 @@ func isTypedFormula(formula string, isInAnswers bool) bool {
 func resolveFormula(formula string) (string, error) {
 	hasGroups := hasBareBrace(formula)
 	isTeX := hasGroups || strings.Contains(formula, `\begin`)
+	// An author who escapes colons also escapes the other characters, and puts none beside an operator.
+	hasSpacing := hasGroups || strings.ContainsAny(newGIFTText(formula).syntax, "=:") || operatorSpacingPattern.MatchString(formula)
+	if !hasSpacing && unitSpacingPattern.MatchString(formula) {
+		return "", fmt.Errorf(`formula %.60q has "\:", which can be a colon or a space; write ":" or "\;"`, formula)
+	}
 	var resolved strings.Builder
 	var braces braceReader
 	for rest := formula; rest != ""; {
 		token, output := resolveToken(rest, hasGroups, isTeX)
+		if token == `\:` && hasSpacing {
+			output = token
+		}
 		if word := leadingWordPattern.FindString(rest[len(token):]); output == `\\` && !isTeX && slices.Contains(numberSetCommands, word) {
 			return "", fmt.Errorf(`formula %.60q has "\\%s", which can be a line break or a command; put a space after a line break`,
 				formula, word)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -201,11 +202,34 @@ func (q *jsonQuiz) setAnswer(opening *class.Request) (err error) {
 	return nil
 }
 
+// leadingNumberPattern matches the number that an option starts with, also in a formula.
+var leadingNumberPattern = regexp.MustCompile(`^[\s$\\(\[+]*(\d+(?:[.,]\d+)?)`)
+
+// startsWithNumber reports whether option starts with the value of the integer numberText, as "$2.0$ m" does for "2".
+func startsWithNumber(option, numberText string) bool {
+	match := leadingNumberPattern.FindStringSubmatch(option)
+	if match == nil {
+		return false
+	}
+	actual, err := class.ParseNumber(match[1])
+	expected, _ := class.ParseNumber(numberText)
+	return err == nil && actual == expected
+}
+
+func newAmbiguousAnswerError(text string, first, second class.Choice) error {
+	return fmt.Errorf("correct is %q, which can mean option %s or %s; write the quiz's kind, and the letters as one string",
+		text, first.FormatText(), second.FormatText())
+}
+
 // findLetters returns the letter of the option that s names by its number from 1 or by its text. Any other text is returned as it is.
 func (s scalar) findLetters(options []string) (string, error) {
 	letters := s.text
 	if number, err := strconv.Atoi(s.text); err == nil && number >= 1 && number <= len(options) {
 		letters = class.Choice(number).FormatText()
+		hasValue := func(option string) bool { return startsWithNumber(option, s.text) }
+		if other := slices.IndexFunc(options, hasValue); other >= 0 && !hasValue(options[number-1]) {
+			return "", newAmbiguousAnswerError(s.text, class.Choice(number), class.Choice(other+1))
+		}
 	} else if err == nil && s.isNumber {
 		return "", fmt.Errorf("correct is %d, expected a letter, or a number from 1 to %d", number, len(options))
 	}
@@ -220,8 +244,7 @@ func (s scalar) findLetters(options []string) (string, error) {
 	}
 	byText := class.Choice(index + 1)
 	if named, err := class.ParseChoice(class.QuizSingle, letters); err == nil && int(named) <= len(options) && named != byText {
-		return "", fmt.Errorf("correct is %q, which can mean option %s or %s; write the quiz's kind, and the letters as one string",
-			s.text, named.FormatText(), byText.FormatText())
+		return "", newAmbiguousAnswerError(s.text, named, byText)
 	}
 	return byText.FormatText(), nil
 }

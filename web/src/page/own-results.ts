@@ -28,11 +28,13 @@ export function describeOutcome(quiz: OwnResults["quizzes"][number]): [state: st
 
 function createRow(quiz: OwnResults["quizzes"][number]): HTMLElement {
   const [state, text] = describeOutcome(quiz);
+  // Each option lies between isolates, and no formula reaches beyond its option.
+  const parts = text.split(/(?=[\u2068\u2069])/);
   return createElement(
     "li",
     {},
     createElement("p", { class: "user-text", dir: "auto" }, ...createTextWithFormulas(quiz.text)),
-    createElement("p", { class: "quiz-state", "data-state": state }, ...createTextWithFormulas(text)),
+    createElement("p", { class: "quiz-state", "data-state": state }, ...parts.flatMap(createTextWithFormulas)),
   );
 }
 
