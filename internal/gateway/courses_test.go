@@ -81,36 +81,38 @@ func TestCurrentLessonIsTheTeachers(t *testing.T) {
 	}
 }
 
+type testLesson struct {
+	offset     time.Duration
+	hasStarted bool
+}
+
+// newState takes an absence of 0 for a user who is present. The empty user has never come.
+func (l testLesson) newState(now time.Time, user class.UserID, absence time.Duration) lessonState {
+	report := floor.LifecycleReport{Teacher: user, UnixSeconds: uint32(now.Unix())}
+	report.Lifecycle.HasTeacher = user != "" && absence == 0
+	info := api.ClassInfo{State: api.StateWaiting}
+	switch {
+	case l.hasStarted && report.Lifecycle.HasTeacher:
+		info.State = api.StateLive
+	case l.hasStarted:
+		info.State = api.StateAway
+	case l.offset > 0:
+		info.State = api.StateScheduled
+	}
+	if report.Lifecycle.HasTeacher {
+		info.Teacher = &api.Teacher{User: user}
+	} else if user != "" {
+		report.DepartureUnixSeconds = uint32(now.Add(-absence).Unix())
+	}
+	return newLessonState(info, report)
+}
+
 // The test covers every pair of states and starts of two lessons, and every kind of absence from the first.
 func TestAbsenceChangesTheCurrentLessonOnlyIfItIsNoReconnection(t *testing.T) {
 	now := time.Now()
-	type lesson struct {
-		offset     time.Duration
-		hasStarted bool
-	}
-	var lessons []lesson
+	var lessons []testLesson
 	for _, offset := range []time.Duration{-70 * time.Minute, -10 * time.Minute, 0, 5 * time.Minute, 40 * time.Minute, 24 * time.Hour} {
-		lessons = append(lessons, lesson{offset, false}, lesson{offset, true})
-	}
-	// An absence of 0 means that user is present. The empty user has never come.
-	newState := func(described lesson, user class.UserID, absence time.Duration) lessonState {
-		report := floor.LifecycleReport{Teacher: user, UnixSeconds: uint32(now.Unix())}
-		report.Lifecycle.HasTeacher = user != "" && absence == 0
-		info := api.ClassInfo{State: api.StateWaiting}
-		switch {
-		case described.hasStarted && report.Lifecycle.HasTeacher:
-			info.State = api.StateLive
-		case described.hasStarted:
-			info.State = api.StateAway
-		case described.offset > 0:
-			info.State = api.StateScheduled
-		}
-		if report.Lifecycle.HasTeacher {
-			info.Teacher = &api.Teacher{User: user}
-		} else if user != "" {
-			report.DepartureUnixSeconds = uint32(now.Add(-absence).Unix())
-		}
-		return newLessonState(info, report)
+		lessons = append(lessons, testLesson{offset, false}, testLesson{offset, true})
 	}
 	for _, first := range lessons {
 		for _, second := range lessons {
@@ -127,16 +129,16 @@ func TestAbsenceChangesTheCurrentLessonOnlyIfItIsNoReconnection(t *testing.T) {
 				{5 * time.Second, "amina", false}, {reconnectionTimeout, "omar", false}, {reconnectionTimeout, "", false},
 			} {
 				selectLesson := func(state lessonState) class.ID {
-					return selectCurrentLesson(running, lessonStates{1: state, 2: newState(second, c.otherTeacher, 0)}, now).ID
+					return selectCurrentLesson(running, lessonStates{1: state, 2: second.newState(now, c.otherTeacher, 0)}, now).ID
 				}
-				expected := selectLesson(newState(first, "", 0))
+				expected := selectLesson(first.newState(now, "", 0))
 				if c.isReconnection {
-					expected = selectLesson(newState(first, "amina", 0))
+					expected = selectLesson(first.newState(now, "amina", 0))
 				}
-				if actual := selectLesson(newState(first, "amina", c.absence)); actual != expected {
+				if actual := selectLesson(first.newState(now, "amina", c.absence)); actual != expected {
 					t.Errorf("lessons %+v and %+v, case %+v: the current lesson is %d, expected %d", first, second, c, actual, expected)
 				}
-				states := lessonStates{1: newState(first, "amina", c.absence), 2: newState(second, c.otherTeacher, 0)}
+				states := lessonStates{1: first.newState(now, "amina", c.absence), 2: second.newState(now, c.otherTeacher, 0)}
 				if expected = selectLesson(states[1]); c.isReconnection && (first.hasStarted || first.offset <= placementLeadTime) {
 					expected = 1
 				} else if c.otherTeacher == "amina" && (second.hasStarted || second.offset <= placementLeadTime) {

@@ -62,13 +62,14 @@ async function assertLetters(teacher: Person, student: Person, expected: string)
   }
 }
 
-test("the board", browserTestOptions, async (t) => {
+// Each subtest has a class and a timeout of its own. On busy CPUs, all eleven together take longer than one test may.
+test("the board", { skip: browserTestOptions.skip }, async (t) => {
   const fixture = await Fixture.start(t);
   const enterAsTeacher = () => fixture.enterClass("teacher", "teacher", { link: CLEAN_LINK, isUnobserved: true });
   let classCount = 0;
 
   function testInNewClass(name: string, runTest: (teacher: Person, student: Person) => Promise<void>): Promise<void> {
-    return t.test(name, async (subtest) => {
+    return t.test(name, browserTestOptions, async (subtest) => {
       await fixture.createClass(`board-${++classCount}`);
       const people = await Promise.all([
         enterAsTeacher(),

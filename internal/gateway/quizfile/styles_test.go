@@ -20,7 +20,8 @@ func TestMarkupOfWordProcessorsKeepsItsMeaning(t *testing.T) {
 			`font-weight:400;font-variant:normal;text-decoration:none;vertical-align:baseline;white-space:pre;white-space:pre-wrap;">`
 		docsItem = `<li dir="ltr" style="list-style-type:%s;font-size:11pt;vertical-align:baseline;white-space:pre;" aria-level="1">` +
 			`<p dir="ltr" role="presentation">%s</p></li>`
-		wordItem = "<p class=MsoListParagraph style='margin-left:36.0pt;mso-add-space:\nauto;text-indent:-18.0pt;mso-list:l0 level1 lfo1'>" +
+		wordItem = "<p class=MsoListParagraph style='margin-left:36.0pt;mso-add-space:\nauto;" +
+			"text-indent:-18.0pt;mso-list:l0 level1 lfo1'>" +
 			`<!--[if !supportLists]--><span style='font-family:%s'><span style='mso-list:Ignore'>%s` +
 			`<span style='font:7.0pt "Times New Roman"'>&nbsp;</span></span></span><!--[endif]-->%s<o:p></o:p></p>`
 	)
@@ -39,7 +40,8 @@ func TestMarkupOfWordProcessorsKeepsItsMeaning(t *testing.T) {
 		{`<ol style="list-style-type: lower-greek"><li>b</ol>`, `the style "list-style-type: lower-greek" is not`},
 		{`<p>Which?</p>` + fmt.Sprintf(wordItem+wordItem, "Calibri", "1.", "Ice", "Symbol", "·", "Lead"), "|Which?\n  1. Ice\n  • Lead|"},
 		{"<p class=MsoNormal style='text-autospace:none;page-break-after:avoid'><a name=\"_Hlk1\"></a><span lang=EN-US " +
-			"style='border:none windowtext 1.0pt;padding:0cm;font-family:\n\"Times New Roman\",\nserif'>Why?<o:p></o:p></span></p>", "|Why?|"},
+			"style='border:none windowtext 1.0pt;padding:0cm;font-family:\n\"Times New Roman\",\nserif'>Why?<o:p></o:p></span></p>",
+			"|Why?|"},
 		{`<p style="margin-left:.5in">a<br>b</p><p style="margin-left:36pt">c</p>`, "|a\nb\nc|"},
 		{`<p>if a:<p style="margin: 0 0 0 1.27cm">b<br><u>c</u><p>d`, "|if a:\n    b\n    \\(\\underline{\\text{c}}\\)\nd|"},
 		{`<p>if a:</p><p style="text-indent:36pt">b<br>c</p>`, "|if a:\n    b\nc|"},
