@@ -149,7 +149,10 @@ func TestRelayCannotGiveACoreFalseCoresInATicket(t *testing.T) {
 				listCores()
 			}
 			teacher := c.join(link.RoleTeacher, "teacher", cleanLink)
-			c.setPartition(name != "teacher", teacher.process, secondCore)
+			if name == "teacher" {
+				c.RunFor(2 * time.Second)
+			}
+			c.setPartition(true, teacher.process, secondCore)
 			c.setPartition(true, c.processes[firstRelay], firstCore)
 			viewer := c.joinAt("viewer", firstRelay)
 			c.RunFor(5 * time.Second)

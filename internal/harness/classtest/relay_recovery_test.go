@@ -44,6 +44,7 @@ func TestCoresRecoverFromAnHonestRelayBesideOneThatClaimsMoreEvents(t *testing.T
 			c.setPartition(false, c.processes[firstRelay], firstCore, secondCore)
 			joiner := c.joinAt("joiner", secondRelay)
 			c.RunFor(8 * time.Second)
+			joiner.failIf(joiner.state.Index != teacher.state.Index, "has another event than the teacher's last", joiner.state.Index)
 			joiner.failIf(!joiner.hasStateOf(viewer), "the state differs from an earlier viewer's", joiner.state.Index)
 		})
 	}
