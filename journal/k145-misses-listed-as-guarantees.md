@@ -13,7 +13,7 @@
 |---|---|---|
 | A viewer whom a partition keeps from a release hears the speaker for up to 1.5 s | No fix is possible. That viewer cannot tell the partition from a loss of the quorum, in which speakers must stay on. The release could wait 1.5 s for its stamp, but the speaker would be heard just as long | `TestViewerWhoLacksAReleaseStopsTheSpeakerAtItsStamp` |
 | A WHEP player that reads `/events` can show video before an earlier stroke | No fix is possible for a player that acknowledges nothing. Behind a proxy, the gateway sees the same whether or not the player has the event | `TestVideoWaitsForEventsThatTheNetworkDelays` |
-| A speaker who rejoins can lose the slot to an old request to leave | Floor control does not know the new session yet. After a reload, that session could close the old one first, which was not tried | `TestLeaveOfAReplacedSessionSparesASuccessorInItsFirstSecond` |
+| A speaker who rejoins can lose the slot to an old request to leave | A node held the new session's visit for a second. It now reports a speaker's at once (`TestLeaveOfAReplacedSessionSparesASuccessorInItsFirstSecond`), for one more log entry. The rest has no fix. Until that report arrives, floor control has the same messages as without a rejoin, and T11 then requires it to accept the request | `TestLeaveOfAReplacedSessionSparesASuccessorThatIsCutOffFromFloorControl` |
 | `status` exits with 0 for an unreachable public `webrtc_address` | From inside, a NAT's address looks the same. An exit code of its own was not tried | `TestFaultStatusNamesAnUnreachablePublicWebRTCAddress` |
 | A damaged JPEG in a PDF gives a wrong slide without a warning | No fix is possible. JPEG has no checksum, so the damaged image is another valid one | `web/test/slide-upload.test.ts` |
 

@@ -61,6 +61,10 @@ func (s *Subscriber) setAttending(now timeline.Instant, isAttending bool) {
 	case isAttending == s.isAttending || recorder == nil || s.Identity.Role != link.RoleStudent:
 	case isAttending:
 		s.isAttending = recorder.StartVisit(now, s.Session.GetConn(), &s.Identity, s.channel.clock)
+		if _, hasSlot := s.channel.GetState(now).Stage.FindUser(s.Identity.User); hasSlot && s.channel.clock.IsSet() {
+			// Until floor control knows this session, an earlier one's request can release the slot.
+			recorder.RequestReport(now, s.Identity.Class, s.channel.clock, 0)
+		}
 	default:
 		s.isAttending = false
 		recorder.EndVisit(now, s.Session.GetConn(), &s.Identity, now.Add(-s.Session.GetSilence(now)))

@@ -11,8 +11,8 @@ import (
 )
 
 // delayLeaveOfReplacedSession lets the Leave of a speaker's first session reach floor control only delay after the second has joined.
-// It returns the second session, and the other people.
-func delayLeaveOfReplacedSession(t *testing.T, delay time.Duration) (second, teacher, viewer *person) {
+// With cutOffNodes, the second reaches only those, and they no floor node. It returns the second session, and the other people.
+func delayLeaveOfReplacedSession(t *testing.T, delay time.Duration, cutOffNodes ...link.NodeID) (second, teacher, viewer *person) {
 	c, teacher, first, viewer := startSettledClass(t, clusterOptions{})
 	c.setPartition(true, teacher.process, firstCore)
 	c.setPartition(true, first.process, secondCore, firstRelay, secondRelay)
@@ -20,11 +20,15 @@ func delayLeaveOfReplacedSession(t *testing.T, delay time.Duration) (second, tea
 	c.setPartition(true, c.processes[firstCore], floorNode, secondCore, firstRelay, secondRelay)
 	c.RunFor(2 * time.Second)
 	first.submitRequest(class.Request{Kind: class.RequestLeave})
+	c.setPartition(true, c.processes[floorNode], cutOffNodes...)
 	second = c.join(link.RoleStudent, first.identity.User, cleanLink)
 	c.setPartition(true, second.process, firstCore)
+	c.setPartition(len(cutOffNodes) > 0, second.process, secondCore)
 	c.RunFor(delay)
 	c.setPartition(false, c.processes[firstCore], floorNode)
-	c.RunFor(4 * time.Second)
+	c.RunFor(2 * time.Second)
+	c.setPartition(false, c.processes[floorNode], cutOffNodes...)
+	c.RunFor(2 * time.Second)
 	return second, teacher, viewer
 }
 
@@ -36,7 +40,7 @@ func TestLeaveOfAReplacedSessionSparesAReportedSuccessor(t *testing.T) {
 }
 
 func TestLeaveThatPrecedesTheReportOfASuccessorReleasesTheSlotForEveryone(t *testing.T) {
-	second, teacher, viewer := delayLeaveOfReplacedSession(t, 400*time.Millisecond)
+	second, teacher, viewer := delayLeaveOfReplacedSession(t, 400*time.Millisecond, firstRelay, secondRelay)
 	for _, p := range []*person{second, teacher, viewer} {
 		p.requireSlot(second.identity.User, false)
 	}
@@ -45,6 +49,11 @@ func TestLeaveThatPrecedesTheReportOfASuccessorReleasesTheSlotForEveryone(t *tes
 
 func TestLeaveOfAReplacedSessionSparesASuccessorInItsFirstSecond(t *testing.T) {
 	second, _, viewer := delayLeaveOfReplacedSession(t, 400*time.Millisecond)
+	viewer.requireSlot(second.identity.User, true)
+}
+
+func TestLeaveOfAReplacedSessionSparesASuccessorThatIsCutOffFromFloorControl(t *testing.T) {
+	second, _, viewer := delayLeaveOfReplacedSession(t, 400*time.Millisecond, firstRelay, secondRelay)
 	var err error
 	if _, hasSlot := viewer.state.Stage.FindUser(second.identity.User); !hasSlot {
 		err = errors.New("the second session has lost its slot")
