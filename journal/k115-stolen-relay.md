@@ -68,4 +68,12 @@ so 250,000 hands take about 1.8 CPU-seconds of a floor node (extrapolated).
 | Showing its viewers false events or media | `TestRelayCannotShowItsViewersAForgedEvent` |
 | Stepping the clock of a class that it carries, found by reading the code for this fix | `TestRelayCannotStepTheClassClock` |
 
+**The clock: a failed attempt.** A running core took steps only from its peers and the teacher. At least seven regression scenarios then failed, among them `clock-step-behind-queue.yaml`: viewers had no audio for 15 to 23 s, because
+a relay whose clock has jumped never steps back. Making it step back instead would repeat class time whenever the relay is right, as after the restart of all cores with a wrong wall clock. A core cannot tell that
+relay from a stolen one without a signed time and a trusted wall clock. The change was undone.
+
+**Its own viewers: a partial attempt.** A prototype added a signature's 65 bytes to every event for viewers. `classtest` and the lesson and narrow-link scenarios still passed, so bandwidth is no obstacle.
+It was dropped because it removes no power by itself. A relay encodes each joiner's snapshot and pages from its own state, so it could forge those instead. Cores' signatures of them would have to cross every hop,
+the page would have to verify them and each frame, and clients would need the cores' public keys through rotations. None of that was built.
+
 **A lead.** A forged connection shares its student's work budget at that worker. One simulated flood of requests did not delay the student's hand. The allowance for pages was not tried. Nor was a forged request that takes a sequence number at the student's other relay, and so delays the true one.

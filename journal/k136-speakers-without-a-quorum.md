@@ -17,6 +17,17 @@ A viewer who is cut off with a core that continues the epoch hears an old but co
 **Tests.** `TestSpeakersGoOnAfterTheEpochsCoreDrainsWithoutFloorControl`, `TestMediaGoOnAfterTheEpochsCoreCrashesAndRestartsWithoutFloorControl` and, on real processes,
 `TestSpeakerIsHeardAfterAllCoresCrashWithoutTheTeacherAndFloorControl`.
 
+## An unbanned student heard nothing while no core had a quorum
+
+**Cause.** A relay learned of an unban only from the cores' events, even if it reached floor control itself.
+
+**Fix.** While a student waits for that reason, the relay reads the ban through the log every 5 s. If it is gone, the relay ignores that ban for that connection. A later ban has another stamp, and applies
+when it arrives. A student whose relays reach no quorum either still waits, because the ban could be in force.
+
+**Cost.** One log entry for each read.
+
+**Tests.** `TestUnbannedStudentHearsTheTeacherWhileNoCoreHasAQuorum`, `TestSecondBanEndsAStudentWhomARelayHasAdmittedAfterAnUnban`, `TestBannedStudentGetsNothingFromARelayWithAQuorumWhoseCoresHaveNone`.
+
 ## Still open
 
 **The holder stays down, or loses its memory.** That is a teacher's device, or a core's machine. No protocol can keep the speakers on. Behind a partition, the holder and the quorum
@@ -27,7 +38,6 @@ In each of the following, two histories look the same, and the system takes the 
 
 | Miss | The other history | Test |
 |---|---|---|
-| An unbanned student hears nothing while no core has a quorum | The ban is still in force. A relay that reaches a quorum could read the ban, with a lease | `TestUnbannedStudentHearsTheTeacherWhileNoCoreHasAQuorum` |
 | A first teacher is not seen until the quorum returns | The video would overtake an acknowledged stroke | `TestFirstTeacherIsSeenIfFloorControlFailsBeforeAnyJoin`, `TestFirstTeacherIsSeenIfTheQuorumFailsSoonAfterAnUnsealedCore` |
 | The same until a partition ends | The same | `TestFirstTeacherIsSeenAtACoreWhoseSealReachedNobody` |
 | A start after a page turn must be repeated after a reload | The board is not the one that the teacher meant to reveal | `TestStartAfterAPageTurnWithoutAQuorumSurvivesAReload` |

@@ -12,6 +12,7 @@ const (
 	// RequestFindStudents, from the teacher or a moderator, reads the students whose name or ID contains Text, in any letter case.
 	RequestFindStudents
 	// RequestListBans, from the teacher or a moderator, reads the banned students whose ID is above User, in that order.
+	// From a node, it is refused if User is banned, and otherwise accepted.
 	RequestListBans
 )
 

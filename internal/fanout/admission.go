@@ -32,6 +32,8 @@ type Admission struct {
 	GetEndpoint func(link.NodeID) wire.Endpoint
 	// GetRevokedNodes returns wire.Notice.RevokedNodes.
 	GetRevokedNodes func() []link.NodeID
+	// ReadBan asks floor control about a student's ban, and later calls handleLifted if there is none.
+	ReadBan func(now timeline.Instant, student *link.Identity, handleLifted func())
 	// Visits records the students' attendance.
 	Visits VisitRecorder
 	// hasReloaded is set by RenewAll, after which the addresses of a join reply can be outdated.

@@ -22,6 +22,8 @@ const (
 	verificationTimeout = 1200 * time.Millisecond
 	// partitionDetectionDelay exceeds the time from a partition until heartbeats show it.
 	partitionDetectionDelay = time.Second
+	// banReadInterval bounds the log entries that a waiting student causes.
+	banReadInterval = 5 * time.Second
 )
 
 // verification says what a subscriber may get while the channel lacks the class's bans.
@@ -102,7 +104,7 @@ func (r *admissionState) getCompleteSince(now timeline.Instant) timeline.Instant
 func (s *Server) enforceExclusion(now timeline.Instant, subscriber *Subscriber) {
 	clock, r := subscriber.channel.clock, &subscriber.channel.admissionState
 	exclusion, isExcluded := r.exclusions[subscriber.Identity.User]
-	isExcluded = isExcluded && subscriber.Identity.Role == link.RoleStudent &&
+	isExcluded = isExcluded && subscriber.Identity.Role == link.RoleStudent && exclusion.Since != subscriber.liftedBan &&
 		(!clock.IsSet() || exclusion.IsActive(clock.GetClassTime(now)))
 	hasChanged := isExcluded != subscriber.isExcluded
 	if hasChanged {
@@ -119,6 +121,11 @@ func (s *Server) enforceExclusion(now timeline.Instant, subscriber *Subscriber) 
 		if hasChanged {
 			notice := wire.AppendNotice(nil, &wire.Notice{Dismissal: wire.DismissalPending})
 			subscriber.Session.QueueChunk(stream.MessageQueue, notice, stream.OriginControl)
+		}
+		if exclusion.IsBan && now >= subscriber.banReadAt && r.getCompleteSince(now) == 0 && s.Admission.ReadBan != nil {
+			// The student stays in admissionState.unenforced, so the next update applies the answer.
+			subscriber.banReadAt = now.Add(banReadInterval)
+			s.Admission.ReadBan(now, &subscriber.Identity, func() { subscriber.liftedBan = exclusion.Since })
 		}
 	case exclusion.IsBan:
 		s.Dismiss(now, subscriber, wire.DismissalBanned)

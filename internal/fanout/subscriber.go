@@ -68,6 +68,9 @@ type Subscriber struct {
 	// isExcluded is set while the channel's exclusions apply to the student, who connected at openedAt.
 	isExcluded bool
 	openedAt   timeline.Instant
+	// liftedBan is the stamp of a ban that floor control no longer has, or 0. The next read is due at banReadAt.
+	liftedBan timeline.ClassTime
+	banReadAt timeline.Instant
 	// isAttending is set while a visit of the subscriber is recorded.
 	isAttending  bool
 	verification verification

@@ -117,6 +117,10 @@ func (c *classState) applyCommand(call *routedCommand, output Output) {
 		output.SendResult(call.Origin, Result{Key: command.GetKey(), Lifecycle: c.readLifecycle(), IsDeleted: isDeleted})
 		return
 	}
+	if command.Role == link.RoleNode && command.Request.Kind == class.RequestListBans {
+		call.sendAnswer(output, c.readBan(command.Request.User))
+		return
+	}
 	if command.Role == link.RoleNode {
 		c.applyNodeRequest(command, output)
 		call.sendAnswer(output, class.Answer{Outcome: class.OutcomeAccepted})

@@ -91,3 +91,11 @@ func (c *classState) refuseForBan(author roster.Index, command *Command) bool {
 	}
 	return isBanned
 }
+
+// readBan answers a node's class.RequestListBans, which is accepted only if user has no ban.
+func (c *classState) readBan(user class.UserID) class.Answer {
+	if c.isArchived || c.head.Exclusions[user].IsBan {
+		return newRefusal(class.RefusalForbidden)
+	}
+	return class.Answer{Outcome: class.OutcomeAccepted}
+}

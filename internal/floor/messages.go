@@ -164,11 +164,11 @@ func isPermitted(role link.Role, kind class.RequestKind) bool {
 		return role == link.RoleTeacher || role == link.RoleStudent
 	case class.RequestReadQuiz:
 		return role != link.RoleNode
-	case class.RequestRemove, class.RequestBan, class.RequestUnban, class.RequestCloseQuiz:
+	case class.RequestRemove, class.RequestBan, class.RequestUnban, class.RequestCloseQuiz, class.RequestListBans:
 		return role == link.RoleTeacher || role == link.RoleModerator || role == link.RoleNode
 	case class.RequestInvite, class.RequestDemote, class.RequestListHands, class.RequestLowerAllHands, class.RequestListQuestions,
 		class.RequestPublishQuestion, class.RequestHideQuestion, class.RequestDismissQuestion, class.RequestDismissQuestions,
-		class.RequestCancelQuiz, class.RequestFindStudents, class.RequestListBans:
+		class.RequestCancelQuiz, class.RequestFindStudents:
 		return role == link.RoleTeacher || role == link.RoleModerator
 	case class.RequestBoard, class.RequestOpenQuiz:
 		return role == link.RoleTeacher

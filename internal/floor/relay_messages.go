@@ -14,7 +14,7 @@ import (
 // students' requests and attendance reports. Staff's requests, stamps, epochs, files and the directory belong to other roles.
 type RelayFilter struct {
 	// Proofs has the signature of each student's request and the session's proof for each start of a visit, in the order of the batch.
-	// Those of an attendance report follow the result of link.AppendRouteProof.
+	// Those of a command of the relay itself follow the result of link.AppendRouteProof.
 	Proofs        link.ProofReader
 	VerifySession func(link.SessionClaim, link.Proof) bool
 	VerifyRequest func(*link.Identity, *class.Request, link.Proof) bool
@@ -100,11 +100,11 @@ func (f *RelayFilter) filterCommands(data []byte, message Message) []byte {
 	}
 }
 
-// filterReport makes a report without its class's proof a request that the shard refuses. After a replacement of the key, an honest
-// relay would repeat a dropped one for ever.
+// filterReport makes a report or a read without its class's proof a request that the shard refuses. After a replacement of the key,
+// an honest relay would repeat a dropped one for ever.
 func (f *RelayFilter) filterReport(shard uint8, command *Command) (hasChanged bool) {
 	isProven := f.VerifyRoute(f.Proofs.ReadRoute(command.Class, shard))
-	if hasChanged = f.filterVisits(command.Class, command.Visits); !isProven {
+	if hasChanged = command.Visits != nil && f.filterVisits(command.Class, command.Visits); !isProven {
 		command.Request.Request, command.Visits = class.Request{Kind: class.RequestRaiseHand, Sequence: command.Request.Sequence}, nil
 	}
 	return hasChanged || !isProven
@@ -125,8 +125,12 @@ func (f *RelayFilter) filterVisits(id class.ID, report *attendance.VisitReport) 
 	return hasChanged
 }
 
-// exceedsRelayAuthority reports whether command is neither a student's request nor an attendance report that is marked as a relay's.
+// exceedsRelayAuthority reports whether command is none of a student's request, the read of a ban, and an attendance report
+// that is marked as a relay's.
 func exceedsRelayAuthority(command Command) bool {
+	if command.Role == link.RoleNode && command.Request.Kind == class.RequestListBans {
+		return command.Visits != nil || command.Fence != nil
+	}
 	if command.Role == link.RoleNode {
 		return command.Request.Kind != class.RequestRecordAttendance || command.Visits == nil || !command.Visits.IsRelay
 	}

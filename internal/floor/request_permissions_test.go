@@ -32,7 +32,7 @@ func TestEveryRoleMakesOnlyItsRequests(t *testing.T) {
 		link.RoleNode: {
 			class.RequestRelease, class.RequestEnd, class.RequestMute, class.RequestRevealQuiz, class.RequestSchedule,
 			class.RequestReadLifecycle, class.RequestRecordAttendance, class.RequestReadAttendance, class.RequestDeleteAttendance,
-			class.RequestStart, class.RequestRemove, class.RequestBan, class.RequestUnban, class.RequestCloseQuiz,
+			class.RequestStart, class.RequestRemove, class.RequestBan, class.RequestUnban, class.RequestCloseQuiz, class.RequestListBans,
 		},
 	}
 	for role, kinds := range expected {

@@ -201,6 +201,21 @@ func TestRelayCannotMarkTheAttendanceOfAClassWithoutItsStudentsAsIncomplete(t *t
 	}
 }
 
+func TestRelayReadsABanOnlyWithTheRouteOfAnIssuedTicket(t *testing.T) {
+	for name, forgeRoute := range routeForgeries {
+		route := presentTicket(t, "Amina").Identity.Class
+		forgeRoute(&route)
+		read := floor.NewCommand(&link.Identity{Class: route, Role: link.RoleNode},
+			&class.Request{Kind: class.RequestListBans, User: "amina"})
+		data := floor.EncodeMessage(floor.MessageProposal, floor.Group(route.Shard), &floor.Batch{Commands: []floor.Command{read}})
+		proven := link.AttachProofs(data, link.AppendRouteProof(nil, route))
+		filtered := newKeyedProcess(config.RoleFloor).filterMessage(stolenRelayID, 0, proven)
+		if isPassed := bytes.Equal(filtered, data); isPassed != (name == "unchanged") || read.Check() != 0 {
+			t.Errorf("%s: the read is passed: %t, and has the refusal %d", name, isPassed, read.Check())
+		}
+	}
+}
+
 func TestCoreAdmitsARelayOnlyWithTheRouteOfAnIssuedTicket(t *testing.T) {
 	for _, role := range []config.Role{config.RoleRelay, config.RoleCore, config.RoleRecorder} {
 		p := newTestProcess(config.RoleCore, newTestRoster(newTestNode(stolenRelayID, role, 1)))

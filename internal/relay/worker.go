@@ -72,6 +72,7 @@ type Worker struct {
 	classes     []*relayedClass
 	viewerCount int
 	coreChanges reroute.Table
+	banReads    banReads
 }
 
 // NewWorker returns a worker without classes. It joins a class's tree when the first child connects.
@@ -81,7 +82,8 @@ func NewWorker(config Config, network link.Network, mesh link.Mesh) *Worker {
 	w.server.Admission = fanout.Admission{Mesh: mesh, Renew: config.Renew, GetEndpoint: config.GetEndpoint}
 	w.server.Node, w.server.EgressLimit, w.server.AddEgress = config.Self.Node, config.EgressLimit, config.AddEgress
 	config.Floor.IsRelay = true
-	w.floor = floorclient.New(config.Floor, mesh, answerSink{server: w.server})
+	w.floor = floorclient.New(config.Floor, mesh, answerSink{server: w.server, banReads: &w.banReads})
+	w.server.Admission.ReadBan, w.banReads.callbacks = w.readBan, map[uint32]func(){}
 	w.server.Admission.Visits, w.server.Admission.GetRevokedNodes = w.floor, config.GetRevokedNodes
 	return w
 }
@@ -193,10 +195,17 @@ func (w *Worker) Advance(now timeline.Instant) timeline.Instant {
 }
 
 // answerSink returns floor control's answers to viewers. A relay watches no class, so it gets nothing else.
-type answerSink struct{ server *fanout.Server }
+type answerSink struct {
+	server   *fanout.Server
+	banReads *banReads
+}
 
 func (s answerSink) HandleAnswer(now timeline.Instant, origin link.ConnID, answer *class.Answer) {
-	s.server.SendAnswer(now, origin, answer)
+	if origin == 0 {
+		s.banReads.handleAnswer(answer)
+	} else {
+		s.server.SendAnswer(now, origin, answer)
+	}
 }
 
 func (answerSink) HandleEvent(timeline.Instant, class.ID, *class.Event) {}

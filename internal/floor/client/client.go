@@ -159,6 +159,9 @@ func (c *Client) Submit(now timeline.Instant, origin link.ConnID, author *link.I
 	default:
 		started := shard.startCall(now, origin, command)
 		started.logEpoch = author.Class.LogEpoch
+		if author.Role == link.RoleNode {
+			started.visitProofs = link.AppendRouteProof(nil, author.Class)
+		}
 	}
 }
 

@@ -46,7 +46,7 @@ const (
 type call struct {
 	command floor.Command
 	origin  link.ConnID
-	// visitProofs are those of a relay's report.
+	// visitProofs are those of a relay's own command.
 	visitProofs []link.Proof
 	// logEpoch is that of the author's route.
 	logEpoch link.LogEpoch

@@ -14,7 +14,7 @@ func TestStudentWhoseBanCannotBeCheckedIsToldWhy(t *testing.T) {
 	c, teacher, _, _ := startSettledClass(t, clusterOptions{})
 	teacher.commitRequest(class.Request{Kind: class.RequestBan, User: "banned"})
 	teacher.commitRequest(class.Request{Kind: class.RequestBan, User: "unbanned"})
-	c.setPartition(true, c.processes[floorNode], firstCore, secondCore)
+	c.setPartition(true, c.processes[floorNode], firstCore, secondCore, firstRelay, secondRelay)
 	c.gateway.Call(func(now timeline.Instant) {
 		c.directory.SubmitRequest(now, c.route, class.Request{Kind: class.RequestUnban, User: "unbanned"}, func(error) {})
 	})
@@ -27,7 +27,7 @@ func TestStudentWhoseBanCannotBeCheckedIsToldWhy(t *testing.T) {
 			p.failIf(!status.Lifecycle.IsExclusionPending || status.Dismissal != 0, "does not wait with an explanation", status)
 		}
 	}
-	c.setPartition(false, c.processes[floorNode], firstCore, secondCore)
+	c.setPartition(false, c.processes[floorNode], firstCore, secondCore, firstRelay, secondRelay)
 	banned.waitUntilDismissed(wire.DismissalBanned)
 	c.RunFor(4 * time.Second)
 	unbanned.checkHears(teacher)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
 	"zuhra.academy/classroom/internal/timeline"
@@ -91,7 +90,7 @@ func (p *person) checkWaitsForBanStatus() {
 }
 
 // joinUnbannedStudentWithoutQuorum joins a student whose unban the cores lack.
-func joinUnbannedStudentWithoutQuorum(t *testing.T) (c *cluster, teacher, unbanned *person) {
+func joinUnbannedStudentWithoutQuorum(t *testing.T, cutOffRelays ...link.NodeID) (c *cluster, teacher, unbanned *person) {
 	c, teacher, _, _ = startSettledClass(t, clusterOptions{})
 	teacher.commitRequest(class.Request{Kind: class.RequestBan, User: "unbanned"})
 	c.setPartition(true, c.processes[floorNode], firstCore, secondCore)
@@ -101,6 +100,7 @@ func joinUnbannedStudentWithoutQuorum(t *testing.T) (c *cluster, teacher, unbann
 		c.directory.SubmitRequest(now, c.route, request, func(err error) { isAcknowledged = err == nil })
 	})
 	c.waitUntil("the unban is acknowledged", 3*time.Second, func() bool { return isAcknowledged })
+	c.setPartition(true, c.processes[floorNode], cutOffRelays...)
 	unbanned = c.join(link.RoleStudent, "unbanned", cleanLink)
 	c.RunFor(4 * time.Second)
 	return c, teacher, unbanned
@@ -108,11 +108,32 @@ func joinUnbannedStudentWithoutQuorum(t *testing.T) (c *cluster, teacher, unbann
 
 func TestUnbannedStudentHearsTheTeacherWhileNoCoreHasAQuorum(t *testing.T) {
 	_, teacher, unbanned := joinUnbannedStudentWithoutQuorum(t)
-	knownbug.ExpectFailure(t, "K136", unbanned.findMissingAudio(teacher))
+	unbanned.checkHears(teacher)
+}
+
+func TestSecondBanEndsAStudentWhomARelayHasAdmittedAfterAnUnban(t *testing.T) {
+	c, teacher, unbanned := joinUnbannedStudentWithoutQuorum(t)
+	c.gateway.Call(func(now timeline.Instant) {
+		c.directory.SubmitRequest(now, c.route, class.Request{Kind: class.RequestBan, User: "unbanned"}, func(error) {})
+	})
+	unbanned.checkHears(teacher)
+	c.setPartition(false, c.processes[floorNode], firstCore, secondCore)
+	c.RunFor(2 * time.Second)
+	unbanned.waitUntilDismissed(wire.DismissalBanned)
+}
+
+func TestBannedStudentGetsNothingFromARelayWithAQuorumWhoseCoresHaveNone(t *testing.T) {
+	c, teacher, _, _ := startSettledClass(t, clusterOptions{})
+	teacher.commitRequest(class.Request{Kind: class.RequestBan, User: "banned"})
+	c.setPartition(true, c.processes[floorNode], firstCore, secondCore)
+	c.RunFor(2 * time.Second)
+	banned := c.join(link.RoleStudent, "banned", cleanLink)
+	c.RunFor(25 * time.Second)
+	banned.failIf(len(banned.played) > 0, "heard the class", len(banned.played))
 }
 
 func TestCoresWithoutAQuorumDismissNoStudentWhomAGatewayHasUnbanned(t *testing.T) {
-	c, teacher, unbanned := joinUnbannedStudentWithoutQuorum(t)
+	c, teacher, unbanned := joinUnbannedStudentWithoutQuorum(t, firstRelay, secondRelay)
 	unbanned.checkWaitsForBanStatus()
 	c.setPartition(false, c.processes[floorNode], firstCore, secondCore)
 	c.RunFor(4 * time.Second)
