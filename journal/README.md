@@ -604,6 +604,8 @@ Decisions:
 - [K245 and K246: A recorder gave up on a core that still had the teacher's audio](k245-backlogs-of-silent-cores.md)
 - [K248: A promotion took effect late after the leader's disk had stalled](k248-promotion-behind-a-stalled-leader.md)
 - [K249: A written page dropped out of the notes when its slide changed](k249-notes-lose-a-written-page.md)
+- [K250 and K256: A recorder knew a lost class, and did not know a future one](k250-classes-that-a-recorder-knows.md)
 - [K257: An older cluster file made nodes refuse those that were added since](k257-older-file-excludes-added-nodes.md)
 - [K258: `status` took a replaced ticket key for the current one](k258-keys-with-one-id.md)
+- [K259: A restarted floor node did not catch up while its group stayed busy](k259-follower-of-a-busy-group.md)
 - [Runs and details that left the manual after 4a4d6b9f](manual-details-4a4d6b9f.md)

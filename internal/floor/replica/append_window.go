@@ -51,6 +51,10 @@ func (w *appendWindow) hasRoom(now timeline.Instant) bool {
 	return w.inFlightSize < max(w.acknowledgedSize, minWindowSize)
 }
 
+func (w *appendWindow) hasOverdueAppend(now timeline.Instant) bool {
+	return len(w.inFlight) > 0 && now.Sub(w.inFlight[0].sentAt) > appendWindowDuration
+}
+
 // admitAppend returns what to send now for a MsgApp of Raft, or nil.
 func (w *appendWindow) admitAppend(now timeline.Instant, message *raftpb.Message) *raftpb.Message {
 	if count := len(w.inFlight); count > 0 && message.GetIndex() < w.inFlight[count-1].lastIndex ||

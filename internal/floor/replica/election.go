@@ -229,8 +229,8 @@ func (e *election) observeMessage(now timeline.Instant, message *raftpb.Message)
 }
 
 // isRedundant reports whether a leader may drop message, which saves two thirds of a busy group's messages:
-//   - An append that only announces a new commit index. The next append or heartbeat does that too, and an empty append that
-//     probes a follower is at worst repeated after the next heartbeat.
+//   - An append that only announces a new commit index. The next append or heartbeat does that too. While an append is overdue,
+//     an empty one may be Raft's probe, without which a full window never reopens.
 //   - A heartbeat that accompanies sent or queued entries, if the follower has answered since the last tick. Only a heartbeat is answered
 //     without a sync, so a follower with a slow disk still gets them.
 func (e *election) isRedundant(now timeline.Instant, message *raftpb.Message) bool {
@@ -248,7 +248,7 @@ func (e *election) isRedundant(now timeline.Instant, message *raftpb.Message) bo
 	}
 	isNew := message.GetCommit() > follower.sentCommit
 	follower.sentCommit = message.GetCommit()
-	return isNew && len(message.GetEntries()) == 0 && follower.hasAccepted
+	return isNew && len(message.GetEntries()) == 0 && follower.hasAccepted && !follower.window.hasOverdueAppend(now)
 }
 
 // addUnansweredTicks writes their count into a field that Raft does not use in a leader's messages. It
