@@ -184,6 +184,7 @@ type Slot = class.Slot
 //	func (s *State) Apply(event *Event)
 //	func (s *State) ApplyPage(image *PageImage) error
 //	func (s *State) IsLive() bool
+//	func (s *State) ListUsers() []UserID
 type State = class.State
 
 // Event is one broadcast decision of floor control.
@@ -215,6 +216,7 @@ type State = class.State
 //	    QuizID   EventIndex
 //	}
 //	func (e *Event) Clone() Event
+//	func (e *Event) ListUsers() []UserID
 type Event = class.Event
 
 // PageImage is one page, with its undo history, after the event with Index. It completes a state that
@@ -373,6 +375,10 @@ type Fingerprint = credential.Fingerprint
 //	    // SessionToken replaces a teacher's or moderator's token in requests that name Class.ID, also after that token has
 //	    // expired. It cannot join.
 //	    SessionToken string
+//	    // RequestKey signs a student's requests. See link.SignRequest.
+//	    RequestKey string
+//	    // RejoinProof is for Request.RejoinProof. Unlike the ticket, it reaches no relay.
+//	    RejoinProof string
 //	    // Relays lists the active relay, the standby, then further candidates. A teacher uses them only to
 //	    // learn the replacements of cores that are all lost.
 //	    Relays []Endpoint
