@@ -71,7 +71,10 @@ func (s *Shard) newClassFromSnapshot(snapshot *classSnapshot) *classState {
 		hands: hands.New(state, members), questions: questions.New(state, members), register: register, tracker: tracker,
 		quizzes: quizzes.New(state, members, register, snapshot.Quizzes), preparedQuizzes: snapshot.PreparedQuizzes,
 		writes: snapshot.Writes, timetable: snapshot.Timetable,
-		removals: removals.Timers{Idle: lifecycle.IdleRemovals, Delayed: lifecycle.DelayedRemovals, CutOff: lifecycle.CutOffRemovals},
+		removals: removals.Timers{
+			Idle: lifecycle.IdleRemovals, Delayed: lifecycle.DelayedRemovals, CutOff: lifecycle.CutOffRemovals,
+			UnixSeconds: lifecycle.RemovalUnixSeconds,
+		},
 	}
 }
 

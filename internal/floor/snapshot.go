@@ -63,6 +63,7 @@ func (c *classState) takeSnapshot() classSnapshot {
 	lifecycle := lifecycleSnapshot{
 		Teacher: c.teacher, Liveness: register.Liveness, History: register.History,
 		IdleRemovals: c.removals.Idle, DelayedRemovals: c.removals.Delayed, CutOffRemovals: c.removals.CutOff,
+		RemovalUnixSeconds: c.removals.UnixSeconds,
 	}
 	lifecycle.Outages, lifecycle.Cores = c.tracker.TakeSnapshot()
 	return classSnapshot{

@@ -68,10 +68,11 @@ type lifecycleSnapshot struct {
 	attendance.Liveness
 	Outages availability.OutageHistory `cbor:"4,keyasint,omitzero"`
 	attendance.History
-	IdleRemovals    []removals.IdleRemoval    `cbor:"16,keyasint,omitempty"`
-	Cores           availability.CoreHistory  `cbor:"17,keyasint,omitzero"`
-	DelayedRemovals []removals.DelayedRemoval `cbor:"18,keyasint,omitempty"`
-	CutOffRemovals  []removals.DelayedRemoval `cbor:"710,keyasint,omitempty"`
+	IdleRemovals       []removals.IdleRemoval    `cbor:"16,keyasint,omitempty"`
+	Cores              availability.CoreHistory  `cbor:"17,keyasint,omitzero"`
+	DelayedRemovals    []removals.DelayedRemoval `cbor:"18,keyasint,omitempty"`
+	CutOffRemovals     []removals.DelayedRemoval `cbor:"710,keyasint,omitempty"`
+	RemovalUnixSeconds uint32                    `cbor:"711,keyasint,omitempty"`
 }
 
 // memberRecord holds what all components store about one member. The components document the fields.

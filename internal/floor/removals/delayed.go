@@ -27,6 +27,7 @@ type DelayedRemoval struct {
 // RecordRemoval precedes a class.EventRemove for user.
 func (t *Timers) RecordRemoval(state *replicated.Class, user class.UserID) {
 	if now := state.UnixSeconds; state.HasRules(replicated.RulesOfFormat7) && now != 0 {
+		t.alignTimes(state, 0)
 		t.Delayed = append(t.Delayed, DelayedRemoval{User: user, Index: state.Head.Index + 1, UnixSeconds: now, UnstampedUnixSeconds: now})
 	}
 }

@@ -20,6 +20,7 @@ type IdleRemoval struct {
 // RecordIdleRemoval follows a gateway's class.EventRemove for user, who is absent from a class without a teacher.
 func (t *Timers) RecordIdleRemoval(state *replicated.Class, user class.UserID) {
 	if state.HasRules(replicated.RulesOfFormat6) && state.UnixSeconds != 0 {
+		t.alignTimes(state, 0)
 		t.Idle = append(t.Idle, IdleRemoval{User: user, Index: state.Head.Index, UnixSeconds: state.UnixSeconds})
 		t.discardDelayedRemoval(user)
 	}

@@ -1,8 +1,9 @@
 // Package removals ends a student's removal on time although no core stamps it. A removal lasts class.RemovalDuration from its stamp,
-// and that stamp is late while the class's cores are idle or down. Timers then counts from the commit, on the log's wall clock.
+// and that stamp is late while the class's cores are idle or down. Timers then counts from the commit, by the log's ticks.
 package removals
 
 import (
+	"cmp"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
@@ -20,6 +21,28 @@ type Timers struct {
 	Delayed []DelayedRemoval
 	// CutOff takes each of Delayed whose stamp is late although a core has kept running, where the student may have attended.
 	CutOff []DelayedRemoval
+	// UnixSeconds is the log's time at the last alignTimes, or 0 if no removal was listed after the last tick.
+	UnixSeconds uint32
+}
+
+// alignTimes moves the removals' wall times, so that each has aged by elapsedSeconds since the last call. The log's clock can step, also
+// with a change of the leader, whereas a leader paces its ticks by a monotonic clock. Time without ticks does not count.
+func (t *Timers) alignTimes(state *replicated.Class, elapsedSeconds uint32) {
+	if !state.HasRules(replicated.RulesOfFormat9) {
+		return
+	}
+	// The unsigned sums are also right for a step back.
+	shift := state.UnixSeconds - cmp.Or(t.UnixSeconds, state.UnixSeconds-elapsedSeconds) - elapsedSeconds
+	t.UnixSeconds = state.UnixSeconds
+	for index := range t.Idle {
+		t.Idle[index].UnixSeconds += shift
+	}
+	for _, list := range [][]DelayedRemoval{t.Delayed, t.CutOff} {
+		for index := range list {
+			list[index].UnixSeconds += shift
+			list[index].UnstampedUnixSeconds += shift
+		}
+	}
 }
 
 // CancelRemoval forgets the removal of user.
@@ -32,6 +55,11 @@ func (t *Timers) CancelRemoval(user class.UserID) {
 func (t *Timers) ExpireRemovals(
 	state *replicated.Class, statuses []availability.CoreStatus, watchedCores []link.NodeID, isAbsent AbsenceCheck,
 ) []class.UserID {
+	t.alignTimes(state, uint32(availability.TickInterval/time.Second))
 	expired := append(t.expireIdleRemovals(state), t.expireDelayedRemovals(state, statuses, watchedCores)...)
-	return append(expired, t.expireCutOffRemovals(state, isAbsent)...)
+	expired = append(expired, t.expireCutOffRemovals(state, isAbsent)...)
+	if len(t.Idle)+len(t.Delayed)+len(t.CutOff) == 0 {
+		t.UnixSeconds = 0
+	}
+	return expired
 }

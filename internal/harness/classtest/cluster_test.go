@@ -89,6 +89,8 @@ type cluster struct {
 	storedMutes map[link.NodeID][]core.StoredMutes
 	// wallClockStep is added to the wall clock of every core.
 	wallClockStep time.Duration
+	// floorClockStep is added to the wall clock of the floor node.
+	floorClockStep time.Duration
 }
 
 // startCluster returns a cluster with one class and nobody in it.
@@ -110,7 +112,7 @@ func startSerialCluster(t *testing.T, options clusterOptions) *cluster {
 	config := replica.Config{Self: floorNode, Shards: floorConfig.Shards, Directory: floorConfig.Directory}
 	if options.startUnixSeconds != 0 {
 		config.ObserveConditions = func() floor.Conditions {
-			return floor.Conditions{UnixSeconds: options.startUnixSeconds + uint32(c.GetTime()/time.Second)}
+			return floor.Conditions{UnixSeconds: options.startUnixSeconds + uint32((c.GetTime()+c.floorClockStep)/time.Second)}
 		}
 	}
 	c.disk = kernel.NewDisk(time.Millisecond)

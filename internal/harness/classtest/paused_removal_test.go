@@ -2,6 +2,7 @@ package classtest
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -107,5 +108,39 @@ func TestOnlyAPauseAtTheRemovalCountsTowardsItsMinute(t *testing.T) {
 func TestRemovalEndsAfterItsMinuteAlthoughTheCoresAreCutOff(t *testing.T) {
 	if err := checkRemovalEndsOnTime(t, (*cluster).setFloorCutOff); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestRemovalKeepsItsMinuteThroughAStepOfFloorControlsClock(t *testing.T) {
+	for name, test := range map[string]struct {
+		hasTeacher bool
+		setFault   func(c *cluster, isActive bool)
+	}{
+		"idle class":    {false, func(*cluster, bool) {}},
+		"paused cores":  {true, (*cluster).setCoresPaused},
+		"cut-off cores": {true, (*cluster).setFloorCutOff},
+	} {
+		for _, step := range []time.Duration{30 * time.Second, 55 * time.Second, time.Hour, -time.Hour} {
+			t.Run(fmt.Sprint(name, " and ", step), func(t *testing.T) {
+				c := startCluster(t, withWallClock)
+				if test.hasTeacher {
+					c.join(link.RoleTeacher, "teacher", cleanLink)
+				}
+				c.RunFor(3 * time.Second)
+				test.setFault(c, true)
+				c.excludeThroughGateway(class.RequestRemove)
+				removedAt := c.GetTime()
+				c.RunFor(2 * time.Second)
+				c.floorClockStep = step
+				c.RunFor(20 * time.Second)
+				test.setFault(c, false)
+				if c.RunUntil(removedAt + class.RemovalDuration - 4*time.Second); c.canStudentJoin() {
+					t.Error("the student is admitted within the removal's minute")
+				}
+				if c.RunFor(10 * time.Second); !c.canStudentJoin() {
+					t.Error("the student is refused 69 s after the removal")
+				}
+			})
+		}
 	}
 }
