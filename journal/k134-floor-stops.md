@@ -28,6 +28,22 @@ of four planted omissions: the number, the incarnation, the peers and the marker
 
 The cost is about 25 bytes and one write to tmpfs for each sync, and a file of 4 KiB in `/dev/shm` until the reboot.
 
+## Writes resumed late with 900 relays
+
+A relay has a client for each worker and shard, and after a pause each has an attendance report waiting. Each then probed all replicas directly and through both followers, 100 messages a second.
+On busy CPUs that delayed the replies beyond the clients' timeout of 200 ms, so they never stopped searching.
+
+A client for which only such reports wait now spaces its probes by a quarter of the wait, up to 1 s. A person's request or a watch restores the full rate at once.
+
+| `BenchmarkWritesAfterAFloorOutage` with 450 relays, on three CPUs that they share with the floor nodes | After the pause | After the restart |
+|---|---|---|
+| Before, one run | 44 s | Not within 60 s |
+| With a backoff only while no leader answers, two runs | 8.1 and 2.9 s | 4.5 s in the second |
+| With the final rule | FINALP | FINALR |
+
+In a simulation with 900 relays, writes resume within 3 s if a message costs a floor node up to 10 µs, 20 µs and 30 µs in those three cases. `TestProbesOfAFleetDoNotDelayWritesAfterAPause` has 20 µs.
+The cost is that after a long outage, a relay's attendance reports and its knowledge of the quorum can be up to a second later.
+
 ## Still open
 
 | Case | Why | Expected failure |
@@ -37,4 +53,5 @@ The cost is about 25 bytes and one write to tmpfs for each sync, and a file of 4
 | A class cannot start after an hour without a quorum | Not built. An earlier placement only moves the limit, and brings back [K130](k130-future-lessons.md). Gateways would have to keep the directory and the bans on their disks, and to agree on cores without a log | `TestTeacherJoinsAClassWithoutCoresWithoutFloorControl` |
 | A gateway that restarts without a quorum admits nobody | Not built. It needs the same copy on its disk | `TestGatewayThatRestartsWithoutFloorControlAdmitsAStudent` |
 | The board is full after about seven hours at 10 strokes a second | Not tried. Floor nodes, cores, relays and clients would all have to keep old pages outside memory | `TestBoardHoldsTenHoursOfStrokesAtTheReferenceRate` |
-| With 900 relays on busy CPUs, writes resumed 8 s after a pause of all floor nodes | Not traced. It depends on the machine's load, so a test that must fail would be flaky | None. `BenchmarkWritesAfterAFloorOutage` now fails above T20's 3 s |
+| With 900 relays on busy CPUs, writes can resume late after a pause of all floor nodes | Narrowed above. A stroke still waits in one queue with every relay's reports | `TestWritesOvertakeAFleetsReportsOnBusyCPUsAfterAPause` |
+| A restore waits for every replica | [No fix is possible](rollback-needs-every-replica.md#why-a-restore-cannot-omit-a-replica) | `TestRestoredMajorityServesWhileTheThirdNodeIsDead` |

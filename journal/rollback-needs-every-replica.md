@@ -18,6 +18,13 @@ After wrong clocks, the omitted replica won an election and erased acknowledged 
 **What remains.** A disk from before a restore can still come back with a higher epoch. A serving majority overrules it, and a group that starts
 with it waits in `epoch_conflict`. Epochs still follow the clocks where those agree, because clients prefer the higher epoch while floor control is down.
 
+## Why a restore cannot omit a replica
+
+Two restored replicas of three see the same in two histories: the third is dead, or it is cut off and has a log in an epoch that an earlier rollback drew and that no backup names.
+Whatever epoch they choose, that one can be higher, since a wrong clock has no bound. If they acknowledge writes, and later one of them restarts with the third alone, these two cannot tell which epoch came later in time.
+Either choice loses acknowledged writes in some history, and refusing stops the writes although a majority runs. So the third must answer, or the operator must rule it out with `replica replace`.
+`TestRestoredMajorityServesWhileTheThirdNodeIsDead` is the expected failure (K134), and also shows that the replacement ends the wait.
+
 ## A session without a snapshot after a second restore
 
 A script restored and restarted all floor nodes in 130 to 180 ms, and the next teacher and student had no snapshot 2 s later (8 of 14 restores, measured).

@@ -16,6 +16,9 @@ const (
 	idleProbeInterval = 250 * time.Millisecond
 	// searchInterval is the period of probes to all replicas while no leader responds.
 	searchInterval = 50 * time.Millisecond
+	// While only visit reports wait, both periods grow to their wait over probeBackoffDivisor, up to maxProbeInterval. The probes
+	// of a whole fleet of relays would otherwise keep the replicas too busy to elect a leader, or to answer those reports.
+	probeBackoffDivisor, maxProbeInterval = 4, time.Second
 	// leaderTimeout is the silence after which a client searches for another leader.
 	leaderTimeout = 200 * time.Millisecond
 	// forwardingDelay outlasts an election. After that silence a client also asks the followers to pass its probes on. It
@@ -55,6 +58,10 @@ type leaderTracker struct {
 	isActive              bool
 	// isIdle is set while the owner is active only to follow the log epoch.
 	isIdle bool
+	// isBackground is set while no person and no watch waits for the owner's calls.
+	isBackground bool
+	// answeredAt is the time of the last reply with a result.
+	answeredAt timeline.Instant
 	// probedAt is the time of the last probe.
 	probedAt timeline.Instant
 	// isLogEpochCommitted is set if the leader has applied an entry of the epoch of term.
@@ -69,6 +76,9 @@ func (t *leaderTracker) handleReply(now timeline.Instant, from link.NodeID, repl
 	var forwarder link.NodeID
 	if reply.Sender != 0 {
 		from, forwarder = reply.Sender, from
+	}
+	if len(reply.Results) > 0 {
+		t.answeredAt = now
 	}
 	if !reply.IsLeader {
 		if from == t.leader && reply.Term >= t.term {
@@ -157,6 +167,12 @@ func (t *leaderTracker) sendProbe(now timeline.Instant, getWatches func() []floo
 		// The leader has answered the last probe, so its silence since then is not held against it.
 		t.searchAt = now.Add(leaderTimeout)
 		if now < next {
+			return next
+		}
+	}
+	if t.isBackground {
+		wait := t.probedAt.Sub(max(t.activeSince, t.answeredAt))
+		if next := t.probedAt.Add(min(wait/probeBackoffDivisor, maxProbeInterval)); now < next {
 			return next
 		}
 	}

@@ -87,6 +87,8 @@ type shardClient struct {
 	watches []*watch
 
 	calls map[floor.Key]*call
+	// visitCallCount counts the calls that report visits.
+	visitCallCount int
 	// order holds the calls in order of arrival. The sweep removes the finished ones.
 	order []*call
 	// queue holds the calls to send, and hasUrgentCall reports that one of them is not of a batched kind.
@@ -124,6 +126,9 @@ func (s *shardClient) startCall(now timeline.Instant, origin link.ConnID, comman
 			s.writingUntil = now.Add(writingTimeout)
 		}
 		s.lastStroke = started
+	}
+	if command.Visits != nil {
+		s.visitCallCount++
 	}
 	s.calls[command.GetKey()] = started
 	s.order = append(s.order, started)
@@ -223,6 +228,9 @@ func (s *shardClient) restartCalls(minSendCount int) {
 }
 
 func (s *shardClient) finishCall(finished *call) {
+	if finished.command.Visits != nil && !finished.isFinished {
+		s.visitCallCount--
+	}
 	finished.isFinished = true
 	s.retained.releaseAnswer(&finished.command)
 	delete(s.calls, finished.command.GetKey())
@@ -307,6 +315,7 @@ func (s *shardClient) answerWithoutLog(now timeline.Instant, waiting *call) {
 // sendDue sends the batches and the probe that are due, and returns the next deadline.
 func (s *shardClient) sendDue(now timeline.Instant) timeline.Instant {
 	s.tracker.setActive(now, len(s.calls) > 0 || len(s.watches) > 0)
+	s.tracker.isBackground = len(s.watches) == 0 && len(s.calls) == s.visitCallCount
 	deadline := timeline.Never
 	if s.tracker.leader != 0 {
 		deadline = s.sendBatches(now)

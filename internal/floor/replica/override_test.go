@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -87,4 +88,21 @@ func TestOverrideKeepsTheNewestLogThroughRestarts(t *testing.T) {
 			t.Errorf("after restarts of %v, strokes = %v, expected 1 and 2", restarted, strokes)
 		}
 	}
+}
+
+func TestRestoredMajorityServesWhileTheThirdNodeIsDead(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 69, 3, 0)
+	backup := c.takeBackup(1)
+	c.killNode(3)
+	c.restoreNodes(backup, 1, 2)
+	c.forceRecovery(1)
+	c.kernel.RunFor(2 * forceDelay)
+	gateway := c.addGateway(50)
+	_, err := gateway.createClass("before the replacement")
+	knownbug.ExpectFailure(t, "K134", err)
+	c.restartEmpty(3)
+	c.kernel.RunFor(2 * time.Second)
+	_, err = gateway.createClass("after the replacement")
+	requireSuccess(t, err)
 }

@@ -17,13 +17,15 @@ const (
 type CPUCost struct {
 	// Receive is for each packet, Send for each call of Network.Send, and Datagram for each datagram in it.
 	Receive, Send, Datagram time.Duration
+	// Message is for each received message of the mesh.
+	Message time.Duration
 	// Handshake delays the answer to a ClientHello. Handshakes queue behind each other, and share the CPU evenly with the machine.
 	Handshake time.Duration
 }
 
 // Multiply returns the cost on a CPU that is factor times slower.
 func (c CPUCost) Multiply(factor int) CPUCost {
-	for _, duration := range []*time.Duration{&c.Receive, &c.Send, &c.Datagram, &c.Handshake} {
+	for _, duration := range []*time.Duration{&c.Receive, &c.Send, &c.Datagram, &c.Message, &c.Handshake} {
 		*duration *= time.Duration(factor)
 	}
 	return c

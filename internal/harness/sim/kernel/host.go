@@ -125,6 +125,8 @@ func (h *Host) handleEvent(e *event) {
 	}
 	if h.cpu != nil && (e.kind == eventDatagram || e.kind == eventFlight) {
 		h.chargeTime(h.cpu.cost.Receive)
+	} else if h.cpu != nil && e.kind == eventMessage && h.cpu.cost.Message != 0 {
+		h.chargeTime(h.cpu.cost.Message)
 	}
 	switch e.kind {
 	case eventTimer:
