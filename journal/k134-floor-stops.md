@@ -39,7 +39,7 @@ A client for which only such reports wait now spaces its probes by a quarter of 
 |---|---|---|
 | Before, one run | 44 s | Not within 60 s |
 | With a backoff only while no leader answers, two runs | 8.1 and 2.9 s | 4.5 s in the second |
-| With the final rule | FINALP | FINALR |
+| With the final rule, two runs | 1.6 and 1.5 s | 6.4 and 4.0 s |
 
 In a simulation with 900 relays, writes resume within 3 s if a message costs a floor node up to 10 µs, 20 µs and 30 µs in those three cases. `TestProbesOfAFleetDoNotDelayWritesAfterAPause` has 20 µs.
 The cost is that after a long outage, a relay's attendance reports and its knowledge of the quorum can be up to a second later.
