@@ -60,7 +60,7 @@ type leaderTracker struct {
 	isIdle bool
 	// isBackground is set while no person and no watch waits for the owner's calls.
 	isBackground bool
-	// answeredAt is the time of the last reply with a result.
+	// answeredAt is the time of the last reply with a result, for an owner without watches.
 	answeredAt timeline.Instant
 	// probedAt is the time of the last probe.
 	probedAt timeline.Instant
@@ -76,9 +76,6 @@ func (t *leaderTracker) handleReply(now timeline.Instant, from link.NodeID, repl
 	var forwarder link.NodeID
 	if reply.Sender != 0 {
 		from, forwarder = reply.Sender, from
-	}
-	if len(reply.Results) > 0 {
-		t.answeredAt = now
 	}
 	if !reply.IsLeader {
 		if from == t.leader && reply.Term >= t.term {

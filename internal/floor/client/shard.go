@@ -249,6 +249,7 @@ func (s *shardClient) handleReply(now timeline.Instant, from link.NodeID, reply 
 		s.restartCalls(2)
 	}
 	if len(s.watches) == 0 && len(reply.Results) > 0 {
+		s.tracker.answeredAt = now
 		s.tracker.postponeProbe(now)
 	}
 	// Updates and results describe committed state, so they are valid from any replica in the same log epoch.
