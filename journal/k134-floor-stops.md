@@ -44,6 +44,14 @@ A client for which only such reports wait now spaces its probes by a quarter of 
 In a simulation with 900 relays, writes resume within 3 s if a message costs a floor node up to 10 µs, 20 µs and 30 µs in those three cases. `TestProbesOfAFleetDoNotDelayWritesAfterAPause` has 20 µs.
 The cost is that after a long outage, a relay's attendance reports and its knowledge of the quorum can be up to a second later.
 
+## A gateway that restarted without a quorum admitted nobody
+
+It had the list of classes only in memory. It now writes each new list to `data/NAME.classes`, and after each read it saves that list's digest and its session clock in tmpfs. The next process inherits both if the digest
+matches and under five minutes have passed, and so knows what a paused gateway would. It uses the list only if the directory does not answer within 2 s. No wall clock is involved.
+
+The cost is one synced write for each change of the timetable, and one write to tmpfs a second. `TestGatewayThatRestartsWithoutFloorControlAdmitsAStudent` shows the fix on real processes, and
+`TestGatewayInheritsOnlyItsLastListAndOnlyAfterAShortStop` its limits.
+
 ## Still open
 
 | Case | Why | Expected failure |
@@ -51,7 +59,7 @@ The cost is that after a long outage, a relay's attendance reports and its knowl
 | The machine reboots, or the container is created anew, while another of three is dead | No fix is possible without trusting the disk. A current disk and a copy from before the last write, which only this node and the dead one acknowledged, look the same to both running nodes. The wait also remains if both survivors restart together, because neither then remembers the other's incarnation | `TestReplicaServesAfterARebootWhileAnotherOfThreeIsDead`, `TestBothSurvivorsOfThreeServeAfterTheyRestartTogether` |
 | A replacement does not serve while another node is dead (K61) | Designed, not built. The marker would have to name the new certificate, every Raft message its sender's, and snapshots would have to keep that. Without all three, a peer that still accepts the old machine can lead a second quorum with it | `TestReplacementServesWhileAnotherOfFiveIsDown` |
 | A class cannot start after an hour without a quorum | Not built. An earlier placement only moves the limit, and brings back [K130](k130-future-lessons.md). Gateways would have to keep the directory and the bans on their disks, and to agree on cores without a log | `TestTeacherJoinsAClassWithoutCoresWithoutFloorControl` |
-| A gateway that restarts without a quorum admits nobody | Not built. It needs the same copy on its disk | `TestGatewayThatRestartsWithoutFloorControlAdmitsAStudent` |
+| A gateway that reboots without a quorum admits nobody | Its list may be old, and its session clock is lost. After a power loss of all nodes, no core knows the bans either, so it would admit banned students | `TestGatewayThatRebootsWithoutFloorControlAdmitsAStudent` |
 | The board is full after about seven hours at 10 strokes a second | Not tried. Floor nodes, cores, relays and clients would all have to keep old pages outside memory | `TestBoardHoldsTenHoursOfStrokesAtTheReferenceRate` |
 | With 900 relays on busy CPUs, writes can resume late after a pause of all floor nodes | Narrowed above. A stroke still waits in one queue with every relay's reports | `TestWritesOvertakeAFleetsReportsOnBusyCPUsAfterAPause` |
 | A restore waits for every replica | [No fix is possible](rollback-needs-every-replica.md#why-a-restore-cannot-omit-a-replica) | `TestRestoredMajorityServesWhileTheThirdNodeIsDead` |

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"zuhra.academy/classroom/internal/config"
 	localcluster "zuhra.academy/classroom/internal/dev/cluster"
 	"zuhra.academy/classroom/internal/harness/knownbug"
+	"zuhra.academy/classroom/internal/volatile"
 )
 
 func TestWritesResumeAfterARestartWhileAMinorityOfFloorNodesIsDead(t *testing.T) {
@@ -40,16 +42,30 @@ func TestTeacherJoinsAClassWithoutCoresWithoutFloorControl(t *testing.T) {
 	knownbug.ExpectFailure(t, "K134", attemptJoin(t, cluster, auth.RoleTeacher))
 }
 
-func TestGatewayThatRestartsWithoutFloorControlAdmitsAStudent(t *testing.T) {
+// joinAfterGatewaysRestart calls whileStopped for each gateway, and returns the error of a student's join without floor control.
+func joinAfterGatewaysRestart(t *testing.T, whileStopped func(cluster *config.Cluster, gateway *config.Node)) error {
 	_, cluster, _ := startClass(t)
 	requireSuccess(t, attemptJoin(t, cluster, auth.RoleStudent))
 	killFloorNodes(t, cluster)
 	requireSuccess(t, attemptJoin(t, cluster, auth.RoleStudent))
-	for _, id := range cluster.Config.GetNodeIDs(config.RoleGateway) {
-		requireSuccess(t, cluster.KillNode(id))
-		requireSuccess(t, cluster.StartNode(id))
+	for _, gateway := range cluster.Config.GetNodes(config.RoleGateway) {
+		requireSuccess(t, cluster.KillNode(gateway.ID))
+		whileStopped(cluster.Config, gateway)
+		requireSuccess(t, cluster.StartNode(gateway.ID))
 	}
-	knownbug.ExpectFailure(t, "K134", attemptJoin(t, cluster, auth.RoleStudent))
+	return attemptJoin(t, cluster, auth.RoleStudent)
+}
+
+func TestGatewayThatRestartsWithoutFloorControlAdmitsAStudent(t *testing.T) {
+	requireSuccess(t, joinAfterGatewaysRestart(t, func(*config.Cluster, *config.Node) {}))
+}
+
+func TestGatewayThatRebootsWithoutFloorControlAdmitsAStudent(t *testing.T) {
+	knownbug.ExpectFailure(t, "K134", joinAfterGatewaysRestart(t, func(cluster *config.Cluster, gateway *config.Node) {
+		authority := requireValue(cluster.LoadSecrets(gateway)).AuthorityCertificate
+		witness := requireValue(volatile.Open(fmt.Sprintf("classes %x %d", authority, gateway.ID)))
+		requireSuccess(t, witness.Remove())
+	}))
 }
 
 func killFloorNodes(t *testing.T, cluster *localcluster.Cluster) {

@@ -123,10 +123,14 @@ func (c *classCache) readDirectory(ctx context.Context) {
 	defer c.mutex.Unlock()
 	c.snapshot.err = err
 	if err == nil {
-		c.snapshot.classes, c.snapshot.courses = make(map[string]api.Class, len(list)), indexCourses(list)
-		for _, entry := range list {
-			c.snapshot.classes[entry.Name] = entry
-		}
+		c.snapshot.setClasses(list)
+	}
+}
+
+func (s *directorySnapshot) setClasses(list []api.Class) {
+	s.classes, s.courses = make(map[string]api.Class, len(list)), indexCourses(list)
+	for _, entry := range list {
+		s.classes[entry.Name] = entry
 	}
 }
 

@@ -63,6 +63,8 @@ type Config struct {
 	Logger           *slog.Logger
 	// GetRevokedNodes, if set, returns api.TicketStatus.RevokedNodes.
 	GetRevokedNodes func() []link.NodeID
+	// InheritedClasses is the last list of this gateway's previous process. It serves only if the directory does not answer.
+	InheritedClasses []api.Class
 	// Web serves every path outside the API.
 	Web http.Handler
 }
@@ -180,6 +182,9 @@ func (g *Gateway) Run(ctx context.Context) {
 	go g.placeDueClasses(ctx)
 	go g.settleEndedClasses(ctx)
 	go g.repeatErasures(ctx)
+	if len(g.config.InheritedClasses) > 0 {
+		g.classes.readOrInheritList(ctx, g.config.InheritedClasses)
+	}
 	g.classes.run(ctx)
 }
 

@@ -16,7 +16,7 @@ import (
 // coreFileRetryInterval repeats a write of a coreFile that has failed.
 const coreFileRetryInterval = time.Second
 
-// coreFile keeps a list of a core on its disk, so that it survives a restart of every node without floor control's help.
+// coreFile keeps a list of a core or a gateway on its disk, so that it survives a restart without floor control's help.
 type coreFile[Entry any] struct {
 	path   string
 	logger *slog.Logger
@@ -39,7 +39,7 @@ func newCoreFile[Entry any](path string, logger *slog.Logger) *coreFile[Entry] {
 	return &coreFile[Entry]{path: path, logger: logger, pending: make(chan []Entry, 1)}
 }
 
-// loadEntries returns nil for a file that cannot be read, because a class's other cores have the same entries.
+// loadEntries returns nil for a file that cannot be read, because other nodes have the same entries.
 func (f *coreFile[Entry]) loadEntries() (entries []Entry) {
 	data, err := os.ReadFile(f.path)
 	if err == nil {
@@ -49,7 +49,7 @@ func (f *coreFile[Entry]) loadEntries() (entries []Entry) {
 		return entries
 	}
 	if !errors.Is(err, fs.ErrNotExist) {
-		f.logger.Warn("cannot read the core's stored state", "path", f.path, "error", err)
+		f.logger.Warn("cannot read the node's stored state", "path", f.path, "error", err)
 	}
 	return nil
 }
@@ -81,7 +81,7 @@ func (f *coreFile[Entry]) writeOnChange(ctx context.Context) error {
 			err = config.ReplaceFile(f.path, floor.EncodeBody(entries), 0o600)
 		}
 		if err != nil && retry == nil {
-			f.logger.Warn("cannot store the core's state", "path", f.path, "error", err)
+			f.logger.Warn("cannot store the node's state", "path", f.path, "error", err)
 		}
 		if retry = nil; err != nil {
 			retry = time.After(coreFileRetryInterval)

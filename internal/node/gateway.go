@@ -63,7 +63,9 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 	}
 	recorders := replay.NewRecorders(p.mesh.GetPort(recording.QueryPort), p.listRecordersByDistance)
 	members := p.startMembershipService(ctx, directory)
+	inheritedClasses, sessionTime := directory.inheritClasses(p.startClassListStore(ctx))
 	server := gateway.New(gateway.Config{
+		InheritedClasses: inheritedClasses,
 		Cluster:          p.getCluster(),
 		Members:          members.registrar,
 		Clock:            p.clock,
@@ -87,6 +89,7 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 	p.listInterruptedRecordings = server.ListInterruptedRecordings
 	members.planMoves = server.PlanMoves
 	port := p.mesh.GetPort(directoryPort)
+	server.SessionClock.Merge(sessionTime)
 	directory.sessionClock = server.SessionClock
 	directory.client = reroute.NewMonitor(floorclient.NewDirectory(p.getFloorConfig(), port, rand.Uint64()), port, server.GetLayout)
 	directory.client.FollowLogEpochs()
@@ -159,12 +162,17 @@ type directoryDriver struct {
 	logEpochs    logEpochTable
 	client       *reroute.Monitor
 	sessionClock *gateway.SessionClock
+	// listStore may be nil.
+	listStore *classListStore
 	// visits records the attendance of WHEP viewers.
 	visits *floorclient.Client
 	calls  chan func(now timeline.Instant)
 }
 
 func (d *directoryDriver) run(ctx context.Context) error {
+	if d.listStore != nil {
+		defer d.listStore.witness.Close()
+	}
 	for {
 		var timeout <-chan time.Time
 		if deadline := min(d.client.Advance(udp.Now()), d.visits.Advance(udp.Now())); deadline != timeline.Never {
@@ -238,16 +246,33 @@ func (d *directoryDriver) ListClasses(ctx context.Context) ([]api.Class, error) 
 	records, err := callDirectory(ctx, d, func(now timeline.Instant, done func([]directory.ClassRecord, error)) {
 		d.client.MergeSessionTime(d.sessionClock.GetLastSessionTime())
 		d.client.ListClasses(now, func(records []directory.ClassRecord, err error) {
-			// A gateway admits nobody before its first list.
-			d.sessionClock.Merge(d.client.MergeSessionTime(0))
+			// A gateway admits nobody before its first list, unless it has inherited the clock.
+			sessionTime := d.sessionClock.Merge(d.client.MergeSessionTime(0))
+			if d.listStore != nil {
+				var list storedClassList
+				list.Records, list.Digest = d.client.GetLastList()
+				d.listStore.recordRead(list, sessionTime, readUptime())
+			}
 			done(records, err)
 		})
 	})
-	var classes []api.Class
+	return convertRecords(records), err
+}
+
+// inheritClasses starts the use of store, and returns what classListStore.inheritList does.
+func (d *directoryDriver) inheritClasses(store *classListStore, stored []storedClassList) ([]api.Class, time.Duration) {
+	if d.listStore = store; store == nil {
+		return nil, 0
+	}
+	records, sessionTime := store.inheritList(stored, readUptime())
+	return convertRecords(records), sessionTime
+}
+
+func convertRecords(records []directory.ClassRecord) (classes []api.Class) {
 	for _, record := range records {
 		classes = append(classes, gateway.ConvertRecord(record))
 	}
-	return classes, err
+	return classes
 }
 
 func (d *directoryDriver) EndClass(ctx context.Context, name string, id class.ID) (found bool, err error) {

@@ -53,6 +53,11 @@ func (d *Directory) ListClasses(now timeline.Instant, done func([]directory.Clas
 	})
 }
 
+// GetLastList returns the newest result of ListClasses, which the caller must not modify, and a digest of it.
+func (d *Directory) GetLastList() (records []directory.ClassRecord, digest uint64) {
+	return d.running.Records, d.running.Digest
+}
+
 // SetReadOnly keeps the lists of d from repairing the directory, which only a gateway may change.
 func (d *Directory) SetReadOnly() { d.isReadOnly = true }
 
