@@ -261,7 +261,8 @@ func (d *directoryDriver) ListClasses(ctx context.Context) ([]api.Class, error) 
 
 // inheritClasses starts the use of store, and returns what classListStore.inheritList does.
 func (d *directoryDriver) inheritClasses(store *classListStore, stored []storedClassList) ([]api.Class, time.Duration) {
-	if d.listStore = store; store == nil {
+	d.listStore = store
+	if store == nil {
 		return nil, 0
 	}
 	records, sessionTime := store.inheritList(stored, readUptime())
