@@ -20,5 +20,16 @@ and `TestDialsThatFailAtOnceBackOffAndThoseThatTimeOutDoNot`.
 T19 counted only paths through the relays of the join reply, and none through a relay that a fleet step had enrolled. It now counts every relay, and an enrolled one from 10 s after its step
 while a core is free of faults. Simulated clients and the load generator's ask a gateway for relays, as real ones do (`TestPathMayPassAnEnrolledRelay`, `TestViewersFindARelayThatTheirJoinDidNotList`).
 
-That shows a miss. A viewer who has lost all of its relays asks only after 3 to 8 s, so it can exceed T19's 3 s (`only-an-unlisted-relay-lives.yaml` in `TestKnownMisses`).
-Asking within a second would send every viewer of a class to the gateways during each failover of its cores. That was not tried.
+That showed a miss: a viewer who had lost all of its relays asked only after 3 to 8 s, against T19's 3 s.
+
+## Asking within T19
+
+A failover of the cores must send nobody to the gateways, but it does not silence the relays. So a viewer now also asks once after 1.5 to 1.9 s without a datagram
+from any node, unless a dial is being answered. By then the gateway has missed the dead relays' reports. In `only-an-unlisted-relay-lives.yaml`, 16 of 64 viewers missed the limit before, and none of 256 does now (simulated).
+
+**Cost.** An outage of a viewer's own link, or of a carrier, causes one request from 1.5 s on, where it took 3 to 8 s.
+
+**Tests.** That file in `TestRegressionScenarios`, and `TestViewerAsksAGatewayEarlyOnlyIfNoNodeAnswers`.
+
+**Still open.** Relays that answer but reach no core look like dead cores. Their viewers still ask after 3 to 8 s, because a whole class would otherwise reach the gateways just as those
+replace its cores. The six relays of an answer can also all be cut off: in `only-an-unlisted-relay-reaches-a-core.yaml` (`TestKnownMisses`), 8 of 32 viewers missed the limit, one for the whole partition of 20 s.

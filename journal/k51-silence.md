@@ -67,6 +67,16 @@ Simulated over 8 seeds, the longest silence on a live path fell from 1,700 to 42
 
 **Cost.** A third copy of the audio on the uplink during such a delay. **Test.** `failover-to-delayed-relay.yaml` in `TestRegressionScenarios`.
 
+## A node whose class clock is behind
+
+Seed 53662 adds a core while the first one's packets to other nodes take 163 ms longer. The new core measures a class clock that is behind by half of that, and its relays follow it.
+A lossy viewer allowed only for the error of its own hop, so its 920 ms were over a second.
+
+**Fix.** A node's report carries how far its clock may be behind, if that exceeds 60 ms, which no route between two regions of the reference does. A viewer adds that to its own bound, and shortens its delay.
+Simulated, 9 of 64 seeds of `core-added-beside-delayed-core.yaml` failed before, and none does now. Nothing changes in how clocks follow each other: a speaker who refused a lagging core's clock would send frames from its future.
+
+**Cost.** Behind a symmetric route of over 120 ms between nodes, lossy viewers have about half of that round trip less for repairs. **Test.** That file in `TestRegressionScenarios`, and `TestOnlyALongLagOfAFollowingClockIsReported`.
+
 ## Long bursts between nodes (open)
 
 Seed 72100107 at intensity 5 loses a second of the teacher, with or without that fix. Shrunk, its relays' links lose 39% in bursts of 609 ms on average. The checker counts such a link as alive,

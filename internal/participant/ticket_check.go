@@ -2,10 +2,12 @@ package participant
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"zuhra.academy/classroom/internal/codec"
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
@@ -20,6 +22,9 @@ const (
 	ticketCheckSpread = 5 * time.Second
 	// ticketCheckPhaseCount is prime, so that session numbers spread evenly over ticketCheckSpread.
 	ticketCheckPhaseCount = 997
+	// A viewer who has heard no node for isolationTimeout asks at once, spread over isolationSpread. By then it has dialed all its relays,
+	// and the gateways have missed their reports. A failover of the cores does not silence the relays.
+	isolationTimeout, isolationSpread = 1500 * time.Millisecond, 400 * time.Millisecond
 	// refusedTicketTimeout lets a node that serves the session renew its ticket, at the end of a key rotation.
 	refusedTicketTimeout = 90 * time.Second
 )
@@ -29,6 +34,8 @@ const (
 type ticketChecker struct {
 	// neededSince, dueAt and refusedSince are 0 while no check is needed.
 	neededSince, dueAt, refusedSince timeline.Instant
+	// hasAskedInIsolation is set by the check at isolationTimeout, until no check is needed.
+	hasAskedInIsolation bool
 	// hasRevocationNotice is set once a node has reported the revocation of the ticket key or of one of the session's cores.
 	hasRevocationNotice bool
 }
@@ -46,20 +53,33 @@ func (p *Participant) needsTicketCheck(now timeline.Instant) bool {
 func (p *Participant) checkTicketIfDue(now timeline.Instant) {
 	c := &p.ticketChecker
 	if p.config.CheckTicket == nil || !p.needsTicketCheck(now) {
-		c.neededSince, c.dueAt, c.refusedSince = 0, 0, 0
+		c.neededSince, c.dueAt, c.refusedSince, c.hasAskedInIsolation = 0, 0, 0, false
 		return
 	}
 	if c.neededSince == 0 {
-		phase := time.Duration(p.config.Identity.Session%ticketCheckPhaseCount) * ticketCheckSpread / ticketCheckPhaseCount
 		c.neededSince, c.dueAt = now, now.Add(ticketCheckDelay)
 		if !p.needsCores() {
-			c.dueAt = c.dueAt.Add(phase)
+			c.dueAt = c.dueAt.Add(p.getCheckPhase(ticketCheckSpread))
 		}
 	}
 	if now >= c.dueAt {
 		c.dueAt = now.Add(min(max(now.Sub(c.neededSince)/ticketCheckBackoffDivisor, minTicketCheckInterval), maxTicketCheckInterval))
 		p.config.CheckTicket()
+	} else if !c.hasAskedInIsolation && !p.needsCores() && p.isIsolated(now) {
+		c.hasAskedInIsolation = true
+		p.config.CheckTicket()
 	}
+}
+
+func (p *Participant) getCheckPhase(spread time.Duration) time.Duration {
+	return time.Duration(p.config.Identity.Session%ticketCheckPhaseCount) * spread / ticketCheckPhaseCount
+}
+
+// isIsolated reports whether no node has sent a datagram for isolationTimeout, and none answers a dial.
+func (p *Participant) isIsolated(now timeline.Instant) bool {
+	silence := now.Sub(cmp.Or(p.upstream.GetLastReceiveTime(), p.ticketChecker.neededSince))
+	return silence > isolationTimeout+p.getCheckPhase(isolationSpread) &&
+		!slices.ContainsFunc(p.upstream.GetSources(), func(source *stream.Source) bool { return source.Observe(now).IsAnswered })
 }
 
 // HandleTicketStatus takes a gateway's answer after Config.CheckTicket.
@@ -84,7 +104,8 @@ func (p *Participant) HandleRelayNotice(now timeline.Instant, encoded []byte) {
 	wire.ReadChunk(new(codec.NewReader(encoded)), &chunk)
 	notice, err := wire.DecodeNotice(chunk.Body)
 	current := p.routes.current
-	isServed := now.Sub(p.evidence.heartbeatAt) < ticketCheckDelay && current != nil && current.GetHeartbeat().Reach != wire.ReachNone
+	isServed := now.Sub(p.evidence.heartbeatAt) < ticketCheckDelay && current != nil && current.GetHeartbeat().Reach != wire.ReachNone &&
+		!p.isIsolated(now)
 	if err != nil || isServed || len(notice.Relays) == 0 || p.config.HandleRenewal == nil {
 		return
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
 )
 
 // maxLeadError is how far the teacher's clock may be provably ahead of a core's, which refuses frames from the future.
@@ -15,13 +16,13 @@ const maxAssumedDownlinkDelay = 80 * time.Millisecond
 
 // followClock adjusts the class clock to a parent's report. A node's clock never steps back: it
 // corrects the parent instead, so the class clock survives as long as any node holds it.
-func (u *Upstream) followClock(now timeline.Instant, source *Source, parentOffset time.Duration) {
+func (u *Upstream) followClock(now timeline.Instant, source *Source, report *wire.Report) {
 	path := &source.Session.Path
 	if !path.HasSample() {
 		return
 	}
 	// The offset is wrong by at most half of the round trip, which a paused parent inflates.
-	offset, uncertainty := path.GetPeerOffset()+parentOffset, path.GetMinRoundTripTime()/2
+	offset, uncertainty := path.GetPeerOffset()+report.ClockOffset, path.GetMinRoundTripTime()/2
 	if u.LeadsClock && u.Clock.IsSet() && u.Clock.GetOffset(now)-offset > min(uncertainty+maxLeadError, timeline.StepThreshold) {
 		source.isBehind = true
 		return
@@ -34,10 +35,10 @@ func (u *Upstream) followClock(now timeline.Instant, source *Source, parentOffse
 	if u.LeadsClock {
 		offset -= max(uncertainty-maxAssumedDownlinkDelay, 0)
 	}
-	u.adjustClock(now, source, offset, uncertainty)
+	u.adjustClock(now, source, offset, uncertainty, time.Duration(report.ClockLagMilliseconds)*time.Millisecond)
 }
 
-func (u *Upstream) adjustClock(now timeline.Instant, source *Source, offset, uncertainty time.Duration) {
+func (u *Upstream) adjustClock(now timeline.Instant, source *Source, offset, uncertainty, parentLag time.Duration) {
 	isNode := source.policy.IsProvisioned
 	isPrecise := uncertainty < timeline.StepThreshold/2
 	switch lead := offset - u.Clock.GetOffset(now); {
@@ -63,6 +64,7 @@ func (u *Upstream) adjustClock(now timeline.Instant, source *Source, offset, unc
 		u.Clock = timeline.Clock{}
 	}
 	u.Clock.AddMeasurement(now, offset, uncertainty)
+	u.Clock.SetSourceLag(parentLag)
 	if offset-uncertainty > u.Clock.GetOffset(now) {
 		// The clock is provably behind: it has stood still, or a first report waited in a queue. Playout here or
 		// below would be late by as much until slewing has caught up.

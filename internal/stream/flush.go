@@ -192,8 +192,9 @@ func (c *scheduler) selectAnnotations(annotations Annotations) {
 	if (hasAck || annotations.Heartbeat != nil && state != wire.ParentState{}) && annotations.Clock != nil && annotations.Clock.IsSet() {
 		chunks = wire.AppendReport(chunks, wire.Report{
 			ClockOffset: annotations.Clock.GetOffset(now), ParentState: state,
-			CapacityKbps:  uint32(s.Path.GetLinkCapacity(now) / congestion.Kbps),
-			EssentialKbps: uint32(s.essentialRate.rate / congestion.Kbps), BottleneckKbps: s.getReportedBottleneck(),
+			ClockLagMilliseconds: uint16(min(annotations.Clock.GetReportedLag(now), MaxAudioAge) / time.Millisecond),
+			CapacityKbps:         uint32(s.Path.GetLinkCapacity(now) / congestion.Kbps),
+			EssentialKbps:        uint32(s.essentialRate.rate / congestion.Kbps), BottleneckKbps: s.getReportedBottleneck(),
 		})
 	}
 	if len(chunks) > 0 {

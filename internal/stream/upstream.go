@@ -211,6 +211,9 @@ func (u *Upstream) GetBottleneckRate() congestion.Rate {
 // GetReceivedSize returns the IP bytes that the host has received.
 func (u *Upstream) GetReceivedSize() uint64 { return u.host.receivedSize }
 
+// GetLastReceiveTime returns when the host last received a datagram, or 0.
+func (u *Upstream) GetLastReceiveTime() timeline.Instant { return u.host.receivedAt }
+
 // GetControlChunkCount returns a number that changes when a source receives anything but a frame, a ping or an acknowledgement.
 func (u *Upstream) GetControlChunkCount() uint32 { return u.controlChunkCount }
 
@@ -270,7 +273,7 @@ func (u *Upstream) handleCoreChunk(now timeline.Instant, source *Source, chunk *
 
 func (u *Upstream) handleReport(now timeline.Instant, source *Source, report *wire.Report) {
 	source.parentState, source.hasReport = report.ParentState, true
-	u.followClock(now, source, report.ClockOffset)
+	u.followClock(now, source, report)
 	// Until a new primary has the subscription, it reports an idle session's default, which must not replace a higher measurement.
 	isActivating := now.Sub(source.activeSince) < MaxAudioAge && source.Session.GetQueueLength(MessageQueue) > 0
 	if source.demand.Active && source.demand.IsPrimary && (!isActivating || report.CapacityKbps >= u.report.CapacityKbps) {

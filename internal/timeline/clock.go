@@ -11,6 +11,8 @@ const (
 	maxMeasurementInterval = 4 * time.Second
 	// pathAllowance admits a parent in another region, whose longer path is no less symmetric.
 	pathAllowance = 40 * time.Millisecond
+	// A route between nodes counts as symmetric if half of its round trip is at most maxSymmetricLag.
+	maxSymmetricLag = 60 * time.Millisecond
 	// StepThreshold is an error that only a restarted class clock explains. Slewing it away would
 	// silence the class for minutes, so the clock steps.
 	StepThreshold = 500 * time.Millisecond
@@ -25,6 +27,8 @@ type Clock struct {
 	// uncertainty is that of the best measurement, which was at measuredAt. The target may follow a later one.
 	uncertainty, targetUncertainty time.Duration
 	measuredAt                     Instant
+	// sourceLag is how far the measured clock may itself be behind.
+	sourceLag time.Duration
 }
 
 // IsSet reports whether the clock has been adjusted at least once.
@@ -56,9 +60,20 @@ func (c *Clock) AddMeasurement(now Instant, offset, uncertainty time.Duration) {
 	c.targetUncertainty = uncertainty
 }
 
-// GetMaxLag returns how far the clock may be behind the one that it measures.
+// SetSourceLag records the GetReportedLag of the measured clock.
+func (c *Clock) SetSourceLag(lag time.Duration) { c.sourceLag = lag }
+
+// GetMaxLag returns how far the clock may be behind the one that it measures, plus that one's reported lag.
 func (c *Clock) GetMaxLag(now Instant) time.Duration {
-	return c.target + c.targetUncertainty - c.GetOffset(now)
+	return c.target + c.targetUncertainty - c.GetOffset(now) + c.sourceLag
+}
+
+// GetReportedLag returns the part of GetMaxLag that a node passes on to its children. It is 0 for a clock that follows no other.
+func (c *Clock) GetReportedLag(now Instant) time.Duration {
+	if lag := c.GetMaxLag(now); lag > maxSymmetricLag && now.Sub(c.adjustedAt) <= maxMeasurementInterval {
+		return lag
+	}
+	return 0
 }
 
 // GetTargetOffset returns the offset that the clock is converging to.

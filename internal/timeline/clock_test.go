@@ -68,3 +68,17 @@ func TestUncertainMeasurementReplacesOnlyARefutedOne(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyALongLagOfAFollowingClockIsReported(t *testing.T) {
+	const now, shortLag, longLag = Instant(1), 30 * time.Millisecond, 80 * time.Millisecond
+	var clock Clock
+	if clock.AddMeasurement(now, 0, shortLag); clock.GetReportedLag(now) != 0 {
+		t.Errorf("a short route reports %v, expected 0", clock.GetReportedLag(now))
+	}
+	if clock.SetSourceLag(longLag); clock.GetReportedLag(now) != shortLag+longLag {
+		t.Errorf("a lagging source reports %v, expected %v", clock.GetReportedLag(now), shortLag+longLag)
+	}
+	if lag := clock.GetReportedLag(now.Add(2 * maxMeasurementInterval)); lag != 0 {
+		t.Errorf("a clock without a source reports %v, expected 0", lag)
+	}
+}

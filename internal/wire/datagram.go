@@ -165,6 +165,8 @@ func AppendBody(dst []byte, kind ChunkKind, body []byte) []byte {
 type Report struct {
 	// ClockOffset is the parent's class time minus its local time.
 	ClockOffset time.Duration
+	// ClockLagMilliseconds is how far that class time may be behind the primary core's, or 0 if the paths between them are short.
+	ClockLagMilliseconds uint16
 	// CapacityKbps is the parent's estimate of the path to the child, and EssentialKbps the part of it that precedes video.
 	CapacityKbps, EssentialKbps uint32
 	// BottleneckKbps is the rate of the path's slowest link, including what other flows take of it, or 0 if it is unknown or high.
@@ -195,9 +197,13 @@ func readOffset(r *codec.Reader) time.Duration {
 func AppendReport(dst []byte, report Report) []byte {
 	dst = appendOffset(append(dst, byte(ChunkReport)), report.ClockOffset)
 	dst = codec.AppendUint(codec.AppendUint(dst, report.CapacityKbps), report.EssentialKbps)
-	dst = append(dst, packFlags(report.IsDraining, report.IsOverloaded, report.IsFull, report.BottleneckKbps != 0))
+	dst = append(dst, packFlags(report.IsDraining, report.IsOverloaded, report.IsFull, report.BottleneckKbps != 0,
+		report.ClockLagMilliseconds != 0))
 	if report.BottleneckKbps != 0 {
 		dst = codec.AppendUint(dst, report.BottleneckKbps)
+	}
+	if report.ClockLagMilliseconds != 0 {
+		dst = codec.AppendUint(dst, report.ClockLagMilliseconds)
 	}
 	return dst
 }
@@ -206,10 +212,13 @@ func readReport(r *codec.Reader) Report {
 	report := Report{
 		ClockOffset: readOffset(r), CapacityKbps: uint32(r.ReadUint(math.MaxUint32)), EssentialKbps: uint32(r.ReadUint(math.MaxUint32)),
 	}
-	flags := r.ReadUint(15)
+	flags := r.ReadUint(31)
 	report.IsDraining, report.IsOverloaded, report.IsFull = flags&1 != 0, flags&2 != 0, flags&4 != 0
 	if flags&8 != 0 {
 		report.BottleneckKbps = uint32(r.ReadUint(math.MaxUint32))
+	}
+	if flags&16 != 0 {
+		report.ClockLagMilliseconds = uint16(r.ReadUint(math.MaxUint16))
 	}
 	return report
 }

@@ -32,3 +32,26 @@ func TestViewerWithTheLatestPhaseAsksAGatewayWithinTenSeconds(t *testing.T) {
 	c.processes[firstRelay].Kill()
 	c.waitUntil("the viewer asks a gateway", 10*time.Second, func() bool { return hasAsked })
 }
+
+func TestViewerAsksAGatewayEarlyOnlyIfNoNodeAnswers(t *testing.T) {
+	for name, test := range map[string]struct {
+		killedNodes   []link.NodeID
+		expectedCount int
+	}{
+		"relay": {[]link.NodeID{firstRelay}, 1},
+		"cores": {[]link.NodeID{firstCore, secondCore}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, _ := startClass(t, clusterOptions{})
+			checkCount := 0
+			config := participant.Config{Relays: []link.NodeID{firstRelay}, CheckTicket: func() { checkCount++ }}
+			c.joinWithConfig(link.RoleStudent, "viewer", cleanLink, config).waitUntilPlaying()
+			for _, node := range test.killedNodes {
+				c.processes[node].Kill()
+			}
+			if c.RunFor(2500 * time.Millisecond); checkCount != test.expectedCount {
+				t.Errorf("checkCount = %d after 2.5s, expected %d", checkCount, test.expectedCount)
+			}
+		})
+	}
+}

@@ -1,4 +1,4 @@
-# Shrunk from the swarm's seed 53662, which fails path_recovery_violations.
+# A core that was added behind an asymmetric delay had a class clock 81 ms behind, so its viewers played over a second late.
 seed: 53662
 duration: 1m3s
 cluster: {floors: 3, cores: 2, shards: 1, relays_per_region: 1}
