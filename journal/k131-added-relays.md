@@ -27,6 +27,9 @@ That showed a miss: a viewer who had lost all of its relays asked only after 3 t
 A failover of the cores must send nobody to the gateways, but it does not silence the relays. So a viewer now also asks once after 1.5 to 1.9 s without a datagram
 from any node, unless a dial is being answered. By then the gateway has missed the dead relays' reports. In `only-an-unlisted-relay-lives.yaml`, 16 of 64 viewers missed the limit before, and none of 256 does now (simulated).
 
+A relay's renewal then replaced the gateway's list before the viewer had tried it (`slow-search-after-restarts.yaml`). An unserved viewer now keeps up to 24 candidates.
+In 40 seeds of that file, 7 of 280 viewers missed T19 before and 6 do now; those that were traced are the open case below.
+
 **Cost.** An outage of a viewer's own link, or of a carrier, causes one request from 1.5 s on, where it took 3 to 8 s.
 
 **Tests.** That file in `TestRegressionScenarios`, and `TestViewerAsksAGatewayEarlyOnlyIfNoNodeAnswers`.

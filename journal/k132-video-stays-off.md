@@ -39,11 +39,20 @@ for up to 840 ms in 23 of 24 runs. The guess was that slides reached the relay t
 **Cost.** A report has up to two more bytes, and a block 33 more bytes of state. `lossy-phones.yaml` sends 0.2% more bytes on bad links, and the same on clean ones.
 CPU time was not measured.
 
+## Repeated downloads
+
+Each download that built a queue failed a trial, so the third kept video off for up to 96 s. Other students' video stops within a second of the queue, and a download does not.
+So a queue that outlasts the viewer's own video by 3 s now resets the backoff. A first version counted only a measured queue, and missed those of over a second, behind which no frame arrives in time.
+
+In `video-after-repeated-downloads.yaml` (16 seeds), 16% of the viewers had video 6 to 10 s after the third download, and 88% do now. Twenty students behind one link of 2, 4 or 8 Mbit/s
+played the same share of the teacher's audio for 150 s with and without the rule (two runs each, with the first version).
+
 ## Still open
 
-- A viewer cannot tell other students' video from a download. If either builds a queue in two trials, video returns up to 96 s after that traffic has ended.
+- A queue that ends within 3 s of the viewer's stop looks the same whether a short download or other students' video built it. Two of those in trials keep video off for up to 96 s.
+  A lower ceiling [costs shared links audio](shared-links.md), which goes first.
 - A late joiner's video waits for the shown page ([K48](k48-large-pages.md)). No further attempt was made.
 
 **Tests.** `video-off-after-upstream-delay.yaml`, `stage-video-off-after-upstream-delay.yaml` and `layer-beyond-a-batch.yaml` in `TestRegressionScenarios`,
-`TestPhonesOnNarrowLinksNeverLoseVideoForLong`, `TestOnlyAQueueOfOthersTrafficLengthensTheBackoff`, `relay/egress_test.go` and `TestLargestFrameArrivesAtHeavyLoss`.
+`video-after-repeated-downloads.yaml` there too, `TestVideoReturnsSoonAfterRepeatedDownloads`, `TestPhonesOnNarrowLinksNeverLoseVideoForLong`, `TestOnlyAQueueOfOthersTrafficLengthensTheBackoff`, `relay/egress_test.go` and `TestLargestFrameArrivesAtHeavyLoss`.
 `TestVideoReturnsSoonAfterOtherTrafficHasLeftTheLink` is expected to fail.

@@ -12,7 +12,33 @@ so a larger layer keeps 120 ms until it is shed. With saturation forced in `cap-
 **Cost.** A saturated relay sheds layers of over 1 Mbit/s sooner; by how many viewers was not measured. [The earlier entry](failover-on-lossy-links.md) found that the old order halved the
 waits of over 3 s for video after a failover, so T15's row for video will fail more often on narrow links (K54). The teacher's picture on bad links was frozen 2.1% of the time in place of 2.0%.
 
-**Still open.** Without any video, 48 of those 6,000 frames are late. Shards that have left occupy the link when a burst calls for copies.
+## Speech had fewer copies beside video
 
-**Tests.** `TestSaturatedWorkerKeepsTheUsualTickForALargeLayer`, and `TestFrozenVideoYieldsToABacklogOfSpeech`, whose last part is expected to fail.
-It replaces `TestOverdueVideoAdvancesBesideABacklogOfSpeech`, which asserted the wrong order.
+After that, 123 of those 6,000 frames were late beside video, and 48 without it. The guess was that shards occupy the link when a burst calls for copies. The cause was a rule:
+on a narrow link, a speaker's frame was owed a miss rate of 0.5% ahead of video, and got the copies for 0.1% only from what video left.
+
+**Fix.** Speech has the same miss rates on every downlink, ahead of video. On stage, video's reservation begins only after a freeze of 2.2 s, as it did on wide links.
+Now 25 frames are late beside video and 34 without it. [The handoffs' entry](k140-handoffs-on-narrow-links.md) has whole lessons, and the options that gained nothing.
+
+**Cost.** In that backlog, 115 of 600 video frames arrive, in place of 291. In `teacher-video-lossy-downlink.yaml` (8 seeds), the picture is frozen for 36% of the time in place of 27% (K59).
+
+**The floor for video.** The test's predecessor required 16 of 30 video frames, and that check had been lost. It is back as `TestOverdueVideoAdvancesBesideABacklogOfSpeech`, and is expected to fail under K59.
+By calculation, those frames take about 80 of the link's 620 kbit/s. That is one copy of each speaker's frame, whose lack multiplies the misses by nearly three at 35% loss, where the test allows 1.5.
+Giving the stricter rate only to frames older than 500 ms delivered 235 video frames, but 50 late ones of speech against 28.
+
+## Strokes beside speakers (open, K55)
+
+`speaker-audio-behind-strokes.yaml`, 16 to 24 seeds: the speakers' frames that are lost, in percent, against T1's 0.5.
+
+| Build | Lost |
+|---|---|
+| Before | 0.83 |
+| Before, without any video | 0.72 |
+| **Kept:** the fix above | 0.62 |
+| Before, with a tenth of the link for events in place of 60%, and their copies last | 0.49 |
+| That, with 60% again once the oldest event is 1.5 s old; 1 s old | 0.49; 0.64 |
+| The fix, with that tenth until 1.3 s | 0.56 |
+
+The smaller share was dropped. It does not clearly meet T1, and one of its variants lost two events, which breaks a safety row (T10): no other build lost any.
+
+**Tests.** `TestSaturatedWorkerKeepsTheUsualTickForALargeLayer` and `TestFrozenVideoYieldsToABacklogOfSpeech`.

@@ -92,11 +92,14 @@ func (r *routes) addRelay(node link.NodeID, domain link.Domain) {
 }
 
 // renewRelays adds relays after those of the join, which the gateway chose by their load. It forgets
-// earlier renewals unless they are in use, which bounds the list.
-func (r *routes) renewRelays(relays []wire.Endpoint) {
-	r.selector.RemoveCandidates(func(c *selection.Candidate) bool {
-		return c.Tier == selection.TierTree && !c.IsDialed() && c.Cost != costHome && !slices.Contains(r.joinRelays, c.Address.Node)
-	})
+// earlier renewals unless they are in use, which bounds the list. While isUnserved, any of them may be the only one
+// with the teacher, so they stay for as long as a search can list them.
+func (r *routes) renewRelays(relays []wire.Endpoint, isUnserved bool) {
+	if !isUnserved || len(r.selector.GetCandidates())+len(relays) > wire.MaxNodeListLength {
+		r.selector.RemoveCandidates(func(c *selection.Candidate) bool {
+			return c.Tier == selection.TierTree && !c.IsDialed() && c.Cost != costHome && !slices.Contains(r.joinRelays, c.Address.Node)
+		})
+	}
 	for _, relay := range relays {
 		r.addRelay(relay.Node, relay.Domain)
 	}

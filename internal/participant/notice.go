@@ -52,6 +52,6 @@ func (p *Participant) handleNotice(now timeline.Instant, notice *wire.Notice) {
 	if notice.IsMove {
 		p.routes.changeHome(now, &notice.Relays[0])
 	} else if len(notice.Relays) > 0 {
-		p.routes.renewRelays(notice.Relays)
+		p.routes.renewRelays(notice.Relays, p.needsTicketCheck(now))
 	}
 }

@@ -111,7 +111,7 @@ func (p *Participant) HandleRelayNotice(now timeline.Instant, encoded []byte) {
 	}
 	p.requestUpdate()
 	p.config.HandleRenewal(&wire.Notice{Relays: notice.Relays})
-	p.routes.renewRelays(notice.Relays)
+	p.routes.renewRelays(notice.Relays, true)
 }
 
 // RestartUnansweredDials follows a gateway's answer that has given the driver a new address.

@@ -34,6 +34,9 @@ const (
 	basePeriodCount = 64
 	// A layer returns after one to three times the backoff, which grows eightfold with each failed trial.
 	minVideoBackoff, maxVideoBackoff = 500 * time.Millisecond, 32 * time.Second
+	// The video of other students stops within two periods. So a queue that outlasts the viewer's own video by foreignPeriodCount
+	// periods is other traffic, with whose end video can return at once.
+	foreignPeriodCount = 6
 	// Once every layer has returned, the backoff halves with each trialDuration without a queue.
 	trialDuration = 20 * time.Second
 	// A queue is the viewer's own if its traffic takes minOwnLinkShare of the bottleneck, with a time constant of ownRatePeriodCount
@@ -56,6 +59,8 @@ type videoLimit struct {
 	stopTransit, sessionTransit time.Duration
 	// queuedPeriodCount counts the consecutive periods with a queue of minFullQueueDelay.
 	queuedPeriodCount int
+	// stoppedQueueCount counts the consecutive periods with a queue since video stopped.
+	stoppedQueueCount int
 	// backoff is 0 unless video is stopped or on trial.
 	backoff             time.Duration
 	periodEnd, returnAt timeline.Instant
@@ -112,6 +117,7 @@ func (l *videoLimit) finishPeriod(now timeline.Instant, sample receptionSample, 
 	l.recordPeriod(now, sample)
 	isStarved := l.starvedPeriods&1 != 0 && (l.leastTransit > maxUnqueuedTransit || l.isQueueFull())
 	isPersistent := bits.OnesCount8(l.starvedPeriods) >= starvedPeriodLimit || l.isQueueFull()
+	l.detectForeignQueue(now, hasQueue || isStarved, sample.transit)
 	switch {
 	case l.backoff == 0 && isStarved && isPersistent:
 		l.removedCount, l.backoff, l.stopTransit = wire.LayerCount, minVideoBackoff, l.leastTransit
@@ -138,6 +144,17 @@ func (l *videoLimit) finishPeriod(now timeline.Instant, sample receptionSample, 
 	l.returnAt = now.Add(l.backoff + l.backoff/128*time.Duration((seed+uint64(now))*hashMultiplier>>56))
 	if l.removedCount == 0 {
 		l.returnAt = l.returnAt.Add(trialDuration)
+	}
+}
+
+// detectForeignQueue resets the backoff once congestion has outlasted the viewer's video by foreignPeriodCount periods.
+func (l *videoLimit) detectForeignQueue(now timeline.Instant, isCongested bool, transit time.Duration) {
+	l.stoppedQueueCount++
+	// Behind a queue of over playout.MaxDelay, no frame arrives in time to measure it.
+	if l.removedCount < wire.LayerCount || !isCongested && transit < playout.MaxDelay {
+		l.stoppedQueueCount = 0
+	} else if l.stoppedQueueCount >= foreignPeriodCount && l.backoff > minVideoBackoff {
+		l.backoff, l.returnAt = minVideoBackoff, now.Add(minVideoBackoff)
 	}
 }
 

@@ -142,6 +142,21 @@ func TestOnlyAQueueOfOthersTrafficLengthensTheBackoff(t *testing.T) {
 	}
 }
 
+func TestVideoReturnsSoonAfterRepeatedDownloads(t *testing.T) {
+	var d limitDriver
+	d.runPeriods(4, 0, unqueuedTransit)
+	d.runPeriods(starvedPeriodLimit, 25, queuedTransit)
+	for index := range 4 {
+		d.runPeriods(foreignPeriodCount+1, 0, queuedTransit)
+		if d.removedCount != wire.LayerCount {
+			t.Fatalf("download %d: removedCount = %d, expected %d", index, d.removedCount, wire.LayerCount)
+		}
+		if wait := d.waitForVideo(unqueuedTransit); wait > 3*time.Second {
+			t.Errorf("download %d: video returned after %v, expected at most 3s", index, wait)
+		}
+	}
+}
+
 func TestVideoReturnsSoonAfterOtherTrafficHasLeftTheLink(t *testing.T) {
 	var d limitDriver
 	d.runPeriods(starvedPeriodLimit, 25, queuedTransit)

@@ -44,9 +44,10 @@ func TestLossyViewerRepeatsARequestOnAFullLink(t *testing.T) {
 	}
 }
 
-// countLateSpeech returns how many frames of two speakers miss their deadline in a backlog on a full, lossy link.
-func countLateSpeech(seed uint64, hasVideo bool) (lateCount int) {
-	const age, delay = 650 * time.Millisecond, 900 * time.Millisecond
+// countLateSpeech returns how many frames of two speakers miss their deadline in a backlog on a full, lossy link, and how many
+// of the 30 video frames arrive during that backlog.
+func countLateSpeech(seed uint64, hasVideo bool) (lateCount, videoCount int) {
+	const age, delay, duration = 650 * time.Millisecond, 900 * time.Millisecond, 3 * time.Second
 	params := netem.Params{Delay: 80 * time.Millisecond, LossRate: 0.35, BitsPerSecond: 620_000, QueueDepth: 200 * time.Millisecond}
 	p := newPair(params, Policy{Delay: delay, Tick: wire.AudioFrameDuration}, seed)
 	s := &p.sender.session
@@ -55,9 +56,11 @@ func countLateSpeech(seed uint64, hasVideo bool) (lateCount int) {
 	p.receiver.handle = func(chunk *wire.Chunk) {
 		if frame := &chunk.Frame; frame.IsAudio() && frame.Stream.Slot != class.TeacherSlot && p.now <= pendingDeadlines[frame.Sequence] {
 			delete(pendingDeadlines, frame.Sequence)
+		} else if !frame.IsAudio() && p.now < duration {
+			videoCount++
 		}
 	}
-	p.runFor(3*time.Second, func() {
+	p.runFor(duration, func() {
 		sequence++
 		p.queueTeacherAudio(sequence)
 		for slot := range class.Slot(2) {
@@ -71,21 +74,29 @@ func countLateSpeech(seed uint64, hasVideo bool) (lateCount int) {
 		}
 	})
 	p.runFor(delay, nil)
-	return len(pendingDeadlines)
+	return len(pendingDeadlines), videoCount
 }
 
 func TestFrozenVideoYieldsToABacklogOfSpeech(t *testing.T) {
 	const seedCount, maxLateCount = 20, 140
-	lateCount, baseCount := 0, 0
+	lateCount, baseCount, videoCount := 0, 0, 0
 	for seed := range uint64(seedCount) {
-		lateCount, baseCount = lateCount+countLateSpeech(seed, true), baseCount+countLateSpeech(seed, false)
+		late, video := countLateSpeech(seed, true)
+		base, _ := countLateSpeech(seed, false)
+		lateCount, baseCount, videoCount = lateCount+late, baseCount+base, videoCount+video
 	}
-	if lateCount > maxLateCount {
-		t.Errorf("%d of 6,000 frames were late, and %d without video, expected at most %d", lateCount, baseCount, maxLateCount)
+	if limit := min(maxLateCount, baseCount*3/2); lateCount > limit {
+		t.Errorf("%d of 6,000 frames were late, and %d without video, expected at most %d", lateCount, baseCount, limit)
 	}
+	if videoCount < 4*seedCount {
+		t.Errorf("%d of 600 video frames arrived, expected at least %d", videoCount, 4*seedCount)
+	}
+}
+
+func TestOverdueVideoAdvancesBesideABacklogOfSpeech(t *testing.T) {
 	var err error
-	if lateCount > baseCount*3/2 {
-		err = fmt.Errorf("%d frames were late beside video, and %d without it", lateCount, baseCount)
+	if _, videoCount := countLateSpeech(1, true); videoCount < 16 {
+		err = fmt.Errorf("%d of 30 video frames arrived, expected at least 16", videoCount)
 	}
-	knownbug.ExpectFailure(t, "K139", err)
+	knownbug.ExpectFailure(t, "K59", err)
 }

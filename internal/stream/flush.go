@@ -20,8 +20,6 @@ const (
 	overfilledTick = 4 * RepairInterval
 	// minStageTickCapacity carries those headers, the teacher's audio and the events. It is below startCapacity.
 	minStageTickCapacity = 180 * congestion.Kbps
-	// Below minCautiousCapacity, a lossy downlink on stage lacks bytes more than time, and is paced at its whole estimate.
-	minCautiousCapacity = 600 * congestion.Kbps
 	// untickedBudget is the budget of a session without a tick, which is flushed again as its queue drains.
 	untickedBudget = 8 * time.Millisecond
 	// maxBudget keeps a batch within a bottleneck queue of 100 ms, whatever the tick.
@@ -162,7 +160,8 @@ func (s *Session) newScheduler(now timeline.Instant) scheduler {
 	if isLossy || s.Policy.IsUrgent || s.Policy.IsProvisioned && !s.Policy.HasLazyAcks || s.pingSize > 0 {
 		s.requestImmediateAcks(now)
 	}
-	s.Path.AvoidsQueue = s.Policy.IsUrgent && (!s.host.IsNode || !isLossy || s.Path.GetCapacity() >= minCautiousCapacity)
+	// A narrow, lossy downlink is always full, so any error of its estimate becomes a standing queue, which drops repairs.
+	s.Path.AvoidsQueue = s.Policy.IsUrgent || s.host.IsNode && isLossy && s.IsNarrow()
 	tick, budget := RepairInterval, untickedBudget
 	if period := s.GetTick(); period > 0 {
 		tick, budget = period, min(period-period/8, maxBudget)

@@ -50,3 +50,30 @@ func TestLossyBackupPacesTheTeachersBacklog(t *testing.T) {
 		t.Errorf("%d frames arrived within 320ms, expected %d", len(received), frameCount)
 	}
 }
+
+func TestNarrowStageLinkRepeatsTheTeachersOldestFrameInEveryFlush(t *testing.T) {
+	const flushCount = 10
+	p := newNarrowLossyPair()
+	s := &p.sender.session
+	s.Policy.IsUrgent, s.Policy.Delay = true, 470*time.Millisecond
+	p.receiver.setOutage(0, time.Minute)
+	for sequence := range uint32(10) {
+		frame := wire.Frame{Sequence: sequence, Payload: makePayload(sequence, 80)}
+		s.QueueChunk(TeacherAudioQueue, wire.AppendFrame(nil, &frame), p.sender.getNow().Add(-s.Policy.Delay))
+	}
+	p.runFor(flushCount*RepairInterval, func() {})
+	if sentCount := int(s.queues[TeacherAudioQueue].items.Front().inFlightCount); sentCount != flushCount {
+		t.Errorf("the oldest frame was sent %d times in %d flushes", sentCount, flushCount)
+	}
+}
+
+func TestNarrowLossyDownlinkIsPacedBelowItsEstimate(t *testing.T) {
+	for _, isUrgent := range []bool{false, true} {
+		p := newNarrowLossyPair()
+		s := &p.sender.session
+		s.host.IsNode, s.Policy.IsUrgent = true, isUrgent
+		if s.Flush(p.sender.getNow(), Annotations{}); s.Path.GetPacingRate() >= s.Path.GetCapacity() {
+			t.Errorf("IsUrgent = %t: the pacing rate is %v, expected under %v", isUrgent, s.Path.GetPacingRate(), s.Path.GetCapacity())
+		}
+	}
+}

@@ -42,8 +42,8 @@ const (
 	// (journal/k54-search-behind-cores.md).
 	longFreezeAge   = time.Second
 	longFreezeShare = 0.45
-	// On a wide stage link any reservation makes speech miss its shorter deadline, so it waits until a keyframe has failed.
-	wideStageFreezeAge = 2200 * time.Millisecond
+	// On stage any reservation makes speech miss its shorter deadline, so it waits until a keyframe has failed.
+	stageFreezeAge = 2200 * time.Millisecond
 	// A speaker's frame gets minFrozenCopyCount independent copies before the keyframe that ends a freeze.
 	minFrozenCopyCount = 2.5
 )
@@ -210,8 +210,8 @@ func (c *scheduler) selectReservedVideo() {
 	if !c.needsVideoReservation() {
 		return
 	}
-	if s.Policy.IsUrgent && !s.IsNarrow() {
-		if c.now.Sub(s.shownCapture) > wideStageFreezeAge {
+	if s.Policy.IsUrgent {
+		if c.now.Sub(s.shownCapture) > stageFreezeAge {
 			c.selectReservedShards(false, reservedVideoShare)
 		}
 		return
@@ -225,10 +225,8 @@ func (c *scheduler) selectReservedVideo() {
 		})
 		c.selectReservedShards(true, reservedVideoShare)
 	}
-	if !s.Policy.IsUrgent {
-		c.selectCopiesBeforeVideo(func(candidate copyCandidate) bool { return c.isInLastRound(candidate) || c.mayExpire(candidate) })
-		c.selectReservedShards(false, reservedVideoShare)
-	}
+	c.selectCopiesBeforeVideo(func(candidate copyCandidate) bool { return c.isInLastRound(candidate) || c.mayExpire(candidate) })
+	c.selectReservedShards(false, reservedVideoShare)
 }
 
 // selectCopiesBeforeVideo selects the required copies, but of the speakers' only those for which isUrgent holds.

@@ -51,11 +51,12 @@ func newRedundancy(missRate, burstShare float64) redundancy {
 // queueRedundancies holds the redundancy of each queue.
 type queueRedundancies [queueCount]redundancy
 
-// The copies of wideRedundancies or narrowRedundancies precede video. Those of fullRedundancies take what video leaves.
+// The copies of wideRedundancies or narrowRedundancies precede video, and give speech the same miss rates. Those of fullRedundancies
+// take what video leaves.
 var (
 	fullRedundancies   = newRedundancies(newRedundancy(1e-4, 0.5), newRedundancy(1e-3, 0.5), newRedundancy(0.01, 0.5))
 	wideRedundancies   = newRedundancies(newRedundancy(1e-4, 0.5), newRedundancy(1e-3, 0.5), newRedundancy(0.01, 0.75))
-	narrowRedundancies = newRedundancies(newRedundancy(1e-4, 0.5), newRedundancy(5e-3, 0.75), newRedundancy(0.05, 0.75))
+	narrowRedundancies = newRedundancies(newRedundancy(1e-4, 0.5), newRedundancy(1e-3, 0.5), newRedundancy(0.05, 0.75))
 	// A low loss rate makes bursts rarer but no shorter, and leaves a narrow stage link room for further copies of the teacher.
 	fairStageRedundancies = newRedundancies(newRedundancy(1e-6, 0.5), narrowRedundancies[StageAudioQueue], narrowRedundancies[EventQueue])
 	// Every listener waits for a publisher, and a wide uplink has room for one voice many times over.
@@ -183,11 +184,16 @@ func (r *repairRule) isSpaced(item *copyState, burstShare float64) bool {
 }
 
 // getHeadLength returns how many of the oldest undelivered frames of a queue a stalled listener on stage needs first:
-// about 60 ms of each voice. A narrow link has no room for their further copies, and a publisher's are as dense already.
+// about 60 ms of each voice. A narrow link has room only for two of the teacher's, and a publisher's copies are as dense already.
 func (s *Session) getHeadLength(queueID QueueID) int {
 	switch {
-	case !queueID.isAudio() || !s.Policy.IsUrgent || s.Policy.IsPublisher || s.IsNarrow():
+	case !queueID.isAudio() || !s.Policy.IsUrgent || s.Policy.IsPublisher:
 		return 0
+	case s.IsNarrow():
+		if queueID != TeacherAudioQueue || s.Policy.IsBackup || !s.IsLossy() || s.Path.GetCapacity() < MinVideoCapacity {
+			return 0
+		}
+		return 2
 	case queueID == StageAudioQueue && !s.IsLossy():
 		return 0
 	case queueID == TeacherAudioQueue && !s.hasLowLoss() && s.Path.GetBurstDuration() == 0:

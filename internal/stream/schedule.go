@@ -24,9 +24,8 @@ const (
 
 // Parts of the path that are reserved ahead of the speakers. The speakers have the rest before any more is taken.
 const (
-	teacherCopyShare   = 0.25
-	minTeacherCopyRate = 56 * congestion.Kbps
-	eventShare         = 0.6
+	teacherCopyShare = 0.25
+	eventShare       = 0.6
 	// bulkShare is reserved ahead of video, and crowdedBulkShare applies while audio fills the path.
 	bulkShare, crowdedBulkShare = 1.0 / 3, 1.0 / 20
 	// Beyond crowdedShare, audio and events leave video no room for the copies of a queue's head.
@@ -46,6 +45,12 @@ const backupShare = 0.25
 
 // Speech precedes newer frames from expiringSpeechAge on, and so do its copies below expiringSpeechRank (see getRank).
 const expiringSpeechAge, expiringSpeechRank = 450 * time.Millisecond, 3.5
+
+// On stage, where a late frame of the teacher is a gap, the speakers and events rank stageRankOffset copies behind the teacher.
+const stageRankOffset = 0.5
+
+// firstRank marks a copy of the teacher's audio that precedes all others, and is exempt from teacherCopyShare.
+const firstRank = -math.MaxFloat32
 
 // A lossy audience link repeats its oldest request or answer in every flush, if that has at most maxEagerSize bytes and
 // under maxEagerCount copies in flight.
@@ -203,9 +208,12 @@ func (c *scheduler) admitReservedCopy(candidate copyCandidate, size int) bool {
 	}
 	switch s := c.session; candidate.queueID {
 	case TeacherAudioQueue:
+		if candidate.rank == firstRank {
+			return !s.isPeerAbsent(c.now) && c.hasBudget(reservedAllowance)
+		}
 		// While feedback could still repair the frame in time, a speaker's missing frame is worth more than its copy.
 		return c.isInLastRound(candidate) && c.mayExpire(candidate) && !s.isPeerAbsent(c.now) &&
-			c.takeReserved(&s.teacherReservation, s.getTeacherCopyShare(), size)
+			c.takeReserved(&s.teacherReservation, teacherCopyShare, size)
 	case EventQueue:
 		items := &s.queues[EventQueue].items
 		return candidate.index == items.Start() && items.Front().inFlightCount == 1 &&
@@ -223,14 +231,6 @@ func (s *Session) isEagerMessage(index uint32) bool {
 	kind := wire.ChunkKind(item.chunk[0])
 	return index == items.Start() && (kind == wire.ChunkRequest || kind == wire.ChunkAnswer) && len(item.chunk) <= maxEagerSize &&
 		item.inFlightCount < maxEagerCount && s.IsLossy() && !s.Policy.IsUrgent && !s.IsOverfilled()
-}
-
-// getTeacherCopyShare halves the share on stage, down to minTeacherCopyRate. A late frame there only stalls the voice.
-func (s *Session) getTeacherCopyShare() congestion.Rate {
-	if !s.Policy.IsUrgent || s.Policy.IsBackup || s.Policy.IsPublisher {
-		return teacherCopyShare
-	}
-	return min(max(minTeacherCopyRate/s.Path.GetCapacity(), teacherCopyShare/2), teacherCopyShare)
 }
 
 // admitExpiringCopy admits the last copies of speech ahead of the events beyond eventShare, which are never lost.
@@ -309,7 +309,10 @@ func (c *scheduler) findAllCopies() {
 
 // findCopies adds the candidates of queue to the host's.
 func (s *Session) findCopies(rule *repairRule, queueID QueueID) {
-	items := &s.queues[queueID].items
+	items, rankOffset := &s.queues[queueID].items, float32(0)
+	if s.Policy.IsUrgent && (queueID == StageAudioQueue || queueID == EventQueue) {
+		rankOffset = stageRankOffset
+	}
 	headCount, isCrowded := s.getHeadLength(queueID), s.essentialRate.rate > crowdedShare*s.Path.GetCapacity()
 	for index := items.Start(); index != items.End(); index++ {
 		item := items.At(index)
@@ -319,9 +322,13 @@ func (s *Session) findCopies(rule *repairRule, queueID QueueID) {
 		headCount--
 		isRequired := rule.needsCopy(&item.copyState, rule.required[queueID]) ||
 			queueID == MessageQueue && s.isEagerMessage(index) && rule.now.Sub(item.sentAt) >= lossyStageTick
-		if isRequired || rule.needsCopy(&item.copyState, fullRedundancies[queueID]) {
-			s.host.insertCandidate(copyCandidate{index, rule.getRank(&item.copyState), queueID, !isRequired})
-		} else if headCount >= 0 && rule.needsHeadCopy(&item.copyState) {
+		switch isDueHead := headCount >= 0 && rule.needsHeadCopy(&item.copyState); {
+		case isDueHead && s.IsNarrow():
+			// A narrow link is full, and would never reach a copy of the last rank.
+			s.host.insertCandidate(copyCandidate{index, firstRank, queueID, false})
+		case isRequired || rule.needsCopy(&item.copyState, fullRedundancies[queueID]):
+			s.host.insertCandidate(copyCandidate{index, rule.getRank(&item.copyState) + rankOffset, queueID, !isRequired})
+		case isDueHead:
 			s.host.insertCandidate(copyCandidate{index, math.MaxFloat32, queueID, isCrowded})
 		}
 	}

@@ -195,7 +195,8 @@ func TestSpeakerWhoRejoinsWhileNoCoreServesItHearsTheRelay(t *testing.T) {
 }
 
 func TestStudentsWithoutVideoOnJustWideLinksGetTheWideDelay(t *testing.T) {
-	const studentCount, minWideCount = 16, 10
+	// Each student is one random trial, and 16 of them gave a result that any change of timing could flip.
+	const studentCount, minWideCount = 128, 80
 	params := netem.Params{
 		Delay: 35 * time.Millisecond, Jitter: 10 * time.Millisecond, LossRate: 0.34,
 		BitsPerSecond: 1_025_000, QueueDepth: 130 * time.Millisecond,

@@ -79,8 +79,8 @@ func TestNarrowLinksHearTheSpeakersThroughTheirRelaysDeath(t *testing.T) {
 
 func TestViewersFindARelayThatTheirJoinDidNotList(t *testing.T) {
 	t.Parallel()
-	const maxSilence = 9 * time.Second
-	plan := loadPlan(t, "testdata/known-bugs/only-an-unlisted-relay-lives.yaml")
+	const maxSilence = 3 * time.Second
+	plan := loadPlan(t, "testdata/regressions/only-an-unlisted-relay-lives.yaml")
 	checks := runPlan(t, plan, sim.Options{}).Evaluate(plan)
 	c := checks[slices.IndexFunc(checks, func(c check.Check) bool { return c.Metric == "path_recovery_violations" })]
 	if c.SampleCount != 8 || c.Worst.Duration > maxSilence {
