@@ -36,3 +36,15 @@ A device that underruns leaks echo. Both need a canceller of our own. The expect
 because a real overload leaks only now and then. No real room was tried.
 
 **Tests.** `web/test/voice.test.ts` and `web/test/echo.test.ts`.
+
+## Firefox
+
+The teacher's capture stalled in Firefox, so the rewind test failed. The page is not the cause. During that test, the audio clock of an idle page with one oscillator lost 215 ms, and the teacher's 192 ms:
+the simulated sound device underruns on busy CPUs. Outside the test neither lost any.
+
+| Firefox's device buffer | Audio clock's loss in 25 s | Runs that passed |
+|---|---|---|
+| Default | 89 to 370 ms | 2 of 4 |
+| 2,048 samples, as in Chromium's echo test | 13 to 34 ms | 3 of 3 |
+
+The tests now use the second. Their limits are unchanged. A real device that underruns skips speech in the same way, which remains a known issue.

@@ -80,7 +80,7 @@ Firefox's time scaling, and it was wrong: a plain WAV file of the same voice kep
 
 The stored frames show the cause. The test's teacher in Firefox loses 20 to 60 ms of capture time about twice a second. The replay puts silence into
 each hole, and at 1.5× both halves of such a syllable can be shorter than the probe's 30 ms. Letting Opus conceal the holes was tried and reverted:
-the one run still failed, now with a repeated syllable. Why that capture stalls was not traced.
+the one run still failed, now with a repeated syllable. [The cause](k53-echo-suppressor.md#firefox) is the test's sound device.
 
 Firefox also reports the failed preload of the module as a page error while the test is offline.
 

@@ -53,6 +53,8 @@ async function startProcess(
         "media.peerconnection.ice.loopback": true,
         "media.peerconnection.ice.obfuscate_host_addresses": false,
         "network.dns.disabled": true,
+        // With the default, the simulated sound device loses about 1% of its time on busy CPUs, also in an idle page.
+        "media.cubeb_latency_mtg_frames": 2048,
       },
     });
   }
