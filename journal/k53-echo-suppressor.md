@@ -48,3 +48,16 @@ the simulated sound device underruns on busy CPUs. Outside the test neither lost
 | 2,048 samples, as in Chromium's echo test | 13 to 34 ms | 3 of 3 |
 
 The tests now use the second. Their limits are unchanged. A real device that underruns skips speech in the same way, which remains a known issue.
+
+## Echo after a stall of the device: an attempt
+
+Stopping the sound server shows the leak with Chromium's real canceller. A stall of 60 ms caused none, and every one of 150 to 400 ms caused some.
+
+| The suppressor starts over | Stalls with an audible echo | Echo |
+|---|---|---|
+| Never, as now | 8 of 8 | 1,680 ms, up to -1 dBFS |
+| When the capture clock steps, up to 600 ms later | 3 of 4 | 510 ms, against 790 ms in the same four stalls without it |
+| At once, if the output's callbacks pause for 100 ms | 4 of 8 | 530 ms, up to 0 dBFS |
+
+The last was not kept. It leaves loud echo after half of the stalls. After each, it also delays a person who speaks over another by 260 ms, even with headphones, and can silence 1.5 s if it finds echo.
+A device that stalls often would be in that state all the time.
