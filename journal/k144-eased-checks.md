@@ -6,7 +6,7 @@
 
 | Excuse | Now | Test |
 |---|---|---|
-| A viewer who waits at a full relay is owed no event | Only a joiner is excused, whom T21 lets wait. The strict form **fails** for viewers who reconnect | `TestOnlyAJoinersWaitAtAFullRelayExcusesMissingEvents`; the expected failure `TestKnownMisses/K144` |
+| A viewer who waits at a full relay is owed no event | Removed with [its fix](k144-waiting-students.md). A joiner is owed every event once it is told to wait | `TestNoWaitAtAFullRelayExcusesMissingEvents` |
 | `overdue_events` is no safety row | It is one, so a late generator no longer makes it inconclusive | `TestDrainTellsOverdueEventsFromLostOnes` |
 | Revealed counts may lack answers after the next opening | Removed with [its fix](k125-earlier-recounts.md). The report still listed it | `answers-after-the-next-quiz.yaml` |
 | Any refused answer of a client that has played nothing | Removed | `late-tap-without-playout.yaml` |

@@ -183,7 +183,8 @@ func (s *Server) reviewAdmission(now timeline.Instant, subscriber *Subscriber) b
 	s.announceSession(now, subscriber)
 	// A relay may lack the key that signs a moderator's ticket.
 	isWatchingStaffAtCore := subscriber.Identity.Role.IsWatchingStaff() && subscriber.channel.ingest != nil
-	if subscriber.Feed.IsActive() || isWatchingStaffAtCore || s.Admission.hasReloaded && subscriber.isSpeakerAtRelay(now) {
+	isSubscribed := subscriber.Feed.IsActive() || subscriber.service.isWaiting
+	if isSubscribed || isWatchingStaffAtCore || s.Admission.hasReloaded && subscriber.isSpeakerAtRelay(now) {
 		s.Renew(subscriber)
 	} else if subscriber.dependsOnCores() {
 		s.queueCoresNotice(subscriber)

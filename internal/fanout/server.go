@@ -196,7 +196,7 @@ func (s *Server) HandleDatagram(now timeline.Instant, conn link.ConnID, datagram
 	case subscriber.Session.LacksRoomForStageTick() && subscriber.Feed.IsActive():
 		// The acknowledgement waits for the tick.
 	case subscriber.isImmediate() && !subscriber.isPacedByHeartbeat || !subscriber.Feed.IsActive():
-		s.wheel.schedule(now, min(subscriber.Session.GetDeadline(), now.Add(idleTick)), subscriber)
+		s.wheel.schedule(now, subscriber.getIdleDeadline(now), subscriber)
 	case subscriber.Session.HasNewLoss() && subscriber.needsEarlyVisit():
 		s.insertVisit(now, subscriber.getRepairDeadline(now), subscriber)
 	}
@@ -274,9 +274,7 @@ func (s *Server) SendAnswer(now timeline.Instant, conn link.ConnID, answer *clas
 func (s *Server) ServeChannel(now timeline.Instant, channel *Channel) {
 	s.updateAdmission(now, channel)
 	s.recordChildren(now, channel)
-	if s.host.State.IsOverloaded || s.overloadController.isDense || now < s.overloadController.saturatedUntil {
-		channel.updateRecentSpeakers(now)
-	}
+	s.updateRecentSpeakers(now, channel)
 	version := channel.GetVersion()
 	_, heartbeatCount := channel.GetHeartbeat()
 	hasChanged, hasHeartbeat := channel.servedVersion != version, channel.servedHeartbeatCount != heartbeatCount

@@ -113,7 +113,7 @@ func (s *Subscriber) SetSuspended(now timeline.Instant, isSuspended bool) {
 
 func (s *Subscriber) applySubscription(now timeline.Instant) {
 	subscription := s.Subscription
-	subscription.Active = subscription.Active && !s.isSuspended && !s.isRefused() && s.verification != unverified && !s.service.isWaiting
+	subscription.Active = subscription.Active && !s.isSuspended && !s.isRefused() && s.verification != unverified
 	isOnlyParent := s.silentParents.containsNode(now, subscription.SilentParent)
 	subscription.TeacherOnly = subscription.TeacherOnly && !isOnlyParent
 	if s.verification == unverifiable {
@@ -121,6 +121,7 @@ func (s *Subscriber) applySubscription(now timeline.Instant) {
 	}
 	subscription.Video = s.applyLayerLimit(subscription.Video)
 	s.setAttending(now, subscription.Active && !subscription.IsBackup)
+	s.applyWait(&subscription)
 	if !s.isImmediate() {
 		if !subscription.Active || subscription.Video == 0 {
 			s.videoLimit = 0

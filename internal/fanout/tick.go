@@ -38,6 +38,8 @@ func (s *Subscriber) chooseTick() (tick, longTick time.Duration) {
 	switch policy := &s.Session.Policy; {
 	case policy.IsUrgent && policy.Delay > maxUngroupedDelay:
 		return wire.AudioFrameDuration, 0
+	case s.Feed.IsStateOnly:
+		return feed.CleanTick, 0
 	case s.isImmediate() || !s.Feed.IsActive():
 		return 0, 0
 	case s.Session.IsLossy() && s.hasSpareRepairRounds():
@@ -75,7 +77,7 @@ func (s *Subscriber) getDeadline(now timeline.Instant, lag time.Duration) timeli
 	tick := s.Session.GetTick()
 	switch {
 	case !s.Feed.IsActive():
-		return min(s.Session.GetDeadline(), now.Add(idleTick))
+		return s.getIdleDeadline(now)
 	case now < s.mediaDueAt && !s.needsEarlyVisit():
 		return s.mediaDueAt
 	case s.isImmediate() && tick > 0:
@@ -99,6 +101,15 @@ func (s *Subscriber) getDeadline(now timeline.Instant, lag time.Duration) timeli
 		return s.alignToPhase(now.Add(tick-lag-pageTick), pageTick)
 	}
 	return s.alignToPhase(now, tick)
+}
+
+// getIdleDeadline returns when a subscriber without a tick is next served. For a student who waits, only an acknowledgement or a
+// message precedes the waiting list's tick.
+func (s *Subscriber) getIdleDeadline(now timeline.Instant) timeline.Instant {
+	if s.Feed.IsStateOnly && s.Session.GetQueueLength(stream.MessageQueue) == 0 && !s.Session.IsAckDue(timeline.Never) {
+		return now.Add(s.waiting.getEventTick(s.Session.IsLossy()))
+	}
+	return min(s.Session.GetDeadline(), now.Add(idleTick))
 }
 
 // hasHeadroom reports whether a clean viewer's path takes the batches of a long tick without a long queue. A saturated server

@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/fanout/presence"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
 )
 
 // journal/full-relays.md has the measurements behind these values.
@@ -23,6 +25,10 @@ const (
 	// periods, reaches maxExcessLag. That outlasts a garbage collection. At halvingLag, half of the viewers wait.
 	maxExcessLag = 3 * time.Second
 	halvingLag   = 3 * saturatedTick
+	// The events of the students who wait take one send for every sendsPerEventSend to the served ones.
+	sendsPerEventSend = 4
+	// lossyEventTickDivisor gives a lossy link as many attempts in that time.
+	lossyEventTickDivisor = 3
 	// speakerExemption outlasts the time for which a core serves a student after a release.
 	speakerExemption = 15 * time.Second
 )
@@ -90,11 +96,26 @@ func (w *waitingList) endService(state *service) {
 	state.number, state.isWaiting = 0, false
 }
 
+// getEventTick returns the period at which a student who waits gets events. At idleTick they only join the answers to its pings.
+func (w *waitingList) getEventTick(isLossy bool) time.Duration {
+	tick := sendsPerEventSend * saturatedTick * time.Duration(w.waitingCount) / time.Duration(max(w.servedCount, 1))
+	if isLossy {
+		tick /= lossyEventTickDivisor
+	}
+	return min(max(tick, saturatedTick), idleTick)
+}
+
 // isFullFor returns wire.ParentState.IsFull for subscriber.
 func (w *waitingList) isFullFor(subscriber *Subscriber) bool {
 	state, identity := &subscriber.service, &subscriber.Identity
 	return state.isWaiting || w.isFull && state.number == 0 && !state.isReserved && identity.IsStudentDevice() &&
-		subscriber.channel.speakers.onStageAt[identity.User] == 0
+		!subscriber.isRecentSpeaker()
+}
+
+// applyWait takes the media out of subscription while the subscriber waits.
+func (s *Subscriber) applyWait(subscription *wire.Subscription) {
+	s.Feed.IsStateOnly = s.service.isWaiting && subscription.Active && !subscription.TeacherOnly
+	subscription.Active = subscription.Active && !s.service.isWaiting
 }
 
 // recentSpeakers holds the students of a class who never wait, because they come from the stage, possibly on a new connection.
@@ -103,9 +124,14 @@ type recentSpeakers struct {
 	updatedAt timeline.Instant
 }
 
-func (c *Channel) updateRecentSpeakers(now timeline.Instant) {
+func (s *Subscriber) isRecentSpeaker() bool {
+	return s.channel.speakers.onStageAt[s.Identity.User] != 0
+}
+
+// updateRecentSpeakers also ends the wait of a student who has been invited.
+func (s *Server) updateRecentSpeakers(now timeline.Instant, c *Channel) {
 	r := &c.speakers
-	if now.Sub(r.updatedAt) < controlPeriod {
+	if c.ingest != nil || now.Sub(r.updatedAt) < controlPeriod {
 		return
 	}
 	r.updatedAt = now
@@ -114,8 +140,15 @@ func (c *Channel) updateRecentSpeakers(now timeline.Instant) {
 	}
 	maps.DeleteFunc(r.onStageAt, func(_ class.UserID, at timeline.Instant) bool { return now.Sub(at) > speakerExemption })
 	for _, slot := range &c.GetState(now).Stage {
-		if slot.User != "" {
-			r.onStageAt[slot.User] = now
+		if slot.User == "" {
+			continue
+		}
+		r.onStageAt[slot.User] = now
+		for _, subscriber := range s.people[presence.Person{Class: c.admissionState.id, Role: link.RoleStudent, User: slot.User}] {
+			if subscriber.service.isWaiting {
+				s.waiting.startService(subscriber)
+				s.resubscribe(now, subscriber)
+			}
 		}
 	}
 }
@@ -151,14 +184,15 @@ func (w *waitingList) serveOldest(load link.Load, resubscribe func(*Subscriber))
 // suspendNewest moves the newest viewers of the largest classes to the front of the list. A failover activates thousands of
 // standbys before their cost shows, and all would otherwise lose their audio.
 func (w *waitingList) suspendNewest(subscribers []*Subscriber, lag time.Duration, resubscribe func(*Subscriber)) {
+	subscribers = slices.DeleteFunc(subscribers, func(s *Subscriber) bool { return s.service.number == 0 || s.isRecentSpeaker() })
 	slices.SortFunc(subscribers, func(a, b *Subscriber) int { return cmp.Compare(a.service.number, b.service.number) })
 	ranks, classSizes := map[*Subscriber]int{}, map[*Channel]int{}
-	for _, subscriber := range subscribers[len(subscribers)-w.servedCount:] {
+	for _, subscriber := range subscribers {
 		classSizes[subscriber.channel]++
 		ranks[subscriber] = classSizes[subscriber.channel]
 	}
 	slices.SortStableFunc(subscribers, func(a, b *Subscriber) int { return cmp.Compare(ranks[a], ranks[b]) })
-	newest := subscribers[len(subscribers)-int(time.Duration(w.servedCount)*lag/(lag+halvingLag)):]
+	newest := subscribers[len(subscribers)-int(time.Duration(len(subscribers))*lag/(lag+halvingLag)):]
 	for _, subscriber := range newest {
 		w.endService(&subscriber.service)
 		subscriber.service = service{isWaiting: true}
@@ -168,14 +202,16 @@ func (w *waitingList) suspendNewest(subscribers []*Subscriber, lag time.Duration
 	w.subscribers, w.waitingCount = slices.Concat(newest, w.subscribers), w.waitingCount+len(newest)
 }
 
+func (s *Server) resubscribe(now timeline.Instant, subscriber *Subscriber) {
+	subscriber.applySubscription(now)
+	s.Wake(now, subscriber)
+}
+
 // controlWaiting ends a control period. New viewers wait from when some lose all video, because a worker that admitted them
 // until the last video was shed would have no reserve.
 func (s *Server) controlWaiting(now timeline.Instant) {
 	g, w := &s.overloadController, &s.waiting
-	resubscribe := func(subscriber *Subscriber) {
-		subscriber.applySubscription(now)
-		s.Wake(now, subscriber)
-	}
+	resubscribe := func(subscriber *Subscriber) { s.resubscribe(now, subscriber) }
 	lag := min(g.minLag, g.previousMinLag, stream.MaxAudioAge)
 	w.excessLag += time.Duration(float64(lag-severeLag) * float64(now.Sub(g.startedAt)) / float64(controlPeriod))
 	if g.maxPressure < maxPressure || lag < severeLag || g.load.IdleShare > minIdleShare {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
@@ -83,6 +84,23 @@ func TestSuspensionSparesASmallClassBesideALargeOne(t *testing.T) {
 	for index, subscriber := range subscribers {
 		if expected := index >= 2 && subscriber.channel == large; subscriber.service.isWaiting != expected {
 			t.Errorf("isWaiting of subscriber %d is %t, expected %t", index, !expected, expected)
+		}
+	}
+}
+
+func TestSuspensionSparesAStudentWhoHasJustLeftTheStage(t *testing.T) {
+	var w waitingList
+	var subscribers []*Subscriber
+	channel := &Channel{speakers: recentSpeakers{onStageAt: map[class.UserID]timeline.Instant{"speaker": 1}}}
+	for _, user := range []class.UserID{"oldest", "newest", "speaker"} {
+		subscriber := &Subscriber{Identity: link.Identity{User: user}, channel: channel}
+		w.startService(subscriber)
+		subscribers = append(subscribers, subscriber)
+	}
+	w.suspendNewest(slices.Clone(subscribers), halvingLag, func(*Subscriber) {})
+	for _, subscriber := range subscribers {
+		if expected := subscriber.Identity.User == "newest"; subscriber.service.isWaiting != expected {
+			t.Errorf("isWaiting of %s is %t, expected %t", subscriber.Identity.User, !expected, expected)
 		}
 	}
 }

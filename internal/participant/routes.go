@@ -191,6 +191,11 @@ func (r *routes) getConditions(now timeline.Instant, needsCores bool) selection.
 		if r.isLossy() {
 			conditions.LateAge = lossyCoreLateAge
 		}
+		// By a core's limit, the relay to which a speaker returns would count as down at most of its ticks.
+		relay := stream.GetSource(r.selector.FindBestInTier(selection.TierTree, nil))
+		if !needsCores && relay != nil && relay.GetState().IsOverloaded {
+			conditions.MaxAge = slowLateAge
+		}
 	} else if r.selector.IsEveryParentOverloaded() {
 		conditions.MaxAge = slowLateAge
 	} else if source := stream.GetSource(primary); source != nil && source.Session != nil && source.Session.GetPeerLongTick() > 0 {

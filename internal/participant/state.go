@@ -45,6 +45,10 @@ func (p *Participant) reportState(now timeline.Instant) {
 			audience.OnTimeCount = 0
 		}
 	}
+	if p.IsWaitingForRelay() {
+		// A full relay sends the board's pages.
+		source = stream.GetSource(p.routes.selector.GetPrimary())
+	}
 	p.upstream.ReportState(source, audience, false)
 }
 

@@ -46,6 +46,8 @@ type Feed struct {
 	IsLocalOnly bool
 	// IsBaseOnly omits the discardable frames, whatever the path carries.
 	IsBaseOnly bool
+	// IsStateOnly gives an inactive subscription the mutes, events and board pages. It takes effect at the next Subscribe.
+	IsStateOnly bool
 	// Sign is set by wire.Subscription.IsSigned, and signs the snapshots, events and pages.
 	Sign func(message []byte) uint64
 
@@ -159,7 +161,7 @@ func (f *Feed) SkipAudioBefore(capture timeline.ClassTime) {
 // cancelQueued leaves the link to the viewer's next parent. The viewer's position says where its events resume.
 func (f *Feed) cancelQueued() {
 	f.session.CancelAudio()
-	if f.session.GetQueueLength(stream.EventQueue)+f.session.GetQueueLength(stream.CatchUpQueue) > 0 {
+	if !f.IsStateOnly && f.session.GetQueueLength(stream.EventQueue)+f.session.GetQueueLength(stream.CatchUpQueue) > 0 {
 		f.session.CancelEvents()
 		f.nextEvent = 0
 	}
@@ -171,6 +173,10 @@ func (f *Feed) Update(now timeline.Instant) {
 		f.session.QueueAttestations(f.buffer.Attestations)
 	}
 	if !f.isActive {
+		if f.IsStateOnly {
+			f.queueEvents(now)
+			f.queueBoard(now)
+		}
 		return
 	}
 	f.queueAudio(now, &f.teacherAudio, stream.TeacherAudioQueue)
@@ -207,7 +213,7 @@ func (f *Feed) queueBoard(now timeline.Instant) {
 		f.queuePages(now)
 		f.hasPagesToQueue = f.pages.isBusy()
 	}
-	if f.slides != nil && f.slideVersion != f.buffer.slides.version {
+	if f.isActive && f.slides != nil && f.slideVersion != f.buffer.slides.version {
 		f.queueSlides(now)
 	}
 }

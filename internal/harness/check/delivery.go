@@ -33,8 +33,8 @@ func selectDeliveryMetric(hasArrivedInDrain bool) metricID {
 // evaluateLostEvents counts the events acknowledged by the delivery limit that the client lacked at Leave.
 func (r *Recorder) evaluateLostEvents() {
 	due := r.findDeliveryLimit()
-	// T21 lets a joiner wait, so the admission counts as the join. A viewer who has had audio is owed every event through any wait.
-	if max(r.config.Start, r.wait.admittedAt) > due.Add(-r.config.Link.getJoinAllowance()) {
+	// A joiner who waits has no connection until it is told to. From then on it is owed every event.
+	if max(r.config.Start, r.wait.toldAt) > due.Add(-r.config.Link.getJoinAllowance()) {
 		return
 	}
 	record := r.config.Class

@@ -54,8 +54,8 @@ func TestPagesAreLostUnlessAllArriveInTheDrain(t *testing.T) {
 	}
 }
 
-func TestOnlyAJoinersWaitAtAFullRelayExcusesMissingEvents(t *testing.T) {
-	for firstAudioTime, expectedLostCount := range map[timeline.Instant]uint64{timeline.Never: 0, getInstant(1): 1} {
+func TestNoWaitAtAFullRelayExcusesMissingEvents(t *testing.T) {
+	for firstAudioTime, expectedLostCount := range map[timeline.Instant]uint64{timeline.Never: 1, getInstant(1): 1} {
 		r, _ := newHandoffEvaluator(Link{})
 		r.firstAudioTime = firstAudioTime
 		r.config.Class.data.Events = []eventRecord{{}, {Acknowledgements: []acknowledgement{{Time: getInstant(20)}}}}

@@ -23,8 +23,6 @@ type waitRecord struct {
 	toldAt timeline.Instant
 	// endedAt is the end of the last wait, timeline.Never during one, and 0 without any.
 	endedAt timeline.Instant
-	// admittedAt is the endedAt of the last wait that preceded the first audio.
-	admittedAt timeline.Instant
 }
 
 // RecordWaiting notes that the client has begun or ceased to tell its user that the relays are full. Only a wait that begins
@@ -46,9 +44,6 @@ func (r *Recorder) RecordWaiting(now timeline.Instant, isWaiting bool) {
 			r.audioStart = min(now.Add(r.config.Link.getJoinAllowance()), r.audioStart)
 			r.videoStart = r.audioStart
 		}
-	}
-	if isJoiner || r.wait.admittedAt == timeline.Never {
-		r.wait.admittedAt = r.wait.endedAt
 	}
 }
 

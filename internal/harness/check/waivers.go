@@ -7,7 +7,6 @@ var waivers = []struct{ target, description string }{
 	{"T6", "the play rate across a hole in the audio"},
 	{"T8", "a hand that is raised during an unanswered invitation"},
 	{"T9", "a speaker's frames in the 1.5 s after its release"},
-	{"T10", "the events of a joiner who waits for admission in a declared overload"},
 	{"T10", "a hidden page that is missing for no longer than its transfer at 16 kbit/s takes"},
 	{"T15", "T2, T3 and T8 after a fault whose window overlaps another's, apart from the rows of the whole run"},
 	{"T19", "paths with an MTU under 1,280, or a link between nodes that is slower than 200 ms, or than 120 ms with loss"},

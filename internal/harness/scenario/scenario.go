@@ -72,6 +72,14 @@ type Cluster struct {
 	// RelaySlowdown, if positive, makes a simulated relay's work take that many times as long as a real one's.
 	// With 0 it takes no time. Real processes ignore it.
 	RelaySlowdown int `yaml:"relay_slowdown"`
+	// RelayCPULoss applies only with a RelaySlowdown.
+	RelayCPULoss CPULoss `yaml:"relay_cpu_loss,omitempty"`
+}
+
+// CPULoss gives Share of each simulated worker's CPU time to another process, from At on.
+type CPULoss struct {
+	At    time.Duration `yaml:"at"`
+	Share float64       `yaml:"share"`
 }
 
 // RegionRoundTrip sets the round-trip time between two regions.

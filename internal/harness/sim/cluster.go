@@ -181,6 +181,9 @@ func (c *cluster) startRelay(n *node) {
 		}, host.GetNetwork(), host.GetMesh())
 		if slowdown := c.plan.Scenario.Cluster.RelaySlowdown; slowdown > 0 {
 			host.SetCPUCost(workerCost.Multiply(slowdown))
+			if loss := c.plan.Scenario.Cluster.RelayCPULoss; loss.Share > 0 {
+				c.kernel.Schedule(max(loss.At, c.kernel.GetTime()), func() { host.SetLostCPUShare(loss.Share) })
+			}
 		}
 		host.Start(n.workers[index])
 	}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"slices"
 	"testing"
 
 	"zuhra.academy/classroom/internal/harness/knownbug"
@@ -13,8 +12,8 @@ import (
 )
 
 // findMiss returns the first miss of metric within seedCount seeds from the scenario's own. A violation of any safety
-// metric but those in knownViolations fails the test.
-func findMiss(t *testing.T, loaded *scenario.Scenario, seedCount int, metric string, knownViolations ...string) (miss error) {
+// metric fails the test.
+func findMiss(t *testing.T, loaded *scenario.Scenario, seedCount int, metric string) (miss error) {
 	for ; miss == nil && seedCount > 0; seedCount, loaded.Seed = seedCount-1, loaded.Seed+1 {
 		plan := scenario.Expand(loaded)
 		for _, c := range runPlan(t, plan, sim.Options{}).Evaluate(plan) {
@@ -24,7 +23,7 @@ func findMiss(t *testing.T, loaded *scenario.Scenario, seedCount int, metric str
 			failure := fmt.Errorf("seed %d: %s (%s) = %v, expected %s %v", loaded.Seed, c.Metric, c.Scope, c.Value, c.Comparison, c.Limit)
 			if c.Metric == metric {
 				miss = errors.Join(miss, failure)
-			} else if c.Safety && !slices.Contains(knownViolations, c.Metric) {
+			} else if c.Safety {
 				t.Error(failure)
 			}
 		}
@@ -36,11 +35,8 @@ func TestKnownMisses(t *testing.T) {
 	t.Parallel()
 	// The search ends at the first miss, so the later seeds cost nothing until a change of timing moves it.
 	const directory, seedCount = "testdata/known-bugs/", 8
-	const massReconnectPath = directory + "mass-reconnect-beyond-handshake-rate.yaml"
-	missingEventMetrics := []string{"lost_events", "overdue_events"}
 	for _, test := range []struct {
 		bugID, path, metric string
-		knownViolations     []string
 	}{
 		{bugID: "K48", path: directory + "board-behind-lossy-policer.yaml", metric: "unconverged_board"},
 		{bugID: "K51", path: directory + "downloads-fill-deep-queue.yaml", metric: "path_recovery_violations"},
@@ -52,8 +48,7 @@ func TestKnownMisses(t *testing.T) {
 		{bugID: "K55", path: directory + "downlink-collapse.yaml", metric: "teacher_audio_on_time"},
 		{bugID: "K55", path: directory + "strokes-at-100-kbits.yaml", metric: "teacher_audio_on_time"},
 		{bugID: "K56", path: directory + "relay-death-in-storm.yaml", metric: "hand_answer_p99"},
-		{bugID: "K56", path: massReconnectPath, metric: "viewers_refused_audio", knownViolations: missingEventMetrics},
-		{bugID: "K144", path: massReconnectPath, metric: "lost_events", knownViolations: missingEventMetrics},
+		{bugID: "K56", path: directory + "mass-reconnect-beyond-handshake-rate.yaml", metric: "viewers_refused_audio"},
 		{bugID: "K57", path: directory + "handoff-skip-lossy-downlink.yaml", metric: "narrow_handoffs_without_skip"},
 		{bugID: "K57", path: directory + "handoffs-on-varying-links.yaml", metric: "handoffs_without_gap"},
 		{bugID: "K59", path: directory + "teacher-video-lossy-downlink.yaml", metric: "teacher_video_frozen"},
@@ -66,7 +61,7 @@ func TestKnownMisses(t *testing.T) {
 		t.Run(test.bugID+"/"+filepath.Base(test.path), func(t *testing.T) {
 			t.Parallel()
 			loaded := loadPlan(t, test.path).Scenario
-			knownbug.ExpectFailure(t, test.bugID, findMiss(t, loaded, seedCount, test.metric, test.knownViolations...))
+			knownbug.ExpectFailure(t, test.bugID, findMiss(t, loaded, seedCount, test.metric))
 		})
 	}
 }

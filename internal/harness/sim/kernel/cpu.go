@@ -23,9 +23,13 @@ type CPUCost struct {
 	Handshake time.Duration
 }
 
+func (c *CPUCost) listDurations() []*time.Duration {
+	return []*time.Duration{&c.Receive, &c.Send, &c.Datagram, &c.Message, &c.Handshake}
+}
+
 // Multiply returns the cost on a CPU that is factor times slower.
 func (c CPUCost) Multiply(factor int) CPUCost {
-	for _, duration := range []*time.Duration{&c.Receive, &c.Send, &c.Datagram, &c.Message, &c.Handshake} {
+	for _, duration := range c.listDurations() {
 		*duration *= time.Duration(factor)
 	}
 	return c
@@ -47,6 +51,13 @@ func (h *Host) SetCPUCost(cost CPUCost) {
 	h.cpu = &cpu{cost: cost, backlog: admission.NewQueue[*endpoint](h.GetInstant(), cost.Handshake)}
 	h.cpu.busyUntil, h.cpu.handshakesBusyUntil = h.kernel.now, h.kernel.now
 	h.advanceBacklog()
+}
+
+// SetLostCPUShare lengthens all work of a host with a CPUCost, as if another process took share of its CPU.
+func (h *Host) SetLostCPUShare(share float64) {
+	for _, duration := range h.cpu.cost.listDurations() {
+		*duration = time.Duration(float64(*duration) / (1 - share))
+	}
 }
 
 func (h *Host) chargeTime(duration time.Duration) {
