@@ -34,9 +34,18 @@ A restarted recorder writes the running classes' events, and ten minutes of thei
 missing audio is a safety rule again, no fault excuses a missing event, and only a fault that may leave no path excuses a marked gap in the audio.
 In that form, seed 44104 held through two full restarts, with 13 students and only the five kinds of fault that had been excused or concern recorders.
 
-**What remains.** Audio is lost, and marked, if every core that has it stops before any recorder can read it. Three of about 300 seeds of the swarm at intensity 5 lacked audio, each with a core's restart, and
-the one that was shrunk had that cause. The swarm therefore waives that row if a core's process ends beside another fault. A fix would keep the backlog on the cores' disks. It was not tried, and must first tell cores which classes are recorded, or it would store the others' speech too. Video and speakers' voices from a time without any recorder are lost and marked too.
-A power loss can take the journal's last second.
+**The cores' disks.** A restart of every core still lost what no recorder had read, in three of about 300 seeds of the swarm at intensity 5. A core now appends each audio frame of a recorded class's teacher to a file,
+on another goroutine, and syncs it each second. The next process reads the files beside its media loop, and meanwhile tells recorders that more follows. A spare bit in the teacher's ticket says that the class is recorded,
+because recorders that are down from the start never ask. Other classes never reach the disk.
+
+The ten minutes start again with each process, so an outage of a day loses nothing. A file is removed unread after seven days, which bounds a crash loop. For the same reason a recorder waits ten minutes for a silent core
+whatever the class's age. Keeping only unread frames was rejected: the recorder that has read one can lose its disk while the other is down.
+The cost, computed, is about 10 MB of disk and one sync a second on each core of a recorded class. Deleting a class leaves those files until they expire.
+
+`promises/` no longer excuses any missing audio. The swarm waives it only if a core is killed for good beside another fault, and no longer for a restart or a drain.
+
+**What remains.** Audio is lost, and marked, if no recorder runs for ten minutes, or every core that has it stays down for ten minutes in which a recorder waits. No store that can be reached has it in the second case.
+A power loss can take the last second, because media must not wait for a sync. Video and speakers' voices from a time without any recorder are lost and marked too.
 
 **Events after the archival.** The first fix still lost acknowledged events if no recorder ran within 15 minutes of the end. Now the end of a recorded class tells its shard to keep the files, and the archival
 adds the last, shorter one. A recorder captures every ended class whose recording is not settled, and reads slides as files, which an archived class still has. A gateway releases the events one check after
@@ -51,4 +60,5 @@ That costs about 6 MB on each core of an unrecorded class with a teacher, instea
 promise that a recording has none after a turn. So an object of the track `speech` now marks a gap before a recorder removes speech from over a second after a release.
 
 **Tests.** `archive/spool_test.go`, `TestRefusedObjectIsRepeatedOrMarkedAsAGap`, `TestEveryFinalEventIsInAFileOrAWatchUntilTheArchival`, `TestRecordersThatReturnAfterTheEndGetAllEventsAndAudio`, and the regressions
-`all-recorders-restart.yaml` and `all-recorders-partitioned.yaml`. `known-bugs/core-restarts-without-recorders.yaml` is expected to fail.
+`all-recorders-restart.yaml`, `all-recorders-partitioned.yaml` and `core-restarts-without-recorders.yaml`. `TestAudioThatNoRecorderHasReadSurvivesARestartOfEveryCore` uses real processes, and
+`TestStoredBacklogSurvivesDowntimeAndThenExpires` shows the expiry. `known-bugs/core-dies-without-recorders.yaml` is expected to fail.

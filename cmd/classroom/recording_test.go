@@ -61,6 +61,11 @@ func startRecordedTeacher(t *testing.T, cluster *localcluster.Cluster) *recorded
 	c.teacher = joinClass(t, cluster, "north", auth.RoleTeacher, "teacher")
 	requireSuccess(t, c.teacher.WaitForPhase(t.Context(), client.PhaseOnStage))
 	c.waitUntilReceived(t)
+	c.startPublishing(t)
+	return c
+}
+
+func (c *recordedClass) startPublishing(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var publisher sync.WaitGroup
 	publisher.Go(func() { c.publishFrames(ctx) })
@@ -68,7 +73,6 @@ func startRecordedTeacher(t *testing.T, cluster *localcluster.Cluster) *recorded
 		cancel()
 		publisher.Wait()
 	}
-	return c
 }
 
 func (c *recordedClass) publishFrames(ctx context.Context) {

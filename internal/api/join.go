@@ -107,6 +107,8 @@ func (r *Reply) GetIdentity() link.Identity {
 		Name:    r.Identity.Name,
 		Node:    r.proxy,
 		Session: r.Identity.Session,
+
+		IsRecorded: r.Class.IsRecorded,
 	}
 	if layer := r.Class.MaxVideoLayer; layer != nil {
 		identity.MaxLayerCount = uint8(*layer + 1)

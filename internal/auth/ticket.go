@@ -34,6 +34,8 @@ const (
 	// digestUserSize is the UserSize of a ticket that holds link.Identity.GetDigest instead of the user ID and the name.
 	digestUserSize = 0xff
 	roleBitCount   = 5
+	// recordedFlag is the highest of those bits, which no role uses.
+	recordedFlag = 1 << (roleBitCount - 1)
 )
 
 // Errors of TicketSealer.Open.
@@ -64,7 +66,7 @@ type Ticket struct {
 // or the CertificateProof. With the key ID, nonce and tag, the largest ticket has all the 191 bytes that fit.
 type ticketHeader struct {
 	Class link.ClassRoute
-	// RoleAndLayers has the link.Role in its low roleBitCount bits, and link.Identity.MaxLayerCount above.
+	// RoleAndLayers has the link.Role and recordedFlag in its low roleBitCount bits, and link.Identity.MaxLayerCount above.
 	RoleAndLayers     uint8
 	Node              link.NodeID
 	Session           uint64
@@ -175,9 +177,13 @@ func (s *TicketSealer) Seal(ticket Ticket) (string, error) {
 	if !identity.FitsTicket() {
 		person, userSize = string(identity.GetDigest()), digestUserSize
 	}
+	roleAndLayers := uint8(identity.Role) | identity.MaxLayerCount<<roleBitCount
+	if identity.IsRecorded {
+		roleAndLayers |= recordedFlag
+	}
 	plaintext, err := binary.Append(nil, binary.BigEndian, ticketHeader{
 		Class:             identity.Class,
-		RoleAndLayers:     uint8(identity.Role) | identity.MaxLayerCount<<roleBitCount,
+		RoleAndLayers:     roleAndLayers,
 		Node:              identity.Node,
 		Session:           identity.Session,
 		ExpiryUnixSeconds: uint32(ticket.Expiry.Unix()),
@@ -218,7 +224,7 @@ func (s *TicketSealer) Open(sealed string, now time.Time) (Ticket, error) {
 	var header ticketHeader
 	headerSize, err := binary.Decode(plaintext, binary.BigEndian, &header)
 	var certificateProof link.Proof
-	role := link.Role(header.RoleAndLayers & (1<<roleBitCount - 1))
+	role := link.Role(header.RoleAndLayers & (recordedFlag - 1))
 	if err == nil && role.IsStaff() {
 		plaintext, err = key.verifySignature(plaintext)
 	} else if size := len(plaintext) - link.ProofSize; err == nil {
@@ -247,6 +253,7 @@ func (s *TicketSealer) Open(sealed string, now time.Time) (Ticket, error) {
 			Session:  header.Session,
 
 			SessionProof: header.SessionProof, CertificateProof: certificateProof, MaxLayerCount: header.RoleAndLayers >> roleBitCount,
+			IsRecorded: header.RoleAndLayers&recordedFlag != 0,
 		},
 		Expiry:      expiry,
 		Certificate: header.Certificate,

@@ -34,16 +34,21 @@ type audioBacklog struct {
 	frames []backlogFrame
 	// expiredCount frames have preceded frames.
 	expiredCount int
+	// storedCount frames, including the expired ones, have gone to Config.StoreFrame, which gets none unless isRecorded is set.
+	storedCount int
+	isRecorded  bool
 	// payloads is the block that takes the next payload.
 	payloads []byte
 	// usedAt is the time of the last frame or request.
 	usedAt timeline.Instant
 }
 
-// audioBacklogs holds the backlogs of a core. Every class has one, because a core does not know which classes are recorded.
+// audioBacklogs holds the backlogs of a core. Every class has one, because a core may not know that a class is recorded.
 type audioBacklogs struct {
 	byClass map[backlogKey]*audioBacklog
 	trimAt  timeline.Instant
+	// isRestoring is set until the last Core.RestoreFrames.
+	isRestoring bool
 }
 
 func (c *Core) getOrCreateBacklog(now timeline.Instant, key backlogKey) *audioBacklog {
@@ -61,17 +66,22 @@ func (h *hostedClass) addToBacklog(now timeline.Instant, frame *wire.Frame) {
 	if !frame.IsAudio() {
 		return
 	}
-	b, stored := h.core.getOrCreateBacklog(now, backlogKey{h.route.ID, h.route.LogEpoch}), backlogFrame{*frame, now}
+	key := backlogKey{h.route.ID, h.route.LogEpoch}
+	b, stored := h.core.getOrCreateBacklog(now, key), backlogFrame{*frame, now}
 	if cap(b.payloads)-len(b.payloads) < len(frame.Payload) {
 		b.payloads = make([]byte, 0, max(payloadBlockSize, len(frame.Payload)))
 	}
 	b.payloads = append(b.payloads, frame.Payload...)
 	stored.Payload = b.payloads[len(b.payloads)-len(frame.Payload):]
-	b.frames = append(b.frames, stored)
+	b.frames, b.isRecorded = append(b.frames, stored), b.isRecorded || h.isRecorded
+	h.core.storeNewFrames(key, b)
 }
 
 func (c *Core) answerBacklogRequest(now timeline.Instant, from link.Address, position recording.BacklogPosition) {
-	b := c.getOrCreateBacklog(now, backlogKey{position.Class, position.LogEpoch})
+	key := backlogKey{position.Class, position.LogEpoch}
+	b := c.getOrCreateBacklog(now, key)
+	b.isRecorded = true
+	c.storeNewFrames(key, b)
 	index := 0
 	if position.BacklogID == b.id {
 		index = min(max(position.FrameCount, b.expiredCount)-b.expiredCount, len(b.frames))
@@ -82,7 +92,8 @@ func (c *Core) answerBacklogRequest(now timeline.Instant, from link.Address, pos
 	}
 	position.BacklogID, position.FrameCount = b.id, b.expiredCount+index
 	c.mesh.Send(from, recording.EncodeBacklogReply(recording.BacklogReply{
-		Next: position, Frames: recording.EncodeFrames(recording.SortDistinctFrames(frames)), HasMore: index < len(b.frames),
+		Next: position, Frames: recording.EncodeFrames(recording.SortDistinctFrames(frames)),
+		HasMore: index < len(b.frames) || c.backlogs.isRestoring,
 	}))
 }
 

@@ -28,6 +28,8 @@ type hostedClass struct {
 	createdAt timeline.Instant
 	// hasSignedCores is set once a ticket of staff, which no relay can seal, has named route.Cores.
 	hasSignedCores bool
+	// isRecorded is set once a ticket of staff has had link.Identity.IsRecorded.
+	isRecorded bool
 	// replacedAt is when this core ceased to be one of the class, or 0.
 	replacedAt timeline.Instant
 	// newestSession is the highest of the people who have connected in the log epoch of route.

@@ -43,6 +43,8 @@ type Config struct {
 	// SaveClocks and StoredClocks are the same for the class clocks.
 	SaveClocks   func([]StoredClock)
 	StoredClocks []StoredClock
+	// StoreFrame, if set, starts to write a frame to the disk, and never blocks. The caller of New must then call Core.RestoreFrames.
+	StoreFrame func(StoredFrame)
 	// OpenStampStore is optional, and can return nil. route has no cores.
 	OpenStampStore func(route link.ClassRoute) StampStore
 }
@@ -86,7 +88,7 @@ func New(config Config, network link.Network, mesh link.Mesh) *Core {
 	c.server, c.retainedMutes = fanout.NewServer(c.host), map[class.ID]*retainedMutes{}
 	c.storedMutes, c.storedClocks = config.StoredMutes, config.StoredClocks
 	c.mesh, c.server.Admission.Renew, c.server.Admission.GetEndpoint = mesh, config.Renew, config.GetEndpoint
-	c.backlogs.byClass = map[backlogKey]*audioBacklog{}
+	c.backlogs = audioBacklogs{byClass: map[backlogKey]*audioBacklog{}, isRestoring: config.StoreFrame != nil}
 	c.floor = floorclient.New(config.Floor, mesh, floorSink{c})
 	c.server.Admission.Visits, c.server.Admission.GetRevokedNodes = c.floor, config.GetRevokedNodes
 	return c
@@ -128,6 +130,7 @@ func (c *Core) HandleOpen(now timeline.Instant, conn link.ConnID, peer *link.Ide
 	}
 	hosted := c.hostClass(now, peer.Class)
 	hosted.hasSignedCores = hosted.hasSignedCores || peer.Role.IsStaff() && peer.Class.Cores == hosted.route.Cores
+	hosted.isRecorded = hosted.isRecorded || peer.Role.IsStaff() && peer.IsRecorded
 	hosted.newestSession = max(hosted.newestSession, getPersonSession(peer))
 	hosted.addSubscriber(now, c.server.AddSubscriber(now, conn, peer, hosted.channel))
 }

@@ -113,6 +113,8 @@ type Identity struct {
 	SessionProof, CertificateProof Proof
 	// MaxLayerCount is the number of the teacher's video layers that the peer may receive, or 0 for all.
 	MaxLayerCount uint8
+	// IsRecorded lets a core keep the teacher's audio on its disk.
+	IsRecorded bool
 	// KeyGeneration is no part of the ticket. It is that of the node which opened it, and changes when that node's key is replaced.
 	KeyGeneration uint32
 	// NeedsRenewal is set by that node if it seals with another key than the ticket's.

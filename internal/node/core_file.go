@@ -24,13 +24,17 @@ type coreFile[Entry any] struct {
 	pending chan []Entry
 }
 
+// getCorePath returns the path of the core's file or directory with the extension name.
+func (p *process) getCorePath(name string) string {
+	if p.enrolled != nil {
+		return filepath.Join(p.enrolled.StateDirectory, name)
+	}
+	return p.getCluster().GetDataDirectory(p.self) + "." + name
+}
+
 // startCoreFile writes the file with the extension name until ctx is canceled.
 func startCoreFile[Entry any](ctx context.Context, p *process, name string) *coreFile[Entry] {
-	path := p.getCluster().GetDataDirectory(p.self) + "." + name
-	if p.enrolled != nil {
-		path = filepath.Join(p.enrolled.StateDirectory, name)
-	}
-	file := newCoreFile[Entry](path, p.logger)
+	file := newCoreFile[Entry](p.getCorePath(name), p.logger)
 	p.startTask(ctx, file.writeOnChange)
 	return file
 }

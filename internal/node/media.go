@@ -65,8 +65,10 @@ func newJobRunner(ctx context.Context, endpoint *transport.Endpoint) feed.JobRun
 
 func (p *process) startCore(ctx context.Context) (role, error) {
 	mutes, clocks := startCoreFile[core.StoredMutes](ctx, p, "mutes"), startCoreFile[core.StoredClock](ctx, p, "clocks")
+	backlog := newBacklogStore(p.getCorePath("backlog"), p.logger)
+	var machine *core.Core
 	newMachine := func(_ link.Address, network *transport.Endpoint, mesh link.Mesh) mediaMachine[core.Stats] {
-		return core.New(core.Config{
+		machine = core.New(core.Config{
 			Self: p.self.ID, Floor: p.getFloorConfig(), GetUnixTime: udp.ToTime, Renew: p.renewAdmission, GetEndpoint: p.getEndpoint,
 			CoreKeys:        p.secrets.Tickets,
 			GetRevokedNodes: p.getRevokedNodes,
@@ -77,12 +79,21 @@ func (p *process) startCore(ctx context.Context) (role, error) {
 			StoredClocks:    clocks.loadEntries(),
 			SaveClocks:      clocks.saveEntries,
 			OpenStampStore:  p.openStampStore,
+			StoreFrame:      backlog.storeFrame,
 		}, network, mesh)
+		return machine
 	}
 	media, err := startMediaServer(ctx, p, coreWakeInterval, newMachine)
 	if err != nil {
 		return role{}, err
 	}
+	p.startTask(ctx, func(ctx context.Context) error {
+		backlog.runTasks(ctx, func(frames []core.StoredFrame, isLast bool) {
+			// This fails only when the node stops.
+			_ = media.server.GetEndpoint(0).Call(ctx, func(now timeline.Instant) { machine.RestoreFrames(now, frames, isLast) })
+		})
+		return nil
+	})
 	return media.getRole(p.self.Role), nil
 }
 

@@ -15,11 +15,9 @@ import (
 const (
 	// backlogInterval separates the requests to one core. It is below settleDelay, so a frame that the stream lacks joins its segment.
 	backlogInterval = time.Second
-	// minBacklogTimeout is the least time for which an ended class waits for a core.
+	// minBacklogTimeout is the time for which the capture of an ended class stays subscribed.
 	minBacklogTimeout = 5 * time.Second
-	// maxClockDifference bounds the error of a class's age, which comes from two wall clocks.
-	maxClockDifference = 2 * time.Minute
-	frameSetWordSize   = 64
+	frameSetWordSize  = 64
 )
 
 // backlogReader follows one core's backlog of the teacher's audio.
@@ -94,8 +92,9 @@ func (c *capture) handleBacklog(now timeline.Instant, core link.NodeID, reply *r
 }
 
 // hasReadBacklogs reports whether the cores of an unlisted class have no further frames. A silent core has some until they expire.
+// The age of the class does not shorten that, because a core that was down keeps its stored frames for as long after its start.
 func (c *capture) hasReadBacklogs(now timeline.Instant) bool {
-	return now.Sub(c.unlistedAt) > max(recording.BacklogDuration-c.ageWhenUnlisted, minBacklogTimeout) ||
+	return now.Sub(c.unlistedAt) > recording.BacklogDuration ||
 		!slices.ContainsFunc(c.backlogs, func(reader *backlogReader) bool { return reader.drainedAt <= c.unlistedAt })
 }
 

@@ -66,8 +66,6 @@ type capture struct {
 	connectedTime timeline.ClassTime
 	// unlistedAt is when the directory stopped listing the class as running, or timeline.Never.
 	unlistedAt timeline.Instant
-	// ageWhenUnlisted is a time for which the class had certainly been over at unlistedAt.
-	ageWhenUnlisted time.Duration
 	// isSubscribed says that upstream has a source.
 	isSubscribed bool
 	// finalIndex is the newest event that floor control has reported as final.

@@ -254,7 +254,7 @@ func (r *Recorder) captureRunningClass(now timeline.Instant, record *floordirect
 		c = newCapture(now, r, record.Route)
 		r.captures = append(r.captures, c)
 	}
-	c.route.Cores, c.unlistedAt, c.ageWhenUnlisted = record.Route.Cores, timeline.Never, 0
+	c.route.Cores, c.unlistedAt = record.Route.Cores, timeline.Never
 	c.addBacklogReaders(record)
 	if !c.isSubscribed {
 		c.subscribeToStream()
@@ -307,7 +307,7 @@ func (r *Recorder) captureEndedClass(now timeline.Instant, record *floordirector
 		r.config.Archive.SetCaptureFinished(id, true)
 	case !r.isFinished[id]:
 		c := newCapture(now, r, record.Route)
-		c.unlistedAt, c.ageWhenUnlisted = now, max(r.getEndAge(now, record)-maxClockDifference, 0)
+		c.unlistedAt = now
 		c.addBacklogReaders(record)
 		r.captures = append(r.captures, c)
 	}

@@ -4,8 +4,25 @@ import (
 	"cmp"
 	"slices"
 
+	"zuhra.academy/classroom/internal/codec"
 	"zuhra.academy/classroom/internal/wire"
 )
+
+// AppendFragment appends a record with the path and the data of fragment, each with its length.
+func AppendFragment(dst []byte, fragment Object) []byte {
+	return codec.AppendBytes(codec.AppendBytes(dst, []byte(fragment.Path)), fragment.Data)
+}
+
+// DecodeFragments returns the intact fragments in a file of AppendFragment's records, the last of which can be incomplete.
+func DecodeFragments(data []byte) (fragments []Object) {
+	for reader := codec.NewReader(data); reader.Len() > 0 && reader.Err() == nil; {
+		fragment := Object{Path: string(reader.ReadBytes(len(data))), Data: reader.ReadBytes(len(data))}
+		if _, err := fragment.VerifyContent(); err == nil {
+			fragments = append(fragments, fragment)
+		}
+	}
+	return fragments
+}
 
 // JoinFragments returns one object for all frames with one Key in fragments, and the other fragments as they are. The result is sorted
 // by path.

@@ -3,7 +3,6 @@ package rules
 import (
 	"iter"
 	"slices"
-	"strings"
 
 	"zuhra.academy/classroom/client"
 	"zuhra.academy/classroom/promises/history"
@@ -34,27 +33,12 @@ func (c *class) iterateHeardFrames() iter.Seq2[*history.Frame, bool] {
 	}
 }
 
-// listBacklogLosses returns the outages in which a core can have died with frames that no recorder had read (K103).
-// An outage without targets may have hit any node.
-func (c *class) listBacklogLosses() (losses intervals) {
-	isCoreKill := func(target string) bool { return strings.HasPrefix(target, "kill:core") }
-	for _, fault := range c.faults {
-		if fault.impact == history.Outage && (len(fault.targets) == 0 || slices.ContainsFunc(fault.targets, isCoreKill)) {
-			losses = append(losses, interval{fault.start - playoutDeadline, fault.end + recoveryTime})
-		}
-	}
-	return losses
-}
-
 func checkRecordedAudio(c *class, r *result) {
 	if c.Recording == nil {
 		return
 	}
-	losses := c.listBacklogLosses()
 	for frame, isServed := range c.iterateHeardFrames() {
-		if !losses.containsTime(frame.Captured) {
-			r.expectIn(c.findGroup(frame.Captured), isServed, "the replay lacks %+v of class time %d", frame.Payload, frame.Capture)
-		}
+		r.expectIn(c.findGroup(frame.Captured), isServed, "the replay lacks %+v of class time %d", frame.Payload, frame.Capture)
 	}
 }
 

@@ -175,9 +175,9 @@ var plantedViolations = map[string]map[string]func(fixture){
 		},
 	},
 	"recorded-audio": {
-		"marked gap in an outage that kills no core": func(f fixture) {
+		"marked gap in an outage that kills a core": func(f fixture) {
 			f.Recording.ServedFrames, f.Recording.Gaps = nil, []history.Gap{{End: toClassTime(fixtureEnd)}}
-			f.record.Faults[0] = history.Fault{Impact: history.Outage, End: 70, Targets: []string{"pause:core-1", "kill:relay-1"}}
+			f.record.Faults[0] = history.Fault{Impact: history.Outage, End: 70, Targets: []string{"kill:core-1", "kill:relay-1"}}
 		},
 		"marked gap without a fault": func(f fixture) {
 			f.Recording.ServedFrames = slices.Delete(f.Recording.ServedFrames, 200, 202)

@@ -55,7 +55,8 @@ type node struct {
 	workerHosts []*kernel.Host
 	gateway     *gateway
 	recordings  *recorderDisk
-	// storedMutes and storedClocks are the disk of a core.
+	// storedMutes, storedClocks and storedFrames are the disk of a core.
+	storedFrames []core.StoredFrame
 	storedMutes  []core.StoredMutes
 	storedClocks []core.StoredClock
 	stampStores  mockstamps.Stores
@@ -138,9 +139,11 @@ func (c *cluster) startNode(n *node) error {
 			CoreKeys: mockkeys.NewCoreKeys(), StoredMutes: n.storedMutes, OpenStampStore: n.stampStores.OpenStore,
 			SaveMutes:    func(mutes []core.StoredMutes) { n.storedMutes = mutes },
 			StoredClocks: n.storedClocks, SaveClocks: func(clocks []core.StoredClock) { n.storedClocks = clocks },
-			Self: n.ID, Floor: c.floor, GetUnixTime: n.convertToUnixTime, GetGateways: func() []link.NodeID { return c.gateways },
+			StoreFrame: func(frame core.StoredFrame) { n.storedFrames = append(n.storedFrames, frame) },
+			Self:       n.ID, Floor: c.floor, GetUnixTime: n.convertToUnixTime, GetGateways: func() []link.NodeID { return c.gateways },
 		}, host.GetNetwork(), host.GetMesh())
 		host.Start(n.core)
+		host.Call(func(now timeline.Instant) { n.core.RestoreFrames(now, n.storedFrames, true) })
 	case scenario.RoleRelay:
 		c.startRelay(n)
 	case scenario.RoleRecorder:

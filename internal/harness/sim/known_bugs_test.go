@@ -40,6 +40,7 @@ func TestKnownMisses(t *testing.T) {
 	}{
 		{bugID: "K48", path: directory + "board-behind-lossy-policer.yaml", metric: "unconverged_board"},
 		{bugID: "K51", path: directory + "downloads-fill-deep-queue.yaml", metric: "path_recovery_violations"},
+		{bugID: "K103", path: directory + "core-dies-without-recorders.yaml", metric: "recording_missing_audio"},
 		{bugID: "K51", path: directory + "relays-with-lossy-input.yaml", metric: "unconverged_audio"},
 		{bugID: "K51", path: directory + "long-bursts-between-nodes.yaml", metric: "unconverged_audio"},
 		{bugID: "K54", path: directory + "narrow-links-in-faults.yaml", metric: "speaker_heard_again_max"},
@@ -56,7 +57,6 @@ func TestKnownMisses(t *testing.T) {
 		{bugID: "K59", path: directory + "speaker-video-lossy-uplink.yaml", metric: "student_video_frozen"},
 		{bugID: "K60", path: "testdata/regressions/joiner-without-board.yaml", metric: "teacher_audio_on_time"},
 		{bugID: "K131", path: directory + "only-an-unlisted-relay-reaches-a-core.yaml", metric: "path_recovery_violations"},
-		{bugID: "K103", path: directory + "core-restarts-without-recorders.yaml", metric: "recording_missing_audio"},
 	} {
 		t.Run(test.bugID+"/"+filepath.Base(test.path), func(t *testing.T) {
 			t.Parallel()

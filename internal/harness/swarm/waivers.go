@@ -27,11 +27,10 @@ func findWaiver(row *check.Check, plan *scenario.Plan, faults []fault.Record) st
 	if !hasRecorder {
 		return "every recorder is killed"
 	}
-	// A core loses its backlog with its process, and another fault can have kept every recorder from reading it.
+	// A killed core never returns with its backlog, and another fault can have kept every recorder from reading it.
 	isCore := func(id link.NodeID) bool { return !plan.HasNode(id) || plan.Nodes[id-1].Role == scenario.RoleCore }
-	if row.Metric == "recording_missing_audio" && len(faults) > 1 &&
-		slices.ContainsFunc(listAffectedNodes(faults, scenario.ActionKill, scenario.ActionRestart, scenario.ActionDrain), isCore) {
-		return "a core's process ends beside another fault (K103)"
+	if row.Metric == "recording_missing_audio" && len(faults) > 1 && slices.ContainsFunc(killed, isCore) {
+		return "a core is killed for good beside another fault (K103)"
 	}
 	return ""
 }

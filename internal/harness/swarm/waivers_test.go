@@ -20,6 +20,9 @@ func TestRecordedEventsAreWaivedOnlyIfEveryRecorderIsKilled(t *testing.T) {
 		{"recording_missing_events", fault.Record{Name: "kill west", Nodes: []link.NodeID{1, 2}}, false},
 		{"recording_missing_events", fault.Record{Name: "restart west", Nodes: []link.NodeID{2, 3}}, false},
 		{"recording_missing_events", fault.Record{Name: "kill west", Nodes: []link.NodeID{2, 3}, Skipped: "no target"}, false},
+		{"recording_missing_audio", fault.Record{Name: "kill core", Nodes: []link.NodeID{1}}, true},
+		{"recording_missing_audio", fault.Record{Name: "restart west", Nodes: []link.NodeID{1, 2, 3}}, false},
+		{"recording_missing_audio", fault.Record{Name: "drain core", Nodes: []link.NodeID{1}}, false},
 		{"recording_unmarked_gaps", fault.Record{Name: "kill west", Nodes: []link.NodeID{2, 3}}, false},
 	} {
 		reason := findWaiver(&check.Check{Metric: test.metric}, plan, []fault.Record{test.record, {Name: "pause core"}})

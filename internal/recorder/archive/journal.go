@@ -13,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
-	"zuhra.academy/classroom/internal/codec"
 	"zuhra.academy/classroom/internal/durable"
 	"zuhra.academy/classroom/internal/recording"
 )
@@ -32,7 +31,7 @@ const (
 
 // journal is guarded by Archive.mutex. A generation numbers a file of this process from 1. The files of earlier processes have 0.
 type journal struct {
-	// buffer holds records for the file of generation. A record is a fragment's path and data, each with its length.
+	// buffer holds records for the file of generation.
 	buffer     []byte
 	generation int
 	// openSegments has the generation of each open segment's first fragment.
@@ -58,7 +57,7 @@ func (a *Archive) AddFragment(key recording.Key, data []byte) {
 	if a.config.Spool == nil {
 		return
 	}
-	fragmentPath := recording.NewObject(key, data).Path
+	fragment := recording.NewObject(key, data)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	j := &a.journal
@@ -69,7 +68,7 @@ func (a *Archive) AddFragment(key recording.Key, data []byte) {
 		a.status.DroppedFragments++
 		return
 	}
-	j.buffer = codec.AppendBytes(codec.AppendBytes(j.buffer, []byte(fragmentPath)), data)
+	j.buffer = recording.AppendFragment(j.buffer, fragment)
 	j.openSegments[key] = min(j.getFirstGeneration(key), j.generation)
 	sendWake(j.wake)
 }
@@ -79,24 +78,13 @@ func (a *Archive) ReleaseFragments(key recording.Key) {
 	a.runLocked(func() { delete(a.journal.openSegments, key) })
 }
 
-// decodeJournal returns the intact fragments in a file, whose last record can be incomplete.
-func decodeJournal(data []byte) (fragments []recording.Object) {
-	for reader := codec.NewReader(data); reader.Len() > 0 && reader.Err() == nil; {
-		fragment := recording.Object{Path: string(reader.ReadBytes(len(data))), Data: reader.ReadBytes(len(data))}
-		if _, err := fragment.VerifyContent(); err == nil {
-			fragments = append(fragments, fragment)
-		}
-	}
-	return fragments
-}
-
 // loadJournal queues the segments that an earlier process has left open. A file that cannot be read stays, and is reported.
 func (a *Archive) loadJournal(ctx context.Context) error {
 	paths, err := a.config.Spool.ListDirectory(ctx, journalDirectory)
 	var fragments []recording.Object
 	for _, filePath := range paths {
 		file, readErr := a.config.Spool.ReadObject(ctx, filePath)
-		fragments = append(fragments, decodeJournal(file.Data)...)
+		fragments = append(fragments, recording.DecodeFragments(file.Data)...)
 		if a.reportTaskResult("recovery of "+path.Join(SpoolDirectory, filePath), time.Now(), readErr); readErr == nil {
 			a.runLocked(func() { a.journal.files[filePath] = 0 })
 		}

@@ -171,7 +171,7 @@ func TestCutJournalHasItsWholeFragments(t *testing.T) {
 		if wholeCount < len(fragments) && size == len(encodeJournal(fragments[:wholeCount+1]...)) {
 			wholeCount++
 		}
-		if decoded := decodeJournal(data[:size]); !slices.Equal(listPaths(decoded...), listPaths(fragments[:wholeCount]...)) {
+		if decoded := recording.DecodeFragments(data[:size]); !slices.Equal(listPaths(decoded...), listPaths(fragments[:wholeCount]...)) {
 			t.Fatalf("the first %d bytes have %d fragments, expected %d", size, len(decoded), wholeCount)
 		}
 	}
@@ -180,7 +180,7 @@ func TestCutJournalHasItsWholeFragments(t *testing.T) {
 func FuzzDecodeJournal(f *testing.F) {
 	f.Add(encodeJournal(newAudio(0), newAudio(1), newMute(1, true)))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		for _, object := range recording.JoinFragments(decodeJournal(data)) {
+		for _, object := range recording.JoinFragments(recording.DecodeFragments(data)) {
 			_, err := object.VerifyContent()
 			requireSuccess(t, err)
 		}

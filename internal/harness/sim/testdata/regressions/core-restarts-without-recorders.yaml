@@ -1,4 +1,4 @@
-# The only core restarts while both recorders are down, so nothing has the audio of that time.
+# The only core restarts while both recorders are down, and once lost the audio of that time.
 seed: 5145
 duration: 32s
 cluster: {floors: 1, cores: 1, shards: 1, relays_per_region: 1, recorders: 2}
