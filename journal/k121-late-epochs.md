@@ -34,8 +34,19 @@ A claim now names the first event that its core did not know, and has no effect 
 By then it holds back the speaker's frames, so a stall of the second claim does no harm. The cost is one more claim, up to 200 ms and a round, when a release
 races with one. `TestReleaseIsStampedAfterEveryPlayedFrameAlthoughADiskStalls` shows the fix.
 
-## Still open: a stroke's stamp precedes video that was shown
+## A stroke's stamp preceded video that was shown
 
-The same stall gives a stroke an old stamp, while the reloaded session's video goes on in the sealed epoch. Nobody has the stroke before then, and it is not
-acknowledged. The rule above does not extend to it: a teacher who keeps drawing would never get an epoch, and nothing holds back video during the second claim.
-`TestStrokeIsStampedAfterEveryShownFrameAlthoughADiskStalls` is expected to fail.
+The same stall gave a stroke an old stamp, while the reloaded session's video went on in the sealed epoch. The rule above does not extend to it as it is: a teacher who keeps drawing would never get an epoch,
+and nothing would hold back video during the second claim.
+
+A session now stops marking its video with a sealed epoch once it learns of a later event. Until then its claims name that epoch's last index, and have no effect if a later event exists.
+Nothing more is stamped in a sealed epoch, so the session learns of that event, and its next claim succeeds whatever else arrives.
+
+The cost is one more claim, and video that is hidden for that time, when an event races with such a claim. If the quorum fails just then, or an event commits during the reload and the quorum fails before the claim,
+the teacher's video is hidden until it returns. Audio and speakers go on. `TestStrokeIsStampedAfterEveryShownFrameAlthoughADiskStalls` shows the fix.
+
+## Still open: the same while another device takes over
+
+That claim is made before the epoch is sealed, and the first device's video goes on through the stall. Voiding every claim that has missed a stroke would keep the second device out for as long as the first, or a tablet, writes.
+A fix needs an epoch that opens without a stamp, which its holder then gives. That changes rules 1, 4 and 6, and was not built.
+`TestStrokeIsStampedAfterEveryShownFrameAlthoughADiskStallsDuringATakeover` is expected to fail.

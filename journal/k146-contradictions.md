@@ -35,6 +35,9 @@
 | X25 | Lists in the operations page | They have the four alerts, `recorder` and `webhook.key` |
 | X26 | `recording captions` | The help says that the two flags are alternatives |
 
+**An attempt at X6.** A core cannot tell a small step of its own clock from a late timer, so some threshold must remain. Extending every timed quiz by 151 ms at its opening made that test pass.
+It was undone: two such steps still shorten a quiz, every quiz gets another event, and a restarted core moved the close again, which `TestQuizKeepsItsCloseAlthoughTheCoresLoseItsStamp` forbids.
+
 The changelog also omitted that `JoinReply` lost `GetDialConfig` and `GetParticipantConfig`.
 
 **Cost.** To stay under the manual's cap, single runs and tuning details moved to [a page of the journal](manual-details-4a4d6b9f.md).

@@ -62,7 +62,8 @@ func (h *hostedClass) handleProgress(now timeline.Instant, update *floor.Update)
 	}
 }
 
-// HandleStampingState implements fanout.Ingest. It ignores a teacher's head, and stamps that no holder can have sent.
+// HandleStampingState implements fanout.Ingest. A teacher's head only qualifies its claim. Stamps that no holder can have sent
+// are ignored.
 func (h *hostedClass) HandleStampingState(now timeline.Instant, sender *link.Identity, state *wire.StampingState) {
 	s, stamps := &h.stamping, &state.Stamps
 	if sender.Role == link.RoleNode {
@@ -76,7 +77,7 @@ func (h *hostedClass) HandleStampingState(now timeline.Instant, sender *link.Ide
 		wait := s.teacherClaims.recordClaim(now, claim.Index)
 		h.sendClaim(now, floor.EpochClaim{
 			Previous: claim.Index, Holder: sender.Session, User: sender.User, Name: sender.Name, Wait: wait,
-			IsScheduled: state.IsScheduled, IsEncoder: state.IsEncoder,
+			IsScheduled: state.IsScheduled, IsEncoder: state.IsEncoder, SealedIndex: state.Head.Index,
 		})
 	}
 	// Rule 8: the holder seals the epoch for the claiming session. A peer passes the claim on, because the holder may be a core.

@@ -38,6 +38,9 @@ type EpochClaim struct {
 	QuizClosesAt timeline.ClassTime `cbor:"121,keyasint,omitempty"`
 	// NextIndex is the first event whose commit the core did not know at Time. It is 0 in an entry before format 9.
 	NextIndex class.EventIndex `cbor:"700,keyasint,omitempty"`
+	// SealedIndex, unless it is 0, ends a sealed epoch in which Holder goes on sending video until it learns of a later event. If one
+	// exists, the claim has no effect, because Time could precede any amount of video that was shown without that event.
+	SealedIndex class.EventIndex `cbor:"710,keyasint,omitempty"`
 	// IsEncoder is set if Holder is a teacher's session without a board.
 	IsEncoder bool `cbor:"622,keyasint,omitempty"`
 }
@@ -104,10 +107,14 @@ func (s *Shard) applyStamping(index uint64, origin link.Address, batch *Batch, o
 			continue
 		}
 		state := s.getOrCreateClass(claim.Class, link.Cores{})
-		if claim.Previous == state.head.Epoch.Index && !state.hasUnknownRelease(&claim) && state.version.AdmitEntry(index) {
+		if state.isClaimCurrent(&claim) && state.version.AdmitEntry(index) {
 			state.openEpoch(&claim, output)
 		}
 	}
+}
+
+func (c *classState) isClaimCurrent(claim *EpochClaim) bool {
+	return claim.Previous == c.head.Epoch.Index && !c.hasUnknownRelease(claim) && (claim.SealedIndex == 0 || claim.SealedIndex >= c.head.Index)
 }
 
 // hasUnknownRelease reports whether claim would stamp a release, or the class's end, of which its core did not know. A core forwards

@@ -32,7 +32,8 @@ type Stamper struct {
 	// ID is what class.Epoch.Holder names. Store may be nil.
 	ID    uint64
 	Store Store
-	// Output is the state to send to the cores: the stamps of the last epoch that this stamper has held, and its claim.
+	// Output is the state to send to the cores: the stamps of the last epoch that this stamper has held, and its claim. Its Head has
+	// only an Index: the last of a sealed epoch with whose marks the session still sends video, or 0.
 	Output wire.StampingState
 
 	// head is the newest that any core has sent.
@@ -70,6 +71,24 @@ func (s *Stamper) GetTeacher() uint64 { return s.head.Epoch.Teacher }
 
 // Advance stamps the new events, and renews the watermark and the claim when that is due.
 func (s *Stamper) Advance(classNow timeline.ClassTime) {
+	s.advanceStamps(classNow)
+	s.Output.Head.Index = 0
+	if s.continuesSealedEpoch() && !s.hasEventAfterSeal() {
+		s.Output.Head.Index = s.Output.Stamps.Index
+	}
+}
+
+func (s *Stamper) continuesSealedEpoch() bool {
+	return s.Output.Stamps.IsSealed && s.Output.Stamps.Epoch == s.head.Epoch.Index
+}
+
+// hasEventAfterSeal reports whether an event waits for the next epoch. That will give it the time of a claim, which can precede any
+// frame that is captured from now on.
+func (s *Stamper) hasEventAfterSeal() bool {
+	return s.continuesSealedEpoch() && s.head.Index > s.Output.Stamps.Index
+}
+
+func (s *Stamper) advanceStamps(classNow timeline.ClassTime) {
 	epoch, stamps, claim := &s.head.Epoch, &s.Output.Stamps, &s.Output.Claim
 	if epoch.Holder == s.ID && epoch.Index > stamps.Epoch {
 		*stamps, s.nextStamp = newStamps(&s.head), epoch.Stamp
@@ -147,7 +166,7 @@ func (s *Stamper) SealEpoch() {
 func (s *Stamper) MarkFrame(classNow, capture timeline.ClassTime) class.EventIndex {
 	s.Advance(classNow)
 	recent := s.Output.Stamps.Recent
-	if len(recent) == 0 || capture.Sub(classNow) > MaxCaptureLead {
+	if len(recent) == 0 || s.hasEventAfterSeal() || capture.Sub(classNow) > MaxCaptureLead {
 		return 0
 	}
 	s.nextStamp = max(s.nextStamp, capture+1)

@@ -105,11 +105,15 @@ func TestSessionThatContinuesASealedEpochStampsNothing(t *testing.T) {
 	first.mergeHead(head)
 	first.Advance(start)
 	first.SealEpoch()
-	head.Index++
-	second.MergeState(&wire.StampingState{Head: *head, Stamps: *decodeStamps(t, first)})
-	later := start.Add(time.Minute)
-	if mark, stamps := second.MarkFrame(later, later), decodeStamps(t, second); mark != 3 || stamps.Index != 3 || stamps.Time != later {
-		t.Errorf("the mark is %d and the state %+v, expected the index 3 and a new watermark", mark, stamps)
+	for _, expectedMark := range []class.EventIndex{3, 0} {
+		second.MergeState(&wire.StampingState{Head: *head, Stamps: *decodeStamps(t, first)})
+		later := start.Add(time.Duration(head.Index) * time.Minute)
+		mark, stamps := second.MarkFrame(later, later), decodeStamps(t, second)
+		if mark != expectedMark || second.Output.Head.Index != expectedMark || stamps.Index != 3 || stamps.Time != later {
+			t.Errorf("with the head %d, the mark is %d and the state %+v, expected the mark %d, the index 3 and a new watermark",
+				head.Index, mark, second.Output, expectedMark)
+		}
+		head.Index++
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"zuhra.academy/classroom/internal/harness/netem"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
+	"zuhra.academy/classroom/internal/timeline"
 )
 
 // durationTolerance covers the polling of waitUntil, and the time in which a client gets an event.
@@ -131,16 +132,50 @@ func TestReleaseIsStampedAfterEveryPlayedFrameAlthoughADiskStalls(t *testing.T) 
 	}
 }
 
-func TestStrokeIsStampedAfterEveryShownFrameAlthoughADiskStalls(t *testing.T) {
-	c, teacher, speaker, viewer := startSettledClass(t, withWallClock)
-	viewer.allowsEarlyStamps, speaker.allowsEarlyStamps = true, true
-	c.stallDiskDuringReload(teacher, makeDraw(1, 0, 4), 8*time.Second)
-	lastShown := viewer.lastCaptures[class.TeacherSlot][1]
-	viewer.waitUntilEvent(class.EventBoard)
-	stroke := viewer.events[slices.IndexFunc(viewer.events, func(event class.Event) bool { return event.Kind == class.EventBoard })]
-	var err error
-	if lastShown >= stroke.Stamp {
-		err = fmt.Errorf("video was shown until %v after the stamp of a stroke that the viewer lacked", lastShown.Sub(stroke.Stamp))
+// checkVideoPrecedesEvent waits for the next event of kind, and returns an error if viewer has seen later video without it.
+func (p *person) checkVideoPrecedesEvent(kind class.EventKind) error {
+	var lastShown timeline.ClassTime
+	for count, deadline := len(p.events), p.cluster.GetTime()+10*time.Second; p.cluster.GetTime() < deadline; {
+		lastShown = p.lastCaptures[class.TeacherSlot][1]
+		p.cluster.RunFor(time.Millisecond)
+		if index := slices.IndexFunc(p.events[count:], func(event class.Event) bool { return event.Kind == kind }); index >= 0 {
+			if lead := lastShown.Sub(p.events[count+index].Stamp); lead >= 0 {
+				return fmt.Errorf("video was shown until %v after the stamp of an event that the viewer lacked", lead)
+			}
+			p.cluster.RunFor(2 * time.Second)
+			p.failIf(p.lastCaptures[class.TeacherSlot][1] <= lastShown, "video has not resumed", lastShown)
+			return nil
+		}
 	}
-	knownbug.ExpectFailure(t, "K121", err)
+	p.cluster.t.Fatalf("no event of kind %d arrives within 10 s", kind)
+	return nil
+}
+
+func TestStrokeIsStampedAfterEveryShownFrameAlthoughADiskStalls(t *testing.T) {
+	for kind, request := range map[class.EventKind]class.Request{
+		class.EventBoard: makeDraw(1, 0, 4), class.EventInvite: {Kind: class.RequestInvite, User: "another"},
+	} {
+		for _, stallDuration := range []time.Duration{time.Second, 8 * time.Second} {
+			t.Run(fmt.Sprint("kind ", kind, " after ", stallDuration), func(t *testing.T) {
+				c, teacher, speaker, viewer := startSettledClass(t, withWallClock)
+				viewer.allowsEarlyStamps, speaker.allowsEarlyStamps = true, true
+				c.stallDiskDuringReload(teacher, request, stallDuration)
+				if err := viewer.checkVideoPrecedesEvent(kind); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+	}
+}
+
+func TestStrokeIsStampedAfterEveryShownFrameAlthoughADiskStallsDuringATakeover(t *testing.T) {
+	c, teacher, speaker, viewer := startSettledClass(t, withWallClock)
+	viewer.allowsEarlyStamps, speaker.allowsEarlyStamps, teacher.allowsEarlyStamps = true, true, true
+	c.disk.SetFull(true)
+	teacher.submitRequest(makeDraw(1, 0, 4))
+	c.RunFor(4 * cleanLink.Delay)
+	c.join(link.RoleTeacher, "teacher", cleanLink)
+	c.RunFor(8 * time.Second)
+	c.disk.SetFull(false)
+	knownbug.ExpectFailure(t, "K121", viewer.checkVideoPrecedesEvent(class.EventBoard))
 }
