@@ -20,7 +20,8 @@ type Inventory struct {
 }
 
 // adoptClasses gives an ended record to each class of inventory that has none. A class gets its record before its first command, so
-// a rollback has lost that one. It returns the records whose end or deletion shard has lost.
+// a rollback has lost that one. It also repeats each end and deletion that only shard has, and returns the records whose end or
+// deletion shard has lost.
 func (d *Directory) adoptClasses(
 	entryIndex uint64, shard uint8, inventory *Inventory, conditions replicated.Conditions,
 ) (ended []ClassRecord) {
@@ -47,6 +48,9 @@ func (d *Directory) adoptClasses(
 			markDeleted(record)
 		case record.IsDeleted || record.Ended && position < len(inventory.Running):
 			ended = append(ended, *record)
+		case !record.Ended && position >= len(inventory.Running) && conditions.HasRules(replicated.RulesOfFormat9):
+			d.version.AdmitEntry(entryIndex)
+			d.changeRecord(&Command{Operation: OperationEnd, Route: record.Route}, conditions)
 		}
 	}
 	for _, id := range inventory.Deleted {

@@ -65,3 +65,19 @@ func TestClassThatOnlyTheDirectoryLostEndsOrIsListed(t *testing.T) {
 		t.Error("the class runs in its shard, and the directory does not list it")
 	}
 }
+
+func TestClassWhoseEndOnlyTheDirectoryLostEnds(t *testing.T) {
+	c, g := newSplitCluster(t)
+	_, createErr := g.createClass("physics")
+	backup := c.takeBackup(directoryNode)
+	_, endErr := g.runByName(g.EndClass, "physics")
+	requireSuccess(t, errors.Join(createErr, endErr))
+	c.restoreNodes(backup, directoryNode)
+	for range 5 {
+		c.kernel.RunFor(time.Second)
+		g.listClasses()
+	}
+	if record, err := g.runByName(g.LookupClass, "physics"); err != nil || !record.Ended || len(g.listClasses()) != 0 {
+		t.Errorf("record = %+v and error = %v, expected an ended class that is not listed", record, err)
+	}
+}
