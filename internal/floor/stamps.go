@@ -114,7 +114,8 @@ func (s *Shard) applyStamping(index uint64, origin link.Address, batch *Batch, o
 }
 
 func (c *classState) isClaimCurrent(claim *EpochClaim) bool {
-	return claim.Previous == c.head.Epoch.Index && !c.hasUnknownRelease(claim) && (claim.SealedIndex == 0 || claim.SealedIndex >= c.head.Index)
+	return claim.Previous == c.head.Epoch.Index && !c.hasUnknownRelease(claim) &&
+		(claim.SealedIndex == 0 || claim.SealedIndex >= c.head.Index)
 }
 
 // hasUnknownRelease reports whether claim would stamp a release, or the class's end, of which its core did not know. A core forwards
