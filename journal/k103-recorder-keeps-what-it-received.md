@@ -39,7 +39,7 @@ on another goroutine, and syncs it each second. The next process reads the files
 because recorders that are down from the start never ask. Other classes never reach the disk.
 
 The ten minutes start again with each process, so an outage of a day loses nothing. A file is removed unread after seven days, which bounds a crash loop. For the same reason a recorder waits ten minutes for a silent core
-whatever the class's age. Keeping only unread frames was rejected: the recorder that has read one can lose its disk while the other is down.
+whatever the class's age, so after an outage of the recorders, a recording with a gap and a dead core is ready that much later. Keeping only unread frames was rejected: the recorder that has read one can lose its disk while the other is down.
 The cost, computed, is about 10 MB of disk and one sync a second on each core of a recorded class. Deleting a class leaves those files until they expire.
 
 `promises/` no longer excuses any missing audio. The swarm waives it only if a core is killed for good beside another fault, and no longer for a restart or a drain.

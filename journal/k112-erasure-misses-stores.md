@@ -54,7 +54,7 @@ Whoever has that disk can test a guessed ID against the hash, which any record t
 by which a blanked speaker is recognized. A guessed ID can be tested against it. The lists of 4a4d6b9f still apply, and keep their IDs (`TestHashedAndPlainListsSelectTheSameStudents`).
 
 **Captions.** An upload precedes its commit, so removing every other version would race with it. The object's number is now the revision that is to commit it, and a recorder removes the
-others up to the committed revision. A restored backup can therefore name captions that are gone, whose file gets 404 until they are set again (`TestReplacedCaptionsAreRemoved`).
+others up to the committed revision. A restored backup can therefore name captions that are gone, which was [K265](k265-restored-record-names-removed-captions.md).
 
 **Copies from before a bucket.** Such a copy can be the only one, so a recorder removes it only with its class. Until the operator has moved it, a search or a removal in that class fails with its path
 (`TestCopyFromBeforeABucketKeepsErasuresPendingAndIsDeleted`).

@@ -73,7 +73,7 @@ func (g *Gateway) getManifest(ctx context.Context, request *http.Request) (any, 
 	}
 	manifest := api.Recording{
 		Name: record.Name, ID: record.Route.ID, Title: ConvertRecord(*record).GetTitle(), State: getRecordingState(record),
-		Revision: record.Recording.Revision, HasCaptions: record.Recording.CaptionsPath != "",
+		Revision: record.Recording.Revision, HasCaptions: g.getLibrary().HasCaptions(ctx, record),
 		Course: record.Schedule.Course, Start: ConvertRecord(*record).GetPlannedStart(),
 		ErasedVoiceCount: len(record.Recording.ErasedUsers), ErasedNameCount: countErasedNames(&record.Recording),
 	}

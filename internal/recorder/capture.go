@@ -66,6 +66,10 @@ type capture struct {
 	connectedTime timeline.ClassTime
 	// unlistedAt is when the directory stopped listing the class as running, or timeline.Never.
 	unlistedAt timeline.Instant
+	// watchedEpoch is the log epoch in which floor control is watched. See followRollback.
+	watchedEpoch link.LogEpoch
+	// latestEnd bounds the stamps of a class that the directory has ended, and is 0 until then.
+	latestEnd timeline.ClassTime
 	// isSubscribed says that upstream has a source.
 	isSubscribed bool
 	// finalIndex is the newest event that floor control has reported as final.
@@ -91,10 +95,10 @@ type capture struct {
 func newCapture(now timeline.Instant, r *Recorder, route link.ClassRoute) *capture {
 	c := &capture{
 		recorder: r, route: route, unlistedAt: timeline.Never, shownSlides: map[class.SlideID]bool{}, mutes: newMuteLog(),
-		teacherFrames: frameSet{},
+		teacherFrames: frameSet{}, watchedEpoch: route.LogEpoch,
 	}
 	c.upstream = stream.NewUpstream(r.host, route, c)
-	r.floor.Watch(now, route, 1)
+	c.watchEvents(now)
 	return c
 }
 
@@ -105,11 +109,12 @@ func (c *capture) subscribeToStream() {
 }
 
 func (c *capture) handleTick(now timeline.Instant) {
+	c.followRollback(now)
 	if c.catchUp != nil {
 		c.readEventFile(now)
 	} else if c.finalIndex > c.log.state.Index && !c.hasRefusedEntries {
 		// A watch delivers each event once, mostly before its stamp is final. A new one repeats it with the stamp.
-		c.recorder.floor.Watch(now, c.route, c.log.state.Index+1)
+		c.watchEvents(now)
 		c.finalIndex = 0
 	}
 	c.readMissingSlide(now)
@@ -319,6 +324,9 @@ func (c *capture) GetOldestNeeded(now timeline.Instant) timeline.ClassTime {
 
 // addEntry stores an entry of c.log, and requests the slide that students then see.
 func (c *capture) addEntry(now timeline.Instant, entry recording.Entry) {
+	if c.isAfterRollback(entry.Stamp) {
+		return
+	}
 	segment := c.getSegment(now, recording.TrackEvents, entry.Stamp)
 	segment.entries = append(segment.entries, entry)
 	c.mutes.addGrants(&c.log.state.Stage)

@@ -254,7 +254,7 @@ func (r *Recorder) captureRunningClass(now timeline.Instant, record *floordirect
 		c = newCapture(now, r, record.Route)
 		r.captures = append(r.captures, c)
 	}
-	c.route.Cores, c.unlistedAt = record.Route.Cores, timeline.Never
+	c.route.Cores, c.unlistedAt, c.latestEnd = record.Route.Cores, timeline.Never, 0
 	c.addBacklogReaders(record)
 	if !c.isSubscribed {
 		c.subscribeToStream()
@@ -300,15 +300,14 @@ func (r *Recorder) needsCapture(now timeline.Instant, record *floordirectory.Cla
 func (r *Recorder) captureEndedClass(now timeline.Instant, record *floordirectory.ClassRecord) {
 	switch id := record.Route.ID; {
 	case r.findCapture(id) != nil:
-		// The list of running classes can have missed the last replacement.
-		r.findCapture(id).addBacklogReaders(record)
+		r.findCapture(id).applyEndedRecord(record)
 	case !r.needsCapture(now, record):
 		delete(r.isFinished, id)
 		r.config.Archive.SetCaptureFinished(id, true)
 	case !r.isFinished[id]:
 		c := newCapture(now, r, record.Route)
 		c.unlistedAt = now
-		c.addBacklogReaders(record)
+		c.applyEndedRecord(record)
 		r.captures = append(r.captures, c)
 	}
 }

@@ -31,24 +31,37 @@ func (a *memoryArchive) AddObject(_ class.ID, object recording.Object) bool {
 }
 
 func (a *memoryArchive) SetCaptureFinished(_ class.ID, isFinished bool)           { a.isFinished = isFinished }
+func (*memoryArchive) ResetClassStates()                                          {}
 func (*memoryArchive) SetClassState(class.ID, bool)                               {}
 func (*memoryArchive) SetRecordingSettings(class.ID, directory.RecordingSettings) {}
 
-type discardingMesh struct{ link.Mesh }
+// emptyBacklogMesh answers for cores without frames.
+type emptyBacklogMesh struct {
+	link.Mesh
+	deliverReply func(core link.Address, reply []byte)
+}
 
-func (m discardingMesh) Send(to link.Address, data []byte) {
-	if _, isBacklogRequest := recording.DecodeBacklogRequest(data); !isBacklogRequest {
+func (m emptyBacklogMesh) Send(to link.Address, data []byte) {
+	if position, isBacklogRequest := recording.DecodeBacklogRequest(data); isBacklogRequest {
+		m.deliverReply(to, recording.EncodeBacklogReply(recording.BacklogReply{Next: position, Frames: recording.EncodeFrames(nil)}))
+	} else {
 		m.Mesh.Send(to, data)
 	}
 }
 
-// addRecorder starts a recorder that reaches no core. Its two ports are the nodes id and id+1.
+// addRecorder starts a recorder that gets no frames. Its two ports are the nodes id and id+1.
 func (c *testCluster) addRecorder(id link.NodeID, archive recorder.Archive) {
 	hosts := []*kernel.Host{c.kernel.AddNode(id, 0, kernel.Clock{}).AddHost(3), c.kernel.AddNode(id+1, 0, kernel.Clock{}).AddHost(3)}
-	machine := recorder.New(recorder.Config{
+	var machine *recorder.Recorder
+	captureMesh := emptyBacklogMesh{faultyMesh{c, hosts[0], id}, func(core link.Address, reply []byte) {
+		c.kernel.Schedule(c.kernel.GetTime()+time.Millisecond, func() {
+			hosts[0].Call(func(now timeline.Instant) { machine.GetMessageHandler(recorder.CapturePort).HandleMessage(now, core, reply) })
+		})
+	}}
+	machine = recorder.New(recorder.Config{
 		Self: id, Floor: c.getClientConfig(), Archive: archive, Incarnation: c.random.Uint64(),
 		GetUnixTime: func(now timeline.Instant) time.Time { return time.Unix(0, 0).Add(now.Sub(kernel.Origin)) },
-	}, hosts[0].GetNetwork(), discardingMesh{faultyMesh{c, hosts[0], id}}, faultyMesh{c, hosts[1], id + 1})
+	}, hosts[0].GetNetwork(), captureMesh, faultyMesh{c, hosts[1], id + 1})
 	for index, port := range []uint8{recorder.CapturePort, recorder.DirectoryPort} {
 		hosts[index].Start(struct {
 			link.Machine
@@ -113,6 +126,39 @@ func TestRecorderThatFirstRunsAfterTheArchivalGetsEveryEventAndSlide(t *testing.
 		firstChunk := newChunkKey(0, testRoute.ID, floor.FirstEventFile, 0)
 		if _, isStored := listChunks(c.disks[3])[string(firstChunk)]; isStored || !errors.Is(err, floorclient.ErrNoFile) {
 			t.Errorf("%d draws: after the release, a read of the events has the error %v, and stored = %v", drawCount, err, isStored)
+		}
+	}
+}
+
+func TestRecorderFinishesAnEndedClassAfterARestore(t *testing.T) {
+	t.Parallel()
+	for _, endAge := range []time.Duration{time.Second, EndedClassLifetime + 3*archivalCheckInterval} {
+		c := newTestCluster(t, 3, 3, 1<<20)
+		gateway, teacher := c.addGateway(100), c.addPerson(link.RoleTeacher, "teacher", c.cores[0])
+		created := directory.ClassRecord{Name: "physics", Route: testRoute, Schedule: directory.Schedule{IsRecorded: true}}
+		if _, err := runOperation(gateway, func(now timeline.Instant, done func(directory.ClassRecord, error)) {
+			gateway.CreateRecord(now, created, done)
+		}); err != nil {
+			t.Fatal(err)
+		}
+		gateway.commitRequest(testRoute, class.Request{Kind: class.RequestStart})
+		for id := range uint64(20) {
+			teacher.requireAccepted(newDraw(id + 1))
+		}
+		if _, err := gateway.runByName(gateway.EndClass, created.Name); err != nil {
+			t.Fatal(err)
+		}
+		c.kernel.RunFor(endAge)
+		eventCount := len(c.events)
+		c.restoreNodes(c.takeBackup(1), 1, 2, 3)
+
+		archive := &memoryArchive{}
+		c.addRecorder(200, archive)
+		c.waitUntil(3*time.Minute, "the capture is finished", func() bool { return archive.isFinished })
+		parts, err := recording.MergeObjects(archive.objects)
+		if err != nil || len(parts) != 1 || parts[0].LogEpoch != testRoute.LogEpoch || len(parts[0].Entries) != eventCount {
+			t.Errorf("a backup from %s after the end gives the parts %+v and the error %v, expected one with %d events", endAge, parts,
+				err, eventCount)
 		}
 	}
 }

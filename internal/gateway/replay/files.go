@@ -216,22 +216,3 @@ func (b *fileBuilder) buildStrokes(ctx context.Context) (File, error) {
 	data, err := json.Marshal(stamps)
 	return newGzipFile(jsonType, data), errors.Join(readErr, err)
 }
-
-func (b *fileBuilder) buildCaptions(ctx context.Context) (File, error) {
-	key, err := recording.ParsePath(b.record.Recording.CaptionsPath)
-	if err != nil {
-		// The path is empty.
-		return File{}, ErrNoFile
-	}
-	selection := recording.Selection{Numbers: []uint32{key.Number}, Tracks: []recording.Track{recording.TrackCaptions}}
-	objects, isComplete, err := b.recorders.readObjects(ctx, b.record.Route.ID, selection)
-	for _, object := range objects {
-		if object.Path == b.record.Recording.CaptionsPath {
-			return newGzipFile("text/vtt; charset=utf-8", object.Data), nil
-		}
-	}
-	if !isComplete {
-		return File{}, cmp.Or(err, ErrUnavailable)
-	}
-	return File{}, ErrNoFile
-}

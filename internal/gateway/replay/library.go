@@ -93,6 +93,12 @@ func (i *index) canGrow() bool {
 	return i.isCapturing && (!hasEndEvent(i.summaries) || slices.ContainsFunc(i.timeline.Gaps, isRecorderGap))
 }
 
+// endKey tells the ends of a class apart, which can run again after a rollback of the directory.
+type endKey struct {
+	classID     class.ID
+	unixSeconds uint32
+}
+
 type fileKey struct {
 	classID  class.ID
 	revision uint32
@@ -107,8 +113,8 @@ type Library struct {
 	indexes   *otter.Cache[class.ID, *index]
 	files     *otter.Cache[fileKey, File]
 	repairs   *otter.Cache[repairKey, *recording.StrokeRepair]
-	// endTimes has the local time at which this gateway first saw that a class has ended.
-	endTimes *otter.Cache[class.ID, time.Time]
+	// endTimes has the local time at which this gateway first saw an end.
+	endTimes *otter.Cache[endKey, time.Time]
 	builds   *semaphore.Weighted
 	views    viewBatches
 
@@ -120,7 +126,7 @@ func NewLibrary(recorders *Recorders, readFinalBoard ReadFinalBoard) *Library {
 	return &Library{
 		recorders: recorders, builds: semaphore.NewWeighted(maxBuildCount), views: viewBatches{open: map[class.ID]*viewBatch{}},
 		repairs: newRepairCache(), readFinalBoard: readFinalBoard,
-		endTimes: otter.Must(&otter.Options[class.ID, time.Time]{MaximumSize: maxIndexCount}),
+		endTimes: otter.Must(&otter.Options[endKey, time.Time]{MaximumSize: maxIndexCount}),
 		indexes: otter.Must(&otter.Options[class.ID, *index]{
 			MaximumSize: maxIndexCount,
 			ExpiryCalculator: otter.ExpiryWritingFunc(
@@ -153,7 +159,7 @@ func (l *Library) getEndedDuration(record *floordirectory.ClassRecord) time.Dura
 	} else if record.IsRecordingSettled() {
 		return settleDuration
 	}
-	seenAt, _ := l.endTimes.SetIfAbsent(record.Route.ID, time.Now())
+	seenAt, _ := l.endTimes.SetIfAbsent(endKey{record.Route.ID, record.EndUnixSeconds}, time.Now())
 	return time.Since(seenAt)
 }
 

@@ -5,8 +5,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	floordirectory "zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/recording"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
@@ -67,4 +70,17 @@ func TestReplayOmitsTheTeachersIDOfAnEarlierRelease(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestSecondEndAfterARollbackSettlesAnew(t *testing.T) {
+	library := NewLibrary(nil, nil)
+	synctest.Test(t, func(t *testing.T) {
+		record := &floordirectory.ClassRecord{Ended: true, EndUnixSeconds: 100}
+		library.getEndedDuration(record)
+		time.Sleep(time.Hour)
+		record.EndUnixSeconds += 3600
+		if duration := library.getEndedDuration(record); duration != 0 {
+			t.Errorf("the second end has the age %s, expected 0", duration)
+		}
+	})
 }

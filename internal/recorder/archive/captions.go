@@ -1,6 +1,10 @@
 package archive
 
 import (
+	"context"
+	"path"
+	"slices"
+
 	"zuhra.academy/classroom/internal/class"
 	floordirectory "zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/recording"
@@ -16,6 +20,19 @@ type captionsVersion struct {
 func (v captionsVersion) isReplaced(objectPath string) bool {
 	key, err := recording.ParsePath(objectPath)
 	return err == nil && key.Track == recording.TrackCaptions && v.revision != 0 && key.Number <= v.revision && objectPath != v.path
+}
+
+// getCaptionsVersion spares the successors of committed captions that the store lacks. After a restore of floor control, gateways serve
+// those instead.
+func (a *Archive) getCaptionsVersion(ctx context.Context, id class.ID) (version captionsVersion, err error) {
+	a.runLocked(func() { version = a.captions[id] })
+	if key, parseErr := recording.ParsePath(version.path); parseErr == nil {
+		var paths []string
+		if paths, err = a.listWithQueue(ctx, path.Dir(version.path)); !slices.Contains(paths, version.path) {
+			version.revision = key.Number
+		}
+	}
+	return version, err
 }
 
 // setCaptionsVersion requires the mutex.

@@ -115,8 +115,8 @@ func includesRemoval(settings *floordirectory.RecordingSettings, removal *record
 // deletion of the recording, because they belong to the attendance.
 func (a *Archive) newErasureFilter(ctx context.Context, id class.ID) (isErased func(objectPath string) bool, err error) {
 	var settings floordirectory.RecordingSettings
-	var captions captionsVersion
-	a.runLocked(func() { settings, captions = a.erasures[id], a.captions[id] })
+	a.runLocked(func() { settings = a.erasures[id] })
+	captions, captionsErr := a.getCaptionsVersion(ctx, id)
 	var summaries recording.Summaries
 	if len(settings.ErasedUsers)+len(settings.HiddenUsers) > 0 && !settings.IsDeleted {
 		_, summaries, err = a.readClassCatalog(ctx, id, false)
@@ -129,7 +129,7 @@ func (a *Archive) newErasureFilter(ctx context.Context, id class.ID) (isErased f
 		user, _ := summaries.FindSpeaker(key)
 		return settings.IsDeleted && key.Track != recording.TrackViews || recording.ListsUser(id, settings.ErasedUsers, user) ||
 			recording.IsRedactedSpeaker(id, user, settings.HiddenUsers) || captions.isReplaced(objectPath)
-	}, err
+	}, cmp.Or(captionsErr, err)
 }
 
 // enforceErasures runs until ctx is canceled. A class whose attempt has failed waits for the next tick.

@@ -249,6 +249,9 @@ func TestReplacedCaptionsAreRemoved(t *testing.T) {
 		requireTexts("first", "second")
 		commitCaptions(3, second)
 		requireTexts("second")
+		// A restored record names removed captions, and later changes pass the revision of their successor.
+		commitCaptions(5, first)
+		requireTexts("second")
 		commitCaptions(9, "")
 		requireTexts()
 		uploadCaptions(2, "restored")
@@ -278,6 +281,18 @@ func TestCopyFromBeforeABucketKeepsErasuresPendingAndIsDeleted(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestDirectoriesThatAMoveHasEmptiedAreNoCopy(t *testing.T) {
+	earlier := DirectoryStore{vfs.NewMem(), "/"}
+	a := &Archive{config: Config{EarlierStore: &earlier}}
+	object := newAudio(0)
+	requireSuccess(t, earlier.WriteObject(t.Context(), object))
+	if a.checkNoUnmovedCopy(t.Context(), classID) == nil {
+		t.Error("a file in EarlierStore does not count as a copy")
+	}
+	requireSuccess(t, earlier.RemoveAll(t.Context(), object.Path))
+	requireSuccess(t, a.checkNoUnmovedCopy(t.Context(), classID))
 }
 
 func countVersionsWithText(t *testing.T, store *BucketStore, id class.ID, text string) (count int) {

@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/recording"
@@ -15,7 +16,12 @@ func (a *Archive) checkNoUnmovedCopy(ctx context.Context, id class.ID) error {
 		return nil
 	}
 	groups, err := store.ListDirectory(ctx, directory)
-	if len(groups) > 0 {
+	// A move of each file leaves the directories.
+	hasFile := slices.ContainsFunc(groups, func(group string) bool {
+		paths, listErr := store.ListDirectory(ctx, group)
+		return len(paths) > 0 || listErr != nil
+	})
+	if hasFile {
 		return fmt.Errorf("%s has a copy from before recording_bucket was set; move it into the bucket, or remove it if it is there",
 			store.resolvePath(directory))
 	}
