@@ -25,7 +25,7 @@ The CSV files changed "2, -3", because they escaped a formula after their own se
 | "Watch the recording" stayed after a deletion | A class's description has `is_recording_deleted` | `recording` |
 | Under All, another moderator's question looked free | The list marks it (wire version 8), and its buttons are disabled | `question-moderation` |
 | New quiz refused the tolerance "1%" | The page and the import share `ParseTolerance` | `exam` |
-| The installed page said "This link is incomplete" | Without `start_url`, a browser installs the present link. Storing the last token was rejected, because the next user of a shared computer would get it | `devices` |
+| The installed page said "This link is incomplete" | The page replaces the manifest with one whose `start_url` is the present link. Omitting that field made the page uninstallable. Storing the last token was rejected, because the next user of a shared computer would get it | `devices` |
 | A stalled replay or download said only "Loading…" | It says that the servers cannot be reached | `replay` |
 | A replayed quiz lay below the video on a phone | It comes first | `replay` |
 | A lobby without a gateway did not explain its download | It has a line of text | `download-list` |

@@ -54,7 +54,7 @@ func (s Settings) buildPolicy(scriptDigest string) string {
 	}
 	logoSource, _, _ := strings.Cut(s.LogoURL, "?")
 	policy := fmt.Sprintf("default-src 'self'; script-src 'self' 'wasm-unsafe-eval' 'sha256-%s'%s; style-src 'self'%[2]s; "+
-		"img-src %s; font-src 'self' data:; media-src blob:; base-uri 'none'",
+		"img-src %s; font-src 'self' data:; media-src blob:; manifest-src 'self' blob:; base-uri 'none'",
 		scriptDigest, blobSource, strings.TrimSpace("'self' data: blob: "+logoSource))
 	return policy + strings.TrimSpace("; frame-ancestors 'self' "+s.AllowedOrigins)
 }

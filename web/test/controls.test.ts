@@ -168,7 +168,7 @@ test("the controls", { ...browserTestOptions, skip }, async (t) => {
     await teacher.showSlides(await takePhoto(teacher.page, "page.jpg", CORNER_COLORS[2]));
     await student.page.waitForSelector("#slide img");
     await teacher.openQuiz(async () => {
-      await teacher.page.locator("dialog [type=text]").first().press("Enter");
+      await teacher.page.locator("dialog .option-field textarea").first().press("Enter");
       assert.equal(await teacher.page.locator(":focus").getAttribute("aria-label"), "Option \u2068B\u2069");
     });
     await student.page.waitForSelector("#quiz");

@@ -70,7 +70,7 @@ test("quizzes, questions and attendance", browserTestOptions, async (t) => {
     await teacher.page.keyboard.press("Control+z");
     await teacher.page.getByLabel("Question", { exact: true }).fill(QUIZ_TEXT);
     for (const [index, text] of OPTIONS.entries())
-      await teacher.page.locator("dialog [type=text]").nth(index).fill(text);
+      await teacher.page.locator("dialog .option-field textarea").nth(index).fill(text);
     await teacher.page.getByLabel("Time to answer").selectOption("0");
     await teacher.clickButton("Open quiz");
     await teacher.waitUntilText("dialog .error", "Mark the correct option.");

@@ -19,6 +19,10 @@ test("a gateway's page", browserTestOptions, async (t) => {
     await page.goto(gatewayUrl);
     const devTools = await profile.newCDPSession(page);
     assert.deepEqual((await devTools.send("Page.getInstallabilityErrors")).installabilityErrors, []);
+    await page.goto("about:blank");
+    await page.goto(`${gatewayUrl}/#token=any`);
+    await page.waitForSelector("h1");
+    assert.deepEqual((await devTools.send("Page.getInstallabilityErrors")).installabilityErrors, []);
   });
 
   await t.test("has the operator's translation, from right to left and with English for what it lacks", async (t) => {

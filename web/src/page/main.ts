@@ -25,7 +25,7 @@ import {
 } from "./link";
 import { Lobby, type LobbyActions, showMessage } from "./lobby";
 import { Moderation } from "./moderation";
-import { reloadIfOutdated } from "./offline";
+import { reloadIfOutdated, setInstalledLink } from "./offline";
 import { openParentChannel, reportScreen } from "./parent-channel";
 import { startMediaSession } from "./phone";
 import { cancelPreload, continuePreload, scheduleStorage } from "./preload";
@@ -291,6 +291,7 @@ async function startPage(): Promise<void> {
   guardActivation();
   openParentChannel();
   refreshOfflinePlayer();
+  if (token) setInstalledLink();
   reloadIfOutdated().catch(() => {});
   if (token && !recordingId && getSupport().canJoin) continuePreload();
   else cancelPreload();

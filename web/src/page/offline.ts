@@ -2,10 +2,18 @@
 
 import { getGatewayUrl } from "../lib/assets";
 import type { ServiceWorkerCommand } from "../shared/service-worker";
+import manifest from "./manifest.webmanifest" with { type: "json" };
 
 const RELOAD_KEY = "classroom/updatedAtMs";
 /** During an upgrade, the gateways behind one name have different pages, which must not cause a loop. */
 const MIN_RELOAD_INTERVAL_MS = 10_000;
+
+/** Makes an installed page open the present link. No gateway can put that in the manifest, because none gets the fragment. */
+export function setInstalledLink(): void {
+  const icons = manifest.icons.map((icon) => ({ ...icon, src: new URL(icon.src, location.href).href }));
+  const file = new Blob([JSON.stringify({ ...manifest, start_url: location.href, icons })]);
+  document.querySelector('link[rel="manifest"]')?.setAttribute("href", URL.createObjectURL(file));
+}
 
 /** Reloads a page that came from the cache if the gateway has another. That is known about when the lobby appears. */
 export async function reloadIfOutdated(): Promise<void> {

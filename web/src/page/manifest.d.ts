@@ -1,0 +1,4 @@
+declare module "*.webmanifest" {
+  const manifest: { icons: { src: string }[] };
+  export default manifest;
+}
