@@ -562,8 +562,10 @@ Decisions:
 - [K138: two relays kept an ended class for ever](k138-relays-keep-ended-classes.md)
 - [K139: Speech yielded to overdue video and to a longer tick](k139-audio-before-video.md)
 - [K140: The Go client did not migrate to a new address](k140-go-client-address.md)
+- [K140: Handoffs on narrow, bad links had more gaps than at 0daae61](k140-handoffs-on-narrow-links.md)
 - [K143: CI failed now and then, and skipped tests without their programs](k143-flaky-tests.md)
 - [K144: checks were eased after they had failed](k144-eased-checks.md)
+- [K144: a student who waited at a full relay got nothing](k144-waiting-students.md)
 - [K145: Bugs had become guarantees](k145-misses-listed-as-guarantees.md)
 - [K146: the documents contradicted each other](k146-contradictions.md)
 - [K201: After a power loss, the class time ran twice](k201-class-time-runs-twice.md)
@@ -602,10 +604,15 @@ Decisions:
 - [K241: systemd deleted a crashed core's stamps](k241-dynamic-user.md)
 - [K243 and K244: The page hid or changed a quiz's options](k243-quiz-options-in-the-page.md)
 - [K245 and K246: A recorder gave up on a core that still had the teacher's audio](k245-backlogs-of-silent-cores.md)
+- [K247: A step of floor control's clock ended a removal early](k247-removal-and-floor-clock-step.md)
 - [K248: A promotion took effect late after the leader's disk had stalled](k248-promotion-behind-a-stalled-leader.md)
 - [K249: A written page dropped out of the notes when its slide changed](k249-notes-lose-a-written-page.md)
 - [K250 and K256: A recorder knew a lost class, and did not know a future one](k250-classes-that-a-recorder-knows.md)
+- [K251: After a restore, a canceled lesson was scheduled, and later ended by itself](k251-end-that-only-the-shard-has.md)
 - [K257: An older cluster file made nodes refuse those that were added since](k257-older-file-excludes-added-nodes.md)
 - [K258: `status` took a replaced ticket key for the current one](k258-keys-with-one-id.md)
 - [K259: A restarted floor node did not catch up while its group stayed busy](k259-follower-of-a-busy-group.md)
+- [K263: After a restore, an ended class's recording never became final](k263-recording-never-final-after-a-restore.md)
+- [K265: A restored record named captions that were gone](k265-restored-record-names-removed-captions.md)
+- [K266: Empty directories counted as a copy of a recording](k266-empty-directories-count-as-a-copy.md)
 - [Runs and details that left the manual after 4a4d6b9f](manual-details-4a4d6b9f.md)
