@@ -59,13 +59,24 @@ others up to the committed revision. A restored backup can therefore name captio
 **Copies from before a bucket.** Such a copy can be the only one, so a recorder removes it only with its class. Until the operator has moved it, a search or a removal in that class fails with its path
 (`TestCopyFromBeforeABucketKeepsErasuresPendingAndIsDeleted`).
 
-**Why an erasure cannot complete in the 15 minutes after a class, or in a future lesson that the student has opened.** A relay that is cut off holds the student's ID and name in a report, and no node
+**Why an erasure cannot complete in the 15 minutes after a class.** A relay that is cut off holds the student's ID and name in a report, and no node
 knows which relays have one. When it arrives, it is a log entry on every replica's disk, and in the next backup, before any state machine can filter it. A mark in the shard could keep the row out of the
 attendance, but the answer "every store has confirmed" would be false. Refusing the report would lose the other students in it, which was [K105](k105-erasure-discards-attendance.md).
 So the class is pending until it accepts no report, and the recording is erased at once. A check that expects success 30 s after the end has to wait for `attendance.finalized`.
 
-**Still open.** The student is served between a restore and the repetition, and for good if the gateway's disk is lost too. Copying the hashes to the other gateways would narrow that, and was not tried.
-An erasure from a future lesson would have to remove a member from a running state machine, and was not tried. Bans and audit records keep the ID, because the academy needs them in force.
+**A lost gateway disk.** Only one gateway had an erasure's file. It now sends new files to the others before it answers, and once a minute sends all to any gateway whose list differs. Each repeats them by itself.
+A gateway that is down delays the reply by a query's timeout (`TestRestoreUndoesNoErasureAlthoughItsGatewaysDiskIsLost`). If every gateway's disk is lost too, the cluster has no record of the erasure.
+
+**Future lessons.** A roster removes no member, so the shard rebuilds a class that has not started from its members' records, without that one. The log entry has only the hash, and its audit record starts the same purge as
+any erasure's. A repetition spares a lesson that has started since, because the student may have attended it. The shard refuses, and the class is pending, while the student has an open visit, whose end would name them in the log
+again, or if an event may name them, which cores and recorders hold too. With over 1,024 events it cannot tell. A visit that a cut-off relay has not reported yet can add the student again, as in any future lesson
+(`TestErasureFromAFutureLessonReachesEveryDiskAndSparesTheRest`).
+
+**Lost classes.** `--course` skipped a `lost-ID` class, which has no course, and reported success. Such a class is now searched and named as pending, but not changed, because it may be of another course.
+The request therefore pages through all classes (`TestErasureFromACourseNamesALostClassThatHasTheStudent`).
+
+**Still open.** The student is served between a restore and the repetition. A future lesson stays pending in the cases above (`TestStudentIsErasedFromAFutureLessonWhoseEventsNameThem`).
+Bans and audit records keep the ID, because the academy needs them in force.
 
 **Tests.** `TestErasureRemovesOneStudentFromRepliesAndReplicas` and `TestErasureAndDeletionReachRecordingsThatARestoredBackupLacks` search the disks, a
 backup and the replies of real processes. `TestErasureReachesEveryStoreOrNamesTheClassAsPending` has each state of a class, `recorder/archive/erasure_test.go`

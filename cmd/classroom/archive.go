@@ -87,5 +87,5 @@ func (c *auditCommand) Run(ctx context.Context, parent *classCommand) error {
 type deleteClassCommand struct{ classSelector }
 
 func (c *deleteClassCommand) Run(ctx context.Context, parent *classCommand) error {
-	return parent.callGateway(func(apiClient *api.Client) error { return printRemoval(apiClient.DeleteAttendance(ctx, c.Name, c.ID)) })
+	return parent.callGateway(func(apiClient *api.Client) error { return printDeletion(apiClient.DeleteAttendance(ctx, c.Name, c.ID)) })
 }

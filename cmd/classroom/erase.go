@@ -43,7 +43,7 @@ func (c *eraseStudentCommand) Run(ctx context.Context, parent *studentCommand) e
 	if len(total.Erased) > 0 {
 		fmt.Println("Bans, audit records and captions stay, and a class whose recording had the student keeps the ID until you delete it.")
 	}
-	switch err = printRemoval(total.Removal, err); {
+	switch err = printErasure(total.Removal, err); {
 	case err != nil:
 		return err
 	case len(total.Pending) > 0:
@@ -55,8 +55,17 @@ func (c *eraseStudentCommand) Run(ctx context.Context, parent *studentCommand) e
 	}
 }
 
+func printErasure(removal api.Removal, err error) error {
+	return printRemoval(removal, err, "The gateways repeat it after a restore of floor control, unless all their disks are lost.")
+}
+
+// printDeletion promises no repetition, because a restore is the way to undo a mistaken deletion.
+func printDeletion(removal api.Removal, err error) error {
+	return printRemoval(removal, err, "Repeat it after restoring a backup.")
+}
+
 // printRemoval names the copies that a deletion or an erasure has not reached, unless it has failed with err.
-func printRemoval(removal api.Removal, err error) error {
+func printRemoval(removal api.Removal, err error, restoreNote string) error {
 	if err != nil {
 		return err
 	}
@@ -64,6 +73,6 @@ func printRemoval(removal api.Removal, err error) error {
 		fmt.Printf("Pending: %s. `classroom status` names the node while it cannot remove the data.\n", unconfirmed)
 	}
 	fmt.Println("This cannot reach backups, exported files, or a download whose browser stays offline.")
-	fmt.Println("This gateway repeats it after a restore of floor control, unless the gateway's disk is lost.")
+	fmt.Println(restoreNote)
 	return nil
 }

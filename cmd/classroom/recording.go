@@ -146,7 +146,7 @@ type eraseVoiceCommand struct {
 
 func (c *eraseVoiceCommand) Run(ctx context.Context, parent *recordingCommand) error {
 	return parent.callRecording(c.classSelector, func(target api.RecordingClient) error {
-		return printRemoval(target.EraseVoice(ctx, c.User))
+		return printErasure(target.EraseVoice(ctx, c.User))
 	})
 }
 
@@ -154,6 +154,6 @@ type deleteRecordingCommand struct{ classSelector }
 
 func (c *deleteRecordingCommand) Run(ctx context.Context, parent *recordingCommand) error {
 	return parent.callRecording(c.classSelector, func(target api.RecordingClient) error {
-		return printRemoval(target.DeleteRecording(ctx))
+		return printDeletion(target.DeleteRecording(ctx))
 	})
 }

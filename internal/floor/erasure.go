@@ -23,6 +23,8 @@ type Erasure struct {
 	// WasArchived is LifecycleReport.IsArchived from before the reads. Without it, the erasure is refused. In the logs of
 	// disk format 8, it also archives an ended class.
 	WasArchived bool `cbor:"6,keyasint,omitempty"`
+	// Member, if set, selects the erasure of that student from a class that has not started. Only Actor then applies.
+	Member UserDigest `cbor:"720,keyasint,omitzero"`
 }
 
 // ReplaceFile adds the chunks that turn the content original of file into redacted.
@@ -50,6 +52,10 @@ func (s *Shard) applyErasure(index uint64, origin link.Address, erasure *Erasure
 	}
 	answer := newRefusal(class.RefusalInvalid)
 	switch {
+	case c != nil && erasure.Member != UserDigest{}:
+		if c.eraseMember(erasure.Member, erasure.Actor) {
+			answer = class.Answer{Outcome: class.OutcomeAccepted}
+		}
 	case c == nil || !c.head.Ended:
 	case !erasure.WasArchived:
 		if !s.conditions.HasRules(replicated.RulesOfFormat9) {

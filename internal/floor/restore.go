@@ -84,13 +84,18 @@ func (s *Shard) restoreClass(snapshot *classSnapshot, final []byte) (*classState
 	if err := c.restoreEvents(snapshot, final); err != nil {
 		return nil, err
 	}
+	return c, c.restoreMembers(snapshot)
+}
+
+// restoreMembers follows the restoration of the events.
+func (c *classState) restoreMembers(snapshot *classSnapshot) error {
 	for index := range snapshot.Members {
 		if err := c.restoreMember(&snapshot.Members[index], index < snapshot.HandCount); err != nil {
-			return nil, fmt.Errorf("member %d: %w", index, err)
+			return fmt.Errorf("member %d: %w", index, err)
 		}
 	}
 	c.hands.FinishRestore(snapshot.LastHandNumber, c.register)
-	return c, errors.Join(c.register.FinishRestore(), c.questions.Restore(&snapshot.Snapshot), c.quizzes.CheckRestored())
+	return errors.Join(c.register.FinishRestore(), c.questions.Restore(&snapshot.Snapshot), c.quizzes.CheckRestored())
 }
 
 func (c *classState) restoreEvents(snapshot *classSnapshot, final []byte) error {

@@ -36,6 +36,8 @@ const (
 	reasonRunning        = "the class is running"
 	reasonAcceptsReports = "the class accepts reports of attendance until 15 minutes after its end"
 	reasonKeepsEvents    = "floor control keeps the events of the class until its recording is final or deleted"
+	reasonInUse          = "the student has the lesson open, or its events may name the student"
+	reasonUnknownCourse  = "the class has lost its course, and has the student; erase without a course to include it"
 	reasonUnknownSpeaker = "the recording has a voice whose speaker is unknown; delete the recording"
 )
 
@@ -45,6 +47,8 @@ type classErasure struct {
 	user      class.UserID
 	record    directory.ClassRecord
 	recorders []api.NodeStatus
+	// course is that of the request, or empty for all.
+	course string
 	// isRepeated says that the ledger has the erasure.
 	isRepeated bool
 
@@ -56,13 +60,14 @@ type classErasure struct {
 
 func (g *Gateway) eraseStudent(ctx context.Context, request *http.Request) (any, error) {
 	defer g.recordChangeCount.Add(1)
+	defer g.copyNewLedgerEntries(ctx)
 	user, userErr := parseUser(request)
 	before, beforeErr := parseParameter(request, "before", 32, "the ID of a class")
 	if err := errors.Join(userErr, beforeErr); err != nil {
 		return nil, err
 	}
-	query := directory.EndedQuery{Before: class.ID(before), Filter: directory.Filter{Course: request.URL.Query().Get("course")}}
-	query.IncludesRunning = true
+	// A filter for the course would omit the classes whose record a rollback has lost.
+	query, course := directory.EndedQuery{Before: class.ID(before), IncludesRunning: true}, request.URL.Query().Get("course")
 	records, err := g.config.Directory.ListEndedClasses(ctx, query)
 	if err != nil {
 		return nil, describeListError(err, query)
@@ -73,7 +78,7 @@ func (g *Gateway) eraseStudent(ctx context.Context, request *http.Request) (any,
 		if time.Since(startedAt) > erasureDuration {
 			return page, nil
 		}
-		g.eraseFromClasses(ctx, batch, user, recorders, &page)
+		g.eraseFromClasses(ctx, batch, classErasure{gateway: g, user: user, recorders: recorders, course: course}, &page)
 		page.NextBefore = batch[len(batch)-1].Route.ID
 	}
 	if len(records) < directory.EndedPageLength {
@@ -97,13 +102,13 @@ func (g *Gateway) listUnreachedRecordings(ctx context.Context, recorders []api.N
 }
 
 // eraseFromClasses lists a class whose erasure fails as pending, so that it does not keep the erasure from older classes.
-func (g *Gateway) eraseFromClasses(
-	ctx context.Context, records []directory.ClassRecord, user class.UserID, recorders []api.NodeStatus, page *api.ErasurePage,
-) {
+// template has no record.
+func (g *Gateway) eraseFromClasses(ctx context.Context, records []directory.ClassRecord, template classErasure, page *api.ErasurePage) {
 	var calls sync.WaitGroup
 	erasures := make([]classErasure, len(records))
 	for index, record := range records {
-		erasures[index] = classErasure{gateway: g, user: user, record: record, recorders: recorders}
+		erasures[index] = template
+		erasures[index].record = record
 		calls.Go(func() { erasures[index].eraseFromStores(ctx) })
 	}
 	calls.Wait()
@@ -120,6 +125,11 @@ func (g *Gateway) eraseFromClasses(
 
 func (e *classErasure) eraseFromStores(ctx context.Context) {
 	switch record := &e.record; {
+	case e.course != "" && record.Schedule.Course != e.course:
+		if record.IsAdopted() && !record.IsDeleted {
+			e.searchAdoptedClass(ctx)
+		}
+		return
 	case record.IsDeleted:
 	case mayBeRunning(record):
 		e.pendingReasons = append(e.pendingReasons, reasonRunning)
@@ -134,6 +144,15 @@ func (e *classErasure) eraseFromStores(ctx context.Context) {
 	e.pendingReasons = append(e.pendingReasons, e.gateway.waitForRecorders(ctx, e.recorders, &e.record)...)
 }
 
+// searchAdoptedClass changes nothing, because the class may be of another course.
+func (e *classErasure) searchAdoptedClass(ctx context.Context) {
+	erasure, err := redaction.PlanErasure(e.user, e.gateway.newFileReader(ctx, e.record.Route))
+	e.addFailure("the attendance", err)
+	if found, _ := e.searchRecorders(ctx); len(erasure.Chunks) > 0 || found.IsInContent || found.IsInViews {
+		e.pendingReasons = append(e.pendingReasons, reasonUnknownCourse)
+	}
+}
+
 // mayBeRunning is false for a future lesson that has only been opened early.
 func mayBeRunning(record *directory.ClassRecord) bool {
 	isDue := time.Until(time.Unix(record.Schedule.StartUnixSeconds, 0)) <= placementLeadTime
@@ -146,8 +165,8 @@ func (e *classErasure) addFailure(store string, err error) {
 	}
 }
 
-// eraseFromFiles reports whether the files of the class have named the student. It changes only those of an archived class. It never
-// archives one, which would discard the late reports of other students.
+// eraseFromFiles reports whether the files of the class have named the student. It changes only an archived class, or one that has
+// not started. It never archives one, which would discard the late reports of other students.
 func (e *classErasure) eraseFromFiles(ctx context.Context) (isInFiles bool, err error) {
 	if !e.record.Ended && !e.record.MayHaveRun() {
 		// The class has admitted nobody, and a read would start its attendance.
@@ -167,8 +186,7 @@ func (e *classErasure) eraseFromFiles(ctx context.Context) (isInFiles bool, err 
 			e.pendingReasons = append(e.pendingReasons, reasonAcceptsReports)
 			return isInFiles, nil
 		case !erasure.WasArchived && isInFiles:
-			e.pendingReasons = append(e.pendingReasons, reasonRunning)
-			return true, nil
+			return true, e.eraseBeforeStart(ctx)
 		case report.KeepsEvents && (!e.record.Schedule.IsRecorded || e.record.Milestones&directory.MilestoneSettled != 0):
 			// A restore has undone the release, or has lost the record, so no settlement repeats it.
 			if err := e.gateway.config.Directory.ReleaseEvents(ctx, e.record.Route); err != nil {
@@ -183,8 +201,8 @@ func (e *classErasure) eraseFromFiles(ctx context.Context) (isInFiles bool, err 
 			e.isErased = isInFiles
 			return isInFiles, nil
 		}
-		if err := e.addToLedger(); err != nil {
-			return true, fmt.Errorf("store the erasure on the gateway's disk: %w", err)
+		if err := e.addToLedger(erasureFromEndedClass); err != nil {
+			return true, err
 		}
 		// A refusal is no error, because the files are read again in either case.
 		err = e.gateway.config.Directory.CommitErasure(ctx, e.record.Route, erasure)
@@ -194,14 +212,39 @@ func (e *classErasure) eraseFromFiles(ctx context.Context) (isInFiles bool, err 
 	}
 }
 
-// addToLedger precedes the commit, so the entry's log epoch is not later than the commit's.
-func (e *classErasure) addToLedger() error {
+// eraseBeforeStart erases the student from a future lesson that the student has opened.
+func (e *classErasure) eraseBeforeStart(ctx context.Context) error {
+	if err := e.addToLedger(erasureBeforeStart); err != nil {
+		return err
+	}
+	erasure := floor.Erasure{Member: floor.ComputeUserDigest(e.record.Route.ID, e.user), Actor: GetActor(ctx)}
+	err := e.gateway.config.Directory.CommitErasure(ctx, e.record.Route, erasure)
+	if errors.Is(err, floorclient.ErrRefused) {
+		e.pendingReasons = append(e.pendingReasons, reasonInUse)
+		return nil
+	}
+	e.isErased = err == nil
+	return err
+}
+
+func (e *classErasure) addToLedger(kind erasureKind) error {
 	if e.isRepeated {
 		return nil
 	}
-	route := link.ClassRoute{ID: e.record.Route.ID, Shard: e.record.Route.Shard}
-	route.LogEpoch, _ = e.gateway.selectLogEpoch(route)
-	return e.gateway.erasures.writeEntry(ledgerEntry{Name: e.record.Name, Route: route, Digest: computeUserDigest(route.ID, e.user)})
+	return e.gateway.addToLedger(&e.record, e.user, kind)
+}
+
+// addToLedger precedes the commit, so the entry's log epoch is not later than the commit's.
+func (g *Gateway) addToLedger(record *directory.ClassRecord, user class.UserID, kind erasureKind) error {
+	id := record.Route.ID
+	entry := ledgerEntry{
+		Name: record.Name, Route: link.ClassRoute{ID: id, Shard: record.Route.Shard}, Digest: floor.ComputeUserDigest(id, user), Kind: kind,
+	}
+	if kind.isInDirectory() {
+		entry.Route.Shard, entry.Listed = uint8(floor.DirectoryGroup), recording.AddUser(id, nil, user)[0]
+	}
+	entry.Route.LogEpoch, _ = g.selectLogEpoch(entry.Route)
+	return g.erasures.addEntry(entry)
 }
 
 func (g *Gateway) newFileReader(ctx context.Context, route link.ClassRoute) redaction.ReadFile {
@@ -260,6 +303,13 @@ func (e *classErasure) eraseFromRecording(ctx context.Context, isInFiles bool) (
 			return nil
 		case len(settings.HiddenUsers) > maxHiddenUserCount:
 			return fmt.Errorf("%d students are erased from it, which is the limit; delete the class", maxHiddenUserCount)
+		}
+		// After a restore no search finds the student again, but downloads and late objects must still be recognized.
+		if err = e.addToLedger(erasureOfName); err == nil && isInContent {
+			err = e.addToLedger(erasureOfVoice)
+		}
+		if err != nil {
+			return err
 		}
 		settings.Revision++
 		// The result lacks the change if another has preceded it.

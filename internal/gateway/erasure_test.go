@@ -22,7 +22,6 @@ import (
 	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/floor/report"
 	"zuhra.academy/classroom/internal/gateway/replay"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/recording"
 )
@@ -32,6 +31,7 @@ type erasedClass struct {
 	record                               directory.ClassRecord
 	acceptsReports, hasRow, isShardDown  bool
 	keepsEvents                          bool
+	summaries                            recording.Summaries
 	findings                             recording.Findings
 	searchError, removalError            string
 	isHidden, isVoiceErased, isCommitted bool
@@ -51,9 +51,11 @@ func (s *erasureStores) accessClass(id class.ID, access func(*erasedClass)) {
 	access(&s.classes[id-1])
 }
 
-func (s *erasureStores) ListEndedClasses(context.Context, directory.EndedQuery) (records []directory.ClassRecord, _ error) {
+func (s *erasureStores) ListEndedClasses(_ context.Context, query directory.EndedQuery) (records []directory.ClassRecord, _ error) {
 	for _, c := range s.classes {
-		records = append(records, c.record)
+		if query.Filter.Matches(c.record.Schedule.Course, "", 0) {
+			records = append(records, c.record)
+		}
 	}
 	return records, nil
 }
@@ -90,6 +92,7 @@ func (s *erasureStores) ReleaseEvents(_ context.Context, route link.ClassRoute) 
 
 func (s *erasureStores) SetRecording(_ context.Context, record directory.ClassRecord) (directory.ClassRecord, error) {
 	s.accessClass(record.Route.ID, func(c *erasedClass) {
+		c.record.Recording = record.Recording
 		c.isHidden = recording.ListsUser(record.Route.ID, record.Recording.HiddenUsers, "u1")
 		c.isVoiceErased = recording.ListsUser(record.Route.ID, record.Recording.ErasedUsers, "u1")
 	})
@@ -102,7 +105,7 @@ func (s *erasureStores) Send(to link.Address, data []byte) {
 		return
 	}
 	s.accessClass(query.Class, func(c *erasedClass) {
-		reply := recording.Reply{ID: query.ID, Findings: c.findings, Error: c.searchError}
+		reply := recording.Reply{ID: query.ID, Findings: c.findings, Summaries: c.summaries, Error: c.searchError}
 		if query.Kind == recording.QueryRemoval {
 			reply = recording.Reply{ID: query.ID, IsRemoved: c.removalError == "", Error: c.removalError}
 		}
@@ -145,7 +148,7 @@ func TestErasureReachesEveryStoreOrNamesTheClassAsPending(t *testing.T) {
 		},
 		{"future", erasedClass{record: future, findings: recording.Findings{IsInViews: true}}, "hidden erased", ""},
 		{"future, opened by another student", erasedClass{record: opened}, "", ""},
-		{"future, opened by the student", erasedClass{record: opened, hasRow: true}, "", reasonRunning},
+		{"future, opened by the student", erasedClass{record: opened, hasRow: true}, "files erased", ""},
 		{"started early", erasedClass{record: started}, "", reasonRunning},
 		{"failed search", erasedClass{record: recorded, hasRow: true, searchError: "EIO"}, "files hidden voice erased", "EIO"},
 		{"failed removal", erasedClass{record: ended, findings: inContent, removalError: "denied"}, "hidden voice erased", "denied"},
@@ -198,9 +201,29 @@ func TestStudentIsErasedFromAFutureLessonThatTheyHaveOpened(t *testing.T) {
 	erasure := classErasure{gateway: &Gateway{config: Config{Directory: stores}}, user: "u1", record: record}
 	erasure.gateway.erasures.directory = t.TempDir()
 	requireValue(erasure.eraseFromFiles(t.Context()))
-	var err error
-	if !erasure.isErased {
-		err = fmt.Errorf("the lesson is pending: %v", erasure.pendingReasons)
+	if !erasure.isErased || !stores.classes[0].isCommitted {
+		t.Errorf("the lesson is pending: %v", erasure.pendingReasons)
 	}
-	knownbug.ExpectFailure(t, "K112", err)
+}
+
+func TestErasureFromACourseNamesALostClassThatHasTheStudent(t *testing.T) {
+	newClass := func(id class.ID, startUnixSeconds uint32, course string, hasRow bool) erasedClass {
+		route := link.ClassRoute{ID: id, StartUnixSeconds: startUnixSeconds}
+		record := directory.ClassRecord{Route: route, Ended: true, Schedule: directory.Schedule{Course: course}}
+		return erasedClass{record: record, hasRow: hasRow}
+	}
+	stores := &erasureStores{classes: []erasedClass{
+		newClass(1, 1, "physics", true), newClass(2, 1, "algebra", true), newClass(3, 1, "", true),
+		newClass(4, 0, "", true), newClass(5, 0, "", false),
+	}}
+	g := &Gateway{classes: newClassCache(stores), config: Config{Directory: stores}, erasures: erasureLedger{directory: t.TempDir()}}
+	g.layout.Store(&layout{cluster: &config.Cluster{}})
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodDelete, "/?course=physics", nil)
+	request.SetPathValue("user", "u1")
+	page := requireValue(g.eraseStudent(t.Context(), request)).(api.ErasurePage)
+	expectedPending := []api.PendingClass{{ClassReference: api.ClassReference{ID: 4}, Reason: reasonUnknownCourse}}
+	if !slices.Equal(page.Erased, []api.ClassReference{{ID: 1}}) || !slices.Equal(page.Pending, expectedPending) ||
+		slices.ContainsFunc(stores.classes[1:], func(c erasedClass) bool { return c.isCommitted }) {
+		t.Errorf("the erasure has the result %+v, expected class 1 erased and class 4 pending", page)
+	}
 }

@@ -182,6 +182,7 @@ func (g *Gateway) Run(ctx context.Context) {
 	go g.placeDueClasses(ctx)
 	go g.settleEndedClasses(ctx)
 	go g.repeatErasures(ctx)
+	go g.copyLedger(ctx)
 	if len(g.config.InheritedClasses) > 0 {
 		g.classes.readOrInheritList(ctx, g.config.InheritedClasses)
 	}

@@ -1073,6 +1073,7 @@ components:
         reaches_no_core: {type: boolean, description: A relay without a class can connect to no core}
         full_resource: {type: string, enum: [memory, disk]}
         damaged_stores: {type: array, items: {type: string}}
+        ledger_digest: {type: string, description: Only in a gateway's report to another gateway}
         webhook_failure: {type: string, description: The last attempt of the webhook that a gateway is repeating}
         whep_refusal: {type: string, description: Why a gateway takes no more WHEP viewers}
         recorder: {$ref: "#/components/schemas/Recorder"}

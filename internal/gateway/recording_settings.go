@@ -73,6 +73,7 @@ func (g *Gateway) deleteRecording(ctx context.Context, request *http.Request) (a
 }
 
 func (g *Gateway) eraseVoice(ctx context.Context, request *http.Request) (any, error) {
+	defer g.copyNewLedgerEntries(ctx)
 	user := class.UserID(request.PathValue("user"))
 	return g.changeRecording(ctx, request, func(record *floordirectory.ClassRecord) error {
 		erased := record.Recording.ErasedUsers
@@ -100,7 +101,7 @@ func (g *Gateway) eraseVoice(ctx context.Context, request *http.Request) (any, e
 			)
 		}
 		record.Recording.ErasedUsers = recording.AddUser(record.Route.ID, erased, user)
-		return nil
+		return g.addToLedger(record, user, erasureOfVoice)
 	})
 }
 

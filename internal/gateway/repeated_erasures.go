@@ -10,11 +10,13 @@ import (
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/floor"
+	floorclient "zuhra.academy/classroom/internal/floor/client"
+	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/gateway/redaction"
 	"zuhra.academy/classroom/internal/link"
 )
 
-// This file repeats the erasures of the ledger after a restore or a forced recovery has given their shard another log epoch.
+// This file repeats the erasures of the ledger after a restore or a forced recovery has given their group another log epoch.
 
 const (
 	epochCheckInterval = 250 * time.Millisecond
@@ -29,13 +31,13 @@ var restoreActor = floor.Actor{Role: "rollback"}
 type erasureRepeater struct {
 	gateway *Gateway
 	// users has the students of unfinished repetitions, whom the files may no longer name.
-	users map[userDigest]class.UserID
+	users map[floor.UserDigest]class.UserID
 }
 
 // repeatErasures runs until ctx is canceled.
 func (g *Gateway) repeatErasures(ctx context.Context) {
 	ctx = context.WithValue(ctx, actorKey{}, restoreActor)
-	repeater := erasureRepeater{gateway: g, users: map[userDigest]class.UserID{}}
+	repeater := erasureRepeater{gateway: g, users: map[floor.UserDigest]class.UserID{}}
 	var checkedEpochs map[uint8]link.LogEpoch
 	var retry <-chan time.Time
 	for ticks := time.Tick(epochCheckInterval); ; {
@@ -46,8 +48,12 @@ func (g *Gateway) repeatErasures(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		epochs, hasChanged := map[uint8]link.LogEpoch{}, false
+		epochs, hasChanged := map[uint8]link.LogEpoch{}, g.erasures.hasNewCopies.Swap(false)
+		groups := []uint8{uint8(floor.DirectoryGroup)}
 		for shard := range uint8(len(g.layout.Load().cluster.Floor.Shards)) {
+			groups = append(groups, shard)
+		}
+		for _, shard := range groups {
 			if epoch, isCurrent := g.selectLogEpoch(link.ClassRoute{Shard: shard}); isCurrent {
 				checked, isChecked := checkedEpochs[shard]
 				epochs[shard], hasChanged = epoch, hasChanged || !isChecked || checked != epoch
@@ -67,7 +73,11 @@ func (r *erasureRepeater) repeatOutdatedEntries(ctx context.Context, epochs map[
 	for _, entry := range entries {
 		if epoch, isCurrent := epochs[entry.Route.Shard]; isCurrent && epoch != entry.Route.LogEpoch {
 			entry.Route.LogEpoch = epoch
-			outdated[entry.Route.ID] = append(outdated[entry.Route.ID], entry)
+			if entry.Kind.isInDirectory() {
+				err = errors.Join(err, r.repeatInRecording(ctx, entry))
+			} else {
+				outdated[entry.Route.ID] = append(outdated[entry.Route.ID], entry)
+			}
 		}
 	}
 	for _, classEntries := range outdated {
@@ -89,7 +99,7 @@ func (r *erasureRepeater) repeatInClass(ctx context.Context, entries []ledgerEnt
 		return err
 	}
 	for _, user := range users {
-		digest := computeUserDigest(route.ID, user)
+		digest := floor.ComputeUserDigest(route.ID, user)
 		if slices.ContainsFunc(entries, func(entry ledgerEntry) bool { return entry.Digest == digest }) {
 			r.users[digest] = user
 		}
@@ -109,12 +119,46 @@ func (r *erasureRepeater) repeatEntry(ctx context.Context, entry ledgerEntry) er
 		}
 		// The ledger's entry must keep its epoch until every store has confirmed.
 		erasure := classErasure{gateway: g, user: user, record: record, recorders: g.queryRole(ctx, config.RoleRecorder), isRepeated: true}
-		erasure.eraseFromStores(ctx)
+		switch isBeforeStart := entry.Kind == erasureBeforeStart; {
+		case isBeforeStart && record.Milestones&directory.MilestoneStarted != 0:
+		case isBeforeStart && !record.Ended:
+			// The lesson can be due by now, which eraseFromStores would take for running.
+			erasure.addFailure("the attendance", erasure.eraseBeforeStart(ctx))
+		default:
+			erasure.eraseFromStores(ctx)
+		}
 		g.recordChangeCount.Add(1)
 		if len(erasure.pendingReasons) > 0 {
 			return errors.New("class " + entry.Name + ": " + erasure.pendingReasons[0])
 		}
 	}
 	delete(r.users, entry.Digest)
+	return g.erasures.writeEntry(entry)
+}
+
+// repeatInRecording stores entry once the recording's settings have it, which binds every recorder, or need it no more.
+func (r *erasureRepeater) repeatInRecording(ctx context.Context, entry ledgerEntry) error {
+	ctx, cancel := context.WithTimeout(ctx, erasureTimeout)
+	defer cancel()
+	g := r.gateway
+	record, err := g.config.Directory.LookupClass(ctx, entry.Name, entry.Route.ID)
+	for err == nil {
+		listed := &record.Recording.HiddenUsers
+		if entry.Kind == erasureOfVoice {
+			listed = &record.Recording.ErasedUsers
+		}
+		if slices.Contains(*listed, entry.Listed) || record.IsDeleted || entry.Kind == erasureOfVoice && record.Recording.IsDeleted {
+			break
+		}
+		*listed = append(slices.Clip(*listed), entry.Listed)
+		record.Recording.Revision++
+		// The result lacks the change if another has preceded it.
+		record, err = g.config.Directory.SetRecording(ctx, record)
+		g.recordChangeCount.Add(1)
+	}
+	// A class that the backup lacks is reported as an orphaned recording.
+	if err != nil && !errors.Is(err, floorclient.ErrClassNotFound) {
+		return err
+	}
 	return g.erasures.writeEntry(entry)
 }

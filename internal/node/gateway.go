@@ -49,7 +49,7 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 	directory := &directoryDriver{
 		visits:    floorclient.New(visitConfig, p.mesh.GetPort(visitPort), discardingSink{}),
 		calls:     make(chan func(timeline.Instant), directoryQueueLength),
-		logEpochs: make(logEpochTable, len(p.getCluster().Floor.Shards)),
+		logEpochs: make(logEpochTable, len(p.getCluster().Floor.Shards)+1),
 	}
 	webHandler, err := web.NewHandler(p.getCluster().TranslationDirectory, func() web.Settings {
 		cluster := p.getCluster()
@@ -144,6 +144,7 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 		isReady: server.IsReady,
 		inspect: func(_ context.Context, query status.Query, report *status.Report) error {
 			endpoints.FillReport(report)
+			server.AnswerLedgerQuery(query, report)
 			report.WebhookFailure = webhooks.GetFailure()
 			if endpoints.IsWatching(query.Class, query.User) {
 				report.Connections = []status.Connection{{State: status.StateWHEP, Layer: -1}}

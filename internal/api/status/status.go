@@ -132,6 +132,13 @@ type Query struct {
 	// Class, if set, restricts the report to that class and adds the connections of User.
 	Class class.ID     `json:"class,omitempty"`
 	User  class.UserID `json:"user,omitempty"`
+	// Ledger, if set, asks a gateway for Report.LedgerDigest.
+	Ledger *LedgerQuery `json:"ledger,omitempty"`
+}
+
+// LedgerQuery has the encoded erasures that the gateway is to add to its own first.
+type LedgerQuery struct {
+	Entries []byte `json:"entries"`
 }
 
 // Report is a node's answer to a Query.
@@ -153,6 +160,8 @@ type Report struct {
 	FullResource string `json:"full_resource,omitempty"`
 	// DamagedStores holds the paths of the stores that a floor node has set aside.
 	DamagedStores []string `json:"damaged_stores,omitempty"`
+	// LedgerDigest identifies the erasures that a gateway would repeat after a restore. Only other gateways ask for it.
+	LedgerDigest string `json:"ledger_digest,omitempty"`
 	// WebhookFailure describes the last attempt of the webhook that a gateway is repeating.
 	WebhookFailure string `json:"webhook_failure,omitempty"`
 	// Settings holds the values that the node uses of its cluster file, by name. TokenKeys is a digest of a gateway's token keys.

@@ -59,6 +59,11 @@ func (r *ClassRecord) changeCores(cores link.Cores, conditions replicated.Condit
 	r.Route.Cores, r.Generation = cores, r.Generation+1
 }
 
+// IsAdopted reports whether r replaces a record that a rollback has lost. Every other class has a time of creation.
+func (r *ClassRecord) IsAdopted() bool {
+	return r.Ended && r.Route.StartUnixSeconds == 0 && r.CreatedUnixSeconds == 0
+}
+
 // HasPendingChange reports whether the class's shard may be ahead of Ended or IsDeleted.
 func (r *ClassRecord) HasPendingChange() bool {
 	return r.MayHaveEnded && !r.Ended || r.MayBeDeleted && !r.IsDeleted

@@ -30,6 +30,22 @@ func (l *List) TakeSnapshot() Snapshot {
 	return snapshot
 }
 
+// TakeSnapshotWithout returns a Snapshot without the questions of user, which shares no question with l.
+func (l *List) TakeSnapshotWithout(user class.UserID) Snapshot {
+	snapshot, isListed := Snapshot{LastQuestionID: l.lastID}, map[*group]bool{}
+	for _, waiting := range l.waiting {
+		if waiting.User == user {
+			continue
+		}
+		snapshot.Questions = append(snapshot.Questions, &waitingQuestion{Question: waiting.Question})
+		if !isListed[waiting.group] && waiting.group.assignment != (assignment{}) {
+			snapshot.Assignments = append(snapshot.Assignments, storedAssignment{waiting.ID, waiting.group.assignment})
+		}
+		isListed[waiting.group] = true
+	}
+	return snapshot
+}
+
 // RestoreAuthor sets the record of member from a snapshot.
 func (l *List) RestoreAuthor(member roster.Index, author Author) {
 	if author.AskedCount > 0 {

@@ -55,7 +55,8 @@ func (c *testCluster) addRecorder(id link.NodeID, archive recorder.Archive) {
 	var machine *recorder.Recorder
 	captureMesh := emptyBacklogMesh{faultyMesh{c, hosts[0], id}, func(core link.Address, reply []byte) {
 		c.kernel.Schedule(c.kernel.GetTime()+time.Millisecond, func() {
-			hosts[0].Call(func(now timeline.Instant) { machine.GetMessageHandler(recorder.CapturePort).HandleMessage(now, core, reply) })
+			handler := machine.GetMessageHandler(recorder.CapturePort)
+			hosts[0].Call(func(now timeline.Instant) { handler.HandleMessage(now, core, reply) })
 		})
 	}}
 	machine = recorder.New(recorder.Config{

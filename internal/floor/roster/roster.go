@@ -21,7 +21,7 @@ type Person struct {
 	Name string
 }
 
-// Roster holds the members of one class. Members are never removed.
+// Roster holds the members of one class. Members are never removed from it.
 type Roster struct {
 	indexes map[class.UserID]Index
 	count   int

@@ -1,0 +1,142 @@
+package gateway
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"zuhra.academy/classroom/internal/api/status"
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/config"
+	"zuhra.academy/classroom/internal/floor/directory"
+	"zuhra.academy/classroom/internal/gateway/replay"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/recording"
+)
+
+func (s *erasureStores) LookupClass(_ context.Context, _ string, id class.ID) (record directory.ClassRecord, _ error) {
+	s.accessClass(id, func(c *erasedClass) { record = c.record })
+	return record, nil
+}
+
+func (s *erasureStores) RunCommand(ctx context.Context, command directory.Command) (directory.Result, error) {
+	record, err := s.SetRecording(ctx, directory.ClassRecord{Route: command.Route, Recording: command.Recording})
+	return directory.Result{Records: []directory.ClassRecord{record}}, err
+}
+
+// ledgerCluster is two gateways and a recorder, of which only the second gateway repeats erasures.
+type ledgerCluster struct {
+	stores       *erasureStores
+	gateways     [2]*Gateway
+	logEpoch     atomic.Uint32
+	isSecondDown atomic.Bool
+}
+
+const ledgerRecorderID = 3
+
+// runLedgerTest creates the library outside the bubble, because its caches have goroutines that outlive the test.
+func runLedgerTest(t *testing.T, stored erasedClass, test func(*testing.T, *ledgerCluster)) {
+	stored.record.Route = link.ClassRoute{ID: 1, Cores: link.Cores{1}}
+	c := &ledgerCluster{stores: &erasureStores{classes: []erasedClass{stored}}}
+	c.stores.recorders = replay.NewRecorders(c.stores, func() []link.NodeID { return []link.NodeID{ledgerRecorderID} })
+	library := replay.NewLibrary(c.stores.recorders, nil)
+	synctest.Test(t, func(t *testing.T) {
+		c.startGateways(t, library)
+		test(t, c)
+	})
+}
+
+func (c *ledgerCluster) startGateways(t *testing.T, library *replay.Library) {
+	cluster := &config.Cluster{Nodes: []config.Node{
+		{ID: 1, Role: config.RoleGateway}, {ID: 2, Role: config.RoleGateway}, {ID: ledgerRecorderID, Role: config.RoleRecorder},
+	}}
+	cluster.Floor.Shards = make([][]link.NodeID, 1)
+	for index := range c.gateways {
+		c.gateways[index] = &Gateway{classes: newClassCache(c.stores), erasures: erasureLedger{directory: t.TempDir()}, config: Config{
+			Self: &cluster.Nodes[index], Directory: c.stores, Recorders: c.stores.recorders, Logger: slog.New(slog.DiscardHandler),
+			GetLogEpoch: func(uint8) (link.LogEpoch, bool) { return link.LogEpoch(c.logEpoch.Load()), true },
+			QueryNode: func(_ context.Context, node link.NodeID, query status.Query) (*status.Report, error) {
+				report := &status.Report{}
+				if node == 2 && c.isSecondDown.Load() {
+					return nil, context.DeadlineExceeded
+				} else if node != ledgerRecorderID {
+					c.gateways[node-1].AnswerLedgerQuery(query, report)
+				}
+				return report, nil
+			},
+		}}
+		c.gateways[index].getLibrary = func() *replay.Library { return library }
+		c.gateways[index].layout.Store(&layout{cluster: cluster})
+	}
+	go c.gateways[0].copyLedger(t.Context())
+	go c.gateways[1].repeatErasures(t.Context())
+}
+
+func TestRestoreUndoesNoErasureAlthoughItsGatewaysDiskIsLost(t *testing.T) {
+	ended, future := directory.ClassRecord{Ended: true}, directory.ClassRecord{Schedule: directory.Schedule{StartUnixSeconds: 1 << 32}}
+	for name, test := range map[string]struct {
+		record                            directory.ClassRecord
+		isSecondDown, startsBeforeRestore bool
+	}{
+		"ended class":                   {record: ended},
+		"the other gateway was down":    {record: ended, isSecondDown: true},
+		"future lesson":                 {record: future},
+		"lesson that has started since": {record: future, startsBeforeRestore: true},
+	} {
+		runLedgerTest(t, erasedClass{record: test.record, hasRow: true}, func(t *testing.T, c *ledgerCluster) {
+			c.isSecondDown.Store(test.isSecondDown)
+			request := httptest.NewRequestWithContext(t.Context(), http.MethodDelete, "/", nil)
+			request.SetPathValue("user", "u1")
+			requireValue(c.gateways[0].eraseStudent(t.Context(), request))
+			if c.isSecondDown.Swap(false) {
+				time.Sleep(ledgerCopyInterval + time.Second)
+			}
+			requireValue(0, os.RemoveAll(c.gateways[0].erasures.directory))
+			c.stores.accessClass(1, func(stored *erasedClass) {
+				if stored.isCommitted = false; test.startsBeforeRestore {
+					stored.record.Ended, stored.record.Milestones = true, directory.MilestoneStarted
+				}
+			})
+			c.logEpoch.Add(1)
+			time.Sleep(time.Second)
+			c.stores.accessClass(1, func(stored *erasedClass) {
+				if stored.isCommitted == test.startsBeforeRestore {
+					t.Errorf("%s: the erasure is repeated: %v", name, stored.isCommitted)
+				}
+			})
+		})
+	}
+}
+
+// The recorders have removed the student by the time of the restore, so no search finds anything.
+func TestRestoredRecordingListsItsErasedStudentsAgain(t *testing.T) {
+	stored := erasedClass{
+		record:   directory.ClassRecord{Ended: true, Schedule: directory.Schedule{IsRecorded: true}},
+		findings: recording.Findings{IsInContent: true}, summaries: recording.Summaries{},
+	}
+	stored.record.Route.ID = 1
+	stored.summaries.GetOrCreateSummary(0).Speakers[5] = "u1"
+	for erasesName, erase := range map[bool]func(*Gateway, context.Context, *http.Request) (any, error){
+		false: (*Gateway).eraseVoice, true: (*Gateway).eraseStudent,
+	} {
+		runLedgerTest(t, stored, func(t *testing.T, c *ledgerCluster) {
+			request := httptest.NewRequestWithContext(t.Context(), http.MethodDelete, "/?id=1", nil)
+			request.SetPathValue("user", "u1")
+			requireValue(erase(c.gateways[0], t.Context(), request))
+			c.stores.accessClass(1, func(restored *erasedClass) { *restored = erasedClass{record: stored.record} })
+			c.logEpoch.Add(1)
+			time.Sleep(time.Second)
+			c.stores.accessClass(1, func(restored *erasedClass) {
+				if isErased, isHidden := restored.isVoiceErased, restored.isHidden; !isErased || isHidden != erasesName {
+					t.Errorf("isVoiceErased = %v and isHidden = %v, expected true and %v", isErased, isHidden, erasesName)
+				}
+			})
+		})
+	}
+}
