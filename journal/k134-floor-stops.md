@@ -52,12 +52,27 @@ matches and under five minutes have passed, and so knows what a paused gateway w
 The cost is one synced write for each change of the timetable, and one write to tmpfs a second. `TestGatewayThatRestartsWithoutFloorControlAdmitsAStudent` shows the fix on real processes, and
 `TestGatewayInheritsOnlyItsLastListAndOnlyAfterAShortStop` its limits.
 
+## A replacement did not serve while another floor node was dead (K61)
+
+It waited for every peer, because [one that still accepts the old machine](two-replicas-with-one-id.md) can lead a second quorum with it.
+
+`replica replace` now gives the node a higher `generation`. Every Raft and recovery message carries its sender's table of the highest known generations. The receiver stores that table no later than the message's entries,
+and drops the messages of a lower generation. So whoever has the replacement's marker, committed or not, has revoked the old machine, and every leader that can still commit has the marker. A marker therefore admits the replacement.
+A replica that lost the table gets it with its admission, and discards the old machine's reports. A machine that learns of its successor falls silent, and `status` says why.
+
+The first design put the certificate into the marker and into snapshots. Certificates have no order, so a stale leader could have revoked the successor, and a backup would have carried the revocation into a rebuilt cluster.
+
+`TestReplacementServesWhileAnotherOfFiveIsDown` is now an assertion. `TestPredecessorFormsNoSecondQuorum` and `TestRandomFaultsWithReplacements` keep the old machine running, with peers that accept only it.
+With the revocation disabled, more than a third of 60 schedules lose events or diverge.
+
+The cost is 10 bytes for each replaced node, and 3 or 4 more, in each such message. A replacement by an earlier release has no generation, and still waits for every peer when it is empty.
+Of three replicas, a replacement still needs both others: the dead one and the old machine may be the only holders of an acknowledged write.
+
 ## Still open
 
 | Case | Why | Expected failure |
 |---|---|---|
 | The machine reboots, or the container is created anew, while another of three is dead | No fix is possible without trusting the disk. A current disk and a copy from before the last write, which only this node and the dead one acknowledged, look the same to both running nodes. The wait also remains if both survivors restart together, because neither then remembers the other's incarnation | `TestReplicaServesAfterARebootWhileAnotherOfThreeIsDead`, `TestBothSurvivorsOfThreeServeAfterTheyRestartTogether` |
-| A replacement does not serve while another node is dead (K61) | Designed, not built. The marker would have to name the new certificate, every Raft message its sender's, and snapshots would have to keep that. Without all three, a peer that still accepts the old machine can lead a second quorum with it | `TestReplacementServesWhileAnotherOfFiveIsDown` |
 | A class cannot start after an hour without a quorum | Not built. An earlier placement only moves the limit, and brings back [K130](k130-future-lessons.md). Gateways would have to keep the directory and the bans on their disks, and to agree on cores without a log | `TestTeacherJoinsAClassWithoutCoresWithoutFloorControl` |
 | A gateway that reboots without a quorum admits nobody | Its list may be old, and its session clock is lost. After a power loss of all nodes, no core knows the bans either, so it would admit banned students | `TestGatewayThatRebootsWithoutFloorControlAdmitsAStudent` |
 | The board is full after about seven hours at 10 strokes a second | Not tried. Floor nodes, cores, relays and clients would all have to keep old pages outside memory | `TestBoardHoldsTenHoursOfStrokesAtTheReferenceRate` |

@@ -62,6 +62,7 @@ func TestOnlyAReplacedReplicaHasAPredecessor(t *testing.T) {
 		directory := t.TempDir()
 		path := filepath.Join(directory, config.FileName)
 		requireValue(runCommand(t, directory, "init m1,north,127.0.9.1 m2,south,127.0.9.2 m3,east,127.0.9.3"))
+		generations := map[string]uint64{}
 		for _, address := range []string{"127.0.9.7:7900", "127.0.9.8:7900"} {
 			if isFlowStyle {
 				requireSuccess(t, os.WriteFile(path, requireValue(yaml.YAMLToJSON(requireValue(os.ReadFile(path)))), 0o644))
@@ -71,6 +72,10 @@ func TestOnlyAReplacedReplicaHasAPredecessor(t *testing.T) {
 				if node.HasPredecessor != (node.Name == "floor-3") {
 					t.Errorf("%s has has_predecessor %t", node.Name, node.HasPredecessor)
 				}
+				if (node.Generation > generations[node.Name]) != node.HasPredecessor {
+					t.Errorf("%s has generation %d after %d", node.Name, node.Generation, generations[node.Name])
+				}
+				generations[node.Name] = node.Generation
 			}
 		}
 	}

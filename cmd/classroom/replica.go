@@ -229,11 +229,9 @@ func (c *replaceCommand) Run() error {
 		return err
 	}
 	fields["fingerprint"] = target.Fingerprint.String()
-	var flags []string
-	if !target.HasPredecessor {
-		flags = append(flags, "has_predecessor")
-	}
-	if err := replaceNodeFields(c.Config, index, fields, flags...); err != nil {
+	// The time keeps two replacements apart even if the second starts from an old copy of the cluster file.
+	generation := max(target.Generation+1, uint64(time.Now().Unix()))
+	if err := replaceNodeFields(c.Config, index, fields, "has_predecessor: true", fmt.Sprint("generation: ", generation)); err != nil {
 		return err
 	}
 	if err := writeKeyFile(); err != nil {
@@ -273,9 +271,9 @@ func findFreeDebugAddress(cluster *config.Cluster, moved *config.Node, machine s
 	return address
 }
 
-// replaceNodeFields sets the non-empty fields of a node, and its flags to true. It keeps the rest of the file, with its comments
-// and relative paths, and changes nothing if the result is invalid.
-func replaceNodeFields(path string, nodeIndex int, fields map[string]string, flags ...string) error {
+// replaceNodeFields sets the non-empty fields of a node, and sets or adds literals, each of the form "name: value". It keeps the rest
+// of the file, with its comments and relative paths, and changes nothing if the result is invalid.
+func replaceNodeFields(path string, nodeIndex int, fields map[string]string, literals ...string) error {
 	document, err := config.ParseDocument(path)
 	if err != nil {
 		return err
@@ -299,8 +297,15 @@ func replaceNodeFields(path string, nodeIndex int, fields map[string]string, fla
 			return fmt.Errorf("set %s of %s: %w", name, entryPath, err)
 		}
 	}
-	for _, name := range flags {
-		if err := (&yaml.PathBuilder{}).Root().Build().MergeFromReader(entryFile, strings.NewReader(name+": true")); err != nil {
+	for _, literal := range literals {
+		name, value, _ := strings.Cut(literal, ": ")
+		field := (&yaml.PathBuilder{}).Root().Child(name).Build()
+		if _, err = field.FilterFile(entryFile); err == nil {
+			err = field.ReplaceWithReader(entryFile, strings.NewReader(value))
+		} else {
+			err = (&yaml.PathBuilder{}).Root().Build().MergeFromReader(entryFile, strings.NewReader(literal))
+		}
+		if err != nil {
 			return fmt.Errorf("set %s of %s: %w", name, entryPath, err)
 		}
 	}

@@ -85,6 +85,8 @@ type Node struct {
 	KeyDigest [32]byte `yaml:"-"`
 	// HasPredecessor is set for a floor node whose ID another machine has had, which may still run.
 	HasPredecessor bool `yaml:"has_predecessor,omitempty"`
+	// Generation grows with each replacement of a floor node. Its peers refuse a lower one than they have seen.
+	Generation uint64 `yaml:"generation,omitempty"`
 
 	// ControlAddress is the TCP address of the mesh.
 	ControlAddress       netip.AddrPort `yaml:"control_address"`
@@ -166,6 +168,7 @@ func (n *Node) FindFixedDifference(running *Node) string {
 		{"webrtc_address", n.WebRTCAddress == running.WebRTCAddress},
 		{"webrtc_listen_address", n.WebRTCListenAddress == running.WebRTCListenAddress},
 		{"egress_mbps", n.EgressMbps == running.EgressMbps}, {"has_predecessor", n.HasPredecessor == running.HasPredecessor},
+		{"generation", n.Generation == running.Generation},
 		{"debug_address", n.DebugAddress == running.DebugAddress}, {"plain_http or tls_certificate", n.UsesTLS() == running.UsesTLS()},
 	} {
 		if !field.isEqual {

@@ -35,6 +35,7 @@ func (p *process) startFloor(ctx context.Context) (role, error) {
 		Logger:    p.logger,
 
 		HasPredecessor:    p.self.HasPredecessor,
+		Generation:        p.self.Generation,
 		ObserveConditions: capacity.observeConditions,
 	}, dataDirectory, p.mesh.GetPort(0))
 	if err != nil {

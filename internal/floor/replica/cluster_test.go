@@ -53,6 +53,9 @@ type testCluster struct {
 	// crashes holds the nodes that die in the middle of a step.
 	crashes   map[link.NodeID]*plannedCrash
 	receivers map[link.NodeID]receiver
+	// generations holds that of each ID's current machine, and predecessors the replaced machines that still run.
+	generations  map[link.NodeID]uint64
+	predecessors map[link.NodeID]*predecessor
 	// faultKinds, if set, replaces the kinds of fault that a schedule draws for itself.
 	faultKinds []faultKind
 	// wrapDisk and alterNode, if set, plant a bug in each node that starts.
@@ -86,8 +89,9 @@ func newTestCluster(t reporter, seed uint64, replicaCount, snapshotLogSize int, 
 	c := &testCluster{
 		t: t, kernel: kernel.New(seed), random: rand.New(rand.NewPCG(seed, 1)),
 		nodes: make(map[link.NodeID]*Node), disks: make(map[link.NodeID]*kernel.Disk), crashes: make(map[link.NodeID]*plannedCrash),
-		receivers: make(map[link.NodeID]receiver),
-		events:    make(map[class.EventIndex]class.Event), reports: make(map[class.EventIndex][]timeline.ClassTime),
+		receivers: make(map[link.NodeID]receiver), generations: make(map[link.NodeID]uint64),
+		predecessors: make(map[link.NodeID]*predecessor),
+		events:       make(map[class.EventIndex]class.Event), reports: make(map[class.EventIndex][]timeline.ClassTime),
 	}
 	var replicas []link.NodeID
 	for region := range replicaCount {
@@ -123,6 +127,7 @@ func (c *testCluster) startNode(id link.NodeID) {
 	host := c.kernel.GetNode(id).AddHost(0)
 	config := c.config
 	config.Self, config.Witness = id, &c.disks[id].Witness
+	config.Generation, config.HasPredecessor = c.generations[id], config.HasPredecessor || c.generations[id] != 0
 	var node *Node
 	runAfter := func(delay time.Duration, work func(), finish func(timeline.Instant)) {
 		// The work sees the entries that were applied meanwhile, as it would on another goroutine.
@@ -284,6 +289,9 @@ func (m faultyMesh) Send(to link.Address, message []byte) {
 		if crash.sendCount < 0 {
 			return
 		}
+	}
+	if c.divertToPredecessor(m.id, to, message) {
+		return
 	}
 	if c.faultRate > 0 && c.random.Float64() < 3*c.faultRate {
 		// The mesh reorders and repeats only rarely, but the protocol must not rely on that.

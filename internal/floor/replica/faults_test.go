@@ -53,6 +53,8 @@ const (
 	faultSplit
 	faultCrash
 	faultKindCount
+	// faultReplacement is drawn only by TestRandomFaultsWithReplacements.
+	faultReplacement
 )
 
 // faultSchedule is a lesson under random faults.
@@ -228,6 +230,8 @@ func (s *faultSchedule) injectFault() {
 		s.injectCoreFault(s.cores[s.random.IntN(2)], kind == faultCorePause)
 	case faultSplit:
 		s.injectSplit()
+	case faultReplacement:
+		s.injectReplacement(target)
 	default:
 		s.planCrash(target, func() { s.restartNode(target) })
 	}
@@ -284,13 +288,17 @@ func (s *faultSchedule) injectCoreFault(core *frontend, isPause bool) {
 	}
 }
 
-// restartNode kills a node, and damages its disk if that leaves a majority with all of its data.
-func (s *faultSchedule) restartNode(id link.NodeID) {
+func (s *faultSchedule) forgetRecoveredNodes() {
 	for stale := range s.isStale {
 		if s.isServing(stale) {
 			delete(s.isStale, stale)
 		}
 	}
+}
+
+// restartNode kills a node, and damages its disk if that leaves a majority with all of its data.
+func (s *faultSchedule) restartNode(id link.NodeID) {
+	s.forgetRecoveredNodes()
 	s.killNode(id)
 	disk, kind := s.disks[id], s.random.IntN(7)
 	damages := []func(){disk.Wipe, disk.Corrupt, disk.TearTail, func() { disk.RestoreCopy(s.oldCopies[id]) }}

@@ -234,10 +234,8 @@ func (g *group) handlePeerMessage(now timeline.Instant, peer link.NodeID, messag
 	switch message.Kind {
 	case floor.MessageRaft:
 		return g.handleRaftMessage(now, peer, message.Body)
-	case floor.MessageRecoveryQuery:
-		return dispatchBody(now, peer, message.Body, g.recovery.handleQuery)
-	case floor.MessageRecoveryReport:
-		return dispatchBody(now, peer, message.Body, g.recovery.handleReport)
+	case floor.MessageRecoveryQuery, floor.MessageRecoveryReport:
+		return g.handleRecoveryMessage(now, peer, message)
 	case floor.MessagePartRequest:
 		return dispatchBody(now, peer, message.Body, g.transfer.handleRequest)
 	case floor.MessageCapacity:
@@ -267,6 +265,9 @@ func (g *group) handleRaftMessage(now timeline.Instant, peer link.NodeID, body [
 	message := &raftpb.Message{}
 	if proto.Unmarshal(body, message) != nil || message.GetFrom() != uint64(peer) {
 		return false
+	}
+	if !g.node.acceptGenerations(now, peer, getMessageGenerations(message)) {
+		return true
 	}
 	return message.GetType() == raftpb.MsgApp && g.delayAppend(message) || g.filterRaftMessage(now, peer, message)
 }
@@ -400,7 +401,7 @@ func (g *group) routeMessages(now timeline.Instant, messages []*raftpb.Message) 
 }
 
 func (g *group) sendRaftMessage(now timeline.Instant, message *raftpb.Message) {
-	if g.election.isRedundant(now, message) || !g.election.addUnansweredTicks(message) {
+	if g.node.isRevoked() || g.election.isRedundant(now, message) || !g.election.addUnansweredTicks(message) {
 		return
 	}
 	if g.election.isLeader && message.GetType() == raftpb.MsgHeartbeat {
@@ -410,6 +411,7 @@ func (g *group) sendRaftMessage(now timeline.Instant, message *raftpb.Message) {
 	g.prepareSend(now, message)
 	data, err := proto.MarshalOptions{}.MarshalAppend(floor.NewMessageHeader(floor.MessageRaft, g.id), message)
 	g.requireSuccess(err)
+	data = g.node.appendGenerations(data)
 	switch peer, kind := link.NodeID(message.GetTo()), message.GetType(); {
 	case kind == raftpb.MsgApp && g.election.isLeader && g.election.followers[message.GetTo()].selectsBulk(message):
 		g.node.sendBulk(link.Address{Node: peer}, data)

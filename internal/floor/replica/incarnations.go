@@ -7,7 +7,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -61,8 +60,7 @@ func (r *recovery) probeIncarnations(now timeline.Instant) {
 	g := r.group
 	for _, peer := range g.peers {
 		if history := g.node.incarnationHistories[peer]; len(history.observed) == 0 || !history.observed[len(history.observed)-1].WasHeard {
-			g.sendMessage(peer, floor.MessageRecoveryQuery,
-				&recoveryQuery{Incarnation: g.node.incarnation, Round: history.version, IsProbe: true})
+			g.sendRecoveryQuery(peer, recoveryQuery{Incarnation: g.node.incarnation, Round: history.version, IsProbe: true})
 		}
 	}
 }

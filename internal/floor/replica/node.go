@@ -23,6 +23,8 @@ type Config struct {
 	Self link.NodeID
 	// HasPredecessor is set if another machine has had the ID Self.
 	HasPredecessor bool
+	// Generation, unless 0, exceeds that of every machine that has had the ID Self.
+	Generation uint64
 	// Shards lists the replicas of each shard, and Directory those of the directory.
 	Shards    [][]link.NodeID
 	Directory []link.NodeID
@@ -71,6 +73,7 @@ type Node struct {
 	// lineage ends with this incarnation. Each earlier one has left all its writes to the next, as the Witness has confirmed.
 	lineage              []uint64
 	incarnationHistories map[link.NodeID]incarnationHistory
+	generations          generationTable
 }
 
 // NewNode restores a node from disk. It initializes an empty disk, and replaces a damaged one.
@@ -87,8 +90,13 @@ func NewNode(config Config, disk link.Disk, mesh link.Mesh, random *rand.Rand) (
 	node := &Node{config: config, mesh: mesh, random: random, storage: &storage{disk: disk}, incarnation: random.Uint64() | 1}
 	node.outbox = peerOutbox{node: node, sentAt: make(map[link.NodeID]timeline.Instant)}
 	node.incarnationHistories = make(map[link.NodeID]incarnationHistory)
+	node.generations.byNode = make(map[link.NodeID]uint64)
+	node.generations.raiseGeneration(config.Self, config.Generation)
 	loader := newLogLoader(config.Self)
 	err := disk.Load([]byte{keyFile}, loader.loadPair)
+	if err == nil {
+		err = node.loadGenerations(disk)
+	}
 	var (
 		previousWrite writeRecord
 		lineage       []uint64

@@ -10,7 +10,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -167,7 +166,7 @@ func (r *recovery) runTimers(now timeline.Instant) timeline.Instant {
 
 func (r *recovery) sendQuery(peer link.NodeID) {
 	r.unansweredCounts[peer]++
-	r.group.sendMessage(peer, floor.MessageRecoveryQuery, &recoveryQuery{Incarnation: r.group.node.incarnation, Round: r.round})
+	r.group.sendRecoveryQuery(peer, recoveryQuery{Incarnation: r.group.node.incarnation, Round: r.round})
 }
 
 // newReport includes what is not durable yet, because a leader has already sent that to its followers.
@@ -184,7 +183,7 @@ func (r *recovery) newReport(now timeline.Instant, query recoveryQuery) *recover
 func (r *recovery) handleQuery(now timeline.Instant, peer link.NodeID, query *recoveryQuery) {
 	g := r.group
 	if query.IsProbe {
-		g.sendMessage(peer, floor.MessageRecoveryReport, &recoveryReport{Query: *query, Incarnation: g.node.incarnation})
+		g.sendRecoveryReport(peer, &recoveryReport{Query: *query, Incarnation: g.node.incarnation})
 		return
 	}
 	// The report must cover the effects of every message that was stepped before it.
@@ -194,7 +193,7 @@ func (r *recovery) handleQuery(now timeline.Instant, peer link.NodeID, query *re
 	if r.isCaughtUp {
 		report.Incarnations = g.node.incarnationHistories[peer].observed
 	}
-	g.sendMessage(peer, floor.MessageRecoveryReport, report)
+	g.sendRecoveryReport(peer, report)
 	if !r.isCaughtUp && r.reports[peer] == nil && r.markers[peer].incarnation != query.Incarnation {
 		// The peer has just started, so it has missed the last query.
 		r.sendQuery(peer)
@@ -217,7 +216,7 @@ func (r *recovery) isPeerRecovering(now timeline.Instant, id uint64) bool {
 func (r *recovery) applyMarker(entry *raftpb.Entry, marker []byte) {
 	g := r.group
 	if len(marker) == markerSize && g.election.isLeader && entry.GetTerm() == g.hardState.GetTerm() {
-		g.sendMessage(link.NodeID(binary.BigEndian.Uint16(marker)), floor.MessageRecoveryReport, &recoveryReport{
+		g.sendRecoveryReport(link.NodeID(binary.BigEndian.Uint16(marker)), &recoveryReport{
 			Query: recoveryQuery{Incarnation: binary.BigEndian.Uint64(marker[2:])}, IsMarker: true,
 			Term: entry.GetTerm(), Position: logPosition{Term: entry.GetTerm(), Index: entry.GetIndex()},
 		})
@@ -247,7 +246,7 @@ func (r *recovery) handleReport(now timeline.Instant, peer link.NodeID, report *
 	}
 	switch {
 	case report.IsMarker:
-		if !r.isAdmitted && !r.mayHaveActivePredecessor() {
+		if !r.isAdmitted && (r.group.node.config.Generation != 0 || !r.mayHaveActivePredecessor()) {
 			// The reports so far precede the marker.
 			r.marker = report.Position
 			r.startRound(now)

@@ -8,6 +8,7 @@ import (
 
 // The machine that a replica replaces may still run, with the same ID. A peer accepts one certificate for each ID, so one that
 // has never answered the replacement may still count the predecessor's votes, and lead a second quorum with them.
+// A marker excludes that only for a replacement with a generation, as generations.go explains. Any other waits for every peer.
 
 func (r *recovery) isNewReplacement() bool {
 	return r.group.node.config.HasPredecessor && (r.group.lastPosition == initialPosition || r.isRestored) && !r.isAdmitted

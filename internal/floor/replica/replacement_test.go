@@ -1,12 +1,10 @@
 package replica
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -28,17 +26,11 @@ func TestReplacementServesWhileAnotherOfFiveIsDown(t *testing.T) {
 	dead := c.findLeader()%5 + 1
 	replaced := dead%5 + 1
 	c.killNode(dead)
-	c.config.HasPredecessor = true
+	c.generations[replaced] = 1
 	c.restartEmpty(replaced)
-	c.kernel.RunFor(5 * time.Second)
-	var err error
-	if !c.isServing(replaced) {
-		err = errors.New(c.getShardStatus(replaced).DescribeState())
-	}
-	c.config.HasPredecessor = false
-	c.restartEmpty(replaced)
-	c.waitUntil(3*time.Second, "the replica serves without the flag", func() bool { return c.isServing(replaced) })
-	knownbug.ExpectFailure(t, "K61", err)
+	c.waitUntil(3*time.Second, "the replacement serves", func() bool { return c.isServing(replaced) })
+	c.killNode(replaced%5 + 1)
+	c.addPerson(link.RoleTeacher, "teacher", c.cores[0]).requireAccepted(newDraw(1))
 }
 
 func checkReplacementWaits(t *testing.T, startReplacement func(*testCluster, link.NodeID)) {

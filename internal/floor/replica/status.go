@@ -30,6 +30,8 @@ const (
 	StateServing State = "serving"
 	// StateDiskStalled has a write that has not completed within stallTimeout, as on a full disk.
 	StateDiskStalled State = "disk_stalled"
+	// StateReplaced has learned of a higher generation for its ID, and takes no part.
+	StateReplaced State = "replaced"
 )
 
 // GroupStatus describes one replica.
@@ -72,6 +74,8 @@ func (s *GroupStatus) DescribeState() string {
 			"with an empty data directory"
 	case s.State == StateCatchingUp || s.State == StateWaiting || s.State == StateLagging:
 		return "catching up"
+	case s.State == StateReplaced:
+		return "replaced: its peers know a higher generation than its cluster file has; stop it, or run `replica replace` again"
 	case s.State == StateDiskStalled:
 		return "disk is full or stalled"
 	case s.Leader == 0:
@@ -117,6 +121,8 @@ func (g *group) getStatus() GroupStatus {
 		}
 	}
 	switch r := &g.recovery; {
+	case g.node.isRevoked():
+		status.State, status.Leader, status.IsLeader = StateReplaced, 0, false
 	case g.node.isStalled:
 		status.State, status.Leader, status.IsLeader = StateDiskStalled, 0, false
 	case r.isCaughtUp && status.Leader != 0 && g.leaderCommit.Term == status.Term && g.lastPosition.Index < g.leaderCommit.Index:

@@ -3,7 +3,6 @@ package replica
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
-	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -38,7 +37,7 @@ func (g *group) getSurvivorQuery() recoveryQuery {
 // challengeLeader asks the sender of a heartbeat from a lower epoch than this replica's log to prove that it has a majority.
 func (g *group) challengeLeader(heartbeat *raftpb.Message) {
 	if heartbeat.GetTerm() < getEpochStart(g.lastPosition.Term) {
-		g.sendMessage(link.NodeID(heartbeat.GetFrom()), floor.MessageRecoveryQuery, new(g.getSurvivorQuery()))
+		g.sendRecoveryQuery(link.NodeID(heartbeat.GetFrom()), g.getSurvivorQuery())
 	}
 }
 
