@@ -30,3 +30,22 @@ func TestVideoStartsSlowlyOnlyAfterACrowdOnFullCPUs(t *testing.T) {
 		}
 	}
 }
+
+func TestVideoOfACrowdReturnsWithinFiveSecondsOnFullCPUs(t *testing.T) {
+	const viewerCount = 3000
+	controller := overloadController{load: link.Load{IsContended: true, HandshakeWait: deferringHandshakeWait}}
+	var classLoad channelLoad
+	now, startedCount := timeline.Instant(0).Add(time.Minute), 0
+	for range 5 * time.Second / controlPeriod {
+		controller.updateSaturation(now, 0)
+		controller.load.HandshakeWait, controller.hasDeferredStart = 0, true
+		for range controlPeriod / time.Millisecond {
+			for now = now.Add(time.Millisecond); controller.admitVideoStart(now, 0, &classLoad); {
+				startedCount++
+			}
+		}
+	}
+	if startedCount < viewerCount {
+		t.Errorf("%d videos started in 5 s, expected at least %d", startedCount, viewerCount)
+	}
+}

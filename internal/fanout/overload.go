@@ -66,9 +66,10 @@ const (
 	deferringHandshakeWait = 250 * time.Millisecond
 	sheddingHandshakeWait  = time.Second
 	handshakePressureStep  = 4
-	// After a crowd has waited for handshakes on CPUs that other threads fill, each class starts 20 videos a second for saturationHold.
-	// The worker's own lag would show the cost of more only once all of those threads are late.
-	crowdVideoStartCost = videoStartBurst
+	// After a crowd has waited for handshakes on CPUs that other threads fill, each class starts 20 videos a second for crowdHold.
+	// The worker's own lag would show the cost of more only once all of those threads are late. The rate then doubles in each crowdDoubling.
+	crowdVideoStartCost      = videoStartBurst
+	crowdHold, crowdDoubling = time.Second, 400 * time.Millisecond
 )
 
 // videoLevels is the order in which video is shed: students, the teacher's layers from the top, the discardable frames, and the rest.
@@ -87,6 +88,9 @@ type channelLoad struct {
 	videoStarts timeline.Bucket
 	// isMinor is set if the class cost under a quarter of the mean in its last period. Slowing it down would save little.
 	isMinor bool
+	// servedCount is the class's part of waitingList.servedCount. isSmall puts its viewers ahead of the others.
+	servedCount int
+	isSmall     bool
 }
 
 // changePressure skips the levels that would take nothing from the class, such as the layers that its teacher does not send.
@@ -114,7 +118,7 @@ type overloadController struct {
 	hasDeferredStart bool
 	saturatedUntil   timeline.Instant
 	isDense          bool
-	// crowdedUntil ends the use of crowdVideoStartCost.
+	// From crowdedUntil on, crowdVideoStartCost falls.
 	crowdedUntil timeline.Instant
 	// wakeDelayShare is the moving average of the share of the time that the worker waited for a CPU after a sleep.
 	wakeDelayShare float64
@@ -143,7 +147,11 @@ func (s *Server) GetShedLevel() int {
 // serveViewer serves an active viewer whose tick was due lag ago.
 func (s *Server) serveViewer(now timeline.Instant, lag time.Duration, subscriber *Subscriber) {
 	g, load := &s.overloadController, &subscriber.channel.load
-	g.minLag = min(g.minLag, lag)
+	if !load.isSmall {
+		g.minLag = min(g.minLag, lag)
+	} else {
+		g.minLag = min(g.minLag, max(lag, s.wheel.getLargeClassLag(now)))
+	}
 	level := (load.pressure + int(subscriber.group)) / groupCount
 	subscriber.Feed.IsBaseOnly, subscriber.isAllVideoShed = level == baseOnlyLevel, level > baseOnlyLevel
 	if limit := videoLevels[level]; limit != subscriber.videoLimit && subscriber.Subscription.Video != 0 {
@@ -175,13 +183,14 @@ func (g *overloadController) admitVideoStart(now timeline.Instant, lag time.Dura
 	if g.load.HandshakeWait >= deferringHandshakeWait {
 		return false
 	}
-	if now < g.crowdedUntil {
-		return load.videoStarts.Take(now, crowdVideoStartCost, 3*crowdVideoStartCost)
+	cost, burst := videoStartCost, videoStartBurst
+	if lag >= admissionLag {
+		cost = lateVideoStartCost
 	}
-	if lag < admissionLag {
-		return load.videoStarts.Take(now, videoStartCost, videoStartBurst)
+	if crowdCost := crowdVideoStartCost >> (max(now.Sub(g.crowdedUntil), 0) / crowdDoubling); g.crowdedUntil != 0 && crowdCost > cost {
+		cost, burst = crowdCost, 3*crowdVideoStartCost
 	}
-	return g.previousMinLag < admissionLag && load.videoStarts.Take(now, lateVideoStartCost, videoStartBurst)
+	return min(lag, g.previousMinLag) < admissionLag && load.videoStarts.Take(now, cost, burst)
 }
 
 // getMaxShardCount spreads a keyframe over several ticks while the server lags. Every viewer of a class gets
@@ -243,8 +252,8 @@ func (g *overloadController) getPressureStep(now timeline.Instant, egressLimit c
 // updateSaturation ends a period, of which the worker waited for a CPU for wakeDelayShare.
 func (g *overloadController) updateSaturation(now timeline.Instant, wakeDelayShare float64) {
 	g.wakeDelayShare += wakeDelayWeight * (min(wakeDelayShare, maxWakeDelayShare) - g.wakeDelayShare)
-	if g.load.IsContended && (g.load.HandshakeWait >= deferringHandshakeWait || now < g.crowdedUntil && g.hasDeferredStart) {
-		g.crowdedUntil = now.Add(saturationHold)
+	if g.load.IsContended && g.load.HandshakeWait >= deferringHandshakeWait {
+		g.crowdedUntil = now.Add(crowdHold)
 	}
 	isLagging := len(g.channels) > 0 && g.previousMinLag != math.MaxInt64 && min(g.minLag, g.previousMinLag) >= relaxedLag
 	if isLagging || g.wakeDelayShare >= saturatedWakeDelayShare || g.maxPressure > 0 && now < g.saturatedUntil {
@@ -300,6 +309,7 @@ func (s *Server) controlLoad(now timeline.Instant) {
 		g.maxPressure, load.cost = max(g.maxPressure, load.pressure), 0
 	}
 	s.host.State.IsOverloaded = g.maxPressure > 0
+	markSmallClasses(g.channels, s.waiting.servedCount)
 	s.controlWaiting(now)
 	g.channels = slices.Delete(g.channels, 0, len(g.channels))
 	g.previousMinLag = g.minLag

@@ -93,7 +93,7 @@ type Server struct {
 	host        *stream.Host
 	subscribers map[link.ConnID]*Subscriber
 	deferred    map[link.ConnID]link.Identity
-	wheel       wheel
+	wheel       visitSchedule
 	// addedCount staggers subscribers across the tick.
 	addedCount int
 	phases     phaseTable
@@ -297,12 +297,12 @@ func (s *Server) ServeChannel(now timeline.Instant, channel *Channel) {
 // Advance serves the subscribers that are due, and returns the next deadline.
 func (s *Server) Advance(now timeline.Instant) timeline.Instant {
 	s.controlLoad(now)
-	return s.wheel.serveDue(now, maxServedCount, func(subscriber *Subscriber) {
+	return s.wheel.serveDue(now, func(subscriber *Subscriber, lag time.Duration) {
 		switch {
 		case subscriber.hasTimedOut(now) || !s.reviewAdmission(now, subscriber):
 			s.Disconnect(now, subscriber)
 		case subscriber.Feed.IsActive() && !subscriber.isImmediate():
-			s.serveViewer(now, s.wheel.getLag(now), subscriber)
+			s.serveViewer(now, lag, subscriber)
 		default:
 			s.serveSubscriber(now, subscriber)
 		}

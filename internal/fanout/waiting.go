@@ -25,7 +25,7 @@ const (
 	// periods, reaches maxExcessLag. That outlasts a garbage collection. At halvingLag, half of the viewers wait.
 	maxExcessLag = 3 * time.Second
 	halvingLag   = 3 * saturatedTick
-	// The events of the students who wait take one send for every sendsPerEventSend to the served ones.
+	// The events of the students who wait take at most one send for every sendsPerEventSend to the served ones.
 	sendsPerEventSend = 4
 	// lossyEventTickDivisor gives a lossy link as many attempts in that time.
 	lossyEventTickDivisor = 3
@@ -67,7 +67,7 @@ func (w *waitingList) updateService(subscriber *Subscriber, isActive bool) {
 	switch {
 	case subscriber.isImmediate() || !subscriber.Identity.IsStudentDevice():
 	case !isActive:
-		w.endService(state)
+		w.endService(subscriber)
 	case state.isWaiting:
 	case w.isFullFor(subscriber):
 		state.isWaiting = true
@@ -80,29 +80,33 @@ func (w *waitingList) updateService(subscriber *Subscriber, isActive bool) {
 func (w *waitingList) startService(subscriber *Subscriber) {
 	state := &subscriber.service
 	if state.number == 0 {
-		w.endService(state)
+		w.endService(subscriber)
 		w.lastNumber, w.servedCount = w.lastNumber+1, w.servedCount+1
 		state.number = w.lastNumber
+		subscriber.channel.load.servedCount++
 	}
 	state.isReserved = state.isReserved || !subscriber.Subscription.IsBackup
 }
 
-func (w *waitingList) endService(state *service) {
+func (w *waitingList) endService(subscriber *Subscriber) {
+	state := &subscriber.service
 	if state.isWaiting {
 		w.waitingCount--
 	} else if state.number != 0 {
 		w.servedCount--
+		subscriber.channel.load.servedCount--
 	}
 	state.number, state.isWaiting = 0, false
 }
 
 // getEventTick returns the period at which a student who waits gets events. At idleTick they only join the answers to its pings.
 func (w *waitingList) getEventTick(isLossy bool) time.Duration {
-	tick := sendsPerEventSend * saturatedTick * time.Duration(w.waitingCount) / time.Duration(max(w.servedCount, 1))
+	servedCount := max(w.servedCount, 1)
+	tick := sendsPerEventSend * saturatedTick * time.Duration(max(w.waitingCount, servedCount)) / time.Duration(servedCount)
 	if isLossy {
 		tick /= lossyEventTickDivisor
 	}
-	return min(max(tick, saturatedTick), idleTick)
+	return min(tick, idleTick)
 }
 
 // isFullFor returns wire.ParentState.IsFull for subscriber.
@@ -194,7 +198,7 @@ func (w *waitingList) suspendNewest(subscribers []*Subscriber, lag time.Duration
 	slices.SortStableFunc(subscribers, func(a, b *Subscriber) int { return cmp.Compare(ranks[a], ranks[b]) })
 	newest := subscribers[len(subscribers)-int(time.Duration(len(subscribers))*lag/(lag+halvingLag)):]
 	for _, subscriber := range newest {
-		w.endService(&subscriber.service)
+		w.endService(subscriber)
 		subscriber.service = service{isWaiting: true}
 		resubscribe(subscriber)
 	}
@@ -204,6 +208,7 @@ func (w *waitingList) suspendNewest(subscribers []*Subscriber, lag time.Duration
 
 func (s *Server) resubscribe(now timeline.Instant, subscriber *Subscriber) {
 	subscriber.applySubscription(now)
+	s.wheel.cancel(subscriber)
 	s.Wake(now, subscriber)
 }
 

@@ -23,7 +23,7 @@ func TestFullServerAdmitsOnlyForLastingRoomOrADeparture(t *testing.T) {
 	} {
 		w := waitingList{servedCount: 1000 - test.departedCount, slotCount: 1000, waitingCount: 50}
 		for range w.waitingCount {
-			w.subscribers = append(w.subscribers, &Subscriber{service: service{isWaiting: true}})
+			w.subscribers = append(w.subscribers, &Subscriber{service: service{isWaiting: true}, channel: &Channel{}})
 		}
 		admittedCount := 0
 		for index := range 40 {

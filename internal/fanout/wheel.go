@@ -45,13 +45,10 @@ func (w *wheel) schedule(now, deadline timeline.Instant, subscriber *Subscriber)
 	}
 }
 
-// cancel drops the visit that subscriber is due for.
-func (w *wheel) cancel(subscriber *Subscriber) { subscriber.dueSlot = 0 }
-
-// serveDue calls serve for the subscribers that are due, and returns the next deadline. It serves each slot in the order of the cohorts.
+// serveDue calls serve for the subscribers that are due. It serves each slot in the order of the cohorts.
 // It stops after maxCount active subscribers, so that the driver receives between batches. An idle one only gets the answer
 // to a datagram, and thousands of those would leave the media no part of a batch.
-func (w *wheel) serveDue(now timeline.Instant, maxCount int, serve func(*Subscriber)) timeline.Instant {
+func (w *wheel) serveDue(now timeline.Instant, maxCount int, serve func(*Subscriber)) {
 	for servedCount := 0; w.count > 0; {
 		if len(w.unserved) == 0 {
 			if w.next*wheelSlotMicroseconds > int64(now) {
@@ -64,7 +61,7 @@ func (w *wheel) serveDue(now timeline.Instant, maxCount int, serve func(*Subscri
 			continue
 		}
 		if servedCount == maxCount {
-			return now
+			return
 		}
 		subscriber := w.unserved[0].subscriber
 		w.unserved[0], w.unserved = visit{}, w.unserved[1:]
@@ -75,6 +72,13 @@ func (w *wheel) serveDue(now timeline.Instant, maxCount int, serve func(*Subscri
 			}
 		}
 		w.count--
+	}
+}
+
+// getDeadline returns the slot of the next element, which is in the past while the server is late.
+func (w *wheel) getDeadline() timeline.Instant {
+	if len(w.unserved) > 0 {
+		return timeline.Instant((w.next - 1) * wheelSlotMicroseconds)
 	}
 	if w.count == 0 {
 		return timeline.Never

@@ -163,7 +163,8 @@ func (r *routes) update(now timeline.Instant, needsCores bool, video wire.VideoS
 	if primary.GetState().IsOverloaded {
 		resolution = delay / overloadedResolutionDivisor
 	}
-	if (delay - r.delay).Abs() > resolution {
+	// The playout delay drifts without audio, and each change would cost a full relay a subscription.
+	if (delay-r.delay).Abs() > resolution && (r.delay == 0 || !r.selector.IsPrimaryFull()) {
 		r.delay = delay
 	}
 	for _, parent := range r.selector.GetParents() {

@@ -278,3 +278,22 @@ func TestWorkerStaysWithinItsEgressLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestLateWorkerKeepsItsLagInTheLargeClass(t *testing.T) {
+	c := newBusyCluster(false, 0)
+	c.frameSizes = nil
+	small, large := c.addViewers(20, link.ClassRoute{ID: 1}), c.addViewers(6000, link.ClassRoute{ID: 2})
+	c.runFor(time.Second)
+	c.hasCPUCost = true
+	c.runFor(3 * time.Second)
+	const cleanViewerDelay = 460 * time.Millisecond
+	for name, viewers := range map[string][]*peerSession{"small": small, "large": large} {
+		var maxAge time.Duration
+		for _, viewer := range viewers {
+			maxAge = max(maxAge, viewer.maxAudioAge)
+		}
+		if isLate := maxAge > cleanViewerDelay; isLate != (name == "large") {
+			t.Errorf("the %s class's audio was up to %v old, against a delay of %v", name, maxAge, cleanViewerDelay)
+		}
+	}
+}

@@ -17,3 +17,9 @@ func (s *Selector) CanDialsWait() bool {
 func (s *Selector) mustWaitAtChallenger() bool {
 	return s.challenger.defects&isFull != 0 && (!s.primary.observed.IsOpen || s.primary.Tier != s.conditions.Tier)
 }
+
+// isTrialFutile reports whether the primary is only late for its overload, and the challenger would make this viewer wait. The trials
+// of a late relay's viewers would then overload the other relay too.
+func (s *Selector) isTrialFutile() bool {
+	return s.challenger != nil && s.challenger.defects&isFull != 0 && s.primary.observed.State.IsOverloaded && s.primary.defects < isDown
+}

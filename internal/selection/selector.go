@@ -151,7 +151,7 @@ func (s *Selector) GetPrimary() *Parent { return s.primary }
 // GetTrial returns the parent that must send audio beside the primary, or nil.
 func (s *Selector) GetTrial() *Parent {
 	// A challenger that is as stale as the primary has nothing to add, and its answers to pings show its recovery.
-	if s.state == StateFailingOver || s.state == StateMoving || s.isPrimaryLate {
+	if s.state == StateFailingOver || s.state == StateMoving || s.isPrimaryLate && !s.isTrialFutile() {
 		return s.challenger
 	}
 	return nil

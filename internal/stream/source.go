@@ -255,8 +255,8 @@ func (s *Source) maintainConnection(now timeline.Instant) timeline.Instant {
 
 func (s *Source) flushSession(now timeline.Instant) timeline.Instant {
 	s.updateSubscription(now)
-	if !s.subscription.Active {
-		// An idle parent repairs nothing, so repeated acknowledgements would only prolong a mistaken trial.
+	if !s.expectsMedia() {
+		// An idle or full parent repairs no media, so repeated acknowledgements would only prolong a mistaken trial.
 		s.Session.acknowledger.repeatAt, s.Session.acknowledger.repeatUntil = 0, 0
 	}
 	if flushAt := s.Session.flushedAt.Add(s.getMinFlushInterval()); now < flushAt {
@@ -305,6 +305,10 @@ func (s *Source) getPingDeadline(now timeline.Instant) timeline.Instant {
 	if isActive {
 		// Heartbeats elicit no acknowledgement, and a parent withholds them from a silent child.
 		return min(s.pingedAt.Add(pingInterval), s.Session.flushedAt.Add(s.Session.getKeepaliveInterval()), s.getSilenceDeadline())
+	}
+	if isOverdue && s.parentState.IsOverloaded && !s.Session.IsLossy() && s.upstream.GetLossRate() <= CleanLossRate {
+		// On a clean link the answer is only late.
+		return s.pingedAt.Add(pingInterval)
 	}
 	if isOverdue {
 		// On a lossy link the connection would otherwise time out, and a handshake costs the parent as much as 100 pings.

@@ -28,6 +28,15 @@ func (l *Loop) getWakeDelay() time.Duration {
 	return time.Duration(l.poller.GetStats().WakeDelayMicroseconds) * time.Microsecond
 }
 
+// getBusyTime includes the current turn, which a preemption can make longer than the whole interval of a measurement.
+func (l *Loop) getBusyTime() time.Duration {
+	busyTime := time.Duration(l.counters.busyMicroseconds.Load()) * time.Microsecond
+	if l.busySince != 0 {
+		busyTime += l.now.Sub(l.busySince)
+	}
+	return busyTime
+}
+
 // refuseIfBacklogged reports whether the backlog has no room for the authenticated request in l.stunInbound, and if so tells
 // its sender when to retry. It keeps no state.
 func (l *Loop) refuseIfBacklogged(password stun.MessageIntegrity, packet *udp.Packet) bool {
@@ -90,6 +99,6 @@ func (l *Loop) advanceBacklog() {
 	if l.server != nil && runtime.NumCPU() >= len(l.server.loops)+cap(l.cryptoSlots) {
 		l.backlog.RecordWakeDelay(l.now, l.getWakeDelay())
 	}
-	l.backlog.RecordBusyTime(l.now, time.Duration(l.counters.busyMicroseconds.Load())*time.Microsecond)
+	l.backlog.RecordBusyTime(l.now, l.getBusyTime())
 	l.backlog.Advance(l.now, l.getHandshakeRoom(), l.startQueuedHandshake)
 }

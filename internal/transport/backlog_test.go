@@ -197,3 +197,20 @@ func TestLoopThatStaysBehindReportsNoIdleTime(t *testing.T) {
 		return idleTimes[1].Sub(idleTimes[0]) < time.Millisecond
 	})
 }
+
+// A preemption makes one turn outlast the interval between two measurements, the later of which is part of that turn.
+func TestLongTurnIsNoIdleTime(t *testing.T) {
+	l := startServer(t, ServerConfig{}).loops[0]
+	var idleShare float64
+	callOnLoop(t, l.NewEndpoint(DialConfig{}), func() {
+		l.readClock()
+		l.advanceBacklog()
+		time.Sleep(150 * time.Millisecond)
+		l.readClock()
+		l.advanceBacklog()
+		idleShare = l.backlog.GetIdleShare()
+	})
+	if idleShare > 0.01 {
+		t.Errorf("the idle share is %.2f during a turn of 150 ms, expected 0", idleShare)
+	}
+}

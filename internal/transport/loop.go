@@ -35,6 +35,8 @@ type Loop struct {
 	// The remaining fields belong to the loop's goroutine.
 	now    timeline.Instant
 	timers timerHeap
+	// busySince is the start of the busy time that counters does not have yet. It is 0 while the loop waits.
+	busySince timeline.Instant
 	// scheduled holds the endpoints to advance; advancing is its second buffer.
 	scheduled, advancing []*Endpoint
 	maintenance          maintenance
@@ -94,18 +96,18 @@ func (l *Loop) Run(ctx context.Context) error {
 		defer reserveProcessors(1 + cap(l.cryptoSlots))()
 	}
 	defer context.AfterFunc(ctx, l.poller.Wake)()
-	// busySince is 0 while the loop waits. It has had due work ever since caughtUpAt, if that has passed.
-	busySince, caughtUpAt := timeline.Instant(0), timeline.Never
+	// The loop has had due work ever since caughtUpAt, if that has passed.
+	caughtUpAt := timeline.Never
 	receive := func(packet *udp.Packet) {
-		if busySince == 0 {
-			busySince = udp.Now()
+		if l.busySince == 0 {
+			l.busySince = udp.Now()
 		}
 		l.receivePacket(packet)
 	}
 	var err error
 	for err == nil && ctx.Err() == nil {
-		if busySince == 0 {
-			busySince = udp.Now()
+		if l.busySince == 0 {
+			l.busySince = udp.Now()
 		}
 		l.drainInbox()
 		l.advanceEndpoints()
@@ -115,13 +117,13 @@ func (l *Loop) Run(ctx context.Context) error {
 			deadline = l.now
 		}
 		now := udp.Now()
-		l.counters.busyMicroseconds.Add(uint64(now - busySince))
-		busySince = 0
+		l.counters.busyMicroseconds.Add(uint64(now - l.busySince))
+		l.busySince = 0
 		if deadline > l.now {
 			caughtUpAt = deadline
 		} else if caughtUpAt = min(caughtUpAt, now); now.Sub(caughtUpAt) >= maxCatchUpDuration {
 			// Poll lets handshakes and the garbage collector run, but a loop that stays behind has no idle time.
-			busySince = now
+			l.busySince = now
 		}
 		err = l.poller.Poll(deadline, receive)
 	}

@@ -28,7 +28,6 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/transport"
 	"zuhra.academy/classroom/internal/transport/udp"
-	"zuhra.academy/classroom/internal/wire"
 )
 
 const (
@@ -60,6 +59,7 @@ type GeneratorOptions struct {
 	RegionDelays  bool   `help:"Add the scenario's delay between regions to the clients' links."`
 	DisableGRO    bool   `help:"Receive without UDP_GRO." name:"no-gro"`
 	SharedSockets bool   `help:"Give the clients of each loop one socket."`
+	ExactClients  bool   `help:"Batch no viewer."`
 	CPUProfile    string `help:"Write a CPU profile of the second half of the run to this file."`
 }
 
@@ -287,13 +287,6 @@ func (g *generator) startActor(ctx context.Context, a loopActor) {
 		dialConfig.LocalAddress = netip.AddrFrom4([4]byte{127, byte(1 + client.Index>>16), byte(client.Index >> 8), byte(client.Index)})
 	}
 	loop, participantConfig := a.loop, dial.NewParticipantConfig(reply, participant.VideoPreference{})
-	if applyRenewal := participantConfig.HandleRenewal; a.relays != nil {
-		participantConfig.HandleRenewal = func(notice *wire.Notice) {
-			// Video from another machine's relay would saturate the network that --local-relays spares.
-			notice.Relays, notice.IsMove = nil, false
-			applyRenewal(notice)
-		}
-	}
 	endpoint := loop.NewEndpoint(dialConfig)
 	participantConfig.CheckTicket = func() {
 		request := api.TicketStatusRequest{Ticket: reply.Ticket, Session: reply.Identity.Session, Nodes: api.ListNodes(reply)}
@@ -304,7 +297,7 @@ func (g *generator) startActor(ctx context.Context, a loopActor) {
 		}()
 	}
 	loop.Post(func(now timeline.Instant) {
-		if isOnStageLoop(client) || !a.CanBatch() {
+		if g.options.ExactClients || isOnStageLoop(client) || !a.CanBatch() {
 			a.Start(now, participantConfig, endpoint)
 			endpoint.Attach(coarseActor{a.Actor})
 			return

@@ -67,6 +67,7 @@ func startGenerator(ctx context.Context, options *Options, share GeneratorOption
 		"--name", share.Name, "--loop-count", strconv.Itoa(share.LoopCount),
 		"--region-delays="+strconv.FormatBool(share.RegionDelays), "--no-gro="+strconv.FormatBool(share.DisableGRO),
 		"--shared-sockets="+strconv.FormatBool(share.SharedSockets),
+		"--exact-clients="+strconv.FormatBool(share.ExactClients),
 		"--", options.ScenarioPath)
 	// Only the coordinator handles the terminal's Ctrl-C.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}

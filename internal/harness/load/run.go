@@ -61,6 +61,8 @@ type Options struct {
 	// the servers' sends cheaper than those to the sockets of a packaged peer's viewers. Set it for a run that would
 	// otherwise be inconclusive (journal/load-generator.md).
 	SharedSockets bool
+	// ExactClients runs every viewer as a real client runs. Otherwise impair.Batcher runs most, with participant.Config.CoalescesFrames.
+	ExactClients bool
 	// PrioritizeGenerators makes the servers wait in a burst that fills the CPUs, which cut the late timers to a sixth.
 	// It is off because it needs privileges and worsens the servers' results. Set it for a run that would otherwise
 	// be inconclusive (journal/load-generator.md).
@@ -77,6 +79,9 @@ func (o *Options) DescribeReceivers() string {
 	}
 	if o.SharedSockets {
 		description += ", on shared sockets"
+	}
+	if !o.ExactClients {
+		description += ", batched"
 	}
 	return description
 }
@@ -264,7 +269,7 @@ func (c *coordinator) runLesson(ctx context.Context, clusterPath string) (*actor
 	}()
 	start, err := c.startGenerators(ctx, GeneratorOptions{
 		Cluster: clusterPath, RunID: classes.RunID, RegionDelays: c.owned != nil && !c.layout.hasRegions(), DisableGRO: c.DisableGRO,
-		SharedSockets: c.SharedSockets,
+		SharedSockets: c.SharedSockets, ExactClients: c.ExactClients,
 	})
 	if err != nil {
 		return nil, err

@@ -23,7 +23,7 @@ type Share struct {
 	FirstPort uint16
 	// Start, if set, is the scenario's time 0 on the first machine's clock. By default it is as soon as all are ready.
 	Start time.Time
-	// LocalRelays runs each viewer on a machine with relays, and makes it use those in place of the gateway's choice.
+	// LocalRelays runs each viewer on a machine with relays, and starts it at those in place of the gateway's choice.
 	LocalRelays bool
 	// ExternalFaults leaves the scenario's faults to somebody else. The run only evaluates the time after each.
 	ExternalFaults bool

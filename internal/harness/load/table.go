@@ -144,7 +144,7 @@ func (p *ProcessReport) printMachines(table io.Writer) {
 func (p *ProcessReport) describeMachines() string {
 	text := fmt.Sprintf("Every delay includes %v for the error between the clocks.", p.ClockError.Round(100*time.Microsecond))
 	if p.LocalRelays {
-		text += " Viewers used the relays on their own machine, not those that the gateways chose."
+		text += " Viewers started at the relays on their own machine, not those that the gateways chose."
 	}
 	if p.ExternalFaults {
 		text += " Faults came from outside, so the times from a fault to its recovery are left out."

@@ -50,6 +50,7 @@ func TestKnownMisses(t *testing.T) {
 		{bugID: "K55", path: directory + "strokes-at-100-kbits.yaml", metric: "teacher_audio_on_time"},
 		{bugID: "K56", path: directory + "relay-death-in-storm.yaml", metric: "hand_answer_p99"},
 		{bugID: "K56", path: directory + "mass-reconnect-beyond-handshake-rate.yaml", metric: "viewers_refused_audio"},
+		{bugID: "K56", path: directory + "full-relays-lose-cpu-time.yaml", metric: "admitted_teacher_audio_on_time"},
 		{bugID: "K57", path: directory + "handoff-skip-lossy-downlink.yaml", metric: "narrow_handoffs_without_skip"},
 		{bugID: "K57", path: directory + "handoffs-on-varying-links.yaml", metric: "handoffs_without_gap"},
 		{bugID: "K59", path: directory + "teacher-video-lossy-downlink.yaml", metric: "teacher_video_frozen"},
