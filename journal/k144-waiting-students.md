@@ -15,5 +15,5 @@
 **Failed attempt.** Events that only joined the answers to pings, every 2 s, cost no send. But they missed the checker's 2 s: 29 events in three seeds. One tick for all links,
 at an eighth of the served viewers' sends, still missed 37 in nine seeds, nearly all on lossy links.
 
-**Cost.** While the teacher writes, the waiting students take one send for every four to the served ones, and those on lossy links three times their share. Once they outnumber the
+**Cost.** While the teacher writes, the waiting students take one send for every four to the served ones, and those on lossy links three times their share. Clean links get events every 720 ms or more. Once waiting students outnumber the
 served viewers three to one, clean links get events only every 2 s, so a stroke can be 2.5 s late there. A waiting joiner loads the board.

@@ -36,7 +36,7 @@ type shareCommand struct {
 	Summary        string   `help:"Write this machine's summary to this file." placeholder:"FILE" required:""`
 	FirstPort      uint16   `default:"7000" help:"The first machine listens for the others here, and nodes use the next ports."`
 	Start          string   `help:"Time 0, in Unix seconds on the first machine. By default when all are ready." placeholder:"SECONDS"`
-	LocalRelays    bool     `help:"Run viewers beside relays and make them use those, so that their traffic stays inside the machine."`
+	LocalRelays    bool     `help:"Run viewers beside relays and start them there, so that their traffic stays inside the machine."`
 	ExternalFaults bool     `help:"Inject no fault, but evaluate the time after each. Something else must inject them."`
 }
 

@@ -67,7 +67,8 @@ const (
 	sheddingHandshakeWait  = time.Second
 	handshakePressureStep  = 4
 	// After a crowd has waited for handshakes on CPUs that other threads fill, each class starts 20 videos a second for crowdHold.
-	// The worker's own lag would show the cost of more only once all of those threads are late. The rate then doubles in each crowdDoubling.
+	// The worker's own lag would show the cost of more only once all of those threads are late.
+	// The rate then doubles in each crowdDoubling.
 	crowdVideoStartCost      = videoStartBurst
 	crowdHold, crowdDoubling = time.Second, 400 * time.Millisecond
 )
