@@ -26,6 +26,25 @@ Now 25 frames are late beside video and 34 without it. [The handoffs' entry](k14
 By calculation, those frames take about 80 of the link's 620 kbit/s. That is one copy of each speaker's frame, whose lack multiplies the misses by nearly three at 35% loss, where the test allows 1.5.
 Giving the stricter rate only to frames older than 500 ms delivered 235 video frames, but 50 late ones of speech against 28.
 
+## Audio at the end of a batch (open, K55)
+
+On a wide link, a batch ends with its audio, because only the last datagram of a segmented send may be short. A link that narrows drops that end, and the longer the tick, the more of it.
+
+The best attempt, `experiments/audio-starts-the-batch.patch`, starts a batch of over two shards with the teacher's audio, beside its smallest shard, and padded to the size of the others. The teacher's lost frames, in percent (16 to 32 seeds):
+
+| Option | `downlink-collapse.yaml` | `cap-cut-deep-queue.yaml` | Verdict |
+|---|---|---|---|
+| Before | 0.46 | 0.08 | |
+| Audio always first, in a send of its own | 0 | 0.04 | Two sends for each tick |
+| First only in a batch with a repair | 0.27 | 0.08 | Too late |
+| All chunks first, without a shard | 0 | 0.06 | 2.5% more bytes, and video stalled when the MTU fell |
+| The patch | 0.005 | 0.05 | Fails T18 |
+| The patch, from 5 shards; from 7 | 0.08; 0.19 | | Fails T18 |
+| The patch, with a send of its own where padding exceeds 1/16 of the batch | 0 | | At T18's limit, with more sends |
+
+The patch raises a clean viewer's bytes per byte of media from 1.157 to 1.170 in `bench.yaml`, but from 1.21 to 1.27 in `two-viewers.yaml`, against T18's 1.25. So it is not in the product.
+A send of its own without padding would keep both promises. Its CPU time on real relays was not measured, and that is the next step.
+
 ## Strokes beside speakers (open, K55)
 
 `speaker-audio-behind-strokes.yaml`, 16 to 24 seeds: the speakers' frames that are lost, in percent, against T1's 0.5.

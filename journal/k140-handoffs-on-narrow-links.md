@@ -44,6 +44,10 @@ Traces showed that the last leaves a standing queue of 80 to 100 ms, which drops
 
 **Cost.** The teacher's picture is frozen two points longer on these links.
 
+**The first version starved events behind a policer.** `board-after-lossy-reconnect.yaml` failed 8 of 64 seeds with late events or a missing board, against none before. Undoing the pacing, or the teacher's
+new copies and rank, each left 2 of 28, and so did undoing all changes of the schedule. Neither the pacing nor those copies now apply behind a known policer, and events rank like the teacher again.
+One of 36 seeds then fails, with a missing board (K48) and no late event. That is too few to tell whether the earlier rate is restored.
+
 **Tests.** `TestNarrowStageLinkRepeatsTheTeachersOldestFrameInEveryFlush`, `TestNarrowLossyDownlinkIsPacedBelowItsEstimate`.
 
 `TestStudentsWithoutVideoOnJustWideLinksGetTheWideDelay` required 10 of 16 random trials, which the earlier build met exactly, and this one missed with 7. Of 160 trials, that build passes 101 and this one 113.

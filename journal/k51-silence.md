@@ -80,4 +80,10 @@ Simulated, 9 of 64 seeds of `core-added-beside-delayed-core.yaml` failed before,
 ## Long bursts between nodes (open)
 
 Seed 72100107 at intensity 5 loses a second of the teacher, with or without that fix. Shrunk, its relays' links lose 39% in bursts of 609 ms on average. The checker counts such a link as alive,
-and excuses only an access link's blackouts, so part of the miss is unavoidable. That part was not measured, and no fix was tried. `long-bursts-between-nodes.yaml` is the expected failure.
+and excuses only an access link's blackouts, so part of the miss is unavoidable. `long-bursts-between-nodes.yaml` is the expected failure.
+
+**No sender can meet the limit there.** The class has one relay, whose link is in a burst 39% of the time, and the rest of a burst is exponential with a mean of 609 ms. A frame is lost if that rest exceeds a second,
+which has the probability 0.39 × exp(−1000/609) = 7.5% even without any other delay. The row allows 1%, and the worst of 8 seeds loses 12%.
+Likewise in `downloads-fill-deep-queue.yaml`: every packet waits 1.6 s in a first-in, first-out queue that other senders keep full, so none arrives within a second. Both rows stay failing.
+
+In `relays-with-lossy-input.yaml`, a traced viewer stays for 5 s at a relay whose MTU is 300 bytes, although another has a clean input. Sending overdue audio in datagrams of 230 bytes was begun, but not measured.

@@ -239,6 +239,13 @@ func (p *Participant) sendRequests(now timeline.Instant) {
 		chunk := wire.AppendRequest(nil, &request)
 		source.Session.QueueChunk(stream.MessageQueue, chunk, stream.OriginControl)
 		source.RequestFlush()
+		if request.Kind == class.RequestRaiseHand && request.Attempt == 0 {
+			// A lossy link cannot tell its relay's death from a burst soon enough to answer a hand in time.
+			if standby := p.routes.findRequestStandby(); standby != nil && standby != source {
+				standby.Session.QueueChunk(stream.MessageQueue, chunk, stream.OriginControl)
+				standby.RequestFlush()
+			}
+		}
 		if source.Session.Policy.IsPublisher {
 			capacity := source.Session.Path.GetCapacity()
 			rate := capacity - (1-minRequestShare)*min(capacity, stream.MinVideoCapacity)

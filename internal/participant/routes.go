@@ -308,16 +308,26 @@ func (r *routes) hasRoomForTwoCores() bool {
 }
 
 // chooseRequestSource moves a lossy viewer's requests before its primary counts as late, because a repeated request costs little.
-// A new request still goes to the primary first, which is most likely alive, and nearer.
+// A new request still goes to the primary, which is most likely alive, and nearer.
 func (r *routes) chooseRequestSource(now timeline.Instant) *stream.Source {
-	if session := r.getSession(); session != nil && session.GetSilence(now) > maxRequestSilence && session.IsLossy() && !r.isOnCore() &&
-		r.hasUnansweredRequests && !r.hasDueRequest && !r.current.GetState().IsOverloaded && !r.selector.IsLinkCongested() {
-		standby := stream.GetSource(r.selector.GetLiveChallenger())
-		if standby != nil && !r.isCore(standby) && standby.GetHeartbeat().HasQuorum && standby.GetState() == (wire.ParentState{}) {
+	if session := r.getSession(); session != nil && session.GetSilence(now) > maxRequestSilence &&
+		r.hasUnansweredRequests && !r.hasDueRequest {
+		if standby := r.findRequestStandby(); standby != nil {
 			return standby
 		}
 	}
 	return stream.GetSource(r.selector.GetRequestParent())
+}
+
+// findRequestStandby returns the relay that may take a lossy viewer's requests beside the primary, or nil.
+func (r *routes) findRequestStandby() *stream.Source {
+	session, standby := r.getSession(), stream.GetSource(r.selector.GetLiveChallenger())
+	if session == nil || !session.IsLossy() || r.isOnCore() || r.current.GetState().IsOverloaded || r.selector.IsLinkCongested() ||
+		standby == nil || standby.Session == nil || r.isCore(standby) || !standby.GetHeartbeat().HasQuorum ||
+		standby.GetState() != (wire.ParentState{}) {
+		return nil
+	}
+	return standby
 }
 
 // updateRequestSource leaves the pending requests with a previous source that works, because it still answers them.

@@ -160,8 +160,12 @@ func (s *Session) newScheduler(now timeline.Instant) scheduler {
 	if isLossy || s.Policy.IsUrgent || s.Policy.IsProvisioned && !s.Policy.HasLazyAcks || s.pingSize > 0 {
 		s.requestImmediateAcks(now)
 	}
-	// A narrow, lossy downlink is always full, so any error of its estimate becomes a standing queue, which drops repairs.
-	s.Path.AvoidsQueue = s.Policy.IsUrgent || s.host.IsNode && isLossy && s.IsNarrow()
+	s.Path.AvoidsQueue = s.Policy.IsUrgent
+	if s.host.IsNode && isLossy && s.IsNarrow() {
+		// Such a downlink is always full, so any error of its estimate becomes a standing queue, which drops repairs.
+		// A policer has no queue.
+		s.Path.AvoidsQueue = !s.Path.HasPolicer()
+	}
 	tick, budget := RepairInterval, untickedBudget
 	if period := s.GetTick(); period > 0 {
 		tick, budget = period, min(period-period/8, maxBudget)

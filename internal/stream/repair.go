@@ -190,7 +190,8 @@ func (s *Session) getHeadLength(queueID QueueID) int {
 	case !queueID.isAudio() || !s.Policy.IsUrgent || s.Policy.IsPublisher:
 		return 0
 	case s.IsNarrow():
-		if queueID != TeacherAudioQueue || s.Policy.IsBackup || !s.IsLossy() || s.Path.GetCapacity() < MinVideoCapacity {
+		if queueID != TeacherAudioQueue || s.Policy.IsBackup || !s.IsLossy() || s.Path.GetCapacity() < MinVideoCapacity ||
+			s.Path.HasPolicer() {
 			return 0
 		}
 		return 2

@@ -46,7 +46,7 @@ const backupShare = 0.25
 // Speech precedes newer frames from expiringSpeechAge on, and so do its copies below expiringSpeechRank (see getRank).
 const expiringSpeechAge, expiringSpeechRank = 450 * time.Millisecond, 3.5
 
-// On stage, where a late frame of the teacher is a gap, the speakers and events rank stageRankOffset copies behind the teacher.
+// On stage, where a late frame of the teacher is a gap, the speakers rank stageRankOffset copies behind the teacher.
 const stageRankOffset = 0.5
 
 // firstRank marks a copy of the teacher's audio that precedes all others, and is exempt from teacherCopyShare.
@@ -310,7 +310,7 @@ func (c *scheduler) findAllCopies() {
 // findCopies adds the candidates of queue to the host's.
 func (s *Session) findCopies(rule *repairRule, queueID QueueID) {
 	items, rankOffset := &s.queues[queueID].items, float32(0)
-	if s.Policy.IsUrgent && (queueID == StageAudioQueue || queueID == EventQueue) {
+	if s.Policy.IsUrgent && queueID == StageAudioQueue {
 		rankOffset = stageRankOffset
 	}
 	headCount, isCrowded := s.getHeadLength(queueID), s.essentialRate.rate > crowdedShare*s.Path.GetCapacity()

@@ -88,3 +88,8 @@ func TestViewersFindARelayThatTheirJoinDidNotList(t *testing.T) {
 			c.SampleCount, c.Worst.Duration, maxSilence)
 	}
 }
+
+func TestHandsAreAnsweredInTimeThroughTheirRelaysDeath(t *testing.T) {
+	t.Parallel()
+	expectSuitePasses(t, loadPlan(t, "testdata/relay-death-in-storm.yaml").Scenario, missesLimit)
+}

@@ -140,9 +140,12 @@ func (d *overflowDetector) compareSizes(size uint32, isLost bool) {
 	d.previousSize, d.wasPreviousLost = size, isLost
 }
 
+// HasPolicer reports whether a token bucket has been found on the path.
+func (e *Estimator) HasPolicer() bool { return e.overflow.policerDuration > 0 }
+
 // IsDroppingTails reports whether the last packets of a batch are likely to be lost first.
 func (e *Estimator) IsDroppingTails() bool {
-	return e.overflow.policerDuration > 0 || e.overflow.tailScore >= tailLossThreshold/4 || e.overload.isOverloaded
+	return e.HasPolicer() || e.overflow.tailScore >= tailLossThreshold/4 || e.overload.isOverloaded
 }
 
 func (d *overflowDetector) checkpointLoss(now timeline.Instant, loss *LossMeter) {
