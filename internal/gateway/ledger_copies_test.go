@@ -99,7 +99,8 @@ func TestRestoreUndoesNoErasureAlthoughItsGatewaysDiskIsLost(t *testing.T) {
 			}
 			requireValue(0, os.RemoveAll(c.gateways[0].erasures.directory))
 			c.stores.accessClass(1, func(stored *erasedClass) {
-				if stored.isCommitted = false; test.startsBeforeRestore {
+				stored.isCommitted = false
+				if test.startsBeforeRestore {
 					stored.record.Ended, stored.record.Milestones = true, directory.MilestoneStarted
 				}
 			})

@@ -1,9 +1,12 @@
 package directory
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"zuhra.academy/classroom/internal/floor/replicated"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -49,4 +52,26 @@ func TestDormantPeriodsExcludeEveryTimeAtWhichATeacherCanHaveHadATicket(t *testi
 			t.Errorf("%s: the periods %v last %s, expected %s", name, record.DormantPeriods, duration, test.expected)
 		}
 	}
+}
+
+func TestOutageOfTheUpgradeFromFormat8IsDormantForAFutureLesson(t *testing.T) {
+	const outageDuration = time.Minute
+	d := newFencedDirectory(t)
+	d.conditions.RuleVersion = replicated.RulesOfFormat8
+	stoppedAt := time.Unix(int64(d.conditions.UnixSeconds), 0)
+	schedule := Schedule{StartUnixSeconds: stoppedAt.Add(48 * time.Hour).Unix()}
+	route := d.applyCopy(Command{Operation: OperationCreate, Name: "physics", Schedule: schedule}).Records[0].Route
+	route.Cores = link.Cores{1}
+	d.applyCopy(Command{Operation: OperationPlace, Route: route})
+	d.conditions.RuleVersion = replicated.CurrentRules
+	d.conditions.UnixSeconds += uint32(outageDuration / time.Second)
+	record := d.applyCopy(Command{Operation: OperationList}).Records[0]
+	if !record.IsDormant {
+		t.Fatal("the class is not dormant after the upgrade")
+	}
+	var err error
+	if duration := record.GetDormantDuration(stoppedAt, stoppedAt.Add(outageDuration)); duration != outageDuration {
+		err = fmt.Errorf("%s of the outage are dormant, expected %s", duration, outageDuration)
+	}
+	knownbug.ExpectFailure(t, "K224", err)
 }
