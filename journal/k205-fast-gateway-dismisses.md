@@ -12,8 +12,7 @@ Tokens stay on the gateway's own clock, because the academy's sign-in dates them
 Session tokens are the exception, because media nodes renew them by the agreed time. A later review found that gateways issued and checked them by their own clocks, so one that was
 a day off refused valid ones or accepted expired ones (`TestOnlySessionTokensFollowTheAgreedTime`).
 
-**Limit.** By the code, a step of a majority of the directory's clocks beyond a ticket's remaining lifetime expires it on every node, and a client that reconnects before its next renewal must join again.
-A node cannot tell that from the correction of a slow majority, and accepting a ticket by the earlier of two clocks would let one slow machine admit expired ones. It was not run.
+**Limit.** Wrong clocks on a majority of the directory's replicas are [K270](k270-wrong-majority-of-clocks.md).
 
 **Cost.** A few bytes in each reply. A node that restarts without a quorum uses its own clock until the quorum returns.
 

@@ -191,6 +191,9 @@ func startMediaServer[Stats any](
 			})
 		}
 	}
+	p.startTask(ctx, func(ctx context.Context) error {
+		return p.renewAfterClockSteps(ctx, func() { p.handleReload(p.getCluster(), true) })
+	})
 	p.startTask(ctx, server.Run)
 	p.startTask(ctx, tcp.Run)
 	for index := range media.machines {

@@ -8,6 +8,7 @@ import (
 
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/config"
+	"zuhra.academy/classroom/internal/enrolment"
 	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/link"
@@ -87,7 +88,10 @@ func (p *process) handleSyncReply(from link.Address, _ uint8, message []byte) bo
 		p.sync.outdatedCount.Store(0)
 	}
 	p.members.ApplyUpdate(reply.Update)
-	p.clock.SetAgreedTime(reply.UnixSeconds)
+	previousError := p.clock.GetLocalError()
+	if p.clock.SetAgreedTime(reply.UnixSeconds); previousError-p.clock.GetLocalError() > enrolment.MaxClockError {
+		sendSignal(p.clockSteps)
+	}
 	if reply.RouteKey != nil {
 		p.sync.routeKey.Store(reply.RouteKey)
 	}

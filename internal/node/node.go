@@ -65,8 +65,10 @@ type process struct {
 	members  *enrolment.Follower
 	// clock is that of members.
 	clock *enrolment.Clock
-	sync  syncState
-	usage usageLedger
+	// clockSteps signals that clock has stepped forward, which can have expired the tickets that this node has renewed.
+	clockSteps chan struct{}
+	sync       syncState
+	usage      usageLedger
 	// cacheChanges asks for a write of the membershipCache to cachePath.
 	cacheChanges chan struct{}
 	cachePath    string
@@ -122,6 +124,7 @@ func (p *process) runProcess(
 ) (err error) {
 	self := p.self
 	p.configureScheduling()
+	p.clockSteps = make(chan struct{}, 1)
 	p.members, p.cacheChanges = enrolment.NewFollower(&cache.Roster), make(chan struct{}, 1)
 	p.clock = &p.members.Clock
 	p.proofKey.Store(p.secrets.GetProofKey())

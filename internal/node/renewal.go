@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 
 	"zuhra.academy/classroom/internal/auth"
@@ -67,4 +68,16 @@ func (p *process) getEndpoint(id link.NodeID) wire.Endpoint {
 		endpoint.SecondAddress = node.SecondMediaAddress.String()
 	}
 	return endpoint
+}
+
+// renewAfterClockSteps calls renewAll after each forward step of the agreed time, until ctx is canceled.
+func (p *process) renewAfterClockSteps(ctx context.Context, renewAll func()) error {
+	for {
+		select {
+		case <-p.clockSteps:
+			renewAll()
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 }

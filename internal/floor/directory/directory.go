@@ -23,6 +23,8 @@ type classEntry struct {
 	Usage       usageAccount `cbor:"242,keyasint,omitzero"`
 	// WakeUnixSeconds dates the last sign that a teacher may use the class before it is due.
 	WakeUnixSeconds uint32 `cbor:"500,keyasint,omitempty"`
+	// EndLagSeconds is the least clockHistory.LagSeconds since the class's end.
+	EndLagSeconds uint32 `cbor:"730,keyasint,omitempty"`
 }
 
 // Directory maps class names to routes.
@@ -46,6 +48,7 @@ type Directory struct {
 	logEpoch link.LogEpoch
 	roster   membership.Roster
 	events   eventLog
+	clock    clockHistory
 	// remnantIndex is in no snapshot.
 	remnantIndex uint64
 }
@@ -65,6 +68,7 @@ func (d *Directory) Apply(entryIndex uint64, proposal []byte) (*Result, error) {
 	if err != nil || entryIndex <= d.version.RestoredIndex {
 		return nil, err
 	}
+	d.observeClock(entryIndex, conditions)
 	d.enterLogEpoch(entryIndex, conditions)
 	result := Result{Token: command.Token}
 	switch command.Operation {
@@ -188,6 +192,7 @@ func (d *Directory) changeRecord(command *Command, conditions replicated.Conditi
 		}
 		// A deletion proves the end too, whose own command a gateway may have failed to send.
 		record.Ended, record.EndUnixSeconds, record.RetentionUnixSeconds = true, conditions.UnixSeconds, conditions.GetRetentionStart()
+		d.entries[index].EndLagSeconds = d.clock.LagSeconds
 		d.removeRunning(index)
 		if conditions.HasRules(replicated.RulesOfFormat8) {
 			d.events.Unsettled = append(d.events.Unsettled, record.Route.ID)

@@ -11,6 +11,7 @@ import (
 )
 
 type snapshot struct {
+	Clock       clockHistory      `cbor:"730,keyasint,omitzero"`
 	Events      eventLog          `cbor:"311,keyasint,omitzero"`
 	Roster      membership.Roster `cbor:"240,keyasint,omitzero"`
 	LogEpoch    link.LogEpoch     `cbor:"100,keyasint,omitempty"`
@@ -25,7 +26,7 @@ func (d *Directory) GetChangedIndex() uint64 { return d.version.ChangedIndex }
 // EncodeSnapshot returns the whole state. Equal states have equal encodings.
 func (d *Directory) EncodeSnapshot() []byte {
 	return replicated.Encode(&snapshot{Entries: d.entries, Writes: d.writes, SessionTime: d.sessionTime, LogEpoch: d.logEpoch,
-		Roster: d.roster, Events: d.events})
+		Roster: d.roster, Events: d.events, Clock: d.clock})
 }
 
 // Restore returns the directory whose EncodeSnapshot gave data after the entry at index.
@@ -37,6 +38,7 @@ func Restore(index uint64, data []byte) (*Directory, error) {
 	d := New()
 	d.writes, d.sessionTime, d.logEpoch = stored.Writes, stored.SessionTime, stored.LogEpoch
 	d.version, d.roster, d.events = replicated.NewRestoredVersion(index), stored.Roster, stored.Events
+	d.clock = stored.Clock
 	for _, entry := range stored.Entries {
 		d.addEntry(entry)
 	}
