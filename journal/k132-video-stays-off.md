@@ -51,7 +51,8 @@ played the same share of the teacher's audio for 150 s with and without the rule
 
 - A queue that ends within 3 s of the viewer's stop looks the same whether a short download or other students' video built it. Two of those in trials keep video off for up to 96 s.
   A lower ceiling [costs shared links audio](shared-links.md), which goes first.
-- A late joiner's video waits for the shown page ([K48](k48-large-pages.md)). No further attempt was made.
+- A late joiner's video waits for the shown page ([K48](k48-large-pages.md)). Showing it sooner would break T10.
+  A share of 35% for the page in place of 15% lowered `lost_events` only from 15 to 11, and lost 1.4% of the speakers' frames in place of 0.35% (`late-join-large-page.yaml`, 4 seeds). It was dropped.
 
 **Tests.** `video-off-after-upstream-delay.yaml`, `stage-video-off-after-upstream-delay.yaml` and `layer-beyond-a-batch.yaml` in `TestRegressionScenarios`,
 `video-after-repeated-downloads.yaml` there too, `TestVideoReturnsSoonAfterRepeatedDownloads`, `TestPhonesOnNarrowLinksNeverLoseVideoForLong`, `TestOnlyAQueueOfOthersTrafficLengthensTheBackoff`, `relay/egress_test.go` and `TestLargestFrameArrivesAtHeavyLoss`.

@@ -12,17 +12,18 @@ With 96 seeds, a share of handoffs has a standard error of about 0.7.
 | 754b0ac7 | 48 | 10.8 | 8.5 | 0.22 | 3.1 | 11.6 |
 | 4a4d6b9f | 48 | 10.2 | 9.1 | 0.25 | 3.1 | 12.9 |
 | Before this fix | 96 | 9.3 | 9.5 | 0.22 | 3.3 | 11.7 |
-| **After it** | 128 | 7.9 | 8.0 | 0.20 | 2.4 | 13.6 |
+| Its first version | 128 | 7.9 | 8.0 | 0.20 | 2.4 | 13.6 |
+| **After it** | 64 | 7.8 | 7.2 | 0.22 | 2.4 | 14.4 |
 
-The runs of 96 and 128 seeds have only the teacher's lowest layer.
+The runs of over 48 seeds have only the teacher's lowest layer.
 
 **Cause.** 754b0ac7 [traded gaps for skips](full-lossy-links.md): it ranked speakers like the teacher, halved the teacher's share on stage, and paced a narrow stage link at its whole estimate.
 Traces showed that the last leaves a standing queue of 80 to 100 ms, which drops repairs. The step before that commit is within the noise, and was not bisected.
 
 **Fix.** Those three are undone, and a narrow, lossy downlink is paced at 93% in the audience too. The two oldest frames of the teacher are repeated in every flush from just before their deadline.
-[Speech before video](k139-audio-before-video.md) pays for the skips that this would bring back. The teacher's lost frames fell from 0.023 to 0.014%.
+[Speech before video](k139-audio-before-video.md) pays for the skips that this would bring back. The teacher's lost frames fell from 0.023 to between 0.014 and 0.017%.
 
-**About half of the regression remains:** 7.9 against 6.2, with fewer skips than 0daae61 had. K57 stays open.
+**About half of the regression remains:** 7.8 against 6.2, with fewer skips than 0daae61 had. K57 stays open.
 
 ## Options
 
@@ -42,7 +43,7 @@ Traces showed that the last leaves a standing queue of 80 to 100 ms, which drops
 | The oldest 2, and no reservation for video on stage | 6.9 | 7.9 | 14.1 | Kept, with the reservation after 2.2 s |
 | The oldest 2 within the teacher's share | 9.1 | 7.3 | 13.8 | No |
 
-**Cost.** The teacher's picture is frozen two points longer on these links.
+**Cost.** The teacher's picture is frozen two to three points longer on these links.
 
 **The first version starved events behind a policer.** `board-after-lossy-reconnect.yaml` failed 8 of 64 seeds with late events or a missing board, against none before. Undoing the pacing, or the teacher's
 new copies and rank, each left 2 of 28, and so did undoing all changes of the schedule. Neither the pacing nor those copies now apply behind a known policer, and events rank like the teacher again.
@@ -52,3 +53,9 @@ One of 36 seeds then fails, with a missing board (K48) and no late event. That i
 
 `TestStudentsWithoutVideoOnJustWideLinksGetTheWideDelay` required 10 of 16 random trials, which the earlier build met exactly, and this one missed with 7. Of 160 trials, that build passes 101 and this one 113.
 The test now requires the same share of 128.
+
+## T5 on wide links (open, K57)
+
+Putting the oldest frames' copies first on wide links too made T5 worse: 0.44% against 0.24% in `experiments/wide-bad-stage.yaml` (24 seeds), with the picture frozen for 9.7% against 6.8%.
+`hand-raise-storm.yaml` with 400 viewers and seeds 771302 and 771303 fails T5 between a clean speaker and bad listeners, with and without this fix. `lesson.yaml` with 108 viewers passes seeds 91001 to 91004
+in both builds. Neither was run on real processes.

@@ -28,4 +28,7 @@ Traces of `speaker-audio-behind-strokes.yaml` show a link of 540 kbit/s spent on
 | That, with [speech before video](k139-audio-before-video.md) (kept) | 2.1 s; at least 7.2 s | 36% |
 | That, with video's reservation only after 2.2 s in the audience too | 2.3 s; never | 38% |
 
+In `speaker-video-lossy-uplink.yaml` (8 seeds), allowing video from 170 kbit/s of goodput in place of 235 lowers the frozen time from 93 to 43%, and loses no speech by T1.
+It was not kept, because its effect on T5 was not measured.
+
 None meets T15 or T2. No model shows that the video's limits are out of reach.
