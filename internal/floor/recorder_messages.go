@@ -35,10 +35,10 @@ func isReadMessage(message Message) bool {
 			return isRecordedFileRead(message.Body)
 		}
 		var command directory.Command
-		// SessionTime moves the gateways' clock, and ExpiryUnixSeconds starts the retention of undated classes.
+		// SessionTime and SessionClock move the gateways' clock, and ExpiryUnixSeconds starts the retention of undated classes.
 		return DecodeBody(message.Body, &command) == nil &&
 			(command.Operation == directory.OperationList || command.Operation == directory.OperationListEnded) &&
-			command.SessionTime == 0 && command.Ended.ExpiryUnixSeconds == 0
+			command.SessionTime == 0 && command.SessionClock == 0 && command.Ended.ExpiryUnixSeconds == 0
 	default:
 		return false
 	}

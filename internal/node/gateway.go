@@ -90,6 +90,7 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 	members.planMoves = server.PlanMoves
 	port := p.mesh.GetPort(directoryPort)
 	server.SessionClock.Merge(sessionTime)
+	p.startSessionClockFile(ctx, server.SessionClock)
 	directory.sessionClock = server.SessionClock
 	directory.client = reroute.NewMonitor(floorclient.NewDirectory(p.getFloorConfig(), port, rand.Uint64()), port, server.GetLayout)
 	directory.client.FollowLogEpochs()
@@ -246,6 +247,7 @@ func (d *directoryDriver) PlaceClass(ctx context.Context, name string, route lin
 func (d *directoryDriver) ListClasses(ctx context.Context) ([]api.Class, error) {
 	records, err := callDirectory(ctx, d, func(now timeline.Instant, done func([]directory.ClassRecord, error)) {
 		d.client.MergeSessionTime(d.sessionClock.GetLastSessionTime())
+		d.client.SetSessionClock(d.sessionClock.Merge(0))
 		d.client.ListClasses(now, func(records []directory.ClassRecord, err error) {
 			// A gateway admits nobody before its first list, unless it has inherited the clock.
 			sessionTime := d.sessionClock.Merge(d.client.MergeSessionTime(0))

@@ -54,6 +54,7 @@ func encodeSampleMessages() map[string][]byte {
 		"floor.listEnded":     encodeOperation(directory.Command{Operation: directory.OperationListEnded}),
 		"floor.listForwarded": forwardMessage(list),
 		"floor.sessionTime":   encodeOperation(directory.Command{Operation: directory.OperationList, SessionTime: 1}),
+		"floor.sessionClock":  encodeOperation(directory.Command{Operation: directory.OperationList, SessionClock: 1}),
 		"floor.enrolment":     enrolment,
 		"floor.forwarded":     forwardMessage(enrolment),
 		"sessions":            presence.AppendSession(nil, presence.Person{Role: link.RoleStudent}, 0),

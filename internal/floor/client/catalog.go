@@ -31,7 +31,9 @@ func (d *Directory) LookupClassByID(now timeline.Instant, name string, id class.
 // ListClasses reads the classes that have not ended, in order of creation. They are transferred only if they have changed.
 func (d *Directory) ListClasses(now timeline.Instant, done func([]directory.ClassRecord, error)) {
 	known := d.running
-	command := directory.Command{Operation: directory.OperationList, Digest: known.Digest, SessionTime: d.sessionTime}
+	command := directory.Command{
+		Operation: directory.OperationList, Digest: known.Digest, SessionTime: d.sessionTime, SessionClock: d.sessionClock,
+	}
 	d.proposeCommand(now, command, func(now timeline.Instant, result *directory.Result, err error) {
 		if err != nil {
 			done(nil, err)
@@ -66,6 +68,9 @@ func (d *Directory) MergeSessionTime(sessionTime time.Duration) time.Duration {
 	d.sessionTime = max(d.sessionTime, sessionTime)
 	return d.sessionTime
 }
+
+// SetSessionClock sets the reading of the session clock that the next ListClasses reports.
+func (d *Directory) SetSessionClock(reading time.Duration) { d.sessionClock = reading }
 
 // ListEndedClasses reads up to directory.EndedPageLength ended classes, the newest first.
 func (d *Directory) ListEndedClasses(now timeline.Instant, query directory.EndedQuery, done func([]directory.ClassRecord, error)) {

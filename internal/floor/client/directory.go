@@ -54,6 +54,8 @@ type directoryState struct {
 	listedAt  timeline.Instant
 	// sessionTime is the highest that MergeSessionTime or the directory has given.
 	sessionTime time.Duration
+	// sessionClock is the argument of the last SetSessionClock.
+	sessionClock time.Duration
 	// completions holds the classes for which startCompletions has a call in progress.
 	completions      map[class.ID]bool
 	followsLogEpochs bool

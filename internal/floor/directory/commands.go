@@ -84,7 +84,9 @@ type Command struct {
 	IsNameFolded bool `cbor:"9,keyasint,omitempty"`
 	// SessionTime, in OperationList, is that of the gateway's newest session.
 	SessionTime time.Duration `cbor:"111,keyasint,omitempty"`
-	Inventory   Inventory     `cbor:"160,keyasint,omitzero"`
+	// SessionClock, in OperationList, is the current reading of the gateway's session clock.
+	SessionClock time.Duration `cbor:"760,keyasint,omitempty"`
+	Inventory    Inventory     `cbor:"160,keyasint,omitzero"`
 	// LinkID is a digest of a teacher's or moderator's token.
 	LinkID uint64 `cbor:"170,keyasint,omitempty"`
 	// Recording holds the new settings of OperationSetRecording.
@@ -120,7 +122,7 @@ type Result struct {
 	IsBeforeUnknown bool `cbor:"161,keyasint,omitempty"`
 	// Digest identifies the content of a OperationList. Unlike a counter, it stays right after the restore of a backup.
 	Digest uint64 `cbor:"5,keyasint,omitempty"`
-	// SessionTime is the highest of all commands, so that session numbers grow across a restart with an earlier wall clock.
+	// SessionTime is a reading that the session clock has reached, so that session numbers grow across a restart with an earlier wall clock.
 	SessionTime time.Duration `cbor:"111,keyasint,omitempty"`
 	// Events has one element for each of Records, which holds its class.
 	Events []Event `cbor:"311,keyasint,omitempty"`

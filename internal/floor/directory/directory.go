@@ -44,6 +44,8 @@ type Directory struct {
 	digest      uint64
 	writes      fence.History
 	sessionTime time.Duration
+	// sessionClockLead is the most by which the gateways' session clock has been ahead of the log's wall time.
+	sessionClockLead time.Duration
 	// logEpoch is that of the directory's own log.
 	logEpoch link.LogEpoch
 	roster   membership.Roster
@@ -102,8 +104,7 @@ func (d *Directory) Apply(entryIndex uint64, proposal []byte) (*Result, error) {
 	case OperationList:
 		d.updateDormancy(entryIndex, conditions)
 		result.Records, result.Digest = d.listRunningClasses(command.Digest)
-		d.mergeSessionTime(entryIndex, command.SessionTime)
-		result.Fence, result.SessionTime = fence.New(entryIndex, conditions), d.sessionTime
+		result.Fence, result.SessionTime = fence.New(entryIndex, conditions), d.mergeSessionClock(entryIndex, &command, conditions)
 	case OperationListEnded:
 		if command.Ended.ExpiryUnixSeconds != 0 && conditions.HasRules(replicated.RulesOfFormat4) {
 			d.startUndatedRetentions(entryIndex, max(conditions.UnixSeconds, conditions.GetRetentionStart()))
@@ -233,12 +234,5 @@ func (d *Directory) removeRunning(index int) {
 	d.running, d.runningByName[folded] = slices.DeleteFunc(d.running, isRemoved), slices.DeleteFunc(d.runningByName[folded], isRemoved)
 	if len(d.runningByName[folded]) == 0 {
 		delete(d.runningByName, folded)
-	}
-}
-
-func (d *Directory) mergeSessionTime(entryIndex uint64, sessionTime time.Duration) {
-	if sessionTime > d.sessionTime {
-		d.version.AdmitEntry(entryIndex)
-		d.sessionTime = sessionTime
 	}
 }
