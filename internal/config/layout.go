@@ -124,14 +124,15 @@ func (n *Node) AssignAddresses(allocateAddress func() netip.AddrPort) {
 
 // LayOutFloor returns shardCount shards and the directory group, each on up to five of the floor
 // nodes in as many regions as possible. Among equals, a group takes the nodes with the fewest groups.
+// Groups have three replicas if only that keeps a majority after the loss of any region.
 func LayOutFloor(nodes []Node, shardCount int) Floor {
 	floorNodes := interleaveRegions((&Cluster{Nodes: nodes}).GetNodes(RoleFloor), func(n *Node) string { return n.Region })
-	groupCounts := make(map[link.NodeID]int)
+	groupCounts, replicaCount := make(map[link.NodeID]int), chooseReplicaCount(floorNodes)
 	getGroup := func(start int) (replicas []link.NodeID) {
 		start %= max(len(floorNodes), 1)
 		candidates, regionCounts := slices.Concat(floorNodes[start:], floorNodes[:start]), make(map[string]int)
 		remaining := slices.Clone(candidates)
-		for range min(maxReplicaCount, len(candidates)) {
+		for range replicaCount {
 			best := slices.MinFunc(remaining, func(a, b *Node) int {
 				return cmp.Or(regionCounts[a.Region]-regionCounts[b.Region], groupCounts[a.ID]-groupCounts[b.ID])
 			})
@@ -151,6 +152,20 @@ func LayOutFloor(nodes []Node, shardCount int) Floor {
 		groups.Shards = append(groups.Shards, getGroup(shard))
 	}
 	return groups
+}
+
+// chooseReplicaCount takes the result of interleaveRegions, whose first nodes have the regions of every group.
+func chooseReplicaCount(floorNodes []*Node) int {
+	count, regionCounts := min(maxReplicaCount, len(floorNodes)), make(map[string]int)
+	for _, node := range floorNodes[:count] {
+		regionCounts[node.Region]++
+	}
+	for _, regionCount := range regionCounts {
+		if len(regionCounts) >= 3 && count-regionCount <= count/2 {
+			return 3
+		}
+	}
+	return count
 }
 
 // interleaveRegions returns the first element of each region, then the second of each, and so on.
