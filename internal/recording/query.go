@@ -2,6 +2,7 @@ package recording
 
 import (
 	"encoding/json"
+	"maps"
 	"slices"
 
 	"zuhra.academy/classroom/internal/class"
@@ -22,7 +23,7 @@ const (
 	// QueryObjects reads the objects of Selection, and QueryPaths reads them without their data.
 	QueryObjects
 	QueryPaths
-	// QueryViews reads Reply.Views.
+	// QueryViews reads a page of Reply.Views.
 	QueryViews
 	// QueryWrite stores Object, and is answered once that is durable.
 	QueryWrite
@@ -41,6 +42,8 @@ type Query struct {
 	Object    Object
 	User      class.UserID
 	Removal   Removal
+	// FirstView is the lowest key of the views that a QueryViews reads.
+	FirstView string
 }
 
 // Selection names the objects that have LogEpoch, one of Numbers and one of Tracks. TrackVoices selects every voice.
@@ -75,6 +78,8 @@ type Reply struct {
 	IsRemoved    bool
 	// IsCaptureFinished accompanies Summaries once the recorder has read all that floor control and the cores have of an ended class.
 	IsCaptureFinished bool
+	// NextView is the Query.FirstView of the next page of Views, if there is one.
+	NextView string
 }
 
 // View is the time for which one page of a student has played a recording.
@@ -94,6 +99,19 @@ func (v Views) AddViews(other Views) {
 			v[key] = view
 		}
 	}
+}
+
+// ViewPageLength keeps a Reply under 80 MiB, with the longest IDs and names.
+const ViewPageLength = 100_000
+
+// SelectPage deletes all views but the first ViewPageLength from the key first, and returns the key that followed those, or "".
+func (v Views) SelectPage(first string) (next string) {
+	maps.DeleteFunc(v, func(key string, _ View) bool { return key < first })
+	if len(v) > ViewPageLength {
+		next = slices.Sorted(maps.Keys(v))[ViewPageLength]
+		maps.DeleteFunc(v, func(key string, _ View) bool { return key >= next })
+	}
+	return next
 }
 
 // MergeViews decodes objects of TrackViews.

@@ -79,16 +79,18 @@ type group struct {
 	// isDiscarded tells the jobs that still run that resetGroup has replaced this replica.
 	isDiscarded atomic.Bool
 
-	recovery    recovery
-	snapshots   snapshots
-	transfer    transfer
-	capacity    capacity
-	election    election
-	clients     clientTable
-	maintenance maintenance
-	scrubber    scrubber
-	barrier     readBarrier
-	clocks      wallClocks
+	recovery  recovery
+	snapshots snapshots
+	transfer  transfer
+	// partResponses is the sender's side of the peers' transfers.
+	partResponses partResponses
+	capacity      capacity
+	election      election
+	clients       clientTable
+	maintenance   maintenance
+	scrubber      scrubber
+	barrier       readBarrier
+	clocks        wallClocks
 }
 
 func getVoters(replicas []link.NodeID) (voters []uint64) {
@@ -132,6 +134,7 @@ func newGroup(node *Node, id floor.Group, replicas []link.NodeID, stored *stored
 	g.maintenance.group, g.scrubber.group, g.dataRequests = g, g, make(map[dataRequest]timeline.Instant)
 	g.clients = clientTable{group: g, expiries: map[link.Address]timeline.Instant{}, forwardingPaths: map[link.Address]forwardingPath{}}
 	g.snapshots.storedSegments = make(map[floor.PartID][]segment)
+	g.partResponses = partResponses{group: g, byPeer: make(map[link.NodeID]*retainedResponse)}
 	g.deletionIndex = stored.snapshot.GetMetadata().GetIndex()
 	g.transfer.group, g.capacity = g, capacity{group: g, reports: make(map[link.NodeID]capacityReport)}
 	g.recovery.hasLostData, g.recovery.isRestored = stored.hasLostData, stored.isRestored
@@ -355,6 +358,7 @@ func (g *group) runPendingWork(now timeline.Instant) (deadline timeline.Instant,
 	if now >= g.getProposalDeadline() {
 		g.stepProposals()
 	}
+	g.partResponses.deleteExpired(now)
 	deadline = min(g.getProposalDeadline(), g.recovery.runTimers(now), g.snapshots.runTimers(now), g.transfer.runTimers(now))
 	hasWorked = g.processReady(now)
 	deadline = min(deadline, g.flushDueAppends(now))

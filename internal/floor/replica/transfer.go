@@ -42,11 +42,13 @@ type partRequest struct {
 	// Window is the number of responses with chunks, or the size of the one with parts in units of partBatchSize. Each further
 	// response answers this request with FirstKey advanced and Window reduced by 1.
 	Window uint8 `cbor:"300,keyasint,omitempty"`
+	// NextFragment is the first one that the requester lacks of a response in fragments.
+	NextFragment fragmentPosition `cbor:"760,keyasint,omitzero"`
 }
 
-// hasSameRange compares all fields but Window.
+// hasSameRange compares all fields but Window and NextFragment.
 func (r *partRequest) hasSameRange(other partRequest) bool {
-	other.Window = r.Window
+	other.Window, other.NextFragment = r.Window, r.NextFragment
 	return reflect.DeepEqual(*r, other)
 }
 
@@ -59,6 +61,8 @@ type partResponse struct {
 	NextKey []byte `cbor:"5,keyasint,omitempty"`
 	// DeletionIndex is the sender's group.deletionIndex.
 	DeletionIndex uint64 `cbor:"6,keyasint,omitempty"`
+	// Fragment replaces all fields but Request.
+	Fragment *responseFragment `cbor:"760,keyasint,omitempty"`
 }
 
 // stagedPart is a decoded part that waits for its files.
@@ -77,6 +81,8 @@ type transferPass struct {
 	// nextPart follows the last installed part.
 	nextPart floor.PartID
 	request  partRequest
+	// fragments holds the data of those before request.NextFragment.
+	fragments [][]byte
 }
 
 // reclaimingDisk is a Disk that frees the space of a deletion in the background, and needs free space to do so.
@@ -166,14 +172,13 @@ func (t *transfer) runTimers(now timeline.Instant) timeline.Instant {
 	return t.nextRequest
 }
 
-func (t *transfer) handleRequest(_ timeline.Instant, peer link.NodeID, request *partRequest) {
+func (t *transfer) handleRequest(now timeline.Instant, peer link.NodeID, request *partRequest) {
 	g := t.group
-	if g.appliedIndex < request.MinIndex {
+	if g.appliedIndex < request.MinIndex || g.partResponses.repeatResponse(now, peer, request) {
 		return
 	}
 	var message []byte
 	response := &partResponse{Request: *request, DeletionIndex: g.deletionIndex}
-	sendMessage := func(timeline.Instant) { g.node.sendBulk(link.Address{Node: peer}, message) }
 	if len(request.Classes) > 0 {
 		disk := g.node.storage.disk
 		g.queueFileRead(0, func() error {
@@ -181,7 +186,7 @@ func (t *transfer) handleRequest(_ timeline.Instant, peer link.NodeID, request *
 			message = floor.EncodeMessage(floor.MessageParts, g.id, response)
 			return err
 		}, func(now timeline.Instant) {
-			sendMessage(now)
+			g.node.sendBulk(link.Address{Node: peer}, message)
 			if response.hasSuccessor() {
 				request.FirstKey, request.Window = response.NextKey, request.Window-1
 				t.handleRequest(now, peer, request)
@@ -189,6 +194,7 @@ func (t *transfer) handleRequest(_ timeline.Instant, peer link.NodeID, request *
 		})
 		return
 	}
+	sendResponse := g.partResponses.startResponse(peer, request)
 	var batch *partBatch
 	prepare := func() {
 		ids := g.machine.ListParts(request.StoredIndex)
@@ -203,7 +209,7 @@ func (t *transfer) handleRequest(_ timeline.Instant, peer link.NodeID, request *
 		batch.encodeParts()
 		message = floor.EncodeMessage(floor.MessageParts, g.id, response)
 	}
-	g.jobs.addJob(job{prepare: prepare, work: work, finish: sendMessage})
+	g.jobs.addJob(job{prepare: prepare, work: work, finish: func(now timeline.Instant) { sendResponse(now, message) }})
 }
 
 func (r *partResponse) hasSuccessor() bool { return r.NextKey != nil && r.Request.Window > 1 }
@@ -231,8 +237,8 @@ func (r *partResponse) readChunks(disk link.Disk, id floor.Group) error {
 	return nil
 }
 
-// queueResponse decodes the body of a MessageParts in a job.
-func (t *transfer) queueResponse(body []byte) {
+// queueResponse decodes a MessageParts in a job. Its body is the concatenation of fragments.
+func (t *transfer) queueResponse(fragments ...[]byte) {
 	g := t.group
 	if t.offer == nil {
 		return
@@ -240,9 +246,15 @@ func (t *transfer) queueResponse(body []byte) {
 	var (
 		response partResponse
 		parts    []stagedPart
+		size     int
 		err      error
 	)
-	g.jobs.addJob(job{work: func() { parts, err = g.decodeResponse(body, &response) }})
+	g.jobs.addJob(job{work: func() {
+		body := slices.Concat(fragments...)
+		clear(fragments)
+		size = len(body)
+		parts, err = g.decodeResponse(body, &response)
+	}})
 	checkArchives := func() {
 		shard, isShard := g.machine.(shardMachine)
 		for i := range parts {
@@ -250,10 +262,14 @@ func (t *transfer) queueResponse(body []byte) {
 		}
 	}
 	g.jobs.addJob(job{prepare: checkArchives, finish: func(now timeline.Instant) {
-		if err != nil {
+		switch {
+		case err != nil:
 			g.node.stats.MalformedMessages++
-		} else if t.isOfferCurrent() && t.request.hasSameRange(response.Request) {
-			t.receivedSize += len(body)
+		case !t.isOfferCurrent() || !t.request.hasSameRange(response.Request):
+		case response.Fragment != nil:
+			t.handleFragment(now, response.Fragment)
+		default:
+			t.receivedSize += size
 			t.handleResponse(now, &response, parts)
 		}
 	}})
@@ -306,7 +322,7 @@ func (t *transfer) handleResponse(now timeline.Instant, response *partResponse, 
 		t.request.FirstKey, t.nextRequest = response.NextKey, now.Add(t.timeout)
 		return
 	}
-	t.request = t.newNextRequest(response.NextKey)
+	t.request, t.fragments = t.newNextRequest(response.NextKey), nil
 	t.selectPass(response.DeletionIndex)
 	// The next request starts with the timeout that has sufficed for this one.
 	t.nextRequest, t.timeout = timeline.Never, max(t.timeout/2, partTimeout)

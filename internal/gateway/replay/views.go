@@ -54,16 +54,30 @@ func (l *Library) writeViews(id class.ID, batch *viewBatch) {
 
 // SumViews returns each student's total. isComplete says that every recorder has answered.
 func (l *Library) SumViews(ctx context.Context, id class.ID) (totals map[class.UserID]recording.View, isComplete bool) {
-	ctx, cancel := context.WithTimeout(ctx, 2*classGracePeriod)
-	defer cancel()
-	replies, isComplete, _ := l.recorders.queryAll(ctx, recording.Query{Kind: recording.QueryViews, Class: id})
 	views, totals := recording.Views{}, map[class.UserID]recording.View{}
-	for _, reply := range replies {
-		views.AddViews(reply.Views)
+	next, isComplete := l.readViewPage(ctx, id, "", views)
+	for next != "" {
+		var isPageComplete bool
+		next, isPageComplete = l.readViewPage(ctx, id, next, views)
+		isComplete = isComplete && isPageComplete
 	}
 	for _, view := range views {
 		view.Seconds += totals[view.User].Seconds
 		totals[view.User] = view
 	}
 	return totals, isComplete
+}
+
+// readViewPage adds the recorders' pages from the key first to views, and returns the lowest key that one has omitted, or "".
+func (l *Library) readViewPage(ctx context.Context, id class.ID, first string, views recording.Views) (next string, isComplete bool) {
+	ctx, cancel := context.WithTimeout(ctx, 2*classGracePeriod)
+	defer cancel()
+	replies, isComplete, _ := l.recorders.queryAll(ctx, recording.Query{Kind: recording.QueryViews, Class: id, FirstView: first})
+	for _, reply := range replies {
+		views.AddViews(reply.Views)
+		if reply.NextView > first && (next == "" || reply.NextView < next) {
+			next = reply.NextView
+		}
+	}
+	return next, isComplete
 }

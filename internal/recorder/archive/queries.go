@@ -102,7 +102,7 @@ func (a *Archive) answerQuery(ctx context.Context, query *recording.Query) (repl
 		selection := recording.Selection{Numbers: []uint32{0}, Tracks: []recording.Track{recording.TrackViews}}
 		objects, readErr := a.readSelection(ctx, query.Class, &selection, true)
 		reply.Views, err = recording.MergeViews(objects)
-		err = cmp.Or(err, readErr)
+		reply.NextView, err = reply.Views.SelectPage(query.FirstView), cmp.Or(err, readErr)
 		// An earlier release has not merged them.
 		a.runLocked(func() { a.changedViews[query.Class] = true })
 	case recording.QueryWrite:

@@ -1,6 +1,8 @@
 package mesh
 
 import (
+	"log/slog"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -20,4 +22,14 @@ func TestBulkMessageOutlastsARetransmissionTimeout(t *testing.T) {
 	}))
 	sender.GetPort(0).Send(link.Address{Node: 2}, make([]byte, 16*MaxOrderedSize))
 	waitUntil(t, "the message arrives", func() bool { return len(receiver.deliveries) > 0 })
+}
+
+func TestOversizedMessageIsLogged(t *testing.T) {
+	var output strings.Builder
+	sender := requireValue(Listen(Config{ListenAddress: anyPort, Logger: slog.New(slog.NewTextHandler(&output, nil))}))
+	defer sender.Close()
+	sender.GetPort(0).Send(link.Address{Node: 2}, make([]byte, MaxMessageSize+1))
+	if text := output.String(); !strings.Contains(text, "level=ERROR") || !strings.Contains(text, "peer=2 port=0 size=268435457") {
+		t.Errorf("log = %q, expected an error with the peer and the size", text)
+	}
 }

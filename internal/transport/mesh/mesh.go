@@ -239,7 +239,10 @@ func (s sourcePort) SendBulk(to link.Address, payload []byte) {
 }
 
 func (s sourcePort) queueMessage(to link.Address, payload []byte, isBulk bool) {
-	if len(payload) > 0 && len(payload) <= MaxMessageSize {
+	if len(payload) > MaxMessageSize {
+		s.mesh.config.Logger.Error("dropped a control message that exceeds the size limit",
+			"peer", to.Node, "port", to.Port, "size", len(payload), "max_size", MaxMessageSize)
+	} else if len(payload) > 0 {
 		if l := s.mesh.getSender(senderKey{node: to.Node, bulk: isBulk}); l != nil {
 			l.enqueue(message{sourcePort: s.port, destinationPort: to.Port, payload: payload, queuedAt: time.Now()})
 			return
