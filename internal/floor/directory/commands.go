@@ -122,7 +122,7 @@ type Result struct {
 	IsBeforeUnknown bool `cbor:"161,keyasint,omitempty"`
 	// Digest identifies the content of a OperationList. Unlike a counter, it stays right after the restore of a backup.
 	Digest uint64 `cbor:"5,keyasint,omitempty"`
-	// SessionTime is a reading that the session clock has reached, so that session numbers grow across a restart with an earlier wall clock.
+	// SessionTime is a reading that the session clock has reached, so that session numbers grow across a restart.
 	SessionTime time.Duration `cbor:"111,keyasint,omitempty"`
 	// Events has one element for each of Records, which holds its class.
 	Events []Event `cbor:"311,keyasint,omitempty"`

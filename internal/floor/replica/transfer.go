@@ -177,9 +177,9 @@ func (t *transfer) handleRequest(now timeline.Instant, peer link.NodeID, request
 	if g.appliedIndex < request.MinIndex || g.partResponses.repeatResponse(now, peer, request) {
 		return
 	}
-	var message []byte
 	response := &partResponse{Request: *request, DeletionIndex: g.deletionIndex}
 	if len(request.Classes) > 0 {
+		var message []byte
 		disk := g.node.storage.disk
 		g.queueFileRead(0, func() error {
 			err := response.readChunks(disk, g.id)
@@ -194,7 +194,18 @@ func (t *transfer) handleRequest(now timeline.Instant, peer link.NodeID, request
 		})
 		return
 	}
-	sendResponse := g.partResponses.startResponse(peer, request)
+	// A repetition waits for the job that encodes the response, and then gets the retained one.
+	g.jobs.addJob(job{finish: func(now timeline.Instant) {
+		if !g.partResponses.repeatResponse(now, peer, request) {
+			g.jobs.addJob(g.newPartsJob(peer, response))
+		}
+	}})
+}
+
+// newPartsJob returns the job that adds the requested parts to response, and sends it.
+func (g *group) newPartsJob(peer link.NodeID, response *partResponse) job {
+	request := &response.Request
+	var message []byte
 	var batch *partBatch
 	prepare := func() {
 		ids := g.machine.ListParts(request.StoredIndex)
@@ -209,7 +220,7 @@ func (t *transfer) handleRequest(now timeline.Instant, peer link.NodeID, request
 		batch.encodeParts()
 		message = floor.EncodeMessage(floor.MessageParts, g.id, response)
 	}
-	g.jobs.addJob(job{prepare: prepare, work: work, finish: func(now timeline.Instant) { sendResponse(now, message) }})
+	return job{prepare: prepare, work: work, finish: func(now timeline.Instant) { g.partResponses.sendResponse(now, peer, request, message) }}
 }
 
 func (r *partResponse) hasSuccessor() bool { return r.NextKey != nil && r.Request.Window > 1 }

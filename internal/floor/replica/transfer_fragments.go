@@ -30,36 +30,29 @@ type responseFragment struct {
 	IsLast   bool             `cbor:"3,keyasint,omitempty"`
 }
 
-// partResponses holds, for each peer, the response with parts that is being encoded or sent in fragments.
+// partResponses holds, for each peer, the response that is being sent in fragments.
 type partResponses struct {
 	group  *group
 	byPeer map[link.NodeID]*retainedResponse
 }
 
 type retainedResponse struct {
-	request partRequest
-	id      uint64
-	// fragments is nil, and expiry is timeline.Never, until the response is encoded.
+	request   partRequest
+	id        uint64
 	fragments [][]byte
 	expiry    timeline.Instant
 }
 
-// startResponse returns the function that sends the MessageParts for request.
-func (r *partResponses) startResponse(peer link.NodeID, request *partRequest) func(now timeline.Instant, message []byte) {
-	response := &retainedResponse{request: *request, expiry: timeline.Never}
-	r.byPeer[peer] = response
-	return func(now timeline.Instant, message []byte) {
-		parsed, _ := floor.ParseMessage(message)
-		switch {
-		case r.byPeer[peer] != response:
-		case len(parsed.Body) <= maxFragmentSize:
-			delete(r.byPeer, peer)
-			r.group.node.sendBulk(link.Address{Node: peer}, message)
-		default:
-			response.id, response.fragments = r.group.node.random.Uint64(), slices.Collect(slices.Chunk(parsed.Body, maxFragmentSize))
-			r.sendFragment(now, peer, response, 0)
-		}
+// sendResponse sends message, which is the MessageParts for request, or its first fragment.
+func (r *partResponses) sendResponse(now timeline.Instant, peer link.NodeID, request *partRequest, message []byte) {
+	parsed, _ := floor.ParseMessage(message)
+	if len(parsed.Body) <= maxFragmentSize {
+		r.group.node.sendBulk(link.Address{Node: peer}, message)
+		return
 	}
+	fragments := slices.Collect(slices.Chunk(parsed.Body, maxFragmentSize))
+	r.byPeer[peer] = &retainedResponse{request: *request, id: r.group.node.random.Uint64(), fragments: fragments}
+	r.sendFragment(now, peer, r.byPeer[peer], 0)
 }
 
 // repeatResponse reports whether request needs no new response. Another request shows that peer no longer needs the retained one.
