@@ -43,8 +43,6 @@ In each of the following, two histories look the same, and the system takes the 
 | A start after a page turn must be repeated after a reload | The board is not the one that the teacher meant to reveal | `TestStartAfterAPageTurnWithoutAQuorumSurvivesAReload` |
 | A client without a gateway keeps dialing after the ticket key's replacement | An outage, in which anybody could forge the refusal | `TestRevocationByRestartEndsASessionWithoutAGateway` |
 
-[K23](teacher-search.md) is unchanged, and keeps its expected failure.
-
 **A replaced ticket key cannot be reported without a gateway.** A browser passes a page nothing from a node until ICE has succeeded, and ICE needs the password, which derives from the ticket's key.
 A node that has restarted with only the new key cannot compute it. So the page sees the same as in an outage, where T19 requires it to keep dialing. Nodes would have to keep the replaced key and complete
 handshakes for it, and then the holder of a leaked key could use up their sessions. The client could not join again without a gateway either.

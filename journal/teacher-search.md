@@ -77,11 +77,16 @@ Comparing sessions only when neither side has a quorum did not fix the seed.
 250 ms, so its clock was about 100 ms ahead, and viewers with a delay of 900 ms played everything just after 1 s. Asymmetry cannot be measured, so a teacher now assumes at most
 80 ms for the downlink. On a symmetric round trip of 300 ms, its clock is therefore 70 ms behind.
 
-## What remains of K23
+## The last cases of K23
 
-**A teacher who reaches only a replaced core loses the speakers.** The successor holds the epoch, and its watermark cannot reach that teacher. Playing speakers without it could make seven audible.
-The teacher could take the successor's events and watermarks from a relay, as a viewer does. That was not built, because the teacher's client also stamps and restores events, and
-would then hold two histories.
+**A teacher who reached only a replaced core lost the speakers.** The successor held the epoch, and its watermark could not reach that teacher. Playing speakers without it could make seven audible.
+Taking the successor's events from a relay was rejected, because the teacher's client also stamps and restores events. But it needs none: the speakers stop only once its own core has learned of the new epoch, and that core still delivers their audio.
+
+While its core has speakers and no quorum, and is replaced or lacks a current watermark, the teacher now keeps idle connections to its relays, and takes the watermarks from the answers to its pings.
+It accepts only those of the epoch that its core has named, and none from the future, so a stolen relay cannot outrank the true ones.
+
+The first attempt only dialed the relays, whose idle heartbeats never reached playout. The cost is a handshake and two pings a second for each of the teacher's relays, in that state only.
+A teacher who reaches neither a successor nor a relay has no path to the holder. `TestTeacherWhoReachesNoSuccessorOfALiveCoreHearsTheSpeaker` also checks that a release stops the speaker.
 
 Two other cases are fixed:
 

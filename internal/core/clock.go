@@ -86,6 +86,9 @@ func (h *hostedClass) startClockIfDue(now timeline.Instant) {
 		start = h.childClock.GetClassTime(now)
 		// A lead over the class's age can be a step of the child's clock that no core has observed.
 		h.quizTimer.addStep(now, max(h.estimateClassTime(now), reached), start)
+	} else {
+		// No clock has measured the time since reached, so the wall clocks may have stepped.
+		h.quizTimer.addStep(now, reached, start)
 	}
 	h.upstream.Clock.Adjust(now, max(start, reached).Sub(timeline.ClassTime(now)))
 }

@@ -54,15 +54,15 @@ func (t *quizTimer) addStep(now timeline.Instant, from, to timeline.ClassTime) {
 func (h *hostedClass) advanceQuiz(now timeline.Instant, classNow timeline.ClassTime) {
 	timer, quiz := &h.quizTimer, &h.channel.GetState(now).Prompts.Quiz
 	timer.observeClock(now, classNow)
-	if !quiz.IsInProgress() {
-		return
-	}
 	if h.core.floor.HasLostQuorum(now, h.route) {
 		timer.earliestRevealAt = max(timer.earliestRevealAt, now.Add(revealQuorumDuration))
 		if now < timer.earliestCloseAt {
 			// The other cores cannot report their jumps without a quorum either.
 			timer.earliestCloseAt = timer.earliestRevealAt
 		}
+	}
+	if !quiz.IsInProgress() {
+		return
 	}
 	kind, isDue := class.RequestCloseQuiz, quiz.IsLate(classNow) && now >= timer.earliestCloseAt
 	if quiz.Phase == class.QuizClosed {

@@ -38,4 +38,5 @@ func (r *routes) updateLeads(now timeline.Instant) {
 			})
 		}
 	}
+	r.addWatermarkLeads()
 }

@@ -26,6 +26,9 @@ func (p *Participant) advanceStamping(now timeline.Instant) {
 	default:
 		p.stamper.Advance(clock.GetClassTime(now))
 		p.sendStampingState(now)
+		if len(p.routes.leads) > 0 {
+			p.applyRelayedWatermarks(clock.GetClassTime(now))
+		}
 	}
 }
 

@@ -4,7 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"zuhra.academy/classroom/internal/harness/knownbug"
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/harness/sim/kernel"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
 )
@@ -109,6 +110,20 @@ func TestTeacherWhoReachesNoSuccessorOfALiveCoreHearsTheSpeaker(t *testing.T) {
 	c.RunFor(3 * time.Second)
 	teacher.checkHears(speaker)
 	c.attestReplacement(firstRelay, link.Cores{thirdCore})
-	c.RunFor(8 * time.Second)
-	knownbug.ExpectFailure(t, "K23", checkZero(max(39-teacher.countHeard(time.Second, speaker)[0], 0), "audio frames are missing"))
+	for range 15 {
+		teacher.checkHears(speaker)
+	}
+	teacher.failIf(teacher.state.Epoch.IsHeldByTeacher(), "the successor has opened no epoch", teacher.state.Epoch)
+	c.route.Cores = link.Cores{thirdCore}
+	moderator := c.join(link.RoleModerator, "moderator", cleanLink)
+	moderator.waitUntilPlaying()
+	// Only the relays' watermarks can then stop the speaker for the teacher.
+	for _, process := range []*kernel.Process{c.processes[firstCore], speaker.process} {
+		c.setPartition(true, process, firstRelay, secondRelay, thirdCore)
+	}
+	teacher.checkHears(speaker)
+	moderator.commitRequest(class.Request{Kind: class.RequestDemote, User: speaker.identity.User})
+	c.RunFor(class.WatermarkLifetime + time.Second/2)
+	frameCount := teacher.countHeard(time.Second, speaker)[0]
+	teacher.failIf(frameCount > 0, "played a released speaker", frameCount)
 }

@@ -1,0 +1,84 @@
+package classtest
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/attendance"
+	"zuhra.academy/classroom/internal/harness/knownbug"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/participant"
+	"zuhra.academy/classroom/internal/wire"
+)
+
+// stepClocksInPowerLoss ends people's sessions, and restarts every node with its wall clock moved by step.
+func (c *cluster) stepClocksInPowerLoss(step time.Duration, people ...*person) {
+	for _, p := range people {
+		p.process.Kill()
+	}
+	c.wallClockStep, c.floorClockStep = step, step
+	c.restartNodes(floorNode, firstCore, secondCore, firstRelay, secondRelay)
+}
+
+func TestQuizKeepsItsDurationThroughAStepInAPowerLoss(t *testing.T) {
+	const duration = 45 * time.Second
+	for _, step := range []time.Duration{50 * time.Second, 10 * time.Minute} {
+		for _, floorDelay := range []time.Duration{0, 8 * time.Second} {
+			for _, hasCoreDisks := range []bool{false, true} {
+				t.Run(fmt.Sprint(step, " ", floorDelay, " ", hasCoreDisks), func(t *testing.T) {
+					c, teacher := startClass(t, clusterOptions{startUnixSeconds: withWallClock.startUnixSeconds, hasCoreDisks: hasCoreDisks})
+					student := c.joinStudents(1, cleanLink)[0]
+					teacher.openQuiz(duration)
+					closeTime := c.GetTime() + duration
+					c.RunFor(4 * time.Second)
+					c.stepClocksInPowerLoss(step, teacher, student)
+					c.setFloorCutOff(true)
+					c.join(link.RoleTeacher, "teacher", cleanLink)
+					student = c.join(link.RoleStudent, student.identity.User, cleanLink)
+					c.RunFor(floorDelay)
+					c.setFloorCutOff(false)
+					c.RunUntil(closeTime - time.Second)
+					student.requireOutcome(student.tapOption(correctChoice), 0)
+					c.waitUntil("the reveal", 30*time.Second, func() bool { return student.state.Prompts.Quiz.Phase == class.QuizRevealed })
+				})
+			}
+		}
+	}
+}
+
+func TestRemovalKeepsItsMinuteThroughAStepInAPowerLoss(t *testing.T) {
+	c, teacher := startClass(t, withWallClock)
+	student := c.joinStudents(1, cleanLink)[0]
+	teacher.commitRequest(class.Request{Kind: class.RequestRemove, User: student.identity.User})
+	student.waitUntilDismissed(wire.DismissalRemoved)
+	c.stepClocksInPowerLoss(10*time.Minute, teacher, student)
+	c.join(link.RoleTeacher, "teacher", cleanLink)
+	student = c.join(link.RoleStudent, student.identity.User, cleanLink)
+	c.RunFor(15 * time.Second)
+	var err error
+	if student.GetStatus(student.host.GetInstant()).Phase == participant.PhaseAudience {
+		err = errors.New("the student attends within the removal's minute")
+	}
+	knownbug.ExpectFailure(t, "K269", err)
+}
+
+func TestAttendanceKeepsOneClockThroughAStepBackInAPowerLoss(t *testing.T) {
+	c, teacher := startClass(t, withWallClock)
+	student := c.joinStudents(1, cleanLink)[0]
+	c.RunFor(attendance.MaxReportDelay)
+	c.stepClocksInPowerLoss(-10*time.Minute, teacher, student)
+	c.join(link.RoleTeacher, "teacher", cleanLink)
+	student = c.join(link.RoleStudent, student.identity.User, cleanLink)
+	c.RunFor(time.Minute)
+	student.host.Call(student.Close)
+	expected := c.GetTime()
+	c.RunFor(attendance.MaxReportDelay)
+	// The class clock continues after a checkpoint, so it can lead by that interval.
+	row := c.readAttendancePage().Students[0]
+	if span := row.LeftAt.Sub(row.JoinedAt); (span-expected).Abs() > attendance.VisitCheckpointInterval+attendanceTolerance {
+		t.Errorf("the student was last seen %v after the first join, expected %v", span, expected)
+	}
+}

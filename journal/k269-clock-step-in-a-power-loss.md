@@ -1,0 +1,31 @@
+# K269: A step of all clocks in a power loss shortened a quiz and a removal
+
+An independent, model-run test of the core gave the lead. On real processes, every node was killed 4 s into a quiz of 45 s and a removal, and restarted at once with its wall clock stepped.
+
+| Step | Result |
+|---|---|
+| 50 s or 10 min forward | The quiz had closed after 16 s, and refused an answer |
+| 10 min forward | The removed student attended after 16 s |
+| 10 min back | A student who attended 38 s had a `last_seen` equal to `first_joined` |
+
+No node can tell such a forward step from a longer outage, so each rule must be right for both.
+
+## The quiz
+
+A core that finds no class clock starts one at the class's age, and reported no step. It now reports the time since the last that it knows of, as it does a stall. Nobody could answer in that time, so a real outage is given back too.
+Cores that do not know the quiz yet also postpone their close while they lack a quorum, or it could overtake that report.
+
+**Cost.** A quiz goes on after a long outage. Without a clock file, the core's last known time is older, and the quiz gets up to its whole duration again.
+
+**Test.** `TestQuizKeepsItsDurationThroughAStepInAPowerLoss`.
+
+## `last_seen`
+
+Each period of the class was dated by the wall clock of its time, and the report raised a `last_seen` to `first_joined`. A period that is dated before the end of the first now follows that end.
+Nothing shows which of the two clocks was right, so the report keeps the one that dated the class's creation. Stored reports get this too, because it is applied when they are read.
+
+**Test.** `TestAttendanceKeepsOneClockThroughAStepBackInAPowerLoss`.
+
+## The removal, open
+
+A removal ends a minute of class time after its stamp, so every forward step of the class clock shortens it. `TestRemovalKeepsItsMinuteThroughAStepInAPowerLoss` is expected to fail.
