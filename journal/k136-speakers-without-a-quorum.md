@@ -34,15 +34,20 @@ when it arrives. A student whose relays reach no quorum either still waits, beca
 could release a speaker. T15 requires that release to be acknowledged, and T9 that the speaker stop. The viewers' side receives the same messages in both cases
 (`TestCrashedSessionCannotBeToldFromOneThatReleasesTheSpeaker`). `TestMediaGoOnAfterTheEpochsHolderCrashesWithoutFloorControl` is expected to fail.
 
-In each of the following, two histories look the same, and the system takes the side that is safe. No fix was tried. Each test is expected to fail.
+**A first teacher is not seen.** Three tests are expected to fail: `TestFirstTeacherIsSeenIfFloorControlFailsBeforeAnyJoin`, `TestFirstTeacherIsSeenIfTheQuorumFailsSoonAfterAnUnsealedCore` and
+`TestFirstTeacherIsSeenAtACoreWhoseSealReachedNobody`.
 
-| Miss | The other history | Test |
-|---|---|---|
-| A first teacher is not seen until the quorum returns | The video would overtake an acknowledged stroke | `TestFirstTeacherIsSeenIfFloorControlFailsBeforeAnyJoin`, `TestFirstTeacherIsSeenIfTheQuorumFailsSoonAfterAnUnsealedCore` |
-| The same until a partition ends | The same | `TestFirstTeacherIsSeenAtACoreWhoseSealReachedNobody` |
-| A start after a page turn must be repeated after a reload | The board is not the one that the teacher meant to reveal | `TestStartAfterAPageTurnWithoutAQuorumSurvivesAReload` |
-| A client without a gateway keeps dialing after the ticket key's replacement | An outage, in which anybody could forge the refusal | `TestRevocationByRestartEndsASessionWithoutAGateway` |
+An attempt let a client show the teacher's video with any mark up to its applied event, while its events named no teacher. That is one condition in `stamping.Gate.IsCurrent`. It passed the second and third test.
+But seeds 21 and 34 of `TestRandomSchedulesKeepOrder` then showed a frame before its event, against T10, so it was dropped.
 
-**A replaced ticket key cannot be reported without a gateway.** A browser passes a page nothing from a node until ICE has succeeded, and ICE needs the password, which derives from the ticket's key.
+- In the first test, no running node has read the class. The same holds at a core that is cut off in the middle of a lesson with bans and strokes, where a node may send only the teacher's audio. No fix is possible.
+- In the second, the core that held the epoch is silent. It could be behind a partition with the quorum, and stamp an event of that epoch, which no frame may overtake. No fix is possible that continues that epoch, and no other can open.
+- In the third, the viewer has a later epoch than the teacher's core. Nothing proves that case impossible. The later epoch's seal would have to reach the teacher, whose only path is through relays and viewers that may forge events. That was not built.
+
+**A start after a page turn must be repeated after a reload.** `TestStartAfterAPageTurnWithoutAQuorumSurvivesAReload` is expected to fail. [An attempt](start-overtakes-queued-turn.md) repeated the start automatically, and leaked a camera and a solution.
+The page turn exists only in the session that ended. The next session, on any device, gets the same from every node whichever page that turn named. So a start of its own would reveal the committed page, which the teacher had turned away from.
+A browser that has stored the turn offers "Enter and start class", which costs no further tap.
+
+**A replaced ticket key cannot be reported without a gateway** (`TestRevocationByRestartEndsASessionWithoutAGateway`). A browser passes a page nothing from a node until ICE has succeeded, and ICE needs the password, which derives from the ticket's key.
 A node that has restarted with only the new key cannot compute it. So the page sees the same as in an outage, where T19 requires it to keep dialing. Nodes would have to keep the replaced key and complete
 handshakes for it, and then the holder of a leaked key could use up their sessions. The client could not join again without a gateway either.
