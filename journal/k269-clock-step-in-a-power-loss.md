@@ -26,6 +26,15 @@ Nothing shows which of the two clocks was right, so the report keeps the one tha
 
 **Test.** `TestAttendanceKeepsOneClockThroughAStepBackInAPowerLoss`.
 
-## The removal, open
+## The removal
 
-A removal ends a minute of class time after its stamp, so every forward step of the class clock shortens it. `TestRemovalKeepsItsMinuteThroughAStepInAPowerLoss` is expected to fail.
+A removal ends a minute of class time after its stamp, so every forward step of the class clock shortened it, also in a running class. For a minute after a step of over 500 ms, a core now asks floor control to repeat each removal that was in force.
+The request names the stamp, so it has no effect after a later removal, ban or unban, and it writes no audit record.
+
+**Failed attempt.** Doing so whenever a core starts the class clock removed a student again when an idle class was reopened (`TestRemovalFromAnEmptyClassEndsAfterItsMinute`). The clock file now says whether the core dropped the class as idle.
+
+**Cost.** A removal that a step or a real power loss interrupts gets its whole minute again. An optional field of format 9, and one of the clock file.
+
+**Tests.** `TestRemovalKeepsItsMinuteThroughAStepOfTheClassClock`, `TestRemovalIsNotRepeatedAfterTheClassWasIdle`.
+
+**Still open.** The student can attend until the repetition has a stamp, which takes a quorum. `TestRemovalKeepsItsMinuteThroughAStepWithoutAQuorum` is expected to fail. After a power loss, it also takes a core's clock file.

@@ -57,6 +57,7 @@ type hostedClass struct {
 	withoutQuorumAt timeline.Instant
 	muteRecorder    muteRecorder
 	quizTimer       quizTimer
+	removalGuard    removalGuard
 	uncommitted     uncommittedLifecycle
 	// pagesReloadAt is when missing pages are requested from floor control, or 0 if none is missing.
 	pagesReloadAt timeline.Instant
@@ -138,6 +139,10 @@ func (h *hostedClass) runPeriodicTasks(now timeline.Instant) {
 	h.recordTeacherGap(now)
 	h.recordAttestedGap(now, classNow)
 	h.reportLostQuorum(now)
+	if timer := &h.quizTimer; timer.classTime != 0 {
+		h.removalGuard.addStep(now, timer.classTime.Add(now.Sub(timer.checkedAt)), classNow)
+	}
+	h.repeatShortenedRemovals(now)
 	h.advanceQuiz(now, classNow)
 	h.reloadMissingPages(now)
 	h.recoverState(now)
@@ -149,6 +154,7 @@ func (h *hostedClass) closeIfIdle(now timeline.Instant) bool {
 	if h.subscriberCount > 0 || now.Sub(h.idleSince) < idleTimeout {
 		return false
 	}
+	h.storeIdleClock()
 	h.closeClass(now)
 	return true
 }

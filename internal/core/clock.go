@@ -89,6 +89,9 @@ func (h *hostedClass) startClockIfDue(now timeline.Instant) {
 	} else {
 		// No clock has measured the time since reached, so the wall clocks may have stepped.
 		h.quizTimer.addStep(now, reached, start)
+		if h.clockBounds.wasInterrupted {
+			h.removalGuard.addStep(now, reached, start)
+		}
 	}
 	h.upstream.Clock.Adjust(now, max(start, reached).Sub(timeline.ClassTime(now)))
 }

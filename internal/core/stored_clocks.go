@@ -26,6 +26,8 @@ type StoredClock struct {
 	Class            class.ID           `cbor:"1,keyasint"`
 	StartUnixSeconds uint32             `cbor:"2,keyasint"`
 	Time             timeline.ClassTime `cbor:"3,keyasint"`
+	// IsIdle is set if the core has dropped the class because nobody attended it.
+	IsIdle bool `cbor:"4,keyasint,omitempty"`
 }
 
 // clockBounds is what a core knows of a class's clock from before it hosted the class.
@@ -34,6 +36,8 @@ type clockBounds struct {
 	stored, taughtThrough timeline.ClassTime
 	// hasFloorUpdate is set once floor control has answered, with or without taughtThrough.
 	hasFloorUpdate bool
+	// wasInterrupted is set if stored is from a time when the class was going on.
+	wasInterrupted bool
 }
 
 // getReachedTime returns a class time that the clock has had.
@@ -54,8 +58,17 @@ func (b *clockBounds) getUnusedTime() (unused timeline.ClassTime) {
 func (h *hostedClass) loadStoredClock() {
 	for _, stored := range h.core.storedClocks {
 		if stored.Class == h.route.ID && stored.StartUnixSeconds == h.route.StartUnixSeconds {
-			h.clockBounds.stored = stored.Time
+			h.clockBounds.stored, h.clockBounds.wasInterrupted = stored.Time, !stored.IsIdle
 		}
+	}
+}
+
+func (h *hostedClass) storeIdleClock() {
+	c := h.core
+	if index := slices.IndexFunc(c.storedClocks, func(stored StoredClock) bool { return stored.Class == h.route.ID }); index >= 0 {
+		c.storedClocks = slices.Clone(c.storedClocks)
+		c.storedClocks[index].IsIdle = true
+		c.config.SaveClocks(c.storedClocks)
 	}
 }
 
@@ -68,7 +81,7 @@ func (c *Core) storeClocks(now timeline.Instant) {
 	isListed := map[class.ID]bool{}
 	for _, h := range c.classes {
 		if clock := &h.upstream.Clock; clock.IsSet() && h.endedAt == 0 {
-			clocks = append(clocks, StoredClock{h.route.ID, h.route.StartUnixSeconds, clock.GetClassTime(now)})
+			clocks = append(clocks, StoredClock{Class: h.route.ID, StartUnixSeconds: h.route.StartUnixSeconds, Time: clock.GetClassTime(now)})
 			isListed[h.route.ID] = true
 		}
 	}

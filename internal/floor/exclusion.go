@@ -53,6 +53,10 @@ func (c *classState) applyNodeExclusion(command *Command, output Output) class.A
 	if c.head.Ended {
 		return newRefusal(class.RefusalClassEnded)
 	}
+	if command.RepeatedStamp != 0 {
+		c.repeatRemoval(command.Request.User, command.RepeatedStamp, output)
+		return class.Answer{Outcome: class.OutcomeAccepted}
+	}
 	event, refusal := c.startExclusion(command, output)
 	if refusal != 0 {
 		return newRefusal(refusal)

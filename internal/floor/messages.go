@@ -105,6 +105,8 @@ type Command struct {
 	// class.RequestReadLifecycle with ReleasesEvents.
 	KeepsEvents    bool `cbor:"700,keyasint,omitempty"`
 	ReleasesEvents bool `cbor:"701,keyasint,omitempty"`
+	// RepeatedStamp makes a core's class.RequestRemove start the minute of the removal with that stamp again.
+	RepeatedStamp timeline.ClassTime `cbor:"760,keyasint,omitempty"`
 	// HasStaffKey is Key.IsStaff. Role does not imply it, because logs before format 8 lack it.
 	HasStaffKey bool `cbor:"310,keyasint,omitempty"`
 }

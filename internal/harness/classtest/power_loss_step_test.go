@@ -49,15 +49,54 @@ func TestQuizKeepsItsDurationThroughAStepInAPowerLoss(t *testing.T) {
 	}
 }
 
-func TestRemovalKeepsItsMinuteThroughAStepInAPowerLoss(t *testing.T) {
-	c, teacher := startClass(t, withWallClock)
-	student := c.joinStudents(1, cleanLink)[0]
+// removeStudent returns a class with core disks, whose teacher has just removed the student.
+func removeStudent(t *testing.T) (c *cluster, teacher, student *person) {
+	c, teacher = startClass(t, clusterOptions{startUnixSeconds: withWallClock.startUnixSeconds, hasCoreDisks: true})
+	student = c.joinStudents(1, cleanLink)[0]
 	teacher.commitRequest(class.Request{Kind: class.RequestRemove, User: student.identity.User})
 	student.waitUntilDismissed(wire.DismissalRemoved)
-	c.stepClocksInPowerLoss(10*time.Minute, teacher, student)
-	c.join(link.RoleTeacher, "teacher", cleanLink)
+	return c, teacher, student
+}
+
+func TestRemovalKeepsItsMinuteThroughAStepOfTheClassClock(t *testing.T) {
+	for name, stepClock := range map[string]func(c *cluster, teacher *person){
+		"a core":  func(c *cluster, _ *person) { c.processes[secondCore].StepClock(40 * time.Second) },
+		"a relay": func(c *cluster, _ *person) { c.processes[firstRelay].StepClock(time.Hour) },
+		"a power loss": func(c *cluster, teacher *person) {
+			c.stepClocksInPowerLoss(10*time.Minute, teacher)
+			c.join(link.RoleTeacher, "teacher", cleanLink)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, teacher, student := removeStudent(t)
+			stepClock(c, teacher)
+			c.RunFor(50 * time.Second)
+			c.join(link.RoleStudent, student.identity.User, cleanLink).waitUntilDismissed(wire.DismissalRemoved)
+			c.RunFor(20 * time.Second)
+			c.join(link.RoleStudent, student.identity.User, cleanLink).waitUntilPlaying()
+		})
+	}
+}
+
+func TestRemovalIsNotRepeatedAfterTheClassWasIdle(t *testing.T) {
+	c, teacher, student := removeStudent(t)
+	teacher.process.Kill()
+	c.RunFor(3 * time.Minute)
+	c.restartNodes(firstCore, secondCore)
+	teacher = c.join(link.RoleTeacher, "teacher", cleanLink)
+	c.RunFor(5 * time.Second)
 	student = c.join(link.RoleStudent, student.identity.User, cleanLink)
-	c.RunFor(15 * time.Second)
+	student.waitUntilPlaying()
+	student.checkHears(teacher)
+}
+
+func TestRemovalKeepsItsMinuteThroughAStepWithoutAQuorum(t *testing.T) {
+	c, _, student := removeStudent(t)
+	c.setFloorCutOff(true)
+	c.processes[secondCore].StepClock(10 * time.Minute)
+	c.RunFor(5 * time.Second)
+	student = c.join(link.RoleStudent, student.identity.User, cleanLink)
+	c.RunFor(5 * time.Second)
 	var err error
 	if student.GetStatus(student.host.GetInstant()).Phase == participant.PhaseAudience {
 		err = errors.New("the student attends within the removal's minute")
