@@ -87,4 +87,4 @@ A corrected test would fail fewer runs, so it was left as it is. `hand-raise-sto
 - **Waiting at full relays.** No design serves more viewers than the CPUs allow, and T21 asks for this wait. But the reserve makes a relay full somewhat earlier than it must be, so the row stays.
 - **A failover of three times the capacity.** The standbys activate before any of their cost shows. Suspending at the first lag [cut viewers off at each garbage collection](full-relays.md#what-failed),
   and [serving newcomers last](carrier-outage.md#two-attempts-that-were-not-kept) did not help. Not built: a viewer whose first visit is late waits instead. Any stall during an ordinary failover would then miss T13.
-- **K23** has [a design that was not built](teacher-search.md#what-remains-of-k23).
+- **K23** has [a design that was not built](teacher-search.md#the-last-cases-of-k23).
