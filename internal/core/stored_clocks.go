@@ -81,7 +81,8 @@ func (c *Core) storeClocks(now timeline.Instant) {
 	isListed := map[class.ID]bool{}
 	for _, h := range c.classes {
 		if clock := &h.upstream.Clock; clock.IsSet() && h.endedAt == 0 {
-			clocks = append(clocks, StoredClock{Class: h.route.ID, StartUnixSeconds: h.route.StartUnixSeconds, Time: clock.GetClassTime(now)})
+			stored := StoredClock{Class: h.route.ID, StartUnixSeconds: h.route.StartUnixSeconds, Time: clock.GetClassTime(now)}
+			clocks = append(clocks, stored)
 			isListed[h.route.ID] = true
 		}
 	}

@@ -220,7 +220,8 @@ func (g *group) newPartsJob(peer link.NodeID, response *partResponse) job {
 		batch.encodeParts()
 		message = floor.EncodeMessage(floor.MessageParts, g.id, response)
 	}
-	return job{prepare: prepare, work: work, finish: func(now timeline.Instant) { g.partResponses.sendResponse(now, peer, request, message) }}
+	finish := func(now timeline.Instant) { g.partResponses.sendResponse(now, peer, request, message) }
+	return job{prepare: prepare, work: work, finish: finish}
 }
 
 func (r *partResponse) hasSuccessor() bool { return r.NextKey != nil && r.Request.Window > 1 }

@@ -29,7 +29,9 @@ func TestQuizKeepsItsDurationThroughAStepInAPowerLoss(t *testing.T) {
 		for _, floorDelay := range []time.Duration{0, 8 * time.Second} {
 			for _, hasCoreDisks := range []bool{false, true} {
 				t.Run(fmt.Sprint(step, " ", floorDelay, " ", hasCoreDisks), func(t *testing.T) {
-					c, teacher := startClass(t, clusterOptions{startUnixSeconds: withWallClock.startUnixSeconds, hasCoreDisks: hasCoreDisks})
+					options := withWallClock
+					options.hasCoreDisks = hasCoreDisks
+					c, teacher := startClass(t, options)
 					student := c.joinStudents(1, cleanLink)[0]
 					teacher.openQuiz(duration)
 					closeTime := c.GetTime() + duration
@@ -117,7 +119,7 @@ func TestAttendanceKeepsOneClockThroughAStepBackInAPowerLoss(t *testing.T) {
 	c.RunFor(attendance.MaxReportDelay)
 	// The class clock continues after a checkpoint, so it can lead by that interval.
 	row := c.readAttendancePage().Students[0]
-	if span := row.LeftAt.Sub(row.JoinedAt); (span-expected).Abs() > attendance.VisitCheckpointInterval+attendanceTolerance {
+	if span := row.LeftAt.Sub(row.JoinedAt); (span - expected).Abs() > attendance.VisitCheckpointInterval+attendanceTolerance {
 		t.Errorf("the student was last seen %v after the first join, expected %v", span, expected)
 	}
 }
