@@ -42,7 +42,7 @@ But seeds 21 and 34 of `TestRandomSchedulesKeepOrder` then showed a frame before
 
 - In the first test, no running node has read the class. The same holds at a core that is cut off in the middle of a lesson with bans and strokes, where a node may send only the teacher's audio. No fix is possible.
 - In the second, the core that held the epoch is silent. It could be behind a partition with the quorum, and stamp an event of that epoch, which no frame may overtake. No fix is possible that continues that epoch, and no other can open.
-- In the third, the viewer has a later epoch than the teacher's core. Nothing proves that case impossible. The later epoch's seal would have to reach the teacher, whose only path is through relays and viewers that may forge events. That was not built.
+- In the third, the viewer has a later epoch than the teacher's core. A fix is possible: with the mark 0 excluded, the attempt passes that test and those random schedules. It was not adopted, because it relaxes stamping rule 5, which the simulator's checker, the model and the independent check each enforce.
 
 **A start after a page turn must be repeated after a reload.** `TestStartAfterAPageTurnWithoutAQuorumSurvivesAReload` is expected to fail. [An attempt](start-overtakes-queued-turn.md) repeated the start automatically, and leaked a camera and a solution.
 The page turn exists only in the session that ended. The next session, on any device, gets the same from every node whichever page that turn named. So a start of its own would reveal the committed page, which the teacher had turned away from.
