@@ -556,6 +556,7 @@ Decisions:
 - [K133: A moderator could not act in a partition, although two cores had a quorum](k133-staff-requests.md)
 - [K134: Writes stopped although a majority ran, and a swarm seed never ended](k134-floor-stops.md)
 - [K134: Replays and rewinds pause without a quorum (open)](k134-replays-without-a-quorum.md)
+- [K135: a late relay collapsed, and took other classes' audio](k135-overload-isolation.md)
 - [K136: Without a quorum, a core's stop or crash silenced the speakers](k136-speakers-without-a-quorum.md)
 - [K137: WHIP and WHEP stop with their gateway or event stream, and lose speech after a stall (open)](k137-whip-and-whep.md)
 - [K138: an enrolled node could not leave while one gateway hung](k138-departure-behind-a-stalled-gateway.md)
@@ -563,6 +564,7 @@ Decisions:
 - [K139: Speech yielded to overdue video and to a longer tick](k139-audio-before-video.md)
 - [K140: The Go client did not migrate to a new address](k140-go-client-address.md)
 - [K140: Handoffs on narrow, bad links had more gaps than at 0daae61](k140-handoffs-on-narrow-links.md)
+- [K141: Late hands, slow recovery and frozen video on lossy links](k141-lossy-links.md)
 - [K143: CI failed now and then, and skipped tests without their programs](k143-flaky-tests.md)
 - [K144: checks were eased after they had failed](k144-eased-checks.md)
 - [K144: a student who waited at a full relay got nothing](k144-waiting-students.md)
@@ -613,6 +615,8 @@ Decisions:
 - [K258: `status` took a replaced ticket key for the current one](k258-keys-with-one-id.md)
 - [K259: A restarted floor node did not catch up while its group stayed busy](k259-follower-of-a-busy-group.md)
 - [K263: After a restore, an ended class's recording never became final](k263-recording-never-final-after-a-restore.md)
+- [K264 and K268: A restore undid a change of a recording's settings that was to be repeated](k264-removals-not-repeated.md)
 - [K265: A restored record named captions that were gone](k265-restored-record-names-removed-captions.md)
 - [K266: Empty directories counted as a copy of a recording](k266-empty-directories-count-as-a-copy.md)
+- [K272: After a replacement of the ticket key, a student was missing from a complete attendance report](k272-refused-reports.md)
 - [Runs and details that left the manual after 4a4d6b9f](manual-details-4a4d6b9f.md)

@@ -38,7 +38,7 @@ var (
 
 // The unused linter does not treat go:wasmexport as a use.
 var _ = []any{
-	reserveInput, setClass, setRole, setPerson, addRelay, start, advance, handleOpen, handleDatagram, handleClose,
+	reserveInput, setClass, setRole, setPerson, setRequestKey, addRelay, start, advance, handleOpen, handleDatagram, handleClose,
 	setBoardOperation, addPoint, submit, accept, setMuted, resumeMute, publishAudio, publishVideo, setVideoPreference, emitStatus,
 	closeParticipant, handleTicketStatus, handleRelayNotice, announceStart, withdrawStart, emitUndoHistory,
 }

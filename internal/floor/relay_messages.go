@@ -101,7 +101,7 @@ func (f *RelayFilter) filterCommands(data []byte, message Message) []byte {
 }
 
 // filterReport makes a report or a read without its class's proof a request that the shard refuses. After a replacement of the key,
-// an honest relay would repeat a dropped one for ever.
+// an honest relay could not tell a dropped one from an outage, and would repeat it for ever.
 func (f *RelayFilter) filterReport(shard uint8, command *Command) (hasChanged bool) {
 	isProven := f.VerifyRoute(f.Proofs.ReadRoute(command.Class, shard))
 	if hasChanged = command.Visits != nil && f.filterVisits(command.Class, command.Visits); !isProven {

@@ -101,7 +101,25 @@ type fixture struct {
 	signingKey ed25519.PrivateKey
 }
 
-func newFixture(t testing.TB) *fixture {
+func newFixture(t testing.TB) *fixture { return newFixtureWithLogEpochs(t, nil) }
+
+// newFixtureWithSettableLogEpoch starts with the current epoch 0. The gateway's goroutines read the epoch at any time.
+func newFixtureWithSettableLogEpoch(t testing.TB) (f *fixture, setLogEpoch func(epoch link.LogEpoch, isCurrent bool)) {
+	var mutex sync.Mutex
+	confirmed, isConfirmedCurrent := link.LogEpoch(0), true
+	f = newFixtureWithLogEpochs(t, func(uint8) (link.LogEpoch, bool) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		return confirmed, isConfirmedCurrent
+	})
+	return f, func(epoch link.LogEpoch, isCurrent bool) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		confirmed, isConfirmedCurrent = epoch, isCurrent
+	}
+}
+
+func newFixtureWithLogEpochs(t testing.TB, getLogEpoch func(uint8) (link.LogEpoch, bool)) *fixture {
 	address := netip.MustParseAddr("127.0.0.1")
 	nodes := config.LayOutNodes([]config.Machine{
 		{Name: "a", Region: "north", Address: address}, {Name: "b", Region: "south", Address: address},
@@ -119,7 +137,7 @@ func newFixture(t testing.TB) *fixture {
 	f.Gateway = New(Config{
 		Clock:   clock,
 		Cluster: cluster, Self: cluster.GetNode(1), Tokens: tokens, Tickets: secrets.Tickets, Directory: f.directory,
-		Web: http.NotFoundHandler(),
+		Web: http.NotFoundHandler(), GetLogEpoch: getLogEpoch,
 	})
 	go f.Run(t.Context())
 	server := httptest.NewServer(f)

@@ -9,8 +9,8 @@ import (
 )
 
 func TestTicketsOfANewClassHaveTheLatestKnownLogEpoch(t *testing.T) {
-	f := newFixture(t)
-	f.config.GetLogEpoch = func(uint8) (link.LogEpoch, bool) { return 20, true }
+	f, setLogEpoch := newFixtureWithSettableLogEpoch(t)
+	setLogEpoch(20, true)
 	if created := requireValue(f.createClass(t.Context(), api.CreateClassRequest{Name: "algebra"})); created.LogEpoch != 20 {
 		t.Errorf("the new class has log epoch %d, expected 20", created.LogEpoch)
 	}
@@ -19,7 +19,7 @@ func TestTicketsOfANewClassHaveTheLatestKnownLogEpoch(t *testing.T) {
 		isCurrent bool
 		expected  uint32
 	}{{0, false, 20}, {30, false, 30}, {10, true, 10}} {
-		f.config.GetLogEpoch = func(uint8) (link.LogEpoch, bool) { return test.confirmed, test.isCurrent }
+		setLogEpoch(test.confirmed, test.isCurrent)
 		request := api.Request{Token: f.signToken("algebra", auth.RoleStudent), Fingerprint: clientFingerprint}
 		reply := requireValue(f.joinClass(t.Context(), request))
 		if reply.Class.LogEpoch != test.expected || reply.IsProvisional == test.isCurrent {
@@ -29,9 +29,9 @@ func TestTicketsOfANewClassHaveTheLatestKnownLogEpoch(t *testing.T) {
 }
 
 func TestCachedClassThatARollbackLostAdmitsNobodyInTheNewLogEpoch(t *testing.T) {
-	f := newFixture(t)
+	f, setLogEpoch := newFixtureWithSettableLogEpoch(t)
 	requireValue(f.directory.EndClass(t.Context(), "physics", 0))
-	f.config.GetLogEpoch = func(uint8) (link.LogEpoch, bool) { return 20, true }
+	setLogEpoch(20, true)
 	request := api.Request{Token: f.signToken("physics", auth.RoleStudent), Fingerprint: clientFingerprint}
 	if _, err := f.joinClass(t.Context(), request); getErrorCode(err) != api.CodeNotFound {
 		t.Errorf("error = %v, expected code not_found", err)

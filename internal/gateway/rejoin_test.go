@@ -103,8 +103,8 @@ func TestJoinIssuesNoTicketThatPassesForADismissals(t *testing.T) {
 }
 
 func TestGatewayThatMissedARollbackReadmitsItsStudents(t *testing.T) {
-	f := newFixture(t)
-	f.config.GetLogEpoch = func(uint8) (link.LogEpoch, bool) { return 0, false }
+	f, setLogEpoch := newFixtureWithSettableLogEpoch(t)
+	setLogEpoch(0, false)
 	request := f.newRejoinRequest(func(*auth.Claims, *auth.Ticket) {})
 	reply, _, err := api.RejoinAny(t.Context(), []*api.Client{f.api}, request, new(uint32(0)))
 	if err != nil || reply.Class.LogEpoch != 20 {
@@ -113,8 +113,9 @@ func TestGatewayThatMissedARollbackReadmitsItsStudents(t *testing.T) {
 }
 
 func TestProvisionalReplyYieldsOnlyToTheEndOfItsClass(t *testing.T) {
-	isolated, current := newFixture(t), newFixture(t)
-	isolated.config.GetLogEpoch = func(uint8) (link.LogEpoch, bool) { return 0, false }
+	isolated, setLogEpoch := newFixtureWithSettableLogEpoch(t)
+	current := newFixture(t)
+	setLogEpoch(0, false)
 	requireValue(0, current.api.EndClass(t.Context(), "physics"))
 	request := api.Request{Token: isolated.signToken("physics", auth.RoleStudent), Fingerprint: clientFingerprint}
 	if _, _, err := api.JoinAny(t.Context(), []*api.Client{isolated.api, current.api}, request); err != nil {

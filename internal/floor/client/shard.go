@@ -64,6 +64,8 @@ type call struct {
 	// a refusal is certain to be the truth.
 	isRefusable bool
 	isFinished  bool
+	// isRefused marks a report that is repeated after a refusal, until its recorder expires.
+	isRefused bool
 }
 
 // classRate detects the storms of one class.
@@ -270,6 +272,11 @@ func (s *shardClient) handleReply(now timeline.Instant, from link.NodeID, reply 
 	for _, result := range reply.Results {
 		answered := s.calls[result.Key]
 		if answered == nil {
+			continue
+		}
+		if answered.command.Visits != nil && result.Answer != nil && result.Answer.Outcome == class.OutcomeRefused {
+			// The leader lacks the key of the route's proof. It may yet load that, so the report stays unanswered.
+			answered.isRefused = true
 			continue
 		}
 		s.finishCall(answered)

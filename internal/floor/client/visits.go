@@ -188,7 +188,11 @@ func (c *Client) reportVisits(now timeline.Instant) timeline.Instant {
 		// A node that has never had the class clock has sent its students nothing.
 		isReportable := r.clock.IsSet() && int(r.route.Shard) < len(c.shards)
 		isWaiting, isIdle := r.isWaiting(), r.isIdle()
-		if r.openCount == 0 && now.Sub(r.getActiveAt()) >= recorderLifetime && (isIdle || !isReportable) {
+		isRefused := isWaiting && r.unanswered.isRefused
+		if r.openCount == 0 && now.Sub(r.getActiveAt()) >= recorderLifetime && (isIdle || !isReportable || isRefused) {
+			if isRefused {
+				c.shards[r.route.Shard].finishCall(r.unanswered)
+			}
 			return true
 		}
 		if now >= r.getGapDeadline() {

@@ -1,0 +1,53 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// refuseVisits refuses each proposal for duration, as a leader does that lacks the key of its route's proof.
+func (s *scriptedShard) refuseVisits(duration time.Duration) (refusalCount int) {
+	refusal := &floor.Answer{Answer: class.Answer{Outcome: class.OutcomeRefused, Refusal: class.RefusalForbidden}}
+	for end := s.now.Add(duration); s.now < end; {
+		s.runFor(50 * time.Millisecond)
+		var reply floor.Reply
+		for _, batch := range s.batches {
+			for _, command := range batch.Commands {
+				reply.Results = append(reply.Results, floor.Result{Key: command.GetKey(), Answer: refusal})
+			}
+		}
+		s.batches, refusalCount = nil, refusalCount+len(reply.Results)
+		s.replyAsLeader(reply)
+	}
+	return refusalCount
+}
+
+func startRefusedVisit(t *testing.T) *scriptedShard {
+	s, clock := newScriptedShard(t), &timeline.Clock{}
+	clock.Adjust(s.now, time.Hour)
+	s.StartVisit(s.now, 1, &student, clock)
+	if s.refuseVisits(7*time.Second) == 0 {
+		t.Fatal("no report was sent")
+	}
+	return s
+}
+
+func TestRefusedReportIsRepeatedUntilTheLeaderHasItsKey(t *testing.T) {
+	reports, _ := startRefusedVisit(t).commitVisits(20 * time.Second)
+	if len(reports) == 0 || len(reports[0].Changes) != 1 || reports[0].Changes[0].User != student.User {
+		t.Errorf("the first of %d reports lacks the start of the visit", len(reports))
+	}
+}
+
+func TestReportThatIsAlwaysRefusedExpiresWithItsRecorder(t *testing.T) {
+	s := startRefusedVisit(t)
+	s.EndVisit(s.now, 1, &student, s.now)
+	s.refuseVisits(recorderLifetime + time.Second)
+	if count := s.refuseVisits(time.Minute); count > 0 || s.HasUnreportedVisits() {
+		t.Errorf("after recorderLifetime, %d reports were sent and HasUnreportedVisits is %t", count, s.HasUnreportedVisits())
+	}
+}
