@@ -614,9 +614,14 @@ Decisions:
 - [K257: An older cluster file made nodes refuse those that were added since](k257-older-file-excludes-added-nodes.md)
 - [K258: `status` took a replaced ticket key for the current one](k258-keys-with-one-id.md)
 - [K259: A restarted floor node did not catch up while its group stayed busy](k259-follower-of-a-busy-group.md)
+- [K261: Session numbers decreased after a restart of all gateways](k261-session-clock-after-a-reboot.md)
+- [K262: A replica never caught up with a very large class](k262-parts-over-the-message-limit.md)
 - [K263: After a restore, an ended class's recording never became final](k263-recording-never-final-after-a-restore.md)
 - [K264 and K268: A restore undid a change of a recording's settings that was to be repeated](k264-removals-not-repeated.md)
 - [K265: A restored record named captions that were gone](k265-restored-record-names-removed-captions.md)
 - [K266: Empty directories counted as a copy of a recording](k266-empty-directories-count-as-a-copy.md)
+- [K267: `init --floor-nodes` gave one region a majority of every group](k267-one-region-with-every-majority.md)
+- [K269: A step of all clocks in a power loss shortened a quiz and a removal](k269-clock-step-in-a-power-loss.md)
+- [K270: wrong clocks on most floor nodes deleted classes and ended sessions](k270-wrong-majority-of-clocks.md)
 - [K272: After a replacement of the ticket key, a student was missing from a complete attendance report](k272-refused-reports.md)
 - [Runs and details that left the manual after 4a4d6b9f](manual-details-4a4d6b9f.md)
