@@ -68,6 +68,15 @@ With the revocation disabled, more than a third of 60 schedules lose events or d
 The cost is 10 bytes for each replaced node, and 3 or 4 more, in each such message. A replacement by an earlier release has no generation, and still waits for every peer when it is empty.
 Of three replicas, a replacement still needs both others: the dead one and the old machine may be the only holders of an acknowledged write.
 
+## The board was full after about seven hours
+
+Ten hours at the reference rate are 360,000 strokes, which count as 68 MiB, and the limit was 48. It is now 80 MiB, and a page's transfer may have 96 instead of 64. Entries before disk format 9 keep the old limit,
+and their events say when the undo histories were discarded, so stores and recordings replay unchanged. `exam-eve-ten-hours.yaml` draws at the reference rate again. It still turns a page every three minutes,
+because one page with all strokes is K48. `TestBoardHoldsTenHoursOfStrokesAtTheReferenceRate` and `TestEntriesOfEachFormatFillTheBoardToItsLimit` show the fix.
+
+A full board takes two thirds more memory on every node and client, up to 75 MiB on a floor node, and a person may make a node encode or receive half as many page bytes again. Forty full boards on one floor node,
+and a full board in a phone's browser, were not measured again. Keeping old pages outside memory would avoid that cost, and was not built.
+
 ## Still open
 
 | Case | Why | Expected failure |
@@ -75,6 +84,5 @@ Of three replicas, a replacement still needs both others: the dead one and the o
 | The machine reboots, or the container is created anew, while another of three is dead | No fix is possible without trusting the disk. A current disk and a copy from before the last write, which only this node and the dead one acknowledged, look the same to both running nodes. The wait also remains if both survivors restart together, because neither then remembers the other's incarnation | `TestReplicaServesAfterARebootWhileAnotherOfThreeIsDead`, `TestBothSurvivorsOfThreeServeAfterTheyRestartTogether` |
 | A class cannot start after an hour without a quorum | Not built. An earlier placement only moves the limit, and brings back [K130](k130-future-lessons.md). Gateways would have to keep the directory and the bans on their disks, and to agree on cores without a log | `TestTeacherJoinsAClassWithoutCoresWithoutFloorControl` |
 | A gateway that reboots without a quorum admits nobody | Its list may be old, and its session clock is lost. After a power loss of all nodes, no core knows the bans either, so it would admit banned students | `TestGatewayThatRebootsWithoutFloorControlAdmitsAStudent` |
-| The board is full after about seven hours at 10 strokes a second | Not tried. Floor nodes, cores, relays and clients would all have to keep old pages outside memory | `TestBoardHoldsTenHoursOfStrokesAtTheReferenceRate` |
 | With 900 relays on busy CPUs, writes can resume late after a pause of all floor nodes | Narrowed above. A stroke still waits in one queue with every relay's reports | `TestWritesOvertakeAFleetsReportsOnBusyCPUsAfterAPause` |
 | A restore waits for every replica | [No fix is possible](rollback-needs-every-replica.md#why-a-restore-cannot-omit-a-replica) | `TestRestoredMajorityServesWhileTheThirdNodeIsDead` |

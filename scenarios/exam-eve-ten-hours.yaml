@@ -13,8 +13,6 @@ classes:
     data_saver_share: 0.6
     joins: [{at: 1s, over: 5s, share: 0.6}, {at: 9h, over: 30m, share: 0.4}]
     stage: {interval: 2m}
-    # The reference rate of 10 strokes a second fills the board in about seven hours.
-    media: {strokes: {rate: 6}}
     slide_interval: 3m
 
 faults:

@@ -17,8 +17,8 @@ const (
 	// MaxUndoDepth is the number of operations that each page can revert.
 	MaxUndoDepth = 100
 	// MaxBoardSize bounds the strokes of all pages, at strokeSize bytes for a stroke and pointSize for
-	// a point: for example, 50,000 strokes of 175 points. The encoding of a full board is smaller.
-	MaxBoardSize = 48 << 20
+	// a point: for example, ten hours of 10 strokes a second with 20 points. The encoding of a full board is smaller.
+	MaxBoardSize = 80 << 20
 
 	strokeSize = 128
 	pointSize  = 5
@@ -134,14 +134,20 @@ func (b *Board) FindVisibleStroke(pageIndex uint16, id uint64) *Stroke {
 
 // HasCapacity reports whether the visible strokes stay within MaxBoardSize after operation.
 func (b *Board) HasCapacity(operation *BoardOperation) bool {
-	if operation.Kind != BoardDraw || b.size+getDrawSize(operation) <= MaxBoardSize {
-		return true
+	hasCapacity, _ := CheckCapacity(b, operation, MaxBoardSize)
+	return hasCapacity
+}
+
+// CheckCapacity returns the results of Board.HasCapacity and Board.NeedsHistoryCapacity for a limit of maxSize.
+func CheckCapacity(b *Board, operation *BoardOperation, maxSize int) (hasCapacity, needsHistoryCapacity bool) {
+	if operation.Kind != BoardDraw || b.size+getDrawSize(operation) <= maxSize {
+		return true, false
 	}
 	visibleSize := 0
 	for i := range b.pages {
 		visibleSize += b.pages[i].current.size - b.pages[i].current.erasedSize
 	}
-	return visibleSize+getDrawSize(operation) <= MaxBoardSize
+	return visibleSize+getDrawSize(operation) <= maxSize, true
 }
 
 // Apply applies operation and does not retain it. An operation that is invalid, exceeds the capacity

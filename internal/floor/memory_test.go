@@ -98,7 +98,7 @@ func TestFullClassHoldsNoPointAndNoSlideInMemory(t *testing.T) {
 			t.Errorf("a full board with strokes of %d points and 16 MiB of slides take %d bytes", pointCount, size)
 		}
 		state.head.Board.Apply(&class.BoardOperation{Kind: class.BoardUndo})
-		shard.conditions.IsMemoryFull = true
+		shard.conditions.IsMemoryFull, shard.conditions.RuleVersion = true, CurrentRules
 		if _, refusal := board.DecideEvent(state.state, board.ShownPages{}, draw); refusal != class.RefusalStorageFull {
 			t.Errorf("a draw on a large board has refusal %d while memory is full", refusal)
 		}

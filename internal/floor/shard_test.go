@@ -357,7 +357,7 @@ func TestDrawIsRefusedOnFullBoardAndWaitsForStamps(t *testing.T) {
 	if state.head.Index != MaxUnstampedCount {
 		t.Fatalf("%d events without stamps, expected %d", state.head.Index, MaxUnstampedCount)
 	}
-	for sequence := uint32(MaxUnstampedCount + 1); sequence < 50_000; sequence++ {
+	for sequence := uint32(MaxUnstampedCount + 1); sequence < class.MaxBoardSize/1000; sequence++ {
 		for state.final.Index < state.head.Index {
 			state.finalizeEvents(state.final.Index+1, 1, output)
 		}

@@ -50,7 +50,7 @@ const (
 	PicturePartSize = 128 << 10
 
 	// MaxPageSize bounds an encoded page, which can hold the whole board.
-	MaxPageSize = 64 << 20
+	MaxPageSize = 96 << 20
 
 	// maxTime, about 71 years in microseconds, keeps differences of decoded times within a time.Duration.
 	maxTime = 1 << 51

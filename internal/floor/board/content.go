@@ -14,11 +14,19 @@ import (
 // reservedBoardSize is what a board may grow to even while memory is full, so that ordinary lessons go on.
 const reservedBoardSize = 2 << 20
 
+// maxBoardSizeOfFormat8 replaces class.MaxBoardSize for the entries before disk format 9.
+const maxBoardSizeOfFormat8 = 48 << 20
+
 // DecideEvent returns the event for a teacher's operation, or the reason why the board cannot take it.
 func DecideEvent(state *replicated.Class, shown ShownPages, operation class.BoardOperation) (class.Event, class.Refusal) {
 	board, hasFormat9 := &state.Head.Board, state.HasRules(replicated.RulesOfFormat9)
 	isInsertion := operation.Kind == class.BoardShowPage && operation.IsInsertion
 	isWriting := operation.Kind == class.BoardDraw || operation.Kind == class.BoardErase || operation.Kind == class.BoardUndo
+	maxSize := class.MaxBoardSize
+	if !hasFormat9 {
+		maxSize = maxBoardSizeOfFormat8
+	}
+	hasCapacity, needsHistoryCapacity := class.CheckCapacity(board, &operation, maxSize)
 	switch {
 	case (isInsertion || operation.IsHighlight || operation.Kind > class.BoardDeletePage) && !state.HasRules(replicated.RulesOfFormat8):
 		return class.Event{}, class.RefusalInvalid
@@ -27,12 +35,12 @@ func DecideEvent(state *replicated.Class, shown ShownPages, operation class.Boar
 	case isWriting && hasFormat9 && !shown.isPublic(operation.Page, &state.Head):
 		// Every student's device receives every stroke. An erase or an undo can refer to a draw that has just been refused.
 		return class.Event{}, class.RefusalPageNotShown
-	case !board.HasCapacity(&operation):
+	case !hasCapacity:
 		return class.Event{}, class.RefusalBoardFull
 	case operation.Kind == class.BoardDraw && state.IsMemoryFull && board.GetSize() >= reservedBoardSize:
 		return class.Event{}, class.RefusalStorageFull
 	}
-	return class.Event{Kind: class.EventBoard, Board: operation, DiscardsHistories: board.NeedsHistoryCapacity(&operation)}, 0
+	return class.Event{Kind: class.EventBoard, Board: operation, DiscardsHistories: needsHistoryCapacity}, 0
 }
 
 func decideInsertion(board *class.Board, operation class.BoardOperation, hasFormat9 bool) (class.Event, class.Refusal) {
