@@ -77,12 +77,23 @@ because one page with all strokes is K48. `TestBoardHoldsTenHoursOfStrokesAtTheR
 A full board takes two thirds more memory on every node and client, up to 75 MiB on a floor node, and a person may make a node encode or receive half as many page bytes again. Forty full boards on one floor node,
 and a full board in a phone's browser, were not measured again. Keeping old pages outside memory would avoid that cost, and was not built.
 
+## Failed attempt: cores three days before the start
+
+`experiments/earlier-placement.patch` gives a class its cores 72 hours ahead, and leaves it dormant until the last hour. On real processes, a teacher is then admitted to a class that became due
+after all floor nodes had died, and gets 503 without the patch. Six existing tests of future lessons still pass. But a `PATCH` of `max_video_layer` for tomorrow's lesson gets 409, and by the same rule one of `is_recorded`. That breaks
+plain, documented use for a fault that lasts over an hour, so the patch was not adopted.
+
+The conflict is not one of this design. A gateway cannot tell a lost quorum from its own partition, behind which those fields may have changed. If it admits people from a list of some age, they must therefore have been fixed for that long,
+or students are recorded after being told otherwise. A recorder's old list has the same problem. A list on the gateways' disks changes neither.
+
+What is left to try is a `PATCH` in two phases, which every gateway and recorder confirms. It would fail while any of them is down.
+
 ## Still open
 
 | Case | Why | Expected failure |
 |---|---|---|
 | The machine reboots, or the container is created anew, while another of three is dead | No fix is possible without trusting the disk. A current disk and a copy from before the last write, which only this node and the dead one acknowledged, look the same to both running nodes. The wait also remains if both survivors restart together, because neither then remembers the other's incarnation | `TestReplicaServesAfterARebootWhileAnotherOfThreeIsDead`, `TestBothSurvivorsOfThreeServeAfterTheyRestartTogether` |
-| A class cannot start after an hour without a quorum | Not built. An earlier placement only moves the limit, and brings back [K130](k130-future-lessons.md). Gateways would have to keep the directory and the bans on their disks, and to agree on cores without a log | `TestTeacherJoinsAClassWithoutCoresWithoutFloorControl` |
+| A class cannot start after an hour without a quorum | An earlier placement was built and not adopted, see above | `TestTeacherJoinsAClassWithoutCoresWithoutFloorControl` |
 | A gateway that reboots without a quorum admits nobody | Its list may be old, and its session clock is lost. After a power loss of all nodes, no core knows the bans either, so it would admit banned students | `TestGatewayThatRebootsWithoutFloorControlAdmitsAStudent` |
 | With 900 relays on busy CPUs, writes can resume late after a pause of all floor nodes | Narrowed above. A stroke still waits in one queue with every relay's reports | `TestWritesOvertakeAFleetsReportsOnBusyCPUsAfterAPause` |
 | A restore waits for every replica | [No fix is possible](rollback-needs-every-replica.md#why-a-restore-cannot-omit-a-replica) | `TestRestoredMajorityServesWhileTheThirdNodeIsDead` |
