@@ -42,7 +42,7 @@ The ten minutes start again with each process, so an outage of a day loses nothi
 whatever the class's age, so after an outage of the recorders, a recording with a gap and a dead core is ready that much later. Keeping only unread frames was rejected: the recorder that has read one can lose its disk while the other is down.
 The cost, computed, is about 10 MB of disk and one sync a second on each core of a recorded class. Deleting a class leaves those files until they expire.
 
-`promises/` no longer excuses any missing audio. The swarm waives it only if a core is killed for good beside another fault, and no longer for a restart or a drain.
+`promises/` no longer excuses any missing audio, and seed 7 held through four full restarts and four overlapping faults, with 10 students. The swarm waives it only if a core is killed for good beside another fault, and no longer for a restart or a drain.
 
 **What remains.** Audio is lost, and marked, if no recorder runs for ten minutes, or every core that has it stays down for ten minutes in which a recorder waits. No store that can be reached has it in the second case.
 A power loss can take the last second, because media must not wait for a sync. Video and speakers' voices from a time without any recorder are lost and marked too.

@@ -14,7 +14,6 @@ var waivers = []string{
 	"the stage delay and handoffs of students on lossy links",
 	"video, speakers, joins, hands, bans and the stage delay during audio-only and worse faults",
 	"handoffs, writes and quiz refusals during any-path and worse faults",
-	"marked gaps in a recording's audio during an outage in which a core can have died",
 	"everything but the first audio in a joiner's first 3 s, or 5 s on a lossy link",
 }
 

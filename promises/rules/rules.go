@@ -45,7 +45,7 @@ var allRules = []rule{
 	{"questions", "an accepted question or reply is kept once, and no other student reads it", 1, false, checkQuestions},
 	{"recording", "a recording has every event, and marks all played audio that it lacks", 1, false, checkRecording},
 	{"replayed-board", "the replay's last page has the strokes of the live one, whatever their length", 1, false, checkReplayedBoard},
-	{"recorded-audio", "a recording has the teacher's played audio while a path exists", 1, false, checkRecordedAudio},
+	{"recorded-audio", "a recording has all of the teacher's played audio", 1, false, checkRecordedAudio},
 	{"recorded-speech", "no muted or released speech and no student's video is served or stored", 1, false, checkRecordedSpeech},
 	{"webhooks", "each start and end has one event, and all events arrive signed and in order", 1, false, checkWebhooks},
 	{"sessions", "one session of each person remains, and no session or epoch ends without a cause", 1, false, checkSessions},
