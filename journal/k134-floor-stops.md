@@ -63,7 +63,8 @@ A replica that lost the table gets it with its admission, and discards the old m
 The first design put the certificate into the marker and into snapshots. Certificates have no order, so a stale leader could have revoked the successor, and a backup would have carried the revocation into a rebuilt cluster.
 
 `TestReplacementServesWhileAnotherOfFiveIsDown` is now an assertion. `TestPredecessorFormsNoSecondQuorum` and `TestRandomFaultsWithReplacements` keep the old machine running, with peers that accept only it.
-With the revocation disabled, more than a third of 60 schedules lose events or diverge.
+2,000 schedules pass. With the revocation disabled, 21 of 60 fail a safety check. Seven seeds first failed with it, because the check of the newest leader did not know of
+an old machine that rightfully led a later term. On real processes, a replacement served while another of five was dead, and writes went on after a third had died.
 
 The cost is 10 bytes for each replaced node, and 3 or 4 more, in each such message. A replacement by an earlier release has no generation, and still waits for every peer when it is empty.
 Of three replicas, a replacement still needs both others: the dead one and the old machine may be the only holders of an acknowledged write.
@@ -72,7 +73,7 @@ Of three replicas, a replacement still needs both others: the dead one and the o
 
 Ten hours at the reference rate are 360,000 strokes, which count as 68 MiB, and the limit was 48. It is now 80 MiB, and a page's transfer may have 96 instead of 64. Entries before disk format 9 keep the old limit,
 and their events say when the undo histories were discarded, so stores and recordings replay unchanged. `exam-eve-ten-hours.yaml` draws at the reference rate again. It still turns a page every three minutes,
-because one page with all strokes is K48. `TestBoardHoldsTenHoursOfStrokesAtTheReferenceRate` and `TestEntriesOfEachFormatFillTheBoardToItsLimit` show the fix.
+because one page with all strokes is K48. `TestBoardHoldsTenHoursOfStrokesAtTheReferenceRate` and `TestEntriesOfEachFormatFillTheBoardToItsLimit` show the fix, and the scenario passes.
 
 A full board takes two thirds more memory on every node and client, up to 75 MiB on a floor node, and a person may make a node encode or receive half as many page bytes again. Forty full boards on one floor node,
 and a full board in a phone's browser, were not measured again. Keeping old pages outside memory would avoid that cost, and was not built.

@@ -42,6 +42,10 @@ func (c *testCluster) startPredecessor(id link.NodeID) *predecessor {
 
 func (p *predecessor) Send(to link.Address, message []byte) {
 	c := p.cluster
+	if g := p.node.groups[0]; g.election.isLeader {
+		// A predecessor leads rightfully until a marker has admitted its successor.
+		c.maxLeaderTerm = max(c.maxLeaderTerm, g.hardState.GetTerm())
+	}
 	if c.predecessors[p.id] == p && !p.isCutOff && slices.Contains(p.acceptingPeers, to.Node) && !c.acceptsPredecessor(p.id, to.Node) {
 		c.deliverAfterDelay(c.receivers[to.Node], p.id, message)
 	}
