@@ -565,6 +565,7 @@ Decisions:
 - [K140: The Go client did not migrate to a new address](k140-go-client-address.md)
 - [K140: Handoffs on narrow, bad links had more gaps than at 0daae61](k140-handoffs-on-narrow-links.md)
 - [K141: Late hands, slow recovery and frozen video on lossy links](k141-lossy-links.md)
+- [K142: the large scenarios on one machine](k142-runs-on-one-machine.md)
 - [K143: CI failed now and then, and skipped tests without their programs](k143-flaky-tests.md)
 - [K144: checks were eased after they had failed](k144-eased-checks.md)
 - [K144: a student who waited at a full relay got nothing](k144-waiting-students.md)
@@ -623,5 +624,6 @@ Decisions:
 - [K267: `init --floor-nodes` gave one region a majority of every group](k267-one-region-with-every-majority.md)
 - [K269: A step of all clocks in a power loss shortened a quiz and a removal](k269-clock-step-in-a-power-loss.md)
 - [K270: wrong clocks on most floor nodes deleted classes and ended sessions](k270-wrong-majority-of-clocks.md)
+- [K271: A removal lasts seconds if the cores restart during a partition](k271-removal-after-a-restart-in-a-partition.md)
 - [K272: After a replacement of the ticket key, a student was missing from a complete attendance report](k272-refused-reports.md)
 - [Runs and details that left the manual after 4a4d6b9f](manual-details-4a4d6b9f.md)

@@ -23,7 +23,8 @@ func TestAuditNamesEachActorAndEndedClassesAreListedByPages(t *testing.T) {
 	}
 	requireSuccess(t, admin.EndClass(ctx, className))
 	for range 2 {
-		requireOutput(t, cluster, "class delete "+className, `^(Pending: .*\n)*This cannot reach backups.*\nRepeat it after restoring a backup\.$`)
+		requireOutput(t, cluster, "class delete "+className,
+			`^(Pending: .*\n)*This cannot reach backups.*\nRepeat it after restoring a backup\.$`)
 	}
 	var described []string
 	for _, record := range requireValue(admin.GetAuditRecords(ctx, className, 0))[1:] {

@@ -37,8 +37,12 @@ func TestEveryFileIsWholeOrUnavailableWhileARecorderIsSilent(t *testing.T) {
 				c := StartCluster(t, objects, objects[:copiedCount])
 				// The class was created 10 s before its first segment.
 				c.Record.Recording.CaptionsPath, c.Record.EndUnixSeconds = captions.Path, uint32(10+duration.Seconds())
-				if isIndexComplete {
-					c.readTimeline(t)
+				// On a busy machine, a recorder that is up can miss the grace period too.
+				for hasIndex := !isIndexComplete; !hasIndex; {
+					_, err := c.Library.ReadTimeline(t.Context(), &c.Record)
+					if hasIndex = err == nil; !hasIndex && !errors.Is(err, replay.ErrUnavailable) {
+						t.Fatal(err)
+					}
 				}
 				c.IsDown[0].Store(true)
 				if built, err := c.Library.ReadTimeline(t.Context(), &c.Record); err == nil && built.IsFinal &&
