@@ -10,3 +10,9 @@ A student whose machine loaded it last was counted for 28 of 76 s.
 **Cost.** One small log entry every 4 s for each such relay and class, for up to ten minutes. A drain of that relay meanwhile runs to its timeout.
 
 **Tests.** `TestRefusedReportIsRepeatedUntilTheLeaderHasItsKey`, `TestReportThatIsAlwaysRefusedExpiresWithItsRecorder`.
+
+## K274: Visits under the replaced key were still lost without a mark
+
+A further model-run test reloaded the floor nodes 30 s before the others. A student who attended meanwhile was missing from a complete report in 4 of 6 runs, and in none of 5 before the fix above. That difference is untraced.
+The old route's reports are never accepted, and the relay's first report under the new route counted for all that it knew of the class. Such a report now has a gap over the refused visits.
+The cost is a mark also where the refused report is accepted later, or where a stolen relay has sealed a forged route into a ticket. `TestReportUnderANewRouteMarksTheRefusedVisitsOfTheOldOne` shows it.

@@ -16,12 +16,13 @@ import (
 const (
 	bucketName, bucketRegion = "recordings", "us-east-1"
 	bucketKey, bucketSecret  = "promises-key", "promises-secret"
-	bucketPort               = 8333
 )
 
 // EnableBucket starts SeaweedFS, and makes it the store of the recorders before the nodes start.
 func (c *Cluster) EnableBucket(ctx context.Context) (err error) {
-	endpoint, directory := fmt.Sprint(FormatAddress(Bucket), ":", bucketPort), filepath.Join(c.directory, "bucket")
+	// SeaweedFS names sockets in /tmp after its ports, so concurrent runs need different ones.
+	port := 10_000 + 4*(os.Getpid()%2500)
+	endpoint, directory := fmt.Sprint(FormatAddress(Bucket), ":", port), filepath.Join(c.directory, "bucket")
 	// The server and the recorders inherit the credentials.
 	err = errors.Join(os.Setenv("AWS_ACCESS_KEY_ID", bucketKey), os.Setenv("AWS_SECRET_ACCESS_KEY", bucketSecret),
 		os.Mkdir(directory, 0o700))
@@ -29,7 +30,8 @@ func (c *Cluster) EnableBucket(ctx context.Context) (err error) {
 		return err
 	}
 	command := c.namespaces[Bucket].newCommand("weed", "server", "-dir="+directory, "-ip="+FormatAddress(Bucket), "-master.telemetry=false",
-		"-master.peers=none", "-master.volumeSizeLimitMB=256", "-volume.max=32", "-s3", fmt.Sprint("-s3.port=", bucketPort))
+		"-master.peers=none", "-master.volumeSizeLimitMB=256", "-volume.max=32", "-s3", fmt.Sprint("-s3.port=", port),
+		fmt.Sprint("-master.port=", port+1), fmt.Sprint("-volume.port=", port+2), fmt.Sprint("-filer.port=", port+3))
 	command.Dir = directory
 	if err := c.startWithLog(command, Node{Name: "bucket"}); err != nil {
 		return err

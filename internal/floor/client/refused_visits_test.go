@@ -51,3 +51,20 @@ func TestReportThatIsAlwaysRefusedExpiresWithItsRecorder(t *testing.T) {
 		t.Errorf("after recorderLifetime, %d reports were sent and HasUnreportedVisits is %t", count, s.HasUnreportedVisits())
 	}
 }
+
+func TestReportUnderANewRouteMarksTheRefusedVisitsOfTheOldOne(t *testing.T) {
+	s := startRefusedVisit(t)
+	s.EndVisit(s.now, 1, &student, s.now)
+	rejoined, clock := student, s.visits.recorders[0].clock
+	rejoined.Class.Proof[0]++
+	endedAt := clock.GetClassTime(s.now)
+	// Only a relay keeps routes apart, and the scripted shard cannot read its proofs.
+	s.visits.isRelay = true
+	s.StartVisit(s.now, 2, &rejoined, clock)
+	s.visits.isRelay = false
+	s.runFor(2 * time.Second)
+	gap := s.visits.recorders[1].unanswered.command.Visits.Gap
+	if gap.End != endedAt || gap.End.Sub(gap.Start) < 6*time.Second {
+		t.Errorf("the gap is %+v, expected the 7 s before %d", gap, endedAt)
+	}
+}

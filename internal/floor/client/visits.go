@@ -251,6 +251,21 @@ func (r *visitRecorder) extendGap(start, end timeline.Instant) {
 	r.gap.Start, r.gap.End = min(r.gap.Start, added.Start), max(r.gap.End, added.End)
 }
 
+// markRefusedVisits extends the gap over the visits that this node has recorded under a route of the same class whose reports are
+// refused. Floor control takes any report of a node for all that the node knows of the class.
+func (r *visitRecorder) markRefusedVisits(now timeline.Instant, recorders []*visitRecorder) {
+	for _, other := range recorders {
+		if other.route.ID != r.route.ID || !other.isWaiting() || !other.unanswered.isRefused {
+			continue
+		}
+		if other.openCount > 0 {
+			r.extendGap(other.unreportedSince, now)
+		} else if len(other.changes)+len(other.unanswered.command.Visits.Changes) > 0 {
+			r.extendGap(other.unreportedSince, other.changedAt)
+		}
+	}
+}
+
 // convertGap converts the local times of gap, unless it is zero, to class times.
 func (r *visitRecorder) convertGap(gap attendance.Gap) attendance.Gap {
 	if gap == (attendance.Gap{}) {
@@ -274,6 +289,7 @@ func (r *visitRecorder) sendReport(now timeline.Instant, shard *shardClient) {
 		converted := r.convertGap(attendance.Gap{Start: period.Start, End: period.End})
 		report.Periods = append(report.Periods, attendance.NodePeriod{Node: period.Node, Start: converted.Start, End: converted.End})
 	}
+	r.markRefusedVisits(now, shard.client.visits.recorders)
 	report.Gap, report.Step, r.step = r.convertGap(r.gap), r.step, nil
 	report.QuizID, report.OldestAnswer = shard.findOldestAnswer(r.route.ID)
 	report.StartSeconds = uint32(max(r.clock.GetClassTime(shard.client.visits.startedAt).Sub(timeline.ClassOrigin), 0) / time.Second)
