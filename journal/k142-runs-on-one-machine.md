@@ -16,4 +16,4 @@ Two misses of the second may come from the scaling. Neither explanation was conf
 - Its relays have under 100 viewers each, below which the gateways move nobody. The measurement also ends at the first relay's death.
 
 Four simulated seeds of the first, with 100 viewers and only the region's loss, did not show the drift.
-The second shows it with 80 simulated viewers, on clean links: 248 ms. It is untraced. `TestKnownMisses/K142` runs that, and is expected to fail.
+The second shows it in one of eight seeds with 80 simulated viewers: 213 ms on clean links, after the core's death. It is untraced. `TestKnownMisses/K142` runs that, and is expected to fail.

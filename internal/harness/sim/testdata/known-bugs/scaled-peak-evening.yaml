@@ -1,5 +1,5 @@
 # scenarios/peak-evening.yaml with 4 of its regions, 3 of its classes and all of its faults. Relays also enrol.
-seed: 1
+seed: 7
 duration: 99s
 cluster: {regions: [north, east, west, coast], floors: 4, shards: 2, cores: 8, relays_per_region: 2, recorders: 2}
 classes:
