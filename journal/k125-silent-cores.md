@@ -21,3 +21,5 @@ A restart of all nodes during a lesson keeps its mark too.
 
 **Not tried for those.** Students attend through a relay or a gateway. If each of those answered the shard's leader throughout a silence, no visit is missing. That needs a query to the whole fleet, a rule for nodes that join or
 leave meanwhile, and a new mark for a teacher whom only relays have reported. One dead relay anywhere would keep the false mark.
+
+**That attempt is undone,** with its tests and its field, because it caused [K275](k275-cleared-real-gap.md). A false mark is the harmless side.

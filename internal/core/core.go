@@ -45,8 +45,6 @@ type Config struct {
 	StoredClocks []StoredClock
 	// StoreFrame, if set, starts to write a frame to the disk, and never blocks. The caller of New must then call Core.RestoreFrames.
 	StoreFrame func(StoredFrame)
-	// SaveRunEnds, if set, replaces what the next process gets as Floor.PreviousRunEnds before it returns.
-	SaveRunEnds func(floorclient.RunEnds)
 	// OpenStampStore is optional, and can return nil. route has no cores.
 	OpenStampStore func(route link.ClassRoute) StampStore
 }
@@ -79,7 +77,6 @@ type Core struct {
 	storedMutes   []StoredMutes
 	storedClocks  []StoredClock
 	clocksSaveAt  timeline.Instant
-	runEndsSaveAt timeline.Instant
 	backlogs      audioBacklogs
 
 	stampedEvents, refusedFrames uint64
@@ -200,7 +197,7 @@ func (c *Core) HandleMessage(now timeline.Instant, from link.Address, message []
 // Advance implements link.Machine.
 func (c *Core) Advance(now timeline.Instant) timeline.Instant {
 	c.sessions.Advance(now)
-	deadline := min(c.saveRunEnds(now), c.sendAliveMessages(now), c.backlogs.trimExpiredFrames(now))
+	deadline := min(c.sendAliveMessages(now), c.backlogs.trimExpiredFrames(now))
 	c.applyAttestedChanges(now)
 	c.classes = slices.DeleteFunc(c.classes, func(h *hostedClass) bool {
 		return h.closeIfIdle(now) || h.closeIfRolledBack(now) || h.closeIfReplaced(now)

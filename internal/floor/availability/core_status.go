@@ -30,8 +30,6 @@ type CoreStatus struct {
 	// PauseAgeSeconds and ResumeAgeSeconds are the times since the start and the end of the process's last pause, or 0.
 	PauseAgeSeconds  uint32 `cbor:"5,keyasint,omitempty"`
 	ResumeAgeSeconds uint32 `cbor:"6,keyasint,omitempty"`
-	// PreviousEndUnixSeconds, if set, starts a time up to this process's start in which the core has served nobody. Disk format 9 adds it.
-	PreviousEndUnixSeconds uint32 `cbor:"720,keyasint,omitempty"`
 }
 
 // IsStale reports whether the status is too old for the entry with the time entryUnixSeconds.
@@ -48,7 +46,7 @@ func (s *CoreStatus) GetStartUnixSeconds(entryUnixSeconds uint32) uint32 {
 type CoreHistory struct {
 	// Watched includes each replaced core that has been silent since, because it can still serve the class behind a partition.
 	Watched []watchedCore `cbor:"1,keyasint,omitempty"`
-	// Losses are the periods between the last status of a core's process and its end or, if that is not known, the next one's start.
+	// Losses are the periods between the last status of a core's process and the start of the next process.
 	Losses []Outage `cbor:"2,keyasint,omitempty"`
 }
 
@@ -90,21 +88,12 @@ func (t *Tracker) ApplyCoreStatus(status *CoreStatus, id class.ID, hasStudents b
 		return
 	}
 	startedAt := status.GetStartUnixSeconds(now)
-	through, lossEnd := h.Watched[index].ThroughUnixSeconds, min(startedAt, outages.AvailableUnixSeconds)
-	// An end before the last status is from a disk that was reverted.
-	if status.PreviousEndUnixSeconds >= through {
-		lossEnd = min(lossEnd, status.PreviousEndUnixSeconds)
-	}
-	h.Losses = appendSilence(h.Losses, through, lossEnd)
+	h.Losses = appendSilence(h.Losses, h.Watched[index].ThroughUnixSeconds, min(startedAt, outages.AvailableUnixSeconds))
 	h.Watched[index].ThroughUnixSeconds = status.Query.UnixSeconds
 	if slices.Contains(status.UnreportedClasses, id) {
 		return
 	}
 	// A relay that has had students keeps the class clock, and can record visits while no core hosts the class.
-	if status.PreviousEndUnixSeconds != 0 && !t.state.Head.Lifecycle.HasStarted {
-		// Only a core can have started the lesson, so the time in which it was down counts as reported.
-		startedAt = min(startedAt, status.PreviousEndUnixSeconds)
-	}
 	outages.confirmByStatus(status, startedAt, hasStudents)
 	if !slices.Contains(outages.Cores[:], status.Node) || t.state.Head.Ended && status.Query.UnixSeconds >= outages.AvailableUnixSeconds {
 		h.Watched = slices.Delete(h.Watched, index, index+1)

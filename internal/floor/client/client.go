@@ -32,8 +32,6 @@ type Config struct {
 	Sign func(message []byte) []uint64
 	// IsWHEP and IsRelay set the same fields of attendance.VisitReport.
 	IsWHEP, IsRelay bool
-	// PreviousRunEnds is the last GetRunEnds of a core's previous process, or nil unless it is certainly that.
-	PreviousRunEnds RunEnds
 }
 
 // Sink receives a Client's output. Its methods may call the Client, except for Advance and
@@ -96,8 +94,6 @@ func New(config Config, mesh link.Mesh, sink Sink) *Client {
 			client:  client,
 			tracker: leaderTracker{group: floor.Group(index), replicas: replicas, mesh: mesh},
 			calls:   make(map[floor.Key]*call),
-
-			previousRunEnd: config.PreviousRunEnds.getEnd(index),
 		})
 	}
 	return client

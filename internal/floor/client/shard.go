@@ -84,10 +84,6 @@ type outgoingBatch struct {
 
 // shardClient is a Client's traffic with one shard.
 type shardClient struct {
-	// previousRunEnd is this shard's entry of Config.PreviousRunEnds.
-	previousRunEnd uint32
-	lastCoreQuery  coreQueryTime
-
 	client  *Client
 	tracker leaderTracker
 	watches []*watch

@@ -139,11 +139,9 @@ func startSerialCluster(t *testing.T, options clusterOptions) *cluster {
 	for _, id := range cores.GetNodes() {
 		var storedClocks []core.StoredClock
 		var stampStores mockstamps.Stores
-		var runEnds floorclient.RunEnds
 		c.starters[id] = func() {
 			host := addHost(id)
 			config := core.Config{Self: id, Floor: floorConfig, CoreKeys: coreKeys, GetUnixTime: getUnixTime}
-			config.Floor.PreviousRunEnds, config.SaveRunEnds = runEnds, func(ends floorclient.RunEnds) { runEnds = ends }
 			if options.hasCoreDisks {
 				config.StoredMutes, config.SaveMutes = c.storedMutes[id], func(mutes []core.StoredMutes) { c.storedMutes[id] = mutes }
 				config.StoredClocks, config.SaveClocks = storedClocks, func(clocks []core.StoredClock) { storedClocks = clocks }

@@ -43,55 +43,6 @@ func TestQuickRestartOfCoresMarksNoEmptyReport(t *testing.T) {
 	}
 }
 
-func TestTimeInWhichACoreWasDownIsNoGapOnceItReturns(t *testing.T) {
-	for name, test := range map[string]struct {
-		isLive, stopsAllNodes bool
-	}{"before the lesson": {}, "during the lesson": {isLive: true}, "all nodes before the lesson": {stopsAllNodes: true}} {
-		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, withWallClock)
-			startLesson := func() {
-				c.join(link.RoleTeacher, "teacher", cleanLink).waitUntilPlaying()
-				c.joinStudents(1, cleanLink)
-			}
-			if c.pollLifecycleFor(5 * time.Second); test.isLive {
-				startLesson()
-			}
-			stopped := []link.NodeID{secondCore}
-			if test.stopsAllNodes {
-				stopped = []link.NodeID{floorNode, firstCore, secondCore}
-			}
-			for _, id := range stopped {
-				c.processes[id].Kill()
-			}
-			c.RunFor(2 * time.Minute)
-			c.restartNodes(stopped...)
-			if c.pollLifecycleFor(10 * time.Second); !test.isLive {
-				startLesson()
-			}
-			if c.RunFor(attendance.MaxReportDelay); c.readGapDuration() > 0 {
-				t.Errorf("the complete report has gaps of %v", c.readGapDuration())
-			}
-		})
-	}
-}
-
-func TestTimeInWhichACoreRanUnseenStaysAGapAfterItsRestart(t *testing.T) {
-	c := startCluster(t, withWallClock)
-	c.pollLifecycleFor(5 * time.Second)
-	c.setPartition(true, c.processes[floorNode], firstCore, secondCore, firstRelay, secondRelay)
-	teacher := c.join(link.RoleTeacher, "teacher", cleanLink)
-	c.RunFor(time.Minute)
-	teacher.process.Kill()
-	c.processes[firstCore].Kill()
-	c.processes[secondCore].Kill()
-	c.RunFor(5 * time.Minute)
-	c.restartNodes(firstCore, secondCore, firstRelay, secondRelay)
-	c.setPartition(false, c.processes[floorNode], firstCore, secondCore, firstRelay, secondRelay)
-	if c.pollLifecycleFor(10 * time.Second); c.readGapDuration() < time.Minute || c.readGapDuration() > 70*time.Second {
-		t.Errorf("the gaps last %v, expected the minute of the lesson", c.readGapDuration())
-	}
-}
-
 // Floor control sees the same entries as in TestLostPartOfALessonStaysAGap, which requires the gap.
 func TestCoresDeathBeforeARecordedLessonIsNoGap(t *testing.T) {
 	c := startCluster(t, withWallClock)

@@ -59,7 +59,6 @@ type node struct {
 	storedFrames []core.StoredFrame
 	storedMutes  []core.StoredMutes
 	storedClocks []core.StoredClock
-	runEnds      floorclient.RunEnds
 	stampStores  mockstamps.Stores
 }
 
@@ -136,16 +135,12 @@ func (c *cluster) startNode(n *node) error {
 		return c.startFloor(n)
 	case scenario.RoleCore:
 		host := n.process.AddHost(0)
-		floorConfig := c.floor
-		floorConfig.PreviousRunEnds = n.runEnds
 		n.core = core.New(core.Config{
 			CoreKeys: mockkeys.NewCoreKeys(), StoredMutes: n.storedMutes, OpenStampStore: n.stampStores.OpenStore,
 			SaveMutes:    func(mutes []core.StoredMutes) { n.storedMutes = mutes },
 			StoredClocks: n.storedClocks, SaveClocks: func(clocks []core.StoredClock) { n.storedClocks = clocks },
-			StoreFrame:  func(frame core.StoredFrame) { n.storedFrames = append(n.storedFrames, frame) },
-			SaveRunEnds: func(ends floorclient.RunEnds) { n.runEnds = ends },
-
-			Self: n.ID, Floor: floorConfig, GetUnixTime: n.convertToUnixTime, GetGateways: func() []link.NodeID { return c.gateways },
+			StoreFrame: func(frame core.StoredFrame) { n.storedFrames = append(n.storedFrames, frame) },
+			Self:       n.ID, Floor: c.floor, GetUnixTime: n.convertToUnixTime, GetGateways: func() []link.NodeID { return c.gateways },
 		}, host.GetNetwork(), host.GetMesh())
 		host.Start(n.core)
 		host.Call(func(now timeline.Instant) { n.core.RestoreFrames(now, n.storedFrames, true) })

@@ -1,0 +1,8 @@
+# K273 and K276: Erasure from a future lesson after a restore, or without a recorder (open)
+
+**Found by** an independent, model-run test of [K112](k112-erasure-misses-stores.md)'s fix. No fix was tried, and neither has a test.
+
+**K273.** A student has a future lesson open during a backup, leaves, and is erased. After the restore the visit stays open, so `eraseMember` refuses each repetition. Once the lesson starts,
+`repeatEntry` stores the entry as done. The ID, name and question stay.
+
+**K276.** `eraseFromRecording` assumes that the student is in the content if a recorder is silent, also before the lesson. `ErasedUsers` is permanent, so the replay lacks what the student says later.
