@@ -626,6 +626,6 @@ Decisions:
 - [K270: wrong clocks on most floor nodes deleted classes and ended sessions](k270-wrong-majority-of-clocks.md)
 - [K271: A removal lasts seconds if the cores restart during a partition](k271-removal-after-a-restart-in-a-partition.md)
 - [K272: After a replacement of the ticket key, a student was missing from a complete attendance report](k272-refused-reports.md)
-- [K273 and K276: Erasure from a future lesson after a restore, or without a recorder (open)](k273-erasure-from-a-future-lesson.md)
+- [K273 and K276: Erasure from a future lesson after a restore, or without a recorder](k273-erasure-from-a-future-lesson.md)
 - [K275: A returning core cleared a real attendance gap](k275-cleared-real-gap.md)
 - [Runs and details that left the manual after 4a4d6b9f](manual-details-4a4d6b9f.md)

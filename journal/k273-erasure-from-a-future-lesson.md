@@ -1,8 +1,9 @@
-# K273 and K276: Erasure from a future lesson after a restore, or without a recorder (open)
+# K273 and K276: Erasure from a future lesson after a restore, or without a recorder
 
-**Found by** an independent, model-run test of [K112](k112-erasure-misses-stores.md)'s fix. No fix was tried, and neither has a test.
+**Found by** an independent, model-run test of [K112](k112-erasure-misses-stores.md)'s fix.
 
 **K273.** A student has a future lesson open during a backup, leaves, and is erased. After the restore the visit stays open, so `eraseMember` refuses each repetition. Once the lesson starts,
-`repeatEntry` stores the entry as done. The ID, name and question stay.
+`repeatEntry` stores the entry as done. The ID, name and question stay. It is open, and no fix was tried. `TestErasureFromAFutureLessonOutlastsARestoreOfAnOpenVisit` is expected to fail.
 
-**K276.** `eraseFromRecording` assumes that the student is in the content if a recorder is silent, also before the lesson. `ErasedUsers` is permanent, so the replay lacks what the student says later.
+**K276.** `eraseFromRecording` assumed that the student is in the content if a recorder is silent, also before the lesson. `ErasedUsers` is permanent, so the replay lacked what the student said later.
+It now assumes that only for an ended class. The erasure is still pending. `TestErasureReachesEveryStoreOrNamesTheClassAsPending` has the case.

@@ -289,7 +289,7 @@ func (e *classErasure) eraseFromRecording(ctx context.Context, isInFiles bool) (
 		e.pendingReasons = append(e.pendingReasons, reasonUnknownSpeaker)
 	}
 	// Until a later request knows, replays omit what may belong to a student who has attended.
-	isInContent := found.IsInContent || isInFiles && (found.HasUnknownSpeaker || !isComplete && e.record.Schedule.IsRecorded)
+	isInContent := found.IsInContent || isInFiles && e.mayMissContent(found, isComplete)
 	for (isInContent || found.IsInViews) && !e.record.IsDeleted {
 		changed := e.record
 		settings := &changed.Recording
@@ -319,4 +319,9 @@ func (e *classErasure) eraseFromRecording(ctx context.Context, isInFiles bool) (
 		e.record = changed
 	}
 	return nil
+}
+
+// mayMissContent reports whether a replay can have more of the student than the search has found. A future lesson has no replay yet.
+func (e *classErasure) mayMissContent(found recording.Findings, isComplete bool) bool {
+	return e.record.Ended && (found.HasUnknownSpeaker || !isComplete && e.record.Schedule.IsRecorded)
 }

@@ -30,7 +30,7 @@ import (
 type erasedClass struct {
 	record                               directory.ClassRecord
 	acceptsReports, hasRow, isShardDown  bool
-	keepsEvents                          bool
+	keepsEvents, hasOpenVisit            bool
 	summaries                            recording.Summaries
 	findings                             recording.Findings
 	searchError, removalError            string
@@ -80,9 +80,15 @@ func (s *erasureStores) ReadFile(_ context.Context, route link.ClassRoute, file 
 	return data, err
 }
 
-func (s *erasureStores) CommitErasure(_ context.Context, route link.ClassRoute, _ floor.Erasure) error {
-	s.accessClass(route.ID, func(c *erasedClass) { c.isCommitted = true })
-	return nil
+func (s *erasureStores) CommitErasure(_ context.Context, route link.ClassRoute, _ floor.Erasure) (err error) {
+	s.accessClass(route.ID, func(c *erasedClass) {
+		if c.hasOpenVisit {
+			err = floorclient.ErrRefused
+		} else {
+			c.isCommitted = true
+		}
+	})
+	return err
 }
 
 func (s *erasureStores) ReleaseEvents(_ context.Context, route link.ClassRoute) error {
@@ -123,7 +129,8 @@ func TestErasureReachesEveryStoreOrNamesTheClassAsPending(t *testing.T) {
 	settled.Milestones = directory.MilestoneSettled
 	opened := future
 	opened.Route = route
-	started := opened
+	started, openedAndRecorded := opened, opened
+	openedAndRecorded.Schedule.IsRecorded = true
 	started.Milestones = directory.MilestoneStarted
 	cases := []struct {
 		name string
@@ -149,6 +156,7 @@ func TestErasureReachesEveryStoreOrNamesTheClassAsPending(t *testing.T) {
 		{"future", erasedClass{record: future, findings: recording.Findings{IsInViews: true}}, "hidden erased", ""},
 		{"future, opened by another student", erasedClass{record: opened}, "", ""},
 		{"future, opened by the student", erasedClass{record: opened, hasRow: true}, "files erased", ""},
+		{"future, failed search", erasedClass{record: openedAndRecorded, hasRow: true, searchError: "EIO"}, "files erased", "EIO"},
 		{"started early", erasedClass{record: started}, "", reasonRunning},
 		{"failed search", erasedClass{record: recorded, hasRow: true, searchError: "EIO"}, "files hidden voice erased", "EIO"},
 		{"failed removal", erasedClass{record: ended, findings: inContent, removalError: "denied"}, "hidden voice erased", "denied"},

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -16,6 +17,7 @@ import (
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/gateway/replay"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/recording"
 )
@@ -140,4 +142,27 @@ func TestRestoredRecordingListsItsErasedStudentsAgain(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestErasureFromAFutureLessonOutlastsARestoreOfAnOpenVisit(t *testing.T) {
+	future := directory.ClassRecord{Schedule: directory.Schedule{StartUnixSeconds: 1 << 32}}
+	runLedgerTest(t, erasedClass{record: future, hasRow: true}, func(t *testing.T, c *ledgerCluster) {
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodDelete, "/", nil)
+		request.SetPathValue("user", "u1")
+		requireValue(c.gateways[0].eraseStudent(t.Context(), request))
+		c.stores.accessClass(1, func(restored *erasedClass) { restored.isCommitted, restored.hasOpenVisit = false, true })
+		c.logEpoch.Add(1)
+		time.Sleep(time.Minute)
+		c.stores.accessClass(1, func(stored *erasedClass) { stored.record.Milestones = directory.MilestoneStarted })
+		time.Sleep(time.Minute)
+		c.stores.accessClass(1, func(stored *erasedClass) { stored.record.Ended, stored.hasOpenVisit = true, false })
+		time.Sleep(20 * time.Minute)
+		var err error
+		c.stores.accessClass(1, func(stored *erasedClass) {
+			if !stored.isCommitted {
+				err = errors.New("the erasure is not repeated after the lesson")
+			}
+		})
+		knownbug.ExpectFailure(t, "K273", err)
+	})
 }
