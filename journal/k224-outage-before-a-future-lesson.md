@@ -20,7 +20,7 @@ that 4a4d6b9f has given cores: a teacher with a ticket could have taught in it, 
 
 **Why the upgrade's mark cannot be removed.** Take two runs of 4a4d6b9f. In one, all nodes stop. In the other the floor nodes stop first, a teacher who had opened the lesson starts it and teaches, and then the other nodes and the
 clients stop. That release writes neither a teacher's visit to the directory, nor a class clock or a time of stopping to a core's disk, so every store can be equal after both. The second run needs the mark.
-`TestOutageOfTheUpgradeFromFormat8IsDormantForAFutureLesson` is expected to fail. Later upgrades have the dormant periods, and the [cores' times of stopping](k125-silent-cores.md).
+`TestOutageOfTheUpgradeFromFormat8IsDormantForAFutureLesson` is expected to fail. Later upgrades have the dormant periods.
 
 **A lead that is no bug.** After a restore, a lesson that is moved into the next hour, or that a student opens within an hour, is marked. Both are what follows if the restore has dropped the move or an early start
 together with a part of the lesson: the operator repeats the move, and the students reconnect. The restored log is the same without that lesson, so the mark stays.
