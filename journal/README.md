@@ -628,4 +628,5 @@ Decisions:
 - [K272: After a replacement of the ticket key, a student was missing from a complete attendance report](k272-refused-reports.md)
 - [K273 and K276: Erasure from a future lesson after a restore, or without a recorder](k273-erasure-from-a-future-lesson.md)
 - [K275: A returning core cleared a real attendance gap](k275-cleared-real-gap.md)
+- [K277: After a quick reload, a quiz's card lacked the student's answer](k277-quiz-after-a-quick-reload.md)
 - [Runs and details that left the manual after 4a4d6b9f](manual-details-4a4d6b9f.md)

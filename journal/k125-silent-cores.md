@@ -1,4 +1,4 @@
-# K125: A silent core marks a complete attendance report (narrowed)
+# K125: A silent core marks a complete attendance report (open)
 
 **Found by** a review of eased tests. It is the price of [K11](k11-unflagged-attendance.md)'s fix.
 

@@ -160,6 +160,8 @@ export function showQuizzes(
       card = event.phase === "revealed" && !awaitsResult ? undefined : new QuizCard(event, link, session);
       if (card === undefined) return;
       card.hasSentAnswer = awaitsResult;
+      // A page that reloads just after the opening sees that again, although its earlier session has answered.
+      if (awaitsResult) openedId = 0;
       closeRanking();
       container.prepend(card.element);
       if (event.id !== openedId) card.loadAnswer();

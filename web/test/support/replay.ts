@@ -67,6 +67,15 @@ export function findDiscontinuities(syllables: Syllable[]): Syllable[][] {
     .map((pair) => [...pair]);
 }
 
+/**
+ * Reports whether the one syllable between a pair was played at twice the speed, but not identified. It lasts 50 ms, of which the
+ * transitions can leave too few hops. A skipped one would take no time, and a lost one would leave 50 ms of silence.
+ */
+export function enclosesFastSyllable([previous, next]: Syllable[]): boolean {
+  if (previous === undefined || next?.index !== previous.index + 2) return false;
+  return Math.abs(next.startMs - previous.startMs - 100) <= 20 && next.gapMs <= 20;
+}
+
 export async function allocatePorts(count: number): Promise<number[]> {
   const servers = Array.from({ length: count }, () => createServer().listen(0, "127.0.0.1"));
   await Promise.all(servers.map((server) => once(server, "listening")));
