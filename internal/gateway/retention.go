@@ -60,7 +60,9 @@ func (g *Gateway) deleteExpiredClasses(ctx context.Context, now time.Time) error
 		return nil
 	}
 	ctx = context.WithValue(ctx, actorKey{}, retentionActor)
-	expired, err := g.config.Directory.ListEndedClasses(ctx, directory.EndedQuery{ExpiryUnixSeconds: expiry})
+	retentionSeconds := uint32(now.Unix()) - g.layout.Load().cluster.GetExpiryUnixSeconds(now)
+	query := directory.EndedQuery{ExpiryUnixSeconds: expiry, RetentionSeconds: retentionSeconds}
+	expired, err := g.config.Directory.ListEndedClasses(ctx, query)
 	if err != nil {
 		return err
 	}

@@ -2,48 +2,50 @@ package directory
 
 import "zuhra.academy/classroom/internal/floor/replicated"
 
-// If most replicas' clocks fall behind, they date the ends of classes too early, and their correction would expire those classes.
-// So after a backward step of the entries' time, each forward step postpones the retention of the classes that have ended since,
-// until the steps cancel out. An outage looks like a forward step, which can only delay a deletion.
+// Every clock of the cluster can be wrong, at the end of a class or at its deletion. So a retention also needs its whole duration in
+// measured time: the time in which the entries' wall time has advanced without a step. An outage cannot be told from a forward step,
+// and so delays a deletion.
 
-// clockSampleSeconds is the interval at which the directory stores the time, and so the precision of a step.
-const clockSampleSeconds = 600
+// clockSampleSeconds is the interval at which the directory stores the time. Gateways append an entry every second.
+const clockSampleSeconds = 120
 
 // clockHistory follows the time from which an entry's retention would count.
 type clockHistory struct {
 	SampleUnixSeconds uint32 `cbor:"1,keyasint,omitempty"`
-	// LagSeconds is the part of the backward steps that no forward step has canceled.
-	LagSeconds uint32 `cbor:"2,keyasint,omitempty"`
+	// SkippedSeconds is the sum of all steps and outages. A backward step is negative.
+	SkippedSeconds int64 `cbor:"2,keyasint,omitempty"`
+}
+
+// getEntryTime returns the latest wall time that the entry with conditions can have.
+func getEntryTime(conditions replicated.Conditions) uint32 {
+	return max(conditions.UnixSeconds, conditions.GetRetentionStart())
 }
 
 // observeClock precedes each command.
 func (d *Directory) observeClock(entryIndex uint64, conditions replicated.Conditions) {
-	unixSeconds := max(conditions.UnixSeconds, conditions.GetRetentionStart())
+	unixSeconds := getEntryTime(conditions)
 	if !conditions.HasRules(replicated.RulesOfFormat9) || unixSeconds == 0 {
 		return
 	}
 	switch step := int64(unixSeconds) - int64(d.clock.SampleUnixSeconds); {
-	case step < -replicated.MaxClockSkewSeconds:
-		d.clock.LagSeconds += uint32(-step)
+	case d.clock.SampleUnixSeconds == 0:
+	case step < -replicated.MaxClockSkewSeconds || step > clockSampleSeconds+replicated.MaxClockSkewSeconds:
+		d.clock.SkippedSeconds += step
 	case step < clockSampleSeconds:
 		return
-	case step >= 2*clockSampleSeconds && d.clock.LagSeconds > 0:
-		d.postponeRetentions(uint32(step))
 	}
 	d.version.AdmitEntry(entryIndex)
 	d.clock.SampleUnixSeconds = unixSeconds
 }
 
-// postponeRetentions takes a forward step, which cancels the latest backward steps first.
-func (d *Directory) postponeRetentions(stepSeconds uint32) {
-	lagSeconds := int64(d.clock.LagSeconds) - int64(stepSeconds)
-	d.clock.LagSeconds = uint32(max(lagSeconds, 0))
-	for index := range d.entries {
-		entry := &d.entries[index]
-		if delaySeconds := int64(entry.EndLagSeconds) - lagSeconds; entry.EndLagSeconds > 0 && delaySeconds > 0 {
-			record := &entry.Record
-			record.RetentionUnixSeconds = max(record.EndUnixSeconds, record.RetentionUnixSeconds) + uint32(delaySeconds)
-			entry.EndLagSeconds = d.clock.LagSeconds
-		}
+// isExpired reports whether the retention of entry is over at the log entry with conditions, in wall time and in measured time.
+func (d *Directory) isExpired(entry *classEntry, query *EndedQuery, conditions replicated.Conditions) bool {
+	record, expiry := &entry.Record, int64(query.ExpiryUnixSeconds)
+	if query.RetentionSeconds != 0 {
+		// The clocks may have stepped since the gateway read them.
+		expiry = min(expiry, int64(getEntryTime(conditions))-int64(query.RetentionSeconds))
 	}
+	skippedSeconds := max(d.clock.SkippedSeconds-entry.EndSkippedSeconds, 0)
+	end := int64(max(record.EndUnixSeconds, record.RetentionUnixSeconds)) + skippedSeconds
+	return !record.IsDeleted && max(int64(record.Route.StartUnixSeconds), end) < expiry
 }

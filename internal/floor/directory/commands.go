@@ -53,17 +53,17 @@ type EndedQuery struct {
 	Before class.ID `cbor:"2,keyasint,omitempty"`
 	// ExpiryUnixSeconds selects the classes that are not deleted, and that started and ended before it.
 	ExpiryUnixSeconds uint32 `cbor:"3,keyasint,omitempty"`
-	Filter            Filter `cbor:"311,keyasint,omitzero"`
+	// RetentionSeconds accompanies ExpiryUnixSeconds, and is the least age of those classes.
+	RetentionSeconds uint32 `cbor:"730,keyasint,omitempty"`
+	Filter           Filter `cbor:"311,keyasint,omitzero"`
 	// IncludesRunning also selects the classes that have not ended.
 	IncludesRunning bool `cbor:"312,keyasint,omitempty"`
 }
 
+// matches ignores ExpiryUnixSeconds and RetentionSeconds.
 func (q *EndedQuery) matches(record *ClassRecord) bool {
-	retentionStart := max(record.Route.StartUnixSeconds, record.EndUnixSeconds, record.RetentionUnixSeconds)
-	isExpired := !record.IsDeleted && retentionStart < q.ExpiryUnixSeconds
 	isListed := record.Ended || q.IncludesRunning
-	return isListed && (q.Name == "" || q.Name == record.Name) && (q.ExpiryUnixSeconds == 0 || isExpired) &&
-		q.Filter.matchesRecord(record)
+	return isListed && (q.Name == "" || q.Name == record.Name) && q.Filter.matchesRecord(record)
 }
 
 // Command is one log entry of the directory. Reads are entries too, which makes them

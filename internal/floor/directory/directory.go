@@ -23,8 +23,8 @@ type classEntry struct {
 	Usage       usageAccount `cbor:"242,keyasint,omitzero"`
 	// WakeUnixSeconds dates the last sign that a teacher may use the class before it is due.
 	WakeUnixSeconds uint32 `cbor:"500,keyasint,omitempty"`
-	// EndLagSeconds is the least clockHistory.LagSeconds since the class's end.
-	EndLagSeconds uint32 `cbor:"730,keyasint,omitempty"`
+	// EndSkippedSeconds is clockHistory.SkippedSeconds at the start of the class's retention.
+	EndSkippedSeconds int64 `cbor:"730,keyasint,omitempty"`
 }
 
 // Directory maps class names to routes.
@@ -107,9 +107,9 @@ func (d *Directory) Apply(entryIndex uint64, proposal []byte) (*Result, error) {
 		result.Fence, result.SessionTime = fence.New(entryIndex, conditions), d.mergeSessionClock(entryIndex, &command, conditions)
 	case OperationListEnded:
 		if command.Ended.ExpiryUnixSeconds != 0 && conditions.HasRules(replicated.RulesOfFormat4) {
-			d.startUndatedRetentions(entryIndex, max(conditions.UnixSeconds, conditions.GetRetentionStart()))
+			d.startUndatedRetentions(entryIndex, getEntryTime(conditions))
 		}
-		result.Records, result.IsBeforeUnknown = d.listEndedClasses(&command.Ended)
+		result.Records, result.IsBeforeUnknown = d.listEndedClasses(&command.Ended, conditions)
 	case OperationEnd, OperationChangeCores, OperationMarkDeleted, OperationPrepareEnd, OperationPrepareDeletion:
 		d.version.AdmitEntry(entryIndex)
 		result.Records = d.changeRecord(&command, conditions)
@@ -147,12 +147,12 @@ func (d *Directory) startUndatedRetentions(entryIndex uint64, unixSeconds uint32
 	for index := range d.entries {
 		if record := &d.entries[index].Record; record.Ended && record.EndUnixSeconds == 0 && record.RetentionUnixSeconds == 0 {
 			d.version.AdmitEntry(entryIndex)
-			record.RetentionUnixSeconds = unixSeconds
+			record.RetentionUnixSeconds, d.entries[index].EndSkippedSeconds = unixSeconds, d.clock.SkippedSeconds
 		}
 	}
 }
 
-func (d *Directory) listEndedClasses(query *EndedQuery) (records []ClassRecord, isBeforeUnknown bool) {
+func (d *Directory) listEndedClasses(query *EndedQuery, conditions replicated.Conditions) (records []ClassRecord, isBeforeUnknown bool) {
 	end, isFound := d.indexByID[query.Before]
 	if query.Before == 0 {
 		end = len(d.entries)
@@ -160,8 +160,9 @@ func (d *Directory) listEndedClasses(query *EndedQuery) (records []ClassRecord, 
 		return nil, true
 	}
 	for index := end - 1; index >= 0 && len(records) < EndedPageLength; index-- {
-		if record := &d.entries[index].Record; query.matches(record) {
-			records = append(records, *record)
+		entry := &d.entries[index]
+		if query.matches(&entry.Record) && (query.ExpiryUnixSeconds == 0 || d.isExpired(entry, query, conditions)) {
+			records = append(records, entry.Record)
 		}
 	}
 	return records, false
@@ -193,7 +194,7 @@ func (d *Directory) changeRecord(command *Command, conditions replicated.Conditi
 		}
 		// A deletion proves the end too, whose own command a gateway may have failed to send.
 		record.Ended, record.EndUnixSeconds, record.RetentionUnixSeconds = true, conditions.UnixSeconds, conditions.GetRetentionStart()
-		d.entries[index].EndLagSeconds = d.clock.LagSeconds
+		d.entries[index].EndSkippedSeconds = d.clock.SkippedSeconds
 		d.removeRunning(index)
 		if conditions.HasRules(replicated.RulesOfFormat8) {
 			d.events.Unsettled = append(d.events.Unsettled, record.Route.ID)

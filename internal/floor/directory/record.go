@@ -20,7 +20,7 @@ type ClassRecord struct {
 	// EndUnixSeconds is 0 for a class that ended before format version 3.
 	EndUnixSeconds uint32 `cbor:"6,keyasint,omitempty"`
 	// RetentionUnixSeconds replaces an unknown end in the retention. It is the time of the first check for expired classes, or
-	// replicated.Conditions.MaxUnixSeconds of the end. A correction of the replicas' clocks can postpone it.
+	// replicated.Conditions.MaxUnixSeconds of the end.
 	RetentionUnixSeconds uint32 `cbor:"150,keyasint,omitempty"`
 	// IsDeleted applies to the slides, the board and the attendance.
 	IsDeleted bool `cbor:"7,keyasint,omitempty"`

@@ -39,7 +39,7 @@ func (d *Directory) adoptClasses(
 				record.Name += "-"
 			}
 			d.version.AdmitEntry(entryIndex)
-			d.addEntry(classEntry{Record: record, EndLagSeconds: d.clock.LagSeconds})
+			d.addEntry(classEntry{Record: record, EndSkippedSeconds: d.clock.SkippedSeconds})
 		}
 		_, isDeleted := slices.BinarySearch(inventory.Deleted, id)
 		switch record := &d.entries[d.indexByID[id]].Record; {
