@@ -629,4 +629,5 @@ Decisions:
 - [K273 and K276: Erasure from a future lesson after a restore, or without a recorder](k273-erasure-from-a-future-lesson.md)
 - [K275: A returning core cleared a real attendance gap](k275-cleared-real-gap.md)
 - [K277: After a quick reload, a quiz's card lacked the student's answer](k277-quiz-after-a-quick-reload.md)
+- [K279: A gateway with a wrong clock chose the wrong lesson of a course](k279-lesson-by-a-wrong-clock.md)
 - [Runs and details that left the manual after 4a4d6b9f](manual-details-4a4d6b9f.md)

@@ -25,7 +25,7 @@ func (g *Gateway) countComingViewers(viewerCount int, horizon time.Duration) (co
 	})
 	for _, planned := range g.classes.getSnapshot().classes {
 		missingCount := int(planned.ExpectedViewerCount)
-		if missingCount == 0 || time.Until(planned.ScheduledStart) > horizon {
+		if missingCount == 0 || planned.ScheduledStart.Sub(g.config.Clock.GetTime()) > horizon {
 			continue
 		}
 		if viewerCount > 0 {

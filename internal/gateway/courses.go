@@ -99,19 +99,19 @@ func (g *Gateway) getCourse(ctx context.Context, request *http.Request) (any, er
 // readCurrentLesson returns the course with name without its lists.
 func (g *Gateway) readCurrentLesson(ctx context.Context, name string, teacher class.UserID) api.Course {
 	snapshot := g.classes.getSnapshot()
-	states := g.loadLessonStates(ctx, snapshot, name)
+	states, now := g.loadLessonStates(ctx, snapshot, name), g.config.Clock.GetTime()
 	course := api.Course{Upcoming: []api.Lesson{}, Earlier: []api.Lesson{}, IsProvisional: snapshot.err != nil}
 	for _, info := range states {
 		course.IsProvisional = course.IsProvisional || info.State == api.StateUnknown
 	}
-	if current := selectOwnLesson(snapshot.courses[name], states, teacher, time.Now()); current.ID != 0 {
+	if current := selectOwnLesson(snapshot.courses[name], states, teacher, now); current.ID != 0 {
 		course.Current = new(newLesson(current))
 		course.Current.IsLive = states[current.ID].State == api.StateLive
 	}
 	live := slices.DeleteFunc(slices.Clone(snapshot.courses[name]), func(lesson api.Class) bool {
 		return states[lesson.ID].State != api.StateLive
 	})
-	if nearest := selectCurrentLesson(live, states, time.Now()); nearest.ID != 0 && !course.Current.IsLive {
+	if nearest := selectCurrentLesson(live, states, now); nearest.ID != 0 && !course.Current.IsLive {
 		course.OtherLive = new(newLesson(nearest))
 		course.OtherLive.IsLive = true
 	}

@@ -172,11 +172,11 @@ func (g *Gateway) loadLessonStates(ctx context.Context, snapshot directorySnapsh
 
 // findJoinedLesson returns the current lesson of course. It reads no shard if that cannot change the result.
 func (g *Gateway) findJoinedLesson(ctx context.Context, course string, teacher class.UserID) api.Class {
-	snapshot := g.classes.getSnapshot()
-	current := selectCurrentLesson(snapshot.courses[course], nil, time.Now())
-	active := snapshot.listActiveLessons(course, g.config.Clock.GetTime())
+	snapshot, now := g.classes.getSnapshot(), g.config.Clock.GetTime()
+	current := selectCurrentLesson(snapshot.courses[course], nil, now)
+	active := snapshot.listActiveLessons(course, now)
 	if slices.ContainsFunc(active, func(other api.Class) bool { return other.ID != current.ID }) {
-		return selectOwnLesson(snapshot.courses[course], g.loadLessonStates(ctx, snapshot, course), teacher, time.Now())
+		return selectOwnLesson(snapshot.courses[course], g.loadLessonStates(ctx, snapshot, course), teacher, now)
 	}
 	return current
 }

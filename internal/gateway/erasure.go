@@ -131,7 +131,7 @@ func (e *classErasure) eraseFromStores(ctx context.Context) {
 		}
 		return
 	case record.IsDeleted:
-	case mayBeRunning(record):
+	case mayBeRunning(record, e.gateway.config.Clock.GetTime()):
 		e.pendingReasons = append(e.pendingReasons, reasonRunning)
 		return
 	default:
@@ -154,8 +154,8 @@ func (e *classErasure) searchAdoptedClass(ctx context.Context) {
 }
 
 // mayBeRunning is false for a future lesson that has only been opened early.
-func mayBeRunning(record *directory.ClassRecord) bool {
-	isDue := time.Until(time.Unix(record.Schedule.StartUnixSeconds, 0)) <= placementLeadTime
+func mayBeRunning(record *directory.ClassRecord, now time.Time) bool {
+	isDue := time.Unix(record.Schedule.StartUnixSeconds, 0).Sub(now) <= placementLeadTime
 	return !record.Ended && record.IsPlaced() && (isDue || record.Milestones&directory.MilestoneStarted != 0)
 }
 

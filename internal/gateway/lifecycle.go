@@ -130,7 +130,7 @@ func (g *Gateway) readClassInfoWithReport(ctx context.Context, described api.Cla
 		info.State = api.StateAway
 	case lifecycle.HasStarted:
 		info.State = api.StateLive
-	case time.Now().Before(described.ScheduledStart):
+	case g.config.Clock.GetTime().Before(described.ScheduledStart):
 		info.State = api.StateScheduled
 	default:
 		info.State = api.StateWaiting

@@ -27,7 +27,7 @@ func (g *Gateway) createJoinToken(ctx context.Context, request api.JoinTokenRequ
 	secret := enrolment.NewToken(auth.GetFingerprint(g.config.Secrets.AuthorityCertificate))
 	token := membership.Token{
 		ID: enrolment.GetTokenID(secret.GetPublicKey()), Role: request.Role, PublicKey: secret.GetPublicKey(),
-		ExpiryUnixSeconds: uint32(time.Now().Unix()) + request.LifetimeSeconds,
+		ExpiryUnixSeconds: uint32(g.config.Clock.GetTime().Unix()) + request.LifetimeSeconds,
 	}
 	created := describeJoinToken(&token)
 	created.Secret = secret.Encode()

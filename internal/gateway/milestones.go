@@ -132,7 +132,8 @@ func (g *Gateway) observeRecording(ctx context.Context, record *directory.ClassR
 	switch timeline, err := g.getLibrary().ReadTimeline(ctx, record); {
 	case err == nil && timeline.IsFinal && timeline.DurationSeconds > 0:
 		return directory.MilestoneRecordingReady | directory.MilestoneSettled
-	case err == nil && timeline.DurationSeconds == 0 && time.Since(convertUnixSeconds(record.EndUnixSeconds)) > emptyRecordingTimeout &&
+	case err == nil && timeline.DurationSeconds == 0 &&
+		g.config.Clock.GetTime().Sub(convertUnixSeconds(record.EndUnixSeconds)) > emptyRecordingTimeout &&
 		g.getLibrary().IsCaptureFinished(ctx, record):
 		return directory.MilestoneSettled
 	default:
