@@ -630,4 +630,6 @@ Decisions:
 - [K275: A returning core cleared a real attendance gap](k275-cleared-real-gap.md)
 - [K277: After a quick reload, a quiz's card lacked the student's answer](k277-quiz-after-a-quick-reload.md)
 - [K279: A gateway with a wrong clock chose the wrong lesson of a course](k279-lesson-by-a-wrong-clock.md)
+- [K281: A restore erased what a student had added to a lesson after an erasure](k281-repetition-erases-later-data.md)
+- [K282: A restore carried out an erasure that had failed](k282-failed-erasure-takes-effect.md)
 - [Runs and details that left the manual after 4a4d6b9f](manual-details-4a4d6b9f.md)

@@ -68,14 +68,19 @@ So the class is pending until it accepts no report, and the recording is erased 
 A gateway that is down delays the reply by a query's timeout (`TestRestoreUndoesNoErasureAlthoughItsGatewaysDiskIsLost`). If every gateway's disk is lost too, the cluster has no record of the erasure.
 
 **Future lessons.** A roster removes no member, so the shard rebuilds a class that has not started from its members' records, without that one. The log entry has only the hash, and its audit record starts the same purge as
-any erasure's. A repetition spares a lesson that has started since, because the student may have attended it. The shard refuses, and the class is pending, while the student has an open visit, whose end would name them in the log
+any erasure's. A repetition spares [later data](k281-repetition-erases-later-data.md). The shard refuses, and the class is pending, while the student has an open visit, whose end would name them in the log
 again, or if an event may name them, which cores and recorders hold too. With over 1,024 events it cannot tell. A visit that a cut-off relay has not reported yet can add the student again, as in any future lesson
 (`TestErasureFromAFutureLessonReachesEveryDiskAndSparesTheRest`).
 
 **Lost classes.** `--course` skipped a `lost-ID` class, which has no course, and reported success. Such a class is now searched and named as pending, but not changed, because it may be of another course.
 The request therefore pages through all classes (`TestErasureFromACourseNamesALostClassThatHasTheStudent`).
 
-**Still open.** The student is served between a restore and the repetition. A future lesson stays pending in the cases above (`TestStudentIsErasedFromAFutureLessonWhoseEventsNameThem`).
+**Between a restore and the repetition.** A gateway keeps its list in memory by class. While an entry's log epoch is not the shard's, attendance, questions and ranking omit that student. For an erasure from a future
+lesson they answer 503, because only the shard can tell the student's later data from the earlier. So does every request for a class whose recording's settings lack a listed hash, which takes one commit to repair.
+A class that the backup has in memory no longer waits for its archival: the shard removes the member at once (`TestErasedStudentIsInNoReportBeforeTheRepetition`, `TestRecordingIsRefusedUntilItsErasureIsRepeated`).
+
+**Still open.** The shard refuses a student whom events name, because cores, clients and recorders hold the same events. A future lesson then stays pending (`TestStudentIsErasedFromAFutureLessonWhoseEventsNameThem`),
+and a class that runs again after a restore shows the student to those who join it (`TestErasedStudentLeavesAClassThatARestoreHasMadeRunAgain`). If the student attends that class again, the erasure after its end takes those visits too.
 Bans and audit records keep the ID, because the academy needs them in force.
 
 **Tests.** `TestErasureRemovesOneStudentFromRepliesAndReplicas` and `TestErasureAndDeletionReachRecordingsThatARestoredBackupLacks` search the disks, a

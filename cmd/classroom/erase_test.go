@@ -205,6 +205,8 @@ func TestErasureRemovesOneStudentFromRepliesAndReplicas(t *testing.T) {
 		return err == nil && len(restored.Students) > 0 &&
 			!slices.ContainsFunc(restored.Students, func(row api.StudentAttendance) bool { return row.User == "erased-student" })
 	})
+	// The reply omits the student even before that.
+	waitForOutput(t, c.cluster, "class audit "+className, "rollback")
 	if row := getKeptRow(); !reflect.DeepEqual(row, keptRow) {
 		t.Errorf("after the restore, the other student's row has changed from %+v to %+v", keptRow, row)
 	}

@@ -66,6 +66,8 @@ type classState struct {
 	sessions roster.Column[sessionList]
 	// banRefusals holds the highest counter among each member's unordered requests that were refused for a ban.
 	banRefusals roster.Column[roster.Counter]
+	// generations holds the generation of each member's newest request or visit.
+	generations roster.Column[replicated.Generation]
 	// storedMembers is from the last stored snapshot, whose unchanged pages the next one reuses. It is not replicated.
 	storedMembers *encodedMembers
 
@@ -146,6 +148,7 @@ func (c *classState) applyCommand(call *routedCommand, output Output) {
 func (c *classState) admitMember(user class.UserID, name string, role link.Role) (member roster.Index, isAdmitted bool) {
 	if member, isFound := c.members.FindMember(user); isFound {
 		c.members.SetName(member, name)
+		c.updateGeneration(member)
 		return member, true
 	}
 	maxCount := MaxMemberCount
@@ -155,7 +158,15 @@ func (c *classState) admitMember(user class.UserID, name string, role link.Role)
 	if role == link.RoleStudent && c.members.GetCount() >= maxCount {
 		return 0, false
 	}
-	return c.members.AddMember(roster.Person{User: user, Name: name}), true
+	member = c.members.AddMember(roster.Person{User: user, Name: name})
+	c.updateGeneration(member)
+	return member, true
+}
+
+func (c *classState) updateGeneration(member roster.Index) {
+	if generation := c.state.GetGeneration(); generation > c.generations.Get(member) {
+		*c.generations.Modify(member) = generation
+	}
 }
 
 // applyNodeRequest ensures the request's postcondition, so a repetition has nothing left to do.

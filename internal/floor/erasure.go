@@ -23,8 +23,11 @@ type Erasure struct {
 	// WasArchived is LifecycleReport.IsArchived from before the reads. Without it, the erasure is refused. In the logs of
 	// disk format 8, it also archives an ended class.
 	WasArchived bool `cbor:"6,keyasint,omitempty"`
-	// Member, if set, selects the erasure of that student from a class that has not started. Only Actor then applies.
+	// Member, if set, selects the erasure of that student from a class that is in memory. Only Actor and the following then apply.
 	Member UserDigest `cbor:"720,keyasint,omitzero"`
+	// Cutoff is LifecycleReport.ErasureCutoff. In a future lesson, an entry with IsPreparation, which erases nothing, comes first.
+	Cutoff        ErasureCutoff `cbor:"721,keyasint,omitzero"`
+	IsPreparation bool          `cbor:"722,keyasint,omitempty"`
 }
 
 // ReplaceFile adds the chunks that turn the content original of file into redacted.
@@ -52,8 +55,8 @@ func (s *Shard) applyErasure(index uint64, origin link.Address, erasure *Erasure
 	}
 	answer := newRefusal(class.RefusalInvalid)
 	switch {
-	case c != nil && erasure.Member != UserDigest{}:
-		if c.eraseMember(erasure.Member, erasure.Actor) {
+	case erasure.Member != UserDigest{}:
+		if c == nil || erasure.IsPreparation && c.prepareErasure(erasure) || !erasure.IsPreparation && c.eraseMember(erasure) {
 			answer = class.Answer{Outcome: class.OutcomeAccepted}
 		}
 	case c == nil || !c.head.Ended:

@@ -29,6 +29,8 @@ type LifecycleReport struct {
 	KeepsEvents bool `cbor:"700,keyasint,omitempty"`
 	// DepartureUnixSeconds is UnixSeconds at Lifecycle.DepartureIndex, or 0 if that preceded disk format 9.
 	DepartureUnixSeconds uint32 `cbor:"623,keyasint,omitempty"`
+	// ErasureCutoff is set before the start of the class.
+	ErasureCutoff ErasureCutoff `cbor:"720,keyasint,omitzero"`
 }
 
 func (c *classState) readLifecycle() LifecycleReport {
@@ -40,6 +42,9 @@ func (c *classState) readLifecycle() LifecycleReport {
 	}
 	if c.state.HasRules(replicated.RulesOfFormat8) {
 		report.IsArchived, report.AuditCount = c.isArchived, c.auditCount
+	}
+	if c.isBeforeStart() && c.state.HasRules(replicated.RulesOfFormat9) {
+		report.ErasureCutoff = ErasureCutoff{Generation: c.state.GetGeneration(), VisitsThrough: c.register.GetNewestThrough()}
 	}
 	return report
 }

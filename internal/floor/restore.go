@@ -57,6 +57,7 @@ func (s *Shard) DecodePart(part *Part) (install func() (isRestored bool), err er
 // newClassFromSnapshot returns the class of snapshot without its events, members and questions.
 func (s *Shard) newClassFromSnapshot(snapshot *classSnapshot) *classState {
 	state, members, lifecycle := &replicated.Class{Conditions: &s.conditions}, roster.New(), &snapshot.Lifecycle
+	state.MinGeneration = snapshot.MinGeneration
 	state.Head.Board.OmitPoints()
 	tracker := availability.New(state, lifecycle.Outages, lifecycle.Cores)
 	register := attendance.New(state, members, tracker,
@@ -68,6 +69,8 @@ func (s *Shard) newClassFromSnapshot(snapshot *classSnapshot) *classState {
 		teacher: lifecycle.Teacher, teacherSession: snapshot.EpochTeacherSession, takeovers: snapshot.Takeovers,
 		shownPages: snapshot.ShownPages, slides: snapshot.Slides, boardSession: snapshot.BoardSession, devices: snapshot.Devices,
 		members: members, sessions: roster.NewColumn(members, cloneSessions), banRefusals: roster.NewColumn[roster.Counter](members, nil),
+		generations: roster.NewColumn[replicated.Generation](members, nil),
+
 		hands: hands.New(state, members), questions: questions.New(state, members), register: register, tracker: tracker,
 		quizzes: quizzes.New(state, members, register, snapshot.Quizzes), preparedQuizzes: snapshot.PreparedQuizzes,
 		writes: snapshot.Writes, timetable: snapshot.Timetable,
@@ -128,6 +131,9 @@ func (c *classState) restoreMember(record *memberRecord, isHandRaised bool) erro
 	}
 	if refused := (roster.Counter{Session: record.RefusedSession, Sequence: record.RefusedSequence}); refused != (roster.Counter{}) {
 		*c.banRefusals.Modify(member) = refused
+	}
+	if record.Generation != 0 {
+		*c.generations.Modify(member) = record.Generation
 	}
 	c.questions.RestoreAuthor(member, questions.Author{
 		AskedAt: record.AskedAt, AskedCount: record.QuestionCount, WaitingCount: record.WaitingQuestionCount,

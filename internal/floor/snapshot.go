@@ -76,7 +76,7 @@ func (c *classState) takeSnapshot() classSnapshot {
 			Snapshot: c.questions.TakeSnapshot(), Recorders: register.Recorders, Gaps: register.Gaps, Lifecycle: lifecycle,
 			IsArchived: c.isArchived, FirstFile: c.firstFile, AuditCount: c.auditCount, Slides: c.slides, ShownPages: c.shownPages,
 			Writes: c.writes, EpochTeacherSession: c.teacherSession, Takeovers: c.takeovers, PreparedQuizzes: c.preparedQuizzes,
-			Timetable: c.timetable, Devices: c.devices, KeepsEvents: c.keepsEvents,
+			Timetable: c.timetable, Devices: c.devices, KeepsEvents: c.keepsEvents, MinGeneration: c.state.MinGeneration,
 		},
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"zuhra.academy/classroom/internal/floor/questions"
 	"zuhra.academy/classroom/internal/floor/quizzes"
 	"zuhra.academy/classroom/internal/floor/removals"
+	"zuhra.academy/classroom/internal/floor/replicated"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -51,15 +52,16 @@ type snapshotSuffix struct {
 	AuditCount uint32           `cbor:"62,keyasint,omitempty"`
 	Gaps       []attendance.Gap `cbor:"63,keyasint,omitempty"`
 
-	Lifecycle           lifecycleSnapshot    `cbor:"70,keyasint,omitzero"`
-	Writes              fence.History        `cbor:"110,keyasint,omitzero"`
-	EpochTeacherSession uint64               `cbor:"111,keyasint,omitempty"`
-	Takeovers           []timeline.ClassTime `cbor:"190,keyasint,omitempty"`
-	ShownPages          board.ShownPages     `cbor:"200,keyasint,omitzero"`
-	PreparedQuizzes     quizzes.Prepared     `cbor:"350,keyasint,omitzero"`
-	Timetable           timetableState       `cbor:"500,keyasint,omitzero"`
-	Devices             deviceHistory        `cbor:"620,keyasint,omitzero"`
-	KeepsEvents         bool                 `cbor:"700,keyasint,omitempty"`
+	Lifecycle           lifecycleSnapshot     `cbor:"70,keyasint,omitzero"`
+	Writes              fence.History         `cbor:"110,keyasint,omitzero"`
+	EpochTeacherSession uint64                `cbor:"111,keyasint,omitempty"`
+	Takeovers           []timeline.ClassTime  `cbor:"190,keyasint,omitempty"`
+	ShownPages          board.ShownPages      `cbor:"200,keyasint,omitzero"`
+	PreparedQuizzes     quizzes.Prepared      `cbor:"350,keyasint,omitzero"`
+	Timetable           timetableState        `cbor:"500,keyasint,omitzero"`
+	Devices             deviceHistory         `cbor:"620,keyasint,omitzero"`
+	KeepsEvents         bool                  `cbor:"700,keyasint,omitempty"`
+	MinGeneration       replicated.Generation `cbor:"720,keyasint,omitempty"`
 }
 
 // lifecycleSnapshot holds what a classSnapshot stores about the time in which the class ran.
@@ -91,10 +93,11 @@ type memberRecord struct {
 	HandNumber           uint32                  `cbor:"50,keyasint,omitempty"`
 	HandTimeToLive       uint8                   `cbor:"60,keyasint,omitempty"`
 	quizzes.Sheet
-	RefusedSession  uint64               `cbor:"110,keyasint,omitempty"`
-	RefusedSequence uint32               `cbor:"111,keyasint,omitempty"`
-	VisitSession    uint64               `cbor:"12,keyasint,omitempty"`
-	LinkQuality     class.LinkQuality    `cbor:"270,keyasint,omitempty"`
-	TurnCount       uint8                `cbor:"271,keyasint,omitempty"`
-	ClosedQuestions []questions.Question `cbor:"272,keyasint,omitempty"`
+	RefusedSession  uint64                `cbor:"110,keyasint,omitempty"`
+	RefusedSequence uint32                `cbor:"111,keyasint,omitempty"`
+	VisitSession    uint64                `cbor:"12,keyasint,omitempty"`
+	LinkQuality     class.LinkQuality     `cbor:"270,keyasint,omitempty"`
+	TurnCount       uint8                 `cbor:"271,keyasint,omitempty"`
+	ClosedQuestions []questions.Question  `cbor:"272,keyasint,omitempty"`
+	Generation      replicated.Generation `cbor:"720,keyasint,omitempty"`
 }

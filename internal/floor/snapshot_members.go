@@ -22,6 +22,7 @@ type memberView struct {
 	members     *roster.Roster
 	sessions    roster.Column[sessionList]
 	banRefusals roster.Column[roster.Counter]
+	generations roster.Column[replicated.Generation]
 	hands       hands.View
 	register    attendance.View
 	quizzes     quizzes.View
@@ -30,7 +31,7 @@ type memberView struct {
 
 func (c *classState) freezeMembers() *memberView {
 	return &memberView{
-		members: c.members.Freeze(), sessions: c.sessions, banRefusals: c.banRefusals,
+		members: c.members.Freeze(), sessions: c.sessions, banRefusals: c.banRefusals, generations: c.generations,
 		hands: c.hands.View, register: c.register.View, quizzes: c.quizzes.CopyView(), questions: c.questions.View,
 	}
 }
@@ -45,7 +46,7 @@ func (v *memberView) getRecord(member roster.Index) memberRecord {
 		Choices: v.quizzes.ListChoices(member, quizzes.MaxCount), Sheet: v.quizzes.GetSheet(member),
 		AskedAt: author.AskedAt, QuestionCount: author.AskedCount, WaitingQuestionCount: author.WaitingCount,
 		RefusedSession: refused.Session, RefusedSequence: refused.Sequence,
-		LinkQuality: hand.LinkQuality, TurnCount: hand.TurnCount, ClosedQuestions: author.Closed,
+		LinkQuality: hand.LinkQuality, TurnCount: hand.TurnCount, ClosedQuestions: author.Closed, Generation: v.generations.Get(member),
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 	floorclient "zuhra.academy/classroom/internal/floor/client"
 	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/floor/report"
+	"zuhra.academy/classroom/internal/gateway/redaction"
 )
 
 // parseParameter returns an unsigned parameter of the query, or 0 if it is absent.
@@ -172,9 +173,10 @@ func (g *Gateway) readAttendancePage(
 	record directory.ClassRecord,
 	pageIndex uint32,
 ) (page report.Page, err error) {
-	data, err := g.readFile(ctx, record, floor.FirstAttendanceFile+floor.FileID(pageIndex), "the attendance")
+	data, isErased, err := g.readStudentFile(ctx, record, floor.FirstAttendanceFile+floor.FileID(pageIndex), "the attendance")
 	if err == nil {
 		page, err = report.DecodePage(data, record.Route.StartUnixSeconds)
+		redaction.RemoveRows(&page, isErased)
 	}
 	return page, err
 }

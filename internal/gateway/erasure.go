@@ -16,6 +16,7 @@ import (
 	"zuhra.academy/classroom/internal/floor"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
 	"zuhra.academy/classroom/internal/floor/directory"
+	"zuhra.academy/classroom/internal/floor/replicated"
 	"zuhra.academy/classroom/internal/gateway/redaction"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/recording"
@@ -49,6 +50,8 @@ type classErasure struct {
 	recorders []api.NodeStatus
 	// course is that of the request, or empty for all.
 	course string
+	// directoryEpoch precedes the read of record.
+	directoryEpoch link.LogEpoch
 	// isRepeated says that the ledger has the erasure.
 	isRepeated bool
 
@@ -68,22 +71,23 @@ func (g *Gateway) eraseStudent(ctx context.Context, request *http.Request) (any,
 	}
 	// A filter for the course would omit the classes whose record a rollback has lost.
 	query, course := directory.EndedQuery{Before: class.ID(before), IncludesRunning: true}, request.URL.Query().Get("course")
+	template := classErasure{gateway: g, user: user, course: course, directoryEpoch: g.getDirectoryEpoch()}
 	records, err := g.config.Directory.ListEndedClasses(ctx, query)
 	if err != nil {
 		return nil, describeListError(err, query)
 	}
-	recorders := g.queryRole(ctx, config.RoleRecorder)
+	template.recorders = g.queryRole(ctx, config.RoleRecorder)
 	page, startedAt := api.ErasurePage{Erased: []api.ClassReference{}, Pending: []api.PendingClass{}}, time.Now()
 	for batch := range slices.Chunk(records, erasureBatchLength) {
 		if time.Since(startedAt) > erasureDuration {
 			return page, nil
 		}
-		g.eraseFromClasses(ctx, batch, classErasure{gateway: g, user: user, recorders: recorders, course: course}, &page)
+		g.eraseFromClasses(ctx, batch, template, &page)
 		page.NextBefore = batch[len(batch)-1].Route.ID
 	}
 	if len(records) < directory.EndedPageLength {
 		page.NextBefore, page.Unconfirmed = 0, g.listUnconfirmedReplicas(ctx)
-		page.Pending = append(page.Pending, g.listUnreachedRecordings(ctx, recorders)...)
+		page.Pending = append(page.Pending, g.listUnreachedRecordings(ctx, template.recorders)...)
 	}
 	return page, nil
 }
@@ -138,6 +142,8 @@ func (e *classErasure) eraseFromStores(ctx context.Context) {
 		isInFiles, err := e.eraseFromFiles(ctx)
 		e.addFailure("the attendance", err)
 		e.addFailure("the recording", e.eraseFromRecording(ctx, isInFiles))
+		// After a restore no search finds the student again, but downloads and late objects must still be recognized.
+		e.addFailure("the recording", e.gateway.addListingsToLedger(&e.record, e.user, e.directoryEpoch))
 	}
 	ctx, cancel := context.WithTimeout(ctx, recorderErasureTimeout)
 	defer cancel()
@@ -186,7 +192,7 @@ func (e *classErasure) eraseFromFiles(ctx context.Context) (isInFiles bool, err 
 			e.pendingReasons = append(e.pendingReasons, reasonAcceptsReports)
 			return isInFiles, nil
 		case !erasure.WasArchived && isInFiles:
-			return true, e.eraseBeforeStart(ctx)
+			return true, e.eraseBeforeStart(ctx, report.ErasureCutoff)
 		case report.KeepsEvents && (!e.record.Schedule.IsRecorded || e.record.Milestones&directory.MilestoneSettled != 0):
 			// A restore has undone the release, or has lost the record, so no settlement repeats it.
 			if err := e.gateway.config.Directory.ReleaseEvents(ctx, e.record.Route); err != nil {
@@ -201,7 +207,9 @@ func (e *classErasure) eraseFromFiles(ctx context.Context) (isInFiles bool, err 
 			e.isErased = isInFiles
 			return isInFiles, nil
 		}
-		if err := e.addToLedger(erasureFromEndedClass); err != nil {
+		epoch, _ := e.gateway.selectLogEpoch(e.record.Route)
+		cutoff := floor.ErasureCutoff{Generation: replicated.GetFirstGeneration(epoch+1) - 1}
+		if err := e.addToLedger(erasureFromEndedClass, cutoff); err != nil {
 			return true, err
 		}
 		// A refusal is no error, because the files are read again in either case.
@@ -212,13 +220,19 @@ func (e *classErasure) eraseFromFiles(ctx context.Context) (isInFiles bool, err 
 	}
 }
 
-// eraseBeforeStart erases the student from a future lesson that the student has opened.
-func (e *classErasure) eraseBeforeStart(ctx context.Context) error {
-	if err := e.addToLedger(erasureBeforeStart); err != nil {
-		return err
+// eraseBeforeStart erases the student from a future lesson that the student has opened. The ledger gets no erasure that is refused.
+func (e *classErasure) eraseBeforeStart(ctx context.Context, cutoff floor.ErasureCutoff) error {
+	erasure := floor.Erasure{
+		Member: floor.ComputeUserDigest(e.record.Route.ID, e.user), Cutoff: cutoff, IsPreparation: true, Actor: GetActor(ctx),
 	}
-	erasure := floor.Erasure{Member: floor.ComputeUserDigest(e.record.Route.ID, e.user), Actor: GetActor(ctx)}
 	err := e.gateway.config.Directory.CommitErasure(ctx, e.record.Route, erasure)
+	if err == nil {
+		err = e.addToLedger(erasureBeforeStart, cutoff)
+	}
+	if err == nil {
+		erasure.IsPreparation = false
+		err = e.gateway.config.Directory.CommitErasure(ctx, e.record.Route, erasure)
+	}
 	if errors.Is(err, floorclient.ErrRefused) {
 		e.pendingReasons = append(e.pendingReasons, reasonInUse)
 		return nil
@@ -227,24 +241,37 @@ func (e *classErasure) eraseBeforeStart(ctx context.Context) error {
 	return err
 }
 
-func (e *classErasure) addToLedger(kind erasureKind) error {
+// addToLedger precedes the commit, after which no repeated request would find the student in the files.
+func (e *classErasure) addToLedger(kind erasureKind, cutoff floor.ErasureCutoff) error {
 	if e.isRepeated {
 		return nil
 	}
-	return e.gateway.addToLedger(&e.record, e.user, kind)
+	route := link.ClassRoute{ID: e.record.Route.ID, Shard: e.record.Route.Shard}
+	route.LogEpoch, _ = e.gateway.selectLogEpoch(route)
+	return e.gateway.erasures.addEntry(ledgerEntry{
+		Name: e.record.Name, Route: route, Digest: floor.ComputeUserDigest(route.ID, e.user), Kind: kind, Cutoff: cutoff,
+	})
 }
 
-// addToLedger precedes the commit, so the entry's log epoch is not later than the commit's.
-func (g *Gateway) addToLedger(record *directory.ClassRecord, user class.UserID, kind erasureKind) error {
+func (g *Gateway) getDirectoryEpoch() link.LogEpoch {
+	epoch, _ := g.selectLogEpoch(link.ClassRoute{Shard: uint8(floor.DirectoryGroup)})
+	return epoch
+}
+
+// addListingsToLedger adds an entry for each list in the recording's settings that has user. record is committed, so an erasure that
+// has failed never takes effect later. epoch is getDirectoryEpoch from before record was read.
+func (g *Gateway) addListingsToLedger(record *directory.ClassRecord, user class.UserID, epoch link.LogEpoch) (err error) {
 	id := record.Route.ID
-	entry := ledgerEntry{
-		Name: record.Name, Route: link.ClassRoute{ID: id, Shard: record.Route.Shard}, Digest: floor.ComputeUserDigest(id, user), Kind: kind,
+	for _, kind := range []erasureKind{erasureOfVoice, erasureOfName} {
+		entry := ledgerEntry{
+			Name: record.Name, Route: link.ClassRoute{ID: id, Shard: uint8(floor.DirectoryGroup), LogEpoch: epoch},
+			Digest: floor.ComputeUserDigest(id, user), Kind: kind, Listed: recording.AddUser(id, nil, user)[0],
+		}
+		if slices.Contains(*kind.selectList(&record.Recording), entry.Listed) {
+			err = errors.Join(err, g.erasures.addEntry(entry))
+		}
 	}
-	if kind.isInDirectory() {
-		entry.Route.Shard, entry.Listed = uint8(floor.DirectoryGroup), recording.AddUser(id, nil, user)[0]
-	}
-	entry.Route.LogEpoch, _ = g.selectLogEpoch(entry.Route)
-	return g.erasures.addEntry(entry)
+	return err
 }
 
 func (g *Gateway) newFileReader(ctx context.Context, route link.ClassRoute) redaction.ReadFile {
@@ -303,13 +330,6 @@ func (e *classErasure) eraseFromRecording(ctx context.Context, isInFiles bool) (
 			return nil
 		case len(settings.HiddenUsers) > maxHiddenUserCount:
 			return fmt.Errorf("%d students are erased from it, which is the limit; delete the class", maxHiddenUserCount)
-		}
-		// After a restore no search finds the student again, but downloads and late objects must still be recognized.
-		if err = e.addToLedger(erasureOfName); err == nil && isInContent {
-			err = e.addToLedger(erasureOfVoice)
-		}
-		if err != nil {
-			return err
 		}
 		settings.Revision++
 		// The result lacks the change if another has preceded it.

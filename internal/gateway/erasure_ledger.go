@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -17,6 +18,7 @@ import (
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/durable"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -27,7 +29,7 @@ type erasureKind uint8
 
 const (
 	erasureFromEndedClass erasureKind = iota
-	// erasureBeforeStart spares a lesson that has started since, which the student may have attended.
+	// erasureBeforeStart spares what the student has added to the lesson since.
 	erasureBeforeStart
 	// erasureOfVoice adds to a recording's ErasedUsers, and erasureOfName to its HiddenUsers.
 	erasureOfVoice
@@ -36,6 +38,14 @@ const (
 
 // isInDirectory reports whether the Route.Shard of an entry of kind k is floor.DirectoryGroup.
 func (k erasureKind) isInDirectory() bool { return k == erasureOfVoice || k == erasureOfName }
+
+// selectList returns the list of settings to which an entry of kind k adds, if k.isInDirectory.
+func (k erasureKind) selectList(settings *directory.RecordingSettings) *[]class.UserID {
+	if k == erasureOfVoice {
+		return &settings.ErasedUsers
+	}
+	return &settings.HiddenUsers
+}
 
 // ledgerEntry is the erasure of one student from one class.
 type ledgerEntry struct {
@@ -46,24 +56,64 @@ type ledgerEntry struct {
 	Kind   erasureKind      `cbor:"4,keyasint,omitempty"`
 	// Listed is the hash that the recording's settings list, if Kind.isInDirectory.
 	Listed class.UserID `cbor:"5,keyasint,omitempty"`
+	// Cutoff is set unless Kind.isInDirectory.
+	Cutoff floor.ErasureCutoff `cbor:"6,keyasint,omitzero"`
+}
+
+// isMissingFrom reports whether e belongs in the recording's settings of record, which lack it.
+func (e *ledgerEntry) isMissingFrom(record *directory.ClassRecord) bool {
+	isDeleted := record.IsDeleted || e.Kind == erasureOfVoice && record.Recording.IsDeleted
+	return e.Kind.isInDirectory() && e.Name == record.Name && !isDeleted &&
+		!slices.Contains(*e.Kind.selectList(&record.Recording), e.Listed)
 }
 
 // erasureLedger keeps the erasures of all gateways on this one's disk, which no restore of floor control rolls back. Each
 // entry is one file. It is safe for concurrent use.
 type erasureLedger struct {
 	directory string
-	// hasNewCopies is set when another gateway's entry is added, which can be from before a restore.
+	// hasNewCopies is set when an entry is added, which can be from before a restore.
 	hasNewCopies atomic.Bool
 	// mutex separates the writes of one entry, and guards newEntries.
 	mutex      sync.Mutex
 	newEntries []ledgerEntry
+	// entriesByClass maps a class.ID to the []ledgerEntry of its files, which is never modified. It is valid after loadOnce.
+	entriesByClass sync.Map
+	loadOnce       sync.Once
 }
 
 func (l *erasureLedger) getPath(entry ledgerEntry) string {
-	return filepath.Join(l.directory, fmt.Sprintf("%x-%d%s", entry.Digest, entry.Kind, ledgerFileSuffix))
+	return filepath.Join(l.directory, fmt.Sprintf("%x-%d-%d%s", entry.Digest, entry.Kind, entry.Cutoff.Generation, ledgerFileSuffix))
 }
 
-// addEntry writes an erasure that this gateway is about to commit, and keeps it for takeNewEntries.
+// listClassEntries reads the disk only at its first call. The caller must not modify the result.
+func (l *erasureLedger) listClassEntries(id class.ID) []ledgerEntry {
+	l.loadOnce.Do(func() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		// repeatErasures logs the errors of a read.
+		entries, _ := l.readEntries()
+		for _, entry := range entries {
+			l.indexEntry(entry)
+		}
+	})
+	return l.getIndexedEntries(id)
+}
+
+func (l *erasureLedger) getIndexedEntries(id class.ID) []ledgerEntry {
+	stored, _ := l.entriesByClass.Load(id)
+	entries, _ := stored.([]ledgerEntry)
+	return entries
+}
+
+// indexEntry requires the mutex.
+func (l *erasureLedger) indexEntry(entry ledgerEntry) {
+	others := slices.DeleteFunc(slices.Clone(l.getIndexedEntries(entry.Route.ID)), func(other ledgerEntry) bool {
+		return other.Digest == entry.Digest && other.Kind == entry.Kind && other.Cutoff.Generation == entry.Cutoff.Generation
+	})
+	l.entriesByClass.Store(entry.Route.ID, append(others, entry))
+}
+
+// addEntry writes an erasure that this gateway has decided on, and keeps it for takeNewEntries.
 func (l *erasureLedger) addEntry(entry ledgerEntry) error {
 	if err := l.writeEntry(entry); err != nil {
 		return fmt.Errorf("store the erasure on the gateway's disk: %w", err)
@@ -71,6 +121,7 @@ func (l *erasureLedger) addEntry(entry ledgerEntry) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.newEntries = append(l.newEntries, entry)
+	l.hasNewCopies.Store(true)
 	return nil
 }
 
@@ -118,6 +169,8 @@ func (l *erasureLedger) computeDigest() (string, error) {
 func (l *erasureLedger) writeEntry(entry ledgerEntry) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	// A full disk must not keep a class pending whose erasure has been repeated.
+	l.indexEntry(entry)
 	if err := durable.CreateDirectory(vfs.Default, l.directory); err != nil {
 		return err
 	}

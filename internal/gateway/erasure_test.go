@@ -20,17 +20,24 @@ import (
 	"zuhra.academy/classroom/internal/floor"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
 	"zuhra.academy/classroom/internal/floor/directory"
+	"zuhra.academy/classroom/internal/floor/questions"
 	"zuhra.academy/classroom/internal/floor/report"
 	"zuhra.academy/classroom/internal/gateway/replay"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/recording"
+	"zuhra.academy/classroom/internal/timeline"
 )
+
+const cutoffTime = timeline.ClassOrigin + 1000
 
 // erasedClass is what the stores have of student u1 in one class.
 type erasedClass struct {
-	record                               directory.ClassRecord
-	acceptsReports, hasRow, isShardDown  bool
-	keepsEvents, hasOpenVisit            bool
+	record                              directory.ClassRecord
+	acceptsReports, hasRow, isShardDown bool
+	keepsEvents, hasOpenVisit           bool
+	isDirectoryDown, isInEvents         bool
+	// hasReturned says that the student has visited the class after the cutoff.
+	hasReturned                          bool
 	summaries                            recording.Summaries
 	findings                             recording.Findings
 	searchError, removalError            string
@@ -63,6 +70,7 @@ func (s *erasureStores) ListEndedClasses(_ context.Context, query directory.Ende
 func (s *erasureStores) ReadLifecycle(_ context.Context, route link.ClassRoute) (lifecycle floor.LifecycleReport, err error) {
 	s.accessClass(route.ID, func(c *erasedClass) {
 		lifecycle.IsArchived, lifecycle.KeepsEvents = c.record.Ended && !c.acceptsReports, c.keepsEvents
+		lifecycle.ErasureCutoff = floor.ErasureCutoff{VisitsThrough: cutoffTime}
 		if c.isShardDown {
 			err = floorclient.ErrTimeout
 		}
@@ -74,17 +82,27 @@ func (s *erasureStores) ReadFile(_ context.Context, route link.ClassRoute, file 
 	err = floorclient.ErrNoFile
 	s.accessClass(route.ID, func(c *erasedClass) {
 		if file == floor.FirstAttendanceFile && c.hasRow && !c.isCommitted {
-			data, err = floor.EncodeBody(&report.Page{PageCount: 1, Students: []report.StudentRecord{{User: "u1"}}}), nil
+			row := report.StudentRecord{User: "u1", LeftAt: cutoffTime}
+			if c.hasReturned {
+				row.LeftAt++
+			}
+			data, err = floor.EncodeBody(&report.Page{PageCount: 1, Students: []report.StudentRecord{row}}), nil
+		} else if file == floor.QuestionsFile && c.hasRow && !c.isCommitted && !c.hasReturned {
+			asked := []questions.ExportedQuestion{{Question: questions.Question{User: "u1", Text: "Why?"}}}
+			data, err = floor.EncodeBody(&questions.Export{Questions: asked}), nil
 		}
 	})
 	return data, err
 }
 
-func (s *erasureStores) CommitErasure(_ context.Context, route link.ClassRoute, _ floor.Erasure) (err error) {
+func (s *erasureStores) CommitErasure(_ context.Context, route link.ClassRoute, erasure floor.Erasure) (err error) {
 	s.accessClass(route.ID, func(c *erasedClass) {
-		if c.hasOpenVisit {
+		isOfMember := erasure.Member != floor.UserDigest{}
+		switch {
+		case erasure.IsPreparation && c.hasOpenVisit, isOfMember && (c.isInEvents || c.record.Ended && !c.acceptsReports):
 			err = floorclient.ErrRefused
-		} else {
+		case erasure.IsPreparation, c.hasReturned && erasure.Cutoff.VisitsThrough == cutoffTime:
+		default:
 			c.isCommitted = true
 		}
 	})
@@ -96,13 +114,17 @@ func (s *erasureStores) ReleaseEvents(_ context.Context, route link.ClassRoute) 
 	return nil
 }
 
-func (s *erasureStores) SetRecording(_ context.Context, record directory.ClassRecord) (directory.ClassRecord, error) {
+func (s *erasureStores) SetRecording(_ context.Context, record directory.ClassRecord) (_ directory.ClassRecord, err error) {
 	s.accessClass(record.Route.ID, func(c *erasedClass) {
+		if c.isDirectoryDown {
+			err = floorclient.ErrTimeout
+			return
+		}
 		c.record.Recording = record.Recording
 		c.isHidden = recording.ListsUser(record.Route.ID, record.Recording.HiddenUsers, "u1")
 		c.isVoiceErased = recording.ListsUser(record.Route.ID, record.Recording.ErasedUsers, "u1")
 	})
-	return record, nil
+	return record, err
 }
 
 func (s *erasureStores) Send(to link.Address, data []byte) {

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -17,7 +16,6 @@ import (
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/gateway/replay"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/recording"
 )
@@ -38,6 +36,12 @@ type ledgerCluster struct {
 	gateways     [2]*Gateway
 	logEpoch     atomic.Uint32
 	isSecondDown atomic.Bool
+}
+
+func (c *ledgerCluster) requestErasure(t *testing.T, erase func(*Gateway, context.Context, *http.Request) (any, error)) (any, error) {
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodDelete, "/?id=1", nil)
+	request.SetPathValue("user", "u1")
+	return erase(c.gateways[0], t.Context(), request)
 }
 
 const ledgerRecorderID = 3
@@ -83,13 +87,15 @@ func (c *ledgerCluster) startGateways(t *testing.T, library *replay.Library) {
 func TestRestoreUndoesNoErasureAlthoughItsGatewaysDiskIsLost(t *testing.T) {
 	ended, future := directory.ClassRecord{Ended: true}, directory.ClassRecord{Schedule: directory.Schedule{StartUnixSeconds: 1 << 32}}
 	for name, test := range map[string]struct {
-		record                            directory.ClassRecord
-		isSecondDown, startsBeforeRestore bool
+		record                                         directory.ClassRecord
+		isSecondDown, startsBeforeRestore, hasReturned bool
 	}{
-		"ended class":                   {record: ended},
-		"the other gateway was down":    {record: ended, isSecondDown: true},
-		"future lesson":                 {record: future},
-		"lesson that has started since": {record: future, startsBeforeRestore: true},
+		"ended class":                                     {record: ended},
+		"the other gateway was down":                      {record: ended, isSecondDown: true},
+		"future lesson":                                   {record: future},
+		"lesson that has started since":                   {record: future, startsBeforeRestore: true},
+		"lesson that the student has attended since":      {record: future, startsBeforeRestore: true, hasReturned: true},
+		"future lesson that the student has opened since": {record: future, hasReturned: true},
 	} {
 		runLedgerTest(t, erasedClass{record: test.record, hasRow: true}, func(t *testing.T, c *ledgerCluster) {
 			c.isSecondDown.Store(test.isSecondDown)
@@ -101,7 +107,7 @@ func TestRestoreUndoesNoErasureAlthoughItsGatewaysDiskIsLost(t *testing.T) {
 			}
 			requireValue(0, os.RemoveAll(c.gateways[0].erasures.directory))
 			c.stores.accessClass(1, func(stored *erasedClass) {
-				stored.isCommitted = false
+				stored.isCommitted, stored.hasReturned = false, test.hasReturned
 				if test.startsBeforeRestore {
 					stored.record.Ended, stored.record.Milestones = true, directory.MilestoneStarted
 				}
@@ -109,7 +115,7 @@ func TestRestoreUndoesNoErasureAlthoughItsGatewaysDiskIsLost(t *testing.T) {
 			c.logEpoch.Add(1)
 			time.Sleep(time.Second)
 			c.stores.accessClass(1, func(stored *erasedClass) {
-				if stored.isCommitted == test.startsBeforeRestore {
+				if stored.isCommitted == test.hasReturned {
 					t.Errorf("%s: the erasure is repeated: %v", name, stored.isCommitted)
 				}
 			})
@@ -157,12 +163,10 @@ func TestErasureFromAFutureLessonOutlastsARestoreOfAnOpenVisit(t *testing.T) {
 		time.Sleep(time.Minute)
 		c.stores.accessClass(1, func(stored *erasedClass) { stored.record.Ended, stored.hasOpenVisit = true, false })
 		time.Sleep(20 * time.Minute)
-		var err error
 		c.stores.accessClass(1, func(stored *erasedClass) {
 			if !stored.isCommitted {
-				err = errors.New("the erasure is not repeated after the lesson")
+				t.Error("the erasure is not repeated after the lesson")
 			}
 		})
-		knownbug.ExpectFailure(t, "K273", err)
 	})
 }

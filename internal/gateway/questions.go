@@ -23,7 +23,7 @@ const (
 )
 
 func (g *Gateway) readQuestions(ctx context.Context, record directory.ClassRecord) (*api.Questions, error) {
-	data, err := g.readFile(ctx, record, floor.QuestionsFile, "the list of questions")
+	data, isErased, err := g.readStudentFile(ctx, record, floor.QuestionsFile, "the list of questions")
 	if err != nil {
 		return nil, err
 	}
@@ -31,7 +31,9 @@ func (g *Gateway) readQuestions(ctx context.Context, record directory.ClassRecor
 	if err := floor.DecodeBody(data, &export); err != nil {
 		return nil, fmt.Errorf("decode the questions of class %d: %w", record.Route.ID, err)
 	}
-	export.Questions = slices.DeleteFunc(export.Questions, func(q questions.ExportedQuestion) bool { return redaction.IsRedacted(&q) })
+	export.Questions = slices.DeleteFunc(export.Questions, func(q questions.ExportedQuestion) bool {
+		return redaction.IsRedacted(&q) || isErased(q.User)
+	})
 	reply := &api.Questions{Questions: make([]api.QuestionRecord, len(export.Questions))}
 	for index, question := range export.Questions {
 		reply.Questions[index] = api.QuestionRecord{
@@ -74,7 +76,8 @@ func (g *Gateway) getOwnQuestions(ctx context.Context, request *http.Request) (a
 		return nil, err
 	}
 	type questionsByUser map[class.UserID][]api.QuestionRecord
-	byUser, err := loadCached(ctx, g.notes, getCacheKey(notes.record, "questions", auditCount), attendanceTimeout,
+	key := getCacheKey(notes.record, "questions", auditCount, g.countUnconfirmedErasures(notes.record.Route.ID))
+	byUser, err := loadCached(ctx, g.notes, key, attendanceTimeout,
 		func(ctx context.Context) (readResult[questionsByUser], error) {
 			result := readResult[questionsByUser]{value: questionsByUser{}, lifetime: finalNotesLifetime}
 			list, err := g.readQuestions(ctx, notes.record)

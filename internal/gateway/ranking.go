@@ -124,7 +124,8 @@ func (g *Gateway) loadScores(ctx context.Context, notes *classNotes) (*classScor
 	if err != nil {
 		return nil, err
 	}
-	key := getCacheKey(notes.record, "scores", quiz.ID, quiz.IsInProgress(), notes.state.Ended, auditCount)
+	key := getCacheKey(notes.record, "scores", quiz.ID, quiz.IsInProgress(), notes.state.Ended, auditCount,
+		g.countUnconfirmedErasures(notes.record.Route.ID))
 	return loadCached(ctx, g.notes, key, attendanceTimeout,
 		func(ctx context.Context) (result readResult[*classScores], err error) {
 			merged, err := g.readMergedPages(ctx, notes.record)

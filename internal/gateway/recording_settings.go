@@ -74,8 +74,10 @@ func (g *Gateway) deleteRecording(ctx context.Context, request *http.Request) (a
 
 func (g *Gateway) eraseVoice(ctx context.Context, request *http.Request) (any, error) {
 	defer g.copyNewLedgerEntries(ctx)
-	user := class.UserID(request.PathValue("user"))
-	return g.changeRecording(ctx, request, func(record *floordirectory.ClassRecord) error {
+	user, epoch := class.UserID(request.PathValue("user")), g.getDirectoryEpoch()
+	var changed *floordirectory.ClassRecord
+	reply, err := g.changeRecording(ctx, request, func(record *floordirectory.ClassRecord) error {
+		changed = record
 		erased := record.Recording.ErasedUsers
 		if err := g.checkSelection(ctx, request, *record); err != nil || recording.ListsUser(record.Route.ID, erased, user) {
 			return err
@@ -101,8 +103,12 @@ func (g *Gateway) eraseVoice(ctx context.Context, request *http.Request) (any, e
 			)
 		}
 		record.Recording.ErasedUsers = recording.AddUser(record.Route.ID, erased, user)
-		return g.addToLedger(record, user, erasureOfVoice)
+		return nil
 	})
+	if err != nil {
+		return nil, err
+	}
+	return reply, g.addListingsToLedger(changed, user, epoch)
 }
 
 func (g *Gateway) setCaptions(ctx context.Context, request *http.Request) (any, error) {

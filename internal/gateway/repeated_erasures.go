@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"time"
@@ -11,7 +12,7 @@ import (
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/floor"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
-	"zuhra.academy/classroom/internal/floor/directory"
+	"zuhra.academy/classroom/internal/floor/replicated"
 	"zuhra.academy/classroom/internal/gateway/redaction"
 	"zuhra.academy/classroom/internal/link"
 )
@@ -73,10 +74,13 @@ func (r *erasureRepeater) repeatOutdatedEntries(ctx context.Context, epochs map[
 	for _, entry := range entries {
 		if epoch, isCurrent := epochs[entry.Route.Shard]; isCurrent && epoch != entry.Route.LogEpoch {
 			entry.Route.LogEpoch = epoch
-			if entry.Kind.isInDirectory() {
-				err = errors.Join(err, r.repeatInRecording(ctx, entry))
-			} else {
+			switch entry.Kind {
+			case erasureFromEndedClass:
 				outdated[entry.Route.ID] = append(outdated[entry.Route.ID], entry)
+			case erasureBeforeStart:
+				err = errors.Join(err, r.repeatBeforeCutoff(ctx, entry))
+			default:
+				err = errors.Join(err, r.repeatInRecording(ctx, entry))
 			}
 		}
 	}
@@ -94,6 +98,14 @@ func (r *erasureRepeater) repeatInClass(ctx context.Context, entries []ledgerEnt
 	ctx, cancel := context.WithTimeout(ctx, erasureTimeout)
 	defer cancel()
 	g, route := r.gateway, entries[0].Route
+	for _, entry := range entries {
+		// A class that the backup has in memory loses the student at once, unless its events name the student.
+		if err := g.config.Directory.CommitErasure(ctx, route, entry.getMemberErasure()); err == nil {
+			g.recordChangeCount.Add(1)
+		} else if !errors.Is(err, floorclient.ErrRefused) {
+			return err
+		}
+	}
 	users, err := redaction.ListUsers(g.newFileReader(ctx, route))
 	if err != nil {
 		return err
@@ -113,20 +125,15 @@ func (r *erasureRepeater) repeatInClass(ctx context.Context, entries []ledgerEnt
 func (r *erasureRepeater) repeatEntry(ctx context.Context, entry ledgerEntry) error {
 	g := r.gateway
 	if user, isFound := r.users[entry.Digest]; isFound {
-		record, err := g.config.Directory.LookupClass(ctx, entry.Name, entry.Route.ID)
+		// The ledger's entry must keep its epoch until every store has confirmed.
+		erasure := classErasure{gateway: g, user: user, isRepeated: true, directoryEpoch: g.getDirectoryEpoch()}
+		var err error
+		erasure.record, err = g.config.Directory.LookupClass(ctx, entry.Name, entry.Route.ID)
 		if err != nil {
 			return err
 		}
-		// The ledger's entry must keep its epoch until every store has confirmed.
-		erasure := classErasure{gateway: g, user: user, record: record, recorders: g.queryRole(ctx, config.RoleRecorder), isRepeated: true}
-		switch isBeforeStart := entry.Kind == erasureBeforeStart; {
-		case isBeforeStart && record.Milestones&directory.MilestoneStarted != 0:
-		case isBeforeStart && !record.Ended:
-			// The lesson can be due by now, which eraseFromStores would take for running.
-			erasure.addFailure("the attendance", erasure.eraseBeforeStart(ctx))
-		default:
-			erasure.eraseFromStores(ctx)
-		}
+		erasure.recorders = g.queryRole(ctx, config.RoleRecorder)
+		erasure.eraseFromStores(ctx)
 		g.recordChangeCount.Add(1)
 		if len(erasure.pendingReasons) > 0 {
 			return errors.New("class " + entry.Name + ": " + erasure.pendingReasons[0])
@@ -136,20 +143,59 @@ func (r *erasureRepeater) repeatEntry(ctx context.Context, entry ledgerEntry) er
 	return g.erasures.writeEntry(entry)
 }
 
+// getMemberErasure returns the repetition of e in the log epoch of e.Route.
+func (e *ledgerEntry) getMemberErasure() floor.Erasure {
+	erasure := floor.Erasure{Member: e.Digest, Cutoff: e.Cutoff, Actor: restoreActor}
+	if epoch := e.Route.LogEpoch; epoch != 0 {
+		// With wrong wall clocks, a restore can start an epoch below the cutoff's.
+		erasure.Cutoff.Generation = min(e.Cutoff.Generation, replicated.GetFirstGeneration(epoch)-1)
+	}
+	return erasure
+}
+
+// repeatBeforeCutoff stores entry once its class has no data of the student from before the cutoff, whether or not it has started since.
+func (r *erasureRepeater) repeatBeforeCutoff(ctx context.Context, entry ledgerEntry) error {
+	ctx, cancel := context.WithTimeout(ctx, erasureTimeout)
+	defer cancel()
+	g := r.gateway
+	erasure := entry.getMemberErasure()
+	err := g.config.Directory.CommitErasure(ctx, entry.Route, erasure)
+	if errors.Is(err, floorclient.ErrRefused) {
+		err = g.eraseFromArchive(ctx, entry.Route, erasure)
+	}
+	if err != nil {
+		return fmt.Errorf("class %s: %w", entry.Name, err)
+	}
+	g.recordChangeCount.Add(1)
+	return g.erasures.writeEntry(entry)
+}
+
+// eraseFromArchive carries out in the files an erasure of a member that the shard has refused.
+func (g *Gateway) eraseFromArchive(ctx context.Context, route link.ClassRoute, refused floor.Erasure) error {
+	report, err := g.config.Directory.ReadLifecycle(ctx, route)
+	if err != nil {
+		return err
+	} else if !report.IsArchived {
+		return errors.New(reasonInUse)
+	}
+	erasure, err := redaction.PlanErasureBefore(route.ID, refused.Member, refused.Cutoff, g.newFileReader(ctx, route))
+	if err != nil || len(erasure.Chunks) == 0 {
+		return err
+	} else if report.KeepsEvents {
+		return errors.New(reasonKeepsEvents)
+	}
+	erasure.AuditCount, erasure.Actor, erasure.WasArchived = report.AuditCount, refused.Actor, true
+	return g.config.Directory.CommitErasure(ctx, route, erasure)
+}
+
 // repeatInRecording stores entry once the recording's settings have it, which binds every recorder, or need it no more.
 func (r *erasureRepeater) repeatInRecording(ctx context.Context, entry ledgerEntry) error {
 	ctx, cancel := context.WithTimeout(ctx, erasureTimeout)
 	defer cancel()
 	g := r.gateway
 	record, err := g.config.Directory.LookupClass(ctx, entry.Name, entry.Route.ID)
-	for err == nil {
-		listed := &record.Recording.HiddenUsers
-		if entry.Kind == erasureOfVoice {
-			listed = &record.Recording.ErasedUsers
-		}
-		if slices.Contains(*listed, entry.Listed) || record.IsDeleted || entry.Kind == erasureOfVoice && record.Recording.IsDeleted {
-			break
-		}
+	for err == nil && entry.isMissingFrom(&record) {
+		listed := entry.Kind.selectList(&record.Recording)
 		*listed = append(slices.Clip(*listed), entry.Listed)
 		record.Recording.Revision++
 		// The result lacks the change if another has preceded it.

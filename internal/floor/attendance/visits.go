@@ -72,6 +72,15 @@ func (a *Register) EndVisit(member roster.Index, recorderIndex int, change *Visi
 	}
 }
 
+// CopyVisitsAfter returns the visits of member without those that are known only up to through, and whether there are such.
+func (a *Register) CopyVisitsAfter(member roster.Index, through timeline.ClassTime) (later VisitHistory, hasEarlier bool) {
+	stored := a.students.Get(member)
+	later = cloneStudent(stored).Visits
+	later.Open = slices.DeleteFunc(later.Open, func(visit openVisit) bool { return a.recorders[visit.RecorderIndex].Through <= through })
+	later.Intervals = slices.DeleteFunc(later.Intervals, func(ended Interval) bool { return ended.End <= through })
+	return later, len(later.Open)+len(later.Intervals) < len(stored.Visits.Open)+len(stored.Visits.Intervals)
+}
+
 // measureAbsence returns the time attended that a student would gain if gap, between two ended visits, were a visit.
 func (a *Register) measureAbsence(h *VisitHistory, gap Interval) time.Duration {
 	if !a.state.HasRules(replicated.RulesOfFormat4) {

@@ -35,6 +35,8 @@ type Question struct {
 	// Status and Reply are set when the question stops waiting.
 	Status class.QuestionStatus `cbor:"271,keyasint,omitempty"`
 	Reply  string               `cbor:"272,keyasint,omitempty"`
+	// Generation is that of the entry with the question.
+	Generation replicated.Generation `cbor:"720,keyasint,omitempty"`
 }
 
 // waitingQuestion is a Question and its group.
@@ -96,7 +98,7 @@ func (l *List) AddQuestion(member roster.Index, request *class.Request) class.Re
 	l.lastID++
 	added := &waitingQuestion{Question: Question{ID: l.lastID, User: l.members.GetPerson(member).User, Text: request.Text}}
 	if board := &l.state.Head.Board; l.state.HasRules(replicated.RulesOfFormat9) {
-		added.PageID = board.CurrentPage + 1
+		added.PageID, added.Generation = board.CurrentPage+1, l.state.GetGeneration()
 	} else if keepsHistory {
 		added.PageNumber = board.GetPageNumber(board.CurrentPage)
 	}

@@ -30,11 +30,11 @@ func (l *List) TakeSnapshot() Snapshot {
 	return snapshot
 }
 
-// TakeSnapshotWithout returns a Snapshot without the questions of user, which shares no question with l.
-func (l *List) TakeSnapshotWithout(user class.UserID) Snapshot {
+// TakeSnapshotWithout returns a Snapshot without the questions for which isOmitted is true. It shares no question with l.
+func (l *List) TakeSnapshotWithout(isOmitted func(Question) bool) Snapshot {
 	snapshot, isListed := Snapshot{LastQuestionID: l.lastID}, map[*group]bool{}
 	for _, waiting := range l.waiting {
-		if waiting.User == user {
+		if isOmitted(waiting.Question) {
 			continue
 		}
 		snapshot.Questions = append(snapshot.Questions, &waitingQuestion{Question: waiting.Question})

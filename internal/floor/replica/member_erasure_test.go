@@ -17,12 +17,29 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 )
 
-func (g *testGateway) eraseMember(user class.UserID) error {
+func (g *testGateway) commitErasure(erasure floor.Erasure) error {
 	_, err := runOperation(g, func(now timeline.Instant, done func(struct{}, error)) {
-		erasure := floor.Erasure{Member: floor.ComputeUserDigest(testRoute.ID, user)}
 		g.CommitErasure(now, testRoute, erasure, func(err error) { done(struct{}{}, err) })
 	})
 	return err
+}
+
+func (g *testGateway) prepareErasure(user class.UserID) (floor.Erasure, error) {
+	lifecycle, err := runOperation(g, func(now timeline.Instant, done func(floor.LifecycleReport, error)) {
+		g.ReadLifecycle(now, testRoute, done)
+	})
+	erasure := floor.Erasure{Member: floor.ComputeUserDigest(testRoute.ID, user), Cutoff: lifecycle.ErasureCutoff}
+	preparation := erasure
+	preparation.IsPreparation = true
+	return erasure, errors.Join(err, g.commitErasure(preparation))
+}
+
+func (g *testGateway) eraseMember(user class.UserID) error {
+	erasure, err := g.prepareErasure(user)
+	if err != nil {
+		return err
+	}
+	return g.commitErasure(erasure)
 }
 
 func TestErasureFromAFutureLessonReachesEveryDiskAndSparesTheRest(t *testing.T) {

@@ -12,6 +12,8 @@ type Class struct {
 	// Head is the result of all committed events, and Final that of the events whose stamps are final. Decisions use Head, and
 	// only Final has stamps. Head.Board omits the points of strokes, and Final.Board is empty.
 	Head, Final class.State
+	// MinGeneration exceeds the cutoff of every erasure that was prepared.
+	MinGeneration Generation
 }
 
 // Actor is the subject and the role of the token behind an action. The cluster's own actions have no User.

@@ -4,6 +4,7 @@ package redaction
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -31,13 +32,38 @@ func IsRedacted(question *questions.ExportedQuestion) bool {
 type planner struct {
 	user     class.UserID
 	readFile ReadFile
+	// cutoff selects the questions. keepsRow spares the attendance and the board.
+	cutoff   floor.ErasureCutoff
+	keepsRow bool
 	mutex    sync.Mutex
 	erasure  floor.Erasure
 }
 
 // PlanErasure returns the chunks that remove user from the files of a class. There are none if the files do not name user.
 func PlanErasure(user class.UserID, readFile ReadFile) (floor.Erasure, error) {
-	p := &planner{user: user, readFile: readFile}
+	return (&planner{user: user, readFile: readFile, cutoff: floor.ErasureCutoff{Generation: math.MaxUint64}}).planErasure()
+}
+
+// PlanErasureBefore is PlanErasure for the student with digest in the class id, unless the student has returned after cutoff. It then
+// removes only the earlier questions.
+func PlanErasureBefore(id class.ID, digest floor.UserDigest, cutoff floor.ErasureCutoff, readFile ReadFile) (floor.Erasure, error) {
+	p := &planner{readFile: readFile, cutoff: cutoff}
+	err := scanUsers(readFile, cutoff, func(user class.UserID, isAfterCutoff bool) {
+		if floor.ComputeUserDigest(id, user) == digest {
+			p.user, p.keepsRow = user, p.keepsRow || isAfterCutoff
+		}
+	})
+	if err != nil || p.user == "" {
+		return floor.Erasure{}, err
+	}
+	return p.planErasure()
+}
+
+func (p *planner) planErasure() (floor.Erasure, error) {
+	if p.keepsRow {
+		err := p.redactFile(floor.QuestionsFile, p.redactQuestions)
+		return p.erasure, err
+	}
 	pageCount, err := p.redactAttendancePage(0)
 	if err != nil {
 		return floor.Erasure{}, err
@@ -79,22 +105,27 @@ func (p *planner) redactFile(file floor.FileID, redact func([]byte) ([]byte, err
 func (p *planner) redactAttendancePage(index uint32) (pageCount uint32, err error) {
 	var page report.Page
 	err = p.redactFile(floor.FirstAttendanceFile+floor.FileID(index), func(data []byte) ([]byte, error) {
-		isOwnRow := func(row report.StudentRecord) bool { return row.User == p.user }
-		if err := floor.DecodeBody(data, &page); err != nil || !slices.ContainsFunc(page.Students, isOwnRow) {
+		if err := floor.DecodeBody(data, &page); err != nil || !RemoveRows(&page, func(user class.UserID) bool { return user == p.user }) {
 			return nil, err
 		}
-		page.Students = slices.DeleteFunc(page.Students, isOwnRow)
-		page.UnverifiedAnswers = slices.DeleteFunc(page.UnverifiedAnswers, func(a report.UnverifiedAnswer) bool { return a.User == p.user })
-		page.UncertainTimes = slices.DeleteFunc(page.UncertainTimes, func(t report.UncertainTime) bool { return t.User == p.user })
 		return floor.EncodeBody(&page), nil
 	})
 	return page.PageCount, err
 }
 
+// RemoveRows removes the students for whom isErased is true from page, and reports whether it had any.
+func RemoveRows(page *report.Page, isErased func(class.UserID) bool) (isChanged bool) {
+	rowCount := len(page.Students)
+	page.Students = slices.DeleteFunc(page.Students, func(row report.StudentRecord) bool { return isErased(row.User) })
+	page.UnverifiedAnswers = slices.DeleteFunc(page.UnverifiedAnswers, func(a report.UnverifiedAnswer) bool { return isErased(a.User) })
+	page.UncertainTimes = slices.DeleteFunc(page.UncertainTimes, func(t report.UncertainTime) bool { return isErased(t.User) })
+	return len(page.Students) < rowCount
+}
+
 func (p *planner) redactQuestions(data []byte) ([]byte, error) {
 	var export questions.Export
 	isOwn := func(question questions.ExportedQuestion) bool {
-		return question.User == p.user && !IsRedacted(&question)
+		return question.User == p.user && !IsRedacted(&question) && p.cutoff.IncludesQuestion(question.Question)
 	}
 	if err := floor.DecodeBody(data, &export); err != nil || !slices.ContainsFunc(export.Questions, isOwn) {
 		return nil, err

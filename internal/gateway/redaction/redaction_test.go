@@ -83,3 +83,22 @@ func TestErasuresRemoveExactlyTheirStudentsWithFewChunks(t *testing.T) {
 		}
 	}
 }
+
+func TestErasureBeforeACutoffKeepsALaterQuestionAndItsRow(t *testing.T) {
+	var creation floor.Erasure
+	page := report.Page{PageCount: 1, Students: []report.StudentRecord{{User: "u1", Name: "row"}}}
+	export := questions.Export{Questions: []questions.ExportedQuestion{
+		{Question: questions.Question{User: "u1", Text: "earlier", Generation: 1}},
+		{Question: questions.Question{User: "u1", Text: "later", Generation: 2}},
+	}}
+	creation.ReplaceFile(floor.FirstAttendanceFile, nil, floor.EncodeBody(&page))
+	creation.ReplaceFile(floor.QuestionsFile, nil, floor.EncodeBody(&export))
+	store := chunkStore{}
+	store.writeChunks(creation.Chunks)
+	erasure, err := PlanErasureBefore(1, floor.ComputeUserDigest(1, "u1"), floor.ErasureCutoff{Generation: 1}, store.readFile)
+	store.writeChunks(erasure.Chunks)
+	stored := string(store[floor.FirstAttendanceFile][0].Data) + string(store[floor.QuestionsFile][0].Data)
+	if err != nil || strings.Contains(stored, "earlier") || !strings.Contains(stored, "later") || !strings.Contains(stored, "row") {
+		t.Errorf("the files hold %q after the error %v", stored, err)
+	}
+}

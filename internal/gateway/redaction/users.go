@@ -1,6 +1,8 @@
 package redaction
 
 import (
+	"slices"
+
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/floor/questions"
@@ -9,6 +11,12 @@ import (
 
 // ListUsers returns the students whom the files of a class name. It can repeat one.
 func ListUsers(readFile ReadFile) (users []class.UserID, err error) {
+	err = scanUsers(readFile, floor.ErasureCutoff{}, func(user class.UserID, _ bool) { users = append(users, user) })
+	return users, err
+}
+
+// scanUsers calls visit for each row, question and field of the board that names a student. isAfterCutoff is false for the board.
+func scanUsers(readFile ReadFile, cutoff floor.ErasureCutoff, visit func(user class.UserID, isAfterCutoff bool)) (err error) {
 	decodeFile := func(file floor.FileID, decode func([]byte) error) {
 		var data []byte
 		if err == nil {
@@ -22,19 +30,22 @@ func ListUsers(readFile ReadFile) (users []class.UserID, err error) {
 		var page report.Page
 		decodeFile(floor.FirstAttendanceFile+floor.FileID(index), func(data []byte) error { return floor.DecodeBody(data, &page) })
 		for _, row := range page.Students {
-			users = append(users, row.User)
+			hasAnswer := slices.ContainsFunc(row.Choices, func(choice class.Choice) bool { return choice != 0 })
+			visit(row.User, hasAnswer || row.LeftAt > cutoff.VisitsThrough)
 		}
 		pageCount = page.PageCount
 	}
 	var export questions.Export
 	decodeFile(floor.QuestionsFile, func(data []byte) error { return floor.DecodeBody(data, &export) })
 	for _, question := range export.Questions {
-		users = append(users, question.User)
+		visit(question.User, !cutoff.IncludesQuestion(question.Question))
 	}
 	decodeFile(floor.BoardFile, func(data []byte) error {
 		state, err := class.DecodeState(data)
-		users = append(users, state.ListUsers()...)
+		for _, user := range state.ListUsers() {
+			visit(user, false)
+		}
 		return err
 	})
-	return users, err
+	return err
 }
