@@ -27,6 +27,18 @@ func TestImportKeepsTheQuestionOrNamesTheCause(t *testing.T) {
 		{`a? {=<b>re</b>cord ~re<b>cord</b>}`, `two options are "record"`},
 		{`a? {=Item #1 ~Item #2}`, `two options are "Item"`},
 		{`a? {=C# ~Java}`, `option "C#" ends with`},
+		{`a? {=F# major ~G major}`, `option "F# major" has a "#" that can`},
+		{`a? {=F# Major#Yes ~G major#No}`, `option "F# Major#Yes" has a "#" that can`},
+		{`a? {=D7 ~in C#7}`, `option "in C#7" has a "#" that can`},
+		{`a? {=Use #include ~Use import}`, `option "Use #include" has a "#" that can`},
+		{`a? {=Room #12 ~The hall}`, `option "Room #12" has a "#" that can`},
+		{`a? {=F\# major ~G major # no}`, "|F# major;G major|A|"},
+		{`a? {=A#Right ~B # wrong ~Paris# no ~4#too many ~Rome #No}`, "|A;B;Paris;4;Rome|A|"},
+		{`a? {=4 #right ~5 #wrong}`, "|4;5|A|"},
+		{"// question: 7  name: Q\n::Q::a? {=A#right ~B}", "|A;B|A|"},
+		{`$$\begin{cases}x=1\\nu=2\end{cases}$$ {T}`, "a line break or a command"},
+		{`$$\begin{pmatrix}\mu\\\nu\end{pmatrix}$$ {T}`, `|$$\begin{pmatrix}\mu\\\nu\end{pmatrix}$$|`},
+		{"\u200fx = 5\u200e? {=\u200fa ~b}", "|\u200fx = 5\u200e?|\u200fa;b|A|"},
 		{`Which? {=$HOME ~$PATH ~$USER}`, "|$HOME;$PATH;$USER|A|"},
 		{`Which? {=A1 ~A$1 ~$A$1}`, "|A1;A$1;$A$1|A|"},
 		{`A pen costs 5$. Two cost {=10$~15$~20$}`, "|A pen costs 5$. Two cost|10$;15$;20$|A|"},
@@ -78,6 +90,25 @@ func TestImportKeepsTheQuestionOrNamesTheCause(t *testing.T) {
 	} {
 		if actual := describeFile(test[0]); !strings.Contains(actual, test[1]) {
 			t.Errorf("file %q yields %q, expected %q", test[0], actual, test[1])
+		}
+	}
+}
+
+// Editors of right-to-left text put invisible direction marks around punctuation. Each "·" stands for such a position.
+func TestDirectionMarksBesideTheSyntaxChangeNoQuestion(t *testing.T) {
+	const template = "·$CATEGORY: a\n·\n·// note\n·::t::·[html]<b>a</b>? {·\n·~·%·50·%x\n·~·%50%y\n·~z\n·}·\n·\n" +
+		"·::u::b? {·T·}·\n·::v::c? {·#·5·}\n"
+	expected, marks := describeFile(strings.ReplaceAll(template, "·", "")), []string{"", "\u200e", "\u200f", "\u061c", "\u202b", "\u2069"}
+	if !strings.HasPrefix(expected, "multiple|a?|x;y;z|AB|") {
+		t.Fatalf("the file without marks yields %q", expected)
+	}
+	for seed := range uint64(500) {
+		random, file := rand.New(rand.NewPCG(seed, 2)), template
+		for strings.Contains(file, "·") {
+			file = strings.Replace(file, "·", marks[random.IntN(len(marks))], 1)
+		}
+		if actual := describeFile(file); actual != expected {
+			t.Fatalf("seed %d: file %q yields %q, expected %q", seed, file, actual, expected)
 		}
 	}
 }

@@ -33,6 +33,9 @@ var (
 	exportCommentPattern = regexp.MustCompile(`^// question: \d+ +name:`)
 	weightPattern        = regexp.MustCompile(`^\s*%([-–−]?\d+(?:[.,]\d+)?)%`)
 	weightReplacer       = strings.NewReplacer(",", ".", "–", "-", "−", "-")
+	// suffixSignPattern matches a first "#" as in "F# major" and "C#7", and prefixSignPattern one as in "Use #include" and "Room #12".
+	suffixSignPattern = regexp.MustCompile(`^([^#]*[^#\pL\d])?[A-G]#[^\p{Lu}\p{Lo}<\[]`)
+	prefixSignPattern = regexp.MustCompile(`^[^#]* #[\p{Ll}\d]`)
 )
 
 func newUnsupportedError(feature string) error { return fmt.Errorf("%s %w", feature, errUnsupported) }
@@ -114,7 +117,7 @@ func areAnswersOf(source, previousSource string) bool {
 }
 
 func parseGIFT(text string) (list api.PreparedQuizzes, err error) {
-	for question := range splitQuestions(text) {
+	for question := range splitQuestions(removeMarksFromSyntax(text)) {
 		switch quiz, err := parseQuestion(question.source, question.isExported); {
 		case max(len(list.Quizzes), len(list.Skipped)) == quizzes.MaxCount:
 			return list, errTooMany
@@ -172,17 +175,39 @@ func parseQuestion(source string, isExported bool) (quiz api.PreparedQuiz, err e
 	if _, strictErr := convertQuestion(strict); strictErr == nil && (err != nil || listMarkers(typed) != listMarkers(strict)) {
 		return quiz, errors.New(`a "~", "=", "#" or brace in a formula, or between two dollar signs, can be GIFT's or the text's; ` +
 			`put a backslash before one of the text, and each option on its own line`)
+	} else if err == nil && quiz.Options != nil && !isExported && !strictStartPattern.MatchString(source) {
+		err = checkFeedbackMarkers(typed)
 	}
 	return quiz, err
 }
 
-// listMarkers returns the characters that divide the answers of question.
-func listMarkers(question giftText) string {
+// checkFeedbackMarkers refuses an option of question whose "#" is placed like a symbol of its text: as a suffix, or as a prefix
+// while another option has no feedback.
+func checkFeedbackMarkers(question giftText) error {
+	answers := splitAnswers(cutAnswers(question))
+	lacksFeedback := slices.ContainsFunc(answers, func(answer giftAnswer) bool { return !strings.Contains(answer.source.syntax, "#") })
+	for _, answer := range answers {
+		syntax := strings.TrimSpace(answer.source.syntax)
+		if suffixSignPattern.MatchString(syntax) || lacksFeedback && prefixSignPattern.MatchString(syntax) {
+			return fmt.Errorf(`option %.40q has a "#" that can be text or start feedback; write "\#" for text, or " # " before feedback`,
+				strings.TrimSpace(answer.source.text))
+		}
+	}
+	return nil
+}
+
+// cutAnswers returns the answers of question without its general feedback.
+func cutAnswers(question giftText) giftText {
 	_, answers, _ := question.cutAt("{")
 	answers, _, _ = answers.cutAt("}")
 	answers, _, _ = answers.cutAt("####")
+	return answers
+}
+
+// listMarkers returns the characters that divide the answers of question.
+func listMarkers(question giftText) string {
 	var markers []byte
-	for _, character := range []byte(answers.syntax) {
+	for _, character := range []byte(cutAnswers(question).syntax) {
 		// An answer's feedback is dropped, whatever it contains.
 		if character == '=' || character == '~' || character == '#' && !bytes.HasSuffix(markers, []byte("#")) {
 			markers = append(markers, character)

@@ -134,7 +134,8 @@ func isTypedFormula(formula string, isInAnswers bool) bool {
 // resolveFormula returns a formula in which a backslash can start an escape of GIFT or a command of TeX.
 func resolveFormula(formula string) (string, error) {
 	hasGroups := hasBareBrace(formula)
-	isTeX := hasGroups || strings.Contains(formula, `\begin`)
+	hasRows := strings.Contains(formula, `\begin`)
+	isTeX := hasGroups || hasRows
 	// An author who escapes colons also escapes the other characters, and puts none beside an operator.
 	hasSpacing := hasGroups || strings.ContainsAny(newGIFTText(formula).syntax, "=:") || operatorSpacingPattern.MatchString(formula)
 	if !hasSpacing && unitSpacingPattern.MatchString(formula) {
@@ -147,7 +148,8 @@ func resolveFormula(formula string) (string, error) {
 		if token == `\:` && hasSpacing {
 			output = token
 		}
-		if word := leadingWordPattern.FindString(rest[len(token):]); output == `\\` && !isTeX && slices.Contains(numberSetCommands, word) {
+		word := leadingWordPattern.FindString(rest[len(token):])
+		if strings.HasPrefix(token, `\\`) && isLineBreakAmbiguous(output, word, isTeX, hasRows) {
 			return "", fmt.Errorf(`formula %.60q has "\\%s", which can be a line break or a command; put a space after a line break`,
 				formula, word)
 		}
@@ -162,6 +164,15 @@ func resolveFormula(formula string) (string, error) {
 			`"\lbrace" and "\rbrace"`, formula)
 	}
 	return resolved.String(), nil
+}
+
+// isLineBreakAmbiguous reports whether a doubled backslash before word, which resolveToken has read as output, can also be the other of a
+// line break and the start of a command.
+func isLineBreakAmbiguous(output, word string, isTeX, hasRows bool) bool {
+	if output == `\` {
+		return hasRows
+	}
+	return !isTeX && slices.Contains(numberSetCommands, word)
 }
 
 // resolveToken returns the token that a formula's rest starts with, and its meaning as TeX. It leaves an escaped brace as it is.
