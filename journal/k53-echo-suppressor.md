@@ -61,3 +61,20 @@ Stopping the sound server shows the leak with Chromium's real canceller. A stall
 
 The last was not kept. It leaves loud echo after half of the stalls. After each, it also delays a person who speaks over another by 260 ms, even with headphones, and can silence 1.5 s if it finds echo.
 A device that stalls often would be in that state all the time.
+
+## Reverberation and the first words: two attempts
+
+Both were run outside the worklet, on four of flite's synthetic voices, in rooms like those above (simulated). Neither was kept.
+
+A diffuse echo spreads its correlation over many delays, so the first attempt summed it over 200 ms of delays. Each threshold is the 98th percentile of other speech, from 200 pieces. The table has the share of 200 echoes that pass for speech.
+
+| Statistic | 0 dB | -6 dB | -12 dB |
+|---|---|---|---|
+| **The maximum, as now** | 0% | 6% | 51% |
+| The sum of squares | 91% | 92% | 95% |
+| The sum of fourth powers | 28% | 80% | 95% |
+
+The sum for two unrelated voices varies more than an echo adds to it, probably because their residuals keep some pitch.
+
+The second subtracted the echo with an NLMS filter of 200 ms, which was given the true delay and 800 ms of signal. It removed 15 to 20 dB of echo alone (medians of 12 pieces).
+While the person spoke, which is the case of the lost words, its output had 1 to 8 dB more echo than its input. The browser's canceller has the same problem, and is why the suppressor exists.
