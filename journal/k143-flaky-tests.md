@@ -19,4 +19,11 @@ ffmpeg's `-re` starts with a burst, which the gateway's capture clock absorbs at
 So it no longer covers that burst. This change has had no independent check.
 
 **The replay at twice the speed** failed once with the syllables 2 and 4 as neighbours. They started 100 ms apart with at most 20 ms of silence, so syllable 3 had its time and its sound, but fewer than three identified hops.
-That is inferred from this one sample. At that speed the test now accepts exactly this pattern, and still fails for a skipped or silent syllable.
+That is inferred from this one sample. The first exemption accepted any pair with that timing, and a review showed that a repeat in place of the syllable passed it.
+At that speed the test now accepts one such pair, if the missing syllable was identified in at least one hop, and neither neighbour lasts over 70 ms.
+
+**`TestDismissalGivesTheRejoinATicketOfTheNewLogEpoch`** failed once, by reading because the restored replicas drew two epochs, one after the other. Accepting any epoch up to the last was judged weaker.
+The test compares for equality again, and pauses the cores and relays until every replica is ready.
+
+**`TestEveryFileIsWholeOrUnavailableWhileARecorderIsSilent`** failed once in its setup, where a running recorder missed the gateway's 2 s on a busy machine. The setup makes at most three attempts.
+Virtual time would remove the cause, but `synctest` fails on the cleanup goroutines of the gateway's caches, which only the garbage collector stops.

@@ -35,14 +35,21 @@ func TestDismissalGivesTheRejoinATicketOfTheNewLogEpoch(t *testing.T) {
 	requireSuccess(t, student.RaiseHand(ctx))
 	firstSession, backupPath := student.GetIdentity().Session, filepath.Join(t.TempDir(), "backup")
 	requireOutput(t, cluster, "replica backup floor-2 "+backupPath, "")
-	restoreFloorNodes(ctx, t, cluster, backupPath, func() {})
+	// Each restored replica draws its own epoch, so no node may dismiss the student before all replicas follow one leader.
+	mediaNodes := append(cluster.Config.GetNodes(config.RoleCore), cluster.Config.GetNodes(config.RoleRelay)...)
+	restoreFloorNodes(ctx, t, cluster, backupPath, func() {
+		for _, paused := range mediaNodes {
+			requireSuccess(t, cluster.PauseNode(paused.ID))
+		}
+	})
+	for _, paused := range mediaNodes {
+		requireSuccess(t, cluster.ResumeNode(paused.ID))
+	}
 	waitUntil(t, "the rejoin", func() bool { return student.GetClass().LogEpoch != 0 })
 	secrets := requireValue(cluster.Config.LoadSecrets(cluster.Config.GetNodes(config.RoleGateway)[0]))
 	ticket := requireValue(secrets.Tickets.Open(lastRequest.Load().RejoinTicket, time.Now()))
-	// Each restored replica draws its epoch from the current second, so a later epoch can follow the dismissal's.
-	epoch := uint32(ticket.Identity.Class.LogEpoch)
-	if epoch == 0 || epoch > student.GetClass().LogEpoch || ticket.Identity.Session < firstSession ||
+	if uint32(ticket.Identity.Class.LogEpoch) != student.GetClass().LogEpoch || ticket.Identity.Session < firstSession ||
 		ticket.Certificate != (auth.FingerprintPrefix{}) {
-		t.Errorf("ticket = %+v, expected a log epoch from 1 to %d and no certificate", ticket, student.GetClass().LogEpoch)
+		t.Errorf("ticket = %+v, expected log epoch %d and no certificate", ticket, student.GetClass().LogEpoch)
 	}
 }

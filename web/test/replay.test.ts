@@ -112,8 +112,12 @@ test("a lesson is rewound and replayed", browserTestOptions, async (t) => {
       await seekTo(absent, 6);
       const syllables = await waitUntilReplayed(absent, "teacher", 14);
       const discontinuities = findDiscontinuities(syllables);
+      const observations = await absent.readProbe("replayed");
+      const fastPair = discontinuities.find(
+        (pair) => rate === 2 && enclosesFastSyllable(pair, observations, "teacher"),
+      );
       assert.deepEqual(
-        rate === 2 ? discontinuities.filter((pair) => !enclosesFastSyllable(pair)) : discontinuities,
+        discontinuities.filter((pair) => pair !== fastPair),
         [],
       );
       const durationMs = syllables.map((syllable) => syllable.durationMs).sort((a, b) => a - b)[7] ?? NaN;

@@ -38,10 +38,11 @@ func TestEveryFileIsWholeOrUnavailableWhileARecorderIsSilent(t *testing.T) {
 				// The class was created 10 s before its first segment.
 				c.Record.Recording.CaptionsPath, c.Record.EndUnixSeconds = captions.Path, uint32(10+duration.Seconds())
 				// On a busy machine, a recorder that is up can miss the grace period too.
-				for hasIndex := !isIndexComplete; !hasIndex; {
+				const maxAttemptCount = 3
+				for attempt, hasIndex := 1, !isIndexComplete; !hasIndex; attempt++ {
 					_, err := c.Library.ReadTimeline(t.Context(), &c.Record)
-					if hasIndex = err == nil; !hasIndex && !errors.Is(err, replay.ErrUnavailable) {
-						t.Fatal(err)
+					if hasIndex = err == nil; !hasIndex && (attempt == maxAttemptCount || !errors.Is(err, replay.ErrUnavailable)) {
+						t.Fatalf("attempt %d to read the timeline from two running recorders: %v", attempt, err)
 					}
 				}
 				c.IsDown[0].Store(true)

@@ -6,7 +6,7 @@ import { readFileSync, writeFileSync } from "node:fs";
 import { type AddressInfo, createServer } from "node:net";
 import { join } from "node:path";
 import type { Probe } from "../probe/inject";
-import { SYLLABLE_COUNT, type VoiceName } from "../probe/speech";
+import { type Observation, SYLLABLE_COUNT, type VoiceName } from "../probe/speech";
 import { TAP_URL } from "../probe/tap-url";
 import type { Cluster, Scope } from "./cluster";
 import type { Person } from "./person";
@@ -69,11 +69,21 @@ export function findDiscontinuities(syllables: Syllable[]): Syllable[][] {
 
 /**
  * Reports whether the one syllable between a pair was played at twice the speed, but not identified. It lasts 50 ms, of which the
- * transitions can leave too few hops. A skipped one would take no time, and a lost one would leave 50 ms of silence.
+ * transitions can leave too few hops for a run. `observations` must hold at least one of them, and neither neighbour may fill its time.
  */
-export function enclosesFastSyllable([previous, next]: Syllable[]): boolean {
+export function enclosesFastSyllable(
+  [previous, next]: Syllable[],
+  observations: Observation[],
+  voice: VoiceName,
+): boolean {
   if (previous === undefined || next?.index !== previous.index + 2) return false;
-  return Math.abs(next.startMs - previous.startMs - 100) <= 20 && next.gapMs <= 20;
+  const between = observations.filter(({ timeMs }) => timeMs > previous.startMs && timeMs < next.startMs);
+  return (
+    between.some((observation) => observation[voice] === previous.index + 1) &&
+    Math.max(previous.durationMs, next.durationMs) <= 70 &&
+    Math.abs(next.startMs - previous.startMs - 100) <= 20 &&
+    next.gapMs <= 20
+  );
 }
 
 export async function allocatePorts(count: number): Promise<number[]> {
