@@ -26,6 +26,7 @@ class FloorModel {
   strokes: Stroke[] = [];
   index = 0;
   sessionCount = 0;
+  isPagePublic = true;
   /** The page before each undo step. */
   #records: { previous: Stroke[]; kind: string }[] = [];
   #boardSession = 0;
@@ -35,6 +36,8 @@ class FloorModel {
   executeRequest(session: number, sequence: number, request: FloorRequest): Answer | undefined {
     if (this.#closedSessions.has(session)) return undefined;
     this.#lastSequences.set(session, sequence);
+    if (request.kind === "board" && !this.isPagePublic)
+      return { outcome: "refused", refusal: "pageNotShown" } as Answer;
     if (request.kind === "board") {
       this.#boardSession = session;
       this.#applyOperation(request.operation);
@@ -202,6 +205,45 @@ test("any order of gestures, commits, answers and crashes gives the board of the
     await page.saveChanges();
     for (const closed of closedPages) closed.commitRequests();
     assert.deepEqual(floor.listLabels(), expectedBoards.at(-1) ?? [], `seed ${seed}`);
+  }
+});
+
+test("any gestures on a page that is not shown leave the strokes that another device draws once it is", async () => {
+  const gestureKinds = ["draw", "erase", "undo"] as const;
+  for (let code = 0; code < gestureKinds.length ** 5; code++) {
+    const gestures = listIntegers(5).map((index) => gestureKinds[Math.floor(code / 3 ** index) % 3]);
+    const [floor, page] = startClass();
+    const expectedBoards: number[][] = [];
+    floor.isPagePublic = false;
+    page.queue.shownPage = 0;
+    for (const [label, gesture] of gestures.entries()) {
+      const labels = expectedBoards.at(-1) ?? [];
+      if (gesture === "draw") {
+        page.drawStrokes(label);
+        expectedBoards.push([...labels, label]);
+      } else if (gesture === "erase" && labels.length > 0) {
+        page.eraseStrokes((other) => other === labels[0]);
+        expectedBoards.push(labels.slice(1));
+      } else if (gesture === "undo" && expectedBoards.pop()) page.history.undoGesture(0);
+      else if (gesture === "undo") page.queue.addOperation({ kind: "undo", page: 0 });
+      await runPendingTasks();
+      if (label % 2 === code % 2) page.commitRequests();
+      page.deliverAnswers();
+    }
+    await runPendingTasks();
+    page.commitRequests();
+    page.deliverAnswers();
+    await runPendingTasks();
+    const ownLabels = expectedBoards.at(-1) ?? [];
+    if (!gestures.includes("draw")) assert.deepEqual(page.queue.listDeferredPages(), [], String(gestures));
+    floor.isPagePublic = true;
+    for (const color of [10, 11]) {
+      const stroke: Stroke = { id: createStrokeId(), color, width: 4, points: [[0, 0, 0]] };
+      floor.executeRequest(0, color, { kind: "board", operation: { kind: "draw", page: 0, stroke } });
+    }
+    page.deliverEvents();
+    await page.saveChanges();
+    assert.deepEqual(floor.listLabels(), [...ownLabels, 10, 11], String(gestures));
   }
 });
 

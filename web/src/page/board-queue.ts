@@ -5,7 +5,15 @@
 
 import type { Answer, BoardOperation, ClosedSession, Session } from "../lib";
 import { MAX_REQUEST_WINDOW } from "../shared/generated";
-import { cancelUnsentTurns, isInsertion, isTurn, moveNewPages, type PageMapper, rebaseEntries } from "./board-rebase";
+import {
+  cancelRevertedEntries,
+  cancelUnsentTurns,
+  isInsertion,
+  isTurn,
+  moveNewPages,
+  type PageMapper,
+  rebaseEntries,
+} from "./board-rebase";
 import type { ClassStorage } from "./class-storage";
 
 /** Further operations wait in the queue. The rest of the session's window is for other requests. */
@@ -263,6 +271,7 @@ export class BoardQueue {
     this.entries = this.entries.filter(
       (entry, index) => isDeferred(entry) || (firstUnapplied >= 0 && index >= firstUnapplied),
     );
+    for (const page of this.listDeferredPages()) this.#cancelDeferredUndos(page);
     this.#resumeDeferredEntries();
     const unsaved = this.listActiveEntries();
     // The session's window spans all sequences from its oldest unanswered one.
@@ -273,6 +282,14 @@ export class BoardQueue {
     this.#storeEntries(unsent.length);
     for (const entry of unsent) void this.#sendEntry(entry);
     this.#observer.handleChange();
+  }
+
+  /** An undo names no stroke, so a late one would revert newer writing. It is applied to the deferred entries once no answer for `page` is due. */
+  #cancelDeferredUndos(page: number): void {
+    if (this.listActiveEntries().some(({ operation }) => operation.page === page)) return;
+    const deferred = this.entries.filter((entry) => isDeferred(entry) && entry.operation.page === page);
+    const remaining = cancelRevertedEntries(deferred).filter(({ operation }) => operation.kind !== "undo");
+    this.entries = this.entries.filter((entry) => !deferred.includes(entry) || remaining.includes(entry));
   }
 
   /** Queues the deferred entries of the shown page again, once an event may have made it public and no answer for it is due. */
