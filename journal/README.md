@@ -634,4 +634,5 @@ Decisions:
 - [K282: A restore carried out an erasure that had failed](k282-failed-erasure-takes-effect.md)
 - [K278: A GIFT import cut an option at a sharp sign, and showed a title after a direction mark](k278-gift-signs-and-direction-marks.md)
 - [K283: An undo before the start deleted a later, acknowledged stroke](k283-deferred-undo.md)
+- [K280: A hand that one relay had refused was raised by the other](k280-refused-hand-is-raised.md)
 - [Runs and details that left the manual after 4a4d6b9f](manual-details-4a4d6b9f.md)

@@ -16,3 +16,9 @@ A student whose machine loaded it last was counted for 28 of 76 s.
 A further model-run test reloaded the floor nodes 30 s before the others. A student who attended meanwhile was missing from a complete report in 4 of 6 runs, and in none of 5 before the fix above. That difference is untraced.
 The old route's reports are never accepted, and the relay's first report under the new route counted for all that it knew of the class. Such a report now has a gap over the refused visits.
 The cost is a mark also where the refused report is accepted later, or where a stolen relay has sealed a forged route into a ticket. `TestReportUnderANewRouteMarksTheRefusedVisitsOfTheOldOne` shows it.
+
+## A lead that was no bug: a quiz's reveal beside refused reports
+
+The reveal might have skipped the answers that wait at such a relay. In virtual time, with floor control's own filter refusing every proof, it waits its 10 s, whether or not the student's visit had been reported.
+The answer is pending meanwhile, and is counted once the floor node has the key, by a recount if the reveal has passed (`TestAnswerAtARelayWhoseReportsAreRefusedCounts`).
+By the code, an answer under a key that is never loaded again is never acknowledged, and its session is dismissed. That was not run.

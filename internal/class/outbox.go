@@ -230,6 +230,14 @@ func (o *Outbox) TakeFirstDue(now timeline.Instant, maxCount int) []Request {
 	return due
 }
 
+// TakeCopy returns the next attempt of request, which TakeFirstDue has just returned, for a second node.
+func (o *Outbox) TakeCopy(request Request) Request {
+	entry := &o.entries[o.findEntry(request.Sequence)]
+	request.Attempt = entry.transmissionCount
+	entry.transmissionCount++
+	return request
+}
+
 // HandleAnswer reports whether the application should see answer: it is a request's final answer or
 // its first pending one. It can make another request due.
 func (o *Outbox) HandleAnswer(answer *Answer) (isNew bool) {

@@ -242,7 +242,8 @@ func (p *Participant) sendRequests(now timeline.Instant) {
 		if request.Kind == class.RequestRaiseHand && request.Attempt == 0 {
 			// A lossy link cannot tell its relay's death from a burst soon enough to answer a hand in time.
 			if standby := p.routes.findRequestStandby(); standby != nil && standby != source {
-				standby.Session.QueueChunk(stream.MessageQueue, chunk, stream.OriginControl)
+				request = p.outbox.TakeCopy(request)
+				standby.Session.QueueChunk(stream.MessageQueue, wire.AppendRequest(nil, &request), stream.OriginControl)
 				standby.RequestFlush()
 			}
 		}

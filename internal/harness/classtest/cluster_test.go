@@ -91,6 +91,8 @@ type cluster struct {
 	wallClockStep time.Duration
 	// floorClockStep is added to the wall clock of the floor node.
 	floorClockStep time.Duration
+	// lacksProofKey makes the floor node refuse the relays' reports, and discard their students' requests.
+	lacksProofKey bool
 }
 
 // startCluster returns a cluster with one class and nobody in it.
@@ -123,7 +125,7 @@ func startSerialCluster(t *testing.T, options clusterOptions) *cluster {
 		if err != nil {
 			t.Fatal(err)
 		}
-		host.Start(node)
+		host.Start(filteredFloorNode{node, c})
 		c.floor = node
 		c.floorNode = node
 	}

@@ -1,0 +1,61 @@
+package classtest
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/attendance"
+	"zuhra.academy/classroom/internal/floor/replica"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// filteredFloorNode is a floor node that can lack the key of the relays' proofs.
+type filteredFloorNode struct {
+	*replica.Node
+	cluster *cluster
+}
+
+func (n filteredFloorNode) HandleMessage(now timeline.Instant, from link.Address, message []byte) {
+	if n.cluster.lacksProofKey && (from.Node == firstRelay || from.Node == secondRelay) {
+		message = floor.RelayFilter{
+			VerifySession: func(link.SessionClaim, link.Proof) bool { return false },
+			VerifyRequest: func(*link.Identity, *class.Request, link.Proof) bool { return false },
+			VerifyRoute:   func(link.ClassRoute) bool { return false },
+		}.FilterMessage(message)
+	}
+	if message != nil {
+		n.Node.HandleMessage(now, from, message)
+	}
+}
+
+func TestAnswerAtARelayWhoseReportsAreRefusedCounts(t *testing.T) {
+	const duration = 5 * time.Second
+	for _, isVisitReported := range []bool{false, true} {
+		for _, keyDelay := range []time.Duration{attendance.MaxRevealWait / 2, 4 * attendance.MaxRevealWait} {
+			t.Run(fmt.Sprint(isVisitReported, " ", keyDelay), func(t *testing.T) {
+				c, teacher := startClass(t, clusterOptions{})
+				c.lacksProofKey = !isVisitReported
+				student := c.joinStudents(1, cleanLink)[0]
+				c.RunFor(4 * time.Second)
+				c.lacksProofKey = true
+				c.setPartition(true, student.process, firstCore, secondCore)
+				teacher.openQuiz(duration)
+				keyLoadTime := c.GetTime() + duration + class.RevealDelay + keyDelay
+				student.waitUntilQuizPhase(class.QuizOpen)
+				sequence := student.tapOption(correctChoice)
+				c.RunUntil(keyLoadTime)
+				quiz := &teacher.state.Prompts.Quiz
+				teacher.failIf((quiz.Phase == class.QuizRevealed) != (keyDelay > attendance.MaxRevealWait), "unexpected phase", quiz.Phase)
+				student.failIf(student.answers[sequence].Outcome != class.OutcomePending, "expected a pending answer", student.answers[sequence])
+				c.lacksProofKey = false
+				c.RunFor(attendance.MaxRevealWait)
+				student.requireOutcome(sequence, 0)
+				teacher.failIf(quiz.Phase != class.QuizRevealed || quiz.Results.Counts[correctChoice-1] != 1, "the answer is not counted", *quiz)
+			})
+		}
+	}
+}
