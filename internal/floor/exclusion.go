@@ -79,8 +79,15 @@ func (c *classState) mayAttend(user class.UserID) bool {
 // isProvenAbsent implements removals.AbsenceCheck.
 func (c *classState) isProvenAbsent(user class.UserID, start, end timeline.ClassTime) bool {
 	student, isMember := c.members.FindMember(user)
-	return c.register.IsPeriodReported(attendance.Interval{Start: max(start, 0), End: end}) &&
+	return c.register.IsPeriodReported(attendance.Interval{Start: start, End: end}) &&
 		(!isMember || !c.register.HasVisitAfter(student, start))
+}
+
+// hasMissedTeacher is a removals.AbsenceCheck for a time in which the cores have restarted, and so have lost their reports.
+func (c *classState) hasMissedTeacher(user class.UserID, start, end timeline.ClassTime) bool {
+	period := attendance.Interval{Start: start, End: end}
+	student, isMember := c.members.FindMember(user)
+	return c.register.IsAudienceReported(period) && (!isMember || !c.register.MayHaveHeardTeacher(student, period))
 }
 
 // refuseForBan reports whether an unordered command of author is refused for a ban, now or when an earlier copy arrived.

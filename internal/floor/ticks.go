@@ -47,7 +47,8 @@ func (c *classState) applyTick(statuses []availability.CoreStatus, output Output
 		c.tracker.ApplyCoreStatus(&statuses[i], c.id, len(c.register.GetRows()) > 0)
 	}
 	if !c.head.Ended {
-		for _, user := range c.removals.ExpireRemovals(c.state, statuses, c.tracker.ListWatchedCores(), c.isProvenAbsent) {
+		cores := c.tracker.ListWatchedCores()
+		for _, user := range c.removals.ExpireRemovals(c.state, statuses, cores, c.isProvenAbsent, c.hasMissedTeacher) {
 			c.appendEvent(class.Event{Kind: class.EventUnban, User: user}, nil, output)
 		}
 	}

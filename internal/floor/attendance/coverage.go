@@ -70,19 +70,19 @@ func (h *History) recordCoverage(origin link.NodeID, report *VisitReport) {
 	}
 }
 
-// getUnreportedEnd returns the last time in Unreported, or 0.
-func (n *nodeCoverage) getUnreportedEnd() timeline.ClassTime {
-	if len(n.Unreported) == 0 {
+// getLastEnd returns the last time in union, or 0.
+func getLastEnd(union []Interval) timeline.ClassTime {
+	if len(union) == 0 {
 		return 0
 	}
-	return n.Unreported[len(n.Unreported)-1].End
+	return union[len(union)-1].End
 }
 
 // hasCutOffNode reports whether a core or relay was seen after seenAfter, and has not reported through reportDueAt.
 func (h *History) hasCutOffNode(seenAfter, reportDueAt timeline.ClassTime) bool {
 	return slices.ContainsFunc(h.Nodes, func(n nodeCoverage) bool {
 		hasReported := n.IsGateway || len(n.Reported) > 0 && n.Reported[len(n.Reported)-1].End >= reportDueAt
-		return !hasReported && len(n.Unreported) > 0 && n.Unreported[0].Start < reportDueAt && n.getUnreportedEnd() > seenAfter
+		return !hasReported && len(n.Unreported) > 0 && n.Unreported[0].Start < reportDueAt && getLastEnd(n.Unreported) > seenAfter
 	})
 }
 
@@ -97,6 +97,21 @@ func (h *History) haveCoresReportedPeriod(cores link.Cores, period Interval) boo
 func (a *Register) IsPeriodReported(period Interval) bool {
 	return a.history.haveCoresReportedPeriod(a.tracker.GetCores(), period) &&
 		!slices.ContainsFunc(a.history.Nodes, func(n nodeCoverage) bool { return measureOverlap(n.Unreported, period) > 0 })
+}
+
+// IsAudienceReported reports whether every core has reported since the end of period, and every other node that may have served the
+// class in it has reported on all of it.
+func (a *Register) IsAudienceReported(period Interval) bool {
+	cores := a.tracker.GetCores()
+	for _, core := range cores.GetNodes() {
+		if index, isFound := a.history.findNode(core); !isFound || getLastEnd(a.history.Nodes[index].Reported) < period.End {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(a.history.Nodes, func(n nodeCoverage) bool {
+		mayHaveServed := max(getLastEnd(n.Unreported), getLastEnd(n.Reported).Add(MaxReportDelay)) > period.Start
+		return mayHaveServed && !slices.Contains(cores[:], n.Node) && len(subtractIntervals([]Interval{period}, n.Reported)) > 0
+	})
 }
 
 // listUncoveredPeriods returns the times before end that a node has not reported, or for which the log is wrong about the teacher.

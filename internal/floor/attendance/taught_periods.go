@@ -6,6 +6,7 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor/replicated"
+	"zuhra.academy/classroom/internal/floor/roster"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
@@ -91,9 +92,12 @@ func (h *History) getReportedThrough() timeline.ClassTime {
 }
 
 // GetTaughtThrough returns the last time at which a core has reported the teacher, or 0.
-func (a *Register) GetTaughtThrough() timeline.ClassTime {
-	if periods := a.history.TeacherPeriods; len(periods) > 0 {
-		return periods[len(periods)-1].End
-	}
-	return 0
+func (a *Register) GetTaughtThrough() timeline.ClassTime { return getLastEnd(a.history.TeacherPeriods) }
+
+// MayHaveHeardTeacher reports whether member has had a visit since the start of period, and a node the teacher within it.
+// Within a Gap, neither is known.
+func (a *Register) MayHaveHeardTeacher(member roster.Index, period Interval) bool {
+	return a.HasVisitAfter(member, period.Start) &&
+		measureOverlap(a.history.TeacherPeriods, period)+measureOverlap(a.history.RelayedTeacherPeriods, period) > 0 ||
+		measureOverlap(a.gaps, period) > 0
 }

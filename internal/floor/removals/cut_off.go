@@ -15,18 +15,12 @@ func (t *Timers) expireCutOffRemovals(state *replicated.Class, isAbsent AbsenceC
 	var remaining []DelayedRemoval
 	now := state.UnixSeconds
 	for _, removal := range t.CutOff {
-		exclusion, isListed := state.Final.Exclusions[removal.User]
 		if removal.Index > state.Final.Index {
 			removal.UnstampedUnixSeconds = now
 		}
-		sinceStamp := replicated.SubtractSeconds(now, removal.UnstampedUnixSeconds)
-		// Any removal may take maxRemovalStampDelay to apply. That margin also covers the error of sinceStamp.
-		end := exclusion.Since.Add(-maxRemovalStampDelay)
 		switch {
-		case sinceStamp > class.RemovalDuration:
-		case isListed && sinceStamp > minRemovalEnforcement &&
-			replicated.SubtractSeconds(now, removal.UnixSeconds) > class.RemovalDuration &&
-			isAbsent(removal.User, end.Add(sinceStamp-class.RemovalDuration), end):
+		case replicated.SubtractSeconds(now, removal.UnstampedUnixSeconds) > class.RemovalDuration:
+		case removal.isDue(now) && removal.isAbsenceProven(state, isAbsent):
 			expired = append(expired, removal.User)
 		default:
 			remaining = append(remaining, removal)

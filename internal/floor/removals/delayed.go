@@ -14,7 +14,8 @@ import (
 const minRemovalEnforcement = 5 * time.Second
 
 // DelayedRemoval is a removal from a class that may be going on, whose stamp may be late. Its minute counts from the commit if the
-// class's cores prove to have been down or paused. If one has kept running, it counts from the student's last attendance.
+// class's cores prove to have been down or paused, and the student has heard no teacher. If one has kept running, it counts from the
+// student's last attendance.
 type DelayedRemoval struct {
 	_     struct{} `cbor:",toarray"`
 	User  class.UserID
@@ -41,7 +42,7 @@ func (t *Timers) discardDelayedRemoval(user class.UserID) {
 
 // expireDelayedRemovals applies a tick with statuses.
 func (t *Timers) expireDelayedRemovals(
-	state *replicated.Class, statuses []availability.CoreStatus, watchedCores []link.NodeID,
+	state *replicated.Class, statuses []availability.CoreStatus, watchedCores []link.NodeID, hasMissedTeacher AbsenceCheck,
 ) (expired []class.UserID) {
 	var remaining []DelayedRemoval
 	now := state.UnixSeconds
@@ -59,8 +60,8 @@ func (t *Timers) expireDelayedRemovals(
 			if state.HasRules(replicated.RulesOfFormat9) {
 				t.CutOff = append(t.CutOff, removal)
 			}
-		case removal.HasCoreRestarted && sinceStamp > minRemovalEnforcement &&
-			replicated.SubtractSeconds(now, removal.UnixSeconds) > class.RemovalDuration:
+		case removal.HasCoreRestarted && removal.isDue(now) &&
+			(!state.HasRules(replicated.RulesOfFormat9) || removal.isAbsenceProven(state, hasMissedTeacher)):
 			expired = append(expired, removal.User)
 		default:
 			remaining = append(remaining, removal)
@@ -68,6 +69,20 @@ func (t *Timers) expireDelayedRemovals(
 	}
 	t.Delayed = remaining
 	return expired
+}
+
+// isDue reports whether the removal has been enforced, and its minute has passed since the commit.
+func (r *DelayedRemoval) isDue(nowUnixSeconds uint32) bool {
+	return replicated.SubtractSeconds(nowUnixSeconds, r.UnstampedUnixSeconds) > minRemovalEnforcement &&
+		replicated.SubtractSeconds(nowUnixSeconds, r.UnixSeconds) > class.RemovalDuration
+}
+
+// isAbsenceProven applies isAbsent to the part of the last class.RemovalDuration that precedes the removal's stamp.
+func (r *DelayedRemoval) isAbsenceProven(state *replicated.Class, isAbsent AbsenceCheck) bool {
+	exclusion, isListed := state.Final.Exclusions[r.User]
+	// Any removal may take maxRemovalStampDelay to apply. That margin also covers the error of sinceStamp.
+	end, sinceStamp := exclusion.Since.Add(-maxRemovalStampDelay), replicated.SubtractSeconds(state.UnixSeconds, r.UnstampedUnixSeconds)
+	return isListed && isAbsent(r.User, max(end.Add(sinceStamp-class.RemovalDuration), 0), end)
 }
 
 // applyStatuses reports whether one of cores has run from before the removal until its stamp was due. A pause counts as a restart.

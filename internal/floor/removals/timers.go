@@ -53,10 +53,10 @@ func (t *Timers) CancelRemoval(user class.UserID) {
 
 // ExpireRemovals applies a tick with statuses, and returns the students whose removals must end now.
 func (t *Timers) ExpireRemovals(
-	state *replicated.Class, statuses []availability.CoreStatus, watchedCores []link.NodeID, isAbsent AbsenceCheck,
+	state *replicated.Class, statuses []availability.CoreStatus, watchedCores []link.NodeID, isAbsent, hasMissedTeacher AbsenceCheck,
 ) []class.UserID {
 	t.alignTimes(state, uint32(availability.TickInterval/time.Second))
-	expired := append(t.expireIdleRemovals(state), t.expireDelayedRemovals(state, statuses, watchedCores)...)
+	expired := append(t.expireIdleRemovals(state), t.expireDelayedRemovals(state, statuses, watchedCores, hasMissedTeacher)...)
 	expired = append(expired, t.expireCutOffRemovals(state, isAbsent)...)
 	if len(t.Idle)+len(t.Delayed)+len(t.CutOff) == 0 {
 		t.UnixSeconds = 0
