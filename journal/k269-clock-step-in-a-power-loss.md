@@ -37,4 +37,21 @@ The request names the stamp, so it has no effect after a later removal, ban or u
 
 **Tests.** `TestRemovalKeepsItsMinuteThroughAStepOfTheClassClock`, `TestRemovalIsNotRepeatedAfterTheClassWasIdle`.
 
-**Still open.** The student can attend until the repetition has a stamp, which takes a quorum. `TestRemovalKeepsItsMinuteThroughAStepWithoutAQuorum` is expected to fail. After a power loss, it also takes a core's clock file.
+## The removal without a quorum
+
+The student could still attend until the repetition had a stamp. Each core and relay now notes a forward step of its class clock as a *hold*: the removals that were active before it last until a minute after it.
+A node cannot observe a step of its own clock, or one from before it had the class, so heartbeats carry the hold, also to a gateway's WHEP feed. It has class times, and so ends although two relays are each other's parents.
+The cores' repetition follows the hold, and their own record of steps is gone.
+
+**Rejected.** Counting a minute from when a node learns of a removal, while it lacks a quorum. A student who was removed an hour ago would then wait a minute for audio at each new relay.
+
+**The expected failure was wrong.** It took the audience phase for attendance, but a client also has that phase while it waits for its removal to end. The test now checks the frames that are played, and has a case without a step.
+
+**Cost.** About 20 bytes in each heartbeat for a minute after a step, an optional field of wire 8, and `Status.RemovalHold` in the client library.
+
+**Limits.** A waiting student can get media between a step of the relay's own clock and the first heartbeat with the hold, and over WHEP for up to 250 ms. After a power loss, the hold takes a core's clock file.
+
+**Tests.** `TestRemovalKeepsItsMinuteThroughAStepWithoutAQuorum`, `TestHoldProlongsOnlyTheRemovalsThatItsStepsHaveShortened`, and the gateway's `TestRemovalKeepsItsMinuteThroughAStepOfTheClassClock`.
+
+**Still open.** A core cannot tell a jump of its own monotonic clock from a pause. If it is the only one, just the relays that had the class see the step, and they tell only their children.
+Taking each pause for a step would remove students again whose minute has passed. Taking holds from relays would let a stolen one repeat removals. Neither was built. `TestNewRelayKeepsARemovalThroughAStepOfTheOnlyCore` is expected to fail.

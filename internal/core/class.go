@@ -57,7 +57,7 @@ type hostedClass struct {
 	withoutQuorumAt timeline.Instant
 	muteRecorder    muteRecorder
 	quizTimer       quizTimer
-	removalGuard    removalGuard
+	removalRetryAt  timeline.Instant
 	uncommitted     uncommittedLifecycle
 	// pagesReloadAt is when missing pages are requested from floor control, or 0 if none is missing.
 	pagesReloadAt timeline.Instant
@@ -139,9 +139,6 @@ func (h *hostedClass) runPeriodicTasks(now timeline.Instant) {
 	h.recordTeacherGap(now)
 	h.recordAttestedGap(now, classNow)
 	h.reportLostQuorum(now)
-	if timer := &h.quizTimer; timer.classTime != 0 {
-		h.removalGuard.addStep(now, timer.classTime.Add(now.Sub(timer.checkedAt)), classNow)
-	}
 	h.repeatShortenedRemovals(now)
 	h.advanceQuiz(now, classNow)
 	h.reloadMissingPages(now)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/fanout"
 	"zuhra.academy/classroom/internal/floor/attendance"
 	"zuhra.academy/classroom/internal/link"
@@ -89,9 +90,9 @@ func (h *hostedClass) startClockIfDue(now timeline.Instant) {
 	} else {
 		// No clock has measured the time since reached, so the wall clocks may have stepped.
 		h.quizTimer.addStep(now, reached, start)
-		if h.clockBounds.wasInterrupted {
-			h.removalGuard.addStep(now, reached, start)
-		}
 	}
 	h.upstream.Clock.Adjust(now, max(start, reached).Sub(timeline.ClassTime(now)))
+	if !h.childClock.IsSet() && h.clockBounds.wasInterrupted {
+		h.channel.HoldRemovals(now, class.NewRemovalHold(reached, start))
+	}
 }

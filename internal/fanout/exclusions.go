@@ -78,6 +78,11 @@ func (s *Subscriber) requireVerification(previous *wire.Subscription) {
 // reloadExclusions keeps the known exclusions while a new snapshot's list is still on its way.
 func (c *Channel) reloadExclusions() {
 	c.LoadExclusions(&c.admissionState.exclusions)
+	c.enforceAllExclusions()
+}
+
+// enforceAllExclusions makes the next update check every listed student.
+func (c *Channel) enforceAllExclusions() {
 	users := slices.AppendSeq(c.admissionState.unenforced, maps.Keys(c.admissionState.exclusions))
 	slices.Sort(users)
 	c.admissionState.unenforced = slices.Compact(users)
@@ -105,7 +110,7 @@ func (s *Server) enforceExclusion(now timeline.Instant, subscriber *Subscriber) 
 	clock, r := subscriber.channel.clock, &subscriber.channel.admissionState
 	exclusion, isExcluded := r.exclusions[subscriber.Identity.User]
 	isExcluded = isExcluded && subscriber.Identity.Role == link.RoleStudent && exclusion.Since != subscriber.liftedBan &&
-		(!clock.IsSet() || exclusion.IsActive(clock.GetClassTime(now)))
+		(!clock.IsSet() || r.removals.hold.IsExcluded(exclusion, clock.GetClassTime(now)))
 	hasChanged := isExcluded != subscriber.isExcluded
 	if hasChanged {
 		subscriber.isExcluded = isExcluded

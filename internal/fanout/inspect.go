@@ -29,9 +29,10 @@ func (s *Server) Inspect(now timeline.Instant, self link.NodeID, query status.Qu
 		}
 		indexes[inspected.Channel] = len(report.Branches)
 		report.Branches = append(report.Branches, inspected.describeBranch(now, self))
-		if exclusion, isListed := inspected.Channel.admissionState.exclusions[query.User]; isListed && exclusion.IsBan {
+		state := &inspected.Channel.admissionState
+		if exclusion, isListed := state.exclusions[query.User]; isListed && exclusion.IsBan {
 			report.Exclusion = "banned"
-		} else if isListed && exclusion.IsActive(inspected.Upstream.Clock.GetClassTime(now)) {
+		} else if isListed && state.removals.hold.IsExcluded(exclusion, inspected.Upstream.Clock.GetClassTime(now)) {
 			report.Exclusion = "removed"
 		}
 	}

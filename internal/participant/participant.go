@@ -76,6 +76,7 @@ type Participant struct {
 	downlink      downlinkMeter
 	videoLimit    videoLimit
 	handCount     uint32
+	removalHold   class.RemovalHold
 }
 
 // New returns a participant that connects at its first Advance.
@@ -269,7 +270,7 @@ func (p *Participant) GetStatus(now timeline.Instant) Status {
 	if source := p.routes.getSource(); source != nil && source.Session != nil {
 		status.RoundTripTime, status.Node = source.Session.Path.GetRoundTripTime(), source.GetTarget().Node
 	}
-	status.Position = p.player.GetPosition()
+	status.Position, status.RemovalHold = p.player.GetPosition(), p.removalHold
 	p.addStateStatus(&status)
 	p.addLifecycleStatus(now, &status)
 	return status
@@ -322,7 +323,7 @@ func (o upstreamOwner) HandlePage(now timeline.Instant, page *class.PageImage) {
 }
 
 func (o upstreamOwner) HandleHeartbeat(now timeline.Instant, _ *stream.Source, heartbeat *wire.Heartbeat) {
-	o.handCount = heartbeat.HandCount
+	o.handCount, o.removalHold = heartbeat.HandCount, heartbeat.RemovalHold
 	o.evidence.recordHeartbeat(now, heartbeat)
 	o.player.HandleWatermark(heartbeat.Watermark)
 	o.hand.handleCount(now, heartbeat.HandCount)

@@ -185,8 +185,10 @@ func (c *relayedClass) HandleHeartbeat(now timeline.Instant, _ *stream.Source, h
 	c.recordTeacher(now, heartbeat)
 	c.channel.ConfirmEvents(now, heartbeat.EventIndex)
 	c.channel.ConfirmExclusions(now, heartbeat)
+	c.channel.HoldRemovals(now, heartbeat.RemovalHold)
 	c.heartbeat, c.heartbeatExpiry = c.parents.mergeHeartbeat(now, heartbeat), now.Add(2*lateAge)
 	c.heartbeat.HasQuorum = c.heartbeat.HasQuorum && c.worker.floor.ReachesQuorum(now, c.route)
+	c.heartbeat.RemovalHold = c.channel.UpdateRemovalHold(now)
 	c.channel.SetHeartbeat(&c.heartbeat)
 }
 

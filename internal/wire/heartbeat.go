@@ -44,6 +44,8 @@ type Heartbeat struct {
 	// open its epoch. Both are zero unless MissesCore is set.
 	TeacherSession uint64
 	AwaitsEpoch    bool
+	// RemovalHold is zero unless the sender knows of an active one.
+	RemovalHold class.RemovalHold
 }
 
 // minStaleAge exceeds the interval at which a teacher without media shows that it is there.
@@ -93,7 +95,7 @@ const MaxAudioAge = time.Second
 
 const hopCountShift, reachShift, reachMask, missesCoreShift = 2, 5, 3, 7
 
-// extendedReach in the path's byte says that a second byte has the Reach and two flags, and that TeacherSession follows.
+// extendedReach in the path's byte says that a second byte has the Reach and three flags, and that TeacherSession follows.
 const extendedReach, lacksRelaysShift = 3, 2
 
 // AppendHeartbeat appends a ChunkHeartbeat.
@@ -105,9 +107,14 @@ func AppendHeartbeat(dst []byte, h *Heartbeat) []byte {
 	dst = codec.AppendUint(appendMilliseconds(dst, h.TeacherAge), h.Epoch)
 	flags := packFlags(h.MissesCore)<<missesCoreShift | packFlags(h.HasChildren, h.HasQuorum)
 	flags |= h.HopCount << hopCountShift
-	if h.LacksRelays || h.TeacherSession != 0 {
-		dst = append(dst, extendedReach<<reachShift|flags, packFlags(h.LacksRelays, h.AwaitsEpoch)<<lacksRelaysShift|byte(h.Reach))
-		return codec.AppendUint(dst, h.TeacherSession)
+	if hasHold := h.RemovalHold != (class.RemovalHold{}); h.LacksRelays || h.TeacherSession != 0 || hasHold {
+		extension := packFlags(h.LacksRelays, h.AwaitsEpoch, hasHold)<<lacksRelaysShift | byte(h.Reach)
+		dst = codec.AppendUint(append(dst, extendedReach<<reachShift|flags, extension), h.TeacherSession)
+		if hasHold {
+			dst = codec.AppendUint(dst, h.RemovalHold.FirstFrom)
+			dst = codec.AppendUint(codec.AppendUint(dst, h.RemovalHold.From), h.RemovalHold.To)
+		}
+		return dst
 	}
 	return append(dst, byte(h.Reach)<<reachShift|flags)
 }
@@ -130,6 +137,9 @@ func readHeartbeat(r *codec.Reader) Heartbeat {
 		heartbeat.Reach, heartbeat.LacksRelays = Reach(extension&reachMask), extension>>lacksRelaysShift&1 != 0
 		heartbeat.AwaitsEpoch = extension>>lacksRelaysShift&2 != 0
 		heartbeat.TeacherSession = r.ReadUint(math.MaxUint64)
+		if extension>>lacksRelaysShift&4 != 0 {
+			heartbeat.RemovalHold = class.RemovalHold{FirstFrom: readClassTime(r), From: readClassTime(r), To: readClassTime(r)}
+		}
 	}
 	if heartbeat.Reach > ReachCores {
 		r.Fail()

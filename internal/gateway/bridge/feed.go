@@ -83,10 +83,11 @@ type feed struct {
 	viewers map[*viewer]struct{}
 	slides  map[client.SlideID]feedSlide
 	// position is the newest class time of a frame, an event or the source's clock, and positionAt its local time.
-	position   client.ClassTime
-	positionAt client.Instant
-	screen     view.Screen
-	presence   view.Presence
+	position    client.ClassTime
+	positionAt  client.Instant
+	removalHold class.RemovalHold
+	screen      view.Screen
+	presence    view.Presence
 }
 
 func (s *Server) newFeed(key feedKey) *feed {
@@ -218,6 +219,10 @@ func (f *feed) exchangeStatus(source statusSource) {
 	f.modelMutex.Lock()
 	f.mutex.Lock()
 	f.presence.Update(now, status.Lifecycle, &f.model.State, f.broadcastEvent)
+	if status.RemovalHold != f.removalHold {
+		f.removalHold = status.RemovalHold
+		f.cancelExcludedViewers()
+	}
 	f.modelMutex.Unlock()
 	if status.Position != 0 {
 		// The class clock can step back.
@@ -280,6 +285,11 @@ func (f *feed) updateModel(stamp client.ClassTime, update func()) {
 		// A snapshot is older than the newest bans, which playout applies within MaxDelay.
 		time.AfterFunc(playout.MaxDelay, func() { close(f.ready) })
 	}
+	f.cancelExcludedViewers()
+}
+
+// cancelExcludedViewers needs both mutexes.
+func (f *feed) cancelExcludedViewers() {
 	if len(f.model.State.Exclusions) > 0 {
 		for v := range f.viewers {
 			if err := f.checkExclusion(v); err != nil {
@@ -297,7 +307,7 @@ func (f *feed) advancePosition(position client.ClassTime) {
 
 func (f *feed) checkExclusion(v *viewer) error {
 	switch exclusion, isListed := f.model.State.Exclusions[v.owner.user]; {
-	case !isListed || !v.isStudent || !exclusion.IsActive(f.position.Add(client.ReadClock().Sub(f.positionAt))):
+	case !isListed || !v.isStudent || !f.removalHold.IsExcluded(exclusion, f.position.Add(client.ReadClock().Sub(f.positionAt))):
 		return nil
 	case exclusion.IsBan:
 		return errBanned

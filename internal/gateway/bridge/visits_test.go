@@ -67,3 +67,15 @@ func TestRemovalExpiresInAClassWithoutMedia(t *testing.T) {
 		}
 	}
 }
+
+func TestRemovalKeepsItsMinuteThroughAStepOfTheClassClock(t *testing.T) {
+	f, hold := &feed{}, class.NewRemovalHold(timeline.ClassOrigin.Add(time.Second), timeline.ClassOrigin.Add(time.Hour))
+	f.model.State.Exclusions = class.Exclusions{"student": {Since: timeline.ClassOrigin}}
+	v := &viewer{session: &session{owner: owner{user: "student"}}, isStudent: true}
+	for age, expected := range map[time.Duration]error{class.RemovalDuration / 2: errRemoved, class.RemovalDuration: nil} {
+		f.exchangeStatus(fixedStatus{Position: hold.To.Add(age), RemovalHold: hold})
+		if err := f.checkExclusion(v); !errors.Is(err, expected) {
+			t.Errorf("%v after the step, the error is %v, expected %v", age, err, expected)
+		}
+	}
+}

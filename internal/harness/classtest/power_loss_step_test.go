@@ -10,7 +10,6 @@ import (
 	"zuhra.academy/classroom/internal/floor/attendance"
 	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
-	"zuhra.academy/classroom/internal/participant"
 	"zuhra.academy/classroom/internal/wire"
 )
 
@@ -92,18 +91,62 @@ func TestRemovalIsNotRepeatedAfterTheClassWasIdle(t *testing.T) {
 	student.checkHears(teacher)
 }
 
-func TestRemovalKeepsItsMinuteThroughAStepWithoutAQuorum(t *testing.T) {
+// checkRemovalWithoutAQuorum returns an error if the removed student gets media early after stepClock.
+func checkRemovalWithoutAQuorum(t *testing.T, stepClock func(c *cluster)) (err error) {
 	c, _, student := removeStudent(t)
+	removedAt := c.GetTime()
 	c.setFloorCutOff(true)
-	c.processes[secondCore].StepClock(10 * time.Minute)
+	stepClock(c)
+	c.setFloorCutOff(true)
 	c.RunFor(5 * time.Second)
 	student = c.join(link.RoleStudent, student.identity.User, cleanLink)
-	c.RunFor(5 * time.Second)
-	var err error
-	if student.GetStatus(student.host.GetInstant()).Phase == participant.PhaseAudience {
+	if c.RunUntil(removedAt + class.RemovalDuration - time.Second); len(student.played)+len(student.shown) > 0 {
 		err = errors.New("the student attends within the removal's minute")
 	}
-	knownbug.ExpectFailure(t, "K269", err)
+	c.RunFor(10 * time.Second)
+	student.waitUntilPlaying()
+	return err
+}
+
+func (c *cluster) stepOnlyCore() {
+	c.processes[secondCore].Kill()
+	c.processes[firstCore].StepClock(10 * time.Minute)
+}
+
+func TestRemovalKeepsItsMinuteThroughAStepWithoutAQuorum(t *testing.T) {
+	stepCore := func(c *cluster) { c.processes[secondCore].StepClock(10 * time.Minute) }
+	for name, stepClock := range map[string]func(c *cluster){
+		"no step": func(*cluster) {},
+		"a core":  stepCore,
+		"a relay": func(c *cluster) { c.processes[firstRelay].StepClock(time.Hour) },
+		"the only core, with an audience": func(c *cluster) {
+			c.joinStudents(2, cleanLink)
+			c.RunFor(3 * time.Second)
+			c.stepOnlyCore()
+		},
+		"two steps": func(c *cluster) {
+			stepCore(c)
+			c.RunFor(2 * time.Second)
+			c.processes[firstCore].StepClock(10 * time.Minute)
+		},
+		"a core, before the relays restart": func(c *cluster) {
+			stepCore(c)
+			c.restartNodes(firstRelay, secondRelay)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if err := checkRemovalWithoutAQuorum(t, stepClock); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestNewRelayKeepsARemovalThroughAStepOfTheOnlyCore(t *testing.T) {
+	knownbug.ExpectFailure(t, "K269", checkRemovalWithoutAQuorum(t, func(c *cluster) {
+		c.stepOnlyCore()
+		c.restartNodes(firstRelay, secondRelay)
+	}))
 }
 
 func TestAttendanceKeepsOneClockThroughAStepBackInAPowerLoss(t *testing.T) {
