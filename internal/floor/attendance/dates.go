@@ -49,12 +49,11 @@ func isWithinSkew(firstUnixSeconds, secondUnixSeconds int64) bool {
 // GetDatedPeriods returns the argument for CorrectTime, which is valid until the register's next change.
 func (a *Register) GetDatedPeriods() []DatedPeriod { return a.history.DatedPeriods }
 
-// getOriginAfter returns OriginUnixSeconds, unless that dates p before the end of first, which was recorded earlier. The wall clock has
-// then stepped back, and p follows first at once, so that a report has one clock. An origin that agrees with the creation stays.
-func (p DatedPeriod) getOriginAfter(first DatedPeriod, startUnixSeconds uint32) int64 {
-	earliest := first.OriginUnixSeconds + int64(first.End.Sub(p.Start)/time.Second)
-	if p == first || isWithinSkew(p.OriginUnixSeconds, int64(startUnixSeconds)) ||
-		p.OriginUnixSeconds >= earliest-replicated.MaxClockSkewSeconds {
+// getOriginAfter returns OriginUnixSeconds, unless that dates p before the end of previous, whose origin is corrected. The wall clock has
+// then stepped back, and p follows previous at once, so that a report has one clock. An origin that agrees with the creation stays.
+func (p DatedPeriod) getOriginAfter(previous DatedPeriod, startUnixSeconds uint32) int64 {
+	earliest := previous.OriginUnixSeconds + int64(previous.End.Sub(p.Start)/time.Second)
+	if isWithinSkew(p.OriginUnixSeconds, int64(startUnixSeconds)) || p.OriginUnixSeconds >= earliest-replicated.MaxClockSkewSeconds {
 		return p.OriginUnixSeconds
 	}
 	return earliest
@@ -63,9 +62,14 @@ func (p DatedPeriod) getOriginAfter(first DatedPeriod, startUnixSeconds uint32) 
 // CorrectTime makes classTime count from the class's creation at startUnixSeconds, by the nearest of periods.
 func CorrectTime(classTime timeline.ClassTime, periods []DatedPeriod, startUnixSeconds uint32) timeline.ClassTime {
 	origin, minDistance := int64(startUnixSeconds), timeline.ClassTime(math.MaxInt64)
-	for _, period := range periods {
+	var previous DatedPeriod
+	for index, period := range periods {
+		if index > 0 {
+			period.OriginUnixSeconds = period.getOriginAfter(previous, startUnixSeconds)
+		}
+		previous = period
 		if distance := max(period.Start-classTime, classTime-period.End, 0); distance <= minDistance {
-			origin, minDistance = period.getOriginAfter(periods[0], startUnixSeconds), distance
+			origin, minDistance = period.OriginUnixSeconds, distance
 		}
 	}
 	if classTime == 0 || isWithinSkew(origin, int64(startUnixSeconds)) {
