@@ -50,11 +50,12 @@ func TestAnswerAtARelayWhoseReportsAreRefusedCounts(t *testing.T) {
 				c.RunUntil(keyLoadTime)
 				quiz := &teacher.state.Prompts.Quiz
 				teacher.failIf((quiz.Phase == class.QuizRevealed) != (keyDelay > attendance.MaxRevealWait), "unexpected phase", quiz.Phase)
-				student.failIf(student.answers[sequence].Outcome != class.OutcomePending, "expected a pending answer", student.answers[sequence])
+				answer := student.answers[sequence]
+				student.failIf(answer.Outcome != class.OutcomePending, "expected a pending answer", answer)
 				c.lacksProofKey = false
 				c.RunFor(attendance.MaxRevealWait)
 				student.requireOutcome(sequence, 0)
-				teacher.failIf(quiz.Phase != class.QuizRevealed || quiz.Results.Counts[correctChoice-1] != 1, "the answer is not counted", *quiz)
+				teacher.failIf(quiz.Phase != class.QuizRevealed || quiz.Results.Counts[correctChoice-1] != 1, "unexpected counts", *quiz)
 			})
 		}
 	}
