@@ -21,12 +21,11 @@ func TestStolenGatewayCannotWithholdItsRevocationFromARelay(t *testing.T) {
 		IsCurrent bool               `cbor:"1,keyasint"`
 		Update    *membership.Update `cbor:"2,keyasint"`
 	}
-	// No later roster has a higher revision.
-	forged := membership.Roster{Version: membership.Version{Revision: 1 << 63}}
-	reply := floor.EncodeBody(&syncMessage{true, &membership.Update{Roster: forged}})
-
 	cluster, stolen := startTwoGatewayCluster(t)
 	honest, relay := cluster.Config.GetNodes(config.RoleGateway)[0], cluster.Config.GetNodes(config.RoleRelay)[0]
+	// No later roster has a higher revision.
+	forged := membership.Roster{Version: membership.Version{Revision: 1 << 63}, RevokedCertificates: [][32]byte{honest.Fingerprint}}
+	reply := floor.EncodeBody(&syncMessage{true, &membership.Update{Roster: forged}})
 	waitForOutput(t, cluster, "member list", stolen.Name+` .* active`)
 	requireSuccess(t, cluster.KillNode(stolen.ID))
 	secrets := requireValue(cluster.Config.LoadSecrets(stolen))
@@ -58,4 +57,11 @@ func TestStolenGatewayCannotWithholdItsRevocationFromARelay(t *testing.T) {
 		return hasDroppedGateway(cluster.Config.GetNodes(config.RoleRelay)[1])
 	})
 	waitUntil(t, "the relay has dropped the gateway that it follows", func() bool { return hasDroppedGateway(relay) })
+
+	// The relay learns of a later revocation only if it has discarded the forged revision.
+	otherRelay := cluster.Config.GetNodes(config.RoleRelay)[1].ID
+	edited.Nodes = slices.DeleteFunc(edited.Nodes, func(node config.Node) bool { return node.ID == otherRelay })
+	requireSuccess(t, edited.Save(cluster.ConfigPath))
+	requireSuccess(t, cluster.ReloadNode(honest.ID))
+	waitUntil(t, "the relay has dropped the other relay", func() bool { return hasDroppedGateway(relay) })
 }

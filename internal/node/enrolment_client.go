@@ -163,7 +163,7 @@ func (p *process) maintainEnrolment(ctx context.Context) error {
 			return errIdentityChanged
 		default:
 			// The reply may name other gateways.
-			sendSignal(p.members.Changes)
+			p.addGatewayLists(e.identity.Reply.GatewayLists...)
 		}
 		if e.getCertificateAge(p.clock) > renewalAge {
 			e.firstURLIndex++

@@ -63,19 +63,24 @@ func (s *membershipService) handleRequest(from link.Address, _ uint8, message []
 		return false
 	}
 	p.queries.routes.contactTimes.Store(from.Node, time.Now())
-	update := p.members.GetRoster().NewAuditedUpdate(request.Known, request.Gateways)
+	roster, lists := p.members.GetRoster(), p.members.GetGatewayLists()
+	reply := syncReply{Update: roster.NewUpdate(request.Known), GatewayLists: lists.SelectSigned(request.GatewayListTimes...)}
 	if request.IsAudit {
-		if update != nil {
-			p.mesh.GetPort(membershipPort).Send(from, floor.EncodeBody(&syncReply{Update: update}))
+		if reply.Update != nil || len(reply.GatewayLists) > 0 {
+			p.mesh.GetPort(membershipPort).Send(from, floor.EncodeBody(&reply))
 		}
 		return true
 	}
-	reply := syncReply{IsCurrent: s.recordRequest(sender, &request)}
+	reply.IsCurrent = s.recordRequest(sender, &request)
 	if sender.Role == config.RoleGateway {
+		p.addGatewayLists(request.GatewayLists...)
 		return true
 	}
 	p.usage.addUsage(request.Usage...)
-	reply.Update, reply.Moves = update, s.planMoves(sender.ID)
+	reply.Moves = s.planMoves(sender.ID)
+	if request.NeedsRoster && reply.IsCurrent {
+		reply.Update, reply.Roster = nil, p.members.GetRoster()
+	}
 	if reply.IsCurrent && p.clock.IsSet() {
 		reply.UnixSeconds = uint32(p.clock.GetTime().Unix())
 	}
@@ -133,7 +138,9 @@ func (s *membershipService) recordRequest(sender *config.Node, request *syncRequ
 func (s *membershipService) shareContacts() time.Duration {
 	own := s.process.findUnregisteredDescription(s.registrar.GetRoster())
 	s.mutex.Lock()
-	message := floor.EncodeBody(&syncRequest{Description: own, Contacts: s.liveness.TakeDirectContacts()})
+	message := floor.EncodeBody(&syncRequest{
+		Description: own, Contacts: s.liveness.TakeDirectContacts(), GatewayLists: s.process.members.GetGatewayLists().SelectSigned(),
+	})
 	s.mutex.Unlock()
 	for _, other := range s.process.settings.Load().gateways {
 		if other.ID != s.process.self.ID {
