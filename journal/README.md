@@ -638,4 +638,5 @@ Decisions:
 - [K280 and K284: A hand that one relay had refused was raised by the other](k280-refused-hand-is-raised.md)
 - [K285: Slow clocks on the directory's replicas deleted a class within a minute of its end](k285-retention-by-a-slow-directory.md)
 - [K286: After two steps back of the floor nodes' clocks, `last_seen` equaled `first_joined`](k286-dates-after-two-steps.md)
+- [K287: After a restore, every later recording lacked its slides](k287-recorders-read-no-file-after-a-restore.md)
 - [Runs and details that left the manual after 4a4d6b9f](manual-details-4a4d6b9f.md)

@@ -95,6 +95,8 @@ func (c *exportRecordingCommand) Run(ctx context.Context, parent *recordingComma
 			} else if gap.Track == string(recording.TrackStrokes) {
 				fmt.Fprintf(os.Stderr, "warning: from %.0f s to %.0f s, the board may lack long strokes\n",
 					gap.StartSeconds, gap.EndSeconds)
+			} else if gap.Track == string(recording.TrackSlides) {
+				fmt.Fprintf(os.Stderr, "warning: the slide that is first shown at %.0f s is missing\n", gap.StartSeconds)
 			} else {
 				fmt.Fprintf(os.Stderr, "warning: at %.0f s, track %s lacks %.2f s\n", gap.StartSeconds, gap.Track, gap.MissingSeconds)
 			}

@@ -47,5 +47,5 @@ func isReadMessage(message Message) bool {
 func isRecordedFileRead(body []byte) bool {
 	var batch Batch
 	return DecodeBody(body, &batch) == nil && batch.Read != nil && (batch.Read.File.IsEventFile() || batch.Read.File < BoardFile) &&
-		bytes.Equal(body, EncodeBody(&Batch{Read: batch.Read}))
+		bytes.Equal(body, EncodeBody(&Batch{Read: batch.Read, LogEpoch: batch.LogEpoch}))
 }

@@ -639,7 +639,7 @@ components:
           items:
             type: object
             properties:
-              track: {type: string, enum: [audio, events, coverage, strokes, speech], description: "With coverage, any track may lack something. With speech, a voice was removed after a late release. With strokes, the board may lack long strokes"}
+              track: {type: string, enum: [audio, events, coverage, strokes, slide, speech], description: "With coverage, any track may lack something. With speech, a voice was removed after a late release. With strokes, the board may lack long strokes. With slide, the slide that is first shown here is missing"}
               start_seconds: {type: number}
               end_seconds: {type: number}
               missing_seconds: {type: number, description: The length of the gap in the class}

@@ -2,6 +2,7 @@ package recording
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -124,6 +125,16 @@ func (s *Summary) FindGaps() (gaps []Gap) {
 				gaps = append(gaps, Gap{TrackCoverage, Interval{covered, interval.Start}})
 			}
 			covered = max(covered, interval.End)
+		}
+	}
+	return gaps
+}
+
+// FindSlideGaps returns a gap of one segment where each slide without an image is first shown.
+func (s *Summary) FindSlideGaps() (gaps []Gap) {
+	for _, id := range slices.Sorted(maps.Keys(s.SlideTimes)) {
+		if stamp := s.SlideTimes[id]; s.SlideSizes[id] == 0 {
+			gaps = append(gaps, Gap{TrackSlides, Interval{stamp, stamp.Add(SegmentDuration)}})
 		}
 	}
 	return gaps

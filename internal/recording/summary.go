@@ -27,6 +27,8 @@ type Summary struct {
 	Chapters   map[class.EventIndex]Chapter
 	Speakers   map[class.EventIndex]class.UserID
 	SlideSizes map[class.SlideID]int
+	// SlideTimes has the stamp at which students first saw each slide.
+	SlideTimes map[class.SlideID]timeline.ClassTime
 	// Releases is indexed by the event.
 	Releases map[class.EventIndex]Release
 	Mutes    map[Mute]bool
@@ -77,7 +79,7 @@ func newSummary() *Summary {
 	return &Summary{
 		Segments: map[uint32]SegmentSummary{}, Chapters: map[class.EventIndex]Chapter{}, Speakers: map[class.EventIndex]class.UserID{},
 		SlideSizes: map[class.SlideID]int{}, StrokeTimes: map[string]timeline.ClassTime{}, Releases: map[class.EventIndex]Release{},
-		Mutes: map[Mute]bool{}, Objects: map[uint32][]Fingerprint{},
+		Mutes: map[Mute]bool{}, Objects: map[uint32][]Fingerprint{}, SlideTimes: map[class.SlideID]timeline.ClassTime{},
 	}
 }
 
@@ -96,6 +98,7 @@ func (p *Part) BuildSummary() *Summary {
 	}
 	for index := range p.Entries {
 		s.addEntry(&p.Entries[index])
+		s.addShownSlide(&p.Entries[index])
 	}
 	maps.Copy(s.Mutes, p.Mutes)
 	s.LateSpeech = p.LateSpeech
@@ -169,6 +172,21 @@ func (s *Summary) addEntry(entry *Entry) {
 	}
 }
 
+// addShownSlide relies on a checkpoint at each change of the shown page, and on the omission of other pages' events.
+func (s *Summary) addShownSlide(entry *Entry) {
+	var id class.SlideID
+	if event := entry.Event; event != nil && event.Kind == class.EventBoard && event.Board.Kind == class.BoardSetSlide {
+		id = event.Board.Slide.ID
+	} else if len(entry.Checkpoint) > 0 {
+		// An invalid checkpoint yields an empty board.
+		state, _ := class.DecodeState(entry.Checkpoint)
+		id = state.Board.GetSlide(state.Board.CurrentPage).ID
+	}
+	if id != 0 {
+		s.SlideTimes[id] = getEarlierTime(s.SlideTimes[id], entry.Stamp)
+	}
+}
+
 // getEarlierTime treats 0 as unknown.
 func getEarlierTime(a, b timeline.ClassTime) timeline.ClassTime {
 	return min(cmp.Or(a, b), cmp.Or(b, a))
@@ -210,6 +228,9 @@ func MergeSummaries(sources []Summaries, hasStrokes bool) Summaries {
 			maps.Copy(s.Releases, other.Releases)
 			maps.Copy(s.Mutes, other.Mutes)
 			maps.Copy(s.SlideSizes, other.SlideSizes)
+			for id, stamp := range other.SlideTimes {
+				s.SlideTimes[id] = getEarlierTime(s.SlideTimes[id], stamp)
+			}
 			if hasStrokes {
 				for key, stamp := range other.StrokeTimes {
 					s.StrokeTimes[key] = getEarlierTime(s.StrokeTimes[key], stamp)

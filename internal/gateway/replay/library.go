@@ -79,7 +79,7 @@ func isRecorderGap(gap api.RecordingGap) bool {
 	case recording.TrackCoverage:
 		return gap.MissingSeconds >= minCoverageGap.Seconds()
 	default:
-		return gap.Track == string(recording.TrackEvents)
+		return gap.Track == string(recording.TrackEvents) || gap.Track == string(recording.TrackSlides)
 	}
 }
 

@@ -39,6 +39,10 @@ func buildTimeline(
 		if isFinal && index == len(epochs)-1 && !summary.HasEnded {
 			gaps = append(gaps, findEndGaps(summary, classEnd)...)
 		}
+		// In a running class, an image follows its event.
+		if isFinal {
+			gaps = append(gaps, summary.FindSlideGaps()...)
+		}
 		if repair := repairs[epoch]; repair != nil {
 			gaps = append(gaps, repair.Gaps...)
 		}

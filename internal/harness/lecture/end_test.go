@@ -60,6 +60,18 @@ func TestMissingLastEventsAreMarkedAndServedOnceTheyArrive(t *testing.T) {
 	}
 }
 
+func TestEachMissingSlideIsAGapWhereItIsFirstShown(t *testing.T) {
+	objects := generateLecture(PageDuration + 8*time.Second)
+	for page := range uint32(2) {
+		_, others := splitByKey(objects, func(key recording.Key) bool { return key.Track == recording.TrackSlides && key.Number == page+1 })
+		gaps := StartCluster(t, others).readTimeline(t).Gaps
+		expected := float64(page) * PageDuration.Seconds()
+		if len(gaps) != 1 || gaps[0].Track != "slide" || gaps[0].StartSeconds != expected {
+			t.Errorf("without the slide of page %d, gaps = %+v, expected one of the slides at %.0f s", page, gaps, expected)
+		}
+	}
+}
+
 func TestObjectThatIsDamagedInEveryCopyIsAGap(t *testing.T) {
 	damaged, intact := splitByKey(generateLecture(12*time.Second), func(key recording.Key) bool {
 		return key.Track == recording.TrackAudio && key.Number == FirstSegment+1

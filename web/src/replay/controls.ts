@@ -186,10 +186,11 @@ export class Controls {
     const current = timeline.manifest.gaps.filter(
       (gap) => gap.start_seconds <= position && position < gap.end_seconds + GAP_NOTICE_SECONDS,
     );
-    const losses = current.filter(({ track }) => track !== "strokes");
+    const losses = current.filter(({ track }) => track !== "strokes" && track !== "slide");
     const seconds = Math.max(0, ...losses.map(({ missing_seconds }) => missing_seconds));
     if (seconds >= MIN_SHOWN_GAP_SECONDS)
       return getReplayString("gap", { duration: formatDuration(Math.ceil(seconds)) });
+    if (current.some(({ track }) => track === "slide")) return getReplayString("gap.slide");
     return losses.length < current.length ? getReplayString("gap.strokes") : "";
   }
 }

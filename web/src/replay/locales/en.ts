@@ -19,6 +19,7 @@ export const en = {
   loading: "Loading…",
   retrying: "The servers cannot be reached. Trying again…",
   gap: "The recording lacks {duration} here.",
+  "gap.slide": "The recording lacks this page's slide.",
   "gap.strokes": "Some writing may be missing from this page.",
   strokeHint: "Tap any writing to hear it explained.",
   "download.start": "Download ({size} MB)",
