@@ -16,6 +16,11 @@ The [inheritance through tmpfs](k134-floor-stops.md) had meanwhile fixed the ori
 
 **Cost.** A small synced write a second on each gateway, and an optional field of format 9. A lead now outlasts a stop of the whole cluster.
 
-**Limit.** Numbers can still decrease if no gateway that ran during the joins returns with its disk, and a clock has also stepped in that same loss of the quorum. No surviving state then depends on those joins.
+**The double fault.** Numbers still decreased if no gateway that ran during the joins returned with its disk, and the directory had not learned the clock's lead. The first guess, that no surviving state depends on those joins, was wrong:
+on real processes, the student's earlier session stayed connected, and a later join did not replace it. Each core now sends the gateways the time of the newest session that it has verified, four times a second.
+A student's counts only once a relay has announced it with its proof, so a stolen relay cannot advance the clock.
 
-**Tests.** `TestSessionClockSurvivesARebootWithoutTheDirectory`, `TestStoredSessionClockCountsOnlyTimeThatHasPassed` and `TestFirstListContinuesASessionClockThatIsAheadOfTheWallClock`.
+**Still open.** If the cores have restarted too, only the clients have those numbers, until one reconnects. A gateway cannot know of them, so no fix is possible without refusing joins for good.
+A join that precedes the first message of a core can also get a lower number. Joining again then works. `TestSessionNumbersGrowWithoutAnySurvivingState` is expected to fail.
+
+**Tests.** `TestSessionNumbersGrowAfterEveryGatewayLosesItsDiskWithoutAQuorum`, `TestSessionClockSurvivesARebootWithoutTheDirectory`, `TestStoredSessionClockCountsOnlyTimeThatHasPassed` and `TestFirstListContinuesASessionClockThatIsAheadOfTheWallClock`.

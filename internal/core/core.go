@@ -131,9 +131,16 @@ func (c *Core) HandleOpen(now timeline.Instant, conn link.ConnID, peer *link.Ide
 	hosted := c.hostClass(now, peer.Class)
 	hosted.hasSignedCores = hosted.hasSignedCores || peer.Role.IsStaff() && peer.Class.Cores == hosted.route.Cores
 	hosted.isRecorded = hosted.isRecorded || peer.Role.IsStaff() && peer.IsRecorded
+	if peer.Role.IsStaff() {
+		// A student's number counts once it is announced with its proof, because a relay can seal that ticket.
+		c.sessions.NewestSession = max(c.sessions.NewestSession, peer.Session)
+	}
 	hosted.newestSession = max(hosted.newestSession, getPersonSession(peer))
 	hosted.addSubscriber(now, c.server.AddSubscriber(now, conn, peer, hosted.channel))
 }
+
+// GetNewestSession returns the highest session number that this process has verified, or 0.
+func (c *Core) GetNewestSession() uint64 { return c.sessions.NewestSession }
 
 // hostClass returns the class of route, and starts hosting it if necessary.
 func (c *Core) hostClass(now timeline.Instant, route link.ClassRoute) *hostedClass {

@@ -9,7 +9,7 @@ import (
 
 // SessionClock numbers sessions in the order of their joins at any gateway, to within the delay between gateways. The
 // wall clock only seeds it: it then runs on the monotonic clock, and moves forward to any later reading of a peer's,
-// or of the directory's.
+// of a core's, or of the directory's.
 type SessionClock struct {
 	mutex sync.Mutex
 	// The clock read origin at originAt.

@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -20,4 +22,12 @@ func TestLaterJoinHasTheHigherSessionWhateverTheWallClocks(t *testing.T) {
 		}
 		previous = session
 	}
+}
+
+func TestSessionNumbersGrowWithoutAnySurvivingState(t *testing.T) {
+	var err error
+	if older := NewSessionClock(time.Now().Add(time.Hour)).takeSession(1); NewSessionClock(time.Now()).takeSession(1) < older {
+		err = errors.New("a gateway with a corrected wall clock gives a lower number than an offline client has")
+	}
+	knownbug.ExpectFailure(t, "K261", err)
 }

@@ -130,7 +130,9 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 		return true
 	})
 	p.startTask(ctx, directory.run)
-	p.startTask(ctx, func(ctx context.Context) error { return p.sendSessionClock(ctx, server.SessionClock) })
+	p.startTask(ctx, func(ctx context.Context) error {
+		return p.sendSessionClock(ctx, func() time.Duration { return server.SessionClock.Merge(0) })
+	})
 	p.startTask(ctx, func(ctx context.Context) error { return p.sendLoadSummaries(ctx, server) })
 	p.startTask(ctx, func(ctx context.Context) error {
 		server.Run(ctx)

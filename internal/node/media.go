@@ -94,6 +94,14 @@ func (p *process) startCore(ctx context.Context) (role, error) {
 		})
 		return nil
 	})
+	p.startTask(ctx, func(ctx context.Context) error {
+		var newestSession atomic.Uint64
+		return p.sendSessionClock(ctx, func() time.Duration {
+			// This fails only when the node stops.
+			_ = media.server.GetEndpoint(0).Call(ctx, func(timeline.Instant) { newestSession.Store(machine.GetNewestSession()) })
+			return link.GetSessionTime(newestSession.Load())
+		})
+	})
 	return media.getRole(p.self.Role), nil
 }
 

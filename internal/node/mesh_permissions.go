@@ -64,6 +64,7 @@ var meshPermissions = func() map[meshRoute]messageFilter {
 
 		{roles{core}, roles{floorNode}, []uint8{workerPort}, permitIf(isShardMessage)},
 		{roles{core}, roles{gateway}, []uint8{directoryPort}, permitIf(isAliveMessage)},
+		{roles{core}, roles{gateway}, []uint8{sessionClockPort}, permitAll},
 		{roles{core}, roles{gateway}, []uint8{presencePort}, permitIf(presence.IsMessage)},
 		{roles{core}, roles{relayNode}, []uint8{workerPort}, permitIf(presence.IsMessage)},
 		{roles{core}, roles{core, relayNode, recorderNode}, []uint8{addressPort}, permitAll},

@@ -77,7 +77,7 @@ func TestEachRoleSendsOnlyItsOwnMessagesOnTheMesh(t *testing.T) {
 		"floor>gateway:2": "floor.", "floor>recorder:1": "floor.", "floor>recorder:2": "floor.",
 
 		"core>floor:0": "floor.shard.", "core>gateway:0": "alive", "core>gateway:4": "sessions", "core>relay:0": "sessions",
-		"core>core:251": "*", "core>relay:251": "*", "core>recorder:251": "*",
+		"core>gateway:3": "*", "core>core:251": "*", "core>relay:251": "*", "core>recorder:251": "*",
 
 		"relay>floor:0": "floor.shard.probe floor.shard.hand", "relay>gateway:1": "ownLoad", "relay>core:0": "sessions",
 		"relay>core:251": "addressRequest", "relay>relay:0": "probe",

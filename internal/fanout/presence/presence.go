@@ -90,6 +90,8 @@ type record struct {
 type Registry struct {
 	current, previous map[Person]record
 	rotateAt          timeline.Instant
+	// NewestSession is the highest that has been announced.
+	NewestSession uint64
 }
 
 // Advance forgets the sessions that have not been announced for a generation.
@@ -104,6 +106,7 @@ func (r *Registry) Advance(now timeline.Instant) {
 func (r *Registry) HandleMessage(now timeline.Instant, from link.Address, message []byte, mesh link.Mesh) bool {
 	return ReadSessions(message, func(person Person, session uint64) {
 		r.Advance(now)
+		r.NewestSession = max(r.NewestSession, session)
 		known, isFound := r.current[person]
 		if !isFound {
 			known = r.previous[person]

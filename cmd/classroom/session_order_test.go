@@ -1,0 +1,53 @@
+package main
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/client"
+	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/config"
+	localcluster "zuhra.academy/classroom/internal/dev/cluster"
+	"zuhra.academy/classroom/internal/floor"
+)
+
+// restartGateways calls whileStopped with the prefix of each gateway's files, while none of them runs.
+func restartGateways(t *testing.T, cluster *localcluster.Cluster, whileStopped func(pathPrefix string)) {
+	gateways := cluster.Config.GetNodes(config.RoleGateway)
+	for _, gateway := range gateways {
+		requireSuccess(t, cluster.KillNode(gateway.ID))
+		whileStopped(cluster.Config.GetDataDirectory(gateway))
+	}
+	for _, gateway := range gateways {
+		requireSuccess(t, cluster.StartNode(gateway.ID))
+	}
+}
+
+func TestSessionNumbersGrowAfterEveryGatewayLosesItsDiskWithoutAQuorum(t *testing.T) {
+	ctx, cluster, _ := startClass(t)
+	requireSuccess(t, attemptJoin(t, cluster, auth.RoleStudent))
+	killFloorNodes(t, cluster)
+	restartGateways(t, cluster, func(pathPrefix string) {
+		// The session clock gets a lead that the directory never learns.
+		stored := []map[int]int64{{1: time.Now().Add(time.Hour).UnixNano()}}
+		requireSuccess(t, os.WriteFile(pathPrefix+".session-clock", floor.EncodeBody(stored), 0o600))
+	})
+	requireSuccess(t, attemptJoin(t, cluster, auth.RoleStudent))
+	older := joinClass(t, cluster, "north", auth.RoleStudent, "student")
+	older.waitForAudio(t, teacherAuthor)
+	restartGateways(t, cluster, func(pathPrefix string) {
+		requireSuccess(t, os.Remove(pathPrefix+".session-clock"))
+		requireSuccess(t, os.Remove(pathPrefix+".classes"))
+	})
+	for _, id := range cluster.Config.GetNodeIDs(config.RoleFloor) {
+		requireSuccess(t, cluster.StartNode(id))
+	}
+	waitUntil(t, "status passes", func() bool {
+		status, err := cluster.GetAdminClient().GetStatus(ctx)
+		return err == nil && len(status.Problems) == 0
+	})
+	newer := joinClass(t, cluster, "north", auth.RoleStudent, "student")
+	older.requireDismissal(t, client.DismissalReplaced)
+	newer.waitForAudio(t, teacherAuthor)
+}
