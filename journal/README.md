@@ -635,8 +635,10 @@ Decisions:
 - [K278: A GIFT import cut an option at a sharp sign, and showed a title after a direction mark](k278-gift-signs-and-direction-marks.md)
 - [K283: An undo before the start deleted a later, acknowledged stroke](k283-deferred-undo.md)
 - [K280: A hand that one relay had refused was raised by the other](k280-refused-hand-is-raised.md)
-- [K280 and K284: A hand that one relay had refused was raised by the other](k280-refused-hand-is-raised.md)
+- [K280: A hand that one relay had refused was raised by the other](k280-refused-hand-is-raised.md)
 - [K285: Slow clocks on the directory's replicas deleted a class within a minute of its end](k285-retention-by-a-slow-directory.md)
 - [K286: After two steps back of the floor nodes' clocks, `last_seen` equaled `first_joined`](k286-dates-after-two-steps.md)
 - [K287: After a restore, every later recording lacked its slides](k287-recorders-read-no-file-after-a-restore.md)
+- [K288: Wrong clocks on floor nodes advanced the session clock until its numbers wrapped](k288-session-numbers-wrap.md)
+- [K289: A removal was repeated after a break, if a core had been stopped earlier](k289-removal-repeated-after-a-break.md)
 - [Runs and details that left the manual after 4a4d6b9f](manual-details-4a4d6b9f.md)

@@ -45,3 +45,8 @@ With [the cheaper handshake](handshake-cost.md), other classes had 99.856% on ba
 that a failover fills three times over (simulated): that viewer's acknowledgements wait in the same socket as the crowd's repeated subscriptions, so the relay takes it for absent.
 
 **Halving the idle share after each tick without idle time.** That would stop handshakes sooner, but an idle worker then opened 1,031 to 1,185 connections a second instead of 1,119 to 1,268 (measured).
+
+## An attempt at a small test
+
+Two simulated relays with 127 viewers, each standing for 24 to 56, had outages of 4 and 8 s for 40 or 80% of one class. In 22 of 23 runs the other class kept T1.
+The exception had the slowest relays, and one viewer who missed audio from the outage's start, not from the return. The simulator's handshakes are optimistic, so only `carrier-outage.yaml` on real processes shows the miss.

@@ -1,4 +1,4 @@
-# K280 and K284: A hand that one relay had refused was raised by the other
+# K280: A hand that one relay had refused was raised by the other
 
 **Found by** a model-run test of a lead: a lossy viewer [raises a hand at two relays](k141-lossy-links.md) and lowers it at one, so it might come back. An independent, model-run test of the core found the same bug on real processes.
 

@@ -21,3 +21,6 @@ Three further real runs of 200 s, with every process stalled at random, had no v
 while frames are 20 ms apart. The check is unchanged.
 
 Rates of 1.224 and 0.817 would be simpler, but every catch-up on stage would take 6% longer. Slewing by 0.5% would leave a clock wrong four times as long. Neither was built.
+
+**A further search for run 18's cause.** Without any stall, the listener's own clock slewed by up to 50 ms, and up to 40% of the frames came late, after repairs of 20 to 250 ms each.
+None of over 150,000 runs of 50 frames violated the rate (simulated). `TestPlayerKeepsItsRateThroughRepairsAndItsOwnClocksSlewing` keeps a part of them.

@@ -93,6 +93,6 @@ func (h *hostedClass) startClockIfDue(now timeline.Instant) {
 	}
 	h.upstream.Clock.Adjust(now, max(start, reached).Sub(timeline.ClassTime(now)))
 	if !h.childClock.IsSet() && h.clockBounds.wasInterrupted {
-		h.channel.HoldRemovals(now, class.NewRemovalHold(reached, start))
+		h.channel.HoldRemovals(now, class.NewRemovalHold(h.clockBounds.getMeasuredTime(reached), start))
 	}
 }

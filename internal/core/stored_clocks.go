@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/floor/attendance"
+	"zuhra.academy/classroom/internal/floor/replicated"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
@@ -38,6 +40,26 @@ type clockBounds struct {
 	hasFloorUpdate bool
 	// wasInterrupted is set if stored is from a time when the class was going on.
 	wasInterrupted bool
+	// measured is the period of the class's age in which floor control has last run without an outage or a forward step.
+	measured attendance.Interval
+}
+
+func (h *hostedClass) recordMeasuredPeriod(update *floor.Update) {
+	getAge := func(unixSeconds uint32) timeline.ClassTime {
+		return timeline.ClassOrigin.Add(replicated.SubtractSeconds(unixSeconds, h.route.StartUnixSeconds))
+	}
+	if update.AvailableUnixSeconds != 0 {
+		h.clockBounds.measured = attendance.Interval{Start: getAge(update.RecoveryUnixSeconds), End: getAge(update.AvailableUnixSeconds)}
+	}
+}
+
+// getMeasuredTime returns the class time from which the wall clocks may have stepped. If the class has gone on without this core, it may
+// have been idle since reached, and floor control has measured that time.
+func (b *clockBounds) getMeasuredTime(reached timeline.ClassTime) timeline.ClassTime {
+	if b.taughtThrough <= b.stored.Add(maxUnsavedTime) || b.measured.Start > reached {
+		return reached
+	}
+	return max(reached, b.measured.End)
 }
 
 // getReachedTime returns a class time that the clock has had.

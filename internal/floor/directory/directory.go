@@ -41,11 +41,10 @@ type Directory struct {
 	// runningByName holds the same indexes by the FoldClassName of their names.
 	runningByName map[string][]int
 	// digest is that of their records, or 0 if one has changed since it was computed.
-	digest      uint64
-	writes      fence.History
-	sessionTime time.Duration
-	// sessionClockLead is the most by which the gateways' session clock has been ahead of the log's wall time.
-	sessionClockLead time.Duration
+	digest       uint64
+	writes       fence.History
+	sessionTime  time.Duration
+	sessionClock sessionClockSample
 	// logEpoch is that of the directory's own log.
 	logEpoch link.LogEpoch
 	roster   membership.Roster

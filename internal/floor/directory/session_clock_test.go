@@ -38,3 +38,30 @@ func TestFirstListContinuesASessionClockThatIsAheadOfTheWallClock(t *testing.T) 
 		}
 	}
 }
+
+func TestWrongClocksOfTheReplicasAdvanceTheSessionClockByABoundedTime(t *testing.T) {
+	const startUnixSeconds, resetUnixSeconds, incidentCount = 1_800_000_000, 1000, 5
+	for name, test := range map[string]struct {
+		runsAfterCorrection bool
+		maxAdvance          time.Duration
+	}{
+		"a gateway runs after each correction": {true, time.Second},
+		"all gateways restart at each":         {false, incidentCount * 8 * 24 * time.Hour},
+	} {
+		d, reading := newFencedDirectory(t), startUnixSeconds*time.Second
+		readList := func(unixSeconds uint32, digest uint64) {
+			d.conditions.UnixSeconds, reading = unixSeconds, reading+time.Millisecond
+			reading = max(reading, d.applyCopy(Command{Operation: OperationList, SessionClock: reading, Digest: digest}).SessionTime)
+		}
+		for range incidentCount {
+			if readList(resetUnixSeconds, 1); test.runsAfterCorrection {
+				readList(startUnixSeconds, 1)
+			}
+			d.conditions.UnixSeconds = startUnixSeconds
+			reading = max(reading, d.applyCopy(Command{Operation: OperationList}).SessionTime)
+		}
+		if advance := reading - startUnixSeconds*time.Second; advance > test.maxAdvance {
+			t.Errorf("%s: the session clock has advanced by %v, expected at most %v", name, advance, test.maxAdvance)
+		}
+	}
+}

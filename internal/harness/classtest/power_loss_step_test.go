@@ -91,6 +91,22 @@ func TestRemovalIsNotRepeatedAfterTheClassWasIdle(t *testing.T) {
 	student.checkHears(teacher)
 }
 
+func TestRemovalIsNotRepeatedByACoreThatWasDownDuringABreak(t *testing.T) {
+	c, teacher := startClass(t, clusterOptions{startUnixSeconds: withWallClock.startUnixSeconds, hasCoreDisks: true})
+	c.RunFor(3 * time.Second)
+	c.processes[firstCore].Kill()
+	c.RunFor(10 * time.Second)
+	teacher.commitRequest(class.Request{Kind: class.RequestRemove, User: "student"})
+	teacher.process.Kill()
+	c.RunFor(90 * time.Second)
+	c.restartNodes(firstCore)
+	teacher = c.join(link.RoleTeacher, "teacher", cleanLink)
+	c.RunFor(5 * time.Second)
+	student := c.join(link.RoleStudent, "student", cleanLink)
+	student.waitUntilPlaying()
+	student.checkHears(teacher)
+}
+
 // checkRemovalWithoutAQuorum returns an error if the removed student gets media early after stepClock.
 func checkRemovalWithoutAQuorum(t *testing.T, stepClock func(c *cluster)) (err error) {
 	c, _, student := removeStudent(t)

@@ -1,0 +1,14 @@
+# K289: A removal was repeated after a break, if a core had been stopped earlier
+
+**Found by** an independent, model-run test of [K269's fix](k269-clock-step-in-a-power-loss.md), which caused it. The primary core stopped during a lesson. The teacher removed a student and left for 90 s, and that core started again.
+The student was removed for another minute.
+
+**Cause.** The core's old clock file said that the class had been interrupted, so it took the whole break for a possible step of the clocks.
+
+**Fix.** Floor control tells a core for how long its log has run without an outage or a forward step. If the class has gone on after the core's file, that time is no step.
+
+**Rejected.** Ignoring an old file altogether. That core can also be the one that starts the clock after a power loss.
+
+**Limit.** A removal is still repeated if the class had no teacher between the core's stop and the break, or floor control had an outage in it. A removal only promises at least a minute.
+
+**Test.** `TestRemovalIsNotRepeatedByACoreThatWasDownDuringABreak`.
