@@ -47,7 +47,7 @@ Traces showed that the last leaves a standing queue of 80 to 100 ms, which drops
 
 **The first version starved events behind a policer.** `board-after-lossy-reconnect.yaml` failed 8 of 64 seeds with late events or a missing board, against none before. Undoing the pacing, or the teacher's
 new copies and rank, each left 2 of 28, and so did undoing all changes of the schedule. Neither the pacing nor those copies now apply behind a known policer, and events rank like the teacher again.
-One of 36 seeds then fails, with a missing board (K48) and no late event. That is too few to tell whether the earlier rate is restored.
+One of 36 seeds then fails, with a missing board (K48) and no late event. The earlier build [fails as often](k48-large-pages.md#a-policer-is-forgotten-at-each-handoff).
 
 **Tests.** `TestNarrowStageLinkRepeatsTheTeachersOldestFrameInEveryFlush`, `TestNarrowLossyDownlinkIsPacedBelowItsEstimate`.
 

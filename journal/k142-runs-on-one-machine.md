@@ -16,4 +16,21 @@ Two misses of the second may come from the scaling. Neither explanation was conf
 - Its relays have under 100 viewers each, below which the gateways move nobody. The measurement also ends at the first relay's death.
 
 Four simulated seeds of the first, with 100 viewers and only the region's loss, did not show the drift.
-The second shows it in one of eight seeds with 80 simulated viewers: 213 ms on clean links, after the core's death. It is untraced. `TestKnownMisses/K142` runs that, and is expected to fail.
+The second shows it in one of eight seeds with 80 simulated viewers: 213 ms on clean links, after the core's death. `TestKnownMisses/K142` runs that, and is expected to fail.
+
+## The drift, traced (open)
+
+The core's death is incidental: the drift is in another class, 7 s later. A speaker's uplink of 434 kbit/s has a blackout of about 850 ms, with two openings of about 60 ms. The frame captured at 60.223 s
+is due after 573 ms, in the second opening, but its copies are 60 ms apart and miss that. So its stall, from 646 to 935 ms, has no excuse. The next frame is due after 888 ms, so any sender would have had nearly the same stall, but an excused one.
+The voice takes 1.5 s to catch up, which exceeds 1% of the samples of that window of 10 s. The checker follows T7 here, and was not changed.
+
+Simulated, `experiments/playout/bursty-narrow-speakers.yaml`, 32 seeds:
+
+| A narrow uplink with video repeats | Drift p99, ms | The speaker's picture frozen, % |
+|---|---|---|
+| As before (kept) | 105 | 16 |
+| Its oldest 6 frames in every flush, from an age of about 280 ms | 104 | 28 |
+| Its oldest 8, from about 340 ms | 112 | 24 |
+| Every frame for a miss rate of 0.1% in place of 2%, at half a burst's distance | 97 | 32 |
+
+No gain exceeds the noise, and each freezes the picture more.

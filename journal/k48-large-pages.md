@@ -61,6 +61,36 @@ The test now discounts it, and the seed passes (`TestRandomLossDoesNotMakeAPolic
 Of 120 further students, 37 lacked the board before and 29 now. In a run of 60 s, all have it. The rest stays open, because speech precedes the board. Each handoff starts a connection that must find the policer again.
 The file lasts 32 s, and is an expected failure that shows on each of 8 seeds.
 
+## A policer is forgotten at each handoff
+
+`board-after-lossy-reconnect.yaml` failed 1 of 64 seeds after 778c5ece (seed 64101399), and none of 64 before. **That was no regression:** the build before 8f21e628 fails 2 of the next 128, in the same rows.
+
+**Causes.** The student is on stage behind a policer of 406 kbit/s. Two rules were wrong:
+
+- An overflow restores the loss rate of 1.5 to 3 s earlier. In a connection's first seconds that was 0, and not the rate which the client had passed on. The bound was then too low to count as a policer's, and lasted one second.
+- A new connection inherited the capacity, but not its kind. The full bucket passed its probes, so it sent up to 7.7 Mbit/s until it had found the policer again.
+
+**Fix.** The inherited loss is the first checkpoint. A report says that a policer bounds the capacity, the next subscription repeats that, and the new parent starts from that bound.
+Simulated, `board-behind-lossy-policer.yaml` run for 40 s, 144 students. Differences under about 10 students are noise.
+
+| Version | Without the board | Teacher on time, % | Speakers on time, % |
+|---|---|---|---|
+| Before 8f21e628 | 15 | 99.86 | 76 |
+| Before this fix | 29 | 99.89 | 68 |
+| That, with the schedule and the pacing of before 778c5ece | 32 | 99.81 | 76 |
+| A repeated overflow lowers the bound by 15%; is detected with half the evidence | 26; 26 | 99.89; 99.90 | 68; 67 |
+| The inherited loss alone | 22 | 99.93 | 79 |
+| The inherited policer too, fixed for 6 s | 17 | 99.96 | 59 |
+| **Kept:** both, and the bound grows at once | 19 | 99.95 | 76 |
+| That, and no growth above 52% loss | 17 | 99.96 | 73 |
+
+**Seed 64101399 still fails** in each of the six variants that ran it, and 2 of those 64 seeds fail with the fix. At 39% random loss, the detector needs 3 to 5 s even while the sender offers three times the policer's rate, and the page's
+datagrams are the ones that an empty bucket drops.
+
+**Cost.** One flag each in reports and subscriptions. After a handoff behind a policer, the estimate takes 3 s for each doubling.
+
+**Tests.** `TestFirstOverflowKeepsTheAssumedLossRate`, `TestAssumedPolicerBoundsAProbedPeakUntilItExpires` and `TestNextParentInheritsAPolicer`.
+
 ## Still open
 
 `late-join-large-page.yaml` fills its link. A trace shows no restart and no stall: the page of 900 KB gets about 120 kbit/s beside four voices, and so

@@ -198,6 +198,7 @@ func (c *scheduler) selectAnnotations(annotations Annotations) {
 			ClockLagMilliseconds: uint16(min(annotations.Clock.GetReportedLag(now), MaxAudioAge) / time.Millisecond),
 			CapacityKbps:         uint32(s.Path.GetLinkCapacity(now) / congestion.Kbps),
 			EssentialKbps:        uint32(s.essentialRate.rate / congestion.Kbps), BottleneckKbps: s.getReportedBottleneck(),
+			IsPoliced: s.Path.IsPoliced(now),
 		})
 	}
 	if len(chunks) > 0 {

@@ -149,6 +149,9 @@ func (s *Session) replaceLoss(rate float64) {
 func (s *Session) AssumeLink(now timeline.Instant, subscription *wire.Subscription) {
 	s.replaceLoss(float64(subscription.LossPercent) / 100)
 	s.Path.AssumeCapacity(congestion.Rate(subscription.CapacityKbps) * congestion.Kbps)
+	if subscription.IsPoliced {
+		s.Path.AssumePolicer(now)
+	}
 	if subscription.MinRoundTrip > 0 {
 		s.Path.AssumeDelays(now, subscription.MinRoundTrip, subscription.MinDownlinkDelay)
 	}

@@ -357,7 +357,7 @@ func (s *Source) updateSubscription(now timeline.Instant) {
 		Video: s.demand.Video, Delay: s.demand.Delay, SilentParent: s.demand.SilentParent, IsSigned: s.isSigned,
 		LossPercent: uint8(100 * lossRate), CapacityKbps: s.upstream.report.CapacityKbps, EssentialKbps: s.upstream.report.EssentialKbps,
 		MinRoundTrip: s.Session.Path.GetMinRoundTripTime(), MinDownlinkDelay: s.Session.Path.GetMinBackwardDelay(),
-		From: s.upstream.Merger.GetPosition(s.upstream.owner.GetOldestNeeded(now)),
+		From: s.upstream.Merger.GetPosition(s.upstream.owner.GetOldestNeeded(now)), IsPoliced: s.upstream.report.IsPoliced,
 	}
 	if s.upstream.Clock.IsSet() {
 		next.Clock, next.SentAt = s.upstream.Clock.GetClassTime(now), now

@@ -171,6 +171,8 @@ type Report struct {
 	CapacityKbps, EssentialKbps uint32
 	// BottleneckKbps is the rate of the path's slowest link, including what other flows take of it, or 0 if it is unknown or high.
 	BottleneckKbps uint32
+	// IsPoliced is set while a token bucket bounds CapacityKbps.
+	IsPoliced bool
 	ParentState
 }
 
@@ -198,7 +200,7 @@ func AppendReport(dst []byte, report Report) []byte {
 	dst = appendOffset(append(dst, byte(ChunkReport)), report.ClockOffset)
 	dst = codec.AppendUint(codec.AppendUint(dst, report.CapacityKbps), report.EssentialKbps)
 	dst = append(dst, packFlags(report.IsDraining, report.IsOverloaded, report.IsFull, report.BottleneckKbps != 0,
-		report.ClockLagMilliseconds != 0))
+		report.ClockLagMilliseconds != 0, report.IsPoliced))
 	if report.BottleneckKbps != 0 {
 		dst = codec.AppendUint(dst, report.BottleneckKbps)
 	}
@@ -212,8 +214,8 @@ func readReport(r *codec.Reader) Report {
 	report := Report{
 		ClockOffset: readOffset(r), CapacityKbps: uint32(r.ReadUint(math.MaxUint32)), EssentialKbps: uint32(r.ReadUint(math.MaxUint32)),
 	}
-	flags := r.ReadUint(31)
-	report.IsDraining, report.IsOverloaded, report.IsFull = flags&1 != 0, flags&2 != 0, flags&4 != 0
+	flags := r.ReadUint(63)
+	report.IsDraining, report.IsOverloaded, report.IsFull, report.IsPoliced = flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&32 != 0
 	if flags&8 != 0 {
 		report.BottleneckKbps = uint32(r.ReadUint(math.MaxUint32))
 	}

@@ -86,6 +86,8 @@ type Subscription struct {
 	// connection, or are 0.
 	LossPercent                 uint8
 	CapacityKbps, EssentialKbps uint32
+	// IsPoliced is that of the same Report.
+	IsPoliced bool
 	// MinRoundTrip and MinDownlinkDelay are from the subscriber's pings, because an idle parent measures nothing. The
 	// latter includes the offset of the two local clocks. A MinRoundTrip of 0 voids both.
 	MinRoundTrip, MinDownlinkDelay time.Duration
@@ -103,12 +105,13 @@ const (
 	heldAudioFlag
 	silentParentFlag
 	signedFlag
+	policedFlag
 )
 
 // AppendSubscription appends a ChunkSubscription.
 func AppendSubscription(dst []byte, s *Subscription) []byte {
 	dst = codec.AppendUint(append(dst, byte(ChunkSubscription)), s.Version)
-	flags := packFlags(s.Active, s.TeacherOnly, s.IsBackup, len(s.From.Held) > 0, s.SilentParent != 0, s.IsSigned)
+	flags := packFlags(s.Active, s.TeacherOnly, s.IsBackup, len(s.From.Held) > 0, s.SilentParent != 0, s.IsSigned, s.IsPoliced)
 	dst = codec.AppendUint(append(dst, flags), s.Video)
 	dst = append(appendMilliseconds(dst, s.Delay), s.LossPercent)
 	dst = codec.AppendUint(codec.AppendUint(dst, s.CapacityKbps), s.EssentialKbps)
@@ -133,13 +136,14 @@ func AppendSubscription(dst []byte, s *Subscription) []byte {
 }
 
 func readSubscription(r *codec.Reader) Subscription {
-	version, flags := uint32(r.ReadUint(math.MaxUint32)), r.ReadUint(signedFlag<<1-1)
+	version, flags := uint32(r.ReadUint(math.MaxUint32)), r.ReadUint(policedFlag<<1-1)
 	subscription := Subscription{
 		Version:          version,
 		Active:           flags&activeFlag != 0,
 		TeacherOnly:      flags&teacherOnlyFlag != 0,
 		IsBackup:         flags&backupFlag != 0,
 		IsSigned:         flags&signedFlag != 0,
+		IsPoliced:        flags&policedFlag != 0,
 		Video:            VideoSet(r.ReadUint(uint64(AllVideo))),
 		Delay:            readMilliseconds(r),
 		LossPercent:      uint8(r.ReadUint(100)),

@@ -143,12 +143,29 @@ func (d *overflowDetector) compareSizes(size uint32, isLost bool) {
 // HasPolicer reports whether a token bucket has been found on the path.
 func (e *Estimator) HasPolicer() bool { return e.overflow.policerDuration > 0 }
 
+// IsPoliced reports whether the path has the bound of a token bucket that has not yet doubled.
+func (e *Estimator) IsPoliced(now timeline.Instant) bool {
+	return e.HasPolicer() && now.Sub(e.overflow.policer.until) < policerDoublingTime
+}
+
+// AssumePolicer makes the capacity from AssumeCapacity the bound of a token bucket that another connection has found. A full bucket
+// passes the first probes at any speed, and finding it again takes seconds. The bound grows at once, so that
+// successive handoffs do not lower it.
+func (e *Estimator) AssumePolicer(now timeline.Instant) {
+	d := &e.overflow
+	d.policer, d.policerDuration = bound{max(e.capacity, minLastingRate), now, policerDoublingTime}, minPolicerDuration
+}
+
 // IsDroppingTails reports whether the last packets of a batch are likely to be lost first.
 func (e *Estimator) IsDroppingTails() bool {
 	return e.HasPolicer() || e.overflow.tailScore >= tailLossThreshold/4 || e.overload.isOverloaded
 }
 
 func (d *overflowDetector) checkpointLoss(now timeline.Instant, loss *LossMeter) {
+	if d.lossCheckpointAt == 0 {
+		// The loss that another connection has measured precedes every overflow of this one.
+		d.earlierLosses[1] = *loss
+	}
 	if now >= d.lossCheckpointAt {
 		d.earlierLosses, d.lossCheckpointAt = [2]LossMeter{d.earlierLosses[1], *loss}, now.Add(lossCheckpointInterval)
 	}

@@ -41,3 +41,38 @@ func TestRandomLossDoesNotMakeAPolicerABrokenPath(t *testing.T) {
 		}
 	}
 }
+
+// overflowBucket reports batches of four packets from start on, of which only the first arrives, until e detects an overflow.
+func overflowBucket(t *testing.T, e *Estimator, start timeline.Instant) {
+	t.Helper()
+	for now := start; e.overflow.detectedAt < start; now = now.Add(20 * time.Millisecond) {
+		if now.Sub(start) > time.Second {
+			t.Fatal("no overflow was detected within 1 s")
+		}
+		for index := range 4 {
+			e.RecordOutcome(now, &SendRecord{SentAt: now, size: 1000, IsFirst: index == 0, IsLast: index == 3}, index > 0)
+		}
+	}
+}
+
+func TestFirstOverflowKeepsTheAssumedLossRate(t *testing.T) {
+	e := NewEstimator()
+	e.Loss.Assume(0.39)
+	overflowBucket(t, &e, timeline.Instant(1).Add(time.Minute))
+	if rate := e.Loss.GetRate(); rate < 0.38 || rate > 0.4 {
+		t.Errorf("loss rate = %v after the overflow, expected the assumed 0.39", rate)
+	}
+}
+
+func TestAssumedPolicerBoundsAProbedPeakUntilItExpires(t *testing.T) {
+	e, now := NewEstimator(), timeline.Instant(1).Add(time.Minute)
+	e.AssumeCapacity(400 * Kbps)
+	e.AssumePolicer(now)
+	e.peak = 8000 * Kbps
+	if e.updateCapacity(now.Add(time.Second)); e.GetCapacity() > 500*Kbps || !e.IsPoliced(now.Add(time.Second)) {
+		t.Errorf("capacity = %.0f kbit/s after 1 s, expected a policed path of at most 500", e.GetCapacity()/Kbps)
+	}
+	if e.updateCapacity(now.Add(15 * time.Second)); e.GetCapacity() != e.peak || e.IsPoliced(now.Add(15*time.Second)) {
+		t.Errorf("capacity = %.0f kbit/s after 15 s, expected the peak and no policer", e.GetCapacity()/Kbps)
+	}
+}
