@@ -75,3 +75,33 @@ func TestLessonThatEndsWithinAnOutageStaysAGap(t *testing.T) {
 		}
 	}
 }
+
+// The cores die so soon after the start of the silence that the time in which they ran is no gap by itself.
+func TestStudentWhomOnlyDeadNodesHaveServedLeavesAGap(t *testing.T) {
+	for name, isFloorPaused := range map[string]bool{"without a quorum": true, "behind a partition": false} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, withWallClock)
+			c.pollLifecycleFor(time.Second)
+			mediaNodes := []link.NodeID{firstCore, secondCore, firstRelay, secondRelay}
+			if c.setPartition(true, c.processes[floorNode], mediaNodes...); isFloorPaused {
+				c.processes[floorNode].Pause()
+			}
+			teacher, student := c.join(link.RoleTeacher, "teacher", cleanLink), c.join(link.RoleStudent, "student", cleanLink)
+			c.RunFor(5 * time.Second)
+			student.checkHears(teacher)
+			teacher.process.Kill()
+			c.processes[firstCore].Kill()
+			c.processes[secondCore].Kill()
+			c.RunFor(30 * time.Second)
+			student.process.Kill()
+			if c.restartNodes(mediaNodes...); isFloorPaused {
+				c.processes[floorNode].Resume()
+			}
+			c.setPartition(false, c.processes[floorNode], mediaNodes...)
+			c.pollLifecycleFor(time.Minute)
+			if page := c.readAttendancePage(); len(page.Students) == 0 && len(page.Gaps) == 0 {
+				t.Error("the report has neither the student nor a gap")
+			}
+		})
+	}
+}
