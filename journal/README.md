@@ -544,7 +544,7 @@ Decisions:
 - [K123: Exports lost or changed captions, drifted, turned slides gray, or failed](k123-exports.md)
 - [K124: status passed for changes that nodes did not use](k124-status-reports-what-runs.md)
 - [K125: A quiz's revealed counts lacked accepted answers](k125-earlier-recounts.md)
-- [K125: A silent core marks a complete attendance report (open)](k125-silent-cores.md)
+- [K125: A silent core marks a complete attendance report (narrowed)](k125-silent-cores.md)
 - [K125: a stale final ranking, and reports without their class's fields](k125-stale-ranking-and-report-fields.md)
 - [K126: Embedded commands succeeded without effect, and a malformed request ended the session](k126-embedded-commands.md)
 - [K127: The pages lost writing and drafts, and drew slides wrongly](k127-pages-lose-state.md)

@@ -4,4 +4,6 @@
 
 **Cause.** A core's previous end excused the whole outage if the log had no start and no students. It has neither after a start without a quorum.
 
-**Fix.** That change is undone, so K125 is open as before. No test of its own shows this case; a further attempt at K125 needs one.
+**Fix.** That change is undone. The [later fix of K125](k125-silent-cores.md) excuses only a core that has not served the class.
+
+**Test.** `TestStudentWhomOnlyDeadNodesHaveServedLeavesAGap` fails with the undone change, without a quorum and also behind a partition.

@@ -66,10 +66,13 @@ func newJobRunner(ctx context.Context, endpoint *transport.Endpoint) feed.JobRun
 func (p *process) startCore(ctx context.Context) (role, error) {
 	mutes, clocks := startCoreFile[core.StoredMutes](ctx, p, "mutes"), startCoreFile[core.StoredClock](ctx, p, "clocks")
 	backlog := newBacklogStore(p.getCorePath("backlog"), p.logger)
+	floorConfig := p.getFloorConfig()
+	records, previousProcess := p.startProcessRecordStore(ctx)
+	floorConfig.SaveProcessRecord, floorConfig.PreviousProcess = records.saveRecord, previousProcess
 	var machine *core.Core
 	newMachine := func(_ link.Address, network *transport.Endpoint, mesh link.Mesh) mediaMachine[core.Stats] {
 		machine = core.New(core.Config{
-			Self: p.self.ID, Floor: p.getFloorConfig(), GetUnixTime: udp.ToTime, Renew: p.renewAdmission, GetEndpoint: p.getEndpoint,
+			Self: p.self.ID, Floor: floorConfig, GetUnixTime: udp.ToTime, Renew: p.renewAdmission, GetEndpoint: p.getEndpoint,
 			CoreKeys:        p.secrets.Tickets,
 			GetRevokedNodes: p.getRevokedNodes,
 			GetGateways:     func() []link.NodeID { return p.getCluster().GetNodeIDs(config.RoleGateway) },

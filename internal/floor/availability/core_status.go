@@ -30,6 +30,10 @@ type CoreStatus struct {
 	// PauseAgeSeconds and ResumeAgeSeconds are the times since the start and the end of the process's last pause, or 0.
 	PauseAgeSeconds  uint32 `cbor:"5,keyasint,omitempty"`
 	ResumeAgeSeconds uint32 `cbor:"6,keyasint,omitempty"`
+	// PreviousStartUnixSeconds, if set, is the start of the core's previous process. The log has all that this has seen too, except for
+	// PreviousClasses. Disk format 9 adds both.
+	PreviousStartUnixSeconds uint32     `cbor:"720,keyasint,omitempty"`
+	PreviousClasses          []class.ID `cbor:"721,keyasint,omitempty"`
 }
 
 // IsStale reports whether the status is too old for the entry with the time entryUnixSeconds.
@@ -88,6 +92,10 @@ func (t *Tracker) ApplyCoreStatus(status *CoreStatus, id class.ID, hasStudents b
 		return
 	}
 	startedAt := status.GetStartUnixSeconds(now)
+	if status.PreviousStartUnixSeconds != 0 && !hasStudents && !slices.Contains(status.PreviousClasses, id) {
+		// No node can have recorded a visit through this core, so its two processes equal one that has been idle in between.
+		startedAt = min(startedAt, status.PreviousStartUnixSeconds)
+	}
 	h.Losses = appendSilence(h.Losses, h.Watched[index].ThroughUnixSeconds, min(startedAt, outages.AvailableUnixSeconds))
 	h.Watched[index].ThroughUnixSeconds = status.Query.UnixSeconds
 	if slices.Contains(status.UnreportedClasses, id) {

@@ -32,6 +32,10 @@ type Config struct {
 	Sign func(message []byte) []uint64
 	// IsWHEP and IsRelay set the same fields of attendance.VisitReport.
 	IsWHEP, IsRelay bool
+	// SaveProcessRecord, if set, replaces what a core's next process gets as PreviousProcess before it returns. PreviousProcess must be
+	// zero unless it is certainly the last record of the immediate predecessor.
+	SaveProcessRecord func(ProcessRecord)
+	PreviousProcess   ProcessRecord
 }
 
 // Sink receives a Client's output. Its methods may call the Client, except for Advance and
@@ -73,6 +77,9 @@ type Client struct {
 	stats   Stats
 
 	wallTime wallTimeReading
+	// saveRecord is Config.SaveProcessRecord.
+	saveRecord      func(ProcessRecord)
+	previousProcess ProcessRecord
 
 	answers map[floor.Key]*cachedAnswer
 	// answerQueue holds the values of answers, and replaced ones, in order of expiry.
@@ -89,6 +96,8 @@ type cachedAnswer struct {
 func New(config Config, mesh link.Mesh, sink Sink) *Client {
 	client := &Client{sink: sink, sign: config.Sign, watches: make(map[class.ID]*watch), answers: make(map[floor.Key]*cachedAnswer)}
 	client.visits.isWHEP, client.visits.isRelay, client.hasNoAudience = config.IsWHEP, config.IsRelay, config.HasNoAudience
+	client.saveRecord, client.previousProcess = config.SaveProcessRecord, config.PreviousProcess
+	client.visits.handleChange = client.saveProcessRecord
 	for index, replicas := range config.Shards {
 		client.shards = append(client.shards, &shardClient{
 			client:  client,

@@ -21,6 +21,7 @@ func (c *Client) answerCoreQuery(now timeline.Instant, from link.Address, data [
 	if !tracker.isReplica(from.Node) || floor.DecodeBody(message.Body, &status.Query) != nil {
 		return false
 	}
+	c.describePredecessor(int(message.Group), &status)
 	if c.visits.detectPause(now); c.visits.lastPauseEnd != 0 {
 		status.PauseAgeSeconds = uint32(now.Sub(c.visits.lastPauseStart) / time.Second)
 		status.ResumeAgeSeconds = uint32(now.Sub(c.visits.lastPauseEnd) / time.Second)

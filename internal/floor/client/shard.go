@@ -84,6 +84,10 @@ type outgoingBatch struct {
 
 // shardClient is a Client's traffic with one shard.
 type shardClient struct {
+	// startUnixSeconds is this shard's element of ProcessRecord.StartUnixSeconds. statusCount statuses have described the predecessor.
+	startUnixSeconds uint32
+	statusCount      int
+
 	client  *Client
 	tracker leaderTracker
 	watches []*watch

@@ -63,13 +63,17 @@ type visitRecorder struct {
 	step      *attendance.ClockStep
 	// signedQuizzes holds the newest quiz for which each student has got a receipt with id as its Signer.
 	signedQuizzes map[class.UserID]class.EventIndex
+	// isServed is set from each use until the recorder is idle, and has stopped reporting.
+	isServed bool
 }
 
 // visitRecorders is a Client's share of attendance.
 type visitRecorders struct {
 	recorders []*visitRecorder
-	isWHEP    bool
-	isRelay   bool
+	// handleChange follows each change of a recorder's isServed.
+	handleChange func()
+	isWHEP       bool
+	isRelay      bool
 	// reportAt is the earliest reportAt of recorders.
 	reportAt timeline.Instant
 	// The process first ran at startedAt, and last at runningAt. It did not run from pausedAt to resumedAt.
@@ -132,6 +136,10 @@ func (v *visitRecorders) getOrCreateRecorder(route link.ClassRoute, clock *timel
 		recorder = &visitRecorder{route: route, clock: clock, reportAt: timeline.Never, signedQuizzes: map[class.UserID]class.EventIndex{}}
 		v.recorders = append(v.recorders, recorder)
 	}
+	if !recorder.isServed {
+		recorder.isServed = true
+		v.handleChange()
+	}
 	recorder.nextClock = clock
 	return recorder
 }
@@ -181,6 +189,7 @@ func (c *Client) reportVisits(now timeline.Instant) timeline.Instant {
 		return v.reportAt
 	}
 	v.reportAt = timeline.Never
+	hasChanged := false
 	v.recorders = slices.DeleteFunc(v.recorders, func(r *visitRecorder) bool {
 		if r.nextClock.IsSet() {
 			r.clock = r.nextClock
@@ -203,6 +212,7 @@ func (c *Client) reportVisits(now timeline.Instant) timeline.Instant {
 		case now < r.reportAt:
 		case isIdle && now.Sub(r.changedAt) > hands.ExpiryDuration:
 			r.reportAt, r.unanswered = r.getActiveAt().Add(recorderLifetime), nil
+			r.isServed, hasChanged = false, hasChanged || r.isServed
 		case !isReportable || isWaiting:
 			r.reportAt = now.Add(visitPollInterval)
 		default:
@@ -214,6 +224,9 @@ func (c *Client) reportVisits(now timeline.Instant) timeline.Instant {
 		v.reportAt = min(v.reportAt, r.reportAt)
 		return false
 	})
+	if hasChanged {
+		v.handleChange()
+	}
 	return v.reportAt
 }
 

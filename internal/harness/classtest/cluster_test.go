@@ -141,9 +141,12 @@ func startSerialCluster(t *testing.T, options clusterOptions) *cluster {
 	for _, id := range cores.GetNodes() {
 		var storedClocks []core.StoredClock
 		var stampStores mockstamps.Stores
+		var lastProcess floorclient.ProcessRecord
 		c.starters[id] = func() {
 			host := addHost(id)
 			config := core.Config{Self: id, Floor: floorConfig, CoreKeys: coreKeys, GetUnixTime: getUnixTime}
+			config.Floor.PreviousProcess, lastProcess = lastProcess, floorclient.ProcessRecord{}
+			config.Floor.SaveProcessRecord = func(record floorclient.ProcessRecord) { lastProcess = record }
 			if options.hasCoreDisks {
 				config.StoredMutes, config.SaveMutes = c.storedMutes[id], func(mutes []core.StoredMutes) { c.storedMutes[id] = mutes }
 				config.StoredClocks, config.SaveClocks = storedClocks, func(clocks []core.StoredClock) { storedClocks = clocks }

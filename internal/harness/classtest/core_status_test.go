@@ -43,6 +43,30 @@ func TestQuickRestartOfCoresMarksNoEmptyReport(t *testing.T) {
 	}
 }
 
+func TestDowntimeOfACoreThatDidNotServeTheClassIsNoGapOnceItReturns(t *testing.T) {
+	for name, stopped := range map[string][]link.NodeID{"one core": {secondCore}, "all nodes": {floorNode, firstCore, secondCore}} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, withWallClock)
+			// The cores host the class for a while, as they do to stamp its first event.
+			teacher := c.join(link.RoleTeacher, "teacher", cleanLink)
+			c.pollLifecycleFor(5 * time.Second)
+			teacher.process.Kill()
+			c.pollLifecycleFor(2 * time.Minute)
+			for _, id := range stopped {
+				c.processes[id].Kill()
+			}
+			c.RunFor(2 * time.Minute)
+			c.restartNodes(stopped...)
+			c.pollLifecycleFor(10 * time.Second)
+			c.join(link.RoleTeacher, "teacher", cleanLink).waitUntilPlaying()
+			c.joinStudents(1, cleanLink)
+			if c.RunFor(attendance.MaxReportDelay); c.readGapDuration() > 0 {
+				t.Errorf("the complete report has gaps of %v", c.readGapDuration())
+			}
+		})
+	}
+}
+
 // Floor control sees the same entries as in TestLostPartOfALessonStaysAGap, which requires the gap.
 func TestCoresDeathBeforeARecordedLessonIsNoGap(t *testing.T) {
 	c := startCluster(t, withWallClock)
@@ -78,12 +102,14 @@ func TestLessonThatEndsWithinAnOutageStaysAGap(t *testing.T) {
 
 // The cores die so soon after the start of the silence that the time in which they ran is no gap by itself.
 func TestStudentWhomOnlyDeadNodesHaveServedLeavesAGap(t *testing.T) {
-	for name, isFloorPaused := range map[string]bool{"without a quorum": true, "behind a partition": false} {
+	for name, test := range map[string]struct{ isFloorPaused, restartsTwice bool }{
+		"without a quorum": {isFloorPaused: true}, "behind a partition": {}, "two restarts behind a partition": {restartsTwice: true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, withWallClock)
 			c.pollLifecycleFor(time.Second)
 			mediaNodes := []link.NodeID{firstCore, secondCore, firstRelay, secondRelay}
-			if c.setPartition(true, c.processes[floorNode], mediaNodes...); isFloorPaused {
+			if c.setPartition(true, c.processes[floorNode], mediaNodes...); test.isFloorPaused {
 				c.processes[floorNode].Pause()
 			}
 			teacher, student := c.join(link.RoleTeacher, "teacher", cleanLink), c.join(link.RoleStudent, "student", cleanLink)
@@ -94,7 +120,10 @@ func TestStudentWhomOnlyDeadNodesHaveServedLeavesAGap(t *testing.T) {
 			c.processes[secondCore].Kill()
 			c.RunFor(30 * time.Second)
 			student.process.Kill()
-			if c.restartNodes(mediaNodes...); isFloorPaused {
+			if test.restartsTwice {
+				c.restartNodes(mediaNodes...)
+			}
+			if c.restartNodes(mediaNodes...); test.isFloorPaused {
 				c.processes[floorNode].Resume()
 			}
 			c.setPartition(false, c.processes[floorNode], mediaNodes...)

@@ -60,6 +60,7 @@ type node struct {
 	storedMutes  []core.StoredMutes
 	storedClocks []core.StoredClock
 	stampStores  mockstamps.Stores
+	lastProcess  floorclient.ProcessRecord
 }
 
 // cluster builds the nodes of a plan, as cmd/classroom builds them from a configuration.
@@ -135,12 +136,15 @@ func (c *cluster) startNode(n *node) error {
 		return c.startFloor(n)
 	case scenario.RoleCore:
 		host := n.process.AddHost(0)
+		floorConfig := c.floor
+		floorConfig.PreviousProcess, n.lastProcess = n.lastProcess, floorclient.ProcessRecord{}
+		floorConfig.SaveProcessRecord = func(record floorclient.ProcessRecord) { n.lastProcess = record }
 		n.core = core.New(core.Config{
 			CoreKeys: mockkeys.NewCoreKeys(), StoredMutes: n.storedMutes, OpenStampStore: n.stampStores.OpenStore,
 			SaveMutes:    func(mutes []core.StoredMutes) { n.storedMutes = mutes },
 			StoredClocks: n.storedClocks, SaveClocks: func(clocks []core.StoredClock) { n.storedClocks = clocks },
 			StoreFrame: func(frame core.StoredFrame) { n.storedFrames = append(n.storedFrames, frame) },
-			Self:       n.ID, Floor: c.floor, GetUnixTime: n.convertToUnixTime, GetGateways: func() []link.NodeID { return c.gateways },
+			Self:       n.ID, Floor: floorConfig, GetUnixTime: n.convertToUnixTime, GetGateways: func() []link.NodeID { return c.gateways },
 		}, host.GetNetwork(), host.GetMesh())
 		host.Start(n.core)
 		host.Call(func(now timeline.Instant) { n.core.RestoreFrames(now, n.storedFrames, true) })
