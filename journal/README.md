@@ -641,4 +641,5 @@ Decisions:
 - [K287: After a restore, every later recording lacked its slides](k287-recorders-read-no-file-after-a-restore.md)
 - [K288: Wrong clocks on floor nodes advanced the session clock until its numbers wrapped](k288-session-numbers-wrap.md)
 - [K289: A removal was repeated after a break, if a core had been stopped earlier](k289-removal-repeated-after-a-break.md)
+- [K290 and K291: A restore undid an erasure in a lost or a deleted class](k290-erasures-in-lost-and-deleted-classes.md)
 - [Runs and details that left the manual after 4a4d6b9f](manual-details-4a4d6b9f.md)

@@ -16,3 +16,6 @@ A gap in the coverage ends with the class.
 **Limit.** The record names only the last core that each position has lost. A recorder that was down through two replacements of one position does not ask the first.
 
 **Tests.** `TestCaptureReadsEveryCoreThatAnswersBeforeItsBacklogExpires` and `TestCoverageAfterTheEndExtendsNoGap`.
+
+**A drained core is waited for too.** A last reply that declares its backlog complete would not be safe. The core can be started again, and serve the teacher behind a partition from the recorders, which see the same
+silence. `TestStatusPassesForARecordedClassWithoutATeacherAfterACoresDrain` shows that the wait raises no problem in `status` during the class.

@@ -76,6 +76,9 @@ func (g *Gateway) eraseStudent(ctx context.Context, request *http.Request) (any,
 	if err != nil {
 		return nil, describeListError(err, query)
 	}
+	if err := template.addDeletedClassesToLedger(records); err != nil {
+		return nil, err
+	}
 	template.recorders = g.queryRole(ctx, config.RoleRecorder)
 	page, startedAt := api.ErasurePage{Erased: []api.ClassReference{}, Pending: []api.PendingClass{}}, time.Now()
 	for batch := range slices.Chunk(records, erasureBatchLength) {
@@ -208,8 +211,7 @@ func (e *classErasure) eraseFromFiles(ctx context.Context) (isInFiles bool, err 
 			return isInFiles, nil
 		}
 		epoch, _ := e.gateway.selectLogEpoch(e.record.Route)
-		cutoff := floor.ErasureCutoff{Generation: replicated.GetFirstGeneration(epoch+1) - 1}
-		if err := e.addToLedger(erasureFromEndedClass, cutoff); err != nil {
+		if err := e.addToLedger(erasureFromEndedClass, getEpochCutoff(epoch)); err != nil {
 			return true, err
 		}
 		// A refusal is no error, because the files are read again in either case.
@@ -218,6 +220,11 @@ func (e *classErasure) eraseFromFiles(ctx context.Context) (isInFiles bool, err 
 			return true, err
 		}
 	}
+}
+
+// getEpochCutoff selects all that a class has got up to the end of epoch.
+func getEpochCutoff(epoch link.LogEpoch) floor.ErasureCutoff {
+	return floor.ErasureCutoff{Generation: replicated.GetFirstGeneration(epoch+1) - 1}
 }
 
 // eraseBeforeStart erases the student from a future lesson that the student has opened. The ledger gets no erasure that is refused.

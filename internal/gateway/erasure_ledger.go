@@ -34,6 +34,8 @@ const (
 	// erasureOfVoice adds to a recording's ErasedUsers, and erasureOfName to its HiddenUsers.
 	erasureOfVoice
 	erasureOfName
+	// erasureFromDeletedClasses applies to those of ledgerEntry.Classes that a restore brings back.
+	erasureFromDeletedClasses
 )
 
 // isInDirectory reports whether the Route.Shard of an entry of kind k is floor.DirectoryGroup.
@@ -58,13 +60,20 @@ type ledgerEntry struct {
 	Listed class.UserID `cbor:"5,keyasint,omitempty"`
 	// Cutoff is set unless Kind.isInDirectory.
 	Cutoff floor.ErasureCutoff `cbor:"6,keyasint,omitzero"`
+	// Classes is set for erasureFromDeletedClasses.
+	Classes []class.ID `cbor:"7,keyasint,omitempty"`
+}
+
+// getFileName identifies e regardless of its log epoch.
+func (e *ledgerEntry) getFileName() string {
+	classes := sha256.Sum256(fmt.Append(nil, e.Classes))
+	return fmt.Sprintf("%x-%d-%d-%x%s", e.Digest, e.Kind, e.Cutoff.Generation, classes[:8], ledgerFileSuffix)
 }
 
 // isMissingFrom reports whether e belongs in the recording's settings of record, which lack it.
 func (e *ledgerEntry) isMissingFrom(record *directory.ClassRecord) bool {
 	isDeleted := record.IsDeleted || e.Kind == erasureOfVoice && record.Recording.IsDeleted
-	return e.Kind.isInDirectory() && e.Name == record.Name && !isDeleted &&
-		!slices.Contains(*e.Kind.selectList(&record.Recording), e.Listed)
+	return e.Kind.isInDirectory() && !isDeleted && !slices.Contains(*e.Kind.selectList(&record.Recording), e.Listed)
 }
 
 // erasureLedger keeps the erasures of all gateways on this one's disk, which no restore of floor control rolls back. Each
@@ -82,7 +91,7 @@ type erasureLedger struct {
 }
 
 func (l *erasureLedger) getPath(entry ledgerEntry) string {
-	return filepath.Join(l.directory, fmt.Sprintf("%x-%d-%d%s", entry.Digest, entry.Kind, entry.Cutoff.Generation, ledgerFileSuffix))
+	return filepath.Join(l.directory, entry.getFileName())
 }
 
 // listClassEntries reads the disk only at its first call. The caller must not modify the result.
@@ -108,7 +117,7 @@ func (l *erasureLedger) getIndexedEntries(id class.ID) []ledgerEntry {
 // indexEntry requires the mutex.
 func (l *erasureLedger) indexEntry(entry ledgerEntry) {
 	others := slices.DeleteFunc(slices.Clone(l.getIndexedEntries(entry.Route.ID)), func(other ledgerEntry) bool {
-		return other.Digest == entry.Digest && other.Kind == entry.Kind && other.Cutoff.Generation == entry.Cutoff.Generation
+		return other.Digest == entry.Digest && other.getFileName() == entry.getFileName()
 	})
 	l.entriesByClass.Store(entry.Route.ID, append(others, entry))
 }

@@ -59,6 +59,8 @@ func (s *erasureStores) accessClass(id class.ID, access func(*erasedClass)) {
 }
 
 func (s *erasureStores) ListEndedClasses(_ context.Context, query directory.EndedQuery) (records []directory.ClassRecord, _ error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	for _, c := range s.classes {
 		if query.Filter.Matches(c.record.Schedule.Course, "", 0) {
 			records = append(records, c.record)

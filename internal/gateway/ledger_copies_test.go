@@ -14,14 +14,17 @@ import (
 	"zuhra.academy/classroom/internal/api/status"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/config"
+	floorclient "zuhra.academy/classroom/internal/floor/client"
 	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/gateway/replay"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/recording"
 )
 
-func (s *erasureStores) LookupClass(_ context.Context, _ string, id class.ID) (record directory.ClassRecord, _ error) {
-	s.accessClass(id, func(c *erasedClass) { record = c.record })
+func (s *erasureStores) LookupClass(_ context.Context, name string, id class.ID) (record directory.ClassRecord, _ error) {
+	if s.accessClass(id, func(c *erasedClass) { record = c.record }); record.Name != name {
+		return directory.ClassRecord{}, floorclient.ErrClassNotFound
+	}
 	return record, nil
 }
 
@@ -169,4 +172,32 @@ func TestErasureFromAFutureLessonOutlastsARestoreOfAnOpenVisit(t *testing.T) {
 			}
 		})
 	})
+}
+
+func TestErasureIsRepeatedInAClassThatARestoreRenamesOrBringsBack(t *testing.T) {
+	for name, test := range map[string]struct {
+		erasedName, restoredName string
+		isDeleted                bool
+	}{
+		"lost": {"physics", "lost-1", false}, "found again": {"lost-1", "physics", false},
+		"deleted": {"physics", "physics", true}, "deleted and lost": {"physics", "lost-1", true},
+	} {
+		stored := erasedClass{record: directory.ClassRecord{Name: test.erasedName, Ended: true, IsDeleted: test.isDeleted}}
+		stored.hasRow, stored.findings.IsInContent = !test.isDeleted, !test.isDeleted
+		runLedgerTest(t, stored, func(t *testing.T, c *ledgerCluster) {
+			requireValue(c.requestErasure(t, (*Gateway).eraseStudent))
+			record := directory.ClassRecord{Name: test.restoredName, Route: link.ClassRoute{ID: 1}, Ended: true}
+			c.stores.accessClass(1, func(restored *erasedClass) { *restored = erasedClass{record: record, hasRow: true} })
+			c.logEpoch.Add(1)
+			if page := requireValue(c.gateways[0].readAttendancePage(t.Context(), record, 0)); len(page.Students) > 0 {
+				t.Errorf("%s: the student is served before the repetition", name)
+			}
+			time.Sleep(time.Second)
+			c.stores.accessClass(1, func(restored *erasedClass) {
+				if !restored.isCommitted || restored.isVoiceErased == test.isDeleted {
+					t.Errorf("%s: isCommitted = %v and isVoiceErased = %v", name, restored.isCommitted, restored.isVoiceErased)
+				}
+			})
+		})
+	}
 }

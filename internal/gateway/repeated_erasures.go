@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/floor"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
+	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/floor/replicated"
 	"zuhra.academy/classroom/internal/gateway/redaction"
 	"zuhra.academy/classroom/internal/link"
@@ -71,26 +73,60 @@ func (g *Gateway) repeatErasures(ctx context.Context) {
 func (r *erasureRepeater) repeatOutdatedEntries(ctx context.Context, epochs map[uint8]link.LogEpoch) (isComplete bool) {
 	entries, err := r.gateway.erasures.readEntries()
 	outdated := map[class.ID][]ledgerEntry{}
+	var deletedClassEntries []ledgerEntry
+	isComplete = true
 	for _, entry := range entries {
-		if epoch, isCurrent := epochs[entry.Route.Shard]; isCurrent && epoch != entry.Route.LogEpoch {
-			entry.Route.LogEpoch = epoch
-			switch entry.Kind {
-			case erasureFromEndedClass:
-				outdated[entry.Route.ID] = append(outdated[entry.Route.ID], entry)
-			case erasureBeforeStart:
-				err = errors.Join(err, r.repeatBeforeCutoff(ctx, entry))
-			default:
-				err = errors.Join(err, r.repeatInRecording(ctx, entry))
+		epoch, isCurrent := epochs[entry.Route.Shard]
+		if !isCurrent || epoch == entry.Route.LogEpoch {
+			continue
+		}
+		repeated := entry
+		repeated.Route.LogEpoch = epoch
+		switch entry.Kind {
+		case erasureFromEndedClass:
+			outdated[entry.Route.ID] = append(outdated[entry.Route.ID], repeated)
+		case erasureFromDeletedClasses:
+			deletedClassEntries = append(deletedClassEntries, entry)
+		case erasureBeforeStart:
+			err = errors.Join(err, r.repeatBeforeCutoff(ctx, repeated))
+		default:
+			// A class that the directory lacks is reported as an orphaned recording, and can still be adopted from its shard.
+			if recordingErr := r.repeatInRecording(ctx, repeated); errors.Is(recordingErr, floorclient.ErrClassNotFound) {
+				isComplete = false
+			} else {
+				err = errors.Join(err, recordingErr)
 			}
 		}
 	}
 	for _, classEntries := range outdated {
 		err = errors.Join(err, r.repeatInClass(ctx, classEntries))
 	}
+	if len(deletedClassEntries) > 0 {
+		err = errors.Join(err, r.repeatInDeletedClasses(ctx, deletedClassEntries, epochs))
+	}
 	if err != nil && ctx.Err() == nil {
 		r.gateway.config.Logger.Warn("erasures that a restore may have undone are pending, and will be repeated", slog.Any("error", err))
 	}
-	return err == nil
+	return isComplete && err == nil
+}
+
+// findEntryRecord also finds a class that a restore has renamed to lost-ID, or has given back its name.
+func (g *Gateway) findEntryRecord(ctx context.Context, entry *ledgerEntry) (directory.ClassRecord, error) {
+	record, err := g.config.Directory.LookupClass(ctx, entry.Name, entry.Route.ID)
+	if !errors.Is(err, floorclient.ErrClassNotFound) && !errors.Is(err, floorclient.ErrClassName) {
+		return record, err
+	}
+	// This fails unless the directory has the ID.
+	if _, err := g.config.Directory.ListEndedClasses(ctx, directory.EndedQuery{Before: entry.Route.ID}); err != nil {
+		return record, err
+	}
+	for listed, err := range g.iterateEndedClasses(ctx, directory.EndedQuery{IncludesRunning: true}) {
+		if err != nil || listed.Route.ID == entry.Route.ID {
+			entry.Name = cmp.Or(listed.Name, entry.Name)
+			return listed, err
+		}
+	}
+	return record, floorclient.ErrClassNotFound
 }
 
 // repeatInClass takes entries of one class, and stores each once no store has its student.
@@ -128,7 +164,7 @@ func (r *erasureRepeater) repeatEntry(ctx context.Context, entry ledgerEntry) er
 		// The ledger's entry must keep its epoch until every store has confirmed.
 		erasure := classErasure{gateway: g, user: user, isRepeated: true, directoryEpoch: g.getDirectoryEpoch()}
 		var err error
-		erasure.record, err = g.config.Directory.LookupClass(ctx, entry.Name, entry.Route.ID)
+		erasure.record, err = g.findEntryRecord(ctx, &entry)
 		if err != nil {
 			return err
 		}
@@ -193,7 +229,7 @@ func (r *erasureRepeater) repeatInRecording(ctx context.Context, entry ledgerEnt
 	ctx, cancel := context.WithTimeout(ctx, erasureTimeout)
 	defer cancel()
 	g := r.gateway
-	record, err := g.config.Directory.LookupClass(ctx, entry.Name, entry.Route.ID)
+	record, err := g.findEntryRecord(ctx, &entry)
 	for err == nil && entry.isMissingFrom(&record) {
 		listed := entry.Kind.selectList(&record.Recording)
 		*listed = append(slices.Clip(*listed), entry.Listed)
@@ -202,8 +238,7 @@ func (r *erasureRepeater) repeatInRecording(ctx context.Context, entry ledgerEnt
 		record, err = g.config.Directory.SetRecording(ctx, record)
 		g.recordChangeCount.Add(1)
 	}
-	// A class that the backup lacks is reported as an orphaned recording.
-	if err != nil && !errors.Is(err, floorclient.ErrClassNotFound) {
+	if err != nil {
 		return err
 	}
 	return g.erasures.writeEntry(entry)

@@ -26,17 +26,33 @@ func (g *Gateway) checkListedErasures(record *directory.ClassRecord) error {
 	return nil
 }
 
+// listShardEntries returns the entries that concern the files of the class id.
+func (g *Gateway) listShardEntries(id class.ID) (entries []ledgerEntry) {
+	for _, entry := range g.erasures.listClassEntries(allClassesID) {
+		if slices.Contains(entry.Classes, id) {
+			entries = append(entries, entry)
+		}
+	}
+	for _, entry := range g.erasures.listClassEntries(id) {
+		if !entry.Kind.isInDirectory() {
+			entries = append(entries, entry)
+		}
+	}
+	return entries
+}
+
 // selectUnconfirmedEntries returns those of entries that their class's shard has not confirmed in its newest known log epoch.
 func (g *Gateway) selectUnconfirmedEntries(entries []ledgerEntry) []ledgerEntry {
 	return slices.DeleteFunc(slices.Clone(entries), func(entry ledgerEntry) bool {
 		epoch, _ := g.selectLogEpoch(entry.Route)
-		return entry.Kind.isInDirectory() || epoch == entry.Route.LogEpoch
+		return epoch == entry.Route.LogEpoch
 	})
 }
 
 // countUnconfirmedErasures belongs in the key of a cached reply that names students, because a restore also rolls back the audit count.
 func (g *Gateway) countUnconfirmedErasures(id class.ID) int {
-	return len(g.selectUnconfirmedEntries(g.erasures.listClassEntries(id)))
+	entries := slices.DeleteFunc(slices.Clone(g.erasures.listClassEntries(id)), func(e ledgerEntry) bool { return e.Kind.isInDirectory() })
+	return len(g.selectUnconfirmedEntries(entries))
 }
 
 // readStudentFile is readFile for a file that names students. The reply must omit those for whom isErased is true. Only the shard can
@@ -45,7 +61,7 @@ func (g *Gateway) readStudentFile(
 	ctx context.Context, record directory.ClassRecord, file floor.FileID, description string,
 ) (data []byte, isErased func(class.UserID) bool, err error) {
 	// An entry that is confirmed during the read still applies to it, and the read reveals a new log epoch.
-	entries := g.erasures.listClassEntries(record.Route.ID)
+	entries := g.listShardEntries(record.Route.ID)
 	if data, err = g.readFile(ctx, record, file, description); err != nil {
 		return nil, nil, err
 	}
@@ -57,6 +73,7 @@ func (g *Gateway) readStudentFile(
 		erased[entry.Digest] = true
 	}
 	return data, func(user class.UserID) bool {
-		return len(erased) > 0 && erased[floor.ComputeUserDigest(record.Route.ID, user)]
+		return len(erased) > 0 &&
+			(erased[floor.ComputeUserDigest(record.Route.ID, user)] || erased[floor.ComputeUserDigest(allClassesID, user)])
 	}, nil
 }

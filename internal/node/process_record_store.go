@@ -36,7 +36,7 @@ func openProcessRecordStore(key, path string, logger *slog.Logger) (s *processRe
 	record, diskErr := s.takeStoredRecord()
 	file, fileErr := volatile.Open(key)
 	if err := errors.Join(diskErr, fileErr); err != nil {
-		logger.Warn("cannot tell what this core has served before its restart, so its downtime can mark attendance reports as incomplete", "error", err)
+		logger.Warn("cannot tell what this core has served, so its downtime can mark attendance reports as incomplete", "error", err)
 	}
 	s.file = file
 	if file != nil && file.Load() != nil {

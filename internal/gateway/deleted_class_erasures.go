@@ -1,0 +1,89 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/directory"
+	"zuhra.academy/classroom/internal/gateway/redaction"
+	"zuhra.academy/classroom/internal/link"
+)
+
+// This file extends an erasure to the deleted classes, which a restore can bring back. No store says any more which of them had the
+// student, so one entry of the ledger lists many.
+
+// allClassesID is the Route.ID of an entry of the kind erasureFromDeletedClasses, and the class of its Digest.
+const allClassesID class.ID = 0
+
+// addDeletedClassesToLedger lists those of records that are deleted and of the request's course, unless an entry of the student does.
+func (e *classErasure) addDeletedClassesToLedger(records []directory.ClassRecord) (err error) {
+	g, digest := e.gateway, floor.ComputeUserDigest(allClassesID, e.user)
+	ownEntries := slices.DeleteFunc(slices.Clone(g.erasures.listClassEntries(allClassesID)),
+		func(entry ledgerEntry) bool { return entry.Digest != digest })
+	idsByShard := map[uint8][]class.ID{}
+	for _, record := range records {
+		isListed := slices.ContainsFunc(ownEntries, func(entry ledgerEntry) bool { return slices.Contains(entry.Classes, record.Route.ID) })
+		if record.IsDeleted && !isListed && (e.course == "" || record.Schedule.Course == e.course) {
+			idsByShard[record.Route.Shard] = append(idsByShard[record.Route.Shard], record.Route.ID)
+		}
+	}
+	for shard, ids := range idsByShard {
+		entry := ledgerEntry{Route: link.ClassRoute{ID: allClassesID, Shard: shard}, Digest: digest, Kind: erasureFromDeletedClasses}
+		entry.Route.LogEpoch, _ = g.selectLogEpoch(entry.Route)
+		entry.Cutoff, entry.Classes = getEpochCutoff(entry.Route.LogEpoch), ids
+		err = errors.Join(err, g.erasures.addEntry(entry))
+	}
+	return err
+}
+
+// repeatInDeletedClasses adds an outdated entry for each class of entries that has their student again. It then stores entries in the
+// log epochs that epochs has for their shards.
+func (r *erasureRepeater) repeatInDeletedClasses(ctx context.Context, entries []ledgerEntry, epochs map[uint8]link.LogEpoch) error {
+	g, records := r.gateway, map[class.ID]directory.ClassRecord{}
+	listContext, cancel := context.WithTimeout(ctx, erasureTimeout)
+	defer cancel()
+	for record, err := range g.iterateEndedClasses(listContext, directory.EndedQuery{IncludesRunning: true}) {
+		if err != nil {
+			return err
+		}
+		records[record.Route.ID] = record
+	}
+	entriesByClass := map[link.ClassRoute][]ledgerEntry{}
+	for _, entry := range entries {
+		for _, id := range entry.Classes {
+			if route := (link.ClassRoute{ID: id, Shard: entry.Route.Shard}); !records[id].IsDeleted {
+				entriesByClass[route] = append(entriesByClass[route], entry)
+			}
+		}
+	}
+	for route, classEntries := range entriesByClass {
+		if err := g.addRestoredClassEntries(ctx, records[route.ID].Name, route, classEntries); err != nil {
+			return err
+		}
+	}
+	var err error
+	for _, entry := range entries {
+		entry.Route.LogEpoch = epochs[entry.Route.Shard]
+		err = errors.Join(err, g.erasures.writeEntry(entry))
+	}
+	return err
+}
+
+func (g *Gateway) addRestoredClassEntries(ctx context.Context, name string, route link.ClassRoute, entries []ledgerEntry) error {
+	ctx, cancel := context.WithTimeout(ctx, erasureTimeout)
+	defer cancel()
+	users, err := redaction.ListUsers(g.newFileReader(ctx, route))
+	var added []ledgerEntry
+	for _, user := range users {
+		digest := floor.ComputeUserDigest(allClassesID, user)
+		if index := slices.IndexFunc(entries, func(entry ledgerEntry) bool { return entry.Digest == digest }); index >= 0 {
+			route.LogEpoch = entries[index].Route.LogEpoch
+			added = append(added,
+				ledgerEntry{Name: name, Route: route, Digest: floor.ComputeUserDigest(route.ID, user), Cutoff: entries[index].Cutoff})
+		}
+	}
+	return errors.Join(err, g.erasures.addCopies(added))
+}
