@@ -44,7 +44,11 @@ The cost, computed, is about 10 MB of disk and one sync a second on each core of
 
 `promises/` no longer excuses any missing audio, and seed 7 held through four full restarts and four overlapping faults, with 10 students. The swarm waives it only if a core is killed for good beside another fault, and no longer for a restart or a drain.
 
-**What remains.** Audio is lost, and marked, if no recorder runs for ten minutes, or every core that has it stays down for ten minutes in which a recorder waits. No store that can be reached has it in the second case.
+**Longer outages.** A frame of a recorded class now stays in memory until ten minutes after its first read, for at most 12 hours. A core shares about a million such frames, or 200 MB by computation, equally among its recorded classes,
+and drops the oldest. The files still last 11 minutes, because a restarted core cannot tell which frames were read, and would keep every class's audio for the 12 hours. `long-outage-of-all-recorders.yaml` lacked 2,959 frames before,
+and `TestAudioOfARecordedClassWaitsForItsFirstRead` has the limits.
+
+**What remains.** Audio is lost, and marked, beyond those limits, or if every core that has it stays down for ten minutes in which a recorder waits. No store that can be reached has it in the second case.
 A power loss can take the last second, because media must not wait for a sync. Video and speakers' voices from a time without any recorder are lost and marked too.
 
 **Events after the archival.** The first fix still lost acknowledged events if no recorder ran within 15 minutes of the end. Now the end of a recorded class tells its shard to keep the files, and the archival

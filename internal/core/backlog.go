@@ -2,7 +2,6 @@ package core
 
 import (
 	"maps"
-	"slices"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
@@ -16,6 +15,11 @@ const (
 	backlogTrimInterval = time.Second
 	// maxBacklogReplySize bounds the payloads in one reply, and payloadBlockSize is the size of the allocations that hold them.
 	maxBacklogReplySize, payloadBlockSize = 128 << 10, 4 << 10
+	// maxUnreadFrameAge is the time for which a frame of a recorded class waits in memory for its first read by a recorder.
+	maxUnreadFrameAge = 12 * time.Hour
+	// maxUnreadFrameCount is shared equally among the recorded classes, and bounds their frames unless those are younger than
+	// recording.BacklogDuration. It is about 200 MB, or five hours of speech.
+	maxUnreadFrameCount = 1 << 20
 )
 
 type backlogKey struct {
@@ -25,7 +29,9 @@ type backlogKey struct {
 
 type backlogFrame struct {
 	wire.Frame
-	arrivedAt timeline.Instant
+	// keptFrom is the time of the frame's arrival or, once isRead is set, of its first read.
+	keptFrom timeline.Instant
+	isRead   bool
 }
 
 // audioBacklog holds the teacher's recent audio frames in the order of their arrival. It can outlast its hostedClass.
@@ -67,7 +73,7 @@ func (h *hostedClass) addToBacklog(now timeline.Instant, frame *wire.Frame) {
 		return
 	}
 	key := backlogKey{h.route.ID, h.route.LogEpoch}
-	b, stored := h.core.getOrCreateBacklog(now, key), backlogFrame{*frame, now}
+	b, stored := h.core.getOrCreateBacklog(now, key), backlogFrame{Frame: *frame, keptFrom: now}
 	if cap(b.payloads)-len(b.payloads) < len(frame.Payload) {
 		b.payloads = make([]byte, 0, max(payloadBlockSize, len(frame.Payload)))
 	}
@@ -88,13 +94,29 @@ func (c *Core) answerBacklogRequest(now timeline.Instant, from link.Address, pos
 	}
 	var frames []wire.Frame
 	for size := 0; index < len(b.frames) && size < maxBacklogReplySize; index++ {
-		frames, size = append(frames, b.frames[index].Frame), size+len(b.frames[index].Payload)
+		frame := &b.frames[index]
+		if !frame.isRead {
+			// The reply can be lost, and so can the recorder.
+			frame.keptFrom, frame.isRead = now, true
+		}
+		frames, size = append(frames, frame.Frame), size+len(frame.Payload)
 	}
 	position.BacklogID, position.FrameCount = b.id, b.expiredCount+index
 	c.mesh.Send(from, recording.EncodeBacklogReply(recording.BacklogReply{
 		Next: position, Frames: recording.EncodeFrames(recording.SortDistinctFrames(frames)),
 		HasMore: index < len(b.frames) || c.backlogs.isRestoring,
 	}))
+}
+
+// countExpiredFrames spares the unread frames of a recorded class, as far as they are among the newest maxFrameCount.
+func (b *audioBacklog) countExpiredFrames(now timeline.Instant, maxFrameCount int) int {
+	for index := range b.frames {
+		age, isUnread := now.Sub(b.frames[index].keptFrom), b.isRecorded && !b.frames[index].isRead
+		if age < recording.BacklogDuration || isUnread && age < maxUnreadFrameAge && len(b.frames)-index <= maxFrameCount {
+			return index
+		}
+	}
+	return len(b.frames)
 }
 
 // trimExpiredFrames returns the time of its next effect.
@@ -104,14 +126,17 @@ func (s *audioBacklogs) trimExpiredFrames(now timeline.Instant) timeline.Instant
 	}
 	if now >= s.trimAt {
 		s.trimAt = now.Add(backlogTrimInterval)
-		maps.DeleteFunc(s.byClass, func(_ backlogKey, b *audioBacklog) bool {
-			count := slices.IndexFunc(b.frames, func(f backlogFrame) bool { return now.Sub(f.arrivedAt) < recording.BacklogDuration })
-			if count < 0 {
-				count = len(b.frames)
+		recordedCount := 0
+		for _, b := range s.byClass {
+			if b.isRecorded && len(b.frames) > 0 {
+				recordedCount++
 			}
+		}
+		maps.DeleteFunc(s.byClass, func(_ backlogKey, b *audioBacklog) bool {
+			count := b.countExpiredFrames(now, maxUnreadFrameCount/max(recordedCount, 1))
 			clear(b.frames[:count])
 			b.frames, b.expiredCount = b.frames[count:], b.expiredCount+count
-			return now.Sub(b.usedAt) >= recording.BacklogDuration
+			return len(b.frames) == 0 && now.Sub(b.usedAt) >= recording.BacklogDuration
 		})
 	}
 	return s.trimAt

@@ -29,3 +29,32 @@ func TestBacklogKeepsAudioBeforeAnyRecorderHasAsked(t *testing.T) {
 		}
 	}
 }
+
+func TestAudioOfARecordedClassWaitsForItsFirstRead(t *testing.T) {
+	const outage = 3 * time.Hour
+	for name, test := range map[string]struct {
+		// The last read counts the frames.
+		readAges                  []time.Duration
+		frameCount, expectedCount int
+	}{
+		"long outage":        {[]time.Duration{outage}, 2, 2},
+		"second recorder":    {[]time.Duration{outage, outage + recording.BacklogDuration - time.Second}, 2, 2},
+		"long after a read":  {[]time.Duration{outage, outage + recording.BacklogDuration}, 2, 0},
+		"no recorder at all": {[]time.Duration{maxUnreadFrameAge}, 2, 0},
+		"full memory":        {[]time.Duration{outage}, maxUnreadFrameCount + 5, maxUnreadFrameCount},
+	} {
+		c := New(Config{GetUnixTime: func(timeline.Instant) time.Time { return time.Unix(1, 0) }}, discardingNetwork{}, &lastMessageMesh{})
+		hosted := &hostedClass{core: c, route: link.ClassRoute{ID: 1}, isRecorded: true}
+		for range test.frameCount {
+			hosted.addToBacklog(0, &wire.Frame{Stream: wire.StreamID{Track: wire.TrackAudio}, Capture: 1, Payload: []byte{1}})
+		}
+		for _, age := range test.readAges {
+			now := timeline.Instant(0).Add(age)
+			c.backlogs.trimExpiredFrames(now)
+			c.answerBacklogRequest(now, link.Address{}, recording.BacklogPosition{Class: 1})
+		}
+		if count := len(c.backlogs.byClass[backlogKey{classID: 1}].frames); count != test.expectedCount {
+			t.Errorf("%s: the backlog has %d frames, expected %d", name, count, test.expectedCount)
+		}
+	}
+}

@@ -35,7 +35,8 @@ func (c *Core) RestoreFrames(now timeline.Instant, frames []StoredFrame, isLast 
 		b := c.getOrCreateBacklog(now, key)
 		b.isRecorded = true
 		c.storeNewFrames(key, b)
-		b.frames = append(b.frames, backlogFrame{stored.Frame, now})
+		// A recorder that has read the frame from an earlier process may never ask again.
+		b.frames = append(b.frames, backlogFrame{Frame: stored.Frame, keptFrom: now, isRead: true})
 		b.storedCount++
 	}
 	c.backlogs.isRestoring = !isLast

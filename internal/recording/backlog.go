@@ -13,7 +13,7 @@ import (
 // off gets the frames that the stream no longer has.
 
 const (
-	// BacklogDuration is the age up to which a core has the frames of a class.
+	// BacklogDuration is the least time for which a core keeps the frames of a class.
 	BacklogDuration = 10 * time.Minute
 	// The markers are the first byte of a message, which CBOR follows.
 	backlogRequestMarker, backlogReplyMarker = 0xA8, 0xA9
