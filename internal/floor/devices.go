@@ -12,8 +12,8 @@ import (
 
 // Bounds of a deviceHistory.
 const (
-	maxBoardWriterCount     = 16
-	maxReplacedTeacherCount = 64
+	maxBoardWriterCount = 16
+	maxBoardUserCount   = 64
 )
 
 // deviceHistory is empty until an entry of disk format 9.
@@ -24,8 +24,6 @@ type deviceHistory struct {
 	CreatedPages class.PageSet `cbor:"2,keyasint,omitzero"`
 	// HighestTeacherSession is the highest session that has held a teacher's epoch.
 	HighestTeacherSession uint64 `cbor:"3,keyasint,omitempty"`
-	// ReplacedTeachers holds the users from whom another has taken over, and who have not taken the class back.
-	ReplacedTeachers []class.UserID `cbor:"4,keyasint,omitempty"`
 	// TakeoverSession is HighestTeacherSession at the last takeover from another user.
 	TakeoverSession uint64 `cbor:"5,keyasint,omitempty"`
 	// BoardUsers holds the users from whom only an encoder has taken over. They keep the board, because an encoder has none.
@@ -66,8 +64,7 @@ func (c *classState) recordEpochClaim(claim *EpochClaim) {
 		d.HighestTeacherSession = max(d.HighestTeacherSession, c.head.Epoch.Teacher, claim.Holder)
 		if c.teacher != "" && c.teacher != claim.User {
 			isClaimant := func(user class.UserID) bool { return user == claim.User }
-			d.ReplacedTeachers = slices.DeleteFunc(d.ReplacedTeachers, isClaimant)
-			d.BoardUsers = appendBounded(slices.DeleteFunc(d.BoardUsers, isClaimant), c.teacher, maxReplacedTeacherCount)
+			d.BoardUsers = appendBounded(slices.DeleteFunc(d.BoardUsers, isClaimant), c.teacher, maxBoardUserCount)
 		}
 		if !claim.IsEncoder {
 			d.replaceBoardUsers()
@@ -77,12 +74,11 @@ func (c *classState) recordEpochClaim(claim *EpochClaim) {
 	}
 }
 
-// replaceBoardUsers ends the tablets of BoardUsers, because the newest teacher has a device with a board.
+// replaceBoardUsers ends the other users' tablets, because the newest teacher has a device with a board.
 func (d *deviceHistory) replaceBoardUsers() {
-	for _, user := range d.BoardUsers {
-		d.ReplacedTeachers, d.TakeoverSession = appendBounded(d.ReplacedTeachers, user, maxReplacedTeacherCount), d.HighestTeacherSession
+	if len(d.BoardUsers) > 0 {
+		d.BoardUsers, d.TakeoverSession = nil, d.HighestTeacherSession
 	}
-	d.BoardUsers = nil
 }
 
 // recordBoardWriter attributes event, which is a class.EventBoard with its Index, to session.
@@ -108,10 +104,10 @@ func (c *classState) isBoardSuperseded(command *Command) bool {
 	})
 }
 
-// isTabletReplaced reports whether another teacher has taken the class from user since the tablet's session joined. A later join
-// is admitted, because its token could also take the class back.
+// isTabletReplaced reports whether another teacher than user has taken over since the tablet's session joined. A later join
+// is admitted, because its token could also take the class back. user is empty for a write that is no tablet's.
 func (c *classState) isTabletReplaced(user class.UserID, session uint64) bool {
-	return session < c.devices.TakeoverSession && slices.Contains(c.devices.ReplacedTeachers, user)
+	return user != "" && session < c.devices.TakeoverSession && user != c.teacher && !slices.Contains(c.devices.BoardUsers, user)
 }
 
 // hasNewerTeacher reports whether a teacher has taken over from the session that a gateway's write names, unless that is 0.

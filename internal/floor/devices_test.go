@@ -206,6 +206,19 @@ func TestTabletWritesBesideAnEncoderWithAnotherUserID(t *testing.T) {
 	}
 }
 
+func TestTabletOfAUserWhoNeverHeldTheEpochEndsAtAnotherUsersTakeover(t *testing.T) {
+	for successor, expected := range map[class.UserID]class.Outcome{
+		teacher.User: class.OutcomeAccepted, "spare encoder": class.OutcomeAccepted, "substitute": class.OutcomeReplaced,
+	} {
+		s := newTestShard(t)
+		s.takeOver(newTeacherSession("encoder", 6))
+		s.takeOver(newTeacherSession(successor, 7))
+		if actual := s.requireAnswer(newTablet(), newBoardRequest(class.BoardClear, 0), 0).Outcome; actual != expected {
+			t.Errorf("after the takeover by %q, the tablet has outcome %d, expected %d", successor, actual, expected)
+		}
+	}
+}
+
 func TestUploadWithoutASessionIsNoDevicesChange(t *testing.T) {
 	for name, c := range map[string]struct{ isTabletClosed, hasTabletWrite, expected bool }{
 		"the tablet's pending writing is kept":          {true, true, false},
