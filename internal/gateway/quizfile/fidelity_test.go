@@ -39,6 +39,11 @@ func TestImportKeepsTheQuestionOrNamesTheCause(t *testing.T) {
 		{`$$\begin{cases}x=1\\nu=2\end{cases}$$ {T}`, "a line break or a command"},
 		{`$$\begin{pmatrix}\mu\\\nu\end{pmatrix}$$ {T}`, `|$$\begin{pmatrix}\mu\\\nu\end{pmatrix}$$|`},
 		{"\u200fx = 5\u200e? {=\u200fa ~b}", "|\u200fx = 5\u200e?|\u200fa;b|A|"},
+		{`[html]a? {=<pre>  *\n ***</pre> ~b}`, "|  *\n ***;b|A|"},
+		{`[{"text": "a", "options": ["Na", "K", "Mg", "Al"], "correct": ["Ca"]}]`, `"Ca", expected`},
+		{"a\v\v\vb? {T}", "|a\n\n\nb?|"},
+		{`<span style\="font\: 12pt Symbol">p</span>? {T}`, "in a font of symbols"},
+		{`10<span style\="mso-text-raise\: 4pt">2</span>? {T}`, `the style "mso-text-raise: 4pt" is not`},
 		{`Which? {=$HOME ~$PATH ~$USER}`, "|$HOME;$PATH;$USER|A|"},
 		{`Which? {=A1 ~A$1 ~$A$1}`, "|A1;A$1;$A$1|A|"},
 		{`A pen costs 5$. Two cost {=10$~15$~20$}`, "|A pen costs 5$. Two cost|10$;15$;20$|A|"},
@@ -94,12 +99,37 @@ func TestImportKeepsTheQuestionOrNamesTheCause(t *testing.T) {
 	}
 }
 
+// encodeParsedFile returns all quizzes of file as JSON, and the error.
+func encodeParsedFile(file string) string {
+	list, err := ParseFile([]byte(file), false)
+	encoded, _ := json.Marshal(list)
+	return fmt.Sprint(string(encoded), err)
+}
+
+func TestWordsLineBreaksEqualLineFeeds(t *testing.T) {
+	lines := []string{"$CATEGORY: a", "// one", "a?", "// the answer is x", "{=x", "~y}", "", "// two", "::t::b? {T}", "::u::c? {F}"}
+	expected := encodeParsedFile(strings.Join(lines, "\n"))
+	if strings.Count(expected, `"single"`) != 3 {
+		t.Fatalf("the file with line feeds yields %q", expected)
+	}
+	for selection := range 1 << len(lines) {
+		file := ""
+		for index, line := range lines {
+			file += line + []string{"\n", "\v"}[selection>>index&1]
+		}
+		if actual := encodeParsedFile(file); actual != expected {
+			t.Fatalf("file %q yields %q, expected %q", file, actual, expected)
+		}
+	}
+}
+
 // Editors of right-to-left text put invisible direction marks around punctuation. Each "·" stands for such a position.
 func TestDirectionMarksBesideTheSyntaxChangeNoQuestion(t *testing.T) {
 	const template = "·$CATEGORY: a\n·\n·// note\n·::t::·[html]<b>a</b>? {·\n·~·%·50·%x\n·~·%50%y\n·~z\n·}·\n·\n" +
 		"·::u::b? {·T·}·\n·::v::c? {·#·5·}\n"
-	expected, marks := describeFile(strings.ReplaceAll(template, "·", "")), []string{"", "\u200e", "\u200f", "\u061c", "\u202b", "\u2069"}
-	if !strings.HasPrefix(expected, "multiple|a?|x;y;z|AB|") {
+	expected := encodeParsedFile(strings.ReplaceAll(template, "·", ""))
+	marks := []string{"", "\u200e", "\u200f", "\u061c", "\u202b", "\u2069"}
+	if !strings.Contains(expected, `"AB"`) || !strings.Contains(expected, `"numeric"`) {
 		t.Fatalf("the file without marks yields %q", expected)
 	}
 	for seed := range uint64(500) {
@@ -107,7 +137,7 @@ func TestDirectionMarksBesideTheSyntaxChangeNoQuestion(t *testing.T) {
 		for strings.Contains(file, "·") {
 			file = strings.Replace(file, "·", marks[random.IntN(len(marks))], 1)
 		}
-		if actual := describeFile(file); actual != expected {
+		if actual := encodeParsedFile(file); actual != expected {
 			t.Fatalf("seed %d: file %q yields %q, expected %q", seed, file, actual, expected)
 		}
 	}

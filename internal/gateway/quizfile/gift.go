@@ -48,15 +48,32 @@ type block struct {
 	isExported bool
 }
 
+// splitLines yields each line of text with its number, and without trailing white space. Word saves a line break as a vertical
+// tab, which does not count in the numbers.
+func splitLines(text string) iter.Seq2[int, string] {
+	return func(yield func(int, string) bool) {
+		for index, paragraph := range strings.Split(text, "\n") {
+			lines := strings.Split(paragraph, "\v")
+			for position, line := range lines {
+				line = strings.TrimRightFunc(line, unicode.IsSpace)
+				// Two line breaks separate questions only after the answers, because a text can have an empty line.
+				if line == "" && position > 0 && position < len(lines)-1 && !strings.HasSuffix(strings.TrimSpace(lines[position-1]), "}") {
+					lines[position+1] = lines[position] + "\n" + lines[position+1]
+				} else if !yield(index+1, line) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // splitBlocks ends a block at an empty line, and between a line that ends with the answers and one that starts with a title or a page.
 func splitBlocks(text string) (blocks []block) {
 	var lines []string
-	lineNumber, firstLineNumber, isExported := 0, 0, false
-	for line := range strings.Lines(text + "\n\n") {
-		lineNumber++
-		line = strings.TrimRightFunc(line, unicode.IsSpace)
-		// Word saves a line break as a vertical tab, and a page break as a form feed.
-		line, startsPage := strings.CutPrefix(strings.ReplaceAll(line, "\v", "\n"), "\f")
+	firstLineNumber, isExported := 0, false
+	for lineNumber, line := range splitLines(text + "\n\n") {
+		// Word saves a page break as a form feed.
+		line, startsPage := strings.CutPrefix(line, "\f")
 		content := strings.TrimSpace(line)
 		isAfterAnswers := func() bool { return len(lines) > 0 && strings.HasSuffix(newGIFTText(lines[len(lines)-1]).syntax, "}") }
 		if content == docsPageBreak && (len(lines) == 0 || isAfterAnswers()) {

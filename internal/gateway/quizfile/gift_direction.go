@@ -12,7 +12,7 @@ var (
 	directionMarkPattern = regexp.MustCompile(`[` + directionMarks + `]`)
 	// syntaxPatterns match the syntax that the parser finds by its position: the start of a line, a format, a weight, and braces.
 	syntaxPatterns = []*regexp.Regexp{
-		regexp.MustCompile(`(?im)^` + blankRun + `(::|//|\$CATEGORY:|[=~#{}]|$)`),
+		regexp.MustCompile(`(?im)(^|\v)` + blankRun + `(::|//|\$CATEGORY:|[=~#{}]|$)`),
 		regexp.MustCompile(`(?i)` + blankRun + `\[(html|moodle|plain|markdown)\]`),
 		regexp.MustCompile(`[=~]` + blankRun + `%[-–−\d.,` + directionMarks + `]+%`),
 		regexp.MustCompile(`(?m)\{` + blankRun + `(#[^{}]*|(?i:T|F|TRUE|FALSE)` + blankRun + `[#}]|[=~]|$)`),

@@ -239,7 +239,9 @@ func (s scalar) findLetters(options []string) (string, error) {
 		return "", fmt.Errorf("correct is %q, but option %s is %q; write that letter",
 			s.text, class.Choice(similar+1).FormatText(), options[similar])
 	}
-	if index < 0 {
+	if index < 0 && s.text != strings.ToUpper(s.text) && s.text != strings.ToLower(s.text) {
+		return "", fmt.Errorf("correct is %.40q, expected the text of an option, or letters of one case", s.text)
+	} else if index < 0 {
 		return letters, nil
 	}
 	byText := class.Choice(index + 1)

@@ -1,11 +1,13 @@
 package quizfile
 
 import (
+	"bytes"
 	"cmp"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"golang.org/x/net/html"
 	"golang.org/x/net/html/atom"
@@ -76,6 +78,8 @@ type markupWriter struct {
 	// lists holds the open lists, and preDepth counts the open elements that keep white space.
 	lists    []list
 	preDepth int
+	// startsPreformatted is set if the first text lies in such an element, so that its indentation counts.
+	startsPreformatted bool
 	// formulaElement is the open one of formulaElements, or "".
 	formulaElement string
 	// blocks holds the open paragraphs and divisions, and fonts the open elements that select a font.
@@ -113,7 +117,11 @@ func convertMarkup(text, format string) (string, error) {
 		}
 		position = next.end
 	}
-	return strings.TrimSpace(strings.ReplaceAll(resolveIndentation(string(w.output)), "\u00a0", " ")), nil
+	text = strings.ReplaceAll(resolveIndentation(string(w.output)), "\u00a0", " ")
+	if w.startsPreformatted {
+		return strings.TrimLeft(strings.TrimRightFunc(text, unicode.IsSpace), "\n"), nil
+	}
+	return strings.TrimSpace(text), nil
 }
 
 func (w *markupWriter) isAtLineStart() bool {
@@ -137,6 +145,7 @@ func (w *markupWriter) writeText(text string, collapsesSpace bool) error {
 		}
 		text = strings.Replace(text, content, "•", 1)
 	}
+	w.startsPreformatted = w.startsPreformatted || w.preDepth > 0 && len(bytes.TrimSpace(w.output)) == 0
 	if w.formulaElement != "" {
 		if strings.ContainsAny(text, "\\$^~\n") {
 			return newUnsupportedError("a formula or a line break in the HTML element <" + w.formulaElement + ">")

@@ -82,6 +82,11 @@ func (s *style) addDeclaration(element atom.Atom, property, value string) bool {
 	switch property {
 	case "mso-hide":
 		return value == "none"
+	case "mso-text-raise":
+		return strings.Trim(value, "0.") == "" || strings.Trim(value, "0.") == "pt"
+	case "font":
+		// The family follows the size.
+		s.hasFont, s.hasSymbolFont = true, slices.ContainsFunc(strings.Fields(value), symbolFontPattern.MatchString)
 	case "font-family":
 		s.hasFont, s.hasSymbolFont = true, symbolFontPattern.MatchString(value)
 	case "list-style-type", "list-style":
