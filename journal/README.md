@@ -642,4 +642,7 @@ Decisions:
 - [K288: Wrong clocks on floor nodes advanced the session clock until its numbers wrapped](k288-session-numbers-wrap.md)
 - [K289: A removal was repeated after a break, if a core had been stopped earlier](k289-removal-repeated-after-a-break.md)
 - [K290 and K291: A restore undid an erasure in a lost or a deleted class](k290-erasures-in-lost-and-deleted-classes.md)
+- [K297: An encoder took over a colleague's lesson if its teacher had prepared the next one](k297-encoder-in-a-colleagues-lesson.md)
+- [K298: A GIFT file with Word's line breaks lost a question](k298-gift-with-words-line-breaks.md)
+- [K299: The tablet of a teacher with an encoder could clear the next teacher's board](k299-tablet-beside-an-encoder.md)
 - [Runs and details that left the manual after 4a4d6b9f](manual-details-4a4d6b9f.md)

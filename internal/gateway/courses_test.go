@@ -185,6 +185,27 @@ func TestTeachersLinkLeavesAColleaguesLessonForANearerOne(t *testing.T) {
 	}
 }
 
+func TestPreparingALessonDoesNotSendItsEncoderIntoAColleaguesLesson(t *testing.T) {
+	now := time.Now()
+	live := lessonState{ClassInfo: api.ClassInfo{State: api.StateLive, Teacher: &api.Teacher{User: "amina"}}, lastTeacher: "amina"}
+	for _, state := range []string{api.StateScheduled, api.StateWaiting} {
+		for _, present := range []*api.Teacher{nil, {User: "omar"}} {
+			for thirdMinutes, expected := range map[int]string{10: "third", 50: "second", 1440: "second"} {
+				running := []api.Class{
+					{ID: 1, Name: "first", Schedule: api.Schedule{ScheduledStart: now.Add(-time.Hour)}},
+					{ID: 2, Name: "second", Schedule: api.Schedule{ScheduledStart: now}},
+					{ID: 3, Name: "third", Schedule: api.Schedule{ScheduledStart: now.Add(time.Duration(thirdMinutes) * time.Minute)}},
+				}
+				states := lessonStates{1: live, 2: {ClassInfo: api.ClassInfo{State: state, Teacher: present}, lastTeacher: "omar"}}
+				if actual := selectOwnLesson(running, states, "encoder", now).Name; actual != expected {
+					t.Errorf("with the second lesson %s, its teacher %v and a third in %d minutes, the lesson is %q, expected %q",
+						state, present, thirdMinutes, actual, expected)
+				}
+			}
+		}
+	}
+}
+
 func TestCourseIsProvisionalWithoutFloorControl(t *testing.T) {
 	f := newFixture(t)
 	schedule := api.Schedule{Course: "maths", ScheduledStart: time.Now()}

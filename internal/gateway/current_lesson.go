@@ -57,8 +57,8 @@ func (s lessonStates) getTeacher(id class.ID) (user class.UserID, exists bool) {
 	return departed, departed != ""
 }
 
-// selectOwnLesson returns the lesson that teacher is in, or else the current one. In place of a colleague's, it returns one that no
-// colleague has taught if that starts nearer to now. teacher is empty for the other roles.
+// selectOwnLesson returns the lesson that teacher is in, or else the current one. In place of a colleague's, it returns one that
+// starts nearer to now and that no colleague has entered, or else started. teacher is empty for the other roles.
 func selectOwnLesson(running []api.Class, states lessonStates, teacher class.UserID, now time.Time) api.Class {
 	own := slices.DeleteFunc(slices.Clone(running), func(lesson api.Class) bool {
 		user, exists := states.getTeacher(lesson.ID)
@@ -75,10 +75,17 @@ func selectOwnLesson(running []api.Class, states lessonStates, teacher class.Use
 		return current
 	}
 	_, hasColleague := states.getTeacher(current.ID)
-	next := selectCurrentLesson(slices.DeleteFunc(slices.Clone(running), isColleagues), states, now)
-	lead := next.GetPlannedStart().Sub(now)
-	if next.ID != 0 && lead.Abs() < current.GetPlannedStart().Sub(now).Abs() && (!hasColleague || lead <= handoverLeadTime) {
-		return next
+	// The user who has prepared a lesson can be teacher's assistant, or the person whose encoder teacher is.
+	isTaught := func(lesson api.Class) bool {
+		state := states[lesson.ID].State
+		return lesson.ID == current.ID || isColleagues(lesson) && (lesson.HasStarted || state == api.StateLive || state == api.StateAway)
+	}
+	for _, isExcluded := range []func(api.Class) bool{isColleagues, isTaught} {
+		next := selectCurrentLesson(slices.DeleteFunc(slices.Clone(running), isExcluded), states, now)
+		lead := next.GetPlannedStart().Sub(now)
+		if next.ID != 0 && lead.Abs() < current.GetPlannedStart().Sub(now).Abs() && (!hasColleague || lead <= handoverLeadTime) {
+			return next
+		}
 	}
 	return current
 }
