@@ -62,7 +62,7 @@ type gate struct {
 }
 
 // boardProgress tracks the pages that the output lacks. The teacher's video waits for the current
-// one, because its strokes belong to events before the frame.
+// one and for class.PromptsPage, because their strokes and quiz belong to events before the frame.
 type boardProgress struct {
 	currentPage uint16
 	missing     class.PageSet
@@ -80,7 +80,9 @@ func (b *boardProgress) recordEvent(queued *queuedEvent) {
 	}
 }
 
-func (b *boardProgress) hasCurrentPage() bool { return !b.missing.Contains(b.currentPage) }
+func (b *boardProgress) hasVisiblePages() bool {
+	return !b.missing.Contains(b.currentPage) && !b.missing.Contains(class.PromptsPage)
+}
 
 // HandleEvent queues event.
 func (p *Player) HandleEvent(_ timeline.Instant, event *class.Event) {
@@ -182,7 +184,7 @@ func (g *gate) admitFrame(_ timeline.Instant, frame *wire.Frame) admission {
 		return admissionPlay
 	case g.marks.IsAhead(frame.EventIndex):
 		return admissionWait
-	case !g.marks.IsCurrent(frame.EventIndex) || !g.board.hasCurrentPage() || g.mayLackEpoch:
+	case !g.marks.IsCurrent(frame.EventIndex) || !g.board.hasVisiblePages() || g.mayLackEpoch:
 		return admissionHide
 	}
 	return admissionPlay
