@@ -81,10 +81,12 @@ func (h *handoff) handleAnswer(now timeline.Instant, answer *class.Answer) {
 	}
 }
 
-// Accept gives the person's consent to the current invitation. The participant asks for the grant
-// once it plays at the stage's delay.
+// Accept gives the person's consent to the invitation of PhaseInvited, and has no effect in another phase. The participant asks for the
+// grant once it plays at the stage's delay.
 func (p *Participant) Accept(timeline.Instant) {
-	p.handoff.consentedInvitation = p.handoff.holder.Invitation
+	if p.phase == PhaseInvited {
+		p.handoff.consentedInvitation = p.handoff.reportedInvitation
+	}
 }
 
 func (p *Participant) needsCores() bool { return p.isTeacher() || p.handoff.role != roleAudience }
