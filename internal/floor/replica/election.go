@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"log/slog"
 	"slices"
 	"time"
@@ -68,6 +69,8 @@ type followerState struct {
 	// activeUntil is quorumTimeout after the last response, and snapshotCheck 0 without a snapshot in flight.
 	activeUntil, snapshotCheck timeline.Instant
 	healthyCount               int
+	// offeredIndex is 0, or the index of the earliest snapshot that the follower may be transferring.
+	offeredIndex uint64
 	// lateCount counts the checks in which the follower answered but was late, since it last stored an entry in time.
 	lateCount int
 	// awaitedIndex was the commit index at awaitedAt. isLagging is set until the follower reaches such an index within maxFollowerLag.
@@ -270,9 +273,10 @@ func (e *election) addUnansweredTicks(message *raftpb.Message) bool {
 	return count <= maxUnansweredTicks
 }
 
-func (e *election) observeOffer(now timeline.Instant, follower uint64) {
-	if e.isLeader {
-		e.followers[follower].snapshotCheck = now.Add(snapshotTimeout)
+func (e *election) observeOffer(now timeline.Instant, offer *raftpb.Message) {
+	if follower := e.followers[offer.GetTo()]; e.isLeader {
+		follower.snapshotCheck = now.Add(snapshotTimeout)
+		follower.offeredIndex = cmp.Or(follower.offeredIndex, offer.GetSnapshot().GetMetadata().GetIndex())
 	}
 }
 

@@ -452,7 +452,7 @@ func (g *group) prepareSend(now timeline.Instant, message *raftpb.Message) {
 			g.election.followers[message.GetTo()].omitRepeatedEntries(message)
 		}
 	case raftpb.MsgSnap:
-		g.election.observeOffer(now, message.GetTo())
+		g.election.observeOffer(now, message)
 	default:
 	}
 }

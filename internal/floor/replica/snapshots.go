@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/timeline"
@@ -80,7 +82,7 @@ func (s *snapshots) runTimers(now timeline.Instant) timeline.Instant {
 	case g.node.storage.putStagedSegments(s.staged):
 		s.scheduleWrite(maxBulkWriteSize)
 	default:
-		s.storeParts(s.staged.parts, s.staged)
+		s.storeParts(now, s.staged.parts, s.staged)
 	}
 	return timeline.Never
 }
@@ -140,7 +142,7 @@ func (s *snapshots) newWriteJob() job {
 			s.staged, s.nextWrite = newStagedWrite(g.id, batch.parts, g.node.random.Uint64()), now
 			s.staged.reuseSegments(segments, s.storedSegments[batch.parts[len(batch.parts)-1].ID])
 		} else {
-			s.storeParts(batch.parts, nil)
+			s.storeParts(now, batch.parts, nil)
 		}
 	}
 	work := func() {
@@ -153,7 +155,7 @@ func (s *snapshots) newWriteJob() job {
 }
 
 // storeParts takes the last part's segments from staged, if that is set.
-func (s *snapshots) storeParts(parts []floor.Part, staged *stagedWrite) {
+func (s *snapshots) storeParts(now timeline.Instant, parts []floor.Part, staged *stagedWrite) {
 	g, size := s.group, 0
 	for i := range parts {
 		s.writtenSize += len(parts[i].Data)
@@ -168,7 +170,7 @@ func (s *snapshots) storeParts(parts []floor.Part, staged *stagedWrite) {
 	}
 	s.dirtyParts, s.staged = s.dirtyParts[len(parts):], nil
 	if len(s.dirtyParts) == 0 {
-		s.finishSnapshot()
+		s.finishSnapshot(now)
 	}
 	s.scheduleWrite(size)
 }
@@ -254,7 +256,7 @@ func (b *partBatch) encodeParts() {
 
 // finishSnapshot deletes the covered entries from the disk. Memory keeps the entries since the previous
 // snapshot, so that a follower that is slightly behind needs no transfer.
-func (s *snapshots) finishSnapshot() {
+func (s *snapshots) finishSnapshot(now timeline.Instant) {
 	g := s.group
 	snapshot, err := g.log.CreateSnapshot(s.targetIndex, s.metadata.GetConfState(), nil)
 	g.requireSuccess(err)
@@ -262,10 +264,30 @@ func (s *snapshots) finishSnapshot() {
 	g.node.storage.deleteEntries(g.id, 0, s.targetIndex)
 	firstIndex, err := g.log.FirstIndex()
 	g.requireSuccess(err)
-	if s.metadata.GetIndex() >= firstIndex {
-		g.requireSuccess(g.log.Compact(s.metadata.GetIndex()))
+	if index := s.selectCompactionIndex(now); index >= firstIndex {
+		g.requireSuccess(g.log.Compact(index))
 	}
 	s.metadata, s.targetIndex = snapshot.GetMetadata(), 0
+}
+
+// selectCompactionIndex also keeps up to maxDeferredLogSize of the entries that follow a transfer in progress. Deletions and erasures can
+// force snapshots faster than a transfer takes, and each transfer would then need another.
+func (s *snapshots) selectCompactionIndex(now timeline.Instant) uint64 {
+	g, index := s.group, s.metadata.GetIndex()
+	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		follower := g.election.followers[id]
+		if !g.election.isLeader || follower == nil || follower.offeredIndex == 0 {
+			return
+		}
+		entries, err := g.log.Entries(follower.offeredIndex+1, s.targetIndex+1, maxDeferredLogSize)
+		isWithinLimit := err == nil && uint64(len(entries)) == s.targetIndex-follower.offeredIndex
+		if isWithinLimit && progress.Match < follower.offeredIndex && now < follower.activeUntil {
+			index = min(index, follower.offeredIndex)
+		} else {
+			follower.offeredIndex = 0
+		}
+	})
+	return index
 }
 
 // adoptMetadata records a snapshot whose parts are already stored, and abandons an older one in progress.
