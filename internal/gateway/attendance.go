@@ -234,7 +234,9 @@ func (g *Gateway) deleteAttendance(ctx context.Context, request *http.Request) (
 	if err := g.checkSelection(ctx, request, record); err != nil {
 		return nil, err
 	}
-	err = g.config.Directory.DeleteClass(ctx, record)
+	if err = g.commitStartMilestone(ctx, record); err == nil {
+		err = g.config.Directory.DeleteClass(ctx, record)
+	}
 	if errors.Is(err, ErrRefused) {
 		return nil, newError(http.StatusConflict, api.CodeRefused, "class %q is running; end it before deleting its attendance",
 			record.Name)

@@ -95,7 +95,7 @@ func (g *Gateway) readLifecycle(ctx context.Context, running api.Class) (floor.L
 	defer cancel()
 	report, err := g.config.Directory.ReadLifecycle(ctx, running.GetRoute())
 	if report.Lifecycle.HasStarted && !running.HasStarted {
-		go g.addMilestones(context.WithoutCancel(ctx), running.ID, directory.MilestoneStarted)
+		go func() { _ = g.addMilestones(context.WithoutCancel(ctx), running.ID, directory.MilestoneStarted) }()
 	}
 	return report, err
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"time"
 
@@ -32,10 +33,11 @@ var eventTypes = map[directory.Milestones]string{
 	directory.MilestoneAttendanceFinal: api.EventAttendanceFinalized, directory.MilestoneRecordingReady: api.EventRecordingReady,
 }
 
-// addMilestones returns no error, because each caller's next check repeats what fails.
-func (g *Gateway) addMilestones(ctx context.Context, id class.ID, milestones directory.Milestones) {
-	_, _ = g.config.Directory.RunCommand(ctx,
+// addMilestones returns an error that a periodic check can ignore, because its next run repeats what fails.
+func (g *Gateway) addMilestones(ctx context.Context, id class.ID, milestones directory.Milestones) error {
+	_, err := g.config.Directory.RunCommand(ctx,
 		directory.Command{Operation: directory.OperationAddMilestones, Route: link.ClassRoute{ID: id}, Milestones: milestones})
+	return err
 }
 
 // settleEndedClasses reports the remaining milestones of ended classes, until ctx is canceled.
@@ -54,7 +56,7 @@ func (g *Gateway) settleEndedClasses(ctx context.Context) {
 			if record.Milestones&directory.MilestoneEnded == 0 || round%lateCheckPeriod == 0 {
 				checks.Go(func() error {
 					if reached := g.observeMilestones(ctx, record); reached != record.Milestones {
-						g.addMilestones(ctx, record.Route.ID, reached)
+						_ = g.addMilestones(ctx, record.Route.ID, reached)
 					}
 					return nil
 				})
@@ -72,17 +74,9 @@ func (g *Gateway) observeMilestones(ctx context.Context, record directory.ClassR
 	if record.IsDeleted || !record.MayHaveRun() {
 		return reached | directory.MilestoneEnded | directory.MilestoneSettled
 	}
-	report, err := g.config.Directory.ReadLifecycle(ctx, record.Route)
+	report, err := g.readEndedLifecycle(ctx, record)
 	if err != nil {
 		return reached
-	}
-	if reached == 0 && report.IsArchived {
-		// Only the board's file still has the lifecycle.
-		state, err := g.readBoard(ctx, record)
-		if err != nil {
-			return reached
-		}
-		report.Lifecycle = state.Lifecycle
 	}
 	if !report.Lifecycle.HasStarted && reached&directory.MilestoneStarted == 0 {
 		return g.releaseEvents(ctx, &record, &report, reached|directory.MilestoneEnded|g.observeLostLesson(ctx, &record))
@@ -93,6 +87,35 @@ func (g *Gateway) observeMilestones(ctx context.Context, record directory.ClassR
 		return reached &^ directory.MilestoneSettled
 	}
 	return reached | directory.MilestoneAttendanceFinal
+}
+
+// readEndedLifecycle reads the board of an archived class without a milestone, because only that file still has the lifecycle.
+func (g *Gateway) readEndedLifecycle(ctx context.Context, record directory.ClassRecord) (floor.LifecycleReport, error) {
+	report, err := g.config.Directory.ReadLifecycle(ctx, record.Route)
+	if err != nil || record.Milestones != 0 || !report.IsArchived {
+		return report, err
+	}
+	state, err := g.readBoard(ctx, record)
+	if err == nil {
+		report.Lifecycle = state.Lifecycle
+	}
+	return report, err
+}
+
+// commitStartMilestone precedes the deletion of a class, after which its shard no longer knows whether it has started.
+func (g *Gateway) commitStartMilestone(ctx context.Context, record directory.ClassRecord) error {
+	if !record.Ended || record.Milestones != 0 || record.IsDeleted || !record.MayHaveRun() {
+		return nil
+	}
+	report, err := g.readEndedLifecycle(ctx, record)
+	if refusal, isRefusal := errors.AsType[*api.Error](err); isRefusal && refusal.Code == api.CodeNotFound {
+		// An interrupted deletion has removed the board.
+		return nil
+	}
+	if err == nil && report.Lifecycle.HasStarted {
+		err = g.addMilestones(ctx, record.Route.ID, directory.MilestoneStarted)
+	}
+	return err
 }
 
 // releaseEvents returns reached, but without directory.MilestoneSettled while the shard keeps the events of the class. A recording can
