@@ -629,6 +629,11 @@ Decisions:
 - [K273 and K276: Erasure from a future lesson after a restore, or without a recorder](k273-erasure-from-a-future-lesson.md)
 - [K275: A returning core cleared a real attendance gap](k275-cleared-real-gap.md)
 - [K277: After a quick reload, a quiz's card lacked the student's answer](k277-quiz-after-a-quick-reload.md)
+- [K292: A joiner saw the teacher's video before an open quiz](k292-video-before-the-prompts.md)
+- [K293: An acceptance that failed put the student on stage](k293-consent-outside-an-invitation.md)
+- [K294: A follower did not catch up while deletions forced snapshots](k294-compaction-outpaces-a-transfer.md)
+- [K295: A class that was deleted right after its end had no `class.started`](k295-deletion-before-the-start-event.md)
+- [K296: After a change of codec, an export showed an old picture for 4 s](k296-export-after-a-change-of-codec.md)
 - [K279: A gateway with a wrong clock chose the wrong lesson of a course](k279-lesson-by-a-wrong-clock.md)
 - [K281: A restore erased what a student had added to a lesson after an erasure](k281-repetition-erases-later-data.md)
 - [K282: A restore carried out an erasure that had failed](k282-failed-erasure-takes-effect.md)

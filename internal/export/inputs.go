@@ -203,9 +203,19 @@ func (in *inputs) addVideo(epoch link.LogEpoch, data []byte) error {
 			}
 			in.video[name] = file
 		}
-		if in.video[name] != nil {
-			err = in.video[name].addPicture(position, frame.Payload)
+		if file := in.video[name]; file != nil {
+			in.endOtherCodecs(file, position)
+			err = file.addPicture(position, frame.Payload)
 		}
 	}
 	return err
+}
+
+// endOtherCodecs ends at position the last picture that the source of current, a camera or a screen, has in another codec.
+func (in *inputs) endOtherCodecs(current *videoFile, position float64) {
+	for _, file := range in.video {
+		if last := len(file.spans) - 1; file != current && file.isScreen == current.isScreen && last >= 0 {
+			file.spans[last].end = min(file.spans[last].end, position)
+		}
+	}
 }
