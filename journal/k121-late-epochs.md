@@ -45,8 +45,13 @@ Nothing more is stamped in a sealed epoch, so the session learns of that event, 
 The cost is one more claim, and video that is hidden for that time, when an event races with such a claim. If the quorum fails just then, or an event commits during the reload and the quorum fails before the claim,
 the teacher's video is hidden until it returns. Audio and speakers go on. `TestStrokeIsStampedAfterEveryShownFrameAlthoughADiskStalls` shows the fix.
 
-## Still open: the same while another device takes over
+## The same while another device takes over
 
-That claim is made before the epoch is sealed, and the first device's video goes on through the stall. Voiding every claim that has missed a stroke would keep the second device out for as long as the first, or a tablet, writes.
-A fix needs an epoch that opens without a stamp, which its holder then gives. That changes rules 1, 4 and 6, and was not built.
-`TestStrokeIsStampedAfterEveryShownFrameAlthoughADiskStallsDuringATakeover` is expected to fail.
+That claim is made before the epoch is sealed, and video goes on through the stall. Voiding every claim that has missed a stroke would keep the second device out for as long as a tablet writes.
+
+So a core's claims on a teacher's unsealed epoch name its last known event, and have no effect if a later one exists, but only until it has learned of such an event. Nothing commits during a stall, so every claim that is made in it has that condition.
+The cost is one more claim, about 100 ms, when an event races with a takeover. `TestStrokeIsStampedAfterEveryShownFrameAlthoughADiskStallsDuringATakeover` shows the fix.
+
+**Still open.** The repeated claim has no condition, so a stall that starts between the race and that claim still gives an old stamp.
+A whole fix needs an epoch that opens without a stamp, which its holder then gives. That changes rules 1, 4 and 6, and was not built.
+`TestEventIsStampedAfterEveryShownFrameAlthoughADiskStallsTwiceDuringATakeover` is expected to fail.

@@ -41,12 +41,14 @@ const claimTimeout = 5 * time.Second
 type claimPeriod struct {
 	previous          class.EventIndex
 	startedAt, lastAt timeline.Instant
+	// headIndex is the last committed event at startedAt.
+	headIndex class.EventIndex
 }
 
 // recordClaim returns floor.EpochClaim.Wait.
-func (p *claimPeriod) recordClaim(now timeline.Instant, previous class.EventIndex) time.Duration {
+func (p *claimPeriod) recordClaim(now timeline.Instant, previous, headIndex class.EventIndex) time.Duration {
 	if p.startedAt == 0 || previous != p.previous || now.Sub(p.lastAt) > claimTimeout {
-		*p = claimPeriod{previous: previous, startedAt: now}
+		*p = claimPeriod{previous: previous, startedAt: now, headIndex: headIndex}
 	}
 	p.lastAt = now
 	return now.Sub(p.startedAt)

@@ -75,10 +75,10 @@ func (h *hostedClass) HandleStampingState(now timeline.Instant, sender *link.Ide
 		return
 	}
 	if claim := state.Claim; claim.Time != 0 && claim.Index >= h.getEpoch() {
-		wait := s.teacherClaims.recordClaim(now, claim.Index)
+		wait := s.teacherClaims.recordClaim(now, claim.Index, s.Head.Index)
 		h.sendClaim(now, floor.EpochClaim{
 			Previous: claim.Index, Holder: sender.Session, User: sender.User, Name: sender.Name, Wait: wait,
-			IsScheduled: state.IsScheduled, IsEncoder: state.IsEncoder, SealedIndex: state.Head.Index,
+			IsScheduled: state.IsScheduled, IsEncoder: state.IsEncoder, SealedIndex: cmp.Or(state.Head.Index, s.getTakeoverIndex()),
 		})
 	}
 	// Rule 8: the holder seals the epoch for the claiming session. A peer passes the claim on, because the holder may be a core.
@@ -90,6 +90,15 @@ func (h *hostedClass) HandleStampingState(now timeline.Instant, sender *link.Ide
 	if !isInFuture && s.AddStamps(stamps) && s.Head.Epoch.IsHeldByTeacher() {
 		s.teacherTime = stamps.Time
 	}
+}
+
+// getTakeoverIndex returns floor.EpochClaim.SealedIndex for a claim on a teacher's epoch, whose video may go on while the claim waits for
+// its commit. It is 0 once an event has raced with such a claim, or a teacher who keeps drawing would never be replaced.
+func (s *stampingState) getTakeoverIndex() class.EventIndex {
+	if !s.Head.Epoch.IsHeldByTeacher() || s.Stamps.IsSealed || s.Head.Index != s.teacherClaims.headIndex {
+		return 0
+	}
+	return s.Head.Index
 }
 
 func (h *hostedClass) sendClaim(now timeline.Instant, claim floor.EpochClaim) {

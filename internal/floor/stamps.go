@@ -38,8 +38,8 @@ type EpochClaim struct {
 	QuizClosesAt timeline.ClassTime `cbor:"121,keyasint,omitempty"`
 	// NextIndex is the first event whose commit the core did not know at Time. It is 0 in an entry before format 9.
 	NextIndex class.EventIndex `cbor:"700,keyasint,omitempty"`
-	// SealedIndex, unless it is 0, ends a sealed epoch in which Holder goes on sending video until it learns of a later event. If one
-	// exists, the claim has no effect, because Time could precede any amount of video that was shown without that event.
+	// SealedIndex, unless it is 0, ends an epoch whose video goes on: Holder's, if it is sealed, or else another session's. If a later
+	// event exists, the claim has no effect, because Time could precede any amount of video that was shown without that event.
 	SealedIndex class.EventIndex `cbor:"710,keyasint,omitempty"`
 	// IsEncoder is set if Holder is a teacher's session without a board.
 	IsEncoder bool `cbor:"622,keyasint,omitempty"`

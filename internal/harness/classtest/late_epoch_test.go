@@ -168,14 +168,49 @@ func TestStrokeIsStampedAfterEveryShownFrameAlthoughADiskStalls(t *testing.T) {
 	}
 }
 
-func TestStrokeIsStampedAfterEveryShownFrameAlthoughADiskStallsDuringATakeover(t *testing.T) {
+// checkTakeoverInAStall calls startStall, which stalls the disk, causes an event of kind, and lets another device join.
+func checkTakeoverInAStall(t *testing.T, kind class.EventKind, startStall func(c *cluster, teacher *person)) error {
 	c, teacher, speaker, viewer := startSettledClass(t, withWallClock)
 	viewer.allowsEarlyStamps, speaker.allowsEarlyStamps, teacher.allowsEarlyStamps = true, true, true
-	c.disk.SetFull(true)
-	teacher.submitRequest(makeDraw(1, 0, 4))
-	c.RunFor(4 * cleanLink.Delay)
-	c.join(link.RoleTeacher, "teacher", cleanLink)
+	startStall(c, teacher)
 	c.RunFor(8 * time.Second)
 	c.disk.SetFull(false)
-	knownbug.ExpectFailure(t, "K121", viewer.checkVideoPrecedesEvent(class.EventBoard))
+	return viewer.checkVideoPrecedesEvent(kind)
+}
+
+func TestStrokeIsStampedAfterEveryShownFrameAlthoughADiskStallsDuringATakeover(t *testing.T) {
+	for _, joinDelay := range []time.Duration{0, 4 * cleanLink.Delay, 400 * time.Millisecond, 2 * time.Second} {
+		t.Run(joinDelay.String(), func(t *testing.T) {
+			if err := checkTakeoverInAStall(t, class.EventBoard, func(c *cluster, teacher *person) {
+				c.disk.SetFull(true)
+				teacher.submitRequest(makeDraw(1, 0, 4))
+				c.RunFor(joinDelay)
+				c.join(link.RoleTeacher, "teacher", cleanLink)
+			}); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+// A short stall makes the first claims race with a stroke. The device is then offline until a second stall has started.
+func TestEventIsStampedAfterEveryShownFrameAlthoughADiskStallsTwiceDuringATakeover(t *testing.T) {
+	knownbug.ExpectFailure(t, "K121", checkTakeoverInAStall(t, class.EventBan, func(c *cluster, teacher *person) {
+		moderator := c.join(link.RoleModerator, "moderator", cleanLink)
+		moderator.allowsEarlyStamps = true
+		c.RunFor(2 * time.Second)
+		c.disk.SetFull(true)
+		teacher.submitRequest(makeDraw(1, 0, 4))
+		c.RunFor(4 * cleanLink.Delay)
+		successor := c.join(link.RoleTeacher, "teacher", cleanLink)
+		c.RunFor(200 * time.Millisecond)
+		successor.setOffline(true)
+		c.RunFor(4 * cleanLink.Delay)
+		c.disk.SetFull(false)
+		c.RunFor(300 * time.Millisecond)
+		c.disk.SetFull(true)
+		moderator.submitRequest(class.Request{Kind: class.RequestBan, User: "another"})
+		c.RunFor(4 * cleanLink.Delay)
+		successor.setOffline(false)
+	}))
 }
