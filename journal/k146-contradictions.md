@@ -38,6 +38,9 @@
 **An attempt at X6.** A core cannot tell a small step of its own clock from a late timer, so some threshold must remain. Extending every timed quiz by 151 ms at its opening made that test pass.
 It was undone: two such steps still shorten a quiz, every quiz gets another event, and a restarted core moved the close again, which `TestQuizKeepsItsCloseAlthoughTheCoresLoseItsStamp` forbids.
 
+**A second attempt at X6.** A threshold of 50 ms, just above a core's tick of 20, also made that test pass, and broke no other test of quizzes in virtual time. It was not kept. Each stall of a busy core would
+then append an event, during which answers wait, and smaller steps still add up. No threshold is a whole fix: enough steps below a timer's jitter are a fast clock, which a class's only core cannot notice.
+
 The changelog also omitted that `JoinReply` lost `GetDialConfig` and `GetParticipantConfig`.
 
 **Cost.** To stay under the manual's cap, single runs and tuning details moved to [a page of the journal](manual-details-4a4d6b9f.md).
