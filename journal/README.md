@@ -650,4 +650,5 @@ Decisions:
 - [K297: An encoder took over a colleague's lesson if its teacher had prepared the next one](k297-encoder-in-a-colleagues-lesson.md)
 - [K298: A GIFT file with Word's line breaks lost a question](k298-gift-with-words-line-breaks.md)
 - [K299: The tablet of a teacher with an encoder could clear the next teacher's board](k299-tablet-beside-an-encoder.md)
+- [K301: After a forced recovery, recorders did not fetch the audio from before it](k301-audio-of-an-earlier-log-epoch.md)
 - [Runs and details that left the manual after 4a4d6b9f](manual-details-4a4d6b9f.md)

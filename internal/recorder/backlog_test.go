@@ -27,11 +27,14 @@ func (*finishedObjectList) SetClassState(class.ID, bool)                        
 func (*finishedObjectList) SetRecordingSettings(class.ID, floordirectory.RecordingSettings) {}
 
 // backlogMesh collects the cores that have got a request, and reaches no other node.
-type backlogMesh struct{ askedCores []link.NodeID }
+type backlogMesh struct {
+	askedCores []link.NodeID
+	positions  []recording.BacklogPosition
+}
 
 func (m *backlogMesh) Send(to link.Address, message []byte) {
-	if _, isRequest := recording.DecodeBacklogRequest(message); isRequest {
-		m.askedCores = append(m.askedCores, to.Node)
+	if position, isRequest := recording.DecodeBacklogRequest(message); isRequest {
+		m.askedCores, m.positions = append(m.askedCores, to.Node), append(m.positions, position)
 	}
 }
 
@@ -88,5 +91,34 @@ func TestCaptureReadsEveryCoreThatAnswersBeforeItsBacklogExpires(t *testing.T) {
 		if hasAudio != (test.returnDelay < recording.BacklogDuration) || lateness < 0 || lateness > 2*time.Second {
 			t.Errorf("%s: the capture is finished %s after the end, and hasAudio = %v", name, now.Sub(endAt), hasAudio)
 		}
+	}
+}
+
+func TestCaptureReadsTheBacklogOfAnEarlierLogEpoch(t *testing.T) {
+	const earlierEpoch, currentEpoch = 3, 7
+	archive, mesh := &finishedObjectList{}, &backlogMesh{}
+	r := New(Config{
+		Archive: archive, Floor: floorclient.Config{Shards: [][]link.NodeID{{9}}, Directory: []link.NodeID{9}},
+		GetUnixTime: func(timeline.Instant) time.Time { return time.Unix(0, 0) },
+	}, silentNetwork{}, mesh, mesh)
+	r.captureRunningClass(1, &floordirectory.ClassRecord{Route: link.ClassRoute{ID: 1, Cores: link.Cores{1}, LogEpoch: currentEpoch}})
+	for _, elapsed := range []time.Duration{0, backlogInterval} {
+		now := timeline.Instant(1).Add(elapsed)
+		mesh.positions = nil
+		r.Advance(now)
+		for _, position := range mesh.positions {
+			reply := recording.BacklogReply{Next: position, Frames: recording.EncodeFrames(nil)}
+			reply.EarlierEpochs = []link.LogEpoch{earlierEpoch}
+			if position.LogEpoch == earlierEpoch {
+				reply.Frames = recording.EncodeFrames([]wire.Frame{{Stream: wire.StreamID{Track: wire.TrackAudio}, Capture: getTime(1000)}})
+			}
+			r.GetMessageHandler(CapturePort).HandleMessage(now, link.Address{Node: 1}, recording.EncodeBacklogReply(reply))
+		}
+	}
+	if !slices.ContainsFunc(archive.objects, func(object recording.Object) bool {
+		key, _ := recording.ParsePath(object.Path)
+		return key.Track == recording.TrackAudio && key.LogEpoch == earlierEpoch
+	}) {
+		t.Errorf("none of the %d objects has the audio of the earlier epoch", len(archive.objects))
 	}
 }

@@ -1,0 +1,12 @@
+# K301: After a forced recovery, recorders did not fetch the audio from before it
+
+**Found by** an independent, model-run test of the operator's tools, on real processes.
+
+**How it showed.** The recorders were down for 20 s, in which floor control needed `force-recovery`. The recording lacked 762 of 1,273 frames that a viewer had played, although the cores had them.
+
+**Cause.** A core keeps one backlog for each log epoch, and a capture asked only for the class's current one.
+
+**Fix.** A core's reply names the earlier epochs in which it has frames of the class. The capture reads those too, and stores them under their own epoch, where they merge with what was recorded then.
+The gap stays marked, because video and voices are missing. Strokes from that time follow the recovered audio in the replay, because a recorder reads events only in the current epoch.
+
+**Tests.** `TestCaptureReadsTheBacklogOfAnEarlierLogEpoch` and `TestBacklogReplyNamesTheEarlierLogEpochsOfItsClass`.
