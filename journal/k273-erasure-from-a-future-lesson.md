@@ -8,3 +8,6 @@
 
 **K276.** `eraseFromRecording` assumed that the student is in the content if a recorder is silent, also before the lesson. `ErasedUsers` is permanent, so the replay lacked what the student said later.
 It now assumes that only for an ended class. The erasure is still pending. `TestErasureReachesEveryStoreOrNamesTheClassAsPending` has the case.
+
+An independent, model-run test of the operator's tools showed the same loss without a fault: the recording of a future lesson had the student's ban, so the search found them. Now no erasure lists a student before the end of a lesson.
+A ban or a removal stays, as in floor control. Any other event, a voice or a view keeps the lesson pending, where a view used to be removed at once. `TestSearchTellsAnExclusionFromOtherEvents` has the recorder's side.

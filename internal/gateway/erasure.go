@@ -38,6 +38,7 @@ const (
 	reasonAcceptsReports = "the class accepts reports of attendance until 15 minutes after its end"
 	reasonKeepsEvents    = "floor control keeps the events of the class until its recording is final or deleted"
 	reasonInUse          = "the student has the lesson open, or its events may name the student"
+	reasonRecordedEarly  = "the recording has the student, and can be changed only after the end of the lesson"
 	reasonUnknownCourse  = "the class has lost its course, and has the student; erase without a course to include it"
 	reasonUnknownSpeaker = "the recording has a voice whose speaker is unknown; delete the recording"
 )
@@ -322,6 +323,13 @@ func (e *classErasure) eraseFromRecording(ctx context.Context, isInFiles bool) (
 	if found.HasUnknownSpeaker {
 		e.pendingReasons = append(e.pendingReasons, reasonUnknownSpeaker)
 	}
+	if !e.record.Ended {
+		// The settings would also remove what the student says in the lesson.
+		if found.IsBeyondExclusions || found.IsInViews {
+			e.pendingReasons = append(e.pendingReasons, reasonRecordedEarly)
+		}
+		return nil
+	}
 	// Until a later request knows, replays omit what may belong to a student who has attended.
 	isInContent := found.IsInContent || isInFiles && e.mayMissContent(found, isComplete)
 	for (isInContent || found.IsInViews) && !e.record.IsDeleted {
@@ -348,7 +356,7 @@ func (e *classErasure) eraseFromRecording(ctx context.Context, isInFiles bool) (
 	return nil
 }
 
-// mayMissContent reports whether a replay can have more of the student than the search has found. A future lesson has no replay yet.
+// mayMissContent reports whether a replay can have more of the student than the search has found.
 func (e *classErasure) mayMissContent(found recording.Findings, isComplete bool) bool {
-	return e.record.Ended && (found.HasUnknownSpeaker || !isComplete && e.record.Schedule.IsRecorded)
+	return found.HasUnknownSpeaker || !isComplete && e.record.Schedule.IsRecorded
 }

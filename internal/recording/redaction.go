@@ -26,6 +26,29 @@ func RedactObject(object Object, users []class.UserID) (Object, error) {
 	return NewObject(key, redacted), nil
 }
 
+// NamesUsersBeyondExclusions reports whether data, of an object of TrackEvents in the class id, names one of users in more than a ban
+// or a removal.
+func NamesUsersBeyondExclusions(id class.ID, data []byte, users []class.UserID) (bool, error) {
+	entries, err := DecodeEntries(data)
+	for _, entry := range entries {
+		var named []class.UserID
+		if entry.Event != nil && !entry.Event.Kind.IsExclusion() {
+			named = entry.Event.ListUsers()
+		}
+		if entry.Checkpoint != nil {
+			state, err := class.DecodeState(entry.Checkpoint)
+			if err != nil {
+				return false, err
+			}
+			named = append(named, state.ListUsers()...)
+		}
+		if len(selectListed(id, users, named...)) > 0 {
+			return true, nil
+		}
+	}
+	return false, err
+}
+
 // selectListed returns those of candidates that users lists.
 func selectListed(id class.ID, users []class.UserID, candidates ...class.UserID) []class.UserID {
 	return slices.DeleteFunc(candidates, func(user class.UserID) bool { return !ListsUser(id, users, user) })

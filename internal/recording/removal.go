@@ -15,6 +15,8 @@ type Findings struct {
 	// IsInContent is set if a replay has the student's name, question or voice.
 	IsInContent bool
 	IsInViews   bool
+	// IsBeyondExclusions is IsInContent without the events of bans and removals.
+	IsBeyondExclusions bool
 	// HasUnknownSpeaker is set if a voice lacks the event of its grant, so that it may be the student's.
 	HasUnknownSpeaker bool
 }
@@ -22,5 +24,6 @@ type Findings struct {
 // AddFindings makes f the union of f and other.
 func (f *Findings) AddFindings(other Findings) {
 	f.IsInContent, f.IsInViews = f.IsInContent || other.IsInContent, f.IsInViews || other.IsInViews
+	f.IsBeyondExclusions = f.IsBeyondExclusions || other.IsBeyondExclusions
 	f.HasUnknownSpeaker = f.HasUnknownSpeaker || other.HasUnknownSpeaker
 }

@@ -174,7 +174,7 @@ func TestSearchFindsEachKindOfData(t *testing.T) {
 		expected recording.Findings
 	}{
 		"other student":       {newStudentObjects(classID, "others", 4), recording.Findings{}},
-		"event":               {objects[:1], recording.Findings{IsInContent: true}},
+		"event":               {objects[:1], recording.Findings{IsInContent: true, IsBeyondExclusions: true}},
 		"voice without grant": {objects[1:2], recording.Findings{HasUnknownSpeaker: true}},
 		"view":                {objects[2:], recording.Findings{IsInViews: true}},
 	} {
@@ -334,5 +334,23 @@ func TestRemovalsLeaveNoVersionInABucket(t *testing.T) {
 			t.Errorf("%s: the students have %d versions and %d objects, expected %d and %d", name, erasedCount, otherCount, c.erasedCount,
 				c.otherCount)
 		}
+	}
+}
+
+func TestSearchTellsAnExclusionFromOtherEvents(t *testing.T) {
+	for kind, isExpected := range map[class.EventKind]bool{class.EventBan: false, class.EventInvite: true} {
+		synctest.Test(t, func(t *testing.T) {
+			a, _ := startFaultyArchive(t)
+			event := &class.Event{Index: 9, Stamp: 1, Kind: kind, User: "returning"}
+			if !kind.IsExclusion() {
+				event.Slot, event.Name = 1, "Name"
+			}
+			key := recording.Key{Class: classID, LogEpoch: 5, Track: recording.TrackEvents}
+			a.AddObject(classID, recording.NewObject(key, recording.EncodeEntries([]recording.Entry{{Stamp: 1, Event: event}})))
+			found, err := a.searchClass(t.Context(), classID, "returning")
+			if !found.IsInContent || found.IsBeyondExclusions != isExpected {
+				t.Errorf("an event of kind %d has the findings %+v and the error %v", kind, found, err)
+			}
+		})
 	}
 }

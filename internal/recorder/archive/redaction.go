@@ -77,7 +77,7 @@ func (a *Archive) searchClass(ctx context.Context, id class.ID, user class.UserI
 	for _, key := range voices {
 		speaker, _ := merged.FindSpeaker(key)
 		isOwn := recording.IsRedactedSpeaker(id, speaker, users)
-		found.AddFindings(recording.Findings{IsInContent: isOwn, HasUnknownSpeaker: speaker == ""})
+		found.AddFindings(recording.Findings{IsInContent: isOwn, IsBeyondExclusions: isOwn, HasUnknownSpeaker: speaker == ""})
 	}
 	if (found.IsInContent || found.IsInViews) && recording.ListsUser(id, a.getHiddenUsers(id), user) {
 		// The data has arrived after an attempt, or that attempt is unfinished.
@@ -99,10 +99,15 @@ func (a *Archive) searchGroup(ctx context.Context, directory string, users []cla
 	for _, object := range objects {
 		redacted, redactErr := recording.RedactObject(object, users)
 		err = cmp.Or(err, redactErr)
-		if key, _ := recording.ParsePath(object.Path); key.Track == recording.TrackViews {
+		key, _ := recording.ParsePath(object.Path)
+		if key.Track == recording.TrackViews {
 			search.IsInViews = search.IsInViews || redacted.Path != object.Path
-		} else {
-			search.IsInContent, events = search.IsInContent || redacted.Path != object.Path, append(events, object)
+			continue
+		}
+		if events = append(events, object); redacted.Path != object.Path {
+			// RedactObject has decoded the same data.
+			isNamed, _ := recording.NamesUsersBeyondExclusions(key.Class, object.Data, users)
+			search.AddFindings(recording.Findings{IsInContent: true, IsBeyondExclusions: isNamed})
 		}
 	}
 	parts, mergeErr := recording.MergeObjects(events)
