@@ -10,6 +10,9 @@
 time up to which they had been reported. The gateway reads the cutoff, commits a preparation that starts the next generation, writes its entry, and commits the erasure. The original and each repetition are the same entry.
 It removes a member without later data, and otherwise only the earlier questions and visits. If the class has been archived meanwhile, the gateway changes the files instead. A student who has returned then keeps the earlier time of joining and the count of questions.
 
+The same mistake applied to an ended class that a restore had undone, that was taught again, and that a second restore found with the student. Its entry has the end of the erased visits, and spares a row that starts later
+(`TestRestoreUndoesNoErasureAlthoughItsGatewaysDiskIsLost`). An entry for a deleted class has no such time, and a recording's settings apply to the whole class.
+
 **Rejected.** Remembering the IDs of applied erasures covers a later backup, but not a student who returns between the restore and the repetition. A time of the wall clock as the cutoff would erase later questions after a clock step.
 
 **Cost,** computed. An erasure takes a second log entry. After a restore or an erasure, a class stores 12 more bytes for each member and question, in disk format 9.

@@ -211,8 +211,7 @@ func (e *classErasure) eraseFromFiles(ctx context.Context) (isInFiles bool, err 
 			e.isErased = isInFiles
 			return isInFiles, nil
 		}
-		epoch, _ := e.gateway.selectLogEpoch(e.record.Route)
-		if err := e.addToLedger(erasureFromEndedClass, getEpochCutoff(epoch)); err != nil {
+		if err := e.addEndedClassToLedger(ctx); err != nil {
 			return true, err
 		}
 		// A refusal is no error, because the files are read again in either case.
@@ -221,6 +220,15 @@ func (e *classErasure) eraseFromFiles(ctx context.Context) (isInFiles bool, err 
 			return true, err
 		}
 	}
+}
+
+func (e *classErasure) addEndedClassToLedger(ctx context.Context) error {
+	row, err := redaction.FindRow(e.user, e.gateway.newFileReader(ctx, e.record.Route))
+	if err != nil {
+		return err
+	}
+	epoch, _ := e.gateway.selectLogEpoch(e.record.Route)
+	return e.addToLedger(ledgerEntry{Kind: erasureFromEndedClass, Cutoff: getEpochCutoff(epoch), LeftAt: row.LeftAt})
 }
 
 // getEpochCutoff selects all that a class has got up to the end of epoch.
@@ -235,7 +243,7 @@ func (e *classErasure) eraseBeforeStart(ctx context.Context, cutoff floor.Erasur
 	}
 	err := e.gateway.config.Directory.CommitErasure(ctx, e.record.Route, erasure)
 	if err == nil {
-		err = e.addToLedger(erasureBeforeStart, cutoff)
+		err = e.addToLedger(ledgerEntry{Kind: erasureBeforeStart, Cutoff: cutoff})
 	}
 	if err == nil {
 		erasure.IsPreparation = false
@@ -249,16 +257,15 @@ func (e *classErasure) eraseBeforeStart(ctx context.Context, cutoff floor.Erasur
 	return err
 }
 
-// addToLedger precedes the commit, after which no repeated request would find the student in the files.
-func (e *classErasure) addToLedger(kind erasureKind, cutoff floor.ErasureCutoff) error {
+// addToLedger gives entry the class and the student. It precedes the commit, after which no repeated request would find the student.
+func (e *classErasure) addToLedger(entry ledgerEntry) error {
 	if e.isRepeated {
 		return nil
 	}
-	route := link.ClassRoute{ID: e.record.Route.ID, Shard: e.record.Route.Shard}
-	route.LogEpoch, _ = e.gateway.selectLogEpoch(route)
-	return e.gateway.erasures.addEntry(ledgerEntry{
-		Name: e.record.Name, Route: route, Digest: floor.ComputeUserDigest(route.ID, e.user), Kind: kind, Cutoff: cutoff,
-	})
+	entry.Name, entry.Route = e.record.Name, link.ClassRoute{ID: e.record.Route.ID, Shard: e.record.Route.Shard}
+	entry.Route.LogEpoch, _ = e.gateway.selectLogEpoch(entry.Route)
+	entry.Digest = floor.ComputeUserDigest(entry.Route.ID, e.user)
+	return e.gateway.erasures.addEntry(entry)
 }
 
 func (g *Gateway) getDirectoryEpoch() link.LogEpoch {

@@ -20,6 +20,7 @@ import (
 	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
 )
 
 const ledgerFileSuffix = ".erasure"
@@ -62,6 +63,8 @@ type ledgerEntry struct {
 	Cutoff floor.ErasureCutoff `cbor:"6,keyasint,omitzero"`
 	// Classes is set for erasureFromDeletedClasses.
 	Classes []class.ID `cbor:"7,keyasint,omitempty"`
+	// LeftAt, if set, is the end of the last visit that an erasureFromEndedClass has erased.
+	LeftAt timeline.ClassTime `cbor:"8,keyasint,omitempty"`
 }
 
 // getFileName identifies e regardless of its log epoch.

@@ -84,9 +84,9 @@ func (s *erasureStores) ReadFile(_ context.Context, route link.ClassRoute, file 
 	err = floorclient.ErrNoFile
 	s.accessClass(route.ID, func(c *erasedClass) {
 		if file == floor.FirstAttendanceFile && c.hasRow && !c.isCommitted {
-			row := report.StudentRecord{User: "u1", LeftAt: cutoffTime}
+			row := report.StudentRecord{User: "u1", JoinedAt: cutoffTime - 1, LeftAt: cutoffTime}
 			if c.hasReturned {
-				row.LeftAt++
+				row.JoinedAt, row.LeftAt = cutoffTime+1, cutoffTime+2
 			}
 			data, err = floor.EncodeBody(&report.Page{PageCount: 1, Students: []report.StudentRecord{row}}), nil
 		} else if file == floor.QuestionsFile && c.hasRow && !c.isCommitted && !c.hasReturned {

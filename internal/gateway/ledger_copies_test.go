@@ -95,6 +95,7 @@ func TestRestoreUndoesNoErasureAlthoughItsGatewaysDiskIsLost(t *testing.T) {
 	}{
 		"ended class":                                     {record: ended},
 		"the other gateway was down":                      {record: ended, isSecondDown: true},
+		"lesson that was taught again":                    {record: ended, hasReturned: true},
 		"future lesson":                                   {record: future},
 		"lesson that has started since":                   {record: future, startsBeforeRestore: true},
 		"lesson that the student has attended since":      {record: future, startsBeforeRestore: true, hasReturned: true},

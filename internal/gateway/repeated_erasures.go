@@ -160,7 +160,16 @@ func (r *erasureRepeater) repeatInClass(ctx context.Context, entries []ledgerEnt
 
 func (r *erasureRepeater) repeatEntry(ctx context.Context, entry ledgerEntry) error {
 	g := r.gateway
-	if user, isFound := r.users[entry.Digest]; isFound {
+	user, isFound := r.users[entry.Digest]
+	if isFound && entry.LeftAt != 0 {
+		row, err := redaction.FindRow(user, g.newFileReader(ctx, entry.Route))
+		if err != nil {
+			return err
+		}
+		// A lesson that a restore has undone can be taught again, and the student can attend.
+		isFound = row.JoinedAt <= entry.LeftAt
+	}
+	if isFound {
 		// The ledger's entry must keep its epoch until every store has confirmed.
 		erasure := classErasure{gateway: g, user: user, isRepeated: true, directoryEpoch: g.getDirectoryEpoch()}
 		var err error

@@ -15,6 +15,33 @@ func ListUsers(readFile ReadFile) (users []class.UserID, err error) {
 	return users, err
 }
 
+// FindRow returns the attendance of user, or a zero record.
+func FindRow(user class.UserID, readFile ReadFile) (row report.StudentRecord, err error) {
+	err = scanRows(readFile, func(candidate report.StudentRecord) {
+		if candidate.User == user {
+			row = candidate
+		}
+	})
+	return row, err
+}
+
+func scanRows(readFile ReadFile, visit func(report.StudentRecord)) error {
+	for index, pageCount := uint32(0), uint32(1); index < pageCount; index++ {
+		var page report.Page
+		data, err := readFile(floor.FirstAttendanceFile + floor.FileID(index))
+		if err != nil || data == nil {
+			return err
+		} else if err := floor.DecodeBody(data, &page); err != nil {
+			return err
+		}
+		for _, row := range page.Students {
+			visit(row)
+		}
+		pageCount = page.PageCount
+	}
+	return nil
+}
+
 // scanUsers calls visit for each row, question and field of the board that names a student. isAfterCutoff is false for the board.
 func scanUsers(readFile ReadFile, cutoff floor.ErasureCutoff, visit func(user class.UserID, isAfterCutoff bool)) (err error) {
 	decodeFile := func(file floor.FileID, decode func([]byte) error) {
@@ -26,15 +53,10 @@ func scanUsers(readFile ReadFile, cutoff floor.ErasureCutoff, visit func(user cl
 			err = decode(data)
 		}
 	}
-	for index, pageCount := uint32(0), uint32(1); index < pageCount; index++ {
-		var page report.Page
-		decodeFile(floor.FirstAttendanceFile+floor.FileID(index), func(data []byte) error { return floor.DecodeBody(data, &page) })
-		for _, row := range page.Students {
-			hasAnswer := slices.ContainsFunc(row.Choices, func(choice class.Choice) bool { return choice != 0 })
-			visit(row.User, hasAnswer || row.LeftAt > cutoff.VisitsThrough)
-		}
-		pageCount = page.PageCount
-	}
+	err = scanRows(readFile, func(row report.StudentRecord) {
+		hasAnswer := slices.ContainsFunc(row.Choices, func(choice class.Choice) bool { return choice != 0 })
+		visit(row.User, hasAnswer || row.LeftAt > cutoff.VisitsThrough)
+	})
 	var export questions.Export
 	decodeFile(floor.QuestionsFile, func(data []byte) error { return floor.DecodeBody(data, &export) })
 	for _, question := range export.Questions {
