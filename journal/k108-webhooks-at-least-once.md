@@ -18,6 +18,6 @@ second event's attempt. The order is a promise on which programs rely for their 
 **Cost.** A TLS handshake for each event. An event that the receiver always refuses blocks the later ones until it is repaired. Each gateway that gets no answer delays an event by 15 s,
 so more than three of them exceed a minute. A failing receiver gets up to one attempt every 40 s from each gateway.
 
-**Remains, only read.** A class that starts, ends and is deleted before any gateway has read its start gets no `class.started`.
+A class that was deleted before any gateway had read its start got no `class.started`, which was [K295](k295-deletion-before-the-start-event.md).
 
 **Tests.** `internal/gateway/webhooks_test.go` runs real senders on the real directory, as in `TestRefusedEventIsNeverDroppedOrOvertaken` and `TestWebhooksKeepTheirOrderAfterADayOfRefusals`. `TestEachAttemptHasItsOwnConnection`.

@@ -31,6 +31,8 @@ type LifecycleReport struct {
 	DepartureUnixSeconds uint32 `cbor:"623,keyasint,omitempty"`
 	// ErasureCutoff is set before the start of the class.
 	ErasureCutoff ErasureCutoff `cbor:"720,keyasint,omitzero"`
+	// IsDeleted is Result.IsDeleted, which a client copies here.
+	IsDeleted bool `cbor:"-"`
 }
 
 func (c *classState) readLifecycle() LifecycleReport {

@@ -24,6 +24,10 @@ func (d *reusedNameDirectory) ListEndedClasses(context.Context, directory.EndedQ
 	return []directory.ClassRecord{{Route: link.ClassRoute{ID: 1}, Ended: true, IsDeleted: d.isEarlierDeleted}}, nil
 }
 
+func (*reusedNameDirectory) RunCommand(context.Context, directory.Command) (directory.Result, error) {
+	return directory.Result{}, nil
+}
+
 func TestDeletionOfAReusedNameNeedsAnID(t *testing.T) {
 	for _, test := range []struct {
 		query, expectedCode string
@@ -38,28 +42,35 @@ func TestDeletionOfAReusedNameNeedsAnID(t *testing.T) {
 	}
 }
 
-// unreportedStartDirectory has an ended class whose start only its shard knows.
+// unreportedStartDirectory has an ended class whose start only its shard knows. A deletion leaves the record unmarked, as an interrupted
+// one does.
 type unreportedStartDirectory struct {
 	fakeDirectory
 	readErr, commandErr error
 	milestones          directory.Milestones
-	isDeleted           bool
+	// precedesEventLog is set for a class that ended before disk format 8.
+	isDeleted, precedesEventLog bool
 }
 
 func (d *unreportedStartDirectory) ReadLifecycle(context.Context, link.ClassRoute) (floor.LifecycleReport, error) {
 	lifecycle := class.Lifecycle{HasStarted: !d.isDeleted && d.readErr == nil}
-	return floor.LifecycleReport{Lifecycle: lifecycle, HasEnded: true, IsArchived: d.isDeleted}, d.readErr
+	return floor.LifecycleReport{Lifecycle: lifecycle, HasEnded: true, IsArchived: d.isDeleted, IsDeleted: d.isDeleted}, d.readErr
 }
 
 func (*unreportedStartDirectory) ReadFile(context.Context, link.ClassRoute, floor.FileID) ([]byte, error) {
 	return nil, floorclient.ErrNoFile
 }
 
-func (d *unreportedStartDirectory) RunCommand(_ context.Context, command directory.Command) (directory.Result, error) {
-	if d.commandErr == nil {
+func (d *unreportedStartDirectory) RunCommand(_ context.Context, command directory.Command) (result directory.Result, err error) {
+	switch {
+	case command.Operation == directory.OperationListUnsettled && !d.precedesEventLog:
+		result.Records = []directory.ClassRecord{{Route: link.ClassRoute{ID: 2}, Ended: true}}
+	case d.commandErr != nil:
+		err = d.commandErr
+	default:
 		d.milestones |= command.Milestones
 	}
-	return directory.Result{}, d.commandErr
+	return result, err
 }
 
 func (d *unreportedStartDirectory) DeleteClass(context.Context, directory.ClassRecord) error {
@@ -68,19 +79,33 @@ func (d *unreportedStartDirectory) DeleteClass(context.Context, directory.ClassR
 }
 
 func TestClassIsDeletedOnlyAfterItsStartIsInTheEventLog(t *testing.T) {
-	for _, stores := range []*unreportedStartDirectory{{}, {readErr: context.DeadlineExceeded}, {commandErr: context.DeadlineExceeded}} {
-		g := &Gateway{config: Config{Directory: stores}}
+	for name, test := range map[string]struct {
+		stores             *unreportedStartDirectory
+		expectsDeletion    bool
+		expectedMilestones directory.Milestones
+	}{
+		"plain":                {&unreportedStartDirectory{}, true, directory.MilestoneStarted},
+		"before the event log": {&unreportedStartDirectory{precedesEventLog: true}, true, 0},
+		"shard is down":        {&unreportedStartDirectory{readErr: context.DeadlineExceeded}, false, 0},
+		"commit fails":         {&unreportedStartDirectory{commandErr: context.DeadlineExceeded}, false, 0},
+	} {
+		g, stores := &Gateway{config: Config{Directory: test.stores}}, test.stores
 		request := httptest.NewRequestWithContext(t.Context(), http.MethodDelete, "/", nil)
 		request.SetPathValue("name", "physics")
-		_, err := g.deleteAttendance(t.Context(), request)
-		expected := stores.readErr == nil && stores.commandErr == nil
-		if (err == nil) != expected || stores.isDeleted != expected || (stores.milestones == directory.MilestoneStarted) != expected {
-			t.Errorf("error = %v, isDeleted = %t and milestones = %b, expected a deletion with MilestoneStarted: %t", err, stores.isDeleted,
-				stores.milestones, expected)
+		for attempt := range 2 {
+			_, err := g.deleteAttendance(t.Context(), request)
+			if (err == nil) != test.expectsDeletion || stores.isDeleted != test.expectsDeletion || stores.milestones != test.expectedMilestones {
+				t.Errorf("%s, attempt %d: error = %v, isDeleted = %t and milestones = %b, expected %t and %b", name, attempt, err,
+					stores.isDeleted, stores.milestones, test.expectsDeletion, test.expectedMilestones)
+			}
 		}
-		// The record stays unmarked here, as it does after an interrupted deletion.
-		if _, err := g.deleteAttendance(t.Context(), request); (err == nil) != expected {
-			t.Errorf("the repetition has the error %v, expected success: %t", err, expected)
-		}
+	}
+}
+
+func TestAttendanceThatOnlyTheShardHasDeletedIsNotFinalized(t *testing.T) {
+	g := &Gateway{config: Config{Directory: &unreportedStartDirectory{isDeleted: true}}}
+	reached := g.observeMilestones(t.Context(), directory.ClassRecord{Ended: true, Milestones: directory.MilestoneStarted})
+	if expected := directory.MilestoneStarted | directory.MilestoneEnded | directory.MilestoneSettled; reached != expected {
+		t.Errorf("milestones = %b, expected %b", reached, expected)
 	}
 }

@@ -2,8 +2,8 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"net/http"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -78,6 +78,10 @@ func (g *Gateway) observeMilestones(ctx context.Context, record directory.ClassR
 	if err != nil {
 		return reached
 	}
+	if report.IsDeleted {
+		// A deletion marks the record last.
+		return reached | directory.MilestoneEnded | directory.MilestoneSettled
+	}
 	if !report.Lifecycle.HasStarted && reached&directory.MilestoneStarted == 0 {
 		return g.releaseEvents(ctx, &record, &report, reached|directory.MilestoneEnded|g.observeLostLesson(ctx, &record))
 	}
@@ -92,7 +96,7 @@ func (g *Gateway) observeMilestones(ctx context.Context, record directory.ClassR
 // readEndedLifecycle reads the board of an archived class without a milestone, because only that file still has the lifecycle.
 func (g *Gateway) readEndedLifecycle(ctx context.Context, record directory.ClassRecord) (floor.LifecycleReport, error) {
 	report, err := g.config.Directory.ReadLifecycle(ctx, record.Route)
-	if err != nil || record.Milestones != 0 || !report.IsArchived {
+	if err != nil || record.Milestones != 0 || !report.IsArchived || report.IsDeleted {
 		return report, err
 	}
 	state, err := g.readBoard(ctx, record)
@@ -107,11 +111,12 @@ func (g *Gateway) commitStartMilestone(ctx context.Context, record directory.Cla
 	if !record.Ended || record.Milestones != 0 || record.IsDeleted || !record.MayHaveRun() {
 		return nil
 	}
-	report, err := g.readEndedLifecycle(ctx, record)
-	if refusal, isRefusal := errors.AsType[*api.Error](err); isRefusal && refusal.Code == api.CodeNotFound {
-		// An interrupted deletion has removed the board.
-		return nil
+	// A lost class, or one that ended before disk format 8, is not listed and gets no event.
+	unsettled, err := g.config.Directory.RunCommand(ctx, directory.Command{Operation: directory.OperationListUnsettled})
+	if !slices.ContainsFunc(unsettled.Records, func(other directory.ClassRecord) bool { return other.Route.ID == record.Route.ID }) {
+		return err
 	}
+	report, err := g.readEndedLifecycle(ctx, record)
 	if err == nil && report.Lifecycle.HasStarted {
 		err = g.addMilestones(ctx, record.Route.ID, directory.MilestoneStarted)
 	}

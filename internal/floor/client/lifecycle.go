@@ -14,7 +14,9 @@ func (d *Directory) ReadLifecycle(now timeline.Instant, route link.ClassRoute, d
 		if result.Lifecycle.NeedsCore {
 			d.requestHosting(route)
 		}
-		done(result.Lifecycle, err)
+		report := result.Lifecycle
+		report.IsDeleted = result.IsDeleted
+		done(report, err)
 	})
 }
 
