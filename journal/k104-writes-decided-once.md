@@ -24,7 +24,7 @@ so the directory must take part too. We also took creations and ends for fenced.
 creation follow it, and by the same rule a `POST` that returned the running class let a delayed end follow. Both now outdate the earlier write.
 
 **Leads.** In a list, an empty `course=` or `external_id=` and `until` at the epoch selected all classes, and a repeated parameter was ignored. They now get 400.
-A restart of all floor nodes still starts the 15 minutes of `attendance.finalized` again. That only delays the event, and keeps it independent of wall clocks.
+The delay of `attendance.finalized` by a rolling restart became [K302](k302-restart-postpones-the-archival.md).
 
 **Cost.** One more commit for each `PATCH`, change of a recording and enrolment, and for a `DELETE` of an ended class. A write that changes nothing raises
 the recording's `revision`. A repeated `PUT` of quizzes with an outdated `revision` gets 409, as `openapi.yaml` always said. Rules of disk format 9.

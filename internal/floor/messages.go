@@ -50,6 +50,8 @@ const (
 	MessageCommit MessageKind = 22
 	// MessageArchiveDigest carries the digest of an archived class's files from a leader to its followers.
 	MessageArchiveDigest MessageKind = 23
+	// MessageEndAges tells a replica's peers for how long each ended class that it has in memory has at least been over.
+	MessageEndAges MessageKind = 24
 	// MessageHostRequest carries, from a gateway to a core, the link.ClassRoute of a class with LifecycleReport.NeedsCore.
 	MessageHostRequest MessageKind = 30
 	// MessageCoreQuery carries a availability.CoreQuery from a shard's leader to a core, and MessageCoreStatus the answer.

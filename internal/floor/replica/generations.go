@@ -133,6 +133,7 @@ func (g *group) handleRecoveryMessage(now timeline.Instant, peer link.NodeID, me
 	}
 	switch isAccepted, isQuery := g.node.acceptGenerations(now, peer, header.Generations), message.Kind == floor.MessageRecoveryQuery; {
 	case isAccepted && isQuery:
+		g.maintenance.sendEndAges(now, peer)
 		return dispatchBody(now, peer, message.Body, g.recovery.handleQuery)
 	case isAccepted:
 		return dispatchBody(now, peer, message.Body, g.recovery.handleReport)

@@ -247,6 +247,8 @@ func (g *group) handlePeerMessage(now timeline.Instant, peer link.NodeID, messag
 		return dispatchBody(now, peer, message.Body, g.handleCommit)
 	case floor.MessageArchiveDigest:
 		return dispatchBody(now, peer, message.Body, g.scrubber.handleDigest)
+	case floor.MessageEndAges:
+		return dispatchBody(now, peer, message.Body, g.maintenance.handleEndAges)
 	case floor.MessageParts:
 		g.transfer.queueResponse(message.Body)
 		return true

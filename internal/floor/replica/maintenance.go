@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -15,7 +16,7 @@ import (
 
 const (
 	// EndedClassLifetime is how long a class stays in memory after its end, for late requests and reports. Every replica
-	// measures it, so a change of leader does not start it again.
+	// measures it and tells its peers, so neither a change of leader nor a rolling restart starts it again.
 	EndedClassLifetime    = 15 * time.Minute
 	archivalCheckInterval = 10 * time.Second
 	// fullEndedClassLifetime applies while memory is full. It still covers the last reports of visits.
@@ -27,7 +28,7 @@ type maintenance struct {
 	group *group
 	// leaderTerm is the last term in which this replica has led with a current state.
 	leaderTerm uint64
-	// endTimes holds the instant at which this replica first saw each ended class.
+	// endTimes holds the earliest instant at which this replica or a peer saw each ended class.
 	endTimes                    map[class.ID]timeline.Instant
 	nextArchivalCheck, nextTick timeline.Instant
 	// coreStatuses go with the next tick.
@@ -58,6 +59,8 @@ func (m *maintenance) runTimers(now timeline.Instant) {
 			g.runOnNode(func(now timeline.Instant) { m.proposeTick(now, hasRunningClass, cores) })
 		})
 	}
+	// A check before the log is replayed would discard the endTimes that peers have sent.
+	m.nextArchivalCheck = cmp.Or(m.nextArchivalCheck, now.Add(archivalCheckInterval))
 	if now >= m.nextArchivalCheck {
 		m.nextArchivalCheck = now.Add(archivalCheckInterval)
 		g.runOnMachine(func(timeline.Instant) {
@@ -107,7 +110,45 @@ func (m *maintenance) proposeArchivals(now timeline.Instant, ended []class.ID) {
 		}
 	}
 	m.endTimes = endTimes
+	for _, peer := range g.peers {
+		m.sendEndAges(now, peer)
+	}
 	if len(batch.Archivals) > 0 {
 		g.handleProposal(now, link.Address{Node: g.node.config.Self}, floor.MessageDeferredProposal, floor.EncodeBody(&batch))
+	}
+}
+
+// endAges is the body of a floor.MessageEndAges. It has durations, because no wall clock may bring an archival forward.
+type endAges struct {
+	LogEpoch link.LogEpoch `cbor:"1,keyasint,omitempty"`
+	Classes  []endAge      `cbor:"2,keyasint"`
+}
+
+type endAge struct {
+	Class class.ID      `cbor:"1,keyasint"`
+	Age   time.Duration `cbor:"2,keyasint"`
+}
+
+func (m *maintenance) sendEndAges(now timeline.Instant, peer link.NodeID) {
+	if len(m.endTimes) == 0 {
+		return
+	}
+	sent := endAges{LogEpoch: floor.GetLogEpoch(m.group.hardState.GetTerm())}
+	for _, id := range slices.Sorted(maps.Keys(m.endTimes)) {
+		sent.Classes = append(sent.Classes, endAge{id, now.Sub(m.endTimes[id])})
+	}
+	m.group.sendMessage(peer, floor.MessageEndAges, &sent)
+}
+
+// handleEndAges ignores another log epoch, because a rollback can drop an end.
+func (m *maintenance) handleEndAges(now timeline.Instant, _ link.NodeID, received *endAges) {
+	if received.LogEpoch != floor.GetLogEpoch(m.group.hardState.GetTerm()) {
+		return
+	}
+	if m.endTimes == nil {
+		m.endTimes = map[class.ID]timeline.Instant{}
+	}
+	for _, ended := range received.Classes {
+		m.endTimes[ended.Class] = min(cmp.Or(m.endTimes[ended.Class], now), now.Add(-ended.Age))
 	}
 }

@@ -1,0 +1,34 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
+)
+
+func TestRollingRestartNeitherPostponesNorAdvancesTheArchival(t *testing.T) {
+	for _, restartInterval := range []time.Duration{2 * time.Second, 30 * time.Second} {
+		t.Run(fmt.Sprint(restartInterval), func(t *testing.T) {
+			t.Parallel()
+			c := newTestCluster(t, 5, 3, 0)
+			isInMemory := func() bool { return len(c.nodes[1].groups[0].machine.(shardMachine).ListEndedClasses()) > 0 }
+			c.addGateway(100).commitRequest(testRoute, class.Request{Kind: class.RequestEnd})
+			archivalTime := c.kernel.GetTime() + EndedClassLifetime
+			c.kernel.RunFor(EndedClassLifetime / 3)
+			for _, id := range []link.NodeID{1, 2, 3} {
+				c.killNode(id)
+				c.startNode(id)
+				c.kernel.RunFor(restartInterval)
+			}
+			if c.kernel.RunFor(archivalTime - c.kernel.GetTime() - time.Second); !isInMemory() {
+				t.Error("the class is archived before EndedClassLifetime")
+			}
+			if c.kernel.RunFor(3 * archivalCheckInterval); isInMemory() {
+				t.Error("the class is still in memory after EndedClassLifetime")
+			}
+		})
+	}
+}
