@@ -20,6 +20,7 @@ import { checkScreen } from "./support/screen";
 import { findSyllables } from "./support/syllables";
 
 const CAMERA = { width: 320, frameRate: 10, isNumbered: true, paletteIndex: 0 };
+const ANNOUNCEMENT = "The mass in question 3 is 2 kg.";
 const CAPTIONS = "WEBVTT\n\n00:00.000 --> 00:05.000\n<b>Force</b> &lt; friction\n\n00:05.000 --> 10:00.000\nLater\n";
 
 test("a lesson is rewound and replayed", browserTestOptions, async (t) => {
@@ -93,6 +94,11 @@ test("a lesson is rewound and replayed", browserTestOptions, async (t) => {
     await student.waitUntilHeard("teacher", 3);
   });
 
+  await teacher.click("#tab-questions");
+  await teacher.clickButton("Announce");
+  await teacher.page.locator("dialog[open] textarea").fill(ANNOUNCEMENT);
+  await teacher.confirm("Pin");
+  await student.waitUntilText("#announcement p", ANNOUNCEMENT);
   assert.ok((await cluster.requestAsAdmin("PUT", `/v1/classes/${fixture.className}/people/banned/ban`)).ok);
   await teacher.clickAndConfirm("End class", "End and count the quiz");
   await teacher.waitUntilText("h1", "The class has ended");
@@ -148,6 +154,13 @@ test("a lesson is rewound and replayed", browserTestOptions, async (t) => {
     await absent.waitUntilStrokeCount(1);
     await seekTo(absent, (await readPosition(absent)) + 1.9);
     await absent.waitUntilStrokeCount(2);
+  });
+
+  await t.test("the announcement is shown from the time at which it was pinned", async () => {
+    await seekTo(absent, manifest.duration_seconds);
+    await absent.waitUntilText("#announcement p", ANNOUNCEMENT);
+    await seekTo(absent, quizChapter.start_seconds);
+    await absent.waitUntilCount("#announcement", 0);
   });
 
   await t.test("the speaker's voice plays along with the teacher's", async () => {

@@ -1,9 +1,9 @@
-/** What a replay shows: the board, the teacher, the speakers' names, and the quiz or the published question. */
+/** What a replay shows: the board, the teacher, the speakers' names, the quiz, the published question and the announcement. */
 
 import { BoardTracker } from "../lib/board-tracker";
 import { BoardArea } from "../page/board-area";
 import { createElement, setText } from "../page/dom";
-import { showPublishedQuestion } from "../page/question-view";
+import { showAnnouncement, showPublishedQuestion } from "../page/question-view";
 import { QuizView } from "../page/quiz-view";
 import { getString } from "../page/strings";
 import { Tile } from "../page/tile";
@@ -33,6 +33,7 @@ export class Scene {
   readonly #source: RecordingSource;
   readonly #tracker = new BoardTracker<ClassEvent>((event) => this.#showEvent(event));
   readonly #showQuestion: (event: ClassEvent) => void;
+  readonly #showAnnouncement = showAnnouncement(this.#prompts);
   readonly #quizCard = createElement("section", { id: "recorded-quiz", class: "prompt" });
   /** The slides of the log epoch that are loaded, without a signal, or are being loaded. */
   readonly #slideLoads = new Map<number, AbortSignal | undefined>();
@@ -90,6 +91,7 @@ export class Scene {
 
   #showEvent(event: ClassEvent): void {
     this.#showQuestion(event);
+    this.#showAnnouncement(event);
     if (event.type === "board") {
       this.page = event.page;
       this.boardArea.showPage(event);
