@@ -37,3 +37,10 @@ func TestNoUnitLosesItsSharedMemoryAtARestart(t *testing.T) {
 		}
 	}
 }
+
+func TestPrometheusDiscoversItsTargetsFromSeveralNodes(t *testing.T) {
+	urls := regexp.MustCompile(`(?m)^ *- url: \S+/scrape-targets$`).FindAll(requireValue(os.ReadFile("../../deploy/prometheus.yaml")), -1)
+	if len(urls) < 2 {
+		t.Errorf("prometheus.yaml has the discovery URLs %q, expected at least two", urls)
+	}
+}
