@@ -1,8 +1,8 @@
 # Installs, reconfigures and upgrades the nodes of the cluster file. Run it in the unpacked archive, with an inventory whose hosts
 # have the names of the cluster file's machines:
 #   ansible-playbook -i inventory deploy/playbook.yaml -e cluster_file=$PWD/cluster/cluster.yaml
-# A changed configuration is reloaded, and nodes with an outdated program restart one at a time. Add -e stop_all=true for a release
-# that changes the protocol or the disk format.
+# A changed configuration is reloaded, and nodes with an outdated program restart one at a time, in the inventory's order, so list the
+# floor nodes' machines first. Add -e stop_all=true for a release that changes the protocol or the disk format.
 - name: Install the program and each machine's files
   hosts: all
   become: true

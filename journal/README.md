@@ -634,6 +634,10 @@ Decisions:
 - [K294: A follower did not catch up while deletions forced snapshots](k294-compaction-outpaces-a-transfer.md)
 - [K295: A class that was deleted right after its end had no `class.started`](k295-deletion-before-the-start-event.md)
 - [K296: After a change of codec, an export showed an old picture for 4 s](k296-export-after-a-change-of-codec.md)
+- [K302: A rolling restart postponed `attendance.finalized`](k302-restart-postpones-the-archival.md)
+- [K303: A replay showed no announcement](k303-replay-lacks-the-announcement.md)
+- [K304: The Prometheus example paged for a lost quorum while one gateway was down](k304-discovery-from-one-gateway.md)
+- [Suspected bugs of 4a4d6b9f, each with its result](suspected-bugs.md)
 - [K279: A gateway with a wrong clock chose the wrong lesson of a course](k279-lesson-by-a-wrong-clock.md)
 - [K281: A restore erased what a student had added to a lesson after an erasure](k281-repetition-erases-later-data.md)
 - [K282: A restore carried out an erasure that had failed](k282-failed-erasure-takes-effect.md)

@@ -10,7 +10,7 @@
 | 100 dropouts during a screen share failed the export | Each began a new term of one sum, which ffmpeg limits | A share lasts through a dropout. The expression is a binary search, over at most 300 spans |
 | White WebP slides were gray | Another decoder than the PDFs' | `slideimage.Decode` |
 
-A screen that is shared without a microphone was missing too, by reading. Its pictures now start a span. No test covers that.
+A screen that is shared without a microphone was missing too, by reading. Its pictures now start a span. `TestScreenWithoutAMicrophoneIsExported` covers that.
 
 **Options.** Generating SubRip for ffmpeg was rejected, because that also passes through ASS, where braces are markup.
 

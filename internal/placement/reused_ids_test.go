@@ -14,3 +14,11 @@ func TestClassDropsADeletedCoreWithoutASpare(t *testing.T) {
 		t.Errorf("cores = %v, expected %v", cores, expected)
 	}
 }
+
+func TestClassThatHasDroppedCoresGetsALaterOneForItsLast(t *testing.T) {
+	topology := &Topology{Cores: []Node{{ID: 7}, {ID: 10}}}
+	cores := topology.ReplaceCores(link.Cores{7}, []link.NodeID{7}, func(core link.NodeID) bool { return core == 10 }, nil)
+	if expected := (link.Cores{10}); cores != expected {
+		t.Errorf("cores = %v, expected %v", cores, expected)
+	}
+}

@@ -409,3 +409,28 @@ func TestGroupThatKeepsChangingIsSavedWhileThePeerHasItsObjects(t *testing.T) {
 		}
 	})
 }
+
+// A stalled disk returns no error, and ignores the timeout of its caller.
+func TestStalledDiskIsAWriteError(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := stalledStore{newFaultyStore(), make(chan struct{})}
+		defer close(store.resumed)
+		a := newTimedArchive(t, store, false, nil)
+		runArchive(t, a)
+		a.AddObject(1, newAudio(0))
+		if time.Sleep(storeTimeout + 2*time.Second); !errors.Is(a.GetStatus().WriteError, errDiskStalled) {
+			t.Errorf("WriteError = %v, expected errDiskStalled", a.GetStatus().WriteError)
+		}
+	})
+}
+
+// stalledStore blocks each write until resumed is closed.
+type stalledStore struct {
+	*faultyStore
+	resumed chan struct{}
+}
+
+func (s stalledStore) WriteObject(ctx context.Context, object recording.Object) error {
+	<-s.resumed
+	return s.faultyStore.WriteObject(ctx, object)
+}
