@@ -94,7 +94,8 @@ func TestClassIsDeletedOnlyAfterItsStartIsInTheEventLog(t *testing.T) {
 		request.SetPathValue("name", "physics")
 		for attempt := range 2 {
 			_, err := g.deleteAttendance(t.Context(), request)
-			if (err == nil) != test.expectsDeletion || stores.isDeleted != test.expectsDeletion || stores.milestones != test.expectedMilestones {
+			if (err == nil) != test.expectsDeletion || stores.isDeleted != test.expectsDeletion ||
+				stores.milestones != test.expectedMilestones {
 				t.Errorf("%s, attempt %d: error = %v, isDeleted = %t and milestones = %b, expected %t and %b", name, attempt, err,
 					stores.isDeleted, stores.milestones, test.expectsDeletion, test.expectedMilestones)
 			}
