@@ -655,4 +655,5 @@ Decisions:
 - [K298: A GIFT file with Word's line breaks lost a question](k298-gift-with-words-line-breaks.md)
 - [K299: The tablet of a teacher with an encoder could clear the next teacher's board](k299-tablet-beside-an-encoder.md)
 - [K301: After a forced recovery, recorders did not fetch the audio from before it](k301-audio-of-an-earlier-log-epoch.md)
+- [K308: A late recorder never got more than about 600 slides](k308-slides-of-a-late-recorder.md)
 - [Runs and details that left the manual after 4a4d6b9f](manual-details-4a4d6b9f.md)

@@ -22,7 +22,7 @@ const (
 	MaxStoreDelay = recording.SegmentDuration + settleDelay + time.Second
 	// maxHeartbeatGap is the longest silence that counts as covered. Parents buffer audio for twice as long.
 	maxHeartbeatGap = stream.MaxAudioAge / 2
-	// endTimeout bounds the wait for the last events and slides of a class that the directory no longer lists.
+	// endTimeout bounds the wait for the next of the last events and slides of a class that the directory no longer lists.
 	endTimeout = time.Minute
 )
 
@@ -86,6 +86,8 @@ type capture struct {
 	// catchUp is nil while the watch has the next event.
 	catchUp        *catchUp
 	isReadingSlide bool
+	// slideReadAt is the time at which a slide has last left missingSlides.
+	slideReadAt timeline.Instant
 	// backlogs has one reader for each core. teacherFrames has the teacher's audio frames that those or the stream have delivered.
 	backlogs      []*backlogReader
 	teacherFrames frameSet
@@ -136,6 +138,8 @@ func (c *capture) readMissingSlide(now timeline.Instant) {
 		c.isReadingSlide, c.missingSlides = false, c.missingSlides[1:]
 		if !errors.Is(err, floorclient.ErrNoFile) && (err != nil || !c.storeObject(c.getKey(recording.TrackSlides, uint32(id)), image)) {
 			c.missingSlides = append(c.missingSlides, id)
+		} else {
+			c.slideReadAt = c.recorder.tickAt
 		}
 	})
 }
@@ -150,8 +154,8 @@ func (c *capture) hasReadEvents(now timeline.Instant) bool {
 	if c.unlistedAt == timeline.Never {
 		return false
 	}
-	elapsed := now.Sub(c.unlistedAt)
-	return elapsed > endTimeout || elapsed > settleDelay && c.log.state.Ended && len(c.missingSlides) == 0
+	isStalled := now.Sub(max(c.unlistedAt, c.slideReadAt)) > endTimeout
+	return isStalled || now.Sub(c.unlistedAt) > settleDelay && c.log.state.Ended && len(c.missingSlides) == 0
 }
 
 func (c *capture) isFinished(now timeline.Instant) bool {

@@ -2,13 +2,16 @@ package replica
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/floor/board"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
 	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/harness/sim/kernel"
@@ -161,5 +164,38 @@ func TestRecorderFinishesAnEndedClassAfterARestore(t *testing.T) {
 			t.Errorf("a backup from %s after the end gives the parts %+v and the error %v, expected one with %d events", endAge, parts,
 				err, eventCount)
 		}
+	}
+}
+
+func TestRecorderThatFirstRunsAfterTheEndGetsSlidesThatTakeOverAMinuteToRead(t *testing.T) {
+	t.Parallel()
+	const slideCount = 700
+	c := newTestCluster(t, 3, 3, 1<<20)
+	gateway, teacher := c.addGateway(100), c.addPerson(link.RoleTeacher, "teacher", c.cores[0])
+	created := directory.ClassRecord{Name: "physics", Route: testRoute, Schedule: directory.Schedule{IsRecorded: true}}
+	_, err := runOperation(gateway, func(now timeline.Instant, done func(directory.ClassRecord, error)) {
+		gateway.CreateRecord(now, created, done)
+	})
+	requireSuccess(t, err)
+	gateway.commitRequest(testRoute, class.Request{Kind: class.RequestSchedule})
+	gateway.commitRequest(testRoute, class.Request{Kind: class.RequestStart})
+	for page := range uint16(slideCount) {
+		image := fmt.Append(nil, page)
+		write := floor.SlideWrite{
+			Page: page, Data: image, Image: board.SlideImage{Digest: sha256.Sum256(image), Size: len(image), Width: 16, Height: 9},
+		}
+		_, err := runOperation(gateway, func(now timeline.Instant, done func(floor.SlideProgress, error)) {
+			gateway.WriteSlide(now, testRoute, write, done)
+		})
+		requireSuccess(t, err)
+		teacher.requireAccepted(class.Request{Kind: class.RequestBoard, Board: class.BoardOperation{Kind: class.BoardShowPage, Page: page}})
+	}
+	_, err = gateway.runByName(gateway.EndClass, created.Name)
+	requireSuccess(t, err)
+	archive := &memoryArchive{}
+	c.addRecorder(200, archive)
+	c.waitUntil(3*time.Minute, "the capture is finished", func() bool { return archive.isFinished })
+	if parts, err := recording.MergeObjects(archive.objects); err != nil || len(parts[0].Slides) != slideCount {
+		t.Errorf("the recording lacks some of the %d slides, with the error %v", slideCount, err)
 	}
 }
