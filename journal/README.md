@@ -656,4 +656,5 @@ Decisions:
 - [K299: The tablet of a teacher with an encoder could clear the next teacher's board](k299-tablet-beside-an-encoder.md)
 - [K301: After a forced recovery, recorders did not fetch the audio from before it](k301-audio-of-an-earlier-log-epoch.md)
 - [K308: A late recorder never got more than about 600 slides](k308-slides-of-a-late-recorder.md)
+- [K300: A student was missing from a complete attendance report if a relay had several workers](k300-refused-visits-of-another-worker.md)
 - [Runs and details that left the manual after 4a4d6b9f](manual-details-4a4d6b9f.md)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"zuhra.academy/classroom/internal/core"
 	"zuhra.academy/classroom/internal/fanout"
 	"zuhra.academy/classroom/internal/fanout/feed"
+	floorclient "zuhra.academy/classroom/internal/floor/client"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/relay"
 	"zuhra.academy/classroom/internal/timeline"
@@ -109,7 +111,8 @@ func (p *process) startCore(ctx context.Context) (role, error) {
 }
 
 func (p *process) startRelay(ctx context.Context) (role, error) {
-	egressTotal := new(atomic.Uint64)
+	egressTotal, floorConfig := new(atomic.Uint64), p.getFloorConfig()
+	floorConfig.RefusedVisits = &floorclient.RefusedVisits{Mutex: new(sync.Mutex)}
 	newMachine := func(self link.Address, network *transport.Endpoint, mesh link.Mesh) mediaMachine[relay.Stats] {
 		return relay.NewWorker(relay.Config{
 			Self:             self,
@@ -119,7 +122,7 @@ func (p *process) startRelay(ctx context.Context) (role, error) {
 			WorkerCount:      p.self.GetWorkerCount(),
 			EgressLimit:      p.getEgressLimit(),
 			AddEgress:        egressTotal.Add,
-			Floor:            p.getFloorConfig(),
+			Floor:            floorConfig,
 			CoreKeys:         p.secrets.Tickets,
 			ListCores:        func() []link.NodeID { return p.getTopology().ListCores() },
 			HasRelayDeparted: p.hasRelayDeparted,

@@ -4,6 +4,7 @@
 package client
 
 import (
+	"cmp"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
@@ -30,6 +31,8 @@ type Config struct {
 	Directory []link.NodeID
 	// Sign returns a signature of message under each key that the cluster accepts, the newest first. New needs it.
 	Sign func(message []byte) []uint64
+	// RefusedVisits must be the same for all workers of a relay. It is optional for any other node.
+	RefusedVisits *RefusedVisits
 	// IsWHEP and IsRelay set the same fields of attendance.VisitReport.
 	IsWHEP, IsRelay bool
 	// SaveProcessRecord, if set, replaces what a core's next process gets as PreviousProcess before it returns. PreviousProcess must be
@@ -98,6 +101,7 @@ func New(config Config, mesh link.Mesh, sink Sink) *Client {
 	client.visits.isWHEP, client.visits.isRelay, client.hasNoAudience = config.IsWHEP, config.IsRelay, config.HasNoAudience
 	client.saveRecord, client.previousProcess = config.SaveProcessRecord, config.PreviousProcess
 	client.visits.handleChange = client.saveProcessRecord
+	client.visits.refused = cmp.Or(config.RefusedVisits, &RefusedVisits{})
 	for index, replicas := range config.Shards {
 		client.shards = append(client.shards, &shardClient{
 			client:  client,

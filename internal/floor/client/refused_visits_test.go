@@ -68,3 +68,31 @@ func TestReportUnderANewRouteMarksTheRefusedVisitsOfTheOldOne(t *testing.T) {
 		t.Errorf("the gap is %+v, expected the 7 s before %d", gap, endedAt)
 	}
 }
+
+func TestReportOfAnotherWorkerMarksTheRefusedVisitsOfAnotherRoute(t *testing.T) {
+	for name, test := range map[string]struct {
+		continueRefused func(s *scriptedShard)
+		proofChange     byte
+		expectsGap      bool
+	}{
+		"an open visit": {func(*scriptedShard) {}, 1, true},
+		"an expired recorder": {func(s *scriptedShard) {
+			s.EndVisit(s.now, 1, &student, s.now)
+			s.refuseVisits(recorderLifetime + time.Second)
+		}, 1, true},
+		"the same route":     {func(*scriptedShard) {}, 0, false},
+		"an accepted report": {func(s *scriptedShard) { s.commitVisits(20 * time.Second) }, 1, false},
+	} {
+		refused, other := startRefusedVisit(t), newScriptedShard(t)
+		rejoined, clock, refusedAt := student, refused.visits.recorders[0].clock, refused.now
+		test.continueRefused(refused)
+		other.now, other.visits.refused = refused.now, refused.visits.refused
+		rejoined.Class.Proof[0] += test.proofChange
+		other.StartVisit(other.now, 2, &rejoined, clock)
+		other.runFor(2 * time.Second)
+		gap, visitTime := other.visits.recorders[0].unanswered.command.Visits.Gap, clock.GetClassTime(refusedAt)
+		if isMarked := gap.Start <= visitTime.Add(-6*time.Second) && gap.End >= visitTime; isMarked != test.expectsGap {
+			t.Errorf("%s: the gap is %+v for a visit in the 7 s before %d, expectsGap = %t", name, gap, visitTime, test.expectsGap)
+		}
+	}
+}

@@ -277,7 +277,12 @@ func (s *shardClient) handleReply(now timeline.Instant, from link.NodeID, reply 
 		if answered.command.Visits != nil && result.Answer != nil && result.Answer.Outcome == class.OutcomeRefused {
 			// The leader lacks the key of the route's proof. It may yet load that, so the report stays unanswered.
 			answered.isRefused = true
+			s.client.visits.reportAt = now
 			continue
+		}
+		if answered.isRefused {
+			// The next Advance updates the RefusedVisits.
+			s.client.visits.reportAt = now
 		}
 		s.finishCall(answered)
 		if result.Answer != nil {

@@ -61,6 +61,8 @@ type visitRecorder struct {
 	hostedAt  timeline.Instant
 	classTime timeline.ClassTime
 	step      *attendance.ClockStep
+	// refusedPeriod is this recorder's element of RefusedVisits, or nil.
+	refusedPeriod *refusedPeriod
 	// signedQuizzes holds the newest quiz for which each student has got a receipt with id as its Signer.
 	signedQuizzes map[class.UserID]class.EventIndex
 	// isServed is set from each use until the recorder is idle, and has stopped reporting.
@@ -74,6 +76,8 @@ type visitRecorders struct {
 	handleChange func()
 	isWHEP       bool
 	isRelay      bool
+	// refused is Config.RefusedVisits, or this client's own.
+	refused *RefusedVisits
 	// reportAt is the earliest reportAt of recorders.
 	reportAt timeline.Instant
 	// The process first ran at startedAt, and last at runningAt. It did not run from pausedAt to resumedAt.
@@ -190,6 +194,7 @@ func (c *Client) reportVisits(now timeline.Instant) timeline.Instant {
 	}
 	v.reportAt = timeline.Never
 	hasChanged := false
+	v.refused.updatePeriods(v.recorders)
 	v.recorders = slices.DeleteFunc(v.recorders, func(r *visitRecorder) bool {
 		if r.nextClock.IsSet() {
 			r.clock = r.nextClock
@@ -264,21 +269,6 @@ func (r *visitRecorder) extendGap(start, end timeline.Instant) {
 	r.gap.Start, r.gap.End = min(r.gap.Start, added.Start), max(r.gap.End, added.End)
 }
 
-// markRefusedVisits extends the gap over the visits that this node has recorded under a route of the same class whose reports are
-// refused. Floor control takes any report of a node for all that the node knows of the class.
-func (r *visitRecorder) markRefusedVisits(now timeline.Instant, recorders []*visitRecorder) {
-	for _, other := range recorders {
-		if other.route.ID != r.route.ID || !other.isWaiting() || !other.unanswered.isRefused {
-			continue
-		}
-		if other.openCount > 0 {
-			r.extendGap(other.unreportedSince, now)
-		} else if len(other.changes)+len(other.unanswered.command.Visits.Changes) > 0 {
-			r.extendGap(other.unreportedSince, other.changedAt)
-		}
-	}
-}
-
 // convertGap converts the local times of gap, unless it is zero, to class times.
 func (r *visitRecorder) convertGap(gap attendance.Gap) attendance.Gap {
 	if gap == (attendance.Gap{}) {
@@ -302,7 +292,7 @@ func (r *visitRecorder) sendReport(now timeline.Instant, shard *shardClient) {
 		converted := r.convertGap(attendance.Gap{Start: period.Start, End: period.End})
 		report.Periods = append(report.Periods, attendance.NodePeriod{Node: period.Node, Start: converted.Start, End: converted.End})
 	}
-	r.markRefusedVisits(now, shard.client.visits.recorders)
+	shard.client.visits.refused.markPeriods(now, r)
 	report.Gap, report.Step, r.step = r.convertGap(r.gap), r.step, nil
 	report.QuizID, report.OldestAnswer = shard.findOldestAnswer(r.route.ID)
 	report.StartSeconds = uint32(max(r.clock.GetClassTime(shard.client.visits.startedAt).Sub(timeline.ClassOrigin), 0) / time.Second)
