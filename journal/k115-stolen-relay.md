@@ -61,16 +61,42 @@ and verifies. A relay can still set the arrival time. The filter also refuses a 
 **Cost.** 9 bytes for each request, which the simulator's clients omit. The filter decodes every command again. A batch of 64 hands takes 447 to 461 µs instead of 85 to 95 (`BenchmarkRelayFilter`, three runs on a loaded machine),
 so 250,000 hands take about 1.8 CPU-seconds of a floor node (extrapolated).
 
+### Stepping the class clock
+
+**Found by** reading the code for the previous fix.
+
+**Cause.** Every node stepped to the clock in a child node's subscription. That let the class clock outlive the cores, and it made the class follow a relay whose own clock had jumped.
+
+**A failed attempt.** A running core took steps only from its peers and the teacher. At least seven regression scenarios then failed, among them `clock-step-behind-queue.yaml`: viewers had no audio for 15 to 23 s, because
+a relay whose clock has jumped never stepped back. The change was undone.
+
+**Fix.** Cores sign each second of their clock, and send that to child nodes. A running clock follows a relay only if it is behind such a time, and at most a minute beyond it. So a relay can still carry
+the later of two timelines across a partition, or to restarted cores, but has no say while the cores agree. A relay that is ahead of every heartbeat and signature steps back instead.
+The teacher, whom cores do follow, had followed any relay that it dialed in a search for cores, and now follows none.
+
+Until then its clock is wrong, and nothing corrects that afterward any more. So after 500 ms without running, which is a pause or a jump, a relay holds quiz answers, questions, attendance reports and reports of its clock.
+A heartbeat or the step back ends that, or else 3 s. The instants before the jump keep their class times.
+
+**Wrong guesses.** A step to exactly the signed time repeated up to a second of class time. One to 2 s beyond it still made viewers step back, and decode a keyframe twice. Holding the answers did not fix `clock-step-at-quiz-opening.yaml`: a joiner had taken the wrong clock from the relay. Without the earlier instants' times, a student of 64 s had attended for 34 s.
+As a reliable chunk, the signature changed the simulator's random sequence, and `video-after-repeated-downloads.yaml` and `TestViewersLeaveAFlappingRelayAndReturnSlowlyAtDifferentTimes` failed without any step.
+It needs no repair, since the next one replaces it. Both tests pass now, but they depend on their seeds, as K60 says of others.
+
+**Tests.** `TestRelayCannotStepTheClassClock` and `classtest/relay_clock_test.go`. The first one's intruder has the node ID 0, which a core with fewer than two peers took for a peer. No real connection has that ID.
+
+**Cost.** One Ed25519 signature for each class and core each second, and about 70 bytes a second on each connection between nodes. Viewers get none. A node verifies one only when it joins a class, or when a child or a step brings a newer one.
+A paused relay's answers wait for a round trip to its parent, or for 3 s without one, but keep their arrival times. A relay whose clock jumps while it reaches no core for over 3 s dates answers and visits wrongly until it does.
+If all cores are down for over a minute and their wall clocks are behind the class clock, the class time omits the rest of the outage, and viewers restart their playout.
+
 ## Still open
 
 | Power | Expected failure |
 |---|---|
 | Showing its viewers false events or media | `TestRelayCannotShowItsViewersAForgedEvent` |
-| Stepping the clock of a class that it carries, found by reading the code for this fix | `TestRelayCannotStepTheClassClock` |
+| Adding up to a minute to a core's clock that starts, or that must step anyway | `TestRelayCannotStartTheClockOfRestartedCoresAhead` |
 
-**The clock: a failed attempt.** A running core took steps only from its peers and the teacher. At least seven regression scenarios then failed, among them `clock-step-behind-queue.yaml`: viewers had no audio for 15 to 23 s, because
-a relay whose clock has jumped never steps back. Making it step back instead would repeat class time whenever the relay is right, as after the restart of all cores with a wrong wall clock. A core cannot tell that
-relay from a stolen one without a signed time and a trusted wall clock. The change was undone.
+**A clock that starts.** No time is signed while all cores are down, so only a relay's or the teacher's clock has measured the outage. A core therefore starts at a relay's reading, but at most a minute after both the class's age and the last
+signed or stored time. Without that minute, every viewer would step back after each restart of cores whose wall clocks are behind the class clock.
+A relay can add its minute again each time that it brings one core's signature to another before that has followed its peer, as across a partition.
 
 **Its own viewers: a partial attempt.** A prototype added a signature's 65 bytes to every event for viewers. `classtest` and the lesson and narrow-link scenarios still passed, so bandwidth is no obstacle.
 It was dropped because it removes no power by itself. A relay encodes each joiner's snapshot and pages from its own state, so it could forge those instead. Cores' signatures of them would have to cross every hop,

@@ -75,6 +75,7 @@ type hostedClass struct {
 func newHostedClass(now timeline.Instant, core *Core, route link.ClassRoute) *hostedClass {
 	h := &hostedClass{core: core, route: route, rank: slices.Index(route.Cores[:], core.config.Self), createdAt: now, idleSince: now}
 	h.upstream = stream.NewUpstream(core.host, route, h)
+	h.upstream.IsClockSource = true
 	h.channel = fanout.NewChannel(&h.upstream.Clock, h, h)
 	h.channel.ReplicateState(h.upstream, fanout.Signer{Route: route, CoreKeys: core.config.CoreKeys})
 	h.channel.RunJob = core.config.RunJob
@@ -114,6 +115,7 @@ func (h *hostedClass) advance(now timeline.Instant) timeline.Instant {
 	h.updatePeers(now)
 	h.startClockIfDue(now)
 	if h.upstream.Clock.IsSet() {
+		h.attestClock(now)
 		h.advanceStamping(now)
 	}
 	if now >= h.heartbeatAt {

@@ -8,7 +8,9 @@ import (
 	"zuhra.academy/classroom/internal/fanout"
 	"zuhra.academy/classroom/internal/floor/attendance"
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
 )
 
 const (
@@ -28,6 +30,10 @@ const (
 func (h *hostedClass) recordChildClock(now timeline.Instant, subscriber *fanout.Subscriber) {
 	reading := subscriber.Subscription.Clock
 	switch role := subscriber.Identity.Role; {
+	case role == link.RoleNode && !isPeer(&subscriber.Identity):
+		h.upstream.FollowRelayClock(now, reading)
+		knownTime := max(h.estimateClassTime(now), h.clockBounds.getReachedTime(), h.upstream.GetAttestedTime())
+		reading = min(reading, knownTime.Add(stream.MaxRelayClockLead))
 	case role == link.RoleNode:
 		h.upstream.RaiseClock(now, reading, timeline.StepThreshold)
 	case role != link.RoleTeacher || reading > h.estimateClassTime(now).Add(maxTeacherClockLead):
@@ -40,6 +46,14 @@ func (h *hostedClass) recordChildClock(now timeline.Instant, subscriber *fanout.
 	if offset := reading.Sub(timeline.ClassTime(now)); reading != 0 && (!h.childClock.IsSet() || offset > h.childClock.GetOffset(now)) {
 		h.childClock = timeline.Clock{}
 		h.childClock.Adjust(now, offset)
+	}
+}
+
+// attestClock signs each second of the class clock.
+func (h *hostedClass) attestClock(now timeline.Instant) {
+	attestation := wire.NewClockAttestation(h.upstream.Clock.GetClassTime(now))
+	if attestation.Version > h.upstream.Attestations[wire.AttestationClock].Version {
+		h.channel.SignAttestation(attestation)
 	}
 }
 

@@ -28,7 +28,7 @@ func (p *peer) hasTeacher(now timeline.Instant) bool {
 }
 
 func isPeer(identity *link.Identity) bool {
-	return identity.Role == link.RoleNode && slices.Contains(identity.Class.Cores[:], identity.Node)
+	return identity.Role == link.RoleNode && identity.Node != 0 && slices.Contains(identity.Class.Cores[:], identity.Node)
 }
 
 // updatePeers reads the peers' heartbeats. It stops subscribing well before an idle class is dropped,

@@ -7,6 +7,7 @@ import (
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
 )
 
 // maxUnackedAudioCount is 200 ms of audio, which exceeds the round trip between any two regions.
@@ -55,6 +56,9 @@ func (s *Server) PushHeartbeat(now timeline.Instant, subscriber *Subscriber) {
 // takeAnnotations returns what accompanies the next flush.
 func (s *Subscriber) takeAnnotations(now timeline.Instant) stream.Annotations {
 	annotations := stream.Annotations{IsDraining: s.channel.IsIsolated, IsFull: s.waiting.isFullFor(s), Clock: s.channel.clock}
+	if s.channel.clock.IsUnconfirmed(now) {
+		annotations.Clock = nil
+	}
 	// Without heartbeats, a child fails over from a path that works in one direction only.
 	hasLostUplink := s.Session.HasLostUplink(now)
 	if hasLostUplink != s.isUncounted {
@@ -67,6 +71,9 @@ func (s *Subscriber) takeAnnotations(now timeline.Instant) stream.Annotations {
 	heartbeat, heartbeatCount := s.channel.GetHeartbeat()
 	if answersPing || s.needsHeartbeat || s.Feed.IsActive() && s.heartbeatCount != heartbeatCount && !hasLostUplink && !isLosingAudio {
 		annotations.Heartbeat, s.heartbeatCount, s.needsHeartbeat = heartbeat, heartbeatCount, false
+		if s.Identity.Role == link.RoleNode && s.channel.Attestations != nil {
+			annotations.Heartbeat = s.Session.AppendAttestation(heartbeat, &s.channel.Attestations[wire.AttestationClock])
+		}
 	}
 	return annotations
 }

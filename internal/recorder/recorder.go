@@ -136,6 +136,7 @@ func (r *Recorder) Advance(now timeline.Instant) timeline.Instant {
 	}
 	deadline := min(r.tickAt, r.directory.Advance(now), r.floor.Advance(now))
 	for _, c := range r.captures {
+		c.upstream.TakeRewind(now)
 		deadline = min(deadline, c.upstream.Advance(now))
 	}
 	return deadline

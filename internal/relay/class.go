@@ -43,6 +43,8 @@ type relayedClass struct {
 	// demandCounts holds, for each track, the number of active children that accept it.
 	demandCounts [class.SlotCount * wire.LayerCount]int
 	demand       wire.VideoSet
+	// heldRequests waits while the clock is unconfirmed.
+	heldRequests []heldRequest
 }
 
 func newRelayedClass(w *Worker, route link.ClassRoute) *relayedClass {
@@ -76,6 +78,7 @@ func newRelayedClass(w *Worker, route link.ClassRoute) *relayedClass {
 }
 
 func (c *relayedClass) advance(now timeline.Instant) timeline.Instant {
+	c.advanceClock(now)
 	c.advanceSearch(now)
 	deadline := c.parents.updateDemand(now, c.demand)
 	c.expireHeartbeat(now)
@@ -132,7 +135,7 @@ func (c *relayedClass) countDemand(subscriber *fanout.Subscriber, subscription *
 // HandleSubscription implements fanout.Owner.
 func (c *relayedClass) HandleSubscription(now timeline.Instant, subscriber *fanout.Subscriber, previous *wire.Subscription) {
 	if subscriber.Identity.Role == link.RoleNode {
-		c.upstream.RaiseClock(now, subscriber.Subscription.Clock, timeline.StepThreshold)
+		c.upstream.FollowRelayClock(now, subscriber.Subscription.Clock)
 	}
 	c.countDemand(subscriber, previous, -1)
 	c.countDemand(subscriber, &subscriber.Subscription, 1)
@@ -153,7 +156,7 @@ func (c *relayedClass) HandleRequest(now timeline.Instant, subscriber *fanout.Su
 		return
 	}
 	request.HasCleanLink = !subscriber.Session.IsLossy() && subscriber.Session.Path.Loss.IsProbablyClean()
-	c.worker.floor.Submit(now, subscriber.Session.GetConn(), &subscriber.Identity, request)
+	c.submitRequest(now, subscriber.Session.GetConn(), &subscriber.Identity, request)
 }
 
 // HandleFrame implements stream.Sink.

@@ -73,6 +73,8 @@ type Worker struct {
 	viewerCount int
 	coreChanges reroute.Table
 	banReads    banReads
+	// runningAt is the argument of the last detectGap.
+	runningAt timeline.Instant
 }
 
 // NewWorker returns a worker without classes. It joins a class's tree when the first child connects.
@@ -139,6 +141,7 @@ func (w *Worker) joinClass(now timeline.Instant, route link.ClassRoute) *relayed
 
 // HandleDatagram implements link.Machine.
 func (w *Worker) HandleDatagram(now timeline.Instant, conn link.ConnID, datagram []byte) {
+	w.detectGap(now)
 	if peer := w.server.CompleteOpen(conn, datagram); peer != nil {
 		w.HandleOpen(now, conn, peer)
 	}
@@ -185,6 +188,7 @@ func (w *Worker) changeCores(now timeline.Instant, change link.CoreChange) {
 
 // Advance implements link.Machine.
 func (w *Worker) Advance(now timeline.Instant) timeline.Instant {
+	w.detectGap(now)
 	deadline := w.floor.Advance(now)
 	w.classes = slices.DeleteFunc(w.classes, func(c *relayedClass) bool { return c.closeIfIdle(now) || c.closeIfRolledBack(now) })
 	for _, c := range w.classes {

@@ -4,18 +4,35 @@ import (
 	"slices"
 
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
 
-// QueueAttestations queues those of attestations that the connection has not carried in either direction.
+// QueueAttestations queues those of attestations that the connection has not carried in either direction, except
+// wire.AttestationClock.
 func (s *Session) QueueAttestations(attestations *wire.Attestations) (isQueued bool) {
-	for kind := range attestations {
-		a := &attestations[kind]
-		if a.Version > s.attestationVersions[kind] && s.QueueChunk(MessageQueue, wire.AppendAttestation(nil, a), OriginControl) {
-			s.attestationVersions[kind], isQueued = a.Version, true
-		}
+	for kind := range wire.AttestationClock {
+		isQueued = s.queueAttestation(&attestations[kind]) || isQueued
 	}
 	return isQueued
+}
+
+// queueAttestation queues a unless the connection has carried its version in either direction.
+func (s *Session) queueAttestation(a *wire.Attestation) (isQueued bool) {
+	isQueued = a.Version > s.attestationVersions[a.Kind] && s.QueueChunk(MessageQueue, wire.AppendAttestation(nil, a), OriginControl)
+	if isQueued {
+		s.attestationVersions[a.Kind] = a.Version
+	}
+	return isQueued
+}
+
+// AppendAttestation is queueAttestation for one that is sent only once, after chunks. It does not modify chunks.
+func (s *Session) AppendAttestation(chunks []byte, a *wire.Attestation) []byte {
+	if a.Version <= s.attestationVersions[a.Kind] {
+		return chunks
+	}
+	s.attestationVersions[a.Kind] = a.Version
+	return wire.AppendAttestation(slices.Clip(chunks), a)
 }
 
 // RepeatAttestations makes the next QueueAttestations queue all of them.
@@ -44,10 +61,13 @@ func (u *Upstream) AddAttestation(attestation wire.Attestation) {
 	}
 }
 
-// handleAttestation makes a node verify new cores also from a parent, because it would keep those after it has left that parent.
-func (u *Upstream) handleAttestation(attestation wire.Attestation) {
-	namesNewCores := attestation.Kind == wire.AttestationCores && attestation.Version > u.Attestations[attestation.Kind].Version
-	if !namesNewCores || u.Verifier == nil || u.Verifier.VerifyAttestation(new(attestation)) != link.SignatureInvalid {
+// handleAttestation makes a node verify new cores, and a time that its clock has not reached, also from a parent, because it would
+// keep those after it has left that parent.
+func (u *Upstream) handleAttestation(now timeline.Instant, attestation wire.Attestation) {
+	needsVerification := attestation.Kind == wire.AttestationCores || attestation.Kind == wire.AttestationClock &&
+		(!u.Clock.IsSet() || attestation.DecodeClassTime().Sub(u.Clock.GetClassTime(now)) > maxTimelineError)
+	if !needsVerification || attestation.Version <= u.Attestations[attestation.Kind].Version || u.Verifier == nil ||
+		u.Verifier.VerifyAttestation(new(attestation)) != link.SignatureInvalid {
 		u.AddAttestation(attestation)
 	}
 }

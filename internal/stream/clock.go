@@ -14,11 +14,20 @@ const maxLeadError = 20 * time.Millisecond
 // A clock that is behind only makes frames look older, whereas a core refuses those that are over 100 ms ahead.
 const maxAssumedDownlinkDelay = 80 * time.Millisecond
 
-// followClock adjusts the class clock to a parent's report. A node's clock never steps back: it
+const (
+	// maxTimelineError is how far a core's past time can be ahead of a clock on the same timeline.
+	maxTimelineError = timeline.StepThreshold / 2
+	// MaxRelayClockLead is how far a node follows a child relay beyond the times that it can verify. It covers a restart of all cores,
+	// during which no time is signed.
+	MaxRelayClockLead = time.Minute
+)
+
+// followClock adjusts the class clock to a parent's report. A node's clock never steps back behind a time that a core has had: it
 // corrects the parent instead, so the class clock survives as long as any node holds it.
 func (u *Upstream) followClock(now timeline.Instant, source *Source, report *wire.Report) {
 	path := &source.Session.Path
-	if !path.HasSample() {
+	// Cores follow the teacher, who therefore follows no relay. Only the connections to cores are urgent.
+	if !path.HasSample() || u.LeadsClock && !source.policy.IsUrgent {
 		return
 	}
 	// The offset is wrong by at most half of the round trip, which a paused parent inflates.
@@ -53,12 +62,15 @@ func (u *Upstream) adjustClock(now timeline.Instant, source *Source, offset, unc
 		}
 	case !isPrecise && (isNode || lead.Abs() < 2*uncertainty):
 		return
-	case !isNode && !u.LeadsClock && timeline.ClassTime(now.Add(offset)).Sub(source.heartbeat.Time) > MaxAudioAge+2*uncertainty:
-		// A relay without a path may be left on an abandoned timeline.
+	case !u.IsClockSource && !u.LeadsClock && timeline.ClassTime(now.Add(offset)).Sub(source.heartbeat.Time) > MaxAudioAge+2*uncertainty:
+		// A relay without a path may be left on an abandoned timeline, and one whose clock has jumped has yet to step back.
 		return
-	case lead < 0 && isNode:
+	case lead < 0 && isNode && !u.isClockDisproved(source, timeline.ClassTime(now.Add(offset))):
 		source.isBehind = true
 		return
+	case lead < 0 && isNode:
+		u.Clock.DiscardOffset()
+		u.hasRewound = true
 	case lead < 0:
 		u.rewindStream()
 		u.Clock = timeline.Clock{}
@@ -72,14 +84,33 @@ func (u *Upstream) adjustClock(now timeline.Instant, source *Source, offset, unc
 	}
 }
 
+// isClockDisproved reports whether only this node's clock is ahead of parentTime, the reported clock of source: that parent has a
+// path to a core with that time, and no parent has sent a later heartbeat.
+func (u *Upstream) isClockDisproved(source *Source, parentTime timeline.ClassTime) bool {
+	return !u.IsClockSource && parentTime.Sub(source.heartbeat.Time).Abs() < MaxAudioAge &&
+		max(u.heartbeatTime, u.GetAttestedTime()).Sub(parentTime) < maxTimelineError
+}
+
+// GetAttestedTime returns the newest class time that a core has signed, or 0.
+func (u *Upstream) GetAttestedTime() timeline.ClassTime {
+	return u.Attestations[wire.AttestationClock].DecodeClassTime()
+}
+
+// FollowRelayClock steps a running clock toward reading, the clock of a child relay, which may be stolen. It does so only if a core has
+// signed a time that this clock has not reached.
+func (u *Upstream) FollowRelayClock(now timeline.Instant, reading timeline.ClassTime) {
+	if attested := u.GetAttestedTime(); attested.Sub(u.Clock.GetClassTime(now)) > maxTimelineError {
+		u.RaiseClock(now, min(reading, attested.Add(MaxRelayClockLead)), timeline.StepThreshold)
+	}
+}
+
 // rewindStream forgets every time of the abandoned timeline. Events keep their indexes.
 func (u *Upstream) rewindStream() {
 	u.heartbeatTime, u.hasRewound = 0, true
 	clear(u.Merger.streams[:])
 }
 
-// TakeRewind reports once that a person's class clock has stepped back, which happens only if every
-// node that held it has restarted. The owner must then restart playout. The sources reconnect, because
+// TakeRewind reports once that the class clock has stepped back. A person must then restart playout. The sources reconnect, because
 // their parents have positions on the abandoned timeline.
 func (u *Upstream) TakeRewind(now timeline.Instant) bool {
 	if !u.hasRewound {

@@ -362,6 +362,9 @@ func (s *Source) updateSubscription(now timeline.Instant) {
 	if s.upstream.Clock.IsSet() {
 		next.Clock, next.SentAt = s.upstream.Clock.GetClassTime(now), now
 	}
+	if s.isBehind || !s.HasClassClock() {
+		s.Session.queueAttestation(&s.upstream.Attestations[wire.AttestationClock])
+	}
 	s.Session.cancelMessages(wire.ChunkSubscription)
 	origin := OriginControl
 	if sent.IsBackup && !next.Active {

@@ -32,6 +32,8 @@ type Upstream struct {
 	Attestations wire.Attestations
 	// LeadsClock makes the teacher correct every core whose clock is behind, because capture times cannot go back.
 	LeadsClock bool
+	// IsClockSource is set on a core, whose clock never steps back.
+	IsClockSource bool
 	// SignedLog is set for a teacher and a relay.
 	SignedLog *SignedLog
 	// IdentityChunk, if set, is the first message of each connection.
@@ -226,7 +228,7 @@ func (u *Upstream) handleChunk(now timeline.Instant, source *Source, chunk *wire
 	case wire.ChunkSnapshot:
 		err = u.handleSnapshot(now, source, slices.Clone(chunk.Body))
 	case wire.ChunkAttestation:
-		u.handleAttestation(chunk.Attestation)
+		u.handleAttestation(now, chunk.Attestation)
 	case wire.ChunkMutes:
 		err = u.handleMutes(source, chunk.Body)
 	case wire.ChunkEvent, wire.ChunkPageFragment:
@@ -287,6 +289,7 @@ func (u *Upstream) handleReport(now timeline.Instant, source *Source, report *wi
 
 // handleHeartbeat passes on the heartbeats of the parents that carry the media. The others' serve only the selection.
 func (u *Upstream) handleHeartbeat(now timeline.Instant, source *Source, heartbeat *wire.Heartbeat) {
+	u.Clock.ConfirmTime(now, heartbeat.Time)
 	if !source.demand.Active || source.demand.IsBackup || heartbeat.Time <= u.heartbeatTime {
 		return
 	}

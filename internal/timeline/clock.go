@@ -29,6 +29,11 @@ type Clock struct {
 	measuredAt                     Instant
 	// sourceLag is how far the measured clock may itself be behind.
 	sourceLag time.Duration
+	// The local clock went from gapStart to gapEnd without the process running. gapEnd is 0 once the class time is confirmed.
+	gapStart, gapEnd Instant
+	// The instants before jumpedAt have offsetBeforeJump.
+	jumpedAt         Instant
+	offsetBeforeJump time.Duration
 }
 
 // IsSet reports whether the clock has been adjusted at least once.
@@ -89,4 +94,9 @@ func (c *Clock) GetOffset(now Instant) time.Duration {
 }
 
 // GetClassTime returns the class time at the local instant now.
-func (c *Clock) GetClassTime(now Instant) ClassTime { return ClassTime(now.Add(c.GetOffset(now))) }
+func (c *Clock) GetClassTime(now Instant) ClassTime {
+	if now < c.jumpedAt {
+		return ClassTime(now.Add(c.offsetBeforeJump))
+	}
+	return ClassTime(now.Add(c.GetOffset(now)))
+}

@@ -26,6 +26,8 @@ const (
 	// AttestationGap states that a core with the teacher could not report. Its version is the period's end, and its value the
 	// period's start, both in seconds of class time, and then the cores that it knows.
 	AttestationGap
+	// AttestationClock states that a core's class clock has reached its version, in seconds. Only nodes get it.
+	AttestationClock
 	AttestationKindCount
 )
 
@@ -107,6 +109,16 @@ func (a *Attestation) DecodeStamps() *Stamps {
 	reader := codec.NewReader(a.Value)
 	reader.ReadByteValue()
 	return &readStampingState(&reader).Stamps
+}
+
+// NewClockAttestation returns the last whole second before classTime, without a signature.
+func NewClockAttestation(classTime timeline.ClassTime) Attestation {
+	return Attestation{Kind: AttestationClock, Version: uint32(classTime.Sub(0) / time.Second)}
+}
+
+// DecodeClassTime decodes an AttestationClock.
+func (a *Attestation) DecodeClassTime() timeline.ClassTime {
+	return timeline.ClassTime(0).Add(time.Duration(a.Version) * time.Second)
 }
 
 // NewGapAttestation returns a period that includes start and end, without a signature.

@@ -218,7 +218,7 @@ func (c *Client) reportVisits(now timeline.Instant) timeline.Instant {
 		case isIdle && now.Sub(r.changedAt) > hands.ExpiryDuration:
 			r.reportAt, r.unanswered = r.getActiveAt().Add(recorderLifetime), nil
 			r.isServed, hasChanged = false, hasChanged || r.isServed
-		case !isReportable || isWaiting:
+		case !isReportable || r.mustDeferReport(now):
 			r.reportAt = now.Add(visitPollInterval)
 		default:
 			r.sendReport(now, c.shards[r.route.Shard])
@@ -236,6 +236,10 @@ func (c *Client) reportVisits(now timeline.Instant) timeline.Instant {
 }
 
 func (r *visitRecorder) isWaiting() bool { return r.unanswered != nil && !r.unanswered.isFinished }
+
+func (r *visitRecorder) mustDeferReport(now timeline.Instant) bool {
+	return r.isWaiting() || r.clock.IsUnconfirmed(now)
+}
 
 func (r *visitRecorder) isIdle() bool {
 	return r.openCount == 0 && !r.isWaiting() && len(r.changes)+len(r.periods) == 0 && r.gap == attendance.Gap{} && r.hostedAt <= r.sentAt

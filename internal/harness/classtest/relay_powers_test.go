@@ -168,9 +168,7 @@ func TestRelayCannotStepTheClassClock(t *testing.T) {
 	before := getClassTime()
 	intruder.sendChunks(wire.AppendSubscription(nil, &wire.Subscription{Version: 100, Active: true, Clock: before.Add(time.Hour)}))
 	c.RunFor(5 * time.Second)
-	var err error
 	if elapsed := getClassTime().Sub(before); elapsed > time.Minute {
-		err = fmt.Errorf("the class clock has advanced by %v", elapsed)
+		t.Errorf("the class clock has advanced by %v", elapsed)
 	}
-	knownbug.ExpectFailure(t, "K115", err)
 }

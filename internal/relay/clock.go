@@ -1,0 +1,54 @@
+package relay
+
+import (
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// No core follows a relay's clock. So a relay whose local clock has jumped steps back, and until then it must date nothing.
+
+// maxHeldRequestCount exceeds the requests that a worker's viewers make while its clock is unconfirmed. A client repeats any other.
+const maxHeldRequestCount = 1 << 14
+
+// heldRequest is a request that floor control decides by its arrival time.
+type heldRequest struct {
+	conn      link.ConnID
+	author    link.Identity
+	request   class.Request
+	arrivedAt timeline.Instant
+}
+
+// detectGap relies on the deadline of parentSet.updateDemand, which runs the worker every 30 ms while it has a class.
+func (w *Worker) detectGap(now timeline.Instant) {
+	if now.Sub(w.runningAt) > timeline.StepThreshold {
+		for _, c := range w.classes {
+			if c.upstream.Clock.IsSet() {
+				c.upstream.Clock.RecordGap(w.runningAt, now)
+			}
+		}
+	}
+	w.runningAt = now
+}
+
+func (c *relayedClass) submitRequest(now timeline.Instant, conn link.ConnID, author *link.Identity, request class.Request) {
+	switch {
+	case !request.Kind.HasReceipt() && !request.Kind.IsQuiz() || len(c.heldRequests) == 0 && !c.upstream.Clock.IsUnconfirmed(now):
+		c.worker.floor.Submit(now, conn, author, request)
+	case len(c.heldRequests) < maxHeldRequestCount:
+		c.heldRequests = append(c.heldRequests, heldRequest{conn, *author, request, now})
+	}
+}
+
+func (c *relayedClass) advanceClock(now timeline.Instant) {
+	c.upstream.TakeRewind(now)
+	if c.upstream.Clock.IsUnconfirmed(now) {
+		return
+	}
+	for index := range c.heldRequests {
+		held := &c.heldRequests[index]
+		held.request.ArrivalTime = c.upstream.Clock.GetClassTime(held.arrivedAt)
+		c.worker.floor.Submit(now, held.conn, &held.author, held.request)
+	}
+	c.heldRequests = nil
+}
