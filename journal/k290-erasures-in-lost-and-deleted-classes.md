@@ -8,6 +8,9 @@ It now finds the class by its ID if the name has changed, in either direction. A
 **K291.** A class was deleted, a student was erased, and a restore brought the class back with the student. The gateway had written entries only where it found data.
 An erasure now also lists the IDs of the deleted classes, beside a hash of the student's ID alone. After a restore, a gateway searches those that are back, and writes an ordinary entry for each that has the student.
 
+**Erasures by 4a4d6b9f** have no entry either, and their repetition after the upgrade found nothing to write one for. The list therefore also has each archived class with an audit record of an erasure, and a plain ID in a
+recording's settings gets an entry too (`TestErasureByAnEarlierReleaseOutlastsARestoreOnceItIsRepeated`). That costs one more read for each class. An erasure that nobody repeats is still undone by a restore of an older backup.
+
 **Rejected.** An entry for each deleted class would be tens of thousands of synced files for each erasure. A time instead of the list cannot tell whether a class that the backup has running had been deleted or was still to come.
 
 **Cost,** computed. Each erasure stores 5 bytes for each deleted class on every gateway, in one file for each shard and 100 classes. It does so also if no class has the student.

@@ -12,21 +12,40 @@ import (
 	"zuhra.academy/classroom/internal/link"
 )
 
-// This file extends an erasure to the deleted classes, which a restore can bring back. No store says any more which of them had the
-// student, so one entry of the ledger lists many.
+// This file extends an erasure to the deleted classes, and to those from which a release without a ledger may have erased the student.
+// A restore can bring back their data. No store says any more which of them had the student, so one entry of the ledger lists many.
 
 // allClassesID is the Route.ID of an entry of the kind erasureFromDeletedClasses, and the class of its Digest.
 const allClassesID class.ID = 0
 
-// addDeletedClassesToLedger lists those of records that are deleted and of the request's course, unless an entry of the student does.
-func (e *classErasure) addDeletedClassesToLedger(records []directory.ClassRecord) (err error) {
+// mayHaveUnlistedErasure reports whether an archived class has an audit record of an erasure, and the ledger none of the student from it.
+func (e *classErasure) mayHaveUnlistedErasure(ctx context.Context, report *floor.LifecycleReport) (bool, error) {
+	route := e.record.Route
+	digest := floor.ComputeUserDigest(route.ID, e.user)
+	if slices.ContainsFunc(e.gateway.listShardEntries(route.ID), func(entry ledgerEntry) bool { return entry.Digest == digest }) {
+		return false, nil
+	}
+	for first := uint32(0); report.IsArchived && first < report.AuditCount; first += floor.AuditPageLength {
+		data, err := e.gateway.newFileReader(ctx, route)(floor.FirstAuditFile + floor.FileID(first))
+		if err != nil {
+			return false, err
+		}
+		records, err := floor.DecodeAuditRecords(data)
+		if err != nil || slices.ContainsFunc(records, func(record floor.AuditRecord) bool { return record.Action == floor.AuditErase }) {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// addClassListToLedger lists records, except those that an entry of the student lists already.
+func (e *classErasure) addClassListToLedger(records []directory.ClassRecord) (err error) {
 	g, digest := e.gateway, floor.ComputeUserDigest(allClassesID, e.user)
 	ownEntries := slices.DeleteFunc(slices.Clone(g.erasures.listClassEntries(allClassesID)),
 		func(entry ledgerEntry) bool { return entry.Digest != digest })
 	idsByShard := map[uint8][]class.ID{}
 	for _, record := range records {
-		isListed := slices.ContainsFunc(ownEntries, func(entry ledgerEntry) bool { return slices.Contains(entry.Classes, record.Route.ID) })
-		if record.IsDeleted && !isListed && (e.course == "" || record.Schedule.Course == e.course) {
+		if !slices.ContainsFunc(ownEntries, func(entry ledgerEntry) bool { return slices.Contains(entry.Classes, record.Route.ID) }) {
 			idsByShard[record.Route.Shard] = append(idsByShard[record.Route.Shard], record.Route.ID)
 		}
 	}

@@ -58,6 +58,8 @@ type classErasure struct {
 
 	// isErased says that a store had data of user, whose removal is now committed.
 	isErased bool
+	// needsListing says that a backup can have data of user which the class has lost without an entry in the ledger.
+	needsListing bool
 	// pendingReasons describes each store that may still hold such data, or accept more.
 	pendingReasons []string
 }
@@ -77,23 +79,21 @@ func (g *Gateway) eraseStudent(ctx context.Context, request *http.Request) (any,
 	if err != nil {
 		return nil, describeListError(err, query)
 	}
-	if err := template.addDeletedClassesToLedger(records); err != nil {
-		return nil, err
-	}
 	template.recorders = g.queryRole(ctx, config.RoleRecorder)
 	page, startedAt := api.ErasurePage{Erased: []api.ClassReference{}, Pending: []api.PendingClass{}}, time.Now()
+	var listed []directory.ClassRecord
 	for batch := range slices.Chunk(records, erasureBatchLength) {
 		if time.Since(startedAt) > erasureDuration {
-			return page, nil
+			return page, template.addClassListToLedger(listed)
 		}
-		g.eraseFromClasses(ctx, batch, template, &page)
+		listed = append(listed, g.eraseFromClasses(ctx, batch, template, &page)...)
 		page.NextBefore = batch[len(batch)-1].Route.ID
 	}
 	if len(records) < directory.EndedPageLength {
 		page.NextBefore, page.Unconfirmed = 0, g.listUnconfirmedReplicas(ctx)
 		page.Pending = append(page.Pending, g.listUnreachedRecordings(ctx, template.recorders)...)
 	}
-	return page, nil
+	return page, template.addClassListToLedger(listed)
 }
 
 // listUnreachedRecordings returns the recordings to which no record of the directory is known to lead.
@@ -110,8 +110,10 @@ func (g *Gateway) listUnreachedRecordings(ctx context.Context, recorders []api.N
 }
 
 // eraseFromClasses lists a class whose erasure fails as pending, so that it does not keep the erasure from older classes.
-// template has no record.
-func (g *Gateway) eraseFromClasses(ctx context.Context, records []directory.ClassRecord, template classErasure, page *api.ErasurePage) {
+// template has no record. The result has the classes with needsListing.
+func (g *Gateway) eraseFromClasses(
+	ctx context.Context, records []directory.ClassRecord, template classErasure, page *api.ErasurePage,
+) (listed []directory.ClassRecord) {
 	var calls sync.WaitGroup
 	erasures := make([]classErasure, len(records))
 	for index, record := range records {
@@ -122,6 +124,9 @@ func (g *Gateway) eraseFromClasses(ctx context.Context, records []directory.Clas
 	calls.Wait()
 	for index, record := range records {
 		erasure, reference := &erasures[index], api.ClassReference{Name: record.Name, ID: record.Route.ID}
+		if erasure.needsListing {
+			listed = append(listed, record)
+		}
 		if erasure.isErased {
 			page.Erased = append(page.Erased, reference)
 		}
@@ -129,6 +134,7 @@ func (g *Gateway) eraseFromClasses(ctx context.Context, records []directory.Clas
 			page.Pending = append(page.Pending, api.PendingClass{ClassReference: reference, Reason: strings.Join(reasons, "; ")})
 		}
 	}
+	return listed
 }
 
 func (e *classErasure) eraseFromStores(ctx context.Context) {
@@ -139,6 +145,7 @@ func (e *classErasure) eraseFromStores(ctx context.Context) {
 		}
 		return
 	case record.IsDeleted:
+		e.needsListing = true
 	case mayBeRunning(record, e.gateway.config.Clock.GetTime()):
 		e.pendingReasons = append(e.pendingReasons, reasonRunning)
 		return
@@ -209,7 +216,8 @@ func (e *classErasure) eraseFromFiles(ctx context.Context) (isInFiles bool, err 
 			return isInFiles, nil
 		case len(erasure.Chunks) == 0:
 			e.isErased = isInFiles
-			return isInFiles, nil
+			e.needsListing, err = e.mayHaveUnlistedErasure(ctx, &report)
+			return isInFiles, err
 		}
 		if err := e.addEndedClassToLedger(ctx); err != nil {
 			return true, err
@@ -282,7 +290,7 @@ func (g *Gateway) addListingsToLedger(record *directory.ClassRecord, user class.
 			Name: record.Name, Route: link.ClassRoute{ID: id, Shard: uint8(floor.DirectoryGroup), LogEpoch: epoch},
 			Digest: floor.ComputeUserDigest(id, user), Kind: kind, Listed: recording.AddUser(id, nil, user)[0],
 		}
-		if slices.Contains(*kind.selectList(&record.Recording), entry.Listed) {
+		if recording.ListsUser(id, *kind.selectList(&record.Recording), user) {
 			err = errors.Join(err, g.erasures.addEntry(entry))
 		}
 	}

@@ -35,7 +35,7 @@ const (
 	// erasureOfVoice adds to a recording's ErasedUsers, and erasureOfName to its HiddenUsers.
 	erasureOfVoice
 	erasureOfName
-	// erasureFromDeletedClasses applies to those of ledgerEntry.Classes that a restore brings back.
+	// erasureFromDeletedClasses applies to those of ledgerEntry.Classes in which a restore brings the student back.
 	erasureFromDeletedClasses
 )
 
@@ -76,7 +76,10 @@ func (e *ledgerEntry) getFileName() string {
 // isMissingFrom reports whether e belongs in the recording's settings of record, which lack it.
 func (e *ledgerEntry) isMissingFrom(record *directory.ClassRecord) bool {
 	isDeleted := record.IsDeleted || e.Kind == erasureOfVoice && record.Recording.IsDeleted
-	return e.Kind.isInDirectory() && !isDeleted && !slices.Contains(*e.Kind.selectList(&record.Recording), e.Listed)
+	listed := *e.Kind.selectList(&record.Recording)
+	// The lists of the recordings' format 1 have the IDs themselves.
+	isErasedUser := func(user class.UserID) bool { return floor.ComputeUserDigest(e.Route.ID, user) == e.Digest }
+	return e.Kind.isInDirectory() && !isDeleted && !slices.Contains(listed, e.Listed) && !slices.ContainsFunc(listed, isErasedUser)
 }
 
 // erasureLedger keeps the erasures of all gateways on this one's disk, which no restore of floor control rolls back. Each

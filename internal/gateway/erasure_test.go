@@ -32,10 +32,10 @@ const cutoffTime = timeline.ClassOrigin + 1000
 
 // erasedClass is what the stores have of student u1 in one class.
 type erasedClass struct {
-	record                              directory.ClassRecord
-	acceptsReports, hasRow, isShardDown bool
-	keepsEvents, hasOpenVisit           bool
-	isDirectoryDown, isInEvents         bool
+	record                                     directory.ClassRecord
+	acceptsReports, hasRow, isShardDown        bool
+	keepsEvents, hasOpenVisit                  bool
+	isDirectoryDown, isInEvents, hasEraseAudit bool
 	// hasReturned says that the student has visited the class after the cutoff.
 	hasReturned                          bool
 	summaries                            recording.Summaries
@@ -73,6 +73,9 @@ func (s *erasureStores) ReadLifecycle(_ context.Context, route link.ClassRoute) 
 	s.accessClass(route.ID, func(c *erasedClass) {
 		lifecycle.IsArchived, lifecycle.KeepsEvents = c.record.Ended && !c.acceptsReports, c.keepsEvents
 		lifecycle.ErasureCutoff = floor.ErasureCutoff{VisitsThrough: cutoffTime}
+		if c.hasEraseAudit {
+			lifecycle.AuditCount = 1
+		}
 		if c.isShardDown {
 			err = floorclient.ErrTimeout
 		}
@@ -89,6 +92,8 @@ func (s *erasureStores) ReadFile(_ context.Context, route link.ClassRoute, file 
 				row.JoinedAt, row.LeftAt = cutoffTime+1, cutoffTime+2
 			}
 			data, err = floor.EncodeBody(&report.Page{PageCount: 1, Students: []report.StudentRecord{row}}), nil
+		} else if file == floor.FirstAuditFile && c.hasEraseAudit {
+			data, err = floor.EncodeBody(&floor.AuditRecord{Action: floor.AuditErase}), nil
 		} else if file == floor.QuestionsFile && c.hasRow && !c.isCommitted && !c.hasReturned {
 			asked := []questions.ExportedQuestion{{Question: questions.Question{User: "u1", Text: "Why?"}}}
 			data, err = floor.EncodeBody(&questions.Export{Questions: asked}), nil

@@ -202,3 +202,22 @@ func TestErasureIsRepeatedInAClassThatARestoreRenamesOrBringsBack(t *testing.T) 
 		})
 	}
 }
+
+func TestErasureByAnEarlierReleaseOutlastsARestoreOnceItIsRepeated(t *testing.T) {
+	record := directory.ClassRecord{Route: link.ClassRoute{ID: 1}, Ended: true}
+	stored := erasedClass{record: record, hasEraseAudit: true}
+	stored.record.Recording = directory.RecordingSettings{ErasedUsers: []class.UserID{"u1"}, HiddenUsers: []class.UserID{"u1"}}
+	runLedgerTest(t, stored, func(t *testing.T, c *ledgerCluster) {
+		requireValue(c.requestErasure(t, (*Gateway).eraseStudent))
+		requireValue(c.gateways[0].lookUpRecord(t.Context(), "", 1))
+		c.stores.accessClass(1, func(restored *erasedClass) { *restored = erasedClass{record: record, hasRow: true} })
+		c.logEpoch.Add(1)
+		time.Sleep(time.Second)
+		c.stores.accessClass(1, func(restored *erasedClass) {
+			if !restored.isCommitted || !restored.isVoiceErased || !restored.isHidden {
+				t.Errorf("isCommitted = %v, isVoiceErased = %v and isHidden = %v", restored.isCommitted, restored.isVoiceErased,
+					restored.isHidden)
+			}
+		})
+	})
+}
