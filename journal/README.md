@@ -657,4 +657,6 @@ Decisions:
 - [K301: After a forced recovery, recorders did not fetch the audio from before it](k301-audio-of-an-earlier-log-epoch.md)
 - [K308: A late recorder never got more than about 600 slides](k308-slides-of-a-late-recorder.md)
 - [K300: A student was missing from a complete attendance report if a relay had several workers](k300-refused-visits-of-another-worker.md)
+- [K306: A course's early students waited in an abandoned lesson](k306-students-in-an-abandoned-lesson.md)
+- [K307: The installed page lost its link, or opened another student's](k307-installed-page-loses-its-link.md)
 - [Runs and details that left the manual after 4a4d6b9f](manual-details-4a4d6b9f.md)

@@ -34,7 +34,6 @@ var contentTypes = map[string]string{
 	".json": "application/json",
 	".svg":  "image/svg+xml",
 	// The page is installable.
-	".webmanifest": "application/manifest+json",
 	// The data files of PDF.js.
 	".bcmap": "application/octet-stream",
 	".icc":   "application/vnd.iccprofile",

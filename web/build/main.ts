@@ -135,7 +135,7 @@ assets.delete("boot.js");
 assets.set("index.html", Buffer.from(html));
 assets.set("classroom.d.ts", Buffer.from(buildDeclarations()));
 
-for (const name of ["manifest.webmanifest", "icon.svg"]) assets.set(name, readFileSync(`src/page/${name}`));
+assets.set("icon.svg", readFileSync("src/page/icon.svg"));
 const replayEntries = Object.entries(replayEn).map(([key, text]) => [`replay.${key}`, text]);
 const template = { ...en, ...Object.fromEntries(replayEntries) };
 assets.set("locales/en.json", Buffer.from(`${JSON.stringify(template, null, 2)}\n`));

@@ -85,6 +85,28 @@ test("open pages follow a course's teacher and timetable", browserTestOptions, a
     await Promise.all([...people, late, second].map((person) => person.close()));
   });
 
+  await t.test("a student who has only waited in an abandoned lesson follows the next teacher", async () => {
+    for (const [name, minutes] of [
+      ["left", -60],
+      ["next", 5],
+      ["tomorrow", 1440],
+    ] as const)
+      await fixture.createClass(name, { course: "shifts", scheduled_start: getStart(minutes) });
+    await (await startLesson("shifts", "left", "amina")).close();
+    // A teacher who is in another lesson is not reconnecting.
+    const first = await openCourse("teacher", "amina", "shifts", "&class=tomorrow");
+    await first.submitJoin();
+    await waitUntil(
+      "the lesson has no teacher",
+      async () => (await (await cluster.requestAsAdmin("GET", "/v1/classes/left")).json()).state === "away",
+    );
+    const student = await joinCourse("punctual", "shifts");
+    assert.equal(await student.readText(".room h1"), "left");
+    const second = await startLesson("shifts", "next", "omar");
+    await waitUntilLive(student, "next");
+    await Promise.all([first, second, student].map((person) => person.close()));
+  });
+
   await t.test("a moved lesson shows its new start, and a canceled one says so", async () => {
     await fixture.createClass("optics", { course: "physics", scheduled_start: getStart(20) });
     const [waiting, inLobby] = [await joinCourse("waiting", "physics"), await fixture.openLobby("student", "early")];

@@ -17,12 +17,27 @@ test("a gateway's page", browserTestOptions, async (t) => {
     const profile = await launchTabbedProfile(t);
     const page = await profile.newPage();
     await page.goto(gatewayUrl);
+    await page.waitForSelector("h1");
     const devTools = await profile.newCDPSession(page);
     assert.deepEqual((await devTools.send("Page.getInstallabilityErrors")).installabilityErrors, []);
     await page.goto("about:blank");
     await page.goto(`${gatewayUrl}/#token=any`);
     await page.waitForSelector("h1");
     assert.deepEqual((await devTools.send("Page.getInstallabilityErrors")).installabilityErrors, []);
+  });
+
+  // A browser updates an installed page from any manifest with its ID, and can read one before a script replaces it.
+  await t.test("has one manifest for each link", { skip: isFirefox }, async (t) => {
+    const [profile, ids] = [await launchTabbedProfile(t), new Set<string | undefined>()];
+    for (const token of ["first", "second"]) {
+      const [page, link] = [await profile.newPage(), `${gatewayUrl}/#token=${token}`];
+      assert.doesNotMatch((await (await page.goto(link))?.text()) ?? "", /rel="?manifest/);
+      await page.waitForSelector("h1");
+      const { manifest } = await (await profile.newCDPSession(page)).send("Page.getAppManifest");
+      assert.equal(manifest.startUrl, link);
+      ids.add(manifest.id);
+    }
+    assert.equal(ids.size, 2);
   });
 
   await t.test("has the operator's translation, from right to left and with English for what it lacks", async (t) => {

@@ -21,6 +21,8 @@ export class ClassStateView {
   /** Takes the board's position until the class starts. */
   readonly waitingRoom: HTMLElement;
   lifecycle: Lifecycle = { state: "connecting", needsStart: false, teacherName: "" };
+  /** Whether the class has been live during this session. */
+  hasBeenLive = false;
   readonly #role: Role;
   readonly #notices: Notices;
   #scheduledStart: Date | undefined;
@@ -50,6 +52,7 @@ export class ClassStateView {
   }
 
   handleEvent(event: SessionEvent): void {
+    this.hasBeenLive ||= event.type === "lifecycle" && event.state === "live";
     if (event.type === "lifecycle") this.lifecycle = event;
     else if (event.type === "snapshot") this.#hasSnapshot = true;
     else if (event.type === "phase") this.#phase = event.phase;

@@ -77,11 +77,13 @@ export function watchWaitingRoom(room: Room, moveTo?: (lesson: Lesson) => void):
     async () => room.state.setScheduledStart((await fetchClassInfo(link)).scheduledStart),
   );
   if (link.course === "") return;
-  // An earlier lesson, or another teacher's, is another group's, and this one's teacher may return.
+  // An earlier lesson, or another teacher's, is another group's, and this one's teacher may return. A person who has never
+  // seen this lesson live has come for the next one.
   const isSuccessor = async ({ className, classId, start }: Lesson) =>
     getState() === "waiting" ||
     (start > (room.info?.scheduledStart ?? 0) &&
-      (await fetchClassInfo({ ...link, className, classId })).teacher?.name === room.state.lifecycle.teacherName);
+      (!room.state.hasBeenLive ||
+        (await fetchClassInfo({ ...link, className, classId })).teacher?.name === room.state.lifecycle.teacherName));
   const followTeacher = async () => {
     const offered = lacksTeacher() ? await fetchLessonOfLink(link) : undefined;
     const lesson = selectOtherLiveLesson(link, offered);

@@ -291,7 +291,7 @@ async function startPage(): Promise<void> {
   guardActivation();
   openParentChannel();
   refreshOfflinePlayer();
-  if (token) setInstalledLink();
+  setInstalledLink();
   reloadIfOutdated().catch(() => {});
   if (token && !recordingId && getSupport().canJoin) continuePreload();
   else cancelPreload();

@@ -2,6 +2,7 @@
 
 import { getGatewayUrl } from "../lib/assets";
 import type { ServiceWorkerCommand } from "../shared/service-worker";
+import { createElement } from "./dom";
 import manifest from "./manifest.webmanifest" with { type: "json" };
 
 const RELOAD_KEY = "classroom/updatedAtMs";
@@ -11,8 +12,10 @@ const MIN_RELOAD_INTERVAL_MS = 10_000;
 /** Makes an installed page open the present link. No gateway can put that in the manifest, because none gets the fragment. */
 export function setInstalledLink(): void {
   const icons = manifest.icons.map((icon) => ({ ...icon, src: new URL(icon.src, location.href).href }));
-  const file = new Blob([JSON.stringify({ ...manifest, start_url: location.href, icons })]);
-  document.querySelector('link[rel="manifest"]')?.setAttribute("href", URL.createObjectURL(file));
+  // A browser updates an installed page from any manifest with its ID, in which it ignores a fragment. It never requests the ID.
+  const id = `${location.pathname}?${encodeURIComponent(location.hash)}`;
+  const file = new Blob([JSON.stringify({ ...manifest, id, start_url: location.href, icons })]);
+  document.head.append(createElement("link", { rel: "manifest", href: URL.createObjectURL(file) }));
 }
 
 /** Reloads a page that came from the cache if the gateway has another. That is known about when the lobby appears. */
