@@ -659,4 +659,5 @@ Decisions:
 - [K300: A student was missing from a complete attendance report if a relay had several workers](k300-refused-visits-of-another-worker.md)
 - [K306: A course's early students waited in an abandoned lesson](k306-students-in-an-abandoned-lesson.md)
 - [K307: The installed page lost its link, or opened another student's](k307-installed-page-loses-its-link.md)
+- [K312: A recorder removed heard speech from a bucket before its unmute was there](k312-unmute-written-late.md)
 - [Runs and details that left the manual after 4a4d6b9f](manual-details-4a4d6b9f.md)

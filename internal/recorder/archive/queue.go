@@ -52,6 +52,8 @@ type queuedObject struct {
 type classQueue struct {
 	// groups has their paths by directory.
 	groups map[string]map[string]bool
+	// uncheckedMutes has those of TrackMutes that writeQueuedUnmutes has not handled.
+	uncheckedMutes map[*queuedObject]bool
 	// voiceWrites counts the voices that are being trimmed and written.
 	voiceWrites *semaphore.Weighted
 }
@@ -102,7 +104,11 @@ func (a *Archive) insertObject(object *queuedObject) {
 	if a.classQueues[object.classID] == nil {
 		a.classQueues[object.classID] = &classQueue{
 			groups: map[string]map[string]bool{}, voiceWrites: semaphore.NewWeighted(maxVoiceWriteCount),
+			uncheckedMutes: map[*queuedObject]bool{},
 		}
+	}
+	if key, _ := recording.ParsePath(object.Path); key.Track == recording.TrackMutes {
+		a.classQueues[object.classID].uncheckedMutes[object] = true
 	}
 	groups, directory := a.classQueues[object.classID].groups, path.Dir(object.Path)
 	if groups[directory] == nil {
@@ -129,6 +135,7 @@ func (a *Archive) releaseData(object *queuedObject) {
 func (a *Archive) deleteObject(object *queuedObject) {
 	a.releaseData(object)
 	delete(a.queued, object.Path)
+	delete(a.classQueues[object.classID].uncheckedMutes, object)
 	groups, directory := a.classQueues[object.classID].groups, path.Dir(object.Path)
 	if delete(groups[directory], object.Path); len(groups[directory]) == 0 {
 		delete(groups, directory)

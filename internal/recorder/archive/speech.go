@@ -3,6 +3,8 @@ package archive
 import (
 	"context"
 	"errors"
+	"io/fs"
+	"maps"
 	"path"
 	"slices"
 
@@ -27,7 +29,7 @@ func (a *Archive) writeObject(ctx context.Context, id class.ID, object recording
 		if err = errors.Join(catalogErr, err); err != nil {
 			return false, err
 		}
-		if err := a.markLateSpeech(ctx, id, summaries, object); err != nil {
+		if err := errors.Join(a.writeQueuedUnmutes(ctx, id), a.markLateSpeech(ctx, id, summaries, object)); err != nil {
 			return false, err
 		}
 		isTrimmed = trimmed.Path != object.Path
@@ -45,6 +47,28 @@ func (a *Archive) writeObject(ctx context.Context, id class.ID, object recording
 		}
 	}
 	return false, a.config.Store.WriteObject(ctx, object)
+}
+
+// writeQueuedUnmutes precedes the write of a voice to a shared store, in which another recorder that has only the mute would trim it.
+// It requires that the class has a queued object.
+func (a *Archive) writeQueuedUnmutes(ctx context.Context, id class.ID) error {
+	if !a.config.IsShared {
+		return nil
+	}
+	var mutes []*queuedObject
+	a.runLocked(func() { mutes = slices.Collect(maps.Keys(a.classQueues[id].uncheckedMutes)) })
+	for _, mute := range mutes {
+		content, err := a.readQueuedObject(ctx, mute)
+		if err == nil && recording.NewSilencedFilter(content) == nil {
+			err = a.config.Store.WriteObject(ctx, content)
+		}
+		// The object's own writer removes it from the spool and the queue after its write.
+		if err != nil && !errors.Is(err, errLeftQueue) && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		a.runLocked(func() { delete(a.classQueues[id].uncheckedMutes, mute) })
+	}
+	return nil
 }
 
 // markLateSpeech precedes the trimming of voice, so that no crash leaves the loss without its gap.
@@ -77,6 +101,17 @@ func (a *Archive) trimStoredVoices(ctx context.Context, id class.ID, canSilence 
 		return err
 	}
 	originals, err := a.readObjects(ctx, selectPaths(paths, canSilence))
+	if a.config.IsShared && slices.ContainsFunc(originals, func(voice recording.Object) bool {
+		trimmed, _ := summaries.TrimObject(voice)
+		return trimmed.Path != voice.Path
+	}) {
+		// The first listing can have passed the group of an unmute before another recorder wrote that and then a voice.
+		refreshErr := a.refreshCatalog(ctx, id)
+		var catalogErr error
+		if _, summaries, catalogErr = a.readClassCatalog(ctx, id, false); refreshErr != nil || catalogErr != nil {
+			return errors.Join(refreshErr, catalogErr)
+		}
+	}
 	for _, original := range originals {
 		if markErr := a.markLateSpeech(ctx, id, summaries, original); markErr != nil {
 			return markErr

@@ -1,10 +1,13 @@
 package archive
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -139,4 +142,41 @@ func TestNoStoreKeepsSilencedSpeechInAnyOrderOfWrites(t *testing.T) {
 			}
 		})
 	}
+}
+
+// muteRefusingStore fails the writes of TrackMutes while isRefusing is set.
+type muteRefusingStore struct {
+	Store
+	isRefusing *atomic.Bool
+}
+
+func (s muteRefusingStore) WriteObject(ctx context.Context, object recording.Object) error {
+	if key, _ := recording.ParsePath(object.Path); key.Track == recording.TrackMutes && s.isRefusing.Load() {
+		return errors.New("the bucket is unavailable")
+	}
+	return s.Store.WriteObject(ctx, object)
+}
+
+// The second archive was down at the unmute, and writes the mute while the first still retries its own writes.
+func TestSharedStoreKeepsSpeechWhoseUnmuteIsWrittenLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shared, isRefusing := DirectoryStore{vfs.NewMem(), "/shared"}, new(atomic.Bool)
+		isRefusing.Store(true)
+		first, second := newArchive(muteRefusingStore{shared, isRefusing}, nil), newArchive(shared, nil)
+		for _, a := range []*Archive{first, second} {
+			t.Cleanup(func() { a.catalog.StopAllGoroutines() })
+			runArchive(t, a)
+		}
+		for _, object := range append(newVoices(), newMute(muteSecond, true), newMute(unmuteSecond, false)) {
+			first.AddObject(classID, object)
+		}
+		time.Sleep(time.Second)
+		second.AddObject(classID, newMute(muteSecond, true))
+		time.Sleep(time.Second)
+		isRefusing.Store(false)
+		time.Sleep(10 * time.Second)
+		if seconds := readStoredSeconds(t, shared)["voice2"]; len(seconds) != turnLength-(unmuteSecond-muteSecond) {
+			t.Errorf("the store has the seconds %v, expected all but those from %d to %d", seconds, muteSecond, unmuteSecond)
+		}
+	})
 }
