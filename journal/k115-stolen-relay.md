@@ -91,15 +91,27 @@ If all cores are down for over a minute and their wall clocks are behind the cla
 
 | Power | Expected failure |
 |---|---|
-| Showing its viewers false events or media | `TestRelayCannotShowItsViewersAForgedEvent` |
+| Showing its viewers a false event, stage, page or quiz | `TestRelayCannotShowItsViewersAForgedEvent`, `…AForgedSnapshot`, `…AForgedPage` |
+| Playing them false media | `TestRelayCannotPlayItsViewersAForgedFrame` |
 | Adding up to a minute to a core's clock that starts, or that must step anyway | `TestRelayCannotStartTheClockOfRestartedCoresAhead` |
 
 **A clock that starts.** No time is signed while all cores are down, so only a relay's or the teacher's clock has measured the outage. A core therefore starts at a relay's reading, but at most a minute after both the class's age and the last
 signed or stored time. Without that minute, every viewer would step back after each restart of cores whose wall clocks are behind the class clock.
 A relay can add its minute again each time that it brings one core's signature to another before that has followed its peer, as across a partition.
 
-**Its own viewers: a partial attempt.** A prototype added a signature's 65 bytes to every event for viewers. `classtest` and the lesson and narrow-link scenarios still passed, so bandwidth is no obstacle.
-It was dropped because it removes no power by itself. A relay encodes each joiner's snapshot and pages from its own state, so it could forge those instead. Cores' signatures of them would have to cross every hop,
-the page would have to verify them and each frame, and clients would need the cores' public keys through rotations. None of that was built.
+**Its own viewers: two attempts.** The first only added a signature's 65 bytes to every event. It removed no power, because a relay encodes each joiner's snapshot and pages from its own state, and could forge those instead.
+
+In the second, `experiments/signed-events.patch`, a core signs the digests of each event and of the stage, epoch, lifecycle and current page after it, with Ed25519 and a fixed key. Relays pass that on with the event, and with any snapshot
+that ends there. Viewers in Go verify both. The forged event and the forged snapshot were refused. The rest of `classtest` passed, and so did the simulator's lesson, narrow links, every fault and random floor faults.
+
+| Measured on a shared AMD EPYC core, three runs of the patch's benchmarks | |
+|---|---|
+| Added to each event and snapshot | 129 bytes |
+| A core's signature | 36 to 49 µs |
+| A viewer's verification | 47 to 69 µs |
+| Encoding and hashing a page of 1,800 strokes, 472 KB | 2.0 to 2.1 ms |
+
+It was not adopted, because the forged page still arrived, and a relay can make its viewer load pages at any time. The board, the quiz and the announcement are all pages. A digest of the page with each stroke
+would cost a core the last row each time, so pages need an incremental digest. Two more parts were not built: the browser's module has no synchronous Ed25519, and clients need the cores' public keys through rotations.
 
 **A lead.** A forged connection shares its student's work budget at that worker. One simulated flood of requests did not delay the student's hand. The allowance for pages was not tried. Nor was a forged request that takes a sequence number at the student's other relay, and so delays the true one.
