@@ -73,7 +73,8 @@ Bugs:
 
 - [K55, K57 and K59: speech and video on a full, lossy link](k55-full-links.md)
 - [A teacher who drew on a narrow uplink overloaded it](audio-only-uplink.md)
-- [A viewer whose downlink collapses loses up to 0.7 s of the teacher](downlink-collapse.md)
+- [K305: Students behind one link with a deep queue heard nothing](k305-shared-link-with-a-deep-queue.md)
+- [A viewer whose downlink collapsed lost up to 0.7 s of the teacher](downlink-collapse.md)
 - [Slides freeze the video on a link that just carries it](slides-and-video.md)
 
 ## Playout and handoff

@@ -1,4 +1,4 @@
-# A viewer whose downlink collapses loses up to 0.7 s of the teacher (open)
+# A viewer whose downlink collapsed lost up to 0.7 s of the teacher
 
 **Found by** an independent, model-run check of clients' records, with a fall from 5 Mbit/s to 100 kbit/s and a queue of 200 ms. A fall to 150 kbit/s lost nothing.
 
@@ -9,7 +9,7 @@ Simulated, 30 seeds of 18 s:
 
 | Option | Teacher lost, % | Viewers who lose over 1%, % |
 |---|---|---|
-| None (kept) | 0.54 | 21 |
+| None | 0.54 | 21 |
 | A batch with a repair starts with the audio | 0.45 | 17 |
 | No video while a frame is 500 ms old and undelivered | 0.50 | 21 |
 | A batch with late audio starts with it | 0.31 | 11 |
@@ -24,4 +24,9 @@ two count sends and datagrams, and two narrow joiners' scenarios miss speech or 
 Starting each batch of over two shards with a padded datagram of audio would keep one send, and also lost nothing in 15 seeds. But a clean audience then
 takes 7% more bytes (1.20 for each media byte instead of 1.12), where the targets allow 1% to save CPU time. It was not kept.
 
-**Test.** `downlink-collapse.yaml` is an expected failure of `TestKnownMisses`.
+**Fix.** Speech goes before CPU time. A batch of over two shards now starts with the teacher's audio, beside its smallest shard if that fits. That datagram has delta headers and a send of its own.
+In 12 simulated seeds, the loss fell from 0.43% to 0. Padding it by up to a sixteenth of the batch did the same with fewer sends, but took 1.5% more bytes. Even a limit of 256 bytes broke T18 on one seed of `two-viewers.yaml`.
+
+**Cost.** One more send in each tick with over two shards. The published figures of T17 predate this.
+
+**Test.** `TestTeacherIsHeardThroughTheCollapseOfADownlink`.

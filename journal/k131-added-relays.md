@@ -36,3 +36,13 @@ In 40 seeds of that file, 7 of 280 viewers missed T19 before and 6 do now; those
 
 **Still open.** Relays that answer but reach no core look like dead cores. Their viewers still ask after 3 to 8 s, because a whole class would otherwise reach the gateways just as those
 replace its cores. The six relays of an answer can also all be cut off: in `only-an-unlisted-relay-reaches-a-core.yaml` (`TestKnownMisses`), 8 of 32 viewers missed the limit, one for the whole partition of 20 s.
+
+Asking after 1.5 s without a heartbeat lowered those misses from 32 to 13 of 128 viewers. It was not kept, because every slow failover of the cores would send a whole class to the gateways.
+The longest waits there overstate the real ones: a simulated gateway gets load reports through a partition, so it does not list the one reachable relay first.
+
+## A single early request (open)
+
+**Found by** swarm seed 5292 at intensity 5. Nearly all relays are paused while the viewers' uplinks are out. An isolated viewer asked once early, once after 3 to 8 s, and then not for 10 s, so two had no audio for 5 s beside a live path.
+
+**Tried.** While no node answers, a viewer asks again after 1.5 s, or a third of the time since it lost the class. The seed's T19 rows then pass. But an outage of 35 s causes 14 requests,
+where `TestOutagesCauseFewChecksOfTheTicketAndEndNoSession` allows 5, so it was undone. Five requests at doubling intervals would leave a relay that enrolls later unfound for 27 s.

@@ -26,11 +26,11 @@ Now 25 frames are late beside video and 34 without it. [The handoffs' entry](k14
 By calculation, those frames take about 80 of the link's 620 kbit/s. That is one copy of each speaker's frame, whose lack multiplies the misses by nearly three at 35% loss, where the test allows 1.5.
 Giving the stricter rate only to frames older than 500 ms delivered 235 video frames, but 50 late ones of speech against 28.
 
-## Audio at the end of a batch (open, K55)
+## Audio at the end of a batch (K55)
 
-On a wide link, a batch ends with its audio, because only the last datagram of a segmented send may be short. A link that narrows drops that end, and the longer the tick, the more of it.
+This is [now fixed](downlink-collapse.md). On a wide link, a batch ends with its audio, because only the last datagram of a segmented send may be short. A link that narrows drops that end, and the longer the tick, the more of it.
 
-The best attempt, `experiments/audio-starts-the-batch.patch`, starts a batch of over two shards with the teacher's audio, beside its smallest shard, and padded to the size of the others. The teacher's lost frames, in percent (16 to 32 seeds):
+The best earlier attempt, a patch, starts a batch of over two shards with the teacher's audio, beside its smallest shard, and padded to the size of the others. The teacher's lost frames, in percent (16 to 32 seeds):
 
 | Option | `downlink-collapse.yaml` | `cap-cut-deep-queue.yaml` | Verdict |
 |---|---|---|---|

@@ -15,6 +15,8 @@
 
 **Cost.** Floor control gets each lossy viewer's hand twice, where a bad link sent it 1.28 times. The late hands of the runs with 72,000 and 400,000 viewers, on real processes, were not repeated.
 
+**A dead standby.** In seed 2, a bystander's hand took 1.4 to 3.6 s. A burst made its primary look late, so the hand went only to the standby, which had just died. The primary now gets the copy in that case.
+
 **Test.** `TestHandsAreAnsweredInTimeThroughTheirRelaysDeath`.
 
 ## Recovery and freezes (open, K54 and K59)

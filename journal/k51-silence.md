@@ -86,4 +86,24 @@ and excuses only an access link's blackouts, so part of the miss is unavoidable.
 which has the probability 0.39 × exp(−1000/609) = 7.5% even without any other delay. The row allows 1%, and the worst of 8 seeds loses 12%.
 Likewise in `downloads-fill-deep-queue.yaml`: every packet waits 1.6 s in a first-in, first-out queue that other senders keep full, so none arrives within a second. Both rows stay failing.
 
-In `relays-with-lossy-input.yaml`, a traced viewer stays for 5 s at a relay whose MTU is 300 bytes, although another has a clean input. Sending overdue audio in datagrams of 230 bytes was begun, but not measured.
+## A path that carries only 300 bytes
+
+In `relays-with-lossy-input.yaml`, five of six relays get only such packets, and a viewer stayed at one for 5 s.
+
+**Fix.** Once the teacher's audio to a relay has stalled, the parent sends all audio in datagrams of 244 bytes, and a large probe every 250 ms, until a large datagram arrives. If none does, it withholds heartbeats again, so that viewers still leave.
+Simulated, 8 seeds, in percent:
+
+| Version | Teacher on time | Viewers with a long silence | Video frozen | Speakers on time in `hubs-with-small-mtu.yaml` |
+|---|---|---|---|---|
+| Before | 94.8 | 14 | 8.7 | 99.96 |
+| Small datagrams for the teacher's overdue frames, with heartbeats | 99.2 | 0 | 11.9 | 99.68 |
+| **Kept** | 98.9 | 0 | 7.6 | 100 |
+
+Of the remaining loss, 0.6 points are excused, and the scenario has many other faults. Frames of over 64 kbit/s do not fit.
+
+**Cost.** After a stall, up to 35 kbit/s of probes for each relay and class, and more headers. **Test.** That file in `TestViewersLeaveARelayWhoseParentsPassHeartbeatsButLoseAudio`.
+
+## A discarded measurement replaced the lag
+
+A reading of the code found that a viewer took a new parent's lag even if it discarded that parent's measurement, as it does behind a queue. The clock then stayed behind by the old parent's error, and its bound said 0.
+A retained target now keeps the larger lag. `TestDiscardedMeasurementKeepsTheSourceLag` shows it; no whole class was seen to.

@@ -53,3 +53,23 @@ at 100 kbit/s. At 160 kbit/s, the speakers' rose from 96.1 to 100%, and their me
 **Cost.** Such a student's lost uplink frames are reported up to 80 ms later.
 
 **Tests.** The regression `stage-on-audio-only-link.yaml`, and the expected failure `stage-at-100-kbits.yaml`.
+
+### One core for such a speaker (not kept)
+
+The loss comes from the connections to the further cores. Simulated, 16 or 32 seeds, on time in percent:
+
+| Option | The teacher, on stage | Speakers |
+|---|---|---|
+| Before | 99.35 | 90.0 |
+| A quarter of the downlink's probes; no probes of the uplink; no copy to the standby core | 99.39; 99.34; 99.35 | 91.5; 90.7; 92.1 |
+| Idle cores learn the capacity | 98.86 | 87.5 |
+| Handshakes 1 s apart; that, without the copy | 99.52; 99.56 | 93.0; 93.5 |
+| Only the teacher's core, and the others once it fails (`experiments/one-core-on-a-slow-link.patch`) | 99.97 | 97.6 |
+
+The last meets T1 for the teacher. But when that core dies (`experiments/core-death-at-100-kbits.yaml`, 16 seeds), the speaker is heard again after up to 2.8 s in place of 0.6, against T15's 1 s.
+In one seed, the new connection also started behind a full queue that never drained, and the student lacked the events of the last 9 s, which fails a safety row. So it was undone.
+
+## The teacher's uplink falls to 100 kbit/s (open)
+
+Audio shares a datagram with a shard, and a full queue might admit a small one. Giving it its own changed nothing: 99.76% on time with and without (`strokes-at-100-kbits.yaml`, 16 seeds).
+A traced viewer lacks two frames from the first 200 ms. Behind a queue of 600 ms, their repairs would have to leave about 250 ms after capture, before any acknowledgement reports the loss.

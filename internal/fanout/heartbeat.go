@@ -21,15 +21,28 @@ type audioProgress struct {
 	// The first queuedCount frames were queued at queuedAt or earlier.
 	queuedCount uint32
 	queuedAt    timeline.Instant
+	// stalledAt is when detectStall last held.
+	stalledAt timeline.Instant
 }
 
 // detectStall reports whether a frame has been unacknowledged for a round trip plus maxRepairDuration.
 func (p *audioProgress) detectStall(now timeline.Instant, session *stream.Session) bool {
 	queuedCount := session.GetQueuedCount(stream.TeacherAudioQueue)
 	if queuedCount-p.queuedCount >= uint32(session.GetQueueLength(stream.TeacherAudioQueue)) {
-		*p = audioProgress{queuedCount, now}
+		p.queuedCount, p.queuedAt = queuedCount, now
 	}
 	return now.Sub(p.queuedAt) > session.Path.GetRoundTripTime()+maxRepairDuration
+}
+
+// detectLossyPath reports whether session's audio has stalled, or passes only in the small datagrams that a stall starts.
+func (p *audioProgress) detectLossyPath(now timeline.Instant, session *stream.Session) bool {
+	if p.detectStall(now, session) {
+		p.stalledAt = now
+		session.SuspectSmallMTU(now)
+		return true
+	}
+	// After an outage, the next full datagram arrives within this time.
+	return session.MayHaveSmallMTU() && now.Sub(p.stalledAt) > session.Path.GetRoundTripTime()+maxRepairDuration
 }
 
 // HasLiveNode reports whether a node subscribes to the channel, is heard, and acknowledges its audio.
@@ -65,7 +78,7 @@ func (s *Subscriber) takeAnnotations(now timeline.Instant) stream.Annotations {
 		s.setUncounted(hasLostUplink)
 	}
 	// Likewise a relay, from one that passes a heartbeat but not the larger datagrams with audio.
-	isLosingAudio := s.Session.Policy.HasLazyAcks && s.audioProgress.detectStall(now, &s.Session)
+	isLosingAudio := s.Session.Policy.HasLazyAcks && s.audioProgress.detectLossyPath(now, &s.Session)
 	// An idle child learns the state of its standby from the answers to its pings, which costs no datagram.
 	answersPing := !s.Subscription.Active && !s.isSuspended && !s.isRefused() && s.Session.IsAckDue(now)
 	heartbeat, heartbeatCount := s.channel.GetHeartbeat()

@@ -242,10 +242,10 @@ func (p *Participant) sendRequests(now timeline.Instant) {
 		source.RequestFlush()
 		if request.Kind == class.RequestRaiseHand && request.Attempt == 0 {
 			// A lossy link cannot tell its relay's death from a burst soon enough to answer a hand in time.
-			if standby := p.routes.findRequestStandby(); standby != nil && standby != source {
+			if second := p.routes.findSecondRequestSource(source); second != nil {
 				request = p.outbox.TakeCopy(request)
-				standby.Session.QueueChunk(stream.MessageQueue, wire.AppendRequest(nil, &request), stream.OriginControl)
-				standby.RequestFlush()
+				second.Session.QueueChunk(stream.MessageQueue, wire.AppendRequest(nil, &request), stream.OriginControl)
+				second.RequestFlush()
 			}
 		}
 		if source.Session.Policy.IsPublisher {

@@ -330,6 +330,16 @@ func (r *routes) findRequestStandby() *stream.Source {
 	return standby
 }
 
+// findSecondRequestSource returns the one of a lossy viewer's two relays that is not first, or nil. A burst can make the primary
+// look late while the standby is dead.
+func (r *routes) findSecondRequestSource(first *stream.Source) *stream.Source {
+	standby := r.findRequestStandby()
+	if standby == first {
+		return r.current
+	}
+	return standby
+}
+
 // updateRequestSource leaves the pending requests with a previous source that works, because it still answers them.
 func (r *routes) updateRequestSource(now timeline.Instant, hasFailedOver bool) (repeatsRequests bool) {
 	previous, previousSession := r.requestSource, r.requestSession

@@ -81,6 +81,9 @@ type receptionSample struct {
 	lossRate     float64
 	// transit is the least age at which the teacher's frames arrived in the period, up to videoLimit.transitLimit.
 	transit time.Duration
+	// isQueueTooLong is set if the period's heartbeats have shown a queue of playout.MaxDelay. No frame plays behind that, and
+	// missedCount rises only when one plays again.
+	isQueueTooLong bool
 	// isParentOverloaded is set if the parent lacks CPU time or bandwidth, so that its own lag can look like a queue.
 	isParentOverloaded bool
 }
@@ -101,6 +104,7 @@ func (p *Participant) updateVideoLimit(now timeline.Instant) {
 	sample := p.downlink.reception
 	sample.missedCount = p.player.GetMissedFrameCount()
 	sample.transit = min(p.player.TakeTransitTime(), cmp.Or(l.transitLimit, playout.MaxDelay))
+	sample.isQueueTooLong = l.transitLimit >= playout.MaxDelay
 	sample.receivedSize, sample.bottleneck = p.upstream.GetReceivedSize(), p.upstream.GetBottleneckRate()
 	sample.lossRate, sample.isParentOverloaded = p.upstream.GetLossRate(), parentState.IsOverloaded
 	if parentState.IsFull {
@@ -114,10 +118,11 @@ func (p *Participant) updateVideoLimit(now timeline.Instant) {
 func (l *videoLimit) finishPeriod(now timeline.Instant, sample receptionSample, seed uint64) {
 	mayBeShared := l.updateLinkShare(&sample) < minOwnLinkShare && !sample.isParentOverloaded
 	hasQueue := l.detectQueue(sample.transit) && mayBeShared
+	hasLoss := sample.lostCount != l.previous.lostCount
 	l.recordPeriod(now, sample)
 	isStarved := l.starvedPeriods&1 != 0 && (l.leastTransit > maxUnqueuedTransit || l.isQueueFull())
 	isPersistent := bits.OnesCount8(l.starvedPeriods) >= starvedPeriodLimit || l.isQueueFull()
-	l.detectForeignQueue(now, hasQueue || isStarved, sample.transit)
+	l.detectForeignQueue(now, l.mayBeDownload(hasQueue, hasLoss) || isStarved, sample.transit)
 	switch {
 	case l.backoff == 0 && isStarved && isPersistent:
 		l.removedCount, l.backoff, l.stopTransit = wire.LayerCount, minVideoBackoff, l.leastTransit
@@ -145,6 +150,12 @@ func (l *videoLimit) finishPeriod(now timeline.Instant, sample receptionSample, 
 	if l.removedCount == 0 {
 		l.returnAt = l.returnAt.Add(trialDuration)
 	}
+}
+
+// mayBeDownload reports whether the period's queue was full. A short one without loss is that of students who have missed no frame,
+// and so keep their video.
+func (l *videoLimit) mayBeDownload(hasQueue, hasLoss bool) bool {
+	return hasQueue && (hasLoss || l.queuedPeriodCount > 0)
 }
 
 // detectForeignQueue resets the backoff once congestion has outlasted the viewer's video by foreignPeriodCount periods.
@@ -196,7 +207,7 @@ func (l *videoLimit) detectQueue(transit time.Duration) bool {
 func (l *videoLimit) recordPeriod(now timeline.Instant, sample receptionSample) {
 	l.sessionTransit = min(cmp.Or(l.sessionTransit, sample.transit), sample.transit)
 	l.queuedPeriodCount++
-	if sample.transit >= playout.MaxDelay || sample.transit-l.baseTransit < minFullQueueDelay {
+	if !sample.isQueueTooLong && (sample.transit >= playout.MaxDelay || sample.transit-l.baseTransit < minFullQueueDelay) {
 		l.queuedPeriodCount = 0
 	}
 	if l.starvedPeriods == 0 || sample.transit < l.leastTransit {
@@ -204,7 +215,7 @@ func (l *videoLimit) recordPeriod(now timeline.Instant, sample receptionSample) 
 	}
 	l.starvedPeriods <<= 1
 	isLossy := (sample.lostCount-l.previous.lostCount)*lossyPeriodDivisor >= sample.packetCount-l.previous.packetCount
-	if (isLossy || l.isQueueFull()) && sample.missedCount > l.previous.missedCount {
+	if (isLossy || l.isQueueFull()) && (sample.missedCount > l.previous.missedCount || sample.isQueueTooLong) {
 		l.starvedPeriods |= 1
 	}
 	l.periodEnd, l.transitLimit, l.previous = now.Add(starvationPeriod), 0, sample

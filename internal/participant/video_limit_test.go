@@ -170,3 +170,20 @@ func TestVideoReturnsSoonAfterOtherTrafficHasLeftTheLink(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "K132", err)
 }
+
+func TestShortQueueWithoutLossKeepsTheBackoff(t *testing.T) {
+	var d limitDriver
+	d.runPeriods(4, 0, unqueuedTransit)
+	d.runPeriods(starvedPeriodLimit, 25, queuedTransit)
+	d.waitForVideo(unqueuedTransit)
+	d.runPeriods(1, 0, queuedTransit)
+	expected := d.backoff
+	for range 2 * foreignPeriodCount {
+		d.now, d.sample.transit = d.now.Add(starvationPeriod), unqueuedTransit+minFullQueueDelay*3/4
+		d.sample.packetCount += 30
+		d.finishPeriod(d.now, d.sample, 1)
+	}
+	if d.backoff != expected || expected <= minVideoBackoff {
+		t.Errorf("backoff = %v, expected that of a failed trial, %v", d.backoff, expected)
+	}
+}

@@ -129,8 +129,8 @@ func TestRepairAtADenseWorkerIsPromptAndKeepsThePhase(t *testing.T) {
 	h.worker.HandleDatagram(h.now, 1, wire.AppendAck(h.startDatagram(0), &h.ack))
 	h.ack.Bitmap[0] = 0xff
 	delay := h.runUntilSend()
-	if count := h.viewers[0].largest - largest; delay > fanout.WakeInterval || count != 2 {
-		t.Errorf("%d datagrams were sent after %v, expected a parity shard and a heartbeat within %v", count, delay, fanout.WakeInterval)
+	if count := h.viewers[0].largest - largest; delay > fanout.WakeInterval || count != 1 {
+		t.Errorf("%d datagrams were sent after %v, expected one parity shard within %v", count, delay, fanout.WakeInterval)
 	}
 	if interval := delay + h.runUntilSend(); interval != 160*time.Millisecond {
 		t.Errorf("the batches around the repair are %v apart, expected 160ms", interval)

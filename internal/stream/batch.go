@@ -12,6 +12,9 @@ import (
 const (
 	// maxPaddingSize is the most that one datagram is padded to save a send. journal/relay-hot-path.md compares other limits.
 	maxPaddingSize = 256
+	// The teacher's audio follows at most maxLeadingShardCount shards, which fit the shortest queue. Behind more, a link that narrows
+	// would drop it with the end of the batch.
+	maxLeadingShardCount = 2
 	// Chunks are not divided into segments below minSegmentSize, whose headers would cost more than a send.
 	minSegmentSize = link.MaxDatagramSize / 2
 )
@@ -142,11 +145,14 @@ func sortShards(shards []selectedShard) {
 	}
 }
 
-// writeSegments writes the batch so that it usually takes one segmented send, in which only the last datagram may
+// writeSegments writes the batch so that its video usually takes one segmented send, in which only the last datagram may
 // be shorter than the first. The largest shards go first, and the chunks fill the datagrams of the smaller ones.
 func (w *batchWriter) writeSegments() {
 	host, segmentSize := w.session.host, 0
 	sortShards(host.shards)
+	if len(host.shards) > maxLeadingShardCount && !w.session.Policy.IsProvisioned {
+		w.writeLeadingAudio()
+	}
 	for index := range host.shards {
 		isSegment := index > 0 && w.padDatagram(segmentSize)
 		w.startDatagram()
@@ -170,6 +176,31 @@ func (w *batchWriter) writeSegments() {
 		segmentSize = link.MaxDatagramSize
 	}
 	w.writeChunks(segmentSize)
+}
+
+// writeLeadingAudio starts the batch with the first chunks, if they are the teacher's audio. The smallest of the sorted shards joins
+// them if it leaves room for that audio, or half of the datagram. That datagram has a send of its own: padding it would break T18.
+func (w *batchWriter) writeLeadingAudio() {
+	host, audioSize := w.session.host, 0
+	for _, chunk := range host.chunks {
+		if chunk.queueID == TeacherAudioQueue {
+			audioSize += len(chunk.data)
+		}
+	}
+	segmentSize, last := wire.HeaderSize+host.shards[0].GetEncodedSize(), len(host.shards)-1
+	if audioSize == 0 || segmentSize < minSegmentSize || len(host.shards)+len(host.chunks) > maxBatchSize {
+		return
+	}
+	// Delta headers save most of this datagram's overhead.
+	usesDeltas := w.usesDeltas
+	w.usesDeltas = true
+	w.startDatagram()
+	if wire.HeaderSize+host.shards[last].GetEncodedSize()+min(audioSize, segmentSize/2) <= segmentSize {
+		w.writeShard(&host.shards[last])
+		host.shards = host.shards[:last]
+	}
+	w.fillDatagram(segmentSize)
+	w.usesDeltas = usesDeltas
 }
 
 func (w *batchWriter) send() {

@@ -38,15 +38,16 @@ func flushMedia(t *testing.T, capacity congestion.Rate, videoSizes []int, audioC
 	return sizes
 }
 
-func TestTickTakesOneSegmentedSend(t *testing.T) {
+func TestTickTakesOneSegmentedSendAfterItsLeadingAudio(t *testing.T) {
 	for _, test := range []struct {
 		videoSizes []int
-		audioCount int
+		// leadingCount is 1 if the batch has more than maxLeadingShardCount shards.
+		audioCount, leadingCount int
 	}{
-		{[]int{4000}, 4}, {[]int{4000}, 24}, {[]int{700, 3300, 1900}, 8}, {[]int{2100, 500, 450}, 12},
-		{[]int{300}, 4}, {[]int{900}, 8}, {nil, 24},
+		{[]int{4000}, 4, 1}, {[]int{4000}, 24, 1}, {[]int{700, 3300, 1900}, 8, 1}, {[]int{2100, 500, 450}, 12, 1},
+		{[]int{300}, 4, 0}, {[]int{900}, 8, 0}, {nil, 24, 0},
 	} {
-		sizes := flushMedia(t, 5000*congestion.Kbps, test.videoSizes, test.audioCount)
+		sizes := flushMedia(t, 5000*congestion.Kbps, test.videoSizes, test.audioCount)[test.leadingCount:]
 		last := len(sizes) - 1
 		if sizes[last] > sizes[0] || slices.ContainsFunc(sizes[:last], func(size int) bool { return size != sizes[0] }) {
 			t.Errorf("video %v and %d audio frames: datagram sizes = %v, expected equal ones", test.videoSizes, test.audioCount, sizes)

@@ -191,5 +191,8 @@ func (s *Session) setPacketState(packet *sentPacket, state packetState) {
 	if packet.GetDatagramSize() > link.MaxDatagramSize {
 		s.mtu.recordOutcome(packet.SentAt, state == packetDelivered)
 	}
+	if state == packetDelivered {
+		s.smallMTU.recordDelivery(packet)
+	}
 	packet.state = state
 }

@@ -140,6 +140,9 @@ func (s *Session) Flush(now timeline.Instant, annotations Annotations) {
 	c.selectAnnotations(annotations)
 
 	w := batchWriter{session: s, now: now, usesDeltas: c.isLossy || s.blocks.End() == 0 && s.Policy.Tick > 0}
+	if s.MayHaveSmallMTU() {
+		w.writeSmallDatagrams(c.datagramCount + len(s.host.shards))
+	}
 	// On stage and on a narrow or overfilled link, audio must not follow video, and no byte is spare for padding.
 	if s.Policy.IsUrgent || s.IsNarrow() || s.Path.IsDroppingTails() {
 		w.splitChunks(&c)
@@ -150,6 +153,7 @@ func (s *Session) Flush(now timeline.Instant, annotations Annotations) {
 	}
 	w.writePing()
 	w.writeMTUProbe()
+	w.writeSmallMTUProbe()
 	w.send()
 	s.audioRate.update(now)
 	s.essentialRate.update(now)

@@ -115,8 +115,8 @@ func (c *scheduler) admitPair() bool {
 // no other pairs that measure it, and no room for padding.
 func (w *batchWriter) splitChunks(c *scheduler) {
 	s := w.session
-	if c.datagramCount == 1 && len(s.host.shards) == 0 && c.size >= minSplitSize && len(s.host.chunks[0].data) < c.size/3 &&
-		w.now >= s.splitAt && s.IsNarrow() {
+	if c.datagramCount == 1 && len(s.host.shards)+len(s.host.batch) == 0 && c.size >= minSplitSize &&
+		len(s.host.chunks[0].data) < c.size/3 && w.now >= s.splitAt && s.IsNarrow() {
 		s.splitAt = w.now.Add(splitInterval)
 		w.startDatagram()
 		w.fillDatagram(c.size/3 + wire.HeaderSize)

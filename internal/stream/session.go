@@ -104,6 +104,7 @@ type Session struct {
 	attestationVersions [wire.AttestationKindCount]uint32
 
 	mtu          pathMTU
+	smallMTU     smallMTUState
 	acknowledger acknowledger
 	assembler    blockAssembler
 	pages        pageAssembler

@@ -34,6 +34,8 @@ type Clock struct {
 	// The instants before jumpedAt have offsetBeforeJump.
 	jumpedAt         Instant
 	offsetBeforeJump time.Duration
+	// isTargetRetained is set if the last measurement was too uncertain to replace the target.
+	isTargetRetained bool
 }
 
 // IsSet reports whether the clock has been adjusted at least once.
@@ -56,17 +58,22 @@ func (c *Clock) AddMeasurement(now Instant, offset, uncertainty time.Duration) {
 	if interval := now.Sub(c.adjustedAt); interval > maxMeasurementInterval {
 		c.uncertainty += min(interval/slewDivisor, StepThreshold/2)
 	}
+	c.isTargetRetained = false
 	if best := c.uncertainty + now.Sub(c.measuredAt)/uncertaintyGrowthDivisor; !c.isSet || uncertainty <= best {
 		c.uncertainty, c.measuredAt = uncertainty, now
 	} else if uncertainty > best+pathAllowance {
-		offset, uncertainty = nearest, best
+		offset, uncertainty, c.isTargetRetained = nearest, best, true
 	}
 	c.Adjust(now, offset)
 	c.targetUncertainty = uncertainty
 }
 
-// SetSourceLag records the GetReportedLag of the measured clock.
-func (c *Clock) SetSourceLag(lag time.Duration) { c.sourceLag = lag }
+// SetSourceLag records the GetReportedLag of the last measurement's clock. A retained target keeps the lag of its own source.
+func (c *Clock) SetSourceLag(lag time.Duration) {
+	if !c.isTargetRetained || lag > c.sourceLag {
+		c.sourceLag = lag
+	}
+}
 
 // GetMaxLag returns how far the clock may be behind the one that it measures, plus that one's reported lag.
 func (c *Clock) GetMaxLag(now Instant) time.Duration {

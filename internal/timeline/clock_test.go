@@ -82,3 +82,22 @@ func TestOnlyALongLagOfAFollowingClockIsReported(t *testing.T) {
 		t.Errorf("a clock without a source reports %v, expected 0", lag)
 	}
 }
+
+func TestDiscardedMeasurementKeepsTheSourceLag(t *testing.T) {
+	const lag = 200 * time.Millisecond
+	var clock Clock
+	now := Instant(1).Add(time.Second)
+	clock.AddMeasurement(now, -lag, 10*time.Millisecond)
+	clock.SetSourceLag(lag)
+	// The next parent has the true time, and is measured behind a queue.
+	clock.AddMeasurement(now, 0, 300*time.Millisecond)
+	clock.SetSourceLag(0)
+	if actual := clock.GetMaxLag(now); clock.GetOffset(now) != -lag || actual < lag {
+		t.Errorf("offset = %v and GetMaxLag = %v, expected %v and at least %v", clock.GetOffset(now), actual, -lag, lag)
+	}
+	clock.AddMeasurement(now, 0, 10*time.Millisecond)
+	clock.SetSourceLag(0)
+	if clock.FinishSlewing(now); clock.GetMaxLag(now) != 10*time.Millisecond {
+		t.Errorf("GetMaxLag = %v after a precise measurement, expected 10ms", clock.GetMaxLag(now))
+	}
+}

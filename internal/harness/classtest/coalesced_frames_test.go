@@ -1,10 +1,12 @@
 package classtest
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
 	"zuhra.academy/classroom/internal/timeline"
@@ -52,6 +54,26 @@ func TestCoalescingViewerPlaysEveryFrameAtMostOneAudioFrameLater(t *testing.T) {
 	if frameCount := int(duration / wire.AudioFrameDuration); len(exactTimes) < 3*frameCount-3 || len(distinctTimes) > frameCount*5/4 {
 		t.Errorf("%d frames played at %d times, expected %d at about %d", len(exactTimes), len(distinctTimes), 3*frameCount, frameCount)
 	}
+}
+
+// The load generator's audience sets CoalescesFrames.
+func TestGeneratorsViewerPlaysWhenARealOneDoes(t *testing.T) {
+	const clockTolerance = 3 * time.Millisecond
+	c, teacher := startClass(t, clusterOptions{})
+	startSpeaker(c, teacher)
+	exact, coalescing := c.joinStudents(1, cleanLink)[0], c.joinCoalescingStudent("coalescing")
+	c.RunFor(5 * time.Second)
+	exactTimes, coalescedTimes := exact.recordOutputTimes(), coalescing.recordOutputTimes()
+	if c.RunFor(time.Second); len(exactTimes) == 0 || len(coalescedTimes) == 0 {
+		t.Fatalf("%d and %d frames played, expected some at both viewers", len(exactTimes), len(coalescedTimes))
+	}
+	var err error
+	for id, coalescedTime := range coalescedTimes {
+		if exactTime, isPlayed := exactTimes[id]; isPlayed && coalescedTime-exactTime > clockTolerance {
+			err = fmt.Errorf("frame %+v played %v late, expected at most %v", id, coalescedTime-exactTime, clockTolerance)
+		}
+	}
+	knownbug.ExpectFailure(t, "K60", err)
 }
 
 func TestCoalescingViewerFailsOverAsSoonAsAnyOther(t *testing.T) {

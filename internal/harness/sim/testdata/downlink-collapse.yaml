@@ -1,4 +1,4 @@
-# Downlinks fall to 100 kbit/s behind a short queue, which drops the audio at the end of each batch.
+# Downlinks fall to 100 kbit/s behind a short queue, which drops the end of each batch.
 seed: 1
 duration: 18s
 cluster: {regions: [west], relays_per_region: 2}

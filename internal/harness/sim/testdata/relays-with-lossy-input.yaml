@@ -1,4 +1,4 @@
-# Among many faults, five relays lose a quarter of their parents' datagrams, and a viewer misses audio.
+# Among many faults, five relays get only datagrams of up to 300 bytes, and lose a quarter of those.
 seed: 61100057
 duration: 37s
 cluster: {regions: [west, east, north, south, centre, coast], floors: 3, cores: 6, shards: 2, relays_per_region: 1, workers_per_relay: 2}
