@@ -66,3 +66,9 @@ Eight for every test take several times the package's 9 CPU-minutes. One such ru
 | `strokes-on-narrow-uplink`, seed 30010563 | One needless epoch change |
 | `answer-in-outage-after-clock-step`, 64001567; `answers-after-the-next-quiz`, 58301738 | Every sample of `quiz_answer_errors` is excused |
 | `video-off-after-starvation`, 2091635 | One viewer's video had not converged |
+
+## The load generator's audience
+
+It plays speakers and video up to 20 ms later than real clients, and does not fail over while its generator is late. `--exact-clients` removes both differences.
+`relay-load.yaml` with 80 viewers passed with and without it, once each on a busy machine. The generator took 6.1 s of CPU time in place of 4.8, although the teacher and the volunteers are exact in both runs.
+The generator already misses its CPU target (K56) and limits the large runs, so the flag is not the default. `TestGeneratorsViewerPlaysWhenARealOneDoes` is the expected failure.
