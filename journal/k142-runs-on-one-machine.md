@@ -16,7 +16,7 @@ Two misses of the second may come from the scaling. Neither explanation was conf
 - Its relays have under 100 viewers each, below which the gateways move nobody. The measurement also ends at the first relay's death.
 
 Four simulated seeds of the first, with 100 viewers and only the region's loss, did not show the drift.
-The second shows it in one of eight seeds with 80 simulated viewers: 213 ms on clean links, after the core's death. `TestKnownMisses/K142` runs that, and is expected to fail.
+The second shows it in one of eight seeds with 80 simulated viewers: 213 ms on clean links, after the core's death. That is `experiments/scaled-peak-evening.yaml`.
 
 ## The drift, traced (open)
 
@@ -34,3 +34,5 @@ Simulated, `experiments/playout/bursty-narrow-speakers.yaml`, 32 seeds:
 | Every frame for a miss rate of 0.1% in place of 2%, at half a burst's distance | 97 | 32 |
 
 No gain exceeds the noise, and each freezes the picture more.
+
+**Test.** An unrelated change of timing removed the drift from all eight seeds of the scaled evening. `TestKnownMisses/K142` now runs `drift-after-a-broken-blackout.yaml`, which scripts such blackouts and fails about half of its seeds.

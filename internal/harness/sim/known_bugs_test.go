@@ -55,7 +55,7 @@ func TestKnownMisses(t *testing.T) {
 		{bugID: "K59", path: directory + "speaker-video-lossy-uplink.yaml", metric: "student_video_frozen"},
 		{bugID: "K60", path: "testdata/regressions/joiner-without-board.yaml", metric: "teacher_audio_on_time"},
 		{bugID: "K131", path: directory + "only-an-unlisted-relay-reaches-a-core.yaml", metric: "path_recovery_violations"},
-		{bugID: "K142", path: directory + "scaled-peak-evening.yaml", metric: "voice_drift_p99"},
+		{bugID: "K142", path: directory + "drift-after-a-broken-blackout.yaml", metric: "voice_drift_p99"},
 	} {
 		t.Run(test.bugID+"/"+filepath.Base(test.path), func(t *testing.T) {
 			t.Parallel()
