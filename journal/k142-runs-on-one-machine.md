@@ -36,3 +36,4 @@ Simulated, `experiments/playout/bursty-narrow-speakers.yaml`, 32 seeds:
 No gain exceeds the noise, and each freezes the picture more.
 
 **Test.** An unrelated change of timing removed the drift from all eight seeds of the scaled evening. `TestKnownMisses/K142` now runs `drift-after-a-broken-blackout.yaml`, which scripts such blackouts and fails about half of its seeds.
+Over 32 of them, the four rows of the table give 345, 323, 297 and 159 ms. So the last helps in such blackouts, but still misses T7, and doubles the freezes.
