@@ -16,7 +16,7 @@ One of them, `TestFullClassesUnderAMemoryCap`, already failed at 4a4d6b9f: floor
 
 `TestWHIPFromFFmpegWithOrdinarySettings` failed in one run of CI, and in four of four parallel runs at 4a4d6b9f: 3 s of sound spanned exactly 2.85 s. The first guess was a starved encoder.
 ffmpeg's `-re` starts with a burst, which the gateway's capture clock absorbs at 5% of real time, and the test assumed that this ends within 5 s. It now paces ffmpeg without a burst, and keeps its limit of 2%.
-So it no longer covers that burst. This change has had no independent check.
+So it no longer covers that burst. An independent review judged that weaker, and found [K316](k316-initial-burst.md), which has its own test.
 
 **The replay at twice the speed** failed once with the syllables 2 and 4 as neighbours. They started 100 ms apart with at most 20 ms of silence, so syllable 3 had its time and its sound, but fewer than three identified hops.
 That is inferred from this one sample. The first exemption accepted any pair with that timing, and a review showed that a repeat in place of the syllable passed it.

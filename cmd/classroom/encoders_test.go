@@ -141,6 +141,31 @@ func skipWithoutWHIPMuxer(t *testing.T) {
 	}
 }
 
+// -re sends the first half second at once.
+func TestWHIPFromFFmpegKeepsItsInitialBurst(t *testing.T) {
+	skipWithoutWHIPMuxer(t)
+	ctx, cluster, issueToken := startEmptyClass(t)
+	var playedCount int
+	student := requireValue(client.Join(ctx, cluster.GetGatewayURL(""), issueToken(auth.RoleStudent, "student"), client.Options{
+		OnAudio: func(*client.Frame, float64) { playedCount++ },
+	}))
+	defer student.Close()
+	arguments := strings.Fields("-loglevel warning -re -f lavfi -t 14 -i testsrc=size=320x180:rate=15[out0];anoisesrc=r=48000[out1] " +
+		"-c:v libx264 -tune zerolatency -pix_fmt yuv420p -g 30 -c:a libopus -ac 2 -f whip")
+	arguments = append(arguments, "-authorization", issueToken(auth.RoleTeacher, "teacher"), cluster.GetGatewayURL("")+api.WHIPPath)
+	if output, err := exec.CommandContext(ctx, "ffmpeg", arguments...).CombinedOutput(); err != nil {
+		t.Fatalf("ffmpeg: %v\n%s", err, output)
+	}
+	// The student plays the last frames after ffmpeg has ended.
+	time.Sleep(2 * time.Second)
+	student.Close()
+	<-student.Done()
+	// The end of a session discards the frames in flight.
+	if expected := 14*50 - 12; playedCount < expected {
+		t.Errorf("%d audio frames were played, expected at least %d", playedCount, expected)
+	}
+}
+
 func TestWHIPFromFFmpegWithOrdinarySettings(t *testing.T) {
 	skipWithoutWHIPMuxer(t)
 	// Still noise has the keyframes of a slide full of text.

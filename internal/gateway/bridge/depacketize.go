@@ -29,6 +29,9 @@ const (
 	maxClockSlew       = 2 * time.Millisecond
 	clockStepThreshold = 200 * time.Millisecond
 	clockStepDelay     = 5 * time.Second
+	// Early packets wait, and the clock gains on them by one part in catchUpDivisor, which playout can follow, and by
+	// maxExcessGain for jitter. It steps for a packet that is over maxHeldDuration early.
+	catchUpDivisor, maxExcessGain, maxHeldDuration = 20, 50 * time.Millisecond, time.Second
 	// Packets that are backlogStepThreshold late still play, but leave little time for repairs. backlogStepDelay is enough to tell
 	// an RTP clock that has paused from a stall of the network, whose backlog arrives ever less late.
 	backlogStepThreshold, backlogStepDelay = 400 * time.Millisecond, 600 * time.Millisecond
@@ -89,6 +92,9 @@ type captureClock struct {
 	// origin is the local time of the first timestamp, and 0 before it. windowOrigin is the earliest
 	// origin that a packet since windowStart implies.
 	origin, windowOrigin, windowStart client.Instant
+	// excessGain is how much further the origin has moved back than catchUpDivisor allows, as of the last arrival.
+	excessGain time.Duration
+	arrivedAt  client.Instant
 	// The packets of these periods exceed clockStepThreshold, backlogStepThreshold and urgentStepThreshold.
 	late, backlog, urgent latePeriod
 }
@@ -102,9 +108,10 @@ func (c *captureClock) addArrival(now client.Instant, timestamp uint32) {
 	c.elapsed += int64(advance)
 	c.lastTimestamp = timestamp
 	implied := c.origin.Add(now.Sub(c.getCapture(timestamp)))
-	c.origin, c.windowOrigin = min(c.origin, implied), min(c.windowOrigin, implied)
+	c.followEarlyPacket(now, implied)
+	c.windowOrigin = min(c.windowOrigin, implied)
 	if now.Sub(c.windowStart) >= clockWindow {
-		c.origin, c.windowOrigin, c.windowStart = c.origin.Add(min(c.windowOrigin.Sub(c.origin), maxClockSlew)), implied, now
+		c.origin, c.windowOrigin, c.windowStart = c.origin.Add(min(max(c.windowOrigin.Sub(c.origin), 0), maxClockSlew)), implied, now
 	}
 	// The later packets of a large frame are late by its transmission.
 	if advance != 0 {
@@ -116,6 +123,17 @@ func (c *captureClock) addArrival(now client.Instant, timestamp uint32) {
 		c.urgent.restartAfterCatchUp()
 	}
 	c.decideStep(now)
+}
+
+// followEarlyPacket moves the origin back toward the impliedOrigin of a packet that arrived at now.
+func (c *captureClock) followEarlyPacket(now, impliedOrigin client.Instant) {
+	c.excessGain, c.arrivedAt = max(c.excessGain-now.Sub(c.arrivedAt)/catchUpDivisor, 0), now
+	if lead := c.origin.Sub(impliedOrigin); lead > maxHeldDuration {
+		c.origin = impliedOrigin
+	} else if lead > 0 {
+		gain := min(lead, maxExcessGain-c.excessGain)
+		c.origin, c.excessGain = c.origin.Add(-gain), c.excessGain+gain
+	}
 }
 
 // decideStep steps the clock if that is due. It returns false while an urgent step is likely.

@@ -69,3 +69,34 @@ func TestCaptureClockStepsAfterAShortPause(t *testing.T) {
 		}
 	}
 }
+
+// ffmpeg's -re sends the first half second at once, and the packets of any encoder wait while the gateway joins the class.
+func TestInitialBurstLosesNoSpeechAndLeavesNoDelay(t *testing.T) {
+	const frameCount = 1500
+	for _, burstMs := range []time.Duration{0, 100, 500, 900} {
+		var pacer audioPacer
+		var now client.Instant
+		var sentCount, playedCount int
+		getSendTime := func(index int) client.Instant {
+			return origin.Add(max(time.Duration(index)*client.AudioFrameDuration-burstMs*1e6, 0))
+		}
+		sequencer := packetSequencer{clock: captureClock{clockRate: audioClockRate}}
+		sequencer.handle = func(packet *rtp.Packet, clock *captureClock, _ int) {
+			input := client.AudioInput{Capture: clock.getCapture(packet.Timestamp)}
+			if pacer.scheduleFrame(&input) && now.Sub(input.Capture).Abs() < 100*time.Millisecond {
+				playedCount++
+			}
+		}
+		for now = origin; now <= getSendTime(frameCount-1); now = now.Add(pollInterval) {
+			for ; sentCount < frameCount && getSendTime(sentCount) <= now; sentCount++ {
+				header := rtp.Header{SequenceNumber: uint16(sentCount), Timestamp: uint32(sentCount * 960)}
+				sequencer.addPacket(now, &rtp.Packet{Header: header, Payload: []byte{0xfc}})
+				sequencer.releasePackets(now)
+			}
+			sequencer.releasePackets(now)
+		}
+		if delay := pacer.lastCapture.Sub(getSendTime(frameCount - 1)); playedCount != frameCount || delay != 0 {
+			t.Errorf("after a burst of %d ms, %d of %d frames play, and the last is %v late", burstMs, playedCount, frameCount, delay)
+		}
+	}
+}

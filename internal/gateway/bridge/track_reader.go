@@ -16,6 +16,8 @@ import (
 const (
 	// pollInterval applies while packets wait. A read that is blocked does not see a packet of the RTX stream.
 	pollInterval = 2 * time.Millisecond
+	// maxPacketLead spares a packet the wait for jitter alone.
+	maxPacketLead = 20 * time.Millisecond
 	// maxPacketSize is that of pion's sockets.
 	maxPacketSize = 8192
 )
@@ -27,7 +29,7 @@ type packetSequencer struct {
 	clock  captureClock
 	buffer reorderBuffer
 	handle packetHandler
-	// held has the packets that wait while the clock may step.
+	// held has the packets that wait while the clock may step, or until their capture time.
 	held []heldPacket
 }
 
@@ -48,10 +50,15 @@ func (s *packetSequencer) releasePackets(now client.Instant) (isWaiting bool) {
 	if !s.clock.decideStep(now) {
 		return true
 	}
-	for _, held := range s.held {
-		s.handle(held.packet, &s.clock, held.lostCount)
+	for ; len(s.held) > 0; s.held = s.held[1:] {
+		// The timestamp of padding is arbitrary.
+		packet := s.held[0].packet
+		lead := s.clock.getCapture(packet.Timestamp).Sub(now)
+		if len(packet.Payload) > 0 && lead > maxPacketLead && lead <= maxHeldDuration {
+			return true
+		}
+		s.handle(packet, &s.clock, s.held[0].lostCount)
 	}
-	s.held = nil
 	return len(s.buffer.packets) > 0 && now.Sub(s.buffer.gapSince) < s.buffer.timeout
 }
 
