@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/floor"
@@ -56,7 +57,12 @@ func TestStolenGatewayCannotWithholdItsRevocationFromARelay(t *testing.T) {
 	waitUntil(t, "the other relay has dropped the gateway", func() bool {
 		return hasDroppedGateway(cluster.Config.GetNodes(config.RoleRelay)[1])
 	})
+	const maxRevocationLag = 5 * membership.SyncInterval
+	otherDroppedAt := time.Now()
 	waitUntil(t, "the relay has dropped the gateway that it follows", func() bool { return hasDroppedGateway(relay) })
+	if lag := time.Since(otherDroppedAt); lag > maxRevocationLag {
+		t.Errorf("%s has dropped %s %v after the other relay, expected at most %v", relay.Name, stolen.Name, lag, maxRevocationLag)
+	}
 
 	// The relay learns of a later revocation only if it has discarded the forged revision.
 	otherRelay := cluster.Config.GetNodes(config.RoleRelay)[1].ID

@@ -7,6 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
 	"zuhra.academy/classroom/internal/harness/sim/kernel"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
@@ -180,4 +183,42 @@ func (s *faultSchedule) injectReplacement(id link.NodeID) {
 		delete(s.predecessors, id)
 		delete(s.isFaulty, id)
 	})
+}
+
+// The predecessor has not learned of its successor, so only the receiver can keep it out of a quorum.
+func TestReplicaHandlesARaftMessageOnlyOfItsSendersNewestGeneration(t *testing.T) {
+	const receiverID, senderID, newestGeneration = 1, 3, 7
+	for name, test := range map[string]struct {
+		generations map[link.NodeID]uint64
+		isHandled   bool
+	}{
+		"first generation":   {nil, false},
+		"earlier generation": {map[link.NodeID]uint64{senderID: newestGeneration - 1}, false},
+		"newest generation":  {map[link.NodeID]uint64{senderID: newestGeneration}, true},
+		"later generation":   {map[link.NodeID]uint64{senderID: newestGeneration + 1}, true},
+		"revoked receiver":   {map[link.NodeID]uint64{senderID: newestGeneration, receiverID: 1}, false},
+	} {
+		c := newTestCluster(t, 63, 3, 1)
+		c.generations[senderID] = newestGeneration
+		c.restartEmpty(senderID)
+		c.waitUntil(3*time.Second, "the replacement serves", func() bool { return c.isServing(senderID) })
+		c.setIsolated(receiverID, true, true)
+		sender := &Node{generations: generationTable{byNode: map[link.NodeID]uint64{}}}
+		for id, generation := range test.generations {
+			sender.generations.raiseGeneration(id, generation)
+		}
+		g := c.nodes[receiverID].groups[0]
+		term := g.hardState.GetTerm() + 100
+		body, err := proto.Marshal(&raftpb.Message{
+			Type: raftpb.MsgHeartbeat.Enum(), From: proto.Uint64(senderID), To: proto.Uint64(receiverID), Term: &term,
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.receivers[receiverID].host.Call(func(now timeline.Instant) { g.handleRaftMessage(now, senderID, sender.appendGenerations(body)) })
+		c.kernel.RunFor(100 * time.Millisecond)
+		if actual := g.raft.BasicStatus().HardState.GetTerm(); (actual >= term) != test.isHandled {
+			t.Errorf("%s: the term is %d after a heartbeat of term %d, expected isHandled = %t", name, actual, term, test.isHandled)
+		}
+	}
 }

@@ -33,3 +33,18 @@ func TestStudentWhoseBanCannotBeCheckedIsToldWhy(t *testing.T) {
 	unbanned.checkHears(teacher)
 	unbanned.failIf(unbanned.readStatus().Lifecycle.IsExclusionPending, "keeps the explanation", unbanned.readStatus())
 }
+
+func TestBannedStudentIsToldWhyAtARelayWithAQuorumWhoseCoresHaveNone(t *testing.T) {
+	c, teacher, _, _ := startSettledClass(t, clusterOptions{})
+	teacher.commitRequest(class.Request{Kind: class.RequestBan, User: "banned"})
+	c.setPartition(true, c.processes[floorNode], firstCore, secondCore)
+	c.RunFor(2 * time.Second)
+	banned := c.join(link.RoleStudent, "banned", cleanLink)
+	for range 4 {
+		c.RunFor(3 * time.Second)
+		status := banned.readStatus()
+		banned.failIf(!status.Lifecycle.IsExclusionPending || status.Dismissal != 0, "does not wait with an explanation", status)
+	}
+	c.setPartition(false, c.processes[floorNode], firstCore, secondCore)
+	banned.waitUntilDismissed(wire.DismissalBanned)
+}

@@ -134,3 +134,19 @@ func TestDrawDoesNotOvertakeAStartThatACoreCommits(t *testing.T) {
 	c.setFloorCutOff(false)
 	c.waitUntil("the student has the stroke", 8*time.Second, func() bool { return student.state.Board.FindVisibleStroke(0, 1) != nil })
 }
+
+func TestRejoinedTeachersDrawDoesNotOvertakeAStartThatACoreCommits(t *testing.T) {
+	c := startCluster(t, clusterOptions{})
+	teacher, student := c.joinScheduledClass(link.RoleTeacher, "teacher"), c.joinScheduledClass(link.RoleStudent, "student")
+	c.RunFor(3 * time.Second)
+	c.setFloorCutOff(true)
+	teacher.submitRequest(class.Request{Kind: class.RequestStart})
+	c.RunFor(3 * time.Second)
+	teacher.process.Kill()
+	teacher = c.joinScheduledClass(link.RoleTeacher, "teacher")
+	c.RunFor(11 * time.Second)
+	teacher.submitRequest(makeDraw(1, 0, 4))
+	c.RunFor(time.Second)
+	c.setFloorCutOff(false)
+	c.waitUntil("the student has the stroke", 8*time.Second, func() bool { return student.state.Board.FindVisibleStroke(0, 1) != nil })
+}
