@@ -42,6 +42,8 @@ type floorFixture struct {
 	secrets *config.Secrets
 	groups  floorclient.Config
 	server  *replica.Server
+	// createDirectory returns a new directory that the end of the test removes.
+	createDirectory func() string
 
 	mutex    sync.Mutex
 	gateways map[link.NodeID]*gatewayFixture
@@ -60,7 +62,7 @@ func startFloorFixture(t *testing.T, machineCount int) *floorFixture {
 		machines[index] = config.Machine{Name: string(rune('a' + index)), Region: "north", Address: netip.MustParseAddr("127.0.0.1")}
 	}
 	nodes := config.LayOutNodes(machines, 7000, 1)
-	f := &floorFixture{ctx: t.Context(), gateways: map[link.NodeID]*gatewayFixture{}}
+	f := &floorFixture{ctx: t.Context(), createDirectory: t.TempDir, gateways: map[link.NodeID]*gatewayFixture{}}
 	f.cluster = mustSucceed(config.Initialize(t.TempDir(), nodes, config.LayOutFloor(nodes, 4)))
 	f.cluster.Nodes = append(f.cluster.Nodes, config.Node{ID: firstGatewayID - 1, Name: "recorder", Role: config.RoleRecorder})
 	f.secrets = mustSucceed(f.cluster.LoadSecrets(f.cluster.GetNodes(config.RoleGateway)[0]))
@@ -124,7 +126,7 @@ func (f *floorFixture) startGateway(ctx context.Context) *gatewayFixture {
 	recorder.recorders = replay.NewRecorders(recorder, func() []link.NodeID { return []link.NodeID{firstGatewayID - 1} })
 	g.Gateway = gateway.New(gateway.Config{
 		Cluster: f.cluster, Self: f.cluster.GetNodes(config.RoleGateway)[0], Tokens: tokens, Tickets: f.secrets.Tickets,
-		Directory: g.driver, Recorders: recorder.recorders,
+		Directory: g.driver, Recorders: recorder.recorders, ErasureDirectory: f.createDirectory(),
 		QueryNode: func(context.Context, link.NodeID, status.Query) (*status.Report, error) {
 			return nil, errors.New("no node runs")
 		},
