@@ -79,7 +79,7 @@ The request therefore pages through all classes (`TestErasureFromACourseNamesALo
 lesson they answer 503, because only the shard can tell the student's later data from the earlier. So does every request for a class whose recording's settings lack a listed hash, which takes one commit to repair.
 A class that the backup has in memory no longer waits for its archival: the shard removes the member at once (`TestErasedStudentIsInNoReportBeforeTheRepetition`, `TestRecordingIsRefusedUntilItsErasureIsRepeated`).
 
-**Still open.** The shard refuses a student whom events name, because cores, clients and recorders hold the same events. A future lesson then stays pending (`TestStudentIsErasedFromAFutureLessonWhoseEventsNameThem`),
+**Still open.** The shard refuses a student whom events may name, because cores, clients and recorders hold the same events. With over 1,024 events it cannot tell; a first version accepted then, and the name returned in the recording. A future lesson then stays pending (`TestStudentIsErasedFromAFutureLessonWhoseEventsNameThem`),
 and a class that runs again after a restore shows the student to those who join it (`TestErasedStudentLeavesAClassThatARestoreHasMadeRunAgain`). If the student attends that class again, the erasure after its end takes those visits too.
 Bans and audit records keep the ID, because the academy needs them in force.
 

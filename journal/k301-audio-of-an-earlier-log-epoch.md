@@ -7,6 +7,9 @@
 **Cause.** A core keeps one backlog for each log epoch, and a capture asked only for the class's current one.
 
 **Fix.** A core's reply names the earlier epochs in which it has frames of the class. The capture reads those too, and stores them under their own epoch, where they merge with what was recorded then.
-The gap stays marked, because video and voices are missing. Strokes from that time follow the recovered audio in the replay, because a recorder reads events only in the current epoch.
+The gap stays marked, because video and voices are missing.
 
-**Tests.** `TestCaptureReadsTheBacklogOfAnEarlierLogEpoch` and `TestBacklogReplyNamesTheEarlierLogEpochsOfItsClass`.
+**A first version** played that audio over an empty board, and its strokes afterward, because a recorder reads events only in the current epoch. An independent, model-run test of the fix found that. A gateway now lists
+an epoch's last segments that have only audio under the epoch with their events. Storing the audio there instead would double what a recorder that was running already has.
+
+**Tests.** `TestRecoveredAudioOfAnEarlierLogEpochPlaysWithItsEvents`, `TestCaptureReadsTheBacklogOfAnEarlierLogEpoch` and `TestBacklogReplyNamesTheEarlierLogEpochsOfItsClass`.

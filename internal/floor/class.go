@@ -66,8 +66,7 @@ type classState struct {
 	sessions roster.Column[sessionList]
 	// banRefusals holds the highest counter among each member's unordered requests that were refused for a ban.
 	banRefusals roster.Column[roster.Counter]
-	// generations holds the generation of each member's newest request or visit.
-	generations roster.Column[replicated.Generation]
+	generations roster.Column[memberGenerations]
 	// storedMembers is from the last stored snapshot, whose unchanged pages the next one reuses. It is not replicated.
 	storedMembers *encodedMembers
 
@@ -159,13 +158,15 @@ func (c *classState) admitMember(user class.UserID, name string, role link.Role)
 		return 0, false
 	}
 	member = c.members.AddMember(roster.Person{User: user, Name: name})
-	c.updateGeneration(member)
+	if generation := c.state.GetGeneration(); generation != 0 {
+		*c.generations.Modify(member) = memberGenerations{first: generation, last: generation}
+	}
 	return member, true
 }
 
 func (c *classState) updateGeneration(member roster.Index) {
-	if generation := c.state.GetGeneration(); generation > c.generations.Get(member) {
-		*c.generations.Modify(member) = generation
+	if generation := c.state.GetGeneration(); generation > c.generations.Get(member).last {
+		c.generations.Modify(member).last = generation
 	}
 }
 

@@ -32,6 +32,9 @@ type ErasureCutoff struct {
 	VisitsThrough timeline.ClassTime `cbor:"2,keyasint,omitempty"`
 }
 
+// memberGenerations holds the generations of a member's oldest and newest request or visit.
+type memberGenerations struct{ first, last replicated.Generation }
+
 // IncludesQuestion reports whether question was asked before the cutoff.
 func (c ErasureCutoff) IncludesQuestion(question questions.Question) bool {
 	return question.Generation <= c.Generation
@@ -52,8 +55,7 @@ func (c *classState) findMemberByDigest(digest UserDigest) (member roster.Index,
 // the end of that visit would name the student in the log again.
 func (c *classState) prepareErasure(erasure *Erasure) (isAccepted bool) {
 	member, isFound := c.findMemberByDigest(erasure.Member)
-	hasUnknownEvents := len(c.recent) < int(c.final.Index)
-	if !c.isBeforeStart() || isFound && c.register.HasOpenVisit(member) || hasUnknownEvents || c.hasEventOf(erasure.Member) {
+	if !c.isBeforeStart() || isFound && c.register.HasOpenVisit(member) || c.mayHaveEventOf(erasure.Member) {
 		return false
 	}
 	c.state.MinGeneration = max(c.state.GetGeneration(), erasure.Cutoff.Generation+1)
@@ -64,7 +66,8 @@ func (c *classState) prepareErasure(erasure *Erasure) (isAccepted bool) {
 // only if a restore has dropped its end.
 func (c *classState) eraseMember(erasure *Erasure) (isErased bool) {
 	member, isFound := c.findMemberByDigest(erasure.Member)
-	if !isFound {
+	// A restore can give the class another origin of its times, so only the generation shows that a member's visits are all later.
+	if !isFound || c.generations.Get(member).first > erasure.Cutoff.Generation {
 		return !c.isArchived
 	}
 	cutoff, view := erasure.Cutoff, c.freezeMembers()
@@ -81,12 +84,14 @@ func (c *classState) eraseMember(erasure *Erasure) (isErased bool) {
 	var hasErasedVisits bool
 	kept.Visits, hasErasedVisits = c.register.CopyVisitsAfter(member, cutoff.VisitsThrough)
 
+	kept.GenerationSpan = record.Generation - min(record.Generation, cutoff.Generation+1)
+
 	replacement := &kept
 	isPublished := func(q questions.Question) bool {
 		return cutoff.IncludesQuestion(q) && q.Status == class.QuestionPublished
 	}
 	switch hasLaterData := record.Generation > cutoff.Generation; {
-	case slices.ContainsFunc(record.ClosedQuestions, isPublished), !hasLaterData && (record.TurnCount > 0 || c.hasEventOf(erasure.Member)):
+	case slices.ContainsFunc(record.ClosedQuestions, isPublished), !hasLaterData && c.mayHaveEventOf(erasure.Member):
 		return false
 	case !hasLaterData:
 		replacement = nil
@@ -102,14 +107,13 @@ func (c *classState) eraseMember(erasure *Erasure) (isErased bool) {
 	return true
 }
 
-// hasEventOf searches the state and the retained events. It disregards exclusions, which outlast an erasure. Other nodes hold the
-// events, so none can change.
-func (c *classState) hasEventOf(digest UserDigest) bool {
+// mayHaveEventOf disregards exclusions, which outlast an erasure. Other nodes hold the events, so none can change.
+func (c *classState) mayHaveEventOf(digest UserDigest) bool {
 	isErasedUser := func(user class.UserID) bool { return user != "" && ComputeUserDigest(c.id, user) == digest }
 	namesUser := func(event Event) bool {
 		return !event.Kind.IsExclusion() && slices.ContainsFunc(event.ListUsers(), isErasedUser)
 	}
-	return slices.ContainsFunc(c.head.ListUsers(), isErasedUser) || slices.ContainsFunc(c.recent, namesUser) ||
+	return len(c.recent) < int(c.final.Index) || slices.ContainsFunc(c.recent, namesUser) ||
 		slices.ContainsFunc(c.unstamped, func(unstamped unstampedEvent) bool { return namesUser(unstamped.Event) })
 }
 

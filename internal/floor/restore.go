@@ -69,7 +69,7 @@ func (s *Shard) newClassFromSnapshot(snapshot *classSnapshot) *classState {
 		teacher: lifecycle.Teacher, teacherSession: snapshot.EpochTeacherSession, takeovers: snapshot.Takeovers,
 		shownPages: snapshot.ShownPages, slides: snapshot.Slides, boardSession: snapshot.BoardSession, devices: snapshot.Devices,
 		members: members, sessions: roster.NewColumn(members, cloneSessions), banRefusals: roster.NewColumn[roster.Counter](members, nil),
-		generations: roster.NewColumn[replicated.Generation](members, nil),
+		generations: roster.NewColumn[memberGenerations](members, nil),
 
 		hands: hands.New(state, members), questions: questions.New(state, members), register: register, tracker: tracker,
 		quizzes: quizzes.New(state, members, register, snapshot.Quizzes), preparedQuizzes: snapshot.PreparedQuizzes,
@@ -133,7 +133,7 @@ func (c *classState) restoreMember(record *memberRecord, isHandRaised bool) erro
 		*c.banRefusals.Modify(member) = refused
 	}
 	if record.Generation != 0 {
-		*c.generations.Modify(member) = record.Generation
+		*c.generations.Modify(member) = memberGenerations{first: record.Generation - record.GenerationSpan, last: record.Generation}
 	}
 	c.questions.RestoreAuthor(member, questions.Author{
 		AskedAt: record.AskedAt, AskedCount: record.QuestionCount, WaitingCount: record.WaitingQuestionCount,

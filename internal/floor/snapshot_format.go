@@ -93,11 +93,13 @@ type memberRecord struct {
 	HandNumber           uint32                  `cbor:"50,keyasint,omitempty"`
 	HandTimeToLive       uint8                   `cbor:"60,keyasint,omitempty"`
 	quizzes.Sheet
-	RefusedSession  uint64                `cbor:"110,keyasint,omitempty"`
-	RefusedSequence uint32                `cbor:"111,keyasint,omitempty"`
-	VisitSession    uint64                `cbor:"12,keyasint,omitempty"`
-	LinkQuality     class.LinkQuality     `cbor:"270,keyasint,omitempty"`
-	TurnCount       uint8                 `cbor:"271,keyasint,omitempty"`
-	ClosedQuestions []questions.Question  `cbor:"272,keyasint,omitempty"`
-	Generation      replicated.Generation `cbor:"720,keyasint,omitempty"`
+	RefusedSession  uint64               `cbor:"110,keyasint,omitempty"`
+	RefusedSequence uint32               `cbor:"111,keyasint,omitempty"`
+	VisitSession    uint64               `cbor:"12,keyasint,omitempty"`
+	LinkQuality     class.LinkQuality    `cbor:"270,keyasint,omitempty"`
+	TurnCount       uint8                `cbor:"271,keyasint,omitempty"`
+	ClosedQuestions []questions.Question `cbor:"272,keyasint,omitempty"`
+	// Generation is memberGenerations.last, and GenerationSpan its distance from the first.
+	Generation     replicated.Generation `cbor:"720,keyasint,omitempty"`
+	GenerationSpan replicated.Generation `cbor:"721,keyasint,omitempty"`
 }

@@ -22,7 +22,7 @@ type memberView struct {
 	members     *roster.Roster
 	sessions    roster.Column[sessionList]
 	banRefusals roster.Column[roster.Counter]
-	generations roster.Column[replicated.Generation]
+	generations roster.Column[memberGenerations]
 	hands       hands.View
 	register    attendance.View
 	quizzes     quizzes.View
@@ -39,6 +39,7 @@ func (c *classState) freezeMembers() *memberView {
 func (v *memberView) getRecord(member roster.Index) memberRecord {
 	person, hand, student := v.members.GetPerson(member), v.hands.GetHand(member), v.register.GetStudent(member)
 	author, refused := v.questions.GetAuthor(member), v.banRefusals.Get(member)
+	generations := v.generations.Get(member)
 	return memberRecord{
 		User: person.User, Name: person.Name, Sessions: v.sessions.Get(member),
 		HandSession: hand.Newest.Session, HandSequence: hand.Newest.Sequence, HandNumber: hand.Number, HandTimeToLive: hand.TimeToLive,
@@ -46,7 +47,8 @@ func (v *memberView) getRecord(member roster.Index) memberRecord {
 		Choices: v.quizzes.ListChoices(member, quizzes.MaxCount), Sheet: v.quizzes.GetSheet(member),
 		AskedAt: author.AskedAt, QuestionCount: author.AskedCount, WaitingQuestionCount: author.WaitingCount,
 		RefusedSession: refused.Session, RefusedSequence: refused.Sequence,
-		LinkQuality: hand.LinkQuality, TurnCount: hand.TurnCount, ClosedQuestions: author.Closed, Generation: v.generations.Get(member),
+		LinkQuality: hand.LinkQuality, TurnCount: hand.TurnCount, ClosedQuestions: author.Closed,
+		Generation: generations.last, GenerationSpan: generations.last - generations.first,
 	}
 }
 

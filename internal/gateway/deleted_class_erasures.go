@@ -53,6 +53,7 @@ func (e *classErasure) addClassListToLedger(records []directory.ClassRecord) (er
 		entry := ledgerEntry{Route: link.ClassRoute{ID: allClassesID, Shard: shard}, Digest: digest, Kind: erasureFromDeletedClasses}
 		entry.Route.LogEpoch, _ = g.selectLogEpoch(entry.Route)
 		entry.Cutoff, entry.Classes = getEpochCutoff(entry.Route.LogEpoch), ids
+		entry.UnixSeconds = uint32(g.config.Clock.GetTime().Unix())
 		err = errors.Join(err, g.erasures.addEntry(entry))
 	}
 	return err
@@ -100,8 +101,10 @@ func (g *Gateway) addRestoredClassEntries(ctx context.Context, name string, rout
 		digest := floor.ComputeUserDigest(allClassesID, user)
 		if index := slices.IndexFunc(entries, func(entry ledgerEntry) bool { return entry.Digest == digest }); index >= 0 {
 			route.LogEpoch = entries[index].Route.LogEpoch
-			added = append(added,
-				ledgerEntry{Name: name, Route: route, Digest: floor.ComputeUserDigest(route.ID, user), Cutoff: entries[index].Cutoff})
+			added = append(added, ledgerEntry{
+				Name: name, Route: route, Digest: floor.ComputeUserDigest(route.ID, user),
+				Cutoff: entries[index].Cutoff, UnixSeconds: entries[index].UnixSeconds,
+			})
 		}
 	}
 	return errors.Join(err, g.erasures.addCopies(added))

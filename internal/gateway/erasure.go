@@ -219,7 +219,8 @@ func (e *classErasure) eraseFromFiles(ctx context.Context) (isInFiles bool, err 
 			e.needsListing, err = e.mayHaveUnlistedErasure(ctx, &report)
 			return isInFiles, err
 		}
-		if err := e.addEndedClassToLedger(ctx); err != nil {
+		epoch, _ := e.gateway.selectLogEpoch(e.record.Route)
+		if err := e.addToLedger(ledgerEntry{Kind: erasureFromEndedClass, Cutoff: getEpochCutoff(epoch)}); err != nil {
 			return true, err
 		}
 		// A refusal is no error, because the files are read again in either case.
@@ -228,15 +229,6 @@ func (e *classErasure) eraseFromFiles(ctx context.Context) (isInFiles bool, err 
 			return true, err
 		}
 	}
-}
-
-func (e *classErasure) addEndedClassToLedger(ctx context.Context) error {
-	row, err := redaction.FindRow(e.user, e.gateway.newFileReader(ctx, e.record.Route))
-	if err != nil {
-		return err
-	}
-	epoch, _ := e.gateway.selectLogEpoch(e.record.Route)
-	return e.addToLedger(ledgerEntry{Kind: erasureFromEndedClass, Cutoff: getEpochCutoff(epoch), LeftAt: row.LeftAt})
 }
 
 // getEpochCutoff selects all that a class has got up to the end of epoch.
@@ -272,7 +264,7 @@ func (e *classErasure) addToLedger(entry ledgerEntry) error {
 	}
 	entry.Name, entry.Route = e.record.Name, link.ClassRoute{ID: e.record.Route.ID, Shard: e.record.Route.Shard}
 	entry.Route.LogEpoch, _ = e.gateway.selectLogEpoch(entry.Route)
-	entry.Digest = floor.ComputeUserDigest(entry.Route.ID, e.user)
+	entry.Digest, entry.UnixSeconds = floor.ComputeUserDigest(entry.Route.ID, e.user), uint32(e.gateway.config.Clock.GetTime().Unix())
 	return e.gateway.erasures.addEntry(entry)
 }
 
@@ -289,6 +281,7 @@ func (g *Gateway) addListingsToLedger(record *directory.ClassRecord, user class.
 		entry := ledgerEntry{
 			Name: record.Name, Route: link.ClassRoute{ID: id, Shard: uint8(floor.DirectoryGroup), LogEpoch: epoch},
 			Digest: floor.ComputeUserDigest(id, user), Kind: kind, Listed: recording.AddUser(id, nil, user)[0],
+			ClassEpoch: record.Route.LogEpoch,
 		}
 		if recording.ListsUser(id, *kind.selectList(&record.Recording), user) {
 			err = errors.Join(err, g.erasures.addEntry(entry))

@@ -20,7 +20,7 @@ import (
 	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/link"
-	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/recording"
 )
 
 const ledgerFileSuffix = ".erasure"
@@ -63,14 +63,16 @@ type ledgerEntry struct {
 	Cutoff floor.ErasureCutoff `cbor:"6,keyasint,omitzero"`
 	// Classes is set for erasureFromDeletedClasses.
 	Classes []class.ID `cbor:"7,keyasint,omitempty"`
-	// LeftAt, if set, is the end of the last visit that an erasureFromEndedClass has erased.
-	LeftAt timeline.ClassTime `cbor:"8,keyasint,omitempty"`
+	// UnixSeconds is the time of the erasure, unless Kind.isInDirectory.
+	UnixSeconds uint32 `cbor:"9,keyasint,omitempty"`
+	// ClassEpoch is the class's log epoch at an erasure whose Kind.isInDirectory.
+	ClassEpoch link.LogEpoch `cbor:"10,keyasint,omitempty"`
 }
 
 // getFileName identifies e regardless of its log epoch.
 func (e *ledgerEntry) getFileName() string {
 	classes := sha256.Sum256(fmt.Append(nil, e.Classes))
-	return fmt.Sprintf("%x-%d-%d-%x%s", e.Digest, e.Kind, e.Cutoff.Generation, classes[:8], ledgerFileSuffix)
+	return fmt.Sprintf("%x-%d-%d-%d-%x%s", e.Digest, e.Kind, e.Cutoff.Generation, e.ClassEpoch, classes[:8], ledgerFileSuffix)
 }
 
 // isMissingFrom reports whether e belongs in the recording's settings of record, which lack it.
@@ -79,7 +81,8 @@ func (e *ledgerEntry) isMissingFrom(record *directory.ClassRecord) bool {
 	listed := *e.Kind.selectList(&record.Recording)
 	// The lists of the recordings' format 1 have the IDs themselves.
 	isErasedUser := func(user class.UserID) bool { return floor.ComputeUserDigest(e.Route.ID, user) == e.Digest }
-	return e.Kind.isInDirectory() && !isDeleted && !slices.Contains(listed, e.Listed) && !slices.ContainsFunc(listed, isErasedUser)
+	return e.Kind.isInDirectory() && !isDeleted && !slices.Contains(recording.SelectForEpoch(listed, e.ClassEpoch), e.Listed) &&
+		!slices.ContainsFunc(listed, isErasedUser)
 }
 
 // erasureLedger keeps the erasures of all gateways on this one's disk, which no restore of floor control rolls back. Each

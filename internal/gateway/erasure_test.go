@@ -28,7 +28,7 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 )
 
-const cutoffTime = timeline.ClassOrigin + 1000
+const cutoffTime = timeline.ClassOrigin + 1_000_000
 
 // erasedClass is what the stores have of student u1 in one class.
 type erasedClass struct {

@@ -19,6 +19,7 @@ import (
 	"zuhra.academy/classroom/internal/gateway/replay"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/recording"
+	"zuhra.academy/classroom/internal/timeline"
 )
 
 func (s *erasureStores) LookupClass(_ context.Context, name string, id class.ID) (record directory.ClassRecord, _ error) {
@@ -48,6 +49,11 @@ func (c *ledgerCluster) requestErasure(t *testing.T, erase func(*Gateway, contex
 }
 
 const ledgerRecorderID = 3
+
+// getOriginOfCutoff returns the start of a class in which cutoffTime is the end of the current second.
+func getOriginOfCutoff() uint32 {
+	return uint32(time.Now().Add(time.Second - cutoffTime.Sub(timeline.ClassOrigin)).Unix())
+}
 
 // runLedgerTest creates the library outside the bubble, because its caches have goroutines that outlive the test.
 func runLedgerTest(t *testing.T, stored erasedClass, test func(*testing.T, *ledgerCluster)) {
@@ -90,12 +96,13 @@ func (c *ledgerCluster) startGateways(t *testing.T, library *replay.Library) {
 func TestRestoreUndoesNoErasureAlthoughItsGatewaysDiskIsLost(t *testing.T) {
 	ended, future := directory.ClassRecord{Ended: true}, directory.ClassRecord{Schedule: directory.Schedule{StartUnixSeconds: 1 << 32}}
 	for name, test := range map[string]struct {
-		record                                         directory.ClassRecord
-		isSecondDown, startsBeforeRestore, hasReturned bool
+		record                                                        directory.ClassRecord
+		isSecondDown, startsBeforeRestore, hasReturned, isPlacedAgain bool
 	}{
 		"ended class":                                     {record: ended},
 		"the other gateway was down":                      {record: ended, isSecondDown: true},
 		"lesson that was taught again":                    {record: ended, hasReturned: true},
+		"lesson with another origin":                      {record: ended, hasReturned: true, isPlacedAgain: true},
 		"future lesson":                                   {record: future},
 		"lesson that has started since":                   {record: future, startsBeforeRestore: true},
 		"lesson that the student has attended since":      {record: future, startsBeforeRestore: true, hasReturned: true},
@@ -106,12 +113,18 @@ func TestRestoreUndoesNoErasureAlthoughItsGatewaysDiskIsLost(t *testing.T) {
 			request := httptest.NewRequestWithContext(t.Context(), http.MethodDelete, "/", nil)
 			request.SetPathValue("user", "u1")
 			requireValue(c.gateways[0].eraseStudent(t.Context(), request))
+			origin := getOriginOfCutoff()
 			if c.isSecondDown.Swap(false) {
 				time.Sleep(ledgerCopyInterval + time.Second)
 			}
 			requireValue(0, os.RemoveAll(c.gateways[0].erasures.directory))
 			c.stores.accessClass(1, func(stored *erasedClass) {
-				stored.isCommitted, stored.hasReturned = false, test.hasReturned
+				stored.isCommitted, stored.hasReturned = false, test.hasReturned && !test.isPlacedAgain
+				stored.record.Route.StartUnixSeconds = origin
+				if test.isPlacedAgain {
+					// The new visit has the class times of the erased one.
+					stored.record.Route.StartUnixSeconds += 7200
+				}
 				if test.startsBeforeRestore {
 					stored.record.Ended, stored.record.Milestones = true, directory.MilestoneStarted
 				}
@@ -219,5 +232,43 @@ func TestErasureByAnEarlierReleaseOutlastsARestoreOnceItIsRepeated(t *testing.T)
 					restored.isHidden)
 			}
 		})
+	})
+}
+
+func TestErasureFromADeletedClassSparesOnlyAttendanceFromAfterIt(t *testing.T) {
+	for _, hasReturned := range []bool{false, true} {
+		runLedgerTest(t, erasedClass{record: directory.ClassRecord{Ended: true, IsDeleted: true}}, func(t *testing.T, c *ledgerCluster) {
+			requireValue(c.requestErasure(t, (*Gateway).eraseStudent))
+			route := link.ClassRoute{ID: 1, StartUnixSeconds: getOriginOfCutoff()}
+			c.stores.accessClass(1, func(restored *erasedClass) {
+				*restored = erasedClass{record: directory.ClassRecord{Route: route, Ended: true}, hasRow: true, hasReturned: hasReturned}
+			})
+			c.logEpoch.Add(1)
+			time.Sleep(time.Second)
+			c.stores.accessClass(1, func(restored *erasedClass) {
+				if restored.isCommitted == hasReturned {
+					t.Errorf("hasReturned = %v: isCommitted = %v", hasReturned, restored.isCommitted)
+				}
+			})
+		})
+	}
+}
+
+func TestRepeatedErasureSparesTheVoiceInALessonThatIsTaughtAgain(t *testing.T) {
+	runLedgerTest(t, newClassWithVoice(), func(t *testing.T, c *ledgerCluster) {
+		requireValue(c.requestErasure(t, (*Gateway).eraseStudent))
+		c.stores.accessClass(1, func(restored *erasedClass) {
+			*restored = erasedClass{record: directory.ClassRecord{Route: link.ClassRoute{ID: 1, LogEpoch: 1}}}
+		})
+		c.logEpoch.Add(1)
+		time.Sleep(time.Second)
+		settings := requireValue(c.gateways[0].lookUpRecord(t.Context(), "", 1)).Recording
+		for epoch := range link.LogEpoch(2) {
+			for _, listed := range [][]class.UserID{settings.ErasedUsers, settings.HiddenUsers} {
+				if isListed := recording.ListsUser(1, recording.SelectForEpoch(listed, epoch), "u1"); isListed != (epoch == 0) {
+					t.Errorf("the list %q has the student in log epoch %d: %v", listed, epoch, isListed)
+				}
+			}
+		}
 	})
 }

@@ -17,6 +17,8 @@ import (
 	"zuhra.academy/classroom/internal/floor/replicated"
 	"zuhra.academy/classroom/internal/gateway/redaction"
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/recording"
+	"zuhra.academy/classroom/internal/timeline"
 )
 
 // This file repeats the erasures of the ledger after a restore or a forced recovery has given their group another log epoch.
@@ -160,22 +162,21 @@ func (r *erasureRepeater) repeatInClass(ctx context.Context, entries []ledgerEnt
 
 func (r *erasureRepeater) repeatEntry(ctx context.Context, entry ledgerEntry) error {
 	g := r.gateway
-	user, isFound := r.users[entry.Digest]
-	if isFound && entry.LeftAt != 0 {
-		row, err := redaction.FindRow(user, g.newFileReader(ctx, entry.Route))
-		if err != nil {
-			return err
-		}
-		// A lesson that a restore has undone can be taught again, and the student can attend.
-		isFound = row.JoinedAt <= entry.LeftAt
-	}
-	if isFound {
+	if user, isFound := r.users[entry.Digest]; isFound {
 		// The ledger's entry must keep its epoch until every store has confirmed.
 		erasure := classErasure{gateway: g, user: user, isRepeated: true, directoryEpoch: g.getDirectoryEpoch()}
 		var err error
 		erasure.record, err = g.findEntryRecord(ctx, &entry)
 		if err != nil {
 			return err
+		}
+		row, err := redaction.FindRow(user, erasure.record.Route.StartUnixSeconds, g.newFileReader(ctx, entry.Route))
+		if err != nil {
+			return err
+		} else if row.JoinedAt > entry.getClassTime(&erasure.record) {
+			// A lesson that a restore has undone can be taught again, and the student can attend.
+			delete(r.users, entry.Digest)
+			return g.erasures.writeEntry(entry)
 		}
 		erasure.recorders = g.queryRole(ctx, config.RoleRecorder)
 		erasure.eraseFromStores(ctx)
@@ -186,6 +187,15 @@ func (r *erasureRepeater) repeatEntry(ctx context.Context, entry ledgerEntry) er
 	}
 	delete(r.users, entry.Digest)
 	return g.erasures.writeEntry(entry)
+}
+
+// getClassTime returns the end of the second of e on the clock of the class of record, whose origin a restore can change.
+func (e *ledgerEntry) getClassTime(record *directory.ClassRecord) timeline.ClassTime {
+	if record.Route.StartUnixSeconds == 0 {
+		// A class that a rollback has dropped from the directory has no dates.
+		return class.MaxStamp
+	}
+	return timeline.ClassOrigin.Add(max(replicated.SubtractSeconds(e.UnixSeconds+1, record.Route.StartUnixSeconds), 0))
 }
 
 // getMemberErasure returns the repetition of e in the log epoch of e.Route.
@@ -206,7 +216,7 @@ func (r *erasureRepeater) repeatBeforeCutoff(ctx context.Context, entry ledgerEn
 	erasure := entry.getMemberErasure()
 	err := g.config.Directory.CommitErasure(ctx, entry.Route, erasure)
 	if errors.Is(err, floorclient.ErrRefused) {
-		err = g.eraseFromArchive(ctx, entry.Route, erasure)
+		err = g.eraseFromArchive(ctx, entry, erasure)
 	}
 	if err != nil {
 		return fmt.Errorf("class %s: %w", entry.Name, err)
@@ -216,14 +226,22 @@ func (r *erasureRepeater) repeatBeforeCutoff(ctx context.Context, entry ledgerEn
 }
 
 // eraseFromArchive carries out in the files an erasure of a member that the shard has refused.
-func (g *Gateway) eraseFromArchive(ctx context.Context, route link.ClassRoute, refused floor.Erasure) error {
+func (g *Gateway) eraseFromArchive(ctx context.Context, entry ledgerEntry, refused floor.Erasure) error {
+	route := entry.Route
 	report, err := g.config.Directory.ReadLifecycle(ctx, route)
 	if err != nil {
 		return err
 	} else if !report.IsArchived {
 		return errors.New(reasonInUse)
 	}
-	erasure, err := redaction.PlanErasureBefore(route.ID, refused.Member, refused.Cutoff, g.newFileReader(ctx, route))
+	record, err := g.findEntryRecord(ctx, &entry)
+	if err != nil {
+		return err
+	}
+	if record.Route.StartUnixSeconds != 0 {
+		refused.Cutoff.VisitsThrough = entry.getClassTime(&record)
+	}
+	erasure, err := redaction.PlanErasureBefore(record.Route, refused.Member, refused.Cutoff, g.newFileReader(ctx, route))
 	if err != nil || len(erasure.Chunks) == 0 {
 		return err
 	} else if report.KeepsEvents {
@@ -241,7 +259,12 @@ func (r *erasureRepeater) repeatInRecording(ctx context.Context, entry ledgerEnt
 	record, err := g.findEntryRecord(ctx, &entry)
 	for err == nil && entry.isMissingFrom(&record) {
 		listed := entry.Kind.selectList(&record.Recording)
-		*listed = append(slices.Clip(*listed), entry.Listed)
+		added := entry.Listed
+		if !record.Ended || record.Route.LogEpoch > entry.ClassEpoch {
+			// The lesson can be taught again, or has been.
+			added = recording.LimitToEpoch(added, entry.ClassEpoch)
+		}
+		*listed = append(slices.Clip(*listed), added)
 		record.Recording.Revision++
 		// The result lacks the change if another has preceded it.
 		record, err = g.config.Directory.SetRecording(ctx, record)

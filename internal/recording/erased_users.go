@@ -4,9 +4,11 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/link"
 )
 
 // A recording's settings list each erased student by a hash of the class and the ID, so that the list does not keep what was erased.
@@ -32,6 +34,30 @@ func AddUser(id class.ID, users []class.UserID, user class.UserID) []class.UserI
 	hashed := hashUser(id, user)
 	others := slices.DeleteFunc(slices.Clone(users), func(listed class.UserID) bool { return listed == user || listed == hashed })
 	return append(others, hashed)
+}
+
+// epochLimitPrefix starts an element of such a list that applies only up to a log epoch. The epoch, a colon and a hash follow.
+const epochLimitPrefix = "\x00through "
+
+// LimitToEpoch returns an element that is hash for the events and voices of the log epochs up to lastEpoch, and matches nobody else.
+func LimitToEpoch(hash class.UserID, lastEpoch link.LogEpoch) class.UserID {
+	return class.UserID(fmt.Sprintf("%s%d:%s", epochLimitPrefix, lastEpoch, hash))
+}
+
+// SelectForEpoch returns the list that applies to the events and voices of epoch.
+func SelectForEpoch(users []class.UserID, epoch link.LogEpoch) []class.UserID {
+	isLimited := func(listed class.UserID) bool { return strings.HasPrefix(string(listed), epochLimitPrefix) }
+	if !slices.ContainsFunc(users, isLimited) {
+		return users
+	}
+	selected := slices.DeleteFunc(slices.Clone(users), isLimited)
+	for _, listed := range users {
+		limit, hash, _ := strings.Cut(strings.TrimPrefix(string(listed), epochLimitPrefix), ":")
+		if lastEpoch, err := strconv.ParseUint(limit, 10, 32); isLimited(listed) && err == nil && uint64(epoch) <= lastEpoch {
+			selected = append(selected, class.UserID(hash))
+		}
+	}
+	return selected
 }
 
 // IsRedactedSpeaker reports whether such a list has speaker, or a student of whom RedactObject leaves speaker.

@@ -16,7 +16,7 @@ func RedactObject(object Object, users []class.UserID) (Object, error) {
 	switch {
 	case err != nil || len(users) == 0:
 	case key.Track == TrackEvents:
-		redacted, err = redactEntries(key.Class, object.Data, users)
+		redacted, err = redactEntries(key.Class, object.Data, SelectForEpoch(users, key.LogEpoch))
 	case key.Track == TrackViews:
 		redacted, err = redactViews(key.Class, object, users)
 	}

@@ -111,3 +111,30 @@ func TestRepeatedErasureFromARunningClassSparesItsQuizAndTheOtherStudents(t *tes
 	teacher.requireAccepted(newDraw(99))
 	c.requireEqualReplicas()
 }
+
+func TestRepeatedErasureSparesALaterMemberWhoseClassTimesPrecedeItsCutoff(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3, 3, 1<<20)
+	gateway := c.addGateway(100)
+	gateway.commitRequest(testRoute, class.Request{Kind: class.RequestSchedule})
+	erasure, err := gateway.prepareErasure("graduate")
+	erasure.Cutoff.VisitsThrough = class.MaxStamp
+	recordVisit(c, &c.addPerson(link.RoleStudent, "graduate", c.cores[0]).identity, 3*time.Second)
+	requireSuccess(t, errors.Join(err, gateway.commitErasure(erasure)))
+	if rows, _ := gateway.readStudentData(t); len(rows) != 1 || rows[0].JoinedAt == 0 {
+		t.Errorf("the rows are %+v, expected the visit", rows)
+	}
+}
+
+func TestRepeatedErasureIsRefusedIfTheShardNoLongerHasEveryEvent(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 3, 3, 1<<20)
+	gateway, teacher := c.addGateway(100), c.addPerson(link.RoleTeacher, "teacher", c.cores[0])
+	c.addPerson(link.RoleStudent, "graduate", c.cores[0]).requireAccepted(class.Request{Kind: class.RequestRaiseHand})
+	for id := range uint64(3 * floor.EventFileLength) {
+		teacher.requireAccepted(newDraw(id + 1))
+	}
+	if err := gateway.commitErasure(floor.Erasure{Member: floor.ComputeUserDigest(testRoute.ID, "graduate")}); err == nil {
+		t.Error("the erasure is accepted, although an early event can name the student")
+	}
+}

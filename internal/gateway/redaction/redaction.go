@@ -15,6 +15,7 @@ import (
 	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/floor/questions"
 	"zuhra.academy/classroom/internal/floor/report"
+	"zuhra.academy/classroom/internal/link"
 )
 
 // maxPageReadCount bounds the concurrent reads of one attendance report.
@@ -44,12 +45,14 @@ func PlanErasure(user class.UserID, readFile ReadFile) (floor.Erasure, error) {
 	return (&planner{user: user, readFile: readFile, cutoff: floor.ErasureCutoff{Generation: math.MaxUint64}}).planErasure()
 }
 
-// PlanErasureBefore is PlanErasure for the student with digest in the class id, unless the student has returned after cutoff. It then
-// removes only the earlier questions.
-func PlanErasureBefore(id class.ID, digest floor.UserDigest, cutoff floor.ErasureCutoff, readFile ReadFile) (floor.Erasure, error) {
+// PlanErasureBefore is PlanErasure for the student with digest in the class of route, unless the student has returned after cutoff.
+// It then removes only the earlier questions.
+func PlanErasureBefore(
+	route link.ClassRoute, digest floor.UserDigest, cutoff floor.ErasureCutoff, readFile ReadFile,
+) (floor.Erasure, error) {
 	p := &planner{readFile: readFile, cutoff: cutoff}
-	err := scanUsers(readFile, cutoff, func(user class.UserID, isAfterCutoff bool) {
-		if floor.ComputeUserDigest(id, user) == digest {
+	err := scanUsers(readFile, route.StartUnixSeconds, cutoff, func(user class.UserID, isAfterCutoff bool) {
+		if floor.ComputeUserDigest(route.ID, user) == digest {
 			p.user, p.keepsRow = user, p.keepsRow || isAfterCutoff
 		}
 	})

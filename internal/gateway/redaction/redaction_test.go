@@ -12,6 +12,7 @@ import (
 	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/floor/questions"
 	"zuhra.academy/classroom/internal/floor/report"
+	"zuhra.academy/classroom/internal/link"
 )
 
 // chunkStore holds files as a replica does, by the numbers of their chunks.
@@ -95,7 +96,8 @@ func TestErasureBeforeACutoffKeepsALaterQuestionAndItsRow(t *testing.T) {
 	creation.ReplaceFile(floor.QuestionsFile, nil, floor.EncodeBody(&export))
 	store := chunkStore{}
 	store.writeChunks(creation.Chunks)
-	erasure, err := PlanErasureBefore(1, floor.ComputeUserDigest(1, "u1"), floor.ErasureCutoff{Generation: 1}, store.readFile)
+	cutoff := floor.ErasureCutoff{Generation: 1}
+	erasure, err := PlanErasureBefore(link.ClassRoute{ID: 1}, floor.ComputeUserDigest(1, "u1"), cutoff, store.readFile)
 	store.writeChunks(erasure.Chunks)
 	stored := string(store[floor.FirstAttendanceFile][0].Data) + string(store[floor.QuestionsFile][0].Data)
 	if err != nil || strings.Contains(stored, "earlier") || !strings.Contains(stored, "later") || !strings.Contains(stored, "row") {

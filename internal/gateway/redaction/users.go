@@ -11,13 +11,13 @@ import (
 
 // ListUsers returns the students whom the files of a class name. It can repeat one.
 func ListUsers(readFile ReadFile) (users []class.UserID, err error) {
-	err = scanUsers(readFile, floor.ErasureCutoff{}, func(user class.UserID, _ bool) { users = append(users, user) })
+	err = scanUsers(readFile, 0, floor.ErasureCutoff{}, func(user class.UserID, _ bool) { users = append(users, user) })
 	return users, err
 }
 
-// FindRow returns the attendance of user, or a zero record.
-func FindRow(user class.UserID, readFile ReadFile) (row report.StudentRecord, err error) {
-	err = scanRows(readFile, func(candidate report.StudentRecord) {
+// FindRow returns the attendance of user, or a zero record. startUnixSeconds is as in report.DecodePage.
+func FindRow(user class.UserID, startUnixSeconds uint32, readFile ReadFile) (row report.StudentRecord, err error) {
+	err = scanRows(readFile, startUnixSeconds, func(candidate report.StudentRecord) {
 		if candidate.User == user {
 			row = candidate
 		}
@@ -25,13 +25,14 @@ func FindRow(user class.UserID, readFile ReadFile) (row report.StudentRecord, er
 	return row, err
 }
 
-func scanRows(readFile ReadFile, visit func(report.StudentRecord)) error {
+func scanRows(readFile ReadFile, startUnixSeconds uint32, visit func(report.StudentRecord)) error {
 	for index, pageCount := uint32(0), uint32(1); index < pageCount; index++ {
-		var page report.Page
 		data, err := readFile(floor.FirstAttendanceFile + floor.FileID(index))
 		if err != nil || data == nil {
 			return err
-		} else if err := floor.DecodeBody(data, &page); err != nil {
+		}
+		page, err := report.DecodePage(data, startUnixSeconds)
+		if err != nil {
 			return err
 		}
 		for _, row := range page.Students {
@@ -43,7 +44,9 @@ func scanRows(readFile ReadFile, visit func(report.StudentRecord)) error {
 }
 
 // scanUsers calls visit for each row, question and field of the board that names a student. isAfterCutoff is false for the board.
-func scanUsers(readFile ReadFile, cutoff floor.ErasureCutoff, visit func(user class.UserID, isAfterCutoff bool)) (err error) {
+func scanUsers(
+	readFile ReadFile, startUnixSeconds uint32, cutoff floor.ErasureCutoff, visit func(user class.UserID, isAfterCutoff bool),
+) (err error) {
 	decodeFile := func(file floor.FileID, decode func([]byte) error) {
 		var data []byte
 		if err == nil {
@@ -53,7 +56,7 @@ func scanUsers(readFile ReadFile, cutoff floor.ErasureCutoff, visit func(user cl
 			err = decode(data)
 		}
 	}
-	err = scanRows(readFile, func(row report.StudentRecord) {
+	err = scanRows(readFile, startUnixSeconds, func(row report.StudentRecord) {
 		hasAnswer := slices.ContainsFunc(row.Choices, func(choice class.Choice) bool { return choice != 0 })
 		visit(row.User, hasAnswer || row.LeftAt > cutoff.VisitsThrough)
 	})

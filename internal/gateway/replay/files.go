@@ -106,7 +106,8 @@ func (b *fileBuilder) readPart(
 	} else if !isComplete && !b.summaries.HasListedObjects(&selection, objects) {
 		return nil, ErrUnavailable
 	}
-	erased, hidden := b.record.Recording.ErasedUsers, b.record.Recording.HiddenUsers
+	erased := recording.SelectForEpoch(b.record.Recording.ErasedUsers, epoch)
+	hidden := recording.SelectForEpoch(b.record.Recording.HiddenUsers, epoch)
 	for index := range objects {
 		objects[index], err = recording.RedactObject(objects[index], hidden)
 		if err != nil {
@@ -129,12 +130,25 @@ func (b *fileBuilder) buildMain(ctx context.Context, epoch link.LogEpoch, number
 	if b.summaries[epoch].Segments[number].Flags&recording.HasEvents != 0 {
 		reads.Go(func() { _, events, eventsErr = b.readEvents(ctx, epoch, number) })
 	}
-	part, err := b.readPart(ctx, epoch, []uint32{number}, recording.TrackAudio, recording.TrackVoices)
+	var frames []wire.Frame
+	var err error
+	for _, source := range append(slices.Clip(b.audioSources[segmentKey{epoch, number}]), epoch) {
+		if err == nil {
+			frames, err = b.appendAudio(ctx, frames, source, number)
+		}
+	}
 	reads.Wait()
 	if err = errors.Join(err, eventsErr); err != nil {
 		return File{}, err
 	}
-	var frames []wire.Frame
+	return newGzipFile(binaryType, append(codec.AppendBytes(nil, events), recording.EncodeFrames(frames)...)), nil
+}
+
+func (b *fileBuilder) appendAudio(ctx context.Context, frames []wire.Frame, epoch link.LogEpoch, number uint32) ([]wire.Frame, error) {
+	part, err := b.readPart(ctx, epoch, []uint32{number}, recording.TrackAudio, recording.TrackVoices)
+	if err != nil {
+		return nil, err
+	}
 	// Players need the frames of a slot in the order of time, which is that of its grants. The teacher's track has the grant 0.
 	for _, track := range slices.SortedFunc(maps.Keys(part.Frames), func(a, b recording.Track) int {
 		grantA, _ := a.GetGrant()
@@ -143,7 +157,7 @@ func (b *fileBuilder) buildMain(ctx context.Context, epoch link.LogEpoch, number
 	}) {
 		frames = append(frames, b.summaries[epoch].RemoveSilencedSpeech(part.Frames[track])...)
 	}
-	return newGzipFile(binaryType, append(codec.AppendBytes(nil, events), recording.EncodeFrames(frames)...)), nil
+	return frames, nil
 }
 
 // buildVideo takes the highest recorded layer up to maxLayer and the class's own limit, or else the lowest.

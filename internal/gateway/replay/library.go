@@ -54,8 +54,10 @@ type index struct {
 	// hasSettled says that the class had been over for settleDuration, so that timeline lists every segment.
 	hasSettled bool
 	repairs    map[link.LogEpoch]*recording.StrokeRepair
-	timeline   api.RecordingTimeline
-	lifetime   time.Duration
+	// audioSources is the result of moveRecoveredAudio.
+	audioSources map[segmentKey][]link.LogEpoch
+	timeline     api.RecordingTimeline
+	lifetime     time.Duration
 	// objectCounts has the number of objects up to each segment, by the start of its files' names. That of "" covers all.
 	objectCounts map[string]int
 }
@@ -67,6 +69,11 @@ func (i *index) countObjects() {
 			i.objectCounts[""] += len(i.summaries[epoch].Objects[number])
 			i.objectCounts[api.GetRecordingFileName(epoch, number, "")] = i.objectCounts[""]
 		}
+	}
+	for key, sources := range i.audioSources {
+		name := api.GetRecordingFileName(key.epoch, key.number, "")
+		sourceName := api.GetRecordingFileName(slices.Max(sources), key.number, "")
+		i.objectCounts[name] = max(i.objectCounts[name], i.objectCounts[sourceName])
 	}
 }
 
@@ -178,6 +185,7 @@ func (l *Library) loadIndex(ctx context.Context, record *floordirectory.ClassRec
 			classEnd = timeline.ClassOrigin.Add(max(replicated.SubtractSeconds(record.EndUnixSeconds, record.Route.StartUnixSeconds), 0))
 		}
 		loaded := &index{mergedSummaries: merged, hasSettled: classEnd != 0, lifetime: changingIndexLifetime}
+		loaded.audioSources = moveRecoveredAudio(summaries)
 		loaded.repairs, err = l.loadRepairs(ctx, record, loaded, classEnd != 0)
 		loaded.timeline = buildTimeline(summaries, loaded.repairs, classEnd)
 		loaded.countObjects()

@@ -99,6 +99,29 @@ func TestRestoredClassDoesNotRepeatItsEarlierEvents(t *testing.T) {
 	}
 }
 
+func TestRecoveredAudioOfAnEarlierLogEpochPlaysWithItsEvents(t *testing.T) {
+	const restoreSegment = FirstSegment + 7
+	whole := generateLecture(40 * time.Second)
+	restored := requireValue(GenerateObjects(link.ClassRoute{ID: 1, LogEpoch: 3}, 40*time.Second))
+	after, _ := splitByKey(restored, func(key recording.Key) bool {
+		return key.Number >= restoreSegment || key.Track == recording.TrackEvents || key.Track == recording.TrackSlides
+	})
+	teacherOnly, _ := splitByKey(whole, func(key recording.Key) bool { _, isVoice := key.Track.GetGrant(); return !isVoice })
+	name := api.GetRecordingFileName(0, restoreSegment-2, api.FileMain)
+	expected := requireValue(StartCluster(t, teacherOnly).ReadFile(t.Context(), name))
+	for _, outageSegment := range []uint32{0, FirstSegment + 3} {
+		before, _ := splitByKey(whole, func(key recording.Key) bool {
+			return key.Number < outageSegment || key.Number < restoreSegment && key.Track == recording.TrackAudio
+		})
+		c := StartCluster(t, append(before, after...))
+		actual, err := c.ReadFile(t.Context(), api.GetRecordingFileName(3, restoreSegment-2, api.FileMain))
+		if built := c.readTimeline(t); built.DurationSeconds != 40 || !slices.Equal(actual, expected) {
+			t.Errorf("outage from segment %d: the timeline is %+v, and a file has %d of %d bytes and the error %v", outageSegment, built,
+				len(actual), len(expected), err)
+		}
+	}
+}
+
 func TestRestoreAfterTheEndChangesNoTimeline(t *testing.T) {
 	objects := generateLecture(16 * time.Second)
 	restored := requireValue(GenerateObjects(link.ClassRoute{ID: 1, LogEpoch: 3}, 16*time.Second))

@@ -127,8 +127,10 @@ func (a *Archive) newErasureFilter(ctx context.Context, id class.ID) (isErased f
 			return false
 		}
 		user, _ := summaries.FindSpeaker(key)
-		return settings.IsDeleted && key.Track != recording.TrackViews || recording.ListsUser(id, settings.ErasedUsers, user) ||
-			recording.IsRedactedSpeaker(id, user, settings.HiddenUsers) || captions.isReplaced(objectPath)
+		return settings.IsDeleted && key.Track != recording.TrackViews ||
+			recording.ListsUser(id, recording.SelectForEpoch(settings.ErasedUsers, key.LogEpoch), user) ||
+			recording.IsRedactedSpeaker(id, user, recording.SelectForEpoch(settings.HiddenUsers, key.LogEpoch)) ||
+			captions.isReplaced(objectPath)
 	}, cmp.Or(captionsErr, err)
 }
 
