@@ -658,6 +658,8 @@ Decisions:
 - [K301: After a forced recovery, recorders did not fetch the audio from before it](k301-audio-of-an-earlier-log-epoch.md)
 - [K308: A late recorder never got more than about 600 slides](k308-slides-of-a-late-recorder.md)
 - [K300: A student was missing from a complete attendance report if a relay had several workers](k300-refused-visits-of-another-worker.md)
+- [K314: A forward clock step ended a removal early if the class was idle](k314-step-while-a-class-is-idle.md)
+- [K315: After a forward step and its correction, `first_joined` was in the future](k315-dates-after-a-corrected-step.md)
 - [K306: A course's early students waited in an abandoned lesson](k306-students-in-an-abandoned-lesson.md)
 - [K307: The installed page lost its link, or opened another student's](k307-installed-page-loses-its-link.md)
 - [K312: A recorder removed heard speech from a bucket before its unmute was there](k312-unmute-written-late.md)

@@ -9,6 +9,6 @@ The student was removed for another minute.
 
 **Rejected.** Ignoring an old file altogether. That core can also be the one that starts the clock after a power loss.
 
-**Limit.** A removal is still repeated if the class had no teacher between the core's stop and the break, or floor control had an outage in it. A removal only promises at least a minute.
+**Limit.** A removal is still repeated if the class had no teacher between the core's stop and the break, or after a recent outage of floor control. A removal only promises at least a minute.
 
 **Test.** `TestRemovalIsNotRepeatedByACoreThatWasDownDuringABreak`.

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/fanout"
 	"zuhra.academy/classroom/internal/floor/attendance"
 	"zuhra.academy/classroom/internal/link"
@@ -106,7 +105,7 @@ func (h *hostedClass) startClockIfDue(now timeline.Instant) {
 		h.quizTimer.addStep(now, reached, start)
 	}
 	h.upstream.Clock.Adjust(now, max(start, reached).Sub(timeline.ClassTime(now)))
-	if !h.childClock.IsSet() && h.clockBounds.wasInterrupted {
-		h.channel.HoldRemovals(now, class.NewRemovalHold(h.clockBounds.getMeasuredTime(reached), start))
+	if !h.childClock.IsSet() {
+		h.channel.HoldRemovals(now, h.clockBounds.findRemovalHold(reached, start))
 	}
 }

@@ -55,7 +55,7 @@ func (h *hostedClass) handleCommittedEvent(now timeline.Instant, event class.Eve
 func (h *hostedClass) handleProgress(now timeline.Instant, update *floor.Update) {
 	h.stamping.heardAt, h.speakers.reportedSlots = update.HolderTime, update.HeardSlots
 	h.clockBounds.taughtThrough, h.clockBounds.hasFloorUpdate = max(h.clockBounds.taughtThrough, update.TaughtThrough), true
-	h.recordMeasuredPeriod(update)
+	h.clockBounds.measured = cmp.Or(update.MeasuredPeriod, h.clockBounds.measured)
 	h.stamping.AddHead(&update.Head.Head)
 	h.forwardStampedEvents(now)
 	if h.stamping.IsWaitingFor(update.Head.FinalIndex) {

@@ -5,9 +5,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/floor/attendance"
-	"zuhra.academy/classroom/internal/floor/replicated"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
@@ -21,6 +19,8 @@ const (
 	maxUnsavedTime = 2 * clockSaveInterval
 	// storedClockRetention keeps a StoredClock until the class's age exceeds it by more than any accepted error of a wall clock.
 	storedClockRetention = time.Hour
+	// maxMeasurementError covers the age of floor control's last tick, and its rounding to seconds.
+	maxMeasurementError = 4 * time.Second
 )
 
 // StoredClock is the last class time that a core has stored for one class.
@@ -40,26 +40,23 @@ type clockBounds struct {
 	hasFloorUpdate bool
 	// wasInterrupted is set if stored is from a time when the class was going on.
 	wasInterrupted bool
-	// measured is the period of the class's age in which floor control has last run without an outage or a forward step.
+	// measured is floor.Update.MeasuredPeriod.
 	measured attendance.Interval
 }
 
-func (h *hostedClass) recordMeasuredPeriod(update *floor.Update) {
-	getAge := func(unixSeconds uint32) timeline.ClassTime {
-		return timeline.ClassOrigin.Add(replicated.SubtractSeconds(unixSeconds, h.route.StartUnixSeconds))
+// findRemovalHold returns the hold for a clock that had reached, and that the wall clock starts at start. The time in between may be a
+// step. That does not apply to what floor control has measured while the class may have been idle.
+func (b *clockBounds) findRemovalHold(reached, start timeline.ClassTime) class.RemovalHold {
+	mayHaveBeenIdle := !b.wasInterrupted || b.taughtThrough > b.stored.Add(maxUnsavedTime)
+	if mayHaveBeenIdle && b.measured.End != 0 && reached != 0 {
+		from := reached.Add(max(b.measured.End.Sub(max(b.measured.Start, reached)), 0))
+		if start.Sub(from) > maxMeasurementError {
+			return class.NewRemovalHold(from, start)
+		}
+	} else if b.wasInterrupted {
+		return class.NewRemovalHold(reached, start)
 	}
-	if update.AvailableUnixSeconds != 0 {
-		h.clockBounds.measured = attendance.Interval{Start: getAge(update.RecoveryUnixSeconds), End: getAge(update.AvailableUnixSeconds)}
-	}
-}
-
-// getMeasuredTime returns the class time from which the wall clocks may have stepped. If the class has gone on without this core, it may
-// have been idle since reached, and floor control has measured that time.
-func (b *clockBounds) getMeasuredTime(reached timeline.ClassTime) timeline.ClassTime {
-	if b.taughtThrough <= b.stored.Add(maxUnsavedTime) || b.measured.Start > reached {
-		return reached
-	}
-	return max(reached, b.measured.End)
+	return class.RemovalHold{}
 }
 
 // getReachedTime returns a class time that the clock has had.

@@ -267,9 +267,8 @@ type Update struct {
 	HeardSlots wire.SlotSet `cbor:"80,keyasint,omitempty"`
 	// TaughtThrough accompanies a Snapshot, and is the last time at which a core has reported the teacher.
 	TaughtThrough timeline.ClassTime `cbor:"540,keyasint,omitempty"`
-	// RecoveryUnixSeconds and AvailableUnixSeconds do too. Between them, the log's time has had no outage and no forward step.
-	RecoveryUnixSeconds  uint32 `cbor:"730,keyasint,omitempty"`
-	AvailableUnixSeconds uint32 `cbor:"731,keyasint,omitempty"`
+	// MeasuredPeriod does too, and is attendance.Register.GetMeasuredPeriod.
+	MeasuredPeriod attendance.Interval `cbor:"730,keyasint,omitzero"`
 }
 
 // ForwardedMessage is a probe, a proposal or a reply that passes through a follower, around a partition between

@@ -120,8 +120,7 @@ func (s *Shard) ReadUpdate(id class.ID, next class.EventIndex) Update {
 	firstRetained := state.final.Index + 1 - class.EventIndex(len(state.recent))
 	if next < firstRetained {
 		update.First, update.TaughtThrough = state.final.Index+1, state.register.GetTaughtThrough()
-		update.RecoveryUnixSeconds = state.tracker.GetRecoveryUnixSeconds()
-		update.AvailableUnixSeconds = state.tracker.GetAvailableUnixSeconds()
+		update.MeasuredPeriod = state.register.GetMeasuredPeriod()
 	}
 	for index := update.First; index <= state.head.Index; index++ {
 		if index <= state.final.Index {

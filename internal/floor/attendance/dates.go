@@ -2,6 +2,7 @@ package attendance
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"zuhra.academy/classroom/internal/floor/replicated"
@@ -59,15 +60,43 @@ func (p DatedPeriod) getOriginAfter(previous DatedPeriod, startUnixSeconds uint3
 	return earliest
 }
 
+// orderPeriods returns periods with origins by which their dates ascend. A period that agrees with the creation moves its predecessors.
+func orderPeriods(periods []DatedPeriod, startUnixSeconds uint32) []DatedPeriod {
+	if len(periods) < 2 {
+		return periods
+	}
+	ordered := slices.Clone(periods)
+	for index := 1; index < len(ordered); index++ {
+		ordered[index].OriginUnixSeconds = ordered[index].getOriginAfter(ordered[index-1], startUnixSeconds)
+	}
+	for index := len(ordered) - 2; index >= 0; index-- {
+		period, next := &ordered[index], ordered[index+1]
+		latest := next.OriginUnixSeconds + int64(next.Start.Sub(period.End)/time.Second)
+		if period.OriginUnixSeconds > latest+replicated.MaxClockSkewSeconds &&
+			!isWithinSkew(period.OriginUnixSeconds, int64(startUnixSeconds)) {
+			period.OriginUnixSeconds = latest
+		}
+	}
+	return ordered
+}
+
+// GetMeasuredPeriod returns the class time in which the log has last run without an outage or a forward step, or zero if no report has
+// dated the class clock.
+func (a *Register) GetMeasuredPeriod() Interval {
+	periods := a.history.DatedPeriods
+	if len(periods) == 0 {
+		return Interval{}
+	}
+	getClassTime := func(unixSeconds uint32) timeline.ClassTime {
+		return timeline.ClassOrigin.Add(time.Duration(max(int64(unixSeconds)-periods[len(periods)-1].OriginUnixSeconds, 0)) * time.Second)
+	}
+	return Interval{Start: getClassTime(a.tracker.GetRecoveryUnixSeconds()), End: getClassTime(a.tracker.GetAvailableUnixSeconds())}
+}
+
 // CorrectTime makes classTime count from the class's creation at startUnixSeconds, by the nearest of periods.
 func CorrectTime(classTime timeline.ClassTime, periods []DatedPeriod, startUnixSeconds uint32) timeline.ClassTime {
 	origin, minDistance := int64(startUnixSeconds), timeline.ClassTime(math.MaxInt64)
-	var previous DatedPeriod
-	for index, period := range periods {
-		if index > 0 {
-			period.OriginUnixSeconds = period.getOriginAfter(previous, startUnixSeconds)
-		}
-		previous = period
+	for _, period := range orderPeriods(periods, startUnixSeconds) {
 		if distance := max(period.Start-classTime, classTime-period.End, 0); distance <= minDistance {
 			origin, minDistance = period.OriginUnixSeconds, distance
 		}

@@ -91,6 +91,42 @@ func TestRemovalIsNotRepeatedAfterTheClassWasIdle(t *testing.T) {
 	student.checkHears(teacher)
 }
 
+func TestRemovalKeepsItsMinuteThroughAStepWhileTheClassIsIdle(t *testing.T) {
+	for name, test := range map[string]struct {
+		// The wall clocks step by step after stepDelay, or before the removal if that is negative. The teacher returns after absence.
+		step, stepDelay, absence time.Duration
+		isAdmitted               bool
+	}{
+		"in the minute":         {10 * time.Minute, 40 * time.Second, 45 * time.Second, false},
+		"before the removal":    {10 * time.Minute, -1, 45 * time.Second, false},
+		"a minute before":       {10 * time.Minute, 40 * time.Second, 2 * time.Minute, true},
+		"no step in the minute": {0, 0, 45 * time.Second, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, teacher := startClass(t, clusterOptions{startUnixSeconds: withWallClock.startUnixSeconds, hasCoreDisks: true})
+			if test.stepDelay < 0 {
+				c.wallClockStep, c.floorClockStep = test.step, test.step
+			}
+			c.RunFor(15 * time.Second)
+			teacher.commitRequest(class.Request{Kind: class.RequestRemove, User: "student"})
+			removedAt := c.GetTime()
+			teacher.host.Call(teacher.Close)
+			c.RunUntil(removedAt + max(test.stepDelay, 0))
+			c.wallClockStep, c.floorClockStep = test.step, test.step
+			c.RunUntil(removedAt + test.absence)
+			c.join(link.RoleTeacher, "teacher", cleanLink)
+			c.RunFor(3 * time.Second)
+			student := c.join(link.RoleStudent, "student", cleanLink)
+			if c.RunFor(5 * time.Second); (len(student.played) > 0) != test.isAdmitted {
+				t.Errorf("the student has played %d frames, with isAdmitted = %t", len(student.played), test.isAdmitted)
+			}
+			if c.RunFor(10 * time.Second); test.step == 0 {
+				c.join(link.RoleStudent, "student", cleanLink).waitUntilPlaying()
+			}
+		})
+	}
+}
+
 func TestRemovalIsNotRepeatedByACoreThatWasDownDuringABreak(t *testing.T) {
 	c, teacher := startClass(t, clusterOptions{startUnixSeconds: withWallClock.startUnixSeconds, hasCoreDisks: true})
 	c.RunFor(3 * time.Second)
