@@ -61,3 +61,16 @@ A send of its own without padding would keep both promises. Its CPU time on real
 The smaller share was dropped. It does not clearly meet T1, and one of its variants lost two events, which breaks a safety row (T10): no other build lost any.
 
 **Tests.** `TestSaturatedWorkerKeepsTheUsualTickForALargeLayer` and `TestFrozenVideoYieldsToABacklogOfSpeech`.
+
+## The cost of all media fixes
+
+Three alternating runs of `classroom-bench run scenarios/relay-load.yaml` on an idle machine with 32 AMD EPYC CPUs, built with the profile. All six passed. The table has the CPU seconds in 24 s with 1,000 viewers, as the median and the range.
+
+| Process | `4a4d6b9f` | `29d3da0e` | Ratio |
+|---|---|---|---|
+| Relay | 6.73 (6.72 to 6.81) | 7.69 (7.45 to 8.24) | 1.14 |
+| Core | 1.11 (1.09 to 1.11) | 1.14 (1.13 to 1.16) | 1.03 |
+| Floor node | 0.51 (0.46 to 0.52) | 0.55 (0.52 to 0.55) | 1.08 |
+| Gateway | 0.78 (0.70 to 0.83) | 0.91 (0.85 to 0.94) | 1.17 |
+
+The relay's peak memory is unchanged. The runs do not show which fix costs the most.
