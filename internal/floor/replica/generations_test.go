@@ -217,7 +217,7 @@ func TestReplicaHandlesARaftMessageOnlyOfItsSendersNewestGeneration(t *testing.T
 		}
 		c.receivers[receiverID].host.Call(func(now timeline.Instant) { g.handleRaftMessage(now, senderID, sender.appendGenerations(body)) })
 		c.kernel.RunFor(100 * time.Millisecond)
-		if actual := g.raft.BasicStatus().HardState.GetTerm(); (actual >= term) != test.isHandled {
+		if actual := g.raft.BasicStatus().GetTerm(); (actual >= term) != test.isHandled {
 			t.Errorf("%s: the term is %d after a heartbeat of term %d, expected isHandled = %t", name, actual, term, test.isHandled)
 		}
 	}
