@@ -10,7 +10,8 @@ An independent, model-run test of the pages left these as leads. Each was reprod
 
 **Cause.** GIFT's grammar starts feedback at every `#`, and the import drops feedback. The rule that reads `\\nu` as `\nu` ignored that an environment has rows. The parser finds syntax after white space, and Unicode's direction marks are none.
 
-**Limit.** No rule can tell every literal `#` from feedback: `{=Apartment#5 ~House}` has the form of `{=Paris#5 points ~Rome}`, and is read as Moodle reads it. The parser refuses the two placements in which the sign is usually text. Moodle's exports escape it, and are not checked.
+**Limit.** No rule can tell every literal `#` from feedback: `{=Apartment#5 east ~House}` has the form of `{=Paris#5 points ~Rome}`, and is read as Moodle reads it. That is valid GIFT, whose feedback the manual says is dropped, so it is no known issue.
+The parser refuses the placements in which the sign is usually text, which since a review include a bare number, as in `Apartment#5`. Moodle's exports escape it, and are not checked.
 
 Removing all direction marks was rejected, because one at the start of a text sets its direction on the page.
 

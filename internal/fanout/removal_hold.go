@@ -33,7 +33,12 @@ func (c *Channel) UpdateRemovalHold(now timeline.Instant) class.RemovalHold {
 	}
 	t, classNow := &c.admissionState.removals, c.clock.GetClassTime(now)
 	if t.classTime != 0 {
-		c.HoldRemovals(now, class.NewRemovalHold(t.classTime.Add(now.Sub(t.checkedAt)), classNow))
+		expected := t.classTime.Add(now.Sub(t.checkedAt))
+		c.HoldRemovals(now, class.NewRemovalHold(expected, classNow))
+		if expected.Sub(classNow) > timeline.StepThreshold {
+			// A removal can have ended by the clock that was ahead.
+			c.enforceAllExclusions()
+		}
 	}
 	t.classTime, t.checkedAt = classNow, now
 	if !t.hold.IsActive(classNow) {

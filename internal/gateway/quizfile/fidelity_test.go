@@ -32,6 +32,8 @@ func TestImportKeepsTheQuestionOrNamesTheCause(t *testing.T) {
 		{`a? {=D7 ~in C#7}`, `option "in C#7" has a "#" that can`},
 		{`a? {=Use #include ~Use import}`, `option "Use #include" has a "#" that can`},
 		{`a? {=Room #12 ~The hall}`, `option "Room #12" has a "#" that can`},
+		{`a? {=Apartment#5 ~House}`, `option "Apartment#5" has a "#" that can`},
+		{`a? {=Paris#5 points ~Rome}`, "|Paris;Rome|A|"},
 		{`a? {=F\# major ~G major # no}`, "|F# major;G major|A|"},
 		{`a? {=A#Right ~B # wrong ~Paris# no ~4#too many ~Rome #No}`, "|A;B;Paris;4;Rome|A|"},
 		{`a? {=4 #right ~5 #wrong}`, "|4;5|A|"},

@@ -33,8 +33,8 @@ var (
 	exportCommentPattern = regexp.MustCompile(`^// question: \d+ +name:`)
 	weightPattern        = regexp.MustCompile(`^\s*%([-–−]?\d+(?:[.,]\d+)?)%`)
 	weightReplacer       = strings.NewReplacer(",", ".", "–", "-", "−", "-")
-	// suffixSignPattern matches a first "#" as in "F# major" and "C#7", and prefixSignPattern one as in "Use #include" and "Room #12".
-	suffixSignPattern = regexp.MustCompile(`^([^#]*[^#\pL\d])?[A-G]#[^\p{Lu}\p{Lo}<\[]`)
+	// suffixSignPattern matches a first "#" as in "F# major" and "Apartment#5", and prefixSignPattern one as in "Use #include".
+	suffixSignPattern = regexp.MustCompile(`^([^#]*[^#\pL\d])?[A-G]#[^\p{Lu}\p{Lo}<\[]|^[^#]*[^#\s]#\d+$`)
 	prefixSignPattern = regexp.MustCompile(`^[^#]* #[\p{Ll}\d]`)
 )
 
