@@ -663,5 +663,6 @@ Decisions:
 - [K306: A course's early students waited in an abandoned lesson](k306-students-in-an-abandoned-lesson.md)
 - [K307: The installed page lost its link, or opened another student's](k307-installed-page-loses-its-link.md)
 - [K312: A recorder removed heard speech from a bucket before its unmute was there](k312-unmute-written-late.md)
+- [K317: A cut-off relay whose clock had jumped refused a timely quiz answer](k317-cut-off-relay-with-a-jumped-clock.md)
 - [K316: The first half second of an encoder's sound was lost](k316-initial-burst.md)
 - [Runs and details that left the manual after 4a4d6b9f](manual-details-4a4d6b9f.md)

@@ -13,7 +13,7 @@ A gap in the coverage ends with the class.
 
 **Cost.** A recording with a gap is ready up to ten minutes later if one of its cores has died, because a recorder cannot tell that from a partition. One without a gap waits for nobody.
 
-**Limit.** The record names only the last core that each position has lost. A recorder that was down through two replacements of one position does not ask the first.
+**Limit.** The record names only the last core that each position has lost. A recorder that was down through two replacements of one position does not ask the first. That loses audio, so it is listed under K103, and `TestRecorderThatWasDownThroughTwoReplacementsAsksEveryCore` is expected to fail. No fix was tried.
 
 **Tests.** `TestCaptureReadsEveryCoreThatAnswersBeforeItsBacklogExpires` and `TestCoverageAfterTheEndExtendsNoGap`.
 

@@ -21,6 +21,6 @@ on real processes, the student's earlier session stayed connected, and a later j
 A student's counts only once a relay has announced it with its proof, so a stolen relay cannot advance the clock.
 
 **Still open.** If the cores have restarted too, only the clients have those numbers, until one reconnects. A gateway cannot know of them, so no fix is possible without refusing joins for good.
-A join that precedes the first message of a core can also get a lower number. Joining again then works. `TestSessionNumbersGrowWithoutAnySurvivingState` is expected to fail.
+A join that precedes the first message of a core can also get a lower number. Joining again then works. `TestSessionNumbersGrowWithoutAnySurvivingState` is expected to fail, and shows both: its gateway has heard from nobody.
 
 **Tests.** `TestSessionNumbersGrowAfterEveryGatewayLosesItsDiskWithoutAQuorum`, `TestSessionClockSurvivesARebootWithoutTheDirectory`, `TestStoredSessionClockCountsOnlyTimeThatHasPassed` and `TestFirstListContinuesASessionClockThatIsAheadOfTheWallClock`.

@@ -49,7 +49,12 @@ The cores' repetition follows the hold, and their own record of steps is gone.
 
 **Cost.** About 20 bytes in each heartbeat for a minute after a step, an optional field of wire 8, and `Status.RemovalHold` in the client library.
 
-**Limits.** A waiting student can get media between a step of the relay's own clock and the first heartbeat with the hold, and over WHEP for up to 250 ms. After a power loss, the hold takes a core's clock file.
+**Limits.** A student can get media over WHEP for up to 250 ms after a step. After a power loss, the hold takes a core's clock file.
+`TestRemovalHoldsBetweenAJumpOfTheGatewaysClockAndTheNextStatus` and `TestRemovalKeepsItsMinuteThroughAStepInAPowerLossWithoutAClockFile` have the expected failures.
+
+**A wrong guess** was that a jump of a relay's own clock admits a waiting student only until the next heartbeat. A test for that limit showed that the student stayed for good if the relay was cut off for 500 ms,
+because nothing checked the removal again after its clock had stepped back (`TestWaitingStudentStaysRemovedThroughAJumpOfTheRelaysClock`).
+A node now checks every exclusion after a step back. A student who has just returned can therefore be removed again, for as long as the step.
 
 **Tests.** `TestRemovalKeepsItsMinuteThroughAStepWithoutAQuorum`, `TestHoldProlongsOnlyTheRemovalsThatItsStepsHaveShortened`, and the gateway's `TestRemovalKeepsItsMinuteThroughAStepOfTheClassClock`.
 

@@ -33,7 +33,8 @@ The directory's snapshot changes every 2 minutes, and format 9 has three optiona
 A client that is offline from the step until its renewal must join again. A ticket of 12 hours that is presented after a step of 13 cannot be told from one that is presented after all machines were suspended for 13 hours: tickets, disks and clocks are equal.
 The second must be refused, because a ticket's expiry is a promise about access. So no fix is possible, and no code was tried.
 
-By the code, a fast majority also gives future classes their cores early, which fixes their `is_recorded`, and misleads the choice of a course's current lesson. Neither was run.
+By the code, a fast majority also gives future classes their cores early, which fixes their `is_recorded`, which was not run. It also misleads the choice of a course's current lesson (`TestCourseKeepsItsLessonWhileMostFloorNodesClocksAreAhead`, expected to fail).
+The gateway has the same inputs as one whose own clock is behind, which must follow the majority (`TestTimetableFollowsTheAgreedTime`).
 
 **Tests.** `TestStepsOfAMajoritysClocksExpireNoClassEarly`, `TestNoErrorOfAllClocksExpiresAClassEarly`, `TestExpiryOfClocksThatHaveJustBeenCorrectedSelectsNoClass`, `TestEachForwardStepOfTheAgreedTimeRenewsTheTickets`,
 and the expected failures `TestOutageCountsTowardARetention` and `TestTicketOfAnOfflineClientOutlivesAStepOfTheAgreedTime`.

@@ -10,5 +10,6 @@
 A future lesson's entry follows the accepted preparation of [K281](k281-repetition-erases-later-data.md).
 
 **What stays.** The entry for a shard still precedes the last commit, because no repeated request would find the student after it. If that commit times out, the class is reported as pending, and a restore can complete the erasure.
+That breaks no promise: pending is no refusal, the operator has asked for the erasure and is told to repeat it, and its cutoff spares later data.
 
 **Test.** `TestRestoreCarriesOutNoErasureThatHasFailed`.

@@ -10,6 +10,7 @@ An erasure now also lists the IDs of the deleted classes, beside a hash of the s
 
 **Erasures by 4a4d6b9f** have no entry either, and their repetition after the upgrade found nothing to write one for. The list therefore also has each archived class with an audit record of an erasure, and a plain ID in a
 recording's settings gets an entry too (`TestErasureByAnEarlierReleaseOutlastsARestoreOnceItIsRepeated`). That costs one more read for each class. An erasure that nobody repeats is still undone by a restore of an older backup.
+That breaks no promise: 4a4d6b9f said that an erasure must be repeated after a restore, and the upgrade steps say to repeat it once.
 
 **Rejected.** An entry for each deleted class would be tens of thousands of synced files for each erasure. A time instead of the list cannot tell whether a class that the backup has running had been deleted or was still to come.
 

@@ -6,7 +6,8 @@
 
 **Fix.** Replicas tell each other the age of each end, every 10 s and in answer to a restarted peer's first query. Each keeps the largest age of its log epoch. No wall clock takes part, so no step can archive a class early.
 
-**Limit.** If all of a shard's replicas stop together, the 15 minutes start again. No monotonic clock spans that, and an early archival would [discard late visits](k105-erasure-discards-attendance.md).
+**Still open.** If all of a shard's replicas stop together, the 15 minutes start again. No monotonic clock spans that, and an early archival would [discard late visits](k105-erasure-discards-attendance.md).
+The manual had made that part of the promise, which a review undid. `TestRestartOfAllReplicasDoesNotPostponeTheArchival` is expected to fail. Storing the age would shorten the delay to about the outage, and was not tried.
 
 **Cost.** One small message to each peer every 10 s while a shard has an ended class in memory.
 

@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 )
 
 func TestTimetableFollowsTheAgreedTime(t *testing.T) {
@@ -30,4 +32,18 @@ func TestTimetableFollowsTheAgreedTime(t *testing.T) {
 			t.Errorf("with the local clock %v ahead, %d viewers are coming, expected %d", localError, count, expectedCount)
 		}
 	}
+}
+
+func TestCourseKeepsItsLessonWhileMostFloorNodesClocksAreAhead(t *testing.T) {
+	f, agreedTime := newFixture(t), time.Now().Add(3*time.Hour)
+	f.config.Clock.SetAgreedTime(uint32(agreedTime.Unix()))
+	for name, start := range map[string]time.Time{"current": time.Now(), "later": agreedTime} {
+		schedule := api.Schedule{Course: "maths", ScheduledStart: start}
+		requireValue(f.api.CreateClass(t.Context(), api.CreateClassRequest{Name: name, Schedule: schedule}))
+	}
+	var err error
+	if joined := f.findJoinedLesson(t.Context(), "maths", ""); joined.Name == "later" {
+		err = fmt.Errorf("a token of the course joins %q, expected current", joined.Name)
+	}
+	knownbug.ExpectFailure(t, "K270", err)
 }
