@@ -49,7 +49,7 @@ The cores' repetition follows the hold, and their own record of steps is gone.
 
 **Cost.** About 20 bytes in each heartbeat for a minute after a step, an optional field of wire 8, and `Status.RemovalHold` in the client library.
 
-**Limits.** A student can get media over WHEP for up to 250 ms after a step. After a power loss, the hold takes a core's clock file.
+**Limits.** A student can get media over WHEP for up to 250 ms after a step. After a power loss, the hold takes a core's clock file or a quorum.
 `TestRemovalHoldsBetweenAJumpOfTheGatewaysClockAndTheNextStatus` and `TestRemovalKeepsItsMinuteThroughAStepInAPowerLossWithoutAClockFile` have the expected failures.
 
 **A wrong guess** was that a jump of a relay's own clock admits a waiting student only until the next heartbeat. A test for that limit showed that the student stayed for good if the relay was cut off for 500 ms,

@@ -19,15 +19,26 @@ func (p *person) findMediaDuringRemoval() error {
 }
 
 func TestRemovalKeepsItsMinuteThroughAStepInAPowerLossWithoutAClockFile(t *testing.T) {
-	c, teacher := startClass(t, withWallClock)
-	teacher.commitRequest(class.Request{Kind: class.RequestRemove, User: "student"})
-	c.RunFor(4 * time.Second)
-	c.stepClocksInPowerLoss(10*time.Minute, teacher)
-	c.join(link.RoleTeacher, "teacher", cleanLink)
-	c.RunFor(10 * time.Second)
-	student := c.join(link.RoleStudent, "student", cleanLink)
-	c.RunFor(10 * time.Second)
-	knownbug.ExpectFailure(t, "K269", student.findMediaDuringRemoval())
+	for name, hasQuorum := range map[string]bool{"with a quorum": true, "without a quorum": false} {
+		t.Run(name, func(t *testing.T) {
+			c, teacher := startClass(t, withWallClock)
+			teacher.commitRequest(class.Request{Kind: class.RequestRemove, User: "student"})
+			c.RunFor(4 * time.Second)
+			c.stepClocksInPowerLoss(10*time.Minute, teacher)
+			c.setFloorCutOff(!hasQuorum)
+			c.join(link.RoleTeacher, "teacher", cleanLink)
+			c.RunFor(10 * time.Second)
+			c.setFloorCutOff(false)
+			c.RunFor(5 * time.Second)
+			student := c.join(link.RoleStudent, "student", cleanLink)
+			c.RunFor(10 * time.Second)
+			if err := student.findMediaDuringRemoval(); !hasQuorum {
+				knownbug.ExpectFailure(t, "K269", err)
+			} else if err != nil {
+				t.Error(err)
+			}
+		})
+	}
 }
 
 func TestWaitingStudentStaysRemovedThroughAJumpOfTheRelaysClock(t *testing.T) {

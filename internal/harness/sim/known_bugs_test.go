@@ -34,7 +34,7 @@ func findMiss(t *testing.T, loaded *scenario.Scenario, seedCount int, metric str
 func TestKnownMisses(t *testing.T) {
 	t.Parallel()
 	// The search ends at the first miss, so the later seeds cost nothing until a change of timing moves it.
-	const directory, seedCount = "testdata/known-bugs/", 8
+	const directory, seedCount = "testdata/known-bugs/", 24
 	for _, test := range []struct {
 		bugID, path, metric string
 	}{
@@ -43,6 +43,7 @@ func TestKnownMisses(t *testing.T) {
 		{bugID: "K103", path: directory + "core-dies-without-recorders.yaml", metric: "recording_missing_audio"},
 		{bugID: "K51", path: directory + "long-bursts-between-nodes.yaml", metric: "unconverged_audio"},
 		{bugID: "K54", path: directory + "narrow-links-in-faults.yaml", metric: "speaker_heard_again_max"},
+		{bugID: "K54", path: directory + "narrow-links-in-faults.yaml", metric: "video_resumed_max"},
 		{bugID: "K55", path: directory + "speaker-audio-behind-strokes.yaml", metric: "narrow_speaker_audio_on_time"},
 		{bugID: "K55", path: directory + "stage-at-100-kbits.yaml", metric: "stage_teacher_audio_on_time"},
 		{bugID: "K55", path: directory + "strokes-at-100-kbits.yaml", metric: "teacher_audio_on_time"},
@@ -50,6 +51,9 @@ func TestKnownMisses(t *testing.T) {
 		{bugID: "K56", path: directory + "full-relays-lose-cpu-time.yaml", metric: "admitted_teacher_audio_on_time"},
 		{bugID: "K57", path: directory + "handoff-skip-lossy-downlink.yaml", metric: "narrow_handoffs_without_skip"},
 		{bugID: "K57", path: directory + "handoffs-on-varying-links.yaml", metric: "handoffs_without_gap"},
+		{bugID: "K57", path: directory + "handoffs-on-varying-links.yaml", metric: "stage_audio_on_time"},
+		{bugID: "K57", path: directory + "handoffs-on-varying-links.yaml", metric: "student_video_frozen"},
+		{bugID: "K59", path: directory + "speaker-video-between-lossy-links.yaml", metric: "student_video_on_time"},
 		{bugID: "K59", path: directory + "teacher-video-lossy-downlink.yaml", metric: "teacher_video_frozen"},
 		{bugID: "K59", path: directory + "speaker-video-lossy-downlink.yaml", metric: "student_video_frozen"},
 		{bugID: "K59", path: directory + "speaker-video-lossy-uplink.yaml", metric: "student_video_frozen"},
