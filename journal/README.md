@@ -570,6 +570,10 @@ Decisions:
 - [K143: CI failed now and then, and skipped tests without their programs](k143-flaky-tests.md)
 - [K144: checks were eased after they had failed](k144-eased-checks.md)
 - [K144: a student who waited at a full relay got nothing](k144-waiting-students.md)
+- [K309: The teacher and `status` omitted the students who wait](k309-waiting-students-are-not-counted.md)
+- [K310: A waiting student's requests had no answer at a relay without a quorum](k310-waiting-requests-have-no-answer.md)
+- [K311: Waiting students on lossy links got events up to 12 s late](k311-waiting-events-are-late.md)
+- [K313: Students stayed at a cut-off relay while the others were full](k313-cut-off-relay-keeps-students.md)
 - [K145: Bugs had become guarantees](k145-misses-listed-as-guarantees.md)
 - [K146: the documents contradicted each other](k146-contradictions.md)
 - [K201: After a power loss, the class time ran twice](k201-class-time-runs-twice.md)

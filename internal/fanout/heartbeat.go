@@ -80,7 +80,9 @@ func (s *Subscriber) takeAnnotations(now timeline.Instant) stream.Annotations {
 	// Likewise a relay, from one that passes a heartbeat but not the larger datagrams with audio.
 	isLosingAudio := s.Session.Policy.HasLazyAcks && s.audioProgress.detectLossyPath(now, &s.Session)
 	// An idle child learns the state of its standby from the answers to its pings, which costs no datagram.
-	answersPing := !s.Subscription.Active && !s.isSuspended && !s.isRefused() && s.Session.IsAckDue(now)
+	// So does a student who waits, from every send. A heartbeat without the report, which needs the clock, would end that wait.
+	isWaiting := s.service.isWaiting && annotations.Clock != nil && annotations.Clock.IsSet() && s.verification != unverified
+	answersPing := (isWaiting || !s.Subscription.Active && s.Session.IsAckDue(now)) && !s.isSuspended && !s.isRefused()
 	heartbeat, heartbeatCount := s.channel.GetHeartbeat()
 	if answersPing || s.needsHeartbeat || s.Feed.IsActive() && s.heartbeatCount != heartbeatCount && !hasLostUplink && !isLosingAudio {
 		annotations.Heartbeat, s.heartbeatCount, s.needsHeartbeat = heartbeat, heartbeatCount, false

@@ -80,7 +80,7 @@ func (s *Subscriber) addToBranch(branch *status.Branch) {
 	switch {
 	case s.Identity.Role == link.RoleTeacher:
 		branch.HasTeacher = branch.HasTeacher || s.Feed.IsActive()
-	case s.audience.ViewerCount > 0 && s.Feed.IsActive():
+	case s.audience.ViewerCount > 0 && (s.Feed.IsActive() || s.service.isWaiting):
 		// A gateway's connection counts as all of its WHEP viewers.
 		branch.ViewerCount += int(s.audience.ViewerCount)
 		branch.OnTimeCount += int(s.audience.OnTimeCount)

@@ -260,9 +260,13 @@ func (s *Subscriber) flush(now timeline.Instant) {
 	}
 	s.Session.Policy.Tick, s.Session.Policy.LongTick = s.chooseTick()
 	s.queueAnswers()
-	if now >= s.mediaDueAt || s.Session.Policy.Tick <= wire.LongTick {
+	isRepairVisit := now < s.service.eventsDueAt && s.awaitsEventTick()
+	if !isRepairVisit && (now >= s.mediaDueAt || s.Session.Policy.Tick <= wire.LongTick) {
 		s.mediaDueAt = 0
 		s.Feed.Update(now)
+		if s.Feed.IsStateOnly {
+			s.service.eventsDueAt = now.Add(s.waiting.getEventTick(s.Session.IsLossy()))
+		}
 	}
 	if s.Identity.Role == link.RoleTeacher && s.channel.ingest != nil {
 		// The echo confirms a mute, also to a suspended session.

@@ -103,11 +103,11 @@ func (s *Subscriber) getDeadline(now timeline.Instant, lag time.Duration) timeli
 	return s.alignToPhase(now, tick)
 }
 
-// getIdleDeadline returns when a subscriber without a tick is next served. For a student who waits, only an acknowledgement or a
-// message precedes the waiting list's tick.
+// getIdleDeadline returns when a subscriber without a tick is next served. For a student who waits, only an acknowledgement, a
+// message or a repair precedes the waiting list's tick.
 func (s *Subscriber) getIdleDeadline(now timeline.Instant) timeline.Instant {
-	if s.Feed.IsStateOnly && s.Session.GetQueueLength(stream.MessageQueue) == 0 && !s.Session.IsAckDue(timeline.Never) {
-		return now.Add(s.waiting.getEventTick(s.Session.IsLossy()))
+	if s.awaitsEventTick() {
+		return min(s.service.eventsDueAt, max(s.Session.GetDeadline(), now.Add(eventRepairInterval)))
 	}
 	return min(s.Session.GetDeadline(), now.Add(idleTick))
 }

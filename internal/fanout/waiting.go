@@ -29,6 +29,8 @@ const (
 	sendsPerEventSend = 4
 	// lossyEventTickDivisor gives a lossy link as many attempts in that time.
 	lossyEventTickDivisor = 3
+	// eventRepairInterval separates the visits while events are unacknowledged. They send only repairs.
+	eventRepairInterval = 200 * time.Millisecond
 	// speakerExemption outlasts the time for which a core serves a student after a release.
 	speakerExemption = 15 * time.Second
 )
@@ -41,6 +43,8 @@ type service struct {
 	// isReserved is set once the subscriber has been served as a primary. It then returns from a mistaken failover without a wait.
 	// A trial reserves nothing, because all viewers of a late relay try their standbys at once.
 	isReserved bool
+	// eventsDueAt is the next event tick of a subscriber who waits.
+	eventsDueAt timeline.Instant
 }
 
 // waitingList holds the students whom a server has no CPU time for, even without video.
@@ -109,6 +113,11 @@ func (w *waitingList) getEventTick(isLossy bool) time.Duration {
 	return min(tick, idleTick)
 }
 
+// awaitsEventTick reports whether the subscriber waits, and is owed no acknowledgement or message that new events could join.
+func (s *Subscriber) awaitsEventTick() bool {
+	return s.Feed.IsStateOnly && s.Session.GetQueueLength(stream.MessageQueue) == 0 && !s.Session.IsAckDue(timeline.Never)
+}
+
 // isFullFor returns wire.ParentState.IsFull for subscriber.
 func (w *waitingList) isFullFor(subscriber *Subscriber) bool {
 	state, identity := &subscriber.service, &subscriber.Identity
@@ -120,6 +129,7 @@ func (w *waitingList) isFullFor(subscriber *Subscriber) bool {
 func (s *Subscriber) applyWait(subscription *wire.Subscription) {
 	s.Feed.IsStateOnly = s.service.isWaiting && subscription.Active && !subscription.TeacherOnly
 	subscription.Active = subscription.Active && !s.service.isWaiting
+	s.Session.Policy.IsPeerWaiting = s.service.isWaiting
 }
 
 // recentSpeakers holds the students of a class who never wait, because they come from the stage, possibly on a new connection.

@@ -220,6 +220,10 @@ func (p *Participant) addLifecycleStatus(now timeline.Instant, status *Status) {
 	status.Lifecycle.IsExclusionPending = p.evidence.exclusionAt != 0 && !isRecent(now, p.evidence.exclusionAt) && p.dismissal == 0
 	status.Lifecycle.RevealIndex = p.getRevealIndex()
 	status.HasQuorum, status.HasGrant = isRecent(now, p.evidence.quorumAt), p.handoff.holder.Grant != 0
+	if p.IsWaitingForRelay() {
+		// A full relay's heartbeats are further apart than evidenceTimeout.
+		status.HasQuorum = stream.GetSource(p.routes.selector.GetPrimary()).GetHeartbeat().HasQuorum
+	}
 }
 
 // SetProxiedAudience makes a moderator's participant count as viewerCount students, of whom at most onTimeCount are on time.

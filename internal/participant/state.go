@@ -33,7 +33,11 @@ func (m *hearingMeter) update(now timeline.Instant, missedCount uint32, isStalle
 
 // reportState sends the mutes and the student's presence, and requests the missing pages.
 func (p *Participant) reportState(now timeline.Instant) {
-	source := p.routes.getSource()
+	source, isWaiting := p.routes.getSource(), p.IsWaitingForRelay()
+	if isWaiting {
+		// A full relay counts the student, and sends the board's pages.
+		source = stream.GetSource(p.routes.selector.GetPrimary())
+	}
 	var audience wire.Audience
 	p.sendMutes()
 	if !p.isTeacher() && source != nil {
@@ -41,13 +45,9 @@ func (p *Participant) reportState(now timeline.Instant) {
 		if p.config.Identity.Role == link.RoleStudent {
 			audience.ViewerCount, audience.OnTimeCount = 1, 1
 		}
-		if !p.hearing.update(now, p.player.GetMissedFrameCount(), source.GetHeartbeatAge(now) > stream.MaxAudioAge) {
+		if !p.hearing.update(now, p.player.GetMissedFrameCount(), isWaiting || source.GetHeartbeatAge(now) > stream.MaxAudioAge) {
 			audience.OnTimeCount = 0
 		}
-	}
-	if p.IsWaitingForRelay() {
-		// A full relay sends the board's pages.
-		source = stream.GetSource(p.routes.selector.GetPrimary())
 	}
 	p.upstream.ReportState(source, audience, false)
 }

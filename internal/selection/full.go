@@ -1,5 +1,7 @@
 package selection
 
+import "zuhra.academy/classroom/internal/timeline"
+
 // IsPrimaryFull reports whether this node waits for media at a primary that answers, but has no CPU time for it.
 func (s *Selector) IsPrimaryFull() bool {
 	return s.primary != nil && s.primary.defects&(isFull|isDown) == isFull
@@ -11,11 +13,32 @@ func (s *Selector) CanDialsWait() bool {
 	return s.primary != nil && !s.isPrimaryLate && s.primary.defects&(isDown|isInOtherTier|isDraining) == 0
 }
 
-// mustWaitAtChallenger reports whether the best other parent is full, and the failed primary has no connection or is a core that
-// no longer serves this student. A full parent sends no heartbeats, by which it could otherwise take over. A shorter silence is no
-// reason to give up a relay that serves this viewer.
+// mustWaitAtChallenger reports whether the best other parent is full, and the primary has no connection, is a core that no longer
+// serves this student, or has lacked a path to the teacher for fullRelayHoldTime. A shorter failure is no reason to give up a relay
+// that serves this viewer, or a position in its list.
 func (s *Selector) mustWaitAtChallenger() bool {
-	return s.challenger.defects&isFull != 0 && (!s.primary.observed.IsOpen || s.primary.Tier != s.conditions.Tier)
+	if s.challenger.defects&isFull == 0 {
+		return false
+	}
+	primary := &s.primary.observed
+	if s.primary.defects >= isDown && (!primary.IsOpen || s.primary.Tier != s.conditions.Tier) {
+		return true
+	}
+	// A full parent is observed only once for each ping, so both must have been observed again.
+	confirmedAt := s.cutOffSince.Add(fullRelayHoldTime)
+	return s.cutOffSince != 0 && s.challenger.observed.HeartbeatAt > confirmedAt &&
+		(primary.ActiveSince != 0 || primary.RepeatedAt > confirmedAt)
+}
+
+// isPrimaryCutOff reports whether the primary answers, but lacks a path to the teacher that a full challenger has.
+func (s *Selector) isPrimaryCutOff(now timeline.Instant) bool {
+	primary, challenger := s.primary, s.challenger
+	if challenger == nil || challenger.defects&(isFull|isStale|isDown) != isFull || !challenger.hasHeartbeatWithin(now, observationPeriod) {
+		return false
+	}
+	// After a fault above both, the challenger's next answer still has a heartbeat that is new to this node.
+	isBehind := challenger.observed.Heartbeat.Time.Sub(primary.observed.Heartbeat.Time).Abs() > maxLag
+	return primary.observed.IsResponsive && (primary.defects&isStale != 0 || primary.defects&isDown != 0 && isBehind)
 }
 
 // isTrialFutile reports whether the primary is only late for its overload, and the challenger would make this viewer wait. The trials

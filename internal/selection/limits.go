@@ -12,6 +12,8 @@ const (
 	firstComparisonPeriod = 1500 * time.Millisecond
 	// maxLag exceeds a relay's tick plus the difference between the delays of two healthy paths.
 	maxLag = 400 * time.Millisecond
+	// fullRelayHoldTime replaces maxLag and Conditions.MaxAge for a full relay, which may read its own input that late.
+	fullRelayHoldTime = time.Second
 	// drainedQueueDelay exceeds the jitter of both directions, and leaves room for a handshake below maxLag.
 	drainedQueueDelay = 150 * time.Millisecond
 	// observationPeriod is the time in which a live node is heard on any usable link, even if it is idle. A heartbeat

@@ -40,7 +40,7 @@ func (n *fakeNode) Close() { n.isDialed = false }
 
 func (n *fakeNode) advance(now timeline.Instant, isActive bool) {
 	o := &n.observation
-	if !isActive || !o.IsOpen {
+	if !isActive || !o.IsOpen || o.State.IsFull {
 		o.ActiveSince = 0
 	} else if o.ActiveSince == 0 {
 		o.ActiveSince = now

@@ -93,8 +93,12 @@ func (s *Selector) hasMissedHeartbeats(now timeline.Instant, p *Parent, best *ev
 // findDefects assumes the best of a parent without a recent heartbeat. A trial then corrects that.
 func (s *Selector) findDefects(now timeline.Instant, p *Parent, best *evidence) defects {
 	o := &p.observed
-	isCutOff := p.failedAt != 0 && o.HeartbeatAt <= p.failedAt || o.RepeatedAt.Sub(o.HeartbeatAt) > s.conditions.MaxAge
-	found := includeIf(!o.IsResponsive || isCutOff && !o.State.IsFull, isDown) |
+	hasFailed, maxAge, lagLimit := p.failedAt != 0 && o.HeartbeatAt <= p.failedAt, s.conditions.MaxAge, maxLag
+	if o.State.IsFull {
+		// It owes a heartbeat only in answer to a ping.
+		hasFailed, maxAge, lagLimit = false, fullRelayHoldTime, fullRelayHoldTime
+	}
+	found := includeIf(!o.IsResponsive || hasFailed || o.RepeatedAt.Sub(o.HeartbeatAt) > maxAge, isDown) |
 		includeIf(p.Tier != s.conditions.Tier, isInOtherTier) |
 		includeIf(o.State.IsDraining, isDraining) |
 		includeIf(o.State.IsFull, isFull)
@@ -103,7 +107,7 @@ func (s *Selector) findDefects(now timeline.Instant, p *Parent, best *evidence) 
 	}
 	heartbeat := o.Heartbeat
 	// The far side of a partition can have a class clock that is ahead, which is no reason to leave the teacher.
-	isLagging := best.getLag(p) > maxLag && (!best.isStale || s.lacksTeacher(heartbeat))
+	isLagging := best.getLag(p) > lagLimit && (!best.isStale || s.lacksTeacher(heartbeat))
 	return found |
 		includeIf(isLagging || heartbeat.HopCount > s.config.MaxHopCount, isDown) |
 		includeIf(s.lacksTeacher(heartbeat), isStale) |

@@ -99,6 +99,8 @@ type Selector struct {
 	leadingSince, failingSince, lacksQuorumSince timeline.Instant
 	// betterPathSince is leadingSince for what the heartbeats report, which no burst of loss interrupts.
 	betterPathSince timeline.Instant
+	// cutOffSince is the start of isPrimaryCutOff, or 0.
+	cutOffSince timeline.Instant
 
 	dialer
 }
@@ -275,10 +277,11 @@ func (s *Selector) evaluateParents(now timeline.Instant) {
 	s.rankParents(now)
 	challenger := s.findBest(func(p *Parent) bool { return p != s.primary })
 	if challenger != s.challenger {
-		s.challenger, s.leadingSince, s.betterPathSince = challenger, 0, 0
+		s.challenger, s.leadingSince, s.betterPathSince, s.cutOffSince = challenger, 0, 0, 0
 	}
 	updateStart(&s.betterPathSince, now, challenger != nil && challenger.defects&^isDown < s.primary.defects&^isDown)
 	updateStart(&s.failingSince, now, s.isPrimaryLate || !s.isUsable(s.primary))
+	updateStart(&s.cutOffSince, now, s.isPrimaryCutOff(now))
 	updateStart(&s.lacksQuorumSince, now, s.primary.defects&lacksQuorum != 0)
 	state := s.findState(now)
 	if state != s.state {
@@ -289,10 +292,9 @@ func (s *Selector) evaluateParents(now timeline.Instant) {
 
 func (s *Selector) findState(now timeline.Instant) State {
 	primary, challenger := s.primary, s.challenger
-	isBetter := challenger != nil && challenger.defects < isDown &&
-		(challenger.defects < primary.defects || challenger.defects == primary.defects && s.isMoveTarget(challenger))
+	isBetter := challenger != nil && s.isChallengerBetter()
 	switch {
-	case isBetter && primary.defects >= isDown && (s.isChallengerAhead(now) || s.mustWaitAtChallenger()):
+	case isBetter && s.isFailoverNeeded(now):
 		return StateFailingOver
 	case isBetter && primary.defects < isDown && (s.failingSince == 0 || s.isUsable(challenger) || s.areBothStale()):
 		return StateMoving
@@ -303,6 +305,23 @@ func (s *Selector) findState(now timeline.Instant) State {
 	default:
 		return StateSuspecting
 	}
+}
+
+func (s *Selector) isChallengerBetter() bool {
+	primary, challenger := s.primary.defects, s.challenger.defects
+	if primary&challenger&isFull != 0 {
+		// For a lesser defect, a trial would only lengthen the other relay's list.
+		primary, challenger = primary&unusableDefects, challenger&unusableDefects
+	}
+	return challenger < isDown && (challenger < primary || challenger == primary && s.isMoveTarget(s.challenger))
+}
+
+// isFailoverNeeded applies to a challenger that is better than the primary.
+func (s *Selector) isFailoverNeeded(now timeline.Instant) bool {
+	if s.challenger.defects&isFull != 0 {
+		return s.mustWaitAtChallenger()
+	}
+	return s.primary.defects >= isDown && s.isChallengerAhead(now)
 }
 
 func (s *Selector) canReplacePrimary(p *Parent) bool {
@@ -369,7 +388,7 @@ func (s *Selector) replacePrimary(now timeline.Instant) {
 	}
 	s.primary, s.challenger = s.challenger, s.primary
 	s.state, s.isPrimaryLate, s.leadingSince, s.failingSince, s.lacksQuorumSince = StateSteady, false, 0, 0, 0
-	s.moveTarget, s.moveAt, s.betterPathSince = nil, 0, 0
+	s.moveTarget, s.moveAt, s.betterPathSince, s.cutOffSince = nil, 0, 0, 0
 }
 
 func getBurstAllowance(lossRate float64) time.Duration {

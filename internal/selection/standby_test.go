@@ -26,7 +26,7 @@ func TestFormerSpeakerWaitsAtAFullRelayOnceTheCoresStopServing(t *testing.T) {
 	n.runFor(2 * time.Second)
 	n.expectPrimary(11)
 	for _, relay := range []*fakeNode{n.nodes[1], n.nodes[2]} {
-		relay.lacksPath, relay.state.IsFull = true, true
+		relay.state.IsFull = true
 	}
 	n.runFor(5 * time.Second)
 	n.nodes[11].lacksPath, n.nodes[12].lacksPath, n.nodes[13].lacksPath = true, true, true

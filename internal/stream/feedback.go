@@ -136,7 +136,8 @@ func (s *Session) detectTimeouts(now timeline.Instant) {
 		timeout += MaxAudioAge
 	}
 	sentBefore := now.Add(-timeout - wire.LazyAckDelay)
-	if overdueBefore := now.Add(-timeout - wire.ImmediateAckDelay); now < s.immediateAckUntil && s.immediateAckSince < overdueBefore {
+	overdueBefore := now.Add(-timeout - wire.ImmediateAckDelay)
+	if s.Policy.IsPeerWaiting || now < s.immediateAckUntil && s.immediateAckSince < overdueBefore {
 		sentBefore = overdueBefore
 	}
 	for s.timeoutCursor = s.sent.ClampIndex(s.timeoutCursor); s.timeoutCursor != s.sent.End(); s.timeoutCursor++ {
@@ -151,6 +152,9 @@ func (s *Session) detectTimeouts(now timeline.Instant) {
 // isPeerAbsent reports whether the peer has been silent for longer than any burst. It may have moved to another
 // connection over the same link, or its link may have a queue of seconds, so repairs would only fill that link.
 func (s *Session) isPeerAbsent(now timeline.Instant) bool {
+	if s.Policy.IsPeerWaiting {
+		return s.HasLostUplink(now)
+	}
 	// A core is heard every 20 ms, and a publisher needs its uplink to reach the next one.
 	hasLostCore := s.Policy.IsPublisher && s.HasLostUplink(now) && s.timeoutCursor != s.sent.Start()
 	return s.GetSilence(now) > MaxAudioAge || hasLostCore || !s.Policy.IsProvisioned && s.host.hasLostInput(now)

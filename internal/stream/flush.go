@@ -137,7 +137,10 @@ func (s *Session) Flush(now timeline.Instant, annotations Annotations) {
 		s.resumeAt = s.resumeAt.Add(tickTolerance)
 	}
 	c.selectBatch()
-	c.selectAnnotations(annotations)
+	// A full relay has no time for a send that has only a heartbeat.
+	if !s.Policy.IsPeerWaiting || c.datagramCount > 0 || s.pingSize > 0 || s.IsAckDue(now) {
+		c.selectAnnotations(annotations)
+	}
 
 	w := batchWriter{session: s, now: now, usesDeltas: c.isLossy || s.blocks.End() == 0 && s.Policy.Tick > 0}
 	if s.MayHaveSmallMTU() {
@@ -161,7 +164,7 @@ func (s *Session) Flush(now timeline.Instant, annotations Annotations) {
 
 func (s *Session) newScheduler(now timeline.Instant) scheduler {
 	isLossy := s.IsLossy()
-	if isLossy || s.Policy.IsUrgent || s.Policy.IsProvisioned && !s.Policy.HasLazyAcks || s.pingSize > 0 {
+	if isLossy || s.Policy.IsUrgent || s.Policy.IsProvisioned && !s.Policy.HasLazyAcks || s.pingSize > 0 || s.Policy.IsPeerWaiting {
 		s.requestImmediateAcks(now)
 	}
 	s.Path.AvoidsQueue = s.Policy.IsUrgent
@@ -175,8 +178,10 @@ func (s *Session) newScheduler(now timeline.Instant) scheduler {
 		tick, budget = period, min(period-period/8, maxBudget)
 	}
 	roundTrip, queueDelay := s.Path.GetRoundTripTime()+s.Path.GetVariation(), s.Path.GetQueueDelay(now)
+	// On a clean link, a full relay's late visit to a waiting child is no reason for a further send.
+	isRepairing := now < s.immediateAckUntil && (isLossy || !s.Policy.IsPeerWaiting)
 	return scheduler{session: s, spareTime: budget - queueDelay, flushPlan: flushPlan{
-		now: now, lossRate: s.Path.Loss.GetRate(), isLossy: isLossy, isRepairing: now < s.immediateAckUntil,
+		now: now, lossRate: s.Path.Loss.GetRate(), isLossy: isLossy, isRepairing: isRepairing,
 		tick: tick, oneWay: s.Path.GetOneWayDelay() + queueDelay, round: roundTrip + queueDelay + 2*wire.ImmediateAckDelay,
 	}}
 }

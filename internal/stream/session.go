@@ -34,6 +34,9 @@ type Policy struct {
 	// HasLazyAcks marks a provisioned link to a relay, which has a second parent and most of a second for a
 	// repair. Its keepalives carry the acknowledgements until it sees a gap (journal/node-link-pacing.md).
 	HasLazyAcks bool
+	// IsPeerWaiting marks a child that waits at a full relay, and so pings only as a standby does. Sends to it are so far apart
+	// that a lazy acknowledgement would save no datagram.
+	IsPeerWaiting bool
 	// IsProvisioned marks a link between nodes, which is not paced.
 	IsProvisioned bool
 	// IsInProcess marks a link between two workers of one relay, whose datagrams use no bandwidth.

@@ -455,6 +455,9 @@ func (s *Session) getKeepaliveInterval() time.Duration {
 // HasLostUplink reports whether a parent has missed so many datagrams of an active child that the path
 // may work in one direction only.
 func (s *Session) HasLostUplink(now timeline.Instant) bool {
+	if s.Policy.IsPeerWaiting {
+		return s.GetSilence(now) > standbyPingInterval+idleResponseTimeout
+	}
 	// A link between nodes looks lossy only because an earlier partition has ended.
 	if s.IsLossy() && !s.Policy.IsProvisioned {
 		return s.GetSilence(now) > 3*lazyKeepaliveInterval

@@ -199,8 +199,8 @@ func (f *Feed) queueEvents(now timeline.Instant) {
 		case age <= stream.MaxAudioAge:
 			f.session.QueueChunk(stream.EventQueue, f.getEventChunk(first), origin)
 			f.nextEvent++
-		case age <= maxJoinEventAge && f.session.GetQueueLength(stream.StageAudioQueue) > 0:
-			// No speaker plays before the events that follow a joiner's snapshot.
+		case age <= maxJoinEventAge && (f.IsStateOnly || f.session.GetQueueLength(stream.StageAudioQueue) > 0):
+			// No speaker plays before the events that follow a joiner's snapshot. A waiting student's events age in each tick.
 			f.session.QueueChunk(stream.EventQueue, f.takeOldEvents(), origin)
 		default:
 			f.session.QueueChunk(stream.CatchUpQueue, f.takeOldEvents(), stream.OriginBulk)
