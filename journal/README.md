@@ -669,4 +669,8 @@ Decisions:
 - [K312: A recorder removed heard speech from a bucket before its unmute was there](k312-unmute-written-late.md)
 - [K317: A cut-off relay whose clock had jumped refused a timely quiz answer](k317-cut-off-relay-with-a-jumped-clock.md)
 - [K316: The first half second of an encoder's sound was lost](k316-initial-burst.md)
+- [K318: A rollback of the gateways' addresses cut the enrolled nodes off](k318-rollback-of-gateway-addresses.md)
+- [K319: A gateway that had missed a deletion kept the revoked gateway](k319-gateway-misses-a-deletion.md)
+- [K320: `status` failed if a gateway dialed another at an address of its own](k320-own-address-for-a-gateway.md)
+- [K321: A new gateway with a used node ID was revoked for good](k321-new-gateway-with-a-used-id.md)
 - [Runs and details that left the manual after 4a4d6b9f](manual-details-4a4d6b9f.md)

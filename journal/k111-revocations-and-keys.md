@@ -35,30 +35,31 @@ has probed it, and a capture lists none.
 
 **Cause.** A node asked one gateway for as long as that answered. A forged revision also made it ignore every honest update.
 
-**Fix.** Each second a node also asks one of the other gateways, in turn. Once it learns that a gateway is deleted, it replaces its roster with that of a gateway
-that has just read the directory, whatever the revision (`TestStolenGatewayCannotWithholdItsRevocationFromARelay`).
+**Fix.** Each second a node also asks one of the other gateways, in turn, and lists the gateways that it admits. If one of those is revoked, the answer is the whole roster,
+which a node takes whatever its revision (`TestStolenGatewayCannotWithholdItsRevocationFromARelay`).
 
 **Cost.** One more small request a second, and a mesh connection from each node to every gateway. Each node loads the whole roster once when a gateway is revoked.
 
-## A gateway revoked the other gateways
+**Still open.** A stolen gateway can send a roster that revokes the others first (`TestStolenGatewayCannotRevokeTheOthersAtANode`, an expected failure). Any gateway may revoke any other, so a node
+that hears "A is revoked" from B, and the reverse from A, cannot tell which is stolen. Signatures of the floor nodes would not help, because the thief can commit its revocation there too.
+Only the operator can decide, so a fix needs revocations that `ca.key` has signed, and thus another procedure than deleting an entry.
 
-**Found by** a review of the previous fix. A stolen gateway sent a node a roster that revoked the others, so the node never heard of the thief's own revocation.
-For an enrolled node it was enough to omit their records, or to change their addresses.
+## The attempt with a signed list, which was undone
 
-**Cause.** Any gateway may write the roster. A node that hears "A is revoked" from B, and the reverse from A, cannot tell which is stolen. Signatures of the floor nodes
-would not help, because the thief can commit its revocation there too. Only the operator can decide.
+**What it did.** In d7a0a7c4, `classroom export` signed the gateways of the cluster file, with their addresses, with `ca.key`. Nodes took their gateways from these lists, and
+the roster had no say. The list with the latest issue time gave the addresses, and a list that followed a gateway's addition and lacked it deleted it for good.
+The expected failure passed, also against an omitted or a redirected record.
 
-**Fix.** `classroom export` signs the gateways of the cluster file, with their addresses, with `ca.key`. A gateway that runs in the cluster directory signs them itself.
-Gateways pass these lists to each other and to every node, outside the directory. A node's gateways are those of the lists and of its own file, and the roster has no say.
-A list that follows a gateway's addition and lacks it deletes it for good, by [the rule of `last_node_id`](k221-old-file-revokes-added-nodes.md). A node keeps each list
-that no newer one supersedes, so a later export of an old file readmits nobody. The enrolment's reply has the lists in place of its unsigned gateways.
+**Why it was undone.** It caused [K318](k318-rollback-of-gateway-addresses.md), [K319](k319-gateway-misses-a-deletion.md), [K320](k320-own-address-for-a-gateway.md) and
+[K321](k321-new-gateway-with-a-used-id.md). K318 and K321 needed only an operator's ordinary procedure, and this bug needs a stolen gateway. No release had the list.
 
-**Tests.** `TestStolenGatewayCannotRevokeTheOthersAtANode`, `TestOnlyTheAuthorityChangesTheGatewaysOfANode`, `TestGatewayListsGiveTheSameGatewaysInAnyOrderOfArrival` and
-`TestGatewayReportsADeletionThatNoExportHasSigned`. The thief in the test with real processes now revokes the honest gateway too.
+**Rejected on paper: a signed list that only names deletions.**
 
-**Rejected on paper.** A signature on each revocation in the roster leaves the omitted and the redirected record, and `export` does not know which entries a file has lost.
-If only the newest list counted, an export of an old file would readmit the thief.
+- After a rollback the oldest export is the right one, so no order of signed lists can choose an address or a role. The roster must, and a thief can then still omit or redirect
+  the honest gateways at an enrolled node. Only nodes with those gateways in their own file would gain.
+- `export` does not know which entries a file has lost, and `add` overwrites the certificate of a deleted node whose name it reuses. It would need a record of all certificates,
+  which a restored cluster directory lacks in part.
+- A gateway that is deleted in a machine's own copy of the file, without an export, would stay admitted at the nodes that have not reloaded.
 
-**Cost and limits.** An export for a gateway needs `ca.key`. A cluster file that is copied to a gateway without an export changes no other node's gateways, and `status` reports that.
-Each gateway sends each other one its lists every second, and a node's requests have 9 bytes for each list in place of 34 for each gateway.
-Until its deletion, a stolen gateway keeps its other rights in the directory: it can revoke the other roles' nodes, enrol nodes, delete classes, and make `member list` show a working gateway as revoked.
+**Left to try.** Signed deletions that reach a node outside its view of the roster, such as from every address at which it has ever known a gateway.
+`cmd/classroom/gateway_procedures_test.go` has the procedures that any fix must keep.

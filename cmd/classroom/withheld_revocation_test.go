@@ -22,11 +22,12 @@ func TestStolenGatewayCannotWithholdItsRevocationFromARelay(t *testing.T) {
 		IsCurrent bool               `cbor:"1,keyasint"`
 		Update    *membership.Update `cbor:"2,keyasint"`
 	}
+	// No later roster has a higher revision.
+	forged := membership.Roster{Version: membership.Version{Revision: 1 << 63}}
+	reply := floor.EncodeBody(&syncMessage{true, &membership.Update{Roster: forged}})
+
 	cluster, stolen := startTwoGatewayCluster(t)
 	honest, relay := cluster.Config.GetNodes(config.RoleGateway)[0], cluster.Config.GetNodes(config.RoleRelay)[0]
-	// No later roster has a higher revision.
-	forged := membership.Roster{Version: membership.Version{Revision: 1 << 63}, RevokedCertificates: [][32]byte{honest.Fingerprint}}
-	reply := floor.EncodeBody(&syncMessage{true, &membership.Update{Roster: forged}})
 	waitForOutput(t, cluster, "member list", stolen.Name+` .* active`)
 	requireSuccess(t, cluster.KillNode(stolen.ID))
 	secrets := requireValue(cluster.Config.LoadSecrets(stolen))

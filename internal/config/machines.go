@@ -188,25 +188,15 @@ func ExportMachine(path, machine, directory string) ([]Node, error) {
 		}
 	}
 	if slices.ContainsFunc(nodes, func(n Node) bool { return n.Role == RoleGateway }) {
-		if err := cluster.exportGatewayFiles(secretsDirectory); err != nil {
+		ownKeys, err := cluster.readOwnTokenKeys()
+		if err == nil {
+			err = writePEMFile(filepath.Join(secretsDirectory, ownTokenKeyFile), pemPublicKey, ownKeys)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
 	return nodes, ReplaceFile(filepath.Join(directory, FileName), data, 0o644)
-}
-
-// exportGatewayFiles writes to directory what a gateway gets in place of the operator's private keys.
-func (c *Cluster) exportGatewayFiles(directory string) error {
-	ownKeys, err := c.readOwnTokenKeys()
-	if err != nil {
-		return err
-	}
-	list, err := c.loadGatewayList()
-	if err != nil {
-		return err
-	}
-	return errors.Join(writePEMFile(filepath.Join(directory, ownTokenKeyFile), pemPublicKey, ownKeys),
-		writePEMFile(filepath.Join(directory, gatewayListFile), pemGatewayList, [][]byte{list}))
 }
 
 // removeForeignSecrets deletes the keys that an earlier export left in directory, and that none of nodes needs, also those that the

@@ -36,7 +36,7 @@ func TestAddedMachineIsExportedWithOnlyItsOwnSecrets(t *testing.T) {
 	}
 	for machine, expected := range map[string][]string{
 		"nat": {"ca.crt", "relay-2.pem", "ticket.key"},
-		"six": {"ca.crt", "core-3.pem", "gateway-2.pem", "gateways.list", "ticket.key", "token.own.pub", "token.pub"},
+		"six": {"ca.crt", "core-3.pem", "gateway-2.pem", "ticket.key", "token.own.pub", "token.pub"},
 	} {
 		output := t.TempDir()
 		nodes := requireValue(ExportMachine(path, machine, output))

@@ -109,27 +109,12 @@ func ValidateEnrolledNode(described *membership.Description) error {
 	return ValidateDescription(described)
 }
 
-// IsRevoked reports whether node, which is one of c, is revoked. Only lists can revoke a gateway, and only roster any other node.
-func (c *Cluster) IsRevoked(node *Node, roster *membership.Roster, lists membership.GatewayLists) bool {
-	if node.Role == RoleGateway {
-		return lists.IsDeleted(c.DescribeGateway(node))
-	}
-	return roster.IsCertificateRevoked(node.Fingerprint)
-}
-
-// MergeRoster returns c with the gateways of lists and the active members of roster that it lacks, the oldest first, but without the
-// fixed ones that admitsFixedNode denies. The gateways of roster count only while lists is empty. It omits the revoked nodes of c,
-// except self. A node of c that has registered another public media address gets both of its own media addresses.
-func (c *Cluster) MergeRoster(
-	roster *membership.Roster, lists membership.GatewayLists, self link.NodeID, admitsFixedNode func(link.NodeID) bool,
-) *Cluster {
+// MergeRoster returns c with the active members of roster that it lacks, the oldest first, but without the fixed ones that
+// admitsFixedNode denies. It omits the nodes of c whose certificates roster has revoked, except self. A node of c that has registered
+// another public media address gets both of its own media addresses.
+func (c *Cluster) MergeRoster(roster *membership.Roster, self link.NodeID, admitsFixedNode func(link.NodeID) bool) *Cluster {
 	merged, indexes := c.Clone(), make(map[link.NodeID]int, len(c.Nodes))
-	merged.Nodes = slices.DeleteFunc(merged.Nodes, func(n Node) bool { return n.ID != self && c.IsRevoked(&n, roster, lists) })
-	for _, gateway := range lists.ListGateways() {
-		if merged.GetNode(gateway.ID) == nil && admitsFixedNode(gateway.ID) {
-			merged.Nodes = append(merged.Nodes, ConvertMember(&membership.Member{ID: gateway.ID, Description: gateway.Description}))
-		}
-	}
+	merged.Nodes = slices.DeleteFunc(merged.Nodes, func(n Node) bool { return n.ID != self && roster.IsCertificateRevoked(n.Fingerprint) })
 	for index := range merged.Nodes {
 		indexes[merged.Nodes[index].ID] = index
 	}
@@ -137,7 +122,7 @@ func (c *Cluster) MergeRoster(
 	for position := range roster.Members {
 		member := &roster.Members[position]
 		switch index, isListed := indexes[member.ID]; {
-		case member.Status != membership.StatusActive || member.Role == string(RoleGateway) && len(lists) > 0:
+		case member.Status != membership.StatusActive:
 		case isListed:
 			node, public := &merged.Nodes[index], parseAddress(member.PublicMediaAddress)
 			if node.Fingerprint == member.Fingerprint && node.Role == Role(member.Role) && node.GetPublicMediaAddress() != public {

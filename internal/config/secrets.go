@@ -18,7 +18,6 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/auth"
-	"zuhra.academy/classroom/internal/membership"
 )
 
 // Files in the secrets directory. A node's own file holds its certificate and private key.
@@ -55,8 +54,6 @@ type Secrets struct {
 	PublicCertificate           *tls.Certificate
 	// WebhookKeys sign a gateway's webhooks.
 	WebhookKeys [][]byte
-	// GatewayList is nil except on a gateway.
-	GatewayList *membership.GatewayList
 }
 
 // GetTokenKeyDigest identifies the set of keys that verify tokens, or is empty without one.
@@ -117,7 +114,11 @@ func (c *Cluster) LoadSecrets(node *Node) (*Secrets, error) {
 		return nil, fmt.Errorf("%s was exported for a machine without a gateway or core; export this machine again", ticketKeyFile)
 	}
 	if node.Role == RoleGateway {
-		if err := c.loadGatewaySecrets(secrets); err != nil {
+		secrets.TokenKeys, secrets.ForeignTokenKeys, err = c.loadTokenKeys()
+		if err == nil {
+			secrets.WebhookKeys, err = c.loadWebhookKeys()
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -128,22 +129,6 @@ func (c *Cluster) LoadSecrets(node *Node) (*Secrets, error) {
 		}
 	}
 	return secrets, nil
-}
-
-func (c *Cluster) loadGatewaySecrets(secrets *Secrets) (err error) {
-	secrets.TokenKeys, secrets.ForeignTokenKeys, err = c.loadTokenKeys()
-	if err != nil {
-		return err
-	}
-	secrets.WebhookKeys, err = c.loadWebhookKeys()
-	if err != nil {
-		return err
-	}
-	signed, err := c.loadGatewayList()
-	if err == nil {
-		secrets.GatewayList, err = OpenGatewayList(secrets.AuthorityCertificate, signed)
-	}
-	return err
 }
 
 // LoadAuthorityPool reads the certificate to which those of the nodes chain.

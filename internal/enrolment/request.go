@@ -45,9 +45,11 @@ type Reply struct {
 	// Chain is the result of auth.IssueMemberChain, and Authority the cluster's ca.crt, all in DER.
 	Chain     [][]byte `json:"chain,omitempty"`
 	Authority []byte   `json:"authority,omitempty"`
-	// GatewayLists holds each membership.GatewayList.Signed that the answering gateway has.
-	GatewayLists [][]byte     `json:"gateway_lists,omitempty"`
-	Floor        config.Floor `json:"floor,omitzero"`
+	// Gateways holds those of the answering gateway's cluster file.
+	Gateways []membership.Member `json:"gateways,omitempty"`
+	// Revision is that of its roster.
+	Revision uint64       `json:"revision,omitempty"`
+	Floor    config.Floor `json:"floor,omitzero"`
 }
 
 func (r *Request) getSignedBytes() []byte { return append([]byte(signaturePrefix), r.Statement...) }

@@ -8,6 +8,7 @@ import (
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/enrolment"
 	"zuhra.academy/classroom/internal/membership"
 )
@@ -67,7 +68,10 @@ func (g *Gateway) enrolNode(ctx context.Context, request enrolment.Request) (rep
 	}
 	cluster, secrets := g.layout.Load().cluster, g.config.Secrets
 	reply = enrolment.Reply{ID: member.ID, Authority: secrets.AuthorityCertificate, Floor: cluster.Floor}
-	reply.GatewayLists = g.config.Members.GetGatewayLists().SelectSigned()
+	reply.Revision = g.config.Members.GetRoster().Revision
+	for _, node := range cluster.GetNodes(config.RoleGateway) {
+		reply.Gateways = append(reply.Gateways, membership.Member{ID: node.ID, Description: node.GetDescription()})
+	}
 	reply.Chain, err = auth.IssueMemberChain(&secrets.Certificate, member.ID, member.Role, publicKey, g.config.Clock.GetTime())
 	return reply, err
 }

@@ -26,9 +26,24 @@ func (r *Roster) NewUpdate(known Version) *Update {
 	return update
 }
 
+// NewAuditedUpdate is NewUpdate, but returns the whole roster if the follower admits a gateway whose certificate is revoked.
+func (r *Roster) NewAuditedUpdate(known Version, admittedGateways [][32]byte) *Update {
+	if slices.ContainsFunc(admittedGateways, r.IsCertificateRevoked) {
+		return &Update{Roster: *r}
+	}
+	return r.NewUpdate(known)
+}
+
+// isOutdatedBy trusts a revocation more than a revision, which a stolen gateway can raise.
+func (r *Roster) isOutdatedBy(update *Update) bool {
+	isMissing := func(fingerprint [32]byte) bool { return !r.IsCertificateRevoked(fingerprint) }
+	return update.Roster.Revision > r.Revision ||
+		update.BaseRevision == 0 && slices.ContainsFunc(update.Roster.RevokedCertificates, isMissing)
+}
+
 // ApplyUpdate returns the roster that update describes. It returns r if update is nil, is not newer, or builds on changes that r lacks.
 func (r *Roster) ApplyUpdate(update *Update) *Roster {
-	if update == nil || update.Roster.Revision <= r.Revision {
+	if update == nil || !r.isOutdatedBy(update) {
 		return r
 	}
 	next := update.Roster

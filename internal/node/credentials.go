@@ -47,10 +47,6 @@ func (p *process) findMembershipProblems() (problems []string) {
 		problems = append(problems, fmt.Sprintf("the cluster file lists %s, whose certificate is revoked; "+
 			"distribute the current file, or delete the entry and add a new node", name))
 	}
-	if !current.file.MatchesGatewayList(current.ownGatewayList) {
-		problems = append(problems, "gateways.list has other gateways than the cluster file, and the other nodes follow the list; "+
-			"export this machine from the cluster directory")
-	}
 	if p.secrets.Tickets.GetGeneration() < current.roster.KeyGeneration {
 		problems = append(problems, "ticket.key is older than one that a gateway has loaded, so enrolled nodes get no keys there")
 	}

@@ -117,9 +117,14 @@ func runEnrolledOnce(ctx context.Context, e *enrolledNode) (err error) {
 	return nil
 }
 
-// getFileSettings stands in for the cluster file.
-func (e *enrolledNode) getFileSettings() fileSettings {
-	return fileSettings{file: &config.Cluster{Floor: e.reply.Load().Floor}}
+// getFileSettings stands in for the cluster file. The gateways of the last reply apply until roster is as new as that.
+func (e *enrolledNode) getFileSettings(roster *membership.Roster) fileSettings {
+	reply := e.reply.Load()
+	file := &config.Cluster{Floor: reply.Floor}
+	for index := 0; index < len(reply.Gateways) && roster.Revision < reply.Revision; index++ {
+		file.Nodes = append(file.Nodes, config.ConvertMember(&reply.Gateways[index]))
+	}
+	return fileSettings{file: file}
 }
 
 // waitForMembership returns once an enrolled node has the ticket keys and its own record, from its cache or from a gateway.

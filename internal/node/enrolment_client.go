@@ -163,7 +163,7 @@ func (p *process) maintainEnrolment(ctx context.Context) error {
 			return errIdentityChanged
 		default:
 			// The reply may name other gateways.
-			p.addGatewayLists(e.identity.Reply.GatewayLists...)
+			sendSignal(p.members.Changes)
 		}
 		if e.getCertificateAge(p.clock) > renewalAge {
 			e.firstURLIndex++

@@ -27,9 +27,6 @@ type membershipCache struct {
 	// TicketKeys is set on an enrolled node.
 	TicketKeys         *auth.TicketKeys                 `cbor:"4,keyasint,omitzero"`
 	ListedCertificates map[auth.Fingerprint]link.NodeID `cbor:"580,keyasint,omitempty"`
-	// GatewayLists and NeedsRoster are those of the enrolment.Follower.
-	GatewayLists [][]byte `cbor:"581,keyasint,omitempty"`
-	NeedsRoster  bool     `cbor:"582,keyasint,omitempty"`
 }
 
 // loadCache returns an empty cache if the file is missing or damaged. A gateway then supplies its content again.
@@ -50,11 +47,9 @@ func (p *process) loadCache() *membershipCache {
 
 func (p *process) saveCache() {
 	current := p.settings.Load()
-	// NeedsRoster is read after the lists that set it, and before the roster that clears it.
-	lists, needsRoster := p.members.GetGatewayLists().SelectSigned(), p.members.NeedsRoster.Load()
 	cache := membershipCache{
 		Authority: auth.GetFingerprint(p.secrets.AuthorityCertificate), Roster: *p.members.GetRoster(), ListedRoles: current.listedRoles,
-		ListedCertificates: current.listedCertificates, GatewayLists: lists, NeedsRoster: needsRoster,
+		ListedCertificates: current.listedCertificates,
 	}
 	if p.enrolled != nil {
 		cache.TicketKeys = new(p.secrets.Tickets.EncodeKeys(true))

@@ -63,24 +63,19 @@ func (s *membershipService) handleRequest(from link.Address, _ uint8, message []
 		return false
 	}
 	p.queries.routes.contactTimes.Store(from.Node, time.Now())
-	roster, lists := p.members.GetRoster(), p.members.GetGatewayLists()
-	reply := syncReply{Update: roster.NewUpdate(request.Known), GatewayLists: lists.SelectSigned(request.GatewayListTimes...)}
+	update := p.members.GetRoster().NewAuditedUpdate(request.Known, request.Gateways)
 	if request.IsAudit {
-		if reply.Update != nil || len(reply.GatewayLists) > 0 {
-			p.mesh.GetPort(membershipPort).Send(from, floor.EncodeBody(&reply))
+		if update != nil {
+			p.mesh.GetPort(membershipPort).Send(from, floor.EncodeBody(&syncReply{Update: update}))
 		}
 		return true
 	}
-	reply.IsCurrent = s.recordRequest(sender, &request)
+	reply := syncReply{IsCurrent: s.recordRequest(sender, &request)}
 	if sender.Role == config.RoleGateway {
-		p.addGatewayLists(request.GatewayLists...)
 		return true
 	}
 	p.usage.addUsage(request.Usage...)
-	reply.Moves = s.planMoves(sender.ID)
-	if request.NeedsRoster && reply.IsCurrent {
-		reply.Update, reply.Roster = nil, p.members.GetRoster()
-	}
+	reply.Update, reply.Moves = update, s.planMoves(sender.ID)
 	if reply.IsCurrent && p.clock.IsSet() {
 		reply.UnixSeconds = uint32(p.clock.GetTime().Unix())
 	}
@@ -138,9 +133,7 @@ func (s *membershipService) recordRequest(sender *config.Node, request *syncRequ
 func (s *membershipService) shareContacts() time.Duration {
 	own := s.process.findUnregisteredDescription(s.registrar.GetRoster())
 	s.mutex.Lock()
-	message := floor.EncodeBody(&syncRequest{
-		Description: own, Contacts: s.liveness.TakeDirectContacts(), GatewayLists: s.process.members.GetGatewayLists().SelectSigned(),
-	})
+	message := floor.EncodeBody(&syncRequest{Description: own, Contacts: s.liveness.TakeDirectContacts()})
 	s.mutex.Unlock()
 	for _, other := range s.process.settings.Load().gateways {
 		if other.ID != s.process.self.ID {

@@ -29,12 +29,9 @@ type syncRequest struct {
 	Contacts []link.NodeID `cbor:"4,keyasint,omitempty"`
 	// Usage is what a core or relay has metered since it last sent any.
 	Usage []directory.Usage `cbor:"5,keyasint,omitempty"`
-	// GatewayListTimes is membership.GatewayLists.ListIssueTimes of a node. A gateway sends GatewayLists instead.
-	GatewayListTimes []int64  `cbor:"583,keyasint,omitempty"`
-	GatewayLists     [][]byte `cbor:"584,keyasint,omitempty"`
-	// NeedsRoster is enrolment.Follower.NeedsRoster.
-	NeedsRoster bool `cbor:"585,keyasint,omitempty"`
-	// IsAudit marks a request to another gateway than the one that the node follows. Its reply has only Update and GatewayLists.
+	// Gateways has the certificates of the gateways that the node admits. If one is revoked, it may have forged the node's roster.
+	Gateways [][32]byte `cbor:"581,keyasint,omitempty"`
+	// IsAudit marks a request to another gateway than the one that the node follows. Its reply has only an Update.
 	IsAudit bool `cbor:"582,keyasint,omitempty"`
 }
 
@@ -50,10 +47,6 @@ type syncReply struct {
 	UnixSeconds uint32 `cbor:"580,keyasint,omitempty"`
 	// RouteKey lets a recorder take a class from a relay, which cannot verify a route.
 	RouteKey *auth.RouteKey `cbor:"581,keyasint,omitzero"`
-	// GatewayLists holds values of membership.GatewayList.Signed.
-	GatewayLists [][]byte `cbor:"582,keyasint,omitempty"`
-	// Roster answers syncRequest.NeedsRoster in place of Update, if IsCurrent is set.
-	Roster *membership.Roster `cbor:"583,keyasint,omitzero"`
 }
 
 // syncState is a node's side of that exchange.
@@ -86,40 +79,10 @@ func (p *process) startMembership(stop, ctx context.Context) bool {
 	return true
 }
 
-// loadGatewayLists gives a starting node the lists of its cache, and then those of its files or its enrolment.
-func (p *process) loadGatewayLists(files fileSettings, cache *membershipCache) {
-	p.addGatewayLists(cache.GatewayLists...)
-	p.members.NeedsRoster.Store(cache.NeedsRoster)
-	if files.ownGatewayList != nil {
-		p.addGatewayLists(files.ownGatewayList.Signed)
-	} else if p.enrolled != nil {
-		p.addGatewayLists(p.enrolled.reply.Load().GatewayLists...)
-	}
-}
-
-func (p *process) addGatewayLists(signedLists ...[]byte) {
-	if len(signedLists) == 0 {
-		return
-	}
-	if err := p.members.AddGatewayLists(p.secrets.AuthorityCertificate, signedLists...); err != nil {
-		p.logger.Warn("ignoring a list of gateways", "error", err)
-	}
-}
-
 func (p *process) handleSyncReply(from link.Address, _ uint8, message []byte) bool {
 	var reply syncReply
 	if !p.hasRole(from.Node, config.RoleGateway) || floor.DecodeBody(message, &reply) != nil {
 		return false
-	}
-	p.addGatewayLists(reply.GatewayLists...)
-	// The settings follow the lists only after a delay, in which a deleted gateway could replace the roster.
-	lists := p.members.GetGatewayLists()
-	isSender := func(gateway membership.ListedGateway) bool { return gateway.ID == from.Node }
-	if len(lists) > 0 && !slices.ContainsFunc(lists.ListGateways(), isSender) {
-		return true
-	}
-	if reply.Roster != nil {
-		p.members.ReplaceRoster(reply.Roster)
 	}
 	if p.sync.unansweredCount.Store(0); reply.IsCurrent {
 		p.sync.outdatedCount.Store(0)
@@ -152,10 +115,7 @@ func (p *process) followMembership(ctx context.Context) error {
 	port, targetIndex, keySourceOffset, auditCount := p.mesh.GetPort(membershipPort), 0, 0, 0
 	return repeatUntilDone(ctx, func() time.Duration {
 		current, roster := p.settings.Load(), p.members.GetRoster()
-		request := syncRequest{
-			Known: roster.Version, GatewayListTimes: p.members.GetGatewayLists().ListIssueTimes(),
-			NeedsRoster: p.members.NeedsRoster.Load(),
-		}
+		request := syncRequest{Known: roster.Version}
 		if p.enrolled != nil {
 			request.MinKeyGeneration = p.enrolled.minTicketGeneration.Load()
 		} else {
@@ -172,6 +132,7 @@ func (p *process) followMembership(ctx context.Context) error {
 		// A relay is already connected to the targets of its load reports.
 		targets := selectReportTargets(current.gateways, p.self)
 		for _, gateway := range current.gateways {
+			request.Gateways = append(request.Gateways, current.nodes[gateway.ID].Fingerprint)
 			if !slices.Contains(targets, gateway.ID) {
 				targets = append(targets, gateway.ID)
 			}
@@ -188,7 +149,7 @@ func (p *process) followMembership(ctx context.Context) error {
 			sendRequest(targetIndex + keySourceOffset)
 		}
 		if auditCount++; len(targets) > 1 {
-			request = syncRequest{Known: request.Known, GatewayListTimes: request.GatewayListTimes, IsAudit: true}
+			request = syncRequest{Known: request.Known, Gateways: request.Gateways, IsAudit: true}
 			sendRequest(targetIndex + 1 + auditCount%(len(targets)-1))
 		}
 		return membership.SyncInterval

@@ -127,7 +127,6 @@ func (p *process) runProcess(
 	p.clockSteps = make(chan struct{}, 1)
 	p.members, p.cacheChanges = enrolment.NewFollower(&cache.Roster), make(chan struct{}, 1)
 	p.clock = &p.members.Clock
-	p.loadGatewayLists(files, cache)
 	p.proofKey.Store(p.secrets.GetProofKey())
 	p.sync.ticketKeys, p.sync.movePlans = make(chan *auth.TicketSealer, 1), make(chan []link.NodeID, 1)
 	p.settings.Store(p.mergeSettings(files))

@@ -110,9 +110,6 @@ func (p *process) applyCluster(ctx context.Context, cluster *config.Cluster) err
 	if p.proofKey.Store(secrets.GetProofKey()); secrets.Tickets != nil {
 		p.adoptTicketKeys(secrets.Tickets)
 	}
-	if secrets.GatewayList != nil {
-		p.addGatewayLists(secrets.GatewayList.Signed)
-	}
 	p.storeSettings(newFileSettings(cluster, secrets, p.settings.Load().listedNodes), true)
 	return nil
 }

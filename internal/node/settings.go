@@ -32,9 +32,6 @@ type fileSettings struct {
 	// publicCertificate is nil unless the node is a gateway with one.
 	publicCertificate *tls.Certificate
 	webhook           webhook.Endpoint
-	// ownGatewayList is config.Secrets.GatewayList. mergeSettings sets gatewayLists, which includes those of other gateways.
-	ownGatewayList *membership.GatewayList
-	gatewayLists   membership.GatewayLists
 }
 
 // settings is a node's view of the cluster, which a reload or a change of the membership replaces. It is never modified.
@@ -64,7 +61,7 @@ func newFileSettings(file *config.Cluster, secrets *config.Secrets, former liste
 		}
 	}
 	return fileSettings{
-		file: file, listedNodes: listed, tokenKeyDigest: secrets.GetTokenKeyDigest(), ownGatewayList: secrets.GatewayList,
+		file: file, listedNodes: listed, tokenKeyDigest: secrets.GetTokenKeyDigest(),
 		publicCertificate: secrets.PublicCertificate, webhook: webhook.Endpoint{URL: file.WebhookURL, Keys: secrets.WebhookKeys},
 	}
 }
@@ -72,7 +69,7 @@ func newFileSettings(file *config.Cluster, secrets *config.Secrets, former liste
 // newSettings gives a gateway only the fixed nodes of its own file, because it vouches for them to the directory.
 func newSettings(self *config.Node, files fileSettings, roster *membership.Roster) *settings {
 	deletedRoles := files.mapDeletedRoles(roster)
-	cluster := files.file.MergeRoster(roster, files.gatewayLists, self.ID,
+	cluster := files.file.MergeRoster(roster, self.ID,
 		func(id link.NodeID) bool { return self.Role != config.RoleGateway && deletedRoles[id] == "" })
 	s := &settings{
 		fileSettings: files, roster: roster, cluster: cluster, topology: cluster.GetTopology(),
@@ -86,10 +83,19 @@ func newSettings(self *config.Node, files fileSettings, roster *membership.Roste
 	return s
 }
 
+// findLastNodeID returns the ID of the newest node whose addition the cluster file follows.
+func (f *fileSettings) findLastNodeID() link.NodeID {
+	lastID := f.file.LastNodeID
+	for index := range f.file.Nodes {
+		lastID = max(lastID, f.file.Nodes[index].ID)
+	}
+	return lastID
+}
+
 // mapDeletedRoles returns the role of each node that the cluster file has deleted if it lacks the node. That is every node that a
 // file has listed, except the members of roster whose addition this file precedes.
 func (f *fileSettings) mapDeletedRoles(roster *membership.Roster) map[link.NodeID]config.Role {
-	roles, lastID := maps.Clone(f.listedRoles), f.file.FindLastNodeID()
+	roles, lastID := maps.Clone(f.listedRoles), f.findLastNodeID()
 	for index := range roster.Members {
 		if member := &roster.Members[index]; f.listedCertificates[member.Fingerprint] > lastID {
 			delete(roles, member.ID)
@@ -101,7 +107,7 @@ func (f *fileSettings) mapDeletedRoles(roster *membership.Roster) map[link.NodeI
 // listRevokedEntries returns the names of the nodes that the cluster file lists with a revoked certificate.
 func (f *fileSettings) listRevokedEntries(roster *membership.Roster) (names []string) {
 	for index := range f.file.Nodes {
-		if node := &f.file.Nodes[index]; f.file.IsRevoked(node, roster, f.gatewayLists) {
+		if node := &f.file.Nodes[index]; roster.IsCertificateRevoked(node.Fingerprint) {
 			names = append(names, node.Name)
 		}
 	}
@@ -116,7 +122,7 @@ func (f *fileSettings) listPendingRevocations(roster *membership.Roster) (change
 		return nil
 	}
 	deleted := maps.Clone(f.listedCertificates)
-	lastID := f.file.FindLastNodeID()
+	lastID := f.findLastNodeID()
 	for index := range f.file.Nodes {
 		delete(deleted, f.file.Nodes[index].Fingerprint)
 	}
@@ -192,11 +198,11 @@ func (p *process) getRevokedNodes() []link.NodeID { return p.settings.Load().rev
 
 // mergeSettings combines files with the newest roster. An enrolled node has no files, and ignores the argument.
 func (p *process) mergeSettings(files fileSettings) *settings {
+	roster := p.members.GetRoster()
 	if p.enrolled != nil {
-		files = p.enrolled.getFileSettings()
+		files = p.enrolled.getFileSettings(roster)
 	}
-	files.gatewayLists = p.members.GetGatewayLists()
-	merged := newSettings(p.self, files, p.members.GetRoster())
+	merged := newSettings(p.self, files, roster)
 	p.addressCorrections.applyTo(merged.nodes)
 	return merged
 }
