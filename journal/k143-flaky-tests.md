@@ -27,3 +27,5 @@ The test compares for equality again, and pauses the cores and relays until ever
 
 **`TestEveryFileIsWholeOrUnavailableWhileARecorderIsSilent`** failed once in its setup, where a running recorder missed the gateway's 2 s on a busy machine. The setup makes at most three attempts.
 Virtual time would remove the cause, but `synctest` fails on the cleanup goroutines of the gateway's caches, which only the garbage collector stops.
+
+**`exam.test.ts`** failed once in the tests' own `click`, which measured a button that the list had just replaced. It now waits for an element with a box.

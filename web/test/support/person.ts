@@ -197,8 +197,11 @@ export class Person {
   /** Clicks `target` as a separate tap, not as the second of a double tap. */
   async click(target: string | Locator): Promise<void> {
     const locator = typeof target === "string" ? this.page.locator(target) : target;
-    await locator.click({ trial: true });
-    const box = (await locator.boundingBox()) as DOMRect;
+    // A list that renders again replaces the element, which then has no box.
+    const box = await waitUntil(`${target} has a box`, async () => {
+      await locator.click({ trial: true });
+      return (await locator.boundingBox()) ?? undefined;
+    });
     const [x, y] = [box.x + box.width / 2, box.y + box.height / 2];
     const last = this.#lastClick;
     if (Math.hypot(x - last.x, y - last.y) < REPEAT_DISTANCE)
