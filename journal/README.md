@@ -673,4 +673,5 @@ Decisions:
 - [K319: A gateway that had missed a deletion kept the revoked gateway](k319-gateway-misses-a-deletion.md)
 - [K320: `status` failed if a gateway dialed another at an address of its own](k320-own-address-for-a-gateway.md)
 - [K321: A new gateway with a used node ID was revoked for good](k321-new-gateway-with-a-used-id.md)
+- [K327: Timely answers and questions were lost if the class ended just after a relay's stall](k327-held-answers.md)
 - [Runs and details that left the manual after 4a4d6b9f](manual-details-4a4d6b9f.md)

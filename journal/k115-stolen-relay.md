@@ -74,7 +74,7 @@ a relay whose clock has jumped never stepped back. The change was undone.
 the later of two timelines across a partition, or to restarted cores, but has no say while the cores agree. A relay that is ahead of every heartbeat and signature steps back instead.
 The teacher, whom cores do follow, had followed any relay that it dialed in a search for cores, and now follows none.
 
-Until then its clock is wrong, and nothing corrects that afterward any more. So after 500 ms without running, which is a pause or a jump, a relay holds quiz answers, questions, attendance reports and reports of its clock.
+Until then its clock is wrong, and nothing corrects that afterward any more. So after 500 ms without running, which is a pause or a jump, a relay holds attendance reports, reports of its clock, and [only those quiz answers](k327-held-answers.md) that its clock makes late.
 A heartbeat or the step back ends that, or else 3 s. The instants before the jump keep their class times.
 
 **Wrong guesses.** A step to exactly the signed time repeated up to a second of class time. One to 2 s beyond it still made viewers step back, and decode a keyframe twice. Holding the answers did not fix `clock-step-at-quiz-opening.yaml`: a joiner had taken the wrong clock from the relay. Without the earlier instants' times, a student of 64 s had attended for 34 s.

@@ -6,12 +6,12 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 )
 
-// No core follows a relay's clock. So a relay whose local clock has jumped steps back, and until then it must date nothing.
+// No core follows a relay's clock. So a relay whose local clock has jumped steps back, and until then it dates no answer as late.
 
 // maxHeldRequestCount exceeds the requests that a worker's viewers make while its clock is unconfirmed. A client repeats any other.
 const maxHeldRequestCount = 1 << 14
 
-// heldRequest is a request that floor control decides by its arrival time.
+// heldRequest is an answer to a quiz, which floor control decides by its arrival time.
 type heldRequest struct {
 	conn      link.ConnID
 	author    link.Identity
@@ -31,9 +31,16 @@ func (w *Worker) detectGap(now timeline.Instant) {
 	w.runningAt = now
 }
 
+// isLateByUnconfirmedClock reports whether request is an answer that a jump of the clock may have made late. No other request
+// waits, because floor control would not know of it if the class ended meanwhile.
+func (c *relayedClass) isLateByUnconfirmedClock(now timeline.Instant, request *class.Request) bool {
+	return request.Kind == class.RequestAnswerQuiz && c.upstream.Clock.IsUnconfirmed(now) &&
+		c.channel.GetState(now).Prompts.Quiz.IsLate(request.ArrivalTime.Add(-class.RevealDelay))
+}
+
 func (c *relayedClass) submitRequest(now timeline.Instant, conn link.ConnID, author *link.Identity, request class.Request) {
 	switch {
-	case !request.Kind.HasReceipt() && !request.Kind.IsQuiz() || len(c.heldRequests) == 0 && !c.upstream.Clock.IsUnconfirmed(now):
+	case !c.isLateByUnconfirmedClock(now, &request):
 		c.worker.floor.Submit(now, conn, author, request)
 	case len(c.heldRequests) < maxHeldRequestCount:
 		c.heldRequests = append(c.heldRequests, heldRequest{conn, *author, request, now})

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
@@ -141,4 +142,31 @@ func TestRelayCannotStartTheClockOfRestartedCoresAhead(t *testing.T) {
 		err = fmt.Errorf("the class clock has stepped by %v", step)
 	}
 	knownbug.ExpectFailure(t, "K115", err)
+}
+
+func TestRequestsAfterARelaysPauseCountAlthoughTheClassEndsBeforeItsNextHeartbeat(t *testing.T) {
+	c, teacher := startClass(t, clusterOptions{})
+	student := c.joinAt("student", firstRelay)
+	student.waitUntilPlaying()
+	teacher.openQuiz(time.Minute)
+	student.waitUntilQuizPhase(class.QuizOpen)
+	c.RunFor(2 * time.Second)
+	relays := []link.NodeID{firstRelay, secondRelay}
+	for _, relay := range relays {
+		c.setPartition(true, c.processes[relay], firstCore, secondCore)
+		c.processes[relay].Pause()
+	}
+	c.RunFor(700 * time.Millisecond)
+	for _, relay := range relays {
+		c.processes[relay].Resume()
+	}
+	c.RunFor(500 * time.Millisecond)
+	answer, question := student.tapOption(correctChoice), student.submitRequest(class.Request{Kind: class.RequestAskQuestion, Text: "Why?"})
+	c.RunFor(500 * time.Millisecond)
+	c.gateway.Call(func(now timeline.Instant) {
+		c.directory.EndClass(now, className, func(directory.ClassRecord, error) {})
+	})
+	c.RunFor(5 * time.Second)
+	student.requireOutcome(answer, 0)
+	student.requireOutcome(question, 0)
 }
