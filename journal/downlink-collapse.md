@@ -30,3 +30,6 @@ In 12 simulated seeds, the loss fell from 0.43% to 0. Padding it by up to a sixt
 **Cost.** One more send in each tick with over two shards. The published figures of T17 predate this.
 
 **Test.** `TestTeacherIsHeardThroughTheCollapseOfADownlink`.
+
+**Still open.** An independent, model-run test on real processes found that this helps only behind a short queue. At 100 kbit/s, 94.8% of the teacher's audio was on time behind a queue of 1 s, and 81 to 82% behind one of 2 s.
+The probable cause is the video that enters the queue before the first report shows the collapse. That stays listed under K55, with `downlink-collapse-behind-deep-queue.yaml`.

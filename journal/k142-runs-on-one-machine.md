@@ -16,7 +16,7 @@ Two misses of the second may come from the scaling. Neither explanation was conf
 - Its relays have under 100 viewers each, below which the gateways move nobody. The measurement also ends at the first relay's death.
 
 Four simulated seeds of the first, with 100 viewers and only the region's loss, did not show the drift.
-The second shows it in one of eight seeds with 80 simulated viewers: 213 ms on clean links, after the core's death. That is `experiments/scaled-peak-evening.yaml`.
+The second shows it in one of eight seeds with 80 simulated viewers: 213 ms on clean links, after the core's death. That is `scaled-peak-evening.yaml`, whose safety rows `TestScaledEveningKeepsTheTeacherAudibleAndEverySafetyRow` checks.
 
 ## The drift, traced (open)
 

@@ -47,7 +47,12 @@ func TestTickTakesOneSegmentedSendAfterItsLeadingAudio(t *testing.T) {
 		{[]int{4000}, 4, 1}, {[]int{4000}, 24, 1}, {[]int{700, 3300, 1900}, 8, 1}, {[]int{2100, 500, 450}, 12, 1},
 		{[]int{300}, 4, 0}, {[]int{900}, 8, 0}, {nil, 24, 0},
 	} {
-		sizes := flushMedia(t, 5000*congestion.Kbps, test.videoSizes, test.audioCount)[test.leadingCount:]
+		sizes := flushMedia(t, 5000*congestion.Kbps, test.videoSizes, test.audioCount)
+		// The leading datagram is not padded to the shards' size.
+		if test.leadingCount == 1 && (sizes[0] >= sizes[1] || sizes[0] > 90*test.audioCount) {
+			t.Errorf("video %v and %d audio frames: datagram sizes = %v, expected only audio first", test.videoSizes, test.audioCount, sizes)
+		}
+		sizes = sizes[test.leadingCount:]
 		last := len(sizes) - 1
 		if sizes[last] > sizes[0] || slices.ContainsFunc(sizes[:last], func(size int) bool { return size != sizes[0] }) {
 			t.Errorf("video %v and %d audio frames: datagram sizes = %v, expected equal ones", test.videoSizes, test.audioCount, sizes)

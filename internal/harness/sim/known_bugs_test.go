@@ -45,6 +45,7 @@ func TestKnownMisses(t *testing.T) {
 		{bugID: "K54", path: directory + "narrow-links-in-faults.yaml", metric: "speaker_heard_again_max"},
 		{bugID: "K54", path: directory + "narrow-links-in-faults.yaml", metric: "video_resumed_max"},
 		{bugID: "K55", path: directory + "speaker-audio-behind-strokes.yaml", metric: "narrow_speaker_audio_on_time"},
+		{bugID: "K55", path: directory + "downlink-collapse-behind-deep-queue.yaml", metric: "teacher_audio_on_time"},
 		{bugID: "K55", path: directory + "stage-at-100-kbits.yaml", metric: "stage_teacher_audio_on_time"},
 		{bugID: "K55", path: directory + "strokes-at-100-kbits.yaml", metric: "teacher_audio_on_time"},
 		{bugID: "K56", path: directory + "mass-reconnect-beyond-handshake-rate.yaml", metric: "viewers_refused_audio"},
