@@ -76,6 +76,8 @@ export class BoardChanges {
     this.queue.storeLastSequence();
     if (event.type === "event" || event.type === "snapshot") {
       this.queue.setAppliedIndex(event.index);
+      // A snapshot after the first can skip the other device's changes of any page.
+      if (event.type === "snapshot" && this.#pageCount !== Infinity) this.#discardGestures();
     } else if (event.type === "draw") {
       if (!this.#loadedStrokeIds.has(event.stroke.id)) this.#detectForeignChange([event.stroke.id]);
       this.#loadedStrokeIds.add(event.stroke.id);

@@ -39,6 +39,8 @@ export class BoardPages {
   /** The page after those that an upload is filling, or 0. */
   #reservedEnd = 0;
   #reservedStart = 0;
+  /** The pages that have been the current one since the reservation, or undefined if a snapshot may have skipped some. */
+  #visitedPages: Set<number> | undefined;
   /** The page after the last one that an upload has filled, which runs ahead of `#pageCount`. */
   #filledEnd = 0;
   /** The page after the last one that an unanswered upload may have filled. */
@@ -93,7 +95,9 @@ export class BoardPages {
       this.#hasTakenOver = event.hasTakenOver;
       this.#render();
     }
+    if (event.type === "snapshot") this.#visitedPages = undefined;
     if (event.type !== "board") return;
+    this.#visitedPages?.add(event.page);
     this.shownPage = event.page;
     this.#pageCount = event.pageCount;
     this.#savedPages = listPages(event);
@@ -150,6 +154,7 @@ export class BoardPages {
   /** Returns the first of `count` pages after all others, so the class sees none of them. "New page" skips them. */
   reservePages(count: number): number {
     const first = this.#getEnd();
+    this.#visitedPages = new Set();
     this.#reservedStart = first;
     this.#reservedEnd = first + count;
     return first;
@@ -174,12 +179,13 @@ export class BoardPages {
     return getString(key) + (this.#isRecorded && this.#hasStarted ? ` ${getString("board.recordingKeeps")}` : "");
   }
 
-  /** Deletes the reserved pages that exist only because a new page lies behind them, and that the class has not been shown. */
+  /** Deletes the reserved pages that exist only because a new page lies behind them, and on which no device can have written. */
   deleteUnfilledPages(): void {
-    if (this.#getPageCount() <= this.#reservedEnd) return;
+    if (this.#visitedPages === undefined || this.#getPageCount() <= this.#reservedEnd) return;
+    const keptPages = new Set([...this.#visitedPages, ...this.#listQueuedPages("showPage")]);
     const start = Math.max(this.#reservedStart, this.#filledEnd);
     for (const page of this.#listPages()) {
-      if (page >= start && page < this.#reservedEnd && page !== this.page && !this.#shownPages.includes(page))
+      if (page >= start && page < this.#reservedEnd && !keptPages.has(page))
         this.#changes.queue.addOperation({ kind: "deletePage", page });
     }
   }
