@@ -19,6 +19,8 @@ const (
 	// measures it and tells its peers, so neither a change of leader nor a rolling restart starts it again.
 	EndedClassLifetime    = 15 * time.Minute
 	archivalCheckInterval = 10 * time.Second
+	// maxPeerAgeLag is by how much a peer's reported age can trail: one check to see the end, and one since its report.
+	maxPeerAgeLag = 2 * archivalCheckInterval
 	// fullEndedClassLifetime applies while memory is full. It still covers the last reports of visits.
 	fullEndedClassLifetime = 2 * attendance.MaxReportDelay
 )
@@ -28,7 +30,9 @@ type maintenance struct {
 	group *group
 	// leaderTerm is the last term in which this replica has led with a current state.
 	leaderTerm uint64
-	// endTimes holds the earliest instant at which this replica or a peer saw each ended class.
+	// peerAges holds each peer's last report. Its ages do not advance, so that a step of this replica's clock does not change them.
+	peerAges map[link.NodeID]peerEndAges
+	// endTimes holds the earliest instant at which this replica or a majority saw each ended class.
 	endTimes                    map[class.ID]timeline.Instant
 	nextArchivalCheck, nextTick timeline.Instant
 	// coreStatuses go with the next tick.
@@ -105,7 +109,8 @@ func (m *maintenance) proposeArchivals(now timeline.Instant, ended []class.ID) {
 	endTimes := make(map[class.ID]timeline.Instant)
 	for _, id := range ended {
 		endTimes[id] = cmp.Or(m.endTimes[id], now)
-		if g.isCurrentLeader() && m.leaderTerm == g.appliedTerm && now.Sub(endTimes[id]) >= lifetime {
+		age := now.Sub(endTimes[id])
+		if g.isCurrentLeader() && m.leaderTerm == g.appliedTerm && age >= lifetime && m.getMajorityAge(id, age)+maxPeerAgeLag >= lifetime {
 			batch.Archivals = append(batch.Archivals, id)
 		}
 	}
@@ -140,15 +145,41 @@ func (m *maintenance) sendEndAges(now timeline.Instant, peer link.NodeID) {
 	m.group.sendMessage(peer, floor.MessageEndAges, &sent)
 }
 
-// handleEndAges ignores another log epoch, because a rollback can drop an end.
-func (m *maintenance) handleEndAges(now timeline.Instant, _ link.NodeID, received *endAges) {
+type peerEndAges struct {
+	logEpoch link.LogEpoch
+	ages     map[class.ID]time.Duration
+}
+
+// getMajorityAge returns the largest age of the end of id that a majority has reached, so that no minority's clocks decide it.
+// It ignores the reports of another log epoch, because a rollback can drop an end.
+func (m *maintenance) getMajorityAge(id class.ID, ownAge time.Duration) time.Duration {
+	g := m.group
+	ages := make([]time.Duration, len(g.peers), len(g.peers)+1)
+	for index, peer := range g.peers {
+		if report := m.peerAges[peer]; report.logEpoch == floor.GetLogEpoch(g.hardState.GetTerm()) {
+			ages[index] = report.ages[id]
+		}
+	}
+	ages = append(ages, ownAge)
+	slices.Sort(ages)
+	return ages[len(ages)-g.getMajority()]
+}
+
+func (m *maintenance) handleEndAges(now timeline.Instant, peer link.NodeID, received *endAges) {
 	if received.LogEpoch != floor.GetLogEpoch(m.group.hardState.GetTerm()) {
 		return
 	}
 	if m.endTimes == nil {
 		m.endTimes = map[class.ID]timeline.Instant{}
 	}
+	if m.peerAges == nil {
+		m.peerAges = map[link.NodeID]peerEndAges{}
+	}
+	ages := make(map[class.ID]time.Duration, len(received.Classes))
+	m.peerAges[peer] = peerEndAges{received.LogEpoch, ages}
 	for _, ended := range received.Classes {
-		m.endTimes[ended.Class] = min(cmp.Or(m.endTimes[ended.Class], now), now.Add(-ended.Age))
+		ages[ended.Class] = ended.Age
+		ownAge := now.Sub(cmp.Or(m.endTimes[ended.Class], now))
+		m.endTimes[ended.Class] = now.Add(-max(ownAge, m.getMajorityAge(ended.Class, ownAge)))
 	}
 }

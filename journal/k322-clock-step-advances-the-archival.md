@@ -1,0 +1,12 @@
+# K322: A step of one replica's monotonic clock brought the archival forward
+
+**Found by** an independent, model-run reading of [K302's fix](k302-restart-postpones-the-archival.md), and then shown in the simulator. After a step of 15 minutes on any one of three replicas, the class was archived a minute after its end.
+That [discards late visits](k105-erasure-discards-attendance.md).
+
+**Cause.** Each replica adopted the largest age of an end that any peer reported. Before K302, only the leader's clock could do this.
+
+**Fix.** A replica adopts only an age that a majority has reached. The leader also needs a majority's reported ages to be within 20 s of the 15 minutes. It does not advance those with its own clock.
+
+**Cost.** If a replica restarts while so many are down that no majority has the age, the 15 minutes start again. A step of the leader's clock can still gain 20 s.
+
+**Test.** `TestStepOfOneReplicasMonotonicClockDoesNotAdvanceTheArchival`. It was not run on real processes.
