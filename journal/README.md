@@ -666,6 +666,11 @@ Decisions:
 - [K315: After a forward step and its correction, `first_joined` was in the future](k315-dates-after-a-corrected-step.md)
 - [K306: A course's early students waited in an abandoned lesson](k306-students-in-an-abandoned-lesson.md)
 - [K307: The installed page lost its link, or opened another student's](k307-installed-page-loses-its-link.md)
+- [K322: A step of one replica's monotonic clock brought the archival forward](k322-clock-step-advances-the-archival.md)
+- [K323: A canceled upload deleted written pages, and Redo lost the tablet's stroke](k323-board-after-missed-events.md)
+- [K324: The recording of a `lost-ID` class cannot be played (open)](k324-recording-of-a-lost-class.md)
+- [K325: After a restore, a future lesson's gap grew until it got cores](k325-gap-grows-after-a-restore.md)
+- [K326: `POST /v1/tokens` dated a token by the gateway's own clock](k326-tokens-by-the-local-clock.md)
 - [K312: A recorder removed heard speech from a bucket before its unmute was there](k312-unmute-written-late.md)
 - [K317: A cut-off relay whose clock had jumped refused a timely quiz answer](k317-cut-off-relay-with-a-jumped-clock.md)
 - [K316: The first half second of an encoder's sound was lost](k316-initial-burst.md)

@@ -28,6 +28,10 @@ The directory's snapshot changes every 2 minutes, and format 9 has three optiona
 
 **Precision.** A step of under 3 minutes can go unnoticed. The time before the upgrade to format 9 is taken from the wall clocks.
 
+**Failed attempt: an end while the clocks are ahead.** Such a class outlasts its retention by the error, because a negative sum of steps counts as 0. Applying that sum to the end and the start made
+`TestClassThatEndsWhileTheClocksAreAheadExpiresOnTime` pass, but deleted early in two other tests. In `TestStepsOfAMajoritysClocksExpireNoClassEarly` it was five days early. In `TestRepeatedCorrectionsOfSmallForwardStepsExpireNoClassEarly`
+it was 43 minutes, because small forward steps go unnoticed and their correction does not. The first test is expected to fail.
+
 ## An offline client
 
 A client that is offline from the step until its renewal must join again. A ticket of 12 hours that is presented after a step of 13 cannot be told from one that is presented after all machines were suspended for 13 hours: tickets, disks and clocks are equal.

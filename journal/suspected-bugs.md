@@ -55,3 +55,14 @@ Each named test has passed after the last of these fixes, except where a row say
 | J4 | Replicas can hold different audit records | K110 reports a difference. Records that every replica has lost stay lost | `TestReplicaWhoseArchivedFileDiffersIsReported` |
 | J6 | A start reveals a page although the turn before it was refused | Fixed earlier by K114 | `TestStartIsRefusedOnAnotherPageThanItNames` |
 | J27 | A frame of over 170 KB never arrives at 40% loss | Fixed earlier by K132 | `TestLargestFrameArrivesAtHeavyLoss` |
+
+## Leads from the tests of later fixes
+
+| Suspicion | Result | Shown by |
+|---|---|---|
+| One follower's monotonic clock brings an archival forward | Fixed as [K322](k322-clock-step-advances-the-archival.md) | `TestStepOfOneReplicasMonotonicClockDoesNotAdvanceTheArchival` |
+| After a snapshot, a canceled upload deletes the tablet's page, and Redo loses its stroke | Fixed as [K323](k323-board-after-missed-events.md) | `web/test/missed-events.test.ts` |
+| A `lost-ID` class's recording answers 404 | Open as [K324](k324-recording-of-a-lost-class.md) | `TestRecordingOfALostClassCanBePlayed`, an expected failure |
+| After a restore, a future lesson's gap grows | Fixed as [K325](k325-gap-grows-after-a-restore.md) | `TestGapOfALessonWithoutCoresEndsAtTheRestore` |
+| `POST /v1/tokens` uses the gateway's own clock | Fixed as [K326](k326-tokens-by-the-local-clock.md) | `TestIssuedTokenExpiresByTheAgreedTime` |
+| A class that ends while the clocks are ahead outlasts its retention | Open as a part of [K270](k270-wrong-majority-of-clocks.md#the-retention) | `TestClassThatEndsWhileTheClocksAreAheadExpiresOnTime`, an expected failure |

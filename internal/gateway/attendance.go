@@ -198,7 +198,7 @@ func newAttendance(record directory.ClassRecord, merged *report.Page) *api.Atten
 		start, end := getWallTime(gap.Start), getWallTime(gap.End)
 		// An outage of at most ReportInterval is no gap, so neither is such a remainder of one.
 		if dormant := record.GetDormantDuration(start, end); dormant == 0 || end.Sub(start)-dormant > availability.ReportInterval {
-			report.Gaps = append(report.Gaps, api.AttendanceGap{Start: start, End: end})
+			report.Gaps = append(report.Gaps, api.AttendanceGap{Start: start, End: record.LimitGapEnd(start, end)})
 		}
 	}
 	if record.MayPrecedeAttendance() && !merged.HasVisits() {

@@ -67,7 +67,7 @@ func (g *Gateway) issueToken(_ context.Context, request api.TokenRequest) (api.T
 	}
 	token, err := g.config.Tickets.SignToken(auth.Claims{
 		Class: request.Class, Course: request.Course, Role: request.Role, User: request.User, Name: request.Name,
-		Expiry: time.Now().Add(lifetime),
+		Expiry: g.config.Clock.GetTime().Add(lifetime),
 	})
 	if err != nil {
 		return api.TokenReply{}, newError(http.StatusBadRequest, api.CodeInvalidRequest, "%s", err)

@@ -120,3 +120,29 @@ func TestOutageCountsTowardARetention(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "K270", err)
 }
+
+func TestClassThatEndsWhileTheClocksAreAheadExpiresOnTime(t *testing.T) {
+	const hour, retention = 3600, 24 * 3600
+	right, fast := clockPeriod{durationSeconds: hour}, clockPeriod{durationSeconds: hour, errorSeconds: 6 * hour}
+	age := measureRetention(t, retention, []clockPeriod{right, fast}, []clockPeriod{right})
+	if age < retention || age > retention+fast.errorSeconds+4*clockSampleSeconds {
+		t.Fatalf("the class expires at an age of %d s, expected the retention and at most the clocks' error", age)
+	}
+	var err error
+	if age > retention+hour {
+		err = fmt.Errorf("the class expires %d s late", age-retention)
+	}
+	knownbug.ExpectFailure(t, "K270", err)
+}
+
+func TestRepeatedCorrectionsOfSmallForwardStepsExpireNoClassEarly(t *testing.T) {
+	const retention = 24 * 3600
+	right := clockPeriod{durationSeconds: 600}
+	var after []clockPeriod
+	for index := range int64(120) {
+		after = append(after, clockPeriod{durationSeconds: 240, errorSeconds: 50 * ((index + 1) % 6)})
+	}
+	if age := measureRetention(t, retention, []clockPeriod{right}, after); age < retention {
+		t.Errorf("the class expires at an age of %d s, expected %d", age, retention)
+	}
+}

@@ -21,6 +21,15 @@ func (r *ClassRecord) MayHaveRun() bool {
 	return r.IsPlaced() || r.Generation != 0
 }
 
+// LimitGapEnd returns the end of a gap in the attendance. Nobody has joined a class without cores since the last rollback, whose time
+// is its Generation.
+func (r *ClassRecord) LimitGapEnd(start, end time.Time) time.Time {
+	if rolledBackAt := time.Unix(int64(r.Generation), 0).UTC(); !r.IsPlaced() && start.Before(rolledBackAt) && rolledBackAt.Before(end) {
+		return rolledBackAt
+	}
+	return end
+}
+
 // placeClass applies OperationPlace, and returns the class's record whether or not it has changed.
 func (d *Directory) placeClass(entryIndex uint64, command *Command, conditions replicated.Conditions) []ClassRecord {
 	index, isFound := d.indexByID[command.Route.ID]
