@@ -671,6 +671,9 @@ Decisions:
 - [K324: The recording of a `lost-ID` class cannot be played (open)](k324-recording-of-a-lost-class.md)
 - [K325: After a restore, a future lesson's gap grew until it got cores](k325-gap-grows-after-a-restore.md)
 - [K326: `POST /v1/tokens` dated a token by the gateway's own clock](k326-tokens-by-the-local-clock.md)
+- [K328: After a rollback, a recording mixed the audio of two lessons](k328-two-lessons-in-one-segment.md)
+- [K329: A restore undid a second erasure of a student from one class](k329-second-erasure-undone.md)
+- [K330: A repeated erasure took later data from a class with over 1,024 events](k330-later-data-after-a-refused-repetition.md)
 - [K312: A recorder removed heard speech from a bucket before its unmute was there](k312-unmute-written-late.md)
 - [K317: A cut-off relay whose clock had jumped refused a timely quiz answer](k317-cut-off-relay-with-a-jumped-clock.md)
 - [K316: The first half second of an encoder's sound was lost](k316-initial-burst.md)

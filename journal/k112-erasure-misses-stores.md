@@ -80,7 +80,7 @@ lesson they answer 503, because only the shard can tell the student's later data
 A class that the backup has in memory no longer waits for its archival: the shard removes the member at once (`TestErasedStudentIsInNoReportBeforeTheRepetition`, `TestRecordingIsRefusedUntilItsErasureIsRepeated`).
 
 **Still open.** The shard refuses a student whom events may name, because cores, clients and recorders hold the same events. With over 1,024 events it cannot tell; a first version accepted then, and the name returned in the recording. A future lesson then stays pending (`TestStudentIsErasedFromAFutureLessonWhoseEventsNameThem`),
-and a class that runs again after a restore shows the student to those who join it (`TestErasedStudentLeavesAClassThatARestoreHasMadeRunAgain`). If the student attends that class again, the erasure after its end takes those visits too.
+and a class that runs again after a restore shows the student to those who join it (`TestErasedStudentLeavesAClassThatARestoreHasMadeRunAgain`). If the student attends that class again, the row [keeps the earlier visits](k330-later-data-after-a-refused-repetition.md).
 Bans and audit records keep the ID, because the academy needs them in force.
 
 **Tests.** `TestErasureRemovesOneStudentFromRepliesAndReplicas` and `TestErasureAndDeletionReachRecordingsThatARestoredBackupLacks` search the disks, a

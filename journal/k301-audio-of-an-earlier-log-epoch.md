@@ -12,4 +12,7 @@ The gap stays marked, because video and voices are missing.
 **A first version** played that audio over an empty board, and its strokes afterward, because a recorder reads events only in the current epoch. An independent, model-run test of the fix found that. A gateway now lists
 an epoch's last segments that have only audio under the epoch with their events. Storing the audio there instead would double what a recorder that was running already has.
 
+A segment that the earlier epoch has with events stays there, and was then played again in silence. The later epoch now omits its leading segments that have only events of such a time. Strokes that only those have appear at once with the next segment,
+so the tester's script, which expects an event for each, still reports one (`TestRecoveredAudioIsListedOnceAndJoinsNoOtherAudio`).
+
 **Tests.** `TestRecoveredAudioOfAnEarlierLogEpochPlaysWithItsEvents`, `TestCaptureReadsTheBacklogOfAnEarlierLogEpoch` and `TestBacklogReplyNamesTheEarlierLogEpochsOfItsClass`.

@@ -38,14 +38,18 @@ func (e *classErasure) mayHaveUnlistedErasure(ctx context.Context, report *floor
 	return false, nil
 }
 
-// addClassListToLedger lists records, except those that an entry of the student lists already.
+// addClassListToLedger lists records, except those that an entry of the student from the current log epoch lists. An earlier
+// entry spares what the student has added since.
 func (e *classErasure) addClassListToLedger(records []directory.ClassRecord) (err error) {
 	g, digest := e.gateway, floor.ComputeUserDigest(allClassesID, e.user)
 	ownEntries := slices.DeleteFunc(slices.Clone(g.erasures.listClassEntries(allClassesID)),
 		func(entry ledgerEntry) bool { return entry.Digest != digest })
 	idsByShard := map[uint8][]class.ID{}
 	for _, record := range records {
-		if !slices.ContainsFunc(ownEntries, func(entry ledgerEntry) bool { return slices.Contains(entry.Classes, record.Route.ID) }) {
+		epoch, _ := g.selectLogEpoch(link.ClassRoute{Shard: record.Route.Shard})
+		if !slices.ContainsFunc(ownEntries, func(entry ledgerEntry) bool {
+			return entry.Cutoff == getEpochCutoff(epoch) && slices.Contains(entry.Classes, record.Route.ID)
+		}) {
 			idsByShard[record.Route.Shard] = append(idsByShard[record.Route.Shard], record.Route.ID)
 		}
 	}
@@ -99,12 +103,14 @@ func (g *Gateway) addRestoredClassEntries(ctx context.Context, name string, rout
 	var added []ledgerEntry
 	for _, user := range users {
 		digest := floor.ComputeUserDigest(allClassesID, user)
-		if index := slices.IndexFunc(entries, func(entry ledgerEntry) bool { return entry.Digest == digest }); index >= 0 {
-			route.LogEpoch = entries[index].Route.LogEpoch
-			added = append(added, ledgerEntry{
-				Name: name, Route: route, Digest: floor.ComputeUserDigest(route.ID, user),
-				Cutoff: entries[index].Cutoff, UnixSeconds: entries[index].UnixSeconds,
-			})
+		for _, entry := range entries {
+			if entry.Digest == digest {
+				route.LogEpoch = entry.Route.LogEpoch
+				added = append(added, ledgerEntry{
+					Name: name, Route: route, Digest: floor.ComputeUserDigest(route.ID, user),
+					Cutoff: entry.Cutoff, UnixSeconds: entry.UnixSeconds,
+				})
+			}
 		}
 	}
 	return errors.Join(err, g.erasures.addCopies(added))

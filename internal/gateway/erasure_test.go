@@ -36,6 +36,8 @@ type erasedClass struct {
 	acceptsReports, hasRow, isShardDown        bool
 	keepsEvents, hasOpenVisit                  bool
 	isDirectoryDown, isInEvents, hasEraseAudit bool
+	// hasEarlierVisit keeps the visit from before the cutoff in the row of a student who has returned.
+	hasEarlierVisit bool
 	// hasReturned says that the student has visited the class after the cutoff.
 	hasReturned                          bool
 	summaries                            recording.Summaries
@@ -90,6 +92,9 @@ func (s *erasureStores) ReadFile(_ context.Context, route link.ClassRoute, file 
 			row := report.StudentRecord{User: "u1", JoinedAt: cutoffTime - 1, LeftAt: cutoffTime}
 			if c.hasReturned {
 				row.JoinedAt, row.LeftAt = cutoffTime+1, cutoffTime+2
+			}
+			if c.hasEarlierVisit {
+				row.JoinedAt = cutoffTime - 1
 			}
 			data, err = floor.EncodeBody(&report.Page{PageCount: 1, Students: []report.StudentRecord{row}}), nil
 		} else if file == floor.FirstAuditFile && c.hasEraseAudit {

@@ -157,6 +157,12 @@ func (r *erasureRepeater) repeatInClass(ctx context.Context, entries []ledgerEnt
 	for _, entry := range entries {
 		err = errors.Join(err, r.repeatEntry(ctx, entry))
 	}
+	if err == nil {
+		// Several entries can have one student.
+		for _, entry := range entries {
+			delete(r.users, entry.Digest)
+		}
+	}
 	return err
 }
 
@@ -175,8 +181,10 @@ func (r *erasureRepeater) repeatEntry(ctx context.Context, entry ledgerEntry) er
 			return err
 		} else if row.JoinedAt > entry.getClassTime(&erasure.record) {
 			// A lesson that a restore has undone can be taught again, and the student can attend.
-			delete(r.users, entry.Digest)
 			return g.erasures.writeEntry(entry)
+		} else if row.LeftAt > entry.getClassTime(&erasure.record) {
+			// The shard has refused the erasure of the earlier visits, and eraseFromStores would take the later data too.
+			return r.repeatBeforeCutoff(ctx, entry)
 		}
 		erasure.recorders = g.queryRole(ctx, config.RoleRecorder)
 		erasure.eraseFromStores(ctx)
@@ -185,7 +193,6 @@ func (r *erasureRepeater) repeatEntry(ctx context.Context, entry ledgerEntry) er
 			return errors.New("class " + entry.Name + ": " + erasure.pendingReasons[0])
 		}
 	}
-	delete(r.users, entry.Digest)
 	return g.erasures.writeEntry(entry)
 }
 

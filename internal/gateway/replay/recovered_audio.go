@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/recording"
 )
@@ -32,10 +33,38 @@ func moveRecoveredAudio(summaries recording.Summaries) map[segmentKey][]link.Log
 				break
 			}
 			target := segmentKey{epochs[index+1+targetIndex], number}
+			if hasOwnAudioThrough(summaries[target.epoch], target, sources) {
+				// The rollback has given the class another origin of its times, so that epoch has another lesson.
+				break
+			}
 			summaries[target.epoch].AddToSegment(number, segment.Flags, segment.Size)
 			sources[target] = slices.Concat(sources[target], sources[key], []link.LogEpoch{epoch})
 			delete(summary.Segments, number)
 		}
 	}
 	return sources
+}
+
+// hasOwnAudioThrough reports whether summary, of last.epoch, has audio up to the segment last.number that sources has not given it.
+func hasOwnAudioThrough(summary *recording.Summary, last segmentKey, sources map[segmentKey][]link.LogEpoch) bool {
+	for number, segment := range summary.Segments {
+		if number <= last.number && segment.Flags&recording.HasAudio != 0 && sources[segmentKey{last.epoch, number}] == nil {
+			return true
+		}
+	}
+	return false
+}
+
+// repeatsEvents reports whether the segment number of summary has only events of a time that built lists under an earlier log epoch.
+// It is true only before the first range of epoch, at which a player loads the state with their effects.
+func repeatsEvents(built *api.RecordingTimeline, epoch link.LogEpoch, summary *recording.Summary, number uint32) bool {
+	isCovered := len(summary.Coverage) > 0 && summary.Coverage[0].Start < recording.GetSegmentStart(number+1)
+	hasRange := len(built.Ranges) > 0 && built.Ranges[len(built.Ranges)-1].LogEpoch == epoch
+	if hasRange || isCovered || summary.Segments[number].Flags&^(recording.HasEvents|recording.HasCheckpoint) != 0 {
+		return false
+	}
+	isListed := func(listed api.SegmentRange) bool {
+		return listed.First <= number && number < listed.First+listed.Count
+	}
+	return slices.ContainsFunc(built.Ranges, isListed) && number < slices.Max(slices.Collect(maps.Keys(summary.Segments)))
 }

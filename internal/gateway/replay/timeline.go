@@ -127,7 +127,8 @@ func appendRanges(built *api.RecordingTimeline, epoch link.LogEpoch, summary *re
 	for _, number := range slices.Sorted(maps.Keys(summary.Segments)) {
 		segment, end := summary.Segments[number], recording.GetSegmentStart(number+1)
 		hasStarted := summary.Start != 0 && end > summary.Start
-		if !hasStarted && segment.Flags&recording.HasAudio == 0 || end > covered && !isFinal && !summary.HasEnded {
+		if !hasStarted && segment.Flags&recording.HasAudio == 0 || end > covered && !isFinal && !summary.HasEnded ||
+			repeatsEvents(built, epoch, summary, number) {
 			continue
 		}
 		next := api.SegmentRange{LogEpoch: epoch, First: number, HasScreen: segment.Flags&recording.HasScreen != 0}
