@@ -29,7 +29,7 @@ const (
 	maxClockSlew       = 2 * time.Millisecond
 	clockStepThreshold = 200 * time.Millisecond
 	clockStepDelay     = 5 * time.Second
-	// Early packets wait, and the clock gains on them by one part in catchUpDivisor, which playout can follow, and by
+	// At first, early packets wait, and the clock gains on them by one part in catchUpDivisor, which playout can follow, and by
 	// maxExcessGain for jitter. It steps for a packet that is over maxHeldDuration early.
 	catchUpDivisor, maxExcessGain, maxHeldDuration = 20, 50 * time.Millisecond, time.Second
 	// Packets that are backlogStepThreshold late still play, but leave little time for repairs. backlogStepDelay is enough to tell
@@ -95,6 +95,9 @@ type captureClock struct {
 	// excessGain is how much further the origin has moved back than catchUpDivisor allows, as of the last arrival.
 	excessGain time.Duration
 	arrivedAt  client.Instant
+	// hasSettled is set once the clock has caught up with the track's first packets. It then follows an early packet at once, because
+	// it would otherwise trail the other track after a step.
+	hasSettled bool
 	// The packets of these periods exceed clockStepThreshold, backlogStepThreshold and urgentStepThreshold.
 	late, backlog, urgent latePeriod
 }
@@ -111,6 +114,7 @@ func (c *captureClock) addArrival(now client.Instant, timestamp uint32) {
 	c.followEarlyPacket(now, implied)
 	c.windowOrigin = min(c.windowOrigin, implied)
 	if now.Sub(c.windowStart) >= clockWindow {
+		c.hasSettled = c.hasSettled || c.windowOrigin >= c.origin
 		c.origin, c.windowOrigin, c.windowStart = c.origin.Add(min(max(c.windowOrigin.Sub(c.origin), 0), maxClockSlew)), implied, now
 	}
 	// The later packets of a large frame are late by its transmission.
@@ -128,8 +132,8 @@ func (c *captureClock) addArrival(now client.Instant, timestamp uint32) {
 // followEarlyPacket moves the origin back toward the impliedOrigin of a packet that arrived at now.
 func (c *captureClock) followEarlyPacket(now, impliedOrigin client.Instant) {
 	c.excessGain, c.arrivedAt = max(c.excessGain-now.Sub(c.arrivedAt)/catchUpDivisor, 0), now
-	if lead := c.origin.Sub(impliedOrigin); lead > maxHeldDuration {
-		c.origin = impliedOrigin
+	if lead := c.origin.Sub(impliedOrigin); c.hasSettled || lead > maxHeldDuration {
+		c.origin = min(c.origin, impliedOrigin)
 	} else if lead > 0 {
 		gain := min(lead, maxExcessGain-c.excessGain)
 		c.origin, c.excessGain = c.origin.Add(-gain), c.excessGain+gain
@@ -148,6 +152,7 @@ func (c *captureClock) decideStep(now client.Instant) (isDecided bool) {
 	default:
 		return c.urgent.since == 0 || c.urgent.restartCount > 1
 	}
+	c.hasSettled = true
 	c.windowOrigin, c.windowStart, c.late, c.backlog, c.urgent = c.origin, now, latePeriod{}, latePeriod{}, latePeriod{}
 	return true
 }

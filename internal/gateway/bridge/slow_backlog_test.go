@@ -70,10 +70,30 @@ func TestCaptureClockStepsAfterAShortPause(t *testing.T) {
 	}
 }
 
+// A track that returned slowly would trail the other one, whose packets were not late.
+func TestCaptureClockReturnsAtOnceAfterADelayHasEnded(t *testing.T) {
+	for _, delayMs := range []time.Duration{500, 900} {
+		clock := captureClock{clockRate: audioClockRate}
+		for index := range 500 {
+			sentAt := origin.Add(time.Duration(index) * client.AudioFrameDuration)
+			now := max(sentAt, origin.Add(5500*time.Millisecond+delayMs*1e6))
+			if index < 200 {
+				now = sentAt
+			} else if index < 275 {
+				now = sentAt.Add(delayMs * 1e6)
+			}
+			clock.addArrival(now, uint32(index*960))
+			if lateness := clock.getCapture(uint32(index * 960)).Sub(sentAt); index > 200 && now == sentAt && lateness > 0 {
+				t.Fatalf("after a delay of %d ms, packet %d is dated %v late", delayMs, index, lateness)
+			}
+		}
+	}
+}
+
 // ffmpeg's -re sends the first half second at once, and the packets of any encoder wait while the gateway joins the class.
 func TestInitialBurstLosesNoSpeechAndLeavesNoDelay(t *testing.T) {
 	const frameCount = 1500
-	for _, burstMs := range []time.Duration{0, 100, 500, 900} {
+	for _, burstMs := range []time.Duration{0, 100, 500, 900, 1300} {
 		var pacer audioPacer
 		var now client.Instant
 		var sentCount, playedCount int
@@ -95,8 +115,14 @@ func TestInitialBurstLosesNoSpeechAndLeavesNoDelay(t *testing.T) {
 			}
 			sequencer.releasePackets(now)
 		}
+		var err error
 		if delay := pacer.lastCapture.Sub(getSendTime(frameCount - 1)); playedCount != frameCount || delay != 0 {
-			t.Errorf("after a burst of %d ms, %d of %d frames play, and the last is %v late", burstMs, playedCount, frameCount, delay)
+			err = fmt.Errorf("after a burst of %d ms, %d of %d frames play, the last %v late", burstMs, playedCount, frameCount, delay)
+		}
+		if burstMs > 1000 {
+			knownbug.ExpectFailure(t, "K58", err)
+		} else if err != nil {
+			t.Error(err)
 		}
 	}
 }
