@@ -15,3 +15,6 @@ The same test named three smaller changes of a question, which are fixed too:
 - The shorthand `font: 12pt Symbol` and Word's raised text were dropped. They are unsupported, like their other forms.
 
 **Tests.** `TestWordsLineBreaksEqualLineFeeds` and five cases of `TestImportKeepsTheQuestionOrNamesTheCause`. The finder's script passes.
+
+A second test of this fix and of [K278](k278-gift-signs-and-direction-marks.md)'s found ordinary files that they refused or split: `100 °C#right`, the font Segoe UI Symbol, and a premise that ends in `\}` or in a line break. Those import again.
+An ambiguous `#` now counts as unsupported, so the page imports the file's other questions.

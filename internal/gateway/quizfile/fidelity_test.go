@@ -46,6 +46,10 @@ func TestImportKeepsTheQuestionOrNamesTheCause(t *testing.T) {
 		{"a\v\v\vb? {T}", "|a\n\n\nb?|"},
 		{`<span style\="font\: 12pt Symbol">p</span>? {T}`, "in a font of symbols"},
 		{`10<span style\="mso-text-raise\: 4pt">2</span>? {T}`, `the style "mso-text-raise: 4pt" is not`},
+		{`a? {=100 °C#right ~90 °C}`, "|100 °C;90 °C|A|"},
+		{"Let S be \\{1\\}\v\vIs it finite? {T}", "|Let S be {1}\n\nIs it finite?|"},
+		{"Premise\v\nIs it so? {T}", "|Premise\nIs it so?|"},
+		{`<span style\="font\: 700 12pt 'Segoe UI Symbol'">p</span>? {T}`, "|p?|"},
 		{`Which? {=$HOME ~$PATH ~$USER}`, "|$HOME;$PATH;$USER|A|"},
 		{`Which? {=A1 ~A$1 ~$A$1}`, "|A1;A$1;$A$1|A|"},
 		{`A pen costs 5$. Two cost {=10$~15$~20$}`, "|A pen costs 5$. Two cost|10$;15$;20$|A|"},
@@ -106,6 +110,13 @@ func encodeParsedFile(file string) string {
 	list, err := ParseFile([]byte(file), false)
 	encoded, _ := json.Marshal(list)
 	return fmt.Sprint(string(encoded), err)
+}
+
+func TestQuestionWithAnAmbiguousNumberSignCanBeSkipped(t *testing.T) {
+	list, err := ParseFile([]byte("a? {=F# major ~G major}\n\nb? {T}"), true)
+	if err != nil || len(list.Quizzes) != 1 || len(list.Skipped) != 1 {
+		t.Errorf("result = %+v and %v, expected one quiz and one skipped line", list, err)
+	}
 }
 
 func TestWordsLineBreaksEqualLineFeeds(t *testing.T) {

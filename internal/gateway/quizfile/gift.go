@@ -34,7 +34,7 @@ var (
 	weightPattern        = regexp.MustCompile(`^\s*%([-–−]?\d+(?:[.,]\d+)?)%`)
 	weightReplacer       = strings.NewReplacer(",", ".", "–", "-", "−", "-")
 	// suffixSignPattern matches a first "#" as in "F# major" and "Apartment#5", and prefixSignPattern one as in "Use #include".
-	suffixSignPattern = regexp.MustCompile(`^([^#]*[^#\pL\d])?[A-G]#[^\p{Lu}\p{Lo}<\[]|^[^#]*[^#\s]#\d+$`)
+	suffixSignPattern = regexp.MustCompile(`^([^#]*[^#\pL\d°])?[A-G]#[^\p{Lu}\p{Lo}<\[]|^[^#]*[^#\s]#\d+$`)
 	prefixSignPattern = regexp.MustCompile(`^[^#]* #[\p{Ll}\d]`)
 )
 
@@ -57,9 +57,11 @@ func splitLines(text string) iter.Seq2[int, string] {
 			for position, line := range lines {
 				line = strings.TrimRightFunc(line, unicode.IsSpace)
 				// Two line breaks separate questions only after the answers, because a text can have an empty line.
-				if line == "" && position > 0 && position < len(lines)-1 && !strings.HasSuffix(strings.TrimSpace(lines[position-1]), "}") {
+				isWithinText := line == "" && position > 0 &&
+					!strings.HasSuffix(newGIFTText(strings.TrimSpace(lines[position-1])).syntax, "}")
+				if isWithinText && position < len(lines)-1 {
 					lines[position+1] = lines[position] + "\n" + lines[position+1]
-				} else if !yield(index+1, line) {
+				} else if !isWithinText && !yield(index+1, line) {
 					return
 				}
 			}
@@ -206,8 +208,9 @@ func checkFeedbackMarkers(question giftText) error {
 	for _, answer := range answers {
 		syntax := strings.TrimSpace(answer.source.syntax)
 		if suffixSignPattern.MatchString(syntax) || lacksFeedback && prefixSignPattern.MatchString(syntax) {
-			return fmt.Errorf(`option %.40q has a "#" that can be text or start feedback; write "\#" for text, or " # " before feedback`,
-				strings.TrimSpace(answer.source.text))
+			return fmt.Errorf(`option %.40q has a "#" that can be text or start feedback, which %w; `+
+				`write "\#" for text, or " # " for feedback`,
+				strings.TrimSpace(answer.source.text), errUnsupported)
 		}
 	}
 	return nil

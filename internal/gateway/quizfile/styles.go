@@ -33,7 +33,9 @@ var (
 		`(none|initial|inherit|baseline|0|0px)( .*)?|border[\w-]*:\S+ none( .*)?)$`)
 	lengthPattern     = regexp.MustCompile(`^(-?[\d.]+)([a-z]*)$`)
 	symbolFontPattern = regexp.MustCompile(`(?i)^["']?(symbol|wingdings|webdings|mt extra)\b`)
-	pointsPerUnit     = map[string]float64{"": 1, "pt": 1, "px": 0.75, "in": 72, "cm": 72 / 2.54, "mm": 7.2 / 2.54, "em": 12, "rem": 12}
+	// fontSizePattern matches what precedes the family in the shorthand "font".
+	fontSizePattern = regexp.MustCompile(`^[^"',]*\d\S* `)
+	pointsPerUnit   = map[string]float64{"": 1, "pt": 1, "px": 0.75, "in": 72, "cm": 72 / 2.54, "mm": 7.2 / 2.54, "em": 12, "rem": 12}
 	// styleElements maps a declaration to the one of formulaElements that it stands for.
 	styleElements = map[string]string{
 		"vertical-align:super": "sup", "vertical-align:sub": "sub", "text-decoration:underline": "u", "text-decoration-line:underline": "u",
@@ -85,8 +87,7 @@ func (s *style) addDeclaration(element atom.Atom, property, value string) bool {
 	case "mso-text-raise":
 		return strings.Trim(value, "0.") == "" || strings.Trim(value, "0.") == "pt"
 	case "font":
-		// The family follows the size.
-		s.hasFont, s.hasSymbolFont = true, slices.ContainsFunc(strings.Fields(value), symbolFontPattern.MatchString)
+		s.hasFont, s.hasSymbolFont = true, symbolFontPattern.MatchString(fontSizePattern.ReplaceAllString(value, ""))
 	case "font-family":
 		s.hasFont, s.hasSymbolFont = true, symbolFontPattern.MatchString(value)
 	case "list-style-type", "list-style":
