@@ -682,4 +682,6 @@ Decisions:
 - [K320: `status` failed if a gateway dialed another at an address of its own](k320-own-address-for-a-gateway.md)
 - [K321: A new gateway with a used node ID was revoked for good](k321-new-gateway-with-a-used-id.md)
 - [K327: Timely answers and questions were lost if the class ended just after a relay's stall](k327-held-answers.md)
+- [K331: After a dip of an encoder's uplink, the picture trailed the sound](k331-picture-trails-after-a-dip.md)
+- [K332: A tablet that reloaded opened the next teacher's lesson](k332-tablet-reloads-into-the-next-lesson.md)
 - [Runs and details that left the manual after 4a4d6b9f](manual-details-4a4d6b9f.md)

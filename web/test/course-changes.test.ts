@@ -107,6 +107,28 @@ test("open pages follow a course's teacher and timetable", browserTestOptions, a
     await Promise.all([first, second, student].map((person) => person.close()));
   });
 
+  await t.test("a tablet that reloads stays in its live lesson, although the next one is due", async () => {
+    await fixture.createClass("running", { course: "rooms", scheduled_start: getStart(-46) });
+    await fixture.createClass("due", { course: "rooms", scheduled_start: getStart(30) });
+    // The lesson's teacher has another user ID than the tablet, as an encoder can.
+    const encoder = await startLesson("rooms", "running", "encoder");
+    const tablet = await openCourse("teacher", "amina", "rooms");
+    await tablet.clickButton("Use as a drawing tablet");
+    await tablet.waitUntilText(".room h1", "running");
+    await cluster.requestAsAdmin("PATCH", "/v1/classes/due", { scheduled_start: getStart(14) });
+    const headers = {
+      Authorization: `Bearer ${new URLSearchParams(new URL(tablet.page.url()).hash.slice(1)).get("token")}`,
+    };
+    await waitUntil("the link leads to the next lesson", async () => {
+      const { current } = await (await fetch(`${cluster.gateway_url}/v1/courses/rooms`, { headers })).json();
+      return current.name === "due";
+    });
+    await tablet.page.reload();
+    await tablet.page.locator("#join").waitFor();
+    assert.equal(await tablet.readText("h1"), "running");
+    await Promise.all([encoder.close(), tablet.close()]);
+  });
+
   await t.test("a moved lesson shows its new start, and a canceled one says so", async () => {
     await fixture.createClass("optics", { course: "physics", scheduled_start: getStart(20) });
     const [waiting, inLobby] = [await joinCourse("waiting", "physics"), await fixture.openLobby("student", "early")];

@@ -37,6 +37,7 @@ import { getDownloadsKey, loadValue } from "./storage";
 import { getString, loadTranslation } from "./strings";
 import { StudentControls } from "./student";
 import { TabletControls } from "./tablet";
+import { selectTabletLesson, storeTabletLesson } from "./tablet-lesson";
 import { TeacherControls } from "./teacher";
 import { startWatching } from "./watcher";
 
@@ -137,6 +138,7 @@ async function enterClass(lobby: Lobby, devices: CaptureDevices, rolledBackSessi
       void openLink({ ...lobby.link, className }, true);
     });
   } else if (session.role === "moderator") watchWaitingRoom(room);
+  else if (HAS_STAFF_CONTROLS && session.role === "tablet") storeTabletLesson(room);
   room.handleClassEnd = () => leaveClass("classEnded");
   if (link.role !== "student") {
     void pollClassEnd(link, room.element, room.handleClassEnd, () => !room.state.isConnected());
@@ -269,8 +271,10 @@ async function selectClass(link: Link): Promise<void> {
   try {
     // A gateway without floor control can name a lesson that has ended, so the others must be known.
     const course = await fetchCourse({ ...link, fallbackGatewayUrls: await fetchFallbackGatewayUrls() });
-    if (course.current !== undefined && !parameters.has("lessons"))
-      return void openLink({ ...link, className: course.current.className, followsCourse: true });
+    if (course.current !== undefined && !parameters.has("lessons")) {
+      const className = HAS_STAFF_CONTROLS ? await selectTabletLesson(link, course.current) : course.current.className;
+      return void openLink({ ...link, className, followsCourse: true });
+    }
     const { showCourse }: typeof import("./course") = await import(await loadAssetUrl("course.js"));
     showCourse(link, course, showMessage);
   } catch (error) {

@@ -35,6 +35,8 @@ interface StoredValues {
   camera: DeviceChoice;
   /** The last class whose lobby was shown. */
   preview: { className: string; title: string; isRecorded: boolean };
+  /** The lesson in which this browser was last a tablet. */
+  tabletLesson: { course: string; user: string; className: string; classId: number | undefined; teacherName: string };
   /** The quiz that the student has answered, until its result has been shown. */
   answeredQuiz: { classId: number; user: string; quizId: number };
   /** By the class's ID and the teacher's. Earlier versions wrote these, without the sequences that a replay needs. */

@@ -1,0 +1,46 @@
+/**
+ * Returns a tablet to its lesson after a reload. Beside an encoder with another user ID, no gateway knows that the lesson is its
+ * user's, so a course's link can lead to the next teacher's.
+ */
+
+import { fetchClassInfo } from "../lib/classes";
+import type { Lesson } from "../lib/courses";
+import { pollWhileShown } from "./lesson-watch";
+import type { Link } from "./link";
+import type { Room } from "./room";
+import { loadValue, storeValue } from "./storage";
+
+/** Stores the lesson of `room` with the first teacher whom the tablet finds in it. */
+export function storeTabletLesson(room: Room): void {
+  const { course, user, className, classId } = room.link;
+  let teacherName = room.info?.teacher?.name;
+  const storeLesson = () =>
+    storeValue(
+      "tabletLesson",
+      teacherName === undefined ? undefined : { course, user, className, classId, teacherName },
+    );
+  storeLesson();
+  void pollWhileShown(
+    room.element,
+    () => teacherName === undefined && room.state.lifecycle.state === "live",
+    async () => {
+      teacherName = room.state.lifecycle.teacherName;
+      storeLesson();
+    },
+  );
+}
+
+/** Resolves with the name of the stored lesson while its teacher is live and the user is not in `current`, and else with that of `current`. */
+export async function selectTabletLesson(link: Link, current: Lesson): Promise<string> {
+  const stored = loadValue("tabletLesson");
+  if (link.role !== "teacher" || stored?.course !== link.course || stored.user !== link.user) return current.className;
+  if (stored.classId === current.classId) return current.className;
+  const [storedInfo, currentInfo] = await Promise.all(
+    [stored, current].map(({ className, classId }) => fetchClassInfo({ ...link, className, classId }).catch(() => {})),
+  );
+  const isOwn =
+    storedInfo?.state === "live" &&
+    storedInfo.teacher?.name === stored.teacherName &&
+    currentInfo?.teacher?.user !== link.user;
+  return (isOwn ? stored : current).className;
+}
