@@ -81,7 +81,11 @@ A class that the backup has in memory no longer waits for its archival: the shar
 
 **Still open.** The shard refuses a student whom events may name, because cores, clients and recorders hold the same events. With over 1,024 events it cannot tell; a first version accepted then, and the name returned in the recording. A future lesson then stays pending (`TestStudentIsErasedFromAFutureLessonWhoseEventsNameThem`),
 and a class that runs again after a restore shows the student to those who join it (`TestErasedStudentLeavesAClassThatARestoreHasMadeRunAgain`). If the student attends that class again, the row [keeps the earlier visits](k330-later-data-after-a-refused-repetition.md).
-Bans and audit records keep the ID, because the academy needs them in force.
+
+**Failed attempt: bans and audit records.** `experiments/hashed-bans.patch` replaces the ID of a ban in an archived board with a hash, and removes it from the class's audit records. `TestErasureRemovesTheIDFromBansAndAuditRecords` then passes.
+On real processes the ban still refused the replay, and the audit lacked the ID. But a deleted class's audit kept it, and so did the floor nodes' tables. A restore brought it back, because the repetition finds no student who was only banned.
+The patch was not adopted: it also destroys, for good, the record of whom a moderator banned, which the manual says stays. A whole fix needs an audit that survives with a hash, an erasure from deleted classes and future lessons,
+and a purge that covers the audit's keys. The test is expected to fail.
 
 **Tests.** `TestErasureRemovesOneStudentFromRepliesAndReplicas` and `TestErasureAndDeletionReachRecordingsThatARestoredBackupLacks` search the disks, a
 backup and the replies of real processes. `TestErasureReachesEveryStoreOrNamesTheClassAsPending` has each state of a class, `recorder/archive/erasure_test.go`

@@ -87,14 +87,27 @@ plain, documented use for a fault that lasts over an hour, so the patch was not 
 The conflict is not one of this design. A gateway cannot tell a lost quorum from its own partition, behind which those fields may have changed. If it admits people from a list of some age, they must therefore have been fixed for that long,
 or students are recorded after being told otherwise. A recorder's old list has the same problem. A list on the gateways' disks changes neither.
 
-What is left to try is a `PATCH` in two phases, which every gateway and recorder confirms. It would fail while any of them is down.
+## Failed attempt: a `PATCH` in two phases
+
+`experiments/two-phase-patch.patch` adds to that placement. Before those fields change, every gateway confirms that it has admitted nobody, and from then on reads the class from floor control before it does. On real processes:
+
+| Case | Result |
+|---|---|
+| A teacher joins a class that became due after all floor nodes had died | Admitted |
+| A `PATCH` of tomorrow's lesson | Succeeds |
+| The same after a student's join | 409, as it must be |
+| The same after that join and a restart of each gateway | Succeeds, which is wrong |
+| A `PATCH` while one gateway is dead, and nobody has joined | 503, although it succeeds today |
+
+The fourth needs a synced write at each gateway's first admission, and a rule for a lost disk. The fifth cannot be avoided, because a silent gateway may be admitting people. The prototype also omits the recorders, and a join between the two phases.
+One dead gateway is far more common than an hour without a quorum, so it was not adopted.
 
 ## Still open
 
 | Case | Why | Expected failure |
 |---|---|---|
 | The machine reboots, or the container is created anew, while another of three is dead | No fix is possible without trusting the disk. A current disk and a copy from before the last write, which only this node and the dead one acknowledged, look the same to both running nodes. The wait also remains if both survivors restart together, because neither then remembers the other's incarnation | `TestReplicaServesAfterARebootWhileAnotherOfThreeIsDead`, `TestBothSurvivorsOfThreeServeAfterTheyRestartTogether` |
-| A class cannot start after an hour without a quorum | An earlier placement was built and not adopted, see above | `TestTeacherJoinsAClassWithoutCoresWithoutFloorControl` |
+| A class cannot start after an hour without a quorum | An earlier placement and a `PATCH` in two phases were built and not adopted, see above | `TestTeacherJoinsAClassWithoutCoresWithoutFloorControl` |
 | A gateway that reboots without a quorum admits nobody | Its list may be old, and its session clock is lost. After a power loss of all nodes, no core knows the bans either, so it would admit banned students | `TestGatewayThatRebootsWithoutFloorControlAdmitsAStudent` |
 | With 900 relays on busy CPUs, writes can resume late after a pause of all floor nodes | Narrowed above. A stroke still waits in one queue with every relay's reports | `TestWritesOvertakeAFleetsReportsOnBusyCPUsAfterAPause` |
 | A restore waits for every replica | [No fix is possible](rollback-needs-every-replica.md#why-a-restore-cannot-omit-a-replica) | `TestRestoredMajorityServesWhileTheThirdNodeIsDead` |
