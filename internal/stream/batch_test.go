@@ -50,7 +50,7 @@ func TestTickTakesOneSegmentedSendAfterItsLeadingAudio(t *testing.T) {
 		sizes := flushMedia(t, 5000*congestion.Kbps, test.videoSizes, test.audioCount)
 		// The leading datagram is not padded to the shards' size.
 		if test.leadingCount == 1 && (sizes[0] >= sizes[1] || sizes[0] > 90*test.audioCount) {
-			t.Errorf("video %v and %d audio frames: datagram sizes = %v, expected only audio first", test.videoSizes, test.audioCount, sizes)
+			t.Errorf("video %v and %d audio frames: sizes = %v, expected only audio first", test.videoSizes, test.audioCount, sizes)
 		}
 		sizes = sizes[test.leadingCount:]
 		last := len(sizes) - 1
