@@ -574,6 +574,8 @@ Decisions:
 - [K310: A waiting student's requests had no answer at a relay without a quorum](k310-waiting-requests-have-no-answer.md)
 - [K311: Waiting students on lossy links got events up to 12 s late](k311-waiting-events-are-late.md)
 - [K313: Students stayed at a cut-off relay while the others were full](k313-cut-off-relay-keeps-students.md)
+- [K333: Students left a slow relay for a full relay's list](k333-slow-relay-is-left-for-a-list.md)
+- [K334: Students stayed in a full relay's list after their former relay had recovered](k334-waiting-outlasts-a-cut.md)
 - [K145: Bugs had become guarantees](k145-misses-listed-as-guarantees.md)
 - [K146: the documents contradicted each other](k146-contradictions.md)
 - [K201: After a power loss, the class time ran twice](k201-class-time-runs-twice.md)

@@ -12,3 +12,8 @@ No shorter fault, and none that both share, moves a viewer into a list. In the o
 The visits that the cut-off relay had not yet reported, up to 10 s, are missing until it returns. That is below `MaxReportDelay`, so the report is not marked.
 
 **Tests.** `TestStudentsLeaveACutOffRelayForAFullOne` and `TestViewerMovesToAFullRelayOnlyForALastingFaultOfThePrimary`.
+
+**Afterward.** The rule caused or worsened [K333](k333-slow-relay-is-left-for-a-list.md) and [K334](k334-waiting-outlasts-a-cut.md).
+The fix also dropped a case of `TestFormerSpeakerWaitsAtAFullRelayOnceTheCoresStopServing`: full relays that repeat one heartbeat. That had stood for any full relay, which sent no heartbeats.
+It now means a relay without a path, so the restored case expects the student to stay at the core until a relay has one, and then to wait there.
+`TestViewerIgnoresAFullRelaysLateHeartbeatFromBeforeASharedFault` fails without `isBehind`, and `TestPrimaryThatMissesHeartbeatsBeforeItIsFullIsNotDown` if a full relay's missed heartbeats count.

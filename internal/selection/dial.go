@@ -315,7 +315,7 @@ func (s *Selector) isSurplus(now timeline.Instant, p *Parent) bool {
 	switch {
 	case !p.observed.IsOpen && s.IsLinkCongested():
 		return true
-	case p.IsPinned || p == s.primary || p == s.GetTrial():
+	case p.IsPinned || p == s.primary || p == s.GetTrial() || s.canEndWait(p):
 		return false
 	case p.Candidate == s.moveTarget || s.isLead(p.Candidate) || p.Connection == s.conditions.Awaited && s.isUsable(p):
 		return false

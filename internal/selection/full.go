@@ -1,6 +1,9 @@
 package selection
 
-import "zuhra.academy/classroom/internal/timeline"
+import (
+	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/wire"
+)
 
 // IsPrimaryFull reports whether this node waits for media at a primary that answers, but has no CPU time for it.
 func (s *Selector) IsPrimaryFull() bool {
@@ -36,9 +39,18 @@ func (s *Selector) isPrimaryCutOff(now timeline.Instant) bool {
 	if challenger == nil || challenger.defects&(isFull|isStale|isDown) != isFull || !challenger.hasHeartbeatWithin(now, observationPeriod) {
 		return false
 	}
+	lag := challenger.observed.Heartbeat.Time.Sub(primary.observed.Heartbeat.Time)
 	// After a fault above both, the challenger's next answer still has a heartbeat that is new to this node.
-	isBehind := challenger.observed.Heartbeat.Time.Sub(primary.observed.Heartbeat.Time).Abs() > maxLag
-	return primary.observed.IsResponsive && (primary.defects&isStale != 0 || primary.defects&isDown != 0 && isBehind)
+	isBehind := lag.Abs() > maxLag
+	// A path that is only slow also ranks as stale or down, but a waiting viewer would get no audio at all.
+	isPlayable := primary.isDelivering() && max(lag, primary.getSilence(now), primary.observed.Heartbeat.TeacherAge) < wire.MaxAudioAge
+	return primary.observed.IsResponsive && !isPlayable && (primary.defects&isStale != 0 || primary.defects&isDown != 0 && isBehind)
+}
+
+// canEndWait reports whether the primary is full, and p is a relay that would serve this viewer once it is usable. Its answers to
+// pings show that recovery, and its connection holds any reservation of a former primary.
+func (s *Selector) canEndWait(p *Parent) bool {
+	return s.primary.defects&isFull != 0 && p.Tier == TierTree && p.observed.IsOpen && p.defects&isFull == 0
 }
 
 // isTrialFutile reports whether the primary is only late for its overload, and the challenger would make this viewer wait. The trials

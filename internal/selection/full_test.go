@@ -1,9 +1,12 @@
 package selection
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
+
+	"zuhra.academy/classroom/internal/harness/knownbug"
 )
 
 func TestViewerMovesToAFullRelayOnlyForALastingFaultOfThePrimary(t *testing.T) {
@@ -61,5 +64,97 @@ func TestWaitingViewerTriesNoFullRelayForAQuorum(t *testing.T) {
 	n.nodes[1].state.IsFull, n.nodes[1].heartbeat.HasQuorum = true, false
 	if n.runFor(5 * time.Second); n.trialCount != 0 || n.GetRequestParent().Address.Node != 2 {
 		t.Errorf("%d steps had a trial and node %d takes the requests, expected 0 and 2", n.trialCount, n.GetRequestParent().Address.Node)
+	}
+}
+
+func newViewerWithFullStandbys(t *testing.T) *fakeNetwork {
+	n := newViewer(t, 3)
+	n.nodes[2].state.IsFull, n.nodes[3].state.IsFull = true, true
+	n.runFor(2 * time.Second)
+	return n
+}
+
+// setPathDelay delays the node's heartbeats as a slow link from the cores does, of which stream.TransitAllowance is not reported.
+func (n *fakeNode) setPathDelay(delay time.Duration) {
+	n.lag, n.heartbeat.TeacherAge = delay, max(delay-300*time.Millisecond, 0)
+}
+
+func TestViewerLeavesASlowRelayForAFullOneOnlyIfItsAudioCannotPlay(t *testing.T) {
+	for delay, mustLeave := range map[time.Duration]bool{
+		450 * time.Millisecond: false, 700 * time.Millisecond: false, 900 * time.Millisecond: false, 1500 * time.Millisecond: true,
+	} {
+		n := newViewerWithFullStandbys(t)
+		n.nodes[1].setPathDelay(delay)
+		if n.runFor(20 * time.Second); (n.changeCount != 0) != mustLeave {
+			t.Errorf("with a delay of %v the primary changed %d times, expected a change: %t", delay, n.changeCount, mustLeave)
+		}
+	}
+}
+
+func TestWaitingViewerMovesToASlowRelayWhoseAudioCanPlay(t *testing.T) {
+	n := newViewer(t, 2)
+	n.nodes[2].setPathDelay(700 * time.Millisecond)
+	n.runFor(2 * time.Second)
+	n.nodes[1].state.IsFull = true
+	var err error
+	if n.runFor(20 * time.Second); n.IsPrimaryFull() {
+		err = errors.New("the viewer still waits after 20s, expected relay 2 as the primary")
+	}
+	knownbug.ExpectFailure(t, "K333", err)
+}
+
+func TestWaitingViewerReturnsOnceItsFormerRelayRecovers(t *testing.T) {
+	for name, setFault := range map[string]func(node *fakeNode, isSet bool){
+		"no path": func(node *fakeNode, isSet bool) { node.lacksPath = isSet },
+		"no teacher": func(node *fakeNode, isSet bool) {
+			node.heartbeat.TeacherAge = 0
+			if isSet {
+				node.heartbeat.TeacherAge = time.Minute
+			}
+		},
+	} {
+		for _, duration := range []time.Duration{4 * time.Second, time.Minute} {
+			t.Run(fmt.Sprint(name, " for ", duration), func(t *testing.T) {
+				n := newViewerWithFullStandbys(t)
+				setFault(n.nodes[1], true)
+				if n.runFor(duration); !n.IsPrimaryFull() {
+					t.Fatalf("the primary is %d, expected a full relay", n.GetPrimary().Address.Node)
+				}
+				setFault(n.nodes[1], false)
+				n.runFor(pingInterval + 200*time.Millisecond)
+				n.expectPrimary(1)
+				if n.runFor(5 * time.Second); n.nodes[1].dialCount != 1 || len(n.GetParents()) != 2 {
+					t.Errorf("relay 1 has %d dials and the viewer %d parents, expected 1 and 2", n.nodes[1].dialCount, len(n.GetParents()))
+				}
+			})
+		}
+	}
+}
+
+func TestViewerIgnoresAFullRelaysLateHeartbeatFromBeforeASharedFault(t *testing.T) {
+	const answerDelay = 2300 * time.Millisecond
+	n := newViewer(t, 2)
+	standby := n.nodes[2]
+	standby.state.IsFull = true
+	for n.runFor(2 * time.Second); n.now.Sub(standby.heardAt) != 200*time.Millisecond; {
+		n.runFor(stepDuration)
+	}
+	n.nodes[1].lacksPath, standby.isDead = true, true
+	n.runFor(answerDelay)
+	standby.isDead, standby.lag = false, answerDelay
+	n.runFor(stepDuration)
+	standby.lacksPath = true
+	if n.runFor(5 * time.Second); n.changeCount != 0 {
+		t.Errorf("the primary changed %d times, expected 0", n.changeCount)
+	}
+}
+
+func TestPrimaryThatMissesHeartbeatsBeforeItIsFullIsNotDown(t *testing.T) {
+	n := newViewerWithFullStandbys(t)
+	n.nodes[1].lacksPath = true
+	n.runFor(500 * time.Millisecond)
+	n.nodes[1].state.IsFull = true
+	if n.runFor(100 * time.Millisecond); !n.IsPrimaryFull() {
+		t.Errorf("the primary has the defects %b, expected isFull without isDown", n.GetPrimary().defects)
 	}
 }

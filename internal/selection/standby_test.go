@@ -20,20 +20,27 @@ func TestLossyViewerKeepsASilentStandbyUntilItsSuccessorIsOpen(t *testing.T) {
 }
 
 func TestFormerSpeakerWaitsAtAFullRelayOnceTheCoresStopServing(t *testing.T) {
-	n := newViewer(t, 2)
-	n.addCores()
-	n.policy.Tier = TierStage
-	n.runFor(2 * time.Second)
-	n.expectPrimary(11)
-	for _, relay := range []*fakeNode{n.nodes[1], n.nodes[2]} {
-		relay.state.IsFull = true
-	}
-	n.runFor(5 * time.Second)
-	n.nodes[11].lacksPath, n.nodes[12].lacksPath, n.nodes[13].lacksPath = true, true, true
-	n.policy.Tier = TierTree
-	n.runFor(3 * time.Second)
-	if !n.IsPrimaryFull() {
-		t.Errorf("the primary is %d, expected a full relay", n.GetPrimary().Address.Node)
+	for _, lacksPath := range []bool{false, true} {
+		n := newViewer(t, 2)
+		n.addCores()
+		n.policy.Tier = TierStage
+		n.runFor(2 * time.Second)
+		n.expectPrimary(11)
+		for _, relay := range []*fakeNode{n.nodes[1], n.nodes[2]} {
+			relay.lacksPath, relay.state.IsFull = lacksPath, true
+		}
+		n.runFor(5 * time.Second)
+		n.nodes[11].lacksPath, n.nodes[12].lacksPath, n.nodes[13].lacksPath = true, true, true
+		n.policy.Tier = TierTree
+		if lacksPath {
+			// A full relay that repeats one heartbeat reaches no core, and so replaces no primary until it has a path.
+			n.runFor(3 * time.Second)
+			n.expectPrimary(11)
+			n.nodes[1].lacksPath, n.nodes[2].lacksPath = false, false
+		}
+		if n.runFor(3 * time.Second); !n.IsPrimaryFull() {
+			t.Errorf("with lacksPath %t the primary is %d, expected a full relay", lacksPath, n.GetPrimary().Address.Node)
+		}
 	}
 }
 

@@ -1,0 +1,14 @@
+# K334: Students stayed in a full relay's list after their former relay had recovered
+
+**Found by** an independent, model-run test of [K313](k313-cut-off-relay-keeps-students.md)'s fix on real processes.
+
+**How it showed.** A relay reached no other node for 2.5 s, and the others were full. 17 of 48 students then missed at least 14 s, some over 30 s. Before K313's fix, 5 of 48 did.
+
+**Cause.** After the move, the unusable former relay was closed as surplus, which also ended the student's reservation there. Only `planMove` dialed it again, after its growing delay.
+
+**Fix.** While the primary is full, every open relay that is not full stays connected (`canEndWait`). Its next answer to a ping shows the recovery, and the student returns.
+In the original script, all 12 students heard at least 98% of the next 30 s. K333's fix keeps most from moving in 2.5 s, so it also ran with a cut of 5 s: at least 97%.
+
+**Cost.** A waiting student keeps an idle connection to each such relay.
+
+**Test.** `TestWaitingViewerReturnsOnceItsFormerRelayRecovers`.
