@@ -8,6 +8,7 @@
 
 **Fix.** While the primary is full, every open relay that is not full stays connected (`canEndWait`). Its next answer to a ping shows the recovery, and the student returns.
 In the original script, all 12 students heard at least 98% of the next 30 s. K333's fix keeps most from moving in 2.5 s, so it also ran with a cut of 5 s: at least 97%.
+With all three relays full, 3 of 31 served students still waited after 20 s (15 of 18 before). The likely cause, not confirmed, is K56: the relay admits others meanwhile, and then makes its newest viewers wait.
 
 **Cost.** A waiting student keeps an idle connection to each such relay.
 
