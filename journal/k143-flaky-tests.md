@@ -25,7 +25,9 @@ At that speed the test now accepts one such pair, if the missing syllable was id
 **`TestDismissalGivesTheRejoinATicketOfTheNewLogEpoch`** failed once, by reading because the restored replicas drew two epochs, one after the other. Accepting any epoch up to the last was judged weaker.
 The test compares for equality again, and pauses the cores and relays until every replica is ready.
 
-**`TestEveryFileIsWholeOrUnavailableWhileARecorderIsSilent`** failed once in its setup, where a running recorder missed the gateway's 2 s on a busy machine. The setup makes at most three attempts.
+**`TestEveryFileIsWholeOrUnavailableWhileARecorderIsSilent`** failed once in its setup, where a running recorder missed the gateway's 2 s on a busy machine. A bound of three attempts failed again, because the gateway does not wait for a recorder that has missed one, so the attempts took no time. The setup now retries for 30 s.
 Virtual time would remove the cause, but `synctest` fails on the cleanup goroutines of the gateway's caches, which only the garbage collector stops.
 
 **`exam.test.ts`** failed once in the tests' own `click`, which measured a button that the list had just replaced. It now waits for an element with a box.
+
+**`class-end.test.ts`** failed once because a click on "End without them" had no effect. By reading, the notice of the lost connection appeared at that moment, and the page ignores a tap on a button that has just moved. The test now waits for that notice.

@@ -26,6 +26,8 @@ test("the end of a class", browserTestOptions, async (t) => {
     await teacher.drawStroke([0.2, 0.4], [0.2, 0.6]);
     await teacher.clickAndConfirm("End class");
     await checkScreen(teacher, "teacher-end-unsaved");
+    // A new notice moves the button, which then ignores a click that is under way.
+    await teacher.waitUntilText(".notices", /The students cannot hear you/);
     await teacher.clickButton("End without them");
     await teacher.waitUntilText("h1", ENDED_TITLE);
     assert.equal(await teacher.readText("#unsaved"), "Your last changes or slides may not be saved.");

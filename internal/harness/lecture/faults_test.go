@@ -38,11 +38,13 @@ func TestEveryFileIsWholeOrUnavailableWhileARecorderIsSilent(t *testing.T) {
 				// The class was created 10 s before its first segment.
 				c.Record.Recording.CaptionsPath, c.Record.EndUnixSeconds = captions.Path, uint32(10+duration.Seconds())
 				// On a busy machine, a recorder that is up can miss the grace period too.
-				const maxAttemptCount = 3
-				for attempt, hasIndex := 1, !isIndexComplete; !hasIndex; attempt++ {
+				// The gateway then waits for it no more until it has answered, so the retries are bounded by time.
+				for deadline := time.Now().Add(30 * time.Second); isIndexComplete; time.Sleep(100 * time.Millisecond) {
 					_, err := c.Library.ReadTimeline(t.Context(), &c.Record)
-					if hasIndex = err == nil; !hasIndex && (attempt == maxAttemptCount || !errors.Is(err, replay.ErrUnavailable)) {
-						t.Fatalf("attempt %d to read the timeline from two running recorders: %v", attempt, err)
+					if err == nil {
+						break
+					} else if time.Now().After(deadline) || !errors.Is(err, replay.ErrUnavailable) {
+						t.Fatalf("read the timeline from two running recorders: %v", err)
 					}
 				}
 				c.IsDown[0].Store(true)
