@@ -32,3 +32,6 @@ and `events-before-frames` and `sessions` failed, presumably because the fault l
 
 **Cost.** A run fails a safety row if a viewer who has had audio waits at a full relay until its end, or if events are overdue on an overloaded generator.
 Large runs that were inconclusive can now fail.
+
+**Seed 64301** failed the rule `pages`, because the final board had a blank page that nobody had inserted. The workload had skipped that index: its insertion fell between two sessions of the teacher, and was never sent. The next insertion then created it, as any higher index does.
+The workload now repeats an insertion that was not sent. The rule is unchanged.

@@ -37,7 +37,12 @@ func (c *class) runInsertions(ctx context.Context, random generator) {
 	for number := uint16(0); number < maxInsertionCount && random.sleepBetween(ctx, 2*time.Second, 6*time.Second); number++ {
 		page := history.AppendOnlyPageCount + 1 + number
 		insertion := client.BoardOperation{Kind: client.BoardShowPage, Page: page, IsInsertion: true, AfterPage: history.InsertionPage}
-		if c.teacher.Load().submitOperation(insertion).Outcome != history.Accepted {
+		request := c.teacher.Load().submitOperation(insertion)
+		// Nothing is sent between two sessions. A skipped index would become a blank page at the next insertion.
+		for request.End == 0 && sleepFor(ctx, 100*time.Millisecond) {
+			request = c.teacher.Load().submitOperation(insertion)
+		}
+		if request.Outcome != history.Accepted {
 			continue
 		}
 		c.teacher.Load().submitOperation(c.generateStroke(random, page))
