@@ -10,7 +10,7 @@ import type { Link } from "./link";
 import type { Room } from "./room";
 import { loadValue, storeValue } from "./storage";
 
-/** Stores the lesson of `room` with the first teacher whom the tablet finds in it. */
+/** Stores the lesson of `room` with its newest teacher, which can be the laptop and then an encoder. */
 export function storeTabletLesson(room: Room): void {
   const { course, user, className, classId } = room.link;
   let teacherName = room.info?.teacher?.name;
@@ -22,7 +22,7 @@ export function storeTabletLesson(room: Room): void {
   storeLesson();
   void pollWhileShown(
     room.element,
-    () => teacherName === undefined && room.state.lifecycle.state === "live",
+    () => room.state.lifecycle.state === "live" && room.state.lifecycle.teacherName !== teacherName,
     async () => {
       teacherName = room.state.lifecycle.teacherName;
       storeLesson();
