@@ -686,4 +686,5 @@ Decisions:
 - [K327: Timely answers and questions were lost if the class ended just after a relay's stall](k327-held-answers.md)
 - [K331: After a dip of an encoder's uplink, the picture trailed the sound](k331-picture-trails-after-a-dip.md)
 - [K332: A tablet that reloaded opened the next teacher's lesson](k332-tablet-reloads-into-the-next-lesson.md)
+- [K335: The teacher's audio was discarded once it was 260 ms old, while the video went on](k335-late-audio-beside-video.md)
 - [Runs and details that left the manual after 4a4d6b9f](manual-details-4a4d6b9f.md)

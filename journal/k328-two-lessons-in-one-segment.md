@@ -10,6 +10,6 @@
 
 **Cost.** If a teacher speaks again in the segment of a forced recovery, the recovered audio plays before its strokes.
 
-**Limit.** A summary does not have its origin. If the second lesson's audio begins at a later class time than the first's ends, the first's audio can play over its silent start. That was not run.
+**Limit.** A summary does not have its origin. If the second lesson's audio begins at a later class time than the first's ends, the first's audio can play over its silent start. An independent, model-run test showed that on real processes. K103 lists it.
 
 **Test.** `TestRecoveredAudioIsListedOnceAndJoinsNoOtherAudio`.

@@ -90,6 +90,8 @@ type publisher struct {
 	screenUntil timeline.Instant
 	// audioStart is the local capture time before which every core has the audio, or 0. A feed that starts or resumes omits that.
 	audioStart timeline.Instant
+	// newestAudioCapture is the local capture time of the newest published audio frame.
+	newestAudioCapture timeline.Instant
 }
 
 // PublishAudio sends a frame and returns its identity. It returns false if the participant is not on
@@ -98,6 +100,9 @@ func (p *Participant) PublishAudio(now timeline.Instant, input AudioInput) (wire
 	frame := wire.Frame{Silent: input.Silent, IsScreen: p.isSharingScreen(now), Payload: input.Payload}
 	isSent := len(input.Payload) <= wire.GetMaxAudioSize(p.getOwnSlot()) && !p.isMuted() &&
 		(p.publishFrame(now, &frame, wire.TrackAudio, input.Capture, true) || p.publishLastFrame(now, &frame, input.Capture))
+	if isSent {
+		p.publisher.newestAudioCapture = input.Capture
+	}
 	return frame.Stream, frame.Sequence, isSent
 }
 
@@ -323,7 +328,8 @@ func (b *publisher) updateFeed(now timeline.Instant, f *coreFeed, subscription *
 func (b *publisher) skipForwardedAudio(now timeline.Instant, core *coreFeed, missedDuration time.Duration) {
 	if s := core.session; core.source.GetHeartbeat().Reach == wire.ReachCores {
 		missedDuration = max(missedDuration, s.GetSilence(now)+s.Path.GetRoundTripTime(), s.GetUndeliveredAudioAge(now))
-		b.audioStart = now.Add(-missedDuration - forwardingAllowance)
+		// An encoder can publish audio long after its capture, and no core has the frames that are yet to come.
+		b.audioStart = min(now.Add(-forwardingAllowance), b.newestAudioCapture).Add(-missedDuration)
 	}
 }
 

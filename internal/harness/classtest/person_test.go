@@ -57,6 +57,9 @@ type person struct {
 	seen          map[frameID]bool
 	released      [class.SlotCount]releasedGrant
 	lastCaptures  [class.SlotCount][2]timeline.ClassTime
+	// audioLag is the age of a captured audio frame when it is published.
+	audioLag      time.Duration
+	isAudioPaused bool
 }
 
 func (c *cluster) join(role link.Role, user class.UserID, params netem.Params) *person {
@@ -92,7 +95,10 @@ func (p *person) Advance(now timeline.Instant) timeline.Instant {
 
 func (p *person) publishFrames(now timeline.Instant) {
 	fill := []byte{byte(p.identity.Session)}
-	p.PublishAudio(now, participant.AudioInput{Capture: now.Add(-wire.AudioFrameDuration), Payload: bytes.Repeat(fill, 40)})
+	if !p.isAudioPaused {
+		capture := now.Add(-wire.AudioFrameDuration - p.audioLag)
+		p.PublishAudio(now, participant.AudioInput{Capture: capture, Payload: bytes.Repeat(fill, 40)})
+	}
 	if p.screen != nil {
 		p.screen.publishFrames(now, p.Participant)
 	}
