@@ -24,3 +24,6 @@ A student's counts only once a relay has announced it with its proof, so a stole
 A join that precedes the first message of a core can also get a lower number. Joining again then works. `TestSessionNumbersGrowWithoutAnySurvivingState` is expected to fail, and shows both: its gateway has heard from nobody.
 
 **Tests.** `TestSessionNumbersGrowAfterEveryGatewayLosesItsDiskWithoutAQuorum`, `TestSessionClockSurvivesARebootWithoutTheDirectory`, `TestStoredSessionClockCountsOnlyTimeThatHasPassed` and `TestFirstListContinuesASessionClockThatIsAheadOfTheWallClock`.
+
+**An intermittent failure in CI.** The first of these tests joined as soon as `status` passed. After a fast election that is 150 ms after the gateways' start, and can precede a core's next message, so the test ran into the open case.
+With the floor nodes paused instead of killed, which saves the election, 1 of 28 runs gave a number an hour too low. The test now waits until each gateway has saved a clock that has reached the older session, which only a core can cause, and then joins once.

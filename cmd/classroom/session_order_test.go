@@ -10,6 +10,7 @@ import (
 	"zuhra.academy/classroom/internal/config"
 	localcluster "zuhra.academy/classroom/internal/dev/cluster"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/link"
 )
 
 // restartGateways calls whileStopped with the prefix of each gateway's files, while none of them runs.
@@ -21,6 +22,19 @@ func restartGateways(t *testing.T, cluster *localcluster.Cluster, whileStopped f
 	}
 	for _, gateway := range gateways {
 		requireSuccess(t, cluster.StartNode(gateway.ID))
+	}
+}
+
+// waitForSessionClocks waits until the session clock that each gateway saves has reached the time of session.
+func waitForSessionClocks(t *testing.T, cluster *localcluster.Cluster, session uint64) {
+	t.Helper()
+	for _, gateway := range cluster.Config.GetNodes(config.RoleGateway) {
+		waitUntil(t, gateway.Name+" has recovered the session clock", func() bool {
+			var stored []map[int]int64
+			encoded, err := os.ReadFile(cluster.Config.GetDataDirectory(gateway) + ".session-clock")
+			return err == nil && floor.DecodeBody(encoded, &stored) == nil && len(stored) == 1 &&
+				time.Duration(stored[0][1]) >= link.GetSessionTime(session)
+		})
 	}
 }
 
@@ -47,6 +61,8 @@ func TestSessionNumbersGrowAfterEveryGatewayLosesItsDiskWithoutAQuorum(t *testin
 		status, err := cluster.GetAdminClient().GetStatus(ctx)
 		return err == nil && len(status.Problems) == 0
 	})
+	// Status can pass before a core's first message. A join in that interval is the open part of K261.
+	waitForSessionClocks(t, cluster, older.GetIdentity().Session)
 	newer := joinClass(t, cluster, "north", auth.RoleStudent, "student")
 	older.requireDismissal(t, client.DismissalReplaced)
 	newer.waitForAudio(t, teacherAuthor)
