@@ -687,4 +687,7 @@ Decisions:
 - [K331: After a dip of an encoder's uplink, the picture trailed the sound](k331-picture-trails-after-a-dip.md)
 - [K332: A tablet that reloaded opened the next teacher's lesson](k332-tablet-reloads-into-the-next-lesson.md)
 - [K335: The teacher's audio was discarded once it was 260 ms old, while the video went on](k335-late-audio-beside-video.md)
+- [K339: Without a quorum, a reconnecting encoder took over a colleague's lesson](k339-encoder-guesses-its-lesson.md)
+- [K340: An encoder that reconnected after its lesson's end started the next one 50 minutes early](k340-encoder-starts-the-next-lesson.md)
+- [K341: A tablet that reloaded while its encoder reconnected wrote on the next teacher's board](k341-tablet-reloads-during-a-reconnection.md)
 - [Runs and details that left the manual after 4a4d6b9f](manual-details-4a4d6b9f.md)

@@ -416,6 +416,9 @@ func TestEndpointsRefuseBadRequestsWithoutReplacingTheTeacher(t *testing.T) {
 	requireValue(publisher.AddTransceiverFromKind(webrtc.RTPCodecTypeAudio,
 		webrtc.RTPTransceiverInit{Direction: webrtc.RTPTransceiverDirectionSendonly}))
 	publishOffer := createOffer(t, publisher)
+	admin, schedule := cluster.GetAdminClient(), api.Schedule{Course: "maths", ScheduledStart: time.Now().Add(50 * time.Minute)}
+	requireValue(admin.CreateClass(ctx, api.CreateClassRequest{Name: "next", Schedule: schedule}))
+	courseToken := requireValue(admin.IssueToken(ctx, api.TokenRequest{Course: "maths", Role: auth.RoleTeacher, User: "teacher"}))
 	for _, step := range []struct {
 		path, token, contentType, body string
 		expectedStatus                 int
@@ -431,6 +434,7 @@ func TestEndpointsRefuseBadRequestsWithoutReplacingTheTeacher(t *testing.T) {
 		{api.WHIPPath, teacherToken, "application/sdp", strings.ReplaceAll(publishOffer, "opus", "speex"), 422, "OPUS"},
 		{api.WHIPPath, teacherToken, "application/sdp", strings.ReplaceAll(publishOffer, "a=ice-pwd", "a=other"), 400, "ice-pwd"},
 		{api.WHIPPath + "?layers=low", teacherToken, "application/sdp", publishOffer, 422, "RIDs"},
+		{api.WHIPPath, courseToken, "application/sdp", publishOffer, 409, "starts in over"},
 		{api.WHEPPath, studentToken, "application/sdp", publishOffer, 422, "sendonly"},
 		{api.WHEPPath + "?layer=3", studentToken, "application/sdp", playOffer, 400, "expected 0 to 2"},
 		{

@@ -17,7 +17,7 @@ func TestTimetableFollowsTheAgreedTime(t *testing.T) {
 			schedule := api.Schedule{Course: "maths", ScheduledStart: start, ExpectedViewerCount: 10}
 			requireValue(f.api.CreateClass(t.Context(), api.CreateClassRequest{Name: name, Schedule: schedule}))
 		}
-		joined, listed := f.findJoinedLesson(t.Context(), "maths", ""), f.readCurrentLesson(t.Context(), "maths", "").Current
+		joined, listed := requireValue(f.findJoinedLesson(t.Context(), "maths", "")), f.readCurrentLesson(t.Context(), "maths", "").Current
 		if joined.Name != "current" || listed == nil || listed.ID != joined.ID {
 			t.Errorf("with the local clock %v ahead, joined = %q and listed = %+v, expected current", localError, joined.Name, listed)
 		}
@@ -42,7 +42,7 @@ func TestCourseKeepsItsLessonWhileMostFloorNodesClocksAreAhead(t *testing.T) {
 		requireValue(f.api.CreateClass(t.Context(), api.CreateClassRequest{Name: name, Schedule: schedule}))
 	}
 	var err error
-	if joined := f.findJoinedLesson(t.Context(), "maths", ""); joined.Name == "later" {
+	if joined := requireValue(f.findJoinedLesson(t.Context(), "maths", "")); joined.Name == "later" {
 		err = fmt.Errorf("a token of the course joins %q, expected current", joined.Name)
 	}
 	knownbug.ExpectFailure(t, "K270", err)

@@ -51,12 +51,15 @@ func (g *Gateway) selectJoinedClass(ctx context.Context, claims *auth.Claims, re
 		claims.Class = requestedName
 		return cmp.Or(err, checkCourse(claims, running))
 	}
-	current := g.findJoinedLesson(ctx, claims.Course, getTeacherUser(*claims))
-	if current.ID == 0 {
+	current, err := g.findJoinedLesson(ctx, claims.Course, getTeacherUser(*claims))
+	if err == nil && current.ID == 0 {
 		if _, err := g.classes.refreshClasses(ctx); err != nil {
 			return err
 		}
-		current = g.findJoinedLesson(ctx, claims.Course, getTeacherUser(*claims))
+		current, err = g.findJoinedLesson(ctx, claims.Course, getTeacherUser(*claims))
+	}
+	if err != nil {
+		return err
 	}
 	if current.ID == 0 {
 		return newError(http.StatusNotFound, api.CodeNotFound, "no class of course %q is running or starts within %v", claims.Course,

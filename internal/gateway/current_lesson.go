@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -177,13 +178,51 @@ func (g *Gateway) loadLessonStates(ctx context.Context, snapshot directorySnapsh
 	return states
 }
 
-// findJoinedLesson returns the current lesson of course. It reads no shard if that cannot change the result.
-func (g *Gateway) findJoinedLesson(ctx context.Context, course string, teacher class.UserID) api.Class {
+// isSelectionUncertain reports whether teacher's lesson can be another than selected, because a state is unknown. It considers
+// the lessons that have started, or start within handoverLeadTime.
+func isSelectionUncertain(active []api.Class, states lessonStates, selected api.Class, teacher class.UserID, now time.Time) bool {
+	if user, _ := states.getTeacher(selected.ID); teacher == "" || user == teacher {
+		return false
+	}
+	isUnknown := func(id class.ID) bool {
+		state, exists := states[id]
+		return !exists || state.State == api.StateUnknown
+	}
+	return slices.ContainsFunc(active, func(other api.Class) bool {
+		isRival := other.ID != selected.ID && states[other.ID].State != api.StateEnded &&
+			(other.HasStarted || other.ScheduledStart.Sub(now) <= handoverLeadTime)
+		return isRival && (isUnknown(other.ID) || isUnknown(selected.ID))
+	})
+}
+
+// findJoinedLesson returns the current lesson of course. It reads no shard if that cannot change the result. A teacher's join replaces
+// the lesson's teacher, so it gets a 503 error instead of a guess.
+func (g *Gateway) findJoinedLesson(ctx context.Context, course string, teacher class.UserID) (api.Class, error) {
 	snapshot, now := g.classes.getSnapshot(), g.config.Clock.GetTime()
 	current := selectCurrentLesson(snapshot.courses[course], nil, now)
 	active := snapshot.listActiveLessons(course, now)
-	if slices.ContainsFunc(active, func(other api.Class) bool { return other.ID != current.ID }) {
-		return selectOwnLesson(snapshot.courses[course], g.loadLessonStates(ctx, snapshot, course), teacher, now)
+	if !slices.ContainsFunc(active, func(other api.Class) bool { return other.ID != current.ID }) {
+		return current, nil
 	}
-	return current
+	states := g.loadLessonStates(ctx, snapshot, course)
+	current = selectOwnLesson(snapshot.courses[course], states, teacher, now)
+	if isSelectionUncertain(active, states, current, teacher, now) {
+		return api.Class{}, newError(http.StatusServiceUnavailable, api.CodeUnavailable,
+			`floor control does not say which lesson of course %q is this teacher's; try again, or name it in "class"`, course)
+	}
+	return current, nil
+}
+
+// CheckEarlyStart returns a 409 error if an encoder of teacher would start lesson over handoverLeadTime early, while teacher is not
+// in it. An encoder that reconnects after the end of its lesson would otherwise start the course's next one.
+func (g *Gateway) CheckEarlyStart(ctx context.Context, lesson api.Class, teacher class.UserID) error {
+	if lesson.HasStarted || lesson.ScheduledStart.Sub(g.config.Clock.GetTime()) <= handoverLeadTime {
+		return nil
+	}
+	info := g.readClassInfo(ctx, lesson, false)
+	if info.State == api.StateLive || info.State == api.StateAway || info.Teacher != nil && info.Teacher.User == teacher {
+		return nil
+	}
+	return newError(http.StatusConflict, api.CodeRefused,
+		`lesson %q starts in over %v; to start it now, name it in the parameter "class"`, lesson.Name, handoverLeadTime)
 }

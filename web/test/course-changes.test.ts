@@ -126,7 +126,19 @@ test("open pages follow a course's teacher and timetable", browserTestOptions, a
     await tablet.page.reload();
     await tablet.page.locator("#join").waitFor();
     assert.equal(await tablet.readText("h1"), "running");
-    await Promise.all([encoder.close(), tablet.close()]);
+    // K341: the same holds while the encoder reconnects, also after a second reload.
+    await encoder.close();
+    await waitUntil(
+      "the lesson has no teacher",
+      async () => (await (await cluster.requestAsAdmin("GET", "/v1/classes/running")).json()).state === "away",
+    );
+    for (const _ of [1, 2]) {
+      await tablet.page.reload();
+      await tablet.clickButton("Use as a drawing tablet");
+      await tablet.page.locator(".room h1").waitFor();
+      assert.equal(await tablet.readText(".room h1"), "running");
+    }
+    await tablet.close();
   });
 
   await t.test("a moved lesson shows its new start, and a canceled one says so", async () => {

@@ -61,6 +61,9 @@ func (s *Server) startPublisher(ctx context.Context, opened *session, received *
 		return "", err
 	}
 	running, err := s.findOfferedClass(ctx, received)
+	if err == nil && received.claims.Course != "" && received.query.Get("class") == "" {
+		err = s.config.Gateway.CheckEarlyStart(ctx, running, received.claims.User)
+	}
 	if err != nil {
 		return "", err
 	}

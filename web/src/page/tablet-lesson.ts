@@ -13,7 +13,9 @@ import { loadValue, storeValue } from "./storage";
 /** Stores the lesson of `room` with its newest teacher, which can be the laptop and then an encoder. */
 export function storeTabletLesson(room: Room): void {
   const { course, user, className, classId } = room.link;
-  let teacherName = room.info?.teacher?.name;
+  const stored = loadValue("tabletLesson");
+  // A lesson has no teacher while its encoder reconnects.
+  let teacherName = room.info?.teacher?.name ?? (stored?.classId === classId ? stored?.teacherName : undefined);
   const storeLesson = () =>
     storeValue(
       "tabletLesson",
@@ -30,7 +32,10 @@ export function storeTabletLesson(room: Room): void {
   );
 }
 
-/** Resolves with the name of the stored lesson while its teacher is live and the user is not in `current`, and else with that of `current`. */
+/**
+ * Resolves with the name of the stored lesson while its teacher is live there or can be reconnecting, and else with that of `current`.
+ * A user who is in `current` gets that.
+ */
 export async function selectTabletLesson(link: Link, current: Lesson): Promise<string> {
   const stored = loadValue("tabletLesson");
   if (link.role !== "teacher" || stored?.course !== link.course || stored.user !== link.user) return current.className;
@@ -38,9 +43,10 @@ export async function selectTabletLesson(link: Link, current: Lesson): Promise<s
   const [storedInfo, currentInfo] = await Promise.all(
     [stored, current].map(({ className, classId }) => fetchClassInfo({ ...link, className, classId }).catch(() => {})),
   );
-  const isOwn =
-    storedInfo?.state === "live" &&
-    storedInfo.teacher?.name === stored.teacherName &&
-    currentInfo?.teacher?.user !== link.user;
+  const isLive = storedInfo?.state === "live" && storedInfo.teacher?.name === stored.teacherName;
+  const canReconnect =
+    (storedInfo?.state === "away" || storedInfo?.state === "unknown") &&
+    currentInfo?.teacher?.name !== stored.teacherName;
+  const isOwn = (isLive || canReconnect) && currentInfo?.teacher?.user !== link.user;
   return (isOwn ? stored : current).className;
 }

@@ -1,0 +1,11 @@
+# K341: A tablet that reloaded while its encoder reconnected wrote on the next teacher's board
+
+**Found by** an independent, model-run test of the clients and connectors.
+
+**Cause.** [K332's fix](k332-tablet-reloads-into-the-next-lesson.md) returned a tablet to its stored lesson only while that was `live`. A join of a lesson without a teacher also deleted the stored one.
+
+**Fix.** The tablet also returns to a lesson that is `away` or `unknown`, unless its user or its encoder is in the course's current lesson. It keeps the stored teacher while the lesson has none.
+
+**Cost.** A device that was the tablet of an abandoned lesson opens that lesson until it ends, or until the teacher is in the next one.
+
+**Test.** The second half of "a tablet that reloads stays in its live lesson…" in `web/test/course-changes.test.ts` failed before the change. The finder's script passes on real processes.
