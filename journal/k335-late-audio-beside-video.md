@@ -9,3 +9,6 @@
 **Fix.** The boundary also stays behind the newest published audio frame.
 
 **Test.** `TestAudioThatIsPublishedLateBesideVideoPlays`, which fails without the change. Its first version passed either way: audio that is in flight holds the boundary back, so the bug needs a pause before the late frames.
+
+**A defect of that fix,** found by a model-run review. For late audio the boundary omitted the time to forward a frame, so a failover could skip up to 40 ms that no other core had.
+`TestLateAudioGetsTheSameTimeToBeForwarded` checks the boundary; no run has shown that loss. The first test also ignored the first 8 s, and now allows no gap from the start.

@@ -328,9 +328,14 @@ func (b *publisher) updateFeed(now timeline.Instant, f *coreFeed, subscription *
 func (b *publisher) skipForwardedAudio(now timeline.Instant, core *coreFeed, missedDuration time.Duration) {
 	if s := core.session; core.source.GetHeartbeat().Reach == wire.ReachCores {
 		missedDuration = max(missedDuration, s.GetSilence(now)+s.Path.GetRoundTripTime(), s.GetUndeliveredAudioAge(now))
-		// An encoder can publish audio long after its capture, and no core has the frames that are yet to come.
-		b.audioStart = min(now.Add(-forwardingAllowance), b.newestAudioCapture).Add(-missedDuration)
+		b.audioStart = b.getForwardedCapture(now).Add(-missedDuration)
 	}
+}
+
+// getForwardedCapture returns the local capture time of the audio that a core passes on at now. An encoder can publish audio long
+// after its capture, so forwardingAllowance counts from the end of the newest frame.
+func (b *publisher) getForwardedCapture(now timeline.Instant) timeline.Instant {
+	return min(now, b.newestAudioCapture.Add(wire.AudioFrameDuration)).Add(-forwardingAllowance)
 }
 
 // moveVideo makes next the video feed, and returns the position from which it continues the previous

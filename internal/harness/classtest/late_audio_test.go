@@ -19,12 +19,13 @@ func TestAudioThatIsPublishedLateBesideVideoPlays(t *testing.T) {
 			teacher.audioLag, teacher.isAudioPaused = lag, true
 			c.RunFor(lag)
 			teacher.isAudioPaused = false
-			c.RunFor(8 * time.Second)
 			playedCount := len(viewer.played)
-			c.RunFor(4 * time.Second)
+			c.RunFor(12 * time.Second)
 			audio := slices.DeleteFunc(slices.Clone(viewer.played[playedCount:]), func(frame wire.Frame) bool { return !frame.IsAudio() })
-			if len(audio) < 195 {
-				t.Errorf("with a lag of %v, %d of 200 audio frames played", lag, len(audio))
+			viewer.checkNoTeacherAudioLost()
+			// The frames of the last lag are still in the viewer's buffer.
+			if expected := int((12*time.Second - lag) / wire.AudioFrameDuration); len(audio) < expected {
+				t.Errorf("with a lag of %v, %d audio frames played, expected at least %d", lag, len(audio), expected)
 			}
 		})
 	}
