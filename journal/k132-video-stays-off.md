@@ -47,6 +47,20 @@ So a queue that outlasts the viewer's own video by 3 s now resets the backoff. A
 In `video-after-repeated-downloads.yaml` (16 seeds), 16% of the viewers had video 6 to 10 s after the third download, and 88% do now. Twenty students behind one link of 2, 4 or 8 Mbit/s
 played the same share of the teacher's audio for 150 s with and without the rule (two runs each, with the first version).
 
+## Short bursts: four attempts
+
+A burst that falls into a trial gives the viewer the same samples as other students' video. `TestVideoThatBuildsAQueueStopsBeforeAudioIsLostAndBacksOff` and the expected failure
+use one sequence of samples, and demand at least 32 s and at most 3 s. So each rule trades the speech of a shared link for video. Twenty students share one link here, with one or two runs of each setting.
+
+| Rule | Longest wait | Result |
+|---|---|---|
+| Only a trial that misses audio lengthens the backoff | 1.5 s in the test | 6 of the 8 runs of `TestStudentsBehindOneLinkKeepTheTeachersAudio` fail. At 4 and 8 Mbit/s, 1.3 to 2.6% of the speech stays lost |
+| The backoff doubles, and does not grow eightfold | 96 s, after six trials | 2 of those 8 runs fail |
+| A ceiling of 4 s | 12 s | That test passes. From 45 s on, 6 of 11 settings without a loss lose 0.02 to 1.1%, and the twelfth 5.0% in place of 3.6% |
+| A ceiling of 8 s | 24 s | Three of the 11 lose up to 0.04%, and the twelfth 5.2% |
+
+None was kept, because speech goes first. The last is the cheapest, if that order is ever relaxed.
+
 ## Still open
 
 - A queue that ends within 3 s of the viewer's stop looks the same whether a short download or other students' video built it. Two of those in trials keep video off for up to 96 s.
