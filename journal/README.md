@@ -690,4 +690,5 @@ Decisions:
 - [K339: Without a quorum, a reconnecting encoder took over a colleague's lesson](k339-encoder-guesses-its-lesson.md)
 - [K340: An encoder that reconnected after its lesson's end started the next one 50 minutes early](k340-encoder-starts-the-next-lesson.md)
 - [K341: A tablet that reloaded while its encoder reconnected wrote on the next teacher's board](k341-tablet-reloads-during-a-reconnection.md)
+- [K343: Students who left a full relay lacked events](k343-events-at-departure.md)
 - [Runs and details that left the manual after 4a4d6b9f](manual-details-4a4d6b9f.md)

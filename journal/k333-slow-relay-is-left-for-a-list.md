@@ -10,6 +10,13 @@
 
 **Cost.** A served student leaves a cut-off relay for a full one up to 0.8 s later.
 
-**Still open.** The ranks are unchanged, so a student who already waits does not move to such a slow relay. No fix was tried: the ranks also decide every failover.
+**A defect of that fix,** found by a model-run review. `TeacherAge` omits `wire.TransitAllowance`, so a path with 1.0 to 1.3 s of delay passed for playable. `getPathDelay` now adds it.
 
-**Tests.** `TestViewerLeavesASlowRelayForAFullOneOnlyIfItsAudioCannotPlay`, and the expected failure `TestWaitingViewerMovesToASlowRelayWhoseAudioCanPlay`.
+**A student who already waited** did not move to such a slow relay. While the primary is full, the delay of a relay with room is now no defect, if it is at most 750 ms and has lasted for a second.
+That second rules out a path that has just lost the teacher. No other child's ranks change. In `classtest`, a waiting student moves 4 s after the delay has fallen from 1.2 s to 700 ms, and then hears
+every frame. This part did not run on real processes. The student gives up the position in the list.
+
+**A lead.** In a first version of that test, the relay reconnected over the slow path after an outage. Its own viewers then played 80% of the frames, and 35% after 20 s. It was not traced.
+
+**Tests.** `TestViewerLeavesASlowRelayForAFullOneOnlyIfItsAudioCannotPlay`, `TestWaitingViewerMovesToASlowRelayWhoseAudioCanPlay`, `TestWaitingViewerKeepsItsPositionWhileAFreeRelayLosesTheTeacher`
+and `TestWaitingStudentHearsTheTeacherThroughASlowRelay`.

@@ -6,10 +6,17 @@
 
 **Cause.** After the move, the unusable former relay was closed as surplus, which also ended the student's reservation there. Only `planMove` dialed it again, after its growing delay.
 
-**Fix.** While the primary is full, every open relay that is not full stays connected (`canEndWait`). Its next answer to a ping shows the recovery, and the student returns.
+**Fix.** While the primary is full, every open relay that is neither full nor draining stays connected (`canEndWait`). Its next answer to a ping shows the recovery, and the student returns.
 In the original script, all 12 students heard at least 98% of the next 30 s. K333's fix keeps most from moving in 2.5 s, so it also ran with a cut of 5 s: at least 97%.
-With all three relays full, 3 of 31 served students still waited after 20 s (15 of 18 before). The likely cause, not confirmed, is K56: the relay admits others meanwhile, and then makes its newest viewers wait.
+With all three relays full, 3 of 31 served students still waited after 20 s (15 of 18 before).
+
+**With every relay full.** `classtest` confirmed the cause. The recovered relay is empty, so it admits its former viewers and those who had waited, all at once, and then suspends the newest.
+A returning viewer counted as new. It now keeps its number with its reservation. Of 65 served students, 9 wait afterward in place of 17 (simulated, one run each).
+
+**Still open.** A suspension takes a share of the viewers that follows from the lag, which can exceed the newcomers. The relay would have to keep room for its absent viewers. That was not
+tried, because it cannot tell them from students who have moved for good, and the room would stay empty while others wait.
 
 **Cost.** A waiting student keeps an idle connection to each such relay.
 
-**Test.** `TestWaitingViewerReturnsOnceItsFormerRelayRecovers`.
+**Tests.** `TestWaitingViewerReturnsOnceItsFormerRelayRecovers`, `TestWaitingViewerClosesAFormerRelayThatDrains` (a defect of the first fix, found by a model-run review),
+`TestSuspensionSparesAStudentWhoHasReturnedFromAFailover`, and the expected failure `TestServedStudentsKeepTheirServiceAtAFullRelayThatWasCutOff`.

@@ -85,7 +85,7 @@ func (h *hostedClass) updateCompleteness(now timeline.Instant, classNow timeline
 	if teacherTime > s.teacherTime {
 		s.teacherTime, s.completeAt = teacherTime, classNow
 		if !hasTeacher {
-			s.completeAt = min(classNow, teacherTime.Add(stream.TransitAllowance))
+			s.completeAt = min(classNow, teacherTime.Add(wire.TransitAllowance))
 		}
 	}
 	// A peer passes on all of the teacher's audio that it gets.
@@ -93,7 +93,7 @@ func (h *hostedClass) updateCompleteness(now timeline.Instant, classNow timeline
 	for index := range h.peers {
 		if p := &h.peers[index]; p.IsDelivering(now, stream.MaxAudioAge) {
 			s.completeAt = max(s.completeAt, min(p.GetHeartbeat().Time.Add(-p.GetHeartbeat().TeacherAge), classNow))
-			oldestHeardAt = min(oldestHeardAt, classNow.Add(-p.GetHeartbeatAge(now)), p.GetHeartbeat().Time.Add(stream.TransitAllowance))
+			oldestHeardAt = min(oldestHeardAt, classNow.Add(-p.GetHeartbeatAge(now)), p.GetHeartbeat().Time.Add(wire.TransitAllowance))
 		} else {
 			oldestHeardAt = 0
 		}
@@ -125,10 +125,10 @@ func (h *hostedClass) describeTeacher(now timeline.Instant, heartbeat *wire.Hear
 }
 
 // getReach relies on a peer withholding its heartbeats from a core that it does not hear. A peer whose heartbeats take
-// longer than stream.TransitAllowance does not count, because the publishers' own copies of their audio arrive sooner.
+// longer than wire.TransitAllowance does not count, because the publishers' own copies of their audio arrive sooner.
 func (h *hostedClass) getReach(now timeline.Instant, classNow timeline.ClassTime) wire.Reach {
 	isTimely := func(p peer) bool {
-		return p.IsDelivering(now, inputTimeout) && classNow.Sub(p.GetHeartbeat().Time) <= stream.TransitAllowance
+		return p.IsDelivering(now, inputTimeout) && classNow.Sub(p.GetHeartbeat().Time) <= wire.TransitAllowance
 	}
 	switch {
 	case slices.ContainsFunc(h.peers, isTimely):

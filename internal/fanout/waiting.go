@@ -25,8 +25,10 @@ const (
 	// periods, reaches maxExcessLag. That outlasts a garbage collection. At halvingLag, half of the viewers wait.
 	maxExcessLag = 3 * time.Second
 	halvingLag   = 3 * saturatedTick
-	// The events of the students who wait take at most one send for every sendsPerEventSend to the served ones.
+	// The events of the students who wait take one send for every sendsPerEventSend to the served ones, up to maxEventTick.
 	sendsPerEventSend = 4
+	// maxEventTick leaves half of an event's 2 s for lag, transit and a repair. It adds one send between the answers to two pings.
+	maxEventTick = idleTick / 2
 	// lossyEventTickDivisor gives a lossy link as many attempts in that time.
 	lossyEventTickDivisor = 3
 	// eventRepairInterval separates the visits while events are unacknowledged. They send only repairs.
@@ -40,9 +42,9 @@ type service struct {
 	// number orders the viewers by the start of their service. It is 0 unless the subscriber is served.
 	number    uint64
 	isWaiting bool
-	// isReserved is set once the subscriber has been served as a primary. It then returns from a mistaken failover without a wait.
-	// A trial reserves nothing, because all viewers of a late relay try their standbys at once.
-	isReserved bool
+	// reservedNumber is number once the subscriber has been served as a primary, or 0. It then returns from a failover without a wait,
+	// and not as the newest viewer. A trial reserves nothing, because all viewers of a late relay try their standbys at once.
+	reservedNumber uint64
 	// eventsDueAt is the next event tick of a subscriber who waits.
 	eventsDueAt timeline.Instant
 }
@@ -86,10 +88,12 @@ func (w *waitingList) startService(subscriber *Subscriber) {
 	if state.number == 0 {
 		w.endService(subscriber)
 		w.lastNumber, w.servedCount = w.lastNumber+1, w.servedCount+1
-		state.number = w.lastNumber
+		state.number = cmp.Or(state.reservedNumber, w.lastNumber)
 		subscriber.channel.load.servedCount++
 	}
-	state.isReserved = state.isReserved || !subscriber.Subscription.IsBackup
+	if !subscriber.Subscription.IsBackup {
+		state.reservedNumber = state.number
+	}
 }
 
 func (w *waitingList) endService(subscriber *Subscriber) {
@@ -103,14 +107,14 @@ func (w *waitingList) endService(subscriber *Subscriber) {
 	state.number, state.isWaiting = 0, false
 }
 
-// getEventTick returns the period at which a student who waits gets events. At idleTick they only join the answers to its pings.
+// getEventTick returns the period at which a student who waits gets events.
 func (w *waitingList) getEventTick(isLossy bool) time.Duration {
 	servedCount := max(w.servedCount, 1)
 	tick := sendsPerEventSend * saturatedTick * time.Duration(max(w.waitingCount, servedCount)) / time.Duration(servedCount)
 	if isLossy {
 		tick /= lossyEventTickDivisor
 	}
-	return min(tick, idleTick)
+	return min(tick, maxEventTick)
 }
 
 // awaitsEventTick reports whether the subscriber waits, and is owed no acknowledgement or message that new events could join.
@@ -121,7 +125,7 @@ func (s *Subscriber) awaitsEventTick() bool {
 // isFullFor returns wire.ParentState.IsFull for subscriber.
 func (w *waitingList) isFullFor(subscriber *Subscriber) bool {
 	state, identity := &subscriber.service, &subscriber.Identity
-	return state.isWaiting || w.isFull && state.number == 0 && !state.isReserved && identity.IsStudentDevice() &&
+	return state.isWaiting || w.isFull && state.number == 0 && state.reservedNumber == 0 && identity.IsStudentDevice() &&
 		!subscriber.isRecentSpeaker()
 }
 

@@ -88,6 +88,21 @@ func TestSuspensionSparesASmallClassBesideALargeOne(t *testing.T) {
 	}
 }
 
+func TestSuspensionSparesAStudentWhoHasReturnedFromAFailover(t *testing.T) {
+	var w waitingList
+	channel := &Channel{}
+	returning, newcomer := &Subscriber{channel: channel}, &Subscriber{channel: channel}
+	w.startService(returning)
+	w.endService(returning)
+	w.startService(newcomer)
+	returning.Subscription.IsBackup = true
+	w.startService(returning)
+	w.suspendNewest([]*Subscriber{returning, newcomer}, halvingLag, func(*Subscriber) {})
+	if returning.service.isWaiting || !newcomer.service.isWaiting {
+		t.Errorf("isWaiting is %t after the return and %t for the newcomer", returning.service.isWaiting, newcomer.service.isWaiting)
+	}
+}
+
 func TestSuspensionSparesAStudentWhoHasJustLeftTheStage(t *testing.T) {
 	var w waitingList
 	var subscribers []*Subscriber

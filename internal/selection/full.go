@@ -1,6 +1,8 @@
 package selection
 
 import (
+	"time"
+
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
 )
@@ -43,14 +45,32 @@ func (s *Selector) isPrimaryCutOff(now timeline.Instant) bool {
 	// After a fault above both, the challenger's next answer still has a heartbeat that is new to this node.
 	isBehind := lag.Abs() > maxLag
 	// A path that is only slow also ranks as stale or down, but a waiting viewer would get no audio at all.
-	isPlayable := primary.isDelivering() && max(lag, primary.getSilence(now), primary.observed.Heartbeat.TeacherAge) < wire.MaxAudioAge
+	isPlayable := primary.isDelivering() && max(primary.getPathDelay(lag), primary.getSilence(now)) < wire.MaxAudioAge
 	return primary.observed.IsResponsive && !isPlayable && (primary.defects&isStale != 0 || primary.defects&isDown != 0 && isBehind)
+}
+
+// getPathDelay returns the age of the teacher's audio at a slow parent whose heartbeats are lag behind another's.
+func (p *Parent) getPathDelay(lag time.Duration) time.Duration {
+	return max(lag, p.observed.Heartbeat.TeacherAge+wire.TransitAllowance)
+}
+
+// isSlow is the condition of Parent.slowSince.
+func (s *Selector) isSlow(now timeline.Instant, p *Parent, lag time.Duration) bool {
+	return p.hasHeartbeatWithin(now, observationPeriod) && (lag > maxLag || s.lacksTeacher(p.observed.Heartbeat)) &&
+		p.getPathDelay(lag) <= maxSlowPathDelay
+}
+
+// isSlowPathBetterThanWaiting reports whether the primary is full, and p has room and late audio that plays. A path that has lost the
+// teacher passes for slow too, but not for wire.MaxAudioAge.
+func (s *Selector) isSlowPathBetterThanWaiting(p *Parent) bool {
+	return s.IsPrimaryFull() && p.Tier == TierTree && !p.observed.State.IsFull &&
+		p.slowSince != 0 && p.observed.HeartbeatAt.Sub(p.slowSince) >= wire.MaxAudioAge
 }
 
 // canEndWait reports whether the primary is full, and p is a relay that would serve this viewer once it is usable. Its answers to
 // pings show that recovery, and its connection holds any reservation of a former primary.
 func (s *Selector) canEndWait(p *Parent) bool {
-	return s.primary.defects&isFull != 0 && p.Tier == TierTree && p.observed.IsOpen && p.defects&isFull == 0
+	return s.primary.defects&isFull != 0 && p.Tier == TierTree && p.observed.IsOpen && p.defects&(isFull|isDraining) == 0
 }
 
 // isTrialFutile reports whether the primary is only late for its overload, and the challenger would make this viewer wait. The trials

@@ -1,12 +1,9 @@
 package selection
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
-
-	"zuhra.academy/classroom/internal/harness/knownbug"
 )
 
 func TestViewerMovesToAFullRelayOnlyForALastingFaultOfThePrimary(t *testing.T) {
@@ -74,14 +71,15 @@ func newViewerWithFullStandbys(t *testing.T) *fakeNetwork {
 	return n
 }
 
-// setPathDelay delays the node's heartbeats as a slow link from the cores does, of which stream.TransitAllowance is not reported.
+// setPathDelay delays the node's heartbeats as a slow link from the cores does, of which wire.TransitAllowance is not reported.
 func (n *fakeNode) setPathDelay(delay time.Duration) {
 	n.lag, n.heartbeat.TeacherAge = delay, max(delay-300*time.Millisecond, 0)
 }
 
 func TestViewerLeavesASlowRelayForAFullOneOnlyIfItsAudioCannotPlay(t *testing.T) {
 	for delay, mustLeave := range map[time.Duration]bool{
-		450 * time.Millisecond: false, 700 * time.Millisecond: false, 900 * time.Millisecond: false, 1500 * time.Millisecond: true,
+		450 * time.Millisecond: false, 700 * time.Millisecond: false, 900 * time.Millisecond: false,
+		1100 * time.Millisecond: true, 1250 * time.Millisecond: true, 1500 * time.Millisecond: true,
 	} {
 		n := newViewerWithFullStandbys(t)
 		n.nodes[1].setPathDelay(delay)
@@ -92,15 +90,32 @@ func TestViewerLeavesASlowRelayForAFullOneOnlyIfItsAudioCannotPlay(t *testing.T)
 }
 
 func TestWaitingViewerMovesToASlowRelayWhoseAudioCanPlay(t *testing.T) {
-	n := newViewer(t, 2)
-	n.nodes[2].setPathDelay(700 * time.Millisecond)
-	n.runFor(2 * time.Second)
-	n.nodes[1].state.IsFull = true
-	var err error
-	if n.runFor(20 * time.Second); n.IsPrimaryFull() {
-		err = errors.New("the viewer still waits after 20s, expected relay 2 as the primary")
+	for delay, expectedCount := range map[time.Duration]int{
+		450 * time.Millisecond: 1, 700 * time.Millisecond: 1, 950 * time.Millisecond: 0,
+	} {
+		n := newViewer(t, 2)
+		n.nodes[2].setPathDelay(delay)
+		n.runFor(2 * time.Second)
+		n.nodes[1].state.IsFull = true
+		if n.runFor(20 * time.Second); n.changeCount != expectedCount {
+			t.Errorf("with a delay of %v the primary changed %d times, expected %d", delay, n.changeCount, expectedCount)
+		}
 	}
-	knownbug.ExpectFailure(t, "K333", err)
+}
+
+func TestWaitingViewerKeepsItsPositionWhileAFreeRelayLosesTheTeacher(t *testing.T) {
+	for offset := time.Duration(0); offset < pingInterval; offset += 70 * time.Millisecond {
+		n := newViewer(t, 2)
+		n.runFor(offset)
+		for n.nodes[2].heartbeat.TeacherAge < 5*time.Second {
+			n.nodes[2].heartbeat.TeacherAge += stepDuration
+			n.nodes[1].state.IsFull = n.nodes[2].received.IsStale()
+			n.runFor(stepDuration)
+		}
+		if n.changeCount != 0 {
+			t.Errorf("at offset %v the primary changed %d times, expected 0", offset, n.changeCount)
+		}
+	}
 }
 
 func TestWaitingViewerReturnsOnceItsFormerRelayRecovers(t *testing.T) {
@@ -128,6 +143,16 @@ func TestWaitingViewerReturnsOnceItsFormerRelayRecovers(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestWaitingViewerClosesAFormerRelayThatDrains(t *testing.T) {
+	n := newViewerWithFullStandbys(t)
+	n.nodes[1].lacksPath = true
+	n.runFor(5 * time.Second)
+	n.nodes[1].state.IsDraining = true
+	if n.runFor(2 * pingInterval); !n.IsPrimaryFull() || n.nodes[1].isDialed {
+		t.Errorf("IsPrimaryFull is %t and relay 1 has isDialed %t, expected true and false", n.IsPrimaryFull(), n.nodes[1].isDialed)
 	}
 }
 

@@ -14,6 +14,8 @@ const (
 	maxLag = 400 * time.Millisecond
 	// fullRelayHoldTime replaces maxLag and Conditions.MaxAge for a full relay, which may read its own input that late.
 	fullRelayHoldTime = time.Second
+	// maxSlowPathDelay leaves the rest of wire.MaxAudioAge to the teacher's uplink and the viewer's link.
+	maxSlowPathDelay = 750 * time.Millisecond
 	// drainedQueueDelay exceeds the jitter of both directions, and leaves room for a handshake below maxLag.
 	drainedQueueDelay = 150 * time.Millisecond
 	// observationPeriod is the time in which a live node is heard on any usable link, even if it is idle. A heartbeat

@@ -78,6 +78,8 @@ type Parent struct {
 	failedAt timeline.Instant
 	// staleSince is 0 unless defects includes isStale.
 	staleSince timeline.Instant
+	// slowSince is 0 unless the heartbeats lag or are stale, but by no more than maxSlowPathDelay.
+	slowSince timeline.Instant
 }
 
 func (p *Parent) updateObservation(now timeline.Instant) {

@@ -76,6 +76,7 @@ func (s *Selector) rankParents(now timeline.Instant) {
 		if s.hasMissedHeartbeats(now, p, &best) {
 			p.failedAt = now
 		}
+		updateStart(&p.slowSince, now, s.isSlow(now, p, best.getLag(p)))
 		p.defects = s.findDefects(now, p, &best) &^ s.ignoredDefects
 		updateStart(&p.staleSince, now, p.defects&isStale != 0)
 	}
@@ -108,9 +109,10 @@ func (s *Selector) findDefects(now timeline.Instant, p *Parent, best *evidence) 
 	heartbeat := o.Heartbeat
 	// The far side of a partition can have a class clock that is ahead, which is no reason to leave the teacher.
 	isLagging := best.getLag(p) > lagLimit && (!best.isStale || s.lacksTeacher(heartbeat))
+	countsDelay := !s.isSlowPathBetterThanWaiting(p)
 	return found |
-		includeIf(isLagging || heartbeat.HopCount > s.config.MaxHopCount, isDown) |
-		includeIf(s.lacksTeacher(heartbeat), isStale) |
+		includeIf(isLagging && countsDelay || heartbeat.HopCount > s.config.MaxHopCount, isDown) |
+		includeIf(s.lacksTeacher(heartbeat) && countsDelay, isStale) |
 		includeIf(s.isSuperseded(now, heartbeat), hasOldEpoch) |
 		includeIf(heartbeat.TeacherCore == 0, lacksTeacherVideo) |
 		includeIf(heartbeat.Reach == wire.ReachNone || s.lacksRelays(now, p), lacksAudience) |

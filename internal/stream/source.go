@@ -41,8 +41,6 @@ const (
 	overloadedResponseTimeout = 1200 * time.Millisecond
 	// backupReleaseTime spreads the copies of the subscription that ends a trial, so that an acknowledgement saves most of them.
 	backupReleaseTime = 600 * time.Millisecond
-	// TransitAllowance is the time from a core to a node that does not count toward wire.Heartbeat.TeacherAge.
-	TransitAllowance = 300 * time.Millisecond
 	// CleanLossRate is the highest loss at which a new connection assumes a clean link.
 	CleanLossRate = 0.03
 	// initialLossyUplink applies until probes show more. It fits the narrowest phone beside its other
@@ -218,7 +216,7 @@ func (s *Source) HandleChunk(now timeline.Instant, chunk *wire.Chunk) {
 // every parent alike, so only nodes measure that.
 func (s *Source) addTransit(now timeline.Instant, heartbeat *wire.Heartbeat) {
 	if clock := &s.upstream.Clock; s.policy.IsProvisioned && clock.IsSet() {
-		heartbeat.TeacherAge = max(heartbeat.TeacherAge, clock.GetClassTime(now).Sub(heartbeat.Time)-TransitAllowance)
+		heartbeat.TeacherAge = max(heartbeat.TeacherAge, clock.GetClassTime(now).Sub(heartbeat.Time)-wire.TransitAllowance)
 	}
 }
 

@@ -48,6 +48,9 @@ type Heartbeat struct {
 	RemovalHold class.RemovalHold
 }
 
+// TransitAllowance is the time from a core to a node that does not count toward Heartbeat.TeacherAge.
+const TransitAllowance = 300 * time.Millisecond
+
 // minStaleAge exceeds the interval at which a teacher without media shows that it is there.
 const minStaleAge = 200 * time.Millisecond
 

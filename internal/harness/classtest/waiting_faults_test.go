@@ -10,6 +10,7 @@ import (
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/harness/netem"
+	"zuhra.academy/classroom/internal/harness/sim/kernel"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
 	"zuhra.academy/classroom/internal/timeline"
@@ -96,35 +97,119 @@ func TestStudentsLeaveACutOffRelayForAFullOne(t *testing.T) {
 	}
 }
 
-func TestWaitingStudentsOnLossyLinksGetEventsInTime(t *testing.T) {
-	const strokeCount, strokeInterval = 120, 250 * time.Millisecond
-	const promisedDelay, maxDelay = 2 * time.Second, 4 * time.Second
-	c, teacher, _, _ := startFullRelay(t)
-	var students []*person
-	for index := range 40 {
-		params, config := netem.Params{Delay: 30 * time.Millisecond, LossRate: 0.2}, participant.Config{Relays: []link.NodeID{firstRelay}}
-		students = append(students, c.joinWithConfig(link.RoleStudent, class.UserID(fmt.Sprint("lossy-", index)), params, config))
+// slowerRelayCost fills a relay with about half as many students as slowRelayCost.
+var slowerRelayCost = kernel.CPUCost{Receive: slowRelayCost.Receive, Send: 2 * slowRelayCost.Send, Handshake: slowRelayCost.Handshake}
+
+// fillRelay gives relay slowerRelayCost, and joins more students than it can serve, who have no other relay.
+func (c *cluster) fillRelay(relay link.NodeID) (students []*person) {
+	c.processes[relay].GetHosts()[0].SetCPUCost(slowerRelayCost)
+	for index := range 50 {
+		students = append(students, c.joinAt(class.UserID(fmt.Sprint("crowd-", index)), relay))
 		c.RunFor(250 * time.Millisecond)
 	}
+	c.waitUntil("the last student waits", 10*time.Second, students[len(students)-1].IsWaitingForRelay)
+	return students
+}
+
+// promisedEventDelay is the age at which T10 counts an event as lost.
+const promisedEventDelay = 2 * time.Second
+
+// joinWaitingStudents joins count students at the full first relay, one in each interval.
+func (c *cluster) joinWaitingStudents(prefix string, count int, interval time.Duration, params netem.Params) (students []*person) {
+	for index := range count {
+		config := participant.Config{Relays: []link.NodeID{firstRelay}}
+		students = append(students, c.joinWithConfig(link.RoleStudent, class.UserID(fmt.Sprint(prefix, index)), params, config))
+		c.RunFor(interval)
+	}
 	c.RunFor(10 * time.Second)
+	return students
+}
+
+// measureEventDelay draws a stroke in each interval, and returns the greatest age of one that a waiting student lacks.
+func (c *cluster) measureEventDelay(teacher *person, students []*person, strokeCount uint64, interval time.Duration) (delay time.Duration) {
 	var indexes []class.EventIndex
-	var delay time.Duration
-	for strokeID := range uint64(strokeCount) {
+	for strokeID := range strokeCount {
 		teacher.submitRequest(makeDraw(1+strokeID, 0, 5))
-		c.RunFor(strokeInterval)
+		c.RunFor(interval)
 		indexes = append(indexes, teacher.state.Index)
 		for _, student := range students {
 			student.failIf(len(student.played) > 0, "does not wait, and has audio frames", len(student.played))
 			appliedCount, _ := slices.BinarySearch(indexes, student.state.Index+1)
-			delay = max(delay, time.Duration(len(indexes)-appliedCount-1)*strokeInterval)
+			delay = max(delay, time.Duration(len(indexes)-appliedCount-1)*interval)
 		}
 	}
+	return delay
+}
+
+func TestWaitingStudentsGetEventsInTimeAlthoughTheyOutnumberTheServed(t *testing.T) {
+	c, teacher := startClass(t, clusterOptions{})
+	crowd := c.fillRelay(firstRelay)
+	students := c.joinWaitingStudents("clean-", 50, 100*time.Millisecond, netem.Params{Delay: 80 * time.Millisecond})
+	if servedCount := len(slices.DeleteFunc(crowd, (*person).IsWaitingForRelay)); servedCount > 25 {
+		t.Fatalf("%d of 100 students are served, expected at most 25", servedCount)
+	}
+	if delay := c.measureEventDelay(teacher, students, 120, 50*time.Millisecond); delay > promisedEventDelay {
+		t.Errorf("an event was %v late, expected at most %v", delay, promisedEventDelay)
+	}
+}
+
+func TestWaitingStudentsOnLossyLinksGetEventsInTime(t *testing.T) {
+	const maxDelay = 4 * time.Second
+	c, teacher, _, _ := startFullRelay(t)
+	students := c.joinWaitingStudents("lossy-", 40, 250*time.Millisecond, netem.Params{Delay: 30 * time.Millisecond, LossRate: 0.2})
+	delay := c.measureEventDelay(teacher, students, 120, 250*time.Millisecond)
 	if delay >= maxDelay {
 		t.Errorf("an event was %v late, expected under %v", delay, maxDelay)
 	}
 	var lateness error
-	if delay > promisedDelay {
-		lateness = fmt.Errorf("an event was %v late, expected at most %v", delay, promisedDelay)
+	if delay > promisedEventDelay {
+		lateness = fmt.Errorf("an event was %v late, expected at most %v", delay, promisedEventDelay)
 	}
 	knownbug.ExpectFailure(t, "K311", lateness)
+}
+
+func TestServedStudentsKeepTheirServiceAtAFullRelayThatWasCutOff(t *testing.T) {
+	c, _ := startClass(t, clusterOptions{})
+	c.fillRelay(secondRelay)
+	c.processes[firstRelay].GetHosts()[0].SetCPUCost(slowerRelayCost)
+	students := c.joinCrowd(70, 200*time.Millisecond, firstRelay, secondRelay)
+	c.RunFor(8 * time.Second)
+	served := slices.DeleteFunc(students, func(p *person) bool { return p.IsWaitingForRelay() || p.getNode() != firstRelay })
+	if len(served) < 10 {
+		t.Fatalf("the first relay serves %d students, expected at least 10", len(served))
+	}
+	for _, isCutOff := range []bool{true, false} {
+		c.setPartition(isCutOff, c.processes[firstRelay], floorNode, firstCore, secondCore, secondRelay)
+		c.RunFor(8 * time.Second)
+	}
+	var err error
+	if waiting := slices.DeleteFunc(slices.Clone(served), func(p *person) bool { return !p.IsWaitingForRelay() }); len(waiting) > 0 {
+		err = fmt.Errorf("%d of %d students who were served wait, expected 0", len(waiting), len(served))
+	}
+	knownbug.ExpectFailure(t, "K334", err)
+}
+
+func TestWaitingStudentHearsTheTeacherThroughASlowRelay(t *testing.T) {
+	c, _ := startClass(t, clusterOptions{})
+	c.fillRelay(firstRelay)
+	c.joinAt("resident", secondRelay)
+	c.RunFor(3 * time.Second)
+	setPaths := func(params netem.Params) {
+		for _, node := range []link.NodeID{firstCore, secondCore, firstRelay} {
+			c.GetNodePath(node, secondRelay).SetParams(c.GetTime(), params)
+			c.GetNodePath(secondRelay, node).SetParams(c.GetTime(), params)
+		}
+	}
+	setPaths(netem.Params{Delay: 1200 * time.Millisecond})
+	c.RunFor(3 * time.Second)
+	student := c.joinWithConfig(link.RoleStudent, "student", cleanLink, participant.Config{Relays: []link.NodeID{firstRelay, secondRelay}})
+	if c.RunFor(6 * time.Second); !student.IsWaitingForRelay() {
+		t.Fatalf("the student does not wait at node %d", student.getNode())
+	}
+	setPaths(netem.Params{Delay: 700 * time.Millisecond})
+	c.RunFor(12 * time.Second)
+	playedCount := len(student.played)
+	if c.RunFor(4 * time.Second); len(student.played)-playedCount < 195 {
+		t.Errorf("%d of 200 audio frames played at node %d", len(student.played)-playedCount, student.getNode())
+	}
 }

@@ -1,0 +1,34 @@
+# K343: Students who left a full relay lacked events
+
+**Found by** a full-size run of `overload.yaml` with seed 64312, which failed T10's `lost_events`, also on clean links, and rows of T21. It kept no trace, so its own cause is unknown.
+
+**Trace.** The scenario ran with 2,100 viewers on real processes, with both relays and five spinning processes on one CPU, and in the simulator with 672 viewers and slowed relays.
+A build printed each client that failed the row. Every one had left in the scenario's departure, and a client that leaves early has [no drain](lost-events.md). So the row counts an event
+that is 2 s late as lost. The checker was not changed. There were three kinds:
+
+| Kind | Age of the oldest missing event | Cause | State |
+|---|---|---|---|
+| A waiting student, also on a clean link | 2.0 to 3.1 s in the first run | Once the waiting outnumbered the served 2.8 to one, the event tick was 2.04 s. That left no time for transit or a repair | Fixed |
+| A served or waiting student, mostly on a lossy link | Up to 8.5 s | The relay had no idle time. It noticed the departures 3 s late, so it most likely read acknowledgements that late too | Open, as K56 |
+| A joiner without any connection | The whole class | The relays had no CPU time for its handshake, for up to 35 s. T21 fails too | Open, as K56 |
+
+**Fix.** The event tick is at most 1.02 s (`maxEventTick`).
+
+**Measured.** Students who failed the row in alternating real runs, on a busy machine. The runs vary too much for a ratio.
+
+| Build | Students | Of them, waiting on clean links | Admitted viewers' audio on clean links |
+|---|---|---|---|
+| Before | 7, 73, 556 | 1, 25, 1 | 78, 72, 54% |
+| After | 0, 28, 0 | 0, 2, 0 | 84, 84, 95% |
+
+The 556 were nearly all of the third kind, and the 28 of the second. The full size has not run again.
+
+**Cost.** At that ratio, a waiting student on a clean link takes two sends in 2 s in place of one, while the teacher writes.
+
+**Test.** `TestWaitingStudentsGetEventsInTimeAlthoughTheyOutnumberTheServed`: 2.1 s before, and 1.2 s now.
+
+## A relay that admitted nobody after its viewers had left
+
+An earlier test saw that for 33 s. In the simulator, a relay that had lost half of its CPU time served at most one student for 15 s, while the handshakes of joiners and its list left it at most 10% of idle time.
+It admitted within 3 s of having more. With all of its CPU time, the same relay refilled the slots. That is the [rule for admission](full-relays.md#slots-that-become-free), and part of K56. Nothing was changed,
+and the original case did not run again.
