@@ -6,9 +6,12 @@
 
 **Fix.** Replicas tell each other the age of each end, every 10 s and in answer to a restarted peer's first query. Each keeps the largest age of its log epoch [that a majority has reached](k322-clock-step-advances-the-archival.md). No wall clock takes part.
 
-**Still open.** If all of a shard's replicas stop together, the 15 minutes start again. No monotonic clock spans that, and an early archival would [discard late visits](k105-erasure-discards-attendance.md).
-The manual had made that part of the promise, which a review undid. `TestRestartOfAllReplicasDoesNotPostponeTheArchival` is expected to fail. Storing the age would shorten the delay to about the outage, and was not tried.
+**A restart of all replicas** still started the 15 minutes again. The manual had made that part of the promise, which a review undid. Each replica now stores its ages with their log epoch at every check, and resumes them at its start.
+A restored or emptied replica does not. The majority's rule applies as before.
 
-**Cost.** One small message to each peer every 10 s while a shard has an ended class in memory.
+The time for which a majority was down does not count. No monotonic clock spans it, and no late report could arrive in it, so counting it would [discard late visits](k105-erasure-discards-attendance.md).
+For the same reason, at least a minute remains after a restart.
 
-**Test.** `TestRollingRestartNeitherPostponesNorAdvancesTheArchival`.
+**Cost.** One small message to each peer and one small write every 10 s while a shard has an ended class in memory, and one more key in disk format 9. A restart of a majority delays the archival by its outage and up to 10 s, or up to a minute near the end.
+
+**Tests.** `TestRollingRestartNeitherPostponesNorAdvancesTheArchival` and `TestRestartOfAllReplicasDoesNotPostponeTheArchival`.

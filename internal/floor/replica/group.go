@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
@@ -138,6 +139,10 @@ func newGroup(node *Node, id floor.Group, replicas []link.NodeID, stored *stored
 	g.deletionIndex = stored.snapshot.GetMetadata().GetIndex()
 	g.transfer.group, g.capacity = g, capacity{group: g, reports: make(map[link.NodeID]capacityReport)}
 	g.recovery.hasLostData, g.recovery.isRestored = stored.hasLostData, stored.isRestored
+	g.maintenance.endTimes = map[class.ID]timeline.Instant{}
+	if !stored.hasLostData && !stored.isRestored {
+		g.maintenance.storedAges = stored.endAges
+	}
 	if err := g.restoreLog(stored); err != nil {
 		return nil, fmt.Errorf("%w: %w", link.ErrDamagedStore, err)
 	}

@@ -12,28 +12,6 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 )
 
-func TestRestartOfAllReplicasDoesNotPostponeTheArchival(t *testing.T) {
-	t.Parallel()
-	const restartDelay = time.Minute
-	c := newTestCluster(t, 5, 3, 0)
-	isInMemory := func() bool { return len(c.nodes[1].groups[0].machine.(shardMachine).ListEndedClasses()) > 0 }
-	c.addGateway(100).commitRequest(testRoute, class.Request{Kind: class.RequestEnd})
-	c.kernel.RunFor(restartDelay)
-	for _, step := range []func(link.NodeID){c.killNode, c.startNode} {
-		for _, id := range c.config.Directory {
-			step(id)
-		}
-	}
-	var err error
-	if c.kernel.RunFor(EndedClassLifetime - restartDelay + 3*archivalCheckInterval); isInMemory() {
-		err = errors.New("the class is still in memory after EndedClassLifetime")
-	}
-	knownbug.ExpectFailure(t, "K302", err)
-	if c.kernel.RunFor(restartDelay); isInMemory() {
-		t.Error("the class is still in memory EndedClassLifetime after the restart")
-	}
-}
-
 func TestStudentIsErasedFromAFutureLessonAfterANodeDiedDuringTheVisit(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 3, 3, 1<<20)

@@ -16,13 +16,15 @@ import (
 
 const (
 	// EndedClassLifetime is how long a class stays in memory after its end, for late requests and reports. Every replica
-	// measures it and tells its peers, so neither a change of leader nor a rolling restart starts it again.
+	// measures it, stores it and tells its peers, so neither a change of leader nor a restart starts it again.
 	EndedClassLifetime    = 15 * time.Minute
 	archivalCheckInterval = 10 * time.Second
 	// maxPeerAgeLag is by how much a peer's reported age can trail: one check to see the end, and one since its report.
 	maxPeerAgeLag = 2 * archivalCheckInterval
 	// fullEndedClassLifetime applies while memory is full. It still covers the last reports of visits.
 	fullEndedClassLifetime = 2 * attendance.MaxReportDelay
+	// minRestartLifetime remains of a lifetime that a replica resumes from its disk, so that nodes with late reports can reconnect.
+	minRestartLifetime = time.Minute
 )
 
 // maintenance proposes the entries of a shard that no client asks for: ticks, and the archival of ended classes.
@@ -35,6 +37,8 @@ type maintenance struct {
 	// endTimes holds the earliest instant at which this replica or a majority saw each ended class.
 	endTimes                    map[class.ID]timeline.Instant
 	nextArchivalCheck, nextTick timeline.Instant
+	// storedAges is what the disk had at the start, until the first runTimers.
+	storedAges endAges
 	// coreStatuses go with the next tick.
 	coreStatuses []availability.CoreStatus
 	commitProbe  commitProbe
@@ -51,6 +55,7 @@ func (m *maintenance) runTimers(now timeline.Instant) {
 	if !isShard {
 		return
 	}
+	m.resumeStoredAges(now)
 	m.commitProbe.runTimers(now, g)
 	if g.isCurrentLeader() && m.leaderTerm != g.appliedTerm {
 		// The reports of visits that have waited for a leader precede the archival of their class.
@@ -114,7 +119,10 @@ func (m *maintenance) proposeArchivals(now timeline.Instant, ended []class.ID) {
 			batch.Archivals = append(batch.Archivals, id)
 		}
 	}
-	m.endTimes = endTimes
+	hadEndedClass := len(m.endTimes) > 0
+	if m.endTimes = endTimes; hadEndedClass || len(endTimes) > 0 {
+		g.node.storage.putEndAges(g.id, m.getEndAges(now))
+	}
 	for _, peer := range g.peers {
 		m.sendEndAges(now, peer)
 	}
@@ -123,7 +131,8 @@ func (m *maintenance) proposeArchivals(now timeline.Instant, ended []class.ID) {
 	}
 }
 
-// endAges is the body of a floor.MessageEndAges. It has durations, because no wall clock may bring an archival forward.
+// endAges is the body of a floor.MessageEndAges, and the value of newEndAgesKey. It has durations, because no wall clock may bring an
+// archival forward.
 type endAges struct {
 	LogEpoch link.LogEpoch `cbor:"1,keyasint,omitempty"`
 	Classes  []endAge      `cbor:"2,keyasint"`
@@ -134,15 +143,29 @@ type endAge struct {
 	Age   time.Duration `cbor:"2,keyasint"`
 }
 
-func (m *maintenance) sendEndAges(now timeline.Instant, peer link.NodeID) {
-	if len(m.endTimes) == 0 {
-		return
-	}
-	sent := endAges{LogEpoch: floor.GetLogEpoch(m.group.hardState.GetTerm())}
+func (m *maintenance) getEndAges(now timeline.Instant) *endAges {
+	ages := endAges{LogEpoch: floor.GetLogEpoch(m.group.hardState.GetTerm())}
 	for _, id := range slices.Sorted(maps.Keys(m.endTimes)) {
-		sent.Classes = append(sent.Classes, endAge{id, now.Sub(m.endTimes[id])})
+		ages.Classes = append(ages.Classes, endAge{id, now.Sub(m.endTimes[id])})
 	}
-	m.group.sendMessage(peer, floor.MessageEndAges, &sent)
+	return &ages
+}
+
+func (m *maintenance) sendEndAges(now timeline.Instant, peer link.NodeID) {
+	if len(m.endTimes) > 0 {
+		m.group.sendMessage(peer, floor.MessageEndAges, m.getEndAges(now))
+	}
+}
+
+// resumeStoredAges does not count the time for which the replica was down, which only a wall clock has measured.
+func (m *maintenance) resumeStoredAges(now timeline.Instant) {
+	if m.storedAges.LogEpoch == floor.GetLogEpoch(m.group.hardState.GetTerm()) {
+		for _, ended := range m.storedAges.Classes {
+			endedAt := now.Add(-min(ended.Age, EndedClassLifetime-minRestartLifetime))
+			m.endTimes[ended.Class] = min(endedAt, cmp.Or(m.endTimes[ended.Class], now))
+		}
+	}
+	m.storedAges = endAges{}
 }
 
 type peerEndAges struct {
@@ -168,9 +191,6 @@ func (m *maintenance) getMajorityAge(id class.ID, ownAge time.Duration) time.Dur
 func (m *maintenance) handleEndAges(now timeline.Instant, peer link.NodeID, received *endAges) {
 	if received.LogEpoch != floor.GetLogEpoch(m.group.hardState.GetTerm()) {
 		return
-	}
-	if m.endTimes == nil {
-		m.endTimes = map[class.ID]timeline.Instant{}
 	}
 	if m.peerAges == nil {
 		m.peerAges = map[link.NodeID]peerEndAges{}

@@ -33,6 +33,37 @@ func TestRollingRestartNeitherPostponesNorAdvancesTheArchival(t *testing.T) {
 	}
 }
 
+func TestRestartOfAllReplicasDoesNotPostponeTheArchival(t *testing.T) {
+	for name, test := range map[string]struct{ restartDelay, outage, expectedDelay time.Duration }{
+		"early restart": {time.Minute, 0, EndedClassLifetime},
+		// Late reports need floor control for the whole lifetime.
+		"long outage":  {time.Minute, time.Hour, EndedClassLifetime + time.Hour},
+		"late restart": {EndedClassLifetime - time.Second, 0, EndedClassLifetime - time.Second + minRestartLifetime},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newTestCluster(t, 5, 3, 0)
+			isInMemory := func() bool { return len(c.nodes[1].groups[0].machine.(shardMachine).ListEndedClasses()) > 0 }
+			c.addGateway(100).commitRequest(testRoute, class.Request{Kind: class.RequestEnd})
+			archivalTime := c.kernel.GetTime() + test.expectedDelay
+			c.kernel.RunFor(test.restartDelay)
+			for _, id := range c.config.Directory {
+				c.killNode(id)
+			}
+			c.kernel.RunFor(test.outage)
+			for _, id := range c.config.Directory {
+				c.startNode(id)
+			}
+			if c.kernel.RunUntil(archivalTime - time.Second); !isInMemory() {
+				t.Errorf("the class is archived within %s of its end", test.expectedDelay)
+			}
+			if c.kernel.RunUntil(archivalTime + 3*archivalCheckInterval); isInMemory() {
+				t.Errorf("the class is still in memory %s after its end", test.expectedDelay+3*archivalCheckInterval)
+			}
+		})
+	}
+}
+
 func TestStepOfOneReplicasMonotonicClockDoesNotAdvanceTheArchival(t *testing.T) {
 	for _, id := range []link.NodeID{1, 2, 3} {
 		t.Run(fmt.Sprint("node ", id), func(t *testing.T) {

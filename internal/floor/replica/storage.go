@@ -51,6 +51,7 @@ type storedLog struct {
 	hasLostData bool
 	// isRestored is set from a restore until the replica has caught up.
 	isRestored bool
+	endAges    endAges
 }
 
 // The values of keyLossFlag.
@@ -140,6 +141,8 @@ func (l *logLoader) loadGroupPair(key, value []byte) error {
 	case key[0] == keyFile:
 		_, err := parseChunk(key, value)
 		return err
+	case bytes.Equal(key, newEndAgesKey(id)):
+		return floor.DecodeBody(value, &log.endAges)
 	case key[0] == keyLossFlag:
 		log.isRestored = bytes.Equal(value, []byte{flagRestored})
 		log.hasLostData = !log.isRestored
@@ -261,6 +264,13 @@ func (s *storage) putLossFlag(id floor.Group, flag byte) {
 
 func (s *storage) deleteLossFlag(id floor.Group) {
 	s.mutations = append(s.mutations, link.Mutation{Key: []byte{keyLossFlag, byte(id)}, End: []byte{keyLossFlag, byte(id), 0}})
+}
+
+// newEndAgesKey extends the key of the loss flag, because no other first byte below keyFile is free.
+func newEndAgesKey(id floor.Group) []byte { return []byte{keyLossFlag, byte(id), 1} }
+
+func (s *storage) putEndAges(id floor.Group, ages *endAges) {
+	s.mutations = append(s.mutations, link.Mutation{Key: newEndAgesKey(id), Value: floor.EncodeBody(ages)})
 }
 
 func (s *storage) putSnapshot(id floor.Group, snapshot *raftpb.Snapshot) {
