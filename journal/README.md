@@ -670,7 +670,7 @@ Decisions:
 - [K307: The installed page lost its link, or opened another student's](k307-installed-page-loses-its-link.md)
 - [K322: A step of one replica's monotonic clock brought the archival forward](k322-clock-step-advances-the-archival.md)
 - [K323: A canceled upload deleted written pages, and Redo lost the tablet's stroke](k323-board-after-missed-events.md)
-- [K324: The recording of a `lost-ID` class cannot be played (open)](k324-recording-of-a-lost-class.md)
+- [K324: The recording of a `lost-ID` class could not be played](k324-recording-of-a-lost-class.md)
 - [K325: After a restore, a future lesson's gap grew until it got cores](k325-gap-grows-after-a-restore.md)
 - [K326: `POST /v1/tokens` dated a token by the gateway's own clock](k326-tokens-by-the-local-clock.md)
 - [K328: After a rollback, a recording mixed the audio of two lessons](k328-two-lessons-in-one-segment.md)

@@ -62,7 +62,7 @@ Each named test has passed after the last of these fixes, except where a row say
 |---|---|---|
 | One follower's monotonic clock brings an archival forward | Fixed as [K322](k322-clock-step-advances-the-archival.md) | `TestStepOfOneReplicasMonotonicClockDoesNotAdvanceTheArchival` |
 | After a snapshot, a canceled upload deletes the tablet's page, and Redo loses its stroke | Fixed as [K323](k323-board-after-missed-events.md) | `web/test/missed-events.test.ts` |
-| A `lost-ID` class's recording answers 404 | Open as [K324](k324-recording-of-a-lost-class.md) | `TestRecordingOfALostClassCanBePlayed`, an expected failure |
+| A `lost-ID` class's recording answers 404 | Fixed as [K324](k324-recording-of-a-lost-class.md) | `TestRecordingOfALostClassCanBePlayed` |
 | After a restore, a future lesson's gap grows | Fixed as [K325](k325-gap-grows-after-a-restore.md) | `TestGapOfALessonWithoutCoresEndsAtTheRestore` |
 | `POST /v1/tokens` uses the gateway's own clock | Fixed as [K326](k326-tokens-by-the-local-clock.md) | `TestIssuedTokenExpiresByTheAgreedTime` |
 | A class that ends while the clocks are ahead outlasts its retention | Open as a part of [K270](k270-wrong-majority-of-clocks.md#the-retention) | `TestClassThatEndsWhileTheClocksAreAheadExpiresOnTime`, an expected failure |

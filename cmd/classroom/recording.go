@@ -42,9 +42,13 @@ func (c *listRecordingsCommand) Run(ctx context.Context, parent *recordingComman
 	return parent.callGateway(func(apiClient *api.Client) error {
 		rows := []string{"NAME\tID\tCREATED\tENDED\tSTATE\tTITLE"}
 		addRow := func(listed api.Class, endedAt time.Time, state api.RecordingState) {
+			var createdAt time.Time
+			if listed.StartUnixSeconds != 0 {
+				createdAt = time.Unix(int64(listed.StartUnixSeconds), 0)
+			}
 			if listed.IsRecorded && (c.Name == "" || c.Name == listed.Name) {
 				rows = append(rows, fmt.Sprintf("%s\t%d\t%s\t%s\t%s\t%s", listed.Name, listed.ID,
-					formatInstant(time.Unix(int64(listed.StartUnixSeconds), 0)), formatInstant(endedAt), state, formatText(listed.Title)))
+					formatInstant(createdAt), formatInstant(endedAt), state, formatText(listed.Title)))
 			}
 		}
 		running, err := apiClient.ListClasses(ctx)

@@ -183,6 +183,7 @@ func (g *Gateway) Run(ctx context.Context) {
 	go g.settleEndedClasses(ctx)
 	go g.repeatErasures(ctx)
 	go g.copyLedger(ctx)
+	go g.adoptLostRecordings(ctx)
 	if len(g.config.InheritedClasses) > 0 {
 		g.classes.readOrInheritList(ctx, g.config.InheritedClasses)
 	}

@@ -30,6 +30,12 @@ func (s *erasureStores) LookupClass(_ context.Context, name string, id class.ID)
 }
 
 func (s *erasureStores) RunCommand(ctx context.Context, command directory.Command) (directory.Result, error) {
+	if command.Operation == directory.OperationAdoptRecording {
+		s.accessClass(command.Route.ID, func(c *erasedClass) {
+			c.record.Schedule.IsRecorded, c.record.Recording.IsUnpublished = true, true
+		})
+		return directory.Result{}, nil
+	}
 	record, err := s.SetRecording(ctx, directory.ClassRecord{Route: command.Route, Recording: command.Recording})
 	return directory.Result{Records: []directory.ClassRecord{record}}, err
 }

@@ -31,7 +31,8 @@ func getRecordingState(record *floordirectory.ClassRecord) api.RecordingState {
 func checkRecordingExists(record *floordirectory.ClassRecord) error {
 	if state := getRecordingState(record); state == "" && record.IsAdopted() {
 		return newError(http.StatusNotFound, api.CodeNotFound,
-			"class %q with ID %d has lost its settings in a rollback, so its recording cannot be played", record.Name, record.Route.ID)
+			"class %q with ID %d has lost its settings in a rollback, and no recorder has reported a recording of it", record.Name,
+			record.Route.ID)
 	} else if state == "" {
 		return newError(http.StatusNotFound, api.CodeNotFound, "class %q with ID %d was created without is_recorded", record.Name,
 			record.Route.ID)

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 	"zuhra.academy/classroom/internal/floor/attendance"
 	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/floor/report"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -28,12 +26,4 @@ func TestGapOfALessonWithoutCoresEndsAtTheRestore(t *testing.T) {
 			t.Errorf("with the cores %v, gaps = %v, expected one that ends at %v", cores, gaps, time.Unix(expectedEnd, 0).UTC())
 		}
 	}
-}
-
-func TestRecordingOfALostClassCanBePlayed(t *testing.T) {
-	err := checkRecordingExists(&directory.ClassRecord{Name: "lost-5", Route: link.ClassRoute{ID: 5}, Ended: true})
-	if err != nil && !strings.Contains(err.Error(), "lost its settings") {
-		t.Errorf("the error is %q, expected it to name the lost settings", err)
-	}
-	knownbug.ExpectFailure(t, "K324", err)
 }

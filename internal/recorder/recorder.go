@@ -291,9 +291,10 @@ func (r *Recorder) getEndAge(now timeline.Instant, record *floordirectory.ClassR
 	return r.config.GetUnixTime(now).Sub(time.Unix(int64(record.EndUnixSeconds), 0))
 }
 
-// needsCapture reports whether floor control or the cores can have a part of the recording of an ended class.
+// needsCapture reports whether floor control or the cores can have a part of the recording of an ended class. An adopted record lacks
+// the cores and the log epoch that a capture needs.
 func (r *Recorder) needsCapture(now timeline.Instant, record *floordirectory.ClassRecord) bool {
-	return record.Schedule.IsRecorded && record.IsPlaced() && !record.IsDeleted && !record.Recording.IsDeleted &&
+	return record.Schedule.IsRecorded && record.Route.Cores != link.Cores{} && !record.IsDeleted && !record.Recording.IsDeleted &&
 		(!record.IsRecordingSettled() || r.getEndAge(now, record).Abs() <= endedCaptureDuration)
 }
 

@@ -13,6 +13,10 @@ func (d *Directory) SetRecording(now timeline.Instant, record directory.ClassRec
 	command := directory.Command{
 		Operation: directory.OperationSetRecording, Name: record.Name, Route: record.Route, Recording: record.Recording,
 	}
+	if record.MayHaveLostRecording() {
+		// A directory.OperationAdoptRecording can precede the command without changing the revision.
+		command.Recording.IsUnpublished = true
+	}
 	d.proposeForClass(now, command, func(_ timeline.Instant, stored directory.ClassRecord, err error) { done(stored, err) })
 }
 

@@ -44,6 +44,8 @@ const (
 	OperationMatchLink
 	// OperationSetRecording gives Recording to the class Route.ID, if that has the previous revision.
 	OperationSetRecording
+	// OperationAdoptRecording gives the adopted class Route.ID an unpublished recording, unless it has one.
+	OperationAdoptRecording
 )
 
 // EndedQuery selects ended classes. A zero field selects all.
@@ -58,11 +60,13 @@ type EndedQuery struct {
 	Filter           Filter `cbor:"311,keyasint,omitzero"`
 	// IncludesRunning also selects the classes that have not ended.
 	IncludesRunning bool `cbor:"312,keyasint,omitempty"`
+	// MayHaveLostRecording selects the classes for which ClassRecord.MayHaveLostRecording is true.
+	MayHaveLostRecording bool `cbor:"313,keyasint,omitempty"`
 }
 
 // matches ignores ExpiryUnixSeconds and RetentionSeconds.
 func (q *EndedQuery) matches(record *ClassRecord) bool {
-	isListed := record.Ended || q.IncludesRunning
+	isListed := (record.Ended || q.IncludesRunning) && (!q.MayHaveLostRecording || record.MayHaveLostRecording())
 	return isListed && (q.Name == "" || q.Name == record.Name) && q.Filter.matchesRecord(record)
 }
 

@@ -87,6 +87,8 @@ func (d *Directory) Apply(entryIndex uint64, proposal []byte) (*Result, error) {
 		d.setShardLogEpoch(entryIndex, command.Route)
 	case OperationAdopt:
 		result.Records = d.adoptClasses(entryIndex, command.Route.Shard, &command.Inventory, conditions)
+	case OperationAdoptRecording:
+		d.adoptRecording(entryIndex, command.Route.ID)
 	case OperationCreate:
 		d.version.AdmitEntry(entryIndex)
 		if command.Fence != nil {

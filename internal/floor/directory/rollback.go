@@ -65,6 +65,23 @@ func (d *Directory) adoptClasses(
 	return ended[:min(len(ended), EndedPageLength)]
 }
 
+// MayHaveLostRecording reports whether recorders can store a recording of which a rollback has left no trace in r.
+func (r *ClassRecord) MayHaveLostRecording() bool {
+	return r.IsAdopted() && !r.Schedule.IsRecorded && !r.IsDeleted
+}
+
+// adoptRecording unpublishes the recording, because its lost settings may have. It keeps Revision, whose increment would make recorders
+// remove the captions that a newer backup names.
+func (d *Directory) adoptRecording(entryIndex uint64, id class.ID) {
+	if index, exists := d.indexByID[id]; exists && d.entries[index].Record.MayHaveLostRecording() {
+		d.version.AdmitEntry(entryIndex)
+		record := &d.entries[index].Record
+		record.Schedule.IsRecorded, record.Recording.IsUnpublished = true, true
+		// No gateway settles an adopted class, and an erasure waits for that milestone.
+		record.Milestones |= MilestoneSettled
+	}
+}
+
 // enterLogEpoch follows a rollback of the directory. Nodes and clients may hold changes of cores that it has lost, so each running
 // class gets a generation above any that counting can have reached.
 func (d *Directory) enterLogEpoch(entryIndex uint64, conditions replicated.Conditions) {

@@ -170,6 +170,14 @@ func (l *Library) getEndedDuration(record *floordirectory.ClassRecord) time.Dura
 	return time.Since(seenAt)
 }
 
+// getClassEnd returns the class time of the end of record, or timeline.ClassOrigin if a rollback has lost its dates.
+func getClassEnd(record *floordirectory.ClassRecord) timeline.ClassTime {
+	if record.IsAdopted() {
+		return timeline.ClassOrigin
+	}
+	return timeline.ClassOrigin.Add(max(replicated.SubtractSeconds(record.EndUnixSeconds, record.Route.StartUnixSeconds), 0))
+}
+
 func (l *Library) loadIndex(ctx context.Context, record *floordirectory.ClassRecord) (*index, error) {
 	return loadShared(ctx, l.indexes, record.Route.ID, ReadTimeout, func(ctx context.Context) (*index, error) {
 		// The age precedes the read, so that the summaries include what was stored until then.
@@ -182,7 +190,7 @@ func (l *Library) loadIndex(ctx context.Context, record *floordirectory.ClassRec
 		removeEmptyEpochs(summaries)
 		var classEnd timeline.ClassTime
 		if endedDuration >= settleDuration {
-			classEnd = timeline.ClassOrigin.Add(max(replicated.SubtractSeconds(record.EndUnixSeconds, record.Route.StartUnixSeconds), 0))
+			classEnd = getClassEnd(record)
 		}
 		loaded := &index{mergedSummaries: merged, hasSettled: classEnd != 0, lifetime: changingIndexLifetime}
 		loaded.audioSources = moveRecoveredAudio(summaries)
@@ -211,6 +219,20 @@ func (l *Library) ReadTimeline(ctx context.Context, record *floordirectory.Class
 func (l *Library) IsCaptureFinished(ctx context.Context, record *floordirectory.ClassRecord) bool {
 	loaded, err := l.loadIndex(ctx, record)
 	return err == nil && !loaded.isCapturing && loaded.hasSettled
+}
+
+// HasSegments reports whether a recorder stores a segment of the class id. It returns an error if only a silent recorder can have one.
+func (l *Library) HasSegments(ctx context.Context, id class.ID) (bool, error) {
+	merged, err := l.recorders.readSummaries(ctx, id, recording.QuerySummaries)
+	for _, summary := range merged.summaries {
+		if len(summary.Segments) > 0 {
+			return true, nil
+		}
+	}
+	if !merged.isComplete {
+		return false, cmp.Or(err, ErrUnavailable)
+	}
+	return false, nil
 }
 
 // HasSpeaker reports whether user has had a turn on the stage of a class.

@@ -1,0 +1,62 @@
+package gateway
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/config"
+	"zuhra.academy/classroom/internal/floor/directory"
+	"zuhra.academy/classroom/internal/gateway/replay"
+)
+
+// This file makes a recording playable again after a rollback of the directory has dropped its class's record.
+
+const (
+	// lostRecordingInterval applies for good after a rollback, because the directory can adopt a class at any later time.
+	lostRecordingInterval = 10 * time.Second
+	// unrecordedCheckInterval applies to a class of which no recorder had a segment. An operator can still copy its objects to one.
+	unrecordedCheckInterval = time.Hour
+)
+
+// adoptLostRecordings runs until ctx is canceled.
+func (g *Gateway) adoptLostRecordings(ctx context.Context) {
+	checkedAt := map[class.ID]time.Time{}
+	for ticks := time.Tick(lostRecordingInterval); ; {
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return
+		}
+		if g.getDirectoryEpoch() == 0 || len(g.layout.Load().cluster.GetNodes(config.RoleRecorder)) == 0 {
+			continue
+		}
+		// The next tick repeats what fails.
+		for record, err := range g.iterateEndedClasses(ctx, directory.EndedQuery{MayHaveLostRecording: true}) {
+			if err != nil || !record.MayHaveLostRecording() || time.Since(checkedAt[record.Route.ID]) < unrecordedCheckInterval {
+				continue
+			}
+			if isStored, err := g.adoptRecording(ctx, &record); err == nil && !isStored {
+				checkedAt[record.Route.ID] = time.Now()
+			}
+		}
+	}
+}
+
+// adoptRecording marks the class of record as recorded if a recorder stores it. checkListedErasures refuses every replay until the
+// erasures of the ledger are repeated.
+func (g *Gateway) adoptRecording(ctx context.Context, record *directory.ClassRecord) (isStored bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, replay.ReadTimeout)
+	defer cancel()
+	if isStored, err = g.getLibrary().HasSegments(ctx, record.Route.ID); !isStored {
+		return false, err
+	}
+	_, err = g.config.Directory.RunCommand(ctx, directory.Command{Operation: directory.OperationAdoptRecording, Route: record.Route})
+	if err == nil {
+		g.recordChangeCount.Add(1)
+		g.config.Logger.Info("a class that a rollback has dropped has a recording, which is now unpublished",
+			slog.String("class", record.Name))
+	}
+	return true, err
+}
