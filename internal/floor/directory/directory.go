@@ -85,10 +85,8 @@ func (d *Directory) Apply(entryIndex uint64, proposal []byte) (*Result, error) {
 		result.Usage = d.applyUsageCommand(entryIndex, &command)
 	case OperationSetLogEpoch:
 		d.setShardLogEpoch(entryIndex, command.Route)
-	case OperationAdopt:
-		result.Records = d.adoptClasses(entryIndex, command.Route.Shard, &command.Inventory, conditions)
-	case OperationAdoptRecording:
-		d.adoptRecording(entryIndex, command.Route.ID)
+	case OperationAdopt, OperationAdoptRecording:
+		result.Records = d.applyAdoption(entryIndex, &command, conditions)
 	case OperationCreate:
 		d.version.AdmitEntry(entryIndex)
 		if command.Fence != nil {

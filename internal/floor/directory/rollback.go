@@ -19,6 +19,14 @@ type Inventory struct {
 	Deleted []class.ID `cbor:"3,keyasint,omitempty"`
 }
 
+func (d *Directory) applyAdoption(entryIndex uint64, command *Command, conditions replicated.Conditions) []ClassRecord {
+	if command.Operation == OperationAdoptRecording {
+		d.adoptRecording(entryIndex, command.Route.ID)
+		return nil
+	}
+	return d.adoptClasses(entryIndex, command.Route.Shard, &command.Inventory, conditions)
+}
+
 // adoptClasses gives an ended record to each class of inventory that has none. A class gets its record before its first command, so
 // a rollback has lost that one. It also repeats each end and deletion that only shard has, and returns the records whose end or
 // deletion shard has lost.
