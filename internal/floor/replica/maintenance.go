@@ -119,8 +119,9 @@ func (m *maintenance) proposeArchivals(now timeline.Instant, ended []class.ID) {
 			batch.Archivals = append(batch.Archivals, id)
 		}
 	}
-	hadEndedClass := len(m.endTimes) > 0
-	if m.endTimes = endTimes; hadEndedClass || len(endTimes) > 0 {
+	needsWrite := len(m.endTimes)+len(endTimes) > 0
+	m.endTimes = endTimes
+	if needsWrite {
 		g.node.storage.putEndAges(g.id, m.getEndAges(now))
 	}
 	for _, peer := range g.peers {
