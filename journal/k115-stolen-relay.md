@@ -84,7 +84,7 @@ It needs no repair, since the next one replaces it. Both tests pass now, but the
 **Tests.** `TestRelayCannotStepTheClassClock` and `classtest/relay_clock_test.go`. The first one's intruder has the node ID 0, which a core with fewer than two peers took for a peer. No real connection has that ID.
 
 **Cost.** One Ed25519 signature for each class and core each second, and about 70 bytes a second on each connection between nodes. Viewers get none. A node verifies one only when it joins a class, or when a child or a step brings a newer one.
-A paused relay's answers wait for a round trip to its parent, or for 3 s without one, but keep their arrival times. A relay whose clock jumps while it reaches no core for over 3 s dates answers and visits wrongly until it does ([K317](k317-cut-off-relay-with-a-jumped-clock.md)).
+A paused relay's answers wait for a round trip to its parent, or for 3 s without one, but keep their arrival times. A relay whose clock jumps while it reaches no core for over 3 s dates visits wrongly until it does ([K317](k317-cut-off-relay-with-a-jumped-clock.md)).
 If all cores are down for over a minute and their wall clocks are behind the class clock, the class time omits the rest of the outage, and viewers restart their playout.
 
 ## Still open

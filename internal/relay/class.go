@@ -7,6 +7,7 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/fanout"
+	floorclient "zuhra.academy/classroom/internal/floor/client"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
@@ -44,7 +45,9 @@ type relayedClass struct {
 	demandCounts [class.SlotCount * wire.LayerCount]int
 	demand       wire.VideoSet
 	// heldRequests waits while the clock is unconfirmed.
-	heldRequests []heldRequest
+	heldRequests []floorclient.UndatedAnswer
+	// hasUndatedAnswers is set from their submission without a confirmed clock until it is confirmed.
+	hasUndatedAnswers bool
 }
 
 func newRelayedClass(w *Worker, route link.ClassRoute) *relayedClass {

@@ -31,6 +31,8 @@ type Clock struct {
 	sourceLag time.Duration
 	// The local clock went from gapStart to gapEnd without the process running. gapEnd is 0 once the class time is confirmed.
 	gapStart, gapEnd Instant
+	// gapDuration is the sum of that gap and the later ones.
+	gapDuration time.Duration
 	// The instants before jumpedAt have offsetBeforeJump.
 	jumpedAt         Instant
 	offsetBeforeJump time.Duration

@@ -14,12 +14,13 @@ func (c *Clock) RecordGap(start, end Instant) {
 	if c.gapEnd == 0 {
 		c.gapStart, c.gapEnd = start, end
 	}
+	c.gapDuration += end.Sub(start)
 }
 
 // ConfirmTime takes reached, a time that a core's clock has had. Unless c is ahead of that, the recorded gaps were no jump.
 func (c *Clock) ConfirmTime(now Instant, reached ClassTime) {
 	if c.gapEnd != 0 && c.GetClassTime(now).Sub(reached) <= StepThreshold {
-		c.gapEnd = 0
+		c.gapEnd, c.gapDuration = 0, 0
 	}
 }
 
@@ -27,6 +28,12 @@ func (c *Clock) ConfirmTime(now Instant, reached ClassTime) {
 func (c *Clock) IsUnconfirmed(now Instant) bool {
 	return c.gapEnd != 0 && now.Sub(c.gapEnd) < confirmationTimeout
 }
+
+// GetMaxJump returns by how much jumps can have advanced the class time since it was last confirmed. No timeout applies.
+func (c *Clock) GetMaxJump() time.Duration { return c.gapDuration }
+
+// FollowsGap reports whether instant is later than the start of a gap that is not confirmed.
+func (c *Clock) FollowsGap(instant Instant) bool { return c.gapEnd != 0 && instant > c.gapStart }
 
 // DiscardOffset makes c not set. The instants before an unconfirmed gap keep their class times.
 func (c *Clock) DiscardOffset() {

@@ -58,6 +58,8 @@ type call struct {
 	sendCount int
 	// repeatedAt is when the author's last attempt arrived.
 	repeatedAt timeline.Instant
+	// arrivedAt accompanies the command's quizzes.CommandTiming.EarliestArrival.
+	arrivedAt timeline.Instant
 	// answerAt is the instant at which the request is answered without the log, or Never.
 	answerAt timeline.Instant
 	// isRefusable holds while every attempt of a promotion has arrived here and none has left, so that
@@ -321,6 +323,10 @@ func (s *shardClient) answerWithoutLog(now timeline.Instant, waiting *call) {
 	waiting.answerAt = timeline.Never
 	if !waiting.isRefusable {
 		pending := class.Answer{Sequence: request.Sequence, Outcome: class.OutcomePending, Receipt: request.Receipt}
+		if waiting.command.Timing.EarliestArrival != 0 {
+			// With a receipt that is dated too late, the answer would be late at every other node.
+			pending.Receipt = class.Receipt{}
+		}
 		s.client.sink.HandleAnswer(now, waiting.origin, &pending)
 		return
 	}

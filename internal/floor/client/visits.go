@@ -49,6 +49,8 @@ type visitRecorder struct {
 	// proofs has an element for each of changes that starts a visit.
 	proofs    []link.Proof
 	openCount int
+	// undatedChanges is empty unless the clock may have jumped.
+	undatedChanges []undatedChange
 	// unanswered is the last report, or nil if the recorder has been idle since.
 	unanswered          *call
 	reportAt, changedAt timeline.Instant
@@ -282,7 +284,9 @@ func (r *visitRecorder) convertGap(gap attendance.Gap) attendance.Gap {
 }
 
 func (r *visitRecorder) sendReport(now timeline.Instant, shard *shardClient) {
+	r.repeatMisdatedChanges(now)
 	count := min(len(r.changes), maxReportedChangeCount)
+	r.retainUndatedChanges(count)
 	report := &attendance.VisitReport{Changes: r.changes[:count:count], Through: r.clock.GetClassTime(now), CountsLiveOnly: true}
 	report.IsWHEP, report.IsRelay = shard.client.visits.isWHEP, shard.client.visits.isRelay
 	startCount := 0

@@ -108,6 +108,8 @@ type answerTimeliness uint8
 const (
 	answerChosenLate answerTimeliness = iota
 	answerArrivedLate
+	// answerUndated is timely if the clock of its node has jumped, and late if that node was paused.
+	answerUndated
 	// answerTimely has a timely receipt. That does not bind the student, who may hold one for each option.
 	answerTimely
 	// answerRetained comes from a node that has retained it since a timely arrival, or has the receipt of the student's Signer.
@@ -121,6 +123,9 @@ func (b *Book) classifyAnswer(quizIndex int, command *Command) answerTimeliness 
 	case command.Request.Time >= limits.closesAt:
 		return answerChosenLate
 	case command.Request.Receipt.Time >= limits.arrivalDeadline:
+		if earliest := command.Timing.EarliestArrival; earliest != 0 && earliest < limits.arrivalDeadline {
+			return answerUndated
+		}
 		return answerArrivedLate
 	case command.Request.Receipt.Time >= limits.secretUntil:
 		return answerTimely
@@ -151,12 +156,13 @@ func (b *Book) IsAnswerUndecided(command *Command) bool {
 		return true
 	case b.isResultSecret(id):
 		// The answer may only seem late because of a step that no core has reported yet.
-		return timeliness == answerArrivedLate || timeliness == answerChosenLate && current.Phase == class.QuizOpen
+		return timeliness == answerArrivedLate || timeliness == answerUndated ||
+			timeliness == answerChosenLate && current.Phase == class.QuizOpen
 	case b.state.Final.Ended && command.Request.Receipt.Time >= b.getAnswerLimits(quizIndex).secretUntil:
 		// No copy can prove it.
 		return false
 	default:
-		return timeliness == answerTimely && command.Request.Receipt.Time != 0 &&
+		return (timeliness == answerTimely || timeliness == answerUndated) && command.Request.Receipt.Time != 0 &&
 			b.measureWait(command) < ReceiptTimeout
 	}
 }

@@ -38,6 +38,8 @@ type CommandTiming struct {
 	Jump *attendance.ClockStep `cbor:"8,keyasint,omitempty"`
 	// Rank accompanies Jump, and is the core's index in Command.Cores.
 	Rank uint8 `cbor:"9,keyasint,omitempty"`
+	// EarliestArrival is set while the clock of an answer's node may have jumped. The answer arrived between it and ArrivedAt.
+	EarliestArrival timeline.ClassTime `cbor:"10,keyasint,omitempty"`
 }
 
 // quizTiming is what floor control knows of a quiz's close beside class.QuizState.

@@ -30,7 +30,7 @@ func (b *Book) markUnverified(quizIndex int, command *Command) (isMarked bool) {
 	if slices.Contains(b.sheets.Get(command.Author).UnverifiedQuizzes, request.QuizID) {
 		return true
 	}
-	if request.Receipt.Time == 0 || b.classifyAnswer(quizIndex, command) < answerTimely {
+	if request.Receipt.Time == 0 || b.classifyAnswer(quizIndex, command) < answerUndated {
 		return false
 	}
 	b.register.EnrollStudent(command.Author)

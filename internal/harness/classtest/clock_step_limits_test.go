@@ -1,14 +1,15 @@
 package classtest
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/timeline"
 )
 
 func (p *person) findMediaDuringRemoval() error {
@@ -66,10 +67,20 @@ func TestWaitingStudentStaysRemovedThroughAJumpOfTheRelaysClock(t *testing.T) {
 	}
 }
 
-// The relay holds the answer for 3 s, and then dates it by its own clock.
+// The relay holds the answer for 3 s, and then submits it as undated.
 func TestTimelyAnswerCountsAlthoughTheClockOfACutOffRelayJumps(t *testing.T) {
-	for _, step := range []time.Duration{0, time.Minute} {
-		t.Run(step.String(), func(t *testing.T) {
+	for name, test := range map[string]struct {
+		step, outage time.Duration
+		endsClass    bool
+		expected     class.Refusal
+	}{
+		"no jump":                  {outage: 5 * time.Second},
+		"outage within the quiz":   {step: time.Minute, outage: 5 * time.Second},
+		"outage beyond the reveal": {step: time.Minute, outage: 27 * time.Second},
+		"outage over the timeout":  {step: time.Hour, outage: 70 * time.Second, expected: class.RefusalAnswerUnverified},
+		"end of the class":         {step: time.Minute, outage: 15 * time.Second, endsClass: true, expected: class.RefusalAnswerUnverified},
+	} {
+		t.Run(name, func(t *testing.T) {
 			c, teacher := startClass(t, clusterOptions{})
 			student := c.joinAt("student", firstRelay)
 			student.waitUntilPlaying()
@@ -77,21 +88,90 @@ func TestTimelyAnswerCountsAlthoughTheClockOfACutOffRelayJumps(t *testing.T) {
 			student.waitUntilQuizPhase(class.QuizOpen)
 			c.RunFor(2 * time.Second)
 			c.setPartition(true, c.processes[firstRelay], firstCore, secondCore, secondRelay)
-			c.processes[firstRelay].StepClock(step)
+			c.processes[firstRelay].StepClock(test.step)
 			sequence := student.tapOption(correctChoice)
+			if test.endsClass {
+				c.gateway.Call(func(now timeline.Instant) {
+					c.directory.EndClass(now, className, func(directory.ClassRecord, error) {})
+				})
+			}
+			c.RunFor(test.outage)
+			c.setPartition(false, c.processes[firstRelay], firstCore, secondCore, secondRelay)
+			c.RunFor(20 * time.Second)
+			student.requireOutcome(sequence, test.expected)
+			unverified := c.readAttendancePage().UnverifiedAnswers
+			if isMarked := len(unverified) == 1 && unverified[0].Choice == correctChoice; isMarked != (test.expected != 0) {
+				t.Errorf("the unverified answers are %+v after the refusal %d", unverified, test.expected)
+			}
+		})
+	}
+}
+
+func TestLateAnswerNeverCountsAtACutOffRelayThatWasPaused(t *testing.T) {
+	for _, laterStep := range []time.Duration{0, time.Minute} {
+		t.Run(laterStep.String(), func(t *testing.T) {
+			c, teacher := startClass(t, clusterOptions{})
+			student, relay := c.joinAt("student", firstRelay), c.processes[firstRelay]
+			student.waitUntilPlaying()
+			teacher.openQuiz(5 * time.Second)
+			student.waitUntilQuizPhase(class.QuizOpen)
+			c.RunFor(3 * time.Second)
+			c.setPartition(true, relay, firstCore, secondCore, secondRelay)
+			// Without floor control, the result stays secret after the deadline.
+			c.setFloorCutOff(true)
+			relay.Pause()
+			sequence := student.tapOption(correctChoice)
+			c.RunFor(6 * time.Second)
+			relay.Resume()
+			c.RunFor(5 * time.Second)
+			relay.StepClock(laterStep)
+			c.setFloorCutOff(false)
+			c.RunFor(2 * time.Second)
+			c.setPartition(false, relay, firstCore, secondCore, secondRelay)
+			c.RunFor(time.Minute)
+			if answer := student.answers[sequence]; answer.Outcome != class.OutcomeRefused {
+				t.Errorf("the answer has the outcome %d, expected a refusal", answer.Outcome)
+			}
+		})
+	}
+}
+
+// A step of a minute also ends the relay's connections, so the student who stays starts a visit while the clock is wrong.
+func TestVisitKeepsItsDatesAlthoughTheClockOfACutOffRelayJumps(t *testing.T) {
+	for _, step := range []time.Duration{0, 5 * time.Second, time.Minute} {
+		t.Run(step.String(), func(t *testing.T) {
+			c, _ := startClass(t, withWallClock)
+			joinedAt := c.GetTime()
+			c.joinAt("stayer", firstRelay)
+			leaver := c.joinAt("leaver", firstRelay)
+			c.RunFor(10 * time.Second)
+			c.setPartition(true, c.processes[firstRelay], firstCore, secondCore, secondRelay)
+			c.processes[firstRelay].StepClock(step)
+			c.RunFor(time.Second)
+			leaver.host.Call(leaver.Close)
+			expected := map[class.UserID]time.Duration{"leaver": c.GetTime() - joinedAt}
 			c.RunFor(5 * time.Second)
 			c.setPartition(false, c.processes[firstRelay], firstCore, secondCore, secondRelay)
 			c.RunFor(20 * time.Second)
-			var err error
-			if answer := student.answers[sequence]; answer.Refusal == class.RefusalQuizClosed {
-				err = errors.New("an answer 2 s into a quiz of 20 s is refused as late")
-			} else if answer.Outcome != class.OutcomeAccepted {
-				t.Fatalf("the answer has the outcome %d and the refusal %d", answer.Outcome, answer.Refusal)
+			expected["stayer"] = c.GetTime() - joinedAt
+			c.gateway.Call(func(now timeline.Instant) {
+				c.directory.EndClass(now, className, func(directory.ClassRecord, error) {})
+			})
+			c.RunFor(10 * time.Second)
+			page := c.readAttendancePage()
+			if len(page.Students) != len(expected) || (len(page.Gaps) > 0) != (step > 0) {
+				t.Fatalf("the students are %+v and the gaps %v, expected 2 and a gap only after a step", page.Students, page.Gaps)
 			}
-			if step != 0 {
-				knownbug.ExpectFailure(t, "K317", err)
-			} else if err != nil {
-				t.Error(err)
+			for _, student := range page.Students {
+				var err error
+				if (student.Attended - expected[student.User]).Abs() > 3*attendanceTolerance {
+					err = fmt.Errorf("%s has attended %v, expected %v", student.User, student.Attended, expected[student.User])
+				}
+				if student.User == "leaver" && step == 5*time.Second {
+					knownbug.ExpectFailure(t, "K317", err)
+				} else if err != nil {
+					t.Error(err)
+				}
 			}
 		})
 	}
