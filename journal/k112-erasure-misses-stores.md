@@ -82,6 +82,12 @@ A class that the backup has in memory no longer waits for its archival: the shar
 **Still open.** The shard refuses a student whom events may name, because cores, clients and recorders hold the same events. With over 1,024 events it cannot tell; a first version accepted then, and the name returned in the recording. A future lesson then stays pending (`TestStudentIsErasedFromAFutureLessonWhoseEventsNameThem`),
 and a class that runs again after a restore shows the student to those who join it (`TestErasedStudentLeavesAClassThatARestoreHasMadeRunAgain`). If the student attends that class again, the row [keeps the earlier visits](k330-later-data-after-a-refused-repetition.md).
 
+**Failed attempt: future lessons.** The shard was given the digests of the users in the events that leave its memory before the start, so that over 1,024 events would no longer keep every visitor pending. It was dropped before its test passed.
+That test showed that a lesson refuses strokes before its start, so few lessons have that many events, and the change needed a new field in every part. It also did nothing for a student whom an event does name.
+For that case no code was tried. The shard can blank its own copy of an event, but cores, relays and pages keep theirs by index, and only a new log epoch, which belongs to the whole shard, makes them read it again.
+A recording's erasure is limited by log epoch, and not by time, so it would also remove what the student says in the lesson ([K276](k273-erasure-from-a-future-lesson.md)). A fix needs an epoch for each class, and erasures with a cutoff in recordings.
+The same digests, kept after the start, would help a class that a restore makes run again.
+
 **Failed attempt: bans and audit records.** `experiments/hashed-bans.patch` replaces the ID of a ban in an archived board with a hash, and removes it from the class's audit records. `TestErasureRemovesTheIDFromBansAndAuditRecords` then passes.
 On real processes the ban still refused the replay, and the audit lacked the ID. But a deleted class's audit kept it, and so did the floor nodes' tables. A restore brought it back, because the repetition finds no student who was only banned.
 The patch was not adopted: it also destroys, for good, the record of whom a moderator banned, which the manual says stays. A whole fix needs an audit that survives with a hash, an erasure from deleted classes and future lessons,
