@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"net"
 	"testing"
 	"time"
 
@@ -74,8 +75,12 @@ func killFloorNodes(t *testing.T, cluster *localcluster.Cluster) {
 	}
 }
 
-// attemptJoin repeats a join for up to 5 s, and returns its last error.
+// attemptJoin repeats a join for up to 5 s from when the gateway's process listens, and returns its last error.
 func attemptJoin(t *testing.T, cluster *localcluster.Cluster, role auth.Role) (err error) {
+	waitUntil(t, "the gateway listens", func() bool {
+		connection, err := net.Dial("tcp", cluster.Config.GetNodes(config.RoleGateway)[0].HTTPAddress.String())
+		return err == nil && connection.Close() == nil
+	})
 	token := requireValue(cluster.IssueToken(className, role, "joiner", ""))
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 	defer cancel()
