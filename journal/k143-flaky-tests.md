@@ -31,3 +31,7 @@ Virtual time would remove the cause, but `synctest` fails on the cleanup gorouti
 **`exam.test.ts`** failed once in the tests' own `click`, which measured a button that the list had just replaced. It now waits for an element with a box.
 
 **`class-end.test.ts`** failed once because a click on "End without them" had no effect. By reading, the notice of the lost connection appeared at that moment, and the page ignores a tap on a button that has just moved. The test now waits for that notice.
+
+**`TestSessionNumbersGrowAfterEveryGatewayLosesItsDiskWithoutAQuorum`** had three causes. [One](k261-session-clock-after-a-reboot.md) failed CI, and two showed on saturated CPUs, each in about 3% of the runs.
+The 5 s for a join without a quorum included the start of the gateway's process, which took up to 3.6 s, before its 2 s of waiting for the directory. They now count from when it listens, also in `floor_minority_test.go`.
+The first guess, a kill before the list of classes was on the disk, occurred in none of 152 runs. And the test waited until `status` passed, which needs the viewer to be on time. It now waits until every node is ready.

@@ -57,11 +57,10 @@ func TestSessionNumbersGrowAfterEveryGatewayLosesItsDiskWithoutAQuorum(t *testin
 	for _, id := range cluster.Config.GetNodeIDs(config.RoleFloor) {
 		requireSuccess(t, cluster.StartNode(id))
 	}
-	waitUntil(t, "status passes", func() bool {
-		status, err := cluster.GetAdminClient().GetStatus(ctx)
-		return err == nil && len(status.Problems) == 0
-	})
-	// Status can pass before a core's first message. A join in that interval is the open part of K261.
+	for _, node := range cluster.Config.Nodes {
+		requireSuccess(t, cluster.WaitUntilReady(ctx, node.ID))
+	}
+	// A gateway can be ready before a core's first message. A join in that interval is the open part of K261.
 	waitForSessionClocks(t, cluster, older.GetIdentity().Session)
 	newer := joinClass(t, cluster, "north", auth.RoleStudent, "student")
 	older.requireDismissal(t, client.DismissalReplaced)
