@@ -691,4 +691,5 @@ Decisions:
 - [K340: An encoder that reconnected after its lesson's end started the next one 50 minutes early](k340-encoder-starts-the-next-lesson.md)
 - [K341: A tablet that reloaded while its encoder reconnected wrote on the next teacher's board](k341-tablet-reloads-during-a-reconnection.md)
 - [K343: Students who left a full relay lacked events](k343-events-at-departure.md)
+- [K346: An encoder that was started for the next lesson entered the previous one](k346-encoder-enters-the-previous-lesson.md)
 - [Runs and details that left the manual after 4a4d6b9f](manual-details-4a4d6b9f.md)

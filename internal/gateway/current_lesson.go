@@ -178,8 +178,14 @@ func (g *Gateway) loadLessonStates(ctx context.Context, snapshot directorySnapsh
 	return states
 }
 
-// isSelectionUncertain reports whether teacher's lesson can be another than selected, because a state is unknown. It considers
-// the lessons that have started, or start within handoverLeadTime.
+// listRivalLessons returns the lessons of active, other than selected, that have started or start within handoverLeadTime.
+func listRivalLessons(active []api.Class, selected api.Class, now time.Time) []api.Class {
+	return slices.DeleteFunc(slices.Clone(active), func(other api.Class) bool {
+		return other.ID == selected.ID || !other.HasStarted && other.ScheduledStart.Sub(now) > handoverLeadTime
+	})
+}
+
+// isSelectionUncertain reports whether teacher's lesson can be a rival of selected, because a state is unknown.
 func isSelectionUncertain(active []api.Class, states lessonStates, selected api.Class, teacher class.UserID, now time.Time) bool {
 	if user, _ := states.getTeacher(selected.ID); teacher == "" || user == teacher {
 		return false
@@ -188,10 +194,8 @@ func isSelectionUncertain(active []api.Class, states lessonStates, selected api.
 		state, exists := states[id]
 		return !exists || state.State == api.StateUnknown
 	}
-	return slices.ContainsFunc(active, func(other api.Class) bool {
-		isRival := other.ID != selected.ID && states[other.ID].State != api.StateEnded &&
-			(other.HasStarted || other.ScheduledStart.Sub(now) <= handoverLeadTime)
-		return isRival && (isUnknown(other.ID) || isUnknown(selected.ID))
+	return slices.ContainsFunc(listRivalLessons(active, selected, now), func(rival api.Class) bool {
+		return states[rival.ID].State != api.StateEnded && (isUnknown(rival.ID) || isUnknown(selected.ID))
 	})
 }
 
@@ -213,9 +217,40 @@ func (g *Gateway) findJoinedLesson(ctx context.Context, course string, teacher c
 	return current, nil
 }
 
-// CheckEarlyStart returns a 409 error if an encoder of teacher would start lesson over handoverLeadTime early, while teacher is not
+// isEncoderAmbiguous reports whether an encoder of teacher can be meant for rival instead of selected. One that returns to a lesson
+// after an outage makes the same request as one that is started for the next lesson.
+func isEncoderAmbiguous(states lessonStates, selected, rival api.Class, teacher class.UserID, now time.Time) bool {
+	selectedState, rivalState := states[selected.ID], states[rival.ID]
+	if rivalState.State == api.StateAway {
+		hasStarted := selectedState.State == api.StateLive || selectedState.State == api.StateAway
+		return rivalState.lastTeacher == teacher && (!hasStarted || selectedState.lastTeacher != teacher)
+	}
+	_, hasTeacher := states.getTeacher(selected.ID)
+	isAbandoned := selectedState.State == api.StateAway && !hasTeacher
+	isNearer := rival.GetPlannedStart().Sub(now).Abs() < selected.GetPlannedStart().Sub(now).Abs()
+	return isAbandoned && isNearer && (rivalState.State == api.StateScheduled || rivalState.State == api.StateWaiting)
+}
+
+// CheckEncoderLesson returns a 409 error if an encoder of teacher must name lesson, which its course's token has selected. An encoder
+// shows nobody the lesson before it replaces the teacher and starts the class.
+func (g *Gateway) CheckEncoderLesson(ctx context.Context, lesson api.Class, teacher class.UserID) error {
+	snapshot, now := g.classes.getSnapshot(), g.config.Clock.GetTime()
+	if rivals := listRivalLessons(snapshot.listActiveLessons(lesson.Course, now), lesson, now); len(rivals) > 0 {
+		states := g.loadLessonStates(ctx, snapshot, lesson.Course)
+		for _, rival := range rivals {
+			if isEncoderAmbiguous(states, lesson, rival, teacher, now) {
+				return newError(http.StatusConflict, api.CodeRefused,
+					`the encoder can be meant for lesson %q or %q; name one in the parameter "class", or end the other`,
+					lesson.Name, rival.Name)
+			}
+		}
+	}
+	return g.checkEarlyStart(ctx, lesson, teacher)
+}
+
+// checkEarlyStart returns a 409 error if an encoder of teacher would start lesson over handoverLeadTime early, while teacher is not
 // in it. An encoder that reconnects after the end of its lesson would otherwise start the course's next one.
-func (g *Gateway) CheckEarlyStart(ctx context.Context, lesson api.Class, teacher class.UserID) error {
+func (g *Gateway) checkEarlyStart(ctx context.Context, lesson api.Class, teacher class.UserID) error {
 	if lesson.HasStarted || lesson.ScheduledStart.Sub(g.config.Clock.GetTime()) <= handoverLeadTime {
 		return nil
 	}

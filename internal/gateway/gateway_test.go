@@ -45,7 +45,9 @@ type fakeDirectory struct {
 	lastID  class.ID
 	err     error
 
-	lifecycle          floor.LifecycleReport
+	lifecycle floor.LifecycleReport
+	// lifecycleByClass overrides lifecycle.
+	lifecycleByClass   map[class.ID]floor.LifecycleReport
 	lifecycleReadCount int
 	lifecycleErr       error
 	clockOffset        time.Duration

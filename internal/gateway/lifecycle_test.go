@@ -14,10 +14,13 @@ import (
 	"zuhra.academy/classroom/internal/link"
 )
 
-func (d *fakeDirectory) ReadLifecycle(context.Context, link.ClassRoute) (floor.LifecycleReport, error) {
+func (d *fakeDirectory) ReadLifecycle(_ context.Context, route link.ClassRoute) (floor.LifecycleReport, error) {
 	d.Lock()
 	defer d.Unlock()
 	d.lifecycleReadCount++
+	if report, exists := d.lifecycleByClass[route.ID]; exists {
+		return report, nil
+	}
 	d.lifecycle.UnixSeconds = uint32(time.Now().Add(d.clockOffset).Unix())
 	return d.lifecycle, cmp.Or(d.lifecycleErr, d.err)
 }

@@ -62,7 +62,7 @@ func (s *Server) startPublisher(ctx context.Context, opened *session, received *
 	}
 	running, err := s.findOfferedClass(ctx, received)
 	if err == nil && received.claims.Course != "" && received.query.Get("class") == "" {
-		err = s.config.Gateway.CheckEarlyStart(ctx, running, received.claims.User)
+		err = s.config.Gateway.CheckEncoderLesson(ctx, running, received.claims.User)
 	}
 	if err != nil {
 		return "", err

@@ -54,8 +54,8 @@ type Gateway interface {
 	AuthorizeToken(ctx context.Context, token, className string) (auth.Claims, error)
 	AdmitPerson(ctx context.Context, claims auth.Claims, request api.Request) (*api.Reply, error)
 	FindClass(ctx context.Context, name string) (api.Class, error)
-	// CheckEarlyStart refuses a lesson that an encoder may start only by its name.
-	CheckEarlyStart(ctx context.Context, lesson api.Class, teacher class.UserID) error
+	// CheckEncoderLesson refuses a lesson that an encoder may enter only by its name.
+	CheckEncoderLesson(ctx context.Context, lesson api.Class, teacher class.UserID) error
 	// NumberSession returns a number above those of earlier sessions.
 	NumberSession() uint64
 	// ReadEventIndexes returns the index of a class's newest event, and of its newest with a final stamp.
