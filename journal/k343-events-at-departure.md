@@ -9,7 +9,7 @@ that is 2 s late as lost. The checker was not changed. There were three kinds:
 | Kind | Age of the oldest missing event | Cause | State |
 |---|---|---|---|
 | A waiting student, also on a clean link | 2.0 to 3.1 s in the first run | Once the waiting outnumbered the served 2.8 to one, the event tick was 2.04 s. That left no time for transit or a repair | Fixed |
-| A served or waiting student, mostly on a lossy link | Up to 8.5 s | The relay had no idle time. It noticed the departures 3 s late, so it most likely read acknowledgements that late too | Open, as K56 |
+| A served or waiting student, mostly on a lossy link | Up to 8.5 s, and 18 s while the host stole CPU time | The relay had no idle time. It noticed the departures 3 s late, so it most likely read acknowledgements that late too | Open, as K56 |
 | A joiner without any connection | The whole class | The relays had no CPU time for its handshake, for up to 35 s. T21 fails too | Open, as K56 |
 
 **Fix.** The event tick is at most 1.02 s (`maxEventTick`).
@@ -20,8 +20,11 @@ that is 2 s late as lost. The checker was not changed. There were three kinds:
 |---|---|---|---|
 | Before | 7, 73, 556 | 1, 25, 1 | 78, 72, 54% |
 | After | 0, 28, 0 | 0, 2, 0 | 84, 84, 95% |
+| Before, while the host stole CPU time | 469, 509 | 30, 8 | 73, 70% |
+| After, likewise | 505, 273, 573, 327 | 9, 14, 4, 16 | 68, 83, 62, 63% |
 
-The 556 were nearly all of the third kind, and the 28 of the second. The full size has not run again.
+The counts over 100 were mostly of the third kind, and the 28 of the second. So the fix does not help a relay that has collapsed, and may cost it audio.
+The full size has not run again.
 
 **Cost.** At that ratio, a waiting student on a clean link takes two sends in 2 s in place of one, while the teacher writes.
 
