@@ -260,7 +260,7 @@ func (c *Client) SetMuted(user UserID, isMuted bool) error {
 	return cmp.Or(err, refusal)
 }
 
-// PublishAudio sends one frame and reports whether it was sent, which requires PhaseOnStage.
+// PublishAudio sends one frame and reports whether it was sent, which requires PhaseOnStage and no mute, also at its capture.
 func (c *Client) PublishAudio(input AudioInput) (sent bool, err error) {
 	return callForValue(c, func(now Instant) bool {
 		_, _, sent := c.participant.PublishAudio(now, input)

@@ -1,8 +1,6 @@
 package core
 
 import (
-	"time"
-
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/fanout"
 	"zuhra.academy/classroom/internal/link"
@@ -12,13 +10,11 @@ import (
 	"zuhra.academy/classroom/internal/wire"
 )
 
-// maxFrameAge allows for a cached keyframe.
-const maxFrameAge = 5 * time.Second
-
 // HandlePublishedFrame implements fanout.Ingest.
 func (h *hostedClass) HandlePublishedFrame(now timeline.Instant, subscriber *fanout.Subscriber, frame *wire.Frame) {
 	age := h.upstream.Clock.GetClassTime(now).Sub(frame.Capture)
-	if !h.upstream.Clock.IsSet() || age < -stamping.MaxCaptureLead || age > maxFrameAge || !h.isPublisher(&subscriber.Identity, frame) {
+	if !h.upstream.Clock.IsSet() || age < -stamping.MaxCaptureLead || age > stamping.MaxCaptureAge ||
+		!h.isPublisher(&subscriber.Identity, frame) {
 		h.core.refusedFrames++
 		return
 	}

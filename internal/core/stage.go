@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/stamping"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
@@ -35,7 +36,7 @@ func (h *hostedClass) updateGrants(now timeline.Instant, stamp timeline.ClassTim
 			g.until = min(g.until, stamp)
 		}
 	}
-	h.grants = slices.DeleteFunc(h.grants, func(g grant) bool { return g.until < stamp.Add(-maxFrameAge) })
+	h.grants = slices.DeleteFunc(h.grants, func(g grant) bool { return g.until < stamp.Add(-stamping.MaxCaptureAge) })
 	for slot, holder := range &h.stage {
 		if holder.Grant != 0 && h.findGrant(holder.Grant) == nil {
 			h.grants = append(h.grants, grant{

@@ -66,6 +66,8 @@ type Participant struct {
 	hasSuccessor bool
 	// publisher is nil until the first frame.
 	publisher *publisher
+	// offStage covers all media, and muted the audio.
+	offStage, muted restriction
 
 	phase     Phase
 	dismissal wire.Dismissal
@@ -152,6 +154,7 @@ func (p *Participant) Advance(now timeline.Instant) timeline.Instant {
 		deadline = p.player.Advance(now, p.upstream.Clock.GetClassTime(now), goal)
 	}
 	p.updatePhase(now, goal)
+	p.updateRestrictions(now)
 	if p.phase == PhaseEnded {
 		p.Close(now)
 		return timeline.Never

@@ -94,11 +94,11 @@ type publisher struct {
 	newestAudioCapture timeline.Instant
 }
 
-// PublishAudio sends a frame and returns its identity. It returns false if the participant is not on
-// stage or is muted, if the payload is too large, or if the capture is over stamping.MaxCaptureLead ahead of now.
+// PublishAudio sends a frame and returns its identity. It returns false if the participant is not on stage or is muted, now or at the
+// capture, if the payload is too large, or if the capture is over stamping.MaxCaptureLead ahead of now.
 func (p *Participant) PublishAudio(now timeline.Instant, input AudioInput) (wire.StreamID, uint32, bool) {
 	frame := wire.Frame{Silent: input.Silent, IsScreen: p.isSharingScreen(now), Payload: input.Payload}
-	isSent := len(input.Payload) <= wire.GetMaxAudioSize(p.getOwnSlot()) && !p.isMuted() &&
+	isSent := len(input.Payload) <= wire.GetMaxAudioSize(p.getOwnSlot()) && !p.isMuted() && !p.muted.coversCapture(input.Capture) &&
 		(p.publishFrame(now, &frame, wire.TrackAudio, input.Capture, true) || p.publishLastFrame(now, &frame, input.Capture))
 	if isSent {
 		p.publisher.newestAudioCapture = input.Capture
@@ -195,8 +195,8 @@ func (p *Participant) publishFrame(
 		// This origin outruns any frame rate that a core admits. So it follows an earlier session, even one with the same incarnation.
 		*track = publishedTrack{stream: frame.Stream, next: uint32(p.upstream.Clock.GetClassTime(now) / wire.SequenceUnit)}
 	}
-	// A core would refuse this frame, and every later one that had to follow its capture time.
-	if capture.Sub(now) > stamping.MaxCaptureLead || !isIndependent && !track.hasReference {
+	// A core would refuse a frame that leads, and every later one that had to follow its capture time.
+	if capture.Sub(now) > stamping.MaxCaptureLead || p.offStage.coversCapture(capture) || !isIndependent && !track.hasReference {
 		return false
 	}
 	// The grant arrived before this capture, so a class time before its stamp is an error of the clock.

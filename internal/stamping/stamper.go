@@ -1,6 +1,7 @@
 package stamping
 
 import (
+	"slices"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
@@ -10,6 +11,8 @@ import (
 )
 
 const (
+	// MaxCaptureAge is how far a capture time may be behind the class clock. It allows for a cached keyframe.
+	MaxCaptureAge = 5 * time.Second
 	// MaxCaptureLead is how far a capture time may be ahead of the class clock. It allows for the error of a publisher's.
 	MaxCaptureLead    = 100 * time.Millisecond
 	watermarkInterval = 100 * time.Millisecond
@@ -43,6 +46,8 @@ type Stamper struct {
 	// nextStamp is after every frame, and not before any watermark or stamp, of the epoch of Output.
 	nextStamp timeline.ClassTime
 	renewedAt timeline.ClassTime
+	// earlier has the stamps that have left Output.Stamps.Recent, for frames that are published late. Some can be of an earlier epoch.
+	earlier []wire.Stamp
 }
 
 // MergeState takes a core's head if it is the newest, and its stamps if they seal the current epoch. A holder seals
@@ -99,7 +104,11 @@ func (s *Stamper) advanceStamps(classNow timeline.ClassTime) {
 	isHolder := isCurrent && !stamps.IsSealed
 	hasNewEvents := isHolder && s.head.Index > stamps.Index
 	for hasNewEvents && len(stamps.Recent) >= retainedCount && stamps.Recent[0].Index <= s.head.FinalIndex {
+		s.earlier = append(s.earlier, stamps.Recent[0])
 		stamps.FinalIndex, stamps.Recent = stamps.Recent[0].Index, stamps.Recent[1:]
+	}
+	for len(s.earlier) > 1 && classNow.Sub(s.earlier[1].Time) > MaxCaptureAge {
+		s.earlier = s.earlier[1:]
 	}
 	hasNewEvents = hasNewEvents && len(stamps.Recent) < wire.MaxStampCount
 	if !hasNewEvents && claim.Index == epoch.Index && classNow.Sub(s.renewedAt).Abs() < watermarkInterval {
@@ -170,8 +179,16 @@ func (s *Stamper) MarkFrame(classNow, capture timeline.ClassTime) class.EventInd
 		return 0
 	}
 	s.nextStamp = max(s.nextStamp, capture+1)
-	for len(recent) > 1 && recent[len(recent)-1].Time > capture {
-		recent = recent[:len(recent)-1]
+	var mark class.EventIndex
+	for _, stamps := range [...][]wire.Stamp{recent, s.earlier} {
+		for _, stamp := range slices.Backward(stamps) {
+			if stamp.Index < s.Output.Stamps.Epoch {
+				return mark
+			}
+			if mark = stamp.Index; stamp.Time <= capture {
+				return mark
+			}
+		}
 	}
-	return recent[len(recent)-1].Index
+	return mark
 }

@@ -157,3 +157,27 @@ func TestHolderClaimsANewEpochAfterTheClassClockStepsBack(t *testing.T) {
 		t.Errorf("the state is %+v, expected a watermark of the new epoch and clock", decodeStamps(t, stamper))
 	}
 }
+
+func TestLateFrameIsMarkedWithTheLastEventBeforeItsCapture(t *testing.T) {
+	const interval = 25 * time.Millisecond
+	stamper, head, classNow := &Stamper{ID: 7}, newHead(1, 7), start
+	for _, epoch := range []class.EventIndex{1, 1000} {
+		*head = *newHead(epoch, 7)
+		head.Epoch.Stamp = classNow
+		stamper.mergeHead(head)
+		stamper.Advance(classNow)
+		for range 400 {
+			classNow, head.FinalIndex, head.Index = classNow.Add(interval), head.Index, head.Index+1
+			stamper.mergeHead(head)
+			for _, eventCount := range []class.EventIndex{1, 4, 16, class.EventIndex(MaxCaptureAge / interval)} {
+				expected := head.Index - min(eventCount, head.Index-epoch)
+				if mark := stamper.MarkFrame(classNow, classNow.Add(-time.Duration(eventCount)*interval)); mark != expected {
+					t.Fatalf("a capture %d events before event %d has the mark %d, expected %d", eventCount, head.Index, mark, expected)
+				}
+			}
+		}
+	}
+	if limit := 2 * int(MaxCaptureAge/interval); len(stamper.earlier) > limit {
+		t.Errorf("%d earlier stamps are kept, expected at most %d", len(stamper.earlier), limit)
+	}
+}
