@@ -25,12 +25,12 @@ At that speed the test now accepts one such pair, if the missing syllable was id
 **`TestDismissalGivesTheRejoinATicketOfTheNewLogEpoch`** failed once, by reading because the restored replicas drew two epochs, one after the other. Accepting any epoch up to the last was judged weaker.
 The test compares for equality again, and pauses the cores and relays until every replica is ready.
 
-**`TestEveryFileIsWholeOrUnavailableWhileARecorderIsSilent`** failed once in its setup, where a running recorder missed the gateway's 2 s on a busy machine. A bound of three attempts failed again, because the gateway does not wait for a recorder that has missed one, so the attempts took no time. The setup now retries for 30 s.
+**`TestEveryFileIsWholeOrUnavailableWhileARecorderIsSilent`** failed once in its setup, where a running recorder missed the gateway's 2 s on a busy machine. A bound of three attempts failed again, because the gateway does not wait for a recorder that has missed one, so the attempts took no time. Retrying for 30 s was judged weaker, because it would hide a wrong 503. The setups now run before any case, and repeat only an attempt that has lasted those 2 s, with a new gateway.
 Virtual time would remove the cause, but `synctest` fails on the cleanup goroutines of the gateway's caches, which only the garbage collector stops.
 
 **`exam.test.ts`** failed once in the tests' own `click`, which measured a button that the list had just replaced. It now waits for an element with a box.
 
-**`class-end.test.ts`** failed once because a click on "End without them" had no effect. By reading, the notice of the lost connection appeared at that moment, and the page ignores a tap on a button that has just moved. The test now waits for that notice.
+**`class-end.test.ts`** failed once because a click on "End without them" had no effect. By reading, the notice of the lost connection appeared at that moment, and the page ignores a tap on a button that has just moved. The test now waits for that notice. A second case clicks before it, and withholds the worker's reports of the connection so that it cannot appear.
 
 **`TestSessionNumbersGrowAfterEveryGatewayLosesItsDiskWithoutAQuorum`** had three causes. [One](k261-session-clock-after-a-reboot.md) failed CI, and two showed on saturated CPUs, each in about 3% of the runs.
 The 5 s for a join without a quorum included the start of the gateway's process, which took up to 3.6 s, before its 2 s of waiting for the directory. They now count from when it listens, also in `floor_minority_test.go`.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"log/slog"
 	"net/netip"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/floor"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/membership"
 	"zuhra.academy/classroom/internal/transport/mesh"
@@ -24,27 +26,35 @@ func TestStolenGatewayCannotWithholdItsRevocationFromARelay(t *testing.T) {
 	}
 	// No later roster has a higher revision.
 	forged := membership.Roster{Version: membership.Version{Revision: 1 << 63}}
-	reply := floor.EncodeBody(&syncMessage{true, &membership.Update{Roster: forged}})
 
 	cluster, stolen := startTwoGatewayCluster(t)
 	honest, relay := cluster.Config.GetNodes(config.RoleGateway)[0], cluster.Config.GetNodes(config.RoleRelay)[0]
+	recorder := cluster.Config.GetNodes(config.RoleRecorder)[0]
 	waitForOutput(t, cluster, "member list", stolen.Name+` .* active`)
 	requireSuccess(t, cluster.KillNode(stolen.ID))
 	secrets := requireValue(cluster.Config.LoadSecrets(stolen))
 	endpoint := requireValue(mesh.Listen(mesh.Config{
-		ListenAddress: stolen.ControlAddress, Peers: map[link.NodeID]netip.AddrPort{relay.ID: relay.ControlAddress},
-		Authority: secrets.Authority, Certificate: secrets.Certificate, Logger: slog.New(slog.DiscardHandler),
+		ListenAddress: stolen.ControlAddress,
+		Peers:         map[link.NodeID]netip.AddrPort{relay.ID: relay.ControlAddress, recorder.ID: recorder.ControlAddress},
+		Authority:     secrets.Authority, Certificate: secrets.Certificate, Logger: slog.New(slog.DiscardHandler),
 	}))
 	t.Cleanup(endpoint.Close)
-	var requestCount atomic.Int32
+	var relayRequestCount, recorderRequestCount atomic.Int32
 	endpoint.HandlePort(membershipPort, func(from link.Address, _ uint8, _ []byte) bool {
-		requestCount.Add(1)
-		endpoint.GetPort(membershipPort).Send(from, slices.Clone(reply))
+		roster := forged
+		if from.Node == relay.ID {
+			relayRequestCount.Add(1)
+		} else {
+			// The recorder's roster also revokes the honest gateway.
+			roster.RevokedCertificates = [][32]byte{honest.Fingerprint}
+			recorderRequestCount.Add(1)
+		}
+		endpoint.GetPort(membershipPort).Send(from, floor.EncodeBody(&syncMessage{true, &membership.Update{Roster: roster}}))
 		return true
 	})
 	endpoint.Start(func(link.Address, uint8, []byte) bool { return true })
 	requireSuccess(t, cluster.KillNode(honest.ID))
-	waitUntil(t, "the relay follows the stolen gateway", func() bool { return requestCount.Load() > 8 })
+	waitUntil(t, "both nodes follow the stolen gateway", func() bool { return min(relayRequestCount.Load(), recorderRequestCount.Load()) > 8 })
 	requireSuccess(t, cluster.StartNode(honest.ID))
 	waitForOutput(t, cluster, "member list", stolen.Name+` .* active`)
 
@@ -71,4 +81,15 @@ func TestStolenGatewayCannotWithholdItsRevocationFromARelay(t *testing.T) {
 	requireSuccess(t, edited.Save(cluster.ConfigPath))
 	requireSuccess(t, cluster.ReloadNode(honest.ID))
 	waitUntil(t, "the relay has dropped the other relay", func() bool { return hasDroppedGateway(relay) })
+
+	// A node sends no request to a gateway that it has dropped.
+	const requestTimeout = 30 * membership.SyncInterval
+	time.Sleep(time.Until(otherDroppedAt.Add(maxRevocationLag)))
+	var err error
+	for count, deadline := recorderRequestCount.Load(), time.Now().Add(requestTimeout); err == nil && time.Now().Before(deadline); {
+		if time.Sleep(50 * time.Millisecond); recorderRequestCount.Load() > count {
+			err = fmt.Errorf("%s follows %s over %v after its revocation", recorder.Name, stolen.Name, maxRevocationLag)
+		}
+	}
+	knownbug.ExpectFailure(t, "K111", err)
 }

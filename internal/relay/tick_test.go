@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"maps"
 	"testing"
 	"time"
 
@@ -121,18 +122,48 @@ func TestOnlyADenseWorkerLengthensTheTickWithCPUTimeToSpare(t *testing.T) {
 	}
 }
 
-func TestRepairAtADenseWorkerIsPromptAndKeepsThePhase(t *testing.T) {
-	h := newHarness(400)
-	h.runUntilSend()
-	largest := h.viewers[0].largest
-	h.ack.Largest, h.ack.SentAt, h.ack.Arrivals[0].Age, h.ack.Bitmap[0] = largest, h.now, 0, 0xfd
-	h.worker.HandleDatagram(h.now, 1, wire.AppendAck(h.startDatagram(0), &h.ack))
-	h.ack.Bitmap[0] = 0xff
-	delay := h.runUntilSend()
-	if count := h.viewers[0].largest - largest; delay > fanout.WakeInterval || count != 1 {
-		t.Errorf("%d datagrams were sent after %v, expected one parity shard within %v", count, delay, fanout.WakeInterval)
+// runUntilBatch is runUntilSend, and counts the batch's chunks by kind.
+func (h *harness) runUntilBatch(t *testing.T) (delay time.Duration, chunkCounts map[wire.ChunkKind]int) {
+	chunkCounts = map[wire.ChunkKind]int{}
+	h.observeBatch = func(datagrams [][]byte) {
+		for _, datagram := range datagrams {
+			var audio wire.AudioContext
+			_, reader, err := wire.ReadHeader(datagram)
+			for chunk := (wire.Chunk{}); err == nil && reader.Len() > 0; err = reader.Err() {
+				audio.ReadChunk(&reader, &chunk)
+				chunkCounts[chunk.Kind]++
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
 	}
-	if interval := delay + h.runUntilSend(); interval != 160*time.Millisecond {
-		t.Errorf("the batches around the repair are %v apart, expected 160ms", interval)
+	return h.runUntilSend(), chunkCounts
+}
+
+func TestRepairAtADenseWorkerIsPromptAndKeepsThePhase(t *testing.T) {
+	// The parent sends an audio frame and a heartbeat every 20 ms. A repair carries a heartbeat that has arrived since the batch.
+	for ackDelay, expected := range map[time.Duration]map[wire.ChunkKind]int{
+		0:                     {wire.ChunkShard: 1},
+		20 * time.Millisecond: {wire.ChunkShard: 1, wire.ChunkHeartbeat: 1},
+	} {
+		h := newHarness(400)
+		if _, counts := h.runUntilBatch(t); counts[wire.ChunkFrame] != 8 || counts[wire.ChunkHeartbeat] != 1 {
+			t.Errorf("the batch before the repair has the chunks %v, expected 8 audio frames and a heartbeat", counts)
+		}
+		h.runFor(ackDelay)
+		parityCount := h.worker.GetStats().RepairShards
+		h.ack.Largest, h.ack.SentAt, h.ack.Arrivals[0].Age, h.ack.Bitmap[0] = h.viewers[0].largest, h.now, ackDelay, 0xfd
+		h.worker.HandleDatagram(h.now, 1, wire.AppendAck(h.startDatagram(0), &h.ack))
+		h.ack.Bitmap[0] = 0xff
+		delay, counts := h.runUntilBatch(t)
+		parityCount = h.worker.GetStats().RepairShards - parityCount
+		if delay > fanout.WakeInterval || parityCount != 1 || !maps.Equal(counts, expected) {
+			t.Errorf("ackDelay %v: the chunks %v with %d parity shards were sent after %v, expected %v with 1 within %v",
+				ackDelay, counts, parityCount, delay, expected, fanout.WakeInterval)
+		}
+		if interval := ackDelay + delay + h.runUntilSend(); interval != 160*time.Millisecond {
+			t.Errorf("ackDelay %v: the batches around the repair are %v apart, expected 160ms", ackDelay, interval)
+		}
 	}
 }

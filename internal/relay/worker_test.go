@@ -32,6 +32,8 @@ type harness struct {
 	clock     timeline.Clock
 	viewers   []scriptedViewer
 	stepCount int
+	// observeBatch, if set, gets each batch of the first viewer.
+	observeBatch func(datagrams [][]byte)
 
 	payload, datagram []byte
 	ack               wire.Ack
@@ -56,6 +58,9 @@ func (h *harness) Send(conn link.ConnID, datagrams [][]byte) {
 	if conn != parentConn {
 		header, _, _ := wire.ReadHeader(datagrams[len(datagrams)-1])
 		h.viewers[conn-1].largest, h.viewers[conn-1].largestSentAt = header.PacketNumber, h.now
+		if conn == 1 && h.observeBatch != nil {
+			h.observeBatch(datagrams)
+		}
 		return
 	}
 	for _, datagram := range datagrams {

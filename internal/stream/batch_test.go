@@ -9,19 +9,26 @@ import (
 	"zuhra.academy/classroom/internal/wire"
 )
 
-// flushMedia flushes one block of each videoSize and audioCount audio frames. It returns the sizes of the
-// datagrams, and checks that every frame arrives and that the estimator is charged for every byte.
-func flushMedia(t *testing.T, capacity congestion.Rate, videoSizes []int, audioCount int) (sizes []int) {
+// tickMedia is one block of each of videoSizes, and audioCount audio frames in audioQueue.
+type tickMedia struct {
+	videoSizes []int
+	audioCount int
+	audioQueue QueueID
+}
+
+// flushMedia returns the sizes of the datagrams, and the number of audio frames in the first. It checks that every frame arrives and
+// that the estimator is charged for every byte.
+func flushMedia(t *testing.T, capacity congestion.Rate, media tickMedia) (sizes []int, leadingAudioCount int) {
 	t.Helper()
 	p := newPair(cleanLink, Policy{Delay: audienceDelay, Tick: 80 * time.Millisecond}, 1)
 	session, frameCount := &p.sender.session, 0
 	session.Path.AssumeCapacity(capacity)
 	p.receiver.handle = func(*wire.Chunk) { frameCount++ }
-	for _, size := range videoSizes {
+	for _, size := range media.videoSizes {
 		p.queueVideo(0, size)
 	}
-	for range audioCount {
-		session.QueueChunk(TeacherAudioQueue, wire.AppendFrame(nil, &wire.Frame{Payload: makePayload(0, 80)}), p.sender.getNow())
+	for range media.audioCount {
+		session.QueueChunk(media.audioQueue, wire.AppendFrame(nil, &wire.Frame{Payload: makePayload(0, 80)}), p.sender.getNow())
 	}
 	session.Flush(p.sender.getNow(), Annotations{})
 	var expectedDelay time.Duration
@@ -32,36 +39,64 @@ func flushMedia(t *testing.T, capacity congestion.Rate, videoSizes []int, audioC
 	if delay := session.Path.GetQueueDelay(p.sender.getNow()); (delay - expectedDelay).Abs() > 50*time.Microsecond {
 		t.Errorf("modelled queue = %v, expected %v for datagrams of %v bytes", delay, expectedDelay, sizes)
 	}
-	if p.runFor(cleanLink.Delay+time.Millisecond, nil); frameCount != len(videoSizes)+audioCount {
-		t.Errorf("%d frames arrived, expected %d", frameCount, len(videoSizes)+audioCount)
+	var audio wire.AudioContext
+	_, reader, _ := wire.ReadHeader(p.sender.inFlight[0].datagram)
+	for chunk := (wire.Chunk{}); reader.Len() > 0 && reader.Err() == nil; {
+		if audio.ReadChunk(&reader, &chunk); chunk.Kind == wire.ChunkFrame {
+			leadingAudioCount++
+		}
 	}
-	return sizes
+	if p.runFor(cleanLink.Delay+time.Millisecond, nil); frameCount != len(media.videoSizes)+media.audioCount {
+		t.Errorf("%d frames arrived, expected %d", frameCount, len(media.videoSizes)+media.audioCount)
+	}
+	return sizes, leadingAudioCount
+}
+
+// isOneSegmentedSend reports whether sizes are equal, except that the last may be smaller.
+func isOneSegmentedSend(sizes []int) bool {
+	last := len(sizes) - 1
+	return sizes[last] <= sizes[0] && !slices.ContainsFunc(sizes[:last], func(size int) bool { return size != sizes[0] })
+}
+
+// largeTicks have more than maxLeadingShardCount shards, and smallTicks do not.
+var (
+	largeTicks = []tickMedia{
+		{videoSizes: []int{4000}, audioCount: 4}, {videoSizes: []int{4000}, audioCount: 24},
+		{videoSizes: []int{700, 3300, 1900}, audioCount: 8}, {videoSizes: []int{2100, 500, 450}, audioCount: 12},
+	}
+	smallTicks = []tickMedia{{videoSizes: []int{300}, audioCount: 4}, {videoSizes: []int{900}, audioCount: 8}, {audioCount: 24}}
+)
+
+func TestTickTakesOneSegmentedSend(t *testing.T) {
+	ticks := slices.Clone(smallTicks)
+	for _, media := range slices.Concat(largeTicks, smallTicks) {
+		media.audioQueue = StageAudioQueue
+		ticks = append(ticks, media)
+	}
+	for _, media := range ticks {
+		if sizes, _ := flushMedia(t, 5000*congestion.Kbps, media); !isOneSegmentedSend(sizes) {
+			t.Errorf("%+v: datagram sizes = %v, expected equal ones", media, sizes)
+		}
+	}
 }
 
 func TestTickTakesOneSegmentedSendAfterItsLeadingAudio(t *testing.T) {
-	for _, test := range []struct {
-		videoSizes []int
-		// leadingCount is 1 if the batch has more than maxLeadingShardCount shards.
-		audioCount, leadingCount int
-	}{
-		{[]int{4000}, 4, 1}, {[]int{4000}, 24, 1}, {[]int{700, 3300, 1900}, 8, 1}, {[]int{2100, 500, 450}, 12, 1},
-		{[]int{300}, 4, 0}, {[]int{900}, 8, 0}, {nil, 24, 0},
-	} {
-		sizes := flushMedia(t, 5000*congestion.Kbps, test.videoSizes, test.audioCount)
-		// The leading datagram is not padded to the shards' size.
-		if test.leadingCount == 1 && (sizes[0] >= sizes[1] || sizes[0] > 90*test.audioCount) {
-			t.Errorf("video %v and %d audio frames: sizes = %v, expected only audio first", test.videoSizes, test.audioCount, sizes)
+	const maxAudioChunkSize = 90
+	for _, media := range largeTicks {
+		sizes, audioCount := flushMedia(t, 5000*congestion.Kbps, media)
+		// The leading datagram has all the teacher's audio that fits, and is not padded to the shards' size.
+		hasRoom := audioCount < media.audioCount && sizes[0]+maxAudioChunkSize <= sizes[1]
+		if audioCount == 0 || hasRoom || sizes[0] >= sizes[1] || sizes[0] > maxAudioChunkSize*media.audioCount {
+			t.Errorf("%+v: datagram sizes = %v, with %d audio frames in the first, expected the audio first", media, sizes, audioCount)
 		}
-		sizes = sizes[test.leadingCount:]
-		last := len(sizes) - 1
-		if sizes[last] > sizes[0] || slices.ContainsFunc(sizes[:last], func(size int) bool { return size != sizes[0] }) {
-			t.Errorf("video %v and %d audio frames: datagram sizes = %v, expected equal ones", test.videoSizes, test.audioCount, sizes)
+		if !isOneSegmentedSend(sizes[1:]) {
+			t.Errorf("%+v: datagram sizes = %v, expected equal ones after the first", media, sizes)
 		}
 	}
 }
 
 func TestNarrowLinkGetsAudioFirstAndNoPadding(t *testing.T) {
-	sizes := flushMedia(t, 600*congestion.Kbps, []int{1100, 900}, 2)
+	sizes, _ := flushMedia(t, 600*congestion.Kbps, tickMedia{videoSizes: []int{1100, 900}, audioCount: 2})
 	if len(sizes) != 3 || sizes[0] > 200 || sizes[2] >= sizes[1] {
 		t.Errorf("datagram sizes = %v, expected the audio, then the unpadded shards", sizes)
 	}

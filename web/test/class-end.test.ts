@@ -13,26 +13,49 @@ import { checkScreen } from "./support/screen";
 
 const ENDED_TITLE = "The class has ended";
 
+/** Keeps the page in its state from before the worker detects a lost connection, however long the test takes. */
+async function withholdConnectionState(person: Person): Promise<void> {
+  await person.waitUntilText("#phase", "Live");
+  const worker = person.page.workers().find((candidate) => candidate.url().includes("worker"));
+  assert.ok(worker, "the page has no worker");
+  await worker.evaluate(`{
+    const postReports = postMessage;
+    self.postMessage = (reports, transfer) =>
+      postReports(reports.filter(({ type }) => type !== "lifecycle" && type !== "status"), transfer);
+  }`);
+}
+
 test("the end of a class", browserTestOptions, async (t) => {
   const fixture = await Fixture.start(t);
   const enterAsTeacher = () => fixture.enterClass("teacher", "teacher", { link: CLEAN_LINK, isUnobserved: true });
   // Gateways accept a token for 30 s after its expiry, which pass while the other tests run.
   const expiring = await fixture.enterClass("teacher", "teacher", { tokenLifetime: "1s", isUnobserved: true });
 
-  await t.test("End class needs no connection, and says that it has dropped strokes", async () => {
-    await fixture.createClass("disconnected");
-    const teacher = await enterAsTeacher();
-    teacher.front.setMediaPaused(true);
-    await teacher.drawStroke([0.2, 0.4], [0.2, 0.6]);
-    await teacher.clickAndConfirm("End class");
-    await checkScreen(teacher, "teacher-end-unsaved");
-    // A new notice moves the button, which then ignores a click that is under way.
-    await teacher.waitUntilText(".notices", /The students cannot hear you/);
-    await teacher.clickButton("End without them");
-    await teacher.waitUntilText("h1", ENDED_TITLE);
-    assert.equal(await teacher.readText("#unsaved"), "Your last changes or slides may not be saved.");
-    await teacher.close();
-  });
+  for (const order of ["after", "before"]) {
+    await t.test(
+      `End class needs no connection, and says that it has dropped strokes, ${order} its notice`,
+      async () => {
+        await fixture.createClass(`disconnected-${order}`);
+        const teacher = await enterAsTeacher();
+        if (order === "before") await withholdConnectionState(teacher);
+        teacher.front.setMediaPaused(true);
+        await teacher.drawStroke([0.2, 0.4], [0.2, 0.6]);
+        await teacher.clickAndConfirm("End class");
+        // A new notice moves the button, which then ignores a click that is under way.
+        if (order === "after") {
+          await checkScreen(teacher, "teacher-end-unsaved");
+          await teacher.waitUntilText(".notices", /The students cannot hear you/);
+        } else {
+          await teacher.waitUntilText(".notices", /are not saved yet/);
+          assert.doesNotMatch(await teacher.readText(".notices"), /The students cannot hear you/);
+        }
+        await teacher.clickButton("End without them");
+        await teacher.waitUntilText("h1", ENDED_TITLE);
+        assert.equal(await teacher.readText("#unsaved"), "Your last changes or slides may not be saved.");
+        await teacher.close();
+      },
+    );
+  }
 
   await t.test("a teacher without a connection, and one who has left, learn of the end", async () => {
     await fixture.createClass("abandoned");

@@ -16,6 +16,24 @@ import (
 	"zuhra.academy/classroom/internal/wire"
 )
 
+// startClusterWithIndex returns a result of start whose gateway has read the index from all its recorders. Only a recorder that misses
+// gracePeriod excuses a failure. That gateway would no longer wait for it, so the next attempt has a new cluster.
+func startClusterWithIndex(t *testing.T, start func() *Cluster) *Cluster {
+	// gracePeriod is classGracePeriod of package replay.
+	const maxAttemptCount, gracePeriod = 3, 2 * time.Second
+	for attempt := 1; ; attempt++ {
+		c, startedAt := start(), time.Now()
+		_, err := c.Library.ReadTimeline(t.Context(), &c.Record)
+		if err == nil {
+			return c
+		}
+		if elapsed := time.Since(startedAt); !errors.Is(err, replay.ErrUnavailable) || elapsed < gracePeriod ||
+			attempt == maxAttemptCount {
+			t.Fatalf("attempt %d to read the timeline from running recorders failed after %v: %v", attempt, elapsed, err)
+		}
+	}
+}
+
 // One recorder has the whole recording and falls silent, before or after the gateway has read the index. The other is still copying.
 func TestEveryFileIsWholeOrUnavailableWhileARecorderIsSilent(t *testing.T) {
 	const duration = 24 * time.Second
@@ -28,43 +46,46 @@ func TestEveryFileIsWholeOrUnavailableWhileARecorderIsSilent(t *testing.T) {
 	for position := time.Duration(0); position < duration; position += recording.SegmentDuration {
 		names = append(names, getFileName(position, api.FileMain), getFileName(position, api.FileState), getFileName(position, "video0"))
 	}
-	// Each case waits for the gateway's grace periods, so all run at once.
-	var cases sync.WaitGroup
-	defer cases.Wait()
+	// No case runs during the setup, whose queries would wait for its CPU time.
+	clusters := map[string]*Cluster{}
 	for copiedCount := range objects {
 		for _, isIndexComplete := range []bool{false, true} {
-			runCase := func(t *testing.T) {
+			startCase := func() *Cluster {
 				c := StartCluster(t, objects, objects[:copiedCount])
 				// The class was created 10 s before its first segment.
 				c.Record.Recording.CaptionsPath, c.Record.EndUnixSeconds = captions.Path, uint32(10+duration.Seconds())
-				// On a busy machine, a recorder that is up can miss the grace period too.
-				// The gateway then waits for it no more until it has answered, so the retries are bounded by time.
-				for deadline := time.Now().Add(30 * time.Second); isIndexComplete; time.Sleep(100 * time.Millisecond) {
-					_, err := c.Library.ReadTimeline(t.Context(), &c.Record)
-					if err == nil {
-						break
-					} else if time.Now().After(deadline) || !errors.Is(err, replay.ErrUnavailable) {
-						t.Fatalf("read the timeline from two running recorders: %v", err)
-					}
-				}
-				c.IsDown[0].Store(true)
-				if built, err := c.Library.ReadTimeline(t.Context(), &c.Record); err == nil && built.IsFinal &&
-					built.DurationSeconds < duration.Seconds() {
-					t.Errorf("a timeline of %.0f s is final, expected %s", built.DurationSeconds, duration)
-				}
-				var reads sync.WaitGroup
-				defer reads.Wait()
-				for _, name := range names {
-					reads.Go(func() {
-						data, err := c.ReadFile(t.Context(), name)
-						if !errors.Is(err, replay.ErrUnavailable) && !bytes.Equal(data, requireValue(whole.ReadFile(t.Context(), name))) {
-							t.Errorf("file %s has %d bytes and the error %v, expected all or ErrUnavailable", name, len(data), err)
-						}
-					})
-				}
+				return c
 			}
-			cases.Go(func() { t.Run(fmt.Sprintf("%d objects, complete index %t", copiedCount, isIndexComplete), runCase) })
+			name := fmt.Sprintf("%d objects, complete index %t", copiedCount, isIndexComplete)
+			if isIndexComplete {
+				clusters[name] = startClusterWithIndex(t, startCase)
+			} else {
+				clusters[name] = startCase()
+			}
 		}
+	}
+	// Each case waits for the gateway's grace periods, so all run at once.
+	var cases sync.WaitGroup
+	defer cases.Wait()
+	for caseName, c := range clusters {
+		runCase := func(t *testing.T) {
+			c.IsDown[0].Store(true)
+			if built, err := c.Library.ReadTimeline(t.Context(), &c.Record); err == nil && built.IsFinal &&
+				built.DurationSeconds < duration.Seconds() {
+				t.Errorf("a timeline of %.0f s is final, expected %s", built.DurationSeconds, duration)
+			}
+			var reads sync.WaitGroup
+			defer reads.Wait()
+			for _, name := range names {
+				reads.Go(func() {
+					data, err := c.ReadFile(t.Context(), name)
+					if !errors.Is(err, replay.ErrUnavailable) && !bytes.Equal(data, requireValue(whole.ReadFile(t.Context(), name))) {
+						t.Errorf("file %s has %d bytes and the error %v, expected all or ErrUnavailable", name, len(data), err)
+					}
+				})
+			}
+		}
+		cases.Go(func() { t.Run(caseName, runCase) })
 	}
 }
 
