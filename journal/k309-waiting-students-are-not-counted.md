@@ -8,6 +8,8 @@
 `Inspect` counted it as a standby.
 
 **Fix.** A waiting client reports one viewer who is not on time. `Policy.IsPeerWaiting` gives its session the silence limit of a standby, 3.5 s. `Inspect` counts it.
-The original script now shows 40 students, 12 on time, and `status` lists the problem. One student's own connection is still described as a standby.
+The original script now shows 40 students, 12 on time, and `status` lists the problem.
 
-**Test.** `TestWaitingStudentsCountAsViewersWhoAreNotOnTime`.
+One student's own connection was still described as a standby, so the diagnosis blamed a frozen tab. It now has `is_waiting`, and the diagnosis names the full relay. That was not run on real processes.
+
+**Test.** `TestWaitingStudentsCountAsViewersWhoAreNotOnTime`, `TestRelayReportsWhichStudentsWait` and `TestDiagnosisNamesTheFirstFaultOnThePath`.

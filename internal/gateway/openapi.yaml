@@ -1129,6 +1129,7 @@ components:
         is_on_stage_path: {type: boolean}
         is_on_time: {type: boolean}
         is_teacher: {type: boolean}
+        is_waiting: {type: boolean, description: "The student waits for room at this relay"}
         silence_ms: {type: integer}
         delay_ms: {type: integer}
         round_trip_ms: {type: integer}

@@ -157,6 +157,8 @@ func diagnosePerson(person *api.PersonStatus, nodes []api.NodeStatus, hasTeacher
 	}
 	isStale := func(ageMs int64) bool { return ageMs < 0 || ageMs > staleAgeMs }
 	switch {
+	case active == nil && slices.ContainsFunc(person.Connections, func(c status.Connection) bool { return c.IsWaiting }):
+		return "The student waits for room at a full relay, and gets no media. Add a relay."
 	case active == nil && slices.ContainsFunc(person.Connections, func(c status.Connection) bool { return c.State == status.StateStandby }):
 		return "The client is connected but asks no node for media. It is starting or failing over, or its tab is frozen."
 	case active == nil && len(person.SilentNodes) > 0:

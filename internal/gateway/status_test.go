@@ -122,11 +122,14 @@ func TestDiagnosisNamesTheFirstFaultOnThePath(t *testing.T) {
 		"is banned":              func(r *status.Report, _ *bool) { r.Exclusion = "banned" },
 		"No node has":            func(r *status.Report, _ *bool) { r.Connections = nil },
 		"asks no node for media": func(r *status.Report, _ *bool) { r.Connections[0].State = status.StateStandby },
-		"no path":                func(r *status.Report, hasTeacher *bool) { r.Branches[0].HeartbeatAgeMs, *hasTeacher = -1, false },
-		"is not connected":       func(_ *status.Report, hasTeacher *bool) { *hasTeacher = false },
-		"sends no audio":         func(r *status.Report, _ *bool) { r.Branches[0].TeacherAudioAgeMs = 9000 },
-		"sent nothing":           func(r *status.Report, _ *bool) { r.Connections[0].SilenceMs = 4000 },
-		"has 45% loss":           func(r *status.Report, _ *bool) { r.Connections[0].IsOnTime, r.Connections[0].LossPercent = false, 45 },
+		"waits for room": func(r *status.Report, _ *bool) {
+			r.Connections[0].State, r.Connections[0].IsWaiting = status.StateStandby, true
+		},
+		"no path":          func(r *status.Report, hasTeacher *bool) { r.Branches[0].HeartbeatAgeMs, *hasTeacher = -1, false },
+		"is not connected": func(_ *status.Report, hasTeacher *bool) { *hasTeacher = false },
+		"sends no audio":   func(r *status.Report, _ *bool) { r.Branches[0].TeacherAudioAgeMs = 9000 },
+		"sent nothing":     func(r *status.Report, _ *bool) { r.Connections[0].SilenceMs = 4000 },
+		"has 45% loss":     func(r *status.Report, _ *bool) { r.Connections[0].IsOnTime, r.Connections[0].LossPercent = false, 45 },
 	} {
 		report, hasTeacher := &status.Report{
 			Branches: []status.Branch{{}}, Connections: []status.Connection{{Node: "relay-1", State: status.StateActive, IsOnTime: true}},

@@ -88,6 +88,8 @@ type Connection struct {
 	IsOnStagePath bool `json:"is_on_stage_path"`
 	IsOnTime      bool `json:"is_on_time"`
 	IsTeacher     bool `json:"is_teacher"`
+	// IsWaiting is set, with StateStandby, for a student who is in a full relay's waiting list.
+	IsWaiting bool `json:"is_waiting"`
 	// SilenceMs is the time since the client's last packet, and DelayMs its playout delay. All but
 	// SilenceMs are measured only on an active connection.
 	SilenceMs    int64 `json:"silence_ms"`
