@@ -48,6 +48,13 @@ But seeds 21 and 34 of `TestRandomSchedulesKeepOrder` then showed a frame before
 The page turn exists only in the session that ended. The next session, on any device, gets the same from every node whichever page that turn named. So a start of its own would reveal the committed page, which the teacher had turned away from.
 A browser that has stored the turn offers "Enter and start class", which costs no further tap.
 
+Two more attempts each passed that test, and were dropped:
+
+- The next session takes the attested start as its own. It then publishes without a tap, and nothing commits the start. `TestStartWithoutAQuorumNeverPrecedesAnEarlierPageTurn` fails.
+- A core also commits that start. Students then get the page that the teacher had turned away from, and `TestSecondStartLetsNoCoreOvertakeThePageTurn` fails too.
+
+Putting the page into the attestation would cover a turn, but no erasure or removed slide, and changes the wire format. It was not built.
+
 **A replaced ticket key cannot be reported without a gateway** (`TestRevocationByRestartEndsASessionWithoutAGateway`). A browser passes a page nothing from a node until ICE has succeeded, and ICE needs the password, which derives from the ticket's key.
 A node that has restarted with only the new key cannot compute it. So the page sees the same as in an outage, where T19 requires it to keep dialing. Nodes would have to keep the replaced key and complete
 handshakes for it, and then the holder of a leaked key could use up their sessions. The client could not join again without a gateway either.

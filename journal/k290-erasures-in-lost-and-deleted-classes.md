@@ -16,4 +16,5 @@ That breaks no promise: 4a4d6b9f said that an erasure must be repeated after a r
 
 **Cost,** computed. Each erasure stores 5 bytes for each deleted class on every gateway, in one file for each shard and 100 classes. It does so also if no class has the student.
 
-**Test.** `TestErasureIsRepeatedInAClassThatARestoreRenamesOrBringsBack`.
+**Tests.** `TestErasureIsRepeatedInAClassThatARestoreRenamesOrBringsBack` fails without each of the search by ID, the list of deleted classes, its repetition, and the omission from replies.
+No test failed when the entry of a class that the directory lacks was stored as done. `TestErasureOfAVoiceIsRepeatedInAClassThatTheDirectoryAdoptsLater` now does.

@@ -6,4 +6,4 @@
 
 **Fix.** The example has two URLs. In the same run it had the target and no alert with either one or both alive, and scraped no target twice.
 
-**Test.** `TestPrometheusDiscoversItsTargetsFromSeveralNodes` checks only the example's text.
+**Test.** `TestPrometheusDiscoversItsTargetsFromSeveralNodes` checks only the example's text. It fails with the earlier file, and with two URLs of one host.

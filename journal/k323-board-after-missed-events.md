@@ -11,4 +11,4 @@
 
 **Cost.** Such an upload leaves blank pages. Redo is unavailable for an undo from before a snapshot.
 
-**Test.** `web/test/missed-events.test.ts`.
+**Test.** `web/test/missed-events.test.ts`. Its case of an undo after a snapshot fails if the snapshot discards no gestures.

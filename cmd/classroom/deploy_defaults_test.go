@@ -39,8 +39,11 @@ func TestNoUnitLosesItsSharedMemoryAtARestart(t *testing.T) {
 }
 
 func TestPrometheusDiscoversItsTargetsFromSeveralNodes(t *testing.T) {
-	urls := regexp.MustCompile(`(?m)^ *- url: \S+/scrape-targets$`).FindAll(requireValue(os.ReadFile("../../deploy/prometheus.yaml")), -1)
-	if len(urls) < 2 {
-		t.Errorf("prometheus.yaml has the discovery URLs %q, expected at least two", urls)
+	example, hosts := string(requireValue(os.ReadFile("../../deploy/prometheus.yaml"))), map[string]bool{}
+	for _, match := range regexp.MustCompile(`(?m)^ *- url: https?://(\S+):\d+/scrape-targets$`).FindAllStringSubmatch(example, -1) {
+		hosts[match[1]] = true
+	}
+	if len(hosts) < 2 {
+		t.Errorf("prometheus.yaml discovers its targets from the hosts %v, expected at least two", hosts)
 	}
 }
