@@ -49,7 +49,7 @@ and drops the oldest. The files still last 11 minutes, because a restarted core 
 and `TestAudioOfARecordedClassWaitsForItsFirstRead` has the limits.
 
 **What remains.** Audio is lost, and marked, beyond those limits, or if every core that has it stays down for ten minutes in which a recorder waits. No store that can be reached has it in the second case.
-A power loss can take the last second, because media must not wait for a sync. Video and speakers' voices from a time without any recorder are lost and marked too.
+A power loss can take the last second, because media must not wait for a sync (`TestAudioThatNoRecorderHasReadSurvivesAPowerLossOfItsCore`, expected to fail before the first sync). Video and speakers' voices from a time without any recorder are lost and marked too.
 
 **Events after the archival.** The first fix still lost acknowledged events if no recorder ran within 15 minutes of the end. Now the end of a recorded class tells its shard to keep the files, and the archival
 adds the last, shorter one. A recorder captures every ended class whose recording is not settled, and reads slides as files, which an archived class still has. A gateway releases the events one check after

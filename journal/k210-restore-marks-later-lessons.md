@@ -10,6 +10,7 @@
 early within an hour of the rollback, which can continue an interrupted lesson. One that was due gets the time at which it became so, and keeps its gap.
 
 **Limit.** A lesson that was held over an hour early and wholly lost is not marked if its class is used again later. That report is complete for the later use.
+No fix is possible: the restored log is the same whether or not that lesson was held, and marking both cases is this bug. `TestRollbackMarksALostLessonThatWasHeldEarly` is expected to fail.
 
 **Cost.** A rule of disk format 9.
 

@@ -9,6 +9,8 @@ The student was removed for another minute.
 
 **Rejected.** Ignoring an old file altogether. That core can also be the one that starts the clock after a power loss.
 
-**Limit.** A removal is still repeated if the class had no teacher between the core's stop and the break, or after a recent outage of floor control. A removal only promises at least a minute.
+**Limit.** A removal is still repeated if the class had no teacher between the core's stop and the break, or after a recent outage of floor control. A core that starts an idle class without a quorum [repeats it too](k314-step-while-a-class-is-idle.md).
+In each case the core cannot tell the break from a step, and a removal must last at least a minute. It is a known issue: `TestRemovalIsNotRepeatedByACoreThatStoppedAsTheTeacherLeft` and
+`TestRemovalIsNotRepeatedAfterABreakThatEndsInAnOutage` are expected to fail. Shortening the hold once floor control has measured the break was not tried, because holds spread by heartbeats and only grow.
 
 **Test.** `TestRemovalIsNotRepeatedByACoreThatWasDownDuringABreak`.

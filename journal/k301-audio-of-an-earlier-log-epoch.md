@@ -14,5 +14,6 @@ an epoch's last segments that have only audio under the epoch with their events.
 
 A segment that the earlier epoch has with events stays there, and was then played again in silence. The later epoch now omits its leading segments that have only events of such a time. Strokes that only those have appear at once with the next segment,
 so the tester's script, which expects an event for each, still reports one (`TestRecoveredAudioIsListedOnceAndJoinsNoOtherAudio`).
+K103 lists that, and `TestStrokesOfTheSegmentInWhichRecordersStoppedPlayWithRecoveredAudio` is expected to fail. A fix would merge two epochs' events in one file, and was not tried.
 
 **Tests.** `TestRecoveredAudioOfAnEarlierLogEpochPlaysWithItsEvents`, `TestCaptureReadsTheBacklogOfAnEarlierLogEpoch` and `TestBacklogReplyNamesTheEarlierLogEpochsOfItsClass`.

@@ -10,6 +10,14 @@ by the dates of the reports, because the class clock lags the class's age after 
 
 **Cost.** A removal from just before a break is repeated if floor control has had an outage too recently to have measured the rest of its minute.
 
-**Limit.** A step of up to 4 s goes unnoticed. So does any step if the core of an idle class reaches no floor node.
+**Without a quorum.** The first fix still trusted the wall clock if the core of an idle class reached no floor node. In the simulator, the removed student then played 666 frames within the minute.
+Such a core now takes the whole break for a possible step (`TestRemovalKeepsItsMinuteThroughAStepInAnIdleClassWithoutAQuorum`, which fails without that; not run on real processes).
+The cost is that a removal from the last 30 s before the break is repeated then, which [K289](k289-removal-repeated-after-a-break.md) lists.
+
+**Still open.** Floor control measures in whole seconds. In the simulator, a step of 1 s goes unnoticed, and one of 2 s does not. By reading, up to 4 s can, if only the core's clock steps. A hold for any difference would repeat removals after every short break.
+K269 lists it, and `TestRemovalKeepsItsMinuteThroughASmallStepInAnIdleClass` is expected to fail.
 
 **Test.** `TestRemovalKeepsItsMinuteThroughAStepWhileTheClassIsIdle`.
+
+**A failed attempt** also held removals if floor control answered without a measured period, and `TestRemovalFromAnEmptyClassEndsAfterItsMinute`, whose nodes have no wall clock, failed.
+The guess that a class which nobody has attended lacks that period was wrong (`TestRemovalKeepsItsMinuteThroughAStepBeforeAnybodyHasAttended`).

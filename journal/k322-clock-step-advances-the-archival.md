@@ -7,6 +7,7 @@ That [discards late visits](k105-erasure-discards-attendance.md).
 
 **Fix.** A replica adopts only an age that a majority has reached. The leader also needs a majority's reported ages to be within 20 s of the 15 minutes. It does not advance those with its own clock.
 
-**Cost.** If a replica restarts while so many are down that no majority has the age, the 15 minutes started again, until replicas stored their ages. A step of the leader's clock can still gain 20 s.
+**Cost.** If a replica restarts while so many are down that no majority has the age, the 15 minutes started again, until replicas stored their ages. A step of the leader's clock can still gain 20 s. K146 lists that, and `TestStepOfTheLeadersMonotonicClockLeavesAnEndedClassItsWholeLifetime` is expected to fail.
+Without those 20 s, every archival would be up to that much later than documented.
 
 **Test.** `TestStepOfOneReplicasMonotonicClockDoesNotAdvanceTheArchival`. It was not run on real processes.

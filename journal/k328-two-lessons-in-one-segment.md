@@ -8,8 +8,9 @@
 
 **Fix.** In one lesson, the later epoch's audio follows all of the earlier's. So nothing is moved to an epoch that has its own audio in or before that segment.
 
-**Cost.** If a teacher speaks again in the segment of a forced recovery, the recovered audio plays before its strokes.
+**Cost.** If a teacher speaks again in the segment of a forced recovery, the recovered audio plays before its strokes (`TestRecoveredAudioPlaysWithItsStrokesIfTheTeacherSpeaksRightAfterTheRecovery`, expected to fail).
 
-**Limit.** A summary does not have its origin. If the second lesson's audio begins at a later class time than the first's ends, the first's audio can play over its silent start. An independent, model-run test showed that on real processes. K103 lists it.
+**Limit.** A summary does not have its origin. If the second lesson's audio begins at a later class time than the first's ends, the first's audio can play over its silent start. An independent, model-run test showed that on real processes. K103 lists it,
+and `TestRecoveredAudioStaysOutOfTheSilentStartOfARepeatedLesson` is expected to fail. Storing the origin would fix both, but changes the recordings' format and the cores' backlogs, and was not tried.
 
 **Test.** `TestRecoveredAudioIsListedOnceAndJoinsNoOtherAudio`.

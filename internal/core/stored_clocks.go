@@ -53,7 +53,7 @@ func (b *clockBounds) findRemovalHold(reached, start timeline.ClassTime) class.R
 		if start.Sub(from) > maxMeasurementError {
 			return class.NewRemovalHold(from, start)
 		}
-	} else if b.wasInterrupted {
+	} else if b.wasInterrupted || !b.hasFloorUpdate && reached != 0 {
 		return class.NewRemovalHold(reached, start)
 	}
 	return class.RemovalHold{}

@@ -33,6 +33,8 @@ type backlogStore struct {
 	directory string
 	logger    *slog.Logger
 	wake      chan struct{}
+	// syncData is os.File.Sync, except in tests.
+	syncData func(*os.File) error
 	// mutex guards the rest, and is never held during I/O.
 	mutex   sync.Mutex
 	pending []core.StoredFrame
@@ -43,7 +45,9 @@ type backlogStore struct {
 }
 
 func newBacklogStore(directory string, logger *slog.Logger) *backlogStore {
-	return &backlogStore{directory: directory, logger: logger, wake: make(chan struct{}, 1), expiries: map[string]time.Time{}}
+	return &backlogStore{
+		directory: directory, logger: logger, wake: make(chan struct{}, 1), syncData: (*os.File).Sync, expiries: map[string]time.Time{},
+	}
 }
 
 // storeFrame implements core.Config.StoreFrame.
@@ -184,7 +188,7 @@ func (s *backlogStore) syncFile(file *os.File, mustClose bool) error {
 	if file == nil {
 		return nil
 	}
-	err := errors.Join(file.Sync(), durable.SyncDirectory(vfs.Default, s.directory))
+	err := errors.Join(s.syncData(file), durable.SyncDirectory(vfs.Default, s.directory))
 	if mustClose {
 		return errors.Join(err, file.Close())
 	}

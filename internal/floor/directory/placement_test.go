@@ -2,9 +2,11 @@ package directory
 
 import (
 	"cmp"
+	"fmt"
 	"testing"
 
 	"zuhra.academy/classroom/internal/floor/replicated"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -40,23 +42,41 @@ func TestOnlyTheFirstPlacementOfARunningClassTakesEffect(t *testing.T) {
 	}
 }
 
+// A class is created at createdAt for scheduledAt, and gets its cores at dueAt.
+const (
+	hour, createdAt    = 3600, 1_000_000
+	scheduledAt, dueAt = createdAt + 720*hour, createdAt + 719*hour
+)
+
+func placeAfterRollback(t *testing.T, rolledBackAt, placedAt uint32) ClassRecord {
+	d, route := newFencedDirectory(t), link.ClassRoute{ID: 7, StartUnixSeconds: createdAt}
+	d.conditions.UnixSeconds = createdAt
+	d.applyCommand(Command{Operation: OperationCreate, Name: "physics", Route: route, Schedule: Schedule{StartUnixSeconds: scheduledAt}})
+	d.conditions.UnixSeconds, d.conditions.LogEpoch = rolledBackAt, 1
+	d.applyCommand(Command{Operation: OperationList})
+	d.conditions.UnixSeconds, route.StartUnixSeconds, route.Cores = placedAt, placedAt, link.Cores{11}
+	return d.applyCommand(Command{Operation: OperationPlace, Route: route})[0]
+}
+
+// The rollback drops the placement of a lesson that was held a month early. The attendance has a gap only after the class's origin.
+func TestRollbackMarksALostLessonThatWasHeldEarly(t *testing.T) {
+	const heldAt = createdAt + hour
+	var err error
+	if origin := placeAfterRollback(t, heldAt+hour, dueAt+1).Route.StartUnixSeconds; origin > heldAt {
+		err = fmt.Errorf("the origin %d follows the lost lesson at %d", origin, heldAt)
+	}
+	knownbug.ExpectFailure(t, "K210", err)
+}
+
 func TestRollbackMarksOnlyTheLessonsThatItCanHaveInterrupted(t *testing.T) {
-	const hour, createdAt = 3600, 1_000_000
-	const start, dueAt = createdAt + 720*hour, createdAt + 719*hour
 	for name, test := range map[string]struct{ rolledBackAt, placedAt, expectedOrigin uint32 }{
 		"weeks before the lesson":       {createdAt + hour, dueAt + 1, dueAt + 1},
 		"just before it is due":         {dueAt - 60, dueAt + 1, dueAt + 1},
 		"days before an early join":     {createdAt + hour, createdAt + 72*hour, createdAt + 72*hour},
 		"a minute before an early join": {createdAt + hour, createdAt + hour + 60, createdAt},
-		"during the lesson":             {start + 600, start + 601, dueAt},
+		"during the lesson":             {scheduledAt + 600, scheduledAt + 601, dueAt},
 	} {
-		d, route := newFencedDirectory(t), link.ClassRoute{ID: 7, StartUnixSeconds: createdAt}
-		d.conditions.UnixSeconds = createdAt
-		d.applyCommand(Command{Operation: OperationCreate, Name: "physics", Route: route, Schedule: Schedule{StartUnixSeconds: start}})
-		d.conditions.UnixSeconds, d.conditions.LogEpoch = test.rolledBackAt, 1
-		d.applyCommand(Command{Operation: OperationList})
-		d.conditions.UnixSeconds, route.StartUnixSeconds, route.Cores = test.placedAt, test.placedAt, link.Cores{11}
-		record := d.applyCommand(Command{Operation: OperationPlace, Route: route})[0]
+		record := placeAfterRollback(t, test.rolledBackAt, test.placedAt)
 		origin := record.Route.StartUnixSeconds
 		if origin != test.expectedOrigin || cmp.Or(record.CreatedUnixSeconds, origin) != createdAt {
 			t.Errorf("rollback %s: the record is %+v, expected the origin %d", name, record, test.expectedOrigin)

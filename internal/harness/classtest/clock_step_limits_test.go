@@ -176,3 +176,115 @@ func TestVisitKeepsItsDatesAlthoughTheClockOfACutOffRelayJumps(t *testing.T) {
 		})
 	}
 }
+
+// idleRemoval is a removal after which the teacher leaves. Its times count from the removal.
+type idleRemoval struct {
+	// The wall clocks step by step at stepDelay, and the teacher returns at absence.
+	step, stepDelay, absence time.Duration
+	// hasOutage restarts the cores at the teacher's return, and cuts floor control off for 6 s.
+	hasOutage bool
+}
+
+// joinAfterIdleRemoval returns the removed student, who has joined 9 s after the teacher's return.
+func joinAfterIdleRemoval(t *testing.T, test idleRemoval) (student *person, removedAt time.Duration) {
+	c, teacher := startClass(t, clusterOptions{startUnixSeconds: withWallClock.startUnixSeconds, hasCoreDisks: true})
+	c.RunFor(15 * time.Second)
+	teacher.commitRequest(class.Request{Kind: class.RequestRemove, User: "student"})
+	removedAt = c.GetTime()
+	teacher.host.Call(teacher.Close)
+	c.RunUntil(removedAt + test.stepDelay)
+	c.wallClockStep, c.floorClockStep = test.step, test.step
+	c.RunUntil(removedAt + test.absence)
+	if test.hasOutage {
+		c.restartNodes(firstCore, secondCore)
+	}
+	c.setFloorCutOff(test.hasOutage)
+	c.join(link.RoleTeacher, "teacher", cleanLink)
+	c.RunFor(6 * time.Second)
+	c.setFloorCutOff(false)
+	c.RunFor(3 * time.Second)
+	return c.join(link.RoleStudent, "student", cleanLink), removedAt
+}
+
+func TestRemovalKeepsItsMinuteThroughAStepInAnIdleClassWithoutAQuorum(t *testing.T) {
+	student, removedAt := joinAfterIdleRemoval(t,
+		idleRemoval{step: 10 * time.Minute, stepDelay: 39 * time.Second, absence: 40 * time.Second, hasOutage: true})
+	student.cluster.RunUntil(removedAt + class.RemovalDuration - time.Second)
+	if err := student.findMediaDuringRemoval(); err != nil {
+		t.Error(err)
+	}
+	student.cluster.RunFor(class.RemovalDuration)
+	student.cluster.join(link.RoleStudent, "student", cleanLink).waitUntilPlaying()
+}
+
+func TestRemovalKeepsItsMinuteThroughASmallStepInAnIdleClass(t *testing.T) {
+	for _, step := range []time.Duration{0, time.Second} {
+		t.Run(step.String(), func(t *testing.T) {
+			student, removedAt := joinAfterIdleRemoval(t, idleRemoval{step: step, stepDelay: 39 * time.Second, absence: 40 * time.Second})
+			c := student.cluster
+			c.RunUntil(removedAt + class.RemovalDuration - 2*time.Second)
+			student = c.join(link.RoleStudent, "student", cleanLink)
+			c.RunUntil(removedAt + class.RemovalDuration - 200*time.Millisecond)
+			if err := student.findMediaDuringRemoval(); step != 0 {
+				knownbug.ExpectFailure(t, "K269", err)
+			} else if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestRemovalKeepsItsMinuteThroughAStepBeforeAnybodyHasAttended(t *testing.T) {
+	const step = 10 * time.Minute
+	c := startCluster(t, withWallClock)
+	c.gateway.Call(func(now timeline.Instant) {
+		c.directory.SubmitRequest(now, c.route, class.Request{Kind: class.RequestRemove, User: "student"}, func(error) {})
+	})
+	c.pollUntilSettled(5 * time.Second)
+	c.RunFor(35 * time.Second)
+	c.wallClockStep, c.floorClockStep = step, step
+	c.RunFor(5 * time.Second)
+	c.join(link.RoleTeacher, "teacher", cleanLink).waitUntilPlaying()
+	student := c.join(link.RoleStudent, "student", cleanLink)
+	c.RunFor(5 * time.Second)
+	if err := student.findMediaDuringRemoval(); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestRemovalIsNotRepeatedAfterABreakThatEndsInAnOutage(t *testing.T) {
+	for _, hasOutage := range []bool{false, true} {
+		t.Run(fmt.Sprint("hasOutage ", hasOutage), func(t *testing.T) {
+			student, _ := joinAfterIdleRemoval(t, idleRemoval{absence: 2 * time.Minute, hasOutage: hasOutage})
+			student.cluster.RunFor(5 * time.Second)
+			var err error
+			if len(student.played) == 0 {
+				err = errors.New("the student hears nothing over two minutes after the removal")
+			}
+			if hasOutage {
+				knownbug.ExpectFailure(t, "K289", err)
+			} else if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestRemovalIsNotRepeatedByACoreThatStoppedAsTheTeacherLeft(t *testing.T) {
+	c, teacher, student := removeStudent(t)
+	c.RunFor(2 * time.Second)
+	teacher.process.Kill()
+	c.processes[firstCore].Kill()
+	c.RunFor(2 * time.Minute)
+	c.restartNodes(firstCore)
+	c.join(link.RoleTeacher, "teacher", cleanLink)
+	c.RunFor(5 * time.Second)
+	student = c.join(link.RoleStudent, student.identity.User, cleanLink)
+	var err error
+	if c.RunFor(5 * time.Second); len(student.played) == 0 {
+		err = errors.New("the student hears nothing over two minutes after the removal")
+	}
+	knownbug.ExpectFailure(t, "K289", err)
+	c.RunFor(class.RemovalDuration)
+	c.join(link.RoleStudent, student.identity.User, cleanLink).waitUntilPlaying()
+}

@@ -2,12 +2,14 @@ package lecture
 
 import (
 	"bytes"
+	"fmt"
 	"reflect"
 	"slices"
 	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/recording"
 )
@@ -120,6 +122,23 @@ func TestRecoveredAudioOfAnEarlierLogEpochPlaysWithItsEvents(t *testing.T) {
 				len(actual), len(expected), err)
 		}
 	}
+}
+
+// The recorders were down in the first lesson. A rollback has dropped its placement, so the second has another origin of class time.
+func TestRecoveredAudioStaysOutOfTheSilentStartOfARepeatedLesson(t *testing.T) {
+	const firstSpokenSegment = FirstSegment + 2
+	first, _ := splitByKey(generateLecture(8*time.Second), func(key recording.Key) bool { return key.Track == recording.TrackAudio })
+	repeated := requireValue(GenerateObjects(link.ClassRoute{ID: 1, LogEpoch: 3, StartUnixSeconds: 600}, 12*time.Second))
+	second, _ := splitByKey(repeated, func(key recording.Key) bool {
+		return key.Track != recording.TrackAudio || key.Number >= firstSpokenSegment
+	})
+	name := api.GetRecordingFileName(3, FirstSegment, api.FileMain)
+	expected := requireValue(StartCluster(t, second).ReadFile(t.Context(), name))
+	var err error
+	if actual := requireValue(StartCluster(t, append(first, second...)).ReadFile(t.Context(), name)); !slices.Equal(actual, expected) {
+		err = fmt.Errorf("the second lesson's first file has %d bytes, and %d without the first lesson", len(actual), len(expected))
+	}
+	knownbug.ExpectFailure(t, "K103", err)
 }
 
 func TestRestoreAfterTheEndChangesNoTimeline(t *testing.T) {
