@@ -152,11 +152,16 @@ func NewLibrary(recorders *Recorders, readFinalBoard ReadFinalBoard) *Library {
 func loadShared[Key comparable, Value any](
 	ctx context.Context, cache *otter.Cache[Key, Value], key Key, timeout time.Duration, load func(context.Context) (Value, error),
 ) (Value, error) {
-	return cache.Get(ctx, key, otter.LoaderFunc[Key, Value](func(ctx context.Context, _ Key) (Value, error) {
+	value, err := cache.Get(ctx, key, otter.LoaderFunc[Key, Value](func(ctx context.Context, _ Key) (Value, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
 		defer cancel()
 		return load(ctx)
 	}))
+	if errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, ErrUnavailable) {
+		// The cache returns the error of ctx itself.
+		err = errors.Join(ErrUnavailable, err)
+	}
+	return value, err
 }
 
 // getEndedDuration returns a time for which a class has certainly been over. It compares no wall clocks, which can differ by a minute.

@@ -2,6 +2,7 @@ package lecture
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -46,6 +47,10 @@ func TestEveryFileIsWholeOrUnavailableWhileARecorderIsSilent(t *testing.T) {
 	for position := time.Duration(0); position < duration; position += recording.SegmentDuration {
 		names = append(names, getFileName(position, api.FileMain), getFileName(position, api.FileState), getFileName(position, "video0"))
 	}
+	expectedFiles := map[string][]byte{}
+	for _, name := range names {
+		expectedFiles[name] = requireValue(whole.ReadFile(t.Context(), name))
+	}
 	// No case runs during the setup, whose queries would wait for its CPU time.
 	clusters := map[string]*Cluster{}
 	for copiedCount := range objects {
@@ -79,13 +84,23 @@ func TestEveryFileIsWholeOrUnavailableWhileARecorderIsSilent(t *testing.T) {
 			for _, name := range names {
 				reads.Go(func() {
 					data, err := c.ReadFile(t.Context(), name)
-					if !errors.Is(err, replay.ErrUnavailable) && !bytes.Equal(data, requireValue(whole.ReadFile(t.Context(), name))) {
+					if !errors.Is(err, replay.ErrUnavailable) && !bytes.Equal(data, expectedFiles[name]) {
 						t.Errorf("file %s has %d bytes and the error %v, expected all or ErrUnavailable", name, len(data), err)
 					}
 				})
 			}
 		}
 		cases.Go(func() { t.Run(caseName, runCase) })
+	}
+}
+
+// The read of a file passes its own deadline to that of the index.
+func TestReadThatTimesOutIsUnavailable(t *testing.T) {
+	c := StartCluster(t, generateLecture(4*time.Second))
+	ctx, cancel := context.WithTimeout(t.Context(), 0)
+	defer cancel()
+	if _, err := c.ReadFile(ctx, getFileName(0, api.FileMain)); !errors.Is(err, replay.ErrUnavailable) {
+		t.Errorf("the error is %v, expected ErrUnavailable", err)
 	}
 }
 
