@@ -1,6 +1,7 @@
 package classtest
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
