@@ -55,6 +55,8 @@ func (f sendFunction) Send(to link.Address, data []byte) { f(to, data) }
 func StartCluster(tb testing.TB, copies ...[]recording.Object) *Cluster {
 	c := &Cluster{IsDown: make([]atomic.Bool, len(copies))}
 	c.Record = floordirectory.ClassRecord{Route: link.ClassRoute{ID: 1}, Ended: true, Milestones: floordirectory.MilestoneSettled}
+	// Without any time of creation, the record would be an adopted one, whose end is unknown.
+	c.Record.CreatedUnixSeconds = 1
 	archives, nodes := make([]*archive.Archive, len(copies)), make([]link.NodeID, len(copies))
 	recorders := replay.NewRecorders(sendFunction(func(to link.Address, data []byte) {
 		if !c.IsDown[to.Node].Load() {
