@@ -54,7 +54,9 @@ func TestStolenGatewayCannotWithholdItsRevocationFromARelay(t *testing.T) {
 	})
 	endpoint.Start(func(link.Address, uint8, []byte) bool { return true })
 	requireSuccess(t, cluster.KillNode(honest.ID))
-	waitUntil(t, "both nodes follow the stolen gateway", func() bool { return min(relayRequestCount.Load(), recorderRequestCount.Load()) > 8 })
+	waitUntil(t, "both nodes follow the stolen gateway", func() bool {
+		return min(relayRequestCount.Load(), recorderRequestCount.Load()) > 8
+	})
 	requireSuccess(t, cluster.StartNode(honest.ID))
 	waitForOutput(t, cluster, "member list", stolen.Name+` .* active`)
 

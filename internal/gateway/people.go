@@ -157,14 +157,8 @@ func diagnosePerson(person *api.PersonStatus, nodes []api.NodeStatus, hasTeacher
 	}
 	isStale := func(ageMs int64) bool { return ageMs < 0 || ageMs > staleAgeMs }
 	switch {
-	case active == nil && slices.ContainsFunc(person.Connections, func(c status.Connection) bool { return c.IsWaiting }):
-		return "The student waits for room at a full relay, and gets no media. Add a relay."
-	case active == nil && slices.ContainsFunc(person.Connections, func(c status.Connection) bool { return c.State == status.StateStandby }):
-		return "The client is connected but asks no node for media. It is starting or failing over, or its tab is frozen."
-	case active == nil && len(person.SilentNodes) > 0:
-		return fmt.Sprintf("No node that answered has a connection of this person, and %v did not answer.", person.SilentNodes)
 	case active == nil:
-		return "No node has a connection of this person: the page is closed, the join was refused, or the network blocks the media ports."
+		return diagnoseInactivePerson(person)
 	case isStale(branch.HeartbeatAgeMs):
 		return active.Node + " has no path to the class's cores, so it has nothing to send."
 	case !hasTeacher:
@@ -183,6 +177,20 @@ func diagnosePerson(person *api.PersonStatus, nodes []api.NodeStatus, hasTeacher
 	default:
 		return fmt.Sprintf("The client receives the teacher's audio on time from %s. Check its volume and output device, and that the "+
 			"page was allowed to play sound.", active.Node)
+	}
+}
+
+// diagnoseInactivePerson explains why no node sends media to person.
+func diagnoseInactivePerson(person *api.PersonStatus) string {
+	switch {
+	case slices.ContainsFunc(person.Connections, func(c status.Connection) bool { return c.IsWaiting }):
+		return "The student waits for room at a full relay, and gets no media. Add a relay."
+	case slices.ContainsFunc(person.Connections, func(c status.Connection) bool { return c.State == status.StateStandby }):
+		return "The client is connected but asks no node for media. It is starting or failing over, or its tab is frozen."
+	case len(person.SilentNodes) > 0:
+		return fmt.Sprintf("No node that answered has a connection of this person, and %v did not answer.", person.SilentNodes)
+	default:
+		return "No node has a connection of this person: the page is closed, the join was refused, or the network blocks the media ports."
 	}
 }
 
