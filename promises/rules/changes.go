@@ -15,6 +15,10 @@ type bounds struct {
 	after, before client.EventIndex
 }
 
+func (b bounds) containsIndex(index client.EventIndex) bool {
+	return index > b.after && index < b.before
+}
+
 // findBounds derives the bounds of request from the strokes that were acknowledged before it, or submitted after it.
 func (c *class) findBounds(request *history.Request) bounds {
 	found := bounds{request: request, before: math.MaxUint32}
@@ -59,8 +63,7 @@ func checkChanges(c *class, r *result) {
 		case key.operation == "":
 		case !c.isReleaseByBan(event):
 			indexes[key], required[key] = append(indexes[key], event.Index), append(required[key], event.Index)
-		case collected[event.Index].final < collected[event.Index+1].final:
-			// A ban's own release has the ban's stamp, so this one can be a demotion's.
+		default:
 			indexes[key] = append(indexes[key], event.Index)
 		}
 	}
@@ -74,15 +77,24 @@ func checkChanges(c *class, r *result) {
 			accepted[key] = append(accepted[key], found)
 		}
 	}
+	// A ban's own release has the ban's stamp. A demotion's has it only if the ban arrived before that stamp was final.
+	canCause := func(found bounds, index client.EventIndex) bool {
+		if !c.isReleaseByBan(c.log[index]) || collected[index].final < collected[index+1].final {
+			return found.containsIndex(index)
+		}
+		return found.containsIndex(index) && slices.ContainsFunc(possible[change{history.Ban, found.request.User}], func(ban bounds) bool {
+			return ban.containsIndex(index+1) && ban.request.MayTakeEffect(found.request.Start, found.request.End)
+		})
+	}
 	for key, requests := range accepted {
-		unmatched, _ := matchRequests(requests, indexes[key])
+		unmatched, _ := matchRequests(requests, indexes[key], canCause)
 		for _, found := range requests {
 			r.expectTrue(!slices.Contains(unmatched, found),
 				"%+v has no event between indexes %d and %d", found.request, found.after, found.before)
 		}
 	}
 	for key, events := range required {
-		_, unmatched := matchRequests(possible[key], events)
+		_, unmatched := matchRequests(possible[key], events, bounds.containsIndex)
 		for _, index := range events {
 			r.expectTrue(!slices.Contains(unmatched, index), "event %+v has no accepted or unanswered %s", c.log[index], key.operation)
 		}
@@ -91,7 +103,7 @@ func checkChanges(c *class, r *result) {
 
 func (c *class) isReleaseByBan(event *history.Event) bool {
 	next := c.log[event.Index+1]
-	return event.Kind == client.EventRelease && next != nil && next.Kind == client.EventBan && next.User == event.User
+	return findCause(event) == history.Demote && next != nil && next.Kind == client.EventBan && next.User == event.User
 }
 
 // requiresEvent reports whether the log must show an event of an accepted request. It need not if nobody observed some
@@ -145,12 +157,14 @@ func (c *class) isBanned(user client.UserID, index client.EventIndex) (isBanned 
 }
 
 // matchRequests computes a maximum matching between requests and ascending indexes, and returns what is left of each.
-func matchRequests(requests []bounds, indexes []client.EventIndex) (unmatchedRequests []bounds, unmatchedIndexes []client.EventIndex) {
+func matchRequests(
+	requests []bounds,
+	indexes []client.EventIndex,
+	canCause func(bounds, client.EventIndex) bool,
+) (unmatchedRequests []bounds, unmatchedIndexes []client.EventIndex) {
 	unmatchedIndexes = slices.Clone(indexes)
 	for _, found := range slices.SortedFunc(slices.Values(requests), func(a, b bounds) int { return cmp.Compare(a.before, b.before) }) {
-		position := slices.IndexFunc(unmatchedIndexes, func(index client.EventIndex) bool {
-			return index > found.after && index < found.before
-		})
+		position := slices.IndexFunc(unmatchedIndexes, func(index client.EventIndex) bool { return canCause(found, index) })
 		if position < 0 {
 			unmatchedRequests = append(unmatchedRequests, found)
 		} else {

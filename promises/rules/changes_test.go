@@ -35,3 +35,41 @@ func TestReleaseBeforeABanIsADemotionsOnlyWithAnEarlierStamp(t *testing.T) {
 		}
 	}
 }
+
+func TestReleaseWithTheStampOfABanIsADemotionsOnlyIfTheRequestsOverlap(t *testing.T) {
+	newRequest := func(operation history.Operation, start, end history.Time, outcome history.Outcome) history.Request {
+		return history.Request{Operation: operation, User: "student", Start: start, End: end, Outcome: outcome}
+	}
+	demote := func(start, end history.Time) history.Request {
+		return newRequest(history.Demote, start, end, history.Accepted)
+	}
+	ban := newRequest(history.Ban, 4, 6, history.Accepted)
+	for name, scenario := range map[string]struct {
+		requests             []history.Request
+		reason               client.ReleaseReason
+		expectedFailureCount int
+	}{
+		"only a ban":              {[]history.Request{ban}, client.ReleaseDemoted, 0},
+		"overlap":                 {[]history.Request{demote(3, 5), ban}, client.ReleaseDemoted, 0},
+		"unanswered ban":          {[]history.Request{newRequest(history.Ban, 1, 2, history.Unknown), demote(3, 5)}, client.ReleaseDemoted, 0},
+		"answered before the ban": {[]history.Request{demote(1, 3), ban}, client.ReleaseDemoted, 1},
+		"sent after the ban":      {[]history.Request{ban, demote(7, 8)}, client.ReleaseDemoted, 1},
+		"two demotions":           {[]history.Request{demote(3, 5), demote(4, 5), ban}, client.ReleaseDemoted, 1},
+		"overlap with a refused ban": {
+			[]history.Request{newRequest(history.Ban, 1, 2, history.Refused), demote(1, 3), ban}, client.ReleaseDemoted, 1,
+		},
+		"leave":                   {[]history.Request{newRequest(history.Leave, 3, 5, history.Accepted), ban}, client.ReleaseLeft, 0},
+		"leave without a request": {[]history.Request{ban}, client.ReleaseLeft, 1},
+	} {
+		stroke := history.Request{Operation: history.UpdateBoard, Index: 3, Start: 9, End: 10, Outcome: history.Accepted}
+		c := &class{Class: &history.Class{Requests: append(scenario.requests, stroke)}, lastIndex: 2, log: map[client.EventIndex]*history.Event{
+			1: {Index: 1, Stamp: 1, Content: history.Content{Kind: client.EventRelease, User: "student", Reason: scenario.reason}},
+			2: {Index: 2, Stamp: 1, Content: history.Content{Kind: client.EventBan, User: "student"}},
+		}}
+		r := result{groups: map[string]*group{}}
+		checkChanges(c, &r)
+		if _, failureCount := r.countSamples(); failureCount != scenario.expectedFailureCount {
+			t.Errorf("%s: failureCount = %d, expected %d", name, failureCount, scenario.expectedFailureCount)
+		}
+	}
+}
