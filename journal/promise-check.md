@@ -47,3 +47,7 @@ which returns after 1.0 s instead of 4.0 (simulated).
 
 Seed 9302 failed `durable-changes` once, although the log had the demotion's release. The next event banned that student, so the rule took the release for the ban's own.
 Now such a release can match a demotion if its final stamp is earlier than the ban's. An independent, model-run review showed that comparing the first observed stamps could hide a loss. The same recording then passes. `TestReleaseBeforeABanIsADemotionsOnlyWithAnEarlierStamp` covers it.
+
+Seed 64302 failed the same rule, because a demotion and a ban had waited through an outage and got one stamp. Its history was not kept, but the same two requests in virtual time give one stamp, and the demotion's answer names the release.
+The log is then the same as for the ban alone. Such a release now matches a demotion only if the demotion overlaps in time with a ban that can have caused the next event, so one that was answered before the ban or sent after it still fails.
+A release with the reason `left` is never a ban's, and now always needs its request. `TestReleaseWithTheStampOfABanIsADemotionsOnlyIfTheRequestsOverlap` covers both.

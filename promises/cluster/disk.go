@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -8,8 +9,10 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"syscall"
+	"time"
 )
 
 const (
@@ -33,8 +36,34 @@ func (c *Cluster) VisitRecordings(ctx context.Context, visit FileVisitor) (err e
 	return err
 }
 
-// StallDisk blocks each sync call of a running node until Repair. It needs strace.
-func (c *Cluster) StallDisk(node Node) error {
+// StallDisks blocks each sync call of running nodes until Repair, and returns once that is in effect. It needs strace.
+func (c *Cluster) StallDisks(nodes []Node) error {
+	for _, node := range nodes {
+		if err := c.startTracer(node); err != nil {
+			return err
+		}
+	}
+	deadline := time.Now().Add(readyTimeout)
+	for _, node := range nodes {
+		for hasUntracedThread(c.processes[node.ID].Process.Pid) {
+			if time.Now().After(deadline) {
+				return fmt.Errorf("strace has not attached to %s after %v, see strace.log in %s", node.Name, readyTimeout, c.directory)
+			}
+			time.Sleep(time.Millisecond)
+		}
+	}
+	return nil
+}
+
+func hasUntracedThread(pid int) bool {
+	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", pid)) // The pattern is valid.
+	return slices.ContainsFunc(paths, func(path string) bool {
+		status, err := os.ReadFile(path)
+		return err == nil && bytes.Contains(status, []byte("\nTracerPid:\t0\n"))
+	})
+}
+
+func (c *Cluster) startTracer(node Node) error {
 	tracer := exec.Command("strace", "-f", "-qq", "-o", os.DevNull, "-p", strconv.Itoa(c.processes[node.ID].Process.Pid),
 		"-e", "trace=fsync,fdatasync", "-e", "inject=fsync,fdatasync:delay_enter=60s")
 	tracer.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}

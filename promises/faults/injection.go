@@ -20,6 +20,8 @@ type injection struct {
 	cuts    []cluster.Cut
 	targets []string
 	err     error
+	// stallDelay is history.Fault.StallDelay.
+	stallDelay time.Duration
 }
 
 func (i *injection) addError(err error) { i.err = errors.Join(i.err, err) }
@@ -101,9 +103,9 @@ func (i *injection) pauseNodes(nodes []cluster.Node) {
 
 func (i *injection) stallDisks(nodes []cluster.Node) {
 	i.addTargets("stall", nodes)
-	for _, node := range nodes {
-		i.addError(i.cluster.StallDisk(node))
-	}
+	start := time.Now()
+	i.addError(i.cluster.StallDisks(nodes))
+	i.stallDelay = time.Since(start)
 }
 
 // flapLinks cuts and restores the links between first and second several times, and leaves them cut.

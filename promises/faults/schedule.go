@@ -45,11 +45,11 @@ func (s Schedule) Run(ctx context.Context, target *cluster.Cluster) (faults []hi
 		s.OnFault()
 		kind.inject(current)
 		current.sleepBetween(2*time.Second, 7*time.Second)
-		fault.Targets, fault.Repair = current.targets, history.ReadUnixSeconds()
+		fault.Targets, fault.StallDelay, fault.Repair = current.targets, current.stallDelay, history.ReadUnixSeconds()
 		err = errors.Join(current.err, target.Repair(ctx))
 		fault.End = history.ReadUnixSeconds()
 		faults = append(faults, fault)
-		slog.Info("repaired a fault", "name", fault.Name, "targets", fault.Targets)
+		slog.Info("repaired a fault", "name", fault.Name, "targets", fault.Targets, "stall_delay", fault.StallDelay)
 	}
 	return faults, err
 }

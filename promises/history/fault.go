@@ -56,4 +56,6 @@ type Fault struct {
 	Start  UnixSeconds `json:"start"`
 	Repair UnixSeconds `json:"repair"`
 	End    UnixSeconds `json:"end"`
+	// StallDelay is the measured time from Start until the last disk has stalled, or 0.
+	StallDelay time.Duration `json:"-"`
 }

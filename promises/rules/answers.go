@@ -20,17 +20,17 @@ var writes = []history.Operation{
 }
 
 // listQuorumLosses returns the intervals without a quorum, each shortened by the margins.
-func (c *class) listQuorumLosses(startMargin, endMargin time.Duration) (losses intervals) {
+func (c *class) listQuorumLosses(getStartMargin func(fault) time.Duration, endMargin time.Duration) (losses intervals) {
 	for _, fault := range c.faults {
 		if fault.impact == history.NoQuorum {
-			losses = append(losses, interval{fault.start + startMargin, fault.repair - endMargin})
+			losses = append(losses, interval{fault.start + getStartMargin(fault), fault.repair - endMargin})
 		}
 	}
 	return losses
 }
 
 func checkWritesWithoutQuorum(c *class, r *result) {
-	for _, loss := range c.listQuorumLosses(injectionTime, 0) {
+	for _, loss := range c.listQuorumLosses(func(fault) time.Duration { return injectionTime }, 0) {
 		for _, request := range c.selectRequests(writes...) {
 			if request.Start >= loss.from && request.Start <= loss.to {
 				r.expectTrue(request.Outcome != history.Accepted || request.End >= loss.to, "%+v had no quorum until %v", request, loss.to)
@@ -57,7 +57,7 @@ func (c *class) expectAnswer(r *result, request *history.Request, isExpectedOutc
 }
 
 func checkPromotionRefusals(c *class, r *result) {
-	losses := c.listQuorumLosses(quorumDetectionTime, answerDeadline)
+	losses := c.listQuorumLosses(func(f fault) time.Duration { return f.stallDelay + quorumDetectionTime }, answerDeadline)
 	for _, request := range c.selectOwed(answerDeadline, history.Invite) {
 		if losses.containsTime(request.Start) {
 			c.expectAnswer(r, request, request.Outcome == history.Refused, answerDeadline)

@@ -36,6 +36,7 @@ type fault struct {
 	targets            []string
 	impact             history.Impact
 	start, repair, end history.Time
+	stallDelay         time.Duration
 }
 
 func convertFaults(record *history.History) (faults []fault) {
@@ -44,6 +45,7 @@ func convertFaults(record *history.History) (faults []fault) {
 		faults = append(faults, fault{
 			label: fmt.Sprintf("%s at %.1fs", recorded.Name, start.Seconds()), targets: recorded.Targets, impact: recorded.Impact,
 			start: start, repair: recorded.Repair.GetOffset(record.Origin), end: recorded.End.GetOffset(record.Origin),
+			stallDelay: min(recorded.StallDelay, injectionTime),
 		})
 	}
 	return faults

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"zuhra.academy/classroom/client"
 	"zuhra.academy/classroom/promises/history"
@@ -297,6 +298,23 @@ func TestOpenSessionPassesItsEpochOnOnlyWithoutAQuorum(t *testing.T) {
 		frame.Publisher, frame.Captured = joinerID, toTime(test.seconds)
 		if c.isFromHolder(frame, epoch, stamps{epoch: test.nextEpoch}) != test.expected {
 			t.Errorf("isFromHolder is %t for %+v", !test.expected, test)
+		}
+	}
+}
+
+func TestRefusalsAreDueASecondAfterTheDisksHaveStalled(t *testing.T) {
+	for _, scenario := range []struct {
+		stallDelay           time.Duration
+		startSeconds         float64
+		expectedFailureCount int
+	}{{0, 51.1, 1}, {200 * time.Millisecond, 51.1, 0}, {200 * time.Millisecond, 51.3, 1}, {time.Second, 51.6, 1}} {
+		f := newFixture()
+		f.record.Faults[0].StallDelay = scenario.stallDelay
+		f.addRequest(scenario.startSeconds, history.Request{Operation: history.Invite, User: "viewer"}).End = toTime(56)
+		r := result{groups: map[string]*group{}}
+		checkPromotionRefusals(newClass(f.record, f.Class), &r)
+		if _, failureCount := r.countSamples(); failureCount != scenario.expectedFailureCount {
+			t.Errorf("%+v: failureCount = %d", scenario, failureCount)
 		}
 	}
 }
