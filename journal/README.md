@@ -616,6 +616,9 @@ Decisions:
 - [K245 and K246: A recorder gave up on a core that still had the teacher's audio](k245-backlogs-of-silent-cores.md)
 - [K247: A step of floor control's clock ended a removal early](k247-removal-and-floor-clock-step.md)
 - [K248: A promotion took effect late after the leader's disk had stalled](k248-promotion-behind-a-stalled-leader.md)
+- [K336: A moderator's invitation was not refused while the cores noticed a stall](k336-promotion-at-two-cores.md)
+- [K337: A corrected clock step leaves a gap in the attendance report](k337-gap-after-a-corrected-step.md)
+- [K338: `uncertain_seconds` is late for a relay that dies just before the end](k338-late-uncertain-time.md)
 - [K249: A written page dropped out of the notes when its slide changed](k249-notes-lose-a-written-page.md)
 - [K250 and K256: A recorder knew a lost class, and did not know a future one](k250-classes-that-a-recorder-knows.md)
 - [K251: After a restore, a canceled lesson was scheduled, and later ended by itself](k251-end-that-only-the-shard-has.md)

@@ -66,3 +66,6 @@ Each named test has passed after the last of these fixes, except where a row say
 | After a restore, a future lesson's gap grows | Fixed as [K325](k325-gap-grows-after-a-restore.md) | `TestGapOfALessonWithoutCoresEndsAtTheRestore` |
 | `POST /v1/tokens` uses the gateway's own clock | Fixed as [K326](k326-tokens-by-the-local-clock.md) | `TestIssuedTokenExpiresByTheAgreedTime` |
 | A class that ends while the clocks are ahead outlasts its retention | Open as a part of [K270](k270-wrong-majority-of-clocks.md#the-retention) | `TestClassThatEndsWhileTheClocksAreAheadExpiresOnTime`, an expected failure |
+| Time attended exceeds the time connected by 12 to 13 s after a relay's fault | No bug if marked: a student who is offline for under 15 s after the relay's last report gains that time, and `uncertain_seconds` covers it. The original runs were not available. The mark can be late, which is open as [K338](k338-late-uncertain-time.md) | Killed, paused and cut-off relays in virtual time, with at most 12 s gained and 13 s marked; `TestUncertainTimeBoundsTheErrorOfARelaysDeath` |
+| A cut-off relay loses about 10 s of its visits | No bug: they arrive when it returns, and until then `uncertain_seconds` covers them, as after its death. A visit that began in its last second has no row, because a start is reported after 1 s | The same runs, with at most 11 s lost and 15 s marked |
+| Gaps keep the wrong clock after a corrected step | Open as [K337](k337-gap-after-a-corrected-step.md) | `TestCorrectedClockStepLeavesNoGapOutsideTheLesson`, an expected failure |

@@ -348,7 +348,11 @@ func (r *routes) updateRequestSource(now timeline.Instant, hasFailedOver bool) (
 		if r.requestSource != nil {
 			r.requestSession = r.requestSource.Session
 		}
-		return previousSession != nil && previousSession != r.requestSession
+		if previousSession == nil || previousSession == r.requestSession {
+			return false
+		}
+		// A core whose own heartbeat has lowered its rank still answers. After a repetition at the next, neither could refuse a promotion.
+		return previous.Session != previousSession || previousSession.GetSilence(now) > coreMaxAge/2
 	}
 	if r.current != nil || r.selector.IsPrimaryFull() {
 		r.requestSource = r.chooseRequestSource(now)

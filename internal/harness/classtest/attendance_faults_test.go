@@ -9,6 +9,7 @@ import (
 	"zuhra.academy/classroom/internal/floor/attendance"
 	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/floor/report"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
 	"zuhra.academy/classroom/internal/timeline"
@@ -73,4 +74,45 @@ func TestUncertainTimeBoundsTheErrorOfARelaysDeath(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestUncertainTimeIsReportedRightAfterTheEnd(t *testing.T) {
+	const presence = 12500 * time.Millisecond
+	c, _ := startClass(t, clusterOptions{})
+	student := c.joinAt("student", firstRelay)
+	c.RunFor(presence)
+	c.processes[firstRelay].Kill()
+	student.process.Kill()
+	c.RunFor(6 * time.Second)
+	c.gateway.Call(func(now timeline.Instant) { c.directory.EndClass(now, className, func(directory.ClassRecord, error) {}) })
+	checkBound := func() error {
+		page, bound := c.readAttendancePage(), attendanceTolerance
+		for _, marked := range page.UncertainTimes {
+			bound += marked.Duration
+		}
+		if attended := page.Students[0].Attended; (attended - presence).Abs() > bound {
+			return fmt.Errorf("the student has attended %v ± %v, expected %v", attended, bound, presence)
+		}
+		return nil
+	}
+	c.RunFor(time.Second)
+	knownbug.ExpectFailure(t, "K338", checkBound())
+	c.RunFor(attendance.MaxReportDelay)
+	if err := checkBound(); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestCorrectedClockStepLeavesNoGapOutsideTheLesson(t *testing.T) {
+	c, _ := startClass(t, withWallClock)
+	c.joinStudents(1, cleanLink)
+	for _, step := range []time.Duration{0, time.Hour, 0} {
+		c.floorClockStep = step
+		c.RunFor(attendance.MaxReportDelay)
+	}
+	var err error
+	if duration := c.readGapDuration(); duration > c.GetTime() {
+		err = fmt.Errorf("a lesson of %v has gaps of %v", c.GetTime(), duration)
+	}
+	knownbug.ExpectFailure(t, "K337", err)
 }

@@ -1,10 +1,12 @@
 package classtest
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
 	"zuhra.academy/classroom/internal/wire"
@@ -50,6 +52,98 @@ func TestPromotionIsRefusedHoweverManyRequestsWait(t *testing.T) {
 		if outcome := author.answers[ban].Outcome; outcome != class.OutcomePending {
 			t.Errorf("%s: the ban has outcome %d, expected pending", author.identity.User, outcome)
 		}
+	}
+}
+
+func (p *person) checkNoQuorumRefusals(sequences []uint32) {
+	p.cluster.t.Helper()
+	for index, sequence := range sequences {
+		if answer := p.answers[sequence]; answer.Refusal != class.RefusalNoQuorum {
+			p.cluster.t.Errorf("%s: invitation %d has outcome %d, expected RefusalNoQuorum", p.identity.User, index, answer.Outcome)
+		}
+	}
+}
+
+// The cores report the loss in turn, over a second after the stall, and a moderator's requests move from one to the next.
+func TestEveryPromotionIsRefusedWhileTheCoresNoticeAStalledDisk(t *testing.T) {
+	for _, hasThirdCore := range []bool{false, true} {
+		for _, stallDelay := range []time.Duration{0, 250 * time.Millisecond} {
+			t.Run(fmt.Sprint("third core ", hasThirdCore, ", stall after ", stallDelay), func(t *testing.T) {
+				options := withWallClock
+				options.hasThirdCore = hasThirdCore
+				c, teacher := startClass(t, options)
+				authors := []*person{teacher, c.join(link.RoleModerator, "moderator", cleanLink)}
+				c.RunFor(2*time.Second + stallDelay)
+				c.disk.SetFull(true)
+				c.RunFor(time.Second)
+				sequences := map[*person][]uint32{}
+				for range 20 {
+					for _, author := range authors {
+						sequences[author] = append(sequences[author], author.submitRequest(class.Request{Kind: class.RequestInvite, User: "student"}))
+					}
+					c.RunFor(100 * time.Millisecond)
+				}
+				c.RunFor(400 * time.Millisecond)
+				for _, author := range authors {
+					author.checkNoQuorumRefusals(sequences[author])
+				}
+			})
+		}
+	}
+}
+
+// A teacher's absence changes the rank of the cores before any has noticed the stall.
+func TestModeratorsPromotionIsRefusedWhileTheTeacherReloadsInAStall(t *testing.T) {
+	for _, absence := range []time.Duration{0, 300 * time.Millisecond, time.Second} {
+		t.Run(absence.String(), func(t *testing.T) {
+			options := withWallClock
+			options.hasThirdCore = true
+			c, teacher := startClass(t, options)
+			moderator := c.join(link.RoleModerator, "moderator", cleanLink)
+			c.RunFor(2 * time.Second)
+			c.disk.SetFull(true)
+			c.RunFor(time.Second)
+			var sequences []uint32
+			for elapsed := time.Duration(0); elapsed < 2*time.Second; elapsed += 100 * time.Millisecond {
+				sequences = append(sequences, moderator.submitRequest(class.Request{Kind: class.RequestInvite, User: "student"}))
+				if elapsed == 0 {
+					teacher.host.Call(teacher.Close)
+				}
+				if elapsed == absence {
+					c.join(link.RoleTeacher, "teacher", cleanLink)
+				}
+				c.RunFor(100 * time.Millisecond)
+			}
+			c.RunFor(400 * time.Millisecond)
+			moderator.checkNoQuorumRefusals(sequences)
+		})
+	}
+}
+
+func TestPromotionIsRefusedAlthoughItsCoreDiesAfterADiskHasStalled(t *testing.T) {
+	for name, scenario := range map[string]struct {
+		role       link.Role
+		deathDelay time.Duration
+	}{"teacher": {link.RoleTeacher, 2 * time.Second}, "moderator": {link.RoleModerator, 4 * time.Second}} {
+		t.Run(name, func(t *testing.T) {
+			c, author := startClass(t, withWallClock)
+			if scenario.role == link.RoleModerator {
+				author = c.join(link.RoleModerator, "moderator", cleanLink)
+			}
+			c.RunFor(3 * time.Second)
+			c.disk.SetFull(true)
+			c.RunFor(scenario.deathDelay)
+			c.processes[firstCore].Kill()
+			sequence := author.submitRequest(class.Request{Kind: class.RequestInvite, User: "student"})
+			c.RunFor(500 * time.Millisecond)
+			var err error
+			if answer := author.answers[sequence]; answer.Outcome == 0 {
+				t.Fatal("the invitation has no answer after 500 ms")
+			} else if answer.Refusal != class.RefusalNoQuorum {
+				err = fmt.Errorf("the invitation has outcome %d, expected RefusalNoQuorum", answer.Outcome)
+			}
+			knownbug.ExpectFailure(t, "K336", err)
+		})
 	}
 }
 
