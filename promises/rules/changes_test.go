@@ -49,9 +49,11 @@ func TestReleaseWithTheStampOfABanIsADemotionsOnlyIfTheRequestsOverlap(t *testin
 		reason               client.ReleaseReason
 		expectedFailureCount int
 	}{
-		"only a ban":              {[]history.Request{ban}, client.ReleaseDemoted, 0},
-		"overlap":                 {[]history.Request{demote(3, 5), ban}, client.ReleaseDemoted, 0},
-		"unanswered ban":          {[]history.Request{newRequest(history.Ban, 1, 2, history.Unknown), demote(3, 5)}, client.ReleaseDemoted, 0},
+		"only a ban": {[]history.Request{ban}, client.ReleaseDemoted, 0},
+		"overlap":    {[]history.Request{demote(3, 5), ban}, client.ReleaseDemoted, 0},
+		"unanswered ban": {
+			[]history.Request{newRequest(history.Ban, 1, 2, history.Unknown), demote(3, 5)}, client.ReleaseDemoted, 0,
+		},
 		"answered before the ban": {[]history.Request{demote(1, 3), ban}, client.ReleaseDemoted, 1},
 		"sent after the ban":      {[]history.Request{ban, demote(7, 8)}, client.ReleaseDemoted, 1},
 		"two demotions":           {[]history.Request{demote(3, 5), demote(4, 5), ban}, client.ReleaseDemoted, 1},
@@ -62,7 +64,8 @@ func TestReleaseWithTheStampOfABanIsADemotionsOnlyIfTheRequestsOverlap(t *testin
 		"leave without a request": {[]history.Request{ban}, client.ReleaseLeft, 1},
 	} {
 		stroke := history.Request{Operation: history.UpdateBoard, Index: 3, Start: 9, End: 10, Outcome: history.Accepted}
-		c := &class{Class: &history.Class{Requests: append(scenario.requests, stroke)}, lastIndex: 2, log: map[client.EventIndex]*history.Event{
+		recorded := &history.Class{Requests: append(scenario.requests, stroke)}
+		c := &class{Class: recorded, lastIndex: 2, log: map[client.EventIndex]*history.Event{
 			1: {Index: 1, Stamp: 1, Content: history.Content{Kind: client.EventRelease, User: "student", Reason: scenario.reason}},
 			2: {Index: 2, Stamp: 1, Content: history.Content{Kind: client.EventBan, User: "student"}},
 		}}

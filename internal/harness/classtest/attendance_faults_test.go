@@ -84,7 +84,9 @@ func TestUncertainTimeIsReportedRightAfterTheEnd(t *testing.T) {
 	c.processes[firstRelay].Kill()
 	student.process.Kill()
 	c.RunFor(6 * time.Second)
-	c.gateway.Call(func(now timeline.Instant) { c.directory.EndClass(now, className, func(directory.ClassRecord, error) {}) })
+	c.gateway.Call(func(now timeline.Instant) {
+		c.directory.EndClass(now, className, func(directory.ClassRecord, error) {})
+	})
 	checkBound := func() error {
 		page, bound := c.readAttendancePage(), attendanceTolerance
 		for _, marked := range page.UncertainTimes {

@@ -79,7 +79,8 @@ func TestEveryPromotionIsRefusedWhileTheCoresNoticeAStalledDisk(t *testing.T) {
 				sequences := map[*person][]uint32{}
 				for range 20 {
 					for _, author := range authors {
-						sequences[author] = append(sequences[author], author.submitRequest(class.Request{Kind: class.RequestInvite, User: "student"}))
+						sequence := author.submitRequest(class.Request{Kind: class.RequestInvite, User: "student"})
+						sequences[author] = append(sequences[author], sequence)
 					}
 					c.RunFor(100 * time.Millisecond)
 				}
