@@ -15,6 +15,8 @@ Asking also that it lack a quorum left the reload open: in two runs of 22 stalls
 
 **Tests.** `TestEveryPromotionIsRefusedWhileTheCoresNoticeAStalledDisk` and `TestModeratorsPromotionIsRefusedWhileTheTeacherReloadsInAStall` fail without the fix.
 
+With the fix and the change below, a run of 23 stalls and two small classes held every rule, and all 52 invitations were refused in time. An earlier one on starved CPUs was inconclusive, with 12 of 35 failed, ten of them the teacher's.
+
 ## The check counted from too early
 
 In one of those runs, an invitation 1.04 s after the fault's start failed the rule, although a hand was still acknowledged about 0.2 s after that start. The check had not waited for `strace` to attach.
