@@ -281,3 +281,41 @@ A joiner starts when every voice is buffered.
 
 A relay with at most
 100 viewers for each worker keeps them. One that is over 85% busy gives viewers to those below 65%.
+
+## Tables from docs/performance.md
+
+### Lossy links
+
+These are simulated on commit `495c7ff` with `classroom-bench sim scenarios/handoff.yaml --suite --seed 40000`, with no excuses. Slow, bad links [can lose more](../docs/known-issues.md#slow-links-and-devices).
+
+| Listener's link | Clean | Fair | Poor | Bad |
+|---|---|---|---|---|
+| Speech that comes after 300 ms, wide links, for the speakers' class nearest its limit, % | 7 | 19 | 22 | 29 |
+| Handoffs that lose speech, wide links, % | 0 | 0.1 | 0.1 | 0.4 |
+| The same if either link is narrow, % | 0.1 | 0.4 | 1.4 | 3.1 |
+
+### The peak evening
+
+One run of `9e27bbac` with 400,000 viewers. Delays include 7 ms for the clocks' error, and an asterisk marks a miss.
+
+| Measured, by the listener's link | Clean | Fair | Poor | Bad |
+|---|---|---|---|---|
+| Teacher's audio within 1 s, % | 99.987 | 99.981 | 99.976 | 99.963 |
+| The same without excuses | 99.987 | 99.981 | 99.975 | 99.960 |
+| Students without a silence of 1 s, with or without excuses, % | 99.71 * | 99.70 * | 99.72 * | 99.70 * |
+| Audience delay p99, ms | 597 | 931 | 932 | 930 |
+| Stage within 300 ms or recovering, worst speaker's class, % | 99.86 * | 99.72 | 99.17 * | 99.34 * |
+| The same without excuses or recovery | 89.6 | 81.7 | 66.8 | 61.9 * |
+| Answer to a hand p99, ms | 285 | 440 | 499 | 520 * |
+
+### A class of 250,000
+
+| Measured | Range of three runs | Limit |
+|---|---|---|
+| p99 of the slowest storm | 189 to 250 ms | 500 ms |
+| Growth of other classes' p99, from 153 ms | 21 to **54** ms | 50 ms |
+| Writes resume after the leader is killed | 572 to 640 ms | 3 s |
+| A floor node's peak memory | 575 to 615 MB | |
+| Attendance report | 4.1 to 6.1 s | |
+| Requests a second with one CPU, for nine shards without delay | 148,000 to 187,000 | |
+| The same with four CPUs | 480,000 to 580,000 | 2.5 times as many |
