@@ -698,4 +698,5 @@ Decisions:
 - [K348: Writing hid the teacher's video if that was published over 300 ms after its capture](k348-writing-hides-late-video.md)
 - [K350: Speech from before a consent, or from a mute, was played if it was published late](k350-late-speech-from-a-mute.md)
 - [K352: A replay's file whose read timed out was an internal error](k352-timeout-of-a-replay-is-an-internal-error.md)
+- [K349: A student who waited at a full relay got less than a quiz's duration](k349-waiting-student-quiz.md)
 - [Runs and details that left the manual after 4a4d6b9f](manual-details-4a4d6b9f.md)

@@ -52,7 +52,9 @@ func (m *downlinkMeter) addSample(now timeline.Instant, session *stream.Session,
 // getGoal returns the stage's goal only while a core delivers, because a relay's frames come too late for it.
 func (p *Participant) getGoal(now timeline.Instant) playout.Goal {
 	isStage := p.isTeacher() || p.routes.isOnCore() && p.handoff.role == roleStage
-	return p.player.GetGoal(isStage, &p.downlink.LinkMeter, p.config.OutputDelay).LimitByClockLag(p.upstream.Clock.GetMaxLag(now))
+	goal := p.player.GetGoal(isStage, &p.downlink.LinkMeter, p.config.OutputDelay).LimitByClockLag(p.upstream.Clock.GetMaxLag(now))
+	goal.IsWaiting = p.IsWaitingForRelay()
+	return goal
 }
 
 // getDeadline returns the age by which parents must deliver a frame.

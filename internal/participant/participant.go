@@ -196,10 +196,10 @@ func (p *Participant) advanceNetwork(now timeline.Instant, goal playout.Goal) ti
 }
 
 // Submit sends request to floor control, repeats it until Output.HandleAnswer reports its outcome, and
-// returns the sequence number that the answer will have. An answer to a quiz gets the playout position as its Time.
+// returns the sequence number that the answer will have. An answer to a quiz gets Player.GetAnswerPosition as its Time.
 func (p *Participant) Submit(now timeline.Instant, request class.Request) (sequence uint32, err error) {
 	if request.Kind == class.RequestAnswerQuiz {
-		request.Time = p.player.GetPosition()
+		request.Time = p.player.GetAnswerPosition()
 		p.hasEarlyAnswer = p.hasEarlyAnswer || request.Time == 0
 	}
 	p.requestUpdate()

@@ -195,6 +195,7 @@ func (p *Player) Advance(now timeline.Instant, classNow timeline.ClassTime, goal
 
 	p.advanceTeacher(now, elapsed)
 	p.gate.applyEvents(now, p.position)
+	p.measureQuizLag()
 	for slot := range class.Slot(class.SlotCount) {
 		if slot != class.TeacherSlot {
 			p.advanceVoice(now, slot, elapsed)
@@ -228,7 +229,7 @@ func (p *Player) advanceTeacher(now timeline.Instant, elapsed time.Duration) {
 	p.chooseStart(now)
 	p.advanceVoice(now, class.TeacherSlot, elapsed)
 	if teacher.state == voiceIdle {
-		p.position = max(p.position, p.lead.position)
+		p.position = max(p.position, p.lead.position.Add(-p.getEventLag()), 1)
 	} else {
 		p.position = max(p.position, teacher.position)
 	}
@@ -287,7 +288,8 @@ func (p *Player) getWait() time.Duration {
 			includeDue(&v.cursor, picture.frames.Front().Capture)
 		}
 	}
-	if due, hasEvent := p.gate.getNextEventTime(); hasEvent && !isCoalescing && !p.voices[class.TeacherSlot].isStalled() {
+	mayHoldEvents := p.voices[class.TeacherSlot].isStalled() || p.getEventLag() > 0
+	if due, hasEvent := p.gate.getNextEventTime(); hasEvent && !isCoalescing && !mayHoldEvents {
 		includeDue(&cursor{p.position, p.lead.rate, p.lead.spacingError}, due)
 	}
 	return wait
