@@ -693,10 +693,14 @@ Decisions:
 - [K339: Without a quorum, a reconnecting encoder took over a colleague's lesson](k339-encoder-guesses-its-lesson.md)
 - [K340: An encoder that reconnected after its lesson's end started the next one 50 minutes early](k340-encoder-starts-the-next-lesson.md)
 - [K341: A tablet that reloaded while its encoder reconnected wrote on the next teacher's board](k341-tablet-reloads-during-a-reconnection.md)
+- [K342: The library loaded its files only from the gateway that it was imported from](k342-library-files-ignore-the-fallback.md)
 - [K343: Students who left a full relay lacked events](k343-events-at-departure.md)
+- [K344: An embedding site's `mute` missed the sound of a rewind](k344-mute-misses-a-rewind.md)
+- [K345: After an encoder dies, its class stays live for 20 s (open)](k345-dead-encoder-stays-live.md)
 - [K346: An encoder that was started for the next lesson entered the previous one](k346-encoder-enters-the-previous-lesson.md)
 - [K348: Writing hid the teacher's video if that was published over 300 ms after its capture](k348-writing-hides-late-video.md)
 - [K350: Speech from before a consent, or from a mute, was played if it was published late](k350-late-speech-from-a-mute.md)
 - [K352: A replay's file whose read timed out was an internal error](k352-timeout-of-a-replay-is-an-internal-error.md)
 - [K349: A student who waited at a full relay got less than a quiz's duration](k349-waiting-student-quiz.md)
+- [K347: Nobody could join an embedded page where Firefox refuses it storage](k347-join-needs-storage.md)
 - [Runs and details that left the manual after 4a4d6b9f](manual-details-4a4d6b9f.md)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/config"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 )
 
 func TestWHIPStreamThatReachesNoCoreHasAProblem(t *testing.T) { checkCutOffEncoder(t, true) }
@@ -57,4 +59,24 @@ func checkCutOffEncoder(t *testing.T, reachesCoreFirst bool) {
 		requireSuccess(t, cluster.StartNode(core.ID))
 	}
 	waitForProblems()
+}
+
+func TestClassIsAwaySoonAfterItsEncoderDies(t *testing.T) {
+	t.Parallel()
+	// The documented 5 s, and a margin for the core's claim.
+	const awayTimeout = 7 * time.Second
+	ctx, cluster, issueToken := startEmptyClass(t)
+	peer := newPeer(t)
+	audio := requireValue(peer.AddTransceiverFromKind(webrtc.RTPCodecTypeAudio))
+	negotiateSession(t, peer, cluster.GetGatewayURL("")+api.WHIPPath, issueToken(auth.RoleTeacher, "teacher"))
+	getState := func() string { return requireValue(cluster.GetAdminClient().GetClassInfo(ctx, className)).State }
+	waitUntil(t, "the class is live", func() bool { return getState() == api.StateLive })
+	// Closing the peer would send a DTLS alert, which a dead encoder does not.
+	requireSuccess(t, audio.Sender().Transport().ICETransport().Stop())
+	time.Sleep(awayTimeout)
+	var err error
+	if state := getState(); state != api.StateAway {
+		err = fmt.Errorf("%v after the encoder's death the state is %s, expected %s", awayTimeout, state, api.StateAway)
+	}
+	knownbug.ExpectFailure(t, "K345", err)
 }

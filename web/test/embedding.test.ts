@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { spawnSync } from "node:child_process";
 import { once } from "node:events";
 import { appendFileSync, readFileSync, writeFileSync } from "node:fs";
-import { createServer } from "node:http";
+import { createServer, get } from "node:http";
 import type { AddressInfo } from "node:net";
 import { join, resolve } from "node:path";
 import { test } from "node:test";
@@ -171,6 +171,42 @@ test("another site", browserTestOptions, async (t) => {
     await page.close();
   });
 
+  await t.test("mutes the WHEP page", async () => {
+    const page = await fixture.browser.newPage();
+    await page.addInitScript("delete self.VideoDecoder");
+    await embedPage(site, "student", "", page);
+    await waitUntilState(page, { screen: "lobby" });
+    await page.click("button");
+    assert.equal(await runCommand(page, "join"), "ok");
+    await waitUntilState(page, { classState: "live", isMuted: false });
+    const players = page.frameLocator("iframe").locator(".room > audio:not([loop])");
+    await players.first().waitFor({ state: "attached" });
+    for (const isMuted of [true, false]) {
+      assert.equal(await runCommand(page, isMuted ? "mute" : "unmute"), "ok");
+      await waitUntilState(page, { isMuted });
+      const values = await players.evaluateAll((elements: HTMLAudioElement[]) => elements.map(({ muted }) => muted));
+      assert.deepEqual(new Set(values), new Set([isMuted]));
+    }
+    await page.close();
+  });
+
+  await t.test("joins in a browser that refuses the iframe all storage", async () => {
+    const page = await fixture.browser.newPage();
+    await page.addInitScript(`{
+      const refuse = function () { throw new DOMException("The operation is insecure.", "SecurityError"); };
+      self.BroadcastChannel = refuse;
+      for (const name of ["localStorage", "sessionStorage"]) Object.defineProperty(self, name, { get: refuse });
+      Object.defineProperty(navigator, "serviceWorker", { get: refuse });
+    }`);
+    await embedPage(site, "student", "", page);
+    await waitUntilState(page, { screen: "lobby" });
+    await page.click("button");
+    assert.equal(await runCommand(page, "join"), "ok");
+    await waitUntilState(page, { classState: "live" });
+    assert.equal(await runCommand(page, "leave"), "ok");
+    await page.close();
+  });
+
   await t.test("keeps its session after a request of the wrong shape", async () => {
     const page = await fixture.browser.newPage();
     await page.goto(otherSite);
@@ -208,6 +244,34 @@ test("another site", browserTestOptions, async (t) => {
     await page.waitForFunction('events.includes("draw")');
     await page.close();
   });
+
+  for (const fault of ["refuses connections", "hangs"]) {
+    await t.test(`loads the library's files from a fallback if its gateway ${fault} before the tap`, async (t) => {
+      let hasFailed = false;
+      const proxy = createServer((request, response) => {
+        if (hasFailed) return;
+        get(cluster.gateway_url + request.url, { headers: request.headers }, (reply) =>
+          reply.pipe(response.writeHead(reply.statusCode ?? 502, reply.headers)),
+        );
+      });
+      await once(proxy.listen(0, "127.0.0.1"), "listening");
+      const closeProxy = () => proxy.close().closeAllConnections();
+      t.after(closeProxy);
+      const gatewayUrl = `http://127.0.0.1:${(proxy.address() as AddressInfo).port}`;
+      const token = cluster.issueToken("student", "layla", "Layla");
+      const options = JSON.stringify({ gatewayUrl, fallbackGatewayUrls: [cluster.gateway_url], token });
+      const page = await fixture.browser.newPage();
+      await page.goto(otherSite);
+      await page.evaluate(`import("${gatewayUrl}/classroom.js").then(({ joinClass }) => {
+        document.querySelector("button").onclick = () => joinClass({ ...${options}, handleEvent: ({ type }) => events.push(type) });
+      })`);
+      hasFailed = true;
+      if (fault !== "hangs") closeProxy();
+      await page.click("button");
+      await page.waitForFunction('events.includes("board")');
+      await page.close();
+    });
+  }
 
   await t.test("checks its code against the library's type declarations", async () => {
     const declarations = await (await fetch(`${cluster.gateway_url}/classroom.d.ts`)).text();

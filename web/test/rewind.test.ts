@@ -33,8 +33,12 @@ test("a rewind during a screen share", browserTestOptions, async (t) => {
   const fixture = await Fixture.start(t);
   const readManifest = async () =>
     (await fixture.cluster.requestAsAdmin("GET", `/v1/classes/${fixture.className}/recording`)).json();
+  const student = await fixture.openLobby("student", "student");
+  await student.page.evaluate(`window.mediaActions = {};
+    void (navigator.mediaSession.setActionHandler = (action, handler) => (mediaActions[action] = handler))`);
+  // The recording starts with the teacher, and the first subtest needs one of under 12 s.
   const teacher = await fixture.enterClass("teacher", "teacher", { voice: "teacher", isUnobserved: true });
-  const student = await fixture.enterClass("student", "student");
+  await student.joinClass();
   await teacher.page.evaluate(() => {
     const canvas = Object.assign(document.createElement("canvas"), { width: 640, height: 360 });
     const context = canvas.getContext("2d") as CanvasRenderingContext2D;
@@ -64,6 +68,21 @@ test("a rewind during a screen share", browserTestOptions, async (t) => {
     await student.page.waitForTimeout(1500);
     await student.clickButton("Go live");
     await waitUntilScreen(student, 2);
+  });
+
+  await t.test("is muted by the media notification, before or after its start", async () => {
+    const waitUntilMuted = (isMuted: boolean) =>
+      waitUntil(`muted is ${isMuted}`, () => student.page.evaluate(`probe.replayElements.at(-1).muted === ${isMuted}`));
+    await student.page.evaluate("mediaActions.pause()");
+    await student.clickButton("Back 30 s");
+    await student.clickButton("Pause");
+    await waitUntilMuted(true);
+    await student.page.evaluate("mediaActions.play()");
+    await waitUntilMuted(false);
+    await student.page.evaluate("mediaActions.pause()");
+    await waitUntilMuted(true);
+    await student.page.evaluate("mediaActions.play()");
+    await student.clickButton("Go live");
   });
 
   await t.test("does not set the start of the replay, whose buttons take repeated taps", async () => {

@@ -44,6 +44,18 @@ export function getGatewayUrl(path: string): URL {
   return new URL(path, globalThis.classroomAssets?.baseUrl ?? import.meta.url);
 }
 
+/** The directory of the library's files, if that can be another than this script's. The built-in page does not use it. */
+let libraryBaseUrl: Promise<URL> | undefined;
+
+export function setLibraryBaseUrl(url: Promise<URL> | undefined): void {
+  libraryBaseUrl = url;
+}
+
+/** Like `getGatewayUrl`, but follows the library to a fallback gateway. */
+export async function resolveGatewayUrl(path: string): Promise<URL> {
+  return libraryBaseUrl ? new URL(path, await libraryBaseUrl) : getGatewayUrl(path);
+}
+
 async function loadFromCdn(source: AssetSource, path: string): Promise<string> {
   const blob = source.cdnUrl && (await fetchFromCdn(source.cdnUrl, path));
   if (blob) return URL.createObjectURL(blob);
@@ -54,7 +66,7 @@ async function loadFromCdn(source: AssetSource, path: string): Promise<string> {
 /** Resolves with the URL of a verified copy from the CDN, or else with the gateway's URL. */
 export function loadAssetPath(path: string): Promise<string> {
   const source = globalThis.classroomAssets;
-  if (source === undefined) return Promise.resolve(getGatewayUrl(path).href);
+  if (source === undefined) return resolveGatewayUrl(path).then(({ href }) => href);
   source.loadedUrls[path] ??= loadFromCdn(source, path);
   return source.loadedUrls[path];
 }

@@ -1,6 +1,6 @@
 /** The download of the WebAssembly client, which is most of a first visit. */
 
-import { getAssetPath, getGatewayUrl } from "./assets";
+import { getAssetPath, getGatewayUrl, resolveGatewayUrl } from "./assets";
 import { CDN_IDLE_TIMEOUT_MS, readChunks, verifyAsset } from "./cdn";
 
 /**
@@ -71,7 +71,7 @@ export class ModuleDownload {
     if (request instanceof Blob) return request;
     this.#startMs = request?.startMs ?? this.#startMs;
     const path = getAssetPath("classroom.wasm");
-    const url = getGatewayUrl(path);
+    const url = await resolveGatewayUrl(path);
     if (!request?.isFromCdn) return this.#readBody(request?.response ?? fetch(url), GATEWAY_IDLE_TIMEOUT_MS);
     try {
       const bytes = await this.#readBody(request.response, CDN_IDLE_TIMEOUT_MS);

@@ -62,6 +62,15 @@ interface PendingRequest {
   reject(error: Error): void;
 }
 
+/** Returns undefined where the browser refuses storage, as Firefox can in another site's iframe. */
+function openBroadcastChannel(name: string): BroadcastChannel | undefined {
+  try {
+    return new BroadcastChannel(name);
+  } catch {
+    return undefined;
+  }
+}
+
 /** The main thread's handle of the participant, which runs in a worker. `joinClass` creates it. */
 export class Session {
   /** An unsigned 64-bit integer in decimal, which grows with each join. */
@@ -85,7 +94,7 @@ export class Session {
   readonly #worker: Worker;
   readonly #audio: AudioGraph;
   /** Tells this browser's other tabs of a new session at once, whatever the state of their connections. */
-  readonly #tabChannel: BroadcastChannel;
+  readonly #tabChannel: BroadcastChannel | undefined;
   readonly #carrier: Carrier;
   /** A request is keyed by its call ID until the worker has assigned its sequence number. */
   readonly #requestsByCallId = new Map<number, PendingRequest>();
@@ -140,13 +149,13 @@ export class Session {
     worker.onmessage = ({ data }: MessageEvent<Report[]>) => {
       for (const report of data) board.handleEvent(report);
     };
-    this.#tabChannel = new BroadcastChannel(
+    this.#tabChannel = openBroadcastChannel(
       JSON.stringify([config.classId, config.startUnixSeconds, config.role, config.user]),
     );
-    this.#tabChannel.onmessage = ({ data }: MessageEvent<string>) => {
+    this.#tabChannel?.addEventListener("message", ({ data }: MessageEvent<string>) => {
       if (BigInt(data) > BigInt(config.session)) this.#handleReport({ type: "ended", reason: "replaced" });
-    };
-    this.#tabChannel.postMessage(config.session);
+    });
+    this.#tabChannel?.postMessage(config.session);
     // Listeners wait for a missing frame of the teacher, so a teacher without a microphone sends silence.
     if (this.role === "teacher") this.setMicrophone(undefined);
   }
@@ -288,7 +297,7 @@ export class Session {
     this.#isClosed = true;
     this.setCamera(undefined);
     this.setScreen(undefined);
-    this.#tabChannel.close();
+    this.#tabChannel?.close();
     this.#postCommand({ type: "close" });
     for (const resolve of this.#historyReaders) resolve(undefined);
     for (const request of [...this.#requestsByCallId.values(), ...this.#requestsBySequence.values()]) {

@@ -1,12 +1,13 @@
 /** Starts a session. The download, the join request and the first handshake overlap (journal/phone-join.md). */
 
 import { type Command, EARLY_CONNECTION_ID } from "../shared/messages";
-import { getAssetPath, getGatewayUrl, loadAssetUrl, prefetchAssets } from "./assets";
+import { getAssetPath, loadAssetUrl, prefetchAssets, resolveGatewayUrl, setLibraryBaseUrl } from "./assets";
 import { AudioGraph } from "./audio";
 import { type BackgroundStart, beginBackgroundStart } from "./background-start";
 import { Carrier } from "./carrier";
 import { getSupport } from "./devices";
-import { type Admission, JoinError, requestAdmission } from "./join";
+import { type Gateways, listGatewayUrls, selectGateway } from "./gateways";
+import { type Admission, getApiUrl, JoinError, requestAdmission } from "./join";
 import { ModuleDownload, type ModuleSource } from "./module-download";
 import { type JoinOptions, Session } from "./session";
 
@@ -59,7 +60,18 @@ class Preparation {
 
 /** A browser with an AudioDecoder needs opus.js only if that lacks the codec, so it is not downloaded in advance there. */
 async function getOpusUrl(): Promise<string> {
-  return "AudioDecoder" in globalThis ? getGatewayUrl(getAssetPath("opus.js")).href : loadAssetUrl("opus.js");
+  return "AudioDecoder" in globalThis
+    ? (await resolveGatewayUrl(getAssetPath("opus.js"))).href
+    : loadAssetUrl("opus.js");
+}
+
+/** Selects the source of the library's files, if this script was imported from one of `gateways`. That one is asked first. */
+function selectLibraryBaseUrl(gateways: Gateways): Promise<URL> | undefined {
+  if (globalThis.classroomAssets !== undefined) return undefined;
+  const getBaseUrl = (gatewayUrl: string | URL) => getApiUrl(gatewayUrl, "/");
+  const fallbackGatewayUrls = listGatewayUrls(gateways);
+  const gatewayUrl = fallbackGatewayUrls.find((url) => getBaseUrl(url).href === new URL(".", import.meta.url).href);
+  return gatewayUrl ? selectGateway({ gatewayUrl, fallbackGatewayUrls }, false).then(getBaseUrl) : undefined;
 }
 
 /** The preparation that the next `joinClass` takes. */
@@ -128,13 +140,15 @@ async function dialEarly(
 
 /**
  * Joins a class. Call it from a user gesture: without one the AudioContext stays suspended, and the
- * session can neither play nor send. It loads its other files from the directory of this script.
+ * session can neither play nor send. It loads its other files from the directory of this script, or from a fallback
+ * gateway if that directory is a gateway that does not answer.
  */
 export async function joinClass(options: JoinOptions): Promise<Session> {
   if (!getSupport().canJoin) {
     throw new JoinError("unsupported", "this browser lacks encoded transforms, AudioWorklet or VideoDecoder");
   }
   const { handleProgress, video = { layerCount: 3, students: true } } = options;
+  if (sparePreparation === undefined) setLibraryBaseUrl(selectLibraryBaseUrl(options));
   const preparation = sparePreparation ?? new Preparation();
   sparePreparation = undefined;
   if (handleProgress !== undefined) preparation.download.observeProgress(handleProgress);

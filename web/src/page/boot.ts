@@ -21,13 +21,22 @@ const parameters = new URLSearchParams(location.hash.slice(1));
 const token = parameters.get("token");
 const link = token && !Number(parameters.get("recording")) ? parseLink(token) : undefined;
 // A service worker has the assets, or takes them from the CDN itself.
-const hasServiceWorker = Boolean(navigator.serviceWorker?.controller);
+const hasServiceWorker = detectServiceWorker();
 globalThis.classroomAssets = {
   baseUrl: location.href,
   cdnUrl: hasServiceWorker ? undefined : dataset.assetBase,
   loadedUrls: {},
 };
 if (dataset.color) style.setProperty("--accent", dataset.color);
+
+function detectServiceWorker(): boolean {
+  try {
+    return Boolean(navigator.serviceWorker?.controller);
+  } catch {
+    // The browser refuses this document storage.
+    return false;
+  }
+}
 
 function requestTranslation(): void {
   const paths = dataset.translations?.split(" ") ?? [];

@@ -37,6 +37,24 @@ function createSilence(): Blob {
 }
 
 /**
+ * Offers the commands "mute" and "unmute", and returns the function that runs them. `applyMute` gets each new value of
+ * `room.isOutputMuted`.
+ */
+export function offerOutputMute(room: Room, applyMute: (isMuted: boolean) => void): (isMuted: boolean) => void {
+  const setMuted = (isMuted: boolean) => {
+    room.isOutputMuted = isMuted;
+    reportState({ isMuted });
+    const action = { label: getString("notice.resumeAudio"), handleClick: () => setMuted(false) };
+    if (isMuted) room.notices.show("paused", getString("notice.outputPaused"), action);
+    else room.notices.hide("paused");
+    applyMute(isMuted);
+  };
+  offerCommands({ mute: () => setMuted(true), unmute: () => setMuted(false) });
+  reportState({ isMuted: false });
+  return setMuted;
+}
+
+/**
  * Shows the class in the phone's media notification until the room closes, and restarts the sound after a call.
  *
  * A phone gives that notification, audio focus and background time only to a media element. The class's sound stays in its
@@ -46,29 +64,18 @@ export function startMediaSession(session: Session, room: Room): void {
   const { mediaSession } = navigator;
   const { signal } = room;
   const element = createElement("audio", { loop: "", src: URL.createObjectURL(createSilence()) });
-  let isPaused = false;
   const restartOutput = () => {
-    if (isPaused) return;
+    if (room.isOutputMuted) return;
     // The room offers a button if the browser refuses these without a tap.
     session.resumeAudio().catch(() => {});
     element.play().catch(() => {});
   };
-  const setPaused = (shouldPause: boolean) => {
-    isPaused = shouldPause;
+  const setPaused = offerOutputMute(room, (isPaused) => {
     session.setOutputMuted(isPaused);
-    reportState({ isMuted: isPaused });
     if (mediaSession) mediaSession.playbackState = isPaused ? "paused" : "playing";
-    if (isPaused) {
-      element.pause();
-      const action = { label: getString("notice.resumeAudio"), handleClick: () => setPaused(false) };
-      room.notices.show("paused", getString("notice.outputPaused"), action);
-    } else {
-      room.notices.hide("paused");
-      restartOutput();
-    }
-  };
-  offerCommands({ mute: () => setPaused(true), unmute: () => setPaused(false) });
-  reportState({ isMuted: false });
+    if (isPaused) element.pause();
+    else restartOutput();
+  });
   // The system pauses the element during a call, and plays it again afterwards.
   element.addEventListener("play", restartOutput, { signal });
   document.addEventListener("visibilitychange", () => document.hidden || restartOutput(), { signal });

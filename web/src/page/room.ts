@@ -62,6 +62,8 @@ export class Room {
   slots: StageSlot[] = [];
   /** The slots that the teacher has muted. */
   mutedSlots: number[] = [];
+  /** Set while the embedding site or the media notification has muted the class. Every source of its sound must obey it. */
+  isOutputMuted = false;
   /** Whether this viewer sees the teacher's screen. */
   isScreenShared = false;
   /** Called at each change of `isScreenShared` and of the class's state. */

@@ -8,6 +8,7 @@ import { describeError } from "./errors";
 import { watchWaitingRoom } from "./lesson-watch";
 import { hasErrorCode, readClassInfo } from "./link";
 import { type Lobby, showMessage } from "./lobby";
+import { offerOutputMute } from "./phone";
 import { showPrompts } from "./prompts";
 import { manageReception } from "./reception";
 import { Room } from "./room";
@@ -48,6 +49,7 @@ export async function startWatching(lobby: Lobby): Promise<void> {
   room.notices.showMessage("watchOnly", getString("notice.watchOnly"));
   const handlePromptEvent = showPrompts(room);
   const players: HTMLAudioElement[] = [];
+  offerOutputMute(room, startPlayers);
 
   watchWaitingRoom(room);
 
@@ -62,6 +64,7 @@ export async function startWatching(lobby: Lobby): Promise<void> {
 
   function startPlayers(): void {
     room.notices.hide("audio");
+    for (const player of players) player.muted = room.isOutputMuted;
     Promise.all(players.map((player) => player.play())).catch((error: Error) => {
       if (error.name !== "NotAllowedError") return;
       room.notices.show("audio", getString("notice.audioPaused"), {

@@ -84,9 +84,10 @@ class SlotAudio {
   }
 
   /** Plays along with `leader` wherever this slot has frames. */
-  followElement({ currentTime, playbackRate, paused, readyState }: HTMLAudioElement): void {
+  followElement({ currentTime, playbackRate, paused, readyState, muted }: HTMLAudioElement): void {
     const { element } = this;
     const { buffered } = element;
+    element.muted = muted;
     const hasFrames = Array.from({ length: buffered.length }).some(
       (_, index) => buffered.start(index) <= currentTime && currentTime < buffered.end(index),
     );

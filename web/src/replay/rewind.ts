@@ -67,6 +67,7 @@ export class Rewind {
     room.controls.before(this.#controls.element);
     room.element.classList.add("is-behind");
     player.observers.push(() => this.#handleTick());
+    this.#applyMute();
     this.seekTo(start, backSeconds);
   }
 
@@ -121,9 +122,15 @@ export class Rewind {
     this.#progress.close();
   }
 
+  /** Runs at each tick, because the player can replace its element. */
+  #applyMute(): void {
+    this.#player.audio.element.muted = this.#host.room.isOutputMuted;
+  }
+
   #handleTick(): void {
     const [player, tail] = [this.#player, this.#tail];
     const { lastSegment, position } = player;
+    this.#applyMute();
     if (!this.#host.room.element.isConnected) this.close();
     if (!this.isBehind || lastSegment === undefined) return;
     const remainingSeconds = player.timeline.durationSeconds - position;

@@ -1,0 +1,15 @@
+# K342: The library loaded its files only from the gateway that it was imported from
+
+**Found by** an independent, model-run test of the clients and connectors.
+
+**Symptom.** With the manual's example, that gateway died or hung between the page's load and the tap. `joinClass` rejected at once, or after 60 s, although the fallback gateway was healthy.
+
+**Cause.** The worker, the worklet and the module came only from `import.meta.url`, and the join request waits for them.
+
+**Fix.** If the script's directory is one of the listed gateways, `joinClass` selects the source of these files with `selectGateway`, and asks that directory first. A copy on the academy's site and the built-in page load as before.
+
+**Cost.** One request for `/v1/health` precedes the download when there are fallbacks. A fallback that is selected while it runs another release fails the join with the error for a module of another size.
+
+**Limits.** The source is selected once for each `joinClass`. If it fails during the download, that call rejects and the next one selects again. `loadModule` knows no gateways, so a join still waits for a download that it began.
+
+**Test.** "loads the library's files from a fallback" in `embedding.test.ts`, for a gateway that refuses connections and one that hangs. Both fail without the fix. The finder's script passes.
