@@ -703,4 +703,7 @@ Decisions:
 - [K352: A replay's file whose read timed out was an internal error](k352-timeout-of-a-replay-is-an-internal-error.md)
 - [K349: A student who waited at a full relay got less than a quiz's duration](k349-waiting-student-quiz.md)
 - [K347: Nobody could join an embedded page where Firefox refuses it storage](k347-join-needs-storage.md)
+- [K353: After a restore, a deleted recording was final, empty and without a gap](k353-restored-record-of-a-deleted-recording.md)
+- [K354: Restoring a backup of 4a4d6b9f lost the captions](k354-restored-captions-of-format-1.md)
+- [K355: An erasure between two restores missed the classes of the second backup](k355-erasure-between-restores.md)
 - [Runs and details that left the manual after 4a4d6b9f](manual-details-4a4d6b9f.md)

@@ -14,15 +14,45 @@ import (
 
 // This file extends an erasure to the deleted classes, and to those from which a release without a ledger may have erased the student.
 // A restore can bring back their data. No store says any more which of them had the student, so one entry of the ledger lists many.
+// Another entry covers the classes that an earlier rollback has dropped, whose IDs are unknown.
 
-// allClassesID is the Route.ID of an entry of the kind erasureFromDeletedClasses, and the class of its Digest.
+// allClassesID is the Route.ID of an entry of the kind erasureFromDeletedClasses or erasureFromEarlierEpochs, and the class of its Digest.
 const allClassesID class.ID = 0
+
+// coversClass reports whether e, whose Route.ID is allClassesID, applies to the class of record.
+func (e *ledgerEntry) coversClass(record *directory.ClassRecord) bool {
+	route := record.Route
+	if e.Kind != erasureFromEarlierEpochs {
+		return slices.Contains(e.Classes, route.ID)
+	}
+	// A class without dates, or one that has ended in the erasure's log epoch or later, can be newer than the erasure.
+	isEarlier := route.StartUnixSeconds != 0 && route.StartUnixSeconds <= e.UnixSeconds &&
+		(!record.Ended || getEpochCutoff(route.LogEpoch).Generation <= e.Cutoff.Generation)
+	// A read would start the attendance of a lesson that has admitted nobody.
+	hasFiles := record.Ended || record.IsPlaced()
+	return isEarlier && hasFiles && route.Shard == e.Route.Shard && (e.Course == "" || e.Course == record.Schedule.Course)
+}
+
+// addEarlierEpochsToLedger adds an entry for each shard that has had a rollback. Its cutoff spares all data of the current log epoch.
+func (e *classErasure) addEarlierEpochsToLedger() (err error) {
+	g := e.gateway
+	for shard := range uint8(len(g.layout.Load().cluster.Floor.Shards)) {
+		route := link.ClassRoute{ID: allClassesID, Shard: shard}
+		if route.LogEpoch, _ = g.selectLogEpoch(route); route.LogEpoch != 0 {
+			err = errors.Join(err, g.erasures.addEntry(ledgerEntry{
+				Route: route, Digest: floor.ComputeUserDigest(allClassesID, e.user), Kind: erasureFromEarlierEpochs, Course: e.course,
+				Cutoff: getEpochCutoff(route.LogEpoch - 1), UnixSeconds: uint32(g.config.Clock.GetTime().Unix()),
+			}))
+		}
+	}
+	return err
+}
 
 // mayHaveUnlistedErasure reports whether an archived class has an audit record of an erasure, and the ledger none of the student from it.
 func (e *classErasure) mayHaveUnlistedErasure(ctx context.Context, report *floor.LifecycleReport) (bool, error) {
 	route := e.record.Route
 	digest := floor.ComputeUserDigest(route.ID, e.user)
-	if slices.ContainsFunc(e.gateway.listShardEntries(route.ID), func(entry ledgerEntry) bool { return entry.Digest == digest }) {
+	if slices.ContainsFunc(e.gateway.listShardEntries(&e.record), func(entry ledgerEntry) bool { return entry.Digest == digest }) {
 		return false, nil
 	}
 	for first := uint32(0); report.IsArchived && first < report.AuditCount; first += floor.AuditPageLength {
@@ -77,14 +107,22 @@ func (r *erasureRepeater) repeatInDeletedClasses(ctx context.Context, entries []
 	}
 	entriesByClass := map[link.ClassRoute][]ledgerEntry{}
 	for _, entry := range entries {
-		for _, id := range entry.Classes {
+		ids := entry.Classes
+		if entry.Kind == erasureFromEarlierEpochs {
+			for id, record := range records {
+				if entry.coversClass(&record) {
+					ids = append(ids, id)
+				}
+			}
+		}
+		for _, id := range ids {
 			if route := (link.ClassRoute{ID: id, Shard: entry.Route.Shard}); !records[id].IsDeleted {
 				entriesByClass[route] = append(entriesByClass[route], entry)
 			}
 		}
 	}
 	for route, classEntries := range entriesByClass {
-		if err := g.addRestoredClassEntries(ctx, records[route.ID].Name, route, classEntries); err != nil {
+		if err := g.addRestoredClassEntries(ctx, records[route.ID], route, classEntries); err != nil {
 			return err
 		}
 	}
@@ -96,7 +134,9 @@ func (r *erasureRepeater) repeatInDeletedClasses(ctx context.Context, entries []
 	return err
 }
 
-func (g *Gateway) addRestoredClassEntries(ctx context.Context, name string, route link.ClassRoute, entries []ledgerEntry) error {
+func (g *Gateway) addRestoredClassEntries(
+	ctx context.Context, record directory.ClassRecord, route link.ClassRoute, entries []ledgerEntry,
+) error {
 	ctx, cancel := context.WithTimeout(ctx, erasureTimeout)
 	defer cancel()
 	users, err := redaction.ListUsers(g.newFileReader(ctx, route))
@@ -104,13 +144,23 @@ func (g *Gateway) addRestoredClassEntries(ctx context.Context, name string, rout
 	for _, user := range users {
 		digest := floor.ComputeUserDigest(allClassesID, user)
 		for _, entry := range entries {
-			if entry.Digest == digest {
-				route.LogEpoch = entry.Route.LogEpoch
-				added = append(added, ledgerEntry{
-					Name: name, Route: route, Digest: floor.ComputeUserDigest(route.ID, user),
-					Cutoff: entry.Cutoff, UnixSeconds: entry.UnixSeconds,
-				})
+			if entry.Digest != digest {
+				continue
 			}
+			kind := erasureFromEndedClass
+			if entry.Kind == erasureFromEarlierEpochs && !record.Ended {
+				row, rowErr := redaction.FindRow(user, record.Route.StartUnixSeconds, g.newFileReader(ctx, route))
+				if err = errors.Join(err, rowErr); rowErr != nil || row.JoinedAt > entry.getClassTime(&record) {
+					continue
+				}
+				// The row can lack a later visit that is not reported yet, so only the cutoff separates the later data.
+				kind = erasureBeforeStart
+			}
+			route.LogEpoch = entry.Route.LogEpoch
+			added = append(added, ledgerEntry{
+				Name: record.Name, Route: route, Digest: floor.ComputeUserDigest(route.ID, user), Kind: kind,
+				Cutoff: entry.Cutoff, UnixSeconds: entry.UnixSeconds,
+			})
 		}
 	}
 	return errors.Join(err, g.erasures.addCopies(added))

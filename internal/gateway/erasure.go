@@ -80,11 +80,15 @@ func (g *Gateway) eraseStudent(ctx context.Context, request *http.Request) (any,
 		return nil, describeListError(err, query)
 	}
 	template.recorders = g.queryRole(ctx, config.RoleRecorder)
+	var ledgerErr error
+	if before == 0 {
+		ledgerErr = template.addEarlierEpochsToLedger()
+	}
 	page, startedAt := api.ErasurePage{Erased: []api.ClassReference{}, Pending: []api.PendingClass{}}, time.Now()
 	var listed []directory.ClassRecord
 	for batch := range slices.Chunk(records, erasureBatchLength) {
 		if time.Since(startedAt) > erasureDuration {
-			return page, template.addClassListToLedger(listed)
+			return page, errors.Join(ledgerErr, template.addClassListToLedger(listed))
 		}
 		listed = append(listed, g.eraseFromClasses(ctx, batch, template, &page)...)
 		page.NextBefore = batch[len(batch)-1].Route.ID
@@ -93,7 +97,7 @@ func (g *Gateway) eraseStudent(ctx context.Context, request *http.Request) (any,
 		page.NextBefore, page.Unconfirmed = 0, g.listUnconfirmedReplicas(ctx)
 		page.Pending = append(page.Pending, g.listUnreachedRecordings(ctx, template.recorders)...)
 	}
-	return page, template.addClassListToLedger(listed)
+	return page, errors.Join(ledgerErr, template.addClassListToLedger(listed))
 }
 
 // listUnreachedRecordings returns the recordings to which no record of the directory is known to lead.

@@ -37,6 +37,8 @@ const (
 	erasureOfName
 	// erasureFromDeletedClasses applies to those of ledgerEntry.Classes in which a restore brings the student back.
 	erasureFromDeletedClasses
+	// erasureFromEarlierEpochs applies to the classes of a shard that a rollback had dropped or reverted at the time of the erasure.
+	erasureFromEarlierEpochs
 )
 
 // isInDirectory reports whether the Route.Shard of an entry of kind k is floor.DirectoryGroup.
@@ -67,11 +69,16 @@ type ledgerEntry struct {
 	UnixSeconds uint32 `cbor:"9,keyasint,omitempty"`
 	// ClassEpoch is the class's log epoch at an erasure whose Kind.isInDirectory.
 	ClassEpoch link.LogEpoch `cbor:"10,keyasint,omitempty"`
+	// Course limits an erasureFromEarlierEpochs, unless it is empty.
+	Course string `cbor:"11,keyasint,omitempty"`
 }
 
 // getFileName identifies e regardless of its log epoch.
 func (e *ledgerEntry) getFileName() string {
 	classes := sha256.Sum256(fmt.Append(nil, e.Classes))
+	if e.Kind == erasureFromEarlierEpochs {
+		classes = sha256.Sum256(fmt.Appendf(nil, "%d/%s", e.Route.Shard, e.Course))
+	}
 	return fmt.Sprintf("%x-%d-%d-%d-%x%s", e.Digest, e.Kind, e.Cutoff.Generation, e.ClassEpoch, classes[:8], ledgerFileSuffix)
 }
 

@@ -1,11 +1,16 @@
 package gateway
 
 import (
+	"errors"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/floor/directory"
+	"zuhra.academy/classroom/internal/gateway/replay"
+	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/recording"
 )
 
@@ -22,5 +27,40 @@ func TestRecordingOfALostClassCanBePlayed(t *testing.T) {
 				t.Errorf("the state is %q and the error %v, expected the state %q", getRecordingState(&record), err, expected)
 			}
 		})
+	}
+}
+
+func TestManifestOfAReadyRecordingIsNeverEmpty(t *testing.T) {
+	content := recording.Summaries{0: {Segments: map[uint32]recording.SegmentSummary{7: {Flags: recording.HasAudio}}}}
+	for name, test := range map[string]struct {
+		milestones     directory.Milestones
+		stored         erasedClass
+		expectedStatus int
+	}{
+		"stored":                   {directory.MilestoneRecordingReady, erasedClass{summaries: content}, http.StatusOK},
+		"deleted after the backup": {directory.MilestoneRecordingReady, erasedClass{}, http.StatusNotFound},
+		"failing recorder":         {directory.MilestoneRecordingReady, erasedClass{searchError: "EIO"}, http.StatusServiceUnavailable},
+		"never had content":        {directory.MilestoneSettled, erasedClass{}, http.StatusOK},
+	} {
+		test.stored.record = directory.ClassRecord{
+			Route: link.ClassRoute{ID: 1}, Ended: true, Milestones: test.milestones, Schedule: directory.Schedule{IsRecorded: true},
+		}
+		stores := &erasureStores{classes: []erasedClass{test.stored}}
+		stores.recorders = replay.NewRecorders(stores, func() []link.NodeID { return []link.NodeID{ledgerRecorderID} })
+		library := replay.NewLibrary(stores.recorders, nil)
+		g := &Gateway{
+			config: Config{Directory: stores}, notes: newReadCache(maxNotesCacheSize), erasures: erasureLedger{directory: t.TempDir()},
+			getLibrary: func() *replay.Library { return library },
+		}
+		_, err := g.getManifest(t.Context(), httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/?id=1", nil))
+		status := http.StatusOK
+		if refusal, isRefused := errors.AsType[*api.Error](err); isRefused {
+			status = refusal.Status
+		} else if err != nil {
+			t.Fatal(err)
+		}
+		if status != test.expectedStatus {
+			t.Errorf("%s: status = %d with the error %v, expected %d", name, status, err, test.expectedStatus)
+		}
 	}
 }

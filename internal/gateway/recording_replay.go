@@ -83,7 +83,20 @@ func (g *Gateway) getManifest(ctx context.Context, request *http.Request) (any, 
 	if err == nil {
 		manifest.RecordingTimeline, err = g.getLibrary().ReadTimeline(ctx, record)
 	}
+	if err == nil && manifest.DurationSeconds == 0 && record.Milestones&floordirectory.MilestoneRecordingReady != 0 {
+		err = g.newMissingRecordingError(ctx, record)
+	}
 	return manifest, convertReplayError(err)
+}
+
+// newMissingRecordingError describes a recording whose timeline is empty, although it had content when it became ready.
+func (g *Gateway) newMissingRecordingError(ctx context.Context, record *floordirectory.ClassRecord) error {
+	if isStored, err := g.getLibrary().HasSegments(ctx, record.Route.ID); isStored || err != nil {
+		return cmp.Or(err, replay.ErrUnavailable)
+	}
+	return newError(http.StatusNotFound, api.CodeNotFound,
+		"no recorder has the recording of class %q with ID %d; it was deleted after a restored backup was taken, or every copy is lost",
+		record.Name, record.Route.ID)
 }
 
 // fileReply is a file of a recording. It is private, so that a proxy caches it only if it is configured to check each request.

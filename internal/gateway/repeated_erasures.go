@@ -87,7 +87,7 @@ func (r *erasureRepeater) repeatOutdatedEntries(ctx context.Context, epochs map[
 		switch entry.Kind {
 		case erasureFromEndedClass:
 			outdated[entry.Route.ID] = append(outdated[entry.Route.ID], repeated)
-		case erasureFromDeletedClasses:
+		case erasureFromDeletedClasses, erasureFromEarlierEpochs:
 			deletedClassEntries = append(deletedClassEntries, entry)
 		case erasureBeforeStart:
 			err = errors.Join(err, r.repeatBeforeCutoff(ctx, repeated))

@@ -26,14 +26,14 @@ func (g *Gateway) checkListedErasures(record *directory.ClassRecord) error {
 	return nil
 }
 
-// listShardEntries returns the entries that concern the files of the class id.
-func (g *Gateway) listShardEntries(id class.ID) (entries []ledgerEntry) {
+// listShardEntries returns the entries that concern the files of the class of record.
+func (g *Gateway) listShardEntries(record *directory.ClassRecord) (entries []ledgerEntry) {
 	for _, entry := range g.erasures.listClassEntries(allClassesID) {
-		if slices.Contains(entry.Classes, id) {
+		if entry.coversClass(record) {
 			entries = append(entries, entry)
 		}
 	}
-	for _, entry := range g.erasures.listClassEntries(id) {
+	for _, entry := range g.erasures.listClassEntries(record.Route.ID) {
 		if !entry.Kind.isInDirectory() {
 			entries = append(entries, entry)
 		}
@@ -61,7 +61,7 @@ func (g *Gateway) readStudentFile(
 	ctx context.Context, record directory.ClassRecord, file floor.FileID, description string,
 ) (data []byte, isErased func(class.UserID) bool, err error) {
 	// An entry that is confirmed during the read still applies to it, and the read reveals a new log epoch.
-	entries := g.listShardEntries(record.Route.ID)
+	entries := g.listShardEntries(&record)
 	if data, err = g.readFile(ctx, record, file, description); err != nil {
 		return nil, nil, err
 	}

@@ -40,7 +40,10 @@ func (b *fileBuilder) buildCaptions(ctx context.Context) (File, error) {
 	if !isComplete {
 		return File{}, cmp.Or(err, ErrUnavailable)
 	}
-	selection.Numbers = nil
+	// In the recordings' format 1, all captions have the number 0, so a successor can have that number too.
+	if key.Number != 0 {
+		selection.Numbers = nil
+	}
 	for offset := range uint32(maxLostRevisionCount) {
 		selection.Numbers = append(selection.Numbers, key.Number+1+offset)
 	}

@@ -58,3 +58,19 @@ func TestManifestAndFileAgreeOnTheCaptionsOfARestoredRecord(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoredRecordOfFormat1GetsTheSuccessorOfItsCaptions(t *testing.T) {
+	newCaptions := func(number uint32, text string) recording.Object {
+		return recording.NewObject(recording.Key{Class: 1, Track: recording.TrackCaptions, Number: number}, []byte(text))
+	}
+	for _, successor := range []recording.Object{newCaptions(0, "format 1"), newCaptions(2, "format 2")} {
+		mesh := &mockRecorder{objects: []recording.Object{successor}}
+		mesh.recorders = NewRecorders(mesh, func() []link.NodeID { return []link.NodeID{1} })
+		record := &floordirectory.ClassRecord{Route: link.ClassRoute{ID: 1}}
+		record.Recording.CaptionsPath = newCaptions(0, "removed").Path
+		file, err := NewLibrary(mesh.recorders, nil).ReadFile(t.Context(), record, api.FileCaptions)
+		if err != nil || !bytes.Equal(file.Data, newCaptionsFile(successor).Data) {
+			t.Errorf("the file is not %s, and has the error %v", successor.Path, err)
+		}
+	}
+}
