@@ -38,7 +38,8 @@ func (e *classErasure) addEarlierEpochsToLedger() (err error) {
 	g := e.gateway
 	for shard := range uint8(len(g.layout.Load().cluster.Floor.Shards)) {
 		route := link.ClassRoute{ID: allClassesID, Shard: shard}
-		if route.LogEpoch, _ = g.selectLogEpoch(route); route.LogEpoch != 0 {
+		route.LogEpoch, _ = g.selectLogEpoch(route)
+		if route.LogEpoch != 0 {
 			err = errors.Join(err, g.erasures.addEntry(ledgerEntry{
 				Route: route, Digest: floor.ComputeUserDigest(allClassesID, e.user), Kind: erasureFromEarlierEpochs, Course: e.course,
 				Cutoff: getEpochCutoff(route.LogEpoch - 1), UnixSeconds: uint32(g.config.Clock.GetTime().Unix()),

@@ -70,6 +70,8 @@ func runLedgerTest(t *testing.T, stored erasedClass, test func(*testing.T, *ledg
 	synctest.Test(t, func(t *testing.T) {
 		c.startGateways(t, library)
 		test(t, c)
+		// A copy of the ledger that is due now would race with the removal of its directory.
+		synctest.Wait()
 	})
 }
 
