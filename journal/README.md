@@ -706,4 +706,5 @@ Decisions:
 - [K353: After a restore, a deleted recording was final, empty and without a gap](k353-restored-record-of-a-deleted-recording.md)
 - [K354: Restoring a backup of 4a4d6b9f lost the captions](k354-restored-captions-of-format-1.md)
 - [K355: An erasure between two restores missed the classes of the second backup](k355-erasure-between-restores.md)
+- [K351: A relay's death in an outage of floor control lost visits without a mark](k351-visit-lost-with-its-relay.md)
 - [Runs and details that left the manual after 4a4d6b9f](manual-details-4a4d6b9f.md)

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/availability"
+	"zuhra.academy/classroom/internal/floor/replicated"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -122,6 +124,7 @@ func (a *Register) listUncoveredPeriods(end timeline.ClassTime) (periods []Inter
 		unreported := subtractIntervals(n.Unreported, future)
 		periods = appendLongPeriods(periods, unreported, MaxReportDelay)
 		periods = appendLatePeriods(periods, n.selectOverdue(unreported), 0)
+		periods = a.appendOutagePeriods(periods, unreported, end)
 	}
 	if !a.liveness.CountsLiveOnly || h.FirstThrough == 0 {
 		return periods
@@ -137,6 +140,23 @@ func (a *Register) listUncoveredPeriods(end timeline.ClassTime) (periods []Inter
 		}
 	}
 	return appendLatePeriods(periods, absent, maxCommitDelay)
+}
+
+// appendOutagePeriods appends the overdue intervals of unreported that overlap the ReportInterval before the last recovery from an
+// outage. A node that has died in an outage has lost the starts of visits, which MeasureUncertainTime cannot bound.
+func (a *Register) appendOutagePeriods(dst, unreported []Interval, end timeline.ClassTime) []Interval {
+	if !a.state.HasRules(replicated.RulesOfFormat9) {
+		return dst
+	}
+	recoveredAt := a.GetMeasuredPeriod().Start
+	outage := []Interval{{Start: recoveredAt.Add(-availability.ReportInterval), End: recoveredAt}}
+	for _, part := range unreported {
+		isOverdue := a.state.Head.Ended || end.Sub(part.Start) > MaxReportDelay
+		if isOverdue && measureOverlap(outage, part) > availability.MaxEntryInterval {
+			dst = append(dst, part)
+		}
+	}
+	return dst
 }
 
 // selectOverdue removes from union the time after each process's last report in which the next was not yet overdue.
