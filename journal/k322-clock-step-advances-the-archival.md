@@ -5,9 +5,11 @@ That [discards late visits](k105-erasure-discards-attendance.md).
 
 **Cause.** Each replica adopted the largest age of an end that any peer reported. Before K302, only the leader's clock could do this.
 
-**Fix.** A replica adopts only an age that a majority has reached. The leader also needs a majority's reported ages to be within 20 s of the 15 minutes. It does not advance those with its own clock.
+**Fix.** A replica adopts only an age that a majority has reached. The leader also needs a majority's reported ages to have reached the 15 minutes. It does not advance those with its own clock.
 
-**Cost.** If a replica restarts while so many are down that no majority has the age, the 15 minutes started again, until replicas stored their ages. A step of the leader's clock can still gain 20 s. K146 lists that, and `TestStepOfTheLeadersMonotonicClockLeavesAnEndedClassItsWholeLifetime` is expected to fail.
-Without those 20 s, every archival would be up to that much later than documented.
+**An incomplete first fix** accepted reported ages within 20 s of the 15 minutes, because they trail. A step of the leader's clock could gain those 20 s, which K146 listed.
 
-**Test.** `TestStepOfOneReplicasMonotonicClockDoesNotAdvanceTheArchival`. It was not run on real processes.
+**Cost.** The leader waits for a peer's next report, so an archival can come up to 20 s later than with that allowance. That includes the one after 30 s while memory is full.
+If a replica restarts while so many are down that no majority has the age, the 15 minutes started again, until replicas stored their ages.
+
+**Test.** `TestStepOfOneReplicasMonotonicClockDoesNotAdvanceTheArchival` steps each replica's clock in turn, and fails for the leader with the allowance. It was not run on real processes.

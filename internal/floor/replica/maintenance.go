@@ -19,8 +19,6 @@ const (
 	// measures it, stores it and tells its peers, so neither a change of leader nor a restart starts it again.
 	EndedClassLifetime    = 15 * time.Minute
 	archivalCheckInterval = 10 * time.Second
-	// maxPeerAgeLag is by how much a peer's reported age can trail: one check to see the end, and one since its report.
-	maxPeerAgeLag = 2 * archivalCheckInterval
 	// fullEndedClassLifetime applies while memory is full. It still covers the last reports of visits.
 	fullEndedClassLifetime = 2 * attendance.MaxReportDelay
 	// minRestartLifetime remains of a lifetime that a replica resumes from its disk, so that nodes with late reports can reconnect.
@@ -115,7 +113,7 @@ func (m *maintenance) proposeArchivals(now timeline.Instant, ended []class.ID) {
 	for _, id := range ended {
 		endTimes[id] = cmp.Or(m.endTimes[id], now)
 		age := now.Sub(endTimes[id])
-		if g.isCurrentLeader() && m.leaderTerm == g.appliedTerm && age >= lifetime && m.getMajorityAge(id, age)+maxPeerAgeLag >= lifetime {
+		if g.isCurrentLeader() && m.leaderTerm == g.appliedTerm && min(age, m.getMajorityAge(id, age)) >= lifetime {
 			batch.Archivals = append(batch.Archivals, id)
 		}
 	}

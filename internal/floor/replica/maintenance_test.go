@@ -76,10 +76,10 @@ func TestStepOfOneReplicasMonotonicClockDoesNotAdvanceTheArchival(t *testing.T) 
 			// A forward step of the clock equals a backward step of the stored instant.
 			endTimes := c.nodes[id].groups[0].maintenance.endTimes
 			endTimes[testRoute.ID] = endTimes[testRoute.ID].Add(-EndedClassLifetime)
-			if c.kernel.RunFor(archivalTime - c.kernel.GetTime() - 2*archivalCheckInterval); !isInMemory() {
+			if c.kernel.RunUntil(archivalTime - time.Second); !isInMemory() {
 				t.Error("the class is archived before EndedClassLifetime")
 			}
-			if c.kernel.RunFor(4 * archivalCheckInterval); isInMemory() {
+			if c.kernel.RunUntil(archivalTime + 2*archivalCheckInterval); isInMemory() {
 				t.Error("the class is still in memory after EndedClassLifetime")
 			}
 		})
