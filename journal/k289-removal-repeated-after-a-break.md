@@ -9,8 +9,14 @@ The student was removed for another minute.
 
 **Rejected.** Ignoring an old file altogether. That core can also be the one that starts the clock after a power loss.
 
-**Limit.** A removal is still repeated if the class had no teacher between the core's stop and the break, or after a recent outage of floor control. A core that starts an idle class without a quorum [repeats it too](k314-step-while-a-class-is-idle.md).
-In each case the core cannot tell the break from a step, and a removal must last at least a minute. It is a known issue: `TestRemovalIsNotRepeatedByACoreThatStoppedAsTheTeacherLeft` and
-`TestRemovalIsNotRepeatedAfterABreakThatEndsInAnOutage` are expected to fail. Shortening the hold once floor control has measured the break was not tried, because holds spread by heartbeats and only grow.
+**A core that stopped as the teacher left** still repeated the removal, because the class had not gone on after its file. Its hold now starts 4 s, the measurement's error, before the end of the time that floor control has measured.
+So it holds the removals that may still be in force, and no others.
 
-**Test.** `TestRemovalIsNotRepeatedByACoreThatWasDownDuringABreak`.
+**Failed attempt.** Treating that class as idle, which needs no hold for a difference within those 4 s. After a step of 1 s, the student then got 59 frames within the minute.
+
+**Limit.** A removal is still repeated after a recent outage of floor control. A core that starts an idle class without a quorum [repeats it too](k314-step-while-a-class-is-idle.md).
+The core cannot tell the break from a step then, and a removal must last at least a minute. It is a known issue: `TestRemovalIsNotRepeatedAfterABreakThatEndsInAnOutage` is expected to fail.
+Shortening the hold once floor control has measured the break was not tried, because holds spread by heartbeats and only grow.
+
+**Tests.** `TestRemovalIsNotRepeatedByACoreThatWasDownDuringABreak`, `TestRemovalIsNotRepeatedByACoreThatStoppedAsTheTeacherLeft`, and `TestRemovalKeepsItsMinuteThroughAStepWhileAnInterruptedCoreIsDown`, which the failed attempt fails.
+The last two ran in virtual time only.

@@ -45,16 +45,20 @@ type clockBounds struct {
 }
 
 // findRemovalHold returns the hold for a clock that had reached, and that the wall clock starts at start. The time in between may be a
-// step. That does not apply to what floor control has measured while the class may have been idle.
+// step. That does not apply to what floor control has measured. An interrupted class gets a hold even for a rest within
+// maxMeasurementError.
 func (b *clockBounds) findRemovalHold(reached, start timeline.ClassTime) class.RemovalHold {
 	mayHaveBeenIdle := !b.wasInterrupted || b.taughtThrough > b.stored.Add(maxUnsavedTime)
-	if mayHaveBeenIdle && b.measured.End != 0 && reached != 0 {
-		from := reached.Add(max(b.measured.End.Sub(max(b.measured.Start, reached)), 0))
+	from, isMeasured := reached, b.measured.End != 0 && reached != 0
+	if isMeasured {
+		from = reached.Add(max(b.measured.End.Sub(max(b.measured.Start, reached)), 0))
+	}
+	if mayHaveBeenIdle && isMeasured {
 		if start.Sub(from) > maxMeasurementError {
 			return class.NewRemovalHold(from, start)
 		}
 	} else if b.wasInterrupted || !b.hasFloorUpdate && reached != 0 {
-		return class.NewRemovalHold(reached, start)
+		return class.NewRemovalHold(max(reached, from.Add(-maxMeasurementError)), start)
 	}
 	return class.RemovalHold{}
 }

@@ -281,11 +281,30 @@ func TestRemovalIsNotRepeatedByACoreThatStoppedAsTheTeacherLeft(t *testing.T) {
 	c.join(link.RoleTeacher, "teacher", cleanLink)
 	c.RunFor(5 * time.Second)
 	student = c.join(link.RoleStudent, student.identity.User, cleanLink)
-	var err error
 	if c.RunFor(5 * time.Second); len(student.played) == 0 {
-		err = errors.New("the student hears nothing over two minutes after the removal")
+		t.Error("the student hears nothing over two minutes after the removal")
 	}
-	knownbug.ExpectFailure(t, "K289", err)
-	c.RunFor(class.RemovalDuration)
-	c.join(link.RoleStudent, student.identity.User, cleanLink).waitUntilPlaying()
+}
+
+func TestRemovalKeepsItsMinuteThroughAStepWhileAnInterruptedCoreIsDown(t *testing.T) {
+	for _, step := range []time.Duration{time.Second, 10 * time.Minute} {
+		t.Run(step.String(), func(t *testing.T) {
+			c, teacher, student := removeStudent(t)
+			removedAt := c.GetTime()
+			c.RunFor(2 * time.Second)
+			teacher.process.Kill()
+			c.processes[firstCore].Kill()
+			c.RunFor(10 * time.Second)
+			c.wallClockStep, c.floorClockStep = step, step
+			c.RunUntil(removedAt + 50*time.Second)
+			c.restartNodes(firstCore)
+			c.join(link.RoleTeacher, "teacher", cleanLink)
+			c.RunUntil(removedAt + class.RemovalDuration - 2*time.Second)
+			student = c.join(link.RoleStudent, student.identity.User, cleanLink)
+			c.RunUntil(removedAt + class.RemovalDuration - 200*time.Millisecond)
+			if err := student.findMediaDuringRemoval(); err != nil {
+				t.Error(err)
+			}
+		})
+	}
 }
