@@ -9,6 +9,11 @@ After a step back and its correction, the gap runs from the class's creation to 
 The rows are dated through `DatedPeriod`s, which map class times, and an outage has no class time.
 
 **Why it is open.** After a step, one wall time belongs to two periods, so a stored outage cannot be converted. A fix must store class times with each outage, and let the cores confirm one whose length is unknown. That changes the stored state and
-the rule that clears a mark, whose errors hide real gaps, as in [K275](k275-cleared-real-gap.md). No code was tried. With a core down for 30 s under the wrong clock, the gap covered that time in both directions.
+the rule that clears a mark, whose errors hide real gaps, as in [K275](k275-cleared-real-gap.md). With a core down for 30 s under the wrong clock, the gap covered that time in both directions.
+
+**Failed attempt.** Cores that are older than the class were allowed to confirm the outage of a step back. That removed this outage, and a power loss with a step back kept its gap. But the report still had a gap of 59 min 47 s, so the change was dropped.
+
+**A second cause** showed in that attempt: the forward step alone leaves those 59 min 47 s, without any correction. By the code, `ApplyCoreStatus` dates the start of a core's process by its uptime and the stepped clock.
+It stores the time from the core's previous status to that start as a silence, as if the core had restarted, and nothing removes it. A fix must also store which process sent the previous status.
 
 **Test.** `TestCorrectedClockStepLeavesNoGapOutsideTheLesson` is expected to fail.
