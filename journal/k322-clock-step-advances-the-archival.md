@@ -9,7 +9,7 @@ That [discards late visits](k105-erasure-discards-attendance.md).
 
 **An incomplete first fix** accepted reported ages within 20 s of the 15 minutes, because they trail. A step of the leader's clock could gain those 20 s, which K146 listed.
 
-**Cost.** The leader waits for a peer's next report, so an archival can come up to 20 s later than with that allowance. That includes the one after 30 s while memory is full.
+**Cost.** The leader waits for a peer's next report, and checks again when it arrives. So an archival can come about 10 s later than with that allowance.
 If a replica restarts while so many are down that no majority has the age, the 15 minutes started again, until replicas stored their ages.
 
 **Test.** `TestStepOfOneReplicasMonotonicClockDoesNotAdvanceTheArchival` steps each replica's clock in turn, and fails for the leader with the allowance. It was not run on real processes.

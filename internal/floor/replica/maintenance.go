@@ -35,6 +35,8 @@ type maintenance struct {
 	// endTimes holds the earliest instant at which this replica or a majority saw each ended class.
 	endTimes                    map[class.ID]timeline.Instant
 	nextArchivalCheck, nextTick timeline.Instant
+	// needsPeerAges is set if the last check found an archival due by this leader's clock alone. A peer's report then repeats it.
+	needsPeerAges bool
 	// storedAges is what the disk had at the start, until the first runTimers.
 	storedAges endAges
 	// coreStatuses go with the next tick.
@@ -57,7 +59,7 @@ func (m *maintenance) runTimers(now timeline.Instant) {
 	m.commitProbe.runTimers(now, g)
 	if g.isCurrentLeader() && m.leaderTerm != g.appliedTerm {
 		// The reports of visits that have waited for a leader precede the archival of their class.
-		m.leaderTerm, m.nextArchivalCheck = g.appliedTerm, now.Add(archivalCheckInterval)
+		m.leaderTerm, m.nextArchivalCheck, m.needsPeerAges = g.appliedTerm, now.Add(archivalCheckInterval), false
 	}
 	if g.isCurrentLeader() && now >= m.nextTick {
 		m.nextTick = now.Add(availability.TickInterval)
@@ -110,10 +112,15 @@ func (m *maintenance) proposeArchivals(now timeline.Instant, ended []class.ID) {
 	}
 	var batch floor.Batch
 	endTimes := make(map[class.ID]timeline.Instant)
+	m.needsPeerAges = false
 	for _, id := range ended {
 		endTimes[id] = cmp.Or(m.endTimes[id], now)
 		age := now.Sub(endTimes[id])
-		if g.isCurrentLeader() && m.leaderTerm == g.appliedTerm && min(age, m.getMajorityAge(id, age)) >= lifetime {
+		switch {
+		case !g.isCurrentLeader() || m.leaderTerm != g.appliedTerm || age < lifetime:
+		case m.getMajorityAge(id, age) < lifetime:
+			m.needsPeerAges = true
+		default:
 			batch.Archivals = append(batch.Archivals, id)
 		}
 	}
@@ -190,6 +197,9 @@ func (m *maintenance) getMajorityAge(id class.ID, ownAge time.Duration) time.Dur
 func (m *maintenance) handleEndAges(now timeline.Instant, peer link.NodeID, received *endAges) {
 	if received.LogEpoch != floor.GetLogEpoch(m.group.hardState.GetTerm()) {
 		return
+	}
+	if m.needsPeerAges {
+		m.nextArchivalCheck = now
 	}
 	if m.peerAges == nil {
 		m.peerAges = map[link.NodeID]peerEndAges{}
