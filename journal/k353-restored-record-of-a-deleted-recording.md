@@ -10,7 +10,7 @@
 
 **Rejected.** Marking the record as deleted: a gateway cannot tell a deletion from lost disks, and recorders would then remove the objects that an operator copies back.
 
-**Limits.** `recording list` and a course's page show the stored setting, `published`, until the class is deleted again, and `status` does not name it. A recording that was not ready at the backup is captured again, with gaps.
+**Still open** (`TestRecordingThatNoRecorderHasIsNotListedAsPublished`)**.** A list would need a query to the recorders for each class, which was not tried. `recording list` and a course's page show the stored setting, `published`, until the class is deleted again, and `status` does not name it. A recording that was not ready at the backup is captured again, with gaps.
 
 **Cost.** One more query to the recorders for each such request.
 

@@ -12,7 +12,7 @@ decides, as in [K281](k281-repetition-erases-later-data.md), because a row can l
 
 **Rejected.** A range of unknown class IDs misses a lesson of the timetable that the older backup has as a future one.
 
-**Limits.** To spare later data, the entry skips a `lost-ID` class, which has no dates, and a class that the second restore makes run again if it ends before any gateway has searched it. In a class that runs again, it leaves the recording.
+**Still open** (`TestErasureBetweenRestoresReachesALostClass`)**.** To spare later data, the entry skips a `lost-ID` class, which has no dates, and a class that the second restore makes run again if it ends before any gateway has searched it. In a class that runs again, it leaves the recording.
 The erasure has then named that recording as pending, and failed. Another `student erase` reaches them all.
 
 **Cost.** One file for each shard and erased student, once the cluster has had a rollback. After each later rollback, every gateway reads the files of the earlier classes once.

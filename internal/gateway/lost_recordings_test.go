@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"net/http/httptest"
@@ -8,8 +9,10 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/gateway/replay"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/recording"
 )
@@ -30,6 +33,34 @@ func TestRecordingOfALostClassCanBePlayed(t *testing.T) {
 	}
 }
 
+func newGatewayWithRecording(t *testing.T, stored erasedClass, milestones directory.Milestones) *Gateway {
+	stored.record = directory.ClassRecord{
+		Route: link.ClassRoute{ID: 1}, Ended: true, Milestones: milestones, Schedule: directory.Schedule{IsRecorded: true},
+	}
+	stores := &erasureStores{classes: []erasedClass{stored}}
+	stores.recorders = replay.NewRecorders(stores, func() []link.NodeID { return []link.NodeID{ledgerRecorderID} })
+	library := replay.NewLibrary(stores.recorders, nil)
+	return &Gateway{
+		config: Config{Directory: stores}, notes: newReadCache(maxNotesCacheSize), erasures: erasureLedger{directory: t.TempDir()},
+		getLibrary: func() *replay.Library { return library },
+	}
+}
+
+func TestRecordingThatNoRecorderHasIsNotListedAsPublished(t *testing.T) {
+	g := newGatewayWithRecording(t, erasedClass{}, directory.MilestoneRecordingReady)
+	ctx := context.WithValue(t.Context(), claimsKey{}, auth.Claims{Role: auth.RoleAdmin})
+	reply := requireValue(g.listEndedClasses(ctx, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil)))
+	page, _ := reply.(api.EndedClassPage)
+	if len(page.Classes) != 1 {
+		t.Fatalf("reply = %+v, expected one class", reply)
+	}
+	var err error
+	if page.Classes[0].Recording == api.RecordingPublished {
+		err = errors.New("the recording is listed as published")
+	}
+	knownbug.ExpectFailure(t, "K353", err)
+}
+
 func TestManifestOfAReadyRecordingIsNeverEmpty(t *testing.T) {
 	content := recording.Summaries{0: {Segments: map[uint32]recording.SegmentSummary{7: {Flags: recording.HasAudio}}}}
 	for name, test := range map[string]struct {
@@ -42,16 +73,7 @@ func TestManifestOfAReadyRecordingIsNeverEmpty(t *testing.T) {
 		"failing recorder":         {directory.MilestoneRecordingReady, erasedClass{searchError: "EIO"}, http.StatusServiceUnavailable},
 		"never had content":        {directory.MilestoneSettled, erasedClass{}, http.StatusOK},
 	} {
-		test.stored.record = directory.ClassRecord{
-			Route: link.ClassRoute{ID: 1}, Ended: true, Milestones: test.milestones, Schedule: directory.Schedule{IsRecorded: true},
-		}
-		stores := &erasureStores{classes: []erasedClass{test.stored}}
-		stores.recorders = replay.NewRecorders(stores, func() []link.NodeID { return []link.NodeID{ledgerRecorderID} })
-		library := replay.NewLibrary(stores.recorders, nil)
-		g := &Gateway{
-			config: Config{Directory: stores}, notes: newReadCache(maxNotesCacheSize), erasures: erasureLedger{directory: t.TempDir()},
-			getLibrary: func() *replay.Library { return library },
-		}
+		g := newGatewayWithRecording(t, test.stored, test.milestones)
 		_, err := g.getManifest(t.Context(), httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/?id=1", nil))
 		status := http.StatusOK
 		if refusal, isRefused := errors.AsType[*api.Error](err); isRefused {

@@ -72,7 +72,9 @@ func TestErasureBetweenRestoresReachesOnlyEarlierDataOfTheSecondBackup(t *testin
 		"later class, wrong clock":   {user: "u1", change: func(c *erasedClass) { c.record.Route.LogEpoch = erasureEpoch }},
 		"running class":              {user: "u1", expectsErasure: true, change: func(c *erasedClass) { c.record.Ended = false }},
 		"running class, later visit": {user: "u1", change: func(c *erasedClass) { c.record.Ended, c.hasReturned = false, true }},
-		"class without dates":        {user: "u1", change: func(c *erasedClass) { c.record.Route.StartUnixSeconds = 0 }},
+		"later class without dates": {user: "u1", change: func(c *erasedClass) {
+			c.record.Route.StartUnixSeconds, c.hasReturned = 0, true
+		}},
 	} {
 		runLedgerTest(t, erasedClass{}, func(t *testing.T, c *ledgerCluster) {
 			c.logEpoch.Store(erasureEpoch)
@@ -109,4 +111,23 @@ func TestErasureBetweenRestoresReachesOnlyEarlierDataOfTheSecondBackup(t *testin
 			})
 		})
 	}
+}
+
+func TestErasureBetweenRestoresReachesALostClass(t *testing.T) {
+	runLedgerTest(t, erasedClass{}, func(t *testing.T, c *ledgerCluster) {
+		c.logEpoch.Add(1)
+		requireValue(c.requestErasure(t, (*Gateway).eraseStudent))
+		c.stores.accessClass(1, func(stored *erasedClass) {
+			*stored = erasedClass{record: directory.ClassRecord{Name: "lost-1", Route: link.ClassRoute{ID: 1}, Ended: true}, hasRow: true}
+		})
+		c.logEpoch.Add(1)
+		time.Sleep(time.Minute)
+		var err error
+		c.stores.accessClass(1, func(stored *erasedClass) {
+			if !stored.isCommitted {
+				err = errors.New("the class keeps the student")
+			}
+		})
+		knownbug.ExpectFailure(t, "K355", err)
+	})
 }
