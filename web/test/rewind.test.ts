@@ -36,7 +36,6 @@ test("a rewind during a screen share", browserTestOptions, async (t) => {
   const student = await fixture.openLobby("student", "student");
   await student.page.evaluate(`window.mediaActions = {};
     void (navigator.mediaSession.setActionHandler = (action, handler) => (mediaActions[action] = handler))`);
-  // The recording starts with the teacher, and the first subtest needs one of under 12 s.
   const teacher = await fixture.enterClass("teacher", "teacher", { voice: "teacher", isUnobserved: true });
   await student.joinClass();
   await teacher.page.evaluate(() => {
@@ -53,10 +52,11 @@ test("a rewind during a screen share", browserTestOptions, async (t) => {
   await waitUntil("4 s are recorded", async () => (await readManifest()).duration_seconds >= 4, 500);
 
   await t.test("gives the live page the picture that changed meanwhile", async () => {
-    // This recording is so short that the session receives video throughout the rewind.
     const liveCanvas = await student.page.locator("#screen canvas").elementHandle();
     await student.clickButton("Back 30 s");
     await student.clickButton("Pause");
+    // The session receives video while the player is within 12 s of the recording's end.
+    await seekTo(student, Math.max(Number(await student.page.locator("#position").getAttribute("max")) - 3, 0));
     await student.page.waitForTimeout(2000);
     await teacher.page.evaluate(() => Object.assign(document.body.dataset, { color: "#00f" }));
     await student.page.waitForFunction((canvas) => {
