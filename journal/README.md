@@ -708,3 +708,5 @@ Decisions:
 - [K355: An erasure between two restores missed the classes of the second backup](k355-erasure-between-restores.md)
 - [K351: A relay's death in an outage of floor control lost visits without a mark](k351-visit-lost-with-its-relay.md)
 - [Runs and details that left the manual after 4a4d6b9f](manual-details-4a4d6b9f.md)
+- [K356: A voice that was erased from a `lost-ID` class returned after a later restore](k356-erasure-from-a-lost-class.md)
+- [K357: A jump of a relay's clock backdated a late quiz answer](k357-later-jump-backdates-an-answer.md)

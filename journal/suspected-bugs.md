@@ -69,3 +69,6 @@ Each named test has passed after the last of these fixes, except where a row say
 | Time attended exceeds the time connected by 12 to 13 s after a relay's fault | No bug if marked: a student who is offline for under 15 s after the relay's last report gains that time, and `uncertain_seconds` covers it. The original runs were not available. The mark can be late, which is open as [K338](k338-late-uncertain-time.md) | Killed, paused and cut-off relays in virtual time, with at most 12 s gained and 13 s marked; `TestUncertainTimeBoundsTheErrorOfARelaysDeath` |
 | A cut-off relay loses about 10 s of its visits | No bug: they arrive when it returns, and until then `uncertain_seconds` covers them, as after its death. A visit that began in its last second has no row, because a start is reported after 1 s | The same runs, with at most 11 s lost and 15 s marked |
 | Gaps keep the wrong clock after a corrected step | Open as [K337](k337-gap-after-a-corrected-step.md) | `TestCorrectedClockStepLeavesNoGapOutsideTheLesson`, an expected failure |
+| A recording has a `coverage` gap of about 40 ms at its start if the teacher joins right after an unscheduled class's creation | Untraced | Real processes, also before the latest fixes |
+| A `lost-ID` class that ran at the backup has an `events` gap from its last event to its end, although nothing happened then. Its `start` reads 1970-01-01 | Untraced | Real processes, with a gap of 27 s |
+| An answer counted that arrived 4.5 s after the quiz's close | Untraced. A core's stall on a busy machine may have extended the deadline | One run before K317's fix and one after it; it did not repeat |

@@ -281,11 +281,16 @@ func (g *Gateway) getDirectoryEpoch() link.LogEpoch {
 // has failed never takes effect later. epoch is getDirectoryEpoch from before record was read.
 func (g *Gateway) addListingsToLedger(record *directory.ClassRecord, user class.UserID, epoch link.LogEpoch) (err error) {
 	id := record.Route.ID
+	// A record that a rollback has lost or reverted has a lower epoch than the class's recording.
+	classEpoch, isCurrent := g.selectLogEpoch(record.Route)
+	if !isCurrent {
+		classEpoch = max(classEpoch, epoch)
+	}
 	for _, kind := range []erasureKind{erasureOfVoice, erasureOfName} {
 		entry := ledgerEntry{
 			Name: record.Name, Route: link.ClassRoute{ID: id, Shard: uint8(floor.DirectoryGroup), LogEpoch: epoch},
 			Digest: floor.ComputeUserDigest(id, user), Kind: kind, Listed: recording.AddUser(id, nil, user)[0],
-			ClassEpoch: record.Route.LogEpoch,
+			ClassEpoch: classEpoch,
 		}
 		if recording.ListsUser(id, *kind.selectList(&record.Recording), user) {
 			err = errors.Join(err, g.erasures.addEntry(entry))

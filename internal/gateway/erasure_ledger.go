@@ -67,7 +67,7 @@ type ledgerEntry struct {
 	Classes []class.ID `cbor:"7,keyasint,omitempty"`
 	// UnixSeconds is the time of the erasure, unless Kind.isInDirectory.
 	UnixSeconds uint32 `cbor:"9,keyasint,omitempty"`
-	// ClassEpoch is the class's log epoch at an erasure whose Kind.isInDirectory.
+	// ClassEpoch is the log epoch of the class's shard at an erasure whose Kind.isInDirectory.
 	ClassEpoch link.LogEpoch `cbor:"10,keyasint,omitempty"`
 	// Course limits an erasureFromEarlierEpochs, unless it is empty.
 	Course string `cbor:"11,keyasint,omitempty"`

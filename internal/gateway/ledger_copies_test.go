@@ -175,6 +175,35 @@ func TestRestoredRecordingListsItsErasedStudentsAgain(t *testing.T) {
 	}
 }
 
+func TestErasureFromALostClassCoversTheEpochOfItsRestoredRecord(t *testing.T) {
+	const recordedEpoch = 5
+	lost := erasedClass{
+		record:   directory.ClassRecord{Ended: true, Schedule: directory.Schedule{IsRecorded: true}},
+		findings: recording.Findings{IsInContent: true}, summaries: recording.Summaries{},
+	}
+	lost.record.Route.ID = 1
+	lost.summaries.GetOrCreateSummary(recordedEpoch).Speakers[5] = "u1"
+	for name, erase := range map[string]func(*Gateway, context.Context, *http.Request) (any, error){
+		"eraseVoice": (*Gateway).eraseVoice, "eraseStudent": (*Gateway).eraseStudent,
+	} {
+		runLedgerTest(t, lost, func(t *testing.T, c *ledgerCluster) {
+			c.logEpoch.Store(recordedEpoch + 1)
+			requireValue(c.requestErasure(t, erase))
+			record := lost.record
+			record.Name, record.Route = "physics", link.ClassRoute{ID: 1, LogEpoch: recordedEpoch, StartUnixSeconds: 1}
+			c.stores.accessClass(1, func(restored *erasedClass) { *restored = erasedClass{record: record} })
+			c.logEpoch.Add(1)
+			time.Sleep(time.Second)
+			c.stores.accessClass(1, func(restored *erasedClass) {
+				erased := restored.record.Recording.ErasedUsers
+				if !recording.ListsUser(1, recording.SelectForEpoch(erased, recordedEpoch), "u1") {
+					t.Errorf("%s: ErasedUsers = %q, expected u1 in epoch %d", name, erased, recordedEpoch)
+				}
+			})
+		})
+	}
+}
+
 func TestErasureFromAFutureLessonOutlastsARestoreOfAnOpenVisit(t *testing.T) {
 	future := directory.ClassRecord{Schedule: directory.Schedule{StartUnixSeconds: 1 << 32}}
 	runLedgerTest(t, erasedClass{record: future, hasRow: true}, func(t *testing.T, c *ledgerCluster) {

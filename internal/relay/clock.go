@@ -56,8 +56,9 @@ func (c *relayedClass) advanceClock(now timeline.Instant) {
 	}
 	for index := range c.heldRequests {
 		held := &c.heldRequests[index]
-		held.Request.ArrivalTime = clock.GetClassTime(held.ArrivedAt)
-		if isConfirmed {
+		arrival, isCertain := clock.CorrectTime(held.ArrivedAt, held.Request.ArrivalTime)
+		held.Request.ArrivalTime = arrival
+		if isConfirmed && isCertain {
 			c.worker.floor.Submit(now, held.Origin, &held.Author, held.Request)
 		} else {
 			c.hasUndatedAnswers = true

@@ -44,9 +44,9 @@ func (c *Client) DateAnswers(route link.ClassRoute, clock *timeline.Clock) {
 		if waiting.isFinished || timing.EarliestArrival == 0 || waiting.command.Class != route.ID || waiting.logEpoch != route.LogEpoch {
 			continue
 		}
-		arrival := clock.GetClassTime(waiting.arrivedAt)
-		if timing.EarliestArrival.Sub(arrival) > timeline.StepThreshold {
-			// The clock has also stepped back by a jump that followed the arrival.
+		arrival, isCertain := clock.CorrectTime(waiting.arrivedAt, timing.ArrivedAt)
+		if !isCertain || timing.EarliestArrival.Sub(arrival) > timeline.StepThreshold {
+			// The step back may include a jump that followed the arrival.
 			continue
 		}
 		if request.Receipt.Time == timing.ArrivedAt {

@@ -137,6 +137,34 @@ func TestLateAnswerNeverCountsAtACutOffRelayThatWasPaused(t *testing.T) {
 	}
 }
 
+// The step is shorter than the pause, so their sum does not show which of the two gaps was the jump.
+func TestJumpAfterTheArrivalDoesNotBackdateALateAnswer(t *testing.T) {
+	for name, test := range map[string]struct{ stepDelay, step, repairDelay time.Duration }{
+		"submitted as undated": {5 * time.Second, 5 * time.Second, 2 * time.Second},
+		"still held":           {500 * time.Millisecond, 1500 * time.Millisecond, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, teacher := startClass(t, clusterOptions{})
+			student, relay := c.joinAt("student", firstRelay), c.processes[firstRelay]
+			student.waitUntilPlaying()
+			teacher.openQuiz(5 * time.Second)
+			student.waitUntilQuizPhase(class.QuizOpen)
+			c.RunFor(3 * time.Second)
+			c.setPartition(true, relay, firstCore, secondCore, secondRelay)
+			relay.Pause()
+			sequence := student.tapOption(correctChoice)
+			c.RunFor(6 * time.Second)
+			relay.Resume()
+			c.RunFor(test.stepDelay)
+			relay.StepClock(test.step)
+			c.RunFor(test.repairDelay)
+			c.setPartition(false, relay, firstCore, secondCore, secondRelay)
+			c.RunFor(time.Minute)
+			student.requireOutcome(sequence, class.RefusalAnswerUnverified)
+		})
+	}
+}
+
 // A step of a minute also ends the relay's connections, so the student who stays starts a visit while the clock is wrong.
 func TestVisitKeepsItsDatesAlthoughTheClockOfACutOffRelayJumps(t *testing.T) {
 	for _, step := range []time.Duration{0, 5 * time.Second, time.Minute} {
