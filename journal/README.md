@@ -710,3 +710,4 @@ Decisions:
 - [Runs and details that left the manual after 4a4d6b9f](manual-details-4a4d6b9f.md)
 - [K356: A voice that was erased from a `lost-ID` class returned after a later restore](k356-erasure-from-a-lost-class.md)
 - [K357: A jump of a relay's clock backdated a late quiz answer](k357-later-jump-backdates-an-answer.md)
+- [K358: Students who heard nothing behind a slow relay counted as on time (narrowed)](k358-silence-counts-as-on-time.md)

@@ -45,11 +45,19 @@ func (p *Participant) reportState(now timeline.Instant) {
 		if p.config.Identity.Role == link.RoleStudent {
 			audience.ViewerCount, audience.OnTimeCount = 1, 1
 		}
-		if !p.hearing.update(now, p.player.GetMissedFrameCount(), isWaiting || source.GetHeartbeatAge(now) > stream.MaxAudioAge) {
+		if !p.hearing.update(now, p.player.GetMissedFrameCount(), isWaiting || p.isSourceStalled(now, source)) {
 			audience.OnTimeCount = 0
 		}
 	}
 	p.upstream.ReportState(source, audience, false)
+}
+
+// isSourceStalled reports whether the heartbeats of source are missing, or arrive too late for the audio beside them to play. The
+// player counts a missed frame only when a later one plays. Heartbeats do not depend on the teacher.
+func (p *Participant) isSourceStalled(now timeline.Instant, source *stream.Source) bool {
+	silence := source.GetHeartbeatAge(now)
+	return silence > stream.MaxAudioAge ||
+		source.IsDelivering(now, stream.MaxAudioAge) && source.GetHeartbeat().Time < p.upstream.GetOldestPlayable(now).Add(-silence)
 }
 
 func (p *Participant) addStateStatus(status *Status) {

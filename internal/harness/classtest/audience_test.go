@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/harness/netem"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
@@ -45,6 +46,62 @@ func TestTeacherSeesEveryViewerOnce(t *testing.T) {
 	if status := students[2].readStatus(); status.ViewerCount != 0 {
 		t.Errorf("a student was sent the count %d", status.ViewerCount)
 	}
+}
+
+func TestStudentIsOnTimeOnlyIfTheRelaysPathLetsAudioPlay(t *testing.T) {
+	for name, test := range map[string]struct {
+		delay, audioLag                      time.Duration
+		isTeacherSilent, isOnTime, isOpenBug bool
+	}{
+		"playable delay":     {delay: 850 * time.Millisecond, isOnTime: true},
+		"silent teacher":     {delay: 850 * time.Millisecond, isTeacherSilent: true, isOnTime: true},
+		"only audio is late": {delay: 850 * time.Millisecond, audioLag: 135 * time.Millisecond, isOpenBug: true},
+		"heartbeats too":     {delay: 1200 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, teacher := startClass(t, clusterOptions{})
+			teacher.audioLag = test.audioLag
+			student := c.joinAt("student", firstRelay)
+			c.RunFor(5 * time.Second)
+			teacher.isAudioPaused = test.isTeacherSilent
+			for _, node := range []link.NodeID{firstCore, secondCore, secondRelay} {
+				c.GetNodePath(node, firstRelay).SetParams(c.GetTime(), netem.Params{Delay: test.delay})
+			}
+			c.RunFor(20 * time.Second)
+			playedCount := len(student.played)
+			c.RunFor(4 * time.Second)
+			status := teacher.readStatus()
+			hasHeard := len(student.played) > playedCount
+			if hasHeard != (test.isOnTime && !test.isTeacherSilent) || status.ViewerCount != 1 {
+				t.Fatalf("hasHeard = %v and ViewerCount = %d", hasHeard, status.ViewerCount)
+			}
+			var err error
+			if (status.OnTimeCount == 1) != test.isOnTime {
+				err = fmt.Errorf("OnTimeCount = %d, but isOnTime = %v", status.OnTimeCount, test.isOnTime)
+			}
+			if test.isOpenBug {
+				knownbug.ExpectFailure(t, "K358", err)
+			} else if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestAbsentTeacherMakesNoStudentLate(t *testing.T) {
+	c, teacher := startClass(t, clusterOptions{})
+	c.joinAt("student", firstRelay)
+	c.RunFor(5 * time.Second)
+	teacher.process.Kill()
+	c.RunFor(20 * time.Second)
+	teacher = c.join(link.RoleTeacher, "teacher", cleanLink)
+	for range 100 {
+		c.RunFor(100 * time.Millisecond)
+		if status := teacher.readStatus(); status.OnTimeCount != status.ViewerCount {
+			t.Fatalf("at %v, OnTimeCount = %d and ViewerCount = %d", c.GetTime(), status.OnTimeCount, status.ViewerCount)
+		}
+	}
+	teacher.waitUntilAudience(1, 1)
 }
 
 func TestAudienceCountIsExactWhileViewersFailOver(t *testing.T) {
