@@ -6,6 +6,7 @@
 
 **Fix.** The tablet also returns to a lesson that is `away` or `unknown`, unless its user or its encoder is in the course's current lesson. It keeps the stored teacher while the lesson has none.
 
-**Cost.** A device that was the tablet of an abandoned lesson opens that lesson until it ends, or until the teacher is in the next one.
+**A regression of the first version,** found by an independent test of it: an absence of any length counted, so a tablet opened an abandoned lesson while an encoder taught the next, and wrote there.
+It now counts only for 2 minutes after the tablet last saw the lesson live, like the gateways' reconnection. After that the tablet opens the course's current lesson, as any other page does.
 
 **Test.** The second half of "a tablet that reloads stays in its live lesson…" in `web/test/course-changes.test.ts` failed before the change. The finder's script passes on real processes.

@@ -138,6 +138,11 @@ test("open pages follow a course's teacher and timetable", browserTestOptions, a
       await tablet.page.locator(".room h1").waitFor();
       assert.equal(await tablet.readText(".room h1"), "running");
     }
+    // A longer absence is no reconnection.
+    await tablet.page.addInitScript("{ const now = Date.now; Date.now = () => now() + 121_000; }");
+    await tablet.page.reload();
+    await tablet.page.locator("#join").waitFor();
+    assert.equal(await tablet.readText("h1"), "due");
     await tablet.close();
   });
 

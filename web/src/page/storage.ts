@@ -36,7 +36,14 @@ interface StoredValues {
   /** The last class whose lobby was shown. */
   preview: { className: string; title: string; isRecorded: boolean };
   /** The lesson in which this browser was last a tablet. */
-  tabletLesson: { course: string; user: string; className: string; classId: number | undefined; teacherName: string };
+  tabletLesson: {
+    course: string;
+    user: string;
+    className: string;
+    classId: number | undefined;
+    teacherName: string;
+    liveAtMs: number;
+  };
   /** The quiz that the student has answered, until its result has been shown. */
   answeredQuiz: { classId: number; user: string; quizId: number };
   /** By the class's ID and the teacher's. Earlier versions wrote these, without the sequences that a replay needs. */

@@ -10,25 +10,23 @@ import type { Link } from "./link";
 import type { Room } from "./room";
 import { loadValue, storeValue } from "./storage";
 
+/** The gateways' limit on an absence that counts as a reconnection. */
+const RECONNECTION_TIMEOUT_MS = 120_000;
+
 /** Stores the lesson of `room` with its newest teacher, which can be the laptop and then an encoder. */
 export function storeTabletLesson(room: Room): void {
   const { course, user, className, classId } = room.link;
-  const stored = loadValue("tabletLesson");
-  // A lesson has no teacher while its encoder reconnects.
-  let teacherName = room.info?.teacher?.name ?? (stored?.classId === classId ? stored?.teacherName : undefined);
-  const storeLesson = () =>
+  const storeLesson = (teacherName: string | undefined) =>
     storeValue(
       "tabletLesson",
-      teacherName === undefined ? undefined : { course, user, className, classId, teacherName },
+      teacherName === undefined ? undefined : { course, user, className, classId, teacherName, liveAtMs: Date.now() },
     );
-  storeLesson();
+  // A lesson has no teacher while its encoder reconnects.
+  if (room.info?.teacher || loadValue("tabletLesson")?.classId !== classId) storeLesson(room.info?.teacher?.name);
   void pollWhileShown(
     room.element,
-    () => room.state.lifecycle.state === "live" && room.state.lifecycle.teacherName !== teacherName,
-    async () => {
-      teacherName = room.state.lifecycle.teacherName;
-      storeLesson();
-    },
+    () => room.state.lifecycle.state === "live",
+    async () => void storeLesson(room.state.lifecycle.teacherName),
   );
 }
 
@@ -46,6 +44,7 @@ export async function selectTabletLesson(link: Link, current: Lesson): Promise<s
   const isLive = storedInfo?.state === "live" && storedInfo.teacher?.name === stored.teacherName;
   const canReconnect =
     (storedInfo?.state === "away" || storedInfo?.state === "unknown") &&
+    Date.now() - stored.liveAtMs < RECONNECTION_TIMEOUT_MS &&
     currentInfo?.teacher?.name !== stored.teacherName;
   const isOwn = (isLive || canReconnect) && currentInfo?.teacher?.user !== link.user;
   return (isOwn ? stored : current).className;
