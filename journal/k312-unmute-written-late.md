@@ -9,4 +9,4 @@
 **Fix.** Before it writes a voice to a bucket, a recorder writes the class's queued unmutes. One that is about to remove speech lists the class a second time, because the first listing can have passed the unmute's directory too early.
 That race has no test. The cost is one more write for each unmute, and one more listing for each removal of speech.
 
-**Test.** `TestSharedStoreKeepsSpeechWhoseUnmuteIsWrittenLate`.
+**Test.** `TestSharedStoreKeepsSpeechWhoseUnmuteIsWrittenLate`. Its first form added the voices before the unmute, which no recorder does, and failed in 13 of 160 runs under load, when a writer overtook the test's loop.

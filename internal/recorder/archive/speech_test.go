@@ -167,7 +167,8 @@ func TestSharedStoreKeepsSpeechWhoseUnmuteIsWrittenLate(t *testing.T) {
 			t.Cleanup(func() { a.catalog.StopAllGoroutines() })
 			runArchive(t, a)
 		}
-		for _, object := range append(newVoices(), newMute(muteSecond, true), newMute(unmuteSecond, false)) {
+		// A recorder adds an unmute before the speech that it admits.
+		for _, object := range append([]recording.Object{newMute(muteSecond, true), newMute(unmuteSecond, false)}, newVoices()...) {
 			first.AddObject(classID, object)
 		}
 		time.Sleep(time.Second)
