@@ -711,3 +711,5 @@ Decisions:
 - [K356: A voice that was erased from a `lost-ID` class returned after a later restore](k356-erasure-from-a-lost-class.md)
 - [K357: A jump of a relay's clock backdated a late quiz answer](k357-later-jump-backdates-an-answer.md)
 - [K358: Students who heard nothing behind a slow relay counted as on time (narrowed)](k358-silence-counts-as-on-time.md)
+- [K359: A repeated erasure removed what the student had said after it](k359-repetition-erases-later-voice.md)
+- [K360: A backup that has an erasure removes a later voice (open)](k360-restored-erasure-removes-later-voice.md)

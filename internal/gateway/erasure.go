@@ -53,8 +53,9 @@ type classErasure struct {
 	course string
 	// directoryEpoch precedes the read of record.
 	directoryEpoch link.LogEpoch
-	// isRepeated says that the ledger has the erasure.
-	isRepeated bool
+	// isRepeated says that the ledger has the erasure, which covers the log epochs up to cutoffEpoch.
+	isRepeated  bool
+	cutoffEpoch link.LogEpoch
 
 	// isErased says that a store had data of user, whose removal is now committed.
 	isErased bool
@@ -158,7 +159,11 @@ func (e *classErasure) eraseFromStores(ctx context.Context) {
 		e.addFailure("the attendance", err)
 		e.addFailure("the recording", e.eraseFromRecording(ctx, isInFiles))
 		// After a restore no search finds the student again, but downloads and late objects must still be recognized.
-		e.addFailure("the recording", e.gateway.addListingsToLedger(&e.record, e.user, e.directoryEpoch))
+		classEpoch := e.cutoffEpoch
+		if !e.isRepeated {
+			classEpoch = e.gateway.getClassEpoch(record, e.directoryEpoch)
+		}
+		e.addFailure("the recording", e.gateway.addListingsToLedger(record, e.user, e.directoryEpoch, classEpoch))
 	}
 	ctx, cancel := context.WithTimeout(ctx, recorderErasureTimeout)
 	defer cancel()
@@ -277,22 +282,27 @@ func (g *Gateway) getDirectoryEpoch() link.LogEpoch {
 	return epoch
 }
 
-// addListingsToLedger adds an entry for each list in the recording's settings that has user. record is committed, so an erasure that
-// has failed never takes effect later. epoch is getDirectoryEpoch from before record was read.
-func (g *Gateway) addListingsToLedger(record *directory.ClassRecord, user class.UserID, epoch link.LogEpoch) (err error) {
-	id := record.Route.ID
+// getClassEpoch returns the last log epoch that a new erasure from the class of record covers.
+func (g *Gateway) getClassEpoch(record *directory.ClassRecord, directoryEpoch link.LogEpoch) link.LogEpoch {
 	// A record that a rollback has lost or reverted has a lower epoch than the class's recording.
 	classEpoch, isCurrent := g.selectLogEpoch(record.Route)
 	if !isCurrent {
-		classEpoch = max(classEpoch, epoch)
+		classEpoch = max(classEpoch, directoryEpoch)
 	}
+	return classEpoch
+}
+
+// addListingsToLedger adds an entry for each list in the recording's settings that has user in classEpoch. record is committed, so an
+// erasure that has failed never takes effect later. epoch is getDirectoryEpoch from before record was read.
+func (g *Gateway) addListingsToLedger(record *directory.ClassRecord, user class.UserID, epoch, classEpoch link.LogEpoch) (err error) {
+	id := record.Route.ID
 	for _, kind := range []erasureKind{erasureOfVoice, erasureOfName} {
 		entry := ledgerEntry{
 			Name: record.Name, Route: link.ClassRoute{ID: id, Shard: uint8(floor.DirectoryGroup), LogEpoch: epoch},
 			Digest: floor.ComputeUserDigest(id, user), Kind: kind, Listed: recording.AddUser(id, nil, user)[0],
 			ClassEpoch: classEpoch,
 		}
-		if recording.ListsUser(id, *kind.selectList(&record.Recording), user) {
+		if recording.ListsUser(id, recording.SelectForEpoch(*kind.selectList(&record.Recording), classEpoch), user) {
 			err = errors.Join(err, g.erasures.addEntry(entry))
 		}
 	}
@@ -350,11 +360,19 @@ func (e *classErasure) eraseFromRecording(ctx context.Context, isInFiles bool) (
 	// Until a later request knows, replays omit what may belong to a student who has attended.
 	isInContent := found.IsInContent || isInFiles && e.mayMissContent(found, isComplete)
 	for (isInContent || found.IsInViews) && !e.record.IsDeleted {
+		needsLimit := false
+		if e.isRepeated {
+			needsLimit, err = e.gateway.needsEpochLimit(ctx, e.record.Route.ID, e.coversEpoch)
+			e.addFailure("the recording", err)
+			if !needsLimit {
+				e.cutoffEpoch = max(e.cutoffEpoch, e.record.Route.LogEpoch)
+			}
+		}
 		changed := e.record
 		settings := &changed.Recording
-		settings.HiddenUsers = recording.AddUser(e.record.Route.ID, settings.HiddenUsers, e.user)
+		settings.HiddenUsers = e.addToList(settings.HiddenUsers, needsLimit)
 		if isInContent && !settings.IsDeleted {
-			settings.ErasedUsers = recording.AddUser(e.record.Route.ID, settings.ErasedUsers, e.user)
+			settings.ErasedUsers = e.addToList(settings.ErasedUsers, needsLimit)
 		}
 		switch stored := &e.record.Recording; {
 		case len(settings.HiddenUsers) == len(stored.HiddenUsers) && len(settings.ErasedUsers) == len(stored.ErasedUsers):
@@ -371,6 +389,24 @@ func (e *classErasure) eraseFromRecording(ctx context.Context, isInFiles bool) (
 		e.record = changed
 	}
 	return nil
+}
+
+// coversEpoch reports whether a repeated erasure may remove the student from epoch of the recording. The epoch of the record can name
+// the student if a restore has made the class run again, and repeatEntry has found no later visit in its attendance.
+func (e *classErasure) coversEpoch(epoch link.LogEpoch) bool {
+	return epoch <= e.cutoffEpoch || epoch == e.record.Route.LogEpoch ||
+		recording.ListsUser(e.record.Route.ID, recording.SelectForEpoch(e.record.Recording.HiddenUsers, epoch), e.user)
+}
+
+// addToList returns users, a list of the recording's settings, with the student. needsLimit spares the log epochs above cutoffEpoch.
+func (e *classErasure) addToList(users []class.UserID, needsLimit bool) []class.UserID {
+	id := e.record.Route.ID
+	if !needsLimit {
+		return recording.AddUser(id, users, e.user)
+	} else if recording.ListsUser(id, recording.SelectForEpoch(users, e.cutoffEpoch), e.user) {
+		return users
+	}
+	return append(slices.Clip(users), recording.LimitToEpoch(recording.AddUser(id, nil, e.user)[0], e.cutoffEpoch))
 }
 
 // mayMissContent reports whether a replay can have more of the student than the search has found.

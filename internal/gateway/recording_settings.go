@@ -108,7 +108,7 @@ func (g *Gateway) eraseVoice(ctx context.Context, request *http.Request) (any, e
 	if err != nil {
 		return nil, err
 	}
-	return reply, g.addListingsToLedger(changed, user, epoch)
+	return reply, g.addListingsToLedger(changed, user, epoch, g.getClassEpoch(changed, epoch))
 }
 
 func (g *Gateway) setCaptions(ctx context.Context, request *http.Request) (any, error) {

@@ -16,6 +16,7 @@ import (
 	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/floor/replicated"
 	"zuhra.academy/classroom/internal/gateway/redaction"
+	"zuhra.academy/classroom/internal/gateway/replay"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/recording"
 	"zuhra.academy/classroom/internal/timeline"
@@ -171,6 +172,7 @@ func (r *erasureRepeater) repeatEntry(ctx context.Context, entry ledgerEntry) er
 	if user, isFound := r.users[entry.Digest]; isFound {
 		// The ledger's entry must keep its epoch until every store has confirmed.
 		erasure := classErasure{gateway: g, user: user, isRepeated: true, directoryEpoch: g.getDirectoryEpoch()}
+		erasure.cutoffEpoch = replicated.GetLogEpoch(entry.Cutoff.Generation)
 		var err error
 		erasure.record, err = g.findEntryRecord(ctx, &entry)
 		if err != nil {
@@ -264,12 +266,27 @@ func (r *erasureRepeater) repeatInRecording(ctx context.Context, entry ledgerEnt
 	defer cancel()
 	g := r.gateway
 	record, err := g.findEntryRecord(ctx, &entry)
-	for err == nil && entry.isMissingFrom(&record) {
+	limited := recording.LimitToEpoch(entry.Listed, entry.ClassEpoch)
+	isCovered := func(epoch link.LogEpoch) bool { return epoch <= entry.ClassEpoch }
+	var limitErr error
+	for err == nil {
 		listed := entry.Kind.selectList(&record.Recording)
+		// An earlier attempt may have set the limit only because a recorder was silent.
+		isMissing := entry.isMissingFrom(&record)
+		if !isMissing && (!slices.Contains(*listed, limited) || slices.Contains(*listed, entry.Listed)) {
+			break
+		}
+		// The lesson can be taught again, or has been.
+		needsLimit := !record.Ended || !isCovered(record.Route.LogEpoch)
+		if !needsLimit {
+			needsLimit, limitErr = g.needsEpochLimit(ctx, record.Route.ID, isCovered)
+		}
+		if needsLimit && !isMissing {
+			break
+		}
 		added := entry.Listed
-		if !record.Ended || record.Route.LogEpoch > entry.ClassEpoch {
-			// The lesson can be taught again, or has been.
-			added = recording.LimitToEpoch(added, entry.ClassEpoch)
+		if needsLimit {
+			added = limited
 		}
 		*listed = append(slices.Clip(*listed), added)
 		record.Recording.Revision++
@@ -277,8 +294,24 @@ func (r *erasureRepeater) repeatInRecording(ctx context.Context, entry ledgerEnt
 		record, err = g.config.Directory.SetRecording(ctx, record)
 		g.recordChangeCount.Add(1)
 	}
-	if err != nil {
+	if err = cmp.Or(err, limitErr); err != nil {
 		return err
 	}
 	return g.erasures.writeEntry(entry)
+}
+
+// needsEpochLimit reports whether the recording of the class id can have a log epoch that a repeated erasure must spare, because
+// isCovered is false for it. Only the recorders know of a lesson that was taught again before a restore brought back its earlier record.
+// The result is true with an error. An element with a limit hides no views, so the caller must then retry.
+func (g *Gateway) needsEpochLimit(ctx context.Context, id class.ID, isCovered func(link.LogEpoch) bool) (bool, error) {
+	if len(g.layout.Load().cluster.GetNodes(config.RoleRecorder)) == 0 {
+		return false, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, replay.ReadTimeout)
+	defer cancel()
+	epochs, err := g.getLibrary().ListEpochs(ctx, id)
+	if len(slices.DeleteFunc(epochs, isCovered)) > 0 {
+		return true, nil
+	}
+	return err != nil, err
 }

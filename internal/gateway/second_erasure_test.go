@@ -7,9 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/recording"
 )
 
 func TestRestoreUndoesNoSecondErasureOfAStudentWhoHadReturned(t *testing.T) {
@@ -129,5 +131,123 @@ func TestErasureBetweenRestoresReachesALostClass(t *testing.T) {
 			}
 		})
 		knownbug.ExpectFailure(t, "K355", err)
+	})
+}
+
+// countListings returns how many of the recording's two lists have u1 in epoch.
+func (c *ledgerCluster) countListings(epoch link.LogEpoch) (count int) {
+	c.stores.accessClass(1, func(stored *erasedClass) {
+		for _, listed := range [][]class.UserID{stored.record.Recording.ErasedUsers, stored.record.Recording.HiddenUsers} {
+			if recording.ListsUser(1, recording.SelectForEpoch(listed, epoch), "u1") {
+				count++
+			}
+		}
+	})
+	return count
+}
+
+// restoreClass replaces the class, starts a log epoch, and waits for the repetition of the erasures.
+func (c *ledgerCluster) restoreClass(restored erasedClass) {
+	c.stores.accessClass(1, func(stored *erasedClass) { *stored = restored })
+	c.logEpoch.Add(1)
+	time.Sleep(2 * time.Second)
+}
+
+// newRestoredClassWithVoice has the record and the row of log epoch 0. The recorder has the student's voice in epochs.
+func newRestoredClassWithVoice(epochs ...link.LogEpoch) erasedClass {
+	restored := newClassWithVoice()
+	restored.record.Route, restored.hasRow = link.ClassRoute{ID: 1, StartUnixSeconds: getOriginOfCutoff()}, true
+	for _, epoch := range epochs {
+		restored.summaries.GetOrCreateSummary(epoch).Speakers[5] = "u1"
+	}
+	return restored
+}
+
+// The lesson is taught again in laterEpoch, and a restore brings back the record of the first time, which the recorders outlast.
+func TestRepeatedErasureSparesALaterVoiceThatOnlyTheRecordersKnow(t *testing.T) {
+	const laterEpoch = 1
+	withRow := newClassWithVoice()
+	withRow.hasRow = true
+	for name, test := range map[string]struct {
+		erased       erasedClass
+		erasureEpoch uint32
+	}{
+		"between two restores": {erasedClass{}, laterEpoch},
+		"ended class":          {withRow, 0},
+		"only the recording":   {newClassWithVoice(), 0},
+		"deleted class":        {erasedClass{record: directory.ClassRecord{Ended: true, IsDeleted: true}}, 0},
+	} {
+		for _, searchError := range []string{"", "EIO"} {
+			t.Run(name+"/"+searchError, func(t *testing.T) {
+				runLedgerTest(t, test.erased, func(t *testing.T, c *ledgerCluster) {
+					c.logEpoch.Store(test.erasureEpoch)
+					requireValue(c.requestErasure(t, (*Gateway).eraseStudent))
+					restored := newRestoredClassWithVoice(laterEpoch)
+					restored.hasRow, restored.searchError = name != "only the recording", searchError
+					c.logEpoch.Store(laterEpoch)
+					// The second restore repeats the entries that the first repetition has added to the ledger.
+					for restoreIndex := range 2 {
+						c.restoreClass(restored)
+						if earlier, later := c.countListings(0), c.countListings(laterEpoch); earlier != 2 || later != 0 {
+							t.Errorf("restore %d: %d lists have the earlier epoch and %d the later, expected 2 and 0",
+								restoreIndex, earlier, later)
+						}
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestRepeatedErasureHidesViewsOnceNoRecorderHasALaterEpoch(t *testing.T) {
+	for _, hasRow := range []bool{false, true} {
+		erased := newClassWithVoice()
+		erased.record.IsDeleted = hasRow
+		runLedgerTest(t, erased, func(t *testing.T, c *ledgerCluster) {
+			requireValue(c.requestErasure(t, (*Gateway).eraseStudent))
+			restored := newRestoredClassWithVoice()
+			restored.hasRow, restored.searchError = hasRow, "EIO"
+			c.restoreClass(restored)
+			c.stores.accessClass(1, func(stored *erasedClass) { stored.searchError = "" })
+			time.Sleep(2 * erasureRetryInterval)
+			c.stores.accessClass(1, func(stored *erasedClass) {
+				if !stored.isHidden || !stored.isVoiceErased {
+					t.Errorf("hasRow = %v: settings = %+v, expected elements without a limit", hasRow, stored.record.Recording)
+				}
+			})
+		})
+	}
+}
+
+// Each restore makes the class run again without the student, whom the first checkpoint of the new log epoch names.
+func TestRepeatedErasureCoversTheEpochsInWhichAClassRunsAgain(t *testing.T) {
+	erased := newClassWithVoice()
+	erased.hasRow = true
+	runLedgerTest(t, erased, func(t *testing.T, c *ledgerCluster) {
+		requireValue(c.requestErasure(t, (*Gateway).eraseStudent))
+		for index, restored := range []erasedClass{newRestoredClassWithVoice(1), newRestoredClassWithVoice(1, 2)} {
+			epoch := link.LogEpoch(index + 1)
+			restored.record.Route.LogEpoch = epoch
+			c.restoreClass(restored)
+			if count := c.countListings(epoch); count != 2 {
+				t.Errorf("%d lists have the student in log epoch %d, expected 2", count, epoch)
+			}
+		}
+	})
+}
+
+func TestBackupWithAnErasureSparesALaterVoice(t *testing.T) {
+	const laterEpoch = 1
+	runLedgerTest(t, newClassWithVoice(), func(t *testing.T, c *ledgerCluster) {
+		requireValue(c.requestErasure(t, (*Gateway).eraseStudent))
+		restored := newRestoredClassWithVoice(laterEpoch)
+		c.stores.accessClass(1, func(stored *erasedClass) { restored.record.Recording = stored.record.Recording })
+		c.logEpoch.Store(laterEpoch)
+		c.restoreClass(restored)
+		var err error
+		if c.countListings(laterEpoch) > 0 {
+			err = errors.New("the restored settings erase the later voice")
+		}
+		knownbug.ExpectFailure(t, "K360", err)
 	})
 }

@@ -9,6 +9,9 @@ type Generation uint64
 // GetFirstGeneration returns the lowest Generation of epoch.
 func GetFirstGeneration(epoch link.LogEpoch) Generation { return Generation(epoch) << 32 }
 
+// GetLogEpoch returns the log epoch that includes generation.
+func GetLogEpoch(generation Generation) link.LogEpoch { return link.LogEpoch(generation >> 32) }
+
 // GetGeneration returns the Generation of the data that the entry being applied adds. It is 0 before disk format 9.
 func (c *Class) GetGeneration() Generation {
 	if !c.HasRules(RulesOfFormat9) {

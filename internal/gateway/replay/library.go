@@ -240,6 +240,15 @@ func (l *Library) HasSegments(ctx context.Context, id class.ID) (bool, error) {
 	return false, nil
 }
 
+// ListEpochs returns the log epochs of the recording of the class id, also with the error that a recorder is silent.
+func (l *Library) ListEpochs(ctx context.Context, id class.ID) ([]link.LogEpoch, error) {
+	merged, err := l.recorders.readSummaries(ctx, id, recording.QuerySummaries)
+	if !merged.isComplete {
+		err = cmp.Or(err, ErrUnavailable)
+	}
+	return slices.Collect(maps.Keys(merged.summaries)), err
+}
+
 // HasSpeaker reports whether user has had a turn on the stage of a class.
 func (l *Library) HasSpeaker(ctx context.Context, record *floordirectory.ClassRecord, user class.UserID) (bool, error) {
 	merged, err := l.recorders.readSummaries(ctx, record.Route.ID, recording.QuerySummaries)
