@@ -27,7 +27,7 @@ func TestTeacherDisconnectsFromARevokedCore(t *testing.T) {
 		if count := readMetric(t, revoked, "classroom_core_received_datagrams_total"); count != datagramCount {
 			datagramCount, receivedAt = count, time.Now()
 		}
-		return readMetric(t, revoked, "classroom_core_connection_count") == 0 || time.Since(receivedAt) > minSilence
+		return readMetric(t, revoked, "classroom_core_connection_count") == 0 || datagramCount > 0 && time.Since(receivedAt) > minSilence
 	})
 	student.waitForAudio(t, teacherAuthor)
 }

@@ -2,6 +2,8 @@ package main
 
 import (
 	"os"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -65,4 +67,10 @@ func TestSessionNumbersGrowAfterEveryGatewayLosesItsDiskWithoutAQuorum(t *testin
 	newer := joinClass(t, cluster, "north", auth.RoleStudent, "student")
 	older.requireDismissal(t, client.DismissalReplaced)
 	newer.waitForAudio(t, teacherAuthor)
+	waitUntil(t, "status has no problem other than late viewers", func() bool {
+		status, err := cluster.GetAdminClient().GetStatus(t.Context())
+		return err == nil && !slices.ContainsFunc(status.Problems, func(problem string) bool {
+			return !strings.HasSuffix(problem, "viewers are on time")
+		})
+	})
 }

@@ -1,9 +1,12 @@
 package api
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
+
+	"zuhra.academy/classroom/internal/harness/knownbug"
 )
 
 func TestCellsStayText(t *testing.T) {
@@ -26,6 +29,15 @@ func TestOnlyTheOtherSeparatorStartsACell(t *testing.T) {
 			t.Errorf("escapeCell with the separator %q = %q, expected %q", separator, escaped, expected)
 		}
 	}
+}
+
+func TestFileWithSemicolonsKeepsAListOfNumbers(t *testing.T) {
+	const text = "roots are 2, -3"
+	var err error
+	if escaped := escapeCell(text, ';'); escaped != text {
+		err = fmt.Errorf("escapeCell(%q) = %q", text, escaped)
+	}
+	knownbug.ExpectFailure(t, "K127", err)
 }
 
 func TestWriteCSV(t *testing.T) {

@@ -13,20 +13,22 @@ import (
 )
 
 func TestStudentIsErasedFromAFutureLessonWhoseRecordingNamesThem(t *testing.T) {
-	stored := erasedClass{
-		record:   directory.ClassRecord{Schedule: directory.Schedule{StartUnixSeconds: 1 << 32, IsRecorded: true}},
-		findings: recording.Findings{IsInContent: true, IsBeyondExclusions: true}, hasRow: true,
-	}
-	runLedgerTest(t, stored, func(t *testing.T, c *ledgerCluster) {
-		var err error
-		for _, pending := range requireValue(c.requestErasure(t, (*Gateway).eraseStudent)).(api.ErasurePage).Pending {
-			if pending.Reason != reasonRecordedEarly {
-				t.Fatalf("the class is pending because %s", pending.Reason)
-			}
-			err = errors.New(pending.Reason)
+	for _, findings := range []recording.Findings{{IsInContent: true, IsBeyondExclusions: true}, {IsInViews: true}} {
+		stored := erasedClass{
+			record:   directory.ClassRecord{Schedule: directory.Schedule{StartUnixSeconds: 1 << 32, IsRecorded: true}},
+			findings: findings, hasRow: true,
 		}
-		knownbug.ExpectFailure(t, "K112", err)
-	})
+		runLedgerTest(t, stored, func(t *testing.T, c *ledgerCluster) {
+			var err error
+			for _, pending := range requireValue(c.requestErasure(t, (*Gateway).eraseStudent)).(api.ErasurePage).Pending {
+				if pending.Reason != reasonRecordedEarly {
+					t.Fatalf("the class is pending because %s", pending.Reason)
+				}
+				err = errors.New(pending.Reason)
+			}
+			knownbug.ExpectFailure(t, "K112", err)
+		})
+	}
 }
 
 func TestRepeatedErasureRemovesTheIDThatAnEarlierReleaseHasStored(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
@@ -28,6 +29,8 @@ func TestRecordingOfALostClassCanBePlayed(t *testing.T) {
 			record := requireValue(c.gateways[0].lookUpRecord(t.Context(), "lost-1", 1))
 			if err := checkRecordingExists(&record); getRecordingState(&record) != expected || (err == nil) != (expected != "") {
 				t.Errorf("the state is %q and the error %v, expected the state %q", getRecordingState(&record), err, expected)
+			} else if err != nil && !strings.Contains(err.Error(), "lost its settings") {
+				t.Errorf("the error %q does not name the lost settings", err)
 			}
 		})
 	}

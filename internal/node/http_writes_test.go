@@ -283,3 +283,34 @@ func TestConcurrentAdditionsOfQuizzesAllSucceed(t *testing.T) {
 		t.Errorf("the list is %s, expected %d quizzes", list, count)
 	}
 }
+
+func TestSettingsThatAnEarlyStudentWasToldStayInEffect(t *testing.T) {
+	g := startFloorFixture(t, 1).startGateway(t.Context())
+	for index, test := range []struct {
+		field, value string
+		isRecorded   bool
+	}{{"is_recorded", "true", false}, {"is_recorded", "false", true}, {"max_video_layer", "0", false}} {
+		joined, other := fmt.Sprint("joined-", index), fmt.Sprint("other-", index)
+		schedule := api.Schedule{ScheduledStart: time.Now().Add(48 * time.Hour), IsRecorded: test.isRecorded, Course: "physics"}
+		g.createClass(t, joined, schedule)
+		g.createClass(t, other, schedule)
+		readSchedule := func(name string) directory.Schedule {
+			return mustSucceed(g.driver.LookupClass(t.Context(), name, 0)).Schedule
+		}
+		initial := readSchedule(joined)
+		if g.joinClass(t, joined, auth.RoleStudent).IsRecorded != test.isRecorded {
+			t.Errorf("%+v: the reply to the join has another is_recorded", test)
+		}
+		patch := writeRequest{"PATCH " + classPath, fmt.Sprintf(`{"title": "B", %q: %s}`, test.field, test.value)}
+		response := patch.send(t.Context(), g, joined)
+		if response.Code != http.StatusConflict || !strings.Contains(response.Body.String(), test.field) {
+			t.Errorf("%+v: the change has status %d, expected 409 with the field's name: %s", test, response.Code, response.Body)
+		}
+		if stored := readSchedule(joined); stored != initial {
+			t.Errorf("%+v: after the refusal the schedule is %+v, expected %+v", test, stored, initial)
+		}
+		if response := patch.send(t.Context(), g, other); response.Code != http.StatusOK {
+			t.Errorf("%+v: the change of the course's other lesson has status %d, expected 200: %s", test, response.Code, response.Body)
+		}
+	}
+}

@@ -47,3 +47,10 @@ func TestSessionClockSurvivesARebootWithoutTheDirectory(t *testing.T) {
 		t.Errorf("the session clock went back by %v", before-after)
 	}
 }
+
+// A bound on the recovery of real processes would depend on the machine's load.
+func TestSessionClockIsSentFourTimesASecond(t *testing.T) {
+	if sessionClockInterval > time.Second/4 {
+		t.Errorf("sessionClockInterval = %v, expected at most 250 ms, because it bounds the race of K261", sessionClockInterval)
+	}
+}

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"zuhra.academy/classroom/internal/harness/knownbug"
 )
 
 func TestViewerMovesToAFullRelayOnlyForALastingFaultOfThePrimary(t *testing.T) {
@@ -91,14 +93,20 @@ func TestViewerLeavesASlowRelayForAFullOneOnlyIfItsAudioCannotPlay(t *testing.T)
 
 func TestWaitingViewerMovesToASlowRelayWhoseAudioCanPlay(t *testing.T) {
 	for delay, expectedCount := range map[time.Duration]int{
-		450 * time.Millisecond: 1, 700 * time.Millisecond: 1, 950 * time.Millisecond: 0,
+		450 * time.Millisecond: 1, 700 * time.Millisecond: 1, 900 * time.Millisecond: 1, 1100 * time.Millisecond: 0,
 	} {
 		n := newViewer(t, 2)
 		n.nodes[2].setPathDelay(delay)
 		n.runFor(2 * time.Second)
 		n.nodes[1].state.IsFull = true
+		var err error
 		if n.runFor(20 * time.Second); n.changeCount != expectedCount {
-			t.Errorf("with a delay of %v the primary changed %d times, expected %d", delay, n.changeCount, expectedCount)
+			err = fmt.Errorf("with a delay of %v the primary changed %d times, expected %d", delay, n.changeCount, expectedCount)
+		}
+		if delay == 900*time.Millisecond && n.changeCount <= expectedCount {
+			knownbug.ExpectFailure(t, "K333", err)
+		} else if err != nil {
+			t.Error(err)
 		}
 	}
 }

@@ -82,7 +82,11 @@ func checkChanges(c *class, r *result) {
 		if !c.isReleaseByBan(c.log[index]) || collected[index].final < collected[index+1].final {
 			return found.containsIndex(index)
 		}
-		return found.containsIndex(index) && slices.ContainsFunc(possible[change{history.Ban, found.request.User}], func(ban bounds) bool {
+		// Each earlier ban event has used one of the bans that were sent before the demotion's answer.
+		banKey := change{history.Ban, found.request.User}
+		usedCount, _ := slices.BinarySearch(indexes[banKey], index)
+		sent := slices.DeleteFunc(slices.Clone(possible[banKey]), func(ban bounds) bool { return ban.request.Start > found.request.End })
+		return found.containsIndex(index) && len(sent) > usedCount && slices.ContainsFunc(sent, func(ban bounds) bool {
 			return ban.containsIndex(index+1) && ban.request.MayTakeEffect(found.request.Start, found.request.End)
 		})
 	}

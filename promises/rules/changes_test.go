@@ -76,3 +76,25 @@ func TestReleaseWithTheStampOfABanIsADemotionsOnlyIfTheRequestsOverlap(t *testin
 		}
 	}
 }
+
+func TestUnansweredBanExcusesNoDemotionAfterItsOwnEvent(t *testing.T) {
+	for demotionEnd, expectedFailureCount := range map[history.Time]int{6: 1, 8: 0} {
+		c := &class{Class: &history.Class{Requests: []history.Request{
+			{Operation: history.Ban, User: "student", Start: 1, End: 2, Outcome: history.Unknown},
+			{Operation: history.Unban, User: "student", Start: 3, End: 4, Outcome: history.Accepted},
+			{Operation: history.Demote, User: "student", Start: 5, End: demotionEnd, Outcome: history.Accepted},
+			{Operation: history.Ban, User: "student", Start: 7, End: 9, Outcome: history.Accepted},
+			{Operation: history.UpdateBoard, Index: 5, Start: 10, End: 11, Outcome: history.Accepted},
+		}}, lastIndex: 4, log: map[client.EventIndex]*history.Event{
+			1: {Index: 1, Stamp: 1, Content: history.Content{Kind: client.EventBan, User: "student"}},
+			2: {Index: 2, Stamp: 2, Content: history.Content{Kind: client.EventUnban, User: "student"}},
+			3: {Index: 3, Stamp: 3, Content: history.Content{Kind: client.EventRelease, User: "student", Reason: client.ReleaseDemoted}},
+			4: {Index: 4, Stamp: 3, Content: history.Content{Kind: client.EventBan, User: "student"}},
+		}}
+		r := result{groups: map[string]*group{}}
+		checkChanges(c, &r)
+		if _, failureCount := r.countSamples(); failureCount != expectedFailureCount {
+			t.Errorf("demotionEnd = %d: failureCount = %d, expected %d", demotionEnd, failureCount, expectedFailureCount)
+		}
+	}
+}

@@ -12,6 +12,7 @@ import type { Page } from "playwright-core";
 import type { EmbeddedState, EmbeddingEvent, Role } from "../src/lib";
 import { browserTestOptions } from "./support/browser";
 import type { Scope } from "./support/cluster";
+import { expectFailure } from "./support/known-bug";
 import { Fixture } from "./support/person";
 import { waitUntil } from "./support/process";
 
@@ -272,6 +273,28 @@ test("another site", browserTestOptions, async (t) => {
       await page.close();
     });
   }
+
+  await t.test("loads the library's files from a fallback if its gateway fails during the download", async (t) => {
+    const page = await fixture.browser.newPage();
+    t.after(() => page.close());
+    await page.goto(otherSite);
+    const gatewayUrl = cluster.gateway_url;
+    const fallbackUrl = gatewayUrl.replace("127.0.0.1", "localhost");
+    assert.notEqual(fallbackUrl, gatewayUrl);
+    await page.evaluate(`import("${gatewayUrl}/classroom.js").then(({ joinClass }) => { window.join = joinClass; })`);
+    let hasFailed = false;
+    await page.route(`${gatewayUrl}/**`, (route) => {
+      hasFailed ||= !route.request().url().endsWith("/v1/health");
+      return hasFailed ? route.abort() : route.continue();
+    });
+    // The fallback answers only after the failure, so that it is never selected first.
+    await page.route(`${fallbackUrl}/**`, (route) => (hasFailed ? route.continue() : route.abort()));
+    const token = cluster.issueToken("student", "layla", "Layla");
+    const options = JSON.stringify({ gatewayUrl, fallbackGatewayUrls: [fallbackUrl], token });
+    const errorText = await page.evaluate(`join({ ...${options}, handleEvent() {} }).then(() => "", String)`);
+    assert.ok(hasFailed);
+    await expectFailure("K342", () => assert.equal(errorText, ""));
+  });
 
   await t.test("checks its code against the library's type declarations", async () => {
     const declarations = await (await fetch(`${cluster.gateway_url}/classroom.d.ts`)).text();

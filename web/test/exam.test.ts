@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { browserTestOptions } from "./support/browser";
+import { expectFailure } from "./support/known-bug";
 import { Fixture, type Person } from "./support/person";
 import { checkScreen } from "./support/screen";
 
@@ -159,6 +160,20 @@ test("an exam", browserTestOptions, async (t) => {
     await teacher.joinClass();
     await teacher.click("#tab-quiz");
     await teacher.waitUntilText("#prepared-quizzes .question-details", /Opened\n.*Opened$/);
+  });
+
+  await t.test("such a browser marks an opened quiz that has an equal one on another page", async () => {
+    const path = "/v1/classes/physics/quizzes";
+    const { quizzes, revision } = await (await fixture.cluster.requestAsAdmin("GET", path)).json();
+    quizzes.push({ ...quizzes[0], page: 5 });
+    assert.ok((await fixture.cluster.requestAsAdmin("PUT", `${path}?revision=${revision}`, quizzes)).ok);
+    await teacher.reloadAndJoin();
+    await teacher.click("#tab-quiz");
+    await teacher.waitUntilCount("#prepared-quizzes li", 3);
+    // The mark of the unique quiz shows that the finished quizzes have loaded.
+    await teacher.waitUntilText("#prepared-quizzes .question-details", /Opened/);
+    const details = await teacher.readText("#prepared-quizzes .question-details");
+    await expectFailure("K127", () => assert.equal(details.match(/Opened/g)?.length, 2));
   });
 
   await t.test("a student sees the own rank and the top ten, until a poll opens", async () => {

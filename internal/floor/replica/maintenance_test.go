@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -36,7 +38,7 @@ func TestRollingRestartNeitherPostponesNorAdvancesTheArchival(t *testing.T) {
 func TestRestartOfAllReplicasDoesNotPostponeTheArchival(t *testing.T) {
 	for name, test := range map[string]struct{ restartDelay, outage, expectedDelay time.Duration }{
 		"early restart": {time.Minute, 0, EndedClassLifetime},
-		// Late reports need floor control for the whole lifetime.
+		// The expectedDelay of this case is only an upper bound.
 		"long outage":  {time.Minute, time.Hour, EndedClassLifetime + time.Hour},
 		"late restart": {EndedClassLifetime - time.Second, 0, EndedClassLifetime - time.Second + minRestartLifetime},
 	} {
@@ -54,7 +56,14 @@ func TestRestartOfAllReplicasDoesNotPostponeTheArchival(t *testing.T) {
 			for _, id := range c.config.Directory {
 				c.startNode(id)
 			}
-			if c.kernel.RunUntil(archivalTime - time.Second); !isInMemory() {
+			if c.kernel.RunUntil(archivalTime - time.Second); test.outage > 0 {
+				// A fix must still give late reports the time to arrive (K105).
+				var err error
+				if isInMemory() {
+					err = errors.New("the whole outage postpones the archival")
+				}
+				knownbug.ExpectFailure(t, "K270", err)
+			} else if !isInMemory() {
 				t.Errorf("the class is archived within %s of its end", test.expectedDelay)
 			}
 			if c.kernel.RunUntil(archivalTime + 3*archivalCheckInterval); isInMemory() {

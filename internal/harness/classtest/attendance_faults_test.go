@@ -113,8 +113,8 @@ func TestCorrectedClockStepLeavesNoGapOutsideTheLesson(t *testing.T) {
 		c.RunFor(attendance.MaxReportDelay)
 	}
 	var err error
-	if duration := c.readGapDuration(); duration > c.GetTime() {
-		err = fmt.Errorf("a lesson of %v has gaps of %v", c.GetTime(), duration)
+	if duration := c.readGapDuration(); duration > 0 {
+		err = fmt.Errorf("a lesson of %v without an outage has gaps of %v", c.GetTime(), duration)
 	}
 	knownbug.ExpectFailure(t, "K337", err)
 }

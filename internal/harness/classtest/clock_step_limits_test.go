@@ -73,13 +73,13 @@ func TestTimelyAnswerCountsAlthoughTheClockOfACutOffRelayJumps(t *testing.T) {
 	for name, test := range map[string]struct {
 		step, outage time.Duration
 		endsClass    bool
-		expected     class.Refusal
+		isUnscored   bool
 	}{
 		"no jump":                  {outage: 5 * time.Second},
 		"outage within the quiz":   {step: time.Minute, outage: 5 * time.Second},
 		"outage beyond the reveal": {step: time.Minute, outage: 27 * time.Second},
-		"outage over the timeout":  {step: time.Hour, outage: 70 * time.Second, expected: class.RefusalAnswerUnverified},
-		"end of the class":         {step: time.Minute, outage: 15 * time.Second, endsClass: true, expected: class.RefusalAnswerUnverified},
+		"outage over the timeout":  {step: time.Hour, outage: 70 * time.Second, isUnscored: true},
+		"end of the class":         {step: time.Minute, outage: 15 * time.Second, endsClass: true, isUnscored: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, teacher := startClass(t, clusterOptions{})
@@ -99,10 +99,21 @@ func TestTimelyAnswerCountsAlthoughTheClockOfACutOffRelayJumps(t *testing.T) {
 			c.RunFor(test.outage)
 			c.setPartition(false, c.processes[firstRelay], firstCore, secondCore, secondRelay)
 			c.RunFor(20 * time.Second)
-			student.requireOutcome(sequence, test.expected)
+			var refusal class.Refusal
+			if test.isUnscored && student.answers[sequence].Outcome != class.OutcomeAccepted {
+				refusal = class.RefusalAnswerUnverified
+			}
+			student.requireOutcome(sequence, refusal)
 			unverified := c.readAttendancePage().UnverifiedAnswers
-			if isMarked := len(unverified) == 1 && unverified[0].Choice == correctChoice; isMarked != (test.expected != 0) {
-				t.Errorf("the unverified answers are %+v after the refusal %d", unverified, test.expected)
+			if isMarked := len(unverified) == 1 && unverified[0].Choice == correctChoice; isMarked != (refusal != 0) {
+				t.Errorf("the unverified answers are %+v after the refusal %d", unverified, refusal)
+			}
+			if test.isUnscored {
+				var err error
+				if refusal != 0 {
+					err = errors.New("the timely answer is marked, but not scored")
+				}
+				knownbug.ExpectFailure(t, "K317", err)
 			}
 		})
 	}
