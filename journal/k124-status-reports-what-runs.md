@@ -25,3 +25,6 @@ may have been behind a partition. The cost is one read a second for each such cl
 
 **A node that is cut off from one gateway.** Its report came through another gateway, which hid the broken path. Every node now asks each gateway in turn for revocations, so a gateway names an enrolled node that
 answers, but whose own requests have not arrived for a round and 2 s (`TestFaultStatusNamesAnEnrolledNodeThatCannotReachTheAskingGateway`). That costs no message.
+
+**Still open: a block of only UDP.** An independent, model-run audit dropped an idle relay's UDP to the cores, and `status` did not name it, because `coreProbe` connects only over TCP.
+A fix needs a probe that a core answers over UDP. None was attempted. `TestRelayReachesNoCoreThatAnswersOnlyOverTCP` is expected to fail. It tests the probe alone, against an address with only a TCP listener.

@@ -34,7 +34,8 @@ Virtual time would remove the cause, but `synctest` fails on the cleanup gorouti
 
 **`TestSessionNumbersGrowAfterEveryGatewayLosesItsDiskWithoutAQuorum`** had three causes. [One](k261-session-clock-after-a-reboot.md) failed CI, and two showed on saturated CPUs, each in about 3% of the runs.
 The 5 s for a join without a quorum included the start of the gateway's process, which took up to 3.6 s, before its 2 s of waiting for the directory. They now count from when it listens, also in `floor_minority_test.go`.
-The first guess, a kill before the list of classes was on the disk, occurred in none of 152 runs. And the test waited until `status` passed, which needs the viewer to be on time. It now waits until every node is ready.
+The first guess, a kill before the list of classes was on the disk, occurred in none of 152 runs. And the test waited until `status` passed, which needs the viewer to be on time. It now waits until every node is ready, and after the join until `status` has no other problem.
+A review showed that the test no longer notices a slow start of a gateway, or a long `sessionClockInterval`. A unit test now bounds that constant. The start keeps the general 20 s, because 5 s is too near the 3.6 s measured.
 
 **`TestTeacherDisconnectsFromARevokedCore`** failed in 3 of 150 runs on saturated CPUs. In the one that was traced, the teacher had moved, and the core's last connection ended 30 s after the reload, which is the idle timeout.
 By reading, a relay that abandons a dial in its last flight cannot send close_notify, although the core has already opened the connection. The test now also accepts a core that has received nothing for 5 s, since every peer pings within 2 s.

@@ -15,3 +15,4 @@ For the same reason, at least a minute remains after a restart.
 **Cost.** One small message to each peer and one small write every 10 s while a shard has an ended class in memory, and one more key in disk format 9. A restart of a majority delays the archival by its outage and up to 10 s, or up to a minute near the end.
 
 **Tests.** `TestRollingRestartNeitherPostponesNorAdvancesTheArchival` and `TestRestartOfAllReplicasDoesNotPostponeTheArchival`.
+The second one's long outage is an expected failure of K270, which lists that delay. It keeps its upper bound.

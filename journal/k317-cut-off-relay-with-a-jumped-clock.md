@@ -22,4 +22,4 @@ If the relay never reaches a core again, nothing is corrected, and the jump caus
 
 **Cost.** One optional field in a command of disk format 9 and wire 8. A late answer at a relay that was paused across the deadline and reaches no core is marked as unverified, where it was refused as late.
 
-**Tests.** `TestTimelyAnswerCountsAlthoughTheClockOfACutOffRelayJumps`, `TestLateAnswerNeverCountsAtACutOffRelayThatWasPaused` and `TestVisitKeepsItsDatesAlthoughTheClockOfACutOffRelayJumps`, of which one case is expected to fail. All run in the simulator only.
+**Tests.** `TestTimelyAnswerCountsAlthoughTheClockOfACutOffRelayJumps`, `TestLateAnswerNeverCountsAtACutOffRelayThatWasPaused` and `TestVisitKeepsItsDatesAlthoughTheClockOfACutOffRelayJumps`, of which one case is expected to fail, as are the two cases of the first whose answer stays marked. All run in the simulator only.

@@ -20,3 +20,5 @@ every frame. This part did not run on real processes. The student gives up the p
 
 **Tests.** `TestViewerLeavesASlowRelayForAFullOneOnlyIfItsAudioCannotPlay`, `TestWaitingViewerMovesToASlowRelayWhoseAudioCanPlay`, `TestWaitingViewerKeepsItsPositionWhileAFreeRelayLosesTheTeacher`
 and `TestWaitingStudentHearsTheTeacherThroughASlowRelay`.
+
+**Still open.** A path of 750 ms to 1 s plays, but a waiting student does not move to it. The test asserted that as right at 950 ms, until a model-run review. It now expects a failure at 900 ms, and no move at 1,100 ms.

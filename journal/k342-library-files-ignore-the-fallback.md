@@ -13,3 +13,6 @@
 **Limits.** The source is selected once for each `joinClass`. If it fails during the download, that call rejects and the next one selects again. `loadModule` knows no gateways, so a join still waits for a download that it began.
 
 **Test.** "loads the library's files from a fallback" in `embedding.test.ts`, for a gateway that refuses connections and one that hangs. Both fail without the fix. The finder's script passes.
+
+**Still open.** The failure during the download is a known issue, and "if its gateway fails during the download" in `embedding.test.ts` is expected to fail. No fix was attempted. It would have to repeat the loading of the worker,
+the worklet and the module together, and tell a hung gateway from a slow link. No test covers the limit of `loadModule`.

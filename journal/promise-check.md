@@ -50,4 +50,6 @@ Now such a release can match a demotion if its final stamp is earlier than the b
 
 Seed 64302 failed the same rule, because a demotion and a ban had waited through an outage and got one stamp. Its history was not kept, but the same two requests in virtual time give one stamp, and the demotion's answer names the release.
 The log is then the same as for the ban alone. Such a release now matches a demotion only if the demotion overlaps in time with a ban that can have caused the next event, so one that was answered before the ban or sent after it still fails.
+A review found that an unanswered ban overlaps every later request. So more bans must also have been sent before the demotion's answer than the log has before the release (`TestUnansweredBanExcusesNoDemotionAfterItsOwnEvent`).
+A lost demotion that truly overlaps a ban still passes.
 A release with the reason `left` is never a ban's, and now always needs its request. `TestReleaseWithTheStampOfABanIsADemotionsOnlyIfTheRequestsOverlap` covers both.

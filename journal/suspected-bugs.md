@@ -49,7 +49,7 @@ Each named test has passed after the last of these fixes, except where a row say
 | D5 | A class with 4,096 erasures stops the search | Fixed earlier by K112 | `TestErasureReachesEveryStoreOrNamesTheClassAsPending` |
 | D6 | One stalled read stops all erasures | Fixed earlier by K112 | `TestRemovalIsPendingUntilTheStoreConfirmsItAndBlocksNoOtherClass` |
 | D7 | A late release removes heard speech without a gap | Fixed earlier by K103 | `TestNoStoreKeepsSilencedSpeechInAnyOrderOfWrites` |
-| D8 | A student's token places every future lesson | The load is fixed earlier by K130. An early join still freezes `is_recorded` and `max_video_layer`, because the student has been told them | `TestPlacedClassIsDormantUnlessItIsDueOrATeacherCanStartIt` |
+| D8 | A student's token places every future lesson | The load is fixed earlier by K130. An early join still freezes `is_recorded` and `max_video_layer`, because the student has been told them. That is no bug: a change gets 409 with the field's name, no part of it is stored, and the course's other lessons can still change. The cost is that one early visit forces the academy to end that lesson and create it again | `TestPlacedClassIsDormantUnlessItIsDueOrATeacherCanStartIt`, `TestSettingsThatAnEarlyStudentWasToldStayInEffect` |
 | D9 | A replaced session with a higher number can end the class | Fixed earlier by K113 | `TestLogDecidesWhichTeacherIsNewer` |
 | D10 | After a restore, no lesson can change `is_recorded` | Fixed earlier by K130 | `TestRestoreLeavesFutureLessonsChangeable` |
 | J4 | Replicas can hold different audit records | K110 reports a difference. Records that every replica has lost stay lost | `TestReplicaWhoseArchivedFileDiffersIsReported` |
