@@ -40,4 +40,4 @@ The CSV files changed "2, -3", because they escaped a formula after their own se
 **Limit.** Prepared quizzes with the same text, options and answer are marked only in the browser that opened them, because floor control keeps no link from a quiz to its prepared entry.
 
 **Still open.** That limit and the CSV file with semicolons are known issues, and no further fix was attempted. Without the apostrophe, a reader that splits at commas would evaluate a student's text, and the link needs a new field in the log.
-`TestFileWithSemicolonsKeepsAListOfNumbers` and "such a browser marks an opened quiz that has an equal one" in `exam.test.ts` are expected to fail.
+`TestFileWithSemicolonsKeepsAListOfNumbers` and "another browser marks an opened quiz that has an equal one" in `exam.test.ts` are expected to fail.

@@ -162,20 +162,6 @@ test("an exam", browserTestOptions, async (t) => {
     await teacher.waitUntilText("#prepared-quizzes .question-details", /Opened\n.*Opened$/);
   });
 
-  await t.test("such a browser marks an opened quiz that has an equal one on another page", async () => {
-    const path = "/v1/classes/physics/quizzes";
-    const { quizzes, revision } = await (await fixture.cluster.requestAsAdmin("GET", path)).json();
-    quizzes.push({ ...quizzes[0], page: 5 });
-    assert.ok((await fixture.cluster.requestAsAdmin("PUT", `${path}?revision=${revision}`, quizzes)).ok);
-    await teacher.reloadAndJoin();
-    await teacher.click("#tab-quiz");
-    await teacher.waitUntilCount("#prepared-quizzes li", 3);
-    // The mark of the unique quiz shows that the finished quizzes have loaded.
-    await teacher.waitUntilText("#prepared-quizzes .question-details", /Opened/);
-    const details = await teacher.readText("#prepared-quizzes .question-details");
-    await expectFailure("K127", () => assert.equal(details.match(/Opened/g)?.length, 2));
-  });
-
   await t.test("a student sees the own rank and the top ten, until a poll opens", async () => {
     await first.clickButton("Ranking");
     await first.waitUntilText("#own-rank", "Your rank: 2 of 2. Your marks: 1 of 6.");
@@ -188,6 +174,20 @@ test("an exam", browserTestOptions, async (t) => {
     await closeQuiz();
     await first.waitUntilText("#quiz", /100%.*Your answer B is saved\./s);
     assert.equal(await first.page.locator("#quiz .is-correct").count(), 0);
+  });
+
+  await t.test("another browser marks an opened quiz that has an equal one on another page", async () => {
+    const path = "/v1/classes/physics/quizzes";
+    const { quizzes, revision } = await (await fixture.cluster.requestAsAdmin("GET", path)).json();
+    quizzes.push({ ...quizzes[0], page: 5 });
+    assert.ok((await fixture.cluster.requestAsAdmin("PUT", `${path}?revision=${revision}`, quizzes)).ok);
+    await teacher.reloadAndJoin();
+    await teacher.click("#tab-quiz");
+    await teacher.waitUntilCount("#prepared-quizzes li", 3);
+    // The mark of the unique quiz shows that the finished quizzes have loaded.
+    await teacher.waitUntilText("#prepared-quizzes .question-details", /Opened/);
+    const details = await teacher.readText("#prepared-quizzes .question-details");
+    await expectFailure("K127", () => assert.equal(details.match(/Opened/g)?.length, 2));
   });
 
   await t.test("New quiz accepts a relative tolerance", async () => {
