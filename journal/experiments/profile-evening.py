@@ -74,8 +74,9 @@ def print_phases(processes, totals):
         start, end = (min(totals, key=lambda second: abs(second - bound)) for bound in bounds)
         rates = collections.defaultdict(list)
         for process_id, (role, _) in processes.items():
-            last = max((second for second in totals if start < second <= end and totals[second][process_id][0]), default=None)
-            if last:
+            # The totals of a process fall when it is killed.
+            last = max((second for second in totals if start <= second <= end), key=lambda second: totals[second][process_id][0])
+            if last > start:
                 rates[role].append([(after - before) / (last - start)
                                     for before, after in zip(totals[start][process_id], totals[last][process_id])])
         for role, rows in sorted(rates.items()):
