@@ -319,3 +319,25 @@ One run of `9e27bbac` with 400,000 viewers. Delays include 7 ms for the clocks' 
 | Attendance report | 4.1 to 6.1 s | |
 | Requests a second with one CPU, for nine shards without delay | 148,000 to 187,000 | |
 | The same with four CPUs | 480,000 to 580,000 | 2.5 times as many |
+
+### Phones
+
+Chromium runs the real page behind a link with a round trip of 150 ms, which carries media and HTTP/1.1 without TLS. For the times, its main
+thread is slowed four times, and Join is tapped at once. These are measured medians and worst runs of three, on 8 cores of an AMD EPYC.
+
+| | `0daae61` | Now | Ratio | Must |
+|---|---|---|---|---|
+| Seconds to the first audio: 400 kbit/s, empty cache | 25.4 | 10.9 (11.0) | 0.43 | 0.5 |
+| 1.6 Mbit/s, empty cache | 8.4 | 3.5 (3.5) | 0.41 | 0.5 |
+| 1.6 Mbit/s, full cache | 2.73 | 1.06 (1.11) | 0.39 | 0.5 |
+| MB an hour in both directions: upright phone | 236 | 143 (144) | 0.61 | 0.65 |
+| Audio and board | 22.7 | 15.2 (15.3) | 0.67 | 0.7 |
+| VMAF per picture, at 30 and now 15 frames a second | 92.0 | 92.6 (92.4) | 1.01 | 1 |
+
+### Other servers
+
+| Server | Viewers per core, three runs | KB per viewer |
+|---|---|---|
+| MediaMTX | 551, 526, 524 | 504 |
+| Janus | not run, 420, 420 | 207 |
+| This product | 4,034, 4,219, 3,210 | 27 |
