@@ -1,6 +1,7 @@
 package export
 
 import (
+	"bytes"
 	"encoding/base64"
 	"encoding/binary"
 	"encoding/json"
@@ -55,21 +56,39 @@ func readTimedText(path string) (samples []string) {
 func TestCaptionsKeepTheirTextsAndTimes(t *testing.T) {
 	const file = "WEBVTT\n\nSTYLE\n::cue {}\n\n00:00.500 --> 00:02.000\n{1, 2}&nbsp;\\N &lt;b>\n \n00:01.000 --> 00:01.500\nit&#39;s\n\n" +
 		"40:00.000 --> 40:01.000\nLate\n"
-	var trackPath string
-	path := encodeInputs(t, 3, func(in *inputs) {
-		requireValue(0, in.addCaptions([]byte(file)))
-		trackPath = in.getPath(captionsName)
-	})
+	path := encodeInputs(t, 3, func(in *inputs) { requireValue(0, in.addCaptions([]byte(file))) })
 	const first = "{1, 2}\u00a0\\N <b>"
 	expected := []string{"0.5 " + first, "1.0 " + first + "\nit's", "1.5 " + first, "2400.0 Late"}
 	if actual := readTimedText(path); !slices.Equal(actual, expected[:3]) {
 		t.Errorf("the export has the samples %q, expected %q", actual, expected[:3])
 	}
 	// Encoding 40 minutes of pictures would take too long, so the pause is checked on a copy of the track alone.
-	copyPath := filepath.Join(t.TempDir(), "copy.mp4")
+	long := &inputs{manifest: &api.Recording{RecordingTimeline: api.RecordingTimeline{DurationSeconds: 2500}}, directory: t.TempDir()}
+	requireValue(0, long.addCaptions([]byte(file)))
+	trackPath, copyPath := long.getPath(captionsName), long.getPath("copy.mp4")
 	requireValue(0, exec.Command("ffmpeg", "-i", trackPath, "-map", "0", "-c:s", "copy", copyPath).Run())
 	if actual := readTimedText(copyPath); !slices.Equal(actual, expected) {
 		t.Errorf("the copy has the samples %q, expected %q", actual, expected)
+	}
+}
+
+func TestCaptionsDoNotLengthenTheExport(t *testing.T) {
+	const early = "00:00.200 --> 00:00.400\nEarly\n\n"
+	for cues, expected := range map[string][]string{
+		early + "10:00.000 --> 10:03.000\nLate\n": {"0.2 Early"},
+		early + "00:00.500 --> 00:59.000\nLong\n": {"0.2 Early", "0.5 Long"},
+		"00:01.000 --> 00:59.000\nAt the end\n":   nil,
+	} {
+		path := encodeInputs(t, 1, func(in *inputs) { requireValue(0, in.addCaptions([]byte("WEBVTT\n\n"+cues))) })
+		if actual := readTimedText(path); !slices.Equal(actual, expected) {
+			t.Errorf("the export of %q has the samples %q, expected %q", cues, actual, expected)
+		}
+		// The movie's header has its time scale and its duration 16 bytes after the box's type.
+		data := requireValue(os.ReadFile(path))
+		fields := data[bytes.Index(data, []byte("mvhd"))+16:]
+		if seconds := float64(binary.BigEndian.Uint32(fields[4:])) / float64(binary.BigEndian.Uint32(fields)); seconds > 1.2 {
+			t.Errorf("the export of %q lasts %.1f s, expected 1 s", cues, seconds)
+		}
 	}
 }
 

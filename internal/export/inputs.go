@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -130,6 +131,12 @@ func (in *inputs) getAudioFile(slot class.Slot) (*audioFile, error) {
 func (in *inputs) addCaptions(file []byte) error {
 	// An earlier release can have stored a file with defects, of which the player shows the same cues.
 	cues, _ := captions.Parse(file)
+	// ffmpeg copies whole each sample that starts before the output's end, including the pause before a later cue.
+	end := time.Duration(in.manifest.DurationSeconds * float64(time.Second))
+	cues = slices.DeleteFunc(cues, func(cue captions.Cue) bool { return cue.Start >= end })
+	for index := range cues {
+		cues[index].End = min(cues[index].End, end)
+	}
 	in.hasCaptions = len(cues) > 0
 	return os.WriteFile(in.getPath(captionsName), encodeTimedText(cues), 0o600)
 }
