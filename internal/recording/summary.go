@@ -65,7 +65,7 @@ type SegmentSummary struct {
 	Size int
 }
 
-// Chapter is a page turn, a page's deletion or, if Quiz is set, the opening of the quiz with that text.
+// Chapter is a page turn, an earlier page's deletion or, if Quiz is set, the opening of the quiz with that text.
 type Chapter struct {
 	Stamp timeline.ClassTime
 	Page  uint16
@@ -162,9 +162,11 @@ func (s *Summary) addEntry(entry *Entry) {
 		shown, _ := class.DecodeStateHeader(entry.Checkpoint)
 		s.Chapters[entry.Index] = Chapter{Stamp: entry.Stamp, Page: shown.Board.GetPageNumber(event.Board.Page) - 1}
 	case isBoard && event.Board.Kind == class.BoardDeletePage:
-		// The shown page may have another number from here on.
-		if shown, err := class.DecodeStateHeader(entry.Checkpoint); err == nil {
-			s.Chapters[entry.Index] = Chapter{Stamp: entry.Stamp, Page: shown.Board.GetPageNumber(shown.Board.CurrentPage) - 1}
+		// Only the deletion of an earlier page changes the shown page's number.
+		shown, err := class.DecodeStateHeader(entry.Checkpoint)
+		number := shown.Board.GetPageNumber(shown.Board.CurrentPage)
+		if err == nil && event.Board.Page != shown.Board.CurrentPage && shown.Board.GetPageNumber(event.Board.Page) <= number {
+			s.Chapters[entry.Index] = Chapter{Stamp: entry.Stamp, Page: number - 1}
 		}
 	case isBoard && event.Board.Kind == class.BoardDraw:
 		key := fmt.Sprintf("%d/%d", event.Board.Page, event.Board.StrokeID)
