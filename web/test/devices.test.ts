@@ -69,7 +69,24 @@ test("the teacher's devices", { ...browserTestOptions, skip }, async (t) => {
     await tapStylus(0.4);
     await teacher.page.waitForFunction(() => probe.countStrokes() < 3);
     assert.ok(await teacher.page.evaluate(hasInk(0.1)), "the palm has erased a stroke");
+
+    // After a reload, the palm neither erases nor draws. The stylus's stroke is queued behind whatever the palm has done.
+    await teacher.waitUntilText("#save-state", "Saved");
+    await teacher.reloadAndJoin();
+    await teacher.waitUntilStrokeCount(2);
+    await teacher.page.waitForSelector("#turn-cover", { state: "hidden" });
+    Object.assign(box, await teacher.page.locator("#board").boundingBox());
+    await startTouch(0.8);
+    await endTouch();
+    await tapButton("Eraser");
+    await startTouch(0.1);
+    await endTouch();
     await teacher.clickButton("Pen");
+    await tapStylus(0.6);
+    await teacher.page.waitForFunction(() => probe.countStrokes() >= 3);
+    await teacher.waitUntilText("#save-state", "Saved");
+    const marksAfterReload = await Promise.all([0.1, 0.6, 0.8].map((x) => teacher.page.evaluate(hasInk(x))));
+    assert.deepEqual(marksAfterReload, [true, true, false]);
   });
 
   await t.test("Undo, Redo and Clear page work on a new page during an outage", async () => {

@@ -48,7 +48,8 @@ export class BoardEditor {
     this.#log = log;
     this.changes = new BoardChanges(session, room, log, storage);
     this.pages = new BoardPages(this.changes, storage, room.notices, session.role === "tablet", session.isRecorded);
-    this.#pen = new BoardPen(room.boardArea.board, this.changes, this.pages, new BoardPointer(session, room.boardArea));
+    const pointer = new BoardPointer(session, room.boardArea);
+    this.#pen = new BoardPen(room.boardArea.board, this.changes, this.pages, pointer, storage);
     this.#pen.overlay.underlay.before(this.#turnCover);
     this.#removeSlideButton.id = "remove-slide";
     const createGroup = (controls: HTMLElement[]) =>

@@ -7,6 +7,7 @@ import type { BoardPages } from "./board-pages";
 import type { BoardPointer } from "./board-pointer";
 import { listShapePoints, SHAPES, type Shape } from "./board-shapes";
 import { BOARD_ASPECT, BoardView, MAX_COORDINATE } from "./board-view";
+import type { ClassStorage } from "./class-storage";
 
 export type Tool = "pen" | "highlighter" | "eraser" | "pointer" | "scroll" | Shape;
 
@@ -17,6 +18,13 @@ const SEND_INTERVAL_MS = 60;
 
 /** One step is under a pixel of a 4K screen. Points on this grid take a byte less each in the delta encoding. */
 const GRID_STEP = 16;
+
+export interface StylusState {
+  /** Set once a stylus has touched the board, after which a touch counts as the palm. */
+  ignoresTouch: boolean;
+  /** Set from a stylus's contact until a touch has completed a stroke. Meanwhile no touch erases, whatever `ignoresTouch` is. */
+  isInUse: boolean;
+}
 
 /** The movement of one pointer from contact to release. */
 interface Gesture {
@@ -53,10 +61,8 @@ function readPoint({ clientX, clientY, pressure, pointerType }: PointerEvent, bo
 export class BoardPen {
   readonly overlay = new BoardView();
   style = { color: 0, width: 0, tool: "pen" as Tool };
-  /** Set once a stylus has touched the board, after which a touch counts as the palm. */
-  ignoresTouch = false;
-  /** Set from a stylus's contact until a touch has completed a stroke. Meanwhile no touch erases, whatever `ignoresTouch` is. */
-  #isStylusInUse = false;
+  readonly #stylus: StylusState;
+  readonly #storage: ClassStorage;
   readonly #board: BoardView;
   readonly #changes: BoardChanges;
   readonly #pages: BoardPages;
@@ -65,7 +71,15 @@ export class BoardPen {
   #isEnabled = false;
   #timerId: number | undefined;
 
-  constructor(board: BoardView, changes: BoardChanges, pages: BoardPages, pointer: BoardPointer) {
+  constructor(
+    board: BoardView,
+    changes: BoardChanges,
+    pages: BoardPages,
+    pointer: BoardPointer,
+    storage: ClassStorage,
+  ) {
+    this.#storage = storage;
+    this.#stylus = storage.loadRecord("stylus") ?? { ignoresTouch: false, isInUse: false };
     this.#pointer = pointer;
     this.#board = board;
     this.#changes = changes;
@@ -86,6 +100,12 @@ export class BoardPen {
   handleEvent(event: SessionEvent): void {
     if (event.type === "board")
       this.overlay.setAspect(event.slide ? event.slide.width / event.slide.height : BOARD_ASPECT);
+  }
+
+  updateStylus(change: Partial<StylusState>): void {
+    const previous = JSON.stringify(this.#stylus);
+    Object.assign(this.#stylus, change);
+    if (JSON.stringify(this.#stylus) !== previous) this.#storage.storeRecord("stylus", this.#stylus);
   }
 
   /** A disabled pen starts no gesture. */
@@ -150,11 +170,11 @@ export class BoardPen {
     // Button 5 is the eraser end of a stylus.
     if ((event.button !== 0 && event.button !== 5) || !this.#isEnabled) return;
     if (event.pointerType === "pen") {
-      this.ignoresTouch = this.#isStylusInUse = true;
+      this.updateStylus({ ignoresTouch: true, isInUse: true });
       this.#revertTouch();
     }
     const isTouch = event.pointerType === "touch";
-    const isPalm = isTouch && (this.style.tool === "eraser" ? this.#isStylusInUse : this.ignoresTouch);
+    const isPalm = isTouch && (this.style.tool === "eraser" ? this.#stylus.isInUse : this.#stylus.ignoresTouch);
     if (this.#gesture !== undefined || isPalm) return;
     this.overlay.canvas.setPointerCapture(event.pointerId);
     const { tool: selectedTool, ...ink } = this.style;
@@ -206,7 +226,7 @@ export class BoardPen {
 
   #endGesture(event: PointerEvent): void {
     if (this.#gesture?.pointerId !== event.pointerId) return;
-    if (this.#gesture.isTouch && this.#gesture.stroke !== undefined) this.#isStylusInUse = false;
+    if (this.#gesture.isTouch && this.#gesture.stroke !== undefined) this.updateStylus({ isInUse: false });
     this.finishGesture();
   }
 

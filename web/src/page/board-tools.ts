@@ -29,7 +29,7 @@ export function createToolButtons(pen: BoardPen): Record<"writing" | "colors" | 
     button.id = `${tool}-tool`;
     // A teacher who has put the stylus away selects the pen with a finger.
     button.onpointerdown = ({ pointerType }) => {
-      if (tool === "pen") pen.ignoresTouch &&= pointerType !== "touch";
+      if (tool === "pen" && pointerType === "touch") pen.updateStylus({ ignoresTouch: false });
     };
     toolButtons.set(button, tool);
     return button;

@@ -2,6 +2,7 @@
 
 import type { PendingMute, Session } from "../lib";
 import type { PageHistory } from "./board-history";
+import type { StylusState } from "./board-pen";
 import type { StoredQueue } from "./board-queue";
 import { listKeys, loadValue, storeValue } from "./storage";
 
@@ -16,6 +17,7 @@ interface ClassRecords {
   boardHistory: [page: number, history: PageHistory][];
   /** The pages that the class has been shown, the most recent last. */
   shownPages: number[];
+  stylus: StylusState;
   /** Set while Start class has no answer. */
   hasPendingStart: true;
   /** When a speaker's page closed without leaving the stage. */
