@@ -72,3 +72,6 @@ Each named test has passed after the last of these fixes, except where a row say
 | A recording has a `coverage` gap of about 40 ms at its start if the teacher joins right after an unscheduled class's creation | Untraced | Real processes, also before the latest fixes |
 | A `lost-ID` class that ran at the backup has an `events` gap from its last event to its end, although nothing happened then. Its `start` reads 1970-01-01 | Untraced | Real processes, with a gap of 27 s |
 | An answer counted that arrived 4.5 s after the quiz's close | Untraced. A core's stall on a busy machine may have extended the deadline | One run before K317's fix and one after it; it did not repeat |
+| While one relay is paused, a gateway's `/metrics` and `capacity` take 2 s instead of under 0.1 s | Untraced. `countComingViewers` is suspected | Real processes |
+| With paused gateways, a course's link is blank for 10 to 20 s before it offers the downloads | Untraced | Real processes and a browser |
+| `ClassroomNoQuorum` fires falsely if Prometheus cannot scrape one healthy machine with a floor leader and another node | Untraced. `count(up == 0) >= 2` counts nodes | Reading only |
