@@ -716,3 +716,4 @@ Decisions:
 - [K361: A caption after the recording's end lengthened the exported MP4](k361-late-caption-lengthens-the-export.md)
 - [K362: After a reload, a resting palm erased writing](k362-palm-after-a-reload.md)
 - [K363: Each deletion of a later page added a duplicate chapter](k363-deletion-adds-a-chapter.md)
+- [K364: A drained relay and a short outage marked a complete report](k364-drained-relay-marks-a-report.md)

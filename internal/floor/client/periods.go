@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -29,14 +30,19 @@ func (c *Client) RequestReport(now timeline.Instant, route link.ClassRoute, cloc
 	c.visits.reportAt = min(c.visits.reportAt, recorder.reportAt)
 }
 
-// FlushVisits makes the waiting starts and ends of visits due, and returns HasUnreportedVisits.
+// FlushVisits precedes an exit. It makes the waiting starts and ends of visits due, and one last report on each served class, without
+// which the exit looks like a death. It reports whether floor control has yet to commit any of them.
 func (c *Client) FlushVisits(now timeline.Instant) (hasUnreported bool) {
 	for _, recorder := range c.visits.recorders {
-		if len(recorder.changes) > 0 {
+		recorder.flushedAt = cmp.Or(recorder.flushedAt, now)
+		isReportable := recorder.isServed && recorder.clock.IsSet()
+		needsLastReport := isReportable && recorder.sentAt < recorder.flushedAt
+		if len(recorder.changes) > 0 || needsLastReport {
 			recorder.reportAt, c.visits.reportAt = now, now
 		}
+		hasUnreported = hasUnreported || needsLastReport || isReportable && recorder.isWaiting()
 	}
-	return c.HasUnreportedVisits()
+	return hasUnreported || c.HasUnreportedVisits()
 }
 
 // RecordPeriod adds a attendance.NodePeriod to the next report on the class of route. The caller also calls RequestReport.

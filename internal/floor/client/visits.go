@@ -56,6 +56,8 @@ type visitRecorder struct {
 	reportAt, changedAt timeline.Instant
 	// unanswered covers the time from unreportedSince to sentAt, when it was first sent.
 	unreportedSince, sentAt timeline.Instant
+	// flushedAt is the time of the first FlushVisits, or 0.
+	flushedAt timeline.Instant
 	// gap and periods have local times, and go with the next report.
 	gap     attendance.Gap
 	periods []attendance.NodePeriod

@@ -76,3 +76,36 @@ func TestVisitThatDiesWithItsRelayIsMarked(t *testing.T) {
 		})
 	}
 }
+
+func TestDrainedRelayLeavesNoGapBeforeAnOutage(t *testing.T) {
+	for _, outage := range []time.Duration{0, 4 * time.Second} {
+		t.Run(outage.String(), func(t *testing.T) {
+			c, _ := startClass(t, withWallClock)
+			student := c.joinAt("first", firstRelay)
+			c.RunFor(4 * time.Second)
+			student.host.Call(student.Close)
+			c.RunFor(4 * time.Second)
+			for pollCount := 0; c.relays[0].EndVisits(c.gateway.GetInstant()); pollCount++ {
+				if pollCount == 10 {
+					t.Fatal("the last report is not committed after 1 s")
+				}
+				c.RunFor(100 * time.Millisecond)
+			}
+			c.processes[firstRelay].Kill()
+			c.RunFor(time.Second)
+			if outage > 0 {
+				c.processes[floorNode].Pause()
+				c.RunFor(outage)
+				c.processes[floorNode].Resume()
+			}
+			c.RunFor(25 * time.Second)
+			c.gateway.Call(func(now timeline.Instant) {
+				c.directory.EndClass(now, className, func(directory.ClassRecord, error) {})
+			})
+			c.RunFor(attendance.MaxReportDelay)
+			if page := c.readAttendancePage(); len(page.Students) != 1 || len(page.Gaps) > 0 {
+				t.Errorf("rows = %+v with the gaps %v, expected one row and no gap", page.Students, page.Gaps)
+			}
+		})
+	}
+}
