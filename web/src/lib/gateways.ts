@@ -15,7 +15,7 @@ const PROBE_INTERVAL_MS = 5000;
 /** A probe waits behind the upload in a narrow link's queue. */
 const PROBE_TIMEOUT_MS = 30_000;
 
-function fetchHealth(gatewayUrl: string | URL, signal: AbortSignal): Promise<Response> {
+export function fetchHealth(gatewayUrl: string | URL, signal: AbortSignal): Promise<Response> {
   return fetch(getApiUrl(gatewayUrl, "/v1/health"), { signal, cache: "no-store" });
 }
 

@@ -6,13 +6,16 @@ import { AudioGraph } from "./audio";
 import { type BackgroundStart, beginBackgroundStart } from "./background-start";
 import { Carrier } from "./carrier";
 import { getSupport } from "./devices";
-import { type Gateways, listGatewayUrls, selectGateway } from "./gateways";
+import { fetchHealth, type Gateways, listGatewayUrls, selectGateway } from "./gateways";
 import { type Admission, getApiUrl, JoinError, requestAdmission } from "./join";
 import { ModuleDownload, type ModuleSource } from "./module-download";
 import { type JoinOptions, Session } from "./session";
+import { startTimeout } from "./timeout";
 
 /** The duration of the handshake, on a link whose queue the download fills. */
 const HANDSHAKE_DURATION_MS = 2500;
+/** The wait for the gateway that this script was imported from, before a fallback may serve the library's files. */
+const SCRIPT_GATEWAY_TIMEOUT_MS = 2000;
 
 function postCommand(worker: Worker, command: Command, transfer: Transferable[] = []): void {
   worker.postMessage(command, transfer);
@@ -51,6 +54,14 @@ class Preparation {
     return this.#audio;
   }
 
+  /** Resolves with whether `loading` has rejected by the end of this task. */
+  hasFailed(): Promise<boolean> {
+    return new Promise((resolve) => {
+      this.loading.catch(() => resolve(true));
+      setTimeout(resolve, 0, false);
+    });
+  }
+
   close(): void {
     this.carrier.then((carrier) => carrier.closeAll()).catch(() => {});
     this.start.worker.then((worker) => worker.terminate()).catch(() => {});
@@ -65,13 +76,24 @@ async function getOpusUrl(): Promise<string> {
     : loadAssetUrl("opus.js");
 }
 
-/** Selects the source of the library's files, if this script was imported from one of `gateways`. That one is asked first. */
+/** The directory of this script. */
+function getScriptBaseUrl(): URL {
+  return new URL(".", import.meta.url);
+}
+
+/**
+ * Selects the source of the library's files, if this script was imported from one of `gateways`. That one is selected if it answers at
+ * all, because a fallback can run another release, or be excluded by the site's CSP.
+ */
 function selectLibraryBaseUrl(gateways: Gateways): Promise<URL> | undefined {
   if (globalThis.classroomAssets !== undefined) return undefined;
   const getBaseUrl = (gatewayUrl: string | URL) => getApiUrl(gatewayUrl, "/");
-  const fallbackGatewayUrls = listGatewayUrls(gateways);
-  const gatewayUrl = fallbackGatewayUrls.find((url) => getBaseUrl(url).href === new URL(".", import.meta.url).href);
-  return gatewayUrl ? selectGateway({ gatewayUrl, fallbackGatewayUrls }, false).then(getBaseUrl) : undefined;
+  const gatewayUrls = listGatewayUrls(gateways);
+  const gatewayUrl = gatewayUrls.find((url) => getBaseUrl(url).href === getScriptBaseUrl().href);
+  if (gatewayUrl === undefined || gatewayUrls.length === 1) return undefined;
+  return fetchHealth(gatewayUrl, startTimeout(SCRIPT_GATEWAY_TIMEOUT_MS).signal).then(getScriptBaseUrl, () =>
+    selectGateway({ gatewayUrl, fallbackGatewayUrls: gatewayUrls }, false).then(getBaseUrl),
+  );
 }
 
 /** The preparation that the next `joinClass` takes. */
@@ -82,6 +104,7 @@ let sparePreparation: Preparation | undefined;
  * tap. The arguments are for a page that has begun before this script has loaded.
  */
 export async function loadModule(source?: ModuleSource, start?: BackgroundStart): Promise<void> {
+  if (sparePreparation === undefined) setLibraryBaseUrl(undefined);
   sparePreparation ??= new Preparation(source, start);
   const preparation = sparePreparation;
   try {
@@ -138,19 +161,8 @@ async function dialEarly(
   await carrier.dial(EARLY_CONNECTION_ID, endpoint, { ...credentials, isNodeActive: true });
 }
 
-/**
- * Joins a class. Call it from a user gesture: without one the AudioContext stays suspended, and the
- * session can neither play nor send. It loads its other files from the directory of this script, or from a fallback
- * gateway if that directory is a gateway that does not answer.
- */
-export async function joinClass(options: JoinOptions): Promise<Session> {
-  if (!getSupport().canJoin) {
-    throw new JoinError("unsupported", "this browser lacks encoded transforms, AudioWorklet or VideoDecoder");
-  }
+async function startSession(options: JoinOptions, preparation: Preparation): Promise<Session> {
   const { handleProgress, video = { layerCount: 3, students: true } } = options;
-  if (sparePreparation === undefined) setLibraryBaseUrl(selectLibraryBaseUrl(options));
-  const preparation = sparePreparation ?? new Preparation();
-  sparePreparation = undefined;
   if (handleProgress !== undefined) preparation.download.observeProgress(handleProgress);
   try {
     const connecting = Promise.all([preparation.carrier, waitForAdmission(options, preparation)]).then(
@@ -174,5 +186,29 @@ export async function joinClass(options: JoinOptions): Promise<Session> {
   } catch (error) {
     preparation.close();
     throw error;
+  }
+}
+
+/**
+ * Joins a class. Call it from a user gesture: without one the AudioContext stays suspended, and the
+ * session can neither play nor send. It loads its other files from the directory of this script, or from a fallback
+ * gateway if that directory is a gateway that does not answer.
+ */
+export async function joinClass(options: JoinOptions): Promise<Session> {
+  if (!getSupport().canJoin) {
+    throw new JoinError("unsupported", "this browser lacks encoded transforms, AudioWorklet or VideoDecoder");
+  }
+  const baseUrl = sparePreparation === undefined ? selectLibraryBaseUrl(options) : undefined;
+  setLibraryBaseUrl(baseUrl);
+  const preparation = sparePreparation ?? new Preparation();
+  sparePreparation = undefined;
+  try {
+    return await startSession(options, preparation);
+  } catch (error) {
+    if (baseUrl === undefined || !(await preparation.hasFailed())) throw error;
+    if ((await baseUrl).href === getScriptBaseUrl().href) throw error;
+    // The fallback's files are unusable, and the script's gateway can be merely slow.
+    setLibraryBaseUrl(undefined);
+    return startSession(options, new Preparation());
   }
 }
