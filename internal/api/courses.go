@@ -26,6 +26,8 @@ type Course struct {
 	IsIncomplete bool `json:"is_incomplete,omitempty"`
 	// IsProvisional reports that Current may be outdated, because floor control did not answer. Another gateway may know better.
 	IsProvisional bool `json:"provisional,omitempty"`
+	// IsUncertain reports that the lesson of a teacher's token can be another than Current. A join without a class then gets 503.
+	IsUncertain bool `json:"is_uncertain,omitempty"`
 }
 
 // Lesson is what the people of a course are told about one of its classes.

@@ -110,6 +110,7 @@ func (g *Gateway) readCurrentLesson(ctx context.Context, name string, teacher cl
 	if current := selectOwnLesson(snapshot.courses[name], states, teacher, now); current.ID != 0 {
 		course.Current = new(newLesson(current))
 		course.Current.IsLive = states[current.ID].State == api.StateLive
+		course.IsUncertain = isSelectionUncertain(snapshot.listActiveLessons(name, now), states, current, teacher, now)
 	}
 	live := slices.DeleteFunc(slices.Clone(snapshot.courses[name]), func(lesson api.Class) bool {
 		return states[lesson.ID].State != api.StateLive
@@ -143,7 +144,8 @@ func (g *Gateway) readCourse(ctx context.Context, name string, teacher class.Use
 		// The cache of running classes is behind. The course has no current lesson if this refresh fails too.
 		course.Current = nil
 		if _, err := g.classes.refreshClasses(ctx); err == nil {
-			course.Current = g.readCurrentLesson(ctx, name, teacher).Current
+			refreshed := g.readCurrentLesson(ctx, name, teacher)
+			course.Current, course.IsUncertain = refreshed.Current, refreshed.IsUncertain
 		}
 	}
 	for _, entry := range g.classes.getSnapshot().courses[name] {

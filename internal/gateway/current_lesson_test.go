@@ -36,6 +36,10 @@ func TestTeacherGetsNoGuessBetweenTwoLessons(t *testing.T) {
 		if getErrorCode(err) != c.expectedCode {
 			t.Errorf("%s: the error is %v, expected the code %q", name, err, c.expectedCode)
 		}
+		course := f.readCourse(t.Context(), "maths", getTeacherUser(auth.Claims{Role: c.role, User: "amina"}))
+		if expected := c.expectedCode != ""; c.requested == "" && course.IsUncertain != expected {
+			t.Errorf("%s: IsUncertain = %t, expected %t", name, course.IsUncertain, expected)
+		}
 	}
 }
 

@@ -821,6 +821,7 @@ components:
         earlier: {type: array, items: {$ref: "#/components/schemas/Lesson"}, description: "The ended classes, the latest first"}
         is_incomplete: {type: boolean, description: "Floor control did not answer, or over 1,000 classes have ended"}
         provisional: {type: boolean, description: "Floor control did not answer, so current may be outdated. Prefer another gateway's reply"}
+        is_uncertain: {type: boolean, description: "Floor control did not say which lesson is this teacher's, so current is a guess. A join without class gets 503"}
     Lesson:
       type: object
       properties:

@@ -14,7 +14,8 @@ test("one link opens a course's current lesson, and lists the earlier ones", bro
   await fixture.createClass("sketching", { course: "art" });
   await fixture.createClass("second", { course: "maths", title: "Integrals", scheduled_start: inTwoDays });
   await fixture.createClass("first", { course: "maths", title: "<b>Limits</b>", is_recorded: true });
-  const teacher = await fixture.enterClass("teacher", "teacher", { token: await issueToken("teacher") });
+  const teacherToken = await issueToken("teacher");
+  const teacher = await fixture.enterClass("teacher", "teacher", { token: teacherToken });
   const student = await fixture.enterClass("student", "student", { token: await issueToken("student") });
   const courseUrl = student.page.url();
 
@@ -72,11 +73,16 @@ test("one link opens a course's current lesson, and lists the earlier ones", bro
     await list.close();
   });
 
-  await t.test("the current lesson opens without floor control", () =>
+  await t.test("without floor control, a student gets the current lesson, and a teacher a choice between two", () =>
     fixture.pauseNodes(["floor"], async () => {
       await waitUntil("the cached course has expired", async () => (await readCourse()).is_incomplete);
       await student.page.reload();
       await student.waitUntilText("h1", "Integrals");
+      const chooser = await fixture.openLobby("teacher", "chooser", { token: teacherToken });
+      await chooser.page.getByText("cannot tell right now which lesson is yours").waitFor();
+      await chooser.page.locator("#overdue-lessons li", { hasText: "missed" }).getByText("Open").click();
+      await chooser.waitUntilText("h1", "missed");
+      await chooser.close();
     }),
   );
   assert.deepEqual(fixture.errors, []);

@@ -35,6 +35,8 @@ export interface Course {
   earlier: Lesson[];
   /** Set if `earlier` lacks lessons. */
   isIncomplete: boolean;
+  /** Set if a teacher's own lesson can be another than `current`, because floor control does not answer. */
+  isUncertain: boolean;
 }
 
 type LessonReply = Pick<Lesson, "title" | "recording"> & { name: string; id: number; start: string; is_live?: boolean };
@@ -45,6 +47,7 @@ interface CourseReply {
   upcoming: LessonReply[];
   earlier: LessonReply[];
   is_incomplete?: boolean;
+  is_uncertain?: boolean;
   provisional?: boolean;
 }
 
@@ -88,5 +91,6 @@ export async function fetchCourse(options: CourseOptions): Promise<Course> {
     upcoming: reply.upcoming.map(convertLesson),
     earlier: reply.earlier.map(convertLesson),
     isIncomplete: reply.is_incomplete ?? false,
+    isUncertain: reply.is_uncertain ?? false,
   };
 }

@@ -30,7 +30,7 @@ function createSection(
   return [heading, createElement("ul", { id: `${name}-lessons`, class: "class-list" }, ...rows)];
 }
 
-function createSections({ current, upcoming, earlier }: Course, isStudent: boolean): HTMLElement[] {
+function createSections({ current, upcoming, earlier, isUncertain }: Course, isStudent: boolean): HTMLElement[] {
   const createEntry = ({ className }: Lesson) => [createAction("course.open", { class: className })];
   const createReview = ({ className, classId, recording }: Lesson) => {
     const isPlayable = recording === "published" || (recording === "unpublished" && !isStudent);
@@ -39,7 +39,7 @@ function createSections({ current, upcoming, earlier }: Course, isStudent: boole
   };
   const overdue = upcoming.filter(({ start }) => start.getTime() < Date.now());
   const future = upcoming.filter((lesson) => !overdue.includes(lesson));
-  const nextLesson = current === undefined ? future.slice(0, 1) : [];
+  const nextLesson = current === undefined && !isUncertain ? future.slice(0, 1) : [];
   const laterLessons = createSection("upcoming", future.slice(nextLesson.length), createEntry);
   return [
     ...createSection("current", current ? [current] : nextLesson, createEntry),
@@ -49,12 +49,24 @@ function createSections({ current, upcoming, earlier }: Course, isStudent: boole
   ];
 }
 
+/** Returns `course` with its current lesson among the other running ones, so that the list does not recommend a guess. */
+function demoteCurrentLesson(course: Course): Course {
+  const running = course.current ? [course.current, ...course.upcoming] : course.upcoming;
+  return { ...course, current: undefined, upcoming: running.sort((a, b) => a.start.getTime() - b.start.getTime()) };
+}
+
 export function showCourse(link: Link, course: Course, show: typeof showMessage): void {
   document.title = link.course;
   const retryButton = createButton("secondary", getString("earlier.retry"), () => location.reload());
-  const sections = createSections(course, link.role === "student");
-  const card = course.isIncomplete
-    ? show(link.course, getString("course.incomplete"), retryButton, ...sections)
-    : show(link.course, sections.length === 0 ? getString("course.empty") : "", ...sections);
+  const sections = createSections(course.isUncertain ? demoteCurrentLesson(course) : course, link.role === "student");
+  const card =
+    course.isUncertain || course.isIncomplete
+      ? show(
+          link.course,
+          getString(course.isUncertain ? "course.uncertain" : "course.incomplete"),
+          retryButton,
+          ...sections,
+        )
+      : show(link.course, sections.length === 0 ? getString("course.empty") : "", ...sections);
   offerLiveLesson(link, card, () => true, course.current);
 }

@@ -273,7 +273,9 @@ async function selectClass(link: Link): Promise<void> {
     const course = await fetchCourse({ ...link, fallbackGatewayUrls: await fetchFallbackGatewayUrls() });
     if (course.current !== undefined && !parameters.has("lessons")) {
       const className = HAS_STAFF_CONTROLS ? await selectTabletLesson(link, course.current) : course.current.className;
-      return void openLink({ ...link, className, followsCourse: true });
+      // A teacher's join replaces the lesson's teacher, so a guess leads to the list.
+      const isGuess = course.isUncertain && className === course.current.className;
+      if (!isGuess) return void openLink({ ...link, className, followsCourse: true });
     }
     const { showCourse }: typeof import("./course") = await import(await loadAssetUrl("course.js"));
     showCourse(link, course, showMessage);

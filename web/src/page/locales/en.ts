@@ -148,6 +148,7 @@ export const en = {
   "course.empty": "No lesson has this course name yet. If you expected one, ask your academy to check the link.",
   "course.live": "{title} is live now.",
   "course.join": "Go to that lesson",
+  "course.uncertain": "The servers cannot tell right now which lesson is yours. Open it below, or try again.",
   "course.incomplete": "Some earlier lessons cannot be listed right now.",
   "earlier.open": "Earlier classes",
   "earlier.empty": "No earlier class with this name is stored.",
