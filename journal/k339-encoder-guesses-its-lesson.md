@@ -12,3 +12,7 @@ Refusing for every lesson of the next hour was rejected: an encoder could then n
 **Cost.** In that overlap, an encoder without `class` waits for the quorum.
 
 **Test.** `TestTeacherGetsNoGuessBetweenTwoLessons` fails without the check. The finder's script passes on real processes.
+
+**The teacher's page still guessed**, as an independent, model-run test of the latest fixes found. A page that reloaded without a quorum took `current` from `GET /v1/courses/COURSE` and named it in the join, which bypassed the check.
+That reply now has `is_uncertain` by the same rule. The page then says that it cannot tell, and lists the lessons without recommending one. A tablet that has stored another lesson still returns to it. The cost is one more tap in that overlap.
+`TestTeacherGetsNoGuessBetweenTwoLessons` checks the field, and the last case of `course.test.ts` the page. With a tap on her own lesson added, the finder's script passes.

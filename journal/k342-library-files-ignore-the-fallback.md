@@ -8,7 +8,12 @@
 
 **Fix.** If the script's directory is one of the listed gateways, `joinClass` selects the source of these files with `selectGateway`, and asks that directory first. A copy on the academy's site and the built-in page load as before.
 
-**Cost.** One request for `/v1/health` precedes the download when there are fallbacks. A fallback that is selected while it runs another release fails the join with the error for a module of another size.
+**A regression of that fix**, found by an independent, model-run test of the latest fixes: a fallback won the race once the script's healthy gateway took over 300 ms. The join then failed if the fallback ran another release, or the site's CSP
+excluded its scripts. The selection also outlived the join, so a later `loadModule` asked a dead fallback. Now any reply of the script's gateway within 2 s selects it, a failed load from a fallback is repeated from the script's gateway, and `loadModule`
+always uses that one. `library-source.test.ts` fails without the repetition. The 2 s and `loadModule` were checked only with the finder's scripts, which pass.
+
+**Cost.** One request for `/v1/health` precedes the download when there are fallbacks, and a hung gateway delays the join by 2.3 s. A repeated load creates its AudioContext after the tap, so a browser can require `resumeAudio`.
+If the script's gateway is dead and the fallback runs another release, the join fails as it did before K342.
 
 **Limits.** The source is selected once for each `joinClass`. If it fails during the download, that call rejects and the next one selects again. `loadModule` knows no gateways, so a join still waits for a download that it began.
 
