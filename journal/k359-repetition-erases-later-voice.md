@@ -12,7 +12,8 @@ settings for all epochs, and gave the ledger that listing with the current epoch
 While a recorder is silent, the listing has the limit too, and the repetition stays pending until it is known whether the limit can go.
 
 **Rejected.** A limit on every repeated listing would hide no views after a plain restore. A first version also spared the record's own epoch. If a restore has made the class run again, that epoch starts with a
-checkpoint that names the student, so it is covered when the attendance has no later visit.
+checkpoint that names the student, so it is covered when the attendance has no later visit. A second version took the epochs that earlier repetitions had covered from the recording's settings.
+Those can be repeated after the shard's entry, which failed a test once in about 20 runs, so the ledger decides.
 
 **Cost.** One query to the recorders for each listing that is repeated. A listing with a limit hides no views, and spares every later epoch, also one in which the class has only run again.
 

@@ -394,8 +394,13 @@ func (e *classErasure) eraseFromRecording(ctx context.Context, isInFiles bool) (
 // coversEpoch reports whether a repeated erasure may remove the student from epoch of the recording. The epoch of the record can name
 // the student if a restore has made the class run again, and repeatEntry has found no later visit in its attendance.
 func (e *classErasure) coversEpoch(epoch link.LogEpoch) bool {
+	id := e.record.Route.ID
+	// The recording's settings can still lack an entry of the ledger, because the directory's new log epoch can be seen last.
+	isCoveredBy := func(entry ledgerEntry) bool {
+		return entry.Kind == erasureOfName && entry.Digest == floor.ComputeUserDigest(id, e.user) && epoch <= entry.ClassEpoch
+	}
 	return epoch <= e.cutoffEpoch || epoch == e.record.Route.LogEpoch ||
-		recording.ListsUser(e.record.Route.ID, recording.SelectForEpoch(e.record.Recording.HiddenUsers, epoch), e.user)
+		slices.ContainsFunc(e.gateway.erasures.listClassEntries(id), isCoveredBy)
 }
 
 // addToList returns users, a list of the recording's settings, with the student. needsLimit spares the log epochs above cutoffEpoch.
