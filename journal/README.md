@@ -717,3 +717,5 @@ Decisions:
 - [K362: After a reload, a resting palm erased writing](k362-palm-after-a-reload.md)
 - [K363: Each deletion of a later page added a duplicate chapter](k363-deletion-adds-a-chapter.md)
 - [K364: A drained relay and a short outage marked a complete report](k364-drained-relay-marks-a-report.md)
+- [K365: A recording that was only in the recorders' memory was called ready](k365-ready-before-it-is-stored.md)
+- [K366: Another gateway served an erased voice under the new revision](k366-erased-voice-under-the-new-revision.md)

@@ -75,3 +75,6 @@ Each named test has passed after the last of these fixes, except where a row say
 | While one relay is paused, a gateway's `/metrics` and `capacity` take 2 s instead of under 0.1 s | Untraced. `countComingViewers` is suspected | Real processes |
 | With paused gateways, a course's link is blank for 10 to 20 s before it offers the downloads | Untraced | Real processes and a browser |
 | `ClassroomNoQuorum` fires falsely if Prometheus cannot scrape one healthy machine with a floor leader and another node | Untraced. `count(up == 0) >= 2` counts nodes | Reading only |
+| A final manifest has a false `coverage` gap 5 s after corrupted reads from the bucket end. During them, a running class's manifest has duration 0 and no gap | Untraced | One run on real processes, with a gap of 23.6 s; it did not repeat with a longer wait |
+| After an upgrade 12 s after a class's end, gateways serve different bytes for one file of the recording | Untraced | Two runs on real processes. In one, `pageCount` was 1 against 2, and the strokes were right. It did not occur with 45 s |
+| A student whose link is up for 4 s and down for 12 s attends less than the time heard, without `uncertain_seconds` (K105) | Untraced. The checker may be wrong, because the time heard includes the backlog of each reconnection | One run on real processes: 16 s attended, 20 s heard, and about 18 s connected |

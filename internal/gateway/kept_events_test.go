@@ -40,6 +40,9 @@ func TestEventsAreReleasedOnlyAfterTheRecordingIsReady(t *testing.T) {
 		"capture without objects": {recording.Reply{}, attendanceFinal},
 		"capture with objects":    {recording.Reply{Summaries: partial}, attendanceFinal},
 		"finished empty capture":  {recording.Reply{IsCaptureFinished: true}, attendanceFinal | directory.MilestoneSettled},
+		"unstored objects": {
+			recording.Reply{Summaries: partial, IsCaptureFinished: true, HasUnstoredObjects: true}, attendanceFinal,
+		},
 		"finished capture": {
 			recording.Reply{Summaries: partial, IsCaptureFinished: true},
 			attendanceFinal | directory.MilestoneRecordingReady | directory.MilestoneSettled,

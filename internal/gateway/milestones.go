@@ -124,7 +124,7 @@ func (g *Gateway) commitStartMilestone(ctx context.Context, record directory.Cla
 }
 
 // releaseEvents returns reached, but without directory.MilestoneSettled while the shard keeps the events of the class. A recording can
-// be final before its last objects are durable, so the release waits for the check that follows directory.MilestoneRecordingReady.
+// be ready before its last objects are copied, so the release waits for the check that follows directory.MilestoneRecordingReady.
 func (g *Gateway) releaseEvents(
 	ctx context.Context, record *directory.ClassRecord, report *floor.LifecycleReport, reached directory.Milestones,
 ) directory.Milestones {
@@ -158,7 +158,7 @@ func (g *Gateway) observeRecording(ctx context.Context, record *directory.ClassR
 		return directory.MilestoneSettled
 	}
 	switch timeline, err := g.getLibrary().ReadTimeline(ctx, record); {
-	case err == nil && timeline.IsFinal && timeline.DurationSeconds > 0:
+	case err == nil && timeline.DurationSeconds > 0 && g.getLibrary().IsStored(ctx, record):
 		return directory.MilestoneRecordingReady | directory.MilestoneSettled
 	case err == nil && timeline.DurationSeconds == 0 &&
 		g.config.Clock.GetTime().Sub(convertUnixSeconds(record.EndUnixSeconds)) > emptyRecordingTimeout &&

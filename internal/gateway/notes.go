@@ -86,6 +86,9 @@ func (g *Gateway) loadRecord(ctx context.Context, name string, id class.ID) (dir
 		})
 }
 
+// waitForRecordExpiry outlasts the records and the changing notes that are cached now.
+func waitForRecordExpiry() { time.Sleep(changingNotesLifetime + changingNotesLifetime/10) }
+
 // loadNotes returns the notes of the class that request names, unless the request is from a student whom that class has banned.
 func (g *Gateway) loadNotes(ctx context.Context, request *http.Request) (*classNotes, error) {
 	record, err := g.loadClassRecord(ctx, request)
@@ -120,7 +123,7 @@ func (g *Gateway) readNotes(ctx context.Context, record directory.ClassRecord) (
 func (g *Gateway) loadFinalNotes(ctx context.Context, request *http.Request) (*classNotes, error) {
 	notes, err := g.loadNotes(ctx, request)
 	if err == nil && !notes.state.Ended {
-		time.Sleep(changingNotesLifetime + changingNotesLifetime/10)
+		waitForRecordExpiry()
 		notes, err = g.loadNotes(ctx, request)
 	}
 	if err == nil && !notes.state.Ended {

@@ -72,3 +72,22 @@ func (g *Gateway) authorizeReplay(ctx context.Context, request *http.Request) (*
 	}
 	return &record, err
 }
+
+// authorizeRevision is authorizeReplay with a record that has at least the request's parameter "revision". It waits for the expiry of an
+// older cached record, so that the parameter causes no additional read of the directory.
+func (g *Gateway) authorizeRevision(ctx context.Context, request *http.Request) (*floordirectory.ClassRecord, error) {
+	revision, err := parseParameter(request, "revision", 32, "the revision of a recording")
+	if err != nil {
+		return nil, err
+	}
+	record, err := g.authorizeReplay(ctx, request)
+	if err == nil && record.Recording.Revision < uint32(revision) {
+		waitForRecordExpiry()
+		record, err = g.authorizeReplay(ctx, request)
+	}
+	if err == nil && record.Recording.Revision < uint32(revision) {
+		return nil, newError(http.StatusServiceUnavailable, api.CodeUnavailable,
+			`parameter "revision" is %d, expected at most %d; read the manifest again`, revision, record.Recording.Revision)
+	}
+	return record, err
+}

@@ -119,7 +119,7 @@ func (g *Gateway) getRecordingFile(ctx context.Context, request *http.Request) (
 	if id, err := parseParameter(request, "id", 32, "the ID of a class"); id == 0 {
 		return nil, cmp.Or(err, newError(http.StatusBadRequest, api.CodeInvalidRequest, `parameter "id" is required`))
 	}
-	record, err := g.authorizeReplay(ctx, request)
+	record, err := g.authorizeRevision(ctx, request)
 	if err != nil {
 		return nil, err
 	}

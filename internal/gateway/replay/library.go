@@ -204,7 +204,7 @@ func (l *Library) loadIndex(ctx context.Context, record *floordirectory.ClassRec
 		loaded.countObjects()
 		if loaded.canLackObjects() || loaded.canGrow() && !record.IsRecordingSettled() {
 			loaded.timeline.IsFinal = false
-		} else if loaded.timeline.IsFinal && loaded.isComplete && hasEndEvent(summaries) {
+		} else if loaded.timeline.IsFinal && loaded.isComplete && !loaded.hasUnstoredObjects && hasEndEvent(summaries) {
 			loaded.lifetime = FileLifetime
 		}
 		return loaded, err
@@ -224,6 +224,12 @@ func (l *Library) ReadTimeline(ctx context.Context, record *floordirectory.Class
 func (l *Library) IsCaptureFinished(ctx context.Context, record *floordirectory.ClassRecord) bool {
 	loaded, err := l.loadIndex(ctx, record)
 	return err == nil && !loaded.isCapturing && loaded.hasSettled
+}
+
+// IsStored reports whether the recording of a class is final, and no recorder that answers has a part of it only in memory.
+func (l *Library) IsStored(ctx context.Context, record *floordirectory.ClassRecord) bool {
+	loaded, err := l.loadIndex(ctx, record)
+	return err == nil && loaded.timeline.IsFinal && !loaded.hasUnstoredObjects
 }
 
 // HasSegments reports whether a recorder stores a segment of the class id. It returns an error if only a silent recorder can have one.

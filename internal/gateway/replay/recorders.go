@@ -136,6 +136,8 @@ type mergedSummaries struct {
 	isComplete bool
 	// isCapturing says that a recorder's reply lacks recording.Reply.IsCaptureFinished.
 	isCapturing bool
+	// hasUnstoredObjects says that a recorder's reply has recording.Reply.HasUnstoredObjects.
+	hasUnstoredObjects bool
 }
 
 // readSummaries takes recording.QuerySummaries or recording.QueryStrokes.
@@ -154,7 +156,8 @@ func (r *Recorders) readSummaries(ctx context.Context, id class.ID, kind recordi
 		err = ErrUnavailable
 	}
 	isCapturing := slices.ContainsFunc(replies, func(reply receivedReply) bool { return !reply.IsCaptureFinished })
-	return mergedSummaries{merged, isComplete, isCapturing}, err
+	hasUnstoredObjects := slices.ContainsFunc(replies, func(reply receivedReply) bool { return reply.HasUnstoredObjects })
+	return mergedSummaries{merged, isComplete, isCapturing, hasUnstoredObjects}, err
 }
 
 // readObjects takes the data from the nearest responsive recorder. The others send their paths, and then only what that one lacks.

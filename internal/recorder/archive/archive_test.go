@@ -151,6 +151,23 @@ func TestObjectIsUnsavedWhileOneDiskIsFull(t *testing.T) {
 	waitUntilSaved(t, objects, pair[:]...)
 }
 
+func TestSummariesReportObjectsThatAreOnlyInMemory(t *testing.T) {
+	store := &fillableStore{DirectoryStore: NewDirectoryStore(t.TempDir())}
+	store.isFull.Store(true)
+	a := newArchive(store, nil)
+	runArchive(t, a)
+	hasUnstoredObjects := func(id class.ID) bool {
+		return a.buildReply(t.Context(), &recording.Query{Kind: recording.QuerySummaries, Class: id}).HasUnstoredObjects
+	}
+	a.AddObject(classID, recording.NewObject(recording.Key{Class: classID, Track: recording.GetLayerTrack(1)}, []byte{1}))
+	if !hasUnstoredObjects(classID) || hasUnstoredObjects(classID+1) {
+		t.Errorf("HasUnstoredObjects is %v, and %v for another class, expected true and false",
+			hasUnstoredObjects(classID), hasUnstoredObjects(classID+1))
+	}
+	store.isFull.Store(false)
+	waitUntil(t, "HasUnstoredObjects is false", func() bool { return !hasUnstoredObjects(classID) })
+}
+
 // The power loss comes before each operation of the file system in turn, and keeps none or a random half of the unsynced changes.
 func TestPowerLossKeepsEveryWrittenObjectAndNamesNoPartialOne(t *testing.T) {
 	const root = "/data/recorder-1"

@@ -96,6 +96,8 @@ func (a *Archive) answerQuery(ctx context.Context, query *recording.Query) (repl
 		// The flag precedes the read, so that the summaries include every object that was added before it.
 		a.runLocked(func() { reply.IsCaptureFinished = a.isCaptureFinished[query.Class] })
 		_, reply.Summaries, err = a.readClassGroups(ctx, query.Class, query.Kind == recording.QueryStrokes)
+		// This flag follows the read, so that it covers every object of the summaries.
+		reply.HasUnstoredObjects = a.hasUnstoredObjects(query.Class)
 	case recording.QueryObjects, recording.QueryPaths:
 		reply.Objects, err = a.readSelection(ctx, query.Class, &query.Selection, query.Kind == recording.QueryObjects)
 	case recording.QueryViews:

@@ -124,6 +124,18 @@ func (a *Archive) insertObject(object *queuedObject) {
 	sendWake(a.writeWake)
 }
 
+// hasUnstoredObjects reports whether an object of the class id is neither in the store nor in the spool.
+func (a *Archive) hasUnstoredObjects(id class.ID) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for object := range a.unspooled {
+		if object.classID == id {
+			return true
+		}
+	}
+	return false
+}
+
 // releaseData requires the mutex.
 func (a *Archive) releaseData(object *queuedObject) {
 	delete(a.unspooled, object)
