@@ -34,6 +34,7 @@ Decisions:
 - [Fewer sends between nodes](node-link-pacing.md)
 - [Wake-ups, and the collapse under overload](wake-ups.md)
 - [Fixed costs](fixed-costs.md)
+- [Where the time goes in the peak evening](where-the-time-goes.md)
 - [The time of every other interface](interface-times.md)
 
 ## Overload and placement
@@ -707,6 +708,7 @@ Decisions:
 - [K354: Restoring a backup of 4a4d6b9f lost the captions](k354-restored-captions-of-format-1.md)
 - [K355: An erasure between two restores missed the classes of the second backup](k355-erasure-between-restores.md)
 - [K351: A relay's death in an outage of floor control lost visits without a mark](k351-visit-lost-with-its-relay.md)
+- [Independent tests of fixes](tests-of-fixes.md)
 - [Runs and details that left the manual after 4a4d6b9f](manual-details-4a4d6b9f.md)
 - [K356: A voice that was erased from a `lost-ID` class returned after a later restore](k356-erasure-from-a-lost-class.md)
 - [K357: A jump of a relay's clock backdated a late quiz answer](k357-later-jump-backdates-an-answer.md)

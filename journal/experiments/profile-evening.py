@@ -23,7 +23,7 @@ STATE_SAMPLE_SECONDS = 0.1
 ACTIVITIES = {
     "send": r"sys_send|sock_write_iter",
     "receive": r"sys_recv|sock_read_iter",
-    "file": r"fsync|vfs_write|vfs_read|sys_openat|sys_rename|sys_unlink",
+    "file": r"fsync|fdatasync|vfs_write|vfs_read|sys_openat|sys_rename|sys_unlink",
     "cipher": r"aes/gcm",
     "public key": r"nistec|edwards25519|ecdh|mlkem",
     "collector": r"runtime\.gcBgMarkWorker|runtime\.gcAssistAlloc|runtime\.bgsweep",

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -18,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/recording"
 )
@@ -166,6 +168,25 @@ func TestSummariesReportObjectsThatAreOnlyInMemory(t *testing.T) {
 	}
 	store.isFull.Store(false)
 	waitUntil(t, "HasUnstoredObjects is false", func() bool { return !hasUnstoredObjects(classID) })
+}
+
+func TestObjectSurvivesARestartWithAFullDisk(t *testing.T) {
+	store := &fillableStore{DirectoryStore: NewDirectoryStore(t.TempDir())}
+	store.isFull.Store(true)
+	a, object := newArchive(store, nil), recording.NewObject(recording.Key{Class: classID, Track: recording.GetLayerTrack(1)}, []byte{1})
+	if !a.AddObject(classID, object) {
+		t.Fatal("the archive has refused the object")
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	_ = a.Run(ctx)
+	store.isFull.Store(false)
+	paths, _, err := newArchive(store, nil).readClassCatalog(t.Context(), classID, false)
+	requireSuccess(t, err)
+	if !slices.Contains(paths, object.Path) {
+		err = fmt.Errorf("the restarted archive has the objects %q, expected %q", paths, object.Path)
+	}
+	knownbug.ExpectFailure(t, "K103", err)
 }
 
 // The power loss comes before each operation of the file system in turn, and keeps none or a random half of the unsynced changes.
