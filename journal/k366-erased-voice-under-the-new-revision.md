@@ -10,6 +10,9 @@ could keep such a file as the new one.
 **Fix.** If `revision` exceeds the record's, the request waits until the cached record has expired, and looks again. If it still does, the answer is 503. An invented revision thus causes no additional read of the
 directory, and cannot put today's file into a proxy under a future URL.
 
-**Cost.** Such a request takes 2.2 s. If a restore lowers the revision, an open player gets 503 until it reads the manifest again.
+**Cost.** Such a request takes 2.2 s.
+
+**A regression,** found by an independent test of this fix: after a restore had lowered the revision, an open player got 503 for good, because it never read a final manifest again. It now does after a 503 for a revised recording.
+The last case of `web/test/download-removal.test.ts` covers that.
 
 **Test.** `TestFileIsNeverOlderThanItsRequestedRevision`.

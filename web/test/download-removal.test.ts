@@ -80,5 +80,21 @@ test("revoked downloads are removed without their own valid link", browserTestOp
     await viewer.waitUntilText("#download", "Downloaded. Remove");
     assert.deepEqual(await listDownloads(), ["kept"]);
   });
+
+  await t.test("a player continues after a restore has lowered the revision", async () => {
+    await viewer.page.evaluate((name) => caches.delete(name), `recording/${ids.kept}/viewer`);
+    await viewer.page.addInitScript(`{
+      const { json } = Response.prototype;
+      Response.prototype.json = async function () {
+        const reply = await json.call(this);
+        return reply?.ranges && !window.isRestored ? { ...reply, revision: reply.revision + 1 } : reply;
+      };
+    }`);
+    await openRecording("kept");
+    await viewer.waitUntilText("#download", "Download (1 MB)");
+    await viewer.page.evaluate("window.isRestored = true");
+    await viewer.clickButton("Download (1 MB)");
+    await viewer.waitUntilText("#download", "Downloaded. Remove");
+  });
   assert.deepEqual(fixture.errors, []);
 });

@@ -107,6 +107,9 @@ export class RecordingSource {
       const urls = listGatewayUrls(this.link);
       if (!signal?.aborted && !isRefusal(error))
         this.#gatewayUrl = urls[urls.indexOf(gatewayUrl) + 1] ?? this.link.gatewayUrl;
+      // A restore can lower the revision, and the gateways refuse a higher one.
+      if (error instanceof JoinError && error.code === "unavailable" && this.timeline.manifest.revision > 0)
+        this.refreshManifest().catch(() => {});
       throw error;
     } finally {
       clearTimeout(timer);
