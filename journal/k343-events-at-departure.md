@@ -24,7 +24,6 @@ that is 2 s late as lost. The checker was not changed. There were three kinds:
 | After, likewise | 505, 273, 573, 327 | 9, 14, 4, 16 | 68, 83, 62, 63% |
 
 The counts over 100 were mostly of the third kind, and the 28 of the second. So the fix does not help a relay that has collapsed, and may cost it audio.
-The full size has not run again.
 
 **Cost.** At that ratio, a waiting student on a clean link takes two sends in 2 s in place of one, while the teacher writes.
 
@@ -35,3 +34,32 @@ The full size has not run again.
 An earlier test saw that for 33 s. In the simulator, a relay that had lost half of its CPU time served at most one student for 15 s, while the handshakes of joiners and its list left it at most 10% of idle time.
 It admitted within 3 s of having more. With all of its CPU time, the same relay refilled the slots. That is the [rule for admission](full-relays.md#slots-that-become-free), and part of K56. Nothing was changed,
 and the original case did not run again.
+
+## Runs at full size
+
+Every run on real processes is listed. *Lost* is T10's `lost_events`, a safety row, of about 8 million events in `overload.yaml`. The host took CPU time during most of the runs of `2c80caa6` on 30 CPUs.
+
+| Commit | Scenario | Seeds | Result |
+|---|---|---|---|
+| `90ece88a`, 32 CPUs | `lesson.yaml`, `recording.yaml` | 64311 to 64313 | All pass |
+| | `cold-reconnect.yaml`, `carrier-outage.yaml` | 64311, 64312 | All pass |
+| | `hand-raise-storm.yaml` | 64311 to 64313 | None passes: T5 twice, T1 once |
+| | `relay-loss.yaml` | 64311 to 64313 | One passes. Two fail T13 |
+| | `overload.yaml` | 64311, 64312 | One passes. One fails T10 and T21 |
+| `2c80caa6`, 30 CPUs | `recording.yaml` | 74411 to 74413 | One passes. Two fail only `slides_per_page_turn`, which is K59. Repeated for comparison, 74411 failed that on `90ece88a`, and passed here |
+| | `lesson.yaml` | 74411 | Inconclusive, with 2% late timers |
+| | `hand-raise-storm.yaml` | 74411 | Fails 275 rows, with 240,000 lost and T8's `hand_answer_errors`. The generator fell short. Not traced |
+| | `relay-loss.yaml` | 74411 | Fails, with 70 lost and 62% late timers |
+| | `overload.yaml` | 74411, 74412 | Both fail, with 4.4 and 1.6 million lost, and 37 and 15% late timers |
+
+To tell the host from a regression, `overload.yaml` then ran with seed 74411 on 20 CPUs, in this order. All five runs failed, with 25 to 37 rows.
+
+| Build | Lost | Late timers |
+|---|---|---|
+| `90ece88a` | 96 | 0.8% |
+| `2c80caa6` | 315,000 | 0.2% |
+| `90ece88a` | 6,834 | 1.3% |
+| `2c80caa6` | 0 | 0.05% |
+| The same with the event tick of 2.04 s | 258,000 | Not noted |
+
+So the large losses do not need the shorter tick, and the scaled runs above had them before it. Their size fits joiners who never connect. **A regression from another change after `90ece88a` is not ruled out.**

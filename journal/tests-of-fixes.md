@@ -20,6 +20,11 @@ Earlier attempts are recorded only where they found a bug.
 | K339 to K342, K344, K346, K347 | Ten timetables, tablets, fallback gateways, rewinds, Firefox | Regressions of K341 and K342, and K339 on the page; all fixed |
 | K309, K314, K336, K352 | Breaks without a quorum, six kinds of fault at a moderator's core | A moderator's request takes 0.3 s longer, and one invitation is refused, when only its core loses floor control |
 | K289, K349, K351, K353 to K358 | The finders' scripts, restores, drains and slow relays | K359, K364 |
+| K359, K361 to K366, the second fixes of K339, K341 and K342 | Mostly the finders' scripts, and recordings with a dead recorder or bucket. K341's run was inconclusive | A regression of K366, whose fix no tester has tried |
+
+The last tester also checked a record of clients under 14 random faults against the promises, on `2c80caa6` with seed 74421. No rule failed, and all nine planted errors were detected.
+Three rules about time were inconclusive on busy CPUs, and the two about a lost quorum had no samples. Its rule for erasures accepts a pending class.
+It left two leads, only read: with only the teacher's shard down, the list of lessons can offer a colleague's first; and a tablet that sleeps for over two minutes loses its lesson while the encoder reconnects.
 
 An operator's test also upgraded a cluster of 4a4d6b9f with enrolled nodes and recordings to `90ece88a` by the changelog. During a class it then rotated both keys, revoked two relays and replaced the ticket key.
 All 49 checks passed. The replacement voids about 10 s of visits, which the report marks, and the script was changed to accept that.
