@@ -69,7 +69,7 @@ export class BoardPen {
   readonly #pointer: BoardPointer;
   #gesture: Gesture | undefined;
   #isEnabled = false;
-  #timerId: number | undefined;
+  #timerId: ReturnType<typeof setInterval> | undefined;
 
   constructor(
     board: BoardView,
