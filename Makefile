@@ -26,7 +26,7 @@ RACE_PACKAGES = $(filter $(UNIT_PACKAGES),$(shell go list $(sort $(dir \
 # This package runs both ways, because -short skips its simulations.
 REPLICA_PACKAGE := ./internal/floor/replica
 
-.PHONY: build install dist dist-files run test test-unit test-system test-simulations test-swarm test-browser test-faults test-limits test-alerts check-promises bench bench-dense bench-clean bench-surges bench-floor bench-peers update-pgo lint clean
+.PHONY: build install dist dist-files run test test-unit test-system test-simulations test-swarm test-browser test-faults test-memory test-limits test-alerts check-promises bench bench-dense bench-clean bench-surges bench-floor bench-peers update-pgo lint clean
 
 build: web-build
 	$(GO_BUILD) -o bin/ ./cmd/classroom ./cmd/classroom-bench
@@ -48,11 +48,16 @@ dist-files:
 run: build
 	exec $(BINARY) dev $(ARGS)
 
-# With --jobs the parts run in parallel. Those in virtual time run under nice, so that they delay none in real time.
 test: test-unit test-system test-simulations test-swarm test-browser
 
+# With --jobs the parts run in parallel, but those in real time wait for those that saturate the CPUs. nice is not enough, because
+# the host of a saturated virtual machine suspends its CPUs.
+ifneq ($(filter test,$(MAKECMDGOALS)),)
+test-system test-browser test-faults: | test-unit test-simulations test-swarm
+endif
+
 # web-build rewrites the files that these targets embed, so it has to finish first.
-test-unit test-system test-simulations test-faults test-limits web-lint: web-build
+test-unit test-system test-simulations test-faults test-memory test-limits web-lint: web-build
 
 test-unit:
 	$(GO_TEST) $(filter-out $(RACE_PACKAGES),$(UNIT_PACKAGES)) $(REPLICA_PACKAGE)
@@ -75,10 +80,14 @@ test-browser: build
 test-faults:
 	$(GO_TEST) -tags faults -run '^TestFault' -parallel 8 -timeout 15m ./cmd/classroom ./internal/gateway/bridge $(ARGS)
 
-# Full classes, large uploads, WHEP on one core, and ffmpeg as an encoder. Needs 8 idle CPUs, taskset and ffmpeg 8.
+# A full class in floor nodes of 1 GiB. It takes five minutes, but little CPU time.
+test-memory:
+	$(GO_TEST) ./cmd/classroom -run FullClassesUnderAMemoryCap -timeout 30m -full-classes 1 -floor-memory-mib 1024 $(ARGS)
+
+# Large uploads, WHEP on one core, and ffmpeg as an encoder. Needs 8 idle CPUs, taskset and ffmpeg 8.
 test-limits:
-	$(GO_TEST) ./cmd/classroom -run 'UnderAMemoryCap|OnOneCore|FromFFmpeg' -timeout 15m \
-		-full-classes 1 -floor-memory-mib 1024 -large-uploads 4 -whep-viewers 20 -whip-ffmpeg $(ARGS)
+	$(GO_TEST) ./cmd/classroom -run 'UploadsUnderAMemoryCap|OnOneCore|FromFFmpeg' -timeout 15m \
+		-large-uploads 4 -whep-viewers 20 -whip-ffmpeg $(ARGS)
 
 # Needs promtool, from Prometheus.
 test-alerts:
