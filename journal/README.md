@@ -721,3 +721,4 @@ Decisions:
 - [K364: A drained relay and a short outage marked a complete report](k364-drained-relay-marks-a-report.md)
 - [K365: A recording that was only in the recorders' memory was called ready](k365-ready-before-it-is-stored.md)
 - [K366: Another gateway served an erased voice under the new revision](k366-erased-voice-under-the-new-revision.md)
+- [K367: A rewind that stalled after catching up never returned to the live class](k367-rewind-stays-behind.md)

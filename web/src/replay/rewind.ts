@@ -7,6 +7,7 @@ import type { Session, SessionEvent } from "../lib";
 import { createButton, createElement } from "../page/dom";
 import type { Room } from "../page/room";
 import type { Diversion } from "../shared/types";
+import { CatchUp } from "./catch-up";
 import { Controls } from "./controls";
 import { LiveTail } from "./live-tail";
 import { BUFFER_SECONDS, Player } from "./player";
@@ -20,10 +21,6 @@ const CATCH_UP_RATE = 1.5;
 const BRIDGE_LEAD_SECONDS = 1;
 /** The session receives video while the player is within this time of the recording's end. */
 const LIVE_VIDEO_LEAD_SECONDS = 12;
-/** The least audio with which an element plays on. */
-const MIN_LAG_SECONDS = 0.35;
-/** The live audio resumes in a pause of the speech, or after this timeout. */
-const PAUSE_TIMEOUT_MS = 5000;
 /** Without live audio for this long, the teacher or the connection has gone. */
 const SILENCE_TIMEOUT_MS = 1000;
 /** Frames of different slots arrive out of order by less than this. */
@@ -43,18 +40,19 @@ export class Rewind {
   isBehind = true;
   readonly #host: RewindHost;
   readonly #player: Player;
+  readonly #catchUp: CatchUp;
   readonly #progress: Progress;
   readonly #controls: Controls;
   readonly #tail = new LiveTail();
   readonly #label = createElement("span", { id: "behind", class: "pill" }, getReplayString("rewind.label"));
   #diversion: Diversion = "audio";
-  #caughtUpAtMs = Infinity;
 
   constructor(host: RewindHost, source: RecordingSource, start: ClassTime, backSeconds: number) {
     const { session, room } = host;
     this.#host = host;
     const player = new Player(source);
     this.#player = player;
+    this.#catchUp = new CatchUp(player);
     this.#progress = new Progress(player, false);
     this.#controls = new Controls(player, matchMedia("(min-width: 60rem)").matches);
     const liveButton = createButton("danger", getReplayString("rewind.live"), () => this.close());
@@ -132,6 +130,7 @@ export class Rewind {
     const { lastSegment, position } = player;
     this.#applyMute();
     if (!this.#host.room.element.isConnected) this.close();
+    if (this.isBehind && !player.isLive) this.#catchUp.restoreRate();
     if (!this.isBehind || lastSegment === undefined) return;
     const remainingSeconds = player.timeline.durationSeconds - position;
     const bridgeUs = (lastSegment.number + 1) * SEGMENT_US;
@@ -170,14 +169,6 @@ export class Rewind {
     const player = this.#player;
     // After a long pause, the recording has these frames too.
     if (lagSeconds > BUFFER_SECONDS) player.seekTo(player.position);
-    if (lagSeconds > 2 * MIN_LAG_SECONDS) this.#caughtUpAtMs = Infinity;
-    if (lagSeconds <= MIN_LAG_SECONDS && !player.isPaused)
-      this.#caughtUpAtMs = Math.min(this.#caughtUpAtMs, performance.now());
-    if (this.#caughtUpAtMs === Infinity) {
-      this.#setDiversion("audioAndVideo");
-      return;
-    }
-    player.rate = 1;
-    this.#setDiversion(isSilent || performance.now() - this.#caughtUpAtMs >= PAUSE_TIMEOUT_MS ? "none" : "untilPause");
+    this.#setDiversion(this.#catchUp.updateLag(lagSeconds, isSilent, performance.now()));
   }
 }
