@@ -159,15 +159,19 @@ func (e *classErasure) eraseFromStores(ctx context.Context) {
 		e.addFailure("the attendance", err)
 		e.addFailure("the recording", e.eraseFromRecording(ctx, isInFiles))
 		// After a restore no search finds the student again, but downloads and late objects must still be recognized.
-		classEpoch := e.cutoffEpoch
-		if !e.isRepeated {
-			classEpoch = e.gateway.getClassEpoch(record, e.directoryEpoch)
-		}
-		e.addFailure("the recording", e.gateway.addListingsToLedger(record, e.user, e.directoryEpoch, classEpoch))
+		e.addFailure("the recording", e.gateway.addListingsToLedger(record, e.user, e.directoryEpoch, e.getCoveredEpoch()))
 	}
 	ctx, cancel := context.WithTimeout(ctx, recorderErasureTimeout)
 	defer cancel()
 	e.pendingReasons = append(e.pendingReasons, e.gateway.waitForRecorders(ctx, e.recorders, &e.record)...)
+}
+
+// getCoveredEpoch returns the last log epoch that e covers according to floor control.
+func (e *classErasure) getCoveredEpoch() link.LogEpoch {
+	if e.isRepeated {
+		return e.cutoffEpoch
+	}
+	return e.gateway.getClassEpoch(&e.record, e.directoryEpoch)
 }
 
 // searchAdoptedClass changes nothing, because the class may be of another course.
@@ -292,18 +296,21 @@ func (g *Gateway) getClassEpoch(record *directory.ClassRecord, directoryEpoch li
 	return classEpoch
 }
 
-// addListingsToLedger adds an entry for each list in the recording's settings that has user in classEpoch. record is committed, so an
-// erasure that has failed never takes effect later. epoch is getDirectoryEpoch from before record was read.
+// addListingsToLedger adds an entry for each list in the recording's settings that has user in classEpoch, or with a date.
+// record is committed, so an erasure that has failed never takes effect later. epoch is getDirectoryEpoch from before record was read.
 func (g *Gateway) addListingsToLedger(record *directory.ClassRecord, user class.UserID, epoch, classEpoch link.LogEpoch) (err error) {
 	id := record.Route.ID
 	for _, kind := range []erasureKind{erasureOfVoice, erasureOfName} {
-		entry := ledgerEntry{
-			Name: record.Name, Route: link.ClassRoute{ID: id, Shard: uint8(floor.DirectoryGroup), LogEpoch: epoch},
-			Digest: floor.ComputeUserDigest(id, user), Kind: kind, Listed: recording.AddUser(id, nil, user)[0],
-			ClassEpoch: classEpoch,
+		listed := *kind.selectList(&record.Recording)
+		lastEpoch, isListed := recording.FindErasureEpoch(id, listed, user)
+		if recording.ListsUser(id, recording.SelectForEpoch(listed, classEpoch), user) {
+			lastEpoch, isListed = max(lastEpoch, classEpoch), true
 		}
-		if recording.ListsUser(id, recording.SelectForEpoch(*kind.selectList(&record.Recording), classEpoch), user) {
-			err = errors.Join(err, g.erasures.addEntry(entry))
+		if isListed {
+			err = errors.Join(err, g.erasures.addEntry(ledgerEntry{
+				Name: record.Name, Route: link.ClassRoute{ID: id, Shard: uint8(floor.DirectoryGroup), LogEpoch: epoch},
+				Digest: floor.ComputeUserDigest(id, user), Kind: kind, Listed: recording.AddUser(id, nil, user)[0], ClassEpoch: lastEpoch,
+			}))
 		}
 	}
 	return err
@@ -368,11 +375,11 @@ func (e *classErasure) eraseFromRecording(ctx context.Context, isInFiles bool) (
 				e.cutoffEpoch = max(e.cutoffEpoch, e.record.Route.LogEpoch)
 			}
 		}
-		changed := e.record
+		changed, lastEpoch := e.record, e.getLastEpoch(found, isComplete)
 		settings := &changed.Recording
-		settings.HiddenUsers = e.addToList(settings.HiddenUsers, needsLimit)
+		settings.HiddenUsers = e.addToList(settings.HiddenUsers, needsLimit, lastEpoch)
 		if isInContent && !settings.IsDeleted {
-			settings.ErasedUsers = e.addToList(settings.ErasedUsers, needsLimit)
+			settings.ErasedUsers = e.addToList(settings.ErasedUsers, needsLimit, lastEpoch)
 		}
 		switch stored := &e.record.Recording; {
 		case len(settings.HiddenUsers) == len(stored.HiddenUsers) && len(settings.ErasedUsers) == len(stored.ErasedUsers):
@@ -391,6 +398,15 @@ func (e *classErasure) eraseFromRecording(ctx context.Context, isInFiles bool) (
 	return nil
 }
 
+// getLastEpoch returns an upper bound of the recording's log epochs. With wrong wall clocks, a restore can start one below an earlier
+// one, of which only the recorders know.
+func (e *classErasure) getLastEpoch(found recording.Findings, isComplete bool) link.LogEpoch {
+	if !isComplete {
+		return recording.MaxLogEpoch
+	}
+	return max(found.LastEpoch, e.record.Route.LogEpoch, e.getCoveredEpoch())
+}
+
 // coversEpoch reports whether a repeated erasure may remove the student from epoch of the recording. The epoch of the record can name
 // the student if a restore has made the class run again, and repeatEntry has found no later visit in its attendance.
 func (e *classErasure) coversEpoch(epoch link.LogEpoch) bool {
@@ -404,10 +420,11 @@ func (e *classErasure) coversEpoch(epoch link.LogEpoch) bool {
 }
 
 // addToList returns users, a list of the recording's settings, with the student. needsLimit spares the log epochs above cutoffEpoch.
-func (e *classErasure) addToList(users []class.UserID, needsLimit bool) []class.UserID {
+// lastEpoch is that of recording.AddDatedUser.
+func (e *classErasure) addToList(users []class.UserID, needsLimit bool, lastEpoch link.LogEpoch) []class.UserID {
 	id := e.record.Route.ID
 	if !needsLimit {
-		return recording.AddUser(id, users, e.user)
+		return recording.AddDatedUser(id, users, e.user, lastEpoch)
 	} else if recording.ListsUser(id, recording.SelectForEpoch(users, e.cutoffEpoch), e.user) {
 		return users
 	}

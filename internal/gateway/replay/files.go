@@ -108,8 +108,9 @@ func (b *fileBuilder) readPart(
 	}
 	erased := recording.SelectForEpoch(b.record.Recording.ErasedUsers, epoch)
 	hidden := recording.SelectForEpoch(b.record.Recording.HiddenUsers, epoch)
+	hiddenInEvents := b.summaries.SelectForEvents(b.record.Route.ID, b.record.Recording.HiddenUsers, epoch)
 	for index := range objects {
-		objects[index], err = recording.RedactObject(objects[index], hidden)
+		objects[index], err = recording.RedactObject(objects[index], hiddenInEvents)
 		if err != nil {
 			return nil, err
 		}
