@@ -8,11 +8,13 @@ import { browserTestOptions, isFirefox, launchTabbedProfile } from "./support/br
 import { runLesson } from "./support/lesson";
 import { Fixture, Person } from "./support/person";
 import { waitUntil } from "./support/process";
+import { getStalledMs, recordStalls } from "./support/stalls";
 
 declare const probe: Probe;
 
 test("a lesson", browserTestOptions, async (t) => {
   const fixture = await Fixture.start(t);
+  const stalls = recordStalls(t);
   const camera = { width: 320, frameRate: 15, isNumbered: true, paletteIndex: 0 };
   const teacher = await fixture.enterClass("teacher", "teacher", { voice: "teacher", camera });
   const student = await fixture.enterClass("student", "student", { voice: "student" });
@@ -20,7 +22,7 @@ test("a lesson", browserTestOptions, async (t) => {
   await t.test(
     "speech and pictures stay in order through a promotion, a demotion and the kill of a relay",
     async (t) => {
-      const report = await runLesson({ fixture, teacher, student, syllableCount: 16 });
+      const report = await runLesson({ fixture, teacher, student, syllableCount: 16, stalls });
       t.diagnostic(JSON.stringify(report));
       for (const [part, { syllableCount, repeatedCount, skippedCount }] of Object.entries(report.speech)) {
         assert.ok(syllableCount >= 10, `${part}: ${syllableCount} syllables were heard`);
@@ -58,7 +60,9 @@ test("a lesson", browserTestOptions, async (t) => {
     await student.waitUntilText("#own-state", /has muted you/);
     const mutedMs = Date.now();
     await student.waitUntilHeard("teacher", 18);
-    const sounds = (await teacher.readProbe("heard")).filter(({ timeMs, peak }) => timeMs > mutedMs + 300 && peak > 0);
+    const sounds = (await teacher.readProbe("heard")).filter(
+      ({ timeMs, peak }) => peak > 0 && timeMs > mutedMs + 300 + getStalledMs(stalls, mutedMs, timeMs),
+    );
     assert.deepEqual(sounds, []);
     await teacher.clickButton("Unmute {name}", student);
     await teacher.waitUntilHeard("student", 3);

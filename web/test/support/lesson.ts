@@ -3,6 +3,7 @@
 import type { ShownFrame } from "../probe/inject";
 import type { Fixture, Person } from "./person";
 import { waitUntil } from "./process";
+import type { Stall } from "./stalls";
 import { evaluateSpeech, findSyllables, getPercentile } from "./syllables";
 
 const STROKE_COUNT = 5;
@@ -13,6 +14,8 @@ export interface Lesson {
   student: Person;
   /** The length of each steady part. */
   syllableCount: number;
+  /** The list of `recordStalls`. Without it, every missing syllable counts as skipped. */
+  stalls?: Stall[];
 }
 
 /** Returns the number of frames that were captured after a stroke was saved, and shown without it. */
@@ -22,7 +25,7 @@ function countEarlyFrames(frames: ShownFrame[], savedTimesMs: number[]): number 
   ).length;
 }
 
-export async function runLesson({ fixture, teacher, student, syllableCount }: Lesson) {
+export async function runLesson({ fixture, teacher, student, syllableCount, stalls }: Lesson) {
   await student.recordFrames();
   await student.waitUntilHeard("teacher", 12);
 
@@ -40,10 +43,13 @@ export async function runLesson({ fixture, teacher, student, syllableCount }: Le
 
   const promotionMs = Date.now();
   await teacher.promoteStudent(student);
-  await teacher.waitUntilHeard("student", 12);
+  await Promise.all([teacher.waitUntilHeard("student", 12), student.waitUntilHeard("teacher", 12)]);
 
   const stageMs = Date.now();
-  await teacher.waitUntilHeard("student", syllableCount);
+  await Promise.all([
+    teacher.waitUntilHeard("student", syllableCount),
+    student.waitUntilHeard("teacher", syllableCount),
+  ]);
 
   const demotionMs = Date.now();
   await teacher.clickButton("Remove {name} from the stage", student);
@@ -69,6 +75,7 @@ export async function runLesson({ fixture, teacher, student, syllableCount }: Le
       voice,
       fromMs,
       toMs,
+      stalls,
     );
   const frames = await student.readProbe("shown");
   const frameDelays = frames

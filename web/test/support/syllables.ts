@@ -1,9 +1,14 @@
 /** Evaluates the sound that a page put out against what the speaker's page put in. */
 
-import { HOP_MS, type Observation, type VoiceName } from "../probe/speech";
+import { HOP_MS, type Observation, SYLLABLE_COUNT, SYLLABLE_MS, type VoiceName } from "../probe/speech";
+import { getStalledMs, type Stall } from "./stalls";
 
 /** A shorter run of one syllable is a transition or a click. */
 const MIN_RUN_LENGTH = 3;
+/** A stall becomes delay, and playout drops speech at a delay of 1 s. At the fastest rate it catches that up in this time. */
+const CATCH_UP_MS = 4000;
+/** Opus conceals a missing frame with a falling pitch, which reads as the preceding syllable for up to this long. */
+const MAX_CONCEALMENT_MS = 40;
 
 export interface Syllable {
   /** The position in the sentence. */
@@ -46,41 +51,76 @@ export function getPercentile(values: number[], fraction: number): number {
   return values.toSorted((a, b) => a - b)[Math.min(Math.floor(values.length * fraction), values.length - 1)] ?? NaN;
 }
 
+/** A heard syllable and its position in the list of spoken ones. */
+interface Match extends Syllable {
+  sourceIndex: number;
+  /** The machine's stalls from CATCH_UP_MS before the previous heard syllable until this one. */
+  stalledMs: number;
+}
+
+/**
+ * Each heard syllable is the newest spoken one with its index, unless a stall has delayed it by more than a sentence. That
+ * shows as a jump of over a sentence and then a step back. The syllables between them belong to the sentence before.
+ */
+function matchSyllables(sources: Syllable[], syllables: Syllable[], stalls: Stall[]): Match[] {
+  const matches: Match[] = [];
+  let sinceJump: Match[] = [];
+  for (const syllable of syllables) {
+    const { index, startMs, durationMs } = syllable;
+    const previous = matches.at(-1);
+    const match = {
+      ...syllable,
+      sourceIndex: sources.findLastIndex((source) => source.index === index && source.startMs <= startMs),
+      stalledMs: getStalledMs(stalls, (previous?.startMs ?? startMs) - CATCH_UP_MS, startMs),
+    };
+    if (match.stalledMs > 0 && index + 1 === previous?.index && durationMs <= MAX_CONCEALMENT_MS) continue;
+    matches.push(match);
+    const step = match.sourceIndex - (previous ?? match).sourceIndex;
+    if (step <= 0) for (const delayed of sinceJump.splice(0)) delayed.sourceIndex -= SYLLABLE_COUNT;
+    else if (match.stalledMs === 0) sinceJump = [];
+    else if (step > SYLLABLE_COUNT) sinceJump = [match];
+    else if (sinceJump.length > 0) sinceJump.push(match);
+  }
+  return matches;
+}
+
 export interface Verdict {
   syllableCount: number;
+  /** The missing syllables, except those of `stalledCount`. */
   skippedCount: number;
+  /** The syllables of each omission that is no longer than the stalls during it and the CATCH_UP_MS before, in whole syllables. */
+  stalledCount: number;
   repeatedCount: number;
   maxGapMs: number;
-  /** From the start of a syllable at the microphone to its start at the output. It must be under 1.5 s. */
+  /** From the start of a syllable at the microphone to its start at the output. Without a stall it must be under 1.5 s. */
   delayP50Ms: number;
   delayP99Ms: number;
 }
 
-/** Evaluates the syllables of `voice` that were heard from `startMs` to `endMs`. */
+/** Evaluates the syllables of `voice` that were heard from `startMs` to `endMs`, on a machine that had `stalls`. */
 export function evaluateSpeech(
   spoken: Observation[],
   heard: Observation[],
   voice: VoiceName,
   startMs: number,
   endMs: number,
+  stalls: Stall[] = [],
 ): Verdict {
   const sources = findSyllables(spoken, voice);
-  const syllables = findSyllables(heard, voice).filter(
-    (syllable) => syllable.startMs >= startMs && syllable.startMs < endMs,
+  const matches = matchSyllables(sources, findSyllables(heard, voice), stalls).filter(
+    (match) => match.startMs >= startMs && match.startMs < endMs,
   );
-  // Each heard syllable is the newest spoken one with its index.
-  const sourceIndexes = syllables.map(({ index, startMs }) =>
-    sources.findLastIndex((source) => source.index === index && source.startMs <= startMs),
-  );
-  const delays = syllables.map(
-    ({ startMs }, index) => startMs - (sources[sourceIndexes[index] as number]?.startMs ?? -Infinity),
-  );
-  const steps = sourceIndexes.slice(1).map((sourceIndex, index) => sourceIndex - (sourceIndexes[index] as number));
+  const delays = matches.map(({ startMs, sourceIndex }) => startMs - (sources[sourceIndex]?.startMs ?? -Infinity));
+  const counts = { skippedCount: 0, stalledCount: 0, repeatedCount: 0 };
+  for (const [index, { sourceIndex, stalledMs }] of matches.slice(1).entries()) {
+    const missingCount = sourceIndex - (matches[index] as Match).sourceIndex - 1;
+    if (missingCount < 0) counts.repeatedCount++;
+    else counts[missingCount <= Math.ceil(stalledMs / SYLLABLE_MS) ? "stalledCount" : "skippedCount"] += missingCount;
+  }
   return {
-    syllableCount: syllables.length,
-    skippedCount: steps.reduce((sum, step) => sum + Math.max(step - 1, 0), 0),
-    repeatedCount: steps.filter((step) => step <= 0).length,
-    maxGapMs: Math.max(0, ...syllables.map(({ gapMs }) => gapMs)),
+    syllableCount: matches.length,
+    ...counts,
+    maxGapMs: Math.max(0, ...matches.map(({ gapMs }) => gapMs)),
     delayP50Ms: getPercentile(delays, 0.5),
     delayP99Ms: getPercentile(delays, 0.99),
   };
