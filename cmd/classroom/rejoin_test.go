@@ -9,6 +9,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -16,10 +17,13 @@ import (
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/config"
+	localcluster "zuhra.academy/classroom/internal/dev/cluster"
 )
 
 func TestDismissalGivesTheRejoinATicketOfTheNewLogEpoch(t *testing.T) {
-	ctx, cluster, _ := startClass(t)
+	// Each restored replica can draw a log epoch, so only a group of one replica enters exactly one.
+	nodes := slices.DeleteFunc(localcluster.GetDefaultNodes(), func(node localcluster.NodeSpec) bool { return node.Role == config.RoleFloor })
+	ctx, cluster, _ := startClassOnNodes(t, append(nodes, localcluster.NodeSpec{Role: config.RoleFloor, Region: "north"}))
 	var lastRequest atomic.Pointer[api.Request]
 	proxy := httputil.NewSingleHostReverseProxy(requireValue(url.Parse(cluster.GetAdminClient().GatewayURL)))
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
@@ -34,25 +38,13 @@ func TestDismissalGivesTheRejoinATicketOfTheNewLogEpoch(t *testing.T) {
 	student := joinClassWithToken(t, server.URL, requireValue(cluster.IssueToken(className, auth.RoleStudent, "student", "")), nil)
 	requireSuccess(t, student.RaiseHand(ctx))
 	firstSession, backupPath := student.GetIdentity().Session, filepath.Join(t.TempDir(), "backup")
-	requireOutput(t, cluster, "replica backup floor-2 "+backupPath, "")
-	// Each restored replica draws its own epoch, so no node may dismiss the student before all replicas follow one leader.
-	mediaNodes := append(cluster.Config.GetNodes(config.RoleCore), cluster.Config.GetNodes(config.RoleRelay)...)
-	restoreFloorNodes(ctx, t, cluster, backupPath, func() {
-		for _, paused := range mediaNodes {
-			requireSuccess(t, cluster.PauseNode(paused.ID))
-		}
-	})
-	for _, paused := range mediaNodes {
-		requireSuccess(t, cluster.ResumeNode(paused.ID))
-	}
+	requireOutput(t, cluster, "replica backup floor-1 "+backupPath, "")
+	restoreFloorNodes(ctx, t, cluster, backupPath, func() {})
 	waitUntil(t, "the rejoin", func() bool { return student.GetClass().LogEpoch != 0 })
 	secrets := requireValue(cluster.Config.LoadSecrets(cluster.Config.GetNodes(config.RoleGateway)[0]))
 	ticket := requireValue(secrets.Tickets.Open(lastRequest.Load().RejoinTicket, time.Now()))
-	// A resumed node can first read the epoch of an earlier replica of this restore, which is a few steps below the last.
-	const maxEpochDistance = 8
-	epoch, lastEpoch := uint32(ticket.Identity.Class.LogEpoch), student.GetClass().LogEpoch
-	if epoch > lastEpoch || epoch+maxEpochDistance < lastEpoch || ticket.Identity.Session < firstSession ||
+	if epoch := student.GetClass().LogEpoch; uint32(ticket.Identity.Class.LogEpoch) != epoch || ticket.Identity.Session < firstSession ||
 		ticket.Certificate != (auth.FingerprintPrefix{}) {
-		t.Errorf("ticket = %+v, expected a log epoch up to %d below %d, and no certificate", ticket, maxEpochDistance, lastEpoch)
+		t.Errorf("ticket = %+v, expected log epoch %d and no certificate", ticket, epoch)
 	}
 }
