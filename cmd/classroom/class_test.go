@@ -29,6 +29,7 @@ type person struct {
 	mutex sync.Mutex
 	// audioCounts and videoCounts count verified frames by synth.Origin.Author.
 	audioCounts, videoCounts map[uint32]int
+	receivedVideo            map[synth.Header]bool
 	events                   []client.Event
 	state                    client.State
 	muted                    [client.SlotCount]bool
@@ -51,13 +52,21 @@ func joinClassWithClient(
 
 func joinClassWithToken(t *testing.T, gatewayURL, token string, httpClient *http.Client) *person {
 	t.Helper()
-	p := &person{audioCounts: make(map[uint32]int), videoCounts: make(map[uint32]int), slides: make(map[client.SlideID][]byte)}
+	p := &person{
+		audioCounts: make(map[uint32]int), videoCounts: make(map[uint32]int), receivedVideo: make(map[synth.Header]bool),
+		slides: make(map[client.SlideID][]byte),
+	}
 	countFrame := func(counts map[uint32]int, frame *client.Frame) {
 		header, err := synth.VerifyPayload(frame.Payload)
 		if err != nil {
 			t.Errorf("frame %d of stream %+v: %v", frame.Sequence, frame.Stream, err)
 		}
-		p.updateRecord(func() { counts[header.Author]++ })
+		p.updateRecord(func() {
+			counts[header.Author]++
+			if header.Video {
+				p.receivedVideo[header] = true
+			}
+		})
 	}
 	var err error
 	p.Client, err = client.Join(t.Context(), gatewayURL, token, client.Options{
@@ -122,6 +131,14 @@ func (p *person) waitForAudio(t *testing.T, author uint32) {
 	var initial int
 	p.updateRecord(func() { initial = p.audioCounts[author] })
 	p.waitForRecord(t, "plays audio", func() bool { return p.audioCounts[author] >= initial+25 })
+}
+
+// waitForVideo waits for 5 more video frames of author.
+func (p *person) waitForVideo(t *testing.T, author uint32) {
+	t.Helper()
+	var initial int
+	p.updateRecord(func() { initial = p.videoCounts[author] })
+	p.waitForRecord(t, "plays video", func() bool { return p.videoCounts[author] >= initial+5 })
 }
 
 func (p *person) startPublishing(t *testing.T, author uint32, video synth.VideoConfig) {

@@ -76,15 +76,28 @@ func TestOperatorInspectsDrainsAndBans(t *testing.T) {
 	viewer := joinClass(t, cluster, "north", auth.RoleStudent, "zuhra")
 	viewer.waitForAudio(t, teacherAuthor)
 	waitForOutput(t, cluster, "status", `(?s)directory +floor-. +3 of 3.*physics +true +1 `)
-	relay := cluster.Config.GetNode(requireValue(viewer.GetStatus()).Node)
-	waitForOutput(t, cluster, "student show physics zuhra", `(?s)on time from `+relay.Name+`.*`+relay.Name+` +active`)
+	// A stall of the machine can move the viewer to another relay.
+	var relay *config.Node
+	waitUntil(t, "classroom student show names the viewer's relay", func() bool {
+		output, _ := runCommand(t, filepath.Dir(cluster.ConfigPath), "student show physics zuhra")
+		relay = cluster.Config.GetNode(requireValue(viewer.GetStatus()).Node)
+		return relay != nil && regexp.MustCompile(`(?s)on time from `+relay.Name+`.*`+relay.Name+` +active`).MatchString(output)
+	})
 	requireOutput(t, cluster, "student show physics nobody", "No node has a connection")
 
 	requireOutput(t, cluster, "drain "+relay.Name, "has drained and stopped")
 	if viewer.waitForAudio(t, teacherAuthor); requireValue(viewer.GetStatus()).Node == relay.ID || cluster.GetPID(relay.ID) != 0 {
 		t.Errorf("%s still runs or serves the viewer", relay.Name)
 	}
-	requireOutput(t, cluster, "status", relay.Name+` .* drained `)
+	// A stall of the machine makes the viewer late for some seconds. That is the only problem which may follow a drain.
+	lateViewerPattern := regexp.MustCompile(`problems:\s+in class "physics", 0 of 1 viewers are on time$`)
+	waitUntil(t, "status passes", func() bool {
+		output, err := runCommand(t, filepath.Dir(cluster.ConfigPath), "status")
+		if err != nil && !lateViewerPattern.MatchString(output) || !regexp.MustCompile(relay.Name+` .* drained `).MatchString(output) {
+			t.Fatalf("status: error = %v, output = %q, expected %s as drained and no problem", err, output, relay.Name)
+		}
+		return err == nil
+	})
 	isMarkedDrained := func() bool {
 		return slices.ContainsFunc(cluster.Config.GetNodes(config.RoleGateway), func(gateway *config.Node) bool {
 			return strings.Contains(string(readMetrics(t, gateway)), `classroom_node_drained{node="`+relay.Name+`"} 1`)

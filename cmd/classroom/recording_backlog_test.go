@@ -5,7 +5,6 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
-	"time"
 
 	"zuhra.academy/classroom/client"
 	"zuhra.academy/classroom/internal/auth"
@@ -29,13 +28,11 @@ func TestAudioThatNoRecorderHasReadSurvivesARestartOfEveryCore(t *testing.T) {
 	c.startPublishing(t)
 	joinClass(t, cluster, "south", auth.RoleStudent, "viewer").waitForAudio(t, teacherAuthor)
 	c.stopPublishing()
-	// The end of a class discards the frames in flight.
-	time.Sleep(500 * time.Millisecond)
 	requireSuccess(t, c.teacher.EndClass(t.Context()))
 	cores := cluster.Config.GetNodes(config.RoleCore)
 	waitUntil(t, "a core has written every frame", func() bool {
 		return slices.ContainsFunc(cores, func(node *config.Node) bool {
-			return countStoredFragments(cluster.Config.GetDataDirectory(node)+".backlog") >= len(c.published[recording.TrackAudio])
+			return c.hasAllAudio(readStoredFragments(cluster.Config.GetDataDirectory(node) + ".backlog"))
 		})
 	})
 	for _, node := range cores {
@@ -44,16 +41,14 @@ func TestAudioThatNoRecorderHasReadSurvivesARestartOfEveryCore(t *testing.T) {
 	for _, node := range slices.Concat(c.recorders, cores) {
 		requireSuccess(t, cluster.StartNode(node.ID))
 	}
-	waitUntil(t, "the audio is stored", func() bool {
-		parts := requireValue(recording.MergeObjects(c.readObjects(t, 0)))
-		return len(parts) == 1 && len(parts[0].Frames[recording.TrackAudio]) >= len(c.published[recording.TrackAudio])
-	})
+	waitUntil(t, "the audio is stored", func() bool { return c.hasAllAudio(c.readObjects(t, 0)) })
 	c.verifyCopies(t, recording.TrackAudio)
 }
 
-func countStoredFragments(directory string) (count int) {
+func readStoredFragments(directory string) []recording.Object {
+	var fragments []recording.Object
 	for _, path := range requireValue(filepath.Glob(filepath.Join(directory, "*"))) {
-		count += len(recording.DecodeFragments(requireValue(os.ReadFile(path))))
+		fragments = append(fragments, recording.DecodeFragments(requireValue(os.ReadFile(path)))...)
 	}
-	return count
+	return recording.JoinFragments(fragments)
 }

@@ -34,6 +34,9 @@ type recordedClass struct {
 	// published may be read once stopPublishing has returned.
 	published      map[recording.Track][][]byte
 	stopPublishing func()
+	stalls         *stallMonitor
+	// videoViewer is set by joinVideoViewer.
+	videoViewer *person
 }
 
 func startRecordedClass(t *testing.T) *recordedClass {
@@ -67,11 +70,14 @@ func startRecordedTeacher(t *testing.T, cluster *localcluster.Cluster) *recorded
 
 func (c *recordedClass) startPublishing(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
+	c.stalls = startStallMonitor(t)
 	var publisher sync.WaitGroup
 	publisher.Go(func() { c.publishFrames(ctx) })
 	c.stopPublishing = func() {
 		cancel()
 		publisher.Wait()
+		// The end of a class discards the frames in flight.
+		sleepExcludingStalls(500 * time.Millisecond)
 	}
 }
 
@@ -128,12 +134,10 @@ func (c *recordedClass) readObjects(t *testing.T, index int) []recording.Object 
 	return objects
 }
 
-// endAndVerify ends the class, and returns its recording after checking that both copies have every published frame and no gap.
+// endAndVerify ends the class, and returns its recording after checking that both copies pass compareFrames for tracks.
 func (c *recordedClass) endAndVerify(t *testing.T, tracks ...recording.Track) *recording.Part {
 	t.Helper()
 	c.stopPublishing()
-	// The end of a class discards the frames in flight.
-	time.Sleep(500 * time.Millisecond)
 	requireSuccess(t, c.teacher.EndClass(t.Context()))
 	return c.verifyCopies(t, tracks...)
 }
@@ -151,20 +155,11 @@ func (c *recordedClass) verifyCopies(t *testing.T, tracks ...recording.Track) *r
 	})
 	part := requireValue(recording.MergeObjects(c.readObjects(t, 0)))[0]
 	for _, track := range tracks {
-		frames := slices.DeleteFunc(slices.Clone(part.Frames[track]), func(frame wire.Frame) bool { return len(frame.Payload) == 0 })
-		hasPayload := func(frame wire.Frame, payload []byte) bool { return bytes.Equal(frame.Payload, payload) }
-		if len(frames) == 0 || !slices.EqualFunc(frames, c.published[track], hasPayload) {
-			t.Errorf("track %s has %d frames, expected the %d published ones", track, len(frames), len(c.published[track]))
+		if err := c.compareFrames(part, track); err != nil {
+			t.Error(err)
 		}
 	}
 	return part
-}
-
-// findGapsAfterFirstFrame omits the time in which the test's teacher waits for the recorders.
-func findGapsAfterFirstFrame(part *recording.Part) []recording.Gap {
-	return slices.DeleteFunc(part.FindGaps(), func(gap recording.Gap) bool {
-		return gap.Track == recording.TrackCoverage && gap.End <= part.Frames[recording.TrackAudio][0].Capture
-	})
 }
 
 func (c *recordedClass) drawStroke(t *testing.T, page uint16, id uint64) {
@@ -191,7 +186,7 @@ func TestRecordingHoldsWhatStudentsSawAndHeard(t *testing.T) {
 	t.Parallel()
 	ctx, c := t.Context(), startRecordedClass(t)
 	speaker := joinClass(t, c.cluster, "north", auth.RoleStudent, "speaker")
-	viewer := joinClass(t, c.cluster, "south", auth.RoleStudent, "viewer")
+	viewer := c.joinVideoViewer(t)
 	viewer.waitForAudio(t, teacherAuthor)
 	requireValue(c.teacher.SetSlide(ctx, 0, newSlideFile(1)))
 	requireValue(c.teacher.SetSlide(ctx, 1, newSlideFile(2)))
@@ -208,10 +203,11 @@ func TestRecordingHoldsWhatStudentsSawAndHeard(t *testing.T) {
 	viewer.waitForAudio(t, speakerAuthor)
 	requireSuccess(t, c.teacher.SetMuted("speaker", true))
 	viewer.waitForAudio(t, teacherAuthor)
+	viewer.waitForVideo(t, teacherAuthor)
 
 	part := c.endAndVerify(t, recording.TrackAudio, "video0")
 	requireEvents(t, part, viewer, 1)
-	if gaps := findGapsAfterFirstFrame(part); len(gaps) > 0 {
+	if gaps := c.findUnexplainedGaps(part); len(gaps) > 0 {
 		t.Errorf("gaps = %+v", gaps)
 	}
 	if len(part.Slides) != 1 || !bytes.Equal(part.Slides[1], newSlideFile(1)) {
@@ -249,7 +245,7 @@ func (c *recordedClass) waitUntilDeleted(t *testing.T, index int) {
 func TestRecordingSurvivesTheLossOfEachRecorderAndOfFloorControl(t *testing.T) {
 	t.Parallel()
 	c := startRecordedClass(t)
-	viewer := joinClass(t, c.cluster, "south", auth.RoleStudent, "viewer")
+	viewer := c.joinVideoViewer(t)
 	waitUntil(t, "a segment is stored", func() bool { return len(c.readObjects(t, 0)) > 0 })
 	requireSuccess(t, c.cluster.KillNode(c.recorders[0].ID))
 	requireSuccess(t, os.RemoveAll(c.cluster.Config.GetDataDirectory(c.recorders[0])))
@@ -257,6 +253,7 @@ func TestRecordingSurvivesTheLossOfEachRecorderAndOfFloorControl(t *testing.T) {
 		c.drawStroke(t, 0, id+1)
 		viewer.waitForAudio(t, teacherAuthor)
 	}
+	viewer.waitForVideo(t, teacherAuthor)
 	requireSuccess(t, c.cluster.StartNode(c.recorders[0].ID))
 	c.waitUntilReceived(t)
 
@@ -270,16 +267,18 @@ func TestRecordingSurvivesTheLossOfEachRecorderAndOfFloorControl(t *testing.T) {
 		for range 4 {
 			viewer.waitForAudio(t, teacherAuthor)
 		}
+		viewer.waitForVideo(t, teacherAuthor)
 	}
 	// The other recorder has open segments of the time in which the first was down.
 	requireSuccess(t, c.cluster.StopNode(c.recorders[1].ID))
 	waitUntil(t, "floor control has a quorum", func() bool { return c.teacher.LowerAllHands(t.Context()) == nil })
 	c.drawStroke(t, 0, 5)
+	viewer.waitForVideo(t, teacherAuthor)
 	requireSuccess(t, c.cluster.StartNode(c.recorders[1].ID))
 
 	part := c.endAndVerify(t, recording.TrackAudio, "video0")
 	requireEvents(t, part, viewer, 1)
-	if gaps := findGapsAfterFirstFrame(part); len(gaps) > 0 {
+	if gaps := c.findUnexplainedGaps(part); len(gaps) > 0 {
 		t.Errorf("gaps = %+v", gaps)
 	}
 }
@@ -314,6 +313,7 @@ func TestUnrecordedTimeIsReportedAndMarkedAndSparesTheClass(t *testing.T) {
 	}
 	viewer.waitForAudio(t, teacherAuthor)
 	c.drawStroke(t, 0, 1)
+	interruptedAt := client.ReadClock()
 	for _, node := range c.recorders {
 		requireSuccess(t, c.cluster.StartNode(node.ID))
 	}
@@ -324,9 +324,13 @@ func TestUnrecordedTimeIsReportedAndMarkedAndSparesTheClass(t *testing.T) {
 
 	part := c.endAndVerify(t, recording.TrackAudio)
 	requireEvents(t, part, viewer, 1)
-	gaps := findGapsAfterFirstFrame(part)
-	if len(gaps) != 1 || gaps[0].Track != recording.TrackCoverage {
-		t.Errorf("gaps = %+v, expected one in the coverage", gaps)
+	isInterruption := func(gap recording.Gap) bool {
+		return gap.Track == recording.TrackCoverage &&
+			convertClassTime(part, gap.Start) < interruptedAt && interruptedAt < convertClassTime(part, gap.End)
+	}
+	if gaps := part.FindGaps(); !slices.ContainsFunc(gaps, isInterruption) ||
+		len(slices.DeleteFunc(c.findUnexplainedGaps(part), isInterruption)) > 0 {
+		t.Errorf("gaps = %+v, expected one in the coverage, while the recorders were down", gaps)
 	}
 	waitUntil(t, "the attendance is complete", func() bool {
 		return !requireValue(admin.GetAttendance(t.Context(), className, 0)).IsIncomplete
@@ -346,16 +350,11 @@ func TestRecordersThatReturnAfterTheEndGetAllEventsAndAudio(t *testing.T) {
 		c.drawStroke(t, 0, id+1)
 	}
 	c.stopPublishing()
-	// The end of a class discards the frames in flight.
-	time.Sleep(500 * time.Millisecond)
 	requireSuccess(t, c.teacher.EndClass(t.Context()))
 	for _, node := range c.recorders {
 		requireSuccess(t, c.cluster.StartNode(node.ID))
 	}
-	waitUntil(t, "the audio is stored", func() bool {
-		parts := requireValue(recording.MergeObjects(c.readObjects(t, 0)))
-		return len(parts) == 1 && len(parts[0].Frames[recording.TrackAudio]) >= len(c.published[recording.TrackAudio])
-	})
+	waitUntil(t, "the audio is stored", func() bool { return c.hasAllAudio(c.readObjects(t, 0)) })
 	part := c.verifyCopies(t, recording.TrackAudio)
 	requireEvents(t, part, viewer, 1)
 	if len(part.Frames["video0"]) == 0 {

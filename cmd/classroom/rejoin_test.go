@@ -22,7 +22,8 @@ import (
 
 func TestDismissalGivesTheRejoinATicketOfTheNewLogEpoch(t *testing.T) {
 	// Each restored replica can draw a log epoch, so only a group of one replica enters exactly one.
-	nodes := slices.DeleteFunc(localcluster.GetDefaultNodes(), func(node localcluster.NodeSpec) bool { return node.Role == config.RoleFloor })
+	isFloor := func(node localcluster.NodeSpec) bool { return node.Role == config.RoleFloor }
+	nodes := slices.DeleteFunc(localcluster.GetDefaultNodes(), isFloor)
 	ctx, cluster, _ := startClassOnNodes(t, append(nodes, localcluster.NodeSpec{Role: config.RoleFloor, Region: "north"}))
 	var lastRequest atomic.Pointer[api.Request]
 	proxy := httputil.NewSingleHostReverseProxy(requireValue(url.Parse(cluster.GetAdminClient().GatewayURL)))
