@@ -63,3 +63,13 @@ To tell the host from a regression, `overload.yaml` then ran with seed 74411 on 
 | The same with the event tick of 2.04 s | 258,000 | Not noted |
 
 So the large losses do not need the shorter tick, and the scaled runs above had them before it. Their size fits joiners who never connect. **A regression from another change after `90ece88a` is not ruled out.**
+
+The simulator shows none. `overload.yaml` ran with 672 viewers and the seeds 84001 to 84012, pooled:
+
+| `relay_slowdown` | Build | Lost | Teacher's audio on clean links | `served_or_told_p99` on clean links |
+|---|---|---|---|---|
+| 25 | `90ece88a` | 70,757 | 97.1% | 27.6 s |
+| | `1cc8e2ae` | 68,143 | 96.9% | 27.6 s |
+| 18 | Both | 0 | 100% | Passes |
+
+So both builds collapse at the same load, and 28% less load loses nothing. The simulator cannot show a change in CPU time.

@@ -341,3 +341,23 @@ thread is slowed four times, and Join is tapped at once. These are measured medi
 | MediaMTX | 551, 526, 524 | 504 |
 | Janus | not run, 420, 420 | 207 |
 | This product | 4,034, 4,219, 3,210 | 27 |
+
+### Recorders and replays
+
+The last three rows use a generated lecture whose teacher writes for a third of the time.
+
+| What | Command | Result |
+|---|---|---|
+| Each of two recorders, for 40 classes | `classroom-bench run scenarios/recording-load.yaml` | 0.41 cores and 365 MB of memory |
+| Its disk, for one minute of them | The same | 536 MiB in 5,260 files, and up to half more on an overloaded network |
+| Replays with the lowest layer, per core of gateway and recorders, without TLS | `go test ./cmd/classroom -run - -bench Replays` | 5,070 to 8,471 from the gateway's cache, and 628 to 856 without it |
+| A seek in two hours, until sound, slide and strokes | `web/test/long-replay.test.ts` | 17–161 ms on loopback; 535–856 ms at 4 Mbit/s, 100 ms and a quarter of the CPU's speed |
+| A download of 90 minutes, with audio at 32 kbit/s and 36 slides | `go test ./internal/harness/lecture -run - -bench Download` | 29.1 MB |
+
+### A growing cluster
+
+`bin/classroom-bench run scenarios/elastic.yaml` has 3,300 viewers in three classes. Three seeds pass on commit `576ce5f1`, with T1 and T2.
+As the cluster grows from 3 to 30 relays, gateways use a new one after about 3 s, and every relay is within 20% of the mean load after at most 28 s.
+
+In `go test ./cmd/classroom -run '^$' -bench 'Fleet|FloorOutage' -benchtime 1x`, 1,000 idle relays enrol within 9.9 s and leave within 6.2 s.
+With 900 relays, writes resume within 2.3 s of a pause of all floor nodes, and within 4.2 s of their restart.
