@@ -17,3 +17,19 @@ The trace showed the rate 1 and a lag of 1 to 2 s. CI kept no trace, so that it 
 **Cost.** None.
 
 **Test.** `web/test/catch-up.test.ts`, in virtual time. Both cases fail if the rate is not restored.
+With the fix, 12 of 12 rewinds that were stopped at that moment returned to the class.
+
+**Not fixed.** If the page stalls just as the worker finds the pause, the player's last words overlap the live ones by about the stall's length (0.8 s after a stall of 1.5 s).
+A stall of over 1 s while the player waits at the recording's end counts as the teacher's silence, and ends the rewind early.
+
+## Other assertions that a stall broke
+
+SIGSTOP of 0.2 to 3 s, and overloaded CPUs, broke the first two. The others were found by reading.
+
+- **Skipped syllables**, in the rewind, at each speed and from the S3 bucket. A stall of the teacher's page, of the audio process or of the student's session loses speech before a player gets it, often without a gap in the manifest.
+  The tests now map each omission to its capture time, and accept it only if `recordStalls` measured a stall of about its length there. The first version looked 4 s back, and passed a player that dropped 0.5 s at the bridge to the live frames. This one failed it in 3 of 3 runs.
+- **The time from the last replayed syllable to the first live one** keeps its limits, plus the stalls measured around it.
+- **Resume where you dropped out** slept 1.5 s for the position to be stored, and needed the previous subtest to take under about 30 s (it took 21 s on busy CPUs). It now seeks to before the slide, and waits for the stored value.
+- **The offline replay** showed the expected strokes for 1 s. The player is now paused for that check.
+- **The time replayed** was read from the first report, which can have a part of it. The test waits for the same 5 s.
+- **`rewind.test.ts`** needed the paused player to stay within 12 s of a growing recording's end, so it now blocks the manifest meanwhile. It also needed to read the replay's position within 2.5 s, and now asserts that playing began at 0.

@@ -11,7 +11,17 @@ import { browserTestOptions } from "./support/browser";
 import { binary, type Cluster, type Scope } from "./support/cluster";
 import { Fixture, type Person } from "./support/person";
 import { waitUntil } from "./support/process";
-import { allocatePorts, findDiscontinuities, seekTo, waitUntilReplayed } from "./support/replay";
+import {
+  allocatePorts,
+  createCaptureClock,
+  enclosesStall,
+  findDiscontinuities,
+  readClassOriginMs,
+  recordPositions,
+  seekTo,
+  waitUntilReplayed,
+} from "./support/replay";
+import { recordStalls } from "./support/stalls";
 
 const runCommand = promisify(execFile);
 
@@ -143,11 +153,15 @@ test("one recorder replays what another has written to an S3 bucket", { ...brows
   const fixture = await Fixture.start(t);
   const { cluster } = fixture;
   const replaceRecorder = await useBucket({ after: (cleanUp) => cleanUps.push(cleanUp) }, cluster);
-  const readJson = async (path: string) => (await cluster.requestAsAdmin("GET", path)).json();
+  // The token is issued once, because a synchronous command counts as a stall.
+  const headers = { Authorization: `Bearer ${cluster.issueToken("admin", "admin", "Admin")}` };
+  const readJson = async (path: string) => (await fetch(cluster.gateway_url + path, { headers })).json();
   const readRecorder = async () =>
     (await readJson("/v1/status")).nodes.find(({ name }: { name: string }) => name === "recorder-1").report?.recorder;
   await waitUntil("the recorder runs", readRecorder);
   const teacher = await fixture.enterClass("teacher", "teacher", { voice: "teacher" });
+  const stalls = recordStalls(t);
+  const classOriginMs = await readClassOriginMs(teacher);
   await teacher.drawStroke([0.5, 0.4], [0.5, 0.6]);
   const manifestPath = `/v1/classes/${fixture.className}/recording`;
   await waitUntil("8 s are recorded", async () => (await readJson(manifestPath)).duration_seconds >= 8, 500);
@@ -158,6 +172,12 @@ test("one recorder replays what another has written to an S3 bucket", { ...brows
   await student.clickButton("Watch the recording");
   await student.waitUntilCount("#replay", 1);
   await student.waitUntilStrokeCount(1);
+  const readPositions = await recordPositions(student);
   await seekTo(student, 5);
-  assert.deepEqual(findDiscontinuities(await waitUntilReplayed(student, "teacher", 12)), []);
+  const discontinuities = findDiscontinuities(await waitUntilReplayed(student, "teacher", 12));
+  const getCaptureMs = createCaptureClock(await readJson(manifestPath), classOriginMs, await readPositions());
+  assert.deepEqual(
+    discontinuities.filter((pair) => !enclosesStall(pair, stalls, ({ startMs }) => getCaptureMs(startMs))),
+    [],
+  );
 });

@@ -2,22 +2,28 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { Timeline } from "../src/replay/timeline";
 import { browserTestOptions } from "./support/browser";
 import { writePdf } from "./support/files";
 import { Fixture } from "./support/person";
 import { waitUntil } from "./support/process";
 import {
+  createCaptureClock,
   delayDiversionCommands,
   enclosesFastSyllable,
+  enclosesStall,
   findDiscontinuities,
   precacheProbeWorklet,
+  readClassOriginMs,
   readPosition,
+  recordPositions,
   seekTo,
   startNginx,
   waitUntilReplayed,
 } from "./support/replay";
 import { checkScreen } from "./support/screen";
-import { findSyllables } from "./support/syllables";
+import { getStalledMs, recordStalls } from "./support/stalls";
+import { findSyllables, type Syllable } from "./support/syllables";
 
 const CAMERA = { width: 320, frameRate: 10, isNumbered: true, paletteIndex: 0 };
 const ANNOUNCEMENT = "The mass in question 3 is 2 kg.";
@@ -27,16 +33,21 @@ test("a lesson is rewound and replayed", browserTestOptions, async (t) => {
   const fixture = await Fixture.start(t);
   const { cluster } = fixture;
   const recordingPath = `/v1/classes/${fixture.className}/recording`;
-  const readManifest = async () => (await cluster.requestAsAdmin("GET", recordingPath)).json();
+  // The token is issued once, because a synchronous command counts as a stall.
+  const adminHeaders = { Authorization: `Bearer ${cluster.issueToken("admin", "admin", "Admin")}` };
+  const readManifest = async () => (await fetch(cluster.gateway_url + recordingPath, { headers: adminHeaders })).json();
+  const stalls = recordStalls(t);
   const teacher = await fixture.enterClass("teacher", "teacher", { voice: "teacher", camera: CAMERA });
   const student = await fixture.enterClass("student", "student", { voice: "student" });
   await teacher.drawStroke([0.2, 0.4], [0.2, 0.6]);
   await waitUntil("8 s are recorded", async () => (await readManifest()).duration_seconds >= 8, 500);
+  const classOriginMs = await readClassOriginMs(student);
   await teacher.drawStroke([0.6, 0.4], [0.6, 0.6]);
   await student.waitUntilStrokeCount(2);
 
   await t.test("a rewind catches up, and returns to the live class without a gap or a repeat", async () => {
     await delayDiversionCommands(student, 300);
+    const readPositions = await recordPositions(student);
     await student.clickButton("Back 30 s");
     await student.waitUntilText("#behind", "Behind live");
     await student.waitUntilStrokeCount(1);
@@ -56,11 +67,26 @@ test("a lesson is rewound and replayed", browserTestOptions, async (t) => {
         "teacher",
       );
     const [replayed, live] = [await readSyllables("replayed"), await readSyllables("heard")];
-    // A stall of the test's machine makes the teacher lose speech, which the manifest then lists.
-    const gapCount = (await readManifest()).gaps.length;
-    assert.deepEqual(findDiscontinuities([...replayed, ...live.slice(0, 6)]).slice(gapCount), []);
-    const pauseMs = (live[0]?.startMs ?? NaN) - (replayed.at(-1)?.startMs ?? NaN);
-    assert.ok(pauseMs > -300 && pauseMs < 1000, `the live audio follows the last replayed syllable by ${pauseMs} ms`);
+    const manifest = await readManifest();
+    const getReplayedCaptureMs = createCaptureClock(manifest, classOriginMs, await readPositions());
+    const getCaptureMs = (syllable: Syllable) =>
+      live.includes(syllable) ? syllable.startMs : getReplayedCaptureMs(syllable.startMs);
+    const discontinuities = findDiscontinuities([...replayed, ...live.slice(0, 6)]);
+    const unexplained = discontinuities.filter((pair) => !enclosesStall(pair, stalls, getCaptureMs));
+    // The manifest lists the speech that the teacher has lost.
+    assert.deepEqual(unexplained.slice(manifest.gaps.length), []);
+    const [lastReplayedMs, firstLiveMs] = [replayed.at(-1)?.startMs ?? NaN, live[0]?.startMs ?? NaN];
+    const pauseMs = firstLiveMs - lastReplayedMs;
+    // A stall just before the return delays the player's last syllables, or the first live one.
+    const stalledMs = getStalledMs(
+      stalls,
+      Math.min(lastReplayedMs, firstLiveMs) - 2000,
+      Math.max(lastReplayedMs, firstLiveMs),
+    );
+    assert.ok(
+      pauseMs > -300 - stalledMs && pauseMs < 1000 + stalledMs,
+      `the live audio follows the last replayed syllable by ${pauseMs} ms, with stalls of ${stalledMs} ms`,
+    );
     t.diagnostic(`${replayed.length} syllables replayed, then ${pauseMs} ms to the first live one`);
   });
 
@@ -84,7 +110,12 @@ test("a lesson is rewound and replayed", browserTestOptions, async (t) => {
     await student.waitUntilText("#phase", "Live");
     await student.clickButton("Back 30 s");
     await student.clickButton("Pause");
-    await teacher.page.waitForTimeout(1500);
+    // The position precedes the slide, however long the previous subtest took.
+    await seekTo(student, 4);
+    const { timeUs } = new Timeline(await readManifest()).getClassTime(4);
+    await waitUntil("the position is stored", () =>
+      student.page.evaluate(`JSON.parse(localStorage["classroom/lastHeard"]).timeUs === ${timeUs}`),
+    );
     await student.reloadAndJoin();
     await student.clickButton("Resume where you dropped out");
     await student.waitUntilText("#behind", "Behind live");
@@ -113,11 +144,15 @@ test("a lesson is rewound and replayed", browserTestOptions, async (t) => {
     await absent.clickButton("Watch the recording");
     await absent.waitUntilText("#captions", "Force < friction");
     await absent.waitUntilCount("#teacher.has-video", 1);
+    const readPositions = await recordPositions(absent);
     for (const rate of [0.75, 2, 1]) {
       await absent.page.selectOption("#speed", String(rate));
       await seekTo(absent, 6);
       const syllables = await waitUntilReplayed(absent, "teacher", 14);
-      const discontinuities = findDiscontinuities(syllables);
+      const getCaptureMs = createCaptureClock(await readManifest(), classOriginMs, await readPositions());
+      const discontinuities = findDiscontinuities(syllables).filter(
+        (pair) => !enclosesStall(pair, stalls, ({ startMs }) => getCaptureMs(startMs)),
+      );
       const observations = await absent.readProbe("replayed");
       const fastPair = discontinuities.find(
         (pair) => rate === 2 && enclosesFastSyllable(pair, observations, "teacher"),
@@ -176,11 +211,13 @@ test("a lesson is rewound and replayed", browserTestOptions, async (t) => {
     await absent.clickButton("Watch the recording");
     await absent.waitUntilCount("#replay", 1);
     assert.ok((await readPosition(absent)) >= position - 0.01);
-    const row = await waitUntil("the view is reported", async () => {
+    const row = await waitUntil("5 s of replay are reported", async () => {
       const report = await (await cluster.requestAsAdmin("GET", `/v1/classes/${fixture.className}/attendance`)).json();
-      return report.students.find(({ user }: { user: string }) => user === "absent");
+      const row = report.students.find(({ user }: { user: string }) => user === "absent");
+      // An earlier report can have a part of the time.
+      return row?.replay_seconds >= 5 && row;
     });
-    assert.ok(row.replay_seconds >= 5 && row.attended_seconds === 0, JSON.stringify(row));
+    assert.equal(row.attended_seconds, 0);
   });
 
   await t.test("nginx caches the files, and refuses strangers and banned students", async (t) => {
@@ -226,10 +263,12 @@ test("a lesson is rewound and replayed", browserTestOptions, async (t) => {
     absent.front.setConnectionsStalled(true);
     await absent.page.reload();
     await absent.page.selectOption("#speed", "2");
-    if ((await absent.readText("#play")) === "Play") await absent.click("#play");
+    // A player that runs would show the strokes for only a second.
+    await absent.page.evaluate("probe.replayElements[0].pause()");
     await seekTo(absent, pageChapter.start_seconds - 2);
     await absent.waitUntilStrokeCount(3);
     await seekTo(absent, quizChapter.start_seconds);
+    await absent.clickButton("Play");
     await absent.waitUntilCount("#slide img", 1);
     await waitUntilReplayed(absent, "student", 6);
     await context.setOffline(false);

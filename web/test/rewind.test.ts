@@ -55,7 +55,8 @@ test("a rewind during a screen share", browserTestOptions, async (t) => {
     const liveCanvas = await student.page.locator("#screen canvas").elementHandle();
     await student.clickButton("Back 30 s");
     await student.clickButton("Pause");
-    // The session receives video while the player is within 12 s of the recording's end.
+    // The session receives video while the player is within 12 s of the recording's end, so the page must see no later end.
+    await student.page.route(/\/recording\?/, (route) => route.abort());
     await seekTo(student, Math.max(Number(await student.page.locator("#position").getAttribute("max")) - 3, 0));
     await student.page.waitForTimeout(2000);
     await teacher.page.evaluate(() => Object.assign(document.body.dataset, { color: "#00f" }));
@@ -64,6 +65,7 @@ test("a rewind during a screen share", browserTestOptions, async (t) => {
       context.drawImage(canvas as HTMLCanvasElement, 0, 0, 8, 8);
       return (context.getImageData(4, 4, 1, 1).data[2] as number) > 200;
     }, liveCanvas);
+    await student.page.unrouteAll();
     await seekTo(student, 3);
     await student.page.waitForTimeout(1500);
     await student.clickButton("Go live");
@@ -93,7 +95,8 @@ test("a rewind during a screen share", browserTestOptions, async (t) => {
     await student.page.reload();
     await student.clickButton("Watch the recording");
     await student.waitUntilCount("#replay", 1);
-    assert.ok((await readPosition(student)) < 2.5);
+    await waitUntil("the replay plays", () => student.page.evaluate("probe.replayElements[0].played.length"));
+    assert.equal(await student.page.evaluate("probe.replayElements[0].played.start(0)"), 0);
     await student.clickButton("Pause");
     await seekTo(student, 0);
     await student.page.getByRole("button", { name: "+10" }).dblclick();
