@@ -7,12 +7,17 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { browserTestOptions, isFirefox, launchBrowser } from "./support/browser";
 import { Fixture } from "./support/person";
+import { getStalledMs, recordStalls } from "./support/stalls";
 
 /** -34 dBFS, about 30 dB below the peaks of the teacher's speech. */
 const AUDIBLE_PEAK = 0.02;
 /** The canceller learns the room from the first second of speech. */
 const CONVERGENCE_MS = 2000;
 const MEASUREMENT_MS = 4000;
+/** A stall drops a device buffer, so the canceller converges again (K53). Its echo reaches the teacher up to 1 s later. */
+const STALL_ECHO_MS = CONVERGENCE_MS + 1000;
+/** The teacher hears an echo for more than this share of the speech if nothing cancels it. */
+const MIN_UNCANCELLED_SHARE = 0.5;
 /** -26 dBFS. An unconverged canceller passes peaks of -13 to 0 dBFS. */
 const MAX_EARLY_ECHO_PEAK = 0.05;
 /**
@@ -63,35 +68,44 @@ test("a student on a loudspeaker sends no teacher speech back", { ...browserTest
   const browser = await launchBrowser(t, { isAudible: true, extraArgs: [`--audio-buffer-size=${DEVICE_BUFFER_SIZE}`] });
   const student = await new Fixture(t, fixture.cluster, browser).enterClass("student", "student");
   await student.page.context().grantPermissions(["microphone"]);
+  const stalls = recordStalls(t);
 
   /**
    * Returns the peak that the teacher hears while the canceller converges and, for the time after, how long the
-   * teacher hears something as a share of how long the student does.
+   * teacher hears something as a share of how long the student does. Only `totalShare` includes what follows a stall.
    */
-  async function measureEcho(): Promise<{ earlyPeak: number; share: number }> {
+  async function measureEcho(): Promise<{ earlyPeak: number; share: number; totalShare: number }> {
     const openedMs = Date.now();
     await sleep(CONVERGENCE_MS + MEASUREMENT_MS);
-    const [echo, speech] = await Promise.all([teacher, student].map((person) => person.readProbe("heard")));
+    const [heard = [], speech] = await Promise.all([teacher, student].map((person) => person.readProbe("heard")));
+    const echo = heard.filter(
+      ({ timeMs }) => getStalledMs(stalls, Math.max(timeMs - STALL_ECHO_MS, openedMs), timeMs) === 0,
+    );
     const getPeaks = (observations: typeof echo = [], fromMs = CONVERGENCE_MS, toMs = Infinity) =>
       observations
         .filter(({ timeMs }) => timeMs >= openedMs + fromMs && timeMs < openedMs + toMs)
         .map(({ peak }) => peak);
-    const formatLevel = (peaks: number[]) => `${Math.round(20 * Math.log10(Math.max(...peaks)))} dBFS`;
+    const formatLevel = (peaks: number[]) => `${Math.round(20 * Math.log10(Math.max(0, ...peaks)))} dBFS`;
     t.diagnostic(
-      `speech ${formatLevel(getPeaks(speech))}; echo ${formatLevel(getPeaks(echo, 0, CONVERGENCE_MS))}, then ${formatLevel(getPeaks(echo))}`,
+      `speech ${formatLevel(getPeaks(speech))}; echo ${formatLevel(getPeaks(echo, 0, CONVERGENCE_MS))}, then ${formatLevel(getPeaks(echo))} in ${getPeaks(echo).length} hops`,
     );
     const countAudible = (peaks: number[]) => peaks.filter((peak) => peak > AUDIBLE_PEAK).length;
     assert.ok(countAudible(getPeaks(speech)) > 100, "the student's loudspeaker played less than 1 s of speech");
     return {
-      earlyPeak: Math.max(...getPeaks(echo, 0, CONVERGENCE_MS)),
+      earlyPeak: Math.max(0, ...getPeaks(echo, 0, CONVERGENCE_MS)),
       share: countAudible(getPeaks(echo)) / countAudible(getPeaks(speech)),
+      totalShare: countAudible(getPeaks(heard)) / countAudible(getPeaks(speech)),
     };
   }
 
   async function checkNoEcho(): Promise<void> {
-    const { earlyPeak, share } = await measureEcho();
+    const { earlyPeak, share, totalShare } = await measureEcho();
     assert.ok(earlyPeak < MAX_EARLY_ECHO_PEAK, `the teacher heard an echo with a peak of ${earlyPeak} at first`);
     assert.ok(share < 0.05, `the teacher heard an echo for ${share} of the speech`);
+    assert.ok(
+      totalShare <= MIN_UNCANCELLED_SHARE,
+      `with stalls, the teacher heard an echo for ${totalShare} of the speech`,
+    );
   }
 
   await teacher.promoteStudent(student);
@@ -113,9 +127,9 @@ test("a student on a loudspeaker sends no teacher speech back", { ...browserTest
     navigator.mediaDevices.getUserMedia = () => getUserMedia({ audio });
   });
   await student.clickButton("Microphone");
-  const { share: controlShare } = await measureEcho();
+  const { totalShare: controlShare } = await measureEcho();
   assert.ok(
-    controlShare > 0.5,
+    controlShare > MIN_UNCANCELLED_SHARE,
     `without cancellation the teacher heard an echo for only ${controlShare} of the speech`,
   );
 });

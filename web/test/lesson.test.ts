@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Probe } from "./probe/inject";
-import { HOP_MS } from "./probe/speech";
+import { HOP_MS, PAUSE_MS, SYLLABLE_MS } from "./probe/speech";
 import { browserTestOptions, isFirefox, launchTabbedProfile } from "./support/browser";
 import { runLesson } from "./support/lesson";
 import { Fixture, Person } from "./support/person";
@@ -69,9 +69,18 @@ test("a lesson", browserTestOptions, async (t) => {
   });
 
   await t.test("a mute discards the speech that waits for a stalled output", async () => {
-    await teacher.page.evaluate(() => probe.outputContext?.suspend());
-    await listener.waitUntilHeard("student", 3);
-    await teacher.clickButton("Mute {name}", student);
+    // The click is made inside the page, as soon as three syllables wait. The notice of the suspension disables the button
+    // for a moment, and the upstream, whose frames the context supplies, stops after about 3 s.
+    await teacher.findButton("Mute {name}", student).evaluate(
+      async (button: HTMLElement, durationMs) => {
+        await probe.outputContext?.suspend();
+        const endMs = Date.now() + durationMs;
+        while (Date.now() < endMs || button.hasAttribute("aria-disabled") || probe.status?.pendingMutes.length)
+          await new Promise((resolve) => setTimeout(resolve, 20));
+        button.click();
+      },
+      PAUSE_MS + 3 * SYLLABLE_MS,
+    );
     await teacher.page.waitForSelector("#stage .muted:visible");
     await student.waitUntilText("#own-state", /has muted you/);
     const resumedMs = Date.now();

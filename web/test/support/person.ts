@@ -188,10 +188,14 @@ export class Person {
     });
   }
 
-  /** Clicks the button whose accessible name is `label`, with "{name}" replaced by that of `subject`. */
-  clickButton(label: string, subject?: Person): Promise<void> {
+  /** Returns the button whose accessible name is `label`, with "{name}" replaced by that of `subject`. */
+  findButton(label: string, subject?: Person): Locator {
     const name = label.replace("{name}", `\u2068${subject?.name}\u2069`);
-    return this.click(this.page.getByRole("button", { name, exact: true }));
+    return this.page.getByRole("button", { name, exact: true });
+  }
+
+  clickButton(label: string, subject?: Person): Promise<void> {
+    return this.click(this.findButton(label, subject));
   }
 
   /** Clicks `target` as a separate tap, not as the second of a double tap. */
