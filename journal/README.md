@@ -714,7 +714,7 @@ Decisions:
 - [K357: A jump of a relay's clock backdated a late quiz answer](k357-later-jump-backdates-an-answer.md)
 - [K358: Students who heard nothing behind a slow relay counted as on time (narrowed)](k358-silence-counts-as-on-time.md)
 - [K359: A repeated erasure removed what the student had said after it](k359-repetition-erases-later-voice.md)
-- [K360: A backup that has an erasure removes a later voice (narrowed)](k360-restored-erasure-removes-later-voice.md)
+- [K360: A backup that has an erasure removes a later voice (open)](k360-restored-erasure-removes-later-voice.md)
 - [K361: A caption after the recording's end lengthened the exported MP4](k361-late-caption-lengthens-the-export.md)
 - [K362: After a reload, a resting palm erased writing](k362-palm-after-a-reload.md)
 - [K363: Each deletion of a later page added a duplicate chapter](k363-deletion-adds-a-chapter.md)

@@ -13,7 +13,6 @@ import (
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor/directory"
-	"zuhra.academy/classroom/internal/recording"
 )
 
 const (
@@ -24,10 +23,8 @@ const (
 
 // countErasedNames counts the students whose names and questions the events of a recording have lost.
 func countErasedNames(settings *directory.RecordingSettings) (count int) {
-	// The elements of one student can have different epochs.
-	erased := recording.SelectForEpoch(settings.ErasedUsers, 0)
-	for _, user := range recording.SelectForEpoch(settings.HiddenUsers, 0) {
-		if slices.Contains(erased, user) {
+	for _, user := range settings.ErasedUsers {
+		if slices.Contains(settings.HiddenUsers, user) {
 			count++
 		}
 	}

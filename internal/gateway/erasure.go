@@ -159,19 +159,15 @@ func (e *classErasure) eraseFromStores(ctx context.Context) {
 		e.addFailure("the attendance", err)
 		e.addFailure("the recording", e.eraseFromRecording(ctx, isInFiles))
 		// After a restore no search finds the student again, but downloads and late objects must still be recognized.
-		e.addFailure("the recording", e.gateway.addListingsToLedger(record, e.user, e.directoryEpoch, e.getCoveredEpoch()))
+		classEpoch := e.cutoffEpoch
+		if !e.isRepeated {
+			classEpoch = e.gateway.getClassEpoch(record, e.directoryEpoch)
+		}
+		e.addFailure("the recording", e.gateway.addListingsToLedger(record, e.user, e.directoryEpoch, classEpoch))
 	}
 	ctx, cancel := context.WithTimeout(ctx, recorderErasureTimeout)
 	defer cancel()
 	e.pendingReasons = append(e.pendingReasons, e.gateway.waitForRecorders(ctx, e.recorders, &e.record)...)
-}
-
-// getCoveredEpoch returns the last log epoch that e covers according to floor control.
-func (e *classErasure) getCoveredEpoch() link.LogEpoch {
-	if e.isRepeated {
-		return e.cutoffEpoch
-	}
-	return e.gateway.getClassEpoch(&e.record, e.directoryEpoch)
 }
 
 // searchAdoptedClass changes nothing, because the class may be of another course.
@@ -296,21 +292,18 @@ func (g *Gateway) getClassEpoch(record *directory.ClassRecord, directoryEpoch li
 	return classEpoch
 }
 
-// addListingsToLedger adds an entry for each list in the recording's settings that has user in classEpoch, or with a date.
-// record is committed, so an erasure that has failed never takes effect later. epoch is getDirectoryEpoch from before record was read.
+// addListingsToLedger adds an entry for each list in the recording's settings that has user in classEpoch. record is committed, so an
+// erasure that has failed never takes effect later. epoch is getDirectoryEpoch from before record was read.
 func (g *Gateway) addListingsToLedger(record *directory.ClassRecord, user class.UserID, epoch, classEpoch link.LogEpoch) (err error) {
 	id := record.Route.ID
 	for _, kind := range []erasureKind{erasureOfVoice, erasureOfName} {
-		listed := *kind.selectList(&record.Recording)
-		lastEpoch, isListed := recording.FindErasureEpoch(id, listed, user)
-		if recording.ListsUser(id, recording.SelectForEpoch(listed, classEpoch), user) {
-			lastEpoch, isListed = max(lastEpoch, classEpoch), true
+		entry := ledgerEntry{
+			Name: record.Name, Route: link.ClassRoute{ID: id, Shard: uint8(floor.DirectoryGroup), LogEpoch: epoch},
+			Digest: floor.ComputeUserDigest(id, user), Kind: kind, Listed: recording.AddUser(id, nil, user)[0],
+			ClassEpoch: classEpoch,
 		}
-		if isListed {
-			err = errors.Join(err, g.erasures.addEntry(ledgerEntry{
-				Name: record.Name, Route: link.ClassRoute{ID: id, Shard: uint8(floor.DirectoryGroup), LogEpoch: epoch},
-				Digest: floor.ComputeUserDigest(id, user), Kind: kind, Listed: recording.AddUser(id, nil, user)[0], ClassEpoch: lastEpoch,
-			}))
+		if recording.ListsUser(id, recording.SelectForEpoch(*kind.selectList(&record.Recording), classEpoch), user) {
+			err = errors.Join(err, g.erasures.addEntry(entry))
 		}
 	}
 	return err
@@ -375,11 +368,11 @@ func (e *classErasure) eraseFromRecording(ctx context.Context, isInFiles bool) (
 				e.cutoffEpoch = max(e.cutoffEpoch, e.record.Route.LogEpoch)
 			}
 		}
-		changed, lastEpoch := e.record, e.getLastEpoch(found, isComplete)
+		changed := e.record
 		settings := &changed.Recording
-		settings.HiddenUsers = e.addToList(settings.HiddenUsers, needsLimit, lastEpoch)
+		settings.HiddenUsers = e.addToList(settings.HiddenUsers, needsLimit)
 		if isInContent && !settings.IsDeleted {
-			settings.ErasedUsers = e.addToList(settings.ErasedUsers, needsLimit, lastEpoch)
+			settings.ErasedUsers = e.addToList(settings.ErasedUsers, needsLimit)
 		}
 		switch stored := &e.record.Recording; {
 		case len(settings.HiddenUsers) == len(stored.HiddenUsers) && len(settings.ErasedUsers) == len(stored.ErasedUsers):
@@ -398,15 +391,6 @@ func (e *classErasure) eraseFromRecording(ctx context.Context, isInFiles bool) (
 	return nil
 }
 
-// getLastEpoch returns an upper bound of the recording's log epochs. With wrong wall clocks, a restore can start one below an earlier
-// one, of which only the recorders know.
-func (e *classErasure) getLastEpoch(found recording.Findings, isComplete bool) link.LogEpoch {
-	if !isComplete {
-		return recording.MaxLogEpoch
-	}
-	return max(found.LastEpoch, e.record.Route.LogEpoch, e.getCoveredEpoch())
-}
-
 // coversEpoch reports whether a repeated erasure may remove the student from epoch of the recording. The epoch of the record can name
 // the student if a restore has made the class run again, and repeatEntry has found no later visit in its attendance.
 func (e *classErasure) coversEpoch(epoch link.LogEpoch) bool {
@@ -420,11 +404,10 @@ func (e *classErasure) coversEpoch(epoch link.LogEpoch) bool {
 }
 
 // addToList returns users, a list of the recording's settings, with the student. needsLimit spares the log epochs above cutoffEpoch.
-// lastEpoch is that of recording.AddDatedUser.
-func (e *classErasure) addToList(users []class.UserID, needsLimit bool, lastEpoch link.LogEpoch) []class.UserID {
+func (e *classErasure) addToList(users []class.UserID, needsLimit bool) []class.UserID {
 	id := e.record.Route.ID
 	if !needsLimit {
-		return recording.AddDatedUser(id, users, e.user, lastEpoch)
+		return recording.AddUser(id, users, e.user)
 	} else if recording.ListsUser(id, recording.SelectForEpoch(users, e.cutoffEpoch), e.user) {
 		return users
 	}

@@ -78,23 +78,14 @@ func (g *Gateway) eraseVoice(ctx context.Context, request *http.Request) (any, e
 	var changed *floordirectory.ClassRecord
 	reply, err := g.changeRecording(ctx, request, func(record *floordirectory.ClassRecord) error {
 		changed = record
-		id, erased := record.Route.ID, record.Recording.ErasedUsers
-		isErasedEverywhere := recording.ListsUser(id, recording.SelectForEpoch(erased, recording.MaxLogEpoch), user)
-		if err := g.checkSelection(ctx, request, *record); err != nil || isErasedEverywhere {
+		erased := record.Recording.ErasedUsers
+		if err := g.checkSelection(ctx, request, *record); err != nil || recording.ListsUser(record.Route.ID, erased, user) {
 			return err
 		}
-		isSpeaker, lastEpoch, err := g.getLibrary().HasSpeaker(ctx, record, user)
-		if !record.Ended {
-			// A forced recovery can continue the class in another log epoch.
-			lastEpoch = recording.MaxLogEpoch
-		}
 		// A mistyped ID must not pass for an erasure.
-		switch {
+		switch isSpeaker, err := g.getLibrary().HasSpeaker(ctx, record, user); {
 		case err != nil:
 			return convertReplayError(err)
-		case recording.ListsUser(id, erased, user) &&
-			(!isSpeaker || recording.ListsUser(id, recording.SelectForEpoch(erased, lastEpoch), user)):
-			return nil
 		case !isSpeaker:
 			return newError(
 				http.StatusNotFound,
@@ -111,7 +102,7 @@ func (g *Gateway) eraseVoice(ctx context.Context, request *http.Request) (any, e
 				len(erased),
 			)
 		}
-		record.Recording.ErasedUsers = recording.AddDatedUser(id, erased, user, max(lastEpoch, g.getClassEpoch(record, epoch)))
+		record.Recording.ErasedUsers = recording.AddUser(record.Route.ID, erased, user)
 		return nil
 	})
 	if err != nil {

@@ -266,14 +266,14 @@ func (r *erasureRepeater) repeatInRecording(ctx context.Context, entry ledgerEnt
 	defer cancel()
 	g := r.gateway
 	record, err := g.findEntryRecord(ctx, &entry)
-	limited, dated := recording.LimitToEpoch(entry.Listed, entry.ClassEpoch), recording.NewDatedElement(entry.Listed, entry.ClassEpoch)
+	limited := recording.LimitToEpoch(entry.Listed, entry.ClassEpoch)
 	isCovered := func(epoch link.LogEpoch) bool { return epoch <= entry.ClassEpoch }
 	var limitErr error
 	for err == nil {
 		listed := entry.Kind.selectList(&record.Recording)
 		// An earlier attempt may have set the limit only because a recorder was silent.
 		isMissing := entry.isMissingFrom(&record)
-		if !isMissing && (!slices.Contains(*listed, limited) || slices.Contains(*listed, entry.Listed) || slices.Contains(*listed, dated)) {
+		if !isMissing && (!slices.Contains(*listed, limited) || slices.Contains(*listed, entry.Listed)) {
 			break
 		}
 		// The lesson can be taught again, or has been.
@@ -284,7 +284,7 @@ func (r *erasureRepeater) repeatInRecording(ctx context.Context, entry ledgerEnt
 		if needsLimit && !isMissing {
 			break
 		}
-		added := dated
+		added := entry.Listed
 		if needsLimit {
 			added = limited
 		}

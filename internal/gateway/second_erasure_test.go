@@ -1,11 +1,9 @@
 package gateway
 
 import (
-	"context"
 	"errors"
 	"net/http"
 	"net/http/httptest"
-	"slices"
 	"testing"
 	"time"
 
@@ -238,100 +236,18 @@ func TestRepeatedErasureCoversTheEpochsInWhichAClassRunsAgain(t *testing.T) {
 	})
 }
 
-// restoreSettings restores a backup that has the recording's current settings, after the student has spoken in epochs.
-func (c *ledgerCluster) restoreSettings(epochs ...link.LogEpoch) (restored erasedClass) {
-	restored = newRestoredClassWithVoice(epochs...)
-	restored.hasRow, restored.findings.LastEpoch = false, slices.Max(epochs)
-	c.stores.accessClass(1, func(stored *erasedClass) { restored.record.Recording = stored.record.Recording })
-	c.logEpoch.Store(uint32(slices.Max(epochs)))
-	c.restoreClass(restored)
-	return restored
-}
-
-// recordingErasures has each request that lists a student in a recording's settings, by the number of lists that it changes.
-var recordingErasures = map[int]func(*Gateway, context.Context, *http.Request) (any, error){
-	1: (*Gateway).eraseVoice, 2: (*Gateway).eraseStudent,
-}
-
 func TestBackupWithAnErasureSparesALaterVoice(t *testing.T) {
-	const laterEpoch = 5
-	for listCount, erase := range recordingErasures {
-		for _, isRepeated := range []bool{false, true} {
-			erased := newClassWithVoice()
-			erased.hasRow = true
-			runLedgerTest(t, erased, func(t *testing.T, c *ledgerCluster) {
-				requireValue(c.requestErasure(t, erase))
-				if isRepeated {
-					c.restoreClass(newRestoredClassWithVoice())
-				}
-				restored := c.restoreSettings(laterEpoch)
-				if earlier, later := c.countListings(0), c.countListings(laterEpoch); earlier != listCount || later != 0 {
-					t.Errorf("isRepeated = %v: %d lists have the earlier epoch and %d the later, expected %d and 0",
-						isRepeated, earlier, later, listCount)
-				}
-				// A second erasure covers the later voice, also after another restore of that backup.
-				requireValue(c.requestErasure(t, erase))
-				count := c.countListings(laterEpoch)
-				c.restoreClass(restored)
-				if restoredCount := c.countListings(laterEpoch); count != listCount || restoredCount != listCount {
-					t.Errorf("isRepeated = %v: %d and then %d lists have the later epoch after the second erasure, expected %d",
-						isRepeated, count, restoredCount, listCount)
-				}
-			})
-		}
-	}
-}
-
-// With wrong wall clocks, a restore can start a log epoch below an earlier one.
-func TestErasureCoversAnEarlierVoiceInAHigherLogEpoch(t *testing.T) {
-	const higherEpoch = 9
-	for listCount, erase := range recordingErasures {
-		for _, isRecorderSilent := range []bool{false, true} {
-			erased := newRestoredClassWithVoice(higherEpoch)
-			erased.findings.LastEpoch = higherEpoch
-			if isRecorderSilent {
-				erased.searchError, erased.findings.LastEpoch = "EIO", 0
-			}
-			runLedgerTest(t, erased, func(t *testing.T, c *ledgerCluster) {
-				// Without any recorder's answer, eraseVoice refuses.
-				if _, err := c.requestErasure(t, erase); isRecorderSilent && isUnavailable(err) {
-					return
-				}
-				count := c.countListings(higherEpoch)
-				if !isRecorderSilent {
-					c.restoreClass(erased)
-				}
-				if restoredCount := c.countListings(higherEpoch); count != listCount || restoredCount != listCount {
-					t.Errorf("isRecorderSilent = %v: %d and then %d lists have the student, expected %d",
-						isRecorderSilent, count, restoredCount, listCount)
-				}
-			})
-		}
-	}
-}
-
-func TestBackupWithAnErasureThatARecorderMissedSparesALaterVoice(t *testing.T) {
 	const laterEpoch = 1
-	erased := newRestoredClassWithVoice()
-	erased.searchError = "EIO"
-	runLedgerTest(t, erased, func(t *testing.T, c *ledgerCluster) {
+	runLedgerTest(t, newClassWithVoice(), func(t *testing.T, c *ledgerCluster) {
 		requireValue(c.requestErasure(t, (*Gateway).eraseStudent))
-		c.restoreSettings(laterEpoch)
+		restored := newRestoredClassWithVoice(laterEpoch)
+		c.stores.accessClass(1, func(stored *erasedClass) { restored.record.Recording = stored.record.Recording })
+		c.logEpoch.Store(laterEpoch)
+		c.restoreClass(restored)
 		var err error
 		if c.countListings(laterEpoch) > 0 {
 			err = errors.New("the restored settings erase the later voice")
 		}
 		knownbug.ExpectFailure(t, "K360", err)
 	})
-}
-
-func TestErasedNameIsCountedWhateverTheEpochOfTheErasedVoice(t *testing.T) {
-	for _, voiceEpoch := range []link.LogEpoch{1, 2, recording.MaxLogEpoch} {
-		settings := directory.RecordingSettings{
-			ErasedUsers: recording.AddDatedUser(1, nil, "u1", voiceEpoch), HiddenUsers: recording.AddDatedUser(1, nil, "u1", 1),
-		}
-		if count := countErasedNames(&settings); count != 1 {
-			t.Errorf("settings %q have the count %d, expected 1", settings.ErasedUsers, count)
-		}
-	}
 }

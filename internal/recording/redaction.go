@@ -9,14 +9,14 @@ import (
 )
 
 // RedactObject returns object without the IDs, names, questions and views of users. Its path changes only if it had any. The result is
-// deterministic, so all recorders arrive at the same objects. A dated element of users applies in every log epoch.
+// deterministic, so all recorders arrive at the same objects.
 func RedactObject(object Object, users []class.UserID) (Object, error) {
 	key, err := ParsePath(object.Path)
 	var redacted []byte
 	switch {
 	case err != nil || len(users) == 0:
 	case key.Track == TrackEvents:
-		redacted, err = redactEntries(key.Class, object.Data, append(SelectForEpoch(users, key.LogEpoch), users...))
+		redacted, err = redactEntries(key.Class, object.Data, SelectForEpoch(users, key.LogEpoch))
 	case key.Track == TrackViews:
 		redacted, err = redactViews(key.Class, object, users)
 	}

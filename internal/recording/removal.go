@@ -1,9 +1,6 @@
 package recording
 
-import (
-	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/link"
-)
+import "zuhra.academy/classroom/internal/class"
 
 // Removal is what the directory's record of a class erases or deletes, as of Revision.
 type Removal struct {
@@ -22,8 +19,6 @@ type Findings struct {
 	IsBeyondExclusions bool
 	// HasUnknownSpeaker is set if a voice lacks the event of its grant, so that it may be the student's.
 	HasUnknownSpeaker bool
-	// LastEpoch is the highest log epoch of any object of the recording.
-	LastEpoch link.LogEpoch `cbor:",omitempty"`
 }
 
 // AddFindings makes f the union of f and other.
@@ -31,5 +26,4 @@ func (f *Findings) AddFindings(other Findings) {
 	f.IsInContent, f.IsInViews = f.IsInContent || other.IsInContent, f.IsInViews || other.IsInViews
 	f.IsBeyondExclusions = f.IsBeyondExclusions || other.IsBeyondExclusions
 	f.HasUnknownSpeaker = f.HasUnknownSpeaker || other.HasUnknownSpeaker
-	f.LastEpoch = max(f.LastEpoch, other.LastEpoch)
 }

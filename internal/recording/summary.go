@@ -40,8 +40,6 @@ type Summary struct {
 	DamagedCoverage []Interval
 	// LastPartialCheckpoint is the last entry with LacksLongStrokes, or 0.
 	LastPartialCheckpoint class.EventIndex
-	// Voices has the grants that have audio.
-	Voices map[class.EventIndex]bool `cbor:",omitempty"`
 }
 
 // SegmentFlags says what the objects with one segment number hold. Its low bits are the video layers.
@@ -82,7 +80,6 @@ func newSummary() *Summary {
 		Segments: map[uint32]SegmentSummary{}, Chapters: map[class.EventIndex]Chapter{}, Speakers: map[class.EventIndex]class.UserID{},
 		SlideSizes: map[class.SlideID]int{}, StrokeTimes: map[string]timeline.ClassTime{}, Releases: map[class.EventIndex]Release{},
 		Mutes: map[Mute]bool{}, Objects: map[uint32][]Fingerprint{}, SlideTimes: map[class.SlideID]timeline.ClassTime{},
-		Voices: map[class.EventIndex]bool{},
 	}
 }
 
@@ -118,8 +115,6 @@ func (s *Summary) addFrame(frame *wire.Frame) {
 		flags = GetLayerFlag(frame.Stream.Track.GetLayer())
 	} else if frame.Stream.Slot == class.TeacherSlot {
 		s.AudioRuns = append(s.AudioRuns, Run{frame.Stream, frame.Sequence, frame.Sequence, Interval{frame.Capture, frame.Capture}})
-	} else {
-		s.Voices[frame.Stream.Grant] = true
 	}
 	if frame.IsAudio() || frame.IsScreen && flags == GetLayerFlag(0) {
 		size = len(frame.Payload) + frameOverhead
@@ -232,7 +227,6 @@ func MergeSummaries(sources []Summaries, hasStrokes bool) Summaries {
 			s.LateSpeech = joinIntervals(append(s.LateSpeech, other.LateSpeech...))
 			maps.Copy(s.Chapters, other.Chapters)
 			maps.Copy(s.Speakers, other.Speakers)
-			maps.Copy(s.Voices, other.Voices)
 			maps.Copy(s.Releases, other.Releases)
 			maps.Copy(s.Mutes, other.Mutes)
 			maps.Copy(s.SlideSizes, other.SlideSizes)

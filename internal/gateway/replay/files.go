@@ -108,9 +108,8 @@ func (b *fileBuilder) readPart(
 	}
 	erased := recording.SelectForEpoch(b.record.Recording.ErasedUsers, epoch)
 	hidden := recording.SelectForEpoch(b.record.Recording.HiddenUsers, epoch)
-	hiddenInEvents := b.summaries.SelectForEvents(b.record.Route.ID, b.record.Recording.HiddenUsers, epoch)
 	for index := range objects {
-		objects[index], err = recording.RedactObject(objects[index], hiddenInEvents)
+		objects[index], err = recording.RedactObject(objects[index], hidden)
 		if err != nil {
 			return nil, err
 		}

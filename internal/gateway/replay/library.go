@@ -255,22 +255,18 @@ func (l *Library) ListEpochs(ctx context.Context, id class.ID) ([]link.LogEpoch,
 	return slices.Collect(maps.Keys(merged.summaries)), err
 }
 
-// HasSpeaker reports whether user has had a turn on the stage of a class. lastEpoch is the highest log epoch of its recording, or
-// recording.MaxLogEpoch if a recorder has not answered.
-func (l *Library) HasSpeaker(
-	ctx context.Context, record *floordirectory.ClassRecord, user class.UserID,
-) (isSpeaker bool, lastEpoch link.LogEpoch, err error) {
+// HasSpeaker reports whether user has had a turn on the stage of a class.
+func (l *Library) HasSpeaker(ctx context.Context, record *floordirectory.ClassRecord, user class.UserID) (bool, error) {
 	merged, err := l.recorders.readSummaries(ctx, record.Route.ID, recording.QuerySummaries)
-	for epoch, summary := range merged.summaries {
-		isSpeaker, lastEpoch = isSpeaker || slices.Contains(slices.Collect(maps.Values(summary.Speakers)), user), max(lastEpoch, epoch)
+	for _, summary := range merged.summaries {
+		if slices.Contains(slices.Collect(maps.Values(summary.Speakers)), user) {
+			return true, nil
+		}
 	}
-	switch {
-	case merged.isComplete:
-		return isSpeaker, lastEpoch, nil
-	case isSpeaker:
-		return true, recording.MaxLogEpoch, nil
+	if !merged.isComplete {
+		return false, cmp.Or(err, ErrUnavailable)
 	}
-	return false, 0, cmp.Or(err, ErrUnavailable)
+	return false, nil
 }
 
 // ReadFile returns a file of the recording of a class, or ErrNoFile.

@@ -203,31 +203,6 @@ func TestErasedVoiceIsWithheldWhileARecorderStillHasIt(t *testing.T) {
 	}
 }
 
-func TestDatedErasureIsAppliedWhileARecorderStillHasTheStudent(t *testing.T) {
-	const epoch = 3
-	for _, test := range []struct {
-		erasureEpoch       link.LogEpoch
-		hasVoice, isServed bool
-	}{{epoch, true, false}, {epoch - 1, false, false}, {epoch - 1, true, true}} {
-		objects := requireValue(GenerateObjects(link.ClassRoute{ID: 1, LogEpoch: epoch}, ScreenStart))
-		c := StartCluster(t, slices.DeleteFunc(objects, func(object recording.Object) bool {
-			_, isVoice := requireValue(recording.ParsePath(object.Path)).Track.GetGrant()
-			return isVoice && !test.hasVoice
-		}))
-		listed := recording.AddDatedUser(1, nil, Speaker, test.erasureEpoch)
-		c.Record.Recording = floordirectory.RecordingSettings{ErasedUsers: listed, HiddenUsers: listed}
-		number := recording.GetSegmentNumber(recording.GetSegmentStart(FirstSegment).Add(SpeakerStart))
-		data := requireValue(c.ReadFile(t.Context(), api.GetRecordingFileName(epoch, number, api.FileMain)))
-		reader := codec.NewReader(data)
-		hasName := bytes.Contains(reader.ReadBytes(len(data)), []byte("Speaker"))
-		frames := requireValue(recording.DecodeFrames(data[len(data)-reader.Len():]))
-		hasVoice := slices.ContainsFunc(frames, func(frame wire.Frame) bool { return frame.Stream.Slot == 1 })
-		if hasName != test.isServed || hasVoice != test.isServed {
-			t.Errorf("%+v: hasName = %t and hasVoice = %t, expected isServed", test, hasName, hasVoice)
-		}
-	}
-}
-
 func TestEmptyRecorderDoesNotAnswerForASilentOne(t *testing.T) {
 	t.Parallel()
 	c := StartCluster(t, generateLecture(8*time.Second), nil)

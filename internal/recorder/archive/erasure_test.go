@@ -19,7 +19,6 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	floordirectory "zuhra.academy/classroom/internal/floor/directory"
-	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/recording"
 	"zuhra.academy/classroom/internal/wire"
 )
@@ -351,50 +350,6 @@ func TestSearchTellsAnExclusionFromOtherEvents(t *testing.T) {
 			found, err := a.searchClass(t.Context(), classID, "returning")
 			if !found.IsInContent || found.IsBeyondExclusions != isExpected {
 				t.Errorf("an event of kind %d has the findings %+v and the error %v", kind, found, err)
-			}
-		})
-	}
-}
-
-// The lesson is taught again in log epoch 2. In 3 a restore makes it run again, so that the student has a grant without a voice.
-func TestDatedErasureSparesOnlyALaterEpochWithTheStudentsVoice(t *testing.T) {
-	getObjects := func(epoch link.LogEpoch, count int) (objects []recording.Object) {
-		for _, object := range newStudentObjects(classID, "erased", 2)[:count] {
-			key, _ := recording.ParsePath(object.Path)
-			key.LogEpoch = epoch
-			objects = append(objects, recording.NewObject(key, object.Data))
-		}
-		return objects
-	}
-	spared, erased := getObjects(2, 2), slices.Concat(getObjects(0, 3), getObjects(1, 2), getObjects(3, 1))
-	listed := recording.AddDatedUser(classID, nil, "erased", 1)
-	for _, arrivesLate := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
-			a, store := startFaultyArchive(t)
-			stored, late := slices.Concat(spared, erased), []recording.Object(nil)
-			if arrivesLate {
-				stored, late = spared[1:], slices.Concat(spared[:1], erased)
-			}
-			for _, object := range stored {
-				requireSuccess(t, store.WriteObject(t.Context(), object))
-			}
-			a.SetRecordingSettings(classID, floordirectory.RecordingSettings{Revision: 1, ErasedUsers: listed, HiddenUsers: listed})
-			time.Sleep(2 * time.Second)
-			for _, object := range late {
-				a.AddObject(classID, object)
-			}
-			time.Sleep(5 * time.Second)
-			for _, object := range spared {
-				if _, err := store.ReadObject(t.Context(), object.Path); err != nil {
-					t.Errorf("arrivesLate = %v: read %s: %v", arrivesLate, object.Path, err)
-				}
-			}
-			if count := countObjectsWithText(t, store, classID, "erased"); count != len(spared) || len(a.ListPendingRemovals()) > 0 {
-				t.Errorf("arrivesLate = %v: %d objects have the student, expected %d and no pending removal",
-					arrivesLate, count, len(spared))
-			}
-			if found, err := a.searchClass(t.Context(), classID, "erased"); err != nil || !found.IsInContent || found.LastEpoch != 3 {
-				t.Errorf("findings = %+v, %v, expected the student and LastEpoch 3", found, err)
 			}
 		})
 	}

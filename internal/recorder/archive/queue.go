@@ -74,7 +74,7 @@ func (a *Archive) AddObject(id class.ID, object recording.Object) bool {
 
 func (a *Archive) queueObject(id class.ID, object recording.Object) (*queuedObject, error) {
 	// An object that cannot be decoded is stored as it is.
-	object, needsSummaries, _ := redactEarlierEpochs(object, a.getHiddenUsers(id))
+	object, _ = recording.RedactObject(object, a.getHiddenUsers(id))
 	key, _ := recording.ParsePath(object.Path)
 	maxLength, maxSize := maxQueueLength, a.maxQueueSize
 	if _, isVideo := key.Track.GetLayer(); isVideo {
@@ -92,9 +92,6 @@ func (a *Archive) queueObject(id class.ID, object recording.Object) (*queuedObje
 		return nil, errQueueFull
 	default:
 		a.insertObject(&queuedObject{Object: object, classID: id, journalGeneration: a.journal.getFirstGeneration(key)})
-		if needsSummaries {
-			a.scheduleRemoval(id)
-		}
 	}
 	return a.queued[object.Path], nil
 }

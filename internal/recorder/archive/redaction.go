@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"sync"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/recording"
@@ -21,50 +20,19 @@ func (a *Archive) redactClass(ctx context.Context, id class.ID) error {
 	if len(users) == 0 {
 		return nil
 	}
-	// The summaries are read at most once, and only for an object of a log epoch above that of an erasure.
-	readSummaries := sync.OnceValues(func() (recording.Summaries, error) {
-		_, summaries, err := a.readClassCatalog(ctx, id, false)
-		return summaries, err
-	})
-	redactObject := func(object recording.Object) (recording.Object, error) {
-		redacted, needsSummaries, err := redactEarlierEpochs(object, users)
-		if !needsSummaries {
-			return redacted, err
-		}
-		summaries, err := readSummaries()
-		if err != nil {
-			return redacted, err
-		}
-		key, _ := recording.ParsePath(object.Path)
-		return recording.RedactObject(object, summaries.SelectForEvents(id, users, key.LogEpoch))
-	}
 	directories, listErr := a.listWithQueue(ctx, recording.GetClassDirectory(id))
 	_, err := mapConcurrently(directories, func(directory string) (struct{}, error) {
-		return struct{}{}, a.redactGroup(ctx, groupID{id, directory}, redactObject)
+		return struct{}{}, a.redactGroup(ctx, groupID{id, directory}, users)
 	})
 	return errors.Join(listErr, err)
 }
 
-// redactEarlierEpochs applies those of users that hold whatever else the recording has. needsSummaries says that redacted names another.
-func redactEarlierEpochs(object recording.Object, users []class.UserID) (redacted recording.Object, needsSummaries bool, err error) {
-	if len(users) == 0 {
-		return object, false, nil
-	}
-	key, _ := recording.ParsePath(object.Path)
-	certain := recording.OmitEarlierErasures(users, key.LogEpoch)
-	if redacted, err = recording.RedactObject(object, certain); err != nil || len(certain) == len(users) {
-		return redacted, false, err
-	}
-	withAll, err := recording.RedactObject(redacted, users)
-	return redacted, withAll.Path != redacted.Path, err
-}
-
-func (a *Archive) redactGroup(ctx context.Context, id groupID, redactObject func(recording.Object) (recording.Object, error)) error {
+func (a *Archive) redactGroup(ctx context.Context, id groupID, users []class.UserID) error {
 	// In a shared store, another recorder may have replaced the objects already.
 	defer a.recordRemoval(id)
 	_, originals, failure := a.readObjectsWithUsers(ctx, id.directory)
 	for _, original := range originals {
-		redacted, err := redactObject(original)
+		redacted, err := recording.RedactObject(original, users)
 		if redacted.Path != original.Path && a.isQueued(original.Path) {
 			failure = cmp.Or(failure, errObjectQueued)
 			continue
@@ -123,7 +91,6 @@ func (a *Archive) searchGroup(ctx context.Context, directory string, users []cla
 	paths, objects, err := a.readObjectsWithUsers(ctx, directory)
 	for _, objectPath := range paths {
 		key, _ := recording.ParsePath(objectPath)
-		search.LastEpoch = max(search.LastEpoch, key.LogEpoch)
 		if _, isVoice := key.Track.GetGrant(); isVoice {
 			search.voices = append(search.voices, key)
 		}
