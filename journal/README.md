@@ -723,3 +723,4 @@ Decisions:
 - [K366: Another gateway served an erased voice under the new revision](k366-erased-voice-under-the-new-revision.md)
 - [K367: A rewind that stalled after catching up never returned to the live class](k367-rewind-stays-behind.md)
 - [K379: Writing that was prepared under 4a4d6b9f still reaches students](k379-writing-from-before-the-upgrade.md)
+- [K380: A gateway loaded its erasure ledger in quadratic time](k380-ledger-loads-in-quadratic-time.md)

@@ -101,9 +101,9 @@ type erasureLedger struct {
 	// mutex separates the writes of one entry, and guards newEntries.
 	mutex      sync.Mutex
 	newEntries []ledgerEntry
-	// entriesByClass maps a class.ID to the []ledgerEntry of its files, which is never modified. It is valid after loadOnce.
-	entriesByClass sync.Map
-	loadOnce       sync.Once
+	// index has the entries of the files. It is written under mutex, and is complete after loadOnce.
+	index    ledgerIndex
+	loadOnce sync.Once
 }
 
 func (l *erasureLedger) getPath(entry ledgerEntry) string {
@@ -118,24 +118,10 @@ func (l *erasureLedger) listClassEntries(id class.ID) []ledgerEntry {
 		// repeatErasures logs the errors of a read.
 		entries, _ := l.readEntries()
 		for _, entry := range entries {
-			l.indexEntry(entry)
+			l.index.setEntry(entry)
 		}
 	})
-	return l.getIndexedEntries(id)
-}
-
-func (l *erasureLedger) getIndexedEntries(id class.ID) []ledgerEntry {
-	stored, _ := l.entriesByClass.Load(id)
-	entries, _ := stored.([]ledgerEntry)
-	return entries
-}
-
-// indexEntry requires the mutex.
-func (l *erasureLedger) indexEntry(entry ledgerEntry) {
-	others := slices.DeleteFunc(slices.Clone(l.getIndexedEntries(entry.Route.ID)), func(other ledgerEntry) bool {
-		return other.Digest == entry.Digest && other.getFileName() == entry.getFileName()
-	})
-	l.entriesByClass.Store(entry.Route.ID, append(others, entry))
+	return l.index.listEntries(id)
 }
 
 // addEntry writes an erasure that this gateway has decided on, and keeps it for takeNewEntries.
@@ -195,7 +181,7 @@ func (l *erasureLedger) writeEntry(entry ledgerEntry) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	// A full disk must not keep a class pending whose erasure has been repeated.
-	l.indexEntry(entry)
+	l.index.setEntry(entry)
 	if err := durable.CreateDirectory(vfs.Default, l.directory); err != nil {
 		return err
 	}
