@@ -41,7 +41,9 @@ type hostedClass struct {
 	// childClock is the most advanced class clock of a trusted child.
 	childClock    timeline.Clock
 	hasHeardChild bool
-	clockBounds   clockBounds
+	// hasNodeClock is set once a relay or a peer has reported a class clock. That node has run while this core did not.
+	hasNodeClock bool
+	clockBounds  clockBounds
 
 	// teachers holds the people with that role.
 	people, teachers []*person
