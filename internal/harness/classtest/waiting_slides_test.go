@@ -36,3 +36,53 @@ func TestWaitingStudentDecryptsNoSlide(t *testing.T) {
 		student.failIf(!student.hasSlideOf(1) || len(student.slides) != 1, "expected only slide 2", student.slides)
 	}
 }
+
+// startScheduledClass returns a class that waits for its start on page 2 of three with slides.
+func startScheduledClass(t *testing.T) (c *cluster, teacher, student *person) {
+	c = startCluster(t, clusterOptions{})
+	c.gateway.Call(func(now timeline.Instant) {
+		c.directory.SubmitRequest(now, c.route, class.Request{Kind: class.RequestSchedule}, func(error) {})
+	})
+	c.RunFor(time.Second)
+	teacher, student = c.joinScheduledClass(link.RoleTeacher, "teacher"), c.joinScheduledClass(link.RoleStudent, "student")
+	c.RunFor(time.Second)
+	c.uploadSlides(3)
+	teacher.commitRequest(makeShowPage(2))
+	c.RunFor(10 * time.Second)
+	return c, teacher, student
+}
+
+func TestStartWithoutAQuorumDecryptsOnlyTheShownSlide(t *testing.T) {
+	for name, areRelaysBehind := range map[string]bool{"current relays": false, "relays without the page turn": true} {
+		t.Run(name, func(t *testing.T) {
+			c, teacher, early := startScheduledClass(t)
+			cutOffRelays := func(isCutOff bool) {
+				for _, relay := range []link.NodeID{firstRelay, secondRelay} {
+					c.setPartition(isCutOff, c.processes[relay], firstCore, secondCore)
+				}
+			}
+			cutOffRelays(areRelaysBehind)
+			teacher.commitRequest(makeShowPage(1))
+			c.setFloorCutOff(true)
+			teacher.submitRequest(class.Request{Kind: class.RequestStart})
+			c.RunFor(4 * time.Second)
+			cutOffRelays(false)
+			late := c.joinScheduledClass(link.RoleStudent, "late")
+			c.RunFor(8 * time.Second)
+			for _, student := range []*person{early, late} {
+				student.failIf(student.state.Lifecycle.HasStarted, "the log has the start", student.state.Lifecycle)
+				student.failIf(!student.hasSlideOf(1) || len(student.slides) != 1, "expected only slide 2", student.slides)
+			}
+		})
+	}
+}
+
+func TestStartBehindAnUnansweredPageTurnDecryptsNoSlide(t *testing.T) {
+	c, teacher, student := startScheduledClass(t)
+	c.setFloorCutOff(true)
+	teacher.submitRequest(makeShowPage(1))
+	teacher.submitRequest(class.Request{Kind: class.RequestStart})
+	c.RunFor(4 * time.Second)
+	student.checkHears(teacher)
+	student.failIf(len(student.slides) != 0, "expected no slide", student.slides)
+}
