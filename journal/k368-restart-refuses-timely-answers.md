@@ -1,0 +1,21 @@
+# K368: A restart of all nodes refused timely quiz answers if the teacher stayed
+
+**Found by** an independent, model-run record of clients under faults.
+
+**How it showed.** All nodes were killed 2 s into a quiz of 10 s, and restarted 12 s later. The clients stayed open, and the students answered 7 s before the close.
+All 18 answers got `QuizClosed`, and the report had no mark. A pause of the same length, or the same restart without the teacher's client, postponed the close.
+
+**Cause.** A core that starts the class clock reports the outage as a step only if no child supplies the clock. [K225](k225-step-while-no-core-runs.md) assumed that
+a child with a clock is a relay, which has received the answers meanwhile. The teacher's client also has the clock, and receives none.
+
+**Fix.** The core reports the time since the last known class time unless a relay or a peer has reported a clock. A recorder's clock does not count either.
+
+**Rejected.** Reporting the outage after every restart of the cores moves the close although the relays have run, which `TestQuizKeepsItsCloseAlthoughTheCoresLoseItsStamp` forbids.
+
+**Cost.** No format changes. If the teacher reaches a restarted core before any surviving relay or peer does, the quiz is extended without need. Without a clock file
+or a quorum, the extension is the whole time since the opening, as it already was without the teacher.
+
+**Not covered.** By the code, the extension ends when the first core has a clock. An answer that reaches no relay for the rest of the quiz and 3 s more is still late.
+
+**Test.** `TestTimelyAnswerCountsAfterARestartOfAllNodes`. Its two cases in which the teacher's client reaches a core first fail without the fix.
+The original script on real processes now counts 12 of 12 answers.
