@@ -153,17 +153,24 @@ func TestWHIPFromFFmpegKeepsItsInitialBurst(t *testing.T) {
 	arguments := strings.Fields("-loglevel warning -re -f lavfi -t 14 -i testsrc=size=320x180:rate=15[out0];anoisesrc=r=48000[out1] " +
 		"-c:v libx264 -tune zerolatency -pix_fmt yuv420p -g 30 -c:a libopus -ac 2 -f whip")
 	arguments = append(arguments, "-authorization", issueToken(auth.RoleTeacher, "teacher"), cluster.GetGatewayURL("")+api.WHIPPath)
+	stalls, startedAt := startStallMonitor(t), client.ReadClock()
 	if output, err := exec.CommandContext(ctx, "ffmpeg", arguments...).CombinedOutput(); err != nil {
 		t.Fatalf("ffmpeg: %v\n%s", err, output)
 	}
 	// The student plays the last frames after ffmpeg has ended.
-	time.Sleep(2 * time.Second)
+	sleepExcludingStalls(2 * time.Second)
 	student.Close()
 	<-student.Done()
 	// The end of a session discards the frames in flight.
 	if expected := 14*50 - 12; playedCount < expected {
+		// The student omits the frames that a longer stall has made late.
+		const minStall = 150 * time.Millisecond
+		if stalls.hasStall(startedAt, client.ReadClock(), minStall) {
+			t.Skipf("%d audio frames were played, but the machine stalled for at least %v", playedCount, minStall)
+		}
 		t.Errorf("%d audio frames were played, expected at least %d", playedCount, expected)
 	}
+	t.Logf("%d audio frames were played", playedCount)
 }
 
 func TestWHIPFromFFmpegWithOrdinarySettings(t *testing.T) {

@@ -43,6 +43,8 @@ func waitUntil(t *testing.T, description string, condition func() bool) {
 type natSocket struct {
 	net.PacketConn
 	current atomic.Pointer[net.UDPConn]
+	// dropsFinished discards the next outgoing Finished message.
+	dropsFinished atomic.Bool
 }
 
 func (s *natSocket) changePort() {
@@ -63,6 +65,9 @@ func (s *natSocket) ReadFrom(buffer []byte) (int, net.Addr, error) {
 }
 
 func (s *natSocket) WriteTo(packet []byte, to net.Addr) (int, error) {
+	if isHandshakeDatagram(packet) && hasFinishedMessage(packet) && s.dropsFinished.Swap(false) {
+		return len(packet), nil
+	}
 	return s.current.Load().WriteTo(packet, to)
 }
 

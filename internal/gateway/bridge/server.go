@@ -227,11 +227,12 @@ func newViewerAPI(settings webrtc.SettingEngine) (*webrtc.API, error) {
 // createPeer sets the peer connection of opened, which has its own limits.
 func (s *Server) createPeer(opened *session) error {
 	createAPI, packets := newViewerAPI, &packetLimiter{unitCost: viewerUnitCost}
+	udpMux := s.udpMux
 	if opened.owner.isPublisher {
-		createAPI, packets.unitCost = newPublisherAPI, publisherUnitCost
+		createAPI, packets.unitCost, udpMux = newPublisherAPI, publisherUnitCost, lastFlightMux{udpMux}
 	}
 	settings, streams := s.settings, &streamLimiter{session: opened, acceptsRTP: opened.owner.isPublisher}
-	settings.SetICEUDPMux(limitedUDPMux{s.udpMux, packets})
+	settings.SetICEUDPMux(limitedUDPMux{udpMux, packets})
 	settings.SetICETCPMux(limitedTCPMux{s.tcpMux, packets})
 	settings.SetICEBindingRequestHandler(new(pairSelector).handleCheck)
 	settings.BufferFactory = streams.createBuffer
