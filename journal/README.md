@@ -728,3 +728,4 @@ Decisions:
 - [K369: A class that started without a quorum had no slide](k369-start-without-a-quorum-hides-the-slide.md)
 - [K370: Slides do not cross a partition that only the teacher bridges (open)](k370-slides-behind-a-partition.md)
 - [K371: A core that stalls repeatedly postpones a quiz without a bound (open)](k371-stalling-core-prolongs-a-quiz.md)
+- [K384: ffmpeg could not publish over a round trip above 100 ms](k384-ffmpeg-on-a-long-round-trip.md)

@@ -23,9 +23,8 @@ That is inferred from this one sample. The first exemption accepted any pair wit
 At that speed the test now accepts one such pair, if the missing syllable was identified in at least one hop, and neither neighbour lasts over 70 ms.
 
 **`TestDismissalGivesTheRejoinATicketOfTheNewLogEpoch`** failed once, by reading because the restored replicas drew two epochs, one after the other. Accepting any epoch up to the last was judged weaker.
-The test compares for equality again, and pauses the cores and relays until every replica is ready.
-That form failed once too, with a ticket two epochs below the last. By reading, a resumed node finds the earlier epoch in its socket; that was not reproduced. The test now accepts an epoch up to 8 below the last,
-which still rejects the one from before the restore. It is less strict than equality, and has had no independent check.
+Equality, with the cores and relays paused until every replica was ready, failed once too, with a ticket two epochs below the last. Accepting an epoch up to 8 below was weaker again.
+The test now has one floor node, so the restore draws exactly one epoch, and it compares for equality. It fails if the dismissal's ticket keeps the old epoch. Other tests restore three replicas.
 
 **`TestEveryFileIsWholeOrUnavailableWhileARecorderIsSilent`** failed once in its setup, where a running recorder missed the gateway's 2 s on a busy machine. A bound of three attempts failed again, because the gateway does not wait for a recorder that has missed one, so the attempts took no time. Retrying for 30 s was judged weaker, because it would hide a wrong 503. The setups now run before any case, and repeat only an attempt that has lasted those 2 s, with a new gateway.
 Virtual time would remove the cause, but `synctest` fails on the cleanup goroutines of the gateway's caches, which only the garbage collector stops.
@@ -44,3 +43,31 @@ By reading, a relay that abandons a dial in its last flight cannot send close_no
 It still fails if the teacher ignores the revocation.
 
 **The first subtest of `rewind.test.ts`** needed a recording of under 12 s. It now seeks to 3 s before the end, so it no longer covers a rewind that is paused without a seek.
+
+## Stalls of the machine
+
+These runs paused a test's whole process tree, as a paused virtual machine does.
+
+| Tests | Stalls | Failures before the changes below |
+|---|---|---|
+| `cmd/classroom` | 200 ms every 5 s | 0 of 128 |
+| `cmd/classroom` | 300 to 1,000 ms every 4 s | 5 of 128: the drain's test, and four that compare a recording |
+| Its fault tests | 200 to 400 ms every 5 s | 0 of 18 |
+| `cmd/classroom-bench` | 200 to 700 ms every 5 s | 0 |
+| 20 packages with sockets or timers, with `-race -short` | 200 to 700 ms every 1.5 s | 0 |
+| ffmpeg, and WHEP on one core | 200 ms every 5 s | 1 of 4, which was [K384](k384-ffmpeg-on-a-long-round-trip.md) |
+
+**The recordings** had to equal what the teacher's client had accepted. But that client drops video up to the next keyframe when its path seems congested, which a stall of 330 ms or busy CPUs caused.
+A stall of 500 ms is also a true gap in the coverage, and one near 1 s loses audio. `TestRecordingSurvivesTheLossOfEachRecorderAndOfFloorControl` failed in 18 of 18 runs with stalls of up to 1 s.
+A recording must now hold only published frames, in order, and every video frame that a live viewer of that layer received. That viewer must play video in each phase. Excusing video only near a measured stall was the first plan, but some losses had none.
+Missing audio and gaps are excused only where the test has measured a stall of its own process: of 250 ms for audio, and of half its length for a gap. So a video frame that the viewer lacks too is no longer noticed. A recorder that drops one video frame in 100 fails the test.
+
+**`TestOperatorInspectsDrainsAndBans`** failed in 7 of 18 runs, because `status` rightly called the viewer late after a stall. Every `status` after the drain must now show the drained relay and no other problem, and one must pass within 20 s.
+So it no longer notices a drain that makes the viewer late for some seconds. It also reads the viewer's relay again while it waits, because a stall can move the viewer.
+
+**`TestWHIPFromFFmpegKeepsItsInitialBurst`** missed its count in 9 of 12 runs with a stall each second. It keeps its limit, and a miss is a skip if it has measured a stall of 150 ms. `TestInitialBurstLosesNoSpeechAndLeavesNoDelay` covers the burst without a real clock.
+
+**`TestTeacherDisconnectsFromARevokedCore` is unchanged.** With 12 clusters and 15 busy loops on five CPUs, and stalls of up to 1 s, its student played no audio for 20 s in 5 of 144 runs, twice in the setup.
+Four of those were separate clusters within the same 7 s, which suggests a starved machine. The cause was not found: instrumented copies passed 312 runs of the setup and 240 of the whole test.
+
+**`TestStudentsBehindOneLinkKeepTheTeachersAudio` is deterministic.** Each case gave the same count in 10 runs, from 20,007 to 20,321 against a limit of 19,900.
