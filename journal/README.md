@@ -569,6 +569,7 @@ Decisions:
 - [K141: Late hands, slow recovery and frozen video on lossy links](k141-lossy-links.md)
 - [K142: the large scenarios on one machine](k142-runs-on-one-machine.md)
 - [K143: CI failed now and then, and skipped tests without their programs](k143-flaky-tests.md)
+- [K143: the browser lesson failed on a slow machine](k143-lesson-test.md)
 - [K144: checks were eased after they had failed](k144-eased-checks.md)
 - [K144: a student who waited at a full relay got nothing](k144-waiting-students.md)
 - [K309: The teacher and `status` omitted the students who wait](k309-waiting-students-are-not-counted.md)

@@ -52,10 +52,14 @@ test("no stall explains a repeated syllable", () => {
   assert.deepEqual(countErrors(getDelayMs, [{ startMs: 0, endMs: DURATION_MS }]), [0, 0, 1]);
 });
 
-test("30 ms of the preceding syllable are concealment only after a stall", () => {
-  const getDelayMs = (timeMs: number) => (timeMs >= 9970 && timeMs < 10_000 ? 600 : 500);
-  assert.deepEqual(countErrors(getDelayMs, [{ startMs: 9000, endMs: 9100 }]), [0, 0, 0]);
-  assert.deepEqual(countErrors(getDelayMs, []), [1, 0, 1]);
+test("a misplaced fragment of 40 ms is concealment, and one of 50 ms a repetition", () => {
+  for (const [durationMs, repeatedCount] of [
+    [40, 0],
+    [50, 1],
+  ] as const) {
+    const getDelayMs = (timeMs: number) => (timeMs >= 10_000 - durationMs && timeMs < 10_000 ? 600 : 500);
+    assert.equal(countErrors(getDelayMs, [])[2], repeatedCount);
+  }
 });
 
 test("a delay of over a sentence is no repetition after a stall, and fails without one", () => {

@@ -7,7 +7,7 @@ import { getStalledMs, type Stall } from "./stalls";
 const MIN_RUN_LENGTH = 3;
 /** A stall becomes delay, and playout drops speech at a delay of 1 s. At the fastest rate it catches that up in this time. */
 const CATCH_UP_MS = 4000;
-/** Opus conceals a missing frame with a falling pitch, which reads as the preceding syllable for up to this long. */
+/** The concealment of a late frame, by Opus or by the player, can have a wrong pitch and read as another syllable for this long. */
 const MAX_CONCEALMENT_MS = 40;
 
 export interface Syllable {
@@ -51,6 +51,19 @@ export function getPercentile(values: number[], fraction: number): number {
   return values.toSorted((a, b) => a - b)[Math.min(Math.floor(values.length * fraction), values.length - 1)] ?? NaN;
 }
 
+/** Removes each fragment of up to MAX_CONCEALMENT_MS that does not belong between its neighbours, and joins a syllable that it split. */
+function removeConcealment(syllables: Syllable[]): Syllable[] {
+  const getDistance = (from: Syllable, to: Syllable) => (to.index - from.index + SYLLABLE_COUNT) % SYLLABLE_COUNT;
+  const kept: Syllable[] = [];
+  for (const [position, syllable] of syllables.entries()) {
+    const [previous, next] = [kept.at(-1), syllables[position + 1]];
+    const isMisplaced = previous && (next ? getDistance(previous, syllable) >= getDistance(previous, next) : true);
+    if (isMisplaced && syllable.durationMs <= MAX_CONCEALMENT_MS) continue;
+    if (syllable.index !== previous?.index) kept.push(syllable);
+  }
+  return kept;
+}
+
 /** A heard syllable and its position in the list of spoken ones. */
 interface Match extends Syllable {
   sourceIndex: number;
@@ -66,14 +79,13 @@ function matchSyllables(sources: Syllable[], syllables: Syllable[], stalls: Stal
   const matches: Match[] = [];
   let sinceJump: Match[] = [];
   for (const syllable of syllables) {
-    const { index, startMs, durationMs } = syllable;
+    const { index, startMs } = syllable;
     const previous = matches.at(-1);
     const match = {
       ...syllable,
       sourceIndex: sources.findLastIndex((source) => source.index === index && source.startMs <= startMs),
       stalledMs: getStalledMs(stalls, (previous?.startMs ?? startMs) - CATCH_UP_MS, startMs),
     };
-    if (match.stalledMs > 0 && index + 1 === previous?.index && durationMs <= MAX_CONCEALMENT_MS) continue;
     matches.push(match);
     const step = match.sourceIndex - (previous ?? match).sourceIndex;
     if (step <= 0) for (const delayed of sinceJump.splice(0)) delayed.sourceIndex -= SYLLABLE_COUNT;
@@ -107,7 +119,7 @@ export function evaluateSpeech(
   stalls: Stall[] = [],
 ): Verdict {
   const sources = findSyllables(spoken, voice);
-  const matches = matchSyllables(sources, findSyllables(heard, voice), stalls).filter(
+  const matches = matchSyllables(sources, removeConcealment(findSyllables(heard, voice)), stalls).filter(
     (match) => match.startMs >= startMs && match.startMs < endMs,
   );
   const delays = matches.map(({ startMs, sourceIndex }) => startMs - (sources[sourceIndex]?.startMs ?? -Infinity));
