@@ -33,3 +33,5 @@ SIGSTOP of 0.2 to 3 s, and overloaded CPUs, broke the first two. The others were
 - **The offline replay** showed the expected strokes for 1 s. The player is now paused for that check.
 - **The time replayed** was read from the first report, which can have a part of it. The test waits for the same 5 s.
 - **`rewind.test.ts`** needed the paused player to stay within 12 s of a growing recording's end, so it now blocks the manifest meanwhile. It also needed to read the replay's position within 2.5 s, and now asserts that playing began at 0.
+- **The replay from the S3 bucket** hung in 3 of 7 runs with SIGSTOP. A stall left a gap in the recorder's coverage, and a file with such a gap gets 503 while a recorder is down, as documented. The test had killed the writer for good.
+  If the manifest has a gap, it now starts that recorder again without its disk, so the files still come from the bucket. In such a run either recorder can serve them.

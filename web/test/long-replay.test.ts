@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { execFile, spawn, spawnSync } from "node:child_process";
-import { existsSync, mkdirSync, readFileSync, writeFileSync } from "node:fs";
+import { existsSync, mkdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { pathToFileURL } from "node:url";
@@ -106,8 +106,8 @@ test("generated recordings", browserTestOptions, async (t) => {
   assert.deepEqual(fixture.errors, []);
 });
 
-/** Starts SeaweedFS, and replaces the cluster's recorders with one that has no other store. The result replaces it with the other. */
-async function useBucket(scope: Scope, cluster: Cluster): Promise<() => void> {
+/** Starts SeaweedFS, and replaces the cluster's recorders with one that has no other store. */
+async function useBucket(scope: Scope, cluster: Cluster) {
   const env = { ...process.env, AWS_ACCESS_KEY_ID: "test-key", AWS_SECRET_ACCESS_KEY: "test-secret" };
   const [ports, cwd] = [await allocatePorts(8), join(cluster.directory, "seaweedfs")];
   mkdirSync(cwd);
@@ -137,9 +137,17 @@ async function useBucket(scope: Scope, cluster: Cluster): Promise<() => void> {
   await waitUntil("the recorders have exited", async () => !killedPids.some((pid) => existsSync(`/proc/${pid}`)));
   const startRecorder = (name: string) => startProcess(binary, ["recorder", name, "-c", config, "--log-level=error"]);
   const first = startRecorder("recorder-1");
-  return () => {
-    first.kill("SIGKILL");
-    startRecorder("recorder-2");
+  return {
+    replaceRecorder() {
+      first.kill("SIGKILL");
+      startRecorder("recorder-2");
+    },
+    /** Starts the replaced recorder again, without its disk. */
+    async restartFirstRecorder() {
+      await waitUntil("the first recorder has exited", () => first.signalCode);
+      rmSync(join(cluster.directory, "data/recorder-1"), { recursive: true, force: true });
+      startRecorder("recorder-1");
+    },
   };
 }
 
@@ -152,7 +160,10 @@ test("one recorder replays what another has written to an S3 bucket", { ...brows
   t.after(() => Promise.all(cleanUps.map((cleanUp) => cleanUp())));
   const fixture = await Fixture.start(t);
   const { cluster } = fixture;
-  const replaceRecorder = await useBucket({ after: (cleanUp) => cleanUps.push(cleanUp) }, cluster);
+  const { replaceRecorder, restartFirstRecorder } = await useBucket(
+    { after: (cleanUp) => cleanUps.push(cleanUp) },
+    cluster,
+  );
   // The token is issued once, because a synchronous command counts as a stall.
   const headers = { Authorization: `Bearer ${cluster.issueToken("admin", "admin", "Admin")}` };
   const readJson = async (path: string) => (await fetch(cluster.gateway_url + path, { headers })).json();
@@ -171,6 +182,12 @@ test("one recorder replays what another has written to an S3 bucket", { ...brows
   const student = await fixture.openLobby("student", "student");
   await student.clickButton("Watch the recording");
   await student.waitUntilCount("#replay", 1);
+  // A stall of the machine leaves a gap, and a file with a gap gets 503 while a recorder is down.
+  const { gaps } = await waitUntil("the manifest is served", async () => {
+    const manifest = await readJson(manifestPath);
+    return manifest.gaps && manifest;
+  });
+  if (gaps.length > 0) await restartFirstRecorder();
   await student.waitUntilStrokeCount(1);
   const readPositions = await recordPositions(student);
   await seekTo(student, 5);
