@@ -15,7 +15,8 @@ No race in the product was found. Four lessons at once on four CPUs do not finis
 4. By reading, the parts on stage ended when the teacher had heard enough, whether or not the student had.
 
 **Fix.** `support/stalls.ts` records waits of 80 ms or more from its own timer and the kernel's steal time, run-queue wait and process states. The audio clocks would also have excused a product that blocks its audio thread.
-An omission is excused only if it is no longer than the stalls during it and the 4 s before. No stall excuses a repetition or a picture. A fragment of up to 40 ms that does not belong between its neighbours is ignored.
+An omission is excused only if it is no longer than the stalls during it and the 4 s before, and those total 400 ms. Without that minimum a planted omission passed, after stalls of 336 ms. The least before a real one was 977 ms.
+No stall excuses a repetition or a picture. A fragment of up to 40 ms that does not belong between its neighbours is ignored.
 Each part still needs ten heard syllables, and now waits for both listeners. The 300 ms for a mute exclude stalls.
 
 **"A mute discards the speech that waits for a stalled output"** hung once under pauses. The first guess was that the suspended context starves the upstream within a second, but a mute still left after 2.5 s, and none after 4 s.

@@ -36,15 +36,20 @@ test("overlapping stalls count once, and only within the interval", () => {
 });
 
 test("only a recent stall of the same length explains an omission", () => {
-  const getDelayMs = (timeMs: number) => (timeMs >= 9700 && timeMs < 10_000 ? Infinity : 500);
-  assert.deepEqual(countErrors(getDelayMs, [{ startMs: 9000, endMs: 9300 }]), [0, 3, 0]);
+  const getDelayMs = (timeMs: number) => (timeMs >= 9500 && timeMs < 10_000 ? Infinity : 500);
+  assert.deepEqual(countErrors(getDelayMs, [{ startMs: 9000, endMs: 9500 }]), [0, 5, 0]);
   for (const stalls of [
     [],
-    [{ startMs: 9000, endMs: 9200 }],
+    [{ startMs: 9000, endMs: 9400 }],
     [{ startMs: 3000, endMs: 5000 }],
     [{ startMs: 10_100, endMs: 12_000 }],
   ])
-    assert.deepEqual(countErrors(getDelayMs, stalls), [3, 0, 0], JSON.stringify(stalls));
+    assert.deepEqual(countErrors(getDelayMs, stalls), [5, 0, 0], JSON.stringify(stalls));
+});
+
+test("a stall that playout can absorb explains no omission", () => {
+  const getDelayMs = (timeMs: number) => (timeMs >= 9900 && timeMs < 10_000 ? Infinity : 500);
+  assert.deepEqual(countErrors(getDelayMs, [{ startMs: 9000, endMs: 9390 }]), [1, 0, 0]);
 });
 
 test("no stall explains a repeated syllable", () => {

@@ -7,6 +7,8 @@ import { getStalledMs, type Stall } from "./stalls";
 const MIN_RUN_LENGTH = 3;
 /** A stall becomes delay, and playout drops speech at a delay of 1 s. At the fastest rate it catches that up in this time. */
 const CATCH_UP_MS = 4000;
+/** Stalls of less than this in total fit between the audience's usual delay and that limit. */
+const MIN_LOSSY_STALL_MS = 400;
 /** The concealment of a late frame, by Opus or by the player, can have a wrong pitch and read as another syllable for this long. */
 const MAX_CONCEALMENT_MS = 40;
 
@@ -126,8 +128,9 @@ export function evaluateSpeech(
   const counts = { skippedCount: 0, stalledCount: 0, repeatedCount: 0 };
   for (const [index, { sourceIndex, stalledMs }] of matches.slice(1).entries()) {
     const missingCount = sourceIndex - (matches[index] as Match).sourceIndex - 1;
+    const isStalled = stalledMs >= MIN_LOSSY_STALL_MS && missingCount <= Math.ceil(stalledMs / SYLLABLE_MS);
     if (missingCount < 0) counts.repeatedCount++;
-    else counts[missingCount <= Math.ceil(stalledMs / SYLLABLE_MS) ? "stalledCount" : "skippedCount"] += missingCount;
+    else counts[isStalled ? "stalledCount" : "skippedCount"] += missingCount;
   }
   return {
     syllableCount: matches.length,
