@@ -54,9 +54,11 @@ func (c *recordedClass) isFrameRequired(header synth.Header) (isRequired bool) {
 	return isRequired
 }
 
-// hasAudioStall reports whether the machine stalled during the lifetime of an audio frame that was captured from start to end.
+// hasAudioStall reports whether the machine stalled near the capture times from start to end. A busy machine still loses audio for
+// some seconds after a stall.
 func (c *recordedClass) hasAudioStall(start, end client.Instant) bool {
-	return c.stalls.hasStall(start, end.Add(wire.MaxAudioAge), wire.MaxAudioAge/4)
+	const maxDistance = 3 * wire.MaxAudioAge
+	return c.stalls.hasStall(start.Add(-maxDistance), end.Add(maxDistance), wire.MaxAudioAge/4)
 }
 
 // findUnexplainedGaps omits the time in which the test's teacher waits for the recorders, and the gaps that mark a stall of the machine.
