@@ -731,3 +731,10 @@ Decisions:
 - [K371: A core that stalls repeatedly postpones a quiz without a bound (open)](k371-stalling-core-prolongs-a-quiz.md)
 - [K384: ffmpeg could not publish over a round trip above 100 ms](k384-ffmpeg-on-a-long-round-trip.md)
 - [K385: A quiz runs on during an outage of the relays (open)](k385-quiz-during-an-outage-of-the-relays.md)
+- [K372: A resumed download kept an erased voice](k372-download-keeps-an-erased-voice.md)
+- [K373: A deleted recording's download survived online visits](k373-deleted-download-survives-a-visit.md)
+- [K374: A download that another tab had removed was marked complete](k374-downloaded-without-files.md)
+- [K375: A player from a recording's link had no fallback gateway](k375-recording-link-without-fallback.md)
+- [K376: A teacher's or moderator's replay stops when the link expires (open)](k376-staff-replay-ends-with-the-link.md)
+- [K377: A course's link with `&recording=ID` could not be played](k377-course-link-with-a-recording.md)
+- [K378: Removed captions made Download report a deleted recording](k378-removed-captions-fail-a-download.md)

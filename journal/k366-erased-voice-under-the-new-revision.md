@@ -13,6 +13,6 @@ directory, and cannot put today's file into a proxy under a future URL.
 **Cost.** Such a request takes 2.2 s.
 
 **A regression,** found by an independent test of this fix: after a restore had lowered the revision, an open player got 503 for good, because it never read a final manifest again. It now does after a 503 for a revised recording.
-The last case of `web/test/download-removal.test.ts` covers that.
+A case of `web/test/download-removal.test.ts` covers that. This change caused [K372](k372-download-keeps-an-erased-voice.md).
 
 **Test.** `TestFileIsNeverOlderThanItsRequestedRevision`.

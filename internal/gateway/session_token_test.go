@@ -1,12 +1,18 @@
 package gateway
 
 import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/directory"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 )
 
 func TestSessionTokenOutlastsTheLinkAndServesOnlyItsClass(t *testing.T) {
@@ -29,5 +35,20 @@ func TestSessionTokenOutlastsTheLinkAndServesOnlyItsClass(t *testing.T) {
 	}
 	if err := teacher.EndClassByID(t.Context(), "physics", reply.Class.ID); err != nil {
 		t.Errorf("end of the joined class: %v", err)
+	}
+}
+
+func TestManifestLetsStaffFinishAReplayAfterTheLinkExpires(t *testing.T) {
+	g := newGatewayWithRecording(t, erasedClass{}, directory.MilestoneSettled)
+	config := newFixture(t).config
+	g.config.Clock, g.config.Tickets = config.Clock, config.Tickets
+	for _, role := range []auth.Role{auth.RoleTeacher, auth.RoleModerator} {
+		ctx := context.WithValue(t.Context(), claimsKey{}, auth.Claims{Role: role, User: "staff", Class: "physics"})
+		reply := requireValue(g.getManifest(ctx, httptest.NewRequestWithContext(ctx, http.MethodGet, "/?id=1", nil)))
+		var err error
+		if manifest, _ := reply.(api.Recording); manifest.SessionToken == "" {
+			err = fmt.Errorf("the manifest for role %s has no session_token", role)
+		}
+		knownbug.ExpectFailure(t, "K376", err)
 	}
 }

@@ -47,6 +47,15 @@ test("offline or with a refused token, a link lists its downloads", browserTestO
     await viewer.waitUntilText("h1", "The recording cannot be played");
     assert.ok((await page.evaluate(() => caches.keys())).includes(`recording/${lessons[2]?.id}/viewer`));
   });
+  await t.test("a course's link opens a recording by its ID alone", async () => {
+    const reply = await cluster.requestAsAdmin("POST", "/v1/tokens", { ...claims, user: "other" });
+    await openLink(`${(await reply.json()).token}&recording=${lessons[0]?.id}`);
+    await viewer.waitUntilText("#replay h1", "Monday");
+    await page.context().setOffline(true);
+    await openLink(`${tokens.course}&recording=${lessons[0]?.id}`);
+    await viewer.waitUntilText("#replay h1", "Monday");
+    await page.context().setOffline(false);
+  });
   await t.test("the lobby says so if no gateway answers", async () => {
     const tab = await page.context().newPage();
     // A machine whose only interface is loopback counts as offline.

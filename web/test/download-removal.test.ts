@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { browserTestOptions } from "./support/browser";
+import { publishGatewayUrl } from "./support/gateways";
 import { Fixture } from "./support/person";
 import { waitUntil } from "./support/process";
 
@@ -13,6 +14,8 @@ const REVOCATIONS: Record<string, [method: string, path: string, body?: object]>
   unpublished: ["PATCH", "/v1/classes/unpublished/recording", { state: "unpublished" }],
   erased: ["DELETE", "/v1/students/asker"],
 };
+/** By class, the students who are named in its events, and never speak. */
+const NAMED_STUDENTS: Record<string, string[]> = { erased: ["asker"], kept: ["paused", "running", "tab"] };
 
 test("revoked downloads are removed without their own valid link", browserTestOptions, async (t) => {
   const fixture = await Fixture.start(t);
@@ -25,11 +28,10 @@ test("revoked downloads are removed without their own valid link", browserTestOp
   for (const name of names) {
     await fixture.createClass(name, { is_recorded: true });
     const teacher = await fixture.enterClass("teacher", "teacher", { voice: "teacher" });
-    if (name === "erased") {
-      // This student is named in the events, and never speaks.
-      const asker = await fixture.enterClass("student", "asker");
-      assert.ok((await cluster.requestAsAdmin("DELETE", `/v1/classes/${name}/people/asker`)).ok);
-      await asker.close();
+    for (const user of NAMED_STUDENTS[name] ?? []) {
+      const student = await fixture.enterClass("student", user);
+      assert.ok((await cluster.requestAsAdmin("DELETE", `/v1/classes/${name}/people/${user}`)).ok);
+      await student.close();
     }
     await waitUntil("a segment is recorded", async () => (await readManifest(name)).duration_seconds > 0, 500);
     assert.ok((await cluster.requestAsAdmin("DELETE", `/v1/classes/${name}`)).ok);
@@ -95,6 +97,117 @@ test("revoked downloads are removed without their own valid link", browserTestOp
     await viewer.page.evaluate("window.isRestored = true");
     await viewer.clickButton("Download (1 MB)");
     await viewer.waitUntilText("#download", "Downloaded. Remove");
+  });
+
+  const [context, keptPath, cacheName] = [
+    viewer.page.context(),
+    "/v1/classes/kept/recording",
+    `recording/${ids.kept}/viewer`,
+  ];
+  const requestChange = async (method: string, path: string, body?: string) => {
+    const { revision } = await readManifest("kept");
+    const headers = { Authorization: `Bearer ${cluster.issueToken("admin", "operator", "Operator", "")}` };
+    assert.ok((await fetch(cluster.gateway_url + path, { method, headers, body: body ?? null })).ok);
+    await waitUntil("the revision has grown", async () => (await readManifest("kept")).revision > revision);
+  };
+  const listStoredFiles = () =>
+    viewer.page.evaluate(async (name) => {
+      const keys = (await caches.has(name)) ? await (await caches.open(name)).keys() : [];
+      return keys.map(({ url }) => url.replace(/.*\//, "")).sort();
+    }, cacheName);
+  const readStoredVoiceCount = () =>
+    viewer.page.evaluate(
+      async (cacheName) =>
+        (await (await caches.match("/recording/manifest", { cacheName }))?.json())?.erased_voice_count,
+      cacheName,
+    );
+  const completeFiles = await listStoredFiles();
+  let [strokesFault, requestedRevision]: ["abort" | "unavailable" | undefined, number] = [undefined, 0];
+  // A route also disables the browser's HTTP cache.
+  await context.route(/files\/strokes/, (route) => {
+    requestedRevision = Number(new URL(route.request().url()).searchParams.get("revision"));
+    if (strokesFault === "unavailable") return route.fulfill({ status: 503 });
+    return strokesFault === "abort" ? route.abort() : route.continue();
+  });
+  const openWithoutDownload = async () => {
+    strokesFault = undefined;
+    await viewer.page.evaluate((name) => caches.delete(name), cacheName);
+    await openRecording("kept");
+    await viewer.waitUntilText("#download", "Download (1 MB)");
+  };
+  /** Leaves a running download that lacks only `strokes`, and has the additional file `marker`. */
+  const startPartialDownload = async () => {
+    await openWithoutDownload();
+    strokesFault = "abort";
+    await viewer.click("#download");
+    await waitUntil("one file is missing", async () => (await listStoredFiles()).length === completeFiles.length - 1);
+    await viewer.page.evaluate(
+      async (name) => (await caches.open(name)).put("/recording/files/marker", new Response()),
+      cacheName,
+    );
+  };
+  const assertFreshDownload = async () => {
+    await viewer.waitUntilText("#download", "Downloaded. Remove");
+    assert.deepEqual(await listStoredFiles(), completeFiles);
+    assert.equal(await readStoredVoiceCount(), (await readManifest("kept")).erased_voice_count);
+  };
+  await viewer.page.addInitScript("window.isRestored = true");
+
+  await t.test("a download omits captions that were removed after the player had opened", async () => {
+    await requestChange("PUT", `${keptPath}/captions`, "WEBVTT\n\n00:00.000 --> 00:01.000\nHello\n");
+    await openWithoutDownload();
+    await requestChange("DELETE", `${keptPath}/captions`);
+    await viewer.click("#download");
+    await assertFreshDownload();
+  });
+
+  for (const state of ["paused", "running"]) {
+    const isPaused = state === "paused";
+    await t.test(`a ${state} download keeps no file from before an erasure`, async () => {
+      await startPartialDownload();
+      await requestChange("DELETE", `/v1/students/${state}`);
+      const { revision } = await readManifest("kept");
+      strokesFault = "unavailable";
+      await waitUntil("the player has the new manifest", () => requestedRevision === revision);
+      if (isPaused) {
+        await viewer.click("#download");
+        await viewer.waitUntilText("#download", /ownload \(1 MB\)/);
+      }
+      strokesFault = undefined;
+      if (isPaused) await viewer.click("#download");
+      await assertFreshDownload();
+    });
+  }
+
+  await t.test("a download starts again after another tab has removed it", async () => {
+    await startPartialDownload();
+    await requestChange("DELETE", "/v1/students/tab");
+    const tab = await context.newPage();
+    await tab.goto(viewer.page.url());
+    await tab.locator("#replay").waitFor();
+    await tab.close();
+    strokesFault = undefined;
+    await assertFreshDownload();
+  });
+
+  await t.test("the player of a recording's link falls back on another gateway", async () => {
+    await publishGatewayUrl(cluster);
+    await openWithoutDownload();
+    const ownUrls = `${viewer.front.origin}/v1/classes/**`;
+    await context.route(ownUrls, (route) => route.abort());
+    await viewer.click("#download");
+    await assertFreshDownload();
+    await context.unroute(ownUrls);
+  });
+
+  await t.test("a page without a player removes a revoked download, even a partial one", async () => {
+    await startPartialDownload();
+    await viewer.page.goto("about:blank");
+    assert.ok((await cluster.requestAsAdmin("DELETE", keptPath)).ok);
+    await viewer.page.goto(
+      `${viewer.front.origin}/#token=${cluster.issueToken("student", "viewer", "Viewer", "kept")}`,
+    );
+    await waitUntil("the download is removed", async () => (await listDownloads()).length === 0);
   });
   assert.deepEqual(fixture.errors, []);
 });

@@ -30,7 +30,7 @@ import { openParentChannel, reportScreen } from "./parent-channel";
 import { startMediaSession } from "./phone";
 import { cancelPreload, continuePreload, scheduleStorage } from "./preload";
 import { getVideoPreference, manageReception } from "./reception";
-import { createReplayButton, offerDownloads, offerRewind, openReplay, refreshOfflinePlayer } from "./recording";
+import { checkDownloads, createReplayButton, offerDownloads, offerRewind, openReplay } from "./recording";
 import { pollRecordingState } from "./recording-notice";
 import { type RoleControls, Room } from "./room";
 import { getDownloadsKey, loadValue } from "./storage";
@@ -296,14 +296,17 @@ const [token, recordingId] = [parameters.get("token"), Number(parameters.get("re
 async function startPage(): Promise<void> {
   guardActivation();
   openParentChannel();
-  refreshOfflinePlayer();
+  checkDownloads(parseLink(token ?? "")).catch(() => {});
   setInstalledLink();
   reloadIfOutdated().catch(() => {});
   if (token && !recordingId && getSupport().canJoin) continuePreload();
   else cancelPreload();
   await Promise.all([loadTranslation(), globalThis.styleSheetRequest]);
-  if (token && recordingId) void openReplay({ ...parseLink(token), classId: recordingId });
-  else if (token) void selectClass(parseLink(token));
+  if (token && recordingId) {
+    const link = { ...parseLink(token), classId: recordingId };
+    void addFallbackGateways(link);
+    void openReplay(link);
+  } else if (token) void selectClass(parseLink(token));
   else showMessage(getString("link.missing"), getString("link.missingHint"));
 }
 

@@ -6,11 +6,11 @@ import type { Rewind } from "../replay/main";
 import { runBusy } from "./activation";
 import { createButton } from "./dom";
 import { describeError } from "./errors";
-import type { Link } from "./link";
+import { fetchFallbackGatewayUrls, type Link } from "./link";
 import { showMessage } from "./lobby";
 import { reportScreen } from "./parent-channel";
 import type { Room } from "./room";
-import { listKeys, loadValue, type MissedInterval, storeValue } from "./storage";
+import { DOWNLOAD_CACHE_PREFIX, listKeys, loadValue, type MissedInterval, storeValue } from "./storage";
 import { formatDuration, getString } from "./strings";
 import { loadStyleSheet } from "./style-sheet";
 
@@ -32,9 +32,14 @@ async function loadPlayer(): Promise<typeof import("../replay/main")> {
   return module;
 }
 
-/** Gives the service worker the player of this release, without which earlier downloads would not open offline. */
-export function refreshOfflinePlayer(): void {
-  if (listKeys("downloads/").length > 0) loadPlayer().catch(() => {});
+/**
+ * Removes the revoked downloads, also partial ones, whichever screen the link leads to. It also gives the service worker the player of
+ * this release, without which earlier downloads would not open offline.
+ */
+export async function checkDownloads(link: Link): Promise<void> {
+  if (!(await caches.keys()).some((name) => name.startsWith(DOWNLOAD_CACHE_PREFIX))) return;
+  const { removeRevokedDownloads } = await loadPlayer();
+  await removeRevokedDownloads({ ...link, fallbackGatewayUrls: await fetchFallbackGatewayUrls() }, () => true);
 }
 
 /** Adds the downloads that `link` covers to `card`, a screen that no gateway could fill. With `playsSingle`, it plays the only one. */

@@ -3,6 +3,8 @@
 import type { BoardOperation } from "../lib";
 
 const KEY_PREFIX = "classroom/";
+/** Starts the name of each download in CacheStorage. The class's ID and the person's follow. */
+export const DOWNLOAD_CACHE_PREFIX = "recording/";
 
 export interface DeviceChoice {
   deviceId?: string | undefined;

@@ -25,11 +25,11 @@ async function checkDownload(link: Link, { user, manifest, store }: StoredDownlo
   if (reply.is_current === false) await store.removeFiles(manifest.id);
 }
 
-/** Checks the downloads that `isSelected` accepts. It never rejects. */
+/** Checks the downloads that `isSelected` accepts, one at a time, which leaves a join its connections. It never rejects. */
 export async function removeRevokedDownloads(
   link: Link,
   isSelected: (download: StoredDownload) => boolean,
 ): Promise<void> {
   const downloads = await new DownloadStore(link).listAllDownloads().catch(() => []);
-  await Promise.allSettled(downloads.filter(isSelected).map((download) => checkDownload(link, download)));
+  for (const download of downloads.filter(isSelected)) await checkDownload(link, download).catch(() => {});
 }

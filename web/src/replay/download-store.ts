@@ -1,11 +1,11 @@
 /** The downloaded files of one person's recordings, in the browser's CacheStorage. */
 
 import type { Link } from "../page/link";
-import { getDownloadsKey, loadValue, storeValue } from "../page/storage";
+import { DOWNLOAD_CACHE_PREFIX, getDownloadsKey, loadValue, storeValue } from "../page/storage";
 import type { Manifest } from "./timeline";
 
 const MANIFEST_KEY = "/recording/manifest";
-const CACHE_NAME_PATTERN = /^recording\/\d+\/(.*)$/s;
+const CACHE_NAME_PATTERN = new RegExp(`^${DOWNLOAD_CACHE_PREFIX}\\d+/(.*)$`, "s");
 
 /** What a gateway needs to decide whether a download may stay. */
 export interface StoredManifest extends Manifest {
@@ -23,6 +23,13 @@ export interface StoredDownload {
 function getFileKey(name: string): string {
   return `/recording/files/${name}`;
 }
+
+export function hasSameErasures(a: Manifest, b: Manifest): boolean {
+  return a.erased_voice_count === b.erased_voice_count && (a.erased_name_count ?? 0) === (b.erased_name_count ?? 0);
+}
+
+/** Adds files to the download that `startDownload` has opened. After its removal, they reach no other download. */
+export type WriteFile = (name: string, file: ArrayBuffer) => Promise<void>;
 
 /** A download's ID is in local storage once it is complete, where the page finds it without loading this module. */
 export class DownloadStore {
@@ -69,12 +76,11 @@ export class DownloadStore {
   }
 
   /** Selects the recording for the other methods. A download that has a voice or a name which has since been erased is removed. */
-  async selectRecording({ id, erased_voice_count, erased_name_count = 0 }: Manifest): Promise<void> {
-    this.#classId = id;
+  async selectRecording(manifest: Manifest): Promise<void> {
+    this.#classId = manifest.id;
     const stored: Manifest | undefined = await (await this.#matchKey(MANIFEST_KEY))?.json();
     this.#hasSeenManifest = stored !== undefined;
-    if (stored?.erased_voice_count !== erased_voice_count || (stored.erased_name_count ?? 0) !== erased_name_count)
-      await this.removeFiles();
+    if (stored === undefined || !hasSameErasures(stored, manifest)) await this.removeFiles();
   }
 
   isComplete(classId = this.#classId): boolean {
@@ -94,19 +100,25 @@ export class DownloadStore {
     return (await this.#matchKey(getFileKey(name)))?.arrayBuffer();
   }
 
-  async writeFile(name: string, file: ArrayBuffer): Promise<void> {
-    await (await this.#openCache()).put(getFileKey(name), new Response(file));
+  /** Stores `manifest`, and keeps the stored files only if they have its erasure counts. The lock excludes other tabs. */
+  async startDownload(manifest: Manifest): Promise<WriteFile> {
+    const cacheName = this.#getCacheName(manifest.id);
+    return await navigator.locks.request(cacheName, async (): Promise<WriteFile> => {
+      await this.selectRecording(manifest);
+      const cache = await caches.open(cacheName);
+      const stored: StoredManifest = { ...manifest, is_staff: this.#link.role !== "student" };
+      await cache.put(MANIFEST_KEY, new Response(JSON.stringify(stored)));
+      this.#hasSeenManifest = true;
+      return (name, file) => cache.put(getFileKey(name), new Response(file));
+    });
   }
 
-  async writeManifest(manifest: Manifest): Promise<void> {
-    this.#hasSeenManifest = true;
-    const stored: StoredManifest = { ...manifest, is_staff: this.#link.role !== "student" };
-    await (await this.#openCache()).put(MANIFEST_KEY, new Response(JSON.stringify(stored)));
-  }
-
-  markComplete(): void {
+  /** Marks the download only if it has the manifest and all `names`, because another tab can remove it. Resolves with whether it did. */
+  async markComplete(names: string[]): Promise<boolean> {
+    for (const key of [...names.map(getFileKey), MANIFEST_KEY]) if (!(await this.#matchKey(key))) return false;
     if (!storeValue(getDownloadsKey(this.#link), [...this.#listCompleteIds(), this.#classId]))
       throw new DOMException("local storage refused the list of downloads", "QuotaExceededError");
+    return true;
   }
 
   async removeFiles(classId = this.#classId): Promise<void> {
@@ -120,11 +132,7 @@ export class DownloadStore {
   }
 
   #getCacheName(classId: number): string {
-    return `recording/${classId}/${this.#link.user}`;
-  }
-
-  #openCache(): Promise<Cache> {
-    return caches.open(this.#getCacheName(this.#classId));
+    return `${DOWNLOAD_CACHE_PREFIX}${classId}/${this.#link.user}`;
   }
 
   /** A browser that refuses storage has no download. */

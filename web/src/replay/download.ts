@@ -3,8 +3,8 @@
 import { createButton, setButtonText } from "../page/dom";
 import { storePage } from "../page/offline";
 import { DOWNLOADED_STATE_INTERVAL, type Player } from "./player";
-import type { RecordingSource } from "./source";
-import { describeReplayError, getReplayString } from "./strings";
+import { isRefusal, type RecordingSource } from "./source";
+import { describeReplayError, getReplayString, ReplayError } from "./strings";
 import { getFileName, type Timeline } from "./timeline";
 
 /** Hides the round trips, and leaves the player two of a browser's six connections. */
@@ -21,24 +21,49 @@ function listFiles({ manifest, segments }: Timeline): string[] {
   return names;
 }
 
-/** Stores the files that the download lacks. It waits while the network is down. */
-async function downloadFiles(source: RecordingSource, signal: AbortSignal, showShare: (share: number) => void) {
-  const { timeline, download } = source;
+type ShowShare = (share: number) => void;
+
+function isCurrentTimeline(source: RecordingSource, { manifest }: Timeline): boolean {
+  return JSON.stringify(manifest) === JSON.stringify(source.timeline.manifest);
+}
+
+/** Stores the missing files of `timeline`. Rejects if the download is removed, or the source gets another manifest. */
+async function storeFiles(source: RecordingSource, timeline: Timeline, signal: AbortSignal, showShare: ShowShare) {
+  const { download } = source;
   const names = listFiles(timeline);
-  const fileCount = names.length;
+  const queue = [...names];
+  const writeFile = await download.startDownload(timeline.manifest);
+  const interruption = new ReplayError(getReplayString("download.interrupted"));
+  const storeQueuedFiles = async () => {
+    for (let name = queue.shift(); name !== undefined && !signal.aborted; name = queue.shift()) {
+      showShare(1 - (queue.length + 1) / names.length);
+      if (await download.readFile(name)) continue;
+      const file = await source.readFile(name, signal);
+      if (!isCurrentTimeline(source, timeline) || !(await download.hasStarted())) throw interruption;
+      await writeFile(name, file);
+    }
+  };
+  await Promise.all(Array.from({ length: REQUEST_COUNT }, storeQueuedFiles)).finally(() => queue.splice(0));
+  if (!signal.aborted && !(await download.markComplete(names))) throw interruption;
+}
+
+/** Stores the files that the download lacks. It waits while the network is down, and follows a changed manifest. */
+async function downloadFiles(source: RecordingSource, signal: AbortSignal, showShare: ShowShare): Promise<void> {
   // Otherwise the browser may evict the files.
   void navigator.storage?.persist?.();
   // Without a service worker, the download plays only while the page can be loaded.
   storePage().catch(console.warn);
-  await download.writeManifest(timeline.manifest);
-  const storeFiles = async () => {
-    for (let name = names.shift(); name !== undefined && !signal.aborted; name = names.shift()) {
-      showShare(1 - (names.length + 1) / fileCount);
-      if (!(await download.readFile(name))) await download.writeFile(name, await source.readFile(name, signal));
+  while (!signal.aborted && source.timeline.manifest.is_final) {
+    const { timeline } = source;
+    try {
+      return await storeFiles(source, timeline, signal, showShare);
+    } catch (error) {
+      if (!isRefusal(error) && !(error instanceof ReplayError)) throw error;
+      // Only the manifest tells a removed file from a deleted recording.
+      if (isCurrentTimeline(source, timeline)) await source.refreshManifest();
+      if (isCurrentTimeline(source, timeline)) throw error;
     }
-  };
-  await Promise.all(Array.from({ length: REQUEST_COUNT }, storeFiles));
-  if (!signal.aborted) download.markComplete();
+  }
 }
 
 /** `showError` gets "" when a download starts. */
@@ -73,10 +98,13 @@ export function createDownloadButton(player: Player, showError: (text: string) =
   const button = createButton("secondary", "", () => void handleClick(), "download");
   button.id = "download";
   button.hidden = true;
+  // A new manifest or another tab can remove the download.
+  let shownTimeline: Timeline | undefined;
   player.observers.push(() => {
-    if (!button.hidden || !source.download.isAvailable || !source.timeline.manifest.is_final) return;
-    button.hidden = false;
+    if (shownTimeline === source.timeline || !source.download.isAvailable) return;
+    [shownTimeline, button.hidden] = [source.timeline, !source.timeline.manifest.is_final];
     void showState();
   });
+  addEventListener("storage", () => void showState());
   return button;
 }

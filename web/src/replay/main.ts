@@ -1,5 +1,7 @@
 /** The entry point of replay.js, which the page loads when a person opens a recording or rewinds. */
 
+import { fetchCourse } from "../lib/courses";
+import { JoinError } from "../lib/join";
 import { createButton, createElement, createIconButton, showScreen } from "../page/dom";
 import type { Link } from "../page/link";
 import type { showMessage } from "../page/lobby";
@@ -14,6 +16,7 @@ import { Progress } from "./progress";
 import { isRefusal, RecordingSource } from "./source";
 import { describeReplayError, getReplayString, ReplayError } from "./strings";
 
+export { removeRevokedDownloads } from "./download-check";
 export { appendDownloads, listDownloads } from "./download-list";
 export { Rewind } from "./rewind";
 export { describeReplayError };
@@ -66,6 +69,17 @@ function showPlayer(source: RecordingSource): void {
   }, 1000);
 }
 
+/** Resolves with the name of the class `link.classId` in `link.course`. A download has it without a gateway. */
+async function findClassName(link: Link): Promise<string> {
+  const stored = (await listDownloads(link)).find(({ id }) => id === link.classId);
+  if (stored !== undefined) return stored.name;
+  const { current, upcoming, earlier, isIncomplete } = await fetchCourse(link);
+  const lesson = [current, ...upcoming, ...earlier].find((listed) => listed?.classId === link.classId);
+  if (lesson !== undefined) return lesson.className;
+  const message = `course "${link.course}" lists no class with ID ${link.classId}`;
+  throw new JoinError(isIncomplete ? "unavailable" : "not_found", message);
+}
+
 /** Replaces the page with the player, or with the reason why there is none. */
 export async function showReplay(link: Link, showFailure: typeof showMessage): Promise<void> {
   try {
@@ -75,7 +89,9 @@ export async function showReplay(link: Link, showFailure: typeof showMessage): P
       const title = link.className || link.course;
       return void showFailure(title, getReplayString("download.select"), createDownloadList(manifests));
     }
-    showPlayer(await openRecording(manifests[0] ? { ...link, classId: manifests[0].id } : link));
+    const selected = { ...link, classId: manifests[0]?.id ?? link.classId };
+    if (link.className === "" && link.course !== "") selected.className = await findClassName(selected);
+    showPlayer(await openRecording(selected));
   } catch (error) {
     const retryButton = createButton("primary", getReplayString("retry"), () => void showReplay(link, showFailure));
     const isDeleted = isRefusal(error) && error.code === "not_found";

@@ -6,7 +6,7 @@ import { askAny, getApiUrl, JoinError } from "../lib/join";
 import { startTimeout } from "../lib/timeout";
 import type { Link } from "../page/link";
 import { removeRevokedDownloads } from "./download-check";
-import { DownloadStore, type StoredDownload } from "./download-store";
+import { DownloadStore, hasSameErasures, type StoredDownload } from "./download-store";
 import { type Manifest, Timeline } from "./timeline";
 
 /** Exceeds the gateway's own timeout. */
@@ -64,7 +64,7 @@ export class RecordingSource {
     return source;
   }
 
-  /** A refusal also removes the download, if that is revoked. */
+  /** A refusal or a new erasure also removes the download, if that is revoked. */
   async refreshManifest(timeoutMs = MANIFEST_TIMEOUT_MS): Promise<void> {
     const readManifest = async (gatewayUrl: string | URL, signal: AbortSignal): Promise<Manifest> =>
       (await this.sendRequest("", { signal }, gatewayUrl)).json();
@@ -73,6 +73,7 @@ export class RecordingSource {
       const { gatewayUrl, reply } = await askAny(gatewayUrls, readManifest, startTimeout(timeoutMs));
       this.#sessionToken ??= reply.session_token;
       [this.#gatewayUrl, this.#classId] = [gatewayUrl, reply.id];
+      if (this.timeline && !hasSameErasures(this.timeline.manifest, reply)) await this.download.selectRecording(reply);
       this.timeline = new Timeline({ ...reply, session_token: undefined });
     } catch (error) {
       // A token can be refused for its scope alone, which revokes no download.

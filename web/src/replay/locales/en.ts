@@ -28,6 +28,7 @@ export const en = {
   "download.remove": "Downloaded. Remove",
   "download.select": "These lessons are downloaded on this device.",
   "download.full": "This device has no room for the download. Free some space, then resume it.",
+  "download.interrupted": "The download was removed before it was complete. Start it again.",
   "rewind.start": "From the start",
   "rewind.live": "Go live",
   "rewind.label": "Behind live",
