@@ -738,3 +738,4 @@ Decisions:
 - [K376: A teacher's or moderator's replay stops when the link expires (open)](k376-staff-replay-ends-with-the-link.md)
 - [K377: A course's link with `&recording=ID` could not be played](k377-course-link-with-a-recording.md)
 - [K378: Removed captions made Download report a deleted recording](k378-removed-captions-fail-a-download.md)
+- [K381: After a restore, pending erasures were retried four times a second](k381-pending-erasures-retried-without-a-pause.md)

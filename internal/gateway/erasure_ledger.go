@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -96,11 +98,11 @@ func (e *ledgerEntry) isMissingFrom(record *directory.ClassRecord) bool {
 // entry is one file. It is safe for concurrent use.
 type erasureLedger struct {
 	directory string
-	// hasNewCopies is set when an entry is added, which can be from before a restore.
+	// hasNewCopies is set when an entry is added or changed, which can be from before a restore.
 	hasNewCopies atomic.Bool
-	// mutex separates the writes of one entry, and guards newEntries.
+	// mutex separates the writes of one entry, and guards newEntries, whose keys are file names.
 	mutex      sync.Mutex
-	newEntries []ledgerEntry
+	newEntries map[string]ledgerEntry
 	// index has the entries of the files. It is written under mutex, and is complete after loadOnce.
 	index    ledgerIndex
 	loadOnce sync.Once
@@ -126,20 +128,28 @@ func (l *erasureLedger) listClassEntries(id class.ID) []ledgerEntry {
 
 // addEntry writes an erasure that this gateway has decided on, and keeps it for takeNewEntries.
 func (l *erasureLedger) addEntry(entry ledgerEntry) error {
-	if err := l.writeEntry(entry); err != nil {
-		return fmt.Errorf("store the erasure on the gateway's disk: %w", err)
-	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.newEntries = append(l.newEntries, entry)
-	l.hasNewCopies.Store(true)
+	// A file that cannot be read counts as changed.
+	previous, _ := os.ReadFile(l.getPath(entry))
+	if err := l.writeEntryLocked(entry); err != nil {
+		return fmt.Errorf("store the erasure on the gateway's disk: %w", err)
+	}
+	if l.newEntries == nil {
+		l.newEntries = map[string]ledgerEntry{}
+	}
+	l.newEntries[entry.getFileName()] = entry
+	// Each attempt of a pending repetition adds the same entries, which must not start the next attempt.
+	if !bytes.Equal(previous, floor.EncodeBody(&entry)) {
+		l.hasNewCopies.Store(true)
+	}
 	return nil
 }
 
 func (l *erasureLedger) takeNewEntries() (entries []ledgerEntry) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	entries, l.newEntries = l.newEntries, nil
+	entries, l.newEntries = slices.Collect(maps.Values(l.newEntries)), nil
 	return entries
 }
 
@@ -180,6 +190,10 @@ func (l *erasureLedger) computeDigest() (string, error) {
 func (l *erasureLedger) writeEntry(entry ledgerEntry) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	return l.writeEntryLocked(entry)
+}
+
+func (l *erasureLedger) writeEntryLocked(entry ledgerEntry) error {
 	// A full disk must not keep a class pending whose erasure has been repeated.
 	l.index.setEntry(entry)
 	if err := durable.CreateDirectory(vfs.Default, l.directory); err != nil {

@@ -1,10 +1,14 @@
 package gateway
 
 import (
+	"context"
+	"log/slog"
 	"os"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
@@ -59,4 +63,44 @@ func TestLedgerWriteModifiesNoListedEntries(t *testing.T) {
 			t.Errorf("the list after write %d has the log epochs %v, expected %v", index, epochs, step.expectedEpochs)
 		}
 	}
+}
+
+// logCounter is a slog.Handler that counts the records.
+type logCounter struct {
+	slog.Handler
+	count atomic.Int32
+}
+
+func (c *logCounter) Enabled(context.Context, slog.Level) bool { return true }
+
+func (c *logCounter) Handle(context.Context, slog.Record) error {
+	c.count.Add(1)
+	return nil
+}
+
+func TestPendingRepetitionWaitsForItsRetryInterval(t *testing.T) {
+	const retryCount = 6
+	stored := newClassWithVoice()
+	stored.hasRow = true
+	runLedgerTest(t, stored, func(t *testing.T, c *ledgerCluster) {
+		g, warnings := c.gateways[0], &logCounter{Handler: slog.DiscardHandler}
+		g.config.Logger = slog.New(warnings)
+		requireValue(c.requestErasure(t, (*Gateway).eraseStudent))
+		c.stores.accessClass(1, func(restored *erasedClass) {
+			restored.isCommitted, restored.acceptsReports, restored.isInEvents = false, true, true
+			restored.record.Route.StartUnixSeconds = getOriginOfCutoff()
+		})
+		c.logEpoch.Add(1)
+		go g.repeatErasures(t.Context())
+		// The first attempt adds entries, which start a second.
+		time.Sleep(time.Second)
+		warnings.count.Store(0)
+		time.Sleep(retryCount * (erasureRetryInterval + epochCheckInterval))
+		if count := warnings.count.Load(); count != retryCount {
+			t.Errorf("%d attempts have failed, expected %d", count, retryCount)
+		}
+		if count := len(g.erasures.takeNewEntries()); count > 2 {
+			t.Errorf("%d entries wait for a copy, expected at most one for the voice and one for the name", count)
+		}
+	})
 }

@@ -1,0 +1,13 @@
+# K381: After a restore, pending erasures were retried four times a second
+
+**Found by** an independent, model-run test of the operator's tools, on real processes.
+
+**How it showed.** A speaker of a recorded class was erased, and a backup that had the class in memory was restored. For the 15 minutes until its archival, each gateway logged a warning, searched the recorders and rewrote files every 250 ms instead of every 10 s.
+
+**Cause.** Each attempt added the recording's entries to the ledger again, and any addition started the next attempt. The list of entries to copy grew each time.
+
+**Fix.** Only an addition that changes a file starts an attempt. The entries to copy are kept by file name.
+
+**Cost.** A repetition ends up to 10 s after the archival, as intended.
+
+**Test.** `TestPendingRepetitionWaitsForItsRetryInterval`, which counted 246 attempts instead of 6.
