@@ -739,3 +739,5 @@ Decisions:
 - [K377: A course's link with `&recording=ID` could not be played](k377-course-link-with-a-recording.md)
 - [K378: Removed captions made Download report a deleted recording](k378-removed-captions-fail-a-download.md)
 - [K381: After a restore, pending erasures were retried four times a second](k381-pending-erasures-retried-without-a-pause.md)
+- [K382: After a restore, a gateway that missed an erasure serves the student (open)](k382-gateway-that-missed-an-erasure.md)
+- [K383: A restore publishes a deleted recording again (open)](k383-restore-records-a-deleted-recording-again.md)

@@ -56,7 +56,8 @@ func (c *eraseStudentCommand) Run(ctx context.Context, parent *studentCommand) e
 }
 
 func printErasure(removal api.Removal, err error) error {
-	return printRemoval(removal, err, "The gateways repeat it after a restore of floor control, unless all their disks are lost.")
+	return printRemoval(removal, err, "The gateways repeat it after a restore of floor control, unless all their disks are lost. "+
+		"A gateway that is down now lacks it until it reaches one that has it, and can serve the student after such a restore.")
 }
 
 // printDeletion promises no repetition, because a restore is the way to undo a mistaken deletion.

@@ -86,6 +86,8 @@ type Gateway struct {
 	mux       *http.ServeMux
 	startedAt time.Time
 	erasures  erasureLedger
+	// unreachedGateways has as its keys the link.NodeID of each gateway that has not answered a query about its ledger.
+	unreachedGateways sync.Map
 	// placement admits one commitPlacement at a time.
 	placement      chan struct{}
 	placementCalls singleflight.Group

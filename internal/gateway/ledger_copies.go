@@ -16,10 +16,14 @@ import (
 // This file copies the erasureLedger to every other gateway, so that an erasure survives a restore as long as any gateway's disk does.
 
 const (
-	// ledgerCopyInterval bounds the time for which a gateway that was down, or has a new disk, lacks an entry.
+	// ledgerCopyInterval bounds the time for which a gateway with a new disk lacks an entry.
 	ledgerCopyInterval = time.Minute
+	// ledgerRetryInterval applies to a gateway that has not answered.
+	ledgerRetryInterval = time.Second
 	// ledgerBatchLength keeps the synced writes of one query well within queryTimeout.
 	ledgerBatchLength = 16
+	// ledgerAcknowledgment replaces the digest in the reply to a batch, because a digest takes time in proportion to the whole ledger.
+	ledgerAcknowledgment = "stored"
 )
 
 // AnswerLedgerQuery stores the entries in query, and sets the report's LedgerDigest unless that fails.
@@ -32,7 +36,9 @@ func (g *Gateway) AnswerLedgerQuery(query status.Query, report *status.Report) {
 	if err == nil {
 		err = g.erasures.addCopies(entries)
 	}
-	if err == nil {
+	if err == nil && len(entries) > 0 {
+		report.LedgerDigest = ledgerAcknowledgment
+	} else if err == nil {
 		report.LedgerDigest, err = g.erasures.computeDigest()
 	}
 	if err != nil {
@@ -40,26 +46,27 @@ func (g *Gateway) AnswerLedgerQuery(query status.Query, report *status.Report) {
 	}
 }
 
-// sendLedgerEntries returns the digest of the ledger of node, or "" if that has not stored entries.
+// sendLedgerEntries returns "" if node has not stored entries. Without entries, it returns the digest of the ledger of node.
 func (g *Gateway) sendLedgerEntries(ctx context.Context, node link.NodeID, entries []ledgerEntry) (digest string) {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
 	report, err := g.config.QueryNode(ctx, node, status.Query{Ledger: &status.LedgerQuery{Entries: floor.EncodeBody(entries)}})
 	if err != nil {
+		g.unreachedGateways.Store(node, nil)
 		return ""
 	}
 	return report.LedgerDigest
 }
 
-// copyLedgerEntries sends entries to each other gateway for which needsEntries is true, until that gateway fails.
-func (g *Gateway) copyLedgerEntries(ctx context.Context, entries []ledgerEntry, needsEntries func(link.NodeID) bool) {
+// copyLedgerEntries sends the result of selectEntries to each other gateway, until that gateway fails. It calls selectEntries concurrently.
+func (g *Gateway) copyLedgerEntries(ctx context.Context, selectEntries func(link.NodeID) []ledgerEntry) {
 	var copies sync.WaitGroup
 	for _, node := range g.layout.Load().cluster.GetNodeIDs(config.RoleGateway) {
+		if node == g.config.Self.ID {
+			continue
+		}
 		copies.Go(func() {
-			if len(entries) == 0 || node == g.config.Self.ID || !needsEntries(node) {
-				return
-			}
-			for batch := range slices.Chunk(entries, ledgerBatchLength) {
+			for batch := range slices.Chunk(selectEntries(node), ledgerBatchLength) {
 				if g.sendLedgerEntries(ctx, node, batch) == "" {
 					return
 				}
@@ -71,23 +78,42 @@ func (g *Gateway) copyLedgerEntries(ctx context.Context, entries []ledgerEntry, 
 
 // copyNewLedgerEntries precedes the reply to an erasure. copyLedger repeats what fails.
 func (g *Gateway) copyNewLedgerEntries(ctx context.Context) {
-	g.copyLedgerEntries(context.WithoutCancel(ctx), g.erasures.takeNewEntries(), func(link.NodeID) bool { return true })
+	if entries := g.erasures.takeNewEntries(); len(entries) > 0 {
+		g.copyLedgerEntries(context.WithoutCancel(ctx), func(link.NodeID) []ledgerEntry { return entries })
+	}
 }
 
 // copyLedger runs until ctx is canceled.
 func (g *Gateway) copyLedger(ctx context.Context) {
-	for ticks := time.Tick(ledgerCopyInterval); ; {
+	var comparedAt time.Time
+	for ticks := time.Tick(ledgerRetryInterval); ; {
+		includesAll := false
+		if time.Since(comparedAt) >= ledgerCopyInterval {
+			// repeatErasures logs the errors of a read.
+			names, _ := g.erasures.listFiles()
+			includesAll, comparedAt = len(names) > 0, time.Now()
+		}
+		g.synchronizeLedgers(ctx, includesAll)
 		select {
 		case <-ticks:
 		case <-ctx.Done():
 			return
 		}
-		// repeatErasures logs the errors of a read.
-		entries, _ := g.erasures.readEntries()
-		ownDigest, _ := g.erasures.computeDigest()
-		g.copyLedgerEntries(ctx, entries, func(node link.NodeID) bool {
-			digest := g.sendLedgerEntries(ctx, node, nil)
-			return digest != "" && digest != ownDigest
-		})
 	}
+}
+
+// synchronizeLedgers sends the ledger to each of unreachedGateways whose digest differs, or to each such gateway if includesAll.
+func (g *Gateway) synchronizeLedgers(ctx context.Context, includesAll bool) {
+	readEntries := sync.OnceValues(g.erasures.readEntries)
+	g.copyLedgerEntries(ctx, func(node link.NodeID) (entries []ledgerEntry) {
+		if _, isUnreached := g.unreachedGateways.LoadAndDelete(node); !isUnreached && !includesAll {
+			return nil
+		}
+		if digest := g.sendLedgerEntries(ctx, node, nil); digest != "" {
+			if ownDigest, _ := g.erasures.computeDigest(); digest != ownDigest {
+				entries, _ = readEntries()
+			}
+		}
+		return entries
+	})
 }

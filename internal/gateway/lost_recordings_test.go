@@ -89,3 +89,24 @@ func TestManifestOfAReadyRecordingIsNeverEmpty(t *testing.T) {
 		}
 	}
 }
+
+// The recorder's summaries stand for its second capture of the restored class, from the cores' audio and floor control's events.
+func TestDeletedRecordingIsRefusedAlthoughARestoreRecordsItAgain(t *testing.T) {
+	content := recording.Summaries{0: {Segments: map[uint32]recording.SegmentSummary{7: {Flags: recording.HasAudio}}}}
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/?id=1", nil)
+	checkRefusal := func(g *Gateway) error {
+		_, err := g.getManifest(t.Context(), request)
+		if refusal, isRefused := errors.AsType[*api.Error](err); isRefused && refusal.Status == http.StatusNotFound {
+			return nil
+		}
+		requireValue(0, err)
+		return errors.New("the deleted recording has a manifest")
+	}
+	original := newGatewayWithRecording(t, erasedClass{summaries: content}, 0)
+	original.classes = newClassCache(original.config.Directory)
+	requireValue(original.deleteRecording(t.Context(), request))
+	requireValue(0, checkRefusal(original))
+	restored := newGatewayWithRecording(t, erasedClass{summaries: content}, 0)
+	restored.erasures.directory = original.erasures.directory
+	knownbug.ExpectFailure(t, "K383", checkRefusal(restored))
+}

@@ -1,0 +1,17 @@
+# K382: After a restore, a gateway that missed an erasure serves the student (open)
+
+**Found by** an independent, model-run test of the operator's tools, on real processes.
+
+**How it showed.** A gateway was down during `student erase`, and returned with the restore of a backup that had the class in memory. For 60 s its attendance, questions and ranking had the student. If the only gateway with the erasure died in that minute, this lasted until its return.
+
+**Cause.** The ledger is only pushed, and was first pushed a minute after the start. A gateway cannot know that its own lacks an entry.
+
+**Narrowed.** A gateway pushes its ledger at its start, and asks one that has not answered again every second. A batch of entries is acknowledged without a digest, which took a listing of the whole ledger. The command's last line names the limit.
+
+**Still open** (`TestGatewayThatMissedAnErasureServesNoErasedStudent`)**.** A gateway serves before the push arrives. That takes a minute if the sender has not noticed the outage, as after the loss of a disk, and lasts as long as every gateway with the entry is down. Neither the reply nor `status` names a gateway that lacks an entry.
+
+**Considered, not built.** Refusing reports after a rollback until every other gateway has answered lets one dead gateway stop them all. Keeping an erasure pending until every gateway has it does the same to erasures, and misses a new disk. Majorities for both would need a rule for two gateways and for added ones.
+
+**Cost.** One small query every 1 to 2 s to a gateway that is down, if the ledger has entries.
+
+**Tests.** `TestReturningGatewayGetsMissedErasuresWithinASecond`, `TestStartingGatewayCopiesItsLedgerAtOnce`.
