@@ -104,3 +104,31 @@ func TestPendingRepetitionWaitsForItsRetryInterval(t *testing.T) {
 		}
 	})
 }
+
+// A gateway probes the directory only during a call, so that log epoch is current only part of the time.
+func TestRepeaterReadsTheLedgerAgainOnlyForAGroupThatItHasSkipped(t *testing.T) {
+	runLedgerTest(t, newClassWithVoice(), func(t *testing.T, c *ledgerCluster) {
+		var isDirectoryCurrent atomic.Bool
+		g, warnings := &Gateway{config: c.gateways[0].config}, &logCounter{Handler: slog.DiscardHandler}
+		g.layout.Store(c.gateways[0].layout.Load())
+		g.config.Logger, g.erasures.directory = slog.New(warnings), t.TempDir()
+		g.config.GetLogEpoch = func(shard uint8) (link.LogEpoch, bool) {
+			return 0, shard != uint8(floor.DirectoryGroup) || isDirectoryCurrent.Load()
+		}
+		// Each read of the ledger logs this file.
+		requireValue(0, os.WriteFile(g.erasures.getPath(ledgerEntry{}), nil, 0o600))
+		go g.repeatErasures(t.Context())
+		time.Sleep(epochCheckInterval / 2)
+		for index, step := range []struct {
+			isDirectoryCurrent, hasNewCopies bool
+			expectedReadCount                int32
+		}{{true, false, 1}, {false, false, 0}, {true, false, 0}, {false, true, 1}, {true, false, 1}} {
+			isDirectoryCurrent.Store(step.isDirectoryCurrent)
+			g.erasures.hasNewCopies.Store(step.hasNewCopies)
+			time.Sleep(time.Second)
+			if count := warnings.count.Swap(0); count != step.expectedReadCount {
+				t.Errorf("step %d has %d reads of the ledger, expected %d", index, count, step.expectedReadCount)
+			}
+		}
+	})
+}

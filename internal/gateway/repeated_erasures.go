@@ -65,8 +65,12 @@ func (g *Gateway) repeatErasures(ctx context.Context) {
 				epochs[shard], hasChanged = epoch, hasChanged || !isChecked || checked != epoch
 			}
 		}
+		if !hasChanged {
+			// A group that is briefly not current stays checked, because no attempt has skipped it.
+			continue
+		}
 		checkedEpochs = epochs
-		if hasChanged && !repeater.repeatOutdatedEntries(ctx, epochs) {
+		if !repeater.repeatOutdatedEntries(ctx, epochs) {
 			retry = time.After(erasureRetryInterval)
 		}
 	}
