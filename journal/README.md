@@ -741,3 +741,4 @@ Decisions:
 - [K381: After a restore, pending erasures were retried four times a second](k381-pending-erasures-retried-without-a-pause.md)
 - [K382: After a restore, a gateway that missed an erasure serves the student (open)](k382-gateway-that-missed-an-erasure.md)
 - [K383: A restore publishes a deleted recording again (open)](k383-restore-records-a-deleted-recording-again.md)
+- [K386: Each short outage restarted the grace period of an absent teacher](k386-outages-restart-the-grace-period.md)

@@ -12,22 +12,27 @@ const TeacherGracePeriod = 30 * time.Second
 
 // teacherAbsence is the time since a core took the epoch from the teacher. Its zero value means that there is none.
 type teacherAbsence struct {
-	startedAt timeline.Instant
-	epoch     class.EventIndex
+	// duration excludes the time without a quorum, in which the teacher cannot return.
+	duration time.Duration
+	epoch    class.EventIndex
 }
 
 // releaseUnmoderatedSlots frees the slots that were taken before the teacher's absence. A moderator has made each later invitation.
-func (h *hostedClass) releaseUnmoderatedSlots(now timeline.Instant) {
+func (h *hostedClass) releaseUnmoderatedSlots(now timeline.Instant, elapsed time.Duration) {
 	lifecycle := &h.channel.GetState(now).Lifecycle
-	// Without a quorum this core may not have learned of the teacher's return.
-	if lifecycle.DepartureIndex == 0 || lifecycle.HasTeacher || h.stamping.Head.Epoch.IsHeldByTeacher() || h.withoutQuorumAt == now {
+	if lifecycle.DepartureIndex == 0 || lifecycle.HasTeacher || h.stamping.Head.Epoch.IsHeldByTeacher() {
 		h.absence = teacherAbsence{}
 		return
 	}
+	h.absence.duration += elapsed
 	if h.absence.epoch != lifecycle.DepartureIndex {
-		h.absence = teacherAbsence{startedAt: now, epoch: lifecycle.DepartureIndex}
+		h.absence = teacherAbsence{epoch: lifecycle.DepartureIndex}
 	}
-	for slot := class.Slot(1); slot < class.SlotCount && now.Sub(h.absence.startedAt) > TeacherGracePeriod; slot++ {
+	// Just after an outage, this core may not have learned of the teacher's return.
+	if now.Sub(h.withoutQuorumAt) <= releaseRetryInterval {
+		return
+	}
+	for slot := class.Slot(1); slot < class.SlotCount && h.absence.duration > TeacherGracePeriod; slot++ {
 		if h.stage[slot].Invitation < h.absence.epoch {
 			h.requestRelease(now, slot, class.ReleaseTeacherAway)
 		}

@@ -67,7 +67,7 @@ func (h *hostedClass) releaseAbandonedSlots(now timeline.Instant, classNow timel
 	if elapsed > maxCheckInterval || !h.core.floor.HasQuorum(now, h.route.ID) {
 		h.withoutQuorumAt, elapsed = now, 0
 	}
-	h.releaseUnmoderatedSlots(now)
+	h.releaseUnmoderatedSlots(now, elapsed)
 	heard := h.exchangeHeardSlots(now)
 	for slot := class.Slot(1); slot < class.SlotCount; slot++ {
 		holder, timers := &h.stage[slot], &h.slots[slot]

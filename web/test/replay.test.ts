@@ -23,7 +23,7 @@ import {
 } from "./support/replay";
 import { checkScreen } from "./support/screen";
 import { getStalledMs, recordStalls } from "./support/stalls";
-import { findSyllables, type Syllable } from "./support/syllables";
+import { findSyllables, removeConcealment, type Syllable } from "./support/syllables";
 
 const CAMERA = { width: 320, frameRate: 10, isNumbered: true, paletteIndex: 0 };
 const ANNOUNCEMENT = "The mass in question 3 is 2 kg.";
@@ -66,7 +66,7 @@ test("a lesson is rewound and replayed", browserTestOptions, async (t) => {
         (await student.readProbe(key)).filter(({ timeMs }) => timeMs > startMs),
         "teacher",
       );
-    const [replayed, live] = [await readSyllables("replayed"), await readSyllables("heard")];
+    const [replayed, live] = [await readSyllables("replayed"), removeConcealment(await readSyllables("heard"))];
     const manifest = await readManifest();
     const getReplayedCaptureMs = createCaptureClock(manifest, classOriginMs, await readPositions());
     const getCaptureMs = (syllable: Syllable) =>

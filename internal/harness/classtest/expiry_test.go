@@ -94,3 +94,41 @@ func TestModeratorsSpeakerOutlastsARestartOfEachCore(t *testing.T) {
 	c.RunFor(core.TeacherGracePeriod + 2*time.Second)
 	moderator.requireSlot(student.identity.User, true)
 }
+
+func (c *cluster) cutCoresFromFloor(duration time.Duration) {
+	c.setPartition(true, c.processes[floorNode], firstCore, secondCore)
+	c.RunFor(duration)
+	c.setPartition(false, c.processes[floorNode], firstCore, secondCore)
+}
+
+func TestShortOutagesDoNotRestartTheTeachersGracePeriod(t *testing.T) {
+	c, teacher := startClass(t, clusterOptions{})
+	speaker := c.joinStudents(1, cleanLink)[0]
+	teacher.promoteStudent(speaker)
+	teacher.process.Kill()
+	for range 4 {
+		speaker.requireSlot(speaker.identity.User, true)
+		c.cutCoresFromFloor(time.Second)
+		c.RunFor(core.TeacherGracePeriod * 3 / 10)
+	}
+	speaker.requireSlot(speaker.identity.User, false)
+}
+
+func TestTeacherWhoReturnsInAnOutageAtTheEndOfTheGracePeriodKeepsTheStage(t *testing.T) {
+	// The grace period starts about 2.3 s after the kill, so it runs out before the cores notice the outage of the last case.
+	for _, delay := range []time.Duration{0, time.Second, 2100 * time.Millisecond} {
+		absence := core.TeacherGracePeriod + delay
+		t.Run(absence.String(), func(t *testing.T) {
+			c, teacher := startClass(t, clusterOptions{})
+			speaker := c.joinStudents(1, cleanLink)[0]
+			teacher.promoteStudent(speaker)
+			teacher.process.Kill()
+			c.RunFor(absence)
+			c.cutCoresFromFloor(time.Second)
+			c.join(link.RoleTeacher, "teacher", cleanLink)
+			c.cutCoresFromFloor(10 * time.Second)
+			c.RunFor(10 * time.Second)
+			speaker.requireSlot(speaker.identity.User, true)
+		})
+	}
+}

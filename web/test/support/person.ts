@@ -22,6 +22,11 @@ const REPEAT_INTERVAL_MS = 550;
 const REPEAT_DISTANCE = 30;
 const probeScript = bundleScript("test/probe/inject.ts");
 
+/** Rethrows `error`, unless a navigation has interrupted the read, which the next poll repeats in the new document. */
+function ignoreNavigation(error: Error): undefined {
+  if (!error.message.includes("Execution context was destroyed")) throw error;
+}
+
 export interface PersonOptions extends ProbeOptions {
   name?: string;
   viewport?: { width: number; height: number };
@@ -181,8 +186,8 @@ export class Person {
 
   async waitUntilText(selector: string, expected: string | RegExp): Promise<void> {
     const matches = (text: string) => (typeof expected === "string" ? text === expected : expected.test(text));
-    await waitUntil(`${this.name}'s ${selector} shows ${expected}`, async () =>
-      matches(await this.readText(selector)),
+    await waitUntil(`${this.name}'s ${selector} shows ${expected}`, () =>
+      this.readText(selector).then(matches, ignoreNavigation),
     ).catch(async (error) => {
       throw new Error(`${error.message}; the page shows:\n${await this.readText("body")}`);
     });
@@ -227,7 +232,7 @@ export class Person {
   async waitUntilCount(selector: string, expected: number): Promise<void> {
     await waitUntil(
       `${this.name}'s page has ${expected} of ${selector}`,
-      async () => (await this.page.locator(selector).count()) === expected,
+      async () => (await this.page.locator(selector).count().catch(ignoreNavigation)) === expected,
     );
   }
 

@@ -54,7 +54,7 @@ export function getPercentile(values: number[], fraction: number): number {
 }
 
 /** Removes each fragment of up to MAX_CONCEALMENT_MS that does not belong between its neighbours, and joins a syllable that it split. */
-function removeConcealment(syllables: Syllable[]): Syllable[] {
+export function removeConcealment(syllables: Syllable[]): Syllable[] {
   const getDistance = (from: Syllable, to: Syllable) => (to.index - from.index + SYLLABLE_COUNT) % SYLLABLE_COUNT;
   const kept: Syllable[] = [];
   for (const [position, syllable] of syllables.entries()) {
