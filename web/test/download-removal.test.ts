@@ -20,6 +20,8 @@ const NAMED_STUDENTS: Record<string, string[]> = { erased: ["asker"], kept: ["pa
 test("revoked downloads are removed without their own valid link", browserTestOptions, async (t) => {
   const fixture = await Fixture.start(t);
   const { cluster } = fixture;
+  // This changes the page, so it precedes every visit: a page from the service worker's cache would reload itself.
+  await publishGatewayUrl(cluster);
   const readManifest = async (name: string) =>
     (await cluster.requestAsAdmin("GET", `/v1/classes/${name}/recording`)).json();
   const expiredToken = cluster.issueToken("student", "viewer", "Viewer", "deleted", "1s");
@@ -191,7 +193,6 @@ test("revoked downloads are removed without their own valid link", browserTestOp
   });
 
   await t.test("the player of a recording's link falls back on another gateway", async () => {
-    await publishGatewayUrl(cluster);
     await openWithoutDownload();
     const ownUrls = `${viewer.front.origin}/v1/classes/**`;
     await context.route(ownUrls, (route) => route.abort());
