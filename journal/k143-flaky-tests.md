@@ -72,3 +72,12 @@ So it no longer notices a drain that makes the viewer late for some seconds. It 
 Four of those were separate clusters within the same 7 s, which suggests a starved machine. The cause was not found: instrumented copies passed 312 runs of the setup and 240 of the whole test.
 
 **`TestStudentsBehindOneLinkKeepTheTeachersAudio` is deterministic.** Each case gave the same count in 10 runs, from 20,007 to 20,321 against a limit of 19,900.
+
+**`mathematics-board.test.ts`** looked for the pointer 4 s before a page turn, and failed on a busy machine. With a delay of 4 s before that turn it failed in the same way.
+It now seeks to the measured middle of the time in which the pointer was held, and passes with that delay.
+
+**The order of CI.** Under the unit tests and simulations, the host took up to a third of this virtual machine's CPU time, in stalls that `nice` does not prevent. The tests in real time now start after them.
+
+**An independent review of the stall exemptions** planted a core that drops every 40th video frame, which the new recording tests passed. They now require every video frame unless the machine has stalled,
+and every frame that a viewer has received. The ffmpeg burst deducts the stalled time instead of skipping. These remain weaker than before: the browser tests' stalls include the product's own waits for a CPU,
+the echo limit is 50% for 3 s after a stall, and a repeated fragment of up to 40 ms is not seen.

@@ -78,3 +78,6 @@ Each named test has passed after the last of these fixes, except where a row say
 | A final manifest has a false `coverage` gap 5 s after corrupted reads from the bucket end. During them, a running class's manifest has duration 0 and no gap | Untraced | One run on real processes, with a gap of 23.6 s; it did not repeat with a longer wait |
 | After an upgrade 12 s after a class's end, gateways serve different bytes for one file of the recording | Untraced | Two runs on real processes. In one, `pageCount` was 1 against 2, and the strokes were right. It did not occur with 45 s |
 | A student whose link is up for 4 s and down for 12 s attends less than the time heard, without `uncertain_seconds` (K105) | Untraced. The checker may be wrong, because the time heard includes the backlog of each reconnection | One run on real processes: 16 s attended, 20 s heard, and about 18 s connected |
+| A page that stalls for 1.5 s as a rewind returns to the live class plays 0.8 s of both. A stall of over 1 s at the recording's end closes the rewind early | Not fixed, see [K367](k367-rewind-stays-behind.md) | A browser with SIGSTOP |
+| A late answer to one quiz may void a retained timely answer to the previous one (`LateQuiz`) | Untraced | Reading only |
+| A replay loads its captions only once, and a prepared quiz whose response is lost may be added twice | Untraced | Reading only |

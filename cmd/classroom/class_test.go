@@ -29,7 +29,7 @@ type person struct {
 	mutex sync.Mutex
 	// audioCounts and videoCounts count verified frames by synth.Origin.Author.
 	audioCounts, videoCounts map[uint32]int
-	receivedVideo            map[synth.Header]bool
+	receivedFrames           map[synth.Header]bool
 	events                   []client.Event
 	state                    client.State
 	muted                    [client.SlotCount]bool
@@ -53,7 +53,7 @@ func joinClassWithClient(
 func joinClassWithToken(t *testing.T, gatewayURL, token string, httpClient *http.Client) *person {
 	t.Helper()
 	p := &person{
-		audioCounts: make(map[uint32]int), videoCounts: make(map[uint32]int), receivedVideo: make(map[synth.Header]bool),
+		audioCounts: make(map[uint32]int), videoCounts: make(map[uint32]int), receivedFrames: make(map[synth.Header]bool),
 		slides: make(map[client.SlideID][]byte),
 	}
 	countFrame := func(counts map[uint32]int, frame *client.Frame) {
@@ -63,9 +63,7 @@ func joinClassWithToken(t *testing.T, gatewayURL, token string, httpClient *http
 		}
 		p.updateRecord(func() {
 			counts[header.Author]++
-			if header.Video {
-				p.receivedVideo[header] = true
-			}
+			p.receivedFrames[header] = true
 		})
 	}
 	var err error

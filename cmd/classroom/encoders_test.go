@@ -162,13 +162,13 @@ func TestWHIPFromFFmpegKeepsItsInitialBurst(t *testing.T) {
 	student.Close()
 	<-student.Done()
 	// The end of a session discards the frames in flight.
-	if expected := 14*50 - 12; playedCount < expected {
-		// The student omits the frames that a longer stall has made late.
-		const minStall = 150 * time.Millisecond
-		if stalls.hasStall(startedAt, client.ReadClock(), minStall) {
-			t.Skipf("%d audio frames were played, but the machine stalled for at least %v", playedCount, minStall)
-		}
-		t.Errorf("%d audio frames were played, expected at least %d", playedCount, expected)
+	// The student omits the frames that a stall has made late, and catches up within a second.
+	expected := 14*50 - 12
+	for _, s := range stalls.listStalls(startedAt, client.ReadClock(), 150*time.Millisecond) {
+		expected -= int((s.end.Sub(s.start) + time.Second) / client.AudioFrameDuration)
+	}
+	if playedCount < max(expected, 1) {
+		t.Errorf("%d audio frames were played, expected at least %d", playedCount, max(expected, 1))
 	}
 	t.Logf("%d audio frames were played", playedCount)
 }

@@ -44,14 +44,16 @@ func (c *recordedClass) hasAllAudio(objects []recording.Object) bool {
 	return len(parts) == 1 && c.compareFrames(parts[0], recording.TrackAudio) == nil
 }
 
-// isFrameRequired is false for a frame that the teacher's client may have dropped by design. It drops video whenever its path to the
-// core seems congested, and then no viewer has the frame. It drops audio that is older than wire.MaxAudioAge.
+// isFrameRequired is false for a frame that the teacher's client may have dropped by design. That takes a stall of the machine, and then
+// no viewer has the frame. It drops video while its path to the core seems congested, and audio that is older than wire.MaxAudioAge.
 func (c *recordedClass) isFrameRequired(header synth.Header) (isRequired bool) {
-	if !header.Video {
-		return !c.hasAudioStall(header.Capture, header.Capture)
+	if c.videoViewer != nil {
+		c.videoViewer.updateRecord(func() { isRequired = c.videoViewer.receivedFrames[header] })
 	}
-	c.videoViewer.updateRecord(func() { isRequired = c.videoViewer.receivedVideo[header] })
-	return isRequired
+	if header.Video {
+		return isRequired || !c.stalls.hasStall(0, client.ReadClock(), 0)
+	}
+	return isRequired || !c.hasAudioStall(header.Capture, header.Capture)
 }
 
 // hasAudioStall reports whether the machine stalled near the capture times from start to end. A busy machine still loses audio for

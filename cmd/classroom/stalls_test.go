@@ -38,13 +38,17 @@ func startStallMonitor(t *testing.T) *stallMonitor {
 	return monitor
 }
 
-// hasStall reports whether a stall of at least minDuration overlaps the interval from start to end.
-func (m *stallMonitor) hasStall(start, end client.Instant, minDuration time.Duration) bool {
+// listStalls returns the stalls of at least minDuration that overlap the interval from start to end.
+func (m *stallMonitor) listStalls(start, end client.Instant, minDuration time.Duration) []stall {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return slices.ContainsFunc(m.stalls, func(s stall) bool {
-		return s.end.Sub(s.start) >= minDuration && s.start <= end && s.end >= start
+	return slices.DeleteFunc(slices.Clone(m.stalls), func(s stall) bool {
+		return s.end.Sub(s.start) < minDuration || s.start > end || s.end < start
 	})
+}
+
+func (m *stallMonitor) hasStall(start, end client.Instant, minDuration time.Duration) bool {
+	return len(m.listStalls(start, end, minDuration)) > 0
 }
 
 // sleepExcludingStalls sleeps in steps, so that a stall shortens the nodes' share of duration by at most stallProbeInterval.

@@ -118,19 +118,25 @@ test("a mathematics lesson", browserTestOptions, async (t) => {
     await checkScreen(teacher, "teacher-mathematics");
   });
 
+  /** The middle of the time in which the pointer is held, and the time of the next page turn. */
+  let [heldMs, turnedMs] = [NaN, NaN];
+
   await t.test("the pointer stays while it is held, and leaves nothing", async () => {
     await teacher.clickButton("Pointer");
     const box = (await teacher.page.locator("#board").boundingBox()) as DOMRect;
     await teacher.page.mouse.move(box.x + 0.3 * box.width, box.y + 0.3 * box.height);
     await teacher.page.mouse.down();
+    const pressedMs = Date.now();
     await sleep(3000);
     for (const person of [teacher, student]) await waitUntilFeatures(person, [...DRAWING, "pointer"]);
+    heldMs = (pressedMs + Date.now()) / 2;
     await teacher.page.mouse.up();
     await waitUntilFeatures(student, DRAWING);
   });
 
   await t.test("the notes and their PDF have that page in its position", async () => {
     await tablet.clickButton("Next page");
+    turnedMs = Date.now();
     await student.waitUntilText("#page", "Page 3 of 3");
     await waitUntilFeatures(student, []);
     await student.clickButton("Earlier pages");
@@ -153,11 +159,11 @@ test("a mathematics lesson", browserTestOptions, async (t) => {
     });
     const [start, end] = chapters.slice(-2);
     assert.deepEqual([start.page, end.page], [2, 3]);
-    const startSeconds = end.start_seconds - 4;
+    const startSeconds = end.start_seconds - (turnedMs - heldMs) / 1000;
     await student.clickButton("Watch the recording");
     await student.page.waitForSelector("#position");
     await seekTo(student, startSeconds);
-    await student.page.waitForSelector(".pointer");
+    await student.page.waitForFunction(() => document.querySelector(".pointer")?.checkVisibility());
     await student.clickButton("Pause");
     await seekTo(student, startSeconds);
     await student.waitUntilText("#page", "Page 2 of 3");

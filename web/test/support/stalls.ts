@@ -81,6 +81,8 @@ export function recordStalls(scope: Scope): Stall[] {
     const current = readSchedulerState();
     const waitsMs = [...current.waitTimesMs].map(([key, waitMs]) => waitMs - (previous.waitTimesMs.get(key) ?? waitMs));
     addStall(nowMs, Math.max(...waitsMs, current.hasStoppedProcess ? nowMs - sampleMs : 0));
+    // The sampling itself is no stall.
+    timerMs = Date.now();
     [previous, sampleMs] = [current, nowMs];
   }, TIMER_INTERVAL_MS);
   scope.after(() => clearInterval(timerId));
