@@ -725,8 +725,9 @@ Decisions:
 - [K367: A rewind that stalled after catching up never returned to the live class](k367-rewind-stays-behind.md)
 - [K379: Writing that was prepared under 4a4d6b9f still reaches students](k379-writing-from-before-the-upgrade.md)
 - [K380: A gateway loaded its erasure ledger in quadratic time](k380-ledger-loads-in-quadratic-time.md)
-- [K368: A restart of all nodes refused timely quiz answers if the teacher stayed](k368-restart-refuses-timely-answers.md)
-- [K369: A class that started without a quorum had no slide](k369-start-without-a-quorum-hides-the-slide.md)
+- [K368: A restart of all nodes refused timely quiz answers if the teacher stayed (partly open)](k368-restart-refuses-timely-answers.md)
+- [K369: A class that started without a quorum has no slide (open)](k369-start-without-a-quorum-hides-the-slide.md)
+- [K387: A start overtakes another session's page turns (open)](k387-start-overtakes-page-turns.md)
 - [K370: Slides do not cross a partition that only the teacher bridges (open)](k370-slides-behind-a-partition.md)
 - [K371: A core that stalls repeatedly postpones a quiz without a bound (open)](k371-stalling-core-prolongs-a-quiz.md)
 - [K384: ffmpeg could not publish over a round trip above 100 ms](k384-ffmpeg-on-a-long-round-trip.md)

@@ -19,3 +19,14 @@ or a quorum, the extension is the whole time since the opening, as it already wa
 
 **Test.** `TestTimelyAnswerCountsAfterARestartOfAllNodes`. Its two cases in which the teacher's client reaches a core first fail without the fix.
 The original script on real processes now counts 12 of 12 answers.
+
+## Still open: a second restart of the cores
+
+**Found by** an independent, model-run test of this fix, in 4 of 4 runs on real processes. The cores and relays returned before the floor nodes, and the cores then restarted again,
+together or 3 s apart. The close moved by at most 0.4 s instead of 13 s, all 6 timely answers were refused, and the report had no mark.
+
+**Cause.** The step is only in `quizTimer.steps`, in memory, until floor control commits it. The next process gets the clock from a relay or a peer, and has a newer clock file, so it knows of no outage.
+
+**No fix was tried.** An uncommitted step would have to be stored in the clock file, or passed between nodes, which changes a format. Reporting an outage after every restart is rejected above.
+
+**Test.** The case "two restarts" of `TestTimelyAnswerCountsAfterASecondRestartOfTheCores` is expected to fail. Its case "one restart" is the control.

@@ -1,18 +1,17 @@
-# K369: A class that started without a quorum had no slide
+# K369: A class that starts without a quorum has no slide (open)
 
 **Found by** an independent, model-run record of clients under faults.
 
-**How it showed.** Three of five floor nodes died, and the teacher started a scheduled class. Students got audio, video and the board, but not its slide until the quorum returned.
+**How it shows.** Three of five floor nodes died, and the teacher started a scheduled class. Students got audio, video and the board, but not its slide until the quorum returned.
 
-**Cause.** Nodes withheld every slide's key until the log had `EventStart`. Clients show the board from the attested start on.
+**Cause.** Nodes withhold every slide's key until the log has `EventStart`. Clients show the board from the attested start on.
 
-**Fix.** A node also sends the key of a page that is current from the `Index` of an unconditional attested start on, which is when a client shows that page.
-Two conditions are stricter than the client's, to keep [K114](k114-unshown-pages.md):
+**A fix that was reverted.** Nodes also sent the key of every page that was current from the `Index` of an unconditional attested start on. That `Index` is only what the starting session knew.
+The page turns of a tablet or an earlier session could commit between it and `EventStart`, and then released the keys of the pages that they passed.
+An independent, model-run test showed that on real processes in 4 of 4 runs with that order, against 0 of 2 without the change. Revealing a hidden slide is worse than a missing one.
+The opposite order reveals them with or without the change: [K387](k387-start-overtakes-page-turns.md).
 
-- A page that becomes current in the epoch of a later session of the teacher stays encrypted until that session has taken over the start.
-- A start with `Index` 0 reveals nothing. That teacher had no state, so a node's current page may be one that the teacher has already left.
+**Not tried.** Sending only the key of the page that is current at exactly `Index`. That can be a page that the tablet has already left. Naming the confirmed page in the attestation changes the wire format.
 
-**Cost.** No format changes. A teacher who starts without any state, or behind an unanswered page turn, still has no slide until the quorum returns.
-
-**Tests.** `TestStartWithoutAQuorumDecryptsOnlyTheShownSlide` fails without the fix. `TestStartBehindAnUnansweredPageTurnDecryptsNoSlide` and
-`TestAttestedStartShowsOnlySlidesFromItsIndexAndEpoch` check that no other key is sent. The original script on real processes passes.
+**Tests.** `TestStartWithoutAQuorumDecryptsOnlyTheShownSlide` is expected to fail. `TestStartBehindAnUnansweredPageTurnDecryptsNoSlide` and the case "turns commit first" of
+`TestStartRevealsNoSlideThatAnotherSessionHasPassed` check that no other key is sent. The latter fails with the reverted change.

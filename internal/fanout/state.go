@@ -44,7 +44,6 @@ func (c *Channel) ExchangeState(now timeline.Instant, upstream *stream.Upstream,
 	c.renewSignatures(now)
 	c.publishMutes()
 	c.publishRenewedAttestations()
-	c.UpdateStart()
 	upstream.ReturnMutes()
 	if c.ApplyPages(now) {
 		c.reloadExclusions()

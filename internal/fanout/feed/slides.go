@@ -51,8 +51,6 @@ type slideCache struct {
 	// shown holds the slides that are or have been on the shown page since the event log's state. Playout can be at any of them.
 	// A class that waits for its teacher's start shows none.
 	shown []class.SlideID
-	// start is the attested start as of the last UpdateStart.
-	start wire.Start
 	// version counts the changes of the other fields.
 	version uint32
 }
@@ -83,21 +81,6 @@ func changesSlideWindow(event *class.Event) bool {
 		event.Kind == class.EventBoard && (kind == class.BoardShowPage || kind == class.BoardSetSlide || kind == class.BoardDeletePage)
 }
 
-// UpdateStart applies the start in b.Attestations, which shows the board while the log has no quorum for class.EventStart.
-func (b *Buffer) UpdateStart() {
-	if start := b.Attestations.GetStart(); start != b.slides.start {
-		b.slides.start = start
-		b.updateSlideWindow()
-		b.version++
-	}
-}
-
-// isRevealedByStart reports whether the attested start shows the page that is current after the event index, in epoch. A start with
-// Index 0 is from a teacher who had no state, and so has seen no page. A later session of the teacher may not know of the start.
-func (c *slideCache) isRevealedByStart(index class.EventIndex, epoch *class.Epoch) bool {
-	return c.start.Kind == wire.StartUnconditional && c.start.Index != 0 && index >= c.start.Index && c.start.Session >= epoch.Teacher
-}
-
 // updateSlideWindow follows the newest events, so that a slide is on its way before playout reaches its page.
 func (b *Buffer) updateSlideWindow() {
 	l := &b.events
@@ -111,27 +94,24 @@ func (b *Buffer) updateSlideWindow() {
 		return l.state.Board.GetSlide(page).ID
 	}
 	var shown []class.SlideID
-	lifecycle, epoch := l.state.Lifecycle, l.state.Epoch
-	recordShownSlide := func(index class.EventIndex) {
-		isRevealed := !lifecycle.NeedsStart || b.slides.isRevealedByStart(index, &epoch)
-		if id := getSlide(layout.CurrentPage); isRevealed && !slices.Contains(shown, id) {
+	lifecycle := l.state.Lifecycle
+	recordShownSlide := func() {
+		if id := getSlide(layout.CurrentPage); !lifecycle.NeedsStart && !slices.Contains(shown, id) {
 			shown = append(shown, id)
 		}
 	}
-	recordShownSlide(l.state.Index)
+	recordShownSlide()
 	for position := l.unapplied.Start(); position != l.unapplied.End(); position++ {
-		event := *l.unapplied.At(position)
-		switch {
+		switch event := *l.unapplied.At(position); {
 		case event.Kind != class.EventBoard:
 			lifecycle.Apply(event)
-			epoch.Apply(event)
 		case event.Board.Kind == class.BoardSetSlide:
 			replaced[event.Board.Page] = event.Board.Slide.ID
 		}
-		if event.Kind == class.EventBoard && changesSlideWindow(event) {
+		if event := *l.unapplied.At(position); event.Kind == class.EventBoard && changesSlideWindow(event) {
 			layout.Apply(&event.Board)
 		}
-		recordShownSlide(event.Index)
+		recordShownSlide()
 	}
 	var window [len(slideOffsets)]class.SlideID
 	pages := layout.ListPages()

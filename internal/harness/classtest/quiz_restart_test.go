@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -44,4 +45,44 @@ func TestTimelyAnswerCountsAfterARestartOfAllNodes(t *testing.T) {
 			}
 		}
 	}
+}
+
+// checkAnswerAfterStaggeredRestart kills all nodes during a quiz, and starts floor control last. If restartsCoresTwice, the cores restart
+// again before that. The result is an error if a timely answer does not count.
+func checkAnswerAfterStaggeredRestart(t *testing.T, restartsCoresTwice bool) error {
+	options := withWallClock
+	options.hasCoreDisks = true
+	c, teacher := startClass(t, options)
+	student := c.joinStudents(1, cleanLink)[0]
+	teacher.openQuiz(10 * time.Second)
+	c.RunFor(2 * time.Second)
+	mediaNodes := []link.NodeID{firstCore, secondCore, firstRelay, secondRelay}
+	for _, node := range append(mediaNodes, floorNode) {
+		c.processes[node].Kill()
+	}
+	c.RunFor(time.Second)
+	student.tapOption(correctChoice)
+	c.RunFor(15 * time.Second)
+	for _, node := range mediaNodes {
+		c.starters[node]()
+	}
+	if c.RunFor(5 * time.Second); restartsCoresTwice {
+		c.restartNodes(firstCore, secondCore)
+	}
+	c.RunFor(3 * time.Second)
+	c.starters[floorNode]()
+	c.waitUntil("the reveal", 30*time.Second, func() bool { return student.state.Prompts.Quiz.Phase == class.QuizRevealed })
+	if count := student.state.Prompts.Quiz.Results.Counts[correctChoice-1]; count != 1 {
+		return fmt.Errorf("the quiz counts %d correct answers, expected 1", count)
+	}
+	return nil
+}
+
+func TestTimelyAnswerCountsAfterASecondRestartOfTheCores(t *testing.T) {
+	t.Run("one restart", func(t *testing.T) {
+		if err := checkAnswerAfterStaggeredRestart(t, false); err != nil {
+			t.Error(err)
+		}
+	})
+	t.Run("two restarts", func(t *testing.T) { knownbug.ExpectFailure(t, "K368", checkAnswerAfterStaggeredRestart(t, true)) })
 }

@@ -1,10 +1,12 @@
 package classtest
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
 	"zuhra.academy/classroom/internal/timeline"
@@ -69,10 +71,15 @@ func TestStartWithoutAQuorumDecryptsOnlyTheShownSlide(t *testing.T) {
 			cutOffRelays(false)
 			late := c.joinScheduledClass(link.RoleStudent, "late")
 			c.RunFor(8 * time.Second)
+			var err error
 			for _, student := range []*person{early, late} {
 				student.failIf(student.state.Lifecycle.HasStarted, "the log has the start", student.state.Lifecycle)
-				student.failIf(!student.hasSlideOf(1) || len(student.slides) != 1, "expected only slide 2", student.slides)
+				student.failIf(student.hasSlideOf(0) || student.hasSlideOf(2), "expected only slide 2", student.slides)
+				if !student.hasSlideOf(1) {
+					err = fmt.Errorf("%s lacks the slide of page 1", student.identity.User)
+				}
 			}
+			knownbug.ExpectFailure(t, "K369", err)
 		})
 	}
 }
@@ -85,4 +92,41 @@ func TestStartBehindAnUnansweredPageTurnDecryptsNoSlide(t *testing.T) {
 	c.RunFor(4 * time.Second)
 	student.checkHears(teacher)
 	student.failIf(len(student.slides) != 0, "expected no slide", student.slides)
+}
+
+// checkTabletTurnsBeforeStart turns to page 1 and back on the tablet, and then starts the class on the laptop, which has neither turn.
+// isStartFirst selects the device that reaches floor control first. The result is an error if a student decrypts the slide of page 1.
+func checkTabletTurnsBeforeStart(t *testing.T, isStartFirst bool) error {
+	c, teacher, student := startScheduledClass(t)
+	// If the turns commit first, they get the stamp of a core's epoch, while the student plays frames of the laptop's earlier epoch.
+	student.allowsEarlyStamps = !isStartFirst
+	tablet := c.joinScheduledClass(link.RoleTablet, "teacher")
+	c.RunFor(3 * time.Second)
+	c.setPartition(true, tablet.process, firstCore, secondCore, firstRelay, secondRelay)
+	c.setFirstRegionCutOff(!isStartFirst, teacher, student)
+	c.RunFor(3 * time.Second)
+	tablet.submitRequest(makeShowPage(1))
+	sequence := tablet.submitRequest(makeShowPage(2))
+	c.RunFor(time.Second)
+	teacher.submitRequest(class.Request{Kind: class.RequestStart})
+	c.RunFor(3 * time.Second)
+	c.setPartition(false, tablet.process, secondCore, secondRelay)
+	tablet.requireOutcome(sequence, 0)
+	student.failIf(student.state.Lifecycle.HasStarted != isStartFirst, "unexpected lifecycle at the turns' commit", student.state.Lifecycle)
+	c.setFirstRegionCutOff(false, teacher, student)
+	c.RunFor(8 * time.Second)
+	student.failIf(!student.hasSlideOf(2), "expected the slide of page 2", student.slides)
+	if student.hasSlideOf(1) {
+		return fmt.Errorf("%s has the slide of page 1, which the tablet left before the start", student.identity.User)
+	}
+	return nil
+}
+
+func TestStartRevealsNoSlideThatAnotherSessionHasPassed(t *testing.T) {
+	t.Run("turns commit first", func(t *testing.T) {
+		if err := checkTabletTurnsBeforeStart(t, false); err != nil {
+			t.Error(err)
+		}
+	})
+	t.Run("start commits first", func(t *testing.T) { knownbug.ExpectFailure(t, "K387", checkTabletTurnsBeforeStart(t, true)) })
 }
