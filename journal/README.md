@@ -731,6 +731,7 @@ Decisions:
 - [K370: Slides do not cross a partition that only the teacher bridges (open)](k370-slides-behind-a-partition.md)
 - [K371: A core that stalls repeatedly postpones a quiz without a bound (open)](k371-stalling-core-prolongs-a-quiz.md)
 - [K384: ffmpeg could not publish over a round trip above 100 ms](k384-ffmpeg-on-a-long-round-trip.md)
+- [K388: ffmpeg hangs if its last DTLS flight is lost (open)](k388-ffmpeg-loses-its-last-flight.md)
 - [K385: A quiz runs on during an outage of the relays (open)](k385-quiz-during-an-outage-of-the-relays.md)
 - [K372: A resumed download kept an erased voice](k372-download-keeps-an-erased-voice.md)
 - [K373: A deleted recording's download survived online visits](k373-deleted-download-survives-a-visit.md)

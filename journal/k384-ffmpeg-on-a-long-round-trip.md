@@ -11,6 +11,7 @@ That a repeated flight after its handshake puts its socket into that mode is inf
 
 **Cost.** If a publisher's handshake loses its last flight in either direction, it connects after 1.7 s instead of 0.1 s.
 
-**Limit.** By the same inference, ffmpeg still slows down if its own last flight is lost or over 1.5 s late. The gateway must then repeat its flight, as any DTLS peer would. That was not tried.
+**Limit.** By the same inference, ffmpeg still slows down if its own last flight is over 1.5 s late. That was not tried. If that flight is lost, ffmpeg never connects: [K388](k388-ffmpeg-loses-its-last-flight.md).
+The cost above holds only for a publisher that repeats it.
 
 **Tests.** `TestGatewayWaitsASecondForAPublishersLastFlight`, which fails without the change, and `TestOnlyTheLastFlightIsNotRepeatedWithinASecond`. No test in the repository runs ffmpeg behind a delay.

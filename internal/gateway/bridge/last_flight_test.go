@@ -2,13 +2,16 @@ package bridge
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/pion/webrtc/v4"
+	"github.com/pion/webrtc/v4/pkg/media"
 
 	"zuhra.academy/classroom/client"
+	"zuhra.academy/classroom/internal/harness/knownbug"
 )
 
 func newDTLSRecord(contentType, epoch byte, body []byte) []byte {
@@ -54,6 +57,26 @@ func TestGatewayWaitsASecondForAPublishersLastFlight(t *testing.T) {
 	if elapsed := time.Since(startedAt); elapsed < lastFlightInterval {
 		t.Errorf("the peers connected after %v, expected at least %v", elapsed, lastFlightInterval)
 	}
+}
+
+// The publisher behaves as ffmpeg does after the loss of its last flight: it sends media, and answers no repeated flight.
+func TestPublisherConnectsWithoutRepeatingItsLostLastFlight(t *testing.T) {
+	t.Parallel()
+	const timeout, frameDuration = 2 * lastFlightInterval, 20 * time.Millisecond
+	pair := createPeerPair(t, true, false)
+	track := requireValue(webrtc.NewTrackLocalStaticSample(webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypeOpus}, "audio", "encoder"))
+	requireValue(pair.remote.AddTrack(track))
+	pair.socket.dropsEveryFinished.Store(true)
+	pair.exchangeDescriptions(t)
+	waitUntil(t, "the publisher is connected", func() bool { return pair.remote.ConnectionState() == webrtc.PeerConnectionStateConnected })
+	for deadline := time.Now().Add(timeout); !pair.hasConnected.Load() && time.Now().Before(deadline); time.Sleep(frameDuration) {
+		requireSuccess(t, track.WriteSample(media.Sample{Data: []byte{0xf8, 0xff, 0xfe}, Duration: frameDuration}))
+	}
+	var err error
+	if !pair.hasConnected.Load() {
+		err = fmt.Errorf("the gateway's session is not connected after %v of media", timeout)
+	}
+	knownbug.ExpectFailure(t, "K388", err)
 }
 
 func FuzzHasFinishedMessage(f *testing.F) {

@@ -45,6 +45,8 @@ type natSocket struct {
 	current atomic.Pointer[net.UDPConn]
 	// dropsFinished discards the next outgoing Finished message.
 	dropsFinished atomic.Bool
+	// dropsEveryFinished discards all outgoing Finished messages.
+	dropsEveryFinished atomic.Bool
 }
 
 func (s *natSocket) changePort() {
@@ -65,7 +67,7 @@ func (s *natSocket) ReadFrom(buffer []byte) (int, net.Addr, error) {
 }
 
 func (s *natSocket) WriteTo(packet []byte, to net.Addr) (int, error) {
-	if isHandshakeDatagram(packet) && hasFinishedMessage(packet) && s.dropsFinished.Swap(false) {
+	if isHandshakeDatagram(packet) && hasFinishedMessage(packet) && (s.dropsFinished.Swap(false) || s.dropsEveryFinished.Load()) {
 		return len(packet), nil
 	}
 	return s.current.Load().WriteTo(packet, to)
@@ -113,11 +115,15 @@ func createPeerPair(t *testing.T, isPublisher, hasRTX bool, factories ...interce
 	return pair
 }
 
-func (p *peerPair) connectPeers(t *testing.T) {
+func (p *peerPair) exchangeDescriptions(t *testing.T) {
 	offer := requireValue(p.remote.CreateOffer(nil))
 	requireSuccess(t, p.remote.SetLocalDescription(offer))
 	answer := requireValue(p.server.answerOffer(t.Context(), p.peer, offer.SDP))
 	requireSuccess(t, p.remote.SetRemoteDescription(webrtc.SessionDescription{Type: webrtc.SDPTypeAnswer, SDP: answer}))
+}
+
+func (p *peerPair) connectPeers(t *testing.T) {
+	p.exchangeDescriptions(t)
 	waitUntil(t, "the peers are connected", func() bool {
 		return p.hasConnected.Load() && p.remote.ConnectionState() == webrtc.PeerConnectionStateConnected
 	})
