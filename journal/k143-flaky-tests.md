@@ -81,3 +81,7 @@ It now seeks to the measured middle of the time in which the pointer was held, a
 **An independent review of the stall exemptions** planted a core that drops every 40th video frame, which the new recording tests passed. They now require every video frame unless the machine has stalled,
 and every frame that a viewer has received. The ffmpeg burst deducts the stalled time instead of skipping. These remain weaker than before: the browser tests' stalls include the product's own waits for a CPU,
 the echo limit is 50% for 3 s after a stall, and a repeated fragment of up to 40 ms is not seen.
+
+**`state.test.ts`** failed once in two runs of all browser tests with every process stopped for 0.5 or 0.7 s about every 10 s: a tap on Invite had no effect. By reading, another hand expired between Playwright's check and its tap,
+and the page ignores a button that has just moved. The tests' `click` now taps again if the page reports exactly that. It passed 16 of 16 forced cases. The same runs found [K386](k386-outages-restart-the-grace-period.md),
+and a read that a navigation interrupted in `download-list.test.ts`, which the polls now repeat.

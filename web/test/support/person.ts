@@ -20,7 +20,17 @@ export const PHONE = { width: 390, height: 760 };
 /** Exceeds the time and the distance within which the page takes a second tap for a repetition. */
 const REPEAT_INTERVAL_MS = 550;
 const REPEAT_DISTANCE = 30;
+const DEFERRED_TAP_MESSAGE = "the page has discarded a tap on a deferred button";
 const probeScript = bundleScript("test/probe/inject.ts");
+
+/** Runs in the page. A button is deferred for a moment after it has moved, which can happen between Playwright's check and its tap. */
+function reportDeferredTaps(message: string): void {
+  window.addEventListener(
+    "click",
+    ({ target }) => (target as Element).closest?.('button[aria-disabled="true"]') && console.debug(message),
+    true,
+  );
+}
 
 /** Rethrows `error`, unless a navigation has interrupted the read, which the next poll repeats in the new document. */
 function ignoreNavigation(error: Error): undefined {
@@ -103,6 +113,7 @@ export class Fixture {
     context.on("weberror", (error) => this.errors.push(error.error()));
     await context.addInitScript(`const probeOptions = ${JSON.stringify(probeOptions)};\n${probeScript}`);
     const page = await context.newPage();
+    await page.addInitScript(reportDeferredTaps, DEFERRED_TAP_MESSAGE);
     await page.goto(`${front.origin}/#token=${token}`);
     return new Person(page, front, name);
   }
@@ -150,11 +161,13 @@ export class Person {
   readonly front: Front;
   readonly name: string;
   #lastClick = { x: 0, y: 0, timeMs: 0 };
+  #deferredTapCount = 0;
 
   constructor(page: Page, front: Front, name: string) {
     this.page = page;
     this.front = front;
     this.name = name;
+    page.on("console", (message) => message.text() === DEFERRED_TAP_MESSAGE && this.#deferredTapCount++);
   }
 
   /** Leaves the lobby. Without a quorum, a teacher must confirm that once the gateway's cached description has expired. */
@@ -203,7 +216,7 @@ export class Person {
     return this.click(this.findButton(label, subject));
   }
 
-  /** Clicks `target` as a separate tap, not as the second of a double tap. */
+  /** Clicks `target` as a separate tap, not as the second of a double tap. It taps again if the button was deferred. */
   async click(target: string | Locator): Promise<void> {
     const locator = typeof target === "string" ? this.page.locator(target) : target;
     // A list that renders again replaces the element, which then has no box.
@@ -215,8 +228,10 @@ export class Person {
     const last = this.#lastClick;
     if (Math.hypot(x - last.x, y - last.y) < REPEAT_DISTANCE)
       await sleep(Math.max(last.timeMs + REPEAT_INTERVAL_MS - Date.now(), 0));
+    const deferredTapCount = this.#deferredTapCount;
     await locator.click();
     this.#lastClick = { x, y, timeMs: Date.now() };
+    if (this.#deferredTapCount > deferredTapCount) await this.click(target);
   }
 
   /** Clicks a button of the open dialog. */
