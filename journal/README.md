@@ -744,3 +744,4 @@ Decisions:
 - [K382: After a restore, a gateway that missed an erasure serves the student (open)](k382-gateway-that-missed-an-erasure.md)
 - [K383: A restore publishes a deleted recording again (open)](k383-restore-records-a-deleted-recording-again.md)
 - [K386: Each short outage restarted the grace period of an absent teacher](k386-outages-restart-the-grace-period.md)
+- [K389: After a restore, a gateway with a full disk served an erased student](k389-full-disk-stops-the-ledger-copy.md)

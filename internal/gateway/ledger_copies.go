@@ -22,11 +22,10 @@ const (
 	ledgerRetryInterval = time.Second
 	// ledgerBatchLength keeps the synced writes of one query well within queryTimeout.
 	ledgerBatchLength = 16
-	// ledgerAcknowledgment replaces the digest in the reply to a batch, because a digest takes time in proportion to the whole ledger.
-	ledgerAcknowledgment = "stored"
 )
 
-// AnswerLedgerQuery stores the entries in query, and sets the report's LedgerDigest unless that fails.
+// AnswerLedgerQuery stores the entries in query. It sets the report's LedgerDigest only if query has no entries, because a digest
+// takes time in proportion to the whole ledger.
 func (g *Gateway) AnswerLedgerQuery(query status.Query, report *status.Report) {
 	if query.Ledger == nil {
 		return
@@ -36,9 +35,7 @@ func (g *Gateway) AnswerLedgerQuery(query status.Query, report *status.Report) {
 	if err == nil {
 		err = g.erasures.addCopies(entries)
 	}
-	if err == nil && len(entries) > 0 {
-		report.LedgerDigest = ledgerAcknowledgment
-	} else if err == nil {
+	if err == nil && len(entries) == 0 {
 		report.LedgerDigest, err = g.erasures.computeDigest()
 	}
 	if err != nil {
@@ -46,19 +43,21 @@ func (g *Gateway) AnswerLedgerQuery(query status.Query, report *status.Report) {
 	}
 }
 
-// sendLedgerEntries returns "" if node has not stored entries. Without entries, it returns the digest of the ledger of node.
-func (g *Gateway) sendLedgerEntries(ctx context.Context, node link.NodeID, entries []ledgerEntry) (digest string) {
+// sendLedgerEntries fails only if node does not answer. Without entries, it returns the digest of the ledger of node, or "" if node
+// cannot list it.
+func (g *Gateway) sendLedgerEntries(ctx context.Context, node link.NodeID, entries []ledgerEntry) (digest string, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
 	report, err := g.config.QueryNode(ctx, node, status.Query{Ledger: &status.LedgerQuery{Entries: floor.EncodeBody(entries)}})
 	if err != nil {
 		g.unreachedGateways.Store(node, nil)
-		return ""
+		return "", err
 	}
-	return report.LedgerDigest
+	return report.LedgerDigest, nil
 }
 
-// copyLedgerEntries sends the result of selectEntries to each other gateway, until that gateway fails. It calls selectEntries concurrently.
+// copyLedgerEntries sends the result of selectEntries to each other gateway, until that gateway does not answer: one that cannot store a
+// batch still adds it to its in-memory index. It calls selectEntries concurrently.
 func (g *Gateway) copyLedgerEntries(ctx context.Context, selectEntries func(link.NodeID) []ledgerEntry) {
 	var copies sync.WaitGroup
 	for _, node := range g.layout.Load().cluster.GetNodeIDs(config.RoleGateway) {
@@ -67,7 +66,7 @@ func (g *Gateway) copyLedgerEntries(ctx context.Context, selectEntries func(link
 		}
 		copies.Go(func() {
 			for batch := range slices.Chunk(selectEntries(node), ledgerBatchLength) {
-				if g.sendLedgerEntries(ctx, node, batch) == "" {
+				if _, err := g.sendLedgerEntries(ctx, node, batch); err != nil {
 					return
 				}
 			}
@@ -109,7 +108,7 @@ func (g *Gateway) synchronizeLedgers(ctx context.Context, includesAll bool) {
 		if _, isUnreached := g.unreachedGateways.LoadAndDelete(node); !isUnreached && !includesAll {
 			return nil
 		}
-		if digest := g.sendLedgerEntries(ctx, node, nil); digest != "" {
+		if digest, err := g.sendLedgerEntries(ctx, node, nil); err == nil {
 			if ownDigest, _ := g.erasures.computeDigest(); digest != ownDigest {
 				entries, _ = readEntries()
 			}

@@ -163,7 +163,7 @@ type Report struct {
 	// DamagedStores holds the paths of the stores that a floor node has set aside.
 	DamagedStores []string `json:"damaged_stores,omitempty"`
 	// LedgerDigest identifies the erasures that a gateway would repeat after a restore. Only other gateways ask for it.
-	// In the reply to a query with entries, it only acknowledges them.
+	// The reply to a query with entries omits it.
 	LedgerDigest string `json:"ledger_digest,omitempty"`
 	// WebhookFailure describes the last attempt of the webhook that a gateway is repeating.
 	WebhookFailure string `json:"webhook_failure,omitempty"`
