@@ -736,10 +736,15 @@ Decisions:
 - [K372: A resumed download kept an erased voice](k372-download-keeps-an-erased-voice.md)
 - [K373: A deleted recording's download survived online visits](k373-deleted-download-survives-a-visit.md)
 - [K374: A download that another tab had removed was marked complete](k374-downloaded-without-files.md)
-- [K375: A player from a recording's link had no fallback gateway](k375-recording-link-without-fallback.md)
+- [K375: A player from a recording's link had no fallback gateway (open in part)](k375-recording-link-without-fallback.md)
 - [K376: A teacher's or moderator's replay stops when the link expires (open)](k376-staff-replay-ends-with-the-link.md)
 - [K377: A course's link with `&recording=ID` could not be played](k377-course-link-with-a-recording.md)
 - [K378: Removed captions made Download report a deleted recording](k378-removed-captions-fail-a-download.md)
+- [K390: A check removed a newer, valid download](k390-check-removes-a-newer-download.md)
+- [K391: The upgrade removes some valid downloads of 4a4d6b9f (open)](k391-upgrade-removes-valid-downloads.md)
+- [K392: A download without a service worker does not open offline (open)](k392-download-without-a-service-worker.md)
+- [K393: A link with another class's recording ID removed that download](k393-link-removes-another-download.md)
+- [K394: A download from a player that preceded an erasure was removed at the next load](k394-download-with-an-outdated-manifest.md)
 - [K381: After a restore, pending erasures were retried four times a second](k381-pending-erasures-retried-without-a-pause.md)
 - [K382: After a restore, a gateway that missed an erasure serves the student (open)](k382-gateway-that-missed-an-erasure.md)
 - [K383: A restore publishes a deleted recording again (open)](k383-restore-records-a-deleted-recording-again.md)

@@ -361,3 +361,19 @@ As the cluster grows from 3 to 30 relays, gateways use a new one after about 3 s
 
 In `go test ./cmd/classroom -run '^$' -bench 'Fleet|FloorOutage' -benchtime 1x`, 1,000 idle relays enrol within 9.9 s and leave within 6.2 s.
 With 900 relays, writes resume within 2.3 s of a pause of all floor nodes, and within 4.2 s of their restart.
+
+### Surges
+
+These scenarios of `make bench-surges` do not pass on every seed:
+
+| Scenario | Miss |
+|---|---|
+| `overload.yaml` | Another class gets 95.8% of the audio, or T10 and T21 fail |
+| `carrier-outage.yaml` | Bystanders on bad links get 99.8% |
+| `relay-loss.yaml` | T13's bystanders, and T10 on starved CPUs |
+| `hand-raise-storm.yaml` | T1 and T5 on bad links, and T8 and T10 on starved CPUs |
+| `absent-teacher.yaml` with 16,200 viewers | Inconclusive: other classes get 96.9 to 99.96%, with a late generator |
+
+### Placement and the exam eve
+
+`placement.yaml` keeps T1 and T23 with 18,000 viewers on enrolled relays, but misses T5, T6 and T8. With 100,000 on saturated machines, it also misses T1 and T23. `exam-eve.yaml` has [passed at no size](evening.md).

@@ -54,6 +54,16 @@ test("revoked downloads are removed without their own valid link", browserTestOp
     const [method = "", path = "", body] = REVOCATIONS[name] ?? [];
     assert.ok((await cluster.requestAsAdmin(method, path, body)).ok);
   };
+  /** Makes the next download start with the player's manifest, which is then outdated only for its file requests. */
+  const failNextManifestRequest = () =>
+    viewer.page.evaluate(`{
+      const { fetch } = window;
+      window.fetch = (url, options) => {
+        if (!String(url).includes("/recording?")) return fetch(url, options);
+        window.fetch = fetch;
+        return Promise.resolve(Response.json({ code: "invalid_request" }, { status: 400 }));
+      };
+    }`);
   for (const name of names) {
     await waitUntil("the recording is final", async () => (await readManifest(name)).is_final, 500);
     ids[name] = (await readManifest(name)).id;
@@ -97,6 +107,7 @@ test("revoked downloads are removed without their own valid link", browserTestOp
     await openRecording("kept");
     await viewer.waitUntilText("#download", "Download (1 MB)");
     await viewer.page.evaluate("window.isRestored = true");
+    await failNextManifestRequest();
     await viewer.clickButton("Download (1 MB)");
     await viewer.waitUntilText("#download", "Downloaded. Remove");
   });
@@ -159,6 +170,7 @@ test("revoked downloads are removed without their own valid link", browserTestOp
     await requestChange("PUT", `${keptPath}/captions`, "WEBVTT\n\n00:00.000 --> 00:01.000\nHello\n");
     await openWithoutDownload();
     await requestChange("DELETE", `${keptPath}/captions`);
+    await failNextManifestRequest();
     await viewer.click("#download");
     await assertFreshDownload();
   });

@@ -22,7 +22,9 @@ async function checkDownload(link: Link, { user, manifest, store }: StoredDownlo
   };
   const { reply } = await askAny(listGatewayUrls(link), askGateway, startTimeout(CHECK_TIMEOUT_MS));
   // A captive portal can answer with other JSON.
-  if (reply.is_current === false) await store.removeFiles(manifest.id);
+  if (reply.is_current !== false) return;
+  const replacement = await store.removeIfUnchanged(manifest);
+  if (replacement !== undefined) await checkDownload(link, { user, manifest: replacement, store });
 }
 
 /** Checks the downloads that `isSelected` accepts, one at a time, which leaves a join its connections. It never rejects. */

@@ -72,13 +72,13 @@ export class DownloadStore {
   /** Resolves with the manifest of the download of `classId`, if that is complete. */
   async readManifest(classId: number | undefined): Promise<Manifest | undefined> {
     if (classId === undefined || !this.isComplete(classId)) return undefined;
-    return (await this.#matchKey(MANIFEST_KEY, classId))?.json();
+    return this.#readStoredManifest(classId);
   }
 
   /** Selects the recording for the other methods. A download that has a voice or a name which has since been erased is removed. */
   async selectRecording(manifest: Manifest): Promise<void> {
     this.#classId = manifest.id;
-    const stored: Manifest | undefined = await (await this.#matchKey(MANIFEST_KEY))?.json();
+    const stored = await this.#readStoredManifest(manifest.id);
     this.#hasSeenManifest = stored !== undefined;
     if (stored === undefined || !hasSameErasures(stored, manifest)) await this.removeFiles();
   }
@@ -125,6 +125,26 @@ export class DownloadStore {
     const others = this.#listCompleteIds().filter((id) => id !== classId);
     storeValue(getDownloadsKey(this.#link), others.length > 0 ? others : undefined);
     if (this.isAvailable) await caches.delete(this.#getCacheName(classId)).catch(console.warn);
+  }
+
+  /** Removes the download of `manifest`, unless `startDownload` has stored another manifest since. Resolves with that one. */
+  async removeIfUnchanged(manifest: StoredManifest): Promise<StoredManifest | undefined> {
+    return await navigator.locks.request(this.#getCacheName(manifest.id), async () => {
+      const stored = await this.#readStoredManifest(manifest.id);
+      if (stored !== undefined && JSON.stringify(stored) !== JSON.stringify(manifest)) return stored;
+      await this.removeFiles(manifest.id);
+      return undefined;
+    });
+  }
+
+  /** Resolves with whether `classId` has a download whose class name differs from the link's. */
+  async hasOtherClassName(classId = this.#classId): Promise<boolean> {
+    const stored = await this.#readStoredManifest(classId);
+    return stored !== undefined && stored.name !== this.#link.className;
+  }
+
+  async #readStoredManifest(classId: number): Promise<StoredManifest | undefined> {
+    return (await this.#matchKey(MANIFEST_KEY, classId))?.json();
   }
 
   #listCompleteIds(): number[] {

@@ -48,11 +48,16 @@ async function storeFiles(source: RecordingSource, timeline: Timeline, signal: A
 }
 
 /** Stores the files that the download lacks. It waits while the network is down, and follows a changed manifest. */
-async function downloadFiles(source: RecordingSource, signal: AbortSignal, showShare: ShowShare): Promise<void> {
+export async function downloadFiles(source: RecordingSource, signal: AbortSignal, showShare: ShowShare): Promise<void> {
   // Otherwise the browser may evict the files.
   void navigator.storage?.persist?.();
   // Without a service worker, the download plays only while the page can be loaded.
   storePage().catch(console.warn);
+  showShare(0);
+  // The player's manifest can precede an erasure. The new revision also changes the files' URLs, which bypasses HTTP caches.
+  await source.refreshManifest().catch((error) => {
+    if (isRefusal(error)) throw error;
+  });
   while (!signal.aborted && source.timeline.manifest.is_final) {
     const { timeline } = source;
     try {

@@ -76,8 +76,8 @@ export class RecordingSource {
       if (this.timeline && !hasSameErasures(this.timeline.manifest, reply)) await this.download.selectRecording(reply);
       this.timeline = new Timeline({ ...reply, session_token: undefined });
     } catch (error) {
-      // A token can be refused for its scope alone, which revokes no download.
-      if (isRefusal(error) && error.code === "forbidden")
+      // A token can be refused for its scope alone, and an ID for the link's class name. Neither revokes a download.
+      if (isRefusal(error) && (error.code === "forbidden" || (await this.download.hasOtherClassName(this.#classId))))
         await removeRevokedDownloads(this.link, ({ manifest }) => manifest.id === this.#classId);
       else if (isRefusal(error)) await this.download.removeFiles(this.#classId);
       throw error;
