@@ -35,3 +35,7 @@ SIGSTOP of 0.2 to 3 s, and overloaded CPUs, broke the first two. The others were
 - **`rewind.test.ts`** needed the paused player to stay within 12 s of a growing recording's end, so it now blocks the manifest meanwhile. It also needed to read the replay's position within 2.5 s, and now asserts that playing began at 0.
 - **The replay from the S3 bucket** hung in 3 of 7 runs with SIGSTOP. A stall left a gap in the recorder's coverage, and a file with such a gap gets 503 while a recorder is down, as documented. The test had killed the writer for good.
   If the manifest has a gap, it now starts that recorder again without its disk, so the files still come from the bucket. In such a run either recorder can serve them.
+
+**The same timeout after the fix.** At a load average of 80, the test failed in that line again. Four traced rewinds beside CPU hogs, or with a throttled page, all returned, but after 48 to 77 s, because the element played at little over 1×.
+Even at 1.5×, a lag of 30 s takes the whole timeout. So CI's failure may have been this. The test now waits separately for the recording's end and for the return, and has 10 minutes in place of 5.
+Another such run found no board with one stroke. By reading, a slow join had left no time between the first two strokes, which are now 3 s apart.

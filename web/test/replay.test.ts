@@ -29,7 +29,7 @@ const CAMERA = { width: 320, frameRate: 10, isNumbered: true, paletteIndex: 0 };
 const ANNOUNCEMENT = "The mass in question 3 is 2 kg.";
 const CAPTIONS = "WEBVTT\n\n00:00.000 --> 00:05.000\n<b>Force</b> &lt; friction\n\n00:05.000 --> 10:00.000\nLater\n";
 
-test("a lesson is rewound and replayed", browserTestOptions, async (t) => {
+test("a lesson is rewound and replayed", { ...browserTestOptions, timeout: 600_000 }, async (t) => {
   const fixture = await Fixture.start(t);
   const { cluster } = fixture;
   const recordingPath = `/v1/classes/${fixture.className}/recording`;
@@ -40,6 +40,8 @@ test("a lesson is rewound and replayed", browserTestOptions, async (t) => {
   const teacher = await fixture.enterClass("teacher", "teacher", { voice: "teacher", camera: CAMERA });
   const student = await fixture.enterClass("student", "student", { voice: "student" });
   await teacher.drawStroke([0.2, 0.4], [0.2, 0.6]);
+  // After a slow join, the recording is already that long. A seek must be able to land between the two strokes.
+  await teacher.page.waitForTimeout(3000);
   await waitUntil("8 s are recorded", async () => (await readManifest()).duration_seconds >= 8, 500);
   const classOriginMs = await readClassOriginMs(student);
   await teacher.drawStroke([0.6, 0.4], [0.6, 0.6]);
@@ -58,6 +60,14 @@ test("a lesson is rewound and replayed", browserTestOptions, async (t) => {
     // The player gets this stroke from the live session.
     await teacher.drawStroke([0.8, 0.4], [0.8, 0.6]);
     await student.waitUntilStrokeCount(3);
+    // Catching up takes twice the lag, which is up to a whole timeout.
+    await waitUntil(
+      "the player is near the recording's end",
+      async () =>
+        (await readPosition(student)) > (await readManifest()).duration_seconds - 2 ||
+        (await student.page.locator("#behind").count()) === 0,
+      500,
+    );
     await student.waitUntilText("#phase", "Live");
     await student.waitUntilHeard("teacher", 12);
     // The observations are cut first. A syllable would otherwise be joined to the last one before the rewind, if their indexes are equal.
