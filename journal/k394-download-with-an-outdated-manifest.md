@@ -11,3 +11,8 @@
 **Cost.** One request at the start of a download.
 
 **Test.** "A player that was opened before an erasure" in `web/test/download-check.test.ts`. Two cases of `web/test/download-removal.test.ts` now fail that request, so that they still reach the file requests with an outdated manifest.
+
+**A later independent test** showed both of these three times on real processes.
+
+- *Open:* if the tap falls into 1.5 s without a network, the manifest is not read again. The download then has the old counts, and by its size the erased voice from the HTTP cache. An expected failure shows it.
+- *A regression:* with a gap and a dead recorder, the fresh manifest is not final, and the tap did nothing. It now shows an error. Before this fix, the download waited for the recorder. The script was not run again.

@@ -143,6 +143,24 @@ test("a player that was opened before an erasure downloads the files of the new 
   assert.equal(new TextDecoder().decode(await source.download.readFile("strokes")), "?id=7&revision=1");
 });
 
+test("a download reports that its recording is no longer final", async (t) => {
+  let manifest = MANIFEST;
+  installBrowser(t, () => Response.json(manifest));
+  const source = await RecordingSource.openRecording(LINK);
+  manifest = { ...MANIFEST, is_final: false };
+  await assert.rejects(runDownload(source), /Try again later/);
+});
+
+test("a download has the new revision although its first request for the manifest fails", async (t) => {
+  const replies = [Response.json(MANIFEST), Response.json({ code: "unavailable" }, { status: 503 })];
+  installBrowser(t, () => replies.shift() ?? Response.json(ERASED_MANIFEST));
+  const source = await RecordingSource.openRecording(LINK);
+  await runDownload(source);
+  const revisions = await listStoredRevisions();
+  assert.equal(revisions.length, 1);
+  await expectFailure("K394", () => assert.deepEqual(revisions, [1]));
+});
+
 test("a teacher keeps a download of an unpublished recording that 4a4d6b9f has stored", async (t) => {
   installBrowser(t, ({ searchParams }) => Response.json({ is_current: !searchParams.has("student") }));
   const cache = await caches.open(`recording/${MANIFEST.id}/${LINK.user}`);

@@ -69,6 +69,8 @@ export async function downloadFiles(source: RecordingSource, signal: AbortSignal
       if (isCurrentTimeline(source, timeline)) throw error;
     }
   }
+  // A recording with a gap is not final while a recorder is down.
+  if (!signal.aborted) throw new ReplayError(getReplayString("download.notFinal"));
 }
 
 /** `showError` gets "" when a download starts. */
