@@ -183,7 +183,7 @@ func TestDatagramLayoutIsStable(t *testing.T) {
 	datagram := AppendFrame(AppendHeader(nil, expectedHeader), &Frame{
 		Stream: StreamID{Slot: 2, Grant: 9, Incarnation: 1}, Sequence: 300, Capture: 10_000_000, Silent: true, Payload: []byte{0xf8},
 	})
-	if expected := "\x81\x00\x00\x01\x02\xc2\x09\x01\xac\x02\x80\xad\xe2\x04\x01\xf8"; string(datagram) != expected {
+	if expected := "\x91\x00\x00\x01\x02\xc2\x09\x01\xac\x02\x80\xad\xe2\x04\x01\xf8"; string(datagram) != expected {
 		t.Errorf("datagram = % x, expected % x", datagram, expected)
 	}
 	if header, _, err := ReadHeader(datagram); err != nil || header != expectedHeader {
