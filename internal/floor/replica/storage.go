@@ -19,7 +19,7 @@ import (
 
 // formatVersion covers the keys below, the layout of entries and the snapshots of package floor. upgradeLogs opens
 // the older ones.
-const formatVersion = 9
+const formatVersion = 10
 
 // firstVersionWithFiles is the oldest format whose parts need no conversion.
 const firstVersionWithFiles = 3

@@ -29,8 +29,10 @@ const (
 	RulesOfFormat8 RuleVersion = 8
 	// RulesOfFormat9 is the version of the entries of disk format 9.
 	RulesOfFormat9 RuleVersion = 9
+	// RulesOfFormat10 is the version of the entries of disk format 10.
+	RulesOfFormat10 RuleVersion = 10
 	// CurrentRules is the version that a leader gives to new entries.
-	CurrentRules = RulesOfFormat9
+	CurrentRules = RulesOfFormat10
 )
 
 // Conditions is what a leader observes when it appends a proposal to the log. It follows the proposal in the entry,
