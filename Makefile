@@ -3,7 +3,7 @@ PREFIX ?= /usr/local
 VERSION ?= $(shell git describe --always --dirty 2>/dev/null || echo unknown)
 # Tests share the binaries' build cache only with the same setting.
 export CGO_ENABLED := 0
-# The profile saves a relay 2% (journal/relay-hot-path.md). Tests build without it, to compile each package once.
+# The profile saves a relay 2% (journal/decisions/relay-hot-path.md). Tests build without it, to compile each package once.
 PGO = cmd/classroom/cpu.pgo
 test test-swarm test-browser check-promises: PGO = off
 GO_BUILD = go build -pgo=$(PGO) -ldflags "-X zuhra.academy/classroom/internal/node.version=$(VERSION)"
@@ -16,7 +16,7 @@ GOLANGCI_LINT ?= $(CURDIR)/.tools/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangc
 
 # These packages run whole classes, on real processes and in virtual time. Under the race detector they would miss
 # real-time deadlines or take minutes, so they run without it, and one at a time.
-SYSTEM_PACKAGES := ./cmd/... ./internal/harness/load/...
+SYSTEM_PACKAGES := ./test/system ./cmd/classroom-bench ./internal/harness/load/...
 SIMULATION_PACKAGES := ./internal/harness/classtest ./internal/harness/sim
 UNIT_PACKAGES = $(filter-out $(shell go list $(SYSTEM_PACKAGES) $(SIMULATION_PACKAGES)),$(shell go list ./...))
 # The race detector makes a test about eight times as slow, so it runs only on packages that use goroutines or locks.
@@ -42,7 +42,7 @@ dist: web-build dist-files
 # Everything in the archive but the binaries. A test checks the links among these files.
 dist-files:
 	rm -rf $(DIST)/classroom && mkdir -p $(DIST)/classroom
-	cp -R --parents README.md CHANGELOG.md deploy docs scenarios $(wildcard journal/*.* promises/*.md) $(DIST)/classroom
+	cp -R --parents README.md CHANGELOG.md deploy docs scenarios journal/README.md journal/decisions journal/bugs journal/measurements $(wildcard promises/*.md) $(DIST)/classroom
 
 # Pass flags as in `make run ARGS="--port 9000"`.
 run: build
@@ -78,15 +78,15 @@ test-browser: build
 
 # Real processes under partitions and disk faults, each test in its own namespaces. Needs unshare, ip, nft and strace.
 test-faults:
-	$(GO_TEST) -tags faults -run '^TestFault' -parallel 8 -timeout 15m ./cmd/classroom ./internal/gateway/bridge $(ARGS)
+	$(GO_TEST) -tags faults -run '^TestFault' -parallel 8 -timeout 15m ./test/system ./internal/bridge $(ARGS)
 
 # A full class in floor nodes of 1 GiB. It takes five minutes, but little CPU time.
 test-memory:
-	$(GO_TEST) ./cmd/classroom -run FullClassesUnderAMemoryCap -timeout 30m -full-classes 1 -floor-memory-mib 1024 $(ARGS)
+	$(GO_TEST) ./test/system -run FullClassesUnderAMemoryCap -timeout 30m -full-classes 1 -floor-memory-mib 1024 $(ARGS)
 
 # Large uploads, WHEP on one core, and ffmpeg as an encoder. Needs 8 idle CPUs, taskset and ffmpeg 8.
 test-limits:
-	$(GO_TEST) ./cmd/classroom -run 'UploadsUnderAMemoryCap|OnOneCore|FromFFmpeg' -timeout 15m \
+	$(GO_TEST) ./test/system -run 'UploadsUnderAMemoryCap|OnOneCore|FromFFmpeg' -timeout 15m \
 		-large-uploads 4 -whep-viewers 20 -whip-ffmpeg $(ARGS)
 
 # Needs promtool, from Prometheus.
@@ -117,7 +117,7 @@ bench-floor: build
 # The handshake rate and the resumed writes of T20, and the reconnection time of T14. The scenario needs 16 CPUs.
 bench-surges: build
 	go test -run '^$$' -bench HandshakeBurst -benchtime 1x -count 3 ./internal/transport
-	go test -run '^$$' -bench FloorOutage -benchtime 1x ./cmd/classroom
+	go test -run '^$$' -bench FloorOutage -benchtime 1x ./test/system
 	bin/classroom-bench run scenarios/cold-reconnect-time.yaml $(ARGS)
 
 # Needs mediamtx and janus on the PATH. The network namespace has no route out, and an interface for Janus.

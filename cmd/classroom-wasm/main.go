@@ -22,7 +22,7 @@ import (
 	"zuhra.academy/classroom/internal/view"
 )
 
-// outputDelay is the measured cost of the Opus codec and the AudioWorklet's queue (journal/browser-playout.md).
+// outputDelay is the measured cost of the Opus codec and the AudioWorklet's queue (journal/decisions/browser-playout.md).
 const outputDelay = 50 * time.Millisecond
 
 // An instance of the module runs one participant.

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -19,13 +20,21 @@ func TestBackupFailsWhenTheNodeStalls(t *testing.T) {
 		<-request.Context().Done()
 	}))
 	defer server.Close()
-	directory := t.TempDir()
-	requireValue(runCommand(t, directory, "init m1,north,127.0.0.1"))
+	initialize := initCommand{Machines: []string{"m1,north,127.0.0.1"}, Directory: t.TempDir(), FirstPort: 7000, RelayWorkers: 1, Shards: 1}
+	if err := initialize.Run(); err != nil {
+		t.Fatal(err)
+	}
 	var command backupCommand
-	command.Config, command.Node = filepath.Join(directory, config.FileName), "floor-1"
-	nodeIndex := int(requireValue(config.Load(command.Config)).GetNodeIDs(config.RoleFloor)[0]) - 1
-	requireSuccess(t, replaceNodeFields(command.Config, nodeIndex, map[string]string{"debug_address": server.Listener.Addr().String()}))
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	command.Config, command.Node = filepath.Join(initialize.Directory, config.FileName), "floor-1"
+	cluster, err := config.Load(command.Config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	cluster.GetNodes(config.RoleFloor)[0].DebugAddress = netip.MustParseAddrPort(server.Listener.Addr().String())
+	if err := cluster.Save(command.Config); err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
 	if err := command.fetchBackup(ctx, io.Discard, 50*time.Millisecond); err == nil || !strings.Contains(err.Error(), "has sent nothing") {
 		t.Errorf("error = %v, expected a report of the stall", err)

@@ -19,7 +19,7 @@ const WakeInterval = lossyTick / 4
 var phaseOffsets = [...]time.Duration{0, 2 * WakeInterval, WakeInterval, 3 * WakeInterval}
 
 // phaseTable staggers subscribers across the tick. A phase is a multiple of lossyTick plus an offset. Each offset costs
-// blocks, parity and cold caches of its own, so one is filled before the next is used (journal/tick-length.md#fewer-phases).
+// blocks, parity and cold caches of its own, so one is filled before the next is used (journal/decisions/tick-length.md#fewer-phases).
 type phaseTable struct {
 	offsetSizes [len(phaseOffsets)]int
 }

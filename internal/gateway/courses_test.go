@@ -18,7 +18,7 @@ import (
 	"zuhra.academy/classroom/internal/link"
 )
 
-// The tests of cmd/classroom run these two on real floor nodes.
+// The tests of test/system run these two on real floor nodes.
 func (*fakeDirectory) RunCommand(context.Context, directory.Command) (directory.Result, error) {
 	return directory.Result{}, floorclient.ErrTimeout
 }

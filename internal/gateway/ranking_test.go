@@ -19,7 +19,7 @@ import (
 	"zuhra.academy/classroom/internal/link"
 )
 
-// WriteQuizzes refuses every write. cmd/classroom tests the prepared quizzes on real floor nodes.
+// WriteQuizzes refuses every write. test/system tests the prepared quizzes on real floor nodes.
 func (*fakeDirectory) WriteQuizzes(context.Context, link.ClassRoute, floor.QuizzesWrite) (int, error) {
 	return 0, floorclient.RefusedError{Refusal: class.RefusalStorageFull}
 }

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/bridge"
 	"zuhra.academy/classroom/internal/gateway"
-	"zuhra.academy/classroom/internal/gateway/bridge"
 	"zuhra.academy/classroom/internal/link"
 )
 

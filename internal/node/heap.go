@@ -12,7 +12,7 @@ import (
 
 const (
 	// minHeapGrowth is the least that a relay allocates between two collections. A collection has a fixed cost, and the runtime
-	// releases the memory above a small heap, whose huge pages the kernel then clears again (journal/relay-density.md).
+	// releases the memory above a small heap, whose huge pages the kernel then clears again (journal/decisions/relay-density.md).
 	minHeapGrowth = 48 << 20
 	// minScaledHeapSize bounds the GC percentage, by which the runtime also scales its own minimum heap of 4 MB.
 	minScaledHeapSize = 8 << 20
@@ -42,7 +42,7 @@ func adjustGCPercent(ctx context.Context) error {
 }
 
 // mapHeapAhead maps the heap up to its size at the next collection while the relay has viewers, until ctx is canceled. A worker
-// would otherwise stop for each new huge page, for milliseconds on a virtual machine (journal/relay-density.md).
+// would otherwise stop for each new huge page, for milliseconds on a virtual machine (journal/decisions/relay-density.md).
 func (p *process) mapHeapAhead(ctx context.Context, media *mediaServer[relay.Stats]) error {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	return repeatUntilDone(ctx, func() time.Duration {

@@ -18,12 +18,12 @@ import (
 
 	"zuhra.academy/classroom/internal/api/status"
 	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/bridge"
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/cpu/hugepage"
 	"zuhra.academy/classroom/internal/enrolment"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
 	"zuhra.academy/classroom/internal/gateway"
-	"zuhra.academy/classroom/internal/gateway/bridge"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/transport/mesh"
 )

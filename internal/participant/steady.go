@@ -20,7 +20,7 @@ func getSteadyHeartbeatAge(session *stream.Session) time.Duration {
 }
 
 // steadyPeriod is a time in which a viewer's goal, phase and routes need no update, so that Advance only plays and
-// acknowledges. Any chunk other than a frame ends it (journal/client-schedule.md).
+// acknowledges. Any chunk other than a frame ends it (journal/decisions/client-schedule.md).
 type steadyPeriod struct {
 	// end is 0 outside a period. goal and controlChunkCount are the values at its start.
 	end               timeline.Instant

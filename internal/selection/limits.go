@@ -6,7 +6,7 @@ import (
 	"zuhra.academy/classroom/internal/wire"
 )
 
-// journal/source-selection.md has the measurements behind these values.
+// journal/decisions/source-selection.md has the measurements behind these values.
 const (
 	// firstComparisonPeriod lets a joiner connect to its standby, and move there.
 	firstComparisonPeriod = 1500 * time.Millisecond

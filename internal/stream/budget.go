@@ -8,7 +8,7 @@ import (
 	"zuhra.academy/classroom/internal/wire"
 )
 
-// Upper estimates of the CPU time that a peer's input causes. journal/k13-work-budget.md has what honest clients use.
+// Upper estimates of the CPU time that a peer's input causes. journal/bugs/k13-work-budget.md has what honest clients use.
 const (
 	datagramCost = 3 * time.Microsecond
 	// chunkCost also applies to each frame of a block.

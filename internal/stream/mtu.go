@@ -17,7 +17,7 @@ const (
 )
 
 // pathMTU discovers, as in RFC 8899, whether a path carries datagrams of link.LargeDatagramSize.
-// journal/datagram-size.md has the gain.
+// journal/decisions/datagram-size.md has the gain.
 type pathMTU struct {
 	probeAt       timeline.Instant
 	probeInterval time.Duration

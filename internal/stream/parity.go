@@ -9,7 +9,7 @@ import (
 	"zuhra.academy/classroom/internal/wire"
 )
 
-// A lossy link's next shard is the one that saves the most frames. journal/video-scheduling.md compares other values.
+// A lossy link's next shard is the one that saves the most frames. journal/decisions/video-scheduling.md compares other values.
 const (
 	// minSurplusGain is the number of frames that surplus parity must save for each shard that it wastes.
 	minSurplusGain = 0.15
@@ -39,7 +39,7 @@ const (
 	// freezeTimeout is the time past the deadline of the last delivered reference frame from which the picture is frozen.
 	freezeTimeout = 600 * time.Millisecond
 	// Once the last frame that arrived in time is longFreezeAge old, the layer gets longFreezeShare to catch up
-	// (journal/k54-search-behind-cores.md).
+	// (journal/bugs/k54-search-behind-cores.md).
 	longFreezeAge   = time.Second
 	longFreezeShare = 0.45
 	// On stage any reservation makes speech miss its shorter deadline, so it waits until a keyframe has failed.

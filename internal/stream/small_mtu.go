@@ -18,7 +18,7 @@ const (
 	smallMTUProbeInterval = 250 * time.Millisecond
 )
 
-// smallMTUState is set while a path may drop all but small datagrams (journal/k51-silence.md).
+// smallMTUState is set while a path may drop all but small datagrams (journal/bugs/k51-silence.md).
 type smallMTUState struct {
 	// suspectedAt is 0 on a path that carries full datagrams.
 	suspectedAt, probeAt timeline.Instant

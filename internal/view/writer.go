@@ -3,7 +3,7 @@ package view
 import "strconv"
 
 // Writer builds one JSON object at a time in a reused buffer. It replaces encoding/json, whose
-// reflection would add to every phone's download (journal/browser-carrier.md). Each method takes the
+// reflection would add to every phone's download (journal/decisions/browser-carrier.md). Each method takes the
 // member's key, or "" for an array element.
 type Writer struct {
 	data []byte

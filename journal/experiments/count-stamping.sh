@@ -1,5 +1,5 @@
 #!/bin/bash
-# Prints the size of the stamping code in 278ff43 and in HEAD. See journal/epochs.md.
+# Prints the size of the stamping code in 278ff43 and in HEAD. See journal/decisions/epochs.md.
 set -eu
 
 count_lines() { # LABEL COMMIT FILE...

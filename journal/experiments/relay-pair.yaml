@@ -1,4 +1,4 @@
-# Two relays with the density of scenarios/bench.yaml. journal/relay-density.md runs one build on each.
+# Two relays with the density of scenarios/bench.yaml. journal/decisions/relay-density.md runs one build on each.
 seed: 1
 duration: 30s
 cluster: {regions: [west, east], round_trip: 40ms, floors: 1, cores: 2, relays_per_region: 1, gateways_per_region: 1, workers_per_relay: 1, cpus: 2}

@@ -7,7 +7,7 @@ import (
 	"zuhra.academy/classroom/promises/history"
 )
 
-// waivers lists what the rules leave out of the promises. journal/k60-exemptions.md has the reasons.
+// waivers lists what the rules leave out of the promises. journal/bugs/k60-exemptions.md has the reasons.
 var waivers = []string{
 	"a speaker's frames in the 1.5 s after its release",
 	"bystanders' hands and bans in the first 3.5 s of a fault, and their stage delay in the first 6.5 s",

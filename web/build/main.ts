@@ -17,7 +17,7 @@ process.chdir(dirname(import.meta.dirname));
 const wasmPath = "../bin/classroom.wasm";
 // These packages do little or nothing for each packet. Without inlining, the download is over 30 KB smaller.
 const coldPackages = [
-  // A packet causes few allocations, and the runtime saves another 30 KB (journal/browser-carrier.md).
+  // A packet causes few allocations, and the runtime saves another 30 KB (journal/decisions/browser-carrier.md).
   "runtime",
   ...["encoding/binary", "reflect", "strconv", "strings", "syscall", "time"],
   ...["bisect", "byteorder", "godebug", "strconv"].map((name) => `internal/${name}`),
@@ -115,8 +115,8 @@ async function bundle(
 
 await bundle({ worker: "src/worker/main.ts", worklet: "src/worklet/main.ts", opus: "src/worker/opus.ts" });
 await bundle({ "pdf-worker": "src/worker/pdf.ts" });
-await bundle({ course: "src/page/course.ts" });
-await bundle({ pdf: "src/page/pdf.ts", tex: "src/page/tex.ts" });
+await bundle({ course: "src/page/lobby/course.ts" });
+await bundle({ pdf: "src/page/slides/pdf.ts", tex: "src/page/quiz/tex.ts" });
 await bundle({ tex: "node_modules/temml/dist/Temml-Local.css" });
 await bundle([
   { in: "src/replay/main.ts", out: "replay" },

@@ -4,9 +4,9 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setImmediate as runPendingTasks } from "node:timers/promises";
 import type { Answer, BoardOperation, FloorRequest, Stroke } from "../src/lib";
-import { BoardHistory, createStrokeId } from "../src/page/board-history";
-import { BoardQueue } from "../src/page/board-queue";
-import { ClassStorage } from "../src/page/class-storage";
+import { BoardHistory, createStrokeId } from "../src/page/board/history";
+import { BoardQueue } from "../src/page/board/queue";
+import { ClassStorage } from "../src/page/room/class-storage";
 import { MAX_REQUEST_WINDOW, MAX_UNDO_DEPTH } from "../src/shared/generated";
 
 function resetStorage(maxValueLength = Infinity): void {

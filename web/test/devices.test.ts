@@ -8,7 +8,7 @@ import { DESKTOP, Fixture } from "./support/person";
 
 declare const probe: Probe;
 
-/** As in src/page/capture.ts: a replacement that ends sooner is reported as stopped, and no device is opened. */
+/** As in src/page/media/capture.ts: a replacement that ends sooner is reported as stopped, and no device is opened. */
 const MIN_REPLACEMENT_LIFETIME_MS = 1000;
 
 const skip = browserTestOptions.skip || (isFirefox && "only Chromium emulates a stylus");

@@ -22,7 +22,7 @@ const MIN_UNCANCELLED_SHARE = 0.5;
 const MAX_EARLY_ECHO_PEAK = 0.05;
 /**
  * In samples. The simulated loudspeaker runs on the CPUs of both browsers and the cluster. With the default of 10 ms
- * it drops buffers when those are busy, and each drop changes the echo's delay (journal/browser-playout.md).
+ * it drops buffers when those are busy, and each drop changes the echo's delay (journal/decisions/browser-playout.md).
  */
 const DEVICE_BUFFER_SIZE = 2048;
 

@@ -7,7 +7,7 @@ import { Fixture } from "./support/person";
 
 test("a share is rounded to the nearest tenth, but never up to 100%", async () => {
   Object.defineProperty(globalThis, "navigator", { value: { languages: ["en"] } });
-  const { formatShare } = await import("../src/page/strings");
+  const { formatShare } = await import("../src/page/ui/strings");
   assert.deepEqual([2 / 3, 0.9999, 1].map(formatShare), ["66.7%", "99.9%", "100%"]);
 });
 

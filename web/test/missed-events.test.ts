@@ -3,10 +3,10 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Session, SessionEvent, Stroke } from "../src/lib";
-import { BoardChanges } from "../src/page/board-changes";
-import { BoardPages } from "../src/page/board-pages";
-import type { ClassStorage } from "../src/page/class-storage";
-import type { Room } from "../src/page/room";
+import { BoardChanges } from "../src/page/board/changes";
+import { BoardPages } from "../src/page/board/pages";
+import type { ClassStorage } from "../src/page/room/class-storage";
+import type { Room } from "../src/page/room/room";
 
 function createMockElement(): object {
   return { dataset: {}, setAttribute() {}, append() {}, appendChild: createMockElement };

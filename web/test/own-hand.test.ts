@@ -4,11 +4,11 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setImmediate as runPendingTasks } from "node:timers/promises";
 import type { Session, SessionEvent } from "../src/lib";
-import type { ClassStorage } from "../src/page/class-storage";
+import type { ClassStorage } from "../src/page/room/class-storage";
 
 test("a page that was frozen learns that its hand has been lowered", async (t) => {
   Object.defineProperty(globalThis, "navigator", { value: { languages: ["en"] } });
-  const { OwnHand } = await import("../src/page/own-hand");
+  const { OwnHand } = await import("../src/page/stage/own-hand");
   t.mock.timers.enable({ apis: ["Date"] });
   const session = { getNextSequence: () => 1, submitRequest: async () => ({ outcome: "accepted", hands: [] }) };
   const storage = { loadRecord() {}, storeRecord() {} };

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { describeOutcome } from "../src/page/own-results";
+import { describeOutcome } from "../src/page/quiz/own-results";
 import { browserTestOptions } from "./support/browser";
 import { Fixture } from "./support/person";
 

@@ -1,4 +1,4 @@
-/** The page's part in a rollback. cmd/classroom/rollback_test.go shows that a restore causes the dismissal. */
+/** The page's part in a rollback. test/system/rollback_test.go shows that a restore causes the dismissal. */
 
 import assert from "node:assert/strict";
 import { test } from "node:test";

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { BYTES_PER_MS, MAX_PAUSE_MS, StillBudget } from "../src/page/still-budget";
+import { BYTES_PER_MS, MAX_PAUSE_MS, StillBudget } from "../src/page/media/still-budget";
 
 const HOUR_MS = 3_600_000;
 const STEP_MS = 250;

@@ -1,6 +1,6 @@
 // Package prefetch asks the CPU to load memory into its caches ahead of use. A relay visits each viewer
 // too rarely for its state to stay cached, and prefetched lines load in parallel instead of one after
-// another (journal/relay-hot-path.md). A prefetch has no effect other than timing.
+// another (journal/decisions/relay-hot-path.md). A prefetch has no effect other than timing.
 package prefetch
 
 import "unsafe"

@@ -22,7 +22,7 @@ func requireSuccess(t *testing.T, err error) {
 	}
 }
 
-// createCluster uses a shell script in place of the server. The tests of cmd/classroom use the real one.
+// createCluster uses a shell script in place of the server. The tests of test/system use the real one.
 func createCluster(t *testing.T, script string, options Options) *Cluster {
 	options.Directory, options.Binary = t.TempDir(), filepath.Join(t.TempDir(), "server")
 	requireSuccess(t, os.WriteFile(options.Binary, []byte("#!/bin/sh\n"+script), 0o700))

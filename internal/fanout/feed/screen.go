@@ -10,7 +10,7 @@ import (
 	"zuhra.academy/classroom/internal/wire"
 )
 
-// journal/screen-share.md has the measurements behind these values.
+// journal/decisions/screen-share.md has the measurements behind these values.
 const (
 	// A viewer who has a still picture gets one in wholeRepeatInterval of its keyframes, in case its decoder failed.
 	wholeRepeatInterval = 10

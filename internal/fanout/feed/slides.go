@@ -13,7 +13,7 @@ import (
 	"zuhra.academy/classroom/internal/wire"
 )
 
-// journal/slides.md has the measurements behind these values.
+// journal/decisions/slides.md has the measurements behind these values.
 const (
 	// A whole audience starts on a slide at the same instant, so the rates bound what that adds to a
 	// relay's load.

@@ -28,7 +28,7 @@ import (
 const pebbleMemTableSize = 4 << 20
 
 // With Pebble's defaults, uploads and large parts stall the writes of all groups, and compactions write each slide twelve times.
-// journal/bulk-data.md has the measurements.
+// journal/decisions/bulk-data.md has the measurements.
 const (
 	pebbleMaxMemTableCount = 32
 	pebbleCompactionDepth  = 32

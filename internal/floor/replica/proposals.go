@@ -16,7 +16,7 @@ import (
 const maxHeldSize = 32 << 10
 
 // proposalQueue holds the entries of a leader's next Raft round. A round costs each replica a sync and several wake-ups, however many
-// entries it has (journal/fixed-costs.md).
+// entries it has (journal/decisions/fixed-costs.md).
 type proposalQueue struct {
 	entries []*raftpb.Entry
 	size    int

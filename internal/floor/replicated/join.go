@@ -9,7 +9,7 @@ import (
 const majorTypeMask, arrayMajorType, mapMajorType = 7 << 5, 4 << 5, 5 << 5
 
 // yieldElementCount is the number of elements that JoinMaps copies before it yields. The runtime cannot preempt a copy into new memory,
-// and a collection spins on a second processor until it can (journal/floor-isolation.md).
+// and a collection spins on a second processor until it can (journal/decisions/floor-isolation.md).
 const yieldElementCount = 1024
 
 // EncodedArray is a map entry with an integer key, whose value is an array of elements that are encoded already.

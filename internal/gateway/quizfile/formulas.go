@@ -6,7 +6,7 @@ import (
 	"strings"
 )
 
-// formulaSource is FORMULA_PATTERN of web/src/page/formulas.ts. No formula contains its own opening delimiter, which keeps a search linear.
+// formulaSource is FORMULA_PATTERN of web/src/page/quiz/formulas.ts. No formula contains its own opening delimiter, which keeps a search linear.
 // The digit stands for that pattern's lookahead.
 const formulaSource = `\\\((?:[^\\]|\\[^(])+?\\\)|\\\[(?:[^\\]|\\[^[])+?\\\]|\$\$[^$]+\$\$|` +
 	`\$(?:[^\s$.,;:?!)]|\.\d)(?:[^$\n]*[^\s$])?\$\d?`

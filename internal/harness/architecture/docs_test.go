@@ -54,6 +54,7 @@ func TestEveryLinkInTheArchiveResolves(t *testing.T) {
 	}
 	documents := readDocuments(t, outputDirectory+"/classroom/*.md")
 	maps.Copy(documents, readDocuments(t, outputDirectory+"/classroom/*/*.md"))
+	maps.Copy(documents, readDocuments(t, outputDirectory+"/classroom/journal/*/*.md"))
 	for path, text := range documents {
 		for _, link := range linkPattern.FindAllStringSubmatch(codeBlockPattern.ReplaceAllString(text, ""), -1) {
 			target, anchor := path, link[2]
@@ -86,11 +87,12 @@ func TestManualIsShortAndNamesExistingSources(t *testing.T) {
 	}
 }
 
+
 func TestIndexesListEveryPage(t *testing.T) {
-	for _, directory := range []string{moduleRoot + "/docs/", moduleRoot + "/journal/"} {
-		documents := readDocuments(t, directory+"*.md")
-		for path := range documents {
-			if name := filepath.Base(path); name != "README.md" && !strings.Contains(documents[directory+"README.md"], "]("+name+")") {
+	for directory, pattern := range map[string]string{moduleRoot + "/docs/": "*.md", moduleRoot + "/journal/": "*/*.md"} {
+		index := readDocuments(t, directory+"README.md")[directory+"README.md"]
+		for path := range readDocuments(t, directory+pattern) {
+			if name := strings.TrimPrefix(path, directory); name != "README.md" && !strings.Contains(index, "]("+name+")") {
 				t.Errorf("%sREADME.md has no link to %s", directory, name)
 			}
 		}

@@ -30,7 +30,7 @@ var (
 		"net", "os", "sync", "syscall", "context", "crypto/rand", "golang.org/x/sys", "golang.org/x/net", "golang.org/x/sync",
 	}
 	// driverPackages do I/O on behalf of logic.
-	driverPackages = []string{"transport", "node", "floor/replica", "gateway", "config", "auth", "dev/cluster", "client",
+	driverPackages = []string{"transport", "node", "floor/replica", "gateway", "bridge", "config", "auth", "dev/cluster", "client",
 		"recorder/archive"}
 	productionPackages = []string{"cmd/classroom", "cmd/classroom-wasm", "client"}
 )

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// These tests pin both sides of each reading that journal/checker-design.md discusses.
+// These tests pin both sides of each reading that journal/decisions/checker-design.md discusses.
 
 func expectVerdict(t *testing.T, name string, l *lesson, id metricID, expected bool) {
 	t.Helper()

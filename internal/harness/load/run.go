@@ -59,13 +59,13 @@ type Options struct {
 	DisableGRO     bool
 	// SharedSockets saves CPU time of the generators, and needs servers on loopback. It is off because it also makes
 	// the servers' sends cheaper than those to the sockets of a packaged peer's viewers. Set it for a run that would
-	// otherwise be inconclusive (journal/load-generator.md).
+	// otherwise be inconclusive (journal/decisions/load-generator.md).
 	SharedSockets bool
 	// ExactClients runs every viewer as a real client runs. Otherwise impair.Batcher runs most, with participant.Config.CoalescesFrames.
 	ExactClients bool
 	// PrioritizeGenerators makes the servers wait in a burst that fills the CPUs, which cut the late timers to a sixth.
 	// It is off because it needs privileges and worsens the servers' results. Set it for a run that would otherwise
-	// be inconclusive (journal/load-generator.md).
+	// be inconclusive (journal/decisions/load-generator.md).
 	PrioritizeGenerators bool
 	Progress             io.Writer
 	Share

@@ -46,7 +46,7 @@ func (i interval) drawLogUniform(random *rand.Rand) float64 {
 	return i.low * math.Pow(i.high/i.low, random.Float64())
 }
 
-// classRanges holds the distributions of one class. journal/link-model.md gives the reasons.
+// classRanges holds the distributions of one class. journal/decisions/link-model.md gives the reasons.
 type classRanges struct {
 	lossRate, roundTripMs, bitsPerSecond interval
 	// jitterShare is Params.Jitter as a share of the one-way delay.

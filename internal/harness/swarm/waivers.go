@@ -10,7 +10,7 @@ import (
 	"zuhra.academy/classroom/internal/link"
 )
 
-// UncheckedDescription names what a passed swarm does not show. journal/k60-exemptions.md has the reasons.
+// UncheckedDescription names what a passed swarm does not show. journal/bugs/k60-exemptions.md has the reasons.
 const UncheckedDescription = "the times of T11 to T15; requests that a full outbox rejects; a floor node's death while half of them " +
 	"are dead or restarted; the rows listed as waived; and what `sim` lists as unchecked for a seed's scenario"
 

@@ -1,6 +1,6 @@
 // Package admission decides when an event loop computes the handshakes of students. Its measured idle time pays for them, so
 // that a crowd of dialers cannot delay the media of those who are connected. The package does no I/O: the transport and the
-// simulator run the same rules. journal/handshake-admission.md has the measurements.
+// simulator run the same rules. journal/decisions/handshake-admission.md has the measurements.
 package admission
 
 import (

@@ -22,7 +22,7 @@ const (
 	maxFrameSize = 2048
 	lengthSize   = 2
 	// A packet is dropped if it has waited for maxQueueDelay, or if maxQueuedBytes wait behind it. The
-	// stream protocol repeats what is still useful, audio first. See journal/standard-endpoints.md.
+	// stream protocol repeats what is still useful, audio first. See journal/decisions/standard-endpoints.md.
 	maxQueueDelay  = 60 * time.Millisecond
 	maxQueuedBytes = 256 << 10
 	// maxUnsentBytes bounds one write from the queue, and what the kernel holds unsent. Neither can be dropped any more.

@@ -11,7 +11,7 @@ import (
 )
 
 // rawConn reads and writes with raw system calls, and still waits in the runtime's poller. In an idle
-// process, each ordinary system call wakes the runtime's monitor thread (journal/wake-ups.md).
+// process, each ordinary system call wakes the runtime's monitor thread (journal/decisions/wake-ups.md).
 type rawConn struct {
 	net.Conn
 	descriptor syscall.RawConn

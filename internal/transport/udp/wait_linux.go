@@ -22,7 +22,7 @@ const idleIntervalCount = 8
 // watching the sockets, and returns the deadline for the wait that follows.
 func (p *epollPoller) moderateWakeUp(deadline timeline.Instant) timeline.Instant {
 	// The runtime preempts a goroutine that has not been rescheduled for 10 ms, which costs a signal and the
-	// wake-up of another thread (journal/wake-ups.md).
+	// wake-up of another thread (journal/decisions/wake-ups.md).
 	yieldLocally()
 	now, interval := Now(), timeline.Instant(p.options.WakeInterval/time.Microsecond)
 	if p.hasBacklog || deadline <= now {

@@ -1,5 +1,5 @@
 // Command power-loss checks with the public client that floor control keeps what it has acknowledged.
-// journal/deployment.md describes the procedure.
+// journal/decisions/deployment.md describes the procedure.
 //
 // "write" draws and bans as fast as it can and appends each acknowledgement to a record, until the
 // cluster stops answering. "verify" joins again and looks for everything in the record.

@@ -1,5 +1,5 @@
 // Command stage-bound computes what an ideal protocol achieves on stage, under the checker's rule of
-// excuses. journal/handoff.md discusses the result.
+// excuses. journal/decisions/handoff.md discusses the result.
 //
 // The ideal sender has no cap, exact clocks and no processing time, and repeats every frame each
 // millisecond, so only bursts delay it. Its listener either skips a frame at 300 ms, or waits for every

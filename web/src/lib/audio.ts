@@ -75,7 +75,7 @@ export class AudioGraph {
   }
 
   getOutputLatencyMs(): number {
-    // Reading outputLatency can deadlock Firefox, whose baseLatency is 0 (journal/browser-playout.md).
+    // Reading outputLatency can deadlock Firefox, whose baseLatency is 0 (journal/decisions/browser-playout.md).
     if (this.context.baseLatency === 0) return ASSUMED_OUTPUT_LATENCY_MS;
     // Safari has outputLatency from version 18.4.
     return Math.round((this.context.baseLatency + (this.context.outputLatency ?? 0)) * 1000);

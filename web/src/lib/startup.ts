@@ -1,4 +1,4 @@
-/** Starts a session. The download, the join request and the first handshake overlap (journal/phone-join.md). */
+/** Starts a session. The download, the join request and the first handshake overlap (journal/decisions/phone-join.md). */
 
 import { type Command, EARLY_CONNECTION_ID } from "../shared/messages";
 import { getAssetPath, loadAssetUrl, prefetchAssets, resolveGatewayUrl, setLibraryBaseUrl } from "./assets";

@@ -5,7 +5,7 @@ import { type BackgroundStart, beginBackgroundStart } from "../lib/background-st
 import { type ClassInfo, fetchClassInfo } from "../lib/classes";
 import { type ModuleSource, requestModule } from "../lib/module-download";
 import { parseLink } from "./link";
-import { loadStyleSheet } from "./style-sheet";
+import { loadStyleSheet } from "./ui/style-sheet";
 
 declare global {
   var moduleController: AbortController | undefined;

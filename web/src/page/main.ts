@@ -4,16 +4,6 @@ import { type ClassInfo, fetchClassInfo, getSupport, joinClass, type Session, ty
 import { loadAssetUrl } from "../lib/assets";
 import { fetchCourse } from "../lib/courses";
 import { isFinalError } from "../lib/join";
-import { guardActivation } from "./activation";
-import { type CaptureDevices, createCaptureDevices } from "./capture";
-import { loadPreview, storePreview } from "./class-preview";
-import { ClassStorage } from "./class-storage";
-import { createButton, createElement } from "./dom";
-import { createEarlierClassesButton } from "./earlier-classes";
-import { pollEncoderProblems } from "./encoder-problems";
-import { describeEndedClass, type ExitReason, showEnd } from "./end-screen";
-import { describeError } from "./errors";
-import { watchWaitingRoom } from "./lesson-watch";
 import {
   addFallbackGateways,
   fetchFallbackGatewayUrls,
@@ -23,23 +13,33 @@ import {
   pollClassEnd,
   pollClassInfo,
 } from "./link";
-import { Lobby, type LobbyActions, showMessage } from "./lobby";
-import { Moderation } from "./moderation";
+import { loadPreview, storePreview } from "./lobby/class-preview";
+import { createEarlierClassesButton } from "./lobby/earlier-classes";
+import { describeEndedClass, type ExitReason, showEnd } from "./lobby/end-screen";
+import { watchWaitingRoom } from "./lobby/lesson-watch";
+import { Lobby, type LobbyActions, showMessage } from "./lobby/lobby";
+import { checkDownloads, createReplayButton, offerDownloads, offerRewind, openReplay } from "./lobby/recording";
+import { selectTabletLesson, storeTabletLesson } from "./lobby/tablet-lesson";
+import { type CaptureDevices, createCaptureDevices } from "./media/capture";
+import { pollEncoderProblems } from "./media/encoder-problems";
+import { startMediaSession } from "./media/phone";
+import { getVideoPreference, manageReception } from "./media/reception";
 import { reloadIfOutdated, setInstalledLink } from "./offline";
 import { openParentChannel, reportScreen } from "./parent-channel";
-import { startMediaSession } from "./phone";
 import { cancelPreload, continuePreload, scheduleStorage } from "./preload";
-import { getVideoPreference, manageReception } from "./reception";
-import { checkDownloads, createReplayButton, offerDownloads, offerRewind, openReplay } from "./recording";
-import { pollRecordingState } from "./recording-notice";
-import { type RoleControls, Room } from "./room";
+import { ClassStorage } from "./room/class-storage";
+import { Moderation } from "./room/moderation";
+import { pollRecordingState } from "./room/recording-notice";
+import { type RoleControls, Room } from "./room/room";
+import { StudentControls } from "./room/student";
+import { TabletControls } from "./room/tablet";
+import { TeacherControls } from "./room/teacher";
+import { startWatching } from "./room/watcher";
 import { getDownloadsKey, loadValue } from "./storage";
-import { getString, loadTranslation } from "./strings";
-import { StudentControls } from "./student";
-import { TabletControls } from "./tablet";
-import { selectTabletLesson, storeTabletLesson } from "./tablet-lesson";
-import { TeacherControls } from "./teacher";
-import { startWatching } from "./watcher";
+import { guardActivation } from "./ui/activation";
+import { createButton, createElement } from "./ui/dom";
+import { describeError } from "./ui/errors";
+import { getString, loadTranslation } from "./ui/strings";
 
 /** build/main.ts bundles this file twice. page.js omits the teacher's and moderators' controls, which staff.js has. */
 declare const HAS_STAFF_CONTROLS: boolean;
@@ -277,7 +277,7 @@ async function selectClass(link: Link): Promise<void> {
       const isGuess = course.isUncertain && className === course.current.className;
       if (!isGuess) return void openLink({ ...link, className, followsCourse: true });
     }
-    const { showCourse }: typeof import("./course") = await import(await loadAssetUrl("course.js"));
+    const { showCourse }: typeof import("./lobby/course") = await import(await loadAssetUrl("course.js"));
     showCourse(link, course, showMessage);
   } catch (error) {
     const retryButton = createButton("secondary", getString("earlier.retry"), () => location.reload());

@@ -2,8 +2,8 @@
 
 import { getGatewayUrl } from "../lib/assets";
 import type { ServiceWorkerCommand } from "../shared/service-worker";
-import { createElement } from "./dom";
 import manifest from "./manifest.webmanifest" with { type: "json" };
+import { createElement } from "./ui/dom";
 
 const RELOAD_KEY = "classroom/updatedAtMs";
 /** During an upgrade, the gateways behind one name have different pages, which must not cause a loop. */

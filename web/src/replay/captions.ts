@@ -1,6 +1,6 @@
 /** Shows a recording's WebVTT captions, which the browser parses and times. */
 
-import { createButton, createElement, setPressed, setText } from "../page/dom";
+import { createButton, createElement, setPressed, setText } from "../page/ui/dom";
 import type { Player } from "./player";
 import { getReplayString } from "./strings";
 

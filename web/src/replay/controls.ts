@@ -1,11 +1,11 @@
 /** The controls of a player, and the line that says why it waits. */
 
-import { allowRepeats } from "../page/activation";
-import { MAX_COORDINATE } from "../page/board-view";
-import { getQuality, setSavingData } from "../page/data-settings";
-import { createButton, createElement, createIconButton, setButtonText, setPressed, setText } from "../page/dom";
-import { formatPlainText } from "../page/formulas";
-import { formatDuration, getString } from "../page/strings";
+import { MAX_COORDINATE } from "../page/board/view";
+import { getQuality, setSavingData } from "../page/media/data-settings";
+import { formatPlainText } from "../page/quiz/formulas";
+import { allowRepeats } from "../page/ui/activation";
+import { createButton, createElement, createIconButton, setButtonText, setPressed, setText } from "../page/ui/dom";
+import { formatDuration, getString } from "../page/ui/strings";
 import { Captions } from "./captions";
 import { decodeJson } from "./format";
 import type { Player } from "./player";

@@ -1,8 +1,8 @@
 /** The list of a link's downloads, for a page that no gateway serves. */
 
-import { createElement } from "../page/dom";
 import { getLinkFragment, type Link } from "../page/link";
-import { formatTime, getString } from "../page/strings";
+import { createElement } from "../page/ui/dom";
+import { formatTime, getString } from "../page/ui/strings";
 import { DownloadStore } from "./download-store";
 import { getReplayString } from "./strings";
 import type { Manifest } from "./timeline";

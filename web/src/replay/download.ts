@@ -1,7 +1,7 @@
 /** The button that downloads a recording's audio, board and shared screen. */
 
-import { createButton, setButtonText } from "../page/dom";
 import { storePage } from "../page/offline";
+import { createButton, setButtonText } from "../page/ui/dom";
 import { DOWNLOADED_STATE_INTERVAL, type Player } from "./player";
 import { isRefusal, type RecordingSource } from "./source";
 import { describeReplayError, getReplayString, ReplayError } from "./strings";

@@ -2,11 +2,11 @@
 
 import { fetchCourse } from "../lib/courses";
 import { JoinError } from "../lib/join";
-import { createButton, createElement, createIconButton, showScreen } from "../page/dom";
 import type { Link } from "../page/link";
-import type { showMessage } from "../page/lobby";
-import { Notices } from "../page/notices";
-import { getString } from "../page/strings";
+import type { showMessage } from "../page/lobby/lobby";
+import { createButton, createElement, createIconButton, showScreen } from "../page/ui/dom";
+import { Notices } from "../page/ui/notices";
+import { getString } from "../page/ui/strings";
 import { canPlayAudio } from "./audio";
 import { Controls } from "./controls";
 import { createDownloadButton } from "./download";

@@ -1,6 +1,6 @@
 /** Plays a recording into a scene. The teacher's audio is the clock for the events and the pictures. */
 
-import { getVideoPreference } from "../page/reception";
+import { getVideoPreference } from "../page/media/reception";
 import type { Picture } from "../shared/types";
 import { ReplayAudio } from "./audio";
 import { type Content, decodeJson, decodeMain, type Frame, type RecordedEvent, type StampedEvent } from "./format";

@@ -4,8 +4,8 @@
  */
 
 import type { Session, SessionEvent } from "../lib";
-import { createButton, createElement } from "../page/dom";
-import type { Room } from "../page/room";
+import type { Room } from "../page/room/room";
+import { createButton, createElement } from "../page/ui/dom";
 import type { Diversion } from "../shared/types";
 import { CatchUp } from "./catch-up";
 import { Controls } from "./controls";

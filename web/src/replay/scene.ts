@@ -1,12 +1,12 @@
 /** What a replay shows: the board, the teacher, the speakers' names, the quiz, the published question and the announcement. */
 
 import { BoardTracker } from "../lib/board-tracker";
-import { BoardArea } from "../page/board-area";
-import { createElement, setText } from "../page/dom";
-import { showAnnouncement, showPublishedQuestion } from "../page/question-view";
-import { QuizView } from "../page/quiz-view";
-import { getString } from "../page/strings";
-import { Tile } from "../page/tile";
+import { BoardArea } from "../page/board/area";
+import { showAnnouncement, showPublishedQuestion } from "../page/questions/view";
+import { QuizView } from "../page/quiz/view";
+import { Tile } from "../page/stage/tile";
+import { createElement, setText } from "../page/ui/dom";
+import { getString } from "../page/ui/strings";
 import { POINTER_LIFETIME_MS } from "../shared/generated";
 import type { ClassEvent, Picture } from "../shared/types";
 import type { RecordedEvent } from "./format";

@@ -1,7 +1,7 @@
 /** Formats the replay's strings in the page's language. */
 
-import { describeError } from "../page/errors";
-import { fillTemplate, findTranslation } from "../page/strings";
+import { describeError } from "../page/ui/errors";
+import { fillTemplate, findTranslation } from "../page/ui/strings";
 import { en } from "./locales/en";
 import { isRefusal } from "./source";
 

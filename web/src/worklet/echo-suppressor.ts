@@ -1,7 +1,7 @@
 /**
  * Keeps echo out of a microphone until the browser's echo canceller has converged. Before that, the canceller can pass the
  * loudspeaker's sound at full level. So input that begins during output is held back until it is known whether it contains that
- * output, and speech is then sent late (journal/k53-echo-suppressor.md).
+ * output, and speech is then sent late (journal/bugs/k53-echo-suppressor.md).
  */
 
 import { getPeak, SAMPLES_PER_MS } from "../shared/audio";

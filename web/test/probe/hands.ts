@@ -1,7 +1,7 @@
 /** Shows the page's hand queue on a stand-in for floor control with 12,000 hands. */
 
 import type { Answer } from "../../src/lib";
-import { HandQueue } from "../../src/page/hand-queue";
+import { HandQueue } from "../../src/page/stage/hand-queue";
 
 const HAND_COUNT = 12_000;
 const PAGE_SIZE = 8;
