@@ -11,8 +11,16 @@ import (
 	"testing"
 )
 
-// maxManualWordCount keeps docs/ a manual that one can read.
-const maxManualWordCount = 32_000
+// People read the README and each guide from start to end, so their lengths are limited.
+const (
+	maxReadmeWordCount = 700
+	maxGuideWordCount  = 4000
+)
+
+// referencePages are for look-up, and have no word limit. Every other page in docs/ is a guide.
+var referencePages = []string{
+	"api.md", "glossary.md", "guarantees.md", "known-issues.md", "limits.md", "performance.md", "protocol.md", "targets.md", "transport.md",
+}
 
 var (
 	codeBlockPattern   = regexp.MustCompile("(?ms)^ *```.*?^ *```")
@@ -68,10 +76,18 @@ func TestEveryLinkInTheArchiveResolves(t *testing.T) {
 	}
 }
 
-func TestManualIsShortAndNamesExistingSources(t *testing.T) {
-	wordCount := 0
+func TestReadmeAndGuidesAreShort(t *testing.T) {
+	for pattern, maxWordCount := range map[string]int{"/README.md": maxReadmeWordCount, "/docs/*.md": maxGuideWordCount} {
+		for path, text := range readDocuments(t, moduleRoot+pattern) {
+			if wordCount := len(strings.Fields(text)); wordCount > maxWordCount && !slices.Contains(referencePages, filepath.Base(path)) {
+				t.Errorf("%s has %d words, expected at most %d", path, wordCount, maxWordCount)
+			}
+		}
+	}
+}
+
+func TestManualNamesExistingSources(t *testing.T) {
 	for path, text := range readDocuments(t, moduleRoot+"/docs/*.md") {
-		wordCount += len(strings.Fields(text))
 		for _, source := range sourcePathPattern.FindAllStringSubmatch(text, -1) {
 			code, err := os.ReadFile(filepath.Join(moduleRoot, "internal", source[2]))
 			if err != nil {
@@ -81,9 +97,6 @@ func TestManualIsShortAndNamesExistingSources(t *testing.T) {
 				t.Errorf("%s names %s, which does not exist", path, source[0])
 			}
 		}
-	}
-	if wordCount > maxManualWordCount {
-		t.Errorf("docs/ has %d words, expected at most %d", wordCount, maxManualWordCount)
 	}
 }
 
