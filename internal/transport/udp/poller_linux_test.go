@@ -223,3 +223,22 @@ func TestOnePollReadsEverySocketOfALoadGeneratorsLoop(t *testing.T) {
 		t.Fatalf("one Poll read %d packets, expected %d: %v", packetCount, socketCount, err)
 	}
 }
+
+func TestReceiveTimeIsThatOfTheKernelAndNotOfTheRead(t *testing.T) {
+	const readDelay, tolerance = 40 * time.Millisecond, 5 * time.Millisecond
+	poller := newTestPoller(t, Options{RecordsReceiveTimes: true})
+	_, address := openTestSocket(t, poller, SocketConfig{Local: loopbackAny})
+	client, _ := openTestSocket(t, poller, SocketConfig{Remote: address})
+	// The kernel enables its timestamps asynchronously, and reports the time of the read until then.
+	for deadline := Now().Add(testTimeout); Now() < deadline; {
+		sendStart := Now()
+		poller.Send([]Message{{Socket: client, Payload: []byte("packet")}})
+		time.Sleep(readDelay)
+		readStart := Now()
+		receivedAt := receivePackets(t, poller, 1)[0].ReceivedAt
+		if receivedAt > sendStart.Add(-tolerance) && receivedAt < readStart.Add(-readDelay+tolerance) {
+			return
+		}
+	}
+	t.Errorf("no packet within %v had a ReceivedAt at the time of its send", testTimeout)
+}

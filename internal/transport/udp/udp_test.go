@@ -51,6 +51,7 @@ func receivePackets(t *testing.T, poller Poller, expectedCount int) []Packet {
 		err := poller.Poll(deadline, func(packet *Packet) {
 			packets = append(packets, Packet{
 				Socket: packet.Socket, Remote: packet.Remote, Local: packet.Local, Payload: bytes.Clone(packet.Payload),
+				ReceivedAt: packet.ReceivedAt,
 			})
 		})
 		if err != nil || Now() >= deadline {

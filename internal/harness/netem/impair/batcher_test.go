@@ -30,7 +30,7 @@ type testDriver struct {
 	udp.Poller
 	now                  timeline.Instant
 	poller               *Poller
-	inbound              [][]byte
+	inbound              []udp.Packet
 	unsent               []udp.Message
 	wireLog              []string
 	machine              link.Machine
@@ -51,8 +51,8 @@ func (d *testDriver) Send(messages []udp.Message) {
 }
 
 func (d *testDriver) Poll(_ timeline.Instant, receive func(*udp.Packet)) error {
-	for _, payload := range d.inbound {
-		packet := udp.Packet{Socket: testSocket, Payload: payload}
+	for _, packet := range d.inbound {
+		packet.Socket = testSocket
 		if d.readDuration > 0 {
 			d.now, packet.BatchRemotes = d.now.Add(d.readDuration), make([]netip.AddrPort, 1)
 		}
@@ -146,6 +146,8 @@ type clientRun struct {
 	alertAt, closeAt timeline.Instant
 	// stall stops the loop at the start of each second.
 	stall time.Duration
+	// hasReceiveTimes gives each packet the kernel's receive time.
+	hasReceiveTimes bool
 }
 
 // runClient sends seeded bursts to a loggingMachine, and also returns the number of ticks in which the machine ran.
@@ -169,11 +171,15 @@ func runClient(t *testing.T, run clientRun) (machineLog, wireLog []string, visit
 	for end := testStart.Add(testDuration); d.now < end; d.now += tickDuration {
 		if random.IntN(40) == 0 {
 			for range 1 + random.IntN(8) {
-				d.inbound = append(d.inbound, fmt.Appendf([]byte{srtpMarker}, "%-*d", random.IntN(1100), random.Uint32()))
+				packet := udp.Packet{Payload: fmt.Appendf([]byte{srtpMarker}, "%-*d", random.IntN(1100), random.Uint32())}
+				if run.hasReceiveTimes {
+					packet.ReceivedAt = d.now
+				}
+				d.inbound = append(d.inbound, packet)
 			}
 		}
 		if d.now == run.alertAt {
-			d.inbound = append(d.inbound, []byte{alertMarker})
+			d.inbound = append(d.inbound, udp.Packet{Payload: []byte{alertMarker}})
 		}
 		if d.now > testStart && d.now.Sub(testStart)%time.Second < run.stall {
 			continue
@@ -305,6 +311,39 @@ func TestStalledLoopMakesNoPacketEarlier(t *testing.T) {
 	}
 }
 
+// The links lose and drop packets. A stall must neither rescue one nor add a drop, and must make none earlier.
+func TestStallWithReceiveTimesOnlyDelaysPacketsUntilTheirRead(t *testing.T) {
+	const stall = 300 * time.Millisecond
+	down := netem.Params{Delay: 30 * time.Millisecond, LossRate: 0.2, BitsPerSecond: 600_000, QueueDepth: 100 * time.Millisecond}
+	for _, run := range []clientRun{{}, {isBatched: true}, {isBatched: true, isSteady: true}} {
+		run.profile, run.closeAt, run.hasReceiveTimes = netem.Profile{Up: down, Down: down}, timeline.Never, true
+		timely := listArrivals(t, run)
+		run.stall = stall
+		stalled, delayedCount := listArrivals(t, run), 0
+		for datagram := range stalled {
+			if timely[datagram] == 0 {
+				t.Fatalf("%+v: %q arrived only with the stalls", run, datagram)
+			}
+		}
+		for datagram, earliest := range timely {
+			if earliest > testStart.Add(testDuration-stall) {
+				continue
+			}
+			// A packet that is due later than maxDelay after the start of a stall entered the link during the stall, so it was unread.
+			maxDelay := down.Delay + down.QueueDepth
+			if sinceStall := earliest.Sub(testStart) % time.Second; sinceStall > maxDelay && sinceStall < stall {
+				earliest, delayedCount = earliest.Add(stall-sinceStall), delayedCount+1
+			}
+			if at := stalled[datagram]; at < earliest {
+				t.Fatalf("%+v: %q arrived at %d (0 is never), expected %d or later", run, datagram, at, earliest)
+			}
+		}
+		if delayedCount == 0 {
+			t.Errorf("%+v: no datagram was due during a stall", run)
+		}
+	}
+}
+
 // The machine may act on the first maxUnreadDuration of a stall, and must play throughout.
 func TestMachineOnlyPlaysWhileItsDatagramsAreUnread(t *testing.T) {
 	const delay, stall = 30 * time.Millisecond, 600 * time.Millisecond
@@ -336,7 +375,8 @@ func TestMachineOnlyPlaysWhileItsDatagramsAreUnread(t *testing.T) {
 
 func TestStallWithinAPollMakesNoPacketEarlier(t *testing.T) {
 	const delay = 30 * time.Millisecond
-	d := &testDriver{now: testStart, readDuration: 100 * time.Millisecond, inbound: [][]byte{{srtpMarker, 1}, {srtpMarker, 2}}}
+	d := &testDriver{now: testStart, readDuration: 100 * time.Millisecond}
+	d.inbound = []udp.Packet{{Payload: []byte{srtpMarker, 1}}, {Payload: []byte{srtpMarker, 2}}}
 	poller := NewPoller(d, testStart)
 	poller.readClock, poller.wheel.nextTick = func() timeline.Instant { return d.now }, int64(testStart/tickDuration)
 	access := NewAccess(netem.NewLink(netem.Profile{Down: netem.Params{Delay: delay}}, 1))

@@ -33,6 +33,8 @@ type timerWheel struct {
 
 func floorToTick(at timeline.Instant) timeline.Instant { return at / tickDuration * tickDuration }
 
+func ceilToTick(at timeline.Instant) timeline.Instant { return floorToTick(at + tickDuration - 1) }
+
 // roundToTick returns the nearest tick, so that rounding adds no bias.
 func roundToTick(at timeline.Instant) timeline.Instant { return floorToTick(at + tickDuration/2) }
 
