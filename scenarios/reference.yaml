@@ -22,6 +22,7 @@ cluster:
   node_cpus: {relay: 1}      # example: confines each real process of a role to that many of the servers' CPUs
   workers_per_relay: 1
   cpus: 0                    # CPUs for all servers together, at most half of those available; 0 shares all
+  cpu_quota: {relay: 0.5}    # example: CPUs for each node of a role, as a cgroup's quota, which needs root. It is simulated too
   relay_slowdown: 0          # simulator only: relays' work takes that many times its real CPU time
 
 links: {clean: 6, fair: 1, poor: 1, bad: 1}   # relative shares of the viewers; teachers are clean
@@ -117,6 +118,9 @@ classes:
 #                                  the same; control traffic gets delay and loss, but no cap
 #   slow_disk   duration, latency  strace delays each sync
 #   full_disk   duration           floor data is on a tmpfs, which shrinks to its content; needs root
+#   slow_cpu    duration, share    a cgroup's quota takes that share of cpu_quota, or else of one CPU for each worker; needs root
+#   stall       duration, stall, period
+#                                  SIGSTOP for stall (a time or a range) in every period, at another phase on each node
 #   clock_step  step               simulated only; a forward step moves both clocks, and a backward one the wall clock
 #
 # disk, for floor nodes:
@@ -134,8 +138,8 @@ classes:
 #   optional          skips the fault if it has no target or trigger, which otherwise fails the run
 #   simulated_only    real runs skip the fault, and list it as skipped
 #
-# A target is chosen when the fault fires, among the running nodes that no other fault holds. A partition or
-# impairment of names, or with select: all, may overlap others.
+# A target is chosen when the fault fires, among the running nodes that no other fault holds. A partition,
+# impair, slow_cpu or stall of names, or with select: all, may overlap others. The last two excuse nothing.
 #   name, names    as in relay-3; each role's nodes are numbered from 1, and take the regions in turn
 #   role, region   gateway, floor, core, relay or recorder, and a region's name
 #   class          the class that the next keys refer to, by default the first; floor nodes must be replicas of its shard

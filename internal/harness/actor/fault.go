@@ -26,6 +26,8 @@ type Fault struct {
 	// Outage has no meaning if the fault AddsNodes.
 	Outage    reachability.Outage `json:"outage"`
 	AddsNodes bool                `json:"adds_nodes"`
+	// IsSlowdown is set if the nodes keep running, so that no client has to reconnect.
+	IsSlowdown bool `json:"is_slowdown"`
 }
 
 // ClassFault is what a fault means for one class.
@@ -60,7 +62,8 @@ func (g *Group) RecordFault(now timeline.Instant, fault *Fault) {
 		if slices.Contains(fault.Nodes, status.Node) {
 			window.Cohort = check.CohortAffected
 			window.HasLostCore = g.population.plan.HasNode(status.Node) && g.population.plan.Nodes[status.Node-1].Role == scenario.RoleCore
-			if status.Phase == participant.PhaseAudience && a.network.findOtherNode(fault.Nodes...) == 0 && len(fault.Nodes) > 1 {
+			if status.Phase == participant.PhaseAudience && a.network.findOtherNode(fault.Nodes...) == 0 && len(fault.Nodes) > 1 &&
+				!fault.IsSlowdown {
 				window.Cohort = check.CohortCold
 			}
 		}

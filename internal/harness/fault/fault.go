@@ -35,6 +35,8 @@ type Cluster interface {
 	DrainNode(id link.NodeID, handleExit func() error)
 	StartNode(id link.NodeID) error
 	SetPaused(id link.NodeID, isPaused bool) error
+	// SetCPUShare leaves a node that share of its CPU time, also after a restart.
+	SetCPUShare(id link.NodeID, share float64) error
 	// SetPath replaces the parameters of the traffic from one node to another.
 	SetPath(from, to link.NodeID, params netem.Params)
 	// SetClientCut drops what a node sends to clients (outbound) or receives from them.
@@ -100,6 +102,9 @@ type node struct {
 	viewersAtLastFault int
 	// baselines holds a reading from shortly before each fault, oldest first.
 	baselines []reading
+	// isStalled is set while a stall has frozen the process. cpuLosses holds the shares of the slow_cpu faults in force.
+	isStalled bool
+	cpuLosses []float64
 }
 
 // Injector runs the faults of one plan.
@@ -213,6 +218,10 @@ type occurrence struct {
 
 func (in *Injector) fireFault(index int, at time.Duration) error {
 	f := &in.plan.Faults[index]
+	// A stalled node could not say whether it is a target.
+	if err := in.endStalls(in.filterNodes(func(*node) bool { return true })); err != nil {
+		return err
+	}
 	targets, peers, err := in.selectNodes(index)
 	if err != nil {
 		return err
@@ -270,6 +279,12 @@ func (in *Injector) endOccurrence(o occurrence) {
 
 // applyAction calls finish when the action on n has ended.
 func (in *Injector) applyAction(o *occurrence, n *node, finish func() error) error {
+	if o.IsSlowdown() {
+		return in.startSlowdown(o, n, finish)
+	}
+	if err := in.endStalls([]*node{n}); err != nil {
+		return err
+	}
 	c := in.cluster
 	endLater := func(undo func() error) error {
 		c.Schedule(c.GetTime()+o.Duration.Min, func() error {

@@ -197,3 +197,33 @@ func TestOverlappingPartitionsHealSeparately(t *testing.T) {
 		}
 	}
 }
+
+func (c *fakeCluster) SetCPUShare(id link.NodeID, share float64) error {
+	return c.recordCall(fmt.Sprintf("share=%v", share), id)
+}
+
+func TestOverlappingCPULossesMultiply(t *testing.T) {
+	_, c := startInjector(t, "{at: 1s, action: slow_cpu, share: 0.5, duration: 3s, target: {names: [core-1]}}",
+		"{at: 2s, action: slow_cpu, share: 0.75, duration: 3s, target: {names: [core-1]}}")
+	c.kernel.RunUntil(6 * time.Second)
+	expected := []string{"1s share=0.5 6", "2s share=0.125 6", "4s share=0.25 6", "5s share=1 6"}
+	if !slices.Equal(c.calls, expected) || c.err != nil {
+		t.Errorf("calls = %q with the error %v, expected %q", c.calls, c.err, expected)
+	}
+}
+
+func TestStallsRepeatWithoutAnOutageAndReviveNoKilledNode(t *testing.T) {
+	_, c := startInjector(t, "{at: 1s, action: stall, stall: 999ms, period: 1s, duration: 9s, target: {names: [core-1]}}",
+		"{at: 5s, action: kill, target: {name: core-1}}")
+	c.kernel.RunUntil(12 * time.Second)
+	var actions []string
+	for _, call := range c.calls {
+		actions = append(actions, strings.Fields(call)[1])
+	}
+	if expected := append(slices.Repeat([]string{"paused=true", "paused=false"}, 4), "kill"); !slices.Equal(actions, expected) {
+		t.Errorf("calls = %q, expected the actions %q", c.calls, expected)
+	}
+	if stall := c.announced[0]; len(c.announced) != 2 || stall.Outage.IsDown || len(stall.Classes[0].Targets) > 0 {
+		t.Errorf("%d faults were announced, the first as %+v; expected 2, and no outage or target for the stalls", len(c.announced), stall)
+	}
+}

@@ -61,7 +61,9 @@ func (r reading) getCoresSince(earlier reading) float64 {
 	return (r.CPUSeconds - earlier.CPUSeconds) / (r.at - earlier.at).Seconds()
 }
 
-func (n *node) isRunningRelay() bool { return n.Role == scenario.RoleRelay && !n.isDown }
+func (n *node) isRunningRelay() bool {
+	return n.Role == scenario.RoleRelay && !n.isDown && !n.isStalled
+}
 
 func (in *Injector) readBaselines() {
 	for _, n := range in.filterNodes((*node).isRunningRelay) {
@@ -86,7 +88,7 @@ func (in *Injector) measureSiblings(o *occurrence, record *Record) {
 			}
 		}
 		in.cluster.Schedule(readAt, func() error {
-			if !n.isDown {
+			if n.isRunningRelay() {
 				after := in.takeReading(n)
 				sibling.AddedViewers, sibling.CoresAfter = after.ViewerCount-before.ViewerCount, after.getCoresSince(before)
 				record.Siblings = append(record.Siblings, sibling)
@@ -143,7 +145,7 @@ func (in *Injector) classifyOccurrence(o *occurrence, record *Record) *actor.Fau
 	}
 	fault := &actor.Fault{Name: record.Name, At: now, Nodes: record.Nodes, Classes: make([]actor.ClassFault, len(in.layout.Routes))}
 	fault.Outage = describeOutage(o, record.Nodes, now, end)
-	fault.AddsNodes = o.Action == scenario.ActionAdd
+	fault.AddsNodes, fault.IsSlowdown = o.Action == scenario.ActionAdd, o.IsSlowdown()
 	for index, route := range in.layout.Routes {
 		switch c := &fault.Classes[index]; o.Check {
 		case "":

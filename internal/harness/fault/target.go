@@ -21,8 +21,10 @@ func (in *Injector) filterNodes(matches func(*node) bool) []*node {
 }
 
 // isExclusive reports whether f needs running nodes that no other fault holds. A path fault that chooses none
-// among its matches describes the network alone, so it overlaps with anything.
-func isExclusive(f *scenario.Fault) bool { return !f.IsPathFault() || !f.Target.TakesAllMatches() }
+// among its matches describes the network alone, so it overlaps with anything. So does a slowdown of all matches.
+func isExclusive(f *scenario.Fault) bool {
+	return !f.IsPathFault() && !f.IsSlowdown() || !f.Target.TakesAllMatches()
+}
 
 func setHeld(f *scenario.Fault, nodes []*node, isHeld bool) {
 	if isExclusive(f) {
@@ -162,7 +164,7 @@ func (in *Injector) rankNodes(nodes []*node, selection scenario.Selection, shard
 
 // readStatus returns the zero status for a node that is down or still starting.
 func (in *Injector) readStatus(n *node) NodeStatus {
-	if !n.isDown {
+	if !n.isDown && !n.isStalled {
 		if status, err := in.cluster.ReadNode(n.ID); err == nil {
 			return status
 		}

@@ -32,6 +32,7 @@ type ownedCluster struct {
 	drains      sync.WaitGroup
 	tracers     map[link.NodeID]*exec.Cmd
 	mounts      []string
+	cgroups     map[link.NodeID]cgroup
 }
 
 // absenceDelay exceeds the silence after which gateways assign no viewer to a relay.
@@ -93,6 +94,9 @@ func (c *ownedCluster) startNodes(ctx context.Context, waitForOthers func() erro
 	}
 	if err = c.prepareDisks(); err == nil {
 		err = c.Start(ctx)
+	}
+	if err == nil {
+		err = c.applyCPUQuotas()
 	}
 	if err == nil {
 		err = waitForOthers()
@@ -195,5 +199,5 @@ func (c *ownedCluster) stop() error {
 	for id := range c.tracers {
 		c.stopTracer(id)
 	}
-	return errors.Join(append(failures, c.Stop(), c.proxy.Close(), c.unmountDisks())...)
+	return errors.Join(append(failures, c.Stop(), c.proxy.Close(), c.unmountDisks(), c.removeCgroups())...)
 }

@@ -118,7 +118,12 @@ func (f *faultCluster) DrainNode(id link.NodeID, handleExit func() error) {
 	})
 }
 
-func (f *faultCluster) StartNode(id link.NodeID) error { return f.owned.StartNode(id) }
+func (f *faultCluster) StartNode(id link.NodeID) error {
+	if err := f.owned.StartNode(id); err != nil {
+		return err
+	}
+	return f.owned.enterCgroup(id)
+}
 
 func (f *faultCluster) SetPaused(id link.NodeID, isPaused bool) error {
 	if isPaused {

@@ -31,6 +31,10 @@ const (
 	ActionFullDisk Action = "full_disk"
 	// ActionClockStep adds Fault.Step to a node's wall clock and, if positive, to its monotonic clock.
 	ActionClockStep Action = "clock_step"
+	// ActionSlowCPU takes Fault.Share of a node's CPU time.
+	ActionSlowCPU Action = "slow_cpu"
+	// ActionStall freezes a node for Fault.Stall in every Fault.Period. Unlike ActionPause, it does not count as an outage.
+	ActionStall Action = "stall"
 )
 
 // DiskDamage is what happens to a floor node's disk while the node is down.
@@ -150,6 +154,10 @@ type Fault struct {
 	Latency time.Duration `yaml:"latency"`
 	Step    time.Duration `yaml:"step"`
 
+	Share  float64       `yaml:"share,omitempty"`
+	Stall  DurationRange `yaml:"stall,omitempty"`
+	Period time.Duration `yaml:"period,omitempty"`
+
 	// Check replaces the targets, from T11 to T15, that follow from the nodes hit.
 	Check string `yaml:"check"`
 	// SimulatedOnly skips the fault on real processes.
@@ -160,6 +168,9 @@ type Fault struct {
 
 // IsPathFault reports whether the fault acts on traffic, and leaves the nodes' processes and disks alone.
 func (f *Fault) IsPathFault() bool { return f.Action == ActionPartition || f.Action == ActionImpair }
+
+// IsSlowdown reports whether the fault only makes its nodes slower, so that other faults can hit them too.
+func (f *Fault) IsSlowdown() bool { return f.Action == ActionSlowCPU || f.Action == ActionStall }
 
 // GetEnd returns the latest time at which a fault without a trigger ends on nodeCount nodes, apart from their drains.
 func (f *Fault) GetEnd(nodeCount int) time.Duration {

@@ -72,14 +72,19 @@ type Cluster struct {
 	// RelaySlowdown, if positive, makes a simulated relay's work take that many times as long as a real one's.
 	// With 0 it takes no time. Real processes ignore it.
 	RelaySlowdown int `yaml:"relay_slowdown"`
-	// RelayCPULoss applies only with a RelaySlowdown.
-	RelayCPULoss CPULoss `yaml:"relay_cpu_loss,omitempty"`
+	// CPUQuotas limits each node of a role to that many seconds of CPU time in a second, as a container's quota does.
+	CPUQuotas map[NodeRole]float64 `yaml:"cpu_quota,omitempty"`
 }
 
-// CPULoss gives Share of each simulated worker's CPU time to another process, from At on.
-type CPULoss struct {
-	At    time.Duration `yaml:"at"`
-	Share float64       `yaml:"share"`
+// GetCPUQuota returns the CPUs that a node of role has without a fault. Without a quota, that is one CPU for each worker.
+func (c *Cluster) GetCPUQuota(role NodeRole) float64 {
+	if quota, hasQuota := c.CPUQuotas[role]; hasQuota {
+		return quota
+	}
+	if role == RoleRelay {
+		return float64(c.WorkersPerRelay)
+	}
+	return 1
 }
 
 // RegionRoundTrip sets the round-trip time between two regions.

@@ -123,7 +123,10 @@ func (v *validator) validateCluster(c *Cluster) {
 	requireRange(v, "cluster.gateways_per_region", c.GatewaysPerRegion, 1, MaxNodeCount)
 	requireRange(v, "cluster.workers_per_relay", c.WorkersPerRelay, 1, 64)
 	requireRange(v, "cluster.relay_slowdown", c.RelaySlowdown, 0, 1000)
-	requireRange(v, "cluster.relay_cpu_loss.share", c.RelayCPULoss.Share, 0, 0.9)
+	for _, role := range slices.Sorted(maps.Keys(c.CPUQuotas)) {
+		requireOneOf(v, "cluster.cpu_quota", role, RoleFloor, RoleCore, RoleRelay, RoleGateway, RoleRecorder)
+		requireRange(v, "cluster.cpu_quota."+string(role), c.CPUQuotas[role], 0.005, 1024)
+	}
 	requireRange(v, "cluster.cpus", c.CPUCount, 0, 1024)
 }
 

@@ -50,7 +50,7 @@ func (v *validator) validateFaults(s *Scenario) {
 func (v *validator) validateFault(path string, f *Fault) {
 	v.requireTime(path+".at", f.At)
 	requireOneOf(v, path+".action", f.Action, ActionKill, ActionPause, ActionRestart, ActionDrain, ActionAdd,
-		ActionPartition, ActionImpair, ActionSlowDisk, ActionFullDisk, ActionClockStep)
+		ActionPartition, ActionImpair, ActionSlowDisk, ActionFullDisk, ActionClockStep, ActionSlowCPU, ActionStall)
 	// allowKey rejects a key that the action would ignore, and reports whether the action uses it.
 	allowKey := func(key string, isSet bool, actions ...Action) bool {
 		isUsed := slices.Contains(actions, f.Action)
@@ -59,7 +59,9 @@ func (v *validator) validateFault(path string, f *Fault) {
 		}
 		return isUsed
 	}
-	lasting := []Action{ActionPause, ActionRestart, ActionDrain, ActionPartition, ActionImpair, ActionSlowDisk, ActionFullDisk}
+	lasting := []Action{
+		ActionPause, ActionRestart, ActionDrain, ActionPartition, ActionImpair, ActionSlowDisk, ActionFullDisk, ActionSlowCPU, ActionStall,
+	}
 	if allowKey("duration", f.Duration.Max != 0, lasting...) {
 		requireRange(v, path+".duration", f.Duration.Min, time.Millisecond, maxDuration)
 	}
@@ -91,6 +93,15 @@ func (v *validator) validateFault(path string, f *Fault) {
 	}
 	if allowKey("step", f.Step != 0, ActionClockStep) {
 		requireRange(v, path+".step", f.Step.Abs(), time.Millisecond, maxDuration)
+	}
+	if allowKey("share", f.Share != 0, ActionSlowCPU) {
+		requireRange(v, path+".share", f.Share, 0.01, 0.99)
+	}
+	if allowKey("stall", f.Stall.Max != 0, ActionStall) {
+		requireRange(v, path+".stall", f.Stall.Min, time.Millisecond, time.Minute)
+	}
+	if allowKey("period", f.Period != 0, ActionStall) {
+		requireRange(v, path+".period", f.Period, f.Stall.Max+time.Millisecond, maxDuration)
 	}
 	requireOptional(v, path+".check", f.Check, "T11", "T12", "T13", "T14", "T15")
 	v.validateFaultSelection(path, f)

@@ -32,12 +32,6 @@ const (
 	randomStream = 1 << 32
 )
 
-// workerCost adds up to the 0.5 ms a second that a viewer of the reference mix costs a real worker. A handshake
-// takes 0.7 ms, as BenchmarkHandshakeBurst in internal/transport measures.
-var workerCost = kernel.CPUCost{
-	Receive: 4 * time.Microsecond, Send: 14 * time.Microsecond, Datagram: 1500 * time.Nanosecond, Handshake: 700 * time.Microsecond,
-}
-
 // node is one server process. The fields of other roles stay zero.
 type node struct {
 	scenario.Node
@@ -45,6 +39,8 @@ type node struct {
 	// wallClockOffset is the sum of the backward clock steps, and forwardStepSum that of the others.
 	wallClockOffset, forwardStepSum time.Duration
 	isDraining                      bool
+	// cpuShare is the share of its CPU time that slow_cpu faults leave the node, or 0 before the first of them.
+	cpuShare float64
 	// diskCopies is keyed by the index of the fault that restores the copy.
 	diskCopies map[int]*kernel.Disk
 
@@ -131,6 +127,7 @@ func (n *node) convertToUnixTime(now timeline.Instant) time.Time {
 
 // startNode starts or restarts the machines of n. Only the disk survives a restart.
 func (c *cluster) startNode(n *node) error {
+	defer c.applyCPUCost(n)
 	switch n.Role {
 	case scenario.RoleFloor:
 		return c.startFloor(n)
@@ -186,12 +183,6 @@ func (c *cluster) startRelay(n *node) {
 			GetParents: func(route link.ClassRoute) []link.NodeID { return c.topology.GetParents(n.ID, route) },
 			ListCores:  func() []link.NodeID { return c.topology.ListCores() },
 		}, host.GetNetwork(), host.GetMesh())
-		if slowdown := c.plan.Scenario.Cluster.RelaySlowdown; slowdown > 0 {
-			host.SetCPUCost(workerCost.Multiply(slowdown))
-			if loss := c.plan.Scenario.Cluster.RelayCPULoss; loss.Share > 0 {
-				c.kernel.Schedule(max(loss.At, c.kernel.GetTime()), func() { host.SetLostCPUShare(loss.Share) })
-			}
-		}
 		host.Start(n.workers[index])
 	}
 }

@@ -23,14 +23,10 @@ type CPUCost struct {
 	Handshake time.Duration
 }
 
-func (c *CPUCost) listDurations() []*time.Duration {
-	return []*time.Duration{&c.Receive, &c.Send, &c.Datagram, &c.Message, &c.Handshake}
-}
-
 // Multiply returns the cost on a CPU that is factor times slower.
-func (c CPUCost) Multiply(factor int) CPUCost {
-	for _, duration := range c.listDurations() {
-		*duration *= time.Duration(factor)
+func (c CPUCost) Multiply(factor float64) CPUCost {
+	for _, duration := range []*time.Duration{&c.Receive, &c.Send, &c.Datagram, &c.Message, &c.Handshake} {
+		*duration = time.Duration(float64(*duration) * factor)
 	}
 	return c
 }
@@ -46,18 +42,15 @@ type cpu struct {
 	waiting []*event
 }
 
-// SetCPUCost makes the host's work take time, during which its events wait.
+// SetCPUCost makes the host's work take time, during which its events wait. A later call changes the speed of the CPU.
 func (h *Host) SetCPUCost(cost CPUCost) {
+	if h.cpu != nil {
+		h.cpu.cost = cost
+		return
+	}
 	h.cpu = &cpu{cost: cost, backlog: admission.NewQueue[*endpoint](h.GetInstant(), cost.Handshake)}
 	h.cpu.busyUntil, h.cpu.handshakesBusyUntil = h.kernel.now, h.kernel.now
 	h.advanceBacklog()
-}
-
-// SetLostCPUShare lengthens all work of a host with a CPUCost, as if another process took share of its CPU.
-func (h *Host) SetLostCPUShare(share float64) {
-	for _, duration := range h.cpu.cost.listDurations() {
-		*duration = time.Duration(float64(*duration) / (1 - share))
-	}
 }
 
 func (h *Host) chargeTime(duration time.Duration) {
