@@ -11,6 +11,7 @@ import (
 )
 
 func TestStudentFindsARelayThatEnrolsAfterAllOthersHaveDied(t *testing.T) {
+	t.Parallel()
 	ctx, cluster, _ := startEmptyClass(t)
 	teacher := joinClass(t, cluster, "north", auth.RoleTeacher, "teacher")
 	requireSuccess(t, teacher.WaitForPhase(ctx, client.PhaseOnStage))

@@ -13,6 +13,7 @@ import (
 )
 
 func TestAuditNamesEachActorAndEndedClassesAreListedByPages(t *testing.T) {
+	t.Parallel()
 	startedAt := time.Now().Add(-time.Second)
 	ctx, cluster, teacher := startClass(t)
 	admin := cluster.GetAdminClient()

@@ -14,6 +14,7 @@ import (
 )
 
 func TestBackupFailsIfItsDirectoryCannotBeSynced(t *testing.T) {
+	t.Parallel()
 	cluster := startIdleCluster(t)
 	source, outputDirectory := cluster.Config.GetNodes(config.RoleFloor)[0], t.TempDir()
 	// The file is already open, so only the sync of its directory uses the old path.

@@ -13,6 +13,7 @@ import (
 )
 
 func TestCapacityUsageAndScrapeTargetsFollowTheCluster(t *testing.T) {
+	t.Parallel()
 	ctx, cluster, _ := startClass(t)
 	joinedAt, admin, gateway := time.Now(), cluster.GetAdminClient(), cluster.Config.GetNodes(config.RoleGateway)[0]
 	joinClass(t, cluster, "north", auth.RoleStudent, "student").waitForAudio(t, teacherAuthor)
@@ -64,6 +65,7 @@ func TestCapacityUsageAndScrapeTargetsFollowTheCluster(t *testing.T) {
 }
 
 func TestCapacityCountsEachClassesViewersAgainstItsOwnEstimate(t *testing.T) {
+	t.Parallel()
 	_, cluster, _ := startEmptyClass(t)
 	requireOutput(t, cluster, "class update "+className+" --expected-viewers 1", className)
 	start := time.Now().Add(20 * time.Minute).Format(time.RFC3339)

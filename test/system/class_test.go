@@ -179,6 +179,7 @@ func startClassOnNodes(t *testing.T, nodes []localcluster.NodeSpec) (context.Con
 }
 
 func TestLesson(t *testing.T) {
+	t.Parallel()
 	ctx, cluster, teacher := startClass(t)
 	speaker := joinClass(t, cluster, "north", auth.RoleStudent, "speaker")
 	viewer := joinClass(t, cluster, "south", auth.RoleStudent, "viewer")
@@ -259,6 +260,7 @@ func TestLesson(t *testing.T) {
 }
 
 func TestClassSurvivesBadInputAndFloorOutage(t *testing.T) {
+	t.Parallel()
 	ctx, cluster, teacher := startClass(t)
 	viewer := joinClass(t, cluster, "north", auth.RoleStudent, "viewer")
 	viewer.waitForAudio(t, teacherAuthor)

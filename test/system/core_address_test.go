@@ -10,6 +10,7 @@ import (
 )
 
 func TestConnectedTeacherLearnsTheNewAddressOfACore(t *testing.T) {
+	t.Parallel()
 	ctx, cluster, teacher := startClass(t)
 	cores := cluster.Config.GetNodes(config.RoleCore)
 	moved := cores[0]
@@ -27,6 +28,7 @@ func TestConnectedTeacherLearnsTheNewAddressOfACore(t *testing.T) {
 }
 
 func TestRestartedRelaysGiveATeacherTheNewAddressesOfAllCores(t *testing.T) {
+	t.Parallel()
 	_, cluster, _ := startClass(t)
 	nodes := append(cluster.Config.GetNodes(config.RoleCore), cluster.Config.GetNodes(config.RoleRelay)...)
 	for _, node := range nodes {
@@ -43,6 +45,7 @@ func TestRestartedRelaysGiveATeacherTheNewAddressesOfAllCores(t *testing.T) {
 }
 
 func TestRelayReachesCoresThatHaveYetToRestartAtTheirNewAddresses(t *testing.T) {
+	t.Parallel()
 	_, cluster, _ := startClass(t)
 	for _, core := range cluster.Config.GetNodes(config.RoleCore) {
 		core.MediaAddress = netip.AddrPortFrom(core.MediaAddress.Addr().Next(), core.MediaAddress.Port())

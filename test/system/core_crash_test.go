@@ -12,6 +12,7 @@ import (
 )
 
 func TestSpeakerIsHeardAfterAllCoresCrashWithoutTheTeacherAndFloorControl(t *testing.T) {
+	t.Parallel()
 	ctx, cluster, teacher := startClass(t)
 	speaker := joinClass(t, cluster, "north", auth.RoleStudent, "speaker")
 	viewer := joinClass(t, cluster, "south", auth.RoleStudent, "viewer")

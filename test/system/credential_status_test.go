@@ -18,6 +18,7 @@ import (
 )
 
 func TestStatusNamesAnExpiredHTTPSCertificate(t *testing.T) {
+	t.Parallel()
 	cluster := startIdleCluster(t)
 	expired := requireValue(auth.NewClientCertificate(time.Now().AddDate(-11, 0, 0)))
 	content := slices.Concat(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: expired.Leaf.Raw}),
@@ -41,6 +42,7 @@ func TestStatusNamesAnExpiredHTTPSCertificate(t *testing.T) {
 }
 
 func TestStatusNamesAGatewayWithoutTheKeysOfTheSignIn(t *testing.T) {
+	t.Parallel()
 	cluster := startIdleCluster(t)
 	provider := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == "/keys" {

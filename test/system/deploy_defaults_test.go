@@ -8,6 +8,7 @@ import (
 )
 
 func TestNoExampleBindsTheDebugPortToEveryAddress(t *testing.T) {
+	t.Parallel()
 	openBinding := regexp.MustCompile(`debug[-_]address.{0,60}(0\.0\.0\.0|\[::\]):\d+`)
 	for _, pattern := range []string{"../../deploy/*", "../../docs/*.md"} {
 		for _, path := range requireValue(filepath.Glob(pattern)) {
@@ -19,6 +20,7 @@ func TestNoExampleBindsTheDebugPortToEveryAddress(t *testing.T) {
 }
 
 func TestEveryUnitCanBindPort443(t *testing.T) {
+	t.Parallel()
 	for _, path := range requireValue(filepath.Glob("../../deploy/*.service")) {
 		for _, setting := range []string{"AmbientCapabilities", "CapabilityBoundingSet"} {
 			if !regexp.MustCompile(`(?m)^` + setting + `=CAP_NET_BIND_SERVICE$`).Match(requireValue(os.ReadFile(path))) {
@@ -30,6 +32,7 @@ func TestEveryUnitCanBindPort443(t *testing.T) {
 
 // Cores and floor nodes pass state to their next process through /dev/shm.
 func TestNoUnitLosesItsSharedMemoryAtARestart(t *testing.T) {
+	t.Parallel()
 	removal := regexp.MustCompile(`(?m)^(DynamicUser|RemoveIPC|TemporaryFileSystem)=.*`)
 	for _, path := range requireValue(filepath.Glob("../../deploy/*.service")) {
 		if match := removal.Find(requireValue(os.ReadFile(path))); match != nil {
@@ -39,6 +42,7 @@ func TestNoUnitLosesItsSharedMemoryAtARestart(t *testing.T) {
 }
 
 func TestPrometheusDiscoversItsTargetsFromSeveralNodes(t *testing.T) {
+	t.Parallel()
 	example, hosts := string(requireValue(os.ReadFile("../../deploy/prometheus.yaml"))), map[string]bool{}
 	for _, match := range regexp.MustCompile(`(?m)^ *- url: https?://(\S+):\d+/scrape-targets$`).FindAllStringSubmatch(example, -1) {
 		hosts[match[1]] = true

@@ -12,6 +12,7 @@ import (
 )
 
 func TestSelftestNamesEachUnreachableMediaPort(t *testing.T) {
+	t.Parallel()
 	_, cluster, _ := startClass(t)
 	relays := cluster.Config.GetNodes(config.RoleRelay)
 	requireOutput(t, cluster, "drain "+relays[0].Name, "has drained and stopped")
@@ -25,6 +26,7 @@ func TestSelftestNamesEachUnreachableMediaPort(t *testing.T) {
 }
 
 func TestReloadRefusesSettingsThatNeedARestart(t *testing.T) {
+	t.Parallel()
 	_, cluster, _ := startClass(t)
 	changed := cluster.Config.Clone()
 	gateways, relays := changed.GetNodes(config.RoleGateway), changed.GetNodes(config.RoleRelay)
@@ -52,6 +54,7 @@ func TestReloadRefusesSettingsThatNeedARestart(t *testing.T) {
 }
 
 func TestCommandsLoseNoAdditionAndWrapNoTimeout(t *testing.T) {
+	t.Parallel()
 	directory := t.TempDir()
 	requireValue(runCommand(t, directory, "init --directory . m1,north,127.0.0.1"))
 	var commands sync.WaitGroup
@@ -74,6 +77,7 @@ func TestCommandsLoseNoAdditionAndWrapNoTimeout(t *testing.T) {
 }
 
 func TestStatusNamesAnIdleRelayThatReachesNoCore(t *testing.T) {
+	t.Parallel()
 	_, cluster, _ := startClass(t)
 	for index, core := range cluster.Config.GetNodes(config.RoleCore) {
 		core.MediaListenAddress = core.MediaAddress

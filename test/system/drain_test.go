@@ -8,6 +8,7 @@ import (
 )
 
 func TestDrainedRelayReportsItsVisits(t *testing.T) {
+	t.Parallel()
 	const attendedSeconds = 4
 	ctx, cluster, _ := startClass(t)
 	viewer := joinClass(t, cluster, "north", auth.RoleStudent, "zuhra")

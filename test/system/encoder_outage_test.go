@@ -19,6 +19,7 @@ import (
 func TestWHIPStreamThatReachesNoCoreHasAProblem(t *testing.T) { checkCutOffEncoder(t, true) }
 
 func TestWHIPStreamThatHasNeverReachedACoreHasOnlyThatProblem(t *testing.T) {
+	t.Parallel()
 	checkCutOffEncoder(t, false)
 }
 

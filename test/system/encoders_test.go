@@ -30,6 +30,7 @@ func createKeyframe(size int) []byte {
 }
 
 func TestWHIPPlaysLargeFramesAndReportsLargerOnes(t *testing.T) {
+	t.Parallel()
 	ctx, cluster, issueToken := startEmptyClass(t)
 	gatewayURL, teacherToken, peer := cluster.GetGatewayURL(""), issueToken(auth.RoleTeacher, "teacher"), newPeer(t)
 	addTrack := func(mimeType string) *webrtc.TrackLocalStaticSample {
@@ -87,6 +88,7 @@ func TestWHIPPlaysLargeFramesAndReportsLargerOnes(t *testing.T) {
 }
 
 func TestWHEPBehindAReverseProxyFollowsRFC9725AndCountsEachViewer(t *testing.T) {
+	t.Parallel()
 	ctx, cluster, issueToken := startEmptyClass(t)
 	forwarder := httputil.NewSingleHostReverseProxy(requireValue(url.Parse(cluster.GetGatewayURL(""))))
 	proxy := httptest.NewServer(http.StripPrefix("/live", http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
@@ -143,6 +145,7 @@ func skipWithoutWHIPMuxer(t *testing.T) {
 
 // -re sends the first half second at once.
 func TestWHIPFromFFmpegKeepsItsInitialBurst(t *testing.T) {
+	t.Parallel()
 	skipWithoutWHIPMuxer(t)
 	ctx, cluster, issueToken := startEmptyClass(t)
 	var playedCount int
@@ -174,6 +177,7 @@ func TestWHIPFromFFmpegKeepsItsInitialBurst(t *testing.T) {
 }
 
 func TestWHIPFromFFmpegWithOrdinarySettings(t *testing.T) {
+	t.Parallel()
 	skipWithoutWHIPMuxer(t)
 	// Still noise has the keyframes of a slide full of text.
 	const slide = "color=gray:size=1920x1080:rate=30,noise=c0s=6:c0f=p,trim=end_frame=1,loop=-1:1,setpts=N/30/TB[out0];"

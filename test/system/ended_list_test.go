@@ -3,6 +3,7 @@ package system
 import "testing"
 
 func TestEndedClassesBeforeAnUnknownIDAreRefused(t *testing.T) {
+	t.Parallel()
 	cluster := startIdleCluster(t)
 	requireOutput(t, cluster, "class create physics", "physics")
 	requireOutput(t, cluster, "class end physics", "")

@@ -246,6 +246,7 @@ func startEmptyClass(t *testing.T) (ctx context.Context, cluster *localcluster.C
 }
 
 func TestWHEPPlaysMediaSpeakersAndBoard(t *testing.T) {
+	t.Parallel()
 	ctx, cluster, issueToken := startEmptyClass(t)
 	url := cluster.GetGatewayURL("") + api.WHEPPath
 	teacher := joinClass(t, cluster, "north", auth.RoleTeacher, "teacher")
@@ -365,6 +366,7 @@ func publishSimulcast(t *testing.T, url, token string) (keyframeRequests *tally)
 }
 
 func TestWHIPPublishesSimulcastThroughLoss(t *testing.T) {
+	t.Parallel()
 	ctx, cluster, issueToken := startEmptyClass(t)
 	started := time.Now()
 	keyframeRequests := publishSimulcast(t, cluster.GetGatewayURL("")+api.WHIPPath, issueToken(auth.RoleTeacher, "teacher"))
@@ -398,6 +400,7 @@ func TestWHIPPublishesSimulcastThroughLoss(t *testing.T) {
 }
 
 func TestWHIPStartsAScheduledClass(t *testing.T) {
+	t.Parallel()
 	ctx, cluster, _ := startEmptyClass(t)
 	admin, schedule := cluster.GetAdminClient(), api.Schedule{ScheduledStart: time.Now().Add(time.Hour)}
 	requireValue(admin.CreateClass(ctx, api.CreateClassRequest{Name: "scheduled", Schedule: schedule}))
@@ -407,6 +410,7 @@ func TestWHIPStartsAScheduledClass(t *testing.T) {
 }
 
 func TestEndpointsRefuseBadRequestsWithoutReplacingTheTeacher(t *testing.T) {
+	t.Parallel()
 	ctx, cluster, issueToken := startEmptyClass(t)
 	teacher := joinClass(t, cluster, "north", auth.RoleTeacher, "teacher")
 	requireSuccess(t, teacher.WaitForPhase(ctx, client.PhaseOnStage))
@@ -452,6 +456,7 @@ func TestEndpointsRefuseBadRequestsWithoutReplacingTheTeacher(t *testing.T) {
 }
 
 func TestWHIPFromFFmpeg(t *testing.T) {
+	t.Parallel()
 	skipWithoutWHIPMuxer(t)
 	ctx, cluster, issueToken := startEmptyClass(t)
 	var counts tally

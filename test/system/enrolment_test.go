@@ -68,6 +68,7 @@ func killNodes(t *testing.T, cluster *localcluster.Cluster, roles ...config.Role
 }
 
 func TestEnrolledNodesCarryAClassRestartWithoutTheControlPlaneAndLeave(t *testing.T) {
+	t.Parallel()
 	ctx, cluster, _ := startEmptyClass(t)
 	lines := strings.Split(requireOutput(t, cluster, "join-token create", "enrols relays until"), "\n")
 	relayToken := filepath.Join(t.TempDir(), "token")
@@ -123,6 +124,7 @@ func TestEnrolledNodesCarryAClassRestartWithoutTheControlPlaneAndLeave(t *testin
 }
 
 func TestWrongExpiredAndRevokedCredentialsAreRefused(t *testing.T) {
+	t.Parallel()
 	ctx, cluster, _ := startEmptyClass(t)
 	expired, _ := createJoinToken(t, cluster, config.RoleRelay, time.Second)
 	forCores, _ := createJoinToken(t, cluster, config.RoleCore, time.Hour)
@@ -152,6 +154,7 @@ func TestWrongExpiredAndRevokedCredentialsAreRefused(t *testing.T) {
 }
 
 func TestMemberRenewsAnOldCertificateAndFollowsAKeyRotation(t *testing.T) {
+	t.Parallel()
 	ctx, cluster, _ := startEmptyClass(t)
 	token, tokenID := createJoinToken(t, cluster, config.RoleRelay, time.Hour)
 	relay := startMember(t, cluster, config.RoleRelay, token)
@@ -185,6 +188,7 @@ func TestMemberRenewsAnOldCertificateAndFollowsAKeyRotation(t *testing.T) {
 }
 
 func TestNodeWithAPortInUseDoesNotEnrol(t *testing.T) {
+	t.Parallel()
 	ctx, cluster, _ := startEmptyClass(t)
 	token, _ := createJoinToken(t, cluster, config.RoleRelay, time.Hour)
 	member := requireValue(cluster.NewMember(localcluster.NodeSpec{Role: config.RoleRelay, Region: "north"}, token))
@@ -201,6 +205,7 @@ func TestNodeWithAPortInUseDoesNotEnrol(t *testing.T) {
 }
 
 func TestStatusReachesAMemberThroughItsOwnGateway(t *testing.T) {
+	t.Parallel()
 	nodes := []localcluster.NodeSpec{{Role: config.RoleGateway, Region: "south"}, {Role: config.RoleGateway, Region: "south"}}
 	for _, role := range []config.Role{config.RoleGateway, config.RoleGateway, config.RoleFloor, config.RoleCore, config.RoleRelay} {
 		nodes = append(nodes, localcluster.NodeSpec{Role: role, Region: "north"})
@@ -220,6 +225,7 @@ func TestStatusReachesAMemberThroughItsOwnGateway(t *testing.T) {
 }
 
 func TestMemberLeavesAndCommandsAnswerWhileTheFirstGatewayIsPaused(t *testing.T) {
+	t.Parallel()
 	cluster, _ := startTwoGatewayCluster(t)
 	token, _ := createJoinToken(t, cluster, config.RoleCore, time.Hour)
 	core := startMember(t, cluster, config.RoleCore, token)

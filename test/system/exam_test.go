@@ -14,6 +14,7 @@ import (
 )
 
 func TestPreparedQuizzesAndANumericProblem(t *testing.T) {
+	t.Parallel()
 	ctx, cluster, teacher := startClass(t)
 	newClient := func(region string, role auth.Role, user class.UserID) *api.Client {
 		token := requireValue(cluster.IssueToken(className, role, user, ""))

@@ -215,6 +215,7 @@ func (c *cappedCluster) recordStudents(classes []api.Class) {
 
 // Run it with -full-classes 40 -timeout 0. That takes 40 GB of disk. Below 100 MiB a class, refusals are allowed and crashes are not.
 func TestFullClassesUnderAMemoryCap(t *testing.T) {
+	t.Parallel()
 	if *fullClassCount == 0 {
 		t.Skip("needs -full-classes")
 	}

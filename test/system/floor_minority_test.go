@@ -17,6 +17,7 @@ import (
 )
 
 func TestWritesResumeAfterARestartWhileAMinorityOfFloorNodesIsDead(t *testing.T) {
+	t.Parallel()
 	ctx, cluster := t.Context(), startDefaultCluster(t)
 	floors := cluster.Config.GetNodeIDs(config.RoleFloor)
 	requireSuccess(t, cluster.KillNode(floors[0]))
@@ -36,6 +37,7 @@ func TestWritesResumeAfterARestartWhileAMinorityOfFloorNodesIsDead(t *testing.T)
 
 // A class has no cores until an hour before its start, so this join fails as one at the start does after an outage of that hour.
 func TestTeacherJoinsAClassWithoutCoresWithoutFloorControl(t *testing.T) {
+	t.Parallel()
 	ctx, cluster := t.Context(), startDefaultCluster(t)
 	schedule := api.Schedule{ScheduledStart: time.Now().Add(48 * time.Hour)}
 	requireValue(cluster.GetAdminClient().CreateClass(ctx, api.CreateClassRequest{Name: className, Schedule: schedule}))
@@ -58,10 +60,12 @@ func joinAfterGatewaysRestart(t *testing.T, whileStopped func(cluster *config.Cl
 }
 
 func TestGatewayThatRestartsWithoutFloorControlAdmitsAStudent(t *testing.T) {
+	t.Parallel()
 	requireSuccess(t, joinAfterGatewaysRestart(t, func(*config.Cluster, *config.Node) {}))
 }
 
 func TestGatewayThatRebootsWithoutFloorControlAdmitsAStudent(t *testing.T) {
+	t.Parallel()
 	knownbug.ExpectFailure(t, "K134", joinAfterGatewaysRestart(t, func(cluster *config.Cluster, gateway *config.Node) {
 		authority := requireValue(cluster.LoadSecrets(gateway)).AuthorityCertificate
 		witness := requireValue(volatile.Open(fmt.Sprintf("classes %x %d", authority, gateway.ID)))

@@ -30,6 +30,7 @@ func startDefaultCluster(tb testing.TB) *localcluster.Cluster {
 }
 
 func TestFutureClassIsPlacedByItsTimeOrItsFirstUse(t *testing.T) {
+	t.Parallel()
 	ctx, cluster := t.Context(), startDefaultCluster(t)
 	admin := cluster.GetAdminClient()
 	for name, delay := range map[string]time.Duration{
@@ -81,6 +82,7 @@ func BenchmarkTimetableImport(b *testing.B) {
 }
 
 func TestPreparedLessonIsRecordedOnlyOnceATeacherHasJoined(t *testing.T) {
+	t.Parallel()
 	ctx, nodes := t.Context(), append(localcluster.GetDefaultNodes(), localcluster.GetRecorderNodes()...)
 	cluster := requireValue(localcluster.Create(localcluster.Options{Directory: t.TempDir(), Binary: binaryPath, Nodes: nodes}))
 	t.Cleanup(func() { requireSuccess(t, cluster.Stop()) })

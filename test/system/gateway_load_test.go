@@ -33,6 +33,7 @@ var (
 )
 
 func TestUploadsUnderAMemoryCap(t *testing.T) {
+	t.Parallel()
 	if *largeUploadCount == 0 {
 		t.Skip("needs -large-uploads")
 	}
@@ -78,6 +79,7 @@ func TestUploadsUnderAMemoryCap(t *testing.T) {
 
 // TestWHEPOnOneCore needs taskset, and a machine with a few more cores for the players.
 func TestWHEPOnOneCore(t *testing.T) {
+	t.Parallel()
 	if *whepViewerCount == 0 {
 		t.Skip("needs -whep-viewers")
 	}

@@ -51,6 +51,7 @@ func getGatewayStatus(t *testing.T, cluster *localcluster.Cluster, gateway *conf
 }
 
 func TestEnrolledNodeFollowsARollbackOfAGatewaysAddress(t *testing.T) {
+	t.Parallel()
 	cluster, moved := startTwoGatewayCluster(t)
 	other := cluster.Config.GetNodes(config.RoleGateway)[0]
 	previousFile, previousExport := requireValue(os.ReadFile(cluster.ConfigPath)), exportNode(t, cluster, moved)
@@ -80,6 +81,7 @@ func TestEnrolledNodeFollowsARollbackOfAGatewaysAddress(t *testing.T) {
 }
 
 func TestGatewayDropsAGatewayThatWasDeletedWhileItWasDown(t *testing.T) {
+	t.Parallel()
 	cluster, outdated := startTwoGatewayCluster(t)
 	requireOutput(t, cluster, "add added,north,127.0.0.1 --roles gateway", "gateway-3")
 	deletedID, current := requireValue(cluster.AdoptAddedNodes())[0], requireValue(os.ReadFile(cluster.ConfigPath))
@@ -100,6 +102,7 @@ func TestGatewayDropsAGatewayThatWasDeletedWhileItWasDown(t *testing.T) {
 }
 
 func TestStatusAcceptsAGatewaysOwnAddressForAnotherGateway(t *testing.T) {
+	t.Parallel()
 	cluster, gateway := startTwoGatewayCluster(t)
 	configPath, address := exportNode(t, cluster, gateway), cluster.Config.GetNodes(config.RoleGateway)[0].ControlAddress
 	// The IPv4-mapped address reaches the same listener.
@@ -109,6 +112,7 @@ func TestStatusAcceptsAGatewaysOwnAddressForAnotherGateway(t *testing.T) {
 }
 
 func TestNewGatewayMayHaveAUsedNodeID(t *testing.T) {
+	t.Parallel()
 	for name, createGateway := range map[string]func(*testing.T, *localcluster.Cluster) link.NodeID{
 		"changed role": func(t *testing.T, cluster *localcluster.Cluster) link.NodeID {
 			edited := cluster.Config.Clone()

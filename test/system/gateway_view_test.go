@@ -13,6 +13,7 @@ import (
 )
 
 func TestCommandsPreferAGatewayThatIsNotCutOff(t *testing.T) {
+	t.Parallel()
 	directory := t.TempDir()
 	requireValue(runCommand(t, directory, "init m1,north,127.0.0.1 m2,south,127.0.0.2"))
 	path := filepath.Join(directory, config.FileName)

@@ -14,6 +14,7 @@ import (
 )
 
 func TestLongestUserIDsAndNamesComeBackUnchanged(t *testing.T) {
+	t.Parallel()
 	ctx, cluster, _ := startEmptyClass(t)
 	getPerson := func(index int) client.Hand {
 		// The IDs differ only in their last byte.

@@ -23,6 +23,7 @@ func recordInstaller(t *testing.T, exportDirectory string) (commands [][]string)
 }
 
 func TestInstallerReplacesEachFileDurably(t *testing.T) {
+	t.Parallel()
 	directory := t.TempDir()
 	requireValue(runCommand(t, directory, "init m1,north,127.0.9.1 m2,south,127.0.9.2 m3,east,127.0.9.3"))
 	requireValue(runCommand(t, directory, "export m1 exported"))
@@ -45,6 +46,7 @@ func TestInstallerReplacesEachFileDurably(t *testing.T) {
 }
 
 func TestInstallerRemovesTheSecretsThatTheExportLacks(t *testing.T) {
+	t.Parallel()
 	for _, isClusterDirectory := range []bool{false, true} {
 		directory := t.TempDir()
 		installedDirectory, exportDirectory := filepath.Join(directory, "secrets"), filepath.Join(directory, "export")

@@ -12,6 +12,7 @@ import (
 
 // The inner test expects errors about the files in its own directory, which it does not get if the commands read others.
 func TestTestsIgnoreTheOperatorsEnvironment(t *testing.T) {
+	t.Parallel()
 	path := filepath.Join(t.TempDir(), config.FileName)
 	requireSuccess(t, os.WriteFile(path, []byte("the operator's file"), 0o600))
 	command := exec.CommandContext(t.Context(), os.Args[0], "-test.run", "^TestBadCommandsGiveClearErrors$", "-test.v")

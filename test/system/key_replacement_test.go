@@ -12,6 +12,7 @@ import (
 
 // No node can tell a forged ticket from the first student's.
 func TestReplacingTheTicketKeyEndsEveryAdmissionOfTheOldOne(t *testing.T) {
+	t.Parallel()
 	ctx, cluster, issueToken := startEmptyClass(t)
 	revoked := joinClass(t, cluster, "north", auth.RoleStudent, "revoked")
 	requireSuccess(t, revoked.WaitForPhase(ctx, client.PhaseAudience))

@@ -99,6 +99,7 @@ func runCommand(t *testing.T, directory, arguments string) (string, error) {
 }
 
 func TestBadCommandsGiveClearErrors(t *testing.T) {
+	t.Parallel()
 	directory := t.TempDir()
 	table := regexp.MustCompile(`(?s)gateway-1 +127.0.0.1:7002 +http://127.0.0.1:7000 +127.0.0.1:7001\n.*relay-2`)
 	if output, err := runCommand(t, directory, "init a,north,127.0.0.1 b,south,127.0.0.2"); err != nil || !table.MatchString(output) {
@@ -153,6 +154,7 @@ func countRunningNodes(configPath string) (count int) {
 }
 
 func TestDevRunsDemoClassAndStopsOnInterrupt(t *testing.T) {
+	t.Parallel()
 	command, links, cluster := startDev(t)
 	directory := filepath.Dir(links.Config)
 	token := requireValue(runCommand(t, directory, "token --class demo --user u1"))
@@ -187,6 +189,7 @@ func TestDevRunsDemoClassAndStopsOnInterrupt(t *testing.T) {
 }
 
 func TestKilledDevLeavesNoOrphan(t *testing.T) {
+	t.Parallel()
 	command, links, _ := startDev(t)
 	requireSuccess(t, command.Process.Kill())
 	if command.Wait() == nil {
@@ -196,6 +199,7 @@ func TestKilledDevLeavesNoOrphan(t *testing.T) {
 }
 
 func TestDevReportsPortInUse(t *testing.T) {
+	t.Parallel()
 	listener := requireValue(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
 	output, err := runCommand(t, t.TempDir(), "dev --port "+strconv.Itoa(listener.Addr().(*net.TCPAddr).Port))

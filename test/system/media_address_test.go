@@ -10,6 +10,7 @@ import (
 )
 
 func TestReloadedNodesServeAtTheirOldAndNewMediaAddresses(t *testing.T) {
+	t.Parallel()
 	ctx, cluster, _ := startClass(t)
 	nodes := append(cluster.Config.GetNodes(config.RoleCore), cluster.Config.GetNodes(config.RoleRelay)...)
 	for _, node := range nodes {
@@ -41,6 +42,7 @@ func TestReloadedNodesServeAtTheirOldAndNewMediaAddresses(t *testing.T) {
 }
 
 func TestRelayStartsWithASecondMediaAddress(t *testing.T) {
+	t.Parallel()
 	_, cluster, _ := startClass(t)
 	relay := cluster.Config.GetNodes(config.RoleRelay)[0]
 	relay.SecondMediaAddress = netip.AddrPortFrom(relay.MediaAddress.Addr().Next(), relay.MediaAddress.Port())

@@ -10,6 +10,7 @@ import (
 )
 
 func TestOrdinaryClassNamesWorkAndSimilarOnesAreRefused(t *testing.T) {
+	t.Parallel()
 	ctx, cluster, _ := startEmptyClass(t)
 	admin := cluster.GetAdminClient()
 	for _, name := range []string{"Maths (Grade 12)", "O‘zbek tili", "Физика, 11-й класс №2", "C++ & C#: 100%?"} {

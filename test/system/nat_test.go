@@ -9,6 +9,7 @@ import (
 )
 
 func TestWHIPAndWHEPNeedNoPublicMediaAddress(t *testing.T) {
+	t.Parallel()
 	_, cluster, issueToken := startEmptyClass(t)
 	for index, node := range cluster.Config.Nodes {
 		if address := node.MediaAddress; address.IsValid() {

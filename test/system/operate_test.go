@@ -72,6 +72,7 @@ func requireGatewayError(t *testing.T, err error, expectedCode string) {
 }
 
 func TestOperatorInspectsDrainsAndBans(t *testing.T) {
+	t.Parallel()
 	ctx, cluster, teacher := startClass(t)
 	viewer := joinClass(t, cluster, "north", auth.RoleStudent, "zuhra")
 	viewer.waitForAudio(t, teacherAuthor)
@@ -149,6 +150,7 @@ func TestOperatorInspectsDrainsAndBans(t *testing.T) {
 // Only a ticket that was renewed in the stream can reach the added relay: by then the token has expired,
 // both keys of the join are retired, and the gateways and the relays of the join are down.
 func TestStudentReconnectsAfterTokenExpiryAndKeyRotationToAnAddedMachine(t *testing.T) {
+	t.Parallel()
 	// With four relays and the added one, every renewal lists them all.
 	nodes := localcluster.GetDefaultNodes()
 	ctx, cluster, teacher := startClassOnNodes(t, nodes[:len(nodes)-2])
@@ -216,6 +218,7 @@ func readServedFingerprint(t *testing.T, gateway *config.Node) auth.Fingerprint 
 }
 
 func TestClassRunsOverIPv6AndHTTPSWhoseCertificateIsReloaded(t *testing.T) {
+	t.Parallel()
 	listener, err := net.Listen("tcp6", "[::1]:0")
 	if err != nil {
 		t.Skip("this machine has no IPv6 loopback address")
@@ -249,6 +252,7 @@ func TestClassRunsOverIPv6AndHTTPSWhoseCertificateIsReloaded(t *testing.T) {
 }
 
 func TestAlertRulesNameExistingMetrics(t *testing.T) {
+	t.Parallel()
 	_, cluster, _ := startClass(t)
 	requireOutput(t, cluster, "drain "+cluster.Config.GetNodes(config.RoleRelay)[1].Name, "has drained and stopped")
 	var exported string

@@ -10,6 +10,7 @@ import (
 )
 
 func TestLongestQuestionAndReplyReachOnlyTheirReaders(t *testing.T) {
+	t.Parallel()
 	ctx, cluster, teacher := startClass(t)
 	user, text := client.UserID(strings.Repeat("u", class.MaxUserIDSize)), strings.Repeat("क", class.MaxQuestionSize/3)
 	token := requireValue(cluster.IssueToken(className, auth.RoleStudent, user, ""))

@@ -14,6 +14,7 @@ import (
 )
 
 func TestQuizQuestionAndAttendance(t *testing.T) {
+	t.Parallel()
 	ctx, cluster, teacher := startClass(t)
 	joinedAt := time.Now()
 	moderator := joinClass(t, cluster, "north", auth.RoleModerator, "moderator")

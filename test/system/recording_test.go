@@ -363,6 +363,7 @@ func TestRecordersThatReturnAfterTheEndGetAllEventsAndAudio(t *testing.T) {
 }
 
 func TestCreationFailsIfTheClassWouldNotBeRecorded(t *testing.T) {
+	t.Parallel()
 	request := api.CreateClassRequest{Name: className, Schedule: api.Schedule{IsRecorded: true}}
 	ctx, cluster, _ := startClass(t)
 	_, err := cluster.GetAdminClient().CreateClass(ctx, request)

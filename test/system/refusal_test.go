@@ -44,6 +44,7 @@ func dialWithTicket(t *testing.T, node *config.Node, certificate tls.Certificate
 }
 
 func TestBadCredentialsAreRefusedWhileTheClassCarriesOn(t *testing.T) {
+	t.Parallel()
 	ctx, cluster, _ := startClass(t)
 	viewer := joinClass(t, cluster, "north", auth.RoleStudent, "viewer")
 	viewer.waitForAudio(t, teacherAuthor)

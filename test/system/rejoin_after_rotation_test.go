@@ -9,6 +9,7 @@ import (
 )
 
 func TestStudentRejoinsAfterAKeyRotationAndARestore(t *testing.T) {
+	t.Parallel()
 	ctx, cluster, _ := startClass(t)
 	backupPath := filepath.Join(t.TempDir(), "backup")
 	student := joinClass(t, cluster, "south", auth.RoleStudent, "student")

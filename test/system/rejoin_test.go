@@ -21,6 +21,7 @@ import (
 )
 
 func TestDismissalGivesTheRejoinATicketOfTheNewLogEpoch(t *testing.T) {
+	t.Parallel()
 	// Each restored replica can draw a log epoch, so only a group of one replica enters exactly one.
 	isFloor := func(node localcluster.NodeSpec) bool { return node.Role == config.RoleFloor }
 	nodes := slices.DeleteFunc(localcluster.GetDefaultNodes(), isFloor)

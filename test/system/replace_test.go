@@ -15,6 +15,7 @@ import (
 )
 
 func TestReplacedReplicaGetsAFreeDebugPort(t *testing.T) {
+	t.Parallel()
 	directory := t.TempDir()
 	path := filepath.Join(directory, config.FileName)
 	requireValue(runCommand(t, directory, "init m1,north,127.0.9.1 m2,south,127.0.9.2 m3,east,127.0.9.3"))
@@ -36,6 +37,7 @@ func TestReplacedReplicaGetsAFreeDebugPort(t *testing.T) {
 }
 
 func TestReplacedReplicaGetsADebugAddressOfItsNewMachine(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct{ debugIP, controlIP, expected string }{
 		{"10.0.0.3", "10.0.0.7", "10.0.0.7"},
 		{"10.0.0.3", "192.0.2.7", "127.0.0.1"},
@@ -58,6 +60,7 @@ func TestReplacedReplicaGetsADebugAddressOfItsNewMachine(t *testing.T) {
 }
 
 func TestOnlyAReplacedReplicaHasAPredecessor(t *testing.T) {
+	t.Parallel()
 	for _, isFlowStyle := range []bool{false, true} {
 		directory := t.TempDir()
 		path := filepath.Join(directory, config.FileName)
@@ -82,6 +85,7 @@ func TestOnlyAReplacedReplicaHasAPredecessor(t *testing.T) {
 }
 
 func TestReplacementAcceptsDocumentMarkers(t *testing.T) {
+	t.Parallel()
 	replaceNode := func(pattern, replacement string) error {
 		directory := t.TempDir()
 		path := filepath.Join(directory, config.FileName)
@@ -113,6 +117,7 @@ func TestReplacementAcceptsDocumentMarkers(t *testing.T) {
 }
 
 func TestSettingsCoverHasPredecessor(t *testing.T) {
+	t.Parallel()
 	plain, flagged := config.Cluster{Nodes: []config.Node{{}}}, config.Cluster{Nodes: []config.Node{{HasPredecessor: true}}}
 	if maps.Equal(plain.GetSettings(config.RoleFloor), flagged.GetSettings(config.RoleFloor)) {
 		t.Error("status cannot tell a cluster file without has_predecessor")

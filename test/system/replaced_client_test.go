@@ -23,6 +23,7 @@ func (d delayedWrites) RoundTrip(request *http.Request) (*http.Response, error) 
 }
 
 func TestReplacedGoClientChangesNothing(t *testing.T) {
+	t.Parallel()
 	ctx, cluster, _ := startClass(t)
 	admin := cluster.GetAdminClient()
 	joinTeacher := func(options client.Options) *client.Client {

@@ -29,6 +29,7 @@ func requireCommandFailure(t *testing.T, cluster *localcluster.Cluster, argument
 }
 
 func TestLastReplicaCanBeBackedUpAfterItsRestart(t *testing.T) {
+	t.Parallel()
 	cluster := startIdleCluster(t)
 	floors := cluster.Config.GetNodes(config.RoleFloor)
 	requireOutput(t, cluster, "class create physics", "physics")
@@ -57,6 +58,7 @@ func TestLastReplicaCanBeBackedUpAfterItsRestart(t *testing.T) {
 }
 
 func TestReplacementRevokesTheOldMachinesCertificate(t *testing.T) {
+	t.Parallel()
 	cluster := startIdleCluster(t)
 	floors := cluster.Config.GetNodes(config.RoleFloor)
 	keyPath := filepath.Join(cluster.Config.SecretsDirectory, "floor-3.pem")
@@ -76,6 +78,7 @@ func TestReplacementRevokesTheOldMachinesCertificate(t *testing.T) {
 }
 
 func TestReplacementEditsAFileWithNoBreakSpaces(t *testing.T) {
+	t.Parallel()
 	directory := t.TempDir()
 	path := filepath.Join(directory, config.FileName)
 	requireValue(runCommand(t, directory, "init m1,north,127.0.9.1 m2,south,127.0.9.2 m3,east,127.0.9.3"))

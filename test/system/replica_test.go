@@ -17,6 +17,7 @@ import (
 )
 
 func TestReplicaCommands(t *testing.T) {
+	t.Parallel()
 	cluster := requireValue(localcluster.Create(localcluster.Options{
 		Directory: t.TempDir(), Binary: binaryPath, Nodes: localcluster.GetDefaultNodes(),
 	}))

@@ -15,6 +15,7 @@ import (
 )
 
 func TestWritesReachTheRightClassOfAReusedName(t *testing.T) {
+	t.Parallel()
 	ctx, cluster, earlier := startClass(t)
 	north, south := *cluster.GetAdminClient(), *cluster.GetAdminClient()
 	north.GatewayURL, south.GatewayURL = cluster.GetGatewayURL("north"), cluster.GetGatewayURL("south")

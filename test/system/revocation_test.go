@@ -53,6 +53,7 @@ func readMemberKeys(t *testing.T, cluster *localcluster.Cluster) [][]byte {
 }
 
 func TestDeletedNodeIsRevokedEverywhereAndAnOutdatedGatewayCannotReadmitIt(t *testing.T) {
+	t.Parallel()
 	cluster, outdatedGateway := startTwoGatewayCluster(t)
 	relay := cluster.Config.GetNodes(config.RoleRelay)[0]
 	waitForOutput(t, cluster, "member list", relay.Name+` .* active`)
@@ -76,6 +77,7 @@ func TestDeletedNodeIsRevokedEverywhereAndAnOutdatedGatewayCannotReadmitIt(t *te
 }
 
 func TestAddedNodesRegisterAndOnlyTheDeletionOfTheirEntryRevokesThem(t *testing.T) {
+	t.Parallel()
 	cluster, _ := startTwoGatewayCluster(t)
 	gateway, previous := &cluster.Config.Nodes[0], requireValue(os.ReadFile(cluster.ConfigPath))
 	reloadGateway := func(content []byte) {
@@ -101,6 +103,7 @@ func TestAddedNodesRegisterAndOnlyTheDeletionOfTheirEntryRevokesThem(t *testing.
 }
 
 func TestCutOffGatewayGivesARevokedCoreNoKey(t *testing.T) {
+	t.Parallel()
 	cluster, cutOffGateway := startTwoGatewayCluster(t)
 	token, _ := createJoinToken(t, cluster, config.RoleCore, time.Hour)
 	core := startMember(t, cluster, config.RoleCore, token)
@@ -128,6 +131,7 @@ func TestCutOffGatewayGivesARevokedCoreNoKey(t *testing.T) {
 }
 
 func TestEnrolledNodeFollowsOnlyTheNewestTicketKeys(t *testing.T) {
+	t.Parallel()
 	cluster, _ := startTwoGatewayCluster(t)
 	token, _ := createJoinToken(t, cluster, config.RoleCore, time.Hour)
 	waitForMember(t, cluster, startMember(t, cluster, config.RoleCore, token))
@@ -155,6 +159,7 @@ func TestEnrolledNodeFollowsOnlyTheNewestTicketKeys(t *testing.T) {
 }
 
 func TestOnlyAGatewaysCertificateCreatesAJoinToken(t *testing.T) {
+	t.Parallel()
 	cluster, secondGateway := startTwoGatewayCluster(t)
 	floorNode := cluster.Config.GetNodes(config.RoleFloor)[0]
 	proposeToken := func(node *config.Node) {

@@ -10,6 +10,7 @@ import (
 )
 
 func TestTeacherDisconnectsFromARevokedCore(t *testing.T) {
+	t.Parallel()
 	_, cluster, teacher := startClass(t)
 	student := joinClass(t, cluster, "north", auth.RoleStudent, "student")
 	student.waitForAudio(t, teacherAuthor)

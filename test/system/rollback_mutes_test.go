@@ -9,6 +9,7 @@ import (
 )
 
 func TestRollbackKeepsTheMuteOfATurnThatItKeeps(t *testing.T) {
+	t.Parallel()
 	ctx, cluster, teacher := startClass(t)
 	speaker := joinClass(t, cluster, "south", auth.RoleStudent, "speaker")
 	requireSuccess(t, teacher.InviteStudent(ctx, "speaker"))

@@ -54,6 +54,7 @@ func restoreFloorNodes(ctx context.Context, t *testing.T, cluster *localcluster.
 }
 
 func TestOpenClientsFollowTwoRestoresOfOneBackup(t *testing.T) {
+	t.Parallel()
 	ctx, cluster, teacher := startClass(t)
 	admin, backupPath := cluster.GetAdminClient(), filepath.Join(t.TempDir(), "backup")
 	student := joinClass(t, cluster, "south", auth.RoleStudent, "student")
@@ -90,6 +91,7 @@ func TestOpenClientsFollowTwoRestoresOfOneBackup(t *testing.T) {
 }
 
 func TestRejoinInterruptsRequestsAndOutranksNoLaterSession(t *testing.T) {
+	t.Parallel()
 	ctx, cluster, _ := startClass(t)
 	backupPath := filepath.Join(t.TempDir(), "backup")
 	student := joinClass(t, cluster, "south", auth.RoleStudent, "student")
@@ -111,6 +113,7 @@ func TestRejoinInterruptsRequestsAndOutranksNoLaterSession(t *testing.T) {
 }
 
 func TestStudentWhoseTokenHasExpiredRejoinsAfterARestore(t *testing.T) {
+	t.Parallel()
 	ctx, cluster, _ := startClass(t)
 	backupPath := filepath.Join(t.TempDir(), "backup")
 	// Gateways accept a token for 30 s after its expiry.

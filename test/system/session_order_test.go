@@ -41,6 +41,7 @@ func waitForSessionClocks(t *testing.T, cluster *localcluster.Cluster, session u
 }
 
 func TestSessionNumbersGrowAfterEveryGatewayLosesItsDiskWithoutAQuorum(t *testing.T) {
+	t.Parallel()
 	ctx, cluster, _ := startClass(t)
 	requireSuccess(t, attemptJoin(t, cluster, auth.RoleStudent))
 	killFloorNodes(t, cluster)

@@ -10,6 +10,7 @@ import (
 )
 
 func TestTeacherEndsTheClassAfterTheJoinTokenHasExpired(t *testing.T) {
+	t.Parallel()
 	ctx, cluster, _ := startClass(t)
 	// Gateways allow 30 s of clock skew, so the token is valid for 4 s.
 	claims := auth.Claims{Class: className, Role: auth.RoleTeacher, User: "zuhra", Expiry: time.Now().Add(-26 * time.Second)}

@@ -18,6 +18,7 @@ import (
 )
 
 func TestSignInsTokenForAnotherServiceIsNoAdmin(t *testing.T) {
+	t.Parallel()
 	cluster := requireValue(localcluster.Create(localcluster.Options{
 		Directory: t.TempDir(), Binary: binaryPath,
 		RewriteConfig: func(_ link.NodeID, nodeConfig *config.Cluster) error {

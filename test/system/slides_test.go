@@ -39,6 +39,7 @@ func (p *person) waitForSlide(t *testing.T, page uint16, file []byte, strokeCoun
 }
 
 func TestSlidesReachStudentsAndSurviveInABackup(t *testing.T) {
+	t.Parallel()
 	ctx, cluster, teacher := startClass(t)
 	student := joinClass(t, cluster, "south", auth.RoleStudent, "student")
 	first, second := newSlideFile(1), newSlideFile(2)
@@ -93,6 +94,7 @@ func (r *screenRecord) recordFrame(frame *client.Frame, display bool) {
 }
 
 func TestStillScreenReachesEachGoClientOnce(t *testing.T) {
+	t.Parallel()
 	ctx, cluster, replaced := startClass(t)
 	replaced.Close()
 	teacher := joinClass(t, cluster, "north", auth.RoleTeacher, "teacher")

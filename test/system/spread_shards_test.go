@@ -13,6 +13,7 @@ import (
 )
 
 func TestInitSpreadsShardsOverFloorNodesAndRegions(t *testing.T) {
+	t.Parallel()
 	var machines strings.Builder
 	for index := range 13 {
 		fmt.Fprintf(&machines, " m%d,region-%d,127.0.0.%d", index, index%3, index+1)
@@ -44,6 +45,7 @@ func TestInitSpreadsShardsOverFloorNodesAndRegions(t *testing.T) {
 }
 
 func TestEveryShardServesWithMoreFloorNodesThanReplicas(t *testing.T) {
+	t.Parallel()
 	nodes := localcluster.GetDefaultNodes()
 	for range 5 {
 		nodes = append(nodes, localcluster.NodeSpec{Role: config.RoleFloor, Region: "south"})

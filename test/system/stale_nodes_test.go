@@ -10,6 +10,7 @@ import (
 )
 
 func TestStatusNamesTheNodesThatDifferFromTheClusterDirectory(t *testing.T) {
+	t.Parallel()
 	cluster := startIdleCluster(t)
 	requireOutput(t, cluster, "key add token", "")
 	requireCommandFailure(t, cluster, "status", "gateway-1 has token keys")
@@ -29,6 +30,7 @@ func TestStatusNamesTheNodesThatDifferFromTheClusterDirectory(t *testing.T) {
 }
 
 func TestStatusNamesAGatewayWithAnOutdatedSecretOrWithoutItsCache(t *testing.T) {
+	t.Parallel()
 	cluster, gateway := startTwoGatewayCluster(t)
 	writeSecret := func(name string, content []byte) {
 		requireSuccess(t, os.WriteFile(filepath.Join(cluster.Config.SecretsDirectory, name), content, 0o600))

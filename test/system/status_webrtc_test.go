@@ -32,6 +32,7 @@ func checkStatusWithWrongWebRTCAddress(t *testing.T, cluster *localcluster.Clust
 }
 
 func TestStatusNamesAnUnreachableWebRTCAddress(t *testing.T) {
+	t.Parallel()
 	cluster := startIdleCluster(t)
 	gateway := cluster.Config.GetNodes(config.RoleGateway)[0]
 	requireSuccess(t, checkStatusWithWrongWebRTCAddress(t, cluster, gateway.WebRTCAddress.Addr().Next()))

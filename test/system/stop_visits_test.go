@@ -10,6 +10,7 @@ import (
 )
 
 func TestStoppedGatewayReportsItsOpenVisits(t *testing.T) {
+	t.Parallel()
 	const attendedSeconds = 3
 	ctx, cluster, issueToken := startEmptyClass(t)
 	url := cluster.GetGatewayURL("")

@@ -33,6 +33,7 @@ func (b udpBlocker) RoundTrip(request *http.Request) (*http.Response, error) {
 }
 
 func TestStudentWatchesAndSpeaksWithoutUDP(t *testing.T) {
+	t.Parallel()
 	ctx, cluster, teacher := startClass(t)
 	student := joinClassWithClient(t, cluster, "north", auth.RoleStudent, "student", &http.Client{Transport: udpBlocker{t}})
 	student.waitForAudio(t, teacherAuthor)

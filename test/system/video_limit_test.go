@@ -9,6 +9,7 @@ import (
 )
 
 func TestTicketCarriesTheClassesVideoLimit(t *testing.T) {
+	t.Parallel()
 	ctx, cluster, _ := startEmptyClass(t)
 	admin, sealer := cluster.GetAdminClient(), requireValue(cluster.Config.LoadSharedKeys()).Tickets
 	requireOutput(t, cluster, "class create limited --max-video-layer 1", "limited")

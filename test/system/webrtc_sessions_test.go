@@ -15,6 +15,7 @@ import (
 )
 
 func TestWHIPOutlivesAnOfferWithoutMediaAndItsGateway(t *testing.T) {
+	t.Parallel()
 	ctx, cluster, issueToken := startEmptyClass(t)
 	url, token := cluster.GetGatewayURL("")+api.WHIPPath, issueToken(auth.RoleTeacher, "teacher")
 	publishSimulcast(t, url, token)
@@ -47,6 +48,7 @@ func TestWHIPOutlivesAnOfferWithoutMediaAndItsGateway(t *testing.T) {
 }
 
 func TestNewerClientReplacesAStudentsWHEPSession(t *testing.T) {
+	t.Parallel()
 	ctx, cluster, issueToken := startEmptyClass(t)
 	token := issueToken(auth.RoleStudent, "student")
 	oldest := requireValue(client.Join(ctx, cluster.GetGatewayURL(""), token, client.Options{}))

@@ -18,6 +18,7 @@ import (
 )
 
 func TestStolenGatewayCannotWithholdItsRevocationFromARelay(t *testing.T) {
+	t.Parallel()
 	// These are membershipPort and syncReply of package node.
 	const membershipPort = 252
 	type syncMessage struct {
