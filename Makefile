@@ -5,7 +5,7 @@ VERSION ?= $(shell git describe --always --dirty 2>/dev/null || echo unknown)
 export CGO_ENABLED := 0
 # The profile saves a relay 2% (journal/decisions/relay-hot-path.md). Tests build without it, to compile each package once.
 PGO = cmd/classroom/cpu.pgo
-test test-swarm test-browser check-promises: PGO = off
+test test-swarm test-browser test-realtime check-promises: PGO = off
 GO_BUILD = go build -pgo=$(PGO) -ldflags "-X zuhra.academy/classroom/internal/node.version=$(VERSION)"
 # `make lint` runs vet.
 GO_TEST = go test -vet=off
@@ -15,18 +15,21 @@ GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT ?= $(CURDIR)/.tools/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangci-lint
 
 # These packages run whole classes, on real processes and in virtual time. Under the race detector they would miss
-# real-time deadlines or take minutes, so they run without it, and one at a time.
-SYSTEM_PACKAGES := ./test/system ./cmd/classroom-bench ./internal/harness/load/...
+# real-time deadlines or take minutes, so they run without it.
+LOAD_PACKAGES := ./cmd/classroom-bench ./internal/harness/load/...
+SYSTEM_PACKAGES := ./test/system $(LOAD_PACKAGES)
 SIMULATION_PACKAGES := ./internal/harness/classtest ./internal/harness/sim
 UNIT_PACKAGES = $(filter-out $(shell go list $(SYSTEM_PACKAGES) $(SIMULATION_PACKAGES)),$(shell go list ./...))
 # The race detector makes a test about eight times as slow, so it runs only on packages that use goroutines or locks.
 CONCURRENCY_PATTERN := '^\s*go \w|\.Go\b|"sync|httptest|synctest'
 RACE_PACKAGES = $(filter $(UNIT_PACKAGES),$(shell go list $(sort $(dir \
 	$(shell grep -rlE --include='*.go' $(CONCURRENCY_PATTERN) ./client ./internal ./promises ./web/*.go)))))
+# A system test's cluster keeps most of a CPU busy, and the browser tests run beside them.
+SYSTEM_TEST_COUNT = $(shell echo $$(($$(nproc) / 4 + 1)))
 # This package runs both ways, because -short skips its simulations.
 REPLICA_PACKAGE := ./internal/floor/replica
 
-.PHONY: build install dist dist-files run test test-unit test-system test-simulations test-swarm test-browser test-faults test-memory test-limits test-alerts check-promises bench bench-dense bench-clean bench-surges bench-floor bench-peers update-pgo lint clean
+.PHONY: build install dist dist-files run test test-unit test-system test-simulations test-swarm test-browser test-faults test-memory test-realtime test-alerts check-promises bench bench-dense bench-clean bench-surges bench-floor bench-peers update-pgo lint clean
 
 build: web-build
 	$(GO_BUILD) -o bin/ ./cmd/classroom ./cmd/classroom-bench
@@ -57,17 +60,18 @@ test-system test-browser test-faults: | test-unit test-simulations test-swarm
 endif
 
 # web-build rewrites the files that these targets embed, so it has to finish first.
-test-unit test-system test-simulations test-faults test-memory test-limits web-lint: web-build
+test-unit test-system test-simulations test-faults test-memory web-lint: web-build
 
 test-unit:
 	$(GO_TEST) $(filter-out $(RACE_PACKAGES),$(UNIT_PACKAGES)) $(REPLICA_PACKAGE)
 	CGO_ENABLED=1 $(GO_TEST) -race -short $(RACE_PACKAGES)
 
 test-system:
-	$(GO_TEST) -p 1 -timeout 40m $(SYSTEM_PACKAGES)
+	$(GO_TEST) -parallel $(SYSTEM_TEST_COUNT) -timeout 40m ./test/system
+	$(GO_TEST) -p 1 -timeout 40m $(LOAD_PACKAGES)
 
 test-simulations:
-	nice $(GO_TEST) -p 1 -timeout 30m $(SIMULATION_PACKAGES)
+	nice $(GO_TEST) -timeout 60m $(SIMULATION_PACKAGES)
 
 # About one CPU-minute. Pass flags as in `make test-swarm ARGS="--seed 1000 --seeds 5000"`.
 test-swarm: build
@@ -80,14 +84,18 @@ test-browser: build
 test-faults:
 	$(GO_TEST) -tags faults -run '^TestFault' -parallel 8 -timeout 15m ./test/system ./internal/bridge $(ARGS)
 
-# A full class in floor nodes of 1 GiB. It takes five minutes, but little CPU time.
+# A full class in floor nodes of 1 GiB, and large uploads to a gateway of 1 GiB. It takes five minutes, but little CPU time.
 test-memory:
-	$(GO_TEST) ./test/system -run FullClassesUnderAMemoryCap -timeout 30m -full-classes 1 -floor-memory-mib 1024 $(ARGS)
+	$(GO_TEST) ./test/system -run UnderAMemoryCap -timeout 30m -full-classes 1 -floor-memory-mib 1024 -large-uploads 4 $(ARGS)
 
-# Large uploads, WHEP on one core, and ffmpeg as an encoder. Needs 8 idle CPUs, taskset and ffmpeg 8.
-test-limits:
-	$(GO_TEST) ./test/system -run 'UploadsUnderAMemoryCap|OnOneCore|FromFFmpeg' -timeout 15m \
-		-large-uploads 4 -whep-viewers 20 -whip-ffmpeg $(ARGS)
+# The tests with limits in real time: lossless speech, echo, deadlines, WHEP on one core, and ffmpeg as an encoder.
+# Needs 12 CPUs that nothing else uses, taskset and ffmpeg 8. Confine it as in `taskset -c 0-15 make test-realtime`.
+REALTIME_TESTS := Record|FFmpeg|OnOneCore|OperatorInspects|SessionNumbersGrow|WithoutFloorControl
+test-realtime: build
+	$(GO_TEST) -c -o bin/system.test ./test/system
+	$(GO_BUILD) -o bin/ ./test/realtime
+	bin/realtime sh -c '(cd test/system && ../../bin/system.test -test.run "$(REALTIME_TESTS)" -test.parallel 4 -whep-viewers 20); \
+		status=$$?; $(MAKE) web-test WEB_TESTS="echo.test.ts lesson.test.ts long-replay.test.ts replay.test.ts" && exit $$status'
 
 # Needs promtool, from Prometheus.
 test-alerts:

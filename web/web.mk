@@ -16,9 +16,9 @@ web-lint: web/node_modules/.package-lock.json $(GOLANGCI_LINT)
 	GOOS=wasip1 GOARCH=wasm go vet ./cmd/classroom-wasm
 	GOOS=wasip1 GOARCH=wasm $(GOLANGCI_LINT) run ./cmd/classroom-wasm
 
-# Needs $(BINARY), built after web-build.
+# Needs $(BINARY), built after web-build. Select files as in `make test-browser WEB_TESTS=quiz.test.ts`.
 web-test: web/node_modules/.package-lock.json
-	cd web && CLASSROOM_BINARY="$(abspath $(BINARY))" npm test --silent
+	cd web && CLASSROOM_BINARY="$(abspath $(BINARY))" npm test --silent -- $(WEB_TESTS)
 
 # Measures what real pages play. Name parts as in `make bench-browser ARGS="loss40 join"` (web/test/benchmark.ts lists them).
 bench-browser: build

@@ -30,6 +30,7 @@ func TestDormantClassThatBecomesDueWithoutAQuorumAdmitsAndRecordsItsTeacher(t *t
 	time.Sleep(time.Until(dueAt))
 
 	c := startRecordedTeacher(t, cluster)
+	c.viewer = student
 	// The start takes effect at once, and is acknowledged when the quorum returns.
 	startResult := make(chan error, 1)
 	go func() { startResult <- c.teacher.StartClass(t.Context()) }()

@@ -2,7 +2,6 @@ package system
 
 import (
 	"bytes"
-	"flag"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -135,18 +134,10 @@ func TestWHEPBehindAReverseProxyFollowsRFC9725AndCountsEachViewer(t *testing.T) 
 	}
 }
 
-var hasWHIPMuxer = flag.Bool("whip-ffmpeg", false, "run the test that needs ffmpeg 8 on the PATH")
-
-func skipWithoutWHIPMuxer(t *testing.T) {
-	if !*hasWHIPMuxer {
-		t.Skip("needs -whip-ffmpeg")
-	}
-}
-
 // -re sends the first half second at once.
 func TestWHIPFromFFmpegKeepsItsInitialBurst(t *testing.T) {
 	t.Parallel()
-	skipWithoutWHIPMuxer(t)
+	skipUnlessRealtime(t)
 	ctx, cluster, issueToken := startEmptyClass(t)
 	var playedCount int
 	student := requireValue(client.Join(ctx, cluster.GetGatewayURL(""), issueToken(auth.RoleStudent, "student"), client.Options{
@@ -156,29 +147,23 @@ func TestWHIPFromFFmpegKeepsItsInitialBurst(t *testing.T) {
 	arguments := strings.Fields("-loglevel warning -re -f lavfi -t 14 -i testsrc=size=320x180:rate=15[out0];anoisesrc=r=48000[out1] " +
 		"-c:v libx264 -tune zerolatency -pix_fmt yuv420p -g 30 -c:a libopus -ac 2 -f whip")
 	arguments = append(arguments, "-authorization", issueToken(auth.RoleTeacher, "teacher"), cluster.GetGatewayURL("")+api.WHIPPath)
-	stalls, startedAt := startStallMonitor(t), client.ReadClock()
 	if output, err := exec.CommandContext(ctx, "ffmpeg", arguments...).CombinedOutput(); err != nil {
 		t.Fatalf("ffmpeg: %v\n%s", err, output)
 	}
 	// The student plays the last frames after ffmpeg has ended.
-	sleepExcludingStalls(2 * time.Second)
+	time.Sleep(2 * time.Second)
 	student.Close()
 	<-student.Done()
 	// The end of a session discards the frames in flight.
-	// The student omits the frames that a stall has made late, and catches up within a second.
-	expected := 14*50 - 12
-	for _, s := range stalls.listStalls(startedAt, client.ReadClock(), 150*time.Millisecond) {
-		expected -= int((s.end.Sub(s.start) + time.Second) / client.AudioFrameDuration)
-	}
-	if playedCount < max(expected, 1) {
-		t.Errorf("%d audio frames were played, expected at least %d", playedCount, max(expected, 1))
+	if expected := 14*50 - 12; playedCount < expected {
+		t.Errorf("%d audio frames were played, expected at least %d", playedCount, expected)
 	}
 	t.Logf("%d audio frames were played", playedCount)
 }
 
 func TestWHIPFromFFmpegWithOrdinarySettings(t *testing.T) {
 	t.Parallel()
-	skipWithoutWHIPMuxer(t)
+	skipUnlessRealtime(t)
 	// Still noise has the keyframes of a slide full of text.
 	const slide = "color=gray:size=1920x1080:rate=30,noise=c0s=6:c0f=p,trim=end_frame=1,loop=-1:1,setpts=N/30/TB[out0];"
 	for _, options := range []string{

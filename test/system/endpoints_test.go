@@ -457,7 +457,7 @@ func TestEndpointsRefuseBadRequestsWithoutReplacingTheTeacher(t *testing.T) {
 
 func TestWHIPFromFFmpeg(t *testing.T) {
 	t.Parallel()
-	skipWithoutWHIPMuxer(t)
+	skipUnlessRealtime(t)
 	ctx, cluster, issueToken := startEmptyClass(t)
 	var counts tally
 	// The source starts a tone at each keyframe. These belong to the callbacks until the client is done.

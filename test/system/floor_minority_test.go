@@ -3,7 +3,6 @@ package system
 import (
 	"context"
 	"fmt"
-	"net"
 	"testing"
 	"time"
 
@@ -79,12 +78,12 @@ func killFloorNodes(t *testing.T, cluster *localcluster.Cluster) {
 	}
 }
 
-// attemptJoin repeats a join for up to 5 s from when the gateway's process listens, and returns its last error.
+// attemptJoin repeats a join for up to 5 s, and returns its last error. Only in real time does that include the start of the
+// gateway's process, which takes seconds on a busy machine.
 func attemptJoin(t *testing.T, cluster *localcluster.Cluster, role auth.Role) (err error) {
-	waitUntil(t, "the gateway listens", func() bool {
-		connection, err := net.Dial("tcp", cluster.Config.GetNodes(config.RoleGateway)[0].HTTPAddress.String())
-		return err == nil && connection.Close() == nil
-	})
+	if !isRealtime {
+		waitUntil(t, "the gateway listens", func() bool { return probeTCP(cluster.Config.GetNodes(config.RoleGateway)[0].HTTPAddress) == nil })
+	}
 	token := requireValue(cluster.IssueToken(className, role, "joiner", ""))
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 	defer cancel()

@@ -79,7 +79,6 @@ func TestUploadsUnderAMemoryCap(t *testing.T) {
 
 // TestWHEPOnOneCore needs taskset, and a machine with a few more cores for the players.
 func TestWHEPOnOneCore(t *testing.T) {
-	t.Parallel()
 	if *whepViewerCount == 0 {
 		t.Skip("needs -whep-viewers")
 	}

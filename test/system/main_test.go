@@ -34,6 +34,10 @@ const testTimeout = 20 * time.Second
 
 var binaryPath string
 
+// isRealtime is set by `make test-realtime`, which reserves CPUs. Only then do tests assert deadlines and lossless media.
+// Otherwise they assert order, content and progress, which no stall of the machine can change.
+var isRealtime = os.Getenv("CLASSROOM_REALTIME") == "true"
+
 func TestMain(m *testing.M) {
 	if err := localcluster.ClearEnvironment(); err != nil {
 		log.Fatal(err)
@@ -230,4 +234,11 @@ func probeTCP(address netip.AddrPort) error {
 		return err
 	}
 	return connection.Close()
+}
+
+func skipUnlessRealtime(t *testing.T) {
+	t.Helper()
+	if !isRealtime {
+		t.Skip("runs in `make test-realtime`")
+	}
 }

@@ -90,11 +90,12 @@ func TestOperatorInspectsDrainsAndBans(t *testing.T) {
 	if viewer.waitForAudio(t, teacherAuthor); requireValue(viewer.GetStatus()).Node == relay.ID || cluster.GetPID(relay.ID) != 0 {
 		t.Errorf("%s still runs or serves the viewer", relay.Name)
 	}
-	// A stall of the machine makes the viewer late for some seconds. That is the only problem which may follow a drain.
+	// A stall of the machine makes the viewer late for some seconds. Outside real time, that problem may follow a drain.
 	lateViewerPattern := regexp.MustCompile(`problems:\s+in class "physics", 0 of 1 viewers are on time$`)
 	waitUntil(t, "status passes", func() bool {
 		output, err := runCommand(t, filepath.Dir(cluster.ConfigPath), "status")
-		if err != nil && !lateViewerPattern.MatchString(output) || !regexp.MustCompile(relay.Name+` .* drained `).MatchString(output) {
+		isAllowed := err == nil || !isRealtime && lateViewerPattern.MatchString(output)
+		if !isAllowed || !regexp.MustCompile(relay.Name+` .* drained `).MatchString(output) {
 			t.Fatalf("status: error = %v, output = %q, expected %s as drained and no problem", err, output, relay.Name)
 		}
 		return err == nil

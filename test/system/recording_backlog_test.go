@@ -26,7 +26,7 @@ func TestAudioThatNoRecorderHasReadSurvivesARestartOfEveryCore(t *testing.T) {
 	c.teacher = joinClass(t, cluster, "north", auth.RoleTeacher, "teacher")
 	requireSuccess(t, c.teacher.WaitForPhase(t.Context(), client.PhaseOnStage))
 	c.startPublishing(t)
-	joinClass(t, cluster, "south", auth.RoleStudent, "viewer").waitForAudio(t, teacherAuthor)
+	c.joinViewer(t).waitForAudio(t, teacherAuthor)
 	c.stopPublishing()
 	requireSuccess(t, c.teacher.EndClass(t.Context()))
 	cores := cluster.Config.GetNodes(config.RoleCore)

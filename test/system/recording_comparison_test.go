@@ -14,11 +14,11 @@ import (
 	"zuhra.academy/classroom/internal/wire"
 )
 
-// joinVideoViewer joins a student who receives the lowest layer, against which compareFrames checks that track.
-func (c *recordedClass) joinVideoViewer(t *testing.T) *person {
-	c.videoViewer = joinClass(t, c.cluster, "south", auth.RoleStudent, "viewer")
-	requireSuccess(t, c.videoViewer.SetVideoPreference(client.VideoPreference{LayerCount: 1, Students: true}))
-	return c.videoViewer
+// joinViewer joins the student against whose audio and lowest video layer compareFrames checks the recording.
+func (c *recordedClass) joinViewer(t *testing.T) *person {
+	c.viewer = joinClass(t, c.cluster, "south", auth.RoleStudent, "viewer")
+	requireSuccess(t, c.viewer.SetVideoPreference(client.VideoPreference{LayerCount: 1, Students: true}))
+	return c.viewer
 }
 
 // compareFrames returns an error unless track consists of the published frames in their order, and lacks none that isFrameRequired.
@@ -44,33 +44,18 @@ func (c *recordedClass) hasAllAudio(objects []recording.Object) bool {
 	return len(parts) == 1 && c.compareFrames(parts[0], recording.TrackAudio) == nil
 }
 
-// isFrameRequired is false for a frame that the teacher's client may have dropped by design. That takes a stall of the machine, and then
-// no viewer has the frame. It drops video while its path to the core seems congested, and audio that is older than wire.MaxAudioAge.
-func (c *recordedClass) isFrameRequired(header synth.Header) (isRequired bool) {
-	if c.videoViewer != nil {
-		c.videoViewer.updateRecord(func() { isRequired = c.videoViewer.receivedFrames[header] })
-	}
-	if header.Video {
-		return isRequired || !c.stalls.hasStall(0, client.ReadClock(), 0)
-	}
-	return isRequired || !c.hasAudioStall(header.Capture, header.Capture)
+// isFrameRequired is true for every frame that the viewer received, and in real time for every frame. On a busy machine, the teacher's
+// client drops video while its path to the core seems congested, and audio that is older than wire.MaxAudioAge.
+func (c *recordedClass) isFrameRequired(header synth.Header) (isReceived bool) {
+	c.viewer.updateRecord(func() { isReceived = c.viewer.receivedFrames[header] })
+	return isReceived || isRealtime
 }
 
-// hasAudioStall reports whether the machine stalled near the capture times from start to end. A busy machine still loses audio for
-// some seconds after a stall.
-func (c *recordedClass) hasAudioStall(start, end client.Instant) bool {
-	const maxDistance = 3 * wire.MaxAudioAge
-	return c.stalls.hasStall(start.Add(-maxDistance), end.Add(maxDistance), wire.MaxAudioAge/4)
-}
-
-// findUnexplainedGaps omits the time in which the test's teacher waits for the recorders, and the gaps that mark a stall of the machine.
-func (c *recordedClass) findUnexplainedGaps(part *recording.Part) []recording.Gap {
+// listGapsAfterStart omits the time in which the test's teacher waits for the recorders. A stall of the machine is a true gap, so only
+// a test in real time can require that there is none.
+func listGapsAfterStart(part *recording.Part) []recording.Gap {
 	return slices.DeleteFunc(part.FindGaps(), func(gap recording.Gap) bool {
-		start, end := convertClassTime(part, gap.Start), convertClassTime(part, gap.End)
-		if gap.Track == recording.TrackCoverage {
-			return gap.End <= part.Frames[recording.TrackAudio][0].Capture || c.stalls.hasStall(start, end, end.Sub(start)/2)
-		}
-		return gap.Track == recording.TrackAudio && c.hasAudioStall(start, end)
+		return gap.Track == recording.TrackCoverage && gap.End <= part.Frames[recording.TrackAudio][0].Capture
 	})
 }
 

@@ -34,9 +34,8 @@ type recordedClass struct {
 	// published may be read once stopPublishing has returned.
 	published      map[recording.Track][][]byte
 	stopPublishing func()
-	stalls         *stallMonitor
-	// videoViewer is set by joinVideoViewer.
-	videoViewer *person
+	// viewer is the reference of compareFrames.
+	viewer *person
 }
 
 func startRecordedClass(t *testing.T) *recordedClass {
@@ -70,14 +69,13 @@ func startRecordedTeacher(t *testing.T, cluster *localcluster.Cluster) *recorded
 
 func (c *recordedClass) startPublishing(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
-	c.stalls = startStallMonitor(t)
 	var publisher sync.WaitGroup
 	publisher.Go(func() { c.publishFrames(ctx) })
 	c.stopPublishing = func() {
 		cancel()
 		publisher.Wait()
 		// The end of a class discards the frames in flight.
-		sleepExcludingStalls(500 * time.Millisecond)
+		time.Sleep(500 * time.Millisecond)
 	}
 }
 
@@ -186,7 +184,7 @@ func TestRecordingHoldsWhatStudentsSawAndHeard(t *testing.T) {
 	t.Parallel()
 	ctx, c := t.Context(), startRecordedClass(t)
 	speaker := joinClass(t, c.cluster, "north", auth.RoleStudent, "speaker")
-	viewer := c.joinVideoViewer(t)
+	viewer := c.joinViewer(t)
 	viewer.waitForAudio(t, teacherAuthor)
 	requireValue(c.teacher.SetSlide(ctx, 0, newSlideFile(1)))
 	requireValue(c.teacher.SetSlide(ctx, 1, newSlideFile(2)))
@@ -207,7 +205,7 @@ func TestRecordingHoldsWhatStudentsSawAndHeard(t *testing.T) {
 
 	part := c.endAndVerify(t, recording.TrackAudio, "video0")
 	requireEvents(t, part, viewer, 1)
-	if gaps := c.findUnexplainedGaps(part); len(gaps) > 0 {
+	if gaps := listGapsAfterStart(part); isRealtime && len(gaps) > 0 {
 		t.Errorf("gaps = %+v", gaps)
 	}
 	if len(part.Slides) != 1 || !bytes.Equal(part.Slides[1], newSlideFile(1)) {
@@ -245,7 +243,7 @@ func (c *recordedClass) waitUntilDeleted(t *testing.T, index int) {
 func TestRecordingSurvivesTheLossOfEachRecorderAndOfFloorControl(t *testing.T) {
 	t.Parallel()
 	c := startRecordedClass(t)
-	viewer := c.joinVideoViewer(t)
+	viewer := c.joinViewer(t)
 	waitUntil(t, "a segment is stored", func() bool { return len(c.readObjects(t, 0)) > 0 })
 	requireSuccess(t, c.cluster.KillNode(c.recorders[0].ID))
 	requireSuccess(t, os.RemoveAll(c.cluster.Config.GetDataDirectory(c.recorders[0])))
@@ -278,7 +276,7 @@ func TestRecordingSurvivesTheLossOfEachRecorderAndOfFloorControl(t *testing.T) {
 
 	part := c.endAndVerify(t, recording.TrackAudio, "video0")
 	requireEvents(t, part, viewer, 1)
-	if gaps := c.findUnexplainedGaps(part); len(gaps) > 0 {
+	if gaps := listGapsAfterStart(part); isRealtime && len(gaps) > 0 {
 		t.Errorf("gaps = %+v", gaps)
 	}
 }
@@ -286,7 +284,7 @@ func TestRecordingSurvivesTheLossOfEachRecorderAndOfFloorControl(t *testing.T) {
 func TestUnrecordedTimeIsReportedAndMarkedAndSparesTheClass(t *testing.T) {
 	t.Parallel()
 	c := startRecordedClass(t)
-	viewer, admin := joinClass(t, c.cluster, "south", auth.RoleStudent, "viewer"), c.cluster.GetAdminClient()
+	viewer, admin := c.joinViewer(t), c.cluster.GetAdminClient()
 	if problems := c.getStatus(t).Problems; strings.Contains(fmt.Sprint(problems), "record") {
 		t.Errorf("problems = %q", problems)
 	}
@@ -329,7 +327,7 @@ func TestUnrecordedTimeIsReportedAndMarkedAndSparesTheClass(t *testing.T) {
 			convertClassTime(part, gap.Start) < interruptedAt && interruptedAt < convertClassTime(part, gap.End)
 	}
 	if gaps := part.FindGaps(); !slices.ContainsFunc(gaps, isInterruption) ||
-		len(slices.DeleteFunc(c.findUnexplainedGaps(part), isInterruption)) > 0 {
+		isRealtime && len(slices.DeleteFunc(listGapsAfterStart(part), isInterruption)) > 0 {
 		t.Errorf("gaps = %+v, expected one in the coverage, while the recorders were down", gaps)
 	}
 	waitUntil(t, "the attendance is complete", func() bool {
@@ -341,7 +339,7 @@ func TestUnrecordedTimeIsReportedAndMarkedAndSparesTheClass(t *testing.T) {
 func TestRecordersThatReturnAfterTheEndGetAllEventsAndAudio(t *testing.T) {
 	t.Parallel()
 	c := startRecordedClass(t)
-	viewer := joinClass(t, c.cluster, "south", auth.RoleStudent, "viewer")
+	viewer := c.joinViewer(t)
 	viewer.waitForAudio(t, teacherAuthor)
 	for _, node := range c.recorders {
 		requireSuccess(t, c.cluster.KillNode(node.ID))

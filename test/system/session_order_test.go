@@ -63,15 +63,21 @@ func TestSessionNumbersGrowAfterEveryGatewayLosesItsDiskWithoutAQuorum(t *testin
 	for _, node := range cluster.Config.Nodes {
 		requireSuccess(t, cluster.WaitUntilReady(ctx, node.ID))
 	}
+	if isRealtime {
+		waitUntil(t, "status passes before the join", func() bool {
+			status, err := cluster.GetAdminClient().GetStatus(ctx)
+			return err == nil && len(status.Problems) == 0
+		})
+	}
 	// A gateway can be ready before a core's first message. A join in that interval is the open part of K261.
 	waitForSessionClocks(t, cluster, older.GetIdentity().Session)
 	newer := joinClass(t, cluster, "north", auth.RoleStudent, "student")
 	older.requireDismissal(t, client.DismissalReplaced)
 	newer.waitForAudio(t, teacherAuthor)
-	waitUntil(t, "status has no problem other than late viewers", func() bool {
+	waitUntil(t, "status has no problem, apart from late viewers on a busy machine", func() bool {
 		status, err := cluster.GetAdminClient().GetStatus(t.Context())
 		return err == nil && !slices.ContainsFunc(status.Problems, func(problem string) bool {
-			return !strings.HasSuffix(problem, "viewers are on time")
+			return isRealtime || !strings.HasSuffix(problem, "viewers are on time")
 		})
 	})
 }

@@ -1,21 +1,18 @@
 /** Echo on a simulated loudspeaker: a sound server of the test's own feeds the browser's output back to its microphone. */
 
 import assert from "node:assert/strict";
-import { spawnSync } from "node:child_process";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { browserTestOptions, isFirefox, launchBrowser } from "./support/browser";
 import { Fixture } from "./support/person";
-import { getStalledMs, recordStalls } from "./support/stalls";
+import { isRealtime } from "./support/realtime";
 
 /** -34 dBFS, about 30 dB below the peaks of the teacher's speech. */
 const AUDIBLE_PEAK = 0.02;
 /** The canceller learns the room from the first second of speech. */
 const CONVERGENCE_MS = 2000;
 const MEASUREMENT_MS = 4000;
-/** A stall drops a device buffer, so the canceller converges again (K53). Its echo reaches the teacher up to 1 s later. */
-const STALL_ECHO_MS = CONVERGENCE_MS + 1000;
 /** The teacher hears an echo for more than this share of the speech if nothing cancels it. */
 const MIN_UNCANCELLED_SHARE = 0.5;
 /** -26 dBFS. An unconverged canceller passes peaks of -13 to 0 dBFS. */
@@ -26,9 +23,11 @@ const MAX_EARLY_ECHO_PEAK = 0.05;
  */
 const DEVICE_BUFFER_SIZE = 2048;
 
-const isMissing = spawnSync("pulseaudio", ["--version"]).error !== undefined && process.env.CI !== "true";
+/** A stall drops a device buffer, after which the canceller must converge again (K53). */
 const skip =
-  browserTestOptions.skip || (isMissing && "pulseaudio is not on PATH") || (isFirefox && "it is written for Chromium");
+  browserTestOptions.skip ||
+  (!isRealtime && "runs in `make test-realtime`") ||
+  (isFirefox && "it is written for Chromium");
 
 /** Returns a WAV file of half a second with three ticks of 5 ms, in base64. */
 function recordTick(): string {
@@ -68,19 +67,15 @@ test("a student on a loudspeaker sends no teacher speech back", { ...browserTest
   const browser = await launchBrowser(t, { isAudible: true, extraArgs: [`--audio-buffer-size=${DEVICE_BUFFER_SIZE}`] });
   const student = await new Fixture(t, fixture.cluster, browser).enterClass("student", "student");
   await student.page.context().grantPermissions(["microphone"]);
-  const stalls = recordStalls(t);
 
   /**
    * Returns the peak that the teacher hears while the canceller converges and, for the time after, how long the
-   * teacher hears something as a share of how long the student does. Only `totalShare` includes what follows a stall.
+   * teacher hears something as a share of how long the student does.
    */
-  async function measureEcho(): Promise<{ earlyPeak: number; share: number; totalShare: number }> {
+  async function measureEcho(): Promise<{ earlyPeak: number; share: number }> {
     const openedMs = Date.now();
     await sleep(CONVERGENCE_MS + MEASUREMENT_MS);
-    const [heard = [], speech] = await Promise.all([teacher, student].map((person) => person.readProbe("heard")));
-    const echo = heard.filter(
-      ({ timeMs }) => getStalledMs(stalls, Math.max(timeMs - STALL_ECHO_MS, openedMs), timeMs) === 0,
-    );
+    const [echo = [], speech] = await Promise.all([teacher, student].map((person) => person.readProbe("heard")));
     const getPeaks = (observations: typeof echo = [], fromMs = CONVERGENCE_MS, toMs = Infinity) =>
       observations
         .filter(({ timeMs }) => timeMs >= openedMs + fromMs && timeMs < openedMs + toMs)
@@ -94,18 +89,13 @@ test("a student on a loudspeaker sends no teacher speech back", { ...browserTest
     return {
       earlyPeak: Math.max(0, ...getPeaks(echo, 0, CONVERGENCE_MS)),
       share: countAudible(getPeaks(echo)) / countAudible(getPeaks(speech)),
-      totalShare: countAudible(getPeaks(heard)) / countAudible(getPeaks(speech)),
     };
   }
 
   async function checkNoEcho(): Promise<void> {
-    const { earlyPeak, share, totalShare } = await measureEcho();
+    const { earlyPeak, share } = await measureEcho();
     assert.ok(earlyPeak < MAX_EARLY_ECHO_PEAK, `the teacher heard an echo with a peak of ${earlyPeak} at first`);
     assert.ok(share < 0.05, `the teacher heard an echo for ${share} of the speech`);
-    assert.ok(
-      totalShare <= MIN_UNCANCELLED_SHARE,
-      `with stalls, the teacher heard an echo for ${totalShare} of the speech`,
-    );
   }
 
   await teacher.promoteStudent(student);
@@ -127,7 +117,7 @@ test("a student on a loudspeaker sends no teacher speech back", { ...browserTest
     navigator.mediaDevices.getUserMedia = () => getUserMedia({ audio });
   });
   await student.clickButton("Microphone");
-  const { totalShare: controlShare } = await measureEcho();
+  const { share: controlShare } = await measureEcho();
   assert.ok(
     controlShare > MIN_UNCANCELLED_SHARE,
     `without cancellation the teacher heard an echo for only ${controlShare} of the speech`,

@@ -3,18 +3,17 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Probe } from "./probe/inject";
-import { HOP_MS, PAUSE_MS, SYLLABLE_MS } from "./probe/speech";
+import { HOP_MS, PAUSE_MS, SENTENCE_INTERVAL_MS, SYLLABLE_MS } from "./probe/speech";
 import { browserTestOptions, isFirefox, launchTabbedProfile } from "./support/browser";
 import { runLesson } from "./support/lesson";
 import { Fixture, Person } from "./support/person";
 import { waitUntil } from "./support/process";
-import { getStalledMs, recordStalls } from "./support/stalls";
+import { isRealtime } from "./support/realtime";
 
 declare const probe: Probe;
 
 test("a lesson", browserTestOptions, async (t) => {
   const fixture = await Fixture.start(t);
-  const stalls = recordStalls(t);
   const camera = { width: 320, frameRate: 15, isNumbered: true, paletteIndex: 0 };
   const teacher = await fixture.enterClass("teacher", "teacher", { voice: "teacher", camera });
   const student = await fixture.enterClass("student", "student", { voice: "student" });
@@ -22,12 +21,14 @@ test("a lesson", browserTestOptions, async (t) => {
   await t.test(
     "speech and pictures stay in order through a promotion, a demotion and the kill of a relay",
     async (t) => {
-      const report = await runLesson({ fixture, teacher, student, syllableCount: 16, stalls });
+      const report = await runLesson({ fixture, teacher, student, syllableCount: 16 });
       t.diagnostic(JSON.stringify(report));
-      for (const [part, { syllableCount, repeatedCount, skippedCount }] of Object.entries(report.speech)) {
+      for (const [part, { syllableCount, repeatedCount, skippedCount, maxDelayMs }] of Object.entries(report.speech)) {
         assert.ok(syllableCount >= 10, `${part}: ${syllableCount} syllables were heard`);
         assert.equal(repeatedCount, 0, `${part}: syllables were repeated`);
+        if (!isRealtime) continue;
         assert.equal(skippedCount, 0, `${part}: syllables were skipped`);
+        assert.ok(maxDelayMs < SENTENCE_INTERVAL_MS, `${part}: a syllable was heard after ${maxDelayMs} ms`);
       }
       assert.equal(report.ownSyllableCount, 0, "a page played its own voice");
       assert.equal(report.video.backwardCount, 0, "the picture went backward");
@@ -59,10 +60,10 @@ test("a lesson", browserTestOptions, async (t) => {
     await teacher.page.waitForSelector("#stage .muted:visible");
     await student.waitUntilText("#own-state", /has muted you/);
     const mutedMs = Date.now();
+    if (!isRealtime) await student.waitUntilHeard("teacher", 12);
+    const silentMs = isRealtime ? mutedMs + 300 : Date.now();
     await student.waitUntilHeard("teacher", 18);
-    const sounds = (await teacher.readProbe("heard")).filter(
-      ({ timeMs, peak }) => peak > 0 && timeMs > mutedMs + 300 + getStalledMs(stalls, mutedMs, timeMs),
-    );
+    const sounds = (await teacher.readProbe("heard")).filter(({ timeMs, peak }) => peak > 0 && timeMs > silentMs);
     assert.deepEqual(sounds, []);
     await teacher.clickButton("Unmute {name}", student);
     await teacher.waitUntilHeard("student", 3);

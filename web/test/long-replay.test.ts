@@ -11,17 +11,8 @@ import { browserTestOptions } from "./support/browser";
 import { binary, type Cluster, type Scope } from "./support/cluster";
 import { Fixture, type Person } from "./support/person";
 import { waitUntil } from "./support/process";
-import {
-  allocatePorts,
-  createCaptureClock,
-  enclosesStall,
-  findDiscontinuities,
-  readClassOriginMs,
-  recordPositions,
-  seekTo,
-  waitUntilReplayed,
-} from "./support/replay";
-import { recordStalls } from "./support/stalls";
+import { isRealtime } from "./support/realtime";
+import { allocatePorts, findDiscontinuities, seekTo, waitUntilReplayed } from "./support/replay";
 
 const runCommand = promisify(execFile);
 
@@ -135,18 +126,19 @@ async function useBucket(scope: Scope, cluster: Cluster) {
   const killedPids = cluster.signalNodes("recorder", "SIGKILL");
   // A killed process holds its ports until it has exited.
   await waitUntil("the recorders have exited", async () => !killedPids.some((pid) => existsSync(`/proc/${pid}`)));
-  const startRecorder = (name: string) => startProcess(binary, ["recorder", name, "-c", config, "--log-level=error"]);
+  const startRecorder = (name: string, configPath = config) =>
+    startProcess(binary, ["recorder", name, "-c", configPath, "--log-level=error"]);
   const first = startRecorder("recorder-1");
   return {
     replaceRecorder() {
       first.kill("SIGKILL");
       startRecorder("recorder-2");
     },
-    /** Starts the replaced recorder again, without its disk. */
+    /** Starts the replaced recorder again without its disk and the bucket, so that only the other one can read the recording. */
     async restartFirstRecorder() {
       await waitUntil("the first recorder has exited", () => first.signalCode);
       rmSync(join(cluster.directory, "data/recorder-1"), { recursive: true, force: true });
-      startRecorder("recorder-1");
+      startRecorder("recorder-1", cluster.config);
     },
   };
 }
@@ -164,15 +156,12 @@ test("one recorder replays what another has written to an S3 bucket", { ...brows
     { after: (cleanUp) => cleanUps.push(cleanUp) },
     cluster,
   );
-  // The token is issued once, because a synchronous command counts as a stall.
   const headers = { Authorization: `Bearer ${cluster.issueToken("admin", "admin", "Admin")}` };
   const readJson = async (path: string) => (await fetch(cluster.gateway_url + path, { headers })).json();
   const readRecorder = async () =>
     (await readJson("/v1/status")).nodes.find(({ name }: { name: string }) => name === "recorder-1").report?.recorder;
   await waitUntil("the recorder runs", readRecorder);
   const teacher = await fixture.enterClass("teacher", "teacher", { voice: "teacher" });
-  const stalls = recordStalls(t);
-  const classOriginMs = await readClassOriginMs(teacher);
   await teacher.drawStroke([0.5, 0.4], [0.5, 0.6]);
   const manifestPath = `/v1/classes/${fixture.className}/recording`;
   await waitUntil("8 s are recorded", async () => (await readJson(manifestPath)).duration_seconds >= 8, 500);
@@ -189,12 +178,7 @@ test("one recorder replays what another has written to an S3 bucket", { ...brows
   });
   if (gaps.length > 0) await restartFirstRecorder();
   await student.waitUntilStrokeCount(1);
-  const readPositions = await recordPositions(student);
   await seekTo(student, 5);
   const discontinuities = findDiscontinuities(await waitUntilReplayed(student, "teacher", 12));
-  const getCaptureMs = createCaptureClock(await readJson(manifestPath), classOriginMs, await readPositions());
-  assert.deepEqual(
-    discontinuities.filter((pair) => !enclosesStall(pair, stalls, ({ startMs }) => getCaptureMs(startMs))),
-    [],
-  );
+  if (isRealtime) assert.deepEqual([...gaps, ...discontinuities], []);
 });

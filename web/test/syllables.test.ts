@@ -3,8 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { HOP_MS, type Observation, SENTENCE_INTERVAL_MS, SYLLABLE_COUNT, SYLLABLE_MS } from "./probe/speech";
-import { getStalledMs, type Stall } from "./support/stalls";
-import { evaluateSpeech } from "./support/syllables";
+import { evaluateSpeech, type Verdict } from "./support/syllables";
 
 const DURATION_MS = 20_000;
 
@@ -18,43 +17,38 @@ function generateObservations(getDelayMs: (timeMs: number) => number): Observati
   });
 }
 
-/** Returns the numbers of skipped, stalled and repeated syllables. */
-function countErrors(getDelayMs: (timeMs: number) => number, stalls: Stall[]): number[] {
-  const [spoken, heard] = [generateObservations(() => 0), generateObservations(getDelayMs)];
-  const { skippedCount, stalledCount, repeatedCount } = evaluateSpeech(spoken, heard, "teacher", 0, Infinity, stalls);
-  return [skippedCount, stalledCount, repeatedCount];
+function evaluateDelays(getDelayMs: (timeMs: number) => number): Verdict {
+  return evaluateSpeech(
+    generateObservations(() => 0),
+    generateObservations(getDelayMs),
+    "teacher",
+    0,
+    Infinity,
+  );
 }
 
-test("overlapping stalls count once, and only within the interval", () => {
-  const stalls = [
-    { startMs: 700, endMs: 1200 },
-    { startMs: 0, endMs: 400 },
-    { startMs: 200, endMs: 300 },
-    { startMs: 350, endMs: 500 },
-  ];
-  assert.equal(getStalledMs(stalls, 100, 1000), 700);
+/** Returns the numbers of skipped and repeated syllables. */
+function countErrors(getDelayMs: (timeMs: number) => number): number[] {
+  const { skippedCount, repeatedCount } = evaluateDelays(getDelayMs);
+  return [skippedCount, repeatedCount];
+}
+
+test("each omitted syllable is counted", () => {
+  assert.deepEqual(
+    countErrors((timeMs) => (timeMs >= 9500 && timeMs < 10_000 ? Infinity : 500)),
+    [5, 0],
+  );
+  assert.deepEqual(
+    countErrors((timeMs) => (timeMs >= 9900 && timeMs < 10_000 ? Infinity : 500)),
+    [1, 0],
+  );
 });
 
-test("only a recent stall of the same length explains an omission", () => {
-  const getDelayMs = (timeMs: number) => (timeMs >= 9500 && timeMs < 10_000 ? Infinity : 500);
-  assert.deepEqual(countErrors(getDelayMs, [{ startMs: 9000, endMs: 9500 }]), [0, 5, 0]);
-  for (const stalls of [
-    [],
-    [{ startMs: 9000, endMs: 9400 }],
-    [{ startMs: 3000, endMs: 5000 }],
-    [{ startMs: 10_100, endMs: 12_000 }],
-  ])
-    assert.deepEqual(countErrors(getDelayMs, stalls), [5, 0, 0], JSON.stringify(stalls));
-});
-
-test("a stall that playout can absorb explains no omission", () => {
-  const getDelayMs = (timeMs: number) => (timeMs >= 9900 && timeMs < 10_000 ? Infinity : 500);
-  assert.deepEqual(countErrors(getDelayMs, [{ startMs: 9000, endMs: 9390 }]), [1, 0, 0]);
-});
-
-test("no stall explains a repeated syllable", () => {
-  const getDelayMs = (timeMs: number) => (timeMs < 10_000 ? 500 : 700);
-  assert.deepEqual(countErrors(getDelayMs, [{ startMs: 0, endMs: DURATION_MS }]), [0, 0, 1]);
+test("a step back is a repetition", () => {
+  assert.deepEqual(
+    countErrors((timeMs) => (timeMs < 10_000 ? 500 : 700)),
+    [0, 1],
+  );
 });
 
 test("a misplaced fragment of 40 ms is concealment, and one of 50 ms a repetition", () => {
@@ -63,15 +57,15 @@ test("a misplaced fragment of 40 ms is concealment, and one of 50 ms a repetitio
     [50, 1],
   ] as const) {
     const getDelayMs = (timeMs: number) => (timeMs >= 10_000 - durationMs && timeMs < 10_000 ? 600 : 500);
-    assert.equal(countErrors(getDelayMs, [])[2], repeatedCount);
+    assert.equal(countErrors(getDelayMs)[1], repeatedCount);
   }
 });
 
-test("a delay of over a sentence is no repetition after a stall, and fails without one", () => {
+test("a delay of over a sentence is measured, and is no repetition", () => {
   const getDelayMs = (timeMs: number) => {
     if (timeMs < 9700) return 500;
     return timeMs < 11_000 ? Infinity : Math.max(1800 - (timeMs - 11_000) / 4, 500);
   };
-  assert.deepEqual(countErrors(getDelayMs, [{ startMs: 9700, endMs: 11_000 }]), [0, 0, 0]);
-  assert.deepEqual(countErrors(getDelayMs, []), [12, 0, 1]);
+  assert.deepEqual(countErrors(getDelayMs), [0, 0]);
+  assert.ok(evaluateDelays(getDelayMs).maxDelayMs > SENTENCE_INTERVAL_MS);
 });

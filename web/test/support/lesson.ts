@@ -3,7 +3,6 @@
 import type { ShownFrame } from "../probe/inject";
 import type { Fixture, Person } from "./person";
 import { waitUntil } from "./process";
-import type { Stall } from "./stalls";
 import { evaluateSpeech, findSyllables, getPercentile } from "./syllables";
 
 const STROKE_COUNT = 5;
@@ -14,8 +13,6 @@ export interface Lesson {
   student: Person;
   /** The length of each steady part. */
   syllableCount: number;
-  /** The list of `recordStalls`. Without it, every missing syllable counts as skipped. */
-  stalls?: Stall[];
 }
 
 /** Returns the number of frames that were captured after a stroke was saved, and shown without it. */
@@ -25,7 +22,7 @@ function countEarlyFrames(frames: ShownFrame[], savedTimesMs: number[]): number 
   ).length;
 }
 
-export async function runLesson({ fixture, teacher, student, syllableCount, stalls }: Lesson) {
+export async function runLesson({ fixture, teacher, student, syllableCount }: Lesson) {
   await student.recordFrames();
   await student.waitUntilHeard("teacher", 12);
 
@@ -75,7 +72,6 @@ export async function runLesson({ fixture, teacher, student, syllableCount, stal
       voice,
       fromMs,
       toMs,
-      stalls,
     );
   const frames = await student.readProbe("shown");
   const frameDelays = frames

@@ -216,8 +216,13 @@ export class Person {
     return this.click(this.findButton(label, subject));
   }
 
-  /** Clicks `target` as a separate tap, not as the second of a double tap. It taps again if the button was deferred. */
+  /** Clicks `target` as a separate tap, not as the second of a double tap. It taps once more if the button was deferred. */
   async click(target: string | Locator): Promise<void> {
+    if (!(await this.#tap(target))) assert.ok(await this.#tap(target), `the page deferred ${target} twice in a row`);
+  }
+
+  /** Returns false if the page ignored the tap, because the button had just moved or changed. */
+  async #tap(target: string | Locator): Promise<boolean> {
     const locator = typeof target === "string" ? this.page.locator(target) : target;
     // A list that renders again replaces the element, which then has no box.
     const box = await waitUntil(`${target} has a box`, async () => {
@@ -231,7 +236,7 @@ export class Person {
     const deferredTapCount = this.#deferredTapCount;
     await locator.click();
     this.#lastClick = { x, y, timeMs: Date.now() };
-    if (this.#deferredTapCount > deferredTapCount) await this.click(target);
+    return this.#deferredTapCount === deferredTapCount;
   }
 
   /** Clicks a button of the open dialog. */

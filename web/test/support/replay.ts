@@ -5,22 +5,15 @@ import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
 import { type AddressInfo, createServer } from "node:net";
 import { join } from "node:path";
-import { type Manifest, Timeline } from "../../src/replay/timeline";
 import type { Probe } from "../probe/inject";
-import { type Observation, SYLLABLE_COUNT, SYLLABLE_MS, type VoiceName } from "../probe/speech";
+import { type Observation, SYLLABLE_COUNT, type VoiceName } from "../probe/speech";
 import { TAP_URL } from "../probe/tap-url";
 import type { Cluster, Scope } from "./cluster";
 import type { Person } from "./person";
 import { waitUntil } from "./process";
-import { getStalledMs, type Stall } from "./stalls";
 import { findSyllables, type Syllable } from "./syllables";
 
 declare const probe: Probe;
-
-/** The error of an estimated capture time. */
-const CAPTURE_ERROR_MS = 200;
-/** A stall can cost speech that was captured up to this long before it, and is still on its way. */
-const STALL_LAG_MS = 1000;
 
 export function readPosition({ page }: Person): Promise<number> {
   return page.evaluate(() => probe.replayElements[0]?.currentTime ?? 0);
@@ -72,57 +65,6 @@ export function findDiscontinuities(syllables: Syllable[]): Syllable[][] {
     .map((next, index) => [syllables[index] as Syllable, next] as const)
     .filter(([previous, next]) => next.index !== (previous.index + 1) % SYLLABLE_COUNT)
     .map((pair) => [...pair]);
-}
-
-/** Returns the wall-clock time of the class time 0, from the next status of a person in the live class. */
-export async function readClassOriginMs({ page }: Person): Promise<number> {
-  const handle = await page.waitForFunction(
-    (previous) => {
-      const { status } = probe;
-      return status !== previous && status?.positionUs && Date.now() - status.positionUs / 1000 - status.delayMs;
-    },
-    await page.evaluateHandle(() => probe.status),
-    { polling: 10 },
-  );
-  return Number(await handle.jsonValue());
-}
-
-/** Starts to sample the position of the page's first player. The result returns the wall-clock times and positions so far. */
-export async function recordPositions({ page }: Person): Promise<() => Promise<[timeMs: number, position: number][]>> {
-  const handle = await page.evaluateHandle(() => {
-    const samples: [number, number][] = [];
-    setInterval(() => samples.push([Date.now(), probe.replayElements[0]?.currentTime ?? 0]), 50);
-    return samples;
-  });
-  return () => handle.jsonValue();
-}
-
-/** Returns a function from the wall-clock time at which a player put out a sound to that of its capture. */
-export function createCaptureClock(
-  manifest: Manifest,
-  classOriginMs: number,
-  samples: [timeMs: number, position: number][],
-): (outputMs: number) => number {
-  const timeline = new Timeline(manifest);
-  return (outputMs) => {
-    const [, position = NaN] = samples.findLast(([timeMs]) => timeMs <= outputMs) ?? [];
-    return classOriginMs + timeline.getClassTime(position).timeUs / 1000;
-  };
-}
-
-/**
- * Reports whether the machine stalled, around the capture of a pair, for as long as the syllables between them last. A player
- * then lacks their frames. The first needs only a part of its time, because a fragment of a syllable is not identified.
- */
-export function enclosesStall(
-  pair: Syllable[],
-  stalls: Stall[],
-  getCaptureMs: (syllable: Syllable) => number,
-): boolean {
-  const [previous, next] = pair as [Syllable, Syllable];
-  const missingCount = (next.index - previous.index - 1 + SYLLABLE_COUNT) % SYLLABLE_COUNT;
-  const stalledMs = getStalledMs(stalls, getCaptureMs(previous) - CAPTURE_ERROR_MS, getCaptureMs(next) + STALL_LAG_MS);
-  return stalledMs > (missingCount - 1) * SYLLABLE_MS;
 }
 
 /**

@@ -1,14 +1,11 @@
 /** Evaluates the sound that a page put out against what the speaker's page put in. */
 
-import { HOP_MS, type Observation, SYLLABLE_COUNT, SYLLABLE_MS, type VoiceName } from "../probe/speech";
-import { getStalledMs, type Stall } from "./stalls";
+import { HOP_MS, type Observation, SYLLABLE_COUNT, type VoiceName } from "../probe/speech";
 
 /** A shorter run of one syllable is a transition or a click. */
 const MIN_RUN_LENGTH = 3;
-/** A stall becomes delay, and playout drops speech at a delay of 1 s. At the fastest rate it catches that up in this time. */
+/** Playout catches up a delay of over a sentence within this time. */
 const CATCH_UP_MS = 4000;
-/** Stalls of less than this in total fit between the audience's usual delay and that limit. */
-const MIN_LOSSY_STALL_MS = 400;
 /** The concealment of a late frame, by Opus or by the player, can have a wrong pitch and read as another syllable for this long. */
 const MAX_CONCEALMENT_MS = 40;
 
@@ -69,15 +66,13 @@ export function removeConcealment(syllables: Syllable[]): Syllable[] {
 /** A heard syllable and its position in the list of spoken ones. */
 interface Match extends Syllable {
   sourceIndex: number;
-  /** The machine's stalls from CATCH_UP_MS before the previous heard syllable until this one. */
-  stalledMs: number;
 }
 
 /**
- * Each heard syllable is the newest spoken one with its index, unless a stall has delayed it by more than a sentence. That
+ * Each heard syllable is the newest spoken one with its index, unless it is delayed by more than a sentence. That
  * shows as a jump of over a sentence and then a step back. The syllables between them belong to the sentence before.
  */
-function matchSyllables(sources: Syllable[], syllables: Syllable[], stalls: Stall[]): Match[] {
+function matchSyllables(sources: Syllable[], syllables: Syllable[]): Match[] {
   const matches: Match[] = [];
   let sinceJump: Match[] = [];
   for (const syllable of syllables) {
@@ -86,51 +81,46 @@ function matchSyllables(sources: Syllable[], syllables: Syllable[], stalls: Stal
     const match = {
       ...syllable,
       sourceIndex: sources.findLastIndex((source) => source.index === index && source.startMs <= startMs),
-      stalledMs: getStalledMs(stalls, (previous?.startMs ?? startMs) - CATCH_UP_MS, startMs),
     };
     matches.push(match);
     const step = match.sourceIndex - (previous ?? match).sourceIndex;
     if (step <= 0) for (const delayed of sinceJump.splice(0)) delayed.sourceIndex -= SYLLABLE_COUNT;
-    else if (match.stalledMs === 0) sinceJump = [];
     else if (step > SYLLABLE_COUNT) sinceJump = [match];
-    else if (sinceJump.length > 0) sinceJump.push(match);
+    else if (startMs - (sinceJump[0]?.startMs ?? -Infinity) <= CATCH_UP_MS) sinceJump.push(match);
+    else sinceJump = [];
   }
   return matches;
 }
 
 export interface Verdict {
   syllableCount: number;
-  /** The missing syllables, except those of `stalledCount`. */
   skippedCount: number;
-  /** The syllables of each omission that is no longer than the stalls during it and the CATCH_UP_MS before, in whole syllables. */
-  stalledCount: number;
   repeatedCount: number;
   maxGapMs: number;
-  /** From the start of a syllable at the microphone to its start at the output. Without a stall it must be under 1.5 s. */
+  /** From the start of a syllable at the microphone to its start at the output. */
   delayP50Ms: number;
   delayP99Ms: number;
+  maxDelayMs: number;
 }
 
-/** Evaluates the syllables of `voice` that were heard from `startMs` to `endMs`, on a machine that had `stalls`. */
+/** Evaluates the syllables of `voice` that were heard from `startMs` to `endMs`. */
 export function evaluateSpeech(
   spoken: Observation[],
   heard: Observation[],
   voice: VoiceName,
   startMs: number,
   endMs: number,
-  stalls: Stall[] = [],
 ): Verdict {
   const sources = findSyllables(spoken, voice);
-  const matches = matchSyllables(sources, removeConcealment(findSyllables(heard, voice)), stalls).filter(
+  const matches = matchSyllables(sources, removeConcealment(findSyllables(heard, voice))).filter(
     (match) => match.startMs >= startMs && match.startMs < endMs,
   );
   const delays = matches.map(({ startMs, sourceIndex }) => startMs - (sources[sourceIndex]?.startMs ?? -Infinity));
-  const counts = { skippedCount: 0, stalledCount: 0, repeatedCount: 0 };
-  for (const [index, { sourceIndex, stalledMs }] of matches.slice(1).entries()) {
+  const counts = { skippedCount: 0, repeatedCount: 0 };
+  for (const [index, { sourceIndex }] of matches.slice(1).entries()) {
     const missingCount = sourceIndex - (matches[index] as Match).sourceIndex - 1;
-    const isStalled = stalledMs >= MIN_LOSSY_STALL_MS && missingCount <= Math.ceil(stalledMs / SYLLABLE_MS);
     if (missingCount < 0) counts.repeatedCount++;
-    else counts[isStalled ? "stalledCount" : "skippedCount"] += missingCount;
+    else counts.skippedCount += missingCount;
   }
   return {
     syllableCount: matches.length,
@@ -138,5 +128,6 @@ export function evaluateSpeech(
     maxGapMs: Math.max(0, ...matches.map(({ gapMs }) => gapMs)),
     delayP50Ms: getPercentile(delays, 0.5),
     delayP99Ms: getPercentile(delays, 0.99),
+    maxDelayMs: Math.max(...delays),
   };
 }
