@@ -29,7 +29,7 @@ SYSTEM_TEST_COUNT = $(shell echo $$(($$(nproc) / 4 + 1)))
 # This package runs both ways, because -short skips its simulations.
 REPLICA_PACKAGE := ./internal/floor/replica
 
-.PHONY: build install dist dist-files run test test-unit test-system test-simulations test-swarm test-browser test-faults test-memory test-realtime test-alerts check-promises bench bench-dense bench-clean bench-surges bench-floor bench-peers update-pgo lint clean
+.PHONY: build install dist dist-files run test test-unit test-system test-simulations test-swarm test-browser test-faults test-memory test-realtime test-alerts check-promises bench bench-dense bench-clean bench-surges bench-floor bench-traces bench-peers update-pgo lint clean
 
 build: web-build
 	$(GO_BUILD) -o bin/ ./cmd/classroom ./cmd/classroom-bench
@@ -121,6 +121,10 @@ bench-clean: build
 # T22: a class of 250,000 in floor control. It needs 24 CPUs, or `ARGS=--runs=storms,failover`.
 bench-floor: build
 	bin/classroom-bench floor $(ARGS)
+
+# T28: a simulated class on the recorded links of a directory, as in `make bench-traces ARGS=DIRECTORY`.
+bench-traces: build
+	bin/classroom-bench traces $(ARGS)
 
 # The handshake rate and the resumed writes of T20, and the reconnection time of T14. The scenario needs 16 CPUs.
 bench-surges: build

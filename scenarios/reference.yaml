@@ -31,6 +31,12 @@ link_classes:                # example: further names for links, who and checks
 # Example. After each interval until end (default: throughout), each student of a reference link class gets another loss and cap
 # of that class. Such links mix independent loss with bursts, reorder and duplicate packets, and have 50 to 100% of the cap upward.
 link_variation: {interval: 20s..100s, end: 30s}
+# Example. A bottleneck is one queue for many students: the line in front of some link classes, whose students then share an IP
+# address, or what one node sends to all clients. Its cap, in IP bit/s, is cap plus cap_per_student for each student behind it.
+# T27 applies from 8 s after at. On real processes, a scenario with bottlenecks needs a single generator process.
+bottlenecks:
+  - {name: school, links: [audio-only], at: 10s, duration: 20s, cap_per_student: 250000, up_cap_per_student: 50000, queue: 100ms}
+  - {name: egress, node: relay-1, at: 10s, cap: 1000000000, queue: 20ms, policer: true}
 clocks: {max_offset: 10s, max_drift_ppm: 100}
 
 classes:
@@ -88,6 +94,7 @@ classes:
     #   reorder, duplicate          the shares of packets that are held 15 ms longer, and that arrive twice
     #   cap, queue, policer         IP bit/s, the time in which a full drop-tail queue drains, and a token bucket in its place
     #   mtu, outage                 drop larger packets, and drop all
+    #   trace                       the path of a recorded capacity, which replaces cap (docs/testing.md, "Recorded links")
     # competing_flows (down) and competing_uploads put bulk transfers with Reno's window on the same link.
     link_changes:            # example
       - {at: 10s, over: 1s, duration: 8s, who: {links: [clean], share: 0.2}, down: {cap: 400000, queue: 2s}}

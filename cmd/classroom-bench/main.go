@@ -23,6 +23,7 @@ type commandLine struct {
 	Run      runCommand      `cmd:"" help:"Run a scenario on real processes."`
 	Sim      simCommand      `cmd:"" help:"Run a scenario in virtual time."`
 	Swarm    swarmCommand    `cmd:"" help:"Search for faults with scenarios that are drawn from seeds, in virtual time."`
+	Traces   tracesCommand   `cmd:"" help:"Play a class over recorded links, in virtual time, and compare with an oracle."`
 	Prepare  prepareCommand  `cmd:"" help:"Create the secrets that the machines of one run share."`
 	Share    shareCommand    `cmd:"" help:"Run this machine's share of a scenario on several machines."`
 	Merge    mergeCommand    `cmd:"" help:"Make one report from the summaries of several machines."`

@@ -31,6 +31,8 @@ type Counters struct {
 	SlideCount    int `json:"slides"`
 	// Competitions is indexed by link class.
 	Competitions [netem.ClassCount]Competition `json:"competitions_by_link"`
+	// Bottlenecks is indexed like Scenario.Bottlenecks.
+	Bottlenecks []BottleneckLoad `json:"bottlenecks,omitempty"`
 	// EgressBytes is the IP bytes that servers sent toward clients, before loss.
 	EgressBytes   uint64  `json:"egress_bytes"`
 	ViewerSeconds float64 `json:"viewer_seconds"`
@@ -64,6 +66,7 @@ func (c *Counters) Add(other *Counters) {
 		c.Competitions[index].ClassBytes += other.Competitions[index].ClassBytes
 		c.Competitions[index].FlowBytes += other.Competitions[index].FlowBytes
 	}
+	c.addBottleneckLoads(other.Bottlenecks)
 	c.InterruptionCount += other.InterruptionCount
 	c.FailedInterruptionCount += other.FailedInterruptionCount
 	c.PageTurnCount += other.PageTurnCount
@@ -120,7 +123,8 @@ func (r *Result) EvaluateSuite(s *scenario.Scenario) []check.Check {
 // Evaluate evaluates the merged result of all of a plan's clients.
 func (r *Result) Evaluate(plan *scenario.Plan) []check.Check {
 	config := &plan.Scenario.Checks
-	return append(slices.Concat(check.Evaluate(r.getAuditedSummary(), getPolicy(plan.Scenario)), r.Counters.checkInterruptions(plan)),
+	checks := check.Evaluate(r.getAuditedSummary(), getPolicy(plan.Scenario))
+	return append(slices.Concat(checks, r.Counters.checkBottlenecks(plan.Scenario), r.Counters.checkInterruptions(plan)),
 		checkStageChanges("promotions", r.Counters.PromotionCounts, config.MinPromotions),
 		checkStageChanges("demotions", r.Counters.DemotionCounts, config.MinDemotions),
 		newWorkloadCheck("rejected_requests", "<=", float64(r.Counters.RejectedRequestCount), 0, 0))

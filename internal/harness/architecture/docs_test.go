@@ -100,7 +100,6 @@ func TestManualNamesExistingSources(t *testing.T) {
 	}
 }
 
-
 func TestIndexesListEveryPage(t *testing.T) {
 	for directory, pattern := range map[string]string{moduleRoot + "/docs/": "*.md", moduleRoot + "/journal/": "*/*.md"} {
 		index := readDocuments(t, directory+"README.md")[directory+"README.md"]

@@ -83,6 +83,9 @@ func (e *frameEvaluator) evaluateTeacherFrame(f *expectedFrame, isOnStage, isInH
 			w.group.addToSeries(f.Capture, v, f.mark.getDelay())
 		}
 	}
+	if isInAnyInterval(e.bottlenecks, f.Capture) {
+		e.addFrameVerdict(tallyKey{id: metricBottleneckAudio}, f.Capture, v)
+	}
 	if isOnStage || isInHandoff {
 		e.addFrameVerdict(tallyKey{id: metricStageTeacherAudio}, f.Capture, v)
 	}

@@ -328,6 +328,7 @@ func replayClients(clients []*client, record *ClassRecord, summary *Summary, flu
 		for _, w := range c.faults {
 			r.AddWindow(w)
 		}
+		r.AddBottleneck(getInstant(7), getInstant(9))
 		r.RecordPause(c.pause.start, c.pause.end)
 		r.RecordNetworkBytes(c.networkBytes)
 		recorders = append(recorders, r)

@@ -133,6 +133,7 @@ const (
 	metricRecordingDelay
 	metricRecordingVideo
 	metricRecordingSpeech
+	metricBottleneckAudio
 	metricCount
 )
 
@@ -427,6 +428,9 @@ var metrics = [metricCount]metric{
 	metricRecordingDelay:  makeQuantile("T26", "recording_delay_max", 1, 9500, metric{classWide: true}),
 	metricRecordingVideo:  makeShare("T26", "recording_video", repeatLimit(99), metric{classWide: true, reportOnly: true}),
 	metricRecordingSpeech: makeShare("T26", "recording_speaker_audio", repeatLimit(95), metric{classWide: true, reportOnly: true}),
+
+	metricBottleneckAudio: makeShare(BottleneckTarget, "bottleneck_audio_on_time", repeatLimit(99.9),
+		metric{sampling: perViewer, poolsLinks: true}),
 }
 
 func (m *metric) isSafetyMetric() bool {

@@ -83,6 +83,7 @@ type violation struct {
 
 var violations = []violation{
 	{"lost teacher audio", []metricID{metricTeacherAudio}, func(l *lesson) { l.viewer.deleteSteps(matchAudio(0, 8, 8.1)) }},
+	{"lost audio behind a bottleneck", []metricID{metricBottleneckAudio}, func(l *lesson) { l.viewer.deleteSteps(matchAudio(0, 8, 8.1)) }},
 	{"concealed silence", []metricID{metricTeacherAudio}, func(l *lesson) {
 		l.viewer.deleteSteps(func(s *step) bool { return s.isAudio(0) && s.frame.Silent && s.isBetween(4, 12) })
 	}},

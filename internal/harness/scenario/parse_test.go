@@ -82,7 +82,13 @@ func TestErrorsNameLineAndValue(t *testing.T) {
 		},
 		"loss in percent":      {oneClass + "link_classes:\n  lossy: {both: {loss: 40}}\n", []string{"line 4", "40"}},
 		"unknown interruption": {oneClass + "    interruptions: [{action: sleep}]\n", []string{"line 3", `"sleep"`}},
-		"oversized file":       {strings.Repeat("#", maxFileSize+1), []string{"limit"}},
+		"missing trace":        {oneClass + "link_classes:\n  lte: {down: {trace: absent.mm}}\n", []string{"absent.mm"}},
+		"unknown egress":       {oneClass + "bottlenecks:\n  - {name: a, node: relay-99}\n", []string{"line 4", "relay-99"}},
+		"bottleneck of nobody": {oneClass + "bottlenecks:\n  - {name: a, cap: 1}\n", []string{"line 4", "links and node"}},
+		"two shared lines": {
+			oneClass + "bottlenecks:\n  - {name: a, links: [bad]}\n  - {name: b, links: [bad]}\n", []string{"line 5", `"a"`},
+		},
+		"oversized file": {strings.Repeat("#", maxFileSize+1), []string{"limit"}},
 	}
 	for name, test := range tests {
 		t.Run(name, func(t *testing.T) {

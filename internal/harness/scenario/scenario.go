@@ -20,6 +20,7 @@ type Scenario struct {
 	LinkVariation LinkVariation `yaml:"link_variation"`
 	// Links gives the relative share of viewers in each link class.
 	Links        map[string]float64 `yaml:"links"`
+	Bottlenecks  []Bottleneck       `yaml:"bottlenecks,omitempty"`
 	Clocks       Clocks             `yaml:"clocks"`
 	Classes      []Class            `yaml:"classes"`
 	Faults       []Fault            `yaml:"faults"`

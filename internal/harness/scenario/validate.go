@@ -56,6 +56,7 @@ func (v *validator) validateScenario(s *Scenario) {
 	requireRange(v, "duration", s.Duration, time.Second, maxDuration)
 	v.validateCluster(&s.Cluster)
 	v.validateLinkClasses(s)
+	v.validateBottlenecks(s)
 	v.validateLinkVariation(&s.LinkVariation)
 	totalShare := 0.0
 	for _, name := range slices.Sorted(maps.Keys(s.Links)) {

@@ -236,7 +236,7 @@ func (e *endpoint) transmitPacket(payloadSize int) netem.Delivery {
 	if accessLink := e.host.process.accessLink; accessLink != nil {
 		delivery = accessLink.Up.Send(k.now, payloadSize)
 	} else if accessLink := e.peer.host.process.accessLink; accessLink != nil {
-		delivery = accessLink.Down.Send(k.now, payloadSize)
+		delivery = netem.Route{Egress: from.egress, Path: &accessLink.Down}.Send(k.now, payloadSize)
 	}
 	delivery.Arrivals[0] += e.route.delay
 	delivery.Arrivals[1] += e.route.delay

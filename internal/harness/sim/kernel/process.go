@@ -22,8 +22,10 @@ type Process struct {
 	node link.NodeID
 	// accessLink is nil for a node, and for a client without impairment.
 	accessLink *netem.Link
-	identity   link.Identity
-	hosts      []*Host
+	// egress, if set, caps what a node sends to clients.
+	egress   *netem.Bottleneck
+	identity link.Identity
+	hosts    []*Host
 
 	// clientCut drops a node's traffic with every client, and regionCuts that with the clients of a region.
 	clientCut  directions
@@ -58,6 +60,9 @@ func (k *Kernel) AddClient(region int, clock Clock, accessLink *netem.Link, iden
 
 // GetNode returns the process of a node, or nil.
 func (k *Kernel) GetNode(id link.NodeID) *Process { return k.nodes[id] }
+
+// SetEgress caps what a node sends to clients. nil means no cap.
+func (p *Process) SetEgress(egress *netem.Bottleneck) { p.egress = egress }
 
 // IsRunning reports whether the process has a host, paused or not.
 func (p *Process) IsRunning() bool { return len(p.hosts) > 0 }
