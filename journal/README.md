@@ -16,6 +16,7 @@ Decisions:
 - [Carrying datagrams to and from a browser](decisions/browser-carrier.md)
 - [The size of a viewer's datagrams](decisions/datagram-size.md)
 - [Control mesh](decisions/mesh.md)
+- [Slow is not dead](decisions/slow-is-not-dead.md)
 - [A carrier's outage](decisions/carrier-outage.md)
 - [The control plane at 1,000 nodes](decisions/control-plane-scale.md)
 
@@ -513,6 +514,7 @@ Decisions:
 
 Decisions:
 
+- [Limits in real time leave the ordinary tests](decisions/tests-in-real-time.md)
 - [The tree's boundaries, and the manual](decisions/layout.md)
 - [The code against what it relies on](decisions/assumptions.md)
 - [Real media for the demo teacher](decisions/demo-media.md)

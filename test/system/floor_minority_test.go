@@ -82,7 +82,8 @@ func killFloorNodes(t *testing.T, cluster *localcluster.Cluster) {
 // gateway's process, which takes seconds on a busy machine.
 func attemptJoin(t *testing.T, cluster *localcluster.Cluster, role auth.Role) (err error) {
 	if !isRealtime {
-		waitUntil(t, "the gateway listens", func() bool { return probeTCP(cluster.Config.GetNodes(config.RoleGateway)[0].HTTPAddress) == nil })
+		gateway := cluster.Config.GetNodes(config.RoleGateway)[0]
+		waitUntil(t, "the gateway listens", func() bool { return probeTCP(gateway.HTTPAddress) == nil })
 	}
 	token := requireValue(cluster.IssueToken(className, role, "joiner", ""))
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)

@@ -13,7 +13,7 @@ import (
 func TestBulkMessageOutlastsARetransmissionTimeout(t *testing.T) {
 	cluster := newTestCluster(t)
 	receiver := cluster.startReceiver(anyPort)
-	stallOnce := sync.OnceFunc(func() { time.Sleep(2 * silenceTimeout) })
+	stallOnce := sync.OnceFunc(func() { time.Sleep(2 * (reminderDelay + minReportTimeout)) })
 	sender := cluster.startSender(startProxy(t, receiver.GetAddress(), func(size int) bool {
 		if size > MaxOrderedSize/2 {
 			stallOnce()

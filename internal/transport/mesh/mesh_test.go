@@ -71,7 +71,8 @@ func listenTCP(t *testing.T) net.Listener {
 	return listener
 }
 
-func (c *testCluster) startNode(id link.NodeID, issuer tls.Certificate, listen, receiver netip.AddrPort) *testNode {
+// listenNode returns a node that accepts no connection yet.
+func (c *testCluster) listenNode(id link.NodeID, issuer tls.Certificate, listen, receiver netip.AddrPort) *testNode {
 	pool := x509.NewCertPool()
 	pool.AddCert(c.authority.Leaf)
 	node := &testNode{deliveries: make(chan delivery, 10000)}
@@ -84,11 +85,16 @@ func (c *testCluster) startNode(id link.NodeID, issuer tls.Certificate, listen, 
 		Certificate:   requireValue(auth.NewNodeCertificate(issuer, id, time.Now())),
 		Logger:        slog.New(slog.DiscardHandler),
 	}))
+	c.t.Cleanup(node.Close)
+	return node
+}
+
+func (c *testCluster) startNode(id link.NodeID, issuer tls.Certificate, listen, receiver netip.AddrPort) *testNode {
+	node := c.listenNode(id, issuer, listen, receiver)
 	node.Start(func(from link.Address, port uint8, payload []byte) bool {
 		node.deliveries <- delivery{from, port, payload}
 		return true
 	})
-	c.t.Cleanup(node.Close)
 	return node
 }
 

@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -9,7 +10,7 @@ import (
 	"time"
 )
 
-// outbound is a dialed connection. It is silent from silenceTimeout after a write without a progress report until the next report.
+// outbound is a dialed connection. It is silent from the timeout of a reminder without a progress report until the next report.
 // A silent connection takes no messages, so that they expire in the queue and a paused peer finds no backlog of repetitions.
 type outbound struct {
 	sender     *peerSender
@@ -22,6 +23,9 @@ type outbound struct {
 
 	mutex                                   sync.Mutex
 	isReportRequested, isWriting, hasReport bool
+	// remindedAt is when the first reminder since the last report was written, or zero. silentAt is the deadline of the silence timer.
+	remindedAt, silentAt time.Time
+	delays               reportDelayMeter
 	// cancelDial ends the dial of a successor. It is set only while the connection is silent.
 	cancelDial context.CancelFunc
 }
@@ -30,8 +34,9 @@ type outbound struct {
 func (l *peerSender) startOutbound(ctx context.Context, connection *tls.Conn) *outbound {
 	o := &outbound{
 		sender: l, connection: connection, writerDone: make(chan struct{}),
-		keepalive: time.NewTimer(0), silence: time.NewTimer(l.silenceTimeout),
+		keepalive: time.NewTimer(0), silence: time.NewTimer(0),
 	}
+	o.restartSilenceTimer(reminderDelay)
 	o.ctx, o.cancel = context.WithCancelCause(ctx)
 	// Closing the TCP connection interrupts a blocked write; closing the TLS one would write an alert.
 	context.AfterFunc(o.ctx, func() { connection.NetConn().Close() })
@@ -47,18 +52,45 @@ func (l *peerSender) startOutbound(ctx context.Context, connection *tls.Conn) *o
 // waitForOutage returns once the connection is silent or has ended. A later report calls cancelDial.
 // hasWorked reports whether the peer has reported progress since the previous call.
 func (o *outbound) waitForOutage(cancelDial context.CancelFunc) (hasWorked bool, cause error) {
-	select {
-	case <-o.silence.C:
-		cause = errSilent
-	case <-o.ctx.Done():
-		cause = context.Cause(o.ctx)
-	}
+	cause = o.waitForSilence()
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	hasWorked, o.hasReport, o.cancelDial = o.hasReport, false, cancelDial
 	// A report can have arrived since the timer fired. The keepalive requests the one that ends the silence.
 	o.keepalive.Reset(reminderDelay)
 	return hasWorked, cause
+}
+
+// waitForSilence returns errSilent at the silence timer's deadline, or the cause of the connection's end. A timer that fires late shows
+// a stall of this process, during which it could not read a report. The wait is therefore extended once by that lateness.
+func (o *outbound) waitForSilence() error {
+	for extendedDeadline := (time.Time{}); ; {
+		select {
+		case <-o.silence.C:
+		case <-o.ctx.Done():
+			return context.Cause(o.ctx)
+		}
+		o.mutex.Lock()
+		isExtended := o.silentAt.Equal(extendedDeadline)
+		if !isExtended && o.isAwaitingReport() {
+			extendedDeadline = o.silentAt
+			o.silence.Reset(min(time.Since(o.silentAt).Abs(), maxReportTimeout))
+		}
+		o.mutex.Unlock()
+		if isExtended {
+			return errSilent
+		}
+	}
+}
+
+// isAwaitingReport needs the mutex.
+func (o *outbound) isAwaitingReport() bool { return o.isReportRequested || o.isWriting }
+
+// restartSilenceTimer sets the deadline for a reminder that is written after delay. It needs the mutex.
+func (o *outbound) restartSilenceTimer(delay time.Duration) {
+	timeout := delay + o.delays.getTimeout(o.sender.isBulk)
+	o.silentAt = time.Now().Add(timeout)
+	o.silence.Reset(timeout)
 }
 
 func (o *outbound) closeConnection() {
@@ -79,11 +111,13 @@ func (o *outbound) readReports() error {
 func (o *outbound) handleReport() {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.hasReport, o.isReportRequested = true, false
+	now := time.Now()
+	o.delays.addSample(now.Sub(cmp.Or(o.remindedAt, now)))
+	o.hasReport, o.isReportRequested, o.remindedAt = true, false, time.Time{}
 	o.keepalive.Reset(keepaliveInterval)
 	if o.isWriting {
 		// A long write needs further reports.
-		o.silence.Reset(o.sender.silenceTimeout)
+		o.restartSilenceTimer(reminderDelay)
 	} else {
 		o.silence.Stop()
 	}
@@ -100,14 +134,18 @@ func (o *outbound) isSilent() bool {
 	return o.cancelDial != nil
 }
 
-func (o *outbound) startWrite() {
+func (o *outbound) startWrite(isKeepalive bool) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.isWriting = true
 	if !o.isReportRequested {
 		o.isReportRequested = true
-		o.silence.Reset(o.sender.silenceTimeout)
+		o.restartSilenceTimer(reminderDelay)
 		o.keepalive.Reset(reminderDelay)
+	} else if isKeepalive && o.remindedAt.IsZero() {
+		// The peer must answer this write. The timeout counts from now, because a stall of this process can have delayed it.
+		o.remindedAt = time.Now()
+		o.restartSilenceTimer(0)
 	}
 }
 
@@ -141,7 +179,7 @@ func (o *outbound) writeMessages() error {
 				return o.ctx.Err()
 			}
 		}
-		o.startWrite()
+		o.startWrite(len(batch[0].payload) == 0)
 		for _, m := range batch {
 			writeMessage(writer, m)
 		}

@@ -1,0 +1,23 @@
+# Slow is not dead
+
+## Problem
+
+With every node stopped for 50 to 400 ms in each second, `35f0f1e9` lost 66 to 91 control connections in 30 s, made 127 to 170 mesh handshakes,
+and failed each teacher over about 40 times (measured on 17 processes with two classes). Each of those repairs costs CPU time on machines that lack it.
+
+## Control connections
+
+The timeout was 850 ms from a write. A receiver reports at most every 400 ms, so the sender asks again after 450 ms, and only 400 ms were left for the
+round trip and both nodes' stalls.
+
+| Option | Result |
+|---|---|
+| A longer fixed timeout | It is wrong for some stall length, and delays every recovery from a partition |
+| A ticker in each process that measures its stalls | It wakes an idle relay, which takes 2 millicores in all |
+| Count a connection as lost only when its successor replaces it | It changes the counter, and still pays for the handshakes |
+| **Count from the reminder's write, and follow the peer's measured delay (chosen)** | The own stall before the reminder no longer counts. A timer that fires late is extended once by its lateness, which covers a stall at the deadline |
+
+The timeout after the reminder is twice the peer's recent peak delay, from 0.7 to 2 s. A dead connection to a fast peer is therefore replaced after 1.15 s in place of 0.85 s.
+TCP retransmits after about 0.2, 0.6 and 1.4 s, so this delays only the recovery from partitions of 0.6 to 1.15 s, by at most 0.3 s (computed).
+
+The first version timed every keepalive as a reminder. That gave a new connection only 700 ms, while its peer can still be verifying the certificate.
