@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"testing"
@@ -24,8 +25,8 @@ func measureSilence(t *testing.T, delays ...time.Duration) (reportCount int, sil
 		peer := &peerSender{mesh: sender.Mesh, capacity: orderedQueueSize, wake: make(chan struct{}, 1)}
 		connection := peer.startOutbound(t.Context(), client)
 		defer connection.closeConnection()
-		silent := make(chan error, 1)
-		go func() { silent <- connection.waitForSilence() }()
+		silent := make(chan bool, 1)
+		go func() { silent <- errors.Is(connection.waitForSilence(), errSilent) }()
 		reportedAt := time.Now()
 		for {
 			// One write follows each report at once, and is too early to cause the next report. Only the reminder does.
