@@ -330,8 +330,11 @@ type Refusal = class.Refusal
 //	    CreatedUnixSeconds uint32
 //	    // Region is CreateClassRequest.Region until the class is placed.
 //	    Region string
-//	    // LogEpoch changes when a restore or a forced recovery may have removed events of the class.
+//	    // LogEpoch is that of the class's shard at its creation. A restore or a forced recovery starts another, and so ends the class.
 //	    LogEpoch uint32
+//	    Succession
+//	    // SourceID is internal to gateways. It is set while the class is inheriting the content of that class.
+//	    SourceID class.ID
 //	    // HasStarted is set with EventClassStarted.
 //	    HasStarted bool
 //	    // IsDormant is internal to gateways.
@@ -339,6 +342,7 @@ type Refusal = class.Refusal
 //	    Schedule
 //	}
 //	func (c Class) GetCreationTime() time.Time
+//	func (c Class) GetOriginID() class.ID
 //	func (c Class) GetPlannedStart() time.Time
 //	func (c Class) GetRoute() link.ClassRoute
 //	func (c Class) GetTitle() string

@@ -38,7 +38,7 @@ func (c *Client) StartClass(ctx context.Context) error {
 
 // EndClass ends the class for everyone. Only the teacher may call it.
 func (c *Client) EndClass(ctx context.Context) error {
-	return c.callGateway(ctx, func(gateway *api.Client) error { return gateway.EndClassByID(ctx, c.class.Name, c.class.ID) })
+	return c.callGateway(ctx, func(gateway *api.Client) error { return gateway.EndClassByID(ctx, c.GetClass().Name, c.GetClass().ID) })
 }
 
 // IsHandRaised reads whether the student is in the hand queue. An earlier session may have raised the hand, and

@@ -75,12 +75,12 @@ func (c *Client) requestRejoin(ticket, proof string) *JoinReply {
 
 func (c *Client) finishRejoin(reply *JoinReply) {
 	c.rejoin.isInProgress = false
-	if reply == nil || reply.Class.ID != c.class.ID {
+	if reply == nil || reply.Class.GetOriginID() != c.class.GetOriginID() {
 		output{c}.reportPhase(PhaseEnded)
 		return
 	}
 	c.mutex.Lock()
-	c.identity.Session, c.class.LogEpoch = reply.Identity.Session, reply.Class.LogEpoch
+	c.identity.Session, c.class = reply.Identity.Session, reply.Class
 	c.mutex.Unlock()
 	*c.rejoin.reply = *reply
 	// The new participant reports only differences from a stage without mutes.

@@ -20,7 +20,7 @@ var ErrNoGateway = errors.New("the client has no gateway URL and token, because 
 func (c *Client) SetSlide(ctx context.Context, page uint16, file []byte) (Slide, error) {
 	var stored api.Slide
 	err := c.callGateway(ctx, func(gateway *api.Client) (err error) {
-		stored, err = gateway.SetSlideByID(ctx, c.class.Name, c.class.ID, page, file)
+		stored, err = gateway.SetSlideByID(ctx, c.GetClass().Name, c.GetClass().ID, page, file)
 		return err
 	})
 	return Slide{ID: stored.ID, Width: stored.Width, Height: stored.Height}, err
@@ -31,7 +31,7 @@ func (c *Client) SetSlide(ctx context.Context, page uint16, file []byte) (Slide,
 func (c *Client) AddSlide(ctx context.Context, page uint16, file []byte) (Slide, error) {
 	var stored api.Slide
 	err := c.callGateway(ctx, func(gateway *api.Client) (err error) {
-		stored, err = gateway.AddSlide(ctx, c.class.Name, c.class.ID, page, file)
+		stored, err = gateway.AddSlide(ctx, c.GetClass().Name, c.GetClass().ID, page, file)
 		return err
 	})
 	return Slide{ID: stored.ID, Width: stored.Width, Height: stored.Height}, err
@@ -39,5 +39,7 @@ func (c *Client) AddSlide(ctx context.Context, page uint16, file []byte) (Slide,
 
 // RemoveSlide is SetSlide with no image.
 func (c *Client) RemoveSlide(ctx context.Context, page uint16) error {
-	return c.callGateway(ctx, func(gateway *api.Client) error { return gateway.RemoveSlide(ctx, c.class.Name, c.class.ID, page) })
+	return c.callGateway(ctx, func(gateway *api.Client) error {
+		return gateway.RemoveSlide(ctx, c.GetClass().Name, c.GetClass().ID, page)
+	})
 }

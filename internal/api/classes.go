@@ -21,14 +21,29 @@ type Class struct {
 	CreatedUnixSeconds uint32 `json:"created_unix_seconds,omitempty"`
 	// Region is CreateClassRequest.Region until the class is placed.
 	Region string `json:"region,omitempty"`
-	// LogEpoch changes when a restore or a forced recovery may have removed events of the class.
+	// LogEpoch is that of the class's shard at its creation. A restore or a forced recovery starts another, and so ends the class.
 	LogEpoch uint32 `json:"log_epoch,omitempty"`
+	Succession
+	// SourceID is internal to gateways. It is set while the class is inheriting the content of that class.
+	SourceID class.ID `json:"-"`
 	// HasStarted is set with EventClassStarted.
 	HasStarted bool `json:"has_started,omitempty"`
 	// IsDormant is internal to gateways.
 	IsDormant bool `json:"-"`
 	Schedule
 }
+
+// Succession links a class that a restore or a forced recovery has ended with the class that continues it under the same name.
+type Succession struct {
+	// PredecessorID is the class that this one continues, and OriginID the first class of that chain.
+	PredecessorID class.ID `json:"predecessor_id,omitempty"`
+	OriginID      class.ID `json:"origin_id,omitempty"`
+	// SuccessorID is the class that continues this one.
+	SuccessorID class.ID `json:"successor_id,omitempty"`
+}
+
+// GetOriginID returns the ID with which the lesson was created.
+func (c Class) GetOriginID() class.ID { return cmp.Or(c.OriginID, c.ID) }
 
 // NewClass returns the API's form of a directory entry.
 func NewClass(name string, route link.ClassRoute) Class {

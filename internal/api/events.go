@@ -34,6 +34,7 @@ type Event struct {
 type EventClass struct {
 	Name string   `json:"name"`
 	ID   class.ID `json:"id"`
+	Succession
 	Schedule
 }
 

@@ -88,6 +88,5 @@ func (h *hostedClass) HandleSnapshot(now timeline.Instant, header *class.State, 
 		h.endedAt = now
 	}
 	h.stage, h.stamping.lastStamp = header.Stage, max(h.stamping.lastStamp, header.Stamp)
-	h.restoreMutes(header)
 	h.updateGrants(now, header.Stamp)
 }

@@ -21,7 +21,6 @@ func (c *Core) selectLogEpoch(now timeline.Instant, route link.ClassRoute, sessi
 	case hosted.outranksLogEpoch(route, session):
 		return false
 	default:
-		hosted.retainMutes()
 		hosted.closeClass(now)
 	}
 	c.classes = slices.DeleteFunc(c.classes, func(h *hostedClass) bool { return h == hosted })
@@ -63,7 +62,6 @@ func (c *Core) refuseLogEpoch(now timeline.Instant, conn link.ConnID, peer *link
 func (h *hostedClass) closeIfRolledBack(now timeline.Instant) bool {
 	isRolledBack := h.upstream.IsRolledBack || h.core.floor.IsRolledBack(now, h.route)
 	if isRolledBack {
-		h.retainMutes()
 		h.upstream.Close()
 		h.core.server.DismissChannel(now, h.channel, h.core.floor.SelectLogEpoch(now, h.route, h.upstream.NewLogEpoch))
 		h.core.floor.Unwatch(h.route.ID)

@@ -204,6 +204,8 @@ type Batch struct {
 	Read      *FileRead      `cbor:"61,keyasint,omitempty"`
 	Erasure   *Erasure       `cbor:"311,keyasint,omitzero"`
 	Inventory *InventoryRead `cbor:"160,keyasint,omitzero"`
+	// Inheritance comes from a gateway too, in a batch of its own.
+	Inheritance *Inheritance `cbor:"830,keyasint,omitzero"`
 }
 
 // Result ends the retries of a command.

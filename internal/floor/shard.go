@@ -66,6 +66,9 @@ func (s *Shard) Apply(index uint64, origin link.Address, proposal []byte, output
 	if batch.Erasure != nil {
 		s.applyErasure(index, origin, batch.Erasure, output)
 	}
+	if batch.Inheritance != nil {
+		s.applyInheritance(index, origin, batch.Inheritance, output)
+	}
 	if read := batch.Inventory; read != nil {
 		output.SendResult(origin, Result{Key: Key{Session: read.Token}, Inventory: s.readInventory(read.After)})
 	}

@@ -80,7 +80,7 @@ func (g *Gateway) listEndedClasses(ctx context.Context, request *http.Request) (
 	}
 	page := api.EndedClassPage{Classes: []api.EndedClass{}}
 	for _, record := range records {
-		if claims.Class != "" && record.Schedule.Course != newest.Schedule.Course {
+		if isHiddenPlaceholder(&record, claims.Role, filter) || claims.Class != "" && record.Schedule.Course != newest.Schedule.Course {
 			continue
 		}
 		page.Classes = append(page.Classes, api.EndedClass{
@@ -92,6 +92,11 @@ func (g *Gateway) listEndedClasses(ctx context.Context, request *http.Request) (
 		page.NextBefore = records[len(records)-1].Route.ID
 	}
 	return page, nil
+}
+
+// isHiddenPlaceholder keeps a search for a lesson from finding it as ended while its successor is still to be taught.
+func isHiddenPlaceholder(record *directory.ClassRecord, role auth.Role, filter directory.Filter) bool {
+	return record.IsPlaceholder() && (!role.ManagesClasses() || filter != directory.Filter{})
 }
 
 func describeListError(err error, query directory.EndedQuery) error {

@@ -60,6 +60,10 @@ type Directory interface {
 	RunCommand(ctx context.Context, command directory.Command) (directory.Result, error)
 	// CommitErasure returns floorclient.ErrRefused if the class's files have changed since they were read.
 	CommitErasure(ctx context.Context, route link.ClassRoute, erasure floor.Erasure) error
+	// EndPredecessor ends a class in its shard alone. keepsEvents is as in floor.Command.
+	EndPredecessor(ctx context.Context, route link.ClassRoute, keepsEvents bool) error
+	// CommitInheritance gives a successor a part of its content. A refusal is a floorclient.RefusedError.
+	CommitInheritance(ctx context.Context, route link.ClassRoute, inheritance floor.Inheritance) (floor.SlideProgress, error)
 	// ReadFile makes a floor.FileRead, or returns floorclient.ErrNoFile.
 	ReadFile(ctx context.Context, route link.ClassRoute, file floor.FileID) ([]byte, error)
 	ReadLifecycle(ctx context.Context, route link.ClassRoute) (floor.LifecycleReport, error)
@@ -176,6 +180,15 @@ func (c *classCache) findClass(ctx context.Context, name string) (api.Class, err
 // findChangedClass returns the running class that the request's path and its parameter "id" name. Unlike the cache, it never
 // returns the predecessor of a class that was created before the call.
 func (g *Gateway) findChangedClass(ctx context.Context, request *http.Request) (api.Class, error) {
+	running, err := g.findRequestedClass(ctx, request)
+	if err != nil || running.SourceID == 0 {
+		// A successor inherits every change that its predecessor has accepted.
+		return running, err
+	}
+	return g.waitForSuccessor(ctx, running)
+}
+
+func (g *Gateway) findRequestedClass(ctx context.Context, request *http.Request) (api.Class, error) {
 	name := request.PathValue("name")
 	id, err := parseParameter(request, "id", 32, "the ID of a class")
 	if err != nil {
@@ -266,7 +279,7 @@ func (g *Gateway) createClass(ctx context.Context, request api.CreateClassReques
 // storeClass completes the route of record, and adds record to the directory unless an equal class is running.
 func (g *Gateway) storeClass(ctx context.Context, record directory.ClassRecord) (api.Class, error) {
 	record.Route.ID, record.Route.StartUnixSeconds = directory.NewClassID(rand.Uint64()), uint32(time.Now().Unix())
-	record.Route.LogEpoch, _ = g.selectLogEpoch(record.Route)
+	record.Route.LogEpoch, _ = g.getLogEpoch(record.Route.Shard)
 	created, err := g.config.Directory.CreateClass(ctx, record)
 	if errors.Is(err, floorclient.ErrFull) {
 		return api.Class{}, newStorageFullError()

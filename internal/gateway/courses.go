@@ -133,7 +133,7 @@ func (g *Gateway) readCourse(ctx context.Context, name string, teacher class.Use
 			break
 		}
 		endedIDs[record.Route.ID] = true
-		if !record.IsDeleted && !hasEndedWithoutStart(&record) {
+		if !record.IsDeleted && !hasEndedWithoutStart(&record) && !record.IsPlaceholder() {
 			lesson := newLesson(ConvertRecord(record))
 			lesson.Recording = getRecordingState(&record)
 			course.Earlier = append(course.Earlier, lesson)

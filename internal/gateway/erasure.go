@@ -418,3 +418,11 @@ func (e *classErasure) addToList(users []class.UserID, needsLimit bool) []class.
 func (e *classErasure) mayMissContent(found recording.Findings, isComplete bool) bool {
 	return found.HasUnknownSpeaker || !isComplete && e.record.Schedule.IsRecorded
 }
+
+// selectLogEpoch returns the current epoch of the shard of route, or else the later of route's and the last confirmed one.
+func (g *Gateway) selectLogEpoch(route link.ClassRoute) (epoch link.LogEpoch, isCurrent bool) {
+	if epoch, isCurrent = g.getLogEpoch(route.Shard); !isCurrent {
+		epoch = max(epoch, route.LogEpoch)
+	}
+	return epoch, isCurrent
+}

@@ -26,6 +26,7 @@ import (
 	"zuhra.academy/classroom/internal/enrolment"
 	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/gateway/replay"
+	"zuhra.academy/classroom/internal/gateway/succession"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/placement"
 	"zuhra.academy/classroom/internal/timeline"
@@ -54,7 +55,7 @@ type Config struct {
 	Secrets *config.Secrets
 	// ReadUsage returns the stored total of a class.
 	ReadUsage func(ctx context.Context, id class.ID) (directory.Usage, error)
-	// GetLogEpoch, if set, returns the last epoch that a shard has confirmed. The directory's copy can be a second older.
+	// GetLogEpoch, if set, returns the last epoch that a shard has confirmed.
 	GetLogEpoch func(shard uint8) (epoch link.LogEpoch, isCurrent bool)
 	// SpoolDirectory holds the PDF files that are being sent. It is the system's temporary directory if it is empty.
 	SpoolDirectory string
@@ -80,12 +81,13 @@ type Gateway struct {
 	// SessionClock must be merged with those of the other gateways.
 	SessionClock *SessionClock
 
-	config    Config
-	layout    atomic.Pointer[layout]
-	classes   *classCache
-	mux       *http.ServeMux
-	startedAt time.Time
-	erasures  erasureLedger
+	config      Config
+	layout      atomic.Pointer[layout]
+	classes     *classCache
+	mux         *http.ServeMux
+	startedAt   time.Time
+	successions succession.Worker
+	erasures    erasureLedger
 	// unreachedGateways has as its keys the link.NodeID of each gateway that has not answered a query about its ledger.
 	unreachedGateways sync.Map
 	// placement admits one commitPlacement at a time.
@@ -121,6 +123,7 @@ type Gateway struct {
 
 // New returns a gateway. It knows no class until Run is called.
 func New(gatewayConfig Config) *Gateway {
+	gatewayConfig.Logger = cmp.Or(gatewayConfig.Logger, slog.Default())
 	g := &Gateway{
 		SessionClock: NewSessionClock(time.Now()),
 		config:       gatewayConfig,
@@ -137,6 +140,10 @@ func New(gatewayConfig Config) *Gateway {
 		notes:        newReadCache(maxNotesCacheSize),
 		pdfs:         newReadCache(maxPDFCacheSize),
 		renderings:   semaphore.NewWeighted(1),
+	}
+	g.successions = succession.Worker{
+		Floor: gatewayConfig.Directory, RefreshClasses: g.classes.refreshClasses, GetLogEpoch: g.getLogEpoch, Logger: gatewayConfig.Logger,
+		GetClasses: func() map[string]api.Class { return g.classes.getSnapshot().classes },
 	}
 	g.getLibrary = sync.OnceValue(func() *replay.Library { return replay.NewLibrary(gatewayConfig.Recorders, g.readFinalBoard) })
 	g.joinLimiter.seed, g.unauthorizedLimiter.seed = maphash.MakeSeed(), maphash.MakeSeed()
@@ -183,6 +190,7 @@ func (g *Gateway) Run(ctx context.Context) {
 	go g.endAbandonedClasses(ctx)
 	go g.placeDueClasses(ctx)
 	go g.settleEndedClasses(ctx)
+	go g.successions.Run(ctx)
 	go g.repeatErasures(ctx)
 	go g.copyLedger(ctx)
 	go g.adoptLostRecordings(ctx)
@@ -293,7 +301,7 @@ func (g *Gateway) AdmitPerson(ctx context.Context, claims auth.Claims, request a
 		}
 		claims.Role = auth.RoleTablet
 	}
-	joined, isCurrent, err := g.findJoinedClass(ctx, claims.Class)
+	joined, err := g.FindClass(ctx, claims.Class)
 	if err := cmp.Or(err, checkCourse(&claims, joined)); err != nil {
 		return nil, err
 	}
@@ -303,6 +311,7 @@ func (g *Gateway) AdmitPerson(ctx context.Context, claims auth.Claims, request a
 		}
 	}
 	joined.Cores = g.layout.Load().topology.MaskRelays(joined.Cores)
+	_, isCurrent := g.getLogEpoch(joined.Shard)
 	session, relays := g.assignSession(joined, cmp.Or(request.Region, g.config.Self.Region))
 	reply := &api.Reply{
 		Class:    joined,

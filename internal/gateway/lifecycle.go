@@ -150,7 +150,7 @@ func hasEndedWithoutStart(record *directory.ClassRecord) bool {
 // isCanceled returns api.ClassInfo.IsCanceled.
 func (g *Gateway) isCanceled(ctx context.Context, record *directory.ClassRecord) bool {
 	switch {
-	case !record.Ended || record.Schedule.StartUnixSeconds == 0:
+	case !record.Ended || record.Schedule.StartUnixSeconds == 0 || record.Succession.SuccessorID != 0:
 		return false
 	case record.Milestones != 0:
 		return hasEndedWithoutStart(record)

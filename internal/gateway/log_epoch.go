@@ -2,41 +2,42 @@ package gateway
 
 import (
 	"context"
+	"net/http"
 	"time"
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/link"
 )
 
-// rollbackRefreshTimeout bounds a join's wait for a directory that may be down although the class's shard has recovered.
-const rollbackRefreshTimeout = 2 * time.Second
+// successorTimeout bounds the wait of a request for the successor of a class that a rollback has interrupted.
+const successorTimeout = 3 * time.Second
 
-// selectLogEpoch returns the current epoch of the shard of route, or else the later of route's and the last confirmed one.
-func (g *Gateway) selectLogEpoch(route link.ClassRoute) (epoch link.LogEpoch, isCurrent bool) {
+// getLogEpoch returns the newest known epoch of shard, and whether a leader has recently confirmed it.
+func (g *Gateway) getLogEpoch(shard uint8) (epoch link.LogEpoch, isCurrent bool) {
 	if g.config.GetLogEpoch == nil {
-		return route.LogEpoch, true
+		return 0, true
 	}
-	if epoch, isCurrent = g.config.GetLogEpoch(route.Shard); !isCurrent {
-		epoch = max(epoch, route.LogEpoch)
-	}
-	return epoch, isCurrent
+	return g.config.GetLogEpoch(shard)
 }
 
-// findJoinedClass returns the running class with name in the epoch of selectLogEpoch. A rollback may have lost a class that was
-// cached in another epoch, so that one is read again.
-func (g *Gateway) findJoinedClass(ctx context.Context, name string) (joined api.Class, isEpochCurrent bool, err error) {
-	if cached, isCached := g.classes.getSnapshot().classes[name]; isCached {
-		if epoch, isCurrent := g.selectLogEpoch(cached.GetRoute()); isCurrent && uint32(epoch) != cached.LogEpoch {
-			refreshContext, cancel := context.WithTimeout(ctx, rollbackRefreshTimeout)
-			// Without the directory, the cache admits.
-			_, _ = g.classes.refreshClasses(refreshContext)
-			cancel()
+// waitForSuccessor returns running or, if a rollback has interrupted that class, its successor once people can use it. No ticket is
+// therefore issued for a class in another log epoch than its own.
+func (g *Gateway) waitForSuccessor(ctx context.Context, running api.Class) (api.Class, error) {
+	if !g.successions.IsPending(&running) {
+		return running, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, successorTimeout)
+	defer cancel()
+	for {
+		classes, err := g.classes.refreshClasses(ctx)
+		switch current, exists := classes[running.Name]; {
+		case err != nil:
+			return api.Class{}, newError(http.StatusServiceUnavailable, api.CodeUnavailable,
+				"class %q is getting a new ID after a restore of floor control; repeat the request", running.Name)
+		case !exists:
+			return api.Class{}, newClassNotFoundError(running.Name)
+		case !g.successions.IsPending(&current):
+			return current, nil
 		}
 	}
-	if joined, err = g.FindClass(ctx, name); err != nil {
-		return joined, false, err
-	}
-	epoch, isEpochCurrent := g.selectLogEpoch(joined.GetRoute())
-	joined.LogEpoch = uint32(epoch)
-	return joined, isEpochCurrent, nil
 }

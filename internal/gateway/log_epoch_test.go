@@ -1,30 +1,41 @@
 package gateway
 
 import (
+	"context"
+	"errors"
 	"testing"
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/link"
 )
 
-func TestTicketsOfANewClassHaveTheLatestKnownLogEpoch(t *testing.T) {
+func (*fakeDirectory) EndPredecessor(context.Context, link.ClassRoute, bool) error {
+	return errors.ErrUnsupported
+}
+
+func (*fakeDirectory) CommitInheritance(context.Context, link.ClassRoute, floor.Inheritance) (floor.SlideProgress, error) {
+	return floor.SlideProgress{}, errors.ErrUnsupported
+}
+
+// The fake directory creates no successor, so a join in another log epoch fails.
+func TestTicketsOfAClassHaveOnlyTheLogEpochOfItsCreation(t *testing.T) {
 	f, setLogEpoch := newFixtureWithSettableLogEpoch(t)
 	setLogEpoch(20, true)
 	if created := requireValue(f.createClass(t.Context(), api.CreateClassRequest{Name: "algebra"})); created.LogEpoch != 20 {
 		t.Errorf("the new class has log epoch %d, expected 20", created.LogEpoch)
 	}
-	for _, test := range []struct {
-		confirmed link.LogEpoch
-		isCurrent bool
-		expected  uint32
-	}{{0, false, 20}, {30, false, 30}, {10, true, 10}} {
-		setLogEpoch(test.confirmed, test.isCurrent)
-		request := api.Request{Token: f.signToken("algebra", auth.RoleStudent), Fingerprint: clientFingerprint}
-		reply := requireValue(f.joinClass(t.Context(), request))
-		if reply.Class.LogEpoch != test.expected || reply.IsProvisional == test.isCurrent {
-			t.Errorf("%+v: LogEpoch = %d and IsProvisional = %t", test, reply.Class.LogEpoch, reply.IsProvisional)
+	request := api.Request{Token: f.signToken("algebra", auth.RoleStudent), Fingerprint: clientFingerprint}
+	for confirmed, isCurrent := range map[link.LogEpoch]bool{0: false, 20: true, 30: false} {
+		setLogEpoch(confirmed, isCurrent)
+		if reply := requireValue(f.joinClass(t.Context(), request)); reply.Class.LogEpoch != 20 || reply.IsProvisional == isCurrent {
+			t.Errorf("with epoch %d: LogEpoch = %d and IsProvisional = %t", confirmed, reply.Class.LogEpoch, reply.IsProvisional)
 		}
+	}
+	setLogEpoch(10, true)
+	if _, err := f.joinClass(t.Context(), request); getErrorCode(err) != api.CodeUnavailable {
+		t.Errorf("in another current epoch: error = %v, expected code unavailable", err)
 	}
 }
 

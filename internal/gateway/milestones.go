@@ -138,7 +138,7 @@ func (g *Gateway) releaseEvents(
 // observeLostLesson returns the further milestones of an ended class whose shard knows of no start. A rollback may have dropped a lesson
 // that the recorders still have.
 func (g *Gateway) observeLostLesson(ctx context.Context, record *directory.ClassRecord) directory.Milestones {
-	if !record.Schedule.IsRecorded || record.Route.LogEpoch == 0 && record.Generation == 0 {
+	if !record.Schedule.IsRecorded || record.Route.LogEpoch == 0 && record.Generation == 0 && record.Succession.SuccessorID == 0 {
 		return directory.MilestoneSettled
 	}
 	switch timeline, err := g.getLibrary().ReadTimeline(ctx, record); {
@@ -175,7 +175,7 @@ func convertEvents(result *directory.Result) []api.Event {
 		described := ConvertRecord(result.Records[index])
 		events[index] = api.Event{
 			ID: uint64(event.ID), Type: eventTypes[event.Milestone], Timestamp: convertUnixSeconds(event.UnixSeconds),
-			Data: api.EventClass{Name: described.Name, ID: described.ID, Schedule: described.Schedule},
+			Data: api.EventClass{Name: described.Name, ID: described.ID, Succession: described.Succession, Schedule: described.Schedule},
 		}
 	}
 	return events

@@ -805,7 +805,10 @@ components:
         start_unix_seconds: {type: integer, description: "When the class got its cores, or was created if it has none yet"}
         created_unix_seconds: {type: integer, description: "Present if it differs from start_unix_seconds"}
         region: {type: string, description: "The teacher's region, until the class has cores"}
-        log_epoch: {type: integer, description: "Changes with each restore or forced recovery, and is absent before the first"}
+        log_epoch: {type: integer, description: "That of the class's shard at its creation. Absent before the first restore or forced recovery"}
+        predecessor_id: &predecessor {type: integer, description: "The class that a restore or a forced recovery has ended, and that this one continues"}
+        origin_id: &origin {type: integer, description: "The first class of the chain of predecessors"}
+        successor_id: &successor {type: integer, description: "The class that continues this one after a restore or a forced recovery"}
         has_started: {type: boolean, description: Set with the event class.started}
         <<: *schedule
     Schedule:
@@ -843,6 +846,9 @@ components:
           properties:
             name: {type: string}
             id: {type: integer}
+            predecessor_id: *predecessor
+            origin_id: *origin
+            successor_id: *successor
             <<: *schedule
     EventPage:
       type: object

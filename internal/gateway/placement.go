@@ -71,7 +71,7 @@ func listOverlappingRoutes(classes iter.Seq[api.Class], scheduledStart time.Time
 func (g *Gateway) getPlacementTopology() *placement.Topology {
 	topology := *g.layout.Load().topology
 	for shard := range uint8(topology.ShardCount) {
-		if _, isCurrent := g.selectLogEpoch(link.ClassRoute{Shard: shard}); !isCurrent {
+		if _, isCurrent := g.getLogEpoch(shard); !isCurrent {
 			topology.UnavailableShards = append(topology.UnavailableShards, shard)
 		}
 	}
@@ -191,7 +191,8 @@ func (g *Gateway) placeDueClasses(ctx context.Context) {
 		}
 		dueByShard := map[uint8][]api.Class{}
 		for _, running := range g.classes.getSnapshot().classes {
-			if !running.IsPlaced() && isPlacementDue(running.ScheduledStart, g.config.Clock.GetTime()) {
+			isDue := !running.IsPlaced() && isPlacementDue(running.ScheduledStart, g.config.Clock.GetTime())
+			if isDue && !g.successions.IsPending(&running) {
 				dueByShard[running.Shard] = append(dueByShard[running.Shard], running)
 			}
 		}

@@ -3,9 +3,11 @@ package gateway
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
+	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -32,7 +34,7 @@ func (g *Gateway) openRejoinTicket(sealed string, claims *auth.Claims) *link.Ide
 	return &ticket.Identity
 }
 
-// authorizeJoin is AuthorizeToken, but verifies no token again for a person whom a rollback has dismissed from that very class.
+// authorizeJoin is AuthorizeToken, but verifies no token again for a person whom a rollback has dismissed from that very lesson.
 func (g *Gateway) authorizeJoin(ctx context.Context, request *api.Request) (auth.Claims, error) {
 	ticket, err := g.config.Tickets.Open(request.RejoinTicket, g.config.Clock.GetTime())
 	if err != nil {
@@ -43,11 +45,11 @@ func (g *Gateway) authorizeJoin(ctx context.Context, request *api.Request) (auth
 		if err := g.selectJoinedClass(ctx, &claims, request.Class); err != nil {
 			return claims, err
 		}
-		running, _, err := g.findJoinedClass(ctx, claims.Class)
+		running, err := g.FindClass(ctx, claims.Class)
 		if err != nil {
 			return claims, err
 		}
-		if running.ID == dismissed.Class.ID {
+		if slices.Contains([]class.ID{running.ID, running.PredecessorID, running.OriginID}, dismissed.Class.ID) {
 			return claims, g.limitJoins(&claims)
 		}
 	}
@@ -58,7 +60,4 @@ func (g *Gateway) authorizeJoin(ctx context.Context, request *api.Request) (auth
 // The random step gives two uses of one ticket different numbers.
 func continueSession(reply *api.Reply, dismissed *link.Identity) {
 	reply.Identity.Session = dismissed.Session + 1 + rand.Uint64N(maxRejoinStep)
-	if reply.IsProvisional && reply.Class.ID == dismissed.Class.ID {
-		reply.Class.LogEpoch = max(reply.Class.LogEpoch, uint32(dismissed.Class.LogEpoch))
-	}
 }

@@ -102,13 +102,14 @@ func TestJoinIssuesNoTicketThatPassesForADismissals(t *testing.T) {
 	}
 }
 
-func TestGatewayThatMissedARollbackReadmitsItsStudents(t *testing.T) {
+// The class has ended with the rollback, so a ticket for it in the new log epoch would start a second history.
+func TestGatewayThatMissedARollbackReadmitsNobodyToTheInterruptedClass(t *testing.T) {
 	f, setLogEpoch := newFixtureWithSettableLogEpoch(t)
 	setLogEpoch(0, false)
 	request := f.newRejoinRequest(func(*auth.Claims, *auth.Ticket) {})
 	reply, _, err := api.RejoinAny(t.Context(), []*api.Client{f.api}, request, new(uint32(0)))
-	if err != nil || reply.Class.LogEpoch != 20 {
-		t.Errorf("reply = %+v and error = %v, expected log epoch 20", reply, err)
+	if err == nil {
+		t.Errorf("reply = %+v, expected an error", reply)
 	}
 }
 

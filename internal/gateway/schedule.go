@@ -29,7 +29,10 @@ func ConvertRecord(record directory.ClassRecord) api.Class {
 		StartTimeoutSeconds: record.Schedule.StartTimeoutSeconds, IsRecorded: record.Schedule.IsRecorded,
 	}
 	converted.CreatedUnixSeconds, converted.HasStarted = record.CreatedUnixSeconds, record.Milestones&directory.MilestoneStarted != 0
-	converted.IsDormant = record.IsDormant
+	converted.IsDormant, converted.SourceID = record.IsDormant, record.Succession.SourceID
+	converted.Succession = api.Succession{
+		PredecessorID: record.Succession.PredecessorID, OriginID: record.Succession.OriginID, SuccessorID: record.Succession.SuccessorID,
+	}
 	if !record.IsPlaced() {
 		converted.Region = record.TeacherRegion
 	}

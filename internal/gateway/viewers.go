@@ -10,6 +10,9 @@ import (
 // FindClass returns the running class with name, and its current cores. It places a class that has none.
 func (g *Gateway) FindClass(ctx context.Context, name string) (api.Class, error) {
 	running, err := g.classes.findClass(ctx, name)
+	if err == nil {
+		running, err = g.waitForSuccessor(ctx, running)
+	}
 	if err != nil {
 		return running, err
 	}

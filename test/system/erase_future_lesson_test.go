@@ -1,6 +1,7 @@
 package system
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -16,8 +17,9 @@ func TestRestoresKeepAnErasureFromAFutureLessonAndTheStudentsLaterQuestion(t *te
 	ctx, cluster := t.Context(), startRecordingCluster(t, binaryPath)
 	admin := cluster.GetAdminClient()
 	requireOutput(t, cluster, "class create --start "+time.Now().Add(48*time.Hour).Format(time.RFC3339)+" "+className, "")
+	original := requireValue(admin.GetClassInfo(ctx, className))
 	readReport := func(path string) (text string, isServed bool) {
-		url := admin.GatewayURL + api.ClassesPath + "/" + className + "/" + path
+		url := admin.GatewayURL + api.ClassesPath + "/" + className + "/" + path + fmt.Sprint("?id=", original.ID)
 		status, _, reply := sendEndpointRequest(t, http.MethodGet, url, admin.AdminToken, "", "")
 		return reply, status == http.StatusOK
 	}

@@ -218,11 +218,12 @@ func TestErasureAndDeletionReachRecordingsThatARestoredBackupLacks(t *testing.T)
 	c, _ := startErasureClass(t)
 	ctx, admin := t.Context(), c.cluster.GetAdminClient()
 	restoreFloorNodes(ctx, t, c.cluster, "before.backup", func() {})
-	waitUntil(t, "the restored class has ended", func() bool { return admin.EndClass(ctx, className) == nil })
+	original := waitForSuccessor(t, admin).PredecessorID
+	requireSuccess(t, admin.EndClass(ctx, className))
 	requireCommandFailure(t, c.cluster, "student erase erased-student", "Erased from class")
 	c.requireMarkers(t, "the recorders", c.readDiskText(t, config.RoleRecorder), true, "student", "name", "question", "voice", "")
 
-	requireOutput(t, c.cluster, "class delete "+className, "cannot reach backups")
+	requireOutput(t, c.cluster, fmt.Sprint("class delete ", className, " --id ", original), "cannot reach backups")
 	waitUntil(t, "no file has anything of either student", func() bool {
 		text := c.readDiskText(t, config.RoleFloor) + c.readDiskText(t, config.RoleRecorder)
 		return !strings.Contains(text, "erased-") && !strings.Contains(text, "kept-")

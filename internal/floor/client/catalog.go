@@ -48,7 +48,6 @@ func (d *Directory) ListClasses(now timeline.Instant, done func([]directory.Clas
 		if !d.isReadOnly {
 			d.MergeSessionTime(result.SessionTime)
 			d.startCompletions(now, known.Records)
-			d.storeLogEpochs(now, known.Records)
 			d.reconcileShards(now)
 		}
 		done(slices.Clone(known.Records), nil)

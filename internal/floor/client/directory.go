@@ -148,7 +148,14 @@ func (d *Directory) EndClassByID(
 			// This changes no class, but a delayed creation must not follow it.
 			d.proposeForClass(now, directory.Command{Operation: directory.OperationEnd, Name: name, Route: record.Route}, omitTime(done))
 		default:
-			d.endRunningClass(now, record, actor, done)
+			d.endRunningClass(now, record, actor, func(ended directory.ClassRecord, err error) {
+				if err == nil && id == 0 && ended.Succession.SuccessorID != 0 {
+					// A successor has taken the name meanwhile.
+					d.EndClassByID(now, name, id, actor, done)
+				} else {
+					done(ended, err)
+				}
+			})
 		}
 	})
 }

@@ -15,7 +15,8 @@ import (
 // inventoryInterval applies for good after a rollback, because a late report of visits brings a lost class back into its shard.
 const inventoryInterval = 10 * time.Second
 
-var rollbackActor = floor.Actor{Role: "rollback"}
+// RollbackActor is the actor in the audit records of the repairs that follow a restore or a forced recovery.
+var RollbackActor = floor.Actor{Role: "rollback"}
 
 // inventoryCheck is the progress of the comparison of one shard with the directory.
 type inventoryCheck struct {
@@ -65,9 +66,9 @@ func (d *Directory) reconcileShard(now timeline.Instant, route link.ClassRoute, 
 			}
 			for _, record := range result.Records {
 				if record.IsDeleted {
-					d.DeleteClass(now, record, rollbackActor, func(directory.ClassRecord, error) {})
+					d.DeleteClass(now, record, RollbackActor, func(directory.ClassRecord, error) {})
 				} else {
-					d.SubmitRequestAs(now, record.Route, rollbackActor, class.Request{Kind: class.RequestEnd}, func(error) {})
+					d.EndPredecessor(now, record.Route, record.Schedule.IsRecorded && !record.IsRecordingSettled(), func(error) {})
 				}
 			}
 		})

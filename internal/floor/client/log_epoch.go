@@ -1,10 +1,7 @@
 package client
 
 import (
-	"slices"
-
 	"zuhra.academy/classroom/internal/floor"
-	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -51,7 +48,7 @@ func (c *Client) GetLogEpochConflict(route link.ClassRoute) (confirmedAt timelin
 	return tracker.confirmedAt, tracker.confirmedAt != 0 && tracker.confirmedEpoch != route.LogEpoch
 }
 
-// FollowLogEpochs makes d probe every shard, also without a call in progress, and keep the directory's records in their epochs.
+// FollowLogEpochs makes d probe every shard, also without a call in progress.
 func (d *Directory) FollowLogEpochs() { d.followsLogEpochs = true }
 
 // GetLogEpoch returns the newest known epoch of shard, or 0, and whether a leader has recently confirmed it. The election of a leader
@@ -63,18 +60,4 @@ func (d *Directory) GetLogEpoch(now timeline.Instant, shard uint8) (epoch link.L
 // GetDirectoryLogEpoch returns the epoch that the directory's leader has last confirmed, or 0.
 func (d *Directory) GetDirectoryLogEpoch() link.LogEpoch {
 	return d.trackers[d.getShardCount()].confirmedEpoch
-}
-
-// storeLogEpochs corrects the running classes in the directory. The next list repeats a correction that has failed.
-func (d *Directory) storeLogEpochs(now timeline.Instant, running []directory.ClassRecord) {
-	for shard := range uint8(d.getShardCount()) {
-		epoch, isCurrent := d.GetLogEpoch(now, shard)
-		isStale := func(record directory.ClassRecord) bool {
-			return record.Route.Shard == shard && record.Route.LogEpoch != epoch
-		}
-		if isCurrent && slices.ContainsFunc(running, isStale) {
-			command := directory.Command{Operation: directory.OperationSetLogEpoch, Route: link.ClassRoute{Shard: shard, LogEpoch: epoch}}
-			d.proposeCommand(now, command, func(timeline.Instant, *directory.Result, error) {})
-		}
-	}
 }

@@ -35,7 +35,7 @@ const (
 	// OperationPrepareEnd and OperationPrepareDeletion set MayHaveEnded and MayBeDeleted of the class Route.ID.
 	OperationPrepareEnd
 	OperationPrepareDeletion
-	// OperationSetLogEpoch gives Route.LogEpoch to the running classes of Route.Shard.
+	// OperationSetLogEpoch gives Route.LogEpoch to the running classes of Route.Shard. Only logs before disk format 10 have it.
 	OperationSetLogEpoch
 	// OperationAdopt adds the missing records of Inventory, which is that of Route.Shard.
 	OperationAdopt
@@ -106,6 +106,8 @@ type Command struct {
 	AfterEvent  EventID     `cbor:"313,keyasint,omitempty"`
 	FailedEvent EventID     `cbor:"500,keyasint,omitempty"`
 	Gateway     link.NodeID `cbor:"314,keyasint,omitempty"`
+	// SuccessorID belongs to OperationSucceed.
+	SuccessorID class.ID `cbor:"830,keyasint,omitempty"`
 	// TeacherRegion belongs to OperationCreate, and Fence also to the commands for which NeedsFence is true.
 	TeacherRegion string       `cbor:"270,keyasint,omitempty"`
 	Fence         *fence.Fence `cbor:"110,keyasint,omitzero"`

@@ -8,6 +8,15 @@ import (
 
 func getNameTarget(name string) fence.Target { return fence.HashTarget(FoldClassName(name)) }
 
+func (d *Directory) applyCreation(entryIndex uint64, command *Command, conditions replicated.Conditions, result *Result) {
+	d.version.AdmitEntry(entryIndex)
+	if command.Fence != nil {
+		d.applyFencedCreation(command, conditions, result)
+	} else {
+		d.createClass(command, conditions, result)
+	}
+}
+
 // applyFencedCreation is createClass for the first copy of a command, unless a class with a similar name has been created or ended
 // since its fence. A later copy of a command that created nothing gets a new fence, and so has no effect.
 func (d *Directory) applyFencedCreation(command *Command, conditions replicated.Conditions, result *Result) {

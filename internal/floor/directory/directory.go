@@ -85,15 +85,12 @@ func (d *Directory) Apply(entryIndex uint64, proposal []byte) (*Result, error) {
 		result.Usage = d.applyUsageCommand(entryIndex, &command)
 	case OperationSetLogEpoch:
 		d.setShardLogEpoch(entryIndex, command.Route)
+	case OperationSucceed, OperationOpenSuccessor:
+		d.applySuccession(entryIndex, &command, conditions)
 	case OperationAdopt, OperationAdoptRecording:
 		result.Records = d.applyAdoption(entryIndex, &command, conditions)
 	case OperationCreate:
-		d.version.AdmitEntry(entryIndex)
-		if command.Fence != nil {
-			d.applyFencedCreation(&command, conditions, &result)
-		} else {
-			d.createClass(&command, conditions, &result)
-		}
+		d.applyCreation(entryIndex, &command, conditions, &result)
 	case OperationLookup:
 		result.Records = d.lookupClass(command.Name, command.Route.ID)
 	case OperationMatchLink:
@@ -105,9 +102,7 @@ func (d *Directory) Apply(entryIndex uint64, proposal []byte) (*Result, error) {
 		result.Records, result.Digest = d.listRunningClasses(command.Digest)
 		result.Fence, result.SessionTime = fence.New(entryIndex, conditions), d.mergeSessionClock(entryIndex, &command, conditions)
 	case OperationListEnded:
-		if command.Ended.ExpiryUnixSeconds != 0 && conditions.HasRules(replicated.RulesOfFormat4) {
-			d.startUndatedRetentions(entryIndex, getEntryTime(conditions))
-		}
+		d.startUndatedRetentions(entryIndex, &command.Ended, conditions)
 		result.Records, result.IsBeforeUnknown = d.listEndedClasses(&command.Ended, conditions)
 	case OperationEnd, OperationChangeCores, OperationMarkDeleted, OperationPrepareEnd, OperationPrepareDeletion:
 		d.version.AdmitEntry(entryIndex)
@@ -142,11 +137,14 @@ func (d *Directory) listRunningClasses(knownDigest uint64) (records []ClassRecor
 	return records, d.digest
 }
 
-func (d *Directory) startUndatedRetentions(entryIndex uint64, unixSeconds uint32) {
+func (d *Directory) startUndatedRetentions(entryIndex uint64, query *EndedQuery, conditions replicated.Conditions) {
+	if query.ExpiryUnixSeconds == 0 || !conditions.HasRules(replicated.RulesOfFormat4) {
+		return
+	}
 	for index := range d.entries {
 		if record := &d.entries[index].Record; record.Ended && record.EndUnixSeconds == 0 && record.RetentionUnixSeconds == 0 {
 			d.version.AdmitEntry(entryIndex)
-			record.RetentionUnixSeconds, d.entries[index].EndSkippedSeconds = unixSeconds, d.clock.SkippedSeconds
+			record.RetentionUnixSeconds, d.entries[index].EndSkippedSeconds = getEntryTime(conditions), d.clock.SkippedSeconds
 		}
 	}
 }

@@ -114,7 +114,7 @@ func (d *Directory) addMilestones(id class.ID, added Milestones, conditions repl
 		d.continueDormantPeriods(&d.entries[index], conditions)
 		if milestone == MilestoneSettled {
 			d.events.Unsettled = slices.DeleteFunc(d.events.Unsettled, func(other class.ID) bool { return other == id })
-		} else {
+		} else if !record.IsPlaceholder() {
 			eventID := max(d.events.getLastID(), EventID(conditions.LogEpoch)<<32) + 1
 			d.events.Events = append(d.events.Events,
 				Event{ID: eventID, Class: id, Milestone: milestone, UnixSeconds: conditions.UnixSeconds})

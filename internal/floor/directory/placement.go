@@ -37,7 +37,7 @@ func (d *Directory) placeClass(entryIndex uint64, command *Command, conditions r
 		return nil
 	}
 	record := &d.entries[index].Record
-	if !record.IsPlaced() && !record.Ended {
+	if !record.IsPlaced() && !record.Ended && record.Succession.SourceID == 0 {
 		d.version.AdmitEntry(entryIndex)
 		if origin, isMoved := record.selectOrigin(selectCreationTime(conditions, command.Route.StartUnixSeconds), conditions); isMoved {
 			record.CreatedUnixSeconds, record.Route.StartUnixSeconds = record.Route.StartUnixSeconds, origin

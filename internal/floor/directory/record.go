@@ -43,6 +43,7 @@ type ClassRecord struct {
 	IsDormant bool `cbor:"500,keyasint,omitempty"`
 	// DormantPeriods is in ascending order. The last can lie in the future.
 	DormantPeriods []DormantPeriod `cbor:"700,keyasint,omitempty"`
+	Succession     Succession      `cbor:"830,keyasint,omitzero"`
 }
 
 // MayPrecedeAttendance reports whether the class may be from disk format 1, which recorded no visits. Creator exists since format 3.

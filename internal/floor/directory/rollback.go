@@ -105,7 +105,7 @@ func (d *Directory) enterLogEpoch(entryIndex uint64, conditions replicated.Condi
 	}
 }
 
-// setShardLogEpoch lets a gateway that has never reached a shard issue valid tickets for its classes.
+// setShardLogEpoch replays an OperationSetLogEpoch, with which a class kept its ID through a rollback.
 func (d *Directory) setShardLogEpoch(entryIndex uint64, route link.ClassRoute) {
 	d.version.AdmitEntry(entryIndex)
 	for _, index := range d.running {
