@@ -501,6 +501,7 @@ Decisions:
 - [Allocation in the client and the load generator](decisions/generator-allocation.md)
 - [The load generator's CPU time](decisions/generator-cost.md)
 - [Lag that feeds itself](decisions/generator-lag.md)
+- [Light viewers](decisions/light-viewers.md)
 - [Which calls of the client do work](decisions/client-schedule.md)
 - [A repeatable headline search](decisions/headline-search.md)
 - [The baseline](measurements/baseline.md)

@@ -22,6 +22,7 @@ type processFlags struct {
 	NoGRO                bool   `help:"Receive without UDP_GRO, which raises the servers' cost on loopback." name:"no-gro"`
 	SharedSockets        bool   `help:"Share one socket in each event loop, to save CPU time. The servers must be on 127.0.0.0/8."`
 	ExactClients         bool   `help:"Run every viewer as a real client runs, without batches. This takes more CPU time."`
+	FullClients          bool   `help:"Give every viewer a player, instead of a sample. This takes about twice the CPU time."`
 	PrioritizeGenerators bool   `help:"Schedule the generators ahead of the servers on shared CPUs. It needs CAP_SYS_NICE."`
 }
 
@@ -29,7 +30,7 @@ func (f *processFlags) getOptions(workload *scenarioFlags, startsCluster bool) (
 	options = load.Options{
 		ScenarioPath: workload.Scenario, ViewerCount: workload.Viewers,
 		GeneratorCount: f.Generators, DisableGRO: f.NoGRO, SharedSockets: f.SharedSockets, ExactClients: f.ExactClients,
-		PrioritizeGenerators: f.PrioritizeGenerators, Progress: os.Stderr,
+		FullClients: f.FullClients, PrioritizeGenerators: f.PrioritizeGenerators, Progress: os.Stderr,
 	}
 	options.Scenario, err = workload.loadScenario()
 	if err != nil {

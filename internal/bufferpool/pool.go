@@ -1,7 +1,10 @@
 // Package bufferpool recycles byte buffers, so that a receiver of media allocates none in the steady state.
 package bufferpool
 
-import "math/bits"
+import (
+	"cmp"
+	"math/bits"
+)
 
 const (
 	// Buffers have a capacity of a power of two, from 1<<minExponent to 1<<maxExponent bytes. Larger ones are not recycled.
@@ -12,6 +15,9 @@ const (
 
 // Pool holds unused buffers by capacity. It belongs to one goroutine. The zero value is an empty pool.
 type Pool struct {
+	// MaxFreeSize, if positive, replaces maxFreeSize.
+	MaxFreeSize int
+
 	free [maxExponent + 1][][]byte
 }
 
@@ -42,7 +48,8 @@ func (p *Pool) CopyBytes(data []byte) []byte {
 
 // ReleaseBuffer takes back a result of TakeBuffer or CopyBytes. No slice of buffer may be used afterwards.
 func (p *Pool) ReleaseBuffer(buffer []byte) {
-	if exponent := getExponent(cap(buffer)); exponent <= maxExponent && len(p.free[exponent]) < maxFreeSize>>exponent {
+	exponent := getExponent(cap(buffer))
+	if exponent <= maxExponent && len(p.free[exponent]) < cmp.Or(p.MaxFreeSize, maxFreeSize)>>exponent {
 		p.free[exponent] = append(p.free[exponent], buffer)
 	}
 }

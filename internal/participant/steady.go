@@ -19,11 +19,15 @@ func getSteadyHeartbeatAge(session *stream.Session) time.Duration {
 	return lateAge - 2*wire.HeartbeatInterval
 }
 
+// lightUpdateInterval is the time between two updates of a light viewer's routes while its relay delivers.
+const lightUpdateInterval = 400 * time.Millisecond
+
 // steadyPeriod is a time in which a viewer's goal, phase and routes need no update, so that Advance only plays and
-// acknowledges. Any chunk other than a frame ends it (journal/decisions/client-schedule.md).
+// acknowledges. Any chunk other than a frame ends it (journal/decisions/client-schedule.md). For a light viewer, a heartbeat
+// before updateAt extends it instead.
 type steadyPeriod struct {
 	// end is 0 outside a period. goal and controlChunkCount are the values at its start.
-	end               timeline.Instant
+	end, updateAt     timeline.Instant
 	goal              playout.Goal
 	controlChunkCount uint32
 }
@@ -36,13 +40,25 @@ func (p *Participant) startSteadyPeriod(now timeline.Instant, goal playout.Goal)
 	source := p.routes.getSource()
 	if p.config.CoalescesFrames && p.phase == PhaseAudience && source != nil &&
 		p.routes.selector.GetState() == selection.StateSteady && p.outbox.GetDeadline() == timeline.Never && !p.outbox.HoldsDraws {
-		end := now.Add(getSteadyHeartbeatAge(source.Session) - source.GetHeartbeatAge(now))
-		p.steady = steadyPeriod{end: end, goal: goal, controlChunkCount: p.upstream.GetControlChunkCount()}
+		p.steady = steadyPeriod{goal: goal}
+		if p.extendSteadyPeriod(now); p.config.FrameJudge != nil {
+			p.steady.updateAt = now.Add(lightUpdateInterval)
+		}
 	}
+}
+
+// extendSteadyPeriod makes the period last until the newest heartbeat is nearly late.
+func (p *Participant) extendSteadyPeriod(now timeline.Instant) {
+	source := p.routes.getSource()
+	p.steady.end = now.Add(getSteadyHeartbeatAge(source.Session) - source.GetHeartbeatAge(now))
+	p.steady.controlChunkCount = p.upstream.GetControlChunkCount()
 }
 
 // advanceSteadyPeriod is Advance within a steady period. It returns false if the period is over.
 func (p *Participant) advanceSteadyPeriod(now timeline.Instant) (deadline timeline.Instant, isSteady bool) {
+	if now < p.steady.updateAt && p.steady.controlChunkCount != p.upstream.GetControlChunkCount() {
+		p.extendSteadyPeriod(now)
+	}
 	if now >= p.steady.end || p.steady.controlChunkCount != p.upstream.GetControlChunkCount() {
 		return 0, false
 	}

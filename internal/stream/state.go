@@ -173,17 +173,18 @@ func (u *Upstream) mergeChunk(now timeline.Instant, chunk *wire.Chunk) error {
 	case wire.ChunkEvent:
 		// An event starts with its index. A lossy link gets several copies, and decoding one allocates.
 		reader := codec.NewReader(chunk.Body)
-		if index := reader.ReadUint(math.MaxUint32); reader.Err() == nil && index < uint64(u.Merger.nextEvent) {
+		index := reader.ReadUint(math.MaxUint32)
+		if reader.Err() == nil && index < uint64(u.Merger.nextEvent) {
 			return nil
 		}
-		event, err := class.DecodeEvent(chunk.Body)
+		event, err := u.host.SharedEvents.decodeEvent(index, chunk.Body)
 		if err != nil {
 			return err
 		}
-		if !u.Merger.hasRoomFor(&event) {
+		if !u.Merger.hasRoomFor(event) {
 			return errEventDiscarded
 		}
-		u.Merger.AddEvent(now, &event)
+		u.Merger.AddEvent(now, event)
 	default:
 		if id, isKey := chunk.Fragment.GetSlideID(); id != 0 {
 			u.Slides.addReceivedPart(now, id, isKey, chunk.Body)

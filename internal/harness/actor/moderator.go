@@ -34,6 +34,8 @@ type promotion struct {
 type moderator struct {
 	submitRequest   func(now timeline.Instant, request class.Request) uint32
 	recordHandQueue func(started timeline.Instant, hands []class.Hand)
+	// isLightViewer, if set, names the students who are never invited.
+	isLightViewer func(class.UserID) bool
 
 	// invitations and auditTimes hold what is still to do, in order of time.
 	invitations []scenario.Invitation
@@ -97,13 +99,18 @@ func (m *moderator) inviteVolunteers(now timeline.Instant) timeline.Instant {
 		if at := max(toTrueTime(m.invitations[0].At), m.listAt.Add(listTimeout-retryInterval)); at > now {
 			return at
 		}
-		if user := m.invitations[0].Volunteer; user != "" && m.findPromotion(user) < 0 {
-			m.startPromotion(now, user)
-		} else {
-			m.invitations = m.invitations[1:]
-		}
+		m.inviteVolunteer(now)
 	}
 	return timeline.Never
+}
+
+// inviteVolunteer uses up the next invitation.
+func (m *moderator) inviteVolunteer(now timeline.Instant) {
+	if user := m.invitations[0].Volunteer; user != "" && m.findPromotion(user) < 0 {
+		m.startPromotion(now, user)
+	} else {
+		m.invitations = m.invitations[1:]
+	}
 }
 
 func (m *moderator) startPromotion(now timeline.Instant, user class.UserID) {
@@ -180,14 +187,19 @@ func (m *moderator) handleAuditPage(answer *class.Answer) {
 	}
 }
 
+// handleHandPage invites from the head of the queue. If light viewers fill that, it invites the plan's volunteers.
 func (m *moderator) handleHandPage(now timeline.Instant, answer *class.Answer) {
+	isDue := func() bool { return m.canInvite() && toTrueTime(m.invitations[0].At) <= now }
+	hasLightViewer := false
 	for _, hand := range answer.Hands {
-		if !m.canInvite() || toTrueTime(m.invitations[0].At) > now {
-			return
-		}
-		if m.findPromotion(hand.User) < 0 {
+		if m.isLightViewer != nil && m.isLightViewer(hand.User) {
+			hasLightViewer = true
+		} else if isDue() && m.findPromotion(hand.User) < 0 {
 			m.startPromotion(now, hand.User)
 		}
+	}
+	for hasLightViewer && isDue() {
+		m.inviteVolunteer(now)
 	}
 }
 

@@ -26,9 +26,11 @@ type teacher struct {
 func newTeacher(a *Actor) *teacher {
 	bursts := slices.SortedStableFunc(slices.Values(a.classPlan.StrokeBursts),
 		func(a, b scenario.StrokeBurst) int { return cmp.Compare(a.At, b.At) })
+	m := newModerator(a.classPlan, a.submitRequest, a.recordHandQueue)
+	m.isLightViewer = a.group.population.isLightViewer
 	return &teacher{
 		Actor:     a,
-		moderator: newModerator(a.classPlan, a.submitRequest, a.recordHandQueue),
+		moderator: m,
 		quizzes:   quizHost{Actor: a},
 		bursts:    bursts,
 	}

@@ -89,7 +89,7 @@ func (e *frameEvaluator) evaluateTeacherFrame(f *expectedFrame, isOnStage, isInH
 	if isOnStage || isInHandoff {
 		e.addFrameVerdict(tallyKey{id: metricStageTeacherAudio}, f.Capture, v)
 	}
-	if !isOnStage {
+	if !isOnStage && !e.isLight() {
 		e.addFrameDuration(tallyKey{id: metricDelay}, f.Capture, f.mark.getDelay(), v)
 	}
 }

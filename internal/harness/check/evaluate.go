@@ -13,7 +13,7 @@ const minCohortSize = 100
 // Evaluate compares the summary of one run with the limits. For each metric it returns the rows over all classes,
 // then those of each class. An invalid policy yields a failed check.
 func Evaluate(summary *Summary, policy Policy) []Check {
-	return newEvaluator(summary, policy).evaluateMetrics()
+	return append(newEvaluator(summary, policy).evaluateMetrics(), summary.checkLightViewers()...)
 }
 
 // EvaluateSuite is Evaluate for the runs that Summary.AddRun has pooled. An enforced row without samples fails.
@@ -21,7 +21,7 @@ func Evaluate(summary *Summary, policy Policy) []Check {
 func EvaluateSuite(summary *Summary, policy Policy) []Check {
 	e := newEvaluator(summary, policy)
 	e.isSuite = true
-	return e.evaluateMetrics()
+	return append(e.evaluateMetrics(), summary.checkLightViewers()...)
 }
 
 type evaluator struct {

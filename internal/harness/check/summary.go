@@ -214,6 +214,8 @@ type Group struct {
 	Seconds []secondCounts `json:"seconds,omitempty"`
 	// ViewerCounts counts the sessions of students by the kind of their link.
 	ViewerCounts [kindCount]uint64 `json:"viewer_counts,omitzero"`
+	// ViewerShares is set only in a scope without a window and a speaker.
+	ViewerShares viewerShares `json:"viewer_shares,omitzero"`
 }
 
 // Summary is the reduced record of any number of clients. Its size does not depend on that number.
@@ -275,5 +277,6 @@ func (g *Group) mergeGroup(other *Group) {
 	for kind, count := range other.ViewerCounts {
 		g.ViewerCounts[kind] += count
 	}
+	g.ViewerShares.addShares(&other.ViewerShares)
 	g.mergeSeries(other)
 }

@@ -15,8 +15,17 @@ const maxTableSize = 512
 
 // skippedTypeNames are those of the objects that belong to an event loop, and of those that a connected client does not read.
 var skippedTypeNames = []string{
-	"bufferpool.Pool", "stream.Workspace", "transport.Loop",
+	"bufferpool.Pool", "stream.Workspace", "stream.SharedEvents", "transport.Loop",
 	"x509.Certificate", "transport.nodeCredential", "netip.addrDetail", "stream.partialPage",
+}
+
+// lightSkippedFields are those that a light viewer rarely reads while its relay delivers.
+var lightSkippedFields = []string{
+	"Participant.handoff", "Participant.requestedMutes", "Participant.savedMutes", "Participant.downlink", "Participant.videoLimit",
+	"Participant.questions", "routes.selector", "routes.candidateState",
+	"Player.pictures", "Player.step", "audioQueue.delays", "audioQueue.frames", "gate.released", "Gate.newest",
+	"Upstream.Slides", "Upstream.Attestations", "Upstream.signedMutes", "Merger.mutes",
+	"Source.replicated", "Source.stampingSender", "Session.slides",
 }
 
 type referenceKind uint8
@@ -37,20 +46,26 @@ type reference struct {
 
 // layout describes a type, so that a scan need not reflect on each field of each object.
 type layout struct {
+	layoutKey
 	references []reference
-	// tables holds the offsets of the arrays that exceed maxTableSize, in ascending order.
+	// tables holds the offsets of the skipped fields and of the arrays that exceed maxTableSize, in ascending order.
 	tables []addressRange
 }
 
-// layouts maps a reflect.Type to its *layout.
+type layoutKey struct {
+	valueType reflect.Type
+	isLight   bool
+}
+
+// layouts maps a layoutKey to its *layout.
 var layouts sync.Map
 
-func getLayout(valueType reflect.Type) *layout {
-	cached, isCached := layouts.Load(valueType)
+func getLayout(key layoutKey) *layout {
+	cached, isCached := layouts.Load(key)
 	if !isCached {
-		built := new(layout)
-		built.addField(valueType, 0)
-		cached, _ = layouts.LoadOrStore(valueType, built)
+		built := &layout{layoutKey: key}
+		built.addField(key.valueType, 0)
+		cached, _ = layouts.LoadOrStore(key, built)
 	}
 	return cached.(*layout)
 }
@@ -68,7 +83,11 @@ func (l *layout) addField(fieldType reflect.Type, offset uintptr) {
 		l.references = append(l.references, reference{offset, referenceSlice, fieldType.Elem()})
 	case kind == reflect.Struct:
 		for field := range fieldType.Fields() {
-			l.addField(field.Type, offset+field.Offset)
+			if start := offset + field.Offset; l.isLight && slices.Contains(lightSkippedFields, fieldType.Name()+"."+field.Name) {
+				l.tables = append(l.tables, addressRange{start, start + field.Type.Size()})
+			} else {
+				l.addField(field.Type, start)
+			}
 		}
 	case kind == reflect.Array && fieldType.Elem().Kind() <= reflect.Float64 && fieldType.Size() > maxTableSize:
 		l.tables = append(l.tables, addressRange{offset, offset + fieldType.Size()})

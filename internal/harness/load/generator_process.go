@@ -19,7 +19,7 @@ const (
 	socketsPerClient    = 9
 	reservedDescriptors = 500
 	// clientsPerLoop is the number of clients below which another loop is not worth its wake-ups.
-	clientsPerLoop = 100
+	clientsPerLoop = 250
 	// maxLoopsPerProcess bounds the loops that one garbage collection stops, and the CPUs that it takes at once.
 	maxLoopsPerProcess = 7
 	// prioritizedNiceness gives a thread nine times the default weight.
@@ -67,7 +67,7 @@ func startGenerator(ctx context.Context, options *Options, share GeneratorOption
 		"--name", share.Name, "--loop-count", strconv.Itoa(share.LoopCount),
 		"--region-delays="+strconv.FormatBool(share.RegionDelays), "--no-gro="+strconv.FormatBool(share.DisableGRO),
 		"--shared-sockets="+strconv.FormatBool(share.SharedSockets),
-		"--exact-clients="+strconv.FormatBool(share.ExactClients),
+		"--exact-clients="+strconv.FormatBool(share.ExactClients), "--full-clients="+strconv.FormatBool(share.FullClients),
 		"--", options.ScenarioPath)
 	// Only the coordinator handles the terminal's Ctrl-C.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}

@@ -34,6 +34,8 @@ type Report struct {
 	Workload                 actor.Counters `json:"workload"`
 	EgressBytesPerViewerHour float64        `json:"egress_bytes_per_viewer_hour"`
 	Series                   []check.Series `json:"series"`
+	// LightViewers compares the light viewers, if there are any, with the sample of full ones.
+	LightViewers []check.LightComparison `json:"light_viewers,omitempty"`
 	// Unchecked describes the parts of the enforced targets that a pass does not show.
 	Unchecked []string `json:"unchecked"`
 	// Processes is nil for a simulated run.
@@ -81,7 +83,7 @@ func NewReport(plan *scenario.Plan, result *actor.Result, processes *ProcessRepo
 		checks = append(checks, getFleetChecks(plan.Scenario.Fleet, processes.Fleet)...)
 	}
 	r := newReport(plan.Scenario, checks, result.Counters, processes)
-	r.Series, r.result = result.Summary.GetSeries(), result
+	r.Series, r.LightViewers, r.result = result.Summary.GetSeries(), result.Summary.CompareLightViewers(), result
 	return r
 }
 

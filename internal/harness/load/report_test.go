@@ -74,7 +74,7 @@ func TestSplitCPUsStaysInsideTheAffinityMask(t *testing.T) {
 
 func TestPlanGeneratorsRespectsTheDescriptorLimit(t *testing.T) {
 	for _, test := range []struct{ clientCount, processCount, loopCount int }{
-		{24, 1, 1}, {700, 1, 7}, {2003, 2, 7}, {10_000, 5, 3}, {200_000, 93, 1},
+		{24, 1, 1}, {700, 1, 2}, {2003, 2, 4}, {10_000, 5, 3}, {200_000, 93, 1},
 	} {
 		if processCount, loopCount := planGenerators(test.clientCount, 14, 20_000, 0); processCount != test.processCount ||
 			loopCount != test.loopCount {

@@ -113,7 +113,8 @@ func printByLinkClass(table io.Writer, checks []check.Check) {
 		t.linkNames = append(t.linkNames, linkClass.String())
 	}
 	for _, c := range checks {
-		if c.Class == "" && c.SampleCount > 0 && (c.Window == "" || slices.Contains(faultTargets, c.Target)) {
+		if c.Class == "" && c.SampleCount > 0 && c.Target != check.LightTarget &&
+			(c.Window == "" || slices.Contains(faultTargets, c.Target)) {
 			t.addCheck(c)
 		}
 	}
@@ -156,4 +157,29 @@ func formatCell(c check.Check) string {
 		text += fmt.Sprintf(" (%s; %s)", formatValue(c.ValueWithoutExcuses, ""), formatValue(100*share, "%"))
 	}
 	return text
+}
+
+// printLightViewers writes a row for each metric, and a column for each link class.
+func printLightViewers(table io.Writer, comparisons []check.LightComparison) {
+	if len(comparisons) == 0 {
+		return
+	}
+	var links, metrics []string
+	cells := map[[2]string]string{}
+	for _, c := range comparisons {
+		if !slices.Contains(links, c.Link) {
+			links, cells[[2]string{"viewers", c.Link}] = append(links, c.Link), fmt.Sprintf("%d / %d", c.SampledCount, c.LightCount)
+		}
+		metrics = append(metrics, c.Metric)
+		cells[[2]string{c.Metric, c.Link}] = fmt.Sprintf("%.3f / %.3f (%.3f)", c.SampledPercent, c.LightPercent, c.Margin)
+	}
+	fmt.Fprintln(table, "\nThe percentage that a viewer missed: full / light (the most by which light may be lower).")
+	fmt.Fprintln(table, "METRIC\t"+strings.ToUpper(strings.Join(links, "\t")))
+	for _, metric := range slices.Insert(slices.Compact(metrics), 0, "viewers") {
+		fmt.Fprint(table, metric)
+		for _, link := range links {
+			fmt.Fprint(table, "\t", cmp.Or(cells[[2]string{metric, link}], "-"))
+		}
+		fmt.Fprintln(table)
+	}
 }

@@ -63,6 +63,9 @@ type Options struct {
 	SharedSockets bool
 	// ExactClients runs every viewer as a real client runs. Otherwise impair.Batcher runs most, with participant.Config.CoalescesFrames.
 	ExactClients bool
+	// FullClients gives every viewer a player, as ExactClients does too. That takes about twice the CPU time. Set it to measure the rows
+	// of delay, drift and joins on all viewers instead of a sample (journal/decisions/light-viewers.md).
+	FullClients bool
 	// PrioritizeGenerators makes the servers wait in a burst that fills the CPUs, which cut the late timers to a sixth.
 	// It is off because it needs privileges and worsens the servers' results. Set it for a run that would otherwise
 	// be inconclusive (journal/decisions/load-generator.md).
@@ -269,7 +272,7 @@ func (c *coordinator) runLesson(ctx context.Context, clusterPath string) (*actor
 	}()
 	start, err := c.startGenerators(ctx, GeneratorOptions{
 		Cluster: clusterPath, RunID: classes.RunID, RegionDelays: c.owned != nil && !c.layout.hasRegions(), DisableGRO: c.DisableGRO,
-		SharedSockets: c.SharedSockets, ExactClients: c.ExactClients,
+		SharedSockets: c.SharedSockets, ExactClients: c.ExactClients, FullClients: c.FullClients,
 	})
 	if err != nil {
 		return nil, err

@@ -71,6 +71,7 @@ func (s *Suite) Finish() {
 	s.Pooled = newReport(s.scenario, checks, s.result.Counters, nil)
 	s.Pooled.Scenario = fmt.Sprintf("%s pooled over %d seeds", s.scenario.Name, len(s.Runs))
 	s.Pooled.Series, s.Passed = s.result.Summary.GetSeries(), s.Pooled.Passed
+	s.Pooled.LightViewers = s.result.Summary.CompareLightViewers()
 	// The samples of a late run stay in the pool, where they can only worsen a figure.
 	var pooledProcesses ProcessReport
 	for _, run := range s.Runs {

@@ -26,6 +26,7 @@ func (r *Report) PrintTable(w io.Writer, showsDetails bool) error {
 		printByLinkClass(table, slices.Concat(r.Checks, r.Reported))
 		printOpenChecks(table, r.Checks)
 	}
+	printLightViewers(table, r.LightViewers)
 	fmt.Fprintln(table)
 	if p := r.Processes; p != nil {
 		p.printFaults(table)

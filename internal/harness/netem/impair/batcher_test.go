@@ -2,6 +2,7 @@ package impair
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -148,6 +149,7 @@ type clientRun struct {
 	stall time.Duration
 	// hasReceiveTimes gives each packet the kernel's receive time.
 	hasReceiveTimes bool
+	defersAdvance   bool
 }
 
 // runClient sends seeded bursts to a loggingMachine, and also returns the number of ticks in which the machine ran.
@@ -161,6 +163,7 @@ func runClient(t *testing.T, run clientRun) (machineLog, wireLog []string, visit
 	d.machine, machine.isSteady = machine, run.isSteady
 	if run.isBatched {
 		batcher := d.poller.NewBatcher(access, clientLink, endpoint)
+		batcher.DefersAdvance = run.defersAdvance
 		batcher.SetMachine(testStart, machine)
 		d.machine, machine.network = batcher, batcher
 	}
@@ -260,6 +263,30 @@ func TestSteadyMachineGetsItsCallsAndSendsAtTheSameTimes(t *testing.T) {
 					t.Fatalf("seed %d: entry %d of log %d is %s, expected %s", seed, index, logIndex, log[index], expected)
 				}
 			}
+		}
+	}
+}
+
+func TestDeferredAdvanceFollowsEveryDatagramInTime(t *testing.T) {
+	params := netem.Params{Delay: 30 * time.Millisecond, BitsPerSecond: 3_000_000}
+	run := clientRun{profile: netem.Profile{Up: params, Down: params}, isBatched: true, isSteady: true, closeAt: timeline.Never}
+	expectedArrivals := listArrivals(t, run)
+	undeferredCalls, _, _ := runClient(t, run)
+	run.defersAdvance = true
+	calls, _, _ := runClient(t, run)
+	if !maps.Equal(listArrivals(t, run), expectedArrivals) || len(calls) >= len(undeferredCalls) {
+		t.Errorf("%d calls, expected fewer than %d and the same arrivals", len(calls), len(undeferredCalls))
+	}
+	dueAt := timeline.Never
+	for _, call := range calls {
+		var at timeline.Instant
+		if _, _ = fmt.Sscanf(call, "%d:", &at); at > dueAt {
+			t.Fatalf("the call %s precedes the Advance that was due at %d", call, dueAt)
+		}
+		if strings.HasSuffix(call, ": advance") {
+			dueAt = timeline.Never
+		} else if strings.HasSuffix(call, `"`) {
+			dueAt = min(dueAt, at.Add(maxAdvanceDelay))
 		}
 	}
 }
