@@ -131,8 +131,6 @@ type Phase = participant.Phase
 //	    LossRate      float64
 //	    Node          link.NodeID
 //	    HandCount     uint32
-//	    // RemovalHold lets a proxy for other students enforce their removals after a step of the class clock.
-//	    RemovalHold class.RemovalHold
 //	    // ViewerCount is the number of students in the class, and OnTimeCount the number of those who
 //	    // missed at most 1% of the teacher's audio in the last seconds. Only the teacher gets them.
 //	    ViewerCount, OnTimeCount uint32
@@ -417,7 +415,8 @@ type GatewayError = api.Error
 //	type Quiz struct {
 //	    Text    string
 //	    Options []string
-//	    // Duration is the class time from the opening to the close, or 0 if only a request closes the quiz.
+//	    // Duration is the time to answer, which a device counts from when it shows the quiz. It is 0 if only a request
+//	    // closes the quiz.
 //	    Duration time.Duration
 //	    Kind     QuizKind
 //	    // A correct answer gains Marks, or OneMark if that is 0. A wrong answer loses Penalty, and a missing one loses nothing.
@@ -435,13 +434,13 @@ type Quiz = class.Quiz
 //	    ID    EventIndex
 //	    Quiz  Quiz
 //	    Phase QuizPhase
-//	    // ClosesAt is the playout position from which an answer is late, or 0 while that is not known.
+//	    // ClosesAt is the stamp of the opening plus the duration, or that of an earlier close, or 0. It decides nothing: a replay, and a
+//	    // device that has missed the opening, estimate the remaining time from it.
 //	    ClosesAt timeline.ClassTime
 //	    Results  QuizResults
 //	}
 //	func (s *QuizState) Apply(event *Event)
 //	func (s *QuizState) IsInProgress() bool
-//	func (s *QuizState) IsLate(position timeline.ClassTime) bool
 type QuizState = class.QuizState
 
 // QuizPhase is a quiz's position in its life cycle.
@@ -562,11 +561,11 @@ type QuizSummary = api.QuizSummary
 //	    Answers []int
 //	    // AnswerTexts is set if the student has answered with a selection or a number, which Answers cannot hold. Use GetAnswerText.
 //	    AnswerTexts []string
-//	    // UnverifiedQuizzes holds the IDs of the quizzes that the student answered in time at a node that then failed.
-//	    // They are not scored.
-//	    UnverifiedQuizzes []class.EventIndex
-//	    // UnverifiedTexts holds the answer to each of UnverifiedQuizzes in the form of GetAnswerText, or "" if it was not stored.
-//	    UnverifiedTexts []string
+//	    // LateQuizzes holds the IDs of the quizzes whose answer was committed after the reveal. They are not scored, and Answers has
+//	    // 0 for them, until the teacher accepts them.
+//	    LateQuizzes []class.EventIndex
+//	    // LateTexts holds the answer to each of LateQuizzes in the form of GetAnswerText, or "" if an early release did not store it.
+//	    LateTexts []string
 //	    // Score is the number of correct answers.
 //	    Score         int
 //	    QuestionCount int
@@ -721,14 +720,13 @@ type Mute = class.Mute
 //	func (e *Exclusions) Apply(event *Event)
 type Exclusions = class.Exclusions
 
-// Exclusion is the newest removal or ban of one student.
+// Exclusion is a removal or a ban that is in force.
 //
 //	type Exclusion struct {
 //	    // Since is the stamp of the event.
 //	    Since timeline.ClassTime
 //	    IsBan bool
 //	}
-//	func (e Exclusion) IsActive(classTime timeline.ClassTime) bool
 type Exclusion = class.Exclusion
 
 // Track is a publisher's audio or one spatial layer of its video.
@@ -866,3 +864,46 @@ type Marks = class.Marks
 //	}
 //	func (s *QuizScoring) IsPoll() bool
 type QuizScoring = api.QuizScoring
+
+// LateAnswers is the reply to GET /v1/classes/NAME/late-answers.
+//
+//	type LateAnswers struct {
+//	    // Quizzes holds the quizzes that have late answers, in order of opening.
+//	    Quizzes []LateQuiz
+//	}
+type LateAnswers = api.LateAnswers
+
+// LateQuiz describes the answers to one quiz that were committed after its reveal, and have not been accepted.
+//
+//	type LateQuiz struct {
+//	    ID  class.EventIndex
+//	    // Number is the quiz's position among the class's quizzes, from 1.
+//	    Number int
+//	    Text   string
+//	    // CorrectCount of the AnswerCount late answers are correct.
+//	    AnswerCount  int
+//	    CorrectCount int
+//	    // Answers holds the first MaxListedLateAnswerCount of them, in order of user ID.
+//	    Answers []LateAnswer
+//	}
+type LateQuiz = api.LateQuiz
+
+// LateAnswer is one student's late answer.
+//
+//	type LateAnswer struct {
+//	    User class.UserID
+//	    Name string
+//	    // Text has the form of StudentAttendance.GetAnswerText.
+//	    Text      string
+//	    IsCorrect bool
+//	}
+type LateAnswer = api.LateAnswer
+
+// LateAnswerAcceptance is the body of POST /v1/classes/NAME/late-answers. It has either User or IsForAll.
+//
+//	type LateAnswerAcceptance struct {
+//	    QuizID   class.EventIndex
+//	    User     class.UserID
+//	    IsForAll bool
+//	}
+type LateAnswerAcceptance = api.LateAnswerAcceptance

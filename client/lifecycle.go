@@ -24,9 +24,7 @@ const (
 	EventStart          = class.EventStart
 	EventHandsLowered   = class.EventHandsLowered
 	EventQuizCancel     = class.EventQuizCancel
-	EventQuizExtend     = class.EventQuizExtend
 	EventQuizRecount    = class.EventQuizRecount
-	EventQuizRestart    = class.EventQuizRestart
 	EventEarlierRecount = class.EventEarlierRecount
 	ReleaseTeacherAway  = class.ReleaseTeacherAway
 )

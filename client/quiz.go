@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/class"
@@ -67,16 +68,28 @@ func (c *Client) GetQuizResults(ctx context.Context, id EventIndex) (QuizResults
 	return status.Results, err
 }
 
-// AnswerQuiz records the student's answer to the quiz with id, as chosen at the current playout position. Only
-// the first answer counts: another one gets RefusalAlreadyAnswered.
+// ErrLateAnswer reports an answer that was committed after its quiz's reveal. It is stored, and counts once the teacher accepts it.
+var ErrLateAnswer = errors.New("the answer is stored as late, and is not scored unless the teacher accepts it")
+
+// AnswerQuiz records the student's answer to the quiz with id. It returns nil if the answer counts, and ErrLateAnswer if it is stored as
+// late. Only the first answer is stored: another one gets RefusalAlreadyAnswered.
+//
+// The client does not enforce Quiz.Duration. A program that shows the quiz to a person counts it from EventQuizOpen.
 func (c *Client) AnswerQuiz(ctx context.Context, id EventIndex, choice Choice) error {
-	_, err := c.submitRequest(ctx, class.Request{Kind: class.RequestAnswerQuiz, QuizID: id, Choice: choice})
+	_, err := c.submitStudentQuizRequest(ctx, class.Request{Kind: class.RequestAnswerQuiz, QuizID: id, Choice: choice})
 	return err
 }
 
-// GetQuizAnswer returns the student's recorded answer from any session, or 0.
+// GetQuizAnswer returns the student's stored answer from any session, or 0. A late answer comes with ErrLateAnswer.
 func (c *Client) GetQuizAnswer(ctx context.Context, id EventIndex) (Choice, error) {
-	status, err := c.submitQuizRequest(ctx, class.Request{Kind: class.RequestReadQuiz, QuizID: id})
+	return c.submitStudentQuizRequest(ctx, class.Request{Kind: class.RequestReadQuiz, QuizID: id})
+}
+
+func (c *Client) submitStudentQuizRequest(ctx context.Context, request class.Request) (Choice, error) {
+	status, err := c.submitQuizRequest(ctx, request)
+	if err == nil && status.IsLate {
+		err = ErrLateAnswer
+	}
 	return status.Choice, err
 }
 
@@ -134,4 +147,19 @@ func (c *Client) submitQuestionRequest(ctx context.Context, kind class.RequestKi
 func GetAttendance(ctx context.Context, gatewayURL, token, className string, id ClassID, options Options) (Attendance, error) {
 	apiClient := api.Client{GatewayURL: gatewayURL, HTTPClient: options.HTTPClient, AdminToken: token}
 	return apiClient.GetAttendance(ctx, className, id)
+}
+
+// GetLateAnswers reads the late answers of a class. Its arguments are those of GetAttendance.
+func GetLateAnswers(ctx context.Context, gatewayURL, token, className string, id ClassID, options Options) (LateAnswers, error) {
+	apiClient := api.Client{GatewayURL: gatewayURL, HTTPClient: options.HTTPClient, AdminToken: token}
+	return apiClient.GetLateAnswers(ctx, className, id)
+}
+
+// AcceptLateAnswers makes one or all late answers to a quiz count, until the class is archived. token is an admin's or the teacher's.
+// The other arguments are those of GetAttendance.
+func AcceptLateAnswers(
+	ctx context.Context, gatewayURL, token, className string, id ClassID, acceptance LateAnswerAcceptance, options Options,
+) error {
+	apiClient := api.Client{GatewayURL: gatewayURL, HTTPClient: options.HTTPClient, AdminToken: token}
+	return apiClient.AcceptLateAnswers(ctx, className, id, acceptance)
 }

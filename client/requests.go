@@ -31,8 +31,6 @@ var refusalDescriptions = map[Refusal]string{
 	RefusalStorageFull:    "floor control is out of memory",
 
 	RefusalQuizInProgress:   "the previous quiz is not revealed yet",
-	RefusalQuizClosed:       "the quiz has closed",
-	RefusalAnswerUnverified: "the answer was sent in time, but could not be verified after the reveal",
 	RefusalClassFull:        "the class is full, and takes no requests from further students",
 	RefusalAlreadyAnswered:  "the student has already chosen another option",
 	RefusalTooManyQuestions: "the student asked less than 10 s ago, or has 10 questions waiting",

@@ -93,8 +93,6 @@ const (
 	RefusalStorageFull    = class.RefusalStorageFull
 
 	RefusalQuizInProgress   = class.RefusalQuizInProgress
-	RefusalQuizClosed       = class.RefusalQuizClosed
-	RefusalAnswerUnverified = class.RefusalAnswerUnverified
 	RefusalQuestionsPaused  = class.RefusalQuestionsPaused
 	RefusalQuestionTaken    = class.RefusalQuestionTaken
 	RefusalPageTaken        = class.RefusalPageTaken

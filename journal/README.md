@@ -327,6 +327,7 @@ Bugs:
 
 Decisions:
 
+- [The log's order decides a quiz, and log time ends quizzes and removals](decisions/log-order-decides.md). It closes K146, K269, K289, K349, K368, K371 and K385, and **supersedes** the timing rules in the other entries about quizzes and removals.
 - [Closing a quiz fairly, and keeping its answer secret](decisions/quizzes.md)
 - [Exam quizzes](decisions/exam-quizzes.md)
 - [Quizzes and attendance claim only what is known](decisions/quiz-and-attendance-uncertainty.md)
@@ -730,14 +731,14 @@ Decisions:
 - [K367: A rewind that stalled after catching up never returned to the live class](bugs/k367-rewind-stays-behind.md)
 - [K379: Writing that was prepared under 4a4d6b9f still reaches students](bugs/k379-writing-from-before-the-upgrade.md)
 - [K380: A gateway loaded its erasure ledger in quadratic time](bugs/k380-ledger-loads-in-quadratic-time.md)
-- [K368: A restart of all nodes refused timely quiz answers if the teacher stayed (partly open)](bugs/k368-restart-refuses-timely-answers.md)
+- [K368: A restart of all nodes refused timely quiz answers if the teacher stayed](bugs/k368-restart-refuses-timely-answers.md)
 - [K369: A class that started without a quorum has no slide (open)](bugs/k369-start-without-a-quorum-hides-the-slide.md)
 - [K387: A start overtakes another session's page turns (open)](bugs/k387-start-overtakes-page-turns.md)
 - [K370: Slides do not cross a partition that only the teacher bridges (open)](bugs/k370-slides-behind-a-partition.md)
-- [K371: A core that stalls repeatedly postpones a quiz without a bound (open)](bugs/k371-stalling-core-prolongs-a-quiz.md)
+- [K371: A core that stalls repeatedly postpones a quiz without a bound](bugs/k371-stalling-core-prolongs-a-quiz.md)
 - [K384: ffmpeg could not publish over a round trip above 100 ms](bugs/k384-ffmpeg-on-a-long-round-trip.md)
 - [K388: ffmpeg hangs if its last DTLS flight is lost (open)](bugs/k388-ffmpeg-loses-its-last-flight.md)
-- [K385: A quiz runs on during an outage of the relays (open)](bugs/k385-quiz-during-an-outage-of-the-relays.md)
+- [K385: A quiz runs on during an outage of the relays](bugs/k385-quiz-during-an-outage-of-the-relays.md)
 - [K372: A resumed download kept an erased voice](bugs/k372-download-keeps-an-erased-voice.md)
 - [K373: A deleted recording's download survived online visits](bugs/k373-deleted-download-survives-a-visit.md)
 - [K374: A download that another tab had removed was marked complete](bugs/k374-downloaded-without-files.md)

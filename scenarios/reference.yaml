@@ -66,7 +66,7 @@ classes:
     leaves: [{at: 25s, over: 10s, share: 0.05}]        # example
     storms:                  # example: hands go down after hold; 0s keeps them up
       - {at: 20s, over: 2s, share: 0.4, hold: 6s, taps: 3, tap_interval: 50ms..300ms, withdraw_share: 0.1, withdraw_after: 0s..500ms}
-    quizzes:                 # example: late students answer at the close, or with the revealed option
+    quizzes:                 # example: late students answer at the reveal, half of them with the revealed option
       - {at: 20s, duration: 7s, answers: {at: 21s, over: 5s, share: 0.9}, second_tap_share: 0.05, second_tap_after: 0s..500ms, late_share: 0.01}
     hand_audits: [35s]       # example: further readings of the whole queue
     stage:

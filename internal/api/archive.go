@@ -34,13 +34,15 @@ type EndedClassPage struct {
 // AuditRecord says who did something to a class.
 type AuditRecord struct {
 	Time time.Time `json:"time,omitzero"`
-	// Action is "create", "end", "remove", "ban", "unban", "erase" or "delete".
+	// Action is "create", "end", "remove", "ban", "unban", "accept_late_answers", "erase" or "delete".
 	Action string `json:"action"`
 	// User and Role are those of the token. The cluster's own actions have no User, and a Role that names their cause.
 	User class.UserID `json:"user,omitempty"`
 	Role string       `json:"role,omitempty"`
 	// Student is who was removed, banned or unbanned.
 	Student class.UserID `json:"student,omitempty"`
+	// QuizID is the quiz to which late answers were accepted.
+	QuizID class.EventIndex `json:"quiz_id,omitempty"`
 }
 
 // AuditPage is the reply to GET /v1/classes/NAME/audit. The oldest record is first.

@@ -58,11 +58,11 @@ type StudentAttendance struct {
 	Answers []int `json:"answers"`
 	// AnswerTexts is set if the student has answered with a selection or a number, which Answers cannot hold. Use GetAnswerText.
 	AnswerTexts []string `json:"answer_texts,omitempty"`
-	// UnverifiedQuizzes holds the IDs of the quizzes that the student answered in time at a node that then failed.
-	// They are not scored.
-	UnverifiedQuizzes []class.EventIndex `json:"unverified_quizzes,omitempty"`
-	// UnverifiedTexts holds the answer to each of UnverifiedQuizzes in the form of GetAnswerText, or "" if it was not stored.
-	UnverifiedTexts []string `json:"unverified_texts,omitempty"`
+	// LateQuizzes holds the IDs of the quizzes whose answer was committed after the reveal. They are not scored, and Answers has
+	// 0 for them, until the teacher accepts them.
+	LateQuizzes []class.EventIndex `json:"late_quizzes,omitempty"`
+	// LateTexts holds the answer to each of LateQuizzes in the form of GetAnswerText, or "" if an early release did not store it.
+	LateTexts []string `json:"late_texts,omitempty"`
 	// Score is the number of correct answers.
 	Score         int `json:"score"`
 	QuestionCount int `json:"question_count"`

@@ -77,15 +77,15 @@ func (a *Attendance) getAttendedHeader() string {
 	return "Seconds attended (UNVERIFIED: visits may be missing " + strings.Join(periods, " and ") + " UTC)"
 }
 
-// describeUnverifiedAnswer returns the cell of an unverified answer to the quiz id, or "" if there is none.
-func (s *StudentAttendance) describeUnverifiedAnswer(id class.EventIndex) string {
-	switch index := slices.Index(s.UnverifiedQuizzes, id); {
+// describeLateAnswer returns the cell of a late answer to the quiz id, or "" if there is none.
+func (s *StudentAttendance) describeLateAnswer(id class.EventIndex) string {
+	switch index := slices.Index(s.LateQuizzes, id); {
 	case index < 0:
 		return ""
-	case index < len(s.UnverifiedTexts) && s.UnverifiedTexts[index] != "":
-		return "UNVERIFIED: " + s.UnverifiedTexts[index]
+	case index < len(s.LateTexts) && s.LateTexts[index] != "":
+		return "LATE: " + s.LateTexts[index]
 	default:
-		return "UNVERIFIED"
+		return "LATE"
 	}
 }
 
@@ -136,7 +136,7 @@ func (a *Attendance) WriteCSV(output io.Writer, separator rune) error {
 		for index := range student.Answers {
 			cell := student.GetAnswerText(index)
 			if index < len(a.Quizzes) {
-				cell = cmp.Or(student.describeUnverifiedAnswer(a.Quizzes[index].ID), cell)
+				cell = cmp.Or(student.describeLateAnswer(a.Quizzes[index].ID), cell)
 			}
 			row = append(row, localizeNumber(cell, separator))
 		}

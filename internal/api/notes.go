@@ -62,6 +62,6 @@ type OwnQuizResult struct {
 	// AnswerText has the form of CorrectText, and is empty without an answer.
 	AnswerText string `json:"answer_text"`
 	IsCorrect  bool   `json:"is_correct"`
-	// IsUnverified is set if the student answered, but a node's failure kept the answer from being scored.
-	IsUnverified bool `json:"is_unverified"`
+	// IsLate is set if the student's answer was late, and the teacher has not accepted it. Answer and AnswerText are then empty.
+	IsLate bool `json:"is_late"`
 }

@@ -40,7 +40,7 @@ func TestFaultVideoResumesOrSessionEndsAfterEventConnectionLoss(t *testing.T) {
 	defer server.CloseClientConnections()
 
 	setPacketLoss(t, socket, true)
-	f.queueUpdate(0, func() { f.model.Emit([]byte("lost")) })
+	f.queueUpdate(func() { f.model.Emit([]byte("lost")) })
 	deadline := time.Now().Add(maxFreezeDuration)
 	for pictureNumber := 1; err == nil && len(v.frames) == 0 && v.ctx.Err() == nil; pictureNumber++ {
 		f.queueVideo(createPicture('K', 0, pictureNumber), true)

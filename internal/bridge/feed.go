@@ -79,15 +79,11 @@ type feed struct {
 	board      boardCache
 	isReady    bool
 
-	mutex   sync.Mutex
-	viewers map[*viewer]struct{}
-	slides  map[client.SlideID]feedSlide
-	// position is the newest class time of a frame, an event or the source's clock, and positionAt its local time.
-	position    client.ClassTime
-	positionAt  client.Instant
-	removalHold class.RemovalHold
-	screen      view.Screen
-	presence    view.Presence
+	mutex    sync.Mutex
+	viewers  map[*viewer]struct{}
+	slides   map[client.SlideID]feedSlide
+	screen   view.Screen
+	presence view.Presence
 }
 
 func (s *Server) newFeed(key feedKey) *feed {
@@ -147,7 +143,7 @@ func (f *feed) runClient() {
 			for slot, holder := range &state.Stage {
 				f.speakers.recordGrant(client.Slot(slot), holder.Grant, holder.User)
 			}
-			f.queueUpdate(state.Stamp, func() {
+			f.queueUpdate(func() {
 				f.model.State = *state
 				f.model.EmitState()
 			})
@@ -156,14 +152,14 @@ func (f *feed) runClient() {
 			if event.Kind == client.EventGrant {
 				f.speakers.recordGrant(event.Slot, event.Index, event.User)
 			}
-			f.queueUpdate(event.Stamp, func() { f.model.ApplyEvent(event) })
+			f.queueUpdate(func() { f.model.ApplyEvent(event) })
 		},
-		OnPage:  func(page *client.PageImage) { f.queueUpdate(0, func() { f.applyPage(page) }) },
+		OnPage:  func(page *client.PageImage) { f.queueUpdate(func() { f.applyPage(page) }) },
 		OnSlide: f.addSlide, OnEncryptedSlide: f.addEncryptedSlide,
 		OnPhase: func(phase client.Phase) {
 			if phase == client.PhaseEnded {
 				// The last events are ahead of it in the queue.
-				f.queueUpdate(0, func() { f.cancel(f.getEndCause()) })
+				f.queueUpdate(func() { f.cancel(f.getEndCause()) })
 			}
 		},
 	})
@@ -219,15 +215,7 @@ func (f *feed) exchangeStatus(source statusSource) {
 	f.modelMutex.Lock()
 	f.mutex.Lock()
 	f.presence.Update(now, status.Lifecycle, &f.model.State, f.broadcastEvent)
-	if status.RemovalHold != f.removalHold {
-		f.removalHold = status.RemovalHold
-		f.cancelExcludedViewers()
-	}
 	f.modelMutex.Unlock()
-	if status.Position != 0 {
-		// The class clock can step back.
-		f.position, f.positionAt = status.Position.Add(status.Delay), now
-	}
 	for v := range f.viewers {
 		if v.peer.ConnectionState() != webrtc.PeerConnectionStateConnected {
 			continue
@@ -254,8 +242,8 @@ func (f *feed) applyPage(page *client.PageImage) {
 	}
 }
 
-func (f *feed) queueUpdate(stamp client.ClassTime, update func()) {
-	f.queueCall(func() { f.updateModel(stamp, update) })
+func (f *feed) queueUpdate(update func()) {
+	f.queueCall(func() { f.updateModel(update) })
 }
 
 // queueCall never blocks, because the client's callbacks for audio wait for it.
@@ -268,13 +256,12 @@ func (f *feed) queueCall(call func()) {
 }
 
 // updateModel calls update, and then ends the sessions of excluded students.
-func (f *feed) updateModel(stamp client.ClassTime, update func()) {
+func (f *feed) updateModel(update func()) {
 	f.modelMutex.Lock()
 	defer f.modelMutex.Unlock()
 	update()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.advancePosition(stamp)
 	if f.model.State.Board.IsPageMissing(class.ExclusionsPage) {
 		f.exclusionIndex.Store(-1)
 		return
@@ -299,15 +286,9 @@ func (f *feed) cancelExcludedViewers() {
 	}
 }
 
-func (f *feed) advancePosition(position client.ClassTime) {
-	if position > f.position {
-		f.position, f.positionAt = position, client.ReadClock()
-	}
-}
-
 func (f *feed) checkExclusion(v *viewer) error {
 	switch exclusion, isListed := f.model.State.Exclusions[v.owner.user]; {
-	case !isListed || !v.isStudent || !f.removalHold.IsExcluded(exclusion, f.position.Add(client.ReadClock().Sub(f.positionAt))):
+	case !isListed || !v.isStudent:
 		return nil
 	case exclusion.IsBan:
 		return errBanned
@@ -472,7 +453,6 @@ func (f *feed) broadcastVideo(frame *client.Frame) {
 }
 
 func (f *feed) broadcastFrame(frame *packetizedFrame) {
-	f.advancePosition(frame.capture)
 	frame.queuedAt = client.ReadClock()
 	for v := range f.viewers {
 		if !v.queueFrame(frame) {

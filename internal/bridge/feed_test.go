@@ -91,7 +91,7 @@ func TestViewerGetsEachPictureOnceAndNoneThatIsHidden(t *testing.T) {
 
 func TestVideoWaitsForTheViewersEvents(t *testing.T) {
 	f, v := createWatchedFeed(t)
-	f.queueUpdate(0, func() {
+	f.queueUpdate(func() {
 		if len(v.frames) > 0 {
 			t.Error("a frame overtook the change of the board before it")
 		}
@@ -244,7 +244,7 @@ func TestAdmissionWaitsForAcknowledgedBans(t *testing.T) {
 				if index == banIndex {
 					event.User = v.owner.user
 				}
-				time.AfterFunc(time.Duration(index)*time.Second, func() { f.updateModel(0, func() { f.model.ApplyEvent(event) }) })
+				time.AfterFunc(time.Duration(index)*time.Second, func() { f.updateModel(func() { f.model.ApplyEvent(event) }) })
 			}
 			ctx, cancel := context.WithTimeout(t.Context(), requestTimeout)
 			defer cancel()

@@ -61,9 +61,9 @@ func TestAudioPassesWhileTheBoardIsDecoded(t *testing.T) {
 	f := (&Server{ctx: t.Context()}).newFeed(feedKey{})
 	v := &viewer{session: &session{}, frames: make(chan *packetizedFrame, 1)}
 	f.viewers[v] = struct{}{}
-	f.queueUpdate(0, func() {
+	f.queueUpdate(func() {
 		go func() {
-			f.queueUpdate(0, func() {})
+			f.queueUpdate(func() {})
 			f.forwardAudio(&client.Frame{Payload: []byte{0xfc}})
 		}()
 		select {

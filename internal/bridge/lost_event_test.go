@@ -62,7 +62,7 @@ func TestFaultVideoWaitsForTheRetransmissionOfALostEvent(t *testing.T) {
 			}
 
 			setPacketLoss(t, socket, true)
-			f.queueUpdate(0, func() { f.model.Emit([]byte("lost")) })
+			f.queueUpdate(func() { f.model.Emit([]byte("lost")) })
 			f.queueVideo(createPicture('K', 0, 1), true)
 			f.forwardVideo()
 			if time.Sleep(10 * acknowledgmentInterval); countFrames() > 0 {

@@ -54,28 +54,16 @@ func (s fixedStatus) GetStatus() (client.Status, error) { return client.Status(s
 
 func (fixedStatus) SetProxiedAudience(int, int) error { return nil }
 
-func TestRemovalExpiresInAClassWithoutMedia(t *testing.T) {
+func TestRemovalEndsOnlyWithItsEvent(t *testing.T) {
 	f := &feed{}
 	f.model.State.Exclusions = class.Exclusions{"student": {Since: timeline.ClassOrigin}}
-	f.advancePosition(timeline.ClassOrigin)
 	v := &viewer{session: &session{owner: owner{user: "student"}}, isStudent: true}
-	for index, expected := range []error{errRemoved, nil} {
-		age := []time.Duration{class.RemovalDuration / 2, class.RemovalDuration}[index]
-		f.exchangeStatus(fixedStatus{Position: timeline.ClassOrigin.Add(age)})
-		if err := f.checkExclusion(v); !errors.Is(err, expected) {
-			t.Errorf("%v after the removal, the error is %v, expected %v", age, err, expected)
-		}
+	f.exchangeStatus(fixedStatus{Position: timeline.ClassOrigin.Add(time.Hour)})
+	if err := f.checkExclusion(v); !errors.Is(err, errRemoved) {
+		t.Errorf("after a step of the class clock, the error is %v, expected errRemoved", err)
 	}
-}
-
-func TestRemovalKeepsItsMinuteThroughAStepOfTheClassClock(t *testing.T) {
-	f, hold := &feed{}, class.NewRemovalHold(timeline.ClassOrigin.Add(time.Second), timeline.ClassOrigin.Add(time.Hour))
-	f.model.State.Exclusions = class.Exclusions{"student": {Since: timeline.ClassOrigin}}
-	v := &viewer{session: &session{owner: owner{user: "student"}}, isStudent: true}
-	for age, expected := range map[time.Duration]error{class.RemovalDuration / 2: errRemoved, class.RemovalDuration: nil} {
-		f.exchangeStatus(fixedStatus{Position: hold.To.Add(age), RemovalHold: hold})
-		if err := f.checkExclusion(v); !errors.Is(err, expected) {
-			t.Errorf("%v after the step, the error is %v, expected %v", age, err, expected)
-		}
+	f.model.State.Exclusions.Apply(&class.Event{Kind: class.EventUnban, User: "student"})
+	if err := f.checkExclusion(v); err != nil {
+		t.Errorf("after the removal's end, the error is %v", err)
 	}
 }

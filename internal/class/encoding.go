@@ -249,7 +249,7 @@ func AppendAnswer(dst []byte, answer *Answer) []byte {
 	}
 	if answer.Quiz != nil {
 		dst[outcomeIndex] |= hasQuizFlag
-		dst = appendQuizResults(codec.AppendUint(dst, answer.Quiz.Choice), &answer.Quiz.Results)
+		dst = appendQuizStatus(dst, answer.Quiz)
 	}
 	if answer.Questions != nil {
 		dst[outcomeIndex] |= hasQuestionsFlag
@@ -292,7 +292,7 @@ func DecodeAnswer(data []byte) (Answer, error) {
 	}
 	answer.Refusal &^= hasHandDetailsFlag | hasQuestionListFlag
 	if answer.Outcome&hasQuizFlag != 0 {
-		answer.Quiz = &QuizStatus{Choice: readChoice(&reader), Results: readQuizResults(&reader)}
+		answer.Quiz = readQuizStatus(&reader)
 	}
 	if answer.Outcome&hasQuestionsFlag != 0 {
 		answer.Questions = readQuestionPage(&reader)

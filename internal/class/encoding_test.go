@@ -51,7 +51,7 @@ var (
 		{Kind: RequestRelease, Slot: 2, Fence: 9, Reason: ReleaseDisconnected},
 		{Sequence: 3, Kind: RequestListHands, Offset: 11_999},
 		{Sequence: 3, Kind: RequestListHands, Hands: HandRange{After: 7, Through: 900}},
-		{Sequence: 3, Kind: RequestAnswerQuiz, QuizID: 1, Choice: 2, Time: 3, Receipt: Receipt{Time: 4, Signature: math.MaxUint64}},
+		{Sequence: 3, Kind: RequestAskQuestion, Text: "Why?", Time: 3, Receipt: Receipt{Time: 4, Signature: math.MaxUint64}},
 		{
 			Sequence: math.MaxUint32, Attempt: math.MaxUint32, After: math.MaxUint32 - 1, Oldest: math.MaxUint32 - 1, Kind: RequestBoard,
 			Board: largestDraw,
@@ -60,7 +60,8 @@ var (
 			Sequence: math.MaxUint32, Attempt: math.MaxUint32, After: math.MaxUint32 - 1, Oldest: math.MaxUint32 - 1, Kind: RequestOpenQuiz,
 			Quiz: largestQuiz, Choice: 6,
 		},
-		{Sequence: 1, Kind: RequestAnswerQuiz, QuizID: 7, Choice: 2, Time: MaxStamp},
+		{Sequence: 1, Kind: RequestAnswerQuiz, QuizID: 7, Choice: 2},
+		{Kind: RequestAcceptLateAnswers, QuizID: 7}, {Kind: RequestAcceptLateAnswers, QuizID: 7, User: "student"},
 		{Sequence: 1, Kind: RequestReadQuiz, QuizID: 7},
 		{Sequence: 1, Kind: RequestAskQuestion, Text: largestQuestion.Text, Time: MaxStamp},
 		{Sequence: 1, Kind: RequestDismissQuestions, Question: 4},
@@ -76,6 +77,7 @@ var (
 		{Sequence: 2, Outcome: OutcomeRefused, Refusal: RefusalNoQuorum, Attempt: 1},
 		newLargestAnswer(),
 		{Sequence: 3, Outcome: OutcomeRefused, Refusal: RefusalAlreadyAnswered, Quiz: &QuizStatus{Choice: 2}},
+		{Outcome: OutcomeAccepted, Quiz: &QuizStatus{Choice: 2, IsLate: true, LateAnswerCount: math.MaxUint32}},
 		{Sequence: math.MaxUint32, Outcome: OutcomeAccepted, HandCount: math.MaxUint32, Questions: &QuestionPage{
 			WaitingCount: math.MaxUint32, LastID: math.MaxUint32, Questions: []Question{largestQuestion},
 		}},

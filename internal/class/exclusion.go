@@ -10,22 +10,17 @@ import (
 )
 
 const (
-	// RemovalDuration is the class time for which a removed student cannot return.
+	// RemovalDuration is the least time for which a removed student cannot return. Floor control then ends the removal with an EventUnban.
 	RemovalDuration = time.Minute
-	// MaxExclusionCount bounds the students of one class who are banned or have been removed.
+	// MaxExclusionCount bounds the students of one class who are banned or removed.
 	MaxExclusionCount = 4096
 )
 
-// Exclusion is the newest removal or ban of one student.
+// Exclusion is a removal or a ban that is in force.
 type Exclusion struct {
 	// Since is the stamp of the event.
 	Since timeline.ClassTime
 	IsBan bool
-}
-
-// IsActive reports whether the student is refused at classTime.
-func (e Exclusion) IsActive(classTime timeline.ClassTime) bool {
-	return e.IsBan || classTime < e.Since.Add(RemovalDuration)
 }
 
 // Exclusions holds the students whom relays and cores refuse. The zero value is empty.

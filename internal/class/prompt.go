@@ -22,9 +22,9 @@ const settingsMarker uint64 = 1 << 32
 const (
 	// EventQuizOpen shows Quiz. The event's index is the quiz's ID.
 	EventQuizOpen EventKind = iota + 32
-	// EventQuizClose closes the quiz at its stamp, unless the quiz's Duration has done so.
+	// EventQuizClose follows RequestCloseQuiz. The end of a quiz's Duration has no event.
 	EventQuizClose
-	// EventQuizReveal carries Results. Floor control takes no answer that was sent after it. Results with Totals are
+	// EventQuizReveal carries Results. An answer that is committed after it is late. Results with Totals are
 	// recounted by a further EventQuizReveal.
 	EventQuizReveal
 	// EventQuestionPublish shows Question, until the next one or EventQuestionHide.
@@ -32,10 +32,10 @@ const (
 	EventQuestionHide
 	// EventQuizCancel withdraws a quiz that is not revealed.
 	EventQuizCancel
-	// EventQuizExtend moves the close of an open quiz to ClosesAt, after a step of the class clock or a new stamp of its opening.
-	// With MaxStamp, an EventQuizRestart or an EventQuizClose follows.
+	// EventQuizExtend moves the close of an open quiz to ClosesAt. Like EventQuizRestart, it occurs only in the logs and recordings of
+	// releases before disk format 10.
 	EventQuizExtend
-	// EventQuizRecount carries Counts that include the timely answers which were committed after the reveal.
+	// EventQuizRecount carries Counts that include the late answers which the teacher has accepted.
 	EventQuizRecount
 	// EventQuestionSettings replaces the announcement and the pause of questions with Settings.
 	EventQuestionSettings
@@ -49,11 +49,11 @@ const (
 const (
 	// RequestOpenQuiz, from the teacher, opens Quiz, whose correct answer is Choice within Tolerance. A poll has neither.
 	RequestOpenQuiz RequestKind = iota + 48
-	// RequestCloseQuiz, from the teacher, a moderator or a core, closes the quiz if it is open.
+	// RequestCloseQuiz, from the teacher or a moderator, closes the quiz if it is open.
 	RequestCloseQuiz
-	// RequestRevealQuiz, from a core, reveals the quiz if it is closed.
+	// RequestRevealQuiz occurs only in logs before disk format 10, in which cores timed the quizzes.
 	RequestRevealQuiz
-	// RequestAnswerQuiz, from a student, records Choice. Time is the playout position at which it was chosen.
+	// RequestAnswerQuiz, from a student, records Choice.
 	RequestAnswerQuiz
 	// RequestReadQuiz reads a student's own answer or, for the teacher and moderators, the results so far.
 	RequestReadQuiz
@@ -72,6 +72,9 @@ const (
 	// RequestCancelQuiz discards the quiz and its answers unless it is revealed.
 	RequestCancelQuiz
 )
+
+// RequestAcceptLateAnswers comes from a gateway. It counts the late answer of User to the quiz, or all of them if User is empty.
+const RequestAcceptLateAnswers RequestKind = 63
 
 // IsPrompt reports whether an event of this kind changes Prompts.
 func (k EventKind) IsPrompt() bool { return k >= EventQuizOpen && k <= EventEarlierRecount }
@@ -212,7 +215,9 @@ func appendPromptRequest(dst []byte, request *Request) []byte {
 	case RequestCloseQuiz, RequestRevealQuiz, RequestReadQuiz, RequestCancelQuiz:
 		return codec.AppendUint(dst, request.QuizID)
 	case RequestAnswerQuiz:
-		return codec.AppendUint(codec.AppendUint(codec.AppendUint(dst, request.QuizID), request.Choice), request.Time)
+		return codec.AppendUint(codec.AppendUint(dst, request.QuizID), request.Choice)
+	case RequestAcceptLateAnswers:
+		return codec.AppendBytes(codec.AppendUint(dst, request.QuizID), request.User)
 	case RequestAskQuestion, RequestFindStudents:
 		return codec.AppendBytes(codec.AppendUint(dst, request.Time), request.Text)
 	case RequestListQuestions, RequestPublishQuestion, RequestDismissQuestion, RequestDismissQuestions:
@@ -236,7 +241,9 @@ func readPromptRequest(reader *codec.Reader, request *Request) {
 	case RequestCloseQuiz, RequestRevealQuiz, RequestReadQuiz, RequestCancelQuiz:
 		request.QuizID = readIndex(reader)
 	case RequestAnswerQuiz:
-		request.QuizID, request.Choice, request.Time = readIndex(reader), readChoice(reader), readStamp(reader)
+		request.QuizID, request.Choice = readIndex(reader), readChoice(reader)
+	case RequestAcceptLateAnswers:
+		request.QuizID, request.User = readIndex(reader), UserID(reader.ReadBytes(MaxUserIDSize))
 	case RequestAskQuestion, RequestFindStudents:
 		request.Time, request.Text = readStamp(reader), string(reader.ReadBytes(MaxQuestionSize))
 	case RequestListQuestions, RequestPublishQuestion, RequestDismissQuestion, RequestDismissQuestions:
@@ -252,9 +259,12 @@ func (r *Request) validatePrompt() error {
 	switch r.Kind {
 	case RequestOpenQuiz:
 		return r.validateOpening()
-	case RequestCloseQuiz, RequestRevealQuiz, RequestReadQuiz, RequestAnswerQuiz, RequestCancelQuiz:
+	case RequestCloseQuiz, RequestRevealQuiz, RequestReadQuiz, RequestAnswerQuiz, RequestCancelQuiz, RequestAcceptLateAnswers:
 		if r.QuizID == 0 {
 			return ErrQuizID
+		}
+		if len(r.User) > MaxUserIDSize {
+			return ErrUser
 		}
 		if r.Kind == RequestAnswerQuiz && !r.Choice.isAnswer() {
 			return ErrChoice

@@ -21,6 +21,10 @@ const (
 	MaxMarks = 100 * OneMark
 )
 
+// RevealDelay is the least time from the end of a quiz's duration, or from its close, to its reveal. It covers the playout delay, one
+// repetition of an answer, and its commit.
+const RevealDelay = 3 * time.Second
+
 // Errors of Request.Validate.
 var (
 	ErrQuizOptions  = errors.New("quiz must have 2 to 6 Options, or none if it is numeric")
@@ -63,7 +67,8 @@ func (m Marks) ToFloat() float64 { return float64(m) / float64(OneMark) }
 type Quiz struct {
 	Text    string
 	Options []string
-	// Duration is the class time from the opening to the close, or 0 if only a request closes the quiz.
+	// Duration is the time to answer, which a device counts from when it shows the quiz. It is 0 if only a request
+	// closes the quiz.
 	Duration time.Duration
 	Kind     QuizKind
 	// A correct answer gains Marks, or OneMark if that is 0. A wrong answer loses Penalty, and a missing one loses nothing.
@@ -137,11 +142,11 @@ type QuizPhase uint8
 
 // Quiz phases.
 const (
-	// QuizOpen takes answers.
+	// QuizOpen takes answers. At the end of its duration, a quiz passes directly to QuizRevealed.
 	QuizOpen QuizPhase = iota + 1
-	// QuizClosed takes only answers that were chosen before the close and are still in transit.
+	// QuizClosed follows RequestCloseQuiz. Devices offer the quiz no longer, and the answers in transit still count.
 	QuizClosed
-	// QuizRevealed takes no new answer, and has its Results.
+	// QuizRevealed has its Results. Further answers are late.
 	QuizRevealed
 )
 
@@ -151,18 +156,14 @@ type QuizState struct {
 	ID    EventIndex
 	Quiz  Quiz
 	Phase QuizPhase
-	// ClosesAt is the playout position from which an answer is late, or 0 while that is not known.
+	// ClosesAt is the stamp of the opening plus the duration, or that of an earlier close, or 0. It decides nothing: a replay, and a
+	// device that has missed the opening, estimate the remaining time from it.
 	ClosesAt timeline.ClassTime
 	Results  QuizResults
 }
 
 // IsInProgress reports whether the quiz exists and is not revealed.
 func (s *QuizState) IsInProgress() bool { return s.Phase == QuizOpen || s.Phase == QuizClosed }
-
-// IsLate reports whether an answer that was chosen at the playout position is after the close.
-func (s *QuizState) IsLate(position timeline.ClassTime) bool {
-	return s.ClosesAt != 0 && position >= s.ClosesAt
-}
 
 // Apply applies event if it changes the quiz.
 func (s *QuizState) Apply(event *Event) {
@@ -177,7 +178,7 @@ func (s *QuizState) Apply(event *Event) {
 		*s = QuizState{}
 	case event.Kind == EventQuizClose:
 		s.Phase = QuizClosed
-		if !s.IsLate(event.Stamp) {
+		if s.ClosesAt == 0 || event.Stamp < s.ClosesAt {
 			s.ClosesAt = event.Stamp
 		}
 	case event.Kind == EventQuizReveal:
@@ -199,8 +200,22 @@ func (s *QuizState) startDuration(start timeline.ClassTime) {
 type QuizStatus struct {
 	// Choice is the student's recorded answer, or 0.
 	Choice Choice
-	// Results is zero for a student.
-	Results QuizResults
+	// IsLate is set if that answer was committed after the reveal. It does not count until the teacher accepts it.
+	IsLate bool
+	// Results and LateAnswerCount are zero for a student. The count covers all quizzes of the class, without the accepted answers.
+	Results         QuizResults
+	LateAnswerCount uint32
+}
+
+func appendQuizStatus(dst []byte, status *QuizStatus) []byte {
+	dst = appendQuizResults(appendBool(codec.AppendUint(dst, status.Choice), status.IsLate), &status.Results)
+	return codec.AppendUint(dst, status.LateAnswerCount)
+}
+
+func readQuizStatus(reader *codec.Reader) *QuizStatus {
+	return &QuizStatus{
+		Choice: readChoice(reader), IsLate: readBool(reader), Results: readQuizResults(reader), LateAnswerCount: readUint32(reader),
+	}
 }
 
 // validateKind checks the fields whose limits depend on q.Kind.

@@ -42,8 +42,6 @@ func (h *hostedClass) recordChildClock(now timeline.Instant, subscriber *fanout.
 		h.upstream.RaiseClock(now, reading, 0)
 	}
 	h.hasHeardChild = true
-	isRelay := subscriber.Identity.Role == link.RoleNode && subscriber.Subscription.IsSigned
-	h.hasNodeClock = h.hasNodeClock || reading != 0 && (isRelay || isPeer(&subscriber.Identity))
 	if offset := reading.Sub(timeline.ClassTime(now)); reading != 0 && (!h.childClock.IsSet() || offset > h.childClock.GetOffset(now)) {
 		h.childClock = timeline.Clock{}
 		h.childClock.Adjust(now, offset)
@@ -101,15 +99,5 @@ func (h *hostedClass) startClockIfDue(now timeline.Instant) {
 	if h.childClock.IsSet() {
 		start = h.childClock.GetClassTime(now)
 	}
-	if h.hasNodeClock {
-		// A lead over the class's age can be a step of the child's clock that no core has observed.
-		h.quizTimer.addStep(now, max(h.estimateClassTime(now), reached), start)
-	} else {
-		// Possibly no node could receive an answer since reached. Without a child's clock, the wall clocks may also have stepped.
-		h.quizTimer.addStep(now, reached, start)
-	}
 	h.upstream.Clock.Adjust(now, max(start, reached).Sub(timeline.ClassTime(now)))
-	if !h.childClock.IsSet() {
-		h.channel.HoldRemovals(now, h.clockBounds.findRemovalHold(reached, start))
-	}
 }

@@ -60,7 +60,6 @@ func (h *hostedClass) forwardStudentFrame(now timeline.Instant, frame *wire.Fram
 
 // HandleHeartbeat implements stream.UpstreamOwner. Each core sends its children its own heartbeats.
 func (h *hostedClass) HandleHeartbeat(now timeline.Instant, _ *stream.Source, heartbeat *wire.Heartbeat) {
-	h.channel.HoldRemovals(now, heartbeat.RemovalHold)
 }
 
 // HandleEvent implements stream.Sink. It receives each event once, with the stamp of the holder, of a peer or of floor control.

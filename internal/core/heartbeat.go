@@ -61,7 +61,6 @@ func (h *hostedClass) sendHeartbeat(now timeline.Instant, classNow timeline.Clas
 		Time: classNow, EventIndex: h.channel.GetEventIndexAt(classNow), HandCount: h.handCount,
 		TeacherAge: classNow.Sub(h.path.completeAt), TeacherCore: summary.teacherCore, Epoch: summary.epoch,
 		HasQuorum: summary.hasQuorum, Reach: summary.reach, HasChildren: h.subscriberCount > 0, Watermark: h.stamping.Stamps.Watermark,
-		RemovalHold: h.channel.UpdateRemovalHold(now),
 		MissesCore:  summary.livePeerCount < len(h.peers),
 		LacksRelays: h.upstream.Attestations[wire.AttestationCores].Version > 0 && !h.channel.HasLiveRelay(now),
 	}

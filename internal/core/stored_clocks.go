@@ -19,8 +19,6 @@ const (
 	maxUnsavedTime = 2 * clockSaveInterval
 	// storedClockRetention keeps a StoredClock until the class's age exceeds it by more than any accepted error of a wall clock.
 	storedClockRetention = time.Hour
-	// maxMeasurementError covers the age of floor control's last tick, and its rounding to seconds.
-	maxMeasurementError = 4 * time.Second
 )
 
 // StoredClock is the last class time that a core has stored for one class.
@@ -28,8 +26,6 @@ type StoredClock struct {
 	Class            class.ID           `cbor:"1,keyasint"`
 	StartUnixSeconds uint32             `cbor:"2,keyasint"`
 	Time             timeline.ClassTime `cbor:"3,keyasint"`
-	// IsIdle is set if the core has dropped the class because nobody attended it.
-	IsIdle bool `cbor:"4,keyasint,omitempty"`
 }
 
 // clockBounds is what a core knows of a class's clock from before it hosted the class.
@@ -38,29 +34,6 @@ type clockBounds struct {
 	stored, taughtThrough timeline.ClassTime
 	// hasFloorUpdate is set once floor control has answered, with or without taughtThrough.
 	hasFloorUpdate bool
-	// wasInterrupted is set if stored is from a time when the class was going on.
-	wasInterrupted bool
-	// measured is floor.Update.MeasuredPeriod.
-	measured attendance.Interval
-}
-
-// findRemovalHold returns the hold for a clock that had reached, and that the wall clock starts at start. The time in between may be a
-// step. That does not apply to what floor control has measured. An interrupted class gets a hold even for a rest within
-// maxMeasurementError.
-func (b *clockBounds) findRemovalHold(reached, start timeline.ClassTime) class.RemovalHold {
-	mayHaveBeenIdle := !b.wasInterrupted || b.taughtThrough > b.stored.Add(maxUnsavedTime)
-	from, isMeasured := reached, b.measured.End != 0 && reached != 0
-	if isMeasured {
-		from = reached.Add(max(b.measured.End.Sub(max(b.measured.Start, reached)), 0))
-	}
-	if mayHaveBeenIdle && isMeasured {
-		if start.Sub(from) > maxMeasurementError {
-			return class.NewRemovalHold(from, start)
-		}
-	} else if b.wasInterrupted || !b.hasFloorUpdate && reached != 0 {
-		return class.NewRemovalHold(max(reached, from.Add(-maxMeasurementError)), start)
-	}
-	return class.RemovalHold{}
 }
 
 // getReachedTime returns a class time that the clock has had.
@@ -81,17 +54,8 @@ func (b *clockBounds) getUnusedTime() (unused timeline.ClassTime) {
 func (h *hostedClass) loadStoredClock() {
 	for _, stored := range h.core.storedClocks {
 		if stored.Class == h.route.ID && stored.StartUnixSeconds == h.route.StartUnixSeconds {
-			h.clockBounds.stored, h.clockBounds.wasInterrupted = stored.Time, !stored.IsIdle
+			h.clockBounds.stored = stored.Time
 		}
-	}
-}
-
-func (h *hostedClass) storeIdleClock() {
-	c := h.core
-	if index := slices.IndexFunc(c.storedClocks, func(stored StoredClock) bool { return stored.Class == h.route.ID }); index >= 0 {
-		c.storedClocks = slices.Clone(c.storedClocks)
-		c.storedClocks[index].IsIdle = true
-		c.config.SaveClocks(c.storedClocks)
 	}
 }
 

@@ -46,7 +46,6 @@ type Admission struct {
 type admissionState struct {
 	// exclusions follows the newest event, not the delayed state from which snapshots are made.
 	exclusions class.Exclusions
-	removals   removalHoldTracker
 	// unenforced holds the students whose exclusion has changed since the last updateAdmission, or whose dismissal waits.
 	unenforced []class.UserID
 	// unverified holds the students whose media starts once exclusions is known to be complete and current.
@@ -196,7 +195,6 @@ func (s *Server) reviewAdmission(now timeline.Instant, subscriber *Subscriber) b
 // updateAdmission needs no deadline of its own, because heartbeats and pings advance every class.
 func (s *Server) updateAdmission(now timeline.Instant, channel *Channel) {
 	r := &channel.admissionState
-	channel.UpdateRemovalHold(now)
 	s.enforceExclusions(now, r)
 	s.verifyStudents(now, channel)
 	if len(r.announcement) > 0 && now >= r.announceAt {

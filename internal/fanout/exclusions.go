@@ -109,8 +109,7 @@ func (r *admissionState) getCompleteSince(now timeline.Instant) timeline.Instant
 func (s *Server) enforceExclusion(now timeline.Instant, subscriber *Subscriber) {
 	clock, r := subscriber.channel.clock, &subscriber.channel.admissionState
 	exclusion, isExcluded := r.exclusions[subscriber.Identity.User]
-	isExcluded = isExcluded && subscriber.Identity.Role == link.RoleStudent && exclusion.Since != subscriber.liftedBan &&
-		(!clock.IsSet() || r.removals.hold.IsExcluded(exclusion, clock.GetClassTime(now)))
+	isExcluded = isExcluded && subscriber.Identity.Role == link.RoleStudent && exclusion.Since != subscriber.liftedBan
 	hasChanged := isExcluded != subscriber.isExcluded
 	if hasChanged {
 		subscriber.isExcluded = isExcluded

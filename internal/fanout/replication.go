@@ -24,7 +24,7 @@ type Signer struct {
 	CoreKeys link.CoreKeys
 }
 
-// getPrefix starts with 0, which is no class's ID, and so starts no quiz receipt's message.
+// getPrefix starts with 0, which is no class's ID, and so starts no receipt's message.
 func (s Signer) getPrefix() []byte {
 	return codec.AppendUint(codec.AppendUint(codec.AppendUint([]byte{0}, s.Route.ID), s.Route.StartUnixSeconds), s.Route.LogEpoch)
 }

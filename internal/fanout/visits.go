@@ -4,13 +4,12 @@ import (
 	"cmp"
 	"time"
 
-	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor/attendance"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
-// periodInterval is the resolution of a attendance.NodePeriod, and the period of a node's reports while a reveal waits for them.
+// periodInterval is the resolution of a attendance.NodePeriod.
 const periodInterval = 500 * time.Millisecond
 
 // VisitRecorder records attendance. floorclient.Client documents its methods.
@@ -28,17 +27,9 @@ func (s *Server) recordChildren(now timeline.Instant, channel *Channel) {
 		return
 	}
 	channel.recordAt = now.Add(periodInterval)
-	route, maxDelay := channel.replication.Route, attendance.VisitCheckpointInterval
+	route := channel.replication.Route
 	route.Cores = cmp.Or(channel.admissionState.cores, route.Cores)
-	state := channel.GetState(now)
-	if quiz := &state.Prompts.Quiz; quiz.Phase == class.QuizClosed && !state.Ended {
-		if remaining := quiz.ClosesAt.Add(class.RevealDelay).Sub(clock.GetClassTime(now)); remaining > 0 {
-			channel.recordAt = min(channel.recordAt, now.Add(remaining))
-		} else {
-			maxDelay = 0
-		}
-	}
-	recorder.RequestReport(now, route, clock, maxDelay)
+	recorder.RequestReport(now, route, clock, attendance.VisitCheckpointInterval)
 	for _, child := range channel.nodes {
 		hasAudience := child.Identity.Role == link.RoleNode || child.Identity.Role == link.RoleModerator && child.audience.ViewerCount > 0
 		if hasAudience && child.Feed.IsActive() && !child.Session.HasLostUplink(now) {

@@ -35,8 +35,8 @@ func (c *classState) recordVisits(call *routedCommand) {
 	if !isNew {
 		return
 	}
-	if c.state.HasRules(replicated.RulesOfFormat5) {
-		c.quizzes.RecordObservedStep(visits.Step)
+	if c.state.HasRules(replicated.RulesOfFormat5) && c.hasLegacyRules() {
+		c.legacyQuizzes.RecordObservedStep(visits.Step)
 	}
 	for i := range visits.Changes {
 		if change := &visits.Changes[i]; change.IsEnd {
@@ -54,5 +54,8 @@ func (c *classState) recordVisits(call *routedCommand) {
 }
 
 func (c *classState) getReportSource() report.Source {
-	return report.Source{State: c.state, Members: c.members, Register: c.register, Quizzes: c.quizzes, Questions: c.questions}
+	return report.Source{
+		State: c.state, Members: c.members, Register: c.register, Quizzes: c.quizzes, LegacySheets: &c.legacyQuizzes.Sheets,
+		Questions: c.questions,
+	}
 }

@@ -47,7 +47,7 @@ func (s *testShard) readAttendance() *report.Page {
 		if err := DecodeBody(encoded, &page); err != nil {
 			s.t.Fatal(err)
 		}
-		joined.Gaps = append(joined.Gaps, page.Gaps...)
+		joined.Gaps, joined.LateAnswers = append(joined.Gaps, page.Gaps...), append(joined.LateAnswers, page.LateAnswers...)
 		joined.PageCount, joined.Quizzes, joined.Students = page.PageCount, append(joined.Quizzes, page.Quizzes...),
 			append(joined.Students, page.Students...)
 	}
@@ -123,7 +123,7 @@ func TestAttendanceOutlivesTheClass(t *testing.T) {
 	id := s.requireAnswer(teacher, newOpenQuiz(0, 2), 0).Index
 	s.applyBatch(21, newVisitBatch(1, 20, newVisitStart("dead relay", 1, 10)))
 	s.applyBatch(22, newVisitBatch(1, 92, append(starts, newVisitStart("stayed", 1, 10), newVisitStart("closed late", 1, 10))...))
-	s.requireUnstampedAnswer(newStudent("0"), newQuizAnswer(id, 2, testStamp))
+	s.requireUnstampedAnswer(newStudent("0"), newQuizAnswer(id, 2))
 	s.requireAnswer(core, class.Request{Kind: class.RequestDeleteAttendance}, class.RefusalInvalid)
 	s.applyRequest(core, class.Request{Kind: class.RequestEnd})
 	s.reportStamp(11, id+1, toClassTime(100), true)

@@ -20,6 +20,8 @@ const (
 	AuditBan    AuditAction = "ban"
 	AuditUnban  AuditAction = "unban"
 	AuditDelete AuditAction = "delete"
+	// AuditAcceptAnswers names its quiz, but no student, because an erasure leaves the audit records.
+	AuditAcceptAnswers AuditAction = "accept_late_answers"
 	// AuditErase does not name its student.
 	AuditErase AuditAction = "erase"
 	// AuditMissing stands in a read for a record that the answering replica lacks.
@@ -38,8 +40,9 @@ type AuditRecord struct {
 	Action AuditAction `cbor:"1,keyasint"`
 	Actor  Actor       `cbor:"2,keyasint"`
 	// Student is the target of an exclusion.
-	Student     class.UserID `cbor:"3,keyasint,omitempty"`
-	UnixSeconds uint32       `cbor:"4,keyasint,omitempty"`
+	Student     class.UserID     `cbor:"3,keyasint,omitempty"`
+	UnixSeconds uint32           `cbor:"4,keyasint,omitempty"`
+	QuizID      class.EventIndex `cbor:"800,keyasint,omitempty"`
 }
 
 func (c *Command) getActor() Actor {
@@ -62,6 +65,7 @@ func (c *classState) recordAudit(action AuditAction, command *Command) {
 		Actor:       command.getActor(),
 		Student:     command.Request.User,
 		UnixSeconds: c.shard.conditions.UnixSeconds,
+		QuizID:      command.Request.QuizID,
 	}
 	c.changeFiles(FileChange{Chunks: appendChunks(nil, FirstAuditFile+FileID(c.auditCount), EncodeBody(&record))})
 	c.auditCount++

@@ -7,6 +7,8 @@ import (
 	"zuhra.academy/classroom/internal/floor/board"
 	"zuhra.academy/classroom/internal/floor/fence"
 	"zuhra.academy/classroom/internal/floor/hands"
+	"zuhra.academy/classroom/internal/floor/legacy"
+	"zuhra.academy/classroom/internal/floor/logtime"
 	"zuhra.academy/classroom/internal/floor/questions"
 	"zuhra.academy/classroom/internal/floor/quizzes"
 	"zuhra.academy/classroom/internal/floor/removals"
@@ -78,9 +80,15 @@ type classState struct {
 	register        *attendance.Register
 	tracker         *availability.Tracker
 	removals        removals.Timers
+	logClock        logtime.Clock
 	writes          fence.History
 	timetable       timetableState
 	scans           peopleScans
+
+	// legacyQuizzes and legacyRemovals change only until isConverted is set.
+	legacyQuizzes  *legacy.Quizzes
+	legacyRemovals legacy.Removals
+	isConverted    bool
 }
 
 // routedCommand is a command and the client that awaits its result.
@@ -186,9 +194,7 @@ func (c *classState) applyNodeRequest(command *Command, output Output) {
 			c.appendEvent(class.Event{Kind: class.EventStart}, nil, output)
 		}
 	case request.Kind.IsQuiz():
-		c.quizzes.ApplyTimer(newQuizCommand(command, 0), func(event class.Event) class.EventIndex {
-			return c.appendEvent(event, nil, output)
-		})
+		c.applyLegacyQuizTimer(command, output)
 	case request.Kind == class.RequestMute:
 		holder, mute := &c.head.Stage[request.Slot], c.restampLateMute(request.Slot, request.Mute)
 		if holder.Invitation == mute.Invitation && mute.IsNewerThan(c.head.Mutes[request.Slot]) {

@@ -13,10 +13,11 @@ func TestRemovedStudentIsInvitedOnlyAfterTheRemovalEnds(t *testing.T) {
 	if results := s.applyRequest(teacher, invite); len(results) != 1 || results[0].Answer.Refusal != class.RefusalForbidden {
 		t.Fatalf("results before the removal has a stamp = %+v, expected RefusalForbidden", results)
 	}
-	removalEnd := s.reportStamp(11, 1, 100, true)[0].Answer.Stamp.Add(class.RemovalDuration)
-	invite.ArrivalTime = removalEnd - 1
+	s.stampEvents()
+	s.applyTicks(removalTickCount - 1)
 	s.requireAnswer(teacher, invite, class.RefusalForbidden)
-	invite.ArrivalTime = removalEnd
+	s.applyTicks(1)
+	s.stampEvents()
 	s.requireAnswer(teacher, invite, 0)
 }
 

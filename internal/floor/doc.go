@@ -10,8 +10,10 @@
 //   - quizzes holds the quizzes and their answers
 //   - board holds strokes, slides and shown pages
 //   - attendance records visits, and report turns them into pages
-//   - availability tracks outages, and removals times the removals of students
+//   - availability tracks outages
+//   - logtime measures the durations of quizzes and removals, and removals lists the removals that are in force
 //   - fence deduplicates the writes of gateways
+//   - legacy replays the entries of earlier disk formats by their rules for quizzes and removals
 //
 // Package directory is the state machine that lists all classes. Package replica runs both kinds on Raft, and client reaches them.
 package floor

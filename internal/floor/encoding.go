@@ -7,6 +7,7 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/codec"
+	"zuhra.academy/classroom/internal/floor/legacy"
 	"zuhra.academy/classroom/internal/floor/replicated"
 	"zuhra.academy/classroom/internal/wire"
 )
@@ -80,6 +81,12 @@ func (r Request) MarshalBinary() ([]byte, error) { return class.AppendRequest(ni
 // UnmarshalBinary implements encoding.BinaryUnmarshaler.
 func (r *Request) UnmarshalBinary(data []byte) (err error) {
 	r.Request, err = class.DecodeRequest(data)
+	if err == nil {
+		return nil
+	}
+	if answer, isValid := legacy.DecodeAnswer(data); isValid {
+		r.Request, err = answer, nil
+	}
 	return err
 }
 

@@ -2,10 +2,8 @@ package floor
 
 import (
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/floor/attendance"
 	"zuhra.academy/classroom/internal/floor/replicated"
 	"zuhra.academy/classroom/internal/floor/roster"
-	"zuhra.academy/classroom/internal/timeline"
 )
 
 var exclusionEvents = map[class.RequestKind]class.EventKind{
@@ -18,10 +16,11 @@ func (c *classState) startExclusion(command *Command, output Output) (class.Even
 	request := &command.Request.Request
 	event := class.Event{Kind: exclusionEvents[request.Kind], User: request.User}
 	c.scans.bans = nil
-	c.removals.CancelRemoval(request.User)
+	c.legacyRemovals.CancelRemoval(request.User)
 	current, isListed := c.head.Exclusions[request.User]
 	switch {
 	case request.Kind == class.RequestUnban && isListed:
+		c.removals.CancelRemoval(request.User)
 		c.recordAudit(AuditUnban, command)
 		return event, 0
 	case request.Kind == class.RequestUnban || current.IsBan:
@@ -36,13 +35,21 @@ func (c *classState) startExclusion(command *Command, output Output) (class.Even
 	if student, isMember := c.members.FindMember(request.User); isMember {
 		c.hands.LowerHand(student)
 	}
-	if request.Kind == class.RequestBan {
+	switch {
+	case request.Kind == class.RequestBan:
+		c.removals.CancelRemoval(request.User)
 		c.questions.DismissByUser(request.User)
 		if c.head.Prompts.Question.User == request.User && c.state.HasRules(replicated.RulesOfFormat3) {
 			c.appendEvent(class.Event{Kind: class.EventQuestionHide}, nil, output)
 		}
-	} else {
-		c.removals.RecordRemoval(c.state, request.User)
+	case c.hasLegacyRules():
+		c.legacyRemovals.RecordRemoval(c.state, request.User)
+	case c.mayAttend(request.User):
+		// A student behind a partition attends until the event arrives, so the minute starts with its stamp.
+		c.removals.StartRemoval(request.User, c.head.Index+1)
+	default:
+		// A class that nobody attends may have no core to stamp the event.
+		c.removals.StartRemoval(request.User, 0)
 	}
 	return event, 0
 }
@@ -54,7 +61,7 @@ func (c *classState) applyNodeExclusion(command *Command, output Output) class.A
 		return newRefusal(class.RefusalClassEnded)
 	}
 	if command.RepeatedStamp != 0 {
-		c.repeatRemoval(command.Request.User, command.RepeatedStamp, output)
+		c.repeatLegacyRemoval(command, output)
 		return class.Answer{Outcome: class.OutcomeAccepted}
 	}
 	event, refusal := c.startExclusion(command, output)
@@ -64,8 +71,8 @@ func (c *classState) applyNodeExclusion(command *Command, output Output) class.A
 	if event.Kind != 0 {
 		c.appendEvent(event, nil, output)
 	}
-	if event.Kind == class.EventRemove && !c.mayAttend(event.User) {
-		c.removals.RecordIdleRemoval(c.state, event.User)
+	if event.Kind == class.EventRemove && c.hasLegacyRules() && !c.mayAttend(event.User) {
+		c.legacyRemovals.RecordIdleRemoval(c.state, event.User)
 	}
 	return class.Answer{Outcome: class.OutcomeAccepted}
 }
@@ -74,20 +81,6 @@ func (c *classState) applyNodeExclusion(command *Command, output Output) class.A
 func (c *classState) mayAttend(user class.UserID) bool {
 	student, isMember := c.members.FindMember(user)
 	return c.head.Lifecycle.HasTeacher || isMember && c.register.MayBePresent(student, c.register.GetNewestThrough())
-}
-
-// isProvenAbsent implements removals.AbsenceCheck.
-func (c *classState) isProvenAbsent(user class.UserID, start, end timeline.ClassTime) bool {
-	student, isMember := c.members.FindMember(user)
-	return c.register.IsPeriodReported(attendance.Interval{Start: start, End: end}) &&
-		(!isMember || !c.register.HasVisitAfter(student, start))
-}
-
-// hasMissedTeacher is a removals.AbsenceCheck for a time in which the cores have restarted, and so have lost their reports.
-func (c *classState) hasMissedTeacher(user class.UserID, start, end timeline.ClassTime) bool {
-	period := attendance.Interval{Start: start, End: end}
-	student, isMember := c.members.FindMember(user)
-	return c.register.IsAudienceReported(period) && (!isMember || !c.register.MayHaveHeardTeacher(student, period))
 }
 
 // refuseForBan reports whether an unordered command of author is refused for a ban, now or when an earlier copy arrived.

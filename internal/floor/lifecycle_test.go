@@ -26,11 +26,11 @@ func TestOnlyLiveTimeIsAttendedExceptInOldLogs(t *testing.T) {
 func TestCanceledQuizLeavesNoAnswer(t *testing.T) {
 	s, student := newTestShard(t), newStudent("a")
 	canceled := s.requireAnswer(teacher, newOpenQuiz(0, 2), 0).Index
-	s.requireAnswer(student, newQuizAnswer(canceled, 3, testStamp), 0)
+	s.requireAnswer(student, newQuizAnswer(canceled, 3), 0)
 	s.requireAnswer(teacher, class.Request{Kind: class.RequestCancelQuiz, QuizID: canceled}, 0)
 	id := s.requireAnswer(teacher, newOpenQuiz(0, 2), 0).Index
 	s.requireAnswer(teacher, class.Request{Kind: class.RequestCancelQuiz, QuizID: canceled}, class.RefusalInvalid)
-	s.requireAnswer(student, newQuizAnswer(id, 2, testStamp), 0)
+	s.requireAnswer(student, newQuizAnswer(id, 2), 0)
 	s.finishQuiz(id)
 	s.requireAnswer(teacher, class.Request{Kind: class.RequestCancelQuiz, QuizID: id}, class.RefusalInvalid)
 	expected := class.QuizResults{Correct: 2, Counts: [class.MaxOptionCount]uint32{0, 1}}

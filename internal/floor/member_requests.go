@@ -2,9 +2,7 @@ package floor
 
 import (
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/floor/quizzes"
 	"zuhra.academy/classroom/internal/floor/roster"
-	"zuhra.academy/classroom/internal/link"
 )
 
 // applyMemberCommand passes the command of a person to the component that decides it.
@@ -46,43 +44,4 @@ func (c *classState) applyHandRequest(author roster.Index, command *Command) cla
 		c.hands.RecordLinkQuality(author, command.LinkQuality)
 	}
 	return class.Answer{Outcome: class.OutcomeAccepted, HandCount: c.hands.GetCount()}
-}
-
-func newQuizCommand(command *Command, author roster.Index) *quizzes.Command {
-	return &quizzes.Command{Request: &command.Request.Request, Timing: command.Timing, Cores: command.Cores, Author: author}
-}
-
-// applyQuizRequest applies class.RequestAnswerQuiz or class.RequestReadQuiz.
-func (c *classState) applyQuizRequest(author roster.Index, call *routedCommand, output Output) {
-	answer, neededRecount := class.Answer{Outcome: class.OutcomeAccepted}, c.quizzes.NeedsRecount()
-	switch command := newQuizCommand(&call.Command, author); {
-	case call.Command.Role != link.RoleStudent:
-		answer.Quiz, answer.Refusal = c.quizzes.ReadResults(command.Request)
-	case command.Request.Kind == class.RequestAnswerQuiz && c.quizzes.IsAnswerUndecided(command):
-		// The node repeats the request until it gets a result.
-		c.quizzes.RecordWait(command)
-		if c.quizzes.IsAnswerAbandoned(*command) {
-			output.SendResult(call.Origin, Result{Key: call.Command.GetKey()})
-		}
-		return
-	default:
-		answer.Quiz, answer.Refusal = c.quizzes.ApplyStudentRequest(command, func() bool { return c.refuseForBan(author, &call.Command) })
-	}
-	if answer.Refusal != 0 {
-		answer.Outcome = class.OutcomeRefused
-	}
-	if c.quizzes.NeedsRecount() && !neededRecount {
-		c.shard.recounted = append(c.shard.recounted, c)
-	}
-	call.sendAnswer(output, answer)
-}
-
-// appendRecounts appends one event for all of an entry's answers to a revealed quiz.
-func (s *Shard) appendRecounts(output Output) {
-	for _, c := range s.recounted {
-		for _, event := range c.quizzes.TakeRecounts() {
-			c.appendEvent(event, nil, output)
-		}
-	}
-	s.recounted = nil
 }

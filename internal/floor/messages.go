@@ -1,7 +1,6 @@
 package floor
 
 import (
-	"cmp"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
@@ -9,7 +8,7 @@ import (
 	"zuhra.academy/classroom/internal/floor/availability"
 	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/floor/fence"
-	"zuhra.academy/classroom/internal/floor/quizzes"
+	"zuhra.academy/classroom/internal/floor/legacy"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
@@ -89,11 +88,11 @@ type Command struct {
 	Request Request      `cbor:"7,keyasint"`
 	// Visits belongs to class.RequestRecordAttendance. Session is then the ID of the recorder.
 	Visits *attendance.VisitReport `cbor:"8,keyasint,omitempty"`
-	// Timing belongs to the requests about a quiz.
-	Timing quizzes.CommandTiming `cbor:"80,keyasint,omitzero"`
+	// Timing, ArrivalTime and RepeatedStamp are set only in entries before disk format 10, for package legacy.
+	Timing legacy.CommandTiming `cbor:"80,keyasint,omitzero"`
 	// Actor is the person on whose behalf a node makes the request.
 	Actor Actor `cbor:"60,keyasint,omitzero"`
-	// ArrivalTime is that of a class.RequestInvite, whose encoding lacks it.
+	// ArrivalTime was that of a class.RequestInvite.
 	ArrivalTime timeline.ClassTime `cbor:"96,keyasint,omitempty"`
 	// LinkQuality is that of a class.RequestRaiseHand, whose encoding lacks it.
 	LinkQuality class.LinkQuality `cbor:"270,keyasint,omitempty"`
@@ -107,7 +106,7 @@ type Command struct {
 	// class.RequestReadLifecycle with ReleasesEvents.
 	KeepsEvents    bool `cbor:"700,keyasint,omitempty"`
 	ReleasesEvents bool `cbor:"701,keyasint,omitempty"`
-	// RepeatedStamp makes a core's class.RequestRemove start the minute of the removal with that stamp again.
+	// RepeatedStamp made a core's class.RequestRemove start the minute of the removal with that stamp again.
 	RepeatedStamp timeline.ClassTime `cbor:"760,keyasint,omitempty"`
 	// HasStaffKey is Key.IsStaff. Role does not imply it, because logs before format 8 lack it.
 	HasStaffKey bool `cbor:"310,keyasint,omitempty"`
@@ -117,14 +116,11 @@ type Command struct {
 func NewCommand(author *link.Identity, request *class.Request) Command {
 	command := Command{Class: author.Class.ID, Cores: author.Class.Cores, Role: author.Role, Request: Request{*request}}
 	if author.Role == link.RoleNode {
-		// A node has no session. Its requests are idempotent by their fence or quiz.
-		command.Session = uint64(cmp.Or(request.Fence, request.QuizID))
+		// A node has no session. Its requests are idempotent by their fence.
+		command.Session = uint64(request.Fence)
 	} else {
 		command.User, command.Name, command.Session = author.User, author.Name, author.Session
 		command.HasStaffKey = author.Role.IsStaff()
-	}
-	if request.Kind == class.RequestInvite {
-		command.ArrivalTime = request.ArrivalTime
 	}
 	if request.Kind == class.RequestRaiseHand {
 		command.LinkQuality = request.LinkQuality
@@ -160,7 +156,8 @@ func isPermitted(role link.Role, kind class.RequestKind) bool {
 		class.RequestAskQuestion, class.RequestReadHand, class.RequestListOwnQuestions:
 		return role == link.RoleStudent
 	case class.RequestRelease, class.RequestEnd, class.RequestMute, class.RequestRevealQuiz, class.RequestSchedule,
-		class.RequestReadLifecycle, class.RequestRecordAttendance, class.RequestReadAttendance, class.RequestDeleteAttendance:
+		class.RequestReadLifecycle, class.RequestRecordAttendance, class.RequestReadAttendance, class.RequestDeleteAttendance,
+		class.RequestAcceptLateAnswers:
 		return role == link.RoleNode
 	case class.RequestStart:
 		return role == link.RoleTeacher || role == link.RoleNode
@@ -191,9 +188,10 @@ type Batch struct {
 	LogEpoch link.LogEpoch `cbor:"100,keyasint,omitempty"`
 	// Archivals names ended classes that are to move from memory to files. The leader proposes them.
 	Archivals []class.ID `cbor:"60,keyasint,omitempty"`
-	// IsTick marks a leader's periodic entry, by whose absence the running classes learn of an outage.
+	// IsTick marks a leader's periodic entry, by whose absence the running classes learn of an outage. Ticks also make log time.
 	IsTick bool `cbor:"80,keyasint,omitempty"`
-	// CoreStatuses belongs to a tick.
+	// AppliedIndex and CoreStatuses belong to a tick. logtime.Clock.CountTick explains the first.
+	AppliedIndex uint64                    `cbor:"800,keyasint,omitempty"`
 	CoreStatuses []availability.CoreStatus `cbor:"81,keyasint,omitempty"`
 	// Only logs of format version 2 have these. Some replicas may have carried them out before the upgrade.
 	Version2BoardDeletions  []class.ID `cbor:"3,keyasint,omitempty"`
@@ -269,8 +267,6 @@ type Update struct {
 	HeardSlots wire.SlotSet `cbor:"80,keyasint,omitempty"`
 	// TaughtThrough accompanies a Snapshot, and is the last time at which a core has reported the teacher.
 	TaughtThrough timeline.ClassTime `cbor:"540,keyasint,omitempty"`
-	// MeasuredPeriod does too, and is attendance.Register.GetMeasuredPeriod.
-	MeasuredPeriod attendance.Interval `cbor:"730,keyasint,omitzero"`
 }
 
 // ForwardedMessage is a probe, a proposal or a reply that passes through a follower, around a partition between

@@ -118,7 +118,7 @@ func (c *classState) executeRequest(author roster.Index, call *routedCommand, ou
 			c.writes.AddRecord(fence.Record{Index: c.version.ChangedIndex, Target: fence.GetUserTarget(request.User)})
 		}
 	case request.Kind == class.RequestOpenQuiz:
-		event, refusal = c.quizzes.StartQuiz(request)
+		event, refusal = c.openQuiz(request)
 	case request.Kind == class.RequestCancelQuiz:
 		event, refusal = c.quizzes.CancelQuiz(request.QuizID)
 	case request.Kind == class.RequestStart && !c.head.Lifecycle.HasStarted:
@@ -175,7 +175,7 @@ func (c *classState) decideEvent(command *Command) (class.Event, class.Refusal) 
 	case class.RequestDemote:
 		return c.decideRelease(request.User, class.ReleaseDemoted)
 	case class.RequestCloseQuiz:
-		return c.quizzes.DecidePhase(newQuizCommand(command, 0)), 0
+		return c.closeQuiz(command), 0
 	case class.RequestBoard:
 		return board.DecideEvent(c.state, c.shownPages, request.Board)
 	case class.RequestStart:

@@ -27,14 +27,15 @@ func newOpenQuiz(duration time.Duration, correct class.Choice) class.Request {
 	}
 }
 
-func newQuizAnswer(id class.EventIndex, choice class.Choice, position timeline.ClassTime) class.Request {
-	return class.Request{Kind: class.RequestAnswerQuiz, QuizID: id, Choice: choice, Time: position}
+func newQuizAnswer(id class.EventIndex, choice class.Choice) class.Request {
+	return class.Request{Kind: class.RequestAnswerQuiz, QuizID: id, Choice: choice}
 }
 
 func (s *testShard) finishQuiz(id class.EventIndex) {
 	s.t.Helper()
-	s.requireAnswer(core, class.Request{Kind: class.RequestCloseQuiz, QuizID: id}, 0)
-	s.requireAnswer(core, class.Request{Kind: class.RequestRevealQuiz, QuizID: id}, 0)
+	s.requireAnswer(moderator, class.Request{Kind: class.RequestCloseQuiz, QuizID: id}, 0)
+	s.applyTicks(revealTickCount)
+	s.stampEvents()
 }
 
 func (s *testShard) getPrompts() *class.Prompts { return &s.classes[testRoute.ID].final.Prompts }
@@ -44,16 +45,16 @@ func TestOnlyTheFirstQuizAnswerCounts(t *testing.T) {
 	laptop := phone
 	laptop.Session++
 	id := s.requireAnswer(teacher, newOpenQuiz(0, 2), 0).Index
-	first := newQuizAnswer(id, 3, testStamp)
+	first := newQuizAnswer(id, 3)
 	first.Sequence = 100
 	s.requireAnswer(phone, first, 0)
 	s.requireAnswer(phone, first, 0)
-	if status := s.requireAnswer(laptop, newQuizAnswer(id, 2, testStamp), class.RefusalAlreadyAnswered).Quiz; status.Choice != 3 {
+	if status := s.requireAnswer(laptop, newQuizAnswer(id, 2), class.RefusalAlreadyAnswered).Quiz; status.Choice != 3 {
 		t.Errorf("the refusal names choice %d, expected 3", status.Choice)
 	}
-	s.requireAnswer(newStudent("b"), newQuizAnswer(id, 4, testStamp), class.RefusalInvalid)
-	s.requireAnswer(newStudent("b"), newQuizAnswer(id+1, 2, testStamp), class.RefusalInvalid)
-	s.requireAnswer(newStudent("b"), newQuizAnswer(id, 2, testStamp), 0)
+	s.requireAnswer(newStudent("b"), newQuizAnswer(id, 4), class.RefusalInvalid)
+	s.requireAnswer(newStudent("b"), newQuizAnswer(id+1, 2), class.RefusalInvalid)
+	s.requireAnswer(newStudent("b"), newQuizAnswer(id, 2), 0)
 	expected := class.QuizResults{Correct: 2, Counts: [class.MaxOptionCount]uint32{0, 1, 1}}
 	for _, reader := range []link.Identity{teacher, moderator} {
 		if results := s.requireAnswer(reader, class.Request{Kind: class.RequestReadQuiz, QuizID: id}, 0).Quiz.Results; results != expected {
@@ -68,63 +69,13 @@ func TestOnlyTheFirstQuizAnswerCounts(t *testing.T) {
 	}
 }
 
-func TestQuizClosesOnTheTimeline(t *testing.T) {
-	for name, duration := range map[string]time.Duration{"by request": 0, "by duration": 10 * time.Second} {
-		t.Run(name, func(t *testing.T) {
-			s, closesAt := newTestShard(t), testStamp.Add(10*time.Second)
-			id := s.requireAnswer(teacher, newOpenQuiz(duration, 2), 0).Index
-			s.requireAnswer(core, class.Request{Kind: class.RequestRevealQuiz, QuizID: id}, 0)
-			s.applyRequest(moderator, class.Request{Kind: class.RequestCloseQuiz, QuizID: id})
-			s.requireUnstampedAnswer(newStudent("before the stamp"), newQuizAnswer(id, 1, closesAt-1))
-			s.reportStamp(11, id+1, closesAt.Add(duration/100), true)
-			s.requireAnswer(teacher, newOpenQuiz(0, 1), class.RefusalQuizInProgress)
-			s.requireAnswer(newStudent("delayed"), newQuizAnswer(id, 2, closesAt-1), 0)
-			s.requireAnswer(newStudent("late"), newQuizAnswer(id, 2, closesAt), class.RefusalQuizClosed)
-			// From its commit on, the reveal can reach a client.
-			s.applyRequest(core, class.Request{Kind: class.RequestRevealQuiz, QuizID: id})
-			s.requireAnswer(newStudent("backdated"), newQuizAnswer(id, 2, testStamp), class.RefusalQuizClosed)
-			s.requireAnswer(teacher, newOpenQuiz(0, 1), 0)
-			s.requireAnswer(newStudent("backdated"), newQuizAnswer(id, 2, testStamp), class.RefusalQuizClosed)
-			if counts := s.classes[testRoute.ID].quizzes.TakeSnapshot()[0].Counts; counts != [class.MaxOptionCount]uint32{1, 1} {
-				t.Errorf("counts are %v, expected one for each of options 1 and 2", counts)
-			}
-		})
-	}
-}
-
-func TestAnswerWaitsUntilATimedQuizHasItsFinalStamp(t *testing.T) {
-	const id, duration = 2, 10 * time.Second
-	s, late := newTestShard(t), newQuizAnswer(id, 1, testStamp.Add(duration))
-	s.claimEpoch(0, 7, 1)
-	opening := newOpenQuiz(duration, 1)
-	opening.Sequence, opening.Oldest = 1, 1
-	s.applyRequest(teacher, opening)
-	if results := s.applyRequest(newStudent("late"), late); len(results) != 0 {
-		t.Fatalf("the results before the stamp are %+v, expected none", results)
-	}
-	s.reportStamp(11, id, testStamp, true)
-	if results := s.applyRequest(newStudent("late"), late); len(results) != 0 {
-		t.Fatalf("the results between the stamp and the close are %+v, expected none", results)
-	}
-	s.applyQuizTimeout(class.RequestCloseQuiz, 11)
-	s.requireAnswer(newStudent("late"), late, class.RefusalQuizClosed)
-}
-
-// requireUnstampedAnswer requires that request is accepted, and stamps nothing.
-func (s *testShard) requireUnstampedAnswer(author link.Identity, request class.Request) {
-	s.t.Helper()
-	if results := s.applyRequest(author, request); len(results) != 1 || results[0].Answer.Outcome != class.OutcomeAccepted {
-		s.t.Fatalf("request %+v: results are %+v, expected one acceptance", request, results)
-	}
-}
-
 func TestOutputBeforeTheRevealDoesNotDependOnTheCorrectOption(t *testing.T) {
 	collectOutput := func(correct class.Choice) []byte {
 		s, student := newTestShard(t), newStudent("a")
 		id := s.requireAnswer(teacher, newOpenQuiz(0, correct), 0).Index
 		output := []any{
-			Answer{s.requireAnswer(student, newQuizAnswer(id, 1, testStamp), 0)},
-			Answer{s.requireAnswer(student, newQuizAnswer(id, 2, testStamp), class.RefusalAlreadyAnswered)},
+			Answer{s.requireAnswer(student, newQuizAnswer(id, 1), 0)},
+			Answer{s.requireAnswer(student, newQuizAnswer(id, 2), class.RefusalAlreadyAnswered)},
 		}
 		s.requireAnswer(teacher, class.Request{Kind: class.RequestCloseQuiz, QuizID: id}, 0)
 		return EncodeBody(append(output,
@@ -148,7 +99,7 @@ func TestQuizAndQuestionRoles(t *testing.T) {
 		{newOpenQuiz(0, 1), []link.Identity{student, moderator, core}},
 		{class.Request{Kind: class.RequestCloseQuiz, QuizID: id}, []link.Identity{student}},
 		{class.Request{Kind: class.RequestRevealQuiz, QuizID: id}, []link.Identity{student, moderator, teacher}},
-		{newQuizAnswer(id, 1, 0), []link.Identity{moderator, teacher, core}},
+		{newQuizAnswer(id, 1), []link.Identity{moderator, teacher, core}},
 		{class.Request{Kind: class.RequestReadQuiz, QuizID: id}, []link.Identity{core}},
 		{newQuestion("why?", 0), []link.Identity{moderator, teacher, core}},
 		{class.Request{Kind: class.RequestListQuestions}, []link.Identity{student, core}},
@@ -165,7 +116,7 @@ func TestQuizAndQuestionRoles(t *testing.T) {
 		}
 	}
 	s.requireAnswer(teacher, class.Request{Kind: class.RequestBan, User: student.User}, 0)
-	s.requireAnswer(student, newQuizAnswer(id, 1, 0), class.RefusalForbidden)
+	s.requireAnswer(student, newQuizAnswer(id, 1), class.RefusalForbidden)
 	s.requireAnswer(student, newQuestion("why?", 0), class.RefusalForbidden)
 }
 
@@ -241,4 +192,12 @@ func TestQuestionLimitsHoldAcrossSessions(t *testing.T) {
 		state.questions.AddQuestion(author, new(newQuestion("why?", 0)))
 	}
 	s.requireAnswer(newStudent("b"), newQuestion("why?", 0), class.RefusalLimitReached)
+}
+
+// requireUnstampedAnswer requires that request is accepted, and stamps nothing.
+func (s *testShard) requireUnstampedAnswer(author link.Identity, request class.Request) {
+	s.t.Helper()
+	if results := s.applyRequest(author, request); len(results) != 1 || results[0].Answer.Outcome != class.OutcomeAccepted {
+		s.t.Fatalf("request %+v: results are %+v, expected one acceptance", request, results)
+	}
 }

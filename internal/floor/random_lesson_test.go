@@ -11,6 +11,7 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor/attendance"
+	"zuhra.academy/classroom/internal/floor/fence"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -36,7 +37,7 @@ func (l *randomLesson) drawStudent() link.Identity {
 func (l *randomLesson) drawReport(changeCount int) (link.NodeID, Batch) {
 	relay, changes := l.IntN(len(l.silentUntil)), []attendance.VisitChange{}
 	if l.seconds < l.silentUntil[relay] {
-		return 1, Batch{IsTick: true}
+		return 1, Batch{IsTick: true, AppliedIndex: uint64(l.sequence - 1)}
 	}
 	if l.IntN(30) == 0 {
 		l.silentUntil[relay] = l.seconds + l.IntN(150)
@@ -53,8 +54,7 @@ func (l *randomLesson) drawReport(changeCount int) (link.NodeID, Batch) {
 
 func (l *randomLesson) drawCommand() Command {
 	author, target, quizID := l.drawStudent(), l.drawStudent().User, max(l.shard.readClass(testRoute.ID).head.Prompts.Quiz.ID, 1)
-	answer := newQuizAnswer(quizID, class.Choice(1+l.IntN(2)), toClassTime(l.seconds-l.IntN(20)))
-	answer.Receipt.Time = answer.Time
+	answer := newQuizAnswer(quizID, class.Choice(1+l.IntN(2)))
 	requests := []class.Request{
 		{Kind: class.RequestRaiseHand, LowersWhenAbsent: true}, {Kind: class.RequestRaiseHand, LowersWhenAbsent: l.IntN(2) == 0},
 		{Kind: class.RequestLowerHand}, {Kind: class.RequestReadHand}, answer,
@@ -67,7 +67,9 @@ func (l *randomLesson) drawCommand() Command {
 		author = newModerator(class.UserID(fmt.Sprint("m", l.IntN(2))))
 		requests = []class.Request{{Kind: kind, Question: class.QuestionID(1 + l.IntN(30)), Text: "why"}}
 	case 0:
-		author, requests = core, []class.Request{{Kind: class.RequestRevealQuiz, QuizID: quizID}}
+		author, requests = core, []class.Request{
+			{Kind: class.RequestAcceptLateAnswers, QuizID: quizID}, {Kind: class.RequestAcceptLateAnswers, QuizID: quizID, User: target},
+		}
 	case 1:
 		author, requests = teacher, []class.Request{newOpenQuiz(0, 1), {Kind: class.RequestCloseQuiz, QuizID: quizID}}
 	case 2:
@@ -83,7 +85,11 @@ func (l *randomLesson) drawCommand() Command {
 	request := requests[l.IntN(len(requests))]
 	request.Sequence, request.Oldest = l.sequence, l.sequence
 	command := NewCommand(&author, &request)
-	command.Timing.ArrivedAt, command.Timing.RepeatedAt = toClassTime(l.seconds), toClassTime(l.seconds+l.IntN(60))
+	if request.Kind == class.RequestAcceptLateAnswers {
+		command.Session = uint64(l.sequence)
+		now := creationUnixSeconds + uint32(l.seconds)
+		command.Fence = &fence.Fence{Index: uint64(l.sequence - 1), UnixSeconds: now, LifetimeSeconds: 5}
+	}
 	return command
 }
 
@@ -98,6 +104,8 @@ func (l *randomLesson) drawEntry(index uint64) (link.Address, []byte) {
 		origin, batch = l.drawReport(20_000)
 	case kind == 0:
 		batch.Stamps = []StampReport{{Class: testRoute.ID, Epoch: head.Epoch.Index, Index: head.Index, Stamp: toClassTime(l.seconds)}}
+	case kind == 1:
+		batch = Batch{IsTick: true, AppliedIndex: index - 1}
 	case kind <= 3:
 		origin, batch = l.drawReport(l.IntN(12))
 	default:

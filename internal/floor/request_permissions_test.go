@@ -31,6 +31,7 @@ func TestEveryRoleMakesOnlyItsRequests(t *testing.T) {
 			[]class.RequestKind{class.RequestBoard, class.RequestStart, class.RequestCloseSession, class.RequestOpenQuiz}),
 		link.RoleNode: {
 			class.RequestRelease, class.RequestEnd, class.RequestMute, class.RequestRevealQuiz, class.RequestSchedule,
+			class.RequestAcceptLateAnswers,
 			class.RequestReadLifecycle, class.RequestRecordAttendance, class.RequestReadAttendance, class.RequestDeleteAttendance,
 			class.RequestStart, class.RequestRemove, class.RequestBan, class.RequestUnban, class.RequestCloseQuiz, class.RequestListBans,
 		},

@@ -9,9 +9,9 @@ import (
 	"zuhra.academy/classroom/internal/floor/attendance"
 	"zuhra.academy/classroom/internal/floor/availability"
 	"zuhra.academy/classroom/internal/floor/hands"
+	"zuhra.academy/classroom/internal/floor/legacy"
 	"zuhra.academy/classroom/internal/floor/questions"
 	"zuhra.academy/classroom/internal/floor/quizzes"
-	"zuhra.academy/classroom/internal/floor/removals"
 	"zuhra.academy/classroom/internal/floor/replicated"
 	"zuhra.academy/classroom/internal/floor/roster"
 )
@@ -62,6 +62,7 @@ func (s *Shard) newClassFromSnapshot(snapshot *classSnapshot) *classState {
 	tracker := availability.New(state, lifecycle.Outages, lifecycle.Cores)
 	register := attendance.New(state, members, tracker,
 		&attendance.Snapshot{Recorders: snapshot.Recorders, Gaps: snapshot.Gaps, Liveness: lifecycle.Liveness, History: lifecycle.History})
+	book := quizzes.New(state, members, register, snapshot.Quizzes)
 	return &classState{
 		shard: s, id: snapshot.ID, cores: snapshot.Cores, legacy: snapshot.legacyStamping,
 		isArchived: snapshot.IsArchived, firstFile: snapshot.FirstFile, auditCount: snapshot.AuditCount, keepsEvents: snapshot.KeepsEvents,
@@ -72,9 +73,11 @@ func (s *Shard) newClassFromSnapshot(snapshot *classSnapshot) *classState {
 		generations: roster.NewColumn[memberGenerations](members, nil),
 
 		hands: hands.New(state, members), questions: questions.New(state, members), register: register, tracker: tracker,
-		quizzes: quizzes.New(state, members, register, snapshot.Quizzes), preparedQuizzes: snapshot.PreparedQuizzes,
+		quizzes: book, preparedQuizzes: snapshot.PreparedQuizzes,
 		writes: snapshot.Writes, timetable: snapshot.Timetable,
-		removals: removals.Timers{
+		removals: lifecycle.Removals, logClock: lifecycle.LogClock, isConverted: lifecycle.IsConverted,
+		legacyQuizzes: legacy.NewQuizzes(state, members, register, book),
+		legacyRemovals: legacy.Removals{
 			Idle: lifecycle.IdleRemovals, Delayed: lifecycle.DelayedRemovals, CutOff: lifecycle.CutOffRemovals,
 			UnixSeconds: lifecycle.RemovalUnixSeconds,
 		},
@@ -139,12 +142,13 @@ func (c *classState) restoreMember(record *memberRecord, isHandRaised bool) erro
 		AskedAt: record.AskedAt, AskedCount: record.QuestionCount, WaitingCount: record.WaitingQuestionCount,
 		Closed: record.ClosedQuestions,
 	})
+	c.legacyQuizzes.RestoreSheet(member, record.Sheet)
 	hand := hands.Hand{Number: record.HandNumber}
 	hand.LinkQuality, hand.TurnCount = record.LinkQuality, record.TurnCount
 	hand.Newest, hand.TimeToLive = roster.Counter{Session: record.HandSession, Sequence: record.HandSequence}, record.HandTimeToLive
 	return errors.Join(
 		c.hands.RestoreHand(member, hand, isHandRaised),
 		c.register.RestoreStudent(member, attendance.Student{Row: record.Row, Visits: record.Visits, VisitSession: record.VisitSession}),
-		c.quizzes.RestoreAnswers(member, record.Choices, record.Sheet),
+		c.quizzes.RestoreAnswers(member, record.Choices, record.LateChoices),
 	)
 }

@@ -3,6 +3,7 @@ package floor
 import (
 	"fmt"
 	"iter"
+	"math"
 	"runtime"
 	"testing"
 	"time"
@@ -161,14 +162,20 @@ func measureLesson(b *testing.B, studentCount int) {
 	answerQuiz := func() class.EventIndex {
 		c.applyRequest(teacher, newOpenQuiz(0, 1))
 		id := c.readClass(testRoute.ID).head.Index
-		c.applyStudentRequests(scatteringStride, newQuizAnswer(id, 1, testStamp))
+		c.applyStudentRequests(scatteringStride, newQuizAnswer(id, 1))
 		return id
 	}
 	id := answerQuiz()
 	measurePhase("cancel a quiz", func() { c.applyRequest(teacher, class.Request{Kind: class.RequestCancelQuiz, QuizID: id}) })
 	measurePhase("answer a quiz", func() { id = answerQuiz() })
 	c.applyRequest(teacher, class.Request{Kind: class.RequestCloseQuiz, QuizID: id})
-	measurePhase("reveal a quiz", func() { c.applyRequest(core, class.Request{Kind: class.RequestRevealQuiz, QuizID: id}) })
+	measurePhase("reveal a quiz", func() {
+		head := c.readClass(testRoute.ID).head
+		c.applyBatch(11, Batch{Claims: []EpochClaim{{Class: testRoute.ID, Previous: head.Epoch.Index, Holder: 11, Time: 1}}})
+		for range revealTickCount {
+			c.applyBatch(1, Batch{IsTick: true, AppliedIndex: math.MaxUint64})
+		}
+	})
 	measurePhase("read the first page", func() { c.applyBatch(1, Batch{Read: &FileRead{Class: testRoute.ID, File: FirstAttendanceFile}}) })
 	measurePhase("leave", func() { c.reportVisits(newVisitEnd) })
 	c.applyStudentRequests(scatteringStride, raise)

@@ -17,7 +17,7 @@ type Shard struct {
 	archives map[class.ID]archivedClass
 	// expanded lists the archived classes that are in classes.
 	expanded []*classState
-	// recounted lists the classes whose revealed quiz has got answers from the entry being applied.
+	// recounted lists the classes whose revealed quiz has got answers from the entry being applied, under the rules of package legacy.
 	recounted []*classState
 	// conditions is that of the entry being applied.
 	conditions  Conditions
@@ -47,7 +47,7 @@ func (s *Shard) Apply(index uint64, origin link.Address, proposal []byte, output
 	}
 	s.conditions = conditions
 	if batch.IsTick {
-		s.applyTick(index, batch.CoreStatuses, output)
+		s.applyTick(index, &batch, output)
 	}
 	s.applyStamping(index, origin, &batch, output)
 	for i := range batch.Commands {
@@ -87,6 +87,7 @@ func (s *Shard) applyRoutedCommand(index uint64, call *routedCommand, output Out
 	if !state.version.AdmitEntry(index) {
 		return
 	}
+	state.convertLegacyState()
 	if call.Command.isPreparation() {
 		state.recordPreparation(call.Command.Cores)
 	} else {
@@ -123,7 +124,6 @@ func (s *Shard) ReadUpdate(id class.ID, next class.EventIndex) Update {
 	firstRetained := state.final.Index + 1 - class.EventIndex(len(state.recent))
 	if next < firstRetained {
 		update.First, update.TaughtThrough = state.final.Index+1, state.register.GetTaughtThrough()
-		update.MeasuredPeriod = state.register.GetMeasuredPeriod()
 	}
 	for index := update.First; index <= state.head.Index; index++ {
 		if index <= state.final.Index {

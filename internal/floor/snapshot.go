@@ -62,8 +62,8 @@ func (c *classState) takeSnapshot() classSnapshot {
 	register := c.register.TakeSnapshot()
 	lifecycle := lifecycleSnapshot{
 		Teacher: c.teacher, Liveness: register.Liveness, History: register.History,
-		IdleRemovals: c.removals.Idle, DelayedRemovals: c.removals.Delayed, CutOffRemovals: c.removals.CutOff,
-		RemovalUnixSeconds: c.removals.UnixSeconds,
+		IdleRemovals: c.legacyRemovals.Idle, DelayedRemovals: c.legacyRemovals.Delayed, CutOffRemovals: c.legacyRemovals.CutOff,
+		RemovalUnixSeconds: c.legacyRemovals.UnixSeconds, IsConverted: c.isConverted, LogClock: c.logClock, Removals: c.removals,
 	}
 	lifecycle.Outages, lifecycle.Cores = c.tracker.TakeSnapshot()
 	return classSnapshot{

@@ -6,6 +6,8 @@ import (
 	"zuhra.academy/classroom/internal/floor/availability"
 	"zuhra.academy/classroom/internal/floor/board"
 	"zuhra.academy/classroom/internal/floor/fence"
+	"zuhra.academy/classroom/internal/floor/legacy"
+	"zuhra.academy/classroom/internal/floor/logtime"
 	"zuhra.academy/classroom/internal/floor/questions"
 	"zuhra.academy/classroom/internal/floor/quizzes"
 	"zuhra.academy/classroom/internal/floor/removals"
@@ -70,11 +72,15 @@ type lifecycleSnapshot struct {
 	attendance.Liveness
 	Outages availability.OutageHistory `cbor:"4,keyasint,omitzero"`
 	attendance.History
-	IdleRemovals       []removals.IdleRemoval    `cbor:"16,keyasint,omitempty"`
-	Cores              availability.CoreHistory  `cbor:"17,keyasint,omitzero"`
-	DelayedRemovals    []removals.DelayedRemoval `cbor:"18,keyasint,omitempty"`
-	CutOffRemovals     []removals.DelayedRemoval `cbor:"710,keyasint,omitempty"`
-	RemovalUnixSeconds uint32                    `cbor:"711,keyasint,omitempty"`
+	IdleRemovals       []legacy.IdleRemoval     `cbor:"16,keyasint,omitempty"`
+	Cores              availability.CoreHistory `cbor:"17,keyasint,omitzero"`
+	DelayedRemovals    []legacy.DelayedRemoval  `cbor:"18,keyasint,omitempty"`
+	CutOffRemovals     []legacy.DelayedRemoval  `cbor:"710,keyasint,omitempty"`
+	RemovalUnixSeconds uint32                   `cbor:"711,keyasint,omitempty"`
+	// The four fields of removals above belong to package legacy, and are empty once IsConverted is set.
+	IsConverted bool            `cbor:"800,keyasint,omitempty"`
+	LogClock    logtime.Clock   `cbor:"801,keyasint,omitzero"`
+	Removals    removals.Timers `cbor:"802,keyasint,omitempty"`
 }
 
 // memberRecord holds what all components store about one member. The components document the fields.
@@ -92,7 +98,7 @@ type memberRecord struct {
 	WaitingQuestionCount uint32                  `cbor:"11,keyasint,omitempty"`
 	HandNumber           uint32                  `cbor:"50,keyasint,omitempty"`
 	HandTimeToLive       uint8                   `cbor:"60,keyasint,omitempty"`
-	quizzes.Sheet
+	legacy.Sheet
 	RefusedSession  uint64               `cbor:"110,keyasint,omitempty"`
 	RefusedSequence uint32               `cbor:"111,keyasint,omitempty"`
 	VisitSession    uint64               `cbor:"12,keyasint,omitempty"`
@@ -102,4 +108,5 @@ type memberRecord struct {
 	// Generation is memberGenerations.last, and GenerationSpan its distance from the first.
 	Generation     replicated.Generation `cbor:"720,keyasint,omitempty"`
 	GenerationSpan replicated.Generation `cbor:"721,keyasint,omitempty"`
+	LateChoices    quizzes.Choices       `cbor:"800,keyasint,omitzero"`
 }

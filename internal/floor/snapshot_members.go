@@ -8,6 +8,7 @@ import (
 
 	"zuhra.academy/classroom/internal/floor/attendance"
 	"zuhra.academy/classroom/internal/floor/hands"
+	"zuhra.academy/classroom/internal/floor/legacy"
 	"zuhra.academy/classroom/internal/floor/questions"
 	"zuhra.academy/classroom/internal/floor/quizzes"
 	"zuhra.academy/classroom/internal/floor/replicated"
@@ -26,6 +27,7 @@ type memberView struct {
 	hands       hands.View
 	register    attendance.View
 	quizzes     quizzes.View
+	sheets      roster.Column[legacy.Sheet]
 	questions   questions.View
 }
 
@@ -33,6 +35,7 @@ func (c *classState) freezeMembers() *memberView {
 	return &memberView{
 		members: c.members.Freeze(), sessions: c.sessions, banRefusals: c.banRefusals, generations: c.generations,
 		hands: c.hands.View, register: c.register.View, quizzes: c.quizzes.CopyView(), questions: c.questions.View,
+		sheets: c.legacyQuizzes.Sheets,
 	}
 }
 
@@ -40,11 +43,12 @@ func (v *memberView) getRecord(member roster.Index) memberRecord {
 	person, hand, student := v.members.GetPerson(member), v.hands.GetHand(member), v.register.GetStudent(member)
 	author, refused := v.questions.GetAuthor(member), v.banRefusals.Get(member)
 	generations := v.generations.Get(member)
+	choices, lateChoices := v.quizzes.ListChoices(member, quizzes.MaxCount)
 	return memberRecord{
 		User: person.User, Name: person.Name, Sessions: v.sessions.Get(member),
 		HandSession: hand.Newest.Session, HandSequence: hand.Newest.Sequence, HandNumber: hand.Number, HandTimeToLive: hand.TimeToLive,
 		Row: student.Row, Visits: student.Visits, VisitSession: student.VisitSession,
-		Choices: v.quizzes.ListChoices(member, quizzes.MaxCount), Sheet: v.quizzes.GetSheet(member),
+		Choices: choices, LateChoices: lateChoices, Sheet: v.sheets.Get(member),
 		AskedAt: author.AskedAt, QuestionCount: author.AskedCount, WaitingQuestionCount: author.WaitingCount,
 		RefusedSession: refused.Session, RefusedSequence: refused.Sequence,
 		LinkQuality: hand.LinkQuality, TurnCount: hand.TurnCount, ClosedQuestions: author.Closed,

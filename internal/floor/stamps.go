@@ -32,8 +32,7 @@ type EpochClaim struct {
 	Wait time.Duration `cbor:"80,keyasint,omitempty"`
 	// IsScheduled stands for the class.RequestSchedule that an interrupted creation has not sent.
 	IsScheduled bool `cbor:"110,keyasint,omitempty"`
-	// QuizID is a quiz that the core serves with QuizClosesAt, although its opening has no final stamp. A restarted core recovers
-	// that close from a relay, but not the stamp.
+	// QuizID and QuizClosesAt are set only in entries before disk format 10, for package legacy.
 	QuizID       class.EventIndex   `cbor:"120,keyasint,omitempty"`
 	QuizClosesAt timeline.ClassTime `cbor:"121,keyasint,omitempty"`
 	// NextIndex is the first event whose commit the core did not know at Time. It is 0 in an entry before format 9.
@@ -127,7 +126,7 @@ func (c *classState) hasUnknownRelease(claim *EpochClaim) bool {
 	})
 }
 
-// openEpoch stamps every waiting event, and leaves only those of listRestarts to the new holder. After the class's end it only stamps.
+// openEpoch stamps every waiting event. After the class's end it only stamps.
 func (c *classState) openEpoch(claim *EpochClaim, output Output) {
 	c.recordAvailability()
 	c.register.EstimateEnd(claim.Time)
@@ -139,15 +138,12 @@ func (c *classState) openEpoch(claim *EpochClaim, output Output) {
 		if claim.IsScheduled {
 			c.scheduleStart(output)
 		}
-		restarts := c.listRestarts(claim)
-		if extension := c.quizzes.AnnounceClose(claim.Time, claim.QuizID, claim.QuizClosesAt); extension.Kind != 0 {
-			c.appendEvent(extension, nil, output)
-		}
+		restarts := c.prepareLegacyEpoch(claim, output)
 		event := class.Event{Kind: class.EventEpoch, Holder: claim.Holder, FinalIndex: c.final.Index, User: claim.User, Name: claim.Name}
 		c.recordEpochClaim(claim)
 		last = c.appendEvent(event, nil, output)
 		for _, restart := range restarts {
-			c.quizzes.RecordRestart(restart.Kind, c.appendEvent(restart, nil, output))
+			c.legacyQuizzes.RecordRestart(restart.Kind, c.appendEvent(restart, nil, output))
 		}
 	}
 	c.finalizeEvents(last, claim.Time, output)

@@ -27,35 +27,53 @@ func (s *Shard) ListWatchedCores() (nodes []link.NodeID) {
 	return slices.Compact(nodes)
 }
 
-func (s *Shard) applyTick(index uint64, statuses []availability.CoreStatus, output Output) {
-	statuses = slices.DeleteFunc(statuses, func(status availability.CoreStatus) bool { return status.IsStale(s.conditions.UnixSeconds) })
+func (s *Shard) applyTick(index uint64, tick *Batch, output Output) {
+	tick.CoreStatuses = slices.DeleteFunc(tick.CoreStatuses, func(status availability.CoreStatus) bool {
+		return status.IsStale(s.conditions.UnixSeconds)
+	})
 	for _, state := range s.classes {
 		// A class that no entry has changed is in no snapshot, so only some replicas have it.
 		isIdle := state.version.ChangedIndex == 0 || state.head.Ended && len(state.tracker.ListWatchedCores()) == 0
-		isIdle = isIdle || state.tracker.IsUnplaced() && len(state.removals.Idle) == 0
+		isIdle = isIdle || state.tracker.IsUnplaced() && !state.hasUnplacedRemoval()
 		if !isIdle && state.version.AdmitEntry(index) {
-			state.applyTick(statuses, output)
+			state.applyTick(index, tick, output)
 		}
 	}
 }
 
-func (c *classState) applyTick(statuses []availability.CoreStatus, output Output) {
+// hasUnplacedRemoval reports whether a class without cores needs ticks.
+func (c *classState) hasUnplacedRemoval() bool { return len(c.removals)+len(c.legacyRemovals.Idle) > 0 }
+
+func (c *classState) applyTick(index uint64, tick *Batch, output Output) {
+	c.convertLegacyState()
 	if !c.tracker.IsUnplaced() {
 		c.recordAvailability()
 	}
-	for i := range statuses {
-		c.tracker.ApplyCoreStatus(&statuses[i], c.id, len(c.register.GetRows()) > 0)
+	for i := range tick.CoreStatuses {
+		c.tracker.ApplyCoreStatus(&tick.CoreStatuses[i], c.id, len(c.register.GetRows()) > 0)
 	}
-	if !c.head.Ended {
-		cores := c.tracker.ListWatchedCores()
-		for _, user := range c.removals.ExpireRemovals(c.state, statuses, cores, c.isProvenAbsent, c.hasMissedTeacher) {
-			c.appendEvent(class.Event{Kind: class.EventUnban, User: user}, nil, output)
+	switch {
+	case c.head.Ended:
+	case c.hasLegacyRules():
+		c.endRemovals(c.expireLegacyRemovals(tick.CoreStatuses), output)
+	case c.logClock.CountTick(index, tick.AppliedIndex):
+		if reveal := c.quizzes.ApplyTick(); reveal.Kind != 0 {
+			c.appendEvent(reveal, nil, output)
 		}
+		c.endRemovals(c.removals.ApplyTick(c.final.Index), output)
+	}
+}
+
+func (c *classState) endRemovals(users []class.UserID, output Output) {
+	for _, user := range users {
+		c.appendEvent(class.Event{Kind: class.EventUnban, User: user}, nil, output)
 	}
 }
 
 // recordAvailability precedes the other effects of an entry on the class.
 func (c *classState) recordAvailability() {
-	c.quizzes.AdvanceLogClock(c.tracker.GetAvailableUnixSeconds())
+	if c.hasLegacyRules() {
+		c.legacyQuizzes.AdvanceLogClock(c.tracker.GetAvailableUnixSeconds())
+	}
 	c.tracker.RecordEntry()
 }

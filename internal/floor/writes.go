@@ -31,7 +31,7 @@ func (c *classState) applyFencedWrite(key Key, after *fence.Fence, target fence.
 
 // NeedsFence reports whether a gateway's request of kind is a write that a late copy must not repeat.
 func NeedsFence(kind class.RequestKind) bool {
-	return kind.IsExclusion() || kind == class.RequestEnd || kind == class.RequestDeleteAttendance
+	return kind.IsExclusion() || kind == class.RequestEnd || kind == class.RequestDeleteAttendance || kind == class.RequestAcceptLateAnswers
 }
 
 // applyFencedCommand applies a gateway's command for which NeedsFence is true.
@@ -39,6 +39,8 @@ func (c *classState) applyFencedCommand(call *routedCommand, output Output) {
 	command, target := &call.Command, fence.ClassTarget
 	if command.Request.Kind.IsExclusion() {
 		target = fence.GetUserTarget(command.Request.User)
+	} else if command.Request.Kind == class.RequestAcceptLateAnswers {
+		target = fence.GetAnswerTarget(command.Request.QuizID, command.Request.User)
 	}
 	output.SendResult(call.Origin, c.applyFencedWrite(command.GetKey(), command.Fence, target, func() class.Refusal {
 		switch kind := command.Request.Kind; {
@@ -46,6 +48,8 @@ func (c *classState) applyFencedCommand(call *routedCommand, output Output) {
 			return c.applyNodeExclusion(command, output).Refusal
 		case kind == class.RequestDeleteAttendance:
 			return c.deleteContent(command, output).Refusal
+		case kind == class.RequestAcceptLateAnswers:
+			return c.acceptLateAnswers(command, output)
 		case c.hasNewerTeacher(command.Actor.Session) && !c.head.Ended:
 			return class.RefusalForbidden
 		case c.isEndOutdated(command) && !c.head.Ended:

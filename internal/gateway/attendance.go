@@ -163,7 +163,7 @@ func (g *Gateway) appendLaterPages(ctx context.Context, record directory.ClassRe
 	err := group.Wait()
 	for _, page := range pages {
 		merged.Students = append(merged.Students, page.Students...)
-		merged.UnverifiedAnswers = append(merged.UnverifiedAnswers, page.UnverifiedAnswers...)
+		merged.LateAnswers = append(merged.LateAnswers, page.LateAnswers...)
 		merged.UncertainTimes = append(merged.UncertainTimes, page.UncertainTimes...)
 	}
 	return err
@@ -171,10 +171,10 @@ func (g *Gateway) appendLaterPages(ctx context.Context, record directory.ClassRe
 
 func newAttendance(record directory.ClassRecord, merged *report.Page) *api.Attendance {
 	quizzes, gaps, students := merged.Quizzes, merged.Gaps, merged.Students
-	unverifiedQuizzes, unverifiedTexts := make(map[class.UserID][]class.EventIndex), make(map[class.UserID][]string)
-	for _, answer := range merged.UnverifiedAnswers {
-		unverifiedQuizzes[answer.User] = append(unverifiedQuizzes[answer.User], answer.QuizID)
-		unverifiedTexts[answer.User] = append(unverifiedTexts[answer.User], answer.Choice.FormatText())
+	lateQuizzes, lateTexts := make(map[class.UserID][]class.EventIndex), make(map[class.UserID][]string)
+	for _, answer := range merged.LateAnswers {
+		lateQuizzes[answer.User] = append(lateQuizzes[answer.User], answer.QuizID)
+		lateTexts[answer.User] = append(lateTexts[answer.User], answer.Choice.FormatText())
 	}
 	uncertainSeconds := make(map[class.UserID]int)
 	for _, uncertain := range merged.UncertainTimes {
@@ -207,16 +207,16 @@ func newAttendance(record directory.ClassRecord, merged *report.Page) *api.Atten
 	report.IsIncomplete = len(report.Gaps) > 0
 	for index, student := range students {
 		row := api.StudentAttendance{
-			User:              student.User,
-			Name:              student.Name,
-			FirstJoined:       getWallTime(student.JoinedAt),
-			LastSeen:          getWallTime(student.LeftAt),
-			AttendedSeconds:   int(student.Attended.Round(time.Second).Seconds()),
-			Answers:           make([]int, len(quizzes)),
-			QuestionCount:     int(student.QuestionCount),
-			UnverifiedQuizzes: unverifiedQuizzes[student.User],
-			UnverifiedTexts:   unverifiedTexts[student.User],
-			UncertainSeconds:  uncertainSeconds[student.User],
+			User:             student.User,
+			Name:             student.Name,
+			FirstJoined:      getWallTime(student.JoinedAt),
+			LastSeen:         getWallTime(student.LeftAt),
+			AttendedSeconds:  int(student.Attended.Round(time.Second).Seconds()),
+			Answers:          make([]int, len(quizzes)),
+			QuestionCount:    int(student.QuestionCount),
+			LateQuizzes:      lateQuizzes[student.User],
+			LateTexts:        lateTexts[student.User],
+			UncertainSeconds: uncertainSeconds[student.User],
 		}
 		scoreStudent(&row, student.Choices, quizzes)
 		report.Students[index] = row

@@ -23,15 +23,15 @@ func renderReport(page *report.Page) string {
 	return string(requireValue(json.Marshal(report))) + response.Header().Get("Content-Disposition") + response.Body.String()
 }
 
-func TestReportListsAnUnverifiedAnswerWithoutAScore(t *testing.T) {
+func TestReportListsALateAnswerWithoutAScore(t *testing.T) {
 	text := renderReport(&report.Page{
-		Quizzes:           []quizzes.Record{{ID: 4, Correct: 1}, {ID: 7, Correct: 1}},
-		Students:          []report.StudentRecord{{User: "a"}, {User: "b"}, {User: "c"}},
-		UnverifiedAnswers: []report.UnverifiedAnswer{{User: "b", QuizID: 7}, {User: "c", QuizID: 7, Choice: 2}},
+		Quizzes:     []quizzes.Record{{ID: 4, Correct: 1}, {ID: 7, Correct: 1}},
+		Students:    []report.StudentRecord{{User: "a"}, {User: "b"}, {User: "c"}},
+		LateAnswers: []report.LateAnswer{{User: "b", QuizID: 7}, {User: "c", QuizID: 7, Choice: 2}},
 	})
 	for _, expected := range []string{
-		`"unverified_quizzes":[7],"unverified_texts":["B"],"score":0`,
-		"a,,,,0,0,0,2,,\r\n", "b,,,,0,0,0,2,,UNVERIFIED\r\n", "c,,,,0,0,0,2,,UNVERIFIED: B\r\n",
+		`"late_quizzes":[7],"late_texts":["B"],"score":0`,
+		"a,,,,0,0,0,2,,\r\n", "b,,,,0,0,0,2,,LATE\r\n", "c,,,,0,0,0,2,,LATE: B\r\n",
 	} {
 		if !strings.Contains(text, expected) {
 			t.Errorf("the report is %q, expected it to contain %q", text, expected)

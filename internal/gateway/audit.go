@@ -61,6 +61,7 @@ func (g *Gateway) getAuditPage(ctx context.Context, request *http.Request) (any,
 	for _, r := range records {
 		page.Records = append(page.Records, api.AuditRecord{
 			Time: convertUnixSeconds(r.UnixSeconds), Action: string(r.Action), User: r.Actor.User, Role: r.Actor.Role, Student: r.Student,
+			QuizID: r.QuizID,
 		})
 	}
 	return page, err

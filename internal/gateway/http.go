@@ -34,7 +34,7 @@ const maxClassReportCount = 2
 var crossOriginPaths = []string{
 	api.JoinPath, api.TicketStatusPath, api.HealthPath, classPath, slidePath, attendancePath, attendanceCSVPath, boardPDFPath, encoderPath,
 	api.EndedClassesPath, notesPath, notesPagePath, notesSlidePath, notesPDFPath, ownResultsPath, questionsPath, questionsCSVPath,
-	recordingPath, recordingFilePath, recordingAccessPath, viewsPath, coursePath, quizzesPath, rankingPath, downloadPath,
+	recordingPath, recordingFilePath, recordingAccessPath, viewsPath, coursePath, quizzesPath, rankingPath, downloadPath, lateAnswersPath,
 }
 
 //go:embed openapi.yaml
@@ -161,6 +161,9 @@ func (g *Gateway) getOperations() map[string]apiHandler {
 		"POST " + quizzesPath: g.changeQuizzes,
 		"GET " + rankingPath:  g.getRanking,
 
+		"GET " + lateAnswersPath:  limitReplies(g.getLateAnswers),
+		"POST " + lateAnswersPath: g.acceptLateAnswers,
+
 		"POST " + api.TicketStatusPath: decodeBody(g.getTicketStatus),
 
 		"GET " + notesPath:      g.listNotes,
@@ -212,7 +215,8 @@ func getRequestLimits(request *http.Request) (bodySize int64, timeout time.Durat
 		return slideimage.MaxFileSize, uploadTimeout
 	}
 	if strings.HasPrefix(request.Pattern, "GET "+attendancePath) || request.Pattern == "GET "+ownResultsPath ||
-		strings.HasPrefix(request.Pattern, "GET "+questionsPath) || request.Pattern == "GET "+rankingPath {
+		strings.HasPrefix(request.Pattern, "GET "+questionsPath) || request.Pattern == "GET "+rankingPath ||
+		request.Pattern == "GET "+lateAnswersPath {
 		return maxBodySize, attendanceTimeout
 	}
 	if request.Pattern == "GET "+boardPDFPath || request.Pattern == "GET "+notesPDFPath {

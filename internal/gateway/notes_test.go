@@ -83,9 +83,9 @@ func TestStudentsReadOnlyShownPagesAndTheirOwnResults(t *testing.T) {
 		directory.hasEnded = true
 		const scoring = `"correct":2,"kind":"single","correct_text":"B","marks":1,"penalty":0,`
 		checkReply("a", "/physics/results/me", http.StatusOK,
-			scoring+`"answer":2,"answer_text":"B","is_correct":true,"is_unverified":false}],"score":1,"marks":1,"max_marks":1}`)
+			scoring+`"answer":2,"answer_text":"B","is_correct":true,"is_late":false}],"score":1,"marks":1,"max_marks":1}`)
 		checkReply("b", "/physics/results/me", http.StatusOK,
-			scoring+`"answer":0,"answer_text":"","is_correct":false,"is_unverified":false}],"score":0,"marks":0,"max_marks":1}`)
+			scoring+`"answer":0,"answer_text":"","is_correct":false,"is_late":false}],"score":0,"marks":0,"max_marks":1}`)
 		checkReply("a", "/physics/notes.pdf", http.StatusOK, "%PDF")
 
 		suffixes := []string{"/notes", "/notes/1", "/notes/1/slides/1", "/notes.pdf", "/results/me", "/ranking"}

@@ -287,6 +287,23 @@ paths:
       responses:
         "200": {description: The ranking, content: {application/json: {schema: {$ref: "#/components/schemas/Ranking"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/classes/{name}/late-answers:
+    parameters: [$ref: "#/components/parameters/Name", $ref: "#/components/parameters/ClassID"]
+    get:
+      operationId: getLateAnswers
+      summary: Read the answers that were committed after their quiz's reveal, and are not scored. Students are refused
+      security: [admin: [], person: []]
+      responses:
+        "200": {description: The late answers, content: {application/json: {schema: {$ref: "#/components/schemas/LateAnswers"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: acceptLateAnswers
+      summary: Score one or all late answers to a quiz, until the class is archived. It cannot be undone
+      security: [admin: [], person: []]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/LateAnswerAcceptance"}}}}
+      responses:
+        "200": {description: The answers count, content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/classes/{name}/audit:
     parameters: [$ref: "#/components/parameters/Name", $ref: "#/components/parameters/ClassID", {name: page, in: query, schema: {type: integer}}]
     get:
@@ -694,8 +711,8 @@ components:
         answer_texts: {type: array, items: {type: string}, description: "Every answer in the form of correct_text, if any is a selection or a number"}
         marks: {type: number, description: The sum of the marks and penalties}
         rank: {type: integer, description: "1 plus the number of students with more marks, or 0 for a student who has only replayed"}
-        unverified_quizzes: {type: array, items: {type: integer}, description: "IDs of the quizzes whose timely answer could not be verified, and is not scored"}
-        unverified_texts: {type: array, items: {type: string}, description: "The answer to each of unverified_quizzes in the form of correct_text, or empty"}
+        late_quizzes: {type: array, items: {type: integer}, description: "IDs of the quizzes whose answer was late, and is not scored until the teacher accepts it"}
+        late_texts: {type: array, items: {type: string}, description: "The answer to each of late_quizzes in the form of correct_text, or empty if it was not stored"}
         uncertain_seconds: {type: integer, description: The most by which attended_seconds can be wrong because a node has died}
         score: {type: integer, description: The number of correct answers}
         question_count: {type: integer}
@@ -889,10 +906,11 @@ components:
       type: object
       properties:
         time: {type: string, format: date-time}
-        action: {type: string, enum: [create, end, remove, ban, unban, delete, erase, missing]}
+        action: {type: string, enum: [create, end, remove, ban, unban, accept_late_answers, delete, erase, missing]}
         user: {type: string, description: "The token's subject. Absent if the cluster itself acted"}
         role: {type: string, description: "The token's role, or the cause of the cluster's action"}
         student: {$ref: "#/components/schemas/User"}
+        quiz_id: {type: integer, description: The quiz to which late answers were accepted}
     AuditPage:
       type: object
       properties:
@@ -1036,6 +1054,33 @@ components:
         top: {type: array, items: {$ref: "#/components/schemas/RankedStudent"}, description: Up to ten students whose marks are above 0}
         own: {$ref: "#/components/schemas/RankedStudent"}
         quizzes: {type: array, items: {$ref: "#/components/schemas/QuizSummary"}, description: Students do not get it}
+    LateAnswers:
+      type: object
+      properties:
+        quizzes: {type: array, items: {$ref: "#/components/schemas/LateQuiz"}, description: "The quizzes with late answers, in order of opening"}
+    LateQuiz:
+      type: object
+      properties:
+        id: {type: integer}
+        number: {type: integer, description: "The position among the class's quizzes, from 1"}
+        text: {type: string}
+        answer_count: {type: integer}
+        correct_count: {type: integer}
+        answers: {type: array, items: {$ref: "#/components/schemas/LateAnswer"}, description: "The first 100, in order of user ID"}
+    LateAnswer:
+      type: object
+      properties:
+        user: {$ref: "#/components/schemas/User"}
+        name: {type: string}
+        text: {type: string, description: In the form of correct_text}
+        is_correct: {type: boolean}
+    LateAnswerAcceptance:
+      type: object
+      required: [quiz_id]
+      properties:
+        quiz_id: {type: integer}
+        user: {$ref: "#/components/schemas/User"}
+        is_for_all: {type: boolean, description: Takes the place of user}
     RankedStudent:
       type: object
       properties:
@@ -1056,7 +1101,7 @@ components:
         answer: {type: integer, description: 0 unless the student has chosen a single option}
         answer_text: {type: string, description: "In the form of correct_text, or empty"}
         is_correct: {type: boolean}
-        is_unverified: {type: boolean}
+        is_late: {type: boolean, description: "The answer was late and has not been accepted, so it is not scored"}
     Encoder:
       type: object
       properties:

@@ -11,7 +11,7 @@ import (
 
 const ownResultsPath = classPath + "/results/me"
 
-// getOwnResults answers only after the class's end, when no quiz can change or is still secret.
+// getOwnResults answers only after the class's end, when no quiz is still secret.
 func (g *Gateway) getOwnResults(ctx context.Context, request *http.Request) (any, error) {
 	notes, err := g.loadFinalNotes(ctx, request)
 	if err != nil {
@@ -32,7 +32,7 @@ func (g *Gateway) getOwnResults(ctx context.Context, request *http.Request) (any
 		results.Quizzes[index] = api.OwnQuizResult{
 			Text: quiz.Text, Options: quiz.Options, Correct: quiz.Correct, QuizScoring: quiz.QuizScoring,
 			Answer: own.Answers[index], AnswerText: text, IsCorrect: record.GetResults().IsCorrect(choice),
-			IsUnverified: slices.Contains(own.UnverifiedQuizzes, quiz.ID),
+			IsLate: slices.Contains(own.LateQuizzes, quiz.ID),
 		}
 	}
 	return results, nil

@@ -30,6 +30,8 @@ var queryParameters = map[string][]string{
 	"GET " + notesSlidePath:         {"id"},
 	"GET " + notesPDFPath:           {"id"},
 	"GET " + rankingPath:            {"id"},
+	"GET " + lateAnswersPath:        {"id"},
+	"POST " + lateAnswersPath:       {"id"},
 	"GET " + quizzesPath:            {"id"},
 	"PUT " + quizzesPath:            {"id", "revision", "unsupported"},
 	"POST " + quizzesPath:           {"id", "revision", "unsupported"},

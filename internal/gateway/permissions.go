@@ -102,6 +102,9 @@ var permissions = map[string]callers{
 	"PUT " + captionsPath:    teachers,
 	"DELETE " + captionsPath: teachers,
 
+	"GET " + lateAnswersPath:  staff,
+	"POST " + lateAnswersPath: teachers,
+
 	"GET " + boardPDFPath:      staff,
 	"GET " + attendancePath:    staff,
 	"GET " + attendanceCSVPath: staff,

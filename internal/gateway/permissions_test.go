@@ -25,11 +25,13 @@ var expectedCallers = map[string][]string{
 		"GET /v1/events", "DELETE /v1/students/{user}", "GET CLASS/audit", "DELETE CLASS/recording", "DELETE CLASS/recording/voices/{user}",
 	},
 	"admin integration teacher teacher-session": {
+		"POST CLASS/late-answers",
 		"DELETE CLASS", "PUT CLASS/quizzes", "POST CLASS/quizzes", "PATCH CLASS/recording", "PUT CLASS/recording/captions",
 		"DELETE CLASS/recording/captions",
 	},
 	"admin integration teacher teacher-session tablet-session": {"PUT CLASS/pages/{page}/slide", "DELETE CLASS/pages/{page}/slide"},
 	"admin integration teacher teacher-session moderator moderator-session": {
+		"GET CLASS/late-answers",
 		"GET CLASS/board.pdf", "GET CLASS/attendance", "GET CLASS/attendance.csv", "GET CLASS/questions.csv", "GET CLASS/quizzes",
 		"GET CLASS/encoder",
 	},

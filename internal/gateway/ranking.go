@@ -12,7 +12,6 @@ import (
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/floor/quizzes"
-	"zuhra.academy/classroom/internal/floor/report"
 )
 
 const (
@@ -103,16 +102,6 @@ func (s *classScores) findStudent(user class.UserID) *api.StudentAttendance {
 	return &api.StudentAttendance{Answers: make([]int, len(s.records))}
 }
 
-// acceptsAnswers reports whether page has the result of a quiz for which a new answer could still count. A quiz that is in progress at
-// the end of the class closes at the end's stamp.
-func acceptsAnswers(notes *classNotes, page *report.Page) bool {
-	if !page.IsEndUnstamped || len(page.Quizzes) == 0 || notes.record.Milestones&directory.MilestoneAttendanceFinal != 0 {
-		return false
-	}
-	known, newestID := &notes.state.Prompts.Quiz, page.Quizzes[len(page.Quizzes)-1].ID
-	return newestID > known.ID || newestID == known.ID && known.IsInProgress()
-}
-
 // loadScores shares one read of the attendance among all students of the class of notes.
 func (g *Gateway) loadScores(ctx context.Context, notes *classNotes) (*classScores, error) {
 	quiz, lifetime := &notes.state.Prompts.Quiz, runningScoresLifetime
@@ -131,10 +120,6 @@ func (g *Gateway) loadScores(ctx context.Context, notes *classNotes) (*classScor
 			merged, err := g.readMergedPages(ctx, notes.record)
 			if err != nil {
 				return result, err
-			}
-			if acceptsAnswers(notes, &merged) {
-				return result, newError(http.StatusServiceUnavailable, api.CodeUnavailable,
-					"the last quiz is not final yet; repeat the request")
 			}
 			report := newAttendance(notes.record, &merged)
 			size := len(report.Students) * (studentRowSize + answerSize*len(report.Quizzes))

@@ -9,7 +9,6 @@ import (
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/floor/directory"
-	"zuhra.academy/classroom/internal/floor/quizzes"
 	"zuhra.academy/classroom/internal/floor/report"
 	"zuhra.academy/classroom/internal/link"
 )
@@ -17,13 +16,11 @@ import (
 // lateVisitDirectory has one attendance page with students.
 type lateVisitDirectory struct {
 	fakeDirectory
-	students       []report.StudentRecord
-	quizzes        []quizzes.Record
-	isEndUnstamped bool
+	students []report.StudentRecord
 }
 
 func (d *lateVisitDirectory) ReadFile(context.Context, link.ClassRoute, floor.FileID) ([]byte, error) {
-	return floor.EncodeBody(report.Page{PageCount: 1, Students: d.students, Quizzes: d.quizzes, IsEndUnstamped: d.isEndUnstamped}), nil
+	return floor.EncodeBody(report.Page{PageCount: 1, Students: d.students}), nil
 }
 
 func TestRankingGainsAVisitThatIsReportedAfterTheEnd(t *testing.T) {
@@ -40,34 +37,4 @@ func TestRankingGainsAVisitThatIsReportedAfterTheEnd(t *testing.T) {
 			time.Sleep(runningScoresLifetime + time.Second)
 		}
 	})
-}
-
-// Floor control scores an answer that arrives before the end's stamp, so no student may read the result until then.
-func TestScoresHideAnOpenQuizUntilTheEndHasItsStamp(t *testing.T) {
-	for _, test := range []struct {
-		name                    string
-		known                   class.QuizState
-		isEndUnstamped, isFinal bool
-		isPending               bool
-	}{
-		{name: "open", known: class.QuizState{ID: 5, Phase: class.QuizOpen}, isEndUnstamped: true, isPending: true},
-		{name: "closed", known: class.QuizState{ID: 5, Phase: class.QuizClosed}, isEndUnstamped: true, isPending: true},
-		{name: "newer than the notes", known: class.QuizState{ID: 4, Phase: class.QuizRevealed}, isEndUnstamped: true, isPending: true},
-		{name: "revealed", known: class.QuizState{ID: 5, Phase: class.QuizRevealed}, isEndUnstamped: true},
-		{name: "stamped", known: class.QuizState{ID: 5, Phase: class.QuizOpen}},
-		{name: "archived", known: class.QuizState{ID: 5, Phase: class.QuizOpen}, isEndUnstamped: true, isFinal: true},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			shard := &lateVisitDirectory{quizzes: []quizzes.Record{{ID: 5}}, isEndUnstamped: test.isEndUnstamped}
-			g := &Gateway{config: Config{Directory: shard}, notes: newReadCache(maxNotesCacheSize), exports: newExportLimits()}
-			notes := &classNotes{state: &class.State{}}
-			notes.state.Prompts.Quiz = test.known
-			if test.isFinal {
-				notes.record.Milestones = directory.MilestoneAttendanceFinal
-			}
-			if _, err := g.loadScores(t.Context(), notes); (err != nil) != test.isPending {
-				t.Errorf("%s: the error is %v, expected one: %v", test.name, err, test.isPending)
-			}
-		})
-	}
 }

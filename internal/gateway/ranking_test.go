@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
@@ -38,6 +39,18 @@ func (s *examShard) applyBatch(batch *floor.Batch) {
 	s.lastIndex++
 	entry := floor.AppendConditions(floor.EncodeBody(batch), floor.Conditions{RuleVersion: floor.CurrentRules})
 	requireValue(0, s.shard.Apply(s.lastIndex, link.Address{}, entry, s))
+}
+
+// revealQuiz closes the quiz id, stamps that event, and applies ticks until the reveal.
+func (s *examShard) revealQuiz(id class.EventIndex) {
+	closing := s.newCommand(link.RoleTeacher, "teacher", class.Request{Kind: class.RequestCloseQuiz, QuizID: id})
+	s.applyBatch(&floor.Batch{Commands: []floor.Command{closing}})
+	stamp := floor.StampReport{Class: 1, Index: id + 1, Stamp: 1}
+	stamp.IsConfirmed = true
+	s.applyBatch(&floor.Batch{Stamps: []floor.StampReport{stamp}})
+	for range class.RevealDelay/time.Second + 1 {
+		s.applyBatch(&floor.Batch{IsTick: true, AppliedIndex: s.lastIndex})
+	}
 }
 
 func (s *examShard) newCommand(role link.Role, user string, request class.Request) floor.Command {
@@ -118,11 +131,9 @@ func (s *examShard) runExam(users []string, random *rand.Rand) (totals, scores [
 				totals[index] -= problem.loss
 			}
 		}
-		if isRevealed {
-			commands = append(commands, s.newCommand(link.RoleNode, "", class.Request{Kind: class.RequestCloseQuiz, QuizID: id}),
-				s.newCommand(link.RoleNode, "", class.Request{Kind: class.RequestRevealQuiz, QuizID: id}))
+		if s.applyBatch(&floor.Batch{Commands: commands}); isRevealed {
+			s.revealQuiz(id)
 		}
-		s.applyBatch(&floor.Batch{Commands: commands})
 	}
 	restored := floor.NewShard()
 	for _, id := range s.shard.ListParts(0) {

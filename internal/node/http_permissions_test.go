@@ -35,6 +35,7 @@ func TestReusedNameOpensNoClassOfAnotherCourse(t *testing.T) {
 		}
 	}
 	for _, route := range []string{
+		"GET /late-answers",
 		"GET /attendance", "GET /attendance.csv", "GET /questions", "GET /quizzes", "PUT /quizzes", "GET /board.pdf", "GET /notes",
 		"GET /ranking", "GET /recording", "PATCH /recording", "DELETE /recording/captions",
 	} {

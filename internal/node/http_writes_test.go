@@ -47,6 +47,7 @@ var unfencedRoutes = map[string]string{
 	"POST /v1/join-tokens":                   "it adds a token only if its random ID is unknown",
 	"DELETE /v1/join-tokens/{name}":          "no write reverts it",
 	"DELETE /v1/members/{name}":              "no write reverts it",
+	"POST " + classPath + "/late-answers":    "no write reverts it; see TestAcceptedLateAnswerCountsOnce for its fence",
 	"POST /v1/enrolments":                    "see TestLateCopyRevertsNoChangeOfTheMembership",
 	"POST /v1/members/confirmation":          "see TestLateCopyRevertsNoChangeOfTheMembership",
 }

@@ -7,7 +7,6 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/fanout"
-	floorclient "zuhra.academy/classroom/internal/floor/client"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
@@ -44,10 +43,6 @@ type relayedClass struct {
 	// demandCounts holds, for each track, the number of active children that accept it.
 	demandCounts [class.SlotCount * wire.LayerCount]int
 	demand       wire.VideoSet
-	// heldRequests waits while the clock is unconfirmed.
-	heldRequests []floorclient.UndatedAnswer
-	// hasUndatedAnswers is set from their submission without a confirmed clock until it is confirmed.
-	hasUndatedAnswers bool
 }
 
 func newRelayedClass(w *Worker, route link.ClassRoute) *relayedClass {
@@ -81,7 +76,7 @@ func newRelayedClass(w *Worker, route link.ClassRoute) *relayedClass {
 }
 
 func (c *relayedClass) advance(now timeline.Instant) timeline.Instant {
-	c.advanceClock(now)
+	c.upstream.TakeRewind(now)
 	c.advanceSearch(now)
 	deadline := c.parents.updateDemand(now, c.demand)
 	c.expireHeartbeat(now)
@@ -159,7 +154,7 @@ func (c *relayedClass) HandleRequest(now timeline.Instant, subscriber *fanout.Su
 		return
 	}
 	request.HasCleanLink = !subscriber.Session.IsLossy() && subscriber.Session.Path.Loss.IsProbablyClean()
-	c.submitRequest(now, subscriber.Session.GetConn(), &subscriber.Identity, request)
+	c.worker.floor.Submit(now, subscriber.Session.GetConn(), &subscriber.Identity, request)
 }
 
 // HandleFrame implements stream.Sink.
@@ -191,10 +186,8 @@ func (c *relayedClass) HandleHeartbeat(now timeline.Instant, _ *stream.Source, h
 	c.recordTeacher(now, heartbeat)
 	c.channel.ConfirmEvents(now, heartbeat.EventIndex)
 	c.channel.ConfirmExclusions(now, heartbeat)
-	c.channel.HoldRemovals(now, heartbeat.RemovalHold)
 	c.heartbeat, c.heartbeatExpiry = c.parents.mergeHeartbeat(now, heartbeat), now.Add(2*lateAge)
 	c.heartbeat.HasQuorum = c.heartbeat.HasQuorum && c.worker.floor.ReachesQuorum(now, c.route)
-	c.heartbeat.RemovalHold = c.channel.UpdateRemovalHold(now)
 	c.channel.SetHeartbeat(&c.heartbeat)
 }
 

@@ -33,8 +33,6 @@ type Clock struct {
 	gapStart, gapEnd Instant
 	// gapDuration is the sum of that gap and the later ones.
 	gapDuration time.Duration
-	// lastGapEnd is the end of the latest gap, confirmed or not.
-	lastGapEnd Instant
 	// The instants before jumpedAt have offsetBeforeJump.
 	jumpedAt         Instant
 	offsetBeforeJump time.Duration

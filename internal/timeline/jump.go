@@ -15,7 +15,6 @@ func (c *Clock) RecordGap(start, end Instant) {
 		c.gapStart, c.gapEnd = start, end
 	}
 	c.gapDuration += end.Sub(start)
-	c.lastGapEnd = end
 }
 
 // ConfirmTime takes reached, a time that a core's clock has had. Unless c is ahead of that, the recorded gaps were no jump.
@@ -36,19 +35,9 @@ func (c *Clock) GetMaxJump() time.Duration { return c.gapDuration }
 // FollowsGap reports whether instant is later than the start of a gap that is not confirmed.
 func (c *Clock) FollowsGap(instant Instant) bool { return c.gapEnd != 0 && instant > c.gapStart }
 
-// CorrectTime returns the class time of instant, for which c has returned reported. isCertain is false, and the result is reported,
-// if c has stepped back since and a gap has followed instant: that gap may have been the jump, and the earlier ones pauses.
-func (c *Clock) CorrectTime(instant Instant, reported ClassTime) (corrected ClassTime, isCertain bool) {
-	corrected = c.GetClassTime(instant)
-	if c.lastGapEnd > instant && reported.Sub(corrected) > StepThreshold {
-		return reported, false
-	}
-	return corrected, true
-}
-
 // DiscardOffset makes c not set. The instants before an unconfirmed gap keep their class times.
 func (c *Clock) DiscardOffset() {
-	next := Clock{jumpedAt: c.jumpedAt, offsetBeforeJump: c.offsetBeforeJump, lastGapEnd: c.lastGapEnd}
+	next := Clock{jumpedAt: c.jumpedAt, offsetBeforeJump: c.offsetBeforeJump}
 	if c.gapEnd != 0 {
 		next.jumpedAt, next.offsetBeforeJump = c.gapStart+1, c.GetOffset(c.gapStart)
 	}

@@ -102,8 +102,6 @@ var (
 		class.RefusalStorageFull:    "storageFull",
 
 		class.RefusalQuizInProgress:   "quizInProgress",
-		class.RefusalQuizClosed:       "quizClosed",
-		class.RefusalAnswerUnverified: "answerUnverified",
 		class.RefusalClassFull:        "classFull",
 		class.RefusalAlreadyAnswered:  "alreadyAnswered",
 		class.RefusalTooManyQuestions: "tooManyQuestions",

@@ -131,6 +131,8 @@ func writeQuestionFields(w *Writer, question *class.Question) {
 func WritePromptFields(w *Writer, answer *class.Answer) {
 	if status := answer.Quiz; status != nil {
 		writeChoice(w, "choice", status.Choice)
+		w.WriteBool("isLate", status.IsLate)
+		w.WriteInt("lateAnswerCount", int64(status.LateAnswerCount))
 		writeQuizResults(w, &status.Results)
 	}
 	if answer.QuestionList != nil {

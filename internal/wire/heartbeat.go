@@ -44,8 +44,6 @@ type Heartbeat struct {
 	// open its epoch. Both are zero unless MissesCore is set.
 	TeacherSession uint64
 	AwaitsEpoch    bool
-	// RemovalHold is zero unless the sender knows of an active one.
-	RemovalHold class.RemovalHold
 }
 
 // TransitAllowance is the time from a core to a node that does not count toward Heartbeat.TeacherAge.
@@ -110,14 +108,9 @@ func AppendHeartbeat(dst []byte, h *Heartbeat) []byte {
 	dst = codec.AppendUint(appendMilliseconds(dst, h.TeacherAge), h.Epoch)
 	flags := packFlags(h.MissesCore)<<missesCoreShift | packFlags(h.HasChildren, h.HasQuorum)
 	flags |= h.HopCount << hopCountShift
-	if hasHold := h.RemovalHold != (class.RemovalHold{}); h.LacksRelays || h.TeacherSession != 0 || hasHold {
-		extension := packFlags(h.LacksRelays, h.AwaitsEpoch, hasHold)<<lacksRelaysShift | byte(h.Reach)
-		dst = codec.AppendUint(append(dst, extendedReach<<reachShift|flags, extension), h.TeacherSession)
-		if hasHold {
-			dst = codec.AppendUint(dst, h.RemovalHold.FirstFrom)
-			dst = codec.AppendUint(codec.AppendUint(dst, h.RemovalHold.From), h.RemovalHold.To)
-		}
-		return dst
+	if h.LacksRelays || h.TeacherSession != 0 {
+		extension := packFlags(h.LacksRelays, h.AwaitsEpoch)<<lacksRelaysShift | byte(h.Reach)
+		return codec.AppendUint(append(dst, extendedReach<<reachShift|flags, extension), h.TeacherSession)
 	}
 	return append(dst, byte(h.Reach)<<reachShift|flags)
 }
@@ -140,9 +133,6 @@ func readHeartbeat(r *codec.Reader) Heartbeat {
 		heartbeat.Reach, heartbeat.LacksRelays = Reach(extension&reachMask), extension>>lacksRelaysShift&1 != 0
 		heartbeat.AwaitsEpoch = extension>>lacksRelaysShift&2 != 0
 		heartbeat.TeacherSession = r.ReadUint(math.MaxUint64)
-		if extension>>lacksRelaysShift&4 != 0 {
-			heartbeat.RemovalHold = class.RemovalHold{FirstFrom: readClassTime(r), From: readClassTime(r), To: readClassTime(r)}
-		}
 	}
 	if heartbeat.Reach > ReachCores {
 		r.Fail()

@@ -41,7 +41,6 @@ var (
 		{Kind: ChunkHeartbeat, Heartbeat: Heartbeat{Time: maxTime, EventIndex: 2, HandCount: 3, TeacherAge: 4 * time.Millisecond}},
 		{Kind: ChunkHeartbeat, Heartbeat: Heartbeat{Watermark: Watermark{Time: maxTime, Epoch: math.MaxUint32, Grants: Grants{6: 9}}}},
 		{Kind: ChunkHeartbeat, Heartbeat: Heartbeat{Reach: ReachCores, LacksRelays: true}},
-		{Kind: ChunkHeartbeat, Heartbeat: Heartbeat{Reach: ReachCores, RemovalHold: class.RemovalHold{FirstFrom: 1, From: 2, To: maxTime}}},
 		{Kind: ChunkHeartbeat, Heartbeat: Heartbeat{Reach: ReachRelays, TeacherSession: math.MaxUint64, AwaitsEpoch: true}},
 		{Kind: ChunkStamping, Stamping: &StampingState{Claim: Stamp{1, 2}}},
 		{Kind: ChunkStamping, Stamping: &StampingState{Claim: Stamp{1, 2}, IsEncoder: true}},

@@ -1,5 +1,7 @@
 # K368: A restart of all nodes refused timely quiz answers if the teacher stayed
 
+**Closed** since [the log's order decides a quiz](../decisions/log-order-decides.md). This entry describes the earlier rules.
+
 **Found by** an independent, model-run record of clients under faults.
 
 **How it showed.** All nodes were killed 2 s into a quiz of 10 s, and restarted 12 s later. The clients stayed open, and the students answered 7 s before the close.

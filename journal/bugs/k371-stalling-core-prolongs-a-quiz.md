@@ -1,4 +1,6 @@
-# K371: A core that stalls repeatedly postpones a quiz without a bound (open)
+# K371: A core that stalls repeatedly postpones a quiz without a bound
+
+**Closed** since [the log's order decides a quiz](../decisions/log-order-decides.md). This entry describes the earlier rules.
 
 **Found by** an independent, model-run record of clients under faults.
 

@@ -1,4 +1,6 @@
-# K385: A quiz runs on during an outage of the relays (open)
+# K385: A quiz runs on during an outage of the relays
+
+**Closed** since [the log's order decides a quiz](../decisions/log-order-decides.md). This entry describes the earlier rules.
 
 **Found by** an independent, model-run record of clients under faults.
 

@@ -45,6 +45,10 @@ type Class struct {
 	Erasure *Erasure
 	// AuditAnswers maps each quiz and student of the final attendance report to the recorded choice.
 	AuditAnswers map[client.EventIndex]map[client.UserID]client.Choice
+	// AuditLateAnswers is the same for the report's late answers, and has no zero choices.
+	AuditLateAnswers map[client.EventIndex]map[client.UserID]client.Choice
+	// Acceptances holds the HTTP requests that accept all late answers to a quiz. Each has its times, outcome and the quiz's Index.
+	Acceptances []Request
 	// HTTPLogs holds the writes that were sent to one gateway during this class.
 	HTTPLogs []*HTTPLog
 	// PreparedQuizzes has each appended quiz's text as an action, and the final list as its audit records.

@@ -54,6 +54,12 @@ const InsertionPage = 1
 // QuizDuration is the duration of every quiz of the workload.
 const QuizDuration = 5 * time.Second
 
+// Without a fault, the reveal follows the end of the duration, or the close, by MinRevealDelay to MaxRevealDelay.
+const (
+	MinRevealDelay = 3 * time.Second
+	MaxRevealDelay = 4 * time.Second
+)
+
 // Request is one call of a client method and its result.
 type Request struct {
 	Operation  Operation
@@ -79,7 +85,9 @@ type Request struct {
 	LastPublished Time
 	// Position is the student's playout position just before AnswerQuiz.
 	Position client.ClassTime
-	Hands    []client.UserID
+	// IsLate is set if an accepted AnswerQuiz was stored as late.
+	IsLate bool
+	Hands  []client.UserID
 	// Text is the question of an AskQuestion or a Reply, and Questions the result of a ListOwnQuestions.
 	Text, Reply string
 	Questions   []Question

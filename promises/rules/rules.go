@@ -38,7 +38,7 @@ var allRules = []rule{
 	{"hands", "a listing has each hand that stayed raised, once, and none that stayed lowered", 1, false, checkHands},
 	{"mutes", "a muted student is not played, also after reconnects", 1, false, checkMutes},
 	{"bans", "a banned student gets no media and cannot raise a hand or be invited", 1, false, checkBans},
-	{"quizzes", "the first answer counts, a timely one is accepted, and results wait for the reveal", 1, false, checkQuizzes},
+	{"quizzes", "the first answer counts until the reveal, is late until accepted, and no result leaks", 1, false, checkQuizzes},
 	{"results", "scores and ranks are right, and a student reads only their own results", 1, false, checkResults},
 	{"attendance", "time attended is at least the time heard and at most the time joined, or marked", 1, false, checkAttendance},
 	{"erasure", "an erasure removes its student's row or is pending, and changes no other", 1, false, checkErasure},

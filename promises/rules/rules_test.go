@@ -140,13 +140,25 @@ var plantedViolations = map[string]map[string]func(fixture){
 		},
 	},
 	"quizzes": {
-		"early results":   func(f fixture) { f.Sessions[viewerID].Events[quizIndex].LeaksResults = true },
-		"lost answer":     func(f fixture) { f.AuditAnswers[quizIndex]["viewer"] = 0 },
-		"never submitted": func(f fixture) { f.AuditAnswers[quizIndex]["joiner"] = 1 },
-		"refused in time": func(f fixture) {
-			f.addRequest(17, history.Request{
-				Operation: history.AnswerQuiz, Index: quizIndex, Refusal: client.RefusalQuizClosed, Position: toClassTime(toTime(17)),
-			})
+		"early results":    func(f fixture) { f.Sessions[viewerID].Events[quizIndex].LeaksResults = true },
+		"lost answer":      func(f fixture) { f.AuditAnswers[quizIndex]["viewer"] = 0 },
+		"never submitted":  func(f fixture) { f.AuditAnswers[quizIndex]["joiner"] = 1 },
+		"late in time":     func(f fixture) { f.addLateAnswer(17, 2) },
+		"lost late answer": func(f fixture) { f.addLateAnswer(30, 0) },
+		"late answer that counts": func(f fixture) {
+			f.addLateAnswer(30, 0)
+			f.AuditAnswers[quizIndex]["joiner"] = 2
+		},
+		"accepted answer that stays late": func(f fixture) {
+			f.addLateAnswer(30, 2)
+			f.Acceptances = []history.Request{{Index: quizIndex, Start: toTime(32), End: toTime(33), Outcome: history.Accepted}}
+		},
+		"counted answer that is late": func(f fixture) {
+			f.AuditLateAnswers = map[client.EventIndex]map[client.UserID]client.Choice{quizIndex: {"viewer": 2}}
+		},
+		"counted after the reveal": func(f fixture) {
+			reveal := history.Event{At: toTime(15), Index: quizIndex + 1, Content: history.Content{Kind: client.EventQuizReveal}}
+			f.Sessions[viewerID].Events = append(f.Sessions[viewerID].Events, reveal)
 		},
 	},
 	"results": {
@@ -317,4 +329,12 @@ func TestRefusalsAreDueASecondAfterTheDisksHaveStalled(t *testing.T) {
 			t.Errorf("%+v: failureCount = %d", scenario, failureCount)
 		}
 	}
+}
+
+// addLateAnswer adds the joiner's choice 2, which was stored as late. The report has it as the late choice reported.
+func (f fixture) addLateAnswer(seconds float64, reported client.Choice) {
+	f.addRequest(seconds, history.Request{
+		Operation: history.AnswerQuiz, User: "joiner", Index: quizIndex, Choice: 2, IsLate: true, Position: toClassTime(toTime(seconds)),
+	})
+	f.AuditLateAnswers = map[client.EventIndex]map[client.UserID]client.Choice{quizIndex: {"joiner": reported}}
 }

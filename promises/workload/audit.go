@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
+	"strings"
 	"time"
 
 	"zuhra.academy/classroom/client"
@@ -129,9 +131,14 @@ func (c *class) auditAnswers(ctx context.Context) error {
 		c.record.AuditScores[student.User] = history.Score{CorrectCount: student.Score, Rank: student.Rank}
 	}
 	c.record.AuditAnswers = map[client.EventIndex]map[client.UserID]client.Choice{}
+	c.record.AuditLateAnswers = map[client.EventIndex]map[client.UserID]client.Choice{}
 	for index, quiz := range report.Quizzes {
 		answers := map[client.UserID]client.Choice{}
+		c.record.AuditLateAnswers[quiz.ID] = map[client.UserID]client.Choice{}
 		for _, student := range report.Students {
+			if lateIndex := slices.Index(student.LateQuizzes, quiz.ID); lateIndex >= 0 {
+				c.record.AuditLateAnswers[quiz.ID][student.User] = client.Choice(1 + strings.Index("ABCDEF", student.LateTexts[lateIndex]))
+			}
 			answers[student.User] = client.Choice(student.Answers[index])
 		}
 		c.record.AuditAnswers[quiz.ID] = answers

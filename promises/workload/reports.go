@@ -59,7 +59,7 @@ func (c *class) auditStudent(ctx context.Context, number int) error {
 	readReply := func(suffix string, reply any) error {
 		return c.callWithToken(ctx, token, http.MethodGet, c.GatewayURLs[number%len(c.GatewayURLs)]+c.getPath(suffix), nil, reply)
 	}
-	for _, suffix := range []string{"/quizzes", "/attendance", "/questions.csv", "/board.pdf"} {
+	for _, suffix := range []string{"/quizzes", "/late-answers", "/attendance", "/questions.csv", "/board.pdf"} {
 		report.ForbiddenStatuses[suffix] = getStatus(readReply(suffix, new([]byte)))
 	}
 	for _, other := range c.classes {

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -82,9 +83,9 @@ func (s *session) answerInvitation(ctx context.Context, random generator) {
 	}
 }
 
-// submitAnswers answers the quiz with id at a random time, which can be after its close, and sometimes answers again.
+// submitAnswers answers the quiz with id at a random time, which can be after its reveal, and sometimes answers again.
 func (s *session) submitAnswers(ctx context.Context, random generator, id client.EventIndex) {
-	for random.sleepBetween(ctx, 0, history.QuizDuration+time.Second) {
+	for random.sleepBetween(ctx, 0, history.QuizDuration+history.MaxRevealDelay+time.Second) {
 		status, err := s.GetStatus()
 		if err != nil {
 			return
@@ -92,7 +93,14 @@ func (s *session) submitAnswers(ctx context.Context, random generator, id client
 		request := &history.Request{
 			Operation: history.AnswerQuiz, User: s.record.User, Index: id, Choice: drawChoice(random), Position: status.Position,
 		}
-		s.recordCall(request, func(ctx context.Context) error { return s.AnswerQuiz(ctx, id, request.Choice) })
+		s.recordCall(request, func(ctx context.Context) error {
+			err := s.AnswerQuiz(ctx, id, request.Choice)
+			request.IsLate = errors.Is(err, client.ErrLateAnswer)
+			if request.IsLate {
+				return nil
+			}
+			return err
+		})
 		if random.drawPercent(70) {
 			return
 		}

@@ -3,6 +3,7 @@ package workload
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"time"
 
 	"zuhra.academy/classroom/client"
@@ -65,7 +66,11 @@ func (c *class) runListings(ctx context.Context, random generator) {
 }
 
 func (c *class) runQuizzes(ctx context.Context, random generator) {
+	var ids []client.EventIndex
 	for number := 1; random.sleepBetween(ctx, 3*time.Second, 9*time.Second); number++ {
+		if len(ids) > 0 && random.drawPercent(30) {
+			c.acceptLateAnswers(ctx, ids[max(len(ids)-1-random.IntN(2), 0)], c.GatewayURLs[random.IntN(len(c.GatewayURLs))])
+		}
 		teacher := c.teacher.Load()
 		quiz := client.Quiz{Text: fmt.Sprint("Quiz ", number), Options: []string{"a", "b", "c", "d"}, Duration: history.QuizDuration}
 		opening := &history.Request{Operation: history.OpenQuiz, Digest: computeDigest(quiz), Choice: drawChoice(random)}
@@ -73,12 +78,26 @@ func (c *class) runQuizzes(ctx context.Context, random generator) {
 			opening.Index, err = teacher.OpenQuiz(ctx, quiz, opening.Choice)
 			return err
 		})
+		if opening.Outcome == history.Accepted {
+			ids = append(ids, opening.Index)
+		}
 		if opening.Outcome == history.Accepted && random.drawPercent(40) && random.sleepBetween(ctx, time.Second, history.QuizDuration) {
 			author := c.pickAuthor(random)
 			author.recordCall(&history.Request{Operation: history.CloseQuiz, Index: opening.Index},
 				func(ctx context.Context) error { return author.CloseQuiz(ctx, opening.Index) })
 		}
 	}
+}
+
+// acceptLateAnswers accepts all late answers to the quiz with id. After an error the outcome is unknown.
+func (c *class) acceptLateAnswers(ctx context.Context, id client.EventIndex, gatewayURL string) {
+	request := history.Request{Index: id, Start: c.readClock(), Outcome: history.Accepted}
+	url, body := gatewayURL+c.getPath("/late-answers"), fmt.Appendf(nil, `{"quiz_id": %d, "is_for_all": true}`, id)
+	if err := c.callGateway(context.WithoutCancel(ctx), http.MethodPost, url, body, &struct{}{}); err != nil {
+		request.Outcome, request.Error = history.Unknown, err.Error()
+	}
+	request.End = c.readClock()
+	c.record.Acceptances = append(c.record.Acceptances, request)
 }
 
 func drawChoice(random generator) client.Choice {

@@ -40,7 +40,7 @@ func (c *erasureClass) readServedText(t *testing.T, region string) string {
 	ctx, teacher := t.Context(), c.newRecordingClient(auth.RoleTeacher, "teacher")
 	teacher.GatewayURL = c.cluster.GetGatewayURL(region)
 	var text strings.Builder
-	for _, path := range []string{"attendance", "attendance.csv", "questions", "questions.csv", "ranking", "board.pdf"} {
+	for _, path := range []string{"attendance", "attendance.csv", "questions", "questions.csv", "ranking", "late-answers", "board.pdf"} {
 		url := teacher.GatewayURL + api.ClassesPath + "/" + className + "/" + path
 		status, _, reply := sendEndpointRequest(t, http.MethodGet, url, teacher.AdminToken, "", "")
 		if text.WriteString(reply); status != http.StatusOK {
@@ -74,13 +74,16 @@ func (c *erasureClass) readDiskText(t *testing.T, role config.Role) string {
 	return text.String()
 }
 
-// useEveryFeature has a student whose ID, name and question start with marker answer quiz, ask, speak and replay.
-func (c *erasureClass) useEveryFeature(t *testing.T, marker string, quiz class.EventIndex) {
+// useEveryFeature has a student whose ID, name and question start with marker answer both quizzes, ask, speak and replay.
+func (c *erasureClass) useEveryFeature(t *testing.T, marker string, revealedQuiz, quiz class.EventIndex) {
 	ctx, user := t.Context(), class.UserID(marker+"-student")
 	token := requireValue(c.cluster.IssueToken(className, auth.RoleStudent, user, marker+"-name"))
 	student := joinClassWithToken(t, c.cluster.GetAdminClient().GatewayURL, token, nil)
 	student.waitForRecord(t, "sees the quiz", func() bool { return student.state.Prompts.Quiz.ID == quiz })
 	requireSuccess(t, errors.Join(student.AnswerQuiz(ctx, quiz, 1), student.RaiseHand(ctx), student.AskQuestion(ctx, marker+"-question")))
+	if err := student.AnswerQuiz(ctx, revealedQuiz, 1); !errors.Is(err, client.ErrLateAnswer) {
+		t.Fatalf("the answer to a revealed quiz has the error %v, expected ErrLateAnswer", err)
+	}
 	questions := requireValue(c.teacher.ListQuestions(ctx, 0)).Questions
 	requireSuccess(t, c.teacher.PublishQuestion(ctx, questions[len(questions)-1].ID))
 	requireSuccess(t, c.teacher.InviteStudent(ctx, user))
@@ -125,9 +128,10 @@ func startErasureClass(t *testing.T) (c *erasureClass, archiveClass func()) {
 	requireSuccess(t, os.WriteFile(launcher, []byte(script), 0o700))
 	c = &erasureClass{startRecordedClassWithBinary(t, launcher), map[string][]string{}}
 	requireOutput(t, c.cluster, "replica backup floor-1 before.backup", "")
-	quiz := requireValue(c.teacher.OpenQuiz(t.Context(), client.Quiz{Text: "Which?", Options: []string{"a", "b"}}, 1))
-	c.useEveryFeature(t, "erased", quiz)
-	c.useEveryFeature(t, "kept", quiz)
+	revealedQuiz := c.teacher.revealQuiz(t, c.teacher.openQuiz(t, 0))
+	quiz := c.teacher.openQuiz(t, 0)
+	c.useEveryFeature(t, "erased", revealedQuiz, quiz)
+	c.useEveryFeature(t, "kept", revealedQuiz, quiz)
 	requireCommandFailure(t, c.cluster, "student erase erased-student", "the class is running")
 	c.endAndVerify(t)
 	c.requireMarkers(t, "the API", c.readServedText(t, "south"), false, "student", "name", "question", "voice")

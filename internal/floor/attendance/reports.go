@@ -37,6 +37,7 @@ type VisitReport struct {
 	// StartSeconds is the class's age at the start of the recorder's process, or 0 if that precedes the class.
 	StartSeconds uint32       `cbor:"5,keyasint,omitempty"`
 	Periods      []NodePeriod `cbor:"6,keyasint,omitempty"`
+	// QuizID, OldestAnswer and Step are set only in entries before disk format 10, for package legacy.
 	// QuizID is the newest quiz to which the recorder's node has an answer without a result, or 0. The first arrived at OldestAnswer.
 	QuizID       class.EventIndex   `cbor:"7,keyasint,omitempty"`
 	OldestAnswer timeline.ClassTime `cbor:"8,keyasint,omitempty"`
@@ -80,7 +81,9 @@ func (a *Register) ApplyReport(sender Recorder, report *VisitReport) (recorderIn
 	a.recordGap(report.Gap)
 	if a.state.HasRules(replicated.RulesOfFormat5) {
 		a.history.recordCoverage(sender.Origin.Node, report)
-		a.recordAnswerProgress(index, report)
+		if !a.state.HasRules(replicated.RulesOfFormat10) {
+			a.recordAnswerProgress(index, report)
+		}
 		a.tracker.ConfirmOutages(sender.Origin.Node, report.Through.Sub(report.getProcessStart()), report.StartSeconds == 0)
 		a.recordRollbackGap(report.Through)
 	}

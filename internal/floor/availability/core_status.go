@@ -27,7 +27,8 @@ type CoreStatus struct {
 	UnreportedClasses []class.ID `cbor:"3,keyasint,omitempty"`
 	// Node is set by the leader.
 	Node link.NodeID `cbor:"4,keyasint,omitempty"`
-	// PauseAgeSeconds and ResumeAgeSeconds are the times since the start and the end of the process's last pause, or 0.
+	// PauseAgeSeconds and ResumeAgeSeconds are the times since the start and the end of the process's last pause, or 0. Only entries
+	// before disk format 10 have them, for package legacy.
 	PauseAgeSeconds  uint32 `cbor:"5,keyasint,omitempty"`
 	ResumeAgeSeconds uint32 `cbor:"6,keyasint,omitempty"`
 	// PreviousStartUnixSeconds, if set, is the start of the core's previous process. The log has all that this has seen too, except for

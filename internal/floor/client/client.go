@@ -23,7 +23,7 @@ const (
 
 // Config lists the replicas of each group.
 type Config struct {
-	// HasNoAudience, if set, names the nodes that serve no student. No attendance report or quiz waits for theirs.
+	// HasNoAudience, if set, names the nodes that serve no student. No attendance report waits for theirs.
 	HasNoAudience func(link.NodeID) bool
 	// Shards is indexed by link.ClassRoute.Shard.
 	Shards [][]link.NodeID

@@ -22,10 +22,6 @@ func (c *Client) answerCoreQuery(now timeline.Instant, from link.Address, data [
 		return false
 	}
 	c.describePredecessor(int(message.Group), &status)
-	if c.visits.detectPause(now); c.visits.lastPauseEnd != 0 {
-		status.PauseAgeSeconds = uint32(now.Sub(c.visits.lastPauseStart) / time.Second)
-		status.ResumeAgeSeconds = uint32(now.Sub(c.visits.lastPauseEnd) / time.Second)
-	}
 	for _, recorder := range c.visits.recorders {
 		if floor.Group(recorder.route.Shard) == message.Group && !recorder.isIdle() {
 			status.UnreportedClasses = append(status.UnreportedClasses, recorder.route.ID)

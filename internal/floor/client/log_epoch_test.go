@@ -29,7 +29,7 @@ func TestCallsOfARolledBackEpochEndAndShadowNoNewCall(t *testing.T) {
 }
 
 func TestReceiptIsValidOnlyInItsLogEpoch(t *testing.T) {
-	submitAnswer := func(epoch link.LogEpoch, request class.Request) class.Receipt {
+	submitQuestion := func(epoch link.LogEpoch, request class.Request) class.Receipt {
 		s, author := newScriptedShard(t), student
 		s.sign = func(message []byte) []uint64 { return []uint64{uint64(crc32.ChecksumIEEE(message))} }
 		author.Class.LogEpoch = epoch
@@ -37,10 +37,10 @@ func TestReceiptIsValidOnlyInItsLogEpoch(t *testing.T) {
 		s.runFor(pendingTimeout + sweepInterval)
 		return s.answers[0].Receipt
 	}
-	request := class.Request{Sequence: 1, Kind: class.RequestAnswerQuiz, QuizID: 2, Choice: 1, ArrivalTime: 100}
-	request.Receipt = submitAnswer(7, request)
+	request := class.Request{Sequence: 1, Kind: class.RequestAskQuestion, Text: "Why?", ArrivalTime: 100}
+	request.Receipt = submitQuestion(7, request)
 	request.ArrivalTime = 200
-	if same, other := submitAnswer(7, request).Time, submitAnswer(8, request).Time; same != 100 || other != 200 {
+	if same, other := submitQuestion(7, request).Time, submitQuestion(8, request).Time; same != 100 || other != 200 {
 		t.Errorf("the receipt's time is %d in its epoch and %d in another, expected 100 and 200", same, other)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor/attendance"
 	"zuhra.academy/classroom/internal/floor/availability"
 	"zuhra.academy/classroom/internal/link"
@@ -23,7 +22,8 @@ func (c *Client) RequestReport(now timeline.Instant, route link.ClassRoute, cloc
 	}
 	classNow, expected := clock.GetClassTime(now), recorder.classTime.Add(now.Sub(recorder.hostedAt))
 	if recorder.classTime != 0 && classNow.Sub(expected) > timeline.StepThreshold {
-		recorder.step, maxDelay = &attendance.ClockStep{From: expected, To: classNow}, 0
+		// The report dates the class time after the step.
+		maxDelay = 0
 	}
 	recorder.route, recorder.hostedAt, recorder.classTime = route, now, classNow
 	recorder.reportAt = min(recorder.reportAt, now.Add(maxDelay))
@@ -67,16 +67,4 @@ func (r *visitRecorder) addPeriod(node link.NodeID, start, end timeline.Instant)
 		break
 	}
 	r.periods = append(r.periods, added)
-}
-
-// findOldestAnswer returns QuizID and OldestAnswer of a attendance.VisitReport.
-func (s *shardClient) findOldestAnswer(id class.ID) (quizID class.EventIndex, arrivedAt timeline.ClassTime) {
-	for _, waiting := range s.order {
-		command := &waiting.command
-		if !waiting.isFinished && command.Class == id && command.Request.Kind == class.RequestAnswerQuiz &&
-			command.Request.QuizID > quizID {
-			quizID, arrivedAt = command.Request.QuizID, command.Timing.ArrivedAt
-		}
-	}
-	return quizID, arrivedAt
 }

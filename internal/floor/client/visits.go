@@ -64,11 +64,8 @@ type visitRecorder struct {
 	// hostedAt and classTime are those of the last RequestReport.
 	hostedAt  timeline.Instant
 	classTime timeline.ClassTime
-	step      *attendance.ClockStep
 	// refusedPeriod is this recorder's element of RefusedVisits, or nil.
 	refusedPeriod *refusedPeriod
-	// signedQuizzes holds the newest quiz for which each student has got a receipt with id as its Signer.
-	signedQuizzes map[class.UserID]class.EventIndex
 	// isServed is set from each use until the recorder is idle, and has stopped reporting.
 	isServed bool
 }
@@ -86,8 +83,6 @@ type visitRecorders struct {
 	reportAt timeline.Instant
 	// The process first ran at startedAt, and last at runningAt. It did not run from pausedAt to resumedAt.
 	startedAt, runningAt, pausedAt, resumedAt timeline.Instant
-	// lastPauseStart and lastPauseEnd also cover a pause without open visits.
-	lastPauseStart, lastPauseEnd timeline.Instant
 }
 
 // StartVisit records that the connection conn of student takes media from now on. clock is the class's. It
@@ -141,7 +136,7 @@ func (c *Client) HasUnreportedVisits() bool {
 func (v *visitRecorders) getOrCreateRecorder(route link.ClassRoute, clock *timeline.Clock) *visitRecorder {
 	recorder := v.findRecorder(route)
 	if recorder == nil {
-		recorder = &visitRecorder{route: route, clock: clock, reportAt: timeline.Never, signedQuizzes: map[class.UserID]class.EventIndex{}}
+		recorder = &visitRecorder{route: route, clock: clock, reportAt: timeline.Never}
 		v.recorders = append(v.recorders, recorder)
 	}
 	if !recorder.isServed {
@@ -183,9 +178,6 @@ func (v *visitRecorders) detectPause(now timeline.Instant) {
 		return r.openCount > 0 && r.changedAt <= v.runningAt
 	}) {
 		v.pausedAt, v.resumedAt = v.runningAt, now
-	}
-	if v.runningAt != 0 && now.Sub(v.runningAt) > minPause {
-		v.lastPauseStart, v.lastPauseEnd = v.runningAt, now
 	}
 	v.startedAt, v.runningAt = cmp.Or(v.startedAt, now), now
 }
@@ -303,8 +295,7 @@ func (r *visitRecorder) sendReport(now timeline.Instant, shard *shardClient) {
 		report.Periods = append(report.Periods, attendance.NodePeriod{Node: period.Node, Start: converted.Start, End: converted.End})
 	}
 	shard.client.visits.refused.markPeriods(now, r)
-	report.Gap, report.Step, r.step = r.convertGap(r.gap), r.step, nil
-	report.QuizID, report.OldestAnswer = shard.findOldestAnswer(r.route.ID)
+	report.Gap = r.convertGap(r.gap)
 	report.StartSeconds = uint32(max(r.clock.GetClassTime(shard.client.visits.startedAt).Sub(timeline.ClassOrigin), 0) / time.Second)
 	r.unreportedSince = r.sentAt
 	if r.unanswered == nil || now.Sub(r.sentAt) > attendance.MaxReportDelay {

@@ -3,6 +3,7 @@
 package fence
 
 import (
+	"fmt"
 	"hash/fnv"
 	"slices"
 
@@ -42,6 +43,11 @@ func GetPageTarget(page uint16) Target { return ClassTarget + 1 + Target(page) }
 
 // GetUserTarget returns the Target of a removal, ban or unban of user.
 func GetUserTarget(user class.UserID) Target { return HashTarget(string(user)) }
+
+// GetAnswerTarget returns the Target of the acceptance of user's late answer to a quiz, or of all late answers if user is empty.
+func GetAnswerTarget(quizID class.EventIndex, user class.UserID) Target {
+	return HashTarget(fmt.Sprintf("\x00%d/%s", quizID, user))
+}
 
 // HashTarget returns the Target of a write that text identifies.
 func HashTarget(text string) Target {

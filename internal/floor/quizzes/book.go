@@ -1,5 +1,6 @@
-// Package quizzes holds the quizzes of one class, and each student's answers. It decides whether an answer was in time, and when a quiz
-// closes and is revealed. Methods return the events that follow from a decision, and the caller appends them to the class.
+// Package quizzes holds the quizzes of one class, and each student's answers. The order of the log decides a quiz: an answer that is
+// committed before the reveal counts, and a later one is stored as late until the teacher accepts it. A timer in log time causes the
+// reveal. Methods return the events that follow from a decision, and the caller appends them to the class.
 package quizzes
 
 import (
@@ -9,10 +10,10 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor/attendance"
+	"zuhra.academy/classroom/internal/floor/legacy"
+	"zuhra.academy/classroom/internal/floor/logtime"
 	"zuhra.academy/classroom/internal/floor/replicated"
 	"zuhra.academy/classroom/internal/floor/roster"
-	"zuhra.academy/classroom/internal/link"
-	"zuhra.academy/classroom/internal/timeline"
 )
 
 // MaxCount bounds the quizzes of one class.
@@ -25,15 +26,18 @@ type Record struct {
 	Options []string                     `cbor:"3,keyasint"`
 	Correct class.Choice                 `cbor:"4,keyasint"`
 	Counts  [class.MaxOptionCount]uint32 `cbor:"5,keyasint"`
-	// ClosesAt is set when the next quiz opens.
-	ClosesAt timeline.ClassTime `cbor:"6,keyasint,omitempty"`
-	Timing   quizTiming         `cbor:"7,keyasint,omitzero"`
+	legacy.QuizRecord
 
 	Kind      class.QuizKind   `cbor:"350,keyasint,omitempty"`
 	Marks     class.Marks      `cbor:"351,keyasint,omitempty"`
 	Penalty   class.Marks      `cbor:"352,keyasint,omitempty"`
 	Tolerance class.Choice     `cbor:"353,keyasint,omitempty"`
 	Totals    class.QuizTotals `cbor:"354,keyasint,omitzero"`
+
+	// RevealTimer runs while the quiz is in progress, unless it is open and has no duration.
+	RevealTimer logtime.Timer `cbor:"800,keyasint,omitzero"`
+	// LateCount is the number of late answers that have not been accepted.
+	LateCount uint32 `cbor:"801,keyasint,omitempty"`
 }
 
 // GetQuiz returns the quiz without its duration.
@@ -72,16 +76,6 @@ func (r *Record) ScoreChoice(choice class.Choice) class.Marks {
 	}
 }
 
-// Command is a request about a quiz.
-type Command struct {
-	Request *class.Request
-	Timing  CommandTiming
-	// Cores are those of the class, as the sender knows them.
-	Cores link.Cores
-	// Author is meaningful only in a student's request.
-	Author roster.Index
-}
-
 // Book holds the quizzes of one class.
 type Book struct {
 	View
@@ -90,16 +84,13 @@ type Book struct {
 	register *attendance.Register
 	// records is in order of opening.
 	records []Record
-	// recountedIDs lists each revealed quiz from an answer to it until TakeRecounts.
-	recountedIDs []class.EventIndex
 }
 
 // New returns a book without answers. records comes from TakeSnapshot, or is nil for a new class.
 func New(state *replicated.Class, members *roster.Roster, register *attendance.Register, records []Record) *Book {
-	b := &Book{View: View{sheets: roster.NewColumn(members, cloneSheet)}, state: state, members: members, register: register,
-		records: records}
+	b := &Book{state: state, members: members, register: register, records: records}
 	for range records {
-		b.choices = append(b.choices, newChoiceColumn(members))
+		b.answers = append(b.answers, newQuizAnswers(members))
 	}
 	return b
 }
@@ -124,37 +115,28 @@ func (b *Book) ListFinishedQuizzes() []Record {
 }
 
 // HasQuiz reports whether the quiz id has opened, and was not cancelled.
-func (b *Book) HasQuiz(id class.EventIndex) bool { return b.findQuiz(id) >= 0 }
+func (b *Book) HasQuiz(id class.EventIndex) bool { return b.FindQuiz(id) >= 0 }
 
 func (b *Book) getNewest() *Record { return &b.records[len(b.records)-1] }
 
-// findQuiz returns the index of the quiz id in quizzes, or -1.
-func (b *Book) findQuiz(id class.EventIndex) int {
+// FindQuiz returns the index of the quiz id in the order of opening, or -1.
+func (b *Book) FindQuiz(id class.EventIndex) int {
 	return slices.IndexFunc(b.records, func(quiz Record) bool { return quiz.ID == id })
 }
 
-// StartQuiz records the quiz of request, and returns the event that must be appended next.
-func (b *Book) StartQuiz(request *class.Request) (class.Event, class.Refusal) {
+// AddQuiz records the quiz of request, and returns the event that must be appended next.
+func (b *Book) AddQuiz(request *class.Request) (class.Event, class.Refusal) {
 	if b.state.Head.Prompts.Quiz.IsInProgress() {
 		return class.Event{}, class.RefusalQuizInProgress
 	}
 	if len(b.records) >= MaxCount {
 		return class.Event{}, class.RefusalLimitReached
 	}
-	if count := len(b.records); count > 0 && b.state.HasRules(replicated.RulesOfFormat3) {
-		b.records[count-1].ClosesAt = b.getQuizClose(count - 1)
-	}
-	b.choices = append(b.choices, newChoiceColumn(b.members))
+	b.answers = append(b.answers, newQuizAnswers(b.members))
 	b.records = append(b.records, Record{
 		ID: b.state.Head.Index + 1, Text: request.Quiz.Text, Options: request.Quiz.Options, Correct: cmp.Or(request.Choice, class.Ungraded),
 		Kind: request.Quiz.Kind, Marks: request.Quiz.Marks, Penalty: request.Quiz.Penalty, Tolerance: request.Tolerance,
 	})
-	if b.state.HasRules(replicated.RulesOfFormat6) {
-		b.getNewest().Timing.OpenedUnixSeconds = b.state.UnixSeconds
-	}
-	if b.state.HasRules(replicated.RulesOfFormat7) && b.state.UnixSeconds != 0 {
-		b.getNewest().Timing.LogClock = &quizLogClock{}
-	}
 	return class.Event{Kind: class.EventQuizOpen, Quiz: request.Quiz}, 0
 }
 
@@ -164,26 +146,30 @@ func (b *Book) CancelQuiz(id class.EventIndex) (class.Event, class.Refusal) {
 		return class.Event{}, class.RefusalInvalid
 	}
 	b.records = b.records[:len(b.records)-1]
-	b.choices[len(b.records)].clearChoices()
-	b.choices = b.choices[:len(b.records)]
+	b.answers[len(b.records)].counted.clearChoices()
+	b.answers = b.answers[:len(b.records)]
 	return class.Event{Kind: class.EventQuizCancel}, 0
 }
 
-// DecidePhase returns the event that closes or reveals the quiz of command, which is zero if the
-// quiz is not in the phase before that.
-func (b *Book) DecidePhase(command *Command) class.Event {
-	request := command.Request
-	switch quiz := &b.state.Head.Prompts.Quiz; {
-	case quiz.ID != request.QuizID:
-	case request.Kind == class.RequestCloseQuiz && quiz.Phase == class.QuizOpen:
-		if b.state.HasRules(replicated.RulesOfFormat4) {
-			timing := &b.getNewest().Timing
-			timing.CloseIndex, timing.CloseRequestedAt = b.state.Head.Index+1, command.Timing.ArrivedAt
-		}
-		return class.Event{Kind: class.EventQuizClose}
-	case request.Kind == class.RequestRevealQuiz && quiz.Phase == class.QuizClosed:
-		b.selectSigners()
-		return class.Event{Kind: class.EventQuizReveal, Results: b.getNewest().GetResults()}
+// GetQuizCount returns the number of quizzes, including one that is in progress.
+func (b *Book) GetQuizCount() int { return len(b.records) }
+
+// GetResults returns the results so far of the quiz with quizIndex.
+func (b *Book) GetResults(quizIndex int) *class.QuizResults { return b.records[quizIndex].GetResults() }
+
+// GetLegacyRecord implements legacy.Book.
+func (b *Book) GetLegacyRecord(quizIndex int) (class.EventIndex, *legacy.QuizRecord) {
+	return b.records[quizIndex].ID, &b.records[quizIndex].QuizRecord
+}
+
+// NewRecount returns the event that publishes the changed results of the revealed quiz with quizIndex.
+func (b *Book) NewRecount(quizIndex int) class.Event {
+	switch id, results := b.records[quizIndex].ID, b.GetResults(quizIndex); {
+	case id != b.state.Head.Prompts.Quiz.ID:
+		return class.Event{Kind: class.EventEarlierRecount, QuizID: id, Results: results}
+	case results.HasTotals():
+		return class.Event{Kind: class.EventQuizReveal, Results: results}
+	default:
+		return class.Event{Kind: class.EventQuizRecount, Counts: &results.Counts}
 	}
-	return class.Event{}
 }

@@ -24,11 +24,22 @@ func (c *choiceColumn) getChoice(member roster.Index) class.Choice {
 
 // setChoice requires that member has no answer yet.
 func (c *choiceColumn) setChoice(member roster.Index, choice class.Choice) {
-	if choice <= math.MaxUint8 {
-		*c.options.Modify(member) = uint8(choice)
-	} else {
+	if choice > math.MaxUint8 {
 		*c.numbers.Modify(member) = choice
+	} else if choice != 0 {
+		*c.options.Modify(member) = uint8(choice)
 	}
+}
+
+// takeChoice removes and returns the choice of member, which can be 0.
+func (c *choiceColumn) takeChoice(member roster.Index) class.Choice {
+	choice := c.getChoice(member)
+	if choice > math.MaxUint8 {
+		*c.numbers.Modify(member) = 0
+	} else if choice != 0 {
+		*c.options.Modify(member) = 0
+	}
+	return choice
 }
 
 func (c *choiceColumn) clearChoices() {

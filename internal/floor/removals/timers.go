@@ -1,65 +1,42 @@
-// Package removals ends a student's removal on time although no core stamps it. A removal lasts class.RemovalDuration from its stamp,
-// and that stamp is late while the class's cores are idle or down. Timers then counts from the commit, by the log's ticks.
+// Package removals times the removals of one class. A removed student stays listed in the class's exclusions, and so is refused by every
+// node, until class.RemovalDuration of log time has passed. An event then ends the removal.
 package removals
 
 import (
-	"cmp"
-	"time"
+	"slices"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/floor/availability"
-	"zuhra.academy/classroom/internal/floor/replicated"
-	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/floor/logtime"
 )
 
-// maxRemovalStampDelay is the time in which cores start hosting a class for a removal, and stamp it.
-const maxRemovalStampDelay = 4 * time.Second
-
-// Timers holds the removals of one class whose stamps may be late. The fields are exported for snapshots, and are nil if empty.
-type Timers struct {
-	Idle    []IdleRemoval
-	Delayed []DelayedRemoval
-	// CutOff takes each of Delayed whose stamp is late although a core has kept running, where the student may have attended.
-	CutOff []DelayedRemoval
-	// UnixSeconds is the log's time at the last alignTimes, or 0 if no removal was listed after the last tick.
-	UnixSeconds uint32
+// Removal is a removal that is in force.
+type Removal struct {
+	_     struct{} `cbor:",toarray"`
+	User  class.UserID
+	Timer logtime.Timer
 }
 
-// alignTimes moves the removals' wall times, so that each has aged by elapsedSeconds since the last call. The log's clock can step, also
-// with a change of the leader, whereas a leader paces its ticks by a monotonic clock. Time without ticks does not count.
-func (t *Timers) alignTimes(state *replicated.Class, elapsedSeconds uint32) {
-	if !state.HasRules(replicated.RulesOfFormat9) {
-		return
-	}
-	// The unsigned sums are also right for a step back.
-	shift := state.UnixSeconds - cmp.Or(t.UnixSeconds, state.UnixSeconds-elapsedSeconds) - elapsedSeconds
-	t.UnixSeconds = state.UnixSeconds
-	for index := range t.Idle {
-		t.Idle[index].UnixSeconds += shift
-	}
-	for _, list := range [][]DelayedRemoval{t.Delayed, t.CutOff} {
-		for index := range list {
-			list[index].UnixSeconds += shift
-			list[index].UnstampedUnixSeconds += shift
+// Timers holds the removals in the order of their starts.
+type Timers []Removal
+
+// StartRemoval gives user the whole duration after the stamp of event, or from now if event is 0.
+func (t *Timers) StartRemoval(user class.UserID, event class.EventIndex) {
+	t.CancelRemoval(user)
+	*t = append(*t, Removal{User: user, Timer: logtime.StartTimer(event, class.RemovalDuration)})
+}
+
+// CancelRemoval forgets the removal of user, if there is one.
+func (t *Timers) CancelRemoval(user class.UserID) {
+	*t = slices.DeleteFunc(*t, func(removal Removal) bool { return removal.User == user })
+}
+
+// ApplyTick is logtime.Timer.ApplyTick for all removals. It forgets those that expire, and returns their students.
+func (t *Timers) ApplyTick(finalIndex class.EventIndex) (expired []class.UserID) {
+	for index := range *t {
+		if removal := &(*t)[index]; removal.Timer.ApplyTick(finalIndex) {
+			expired = append(expired, removal.User)
 		}
 	}
-}
-
-// CancelRemoval forgets the removal of user.
-func (t *Timers) CancelRemoval(user class.UserID) {
-	t.discardIdleRemoval(user)
-	t.discardDelayedRemoval(user)
-}
-
-// ExpireRemovals applies a tick with statuses, and returns the students whose removals must end now.
-func (t *Timers) ExpireRemovals(
-	state *replicated.Class, statuses []availability.CoreStatus, watchedCores []link.NodeID, isAbsent, hasMissedTeacher AbsenceCheck,
-) []class.UserID {
-	t.alignTimes(state, uint32(availability.TickInterval/time.Second))
-	expired := append(t.expireIdleRemovals(state), t.expireDelayedRemovals(state, statuses, watchedCores, hasMissedTeacher)...)
-	expired = append(expired, t.expireCutOffRemovals(state, isAbsent)...)
-	if len(t.Idle)+len(t.Delayed)+len(t.CutOff) == 0 {
-		t.UnixSeconds = 0
-	}
+	*t = slices.DeleteFunc(*t, func(removal Removal) bool { return !removal.Timer.IsRunning() })
 	return expired
 }

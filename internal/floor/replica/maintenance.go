@@ -30,6 +30,8 @@ type maintenance struct {
 	group *group
 	// leaderTerm is the last term in which this replica has led with a current state.
 	leaderTerm uint64
+	// tickTerm is the term of this replica's last tick.
+	tickTerm uint64
 	// peerAges holds each peer's last report. Its ages do not advance, so that a step of this replica's clock does not change them.
 	peerAges map[link.NodeID]peerEndAges
 	// endTimes holds the earliest instant at which this replica or a majority saw each ended class.
@@ -62,7 +64,8 @@ func (m *maintenance) runTimers(now timeline.Instant) {
 		m.leaderTerm, m.nextArchivalCheck, m.needsPeerAges = g.appliedTerm, now.Add(archivalCheckInterval), false
 	}
 	if g.isCurrentLeader() && now >= m.nextTick {
-		m.nextTick = now.Add(availability.TickInterval)
+		// The delay of this timer must not add up, because ticks measure the duration of a quiz.
+		m.nextTick = max(m.nextTick, now.Add(-tickInterval)).Add(availability.TickInterval)
 		g.runOnMachine(func(timeline.Instant) {
 			hasRunningClass, cores := shard.HasRunningClass(), shard.ListWatchedCores()
 			g.runOnNode(func(now timeline.Instant) { m.proposeTick(now, hasRunningClass, cores) })
@@ -79,19 +82,23 @@ func (m *maintenance) runTimers(now timeline.Instant) {
 	}
 }
 
-// proposeTick also asks cores for the statuses that the next tick carries. It proposes nothing on a node without a wall clock,
-// because a tick carries only that.
+// proposeTick also asks cores for the statuses that the next tick carries.
 func (m *maintenance) proposeTick(now timeline.Instant, hasRunningClass bool, cores []link.NodeID) {
 	g := m.group
-	unixSeconds := g.capacity.getGroupConditions(now).UnixSeconds
-	if unixSeconds == 0 || !g.isCurrentLeader() {
+	if !g.isCurrentLeader() {
 		return
 	}
 	m.commitProbe.isActive = hasRunningClass
-	if tick := (floor.Batch{IsTick: true, CoreStatuses: m.coreStatuses}); len(tick.CoreStatuses) > 0 || hasRunningClass {
+	tick := floor.Batch{IsTick: true, CoreStatuses: m.coreStatuses}
+	if m.tickTerm == g.appliedTerm {
+		tick.AppliedIndex = g.appliedIndex
+	}
+	m.tickTerm = g.appliedTerm
+	if len(tick.CoreStatuses) > 0 || hasRunningClass {
 		g.handleProposal(now, link.Address{Node: g.node.config.Self}, floor.MessageDeferredProposal, floor.EncodeBody(&tick))
 	}
 	m.coreStatuses = nil
+	unixSeconds := g.capacity.getGroupConditions(now).UnixSeconds
 	query := availability.CoreQuery{UnixSeconds: unixSeconds, LogEpoch: floor.GetLogEpoch(g.hardState.GetTerm())}
 	for _, core := range cores {
 		g.sendMessage(core, floor.MessageCoreQuery, &query)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/availability"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
 	"zuhra.academy/classroom/internal/link"
 )
@@ -43,7 +44,8 @@ func TestStrokesOfAWritingTeacherShareRoundsWithStampsAndHeartbeats(t *testing.T
 	}
 	// A round alone takes 11 messages: the proposal, four appends and responses, and two updates.
 	entryCount, addedCount := leader.lastPosition.Index-firstIndex, c.messageCount-2*idleCount
-	if entryCount > strokeCount+1 || addedCount > 10*strokeCount {
+	const tickCount = uint64(strokeCount * strokeInterval / availability.TickInterval)
+	if entryCount > strokeCount+tickCount+1 || addedCount > 10*strokeCount {
 		t.Errorf("%d strokes took %d entries and added %d messages, expected one round each, less heartbeats",
 			strokeCount, entryCount, addedCount)
 	}

@@ -85,6 +85,7 @@ func TestSnapshotAfterOneStrokeWritesLittleOfALargeBoard(t *testing.T) {
 	})
 	g, teacher := c.nodes[1].groups[0], c.addPerson(link.RoleTeacher, "teacher", c.cores[0])
 	const strokeCount = 4000
+	var part floor.Part
 	for id := uint64(1); id <= strokeCount+1; id++ {
 		request := newDraw(id)
 		request.Board.Points = make([]class.Point, 175)
@@ -93,10 +94,12 @@ func TestSnapshotAfterOneStrokeWritesLittleOfALargeBoard(t *testing.T) {
 		}
 		if teacher.requireAccepted(request); id >= strokeCount {
 			writtenSize, g.snapshots.isRequired = 0, true
+			// The snapshot starts within this time, and later ticks change the class again.
+			c.kernel.RunFor(tickInterval)
+			part = g.machine.EncodePart(floor.PartID(testRoute.ID))
 			c.kernel.RunFor(5 * time.Second)
 		}
 	}
-	part := g.machine.EncodePart(floor.PartID(testRoute.ID))
 	t.Logf("the snapshot wrote %d of %d bytes", writtenSize, len(part.Data))
 	if stored := g.newPartLoader()(part.ID); !bytes.Equal(stored, part.Data) || writtenSize > len(part.Data)/3 {
 		t.Errorf("the snapshot wrote %d bytes and stored %d, expected at most a third of %d", writtenSize, len(stored), len(part.Data))

@@ -71,6 +71,10 @@ func TestSlowTransferRepeatsFewRequests(t *testing.T) {
 	c.addLargeClasses(classCount)
 	c.kernel.GetNodePath(1, 3).SetParams(c.kernel.GetTime(), netem.Params{Delay: partTimeout * 3 / 2})
 	c.setIsolated(3, false, false)
+	// Ticks keep a replica behind for as long as its path is slow.
+	index := c.nodes[1].groups[0].appliedIndex
+	c.waitUntil(20*time.Second, "the transfer ends", func() bool { return c.nodes[3].groups[0].appliedIndex >= index })
+	c.kernel.GetNodePath(1, 3).SetParams(c.kernel.GetTime(), netem.Params{})
 	if c.requireEqualReplicas(); mesh.bulkSize > classCount*chunkBatchSize*3/2 {
 		t.Errorf("the transfer of %d MiB has sent %d bytes", classCount, mesh.bulkSize)
 	}

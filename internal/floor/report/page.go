@@ -44,8 +44,8 @@ type Page struct {
 	Outages []availability.Outage `cbor:"6,keyasint,omitempty"`
 	// DatedPeriods is in every page.
 	DatedPeriods []attendance.DatedPeriod `cbor:"7,keyasint,omitempty"`
-	// UnverifiedAnswers belong to Students. A StudentRecord is stored as an array of fixed length, so it cannot hold them.
-	UnverifiedAnswers []UnverifiedAnswer `cbor:"200,keyasint,omitempty"`
+	// LateAnswers belong to Students. A StudentRecord is stored as an array of fixed length, so it cannot hold them.
+	LateAnswers []LateAnswer `cbor:"200,keyasint,omitempty"`
 	// UncertainTimes belong to Students likewise.
 	UncertainTimes []UncertainTime `cbor:"540,keyasint,omitempty"`
 }
@@ -55,8 +55,8 @@ func (p *Page) HasVisits() bool {
 	return slices.ContainsFunc(p.Students, func(student StudentRecord) bool { return student.JoinedAt != 0 })
 }
 
-// UnverifiedAnswer is a timely answer that floor control could not verify.
-type UnverifiedAnswer struct {
+// LateAnswer is an answer that was committed after its quiz's reveal, and that the teacher has not accepted.
+type LateAnswer struct {
 	User   class.UserID     `cbor:"1,keyasint"`
 	QuizID class.EventIndex `cbor:"2,keyasint"`
 	// Choice is 0 for an answer from before disk format 9.

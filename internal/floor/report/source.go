@@ -2,6 +2,7 @@ package report
 
 import (
 	"zuhra.academy/classroom/internal/floor/attendance"
+	"zuhra.academy/classroom/internal/floor/legacy"
 	"zuhra.academy/classroom/internal/floor/questions"
 	"zuhra.academy/classroom/internal/floor/quizzes"
 	"zuhra.academy/classroom/internal/floor/replicated"
@@ -15,6 +16,8 @@ type Source struct {
 	Register  *attendance.Register
 	Quizzes   *quizzes.Book
 	Questions *questions.List
+	// LegacySheets has the unverified answers of the formats before 10, which the report lists as late.
+	LegacySheets *roster.Column[legacy.Sheet]
 }
 
 // GetPageCount returns the number of pages, which is at least 1.
@@ -39,14 +42,20 @@ func (s Source) EncodePage(pageIndex int) []byte {
 	for index := range page.Students {
 		member := rows[index]
 		person, times := s.Members.GetPerson(member), s.Register.SummarizeVisits(member, taught)
+		choices, lateChoices := s.Quizzes.ListChoices(member, len(finished))
 		page.Students[index] = StudentRecord{
 			User: person.User, Name: person.Name, JoinedAt: times.JoinedAt, LeftAt: times.LeftAt, Attended: times.Attended,
-			Choices: s.Quizzes.ListChoices(member, len(finished)), QuestionCount: s.Questions.GetAuthor(member).AskedCount,
+			Choices: choices, QuestionCount: s.Questions.GetAuthor(member).AskedCount,
 		}
-		sheet := s.Quizzes.GetSheet(member)
+		for quizIndex, choice := range lateChoices {
+			if choice != 0 {
+				page.LateAnswers = append(page.LateAnswers, LateAnswer{User: person.User, QuizID: finished[quizIndex].ID, Choice: choice})
+			}
+		}
+		sheet := s.LegacySheets.Get(member)
 		for _, id := range sheet.UnverifiedQuizzes {
-			answer := UnverifiedAnswer{User: person.User, QuizID: id, Choice: sheet.FindUnverifiedChoice(id)}
-			page.UnverifiedAnswers = append(page.UnverifiedAnswers, answer)
+			answer := LateAnswer{User: person.User, QuizID: id, Choice: sheet.FindUnverifiedChoice(id)}
+			page.LateAnswers = append(page.LateAnswers, answer)
 		}
 		if uncertain := s.Register.MeasureUncertainTime(member, live, newestThrough); uncertain > 0 {
 			page.UncertainTimes = append(page.UncertainTimes, UncertainTime{User: person.User, Duration: uncertain})

@@ -120,7 +120,7 @@ func (p *planner) redactAttendancePage(index uint32) (pageCount uint32, err erro
 func RemoveRows(page *report.Page, isErased func(class.UserID) bool) (isChanged bool) {
 	rowCount := len(page.Students)
 	page.Students = slices.DeleteFunc(page.Students, func(row report.StudentRecord) bool { return isErased(row.User) })
-	page.UnverifiedAnswers = slices.DeleteFunc(page.UnverifiedAnswers, func(a report.UnverifiedAnswer) bool { return isErased(a.User) })
+	page.LateAnswers = slices.DeleteFunc(page.LateAnswers, func(a report.LateAnswer) bool { return isErased(a.User) })
 	page.UncertainTimes = slices.DeleteFunc(page.UncertainTimes, func(t report.UncertainTime) bool { return isErased(t.User) })
 	return len(page.Students) < rowCount
 }

@@ -84,9 +84,9 @@ type quizTaker struct {
 	id class.EventIndex
 	// nextIndex is the first of classPlan.Quizzes after the last one that the student has seen.
 	nextIndex int
-	// taps is in order of time. lateAt is the kind of event at which a late student taps, or 0.
-	taps   []plannedTap
-	lateAt class.EventKind
+	// taps is in order of time. A late student taps at the reveal, and chooses the revealed option if copiesResult is set.
+	taps                 []plannedTap
+	isLate, copiesResult bool
 }
 
 // startQuiz draws what the student does about a quiz that has appeared, as an event or in a snapshot.
@@ -96,7 +96,7 @@ func (t *quizTaker) startQuiz(id class.EventIndex, quiz *class.Quiz) {
 		return
 	}
 	plan := &t.classPlan.Quizzes[index]
-	t.id, t.nextIndex, t.taps, t.lateAt = id, index+1, nil, 0
+	t.id, t.nextIndex, t.taps, t.isLate = id, index+1, nil, false
 	switch draw := t.random.Float64(); {
 	case draw < plan.Answers.Share:
 		// The product of two draws makes the histogram uneven.
@@ -106,25 +106,23 @@ func (t *quizTaker) startQuiz(id class.EventIndex, quiz *class.Quiz) {
 		if t.random.Float64() < plan.SecondTapShare {
 			t.taps = append(t.taps, plannedTap{at.Add(plan.SecondTapAfter.Draw(t.random)), choice%class.Choice(len(quizOptions)) + 1})
 		}
-	case draw < plan.Answers.Share+plan.LateShare/2:
-		t.lateAt = class.EventQuizClose
 	case draw < plan.Answers.Share+plan.LateShare:
-		t.lateAt = class.EventQuizReveal
+		t.isLate, t.copiesResult = true, draw >= plan.Answers.Share+plan.LateShare/2
 	}
 }
 
 // awaitsEvent reports whether playout may show, before the next planned action, an event at which the student taps.
 func (t *quizTaker) awaitsEvent() bool {
 	quizzes := t.classPlan.Quizzes
-	return t.lateAt != 0 || t.nextIndex < len(quizzes) && toTrueTime(quizzes[t.nextIndex].At) <= t.actionAt
+	return t.isLate || t.nextIndex < len(quizzes) && toTrueTime(quizzes[t.nextIndex].At) <= t.actionAt
 }
 
 func (t *quizTaker) handleEvent(now timeline.Instant, event *class.Event) {
 	switch {
 	case event.Kind == class.EventQuizOpen:
 		t.startQuiz(event.Index, event.Quiz)
-	case event.Kind != t.lateAt:
-	case event.Kind == class.EventQuizReveal:
+	case event.Kind != class.EventQuizReveal || !t.isLate:
+	case t.copiesResult:
 		t.taps = []plannedTap{{now, event.Results.Correct}}
 	default:
 		t.taps = []plannedTap{{now, 1}}

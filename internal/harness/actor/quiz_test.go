@@ -27,8 +27,8 @@ func TestStudentAwaitsAQuizOnlyFromItsOpeningUntilItAppears(t *testing.T) {
 	if taker.awaitsEvent() {
 		t.Error("awaitsEvent = true after the only quiz has appeared")
 	}
-	taker.lateAt = class.EventQuizClose
+	taker.isLate = true
 	if !taker.awaitsEvent() {
-		t.Error("awaitsEvent = false for a student who taps at the close")
+		t.Error("awaitsEvent = false for a student who taps at the reveal")
 	}
 }

@@ -2,6 +2,7 @@ package check
 
 import (
 	"testing"
+	"time"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/dev/synth"
@@ -23,7 +24,7 @@ func newQuizData() *classData {
 	data.End = getClassTime(getInstant(30))
 	for _, event := range []class.Event{
 		{Index: 1, Stamp: getClassTime(getInstant(10)), Kind: class.EventQuizOpen, Quiz: &class.Quiz{
-			Text: "q", Options: []string{"a", "b"},
+			Text: "q", Options: []string{"a", "b"}, Duration: 5 * time.Second,
 		}},
 		{Index: 2, Stamp: getClassTime(getInstant(15)), Kind: class.EventQuizClose},
 		{Index: 3, Stamp: getClassTime(getInstant(18)), Kind: class.EventQuizReveal, Results: &class.QuizResults{
@@ -42,12 +43,12 @@ func newQuizData() *classData {
 			Sent:       getInstant(seconds),
 			Answered:   getInstant(seconds + 0.1),
 			Refusal:    refusal,
-			Status:     &class.QuizStatus{Choice: recorded},
+			Status:     &class.QuizStatus{Choice: recorded, IsLate: seconds > 17},
 			HadResults: seconds > 18,
 		}
 	}
 	data.QuizCalls = []quizCall{
-		{Kind: class.RequestOpenQuiz, Quiz: 1, Choice: 2},
+		{Kind: class.RequestOpenQuiz, Quiz: 1, Choice: 2, Sent: getInstant(10)},
 		callFirst:     newTap("a", 12, 1, 1, 0),
 		callSecondTap: newTap("a", 13, 2, 1, class.RefusalAlreadyAnswered),
 		callRead: {
@@ -55,8 +56,8 @@ func newQuizData() *classData {
 			Status: &class.QuizStatus{Results: class.QuizResults{Correct: 2, Counts: [class.MaxOptionCount]uint32{1}}},
 		},
 		callLastMoment:  newTap("b", 15.8, 2, 2, 0),
-		callLate:        newTap("c", 16, 2, 0, class.RefusalQuizClosed),
-		callAfterReveal: newTap("d", 19, 2, 0, class.RefusalQuizClosed),
+		callLate:        newTap("c", 17.95, 2, 2, 0),
+		callAfterReveal: newTap("d", 19, 2, 2, 0),
 	}
 	return data
 }
@@ -66,25 +67,28 @@ func TestQuizAuditFindsEachViolation(t *testing.T) {
 		damage   func(*classData)
 		expected metricID
 	}{
-		"none":                   {func(*classData) {}, metricCount},
-		"lost answer":            {func(d *classData) { d.Events[3].Event.Results.Counts[1]-- }, metricQuizHistogram},
-		"doubled answer":         {func(d *classData) { d.Events[3].Event.Results.Counts[0]++ }, metricQuizHistogram},
-		"other correct option":   {func(d *classData) { d.Events[3].Event.Results.Correct = 1 }, metricQuizHistogram},
-		"stale histogram":        {func(d *classData) { d.QuizCalls[callRead].Status.Results.Counts[0]-- }, metricQuizHistogram},
-		"counted before its tap": {func(d *classData) { d.QuizCalls[callRead].Status.Results.Counts[1]++ }, metricQuizHistogram},
-		"never revealed":         {func(d *classData) { d.Events = d.Events[:3] }, metricQuizHistogram},
-		"two accepted options":   {func(d *classData) { d.QuizCalls[callSecondTap].Refusal = 0 }, metricQuizAnswerErrors},
-		"timely answer refused": {
-			func(d *classData) { d.QuizCalls[callLastMoment].Refusal = class.RefusalQuizClosed }, metricQuizAnswerErrors,
-		},
-		"late answer accepted": {func(d *classData) { d.QuizCalls[callLate].Refusal = 0 }, metricQuizAnswerErrors},
+		"none":                       {func(*classData) {}, metricCount},
+		"lost answer":                {func(d *classData) { d.Events[3].Event.Results.Counts[1]-- }, metricQuizHistogram},
+		"doubled answer":             {func(d *classData) { d.Events[3].Event.Results.Counts[0]++ }, metricQuizHistogram},
+		"other correct option":       {func(d *classData) { d.Events[3].Event.Results.Correct = 1 }, metricQuizHistogram},
+		"stale histogram":            {func(d *classData) { d.QuizCalls[callRead].Status.Results.Counts[0]-- }, metricQuizHistogram},
+		"counted before its tap":     {func(d *classData) { d.QuizCalls[callRead].Status.Results.Counts[1]++ }, metricQuizHistogram},
+		"never revealed":             {func(d *classData) { d.Events = d.Events[:3] }, metricQuizHistogram},
+		"two accepted options":       {func(d *classData) { d.QuizCalls[callSecondTap].Refusal = 0 }, metricQuizAnswerErrors},
+		"timely answer is late":      {func(d *classData) { d.QuizCalls[callLastMoment].Status.IsLate = true }, metricQuizAnswerErrors},
+		"late answer refused":        {func(d *classData) { d.QuizCalls[callLate].Refusal = class.RefusalInvalid }, metricQuizAnswerErrors},
+		"late answer not stored":     {func(d *classData) { d.QuizCalls[callLate].Status.Choice = 0 }, metricQuizAnswerErrors},
+		"late answer counted":        {func(d *classData) { d.Events[3].Event.Results.Counts[1]++ }, metricQuizHistogram},
+		"counted answer called late": {func(d *classData) { d.QuizCalls[callSecondTap].Status.IsLate = true }, metricQuizAnswerErrors},
 		"slow answer lost before the reveal": {func(d *classData) {
 			d.QuizCalls[callFirst].Answered = getInstant(17)
 			d.Events[3].Event.Results.Counts[0]--
 		}, metricQuizHistogram},
-		"accepted after reveal": {func(d *classData) { d.QuizCalls[callAfterReveal].Refusal = 0 }, metricQuizLeaks},
-		"results in an answer":  {func(d *classData) { d.QuizCalls[callFirst].Status.Results.Correct = 2 }, metricQuizLeaks},
-		"revealed while open":   {func(d *classData) { d.Events[2].Event = nil }, metricQuizLeaks},
+		"counts after the reveal": {func(d *classData) { d.QuizCalls[callAfterReveal].Status.IsLate = false }, metricQuizLeaks},
+		"results in an answer":    {func(d *classData) { d.QuizCalls[callFirst].Status.Results.Correct = 2 }, metricQuizLeaks},
+		"revealed while open": {func(d *classData) {
+			d.Events[1].Event.Quiz.Duration, d.Events[2].Event = time.Minute, nil
+		}, metricQuizLeaks},
 	} {
 		data := newQuizData()
 		test.damage(data)

@@ -1,7 +1,6 @@
 package classtest
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -34,9 +33,7 @@ func TestRemovalKeepsItsMinuteThroughAStepInAPowerLossWithoutAClockFile(t *testi
 			c.RunFor(5 * time.Second)
 			student := c.join(link.RoleStudent, "student", cleanLink)
 			c.RunFor(10 * time.Second)
-			if err := student.findMediaDuringRemoval(); !hasQuorum {
-				knownbug.ExpectFailure(t, "K269", err)
-			} else if err != nil {
+			if err := student.findMediaDuringRemoval(); err != nil {
 				t.Error(err)
 			}
 		})
@@ -62,24 +59,23 @@ func TestWaitingStudentStaysRemovedThroughAJumpOfTheRelaysClock(t *testing.T) {
 				t.Error(err)
 			}
 			student.failIf(student.state.Index != 0, "has the class's state within the removal's minute", student.state.Index)
+			c.setFloorCutOff(false)
 			c.RunFor(10 * time.Second)
-			student.waitUntilPlaying()
+			c.joinAt(removed.identity.User, firstRelay).waitUntilPlaying()
 		})
 	}
 }
 
-// The relay holds the answer for 3 s, and then submits it as undated.
 func TestTimelyAnswerCountsAlthoughTheClockOfACutOffRelayJumps(t *testing.T) {
 	for name, test := range map[string]struct {
 		step, outage time.Duration
 		endsClass    bool
-		isUnscored   bool
 	}{
 		"no jump":                  {outage: 5 * time.Second},
 		"outage within the quiz":   {step: time.Minute, outage: 5 * time.Second},
 		"outage beyond the reveal": {step: time.Minute, outage: 27 * time.Second},
-		"outage over the timeout":  {step: time.Hour, outage: 70 * time.Second, isUnscored: true},
-		"end of the class":         {step: time.Minute, outage: 15 * time.Second, endsClass: true, isUnscored: true},
+		"outage over the timeout":  {step: time.Hour, outage: 70 * time.Second},
+		"end of the class":         {step: time.Minute, outage: 15 * time.Second, endsClass: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, teacher := startClass(t, clusterOptions{})
@@ -91,7 +87,7 @@ func TestTimelyAnswerCountsAlthoughTheClockOfACutOffRelayJumps(t *testing.T) {
 			c.setPartition(true, c.processes[firstRelay], firstCore, secondCore, secondRelay)
 			c.processes[firstRelay].StepClock(test.step)
 			sequence := student.tapOption(correctChoice)
-			if test.endsClass {
+			if c.RunFor(time.Second); test.endsClass {
 				c.gateway.Call(func(now timeline.Instant) {
 					c.directory.EndClass(now, className, func(directory.ClassRecord, error) {})
 				})
@@ -99,79 +95,7 @@ func TestTimelyAnswerCountsAlthoughTheClockOfACutOffRelayJumps(t *testing.T) {
 			c.RunFor(test.outage)
 			c.setPartition(false, c.processes[firstRelay], firstCore, secondCore, secondRelay)
 			c.RunFor(20 * time.Second)
-			var refusal class.Refusal
-			if test.isUnscored && student.answers[sequence].Outcome != class.OutcomeAccepted {
-				refusal = class.RefusalAnswerUnverified
-			}
-			student.requireOutcome(sequence, refusal)
-			unverified := c.readAttendancePage().UnverifiedAnswers
-			if isMarked := len(unverified) == 1 && unverified[0].Choice == correctChoice; isMarked != (refusal != 0) {
-				t.Errorf("the unverified answers are %+v after the refusal %d", unverified, refusal)
-			}
-			if test.isUnscored {
-				var err error
-				if refusal != 0 {
-					err = errors.New("the timely answer is marked, but not scored")
-				}
-				knownbug.ExpectFailure(t, "K317", err)
-			}
-		})
-	}
-}
-
-func TestLateAnswerNeverCountsAtACutOffRelayThatWasPaused(t *testing.T) {
-	for _, laterStep := range []time.Duration{0, time.Minute} {
-		t.Run(laterStep.String(), func(t *testing.T) {
-			c, teacher := startClass(t, clusterOptions{})
-			student, relay := c.joinAt("student", firstRelay), c.processes[firstRelay]
-			student.waitUntilPlaying()
-			teacher.openQuiz(5 * time.Second)
-			student.waitUntilQuizPhase(class.QuizOpen)
-			c.RunFor(3 * time.Second)
-			c.setPartition(true, relay, firstCore, secondCore, secondRelay)
-			// Without floor control, the result stays secret after the deadline.
-			c.setFloorCutOff(true)
-			relay.Pause()
-			sequence := student.tapOption(correctChoice)
-			c.RunFor(6 * time.Second)
-			relay.Resume()
-			c.RunFor(5 * time.Second)
-			relay.StepClock(laterStep)
-			c.setFloorCutOff(false)
-			c.RunFor(2 * time.Second)
-			c.setPartition(false, relay, firstCore, secondCore, secondRelay)
-			c.RunFor(time.Minute)
-			if answer := student.answers[sequence]; answer.Outcome != class.OutcomeRefused {
-				t.Errorf("the answer has the outcome %d, expected a refusal", answer.Outcome)
-			}
-		})
-	}
-}
-
-// The step is shorter than the pause, so their sum does not show which of the two gaps was the jump.
-func TestJumpAfterTheArrivalDoesNotBackdateALateAnswer(t *testing.T) {
-	for name, test := range map[string]struct{ stepDelay, step, repairDelay time.Duration }{
-		"submitted as undated": {5 * time.Second, 5 * time.Second, 2 * time.Second},
-		"still held":           {500 * time.Millisecond, 1500 * time.Millisecond, 0},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c, teacher := startClass(t, clusterOptions{})
-			student, relay := c.joinAt("student", firstRelay), c.processes[firstRelay]
-			student.waitUntilPlaying()
-			teacher.openQuiz(5 * time.Second)
-			student.waitUntilQuizPhase(class.QuizOpen)
-			c.RunFor(3 * time.Second)
-			c.setPartition(true, relay, firstCore, secondCore, secondRelay)
-			relay.Pause()
-			sequence := student.tapOption(correctChoice)
-			c.RunFor(6 * time.Second)
-			relay.Resume()
-			c.RunFor(test.stepDelay)
-			relay.StepClock(test.step)
-			c.RunFor(test.repairDelay)
-			c.setPartition(false, relay, firstCore, secondCore, secondRelay)
-			c.RunFor(time.Minute)
-			student.requireOutcome(sequence, class.RefusalAnswerUnverified)
+			student.requireOutcome(sequence, 0)
 		})
 	}
 }
@@ -265,9 +189,7 @@ func TestRemovalKeepsItsMinuteThroughASmallStepInAnIdleClass(t *testing.T) {
 			c.RunUntil(removedAt + class.RemovalDuration - 2*time.Second)
 			student = c.join(link.RoleStudent, "student", cleanLink)
 			c.RunUntil(removedAt + class.RemovalDuration - 200*time.Millisecond)
-			if err := student.findMediaDuringRemoval(); step != 0 {
-				knownbug.ExpectFailure(t, "K269", err)
-			} else if err != nil {
+			if err := student.findMediaDuringRemoval(); err != nil {
 				t.Error(err)
 			}
 		})
@@ -297,14 +219,8 @@ func TestRemovalIsNotRepeatedAfterABreakThatEndsInAnOutage(t *testing.T) {
 		t.Run(fmt.Sprint("hasOutage ", hasOutage), func(t *testing.T) {
 			student, _ := joinAfterIdleRemoval(t, idleRemoval{absence: 2 * time.Minute, hasOutage: hasOutage})
 			student.cluster.RunFor(5 * time.Second)
-			var err error
 			if len(student.played) == 0 {
-				err = errors.New("the student hears nothing over two minutes after the removal")
-			}
-			if hasOutage {
-				knownbug.ExpectFailure(t, "K289", err)
-			} else if err != nil {
-				t.Error(err)
+				t.Error("the student hears nothing over two minutes after the removal")
 			}
 		})
 	}

@@ -50,10 +50,10 @@ func TestEveryDurationCountsFromTheEventsArrivalAfterADiskStall(t *testing.T) {
 		"quiz": {class.Request{Kind: class.RequestOpenQuiz, Quiz: quiz, Choice: correctChoice}, func(c *cluster, student *person) {
 			student.waitUntilEvent(class.EventQuizOpen)
 			for end := c.GetTime() + quizDuration - durationTolerance; c.GetTime() < end; c.RunFor(10 * time.Millisecond) {
-				student.failIf(student.getTimeUntilQuizClose() <= 0, "the quiz seems closed", student.state.Prompts.Quiz)
+				student.failIf(student.state.Prompts.Quiz.Phase != class.QuizOpen, "the quiz has closed", student.state.Prompts.Quiz)
 			}
 			student.requireOutcome(student.tapOption(correctChoice), 0)
-			c.waitUntil("the quiz closes", time.Second, func() bool { return student.getTimeUntilQuizClose() <= 0 })
+			student.requireReveal(maxRevealDelay+time.Second, 1)
 		}},
 		"removal": {class.Request{Kind: class.RequestRemove, User: "student"}, func(c *cluster, student *person) {
 			c.waitUntil("the student is dismissed", 5*time.Second, func() bool { return student.phase != participant.PhaseAudience })
@@ -108,8 +108,8 @@ func TestAnswerCountsUntilAStalledCloseArrives(t *testing.T) {
 			c.stallDiskDuringReload(teacher, class.Request{Kind: class.RequestCloseQuiz, QuizID: id}, 6*time.Second)
 			students[0].failIf(students[0].state.Prompts.Quiz.Phase != class.QuizOpen, "the close has arrived", nil)
 			students[0].requireOutcome(students[0].tapOption(correctChoice), 0)
-			c.RunFor(time.Second)
-			students[1].requireOutcome(students[1].tapOption(correctChoice), class.RefusalQuizClosed)
+			students[1].requireReveal(maxRevealDelay+time.Second, 1)
+			students[1].requireStored(students[1].tapOption(correctChoice), true)
 		})
 	}
 }

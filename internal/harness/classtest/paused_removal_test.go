@@ -1,7 +1,6 @@
 package classtest
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -21,93 +20,37 @@ func (c *cluster) setCoresPaused(isPaused bool) {
 	}
 }
 
-// checkRemovalEndsOnTime removes an absent student at the start of a fault that lasts class.RemovalDuration.
-func checkRemovalEndsOnTime(t *testing.T, setFault func(c *cluster, isActive bool)) error {
-	c, _ := startClass(t, withWallClock)
-	c.RunFor(time.Second)
-	setFault(c, true)
-	c.excludeThroughGateway(class.RequestRemove)
-	c.RunFor(class.RemovalDuration)
-	setFault(c, false)
-	if c.RunFor(10 * time.Second); !c.canStudentJoin() {
-		if c.RunFor(class.RemovalDuration); !c.canStudentJoin() {
-			t.Fatal("the student is refused 70 s after the fault's end")
-		}
-		return errors.New("the student is refused 70 s after the removal")
-	}
-	return nil
-}
-
-func TestRemovalEndsAfterItsMinuteAlthoughTheCoresArePaused(t *testing.T) {
-	if err := checkRemovalEndsOnTime(t, (*cluster).setCoresPaused); err != nil {
-		t.Error(err)
-	}
-}
-
-func TestRemovalWhileTheCoresAreCutOffEndsAMinuteAfterTheStudentsLastVisit(t *testing.T) {
-	for name, test := range map[string]struct {
-		// The student attends from 20 s after the removal for visitDuration.
-		visitDuration time.Duration
-		// cutOffNodes reach floor control only at the end of the test.
-		cutOffNodes []link.NodeID
-		// The student is refused at refusedAge after the removal, and admitted at admittedAge.
-		refusedAge, admittedAge time.Duration
-	}{
-		"a visit within the partition": {visitDuration: 10 * time.Second, refusedAge: 85 * time.Second, admittedAge: 105 * time.Second},
-		"a visit until the stamp":      {visitDuration: 45 * time.Second, refusedAge: 115 * time.Second, admittedAge: 130 * time.Second},
-		"an unreported visit": {
-			visitDuration: 35 * time.Second, cutOffNodes: []link.NodeID{firstRelay, secondRelay},
-			refusedAge: 110 * time.Second, admittedAge: 130 * time.Second,
+// No node can tell whether the student has attended during the fault, so the minute starts when the removal reaches the relays.
+func TestRemovalFromALiveClassLastsAMinuteFromItsStamp(t *testing.T) {
+	for name, setFault := range map[string]func(c *cluster, isActive bool){
+		"paused cores":  (*cluster).setCoresPaused,
+		"cut-off cores": (*cluster).setFloorCutOff,
+		"dead cores": func(c *cluster, isActive bool) {
+			if isActive {
+				c.processes[firstCore].Kill()
+				c.processes[secondCore].Kill()
+			} else {
+				c.restartNodes(firstCore, secondCore)
+			}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, _ := startClass(t, withWallClock)
-			c.RunFor(time.Second)
-			c.setFloorCutOff(true)
-			c.excludeThroughGateway(class.RequestRemove)
-			removedAt := c.GetTime()
-			c.RunFor(20 * time.Second)
-			student := c.join(link.RoleStudent, "student", cleanLink)
-			c.Schedule(c.GetTime()+test.visitDuration, student.process.Kill)
-			c.RunUntil(removedAt + class.RemovalDuration)
-			c.setFloorCutOff(false)
-			c.setPartition(true, c.processes[floorNode], test.cutOffNodes...)
-			if c.RunUntil(removedAt + test.refusedAge); c.canStudentJoin() {
-				t.Errorf("the student is admitted %v after the removal", test.refusedAge)
-			}
-			if c.RunUntil(removedAt + test.admittedAge); !c.canStudentJoin() {
-				t.Errorf("the student is refused %v after the removal", test.admittedAge)
-			}
-		})
-	}
-}
-
-func TestOnlyAPauseAtTheRemovalCountsTowardsItsMinute(t *testing.T) {
-	for name, pauseDelay := range map[string]time.Duration{"at the removal": 0, "later in a partition": 50 * time.Second} {
-		t.Run(name, func(t *testing.T) {
-			c, _ := startClass(t, withWallClock)
 			student := c.join(link.RoleStudent, "student", cleanLink)
 			c.RunFor(4 * time.Second)
-			c.setFloorCutOff(true)
+			setFault(c, true)
 			c.excludeThroughGateway(class.RequestRemove)
-			c.RunFor(pauseDelay)
-			c.setCoresPaused(true)
-			c.RunFor(class.RemovalDuration - pauseDelay)
-			c.setCoresPaused(false)
-			c.setFloorCutOff(false)
-			if c.RunFor(15 * time.Second); student.phase == participant.PhaseAudience {
-				t.Error("the student is not dismissed")
+			c.RunFor(class.RemovalDuration + 5*time.Second)
+			setFault(c, false)
+			repairedAt := c.GetTime()
+			c.waitUntil("the student is dismissed", 15*time.Second, func() bool { return student.phase != participant.PhaseAudience })
+			if c.RunUntil(repairedAt + class.RemovalDuration - 3*time.Second); c.canStudentJoin() {
+				t.Error("the student is admitted within a minute of the repair")
 			}
-			if isAdmitted := c.canStudentJoin(); isAdmitted != (pauseDelay == 0) {
-				t.Errorf("15 s after the stamp, the student's admission is %v", isAdmitted)
+			if c.RunFor(7 * time.Second); !c.canStudentJoin() {
+				t.Error("the student is refused 70 s after the repair")
 			}
 		})
-	}
-}
-
-func TestRemovalEndsAfterItsMinuteAlthoughTheCoresAreCutOff(t *testing.T) {
-	if err := checkRemovalEndsOnTime(t, (*cluster).setFloorCutOff); err != nil {
-		t.Error(err)
 	}
 }
 
@@ -134,11 +77,15 @@ func TestRemovalKeepsItsMinuteThroughAStepOfFloorControlsClock(t *testing.T) {
 				c.floorClockStep = step
 				c.RunFor(20 * time.Second)
 				test.setFault(c, false)
+				if test.hasTeacher {
+					// The removal gets its stamp now.
+					removedAt = c.GetTime()
+				}
 				if c.RunUntil(removedAt + class.RemovalDuration - 4*time.Second); c.canStudentJoin() {
 					t.Error("the student is admitted within the removal's minute")
 				}
 				if c.RunFor(10 * time.Second); !c.canStudentJoin() {
-					t.Error("the student is refused 69 s after the removal")
+					t.Error("the student is refused 69 s after the start of the minute")
 				}
 			})
 		}

@@ -8,7 +8,6 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor/attendance"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/wire"
 )
@@ -155,8 +154,9 @@ func checkRemovalWithoutAQuorum(t *testing.T, stepClock func(c *cluster)) (err e
 	if c.RunUntil(removedAt + class.RemovalDuration - time.Second); len(student.played)+len(student.shown) > 0 {
 		err = errors.New("the student attends within the removal's minute")
 	}
+	c.setFloorCutOff(false)
 	c.RunFor(10 * time.Second)
-	student.waitUntilPlaying()
+	c.join(link.RoleStudent, student.identity.User, cleanLink).waitUntilPlaying()
 	return err
 }
 
@@ -195,10 +195,12 @@ func TestRemovalKeepsItsMinuteThroughAStepWithoutAQuorum(t *testing.T) {
 }
 
 func TestNewRelayKeepsARemovalThroughAStepOfTheOnlyCore(t *testing.T) {
-	knownbug.ExpectFailure(t, "K269", checkRemovalWithoutAQuorum(t, func(c *cluster) {
+	if err := checkRemovalWithoutAQuorum(t, func(c *cluster) {
 		c.stepOnlyCore()
 		c.restartNodes(firstRelay, secondRelay)
-	}))
+	}); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestAttendanceKeepsOneClockThroughAStepBackInAPowerLoss(t *testing.T) {

@@ -8,65 +8,62 @@ import (
 	"zuhra.academy/classroom/internal/link"
 )
 
-func TestOnlyAPauseOfACoreExtendsAQuiz(t *testing.T) {
+func TestOnlyAnOutageOfFloorControlPostponesAReveal(t *testing.T) {
+	const duration, faultDuration = 30 * time.Second, 20 * time.Second
+	pauseNodes := func(nodes ...link.NodeID) func(*cluster) {
+		return func(c *cluster) {
+			for _, node := range nodes {
+				c.processes[node].Pause()
+			}
+			c.RunFor(faultDuration)
+			for _, node := range nodes {
+				c.processes[node].Resume()
+			}
+		}
+	}
 	for name, test := range map[string]struct {
-		paused   []link.NodeID
-		expected class.QuizPhase
+		injectFault func(*cluster)
+		delay       time.Duration
 	}{
-		"floor control and every core": {[]link.NodeID{floorNode, firstCore, secondCore}, class.QuizOpen},
-		"floor control and one core":   {[]link.NodeID{floorNode, firstCore}, class.QuizOpen},
-		"floor control":                {[]link.NodeID{floorNode}, class.QuizRevealed},
-		"every core":                   {[]link.NodeID{firstCore, secondCore}, class.QuizOpen},
+		"pause of floor control and the cores": {pauseNodes(floorNode, firstCore, secondCore), faultDuration},
+		"pause of floor control":               {pauseNodes(floorNode), faultDuration},
+		"pause of the cores":                   {pauseNodes(firstCore, secondCore), 0},
+		"stall of floor control's disk": {func(c *cluster) {
+			c.disk.SetFull(true)
+			c.RunFor(faultDuration)
+			c.disk.SetFull(false)
+		}, faultDuration},
+		"step of floor control's wall clock":      {func(c *cluster) { c.floorClockStep = time.Hour }, 0},
+		"jump of floor control's monotonic clock": {func(c *cluster) { c.processes[floorNode].StepClock(time.Hour) }, 0},
+		"two steps of the only core behind a partition": {func(c *cluster) {
+			c.processes[secondCore].Kill()
+			c.setFloorCutOff(true)
+			for range 2 {
+				c.RunFor(2 * time.Second)
+				c.processes[firstCore].StepClock(time.Minute)
+			}
+			c.setFloorCutOff(false)
+		}, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, teacher := startClass(t, withWallClock)
-			teacher.openQuiz(20 * time.Second)
+			teacher.openQuiz(duration)
+			endsAt := c.GetTime() + duration + test.delay
 			c.RunFor(time.Second)
-			for _, node := range test.paused {
-				c.processes[node].Pause()
-			}
-			c.RunFor(20 * time.Second)
-			for _, node := range test.paused {
-				c.processes[node].Resume()
-			}
-			c.RunFor(17 * time.Second)
-			teacher.failIf(teacher.state.Prompts.Quiz.Phase != test.expected, "unexpected phase after the pause", teacher.state.Prompts)
-			c.RunFor(4 * time.Second)
-			teacher.failIf(teacher.state.Prompts.Quiz.Phase == class.QuizOpen, "the quiz has outlasted its duration", teacher.state.Prompts)
+			test.injectFault(c)
+			// A fault can add or cost one tick.
+			c.RunUntil(endsAt + class.RevealDelay - time.Second)
+			teacher.requireReveal(maxRevealDelay-class.RevealDelay+2*time.Second, 0)
 		})
 	}
 }
 
-func TestQuizKeepsItsDurationThroughTwoStepsThatNoNodeConfirms(t *testing.T) {
-	c, teacher := startClass(t, withWallClock)
-	c.processes[secondCore].Kill()
-	teacher.openQuiz(20 * time.Second)
-	c.setFloorCutOff(true)
-	for range 2 {
-		c.RunFor(2 * time.Second)
-		c.processes[firstCore].StepClock(time.Minute)
-	}
-	c.RunFor(time.Second)
-	c.setFloorCutOff(false)
-	c.RunFor(14 * time.Second)
-	teacher.failIf(teacher.state.Prompts.Quiz.Phase != class.QuizOpen, "a quiz of 20 s has closed within 19 s", teacher.state.Prompts)
-	c.RunFor(4 * time.Second)
-	teacher.failIf(teacher.state.Prompts.Quiz.Phase == class.QuizOpen, "a quiz of 20 s is open after 23 s", teacher.state.Prompts)
-}
-
-func TestPauseOfAllNodesThatEndsBeforeTheCloseExtendsAQuiz(t *testing.T) {
-	c, teacher := startClass(t, withWallClock)
-	teacher.openQuiz(10 * time.Second)
-	nodes := []link.NodeID{floorNode, firstCore, secondCore}
-	for _, node := range nodes {
-		c.processes[node].Pause()
-	}
-	c.RunFor(5 * time.Second)
-	for _, node := range nodes {
-		c.processes[node].Resume()
-	}
-	c.RunFor(9 * time.Second)
-	teacher.failIf(teacher.state.Prompts.Quiz.Phase != class.QuizOpen, "the pause has not extended the quiz", teacher.state.Prompts)
-	c.RunFor(2 * time.Second)
-	teacher.failIf(teacher.state.Prompts.Quiz.Phase == class.QuizOpen, "the extension exceeds the pause", teacher.state.Prompts)
+func TestTicksDoNotDriftInALongQuiz(t *testing.T) {
+	const duration = 5 * time.Minute
+	c := startCluster(t, withWallClock)
+	teacher := c.join(link.RoleTeacher, "teacher", cleanLink)
+	c.RunFor(3 * time.Second)
+	teacher.openQuiz(duration)
+	c.RunFor(duration + class.RevealDelay - durationTolerance)
+	teacher.requireReveal(maxRevealDelay-class.RevealDelay, 0)
 }

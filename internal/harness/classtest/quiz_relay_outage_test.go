@@ -1,18 +1,16 @@
 package classtest
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 )
 
-// checkAnswerThroughRelayOutage opens a quiz of 5 s, and lets a student answer as soon as it appears. The relays are cut off from the
-// cores for partition from before the opening, and paused for pause from before the answer. It returns an error if that is refused.
-func checkAnswerThroughRelayOutage(t *testing.T, partition, pause time.Duration) error {
+// answerThroughRelayOutage opens a quiz of 5 s, and lets a student answer as soon as it appears. The relays are cut off from the
+// cores for partition from before the opening, and paused for pause from before the answer.
+func answerThroughRelayOutage(t *testing.T, partition, pause time.Duration) (*person, uint32) {
 	c, teacher := startClass(t, clusterOptions{})
 	student := c.joinStudents(1, cleanLink)[0]
 	c.RunFor(4 * time.Second)
@@ -34,25 +32,20 @@ func checkAnswerThroughRelayOutage(t *testing.T, partition, pause time.Duration)
 	for _, relay := range relays {
 		c.processes[relay].Resume()
 	}
-	c.RunFor(15 * time.Second)
-	answer := student.answers[sequence]
-	if answer.Refusal == class.RefusalQuizClosed {
-		return fmt.Errorf("with a partition of %v and a pause of %v, an immediate answer is refused as late", partition, pause)
-	}
-	student.failIf(answer.Outcome != class.OutcomeAccepted, "unexpected answer", answer)
-	return nil
+	return student, sequence
 }
 
-func TestImmediateAnswerCountsThroughAnOutageOfAllRelays(t *testing.T) {
+func TestImmediateAnswerIsNeverLostInAnOutageOfAllRelays(t *testing.T) {
 	t.Run("short outages", func(t *testing.T) {
-		if err := checkAnswerThroughRelayOutage(t, time.Second, time.Second); err != nil {
-			t.Error(err)
-		}
+		student, sequence := answerThroughRelayOutage(t, time.Second, time.Second)
+		student.requireOutcome(sequence, 0)
 	})
 	t.Run("partition", func(t *testing.T) {
-		knownbug.ExpectFailure(t, "K385", checkAnswerThroughRelayOutage(t, 9*time.Second, 0))
+		student, sequence := answerThroughRelayOutage(t, 9*time.Second, 0)
+		student.requireLateAnswerCounts(sequence)
 	})
 	t.Run("pause", func(t *testing.T) {
-		knownbug.ExpectFailure(t, "K385", checkAnswerThroughRelayOutage(t, 0, 9*time.Second))
+		student, sequence := answerThroughRelayOutage(t, 0, 9*time.Second)
+		student.requireLateAnswerCounts(sequence)
 	})
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -79,10 +78,11 @@ func checkAnswerAfterStaggeredRestart(t *testing.T, restartsCoresTwice bool) err
 }
 
 func TestTimelyAnswerCountsAfterASecondRestartOfTheCores(t *testing.T) {
-	t.Run("one restart", func(t *testing.T) {
-		if err := checkAnswerAfterStaggeredRestart(t, false); err != nil {
-			t.Error(err)
-		}
-	})
-	t.Run("two restarts", func(t *testing.T) { knownbug.ExpectFailure(t, "K368", checkAnswerAfterStaggeredRestart(t, true)) })
+	for _, restartsCoresTwice := range []bool{false, true} {
+		t.Run(fmt.Sprint("second restart ", restartsCoresTwice), func(t *testing.T) {
+			if err := checkAnswerAfterStaggeredRestart(t, restartsCoresTwice); err != nil {
+				t.Error(err)
+			}
+		})
+	}
 }

@@ -6,13 +6,12 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 )
 
 // checkRevealBesideStalls pauses the core without the teacher for stall in every 2 s. It returns an error if the reveal does not follow
-// the teacher's close within 14 s.
+// the teacher's close within 6 s.
 func checkRevealBesideStalls(t *testing.T, stall time.Duration) error {
-	const period, maxDelay = 2 * time.Second, 14 * time.Second
+	const period, maxDelay = 2 * time.Second, 6 * time.Second
 	c, teacher := startClass(t, clusterOptions{})
 	student := c.joinStudents(1, cleanLink)[0]
 	c.RunFor(4 * time.Second)
@@ -34,17 +33,15 @@ func checkRevealBesideStalls(t *testing.T, stall time.Duration) error {
 }
 
 func TestRevealDoesNotWaitForAnUnusedCoreThatStalls(t *testing.T) {
-	t.Run("short stalls", func(t *testing.T) {
-		if err := checkRevealBesideStalls(t, 100*time.Millisecond); err != nil {
-			t.Error(err)
-		}
-	})
-	t.Run("long stalls", func(t *testing.T) {
-		knownbug.ExpectFailure(t, "K371", checkRevealBesideStalls(t, 1900*time.Millisecond))
-	})
+	for _, stall := range []time.Duration{100 * time.Millisecond, 1900 * time.Millisecond} {
+		t.Run(stall.String(), func(t *testing.T) {
+			if err := checkRevealBesideStalls(t, stall); err != nil {
+				t.Error(err)
+			}
+		})
+	}
 }
 
-// The core cannot tell this step from a stall, and is the only one left to report it.
 func TestQuizKeepsItsDurationThroughAStepOfAnUnusedCoreAsTheOtherDies(t *testing.T) {
 	c, teacher := startClass(t, clusterOptions{})
 	student := c.joinStudents(1, cleanLink)[0]

@@ -36,10 +36,6 @@ func (p *person) tapOption(choice class.Choice) (sequence uint32) {
 	return sequence
 }
 
-func (p *person) getTimeUntilQuizClose() time.Duration {
-	return p.state.Prompts.Quiz.ClosesAt.Sub(p.GetStatus(p.host.GetInstant()).Position)
-}
-
 func TestEveryDelayGetsTheSameTimeToAnswer(t *testing.T) {
 	const duration = 5 * time.Second
 	c, teacher := startClass(t, clusterOptions{})
@@ -51,26 +47,23 @@ func TestEveryDelayGetsTheSameTimeToAnswer(t *testing.T) {
 		t.Fatalf("the delays are %v and %v, expected a difference of 600 ms", near, far)
 	}
 	teacher.openQuiz(duration)
-	// The last student taps just after the close, and the others just before it.
+	// The last student taps at the reveal, and the others at the end of their own countdowns.
 	openedAt, sequences := make([]time.Duration, len(students)), make([]uint32, len(students))
-	c.waitUntil("everyone has tapped", 2*duration, func() bool {
+	c.waitUntil("everyone has tapped", 3*duration, func() bool {
 		for index, student := range students {
-			if openedAt[index] == 0 && student.state.Prompts.Quiz.ID != 0 {
+			phase := student.state.Prompts.Quiz.Phase
+			if openedAt[index] == 0 && phase != 0 {
 				openedAt[index] = c.GetTime()
 			}
-			if margin := student.getTimeUntilQuizClose(); openedAt[index] != 0 && sequences[index] == 0 &&
-				(margin <= 0 || index < 3 && margin < 40*time.Millisecond) {
+			isDue := phase == class.QuizRevealed || index < 3 && phase != 0 && c.GetTime()-openedAt[index] >= duration
+			if isDue && sequences[index] == 0 {
 				sequences[index] = student.tapOption(correctChoice)
-				student.failIf((c.GetTime()-openedAt[index]-duration).Abs() > 150*time.Millisecond, "the time to answer differs from 5 s",
-					c.GetTime()-openedAt[index])
 			}
 		}
 		return !slices.Contains(sequences, 0)
 	})
-	students[3].waitUntilQuizPhase(class.QuizRevealed)
-	for index, expected := range []class.Refusal{0, 0, 0, class.RefusalQuizClosed} {
-		answer := students[index].answers[sequences[index]]
-		students[index].failIf(answer.Outcome == 0 || answer.Refusal != expected, "unexpected answer", answer)
+	for index, student := range students {
+		student.requireStored(sequences[index], index == 3)
 	}
 	results := students[3].state.Prompts.Quiz.Results
 	students[3].failIf(results != class.QuizResults{Correct: correctChoice, Counts: [class.MaxOptionCount]uint32{0, 3}},
@@ -93,35 +86,12 @@ func TestLateJoinerAndSecondDeviceSeeTheQuizWithoutItsResults(t *testing.T) {
 	laptop.failIf(answer.Refusal != class.RefusalAlreadyAnswered ||
 		*answer.Quiz != class.QuizStatus{Choice: 3}, "unexpected answer", answer)
 
-	// Cores that have never seen the close must reveal the quiz.
+	// The reveal does not depend on the cores that have seen the close.
 	c.restartNodes(firstCore, secondCore)
 	laptop.waitUntilQuizPhase(class.QuizRevealed)
 	results := laptop.state.Prompts.Quiz.Results
 	laptop.failIf(results != class.QuizResults{Correct: correctChoice, Counts: [class.MaxOptionCount]uint32{0, 0, 1}},
 		"unexpected results", results)
-}
-
-func TestRevealWaitsForAnswersThatWaitedForFloorControl(t *testing.T) {
-	c, teacher := startClass(t, clusterOptions{})
-	student := c.joinStudents(1, badLink)[0]
-	c.RunFor(3 * time.Second)
-	id := teacher.openQuiz(0)
-	student.waitUntilQuizPhase(class.QuizOpen)
-	teacher.commitRequest(class.Request{Kind: class.RequestCloseQuiz, QuizID: id})
-	setBlocked := func(isBlocked bool, nodes ...link.NodeID) {
-		for _, node := range nodes {
-			c.SetBlocked(c.processes[node], c.processes[floorNode], isBlocked)
-		}
-	}
-	setBlocked(true, firstCore, secondCore, firstRelay, secondRelay)
-	sequence := student.tapOption(correctChoice)
-	c.RunFor(6 * time.Second)
-	setBlocked(false, firstCore, secondCore)
-	c.RunFor(time.Second)
-	setBlocked(false, firstRelay, secondRelay)
-	student.waitUntilQuizPhase(class.QuizRevealed)
-	student.failIf(student.answers[sequence].Outcome != class.OutcomeAccepted, "an answer from before the close is not accepted",
-		student.answers[sequence])
 }
 
 func TestQuestionReachesStudentsOnlyWhenPublished(t *testing.T) {

@@ -5,18 +5,23 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/floor/attendance"
 	"zuhra.academy/classroom/internal/link"
-	"zuhra.academy/classroom/internal/participant"
 )
 
-// requireOutcome waits for the final answer to the request sequence, and requires the refusal expected.
+// requireOutcome waits for the final answer to the request sequence, and requires the refusal expected. An answer to a quiz
+// must not be late.
 func (p *person) requireOutcome(sequence uint32, expected class.Refusal) {
+	p.cluster.t.Helper()
+	answer := p.waitForAnswer(sequence)
+	p.failIf(answer.Refusal != expected || answer.Quiz != nil && answer.Quiz.IsLate, "unexpected answer", []any{answer, answer.Quiz})
+}
+
+func (p *person) waitForAnswer(sequence uint32) class.Answer {
 	p.cluster.t.Helper()
 	p.cluster.waitUntil("the request is answered", 10*time.Second, func() bool {
 		return p.answers[sequence].Outcome != 0 && p.answers[sequence].Outcome != class.OutcomePending
 	})
-	p.failIf(p.answers[sequence].Refusal != expected, "unexpected answer", p.answers[sequence])
+	return p.answers[sequence]
 }
 
 func (c *cluster) setFloorCutOff(isCutOff bool) {
@@ -45,9 +50,9 @@ func TestQuizKeepsItsDurationThroughAClockStep(t *testing.T) {
 			openedAt := c.GetTime() + students[0].GetStatus(students[0].host.GetInstant()).Delay
 			c.RunFor(test.after)
 			c.processes[test.node].StepClock(test.step)
-			for index, tapAfter := range []time.Duration{test.after + time.Second/10, duration - time.Second/2, duration + time.Second} {
+			for index, tapAfter := range []time.Duration{test.after + time.Second/10, duration - time.Second/2, duration + maxRevealDelay} {
 				c.RunUntil(openedAt + tapAfter)
-				students[index].requireOutcome(students[index].tapOption(correctChoice), []class.Refusal{2: class.RefusalQuizClosed}[index])
+				students[index].requireStored(students[index].tapOption(correctChoice), tapAfter > duration)
 			}
 			teacher.waitUntilQuizPhase(class.QuizRevealed)
 			teacher.failIf(teacher.state.Prompts.Quiz.Results.Counts[correctChoice-1] != 2, "unexpected results", teacher.state.Prompts)
@@ -68,75 +73,24 @@ func stepOnlyCoreDuringQuiz(t *testing.T, options clusterOptions, studentCount i
 }
 
 func TestQuizWithoutStudentsKeepsItsDurationThroughAStepOfItsOnlyCore(t *testing.T) {
-	c, teacher := stepOnlyCoreDuringQuiz(t, withWallClock, 0)
+	_, teacher := stepOnlyCoreDuringQuiz(t, withWallClock, 0)
 	teacher.failIf(teacher.state.Prompts.Quiz.Phase != class.QuizOpen, "a quiz of 20 s has closed within 15 s", teacher.state.Prompts)
-	c.RunFor(7 * time.Second)
-	teacher.failIf(teacher.state.Prompts.Quiz.Phase == class.QuizOpen, "a quiz of 20 s is open after 22 s", teacher.state.Prompts)
+	teacher.requireReveal(5*time.Second+maxRevealDelay, 0)
 }
 
 func TestQuizKeepsItsDurationThroughAStepOfItsOnlyCore(t *testing.T) {
-	c, teacher := stepOnlyCoreDuringQuiz(t, clusterOptions{}, 1)
+	_, teacher := stepOnlyCoreDuringQuiz(t, clusterOptions{}, 1)
 	teacher.failIf(teacher.state.Prompts.Quiz.Phase != class.QuizOpen, "a quiz of 20 s has closed within 15 s", teacher.state.Prompts)
-	c.RunFor(7 * time.Second)
-	teacher.failIf(teacher.state.Prompts.Quiz.Phase == class.QuizOpen, "a quiz of 20 s is open after 22 s", teacher.state.Prompts)
+	teacher.requireReveal(5*time.Second+maxRevealDelay, 0)
 }
 
-func TestPauseOfItsOnlyCoreExtendsAQuiz(t *testing.T) {
-	for name, options := range map[string]clusterOptions{"no wall clock": {}, "wall clock": withWallClock} {
-		t.Run(name, func(t *testing.T) { checkQuizThroughCorePause(t, options) })
-	}
-}
-
-func checkQuizThroughCorePause(t *testing.T, options clusterOptions) {
-	c, teacher := startClass(t, options)
-	c.joinStudents(1, cleanLink)
-	c.processes[secondCore].Kill()
-	teacher.openQuiz(10 * time.Second)
-	c.processes[firstCore].Pause()
-	c.RunFor(5 * time.Second)
-	c.processes[firstCore].Resume()
-	c.RunFor(9 * time.Second)
-	teacher.failIf(teacher.state.Prompts.Quiz.Phase != class.QuizOpen, "the pause has not extended the quiz", teacher.state.Prompts)
-	c.RunFor(2 * time.Second)
-	teacher.failIf(teacher.state.Prompts.Quiz.Phase == class.QuizOpen, "the extension exceeds the pause", teacher.state.Prompts)
-}
-
-func TestAnswerBeforePlayoutCountsFromTheJoin(t *testing.T) {
-	c, teacher := startClass(t, clusterOptions{})
-	id := teacher.openQuiz(5 * time.Second)
-	openedAt := c.GetTime()
-	for index, user := range []class.UserID{"timely", "late"} {
-		c.RunUntil(openedAt + time.Duration(2+5*index)*time.Second)
-		student := c.join(link.RoleStudent, user, cleanLink)
-		sequence := student.submitRequest(class.Request{Kind: class.RequestAnswerQuiz, QuizID: id, Choice: correctChoice})
-		student.requireOutcome(sequence, []class.Refusal{0, class.RefusalQuizClosed}[index])
-	}
-}
-
-func TestHistogramGetsAnAnswerThatOutlastsTheRevealAtItsRelay(t *testing.T) {
-	c, teacher := startClass(t, clusterOptions{})
-	student := c.joinWithConfig(link.RoleStudent, "student", cleanLink, participant.Config{Relays: []link.NodeID{firstRelay}})
-	teacher.openQuiz(5 * time.Second)
-	student.waitUntilQuizPhase(class.QuizOpen)
-	c.setPartition(true, c.processes[floorNode], firstRelay)
-	student.tapOption(correctChoice)
-	c.RunFor(attendance.MaxRevealWait)
-	teacher.waitUntilQuizPhase(class.QuizRevealed)
-	student.process.Kill()
-	c.RunFor(15 * time.Second)
-	c.setPartition(false, c.processes[floorNode], firstRelay)
-	c.waitUntil("the answer is counted", 3*time.Second, func() bool {
-		return teacher.state.Prompts.Quiz.Results.Counts[correctChoice-1] == 1
-	})
-}
-
-func TestWaitingRequestsKeepTheirTimesAfterTheRelaysDeath(t *testing.T) {
+func TestWaitingRequestsOutlastTheRelaysDeath(t *testing.T) {
 	c, teacher := startClass(t, clusterOptions{})
 	student := c.joinStudents(1, cleanLink)[0]
 	teacher.openQuiz(5 * time.Second)
 	student.waitUntilQuizPhase(class.QuizOpen)
 	c.setFloorCutOff(true)
-	sequences := []uint32{student.tapOption(correctChoice)}
+	tap, sequences := student.tapOption(correctChoice), []uint32{}
 	for range 2 {
 		sequences = append(sequences, student.submitRequest(class.Request{Kind: class.RequestAskQuestion, Text: "Why?"}))
 		c.RunFor(class.QuestionInterval + time.Second)
@@ -145,5 +99,18 @@ func TestWaitingRequestsKeepTheirTimesAfterTheRelaysDeath(t *testing.T) {
 	c.setFloorCutOff(false)
 	for _, sequence := range sequences {
 		student.requireOutcome(sequence, 0)
+	}
+	student.requireLateAnswerCounts(tap)
+}
+
+func TestAnswerBeforePlayoutCountsUntilTheReveal(t *testing.T) {
+	c, teacher := startClass(t, clusterOptions{})
+	id := teacher.openQuiz(5 * time.Second)
+	openedAt := c.GetTime()
+	for index, user := range []class.UserID{"timely", "late"} {
+		c.RunUntil(openedAt + time.Duration(2+8*index)*time.Second)
+		student := c.join(link.RoleStudent, user, cleanLink)
+		sequence := student.submitRequest(class.Request{Kind: class.RequestAnswerQuiz, QuizID: id, Choice: correctChoice})
+		student.requireStored(sequence, user == "late")
 	}
 }

@@ -7,7 +7,6 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor"
-	"zuhra.academy/classroom/internal/floor/attendance"
 	"zuhra.academy/classroom/internal/floor/replica"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
@@ -32,10 +31,9 @@ func (n filteredFloorNode) HandleMessage(now timeline.Instant, from link.Address
 	}
 }
 
-func TestAnswerAtARelayWhoseReportsAreRefusedCounts(t *testing.T) {
-	const duration = 5 * time.Second
+func TestAnswerAtARelayWhoseReportsAreRefusedIsStoredOnceTheKeyIsLoaded(t *testing.T) {
 	for _, isVisitReported := range []bool{false, true} {
-		for _, keyDelay := range []time.Duration{attendance.MaxRevealWait / 2, 4 * attendance.MaxRevealWait} {
+		for _, keyDelay := range []time.Duration{2 * time.Second, 48 * time.Second} {
 			t.Run(fmt.Sprint(isVisitReported, " ", keyDelay), func(t *testing.T) {
 				c, teacher := startClass(t, clusterOptions{})
 				c.lacksProofKey = !isVisitReported
@@ -43,19 +41,14 @@ func TestAnswerAtARelayWhoseReportsAreRefusedCounts(t *testing.T) {
 				c.RunFor(4 * time.Second)
 				c.lacksProofKey = true
 				c.setPartition(true, student.process, firstCore, secondCore)
-				teacher.openQuiz(duration)
-				keyLoadTime := c.GetTime() + duration + class.RevealDelay + keyDelay
+				teacher.openQuiz(5 * time.Second)
 				student.waitUntilQuizPhase(class.QuizOpen)
 				sequence := student.tapOption(correctChoice)
-				c.RunUntil(keyLoadTime)
-				quiz := &teacher.state.Prompts.Quiz
-				teacher.failIf((quiz.Phase == class.QuizRevealed) != (keyDelay > attendance.MaxRevealWait), "unexpected phase", quiz.Phase)
+				c.RunFor(keyDelay)
 				answer := student.answers[sequence]
 				student.failIf(answer.Outcome != class.OutcomePending, "expected a pending answer", answer)
 				c.lacksProofKey = false
-				c.RunFor(attendance.MaxRevealWait)
-				student.requireOutcome(sequence, 0)
-				teacher.failIf(quiz.Phase != class.QuizRevealed || quiz.Results.Counts[correctChoice-1] != 1, "unexpected counts", *quiz)
+				student.requireStored(sequence, teacher.state.Prompts.Quiz.Phase == class.QuizRevealed)
 			})
 		}
 	}

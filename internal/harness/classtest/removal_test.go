@@ -79,20 +79,6 @@ func TestRemovalOutlastsAPartitionBehindWhichItsStudentAttends(t *testing.T) {
 	}
 }
 
-func TestRemovalEndsAfterItsMinuteAlthoughALiveClassHasLostItsCores(t *testing.T) {
-	c, _ := startClass(t, withWallClock)
-	c.RunFor(time.Second)
-	c.processes[firstCore].Kill()
-	c.processes[secondCore].Kill()
-	c.excludeThroughGateway(class.RequestRemove)
-	c.RunFor(class.RemovalDuration)
-	c.restartNodes(firstCore, secondCore)
-	c.RunFor(10 * time.Second)
-	if !c.canStudentJoin() {
-		t.Error("the student is refused over a minute after the removal")
-	}
-}
-
 func TestLateRemovalDismissesAStudentWhoHasStayedConnected(t *testing.T) {
 	for name, restarted := range map[string][]link.NodeID{"dead cores": {firstCore, secondCore}, "one cut-off core": {secondCore}} {
 		t.Run(name, func(t *testing.T) {
@@ -110,8 +96,8 @@ func TestLateRemovalDismissesAStudentWhoHasStayedConnected(t *testing.T) {
 			if c.RunFor(15 * time.Second); student.phase == participant.PhaseAudience {
 				t.Error("the student is not dismissed")
 			}
-			if isAdmitted := c.canStudentJoin(); isAdmitted != (len(restarted) == 2) {
-				t.Errorf("15 s after the stamp, the student's admission is %v", isAdmitted)
+			if c.canStudentJoin() {
+				t.Error("the student is admitted 15 s after the stamp")
 			}
 		})
 	}

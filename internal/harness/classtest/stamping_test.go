@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor/availability"
 	"zuhra.academy/classroom/internal/harness/sim/kernel"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
@@ -265,12 +266,13 @@ func TestStrokeCostsTwoLogEntries(t *testing.T) {
 	const strokeCount = 20
 	c, teacher := startClass(t, clusterOptions{})
 	c.RunFor(time.Second)
-	first := c.floor.GetStatus()[0].AppliedIndex
+	first, startedAt := c.floor.GetStatus()[0].AppliedIndex, c.GetTime()
 	for stroke := range uint64(strokeCount) {
 		teacher.commitRequest(makeDraw(stroke, 0, 4))
 		c.RunFor(100 * time.Millisecond)
 	}
-	if count := c.floor.GetStatus()[0].AppliedIndex - first; count > 2*strokeCount+2 {
+	tickCount := uint64((c.GetTime()-startedAt)/availability.TickInterval) + 1
+	if count := c.floor.GetStatus()[0].AppliedIndex - first; count > 2*strokeCount+tickCount+2 {
 		t.Errorf("%d strokes cost %d entries, expected the request and the stamp of each", strokeCount, count)
 	}
 }

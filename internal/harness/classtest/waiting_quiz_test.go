@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 )
 
 // quizAttempt holds the times at which a student's page opened and closed a quiz, and the sequence number of the answer.
@@ -25,7 +24,7 @@ func (p *person) updateAttempt(attempt *quizAttempt, answerDelay time.Duration) 
 	if attempt.openedAt == 0 {
 		attempt.openedAt = now
 	}
-	if attempt.closedAt == 0 && (phase != class.QuizOpen || p.getTimeUntilQuizClose() <= 0) {
+	if attempt.closedAt == 0 && phase != class.QuizOpen {
 		attempt.closedAt = now
 	}
 	if attempt.sequence == 0 && now-attempt.openedAt >= answerDelay {
@@ -42,14 +41,14 @@ func TestWaitingStudentsGetTheWholeDurationOfAQuiz(t *testing.T) {
 			students := c.joinWaitingStudents("waiting-", 12, 90*time.Millisecond, cleanLink)
 			teacher.openQuiz(duration)
 			attempts := make([]quizAttempt, len(students))
-			// Every third student answers after the duration.
+			// Every third student answers after the reveal.
 			isLate := func(index int) bool { return index%3 == 2 }
 			runUntil := func(description string, isPending func(quizAttempt) bool) {
 				c.waitUntil(description, 2*duration, func() bool {
 					for index, student := range students {
 						answerDelay := duration - tolerance
 						if isLate(index) {
-							answerDelay = duration + 2*tolerance
+							answerDelay = duration + maxRevealDelay
 						}
 						student.updateAttempt(&attempts[index], answerDelay)
 					}
@@ -63,23 +62,13 @@ func TestWaitingStudentsGetTheWholeDurationOfAQuiz(t *testing.T) {
 				}
 			}
 			runUntil("everyone has answered", func(a quizAttempt) bool { return a.sequence == 0 || a.closedAt == 0 })
-			var earlyClose error
 			for index, student := range students {
 				student.failIf(student.IsWaitingForRelay() == isServedMeanwhile, "unexpected class state", student.getClassState())
 				student.waitUntilQuizPhase(class.QuizRevealed)
-				answer := student.answers[attempts[index].sequence]
-				if answer.Outcome == 0 || (answer.Refusal == class.RefusalQuizClosed) != isLate(index) ||
-					(answer.Outcome == class.OutcomeAccepted) == isLate(index) {
-					t.Errorf("student %d, whose answer is late: %v, got %+v", index, isLate(index), answer)
+				student.requireStored(attempts[index].sequence, isLate(index))
+				if shown := attempts[index].closedAt - attempts[index].openedAt; shown < duration {
+					t.Errorf("student %d had the quiz for %v, expected %v", index, shown, duration)
 				}
-				if shown := attempts[index].closedAt - attempts[index].openedAt; shown < duration-tolerance {
-					earlyClose = fmt.Errorf("student %d had the quiz for %v, expected %v", index, shown, duration)
-				}
-			}
-			if isServedMeanwhile {
-				knownbug.ExpectFailure(t, "K349", earlyClose)
-			} else if earlyClose != nil {
-				t.Error(earlyClose)
 			}
 		})
 	}

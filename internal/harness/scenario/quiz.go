@@ -16,7 +16,7 @@ type Quiz struct {
 	// SecondTapShare of those students tap another option, SecondTapAfter later.
 	SecondTapShare float64       `yaml:"second_tap_share"`
 	SecondTapAfter DurationRange `yaml:"second_tap_after"`
-	// LateShare of the class answers too late: half when they see the close, and half with the revealed option.
+	// LateShare of the class answers when it sees the reveal: half with the first option, and half with the revealed one.
 	LateShare float64 `yaml:"late_share"`
 }
 

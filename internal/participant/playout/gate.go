@@ -51,7 +51,6 @@ type gate struct {
 	isTrailing [class.SlotCount]bool
 	hasEnded   bool
 	board      boardProgress
-	quiz       quizTiming
 	// newestGrants are those of the last watermark, which can be ahead of the events.
 	newestGrants [class.SlotCount]class.EventIndex
 	hasWatermark bool
@@ -153,7 +152,6 @@ func (g *gate) applyEvents(now timeline.Instant, position timeline.ClassTime) {
 		queued := *g.events.Front()
 		g.events.Pop()
 		g.board.recordEvent(&queued)
-		g.quiz.recordEvent(queued.event)
 		if queued.event == nil {
 			g.stage, g.hasEnded = queued.header.Stage, queued.header.Ended
 			g.marks.ApplySnapshot(queued.header.Index, queued.header.Epoch)

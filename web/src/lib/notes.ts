@@ -34,8 +34,8 @@ export interface OwnResults {
     toleranceText: string;
     answerText: string;
     isCorrect: boolean;
-    /** An unverified answer could not be scored. */
-    isUnverified: boolean;
+    /** Set for a late answer that the teacher has not accepted. It is not scored, and `answerText` is empty. */
+    isLate: boolean;
   }[];
 }
 
@@ -66,7 +66,7 @@ export function fetchNotesPdf(options: ClassOptions): Promise<Blob> {
 export async function fetchOwnResults(options: ClassOptions): Promise<OwnResults> {
   const reply = await downloadJson(options, "/results/me");
   const quizzes: OwnResults["quizzes"] = [];
-  for (const { kind, correct_text, tolerance = "", answer_text, is_correct, is_unverified, ...quiz } of reply.quizzes)
+  for (const { kind, correct_text, tolerance = "", answer_text, is_correct, is_late, ...quiz } of reply.quizzes)
     quizzes.push({
       ...quiz,
       quizKind: kind,
@@ -74,7 +74,7 @@ export async function fetchOwnResults(options: ClassOptions): Promise<OwnResults
       toleranceText: tolerance,
       answerText: answer_text,
       isCorrect: is_correct,
-      isUnverified: is_unverified,
+      isLate: is_late,
     });
   return { score: reply.score, marks: reply.marks, maxMarks: reply.max_marks, quizzes };
 }

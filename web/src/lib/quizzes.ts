@@ -83,3 +83,33 @@ export async function fetchFinishedQuizzes(options: ClassOptions): Promise<QuizC
     correct: correct_text,
   }));
 }
+
+/** The answers to one quiz that were committed after its reveal, and have not been accepted. */
+export interface LateQuiz {
+  id: number;
+  /** The position among the class's quizzes, from 1. */
+  number: number;
+  text: string;
+  answerCount: number;
+  correctCount: number;
+  /** The first 100 answers, in order of user ID. */
+  answers: { user: string; name: string; text: string; isCorrect: boolean }[];
+}
+
+/** Returns the quizzes that have late answers. Only the teacher or a moderator may call it. */
+export async function fetchLateAnswers(options: ClassOptions): Promise<LateQuiz[]> {
+  const reply = await downloadJson(options, "/late-answers");
+  const quizzes: LateQuiz[] = [];
+  for (const { answer_count, correct_count, answers, ...quiz } of reply.quizzes) {
+    const converted: LateQuiz["answers"] = [];
+    for (const { is_correct, ...answer } of answers) converted.push({ ...answer, isCorrect: is_correct });
+    quizzes.push({ ...quiz, answerCount: answer_count, correctCount: correct_count, answers: converted });
+  }
+  return quizzes;
+}
+
+/** Makes the late answer of `user` count, or all late answers to the quiz. Rejects with the code "refused" once the class is archived. */
+export async function acceptLateAnswers(options: ClassOptions, quizId: number, user?: string): Promise<void> {
+  const body = JSON.stringify({ quiz_id: quizId, user, is_for_all: user === undefined });
+  await downloadJson(options, "/late-answers", { method: "POST", body });
+}

@@ -25,9 +25,9 @@ export interface Quiz {
   penalty: number;
   text: string;
   options: string[];
-  /** 0 if only a request closes the quiz. */
+  /** The time to answer, which a page counts from the event "quizOpen". It is 0 if only a request closes the quiz. */
   durationMs: number;
-  /** The `positionUs` of a status from which an answer is late, or 0 while that is not known. */
+  /** For a page that has missed the opening, the `positionUs` of a status at which the duration probably ends, or 0. */
   closesAtUs: number;
   /** Present once `phase` is "revealed". */
   results?: QuizResults;
@@ -120,22 +120,19 @@ export type PromptRequest =
 
 export type PromptRefusal = Extract<
   Refusal,
-  | "quizInProgress"
-  | "quizClosed"
-  | "answerUnverified"
-  | "alreadyAnswered"
-  | "tooManyQuestions"
-  | "limitReached"
-  | "questionsPaused"
-  | "questionTaken"
+  "quizInProgress" | "alreadyAnswered" | "tooManyQuestions" | "limitReached" | "questionsPaused" | "questionTaken"
 >;
 
 export interface PromptAnswer {
   /** After "answerQuiz" and "readQuiz", the student's recorded option or 0, and the text of any recorded answer. */
   choice?: number;
   choiceText?: string;
+  /** Set if that answer was committed after the reveal. It is stored, and counts once the teacher accepts it. */
+  isLate?: boolean;
   /** After "readQuiz" of the teacher or a moderator, the results so far. */
   results?: QuizResults;
+  /** After the same request, the number of late answers to all quizzes of the class that have not been accepted. */
+  lateAnswerCount?: number;
   /** After "listQuestions". */
   questionPage?: QuestionPage;
   /** After "listQuestionGroups" and "listOwnQuestions". */

@@ -4,6 +4,7 @@ import { type ClassOptions, fetchAttendance, fetchBoardPdf, fetchQuestionsCsv } 
 import { fetchNotesPdf } from "../../lib/notes";
 import { hasErrorCode, type Link } from "../link";
 import { showOwnQuestions } from "../questions/own-questions";
+import { showLateAnswers } from "../quiz/late-answers";
 import { showOwnResults } from "../quiz/own-results";
 import { runBusy } from "../ui/activation";
 import { createButton, createElement, type IconName, setText } from "../ui/dom";
@@ -35,8 +36,12 @@ function formatLocalDate(time: Date): string {
   return new Date(time.getTime() - time.getTimezoneOffset() * 60_000).toISOString().slice(0, 10);
 }
 
-/** The dialogs that a student can open after the class. */
-const DIALOGS = { "results.open": showOwnResults, "question.own": showOwnQuestions };
+/** The dialogs that can be opened after the class. The last is for the staff. */
+const DIALOGS = {
+  "results.open": showOwnResults,
+  "question.own": showOwnQuestions,
+  "late.title": (link: Link) => showLateAnswers(link, link.role === "teacher"),
+};
 
 function createDialogButton(
   key: keyof typeof DIALOGS,
@@ -96,6 +101,7 @@ export function createDownloads(link: Link, hasEnded: boolean): HTMLElement[] {
   return [
     ...replayButtons,
     ...kinds.map((kind) => createDownloadButton(kind, "secondary", link, showError)),
+    ...(hasEnded ? [createDialogButton("late.title", "check", link, showError)] : []),
     errorText,
   ];
 }

@@ -24,6 +24,9 @@ class QuizCard {
   readonly #rankingButton: HTMLElement;
   /** The answer that floor control has recorded, or "". */
   #recordedText = "";
+  #isLate = false;
+  /** The revealed quiz, while the student still has time to answer. It has overtaken the countdown if the opening arrived late. */
+  #deferredResult: Quiz | undefined;
   /** The reason why the typed number was not sent. */
   #inputError: string | undefined;
   #isSending = false;
@@ -54,9 +57,26 @@ class QuizCard {
     );
   }
 
-  /** Reads the answer that an earlier session of the student may have given. */
+  setQuiz(quiz: Quiz): void {
+    if (quiz.phase === "revealed") this.#deferredResult = quiz;
+    else this.view.quiz = quiz;
+    // A recount follows the teacher's acceptance of late answers.
+    if (this.#isLate) this.loadAnswer();
+    this.render();
+  }
+
+  /** Shows the deferred result, unless the student can still answer in time by this device's countdown. */
+  #applyResult(): void {
+    const { view } = this;
+    const canAnswer = this.#session !== undefined && view.isOpen() && view.hasTimeLeft() && this.#recordedText === "";
+    if (this.#deferredResult === undefined || canAnswer) return;
+    [view.quiz, this.#deferredResult] = [this.#deferredResult, undefined];
+    setTimeout(() => this.element.remove(), RESULT_DURATION_MS);
+  }
+
+  /** Reads the answer that an earlier session of the student may have given, or whether a late one has been accepted. */
   loadAnswer(): void {
-    if (this.#recordedText !== "") return;
+    if (this.#recordedText !== "" && !this.#isLate) return;
     this.#isLoading = this.#session !== undefined;
     // Without it the student can still answer, and then learns the recorded choice.
     this.#session?.submitRequest({ kind: "readQuiz", quiz: this.view.quiz.id }).then(this.#showRecorded, () => {});
@@ -65,6 +85,7 @@ class QuizCard {
   readonly #showRecorded = (answer: Answer): Answer => {
     this.#isLoading = false;
     if (answer.choiceText) this.view.choiceText = this.#recordedText = answer.choiceText;
+    if (answer.choiceText) this.#isLate = answer.isLate === true;
     this.render();
     return answer;
   };
@@ -90,6 +111,7 @@ class QuizCard {
   }
 
   render(positionUs?: number): void {
+    this.#applyResult();
     const { view } = this;
     const { results } = view.quiz;
     view.showTime(positionUs);
@@ -113,6 +135,11 @@ class QuizCard {
     const letter = describeAnswer(this.#recordedText);
     if (this.#isSending && letter === "") return ["pending", ""];
     if (results !== undefined && this.#isLoading) return ["pending", ""];
+    if (this.#isLate) {
+      const reason = getString("quiz.late", { letter });
+      const correct = describeAnswer(results?.correctText ?? "", results?.toleranceText);
+      return ["late", correct === "" ? reason : getString("quiz.uncounted", { reason, correct })];
+    }
     if (results?.correctText) {
       const state =
         letter === ""
@@ -129,6 +156,7 @@ class QuizCard {
     if (this.#refusal !== undefined) return ["wrong", this.#refusal];
     if (!this.view.isOpen()) return ["closed", getString("quiz.closed")];
     if (this.#inputError !== undefined) return ["wrong", this.#inputError];
+    if (this.#deferredResult !== undefined) return ["open", getString("quiz.willBeLate")];
     return ["open", getString(this.#session === undefined ? "quiz.watchOnly" : "quiz.once")];
   }
 }
@@ -164,16 +192,13 @@ export function showQuizzes(
       if (awaitsResult) openedId = 0;
       closeRanking();
       container.prepend(card.element);
-      if (event.id !== openedId) card.loadAnswer();
+      if (event.id === openedId) card.view.startCountdown();
+      else card.loadAnswer();
     } else if (event.id !== openedId && event.phase === "revealed") {
       // An earlier session's answer can be recorded after the first read. The result or a recount follows it.
       card.loadAnswer();
     }
-    const { element } = card;
-    card.view.quiz = event;
-    card.render();
-    if (event.phase !== "revealed") return;
-    if (awaitsResult) storeValue("answeredQuiz", undefined);
-    setTimeout(() => element.remove(), RESULT_DURATION_MS);
+    card.setQuiz(event);
+    if (event.phase === "revealed" && awaitsResult) storeValue("answeredQuiz", undefined);
   };
 }

@@ -19,11 +19,11 @@ export function describeOutcome(quiz: OwnResults["quizzes"][number]): [state: st
   const values = {
     letter: describeAnswer(quiz.answerText, "", describeOption),
     correct: describeAnswer(quiz.correctText, quiz.toleranceText, describeOption),
-    reason: getString("refusal.answerUnverified"),
+    reason: getString("quiz.wasLate"),
   };
   if (quiz.quizKind === "poll") return ["closed", getString(quiz.answerText ? "quiz.saved" : "quiz.isPoll", values)];
   const state = quiz.answerText === "" ? "unanswered" : quiz.isCorrect ? "right" : "wrong";
-  return [state, getString(quiz.isUnverified ? "quiz.uncounted" : `quiz.${state}`, values)];
+  return [state, getString(quiz.isLate ? "quiz.uncounted" : `quiz.${state}`, values)];
 }
 
 function createRow(quiz: OwnResults["quizzes"][number]): HTMLElement {

@@ -3,18 +3,23 @@
 import type { ClassOptions, PreparedQuiz, Quiz, QuizResults, Session, SessionEvent } from "../../lib";
 import type { ActionLog } from "../room/action-log";
 import type { ClassStorage } from "../room/class-storage";
-import { deferActivation } from "../ui/activation";
+import { deferActivation, runBusy } from "../ui/activation";
 import { chooseAction } from "../ui/dialog";
-import { createButton, createElement, setText } from "../ui/dom";
+import { createButton, createElement, setButtonText, setText } from "../ui/dom";
 import { describeRefusal } from "../ui/errors";
 import { formatShare, getString } from "../ui/strings";
 import { QuizEditor } from "./editor";
+import { showLateAnswers } from "./late-answers";
 import { PreparedQuizList } from "./prepared-quizzes";
 import { createRankingButton } from "./ranking";
 import { describeInvalidNumber, QuizView } from "./view";
 
 /** Each read is an entry in floor control's log. */
 const READ_INTERVAL_MS = 500;
+/** After the result, a read only counts the late answers. */
+const LATE_READ_INTERVAL_MS = 2000;
+/** Without a fault, the result follows a close within 5 s. */
+const RESULT_TIMEOUT_MS = 8000;
 
 export class QuizPanel {
   readonly element: HTMLElement;
@@ -27,9 +32,14 @@ export class QuizPanel {
   readonly #newButton: HTMLButtonElement;
   readonly #closeButton: HTMLButtonElement;
   readonly #rankingButton: HTMLButtonElement;
+  readonly #lateButton: HTMLButtonElement;
   readonly #prepared: PreparedQuizList | undefined;
   #view: QuizView | undefined;
   #closingId: number | undefined;
+  #openedId = 0;
+  /** The newest quiz with a result. A read needs the ID of a quiz, also after a later one has been discarded. */
+  #revealedId: number | undefined;
+  #resolveResult: (() => void) | undefined;
   #readAtMs = 0;
   #isReading = false;
 
@@ -38,7 +48,17 @@ export class QuizPanel {
     this.#log = log;
     const editor = new QuizEditor("quiz.new", "quiz.open", this.#openQuiz);
     this.#rankingButton = createRankingButton("quiet", link);
-    const viewport = createElement("div", { class: "viewport", tabindex: "0" }, this.#body, this.#rankingButton);
+    this.#lateButton = createButton("small", "", () =>
+      runBusy(this.#lateButton, () => showLateAnswers(link, session.role === "teacher")),
+    );
+    this.#lateButton.hidden = true;
+    const viewport = createElement(
+      "div",
+      { class: "viewport", tabindex: "0" },
+      this.#lateButton,
+      this.#body,
+      this.#rankingButton,
+    );
     if (session.role === "teacher") {
       dialogParent.append(editor.dialog);
       this.#prepared = new PreparedQuizList(link, this.#openQuiz, storage);
@@ -64,11 +84,13 @@ export class QuizPanel {
       setText(this.#emptyText, getString(event.needsStart ? "quiz.needsStart" : "quiz.empty"));
     }
     if (event.type === "board") this.#prepared?.setPage(event.page);
+    if (event.type === "event" && event.kind === "quizOpen") this.#openedId = event.index;
     if (event.type === "quiz") this.#showQuiz(event);
     if (event.type === "snapshot" || (event.type === "event" && event.kind === "quizCancel")) this.#removeQuiz();
     if (event.type !== "status") return;
     this.#render(event.positionUs);
-    if (!this.#isReading && performance.now() - this.#readAtMs >= READ_INTERVAL_MS) void this.#readResults();
+    const intervalMs = this.#isInProgress() ? READ_INTERVAL_MS : LATE_READ_INTERVAL_MS;
+    if (!this.#isReading && performance.now() - this.#readAtMs >= intervalMs) void this.#readResults();
   }
 
   /** Returns the ID of the quiz that takes answers, unless this page has asked to close it. */
@@ -81,6 +103,21 @@ export class QuizPanel {
     const label = getString(kind === "cancelQuiz" ? "quiz.discard" : "quiz.reveal");
     if (!(await this.#log.trackRequest(label, this.#session.submitRequest({ kind, quiz }))))
       this.#closingId = undefined;
+  }
+
+  /** Closes the quiz in progress and waits for its result, so that the answers in transit count although the class ends next. */
+  async finishQuiz(): Promise<void> {
+    const quiz = this.findOpenQuiz();
+    if (!this.#isInProgress()) return;
+    await new Promise<void>((resolve) => {
+      this.#resolveResult = resolve;
+      setTimeout(resolve, RESULT_TIMEOUT_MS);
+      if (quiz !== undefined) this.#session.submitRequest({ kind: "closeQuiz", quiz }).catch(() => resolve());
+    });
+  }
+
+  #isInProgress(): boolean {
+    return this.#view !== undefined && this.#view.quiz.phase !== "revealed";
   }
 
   readonly #openQuiz = async ({ page: _, ...quiz }: PreparedQuiz): Promise<string | undefined> => {
@@ -110,11 +147,13 @@ export class QuizPanel {
       this.#removeQuiz();
       deferActivation(this.#closeButton);
       this.#view = new QuizView(quiz);
+      if (quiz.id === this.#openedId) this.#view.startCountdown();
       this.#title.after(this.#view.timer);
       this.#body.replaceChildren(this.#view.element);
       this.#body.parentElement?.scrollTo(0, 0);
     }
     this.#view.quiz = quiz;
+    if (quiz.phase === "revealed") this.#revealedId = quiz.id;
     this.#render();
     if (quiz.results !== undefined) this.#showResults(this.#view, quiz.results);
   }
@@ -122,7 +161,8 @@ export class QuizPanel {
   #render(positionUs?: number): void {
     const view = this.#view;
     view?.showTime(positionUs);
-    const isInProgress = view !== undefined && view.quiz.phase !== "revealed";
+    const isInProgress = this.#isInProgress();
+    if (!isInProgress) this.#resolveResult?.();
     this.#newButton.hidden = isInProgress || this.#session.role !== "teacher";
     this.#prepared?.setCanOpen(!isInProgress && !this.#newButton.disabled);
     this.#rankingButton.hidden = view?.quiz.phase !== "revealed";
@@ -133,13 +173,20 @@ export class QuizPanel {
 
   async #readResults(): Promise<void> {
     const view = this.#view;
-    if (view === undefined || view.quiz.results !== undefined) return;
+    const quiz = view?.quiz.id ?? this.#revealedId;
+    if (quiz === undefined) return;
     this.#isReading = true;
     this.#readAtMs = performance.now();
     // After a failure the figures stay, and the next status tries again.
-    const answer = await this.#session.submitRequest({ kind: "readQuiz", quiz: view.quiz.id }).catch(() => undefined);
+    const answer = await this.#session.submitRequest({ kind: "readQuiz", quiz }).catch(() => undefined);
     this.#isReading = false;
-    if (answer?.results && view === this.#view) this.#showResults(view, view.quiz.results ?? answer.results);
+    const count = answer?.lateAnswerCount;
+    if (count !== undefined) {
+      this.#lateButton.hidden = count === 0;
+      setButtonText(this.#lateButton, getString("late.button", { count }));
+    }
+    if (answer?.results && view !== undefined && view === this.#view)
+      this.#showResults(view, view.quiz.results ?? answer.results);
   }
 
   #showResults(view: QuizView, results: QuizResults): void {

@@ -64,6 +64,8 @@ export class QuizView {
   readonly #correctNumber = createElement("p");
   readonly #rows: { element: HTMLElement; input: HTMLInputElement; figure: HTMLElement; note: HTMLElement }[];
   #positionUs = 0;
+  /** The `performance.now()` at which this device's countdown ends. It is undefined without one. */
+  #endsAtMs: number | undefined;
 
   constructor(quiz: Quiz) {
     this.quiz = quiz;
@@ -117,17 +119,30 @@ export class QuizView {
     for (const [index, { input }] of this.#rows.entries()) input.checked = text.includes(getOptionCode(index));
   }
 
-  /** The time runs on the class's timeline, so it ends at the same word of the teacher for everyone. */
+  /** Gives the person the quiz's whole duration from now. It is for a page that has seen the quiz open. */
+  startCountdown(): void {
+    if (this.quiz.durationMs > 0) this.#endsAtMs = performance.now() + this.quiz.durationMs;
+  }
+
+  hasTimeLeft(): boolean {
+    return this.#endsAtMs !== undefined && performance.now() < this.#endsAtMs;
+  }
+
+  /** A page that has missed the opening only estimates the time, so it offers the quiz until the close or the result. */
   isOpen(): boolean {
-    const { phase, closesAtUs } = this.quiz;
-    return phase === "open" && (closesAtUs === 0 || this.#positionUs < closesAtUs);
+    return this.quiz.phase === "open" && (this.#endsAtMs === undefined || this.hasTimeLeft());
+  }
+
+  #getRemainingMs(): number {
+    if (this.#endsAtMs !== undefined) return this.#endsAtMs - performance.now();
+    const { closesAtUs, durationMs } = this.quiz;
+    return this.#positionUs === 0 ? 0 : Math.min((closesAtUs - this.#positionUs) / 1000, durationMs);
   }
 
   showTime(positionUs = this.#positionUs): void {
     this.#positionUs = positionUs;
-    const { closesAtUs, durationMs } = this.quiz;
-    const seconds = Math.ceil(Math.min(closesAtUs - positionUs, durationMs * 1000) / 1e6);
-    this.timer.hidden = !this.isOpen() || closesAtUs === 0 || positionUs === 0;
+    const seconds = Math.max(Math.ceil(this.#getRemainingMs() / 1000), 0);
+    this.timer.hidden = !this.isOpen() || seconds === 0;
     this.timer.classList.toggle("is-urgent", seconds <= URGENT_DURATION_S);
     setText(this.timer, `${Math.floor(seconds / 60)}:${String(seconds % 60).padStart(2, "0")}`);
   }

@@ -262,6 +262,7 @@ export class TeacherControls implements RoleControls {
       if (this.#moderation.log.refusedRequestCount > refusedRequestCount && !this.hasUnsavedChanges())
         return notices.showMessage("end", getString("end.actionRefused"));
       notices.show("end", getString("end.pending"));
+      await this.#moderation.quiz.finishQuiz();
       await endClass(this.#link, this.#session.id);
       // A session without a connection would not learn of the end.
       this.#room.handleClassEnd();
