@@ -46,7 +46,7 @@ func (r *Request) Validate() error {
 		return r.Board.validate()
 	case RequestRaiseHand, RequestLowerHand, RequestLeave, RequestListHands, RequestLowerAllHands, RequestEnd,
 		RequestRecordAttendance, RequestReadAttendance, RequestDeleteAttendance, RequestSchedule, RequestStart, RequestReadLifecycle:
-	case RequestCloseSession:
+	case RequestCloseSession, RequestCheckSession:
 	case RequestReadHand, RequestFindStudents, RequestListBans:
 		return r.validatePeopleRead()
 	default:

@@ -5,6 +5,7 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor/replicated"
+	"zuhra.academy/classroom/internal/link"
 )
 
 // This file orders the devices of a class's teachers by the log. Their session numbers cannot do that, because a laptop and
@@ -26,6 +27,8 @@ type deviceHistory struct {
 	HighestTeacherSession uint64 `cbor:"3,keyasint,omitempty"`
 	// TakeoverSession is HighestTeacherSession at the last takeover from another user.
 	TakeoverSession uint64 `cbor:"5,keyasint,omitempty"`
+	// PreviousTakeoverSession is TakeoverSession before that takeover. Only entries of disk format 10 set it.
+	PreviousTakeoverSession uint64 `cbor:"860,keyasint,omitempty"`
 	// BoardUsers holds the users from whom only an encoder has taken over. They keep the board, because an encoder has none.
 	BoardUsers []class.UserID `cbor:"6,keyasint,omitempty"`
 	// DepartureUnixSeconds is the leader's wall clock when a core last took the epoch from a teacher.
@@ -52,7 +55,7 @@ func (c *classState) recordDevices(event *class.Event, author *waiter) {
 		c.devices.CreatedPages.Add(event.Board.Page)
 	}
 	if author.Key.User == c.teacher {
-		c.devices.replaceBoardUsers()
+		c.replaceBoardUsers()
 	}
 }
 
@@ -67,7 +70,7 @@ func (c *classState) recordEpochClaim(claim *EpochClaim) {
 			d.BoardUsers = appendBounded(slices.DeleteFunc(d.BoardUsers, isClaimant), c.teacher, maxBoardUserCount)
 		}
 		if !claim.IsEncoder {
-			d.replaceBoardUsers()
+			c.replaceBoardUsers()
 		}
 	case c.head.Lifecycle.HasTeacher:
 		d.DepartureUnixSeconds = c.shard.conditions.UnixSeconds
@@ -75,8 +78,11 @@ func (c *classState) recordEpochClaim(claim *EpochClaim) {
 }
 
 // replaceBoardUsers ends the other users' tablets, because the newest teacher has a device with a board.
-func (d *deviceHistory) replaceBoardUsers() {
-	if len(d.BoardUsers) > 0 {
+func (c *classState) replaceBoardUsers() {
+	if d := &c.devices; len(d.BoardUsers) > 0 {
+		if c.state.HasRules(replicated.RulesOfFormat10) {
+			d.PreviousTakeoverSession = d.TakeoverSession
+		}
 		d.BoardUsers, d.TakeoverSession = nil, d.HighestTeacherSession
 	}
 }
@@ -92,6 +98,12 @@ func (c *classState) recordBoardWriter(session uint64, event *class.Event) {
 // isBoardSuperseded returns class.ClosedSession.IsSuperseded for the command of a teacher or a tablet.
 func (c *classState) isBoardSuperseded(command *Command) bool {
 	closed, knownIndex, writers := command.Request.Session, command.Request.SeenIndex, c.devices.BoardWriters
+	// A tablet goes on receiving the board of the teacher who has replaced it, so its SeenIndex proves nothing. Of two takeovers,
+	// one is by another user.
+	if command.Role == link.RoleTablet && c.state.HasRules(replicated.RulesOfFormat10) &&
+		(c.isTabletReplaced(command.User, closed) || closed < c.devices.PreviousTakeoverSession) {
+		return true
+	}
 	if index := slices.IndexFunc(writers, func(writer boardWriter) bool { return writer.Session == closed }); index >= 0 {
 		knownIndex = max(knownIndex, writers[index].Index)
 	}

@@ -85,6 +85,37 @@ func TestTabletChangesTheBoardUntilAnotherUserTakesOver(t *testing.T) {
 	s.requireUpload(1, 2, fields, 0)
 }
 
+func TestTakeoverMakesTheOperationsOfAReplacedTabletObsolete(t *testing.T) {
+	for name, c := range map[string]struct {
+		teachers []class.UserID
+		expected bool
+	}{
+		"the laptop reloads":                  {[]class.UserID{teacher.User, teacher.User}, false},
+		"an encoder takes over":               {[]class.UserID{teacher.User, "encoder"}, false},
+		"the tablet's own teacher takes over": {[]class.UserID{"substitute", teacher.User}, false},
+		"another teacher takes over":          {[]class.UserID{teacher.User, "substitute"}, true},
+		"the teacher takes the class back":    {[]class.UserID{teacher.User, "substitute", teacher.User}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, earlier, later := newTestShard(t), newTablet(), newTablet()
+			later.Session = 20
+			for index, user := range c.teachers {
+				s.takeOver(newTeacherSession(user, uint64(6+index)))
+				if index == 1 {
+					isReplaced := s.requireAnswer(earlier, class.Request{Kind: class.RequestCheckSession}, 0).Outcome == class.OutcomeReplaced
+					if isReplaced != c.expected {
+						t.Errorf("RequestCheckSession reports a replacement: %t, expected %t", isReplaced, c.expected)
+					}
+				}
+			}
+			request := class.Request{Kind: class.RequestCloseSession, Session: earlier.Session, SeenIndex: s.classes[testRoute.ID].head.Index}
+			if actual := s.requireAnswer(later, request, 0).ClosedSession.IsSuperseded; actual != c.expected {
+				t.Errorf("IsSuperseded = %t, expected %t", actual, c.expected)
+			}
+		})
+	}
+}
+
 func TestLogDecidesWhichTeacherIsNewer(t *testing.T) {
 	s := newTestShard(t)
 	s.takeOver(newTeacherSession(teacher.User, 9))

@@ -149,7 +149,7 @@ func (c *Command) Check() class.Refusal {
 
 func isPermitted(role link.Role, kind class.RequestKind) bool {
 	if role == link.RoleTablet {
-		return kind == class.RequestBoard || kind == class.RequestCloseSession
+		return kind == class.RequestBoard || kind == class.RequestCloseSession || kind == class.RequestCheckSession
 	}
 	switch kind {
 	case class.RequestRaiseHand, class.RequestLowerHand, class.RequestAccept, class.RequestLeave, class.RequestAnswerQuiz,

@@ -25,7 +25,7 @@ func TestEveryRoleMakesOnlyItsRequests(t *testing.T) {
 			class.RequestAskQuestion, class.RequestReadHand, class.RequestListOwnQuestions, class.RequestCloseSession,
 			class.RequestReadQuiz,
 		},
-		link.RoleTablet:    {class.RequestBoard, class.RequestCloseSession},
+		link.RoleTablet:    {class.RequestBoard, class.RequestCloseSession, class.RequestCheckSession},
 		link.RoleModerator: moderation,
 		link.RoleTeacher: slices.Concat(moderation,
 			[]class.RequestKind{class.RequestBoard, class.RequestStart, class.RequestCloseSession, class.RequestOpenQuiz}),

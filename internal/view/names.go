@@ -72,6 +72,7 @@ var (
 		class.RequestFindStudents: "findStudents",
 		class.RequestListBans:     "listBans",
 		class.RequestCloseSession: "closeSession",
+		class.RequestCheckSession: "checkSession",
 	}
 	BoardOperationNames = []string{
 		class.BoardDraw:       "draw",

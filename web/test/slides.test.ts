@@ -12,7 +12,7 @@ const [RED, GREEN, BLUE] = CORNER_COLORS;
 const A4_ASPECT = 210 / 297;
 const skip = browserTestOptions.skip || (isFirefox && "only Chromium prints the test's PDF");
 
-/** Waits until the visible image, canvas or video at `selector` has `color` in its corner and the ratio `aspect`. */
+/** Waits until the image, canvas or video at `selector` has `color` in its corner and the ratio `aspect`, and no placeholder covers it. */
 async function waitUntilPicture({ page, name }: Person, selector: string, color: string, aspect: number) {
   await waitUntil(`${name}'s ${selector} has the corner ${color} and the aspect ratio ${aspect}`, () =>
     page.evaluate(
@@ -20,6 +20,7 @@ async function waitUntilPicture({ page, name }: Person, selector: string, color:
         const source = document.querySelector<HTMLImageElement>(selector);
         const { width = 0, height = 0 } = source?.getBoundingClientRect() ?? {};
         if (source === null || !(Math.abs(width / height - aspect) < 0.02)) return false;
+        if (source.parentElement?.querySelector(".placeholder")?.checkVisibility()) return false;
         const context = new OffscreenCanvas(100, 100).getContext("2d") as OffscreenCanvasRenderingContext2D;
         context.drawImage(source, 0, 0, 100, 100);
         const { data } = context.getImageData(1, 1, 1, 1);
@@ -193,6 +194,10 @@ test("slides and screen share", { ...browserTestOptions, skip }, async (t) => {
     await checkScreen(student, "student-screen");
     const joiner = await fixture.enterClass("student", "joiner", { isUnobserved: true });
     await waitUntilPicture(joiner, "#screen canvas", GREEN, 1.6);
+    // This session has the data saver from before the first picture.
+    await joiner.clickButton("Data saver");
+    await joiner.reloadAndJoin();
+    await waitUntilPicture(joiner, "#screen canvas", GREEN, 1.6);
     await joiner.page.close();
     await teacher.page.evaluate((color) => Object.assign(document.body.dataset, { color }), BLUE);
     await waitUntilPicture(student, "#screen canvas", BLUE, 1.6);
@@ -203,6 +208,10 @@ test("slides and screen share", { ...browserTestOptions, skip }, async (t) => {
       missingApis: ["VideoDecoder"],
       isUnobserved: true,
     });
+    await waitUntilPicture(watcher, "#screen video", BLUE, 1.6);
+    await watcher.clickButton("Data saver");
+    await watcher.page.locator("#screen .placeholder", { hasText: "Turn off the data saver" }).waitFor();
+    await watcher.clickButton("Data saver");
     await waitUntilPicture(watcher, "#screen video", BLUE, 1.6);
     await teacher.clickButton("Stop sharing");
     for (const viewer of [student, watcher]) {

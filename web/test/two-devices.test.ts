@@ -149,5 +149,32 @@ test("a laptop and a tablet", browserTestOptions, async (t) => {
     await laptop.waitUntilStrokeCount(4);
   });
 
+  await t.test("another teacher's takeover ends the tablet, whose unsaved Clear page never takes effect", async () => {
+    await tablet.waitUntilStrokeCount(4);
+    const substitute = await fixture.openLobby("teacher", "substitute", options);
+    await substitute.clickAndConfirm("Take over the class", "Take over");
+    await tablet.waitUntilText("h1", "The class was taken over");
+
+    await tablet.clickButton("Join again");
+    await joinAsTablet(tablet);
+    // The tablet goes on receiving the class, and can send nothing.
+    await tablet.page.evaluate("Worker.prototype.postMessage = () => {}; undefined");
+    await laptop.clickButton("Join again");
+    await laptop.clickAndConfirm("Take over the class", "Take over");
+    await laptop.waitUntilText("#phase", "Live");
+    await substitute.clickButton("Join again");
+    await substitute.clickAndConfirm("Take over the class", "Take over");
+    await substitute.waitUntilText("#phase", "Live");
+    await substitute.waitUntilStrokeCount(4);
+    await substitute.drawStroke([0.9, 0.4], [0.9, 0.6]);
+    await tablet.waitUntilStrokeCount(5);
+    await tablet.clickButton("Clear page");
+    await tablet.page.reload();
+    await joinAsTablet(tablet);
+    await tablet.waitUntilText('[data-key="recovery"]', /may not have been saved/);
+    await tablet.drawStroke([0.8, 0.4], [0.8, 0.6]);
+    await substitute.waitUntilStrokeCount(6);
+  });
+
   assert.deepEqual(fixture.errors, []);
 });

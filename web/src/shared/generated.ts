@@ -177,6 +177,7 @@ export type RequestKind =
   | "findStudents"
   | "listBans"
   | "closeSession"
+  | "checkSession"
   | "listQuestionGroups"
   | "listOwnQuestions"
   | "claimQuestions"

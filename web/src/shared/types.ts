@@ -83,6 +83,8 @@ export type FloorRequest = WithKinds<
    * `seenIndex` is the last event that its board had when it made the oldest of them.
    */
   | { kind: "closeSession"; session: string; seenIndex?: number }
+  /** Changes nothing, and ends a tablet's session as "replaced" if another teacher has taken over. */
+  | { kind: "checkSession" }
   | PromptRequest
   | LifecycleRequest
 >;
@@ -124,8 +126,8 @@ export interface ClosedSession {
   /** At least the index of every event that the session has caused. */
   lastIndex: number;
   /**
-   * Whether a third session has changed the board since that one's last operation and `seenIndex`. For a student,
-   * whether a session between that one and this one has changed the hand.
+   * Whether a third session has changed the board since that one's last operation and `seenIndex`, or another teacher
+   * has replaced that tablet. For a student, whether a session between that one and this one has changed the hand.
    */
   isSuperseded: boolean;
 }

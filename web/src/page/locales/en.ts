@@ -135,6 +135,9 @@ export const en = {
   "ended.teacher.replaced": "The class was taken over",
   "ended.teacher.replacedHint":
     "Another teacher has joined, or you did in another tab or on another device. Students no longer see or hear this one.",
+  "ended.tablet.replaced": "The class was taken over",
+  "ended.tablet.replacedHint":
+    "Another teacher has joined, or you opened another drawing tablet. This one no longer changes the board.",
   "ended.teacher.leftHint": "The class has not ended, and the students are waiting for a teacher.",
   "ended.time": "{title} ended: {time}.",
   "ended.successorHint": "If you have come for a later class with this name, stay on this page.",

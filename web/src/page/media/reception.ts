@@ -48,7 +48,9 @@ export function manageReception(room: Room, applyPreference: (preference: VideoP
     tile.setPerson(teacherName || getString("teacher"), getString(hint));
     // A WHEP session counts no bytes, so it cannot keep a budget.
     stills = isSaving && isScreenShared && usedSize !== undefined ? (stills ?? new StillBudget()) : undefined;
-    boardArea.screenTile.setPerson("", getString(isSaving && !stills ? "screen.saver" : "screen.loading"));
+    const isScreenOff = isSaving && stills === undefined;
+    boardArea.screenTile.element.classList.toggle("is-off", isScreenOff);
+    boardArea.screenTile.setPerson("", getString(isScreenOff ? "screen.saver" : "screen.loading"));
     const preference =
       stills?.isReceiving && !document.hidden
         ? LOWEST_LAYER
