@@ -40,7 +40,7 @@ var (
 var _ = []any{
 	reserveInput, setClass, setRole, setPerson, setRequestKey, addRelay, start, advance, handleOpen, handleDatagram, handleClose,
 	setBoardOperation, addPoint, submit, accept, setMuted, resumeMute, publishAudio, publishVideo, setVideoPreference, emitStatus,
-	closeParticipant, handleTicketStatus, handleRelayNotice, announceStart, withdrawStart, emitUndoHistory,
+	closeParticipant, handleTicketStatus, handleRelayNotice, browsePage, emitUndoHistory,
 }
 
 // main is not called in a reactor module.
@@ -205,17 +205,18 @@ func submit(
 		setError(err.Error())
 		return 0
 	}
+	sink.model.SetFirstPage(machine.GetFirstPage())
 	return sequence
 }
 
 //go:wasmexport accept
 func accept(now float64) { machine.Accept(timeline.Instant(now)) }
 
-//go:wasmexport announceStart
-func announceStart() { machine.AnnounceStart() }
-
-//go:wasmexport withdrawStart
-func withdrawStart() { machine.WithdrawStart() }
+//go:wasmexport browsePage
+func browsePage(page uint32) {
+	machine.BrowsePage(uint16(page))
+	sink.model.SetFirstPage(machine.GetFirstPage())
+}
 
 //go:wasmexport emitUndoHistory
 func emitUndoHistory(page uint32) { sink.model.EmitUndoHistory(uint16(page)) }

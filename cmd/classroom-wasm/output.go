@@ -124,6 +124,7 @@ func (o *output) HandlePhase(_ timeline.Instant, phase participant.Phase) {
 }
 
 func (o *output) emitStatus(now timeline.Instant, status participant.Status) {
+	o.model.SetFirstPage(status.Lifecycle.FirstPage)
 	o.presence.Update(now, status.Lifecycle, &o.model.State, emitEvent)
 	w := beginEvent("status")
 	w.WriteString("phase", view.GetName(view.PhaseNames, status.Phase))
@@ -136,7 +137,6 @@ func (o *output) emitStatus(now timeline.Instant, status participant.Status) {
 	w.WriteBool("hasQuorum", status.HasQuorum)
 	w.WriteBool("hasGrant", status.HasGrant)
 	w.WriteBool("hasTakenOver", o.model.State.Epoch.Teacher == config.Identity.Session)
-	w.WriteBool("hasInterruptedStart", machine.HasInterruptedStart())
 	w.WriteInt("viewerCount", int64(status.ViewerCount))
 	w.WriteInt("onTimeCount", int64(status.OnTimeCount))
 	writeMutes := func(key string, mutes *class.Mutes) {

@@ -213,6 +213,7 @@ func (f *feed) exchangeStatus(source statusSource) {
 	var connectedCount, lateCount int64
 	var studentCount, onTimeCount int
 	f.modelMutex.Lock()
+	f.model.SetFirstPage(status.Lifecycle.FirstPage)
 	f.mutex.Lock()
 	f.presence.Update(now, status.Lifecycle, &f.model.State, f.broadcastEvent)
 	f.modelMutex.Unlock()
@@ -366,7 +367,8 @@ func (f *feed) subscribeEvents(v *viewer) *eventStream {
 		return nil
 	}
 	var messages [][]byte
-	reader := view.Model{State: f.model.State, Emit: func(event []byte) { messages = append(messages, encodeEvent(event)) }}
+	reader := view.Model{State: f.model.State, FirstPage: f.model.FirstPage}
+	reader.Emit = func(event []byte) { messages = append(messages, encodeEvent(event)) }
 	if len(f.board.messages) < minCachedBoardSize {
 		reader.EmitState()
 		for _, message := range messages {

@@ -29,6 +29,8 @@ var ErrOutboxFull = errors.New("request window is full: a request 1024 sequences
 type Outbox struct {
 	// HoldsDraws suspends the transmission of draws, which floor control refuses before the class's start.
 	HoldsDraws bool
+	// HoldsTurns suspends that of page turns, which a start would overrule if it committed after them.
+	HoldsTurns bool
 
 	lastSequence uint32
 	// entries is in sequence order.
@@ -72,8 +74,6 @@ type outboxEntry struct {
 	isSuperseded bool
 	// isNamedByRaise is set once a later raise can carry out the lowering that this entry is or stands for.
 	isNamedByRaise bool
-	// followsRefusal is set once an earlier change of the board that can hide something has been refused.
-	followsRefusal bool
 }
 
 // Add validates request, copies it, makes it due at now and returns its sequence.
@@ -101,6 +101,21 @@ func (o *Outbox) Add(now timeline.Instant, request Request) (uint32, error) {
 	})
 	return request.Sequence, nil
 }
+
+// TakeUnsentTurns removes the page turns that have never been transmitted, and returns them in order.
+func (o *Outbox) TakeUnsentTurns() (turns []Request) {
+	o.entries = slices.DeleteFunc(o.entries, func(entry outboxEntry) bool {
+		isUnsentTurn := entry.transmissionCount == 0 && IsTurn(&entry.request)
+		if isUnsentTurn {
+			turns = append(turns, entry.request)
+		}
+		return isUnsentTurn
+	})
+	return turns
+}
+
+// IsEmpty reports whether every request has its final answer.
+func (o *Outbox) IsEmpty() bool { return len(o.entries) == 0 }
 
 // ReserveSequence returns a sequence that no request will have.
 func (o *Outbox) ReserveSequence() uint32 {
@@ -187,7 +202,8 @@ func (o *Outbox) findEntry(sequence uint32) int {
 func (o *Outbox) getTransmissionTime(entry *outboxEntry) timeline.Instant {
 	readyAt := o.getBudget(entry).getReadyTime()
 	switch kind := entry.request.Kind; {
-	case entry.isSuperseded, o.HoldsDraws && kind == RequestBoard && entry.request.Board.Kind == BoardDraw:
+	case entry.isSuperseded, o.HoldsDraws && kind == RequestBoard && entry.request.Board.Kind == BoardDraw,
+		o.HoldsTurns && IsTurn(&entry.request):
 		return timeline.Never
 	case entry.transmissionCount > 0 || kind == RequestBoard:
 		return max(entry.due, readyAt)
@@ -258,9 +274,6 @@ func (o *Outbox) HandleAnswer(answer *Answer) (isNew bool) {
 		return false
 	}
 	o.getBudget(entry).credit(2 * entry.size)
-	if answer.Outcome == OutcomeRefused {
-		o.recordRefusal(index)
-	}
 	o.entries = slices.Delete(o.entries, index, index+1)
 	if answer.Outcome != OutcomeAccepted {
 		o.resumeNewestHandChange()

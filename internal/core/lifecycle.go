@@ -26,11 +26,13 @@ func (h *hostedClass) commitAttestedStart(now timeline.Instant) {
 		return
 	}
 	start, epoch := h.upstream.Attestations.GetStart(), &h.stamping.Head.Epoch
-	if start.Kind == wire.StartAbsent && start.Session != epoch.Teacher && start.Epoch < epoch.Index {
+	if !start.HasStarted && start.Session != epoch.Teacher && start.Epoch < epoch.Index {
 		h.channel.SignAttestation(wire.NewStartAttestation(wire.Start{Epoch: epoch.Index, Session: epoch.Teacher}))
 	}
-	if start.Kind == wire.StartUnconditional && start.Session >= epoch.Teacher && now >= h.uncommitted.startRetryAt {
-		command := h.newCommand(&class.Request{Kind: class.RequestStart})
+	if start.HasStarted && start.Session >= epoch.Teacher && now >= h.uncommitted.startRetryAt {
+		request := class.Request{Kind: class.RequestStart}
+		class.SetFirstPage(&request, start.Page)
+		command := h.newCommand(&request)
 		if h.core.floor.SendTimeout(now, &command) {
 			h.uncommitted.startRetryAt = now.Add(startRetryInterval)
 		}
@@ -50,7 +52,7 @@ func (h *hostedClass) recordTeacherGap(now timeline.Instant) {
 	clock, attestations := &h.upstream.Clock, &h.upstream.Attestations
 	classNow := clock.GetClassTime(now)
 	// A teacher sends no media before the start.
-	hasStarted := h.path.frameTime != 0 || attestations.GetStart().Kind != wire.StartAbsent || h.channel.GetState(now).Lifecycle.HasStarted
+	hasStarted := h.path.frameTime != 0 || attestations.GetStart().HasStarted || h.channel.GetState(now).Lifecycle.HasStarted
 	if hasStarted && h.findTeacher() != nil {
 		h.core.floor.RecordPeriod(h.route, clock, attendance.TeacherNode, now.Add(-attendance.TeacherPeriodLead), now)
 	}

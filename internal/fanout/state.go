@@ -44,6 +44,7 @@ func (c *Channel) ExchangeState(now timeline.Instant, upstream *stream.Upstream,
 	c.renewSignatures(now)
 	c.publishMutes()
 	c.publishRenewedAttestations()
+	c.FollowAttestedStart()
 	upstream.ReturnMutes()
 	if c.ApplyPages(now) {
 		c.reloadExclusions()

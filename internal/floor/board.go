@@ -61,7 +61,11 @@ func (c *classState) encodeHeadHeader() []byte {
 // prepareFinalState prepares the encoding of final and finalBoard.
 func (c *classState) prepareFinalState() Encoding {
 	appendState := c.prepareState(class.AppendState(nil, c.final), c.finalBoard)
-	return Encoding{SizeBound: c.head.Board.GetSize(), Encode: func() []byte { return appendState(nil) }}
+	encode := func() []byte { return appendState(nil) }
+	if c.final.Lifecycle.NeedsStart {
+		encode = func() []byte { return withholdPreparedStrokes(appendState(nil)) }
+	}
+	return Encoding{SizeBound: c.head.Board.GetSize(), Encode: encode}
 }
 
 // prepareHeadState returns the function, for any goroutine, that encodes the state with every committed event.

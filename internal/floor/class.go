@@ -191,6 +191,7 @@ func (c *classState) applyNodeRequest(command *Command, output Output) {
 		c.scheduleStart(output)
 	case request.Kind == class.RequestStart:
 		if c.head.Lifecycle.NeedsStart {
+			c.turnToFirstPage(request, output)
 			c.appendEvent(class.Event{Kind: class.EventStart}, nil, output)
 		}
 	case request.Kind.IsQuiz():

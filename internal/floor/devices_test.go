@@ -185,19 +185,6 @@ func TestDrawIsRefusedUntilItsPageIsShown(t *testing.T) {
 	requireDrawablePages(3)
 }
 
-func TestStartIsRefusedOnAnotherPageThanItNames(t *testing.T) {
-	s := newTestShard(t)
-	s.requireAnswer(core, class.Request{Kind: class.RequestSchedule}, 0)
-	s.requireAnswer(newTablet(), newBoardRequest(class.BoardShowPage, 1), 0)
-	start := class.Request{Kind: class.RequestStart, HasPage: true}
-	s.requireAnswer(teacher, start, class.RefusalPageNotShown)
-	if s.readClass(testRoute.ID).head.Lifecycle.HasStarted {
-		t.Fatal("the refused start has started the class")
-	}
-	start.Board.Page = 1
-	s.requireShownPages(s.requireAnswer(teacher, start, 0).Index, 1)
-}
-
 func TestTabletWritesBesideAnEncoderWithAnotherUserID(t *testing.T) {
 	for name, c := range map[string]struct {
 		successors         []class.UserID

@@ -20,6 +20,9 @@ const (
 	QuestionsFile = BoardFile + 2
 	// PreparedQuizzesFile is an encoded quizzes.PreparedFile. An archived class lacks it if none was prepared.
 	PreparedQuizzesFile = BoardFile + 3
+	// PreparedBoardFile is an encoded class.State with only the board that the class had before its start. A class has it only if
+	// that board had strokes.
+	PreparedBoardFile = BoardFile + 4
 	// FirstAttendanceFile plus a page index is an encoded report.Page.
 	FirstAttendanceFile FileID = 2 << 16
 	// FirstAuditFile plus a record index is an encoded AuditRecord.
@@ -111,7 +114,7 @@ func (s *Shard) applyFileRead(index uint64, origin link.Address, read *FileRead,
 		result.Source = &DataSource{First: file, End: min(file+AuditPageLength, FirstAuditFile+FileID(c.auditCount))}
 	case file.IsEventFile():
 		result.Source = c.getEventSource(file)
-	case c.isArchived || file < BoardFile:
+	case c.isArchived || file < BoardFile || file == PreparedBoardFile:
 		result.Source = &DataSource{First: file, End: file + 1}
 	case file == BoardFile:
 		result.Source = newEncodingSource(c.prepareHeadState())

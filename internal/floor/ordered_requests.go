@@ -122,7 +122,12 @@ func (c *classState) executeRequest(author roster.Index, call *routedCommand, ou
 	case request.Kind == class.RequestCancelQuiz:
 		event, refusal = c.quizzes.CancelQuiz(request.QuizID)
 	case request.Kind == class.RequestStart && !c.head.Lifecycle.HasStarted:
+		if refusal == 0 {
+			c.turnToFirstPage(request, output)
+		}
 		event.Kind = class.EventStart
+	case request.Kind == class.RequestBoard && refusal == 0:
+		c.leaveDeletedPage(&request.Board, output)
 	case request.Kind == class.RequestLowerAllHands && c.hands.GetCount() > 0:
 		c.hands.LowerAllHands()
 		if c.state.HasRules(replicated.RulesOfFormat3) {
@@ -179,7 +184,8 @@ func (c *classState) decideEvent(command *Command) (class.Event, class.Refusal) 
 	case class.RequestBoard:
 		return board.DecideEvent(c.state, c.shownPages, request.Board)
 	case class.RequestStart:
-		if request.HasPage && !c.head.Lifecycle.HasStarted && request.Board.Page != c.head.Board.CurrentPage {
+		if !c.state.HasRules(replicated.RulesOfFormat10) &&
+			request.HasPage && !c.head.Lifecycle.HasStarted && request.Board.Page != c.head.Board.CurrentPage {
 			return class.Event{}, class.RefusalPageNotShown
 		}
 		return class.Event{}, 0

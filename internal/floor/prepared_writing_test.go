@@ -1,13 +1,11 @@
 package floor
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor/replicated"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -28,10 +26,24 @@ func TestWaitingStudentsGetNoWritingThatFormat8HasPrepared(t *testing.T) {
 	s.reportStamp(11, head.Index, 100, true)
 
 	// Cores and relays pass this snapshot to every student.
-	snapshot := replicated.RequireDecoded(class.DecodeState(s.PrepareSnapshot(testRoute.ID).Encode()))
-	var err error
-	if strokes := slices.Collect(snapshot.Board.GetStrokes(1)); len(strokes) > 0 {
-		err = fmt.Errorf("the snapshot has %d strokes of an unshown page", len(strokes))
+	readSnapshot := func() class.State {
+		return replicated.RequireDecoded(class.DecodeState(s.PrepareSnapshot(testRoute.ID).Encode()))
 	}
-	knownbug.ExpectFailure(t, "K379", err)
+	watched := readSnapshot()
+	if size := watched.Board.GetSize(); size > 0 {
+		t.Errorf("the snapshot before the start has %d bytes of strokes", size)
+	}
+
+	s.takeOver(teacher)
+	s.requireAnswer(core, class.Request{Kind: class.RequestStart}, 0)
+	for _, event := range s.ReadUpdate(testRoute.ID, watched.Index+1).Events {
+		watched.Apply(&event.Event)
+	}
+	if started := readSnapshot(); started.Board.GetSize() > 0 || !slices.Equal(class.AppendState(nil, &started), class.AppendState(nil, &watched)) {
+		t.Errorf("the snapshot after the start has %d bytes of strokes, or differs from an earlier watcher's state", started.Board.GetSize())
+	}
+	prepared := replicated.RequireDecoded(class.DecodeState(s.readFile(PreparedBoardFile)))
+	if strokes := slices.Collect(prepared.Board.GetStrokes(1)); len(strokes) != 1 {
+		t.Errorf("PreparedBoardFile has %d strokes, expected 1", len(strokes))
+	}
 }

@@ -157,13 +157,18 @@ func (g *Gateway) readFile(ctx context.Context, record directory.ClassRecord, fi
 
 // readBoard returns the state after every committed event. It includes the pages that the teacher has not shown.
 func (g *Gateway) readBoard(ctx context.Context, record directory.ClassRecord) (*class.State, error) {
-	data, err := g.readFile(ctx, record, floor.BoardFile, "the board")
+	return g.readState(ctx, record, floor.BoardFile, "the board")
+}
+
+// readState reads a file that holds an encoded class.State.
+func (g *Gateway) readState(ctx context.Context, record directory.ClassRecord, file floor.FileID, description string) (*class.State, error) {
+	data, err := g.readFile(ctx, record, file, description)
 	if err != nil {
 		return nil, err
 	}
 	state, err := class.DecodeState(data)
 	if err != nil {
-		return nil, fmt.Errorf("decode the board of class %d: %w", record.Route.ID, err)
+		return nil, fmt.Errorf("decode %s of class %d: %w", description, record.Route.ID, err)
 	}
 	return &state, nil
 }

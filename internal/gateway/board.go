@@ -34,6 +34,17 @@ const (
 	maxSlideReadCount, maxConversionCount = 8, 4
 )
 
+// pageSelection says which pages an export has.
+type pageSelection string
+
+const (
+	allPages pageSelection = "all"
+	// shownPages omits the blank pages, and those that students never saw.
+	shownPages pageSelection = "shown"
+	// preparedPages are those of floor.PreparedBoardFile.
+	preparedPages pageSelection = "prepared"
+)
+
 // exportLimits is safe for concurrent use.
 type exportLimits struct {
 	classes                             *classLimiter
@@ -54,16 +65,19 @@ func newExportLimits() exportLimits {
 }
 
 func (g *Gateway) getBoardPDF(ctx context.Context, request *http.Request) (any, error) {
-	pages := request.URL.Query()["pages"]
-	isShownOnly := slices.Equal(pages, []string{"shown"})
-	if pages != nil && !isShownOnly && !slices.Equal(pages, []string{"all"}) {
-		return nil, newError(http.StatusBadRequest, api.CodeInvalidRequest, `parameter "pages" is %q, expected "all" or "shown"`, pages)
+	selection := allPages
+	if query := request.URL.Query(); query.Has("pages") {
+		selection = pageSelection(query.Get("pages"))
+	}
+	if !slices.Contains([]pageSelection{allPages, shownPages, preparedPages}, selection) {
+		return nil, newError(http.StatusBadRequest, api.CodeInvalidRequest,
+			`parameter "pages" is %q, expected "all", "shown" or "prepared"`, selection)
 	}
 	record, err := g.findReportedClass(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	data, err := g.renderBoard(ctx, record, isShownOnly)
+	data, err := g.renderBoard(ctx, record, selection)
 	if err != nil {
 		return nil, err
 	}
@@ -75,14 +89,14 @@ func (g *Gateway) getBoardPDF(ctx context.Context, request *http.Request) (any, 
 }
 
 // renderBoard takes turns with other classes for each slide.
-func (g *Gateway) renderBoard(ctx context.Context, record directory.ClassRecord, isShownOnly bool) ([]byte, error) {
+func (g *Gateway) renderBoard(ctx context.Context, record directory.ClassRecord, selection pageSelection) ([]byte, error) {
 	release, err := g.exports.classes.acquireSlot(ctx, record.Name)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
 	return runLimited(ctx, g.exports.heldBoards, 1, func() ([]byte, error) {
-		document, encoding, err := g.startDocument(ctx, record, isShownOnly)
+		document, encoding, err := g.startDocument(ctx, record, selection)
 		if err != nil {
 			return nil, err
 		}
@@ -100,12 +114,12 @@ func (g *Gateway) renderBoard(ctx context.Context, record directory.ClassRecord,
 
 // startDocument reads the board, and starts the encoding of its strokes. It holds g.renderings until that has ended.
 func (g *Gateway) startDocument(
-	ctx context.Context, record directory.ClassRecord, isShownOnly bool,
+	ctx context.Context, record directory.ClassRecord, selection pageSelection,
 ) (document *boardpdf.Document, encoding *errgroup.Group, err error) {
 	if g.renderings.Acquire(ctx, 1) != nil {
 		return nil, nil, errBusy
 	}
-	state, pageIndexes, err := g.selectPages(ctx, record, isShownOnly)
+	state, pageIndexes, err := g.selectPages(ctx, record, selection)
 	if err != nil {
 		g.renderings.Release(1)
 		return nil, nil, err
@@ -148,10 +162,13 @@ func (g *Gateway) convertSlides(
 }
 
 // selectPages returns the board and the indexes of the pages to export, in ascending order.
-// isShownOnly omits the blank pages, and those that students never saw. If they saw a page with another slide, its slide
-// gets the ID 0 and keeps its size, so that the strokes keep their shape.
-func (g *Gateway) selectPages(ctx context.Context, record directory.ClassRecord, isShownOnly bool) (*class.State, []uint16, error) {
-	state, err := g.readBoard(ctx, record)
+// If students saw one of shownPages with another slide, its slide gets the ID 0 and keeps its size, so that the strokes keep their shape.
+func (g *Gateway) selectPages(ctx context.Context, record directory.ClassRecord, selection pageSelection) (*class.State, []uint16, error) {
+	file, description, isShownOnly := floor.BoardFile, "the board", selection == shownPages
+	if selection == preparedPages {
+		file, description = floor.PreparedBoardFile, "the writing from before the start"
+	}
+	state, err := g.readState(ctx, record, file, description)
 	if err != nil {
 		return nil, nil, err
 	}

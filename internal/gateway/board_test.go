@@ -43,7 +43,7 @@ func TestExportDoesNotWaitForAnotherClassSlides(t *testing.T) {
 		for name, slideCount := range map[string]class.ID{"large": 100, "small": 2} {
 			go func() {
 				start, expected := time.Now(), time.Duration((slideCount+maxSlideReadCount-1)/maxSlideReadCount)*time.Second
-				_, err := g.renderBoard(t.Context(), directory.ClassRecord{Name: name, Route: link.ClassRoute{ID: slideCount}}, false)
+				_, err := g.renderBoard(t.Context(), directory.ClassRecord{Name: name, Route: link.ClassRoute{ID: slideCount}}, allPages)
 				if err != nil || time.Since(start) != expected {
 					t.Errorf("the export of the %s board took %v, expected %v: %v", name, time.Since(start), expected, err)
 				}
@@ -78,16 +78,19 @@ func TestExportForStudentsHasOnlyShownPagesWithContent(t *testing.T) {
 		floor.BoardFile:      class.AppendState(nil, &state),
 		floor.ShownPagesFile: floor.EncodeBody(&board.ShownPages{FirstEvents: []class.EventIndex{1, 2, 3, 0, 4, 21}}),
 	}
+	var prepared class.State
+	prepared.Board.Apply(&class.BoardOperation{Kind: class.BoardDraw, Page: 1, StrokeID: 1, Points: []class.Point{{X: 1}}})
+	files[floor.PreparedBoardFile] = class.AppendState(nil, &prepared)
 	gatewayConfig := newFixture(t).config
 	gatewayConfig.Directory = fileDirectory{files: files}
 	g := New(gatewayConfig)
-	for isShownOnly, expected := range map[bool][]uint16{false: {0, 1, 2, 3, 5}, true: {1, 2}} {
-		if _, actual, err := g.selectPages(t.Context(), directory.ClassRecord{}, isShownOnly); !slices.Equal(actual, expected) {
-			t.Errorf("with isShownOnly=%t the pages are %v, expected %v: %v", isShownOnly, actual, expected, err)
+	for selection, expected := range map[pageSelection][]uint16{allPages: {0, 1, 2, 3, 5}, shownPages: {1, 2}, preparedPages: {0, 1}} {
+		if _, actual, err := g.selectPages(t.Context(), directory.ClassRecord{}, selection); !slices.Equal(actual, expected) {
+			t.Errorf("the %s pages are %v, expected %v: %v", selection, actual, expected, err)
 		}
 	}
 	delete(files, floor.ShownPagesFile)
-	if _, _, err := g.selectPages(t.Context(), directory.ClassRecord{}, true); err == nil ||
+	if _, _, err := g.selectPages(t.Context(), directory.ClassRecord{}, shownPages); err == nil ||
 		!strings.Contains(err.Error(), "did not record") {
 		t.Errorf("without ShownPagesFile, err = %v, expected a refusal", err)
 	}
@@ -101,7 +104,7 @@ func TestExportFailsWithTheErrorOfASlidesRead(t *testing.T) {
 	g := New(gatewayConfig)
 	// An export that kept one of its limits would block a later one.
 	for range maxHeldBoardCount + 1 {
-		_, err := g.renderBoard(t.Context(), directory.ClassRecord{}, false)
+		_, err := g.renderBoard(t.Context(), directory.ClassRecord{}, allPages)
 		if err == nil || !strings.Contains(err.Error(), `slide 7 of class "" with ID 0 has been deleted`) {
 			t.Fatalf("err = %v, expected that of the slide's read", err)
 		}

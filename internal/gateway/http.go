@@ -35,6 +35,7 @@ var crossOriginPaths = []string{
 	api.JoinPath, api.TicketStatusPath, api.HealthPath, classPath, slidePath, attendancePath, attendanceCSVPath, boardPDFPath, encoderPath,
 	api.EndedClassesPath, notesPath, notesPagePath, notesSlidePath, notesPDFPath, ownResultsPath, questionsPath, questionsCSVPath,
 	recordingPath, recordingFilePath, recordingAccessPath, viewsPath, coursePath, quizzesPath, rankingPath, downloadPath, lateAnswersPath,
+	slideImagePath,
 }
 
 //go:embed openapi.yaml
@@ -169,6 +170,7 @@ func (g *Gateway) getOperations() map[string]apiHandler {
 		"GET " + notesPath:      g.listNotes,
 		"GET " + notesPagePath:  g.getNotesPage,
 		"GET " + notesSlidePath: g.getNotesSlide,
+		"GET " + slideImagePath: g.getSlideImage,
 		"GET " + notesPDFPath:   g.getNotesPDF,
 		"GET " + ownResultsPath: g.getOwnResults,
 

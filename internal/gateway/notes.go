@@ -107,7 +107,7 @@ func (g *Gateway) loadNotes(ctx context.Context, request *http.Request) (*classN
 
 func (g *Gateway) readNotes(ctx context.Context, record directory.ClassRecord) (readResult[*classNotes], error) {
 	return runLimited(ctx, g.exports.notesReads, 1, func() (result readResult[*classNotes], err error) {
-		state, pageIndexes, err := g.selectPages(ctx, record, true)
+		state, pageIndexes, err := g.selectPages(ctx, record, shownPages)
 		if err != nil {
 			return result, err
 		}
@@ -250,7 +250,7 @@ func (g *Gateway) getNotesPDF(ctx context.Context, request *http.Request) (any, 
 	}
 	return loadCached(ctx, g.pdfs, getCacheKey(notes.record, "pdf"), boardPDFTimeout,
 		func(ctx context.Context) (readResult[pdfReply], error) {
-			data, err := g.renderBoard(ctx, notes.record, true)
+			data, err := g.renderBoard(ctx, notes.record, shownPages)
 			var reply pdfReply
 			if err == nil {
 				reply, err = g.newPDFReply(notes.record, data)

@@ -89,11 +89,20 @@ paths:
       responses: &done
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/classes/{name}/slides/{slide}:
+    parameters: [$ref: "#/components/parameters/Name", $ref: "#/components/parameters/ClassID", {name: slide, in: path, required: true, schema: {type: integer}}]
+    get:
+      operationId: getSlideImage
+      summary: Read a stored image by its ID, whether or not students have seen it. The class's teacher may call it too
+      security: [admin: [], person: []]
+      responses:
+        "200": {description: The image, content: {"image/*": {}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/classes/{name}/board.pdf:
     parameters: [$ref: "#/components/parameters/Name", $ref: "#/components/parameters/ClassID"]
     get:
       operationId: getBoardPDF
-      parameters: [{name: pages, in: query, description: "shown omits blank pages and those that students never saw, or gets 409 if those are unknown", schema: {type: string, enum: [all, shown], default: all}}]
+      parameters: [{name: pages, in: query, description: "shown omits blank pages and those that students never saw, or gets 409 if those are unknown. prepared is the board from before the start, or gets 404 if that had no strokes", schema: {type: string, enum: [all, shown, prepared], default: all}}]
       summary: Read every page with its slide and strokes, also after the end. The class's teacher and moderators may call it too
       security: [admin: [], person: []]
       responses:

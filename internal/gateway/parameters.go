@@ -19,6 +19,7 @@ var queryParameters = map[string][]string{
 	"DELETE " + personPath + "/ban": {"id"},
 	"PUT " + slidePath:              {"id", "session", "is_tablet", "is_new"},
 	"DELETE " + slidePath:           {"id", "session", "is_tablet"},
+	"GET " + slideImagePath:         {"id"},
 	"GET " + attendancePath:         {"id"},
 	"GET " + attendanceCSVPath:      {"id", "separator"},
 	"DELETE " + attendancePath:      {"id"},

@@ -96,6 +96,7 @@ var permissions = map[string]callers{
 	"DELETE " + classPath:    teachers,
 	"PUT " + slidePath:       teachers | tabletSession,
 	"DELETE " + slidePath:    teachers | tabletSession,
+	"GET " + slideImagePath:  teachers,
 	"PUT " + quizzesPath:     teachers,
 	"POST " + quizzesPath:    teachers,
 	"PATCH " + recordingPath: teachers,

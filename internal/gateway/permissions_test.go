@@ -27,7 +27,7 @@ var expectedCallers = map[string][]string{
 	"admin integration teacher teacher-session": {
 		"POST CLASS/late-answers",
 		"DELETE CLASS", "PUT CLASS/quizzes", "POST CLASS/quizzes", "PATCH CLASS/recording", "PUT CLASS/recording/captions",
-		"DELETE CLASS/recording/captions",
+		"DELETE CLASS/recording/captions", "GET CLASS/slides/{slide}",
 	},
 	"admin integration teacher teacher-session tablet-session": {"PUT CLASS/pages/{page}/slide", "DELETE CLASS/pages/{page}/slide"},
 	"admin integration teacher teacher-session moderator moderator-session": {

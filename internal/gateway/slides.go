@@ -28,6 +28,8 @@ import (
 
 const (
 	slidePath = api.ClassesPath + "/{name}/pages/{page}/slide"
+	// slideImagePath names a stored image by its ID.
+	slideImagePath = api.ClassesPath + "/{name}/slides/{slide}"
 	// uploadTimeout applies to each of: the wait for memory, the conversion and the chunks. The body has only its pace.
 	uploadTimeout = 90 * time.Second
 	// A class has maxClassUploadCount bodies in memory. Beyond smallUploadSize, which holds a page of a PDF, the bodies
@@ -97,6 +99,21 @@ func parseFlag(request *http.Request, name string) (bool, error) {
 		return false, newError(http.StatusBadRequest, api.CodeInvalidRequest, "parameter %q is %q, expected true or false", name, text)
 	}
 	return text == "true", nil
+}
+
+// getSlideImage serves a teacher who browses before the start. Cores send only the slides around the page that the class shows.
+func (g *Gateway) getSlideImage(ctx context.Context, request *http.Request) (any, error) {
+	id, err := strconv.ParseUint(request.PathValue("slide"), 10, 16)
+	if err != nil || id == 0 || id > class.MaxSlideCount {
+		return nil, newError(http.StatusBadRequest, api.CodeInvalidRequest,
+			"slide is %q, expected an integer from 1 to %d", request.PathValue("slide"), class.MaxSlideCount)
+	}
+	record, err := g.findReportedClass(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	file, err := g.readSlide(ctx, record, class.SlideID(id))
+	return encodedReply{contentType: http.DetectContentType(file), data: file}, err
 }
 
 func (g *Gateway) putSlide(ctx context.Context, request *http.Request) (any, error) {

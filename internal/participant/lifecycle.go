@@ -1,7 +1,6 @@
 package participant
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -44,6 +43,9 @@ type Lifecycle struct {
 	// RevealIndex withholds the board of a scheduled class until playout reaches this event or class.EventStart.
 	// It is 0 for the teacher.
 	RevealIndex class.EventIndex
+	// FirstPage replaces the board's current page until playout reaches class.EventStart. It is the page that the start names or,
+	// before the start, the one that this device is browsing.
+	FirstPage class.FirstPage
 }
 
 // evidence holds what the log says about the class, and when each of its sources last proved to be alive. The log alone
@@ -58,10 +60,8 @@ type evidence struct {
 	exclusionAt timeline.Instant
 	// unackedSince is when the first frame was published after which no core has acknowledged anything, or 0.
 	unackedSince timeline.Instant
-	// hasRequestedStart is set once this session has submitted or announced class.RequestStart.
+	// hasRequestedStart is set once this session has submitted class.RequestStart.
 	hasRequestedStart bool
-	// isStartDeferred is set from AnnounceStart until that request is submitted.
-	isStartDeferred bool
 	// answeredIndex is the last event that a request of this session has caused. Its answer can arrive before the event.
 	answeredIndex class.EventIndex
 }
@@ -119,79 +119,6 @@ func isRecent(now, observedAt timeline.Instant) bool {
 	return observedAt != 0 && now.Sub(observedAt) <= evidenceTimeout
 }
 
-// needsStart does not wait for class.EventSchedule, because the teacher's audio would not either.
-func (p *Participant) needsStart() bool {
-	required := wire.StartAfterBoardChange
-	if p.isTeacher() && !p.evidence.hasRequestedStart {
-		required = wire.StartUnconditional
-	}
-	return (p.config.IsScheduled || p.evidence.lifecycle.NeedsStart) && !p.evidence.lifecycle.HasStarted &&
-		p.upstream.Attestations.GetStart().Kind < required
-}
-
-// AnnounceStart lets the teacher be heard without a quorum, while the caller holds back class.RequestStart behind changes of the board.
-func (p *Participant) AnnounceStart() {
-	p.requestUpdate()
-	p.evidence.hasRequestedStart, p.evidence.isStartDeferred = true, true
-}
-
-// WithdrawStart reverts AnnounceStart, if the caller will not submit class.RequestStart.
-func (p *Participant) WithdrawStart() {
-	if p.evidence.isStartDeferred {
-		p.evidence.hasRequestedStart, p.evidence.isStartDeferred = false, false
-	}
-}
-
-// HasInterruptedStart reports whether students are live through a start that an earlier session of the teacher has left uncommitted.
-func (p *Participant) HasInterruptedStart() bool {
-	return p.needsStart() && p.upstream.Attestations.GetStart().Kind == wire.StartAfterBoardChange
-}
-
-// awaitsAttestedStart reports whether the class runs through a start that a core has yet to commit. A draw could overtake that.
-func (p *Participant) awaitsAttestedStart() bool {
-	return !p.evidence.lifecycle.HasStarted && p.upstream.Attestations.GetStart().Kind == wire.StartUnconditional
-}
-
-// attestStart lets the teacher's next session be heard even if no running node has the class's events. Without those or a
-// quorum, the teacher's own request stands for the event, because audio never waits for floor control.
-func (p *Participant) attestStart(now timeline.Instant) {
-	if !p.config.IsScheduled {
-		return
-	}
-	e, own, start := &p.evidence, p.config.Identity.Session, p.upstream.Attestations.GetStart()
-	if epoch := p.stamper.Output.Stamps.Epoch; p.stamper.GetTeacher() == own && epoch > start.Epoch {
-		// This session takes over a start that preceded its epoch.
-		start.Epoch, start.Session = epoch, own
-	}
-	lacksQuorum := p.upstream.Merger.GetNextEvent() == 0 || isRecent(now, e.heartbeatAt) && !isRecent(now, e.quorumAt)
-	// Only its own session knows whether that change has been answered.
-	mayReplace := own == start.Session || own > start.Session && start.Kind != wire.StartAfterBoardChange
-	if e.lifecycle.HasStarted || e.hasRequestedStart && lacksQuorum && mayReplace {
-		if start.Kind != wire.StartUnconditional {
-			start.Index = max(e.answeredIndex+1, p.upstream.Merger.GetNextEvent()) - 1
-		}
-		start.Kind, start.Session = wire.StartUnconditional, own
-		if !e.lifecycle.HasStarted && (e.isStartDeferred || p.outbox.HasBoardChangeBeforeStart()) {
-			start.Kind = wire.StartAfterBoardChange
-		}
-	}
-	if start.Kind != wire.StartAbsent {
-		p.upstream.AddAttestation(wire.NewStartAttestation(start))
-	}
-}
-
-// getRevealIndex returns Lifecycle.RevealIndex. A start is known on arrival, whereas the page turns before it wait for their playout.
-func (p *Participant) getRevealIndex() class.EventIndex {
-	switch start := p.upstream.Attestations.GetStart(); {
-	case p.isTeacher() || !p.config.IsScheduled && start.Kind == wire.StartAbsent:
-		return 0
-	case start.Kind == wire.StartUnconditional:
-		return start.Index
-	default:
-		return math.MaxUint32
-	}
-}
-
 // IsWaitingForRelay reports whether the class state is ClassFull.
 func (p *Participant) IsWaitingForRelay() bool { return p.routes.selector.IsPrimaryFull() }
 
@@ -218,7 +145,7 @@ func (p *Participant) getClassState(now timeline.Instant) ClassState {
 func (p *Participant) addLifecycleStatus(now timeline.Instant, status *Status) {
 	status.Lifecycle = Lifecycle{State: p.getClassState(now), NeedsStart: p.needsStart(), TeacherName: p.evidence.lifecycle.TeacherName}
 	status.Lifecycle.IsExclusionPending = p.evidence.exclusionAt != 0 && !isRecent(now, p.evidence.exclusionAt) && p.dismissal == 0
-	status.Lifecycle.RevealIndex = p.getRevealIndex()
+	status.Lifecycle.RevealIndex, status.Lifecycle.FirstPage = p.getRevealIndex(), p.GetFirstPage()
 	status.HasQuorum, status.HasGrant = isRecent(now, p.evidence.quorumAt), p.handoff.holder.Grant != 0
 	if p.IsWaitingForRelay() {
 		// A full relay's heartbeats are further apart than evidenceTimeout.

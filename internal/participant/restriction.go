@@ -26,7 +26,7 @@ func (r *restriction) coversCapture(capture timeline.Instant) bool {
 // updateRestrictions follows a student's turn and mute, and the time before a teacher starts the class.
 func (p *Participant) updateRestrictions(now timeline.Instant) {
 	if p.isTeacher() {
-		p.offStage.updateState(now, p.phase == PhaseOnStage && p.needsStart() && !p.evidence.hasRequestedStart)
+		p.offStage.updateState(now, p.phase == PhaseOnStage && p.isBrowsing())
 		return
 	}
 	p.offStage.updateState(now, p.phase != PhaseOnStage)

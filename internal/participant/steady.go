@@ -39,7 +39,7 @@ func (p *Participant) requestUpdate() { p.networkDueAt, p.steady.end = 0, 0 }
 func (p *Participant) startSteadyPeriod(now timeline.Instant, goal playout.Goal) {
 	source := p.routes.getSource()
 	if p.config.CoalescesFrames && p.phase == PhaseAudience && source != nil &&
-		p.routes.selector.GetState() == selection.StateSteady && p.outbox.GetDeadline() == timeline.Never && !p.outbox.HoldsDraws {
+		p.routes.selector.GetState() == selection.StateSteady && p.outbox.IsEmpty() {
 		p.steady = steadyPeriod{goal: goal}
 		if p.extendSteadyPeriod(now); p.config.FrameJudge != nil {
 			p.steady.updateAt = now.Add(lightUpdateInterval)

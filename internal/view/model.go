@@ -58,6 +58,8 @@ func GetName[T ~uint8](names []string, value T) string {
 // Model is a class's state at one playout position.
 type Model struct {
 	State class.State
+	// FirstPage is shown in place of the board's current page until State has the start. SetFirstPage changes it.
+	FirstPage class.FirstPage
 	// Emit receives each JSON event, which is valid only during the call.
 	Emit   func(event []byte)
 	writer Writer
@@ -80,16 +82,43 @@ func (m *Model) EmitStateWithBoard(emitBoard func()) {
 
 // ApplyEvent applies the event that follows State, and emits what it changes.
 func (m *Model) ApplyEvent(event *class.Event) {
-	if event.Kind == class.EventBoard {
+	showsFirstPage := m.showsFirstPage()
+	if event.Kind == class.EventBoard && !showsFirstPage {
 		m.applyBoardEvent(event)
 		return
 	}
 	m.applyAndAnnounceEvent(event)
 	if event.Kind.IsPrompt() {
 		m.emitPromptChange(event.Kind)
-	} else {
+	} else if event.Kind != class.EventBoard {
 		m.emitStage()
 	}
+	// A board has no strokes before the start, so its whole page is as small as a change.
+	if showsFirstPage && (event.Kind == class.EventBoard || !m.showsFirstPage()) {
+		m.emitBoard()
+	}
+}
+
+// SetFirstPage takes participant.Lifecycle.FirstPage, and emits the board if that changes the shown page.
+func (m *Model) SetFirstPage(page class.FirstPage) {
+	hasChanged := page != m.FirstPage
+	// Index is 0 until the first snapshot, because a class that waits for its start has class.EventSchedule.
+	if m.FirstPage = page; hasChanged && !m.State.Lifecycle.HasStarted && m.State.Index > 0 {
+		m.emitBoard()
+	}
+}
+
+func (m *Model) showsFirstPage() bool { return m.FirstPage.IsNamed && !m.State.Lifecycle.HasStarted }
+
+// getLayout returns a board whose current page is the shown one. It may lack the content of the pages.
+func (m *Model) getLayout() *class.Board {
+	if !m.showsFirstPage() {
+		return &m.State.Board
+	}
+	layout, turn := &class.Board{}, m.FirstPage.GetTurn(&m.State.Board)
+	class.CopyLayout(layout, &m.State.Board)
+	layout.Apply(&turn)
+	return layout
 }
 
 func (m *Model) applyAndAnnounceEvent(event *class.Event) {
@@ -109,7 +138,8 @@ func (m *Model) applyAndAnnounceEvent(event *class.Event) {
 // ApplyPage fills a missing page, and emits it if it is shown.
 func (m *Model) ApplyPage(page *class.PageImage) error {
 	err := m.State.ApplyPage(page)
-	if err == nil && page.Page == m.State.Board.CurrentPage {
+	// A page's slide decides whether it can be the blank first page.
+	if err == nil && (page.Page == m.State.Board.CurrentPage || m.showsFirstPage()) {
 		m.emitBoard()
 	}
 	if err == nil && page.Page == class.PromptsPage {
@@ -131,7 +161,7 @@ func (m *Model) emitDraw(operation *class.BoardOperation) {
 
 // beginBoardEvent writes everything about the shown page but its strokes.
 func (m *Model) beginBoardEvent(eventType string) *Writer {
-	board := &m.State.Board
+	board := m.getLayout()
 	w := m.writer.BeginEvent(eventType)
 	w.WriteInt("page", int64(board.CurrentPage))
 	w.WriteInt("pageCount", int64(board.GetPageCount()))
@@ -152,8 +182,8 @@ func (m *Model) beginBoardEvent(eventType string) *Writer {
 	if board.HasGrid(board.CurrentPage) {
 		w.WriteBool("hasGrid", true)
 	}
-	w.WriteBool("isLoading", board.IsPageMissing(board.CurrentPage))
-	if slide := board.GetSlide(board.CurrentPage); slide.ID != 0 {
+	w.WriteBool("isLoading", m.State.Board.IsPageMissing(board.CurrentPage))
+	if slide := m.State.Board.GetSlide(board.CurrentPage); slide.ID != 0 {
 		w.BeginObject("slide")
 		w.WriteInt("id", int64(slide.ID))
 		w.WriteInt("width", int64(slide.Width))
@@ -164,9 +194,9 @@ func (m *Model) beginBoardEvent(eventType string) *Writer {
 }
 
 func (m *Model) emitBoard() {
-	board, w := &m.State.Board, m.beginBoardEvent("board")
+	w := m.beginBoardEvent("board")
 	w.BeginArray("strokes")
-	for stroke := range board.GetStrokes(board.CurrentPage) {
+	for stroke := range m.State.Board.GetStrokes(m.getLayout().CurrentPage) {
 		writeStroke(w, "", stroke, stroke.Points)
 	}
 	w.EndArray()

@@ -7,40 +7,40 @@ import (
 	"zuhra.academy/classroom/internal/codec"
 )
 
-// StartKind says what a Start states.
-type StartKind uint32
-
-// Kinds of a Start, in ascending order of precedence within an epoch.
-const (
-	// StartAbsent states that the class had not started when Session took Epoch, and so voids the start of a replaced session.
-	StartAbsent StartKind = iota
-	// StartAfterBoardChange follows an unanswered page turn or erasure. Only its own session can commit it.
-	StartAfterBoardChange
-	// StartUnconditional may be committed by a core.
-	StartUnconditional
-	startKindCount
-)
-
-// Start is the content of an AttestationStart.
+// Start is the content of an AttestationStart. It lets a scheduled class begin while floor control cannot commit class.EventStart.
 type Start struct {
-	Epoch   class.EventIndex
-	Kind    StartKind
-	Session uint64
-	// Index is the last event that the teacher knew at the start. An earlier state can have a page that students must not see.
+	// HasStarted is false if the class had not started when Session took Epoch. That voids the start of a replaced session.
+	HasStarted bool
+	Epoch      class.EventIndex
+	Session    uint64
+	// Index is the last event that the teacher knew at the start. In an earlier state, Page can have a slide that students must not see.
 	Index class.EventIndex
+	// Page is what the class shows from the state with Index until class.EventStart.
+	Page class.FirstPage
 }
 
-// NewStartAttestation returns start without a signature.
+// NewStartAttestation returns start without a signature. Within an epoch, a start replaces the statement that there was none.
 func NewStartAttestation(start Start) Attestation {
-	version := uint32(start.Epoch)*uint32(startKindCount) + uint32(start.Kind)
-	return Attestation{Kind: AttestationStart, Version: version, Value: codec.AppendUint(codec.AppendUint(nil, start.Session), start.Index)}
+	version, page := 2*uint32(start.Epoch), uint32(0)
+	if start.HasStarted {
+		version++
+	}
+	if start.Page.IsNamed {
+		page = uint32(min(start.Page.Index, class.NoPage)) + 1
+	}
+	value := codec.AppendUint(codec.AppendUint(codec.AppendUint(nil, start.Session), start.Index), page)
+	return Attestation{Kind: AttestationStart, Version: version, Value: value}
 }
 
 // GetStart decodes the AttestationStart. The result is zero if there is none.
 func (a *Attestations) GetStart() Start {
 	version, reader := a[AttestationStart].Version, codec.NewReader(a[AttestationStart].Value)
-	return Start{
-		Epoch: class.EventIndex(version / uint32(startKindCount)), Kind: StartKind(version) % startKindCount,
+	start := Start{
+		HasStarted: version%2 == 1, Epoch: class.EventIndex(version / 2),
 		Session: reader.ReadUint(math.MaxUint64), Index: class.EventIndex(reader.ReadUint(math.MaxUint32)),
 	}
+	if page := reader.ReadUint(class.NoPage + 1); page > 0 {
+		start.Page = class.FirstPage{IsNamed: true, Index: uint16(page - 1)}
+	}
+	return start
 }

@@ -1,4 +1,6 @@
-# K369: A class that starts without a quorum has no slide (open)
+# K369: A class that starts without a quorum has no slide
+
+**Fixed later.** The start's attestation now names the page ([decision](../decisions/first-page.md)). The rest of this entry is from before that.
 
 **Found by** an independent, model-run record of clients under faults.
 

@@ -1,4 +1,6 @@
-# K379: Writing that was prepared under 4a4d6b9f still reaches students (open)
+# K379: Writing that was prepared under 4a4d6b9f still reaches students
+
+**Fixed later.** Snapshots now omit that writing, and the start moves it to a file for staff ([decision](../decisions/first-page.md)). The rest of this entry is from before that.
 
 **Found by** an independent, model-run test of the operator's tools, twice on real processes.
 

@@ -1,4 +1,6 @@
-# K387: A start overtakes another session's page turns (open)
+# K387: A start overtakes another session's page turns
+
+**Fixed later.** Turns before the start now stay on their device ([decision](../decisions/first-page.md)). The rest of this entry is from before that.
 
 **Found by** an independent, model-run test of the reverted fix of [K369](k369-start-without-a-quorum-hides-the-slide.md). It also shows without that fix, in 4 of 4 runs on real processes in which the start committed first.
 

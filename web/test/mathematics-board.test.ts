@@ -98,7 +98,7 @@ test("a mathematics lesson", browserTestOptions, async (t) => {
 
   await t.test("an inserted page gets a grid, shapes and a highlight on every screen", async () => {
     await teacher.clickButton("Previous page");
-    await teacher.clickButton("Insert page here");
+    await teacher.clickButton("New page");
     await student.waitUntilText("#page", "Page 2 of 3");
     await teacher.clickButton("Grid");
     await teacher.clickButton("Line");

@@ -21,13 +21,13 @@ function createStroke(id: string): Stroke {
 
 /** Returns the controls of a laptop that has joined on page 0. Its operations stay in the queue. */
 function createLaptop(state: "live" | "waiting") {
-  const session = { id: "1", getNextSequence: () => 1, readUndoHistory: () => new Promise(() => {}) };
+  const session = { id: "1", browsePage() {}, getNextSequence: () => 1, readUndoHistory: () => new Promise(() => {}) };
   const storage = { loadRecord() {}, storeRecord() {} } as unknown as ClassStorage;
   const board = { listStrokeIds: () => [], getStroke: createStroke };
   const room = { notices: { hide() {}, show() {} }, boardArea: { board } } as unknown as Room;
   const changes = new BoardChanges(session as unknown as Session, room, undefined as never, storage);
   changes.queue.close();
-  const pages = new BoardPages(changes, storage, room.notices, false, false);
+  const pages = new BoardPages(session as unknown as Session, changes, storage, room.notices);
   const emitEvent = (event: object) => {
     for (const target of [changes, pages]) target.handleEvent(event as SessionEvent);
   };

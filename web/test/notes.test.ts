@@ -36,11 +36,14 @@ test("a student's notes", browserTestOptions, async (t) => {
   const teacher = await fixture.enterClass("teacher", "teacher", { isUnobserved: true });
   // Page 1 has a stroke, 2 a slide, 3 a solution that is never shown, and 4 a stroke.
   await teacher.drawStroke([0.5, 0.4], [0.5, 0.6]);
-  await teacher.showSlides(
+  await teacher.addSlides(
+    await takePhoto(teacher.page, "answers.jpg", CORNER_COLORS[1]),
     await takePhoto(teacher.page, "lesson.jpg", CORNER_COLORS[0]),
-    await takePhoto(teacher.page, "solution.jpg", CORNER_COLORS[1]),
   );
-  await teacher.waitUntilText("#page", "Page 2 of 3");
+  await teacher.waitUntilText("#page", "Page 1 of 3");
+  await teacher.page.fill("#page-number", "3");
+  await teacher.page.press("#page-number", "Enter");
+  await teacher.waitUntilText("#page", "Page 3 of 3");
   await teacher.clickButton("New page");
   await teacher.waitUntilText("#page", "Page 4 of 4");
   await teacher.drawStroke([0.2, 0.4], [0.2, 0.6]);
@@ -50,7 +53,7 @@ test("a student's notes", browserTestOptions, async (t) => {
   await t.test("a late student browses only the shown pages, and returns to the teacher's", async () => {
     for (const viewer of [watcher, student]) {
       await viewer.clickButton("Earlier pages");
-      await viewer.waitUntilText("#notes-page", "Page 2 of 4");
+      await viewer.waitUntilText("#notes-page", "Page 3 of 4");
       await viewer.page.locator("#notes-slide img").evaluate((image: HTMLImageElement) => image.decode());
       assert.ok(await viewer.page.locator("#board").isHidden());
     }
@@ -60,7 +63,7 @@ test("a student's notes", browserTestOptions, async (t) => {
     assert.ok(await hasInk(student));
     await teacher.drawStroke([0.4, 0.4], [0.4, 0.6]);
     await student.clickButton("Next page");
-    await student.waitUntilText("#notes-page", "Page 2 of 4");
+    await student.waitUntilText("#notes-page", "Page 3 of 4");
     await student.clickButton("Follow the teacher");
     await student.waitUntilStrokeCount(2);
     assert.deepEqual(
@@ -72,7 +75,7 @@ test("a student's notes", browserTestOptions, async (t) => {
 
   await t.test("the teacher's page is the live board, and no copy of it", async () => {
     await student.clickButton("Earlier pages");
-    await student.waitUntilText("#notes-page", "Page 2 of 4");
+    await student.waitUntilText("#notes-page", "Page 3 of 4");
     await student.clickButton("Next page");
     await student.page.locator("#board").waitFor();
     assert.equal(await student.readText("#page"), "Page 4 of 4");

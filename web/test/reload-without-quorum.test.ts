@@ -35,7 +35,7 @@ test("a teacher's new session without a quorum", browserTestOptions, async (t) =
   });
   await otherTab.page.close();
 
-  await t.test("Start class goes live at once, and follows a page turn in the log", async () => {
+  await t.test("Start class goes live at once, and no page turn precedes it", async () => {
     await teacher.page.addInitScript(`
       globalThis.requestKinds = [];
       const postMessage = Worker.prototype.postMessage;
@@ -46,6 +46,7 @@ test("a teacher's new session without a quorum", browserTestOptions, async (t) =
     await fixture.pauseNodes(["floor"], async () => {
       await teacher.page.reload();
       await joinBeforeStart();
+      await teacher.waitUntilText("#page", "Page 2 of 2");
       await teacher.clickButton("Previous page");
       await teacher.clickAndConfirm("Start class");
       await teacher.waitUntilText("#phase", "Live");
@@ -54,7 +55,7 @@ test("a teacher's new session without a quorum", browserTestOptions, async (t) =
     const kinds = await teacher.page.evaluate<string[]>("requestKinds");
     assert.deepEqual(
       kinds.filter((kind) => kind === "board" || kind === "startClass"),
-      ["board", "startClass"],
+      ["startClass"],
     );
   });
   await teacher.close();
@@ -78,7 +79,7 @@ test("a teacher's new session without a quorum", browserTestOptions, async (t) =
     });
     await other.waitUntilText("#page", "Page 1 of 3");
     await other.clickButton("New page");
-    await other.waitUntilText("#page", "Page 4 of 4");
+    await other.waitUntilText("#page", "Page 2 of 4");
   });
 
   await t.test("End class waits for a pending action", async () => {
@@ -94,50 +95,5 @@ test("a teacher's new session without a quorum", browserTestOptions, async (t) =
     assert.equal(await other.page.locator("#unsaved").count(), 0);
   });
 
-  assert.deepEqual(fixture.errors, []);
-});
-
-test("a page reports an interrupted start, and waits for Start class", browserTestOptions, async (t) => {
-  const fixture = await Fixture.start(t);
-  const teacher = await fixture.openLobby("teacher", "teacher", { isUnobserved: true });
-  await fixture.createClass("physics", { scheduled_start: new Date(Date.now() + 1_200_000).toISOString() });
-  const token = fixture.cluster.issueToken("teacher", "teacher", "teacher", "physics");
-  const { href } = new URL(`#token=${token}`, teacher.page.url());
-  const rejoinClass = async (expectedPhase: string) => {
-    await teacher.page.goto("about:blank");
-    await teacher.page.goto(href);
-    await teacher.submitJoin();
-    await teacher.waitUntilText("#phase", expectedPhase);
-  };
-  await rejoinClass("Not started");
-  await teacher.showSlides(writePdf("solution.pdf", 1));
-  await teacher.waitUntilText("#page", "Page 2 of 2");
-
-  await teacher.page.evaluate("Worker.prototype.postMessage = () => {}; undefined");
-  await teacher.clickAndConfirm("Start class");
-  await rejoinClass("Not started");
-  await sleep(1000);
-  assert.equal(await teacher.readText("#phase"), "Not started");
-  assert.match(await teacher.readText('[data-key="state"]'), /do not see or hear you yet/);
-
-  await fixture.pauseNodes(["floor"], async () => {
-    await rejoinClass("Not started");
-    await teacher.clickButton("Previous page");
-    await teacher.clickAndConfirm("Start class");
-    await teacher.waitUntilText("#phase", "Live");
-    await sleep(2000);
-    await rejoinClass("Not started");
-    await teacher.waitUntilText('[data-key="state"]', /The start was interrupted/);
-  });
-  await teacher.waitUntilText("#save-state", "Saved");
-  await sleep(1000);
-  assert.equal(await teacher.readText("#phase"), "Not started");
-  await rejoinClass("Not started");
-  await teacher.waitUntilText('[data-key="state"]', /The start was interrupted/);
-  await teacher.clickAndConfirm("Start class");
-  await teacher.waitUntilText("#phase", "Live");
-  assert.doesNotMatch(await teacher.readText("body"), /The start was interrupted/);
-  await teacher.waitUntilText(".actions", /Start class\s+Saved/);
-  await teacher.waitUntilText("#page", "Page 1 of 2");
   assert.deepEqual(fixture.errors, []);
 });

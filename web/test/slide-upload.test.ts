@@ -150,7 +150,8 @@ test("files and their pages", { ...browserTestOptions, skip }, async (t) => {
     await teacher.waitUntilText("#slide-progress", "Adding 1 of 2…");
     await teacher.clickButton("New page");
     await teacher.page.waitForSelector('button[aria-label="Delete page"]:enabled');
-    await teacher.clickButton("Previous page");
+    await teacher.page.fill("#page-number", "999");
+    await teacher.page.keyboard.press("Enter");
     await teacher.waitUntilText("#page", await teacher.readText(".page-label"));
     assert.ok(
       await teacher.page.isDisabled('button[aria-label="Delete page"]'),

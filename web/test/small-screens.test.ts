@@ -44,10 +44,10 @@ test("a lesson on small screens", browserTestOptions, async (t) => {
     assert.deepEqual(await readBoardTops(), expectedTops);
     await checkScreen(teacher, "teacher-upload");
     await teacher.clickButton("New page");
-    await teacher.waitUntilText("#page", "Page 14 of 14");
+    await teacher.waitUntilText("#page", "Page 2 of 14");
     await teacher.waitUntilText("#save-state", "Saved");
     await teacher.clickButton("Stop adding slides");
-    await teacher.waitUntilText("#page", "Page 3 of 3");
+    await teacher.waitUntilText("#page", "Page 2 of 4");
   });
 
   const student = await fixture.enterClass("student", "student", {

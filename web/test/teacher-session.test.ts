@@ -28,7 +28,7 @@ test("a teacher's sessions", browserTestOptions, async (t) => {
     await teacher.addSlides(photo);
     await teacher.waitUntilText(".page-label", "Page 1 of 2");
     await teacher.clickButton("New page");
-    await teacher.waitUntilText("#page", "Page 3 of 3");
+    await teacher.waitUntilText("#page", "Page 2 of 3");
     await teacher.reloadAndJoin();
     await teacher.clickAndConfirm("Delete page");
     await teacher.waitUntilText(".page-label", /of 2$/);
@@ -57,7 +57,7 @@ test("a teacher's sessions", browserTestOptions, async (t) => {
     const text = await teacher.readText("dialog[open]");
     await teacher.confirm("Delete page");
     assert.match(text, /a new, blank page/);
-    await teacher.waitUntilText("#page", "Page 2 of 2");
+    await teacher.waitUntilText("#page", "Page 1 of 2");
     await teacher.waitUntilCount("#slide img", 0);
   });
 

@@ -26,7 +26,7 @@ test("unanswered requests about slides", browserTestOptions, async (t) => {
     await teacher.page.waitForSelector("#slide-progress", { state: "hidden" });
     await teacher.clickButton("New page");
     await teacher.waitUntilText("#page", /^Page [23] /);
-    assert.equal(await teacher.readText("#page"), "Page 3 of 3");
+    assert.equal(await teacher.readText("#page"), "Page 2 of 3");
   });
 
   await teacher.showSlides(writePdf("wrong.pdf", 1));

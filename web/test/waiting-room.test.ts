@@ -4,7 +4,6 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { browserTestOptions } from "./support/browser";
-import { writePdf } from "./support/files";
 import { CLEAN_LINK } from "./support/front";
 import { Fixture, type Person } from "./support/person";
 import { waitUntil } from "./support/process";
@@ -28,20 +27,6 @@ requestAnimationFrame(function recordFrame(timeMs) {
   if (evidence.hasLabel || evidence.hasPixels) visibleTimesMs.push(Math.round(timeMs));
   requestAnimationFrame(recordFrame);
 })`;
-
-/** Holds the page's requests until it has announced the start. The recovery thus ends after that, with no loss of the quorum. */
-const HOLD_REQUESTS_SCRIPT = `{
-  const { postMessage } = Worker.prototype;
-  const heldCommands = [];
-  Worker.prototype.postMessage = function (command, transfer) {
-    if (command.type === "submit") return void heldCommands.push(command);
-    postMessage.call(this, command, transfer);
-    if (command.type !== "announceStart") return;
-    Worker.prototype.postMessage = postMessage;
-    for (const heldCommand of heldCommands) this.postMessage(heldCommand);
-  };
-  undefined;
-}`;
 
 async function joinBeforeStart(person: Person): Promise<Person> {
   await person.submitJoin();
@@ -91,7 +76,7 @@ test("a lost connection reveals no page before Start class", browserTestOptions,
   assert.ok(!isVisible, "the disconnected student sees the board");
 });
 
-test("a connecting page reveals nothing of a withheld board", browserTestOptions, async (t) => {
+test("a connecting page reveals no earlier page after a start without a quorum", browserTestOptions, async (t) => {
   const fixture = await Fixture.start(t);
   await fixture.createClass("physics", { scheduled_start: new Date(Date.now() + 1_200_000).toISOString() });
   await fixture.preparePage();
@@ -106,17 +91,13 @@ test("a connecting page reveals nothing of a withheld board", browserTestOptions
     await teacher.clickButton("New page");
     await teacher.clickAndConfirm("Start class");
     await student.click("#join");
-    await student.waitUntilText("#phase", "Starting…");
-    const visibility = await student.page
-      .locator("#teacher video")
-      .evaluate((video) => getComputedStyle(video).visibility);
-    assert.equal(visibility, "hidden", "the picture precedes the board");
+    await student.waitUntilText("#page", "Page 2 of 2");
     // The snapshot races with the status timer of 250 ms.
     for (let attempt = 0; attempt < 4 && visibleTimesMs.length === 0; attempt++) {
       await student.page.reload();
       await student.page.evaluate(RECORDER_SCRIPT);
       await student.click("#join");
-      await student.waitUntilText("#phase", "Starting…");
+      await student.waitUntilText("#page", "Page 2 of 2");
       visibleTimesMs = await student.page.evaluate<number[]>("visibleTimesMs");
     }
   });
@@ -150,32 +131,4 @@ test("Start class reveals no previous page after a stall of the teacher's link",
   await waitUntil("the page has its label and its pixels", () =>
     student.page.evaluate<boolean>("evidence.hasLabel && evidence.hasPixels"),
   );
-});
-
-test("a cancelled start stays cancelled when the quorum is lost", browserTestOptions, async (t) => {
-  const fixture = await Fixture.start(t);
-  await fixture.createClass("physics", { scheduled_start: new Date(Date.now() + 1_200_000).toISOString() });
-  const student = await joinBeforeStart(await fixture.openLobby("student", "student", { isUnobserved: true }));
-  const teacher = await joinBeforeStart(await fixture.openLobby("teacher", "teacher", { isUnobserved: true }));
-  await teacher.showSlides(writePdf("solution.pdf", 1));
-  await teacher.waitUntilText("#page", "Page 2 of 2");
-  // The turn is stored but not sent, as on a lost connection.
-  await teacher.page.evaluate("Worker.prototype.postMessage = () => {}; undefined");
-  await teacher.clickButton("Previous page");
-  await teacher.page.reload();
-
-  await fixture.preparePage(1);
-
-  await teacher.page.evaluate(HOLD_REQUESTS_SCRIPT);
-  await joinBeforeStart(teacher);
-  await teacher.clickAndConfirm("Start class");
-  await teacher.waitUntilText('[data-key="startCancelled"]', /choose Start class/);
-  await sleep(2000);
-  assert.equal(await student.readText("#phase"), "Not started");
-  assert.match(await teacher.readText("body"), /Students do not see or hear you yet/);
-
-  await fixture.pauseNodes(["floor"], () => sleep(6000));
-  await sleep(2000);
-  const phase = await student.readText("#phase");
-  assert.equal(phase, "Not started");
 });

@@ -87,7 +87,7 @@ func (b *Buffer) AddEvent(now timeline.Instant, event *class.Event) {
 		l.pages.newestShown = event.Board.Page
 	}
 	b.applyOldEvents(now)
-	if changesSlideWindow(event) {
+	if changesSlideWindow(event) || event.Index == b.slides.start.Index {
 		b.updateSlideWindow()
 	}
 	if l.events.Len() > maxEventCount {

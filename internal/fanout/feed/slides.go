@@ -49,8 +49,11 @@ type slideCache struct {
 	// window holds the slide of each of slideOffsets, or 0.
 	window [len(slideOffsets)]class.SlideID
 	// shown holds the slides that are or have been on the shown page since the event log's state. Playout can be at any of them.
-	// A class that waits for its teacher's start shows none.
+	// A class that waits for its teacher's start shows none, unless an attested start names a page.
 	shown []class.SlideID
+	// start is the wire.AttestationStart that window and shown follow, and startVersion its version.
+	start        wire.Start
+	startVersion uint32
 	// version counts the changes of the other fields.
 	version uint32
 }
@@ -81,6 +84,16 @@ func changesSlideWindow(event *class.Event) bool {
 		event.Kind == class.EventBoard && (kind == class.BoardShowPage || kind == class.BoardSetSlide || kind == class.BoardDeletePage)
 }
 
+// FollowAttestedStart shows the slide that a new wire.AttestationStart names, so that a class can start without a quorum.
+func (b *Buffer) FollowAttestedStart() {
+	if b.Attestations == nil || b.Attestations[wire.AttestationStart].Version == b.slides.startVersion {
+		return
+	}
+	b.slides.start, b.slides.startVersion = b.Attestations.GetStart(), b.Attestations[wire.AttestationStart].Version
+	b.updateSlideWindow()
+	b.version++
+}
+
 // updateSlideWindow follows the newest events, so that a slide is on its way before playout reaches its page.
 func (b *Buffer) updateSlideWindow() {
 	l := &b.events
@@ -94,13 +107,23 @@ func (b *Buffer) updateSlideWindow() {
 		return l.state.Board.GetSlide(page).ID
 	}
 	var shown []class.SlideID
-	lifecycle := l.state.Lifecycle
-	recordShownSlide := func() {
-		if id := getSlide(layout.CurrentPage); !lifecycle.NeedsStart && !slices.Contains(shown, id) {
+	lifecycle, start := l.state.Lifecycle, &b.slides.start
+	// center is the page that the class shows or, while it shows none, the current one.
+	var center uint16
+	recordShownSlide := func(eventIndex class.EventIndex) {
+		center = layout.CurrentPage
+		if lifecycle.NeedsStart {
+			page, isFound := start.Page.FindPage(&layout)
+			if !start.HasStarted || eventIndex < start.Index || !isFound || int(page) >= layout.GetPageCount() {
+				return
+			}
+			center = page
+		}
+		if id := getSlide(center); !slices.Contains(shown, id) {
 			shown = append(shown, id)
 		}
 	}
-	recordShownSlide()
+	recordShownSlide(l.state.Index)
 	for position := l.unapplied.Start(); position != l.unapplied.End(); position++ {
 		switch event := *l.unapplied.At(position); {
 		case event.Kind != class.EventBoard:
@@ -111,11 +134,11 @@ func (b *Buffer) updateSlideWindow() {
 		if event := *l.unapplied.At(position); event.Kind == class.EventBoard && changesSlideWindow(event) {
 			layout.Apply(&event.Board)
 		}
-		recordShownSlide()
+		recordShownSlide((*l.unapplied.At(position)).Index)
 	}
 	var window [len(slideOffsets)]class.SlideID
 	pages := layout.ListPages()
-	position := slices.Index(pages, layout.CurrentPage)
+	position := slices.Index(pages, center)
 	for index, offset := range slideOffsets {
 		if neighbour := position + offset; neighbour >= 0 && neighbour < len(pages) {
 			window[index] = getSlide(pages[neighbour])

@@ -23,7 +23,7 @@ func (d *Directory) ReadFile(now timeline.Instant, route link.ClassRoute, file f
 		done(nil, ErrShard)
 		return
 	}
-	if file != floor.BoardFile && file != floor.QuestionsFile {
+	if file != floor.BoardFile && file != floor.PreparedBoardFile && file != floor.QuestionsFile {
 		d.startFileRead(now, route, file, directoryTimeout, done)
 		return
 	}

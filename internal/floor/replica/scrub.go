@@ -118,7 +118,7 @@ func computeArchiveDigest(disk link.Disk, id floor.Group, version floor.ArchiveV
 		return nil
 	}
 	for _, files := range [][2]floor.FileID{
-		{floor.BoardFile, floor.PreparedQuizzesFile + 1},
+		{floor.BoardFile, floor.PreparedBoardFile + 1},
 		{floor.FirstAttendanceFile, floor.FirstAuditFile + floor.FileID(version.AuditCount)},
 	} {
 		if first := max(files[0], version.FirstFile); first < files[1] && err == nil {

@@ -1,12 +1,10 @@
 package classtest
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -23,7 +21,6 @@ func TestTeachersAbsenceWithoutAQuorumIsNotAttended(t *testing.T) {
 	}
 }
 
-// A new session publishes nothing by itself, because it may be another device whose teacher expects to prepare unseen.
 // rejoinAfterPageTurnAndStart returns the second session of a teacher who has turned a page and started the class without a quorum.
 func rejoinAfterPageTurnAndStart(t *testing.T) *person {
 	c := startCluster(t, clusterOptions{})
@@ -39,22 +36,7 @@ func rejoinAfterPageTurnAndStart(t *testing.T) *person {
 }
 
 func TestStartAfterAPageTurnWithoutAQuorumSurvivesAReload(t *testing.T) {
-	var err error
 	if teacher := rejoinAfterPageTurnAndStart(t); teacher.GetStatus(teacher.host.GetInstant()).Lifecycle.NeedsStart {
-		err = errors.New("the teacher has to start the class again")
-	}
-	knownbug.ExpectFailure(t, "K136", err)
-}
-
-func TestStartAfterAPageTurnIsResumedWithoutAQuorum(t *testing.T) {
-	teacher := rejoinAfterPageTurnAndStart(t)
-	c := teacher.cluster
-	if !teacher.HasInterruptedStart() {
-		t.Fatal("the new session does not report the interrupted start")
-	}
-	teacher.submitRequest(class.Request{Kind: class.RequestStart})
-	c.RunFor(time.Second)
-	if teacher.GetStatus(teacher.host.GetInstant()).Lifecycle.NeedsStart {
-		t.Error("the resumed start waits for the quorum")
+		t.Error("the teacher has to start the class again")
 	}
 }

@@ -33,6 +33,24 @@ func (o *boardObserver) updateVisibility(t *testing.T) {
 	})
 }
 
+// readShownPage returns the page of the "board" event that the student's page would get now.
+func (o *boardObserver) readShownPage(t *testing.T) (page int) {
+	model := view.Model{State: o.student.state, FirstPage: o.student.readStatus().Lifecycle.FirstPage}
+	model.Emit = func(encoded []byte) {
+		var event struct {
+			Type string
+			Page int
+		}
+		if err := json.Unmarshal(encoded, &event); err != nil {
+			t.Fatal(err)
+		} else if event.Type == "board" {
+			page = event.Page
+		}
+	}
+	model.EmitState()
+	return page
+}
+
 // The start's attestation is not ordered with the events, and overtakes them on a lossy link.
 func TestStartRevealsNoPageThatPrecedesTheTeachersTurn(t *testing.T) {
 	for name, hasQuorum := range map[string]bool{"committed start": true, "uncommitted start": false} {
@@ -58,7 +76,7 @@ func TestStartRevealsNoPageThatPrecedesTheTeachersTurn(t *testing.T) {
 			for range 4000 {
 				for index := range observers {
 					observer := &observers[index]
-					if observer.updateVisibility(t); observer.isVisible && observer.student.state.Board.CurrentPage != 1 {
+					if observer.updateVisibility(t); observer.isVisible && observer.readShownPage(t) != 1 {
 						t.Fatalf("student %d sees page 0, expected page 1 or no board", index)
 					}
 				}

@@ -52,8 +52,7 @@ func TestStartWithoutAQuorumNeverPrecedesAnEarlierPageTurn(t *testing.T) {
 				student.failIf(student.state.Lifecycle.HasStarted && student.state.Board.CurrentPage != 1, "the start came first", nil)
 			}
 			status := teacher.GetStatus(teacher.host.GetInstant()).Lifecycle
-			isLost := test.restartsCores
-			teacher.failIf(status.NeedsStart != isLost || student.state.Lifecycle.HasStarted == isLost, "unexpected lifecycle", status)
+			teacher.failIf(status.NeedsStart || !student.state.Lifecycle.HasStarted, "unexpected lifecycle", status)
 		})
 	}
 }

@@ -83,7 +83,7 @@ func TestRelayCannotStartAClassOrSealAnEpoch(t *testing.T) {
 		c.RunFor(3 * time.Second)
 		intruder, observer, epoch := connect(c), c.addObserver(), teacher.state.Epoch.Index
 		forgeries := []wire.Attestation{
-			wire.NewStartAttestation(wire.Start{Epoch: epoch, Kind: wire.StartUnconditional, Session: teacher.identity.Session}),
+			wire.NewStartAttestation(wire.Start{Epoch: epoch, HasStarted: true, Session: teacher.identity.Session}),
 			wire.NewSealAttestation(&wire.Stamps{Watermark: wire.Watermark{Epoch: epoch}, Index: epoch, IsSealed: true}),
 			wire.NewGapAttestation(0, timeline.ClassOrigin, c.route.Cores),
 		}

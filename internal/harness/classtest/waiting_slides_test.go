@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/harness/knownbug"
+	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
 	"zuhra.academy/classroom/internal/timeline"
@@ -71,27 +71,66 @@ func TestStartWithoutAQuorumDecryptsOnlyTheShownSlide(t *testing.T) {
 			cutOffRelays(false)
 			late := c.joinScheduledClass(link.RoleStudent, "late")
 			c.RunFor(8 * time.Second)
-			var err error
 			for _, student := range []*person{early, late} {
 				student.failIf(student.state.Lifecycle.HasStarted, "the log has the start", student.state.Lifecycle)
 				student.failIf(student.hasSlideOf(0) || student.hasSlideOf(2), "expected only slide 2", student.slides)
-				if !student.hasSlideOf(1) {
-					err = fmt.Errorf("%s lacks the slide of page 1", student.identity.User)
-				}
+				student.failIf(!student.hasSlideOf(1), "expected the slide of page 1", student.slides)
 			}
-			knownbug.ExpectFailure(t, "K369", err)
 		})
 	}
 }
 
-func TestStartBehindAnUnansweredPageTurnDecryptsNoSlide(t *testing.T) {
+func TestStartRightAfterAPageTurnWithoutAQuorumDecryptsOnlyItsSlide(t *testing.T) {
 	c, teacher, student := startScheduledClass(t)
 	c.setFloorCutOff(true)
 	teacher.submitRequest(makeShowPage(1))
 	teacher.submitRequest(class.Request{Kind: class.RequestStart})
 	c.RunFor(4 * time.Second)
 	student.checkHears(teacher)
+	student.failIf(len(student.slides) != 1 || !student.hasSlideOf(1), "expected only the slide of page 1", student.slides)
+}
+
+func TestStartWithoutAPageDecryptsNoSlide(t *testing.T) {
+	for name, hasQuorum := range map[string]bool{"committed start": true, "attested start": false} {
+		t.Run(name, func(t *testing.T) {
+			c, teacher, student := startScheduledClass(t)
+			c.setFloorCutOff(!hasQuorum)
+			teacher.submitRequest(class.Request{Kind: class.RequestStart, HasPage: true, Board: class.BoardOperation{Page: class.NoPage}})
+			c.RunFor(4 * time.Second)
+			student.checkHears(teacher)
+			c.setFloorCutOff(false)
+			c.waitUntil("the log has the start", 5*time.Second, func() bool { return student.state.Lifecycle.HasStarted })
+			c.RunFor(2 * time.Second)
+			student.failIf(len(student.slides) != 0 || student.state.Board.CurrentPage != 3, "expected a new page, and no slide", student.slides)
+		})
+	}
+}
+
+// A relay without the removal has the old slide on the page that the start names.
+func TestStartWithoutAQuorumDecryptsNoRemovedSlide(t *testing.T) {
+	c, teacher, student := startScheduledClass(t)
+	cutOffRelays := func(isCutOff bool) {
+		for _, relay := range []link.NodeID{firstRelay, secondRelay} {
+			c.setPartition(isCutOff, c.processes[relay], firstCore, secondCore)
+		}
+	}
+	cutOffRelays(true)
+	c.removeSlide(2)
+	c.waitUntil("the teacher has the removal", 5*time.Second, func() bool { return teacher.state.Board.GetSlide(2).ID == 0 })
+	c.setFloorCutOff(true)
+	teacher.submitRequest(class.Request{Kind: class.RequestStart})
+	c.RunFor(4 * time.Second)
+	cutOffRelays(false)
+	c.RunFor(8 * time.Second)
+	student.checkHears(teacher)
 	student.failIf(len(student.slides) != 0, "expected no slide", student.slides)
+}
+
+func TestTurnBeforeTheFirstSnapshotReachesARunningClass(t *testing.T) {
+	c, teacher, student := startScheduledClass(t)
+	teacher.commitRequest(class.Request{Kind: class.RequestStart})
+	c.joinScheduledClass(link.RoleTablet, "teacher").submitRequest(makeShowPage(1))
+	c.waitUntil("the student has the turn", 5*time.Second, func() bool { return student.state.Board.CurrentPage == 1 })
 }
 
 // checkTabletTurnsBeforeStart turns to page 1 and back on the tablet, and then starts the class on the laptop, which has neither turn.
@@ -123,10 +162,17 @@ func checkTabletTurnsBeforeStart(t *testing.T, isStartFirst bool) error {
 }
 
 func TestStartRevealsNoSlideThatAnotherSessionHasPassed(t *testing.T) {
-	t.Run("turns commit first", func(t *testing.T) {
-		if err := checkTabletTurnsBeforeStart(t, false); err != nil {
-			t.Error(err)
-		}
+	for name, isStartFirst := range map[string]bool{"the tablet is connected first": false, "the laptop is connected first": true} {
+		t.Run(name, func(t *testing.T) {
+			if err := checkTabletTurnsBeforeStart(t, isStartFirst); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func (c *cluster) removeSlide(page uint16) {
+	c.gateway.Call(func(now timeline.Instant) {
+		c.directory.WriteSlide(now, c.route, floor.SlideWrite{Page: page}, func(floor.SlideProgress, error) {})
 	})
-	t.Run("start commits first", func(t *testing.T) { knownbug.ExpectFailure(t, "K387", checkTabletTurnsBeforeStart(t, true)) })
 }

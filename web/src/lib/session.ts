@@ -220,14 +220,9 @@ export class Session {
     this.#postCommand({ type: "accept" });
   }
 
-  /** Lets the teacher be heard without a quorum, while the caller holds back "startClass" behind changes of the board. */
-  announceStart(): void {
-    this.#postCommand({ type: "announceStart" });
-  }
-
-  /** Reverts `announceStart`, if no `startClass` will follow. */
-  withdrawStart(): void {
-    this.#postCommand({ type: "withdrawStart" });
+  /** Before the start, shows `page` on this device alone, through a "board" event. Unlike "showPage", it has no effect afterwards. */
+  browsePage(page: number): void {
+    this.#postCommand({ type: "browsePage", page });
   }
 
   /**

@@ -1,4 +1,4 @@
-/** The requests that store and remove slides (docs/api.md). */
+/** The requests that store, read and remove slides (docs/api.md). */
 
 import type { Slide } from "../shared/types";
 import { fetchAuthorized, type Tokens } from "./authorization";
@@ -47,6 +47,11 @@ export class SlideStore {
     await this.#queueRequest(page, { method: "DELETE" });
   }
 
+  /** Downloads the image with the ID of a "board" event's slide. A page that `browsePage` shows may get no "slide" event. */
+  async fetchSlide(id: number): Promise<Blob> {
+    return this.#fetchReply(`/slides/${id}?id=${this.#classId}`, {}, (reply) => reply.blob());
+  }
+
   /** Sends one request at a time. Many would make the browser queue the probes of `runWhileResponsive` behind them. */
   #queueRequest(page: number, options: SlideRequest, signal?: AbortSignal): Promise<Slide> {
     return new Promise((resolve, reject) => {
@@ -60,11 +65,21 @@ export class SlideStore {
     });
   }
 
-  async #sendRequest(page: number, { isNew, ...options }: SlideRequest, signal?: AbortSignal) {
-    const path = `${this.#classPath}/pages/${page}/slide?id=${this.#classId}&${this.#sessionQuery}${isNew ? "&is_new=true" : ""}`;
+  #sendRequest(page: number, { isNew, ...options }: SlideRequest, signal?: AbortSignal): Promise<Slide> {
+    const path = `/pages/${page}/slide?id=${this.#classId}&${this.#sessionQuery}${isNew ? "&is_new=true" : ""}`;
+    return this.#fetchReply(path, options, (reply) => reply.json(), signal);
+  }
+
+  async #fetchReply<Result>(
+    path: string,
+    options: RequestInit,
+    readBody: (reply: Response) => Promise<Result>,
+    signal?: AbortSignal,
+  ): Promise<Result> {
     const gatewayUrl = await selectGateway(this.#gateways);
-    const readJson = async (signal: AbortSignal) =>
-      (await fetchAuthorized(getApiUrl(gatewayUrl, path), this.#getTokens(), { ...options, signal })).json();
-    return runWhileResponsive(gatewayUrl, readJson, signal);
+    const url = getApiUrl(gatewayUrl, this.#classPath + path);
+    const readReply = async (signal: AbortSignal) =>
+      readBody(await fetchAuthorized(url, this.#getTokens(), { ...options, signal }));
+    return runWhileResponsive(gatewayUrl, readReply, signal);
   }
 }

@@ -58,10 +58,9 @@ function startRole(
   room: Room,
   devices: CaptureDevices,
   storage: ClassStorage,
-  resumesStart: boolean,
 ): RoleControls {
   if (HAS_STAFF_CONTROLS && session.role === "teacher")
-    return new TeacherControls(link, session, room, devices, storage, resumesStart);
+    return new TeacherControls(link, session, room, devices, storage);
   if (HAS_STAFF_CONTROLS && session.role === "tablet") return new TabletControls(session, room, storage);
   const dataSaverButton = manageReception(room, (preference) => session.setVideoPreference(preference));
   if (HAS_STAFF_CONTROLS && session.role === "moderator") {
@@ -122,7 +121,7 @@ async function enterClass(lobby: Lobby, devices: CaptureDevices, rolledBackSessi
     leaveForParent,
   });
   const storage = new ClassStorage(session);
-  const controls = startRole(link, session, room, devices, storage, lobby.mode === "resumeStart");
+  const controls = startRole(link, session, room, devices, storage);
   if (session.isRecorded && link.role !== "student") void pollRecordingState(link, room);
   const updateRewind = session.isRecorded && link.role === "student" ? offerRewind(link, session, room) : undefined;
   if (session.role === "student" || session.role === "moderator") startMediaSession(session, room);

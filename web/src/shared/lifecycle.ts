@@ -15,7 +15,7 @@ export interface Lifecycle {
   teacherName: string;
   /** Set while nodes withhold the class for a removal or ban, and cannot learn whether it still applies. */
   isExclusionPending?: boolean;
-  /** Set while the board may lack a page turn or erasure that preceded the start. A page must hide the board meanwhile. */
+  /** Set while the board may lack a change that preceded the start. A page must hide the board meanwhile. */
   isBoardWithheld?: boolean;
 }
 
@@ -26,8 +26,8 @@ export type LifecycleEvent =
 
 /** A read's answer has its people in `hands`. Its `nextAfter` is not 0 if more follow. */
 export type LifecycleRequest =
-  /** With `page`, it gets "pageNotShown" unless that is the current page. */
-  | { kind: "startClass"; page?: number }
+  /** The class sees `page` first, or a blank page if that is "none". The default is the page that this device shows. */
+  | { kind: "startClass"; page?: number | "none" }
   /** Reads the student's own hand if it is raised. */
   | { kind: "readHand" }
   /** Reads the students whose name or ID contains `text`. */

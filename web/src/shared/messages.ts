@@ -125,8 +125,7 @@ export type Command =
       relayNotice: Uint8Array;
     }
   | { type: "accept" }
-  | { type: "announceStart" }
-  | { type: "withdrawStart" }
+  | { type: "browsePage"; page: number }
   | { type: "readUndoHistory"; page: number }
   | { type: "setMuted"; user: string; isMuted: boolean }
   | { type: "resumeMutes"; mutes: PendingMute[] }

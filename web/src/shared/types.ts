@@ -176,8 +176,6 @@ export interface Status {
   hasGrant: boolean;
   /** Whether the applied events make this session the teacher's. The board then has every change of earlier sessions. */
   hasTakenOver: boolean;
-  /** Whether students are live through a start that the teacher's earlier session left uncommitted. "startClass" completes it. */
-  hasInterruptedStart: boolean;
   /** The size of the audience and the number in it that hears on time. Only the teacher gets them. */
   viewerCount: number;
   onTimeCount: number;

@@ -217,11 +217,8 @@ function executeParticipantCommand(command: Command): void {
     case "accept":
       participant.accept();
       break;
-    case "announceStart":
-      participant.announceStart();
-      break;
-    case "withdrawStart":
-      participant.withdrawStart();
+    case "browsePage":
+      participant.browsePage(command.page);
       break;
     case "readUndoHistory":
       participant.emitUndoHistory(command.page);

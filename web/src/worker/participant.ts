@@ -2,6 +2,7 @@
 
 import { ctr } from "@noble/ciphers/aes.js";
 import { sha256 } from "@noble/hashes/sha2.js";
+import { MAX_PAGE_COUNT } from "../shared/generated";
 import type { ModuleEvent, ParticipantConfig } from "../shared/messages";
 import type { FloorRequest, PendingMute, VideoPreference } from "../shared/types";
 import { EpochStore } from "./epoch-store";
@@ -92,8 +93,7 @@ interface Exports {
     ...kindAndUser: [...Span, ...Span]
   ): number;
   accept(now: number): void;
-  announceStart(): void;
-  withdrawStart(): void;
+  browsePage(page: number): void;
   emitUndoHistory(page: number): void;
   setMuted(now: number, isMuted: boolean, ...user: Span): number;
   resumeMute(
@@ -263,8 +263,13 @@ export class Participant {
       request.kind === "closeSession" ? (request.seenIndex ?? 0) : 0,
       0xffffffff,
     );
+    const firstPage = request.kind === "startClass" ? request.page : undefined;
     const page =
-      request.kind === "startClass" && request.page !== undefined ? checkRange("page", request.page, 0xffff) : -1;
+      firstPage === undefined
+        ? -1
+        : firstPage === "none"
+          ? MAX_PAGE_COUNT
+          : checkRange("page", firstPage, MAX_PAGE_COUNT - 1);
     const sequence = this.#exports.submit(
       getNow(),
       offset,
@@ -279,12 +284,8 @@ export class Participant {
     return sequence;
   }
 
-  announceStart(): void {
-    this.#exports.announceStart();
-  }
-
-  withdrawStart(): void {
-    this.#exports.withdrawStart();
+  browsePage(page: number): void {
+    this.#exports.browsePage(Math.min(page, MAX_PAGE_COUNT));
   }
 
   emitUndoHistory(page: number): void {

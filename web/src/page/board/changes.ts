@@ -53,6 +53,7 @@ export class BoardChanges {
         this.#discardGestures();
         if (discardedCount > 0) reportLoss();
       },
+      handleAppendedPage: () => room.notices.showMessage("appendedPage", getString("board.addedAtEnd")),
       handleMovedPages: (mapPage) => {
         this.history.movePages(mapPage);
         this.undo.movePages(mapPage);

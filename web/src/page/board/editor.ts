@@ -47,7 +47,7 @@ export class BoardEditor {
     this.#session = session;
     this.#log = log;
     this.changes = new BoardChanges(session, room, log, storage);
-    this.pages = new BoardPages(this.changes, storage, room.notices, session.role === "tablet", session.isRecorded);
+    this.pages = new BoardPages(session, this.changes, storage, room.notices);
     const pointer = new BoardPointer(session, room.boardArea);
     this.#pen = new BoardPen(room.boardArea.board, this.changes, this.pages, pointer, storage);
     this.#pen.overlay.underlay.before(this.#turnCover);
@@ -59,7 +59,7 @@ export class BoardEditor {
     const pageButtons = [this.#undoButton, this.#redoButton, this.#clearButton, this.#removeSlideButton];
     this.#groups = [...this.#penGroups, createGroup(pageButtons), createGroup(this.pages.controls)];
     this.toolbar.append(...this.#groups);
-    const sideGroups = [createGroup(further), createGroup([this.pages.gridButton, this.pages.insertButton])] as const;
+    const sideGroups = [createGroup(further), createGroup([this.pages.gridButton])] as const;
     this.#penGroups.push(sideGroups[0]);
     this.#groups.push(...sideGroups);
     room.boardArea.element.prepend(createElement("div", { class: "side-tools" }, ...sideGroups));

@@ -1,6 +1,6 @@
 /** The teacher's controls that turn, add and delete pages. */
 
-import type { SessionEvent } from "../../lib";
+import type { Session, SessionEvent } from "../../lib";
 import { MAX_PAGE_COUNT } from "../../shared/generated";
 import type { ClassStorage } from "../room/class-storage";
 import { confirmAction } from "../ui/dialog";
@@ -14,11 +14,11 @@ import { isInsertion, isTurn } from "./rebase";
 export class BoardPages {
   readonly controls: HTMLElement[];
   readonly gridButton = createIconButton("grid", getString("board.grid"), () => this.#setGrid(!this.hasGrid()));
-  readonly insertButton = createIconButton("insert", getString("board.insert"), () => this.#addPage(this.page));
   /** False until the class's board has arrived. Before that, a change would hit a page that the teacher has not seen. */
   hasBoard = false;
   shownPage = 0;
   handleChange: () => void = () => {};
+  readonly #session: Session;
   readonly #changes: BoardChanges;
   readonly #storage: ClassStorage;
   readonly #notices: Notices;
@@ -33,7 +33,6 @@ export class BoardPages {
   #savedPages = [0];
   #hasShownGrid = false;
   readonly #isTablet: boolean;
-  readonly #isRecorded: boolean;
   /** The pages that the class has been shown during this browser's sessions, the current one last. */
   #shownPages: number[];
   /** The page after those that an upload is filling, or 0. */
@@ -48,14 +47,20 @@ export class BoardPages {
   #hasShownSlide = false;
   #hasStarted = false;
   #needsStart = false;
+  #hasRequestedStart = false;
+  /** The page to which the teacher has turned before the start, on this device alone. */
+  #browsedPage: number | undefined;
+  #hasRestoredPage = false;
   /** Until this is set, the page after `#pageCount` can hold a slide that an earlier session has uploaded. */
   #hasTakenOver = false;
 
-  constructor(changes: BoardChanges, storage: ClassStorage, notices: Notices, isTablet: boolean, isRecorded: boolean) {
-    this.#isRecorded = isRecorded;
+  constructor(session: Session, changes: BoardChanges, storage: ClassStorage, notices: Notices) {
+    this.#session = session;
     this.#notices = notices;
     changes.queue.getFreePage = () => this.#getFreePage();
-    this.#isTablet = this.#hasTakenOver = isTablet;
+    // An upload fills the pages between `#pageCount` and a new page with a higher index.
+    changes.queue.getPredecessor = (page) => (page > this.#pageCount ? page - 1 : (this.#savedPages.at(-1) as number));
+    this.#isTablet = this.#hasTakenOver = session.role === "tablet";
     this.#storage = storage;
     this.#shownPages = storage.loadRecord("shownPages") ?? [];
     this.#changes = changes;
@@ -82,19 +87,36 @@ export class BoardPages {
 
   /** The page that is drawn on. It runs ahead of `shownPage` while a turn is pending. */
   get page(): number {
-    return this.#listQueuedPages("showPage").at(-1) ?? this.shownPage;
+    return this.#browsedPage ?? this.#listQueuedPages("showPage").at(-1) ?? this.shownPage;
+  }
+
+  /** Returns the page that a start names. An unsaved new page can still get another index, and is blank in any case. */
+  getFirstPage(): number | "none" {
+    const isUnsaved = this.#changes.queue
+      .listUnsavedEntries()
+      .some(({ operation }) => isInsertion(operation) && operation.page === this.page);
+    return this.hasBoard && !isUnsaved ? this.page : "none";
+  }
+
+  /** Sends every further turn to the class. Call it just before the start is submitted. */
+  endBrowsing(): void {
+    this.#hasRequestedStart = true;
+    this.#browsePage(undefined);
+    this.#changes.queue.discardTurns();
   }
 
   handleEvent(event: SessionEvent): void {
     if (event.type === "lifecycle") {
       this.#hasStarted = event.state === "live" || event.state === "away";
       this.#needsStart = event.needsStart;
+      if (!this.#needsStart && this.#browsedPage !== undefined) this.#browsePage(undefined);
       this.#recordShownPage();
     }
     if (event.type === "status" && !this.#isTablet && event.hasTakenOver !== this.#hasTakenOver) {
       this.#hasTakenOver = event.hasTakenOver;
       this.#render();
     }
+    if (event.type === "status" && this.hasBoard && this.#isBrowsing() && !this.#hasRestoredPage) this.#restorePage();
     if (event.type === "snapshot") this.#visitedPages = undefined;
     if (event.type !== "board") return;
     this.#visitedPages?.add(event.page);
@@ -105,6 +127,9 @@ export class BoardPages {
     this.hasBoard = true;
     this.#recordShownPage();
     this.#hasShownSlide = event.slide !== undefined;
+    // The session leaves the browsed page when the queue sends an earlier new page.
+    if (this.#browsedPage !== undefined && this.#browsedPage !== event.page)
+      this.#browsePage(event.deletedPages.includes(this.#browsedPage) ? undefined : this.#browsedPage);
     this.#render();
   }
 
@@ -124,16 +149,38 @@ export class BoardPages {
   }
 
   /**
-   * With `insertionPoint`, `page` is created behind that page. Every new page is an insertion, because floor control then
-   * refuses an index that the other device has used.
+   * A `page` that does not exist is created directly behind the present one, so that a turn backward returns there and not to a
+   * slide that the class has not seen. It is an insertion also at the end, because floor control then refuses an index that the
+   * other device has used.
    */
-  showPage(page: number, insertionPoint?: number): void {
-    const pageCount = this.#getPageCount();
-    // An upload fills the pages between `pageCount` and `page`.
-    const lastPage = page > pageCount ? page - 1 : this.#listPages().at(-1);
-    const afterPage = insertionPoint ?? (page >= pageCount ? lastPage : undefined);
+  showPage(page: number): void {
+    const isNew = page >= this.#getPageCount();
+    if (this.#isBrowsing() && !isNew) {
+      this.#browsePage(page);
+      return;
+    }
+    const operation = { kind: "showPage" as const, page, ...(isNew && { afterPage: this.page }) };
+    if (this.#isBrowsing()) this.#browsePage(undefined);
     this.#reportRevealedPages(page);
-    this.#changes.queue.addOperation({ kind: "showPage", page, ...(afterPage !== undefined && { afterPage }) });
+    this.#changes.queue.addOperation(operation);
+  }
+
+  #isBrowsing(): boolean {
+    return this.#needsStart && !this.#hasRequestedStart;
+  }
+
+  /** Returns to the page that this browser's earlier page was browsing. */
+  #restorePage(): void {
+    this.#hasRestoredPage = true;
+    const page = this.#storage.loadRecord("browsedPage");
+    if (page !== undefined && this.#savedPages.includes(page)) this.#browsePage(page);
+  }
+
+  #browsePage(page: number | undefined): void {
+    this.#browsedPage = page;
+    this.#storage.storeRecord("browsedPage", page);
+    if (page !== undefined) this.#session.browsePage(page);
+    this.#render();
   }
 
   /** Returns whether `page` has a grid once the queue is empty. */
@@ -176,7 +223,9 @@ export class BoardPages {
 
   /** Returns the string `key`, with a warning if the recording has the current page. */
   describeRemoval(key: StringKey): string {
-    return getString(key) + (this.#isRecorded && this.#hasStarted ? ` ${getString("board.recordingKeeps")}` : "");
+    return (
+      getString(key) + (this.#session.isRecorded && this.#hasStarted ? ` ${getString("board.recordingKeeps")}` : "")
+    );
   }
 
   /** Deletes the reserved pages that exist only because a new page lies behind them, and on which no device can have written. */
@@ -197,7 +246,7 @@ export class BoardPages {
 
   /** Tells the teacher of the sent turns to unseen pages that a turn to `target` comes too late to take back. */
   #reportRevealedPages(target: number): void {
-    for (const { operation, sequence, queuedAtMs } of this.#needsStart ? [] : this.#changes.queue.entries) {
+    for (const { operation, sequence, queuedAtMs } of this.#changes.queue.entries) {
       const { page } = operation;
       if (!isTurn(operation) || sequence === undefined || page === target) continue;
       if (page === this.shownPage || this.#shownPages.includes(page)) continue;
@@ -218,10 +267,9 @@ export class BoardPages {
   /** Returns the page to show in place of `page`. A neighbour can be a slide that the class has not seen, so after the start it is the last choice. */
   #selectSuccessor(page: number): number {
     const others = this.#listPages().filter((other) => other !== page);
+    const neighbour = others[Math.max(this.getPageNumber(page) - 2, 0)] as number;
     const successor = this.#shownPages.findLast((shown) => others.includes(shown)) ?? this.#getEnd();
-    return successor < MAX_PAGE_COUNT && !this.#needsStart
-      ? successor
-      : (others.findLast((other) => other < page) ?? (others[0] as number));
+    return successor < MAX_PAGE_COUNT && !this.#isBrowsing() ? successor : neighbour;
   }
 
   async #deletePage(): Promise<void> {
@@ -245,11 +293,11 @@ export class BoardPages {
     this.#changes.queue.addOperation({ kind: hasGrid ? "showGrid" : "hideGrid", page: this.page });
   }
 
-  /** Adds a page behind `afterPage`, with the present page's grid. A repeated tap adds no second blank page. */
-  #addPage(afterPage = this.#listPages().at(-1)): void {
-    if ((afterPage === this.page && this.#isOnBlankNewestPage()) || this.#getEnd() >= MAX_PAGE_COUNT) return;
+  /** Adds a page behind the present one, with its grid. A repeated tap adds no second blank page. */
+  #addPage(): void {
+    if (this.#isOnBlankNewestPage() || this.#getEnd() >= MAX_PAGE_COUNT) return;
     const hasGrid = this.hasGrid();
-    this.showPage(this.#getEnd(), afterPage === this.#listPages().at(-1) ? undefined : afterPage);
+    this.showPage(this.#getEnd());
     if (hasGrid) this.#setGrid(true);
   }
 
@@ -295,7 +343,7 @@ export class BoardPages {
     this.#nextButton.disabled = page === count;
     // A slide that is uploaded to a deleted page would never be shown.
     const awaitsSlide = this.page >= Math.max(this.#reservedStart, this.#filledEnd) && this.page < this.#reservedEnd;
-    this.#addButton.disabled = this.insertButton.disabled = !this.#hasTakenOver;
+    this.#addButton.disabled = !this.#hasTakenOver;
     const [deferredPage] = this.#changes.queue.listDeferredPages();
     if (deferredPage === undefined) this.#notices.hide("deferred");
     else this.#notices.show("deferred", getString("board.deferredHint", { page: this.getPageNumber(deferredPage) }));

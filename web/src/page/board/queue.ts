@@ -68,6 +68,8 @@ export interface QueueObserver {
   handleObsoleteBoard(discardedCount: number): void;
   /** Called when the queue's new pages have got other indexes, because another device has used one of theirs. */
   handleMovedPages?(mapPage: PageMapper): void;
+  /** Called when a new page goes to the end, because the board has no capacity for it at the chosen position. */
+  handleAppendedPage?(): void;
 }
 
 export type QueueSession = Pick<Session, "id" | "submitRequest" | "getNextSequence">;
@@ -81,12 +83,8 @@ export class BoardQueue {
   shownPage: number | undefined;
   /** Returns the lowest index that no page has or will get from an upload, apart from the queue's new pages. */
   getFreePage: () => number = () => 0;
-  /** The newest "showPage" that this page has sent. */
-  lastSentTurn: BoardOperation | undefined;
-  /** The number of entries that this page has dropped as obsolete, or with a new page that was refused. */
-  droppedEntryCount = 0;
-  /** Set if the board is as this browser's earlier page left it. It is final once `isRecovering` is false. */
-  continuesEarlierPage: boolean;
+  /** Returns the page behind which a new page with this index is the last one. */
+  getPredecessor: (newPage: number) => number = (newPage) => newPage - 1;
   readonly #session: QueueSession;
   readonly #storage: ClassStorage;
   readonly #observer: QueueObserver;
@@ -97,8 +95,6 @@ export class BoardQueue {
   /** `StoredQueue.seenIndex` of the earlier page. */
   readonly #storedSeenIndex: number;
   #holdsTurns = false;
-  #holdsDraws = false;
-  #holdsEarlierDraws = false;
   #isFlushScheduled = false;
   #isClosed = false;
 
@@ -111,7 +107,6 @@ export class BoardQueue {
     this.#sendingSession = stored?.session ?? session.id;
     this.#lastSequences = stored?.lastSequences ?? {};
     this.#storedSeenIndex = stored?.seenIndex ?? 0;
-    this.continuesEarlierPage = this.isRecovering();
     if (this.isRecovering()) void this.#closeEarlierSession();
   }
 
@@ -133,41 +128,19 @@ export class BoardQueue {
     return [...new Set(this.entries.filter(isDeferred).map(({ operation }) => operation.page))];
   }
 
-  /** Returns whether a request could overtake an operation that hides something from the class. */
-  hasUnsentChange(): boolean {
-    for (const { operation, sequence } of this.listActiveEntries()) {
-      if (this.#isHeldDraw(operation)) break;
-      // An insertion may have to be sent again.
-      if (operation.kind !== "draw" && (sequence === undefined || this.isRecovering() || isInsertion(operation)))
-        return true;
-    }
-    return false;
-  }
-
   /** A turn that is held while floor control cannot store it can still be taken back. */
   setHoldsTurns(holdsTurns: boolean): void {
     if (holdsTurns !== this.#holdsTurns) this.#scheduleFlush();
     this.#holdsTurns = holdsTurns;
   }
 
-  /** Floor control refuses a draw that precedes the class's start, so draws and their successors are held until that is submitted. */
-  setHoldsDraws(holdsDraws: boolean): void {
-    if (holdsDraws !== this.#holdsDraws) this.#scheduleFlush();
-    this.#holdsDraws = holdsDraws;
-  }
-
-  /** Holds the draws of a start that was interrupted or canceled until the next start. A new operation cannot wait, so they are deferred. */
-  setHoldsEarlierDraws(holdsEarlierDraws: boolean): void {
-    if (holdsEarlierDraws !== this.#holdsEarlierDraws) this.#scheduleFlush();
-    this.#holdsEarlierDraws = holdsEarlierDraws;
-  }
-
-  #isHeldDraw({ kind }: BoardOperation): boolean {
-    return kind === "draw" && (this.#holdsDraws || this.#holdsEarlierDraws);
+  /** Drops the unanswered turns, which an earlier page has left. They would otherwise follow the start, and overrule its page. */
+  discardTurns(): void {
+    this.entries = this.entries.filter(({ operation, index }) => index !== undefined || !isTurn(operation));
+    this.#scheduleFlush();
   }
 
   addOperation(operation: BoardOperation, undoEffect?: UndoEffect): void {
-    this.#holdsEarlierDraws = false;
     this.entries = [
       ...(operation.kind === "showPage" ? cancelUnsentTurns(this.entries) : this.entries),
       { operation, undoEffect, queuedAtMs: Date.now(), authorSession: this.#session.id, seenIndex: this.#appliedIndex },
@@ -247,8 +220,6 @@ export class BoardQueue {
       this.entries.slice(obsoleteCount),
       this.shownPage,
     );
-    this.continuesEarlierPage = false;
-    this.droppedEntryCount += this.entries.length - entries.length;
     this.entries = entries;
     this.#observer.handleObsoleteBoard(discardedCount);
   }
@@ -296,7 +267,7 @@ export class BoardQueue {
   #resumeDeferredEntries(): void {
     const page = this.shownPage;
     const deferred = this.entries.filter((entry) => isDeferred(entry) && entry.operation.page === page);
-    if (deferred.length === 0 || this.isRecovering() || this.#holdsDraws || this.#holdsEarlierDraws) return;
+    if (deferred.length === 0 || this.isRecovering()) return;
     if (deferred.some(({ deferredAtIndex = 0 }) => deferredAtIndex >= this.#appliedIndex)) return;
     if (this.listActiveEntries().some(({ operation }) => operation.page === page)) return;
     for (const entry of deferred) Object.assign(entry, { deferredAtIndex: undefined, authorSession: this.#session.id });
@@ -309,7 +280,7 @@ export class BoardQueue {
     for (const entry of unsaved) {
       const { operation } = entry;
       if (entry.sequence === undefined) {
-        if ((this.#holdsTurns && isTurn(operation)) || this.#isHeldDraw(operation)) break;
+        if (this.#holdsTurns && isTurn(operation)) break;
         sendable.push(entry);
       }
       if (isInsertion(operation)) break;
@@ -331,7 +302,6 @@ export class BoardQueue {
   }
 
   async #sendEntry(entry: QueueEntry): Promise<void> {
-    if (entry.operation.kind === "showPage") this.lastSentTurn = entry.operation;
     const sentAtIndex = this.#appliedIndex;
     const answerPromise = this.#session.submitRequest({ kind: "board", operation: entry.operation });
     const answer = await answerPromise.catch(() => undefined);
@@ -339,6 +309,7 @@ export class BoardQueue {
     if (this.#isClosed || answer?.refusal === "classEnded") return;
     this.#scheduleFlush();
     if (answer?.refusal === "pageTaken") return this.#repeatInsertion(entry);
+    if (answer?.refusal === "limitReached" && this.#moveInsertionToEnd(entry)) return;
     if (answer?.refusal === "pageNotShown") {
       Object.assign(entry, { sequence: undefined, deferredAtIndex: sentAtIndex });
       return;
@@ -363,12 +334,20 @@ export class BoardQueue {
     this.#observer.handleMovedPages?.(mapPage);
   }
 
+  /** A board holds few pages between others, and any number at its end. Returns false if `entry` inserts no page elsewhere. */
+  #moveInsertionToEnd(entry: QueueEntry): boolean {
+    const { operation } = entry;
+    const afterPage = this.getPredecessor(operation.page);
+    if (operation.kind !== "showPage" || operation.afterPage === afterPage) return false;
+    Object.assign(entry, { operation: { ...operation, afterPage }, sequence: undefined });
+    this.#observer.handleAppendedPage?.();
+    return true;
+  }
+
   /** Drops a refused insertion, and the operations on its page. */
   #dropNewPage(insertion: QueueEntry): void {
-    const remaining = this.entries.filter(
+    this.entries = this.entries.filter(
       ({ operation, index }) => index !== undefined || operation.page !== insertion.operation.page,
     );
-    this.droppedEntryCount += this.entries.length - remaining.length;
-    this.entries = remaining;
   }
 }

@@ -29,8 +29,8 @@ import { offerLiveLesson, pollWhileShown } from "./lesson-watch";
 /** Floor control keeps the slot of a disconnected speaker for this time. */
 const TURN_HOLD_MS = 15_000;
 
-/** A teacher can resume the start that an earlier page left unanswered, or join with a second device. */
-type JoinMode = "normal" | "resumeStart" | "tablet";
+/** A teacher can also join with a second device. */
+type JoinMode = "normal" | "tablet";
 
 export interface LobbyActions {
   /** Runs inside a student's tap, and replaces the screen unless it rejects. */
@@ -105,8 +105,7 @@ export class Lobby {
       ),
       this.#options,
       this.#joinButton,
-      ...this.#createResumeButtons(),
-      ...(this.#check ? [this.#createModeButton("tablet")] : []),
+      ...(this.#check ? [this.#createTabletButton()] : []),
       // Text that appears under the button does not move it.
       createElement("div", { class: "outcome" }, this.#progress, this.#errorText, this.#waitText, encoderText),
       createEarlierClassesButton(link),
@@ -203,17 +202,10 @@ export class Lobby {
     return [hint];
   }
 
-  #createResumeButtons(): HTMLElement[] {
-    const { info, link } = this;
-    if (info === undefined || !(this.#isPreparing() || info.state === "unknown")) return [];
-    if (!peekRecord({ ...link, classId: info.id }, "hasPendingStart")) return [];
-    return [this.#createModeButton("resumeStart")];
-  }
-
-  #createModeButton(mode: Exclude<JoinMode, "normal">): HTMLElement {
+  #createTabletButton(): HTMLElement {
     const joinClass = () =>
-      this.#joinButton.ariaBusy === "true" || runBusy(this.#joinButton, () => this.#joinClass(mode));
-    return createButton("secondary", getString(`lobby.${mode}`), joinClass);
+      this.#joinButton.ariaBusy === "true" || runBusy(this.#joinButton, () => this.#joinClass("tablet"));
+    return createButton("secondary", getString("lobby.tablet"), joinClass);
   }
 
   #getOtherTeacher(): string | undefined {

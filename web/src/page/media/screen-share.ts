@@ -28,6 +28,10 @@ export class ScreenShare {
     if (event.type === "lifecycle" && this.#track !== undefined) this.#showNotice();
   }
 
+  isSharing(): boolean {
+    return this.#track !== undefined;
+  }
+
   stop(): void {
     this.#setTrack(undefined);
   }

@@ -31,7 +31,6 @@ export class ClassStateView {
   readonly #waitingHint = createElement("p");
   readonly #createdAtMs = performance.now();
   #phase: Phase = "connecting";
-  #hasInterruptedStart = false;
   #isLeavingStage = false;
   #hasSnapshot = false;
 
@@ -56,10 +55,8 @@ export class ClassStateView {
     if (event.type === "lifecycle") this.lifecycle = event;
     else if (event.type === "snapshot") this.#hasSnapshot = true;
     else if (event.type === "phase") this.#phase = event.phase;
-    else if (event.type === "status") {
-      this.#hasInterruptedStart = event.hasInterruptedStart;
-      this.#showQuality(event);
-    } else return;
+    else if (event.type === "status") this.#showQuality(event);
+    else return;
     this.#render();
   }
 
@@ -132,8 +129,7 @@ export class ClassStateView {
       case "away":
         return getString("notice.away");
       case "waiting":
-        if (!isTeacher) return undefined;
-        return getString(this.#hasInterruptedStart ? "notice.interruptedStart" : "notice.preparing");
+        return isTeacher ? getString("notice.preparing") : undefined;
       case "live":
         return undefined;
     }

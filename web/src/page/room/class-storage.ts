@@ -17,9 +17,9 @@ interface ClassRecords {
   boardHistory: [page: number, history: PageHistory][];
   /** The pages that the class has been shown, the most recent last. */
   shownPages: number[];
+  /** The page that the teacher is looking at before the start. */
+  browsedPage: number;
   stylus: StylusState;
-  /** Set while Start class has no answer. */
-  hasPendingStart: true;
   /** When a speaker's page closed without leaving the stage. */
   turnInterruptedAtMs: number;
   /** The IDs of the student's questions that were waiting at the last read. */
@@ -46,6 +46,12 @@ function getKeyPrefix({ classId, role, user }: Owner): `class/${string}/` {
 /** Reads a record before the join, which takes the records over. */
 export function peekRecord<Name extends keyof ClassRecords>(owner: Owner, name: Name): ClassRecords[Name] | undefined {
   return loadValue(`${getKeyPrefix(owner)}${name}` as `class/${string}`)?.value as ClassRecords[Name] | undefined;
+}
+
+/** Returns whether the teacher's newest session of this browser in the class was a tablet's. */
+export function wasLastTablet(owner: Owner): boolean {
+  const getSession = (role: Owner["role"]) => BigInt(peekRecord({ ...owner, role }, "owner") ?? 0);
+  return getSession("tablet") > getSession("teacher");
 }
 
 export class ClassStorage {

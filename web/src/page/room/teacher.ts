@@ -1,12 +1,13 @@
 /** The teacher's screen. */
 
-import { type Answer, endClass, getSupport, type Session, type SessionEvent, type Status } from "../../lib";
+import { endClass, getSupport, type Session, type SessionEvent, type Status } from "../../lib";
 import { BoardEditor } from "../board/editor";
 import type { Link } from "../link";
 import type { CaptureDevices } from "../media/capture";
 import { createDeviceButton } from "../media/device-check";
 import { connectDevices } from "../media/publisher";
 import { ScreenShare } from "../media/screen-share";
+import { SlidePreview } from "../slides/preview";
 import { SlideUpload } from "../slides/upload";
 import { deferActivation, runBusy } from "../ui/activation";
 import { chooseAction, confirmAction } from "../ui/dialog";
@@ -25,11 +26,11 @@ export class TeacherControls implements RoleControls {
   readonly #session: Session;
   readonly #room: Room;
   readonly #devices: CaptureDevices;
-  readonly #storage: ClassStorage;
   readonly #moderation: Moderation;
   readonly #editor: BoardEditor;
   readonly #screenShare: ScreenShare;
   readonly #upload: SlideUpload;
+  readonly #preview: SlidePreview;
   readonly #viewerText = createElement("span", { id: "viewer-count" });
   readonly #viewers = createElement("span", { class: "fact", hidden: "" }, createIcon("people"), this.#viewerText);
   readonly #onTimeText = createElement("span", { id: "on-time" });
@@ -38,28 +39,11 @@ export class TeacherControls implements RoleControls {
   readonly #endButton = createButton("danger", getString("end.button"), () => this.#endClass());
   /** Ends the wait of End class for unsaved changes, with whether to go on. */
   #resolveSaving: ((isEnding: boolean) => void) | undefined;
-  /** Ends the wait of Start class for unsent changes. */
-  #resolveSending: (() => void) | undefined;
   /** Ends the wait of Start class for the removal of slides, with whether to go on. */
   #resolveRemoval: ((isStarting: boolean) => void) | undefined;
   #isStartPending = false;
-  /** Set while Start class needs another tap, because changes that preceded the last one were dropped. */
-  #isStartCancelled = false;
-  /** Whether the teacher chose "Enter and start class" in the lobby. */
-  readonly #resumesStart: boolean;
-  #hasConnected = false;
 
-  constructor(
-    link: Link,
-    session: Session,
-    room: Room,
-    devices: CaptureDevices,
-    storage: ClassStorage,
-    resumesStart: boolean,
-  ) {
-    this.#storage = storage;
-    this.#resumesStart = resumesStart;
-    storage.storeRecord("hasPendingStart", undefined);
+  constructor(link: Link, session: Session, room: Room, devices: CaptureDevices, storage: ClassStorage) {
     this.#link = link;
     this.#session = session;
     this.#room = room;
@@ -67,9 +51,9 @@ export class TeacherControls implements RoleControls {
     session.setVideoPreference({ layerCount: 0, students: true });
     this.#moderation = new Moderation(link, session, room, storage);
     this.#editor = new BoardEditor(session, room, this.#moderation.log, storage);
-    this.#editor.changes.queue.setHoldsDraws(true);
     this.#screenShare = new ScreenShare(session, room, (isShared) => this.#editor.setEnabled(!isShared));
     this.#upload = new SlideUpload(link, session, room, this.#editor.pages, storage);
+    this.#preview = new SlidePreview(session, room);
     this.#upload.element.prepend(this.#screenShare.button);
     this.#editor.toolbar.append(this.#upload.element);
     room.content.prepend(this.#editor.toolbar);
@@ -88,20 +72,11 @@ export class TeacherControls implements RoleControls {
     this.#editor.handleEvent(event);
     this.#screenShare.handleEvent(event);
     this.#upload.handleEvent(event);
+    this.#preview.handleEvent(event);
     if (event.type === "status") this.#showAudience(event);
     if (event.type === "status" && !this.hasUnsavedChanges()) this.#resolveSaving?.(true);
-    if (event.type === "status" && this.#isBoardSettled()) this.#resolveSending?.();
     if (event.type === "status" && this.#editor.pendingRemovalCount === 0) this.#resolveRemoval?.(true);
     if (event.type === "lifecycle") this.#renderActions(event.needsStart);
-    if (event.type === "lifecycle" && !this.#hasConnected && this.#room.state.isConnected()) {
-      this.#hasConnected = true;
-      // The teacher has not seen the board in this page, so it must be the one that the earlier page left.
-      if (this.#resumesStart && event.needsStart)
-        void this.#requestStart(() => !this.#editor.changes.queue.continuesEarlierPage);
-      else this.#editor.changes.queue.setHoldsDraws(false);
-      this.#editor.changes.queue.setHoldsEarlierDraws(true);
-    }
-    if (event.type === "lifecycle" && !event.needsStart) this.#editor.changes.queue.setHoldsEarlierDraws(false);
   }
 
   prepareLeave(): Promise<boolean> {
@@ -145,48 +120,34 @@ export class TeacherControls implements RoleControls {
   }
 
   #renderActions(needsStart: boolean): void {
-    const isStartHidden = !needsStart && !this.#isStartCancelled;
-    this.#editor.setPublic(isStartHidden);
-    if (this.#startButton.hidden === isStartHidden && this.#endButton.hidden === needsStart) return;
-    this.#startButton.hidden = isStartHidden;
+    this.#editor.setPublic(!needsStart);
+    if (this.#startButton.hidden === !needsStart && this.#endButton.hidden === needsStart) return;
+    this.#startButton.hidden = !needsStart;
     this.#endButton.hidden = needsStart;
     deferActivation(this.#room.actions);
   }
 
-  #setStartCancelled(isCancelled: boolean): void {
-    this.#isStartCancelled = isCancelled;
-    if (isCancelled) this.#room.notices.show("startCancelled", getString("start.boardChanged"));
-    else this.#room.notices.hide("startCancelled");
-    this.#renderActions(this.#room.state.lifecycle.needsStart);
-  }
-
+  /** The start names the page that the teacher has confirmed, so no later turn and no other device can change what students see first. */
   async #startClass(): Promise<void> {
     const label = getString("start.button");
-    const { failedRemovalCount } = this.#editor;
-    const { droppedEntryCount } = this.#editor.changes.queue;
-    if (!(await confirmAction(getString("start.title"), getString("start.hint"), label, "primary"))) return;
+    const { failedRemovalCount, pages } = this.#editor;
+    const isScreenShared = this.#screenShare.isSharing();
+    const hint = getString(isScreenShared ? "start.screenHint" : "start.hint");
+    if (!(await confirmAction(getString("start.title"), hint, label, "primary"))) return;
     const { notices } = this.#room;
-    const { pages, changes } = this.#editor;
-    const [confirmedPage, lastTurn] = [pages.hasBoard ? pages.page : undefined, changes.queue.lastSentTurn];
-    const getPage = () => (changes.queue.lastSentTurn === lastTurn ? confirmedPage : changes.queue.lastSentTurn?.page);
+    const page = isScreenShared ? "none" : pages.getFirstPage();
     const isStarting =
       this.#editor.pendingRemovalCount === 0 || (await runBusy(this.#startButton, () => this.#waitUntilRemoved()));
     notices.hide("start");
     if (!isStarting) return;
     if (this.#editor.failedRemovalCount > failedRemovalCount)
-      notices.showMessage("start", getString("start.removalFailed"));
-    else await this.#requestStart(() => this.#editor.changes.queue.droppedEntryCount !== droppedEntryCount, getPage);
-  }
-
-  /** If this page closes first, the next lobby offers to resume the start. */
-  async #requestStart(hasBoardChanged: () => boolean, getPage?: () => number | undefined): Promise<void> {
+      return notices.showMessage("start", getString("start.removalFailed"));
     this.#isStartPending = true;
-    this.#storage.storeRecord("hasPendingStart", true);
+    pages.endBrowsing();
     await runBusy(this.#startButton, () =>
-      this.#moderation.log.showRequest(getString("start.button"), this.#submitStart(hasBoardChanged, getPage)),
+      this.#moderation.log.showRequest(label, this.#session.submitRequest({ kind: "startClass", page })),
     );
     this.#isStartPending = false;
-    this.#storage.storeRecord("hasPendingStart", undefined);
   }
 
   /** A slide's removal goes through a gateway, so the start would overtake it. Resolves with whether to go on. */
@@ -200,39 +161,6 @@ export class TeacherControls implements RoleControls {
         { label: getString("cancel"), handleClick: () => resolve(false) },
       );
     });
-  }
-
-  /**
-   * The start reveals the board, so it follows the changes that the queue still holds. Rejects if `hasBoardChanged`
-   * then finds another board than the one that the teacher has confirmed. Floor control refuses it on another page
-   * than `getPage` returns.
-   */
-  async #submitStart(hasBoardChanged: () => boolean, getPage?: () => number | undefined): Promise<Answer> {
-    const { queue } = this.#editor.changes;
-    queue.setHoldsDraws(true);
-    if (!this.#isBoardSettled()) {
-      this.#session.announceStart();
-      await new Promise<void>((resolve) => {
-        this.#resolveSending = resolve;
-      });
-    }
-    // The queue sends in a microtask, and so behind the start.
-    queue.setHoldsDraws(false);
-    this.#setStartCancelled(hasBoardChanged());
-    queue.setHoldsEarlierDraws(this.#isStartCancelled && this.#room.state.lifecycle.needsStart);
-    if (this.#isStartCancelled) {
-      this.#session.withdrawStart();
-      throw new Error("startClass was not submitted: preceding board operations were dropped");
-    }
-    const page = getPage?.();
-    const answer = await this.#session.submitRequest({ kind: "startClass", ...(page !== undefined && { page }) });
-    if (answer.refusal === "pageNotShown") this.#setStartCancelled(true);
-    return answer;
-  }
-
-  #isBoardSettled(): boolean {
-    const { queue } = this.#editor.changes;
-    return !queue.hasUnsentChange() && !(this.#resumesStart && queue.isRecovering());
   }
 
   /** Resolves with whether to end the class. An open quiz counts, unless the teacher discards it here. */

@@ -13,7 +13,6 @@ const ICON_PATHS = {
   arrow: "M5 19L19 5M11 5h8v8",
   ellipse: "M3 12a9 6.5 0 1 0 18 0 9 6.5 0 1 0-18 0",
   grid: "M4 9h16M4 15h16M9 4v16M15 4v16",
-  insert: "M6 3h8l5 5v13H6zM12.5 11v6M9.5 14h6",
   thick: "M4 6h16M4 13h16v5H4zM4 15.5h16",
   undo: "M8 5L4 9l4 4M4 9h10.5a5.5 5.5 0 0 1 0 11H10",
   redo: "M16 5l4 4-4 4M20 9H9.5a5.5 5.5 0 0 0 0 11H14",
