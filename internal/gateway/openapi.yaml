@@ -1188,7 +1188,8 @@ components:
         session: {$ref: "#/components/schemas/Session"}
         state: {type: string, enum: [active, standby, dismissed, whep]}
         is_on_stage_path: {type: boolean}
-        is_on_time: {type: boolean}
+        has_playout_report: {type: boolean, description: "The client says on this connection whether it hears on time. Only a student does, on the connection that it plays from"}
+        is_on_time: {type: boolean, description: "False without has_playout_report"}
         is_teacher: {type: boolean}
         is_waiting: {type: boolean, description: "The student waits for room at this relay"}
         silence_ms: {type: integer}

@@ -150,12 +150,11 @@ func diagnosePerson(person *api.PersonStatus, nodes []api.NodeStatus, hasTeacher
 			return "The student is " + node.Report.Exclusion + ", so nodes refuse the connection."
 		}
 		for index := range node.Report.Connections {
-			if c := &node.Report.Connections[index]; c.State == status.StateActive && (active == nil || c.SilenceMs < active.SilenceMs) {
+			if c := &node.Report.Connections[index]; c.State == status.StateActive && (active == nil || isMoreTelling(c, active)) {
 				active, branch = c, node.Report.Branches[0]
 			}
 		}
 	}
-	isStale := func(ageMs int64) bool { return ageMs < 0 || ageMs > staleAgeMs }
 	switch {
 	case active == nil:
 		return diagnoseInactivePerson(person)
@@ -170,6 +169,9 @@ func diagnosePerson(person *api.PersonStatus, nodes []api.NodeStatus, hasTeacher
 			active.SilenceMs)
 	case active.IsTeacher:
 		return "This is the teacher, whose audio reaches " + active.Node + "."
+	case !active.HasPlayoutReport:
+		return "The client receives the class from " + active.Node + ", and has not said whether it hears on time. A moderator or a " +
+			"tablet never does, and a student does within seconds of connecting."
 	case !active.IsOnTime:
 		return fmt.Sprintf("Audio reaches the client late or with gaps. Its link to %s has %d%% loss, a round trip of %d ms and about "+
 			"%d kbit/s.",
@@ -178,6 +180,18 @@ func diagnosePerson(person *api.PersonStatus, nodes []api.NodeStatus, hasTeacher
 		return fmt.Sprintf("The client receives the teacher's audio on time from %s. Check its volume and output device, and that the "+
 			"page was allowed to play sound.", active.Node)
 	}
+}
+
+func isStale(ageMs int64) bool { return ageMs < 0 || ageMs > staleAgeMs }
+
+// isMoreTelling reports whether candidate says more than current about what the person hears. A speaker has a second core as a
+// backup, and a teacher can have a tablet, and either can have had the last packet.
+func isMoreTelling(candidate, current *status.Connection) bool {
+	isMeasured := func(c *status.Connection) bool { return !isStale(c.SilenceMs) && (c.HasPlayoutReport || c.IsTeacher) }
+	if isMeasured(candidate) != isMeasured(current) {
+		return isMeasured(candidate)
+	}
+	return candidate.SilenceMs < current.SilenceMs
 }
 
 // diagnoseInactivePerson explains why no node sends media to person.

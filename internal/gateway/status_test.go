@@ -117,6 +117,8 @@ func TestOnlyJoinIsOpenToOtherOrigins(t *testing.T) {
 }
 
 func TestDiagnosisNamesTheFirstFaultOnThePath(t *testing.T) {
+	// A speaker's second core, a tablet's relay and a moderator's have such a connection.
+	backup := status.Connection{Node: "core-2", State: status.StateActive}
 	for expected, change := range map[string]func(report *status.Report, hasTeacher *bool){
 		"on time from relay-1":   func(*status.Report, *bool) {},
 		"is banned":              func(r *status.Report, _ *bool) { r.Exclusion = "banned" },
@@ -129,10 +131,20 @@ func TestDiagnosisNamesTheFirstFaultOnThePath(t *testing.T) {
 		"is not connected": func(_ *status.Report, hasTeacher *bool) { *hasTeacher = false },
 		"sends no audio":   func(r *status.Report, _ *bool) { r.Branches[0].TeacherAudioAgeMs = 9000 },
 		"sent nothing":     func(r *status.Report, _ *bool) { r.Connections[0].SilenceMs = 4000 },
-		"has 45% loss":     func(r *status.Report, _ *bool) { r.Connections[0].IsOnTime, r.Connections[0].LossPercent = false, 45 },
+		"audio on time":    func(r *status.Report, _ *bool) { r.Connections = append(r.Connections, backup) },
+		"link to relay-1": func(r *status.Report, _ *bool) {
+			r.Connections = append(r.Connections, backup)
+			r.Connections[0].IsOnTime = false
+		},
+		"This is the teacher": func(r *status.Report, _ *bool) {
+			r.Connections = []status.Connection{backup, {State: status.StateActive, IsTeacher: true, SilenceMs: 20}}
+		},
+		"has not said": func(r *status.Report, _ *bool) { r.Connections[0] = backup },
+		"has 45% loss": func(r *status.Report, _ *bool) { r.Connections[0].IsOnTime, r.Connections[0].LossPercent = false, 45 },
 	} {
 		report, hasTeacher := &status.Report{
-			Branches: []status.Branch{{}}, Connections: []status.Connection{{Node: "relay-1", State: status.StateActive, IsOnTime: true}},
+			Branches:    []status.Branch{{}},
+			Connections: []status.Connection{{Node: "relay-1", State: status.StateActive, HasPlayoutReport: true, IsOnTime: true, SilenceMs: 20}},
 		}, true
 		change(report, &hasTeacher)
 		if actual := diagnosePerson(&api.PersonStatus{Connections: report.Connections}, []api.NodeStatus{{}, {Report: report}},

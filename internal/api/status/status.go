@@ -86,8 +86,11 @@ type Connection struct {
 	State   string `json:"state"`
 	// IsOnStagePath is set for a connection to a core.
 	IsOnStagePath bool `json:"is_on_stage_path"`
-	IsOnTime      bool `json:"is_on_time"`
-	IsTeacher     bool `json:"is_teacher"`
+	// HasPlayoutReport is set if the client says on this connection whether it hears on time. A student does so on the one that it
+	// plays from, and other people never do. Without it, IsOnTime is false.
+	HasPlayoutReport bool `json:"has_playout_report"`
+	IsOnTime         bool `json:"is_on_time"`
+	IsTeacher        bool `json:"is_teacher"`
 	// IsWaiting is set, with StateStandby, for a student who is in a full relay's waiting list.
 	IsWaiting bool `json:"is_waiting"`
 	// SilenceMs is the time since the client's last packet, and DelayMs its playout delay. All but
