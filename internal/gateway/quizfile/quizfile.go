@@ -74,11 +74,14 @@ func newOpening(kind class.QuizKind, text string) *class.Request {
 func convertOpening(opening *class.Request) (api.PreparedQuiz, error) {
 	quiz, err := opening.Quiz, opening.Validate()
 	switch {
+	case len(quiz.Options) > class.MaxOptionCount:
+		err = fmt.Errorf("it has %d options, expected %d to %d; a higher number %w", len(quiz.Options), class.MinOptionCount,
+			class.MaxOptionCount, errUnsupported)
 	case errors.Is(err, class.ErrQuizOptions) && quiz.Kind != class.QuizNumeric:
 		err = fmt.Errorf("it has %d options, expected %d to %d", len(quiz.Options), class.MinOptionCount, class.MaxOptionCount)
 	case errors.Is(err, class.ErrQuizSize):
-		err = fmt.Errorf("its text and options have %d bytes, expected at most %d",
-			len(quiz.Text)+len(strings.Join(quiz.Options, "")), class.MaxQuizSize)
+		err = fmt.Errorf("its text and options have %d bytes, expected at most %d; a longer question %w",
+			len(quiz.Text)+len(strings.Join(quiz.Options, "")), class.MaxQuizSize, errUnsupported)
 	case errors.Is(err, class.ErrChoice):
 		err = fmt.Errorf("the correct answer %s is not among its %d options", opening.Choice.FormatText(), len(quiz.Options))
 	case quiz.Text == "" || slices.Contains(quiz.Options, ""):

@@ -61,6 +61,8 @@ func TestQuestionsAreReadOrRefusedWithTheirCause(t *testing.T) {
 		{`::Only a title::{F}`, "single|Only a title|True;False|B|."},
 		{`The unit is {~J =N} for force.`, "single|The unit is _____ for force.|J;N|B|."},
 		{`If $\nu = \frac{c}{2}$,\nthen? {=$x=1$ ~$\neq$}`, "single|If $\\nu = \\frac{c}{2}$,\nthen?|$x=1$;$\\neq$|A|."},
+		{`Is $ \frac{1}{2} $ less? {=$ x = 1 $ ~$ x^2 > 0 $}`, `single|Is $ \frac{1}{2} $ less?|$ x = 1 $;$ x^2 > 0 $|A|.`},
+		{`5 $ or 6 $? {=5 $ ~6 $}`, "single|5 $ or 6 $?|5 $;6 $|A|."},
 		{`Price? {=$5~$10}`, "single|Price?|$5;$10|A|."},
 		{`[html]Is a<b and c>d? {=1\=1 ~\#2}`, "single|Is a<b and c>d?|1=1;#2|A|."},
 		{`10<sup>2</sup>? {#1e2:2%}`, `numeric|10\({}^{\text{2}}\)?||100|2.`},
@@ -96,6 +98,13 @@ func TestQuestionsAreReadOrRefusedWithTheirCause(t *testing.T) {
 		if actual := describeFile(test[0]); !strings.Contains(actual, test[1]) {
 			t.Errorf("file %.80q yields %q, expected %q", test[0], actual, test[1])
 		}
+	}
+}
+
+func TestQuestionsBeyondALimitAreSkipped(t *testing.T) {
+	list, err := ParseFile([]byte(strings.Repeat("x", 940)+"{T}\n\na? {=1 ~2 ~3 ~4 ~5 ~6 ~7}\n\nb? {T}"), true)
+	if err != nil || len(list.Quizzes) != 1 || len(list.Skipped) != 2 {
+		t.Errorf("the file yields %+v, %v; expected one quiz and two skipped questions", list, err)
 	}
 }
 

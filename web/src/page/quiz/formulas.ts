@@ -5,9 +5,10 @@ import { createElement } from "../ui/dom";
 
 /**
  * A single "$" has no space on its inner side, no punctuation follows the opening one, and no digit the closing one.
- * So two prices are no formula.
+ * So two prices are no formula. Spaces inside both signs are allowed around a command, a power, or a variable with an operator.
  */
-const FORMULA_PATTERN = /(\\\(.+?\\\)|\\\[.+?\\\]|\$\$[^$]+\$\$|\$(?:[^\s$.,;:?!)]|\.\d)(?:[^$\n]*[^\s$])?\$(?!\d))/s;
+const FORMULA_PATTERN =
+  /(\\\(.+?\\\)|\\\[.+?\\\]|\$\$[^$]+\$\$|\$(?:[^\s$.,;:?!)]|\.\d)(?:[^$\n]*[^\s$])?\$(?!\d)|\$ (?:[^$\n]*(?:\\[A-Za-z]|\^)| *\d*[A-Za-z] ?[=<>_+])[^$\n]* \$(?!\d))/s;
 
 let rendererPromise: Promise<typeof import("./tex")> | undefined;
 
