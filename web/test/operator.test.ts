@@ -18,7 +18,10 @@ test("the operator's page shows the cluster, and markup stays text", browserTest
   page.on("pageerror", (error) => errors.push(error));
 
   await page.goto(`${cluster.gateway_url}/operator/`);
-  await page.getByLabel("Admin token").fill(cluster.issueToken("teacher", "t1", "Teacher"));
+  await page.getByLabel("Admin token").fill("токен…");
+  await page.getByRole("button", { name: "Show the cluster" }).click();
+  await page.locator("#freshness.bad", { hasText: "token" }).waitFor();
+  await page.getByLabel("Admin token").fill(` “${cluster.issueToken("teacher", "t1", "Teacher")}”\u200b`);
   await page.getByRole("button", { name: "Show the cluster" }).click();
   await page.getByText("token has role teacher, expected admin").waitFor();
 

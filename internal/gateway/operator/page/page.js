@@ -15,9 +15,16 @@ function getFragmentValue(name) {
   return new URLSearchParams(location.hash.slice(1)).get(name);
 }
 
+// A chat or a document can put quotes and invisible characters around a token, and break its line.
+function storeToken(text) {
+  sessionStorage.setItem("token", text.replace(/[\s\p{Cf}\p{Pi}\p{Pf}"'`„]/gu, ""));
+}
+
 async function callAPI(path) {
+  // fetch throws on a header that is not Latin-1. Escaped, such a token gets the gateway's refusal like any other wrong one.
+  const token = encodeURIComponent(sessionStorage.getItem("token"));
   const response = await fetch(path, {
-    headers: { Authorization: `Bearer ${sessionStorage.getItem("token")}` },
+    headers: { Authorization: `Bearer ${token}` },
     signal: AbortSignal.timeout(requestTimeoutMs),
   });
   const body = await response.json();
@@ -155,14 +162,14 @@ getElement("lookup").addEventListener("submit", (event) => {
 
 getElement("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
-  sessionStorage.setItem("token", getElement("token").value.trim());
+  storeToken(getElement("token").value);
   refreshCluster();
 });
 
 function applyFragment() {
   // The token leaves the address bar, where a screenshot would show it.
   if (getFragmentValue("token")) {
-    sessionStorage.setItem("token", getFragmentValue("token"));
+    storeToken(getFragmentValue("token"));
     history.replaceState(null, "", location.pathname);
   }
   lookup = undefined;
