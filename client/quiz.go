@@ -132,7 +132,8 @@ func (c *Client) DismissQuestion(ctx context.Context, id QuestionID) error {
 	return c.submitQuestionRequest(ctx, class.RequestDismissQuestion, id)
 }
 
-// DismissQuestions discards the waiting questions whose ID is at most through.
+// DismissQuestions discards the waiting questions whose ID is at most through. A moderator's call spares the shortlist, and other
+// moderators' batches.
 func (c *Client) DismissQuestions(ctx context.Context, through QuestionID) error {
 	return c.submitQuestionRequest(ctx, class.RequestDismissQuestions, through)
 }

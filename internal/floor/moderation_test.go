@@ -3,6 +3,7 @@ package floor
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -36,7 +37,7 @@ func (s *testShard) requireGroups(request class.Request, expected ...[3]int) {
 
 func TestQuestionsAreGroupedByPageAndText(t *testing.T) {
 	s := newTestShard(t)
-	s.askQuestions("What is 5!", "What is 5?", "Почему?", "x²", "x2", " ПОЧЕМУ ??")
+	s.askQuestions("What is 5!", "What is 5?", "Почему?", "x²", "x2", " Почему ??")
 	s.requireAnswer(teacher, class.Request{Kind: class.RequestBoard, Board: class.BoardOperation{Kind: class.BoardShowPage, Page: 2}}, 0)
 	s.askQuestions("Почему?")
 	s.requireGroups(class.Request{}, [3]int{3, 2, 1}, [3]int{1, 1, 1}, [3]int{2, 1, 1}, [3]int{4, 1, 1}, [3]int{5, 1, 1}, [3]int{7, 1, 3})
@@ -47,6 +48,28 @@ func TestQuestionsAreGroupedByPageAndText(t *testing.T) {
 	s.requireAnswer(teacher, class.Request{Kind: class.RequestReplyToQuestion, Question: 3, Text: "Because"}, 0)
 	s.requireAnswer(teacher, class.Request{Kind: class.RequestReplyToGroup, Question: 3, Text: "Again"}, class.RefusalQuestionTaken)
 	s.requireGroups(class.Request{View: class.ViewShortlist}, [3]int{6, 1, 1})
+}
+
+func TestQuestionsThatCanMeanDifferentThingsAreNotGrouped(t *testing.T) {
+	for _, texts := range [][2]string{
+		{"What is Co?", "What is CO?"}, {"Is it 5 mW", "Is it 5 MW"}, {"m or M?", "M or m?"}, {"Why 0.33", "Why 0.33..."}, {"Δ?", "δ?"},
+	} {
+		s := newTestShard(t)
+		s.askQuestions(texts[0], texts[1], texts[0]+" ?")
+		s.requireGroups(class.Request{Text: strings.ToUpper(texts[0])}, [3]int{1, 2, 1}, [3]int{2, 1, 1})
+	}
+}
+
+func TestOnlyTheTeacherDismissesTheShortlistWithAllQuestions(t *testing.T) {
+	s, dismissal := newTestShard(t), class.Request{Kind: class.RequestDismissQuestions, Question: 3}
+	s.askQuestions("shortlisted", "held")
+	s.requireAnswer(newModerator("first"), class.Request{Kind: class.RequestClaimQuestions}, 0)
+	s.requireAnswer(newModerator("first"), class.Request{Kind: class.RequestShortlistGroup, Question: 1}, 0)
+	s.askQuestions("free")
+	s.requireAnswer(newModerator("second"), dismissal, 0)
+	s.requireGroups(class.Request{}, [3]int{1, 1, 1}, [3]int{2, 1, 1})
+	s.requireAnswer(teacher, dismissal, 0)
+	s.requireGroups(class.Request{})
 }
 
 func TestBatchIsExclusiveUntilItsLeaseExpires(t *testing.T) {

@@ -49,7 +49,7 @@ test("moderation of questions and hands", browserTestOptions, async (t) => {
   await t.test("equal questions are one row, which can be sorted and searched", async () => {
     await student.click("#ask");
     await submitText(student, COMMON_QUESTION, "Send");
-    await askAsClassmates(fixture, second, [...OTHER_QUESTIONS, "why is the  SPEED zero"]);
+    await askAsClassmates(fixture, second, [...OTHER_QUESTIONS, "Why is the  speed zero"]);
     await teacher.click("#tab-questions");
     await teacher.waitUntilText(LISTED_TEXTS, [COMMON_QUESTION, ...OTHER_QUESTIONS].join("\n"));
     await teacher.waitUntilText("#waiting-questions li:first-child .question-details", "Asked 2 times · Page 1");

@@ -22,16 +22,40 @@ const (
 type groupKey struct {
 	pageID, pageNumber uint16
 	text               string
+	keepsCase          bool
 }
 
-// normalizeText keeps every character that can matter in a formula, such as "!" and superscripts.
+func newGroupKey(question *Question) groupKey {
+	key := groupKey{pageID: question.PageID, pageNumber: question.PageNumber, keepsCase: question.KeepsCase}
+	if key.keepsCase {
+		key.text = normalizeText(question.Text)
+	} else {
+		key.text = foldText(question.Text)
+	}
+	return key
+}
+
+// normalizeText removes only extra spaces and the sentence's final punctuation. Everything else can matter in a formula: "Co" and
+// "CO", "mW" and "MW", "5" and "5!", and "0.3" and "0.3..." all differ. Equal questions in two rows cost a second reply, whereas
+// different ones in one row give a student the wrong one.
 func normalizeText(text string) string {
+	text = strings.TrimRight(strings.Join(strings.Fields(norm.NFC.String(text)), " "), " ?؟？。")
+	if strings.HasSuffix(text, "..") {
+		return text
+	}
+	return strings.TrimRight(text, " .")
+}
+
+// foldText is the form in which a search compares texts. Before disk format 10, it also decided which questions are equal.
+func foldText(text string) string {
 	return strings.TrimRight(strings.Join(strings.Fields(cases.Fold().String(norm.NFC.String(text))), " "), " .?؟？。")
 }
 
 // group holds the waiting questions with one key.
 type group struct {
 	key groupKey
+	// foldedText is the foldText of every question in the group.
+	foldedText string
 	// questions is in ascending order of ID, and is never empty.
 	questions []*waitingQuestion
 	assignment
@@ -85,14 +109,14 @@ func (l *List) selectGroups(order class.QuestionOrder, isSelected func(*group) b
 
 // ListGroups answers the class.RequestListQuestionGroups of reader.
 func (l *List) ListGroups(reader class.UserID, request *class.Request) *class.QuestionList {
-	list, query := &class.QuestionList{WaitingCount: uint32(len(l.waiting)), LastID: l.lastID}, normalizeText(request.Text)
+	list, query := &class.QuestionList{WaitingCount: uint32(len(l.waiting)), LastID: l.lastID}, foldText(request.Text)
 	groups := l.selectGroups(request.Order, func(listed *group) bool {
 		if listed.IsShortlisted {
 			list.ShortlistCount++
 		}
 		isInView := request.View == class.ViewAll || request.View == class.ViewShortlist && listed.IsShortlisted ||
 			request.View == class.ViewBatch && listed.getHolder(l.state.UnixSeconds) == reader
-		return isInView && strings.Contains(listed.key.text, query)
+		return isInView && strings.Contains(listed.foldedText, query)
 	})
 	groups = groups[min(int(request.Offset), len(groups)):]
 	numbers := l.listPageNumbers()

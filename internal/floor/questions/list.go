@@ -37,6 +37,8 @@ type Question struct {
 	Reply  string               `cbor:"272,keyasint,omitempty"`
 	// Generation is that of the entry with the question.
 	Generation replicated.Generation `cbor:"720,keyasint,omitempty"`
+	// KeepsCase is set for a waiting question from disk format 10, which equals only questions with the same letter case.
+	KeepsCase bool `cbor:"861,keyasint,omitempty"`
 }
 
 // waitingQuestion is a Question and its group.
@@ -102,6 +104,7 @@ func (l *List) AddQuestion(member roster.Index, request *class.Request) class.Re
 	} else if keepsHistory {
 		added.PageNumber = board.GetPageNumber(board.CurrentPage)
 	}
+	added.KeepsCase = l.state.HasRules(replicated.RulesOfFormat10)
 	l.addWaiting(added)
 	return 0
 }
@@ -110,9 +113,9 @@ func (l *List) addWaiting(added *waitingQuestion) {
 	if l.groups == nil {
 		l.groups, l.waitingByUser = make(map[groupKey]*group), make(map[class.UserID][]*waitingQuestion)
 	}
-	key := groupKey{pageID: added.PageID, pageNumber: added.PageNumber, text: normalizeText(added.Text)}
+	key := newGroupKey(&added.Question)
 	if l.groups[key] == nil {
-		l.groups[key] = &group{key: key}
+		l.groups[key] = &group{key: key, foldedText: foldText(added.Text)}
 	}
 	added.group = l.groups[key]
 	added.group.questions = append(added.group.questions, added)
@@ -159,10 +162,11 @@ func (l *List) CloseQuestion(id class.QuestionID, status class.QuestionStatus) (
 }
 
 // DismissThrough dismisses the waiting questions whose ID is at most id. Unless ignoresBatches is set, it spares those that
-// somebody other than author holds.
+// somebody other than author holds, and the teacher's shortlist.
 func (l *List) DismissThrough(id class.QuestionID, author class.UserID, ignoresBatches bool) {
 	dismissed := slices.DeleteFunc(slices.Clone(l.waiting[:l.countThrough(id)]), func(question *waitingQuestion) bool {
-		return !ignoresBatches && l.IsHeldByOther(question.ID, author)
+		isShortlisted := question.group.IsShortlisted && l.state.HasRules(replicated.RulesOfFormat10)
+		return !ignoresBatches && (isShortlisted || l.IsHeldByOther(question.ID, author))
 	})
 	l.closeQuestions(dismissed, class.QuestionDismissed, "")
 }
@@ -176,7 +180,7 @@ func (l *List) DismissByUser(user class.UserID) {
 func (l *List) closeQuestions(closed []*waitingQuestion, status class.QuestionStatus, reply string) {
 	isClosed, groups := func(q *waitingQuestion) bool { return q.Status != class.QuestionWaiting }, map[*group]bool{}
 	for _, question := range slices.Clone(closed) {
-		question.Status, question.Reply, groups[question.group] = status, reply, true
+		question.Status, question.Reply, question.KeepsCase, groups[question.group] = status, reply, false, true
 		member, _ := l.members.FindMember(question.User)
 		author := l.authors.Modify(member)
 		author.WaitingCount--

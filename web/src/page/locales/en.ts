@@ -13,6 +13,7 @@ export const en = {
   "lobby.otherTeacher": "{name} is teaching this class now.",
   "lobby.prepare": "Enter and prepare",
   "lobby.tablet": "Use as a drawing tablet",
+  "lobby.teachHere": "Teach on this device",
   "lobby.takeOver": "Take over the class",
   "lobby.waiting": "Waiting for the class…",
   "lobby.waitHint":
@@ -69,6 +70,8 @@ export const en = {
   "takeover.join": "Join anyway",
   "takeover.title": "Take over from {name}?",
   "takeover.hint": "{name} will be disconnected, and the students will see and hear you.",
+  "takeover.tabletTitle": "Teach on this device?",
+  "takeover.tabletHint": "Students will see and hear this device, and your other device will be disconnected.",
   "takeover.confirm": "Take over",
   "leave.teacherTitle": "Leave without ending the class?",
   "leave.teacherHint": "The students will wait for you.",
@@ -318,6 +321,7 @@ export const en = {
   "recording.label": "Recorded",
   "recording.lobbyHint": "This class is recorded.",
   "recording.invitationHint": "Your voice is recorded.",
+  "recording.continued": "The class has ended. The recording continues from where you were.",
   "recording.watch": "Watch the recording",
   "recording.back": "Back 30 s",
   "recording.missed": "You missed {duration} of the class.",
@@ -492,7 +496,12 @@ export const en = {
   "question.dismiss": "Dismiss",
   "question.dismissTitle": "Dismiss the question of {name}?",
   "question.dismissAllTitle": "Dismiss all questions?",
-  "question.dismissAllHint": "This includes those that are not in your list. They cannot be brought back.",
+  "question.dismissAllHint":
+    "This includes those that are not in your list, the shortlist and the moderators' batches. They cannot be brought back.",
+  "question.dismissAllModeratorHint":
+    "This includes those that are not in your list. The teacher's shortlist and other moderators' batches stay. The rest cannot be brought back.",
+  "question.dismissGroupTitle": "Dismiss the question of all {count} students who asked it?",
+  "question.publishGroupTitle": "Show the question of {name} to the class, and close it for all {count} who asked it?",
   "question.published": "Shown to the class: {name}",
   "question.hide": "Hide",
   "question.dismissName": "Dismiss the question of {name}",
@@ -553,6 +562,7 @@ export const en = {
   "results.open": "Your answers and score",
   "results.score": "Your score: {score} of {count}",
   "results.empty": "This class had no quiz",
+  "download.offline": "This device is offline, so the link has opened a downloaded lesson.",
   "download.offered": "No class answers at this link now, but a lesson is downloaded on this device.",
   "download.missing": "This file is no longer stored. Ask your academy whether it kept a copy.",
 

@@ -135,7 +135,8 @@ export class QuestionPanel {
   /** Questions that arrive while the dialog is open stay. */
   async #dismissAll(): Promise<void> {
     const [label, question] = [getString("action.dismissAll"), this.#lastId];
-    if (await confirmAction(getString("question.dismissAllTitle"), getString("question.dismissAllHint"), label))
+    const hint = getString(`question.dismissAll${this.#session.role === "moderator" ? "Moderator" : ""}Hint`);
+    if (await confirmAction(getString("question.dismissAllTitle"), hint, label))
       await this.#submitRequest(label, { kind: "dismissQuestions", question });
   }
 

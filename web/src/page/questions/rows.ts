@@ -85,8 +85,9 @@ export class GroupRow {
 
   /** The dialog quotes the question, so that nobody publishes or deletes another than they meant. */
   async #closeGroup(action: "publish" | "dismiss"): Promise<void> {
-    const { id, name, text } = this.#group;
-    const [title, label] = [getString(`question.${action}Title`, { name }), getString(`question.${action}`)];
+    const { id, name, text, count } = this.#group;
+    const title = getString(`question.${action}${count > 1 ? "Group" : ""}Title`, { name, count });
+    const label = getString(`question.${action}`);
     if (await confirmAction(title, limitLineCount(text), label, action === "publish" ? "primary" : "danger"))
       await this.#actions.submitRequest(getString(`question.${action}Name`, { name }), {
         kind: `${action}Group`,
