@@ -253,6 +253,7 @@ Decisions:
 
 - [A class's lifecycle, and what a page may claim](decisions/class-lifecycle.md)
 - [A future class costs nothing](decisions/future-classes.md)
+- [Nothing is public before the start](decisions/first-page.md)
 
 Bugs:
 
@@ -729,11 +730,15 @@ Decisions:
 - [K365: A recording that was only in the recorders' memory was called ready](bugs/k365-ready-before-it-is-stored.md)
 - [K366: Another gateway served an erased voice under the new revision](bugs/k366-erased-voice-under-the-new-revision.md)
 - [K367: A rewind that stalled after catching up never returned to the live class](bugs/k367-rewind-stays-behind.md)
+- [Faults that a new user met in the pages](bugs/faults-of-a-new-user.md)
 - [K379: Writing that was prepared under 4a4d6b9f still reaches students](bugs/k379-writing-from-before-the-upgrade.md)
 - [K380: A gateway loaded its erasure ledger in quadratic time](bugs/k380-ledger-loads-in-quadratic-time.md)
 - [K368: A restart of all nodes refused timely quiz answers if the teacher stayed](bugs/k368-restart-refuses-timely-answers.md)
 - [K369: A class that started without a quorum has no slide (open)](bugs/k369-start-without-a-quorum-hides-the-slide.md)
 - [K387: A start overtakes another session's page turns (open)](bugs/k387-start-overtakes-page-turns.md)
+- [K368: A restart of all nodes refused timely quiz answers if the teacher stayed (partly open)](bugs/k368-restart-refuses-timely-answers.md)
+- [K369: A class that started without a quorum had no slide](bugs/k369-start-without-a-quorum-hides-the-slide.md)
+- [K387: A start overtakes another session's page turns](bugs/k387-start-overtakes-page-turns.md)
 - [K370: Slides do not cross a partition that only the teacher bridges (open)](bugs/k370-slides-behind-a-partition.md)
 - [K371: A core that stalls repeatedly postpones a quiz without a bound](bugs/k371-stalling-core-prolongs-a-quiz.md)
 - [K384: ffmpeg could not publish over a round trip above 100 ms](bugs/k384-ffmpeg-on-a-long-round-trip.md)

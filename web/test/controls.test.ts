@@ -135,6 +135,7 @@ test("the controls", { ...browserTestOptions, skip }, async (t) => {
   await t.test("New page adds one page, a list takes its own keys, and one undo reverts a sweep", async () => {
     await teacher.drawStroke([0.5, 0.1], [0.5, 0.2]);
     await tapTwice(teacher, teacher.page.getByRole("button", { name: "New page" }), 150);
+    await teacher.page.keyboard.press("Tab");
     await teacher.page.locator('[role="log"]').press("PageUp");
     await teacher.waitUntilText("#save-state", "Saved");
     await student.waitUntilText("#page", "Page 2 of 2");

@@ -107,6 +107,24 @@ test("open pages follow a course's teacher and timetable", browserTestOptions, a
     await Promise.all([first, second, student].map((person) => person.close()));
   });
 
+  await t.test("a student who reloads stays in a lesson that overruns", async () => {
+    await fixture.createClass("overrun", { course: "evening", scheduled_start: getStart(-60) });
+    await fixture.createClass("following", { course: "evening", scheduled_start: getStart(300) });
+    const first = await startLesson("evening", "overrun", "amina");
+    const student = await joinCourse("student", "evening");
+    await cluster.requestAsAdmin("PATCH", "/v1/classes/following", { scheduled_start: getStart(0) });
+    const second = await startLesson("evening", "following", "omar");
+    const newcomer = await openCourse("student", "newcomer", "evening");
+    await waitUntil("the link leads to the next lesson", async () => {
+      await newcomer.page.reload();
+      await newcomer.page.locator("#join").waitFor();
+      return (await newcomer.readText("h1")) === "following";
+    });
+    await student.reloadAndJoin();
+    assert.equal(await student.readText(".room h1"), "overrun");
+    await Promise.all([first, second, student, newcomer].map((person) => person.close()));
+  });
+
   await t.test("a tablet that reloads stays in its live lesson, although the next one is due", async () => {
     await fixture.createClass("running", { course: "rooms", scheduled_start: getStart(-46) });
     await fixture.createClass("due", { course: "rooms", scheduled_start: getStart(30) });

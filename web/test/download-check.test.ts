@@ -24,6 +24,7 @@ const { outputFiles } = await build({
     resolveDir: fileURLToPath(new URL("../src", import.meta.url)),
   },
   bundle: true,
+  define: { ASSET_VERSIONS: "{}" },
   format: "esm",
   loader: { ".webmanifest": "json" },
   write: false,

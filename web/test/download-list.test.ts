@@ -80,10 +80,52 @@ test("offline or with a refused token, a link lists its downloads", browserTestO
       });
     }
   }
-  await t.test("the link of a course plays its only download", async () => {
-    const { token } = await (await cluster.requestAsAdmin("POST", "/v1/tokens", { ...claims, course: "art" })).json();
-    await openLink(token);
-    await viewer.waitUntilText("#replay h1", "Sketching");
-  });
+  const { token: artToken } = await (
+    await cluster.requestAsAdmin("POST", "/v1/tokens", { ...claims, course: "art" })
+  ).json();
+  const artLesson = lessons[2] as { name: string; id: number };
+  const readReplaySeconds = async (): Promise<number> => {
+    const reply = await cluster.requestAsAdmin("GET", `/v1/classes/sketch/attendance?id=${artLesson.id}`);
+    return (await reply.json()).students[0]?.replay_seconds ?? 0;
+  };
+  await t.test(
+    "offline, a link plays its only download with a notice, and the next visit reports the time",
+    async () => {
+      await openLink(artToken);
+      await viewer.waitUntilText("#replay h1", "Sketching");
+      await viewer.waitUntilText('[data-key="opening"]', /This device is offline/);
+      assert.match(await viewer.readText("#replay-date"), /\d/);
+      const storedPaths = await page.evaluate(async () =>
+        (await (await caches.open("classroom-assets")).keys()).map(({ url }) => new URL(url).pathname),
+      );
+      for (const path of ["/tex.js", "/tex.css"]) assert.ok(storedPaths.includes(path), `the download lacks ${path}`);
+      await viewer.clickAndConfirm("Downloaded. Remove", "Cancel");
+      await viewer.clickButton("Leave");
+      await viewer.waitUntilText("#downloaded-lessons h3", "Sketching");
+      await page.waitForFunction(
+        (key) => localStorage.getItem(key)?.includes("sketch"),
+        `classroom/replay/${artLesson.id}/viewer`,
+      );
+      // The recording is too short to be played for long.
+      await page.goto(`${viewer.front.origin}/#`);
+      await viewer.waitUntilText("h1", "This link is incomplete");
+      await page.evaluate((key) => {
+        localStorage.setItem(key, JSON.stringify({ ...JSON.parse(localStorage.getItem(key) ?? ""), seconds: 70.5 }));
+      }, `classroom/replay/${artLesson.id}/viewer`);
+      await page.context().setOffline(false);
+      await openLink(artToken);
+      await waitUntil("the attendance has the replayed time", async () => (await readReplaySeconds()) === 70, 250);
+    },
+  );
+  for (const [scope, token] of [
+    ["course", artToken],
+    ["name", cluster.issueToken("student", "viewer", "Viewer", "sketch")],
+  ]) {
+    await t.test(`a truncated link of a ${scope} says so, and offers its only download`, async () => {
+      await openLink(token.slice(0, -10));
+      await viewer.waitUntilText("#downloaded-lessons h3", "Sketching");
+      assert.equal(await viewer.readText("h1"), "This link does not work");
+    });
+  }
   assert.deepEqual(fixture.errors, []);
 });

@@ -87,8 +87,12 @@ test("a rewind during a screen share", browserTestOptions, async (t) => {
     await student.clickButton("Go live");
   });
 
+  const straggler = await fixture.enterClass("student", "straggler");
   await t.test("does not set the start of the replay, whose buttons take repeated taps", async () => {
     await waitUntil("24 s are recorded", async () => (await readManifest()).duration_seconds >= 24, 500);
+    await straggler.clickButton("Back 30 s");
+    await straggler.clickButton("Pause");
+    await seekTo(straggler, 10);
     await teacher.clickAndConfirm("End class", "End class");
     await student.waitUntilText("h1", "The class has ended");
     // The probe would otherwise report the position of the rewind's element.
@@ -101,6 +105,17 @@ test("a rewind during a screen share", browserTestOptions, async (t) => {
     await seekTo(student, 0);
     await student.page.getByRole("button", { name: "+10" }).dblclick();
     assert.equal(await readPosition(student), 20);
+  });
+
+  await t.test("goes on in the player when the class ends, which a reload keeps and Leave closes", async () => {
+    await straggler.waitUntilText('[data-key="opening"]', /continues from where you were/);
+    await waitUntil("the replay plays", () => straggler.page.evaluate("probe.replayElements.at(-1).played.length"));
+    const startSeconds = await straggler.page.evaluate<number>("probe.replayElements.at(-1).played.start(0)");
+    assert.ok(startSeconds > 5, `the replay starts at ${startSeconds} s, expected about 10 s`);
+    await straggler.page.reload();
+    await straggler.waitUntilCount("#replay", 1);
+    await straggler.clickButton("Leave");
+    await straggler.waitUntilText("h1", "The class has ended");
   });
   assert.deepEqual(fixture.errors, []);
 });

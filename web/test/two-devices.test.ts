@@ -9,6 +9,7 @@ import { writePdf } from "./support/files";
 import { CLEAN_LINK } from "./support/front";
 import { Fixture, type Person } from "./support/person";
 import { waitUntil } from "./support/process";
+import { checkScreen } from "./support/screen";
 
 async function joinAsTablet(tablet: Person): Promise<void> {
   await tablet.clickButton("Use as a drawing tablet");
@@ -26,7 +27,9 @@ async function addPage(device: Person, strokeCount: number): Promise<void> {
 
 test("a laptop and a tablet", browserTestOptions, async (t) => {
   const fixture = await Fixture.start(t);
-  await fixture.createClass("physics");
+  await fixture.createClass("physics", {
+    title: "Electromagnetic induction and alternating current: past papers, second evening",
+  });
   const options = { isUnobserved: true, link: CLEAN_LINK };
   const laptop = await fixture.enterClass("teacher", "teacher", options);
   const tablet = await fixture.openLobby("teacher", "teacher", options);
@@ -73,7 +76,7 @@ test("a laptop and a tablet", browserTestOptions, async (t) => {
       await delayDevice(late, async () => {
         await addPage(late, 3);
         await addPage(early, 1);
-        await early.waitUntilText("#page", `Page ${pageCount + 1} of ${pageCount + 1}`);
+        await early.waitUntilText("#page", `Page ${pageCount / 2 + 1} of ${pageCount + 1}`);
         await early.waitUntilText("#save-state", "Saved");
       });
       await waitUntilNotes({ 0: 1, 3: 2, 4: 1, 5: 3, ...(pageCount === 6 && { 6: 1, 7: 3 }) });
@@ -87,9 +90,9 @@ test("a laptop and a tablet", browserTestOptions, async (t) => {
     await startUpload(2);
     await waitUntil("the laptop uploads page 8", async () => route !== undefined);
     await addPage(tablet, 2);
-    await laptop.waitUntilText("#page", "Page 9 of 9");
+    await laptop.waitUntilText("#page", "Page 5 of 9");
     await route?.continue();
-    await laptop.waitUntilText("#page", "Page 9 of 11");
+    await laptop.waitUntilText("#page", "Page 5 of 11");
     await waitUntilNotes({ 0: 1, 3: 2, 4: 1, 5: 3, 6: 1, 7: 3, 8: 2 });
   });
 
@@ -101,7 +104,8 @@ test("a laptop and a tablet", browserTestOptions, async (t) => {
   });
 
   await t.test("the tablet removes a slide after the laptop's reload", async () => {
-    await tablet.clickButton("Next page");
+    await tablet.page.fill("#page-number", "10");
+    await tablet.page.press("#page-number", "Enter");
     await tablet.waitUntilCount("#slide img", 1);
     await tablet.clickAndConfirm("Remove the slide");
     await tablet.waitUntilText(".actions", /Remove the slide\s+Saved/);
@@ -147,6 +151,35 @@ test("a laptop and a tablet", browserTestOptions, async (t) => {
       await laptop.clickButton("Next page");
     });
     await laptop.waitUntilStrokeCount(4);
+  });
+
+  await t.test("a reloaded tablet's main button leaves the class to the laptop", async () => {
+    await tablet.page.reload();
+    await tablet.clickAndConfirm("Teach on this device", "Cancel");
+    await tablet.joinClass();
+    assert.equal(await tablet.findButton("End class").count(), 0);
+    assert.equal(await laptop.readText("#phase"), "Live");
+  });
+
+  await t.test("a long title leaves room for the state of the writing", async () => {
+    await laptop.page.setViewportSize({ width: 1280, height: 768 });
+    const hiddenWidth = await laptop.page.locator("#save-state").evaluate((state) => {
+      state.textContent = "Pending: waiting for the servers";
+      return state.scrollWidth - state.clientWidth;
+    });
+    assert.equal(hiddenWidth, 0);
+    await checkScreen(laptop, "teacher-long-title");
+  });
+
+  await t.test("a remote turns pages after a click in a list or a field", async () => {
+    await laptop.click("#tab-people");
+    await laptop.click("#people input");
+    await laptop.page.keyboard.press("PageUp");
+    await laptop.waitUntilText("#page", "Page 9 of 11");
+    await laptop.click("#tab-questions");
+    await laptop.click("#questions .viewport");
+    await laptop.page.keyboard.press("PageDown");
+    await laptop.waitUntilText("#page", "Page 10 of 11");
   });
 
   await t.test("another teacher's takeover ends the tablet, whose unsaved Clear page never takes effect", async () => {

@@ -16,9 +16,17 @@ import {
 import { loadPreview, storePreview } from "./lobby/class-preview";
 import { createEarlierClassesButton } from "./lobby/earlier-classes";
 import { describeEndedClass, type ExitReason, showEnd } from "./lobby/end-screen";
+import { selectJoinedLesson, storeJoinedLesson } from "./lobby/joined-lesson";
 import { watchWaitingRoom } from "./lobby/lesson-watch";
 import { Lobby, type LobbyActions, showMessage } from "./lobby/lobby";
-import { checkDownloads, createReplayButton, offerDownloads, offerRewind, openReplay } from "./lobby/recording";
+import {
+  checkDownloads,
+  createReplayButton,
+  offerDownloads,
+  offerRewind,
+  openReplay,
+  reportOfflineReplays,
+} from "./lobby/recording";
 import { selectTabletLesson, storeTabletLesson } from "./lobby/tablet-lesson";
 import { type CaptureDevices, createCaptureDevices } from "./media/capture";
 import { pollEncoderProblems } from "./media/encoder-problems";
@@ -127,6 +135,7 @@ async function enterClass(lobby: Lobby, devices: CaptureDevices, rolledBackSessi
   if (session.role === "student" || session.role === "moderator") startMediaSession(session, room);
   // The preload may have failed, and the join have repeated it.
   scheduleStorage();
+  if (link.followsCourse) storeJoinedLesson(link);
   addEventListener("pagehide", () => leaveClass("left"));
   if (session.role === "student") {
     watchWaitingRoom(room, ({ className, title }) => {
@@ -211,9 +220,14 @@ function showEndedClass(link: Link, ended: ClassInfo): void {
   pollClassInfo(link, ({ id }) => id !== ended.id, intervalMs).then(reloadPage, () => {});
 }
 
-/** Returns whether no repetition can lead past `error` to a class, so that a download is all that the link can open. */
-function isLinkUnusable(error: unknown): boolean {
-  return !navigator.onLine || hasErrorCode(error, "invalid_token");
+/** Shows why the link leads to no class, and the downloads that it covers. Only a device that is offline plays one unasked. */
+function showLinkFailure(link: Link, error: unknown): void {
+  const isInvalid = hasErrorCode(error, "invalid_token") || (link.className === "" && link.course === "");
+  const retryButton = createButton("secondary", getString("earlier.retry"), () => location.reload());
+  const card = isInvalid
+    ? showMessage(getString("link.invalid"), getString("error.invalid_token"))
+    : showMessage(link.className || link.course, describeError(error), retryButton);
+  offerDownloads(link, card, !isInvalid && !navigator.onLine && !parameters.has("lessons")).catch(console.warn);
 }
 
 /** Resolves with the class's description, if there is one. Resolves with undefined once it has shown another screen than the lobby. */
@@ -222,10 +236,9 @@ async function resolveLink(link: Link, hasDownload: boolean): Promise<{ info: Cl
   try {
     info = await (globalThis.classInfoRequest ?? fetchClassInfo(link));
   } catch (error) {
-    if (hasDownload && isLinkUnusable(error)) return void openReplay(link);
     // After any other failure, a person can join without the information.
-    if (link.className === "" || hasErrorCode(error, "invalid_token"))
-      return void showMessage(getString("link.invalid"), getString("error.invalid_token"));
+    if (link.className === "" || hasErrorCode(error, "invalid_token") || (hasDownload && !navigator.onLine))
+      return void showLinkFailure(link, error);
   } finally {
     storePreview(link, info);
   }
@@ -271,7 +284,8 @@ async function selectClass(link: Link): Promise<void> {
     // A gateway without floor control can name a lesson that has ended, so the others must be known.
     const course = await fetchCourse({ ...link, fallbackGatewayUrls: await fetchFallbackGatewayUrls() });
     if (course.current !== undefined && !parameters.has("lessons")) {
-      const className = HAS_STAFF_CONTROLS ? await selectTabletLesson(link, course.current) : course.current.className;
+      const selectLesson = HAS_STAFF_CONTROLS && link.role === "teacher" ? selectTabletLesson : selectJoinedLesson;
+      const className = await selectLesson(link, course.current);
       // A teacher's join replaces the lesson's teacher, so a guess leads to the list.
       const isGuess = course.isUncertain && className === course.current.className;
       if (!isGuess) return void openLink({ ...link, className, followsCourse: true });
@@ -279,11 +293,7 @@ async function selectClass(link: Link): Promise<void> {
     const { showCourse }: typeof import("./lobby/course") = await import(await loadAssetUrl("course.js"));
     showCourse(link, course, showMessage);
   } catch (error) {
-    const retryButton = createButton("secondary", getString("earlier.retry"), () => location.reload());
-    const card = hasErrorCode(error, "invalid_token")
-      ? showMessage(getString("link.invalid"), getString("error.invalid_token"))
-      : showMessage(link.course, describeError(error), retryButton);
-    offerDownloads(link, card, isLinkUnusable(error)).catch(console.warn);
+    showLinkFailure(link, error);
   }
   cancelPreload();
 }
@@ -296,6 +306,9 @@ async function startPage(): Promise<void> {
   guardActivation();
   openParentChannel();
   checkDownloads(parseLink(token ?? "")).catch(() => {});
+  const reportReplays = () => reportOfflineReplays(parseLink(token ?? "")).catch(() => {});
+  void reportReplays();
+  addEventListener("online", reportReplays);
   setInstalledLink();
   reloadIfOutdated().catch(() => {});
   if (token && !recordingId && getSupport().canJoin) continuePreload();

@@ -13,6 +13,8 @@ export interface DeviceChoice {
 
 /** What this device has played of a recording: the seconds in all, and the class time at which it stopped. */
 export interface ReplayProgress {
+  /** Lets a page report the seconds without opening the recording. */
+  className?: string;
   device: number;
   seconds: number;
   reportedSeconds: number;
@@ -28,6 +30,10 @@ export interface MissedInterval {
 
 export function getDownloadsKey({ className, user }: { className: string; user: string }): `downloads/${string}` {
   return `downloads/${JSON.stringify([className, user])}`;
+}
+
+export function getReplayKey(classId: number, user: string): `replay/${string}` {
+  return `replay/${classId}/${user}`;
 }
 
 interface StoredValues {

@@ -1,6 +1,8 @@
 /** The button that downloads a recording's audio, board and shared screen. */
 
+import { getAssetPath } from "../lib/assets";
 import { storePage } from "../page/offline";
+import { confirmAction } from "../page/ui/dialog";
 import { createButton, setButtonText } from "../page/ui/dom";
 import { DOWNLOADED_STATE_INTERVAL, type Player } from "./player";
 import { isRefusal, type RecordingSource } from "./source";
@@ -51,8 +53,8 @@ async function storeFiles(source: RecordingSource, timeline: Timeline, signal: A
 export async function downloadFiles(source: RecordingSource, signal: AbortSignal, showShare: ShowShare): Promise<void> {
   // Otherwise the browser may evict the files.
   void navigator.storage?.persist?.();
-  // Without a service worker, the download plays only while the page can be loaded.
-  storePage().catch(console.warn);
+  // Without a service worker, the download plays only while the page can be loaded. Its quizzes can have formulas.
+  storePage(getAssetPath("tex.js"), getAssetPath("tex.css")).catch(console.warn);
   showShare(0);
   // The player's manifest can precede an erasure. The new revision also changes the files' URLs, which bypasses HTTP caches.
   await source.refreshManifest().catch((error) => {
@@ -90,9 +92,17 @@ export function createDownloadButton(player: Player, showError: (text: string) =
     return showState();
   }
 
+  /** Without a network, or after the link has expired, the lesson cannot be downloaded again. */
+  async function removeDownload(): Promise<void> {
+    const [title, hint] = [getReplayString("download.removeTitle"), getReplayString("download.removeHint")];
+    if (await confirmAction(title, hint, getReplayString("download.confirmRemoval")))
+      await source.download.removeFiles();
+    await showState();
+  }
+
   async function handleClick(): Promise<void> {
     if (controller !== undefined) return stopDownload();
-    if (source.download.isComplete()) return source.download.removeFiles().then(showState);
+    if (source.download.isComplete()) return removeDownload();
     controller = new AbortController();
     const { signal } = controller;
     showError("");

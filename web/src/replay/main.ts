@@ -2,11 +2,11 @@
 
 import { fetchCourse } from "../lib/courses";
 import { JoinError } from "../lib/join";
-import type { Link } from "../page/link";
+import { getLinkFragment, type Link } from "../page/link";
 import type { showMessage } from "../page/lobby/lobby";
 import { createButton, createElement, createIconButton, showScreen } from "../page/ui/dom";
 import { Notices } from "../page/ui/notices";
-import { getString } from "../page/ui/strings";
+import { formatTime, getString } from "../page/ui/strings";
 import { canPlayAudio } from "./audio";
 import { Controls } from "./controls";
 import { createDownloadButton } from "./download";
@@ -18,6 +18,7 @@ import { describeReplayError, getReplayString, ReplayError } from "./strings";
 
 export { removeRevokedDownloads } from "./download-check";
 export { appendDownloads, listDownloads } from "./download-list";
+export { reportStoredProgress } from "./progress";
 export { Rewind } from "./rewind";
 export { describeReplayError };
 
@@ -29,21 +30,26 @@ export async function openRecording(link: Link): Promise<RecordingSource> {
   return source;
 }
 
-function showPlayer(source: RecordingSource): void {
+function showPlayer(source: RecordingSource, notice: string | undefined): void {
   const player = new Player(source);
   const [controls, notices] = [new Controls(player, matchMedia("(min-height: 30rem)").matches), new Notices()];
   const showError = (text: string) => (text ? notices.showMessage("download", text) : notices.hide("download"));
   controls.options.append(createDownloadButton(player, showError));
+  if (notice !== undefined) notices.showMessage("opening", notice);
+  const { start } = source.timeline.manifest;
+  const date = createElement("span", { id: "replay-date", class: "fact" }, start ? formatTime(new Date(start)) : "");
   document.title = source.timeline.manifest.title;
   const title = createElement("h1", { tabindex: "-1" }, createElement("bdi", {}, document.title));
-  const leaveButton = createIconButton("leave", getString("leave"), () => location.reload());
+  const leaveButton = createIconButton("leave", getString("leave"), () =>
+    location.assign(getLinkFragment({ lessons: "all" })),
+  );
   const hint = createElement("p", { class: "replay-hint" }, getReplayString("strokeHint"));
   const content = createElement("div", { class: "content" }, player.scene.boardArea.element);
   showScreen(
     createElement(
       "div",
       { id: "replay", class: "room student" },
-      createElement("header", { class: "bar" }, title, createElement("div", { class: "facts" }), leaveButton),
+      createElement("header", { class: "bar" }, title, createElement("div", { class: "facts" }, date), leaveButton),
       createElement(
         "main",
         { tabindex: "0" },
@@ -54,6 +60,10 @@ function showPlayer(source: RecordingSource): void {
     ),
   );
   title.focus();
+  // A reload then returns to this recording, and Back to the screen that has opened it.
+  const { name, id } = source.timeline.manifest;
+  if (!new URLSearchParams(location.hash.slice(1)).has("recording"))
+    history.pushState(null, "", getLinkFragment({ class: name, recording: id }));
   player.seekTo(new Progress(player).getStoredPosition());
   player.setPaused(false);
   // The browser's own handler would move the element to a position that has no frames.
@@ -80,21 +90,28 @@ async function findClassName(link: Link): Promise<string> {
   throw new JoinError(isIncomplete ? "unavailable" : "not_found", message);
 }
 
-/** Replaces the page with the player, or with the reason why there is none. */
-export async function showReplay(link: Link, showFailure: typeof showMessage): Promise<void> {
+/** Replaces the page with the player, or with the reason why there is none. Resolves with whether it plays. */
+export async function showReplay(
+  link: Link,
+  showFailure: (...message: Parameters<typeof showMessage>) => void,
+  notice?: string,
+): Promise<boolean> {
   try {
     // A token names no lesson, so the person selects among several downloads.
     const manifests = link.classId === undefined ? await listDownloads(link) : [];
     if (manifests.length > 1) {
       const title = link.className || link.course;
-      return void showFailure(title, getReplayString("download.select"), createDownloadList(manifests));
+      showFailure(title, getReplayString("download.select"), createDownloadList(manifests));
+      return false;
     }
     const selected = { ...link, classId: manifests[0]?.id ?? link.classId };
     if (link.className === "" && link.course !== "") selected.className = await findClassName(selected);
-    showPlayer(await openRecording(selected));
+    showPlayer(await openRecording(selected), notice);
+    return true;
   } catch (error) {
     const retryButton = createButton("primary", getReplayString("retry"), () => void showReplay(link, showFailure));
     const isDeleted = isRefusal(error) && error.code === "not_found";
     showFailure(getReplayString("unavailable"), describeReplayError(error), ...(isDeleted ? [] : [retryButton]));
+    return false;
   }
 }

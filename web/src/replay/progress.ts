@@ -1,11 +1,31 @@
 /** Remembers a person's position in a recording, and reports how much a student has played (docs/recording.md). */
 
-import { loadValue, type ReplayProgress, storeValue } from "../page/storage";
+import { fetchAuthorized } from "../lib/authorization";
+import { getApiUrl } from "../lib/join";
+import { hasErrorCode, type Link } from "../page/link";
+import { getReplayKey, loadValue, type ReplayProgress, storeValue } from "../page/storage";
 import type { Player } from "./player";
+import type { ClassTime } from "./timeline";
 
 const STORE_INTERVAL_MS = 1000;
 const REPORT_INTERVAL_MS = 60_000;
 const DEVICE_COUNT = 1024;
+
+/** Each report has the device's total, so the next one makes up for a failure. */
+function createReport({ device, seconds }: ReplayProgress): RequestInit {
+  return { method: "POST", body: JSON.stringify({ device, seconds: Math.floor(seconds) }), keepalive: true };
+}
+
+/** Reports the record `key` without a player. A deleted recording has no attendance to report to, so that counts as done. */
+export async function reportStoredProgress(link: Link, key: `replay/${string}`): Promise<void> {
+  const stored = loadValue(key) as Required<ReplayProgress>;
+  const path = `/v1/classes/${encodeURIComponent(stored.className)}/recording/views?id=${key.split("/")[1]}`;
+  const isReported = await fetchAuthorized(getApiUrl(link.gatewayUrl, path), link, createReport(stored)).then(
+    () => true,
+    (error) => hasErrorCode(error, "not_found"),
+  );
+  if (isReported) storeValue(key, { ...(loadValue(key) ?? stored), reportedSeconds: Math.floor(stored.seconds) });
+}
 
 export class Progress {
   readonly #player: Player;
@@ -20,7 +40,7 @@ export class Progress {
   constructor(player: Player, remembersPosition = true) {
     this.#player = player;
     this.#storedPosition = remembersPosition ? player.position : undefined;
-    this.#key = `replay/${player.timeline.manifest.id}/${player.source.link.user}`;
+    this.#key = getReplayKey(player.timeline.manifest.id, player.source.link.user);
     const device = Math.floor(Math.random() * DEVICE_COUNT);
     this.#stored = loadValue(this.#key) ?? { device, seconds: 0, reportedSeconds: 0, logEpoch: 0, timeUs: 0 };
     this.#timers = [
@@ -35,6 +55,10 @@ export class Progress {
   /** Returns where the person stopped, or 0 after the end. */
   getStoredPosition(): number {
     return this.#player.timeline.getPosition(this.#stored);
+  }
+
+  storePosition(classTime: ClassTime): void {
+    this.#updateRecord(() => classTime);
   }
 
   close(): void {
@@ -56,17 +80,19 @@ export class Progress {
     const hasMoved = this.#storedPosition !== undefined && position !== this.#storedPosition;
     const classTime = hasMoved ? timeline.getClassTime(this.#player.isAtEnd() ? 0 : position) : {};
     if (hasMoved) this.#storedPosition = position;
-    this.#updateRecord(({ seconds }) => ({ ...classTime, seconds: seconds + playedSeconds - this.#countedSeconds }));
+    this.#updateRecord(({ seconds }) => ({
+      ...classTime,
+      className: timeline.manifest.name,
+      seconds: seconds + playedSeconds - this.#countedSeconds,
+    }));
     this.#countedSeconds = playedSeconds;
   }
 
-  /** Each report has the device's total, so the next one makes up for a failure. */
   async #reportSeconds(): Promise<void> {
     this.#storeProgress();
     const [{ source }, seconds] = [this.#player, Math.floor(this.#stored.seconds)];
     if (source.link.role !== "student" || seconds <= this.#stored.reportedSeconds) return;
-    const body = JSON.stringify({ device: this.#stored.device, seconds });
-    await source.sendRequest("/views", { method: "POST", body, keepalive: true }).then(
+    await source.sendRequest("/views", createReport(this.#stored)).then(
       () => this.#updateRecord(() => ({ reportedSeconds: seconds })),
       () => {},
     );

@@ -73,6 +73,11 @@ export class Rewind {
     return this.#player.timeline.getClassTime(this.#player.position);
   }
 
+  /** Makes the recording's next player start where this one is. */
+  storePosition(): void {
+    this.#progress.storePosition(this.getClassTime());
+  }
+
   /** `backSeconds` counts in the recording, which skips the teacher's absences. */
   seekTo(start: ClassTime, backSeconds: number): void {
     this.#host.room.closeNotes();

@@ -42,6 +42,8 @@ export class BoardEditor {
   #slide: Slide | undefined;
   #isEnabled = true;
   #isPublic = false;
+  /** Set if Tab, and not a click, has moved the focus. */
+  #hasKeyboardFocus = false;
 
   constructor(session: Session, room: Room, log: ActionLog, storage: ClassStorage) {
     this.#session = session;
@@ -66,6 +68,10 @@ export class BoardEditor {
     // In the toolbar, its changing width could add a row and move the board under the pen.
     room.facts.prepend(this.changes.saveState);
     document.onkeydown = (event) => this.#handleKey(event);
+    document.addEventListener("pointerdown", () => (this.#hasKeyboardFocus = false), {
+      capture: true,
+      signal: room.signal,
+    });
     this.pages.handleChange = () => this.#render();
     this.#render();
   }
@@ -146,9 +152,14 @@ export class BoardEditor {
 
   #handleKey(event: KeyboardEvent): void {
     const target = event.target as Element;
-    if (!this.#isEnabled || target.closest("input, textarea, select, dialog")) return;
+    this.#hasKeyboardFocus ||= event.key === "Tab";
+    // A remote must work wherever a click has left the focus. Only a keyboard's user needs these keys for a list or a field.
+    const isRemoteKey = event.key.startsWith("Page") && !this.#hasKeyboardFocus;
+    if (!this.#isEnabled || target.closest(isRemoteKey ? "textarea, dialog" : "input, textarea, select, dialog"))
+      return;
     const hasModifier = event.ctrlKey || event.metaKey;
-    const isScrolling = event.key.startsWith("Page") && target.closest('[role="log"], .viewport') !== null;
+    const isScrolling =
+      event.key.startsWith("Page") && !isRemoteKey && target.closest('[role="log"], .viewport') !== null;
     const step = hasModifier || event.altKey || isScrolling ? undefined : PAGE_STEPS[event.key];
     if (step !== undefined) {
       event.preventDefault();

@@ -8,7 +8,7 @@ import { createQualityOptions } from "../media/data-settings";
 import { DeviceCheck } from "../media/device-check";
 import { pollEncoderProblems } from "../media/encoder-problems";
 import { getScreen, reportScreen } from "../parent-channel";
-import { peekRecord } from "../room/class-storage";
+import { peekRecord, wasLastTablet } from "../room/class-storage";
 import { deferActivation, runBusy } from "../ui/activation";
 import { confirmAction } from "../ui/dialog";
 import {
@@ -70,7 +70,11 @@ export class Lobby {
   readonly #errorText = createElement("p", { id: "error", class: "error", role: "alert" });
   readonly #waitText = createElement("p", { id: "wait", role: "status" });
   readonly #progress = createElement("progress", { hidden: "", "aria-label": getString("lobby.loading") });
-  readonly #joinButton = createButton("primary", "", () => runBusy(this.#joinButton, () => this.#joinClass("normal")));
+  readonly #joinButton = createButton("primary", "", () =>
+    runBusy(this.#joinButton, () => this.#joinClass(this.#wasTablet ? "tablet" : "normal")),
+  );
+  /** Set if this browser's last session in the class was a drawing tablet. The main button then returns to that. */
+  readonly #wasTablet: boolean;
 
   /** `preview` stands in for `info` until `replacePreview` or `cancelPreview`. */
   constructor(
@@ -90,6 +94,7 @@ export class Lobby {
     this.#actions = actions;
     this.#devices = devices;
     this.#check = link.role === "teacher" ? new DeviceCheck(devices, link.name) : undefined;
+    this.#wasTablet = link.role === "teacher" && info !== undefined && wasLastTablet({ ...link, classId: info.id });
     this.#joinButton.id = "join";
     this.#showJoinLabel();
     const encoderText = createElement("p", { id: "encoder", class: "error", role: "alert" });
@@ -105,7 +110,7 @@ export class Lobby {
       ),
       this.#options,
       this.#joinButton,
-      ...(this.#check ? [this.#createTabletButton()] : []),
+      ...(this.#check ? [this.#createOtherModeButton()] : []),
       // Text that appears under the button does not move it.
       createElement("div", { class: "outcome" }, this.#progress, this.#errorText, this.#waitText, encoderText),
       createEarlierClassesButton(link),
@@ -202,10 +207,11 @@ export class Lobby {
     return [hint];
   }
 
-  #createTabletButton(): HTMLElement {
+  #createOtherModeButton(): HTMLElement {
+    const mode = this.#wasTablet ? "normal" : "tablet";
     const joinClass = () =>
-      this.#joinButton.ariaBusy === "true" || runBusy(this.#joinButton, () => this.#joinClass("tablet"));
-    return createButton("secondary", getString("lobby.tablet"), joinClass);
+      this.#joinButton.ariaBusy === "true" || runBusy(this.#joinButton, () => this.#joinClass(mode));
+    return createButton("secondary", getString(this.#wasTablet ? "lobby.teachHere" : "lobby.tablet"), joinClass);
   }
 
   #getOtherTeacher(): string | undefined {
@@ -227,7 +233,10 @@ export class Lobby {
 
   #showJoinLabel(): void {
     const teacherKey = this.#getOtherTeacher() ? "takeOver" : this.#isPreparing() ? "prepare" : "start";
-    setButtonText(this.#joinButton, getString(`lobby.${this.#check ? teacherKey : "join"}`));
+    setButtonText(
+      this.#joinButton,
+      getString(`lobby.${this.#wasTablet ? "tablet" : this.#check ? teacherKey : "join"}`),
+    );
   }
 
   /** Another teacher can have joined while this one checked the devices, so the gateway is asked again. */
@@ -247,6 +256,12 @@ export class Lobby {
         getString("takeover.join"),
       );
     const name = this.#getOtherTeacher();
+    if (name === undefined && this.#wasTablet && this.info?.teacher !== undefined)
+      return confirmAction(
+        getString("takeover.tabletTitle"),
+        getString("takeover.tabletHint"),
+        getString("takeover.confirm"),
+      );
     if (name === undefined) return true;
     const [title, hint] = [getString("takeover.title", { name }), getString("takeover.hint", { name })];
     return confirmAction(title, hint, getString("takeover.confirm"));

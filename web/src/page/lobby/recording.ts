@@ -1,12 +1,12 @@
 /** The ways into a class's recording. The player is a bundle of its own, so that joining a class does not download it. */
 
 import type { Session, SessionEvent, Status } from "../../lib";
-import { loadAssetUrl } from "../../lib/assets";
+import { loadAssetUrl, prefetchAssets } from "../../lib/assets";
 import type { Rewind } from "../../replay/main";
 import { fetchFallbackGatewayUrls, type Link } from "../link";
 import { reportScreen } from "../parent-channel";
 import type { Room } from "../room/room";
-import { DOWNLOAD_CACHE_PREFIX, listKeys, loadValue, type MissedInterval, storeValue } from "../storage";
+import { DOWNLOAD_CACHE_PREFIX, getReplayKey, listKeys, loadValue, type MissedInterval, storeValue } from "../storage";
 import { runBusy } from "../ui/activation";
 import { createButton } from "../ui/dom";
 import { describeError } from "../ui/errors";
@@ -33,13 +33,26 @@ async function loadPlayer(): Promise<typeof import("../../replay/main")> {
 }
 
 /**
- * Removes the revoked downloads, also partial ones, whichever screen the link leads to. It also gives the service worker the player of
- * this release, without which earlier downloads would not open offline.
+ * Removes the revoked downloads, also partial ones, whichever screen the link leads to. It also gives the service worker the player and
+ * the formula renderer of this release, without which earlier downloads would not open offline.
  */
 export async function checkDownloads(link: Link): Promise<void> {
   if (!(await caches.keys()).some((name) => name.startsWith(DOWNLOAD_CACHE_PREFIX))) return;
   const { removeRevokedDownloads } = await loadPlayer();
+  prefetchAssets("tex.js", "tex.css");
   await removeRevokedDownloads({ ...link, fallbackGatewayUrls: await fetchFallbackGatewayUrls() }, () => true);
+}
+
+/** Reports what the link's student has played of any of its recordings while no gateway answered. */
+export async function reportOfflineReplays(link: Link): Promise<void> {
+  const keys = listKeys("replay/").filter((key) => {
+    const { className, seconds = 0, reportedSeconds = 0 } = loadValue(key) ?? {};
+    const isCovered = className !== undefined && (link.course !== "" || className === link.className);
+    return isCovered && key === getReplayKey(Number(key.split("/")[1]), link.user) && seconds >= reportedSeconds + 1;
+  });
+  if (link.role !== "student" || keys.length === 0) return;
+  const { reportStoredProgress } = await loadPlayer();
+  for (const key of keys) await reportStoredProgress(link, key);
 }
 
 /** Adds the downloads that `link` covers to `card`, a screen that no gateway could fill. With `playsSingle`, it plays the only one. */
@@ -48,16 +61,17 @@ export async function offerDownloads(link: Link, card: HTMLElement, playsSingle:
   const { appendDownloads, listDownloads } = await loadPlayer();
   const manifests = await listDownloads(link);
   const single = playsSingle && manifests.length === 1 ? manifests[0] : undefined;
-  if (single) await openReplay({ ...link, className: single.name, classId: single.id });
+  if (single) await openReplay({ ...link, className: single.name, classId: single.id }, getString("download.offline"));
   else appendDownloads(card, manifests);
 }
 
-export async function openReplay(link: Link): Promise<void> {
+/** `notice` says why the player has opened, if the person has not asked for it. */
+export async function openReplay(link: Link, notice?: string): Promise<void> {
   const reloadButton = createButton("primary", getString("recording.watch"), () => location.reload());
   await loadPlayer().then(
     ({ showReplay }) => {
       reportScreen({ screen: "recording" });
-      return showReplay(link, showMessage);
+      return showReplay(link, showMessage, notice);
     },
     (error) => showMessage(getString("recording.watch"), describeError(error), reloadButton),
   );
@@ -136,7 +150,18 @@ export function offerRewind(link: Link, session: Session, room: Room): (event: S
   button.id = "rewind";
   button.hidden = true;
   room.side.append(button);
+
+  /** If the recording cannot be played, the screen after the class stays. */
+  async function continueInPlayer(): Promise<void> {
+    const { showReplay } = await loadPlayer();
+    if (await showReplay(link, () => {}, getString("recording.continued"))) reportScreen({ screen: "recording" });
+  }
+
   return (event) => {
+    if (event.type === "ended" && event.reason === "classEnded" && rewind?.isBehind) {
+      rewind.storePosition();
+      void continueInPlayer();
+    }
     rewind?.handleEvent(event);
     if (event.type === "status") recordPosition(event);
   };

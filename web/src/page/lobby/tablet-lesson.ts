@@ -36,7 +36,7 @@ export function storeTabletLesson(room: Room): void {
  */
 export async function selectTabletLesson(link: Link, current: Lesson): Promise<string> {
   const stored = loadValue("tabletLesson");
-  if (link.role !== "teacher" || stored?.course !== link.course || stored.user !== link.user) return current.className;
+  if (stored?.course !== link.course || stored.user !== link.user) return current.className;
   if (stored.classId === current.classId) return current.className;
   const [storedInfo, currentInfo] = await Promise.all(
     [stored, current].map(({ className, classId }) => fetchClassInfo({ ...link, className, classId }).catch(() => {})),
