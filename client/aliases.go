@@ -660,6 +660,9 @@ type Prompts = class.Prompts
 //	    // RevealIndex withholds the board of a scheduled class until playout reaches this event or class.EventStart.
 //	    // It is 0 for the teacher.
 //	    RevealIndex class.EventIndex
+//	    // FirstPage replaces the board's current page until playout reaches class.EventStart. It is the page that the start names or,
+//	    // before the start, the one that this device is browsing.
+//	    FirstPage class.FirstPage
 //	}
 type Lifecycle = participant.Lifecycle
 
@@ -907,3 +910,14 @@ type LateAnswer = api.LateAnswer
 //	    IsForAll bool
 //	}
 type LateAnswerAcceptance = api.LateAnswerAcceptance
+
+// FirstPage is the page that a class shows when it starts. Before the start, the current page is known only to the teacher's
+// device. The zero value stands for Board.CurrentPage, which until then is the first page or the newest inserted one.
+//
+//	type FirstPage struct {
+//	    IsNamed bool
+//	    Index   uint16
+//	}
+//	func (f FirstPage) FindPage(board *Board) (pageIndex uint16, isFound bool)
+//	func (f FirstPage) GetTurn(board *Board) BoardOperation
+type FirstPage = class.FirstPage

@@ -2,7 +2,7 @@ package class
 
 import "slices"
 
-// NoPage, as the Index of a FirstPage, starts the class on a blank page.
+// NoPage is the Index of a FirstPage that starts the class on a blank page.
 const NoPage = MaxPageCount
 
 // FirstPage is the page that a class shows when it starts. Before the start, the current page is known only to the teacher's

@@ -102,13 +102,14 @@ func TestTakeoverMakesTheOperationsOfAReplacedTabletObsolete(t *testing.T) {
 			for index, user := range c.teachers {
 				s.takeOver(newTeacherSession(user, uint64(6+index)))
 				if index == 1 {
-					isReplaced := s.requireAnswer(earlier, class.Request{Kind: class.RequestCheckSession}, 0).Outcome == class.OutcomeReplaced
-					if isReplaced != c.expected {
+					answer := s.requireAnswer(earlier, class.Request{Kind: class.RequestCheckSession}, 0)
+					if isReplaced := answer.Outcome == class.OutcomeReplaced; isReplaced != c.expected {
 						t.Errorf("RequestCheckSession reports a replacement: %t, expected %t", isReplaced, c.expected)
 					}
 				}
 			}
-			request := class.Request{Kind: class.RequestCloseSession, Session: earlier.Session, SeenIndex: s.classes[testRoute.ID].head.Index}
+			request := class.Request{Kind: class.RequestCloseSession, Session: earlier.Session}
+			request.SeenIndex = s.classes[testRoute.ID].head.Index
 			if actual := s.requireAnswer(later, request, 0).ClosedSession.IsSuperseded; actual != c.expected {
 				t.Errorf("IsSuperseded = %t, expected %t", actual, c.expected)
 			}

@@ -122,11 +122,9 @@ func (c *classState) executeRequest(author roster.Index, call *routedCommand, ou
 	case request.Kind == class.RequestCancelQuiz:
 		event, refusal = c.quizzes.CancelQuiz(request.QuizID)
 	case request.Kind == class.RequestStart && !c.head.Lifecycle.HasStarted:
-		if refusal == 0 {
-			c.turnToFirstPage(request, output)
-		}
+		c.turnToFirstPage(request, output)
 		event.Kind = class.EventStart
-	case request.Kind == class.RequestBoard && refusal == 0:
+	case request.Kind == class.RequestBoard:
 		c.leaveDeletedPage(&request.Board, output)
 	case request.Kind == class.RequestLowerAllHands && c.hands.GetCount() > 0:
 		c.hands.LowerAllHands()

@@ -39,8 +39,9 @@ func TestWaitingStudentsGetNoWritingThatFormat8HasPrepared(t *testing.T) {
 	for _, event := range s.ReadUpdate(testRoute.ID, watched.Index+1).Events {
 		watched.Apply(&event.Event)
 	}
-	if started := readSnapshot(); started.Board.GetSize() > 0 || !slices.Equal(class.AppendState(nil, &started), class.AppendState(nil, &watched)) {
-		t.Errorf("the snapshot after the start has %d bytes of strokes, or differs from an earlier watcher's state", started.Board.GetSize())
+	started := readSnapshot()
+	if started.Board.GetSize() > 0 || !slices.Equal(class.AppendState(nil, &started), class.AppendState(nil, &watched)) {
+		t.Errorf("the snapshot after the start has %d bytes of strokes, or differs from a watcher's state", started.Board.GetSize())
 	}
 	prepared := replicated.RequireDecoded(class.DecodeState(s.readFile(PreparedBoardFile)))
 	if strokes := slices.Collect(prepared.Board.GetStrokes(1)); len(strokes) != 1 {

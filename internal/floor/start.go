@@ -60,7 +60,8 @@ func (c *classState) leaveDeletedPage(operation *class.BoardOperation, output Ou
 	}
 	for _, page := range board.ListPages() {
 		if page != operation.Page {
-			c.appendEvent(class.Event{Kind: class.EventBoard, Board: class.BoardOperation{Kind: class.BoardShowPage, Page: page}}, nil, output)
+			turn := class.BoardOperation{Kind: class.BoardShowPage, Page: page}
+			c.appendEvent(class.Event{Kind: class.EventBoard, Board: turn}, nil, output)
 			return
 		}
 	}

@@ -161,7 +161,9 @@ func (g *Gateway) readBoard(ctx context.Context, record directory.ClassRecord) (
 }
 
 // readState reads a file that holds an encoded class.State.
-func (g *Gateway) readState(ctx context.Context, record directory.ClassRecord, file floor.FileID, description string) (*class.State, error) {
+func (g *Gateway) readState(
+	ctx context.Context, record directory.ClassRecord, file floor.FileID, description string,
+) (*class.State, error) {
 	data, err := g.readFile(ctx, record, file, description)
 	if err != nil {
 		return nil, err

@@ -143,8 +143,10 @@ func TestDiagnosisNamesTheFirstFaultOnThePath(t *testing.T) {
 		"has 45% loss": func(r *status.Report, _ *bool) { r.Connections[0].IsOnTime, r.Connections[0].LossPercent = false, 45 },
 	} {
 		report, hasTeacher := &status.Report{
-			Branches:    []status.Branch{{}},
-			Connections: []status.Connection{{Node: "relay-1", State: status.StateActive, HasPlayoutReport: true, IsOnTime: true, SilenceMs: 20}},
+			Branches: []status.Branch{{}},
+			Connections: []status.Connection{
+				{Node: "relay-1", State: status.StateActive, HasPlayoutReport: true, IsOnTime: true, SilenceMs: 20},
+			},
 		}, true
 		change(report, &hasTeacher)
 		if actual := diagnosePerson(&api.PersonStatus{Connections: report.Connections}, []api.NodeStatus{{}, {Report: report}},

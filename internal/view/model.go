@@ -102,8 +102,9 @@ func (m *Model) ApplyEvent(event *class.Event) {
 // SetFirstPage takes participant.Lifecycle.FirstPage, and emits the board if that changes the shown page.
 func (m *Model) SetFirstPage(page class.FirstPage) {
 	hasChanged := page != m.FirstPage
+	m.FirstPage = page
 	// Index is 0 until the first snapshot, because a class that waits for its start has class.EventSchedule.
-	if m.FirstPage = page; hasChanged && !m.State.Lifecycle.HasStarted && m.State.Index > 0 {
+	if hasChanged && !m.State.Lifecycle.HasStarted && m.State.Index > 0 {
 		m.emitBoard()
 	}
 }

@@ -93,6 +93,14 @@ test("a rewind during a screen share", browserTestOptions, async (t) => {
     await straggler.clickButton("Back 30 s");
     await straggler.clickButton("Pause");
     await seekTo(straggler, 10);
+    await straggler.page.evaluate(`{
+      const { play } = HTMLMediaElement.prototype;
+      HTMLMediaElement.prototype.play = function () {
+        window.startSeconds ??= this.currentTime;
+        return play.call(this);
+      };
+      undefined;
+    }`);
     await teacher.clickAndConfirm("End class", "End class");
     await student.waitUntilText("h1", "The class has ended");
     // The probe would otherwise report the position of the rewind's element.
@@ -109,9 +117,8 @@ test("a rewind during a screen share", browserTestOptions, async (t) => {
 
   await t.test("goes on in the player when the class ends, which a reload keeps and Leave closes", async () => {
     await straggler.waitUntilText('[data-key="opening"]', /continues from where you were/);
-    await waitUntil("the replay plays", () => straggler.page.evaluate("probe.replayElements.at(-1).played.length"));
-    const startSeconds = await straggler.page.evaluate<number>("probe.replayElements.at(-1).played.start(0)");
-    assert.ok(startSeconds > 5, `the replay starts at ${startSeconds} s, expected about 10 s`);
+    const startSeconds = await straggler.page.evaluate<number>("startSeconds");
+    assert.equal(Math.round(startSeconds), 10);
     await straggler.page.reload();
     await straggler.waitUntilCount("#replay", 1);
     await straggler.clickButton("Leave");

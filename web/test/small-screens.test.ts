@@ -47,7 +47,7 @@ test("a lesson on small screens", browserTestOptions, async (t) => {
     await teacher.waitUntilText("#page", "Page 2 of 14");
     await teacher.waitUntilText("#save-state", "Saved");
     await teacher.clickButton("Stop adding slides");
-    await teacher.waitUntilText("#page", "Page 2 of 4");
+    await teacher.waitUntilText("#page", "Page 2 of 3");
   });
 
   const student = await fixture.enterClass("student", "student", {

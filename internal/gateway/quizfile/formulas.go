@@ -6,8 +6,8 @@ import (
 	"strings"
 )
 
-// formulaSource is FORMULA_PATTERN of web/src/page/quiz/formulas.ts. No formula contains its own opening delimiter, which keeps a search linear.
-// The digit stands for that pattern's lookahead.
+// formulaSource is FORMULA_PATTERN of web/src/page/quiz/formulas.ts. No formula contains its own opening delimiter, which keeps a
+// search linear. The digit stands for that pattern's lookahead.
 const formulaSource = `\\\((?:[^\\]|\\[^(])+?\\\)|\\\[(?:[^\\]|\\[^[])+?\\\]|\$\$[^$]+\$\$|` +
 	`\$(?:[^\s$.,;:?!)]|\.\d)(?:[^$\n]*[^\s$])?\$\d?|` +
 	`\$ (?:[^$\n]*(?:\\[A-Za-z]|\^)| *\d*[A-Za-z] ?[=<>_+])[^$\n]* \$\d?`

@@ -101,7 +101,8 @@ func TestStartWithoutAPageDecryptsNoSlide(t *testing.T) {
 			c.setFloorCutOff(false)
 			c.waitUntil("the log has the start", 5*time.Second, func() bool { return student.state.Lifecycle.HasStarted })
 			c.RunFor(2 * time.Second)
-			student.failIf(len(student.slides) != 0 || student.state.Board.CurrentPage != 3, "expected a new page, and no slide", student.slides)
+			student.failIf(len(student.slides) != 0, "expected no slide", student.slides)
+			student.failIf(student.state.Board.CurrentPage != 3, "expected a new page", student.state.Board.CurrentPage)
 		})
 	}
 }
