@@ -16,12 +16,18 @@ import (
 	"zuhra.academy/classroom/internal/harness/load"
 )
 
+// minFloorGeneratorCPUCount CPUs must be left for the workers, or else none is reserved for the floor nodes.
+const minFloorGeneratorCPUCount = 12
+
 type floorCommand struct {
-	Runs          []string      `default:"storms,failover,scaling" enum:"storms,failover,scaling" help:"Scaling needs 24 CPUs."`
+	Runs          []string      `default:"storms,failover,overload,scaling" enum:"storms,failover,overload,scaling"`
 	Students      int           `default:"250000" help:"Students of the large class."`
+	Workers       int           `default:"900" help:"Relay workers. Every two share real control connections to the five floor nodes."`
+	CPUShare      float64       `name:"cpu-share" default:"1" help:"Share of every 10 ms in which the floor nodes run."`
+	ListHands     bool          `help:"Let the teacher read the whole hand queue, and check it."`
 	StormDuration time.Duration `default:"5s" help:"Time in which all students make one request."`
 	RoundTrip     time.Duration `default:"70ms" help:"Round trip between any two of the three regions."`
-	FloorCPUs     int           `name:"floor-cpus" default:"2" enum:"1,2,3,4" help:"CPUs of each floor node in the storms, given 24 CPUs."`
+	FloorCPUs     int           `name:"floor-cpus" default:"2" enum:"1,2,3,4" help:"CPUs of each floor node, if 12 more are left."`
 	Seed          uint64        `help:"Selects the students' order and choices, and the storm with the failover. By default it is random."`
 	Script        string        `type:"existingfile" help:"In place of --runs, fill a class and run SCRIPT CLUSTER_FILE URL CLASS."`
 	Strokes       int           `default:"50000" help:"Strokes on the board that --script finds."`
@@ -31,6 +37,9 @@ func (c *floorCommand) Run(ctx context.Context) error {
 	if c.Students < 1000 || c.StormDuration <= 0 || c.RoundTrip < 0 {
 		return errors.New("expected at least 1000 for --students, a positive --storm-duration, and no negative --round-trip")
 	}
+	if c.Workers < 1 || c.Workers > c.Students || !(c.CPUShare > 0 && c.CPUShare <= 1) {
+		return errors.New("expected --workers from 1 to --students, and a --cpu-share above 0 and at most 1")
+	}
 	executable, err := os.Executable()
 	if err != nil {
 		return err
@@ -38,9 +47,10 @@ func (c *floorCommand) Run(ctx context.Context) error {
 	options := &floorbench.Options{
 		Binary: filepath.Join(filepath.Dir(executable), "classroom"), Seed: cmp.Or(c.Seed, uint64(rand.Uint32())),
 		StudentCount: c.Students, StormDuration: c.StormDuration, RoundTrip: c.RoundTrip, StormCPUCount: c.FloorCPUs,
+		WorkerCount: c.Workers, CPUShare: c.CPUShare, ListsAllHands: c.ListHands,
 	}
-	if runtime.NumCPU() >= 2*floorbench.FloorCPUCount {
-		options.FloorCPUs, err = load.ReserveServerCPUs(floorbench.FloorCPUCount)
+	if count := floorbench.GetFloorCPUCount(c.FloorCPUs); runtime.NumCPU() >= count+minFloorGeneratorCPUCount {
+		options.FloorCPUs, err = load.ReserveServerCPUs(count)
 		if err != nil {
 			return err
 		}
@@ -52,9 +62,12 @@ func (c *floorCommand) Run(ctx context.Context) error {
 	var verdict error
 	for _, run := range c.Runs {
 		var rows []floorbench.Row
-		if run == "scaling" {
+		switch run {
+		case "scaling":
 			rows, err = floorbench.MeasureScaling(ctx, options)
-		} else {
+		case "overload":
+			rows, err = floorbench.MeasureOverload(ctx, options)
+		default:
 			rows, err = floorbench.MeasureStorms(ctx, options, run == "failover")
 		}
 		for _, row := range rows {

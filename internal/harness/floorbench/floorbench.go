@@ -1,5 +1,5 @@
 // Package floorbench measures floor control on real processes against targets T22 and T11. The students and their relays' workers
-// run in this process, with the product's floor client and mesh, and without connections or media.
+// run in this process, with the product's floor client and mesh, on real control connections but without students' connections or media.
 package floorbench
 
 import (
@@ -10,8 +10,10 @@ import (
 	"time"
 )
 
-// FloorCPUCount is the length of Options.FloorCPUs: four for each floor node.
-const FloorCPUCount = 4 * floorNodeCount
+// GetFloorCPUCount returns the length of Options.FloorCPUs for an Options.StormCPUCount.
+func GetFloorCPUCount(stormCPUCount int) int {
+	return max(stormCPUCount*stormFloorNodeCount, 4*scalingFloorNodeCount)
+}
 
 // Options describes the load.
 type Options struct {
@@ -21,6 +23,12 @@ type Options struct {
 	// StudentCount is the size of the large class. Each of its four storms lasts StormDuration.
 	StudentCount  int
 	StormDuration time.Duration
+	// WorkerCount relay workers share the students, except in MeasureScaling.
+	WorkerCount int
+	// CPUShare is the share of the time in which the floor nodes run, above 0 and at most 1.
+	CPUShare float64
+	// ListsAllHands makes the teacher read the whole queue after the hands are raised.
+	ListsAllHands bool
 	// RoundTrip applies between any two of the three regions.
 	RoundTrip time.Duration
 	// FloorCPUs, if set, are reserved for the floor nodes.
@@ -49,18 +57,23 @@ const (
 	// scalingPendingCount requests are in flight for each CPU of a floor node. That keeps it busy, and stays within the first retry.
 	scalingPendingCount = 32_000
 	scalingShardCount   = 9
-	scalingClassCount   = 100
+	// The scaling run has few workers, so that it measures the shards and not the connections.
+	scalingFloorNodeCount, scalingWorkerCount = 3, 128
+	scalingClassCount                         = 100
 )
 
 // MeasureScaling saturates all shards with hands, without delay between nodes, with one CPU for each floor node and then with four.
 // The last row is the latter's rate.
 func MeasureScaling(ctx context.Context, options *Options) ([]Row, error) {
 	if len(options.FloorCPUs) == 0 {
-		return nil, fmt.Errorf("the scaling run needs %d CPUs, half of them for the floor nodes", 2*FloorCPUCount)
+		return nil, errors.New("the scaling run needs 24 CPUs, half of them for the floor nodes")
 	}
 	var rates, busyCPUCounts [2]float64
 	for index, cpuCount := range []int{1, 4} {
-		layout := clusterOptions{Options: options, floorCPUCount: cpuCount, shardCount: scalingShardCount}
+		layout := clusterOptions{
+			Options: options, floorCPUCount: cpuCount, floorNodeCount: scalingFloorNodeCount, shardCount: scalingShardCount,
+			workerCount: scalingWorkerCount,
+		}
 		err := runCluster(ctx, layout, func(c *cluster) (err error) {
 			rates[index], busyCPUCounts[index], err = c.measureRate(ctx, &layout)
 			return err

@@ -26,8 +26,7 @@ const (
 // hand, and then runs the program script. Its arguments are the cluster file, the gateway's URL and the class's name.
 func RunScript(ctx context.Context, options *Options, strokeCount int, script string) error {
 	r := &stormRun{options: options}
-	layout := clusterOptions{options, options.RoundTrip, options.StormCPUCount, stormShardCount}
-	return runCluster(ctx, layout, func(c *cluster) (err error) {
+	return runCluster(ctx, newStormLayout(options), func(c *cluster) (err error) {
 		r.cluster, r.members = c, make(audience, len(c.workers))
 		r.route, err = r.addClass(ctx, largeClassName, options.StudentCount, r.members)
 		if err != nil {

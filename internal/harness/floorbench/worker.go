@@ -1,7 +1,6 @@
 package floorbench
 
 import (
-	"context"
 	"fmt"
 	"sync"
 	"time"
@@ -16,7 +15,6 @@ import (
 const (
 	// wakeInterval is the period at which a worker reads its messages and submits the requests that are due.
 	wakeInterval = 5 * time.Millisecond
-	inboxSize    = 4096
 	// One student in lossyLinkPeriod has a lossy link, as in the reference mix, so that its requests wait for no batch.
 	// Half of those links are poor.
 	lossyLinkPeriod = 3
@@ -26,7 +24,8 @@ const (
 type worker struct {
 	// Sink is nil, because its other methods serve only watched classes.
 	floorclient.Sink
-	inbox chan func(timeline.Instant)
+	mesh          link.Mesh
+	inbox, outbox delayQueue
 
 	mutex  sync.Mutex
 	client *floorclient.Client
@@ -72,20 +71,18 @@ type schedule struct {
 	err error
 }
 
-func (w *worker) runLoop(ctx context.Context) {
-	for ticks := time.Tick(wakeInterval); ctx.Err() == nil; <-ticks {
-		w.mutex.Lock()
-		now := udp.Now()
-		for range len(w.inbox) {
-			(<-w.inbox)(now)
-		}
-		for _, s := range w.schedules {
-			w.submitDueRequests(now, s)
-		}
-		w.repeatRequests(now)
-		w.client.Advance(now)
-		w.mutex.Unlock()
+// runStep does what a relay's worker does in one wake-up.
+func (w *worker) runStep() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	now := udp.Now()
+	w.inbox.deliverDue(now, func(from link.Address, message []byte) { w.client.HandleMessage(now, from, message) })
+	for _, s := range w.schedules {
+		w.submitDueRequests(now, s)
 	}
+	w.repeatRequests(now)
+	w.client.Advance(now)
+	w.outbox.deliverDue(udp.Now(), w.mesh.Send)
 }
 
 func (w *worker) submitDueRequests(now timeline.Instant, s *schedule) {
