@@ -104,6 +104,8 @@ Decisions:
 
 - [One source selection, on end-to-end heartbeats](decisions/source-selection.md)
 - [Isolating the shards of a floor node](decisions/floor-isolation.md)
+- [Flow control](decisions/floor-flow-control.md)
+- [Slow leaders](decisions/floor-slow-leaders.md)
 - [Hands during a move to a new relay](decisions/hands-during-a-move.md)
 - [Warm standby against cold reconnect](decisions/warm-standby.md)
 - [Replacing lost cores](decisions/core-replacement.md)

@@ -102,7 +102,9 @@ func (k *ProofKey) DeriveRequestKey(author *link.Identity) string {
 	claim := author.GetSessionClaim()
 	claim.User = author.GetDigest()
 	mac := k.computeMAC(requestKeyLabel, claim, nil)
-	return hex.EncodeToString(mac[:sha256.Size/2])
+	var key [sha256.Size]byte
+	hex.Encode(key[:], mac[:sha256.Size/2])
+	return string(key[:])
 }
 
 // VerifyRequest reports whether the client of author has signed request. It is false if k is nil.

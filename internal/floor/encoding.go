@@ -56,6 +56,7 @@ func DecodeBody(body []byte, target any) error { return replicated.Decode(body, 
 // DecodeReply decodes the body of a MessageReply. It omits a malformed result, which must not cost other classes theirs.
 func DecodeReply(body []byte) (*Reply, error) {
 	if reply := new(Reply); DecodeBody(body, reply) == nil {
+		reply.unpackResults()
 		return reply, nil
 	}
 	var partial struct {
@@ -69,6 +70,7 @@ func DecodeReply(body []byte) (*Reply, error) {
 			partial.Reply.Results = append(partial.Reply.Results, result)
 		}
 	}
+	partial.unpackResults()
 	return &partial.Reply, err
 }
 

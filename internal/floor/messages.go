@@ -51,6 +51,8 @@ const (
 	MessageArchiveDigest MessageKind = 23
 	// MessageEndAges tells a replica's peers for how long each ended class that it has in memory has at least been over.
 	MessageEndAges MessageKind = 24
+	// MessageDelays tells a replica's peers of the delays that its node has measured.
+	MessageDelays MessageKind = 25
 	// MessageHostRequest carries, from a gateway to a core, the link.ClassRoute of a class with LifecycleReport.NeedsCore.
 	MessageHostRequest MessageKind = 30
 	// MessageCoreQuery carries a availability.CoreQuery from a shard's leader to a core, and MessageCoreStatus the answer.
@@ -183,6 +185,10 @@ type Batch struct {
 	Commands []Command     `cbor:"1,keyasint,omitempty"`
 	Stamps   []StampReport `cbor:"2,keyasint,omitempty"`
 	Claims   []EpochClaim  `cbor:"31,keyasint,omitempty"`
+	// Packed holds further commands, which follow Commands. AddCommand and ListCommands cover both.
+	Packed []PackedRequests `cbor:"21,keyasint,omitempty"`
+	// Label is set if the batch is subject to flow control.
+	Label BatchLabel `cbor:"20,keyasint,omitzero"`
 	legacyBatch
 	// LogEpoch is the one that the proposer assumes. The batch has no effect in another.
 	LogEpoch link.LogEpoch `cbor:"100,keyasint,omitempty"`
@@ -247,6 +253,8 @@ type Probe struct {
 	Watches []Watch `cbor:"1,keyasint,omitempty"`
 	// HasLostQuorum also asks the other replicas for the committed events that the sender lacks.
 	HasLostQuorum bool `cbor:"2,keyasint,omitempty"`
+	// OverdueBatches holds the numbers of the sender's batches whose acknowledgements are late.
+	OverdueBatches []uint32 `cbor:"20,keyasint,omitempty"`
 }
 
 // Update continues a Watch.
@@ -295,4 +303,9 @@ type Reply struct {
 	Results   []Result           `cbor:"5,keyasint,omitempty"`
 	Directory []directory.Result `cbor:"6,keyasint,omitempty"`
 	Slides    []SlideChunk       `cbor:"8,keyasint,omitempty"`
+	// PackedResults is written by AddResult, and is empty after DecodeReply.
+	PackedResults    []byte            `cbor:"20,keyasint,omitempty"`
+	Acknowledgements []Acknowledgement `cbor:"21,keyasint,omitempty"`
+	// MissingBatches holds those of Probe.OverdueBatches that the leader does not hold. They or their acknowledgements were lost.
+	MissingBatches []uint32 `cbor:"22,keyasint,omitempty"`
 }

@@ -55,11 +55,12 @@ func (f RelayFilter) filterDirectMessage(data []byte) []byte {
 	return nil
 }
 
-func (f *RelayFilter) verifyNextSignature(command *Command) bool {
-	author := link.Identity{
+// verifyNextSignature overwrites the target of author, which saves an allocation for each request.
+func (f *RelayFilter) verifyNextSignature(command *Command, author *link.Identity) bool {
+	*author = link.Identity{
 		Class: link.ClassRoute{ID: command.Class}, Role: command.Role, User: command.User, Name: command.Name, Session: command.Session,
 	}
-	return f.VerifyRequest(&author, &command.Request.Request, f.Proofs.ReadProof())
+	return f.VerifyRequest(author, &command.Request.Request, f.Proofs.ReadProof())
 }
 
 func (f *RelayFilter) verifyNextProof(id class.ID, student class.UserID, session uint64) bool {
@@ -73,31 +74,43 @@ func (f *RelayFilter) filterCommands(data []byte, message Message) []byte {
 		return nil
 	}
 	rest := batch
-	rest.Commands, rest.LogEpoch = nil, 0
+	rest.Commands, rest.Packed, rest.Label, rest.LogEpoch = nil, nil, BatchLabel{}, 0
 	if !reflect.ValueOf(&rest).Elem().IsZero() {
 		return nil
 	}
-	kept, hasChanged := batch.Commands[:0], false
-	for _, command := range batch.Commands {
-		switch {
-		case command.Role == link.RoleNode:
-			hasChanged = f.filterReport(uint8(message.Group), &command) || hasChanged
-			kept = append(kept, command)
-		case f.verifyNextSignature(&command):
-			kept = append(kept, command)
-		default:
-			hasChanged = true
-		}
-	}
-	batch.Commands = kept
-	switch {
-	case !hasChanged:
+	// Nearly every batch passes unchanged, so the first pass builds no copy.
+	if first := *f; !first.filterBatch(message.Group, &batch, func(*Command) {}) {
 		return data
-	case len(kept) == 0:
-		return nil
-	default:
-		return EncodeMessage(message.Kind, message.Group, &batch)
 	}
+	// The first pass has changed the reports of visits.
+	batch, kept := Batch{}, Batch{LogEpoch: batch.LogEpoch, Label: batch.Label}
+	if DecodeBody(message.Body, &batch) != nil {
+		return nil
+	}
+	f.filterBatch(message.Group, &batch, kept.AddCommand)
+	if len(kept.Commands)+len(kept.Packed) == 0 && kept.Label.Number == 0 {
+		return nil
+	}
+	// A numbered batch is acknowledged even if nothing is left of it, so that its sender backs off.
+	return EncodeMessage(message.Kind, message.Group, &kept)
+}
+
+// filterBatch passes the commands that the relay may send to keep, and reports whether it has dropped or changed any.
+func (f *RelayFilter) filterBatch(group Group, batch *Batch, keep func(*Command)) (hasChanged bool) {
+	author := new(link.Identity)
+	for command := range batch.ListCommands(new(Command)) {
+		isKept := true
+		if command.Role == link.RoleNode {
+			hasChanged = f.filterReport(uint8(group), command) || hasChanged
+		} else {
+			isKept = f.verifyNextSignature(command, author)
+		}
+		if isKept {
+			keep(command)
+		}
+		hasChanged = hasChanged || !isKept
+	}
+	return hasChanged
 }
 
 // filterReport makes a report or a read without its class's proof a request that the shard refuses. After a replacement of the key,

@@ -54,9 +54,12 @@ func TestRelayFilterKeepsExactlyTheProvenRequests(t *testing.T) {
 				expected.Commands = append(expected.Commands, *command)
 			}
 		}
-		encodeBatch := func(batch *Batch) []byte {
+		encodeBatch := func(batch *Batch, isPacked bool) []byte {
 			if len(batch.Commands) == 0 {
 				return nil
+			}
+			if isPacked {
+				batch = packCommands(batch.Commands)
 			}
 			message := EncodeMessage(MessageProposal, 0, batch)
 			if seed%2 == 0 {
@@ -64,9 +67,24 @@ func TestRelayFilterKeepsExactlyTheProvenRequests(t *testing.T) {
 			}
 			return message
 		}
-		if filtered := filterRelayMessage(link.AttachProofs(encodeBatch(&batch), proofs)); !bytes.Equal(filtered, encodeBatch(&expected)) {
-			t.Fatalf("seed %d: filtered message = %x, expected %x", seed, filtered, encodeBatch(&expected))
+		for _, isPacked := range []bool{false, true} {
+			// The filter packs a batch that it changes.
+			expectedMessage := encodeBatch(&expected, isPacked || len(expected.Commands) < len(batch.Commands))
+			filtered := filterRelayMessage(link.AttachProofs(encodeBatch(&batch, isPacked), proofs))
+			if !bytes.Equal(filtered, expectedMessage) {
+				t.Fatalf("seed %d: filtered message = %x, expected %x", seed, filtered, expectedMessage)
+			}
 		}
+	}
+}
+
+func TestRelayFilterKeepsTheLabelOfABatchWithoutProvenRequests(t *testing.T) {
+	hands, _ := newProvenHands(2)
+	batch := packCommands(hands.Commands)
+	batch.Label = BatchLabel{Class: 7, Number: 3}
+	filtered := filterRelayMessage(EncodeMessage(MessageProposal, 0, batch))
+	if expected := EncodeMessage(MessageProposal, 0, &Batch{Label: batch.Label}); !bytes.Equal(filtered, expected) {
+		t.Errorf("filtered message = %x, expected %x", filtered, expected)
 	}
 }
 
@@ -94,6 +112,7 @@ func TestRelayFilterReplacesAnUnprovenVisitByAGap(t *testing.T) {
 func FuzzRelayFilter(f *testing.F) {
 	proven, proofs := newProvenHands(1)
 	f.Add(link.AttachProofs(EncodeMessage(MessageProposal, 0, &proven), proofs))
+	f.Add(link.AttachProofs(EncodeMessage(MessageProposal, 0, packCommands(proven.Commands)), proofs))
 	f.Add(link.AttachProofs(nil, proofs)[:7])
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var batch Batch
@@ -101,9 +120,10 @@ func FuzzRelayFilter(f *testing.F) {
 		if err != nil || !message.Kind.IsProposal() || DecodeBody(message.Body, &batch) != nil {
 			return
 		}
-		for _, command := range batch.Commands {
+		for command := range batch.ListCommands(new(Command)) {
 			isRefused := command.Check() != 0 && command.Visits == nil
-			if !isRefused && exceedsRelayAuthority(command) || command.Role == link.RoleStudent && command.User != proven.Commands[0].User {
+			if !isRefused && exceedsRelayAuthority(*command) ||
+				command.Role == link.RoleStudent && command.User != proven.Commands[0].User {
 				t.Errorf("the filter passed %+v", command)
 			}
 		}
@@ -113,7 +133,7 @@ func FuzzRelayFilter(f *testing.F) {
 // BenchmarkRelayFilter filters a batch of 64 hands.
 func BenchmarkRelayFilter(b *testing.B) {
 	batch, proofs := newProvenHands(64)
-	data := link.AttachProofs(EncodeMessage(MessageProposal, 0, &batch), proofs)
+	data := link.AttachProofs(EncodeMessage(MessageProposal, 0, packCommands(batch.Commands)), proofs)
 	b.ReportAllocs()
 	for b.Loop() {
 		if filterRelayMessage(data) == nil {

@@ -50,8 +50,9 @@ func (s *Shard) Apply(index uint64, origin link.Address, proposal []byte, output
 		s.applyTick(index, &batch, output)
 	}
 	s.applyStamping(index, origin, &batch, output)
-	for i := range batch.Commands {
-		s.applyRoutedCommand(index, &routedCommand{Command: batch.Commands[i], Origin: origin}, output)
+	call := routedCommand{Origin: origin}
+	for range batch.ListCommands(&call.Command) {
+		s.applyRoutedCommand(index, &call, output)
 	}
 	s.appendRecounts(output)
 	if batch.Slide != nil {

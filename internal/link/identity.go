@@ -30,7 +30,7 @@ func (i *Identity) IsStudentDevice() bool { return i.Role == RoleStudent && i.No
 
 // GetDigest returns the digest of User and Name.
 func (i *Identity) GetDigest() class.UserID {
-	digest := primitive.SumSHA256(codec.AppendBytes(codec.AppendBytes(nil, i.User), i.Name))
+	digest := primitive.SumSHA256(codec.AppendBytes(codec.AppendBytes(make([]byte, 0, 128), i.User), i.Name))
 	return class.UserID(digest[:])
 }
 

@@ -14,6 +14,6 @@ func SignRequest(key string, request class.Request) uint64 {
 	if request.Kind == class.RequestAskQuestion {
 		request.Time = 0
 	}
-	digest := primitive.SumSHA256(class.AppendRequest([]byte(key), &request))
+	digest := primitive.SumSHA256(class.AppendRequest(append(make([]byte, 0, 64), key...), &request))
 	return binary.BigEndian.Uint64(digest[:])
 }

@@ -29,6 +29,9 @@ type scriptedShard struct {
 	probes  []floor.Probe
 	answers []class.Answer
 	indexes []class.EventIndex
+	// unacknowledged holds the numbers of batches.
+	unacknowledged []uint32
+	studentCount   int
 }
 
 func newScriptedShard(t *testing.T) *scriptedShard {
@@ -44,7 +47,14 @@ func (s *scriptedShard) Send(_ link.Address, data []byte) {
 		err = floor.DecodeBody(message.Body, &s.probes[len(s.probes)-1])
 	} else if err == nil && message.Kind != floor.MessageForwarded {
 		s.batches = append(s.batches, floor.Batch{})
-		err = floor.DecodeBody(message.Body, &s.batches[len(s.batches)-1])
+		batch := &s.batches[len(s.batches)-1]
+		err = floor.DecodeBody(message.Body, batch)
+		var commands []floor.Command
+		for command := range batch.ListCommands(new(floor.Command)) {
+			commands = append(commands, *command)
+		}
+		batch.Commands, batch.Packed = commands, nil
+		s.unacknowledged = append(s.unacknowledged, batch.Label.Number)
 	}
 	if err != nil {
 		s.t.Fatal(err)
@@ -79,8 +89,17 @@ func (s *scriptedShard) submitRequest(author link.Identity, request class.Reques
 	s.runFor(0)
 }
 
+// replyAsLeader also acknowledges every batch so far.
 func (s *scriptedShard) replyAsLeader(reply floor.Reply) {
-	reply.Term, reply.IsLeader, reply.HasQuorum = 2, true, true
+	for _, number := range s.unacknowledged {
+		reply.Acknowledgements = append(reply.Acknowledgements, floor.Acknowledgement{Number: number, Credit: floor.Credit{Size: 1 << 20}})
+	}
+	s.unacknowledged = nil
+	s.replyInTerm(2, reply)
+}
+
+func (s *scriptedShard) replyInTerm(term uint64, reply floor.Reply) {
+	reply.Term, reply.IsLeader, reply.HasQuorum = term, true, true
 	s.HandleMessage(s.now, link.Address{Node: 1}, floor.EncodeMessage(floor.MessageReply, 0, &reply))
 	s.runFor(0)
 }

@@ -315,7 +315,7 @@ func (d *Directory) Advance(now timeline.Instant) timeline.Instant {
 		isFollowed := d.followsLogEpochs && tracker.group != floor.DirectoryGroup
 		tracker.isIdle = !slices.ContainsFunc(d.calls, func(c *directoryCall) bool { return c.tracker == tracker })
 		tracker.setActive(now, isFollowed || !tracker.isIdle)
-		deadline = min(deadline, tracker.sendProbe(now, func() []floor.Watch { return nil }))
+		deadline = min(deadline, tracker.sendProbe(now, func(timeline.Instant) floor.Probe { return floor.Probe{} }))
 	}
 	return deadline
 }

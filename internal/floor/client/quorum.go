@@ -18,7 +18,7 @@ func (c *Client) FindLeader(now timeline.Instant, route link.ClassRoute) {
 	}
 	if shard := c.shards[route.Shard]; shard.tracker.leader == 0 {
 		shard.tracker.setActive(now, true)
-		shard.tracker.sendProbe(now, shard.getWatches)
+		shard.tracker.sendProbe(now, shard.newProbe)
 	}
 }
 
@@ -29,8 +29,9 @@ func (c *Client) ReachesQuorum(now timeline.Instant, route link.ClassRoute) bool
 		return false
 	}
 	shard := c.shards[route.Shard]
-	if tracker := &shard.tracker; len(shard.watches) == 0 && (!tracker.isActive || now.Sub(tracker.activeSince) < reachTimeout) {
+	tracker, timeout := &shard.tracker, reachTimeout+shard.tracker.slack
+	if len(shard.watches) == 0 && (!tracker.isActive || now.Sub(tracker.activeSince) < timeout) {
 		return true
 	}
-	return shard.tracker.quorumAt != 0 && now.Sub(shard.tracker.quorumAt) < reachTimeout
+	return tracker.quorumAt != 0 && now.Sub(tracker.quorumAt) < timeout
 }

@@ -3,9 +3,11 @@ package replica
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -17,6 +19,12 @@ type applier struct {
 	// tasks is the next batch. It and isRunning belong to the node's goroutine.
 	tasks     []func(timeline.Instant)
 	isRunning bool
+	// The entries among tasks have queuedSize bytes, with floor.BatchOverhead for each. The first of them was committed at queuedAt.
+	queuedSize int
+	queuedAt   timeline.Instant
+	// lastWait is how long the first entry of the newest batch with entries has waited for its start.
+	lastWait time.Duration
+	speed    machineSpeed
 	// callbacks belongs to the batch in progress.
 	callbacks []func(timeline.Instant)
 }
@@ -38,7 +46,10 @@ func (g *group) startTasks(now timeline.Instant) bool {
 	if a.isRunning || len(a.tasks) == 0 {
 		return false
 	}
-	tasks := a.tasks
+	tasks, size := a.tasks, a.queuedSize
+	if size > 0 {
+		a.queuedSize, a.lastWait = 0, now.Sub(a.queuedAt)
+	}
 	a.tasks, a.isRunning, g.service.encoder = nil, true, g.clients.newReplyEncoder(now)
 	work := func() {
 		g.service.updateRole()
@@ -47,12 +58,18 @@ func (g *group) startTasks(now timeline.Instant) bool {
 		}
 		g.service.sendReplies(now)
 	}
+	finish := func(end timeline.Instant) {
+		if size > 0 {
+			a.speed.recordWork(end, size, end.Sub(now))
+		}
+		g.finishTasks(end)
+	}
 	if g.node.config.RunStateMachine == nil {
 		work()
-		g.finishTasks(now)
+		finish(now)
 		return true
 	}
-	g.node.config.RunStateMachine(g.id, work, g.finishTasks)
+	g.node.config.RunStateMachine(g.id, work, finish)
 	return false
 }
 
@@ -76,20 +93,29 @@ func parseEntry(entry *raftpb.Entry) (origin link.Address, proposal []byte) {
 
 // queueEntries passes committed entries to the state machine. Raft gets responses once they are applied. Until then they count
 // toward maxUncommittedSize, so a leader whose state machine falls behind drops proposals.
-func (g *group) queueEntries(entries []*raftpb.Entry, responses []*raftpb.Message) {
+func (g *group) queueEntries(now timeline.Instant, entries []*raftpb.Entry, responses []*raftpb.Message) {
 	last, size := entries[len(entries)-1], 0
 	g.queuedIndex = last.GetIndex()
 	for _, entry := range entries {
 		size += entryOverhead + len(entry.GetData())
 		if origin, marker := parseEntry(entry); origin.Node == 0 {
 			g.recovery.applyMarker(entry, marker)
+		} else if origin.Node != g.node.config.Self && !slices.Contains(g.peers, origin.Node) {
+			// If this replica is elected, it announces itself to the clients of the old leader, which then need not search for it.
+			g.clients.expiries[origin] = now.Add(senderLifetime)
 		}
 	}
+	if g.applier.queuedSize == 0 {
+		g.applier.queuedAt = now
+	}
+	g.applier.queuedSize += getEntriesSize(entries) + len(entries)*floor.BatchOverhead
+	batches := g.admission.takeCommitted(entries)
 	g.runOnMachine(func(timeline.Instant) {
 		var malformedCount, remnantIndex uint64
 		// This precedes the callbacks that the entries cause.
 		g.runOnNode(func(now timeline.Instant) {
 			g.node.stats.MalformedMessages += malformedCount
+			g.admission.releaseBatches(batches)
 			g.snapshots.appliedSize += size
 			g.snapshots.windowSize += size
 			g.snapshots.setRemnantIndex(remnantIndex)
@@ -103,6 +129,7 @@ func (g *group) queueEntries(entries []*raftpb.Entry, responses []*raftpb.Messag
 				malformedCount++
 			}
 		}
+		g.service.acknowledgeBatches(batches)
 		remnantIndex = g.machine.GetRemnantIndex()
 		g.service.setAppliedTerm(last.GetTerm())
 		g.takeFileChanges()

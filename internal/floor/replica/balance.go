@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"log/slog"
 	"slices"
 	"time"
 
@@ -26,7 +27,8 @@ const (
 )
 
 // balanceLeadership hands the group to the best-ranked healthy replica, if that is not this leader. A leader applies only
-// what it has stored, so one whose disk is slower than the majority's hands over to any follower that keeps up.
+// what it has stored, so one whose disk is slower than the majority's hands over to any follower that keeps up. So does one
+// whose timers are much later than a follower's.
 func (e *election) balanceLeadership(now timeline.Instant) {
 	g := e.group
 	if now < e.nextBalance {
@@ -59,17 +61,36 @@ func (e *election) balanceLeadership(now timeline.Instant) {
 	})
 	e.hasNewEntries = g.raft.BasicStatus().GetCommit() > e.balanceIndex
 	e.nextBalance, e.balanceIndex = now.Add(balanceInterval), g.raft.BasicStatus().GetCommit()
-	candidates, minHealthyCount := g.replicas[:slices.Index(g.replicas, g.node.config.Self)], healthyCheckCount
-	if e.lateScore >= maxLateScore {
-		candidates, minHealthyCount = g.peers, 1
+	successor, isSlow := e.selectSuccessor(now)
+	if successor == 0 || g.raft.BasicStatus().LeadTransferee != raft.None {
+		return
 	}
-	for _, replica := range candidates {
-		if follower := e.followers[uint64(replica)]; follower.healthyCount >= minHealthyCount {
-			follower.healthyCount, e.lateScore = 0, 0
-			g.raft.TransferLeader(uint64(replica))
-			return
+	if isSlow {
+		g.logger.Warn("handing over, because this node gets too little CPU time",
+			slog.Duration("mean_lateness", g.node.delays.meanLateness))
+		g.node.delays.startBackoff(now)
+	}
+	e.followers[uint64(successor)].healthyCount, e.lateScore = 0, 0
+	g.raft.TransferLeader(uint64(successor))
+}
+
+// selectSuccessor returns the follower that should lead, or 0. isSlow is set if the reason is this node's lateness.
+func (e *election) selectSuccessor(now timeline.Instant) (successor link.NodeID, isSlow bool) {
+	g := e.group
+	lateness, rank := g.node.delays.meanLateness, slices.Index(g.replicas, g.node.config.Self)
+	for index, peer := range g.peers {
+		healthyCount, report := e.followers[uint64(peer)].healthyCount, g.delays.getReport(now, peer)
+		switch {
+		case e.lateScore >= maxLateScore && healthyCount > 0:
+			return peer, false
+		case healthyCount < healthyCheckCount || report.IsBackingOff:
+		case lateness > slowLateness && report.MeanLateness < lateness/slowFactor:
+			return peer, true
+		case index < rank && report.MeanLateness <= slowLateness/2:
+			return peer, false
 		}
 	}
+	return 0, false
 }
 
 func (f *followerState) measureLag(now timeline.Instant, match, commit uint64) {

@@ -15,7 +15,7 @@ import (
 // client does not take a leader with a busy state machine for a dead one.
 type clientTable struct {
 	group *group
-	// expiries holds each recent sender of a probe or proposal. They are told of a change of role.
+	// expiries holds each recent sender of a probe, a proposal or a committed entry. They are told of a change of role.
 	expiries        map[link.Address]timeline.Instant
 	forwardingPaths map[link.Address]forwardingPath
 	nextExpiry      timeline.Instant
@@ -92,15 +92,15 @@ func (e *replyEncoder) encodeReply(to link.Address, reply *floor.Reply) (link.Ad
 func (g *group) handleClientMessage(now timeline.Instant, client link.Address, message floor.Message) bool {
 	if message.Kind.IsProposal() {
 		g.handleProposal(now, client, message.Kind, message.Body)
-	} else if !g.handleProbe(client, message.Body) {
+	} else if !g.handleProbe(now, client, message.Body) {
 		return false
 	}
-	g.clients.expiries[client] = now.Add(watchLifetime)
+	g.clients.expiries[client] = now.Add(senderLifetime)
 	return true
 }
 
 // handleProbe reports whether body was well-formed.
-func (g *group) handleProbe(client link.Address, body []byte) bool {
+func (g *group) handleProbe(now timeline.Instant, client link.Address, body []byte) bool {
 	var probe floor.Probe
 	if floor.DecodeBody(body, &probe) != nil || len(probe.Watches) > 0 && g.id == floor.DirectoryGroup {
 		return false
@@ -109,7 +109,13 @@ func (g *group) handleProbe(client link.Address, body []byte) bool {
 		acceptsFollower := probe.HasLostQuorum && g.recovery.isCaughtUp
 		g.runOnMachine(func(now timeline.Instant) { g.service.renewWatches(now, client, probe.Watches, acceptsFollower) })
 	}
-	if g.election.isLeader && (len(probe.Watches) == 0 || g.applier.isRunning) {
+	if !g.election.isLeader {
+		return true
+	}
+	if missing := g.admission.findMissing(client, probe.OverdueBatches); len(missing) > 0 {
+		encoder := g.clients.newReplyEncoder(now)
+		g.node.mesh.Send(encoder.encodeReply(client, &floor.Reply{MissingBatches: missing}))
+	} else if len(probe.Watches) == 0 || g.applier.isRunning {
 		g.clients.recipients = append(g.clients.recipients, client)
 	}
 	return true

@@ -71,6 +71,8 @@ type testCluster struct {
 	jobDuration time.Duration
 	// machineDelays holds the time that each batch of a group's state machine takes.
 	machineDelays map[floor.Group]time.Duration
+	// getMachineTime, if set, returns the further time of the batch that a group starts.
+	getMachineTime func(*group) time.Duration
 	// releases holds the requests of cores, by sequence.
 	releases []*trackedRequest
 }
@@ -151,6 +153,9 @@ func (c *testCluster) startNode(id link.NodeID) {
 	}
 	config.RunStateMachine = func(id floor.Group, work func(), finish func(timeline.Instant)) {
 		delay := c.machineDelays[id]
+		if c.getMachineTime != nil {
+			delay += c.getMachineTime(node.groups[slices.IndexFunc(node.groups, func(g *group) bool { return g.id == id })])
+		}
 		if c.faultRate > 0 && c.random.Float64() < c.faultRate {
 			delay += time.Duration(c.random.Int64N(int64(2 * campaignTimeout)))
 			if c.random.IntN(2) == 0 {

@@ -35,6 +35,8 @@ const (
 	// maxUnansweredTicks is the number of heartbeats that a leader sends without a majority's response.
 	// Each carries their count, so a leader that sends but cannot receive is replaced as soon as a dead one.
 	maxUnansweredTicks = uint64(campaignTimeout / tickInterval)
+	// slowReadTime is the time to read a client's messages on a CPU that is about twenty times slower than usual.
+	slowReadTime = time.Millisecond
 	// snapshotTimeout is the time after which a leader checks whether a follower got its snapshot.
 	snapshotTimeout = 3 * time.Second
 )
@@ -46,14 +48,19 @@ type election struct {
 	group    *group
 	isLeader bool
 
-	// forgetAt and campaignAt apply to other replicas than the leader.
+	// forgetAt and campaignAt apply to other replicas than the leader. Each is due only after the group's allowance for delays.
 	forgetAt, campaignAt timeline.Instant
-	backoff              int
+	// heardAt is when this follower last got a message from the leader of heardTerm.
+	heardAt   timeline.Instant
+	heardTerm uint64
+	backoff   int
 	// Until eagerUntil a pre-vote is repeated quickly, because the peers may not be admitted yet.
 	eagerUntil timeline.Instant
 
 	// A tick that is due waits for the next append, whose messages replace its heartbeats, but not beyond nextBroadcast.
 	nextTick, nextBroadcast, nextBalance timeline.Instant
+	// quorumCheckLead is the time by which Raft's own ticks are ahead of those that the allowance for delays leaves it.
+	quorumCheckLead time.Duration
 	// balanceIndex is the commit index at the last balance check. lateScore rises while this leader stores entries late.
 	balanceIndex uint64
 	lateScore    int
@@ -103,7 +110,7 @@ func (e *election) getDeadline() timeline.Instant {
 	case e.isLeader:
 		return max(e.nextTick, e.nextBroadcast)
 	default:
-		return min(e.forgetAt, e.campaignAt)
+		return min(e.forgetAt, e.campaignAt).Add(e.group.delays.allowance)
 	}
 }
 
@@ -139,11 +146,11 @@ func (e *election) runTimers(now timeline.Instant) {
 		e.runLeaderTimers(now)
 		return
 	}
-	if now >= e.forgetAt {
+	if now.Add(-g.delays.allowance) >= e.forgetAt {
 		e.forgetAt = timeline.Never
 		g.requireSuccess(g.raft.ForgetLeader())
 	}
-	if now >= e.campaignAt {
+	if now.Add(-g.delays.allowance) >= e.campaignAt {
 		if g.raft.BasicStatus().RaftState == raft.StateCandidate {
 			e.backoff = min(e.backoff+1, maxCampaignBackoff)
 		}
@@ -186,7 +193,30 @@ func (e *election) runLeaderTimers(now timeline.Instant) {
 		}
 	}
 	e.balanceLeadership(now)
-	g.raft.Tick()
+	e.tickRaft(now)
+}
+
+// tickRaft sends the heartbeats. Raft counts ticks toward its check of the quorum, so it gets only as many as spread that over the
+// allowance too. The others only send.
+func (e *election) tickRaft(now timeline.Instant) {
+	if e.quorumCheckLead >= tickInterval {
+		e.quorumCheckLead -= tickInterval
+		// Raft takes a local message only from one of its own threads.
+		e.group.requireSuccess(e.group.raft.Step(&raftpb.Message{Type: raftpb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)}))
+		return
+	}
+	e.quorumCheckLead += e.getResponseAllowance(now) / checkQuorumTicks
+	e.group.raft.Tick()
+}
+
+// getResponseAllowance returns how much later than usual a leader may read its followers' responses. They can wait behind a message
+// of every busy client of the node, and the start of a storm gives the leader no time to measure that.
+func (e *election) getResponseAllowance(now timeline.Instant) time.Duration {
+	var readTime time.Duration
+	for _, g := range e.group.node.groups {
+		readTime += time.Duration(g.admission.senders.getBusyCounts(now).senderCount) * slowReadTime
+	}
+	return min(max(e.group.delays.allowance, readTime), maxAllowance)
 }
 
 func (e *election) observeRole(now timeline.Instant, state *raft.SoftState) {
@@ -203,6 +233,7 @@ func (e *election) observeRole(now timeline.Instant, state *raft.SoftState) {
 		e.followers[uint64(peer)] = &followerState{activeUntil: now.Add(tickInterval), unansweredTicks: -checkQuorumTicks}
 	}
 	e.restartTimeout(now)
+	e.group.admission = admission{}
 	e.group.clients.announceRole(now)
 	e.group.logger.Info("leadership changed", slog.Bool("is_leader", isLeader), slog.Uint64("term", e.group.raft.BasicStatus().GetTerm()))
 }
@@ -212,6 +243,10 @@ func (e *election) observeMessage(now timeline.Instant, message *raftpb.Message)
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if message.GetTerm() == e.group.raft.BasicStatus().GetTerm() {
+			if e.heardTerm == message.GetTerm() {
+				e.group.node.delays.recordDelay(now.Sub(e.heardAt) - 2*tickInterval)
+			}
+			e.heardAt, e.heardTerm = now, message.GetTerm()
 			unansweredTicks := min(max(message.GetRejectHint(), 1), maxUnansweredTicks)
 			e.restartTimeout(now.Add(-time.Duration(unansweredTicks-1) * tickInterval))
 		}
@@ -256,7 +291,7 @@ func (e *election) isRedundant(now timeline.Instant, message *raftpb.Message) bo
 
 // addUnansweredTicks writes their count into a field that Raft does not use in a leader's messages. It
 // returns false if the message must not be sent.
-func (e *election) addUnansweredTicks(message *raftpb.Message) bool {
+func (e *election) addUnansweredTicks(now timeline.Instant, message *raftpb.Message) bool {
 	if kind := message.GetType(); !e.isLeader || kind != raftpb.MsgHeartbeat && kind != raftpb.MsgApp {
 		return true
 	}
@@ -266,7 +301,7 @@ func (e *election) addUnansweredTicks(message *raftpb.Message) bool {
 	}
 	slices.Sort(counts)
 	// The leader and this many followers are a majority.
-	count := uint64(max(counts[len(e.group.replicas)/2-1], 0))
+	count := uint64(max(counts[len(e.group.replicas)/2-1]-int(e.getResponseAllowance(now)/tickInterval), 0))
 	if count > 1 {
 		message.RejectHint = &count
 	}

@@ -89,12 +89,12 @@ func (n *Node) resetGroup(now timeline.Instant, old *group, term uint64) {
 // adoptPartialSnapshot replaces the first election of an epoch that a replica with a partial snapshot has won. Those parts would
 // ignore new entries up to their index, and no follower could fetch them. So the replica makes all that it holds a committed
 // snapshot, and campaigns again.
-func (g *group) adoptPartialSnapshot() {
+func (g *group) adoptPartialSnapshot(now timeline.Instant) {
 	g.logger.Warn("completing a partial snapshot that a restore or a forced recovery has left")
 	if g.queuedIndex < g.lastPosition.Index {
 		entries, err := g.log.Entries(g.queuedIndex+1, g.lastPosition.Index+1, math.MaxUint64)
 		g.requireSuccess(err)
-		g.queueEntries(entries, nil)
+		g.queueEntries(now, entries, nil)
 	}
 	term := g.hardState.GetTerm()
 	g.hardState = &raftpb.HardState{Term: &term, Vote: g.hardState.Vote, Commit: new(g.appliedIndex)}

@@ -51,6 +51,7 @@ type group struct {
 	hardState    *raftpb.HardState
 	lastPosition logPosition
 	proposals    proposalQueue
+	admission    admission
 	// delayedAppends wait for the next write to start. The appends since the start of the last one hold nextWriteSize bytes.
 	delayedAppends []*raftpb.Message
 	nextWriteSize  int
@@ -87,6 +88,7 @@ type group struct {
 	partResponses partResponses
 	capacity      capacity
 	election      election
+	delays        groupDelays
 	clients       clientTable
 	maintenance   maintenance
 	scrubber      scrubber
@@ -248,6 +250,8 @@ func (g *group) handlePeerMessage(now timeline.Instant, peer link.NodeID, messag
 		return dispatchBody(now, peer, message.Body, g.transfer.handleRequest)
 	case floor.MessageCapacity:
 		return dispatchBody(now, peer, message.Body, g.capacity.handleReport)
+	case floor.MessageDelays:
+		return dispatchBody(now, peer, message.Body, g.delays.handleReport)
 	case floor.MessageCommit:
 		return dispatchBody(now, peer, message.Body, g.handleCommit)
 	case floor.MessageArchiveDigest:
@@ -354,6 +358,9 @@ func (g *group) stepMessage(now timeline.Instant, message *raftpb.Message) bool 
 }
 
 func (g *group) runTimers(now timeline.Instant) {
+	// The batches that have just arrived share the round of a heartbeat that is due.
+	g.admitBatches(now)
+	g.updateDelays(now)
 	g.election.runTimers(now)
 	g.capacity.runTimers(now)
 	g.maintenance.runTimers(now)
@@ -362,11 +369,12 @@ func (g *group) runTimers(now timeline.Instant) {
 
 // runPendingWork returns the next deadline, and whether it did anything that can cause more work.
 func (g *group) runPendingWork(now timeline.Instant) (deadline timeline.Instant, hasWorked bool) {
+	deadline = g.admitBatches(now)
 	if now >= g.getProposalDeadline() {
 		g.stepProposals()
 	}
 	g.partResponses.deleteExpired(now)
-	deadline = min(g.getProposalDeadline(), g.recovery.runTimers(now), g.snapshots.runTimers(now), g.transfer.runTimers(now))
+	deadline = min(deadline, g.getProposalDeadline(), g.recovery.runTimers(now), g.snapshots.runTimers(now), g.transfer.runTimers(now))
 	hasWorked = g.processReady(now)
 	deadline = min(deadline, g.flushDueAppends(now))
 	hasWorked = g.startJobs(now, &g.jobs) || hasWorked
@@ -382,7 +390,7 @@ func (g *group) processReady(now timeline.Instant) bool {
 	if ready.SoftState != nil {
 		startsEpoch := getEpochStart(g.hardState.GetTerm()) > g.lastPosition.Term
 		if ready.RaftState == raft.StateLeader && startsEpoch && g.hasPartialSnapshot() {
-			g.adoptPartialSnapshot()
+			g.adoptPartialSnapshot(now)
 			return true
 		}
 		g.election.observeRole(now, ready.SoftState)
@@ -398,7 +406,7 @@ func (g *group) routeMessages(now timeline.Instant, messages []*raftpb.Message) 
 		case raft.LocalAppendThread:
 			g.writeLog(now, message)
 		case raft.LocalApplyThread:
-			g.queueEntries(message.GetEntries(), message.GetResponses())
+			g.queueEntries(now, message.GetEntries(), message.GetResponses())
 		case uint64(g.node.config.Self):
 			g.requireSuccess(g.raft.Step(message))
 		default:
@@ -412,7 +420,7 @@ func (g *group) routeMessages(now timeline.Instant, messages []*raftpb.Message) 
 }
 
 func (g *group) sendRaftMessage(now timeline.Instant, message *raftpb.Message) {
-	if g.node.isRevoked() || g.election.isRedundant(now, message) || !g.election.addUnansweredTicks(message) {
+	if g.node.isRevoked() || g.election.isRedundant(now, message) || !g.election.addUnansweredTicks(now, message) {
 		return
 	}
 	if g.election.isLeader && message.GetType() == raftpb.MsgHeartbeat {

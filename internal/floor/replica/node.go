@@ -68,6 +68,7 @@ type Node struct {
 	// incarnation tells this run of the node from all others. It is random, because the disk may be old.
 	incarnation uint64
 	isStalled   bool
+	delays      delayMeter
 	// lastWrite is of this incarnation.
 	lastWrite writeRecord
 	// lineage ends with this incarnation. Each earlier one has left all its writes to the next, as the Witness has confirmed.
@@ -189,6 +190,7 @@ func (n *Node) HandleMessage(now timeline.Instant, from link.Address, data []byt
 
 // Advance implements link.Timer. Proposals that arrived since the last call share one Raft round.
 func (n *Node) Advance(now timeline.Instant) timeline.Instant {
+	latenessDeadline := n.delays.measureLateness(now)
 	n.storage.runCompletions(now)
 	wasStalled := n.isStalled
 	n.isStalled = n.storage.isStalled(now)
@@ -200,7 +202,7 @@ func (n *Node) Advance(now timeline.Instant) timeline.Instant {
 	}
 	if n.isStalled {
 		// A leader cannot apply what it has not stored. Its silence makes the others elect a new one.
-		return n.storage.flushWrites(now)
+		return min(latenessDeadline, n.storage.flushWrites(now))
 	}
 	isHeartbeatDue := slices.ContainsFunc(n.groups, func(g *group) bool { return g.election.isLeader && now >= g.election.getDeadline() })
 	for _, g := range n.groups {
@@ -223,7 +225,7 @@ func (n *Node) Advance(now timeline.Instant) timeline.Instant {
 		}
 	}
 	n.recordWrite()
-	deadline = min(deadline, n.outbox.sendDue(now), n.storage.flushWrites(now))
+	deadline = min(deadline, latenessDeadline, n.outbox.sendDue(now), n.storage.flushWrites(now))
 	for _, g := range n.groups {
 		if len(n.storage.mutations) == 0 && g.resumeAppends(now) {
 			deadline = now

@@ -89,6 +89,15 @@ func openPebbleDisk(directory string, files vfs.FS, logger *slog.Logger) (*pebbl
 	return d, nil
 }
 
+// completeWrite takes a value of completions.
+func (d *pebbleDisk) completeWrite(err error) error {
+	if err != nil {
+		return fmt.Errorf("write floor data: %w", err)
+	}
+	d.isDurable = true
+	return nil
+}
+
 func (d *pebbleDisk) getStorePath() string { return filepath.Join(d.directory, "store") }
 
 func (d *pebbleDisk) getDamageFlagPath() string { return filepath.Join(d.getStorePath(), "DAMAGED") }

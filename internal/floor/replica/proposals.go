@@ -12,7 +12,7 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 )
 
-// maxHeldSize is about 400 hands. Their own cost exceeds that of a round, so a longer wait saves nothing.
+// maxHeldSize is about 500 hands. Their own cost exceeds that of a round, so a longer wait saves nothing.
 const maxHeldSize = 32 << 10
 
 // proposalQueue holds the entries of a leader's next Raft round. A round costs each replica a sync and several wake-ups, however many
@@ -31,27 +31,51 @@ func (g *group) handleProposal(now timeline.Instant, from link.Address, kind flo
 		g.clients.recipients = append(g.clients.recipients, from)
 		return
 	}
+	if g.id != floor.DirectoryGroup {
+		if label := floor.ReadBatchLabel(proposal); label.Number != 0 {
+			g.holdBatch(now, from, getRoundInterval(kind), label, proposal)
+			return
+		}
+	}
+	g.addProposal(now, from, getRoundInterval(kind), proposal)
+}
+
+// getRoundInterval returns the time after the last Raft round until which a proposal of kind may wait.
+func getRoundInterval(kind floor.MessageKind) time.Duration {
+	switch kind {
+	case floor.MessageDeferredProposal:
+		return tickInterval
+	case floor.MessagePacedProposal:
+		return tickInterval / 2
+	default:
+		return 0
+	}
+}
+
+// addProposal queues the entry of a leader's proposal with its Conditions, and returns the entry's data.
+func (g *group) addProposal(now timeline.Instant, from link.Address, roundInterval time.Duration, proposal []byte) []byte {
 	conditions := g.capacity.getGroupConditions(now)
 	if from.Node != g.node.config.Self {
 		conditions.LogEpoch = floor.GetLogEpoch(g.hardState.GetTerm())
 	}
-	g.proposals.addEntry(from, kind, floor.AppendConditions(slices.Clip(proposal), conditions))
+	return g.proposals.addEntry(from, roundInterval, floor.AppendConditions(slices.Clip(proposal), conditions))
 }
 
 // queueProposal queues an entry without Conditions, which does not wait.
 func (g *group) queueProposal(from link.Address, proposal []byte) {
-	g.proposals.addEntry(from, floor.MessageProposal, proposal)
+	g.proposals.addEntry(from, 0, proposal)
 }
 
-func (q *proposalQueue) addEntry(from link.Address, kind floor.MessageKind, proposal []byte) {
+func (q *proposalQueue) addEntry(from link.Address, roundInterval time.Duration, proposal []byte) []byte {
 	data := binary.BigEndian.AppendUint16(make([]byte, 0, entryHeaderSize+len(proposal)), uint16(from.Node))
-	q.entries = append(q.entries, &raftpb.Entry{Data: append(append(data, from.Port), proposal...)})
+	data = append(append(data, from.Port), proposal...)
+	q.entries = append(q.entries, &raftpb.Entry{Data: data})
 	q.size += len(proposal)
-	if kind == floor.MessageProposal || q.size >= maxHeldSize {
-		q.lead = tickInterval
-	} else if kind == floor.MessagePacedProposal {
-		q.lead = max(q.lead, tickInterval/2)
+	if q.size >= maxHeldSize {
+		roundInterval = 0
 	}
+	q.lead = max(q.lead, tickInterval-roundInterval)
+	return data
 }
 
 // getProposalDeadline returns when the queued entries must go to Raft.
@@ -66,6 +90,7 @@ func (g *group) stepProposals() {
 	if entries := g.proposals.entries; len(entries) > 0 {
 		if g.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(g.node.config.Self)), Entries: entries}) != nil {
 			g.node.stats.DroppedProposals += uint64(len(entries))
+			g.admission.dropProposed(entries)
 		}
 		g.proposals = proposalQueue{}
 	}

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,19 +23,25 @@ import (
 // maxGroupJobCount covers a group's state machine and its two queues of jobs.
 const maxGroupJobCount = 3
 
-// inboxSize bounds the messages that wait for the node's goroutine.
-const inboxSize = 1 << 14
+const (
+	// inboxSize bounds the messages that wait in each of a Server's inboxes.
+	inboxSize = 1 << 14
+	// maxClientMessageCount messages of clients, which take about a millisecond, are handled between two turns of Raft.
+	maxClientMessageCount = 512
+)
 
 // Server drives a Node with the process's clock and a Pebble store. One goroutine runs Raft for all groups, and each group's state
 // machine has its own.
 type Server struct {
 	// nodeMutex guards node. Its holder never waits for a state machine, a job or the disk.
-	nodeMutex     sync.Mutex
-	node          *Node
-	disk          *pebbleDisk
-	witness       *volatile.File
-	inbox         chan inboundMessage
-	forceRequests chan struct{}
+	nodeMutex sync.Mutex
+	node      *Node
+	disk      *pebbleDisk
+	witness   *volatile.File
+	// peerInbox holds the messages of the other replicas, which no client's message delays or displaces.
+	peerInbox, clientInbox chan inboundMessage
+	peers                  []link.NodeID
+	forceRequests          chan struct{}
 	// calls is unbuffered, so the node's goroutine runs each function that is sent.
 	calls        chan func()
 	barrierCount atomic.Uint64
@@ -58,7 +65,7 @@ type inboundMessage struct {
 // ServerStats counts the messages that a Server has discarded.
 type ServerStats struct {
 	Stats
-	// OverflowMessages found the inbox full.
+	// OverflowMessages found their inbox full.
 	OverflowMessages uint64
 }
 
@@ -76,12 +83,15 @@ func openServer(config Config, files vfs.FS, dataDirectory string, mesh link.Mes
 		return nil, err
 	}
 	s := &Server{
-		disk: disk, inbox: make(chan inboundMessage, inboxSize), forceRequests: make(chan struct{}, 1), calls: make(chan func()),
+		disk: disk, peerInbox: make(chan inboundMessage, inboxSize), clientInbox: make(chan inboundMessage, inboxSize),
+		forceRequests: make(chan struct{}, 1), calls: make(chan func()),
 		machineQueues: make(map[floor.Group]chan func()),
 	}
-	for id := range config.listGroups() {
+	for id, replicas := range config.listGroups() {
+		s.peers = append(s.peers, replicas...)
 		s.machineQueues[id] = make(chan func(), 1)
 	}
+	s.peers = slices.Compact(slices.Sorted(slices.Values(s.peers)))
 	s.finishedJobs = make(chan func(timeline.Instant), maxGroupJobCount*len(s.machineQueues))
 	runJob := func(work func(), finish func(timeline.Instant)) {
 		work()
@@ -122,11 +132,21 @@ func (s *Server) closeWitness() error {
 
 // Deliver queues a mesh message and takes ownership of it. It never blocks, and is safe for concurrent use.
 func (s *Server) Deliver(from link.Address, message []byte) {
+	inbox := s.clientInbox
+	if slices.Contains(s.peers, from.Node) && !isForwarded(message) {
+		inbox = s.peerInbox
+	}
 	select {
-	case s.inbox <- inboundMessage{from: from, data: message}:
+	case inbox <- inboundMessage{from: from, data: message}:
 	default:
 		s.overflowCount.Add(1)
 	}
+}
+
+// isForwarded reports whether a replica has passed on data for a client.
+func isForwarded(data []byte) bool {
+	message, _ := floor.ParseMessage(data)
+	return message.Kind == floor.MessageForwarded
 }
 
 // Run serves until ctx ends, which is no error, or until the store is damaged or a write fails for another cause than a
@@ -164,6 +184,12 @@ func (s *Server) ForceRecovery() {
 func (s *Server) runLoop(ctx context.Context) error {
 	start := time.Now()
 	getNow := func() timeline.Instant { return timeline.Instant(1).Add(time.Since(start)) }
+	handleMessages := func(inbox chan inboundMessage, maxCount int) {
+		for range min(len(inbox), maxCount) {
+			message := <-inbox
+			s.node.HandleMessage(getNow(), message.from, message.data)
+		}
+	}
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
@@ -177,15 +203,16 @@ func (s *Server) runLoop(ctx context.Context) error {
 		case call := <-s.calls:
 			handleEvent = func(timeline.Instant) { call() }
 		case handleEvent = <-s.finishedJobs:
-		case message := <-s.inbox:
+		case message := <-s.peerInbox:
+			handleEvent = func(now timeline.Instant) { s.node.HandleMessage(now, message.from, message.data) }
+		case message := <-s.clientInbox:
 			handleEvent = func(now timeline.Instant) { s.node.HandleMessage(now, message.from, message.data) }
 		case err := <-s.disk.corruptions:
 			return fmt.Errorf("read floor data; the next start recovers it from the other replicas: %w", err)
 		case err := <-s.disk.completions:
-			if err != nil {
-				return fmt.Errorf("write floor data: %w", err)
+			if err = s.disk.completeWrite(err); err != nil {
+				return err
 			}
-			s.disk.isDurable = true
 		}
 		s.nodeMutex.Lock()
 		if handleEvent != nil {
@@ -195,11 +222,17 @@ func (s *Server) runLoop(ctx context.Context) error {
 			(<-s.finishedJobs)(getNow())
 		}
 		// Waiting messages come before timers, so that a stall of this process starts no election.
-		for range len(s.inbox) {
-			message := <-s.inbox
-			s.node.HandleMessage(getNow(), message.from, message.data)
+		handleMessages(s.peerInbox, inboxSize)
+		handleMessages(s.clientInbox, maxClientMessageCount)
+		// So does the end of a write, or a busy loop would take the disk for stalled.
+		now := getNow()
+		if len(s.disk.completions) > 0 {
+			if err := s.disk.completeWrite(<-s.disk.completions); err != nil {
+				s.nodeMutex.Unlock()
+				return err
+			}
 		}
-		deadline := s.node.Advance(getNow())
+		deadline := s.node.Advance(now)
 		timer.Reset(deadline.Sub(getNow()))
 		s.disk.files.damagedStores.observeStatus(s.node.GetStatus)
 		s.nodeMutex.Unlock()

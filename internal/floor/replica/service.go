@@ -113,8 +113,15 @@ func (s *service) SendResult(to link.Address, result floor.Result) {
 		s.group.takeFileChanges()
 		s.queueResultWithData(to, result)
 	default:
-		reply := s.getReply(to)
-		reply.Results = append(reply.Results, result)
+		s.getReply(to).AddResult(&result)
+	}
+}
+
+// acknowledgeBatches follows the results of batches. A replica that has lost the leadership has sent none of those.
+func (s *service) acknowledgeBatches(batches []*heldBatch) {
+	for i := 0; s.encoder.isLeader && i < len(batches); i++ {
+		reply := s.getReply(batches[i].sender)
+		reply.Acknowledgements = append(reply.Acknowledgements, floor.Acknowledgement{Number: batches[i].number, Credit: batches[i].credit})
 	}
 }
 

@@ -11,8 +11,8 @@ import (
 )
 
 // A commit waits only for the quickest followers that make a majority. The others are spare. They get one joined append for each
-// tickInterval, which saves a sync and two messages in most rounds of a storm (journal/decisions/fixed-costs.md). If a quick follower stalls,
-// a commit is at most that interval later.
+// tickInterval, which saves a sync and two messages in most rounds of a storm (journal/decisions/fixed-costs.md). If a quick follower
+// stalls, a commit is at most that interval later.
 
 // getLatency returns the time in which the follower acknowledges an append. It grows while one is overdue.
 func (w *appendWindow) getLatency(now timeline.Instant) time.Duration {
