@@ -19,7 +19,12 @@ type BatchLabel struct {
 	Class class.ID
 	// Number is unique among the sender's batches to the shard, and is 0 if the batch is not numbered.
 	Number uint32
+	// IsBacklog is set if a student's request in the batch has waited at the sender for over BacklogDelay.
+	IsBacklog bool
 }
+
+// BacklogDelay is the wait at a client, or at the leader, from which a class's requests count as a backlog.
+const BacklogDelay = 500 * time.Millisecond
 
 // ReadBatchLabel returns the label of an encoded Batch without decoding its commands. It is zero if proposal has none, or is malformed.
 func ReadBatchLabel(proposal []byte) BatchLabel {

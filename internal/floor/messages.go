@@ -199,6 +199,8 @@ type Batch struct {
 	// AppliedIndex and CoreStatuses belong to a tick. logtime.Clock.CountTick explains the first.
 	AppliedIndex uint64                    `cbor:"800,keyasint,omitempty"`
 	CoreStatuses []availability.CoreStatus `cbor:"81,keyasint,omitempty"`
+	// BackloggedClasses belongs to a tick too. Flow control may still hold timely answers of those classes, so their reveals wait.
+	BackloggedClasses []class.ID `cbor:"880,keyasint,omitempty"`
 	// Only logs of format version 2 have these. Some replicas may have carried them out before the upgrade.
 	Version2BoardDeletions  []class.ID `cbor:"3,keyasint,omitempty"`
 	Version2ReportDeletions []class.ID `cbor:"4,keyasint,omitempty"`

@@ -57,7 +57,7 @@ func (c *classState) applyTick(index uint64, tick *Batch, output Output) {
 	case c.hasLegacyRules():
 		c.endRemovals(c.expireLegacyRemovals(tick.CoreStatuses), output)
 	case c.logClock.CountTick(index, tick.AppliedIndex):
-		if reveal := c.quizzes.ApplyTick(); reveal.Kind != 0 {
+		if reveal := c.quizzes.ApplyTick(slices.Contains(tick.BackloggedClasses, c.id)); reveal.Kind != 0 {
 			c.appendEvent(reveal, nil, output)
 		}
 		c.endRemovals(c.removals.ApplyTick(c.final.Index), output)

@@ -191,6 +191,7 @@ func (s *shardClient) sendFlow(now timeline.Instant, f *classFlow) timeline.Inst
 // flight can always send one call, however large.
 func (s *shardClient) sendNumberedBatch(now timeline.Instant, f *classFlow) bool {
 	t, sent := &s.flows, &sentBatch{flow: f, size: floor.BatchOverhead, sentAt: now}
+	isBacklog := false
 	for ; len(f.queue) > 0 && len(sent.calls) < maxBatchCommandCount; f.queue[0], f.queue = nil, f.queue[1:] {
 		next := f.queue[0]
 		size := estimateSize(&next.command)
@@ -200,7 +201,8 @@ func (s *shardClient) sendNumberedBatch(now timeline.Instant, f *classFlow) bool
 		if s.dequeueCall(now, next) {
 			sent.calls, sent.size, next.retryAt = append(sent.calls, next), sent.size+size, timeline.Never
 			if next.command.Role == link.RoleStudent {
-				f.sentAt = now
+				// A call that the log has had already is no backlog, however long it waits there.
+				f.sentAt, isBacklog = now, isBacklog || next.sendCount == 0 && now.Sub(next.startedAt) > floor.BacklogDelay
 			}
 		}
 	}
@@ -210,7 +212,7 @@ func (s *shardClient) sendNumberedBatch(now timeline.Instant, f *classFlow) bool
 	t.lastNumber = max(t.lastNumber+1, 1)
 	sent.number, t.inFlight[t.lastNumber] = t.lastNumber, sent
 	f.inFlight, f.inFlightSize = append(f.inFlight, sent), f.inFlightSize+sent.size
-	s.sendBatch(now, &floor.Batch{Label: floor.BatchLabel{Class: f.id, Number: sent.number}}, sent.calls)
+	s.sendBatch(now, &floor.Batch{Label: floor.BatchLabel{Class: f.id, Number: sent.number, IsBacklog: isBacklog}}, sent.calls)
 	return true
 }
 

@@ -25,9 +25,13 @@ func (b *Book) CloseQuiz(id class.EventIndex) class.Event {
 	return class.Event{Kind: class.EventQuizClose}
 }
 
-// ApplyTick takes each tick that counts in log time. It returns the reveal if that is due, and otherwise a zero event.
-func (b *Book) ApplyTick() class.Event {
-	if !b.state.Head.Prompts.Quiz.IsInProgress() || !b.getNewest().RevealTimer.ApplyTick(b.state.Final.Index) {
+// ApplyTick takes each tick that counts in log time. It returns the reveal if that is due, and otherwise a zero event. While hasBacklog is
+// set, timely answers may still wait outside the log, so the timer does not take its last tick.
+func (b *Book) ApplyTick(hasBacklog bool) class.Event {
+	if !b.state.Head.Prompts.Quiz.IsInProgress() {
+		return class.Event{}
+	}
+	if timer := &b.getNewest().RevealTimer; hasBacklog && timer.RemainingTicks == 1 || !timer.ApplyTick(b.state.Final.Index) {
 		return class.Event{}
 	}
 	return class.Event{Kind: class.EventQuizReveal, Results: b.getNewest().GetResults()}

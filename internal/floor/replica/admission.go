@@ -2,7 +2,9 @@ package replica
 
 import (
 	"bytes"
-	"math"
+	"cmp"
+	"maps"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -24,6 +26,9 @@ const (
 	// maxUncommittedWork bounds the work that can reach the state machine at once after a delay of the commits. It exceeds a commit's
 	// round trip, so it limits the throughput only while a majority is slow.
 	maxUncommittedWork = 250 * time.Millisecond
+	// A backlog counts as over once no batch has shown it for backlogLifetime, which exceeds the pause between a slowed client's batches.
+	// It postpones a reveal by at most maxBacklogDuration, so that an endless overload or a false report cannot prevent one.
+	backlogLifetime, maxBacklogDuration = 1500 * time.Millisecond, 30 * time.Second
 	// maxHeldBatchSize bounds a leader's memory if clients ignore their credits.
 	maxHeldBatchSize = 64 << 20
 )
@@ -41,6 +46,7 @@ type heldBatch struct {
 	roundInterval time.Duration
 	proposal      []byte
 	credit        floor.Credit
+	receivedAt    timeline.Instant
 	// entry is the data of the batch's log entry, once it has one.
 	entry []byte
 }
@@ -58,13 +64,17 @@ type admission struct {
 	proposed     []*heldBatch
 	proposedSize int
 	// workEnd is when the state machine would finish all admitted batches, if they were committed at once.
-	workEnd timeline.Instant
-	senders senderTable
+	workEnd  timeline.Instant
+	senders  senderTable
+	backlogs map[class.ID]backlog
 }
+
+// backlog is a period in which the requests of a class wait for longer than floor.BacklogDelay.
+type backlog struct{ start, end timeline.Instant }
 
 // holdBatch queues a numbered batch, unless it is a copy of one that the leader still holds.
 func (g *group) holdBatch(now timeline.Instant, from link.Address, roundInterval time.Duration, label floor.BatchLabel, proposal []byte) {
-	a, batch := &g.admission, &heldBatch{batchKey: batchKey{sender: from, number: label.Number}, proposal: proposal}
+	a, batch := &g.admission, &heldBatch{batchKey: batchKey{sender: from, number: label.Number}, proposal: proposal, receivedAt: now}
 	if a.held[batch.batchKey] != nil {
 		return
 	}
@@ -80,6 +90,9 @@ func (g *group) holdBatch(now timeline.Instant, from link.Address, roundInterval
 	sharedInterval := time.Duration(a.senders.getBusyCounts(now).senderCount) * roundDelayPerSender
 	batch.roundInterval = max(roundInterval, min(sharedInterval, tickInterval/2))
 	a.held[batch.batchKey], a.heldSize = batch, a.heldSize+batch.getSize()
+	if label.IsBacklog {
+		a.extendBacklog(now, label.Class)
+	}
 	if len(a.waiting[label.Class]) == 0 {
 		a.turns = append(a.turns, label.Class)
 	}
@@ -168,43 +181,21 @@ func (a *admission) findMissing(sender link.Address, numbers []uint32) (missing 
 	return missing
 }
 
-const (
-	// speedMemory is the time constant with which machineSpeed forgets.
-	speedMemory = 100 * time.Millisecond
-	// An idle state machine is assumed to apply priorSize bytes in priorTime, because its lone entries measure only wake-ups. The
-	// assumption has no weight from a utilization of one half.
-	priorSize, priorTime = 64 << 10, 2 * time.Millisecond
-	// The rate of admission exceeds the measured speed while committed entries wait less than targetMachineWait for the state machine,
-	// and is below it while they wait longer. It removes the difference in about waitCorrectionTime, which exceeds a commit's delay.
-	targetMachineWait, waitCorrectionTime = 20 * time.Millisecond, 200 * time.Millisecond
-)
-
-// machineSpeed measures how fast a state machine applies entries. It uses elapsed time, and so includes the wait for a CPU.
-type machineSpeed struct {
-	// size and seconds are decaying sums over the batches of tasks that have ended until measuredAt.
-	size, seconds float64
-	measuredAt    timeline.Instant
-}
-
-// getRate returns bytes per second.
-func (s *machineSpeed) getRate() float64 {
-	idleShare := max(1-2*s.seconds/speedMemory.Seconds(), 0)
-	return (s.size + idleShare*priorSize) / (s.seconds + idleShare*priorTime.Seconds())
-}
-
-// recordWork takes a batch of tasks that has applied size bytes in duration.
-func (s *machineSpeed) recordWork(now timeline.Instant, size int, duration time.Duration) {
-	// One stall of the process says little about the next batch, whereas a slow CPU confirms itself within a few.
-	seconds := min(duration.Seconds(), 4*float64(size)/s.getRate()+admissionBurst.Seconds())
-	weight := math.Exp(-now.Sub(s.measuredAt).Seconds() / speedMemory.Seconds())
-	s.size, s.seconds, s.measuredAt = s.size*weight+float64(size), s.seconds*weight+seconds, now
-}
-
-// getAdmissionRate returns the bytes per second that keep the state machine busy, and its queue short.
-func (a *applier) getAdmissionRate(now timeline.Instant) float64 {
-	wait := a.lastWait
-	if a.queuedSize > 0 {
-		wait = max(wait, now.Sub(a.queuedAt))
+func (a *admission) extendBacklog(now timeline.Instant, id class.ID) {
+	if a.backlogs == nil {
+		a.backlogs = make(map[class.ID]backlog)
 	}
-	return a.speed.getRate() * max(1+float64(targetMachineWait-wait)/float64(waitCorrectionTime), 0.25)
+	a.backlogs[id] = backlog{start: cmp.Or(a.backlogs[id].start, now), end: now.Add(backlogLifetime)}
+}
+
+// listBackloggedClasses returns floor.Batch.BackloggedClasses. Its call for each tick also ends the backlogs that are over.
+func (a *admission) listBackloggedClasses(now timeline.Instant) []class.ID {
+	for id, batches := range a.waiting {
+		if now.Sub(batches[0].receivedAt) > floor.BacklogDelay {
+			a.extendBacklog(now, id)
+		}
+	}
+	maps.DeleteFunc(a.backlogs, func(_ class.ID, period backlog) bool { return now >= period.end })
+	isTooLong := func(id class.ID) bool { return now.Sub(a.backlogs[id].start) > maxBacklogDuration }
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(a.backlogs)), isTooLong)
 }

@@ -42,10 +42,11 @@ func (w *fleetWorker) HandleAnswer(_ timeline.Instant, origin link.ConnID, answe
 	}
 }
 
-// raiseHand repeats a new student's request as a class.Outbox does.
-func (w *fleetWorker) raiseHand(route link.ClassRoute, user class.UserID) *trackedRequest {
+// submitRequest repeats a new student's request as a class.Outbox does.
+func (w *fleetWorker) submitRequest(route link.ClassRoute, user class.UserID, request class.Request) *trackedRequest {
 	k := w.cluster.kernel
-	tracked := &trackedRequest{request: class.Request{Sequence: 1, Kind: class.RequestRaiseHand}, submitted: k.GetTime()}
+	tracked := &trackedRequest{request: request, submitted: k.GetTime()}
+	tracked.request.Sequence = 1
 	w.requests = append(w.requests, tracked)
 	conn, student := link.ConnID(len(w.requests)), link.Identity{Class: route, Role: link.RoleStudent, User: user, Session: 1 << 60}
 	student.Name, tracked.request.HasCleanLink = "Name of "+string(user), conn%3 != 0
@@ -127,12 +128,13 @@ func (f *fleet) scheduleRequests(count int, duration time.Duration, submit func(
 	return &requests
 }
 
-func (f *fleet) scheduleHands(id class.ID, count int, duration time.Duration) *[]*trackedRequest {
+func (f *fleet) scheduleStudents(id class.ID, request class.Request, count int, duration time.Duration) *[]*trackedRequest {
 	route := testRoute
 	route.ID = id
 	return f.scheduleRequests(count, duration, func() *trackedRequest {
 		f.studentCount++
-		return f.workers[f.random.IntN(len(f.workers))].raiseHand(route, class.UserID(fmt.Sprintf("student-%07d", f.studentCount)))
+		user := class.UserID(fmt.Sprintf("student-%07d", f.studentCount))
+		return f.workers[f.random.IntN(len(f.workers))].submitRequest(route, user, request)
 	})
 }
 
@@ -143,7 +145,9 @@ type stormOutcome struct{ hands, otherHands, strokes, duration time.Duration }
 func (f *fleet) runStorm(handCount int, duration time.Duration) stormOutcome {
 	f.t.Helper()
 	start, sideCount := f.kernel.GetTime(), int(duration/(100*time.Millisecond))
-	hands, otherHands := f.scheduleHands(testRoute.ID, handCount, duration), f.scheduleHands(testRoute.ID+1, 5*sideCount, duration)
+	hand := class.Request{Kind: class.RequestRaiseHand}
+	hands := f.scheduleStudents(testRoute.ID, hand, handCount, duration)
+	otherHands := f.scheduleStudents(testRoute.ID+1, hand, 5*sideCount, duration)
 	strokes := f.scheduleRequests(sideCount, duration, func() *trackedRequest {
 		return f.teacher.submitRequest(newDraw(uint64(len(f.teacher.requests) + 1)))
 	})
@@ -238,4 +242,32 @@ func TestDeathOfTheLeaderInAStormCausesOneElectionAndNoBurst(t *testing.T) {
 		t.Errorf("%d hands were sent %d times, with %d elections and %+v", handCount, sentCount, electionCount, storm)
 	}
 	f.requireHandCount(handCount)
+}
+
+func TestRevealWaitsForTheAnswersThatFlowControlHolds(t *testing.T) {
+	const answerCount = 18_000
+	f := newFleet(t, 224, 1, 200)
+	quiz := &class.Quiz{Text: "Question", Options: []string{"a", "b"}}
+	id := f.teacher.requireAccepted(class.Request{Kind: class.RequestOpenQuiz, Quiz: quiz, Choice: 1}).answer.Index
+	answers := f.scheduleStudents(testRoute.ID, class.Request{Kind: class.RequestAnswerQuiz, QuizID: id, Choice: 2}, answerCount, time.Second)
+	f.kernel.RunFor(time.Second)
+	f.teacher.requireAccepted(class.Request{Kind: class.RequestCloseQuiz, QuizID: id})
+	f.waitUntil(20*time.Second, "the reveal", func() bool { return !f.cores[0].state.Prompts.Quiz.IsInProgress() })
+	if slowest := getP99(*answers); slowest < class.RevealDelay+2*time.Second {
+		t.Fatalf("the slowest answers took only %v, so the reveal had no backlog to wait for", slowest)
+	}
+	if count := f.cores[0].events[len(f.cores[0].events)-1].Results.Counts[1]; count != answerCount {
+		t.Errorf("the reveal counts %d answers, expected %d", count, answerCount)
+	}
+}
+
+func TestBacklogPostponesRevealsOnlyForALimitedTime(t *testing.T) {
+	var a admission
+	start := timeline.Instant(1)
+	for elapsed := time.Duration(0); elapsed < 2*maxBacklogDuration; elapsed += time.Second {
+		a.extendBacklog(start.Add(elapsed), 7)
+		if isListed := len(a.listBackloggedClasses(start.Add(elapsed))) > 0; isListed != (elapsed <= maxBacklogDuration) {
+			t.Fatalf("after a backlog of %v, the class is listed: %t", elapsed, isListed)
+		}
+	}
 }

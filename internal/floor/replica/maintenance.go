@@ -89,7 +89,7 @@ func (m *maintenance) proposeTick(now timeline.Instant, hasRunningClass bool, co
 		return
 	}
 	m.commitProbe.isActive = hasRunningClass
-	tick := floor.Batch{IsTick: true, CoreStatuses: m.coreStatuses}
+	tick := floor.Batch{IsTick: true, CoreStatuses: m.coreStatuses, BackloggedClasses: g.admission.listBackloggedClasses(now)}
 	if m.tickTerm == g.appliedTerm {
 		tick.AppliedIndex = g.appliedIndex
 	}
