@@ -68,11 +68,12 @@ type classCommand struct {
 	Events eventsCommand      `cmd:"" help:"List the events that webhooks report."`
 	End    endClassCommand    `cmd:"" help:"End a class."`
 
-	Usage      usageCommand        `cmd:"" help:"Print the bytes and viewer-minutes of a running or ended class."`
-	Attendance attendanceCommand   `cmd:"" help:"Print the time attended and the scores of a running or ended class as CSV."`
-	Ended      endedClassesCommand `cmd:"" help:"List the ended classes, the newest first."`
-	Audit      auditCommand        `cmd:"" help:"Show who created, ended or deleted a class, and who excluded or readmitted students."`
-	Delete     deleteClassCommand  `cmd:"" help:"Delete the slides, board, attendance and recording of an ended class."`
+	Usage      usageCommand         `cmd:"" help:"Print the bytes and viewer-minutes of a running or ended class."`
+	Attendance attendanceCommand    `cmd:"" help:"Print the time attended and the scores of a running or ended class as CSV."`
+	Ended      endedClassesCommand  `cmd:"" help:"List the ended classes, the newest first."`
+	Audit      auditCommand         `cmd:"" help:"Show who created, ended or deleted a class, and who excluded or readmitted students."`
+	Delete     deleteClassCommand   `cmd:"" help:"Delete the slides, board, attendance and recording of an ended class."`
+	Undelete   undeleteClassCommand `cmd:"" help:"Let the next restore of a backup bring back a class that was deleted by mistake."`
 }
 
 func newAdminClient(cluster *config.Cluster, gateway *config.Node) (*api.Client, error) {

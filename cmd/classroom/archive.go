@@ -87,5 +87,18 @@ func (c *auditCommand) Run(ctx context.Context, parent *classCommand) error {
 type deleteClassCommand struct{ classSelector }
 
 func (c *deleteClassCommand) Run(ctx context.Context, parent *classCommand) error {
-	return parent.callGateway(func(apiClient *api.Client) error { return printDeletion(apiClient.DeleteAttendance(ctx, c.Name, c.ID)) })
+	return parent.callGateway(func(apiClient *api.Client) error { return printRemoval(apiClient.DeleteAttendance(ctx, c.Name, c.ID)) })
+}
+
+type undeleteClassCommand struct {
+	classSelector
+	WithRecording bool `help:"Also revoke the deletion of the recording. No backup has it, so use this only if you have a copy of its files."`
+}
+
+func (c *undeleteClassCommand) Run(ctx context.Context, parent *classCommand) error {
+	err := parent.callGateway(func(apiClient *api.Client) error { return apiClient.RevokeDeletion(ctx, c.Name, c.ID, c.WithRecording) })
+	if err == nil {
+		fmt.Println("The deletion is revoked. To get the data back, restore a backup from before the deletion on every floor node.")
+	}
+	return err
 }

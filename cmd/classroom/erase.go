@@ -31,7 +31,11 @@ func (c *eraseStudentCommand) Run(ctx context.Context, parent *studentCommand) e
 				fmt.Printf("Erased from class %q with ID %d.\n", erased.Name, erased.ID)
 			}
 			for _, pending := range page.Pending {
-				fmt.Printf("Pending in class %q with ID %d: %s.\n", pending.Name, pending.ID, pending.Reason)
+				if pending.ID == 0 {
+					fmt.Printf("Pending in all classes: %s.\n", pending.Reason)
+				} else {
+					fmt.Printf("Pending in class %q with ID %d: %s.\n", pending.Name, pending.ID, pending.Reason)
+				}
 			}
 			total.Erased, total.Pending = append(total.Erased, page.Erased...), append(total.Pending, page.Pending...)
 			total.NextBefore, total.Removal = page.NextBefore, page.Removal
@@ -41,9 +45,9 @@ func (c *eraseStudentCommand) Run(ctx context.Context, parent *studentCommand) e
 		}
 	})
 	if len(total.Erased) > 0 {
-		fmt.Println("Bans, audit records and captions stay, and a class whose recording had the student keeps the ID until you delete it.")
+		fmt.Println("Bans, audit records and captions stay, and the cluster keeps hashes of the ID.")
 	}
-	switch err = printErasure(total.Removal, err); {
+	switch err = printRemoval(total.Removal, err); {
 	case err != nil:
 		return err
 	case len(total.Pending) > 0:
@@ -55,18 +59,8 @@ func (c *eraseStudentCommand) Run(ctx context.Context, parent *studentCommand) e
 	}
 }
 
-func printErasure(removal api.Removal, err error) error {
-	return printRemoval(removal, err, "The gateways repeat it after a restore of floor control, unless all their disks are lost. "+
-		"A gateway that is down now lacks it until it reaches one that has it, and can serve the student after such a restore.")
-}
-
-// printDeletion promises no repetition, because a restore is the way to undo a mistaken deletion.
-func printDeletion(removal api.Removal, err error) error {
-	return printRemoval(removal, err, "Repeat it after restoring a backup.")
-}
-
 // printRemoval names the copies that a deletion or an erasure has not reached, unless it has failed with err.
-func printRemoval(removal api.Removal, err error, restoreNote string) error {
+func printRemoval(removal api.Removal, err error) error {
 	if err != nil {
 		return err
 	}
@@ -74,6 +68,6 @@ func printRemoval(removal api.Removal, err error, restoreNote string) error {
 		fmt.Printf("Pending: %s. `classroom status` names the node while it cannot remove the data.\n", unconfirmed)
 	}
 	fmt.Println("This cannot reach backups, exported files, or a download whose browser stays offline.")
-	fmt.Println(restoreNote)
+	fmt.Println("The cluster repeats it after a restore of floor control, unless the disks of all floor nodes and gateways are lost.")
 	return nil
 }

@@ -152,7 +152,7 @@ type eraseVoiceCommand struct {
 
 func (c *eraseVoiceCommand) Run(ctx context.Context, parent *recordingCommand) error {
 	return parent.callRecording(c.classSelector, func(target api.RecordingClient) error {
-		return printErasure(target.EraseVoice(ctx, c.User))
+		return printRemoval(target.EraseVoice(ctx, c.User))
 	})
 }
 
@@ -160,6 +160,6 @@ type deleteRecordingCommand struct{ classSelector }
 
 func (c *deleteRecordingCommand) Run(ctx context.Context, parent *recordingCommand) error {
 	return parent.callRecording(c.classSelector, func(target api.RecordingClient) error {
-		return printDeletion(target.DeleteRecording(ctx))
+		return printRemoval(target.DeleteRecording(ctx))
 	})
 }

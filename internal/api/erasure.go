@@ -18,7 +18,7 @@ type ErasurePage struct {
 	Erased []ClassReference `json:"erased"`
 	// Pending holds the classes of which a store may still have data of the student, or accept more. They need a later request.
 	Pending []PendingClass `json:"pending"`
-	// Removal is set on the last page.
+	// Removal is complete on the last page.
 	Removal
 	// NextBefore is the parameter "before" of the next request, or 0 once all classes have been searched.
 	NextBefore class.ID `json:"next_before,omitempty"`
@@ -37,7 +37,8 @@ type DownloadStatus struct {
 	IsCurrent bool `json:"is_current"`
 }
 
-// PendingClass is a class whose erasure is incomplete. It has no name if floor control lacks it.
+// PendingClass is a class whose erasure is incomplete. It has no name if floor control lacks it, and no ID if Reason
+// concerns all classes.
 type PendingClass struct {
 	ClassReference
 	Reason string `json:"reason"`
@@ -47,6 +48,13 @@ type PendingClass struct {
 type ClassReference struct {
 	Name string   `json:"name"`
 	ID   class.ID `json:"id"`
+}
+
+// RevokeDeletion keeps the next restore of a backup from deleting the class with className and id again. An id of 0 selects the newest.
+// The recording stays deleted unless includesRecording is set.
+func (c *Client) RevokeDeletion(ctx context.Context, className string, id class.ID, includesRecording bool) error {
+	path := fmt.Sprintf("%s/%s/undeletion?id=%d&includes_recording=%t", ClassesPath, escapeSegment(className), id, includesRecording)
+	return c.sendRequest(ctx, http.MethodPost, path, nil, &struct{}{})
 }
 
 // EraseStudent erases user from some of the classes of course that were created before the class before. A zero course or before selects

@@ -17,6 +17,7 @@ type archivedClass struct {
 	firstFile   FileID
 	auditCount  uint32
 	keepsEvents bool
+	creation    classCreation
 	// writeIndex is that of the last entry that decided a write.
 	writeIndex uint64
 }
@@ -29,6 +30,7 @@ func (c *classState) getArchive() archivedClass {
 		firstFile:   c.firstFile,
 		auditCount:  c.auditCount,
 		keepsEvents: c.keepsEvents,
+		creation:    c.creation,
 		writeIndex:  c.writes.GetLastIndex(),
 	}
 }
@@ -38,7 +40,7 @@ func (s *Shard) expandArchive(id class.ID, archived *archivedClass) *classState 
 	state, ended := s.newClassState(id, link.Cores{}), class.State{Index: archived.endIndex, Stamp: archived.endStamp, Ended: true}
 	state.isArchived, *state.final, *state.head = true, ended, ended
 	state.version, state.firstFile, state.auditCount = archived.version, archived.firstFile, archived.auditCount
-	state.writes.DiscardedIndex, state.keepsEvents = archived.writeIndex, archived.keepsEvents
+	state.writes.DiscardedIndex, state.keepsEvents, state.creation = archived.writeIndex, archived.keepsEvents, archived.creation
 	return state
 }
 

@@ -39,6 +39,7 @@ type classState struct {
 	auditCount uint32
 	// keepsEvents is set from an end with Command.KeepsEvents until Command.ReleasesEvents or the deletion.
 	keepsEvents bool
+	creation    classCreation
 
 	// state is shared with the components. head and final point into it.
 	state       *replicated.Class

@@ -5,6 +5,8 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor/directory"
+	"zuhra.academy/classroom/internal/floor/replicated"
+	"zuhra.academy/classroom/internal/link"
 )
 
 // InventoryPageLength bounds Inventory.Ended.
@@ -16,6 +18,13 @@ type InventoryRead struct {
 	Token uint64 `cbor:"1,keyasint"`
 	// After omits the ended classes up to this ID.
 	After class.ID `cbor:"2,keyasint,omitempty"`
+}
+
+// classCreation has the log epoch in which a shard has created a class, unless that preceded disk format 10. It tells whether an erasure
+// covers a class whose record the directory has lost.
+type classCreation struct {
+	IsKnown  bool          `cbor:"1,keyasint,omitempty"`
+	LogEpoch link.LogEpoch `cbor:"2,keyasint,omitempty"`
 }
 
 func (s *Shard) readInventory(after class.ID) *directory.Inventory {
@@ -38,5 +47,22 @@ func (s *Shard) readInventory(after class.ID) *directory.Inventory {
 	inventory.Deleted = slices.DeleteFunc(slices.Clone(inventory.Ended), func(id class.ID) bool {
 		return s.archives[id].firstFile < FirstAuditFile
 	})
+	if s.conditions.HasRules(replicated.RulesOfFormat10) {
+		for _, id := range slices.Concat(inventory.Running, inventory.Ended) {
+			inventory.LogEpochs = append(inventory.LogEpochs, s.getCreationEpoch(id))
+		}
+	}
 	return &inventory
+}
+
+// getCreationEpoch returns the current log epoch for an unknown one. That is harmless, because an erasure covers only earlier epochs.
+func (s *Shard) getCreationEpoch(id class.ID) link.LogEpoch {
+	creation := s.archives[id].creation
+	if state := s.classes[id]; state != nil {
+		creation = state.creation
+	}
+	if !creation.IsKnown {
+		return s.conditions.LogEpoch
+	}
+	return creation.LogEpoch
 }

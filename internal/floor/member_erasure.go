@@ -3,13 +3,13 @@ package floor
 import (
 	"cmp"
 	"crypto/sha256"
-	"fmt"
 	"slices"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor/questions"
 	"zuhra.academy/classroom/internal/floor/replicated"
 	"zuhra.academy/classroom/internal/floor/roster"
+	"zuhra.academy/classroom/internal/floor/tombstone"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
@@ -21,7 +21,7 @@ type UserDigest [sha256.Size]byte
 
 // ComputeUserDigest returns the digest of user in the class id.
 func ComputeUserDigest(id class.ID, user class.UserID) UserDigest {
-	return sha256.Sum256(fmt.Append(nil, id, "/", user))
+	return tombstone.ComputeDigest(id, user)
 }
 
 // ErasureCutoff selects the data that a class had when an erasure was prepared.

@@ -64,7 +64,7 @@ func (s *Shard) newClassFromSnapshot(snapshot *classSnapshot) *classState {
 		&attendance.Snapshot{Recorders: snapshot.Recorders, Gaps: snapshot.Gaps, Liveness: lifecycle.Liveness, History: lifecycle.History})
 	book := quizzes.New(state, members, register, snapshot.Quizzes)
 	return &classState{
-		shard: s, id: snapshot.ID, cores: snapshot.Cores, legacy: snapshot.legacyStamping,
+		shard: s, id: snapshot.ID, cores: snapshot.Cores, legacy: snapshot.legacyStamping, creation: snapshot.Creation,
 		isArchived: snapshot.IsArchived, firstFile: snapshot.FirstFile, auditCount: snapshot.AuditCount, keepsEvents: snapshot.KeepsEvents,
 		state: state, head: &state.Head, final: &state.Final, lastReleases: snapshot.LastReleases,
 		teacher: lifecycle.Teacher, teacherSession: snapshot.EpochTeacherSession, takeovers: snapshot.Takeovers,

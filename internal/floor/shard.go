@@ -34,6 +34,9 @@ func NewShard() *Shard {
 func (s *Shard) getOrCreateClass(id class.ID, cores link.Cores) *classState {
 	if s.findClass(id) == nil {
 		s.classes[id] = s.newClassState(id, cores)
+		if s.conditions.HasRules(replicated.RulesOfFormat10) {
+			s.classes[id].creation = classCreation{IsKnown: true, LogEpoch: s.conditions.LogEpoch}
+		}
 	}
 	return s.classes[id]
 }

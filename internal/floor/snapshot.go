@@ -74,6 +74,7 @@ func (c *classState) takeSnapshot() classSnapshot {
 		snapshotSuffix: snapshotSuffix{
 			HandCount: int(c.hands.GetCount()), LastHandNumber: c.hands.GetLastNumber(), Quizzes: c.quizzes.TakeSnapshot(),
 			Snapshot: c.questions.TakeSnapshot(), Recorders: register.Recorders, Gaps: register.Gaps, Lifecycle: lifecycle,
+			Creation:   c.creation,
 			IsArchived: c.isArchived, FirstFile: c.firstFile, AuditCount: c.auditCount, Slides: c.slides, ShownPages: c.shownPages,
 			Writes: c.writes, EpochTeacherSession: c.teacherSession, Takeovers: c.takeovers, PreparedQuizzes: c.preparedQuizzes,
 			Timetable: c.timetable, Devices: c.devices, KeepsEvents: c.keepsEvents, MinGeneration: c.state.MinGeneration,

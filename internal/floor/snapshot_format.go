@@ -62,6 +62,7 @@ type snapshotSuffix struct {
 	PreparedQuizzes     quizzes.Prepared      `cbor:"350,keyasint,omitzero"`
 	Timetable           timetableState        `cbor:"500,keyasint,omitzero"`
 	Devices             deviceHistory         `cbor:"620,keyasint,omitzero"`
+	Creation            classCreation         `cbor:"830,keyasint,omitzero"`
 	KeepsEvents         bool                  `cbor:"700,keyasint,omitempty"`
 	MinGeneration       replicated.Generation `cbor:"720,keyasint,omitempty"`
 }

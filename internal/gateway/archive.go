@@ -145,7 +145,12 @@ func (g *Gateway) iterateEndedClasses(ctx context.Context, query directory.Ended
 
 // readFile reads a file of a running or ended class. description names the file in an error.
 func (g *Gateway) readFile(ctx context.Context, record directory.ClassRecord, file floor.FileID, description string) ([]byte, error) {
-	data, err := g.config.Directory.ReadFile(ctx, record.Route, file)
+	var data []byte
+	err := floorclient.ErrNoFile
+	// After a restore, the shard repeats a deletion a moment later than the directory.
+	if !record.IsDeleted || file >= floor.FirstAuditFile {
+		data, err = g.config.Directory.ReadFile(ctx, record.Route, file)
+	}
 	if errors.Is(err, floorclient.ErrNoFile) {
 		return nil, newError(http.StatusNotFound, api.CodeNotFound,
 			"%s of class %q with ID %d has been deleted, or has never existed", description, record.Name, record.Route.ID)

@@ -68,7 +68,7 @@ func (g *Gateway) findReportedClass(ctx context.Context, request *http.Request) 
 	return g.lookUpRecord(ctx, request.PathValue("name"), class.ID(id))
 }
 
-// lookUpRecord is Directory.LookupClass with the API's errors. It refuses a record from which a restore has removed an erasure.
+// lookUpRecord is Directory.LookupClass with the API's errors.
 func (g *Gateway) lookUpRecord(ctx context.Context, name string, id class.ID) (directory.ClassRecord, error) {
 	record, err := g.config.Directory.LookupClass(ctx, name, id)
 	switch {
@@ -78,8 +78,6 @@ func (g *Gateway) lookUpRecord(ctx context.Context, name string, id class.ID) (d
 		err = newError(http.StatusNotFound, api.CodeNotFound, "no class has had the name %q", name)
 	case err != nil:
 		err = newUnavailableError(err)
-	default:
-		err = g.checkListedErasures(&record)
 	}
 	return record, err
 }

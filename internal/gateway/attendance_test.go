@@ -148,6 +148,7 @@ func TestAttendancePagesAreReadConcurrently(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		distant := distantDirectory{pageCount: 251, roundTrip: 140 * time.Millisecond}
 		g, start := &Gateway{config: Config{Directory: distant}}, time.Now()
+		g.eraser = g.newEraser()
 		merged := report.Page{PageCount: distant.pageCount, Students: make([]report.StudentRecord, 1)}
 		err := g.appendLaterPages(t.Context(), directory.ClassRecord{}, &merged)
 		if elapsed := time.Since(start); err != nil || elapsed > 2*time.Second || len(merged.Students) != int(distant.pageCount) {

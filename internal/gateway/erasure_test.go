@@ -22,6 +22,8 @@ import (
 	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/floor/questions"
 	"zuhra.academy/classroom/internal/floor/report"
+	"zuhra.academy/classroom/internal/floor/tombstone"
+	"zuhra.academy/classroom/internal/gateway/erasure"
 	"zuhra.academy/classroom/internal/gateway/replay"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/recording"
@@ -32,14 +34,9 @@ const cutoffTime = timeline.ClassOrigin + 1_000_000
 
 // erasedClass is what the stores have of student u1 in one class.
 type erasedClass struct {
-	record                                     directory.ClassRecord
-	acceptsReports, hasRow, isShardDown        bool
-	keepsEvents, hasOpenVisit                  bool
-	isDirectoryDown, isInEvents, hasEraseAudit bool
-	// hasEarlierVisit keeps the visit from before the cutoff in the row of a student who has returned.
-	hasEarlierVisit bool
-	// hasReturned says that the student has visited the class after the cutoff.
-	hasReturned                          bool
+	record                               directory.ClassRecord
+	acceptsReports, hasRow, isShardDown  bool
+	keepsEvents                          bool
 	summaries                            recording.Summaries
 	findings                             recording.Findings
 	searchError, removalError            string
@@ -75,9 +72,6 @@ func (s *erasureStores) ReadLifecycle(_ context.Context, route link.ClassRoute) 
 	s.accessClass(route.ID, func(c *erasedClass) {
 		lifecycle.IsArchived, lifecycle.KeepsEvents = c.record.Ended && !c.acceptsReports, c.keepsEvents
 		lifecycle.ErasureCutoff = floor.ErasureCutoff{VisitsThrough: cutoffTime}
-		if c.hasEraseAudit {
-			lifecycle.AuditCount = 1
-		}
 		if c.isShardDown {
 			err = floorclient.ErrTimeout
 		}
@@ -90,16 +84,8 @@ func (s *erasureStores) ReadFile(_ context.Context, route link.ClassRoute, file 
 	s.accessClass(route.ID, func(c *erasedClass) {
 		if file == floor.FirstAttendanceFile && c.hasRow && !c.isCommitted {
 			row := report.StudentRecord{User: "u1", JoinedAt: cutoffTime - 1, LeftAt: cutoffTime}
-			if c.hasReturned {
-				row.JoinedAt, row.LeftAt = cutoffTime+1, cutoffTime+2
-			}
-			if c.hasEarlierVisit {
-				row.JoinedAt = cutoffTime - 1
-			}
 			data, err = floor.EncodeBody(&report.Page{PageCount: 1, Students: []report.StudentRecord{row}}), nil
-		} else if file == floor.FirstAuditFile && c.hasEraseAudit {
-			data, err = floor.EncodeBody(&floor.AuditRecord{Action: floor.AuditErase}), nil
-		} else if file == floor.QuestionsFile && c.hasRow && !c.isCommitted && !c.hasReturned {
+		} else if file == floor.QuestionsFile && c.hasRow && !c.isCommitted {
 			asked := []questions.ExportedQuestion{{Question: questions.Question{User: "u1", Text: "Why?"}}}
 			data, err = floor.EncodeBody(&questions.Export{Questions: asked}), nil
 		}
@@ -107,18 +93,24 @@ func (s *erasureStores) ReadFile(_ context.Context, route link.ClassRoute, file 
 	return data, err
 }
 
-func (s *erasureStores) CommitErasure(_ context.Context, route link.ClassRoute, erasure floor.Erasure) (err error) {
-	s.accessClass(route.ID, func(c *erasedClass) {
-		isOfMember := erasure.Member != floor.UserDigest{}
-		switch {
-		case erasure.IsPreparation && c.hasOpenVisit, isOfMember && (c.isInEvents || c.record.Ended && !c.acceptsReports):
-			err = floorclient.ErrRefused
-		case erasure.IsPreparation, c.hasReturned && erasure.Cutoff.VisitsThrough == cutoffTime:
-		default:
-			c.isCommitted = true
-		}
-	})
-	return err
+func (s *erasureStores) CommitErasure(_ context.Context, route link.ClassRoute, committed floor.Erasure) error {
+	s.accessClass(route.ID, func(c *erasedClass) { c.isCommitted = c.isCommitted || !committed.IsPreparation })
+	return nil
+}
+
+func (s *erasureStores) LookupClass(_ context.Context, _ string, id class.ID) (record directory.ClassRecord, _ error) {
+	s.accessClass(id, func(c *erasedClass) { record = c.record })
+	return record, nil
+}
+
+// RunCommand keeps no tombstone.
+func (s *erasureStores) RunCommand(_ context.Context, command directory.Command) (directory.Result, error) {
+	if command.Operation == directory.OperationAdoptRecording {
+		s.accessClass(command.Route.ID, func(c *erasedClass) {
+			c.record.Schedule.IsRecorded, c.record.Recording.IsUnpublished = true, true
+		})
+	}
+	return directory.Result{Tombstones: tombstone.Reply{IsComplete: true}}, nil
 }
 
 func (s *erasureStores) ReleaseEvents(_ context.Context, route link.ClassRoute) error {
@@ -128,10 +120,6 @@ func (s *erasureStores) ReleaseEvents(_ context.Context, route link.ClassRoute) 
 
 func (s *erasureStores) SetRecording(_ context.Context, record directory.ClassRecord) (_ directory.ClassRecord, err error) {
 	s.accessClass(record.Route.ID, func(c *erasedClass) {
-		if c.isDirectoryDown {
-			err = floorclient.ErrTimeout
-			return
-		}
 		c.record.Recording = record.Recording
 		c.isHidden = recording.ListsUser(record.Route.ID, record.Recording.HiddenUsers, "u1")
 		c.isVoiceErased = recording.ListsUser(record.Route.ID, record.Recording.ErasedUsers, "u1")
@@ -153,12 +141,37 @@ func (s *erasureStores) Send(to link.Address, data []byte) {
 	})
 }
 
+// startErasureStores returns the stores of classes, and a gateway for them that does not run. Every node has a complete copy of the
+// tombstones.
+func startErasureStores(classes ...erasedClass) (*erasureStores, *Gateway) {
+	const recorderID, floorID = 1, 2
+	stores := &erasureStores{classes: classes}
+	for index := range classes {
+		classes[index].record.Route.ID = class.ID(index + 1)
+	}
+	stores.recorders = replay.NewRecorders(stores, func() []link.NodeID { return []link.NodeID{recorderID} })
+	cluster := &config.Cluster{Nodes: []config.Node{{ID: recorderID, Role: config.RoleRecorder}, {ID: floorID, Role: config.RoleFloor}}}
+	cluster.Floor.Directory = []link.NodeID{floorID}
+	return stores, New(Config{
+		Cluster: cluster, Directory: stores, Recorders: stores.recorders,
+		QueryNode: func(context.Context, link.NodeID, status.Query) (*status.Report, error) {
+			return &status.Report{Tombstones: &status.TombstoneMessage{Body: floor.EncodeBody(&tombstone.Reply{IsComplete: true})}}, nil
+		},
+	})
+}
+
+func requestErasure(t *testing.T, g *Gateway, course string) api.ErasurePage {
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodDelete, "/?course="+course, nil)
+	request.SetPathValue("user", "u1")
+	page, _ := requireValue(g.eraseStudent(t.Context(), request)).(api.ErasurePage)
+	return page
+}
+
 func TestErasureReachesEveryStoreOrNamesTheClassAsPending(t *testing.T) {
-	const recorderID = 1
 	route, inContent := link.ClassRoute{Cores: link.Cores{1}}, recording.Findings{IsInContent: true}
 	ended := directory.ClassRecord{Route: route, Ended: true, EndUnixSeconds: uint32(time.Now().Add(-time.Minute).Unix())}
 	recorded, full, future := ended, ended, directory.ClassRecord{Schedule: directory.Schedule{StartUnixSeconds: 1 << 32}}
-	recorded.Schedule.IsRecorded, full.Recording.HiddenUsers = true, make([]class.UserID, maxHiddenUserCount)
+	recorded.Schedule.IsRecorded, full.Recording.HiddenUsers = true, make([]class.UserID, erasure.MaxHiddenUserCount)
 	settled := recorded
 	settled.Milestones = directory.MilestoneSettled
 	opened := future
@@ -176,10 +189,10 @@ func TestErasureReachesEveryStoreOrNamesTheClassAsPending(t *testing.T) {
 		{"shard is down", erasedClass{record: ended, isShardDown: true, findings: inContent}, "hidden voice erased", "attendance failed"},
 		{"absent", erasedClass{record: recorded}, "", ""},
 		{"silent attendee", erasedClass{record: recorded, hasRow: true}, "files erased", ""},
-		{"running", erasedClass{record: directory.ClassRecord{Route: route}}, "", reasonRunning},
-		{"reported visit", erasedClass{record: ended, acceptsReports: true, hasRow: true}, "", reasonAcceptsReports},
-		{"unreported visit", erasedClass{record: ended, acceptsReports: true}, "", reasonAcceptsReports},
-		{"unrecorded events", erasedClass{record: recorded, keepsEvents: true, hasRow: true}, "", reasonKeepsEvents},
+		{"running", erasedClass{record: directory.ClassRecord{Route: route}}, "", "is running"},
+		{"reported visit", erasedClass{record: ended, acceptsReports: true, hasRow: true}, "", "accepts reports"},
+		{"unreported visit", erasedClass{record: ended, acceptsReports: true}, "", "accepts reports"},
+		{"unrecorded events", erasedClass{record: recorded, keepsEvents: true, hasRow: true}, "", "keeps the events"},
 		{"restored events", erasedClass{record: settled, keepsEvents: true, hasRow: true}, "files erased", ""},
 		{"events without a record", erasedClass{record: ended, keepsEvents: true, hasRow: true}, "files erased", ""},
 		{"rolled back", erasedClass{record: ended, findings: inContent}, "hidden voice erased", ""},
@@ -187,41 +200,32 @@ func TestErasureReachesEveryStoreOrNamesTheClassAsPending(t *testing.T) {
 			"lost", erasedClass{record: directory.ClassRecord{Ended: true}, hasRow: true, findings: inContent},
 			"files hidden voice erased", "",
 		},
-		{"future", erasedClass{record: future, findings: recording.Findings{IsInViews: true}}, "", reasonRecordedEarly},
+		{"future", erasedClass{record: future, findings: recording.Findings{IsInViews: true}}, "", "only after the end"},
 		{"view only", erasedClass{record: recorded, findings: recording.Findings{IsInViews: true}}, "hidden erased", ""},
 		{"future, ban in the recording", erasedClass{record: openedAndRecorded, findings: inContent}, "", ""},
 		{
 			"future, question in the recording",
 			erasedClass{record: openedAndRecorded, findings: recording.Findings{IsInContent: true, IsBeyondExclusions: true}},
-			"", reasonRecordedEarly,
+			"", "only after the end",
 		},
 		{"future, opened by another student", erasedClass{record: opened}, "", ""},
 		{"future, opened by the student", erasedClass{record: opened, hasRow: true}, "files erased", ""},
 		{"future, failed search", erasedClass{record: openedAndRecorded, hasRow: true, searchError: "EIO"}, "files erased", "EIO"},
-		{"started early", erasedClass{record: started}, "", reasonRunning},
+		{"started early", erasedClass{record: started}, "", "is running"},
 		{"failed search", erasedClass{record: recorded, hasRow: true, searchError: "EIO"}, "files hidden voice erased", "EIO"},
 		{"failed removal", erasedClass{record: ended, findings: inContent, removalError: "denied"}, "hidden voice erased", "denied"},
 		{"failed deletion", erasedClass{record: directory.ClassRecord{Ended: true, IsDeleted: true}, removalError: "denied"}, "", "denied"},
 		{
 			"unknown speaker", erasedClass{record: recorded, hasRow: true, findings: recording.Findings{HasUnknownSpeaker: true}},
-			"files hidden voice erased", reasonUnknownSpeaker,
+			"files hidden voice erased", "speaker is unknown",
 		},
 	}
-	stores := &erasureStores{}
-	for index, c := range cases {
-		c.record.Route.ID = class.ID(index + 1)
-		stores.classes = append(stores.classes, c.erasedClass)
+	var classes []erasedClass
+	for _, c := range cases {
+		classes = append(classes, c.erasedClass)
 	}
-	stores.recorders = replay.NewRecorders(stores, func() []link.NodeID { return []link.NodeID{recorderID} })
-	g := &Gateway{classes: newClassCache(stores), config: Config{
-		Directory: stores, Recorders: stores.recorders,
-		QueryNode: func(context.Context, link.NodeID, status.Query) (*status.Report, error) { return &status.Report{}, nil },
-	}}
-	g.erasures.directory = t.TempDir()
-	g.layout.Store(&layout{cluster: &config.Cluster{Nodes: []config.Node{{ID: recorderID, Role: config.RoleRecorder}}}})
-	request := httptest.NewRequestWithContext(t.Context(), http.MethodDelete, "/", nil)
-	request.SetPathValue("user", "u1")
-	page := requireValue(g.eraseStudent(t.Context(), request)).(api.ErasurePage)
+	stores, g := startErasureStores(classes...)
+	page := requestErasure(t, g, "")
 
 	reasons := map[class.ID]string{}
 	for _, pending := range page.Pending {
@@ -243,35 +247,18 @@ func TestErasureReachesEveryStoreOrNamesTheClassAsPending(t *testing.T) {
 	}
 }
 
-func TestStudentIsErasedFromAFutureLessonThatTheyHaveOpened(t *testing.T) {
-	record := directory.ClassRecord{Route: link.ClassRoute{ID: 1, Cores: link.Cores{1}}}
-	record.Schedule.StartUnixSeconds = 1 << 32
-	stores := &erasureStores{classes: []erasedClass{{record: record, hasRow: true}}}
-	erasure := classErasure{gateway: &Gateway{config: Config{Directory: stores}}, user: "u1", record: record}
-	erasure.gateway.erasures.directory = t.TempDir()
-	requireValue(erasure.eraseFromFiles(t.Context()))
-	if !erasure.isErased || !stores.classes[0].isCommitted {
-		t.Errorf("the lesson is pending: %v", erasure.pendingReasons)
-	}
-}
-
 func TestErasureFromACourseNamesALostClassThatHasTheStudent(t *testing.T) {
-	newClass := func(id class.ID, startUnixSeconds uint32, course string, hasRow bool) erasedClass {
-		route := link.ClassRoute{ID: id, StartUnixSeconds: startUnixSeconds}
+	newClass := func(startUnixSeconds uint32, course string, hasRow bool) erasedClass {
+		route := link.ClassRoute{StartUnixSeconds: startUnixSeconds}
 		record := directory.ClassRecord{Route: route, Ended: true, Schedule: directory.Schedule{Course: course}}
 		return erasedClass{record: record, hasRow: hasRow}
 	}
-	stores := &erasureStores{classes: []erasedClass{
-		newClass(1, 1, "physics", true), newClass(2, 1, "algebra", true), newClass(3, 1, "", true),
-		newClass(4, 0, "", true), newClass(5, 0, "", false),
-	}}
-	g := &Gateway{classes: newClassCache(stores), config: Config{Directory: stores}, erasures: erasureLedger{directory: t.TempDir()}}
-	g.layout.Store(&layout{cluster: &config.Cluster{}})
-	request := httptest.NewRequestWithContext(t.Context(), http.MethodDelete, "/?course=physics", nil)
-	request.SetPathValue("user", "u1")
-	page := requireValue(g.eraseStudent(t.Context(), request)).(api.ErasurePage)
-	expectedPending := []api.PendingClass{{ClassReference: api.ClassReference{ID: 4}, Reason: reasonUnknownCourse}}
-	if !slices.Equal(page.Erased, []api.ClassReference{{ID: 1}}) || !slices.Equal(page.Pending, expectedPending) ||
+	stores, g := startErasureStores(
+		newClass(1, "physics", true), newClass(1, "algebra", true), newClass(1, "", true), newClass(0, "", true), newClass(0, "", false),
+	)
+	page := requestErasure(t, g, "physics")
+	isLostClassPending := len(page.Pending) == 1 && page.Pending[0].ID == 4 && strings.Contains(page.Pending[0].Reason, "lost its course")
+	if !slices.Equal(page.Erased, []api.ClassReference{{ID: 1}}) || !isLostClassPending ||
 		slices.ContainsFunc(stores.classes[1:], func(c erasedClass) bool { return c.isCommitted }) {
 		t.Errorf("the erasure has the result %+v, expected class 1 erased and class 4 pending", page)
 	}

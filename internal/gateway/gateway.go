@@ -25,6 +25,7 @@ import (
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/enrolment"
 	"zuhra.academy/classroom/internal/floor/directory"
+	"zuhra.academy/classroom/internal/gateway/erasure"
 	"zuhra.academy/classroom/internal/gateway/replay"
 	"zuhra.academy/classroom/internal/gateway/succession"
 	"zuhra.academy/classroom/internal/link"
@@ -59,9 +60,9 @@ type Config struct {
 	GetLogEpoch func(shard uint8) (epoch link.LogEpoch, isCurrent bool)
 	// SpoolDirectory holds the PDF files that are being sent. It is the system's temporary directory if it is empty.
 	SpoolDirectory string
-	// ErasureDirectory holds the erasureLedger.
-	ErasureDirectory string
-	Logger           *slog.Logger
+	// LedgerDirectory is as in erasure.Config.
+	LedgerDirectory string
+	Logger          *slog.Logger
 	// GetRevokedNodes, if set, returns api.TicketStatus.RevokedNodes.
 	GetRevokedNodes func() []link.NodeID
 	// InheritedClasses is the last list of this gateway's previous process. It serves only if the directory does not answer.
@@ -87,9 +88,7 @@ type Gateway struct {
 	mux         *http.ServeMux
 	startedAt   time.Time
 	successions succession.Worker
-	erasures    erasureLedger
-	// unreachedGateways has as its keys the link.NodeID of each gateway that has not answered a query about its ledger.
-	unreachedGateways sync.Map
+	eraser      *erasure.Eraser
 	// placement admits one commitPlacement at a time.
 	placement      chan struct{}
 	placementCalls singleflight.Group
@@ -129,7 +128,6 @@ func New(gatewayConfig Config) *Gateway {
 		config:       gatewayConfig,
 		classes:      newClassCache(gatewayConfig.Directory),
 		startedAt:    time.Now(),
-		erasures:     erasureLedger{directory: gatewayConfig.ErasureDirectory},
 		balancer:     placement.NewBalancer(gatewayConfig.Cluster.GetTopology()),
 		placement:    make(chan struct{}, 1),
 		uploads:      newUploadLimits(),
@@ -145,6 +143,7 @@ func New(gatewayConfig Config) *Gateway {
 		Floor: gatewayConfig.Directory, RefreshClasses: g.classes.refreshClasses, GetLogEpoch: g.getLogEpoch, Logger: gatewayConfig.Logger,
 		GetClasses: func() map[string]api.Class { return g.classes.getSnapshot().classes },
 	}
+	g.eraser = g.newEraser()
 	g.getLibrary = sync.OnceValue(func() *replay.Library { return replay.NewLibrary(gatewayConfig.Recorders, g.readFinalBoard) })
 	g.joinLimiter.seed, g.unauthorizedLimiter.seed = maphash.MakeSeed(), maphash.MakeSeed()
 	g.SetCluster(gatewayConfig.Cluster)
@@ -191,8 +190,7 @@ func (g *Gateway) Run(ctx context.Context) {
 	go g.placeDueClasses(ctx)
 	go g.settleEndedClasses(ctx)
 	go g.successions.Run(ctx)
-	go g.repeatErasures(ctx)
-	go g.copyLedger(ctx)
+	go g.eraser.Run(ctx)
 	go g.adoptLostRecordings(ctx)
 	if len(g.config.InheritedClasses) > 0 {
 		g.classes.readOrInheritList(ctx, g.config.InheritedClasses)

@@ -18,6 +18,7 @@ import (
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/enrolment"
+	"zuhra.academy/classroom/internal/gateway/erasure"
 	"zuhra.academy/classroom/internal/gateway/operator"
 	"zuhra.academy/classroom/internal/gateway/quizfile"
 	"zuhra.academy/classroom/internal/gateway/replay"
@@ -176,9 +177,10 @@ func (g *Gateway) getOperations() map[string]apiHandler {
 
 		"GET " + encoderPath: g.getEncoder,
 
-		"GET " + coursePath:     g.getCourse,
-		"GET " + api.EventsPath: g.listEvents,
-		"DELETE " + studentPath: g.eraseStudent,
+		"GET " + coursePath:      g.getCourse,
+		"GET " + api.EventsPath:  g.listEvents,
+		"DELETE " + studentPath:  g.eraseStudent,
+		"POST " + undeletionPath: g.revokeDeletion,
 
 		"GET " + api.EndedClassesPath: g.listEndedClasses,
 		"GET " + auditPath:            g.getAuditPage,
@@ -228,7 +230,7 @@ func getRequestLimits(request *http.Request) (bodySize int64, timeout time.Durat
 		return maxBodySize, notesTimeout
 	}
 	if strings.HasPrefix(request.Pattern, "DELETE "+api.StudentsPath) {
-		return maxBodySize, erasureTimeout
+		return maxBodySize, erasure.Timeout
 	}
 	if request.Pattern == "PUT "+quizzesPath || request.Pattern == "POST "+quizzesPath {
 		return quizfile.MaxFileSize, attendanceTimeout

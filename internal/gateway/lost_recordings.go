@@ -7,6 +7,7 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/config"
+	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/floor/directory"
 	"zuhra.academy/classroom/internal/gateway/replay"
 )
@@ -29,7 +30,7 @@ func (g *Gateway) adoptLostRecordings(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		if g.getDirectoryEpoch() == 0 || len(g.layout.Load().cluster.GetNodes(config.RoleRecorder)) == 0 {
+		if epoch, _ := g.getLogEpoch(uint8(floor.DirectoryGroup)); epoch == 0 || len(g.layout.Load().cluster.GetNodes(config.RoleRecorder)) == 0 {
 			continue
 		}
 		// The next tick repeats what fails.
@@ -44,8 +45,7 @@ func (g *Gateway) adoptLostRecordings(ctx context.Context) {
 	}
 }
 
-// adoptRecording marks the class of record as recorded if a recorder stores it. checkListedErasures refuses every replay until the
-// erasures of the ledger are repeated.
+// adoptRecording marks the class of record as recorded if a recorder stores it.
 func (g *Gateway) adoptRecording(ctx context.Context, record *directory.ClassRecord) (isStored bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, replay.ReadTimeout)
 	defer cancel()

@@ -47,9 +47,10 @@ type classNotes struct {
 	pageIndexes []uint16
 }
 
-// getCacheKey includes the log epoch, because a restore reuses the IDs of slides and the indexes of events.
-func getCacheKey(record directory.ClassRecord, parts ...any) string {
-	return fmt.Sprint(record.Route.ID, record.Route.StartUnixSeconds, record.Route.LogEpoch, parts)
+// getCacheKey includes the log epoch of the class's shard, because a restore can take the class back to an earlier state.
+func (g *Gateway) getCacheKey(record directory.ClassRecord, parts ...any) string {
+	epoch, _ := g.getLogEpoch(record.Route.Shard)
+	return fmt.Sprint(record.Route.ID, record.Route.StartUnixSeconds, epoch, parts)
 }
 
 // loadAuditCount returns the version of the files of an ended class, which each erasure raises.
@@ -57,7 +58,7 @@ func (g *Gateway) loadAuditCount(ctx context.Context, notes *classNotes) (uint32
 	if !notes.state.Ended {
 		return 0, nil
 	}
-	return loadCached(ctx, g.notes, getCacheKey(notes.record, "audit", g.recordChangeCount.Load()), directoryTimeout,
+	return loadCached(ctx, g.notes, g.getCacheKey(notes.record, "audit", g.recordChangeCount.Load()), directoryTimeout,
 		func(ctx context.Context) (readResult[uint32], error) {
 			report, err := g.config.Directory.ReadLifecycle(ctx, notes.record.Route)
 			if err != nil {
@@ -97,7 +98,7 @@ func (g *Gateway) loadNotes(ctx context.Context, request *http.Request) (*classN
 	} else if record.IsDeleted {
 		return nil, newError(http.StatusNotFound, api.CodeNotFound, "class %q with ID %d has been deleted", record.Name, record.Route.ID)
 	}
-	notes, err := loadCached(ctx, g.notes, getCacheKey(record, "board"), boardReadTimeout,
+	notes, err := loadCached(ctx, g.notes, g.getCacheKey(record, "board"), boardReadTimeout,
 		func(ctx context.Context) (readResult[*classNotes], error) { return g.readNotes(ctx, record) })
 	if actor := GetActor(ctx); err == nil && actor.Role == string(auth.RoleStudent) && notes.state.Exclusions[actor.User].IsBan {
 		return nil, newError(http.StatusForbidden, api.CodeForbidden, "student %q is banned from class %q", actor.User, record.Name)
@@ -183,7 +184,7 @@ func (g *Gateway) getNotesPage(ctx context.Context, request *http.Request) (any,
 		return nil, err
 	}
 	acceptsGzip := strings.Contains(request.Header.Get("Accept-Encoding"), "gzip")
-	return loadCached(ctx, g.notes, getCacheKey(notes.record, "page", notes.state.Index, page, acceptsGzip), notesTimeout,
+	return loadCached(ctx, g.notes, g.getCacheKey(notes.record, "page", notes.state.Index, page, acceptsGzip), notesTimeout,
 		func(context.Context) (readResult[encodedReply], error) {
 			data, err := encodeJSON(convertPage(&notes.state.Board, page), acceptsGzip)
 			return readResult[encodedReply]{encodedReply{"application/json", acceptsGzip, data}, len(data), changingNotesLifetime}, err
@@ -235,7 +236,7 @@ func (g *Gateway) getNotesSlide(ctx context.Context, request *http.Request) (any
 	} else if id == 0 {
 		return encodeWhiteSlide()
 	}
-	return loadCached(ctx, g.notes, getCacheKey(notes.record, "slide", id), notesTimeout,
+	return loadCached(ctx, g.notes, g.getCacheKey(notes.record, "slide", id), notesTimeout,
 		func(ctx context.Context) (readResult[encodedReply], error) {
 			file, err := g.readSlide(ctx, notes.record, id)
 			reply := encodedReply{contentType: http.DetectContentType(file), data: file}
@@ -248,7 +249,7 @@ func (g *Gateway) getNotesPDF(ctx context.Context, request *http.Request) (any, 
 	if err != nil {
 		return nil, err
 	}
-	return loadCached(ctx, g.pdfs, getCacheKey(notes.record, "pdf"), boardPDFTimeout,
+	return loadCached(ctx, g.pdfs, g.getCacheKey(notes.record, "pdf"), boardPDFTimeout,
 		func(ctx context.Context) (readResult[pdfReply], error) {
 			data, err := g.renderBoard(ctx, notes.record, shownPages)
 			var reply pdfReply

@@ -169,6 +169,15 @@ paths:
       responses: &removed
         "200": {description: Committed, content: {application/json: {schema: {$ref: "#/components/schemas/Removal"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/classes/{name}/undeletion:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+      - $ref: "#/components/parameters/ClassID"
+      - {name: includes_recording, in: query, description: Also revokes the deletion of the recording, schema: {type: boolean}}
+    post:
+      operationId: revokeDeletion
+      summary: Keep the next restore of a backup from deleting the class again. This brings back no data by itself, and needs the role admin
+      responses: *done
   /v1/classes/{name}/attendance.csv:
     parameters:
       - $ref: "#/components/parameters/Name"
@@ -1134,7 +1143,7 @@ components:
         reaches_no_core: {type: boolean, description: A relay without a class can connect to no core}
         full_resource: {type: string, enum: [memory, disk]}
         damaged_stores: {type: array, items: {type: string}}
-        ledger_digest: {type: string, description: Only in a gateway's report to another gateway}
+        tombstones: {type: object, description: Only in replies between nodes}
         webhook_failure: {type: string, description: The last attempt of the webhook that a gateway is repeating}
         whep_refusal: {type: string, description: Why a gateway takes no more WHEP viewers}
         recorder: {$ref: "#/components/schemas/Recorder"}

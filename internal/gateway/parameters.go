@@ -43,6 +43,7 @@ var queryParameters = map[string][]string{
 	"GET " + recordingFilePath:      {"id", "revision"},
 	"GET " + recordingAccessPath:    {"id", "revision"},
 	"GET " + downloadPath:           {"id", "student", "erased_voice_count", "erased_name_count"},
+	"POST " + undeletionPath:        {"id", "includes_recording"},
 	"POST " + viewsPath:             {"id"},
 	"DELETE " + voicePath:           {"id"},
 	"PUT " + captionsPath:           {"id"},

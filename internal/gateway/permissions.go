@@ -74,6 +74,7 @@ var permissions = map[string]callers{
 	"DELETE " + api.JoinTokensPath + "/{name}": adminToken,
 	"GET " + api.MembersPath:                   adminToken,
 	"DELETE " + api.MembersPath + "/{name}":    adminToken,
+	"POST " + undeletionPath:                   adminToken,
 	"POST " + api.ConfirmationPath:             adminToken,
 
 	"POST " + api.ClassesPath:       managers,

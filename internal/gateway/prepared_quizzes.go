@@ -47,8 +47,8 @@ func (g *Gateway) readQuizzes(ctx context.Context, route link.ClassRoute) (api.P
 
 func (g *Gateway) getQuizzes(ctx context.Context, request *http.Request) (any, error) {
 	record, err := g.findReportedClass(ctx, request)
-	if err != nil {
-		return nil, err
+	if err != nil || record.IsDeleted {
+		return api.PreparedQuizzes{Quizzes: []api.PreparedQuiz{}}, err
 	}
 	return g.readQuizzes(ctx, record.Route)
 }

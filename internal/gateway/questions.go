@@ -76,7 +76,7 @@ func (g *Gateway) getOwnQuestions(ctx context.Context, request *http.Request) (a
 		return nil, err
 	}
 	type questionsByUser map[class.UserID][]api.QuestionRecord
-	key := getCacheKey(notes.record, "questions", auditCount, g.countUnconfirmedErasures(notes.record.Route.ID))
+	key := g.getCacheKey(notes.record, "questions", auditCount)
 	byUser, err := loadCached(ctx, g.notes, key, attendanceTimeout,
 		func(ctx context.Context) (readResult[questionsByUser], error) {
 			result := readResult[questionsByUser]{value: questionsByUser{}, lifetime: finalNotesLifetime}

@@ -113,8 +113,7 @@ func (g *Gateway) loadScores(ctx context.Context, notes *classNotes) (*classScor
 	if err != nil {
 		return nil, err
 	}
-	key := getCacheKey(notes.record, "scores", quiz.ID, quiz.IsInProgress(), notes.state.Ended, auditCount,
-		g.countUnconfirmedErasures(notes.record.Route.ID))
+	key := g.getCacheKey(notes.record, "scores", quiz.ID, quiz.IsInProgress(), notes.state.Ended, auditCount)
 	return loadCached(ctx, g.notes, key, attendanceTimeout,
 		func(ctx context.Context) (result readResult[*classScores], err error) {
 			merged, err := g.readMergedPages(ctx, notes.record)

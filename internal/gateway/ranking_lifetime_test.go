@@ -27,6 +27,7 @@ func TestRankingGainsAVisitThatIsReportedAfterTheEnd(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		shard := &lateVisitDirectory{}
 		g := &Gateway{config: Config{Directory: shard}, notes: newReadCache(maxNotesCacheSize), exports: newExportLimits()}
+		g.eraser = g.newEraser()
 		notes := &classNotes{record: directory.ClassRecord{Ended: true, Milestones: directory.MilestoneEnded}, state: &class.State{}}
 		notes.state.Ended = true
 		for _, user := range []class.UserID{"a", "b"} {

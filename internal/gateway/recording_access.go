@@ -55,7 +55,7 @@ func (g *Gateway) authorizeReplay(ctx context.Context, request *http.Request) (*
 	if record.Recording.IsUnpublished {
 		return nil, newError(http.StatusForbidden, api.CodeForbidden, "the recording of class %q is unpublished", record.Name)
 	}
-	bans, err := loadCached(ctx, g.notes, getCacheKey(record, "bans"), boardReadTimeout,
+	bans, err := loadCached(ctx, g.notes, g.getCacheKey(record, "bans"), boardReadTimeout,
 		func(ctx context.Context) (result readResult[class.Exclusions], err error) {
 			state, err := runLimited(ctx, g.exports.notesReads, 1, func() (*class.State, error) { return g.readBoard(ctx, record) })
 			if err != nil {

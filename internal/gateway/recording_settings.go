@@ -18,8 +18,6 @@ const (
 	maxCaptionsSize = 2 << 20
 	// maxErasedUserCount bounds the size of a class's record in the directory.
 	maxErasedUserCount = 256
-	// maxHiddenUserCount does so for the students who are erased from a recorded class.
-	maxHiddenUserCount = 4096
 )
 
 // changeRecording applies change to the settings of the class that request names.
@@ -73,11 +71,8 @@ func (g *Gateway) deleteRecording(ctx context.Context, request *http.Request) (a
 }
 
 func (g *Gateway) eraseVoice(ctx context.Context, request *http.Request) (any, error) {
-	defer g.copyNewLedgerEntries(ctx)
-	user, epoch := class.UserID(request.PathValue("user")), g.getDirectoryEpoch()
-	var changed *floordirectory.ClassRecord
-	reply, err := g.changeRecording(ctx, request, func(record *floordirectory.ClassRecord) error {
-		changed = record
+	user := class.UserID(request.PathValue("user"))
+	return g.changeRecording(ctx, request, func(record *floordirectory.ClassRecord) error {
 		erased := record.Recording.ErasedUsers
 		if err := g.checkSelection(ctx, request, *record); err != nil || recording.ListsUser(record.Route.ID, erased, user) {
 			return err
@@ -105,10 +100,6 @@ func (g *Gateway) eraseVoice(ctx context.Context, request *http.Request) (any, e
 		record.Recording.ErasedUsers = recording.AddUser(record.Route.ID, erased, user)
 		return nil
 	})
-	if err != nil {
-		return nil, err
-	}
-	return reply, g.addListingsToLedger(changed, user, epoch, g.getClassEpoch(changed, epoch))
 }
 
 func (g *Gateway) setCaptions(ctx context.Context, request *http.Request) (any, error) {

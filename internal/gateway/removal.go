@@ -8,7 +8,6 @@ import (
 	"maps"
 	"net/http"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -18,8 +17,8 @@ import (
 	"zuhra.academy/classroom/internal/config"
 	floorclient "zuhra.academy/classroom/internal/floor/client"
 	"zuhra.academy/classroom/internal/floor/directory"
+	"zuhra.academy/classroom/internal/gateway/erasure"
 	"zuhra.academy/classroom/internal/gateway/replay"
-	"zuhra.academy/classroom/internal/link"
 )
 
 // This file finds the stores that have not confirmed an erasure or a deletion.
@@ -29,35 +28,12 @@ const (
 	confirmationTimeout = queryTimeout + time.Second
 	// maxRemovalSeconds exceeds a recorder's timeout of one attempt.
 	maxRemovalSeconds = 60
-	// maxOrphanCheckCount bounds the lookups of one call of findOrphanedRecordings.
+	// maxOrphanCheckCount bounds the lookups of orphaned recordings for one status.
 	maxOrphanCheckCount = 16
 )
 
 func (g *Gateway) queryRole(ctx context.Context, role config.Role) []api.NodeStatus {
 	return g.queryNodes(ctx, g.layout.Load().cluster, status.Query{}, role)
-}
-
-// callRecorders runs call concurrently for each of recorders that has a report. It describes each other one, and each error.
-func callRecorders(recorders []api.NodeStatus, call func(link.NodeID) error) []string {
-	failures := make([]string, len(recorders))
-	var calls sync.WaitGroup
-	for index, node := range recorders {
-		calls.Go(func() {
-			if node.Report == nil {
-				failures[index] = node.Name + " does not answer"
-			} else if err := call(node.ID); err != nil {
-				text := strings.TrimPrefix(err.Error(), replay.ErrUnavailable.Error()+"\n")
-				failures[index] = fmt.Sprintf("%s has not confirmed: %s", node.Name, strings.ReplaceAll(text, "\n", "; "))
-			}
-		})
-	}
-	calls.Wait()
-	return slices.DeleteFunc(failures, func(failure string) bool { return failure == "" })
-}
-
-// waitForRecorders describes the recorders that may still store what record erases or deletes.
-func (g *Gateway) waitForRecorders(ctx context.Context, recorders []api.NodeStatus, record *directory.ClassRecord) []string {
-	return callRecorders(recorders, func(node link.NodeID) error { return g.config.Recorders.WaitForRemoval(ctx, node, record) })
 }
 
 // listUnconfirmedReplicas describes the floor nodes that may lack a committed removal.
@@ -89,22 +65,28 @@ func (g *Gateway) confirmRemoval(remove apiHandler, isInFloor bool) apiHandler {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), confirmationTimeout)
 		defer cancel()
 		var replicas []string
+		var copies erasure.Copies
 		var queries sync.WaitGroup
+		queries.Go(func() { copies = g.eraser.CopyTombstones(ctx) })
 		if isInFloor {
 			queries.Go(func() { replicas = g.listUnconfirmedReplicas(ctx) })
 		}
 		unconfirmed := []string{"floor control did not answer, so no recorder has confirmed"}
 		if record, err := g.findReportedClass(ctx, request); err == nil {
-			unconfirmed = g.waitForRecorders(ctx, g.queryRole(ctx, config.RoleRecorder), &record)
+			unconfirmed = g.eraser.WaitForRecorders(ctx, g.queryRole(ctx, config.RoleRecorder), &record)
 		}
 		queries.Wait()
-		return api.Removal{Unconfirmed: slices.Concat(unconfirmed, replicas)}, nil
+		unconfirmed = slices.Compact(slices.Sorted(slices.Values(slices.Concat(unconfirmed, replicas, copies.DescribeFailures()))))
+		if !copies.HasMajority {
+			unconfirmed = append(unconfirmed, reasonNoCopies)
+		}
+		return api.Removal{Unconfirmed: unconfirmed}, nil
 	}
 }
 
 // findOrphanedRecordings returns the classes that recorders store and the directory lacks, as after the restore of an earlier backup.
-// unchecked holds those that may be orphaned too.
-func (g *Gateway) findOrphanedRecordings(ctx context.Context, nodes []api.NodeStatus) (orphaned, unchecked []class.ID) {
+// unchecked holds those that may be orphaned too, because it looks up at most maxCount.
+func (g *Gateway) findOrphanedRecordings(ctx context.Context, nodes []api.NodeStatus, maxCount int) (orphaned, unchecked []class.ID) {
 	isUnknown := map[class.ID]bool{}
 	for _, node := range nodes {
 		for _, id := range getRecorder(node).UnknownClasses {
@@ -117,7 +99,7 @@ func (g *Gateway) findOrphanedRecordings(ctx context.Context, nodes []api.NodeSt
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
 	for index, id := range slices.Sorted(maps.Keys(isUnknown)) {
-		if index >= maxOrphanCheckCount || ctx.Err() != nil {
+		if index >= maxCount || ctx.Err() != nil {
 			unchecked = append(unchecked, id)
 			continue
 		}
@@ -145,12 +127,12 @@ func (g *Gateway) findRemovalProblems(ctx context.Context, nodes []api.NodeStatu
 			}
 		}
 	}
-	orphaned, _ := g.findOrphanedRecordings(ctx, nodes)
+	orphaned, _ := g.findOrphanedRecordings(ctx, nodes, maxOrphanCheckCount)
 	for _, id := range orphaned {
 		problems = append(problems, describeOrphanedRecording(id))
 	}
 	if failure := g.retentionFailure.Load(); failure != nil {
 		problems = append(problems, fmt.Sprintf("%s cannot delete the classes past retention_days: %s", g.config.Self.Name, *failure))
 	}
-	return problems
+	return append(problems, g.eraser.ListProblems()...)
 }

@@ -48,9 +48,11 @@ func (p *process) startFloor(ctx context.Context) (role, error) {
 		server.Deliver(from, message)
 		return true
 	})
+	tombstones := p.openTombstones()
 	return role{
 		floorCommands: newFloorCommandHandler(server, authorization, p.logger),
-		inspect: func(_ context.Context, _ status.Query, report *status.Report) error {
+		inspect: func(_ context.Context, query status.Query, report *status.Report) error {
+			tombstones.AnswerQuery(query, report)
 			report.FullResource = capacity.getFullResource()
 			report.DamagedStores = replica.ListDamagedStores(dataDirectory)
 			for _, group := range server.GetStatus() {

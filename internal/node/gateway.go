@@ -73,7 +73,7 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 		Secrets:          p.secrets,
 		Self:             p.self,
 		SpoolDirectory:   filepath.Dir(p.cachePath),
-		ErasureDirectory: p.getCluster().GetDataDirectory(p.self) + ".erasures",
+		LedgerDirectory:  p.getCluster().GetDataDirectory(p.self) + ".erasures",
 		Logger:           p.logger,
 		Tokens:           &p.tokens,
 		Tickets:          p.secrets.Tickets,
@@ -143,11 +143,12 @@ func (p *process) startGateway(ctx context.Context) (role, error) {
 		webhooks.Run(ctx)
 		return nil
 	})
+	tombstones := p.openTombstones()
 	return role{
 		isReady: server.IsReady,
 		inspect: func(_ context.Context, query status.Query, report *status.Report) error {
 			endpoints.FillReport(report)
-			server.AnswerLedgerQuery(query, report)
+			tombstones.AnswerQuery(query, report)
 			report.WebhookFailure = webhooks.GetFailure()
 			if endpoints.IsWatching(query.Class, query.User) {
 				report.Connections = []status.Connection{{State: status.StateWHEP, Layer: -1}}

@@ -41,9 +41,10 @@ type floorFixture struct {
 	cluster *config.Cluster
 	secrets *config.Secrets
 	groups  floorclient.Config
-	server  *replica.Server
-	// createDirectory returns a new directory that the end of the test removes.
-	createDirectory func() string
+	// servers has the floor nodes that run. The mutex guards it.
+	servers map[link.NodeID]*replica.Server
+	// configureGateway, if set, changes the configuration of each new gateway.
+	configureGateway func(*gateway.Config)
 
 	mutex    sync.Mutex
 	gateways map[link.NodeID]*gatewayFixture
@@ -57,39 +58,76 @@ func mustSucceed[T any](value T, err error) T {
 }
 
 func startFloorFixture(t *testing.T, machineCount int) *floorFixture {
+	f := newFloorFixture(t, machineCount, floorNodeID)
+	t.Cleanup(f.startServer(t, floorNodeID, t.TempDir()))
+	return f
+}
+
+// newFloorFixture starts no node. The directory is on the node floorNodeID, and all shards are on shardNode.
+func newFloorFixture(t *testing.T, machineCount int, shardNode link.NodeID) *floorFixture {
 	machines := make([]config.Machine, machineCount)
 	for index := range machines {
 		machines[index] = config.Machine{Name: string(rune('a' + index)), Region: "north", Address: netip.MustParseAddr("127.0.0.1")}
 	}
 	nodes := config.LayOutNodes(machines, 7000, 1)
-	f := &floorFixture{ctx: t.Context(), createDirectory: t.TempDir, gateways: map[link.NodeID]*gatewayFixture{}}
+	f := &floorFixture{ctx: t.Context(), servers: map[link.NodeID]*replica.Server{}, gateways: map[link.NodeID]*gatewayFixture{}}
 	f.cluster = mustSucceed(config.Initialize(t.TempDir(), nodes, config.LayOutFloor(nodes, 4)))
 	f.cluster.Nodes = append(f.cluster.Nodes, config.Node{ID: firstGatewayID - 1, Name: "recorder", Role: config.RoleRecorder})
 	f.secrets = mustSucceed(f.cluster.LoadSecrets(f.cluster.GetNodes(config.RoleGateway)[0]))
 	f.groups.Directory = []link.NodeID{floorNodeID}
 	for range f.cluster.Floor.Shards {
-		f.groups.Shards = append(f.groups.Shards, f.groups.Directory)
+		f.groups.Shards = append(f.groups.Shards, []link.NodeID{shardNode})
 	}
-	f.server = mustSucceed(replica.Open(replica.Config{
-		Self: floorNodeID, Shards: f.groups.Shards, Directory: f.groups.Directory,
-		ObserveConditions: func() floor.Conditions { return floor.Conditions{UnixSeconds: uint32(time.Now().Unix())} },
-	}, t.TempDir(), f))
-	result := make(chan error)
-	go func() { result <- f.server.Run(f.ctx) }()
-	t.Cleanup(func() {
-		if err := <-result; err != nil {
-			t.Error(err)
-		}
-	})
 	return f
 }
 
-// Send delivers the floor node's messages.
-func (f *floorFixture) Send(to link.Address, data []byte) {
+func (f *floorFixture) getReplicaConfig(node link.NodeID) replica.Config {
+	return replica.Config{
+		Self: node, Shards: f.groups.Shards, Directory: f.groups.Directory,
+		ObserveConditions: func() floor.Conditions { return floor.Conditions{UnixSeconds: uint32(time.Now().Unix())} },
+	}
+}
+
+// startServer runs the floor node with the store in dataDirectory until stop is called.
+func (f *floorFixture) startServer(t *testing.T, node link.NodeID, dataDirectory string) (stop func()) {
+	server := mustSucceed(replica.Open(f.getReplicaConfig(node), dataDirectory, serverMesh{f, node}))
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if g := f.gateways[to.Node]; g != nil {
-		g.driver.deliverMessage(g.driver.client, link.Address{Node: floorNodeID}, data)
+	f.servers[node] = server
+	ctx, cancel := context.WithCancel(f.ctx)
+	result := make(chan error)
+	go func() { result <- server.Run(ctx) }()
+	return func() {
+		cancel()
+		if err := <-result; err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func (f *floorFixture) getServer(node link.NodeID) *replica.Server {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.servers[node]
+}
+
+func (f *floorFixture) deliverMessage(from link.Address, node link.NodeID, data []byte) {
+	if server := f.getServer(node); server != nil {
+		server.Deliver(from, data)
+	}
+}
+
+// serverMesh delivers the messages of the floor node self.
+type serverMesh struct {
+	*floorFixture
+	self link.NodeID
+}
+
+func (m serverMesh) Send(to link.Address, data []byte) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if g := m.gateways[to.Node]; g != nil {
+		g.driver.deliverMessage(g.driver.client, link.Address{Node: m.self}, data)
 	}
 }
 
@@ -120,19 +158,25 @@ func (f *floorFixture) startGateway(ctx context.Context) *gatewayFixture {
 	g := &gatewayFixture{floor: f, address: link.Address{Node: firstGatewayID + link.NodeID(len(f.gateways))}}
 	g.driver = &directoryDriver{
 		calls: make(chan func(timeline.Instant), directoryQueueLength), visits: floorclient.New(f.groups, g, discardingSink{}),
+		logEpochs: make(logEpochTable, len(f.groups.Shards)+1),
 	}
 	tokens, recorder := &auth.TokenVerifier{Tickets: f.secrets.Tickets}, &emptyRecorder{}
 	tokens.SetKeys(f.secrets.TokenKeys...)
 	recorder.recorders = replay.NewRecorders(recorder, func() []link.NodeID { return []link.NodeID{firstGatewayID - 1} })
-	g.Gateway = gateway.New(gateway.Config{
+	gatewayConfig := gateway.Config{
 		Cluster: f.cluster, Self: f.cluster.GetNodes(config.RoleGateway)[0], Tokens: tokens, Tickets: f.secrets.Tickets,
-		Directory: g.driver, Recorders: recorder.recorders, ErasureDirectory: f.createDirectory(),
+		Directory: g.driver, Recorders: recorder.recorders, GetLogEpoch: g.driver.logEpochs.getEpoch,
 		QueryNode: func(context.Context, link.NodeID, status.Query) (*status.Report, error) {
 			return nil, errors.New("no node runs")
 		},
-	})
+	}
+	if f.configureGateway != nil {
+		f.configureGateway(&gatewayConfig)
+	}
+	g.Gateway = gateway.New(gatewayConfig)
 	g.driver.sessionClock = g.SessionClock
 	g.driver.client = reroute.NewMonitor(floorclient.NewDirectory(f.groups, g, rand.Uint64()), g, g.GetLayout)
+	g.driver.client.FollowLogEpochs()
 	f.gateways[g.address.Node] = g
 	go func() { _ = g.driver.run(ctx) }()
 	go g.Run(ctx)
@@ -150,7 +194,7 @@ func isWriteProposal(data []byte) bool {
 		operation := command.Operation
 		return operation != directory.OperationList && operation != directory.OperationLookup &&
 			operation != directory.OperationListEnded && operation != directory.OperationListUnsettled &&
-			operation != directory.OperationAddMilestones
+			operation != directory.OperationAddMilestones && operation != directory.OperationExchangeTombstones
 	}
 	var batch floor.Batch
 	_ = floor.DecodeBody(message.Body, &batch)
@@ -162,8 +206,8 @@ func isWriteProposal(data []byte) bool {
 func (g *gatewayFixture) Send(to link.Address, data []byte) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if to.Node == floorNodeID && (g.interceptWrite == nil || !isWriteProposal(data) || !g.interceptWrite(data)) {
-		g.floor.server.Deliver(g.address, data)
+	if g.interceptWrite == nil || to.Node != floorNodeID || !isWriteProposal(data) || !g.interceptWrite(data) {
+		g.floor.deliverMessage(g.address, to.Node, data)
 	}
 }
 

@@ -44,6 +44,7 @@ var unfencedRoutes = map[string]string{
 	"POST /v1/nodes/{name}/drain":            "it stores nothing, and no write reverts it",
 	"POST " + classPath + "/recording/views": "recorders keep the maximum",
 	"DELETE /v1/students/{user}":             "no write reverts it, and each step is conditional on what it has read",
+	"POST " + classPath + "/undeletion":      "it revokes only the deletions that it has read",
 	"POST /v1/join-tokens":                   "it adds a token only if its random ID is unknown",
 	"DELETE /v1/join-tokens/{name}":          "no write reverts it",
 	"DELETE /v1/members/{name}":              "no write reverts it",
@@ -134,7 +135,7 @@ func runInterruptedWrite(t *testing.T, first, second *gatewayFixture, test write
 		if !slices.ContainsFunc(copies, func(other []byte) bool { return bytes.Equal(other, data) }) {
 			if copies = append(copies, data); len(copies) == step+1 {
 				if losesReply {
-					first.floor.server.Deliver(unreachable, data)
+					first.floor.getServer(floorNodeID).Deliver(unreachable, data)
 				}
 				close(interrupted)
 			}
@@ -171,7 +172,7 @@ func runInterruptedWrite(t *testing.T, first, second *gatewayFixture, test write
 	expected := describeClass(t.Context(), second, name)
 	first.setInterceptor(nil)
 	for _, data := range copies {
-		first.floor.server.Deliver(unreachable, data)
+		first.floor.getServer(floorNodeID).Deliver(unreachable, data)
 	}
 	if losesReply {
 		if response := <-responses; response.Code != http.StatusOK {

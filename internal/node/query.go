@@ -13,6 +13,7 @@ import (
 
 	"zuhra.academy/classroom/internal/api/status"
 	"zuhra.academy/classroom/internal/config"
+	"zuhra.academy/classroom/internal/gateway/erasure"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -131,6 +132,11 @@ func (p *process) queryNode(ctx context.Context, node link.NodeID, query status.
 			return nil, ctx.Err()
 		}
 	}
+}
+
+// openTombstones returns the copy of the tombstones with which a floor node or a gateway answers status.Query.Tombstones.
+func (p *process) openTombstones() *erasure.Copy {
+	return erasure.OpenCopy(p.getCluster().GetDataDirectory(p.self)+erasure.CopySuffix, p.logger)
 }
 
 // usageSample is the node's cumulative use of the CPU and the network.

@@ -137,13 +137,15 @@ type Query struct {
 	// Class, if set, restricts the report to that class and adds the connections of User.
 	Class class.ID     `json:"class,omitempty"`
 	User  class.UserID `json:"user,omitempty"`
-	// Ledger, if set, asks a gateway for Report.LedgerDigest.
-	Ledger *LedgerQuery `json:"ledger,omitempty"`
+	// Tombstones, if set, is a request to the node's copy of the tombstones. Only gateways send it.
+	Tombstones *TombstoneMessage `json:"tombstones,omitempty"`
 }
 
-// LedgerQuery has the encoded erasures that the gateway is to add to its own first.
-type LedgerQuery struct {
-	Entries []byte `json:"entries"`
+// TombstoneMessage holds an encoded tombstone.Request or tombstone.Reply.
+type TombstoneMessage struct {
+	Body []byte `json:"body"`
+	// Error, in a reply, says that the node's disk lacks some of the tombstones.
+	Error string `json:"error,omitempty"`
 }
 
 // Report is a node's answer to a Query.
@@ -165,9 +167,8 @@ type Report struct {
 	FullResource string `json:"full_resource,omitempty"`
 	// DamagedStores holds the paths of the stores that a floor node has set aside.
 	DamagedStores []string `json:"damaged_stores,omitempty"`
-	// LedgerDigest identifies the erasures that a gateway would repeat after a restore. Only other gateways ask for it.
-	// The reply to a query with entries omits it.
-	LedgerDigest string `json:"ledger_digest,omitempty"`
+	// Tombstones answers Query.Tombstones.
+	Tombstones *TombstoneMessage `json:"tombstones,omitempty"`
 	// WebhookFailure describes the last attempt of the webhook that a gateway is repeating.
 	WebhookFailure string `json:"webhook_failure,omitempty"`
 	// Settings holds the values that the node uses of its cluster file, by name. TokenKeys is a digest of a gateway's token keys.

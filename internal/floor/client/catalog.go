@@ -48,7 +48,7 @@ func (d *Directory) ListClasses(now timeline.Instant, done func([]directory.Clas
 		if !d.isReadOnly {
 			d.MergeSessionTime(result.SessionTime)
 			d.startCompletions(now, known.Records)
-			d.reconcileShards(now)
+			d.reconcileShards(now, result.RepeatedDeletionCount)
 		}
 		done(slices.Clone(known.Records), nil)
 	})

@@ -24,18 +24,22 @@ type inventoryCheck struct {
 	// In these epochs, both agree on each ended class up to lastEnded.
 	directoryEpoch, shardEpoch link.LogEpoch
 	lastEnded                  class.ID
+	// deletionCount is the directory.Result.RepeatedDeletionCount for which that holds.
+	deletionCount uint32
 }
 
-func (c *inventoryCheck) followsRollback() bool { return c.directoryEpoch != 0 || c.shardEpoch != 0 }
+func (c *inventoryCheck) followsRollback() bool {
+	return c.directoryEpoch != 0 || c.shardEpoch != 0 || c.deletionCount != 0
+}
 
 // reconcileShards restores what a rollback of one side breaks: each class of a shard has a record, and is as ended or deleted as that.
 // Without a rollback, one pass finds the deletions of disk format 2, whose directory has none. The next check repeats what fails.
-func (d *Directory) reconcileShards(now timeline.Instant) {
+func (d *Directory) reconcileShards(now timeline.Instant, deletionCount uint32) {
 	directoryEpoch := d.trackers[d.getShardCount()].getLogEpoch()
 	for shard := range d.inventoryChecks {
 		check, shardEpoch := &d.inventoryChecks[shard], d.trackers[shard].getLogEpoch()
-		if check.directoryEpoch != directoryEpoch || check.shardEpoch != shardEpoch {
-			*check = inventoryCheck{directoryEpoch: directoryEpoch, shardEpoch: shardEpoch}
+		if check.directoryEpoch != directoryEpoch || check.shardEpoch != shardEpoch || check.deletionCount != deletionCount {
+			*check = inventoryCheck{directoryEpoch: directoryEpoch, shardEpoch: shardEpoch, deletionCount: deletionCount}
 		}
 		if now >= check.nextCheck && (check.followsRollback() || check.lastEnded != math.MaxUint32) {
 			check.nextCheck = now.Add(inventoryInterval)

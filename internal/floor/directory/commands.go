@@ -6,6 +6,7 @@ import (
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor/fence"
 	"zuhra.academy/classroom/internal/floor/replicated"
+	"zuhra.academy/classroom/internal/floor/tombstone"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/membership"
 )
@@ -108,6 +109,9 @@ type Command struct {
 	Gateway     link.NodeID `cbor:"314,keyasint,omitempty"`
 	// SuccessorID belongs to OperationSucceed.
 	SuccessorID class.ID `cbor:"830,keyasint,omitempty"`
+	// Tombstones and ErasureCheck belong to the operations on the tombstones.
+	Tombstones   tombstone.Request `cbor:"831,keyasint,omitzero"`
+	ErasureCheck uint64            `cbor:"832,keyasint,omitempty"`
 	// TeacherRegion belongs to OperationCreate, and Fence also to the commands for which NeedsFence is true.
 	TeacherRegion string       `cbor:"270,keyasint,omitempty"`
 	Fence         *fence.Fence `cbor:"110,keyasint,omitzero"`
@@ -132,6 +136,11 @@ type Result struct {
 	SessionTime time.Duration `cbor:"111,keyasint,omitempty"`
 	// Events has one element for each of Records, which holds its class.
 	Events []Event `cbor:"311,keyasint,omitempty"`
+	// Tombstones and the directory's LogEpoch answer an operation on the tombstones.
+	Tombstones tombstone.Reply `cbor:"830,keyasint,omitzero"`
+	LogEpoch   link.LogEpoch   `cbor:"831,keyasint,omitempty"`
+	// RepeatedDeletionCount, in the result of an OperationList, changes when a merge of tombstones has deleted a class.
+	RepeatedDeletionCount uint32 `cbor:"832,keyasint,omitempty"`
 	// Usage answers OperationUsage.
 	Usage Usage `cbor:"242,keyasint,omitzero"`
 	// Membership answers OperationMembership.

@@ -57,6 +57,7 @@ func (d *Directory) createClass(command *Command, conditions replicated.Conditio
 		record := ClassRecord{Name: command.Name, Route: command.Route, Schedule: command.Schedule, Creator: command.Creator}
 		record.Route.ID, record.TeacherRegion = d.assignID(command.Route.ID, conditions), command.TeacherRegion
 		record.Route.StartUnixSeconds = selectCreationTime(conditions, command.Route.StartUnixSeconds)
+		record.LastTombstoneID = d.tombstones.GetLastID()
 		d.addEntry(classEntry{Record: record, CreateToken: command.Token})
 	}
 	result.Records, result.IsConflict = []ClassRecord{d.entries[index].Record}, d.entries[index].CreateToken != command.Token

@@ -12,6 +12,7 @@ import (
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/floor/fence"
 	"zuhra.academy/classroom/internal/floor/replicated"
+	"zuhra.academy/classroom/internal/floor/tombstone"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/membership"
 )
@@ -46,10 +47,12 @@ type Directory struct {
 	sessionTime  time.Duration
 	sessionClock sessionClockSample
 	// logEpoch is that of the directory's own log.
-	logEpoch link.LogEpoch
-	roster   membership.Roster
-	events   eventLog
-	clock    clockHistory
+	logEpoch       link.LogEpoch
+	roster         membership.Roster
+	events         eventLog
+	clock          clockHistory
+	tombstones     tombstone.Set
+	tombstoneState tombstoneState
 	// remnantIndex is in no snapshot.
 	remnantIndex uint64
 }
@@ -62,7 +65,8 @@ func New() *Directory {
 	}
 }
 
-// Apply applies the log entry at entryIndex, which is an encoded Command. The result is nil if a restored snapshot includes the entry.
+// Apply applies the log entry at entryIndex, which is an encoded Command. The result is nil if a restored snapshot includes the entry,
+// or if the command must wait for the merge of the tombstones.
 func (d *Directory) Apply(entryIndex uint64, proposal []byte) (*Result, error) {
 	var command Command
 	conditions, err := replicated.DecodeProposal(proposal, &command)
@@ -71,6 +75,9 @@ func (d *Directory) Apply(entryIndex uint64, proposal []byte) (*Result, error) {
 	}
 	d.observeClock(entryIndex, conditions)
 	d.enterLogEpoch(entryIndex, conditions)
+	if d.isWithheld(&command) {
+		return nil, nil
+	}
 	result := Result{Token: command.Token}
 	switch command.Operation {
 	case OperationMembership:
@@ -85,6 +92,8 @@ func (d *Directory) Apply(entryIndex uint64, proposal []byte) (*Result, error) {
 		result.Usage = d.applyUsageCommand(entryIndex, &command)
 	case OperationSetLogEpoch:
 		d.setShardLogEpoch(entryIndex, command.Route)
+	case OperationAddTombstones, OperationExchangeTombstones, OperationSetErasureCheck:
+		d.applyTombstoneCommand(entryIndex, &command, conditions, &result)
 	case OperationSucceed, OperationOpenSuccessor:
 		d.applySuccession(entryIndex, &command, conditions)
 	case OperationAdopt, OperationAdoptRecording:
@@ -100,6 +109,7 @@ func (d *Directory) Apply(entryIndex uint64, proposal []byte) (*Result, error) {
 	case OperationList:
 		d.updateDormancy(entryIndex, conditions)
 		result.Records, result.Digest = d.listRunningClasses(command.Digest)
+		result.RepeatedDeletionCount = d.tombstoneState.RepeatedDeletionCount
 		result.Fence, result.SessionTime = fence.New(entryIndex, conditions), d.mergeSessionClock(entryIndex, &command, conditions)
 	case OperationListEnded:
 		d.startUndatedRetentions(entryIndex, &command.Ended, conditions)
@@ -196,6 +206,9 @@ func (d *Directory) changeRecord(command *Command, conditions replicated.Conditi
 		if conditions.HasRules(replicated.RulesOfFormat8) {
 			d.events.Unsettled = append(d.events.Unsettled, record.Route.ID)
 		}
+	}
+	if command.Operation == OperationMarkDeleted {
+		d.addDeletion(tombstone.KindClassDeletion, record.Route.ID, conditions)
 	}
 	if command.Operation == OperationMarkDeleted && !record.IsDeleted {
 		if record.Recording.Revision != 0 {

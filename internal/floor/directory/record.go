@@ -2,6 +2,7 @@ package directory
 
 import (
 	"zuhra.academy/classroom/internal/floor/replicated"
+	"zuhra.academy/classroom/internal/floor/tombstone"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -44,6 +45,10 @@ type ClassRecord struct {
 	// DormantPeriods is in ascending order. The last can lie in the future.
 	DormantPeriods []DormantPeriod `cbor:"700,keyasint,omitempty"`
 	Succession     Succession      `cbor:"830,keyasint,omitzero"`
+	// LastTombstoneID is that of the newest tombstone at the creation of the class.
+	LastTombstoneID tombstone.ID `cbor:"831,keyasint,omitempty"`
+	// ErasureCheck identifies a log epoch of the class's shard, and the erasures that a gateway has repeated in it.
+	ErasureCheck uint64 `cbor:"832,keyasint,omitempty"`
 }
 
 // MayPrecedeAttendance reports whether the class may be from disk format 1, which recorded no visits. Creator exists since format 3.

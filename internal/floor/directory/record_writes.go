@@ -25,9 +25,11 @@ func (d *Directory) applyRecordWrite(entryIndex uint64, command *Command, condit
 	}
 	execute := func() class.Refusal {
 		start, wasDormant := record.Schedule.StartUnixSeconds, record.IsDormantAt(time.Unix(int64(conditions.UnixSeconds), 0))
+		previous := record.Recording
 		if !change(record, command) {
 			return class.RefusalInvalid
 		}
+		d.addRecordingTombstones(record, &previous, conditions)
 		if record.Schedule.StartUnixSeconds > start && record.IsPlaced() && !wasDormant && conditions.HasRules(replicated.RulesOfFormat9) {
 			// A teacher who joined while the class was due has not woken it.
 			d.wakeClass(entryIndex, record.Route.ID, conditions)

@@ -17,6 +17,8 @@ type Inventory struct {
 	Ended   []class.ID `cbor:"2,keyasint,omitempty"`
 	// Deleted is a subset of Ended, unless a Command omits the other lists so that it adopts no class.
 	Deleted []class.ID `cbor:"3,keyasint,omitempty"`
+	// LogEpochs has the log epoch of each class of Running and then Ended. It is empty before disk format 10.
+	LogEpochs []link.LogEpoch `cbor:"830,keyasint,omitempty"`
 }
 
 func (d *Directory) applyAdoption(entryIndex uint64, command *Command, conditions replicated.Conditions) []ClassRecord {
@@ -43,11 +45,15 @@ func (d *Directory) adoptClasses(
 				Name: fmt.Sprint("lost-", id), Route: link.ClassRoute{ID: id, Shard: shard}, Ended: true,
 				EndUnixSeconds: conditions.UnixSeconds, RetentionUnixSeconds: conditions.GetRetentionStart(),
 			}
+			if position < len(inventory.LogEpochs) {
+				record.Route.LogEpoch = inventory.LogEpochs[position]
+			}
 			for d.lookupClass(record.Name, 0) != nil {
 				record.Name += "-"
 			}
 			d.version.AdmitEntry(entryIndex)
 			d.addEntry(classEntry{Record: record, EndSkippedSeconds: d.clock.SkippedSeconds})
+			d.applyClassRemovals(&d.entries[len(d.entries)-1].Record, conditions)
 		}
 		_, isDeleted := slices.BinarySearch(inventory.Deleted, id)
 		switch record := &d.entries[d.indexByID[id]].Record; {
@@ -98,6 +104,7 @@ func (d *Directory) enterLogEpoch(entryIndex uint64, conditions replicated.Condi
 	}
 	d.version.AdmitEntry(entryIndex)
 	d.logEpoch, d.digest = conditions.LogEpoch, 0
+	d.tombstoneState.IsMerging = conditions.HasRules(replicated.RulesOfFormat10)
 	for _, index := range d.running {
 		record := &d.entries[index].Record
 		record.Generation = max(record.Generation+1, conditions.UnixSeconds)

@@ -48,6 +48,7 @@ func (d *Directory) applySuccession(entryIndex uint64, command *Command, conditi
 	case !record.Ended && record.Route.LogEpoch != command.Route.LogEpoch:
 		successor := newSuccessor(d.entries[index], d.assignID(command.SuccessorID, conditions), command.Route.LogEpoch)
 		record.Succession.SuccessorID, successor.CreateToken = successor.Record.Route.ID, command.Token
+		successor.Record.LastTombstoneID = d.tombstones.GetLastID()
 		d.changeRecord(&Command{Operation: OperationEnd, Route: record.Route}, conditions)
 		d.addEntry(successor)
 	}
