@@ -62,7 +62,7 @@ type Recording struct {
 
 // RecordingTimeline lists the content of a recording. Its positions count the seconds of the segments in Ranges.
 type RecordingTimeline struct {
-	// IsFinal is false while the recording can grow at its end.
+	// IsFinal is false while the recording can grow at its end, or a recorder's restart can lose a part of it.
 	IsFinal         bool           `json:"is_final"`
 	DurationSeconds float64        `json:"duration_seconds"`
 	Ranges          []SegmentRange `json:"ranges"`

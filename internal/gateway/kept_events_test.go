@@ -71,3 +71,18 @@ func TestEventsAreReleasedOnlyAfterTheRecordingIsReady(t *testing.T) {
 		})
 	}
 }
+
+func TestManifestIsNotFinalWhileARecorderHasAPartOnlyInMemory(t *testing.T) {
+	summaries := recording.Summaries{0: {
+		Start: 1, HasEnded: true, Segments: map[uint32]recording.SegmentSummary{1: {Flags: recording.HasAudio}},
+		Coverage: []recording.Interval{{Start: 1, End: recording.GetSegmentStart(2)}},
+	}}
+	for _, isInMemory := range []bool{true, false} {
+		stores := &restoredStores{reply: recording.Reply{Summaries: summaries, IsCaptureFinished: true, HasUnstoredObjects: isInMemory}}
+		stores.recorders = replay.NewRecorders(stores, func() []link.NodeID { return []link.NodeID{1} })
+		record := directory.ClassRecord{Route: link.ClassRoute{ID: 1}, Ended: true, Milestones: directory.MilestoneSettled}
+		if timeline := requireValue(replay.NewLibrary(stores.recorders, nil).ReadTimeline(t.Context(), &record)); timeline.IsFinal == isInMemory {
+			t.Errorf("with HasUnstoredObjects %t, IsFinal is %t", isInMemory, timeline.IsFinal)
+		}
+	}
+}

@@ -158,7 +158,7 @@ func (g *Gateway) observeRecording(ctx context.Context, record *directory.ClassR
 		return directory.MilestoneSettled
 	}
 	switch timeline, err := g.getLibrary().ReadTimeline(ctx, record); {
-	case err == nil && timeline.DurationSeconds > 0 && g.getLibrary().IsStored(ctx, record):
+	case err == nil && timeline.DurationSeconds > 0 && timeline.IsFinal:
 		return directory.MilestoneRecordingReady | directory.MilestoneSettled
 	case err == nil && timeline.DurationSeconds == 0 &&
 		g.config.Clock.GetTime().Sub(convertUnixSeconds(record.EndUnixSeconds)) > emptyRecordingTimeout &&

@@ -661,7 +661,7 @@ components:
         session_token: {type: string, description: "Lets a student finish a replay after the link has expired. It lasts 24 hours, and only plays this recording"}
         course: {type: string}
         start: {type: string, format: date-time, description: "The scheduled start, or else the time of the creation"}
-        is_final: {type: boolean, description: False while the recording can grow}
+        is_final: {type: boolean, description: "False while the recording can grow, or a recorder has a part only in memory"}
         duration_seconds: {type: number}
         ranges:
           type: array

@@ -78,7 +78,7 @@ type Reply struct {
 	IsRemoved    bool
 	// IsCaptureFinished accompanies Summaries once the recorder has read all that floor control and the cores have of an ended class.
 	IsCaptureFinished bool
-	// HasUnstoredObjects says that Summaries can include an object that the recorder has only in memory.
+	// HasUnstoredObjects says that Summaries can include an object that the recorder has captured, and has only in memory.
 	HasUnstoredObjects bool
 	// NextView is the Query.FirstView of the next page of Views, if there is one.
 	NextView string

@@ -202,9 +202,9 @@ func (l *Library) loadIndex(ctx context.Context, record *floordirectory.ClassRec
 		loaded.repairs, err = l.loadRepairs(ctx, record, loaded, classEnd != 0)
 		loaded.timeline = buildTimeline(summaries, loaded.repairs, classEnd)
 		loaded.countObjects()
-		if loaded.canLackObjects() || loaded.canGrow() && !record.IsRecordingSettled() {
+		if loaded.hasUnstoredObjects || loaded.canLackObjects() || loaded.canGrow() && !record.IsRecordingSettled() {
 			loaded.timeline.IsFinal = false
-		} else if loaded.timeline.IsFinal && loaded.isComplete && !loaded.hasUnstoredObjects && hasEndEvent(summaries) {
+		} else if loaded.timeline.IsFinal && loaded.isComplete && hasEndEvent(summaries) {
 			loaded.lifetime = FileLifetime
 		}
 		return loaded, err
@@ -226,11 +226,6 @@ func (l *Library) IsCaptureFinished(ctx context.Context, record *floordirectory.
 	return err == nil && !loaded.isCapturing && loaded.hasSettled
 }
 
-// IsStored reports whether the recording of a class is final, and no recorder that answers has a part of it only in memory.
-func (l *Library) IsStored(ctx context.Context, record *floordirectory.ClassRecord) bool {
-	loaded, err := l.loadIndex(ctx, record)
-	return err == nil && loaded.timeline.IsFinal && !loaded.hasUnstoredObjects
-}
 
 // HasSegments reports whether a recorder stores a segment of the class id. It returns an error if only a silent recorder can have one.
 func (l *Library) HasSegments(ctx context.Context, id class.ID) (bool, error) {

@@ -161,6 +161,11 @@ func TestSummariesReportObjectsThatAreOnlyInMemory(t *testing.T) {
 	hasUnstoredObjects := func(id class.ID) bool {
 		return a.buildReply(t.Context(), &recording.Query{Kind: recording.QuerySummaries, Class: id}).HasUnstoredObjects
 	}
+	copied := recording.NewObject(recording.Key{Class: classID, Track: recording.TrackCaptions}, []byte{1})
+	requireSuccess(t, a.answerMessage(t.Context(), link.Address{}, &message{Object: &copied}))
+	if !a.isQueued(copied.Path) || hasUnstoredObjects(classID) {
+		t.Error("the copy of an object that a peer stores is not queued, or sets HasUnstoredObjects")
+	}
 	a.AddObject(classID, recording.NewObject(recording.Key{Class: classID, Track: recording.GetLayerTrack(1)}, []byte{1}))
 	if !hasUnstoredObjects(classID) || hasUnstoredObjects(classID+1) {
 		t.Errorf("HasUnstoredObjects is %v, and %v for another class, expected true and false",

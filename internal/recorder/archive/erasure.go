@@ -185,7 +185,7 @@ func (a *Archive) finishRemoval(id class.ID, scheduled *PendingRemoval, err erro
 	}
 }
 
-// removeErasedData is one attempt. After a mere write, needsRedaction is unset, because AddObject has redacted that object.
+// removeErasedData is one attempt. After a mere write, needsRedaction is unset, because queueObject has redacted that object.
 func (a *Archive) removeErasedData(ctx context.Context, id class.ID, needsRedaction bool) error {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()

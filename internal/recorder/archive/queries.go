@@ -157,7 +157,7 @@ func (a *Archive) writeDurably(ctx context.Context, object recording.Object) (st
 		return "", err
 	}
 	a.admitCaptions(key)
-	queued, err := a.queueObject(key.Class, object)
+	queued, err := a.queueObject(key.Class, object, false)
 	for isQueued := err == nil; isQueued && err == nil; {
 		time.Sleep(writePollInterval)
 		a.runLocked(func() {

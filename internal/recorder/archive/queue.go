@@ -36,6 +36,8 @@ type queuedObject struct {
 	recording.Object
 	classID  class.ID
 	queuedAt time.Time
+	// isOriginal says that this recorder has captured the object, so that no store may have it. A copy from a peer is in that peer's.
+	isOriginal bool
 	// journalGeneration is the oldest file of the journal that can have a part of the object.
 	journalGeneration int
 	// err is the result of the last attempt to write the object to the store.
@@ -66,13 +68,13 @@ type writeLane struct {
 	hasFailed      bool
 }
 
-// AddObject queues object for the store, and returns false if the queue has no room for it.
+// AddObject queues a captured object for the store, and returns false if the queue has no room for it.
 func (a *Archive) AddObject(id class.ID, object recording.Object) bool {
-	_, err := a.queueObject(id, object)
+	_, err := a.queueObject(id, object, true)
 	return !errors.Is(err, errQueueFull)
 }
 
-func (a *Archive) queueObject(id class.ID, object recording.Object) (*queuedObject, error) {
+func (a *Archive) queueObject(id class.ID, object recording.Object, isOriginal bool) (*queuedObject, error) {
 	// An object that cannot be decoded is stored as it is.
 	object, _ = recording.RedactObject(object, a.getHiddenUsers(id))
 	key, _ := recording.ParsePath(object.Path)
@@ -91,7 +93,9 @@ func (a *Archive) queueObject(id class.ID, object recording.Object) (*queuedObje
 		a.droppedAt = time.Now()
 		return nil, errQueueFull
 	default:
-		a.insertObject(&queuedObject{Object: object, classID: id, journalGeneration: a.journal.getFirstGeneration(key)})
+		a.insertObject(&queuedObject{
+			Object: object, classID: id, isOriginal: isOriginal, journalGeneration: a.journal.getFirstGeneration(key),
+		})
 	}
 	return a.queued[object.Path], nil
 }
@@ -124,12 +128,12 @@ func (a *Archive) insertObject(object *queuedObject) {
 	sendWake(a.writeWake)
 }
 
-// hasUnstoredObjects reports whether an object of the class id is neither in the store nor in the spool.
+// hasUnstoredObjects reports whether an object that this recorder has captured of the class id is neither in the store nor in the spool.
 func (a *Archive) hasUnstoredObjects(id class.ID) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for object := range a.unspooled {
-		if object.classID == id {
+		if object.classID == id && object.isOriginal {
 			return true
 		}
 	}

@@ -79,7 +79,8 @@ func (a *Archive) answerMessage(ctx context.Context, from link.Address, received
 		key, err := received.Object.VerifyContent()
 		if err == nil {
 			a.runLocked(func() { a.status.CopiedObjects++ })
-			a.AddObject(key.Class, *received.Object)
+			// The peer offers the object again if the queue has no room.
+			_, _ = a.queueObject(key.Class, *received.Object, false)
 		}
 		return err
 	case received.MissingPaths != nil:
