@@ -224,6 +224,7 @@ Decisions:
 - [Restarting a replica on any disk](decisions/floor-recovery.md)
 - [A rollback needs every replica](decisions/rollback-needs-every-replica.md)
 - [A restore never chooses between backups](decisions/restore-file-order.md)
+- [One class ID has one history, and erasures and deletions are tombstones](decisions/one-history.md)
 
 Bugs:
 

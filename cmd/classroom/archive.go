@@ -92,7 +92,7 @@ func (c *deleteClassCommand) Run(ctx context.Context, parent *classCommand) erro
 
 type undeleteClassCommand struct {
 	classSelector
-	WithRecording bool `help:"Also revoke the deletion of the recording. No backup has it, so use this only if you have a copy of its files."`
+	WithRecording bool `help:"Also revoke the deletion of the recording. No backup has it, so you need a copy of its files."`
 }
 
 func (c *undeleteClassCommand) Run(ctx context.Context, parent *classCommand) error {

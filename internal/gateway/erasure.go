@@ -46,7 +46,8 @@ func (g *Gateway) eraseStudent(ctx context.Context, request *http.Request) (any,
 	page, err := g.eraser.EraseStudent(ctx, selection)
 	if err == nil && page.NextBefore == 0 {
 		orphaned, unchecked := g.findOrphanedRecordings(ctx, selection.Recorders, math.MaxInt)
-		page.Pending, page.Unconfirmed = append(page.Pending, describeUnreachedRecordings(orphaned, unchecked)...), g.listUnconfirmedReplicas(ctx)
+		page.Pending = append(page.Pending, describeUnreachedRecordings(orphaned, unchecked)...)
+		page.Unconfirmed = g.listUnconfirmedReplicas(ctx)
 		err = g.eraser.EraseFromOrphans(ctx, selection, orphaned)
 	}
 	if err != nil {

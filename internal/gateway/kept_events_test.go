@@ -81,7 +81,8 @@ func TestManifestIsNotFinalWhileARecorderHasAPartOnlyInMemory(t *testing.T) {
 		stores := &restoredStores{reply: recording.Reply{Summaries: summaries, IsCaptureFinished: true, HasUnstoredObjects: isInMemory}}
 		stores.recorders = replay.NewRecorders(stores, func() []link.NodeID { return []link.NodeID{1} })
 		record := directory.ClassRecord{Route: link.ClassRoute{ID: 1}, Ended: true, Milestones: directory.MilestoneSettled}
-		if timeline := requireValue(replay.NewLibrary(stores.recorders, nil).ReadTimeline(t.Context(), &record)); timeline.IsFinal == isInMemory {
+		timeline := requireValue(replay.NewLibrary(stores.recorders, nil).ReadTimeline(t.Context(), &record))
+		if timeline.IsFinal == isInMemory {
 			t.Errorf("with HasUnstoredObjects %t, IsFinal is %t", isInMemory, timeline.IsFinal)
 		}
 	}

@@ -30,7 +30,8 @@ func (g *Gateway) adoptLostRecordings(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		if epoch, _ := g.getLogEpoch(uint8(floor.DirectoryGroup)); epoch == 0 || len(g.layout.Load().cluster.GetNodes(config.RoleRecorder)) == 0 {
+		epoch, _ := g.getLogEpoch(uint8(floor.DirectoryGroup))
+		if epoch == 0 || len(g.layout.Load().cluster.GetNodes(config.RoleRecorder)) == 0 {
 			continue
 		}
 		// The next tick repeats what fails.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"io"
 	"log/slog"
 	"path/filepath"
 	"slices"
@@ -69,8 +68,8 @@ func startHistoryCluster(t *testing.T) *historyCluster {
 	c.configureGateway = func(gatewayConfig *gateway.Config) {
 		recorder := &modelRecorder{historyCluster: c}
 		recorder.recorders = replay.NewRecorders(recorder, func() []link.NodeID { return c.cluster.GetNodeIDs(config.RoleRecorder) })
-		gatewayConfig.QueryNode, gatewayConfig.Recorders, gatewayConfig.Logger = c.queryNode, recorder.recorders, slog.New(slog.DiscardHandler)
-		gatewayConfig.LedgerDirectory = c.ledgerDirectory
+		gatewayConfig.QueryNode, gatewayConfig.Recorders = c.queryNode, recorder.recorders
+		gatewayConfig.LedgerDirectory, gatewayConfig.Logger = c.ledgerDirectory, slog.New(slog.DiscardHandler)
 	}
 	c.restartGateway()
 	return c
@@ -150,7 +149,8 @@ func (r *modelRecorder) Send(to link.Address, data []byte) {
 func (c *historyCluster) removeVoices(id class.ID, isDeleted bool, erasedUsers []class.UserID) {
 	c.runLocked(func() {
 		c.voices = slices.DeleteFunc(c.voices, func(voice recordedVoice) bool {
-			return voice.classID == id && (isDeleted || recording.ListsUser(id, recording.SelectForEpoch(erasedUsers, voice.logEpoch), voice.user))
+			isErased := recording.ListsUser(id, recording.SelectForEpoch(erasedUsers, voice.logEpoch), voice.user)
+			return voice.classID == id && (isDeleted || isErased)
 		})
 	})
 }
@@ -179,7 +179,8 @@ func (c *historyCluster) listRecords() (records []directory.ClassRecord) {
 
 // proposeBatch proposes batch to shard once, as a relay or the shard's leader would.
 func (c *historyCluster) proposeBatch(shard uint8, batch *floor.Batch) {
-	c.deliverMessage(link.Address{Node: firstGatewayID - 3}, shardNodeID, floor.EncodeMessage(floor.MessageProposal, floor.Group(shard), batch))
+	message := floor.EncodeMessage(floor.MessageProposal, floor.Group(shard), batch)
+	c.deliverMessage(link.Address{Node: firstGatewayID - 3}, shardNodeID, message)
 }
 
 // archiveClass does at once what follows 15 minutes after the end of a class.
@@ -210,7 +211,7 @@ func (c *historyCluster) restoreBackups(backups map[link.NodeID][]byte) {
 	}
 	for node, backup := range backups {
 		dataDirectory := c.t.TempDir()
-		if err := replica.RestoreBackups(c.ctx, c.getReplicaConfig(node), dataDirectory, io.ReadSeeker(bytes.NewReader(backup))); err != nil {
+		if err := replica.RestoreBackups(c.ctx, c.getReplicaConfig(node), dataDirectory, bytes.NewReader(backup)); err != nil {
 			c.t.Fatal(err)
 		}
 		c.stopServers[node] = c.startServer(c.t, node, dataDirectory)

@@ -123,7 +123,8 @@ func (m *historyModel) teachStudent(name string, user class.UserID) {
 	token := mustSucceed(auth.SignToken(mustSucceed(m.cluster.LoadTokenSigningKey()),
 		auth.Claims{Class: name, Role: auth.RoleStudent, User: user, Expiry: time.Now().Add(time.Hour)}))
 	var reply api.Reply
-	m.requireRequest("POST "+api.JoinPath, string(mustSucceed(json.Marshal(api.Request{Token: token, Fingerprint: auth.Fingerprint{1}}))), &reply)
+	body := mustSucceed(json.Marshal(api.Request{Token: token, Fingerprint: auth.Fingerprint{1}}))
+	m.requireRequest("POST "+api.JoinPath, string(body), &reply)
 	identity, index := reply.GetIdentity(), len(m.contributions)
 	added := &contribution{
 		recordedVoice: recordedVoice{reply.Class.ID, user, identity.Class.LogEpoch}, course: reply.Class.Course,
@@ -141,7 +142,8 @@ func (m *historyModel) teachStudent(name string, user class.UserID) {
 	request.Time = timeline.ClassOrigin.Add(time.Duration(index) * time.Hour)
 	record := directory.ClassRecord{Name: name, Route: identity.Class}
 	m.waitUntil("the question is stored", func() bool {
-		m.proposeBatch(record.Route.Shard, &floor.Batch{LogEpoch: added.logEpoch, Commands: []floor.Command{floor.NewCommand(&identity, &request)}})
+		commands := []floor.Command{floor.NewCommand(&identity, &request)}
+		m.proposeBatch(record.Route.Shard, &floor.Batch{LogEpoch: added.logEpoch, Commands: commands})
 		return slices.Contains(m.readQuestions(&record), request.Text)
 	})
 	m.contributions, m.storedQuestions[index] = append(m.contributions, added), true
@@ -167,7 +169,8 @@ func (m *historyModel) endLesson(record *directory.ClassRecord) {
 func (m *historyModel) eraseStudent(user class.UserID, course string) {
 	records := map[class.ID]directory.ClassRecord{}
 	for _, record := range m.listRecords() {
-		if records[record.Route.ID] = record; record.Ended {
+		records[record.Route.ID] = record
+		if record.Ended {
 			m.archiveClass(record.Route)
 		}
 	}
@@ -253,10 +256,10 @@ func (m *historyModel) loseCopies() {
 	}
 }
 
-// checkReplies compares what the gateway serves and the recorder keeps with the model. Unless isRepaired, a class can still be missing.
-func (m *historyModel) checkReplies(isRepaired bool) {
+// readClasses returns the texts of the questions that the gateway serves, and the classes. It checks that the deleted ones still are.
+func (m *historyModel) readClasses() (served map[string]bool, records map[class.ID]directory.ClassRecord) {
 	m.t.Helper()
-	served, records := map[string]bool{}, map[class.ID]directory.ClassRecord{}
+	served, records = map[string]bool{}, map[class.ID]directory.ClassRecord{}
 	for _, record := range m.listRecords() {
 		id := record.Route.ID
 		records[id] = record
@@ -269,6 +272,13 @@ func (m *historyModel) checkReplies(isRepaired bool) {
 			m.t.Fatalf("a deletion of class %q with ID %d is undone", record.Name, id)
 		}
 	}
+	return served, records
+}
+
+// checkReplies compares what the gateway serves and the recorder keeps with the model. Unless isRepaired, a class can still be missing.
+func (m *historyModel) checkReplies(isRepaired bool) {
+	m.t.Helper()
+	served, records := m.readClasses()
 	for index, c := range m.contributions {
 		var isRecorded bool
 		m.runLocked(func() { isRecorded = slices.Contains(m.voices, c.recordedVoice) })
@@ -320,7 +330,7 @@ func (m *historyModel) runRandomStep() string {
 		m.addBackup()
 		return fmt.Sprint("write backup ", len(m.backups)-1)
 	case draw >= 20:
-		indexes := [][2]int{{backupIndex, backupIndex}, {backupIndex, backupIndex}, {backupIndex, otherIndex}, {otherIndex, backupIndex}}[draw-20]
+		indexes := [][2]int{{backupIndex, otherIndex}, {otherIndex, backupIndex}, {backupIndex, backupIndex}}[min(draw-20, 2)]
 		m.stopGateway()
 		m.loseCopies()
 		m.restartGateway()
@@ -411,7 +421,7 @@ func TestRestoreWithoutTheFloorNodesCopiesWaitsForEveryGateway(t *testing.T) {
 		m.waitUntil("the status names the gateway", func() bool {
 			var report api.ClusterStatus
 			m.requireRequest("GET "+api.StatusPath, "", &report)
-			return slices.ContainsFunc(report.Problems, func(text string) bool { return strings.Contains(text, "deletions, but gateway-2 does") })
+			return strings.Contains(strings.Join(report.Problems, "\n"), "deletions, but gateway-2 does not answer")
 		})
 		m.setDown(gateways[1], false)
 		m.waitForRepairs(nil)

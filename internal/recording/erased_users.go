@@ -24,6 +24,9 @@ func hashUser(id class.ID, user class.UserID) class.UserID {
 	return class.UserID(fmt.Sprintf("%s%x", getHashPrefix(user), hash[:userHashSize]))
 }
 
+// IsPlainID reports whether listed, an element of such a list, is an ID from format 1 and not a hash.
+func IsPlainID(listed class.UserID) bool { return !strings.HasPrefix(string(listed), "\x00") }
+
 // ListsUser reports whether users, a list in the settings of the class id, has user.
 func ListsUser(id class.ID, users []class.UserID, user class.UserID) bool {
 	return len(users) > 0 && user != "" && (slices.Contains(users, user) || slices.Contains(users, hashUser(id, user)))
@@ -68,6 +71,6 @@ func IsRedactedSpeaker(id class.ID, speaker class.UserID, users []class.UserID) 
 		return ListsUser(id, users, speaker)
 	}
 	return slices.ContainsFunc(users, func(listed class.UserID) bool {
-		return strings.HasPrefix(string(listed), getHashPrefix(speaker)) || len(listed) == len(speaker) && listed[0] != 0
+		return strings.HasPrefix(string(listed), getHashPrefix(speaker)) || len(listed) == len(speaker) && IsPlainID(listed)
 	})
 }

@@ -39,6 +39,7 @@ func TestDormantPeriodsExcludeEveryTimeAtWhichATeacherCanHaveHadATicket(t *testi
 		d.conditions.UnixSeconds += uint32(test.delay / time.Second)
 		if test.isRollback {
 			d.conditions.LogEpoch++
+			d.applyCopy(NewMergeCompletion(d.conditions.LogEpoch))
 		}
 		if test.newStart != 0 {
 			test.command.Operation, test.command.Schedule.StartUnixSeconds = OperationSetSchedule, placedAt.Add(test.newStart).Unix()

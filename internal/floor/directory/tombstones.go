@@ -34,6 +34,13 @@ type tombstoneState struct {
 	RepeatedDeletionCount uint32 `cbor:"2,keyasint,omitempty"`
 }
 
+// NewMergeCompletion returns the command that ends the merge of the tombstones, unless the directory has left epoch.
+func NewMergeCompletion(epoch link.LogEpoch) Command {
+	return Command{
+		Operation: OperationExchangeTombstones, Route: link.ClassRoute{LogEpoch: epoch}, Tombstones: tombstone.Request{IsComplete: true},
+	}
+}
+
 // GetTombstoneClass returns what decides whether an erasure covers the class.
 func (r *ClassRecord) GetTombstoneClass() tombstone.Class {
 	return tombstone.Class{Route: r.Route, Course: r.Schedule.Course, LastID: r.LastTombstoneID}
@@ -89,7 +96,11 @@ func (d *Directory) addErasure(t tombstone.Tombstone, conditions replicated.Cond
 		var ended []class.ID
 		for index := range d.entries {
 			record := &d.entries[index].Record
-			if record.Ended && (t.Course == "" && !d.tombstones.HasEnd(record.Route.ID) || t.Course != "" && t.Course == record.Schedule.Course) {
+			isSelected := t.Course == record.Schedule.Course
+			if t.Course == "" {
+				isSelected = !d.tombstones.HasEnd(record.Route.ID)
+			}
+			if record.Ended && isSelected {
 				ended = append(ended, record.Route.ID)
 			}
 		}
@@ -121,8 +132,11 @@ func (d *Directory) addRecordingTombstones(record *ClassRecord, previous *Record
 		d.addDeletion(tombstone.KindRecordingDeletion, id, conditions)
 	}
 	voices, names := selectMissing(previous.ErasedUsers, settings.ErasedUsers), selectMissing(previous.HiddenUsers, settings.HiddenUsers)
+	// A tombstone is never removed, so it must not hold an ID.
+	voices, names = slices.DeleteFunc(voices, recording.IsPlainID), slices.DeleteFunc(names, recording.IsPlainID)
 	if len(voices)+len(names) > 0 {
-		d.addTombstone(tombstone.Tombstone{Kind: tombstone.KindRedaction, Classes: []class.ID{id}, Voices: voices, Names: names}, conditions)
+		redaction := tombstone.Tombstone{Kind: tombstone.KindRedaction, Classes: []class.ID{id}, Voices: voices, Names: names}
+		d.addTombstone(redaction, conditions)
 	}
 }
 

@@ -530,6 +530,7 @@ func (c *testCluster) addGateway(id link.NodeID) *testGateway {
 // runOperation starts a directory operation and waits for its result.
 func runOperation[T any](g *testGateway, start func(timeline.Instant, func(T, error))) (result T, err error) {
 	callCount := 0
+	g.startMerge()
 	g.host.Call(func(now timeline.Instant) {
 		start(now, func(value T, failure error) { result, err, callCount = value, failure, callCount+1 })
 	})

@@ -155,6 +155,7 @@ func TestRecorderFinishesAnEndedClassAfterARestore(t *testing.T) {
 		c.kernel.RunFor(endAge)
 		eventCount := len(c.events)
 		c.restoreNodes(c.takeBackup(1), 1, 2, 3)
+		gateway.startMerge()
 
 		archive := &memoryArchive{}
 		c.addRecorder(200, archive)

@@ -41,7 +41,7 @@ type Config struct {
 	Recorders  *replay.Recorders
 	QueryNode  func(ctx context.Context, node link.NodeID, query status.Query) (*status.Report, error)
 	GetCluster func() *config.Cluster
-	// GetLogEpoch returns the newest known log epoch of a shard, or of floor.DirectoryGroup, and whether a leader has recently confirmed it.
+	// GetLogEpoch returns the newest known log epoch of a shard, or of floor.DirectoryGroup, and whether it is confirmed.
 	GetLogEpoch func(shard uint8) (epoch link.LogEpoch, isCurrent bool)
 	GetTime     func() time.Time
 	// HandleChange follows each change of a class that no request has caused.

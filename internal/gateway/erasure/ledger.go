@@ -51,7 +51,9 @@ func convertLedgerEntry(data []byte) (*tombstone.Tombstone, error) {
 	classes, listed := []class.ID{entry.Route.ID}, []class.UserID{recording.LimitToEpoch(entry.Listed, entry.ClassEpoch)}
 	erasure := &tombstone.Tombstone{
 		Kind: tombstone.KindClassErasure, Classes: classes, Student: entry.Digest, LogEpoch: entry.Route.LogEpoch,
-		Cutoff: &tombstone.Cutoff{Generation: entry.Cutoff.Generation, VisitsThrough: entry.Cutoff.VisitsThrough, UnixSeconds: entry.UnixSeconds},
+		Cutoff: &tombstone.Cutoff{
+			Generation: entry.Cutoff.Generation, VisitsThrough: entry.Cutoff.VisitsThrough, UnixSeconds: entry.UnixSeconds,
+		},
 	}
 	switch entry.Kind {
 	case entryOfEndedClass, entryOfFutureLesson:

@@ -64,8 +64,9 @@ func (e *Eraser) transferAfter(send exchange, after tombstone.ID) (reply tombsto
 	var missing []*tombstone.Tombstone
 	e.runLocked(func() {
 		e.tombstones.Add(received...)
-		missing = slices.DeleteFunc(slices.Clone(e.tombstones.ListAfter(after)), func(t *tombstone.Tombstone) bool { return isReceived[t.ID] })
+		missing = slices.Clone(e.tombstones.ListAfter(after))
 	})
+	missing = slices.DeleteFunc(missing, func(t *tombstone.Tombstone) bool { return isReceived[t.ID] })
 	slices.Reverse(missing)
 	for len(missing) > 0 && err == nil {
 		page := tombstone.TakePage(missing)
@@ -206,10 +207,7 @@ func (e *Eraser) synchronize(ctx context.Context, completesAnyway bool) error {
 	if _, err := e.loadTombstones(ctx); err != nil && !errors.Is(err, errMerging) {
 		return err
 	}
-	if _, err := e.config.Floor.RunCommand(ctx, directory.Command{
-		Operation: directory.OperationExchangeTombstones, Route: link.ClassRoute{LogEpoch: epoch},
-		Tombstones: tombstone.Request{IsComplete: true},
-	}); err != nil {
+	if _, err := e.config.Floor.RunCommand(ctx, directory.NewMergeCompletion(epoch)); err != nil {
 		return err
 	}
 	e.config.HandleChange()
@@ -222,8 +220,8 @@ func (e *Eraser) synchronize(ctx context.Context, completesAnyway bool) error {
 // describeProblems omits a silent node unless it blocks the merge, because the cluster's status names such a node anyway.
 func describeProblems(copies Copies, isBlocked bool) (problems []string) {
 	if isBlocked {
-		return []string{fmt.Sprintf("after a restore, floor control serves no report or recording and continues no class until it has read "+
-			"every node's record of erasures and deletions, but %s; start each such node, or remove it from the cluster file",
+		return []string{fmt.Sprintf("after a restore, floor control serves no report or recording and continues no class until it has "+
+			"read every node's record of erasures and deletions, but %s; start each such node, or remove it from the cluster file",
 			strings.Join(copies.DescribeFailures(), ", and "))}
 	}
 	for _, err := range copies.Failures {

@@ -55,7 +55,8 @@ func TestReconciliationYieldsTheUnionAndNeverExposesARevokedDeletion(t *testing.
 func TestCopyWithADamagedFileCountsAsLost(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "copy")
 	deletion := &tombstone.Tombstone{ID: 1, Kind: tombstone.KindClassDeletion, Classes: []class.ID{7}}
-	if _, err := openTestCopy(path).applyRequest(&tombstone.Request{Added: []*tombstone.Tombstone{deletion}, IsComplete: true}); err != nil {
+	request := tombstone.Request{Added: []*tombstone.Tombstone{deletion}, IsComplete: true}
+	if _, err := openTestCopy(path).applyRequest(&request); err != nil {
 		t.Fatal(err)
 	}
 	intact, err := os.ReadFile(path)

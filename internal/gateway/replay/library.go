@@ -226,7 +226,6 @@ func (l *Library) IsCaptureFinished(ctx context.Context, record *floordirectory.
 	return err == nil && !loaded.isCapturing && loaded.hasSettled
 }
 
-
 // HasSegments reports whether a recorder stores a segment of the class id. It returns an error if only a silent recorder can have one.
 func (l *Library) HasSegments(ctx context.Context, id class.ID) (bool, error) {
 	merged, err := l.recorders.readSummaries(ctx, id, recording.QuerySummaries)

@@ -1,0 +1,64 @@
+# One class ID has one history, and erasures and deletions are tombstones
+
+This replaces the gateways' ledger of [K112](../bugs/k112-erasure-misses-stores.md), and closes K353, K355, K360, K382 and K383.
+
+## The problem
+
+A restore let a class ID be taught twice. Every repetition of an erasure then had to guess which history it met, by log epochs, dates and generations.
+Ten bugs came from those guesses (K273, K281, K282, K290, K329, K330, K355, K356, K359, K360), and two fixes of K360 were withdrawn.
+The ledger was a second replicated store without a quorum, and deletions were not in it.
+
+## Successors
+
+A class lives in one log epoch of its shard, and no ticket is issued for another. After a rollback the directory ends the class and adds a successor, in one entry.
+A gateway ends the predecessor in the shard, copies its content through the log, and then opens the successor.
+
+| Option for the content | Result |
+|---|---|
+| Rename the class inside the shard | Not built. Slides are files under the class's ID, and a shard's parts are stored and restored at different log positions, so an entry may touch only one class |
+| Seed the successor with an encoded state | Not built. Recorders, event files and shown pages all assume that a class's events start at index 1 |
+| Replay the board as teacher's requests | Not built. Each needs a stamp from a core, and a future lesson has none |
+| **Final events at the clock's origin, in idempotent entries** | Chosen. Everything downstream sees ordinary events, and several gateways can copy at once |
+
+**A wrong first version.** It gave the successor a new origin of its clock and no cores. A lesson that had been taught after the backup then looked canceled, with a complete and empty attendance,
+where the earlier rule said `UNVERIFIED`. The successor now keeps the origin and the generation, so the existing rule for gaps applies unchanged.
+
+**Placeholders.** A timetable of 2,000 lessons leaves 2,000 ended predecessors. Their `class.ended` would tell an integrator that each lesson is canceled. So a predecessor without a known start has no event,
+and only the unfiltered list of ended classes shows it. It must stay a record, because the recorders can have the lost lesson under its ID.
+
+**Costs.** A turn on stage, raised hands and the undo history do not survive a restore. The attendance and the recording of an interrupted lesson are split between two IDs.
+Slides are stored twice until the predecessor is deleted, and an erasure is pending for the predecessors' first 15 minutes. Cores no longer keep mutes across log epochs.
+
+## Tombstones
+
+The design review proposed an erasure with a date, which covers the classes that started earlier. A wrong clock would then destroy a later lesson, so no tombstone has a date. The rule is that **an erasure covers every class that had ended**, and there are two proofs of that:
+
+1. The directory lists the classes that have ended since the last erasure in a tombstone of its own, just before the erasure's. That costs 5 bytes for each class, once, and not once for each erasure as the ledger's lists did.
+2. A class that a rollback had dropped is from an earlier log epoch than the erasure. Epochs follow the wall clocks, so a record also has the newest tombstone at its creation, and an older erasure never covers it.
+   A `lost-ID` class has no record, so the shard stores the epoch in which it created each class.
+
+The directory derives the tombstones of deletions and of recordings from its own changes, in the same entry. That removes K282's kind, in which the two disagreed, and covers `retention_days` without code.
+An erasure from a future lesson keeps its cutoff, because the student can return within the same history.
+
+| Option for the copies | Result |
+|---|---|
+| Floor nodes and recorders, as the review proposed | Rejected. A recorder's certificate may change nothing in the directory, and a stolen one could forge the deletion of every class |
+| Each floor node proposes its own file | Not built. The documented reason for a restore is the loss of most floor nodes' disks, so other nodes need copies anyway |
+| **Floor nodes and gateways, reconciled by the gateways** | Chosen. It uses the existing queries, and the directory and the files answer the same request |
+
+A reply is unconditional once most of the directory's floor nodes have the tombstone. A merge needs most of them with a complete file, or else every node. A dead gateway therefore blocks reports only if most floor nodes have lost their disks too.
+
+**Undeletion** is a tombstone that names the deletion that it revokes. It always has the higher ID, so transfers go in descending order, and the directory applies nothing until a merge is complete.
+Otherwise a transfer that is interrupted between the two would delete the class again.
+
+**Orphaned recordings.** Only a class's files lead from a hash back to a student's ID, and a restored class can have a voice that its files lack. An erasure therefore also searches the recordings that the directory lacks, and stores tombstones for them.
+
+**The ledger's import** keeps each entry's limits, because the data from before disk format 10 can have two histories. A format 9 backup whose record lists an erased voice for all epochs still removes a second lesson that format 9 recorded under that ID.
+
+## Evidence
+
+`TestRandomHistoriesKeepEveryRemovalAndDestroyNothingElse` runs a real gateway, two real floor nodes and the real files against a model that knows only the order of operations. It restores the directory and the shards together or separately, and empties random copies.
+It was written together with the tombstones and after the successors, and it passed its first run. 200 seeds of 50 steps pass (measured on the shared machine). Its recorder is a list of voices, and it creates no attendance rows, which the tests on real processes cover.
+
+An upgrade was tried on real processes: 35f0f1e9 taught a recorded lesson, erased a student and deleted a class. This version then imported both ledgers and removed them. After restores of three format 9 backups,
+neither the student nor the deleted class returned, until `class undelete` and another restore brought the class back.
