@@ -2,7 +2,6 @@ package core
 
 import (
 	"maps"
-	"slices"
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
@@ -105,18 +104,8 @@ func (c *Core) answerBacklogRequest(now timeline.Instant, from link.Address, pos
 	position.BacklogID, position.FrameCount = b.id, b.expiredCount+index
 	c.mesh.Send(from, recording.EncodeBacklogReply(recording.BacklogReply{
 		Next: position, Frames: recording.EncodeFrames(recording.SortDistinctFrames(frames)),
-		HasMore: index < len(b.frames) || c.backlogs.isRestoring, EarlierEpochs: c.backlogs.listEarlierEpochs(key),
+		HasMore: index < len(b.frames) || c.backlogs.isRestoring,
 	}))
-}
-
-func (s *audioBacklogs) listEarlierEpochs(key backlogKey) (epochs []link.LogEpoch) {
-	for other, b := range s.byClass {
-		if other.classID == key.classID && other.logEpoch < key.logEpoch && len(b.frames) > 0 {
-			epochs = append(epochs, other.logEpoch)
-		}
-	}
-	slices.Sort(epochs)
-	return epochs
 }
 
 // countExpiredFrames spares the unread frames of a recorded class, as far as they are among the newest maxFrameCount.

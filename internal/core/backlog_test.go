@@ -1,7 +1,6 @@
 package core
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -57,18 +56,5 @@ func TestAudioOfARecordedClassWaitsForItsFirstRead(t *testing.T) {
 		if count := len(c.backlogs.byClass[backlogKey{classID: 1}].frames); count != test.expectedCount {
 			t.Errorf("%s: the backlog has %d frames, expected %d", name, count, test.expectedCount)
 		}
-	}
-}
-
-func TestBacklogReplyNamesTheEarlierLogEpochsOfItsClass(t *testing.T) {
-	mesh := &lastMessageMesh{}
-	c := New(Config{GetUnixTime: func(timeline.Instant) time.Time { return time.Unix(1, 0) }}, discardingNetwork{}, mesh)
-	for _, route := range []link.ClassRoute{{ID: 1}, {ID: 1, LogEpoch: 3}, {ID: 1, LogEpoch: 7}, {ID: 2, LogEpoch: 5}} {
-		hosted := &hostedClass{core: c, route: route}
-		hosted.addToBacklog(0, &wire.Frame{Stream: wire.StreamID{Track: wire.TrackAudio}, Capture: 1, Payload: []byte{1}})
-	}
-	c.answerBacklogRequest(0, link.Address{}, recording.BacklogPosition{Class: 1, LogEpoch: 7})
-	if reply, _ := recording.DecodeBacklogReply(mesh.message); !slices.Equal(reply.EarlierEpochs, []link.LogEpoch{0, 3}) {
-		t.Errorf("EarlierEpochs is %v, expected [0 3]", reply.EarlierEpochs)
 	}
 }

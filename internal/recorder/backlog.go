@@ -1,7 +1,6 @@
 package recorder
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -21,7 +20,7 @@ const (
 	frameSetWordSize  = 64
 )
 
-// backlogReader follows one core's backlog of the teacher's audio in one log epoch.
+// backlogReader follows one core's backlog of the teacher's audio.
 type backlogReader struct {
 	core      link.NodeID
 	next      recording.BacklogPosition
@@ -45,24 +44,21 @@ func (s frameSet) addFrame(frame *wire.Frame) (isNew bool) {
 	return isNew
 }
 
-func (c *capture) findBacklogReader(core link.NodeID, epoch link.LogEpoch) *backlogReader {
-	isMatch := func(reader *backlogReader) bool { return reader.core == core && reader.next.LogEpoch == epoch }
+func (c *capture) findBacklogReader(core link.NodeID) *backlogReader {
+	isMatch := func(reader *backlogReader) bool { return reader.core == core }
 	if index := slices.IndexFunc(c.backlogs, isMatch); index >= 0 {
 		return c.backlogs[index]
 	}
 	return nil
 }
 
-func (c *capture) addBacklogReader(core link.NodeID, epoch link.LogEpoch) {
-	if core != 0 && c.findBacklogReader(core, epoch) == nil {
-		c.backlogs = append(c.backlogs, &backlogReader{core: core, next: recording.BacklogPosition{Class: c.route.ID, LogEpoch: epoch}})
-	}
-}
-
 // addBacklogReaders removes no reader, because a replaced core can have had the teacher behind a partition.
 func (c *capture) addBacklogReaders(record *floordirectory.ClassRecord) {
 	for _, core := range slices.Concat(record.Route.Cores[:], record.ReplacedCores[:]) {
-		c.addBacklogReader(core, c.route.LogEpoch)
+		if core != 0 && c.findBacklogReader(core) == nil {
+			start := recording.BacklogPosition{Class: c.route.ID, LogEpoch: c.route.LogEpoch}
+			c.backlogs = append(c.backlogs, &backlogReader{core: core, next: start})
+		}
 	}
 }
 
@@ -76,23 +72,17 @@ func (c *capture) requestBacklogs(now timeline.Instant) {
 }
 
 func (c *capture) handleBacklog(now timeline.Instant, core link.NodeID, reply *recording.BacklogReply) {
-	reader := c.findBacklogReader(core, reply.Next.LogEpoch)
+	reader := c.findBacklogReader(core)
 	frames, err := recording.DecodeFrames(reply.Frames)
-	if err != nil || reader == nil {
+	if err != nil || reader == nil || reply.Next.LogEpoch != c.route.LogEpoch {
 		return
 	}
-	for _, epoch := range reply.EarlierEpochs {
-		c.addBacklogReader(core, epoch)
-	}
-	frames = slices.DeleteFunc(frames, func(frame wire.Frame) bool { return !frame.IsAudio() || frame.Stream.Slot != class.TeacherSlot })
-	if reply.Next.LogEpoch == c.route.LogEpoch {
-		for _, frame := range frames {
+	for _, frame := range frames {
+		if frame.IsAudio() && frame.Stream.Slot == class.TeacherSlot {
 			// A segment that has ended waits only for settleDelay.
 			segmentEnd := recording.GetSegmentStart(recording.GetSegmentNumber(frame.Capture) + 1)
 			c.HandleFrame(now.Add(-max(min(c.heartbeatTime, segmentEnd).Sub(frame.Capture), 0)), &frame)
 		}
-	} else if !c.storeEarlierAudio(reply.Next.LogEpoch, frames) {
-		return
 	}
 	reader.next = reply.Next
 	if reply.HasMore {
@@ -100,22 +90,6 @@ func (c *capture) handleBacklog(now timeline.Instant, core link.NodeID, reply *r
 	} else {
 		reader.drainedAt = now
 	}
-}
-
-// storeEarlierAudio adds frames to the part of the recording from before a rollback. It returns false if the archive has no room.
-func (c *capture) storeEarlierAudio(epoch link.LogEpoch, frames []wire.Frame) (isAccepted bool) {
-	bySegment := map[uint32][]wire.Frame{}
-	for _, frame := range frames {
-		number := recording.GetSegmentNumber(frame.Capture)
-		bySegment[number] = append(bySegment[number], frame)
-	}
-	for _, number := range slices.Sorted(maps.Keys(bySegment)) {
-		key := recording.Key{Class: c.route.ID, LogEpoch: epoch, Track: recording.TrackAudio, Number: number}
-		if !c.storeObject(key, recording.EncodeFrames(bySegment[number])) {
-			return false
-		}
-	}
-	return true
 }
 
 // hasReadBacklogs reports whether the cores of an unlisted class have no further frames. A silent core has some until they expire.

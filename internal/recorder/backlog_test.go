@@ -93,32 +93,3 @@ func TestCaptureReadsEveryCoreThatAnswersBeforeItsBacklogExpires(t *testing.T) {
 		}
 	}
 }
-
-func TestCaptureReadsTheBacklogOfAnEarlierLogEpoch(t *testing.T) {
-	const earlierEpoch, currentEpoch = 3, 7
-	archive, mesh := &finishedObjectList{}, &backlogMesh{}
-	r := New(Config{
-		Archive: archive, Floor: floorclient.Config{Shards: [][]link.NodeID{{9}}, Directory: []link.NodeID{9}},
-		GetUnixTime: func(timeline.Instant) time.Time { return time.Unix(0, 0) },
-	}, silentNetwork{}, mesh, mesh)
-	r.captureRunningClass(1, &floordirectory.ClassRecord{Route: link.ClassRoute{ID: 1, Cores: link.Cores{1}, LogEpoch: currentEpoch}})
-	for _, elapsed := range []time.Duration{0, backlogInterval} {
-		now := timeline.Instant(1).Add(elapsed)
-		mesh.positions = nil
-		r.Advance(now)
-		for _, position := range mesh.positions {
-			reply := recording.BacklogReply{Next: position, Frames: recording.EncodeFrames(nil)}
-			reply.EarlierEpochs = []link.LogEpoch{earlierEpoch}
-			if position.LogEpoch == earlierEpoch {
-				reply.Frames = recording.EncodeFrames([]wire.Frame{{Stream: wire.StreamID{Track: wire.TrackAudio}, Capture: getTime(1000)}})
-			}
-			r.GetMessageHandler(CapturePort).HandleMessage(now, link.Address{Node: 1}, recording.EncodeBacklogReply(reply))
-		}
-	}
-	if !slices.ContainsFunc(archive.objects, func(object recording.Object) bool {
-		key, _ := recording.ParsePath(object.Path)
-		return key.Track == recording.TrackAudio && key.LogEpoch == earlierEpoch
-	}) {
-		t.Errorf("none of the %d objects has the audio of the earlier epoch", len(archive.objects))
-	}
-}

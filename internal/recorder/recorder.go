@@ -245,9 +245,6 @@ func (r *Recorder) captureDueClasses(now timeline.Instant) {
 }
 
 func (r *Recorder) captureRunningClass(now timeline.Instant, record *floordirectory.ClassRecord) {
-	if c := r.findCapture(record.Route.ID); c != nil && c.route.LogEpoch != record.Route.LogEpoch {
-		r.closeCapture(c)
-	}
 	c := r.findCapture(record.Route.ID)
 	if c == nil {
 		r.config.Archive.SetCaptureFinished(record.Route.ID, false)

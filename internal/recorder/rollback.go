@@ -8,8 +8,8 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 )
 
-// A restore or a forced recovery gives a running class another log epoch, and with it another capture. An ended class keeps its epoch, in
-// which its shard no longer answers. This file reads its events from the shard's current epoch.
+// A class keeps its log epoch through a restore or a forced recovery, after which its shard no longer answers in that epoch. This file
+// reads the events of such a class, which has ended, from the shard's current epoch.
 
 // maxClockDifference bounds the difference between a class clock and the directory's wall clock.
 const maxClockDifference = time.Minute

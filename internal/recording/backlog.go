@@ -36,8 +36,6 @@ type BacklogReply struct {
 	Frames []byte
 	// HasMore is set if further frames follow Next.
 	HasMore bool
-	// EarlierEpochs lists the lower log epochs in which the core has frames of the class.
-	EarlierEpochs []link.LogEpoch `cbor:",omitempty"`
 }
 
 func encodeBacklogMessage(marker byte, body any) []byte {

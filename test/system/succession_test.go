@@ -10,7 +10,7 @@ import (
 	"zuhra.academy/classroom/client"
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
-	"zuhra.academy/classroom/internal/config"
+	"zuhra.academy/classroom/internal/floor"
 )
 
 // waitForSuccessor returns the class that continues the one with className after a restore.
@@ -47,11 +47,7 @@ func TestRestoredClassesContinueUnderNewIDsThroughALeadersDeath(t *testing.T) {
 
 	restoreFloorNodes(ctx, t, cluster, backupPath, func() {})
 	successor := waitForSuccessor(t, admin)
-	for _, node := range requireValue(admin.GetStatus(ctx)).Nodes {
-		if node.Role == string(config.RoleFloor) && node.Report != nil && node.Report.Replicas[successor.Shard].Leader == node.ID {
-			requireSuccess(t, cluster.KillNode(node.ID))
-		}
-	}
+	killGroupLeader(t, cluster, floor.Group(successor.Shard))
 	waitUntil(t, "the student has rejoined the successor", func() bool { return student.GetClass().ID == successor.ID })
 	joinClass(t, cluster, "north", auth.RoleTeacher, "teacher").drawStrokesWithIDs(ctx, t, 3)
 	student.waitForSlide(t, 0, newSlideFile(0), 3)

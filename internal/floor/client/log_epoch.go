@@ -39,15 +39,6 @@ func (c *Client) SelectLogEpoch(now timeline.Instant, route link.ClassRoute, rep
 	return c.shards[route.Shard].tracker.getLogEpoch()
 }
 
-// GetLogEpochConflict returns when the shard of route last confirmed its log epoch, and whether that differs from route's.
-func (c *Client) GetLogEpochConflict(route link.ClassRoute) (confirmedAt timeline.Instant, hasConflict bool) {
-	if int(route.Shard) >= len(c.shards) {
-		return 0, false
-	}
-	tracker := &c.shards[route.Shard].tracker
-	return tracker.confirmedAt, tracker.confirmedAt != 0 && tracker.confirmedEpoch != route.LogEpoch
-}
-
 // FollowLogEpochs makes d probe every shard, also without a call in progress.
 func (d *Directory) FollowLogEpochs() { d.followsLogEpochs = true }
 

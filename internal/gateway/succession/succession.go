@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -21,9 +22,7 @@ import (
 )
 
 const (
-	checkInterval = 100 * time.Millisecond
-	// retryDelay follows a failed attempt in a shard.
-	retryDelay = time.Second
+	checkInterval = 500 * time.Millisecond
 	// maxConcurrentCount bounds the classes of one shard that are in progress, each of which holds a decoded board in memory.
 	maxConcurrentCount = 8
 	// maxRoundLength bounds the classes of one shard between two refreshes, so that the most urgent ones open early.
@@ -66,41 +65,42 @@ func (w *Worker) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		pendingByShard := map[uint8][]api.Class{}
 		for _, running := range w.GetClasses() {
-			if !isBusy[running.Shard].Load() && w.IsPending(&running) {
-				pendingByShard[running.Shard] = append(pendingByShard[running.Shard], running)
+			if w.IsPending(&running) && !isBusy[running.Shard].Swap(true) {
+				go func() {
+					defer isBusy[running.Shard].Store(false)
+					if err := w.continueClasses(ctx, running.Shard); err != nil && ctx.Err() == nil {
+						w.Logger.Warn("cannot continue a class that a rollback has interrupted, and will retry", slog.Any("error", err))
+					}
+				}()
 			}
 		}
-		for shard, pending := range pendingByShard {
-			isBusy[shard].Store(true)
-			go func() {
-				defer isBusy[shard].Store(false)
-				w.advanceClasses(ctx, pending)
-			}()
+	}
+}
+
+// continueClasses works on the pending classes of shard, those that start first before the others, until none is left or a step fails.
+func (w *Worker) continueClasses(ctx context.Context, shard uint8) error {
+	for classes := w.GetClasses(); ; {
+		pending := slices.DeleteFunc(slices.Collect(maps.Values(classes)),
+			func(running api.Class) bool { return running.Shard != shard || !w.IsPending(&running) })
+		if len(pending) == 0 {
+			return nil
+		}
+		slices.SortFunc(pending, func(a, b api.Class) int { return a.ScheduledStart.Compare(b.ScheduledStart) })
+		var steps errgroup.Group
+		steps.SetLimit(maxConcurrentCount)
+		for _, running := range pending[:min(len(pending), maxRoundLength)] {
+			steps.Go(func() error { return w.advanceClass(ctx, &running) })
+		}
+		stepErr := steps.Wait()
+		var err error
+		if classes, err = w.RefreshClasses(ctx); err != nil || stepErr != nil {
+			return cmp.Or(stepErr, err)
 		}
 	}
 }
 
-// advanceClasses takes the next step for those of pending that start first.
-func (w *Worker) advanceClasses(ctx context.Context, pending []api.Class) {
-	slices.SortFunc(pending, func(a, b api.Class) int { return a.ScheduledStart.Compare(b.ScheduledStart) })
-	var steps errgroup.Group
-	steps.SetLimit(maxConcurrentCount)
-	for _, running := range pending[:min(len(pending), maxRoundLength)] {
-		steps.Go(func() error { return w.advanceClass(ctx, &running) })
-	}
-	err := steps.Wait()
-	_, refreshErr := w.RefreshClasses(ctx)
-	if err = cmp.Or(err, refreshErr); err != nil && ctx.Err() == nil {
-		w.Logger.Warn("cannot continue a class that a rollback has interrupted; the attempt will be repeated", slog.Any("error", err))
-		select {
-		case <-time.After(retryDelay):
-		case <-ctx.Done():
-		}
-	}
-}
-
+// advanceClass takes the next step for running.
 func (w *Worker) advanceClass(ctx context.Context, running *api.Class) error {
 	command := directory.Command{Route: running.GetRoute()}
 	report, err := w.Floor.ReadLifecycle(ctx, command.Route)
