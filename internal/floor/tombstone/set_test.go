@@ -50,7 +50,9 @@ func TestSetSelectsTheSameDataInEveryOrder(t *testing.T) {
 				t.Errorf("seed %d, %s: the erasures are %v, expected %v", seed, name, ids, test.expected)
 			}
 		}
-		expected := []Removals{{RecordingDeletionID: 6, HasDeletions: true}, {ClassDeletionID: 8, RecordingDeletionID: 8, HasDeletions: true}}
+		expected := []Removals{
+			{RecordingDeletionID: 6, HasDeletions: true}, {ClassDeletionID: 8, RecordingDeletionID: 8, HasDeletions: true},
+		}
 		if actual := []Removals{set.GetRemovals(1), set.GetRemovals(2)}; !reflect.DeepEqual(actual, expected) {
 			t.Errorf("seed %d: the removals are %+v, expected %+v", seed, actual, expected)
 		}
