@@ -145,23 +145,22 @@ func TestRelayCannotInventARequestOfItsOwnStudent(t *testing.T) {
 func TestRelayCannotChangeARequestOfItsOwnStudent(t *testing.T) {
 	identity := presentTicket(t, "Amina").Identity
 	hand := class.Request{Kind: class.RequestRaiseHand, Sequence: 4}
-	answer := class.Request{Kind: class.RequestAnswerQuiz, Sequence: 4, QuizID: 9, Choice: 1, Time: 5}
+	answer := class.Request{Kind: class.RequestAnswerQuiz, Sequence: 4, QuizID: 9, Choice: 1}
 	question := class.Request{Kind: class.RequestAskQuestion, Sequence: 4, Text: "Why?"}
 	for name, test := range map[string]struct {
 		request   class.Request
 		alter     func(*floor.Command)
 		isAllowed bool
 	}{
-		"attempt":           {hand, func(c *floor.Command) { c.Request.Attempt++ }, true},
-		"question's time":   {question, func(c *floor.Command) { c.Request.Time, c.Request.Receipt.Time = 5, 5 }, true},
-		"kind":              {hand, func(c *floor.Command) { c.Request.Kind = class.RequestLeave }, false},
-		"sequence":          {hand, func(c *floor.Command) { c.Request.Sequence++ }, false},
-		"predecessor":       {hand, func(c *floor.Command) { c.Request.After = 3 }, false},
-		"idempotency key":   {hand, func(c *floor.Command) { c.HasStaffKey = true }, false},
-		"name":              {hand, func(c *floor.Command) { c.Name = "Bilal" }, false},
-		"choice":            {answer, func(c *floor.Command) { c.Request.Choice++ }, false},
-		"answer's position": {answer, func(c *floor.Command) { c.Request.Time++ }, false},
-		"text":              {question, func(c *floor.Command) { c.Request.Text = "Why not?" }, false},
+		"attempt":         {hand, func(c *floor.Command) { c.Request.Attempt++ }, true},
+		"question's time": {question, func(c *floor.Command) { c.Request.Time, c.Request.Receipt.Time = 5, 5 }, true},
+		"kind":            {hand, func(c *floor.Command) { c.Request.Kind = class.RequestLeave }, false},
+		"sequence":        {hand, func(c *floor.Command) { c.Request.Sequence++ }, false},
+		"predecessor":     {hand, func(c *floor.Command) { c.Request.After = 3 }, false},
+		"idempotency key": {hand, func(c *floor.Command) { c.HasStaffKey = true }, false},
+		"name":            {hand, func(c *floor.Command) { c.Name = "Bilal" }, false},
+		"choice":          {answer, func(c *floor.Command) { c.Request.Choice++ }, false},
+		"text":            {question, func(c *floor.Command) { c.Request.Text = "Why not?" }, false},
 	} {
 		command := floor.NewCommand(&identity, &test.request)
 		test.alter(&command)
