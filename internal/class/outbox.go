@@ -32,6 +32,9 @@ type Outbox struct {
 	// HoldsTurns suspends that of page turns, which a start would overrule if it committed after them.
 	HoldsTurns bool
 
+	// PromotionDelay postpones the first transmission of each promotion.
+	PromotionDelay time.Duration
+
 	lastSequence uint32
 	// entries is in sequence order.
 	entries []outboxEntry
@@ -208,7 +211,7 @@ func (o *Outbox) getTransmissionTime(entry *outboxEntry) timeline.Instant {
 	case entry.transmissionCount > 0 || kind == RequestBoard:
 		return max(entry.due, readyAt)
 	case kind.IsPromotion():
-		return entry.due
+		return entry.due.Add(o.PromotionDelay)
 	default:
 		return max(entry.due, readyAt.Add(-maxBudgetSize*budgetByteTime))
 	}

@@ -27,6 +27,8 @@ type pathSummary struct {
 	hasQuorum     bool
 	reach         wire.Reach
 	livePeerCount int
+
+	refusesPromotions bool
 }
 
 // pathState is what a core's heartbeats say about its paths to the teacher, the other nodes and floor control.
@@ -56,12 +58,13 @@ func (h *hostedClass) sendHeartbeat(now timeline.Instant, classNow timeline.Clas
 	summary := pathSummary{teacherCore: h.getTeacherCore(now), epoch: h.getEpoch(), hasQuorum: h.core.floor.ReachesQuorum(now, h.route)}
 	summary.livePeerCount = h.countPeers(now, inputTimeout)
 	summary.reach = h.getReach(now, classNow)
+	summary.refusesPromotions = !h.core.floor.AcceptsPromotions(now, h.route)
 	h.hasSeenTeacher = h.hasSeenTeacher || summary.teacherCore != 0
 	heartbeat := wire.Heartbeat{
 		Time: classNow, EventIndex: h.channel.GetEventIndexAt(classNow), HandCount: h.handCount,
 		TeacherAge: classNow.Sub(h.path.completeAt), TeacherCore: summary.teacherCore, Epoch: summary.epoch,
 		HasQuorum: summary.hasQuorum, Reach: summary.reach, HasChildren: h.subscriberCount > 0, Watermark: h.stamping.Stamps.Watermark,
-		MissesCore:  summary.livePeerCount < len(h.peers),
+		MissesCore: summary.livePeerCount < len(h.peers), RefusesPromotions: summary.refusesPromotions,
 		LacksRelays: h.upstream.Attestations[wire.AttestationCores].Version > 0 && !h.channel.HasLiveRelay(now),
 	}
 	if heartbeat.MissesCore {

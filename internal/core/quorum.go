@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
 )
@@ -25,17 +24,4 @@ func (h *hostedClass) isCutOffFromQuorum(now timeline.Instant) bool {
 
 func (h *hostedClass) hasPeerWithQuorum(now timeline.Instant) bool {
 	return slices.ContainsFunc(h.peers, func(p peer) bool { return p.IsDelivering(now, stream.MaxAudioAge) && p.GetHeartbeat().HasQuorum })
-}
-
-// reportLostQuorum repeats class.NoQuorumReport to the people whose requests come to this core.
-func (h *hostedClass) reportLostQuorum(now timeline.Instant) {
-	if now < h.quorumReportAt || !h.core.floor.HasLostQuorum(now, h.route) {
-		return
-	}
-	h.quorumReportAt = now.Add(class.NoQuorumReportInterval)
-	for _, p := range h.people {
-		if p.carriesMedia() {
-			h.core.server.SendAnswer(now, p.Session.GetConn(), &class.NoQuorumReport)
-		}
-	}
 }

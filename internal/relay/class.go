@@ -188,6 +188,7 @@ func (c *relayedClass) HandleHeartbeat(now timeline.Instant, _ *stream.Source, h
 	c.channel.ConfirmExclusions(now, heartbeat)
 	c.heartbeat, c.heartbeatExpiry = c.parents.mergeHeartbeat(now, heartbeat), now.Add(2*lateAge)
 	c.heartbeat.HasQuorum = c.heartbeat.HasQuorum && c.worker.floor.ReachesQuorum(now, c.route)
+	c.heartbeat.RefusesPromotions = false
 	c.channel.SetHeartbeat(&c.heartbeat)
 }
 

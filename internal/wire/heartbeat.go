@@ -28,7 +28,9 @@ type Heartbeat struct {
 	Epoch class.EventIndex
 	// HasQuorum is set if requests that are sent to the sender reach a quorum of floor control.
 	HasQuorum bool
-	Reach     Reach
+	// RefusesPromotions is set by a core that forwards no promotion, because floor control has lately lacked a quorum or a commit.
+	RefusesPromotions bool
+	Reach             Reach
 	// MissesCore is set if the core does not hear one of the class's other cores.
 	MissesCore bool
 	// TeacherCore is the core that has the teacher, or 0 if the sender's video does not come from it.
@@ -99,6 +101,8 @@ const hopCountShift, reachShift, reachMask, missesCoreShift = 2, 5, 3, 7
 // extendedReach in the path's byte says that a second byte has the Reach and three flags, and that TeacherSession follows.
 const extendedReach, lacksRelaysShift = 3, 2
 
+const refusesPromotionsShift = 6
+
 // AppendHeartbeat appends a ChunkHeartbeat.
 func AppendHeartbeat(dst []byte, h *Heartbeat) []byte {
 	dst = codec.AppendUint(append(dst, byte(ChunkHeartbeat)), h.Time)
@@ -108,8 +112,9 @@ func AppendHeartbeat(dst []byte, h *Heartbeat) []byte {
 	dst = codec.AppendUint(appendMilliseconds(dst, h.TeacherAge), h.Epoch)
 	flags := packFlags(h.MissesCore)<<missesCoreShift | packFlags(h.HasChildren, h.HasQuorum)
 	flags |= h.HopCount << hopCountShift
-	if h.LacksRelays || h.TeacherSession != 0 {
+	if h.LacksRelays || h.RefusesPromotions || h.TeacherSession != 0 {
 		extension := packFlags(h.LacksRelays, h.AwaitsEpoch)<<lacksRelaysShift | byte(h.Reach)
+		extension |= packFlags(h.RefusesPromotions) << refusesPromotionsShift
 		return codec.AppendUint(append(dst, extendedReach<<reachShift|flags, extension), h.TeacherSession)
 	}
 	return append(dst, byte(h.Reach)<<reachShift|flags)
@@ -132,6 +137,7 @@ func readHeartbeat(r *codec.Reader) Heartbeat {
 		extension := r.ReadByteValue()
 		heartbeat.Reach, heartbeat.LacksRelays = Reach(extension&reachMask), extension>>lacksRelaysShift&1 != 0
 		heartbeat.AwaitsEpoch = extension>>lacksRelaysShift&2 != 0
+		heartbeat.RefusesPromotions = extension>>refusesPromotionsShift&1 != 0
 		heartbeat.TeacherSession = r.ReadUint(math.MaxUint64)
 	}
 	if heartbeat.Reach > ReachCores {

@@ -35,3 +35,8 @@ func (c *Client) ReachesQuorum(now timeline.Instant, route link.ClassRoute) bool
 	}
 	return tracker.quorumAt != 0 && now.Sub(tracker.quorumAt) < timeout
 }
+
+// AcceptsPromotions reports whether the client would forward a promotion in the watched class of route now.
+func (c *Client) AcceptsPromotions(now timeline.Instant, route link.ClassRoute) bool {
+	return int(route.Shard) < len(c.shards) && c.shards[route.Shard].tracker.acceptsPromotions(now)
+}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
 	"zuhra.academy/classroom/internal/wire"
@@ -137,14 +136,45 @@ func TestPromotionIsRefusedAlthoughItsCoreDiesAfterADiskHasStalled(t *testing.T)
 			c.processes[firstCore].Kill()
 			sequence := author.submitRequest(class.Request{Kind: class.RequestInvite, User: "student"})
 			c.RunFor(500 * time.Millisecond)
-			var err error
-			if answer := author.answers[sequence]; answer.Outcome == 0 {
-				t.Fatal("the invitation has no answer after 500 ms")
-			} else if answer.Refusal != class.RefusalNoQuorum {
-				err = fmt.Errorf("the invitation has outcome %d, expected RefusalNoQuorum", answer.Outcome)
-			}
-			knownbug.ExpectFailure(t, "K336", err)
+			author.checkNoQuorumRefusals([]uint32{sequence})
 		})
+	}
+}
+
+func TestPromotionIsRefusedAlthoughANodeStallsWithoutAQuorum(t *testing.T) {
+	for name, loseQuorum := range map[string]func(c *cluster, isLost bool){
+		"partition":    (*cluster).setFloorCutOff,
+		"stalled disk": func(c *cluster, isLost bool) { c.disk.SetFull(isLost) },
+	} {
+		for _, stalled := range []link.NodeID{firstCore, secondCore, firstRelay, secondRelay} {
+			for _, stall := range []time.Duration{200 * time.Millisecond, 3 * time.Second} {
+				t.Run(fmt.Sprint(name, ", node ", stalled, " for ", stall), func(t *testing.T) {
+					c, teacher := startClass(t, withWallClock)
+					moderator, invitee := c.join(link.RoleModerator, "moderator", cleanLink), c.joinStudents(1, cleanLink)[0]
+					invitation := teacher.commitRequest(class.Request{Kind: class.RequestInvite, User: invitee.identity.User}).Index
+					c.RunFor(3 * time.Second)
+					loseQuorum(c, true)
+					c.RunFor(time.Second)
+					c.processes[stalled].Pause()
+					c.Schedule(c.GetTime()+stall, c.processes[stalled].Resume)
+					sequences := map[*person]uint32{
+						teacher:   teacher.submitRequest(class.Request{Kind: class.RequestInvite, User: "first"}),
+						moderator: moderator.submitRequest(class.Request{Kind: class.RequestInvite, User: "second"}),
+						invitee:   invitee.submitRequest(class.Request{Kind: class.RequestAccept, Fence: invitation}),
+					}
+					c.RunFor(500 * time.Millisecond)
+					for author, sequence := range sequences {
+						author.checkNoQuorumRefusals([]uint32{sequence})
+					}
+					loseQuorum(c, false)
+					c.RunFor(stall + 2*time.Second)
+					teacher.commitRequest(class.Request{Kind: class.RequestInvite, User: "third"})
+					for _, slot := range teacher.state.Stage {
+						teacher.failIf(slot.User == "first" || slot.User == "second" || slot.Grant != 0, "a refused promotion has a slot", slot)
+					}
+				})
+			}
+		}
 	}
 }
 
