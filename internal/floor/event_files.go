@@ -12,7 +12,7 @@ import (
 
 const (
 	// FirstEventFile plus n is an encoded []Event with the EventFileLength events that follow the index n times EventFileLength.
-	// The last file of an archived class has fewer.
+	// The last file of a class has fewer.
 	FirstEventFile = BoardFile + 1<<15
 	// EventFileLength is at most maxRecentCount, so every event is in a file before it leaves classState.recent.
 	EventFileLength = 512
@@ -45,21 +45,28 @@ func (c *classState) storeEventFile() {
 	}
 }
 
-// getEventSource returns nil for a file that the class has not reached, which a restored backup can have from another history.
-func (c *classState) getEventSource(file FileID) *DataSource {
-	if c.isArchived && !c.keepsEvents || !c.isArchived && file >= GetEventFile(c.final.Index+1) {
-		return nil
+// readEventFile sets the Source or the Data of result. A class in memory yields its last, incomplete file from classState.recent.
+// A later file does not exist, although a restored backup can have one from another history.
+func (c *classState) readEventFile(file FileID, result *Result) {
+	switch last := GetEventFile(c.final.Index + 1); {
+	case c.isArchived && c.keepsEvents, !c.isArchived && file < last:
+		result.Source = &DataSource{First: file, End: file + 1}
+	case !c.isArchived && file == last && c.final.Index%EventFileLength != 0:
+		result.Data = c.encodeLastEventFile()
 	}
-	return &DataSource{First: file, End: file + 1}
+}
+
+func (c *classState) encodeLastEventFile() []byte {
+	return EncodeBody(c.recent[max(len(c.recent)-int(c.final.Index%EventFileLength), 0):])
 }
 
 // archiveEvents completes the files of a class with keepsEvents. It deletes those of any other, because the events name students, and
 // an Erasure does not change them.
 func (c *classState) archiveEvents() {
-	file, count := GetEventFile(c.final.Index+1), int(c.final.Index%EventFileLength)
+	file := GetEventFile(c.final.Index + 1)
 	switch {
 	case c.keepsEvents && file.IsEventFile():
-		c.changeFiles(FileChange{Chunks: appendChunks(nil, file, EncodeBody(c.recent[max(len(c.recent)-count, 0):]))})
+		c.changeFiles(FileChange{Chunks: appendChunks(nil, file, c.encodeLastEventFile())})
 	case !c.keepsEvents && c.final.Index >= EventFileLength:
 		c.changeFiles(FileChange{DeletesEvents: true})
 	}

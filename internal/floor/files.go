@@ -113,7 +113,7 @@ func (s *Shard) applyFileRead(index uint64, origin link.Address, read *FileRead,
 	case file >= FirstAuditFile:
 		result.Source = &DataSource{First: file, End: min(file+AuditPageLength, FirstAuditFile+FileID(c.auditCount))}
 	case file.IsEventFile():
-		result.Source = c.getEventSource(file)
+		c.readEventFile(file, &result)
 	case c.isArchived || file < BoardFile || file == PreparedBoardFile:
 		result.Source = &DataSource{First: file, End: file + 1}
 	case file == BoardFile:

@@ -184,6 +184,7 @@ func (g *Gateway) getOperations() map[string]apiHandler {
 
 		"GET " + api.EndedClassesPath: g.listEndedClasses,
 		"GET " + auditPath:            g.getAuditPage,
+		"GET " + logPath:              g.getLogPage,
 	}
 	maps.Copy(operations, g.getRecordingOperations())
 	return operations

@@ -322,6 +322,14 @@ paths:
       responses:
         "200": {description: The answers count, content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/classes/{name}/log:
+    parameters: [$ref: "#/components/parameters/Name", $ref: "#/components/parameters/ClassID", {name: page, in: query, schema: {type: integer}}]
+    get:
+      operationId: getLogPage
+      summary: Read the events that floor control has committed and stamped, until the class is archived. Only an admin may call it
+      responses:
+        "200": {description: Up to 512 events, content: {application/json: {schema: {$ref: "#/components/schemas/LogPage"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/classes/{name}/audit:
     parameters: [$ref: "#/components/parameters/Name", $ref: "#/components/parameters/ClassID", {name: page, in: query, schema: {type: integer}}]
     get:
@@ -929,6 +937,11 @@ components:
         role: {type: string, description: "The token's role, or the cause of the cluster's action"}
         student: {$ref: "#/components/schemas/User"}
         quiz_id: {type: integer, description: The quiz to which late answers were accepted}
+    LogPage:
+      type: object
+      properties:
+        events: {type: array, items: {type: string, format: byte}, description: Each is encoded as in the stream protocol}
+        next_page: {type: integer, description: Absent after the last page}
     AuditPage:
       type: object
       properties:

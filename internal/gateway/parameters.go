@@ -50,6 +50,7 @@ var queryParameters = map[string][]string{
 	"DELETE " + captionsPath:        {"id"},
 	"GET " + usagePath:              {"id"},
 	"GET " + api.CapacityPath:       {"within_seconds"},
+	"GET " + logPath:                {"id", "page"},
 	"GET " + auditPath:              {"id", "page"},
 	"GET " + api.EndedClassesPath:   {"name", "before", "course", "external_id", "from", "until"},
 	"GET " + api.ClassesPath:        {"state", "course", "external_id", "from", "until"},

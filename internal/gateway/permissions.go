@@ -75,6 +75,7 @@ var permissions = map[string]callers{
 	"GET " + api.MembersPath:                   adminToken,
 	"DELETE " + api.MembersPath + "/{name}":    adminToken,
 	"POST " + undeletionPath:                   adminToken,
+	"GET " + logPath:                           adminToken,
 	"POST " + api.ConfirmationPath:             adminToken,
 
 	"POST " + api.ClassesPath:       managers,

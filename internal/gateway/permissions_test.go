@@ -17,7 +17,7 @@ var expectedCallers = map[string][]string{
 	"anybody": {"POST /v1/join", "POST /v1/ticket-status", "POST /v1/enrolments", "GET /v1/health", "GET CLASS/recording/download"},
 	"admin": {
 		"GET /v1/status", "POST /v1/nodes/{name}/drain", "POST /v1/join-tokens", "DELETE /v1/join-tokens/{name}", "GET /v1/members",
-		"DELETE /v1/members/{name}", "POST " + api.ConfirmationPath, "POST CLASS/undeletion",
+		"DELETE /v1/members/{name}", "POST " + api.ConfirmationPath, "POST CLASS/undeletion", "GET CLASS/log",
 	},
 	"admin integration": {
 		"POST /v1/classes", "GET /v1/classes", "PATCH CLASS", "POST /v1/tokens", "GET CLASS/people/{user}", "DELETE CLASS/people/{user}",

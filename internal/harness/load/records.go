@@ -4,12 +4,18 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/harness/actor"
 	"zuhra.academy/classroom/internal/harness/check"
 )
+
+// logReadTimeout bounds the read of one class's events through one gateway.
+const logReadTimeout = 20 * time.Second
 
 // classRecords is keyed by the index in Plan.Classes.
 type classRecords map[int]*check.ClassRecord
@@ -38,6 +44,7 @@ func (c *coordinator) mergeRecords(ctx context.Context, generatorRecords []class
 				for _, other := range all[1:] {
 					own.Merge(other)
 				}
+				own.AddCommittedEvents(c.readCommittedEvents(ctx, classIndex))
 				return own.OmitQuizCalls(), nil
 			})
 			if c.MachineIndex == 0 {
@@ -50,6 +57,24 @@ func (c *coordinator) mergeRecords(ctx context.Context, generatorRecords []class
 		})
 	}
 	return merged, group.Wait()
+}
+
+// readCommittedEvents reads a class's events from floor control, because clients get those before the first join only within snapshots.
+// If no gateway can supply them, it returns none, and the audit fails whatever follows an event that no client has applied.
+func (c *coordinator) readCommittedEvents(ctx context.Context, classIndex int) (events []class.Event) {
+	admin, _, err := c.gateways.getAdminClient(classIndex)
+	if err == nil {
+		for _, gateway := range c.cluster.GetNodes(config.RoleGateway) {
+			attemptContext, cancel := context.WithTimeout(ctx, logReadTimeout)
+			admin.GatewayURL = gateway.GetURL()
+			events, err = admin.GetCommittedEvents(attemptContext, c.gateways.getClassName(classIndex), c.routes[classIndex].ID)
+			if cancel(); err == nil {
+				return events
+			}
+		}
+	}
+	c.printProgress("read the events of class %s from floor control: %v", c.plan.Classes[classIndex].Name, err)
+	return nil
 }
 
 // collectOutcomes lets the generators evaluate their clients by the merged records. The first machine adds the

@@ -95,6 +95,7 @@ type coordinator struct {
 	layout   *layout
 	exchange *exchange
 	cluster  *config.Cluster
+	gateways *gatewayClient
 	// owned is nil on a running cluster.
 	owned      *ownedCluster
 	generators []*generatorProcess
@@ -255,7 +256,7 @@ func (c *coordinator) runLesson(ctx context.Context, clusterPath string) (*actor
 	if err != nil {
 		return nil, err
 	}
-	c.routes = classes.Routes
+	c.routes, c.gateways = classes.Routes, gateways
 	if c.owned == nil {
 		defer func() {
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)

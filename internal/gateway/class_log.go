@@ -1,0 +1,51 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/floor"
+	floorclient "zuhra.academy/classroom/internal/floor/client"
+)
+
+const (
+	logPath = classPath + "/log"
+	// logPageBitCount is the size of the parameter "page", which selects one of the files before floor.EndEventFile.
+	logPageBitCount = 12
+)
+
+// getLogPage refuses an archived class even if floor control still has its events, because an erasure does not change those.
+func (g *Gateway) getLogPage(ctx context.Context, request *http.Request) (any, error) {
+	pageIndex, err := parseParameter(request, "page", logPageBitCount, "the index of a page")
+	if err != nil {
+		return nil, err
+	}
+	record, err := g.findReportedClass(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	data, err := g.config.Directory.ReadFile(ctx, record.Route, floor.FirstEventFile+floor.FileID(pageIndex))
+	if err != nil && !errors.Is(err, floorclient.ErrNoFile) {
+		return nil, newUnavailableError(err)
+	}
+	if lifecycle, err := g.config.Directory.ReadLifecycle(ctx, record.Route); err != nil {
+		return nil, newUnavailableError(err)
+	} else if lifecycle.IsArchived {
+		return nil, newError(http.StatusConflict, api.CodeRefused, "class %q is archived, and has no log any more", record.Name)
+	}
+	page := api.LogPage{Events: [][]byte{}}
+	if len(data) == 0 {
+		return page, nil
+	}
+	events, err := floor.DecodeEventFile(data)
+	for index := range events {
+		page.Events = append(page.Events, class.AppendEvent(nil, &events[index].Event))
+	}
+	if len(events) == floor.EventFileLength {
+		page.NextPage = int(pageIndex) + 1
+	}
+	return page, err
+}
