@@ -496,6 +496,7 @@ Bugs:
 - [K60, in part: most scenarios did not enforce safety](bugs/k60-safety-rows.md)
 - [K60, in part: the checker excused more than the targets do](bugs/k60-exemptions.md)
 - [K60, in part: a socket test counted other processes' datagrams](bugs/k60-stray-datagrams.md)
+- [The checker failed correct snapshots if events preceded the first join](bugs/events-before-the-first-join.md)
 - [`lost_events` failed for lossy phones whose pages were still loading](bugs/hidden-page-timeout.md)
 
 ## Benchmarks

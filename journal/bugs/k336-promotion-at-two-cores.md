@@ -22,8 +22,19 @@ With the fix and the change below, a run of 23 stalls and two small classes held
 In one of those runs, an invitation 1.04 s after the fault's start failed the rule, although a hand was still acknowledged about 0.2 s after that start. The check had not waited for `strace` to attach.
 It now measures that delay, and counts the second from its end, or from the 500 ms that an injection may take. Other faults and rules count as before (`TestRefusalsAreDueASecondAfterTheDisksHaveStalled`).
 
-## Still open
+## A core that fails
 
-If the core fails that has the first attempt, the next cannot know whether it was proposed, and must answer pending. The teacher's client avoids that by refusing promotions itself once its core
-reports a lost quorum, which after a stall takes up to 3 s. A moderator gets no such report. Sending it from every core would let one cut-off core refuse invitations although the others have a quorum, which was K133, so that was not built.
-A run of the promise check on starved CPUs, in which the teacher changed cores several times a second, had this symptom too, and so did one invitation in the two later runs. `TestPromotionIsRefusedAlthoughItsCoreDiesAfterADiskHasStalled` is expected to fail.
+If the core failed that had the first attempt, the next could not know whether it was proposed, and had to answer pending. The teacher's client avoided that by refusing promotions itself once its core
+reported a lost quorum, which after a stall took up to 3 s. A moderator got no such report, and a report expired after 500 ms, so a stalled core's teacher sent promotions again.
+A run of the promise check on starved CPUs, in which the teacher changed cores several times a second, had this symptom too, and so did one invitation in the two later runs.
+
+**Fix.** The report is now a flag in every heartbeat, and the separate message is deleted. A client trusts the newest heartbeat of the core that takes its requests, however old it is.
+While the flag is set, a new promotion waits in the client for 150 ms, in case an election ends, and is then refused there. No node has seen it, so it cannot take effect.
+If a relay takes the requests, all cores must have the flag. One cut-off core would otherwise refuse invitations although the others have a quorum, which was K133.
+
+**Rejected.** Withdrawing a pending promotion with a second request. The withdrawal needs a quorum too, and a leader that has the promotion in its log can commit it first.
+
+**Limit.** A promotion that is sent before any heartbeat has the flag can stay pending. T12 allows that for the first second of a loss.
+
+**Tests.** `TestPromotionIsRefusedAlthoughItsCoreDiesAfterADiskHasStalled` passes. In `TestPromotionIsRefusedAlthoughANodeStallsWithoutAQuorum`, 3 of 16 cases fail without the fix.
+On real processes with a stopped core and no quorum, three runs of three refused the invitation after about 155 ms.
