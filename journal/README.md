@@ -17,6 +17,8 @@ Decisions:
 - [The size of a viewer's datagrams](decisions/datagram-size.md)
 - [Control mesh](decisions/mesh.md)
 - [Slow is not dead](decisions/slow-is-not-dead.md)
+- [Parents are ranked by what they deliver](decisions/impaired-parents.md)
+- [The search for the teacher goes through the hubs](decisions/search-through-hubs.md)
 - [A carrier's outage](decisions/carrier-outage.md)
 - [The control plane at 1,000 nodes](decisions/control-plane-scale.md)
 

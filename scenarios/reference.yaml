@@ -123,6 +123,7 @@ classes:
 #                                  all traffic between nodes then passes the proxy; clients cuts UDP, not the join request
 #   impair      duration, peers, direction, link (the keys of link_changes)
 #                                  the same; control traffic gets delay and loss, but no cap
+#                                  with cut: all or clients, a link of only loss applies to the node's clients too
 #   slow_disk   duration, latency  strace delays each sync
 #   full_disk   duration           floor data is on a tmpfs, which shrinks to its content; needs root
 #   slow_cpu    duration, share    a cgroup's quota takes that share of cpu_quota, or else of one CPU for each worker; needs root

@@ -67,6 +67,10 @@ func (h *hostedClass) sendHeartbeat(now timeline.Instant, classNow timeline.Clas
 		MissesCore: summary.livePeerCount < len(h.peers), RefusesPromotions: summary.refusesPromotions,
 		LacksRelays: h.upstream.Attestations[wire.AttestationCores].Version > 0 && !h.channel.HasLiveRelay(now),
 	}
+	heartbeat.LosesPackets = h.upstream.LosesPacketsFromEveryParent(now)
+	if p := h.findTeacherPeer(now); p != nil {
+		heartbeat.DelaysVideo = p.GetHeartbeat().DelaysVideo
+	}
 	if heartbeat.MissesCore {
 		h.describeTeacher(now, &heartbeat)
 	}

@@ -102,7 +102,7 @@ func (s *Subscriber) replaceInSums(isUncounted bool, audience wire.Audience) {
 
 func (s *Subscriber) acceptsStateChunk(kind wire.ChunkKind) bool {
 	return kind == wire.ChunkAudience || kind == wire.ChunkPageRequest || kind == wire.ChunkSlideRequest || kind == wire.ChunkMutes ||
-		kind == wire.ChunkAttestation || kind == wire.ChunkNodeList && s.channel.ingest == nil
+		kind == wire.ChunkAttestation || kind == wire.ChunkNodeList
 }
 
 func (s *Subscriber) handleStateChunk(now timeline.Instant, chunk *wire.Chunk) {

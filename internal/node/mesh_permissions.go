@@ -13,7 +13,6 @@ import (
 	"zuhra.academy/classroom/internal/placement/reroute"
 	"zuhra.academy/classroom/internal/recorder"
 	"zuhra.academy/classroom/internal/recording"
-	"zuhra.academy/classroom/internal/relay"
 )
 
 // meshMessage is a received message, without the proofs that preceded it.
@@ -74,7 +73,6 @@ var meshPermissions = func() map[meshRoute]messageFilter {
 		{roles{relayNode}, roles{floorNode}, []uint8{workerPort}, filterRelayProposal},
 		{roles{relayNode}, roles{gateway}, []uint8{loadReportPort}, filterLoadReport},
 		{roles{relayNode}, roles{core}, []uint8{workerPort}, filterAnnouncement},
-		{roles{relayNode}, roles{relayNode}, []uint8{workerPort}, permitIf(relay.IsProbeMessage)},
 
 		{roles{recorderNode}, roles{floorNode}, []uint8{workerPort}, permitIf(floor.IsRecorderMessage)},
 		{roles{recorderNode}, roles{core}, []uint8{workerPort}, permitIf(isBacklogRequest)},

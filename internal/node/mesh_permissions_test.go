@@ -60,7 +60,6 @@ func encodeSampleMessages() map[string][]byte {
 		"sessions":            presence.AppendSession(nil, presence.Person{Role: link.RoleStudent}, 0),
 		"alive":               reroute.NewAliveMessage(),
 		"changes":             {0xA2},
-		"probe":               {0xA6},
 		"addressRequest":      []byte(addressRequest),
 		"ownLoad":             placement.AppendReports(nil, placement.Report{Relay: permissionSenderID}),
 		"otherLoad":           placement.AppendReports(nil, placement.Report{Relay: permissionSenderID + 1}),
@@ -80,7 +79,7 @@ func TestEachRoleSendsOnlyItsOwnMessagesOnTheMesh(t *testing.T) {
 		"core>gateway:3": "*", "core>core:251": "*", "core>relay:251": "*", "core>recorder:251": "*",
 
 		"relay>floor:0": "floor.shard.probe floor.shard.hand", "relay>gateway:1": "ownLoad", "relay>core:0": "sessions",
-		"relay>core:251": "addressRequest", "relay>relay:0": "probe",
+		"relay>core:251": "addressRequest",
 
 		"recorder>floor:0": "floor.shard.probe floor.shard.watch floor.shard.slide floor.shard.events floor.list",
 		"recorder>core:0":  "backlogRequest", "core>recorder:1": "backlogReply",

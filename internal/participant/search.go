@@ -28,7 +28,7 @@ func (r *routes) updateLeads(now timeline.Instant) {
 	for index, parent := range parents {
 		source := stream.GetSource(parent)
 		if parent.Tier == selection.TierTree {
-			source.SetCandidates(candidates)
+			source.SetCandidates(candidates, wire.Search{Depth: uint8(min(len(candidates), 1)) * wire.MaxSearchDepth})
 		}
 		if len(r.leads) > 0 && parent.Tier == selection.TierTree && source.IsResponsive(now) && !source.GetState().IsFull {
 			// A parent rules out no earlier one, or two relays on one side of a partition would rule out each other.

@@ -16,7 +16,12 @@ func (t *Topology) GetDomains() map[link.NodeID]link.Domain {
 		if hasRegions {
 			name = relay.Region
 		}
-		domains[relay.ID] = link.Domain(1 + crc32.ChecksumIEEE([]byte(name))%math.MaxUint16)
+		domains[relay.ID] = GetDomain(name)
 	}
 	return domains
+}
+
+// GetDomain returns the failure domain of the region or machine with name.
+func GetDomain(name string) link.Domain {
+	return link.Domain(1 + crc32.ChecksumIEEE([]byte(name))%math.MaxUint16)
 }

@@ -33,20 +33,16 @@ type relayedClass struct {
 	subscriberCount int
 	idleSince       timeline.Instant
 	// home is the worker of this relay that subscribes to the parents.
-	home link.Address
-	// searchUntil ends the search for the teacher, unless a viewer or a probe renews it. completeAt is the last time at which
-	// the primary lacked no teacher.
-	searchUntil, completeAt timeline.Instant
-	// probes holds the relays that this worker probes, next at probeAt.
-	probes  map[link.NodeID]*probe
-	probeAt timeline.Instant
+	home   link.Address
+	search search
 	// demandCounts holds, for each track, the number of active children that accept it.
 	demandCounts [class.SlotCount * wire.LayerCount]int
 	demand       wire.VideoSet
 }
 
 func newRelayedClass(w *Worker, route link.ClassRoute) *relayedClass {
-	c := &relayedClass{worker: w, id: route.ID, route: route, probes: map[link.NodeID]*probe{}}
+	c := &relayedClass{worker: w, id: route.ID, route: route}
+	c.search = search{probes: map[link.NodeID]*probe{}, listed: map[link.NodeID]bool{}}
 	c.upstream = stream.NewUpstream(w.host, route, c)
 	c.channel = fanout.NewChannel(&c.upstream.Clock, c, nil)
 	c.channel.ReplicateState(c.upstream, fanout.Signer{Route: route, CoreKeys: w.config.CoreKeys})
@@ -66,6 +62,7 @@ func newRelayedClass(w *Worker, route link.ClassRoute) *relayedClass {
 		candidates = append(candidates, link.Address{Node: node})
 	}
 	c.parents = newParentSet(c.upstream, w.config.Self, candidates)
+	c.search.isEdge = len(candidates) > 0 && !slices.Contains(route.Cores[:], candidates[0].Node)
 	for _, other := range w.classes {
 		// A partition can keep a change of the cores from this relay, and the new cores too.
 		if other.route.EqualsExceptCores(route) {
@@ -187,6 +184,7 @@ func (c *relayedClass) HandleHeartbeat(now timeline.Instant, _ *stream.Source, h
 	c.channel.ConfirmEvents(now, heartbeat.EventIndex)
 	c.channel.ConfirmExclusions(now, heartbeat)
 	c.heartbeat, c.heartbeatExpiry = c.parents.mergeHeartbeat(now, heartbeat), now.Add(2*lateAge)
+	c.heartbeat.LosesPackets = c.upstream.LosesPacketsFromEveryParent(now)
 	c.heartbeat.HasQuorum = c.heartbeat.HasQuorum && c.worker.floor.ReachesQuorum(now, c.route)
 	c.heartbeat.RefusesPromotions = false
 	c.channel.SetHeartbeat(&c.heartbeat)

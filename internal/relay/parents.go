@@ -31,8 +31,8 @@ type parentSet struct {
 	// hasEnded leaves only the primary. Each parent keeps the class, so hubs that are each other's standby or fallback would
 	// otherwise keep an ended class alive on each other.
 	hasEnded bool
-	// isUnattended is set by limitSearch.
-	isUnattended bool
+	// isUnattended and delegatesSearch are set by advanceSearch.
+	isUnattended, delegatesSearch bool
 	// leads is selection.Conditions.Leads.
 	leads []link.NodeID
 }
@@ -43,7 +43,7 @@ func newParentSet(upstream *stream.Upstream, self link.Address, candidates []lin
 		Dial: func(c *selection.Candidate) selection.Connection {
 			return upstream.AddSource(c.Address, stream.Policy{IsProvisioned: true, IsInProcess: c.Address.Node == self.Node})
 		},
-		MaxHopCount: maxParentHopCount, TreeParentCount: parentCount, SurplusLifetime: 2 * moveDelay,
+		FollowsVideo: true, MaxHopCount: maxParentHopCount, TreeParentCount: parentCount, SurplusLifetime: 2 * moveDelay,
 		MoveHoldTime: lateAge / 2, Seed: uint64(self.Node),
 	}
 	s := &parentSet{ownHopCount: 1}
@@ -71,6 +71,20 @@ func (s *parentSet) removeDepartedRelays(hasDeparted func(link.NodeID) bool) {
 	s.selector.RemoveCandidates(func(c *selection.Candidate) bool { return hasDeparted != nil && hasDeparted(c.Address.Node) })
 }
 
+// appendDelegates appends the pinned parents that answer, if isDelegable. Otherwise it withdraws what those were asked.
+func (s *parentSet) appendDelegates(delegates []*stream.Source, now timeline.Instant, isDelegable bool) []*stream.Source {
+	for _, parent := range s.selector.GetParents() {
+		switch source := stream.GetSource(parent); {
+		case !parent.IsPinned:
+		case isDelegable && (s.ownHopCount == 0 || source.Probe(now, probeInterval)):
+			delegates = append(delegates, source)
+		default:
+			source.SetCandidates(nil, wire.Search{})
+		}
+	}
+	return delegates
+}
+
 // getVideoSource returns nil before the first updateDemand, and without candidates.
 func (s *parentSet) getVideoSource() *stream.Source { return stream.GetSource(s.selector.GetPrimary()) }
 
@@ -81,6 +95,7 @@ func (s *parentSet) updateDemand(now timeline.Instant, video wire.VideoSet) time
 		s.updateCosts()
 		s.selector.Update(now, selection.Conditions{
 			MaxAge: lateAge, LateAge: lateAge, MoveDelay: moveDelay, IsFinished: s.isUnattended, HasEnded: s.hasEnded, Leads: s.leads,
+			DelegatesSearch: s.delegatesSearch,
 		})
 	} else if source := s.getVideoSource(); source == nil || source.GetDemand().Video == video {
 		return now.Add(wire.HeartbeatInterval * 3 / 2)
@@ -123,6 +138,7 @@ func (s *parentSet) mergeHeartbeat(now timeline.Instant, newest *wire.Heartbeat)
 		merged.TeacherAge = path.GetTeacherAgeAt(newest.Time)
 	}
 	merged.Time, merged.TeacherCore, merged.HopCount, merged.HasChildren = newest.Time, 0, wire.MaxHopCount, false
+	merged.DelaysVideo = path.DelaysVideo
 	if path.Time != 0 && path.HopCount+s.ownHopCount <= maxParentHopCount+1 {
 		merged.HopCount = path.HopCount + s.ownHopCount
 		if isDelivering {

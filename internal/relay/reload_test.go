@@ -49,7 +49,8 @@ func TestOnlyAnUnreachableRelayThatIsStillAMemberIsALead(t *testing.T) {
 	now := timeline.Instant(100e6)
 	served := NewWorker(config, &silentNetwork{isDialed: map[link.NodeID]bool{}}, silentMesh{}).joinClass(now, link.ClassRoute{ID: 1})
 	for node, expected := range map[link.NodeID]bool{departed: false, unreachable: true} {
-		if served.probeRelay(now, node); served.probeRelay(now.Add(leadDelay), node) != expected {
+		served.isLead(now, node, 1)
+		if clear(served.search.listed); served.isLead(now.Add(leadDelay), node, 1) != expected {
 			t.Errorf("relay %d is a lead: %t, expected %t", node, !expected, expected)
 		}
 	}

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
-
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/stream"
 	"zuhra.academy/classroom/internal/timeline"
@@ -14,119 +12,90 @@ import (
 )
 
 const (
-	// probeMarker is the first byte of a probeMessage on the mesh.
-	probeMarker   = 0xA6
-	probeInterval = 200 * time.Millisecond
-	// leadDelay outlasts the mesh's handshakes, and the difference between the times at which two relays get a returning teacher.
-	leadDelay = 4 * probeInterval
-	// searchLease is how long a relay searches unless a viewer asks again. Each dial and probe keeps the class on another relay.
-	searchLease = 10 * time.Second
-	// maxProbeCount bounds the relays that the viewers of one class can make a worker probe. Any further one is a lead.
-	maxProbeCount = 256
+	// searchInterval separates two steps of a search. Lists of nodes pass each level of the tree in one step.
+	searchInterval = 100 * time.Millisecond
+	// unattendedDelay is how long a relay whose path lacks the teacher dials further parents, although nobody asks it to.
+	unattendedDelay = 10 * time.Second
 )
 
-// probeMessage asks a relay for its heartbeat of Class, and makes it subscribe to that class. The reply has Heartbeat set.
-type probeMessage struct {
-	Class     link.ClassRoute `cbor:"1,keyasint"`
-	Heartbeat *wire.Heartbeat `cbor:"2,keyasint,omitempty"`
-	// Lease is the time for which the receiver must search too. It shrinks with each hop, so relays cannot renew each other's for ever.
-	Lease time.Duration `cbor:"3,keyasint,omitempty"`
+// search finds the leads among the nodes that a worker's children list, and among its own candidate parents. A lead is a node that
+// may have a better path to the teacher. An edge passes the question on to its hubs, and a further worker to the class's home worker.
+// So only the hubs connect to the listed nodes, and each answers for its whole region.
+type search struct {
+	stepAt timeline.Instant
+	// isEdge is set for a home worker whose first parent is a relay.
+	isEdge bool
+	// delegates are the parents that answer for this worker. Without any, it uses probes.
+	delegates []*stream.Source
+	probes    map[link.NodeID]*probe
+	// listed holds the nodes of the current step, and whether each is a lead.
+	listed map[link.NodeID]bool
+	// attendedAt is the last time at which a child asked, or the primary lacked no teacher.
+	attendedAt timeline.Instant
 }
 
-// probe is this worker's knowledge of another relay, which it asks on behalf of all its viewers who search for the teacher.
-type probe struct {
-	// sentAt is the time of the last probeMessage. clearedAt is that of the last reply without a better path, or else of the first message.
-	sentAt, clearedAt timeline.Instant
-}
-
-// advanceSearch finds the leads of the viewers, and the relay's own.
+// advanceSearch tells the children their leads, and sets the worker's own.
 func (c *relayedClass) advanceSearch(now timeline.Instant) {
-	if now < c.probeAt {
+	s := &c.search
+	if now < s.stepAt {
 		return
 	}
-	c.probeAt, c.parents.leads = now.Add(probeInterval), nil
-	if c.worker.server.SendLeads(now, c.channel, c.probeRelay) {
-		c.searchUntil = now.Add(searchLease)
-	}
+	s.stepAt, c.parents.leads = now.Add(searchInterval), nil
+	clear(s.listed)
+	asked, isHome := c.channel.GetSearch(now), c.home == c.worker.config.Self
+	depth := asked.Depth
+	s.delegates = c.parents.appendDelegates(s.delegates[:0], now, !isHome || s.isEdge && !asked.IsDelegated)
+	isLead := func(node link.NodeID) bool { return c.isLead(now, node, depth) }
+	c.worker.server.SendLeads(now, c.channel, isLead)
+
 	source := c.parents.getVideoSource()
-	if source == nil || !source.MayLackTeacher() {
-		c.completeAt = now
-	} else if now < c.searchUntil {
-		for _, candidate := range c.parents.selector.GetCandidates() {
-			if c.probeRelay(now, candidate.Address.Node) {
-				c.parents.leads = append(c.parents.leads, candidate.Address.Node)
-			}
+	mayLackTeacher := source != nil && source.MayLackTeacher()
+	if depth > 0 || !mayLackTeacher {
+		s.attendedAt = now
+	}
+	c.parents.isUnattended, c.parents.delegatesSearch = now.Sub(s.attendedAt) >= unattendedDelay, len(s.delegates) > 0
+	if mayLackTeacher && !c.parents.isUnattended {
+		c.findOwnLeads(depth, isLead)
+	}
+
+	var nodes []link.NodeID
+	if len(s.listed) > 0 {
+		nodes = slices.Sorted(maps.Keys(s.listed))
+	}
+	asked.IsDelegated = asked.IsDelegated || isHome && len(nodes) > 0
+	for _, delegate := range s.delegates {
+		delegate.SetCandidates(nodes, asked)
+	}
+	c.closeUnusedProbes()
+}
+
+// findOwnLeads takes the cores for leads without asking, because they are few. The other candidates count only while a child asks.
+func (c *relayedClass) findOwnLeads(depth uint8, isLead func(link.NodeID) bool) {
+	cores := c.upstream.GetCores()
+	for _, candidate := range c.parents.selector.GetCandidates() {
+		if node := candidate.Address.Node; slices.Contains(cores[:], node) || depth > 0 && !candidate.IsPinned && isLead(node) {
+			c.parents.leads = append(c.parents.leads, node)
 		}
 	}
-	c.parents.isUnattended = now >= max(c.searchUntil, c.completeAt.Add(searchLease))
-	maps.DeleteFunc(c.probes, func(_ link.NodeID, p *probe) bool { return p.sentAt != now })
 }
 
-// probeRelay sends node at most one probeMessage for each value of now. It reports whether node is a lead: a relay that has for
-// leadDelay been unreachable from this one, or had a better path.
-func (c *relayedClass) probeRelay(now timeline.Instant, node link.NodeID) (isLead bool) {
-	p := c.probes[node]
-	switch hasDeparted := c.worker.config.HasRelayDeparted; {
-	case hasDeparted != nil && hasDeparted(node):
-		return false
-	case p == nil && len(c.probes) == maxProbeCount:
-		return true
-	case p == nil:
-		p = &probe{clearedAt: now}
-		c.probes[node] = p
-	}
-	if p.sentAt != now {
-		p.sentAt = now
-		to := link.Address{Node: node}
-		if node == c.home.Node {
-			to = c.home
-		}
-		c.worker.sendProbe(to, probeMessage{Class: c.route, Lease: c.searchUntil.Sub(now) * 2 / 3})
-	}
-	return node != c.home.Node && now.Sub(p.clearedAt) >= leadDelay
-}
-
-func (w *Worker) sendProbe(to link.Address, message probeMessage) {
-	if encoded, err := cbor.Marshal(message); err == nil {
-		w.mesh.Send(to, slices.Insert(encoded, 0, probeMarker))
-	}
-}
-
-// IsProbeMessage reports whether encoded has the marker of a probeMessage.
-func IsProbeMessage(encoded []byte) bool { return len(encoded) > 0 && encoded[0] == probeMarker }
-
-// handleProbe reports whether encoded is a probeMessage.
-func (w *Worker) handleProbe(now timeline.Instant, from link.Address, encoded []byte) bool {
-	var message probeMessage
-	if !IsProbeMessage(encoded) || cbor.Unmarshal(encoded[1:], &message) != nil {
+// isLead adds node to the search, and reports whether no delegate or probe rules it out.
+func (c *relayedClass) isLead(now timeline.Instant, node link.NodeID, depth uint8) bool {
+	s, config := &c.search, &c.worker.config
+	if node == config.Self.Node || config.HasRelayDeparted != nil && config.HasRelayDeparted(node) {
 		return false
 	}
-	if message.Heartbeat == nil {
-		c := w.joinClass(now, message.Class)
-		c.idleSince, c.searchUntil = now, max(c.searchUntil, now.Add(message.Lease))
-		w.sendProbe(from, probeMessage{Class: message.Class, Heartbeat: c.getLiveHeartbeat()})
-		return true
+	if isLead, isListed := s.listed[node]; isListed || len(s.listed) == wire.MaxDelegatedNodeCount {
+		return isLead || !isListed
 	}
-	for _, c := range w.classes {
-		if p := c.probes[from.Node]; c.route == message.Class && p != nil && !hasBetterPath(message.Heartbeat, c.getLiveHeartbeat()) {
-			p.clearedAt = now
-		}
+	if len(s.delegates) == 0 {
+		s.listed[node] = c.probeNode(now, node, depth)
+	} else {
+		s.listed[node] = !slices.ContainsFunc(s.delegates, func(delegate *stream.Source) bool {
+			return !slices.Contains(delegate.GetLeads(), node)
+		})
 	}
-	return true
-}
-
-// getLiveHeartbeat returns the last heartbeat, or one without any teacher, epoch or quorum if that has expired.
-func (c *relayedClass) getLiveHeartbeat() *wire.Heartbeat {
-	if c.heartbeatExpiry == 0 {
-		return &wire.Heartbeat{TeacherAge: stream.MaxAudioAge}
-	}
-	return &c.heartbeat
-}
-
-// hasBetterPath reports whether the sender of other has a teacher, an epoch or a quorum that the sender of own lacks.
-func hasBetterPath(other, own *wire.Heartbeat) bool {
-	return own.IsStale() && !other.IsStale() || own.TeacherCore == 0 && other.TeacherCore != 0 || own.Epoch < other.Epoch ||
-		!own.HasQuorum && other.HasQuorum
+	return s.listed[node]
 }
 
 // listReplacedCores returns the cores at which a teacher can join with a ticket from before change. Disk formats before 7 and

@@ -167,8 +167,7 @@ func (w *Worker) HandleClose(now timeline.Instant, conn link.ConnID) {
 
 // HandleMessage implements link.MessageHandler.
 func (w *Worker) HandleMessage(now timeline.Instant, from link.Address, message []byte) {
-	if !w.server.HandleMessage(now, message) && !w.coreChanges.HandleMessage(now, message, w.changeCores) &&
-		!w.handleProbe(now, from, message) {
+	if !w.server.HandleMessage(now, message) && !w.coreChanges.HandleMessage(now, message, w.changeCores) {
 		w.floor.HandleMessage(now, from, message)
 	}
 }

@@ -34,6 +34,7 @@ type Candidate struct {
 	rejectedAt timeline.Instant
 	// isReplaced marks a former core of the class.
 	isReplaced bool
+	video      videoHistory
 }
 
 func (c *Candidate) isInDomainOf(other *Candidate) bool {
@@ -54,7 +55,9 @@ type Observation struct {
 	IsResponsive bool
 	// IsReleased is set if closing the connection cannot leave the node sending.
 	IsReleased bool
-	State      wire.ParentState
+	// IsLossy is set while the connection loses packets.
+	IsLossy bool
+	State   wire.ParentState
 	// QueueDelay is the sum of the newest queueing delays to and from a person's parent.
 	RoundTripTime, QueueDelay time.Duration
 	// ActiveSince is when the subscription was activated, or 0 while it is idle.
@@ -82,8 +85,13 @@ type Parent struct {
 	slowSince timeline.Instant
 }
 
-func (p *Parent) updateObservation(now timeline.Instant) {
+// updateObservation returns the silence after which a parent that counted as down has just been heard again, or 0.
+func (p *Parent) updateObservation(now timeline.Instant) (survivedSilence time.Duration) {
+	heardAt := p.observed.HeartbeatAt
 	p.observed = p.Connection.Observe(now)
+	if heardAt != 0 && heardAt <= p.failedAt && p.failedAt < p.observed.HeartbeatAt {
+		survivedSilence = p.observed.HeartbeatAt.Sub(heardAt)
+	}
 	if p.answeredAt == 0 && p.observed.IsAnswered {
 		p.answeredAt = now
 	}
@@ -93,6 +101,7 @@ func (p *Parent) updateObservation(now timeline.Instant) {
 	case p.openedAt == 0:
 		p.openedAt = now
 	}
+	return survivedSilence
 }
 
 // getSilence returns for how long an active parent has owed a heartbeat, or 0 for an idle one.

@@ -47,7 +47,7 @@ func (s *Source) Observe(now timeline.Instant) selection.Observation {
 		observation.IsAnswered = s.conn != 0 && s.upstream.host.Network.IsAnswered(s.conn)
 		return observation
 	}
-	observation.RoundTripTime = s.Session.Path.GetRoundTripTime()
+	observation.RoundTripTime, observation.IsLossy = s.Session.Path.GetRoundTripTime(), s.Session.IsLossy()
 	if !s.policy.IsProvisioned {
 		observation.QueueDelay = s.downlink.queueDelay + s.Session.Path.GetMeasuredQueueDelay() + s.Session.Path.GetInitialQueueDelay(now)
 	}
@@ -69,4 +69,38 @@ func (s *Source) isReleased(now timeline.Instant) bool {
 // IsAckDue reports whether a Flush at now sends an acknowledgement in any case.
 func (s *Session) IsAckDue(now timeline.Instant) bool {
 	return s.acknowledger.dueAt != 0 && now >= s.acknowledger.dueAt
+}
+
+// minNodeLossRate is far above the loss of a healthy link between nodes, and low enough to be measured within seconds.
+const minNodeLossRate = 0.06
+
+// LosesPacketsFromEveryParent reports whether the connection to each active parent loses packets. The cause is then most
+// likely this node's own machine, and its children lose packets too.
+func (u *Upstream) LosesPacketsFromEveryParent(now timeline.Instant) (isLosing bool) {
+	for _, source := range u.sources {
+		if source.Session == nil || !source.IsDelivering(now, MaxAudioAge) {
+			continue
+		}
+		if source.policy.IsInProcess {
+			return source.heartbeat.LosesPackets
+		}
+		if isLosing = source.Session.GetReceiveLoss().GetRate() >= minNodeLossRate; !isLosing {
+			break
+		}
+	}
+	return isLosing
+}
+
+// Probe pings the parent once in each interval, and reports whether it has answered one of the last two. A parent that does not hear
+// this child can still be sending, so only an acknowledgement counts, or a heartbeat, which it would withhold.
+func (s *Source) Probe(now timeline.Instant, interval time.Duration) (isAnswering bool) {
+	if s.Session == nil {
+		return false
+	}
+	answeredAt := max(s.Session.ackedAt, s.heartbeatAt, s.activeSince)
+	if now.Sub(max(s.pingedAt, s.heartbeatAt)) >= interval {
+		s.Session.QueuePing(0)
+		s.pingedAt, s.needsFlush = now, true
+	}
+	return now.Sub(answeredAt) <= 2*interval+s.Session.Path.GetRoundTripTime()+interval/2
 }

@@ -41,21 +41,21 @@ func (l *NodeLists) AddReceived(list wire.NodeList) {
 	}
 }
 
-// QueueChange queues nodes on session if they differ from the last list that it has queued.
-func (l *NodeLists) QueueChange(session *Session, nodes []link.NodeID) (isQueued bool) {
-	if slices.Equal(nodes, l.sent.Nodes) {
+// QueueChange queues nodes and search on session if they differ from the last list that it has queued.
+func (l *NodeLists) QueueChange(session *Session, nodes []link.NodeID, search wire.Search) (isQueued bool) {
+	if slices.Equal(nodes, l.sent.Nodes) && search == l.sent.Search {
 		return false
 	}
-	next := wire.NodeList{Version: l.sent.Version + 1, Nodes: append([]link.NodeID(nil), nodes...)}
+	next := wire.NodeList{Version: l.sent.Version + 1, Search: search, Nodes: append([]link.NodeID(nil), nodes...)}
 	if isQueued = session.QueueChunk(MessageQueue, wire.AppendNodeList(nil, next), OriginControl); isQueued {
 		l.sent = next
 	}
 	return isQueued
 }
 
-// SetCandidates asks the parent, which must be a relay, to probe nodes.
-func (s *Source) SetCandidates(nodes []link.NodeID) {
-	if s.Session != nil && s.replicated.search.QueueChange(s.Session, nodes) {
+// SetCandidates asks the parent to probe nodes.
+func (s *Source) SetCandidates(nodes []link.NodeID, search wire.Search) {
+	if s.Session != nil && s.replicated.search.QueueChange(s.Session, nodes, search) {
 		s.RequestFlush()
 	}
 }

@@ -42,6 +42,10 @@ type Heartbeat struct {
 	HasChildren bool
 	// LacksRelays is set by a core that sends the class to no relay, if a core of the class has been replaced.
 	LacksRelays bool
+	// LosesPackets is set by a node that loses packets from every node that it subscribes to.
+	LosesPackets bool
+	// DelaysVideo is set if some link on the path to the receiver is too narrow for the video.
+	DelaysVideo bool
 	// TeacherSession is that of the teacher at TeacherCore. AwaitsEpoch is set if that session has yet to
 	// open its epoch. Both are zero unless MissesCore is set.
 	TeacherSession uint64
@@ -98,10 +102,8 @@ const MaxAudioAge = time.Second
 
 const hopCountShift, reachShift, reachMask, missesCoreShift = 2, 5, 3, 7
 
-// extendedReach in the path's byte says that a second byte has the Reach and three flags, and that TeacherSession follows.
+// extendedReach in the path's byte says that a second byte has the Reach and five flags, and that TeacherSession follows.
 const extendedReach, lacksRelaysShift = 3, 2
-
-const refusesPromotionsShift = 6
 
 // AppendHeartbeat appends a ChunkHeartbeat.
 func AppendHeartbeat(dst []byte, h *Heartbeat) []byte {
@@ -112,12 +114,20 @@ func AppendHeartbeat(dst []byte, h *Heartbeat) []byte {
 	dst = codec.AppendUint(appendMilliseconds(dst, h.TeacherAge), h.Epoch)
 	flags := packFlags(h.MissesCore)<<missesCoreShift | packFlags(h.HasChildren, h.HasQuorum)
 	flags |= h.HopCount << hopCountShift
-	if h.LacksRelays || h.RefusesPromotions || h.TeacherSession != 0 {
-		extension := packFlags(h.LacksRelays, h.AwaitsEpoch)<<lacksRelaysShift | byte(h.Reach)
-		extension |= packFlags(h.RefusesPromotions) << refusesPromotionsShift
+	extension := packFlags(h.LacksRelays, h.AwaitsEpoch, h.LosesPackets, h.DelaysVideo, h.RefusesPromotions) << lacksRelaysShift
+	if extension != 0 || h.TeacherSession != 0 {
+		extension |= byte(h.Reach)
 		return codec.AppendUint(append(dst, extendedReach<<reachShift|flags, extension), h.TeacherSession)
 	}
 	return append(dst, byte(h.Reach)<<reachShift|flags)
+}
+
+// MarkVideoDelay returns a copy of chunk, which AppendHeartbeat has encoded, with DelaysVideo set.
+func MarkVideoDelay(chunk []byte) []byte {
+	reader := codec.NewReader(chunk[1:])
+	heartbeat := readHeartbeat(&reader)
+	heartbeat.DelaysVideo = true
+	return AppendHeartbeat(nil, &heartbeat)
 }
 
 func readHeartbeat(r *codec.Reader) Heartbeat {
@@ -137,7 +147,8 @@ func readHeartbeat(r *codec.Reader) Heartbeat {
 		extension := r.ReadByteValue()
 		heartbeat.Reach, heartbeat.LacksRelays = Reach(extension&reachMask), extension>>lacksRelaysShift&1 != 0
 		heartbeat.AwaitsEpoch = extension>>lacksRelaysShift&2 != 0
-		heartbeat.RefusesPromotions = extension>>refusesPromotionsShift&1 != 0
+		heartbeat.LosesPackets, heartbeat.DelaysVideo = extension>>lacksRelaysShift&4 != 0, extension>>lacksRelaysShift&8 != 0
+		heartbeat.RefusesPromotions = extension>>lacksRelaysShift&16 != 0
 		heartbeat.TeacherSession = r.ReadUint(math.MaxUint64)
 	}
 	if heartbeat.Reach > ReachCores {

@@ -42,6 +42,8 @@ var (
 		{Kind: ChunkHeartbeat, Heartbeat: Heartbeat{Time: maxTime, EventIndex: 2, HandCount: 3, TeacherAge: 4 * time.Millisecond}},
 		{Kind: ChunkHeartbeat, Heartbeat: Heartbeat{Watermark: Watermark{Time: maxTime, Epoch: math.MaxUint32, Grants: Grants{6: 9}}}},
 		{Kind: ChunkHeartbeat, Heartbeat: Heartbeat{Reach: ReachCores, LacksRelays: true}},
+		{Kind: ChunkHeartbeat, Heartbeat: Heartbeat{Reach: ReachCores, LosesPackets: true}},
+		{Kind: ChunkHeartbeat, Heartbeat: Heartbeat{Reach: ReachRelays, DelaysVideo: true}},
 		{Kind: ChunkHeartbeat, Heartbeat: Heartbeat{Reach: ReachRelays, TeacherSession: math.MaxUint64, AwaitsEpoch: true}},
 		{Kind: ChunkStamping, Stamping: &StampingState{Claim: Stamp{1, 2}}},
 		{Kind: ChunkStamping, Stamping: &StampingState{Claim: Stamp{1, 2}, IsEncoder: true}},
@@ -75,7 +77,7 @@ var (
 		{Kind: ChunkAudience, Audience: Audience{Version: math.MaxUint32, ViewerCount: 30_000, OnTimeCount: 29_000}},
 		{Kind: ChunkAudience, Audience: Audience{Version: 1}},
 		{Kind: ChunkNodeList, NodeList: NodeList{Version: 1}},
-		{Kind: ChunkNodeList, NodeList: NodeList{Version: 300, Nodes: []link.NodeID{5, 40000}}},
+		{Kind: ChunkNodeList, NodeList: NodeList{Version: 300, Search: Search{MaxSearchDepth, true}, Nodes: []link.NodeID{5, 40000}}},
 		{Kind: ChunkPageRequest, PageRequest: PageRequest{Version: 1, Since: 2, Pages: class.PageSet{1, 0, 0x80}}},
 		{
 			Kind: ChunkPageFragment, Fragment: PageFragment{

@@ -21,3 +21,18 @@ The timeout after the reminder is twice the peer's recent peak delay, from 0.7 t
 TCP retransmits after about 0.2, 0.6 and 1.4 s, so this delays only the recovery from partitions of 0.6 to 1.15 s, by at most 0.3 s (computed).
 
 The first version timed every keepalive as a reminder. That gave a new connection only 700 ms, while its peer can still be verifying the certificate.
+
+## Stalls of a parent
+
+A primary counted as dead after 100 ms of silence at a core, or 200 ms at a relay, if another parent was heard meanwhile. When all nodes stall, that
+other parent is the next to stall.
+
+| Option | Result |
+|---|---|
+| Fail over only if the primary's silence exceeds the challenger's own past stalls | Not built. An idle third core has no history, and a short first stall allows a second failover |
+| A longer timeout for everybody | It delays every real failover, and T15 has only 1 s |
+| **Tolerate three times the longest stall that any parent has recently recovered from, up to 600 ms (chosen)** | The first stall causes a failover, and later ones none. The history expires 10 s after the last stall |
+
+Only the change of the primary waits. The standby's audio starts as early as before, so a death during such a period delays video and nothing else.
+In `gray-failures.yaml` the teacher's failovers fell from 34 to at most 1 in 30 s (simulated, one seed, this rule switched off and on together with those of
+[impaired parents](impaired-parents.md)).

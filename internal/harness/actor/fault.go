@@ -28,6 +28,8 @@ type Fault struct {
 	AddsNodes bool                `json:"adds_nodes"`
 	// IsSlowdown is set if the nodes keep running, so that no client has to reconnect.
 	IsSlowdown bool `json:"is_slowdown"`
+	// GrayFailure is empty unless T29 applies.
+	GrayFailure check.GrayFailure `json:"gray_failure,omitempty"`
 }
 
 // ClassFault is what a fault means for one class.
@@ -72,6 +74,7 @@ func (g *Group) RecordFault(now timeline.Instant, fault *Fault) {
 			window.Targets = append(slices.Clone(c.Targets), "T14")
 		}
 		a.recorder.AddWindow(window)
+		a.addGrayFailure(now, fault, &status)
 		if c.QuorumReturnsAt > 0 {
 			end := toTrueTime(min(c.QuorumReturnsAt, g.population.plan.Scenario.Duration))
 			a.recorder.AddWindow(

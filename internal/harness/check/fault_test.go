@@ -19,6 +19,7 @@ const (
 
 var faultRules = []Rule{
 	{Target: "T11"}, {Target: "T12"}, {Target: "T13"}, {Target: "T14"}, {Target: "T15"}, {Target: surgeTarget}, {Target: overloadTarget},
+	{Target: grayTarget},
 }
 
 // newFaultLesson returns a lesson that meets T11 to T15. The viewer is in the given cohort, and is also
@@ -43,6 +44,11 @@ func newFaultLesson(cohort string) *lesson {
 		makeWindow("overload", CohortAffected, 0, 4, overloadTarget),
 		makeWindow("overload", cohortRecovered, 9, 12, overloadTarget),
 	)
+	l.viewer.grayFailures, l.teacher.grayFailures = []GrayFailure{LossyRelay, NarrowLink}, []GrayFailure{NodeStalls}
+	for _, c := range []*client{l.viewer, l.teacher} {
+		c.steps = append(c.steps, step{time: getInstant(nodeFaultTime + 1), source: 2},
+			step{time: getInstant(nodeFaultTime + 10), source: 2})
+	}
 	for index := range l.teacher.steps {
 		if s := &l.teacher.steps[index]; s.answer != nil && s.isBetween(quorumLossTime, quorumBackTime) {
 			s.time = getInstant(quorumBackTime + 0.1)
@@ -234,6 +240,15 @@ func TestFaultViolationFailsItsChecks(t *testing.T) {
 			release := l.teacher.findStep(func(s *step) bool { return s.event != nil && s.event.Kind == class.EventRelease })
 			release.event.Reason = class.ReleaseDisconnected
 		}, []string{"speakers_dropped"}, nil},
+		{"viewer stays on a lossy relay", CohortBystanders, func(l *lesson) {
+			l.viewer.findStep(func(s *step) bool { return s.source != 0 }).source = 1
+		}, []string{"viewers_off_lossy_relay"}, nil},
+		{"teacher fails over twice", CohortBystanders, func(l *lesson) {
+			l.teacher.steps = append(l.teacher.steps, step{time: getInstant(nodeFaultTime + 2), source: 1})
+		}, []string{"repeated_teacher_failovers"}, nil},
+		{"video stops for over 2 s", CohortBystanders, func(l *lesson) {
+			l.viewer.deleteSteps(func(s *step) bool { return s.isVideo(0) && matchCapture(0, nodeFaultTime, nodeFaultTime+2.1)(s) })
+		}, []string{"narrow_link_freeze_max"}, nil},
 		{"four handshakes", CohortBystanders, func(l *lesson) {
 			l.viewer.steps = append(l.viewer.steps, slices.Repeat([]step{{time: getInstant(11), isHandshake: true}}, 4)...)
 		}, []string{"handshakes_per_viewer", "dials_per_viewer"}, nil},

@@ -7,6 +7,7 @@ import (
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/dev/synth"
+	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
 	"zuhra.academy/classroom/internal/recording"
 	"zuhra.academy/classroom/internal/timeline"
@@ -54,6 +55,7 @@ type step struct {
 
 	forbiddenSequence         uint32
 	isHandshake, isToldToWait bool
+	source                    link.NodeID
 
 	rate float64
 	// mark is the EventIndex of frame, and captureShift is added to its Capture.
@@ -85,6 +87,7 @@ type client struct {
 	networkBytes int
 	windows      map[string]interval
 	faults       []Window
+	grayFailures []GrayFailure
 	pause        interval
 }
 
@@ -295,6 +298,8 @@ func (s *step) replayStep(r *Recorder) {
 		r.HandleAnswer(local, s.answer)
 	case s.forbiddenSequence != 0:
 		r.RecordForbiddenRequest(s.time, s.forbiddenSequence)
+	case s.source != 0:
+		r.RecordSource(s.time, s.source)
 	case s.isHandshake:
 		r.RecordDial(s.time)
 		r.RecordHandshake(s.time)
@@ -327,6 +332,9 @@ func replayClients(clients []*client, record *ClassRecord, summary *Summary, flu
 		}
 		for _, w := range c.faults {
 			r.AddWindow(w)
+		}
+		for _, kind := range c.grayFailures {
+			r.AddGrayFailure(kind, "gray", getInstant(nodeFaultTime), getInstant(nodeFaultTime+10), 1)
 		}
 		r.AddBottleneck(getInstant(7), getInstant(9))
 		r.RecordPause(c.pause.start, c.pause.end)

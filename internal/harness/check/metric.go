@@ -134,6 +134,9 @@ const (
 	metricRecordingVideo
 	metricRecordingSpeech
 	metricBottleneckAudio
+	metricGrayDepartures
+	metricGrayFreeze
+	metricGrayFailovers
 	metricCount
 )
 
@@ -431,6 +434,14 @@ var metrics = [metricCount]metric{
 
 	metricBottleneckAudio: makeShare(BottleneckTarget, "bottleneck_audio_on_time", repeatLimit(99.9),
 		metric{sampling: perViewer, poolsLinks: true}),
+
+	metricGrayDepartures: makeShare(grayTarget, "viewers_off_lossy_relay", repeatLimit(90),
+		metric{isFaultMetric: true, cohort: string(LossyRelay), poolsLinks: true, mayLackSamples: true}),
+	metricGrayFreeze: makeQuantile(grayTarget, "narrow_link_freeze_max", 1, 2000,
+		metric{isFaultMetric: true, cohort: string(NarrowLink), mayLackSamples: true}),
+	metricGrayFailovers: {
+		target: grayTarget, name: "repeated_teacher_failovers", isFaultMetric: true, cohort: string(NodeStalls), mayLackSamples: true,
+	},
 }
 
 func (m *metric) isSafetyMetric() bool {

@@ -155,6 +155,9 @@ func (r *Recorder) endFreeze(t *track, duration time.Duration) {
 			if failed > 0 {
 				frozen.Failed, frozen.Worst = uint64(share*float64(failed.Microseconds())), r.makeSample(s.shownCapture, failed)
 			}
+			if s.speakerLink == "" {
+				r.addGrayFreeze(w, s.shownCapture, failed)
+			}
 			counts := r.getTally(w, key)
 			counts.measure.mergeMeasure(&frozen)
 			counts.missCount += frozen.Failed

@@ -2,7 +2,8 @@ package check
 
 import "slices"
 
-// waivers lists what the checker leaves out of a target although the target's text covers it. journal/bugs/k60-exemptions.md has the reasons.
+// waivers lists what the checker leaves out of a target although the target's text covers it.
+// journal/bugs/k60-exemptions.md has the reasons.
 var waivers = []struct{ target, description string }{
 	{"T6", "the play rate across a hole in the audio"},
 	{"T8", "a hand that is raised during an unanswered invitation"},

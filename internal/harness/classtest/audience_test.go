@@ -107,7 +107,7 @@ func TestAbsentTeacherMakesNoStudentLate(t *testing.T) {
 func TestAudienceCountIsExactWhileViewersFailOver(t *testing.T) {
 	for name, failNode := range map[string]func(c *cluster){
 		"relay dies":          func(c *cluster) { c.processes[firstRelay].Kill() },
-		"relay hears nobody":  func(c *cluster) { c.processes[firstRelay].SetClientCut(false, true) },
+		"relay hears nobody":  func(c *cluster) { c.processes[firstRelay].SetClientLoss(0, 1) },
 		"teacher's core dies": func(c *cluster) { c.processes[firstCore].Kill() },
 	} {
 		t.Run(name, func(t *testing.T) {

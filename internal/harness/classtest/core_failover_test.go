@@ -21,7 +21,7 @@ func TestLossySpeakerLeavesAFailedCoreWithin400Milliseconds(t *testing.T) {
 	for name, failCore := range map[string]func(c *cluster){
 		"death": func(c *cluster) { c.processes[firstCore].Kill() },
 		"inbound partition": func(c *cluster) {
-			c.processes[firstCore].SetClientCut(false, true)
+			c.processes[firstCore].SetClientLoss(0, 1)
 			for _, id := range []link.NodeID{floorNode, secondCore, firstRelay, secondRelay} {
 				c.SetBlocked(c.processes[id], c.processes[firstCore], true)
 			}

@@ -17,7 +17,8 @@ import (
 	"zuhra.academy/classroom/internal/wire"
 )
 
-// These tests show what a stolen relay can do beyond withholding and delaying. journal/bugs/k115-stolen-relay.md explains the expected failures.
+// These tests show what a stolen relay can do beyond withholding and delaying.
+// journal/bugs/k115-stolen-relay.md explains the expected failures.
 
 const invitedUser, forgedUser = "invited-user", "invented-one"
 

@@ -58,13 +58,13 @@ func TestNoViewerDialsAfterTheReplacementOfADeadCore(t *testing.T) {
 	openedCount, connectionCount := 0, 0
 	for range 1500 {
 		c.RunFor(10 * time.Millisecond)
-		current := c.relays[2].GetStats().ConnectionCount
+		current := c.countPeople(spareRelay)
 		openedCount, connectionCount = openedCount+max(current-connectionCount, 0), current
 	}
 	if openedCount != 0 {
 		t.Errorf("the spare relay got %d connections, expected 0", openedCount)
 	}
-	connectionCount += c.relays[0].GetStats().ConnectionCount + c.relays[1].GetStats().ConnectionCount
+	connectionCount += c.countPeople(firstRelay, secondRelay)
 	if connectionCount != 2*viewerCount {
 		t.Errorf("the relays keep %d connections, expected %d", connectionCount, 2*viewerCount)
 	}

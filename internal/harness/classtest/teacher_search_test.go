@@ -67,12 +67,7 @@ func TestNoViewerDialsInAnAbsenceOfTheTeacher(t *testing.T) {
 	c.processes[firstCore].Kill()
 	viewers := c.startWaitingRoom(viewerCount)
 	c.route.Cores = link.Cores{thirdCore, secondCore}
-	countConnections := func() (connectionCount int) {
-		for _, relay := range c.relays {
-			connectionCount += relay.GetStats().ConnectionCount
-		}
-		return connectionCount
-	}
+	countConnections := func() int { return c.countPeople(firstRelay, secondRelay, spareRelay) }
 	countDials := func(duration time.Duration) (dialCount int) {
 		for range duration / (10 * time.Millisecond) {
 			previousCount := countConnections()

@@ -182,11 +182,9 @@ func TestServedStudentsKeepTheirServiceAtAFullRelayThatWasCutOff(t *testing.T) {
 		c.setPartition(isCutOff, c.processes[firstRelay], floorNode, firstCore, secondCore, secondRelay)
 		c.RunFor(8 * time.Second)
 	}
-	var err error
 	if waiting := slices.DeleteFunc(slices.Clone(served), func(p *person) bool { return !p.IsWaitingForRelay() }); len(waiting) > 0 {
-		err = fmt.Errorf("%d of %d students who were served wait, expected 0", len(waiting), len(served))
+		t.Errorf("%d of %d students who were served wait, expected 0", len(waiting), len(served))
 	}
-	knownbug.ExpectFailure(t, "K334", err)
 }
 
 func TestWaitingStudentHearsTheTeacherThroughASlowRelay(t *testing.T) {

@@ -26,7 +26,7 @@ func TestNoWaitingViewerDialsWhenACoreRestarts(t *testing.T) {
 	const viewerCount = 70
 	c, viewers := startWaitingClass(t, viewerCount)
 	c.crashNodes(3*time.Second, secondCore)
-	excessCount := c.relays[2].GetStats().ConnectionCount
+	excessCount := c.countPeople(spareRelay)
 	teacher := c.join(link.RoleTeacher, "teacher", cleanLink)
 	c.RunFor(2 * time.Second)
 	viewers[0].checkHears(teacher)
@@ -65,7 +65,7 @@ func TestWaitingViewerKeepsTwoConnectionsWhileACoreIsDown(t *testing.T) {
 	c, _ := startWaitingClass(t, 1)
 	c.processes[secondCore].Kill()
 	c.RunFor(30 * time.Second)
-	if err := checkZero(c.relays[2].GetStats().ConnectionCount, "connections are open at the spare relay"); err != nil {
+	if err := checkZero(c.countPeople(spareRelay), "connections are open at the spare relay"); err != nil {
 		t.Error(err)
 	}
 }
@@ -73,7 +73,7 @@ func TestWaitingViewerKeepsTwoConnectionsWhileACoreIsDown(t *testing.T) {
 func TestNoViewerDialsWhileEveryCoreIsDown(t *testing.T) {
 	c, viewers := startWaitingClass(t, 20)
 	c.crashNodes(5*time.Second, firstCore, secondCore)
-	if err := checkZero(c.relays[2].GetStats().ConnectionCount, "viewers have connected to the spare relay"); err != nil {
+	if err := checkZero(c.countPeople(spareRelay), "viewers have connected to the spare relay"); err != nil {
 		t.Error(err)
 	}
 	teacher := c.join(link.RoleTeacher, "teacher", cleanLink)
@@ -94,11 +94,7 @@ func TestWaitingViewerKeepsOneConnectionBehindAPartition(t *testing.T) {
 		c.setPartition(true, c.processes[node], floorNode, secondCore, firstRelay, secondRelay)
 	}
 	c.RunFor(5 * time.Second)
-	connectionCount := 0
-	for _, relay := range c.relays[2:] {
-		connectionCount += relay.GetStats().ConnectionCount
-	}
-	if connectionCount != 1 {
+	if connectionCount := c.countPeople(cutOffRelays...); connectionCount != 1 {
 		t.Errorf("the relays behind the partition have %d connections, expected 1", connectionCount)
 	}
 }

@@ -39,8 +39,8 @@ type Cluster interface {
 	SetCPUShare(id link.NodeID, share float64) error
 	// SetPath replaces the parameters of the traffic from one node to another.
 	SetPath(from, to link.NodeID, params netem.Params)
-	// SetClientCut drops what a node sends to clients (outbound) or receives from them.
-	SetClientCut(id link.NodeID, isOutboundCut, isInboundCut bool) error
+	// SetClientLoss drops a share of what a node sends to clients (outbound) and receives from them. A share of 1 is a partition.
+	SetClientLoss(id link.NodeID, outboundLoss, inboundLoss float64) error
 
 	// CopyDisk saves the copy that DamageDisk restores for the same faultIndex.
 	CopyDisk(id link.NodeID, faultIndex int) error
@@ -51,7 +51,7 @@ type Cluster interface {
 	StepClock(id link.NodeID, step time.Duration) error
 }
 
-// RegionCutter is a simulated Cluster, which can apply SetClientCut to the clients of one region.
+// RegionCutter is a simulated Cluster, which can cut a node off from the clients of one region.
 type RegionCutter interface {
 	SetRegionCut(id link.NodeID, regionIndex int, isOutboundCut, isInboundCut bool)
 }

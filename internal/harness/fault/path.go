@@ -49,23 +49,37 @@ func (o *occurrence) cutsClients() bool {
 	return o.Cut == scenario.CutClients || o.Cut == scenario.CutAll
 }
 
+// getClientLoss returns the share of the packets between the fault's targets and clients that it drops.
+func (o *occurrence) getClientLoss() float64 {
+	if o.Action == scenario.ActionPartition {
+		return 1
+	}
+	return *o.Link.LossRate
+}
+
 func (in *Injector) updateClientCut(n *node) error {
-	findCuts := func(matches func(*pathFault) bool) (isOutboundCut, isInboundCut bool) {
+	findLosses := func(matches func(*pathFault) bool) (outboundLoss, inboundLoss float64) {
 		for _, p := range in.pathFaults {
-			if p.cutsClients() && slices.Contains(p.targets, n) && matches(p) {
-				isOutboundCut, isInboundCut = isOutboundCut || p.isOutbound(), isInboundCut || p.isInbound()
+			if !p.cutsClients() || !slices.Contains(p.targets, n) || !matches(p) {
+				continue
+			}
+			if p.isOutbound() {
+				outboundLoss = max(outboundLoss, p.getClientLoss())
+			}
+			if p.isInbound() {
+				inboundLoss = max(inboundLoss, p.getClientLoss())
 			}
 		}
-		return isOutboundCut, isInboundCut
+		return outboundLoss, inboundLoss
 	}
 	if cutter, canCut := in.cluster.(RegionCutter); canCut {
 		for index, region := range in.plan.Scenario.Cluster.Regions {
-			isOutboundCut, isInboundCut := findCuts(func(p *pathFault) bool { return slices.Contains(p.ClientRegions, region) })
-			cutter.SetRegionCut(n.ID, index, isOutboundCut, isInboundCut)
+			outboundLoss, inboundLoss := findLosses(func(p *pathFault) bool { return slices.Contains(p.ClientRegions, region) })
+			cutter.SetRegionCut(n.ID, index, outboundLoss > 0, inboundLoss > 0)
 		}
 	}
-	isOutboundCut, isInboundCut := findCuts(func(p *pathFault) bool { return len(p.ClientRegions) == 0 })
-	return in.cluster.SetClientCut(n.ID, isOutboundCut, isInboundCut)
+	outboundLoss, inboundLoss := findLosses(func(p *pathFault) bool { return len(p.ClientRegions) == 0 })
+	return in.cluster.SetClientLoss(n.ID, outboundLoss, inboundLoss)
 }
 
 func (in *Injector) computeParams(from, to *node) netem.Params {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/harness/actor"
+	"zuhra.academy/classroom/internal/harness/check"
 	"zuhra.academy/classroom/internal/harness/reachability"
 	"zuhra.academy/classroom/internal/harness/scenario"
 	"zuhra.academy/classroom/internal/link"
@@ -146,6 +147,7 @@ func (in *Injector) classifyOccurrence(o *occurrence, record *Record) *actor.Fau
 	fault := &actor.Fault{Name: record.Name, At: now, Nodes: record.Nodes, Classes: make([]actor.ClassFault, len(in.layout.Routes))}
 	fault.Outage = describeOutage(o, record.Nodes, now, end)
 	fault.AddsNodes, fault.IsSlowdown = o.Action == scenario.ActionAdd, o.IsSlowdown()
+	fault.GrayFailure = o.classifyGrayFailure()
 	for index, route := range in.layout.Routes {
 		switch c := &fault.Classes[index]; o.Check {
 		case "":
@@ -171,6 +173,19 @@ func (in *Injector) classifyForQuorum(o *occurrence, shard int, ledShards []int)
 		return actor.ClassFault{Targets: []string{"T11"}}
 	}
 	return actor.ClassFault{}
+}
+
+// classifyGrayFailure returns the kind of T29 that the fault tests, or an empty string.
+func (o *occurrence) classifyGrayFailure() check.GrayFailure {
+	switch isImpairment := o.Action == scenario.ActionImpair; {
+	case isImpairment && o.Cut == scenario.CutAll && slices.ContainsFunc(o.targets, (*node).isRunningRelay):
+		return check.LossyRelay
+	case isImpairment && o.Link.BitsPerSecond != nil:
+		return check.NarrowLink
+	case o.Action == scenario.ActionStall:
+		return check.NodeStalls
+	}
+	return ""
 }
 
 // listMediaTargets returns those of T13 and T15 that the fault tests in the class with route.

@@ -151,7 +151,8 @@ func (r *trialRunner) hasTimeFor(runCount int) bool {
 	return time.Until(r.deadline) >= time.Duration(runCount)*r.longestRun
 }
 
-// decidesTrial leaves the speakers' rows to the pool, because half of all seeds fail one on idle servers (journal/decisions/headline-search.md).
+// decidesTrial leaves the speakers' rows to the pool, because half of all seeds fail one on idle servers
+// (journal/decisions/headline-search.md).
 func decidesTrial(c check.Check) bool { return c.Verdict == check.Fail && !c.IsSpeakerRow }
 
 // mayPassInPool reports whether report has no failure but in speakers' rows.

@@ -245,8 +245,8 @@ func (f *faultShare) SetPath(from, to link.NodeID, params netem.Params) {
 	_ = f.injectIf(f.isOwnNode(from) || f.isOwnNode(to), func() error { f.faultCluster.SetPath(from, to, params); return nil })
 }
 
-func (f *faultShare) SetClientCut(id link.NodeID, isOutboundCut, isInboundCut bool) error {
-	return f.injectIf(true, func() error { return f.faultCluster.SetClientCut(id, isOutboundCut, isInboundCut) })
+func (f *faultShare) SetClientLoss(id link.NodeID, outboundLoss, inboundLoss float64) error {
+	return f.injectIf(true, func() error { return f.faultCluster.SetClientLoss(id, outboundLoss, inboundLoss) })
 }
 
 func (f *faultShare) CopyDisk(id link.NodeID, faultIndex int) error {

@@ -136,9 +136,9 @@ func (f *faultCluster) SetPath(from, to link.NodeID, params netem.Params) {
 	f.owned.getPath(from, to).SetParams(params)
 }
 
-func (f *faultCluster) SetClientCut(id link.NodeID, isOutboundCut, isInboundCut bool) error {
+func (f *faultCluster) SetClientLoss(id link.NodeID, outboundLoss, inboundLoss float64) error {
 	address := f.cluster.GetNode(id).GetPublicMediaAddress()
-	return f.sendToGenerators(coordinatorMessage{Cut: &clientCut{Address: address, ToClients: isOutboundCut, FromClients: isInboundCut}})
+	return f.sendToGenerators(coordinatorMessage{Cut: &clientCut{Address: address, ToClients: outboundLoss, FromClients: inboundLoss}})
 }
 
 func (f *faultCluster) StepClock(link.NodeID, time.Duration) error { return errClockStep }

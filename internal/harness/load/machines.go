@@ -13,6 +13,7 @@ import (
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/harness/scenario"
 	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/placement"
 )
 
 // The roles of a machine are these two and those of nodes.
@@ -239,16 +240,23 @@ func (l *layout) countClassMachines(plan *scenario.Plan) []int {
 	return counts
 }
 
-// replaceRelays makes a client use relays in place of those that the gateway chose. Its ticket is valid at any.
+// replaceRelays makes a client start at relays, in place of those that the gateway chose in their region. Its ticket is valid at any.
+// It keeps the gateway's relays in other regions, so that the client takes its standby there, as a real one does.
 func replaceRelays(reply *api.Reply, cluster *config.Cluster, relays []link.NodeID) {
-	reply.Relays = nil
+	var local []api.Endpoint
+	region := cluster.GetNode(relays[0]).Region
+	remote := slices.DeleteFunc(reply.Relays, func(relay api.Endpoint) bool { return relay.Region == region })
+	var domain link.Domain
+	if len(remote) > 0 {
+		domain = placement.GetDomain(region)
+	}
 	for _, id := range relays {
 		node := cluster.GetNode(id)
-		reply.Relays = append(
-			reply.Relays,
-			api.Endpoint{Node: id, Region: node.Region, Address: node.GetPublicMediaAddress(), Fingerprint: node.Fingerprint},
-		)
+		local = append(local, api.Endpoint{
+			Node: id, Region: region, Domain: domain, Address: node.GetPublicMediaAddress(), Fingerprint: node.Fingerprint,
+		})
 	}
+	reply.Relays = slices.Concat(local, remote)
 }
 
 func resolveHost(ctx context.Context, host string) (netip.Addr, error) {

@@ -24,11 +24,11 @@ type coordinatorMessage struct {
 	MergedRecords classRecords `json:"merged_records,omitzero"`
 }
 
-// clientCut partitions the clients from the node at Address, or ends the partition.
+// clientCut sets the shares of packets that are lost between the clients and the node at Address.
 type clientCut struct {
 	Address     netip.AddrPort `json:"address"`
-	ToClients   bool           `json:"to_clients"`
-	FromClients bool           `json:"from_clients"`
+	ToClients   float64        `json:"to_clients"`
+	FromClients float64        `json:"from_clients"`
 }
 
 // trigger reports that the trigger of the fault with FaultIndex in Plan.Faults has occurred.

@@ -75,7 +75,12 @@ func (v *validator) validateFault(path string, f *Fault) {
 	allowKey("peers", f.Peers != nil, ActionPartition, ActionImpair)
 	allowKey("direction", f.Direction != "", ActionPartition, ActionImpair)
 	requireOptional(v, path+".direction", f.Direction, DirectionBoth, DirectionOutbound, DirectionInbound)
-	allowKey("cut", f.Cut != "", ActionPartition)
+	allowKey("client_regions", len(f.ClientRegions) > 0, ActionPartition)
+	allowKey("cut", f.Cut != "", ActionPartition, ActionImpair)
+	hasOnlyLoss := f.Link.LossRate != nil && f.Link == LinkParams{LossRate: f.Link.LossRate}
+	if f.Action == ActionImpair && f.Cut != "" && f.Cut != CutNodes && !hasOnlyLoss {
+		v.reject(path+".link", "with cut %q, the only link parameter must be loss", f.Cut)
+	}
 	requireOptional(v, path+".cut", f.Cut, CutNodes, CutClients, CutAll)
 	if hasLink := f.Link != (LinkParams{}); allowKey("link", hasLink, ActionImpair) && !hasLink {
 		v.reject(path+".link", "the action %q requires at least one link parameter", f.Action)

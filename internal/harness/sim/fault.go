@@ -113,8 +113,8 @@ func (c faultCluster) SetPath(from, to link.NodeID, params netem.Params) {
 	c.kernel.SetBlocked(c.getNode(from).process, c.getNode(to).process, params.Outage)
 }
 
-func (c faultCluster) SetClientCut(id link.NodeID, isOutboundCut, isInboundCut bool) error {
-	c.getNode(id).process.SetClientCut(isOutboundCut, isInboundCut)
+func (c faultCluster) SetClientLoss(id link.NodeID, outboundLoss, inboundLoss float64) error {
+	c.getNode(id).process.SetClientLoss(outboundLoss, inboundLoss)
 	return nil
 }
 

@@ -1,5 +1,6 @@
 // Command failover-bound counts the viewers of the peak evening whom an ideal failover leaves without a speaker for over 1 s after
-// a region's loss. Links have no cap, servers take no time, and both ends repeat without pause. See journal/bugs/k54-search-behind-cores.md.
+// a region's loss. Links have no cap, servers take no time, and both ends repeat without pause.
+// See journal/bugs/k54-search-behind-cores.md.
 package main
 
 import (

@@ -344,7 +344,7 @@ func TestClientCutSparesOtherNodes(t *testing.T) {
 	k := kernel.New(1)
 	server, peer, client := startNode(k, 1, 0, 0), startNode(k, 2, 0, 1), startClient(k, nil)
 	k.RunUntil(time.Second + sendInterval/2)
-	k.GetNode(1).SetClientCut(true, false)
+	k.GetNode(1).SetClientLoss(1, 0)
 	echoCount, peerCount, clientCount := server.echoCount, len(peer.roundTrips), len(client.roundTrips)
 	k.RunFor(10 * sendInterval)
 	if server.echoCount != echoCount+20 || len(peer.roundTrips) != peerCount+10 || len(client.roundTrips) != clientCount {

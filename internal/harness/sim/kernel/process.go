@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -27,9 +28,11 @@ type Process struct {
 	identity link.Identity
 	hosts    []*Host
 
-	// clientCut drops a node's traffic with every client, and regionCuts that with the clients of a region.
-	clientCut  directions
-	regionCuts map[int]directions
+	// outboundLoss and inboundLoss are shares of a node's traffic with every client.
+	// regionCuts drops all of it for the clients of a region.
+	outboundLoss, inboundLoss float64
+	lossRandom                *rand.Rand
+	regionCuts                map[int]directions
 
 	isPaused bool
 	// backlog holds the events that became due during the pause.
@@ -90,12 +93,16 @@ func (p *Process) findHost(port uint8) *Host {
 // GetHosts returns the running hosts.
 func (p *Process) GetHosts() []*Host { return p.hosts }
 
-// SetClientCut starts or ends a silent partition between a node and all clients, in each direction.
-func (p *Process) SetClientCut(isOutboundCut, isInboundCut bool) {
-	p.clientCut = directions{isOutboundCut, isInboundCut}
+// SetClientLoss drops a share of the packets between a node and all clients, in each direction. A share of 1 is a silent partition.
+func (p *Process) SetClientLoss(outboundLoss, inboundLoss float64) {
+	p.outboundLoss, p.inboundLoss, p.lossRandom = outboundLoss, inboundLoss, rand.New(rand.NewPCG(p.kernel.seed, uint64(p.node)))
 }
 
-// SetRegionCut is SetClientCut for the clients of one region.
+func (p *Process) drawLoss(share float64) bool {
+	return share > 0 && p.lossRandom.Float64() < share
+}
+
+// SetRegionCut starts or ends a silent partition between a node and the clients of one region.
 func (p *Process) SetRegionCut(region int, isOutboundCut, isInboundCut bool) {
 	if p.regionCuts == nil {
 		p.regionCuts = map[int]directions{}
@@ -104,8 +111,8 @@ func (p *Process) SetRegionCut(region int, isOutboundCut, isInboundCut bool) {
 }
 
 func isClientCut(from, to *Process) bool {
-	return to.node == 0 && (from.clientCut.isOutbound || from.regionCuts[to.region].isOutbound) ||
-		from.node == 0 && (to.clientCut.isInbound || to.regionCuts[from.region].isInbound)
+	return to.node == 0 && (from.drawLoss(from.outboundLoss) || from.regionCuts[to.region].isOutbound) ||
+		from.node == 0 && (to.drawLoss(to.inboundLoss) || to.regionCuts[from.region].isInbound)
 }
 
 // StepClock moves the process's monotonic clock forward by step.
