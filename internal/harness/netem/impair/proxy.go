@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/netip"
+	"runtime"
 	"sync"
 	"time"
 
@@ -28,7 +29,11 @@ type Proxy struct {
 
 // NewProxy starts a proxy without forwarders.
 func NewProxy() (*Proxy, error) {
-	inner, err := udp.NewPoller(udp.Options{})
+	// The loop wakes once for all packets of a tick. It keeps its processor while it sleeps, so the TCP forwarders need another.
+	if runtime.GOMAXPROCS(0) < 2 {
+		runtime.GOMAXPROCS(2)
+	}
+	inner, err := udp.NewPoller(udp.Options{WakeInterval: tickDuration.Sub(0), RecordsReceiveTimes: true})
 	if err != nil {
 		return nil, err
 	}
@@ -79,6 +84,8 @@ type SharedPath struct {
 	origin timeline.Instant
 	mutex  sync.Mutex
 	path   *netem.Path
+	// sentAt is the time of the last packet. The path needs its packets in time order, but their sockets are read in turn.
+	sentAt time.Duration
 }
 
 // NewPath returns a path for the proxy's forwarders.
@@ -90,7 +97,8 @@ func (p *Proxy) NewPath(params netem.Params, seed uint64) *SharedPath {
 func (s *SharedPath) Send(now time.Duration, payloadSize int) netem.Delivery {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.path.Send(now, payloadSize)
+	s.sentAt = max(s.sentAt, now)
+	return s.path.Send(s.sentAt, payloadSize)
 }
 
 // SetParams replaces the parameters from now on.

@@ -117,7 +117,7 @@ func (l *udpLoop) forwardPacket(packet *udp.Packet) {
 	}
 	f.isActive = true
 	l.message[0] = udp.Message{Socket: f.upstream, Payload: packet.Payload}
-	l.poller.Send(l.message[:])
+	l.poller.sendAt(l.poller.getEntryTime(packet), l.message[:])
 }
 
 func (l *udpLoop) expireFlows() {
