@@ -1,6 +1,8 @@
 package check
 
 import (
+	"time"
+
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/dev/synth"
 	"zuhra.academy/classroom/internal/timeline"
@@ -22,6 +24,10 @@ const (
 
 // maxReorderedFrameCount is the number of counters before a track's first complete frame that can still get a mark.
 const maxReorderedFrameCount = 64
+
+// lightStartDuration follows a light viewer's first frame before its audio is expected. A full player drops frames for about as long,
+// until it can start without a gap.
+const lightStartDuration = 700 * time.Millisecond
 
 // counterWindow holds which of the 64 counters up to the newest have been added.
 type counterWindow struct {
@@ -77,7 +83,7 @@ func (r *Recorder) JudgeFrame(local, presentAt timeline.Instant, frame *wire.Fra
 	if header.Video {
 		r.videoStart = min(r.videoStart, header.Capture)
 	} else {
-		r.firstAudioTime = min(r.firstAudioTime, presented)
+		r.firstAudioTime, r.audioStart = min(r.firstAudioTime, presented), min(r.audioStart, header.Capture.Add(lightStartDuration))
 	}
 }
 

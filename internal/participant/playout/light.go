@@ -19,6 +19,11 @@ const (
 	lightEventInterval = 200 * time.Millisecond
 	// lightVideoLateness replaces maxVideoLateness. It leaves out the interval between two calls of a full player.
 	lightVideoLateness = maxVideoLateness - wire.AudioFrameDuration
+	// A player shows its first picture even if that is late, and a check then expects all later ones. firstPictureLateness makes
+	// a light player miss about twice as many of those as a full one.
+	firstPictureLateness = 3 * maxVideoLateness
+	// A full player can reach a speaker's last picture only after the release, so a light one shows none within lightReleaseLead of it.
+	lightReleaseLead = 2 * wire.AudioFrameDuration
 	// A full player removes at most maxCatchUpRate of delay in a unit of time, by its fast rate and by trimming silence.
 	maxCatchUpRate = 0.5
 	// awaitedFrameCount of the teacher's newest audio frames can still be in time.
@@ -160,9 +165,11 @@ func (p *Player) judgeFrame(now timeline.Instant, frame *wire.Frame) {
 			p.recordTeacherFrame(frame)
 		}
 	} else {
-		// A player shows its first picture even if that is late, so that a check expects all later ones.
-		isInTime = age <= MaxDelay && (age <= delay+lightVideoLateness || !voice.hasShownPicture) &&
-			(frame.Stream.Slot != class.TeacherSlot || p.mayShowTeacher(frame))
+		lateness := lightVideoLateness
+		if !voice.hasShownPicture {
+			lateness = firstPictureLateness
+		}
+		isInTime = age <= min(delay+lateness, MaxDelay) && p.mayShowPicture(frame)
 		voice.hasShownPicture = voice.hasShownPicture || isInTime
 	}
 	presentAt := timeline.Never
@@ -172,8 +179,13 @@ func (p *Player) judgeFrame(now timeline.Instant, frame *wire.Frame) {
 	p.light.judge.JudgeFrame(now, presentAt, frame)
 }
 
-func (p *Player) mayShowTeacher(frame *wire.Frame) bool {
+// mayShowPicture reports whether the gate would let an admitted picture be shown.
+func (p *Player) mayShowPicture(frame *wire.Frame) bool {
 	marks := &p.gate.marks
+	if slot, grant := frame.Stream.Slot, frame.Stream.Grant; slot != class.TeacherSlot {
+		return marks.IsAhead(grant) ||
+			p.gate.stage[slot].Grant == grant && !p.gate.hasQueuedChange(slot, frame.Capture.Add(lightReleaseLead))
+	}
 	return (marks.IsAhead(frame.EventIndex) || marks.IsCurrent(frame.EventIndex)) && p.gate.board.hasVisiblePages() && !p.gate.mayLackEpoch
 }
 
