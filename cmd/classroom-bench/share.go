@@ -95,12 +95,9 @@ func (c *mergeCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	summaries := make([]*load.Summary, len(c.Summaries))
-	for index, path := range c.Summaries {
-		summaries[index], err = load.LoadSummary(path)
-		if err != nil {
-			return err
-		}
+	summaries, err := load.LoadSummaries(c.Summaries)
+	if err != nil {
+		return err
 	}
 	plan := scenario.Expand(s.WithViewerCount(c.Viewers))
 	report, err := load.MergeSummaries(plan, summaries)
@@ -118,11 +115,8 @@ func (c *mergeCommand) Run() error {
 		}
 	}
 	printed := report
-	if c.OmitLateMachines {
-		printed, err = load.MergeOnTimeSummaries(plan, summaries)
-		if err != nil {
-			return err
-		}
+	if c.OmitLateMachines && report.OnTime != nil {
+		printed = report.OnTime
 		fmt.Printf("PARTIAL: only %d of %d machines, with %d of %d joins\n",
 			len(printed.Processes.Machines), len(summaries), printed.Processes.Joins.JoinedCount, report.Processes.Joins.JoinedCount)
 	}

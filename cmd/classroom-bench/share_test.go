@@ -16,9 +16,9 @@ import (
 	"zuhra.academy/classroom/internal/harness/load"
 )
 
-// runShares runs one share for each of machines, which are ROLES[,REGION], on loopback addresses that no
-// other test uses. It returns the summaries' paths.
-func runShares(t *testing.T, scenarioPath string, machines []string, flags ...string) (summaries []string) {
+// prepareShares returns the arguments of one share for each of machines, which are ROLES[,REGION], on loopback addresses that no
+// other test uses, and the summaries' paths.
+func prepareShares(t *testing.T, scenarioPath string, machines []string, flags ...string) (commands [][]string, summaries []string) {
 	t.Helper()
 	directory, network := t.TempDir(), fmt.Sprintf("127.%d.%d", 128+rand.IntN(100), rand.IntN(256))
 	prepared := filepath.Join(directory, "prepared")
@@ -30,12 +30,20 @@ func runShares(t *testing.T, scenarioPath string, machines []string, flags ...st
 		arguments = append(arguments, fmt.Sprintf("%s.%d,%s", network, index+1, machine))
 		summaries = append(summaries, filepath.Join(directory, fmt.Sprintf("summary-%d.json.gz", index)))
 	}
+	for index := range machines {
+		commands = append(commands, slices.Concat(arguments, []string{"--index", strconv.Itoa(index), "--summary", summaries[index]}))
+	}
+	return commands, summaries
+}
+
+// runShares runs the result of prepareShares, and returns the summaries' paths.
+func runShares(t *testing.T, scenarioPath string, machines []string, flags ...string) []string {
+	t.Helper()
+	commands, summaries := prepareShares(t, scenarioPath, machines, flags...)
 	var group sync.WaitGroup
 	for index := range machines {
 		group.Go(func() {
-			output, exitCode := runBench(
-				t,
-				slices.Concat(arguments, []string{"--index", strconv.Itoa(index), "--summary", summaries[index]})...)
+			output, exitCode := runBench(t, commands[index]...)
 			if exitCode != 0 {
 				t.Errorf("machine %d exits with %d:\n%s", index, exitCode, output)
 			}
@@ -102,6 +110,23 @@ checks:
 			t.Errorf("merge exits with %d and lacks %q:\n%s", exitCode, expected, output)
 		}
 	}
+}
+
+func TestShareWhoseNodesCannotStartEndsTheOthers(t *testing.T) {
+	t.Parallel()
+	path := writeScenario(t, "duration: 9s\ncluster: {regions: [west], cores: 1, floors: 1, relays_per_region: 2}\nclasses: [{viewers: 2}]")
+	commands, _ := prepareShares(t, path, []string{"gateway+floor+core+teachers+viewers", "relay", "relay"})
+	commands[2] = append(commands[2], "--binary", "false")
+	var group sync.WaitGroup
+	for index, command := range commands[:2] {
+		group.Go(func() {
+			if output, exitCode := runBench(t, command...); exitCode == 0 || !strings.Contains(output, "machine 2 has failed") {
+				t.Errorf("machine %d exits with %d:\n%s", index, exitCode, output)
+			}
+		})
+	}
+	runBench(t, commands[2]...)
+	group.Wait()
 }
 
 func TestSharesShowSlidesEndAClassAndRestartADrainedNode(t *testing.T) {

@@ -73,6 +73,8 @@ type Layout struct {
 	// LocalDelay is the one-way delay between the nodes of one region.
 	LocalDelay  time.Duration
 	IsSimulated bool
+	// SkipsMissingTargets lets a run go on after a fault without a target, which slow machines cause by sending no readings.
+	SkipsMissingTargets bool
 }
 
 // Record describes a fault that was injected or skipped.
@@ -81,7 +83,9 @@ type Record struct {
 	Seconds float64       `json:"seconds"`
 	Nodes   []link.NodeID `json:"nodes"`
 	// Skipped is the reason for which the fault had no effect.
-	Skipped  string    `json:"skipped,omitempty"`
+	Skipped string `json:"skipped,omitempty"`
+	// IsMissed is set if a fault was skipped that is not optional.
+	IsMissed bool      `json:"missed,omitempty"`
 	Siblings []Sibling `json:"siblings,omitempty"`
 }
 
@@ -199,6 +203,9 @@ func (in *Injector) scheduleAttempt(index int, at, deadline time.Duration) {
 			in.skipFault(f, at, errNoTarget.Error())
 		case errors.Is(err, errNoTarget) && f.Target.Select == scenario.SelectLeader && at < deadline:
 			in.scheduleAttempt(index, at+leaderPollInterval, deadline)
+		case errors.Is(err, errNoTarget) && in.layout.SkipsMissingTargets:
+			in.skipFault(f, at, errNoTarget.Error())
+			in.records[len(in.records)-1].IsMissed = true
 		case err != nil:
 			return fmt.Errorf("%s at %v: %w", f.Action, at, err)
 		}

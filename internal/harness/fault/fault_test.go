@@ -227,3 +227,13 @@ func TestStallsRepeatWithoutAnOutageAndReviveNoKilledNode(t *testing.T) {
 		t.Errorf("%d faults were announced, the first as %+v; expected 2, and no outage or target for the stalls", len(c.announced), stall)
 	}
 }
+
+func TestFaultWithoutATargetIsMissedIfTheRunMustGoOn(t *testing.T) {
+	injector, c := startInjector(t, "{action: kill, target: {role: core, count: 3}}", "{at: 1s, action: kill, target: {name: relay-3}}")
+	injector.layout.SkipsMissingTargets = true
+	c.kernel.RunUntil(2 * time.Second)
+	records, err := injector.Finish()
+	if err != nil || c.err != nil || len(records) != 2 || !records[0].IsMissed || records[1].IsMissed || len(c.calls) != 1 {
+		t.Errorf("the records are %+v after the calls %v, with the errors %v and %v", records, c.calls, err, c.err)
+	}
+}

@@ -177,7 +177,8 @@ func (c *ownedCluster) routeThroughProxy(self link.NodeID, nodeConfig *config.Cl
 func (c *ownedCluster) addUsage(id link.NodeID, sign float64) {
 	if usage, err := readUsage(c.GetPID(id)); err == nil {
 		total := &c.usages[id-1]
-		total.CPUSeconds += sign * usage.CPUSeconds
+		usage.QueuedSeconds = readQueuedSeconds(c.GetPID(id))
+		total.addTimes(usage, sign)
 		total.PeakMemoryBytes = max(total.PeakMemoryBytes, usage.PeakMemoryBytes)
 	}
 }

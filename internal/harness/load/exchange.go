@@ -16,6 +16,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -31,13 +32,22 @@ const (
 type exchange struct {
 	machineIndex int
 	// key is derived from the cluster's secrets and the run's description, which all machines must share.
-	key    string
+	key string
+	// url is empty on a single machine.
 	url    string
 	client *http.Client
 	// server and topics exist on the first machine.
 	server *http.Server
 	mutex  sync.Mutex
 	topics map[string]*topic
+	// outcome ends with the first failure of any machine, or with errRunEnded.
+	outcome       context.Context
+	setOutcome    context.CancelCauseFunc
+	toleratesLoss atomic.Bool
+	// watchStarted is closed once this machine's watch has reached the first machine.
+	watchStarted chan struct{}
+	// departures has the indexes of the machines that have reported the end of their share.
+	departures sync.Map
 }
 
 type topic struct {
@@ -52,18 +62,24 @@ type topic struct {
 // startExchange listens at address on the first machine, unless address is the zero value.
 func startExchange(machineIndex int, address netip.AddrPort, key string) (*exchange, error) {
 	e := &exchange{
-		machineIndex: machineIndex, key: key, url: "http://" + address.String(), topics: make(map[string]*topic),
-		client: &http.Client{Transport: new(http.Transport)},
+		machineIndex: machineIndex, key: key, topics: make(map[string]*topic), watchStarted: make(chan struct{}),
+		client: &http.Client{Transport: &http.Transport{DialContext: (&net.Dialer{KeepAliveConfig: watchKeepAlive}).DialContext}},
+	}
+	e.outcome, e.setOutcome = context.WithCancelCause(context.Background())
+	if address.IsValid() {
+		e.url = "http://" + address.String()
 	}
 	if machineIndex != 0 || !address.IsValid() {
 		return e, nil
 	}
-	listener, err := net.Listen("tcp", address.String())
+	listener, err := (&net.ListenConfig{KeepAliveConfig: watchKeepAlive}).Listen(e.outcome, "tcp", address.String())
 	if err != nil {
 		return nil, fmt.Errorf("listen for the other machines: %w", err)
 	}
 	routes := http.NewServeMux()
 	routes.HandleFunc("POST /topics/{name}/{machine}", e.handleContribution)
+	routes.HandleFunc("POST /watch/{machine}", e.handleWatch)
+	routes.HandleFunc("POST /departures/{machine}", e.handleDeparture)
 	routes.HandleFunc("POST /clock", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, readClock().Nanoseconds()) })
 	e.server = &http.Server{ReadHeaderTimeout: cleanupTimeout, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte(key)) != 1 {
@@ -78,6 +94,7 @@ func startExchange(machineIndex int, address netip.AddrPort, key string) (*excha
 
 // close lets the published results reach the machines that wait for them.
 func (e *exchange) close() {
+	e.setOutcome(errRunEnded)
 	e.client.CloseIdleConnections()
 	if e.server != nil {
 		ctx, cancel := context.WithTimeout(context.Background(), cleanupTimeout)
@@ -117,20 +134,24 @@ func (e *exchange) handleContribution(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+func (e *exchange) postRequest(ctx context.Context, path string, body []byte) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, e.url+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", e.key)
+	return e.client.Do(request)
+}
+
 // sendRequest repeats a request until the first machine answers or ctx ends.
 func (e *exchange) sendRequest(ctx context.Context, path string, body []byte) ([]byte, error) {
 	for {
-		request, err := http.NewRequestWithContext(ctx, http.MethodPost, e.url+path, bytes.NewReader(body))
-		if err != nil {
-			return nil, err
-		}
-		request.Header.Set("Authorization", e.key)
-		response, err := e.client.Do(request)
+		response, err := e.postRequest(ctx, path, body)
 		if err == nil {
 			var reply []byte
 			reply, err = io.ReadAll(response.Body)
 			if err = errors.Join(err, response.Body.Close()); response.StatusCode != http.StatusOK {
-				return nil, fmt.Errorf("POST %s: %s: %s", request.URL, response.Status, bytes.TrimSpace(reply))
+				return nil, fmt.Errorf("POST %s: %s: %s", e.url+path, response.Status, bytes.TrimSpace(reply))
 			} else if err == nil {
 				return reply, nil
 			}

@@ -48,11 +48,13 @@ type faultStep struct {
 	action func() error
 }
 
+type nodeStatuses map[link.NodeID]fault.NodeStatus
+
 // readings is the state of the nodes and clients that the steps of one time see.
 type readings struct {
-	At          time.Duration                    `json:"at"`
-	Nodes       map[link.NodeID]fault.NodeStatus `json:"nodes"`
-	Attachments []actor.Attachment               `json:"attachments"`
+	At          time.Duration      `json:"at"`
+	Nodes       nodeStatuses       `json:"nodes"`
+	Attachments []actor.Attachment `json:"attachments"`
 }
 
 // runFaults injects the plan's faults until ctx ends.
@@ -75,7 +77,9 @@ func (c *coordinator) runFaults(ctx context.Context, start time.Time) (records [
 }
 
 func (f *faultShare) runInjector() ([]fault.Record, error) {
-	injector := fault.Start(f.plan, fault.Layout{Topology: f.cluster.GetTopology(), Shards: f.cluster.Floor.Shards, Routes: f.routes}, f)
+	injector := fault.Start(f.plan, fault.Layout{
+		Topology: f.cluster.GetTopology(), Shards: f.cluster.Floor.Shards, Routes: f.routes, SkipsMissingTargets: f.lead > 0,
+	}, f)
 	for {
 		var timeout <-chan time.Time
 		if len(f.steps) > 0 {
@@ -146,7 +150,7 @@ func (f *faultShare) getReadings() *readings {
 		machineCount: len(f.layout.machines),
 		deadline:     time.Now().Add(readingTimeout),
 	}
-	own := &readings{At: f.stepTime, Nodes: make(map[link.NodeID]fault.NodeStatus), Attachments: f.faultCluster.GetAttachments()}
+	own := &readings{At: f.stepTime, Nodes: nodeStatuses{}, Attachments: f.faultCluster.GetAttachments()}
 	var mutex sync.Mutex
 	var group sync.WaitGroup
 	for _, node := range f.owned.GetOwnNodes() {
@@ -163,16 +167,29 @@ func (f *faultShare) getReadings() *readings {
 	group.Wait()
 	var err error
 	f.readings, err = combineValues(f.ctx, f.exchange, r, own, func(all []*readings) (*readings, error) {
-		for _, other := range all[1:] {
-			maps.Copy(own.Nodes, other.Nodes)
-			own.Attachments = append(own.Attachments, other.Attachments...)
+		if f.lead == 0 {
+			return own, nil
 		}
-		return own, nil
+		return mergeReadings(f.readings, all), nil
 	})
 	if err != nil {
 		f.readings = &readings{At: f.stepTime}
 	}
 	return f.readings
+}
+
+// mergeReadings combines the machines' readings of one time. A node whose machine was too slow to answer keeps its reading in previous,
+// which may be nil.
+func mergeReadings(previous *readings, all []*readings) *readings {
+	merged := &readings{At: all[0].At, Nodes: nodeStatuses{}}
+	if previous != nil {
+		maps.Copy(merged.Nodes, previous.Nodes)
+	}
+	for _, r := range all {
+		maps.Copy(merged.Nodes, r.Nodes)
+		merged.Attachments = append(merged.Attachments, r.Attachments...)
+	}
+	return merged
 }
 
 var errNoReading = errors.New("the node did not report its status")

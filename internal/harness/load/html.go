@@ -71,10 +71,11 @@ func (a *axis) getY(value float64) float64 { return plotHeight * (1 - a.getShare
 
 func (r *Report) getX(seconds float64) float64 { return plotWidth * seconds / r.Seconds }
 
-// listFaults returns the faults and the machines' stalls in order of time. A mark replaces the planned times of external faults.
+// listFaults returns the faults and the machines' longest stalls in order of time. A mark replaces the planned times of external faults.
 func (r *Report) listFaults() (faults []Mark) {
 	if p := r.Processes; p != nil {
-		faults = slices.Concat(p.Marks, p.listStallMarks())
+		stalls := p.listStallMarks()
+		faults = slices.Concat(p.Marks, stalls[:min(len(stalls), maxListedCount)])
 		for _, record := range p.Faults {
 			if record.Skipped == "" && (!p.ExternalFaults || len(p.Marks) == 0) {
 				faults = append(faults, Mark{record.Name, record.Seconds})

@@ -3,14 +3,13 @@ package load
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"time"
 
 	"github.com/prometheus/procfs"
 )
 
-// MachineReport describes one machine as a whole, whatever else ran on it.
+// MachineReport describes the CPUs and the network of one machine, whatever else ran on them.
 type MachineReport struct {
 	Machine
 	Index       int `json:"index"`
@@ -25,6 +24,10 @@ type MachineReport struct {
 	// Stalls lists the stalls of the run's CPUs. They can delay the machine's own clients, and all of UpstreamClasses.
 	Stalls          []Stall  `json:"stalls,omitempty"`
 	UpstreamClasses []string `json:"upstream_classes,omitempty"`
+	// The machine's clients were owed AudioFrameCount frames of their teachers, of which MissedAudioCount missed T1.
+	AudioFrameCount  uint64  `json:"audio_frames"`
+	MissedAudioCount uint64  `json:"missed_audio_frames"`
+	LateTimerPercent float64 `json:"late_timer_percent"`
 	// MaxLag is that of the machine's generators and proxy.
 	MaxLag time.Duration `json:"max_lag_nanoseconds"`
 	Clock  ClockReading  `json:"clock"`
@@ -34,22 +37,25 @@ type MachineReport struct {
 
 // MachineLoad holds rates. The traffic is that of the busiest interface other than loopback.
 type MachineLoad struct {
-	BusyCores    float64 `json:"busy_cores"`
-	StolenCores  float64 `json:"stolen_cores"`
-	SentMbps     float64 `json:"sent_mbps"`
-	ReceivedMbps float64 `json:"received_mbps"`
+	BusyCores   float64 `json:"busy_cores"`
+	StolenCores float64 `json:"stolen_cores"`
+	// DiskWaitCores were idle while a process waited for a disk.
+	DiskWaitCores float64 `json:"disk_wait_cores"`
+	SentMbps      float64 `json:"sent_mbps"`
+	ReceivedMbps  float64 `json:"received_mbps"`
 	// ProxyCores is the part of BusyCores that the coordinator and its proxies take.
 	ProxyCores float64 `json:"proxy_cores"`
 }
 
 type machineCounters struct {
-	at         time.Time
-	cpu        procfs.CPUStat
-	interfaces procfs.NetDev
-	own        Usage
+	at                                          time.Time
+	busySeconds, stolenSeconds, diskWaitSeconds float64
+	interfaces                                  procfs.NetDev
+	own                                         Usage
 }
 
-func readMachineCounters() (machineCounters, error) {
+// readMachineCounters sums the times of cpus, which are all of the machine's unless the run is confined.
+func readMachineCounters(cpus []int) (machineCounters, error) {
 	files, err := procfs.NewDefaultFS()
 	if err != nil {
 		return machineCounters{}, err
@@ -58,15 +64,22 @@ func readMachineCounters() (machineCounters, error) {
 	interfaces, err := files.NetDev()
 	delete(interfaces, "lo")
 	own, usageErr := readUsage(os.Getpid())
-	return machineCounters{time.Now(), stat.CPUTotal, interfaces, own}, errors.Join(statErr, err, usageErr)
+	counters := machineCounters{at: time.Now(), interfaces: interfaces, own: own}
+	for _, index := range cpus {
+		cpu := stat.CPU[int64(index)]
+		counters.busySeconds += cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ
+		counters.stolenSeconds += cpu.Steal
+		counters.diskWaitSeconds += cpu.Iowait
+	}
+	return counters, errors.Join(statErr, err, usageErr)
 }
 
 func (c machineCounters) getLoadSince(earlier machineCounters) MachineLoad {
 	seconds := c.at.Sub(earlier.at).Seconds()
-	sumBusy := func(s procfs.CPUStat) float64 { return s.User + s.Nice + s.System + s.IRQ + s.SoftIRQ }
 	load := MachineLoad{
-		BusyCores:   (sumBusy(c.cpu) - sumBusy(earlier.cpu)) / seconds,
-		StolenCores: (c.cpu.Steal - earlier.cpu.Steal) / seconds,
+		BusyCores:     (c.busySeconds - earlier.busySeconds) / seconds,
+		StolenCores:   (c.stolenSeconds - earlier.stolenSeconds) / seconds,
+		DiskWaitCores: (c.diskWaitSeconds - earlier.diskWaitSeconds) / seconds,
 	}
 	load.ProxyCores = (c.own.CPUSeconds - earlier.own.CPUSeconds) / seconds
 	for name, line := range c.interfaces {
@@ -80,19 +93,19 @@ func (c machineCounters) getLoadSince(earlier machineCounters) MachineLoad {
 
 func (l *MachineLoad) keepLargest(other MachineLoad) {
 	l.BusyCores, l.StolenCores = max(l.BusyCores, other.BusyCores), max(l.StolenCores, other.StolenCores)
-	l.ProxyCores = max(l.ProxyCores, other.ProxyCores)
+	l.ProxyCores, l.DiskWaitCores = max(l.ProxyCores, other.ProxyCores), max(l.DiskWaitCores, other.DiskWaitCores)
 	l.SentMbps, l.ReceivedMbps = max(l.SentMbps, other.SentMbps), max(l.ReceivedMbps, other.ReceivedMbps)
 }
 
-// measureLoad fills in Mean, Peak and Seconds from start until end.
-func (m *MachineReport) measureLoad(ctx context.Context, start, end time.Time) error {
+// measureLoad fills in Mean, Peak and Seconds from start until end. A reading that fails is left out.
+func (m *MachineReport) measureLoad(ctx context.Context, cpus []int, start, end time.Time) {
 	var first, previous machineCounters
 	for next := start; !next.After(end) && sleepUntil(ctx, next); next = time.Now().Add(progressInterval) {
-		current, err := readMachineCounters()
+		current, err := readMachineCounters(cpus)
 		if err != nil {
-			return fmt.Errorf("read the machine's counters: %w", err)
+			continue
 		}
-		if next.Equal(start) {
+		if first.at.IsZero() {
 			first = current
 		} else {
 			m.Mean = current.getLoadSince(first)
@@ -101,5 +114,4 @@ func (m *MachineReport) measureLoad(ctx context.Context, start, end time.Time) e
 		}
 		previous = current
 	}
-	return nil
 }

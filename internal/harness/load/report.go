@@ -34,6 +34,11 @@ type Report struct {
 	Workload                 actor.Counters `json:"workload"`
 	EgressBytesPerViewerHour float64        `json:"egress_bytes_per_viewer_hour"`
 	Series                   []check.Series `json:"series"`
+	// Phases says where the time went, with limits for RoundTrips. Both are empty for a suite.
+	Phases     []check.PhaseTimes `json:"phases,omitempty"`
+	RoundTrips RoundTrips         `json:"round_trips,omitzero"`
+	// OnTime leaves out the machines whose viewers had a late generator, if only some had. It is no verdict on the run.
+	OnTime *Report `json:"on_time_machines,omitempty"`
 	// LightViewers compares the light viewers, if there are any, with the sample of full ones.
 	LightViewers []check.LightComparison `json:"light_viewers,omitempty"`
 	// Unchecked describes the parts of the enforced targets that a pass does not show.
@@ -62,6 +67,7 @@ type ProcessReport struct {
 	GeneratorCPUs []int   `json:"generator_cpus"`
 	Servers       []Usage `json:"servers"`
 	Generators    []Usage `json:"generators"`
+	Coordinators  []Usage `json:"coordinators"`
 	// PeakUtilization is the largest share of 4 s in which one of ServerCPUs was not idle.
 	PeakUtilization float64 `json:"peak_utilization"`
 	// Receivers says whether the clients' sockets used UDP_GRO, which lowers the sender's cost on loopback.
@@ -81,10 +87,26 @@ func NewReport(plan *scenario.Plan, result *actor.Result, processes *ProcessRepo
 	if processes != nil {
 		checks = append(checks, result.Counters.CheckSlides()...)
 		checks = append(checks, getFleetChecks(plan.Scenario.Fleet, processes.Fleet)...)
+		checks = append(checks, processes.checkMissedFaults()...)
 	}
 	r := newReport(plan.Scenario, checks, result.Counters, processes)
 	r.Series, r.LightViewers, r.result = result.Summary.GetSeries(), result.Summary.CompareLightViewers(), result
+	r.RoundTrips = computeRoundTrips(plan)
+	policy := check.Policy{LinkBases: plan.Scenario.GetLinkBases()}
+	r.Phases = result.Summary.GetPhaseTimes(policy, r.RoundTrips.CleanAccess, r.RoundTrips.BetweenRegions)
 	return r
+}
+
+// checkMissedFaults returns a failed row for each fault that had to be injected and found no target.
+func (p *ProcessReport) checkMissedFaults() (checks []check.Check) {
+	for _, record := range p.Faults {
+		if record.IsMissed {
+			missed := newUpperBoundCheck(actor.WorkloadTarget, "missed_faults", "", 1, 0)
+			missed.Scope, missed.Note = record.Name, record.Skipped
+			checks = append(checks, missed)
+		}
+	}
+	return checks
 }
 
 // onsetMetrics are measured from the instant of a fault. The run does not know that of a fault from outside, and

@@ -11,6 +11,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"sync"
@@ -114,14 +115,29 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	return MergeSummaries(scenario.Expand(options.Scenario.WithViewerCount(options.ViewerCount)), []*Summary{summary})
 }
 
-// RunShare runs this machine's share of the scenario.
+// RunShare runs this machine's share of the scenario. The failure of any machine ends all shares with an error that names it.
 func RunShare(ctx context.Context, options Options) (*Summary, error) {
 	plan := scenario.Expand(options.Scenario.WithViewerCount(options.ViewerCount))
 	c := &coordinator{Options: &options, plan: plan, processes: ProcessReport{
 		Receivers: options.DescribeReceivers(), LocalRelays: options.LocalRelays, ExternalFaults: options.ExternalFaults,
 	}}
-	if options.OutputDirectory != "" {
-		if err := os.MkdirAll(options.OutputDirectory, 0o755); err != nil {
+	if err := c.joinMachines(ctx); err != nil {
+		return nil, err
+	}
+	defer c.exchange.close()
+	ctx, stopWatching := c.exchange.watchMachines(ctx, options.ExternalFaults)
+	defer stopWatching()
+	summary, err := c.runShare(ctx)
+	if failure, isFailure := errors.AsType[*machineError](context.Cause(ctx)); isFailure && err != nil {
+		return nil, failure
+	}
+	c.exchange.reportDeparture(err)
+	return summary, err
+}
+
+func (c *coordinator) runShare(ctx context.Context) (*Summary, error) {
+	if c.OutputDirectory != "" {
+		if err := os.MkdirAll(c.OutputDirectory, 0o755); err != nil {
 			return nil, err
 		}
 	}
@@ -129,10 +145,6 @@ func RunShare(ctx context.Context, options Options) (*Summary, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := c.joinMachines(ctx); err != nil {
-		return nil, err
-	}
-	defer c.exchange.close()
 	c.processes.Machines = []MachineReport{
 		{
 			Machine:     c.layout.machines[c.MachineIndex],
@@ -142,7 +154,7 @@ func RunShare(ctx context.Context, options Options) (*Summary, error) {
 		},
 	}
 	runOnCluster := c.runOnOwnedCluster
-	if options.ClusterPath != "" {
+	if c.ClusterPath != "" {
 		runOnCluster = c.runOnRunningCluster
 	}
 	summary := &Summary{MachineCount: len(c.layout.machines)}
@@ -150,9 +162,11 @@ func RunShare(ctx context.Context, options Options) (*Summary, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.getMachine().MaxLag = c.processes.Health.MaxLag
+	machine := c.getMachine()
+	machine.MaxLag, machine.LateTimerPercent = c.processes.Health.MaxLag, c.processes.Health.getLateTimerPercent()
+	machine.AudioFrameCount, machine.MissedAudioCount = summary.Result.Summary.CountTeacherAudio()
 	summary.Processes = c.processes
-	summary.Workload, err = computeDigest(plan.Scenario)
+	summary.Workload, err = computeDigest(c.plan.Scenario)
 	return summary, err
 }
 
@@ -166,6 +180,13 @@ func (c *coordinator) isOwnNode(id link.NodeID) bool {
 func (c *coordinator) waitForMachines(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
+	if c.MachineIndex != 0 {
+		// Otherwise the first machine could fail and exit before this one listens.
+		select {
+		case <-c.exchange.watchStarted:
+		case <-ctx.Done():
+		}
+	}
 	return c.exchange.waitForMachines(ctx, name, len(c.layout.machines))
 }
 
@@ -213,6 +234,9 @@ func (c *coordinator) runOnOwnedCluster(ctx context.Context, cpus []int) (result
 	c.cluster, c.getMachine().NodeCount = c.owned.Config, len(c.owned.GetOwnNodes())
 	getPeakUtilization := WatchUtilization(ctx, c.processes.ServerCPUs)
 	result, err = c.runLesson(ctx, c.owned.ConfigPath)
+	if err != nil {
+		c.exchange.reportDeparture(err) // The nodes take seconds to stop.
+	}
 	c.processes.PeakUtilization = getPeakUtilization()
 	stopErr := c.owned.stop()
 	if err != nil {
@@ -307,10 +331,10 @@ func (c *coordinator) runLesson(ctx context.Context, clusterPath string) (*actor
 	}
 	group.Go(func() error { c.saveDiagnostics(groupContext, start); return nil })
 	group.Go(func() error { c.reportProgress(groupContext, start); return nil })
-	group.Go(func() error { return c.getMachine().measureLoad(groupContext, start, end) })
-	cpus := slices.Concat(c.processes.ServerCPUs, c.processes.GeneratorCPUs)
+	cpus := slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.processes.ServerCPUs, c.processes.GeneratorCPUs))))
+	group.Go(func() error { c.getMachine().measureLoad(groupContext, cpus, start, end); return nil })
 	c.getMachine().UpstreamClasses = c.listUpstreamClasses()
-	group.Go(func() error { return c.getMachine().watchStalls(groupContext, cpus, start, end) })
+	group.Go(func() error { c.getMachine().watchStalls(groupContext, cpus, start, end); return nil })
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
@@ -383,16 +407,21 @@ func (c *coordinator) superviseCluster(ctx context.Context, start time.Time) err
 	if c.owned == nil || !sleepUntil(ctx, start) {
 		return nil
 	}
+	// An idle processor makes the runtime wake a second thread for each message of the proxies, which adds a third to their cost.
+	const minProcessorCount, nodesPerProcessor = 2, 64
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(minProcessorCount + len(c.owned.GetOwnNodes())/nodesPerProcessor))
 	defer c.owned.watchControl(ctx)()
 	ctx, cancel := context.WithDeadline(ctx, start.Add(c.plan.Scenario.Duration))
 	defer cancel()
 	c.owned.addAllUsage(-1)
+	initialUsage := readOwnUsage()
 	var err error
 	c.processes.Faults, err = c.runFaults(ctx, start)
 	if err != nil {
 		return err
 	}
 	c.owned.addAllUsage(1)
+	c.processes.Coordinators = []Usage{readOwnUsageSince(initialUsage, fmt.Sprint("coordinator-", c.MachineIndex))}
 	c.processes.Health.MaxProxyLag = c.owned.proxy.GetMaxLateness()
 	c.processes.Health.MaxLag = c.processes.Health.MaxProxyLag
 	c.processes.Health.addSocketDrops("proxy", c.owned.proxy.GetStats())

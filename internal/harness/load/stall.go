@@ -1,13 +1,12 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"slices"
 	"time"
-
-	"github.com/prometheus/procfs"
 
 	"zuhra.academy/classroom/internal/harness/check"
 	"zuhra.academy/classroom/internal/harness/scenario"
@@ -45,17 +44,13 @@ func (m *MachineReport) addStall(previous, current stealReading) {
 	}
 }
 
-// watchStalls fills in Stalls for cpus from start until end.
-func (m *MachineReport) watchStalls(ctx context.Context, cpus []int, start, end time.Time) error {
-	files, err := procfs.NewDefaultFS()
-	if err != nil {
-		return err
-	}
+// watchStalls fills in Stalls for cpus from start until end. A reading that fails is left out.
+func (m *MachineReport) watchStalls(ctx context.Context, cpus []int, start, end time.Time) {
 	var previous stealReading
 	for next := start; !next.After(end) && sleepUntil(ctx, next); next = time.Now().Add(stealReadInterval) {
-		stat, err := files.Stat()
+		stat, err := readSystemStat()
 		if err != nil {
-			return fmt.Errorf("read the stolen CPU time: %w", err)
+			continue
 		}
 		current := stealReading{at: time.Since(start)}
 		for _, cpu := range cpus {
@@ -64,7 +59,6 @@ func (m *MachineReport) watchStalls(ctx context.Context, cpus []int, start, end 
 		m.addStall(previous, current)
 		previous = current
 	}
-	return nil
 }
 
 // listUpstreamClasses returns the classes whose frames can cross this machine on their way to clients on another:
@@ -91,24 +85,36 @@ func (c *coordinator) listUpstreamClasses() (names []string) {
 func listStalls(summaries []*Summary, receiver int) (stalls []check.MachineStall) {
 	for _, s := range summaries {
 		machine := &s.Processes.Machines[0]
+		classes := machine.UpstreamClasses
+		if machine.Index == receiver {
+			classes = nil
+		} else if len(classes) == 0 {
+			continue
+		}
 		for _, stall := range machine.Stalls {
-			converted := check.MachineStall{Start: timeline.Instant(0).Add(stall.Start), End: timeline.Instant(0).Add(stall.End)}
-			if machine.Index != receiver {
-				converted.Classes = append([]string{}, machine.UpstreamClasses...)
-			}
-			stalls = append(stalls, converted)
+			start, end := timeline.Instant(0).Add(stall.Start), timeline.Instant(0).Add(stall.End)
+			stalls = append(stalls, check.MachineStall{Start: start, End: end, Classes: classes})
 		}
 	}
 	return stalls
 }
 
-// listStallMarks returns a mark for each stall of any machine.
+// listStallMarks returns a mark for each stall of any machine, the longest first.
 func (p *ProcessReport) listStallMarks() (marks []Mark) {
+	type machineStall struct {
+		Stall
+		machineIndex int
+	}
+	var stalls []machineStall
 	for _, machine := range p.Machines {
 		for _, stall := range machine.Stalls {
-			name := fmt.Sprintf("machine %d stalled for %v", machine.Index, stall.Stolen)
-			marks = append(marks, Mark{name, max(stall.End-stall.Stolen, 0).Seconds()})
+			stalls = append(stalls, machineStall{stall, machine.Index})
 		}
+	}
+	slices.SortStableFunc(stalls, func(a, b machineStall) int { return cmp.Compare(b.Stolen, a.Stolen) })
+	for _, stall := range stalls {
+		name := fmt.Sprintf("machine %d stalled for %v", stall.machineIndex, stall.Stolen)
+		marks = append(marks, Mark{name, max(stall.End-stall.Stolen, 0).Seconds()})
 	}
 	return marks
 }
@@ -119,6 +125,6 @@ func (p *ProcessReport) printStalls(table io.Writer) {
 		fmt.Fprintf(table, "%s at %.2fs\n", mark.Name, mark.Seconds)
 	}
 	if len(marks) > maxListedCount {
-		fmt.Fprintf(table, "and %d more stalls\n", len(marks)-maxListedCount)
+		fmt.Fprintf(table, "and %d shorter stalls\n", len(marks)-maxListedCount)
 	}
 }

@@ -7,9 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"zuhra.academy/classroom/internal/harness/actor"
 	"zuhra.academy/classroom/internal/harness/check"
@@ -40,6 +44,20 @@ func (s *Summary) Save(path string) error {
 	return os.WriteFile(path, encoding, 0o644)
 }
 
+// LoadSummaries is LoadSummary for many files, on all CPUs.
+func LoadSummaries(paths []string) ([]*Summary, error) {
+	summaries := make([]*Summary, len(paths))
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for index, path := range paths {
+		group.Go(func() (err error) {
+			summaries[index], err = LoadSummary(path)
+			return err
+		})
+	}
+	return summaries, group.Wait()
+}
+
 // LoadSummary reads what Save wrote.
 func LoadSummary(path string) (*Summary, error) {
 	var s Summary
@@ -63,55 +81,61 @@ func MergeSummaries(plan *scenario.Plan, summaries []*Summary) (*Report, error) 
 	if err != nil {
 		return nil, err
 	}
-	getMachine := func(s *Summary) *MachineReport { return &s.Processes.Machines[0] }
 	summaries = slices.SortedFunc(
 		slices.Values(summaries),
-		func(a, b *Summary) int { return cmp.Compare(getMachine(a).Index, getMachine(b).Index) },
+		func(a, b *Summary) int { return cmp.Compare(a.getMachine().Index, b.getMachine().Index) },
 	)
-	first := summaries[0]
-	result, processes := &actor.Result{Summary: new(check.Summary)}, first.Processes
-	clientCount := 0
+	lostMachines, err := validateSummaries(plan, workload, summaries)
+	if err != nil {
+		return nil, err
+	}
+	var group sync.WaitGroup
+	for _, s := range summaries {
+		group.Go(func() { s.Result.Summary.AttributeMisses(listStalls(summaries, s.getMachine().Index)) })
+	}
+	group.Wait()
+	var onTime *Report
+	group.Go(func() { onTime = evaluateOnTimeSummaries(plan, summaries) })
+	report := evaluateSummaries(plan, summaries)
+	group.Wait()
+	report.OnTime, report.Processes.LostMachines = onTime, lostMachines
+	return report, nil
+}
+
+func (s *Summary) getMachine() *MachineReport { return &s.Processes.Machines[0] }
+
+// validateSummaries checks that summaries, which are ordered by machine, cover one run of plan. It returns the machines without one.
+func validateSummaries(plan *scenario.Plan, workload string, summaries []*Summary) (lost []int, err error) {
+	first, clientCount := summaries[0], 0
 	for position, s := range summaries {
-		machine := getMachine(s)
+		machine := s.getMachine()
 		switch {
 		case s.Workload != workload:
 			return nil, fmt.Errorf(
 				"machine %d ran another scenario, or other values of --seed, --viewers or --relays-per-region",
 				machine.Index,
 			)
-		case !s.Processes.Start.Equal(processes.Start):
+		case !s.Processes.Start.Equal(first.Processes.Start):
 			return nil, fmt.Errorf("machine %d started at %v, and machine %d at %v",
-				machine.Index, s.Processes.Start, getMachine(first).Index, processes.Start)
-		case position > 0 && machine.Index == getMachine(summaries[position-1]).Index:
+				machine.Index, s.Processes.Start, first.getMachine().Index, first.Processes.Start)
+		case position > 0 && machine.Index == summaries[position-1].getMachine().Index:
 			return nil, fmt.Errorf("machine %d has two summaries", machine.Index)
-		case position > 0:
-			processes.add(&s.Processes)
 		}
-		s.Result.Summary.AttributeMisses(listStalls(summaries, machine.Index))
-		result.Merge(s.Result)
 		clientCount += machine.ClientCount
 	}
 	for index := range first.MachineCount {
-		if !slices.ContainsFunc(processes.Machines, func(m MachineReport) bool { return m.Index == index }) {
-			processes.LostMachines = append(processes.LostMachines, index)
+		if !slices.ContainsFunc(summaries, func(s *Summary) bool { return s.getMachine().Index == index }) {
+			lost = append(lost, index)
 		}
 	}
-	if lost := processes.LostMachines; len(lost) > 0 && (lost[0] == 0 || clientCount < len(plan.Clients) || !processes.ExternalFaults) {
+	if len(lost) > 0 && (lost[0] == 0 || clientCount < len(plan.Clients) || !first.Processes.ExternalFaults) {
 		return nil, fmt.Errorf("the summaries of the machines %v are missing; the others cover %d of %d clients",
 			lost, clientCount, len(plan.Clients))
 	}
-	return NewReport(plan, result, &processes), nil
+	return lost, nil
 }
 
-// MergeOnTimeSummaries evaluates summaries, which MergeSummaries has accepted, without the machines whose viewers had a late
-// generator. That separates the product's misses from those of overloaded machines, and is no verdict on the run.
-func MergeOnTimeSummaries(plan *scenario.Plan, summaries []*Summary) (*Report, error) {
-	summaries = slices.DeleteFunc(slices.Clone(summaries), func(s *Summary) bool {
-		return s.Processes.wasLate() && slices.Contains(s.Processes.Machines[0].Roles, roleViewers)
-	})
-	if len(summaries) == 0 {
-		return nil, errors.New("the generators of all machines were late")
-	}
+func evaluateSummaries(plan *scenario.Plan, summaries []*Summary) *Report {
 	result, processes := &actor.Result{Summary: new(check.Summary)}, summaries[0].Processes
 	for position, s := range summaries {
 		result.Merge(s.Result)
@@ -119,12 +143,22 @@ func MergeOnTimeSummaries(plan *scenario.Plan, summaries []*Summary) (*Report, e
 			processes.add(&s.Processes)
 		}
 	}
-	return NewReport(plan, result, &processes), nil
+	return NewReport(plan, result, &processes)
+}
+
+// evaluateOnTimeSummaries returns Report.OnTime, which separates the product's misses from those of overloaded machines.
+func evaluateOnTimeSummaries(plan *scenario.Plan, summaries []*Summary) *Report {
+	hasViewers := func(s *Summary) bool { return slices.Contains(s.getMachine().Roles, roleViewers) }
+	onTime := slices.DeleteFunc(slices.Clone(summaries), func(s *Summary) bool { return s.Processes.wasLate() && hasViewers(s) })
+	if len(onTime) == len(summaries) || !slices.ContainsFunc(onTime, hasViewers) {
+		return nil
+	}
+	return evaluateSummaries(plan, onTime)
 }
 
 func (p *ProcessReport) add(other *ProcessReport) {
 	p.Servers, p.Generators = slices.Concat(p.Servers, other.Servers), slices.Concat(p.Generators, other.Generators)
-	p.Machines = slices.Concat(p.Machines, other.Machines)
+	p.Machines, p.Coordinators = slices.Concat(p.Machines, other.Machines), slices.Concat(p.Coordinators, other.Coordinators)
 	p.PeakUtilization = max(p.PeakUtilization, other.PeakUtilization)
 	health := Health{}
 	health.add(p.Health)

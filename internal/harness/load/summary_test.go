@@ -20,14 +20,11 @@ func TestOnTimeMergeOmitsOnlyLateMachinesWithViewers(t *testing.T) {
 		}}
 	}
 	summaries := []*Summary{makeSummary(roleTeachers, 2, 1), makeSummary(roleViewers, 1, 2), makeSummary(roleViewers, 2, 4)}
-	report, err := MergeOnTimeSummaries(scenario.Expand(s), summaries)
-	if err != nil {
-		t.Fatal(err)
-	}
+	report := evaluateOnTimeSummaries(scenario.Expand(s), summaries)
 	if count := report.Processes.Joins.JoinedCount; count != 3 {
 		t.Errorf("the report covers %d joins, expected 3", count)
 	}
-	if _, err := MergeOnTimeSummaries(scenario.Expand(s), summaries[2:]); err == nil {
+	if evaluateOnTimeSummaries(scenario.Expand(s), summaries[2:]) != nil {
 		t.Error("a merge of only late machines succeeded")
 	}
 }

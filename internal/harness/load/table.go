@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -29,6 +28,8 @@ func (r *Report) PrintTable(w io.Writer, showsDetails bool) error {
 	printLightViewers(table, r.LightViewers)
 	fmt.Fprintln(table)
 	if p := r.Processes; p != nil {
+		r.printPhases(table)
+		r.printRoles(table)
 		p.printFaults(table)
 		p.printStalls(table)
 		r.printControl(table)
@@ -38,6 +39,7 @@ func (r *Report) PrintTable(w io.Writer, showsDetails bool) error {
 		r.printUsage(table, slices.Concat(p.Servers, p.Generators))
 		if len(p.Machines) > 1 {
 			p.printMachines(table)
+			p.printMachineSpread(table)
 			fmt.Fprintf(table, "servers: %.2f cores busy; generators: %.2f; receivers %s\n%s\n",
 				sumCPUSeconds(p.Servers)/r.Seconds, sumCPUSeconds(p.Generators)/r.Seconds, p.Receivers, p.describeMachines())
 		} else {
@@ -50,6 +52,9 @@ func (r *Report) PrintTable(w io.Writer, showsDetails bool) error {
 		if p.NodeFailure != "" {
 			fmt.Fprintln(table, p.NodeFailure)
 		}
+	}
+	if r.OnTime != nil {
+		r.printOnTimeMachines(table)
 	}
 	for _, description := range r.Unchecked {
 		fmt.Fprintln(table, "unchecked:", description)
@@ -79,30 +84,15 @@ func (p *ProcessReport) printFaults(table io.Writer) {
 	}
 }
 
-// printUsage lists each process or, of many, each role with its busiest process.
+// printUsage lists each process, unless there are many.
 func (r *Report) printUsage(table io.Writer, usages []Usage) {
-	printRow := func(usage Usage) {
-		fmt.Fprintf(table, "%s\t%.2f\t%.2f\t%.0f MB\n",
-			usage.Name, usage.CPUSeconds, usage.CPUSeconds/r.Seconds, float64(usage.PeakMemoryBytes)/1e6)
+	if len(usages) > maxListedCount {
+		return
 	}
 	fmt.Fprintln(table, "PROCESS\tCPU SECONDS\tCORES\tPEAK MEMORY")
-	roles := make(map[string][]Usage)
 	for _, usage := range usages {
-		if role, _, _ := strings.Cut(usage.Name, "-"); len(usages) > maxListedCount {
-			roles[role] = append(roles[role], usage)
-		} else {
-			printRow(usage)
-		}
-	}
-	for _, role := range slices.Sorted(maps.Keys(roles)) {
-		total := Usage{Name: fmt.Sprintf("%d of role %s", len(roles[role]), role), CPUSeconds: sumCPUSeconds(roles[role])}
-		for _, usage := range roles[role] {
-			total.PeakMemoryBytes += usage.PeakMemoryBytes
-		}
-		printRow(total)
-		busiest := slices.MaxFunc(roles[role], func(a, b Usage) int { return cmp.Compare(a.CPUSeconds, b.CPUSeconds) })
-		busiest.Name = "  busiest: " + busiest.Name
-		printRow(busiest)
+		fmt.Fprintf(table, "%s\t%.2f\t%.2f\t%.0f MB\n",
+			usage.Name, usage.CPUSeconds, usage.CPUSeconds/r.Seconds, float64(usage.PeakMemoryBytes)/1e6)
 	}
 }
 

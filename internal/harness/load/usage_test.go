@@ -14,11 +14,11 @@ func TestOwnUsageNeedsNoDescriptor(t *testing.T) {
 	if err := unix.Setrlimit(unix.RLIMIT_NOFILE, &unix.Rlimit{Max: limit.Max}); err != nil {
 		t.Fatal(err)
 	}
-	usage, err := readOwnUsage()
+	usage := readOwnUsage()
 	if err := unix.Setrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
 		t.Fatal(err)
 	}
-	if err != nil || usage.CPUSeconds <= 0 || usage.PeakMemoryBytes < 1<<20 {
-		t.Errorf("usage = %+v, error = %v; expected some CPU time and at least 1 MiB", usage, err)
+	if usage.CPUSeconds <= 0 || usage.PeakMemoryBytes < 1<<20 {
+		t.Errorf("usage = %+v, expected some CPU time and at least 1 MiB", usage)
 	}
 }

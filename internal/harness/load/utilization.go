@@ -35,12 +35,16 @@ func WatchUtilization(ctx context.Context, cpus []int) (getPeak func() float64) 
 	}
 }
 
-func readIdleSeconds(cpus []int) (idleSeconds []float64, err error) {
+func readSystemStat() (procfs.Stat, error) {
 	files, err := procfs.NewDefaultFS()
 	if err != nil {
-		return nil, err
+		return procfs.Stat{}, err
 	}
-	stat, err := files.Stat()
+	return files.Stat()
+}
+
+func readIdleSeconds(cpus []int) (idleSeconds []float64, err error) {
+	stat, err := readSystemStat()
 	for _, cpu := range cpus {
 		idleSeconds = append(idleSeconds, stat.CPU[int64(cpu)].Idle+stat.CPU[int64(cpu)].Iowait)
 	}
