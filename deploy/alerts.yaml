@@ -91,11 +91,11 @@ groups:
         annotations:
           summary: "Timers on {{ $labels.instance }} run {{ $value | humanizeDuration }} late"
       - alert: ClassroomKernelDropsPackets
-        expr: rate(classroom_transport_udp_receive_drops_total[2m]) + rate(classroom_transport_udp_send_drops_total[2m]) > 10
+        expr: rate(classroom_kernel_udp_receive_drops_total[2m]) + rate(classroom_kernel_udp_send_drops_total[2m]) > 10
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "The socket buffers of {{ $labels.instance }} overflow"
+          summary: "The socket buffers or the egress queue of {{ $labels.instance }} overflow"
       - alert: ClassroomReloadFailed
         expr: classroom_config_last_reload_failed == 1
         labels: {severity: warning}

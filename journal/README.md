@@ -46,7 +46,8 @@ Decisions:
 
 Decisions:
 
-- [Overload control](decisions/overload.md)
+- [One overload controller](decisions/overload-controller.md)
+- [Overload control](decisions/overload.md). Its rules are **superseded** by [overload-controller.md](decisions/overload-controller.md).
 - [Full relays](decisions/full-relays.md)
 - [The admission of handshakes](decisions/handshake-admission.md)
 - [A handshake without a DTLS connection](decisions/handshake-cost.md)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"net/netip"
 	"net/url"
@@ -20,6 +21,7 @@ import (
 
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/config"
+	"zuhra.academy/classroom/internal/cpu/quota"
 	"zuhra.academy/classroom/internal/enrolment"
 	"zuhra.academy/classroom/internal/node"
 )
@@ -94,7 +96,7 @@ func (f *joinFlags) getJoinOptions(role config.Role) (options node.JoinOptions, 
 		Name:   cmp.Or(f.Machine, "ip-"+strings.NewReplacer(".", "-", ":", "-").Replace(f.Address.WithZone("").String())),
 		Region: f.Region, Address: f.Address, PublicAddress: f.PublicAddress,
 	}
-	options.Self = config.LayOutEnrolledNode(role, machine, f.FirstPort, runtime.GOMAXPROCS(0))
+	options.Self = config.LayOutEnrolledNode(role, machine, f.FirstPort, min(runtime.GOMAXPROCS(0), int(math.Ceil(quota.ReadCPUCount()))))
 	self := &options.Self
 	self.WorkerCount, self.EgressMbps = cmp.Or(f.Workers, self.WorkerCount), f.EgressMbps
 	self.SecondMediaAddress = f.SecondAddress

@@ -30,6 +30,7 @@ import (
 	"zuhra.academy/classroom/internal/api"
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/cpu/quota"
 	"zuhra.academy/classroom/internal/link"
 )
 
@@ -128,7 +129,7 @@ func Listen(config Config) (*Server, error) {
 	// A session's failure is logged once, with its cause. pion's own messages would repeat it per packet.
 	loggers := &logging.DefaultLoggerFactory{DefaultLogLevel: logging.LogLevelDisabled}
 	s := &Server{
-		config: config, load: loadMeter{coreCount: float64(min(runtime.GOMAXPROCS(0), runtime.NumCPU()))},
+		config: config, load: loadMeter{coreCount: min(float64(runtime.GOMAXPROCS(0)), quota.ReadCPUCount())},
 		sessions: map[string]*session{}, byOwner: map[owner]*session{}, feeds: map[feedKey]*feed{},
 		udpMux: webrtc.NewICEUDPMux(loggers.NewLogger("udp"), wrapped),
 		tcpMux: ice.NewTCPMuxDefault(ice.TCPMuxParams{

@@ -8,20 +8,22 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 )
 
+const crowdWait = 250 * time.Millisecond
+
 func TestVideoStartsSlowlyOnlyAfterACrowdOnFullCPUs(t *testing.T) {
 	for load, expectedCount := range map[link.Load]int{
-		{IsContended: true}:                                        1000,
-		{HandshakeWait: deferringHandshakeWait}:                    1000,
-		{IsContended: true, HandshakeWait: deferringHandshakeWait}: 22,
+		{IsContended: true}:                           1000,
+		{HandshakeWait: crowdWait}:                    1000,
+		{IsContended: true, HandshakeWait: crowdWait}: 22,
 	} {
 		var controller overloadController
 		var classLoad channelLoad
 		now, startedCount := timeline.Instant(0).Add(time.Minute), 0
-		controller.load = load
-		controller.updateSaturation(now, 0)
-		controller.load = link.Load{}
+		controller.transport = load
+		controller.starts.finishPeriod(now, &controller.loadMeter)
+		controller.transport = link.Load{}
 		for range 1000 {
-			if now = now.Add(time.Millisecond); controller.admitVideoStart(now, 0, &classLoad) {
+			if now = now.Add(time.Millisecond); controller.starts.admitStart(now, 0, &controller.loadMeter, &classLoad.videoStarts) {
 				startedCount++
 			}
 		}
@@ -33,14 +35,15 @@ func TestVideoStartsSlowlyOnlyAfterACrowdOnFullCPUs(t *testing.T) {
 
 func TestVideoOfACrowdReturnsWithinFiveSecondsOnFullCPUs(t *testing.T) {
 	const viewerCount = 3000
-	controller := overloadController{load: link.Load{IsContended: true, HandshakeWait: deferringHandshakeWait}}
+	var controller overloadController
+	controller.transport = link.Load{IsContended: true, HandshakeWait: crowdWait}
 	var classLoad channelLoad
 	now, startedCount := timeline.Instant(0).Add(time.Minute), 0
 	for range 5 * time.Second / controlPeriod {
-		controller.updateSaturation(now, 0)
-		controller.load.HandshakeWait, controller.hasDeferredStart = 0, true
+		controller.starts.finishPeriod(now, &controller.loadMeter)
+		controller.transport.HandshakeWait, controller.hasDeferredStart = 0, true
 		for range controlPeriod / time.Millisecond {
-			for now = now.Add(time.Millisecond); controller.admitVideoStart(now, 0, &classLoad); {
+			for now = now.Add(time.Millisecond); controller.starts.admitStart(now, 0, &controller.loadMeter, &classLoad.videoStarts); {
 				startedCount++
 			}
 		}

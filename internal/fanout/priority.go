@@ -11,6 +11,8 @@ import (
 const (
 	// The small classes together have at most one in smallClassDivisor of the served viewers, and so cannot starve the others.
 	smallClassDivisor = 4
+	// The minor classes together have at most one in minorClassDivisor, so their short ticks add at most a tenth to the minimal service.
+	minorClassDivisor = 16
 	// Fewer than minCrowdCount viewers delay nobody.
 	minCrowdCount = 32
 )
@@ -42,7 +44,8 @@ func (v *visitSchedule) getLargeClassLag(now timeline.Instant) time.Duration {
 	return now.Sub(min(v.large.getDeadline(), now))
 }
 
-// markSmallClasses sets channelLoad.isSmall of channels, which it sorts. A small class has at most half of the largest one's viewers.
+// markSmallClasses sets channelLoad.isSmall and isMinor of channels, which it sorts. A small class has at most half of the
+// largest one's viewers.
 func markSmallClasses(channels []*Channel, servedCount int) {
 	slices.SortStableFunc(channels, func(a, b *Channel) int { return cmp.Compare(a.load.servedCount, b.load.servedCount) })
 	smallCount := 0
@@ -50,5 +53,6 @@ func markSmallClasses(channels []*Channel, servedCount int) {
 		smallCount += channel.load.servedCount
 		channel.load.isSmall = servedCount >= minCrowdCount && smallCount <= servedCount/smallClassDivisor &&
 			2*channel.load.servedCount <= channels[len(channels)-1].load.servedCount
+		channel.load.isMinor = channel.load.isSmall && smallCount <= servedCount/minorClassDivisor
 	}
 }

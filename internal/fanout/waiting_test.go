@@ -1,8 +1,11 @@
 package fanout
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/link"
@@ -10,27 +13,64 @@ import (
 	"zuhra.academy/classroom/internal/timeline"
 )
 
-func TestFullServerAdmitsOnlyForLastingRoomOrADeparture(t *testing.T) {
-	const low, high = reservedIdleShare - 0.2, reservedIdleShare + 0.1
+// loadedNetwork reports a constant load.
+type loadedNetwork struct {
+	link.Network
+	load   link.Load
+	policy link.HandshakePolicy
+}
+
+func (n *loadedNetwork) GetLoad() link.Load                             { return n.load }
+func (n *loadedNetwork) SetHandshakePolicy(policy link.HandshakePolicy) { n.policy = policy }
+
+func TestFullServerAdmitsRefusesAndSuspendsByItsLoadAndLag(t *testing.T) {
+	const servedCount, period = 1000, 2 * time.Second
+	const shortLag, longLag = 100 * time.Millisecond, 400 * time.Millisecond
 	for name, test := range map[string]struct {
-		loads                        [2]link.Load
-		departedCount, expectedCount int
+		// Each idle share and lag applies to every second period.
+		idleShares     [2]float64
+		lags           [2]time.Duration
+		handshakeWait  time.Duration
+		waitingCount   int
+		expectedChange int
+		expectedPolicy link.HandshakePolicy
 	}{
-		"lasting room":      {[2]link.Load{{IdleShare: high}, {IdleShare: high}}, 0, 50},
-		"varying idle time": {[2]link.Load{{IdleShare: low}, {IdleShare: high}}, 0, 0},
-		"handshake backlog": {[2]link.Load{{IdleShare: high, HandshakeWait: sheddingHandshakeWait}, {IdleShare: reservedIdleShare}}, 0, 0},
-		"departures":        {[2]link.Load{{IdleShare: 0.15}, {IdleShare: 0.15}}, 7, 7},
+		"room": {
+			idleShares: [2]float64{0.2, 0.2}, waitingCount: 1000, expectedChange: 1, expectedPolicy: link.RefuseStandbyHandshakes,
+		},
+		"varying idle time": {idleShares: [2]float64{0, 0.2}, waitingCount: 1000, expectedPolicy: link.RefuseStandbyHandshakes},
+		"audio before handshake": {
+			handshakeWait: time.Second, waitingCount: 1000, expectedChange: 1, expectedPolicy: link.RefuseStandbyHandshakes,
+		},
+		"stalls": {
+			lags: [2]time.Duration{longLag / 2, 0}, waitingCount: 1, expectedPolicy: link.RefuseStandbyHandshakes,
+		},
+		"lag": {
+			lags: [2]time.Duration{shortLag, shortLag}, waitingCount: 1, expectedPolicy: link.RefuseHandshakes,
+		},
+		"long lag": {
+			lags: [2]time.Duration{longLag, longLag}, waitingCount: 1, expectedChange: -1, expectedPolicy: link.RefuseHandshakes,
+		},
 	} {
-		w := waitingList{servedCount: 1000 - test.departedCount, slotCount: 1000, waitingCount: 50}
-		for range w.waitingCount {
-			w.subscribers = append(w.subscribers, &Subscriber{service: service{isWaiting: true}, channel: &Channel{}})
+		network := &loadedNetwork{}
+		s, now := NewServer(stream.NewHost(network)), timeline.Instant(0).Add(time.Minute)
+		s.overloadController.startedAt, s.overloadController.cpuLoad = now, 1
+		channel := NewChannel(&timeline.Clock{}, nil, nil)
+		for index := range servedCount + test.waitingCount {
+			identity := link.Identity{Role: link.RoleStudent, User: class.UserID(fmt.Sprint(index))}
+			subscriber := s.AddSubscriber(now, link.ConnID(1+index), &identity, channel)
+			s.waiting.isFull = index >= servedCount
+			s.waiting.updateService(subscriber, true)
 		}
-		admittedCount := 0
-		for index := range 40 {
-			w.serveOldest(test.loads[index%2], func(*Subscriber) { admittedCount++ })
+		for index := range period / controlPeriod {
+			now = now.Add(controlPeriod)
+			network.load = link.Load{IdleShare: test.idleShares[index%2], HandshakeWait: test.handshakeWait}
+			s.overloadController.minLag = test.lags[index%2]
+			s.controlLoad(now)
 		}
-		if admittedCount != test.expectedCount {
-			t.Errorf("%s: %d viewers were admitted, expected %d", name, admittedCount, test.expectedCount)
+		if cmp.Compare(s.waiting.servedCount, servedCount) != test.expectedChange || network.policy != test.expectedPolicy {
+			t.Errorf("%s: %d of formerly %d students are served with the policy %d, expected a change with the sign %d and the policy %d",
+				name, s.waiting.servedCount, servedCount, network.policy, test.expectedChange, test.expectedPolicy)
 		}
 	}
 }
@@ -80,7 +120,7 @@ func TestSuspensionSparesASmallClassBesideALargeOne(t *testing.T) {
 		w.startService(subscriber)
 		subscribers = append(subscribers, subscriber)
 	}
-	w.suspendNewest(append(slices.Clone(subscribers), &Subscriber{channel: small}), halvingLag, func(*Subscriber) {})
+	w.suspendNewest(append(slices.Clone(subscribers), &Subscriber{channel: small}), 0.5, func(*Subscriber) {})
 	for index, subscriber := range subscribers {
 		if expected := index >= 2 && subscriber.channel == large; subscriber.service.isWaiting != expected {
 			t.Errorf("isWaiting of subscriber %d is %t, expected %t", index, !expected, expected)
@@ -97,7 +137,7 @@ func TestSuspensionSparesAStudentWhoHasReturnedFromAFailover(t *testing.T) {
 	w.startService(newcomer)
 	returning.Subscription.IsBackup = true
 	w.startService(returning)
-	w.suspendNewest([]*Subscriber{returning, newcomer}, halvingLag, func(*Subscriber) {})
+	w.suspendNewest([]*Subscriber{returning, newcomer}, 0.5, func(*Subscriber) {})
 	if returning.service.isWaiting || !newcomer.service.isWaiting {
 		t.Errorf("isWaiting is %t after the return and %t for the newcomer", returning.service.isWaiting, newcomer.service.isWaiting)
 	}
@@ -112,7 +152,7 @@ func TestSuspensionSparesAStudentWhoHasJustLeftTheStage(t *testing.T) {
 		w.startService(subscriber)
 		subscribers = append(subscribers, subscriber)
 	}
-	w.suspendNewest(slices.Clone(subscribers), halvingLag, func(*Subscriber) {})
+	w.suspendNewest(slices.Clone(subscribers), 0.5, func(*Subscriber) {})
 	for _, subscriber := range subscribers {
 		if expected := subscriber.Identity.User == "newest"; subscriber.service.isWaiting != expected {
 			t.Errorf("isWaiting of %s is %t, expected %t", subscriber.Identity.User, !expected, expected)

@@ -46,8 +46,8 @@ func (w *wheel) schedule(now, deadline timeline.Instant, subscriber *Subscriber)
 }
 
 // serveDue calls serve for the subscribers that are due. It serves each slot in the order of the cohorts.
-// It stops after maxCount active subscribers, so that the driver receives between batches. An idle one only gets the answer
-// to a datagram, and thousands of those would leave the media no part of a batch.
+// It stops after maxCount active or waiting subscribers, so that the driver receives between batches. An idle one only gets
+// the answer to a datagram, and thousands of those would leave the media no part of a batch.
 func (w *wheel) serveDue(now timeline.Instant, maxCount int, serve func(*Subscriber)) {
 	for servedCount := 0; w.count > 0; {
 		if len(w.unserved) == 0 {
@@ -67,7 +67,7 @@ func (w *wheel) serveDue(now timeline.Instant, maxCount int, serve func(*Subscri
 		w.unserved[0], w.unserved = visit{}, w.unserved[1:]
 		if prefetchAhead(w.unserved); subscriber.dueSlot == w.next-1 {
 			subscriber.dueSlot = 0
-			if serve(subscriber); subscriber.Feed.IsActive() {
+			if serve(subscriber); subscriber.Feed.IsActive() || subscriber.Feed.IsStateOnly {
 				servedCount++
 			}
 		}

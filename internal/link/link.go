@@ -174,10 +174,22 @@ type Load struct {
 	WakeDelay time.Duration
 }
 
-// LoadMeter is a Network that measures its load.
+// LoadMeter is a Network that measures its load, and pays for students' handshakes with its idle time.
 type LoadMeter interface {
 	GetLoad() Load
+	SetHandshakePolicy(policy HandshakePolicy)
 }
+
+// HandshakePolicy says which students' dials a node refuses with a retry time, however short its queue of handshakes is.
+type HandshakePolicy uint8
+
+// Handshake policies.
+const (
+	AdmitAllHandshakes HandshakePolicy = iota
+	// RefuseStandbyHandshakes also gives the students without a connection more of the time.
+	RefuseStandbyHandshakes
+	RefuseHandshakes
+)
 
 // ReceivePrefetcher is a Machine that handles datagrams faster if they are announced.
 type ReceivePrefetcher interface {

@@ -28,7 +28,9 @@ func (p *process) newDebugHandler(started role) http.Handler {
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		statsCollector(started.getStats),
 		statsCollector(func(context.Context) (map[string]any, error) {
-			return map[string]any{"mesh": p.mesh.GetStats(), "config": p.getConfigStats(), "node": p.getNodeMetrics()}, nil
+			return map[string]any{
+				"mesh": p.mesh.GetStats(), "config": p.getConfigStats(), "node": p.getNodeMetrics(), "kernel": readKernelDrops(),
+			}, nil
 		}),
 	)
 	mux := http.NewServeMux()

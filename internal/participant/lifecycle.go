@@ -120,7 +120,9 @@ func isRecent(now, observedAt timeline.Instant) bool {
 }
 
 // IsWaitingForRelay reports whether the class state is ClassFull.
-func (p *Participant) IsWaitingForRelay() bool { return p.routes.selector.IsPrimaryFull() }
+func (p *Participant) IsWaitingForRelay() bool {
+	return p.routes.selector.IsPrimaryFull() || p.routes.selector.IsRefused()
+}
 
 func (p *Participant) getClassState(now timeline.Instant) ClassState {
 	e := &p.evidence
@@ -147,7 +149,7 @@ func (p *Participant) addLifecycleStatus(now timeline.Instant, status *Status) {
 	status.Lifecycle.IsExclusionPending = p.evidence.exclusionAt != 0 && !isRecent(now, p.evidence.exclusionAt) && p.dismissal == 0
 	status.Lifecycle.RevealIndex, status.Lifecycle.FirstPage = p.getRevealIndex(), p.GetFirstPage()
 	status.HasQuorum, status.HasGrant = isRecent(now, p.evidence.quorumAt), p.handoff.holder.Grant != 0
-	if p.IsWaitingForRelay() {
+	if p.routes.selector.IsPrimaryFull() {
 		// A full relay's heartbeats are further apart than evidenceTimeout.
 		status.HasQuorum = stream.GetSource(p.routes.selector.GetPrimary()).GetHeartbeat().HasQuorum
 	}

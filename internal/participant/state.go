@@ -33,7 +33,7 @@ func (m *hearingMeter) update(now timeline.Instant, missedCount uint32, isStalle
 
 // reportState sends the mutes and the student's presence, and requests the missing pages.
 func (p *Participant) reportState(now timeline.Instant) {
-	source, isWaiting := p.routes.getSource(), p.IsWaitingForRelay()
+	source, isWaiting := p.routes.getSource(), p.routes.selector.IsPrimaryFull()
 	if isWaiting {
 		// A full relay counts the student, and sends the board's pages.
 		source = stream.GetSource(p.routes.selector.GetPrimary())

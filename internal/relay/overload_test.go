@@ -27,7 +27,10 @@ type busyCluster struct {
 	now, busyUntil timeline.Instant
 	hasCPUCost     bool
 	wakeDelay      time.Duration
-	state          class.State
+	// The worker has been idle for idleTime since measuredAt.
+	idleTime   time.Duration
+	measuredAt timeline.Instant
+	state      class.State
 	// keyframeRatio is the size of a keyframe in other frames.
 	keyframeRatio int
 	// frameSizes has one element for each layer. If hasTemporalLayers is set, every second frame is discardable.
@@ -87,7 +90,14 @@ func (c *busyCluster) Dial(link.Address, link.ClassRoute) link.ConnID {
 func (c *busyCluster) Close(link.ConnID)           {}
 func (c *busyCluster) IsAnswered(link.ConnID) bool { return true }
 
-func (c *busyCluster) GetLoad() link.Load { return link.Load{IdleShare: 1, WakeDelay: c.wakeDelay} }
+func (c *busyCluster) SetHandshakePolicy(link.HandshakePolicy) {}
+
+// GetLoad returns the idle share since its last call.
+func (c *busyCluster) GetLoad() link.Load {
+	idleShare := float64(c.idleTime) / float64(c.now.Sub(c.measuredAt))
+	c.idleTime, c.measuredAt = 0, c.now
+	return link.Load{IdleShare: idleShare, WakeDelay: c.wakeDelay}
+}
 
 func (c *busyCluster) Send(conn link.ConnID, datagrams [][]byte) {
 	peers, index := c.viewers, conn-1
@@ -160,6 +170,7 @@ func (c *busyCluster) runFor(duration time.Duration) {
 			}
 			c.worker.Advance(c.now)
 		}
+		c.idleTime += min(max(c.now.Add(time.Millisecond).Sub(c.busyUntil), 0), time.Millisecond)
 	}
 }
 

@@ -1,6 +1,7 @@
 package selection
 
 import (
+	"slices"
 	"time"
 
 	"zuhra.academy/classroom/internal/timeline"
@@ -68,13 +69,42 @@ func (s *Selector) isSlowPathBetterThanWaiting(p *Parent) bool {
 }
 
 // canEndWait reports whether the primary is full, and p is a relay that would serve this viewer once it is usable. Its answers to
-// pings show that recovery, and its connection holds any reservation of a former primary.
+// pings show that recovery, and its connection holds any reservation of a former primary, which also counts while the primary
+// may yet become full.
 func (s *Selector) canEndWait(p *Parent) bool {
-	return s.primary.defects&isFull != 0 && p.Tier == TierTree && p.observed.IsOpen && p.defects&(isFull|isDraining) == 0
+	mayWait := s.primary.defects&isFull != 0 || p.wasPrimary && s.primary.observed.State.IsOverloaded
+	return mayWait && p.Tier == TierTree && p.observed.IsOpen && p.defects&(isFull|isDraining) == 0
 }
 
 // isTrialFutile reports whether the primary is only late for its overload, and the challenger would make this viewer wait. The trials
 // of a late relay's viewers would then overload the other relay too.
 func (s *Selector) isTrialFutile() bool {
 	return s.challenger != nil && s.challenger.defects&isFull != 0 && s.primary.observed.State.IsOverloaded && s.primary.defects < isDown
+}
+
+// isStandbyUnaffordable reports whether the primary works, but has no CPU time for video. The other relays most likely have none either,
+// and a standby costs one a handshake and a fifth of a listener. A move still tries them, with its backoff.
+func (s *Selector) isStandbyUnaffordable() bool {
+	return s.conditions.HasMinimalService && s.failingSince == 0 && s.primary.defects == 0 &&
+		!s.primary.observed.Heartbeat.MayLackEvents()
+}
+
+// isRefused reports whether the node has answered the dial for so long without a handshake that it must be refusing it.
+func (p *Parent) isRefused(now timeline.Instant) bool {
+	return p.queuedSince != 0 && now.Sub(p.queuedSince) >= handshakeTimeout
+}
+
+// IsRefused reports whether no parent works, and a relay has no CPU time for a connection.
+func (s *Selector) IsRefused() bool {
+	return s.failingSince != 0 && !slices.ContainsFunc(s.parents, func(p *Parent) bool { return p.observed.IsResponsive }) &&
+		slices.ContainsFunc(s.parents, func(p *Parent) bool { return p.Tier == TierTree && p.isRefused(s.updatedAt) })
+}
+
+// closeRefusedDial keeps a search among full relays from asking all of them at once: a dial ends when a later one is answered.
+func (s *Selector) closeRefusedDial(now timeline.Instant) {
+	index := slices.IndexFunc(s.parents, func(p *Parent) bool { return p != s.primary && !p.IsPinned && p.isRefused(now) })
+	if index >= 0 && slices.ContainsFunc(s.parents[index+1:], s.isHandshaking) {
+		s.parents[index].rejectedAt = now
+		s.closeParent(s.parents[index])
+	}
 }

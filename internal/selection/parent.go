@@ -77,6 +77,9 @@ type Parent struct {
 	defects  defects
 	// dialedAt is the start of the connection. answeredAt and openedAt are 0 until the node has got that far.
 	dialedAt, answeredAt, openedAt timeline.Instant
+	// The node has answered dials without a handshake from queuedSince to queuedAt. queuedSince is 0 if that has ended.
+	queuedSince, queuedAt timeline.Instant
+	wasPrimary            bool
 	// failedAt is when the parent last missed its heartbeats. It counts as down until a later heartbeat.
 	failedAt timeline.Instant
 	// staleSince is 0 unless defects includes isStale.
@@ -95,6 +98,11 @@ func (p *Parent) updateObservation(now timeline.Instant) (survivedSilence time.D
 	if p.answeredAt == 0 && p.observed.IsAnswered {
 		p.answeredAt = now
 	}
+	if p.observed.IsAnswered {
+		p.queuedAt = now
+	}
+	// The pause before a redial does not end a refusal.
+	updateStart(&p.queuedSince, now, !p.observed.IsOpen && p.queuedAt != 0 && now.Sub(p.queuedAt) < observationPeriod)
 	switch {
 	case !p.observed.IsOpen:
 		p.openedAt, p.failedAt = 0, 0

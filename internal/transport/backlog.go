@@ -24,6 +24,9 @@ func (e *Endpoint) GetLoad() link.Load {
 	}
 }
 
+// SetHandshakePolicy implements link.LoadMeter.
+func (e *Endpoint) SetHandshakePolicy(policy link.HandshakePolicy) { e.loop.backlog.Policy = policy }
+
 func (l *Loop) getWakeDelay() time.Duration {
 	return time.Duration(l.poller.GetStats().WakeDelayMicroseconds) * time.Microsecond
 }
@@ -35,6 +38,27 @@ func (l *Loop) getBusyTime() time.Duration {
 		busyTime += l.now.Sub(l.busySince)
 	}
 	return busyTime
+}
+
+// addQuotaTime counts the loop as busy for as much longer as the process has used its CPU quota since the last call.
+func (l *Loop) addQuotaTime() {
+	if l.server == nil || l.server.config.GetQuotaUsage == nil {
+		return
+	}
+	cpuCount, quotaTime := l.server.config.GetQuotaUsage()
+	l.quotaCPUCount = cpuCount / float64(len(l.server.loops))
+	if excess := quotaTime - l.sampledQuotaTime - (l.getBusyTime() - l.sampledBusyTime); excess > 0 {
+		l.counters.busyMicroseconds.Add(uint64(excess.Microseconds()))
+	}
+	l.sampledQuotaTime, l.sampledBusyTime = quotaTime, l.getBusyTime()
+}
+
+// convertToLoopTime returns the time whose quota this loop uses up in computing for cpuTime.
+func (l *Loop) convertToLoopTime(cpuTime time.Duration) time.Duration {
+	if l.quotaCPUCount > 0 && l.quotaCPUCount < 1 {
+		return time.Duration(float64(cpuTime) / l.quotaCPUCount)
+	}
+	return cpuTime
 }
 
 // refuseIfBacklogged reports whether the backlog has no room for the authenticated request in l.stunInbound, and if so tells
@@ -99,6 +123,7 @@ func (l *Loop) advanceBacklog() {
 	if l.server != nil && runtime.NumCPU() >= len(l.server.loops)+cap(l.cryptoSlots) {
 		l.backlog.RecordWakeDelay(l.now, l.getWakeDelay())
 	}
+	l.addQuotaTime()
 	l.backlog.RecordBusyTime(l.now, l.getBusyTime())
 	l.backlog.Advance(l.now, l.getHandshakeRoom(), l.startQueuedHandshake)
 }

@@ -82,11 +82,11 @@ func (e *Endpoint) Dial(target link.Address, route link.ClassRoute) link.ConnID 
 	return c.id
 }
 
-// IsAnswered implements link.Network.
+// IsAnswered implements link.Network. A refusal is an answer, as it is for a browser.
 func (e *Endpoint) IsAnswered(conn link.ConnID) bool {
 	c := e.findConnection(conn)
 	return c != nil && (c.setup == nil ||
-		c.setup.isCheckAnswered && e.loop.now.Sub(max(c.lastReceived, c.setup.quietUntil)) < answerLifetime)
+		(c.setup.isCheckAnswered || c.setup.quietUntil != 0) && e.loop.now.Sub(max(c.lastReceived, c.setup.quietUntil)) < answerLifetime)
 }
 
 func (l *Loop) dialRemote(c *connection, address link.Address, route link.ClassRoute) error {

@@ -231,7 +231,7 @@ func (l *Loop) stopHandshake(c *connection) {
 
 func (l *Loop) completeHandshake(c *connection, keys *sessionKeys) {
 	if c.kind == kindAccepted {
-		l.backlog.AddCostSample(c.setup.pipe.getComputeTime())
+		l.backlog.AddCostSample(l.convertToLoopTime(c.setup.pipe.getComputeTime()))
 	}
 	l.stopHandshake(c)
 	l.counters.completedHandshakes.Add(1)

@@ -35,13 +35,15 @@ const (
 	DropBadSize
 	// DropInboxFull is a posted function, or a packet from another worker, that found the inbox full.
 	DropInboxFull
+	// DropStaleInput is a student's packet from a receive queue that has not drained for udp.MaxInputDelay.
+	DropStaleInput
 	// DropReasonCount is the number of reasons.
 	DropReasonCount
 )
 
 var dropReasonNames = [DropReasonCount]string{
 	"malformed", "unknown_peer", "not_open", "bad_ticket", "unauthenticated", "replayed", "session_limit",
-	"handshake_limit", "amplification_limit", "bad_size", "inbox_full",
+	"handshake_limit", "amplification_limit", "bad_size", "inbox_full", "stale_input",
 }
 
 // String returns the reason as a metric label.
@@ -67,7 +69,7 @@ type Stats struct {
 	Migrations uint64
 	// ForwardedPackets counts packets passed to the worker that owns their session.
 	ForwardedPackets uint64
-	// BusyMicroseconds is the time not spent waiting for a packet or a deadline.
+	// BusyMicroseconds is the time not spent waiting for a packet or a deadline, or that whose CPU quota was used if that is longer.
 	BusyMicroseconds uint64
 	Drops            [DropReasonCount]uint64
 	// LagCounts is a histogram of how long after its deadline each due Advance was called.

@@ -235,7 +235,7 @@ func FuzzReadFrame(f *testing.F) {
 }
 
 func TestHeaderCarriesEveryLongTick(t *testing.T) {
-	for _, milliseconds := range []int{0, 80, 100, 120, 140, 160, 180, 200} {
+	for _, milliseconds := range []int{0, 80, 100, 120, 140, 160, 180, 360} {
 		expected := Header{PacketNumber: 7, ImmediateAck: milliseconds%40 == 0, LongTick: time.Duration(milliseconds) * time.Millisecond}
 		if header, _, err := ReadHeader(AppendHeader(nil, expected)); header != expected || err != nil {
 			t.Errorf("ReadHeader() = %+v, %v, expected %+v", header, err, expected)

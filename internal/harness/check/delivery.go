@@ -33,8 +33,8 @@ func selectDeliveryMetric(hasArrivedInDrain bool) metricID {
 // evaluateLostEvents counts the events acknowledged by the delivery limit that the client lacked at Leave.
 func (r *Recorder) evaluateLostEvents() {
 	due := r.findDeliveryLimit()
-	// A joiner who waits has no connection until it is told to. From then on it is owed every event.
-	if max(r.config.Start, r.wait.toldAt) > due.Add(-r.config.Link.getJoinAllowance()) {
+	// A joiner who waits is owed every event from when it has a connection.
+	if max(r.config.Start, r.wait.toldAt, r.wait.refusedAt) > due.Add(-r.config.Link.getJoinAllowance()) {
 		return
 	}
 	record := r.config.Class

@@ -21,6 +21,8 @@ const (
 type waitRecord struct {
 	// toldAt is when the client was first told to wait, or 0.
 	toldAt timeline.Instant
+	// refusedAt is when the client last waited without any connection, or 0.
+	refusedAt timeline.Instant
 	// endedAt is the end of the last wait, timeline.Never during one, and 0 without any.
 	endedAt timeline.Instant
 }
@@ -44,6 +46,13 @@ func (r *Recorder) RecordWaiting(now timeline.Instant, isWaiting bool) {
 			r.audioStart = min(now.Add(r.config.Link.getJoinAllowance()), r.audioStart)
 			r.videoStart = r.audioStart
 		}
+	}
+}
+
+// RecordRefusal notes that the client waits without any connection. Like RecordWaiting, it counts only in an overload.
+func (r *Recorder) RecordRefusal(now timeline.Instant) {
+	if r.wait.endedAt == timeline.Never {
+		r.wait.refusedAt = now
 	}
 }
 

@@ -13,8 +13,8 @@ import (
 	"zuhra.academy/classroom/internal/participant"
 )
 
-// slowRelayCost lets a relay serve audio to 30 to 60 clean viewers.
-var slowRelayCost = kernel.CPUCost{Receive: 500 * time.Microsecond, Send: 3 * time.Millisecond, Handshake: time.Millisecond}
+// slowRelayCost lets a relay serve audio to about 45 clean viewers, while up to 60 more wait.
+var slowRelayCost = kernel.CPUCost{Receive: 500 * time.Microsecond, Send: 4500 * time.Microsecond, Handshake: time.Millisecond}
 
 // joinCrowd joins count students who have these relays, one in each interval.
 func (c *cluster) joinCrowd(count int, interval time.Duration, relays ...link.NodeID) (students []*person) {
@@ -30,7 +30,7 @@ func (c *cluster) joinCrowd(count int, interval time.Duration, relays ...link.No
 func startFullRelay(t *testing.T) (c *cluster, teacher *person, students []*person, servedCount int) {
 	c, teacher = startClass(t, clusterOptions{})
 	c.processes[firstRelay].GetHosts()[0].SetCPUCost(slowRelayCost)
-	students = c.joinCrowd(110, 250*time.Millisecond, firstRelay)
+	students = c.joinCrowd(94, 250*time.Millisecond, firstRelay)
 	c.RunFor(8 * time.Second)
 	if servedCount = slices.IndexFunc(students, (*person).IsWaitingForRelay); servedCount < 10 {
 		t.Fatalf("the first waiting student has index %d, expected at least 10", servedCount)

@@ -8,7 +8,6 @@ import (
 
 	"zuhra.academy/classroom/internal/api/status"
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/harness/knownbug"
 	"zuhra.academy/classroom/internal/harness/netem"
 	"zuhra.academy/classroom/internal/harness/sim/kernel"
 	"zuhra.academy/classroom/internal/link"
@@ -103,7 +102,7 @@ var slowerRelayCost = kernel.CPUCost{Receive: slowRelayCost.Receive, Send: 2 * s
 // fillRelay gives relay slowerRelayCost, and joins more students than it can serve, who have no other relay.
 func (c *cluster) fillRelay(relay link.NodeID) (students []*person) {
 	c.processes[relay].GetHosts()[0].SetCPUCost(slowerRelayCost)
-	for index := range 50 {
+	for index := range 32 {
 		students = append(students, c.joinAt(class.UserID(fmt.Sprint("crowd-", index)), relay))
 		c.RunFor(250 * time.Millisecond)
 	}
@@ -143,8 +142,13 @@ func (c *cluster) measureEventDelay(teacher *person, students []*person, strokeC
 
 func TestWaitingStudentsGetEventsInTimeAlthoughTheyOutnumberTheServed(t *testing.T) {
 	c, teacher := startClass(t, clusterOptions{})
-	crowd := c.fillRelay(firstRelay)
+	host := c.processes[firstRelay].GetHosts()[0]
+	host.SetCPUCost(slowRelayCost)
+	crowd := c.joinCrowd(50, 250*time.Millisecond, firstRelay)
 	students := c.joinWaitingStudents("clean-", 50, 100*time.Millisecond, netem.Params{Delay: 80 * time.Millisecond})
+	// A relay refuses such a crowd, unless it has lost CPU time since their joins.
+	host.SetCPUCost(slowRelayCost.Multiply(2))
+	c.RunFor(10 * time.Second)
 	if servedCount := len(slices.DeleteFunc(crowd, (*person).IsWaitingForRelay)); servedCount > 25 {
 		t.Fatalf("%d of 100 students are served, expected at most 25", servedCount)
 	}
@@ -154,18 +158,13 @@ func TestWaitingStudentsGetEventsInTimeAlthoughTheyOutnumberTheServed(t *testing
 }
 
 func TestWaitingStudentsOnLossyLinksGetEventsInTime(t *testing.T) {
-	const maxDelay = 4 * time.Second
-	c, teacher, _, _ := startFullRelay(t)
+	c, teacher := startClass(t, clusterOptions{})
+	c.processes[firstRelay].GetHosts()[0].SetCPUCost(slowRelayCost.Multiply(0.5))
+	c.joinCrowd(125, 250*time.Millisecond, firstRelay)
 	students := c.joinWaitingStudents("lossy-", 40, 250*time.Millisecond, netem.Params{Delay: 30 * time.Millisecond, LossRate: 0.2})
-	delay := c.measureEventDelay(teacher, students, 120, 250*time.Millisecond)
-	if delay >= maxDelay {
-		t.Errorf("an event was %v late, expected under %v", delay, maxDelay)
+	if delay := c.measureEventDelay(teacher, students, 120, 250*time.Millisecond); delay > promisedEventDelay {
+		t.Errorf("an event was %v late, expected at most %v", delay, promisedEventDelay)
 	}
-	var lateness error
-	if delay > promisedEventDelay {
-		lateness = fmt.Errorf("an event was %v late, expected at most %v", delay, promisedEventDelay)
-	}
-	knownbug.ExpectFailure(t, "K311", lateness)
 }
 
 func TestServedStudentsKeepTheirServiceAtAFullRelayThatWasCutOff(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
@@ -84,9 +85,11 @@ type lane struct {
 
 // Queue holds the waiting handshakes of one loop, in the order of their first checks.
 type Queue[Session any] struct {
+	// The owner may change Policy at any time.
+	Policy  link.HandshakePolicy
 	entries []*Entry[Session]
 	lanes   [PriorityCount]lane
-	// cost is the median time that a handshake computes.
+	// cost is the time that a handshake computes.
 	cost time.Duration
 	// idleShare is the recent share of the time in which the loop waited. It had been busy for busyTime at updatedAt.
 	idleShare float64
@@ -103,11 +106,11 @@ func NewQueue[Session any](now timeline.Instant, initialCost time.Duration) Queu
 	return Queue[Session]{cost: initialCost, idleShare: 1, updatedAt: now, lanes: [...]lane{{credit: maxCredit}, {credit: maxCredit}}}
 }
 
-// AddCostSample moves the estimate one step toward the time that a handshake has computed. A mean would count the time for
-// which the kernel has preempted some of them.
+// AddCostSample moves the estimate one step toward the time that a handshake has computed. The steps up are smaller, so that it settles
+// at the lowest fifth of the samples. The others may count a time for which the kernel has preempted them.
 func (q *Queue[Session]) AddCostSample(cost time.Duration) {
 	if step := q.cost / costStepDivisor; cost > q.cost {
-		q.cost += step
+		q.cost += step / 4
 	} else if cost < q.cost {
 		q.cost -= step
 	}
@@ -150,6 +153,9 @@ func (q *Queue[Session]) getShare(priority Priority) float64 {
 		// Loops that share full CPUs can each claim only a part of them, which their own work indicates.
 		spareShare = min(spareShare, (1-q.idleShare)/contendedBusyDivisor)
 	}
+	if priority == PriorityMedia && q.Policy == link.RefuseStandbyHandshakes {
+		spareShare = max(spareShare, minMediaShare)
+	}
 	if priority == PriorityMedia {
 		return min(max(mediaIdleFactor*spareShare, minMediaShare), 1)
 	}
@@ -175,6 +181,10 @@ func (q *Queue[Session]) estimateWait(priority Priority) (wait time.Duration) {
 // GetRetryDelay returns 0 if the queue has room for an entry of priority. Otherwise it returns when the dialer should ask
 // again. random spreads the retries over the time in which the queue drains.
 func (q *Queue[Session]) GetRetryDelay(priority Priority, random uint64) time.Duration {
+	if q.Policy == link.RefuseHandshakes || q.Policy == link.RefuseStandbyHandshakes && priority == PriorityStandby {
+		// A refused dialer costs only its checks, so they are far apart.
+		return MaxWait - time.Duration(random%uint64(MaxQuietTime))
+	}
 	if q.GetWait(priority) <= MaxWait {
 		return 0
 	}

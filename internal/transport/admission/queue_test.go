@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
 )
 
@@ -95,5 +96,20 @@ func TestRefusalsLeaveTheRateUnchangedAndEndWithTheBacklog(t *testing.T) {
 	l.runFor(MaxWait, 1)
 	if len(l.started) != l.addedCount || l.GetRetryDelay(PriorityStandby, 0) != 0 {
 		t.Errorf("after MaxWait, %d of %d handshakes have started, or a standby is still refused", len(l.started), l.addedCount)
+	}
+}
+
+func TestPolicyRefusesDialersAlthoughTheQueueIsEmpty(t *testing.T) {
+	for policy, expected := range map[link.HandshakePolicy][PriorityCount]bool{
+		link.AdmitAllHandshakes: {false, false}, link.RefuseStandbyHandshakes: {false, true}, link.RefuseHandshakes: {true, true},
+	} {
+		l := newTestLoop()
+		l.Policy = policy
+		for priority := range PriorityCount {
+			if delay := l.GetRetryDelay(priority, 7); (delay > 0) != expected[priority] {
+				t.Errorf("policy %d, priority %d: the retry delay is %v, expected isRefused = %t",
+					policy, priority, delay, expected[priority])
+			}
+		}
 	}
 }

@@ -242,3 +242,34 @@ func TestReceiveTimeIsThatOfTheKernelAndNotOfTheRead(t *testing.T) {
 	}
 	t.Errorf("no packet within %v had a ReceivedAt at the time of its send", testTimeout)
 }
+
+func TestPacketsAreStaleOnlyWhileTheSocketHasNotDrainedForMaxInputDelay(t *testing.T) {
+	poller := newTestPoller(t, Options{WakeInterval: time.Millisecond})
+	_, address := openTestSocket(t, poller, SocketConfig{Local: loopbackAny})
+	client, _ := openTestSocket(t, poller, SocketConfig{Remote: address})
+	message := []Message{{Socket: client, Payload: []byte("ping")}}
+	for range 2 * receiveBatchSize {
+		poller.Send(message)
+	}
+	var staleAt timeline.Instant
+	start, pendingCount := Now(), 2*receiveBatchSize
+	for deadline := start.Add(testTimeout); pendingCount > 0; {
+		// Until one is stale, each packet causes another, so the socket is never empty.
+		err := poller.Poll(deadline, func(packet *Packet) {
+			if pendingCount--; packet.IsStale && staleAt == 0 {
+				staleAt = Now()
+			} else if staleAt == 0 {
+				pendingCount++
+				poller.Send(message)
+			}
+		})
+		if err != nil || Now() >= deadline {
+			t.Fatalf("no packet was stale within %v: %v", testTimeout, err)
+		}
+	}
+	poller.Send(message)
+	if isStale := receivePackets(t, poller, 1)[0].IsStale; isStale || staleAt.Sub(start) < MaxInputDelay {
+		t.Errorf("packets were stale after %v, and IsStale is %t after the drain; expected %v and false", staleAt.Sub(start), isStale,
+			MaxInputDelay)
+	}
+}

@@ -20,6 +20,8 @@ type admissionState struct {
 	// A dialer sends nothing before quietUntil, unless isStandby, which its last check said, is no longer true.
 	quietUntil time.Duration
 	isStandby  bool
+	// isRefused is set once the acceptor has refused a check.
+	isRefused bool
 }
 
 // GetLoad implements link.LoadMeter.
@@ -28,6 +30,13 @@ func (n *hostNetwork) GetLoad() link.Load {
 		return link.Load{IdleShare: 1}
 	}
 	return link.Load{IdleShare: n.cpu.backlog.GetIdleShare(), HandshakeWait: n.cpu.backlog.GetWait(admission.PriorityMedia)}
+}
+
+// SetHandshakePolicy implements link.LoadMeter.
+func (n *hostNetwork) SetHandshakePolicy(policy link.HandshakePolicy) {
+	if n.cpu != nil {
+		n.cpu.backlog.Policy = policy
+	}
 }
 
 // SetStandbyDials implements link.DialPrioritizer.

@@ -69,7 +69,7 @@ func (n *hostNetwork) Dial(target link.Address, classRoute link.ClassRoute) link
 // IsAnswered implements link.Network.
 func (n *hostNetwork) IsAnswered(conn link.ConnID) bool {
 	dialer := (*Host)(n).findEndpoint(conn)
-	return dialer != nil && dialer.handshake.current != flightCheck &&
+	return dialer != nil && (dialer.handshake.current != flightCheck || dialer.handshake.isRefused) &&
 		(dialer.state == stateOpen || dialer.host.kernel.now-cmp.Or(dialer.handshake.quietUntil, dialer.lastArrival) < answerLifetime)
 }
 

@@ -185,7 +185,7 @@ func (e *endpoint) receiveFlight(f flight, advice time.Duration) {
 	case f == flightAbandonment:
 		e.leaveBacklog()
 	case f == flightRefusal && h.current == flightCheck, f == flightCheckResponse && h.current == flightClientHello && advice > 0:
-		h.quietUntil = now + advice
+		h.quietUntil, h.isRefused = now+advice, h.isRefused || f == flightRefusal
 	case f == flightChallenge:
 		e.sendFlight(flightChallengeResponse)
 	default:

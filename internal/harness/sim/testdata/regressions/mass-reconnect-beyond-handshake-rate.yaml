@@ -1,4 +1,4 @@
-# As regressions/mass-reconnect.yaml, but equal to 2,100 viewers for each worker, at 0.5 ms a second each. Some wait for over 10 s.
+# As regressions/mass-reconnect.yaml, but equal to 2,100 viewers for each worker, at 0.5 ms a second each. Some waited for over 10 s.
 seed: 1
 duration: 36s
 cluster: {regions: [west], relays: {west: 4}, relay_slowdown: 100}

@@ -1,0 +1,63 @@
+package classtest
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/link"
+	"zuhra.academy/classroom/internal/participant"
+)
+
+// startMinimalService returns students whose first relay has lost so much CPU time since their joins that it sends no video.
+func startMinimalService(t *testing.T) (c *cluster, teacher *person, students []*person) {
+	c, teacher = startClass(t, clusterOptions{})
+	students = c.joinCrowd(24, 100*time.Millisecond, firstRelay, secondRelay)
+	c.RunFor(6 * time.Second)
+	c.processes[firstRelay].GetHosts()[0].SetCPUCost(slowRelayCost.Multiply(1.8))
+	c.RunFor(5 * time.Second)
+	return c, teacher, slices.DeleteFunc(students, func(p *person) bool { return p.getNode() != firstRelay })
+}
+
+func TestMinimalServiceTakesFewPacketsAndSurvivesTheRelaysDeath(t *testing.T) {
+	const seconds = 4
+	c, teacher, students := startMinimalService(t)
+	student := students[0]
+	packetCount, shownCount := student.link.Up.GetStats().SentPackets, len(student.shown)
+	c.RunFor(seconds * time.Second)
+	// A student acknowledges 2.8 batches a second, and sends 1.3 consent checks and pings of its standby.
+	if count := student.link.Up.GetStats().SentPackets - packetCount; count > 5*seconds || len(student.shown) != shownCount {
+		t.Errorf("the student sent %d packets and got %d video frames, expected at most %d and 0", count, len(student.shown)-shownCount,
+			5*seconds)
+	}
+	c.processes[firstRelay].Kill()
+	c.RunFor(3 * time.Second)
+	for _, student := range students {
+		student.checkNoTeacherAudioLost()
+	}
+	student.checkHears(teacher)
+}
+
+func TestRefusedStudentIsToldAndAsksRarelyUntilThereIsRoom(t *testing.T) {
+	c, teacher := startClass(t, clusterOptions{})
+	c.processes[firstRelay].GetHosts()[0].SetCPUCost(slowerRelayCost)
+	crowd := c.joinCrowd(70, 250*time.Millisecond, firstRelay)
+	c.RunFor(5 * time.Second)
+	// The relay can no longer get back under its refusal's lag.
+	c.processes[firstRelay].GetHosts()[0].SetCPUCost(slowerRelayCost.Multiply(1.3))
+	c.RunFor(5 * time.Second)
+	student := c.joinWithConfig(link.RoleStudent, "refused", cleanLink, participant.Config{Relays: []link.NodeID{firstRelay}})
+	c.waitUntil("the student is told", 7*time.Second, func() bool { return student.getClassState() == participant.ClassFull })
+	packetCount := student.link.Up.GetStats().SentPackets
+	c.RunFor(20 * time.Second)
+	count := student.link.Up.GetStats().SentPackets - packetCount
+	if count > 60 || student.state.Index != 0 || student.getClassState() != participant.ClassFull {
+		t.Errorf("in 20 s the student sent %d packets, and has event %d and the class state %d; expected at most 60, 0 and ClassFull",
+			count, student.state.Index, student.getClassState())
+	}
+	for _, other := range crowd {
+		other.host.Call(other.Close)
+	}
+	c.waitUntil("the student plays", 5*time.Second, func() bool { return len(student.played) > 0 })
+	student.checkHears(teacher)
+}
