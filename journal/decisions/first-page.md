@@ -33,7 +33,7 @@ The design review estimated 250 fewer lines. The product's code grew by about 29
 | What does a turn before the start get? | It is accepted without an event | An error or a refusal would break every program that turns and then starts. With the local answer, the existing simulations kept their scripts |
 | And before the first snapshot? | It waits in the outbox | The first design answered it locally, because a scheduled class counts as not started until its events arrive. A program that joins a running class and turns at once would have lost the turn, with an acceptance (`TestTurnBeforeTheFirstSnapshotReachesARunningClass`) |
 | What is "no page"? | The current page if it is blank, else the first blank one, else a new one behind the first page | A real state without a page changes the snapshot, the recording and every view, and leaves the question of what appears when the share ends |
-| Does the attestation name the slide? | It names the page and an event index | The participant does not keep the board, so it has no slide ID. The index gives the same protection against a relay that lacks a removal (`TestStartWithoutAQuorumDecryptsNoRemovedSlide`) |
+| Does the attestation name the slide? | It names the page and an event index | The participant does not keep the board, so it has no slide ID. The index gives the same protection against a relay that lacks a removal (`TestAttestedStartShowsNoSlideThatTheTeacherHasReplaced`) |
 | How does the teacher get a browsed slide? | Over HTTP | A window for each subscriber in the core would work without a quorum, but needs a wire field and a second cache policy |
 | New page before the start | It stays in the log, and makes its page current there | That page is blank, so no order reveals anything |
 | Delete page before the start | Floor control first turns away from the page | The device cannot send that turn, which could commit after the start |
@@ -56,3 +56,4 @@ A class that was already running under 4a4d6b9f is not converted: its students' 
 
 `TestStartShowsOnlyThePageThatItNames`, `classtest/waiting_slides_test.go`, `TestWaitingStudentsGetNoWritingThatFormat8HasPrepared` and `web/test/start.test.ts`.
 The first version of the browser test uploaded blank PDF pages. Equal images share one slide ID, so its check of the decrypted slides could not have failed. It now uploads different images.
+A simulation of a relay that lacks a removal passed without the check of the index too, so a test of the buffer alone replaced it.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/class"
-	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/participant"
 	"zuhra.academy/classroom/internal/timeline"
@@ -107,26 +106,6 @@ func TestStartWithoutAPageDecryptsNoSlide(t *testing.T) {
 	}
 }
 
-// A relay without the removal has the old slide on the page that the start names.
-func TestStartWithoutAQuorumDecryptsNoRemovedSlide(t *testing.T) {
-	c, teacher, student := startScheduledClass(t)
-	cutOffRelays := func(isCutOff bool) {
-		for _, relay := range []link.NodeID{firstRelay, secondRelay} {
-			c.setPartition(isCutOff, c.processes[relay], firstCore, secondCore)
-		}
-	}
-	cutOffRelays(true)
-	c.removeSlide(2)
-	c.waitUntil("the teacher has the removal", 5*time.Second, func() bool { return teacher.state.Board.GetSlide(2).ID == 0 })
-	c.setFloorCutOff(true)
-	teacher.submitRequest(class.Request{Kind: class.RequestStart})
-	c.RunFor(4 * time.Second)
-	cutOffRelays(false)
-	c.RunFor(8 * time.Second)
-	student.checkHears(teacher)
-	student.failIf(len(student.slides) != 0, "expected no slide", student.slides)
-}
-
 func TestTurnBeforeTheFirstSnapshotReachesARunningClass(t *testing.T) {
 	c, teacher, student := startScheduledClass(t)
 	teacher.commitRequest(class.Request{Kind: class.RequestStart})
@@ -170,10 +149,4 @@ func TestStartRevealsNoSlideThatAnotherSessionHasPassed(t *testing.T) {
 			}
 		})
 	}
-}
-
-func (c *cluster) removeSlide(page uint16) {
-	c.gateway.Call(func(now timeline.Instant) {
-		c.directory.WriteSlide(now, c.route, floor.SlideWrite{Page: page}, func(floor.SlideProgress, error) {})
-	})
 }
