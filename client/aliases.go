@@ -54,8 +54,13 @@ type ClassTime = timeline.ClassTime
 //	    LacksRedundancy bool
 //	    // IsPartial marks video whose picture goes on in the next frame, which depends on this one.
 //	    IsPartial bool
-//	    Payload   []byte
+//	    // LowSize is positive in audio that has both layers. The last LowSize bytes of Payload are then the low layer, which is a second
+//	    // encoding of the same sound in fewer bytes. Only publishers and nodes send both layers, and only to nodes.
+//	    LowSize uint8
+//	    Payload []byte
 //	}
+//	func (f *Frame) GetFullLayer() Frame
+//	func (f *Frame) GetLowLayer() Frame
 //	func (f *Frame) IsAudio() bool
 //	func (f *Frame) IsKeyframe() bool
 //	func (f *Frame) IsSentOnce() bool
@@ -80,6 +85,9 @@ type StreamID = wire.StreamID
 //	    Capture timeline.Instant
 //	    Silent  bool
 //	    Payload []byte
+//	    // LowPayload, if set, is the same sound from a second encoder of about 12 kbit/s. Listeners on narrow or congested links get it in
+//	    // place of Payload. It is ignored unless it is smaller than Payload, and has at most 255 bytes.
+//	    LowPayload []byte
 //	}
 type AudioInput = participant.AudioInput
 

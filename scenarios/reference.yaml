@@ -47,7 +47,7 @@ classes:
     small_screen_share: 0.5  # these ask for the middle layer at most
     data_saver_share: 0      # these ask for audio and the board only
     media:
-      audio: {bitrate: 32000, min_sentence: 1s, max_sentence: 5s, min_pause: 200ms, max_pause: 1s}
+      audio: {bitrate: 32000, low_bitrate: 12000, min_sentence: 1s, max_sentence: 5s, min_pause: 200ms, max_pause: 1s}
       teacher_video:         # student_video has the same keys, with one layer of 100000 bit/s
         layers:
           - {bitrate: 150000, frame_rate: 15}

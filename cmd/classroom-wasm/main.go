@@ -239,12 +239,12 @@ func resumeMute(slot, invitation uint32, version, teacherStamp, joinedAt float64
 	machine.ResumeMute(class.Slot(slot), mute)
 }
 
-// publishAudio publishes the first size bytes of the input, and reports whether they were sent.
+// publishAudio publishes the first size bytes of the input, with the next lowSize as the low layer, and reports whether they were sent.
 //
 //go:wasmexport publishAudio
-func publishAudio(now, capture float64, silent bool, size uint32) bool {
+func publishAudio(now, capture float64, silent bool, size, lowSize uint32) bool {
 	_, _, sent := machine.PublishAudio(timeline.Instant(now), participant.AudioInput{
-		Capture: timeline.Instant(capture), Silent: silent, Payload: input[:size],
+		Capture: timeline.Instant(capture), Silent: silent, Payload: input[:size], LowPayload: input[size : size+lowSize],
 	})
 	return sent
 }

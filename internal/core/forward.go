@@ -22,7 +22,8 @@ func (h *hostedClass) HandleFrame(now timeline.Instant, frame *wire.Frame) {
 		h.core.refusedFrames++
 	case slot == class.TeacherSlot:
 		h.channel.AddFrame(now, frame, h.isIngesting)
-		h.addToBacklog(now, frame)
+		full := frame.GetFullLayer()
+		h.addToBacklog(now, &full)
 	case len(*held) > 0 || h.isReleasing(slot):
 		stored := *frame
 		stored.Payload = bytes.Clone(frame.Payload)

@@ -261,8 +261,8 @@ func (c *capture) HandleFrame(now timeline.Instant, frame *wire.Frame) {
 	if !frame.IsAudio() && !isTeacher || frame.IsAudio() && isTeacher && !c.teacherFrames.addFrame(frame) {
 		return
 	}
-	segment, copied := c.getSegment(now, recording.GetTrack(frame.Stream), frame.Capture), *frame
-	copied.Payload = slices.Clone(frame.Payload)
+	segment, copied := c.getSegment(now, recording.GetTrack(frame.Stream), frame.Capture), frame.GetFullLayer()
+	copied.Payload = slices.Clone(copied.Payload)
 	segment.frames, c.hasFrames = append(segment.frames, copied), true
 	segment.unjournaled = append(segment.unjournaled, copied)
 	c.journalFrames(segment)

@@ -58,7 +58,7 @@ func (c *AudioContext) AppendAudio(dst, chunk []byte) []byte {
 	if f.hasPauseByte() {
 		dst = append(dst, f.PauseLength)
 	}
-	return codec.AppendBytes(binary.AppendVarint(append(dst, byte(distance)), residual), f.Payload)
+	return f.appendPayload(binary.AppendVarint(append(dst, byte(distance)), residual))
 }
 
 // ReadChunk is the function ReadChunk for a datagram that may hold delta frames.
@@ -88,6 +88,6 @@ func (c *AudioContext) readDeltaFrame(first byte, r *codec.Reader) Frame {
 	if uint64(f.Capture) > maxTime {
 		r.Fail()
 	}
-	f.Payload = r.ReadBytes(GetMaxAudioSize(f.Stream.Slot))
+	f.readAudioPayload(r)
 	return f
 }

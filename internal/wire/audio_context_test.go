@@ -66,6 +66,8 @@ func TestFurtherAudioFramesOfAStreamAreDeltas(t *testing.T) {
 func FuzzReadDeltaFrames(f *testing.F) {
 	data, _ := encodeAudioRun(f, makeAudioRun())
 	f.Add(data)
+	data, _ = encodeAudioRun(f, []Frame{{LowSize: 1, Payload: []byte{1, 1, 2}}, {Sequence: 1, LowSize: 2, Payload: []byte{1, 1, 1, 2, 2}}})
+	f.Add(data)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		frames, _ := decodeAudioRun(data)
 		data, _ = encodeAudioRun(t, frames)

@@ -58,7 +58,24 @@ type Frame struct {
 	LacksRedundancy bool
 	// IsPartial marks video whose picture goes on in the next frame, which depends on this one.
 	IsPartial bool
-	Payload   []byte
+	// LowSize is positive in audio that has both layers. The last LowSize bytes of Payload are then the low layer, which is a second
+	// encoding of the same sound in fewer bytes. Only publishers and nodes send both layers, and only to nodes.
+	LowSize uint8
+	Payload []byte
+}
+
+// GetFullLayer returns f without its low audio layer.
+func (f *Frame) GetFullLayer() Frame {
+	full := *f
+	full.LowSize, full.Payload = 0, f.Payload[:len(f.Payload)-int(f.LowSize)]
+	return full
+}
+
+// GetLowLayer returns f, which has both audio layers, with only the low one.
+func (f *Frame) GetLowLayer() Frame {
+	low := *f
+	low.LowSize, low.Payload = 0, f.Payload[len(f.Payload)-int(f.LowSize):]
+	return low
 }
 
 // IsAudio reports whether f belongs to an audio track.
@@ -80,6 +97,8 @@ const (
 	slotMask      = 0x07
 	// partialFlag is added to the encoded ReferenceDistance.
 	partialFlag = 1 << 16
+	// lowLayerFlag is added to the size of an audio payload that a low layer follows.
+	lowLayerFlag = 1 << 11
 )
 
 // SequenceUnit is the class time, 10 ms, that one sequence number stands for at the start of a stream. In the teacher's audio,
@@ -132,7 +151,33 @@ func AppendFrame(dst []byte, f *Frame) []byte {
 		}
 		dst = codec.AppendUint(dst, distance)
 	}
-	return codec.AppendBytes(dst, f.Payload)
+	return f.appendPayload(dst)
+}
+
+func (f *Frame) appendPayload(dst []byte) []byte {
+	if f.LowSize == 0 {
+		return codec.AppendBytes(dst, f.Payload)
+	}
+	dst = append(codec.AppendUint(dst, lowLayerFlag|(len(f.Payload)-int(f.LowSize))), f.LowSize)
+	return append(dst, f.Payload...)
+}
+
+// readAudioPayload refuses a low layer that is empty, or no smaller than the full one.
+func (f *Frame) readAudioPayload(r *codec.Reader) {
+	size := int(r.ReadUint(2*lowLayerFlag - 1))
+	if size >= lowLayerFlag {
+		size, f.LowSize = size-lowLayerFlag, r.ReadByteValue()
+		if f.LowSize == 0 || int(f.LowSize) >= size {
+			r.Fail()
+		}
+	}
+	if size > GetMaxAudioSize(f.Stream.Slot) {
+		r.Fail()
+	}
+	f.Payload = r.ReadFixed(size + int(f.LowSize))
+	if r.Err() != nil {
+		f.LowSize = 0
+	}
 }
 
 // ReadFrame decodes one frame. Its payload aliases the reader's input.
@@ -163,7 +208,7 @@ func readFrameAfter(first byte, r *codec.Reader) (f Frame) {
 	f.Capture = readClassTime(r)
 	if f.IsAudio() {
 		f.Silent = first&frameFlag != 0
-		f.Payload = r.ReadBytes(GetMaxAudioSize(f.Stream.Slot))
+		f.readAudioPayload(r)
 		return f
 	}
 	f.Discardable = first&frameFlag != 0

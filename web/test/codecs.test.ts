@@ -7,6 +7,7 @@ import { getNextDueTime } from "../src/worker/capture-clock";
 import { browserTestOptions, isFirefox, launchBrowser } from "./support/browser";
 
 declare function describeOrientations(orientations: object[]): Promise<string[]>;
+declare function measureAudioLayers(): Promise<{ kbps: number; peak: number }[]>;
 declare function publishAfterReclamation(source: string): Promise<void>;
 
 for (const cameraRate of [15, 20, 25, 30, 60]) {
@@ -38,6 +39,14 @@ test("the encoders", browserTestOptions, async (t) => {
       "320x180 bottom right",
       "320x180 top right",
     ]);
+  });
+
+  await t.test("publish the microphone in a full and a smaller layer, which both decode", async () => {
+    const [full, low] = await page.evaluate(() => measureAudioLayers());
+    assert.ok(
+      full && low && low.kbps < 0.8 * full.kbps && full.peak > 0.1 && low.peak > 0.1,
+      JSON.stringify([full, low]),
+    );
   });
 
   for (const source of ["microphone", "camera", "screen"]) {

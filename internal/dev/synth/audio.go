@@ -11,9 +11,10 @@ import (
 // AudioSource generates one frame every wire.AudioFrameDuration. It starts with a sentence.
 type AudioSource struct {
 	config AudioConfig
-	random *rand.Rand
-	next   Header
-	frame  Frame
+	// lowRandom fills the low layer, so that the full one is the same with and without it.
+	random, lowRandom *rand.Rand
+	next              Header
+	frame             Frame
 	// remainingCount is the number of frames left in the current sentence or pause.
 	remainingCount  int
 	speaking, quiet bool
@@ -21,7 +22,10 @@ type AudioSource struct {
 
 // NewAudioSource returns a source whose first frame is captured at start.
 func NewAudioSource(config AudioConfig, origin Origin, seed uint64, start timeline.Instant) *AudioSource {
-	return &AudioSource{config: config, random: newRandom(seed, origin, streamAudio), next: Header{Origin: origin, Capture: start}}
+	return &AudioSource{
+		config: config, random: newRandom(seed, origin, streamAudio), lowRandom: newRandom(seed, origin, streamLowAudio),
+		next: Header{Origin: origin, Capture: start},
+	}
 }
 
 // GetDeadline returns the time at which the next frame is complete, one frame duration after its capture.
@@ -50,7 +54,12 @@ func (s *AudioSource) GenerateFrame() *Frame {
 		s.next.SpeechCount++
 		size = varySize(s.random, s.config.getMeanSize(), s.config.SizeVariation)
 	}
-	s.frame = Frame{Header: s.next, Payload: appendPayload(s.frame.Payload[:0], &s.next, size, s.random)}
+	s.frame = Frame{Header: s.next, Payload: appendPayload(s.frame.Payload[:0], &s.next, size, s.random), LowPayload: s.frame.LowPayload[:0]}
+	if lowSize := size * s.config.LowBitrate / s.config.Bitrate; lowSize > 0 && lowSize < size {
+		low := s.next
+		low.Layer = LowAudioLayer
+		s.frame.LowPayload = appendPayload(s.frame.LowPayload, &low, lowSize, s.lowRandom)
+	}
 	s.next.Counter++
 	s.next.Capture = s.GetDeadline()
 	return &s.frame

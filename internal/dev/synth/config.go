@@ -22,6 +22,8 @@ type Media struct {
 type AudioConfig struct {
 	// Bitrate is the mean during speech, in bit/s. A frame in a pause is only its header, about 20 bytes.
 	Bitrate int `yaml:"bitrate"`
+	// LowBitrate is that of the low layer. With 0, or no less than Bitrate, there is none.
+	LowBitrate int `yaml:"low_bitrate"`
 	// SizeVariation is the largest relative deviation of a frame from the mean size.
 	SizeVariation float64       `yaml:"size_variation"`
 	MinSentence   time.Duration `yaml:"min_sentence"`
@@ -59,6 +61,9 @@ type StrokeConfig struct {
 	MaxPointCount int     `yaml:"max_point_count"`
 }
 
+// maxLowBitrate keeps a frame of the low audio layer within 255 bytes, whatever the size variation.
+const maxLowBitrate = 50_000
+
 // maxPointCount keeps an encoded stroke within wire.MaxBodySize.
 const maxPointCount = 100
 
@@ -72,7 +77,7 @@ func GetReferenceMedia() Media {
 	student.Layers = []LayerConfig{{100_000, 15}}
 	return Media{
 		Audio: AudioConfig{
-			Bitrate: 32_000, SizeVariation: 1.0 / 3,
+			Bitrate: 32_000, LowBitrate: 12_000, SizeVariation: 1.0 / 3,
 			MinSentence: time.Second, MaxSentence: 5 * time.Second,
 			MinPause: 200 * time.Millisecond, MaxPause: time.Second,
 		},
@@ -98,6 +103,8 @@ func (c *AudioConfig) validate() error {
 		return errors.New("audio.size_variation must be at least 0 and less than 1")
 	case c.Bitrate <= 0 || c.getMeanSize()*(1+c.SizeVariation) > wire.MaxAudioPayloadSize:
 		return errors.New("audio.bitrate must be positive, and at most 256000 with size_variation added")
+	case c.LowBitrate < 0 || c.LowBitrate > maxLowBitrate:
+		return errors.New("audio.low_bitrate must be from 0 to 50000")
 	case c.MinSentence < wire.AudioFrameDuration || c.MaxSentence < c.MinSentence:
 		return errors.New("audio.min_sentence must be from 20ms to max_sentence")
 	case c.MinPause < 0 || c.MaxPause < c.MinPause:

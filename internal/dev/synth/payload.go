@@ -49,7 +49,12 @@ func (h *Header) IsKeyframe() bool { return h.Video && h.Reference == h.Counter 
 type Frame struct {
 	Header
 	Payload []byte
+	// LowPayload is the low layer of speech, in which Header.Layer is LowAudioLayer, or is empty.
+	LowPayload []byte
 }
+
+// LowAudioLayer is Header.Layer in the low layer of audio.
+const LowAudioLayer = 1
 
 // ErrCorrupt reports a payload that no source generated.
 var ErrCorrupt = errors.New("synthetic payload has an invalid checksum or header")
@@ -99,6 +104,9 @@ func HasValidChecksum(payload []byte) bool {
 	return end >= 0 && crc32.Checksum(payload[:end], checksumTable) == binary.LittleEndian.Uint32(payload[end:])
 }
 
+// IsLowAudio reports whether payload, which has passed HasValidChecksum, belongs to the low layer of audio.
+func IsLowAudio(payload []byte) bool { return payload[0]&(flagVideo|layerMask) == LowAudioLayer }
+
 // VerifyPayload checks the checksum of payload and returns its header. It does not allocate.
 func VerifyPayload(payload []byte) (Header, error) {
 	if !HasValidChecksum(payload) {
@@ -120,7 +128,7 @@ func ReadHeader(payload []byte) (Header, error) {
 		h.Video, h.Layer, h.Discardable = true, flags&layerMask, flags&flagDroppable != 0
 		h.Reference = h.Counter - uint32(r.ReadUint(uint64(h.Counter)))
 	} else {
-		h.Silent = flags&flagDroppable != 0
+		h.Silent, h.Layer = flags&flagDroppable != 0, flags&layerMask
 		h.SpeechCount = uint32(r.ReadUint(math.MaxUint32))
 	}
 	if r.Err() != nil || h.Layer >= MaxLayerCount {
@@ -134,6 +142,7 @@ const (
 	streamAudio = iota + 1
 	streamVideo
 	streamStrokes
+	streamLowAudio
 )
 
 func newRandom(seed uint64, origin Origin, stream uint64) *rand.Rand {

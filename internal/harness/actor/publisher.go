@@ -42,7 +42,7 @@ func (p *publisher) publishDueFrames(now timeline.Instant) timeline.Instant {
 	for p.audio.GetDeadline() <= now {
 		frame := p.audio.GenerateFrame()
 		stream, _, isSent := a.participant.PublishAudio(local, participant.AudioInput{
-			Capture: a.clock.toLocal(frame.Capture), Silent: frame.Silent, Payload: frame.Payload,
+			Capture: a.clock.toLocal(frame.Capture), Silent: frame.Silent, Payload: frame.Payload, LowPayload: frame.LowPayload,
 		})
 		p.recordFrame(frame, stream, isSent)
 	}

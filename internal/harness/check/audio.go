@@ -60,6 +60,9 @@ func (e *frameEvaluator) evaluateAudioFrame(f *expectedFrame) {
 		}
 		e.addFrameVerdict(key, f.Capture, e.evaluateDeadline(f, liveDeadline))
 	}
+	if f.isSpeech() && f.mark.isPlayed() {
+		e.addFrameVerdict(tallyKey{id: metricFullAudio}, f.Capture, failIf(f.mark.getLayer() != 0))
+	}
 	if isOnStage && f.isSpeech() && !isFailingOver {
 		e.evaluateStageFrame(f)
 	}

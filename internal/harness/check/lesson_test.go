@@ -182,6 +182,7 @@ func (l *lesson) addEvents() {
 func (l *lesson) addPublication(c *client, stream wire.StreamID, video synth.VideoConfig, start, end float64) {
 	addFrame := func(frame *synth.Frame) {
 		clone := &lessonFrame{Frame: synth.Frame{Header: frame.Header, Payload: slices.Clone(frame.Payload)}, stream: stream}
+		clone.LowPayload = slices.Clone(frame.LowPayload)
 		l.frames = append(l.frames, clone)
 		c.steps = append(c.steps, step{time: frame.Capture.Add(wire.AudioFrameDuration), published: clone})
 	}

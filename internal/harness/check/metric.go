@@ -43,6 +43,7 @@ const (
 	metricBrokenReferences
 	metricLayer
 	metricLayerRecovery
+	metricFullAudio
 	metricDelay
 	metricCreep
 	metricGrowth
@@ -287,6 +288,7 @@ var metrics = [metricCount]metric{
 
 	metricLayer:         makeShare("T3", "best_layer_served", repeatLimit(90), metric{sampling: perViewer}),
 	metricLayerRecovery: makeQuantile("T3", "layer_recovery_max", 1, 5000, metric{goal: repeatLimit(5000), reportOnly: true}),
+	metricFullAudio:     makeShare("T3", "speech_in_full_layer", repeatLimit(90), metric{sampling: perViewer, reportOnly: true}),
 
 	metricDelay:  makeQuantile("T4", "audience_delay_p99", 0.99, 1000, metric{goal: linkLimits{500}, sampling: perViewer}),
 	metricCreep:  makeQuantile("T4", "delay_creep_p90", 0.9, 50, metric{}),

@@ -74,6 +74,15 @@ func (l *lesson) serveLayer(layer uint8) {
 	}
 }
 
+// serveLowAudio replaces all speech by its low layer.
+func (l *lesson) serveLowAudio() {
+	for _, frame := range l.frames {
+		if len(frame.LowPayload) > 0 {
+			frame.Payload = frame.LowPayload
+		}
+	}
+}
+
 // violation is a defect, and the metrics that must detect it.
 type violation struct {
 	name     string
@@ -115,6 +124,7 @@ var violations = []violation{
 		l.viewer.deleteSteps(func(s *step) bool { return matchVideo(0, 7, 9)(s) && s.frame.IsKeyframe() })
 	}},
 	{"layer below the link's best", []metricID{metricLayer}, func(l *lesson) { l.serveLayer(1) }},
+	{"speech in the low layer", []metricID{metricFullAudio}, func(l *lesson) { l.serveLowAudio() }},
 	{"layer stays low after a cap lifts", []metricID{metricLayerRecovery}, func(l *lesson) {
 		l.viewer.config.Link.CapLifts = []timeline.Instant{getInstant(10)}
 		l.serveLayer(0)

@@ -144,8 +144,10 @@ function startParticipant({ config, playerPort, opusUrl }: Command & { type: "st
   media = new Media(config.role === "teacher", playerPort, opusUrl, {
     // An encoder can fail inside a step, and steps do not nest.
     emit: (event) => queueMicrotask(() => runStep(() => reports.push(event))),
-    publishAudio: (input) =>
-      runStep(() => participant?.publishAudio(isMicrophoneOn ? input : { ...input, payload: OPUS_SILENCE })),
+    publishAudio(input) {
+      const { captureMs, isSilent } = input;
+      runStep(() => participant?.publishAudio(isMicrophoneOn ? input : { captureMs, isSilent, payload: OPUS_SILENCE }));
+    },
     publishVideo(input) {
       let isSent = false;
       runStep(() => {

@@ -26,6 +26,8 @@ export interface AudioInput {
   captureMs: number;
   isSilent: boolean;
   payload: Uint8Array;
+  /** The same sound in fewer bytes, for listeners on narrow links. */
+  lowPayload?: Uint8Array;
 }
 
 /** One encoded frame of one spatial layer from the camera. */
@@ -106,7 +108,7 @@ interface Exports {
   ): void;
   handleTicketStatus(now: number, isAccepted: boolean, hasNewAddress: boolean, size: number): void;
   handleRelayNotice(now: number, size: number): void;
-  publishAudio(now: number, capture: number, isSilent: boolean, size: number): number;
+  publishAudio(now: number, capture: number, isSilent: boolean, size: number, lowSize: number): number;
   publishVideo(
     now: number,
     capture: number,
@@ -316,9 +318,10 @@ export class Participant {
     this.#exports.handleRelayNotice(getNow(), size);
   }
 
-  publishAudio({ captureMs, isSilent, payload }: AudioInput): void {
+  publishAudio({ captureMs, isSilent, payload, lowPayload = new Uint8Array() }: AudioInput): void {
     const capture = convertToInstant(captureMs);
-    this.#exports.publishAudio(getNow(), capture, isSilent, this.#writeBytes(payload)[1]);
+    this.#writeBytes(new Uint8Array([...payload, ...lowPayload]));
+    this.#exports.publishAudio(getNow(), capture, isSilent, payload.length, lowPayload.length);
   }
 
   /** Returns false if the frame was not sent. */

@@ -1,8 +1,10 @@
 /** Runs the worker's encoders in a page, with inputs that a desktop browser does not produce by itself. */
 
-import { type CapturedAudio, SAMPLE_RATE } from "../../src/shared/audio";
+import { type CapturedAudio, getPeak, SAMPLE_RATE } from "../../src/shared/audio";
 import { FRAME_DURATION_MS } from "../../src/shared/generated";
+import { MicrophoneEncoder } from "../../src/worker/audio-encoder";
 import { Media } from "../../src/worker/media";
+import type { AudioInput } from "../../src/worker/participant";
 
 type Source = "microphone" | "camera" | "screen";
 
@@ -91,7 +93,46 @@ async function describeKeyframe(keyframe: Uint8Array): Promise<string> {
   return description;
 }
 
+/** Returns the bitrate of `packets`, and the largest sample that they decode to. */
+async function describePackets(packets: Uint8Array[]): Promise<{ kbps: number; peak: number }> {
+  let peak = 0;
+  const output = (data: AudioData) => {
+    const samples = new Float32Array(data.numberOfFrames);
+    data.copyTo(samples, { planeIndex: 0, format: "f32-planar" });
+    peak = Math.max(peak, getPeak(samples));
+    data.close();
+  };
+  const decoder = new AudioDecoder({ output, error() {} });
+  decoder.configure({ codec: "opus", sampleRate: SAMPLE_RATE, numberOfChannels: 1 });
+  for (const data of packets) decoder.decode(new EncodedAudioChunk({ type: "key", timestamp: 0, data }));
+  await decoder.flush();
+  return {
+    kbps: (8 * packets.reduce((sum, { length }) => sum + length, 0)) / packets.length / FRAME_DURATION_MS,
+    peak,
+  };
+}
+
 Object.assign(globalThis, {
+  /** Encodes a second of a sawtooth wave whose pitch and level vary like those of a voice. */
+  async measureAudioLayers(): Promise<object[]> {
+    const [frameCount, frameSize, inputs] = [50, (SAMPLE_RATE * FRAME_DURATION_MS) / 1000, [] as AudioInput[]];
+    await new Promise<void>((resolve, reject) => {
+      const encoder = new MicrophoneEncoder((input) => inputs.push(input) === frameCount && resolve(), reject);
+      for (let frameIndex = 0; frameIndex <= frameCount; frameIndex++) {
+        const samples = Float32Array.from({ length: frameSize }, (_, index) => {
+          const seconds = (frameIndex * frameSize + index) / SAMPLE_RATE;
+          return (((140 * seconds + 2 * Math.sin(20 * seconds) + 2) % 1) - 0.5) * (0.5 + 0.3 * Math.sin(30 * seconds));
+        });
+        encoder.encodeFrame({ endTimeMs: frameIndex * FRAME_DURATION_MS, samples });
+      }
+    });
+    const layers = [
+      inputs.map(({ payload }) => payload),
+      inputs.map(({ payload, lowPayload }) => lowPayload ?? payload),
+    ];
+    return Promise.all(layers.map(describePackets));
+  },
+
   async describeOrientations(orientations: object[]): Promise<string[]> {
     const publisher = new Publisher("camera");
     const descriptions = [];

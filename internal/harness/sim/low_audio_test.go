@@ -1,0 +1,39 @@
+package sim_test
+
+import (
+	"fmt"
+	"testing"
+
+	"zuhra.academy/classroom/internal/harness/scenario"
+	"zuhra.academy/classroom/internal/harness/sim"
+)
+
+func TestOnlyNarrowLossyLinksPlayTheLowAudioLayer(t *testing.T) {
+	t.Parallel()
+	const template = `
+duration: 20s
+cluster: {floors: 1, relays_per_region: 1, recorders: 1}
+link_classes: {narrow: {base: poor, both: {cap: 500000}}}
+links: {clean: 1, narrow: 1}
+classes: [{viewers: 6, media: {audio: {low_bitrate: %d}}, stage: {start: 6s, interval: 3s}}]
+checks: {enforce: [{target: T1}, {target: T26}]}
+`
+	// A bitrate of 0 stands for a publisher without the layer, such as a WHIP encoder.
+	for lowBitrate, maxNarrowPercent := range map[int]float64{12_000: 10, 0: 100} {
+		loaded, err := scenario.Parse(fmt.Appendf(nil, template, lowBitrate))
+		if err != nil {
+			t.Fatal(err)
+		}
+		plan := scenario.Expand(loaded)
+		result, fullPercents := runPlan(t, plan, sim.Options{}), map[string]float64{}
+		expectVerdictsPass(t, plan, result)
+		for _, c := range result.Evaluate(plan) {
+			if c.Metric == "speech_in_full_layer" {
+				fullPercents[c.Link] = c.Value
+			}
+		}
+		if narrow := fullPercents["narrow"]; fullPercents["clean"] < 99 || narrow > maxNarrowPercent || narrow < maxNarrowPercent-10 {
+			t.Errorf("with a low bitrate of %d, the percentages of speech in the full layer are %v", lowBitrate, fullPercents)
+		}
+	}
+}

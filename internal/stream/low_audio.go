@@ -1,0 +1,23 @@
+package stream
+
+import (
+	"zuhra.academy/classroom/internal/stream/congestion"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+// fullStageAudioCapacity carries the full layers of three voices on a lossy stage link, beside their video. The stage has
+// no time for feedback, so each frame needs about twice as many copies as in the audience.
+const fullStageAudioCapacity = 2000 * congestion.Kbps
+
+// NeedsLowAudio reports whether the path lacks the room for the full audio layer and its copies. For a publisher, that means
+// the room for both layers. journal/decisions/low-audio-layer.md compares other rules.
+func (s *Session) NeedsLowAudio(_ timeline.Instant) bool {
+	switch capacity := s.Path.GetCapacity(); {
+	case s.Policy.IsPublisher:
+		return capacity < MinVideoCapacity || s.IsUplinkTooSmall()
+	case s.Policy.IsUrgent:
+		return capacity < fullStageAudioCapacity && s.IsLossy()
+	default:
+		return s.IsNarrow() && s.IsLossy()
+	}
+}
