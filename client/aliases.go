@@ -85,8 +85,8 @@ type StreamID = wire.StreamID
 //	    Capture timeline.Instant
 //	    Silent  bool
 //	    Payload []byte
-//	    // LowPayload, if set, is the same sound from a second encoder of about 12 kbit/s. Listeners on narrow or congested links get it in
-//	    // place of Payload. It is ignored unless it is smaller than Payload, and has at most 255 bytes.
+//	    // LowPayload, if set, is the same sound from a second encoder of about 12 kbit/s. Listeners on narrow or congested links
+//	    // get it in place of Payload. It is ignored unless it is smaller than Payload, and has at most 255 bytes.
 //	    LowPayload []byte
 //	}
 type AudioInput = participant.AudioInput

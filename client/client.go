@@ -276,6 +276,12 @@ func (c *Client) PublishVideo(input VideoInput) (sent bool, err error) {
 	})
 }
 
+// GetVideoBitrates returns the bitrate at which to encode each video layer now, so that the layers fit the uplink. nominal holds
+// their bitrates on a wide uplink, lowest layer first, in bit/s. Call it several times a second while publishing video.
+func (c *Client) GetVideoBitrates(nominal [LayerCount]int) ([LayerCount]int, error) {
+	return callForValue(c, func(now Instant) [LayerCount]int { return c.participant.GetVideoBitrates(now, nominal) })
+}
+
 // WaitForPhase returns once the client is in phase. It can miss a phase that lasts only an instant;
 // Options.OnPhase reports every change.
 func (c *Client) WaitForPhase(ctx context.Context, phase Phase) error {

@@ -263,6 +263,14 @@ func publishVideo(now, capture float64, layer int32, keyframe, discardable, isSc
 	return sent
 }
 
+// getVideoBitrate returns the bitrate at which to encode layer now, given the nominal bitrates of all layers.
+//
+//go:wasmexport getVideoBitrate
+func getVideoBitrate(now float64, layer, lowest, middle, highest int32) int32 {
+	nominal := participant.VideoBitrates{int(lowest), int(middle), int(highest)}
+	return int32(machine.GetVideoBitrates(timeline.Instant(now), nominal)[layer])
+}
+
 //go:wasmexport setVideoPreference
 func setVideoPreference(now float64, layerCount int32, students bool) {
 	machine.SetVideoPreference(timeline.Instant(now), participant.VideoPreference{LayerCount: int(layerCount), Students: students})

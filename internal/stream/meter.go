@@ -30,3 +30,6 @@ func (m *rateMeter) update(now timeline.Instant) {
 	}
 	m.size, m.since = 0, now
 }
+
+// GetEssentialRate returns the recent rate of all that the session sends but video, bulk data and padding.
+func (s *Session) GetEssentialRate() congestion.Rate { return s.essentialRate.rate }

@@ -8,6 +8,7 @@ import { browserTestOptions, isFirefox, launchBrowser } from "./support/browser"
 
 declare function describeOrientations(orientations: object[]): Promise<string[]>;
 declare function measureAudioLayers(): Promise<{ kbps: number; peak: number }[]>;
+declare function measureCameraBitrates(bitrates: number[]): Promise<number[]>;
 declare function publishAfterReclamation(source: string): Promise<void>;
 
 for (const cameraRate of [15, 20, 25, 30, 60]) {
@@ -47,6 +48,13 @@ test("the encoders", browserTestOptions, async (t) => {
       full && low && low.kbps < 0.8 * full.kbps && full.peak > 0.1 && low.peak > 0.1,
       JSON.stringify([full, low]),
     );
+  });
+
+  await t.test("lower the camera's bitrate when the uplink narrows, and raise it again", async () => {
+    const kbps = await page.evaluate(() => measureCameraBitrates([150_000, 70_000, 150_000]));
+    const [before = 0, during = 0, after = 0] = kbps;
+    t.diagnostic(`${kbps.map(Math.round)} kbit/s`);
+    assert.ok(during < 0.7 * before && during < 0.7 * after, `the bitrates are ${kbps} kbit/s`);
   });
 
   for (const source of ["microphone", "camera", "screen"]) {

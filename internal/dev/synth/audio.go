@@ -54,7 +54,8 @@ func (s *AudioSource) GenerateFrame() *Frame {
 		s.next.SpeechCount++
 		size = varySize(s.random, s.config.getMeanSize(), s.config.SizeVariation)
 	}
-	s.frame = Frame{Header: s.next, Payload: appendPayload(s.frame.Payload[:0], &s.next, size, s.random), LowPayload: s.frame.LowPayload[:0]}
+	payload := appendPayload(s.frame.Payload[:0], &s.next, size, s.random)
+	s.frame = Frame{Header: s.next, Payload: payload, LowPayload: s.frame.LowPayload[:0]}
 	if lowSize := size * s.config.LowBitrate / s.config.Bitrate; lowSize > 0 && lowSize < size {
 		low := s.next
 		low.Layer = LowAudioLayer

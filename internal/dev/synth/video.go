@@ -16,13 +16,24 @@ type VideoSource struct {
 	counter uint32
 	// references holds each layer's newest frame that is not discardable.
 	references [MaxLayerCount]uint32
-	payloads   [MaxLayerCount][]byte
-	frames     []Frame
+	// Bitrates holds the mean of each layer's following frames, in bit/s. It starts with the configured ones.
+	Bitrates [MaxLayerCount]int
+	payloads [MaxLayerCount][]byte
+	frames   []Frame
 }
 
 // NewVideoSource returns a source whose first frames, all keyframes, are captured at start.
 func NewVideoSource(config VideoConfig, origin Origin, seed uint64, start timeline.Instant) *VideoSource {
-	return &VideoSource{config: config, origin: origin, random: newRandom(seed, origin, streamVideo), start: start}
+	random := newRandom(seed, origin, streamVideo)
+	return &VideoSource{config: config, origin: origin, random: random, start: start, Bitrates: config.GetBitrates()}
+}
+
+// GetBitrates returns the bitrate of each layer, and 0 for the layers that c lacks.
+func (c *VideoConfig) GetBitrates() (bitrates [MaxLayerCount]int) {
+	for index, layer := range c.Layers {
+		bitrates[index] = layer.Bitrate
+	}
+	return bitrates
 }
 
 // GetDeadline returns the capture time of the next frames, or timeline.Never without layers.
@@ -58,6 +69,7 @@ func (s *VideoSource) GenerateFrames() []Frame {
 		if !header.Discardable {
 			s.references[index] = s.counter
 		}
+		layer.Bitrate = s.Bitrates[index]
 		size := varySize(s.random, ratio*layer.getMeanSize(), s.config.SizeVariation)
 		s.payloads[index] = appendPayload(s.payloads[index][:0], &header, size, s.random)
 		s.frames = append(s.frames, Frame{Header: header, Payload: s.payloads[index]})

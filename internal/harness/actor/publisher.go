@@ -14,6 +14,8 @@ type publisher struct {
 	actor *Actor
 	audio *synth.AudioSource
 	video *synth.VideoSource
+	// nominalBitrates are those of the video on a wide uplink.
+	nominalBitrates participant.VideoBitrates
 }
 
 func newPublisher(a *Actor, start timeline.Instant) *publisher {
@@ -23,7 +25,7 @@ func newPublisher(a *Actor, start timeline.Instant) *publisher {
 		videoConfig = media.TeacherVideo
 	}
 	return &publisher{
-		actor: a,
+		actor: a, nominalBitrates: videoConfig.GetBitrates(),
 		audio: synth.NewAudioSource(media.Audio, a.getOrigin(), a.random.Uint64(), start),
 		video: synth.NewVideoSource(videoConfig, a.getOrigin(), a.random.Uint64(), start),
 	}
@@ -47,6 +49,7 @@ func (p *publisher) publishDueFrames(now timeline.Instant) timeline.Instant {
 		p.recordFrame(frame, stream, isSent)
 	}
 	for p.video.GetDeadline() <= now {
+		p.video.Bitrates = a.participant.GetVideoBitrates(local, p.nominalBitrates)
 		frames := p.video.GenerateFrames()
 		for index := range frames {
 			frame := &frames[index]

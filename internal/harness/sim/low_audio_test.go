@@ -37,3 +37,20 @@ checks: {enforce: [{target: T1}, {target: T26}]}
 		}
 	}
 }
+
+// These files reproduce K48, K55 and K59 with voices that have no low layer.
+func TestLowAudioLayerLeavesRoomForPagesStrokesAndVideo(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{
+		"late-join-large-page", "known-bugs/board-behind-lossy-policer", "known-bugs/speaker-audio-behind-strokes",
+		"known-bugs/teacher-video-lossy-downlink",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			loaded := loadPlan(t, "testdata/"+name+".yaml").Scenario
+			loaded.Classes[0].Media.Audio.LowBitrate = 12_000
+			plan := scenario.Expand(loaded)
+			expectVerdictsPass(t, plan, runPlan(t, plan, sim.Options{}))
+		})
+	}
+}

@@ -148,6 +148,7 @@ function startParticipant({ config, playerPort, opusUrl }: Command & { type: "st
       const { captureMs, isSilent } = input;
       runStep(() => participant?.publishAudio(isMicrophoneOn ? input : { captureMs, isSilent, payload: OPUS_SILENCE }));
     },
+    getVideoBitrates: (nominal) => participant?.getVideoBitrates(nominal) ?? nominal,
     publishVideo(input) {
       let isSent = false;
       runStep(() => {

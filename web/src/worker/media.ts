@@ -5,10 +5,10 @@ import type { DueAudio, DueVideo } from "../shared/messages";
 import type { SessionEvent } from "../shared/types";
 import { AudioDecoders, loadDecoderFactory } from "./audio-decoder";
 import { MicrophoneEncoder } from "./audio-encoder";
-import type { AudioInput, VideoInput } from "./participant";
+import type { AudioInput } from "./participant";
 import { ScreenEncoder } from "./screen-encoder";
 import { VideoDecoders } from "./video-decoder";
-import { CameraEncoder } from "./video-encoder";
+import { CameraEncoder, type VideoUplink } from "./video-encoder";
 
 /** The time from a decoder's input to the screen. */
 const VIDEO_RENDER_DELAY_MS = 25;
@@ -16,10 +16,9 @@ const VIDEO_RENDER_DELAY_MS = 25;
 const RECLAMATION_ERROR_NAME = "QuotaExceededError";
 
 /** Receives the codecs' output. Each call is a task of its own. */
-export interface MediaListener {
+export interface MediaListener extends VideoUplink {
   emit(event: SessionEvent): void;
   publishAudio(input: AudioInput): void;
-  publishVideo(input: VideoInput): boolean;
 }
 
 export class Media {
@@ -41,7 +40,7 @@ export class Media {
   constructor(isTeacher: boolean, playerPort: MessagePort, opusUrl: string, listener: MediaListener) {
     this.#listener = listener;
     this.videoDecoders = new VideoDecoders((picture) => listener.emit({ type: "picture", ...picture }));
-    this.#cameraEncoder = new CameraEncoder(isTeacher, listener.publishVideo, ({ name, message }) => {
+    this.#cameraEncoder = new CameraEncoder(isTeacher, listener, ({ name, message }) => {
       if (name === RECLAMATION_ERROR_NAME) this.#cameraEncoder.close();
       else listener.emit({ type: "encoderFailure", device: "camera", message });
     });

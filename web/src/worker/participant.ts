@@ -109,6 +109,7 @@ interface Exports {
   handleTicketStatus(now: number, isAccepted: boolean, hasNewAddress: boolean, size: number): void;
   handleRelayNotice(now: number, size: number): void;
   publishAudio(now: number, capture: number, isSilent: boolean, size: number, lowSize: number): number;
+  getVideoBitrate(now: number, layer: number, lowest: number, middle: number, highest: number): number;
   publishVideo(
     now: number,
     capture: number,
@@ -322,6 +323,12 @@ export class Participant {
     const capture = convertToInstant(captureMs);
     this.#writeBytes(new Uint8Array([...payload, ...lowPayload]));
     this.#exports.publishAudio(getNow(), capture, isSilent, payload.length, lowPayload.length);
+  }
+
+  /** Returns the bitrate at which to encode each layer now, given those on a wide uplink. */
+  getVideoBitrates(nominal: number[]): number[] {
+    const [lowest = 0, middle = 0, highest = 0] = nominal;
+    return nominal.map((_, layer) => this.#exports.getVideoBitrate(getNow(), layer, lowest, middle, highest));
   }
 
   /** Returns false if the frame was not sent. */

@@ -4,7 +4,8 @@ import { type CapturedAudio, getPeak, SAMPLE_RATE } from "../../src/shared/audio
 import { FRAME_DURATION_MS } from "../../src/shared/generated";
 import { MicrophoneEncoder } from "../../src/worker/audio-encoder";
 import { Media } from "../../src/worker/media";
-import type { AudioInput } from "../../src/worker/participant";
+import type { AudioInput, VideoInput } from "../../src/worker/participant";
+import { CameraEncoder } from "../../src/worker/video-encoder";
 
 type Source = "microphone" | "camera" | "screen";
 
@@ -37,6 +38,7 @@ class Publisher {
     publishAudio: ({ payload }) => {
       this.#output ??= payload;
     },
+    getVideoBitrates: (nominal) => nominal,
     publishVideo: ({ payload, isKeyframe }) => {
       if (isKeyframe) this.#output ??= payload;
       return true;
@@ -131,6 +133,44 @@ Object.assign(globalThis, {
       inputs.map(({ payload, lowPayload }) => lowPayload ?? payload),
     ];
     return Promise.all(layers.map(describePackets));
+  },
+
+  /** Returns the bitrate of a moving picture, in kbit/s, for each of `bitrates` that the uplink allows in turn. All frames must decode. */
+  async measureCameraBitrates(bitrates: number[]): Promise<number[]> {
+    const [framesPerBitrate, intervalMs, inputs] = [60, 1000 / 15, [] as VideoInput[]];
+    const canvas = new OffscreenCanvas(320, 180);
+    const context = canvas.getContext("2d", { alpha: false }) as OffscreenCanvasRenderingContext2D;
+    let [allowedBitrate, nowMs] = [0, performance.now()];
+    const uplink = {
+      publishVideo: (input: VideoInput) => inputs.push(input) > 0,
+      getVideoBitrates: () => [allowedBitrate],
+    };
+    const encoder = new CameraEncoder(false, uplink, () => {});
+    for (let index = 0; index < framesPerBitrate * bitrates.length; index++) {
+      allowedBitrate = bitrates[Math.floor(index / framesPerBitrate)] as number;
+      for (let bar = 0; bar < 16; bar++) {
+        context.fillStyle = `hsl(${bar * 50 + index * 3} 70% ${50 + 30 * Math.sin(bar + index / 3)}%)`;
+        context.fillRect(bar * 20, 90 + 70 * Math.sin(bar * bar + index / 5), 20, 40);
+      }
+      const frame = new VideoFrame(canvas, { timestamp: 1000 * nowMs });
+      // The encoder's clock is virtual, so that the test takes as long as the encoding.
+      performance.now = () => nowMs;
+      encoder.encodeFrame(frame);
+      Reflect.deleteProperty(performance, "now");
+      frame.close();
+      nowMs += intervalMs;
+      while (inputs.length <= index) await new Promise((resolve) => setTimeout(resolve, 1));
+    }
+    encoder.close();
+    const decoder = new VideoDecoder({ output: (frame) => frame.close(), error() {} });
+    decoder.configure({ codec: "vp8" });
+    for (const { isKeyframe, payload } of inputs.filter(({ isDiscardable }) => !isDiscardable))
+      decoder.decode(new EncodedVideoChunk({ type: isKeyframe ? "key" : "delta", timestamp: 0, data: payload }));
+    await decoder.flush();
+    return bitrates.map((_, index) => {
+      const settled = inputs.slice((index + 0.5) * framesPerBitrate, (index + 1) * framesPerBitrate);
+      return (8 * settled.reduce((sum, { payload }) => sum + payload.length, 0)) / settled.length / intervalMs;
+    });
   },
 
   async describeOrientations(orientations: object[]): Promise<string[]> {

@@ -11,6 +11,7 @@ classes:
   - viewers: 8
     joins: [{at: 0s, over: 1s, share: 1}, {at: 14s, over: 1s, share: 1}]
     media:
+      audio: {low_bitrate: 0}
       teacher_video: {layers: [{bitrate: 100000, frame_rate: 15}]}
       strokes: {rate: 2, min_point_count: 90, max_point_count: 100}
     stroke_bursts: [{at: 1s, count: 900}, {at: 6s, count: 900}]

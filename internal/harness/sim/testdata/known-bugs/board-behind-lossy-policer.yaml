@@ -12,7 +12,7 @@ classes:
   - viewers: 6
     media:
       strokes: {rate: 60, min_point_count: 1, max_point_count: 8}
-      audio: {bitrate: 64000}
+      audio: {bitrate: 64000, low_bitrate: 0}
     stage: {interval: 1.1s, start: 8s, stay: 2s..4s, leave_share: 0.0}
     joins: [{at: 8s, over: 4s, share: 1.0}]
     stroke_bursts: [{at: 2s, count: 1000}, {at: 4s, count: 1000}, {at: 6s, count: 1000}]

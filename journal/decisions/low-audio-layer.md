@@ -1,0 +1,64 @@
+# A low audio layer
+
+## Problem
+
+On a narrow, lossy link, the copies of three voices fill the link. At 450 kbit/s with 25 to 40% loss, 87% of the handoffs skipped no speech, against
+T6's 95%, the teacher's video froze for seconds, and the stage needed 470 ms of delay (simulated, `scenarios/narrow-stage.yaml`).
+
+## Design
+
+A publisher encodes each frame twice, and both encodings travel in one wire frame to every node. They share a stream and a sequence number, so merging,
+failover, mutes, stamps and playout know nothing of layers. A node stores three encodings of the frame, once for all subscribers, and the feed of a
+person queues one of them. A listener cannot tell which it got. `wire.Frame` holds the low layer at the end of its payload and stays at 64 bytes.
+
+A second track was the alternative. It would have doubled the headers and the repair state between nodes, and the two layers of a frame could have
+reached a relay at different times.
+
+## Real speech in Chromium
+
+The page's encoder already used 16 kbit/s, and not the reference workload's 32. **So a browser's low layer saves a third of the speech payload, where the
+simulated figures below save 62%.**
+
+`journal/experiments/speech-layers` encodes 34 s of real speech (LibriVox and the card names in Debian's `pocketsphinx-testdata`, 92 words) with Chromium's
+encoder, and decodes it with Chromium's decoder. "Page" rows use the page's own `MicrophoneEncoder`. All figures are measured. STOI is our own implementation
+of the published algorithm, and was not compared with the authors' code. Word errors are those of pocketsphinx, so differences of a few words are noise. Nobody has listened.
+
+| Variant | kbit/s | STOI | Word errors |
+|---|---|---|---|
+| The original | | 1 | 35 |
+| 32 kbit/s | 33.1 | 0.993 | 36 |
+| **Page, full layer** | 17.3 | 0.980 | 38 |
+| **Page, low layer** | 11.6 | 0.974 | 31 |
+| Page, changing the layer every second | 15.0 | 0.977 | 36 |
+| Page, 30% of the frames from the low layer | 15.6 | 0.975 | 36 |
+| Page, full layer with 3% of the frames silent | 16.6 | 0.935 | 42 |
+| 10 kbit/s | 9.7 | 0.959 | 36 |
+| 8 kbit/s | 7.3 | 0.954 | 89 |
+
+Losing 3% of the frames costs seven times as much STOI as the low layer, although the page conceals a loss better than this experiment's silence.
+At 8 kbit/s the recognizer fails while STOI hardly moves, presumably because Opus turns to narrowband. 10 kbit/s is possible, and saves only 5 bytes a frame more.
+
+## Which links get it
+
+Each row pools 48 seeds of `narrow-stage.yaml`, and the first one 24. The cells are for bad links of 450 kbit/s (simulated, with the stage's delay at 470 ms).
+
+| A narrow, lossy uplink sends | T5, % | No skip, % | No gap, % | Speakers' T1, % | Teacher frozen, % | Clean listeners' speech in the full layer, % |
+|---|---|---|---|---|---|---|
+| No low layer anywhere | 95.6 | 87.1 | 87.1 | 99.67 | 8.9 | 100 |
+| Only the full layer | 98.6 | 97.9 | 94.5 | 99.88 | 3.0 | 100 |
+| Only the low layer | 99.5 | 99.0 | 96.5 | 99.94 | 2.8 | 45 |
+| **Both** | 99.2 | 98.6 | 97.2 | 99.96 | 2.9 | 100 |
+
+I expected both layers to overload such an uplink. One voice with its copies still fits, and recordings keep the full layer. The price is that speaker's
+video: at clean viewers it is frozen 5.1% of the time, against 4.1% before and 1.2% with only the low layer. Only an uplink without room for video sends the low layer alone.
+The publisher decides that for all of its cores together, because they merge their copies, and a recording would otherwise mix the layers.
+
+An earlier prototype sent only the *copies* of a frame in the low layer on wide, lossy stage links. Sending them the whole low layer needs no change to the
+scheduler, and sounds the same (0.974 against 0.975). Below 2 Mbit/s it gives, on bad links of 1.1 Mbit/s over 40 seeds (simulated):
+
+| Low layer on stage below | T5, % | No skip, % | No gap, % | Teacher frozen, % | Bytes per media byte |
+|---|---|---|---|---|---|
+| 850 kbit/s | 99.54 | 98.9 | 96.8 | 8.2 | 2.90 |
+| **2 Mbit/s** | 99.93 | 100 | 99.3 | 2.3 | 2.74 |
+
+It also ends four reproductions of K48, K55 and K59, each on 24 seeds but the large page, which has one. They remain as known bugs for voices without a low layer.

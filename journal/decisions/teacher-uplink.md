@@ -1,0 +1,34 @@
+# The teacher's encoder follows the uplink
+
+## Problem
+
+The publisher added simulcast layers of fixed rates as soon as they fitted its estimate, so a cap just above a threshold gave a worse class than one below it.
+
+## Causes and options
+
+All figures are simulated: clean viewers' frames on time in %, and the kbit/s of media that they played, with 2% loss and a queue of 300 ms. Each row adds to the one
+above, and pools three or four seeds.
+
+| Cap, Mbit/s | 0.5 | 0.7 | 1 | 1.3 | 2 | 2.5 | 3 |
+|---|---|---|---|---|---|---|---|
+| Fixed rates | 86.8; 158 | 99.9; 179 | 82.9; 218 | 99.0; 473 | 99.9; 484 | 84.7; 944 | 99.4; 1,211 |
+| The encoder follows, with 35% headroom | 88.4; 162 | 73.2; 184 | 92.2; 329 | 98.9; 477 | 98.8; 563 | 98.9; 847 | 99.0; 1,154 |
+| The audio to the other two cores is counted | 87.4; 161 | 98.4; 188 | 97.3; 298 | 99.0; 476 | 98.1; 555 | 99.3; 795 | 99.1; 1,110 |
+| No probes on a confirmed link, and the pacing rate is counted | 98.4; 174 | 99.9; 180 | 99.9; 264 | 99.9; 442 | 99.8; 478 | 99.7; 677 | 99.7; 970 |
+| **20% headroom** | 99.1; 178 | 99.6; 211 | 99.6; 305 | 99.7; 478 | 99.7; 566 | 99.7; 844 | 99.6; 1,164 |
+
+I took the missing headroom for the cause, and an encoder with headroom alone made 0.7 Mbit/s worse. The budget was wrong: it left out 75 kbit/s of audio to the
+backup cores, and the 7% by which a stage session paces below its estimate. Worst, a publisher with an unsent layer probed with 8% of its uplink for ever, and
+that padding displaced the discardable frames. The spacing of the video's own packets already measures the bottleneck, so it now probes only while that shows more room.
+
+The encoder keeps encoding a layer that is not sent, at 45% of its rate. That costs the CPU time that it always did, and leaves one rule for all publishers: the feed sends the layers whose
+measured rates fit. No layer exceeds its nominal rate, because phones get the middle one. So between 1.3 and 1.9 Mbit/s the picture does not improve, and down to half of the cap is used.
+
+## What failed
+
+- Following from the first frame lowered every teacher's bitrate while the estimate rose, and a lesson of 8 s missed T18 with 1.27. The encoders now keep their rates for 3 s.
+- Stopping a layer at 102% of the budget dropped the top layer after each short pause of a teacher with 3 Mbit/s: T3 fell from 98.6 to 95.7%. It now stops at 90%.
+- Rising with a time constant of 4 s did not help behind a policer, and cost 5% of the bitrate after a dip.
+- At 0.5 Mbit/s, runs of 30 s gave 98.4%. The lowest layer has half the frame rate, so its keyframe weighs twice as much. With 30% more headroom for it they give 99.3%.
+
+In Chromium, a new configuration takes a VP8 encoder from 155 to 70 and back to 141 kbit/s, each within the next keyframe interval but one (measured by `codecs.test.ts`).
