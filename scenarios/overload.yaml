@@ -1,4 +1,5 @@
-# Two relays of one CPU each get three times the viewers that they can give video. At 60 s, four fifths leave.
+# Two relays of one CPU each get three times the viewers that they can give video. From 4 s after the last arrival all of them
+# must hear the teacher. At 60 s, four fifths leave.
 seed: 1
 duration: 80s
 
@@ -25,7 +26,7 @@ classes:
     joins: [{at: 1s, over: 2s, share: 1}]
 
 checks:
-  surges: [{name: overload, at: 4s, until: 60s, classes: [physics, algebra], overload: true}]
+  surges: [{name: overload, at: 4s, until: 60s, classes: [physics, algebra], overload: true, served_from: 48s}]
   enforce:
     - {target: T20}
     - {target: T21}

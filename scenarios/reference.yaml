@@ -185,3 +185,4 @@ checks:                      # example
   min_demotions: 3
   surges:                    # the intervals of T20. Classes that `classes` does not list are bystanders; by default it lists all
     - {name: joins, at: 1s, until: 10s, overload: false}   # true adds T21, and `until` is then when the load has fallen
+    # With overload: true, served_from: TIME makes every viewer's audio count from then on, also that of those who are told to wait.

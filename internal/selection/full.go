@@ -1,6 +1,7 @@
 package selection
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -100,11 +101,25 @@ func (s *Selector) IsRefused() bool {
 		slices.ContainsFunc(s.parents, func(p *Parent) bool { return p.Tier == TierTree && p.isRefused(s.updatedAt) })
 }
 
-// closeRefusedDial keeps a search among full relays from asking all of them at once: a dial ends when a later one is answered.
-func (s *Selector) closeRefusedDial(now timeline.Instant) {
-	index := slices.IndexFunc(s.parents, func(p *Parent) bool { return p != s.primary && !p.IsPinned && p.isRefused(now) })
-	if index >= 0 && slices.ContainsFunc(s.parents[index+1:], s.isHandshaking) {
-		s.parents[index].rejectedAt = now
-		s.closeParent(s.parents[index])
+// wasQueued reports whether p's handshake has waited at the node. One that has not takes two more round trips than the first answer.
+func (s *Selector) wasQueued(now timeline.Instant, p *Parent) bool {
+	allowance := dialInterval + getBurstAllowance(s.conditions.LossRate) + 2*p.answeredAt.Sub(p.dialedAt)
+	return p.answeredAt != 0 && cmp.Or(p.openedAt, now).Sub(p.answeredAt) > allowance
+}
+
+// closeQueuedDial keeps a child from costing several busy relays a handshake each. While the primary's dial is in a queue, one in
+// another queue ends. Once the primary refuses, the others are asked in turn, so a refused dial ends when a later one is answered.
+func (s *Selector) closeQueuedDial(now timeline.Instant) {
+	isQueued := func(p *Parent) bool { return s.isHandshaking(p) && s.wasQueued(now, p) }
+	for index, p := range s.parents {
+		if p == s.primary || p.Tier != TierTree {
+			continue
+		}
+		isSecond := isQueued(p) && isQueued(s.primary)
+		if isSecond || !p.IsPinned && p.isRefused(now) && slices.ContainsFunc(s.parents[index+1:], s.isHandshaking) {
+			p.rejectedAt, s.primary.hasQueuedSibling = now, isSecond
+			s.closeParent(p)
+			return
+		}
 	}
 }

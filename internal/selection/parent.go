@@ -80,6 +80,8 @@ type Parent struct {
 	// The node has answered dials without a handshake from queuedSince to queuedAt. queuedSince is 0 if that has ended.
 	queuedSince, queuedAt timeline.Instant
 	wasPrimary            bool
+	// hasQueuedSibling is set once a later dial has been closed, because it was queued too.
+	hasQueuedSibling bool
 	// failedAt is when the parent last missed its heartbeats. It counts as down until a later heartbeat.
 	failedAt timeline.Instant
 	// staleSince is 0 unless defects includes isStale.

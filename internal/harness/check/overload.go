@@ -23,6 +23,8 @@ type waitRecord struct {
 	toldAt timeline.Instant
 	// refusedAt is when the client last waited without any connection, or 0.
 	refusedAt timeline.Instant
+	// servedFrom is Surge.ServedFrom.
+	servedFrom timeline.Instant
 	// endedAt is the end of the last wait, timeline.Never during one, and 0 without any.
 	endedAt timeline.Instant
 }
@@ -37,8 +39,8 @@ func (r *Recorder) RecordWaiting(now timeline.Instant, isWaiting bool) {
 	case isWaiting && index >= 0:
 		r.wait.endedAt = timeline.Never
 		if isJoiner {
-			r.wait.toldAt, r.audioStart = cmp.Or(r.wait.toldAt, now), r.windows[index].end.Add(recoveryDeadline)
-			r.videoStart = r.audioStart
+			r.wait.toldAt, r.videoStart = cmp.Or(r.wait.toldAt, now), r.windows[index].end.Add(recoveryDeadline)
+			r.audioStart = r.limitWait(r.videoStart)
 		}
 	case !isWaiting && r.wait.endedAt == timeline.Never:
 		r.wait.endedAt = now
@@ -47,6 +49,11 @@ func (r *Recorder) RecordWaiting(now timeline.Instant, isWaiting bool) {
 			r.videoStart = r.audioStart
 		}
 	}
+}
+
+// limitWait returns from when a joiner is owed audio whose wait is excused until end.
+func (r *Recorder) limitWait(end timeline.Instant) timeline.Instant {
+	return min(end, max(cmp.Or(r.wait.servedFrom, end), r.config.Start.Add(r.config.Link.getJoinAllowance())))
 }
 
 // RecordRefusal notes that the client waits without any connection. Like RecordWaiting, it counts only in an overload.

@@ -13,6 +13,8 @@ type Surge struct {
 	IsAffected bool
 	// IsOverload adds T21: the relays have too many viewers until End.
 	IsOverload bool
+	// ServedFrom, unless it is 0, is when every viewer of an overload is owed audio, whether or not it has been told to wait.
+	ServedFrom timeline.Instant
 }
 
 // surgeState counts one client's connection attempts in a window.
@@ -24,8 +26,11 @@ func (r *Recorder) AddSurge(surge Surge) {
 	if surge.IsAffected {
 		w.Cohort = CohortAffected
 	}
+	if surge.IsOverload {
+		r.wait.servedFrom = surge.ServedFrom
+	}
 	if start := r.config.Start; surge.IsOverload && start >= surge.Start && start < surge.End {
-		r.audioStart, r.videoStart = start.Add(servedOrToldDeadline), start.Add(servedOrToldDeadline)
+		r.audioStart, r.videoStart = r.limitWait(start.Add(servedOrToldDeadline)), start.Add(servedOrToldDeadline)
 	}
 	if surge.IsOverload {
 		w.Targets = append(w.Targets, overloadTarget)

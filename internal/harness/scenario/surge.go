@@ -14,6 +14,8 @@ type Surge struct {
 	Classes []string `yaml:"classes"`
 	// IsOverload says that the relays have more viewers than they can serve, so that T21 applies too.
 	IsOverload bool `yaml:"overload"`
+	// ServedFrom, if positive, is the time from which the relays have audio for all viewers, so that no wait excuses a frame.
+	ServedFrom time.Duration `yaml:"served_from,omitempty"`
 }
 
 // AffectsClass reports whether the trigger concerns the class with this name.
@@ -27,6 +29,11 @@ func (v *validator) validateSurge(path string, s *Surge) {
 	}
 	v.requireTime(path+".at", s.At)
 	requireRange(v, path+".until", s.Until, s.At+time.Millisecond, v.scenario.Duration)
+	if s.ServedFrom != 0 && !s.IsOverload {
+		v.reject(path+".served_from", "%v has no meaning unless overload is true", s.ServedFrom)
+	} else if s.ServedFrom != 0 {
+		requireRange(v, path+".served_from", s.ServedFrom, s.At, s.Until)
+	}
 	for _, name := range s.Classes {
 		v.requireClassName(path+".classes", name)
 	}
