@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"zuhra.academy/classroom/promises/cluster"
 )
 
@@ -99,6 +101,26 @@ func (i *injection) restartNodes(nodes []cluster.Node) {
 func (i *injection) pauseNodes(nodes []cluster.Node) {
 	i.addTargets("pause", nodes)
 	i.addError(i.cluster.SignalNodes(syscall.SIGSTOP, nodes))
+}
+
+// stallNodes freezes each of nodes for stall in every period, at a phase of its own, for 8 to 12 s. With a short period, that takes a
+// share of its CPU time, as the host of a virtual machine does.
+func (i *injection) stallNodes(nodes []cluster.Node, stall, period time.Duration) {
+	i.addTargets(fmt.Sprintf("stall-%v-of-%v", stall, period), nodes)
+	end := time.Now().Add(8*time.Second + time.Duration(i.random.Int64N(int64(4*time.Second))))
+	var group errgroup.Group
+	for index := range nodes {
+		phase, node := time.Duration(i.random.Int64N(int64(period))), nodes[index:index+1]
+		group.Go(func() (err error) {
+			for time.Sleep(phase); err == nil && time.Now().Before(end) && i.ctx.Err() == nil; time.Sleep(period - stall) {
+				err = i.cluster.SignalNodes(syscall.SIGSTOP, node)
+				time.Sleep(stall)
+				err = errors.Join(err, i.cluster.SignalNodes(syscall.SIGCONT, node))
+			}
+			return err
+		})
+	}
+	i.addError(group.Wait())
 }
 
 func (i *injection) stallDisks(nodes []cluster.Node) {

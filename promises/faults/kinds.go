@@ -14,6 +14,9 @@ const (
 	majorityCount = 3
 )
 
+// longStall is the longest stall that T29 names. Those of three nodes on one path can add up to more than a second.
+const longStall = 400 * time.Millisecond
+
 type kind struct {
 	name   string
 	impact history.Impact
@@ -54,11 +57,17 @@ var kinds = []kind{
 	{"restart-only-informed-core", history.AudioOnly, restartOnlyInformedCore},
 	{"stale-majority", history.AudioOnly, formStaleMajority},
 	{"flap-region", history.AudioOnly, func(i *injection) { _, inside, outside := i.pickRegion(); i.flapLinks(inside, outside) }},
+	{"slow-cpus", history.AudioOnly, func(i *injection) { i.stallNodes(i.cluster.Nodes, 12*time.Millisecond, 20*time.Millisecond) }},
+	{"stall-nodes", history.AudioOnly, func(i *injection) {
+		nodes := slices.Concat(i.pickNodes("relay", 1), i.pickNodes("core", 1), i.pickNodes("floor", majorityCount))
+		i.stallNodes(nodes, longStall, time.Second)
+	}},
 	{"split-teachers", history.AnyPath, splitTeachers},
 	{"isolate-all-regions", history.AnyPath, isolateAllRegions},
 	{"kill-most-media-nodes", history.AnyPath, killMostMediaNodes},
 	{"full-restart", history.Outage, func(i *injection) { i.killNodes(i.cluster.Nodes) }},
 	{"flap-students", history.Outage, func(i *injection) { i.flapLinks([]cluster.Host{cluster.LossyClients}, i.cluster.ListHosts()) }},
+	{"stall-all-nodes", history.Outage, func(i *injection) { i.stallNodes(i.cluster.Nodes, longStall, time.Second) }},
 	{"overlapping", history.Outage, overlapFaults},
 }
 

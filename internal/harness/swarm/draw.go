@@ -71,6 +71,9 @@ func DrawCase(seed uint64, intensity int) Case {
 	if g.drawBool(linkVariationProbability) {
 		c.root = addKeys(c.root, "link_variation", newObject("interval", "1s..8s", "end", g.chaosEnd))
 	}
+	if g.drawBool(slowdownProbability) {
+		g.addSlowdowns(c.root)
+	}
 	duration := g.chaosEnd.Truncate(time.Second) + settleDuration
 	// The clients' links depend on the duration, and the time for the board on the links.
 	for s = c.mustParseScenario(); s.Duration != duration; {

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/goccy/go-yaml"
+
 	"zuhra.academy/classroom/internal/harness/scenario"
 )
 
@@ -217,5 +219,21 @@ func addMemberChurn(root object) {
 		if item.Key == "cluster" {
 			root[index].Value = addKeys(item.Value.(object), "churn_members", true)
 		}
+	}
+}
+
+const slowdownProbability = 0.3
+
+// addSlowdowns adds one or two faults that take CPU time from nodes, or stall them repeatedly.
+func (g *generator) addSlowdowns(root object) {
+	index := slices.IndexFunc(root, func(item yaml.MapItem) bool { return item.Key == "faults" })
+	for range g.drawInt(1, 2) {
+		fault := newObject("action", "slow_cpu", "share", drawElement(g, 0.3, 0.6, 0.8, 0.9))
+		if g.drawBool(0.5) {
+			stall := g.drawDuration(20*time.Millisecond, 400*time.Millisecond)
+			fault = newObject("action", "stall", "stall", stall, "period", g.drawDuration(stall*5/2, 2*time.Second))
+		}
+		fault = addKeys(fault, "target", g.drawTarget(), "duration", g.drawOutage())
+		root[index].Value = append(root[index].Value.(list), g.addTiming(fault))
 	}
 }

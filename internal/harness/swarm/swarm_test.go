@@ -27,7 +27,7 @@ func TestSeedDeterminesAValidCase(t *testing.T) {
 			actions["client "+string(interruption.Action)] = true
 		}
 	}
-	const nodeActionCount, clientActionCount = 10, 9
+	const nodeActionCount, clientActionCount = 12, 9
 	if len(actions) != nodeActionCount+clientActionCount {
 		t.Errorf("the cases have the actions %v, expected %d of nodes and %d of clients", actions, nodeActionCount, clientActionCount)
 	}
