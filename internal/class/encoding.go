@@ -156,7 +156,7 @@ func AppendRequest(dst []byte, request *Request) []byte {
 	case request.Kind.HasReceipt() && request.Receipt.Time != 0:
 		dst[kindIndex] |= hasExtensionFlag
 		dst = appendReceipt(dst, request.Receipt)
-	case request.Kind == RequestRaiseHand && request.LowersWhenAbsent:
+	case request.Kind == RequestRaiseHand && request.LowersWhenAbsent, request.Kind == RequestInvite && request.IsWithdrawn:
 		dst[kindIndex] |= hasExtensionFlag
 	case request.Kind == RequestCloseSession && request.SeenIndex != 0:
 		dst[kindIndex] |= hasExtensionFlag
@@ -206,6 +206,8 @@ func DecodeRequest(data []byte) (Request, error) {
 		request.Receipt = readReceipt(&reader)
 	case request.Kind == RequestRaiseHand:
 		request.LowersWhenAbsent = true
+	case request.Kind == RequestInvite:
+		request.IsWithdrawn = true
 	case request.Kind == RequestCloseSession:
 		request.SeenIndex = readIndex(&reader)
 		if request.SeenIndex == 0 {

@@ -67,7 +67,7 @@ func (o *Outbox) getBudget(entry *outboxEntry) *budget {
 
 type outboxEntry struct {
 	request           Request
-	due               timeline.Instant
+	due, firstSentAt  timeline.Instant
 	size              int
 	transmissionCount uint32
 	isPending         bool
@@ -81,7 +81,7 @@ type outboxEntry struct {
 
 // Add validates request, copies it, makes it due at now and returns its sequence.
 func (o *Outbox) Add(now timeline.Instant, request Request) (uint32, error) {
-	request.Sequence, request.Attempt, request.After, request.Oldest = o.lastSequence+1, 0, 0, 0
+	request.Sequence, request.Attempt, request.After, request.Oldest, request.IsWithdrawn = o.lastSequence+1, 0, 0, 0, false
 	if err := request.Validate(); err != nil {
 		return 0, err
 	}
@@ -115,6 +115,15 @@ func (o *Outbox) TakeUnsentTurns() (turns []Request) {
 		return isUnsentTurn
 	})
 	return turns
+}
+
+// WithdrawInvitations sets IsWithdrawn in the further attempts of each unanswered invitation that was first transmitted before sentBefore.
+func (o *Outbox) WithdrawInvitations(sentBefore timeline.Instant) {
+	for i := range o.entries {
+		if entry := &o.entries[i]; entry.request.Kind == RequestInvite && entry.transmissionCount > 0 && entry.firstSentAt < sentBefore {
+			entry.request.IsWithdrawn = true
+		}
+	}
 }
 
 // IsEmpty reports whether every request has its final answer.
@@ -239,6 +248,9 @@ func (o *Outbox) TakeFirstDue(now timeline.Instant, maxCount int) []Request {
 				request.After, request.Oldest = previous, oldest
 			}
 			due = append(due, *request)
+			if entry.transmissionCount == 0 {
+				entry.firstSentAt = now
+			}
 			entry.transmissionCount++
 			entry.due = now.Add(RepeatInterval)
 		}
@@ -288,6 +300,9 @@ func (o *Outbox) HandleAnswer(answer *Answer) (isNew bool) {
 				o.entries[i].due = min(o.entries[i].due, 1)
 			}
 		}
+	}
+	if answer.Refusal == RefusalWithdrawn {
+		answer.Refusal = RefusalNoQuorum
 	}
 	return true
 }

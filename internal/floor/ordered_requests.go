@@ -104,6 +104,9 @@ func (c *classState) executeRequest(author roster.Index, call *routedCommand, ou
 	if c.head.Ended {
 		return newRefusal(class.RefusalClassEnded)
 	}
+	if call.Command.Request.IsWithdrawn {
+		return newRefusal(class.RefusalWithdrawn)
+	}
 	if call.Command.Request.Kind == class.RequestCloseSession {
 		return c.closeSession(author, &call.Command)
 	}

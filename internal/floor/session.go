@@ -121,6 +121,7 @@ func (s *session) holdCommand(call *routedCommand, window int) {
 	// A later attempt names an earlier predecessor if the original one was refused outside the log.
 	held := &s.Held[index]
 	held.Command.Request.After = min(held.Command.Request.After, call.Command.Request.After)
+	held.Command.Request.IsWithdrawn = held.Command.Request.IsWithdrawn || call.Command.Request.IsWithdrawn
 	held.Origin = call.Origin
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/stream"
+	"zuhra.academy/classroom/internal/timeline"
 )
 
 // This file keeps a promotion from being sent while floor control has no quorum. Once a node has the request, only that node can refuse
@@ -14,11 +15,16 @@ import (
 // then can still answer within 500 ms of the request.
 const promotionDelay = 150 * time.Millisecond
 
-// updatePromotionDelay reports whether new promotions must be withheld, and sets the time for which they wait.
-func (p *Participant) updatePromotionDelay() (withholdsPromotions bool) {
+// withdrawalDelay is the age from which an unanswered invitation is withdrawn while there is no quorum. It outlasts a leader's
+// replacement (T11). An acceptance is not withdrawn, because the participant would submit it again.
+const withdrawalDelay = 3 * time.Second
+
+// updatePromotions reports whether new promotions must be withheld. It sets the time for which they wait, and withdraws old ones.
+func (p *Participant) updatePromotions(now timeline.Instant) (withholdsPromotions bool) {
 	withholdsPromotions, p.outbox.PromotionDelay = p.routes.refusesPromotions(), 0
 	if withholdsPromotions {
 		p.outbox.PromotionDelay = promotionDelay
+		p.outbox.WithdrawInvitations(now.Add(-withdrawalDelay))
 	}
 	return withholdsPromotions
 }

@@ -32,9 +32,12 @@ A run of the promise check on starved CPUs, in which the teacher changed cores s
 While the flag is set, a new promotion waits in the client for 150 ms, in case an election ends, and is then refused there. No node has seen it, so it cannot take effect.
 If a relay takes the requests, all cores must have the flag. One cut-off core would otherwise refuse invitations although the others have a quorum, which was K133.
 
-**Rejected.** Withdrawing a pending promotion with a second request. The withdrawal needs a quorum too, and a leader that has the promotion in its log can commit it first.
+**Withdrawal.** An invitation that is sent before any heartbeat has the flag stays pending, as T12 allows for the first second of a loss. If it is still unanswered after 3 s and the flag is set,
+its further attempts are marked as withdrawn. The first attempt in the log decides, so a core that resumes later with the original changes nothing.
 
-**Limit.** A promotion that is sent before any heartbeat has the flag can stay pending. T12 allows that for the first second of a loss.
+**Limit.** An original that a leader had appended before the loss can still be committed, and is then acknowledged. A confirmation in a second entry would have the same window.
+Reverting such an invitation was rejected, because the student would lose the raised hand and see the invitation for an instant.
 
 **Tests.** `TestPromotionIsRefusedAlthoughItsCoreDiesAfterADiskHasStalled` passes. In `TestPromotionIsRefusedAlthoughANodeStallsWithoutAQuorum`, 3 of 16 cases fail without the fix.
+`TestPendingInvitationIsWithdrawnInALongOutage` fails without the withdrawal.
 On real processes with a stopped core and no quorum, three runs of three refused the invitation after about 155 ms.

@@ -178,6 +178,46 @@ func TestPromotionIsRefusedAlthoughANodeStallsWithoutAQuorum(t *testing.T) {
 	}
 }
 
+// The invitation leaves before any core has noticed the loss, so its author cannot know whether it is in the log.
+func TestPendingInvitationIsWithdrawnInALongOutage(t *testing.T) {
+	for name, failCore := range map[string]func(c *cluster){
+		"running core": func(*cluster) {},
+		"dead core":    func(c *cluster) { c.processes[firstCore].Kill() },
+		"core that stalls beyond the outage": func(c *cluster) {
+			c.processes[firstCore].Pause()
+			c.Schedule(c.GetTime()+12*time.Second, c.processes[firstCore].Resume)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, teacher := startClass(t, withWallClock)
+			student := c.joinStudents(1, cleanLink)[0]
+			invitation := class.Request{Kind: class.RequestInvite, User: student.identity.User}
+			c.RunFor(3 * time.Second)
+			c.setFloorCutOff(true)
+			failCore(c)
+			sequence := teacher.submitRequest(invitation)
+			c.RunFor(8 * time.Second)
+			c.setFloorCutOff(false)
+			c.RunFor(8 * time.Second)
+			teacher.checkNoQuorumRefusals([]uint32{sequence})
+			student.failIf(student.invitationCount != 0, "invitations after a withdrawal", student.invitationCount)
+			teacher.commitRequest(invitation)
+		})
+	}
+}
+
+func TestPendingInvitationOutlastsAnElection(t *testing.T) {
+	c, teacher := startClass(t, withWallClock)
+	student := c.joinStudents(1, cleanLink)[0]
+	c.RunFor(3 * time.Second)
+	c.setFloorCutOff(true)
+	teacher.submitRequest(class.Request{Kind: class.RequestInvite, User: student.identity.User})
+	c.RunFor(2500 * time.Millisecond)
+	c.setFloorCutOff(false)
+	c.RunFor(3 * time.Second)
+	student.failIf(student.invitationCount != 1, "invitations after a short outage", student.invitationCount)
+}
+
 func TestLateDuplicateOfARefusedPromotionHasNoEffect(t *testing.T) {
 	c, _ := startClass(t, clusterOptions{})
 	student := c.joinStudents(1, cleanLink)[0]
