@@ -147,7 +147,7 @@ test("pending actions", browserTestOptions, async (t) => {
     await teacher.waitUntilText("#quiz h2", "Result");
     asker.front.setMediaPaused(false);
     await asker.waitUntilText("#quiz .quiz-state", /The correct answer is A/);
-    assert.match(await asker.readText("#quiz .quiz-state"), /^The quiz closed before your answer arrived/);
+    assert.match(await asker.readText("#quiz .quiz-state"), /^Your answer A arrived after the result\. It is saved/);
   });
 
   await t.test("another student on that device is not told of a late answer", async () => {

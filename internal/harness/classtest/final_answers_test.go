@@ -170,7 +170,8 @@ func TestPromotionIsRefusedAlthoughANodeStallsWithoutAQuorum(t *testing.T) {
 					c.RunFor(stall + 2*time.Second)
 					teacher.commitRequest(class.Request{Kind: class.RequestInvite, User: "third"})
 					for _, slot := range teacher.state.Stage {
-						teacher.failIf(slot.User == "first" || slot.User == "second" || slot.Grant != 0, "a refused promotion has a slot", slot)
+						isRefused := slot.User == "first" || slot.User == "second" || slot.Grant != 0
+						teacher.failIf(isRefused, "a refused promotion has a slot", slot)
 					}
 				})
 			}
