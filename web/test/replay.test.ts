@@ -192,7 +192,6 @@ test("a lesson is rewound and replayed", { ...browserTestOptions, timeout: 600_0
   await t.test("the position is remembered, and the attendance has the time replayed", async () => {
     const position = await readPosition(absent);
     await absent.page.reload();
-    await absent.clickButton("Watch the recording");
     await absent.waitUntilCount("#replay", 1);
     assert.ok((await readPosition(absent)) >= position - 0.01);
     const row = await waitUntil("5 s of replay are reported", async () => {
@@ -237,7 +236,6 @@ test("a lesson is rewound and replayed", { ...browserTestOptions, timeout: 600_0
     await absent.page.reload();
     await context.unroute(isLastFile);
     absent.front.paths.length = 0;
-    await absent.clickButton("Watch the recording");
     await absent.clickButton("Resume download (1 MB)");
     await absent.waitUntilText("#download", "Downloaded. Remove");
     assert.ok(!absent.front.paths.some((path) => /strokes|slide/.test(path)), String(absent.front.paths));
@@ -262,7 +260,6 @@ test("a lesson is rewound and replayed", { ...browserTestOptions, timeout: 600_0
   await t.test("the erasure of a voice removes the download", async () => {
     assert.ok((await cluster.requestAsAdmin("DELETE", `${recordingPath}/voices/student`)).ok);
     await absent.page.reload();
-    await absent.clickButton("Watch the recording");
     await absent.waitUntilText("#download", "Download (1 MB)");
     assert.ok((await cluster.requestAsAdmin("PATCH", recordingPath, { state: "unpublished" })).ok);
     await student.clickButton("Watch the recording");

@@ -94,8 +94,8 @@ test("a rewind during a screen share", browserTestOptions, async (t) => {
     await straggler.clickButton("Pause");
     await seekTo(straggler, 10);
     await straggler.page.evaluate(`{
-      const { play } = HTMLMediaElement.prototype;
-      HTMLMediaElement.prototype.play = function () {
+      const { play } = HTMLAudioElement.prototype;
+      HTMLAudioElement.prototype.play = function () {
         window.startSeconds ??= this.currentTime;
         return play.call(this);
       };
