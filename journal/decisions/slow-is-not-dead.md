@@ -36,3 +36,17 @@ other parent is the next to stall.
 Only the change of the primary waits. The standby's audio starts as early as before, so a death during such a period delays video and nothing else.
 In `gray-failures.yaml` the teacher's failovers fell from 34 to at most 1 in 30 s (simulated, one seed, this rule switched off and on together with those of
 [impaired parents](impaired-parents.md)).
+
+The first version tolerated only a primary that was *late*. A primary can count as down before that, so 1 of 24 simulated seeds had a second failover, and 1 of 3 runs on real processes had three.
+The wait now counts from when the primary became unusable for any reason. With that, 12 simulated seeds and the failed seed on real processes had at most one. The cause in the real run was not traced.
+
+## On real processes
+
+`gray-failures.yaml` with 75 viewers, on three shared CPUs. Seed 9102 ran before and after that correction. No run lost a control connection or elected a leader during the stalls, by the nodes' logs.
+
+| Seed | Viewers off the lossy relay | Longest freeze behind the narrow link | Failovers of the teacher |
+|---|---|---|---|
+| 9101 | 25 of 25 | 863 ms | At most 1 |
+| 9102 | 24 of 24 | 1,129 ms | **3** |
+| 9103 | 25 of 25 | 1,064 ms | At most 1 |
+| 9102, corrected | 24 of 24 | 608 ms | 1 |
