@@ -13,6 +13,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"zuhra.academy/classroom/internal/api"
@@ -106,35 +107,39 @@ func TestClientThatReadsNothingLosesItsReply(t *testing.T) {
 }
 
 func TestReportHoldsItsClassSlotUntilTheReplyIsWritten(t *testing.T) {
-	handler := newClassLimiter(1).limitReplies(func(context.Context, *http.Request) (any, error) { return struct{}{}, nil })
-	requestReport := func(className string, timeout time.Duration) (finishReply func(), err error) {
-		replyContext, finishReply := context.WithCancel(t.Context())
-		request := httptest.NewRequestWithContext(replyContext, http.MethodGet, "/", nil)
-		request.SetPathValue("name", className)
-		ctx, cancel := context.WithTimeout(replyContext, timeout)
-		defer cancel()
-		_, err = handler(ctx, request)
-		return finishReply, err
-	}
-	finishReply := requireValue(requestReport("physics", time.Minute))
-	requireValue(requestReport("algebra", time.Minute))
-	if _, err := requestReport("physics", 20*time.Millisecond); !errors.Is(err, errBusy) {
-		t.Errorf("error = %v while the first reply is unread, expected %v", err, errBusy)
-	}
-	finishReply()
-	requireValue(requestReport("physics", time.Minute))
+	synctest.Test(t, func(t *testing.T) {
+		handler := newClassLimiter(1).limitReplies(func(context.Context, *http.Request) (any, error) { return struct{}{}, nil })
+		requestReport := func(className string, timeout time.Duration) (finishReply func(), err error) {
+			replyContext, finishReply := context.WithCancel(t.Context())
+			request := httptest.NewRequestWithContext(replyContext, http.MethodGet, "/", nil)
+			request.SetPathValue("name", className)
+			ctx, cancel := context.WithTimeout(replyContext, timeout)
+			defer cancel()
+			_, err = handler(ctx, request)
+			return finishReply, err
+		}
+		finishReply := requireValue(requestReport("physics", time.Minute))
+		requireValue(requestReport("algebra", time.Minute))
+		if _, err := requestReport("physics", 20*time.Millisecond); !errors.Is(err, errBusy) {
+			t.Errorf("error = %v while the first reply is unread, expected %v", err, errBusy)
+		}
+		finishReply()
+		requireValue(requestReport("physics", time.Minute))
+	})
 }
 
 func TestLargeImagesAreDecodedInTurnAndDelayNoSmallOne(t *testing.T) {
-	limits := newUploadLimits()
-	limits.largeConversions.TryAcquire(1)
-	for side, expected := range map[int]error{2000: nil, 2100: errBusy} {
-		var file bytes.Buffer
-		requireValue(0, png.Encode(&file, image.NewGray(image.Rect(0, 0, side, side))))
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		if _, err := limits.convertInTurn(ctx, file.Bytes()); !errors.Is(err, expected) {
-			t.Errorf("image of %d pixels a side: error = %v, expected %v", side, err, expected)
+	synctest.Test(t, func(t *testing.T) {
+		limits := newUploadLimits()
+		limits.largeConversions.TryAcquire(1)
+		for side, expected := range map[int]error{2000: nil, 2100: errBusy} {
+			var file bytes.Buffer
+			requireValue(0, png.Encode(&file, image.NewGray(image.Rect(0, 0, side, side))))
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			if _, err := limits.convertInTurn(ctx, file.Bytes()); !errors.Is(err, expected) {
+				t.Errorf("image of %d pixels a side: error = %v, expected %v", side, err, expected)
+			}
 		}
-	}
+	})
 }
