@@ -40,7 +40,7 @@ var (
 var _ = []any{
 	reserveInput, setClass, setRole, setPerson, setRequestKey, addRelay, start, advance, handleOpen, handleDatagram, handleClose,
 	setBoardOperation, addPoint, submit, accept, setMuted, resumeMute, publishAudio, publishVideo, setVideoPreference, emitStatus,
-	closeParticipant, handleTicketStatus, handleRelayNotice, browsePage, emitUndoHistory,
+	closeParticipant, handleTicketStatus, handleRelayNotice, browsePage, emitUndoHistory, getVideoBitrate,
 }
 
 // main is not called in a reactor module.

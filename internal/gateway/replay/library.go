@@ -147,6 +147,14 @@ func NewLibrary(recorders *Recorders, readFinalBoard ReadFinalBoard) *Library {
 	}
 }
 
+// Close ends the goroutines of the caches. Without it, only the garbage collector does.
+func (l *Library) Close() {
+	l.indexes.StopAllGoroutines()
+	l.files.StopAllGoroutines()
+	l.repairs.StopAllGoroutines()
+	l.endTimes.StopAllGoroutines()
+}
+
 // loadShared returns the value of key in cache, and calls load if there is none. Concurrent callers share that call, so it ends only
 // after timeout, and not with ctx.
 func loadShared[Key comparable, Value any](

@@ -81,6 +81,7 @@ func StartCluster(tb testing.TB, copies ...[]recording.Object) *Cluster {
 	c.Library = replay.NewLibrary(recorders, func(context.Context, *floordirectory.ClassRecord) (recording.FinalBoard, error) {
 		return recording.FinalBoard{Board: c.Board, ShownPages: c.ShownPages}, nil
 	})
+	tb.Cleanup(c.Library.Close)
 	return c
 }
 

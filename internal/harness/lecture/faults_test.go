@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"zuhra.academy/classroom/internal/api"
@@ -16,24 +17,6 @@ import (
 	"zuhra.academy/classroom/internal/recording"
 	"zuhra.academy/classroom/internal/wire"
 )
-
-// startClusterWithIndex returns a result of start whose gateway has read the index from all its recorders. Only a recorder that misses
-// gracePeriod excuses a failure. That gateway would no longer wait for it, so the next attempt has a new cluster.
-func startClusterWithIndex(t *testing.T, start func() *Cluster) *Cluster {
-	// gracePeriod is classGracePeriod of package replay.
-	const maxAttemptCount, gracePeriod = 3, 2 * time.Second
-	for attempt := 1; ; attempt++ {
-		c, startedAt := start(), time.Now()
-		_, err := c.Library.ReadTimeline(t.Context(), &c.Record)
-		if err == nil {
-			return c
-		}
-		if elapsed := time.Since(startedAt); !errors.Is(err, replay.ErrUnavailable) || elapsed < gracePeriod ||
-			attempt == maxAttemptCount {
-			t.Fatalf("attempt %d to read the timeline from running recorders failed after %v: %v", attempt, elapsed, err)
-		}
-	}
-}
 
 // One recorder has the whole recording and falls silent, before or after the gateway has read the index. The other is still copying.
 func TestEveryFileIsWholeOrUnavailableWhileARecorderIsSilent(t *testing.T) {
@@ -51,47 +34,40 @@ func TestEveryFileIsWholeOrUnavailableWhileARecorderIsSilent(t *testing.T) {
 	for _, name := range names {
 		expectedFiles[name] = requireValue(whole.ReadFile(t.Context(), name))
 	}
-	// No case runs during the setup, whose queries would wait for its CPU time.
-	clusters := map[string]*Cluster{}
 	for copiedCount := range objects {
 		for _, isIndexComplete := range []bool{false, true} {
-			startCase := func() *Cluster {
-				c := StartCluster(t, objects, objects[:copiedCount])
-				// The class was created 10 s before its first segment.
-				c.Record.Recording.CaptionsPath, c.Record.EndUnixSeconds = captions.Path, uint32(10+duration.Seconds())
-				return c
-			}
-			name := fmt.Sprintf("%d objects, complete index %t", copiedCount, isIndexComplete)
-			if isIndexComplete {
-				clusters[name] = startClusterWithIndex(t, startCase)
-			} else {
-				clusters[name] = startCase()
-			}
-		}
-	}
-	// Each case waits for the gateway's grace periods, so all run at once.
-	var cases sync.WaitGroup
-	defer cases.Wait()
-	for caseName, c := range clusters {
-		runCase := func(t *testing.T) {
-			c.IsDown[0].Store(true)
-			if built, err := c.Library.ReadTimeline(t.Context(), &c.Record); err == nil && built.IsFinal &&
-				built.DurationSeconds < duration.Seconds() {
-				t.Errorf("a timeline of %.0f s is final, expected %s", built.DurationSeconds, duration)
-			}
-			var reads sync.WaitGroup
-			defer reads.Wait()
-			for _, name := range names {
-				reads.Go(func() {
-					data, err := c.ReadFile(t.Context(), name)
-					if !errors.Is(err, replay.ErrUnavailable) && !bytes.Equal(data, expectedFiles[name]) {
-						t.Errorf("file %s has %d bytes and the error %v, expected all or ErrUnavailable", name, len(data), err)
+			t.Run(fmt.Sprintf("%d objects, complete index %t", copiedCount, isIndexComplete), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					c := StartCluster(t, objects, objects[:copiedCount])
+					// The class was created 10 s before its first segment.
+					c.Record.Recording.CaptionsPath, c.Record.EndUnixSeconds = captions.Path, uint32(10+duration.Seconds())
+					if isIndexComplete {
+						c.readTimeline(t)
 					}
+					c.IsDown[0].Store(true)
+					if built, err := c.Library.ReadTimeline(t.Context(), &c.Record); err == nil && built.IsFinal &&
+						built.DurationSeconds < duration.Seconds() {
+						t.Errorf("a timeline of %.0f s is final, expected %s", built.DurationSeconds, duration)
+					}
+					c.requireWholeOrUnavailable(t, expectedFiles)
 				})
-			}
+			})
 		}
-		cases.Go(func() { t.Run(caseName, runCase) })
 	}
+}
+
+// requireWholeOrUnavailable reads all files at once. It then lets the reads that have outlasted their callers time out.
+func (c *Cluster) requireWholeOrUnavailable(t *testing.T, expectedFiles map[string][]byte) {
+	var reads sync.WaitGroup
+	for name, expected := range expectedFiles {
+		reads.Go(func() {
+			if data, err := c.ReadFile(t.Context(), name); !errors.Is(err, replay.ErrUnavailable) && !bytes.Equal(data, expected) {
+				t.Errorf("file %s has %d bytes and the error %v, expected all or ErrUnavailable", name, len(data), err)
+			}
+		})
+	}
+	reads.Wait()
+	time.Sleep(replay.ReadTimeout)
 }
 
 // The read of a file passes its own deadline to that of the index.
@@ -105,15 +81,16 @@ func TestReadThatTimesOutIsUnavailable(t *testing.T) {
 }
 
 func TestFileWaitsForARecorderThatStallsBriefly(t *testing.T) {
-	t.Parallel()
-	objects, name := generateLecture(8*time.Second), getFileName(0, api.FileMain)
-	c := StartCluster(t, objects, nil)
-	c.readTimeline(t)
-	c.IsDown[0].Store(true)
-	time.AfterFunc(time.Second, func() { c.IsDown[0].Store(false) })
-	if !bytes.Equal(requireValue(c.ReadFile(t.Context(), name)), requireValue(StartCluster(t, objects).ReadFile(t.Context(), name))) {
-		t.Errorf("file %s differs", name)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		objects, name := generateLecture(8*time.Second), getFileName(0, api.FileMain)
+		c := StartCluster(t, objects, nil)
+		c.readTimeline(t)
+		c.IsDown[0].Store(true)
+		time.AfterFunc(time.Second, func() { c.IsDown[0].Store(false) })
+		if !bytes.Equal(requireValue(c.ReadFile(t.Context(), name)), requireValue(StartCluster(t, objects).ReadFile(t.Context(), name))) {
+			t.Errorf("file %s differs", name)
+		}
+	})
 }
 
 func TestSlotsFramesAreInTheOrderOfTimeAcrossGrants(t *testing.T) {

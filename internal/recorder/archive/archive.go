@@ -156,6 +156,7 @@ func (a *Archive) runLocked(access func()) {
 
 // Run works until ctx is canceled.
 func (a *Archive) Run(ctx context.Context) error {
+	defer a.catalog.StopAllGoroutines()
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	if a.config.Spool != nil {
