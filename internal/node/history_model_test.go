@@ -56,7 +56,9 @@ type historyModel struct {
 	storedQuestions                    map[int]bool
 	isClassDeleted, isRecordingDeleted map[class.ID]bool
 	backups                            []modelBackup
-	lessonCount                        int
+	// keepsGateway lets the gateway run through a restore. Its cache then brings the classes that ran back into their shards.
+	keepsGateway bool
+	lessonCount  int
 }
 
 func newHistoryModel(t *testing.T, seed uint64) *historyModel {
@@ -223,7 +225,12 @@ func (m *historyModel) restoreNodes(directoryIndex, shardIndex int) {
 	if shardIndex >= 0 {
 		files[shardNodeID], m.storedQuestions = m.backups[shardIndex].files[shardNodeID], maps.Clone(m.backups[shardIndex].questions)
 	}
-	m.restoreBackups(files)
+	if !m.keepsGateway {
+		m.stopGateway()
+	}
+	if m.restoreBackups(files); !m.keepsGateway {
+		m.restartGateway()
+	}
 	var storedIDs []class.ID
 	for index := range m.storedQuestions {
 		storedIDs = append(storedIDs, m.contributions[index].classID)
@@ -331,9 +338,11 @@ func (m *historyModel) runRandomStep() string {
 		return fmt.Sprint("write backup ", len(m.backups)-1)
 	case draw >= 20:
 		indexes := [][2]int{{backupIndex, otherIndex}, {otherIndex, backupIndex}, {backupIndex, backupIndex}}[min(draw-20, 2)]
-		m.stopGateway()
-		m.loseCopies()
-		m.restartGateway()
+		m.keepsGateway = m.random.IntN(3) == 0
+		if !m.keepsGateway {
+			m.stopGateway()
+			m.loseCopies()
+		}
 		m.restoreNodes(indexes[0], indexes[1])
 		return fmt.Sprint("restore the directory and the shards from the backups ", indexes)
 	default:
@@ -388,6 +397,20 @@ func TestBackupWithAnErasureSparesALaterVoice(t *testing.T) {
 	})
 }
 
+func TestRestoredErasureFromAFutureLessonSparesTheStudentsLaterQuestion(t *testing.T) {
+	runHistoryScript(t, func(m *historyModel, _ *directory.ClassRecord) {
+		m.createLesson(true)
+		m.teachStudent("lesson-2", "student-0")
+		m.addBackup()
+		m.eraseStudent("student-0", "")
+		m.teachStudent("lesson-2", "student-0")
+		m.addBackup()
+		m.restoreNodes(3, 3)
+		m.checkReplies(true)
+		m.restoreNodes(4, 4)
+	})
+}
+
 func TestGatewayThatMissedAnErasureServesNoErasedStudent(t *testing.T) {
 	runHistoryScript(t, func(m *historyModel, lesson *directory.ClassRecord) {
 		m.endLesson(lesson)
@@ -397,7 +420,6 @@ func TestGatewayThatMissedAnErasureServesNoErasedStudent(t *testing.T) {
 			m.replaceCopy(node)
 			m.setDown(node, true)
 		}
-		m.restartGateway()
 		m.restoreNodes(2, 2)
 	})
 }
@@ -431,6 +453,9 @@ func TestRestoreWithoutTheFloorNodesCopiesWaitsForEveryGateway(t *testing.T) {
 func TestErasureBetweenRestoresReachesALostClass(t *testing.T) {
 	runHistoryScript(t, func(m *historyModel, lesson *directory.ClassRecord) {
 		m.restoreNodes(0, 0)
+		if records := m.listRecords(); len(records) > 0 {
+			t.Fatalf("the classes are %+v, expected none", records)
+		}
 		m.eraseStudent("student-0", "")
 		// The class first returns as lost-ID, and then as one that was running.
 		m.restoreNodes(0, 2)
@@ -499,7 +524,6 @@ func TestLedgerOfAnEarlierReleaseIsImportedAndOutlastsARestore(t *testing.T) {
 			_, err := os.Stat(m.ledgerDirectory)
 			return os.IsNotExist(err)
 		})
-		m.restartGateway()
 		m.restoreNodes(2, 2)
 	})
 }

@@ -15,3 +15,5 @@
 **Cost.** One more query to the recorders for each such request.
 
 **Test.** `TestManifestOfAReadyRecordingIsNeverEmpty`.
+
+**Closed** by [one history for each class ID, and tombstones](../decisions/one-history.md).

@@ -18,3 +18,5 @@ The erasure has then named that recording as pending, and failed. Another `stude
 **Cost.** One file for each shard and erased student, once the cluster has had a rollback. After each later rollback, every gateway reads the files of the earlier classes once.
 
 **Test.** `TestErasureBetweenRestoresReachesOnlyEarlierDataOfTheSecondBackup`.
+
+**Closed** by [one history for each class ID, and tombstones](../decisions/one-history.md).

@@ -1,4 +1,4 @@
-# K360: A backup that has an erasure removes a later voice (open)
+# K360: A backup that has an erasure removes a later voice
 
 **Found** during the fix of [K359](k359-repetition-erases-later-voice.md), and reproduced on real processes, also with 90ece88a, which precedes the fix of K355.
 
@@ -23,3 +23,5 @@ On real processes the second lesson then kept the 326 frames that it had lost. A
 The first is worse than this bug, and the change still failed if a recorder was silent during the erasure. A summary needs the lesson's origin to tell a second lesson from one that runs again, as in [K328](k328-two-lessons-in-one-segment.md).
 
 **Test.** `TestBackupWithAnErasureSparesALaterVoice` is expected to fail.
+
+**Closed** by [one history for each class ID, and tombstones](../decisions/one-history.md).

@@ -16,3 +16,5 @@ restarted recorder captures the class again. The reply's new field is optional, 
 By the code, it also loses the teacher's audio once the cores have dropped it, 10 minutes after its first read.
 
 **Tests.** `TestSummariesReportObjectsThatAreOnlyInMemory`, and the case "unstored objects" of `TestEventsAreReleasedOnlyAfterTheRecordingIsReady`.
+
+**Later fix.** The flag now counts only the objects that the recorder has captured itself. A copy from a peer is in that peer's store, so it no longer sets the flag, and `is_final` depends on it (`TestManifestIsNotFinalWhileARecorderHasAPartOnlyInMemory`).

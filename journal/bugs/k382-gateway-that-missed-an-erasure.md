@@ -1,4 +1,4 @@
-# K382: After a restore, a gateway that missed an erasure serves the student (open)
+# K382: After a restore, a gateway that missed an erasure serves the student
 
 **Found by** an independent, model-run test of the operator's tools, on real processes.
 
@@ -22,3 +22,5 @@
 **Cost.** One small query every 1 to 2 s to a gateway that is down, if the ledger has entries.
 
 **Tests.** `TestReturningGatewayGetsMissedErasuresWithinASecond`, `TestStartingGatewayCopiesItsLedgerAtOnce`.
+
+**Closed** by [one history for each class ID, and tombstones](../decisions/one-history.md).

@@ -1,4 +1,4 @@
-# K383: A restore publishes a deleted recording again (open)
+# K383: A restore publishes a deleted recording again
 
 **Found by** an independent, model-run test of the operator's tools, on real processes.
 
@@ -9,3 +9,5 @@
 **Not fixed, and no change was tried.** [K264](k264-removals-not-repeated.md) rejected repeating deletions, because a restore is the only way to undo a mistaken one. A ledger entry that only unpublishes the recording would keep that way open. It needs a new kind of entry, and a rule for a later publication and for a lesson that is taught again. Both commands already say to repeat them after a restore.
 
 **Test.** `TestDeletedRecordingIsRefusedAlthoughARestoreRecordsItAgain` is expected to fail. It models the second capture, so a fix in the cores or recorders needs another test.
+
+**Closed** by [one history for each class ID, and tombstones](../decisions/one-history.md).

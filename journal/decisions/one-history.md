@@ -58,7 +58,30 @@ Otherwise a transfer that is interrupted between the two would delete the class 
 ## Evidence
 
 `TestRandomHistoriesKeepEveryRemovalAndDestroyNothingElse` runs a real gateway, two real floor nodes and the real files against a model that knows only the order of operations. It restores the directory and the shards together or separately, and empties random copies.
-It was written together with the tombstones and after the successors, and it passed its first run. 200 seeds of 50 steps pass (measured on the shared machine). Its recorder is a list of voices, and it creates no attendance rows, which the tests on real processes cover.
+It was written together with the tombstones and after the successors, not before them, and it passed its first run. Its final form passes 150 seeds of 50 steps. Its recorder is a list of voices, and it creates no attendance rows, which the tests on real processes cover.
+
+Ten planted defects were then run against it and its scripted cases, with 12 seeds. Eight failed at once. Two survived:
+
+| Defect | Why it survived | Change of the test |
+|---|---|---|
+| No erasure covers a dropped class | A gateway that runs through a restore reads its cached classes, which creates them in their shards. So the class was never dropped, but listed as an empty `lost-ID` | The gateway now mostly stops for a restore, as the manual prescribes |
+| An erasure from a future lesson has no cutoff | No seed had the student return before a backup | A scripted case |
+
+After a restore, 2,000 future lessons and one class with 100,000 strokes all had their successors within 4.0 s, and that class within 3.2 s (measured once on the shared machine, in one process with one replica for each group).
 
 An upgrade was tried on real processes: 35f0f1e9 taught a recorded lesson, erased a student and deleted a class. This version then imported both ledgers and removed them. After restores of three format 9 backups,
 neither the student nor the deleted class returned, until `class undelete` and another restore brought the class back.
+
+## What went, and what stays
+
+The ledger's six files went, with the cores' ranking of two log epochs, their retained mutes, and the recorders' reading of an earlier epoch's audio.
+`LogEpoch` stays in tickets and proposals, where it fences a rolled-back class, and in the keys of recordings and the replay's timeline, because existing recordings have several epochs.
+The generations of members and questions stay for the cutoff of an erasure from a future lesson.
+
+## Left to do
+
+- A reply by name describes only the newest ID, so nothing joins the attendance or the recording of a lesson's two IDs. `class delete` needs each ID.
+- A predecessor's end gets no stamp, because no core hosts it in the new epoch. Its recording therefore waits a minute for that event.
+- An erasure from one course stores no tombstone for an orphaned recording, whose course is unknown. The erasure names that recording as pending.
+- The set is never pruned, and each change rewrites a node's whole file. Every gateway repeats each erasure and copies each successor, instead of sharing that work.
+- No browser test covers a rejoin into a successor. The page joins by name and compares no IDs, which was only read.
