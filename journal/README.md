@@ -732,7 +732,7 @@ Decisions:
 - [K357: A jump of a relay's clock backdated a late quiz answer](bugs/k357-later-jump-backdates-an-answer.md)
 - [K358: Students who heard nothing behind a slow relay counted as on time (narrowed)](bugs/k358-silence-counts-as-on-time.md)
 - [K359: A repeated erasure removed what the student had said after it](bugs/k359-repetition-erases-later-voice.md)
-- [K360: A backup that has an erasure removes a later voice (open)](bugs/k360-restored-erasure-removes-later-voice.md)
+- [K360: A backup that has an erasure removes a later voice](bugs/k360-restored-erasure-removes-later-voice.md)
 - [K361: A caption after the recording's end lengthened the exported MP4](bugs/k361-late-caption-lengthens-the-export.md)
 - [K362: After a reload, a resting palm erased writing](bugs/k362-palm-after-a-reload.md)
 - [K363: Each deletion of a later page added a duplicate chapter](bugs/k363-deletion-adds-a-chapter.md)
@@ -767,7 +767,7 @@ Decisions:
 - [K393: A link with another class's recording ID removed that download](bugs/k393-link-removes-another-download.md)
 - [K394: A download from a player that preceded an erasure was removed at the next load](bugs/k394-download-with-an-outdated-manifest.md)
 - [K381: After a restore, pending erasures were retried four times a second](bugs/k381-pending-erasures-retried-without-a-pause.md)
-- [K382: After a restore, a gateway that missed an erasure serves the student (open)](bugs/k382-gateway-that-missed-an-erasure.md)
-- [K383: A restore publishes a deleted recording again (open)](bugs/k383-restore-records-a-deleted-recording-again.md)
+- [K382: After a restore, a gateway that missed an erasure serves the student](bugs/k382-gateway-that-missed-an-erasure.md)
+- [K383: A restore publishes a deleted recording again](bugs/k383-restore-records-a-deleted-recording-again.md)
 - [K386: Each short outage restarted the grace period of an absent teacher](bugs/k386-outages-restart-the-grace-period.md)
 - [K389: After a restore, a gateway with a full disk served an erased student](bugs/k389-full-disk-stops-the-ledger-copy.md)

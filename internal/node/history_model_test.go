@@ -16,11 +16,13 @@ import (
 	"time"
 
 	"zuhra.academy/classroom/internal/api"
+	"zuhra.academy/classroom/internal/api/status"
 	"zuhra.academy/classroom/internal/auth"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/config"
 	"zuhra.academy/classroom/internal/floor"
 	"zuhra.academy/classroom/internal/floor/directory"
+	"zuhra.academy/classroom/internal/floor/tombstone"
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/recording"
 	"zuhra.academy/classroom/internal/timeline"
@@ -254,9 +256,18 @@ func (m *historyModel) undoDeletion(record *directory.ClassRecord, backupIndex i
 	}
 }
 
-// loseCopies empties the disks of random nodes, but never those of all.
+// loseCopies stops the gateway and empties the disks of random nodes, but never those of all. It first waits until the earlier losses
+// are repaired.
 func (m *historyModel) loseCopies() {
 	nodes := slices.Sorted(maps.Keys(m.copies))
+	for _, node := range nodes {
+		m.waitUntil("the node has a complete copy", func() bool {
+			var reply tombstone.Reply
+			query := status.Query{Tombstones: &status.TombstoneMessage{Body: floor.EncodeBody(&tombstone.Request{})}}
+			return floor.DecodeBody(mustSucceed(m.queryNode(m.ctx, node, query)).Tombstones.Body, &reply) == nil && reply.IsComplete
+		})
+	}
+	m.stopGateway()
 	m.random.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
 	for _, node := range nodes[:m.random.IntN(len(nodes))] {
 		m.replaceCopy(node)
@@ -340,7 +351,6 @@ func (m *historyModel) runRandomStep() string {
 		indexes := [][2]int{{backupIndex, otherIndex}, {otherIndex, backupIndex}, {backupIndex, backupIndex}}[min(draw-20, 2)]
 		m.keepsGateway = m.random.IntN(3) == 0
 		if !m.keepsGateway {
-			m.stopGateway()
 			m.loseCopies()
 		}
 		m.restoreNodes(indexes[0], indexes[1])
@@ -408,6 +418,9 @@ func TestRestoredErasureFromAFutureLessonSparesTheStudentsLaterQuestion(t *testi
 		m.restoreNodes(3, 3)
 		m.checkReplies(true)
 		m.restoreNodes(4, 4)
+		m.checkReplies(true)
+		// The directory adopts the class after the gateway has repeated the erasures of all others.
+		m.restoreNodes(0, 3)
 	})
 }
 

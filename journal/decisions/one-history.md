@@ -67,6 +67,9 @@ Ten planted defects were then run against it and its scripted cases, with 12 see
 | No erasure covers a dropped class | A gateway that runs through a restore reads its cached classes, which creates them in their shards. So the class was never dropped, but listed as an empty `lost-ID` | The gateway now mostly stops for a restore, as the manual prescribes |
 | An erasure from a future lesson has no cutoff | No seed had the student return before a backup | A scripted case |
 
+A later run of 60 seeds on busy CPUs found a bug in the product. A class with an erasure from a future lesson was adopted just after the gateway's pass through all classes, so its reports got 503 until the next pass, a minute later.
+A read now repeats such an erasure itself.
+
 After a restore, 2,000 future lessons and one class with 100,000 strokes all had their successors within 4.0 s, and that class within 3.2 s (measured once on the shared machine, in one process with one replica for each group).
 
 An upgrade was tried on real processes: 35f0f1e9 taught a recorded lesson, erased a student and deleted a class. This version then imported both ledgers and removed them. After restores of three format 9 backups,

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"zuhra.academy/classroom/internal/api/status"
 	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/config"
@@ -54,6 +56,8 @@ type Config struct {
 // Eraser is a gateway's part in erasures and deletions. It is safe for concurrent use.
 type Eraser struct {
 	config Config
+	// repetitions has the repeatInClass that readers wait for, by class ID.
+	repetitions singleflight.Group
 
 	mutex      sync.Mutex
 	tombstones tombstone.Set

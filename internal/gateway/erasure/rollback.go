@@ -91,16 +91,16 @@ func (e *Eraser) repeatInAllClasses(ctx context.Context) error {
 	if !slices.ContainsFunc(e.listShardEpochs(), func(epoch link.LogEpoch) bool { return epoch != 0 }) {
 		return nil
 	}
-	var repetitions errgroup.Group
-	repetitions.SetLimit(batchLength)
+	var calls errgroup.Group
+	calls.SetLimit(batchLength)
 	for query := (directory.EndedQuery{IncludesRunning: true}); ; {
 		records, err := e.config.Floor.ListEndedClasses(ctx, query)
 		for _, record := range records {
 			query.Before = record.Route.ID
-			repetitions.Go(func() error { return e.repeatInClass(ctx, record) })
+			calls.Go(func() error { return e.repeatInClass(ctx, record) })
 		}
 		if len(records) < directory.EndedPageLength {
-			return errors.Join(err, repetitions.Wait())
+			return errors.Join(err, calls.Wait())
 		}
 	}
 }
@@ -147,14 +147,15 @@ func (e *Eraser) findUnconfirmedErasures(ctx context.Context, record *directory.
 }
 
 // GuardRead calls read, which reads a file of the class of record that names students. The reply must omit those for whom isErased is
-// true. Only the shard can separate a student's data at a cutoff, so GuardRead fails with ErrPending until that has been done.
+// true. Only the shard can separate a student's data at a cutoff, so GuardRead repeats such an erasure first, or fails with
+// ErrPending.
 func (e *Eraser) GuardRead(
 	ctx context.Context, record *directory.ClassRecord, read func() error,
 ) (isErased func(class.UserID) bool, err error) {
 	for {
 		unconfirmed, err := e.findUnconfirmedErasures(ctx, record)
 		if err == nil && unconfirmed.needsCutoffs {
-			err = ErrPending
+			err = e.repeatCutoffs(ctx, *record, unconfirmed.check)
 		}
 		if err == nil {
 			err = read()
@@ -166,6 +167,23 @@ func (e *Eraser) GuardRead(
 		students := unconfirmed.indexStudents(false)
 		return func(user class.UserID) bool { return len(students.find(record.Route.ID, user)) > 0 }, err
 	}
+}
+
+// repeatCutoffs does not wait for the periodic repetition, which can be far from the class of record, or can precede its adoption.
+// Concurrent readers share one attempt, which outlasts their requests.
+func (e *Eraser) repeatCutoffs(ctx context.Context, record directory.ClassRecord, check uint64) (err error) {
+	select {
+	case <-e.repetitions.DoChan(fmt.Sprint(record.Route.ID), func() (any, error) {
+		return nil, e.repeatInClass(context.WithoutCancel(ctx), record)
+	}):
+	case <-ctx.Done():
+	}
+	e.runLocked(func() {
+		if e.cutoffChecks[record.Route.ID] != check {
+			err = ErrPending
+		}
+	})
+	return err
 }
 
 // studentIndex holds erasures by their Student.
