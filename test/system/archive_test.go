@@ -26,7 +26,7 @@ func TestAuditNamesEachActorAndEndedClassesAreListedByPages(t *testing.T) {
 	requireSuccess(t, admin.EndClass(ctx, className))
 	for range 2 {
 		requireOutput(t, cluster, "class delete "+className,
-			`^(Pending: .*\n)*This cannot reach backups.*\nRepeat it after restoring a backup\.$`)
+			`^(Pending: .*\n)*This cannot reach backups.*\nThe cluster repeats it after a restore of floor control, .*\.$`)
 	}
 	var described []string
 	for _, record := range requireValue(admin.GetAuditRecords(ctx, className, 0))[1:] {
