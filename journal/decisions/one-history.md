@@ -73,7 +73,11 @@ A read now repeats such an erasure itself.
 After a restore, 2,000 future lessons and one class with 100,000 strokes all had their successors within 4.0 s, and that class within 3.2 s (measured once on the shared machine, in one process with one replica for each group).
 
 An upgrade was tried on real processes: 35f0f1e9 taught a recorded lesson, erased a student and deleted a class. This version then imported both ledgers and removed them. After restores of three format 9 backups,
-neither the student nor the deleted class returned, until `class undelete` and another restore brought the class back.
+neither the student nor the deleted class returned, until `class undelete` and another restore brought the class back. In a second trial, a running class and a future lesson of format 9 kept their IDs through the upgrade.
+After a restore of their format 9 backup, both successors gave PDFs and quizzes of the same sizes as before.
+
+Three earlier reproductions assume that a class keeps its ID through a restore: an erasure of a voice, a deletion of a recording, and a lesson that is continued. They pass when they name the earlier ID,
+and when the last waits a minute for the final manifest. That recording then has only the first part of the lesson.
 
 ## What went, and what stays
 
