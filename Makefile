@@ -106,13 +106,14 @@ check-promises: build
 	$(GO_BUILD) -o bin/ ./promises
 	unshare --net --map-root-user bin/promises run $(ARGS)
 
-# Prints the headline number last: on-time viewers per server core, through one relay kill.
+# Prints the headline number last: on-time viewers per server core, through one relay kill. It takes ten minutes if --viewers is within
+# 15% of the result, so pass your machine's last one, as in `make bench ARGS=--viewers=1300`.
 bench: build
 	bin/classroom-bench capacity scenarios/bench.yaml --viewers 2000 $(ARGS)
 
-# The same cluster on eight CPUs, which is nearer a real relay's density. It needs 32 CPUs.
+# The same with ten relays on eight CPUs, which is nearer a real relay's density. It needs 32 CPUs.
 bench-dense: build
-	bin/classroom-bench capacity scenarios/bench.yaml --server-cpus 8 --viewers 8000 $(ARGS)
+	bin/classroom-bench capacity scenarios/bench.yaml --server-cpus 8 --relays-per-region 5 --viewers 8000 $(ARGS)
 
 # The same on clean links without a fault. Pass flags as in `make bench-clean ARGS=--no-gro`.
 bench-clean: build

@@ -1,5 +1,5 @@
 # The workload of `make bench-clean`. Results are compared across versions, so do not change it.
-# The search scales the classes in proportion, starting at these sizes.
+# The classes are scaled in proportion, and their total is the expected result.
 seed: 1
 suite: {seeds: 12, viewers: 100}
 duration: 40s

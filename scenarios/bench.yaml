@@ -1,5 +1,5 @@
 # The workload of `make bench`: the reference mix of links, with storms, through the silent death of the
-# busiest relay. The search scales the classes in proportion, starting at these sizes.
+# busiest relay. The classes are scaled in proportion, and the CPU time is measured from the last join until the fault.
 seed: 1
 suite: {seeds: 2400, viewers: 200}
 duration: 45s

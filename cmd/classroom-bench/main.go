@@ -27,7 +27,7 @@ type commandLine struct {
 	Prepare  prepareCommand  `cmd:"" help:"Create the secrets that the machines of one run share."`
 	Share    shareCommand    `cmd:"" help:"Run this machine's share of a scenario on several machines."`
 	Merge    mergeCommand    `cmd:"" help:"Make one report from the summaries of several machines."`
-	Capacity capacityCommand `cmd:"" help:"Find the largest audience per server core at which a scenario passes."`
+	Capacity capacityCommand `cmd:"" help:"Measure and confirm the audience per server core. --viewers is the expected result."`
 	Peers    peersCommand    `cmd:"" help:"Compare viewers per core with MediaMTX and Janus."`
 	Soak     soakCommand     `cmd:"" help:"Run classes with churn for a long time, and check that no node leaks."`
 	Floor    floorCommand    `cmd:"" help:"Check that floor control carries a very large class without delaying others."`

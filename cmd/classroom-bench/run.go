@@ -5,11 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"time"
 
 	"zuhra.academy/classroom/internal/harness/load"
 	"zuhra.academy/classroom/internal/harness/scenario"
@@ -97,11 +95,15 @@ func (f *suiteFlags) listSeeds(s *scenario.Scenario, workload *scenarioFlags) ([
 	if count < 1 || count > scenario.MaxSeedCount {
 		return nil, fmt.Errorf("--seeds is %d, expected 1 to %d", count, scenario.MaxSeedCount)
 	}
+	return listConsecutiveSeeds(s.Seed, count), nil
+}
+
+func listConsecutiveSeeds(first uint64, count int) []uint64 {
 	seeds := make([]uint64, count)
 	for index := range seeds {
-		seeds[index] = s.Seed + uint64(index)
+		seeds[index] = first + uint64(index)
 	}
-	return seeds, nil
+	return seeds
 }
 
 // htmlFlag applies to the commands that report one run.
@@ -178,48 +180,6 @@ func (c *runCommand) runSuite(ctx context.Context, options load.Options, seeds [
 		fmt.Println(suite.AddRun(report))
 	}
 	return errors.Join(c.finishSuite(suite), c.writeHTML(suite.Pooled))
-}
-
-type capacityCommand struct {
-	scenarioFlags
-	processFlags
-	reportFlags
-	TimeLimit  time.Duration `default:"20m" help:"After the first, try no audience whose runs would end later than this."`
-	Seeds      int           `default:"3" help:"Run each audience on this many seeds, and judge the speakers' rows on their pool."`
-	ServerCPUs int           `help:"Replace the file's cluster.cpus." name:"server-cpus" placeholder:"COUNT"`
-}
-
-func (c *capacityCommand) Run(ctx context.Context) error {
-	options, err := c.getOptions(&c.scenarioFlags, true)
-	if err != nil {
-		return err
-	}
-	if c.Seeds < 1 || c.ServerCPUs < 0 {
-		return fmt.Errorf("--seeds is %d and --server-cpus is %d, expected positive values", c.Seeds, c.ServerCPUs)
-	}
-	options.Scenario.Cluster.CPUCount = cmp.Or(c.ServerCPUs, options.Scenario.Cluster.CPUCount)
-	if options.Scenario.Cluster.CPUCount == 0 {
-		return fmt.Errorf("%s: cluster.cpus must be set, because the result is divided by it", c.Scenario)
-	}
-	options.Progress = io.Discard
-	search := load.Search{
-		InitialCount: cmp.Or(c.Viewers, options.Scenario.GetViewerCount()), FirstSeed: options.Scenario.Seed, SeedCount: c.Seeds,
-		TimeLimit: c.TimeLimit, Progress: os.Stdout,
-		PoolRuns: func(runs []*load.Report) *load.Report { return load.PoolRuns(options.Scenario, runs) },
-	}
-	capacity, err := load.FindCapacity(ctx, search, func(ctx context.Context, viewerCount int, seed uint64) (*load.Report, error) {
-		fmt.Printf("trying %d viewers for %v with seed %d\n", viewerCount, options.Scenario.Duration, seed)
-		options.ViewerCount, options.Scenario.Seed = viewerCount, seed
-		return load.Run(ctx, options)
-	})
-	if err != nil {
-		return err
-	}
-	if err := cmp.Or(capacity.Best, capacity.Limit).PrintTable(os.Stdout, c.Details); err != nil {
-		return err
-	}
-	fmt.Println(capacity.FormatResult())
-	return c.finishCommand(capacity, capacity.Best != nil)
 }
 
 type generateCommand struct {

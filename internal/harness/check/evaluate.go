@@ -208,8 +208,6 @@ func (e *evaluator) makeRowCheck(m *metric, key rowKey, r *row) Check {
 		c.Goal = &goal
 	}
 	c.Enforced = key.role == rolePrimary || key.role != roleReported && (c.Verdict != Insufficient || !c.Passed)
-	c.IsSpeakerRow = !c.PerRun && key.role != roleCohort && m.sampling != perSample &&
-		(m.grouping == byPair || m.grouping == byWorseLink) && r.worstIndex > 0
 	c.PerRun = c.PerRun && (!m.poolsLossyRuns || r.worstIndex == 0) || key.role == roleCohort
 	return c
 }

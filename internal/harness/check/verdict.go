@@ -30,6 +30,9 @@ const (
 	shareTolerance = 1e-9
 )
 
+// NoSamplesNote is the Check.Note of an empty row.
+const NoSamplesNote = "no samples"
+
 // Check is the result of one metric in one scope.
 type Check struct {
 	Target string `json:"target"`
@@ -55,7 +58,7 @@ type Check struct {
 	// PerRun is set if the row decides in each run of a suite, and Safety if it also does with a late load generator.
 	PerRun bool `json:"per_run,omitempty"`
 	Safety bool `json:"safety,omitempty"`
-	// IsSpeakerRow marks a row of speakers' frames over a lossy link. One run has only a few such speakers, whose links decide it.
+	// IsSpeakerRow marks a row that depends on the speakers and is no safety row. A run has only a few speakers, whose links decide it.
 	IsSpeakerRow bool `json:"speaker_row,omitempty"`
 
 	SampleCount uint64 `json:"sample_count"`
@@ -107,12 +110,13 @@ func (m *metric) makeCheck(measure *Measure, limit float64) Check {
 		Target: m.target, Metric: m.name, Unit: reductionUnits[m.reduction], Comparison: "<=", Limit: limit, Verdict: Insufficient,
 		PerRun: allowedShare < shareTolerance, Safety: m.isSafetyMetric(), SampleCount: measure.Total,
 		StallMissCount: measure.StallMissCount,
+		IsSpeakerRow:   !m.isSafetyMetric() && (m.grouping != byListener || m.target == "T6" || m.target == "T7"),
 	}
 	if m.reduction == reducePassedPercent {
 		c.Comparison = ">="
 	}
 	if measure.Total == 0 {
-		c.Note = "no samples"
+		c.Note = NoSamplesNote
 		return c
 	}
 	plain := Measure{Total: measure.Total, Failed: measure.Failed + measure.Excused + measure.Recovering}

@@ -70,6 +70,8 @@ type ProcessReport struct {
 	Coordinators  []Usage `json:"coordinators"`
 	// PeakUtilization is the largest share of 4 s in which one of ServerCPUs was not idle.
 	PeakUtilization float64 `json:"peak_utilization"`
+	// Steady is that of the first machine.
+	Steady SteadyLoad `json:"steady_load"`
 	// Receivers says whether the clients' sockets used UDP_GRO, which lowers the sender's cost on loopback.
 	Receivers string         `json:"receivers"`
 	Health    Health         `json:"generator_health"`
@@ -177,8 +179,8 @@ func newReport(s *scenario.Scenario, checks []check.Check, counters actor.Counte
 	return r
 }
 
-// isLimitedByGenerator reports whether the run shows nothing about the servers.
-func (r *Report) isLimitedByGenerator() bool { return r.Void || r.Inconclusive }
+// IsLimitedByGenerator reports whether the run shows nothing about the servers.
+func (r *Report) IsLimitedByGenerator() bool { return r.Void || r.Inconclusive }
 
 func isSafetyFailure(c check.Check) bool { return c.HasFailed() && c.Safety }
 

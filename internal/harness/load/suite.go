@@ -33,7 +33,8 @@ func NewSuite(s *scenario.Scenario) *Suite {
 func PoolRuns(s *scenario.Scenario, runs []*Report) *Report {
 	suite := NewSuite(s)
 	for _, run := range runs {
-		suite.AddRun(run)
+		// The copy releases the samples, so that the run can be in several pools.
+		suite.AddRun(new(*run))
 	}
 	suite.Finish()
 	return suite.Pooled

@@ -101,20 +101,17 @@ func measureSubject(ctx context.Context, measured subject, options *Options, res
 	if result.Server != Stream {
 		initialCount = initialStandardCount * result.CPUCount
 	}
-	search := load.Search{InitialCount: initialCount, SeedCount: 1, TimeLimit: options.TimeLimit, Progress: options.Progress}
-	capacity, err := load.FindCapacity(ctx, search, func(ctx context.Context, viewerCount int, _ uint64) (*load.Report, error) {
-		return measured.runTrial(ctx, viewerCount)
-	})
-	if err != nil {
+	s := &search{runTrial: measured.runTrial, deadline: time.Now().Add(options.TimeLimit), progress: options.Progress}
+	if err := s.findBest(ctx, initialCount); err != nil {
 		return err
 	}
-	result.Limit, result.JoinsPerSecond = capacity.DescribeLimit(), burst.joinsPerSecond
-	if capacity.Best == nil {
+	result.Limit, result.JoinsPerSecond = s.describeLimit(), burst.joinsPerSecond
+	if s.best == nil {
 		return nil
 	}
-	result.ViewerCount = capacity.Best.ViewerCount
+	result.ViewerCount = s.best.ViewerCount
 	if added := result.ViewerCount - burst.viewerCount; added > 0 {
-		result.BytesPerViewer = (sumPeakMemory(capacity.Best) - burst.peakMemoryBytes) / float64(added)
+		result.BytesPerViewer = (sumPeakMemory(s.best) - burst.peakMemoryBytes) / float64(added)
 	}
 	return nil
 }

@@ -63,7 +63,7 @@ func (s *streamSubject) runBurst(ctx context.Context) (burst burstResult, err er
 	if err != nil {
 		return burst, err
 	}
-	options.ViewerCount = streamJoinCount
+	options.ViewerCount, options.FullClients = streamJoinCount, true
 	report, err := load.Run(ctx, options)
 	if err != nil {
 		return burst, err
