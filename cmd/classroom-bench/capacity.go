@@ -23,7 +23,7 @@ type capacityCommand struct {
 	processFlags
 	reportFlags
 	ServerCPUs     int `help:"Replace the file's cluster.cpus." name:"server-cpus" placeholder:"COUNT"`
-	SimulatedSeeds int `default:"24" help:"If a Must fails, simulate this many seeds of the file's suite for comparison." placeholder:"COUNT"`
+	SimulatedSeeds int `default:"24" help:"If a Must fails, also simulate this many seeds of the suite." placeholder:"COUNT"`
 }
 
 func (c *capacityCommand) Run(ctx context.Context) error {
@@ -41,7 +41,7 @@ func (c *capacityCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("%s: cluster.cpus must be set, because the result is divided by it", c.Scenario)
 	}
 	if start, end := load.GetSteadyInterval(s); end-start < minSteadyDuration {
-		return fmt.Errorf("%s: the joins end at %v and the first fault or the end is at %v, expected %v between them to measure the CPU time",
+		return fmt.Errorf("%s: the joins end at %v and the first fault or the end is at %v, expected %v between them",
 			c.Scenario, start, end, minSteadyDuration)
 	}
 	options.Progress = io.Discard

@@ -61,7 +61,7 @@ func (r *Recorder) JudgeFrame(local, presentAt timeline.Instant, frame *wire.Fra
 		return
 	}
 	t := r.getSlotTrack(frame.Stream.Slot, header.Origin, header.Video)
-	t.hasOutput, t.outputCapture = true, max(t.outputCapture, header.Capture)
+	t.hasOutput, t.outputCapture, t.grant = true, max(t.outputCapture, header.Capture), frame.Stream.Grant
 	t.clockOffset = frame.Capture - timeline.ClassTime(header.Capture)
 	r.clockOffset, r.hasClockOffset = t.clockOffset, true
 	if header.Video {
@@ -84,6 +84,22 @@ func (r *Recorder) JudgeFrame(local, presentAt timeline.Instant, frame *wire.Fra
 		r.videoStart = min(r.videoStart, header.Capture)
 	} else {
 		r.firstAudioTime, r.audioStart = min(r.firstAudioTime, presented), min(r.audioStart, header.Capture.Add(lightStartDuration))
+	}
+}
+
+// cutReleasedTracks ends the marks of a light viewer's tracks where event, which is about to be applied, ends their grant. A full player
+// can reach a picture up to one audio frame late, and then discards it too.
+func (r *Recorder) cutReleasedTracks(event *class.Event) {
+	if !r.isLight() || event.Kind != class.EventRelease || event.Slot >= class.SlotCount {
+		return
+	}
+	for _, t := range r.tracks {
+		if t.grant != 0 && t.grant == r.events.stage[event.Slot].Grant {
+			t.releasedAt = timeline.Instant(event.Stamp - t.clockOffset)
+			if t.isVideo {
+				t.releasedAt = t.releasedAt.Add(-wire.AudioFrameDuration)
+			}
+		}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"zuhra.academy/classroom/internal/class"
 	"zuhra.academy/classroom/internal/dev/synth"
 	"zuhra.academy/classroom/internal/timeline"
 	"zuhra.academy/classroom/internal/wire"
@@ -80,6 +81,33 @@ func TestLightViewerCountsOnlyIntactFramesWithTheirReferences(t *testing.T) {
 		if measures[id].Total > 0 {
 			t.Errorf("%s has samples of a viewer without a player", metrics[id].name)
 		}
+	}
+}
+
+func TestLightViewerPlaysNoFrameFromTheReleaseOn(t *testing.T) {
+	const slot, grant = 1, 2
+	const release timeline.ClassTime = 3e6
+	record, summary := NewClassRecord("physics", synth.GetReferenceMedia()), new(Summary)
+	speaker := NewRecorder(RecorderConfig{Class: record, Summary: new(Summary), Author: 1, User: "speaker", Link: Link{Class: "clean"}})
+	viewer := NewRecorder(RecorderConfig{Class: record, Summary: summary, Author: 2, Link: Link{Class: "clean"}, Kind: ViewerLight})
+	viewer.events.stage[slot].Grant = grant
+	stream, expectedCount := wire.StreamID{Slot: slot, Grant: grant}, uint64(0)
+	for source := synth.NewAudioSource(synth.GetReferenceMedia().Audio, synth.Origin{Author: 1}, 1, 1); source.GetDeadline() < 4e6; {
+		frame := source.GenerateFrame()
+		speaker.RecordPublished(frame, stream, true)
+		viewer.JudgeFrame(frame.Capture, frame.Capture,
+			&wire.Frame{Stream: stream, Capture: timeline.ClassTime(frame.Capture), Payload: frame.Payload})
+		if !frame.Silent && timeline.ClassTime(frame.Capture) >= release {
+			expectedCount++
+		}
+	}
+	// The record has no grant, so every frame is expected.
+	viewer.cutReleasedTracks(&class.Event{Kind: class.EventRelease, Slot: slot, Stamp: release})
+	viewer.Leave(lightLessonEnd)
+	viewer.Finish()
+	measure := summary.getGroup(Scope{Class: "physics", Link: "clean", SpeakerLink: "clean"}).Measures[metricSpeakerAudio]
+	if measure.Failed != expectedCount || expectedCount == 0 {
+		t.Errorf("%d of %d frames failed, expected the %d with speech from the release on", measure.Failed, measure.Total, expectedCount)
 	}
 }
 

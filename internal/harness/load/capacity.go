@@ -159,7 +159,8 @@ func fitCPUTime(small, loaded []*Report) CPUFit {
 	}
 	smallCount, smallCores := getMean(small)
 	loadedCount, loadedCores := getMean(loaded)
-	fit := CPUFit{CoresPerViewer: (loadedCores - smallCores) / max(loadedCount-smallCount, 1), CPUCount: len(loaded[0].Processes.ServerCPUs)}
+	fit := CPUFit{CPUCount: len(loaded[0].Processes.ServerCPUs)}
+	fit.CoresPerViewer = (loadedCores - smallCores) / max(loadedCount-smallCount, 1)
 	fit.FixedCores = loadedCores - fit.CoresPerViewer*loadedCount
 	if fit.CoresPerViewer <= 0 {
 		return fit

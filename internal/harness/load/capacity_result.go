@@ -74,7 +74,8 @@ func (c *Capacity) PrintTable(w io.Writer, showsDetails bool) error {
 		if row.IsSpeakerRow {
 			subject = "speakers"
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s %s", subject, row.Target, row.Metric, row.Scope, row.Comparison, formatValue(row.Limit, row.Unit))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s %s",
+			subject, row.Target, row.Metric, row.Scope, row.Comparison, formatValue(row.Limit, row.Unit))
 		for _, pool := range []*Report{c.Confirmation, c.Loaded, c.Small, c.Simulated} {
 			fmt.Fprint(table, "\t", formatCell(pool.findRow(&row)))
 		}

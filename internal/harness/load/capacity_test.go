@@ -26,7 +26,8 @@ func measureModel(t *testing.T, expectedCount int, editRun func(*Report)) (c *Ca
 		Run: func(_ context.Context, viewerCount int, seed uint64) (*Report, error) {
 			runs = append(runs, [2]int{viewerCount, int(seed)})
 			report := &Report{ViewerCount: viewerCount, Seed: seed, result: &actor.Result{Summary: new(check.Summary)}}
-			report.Processes = &ProcessReport{ServerCPUs: []int{0, 1}, Steady: SteadyLoad{ServerCores: min(0.8+0.0006*float64(viewerCount), 2)}}
+			report.Processes = &ProcessReport{ServerCPUs: []int{0, 1}}
+			report.Processes.Steady.ServerCores = min(0.8+0.0006*float64(viewerCount), 2)
 			editRun(report)
 			return report, nil
 		},
@@ -67,7 +68,8 @@ func TestRunOnAStolenCPUIsRepeated(t *testing.T) {
 			isRepeated[r.Seed], r.Processes.Steady = true, SteadyLoad{ServerCores: 1.7, StolenShare: 0.03}
 		}
 	})
-	if err != nil || c.Fit.ViewerCount != modelCapacity || len(runs) != 10+len(isRepeated) || len(isRepeated) == 0 || c.DisturbedCount != 0 {
+	if err != nil || c.Fit.ViewerCount != modelCapacity || len(runs) != 10+len(isRepeated) ||
+		len(isRepeated) == 0 || c.DisturbedCount != 0 {
 		t.Errorf("the runs %v give %+v, %v", runs, c, err)
 	}
 }
@@ -77,7 +79,9 @@ func TestEveryFailedMustIsPrintedAndOnlyTheAudienceUnconfirms(t *testing.T) {
 		viewerCount int
 		row         check.Check
 	}{
-		"capacity of 1400|T6 clean_audio_gaps":            {modelCapacity, check.Check{Target: "T6", Metric: "clean_audio_gaps", IsSpeakerRow: true}},
+		"capacity of 1400|T6 clean_audio_gaps": {
+			modelCapacity, check.Check{Target: "T6", Metric: "clean_audio_gaps", IsSpeakerRow: true},
+		},
 		"unconfirmed capacity of 1400|T10 overdue_events": {modelCapacity, check.Check{Target: "T10", Metric: "overdue_events"}},
 		"capacity of 1400|T8 hand_answer_errors":          {modelCapacity / 2, check.Check{Target: "T8", Metric: "hand_answer_errors"}},
 	} {
@@ -91,7 +95,8 @@ func TestEveryFailedMustIsPrintedAndOnlyTheAudienceUnconfirms(t *testing.T) {
 			t.Fatal(err)
 		}
 		prefix, name, _ := strings.Cut(expected, "|")
-		if line := c.FormatResult(); c.IsHeadline() || !strings.HasPrefix(line, prefix) || !strings.Contains(line, "failed Musts: "+name+":") {
+		line := c.FormatResult()
+		if c.IsHeadline() || !strings.HasPrefix(line, prefix) || !strings.Contains(line, "failed Musts: "+name+":") {
 			t.Errorf("the result is %q, expected %q", line, expected)
 		}
 	}

@@ -22,8 +22,6 @@ const (
 	// A player shows its first picture even if that is late, and a check then expects all later ones. firstPictureLateness makes
 	// a light player miss about twice as many of those as a full one.
 	firstPictureLateness = 3 * maxVideoLateness
-	// A full player can reach a speaker's last picture only after the release, so a light one shows none within lightReleaseLead of it.
-	lightReleaseLead = 2 * wire.AudioFrameDuration
 	// A full player removes at most maxCatchUpRate of delay in a unit of time, by its fast rate and by trimming silence.
 	maxCatchUpRate = 0.5
 	// awaitedFrameCount of the teacher's newest audio frames can still be in time.
@@ -33,6 +31,7 @@ const (
 // FrameJudge receives the frames of a light player, in any order but that of their dependencies.
 type FrameJudge interface {
 	// JudgeFrame takes a complete frame. A full player would present it at presentAt, or never if that is timeline.Never.
+	// A speaker's frame can be complete before the release that forbids it has arrived, so the judge must apply releases itself.
 	JudgeFrame(now, presentAt timeline.Instant, frame *wire.Frame)
 }
 
@@ -169,7 +168,7 @@ func (p *Player) judgeFrame(now timeline.Instant, frame *wire.Frame) {
 		if !voice.hasShownPicture {
 			lateness = firstPictureLateness
 		}
-		isInTime = age <= min(delay+lateness, MaxDelay) && p.mayShowPicture(frame)
+		isInTime = age <= min(delay+lateness, MaxDelay) && (frame.Stream.Slot != class.TeacherSlot || p.mayShowTeacher(frame))
 		voice.hasShownPicture = voice.hasShownPicture || isInTime
 	}
 	presentAt := timeline.Never
@@ -179,13 +178,9 @@ func (p *Player) judgeFrame(now timeline.Instant, frame *wire.Frame) {
 	p.light.judge.JudgeFrame(now, presentAt, frame)
 }
 
-// mayShowPicture reports whether the gate would let an admitted picture be shown.
-func (p *Player) mayShowPicture(frame *wire.Frame) bool {
+// mayShowTeacher reports whether the gate would let an admitted picture of the teacher be shown.
+func (p *Player) mayShowTeacher(frame *wire.Frame) bool {
 	marks := &p.gate.marks
-	if slot, grant := frame.Stream.Slot, frame.Stream.Grant; slot != class.TeacherSlot {
-		return marks.IsAhead(grant) ||
-			p.gate.stage[slot].Grant == grant && !p.gate.hasQueuedChange(slot, frame.Capture.Add(lightReleaseLead))
-	}
 	return (marks.IsAhead(frame.EventIndex) || marks.IsCurrent(frame.EventIndex)) && p.gate.board.hasVisiblePages() && !p.gate.mayLackEpoch
 }
 
