@@ -46,7 +46,8 @@ func (c *coordinator) measureSteadyLoad(ctx context.Context, start time.Time) St
 			return SteadyLoad{}
 		}
 		var err error
-		if readings[index], err = readMachineCounters(c.processes.ServerCPUs); err != nil {
+		readings[index], err = readMachineCounters(c.processes.ServerCPUs)
+		if err != nil {
 			return SteadyLoad{}
 		}
 		for _, node := range c.owned.GetOwnNodes() {
