@@ -225,7 +225,8 @@ test("a lesson is rewound and replayed", { ...browserTestOptions, timeout: 600_0
   });
 
   await t.test("a download resumes, and plays without a network", async () => {
-    await absent.clickButton("Pause");
+    // The player may have reached the end, or be waiting for a tap since the reload.
+    await absent.page.evaluate("probe.replayElements[0].pause()");
     const context = absent.page.context();
     const lastRange = manifest.ranges.at(-1);
     const isLastFile = ({ pathname }: URL) => pathname.endsWith(`-${lastRange.first + lastRange.count - 1}-main`);
