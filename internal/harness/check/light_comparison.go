@@ -30,12 +30,12 @@ func (m *missShares) addShares(other missShares) {
 	m.Count, m.Sum, m.SquareSum = m.Count+other.Count, m.Sum+other.Sum, m.SquareSum+other.SquareSum
 }
 
-// getMean returns the mean as a percentage, and the square of its standard error.
+// getMean returns the mean as a percentage, and the variance of one viewer's percentage.
 func (m *missShares) getMean() (percent, variance float64) {
 	const toPercent = 100.0 / missShareScale
 	count := float64(m.Count)
 	mean := float64(m.Sum) / count
-	return mean * toPercent, max(float64(m.SquareSum)/count-mean*mean, 0) / max(count-1, 1) * toPercent * toPercent
+	return mean * toPercent, max(float64(m.SquareSum)/count-mean*mean, 0) * count / max(count-1, 1) * toPercent * toPercent
 }
 
 // viewerShares is indexed like comparedMetrics.
@@ -103,9 +103,11 @@ func (s *Summary) CompareLightViewers() (comparisons []LightComparison) {
 			if shares := &links[link][index]; shares.Sampled.Count > 0 && shares.Light.Count > 0 {
 				sampledPercent, sampledVariance := shares.Sampled.getMean()
 				lightPercent, lightVariance := shares.Light.getMean()
+				// Most viewers miss nothing, so a few light ones can show no variance by chance.
+				variance := sampledVariance/float64(shares.Sampled.Count) + max(lightVariance, sampledVariance)/float64(shares.Light.Count)
 				comparisons = append(comparisons, LightComparison{
 					Metric: metrics[id].name, Link: link, SampledCount: shares.Sampled.Count, LightCount: shares.Light.Count,
-					SampledPercent: sampledPercent, LightPercent: lightPercent, Margin: math.Sqrt(sampledVariance + lightVariance),
+					SampledPercent: sampledPercent, LightPercent: lightPercent, Margin: math.Sqrt(variance),
 				})
 			}
 		}

@@ -116,8 +116,10 @@ func TestRunFailsOnlyIfLightViewersLookBetterBeyondSamplingError(t *testing.T) {
 	for _, test := range []struct {
 		// These are the numbers of viewers who miss a frame.
 		sampledCount, lightCount int
-		expected                 Verdict
-	}{{0, 0, Pass}, {3, 0, Pass}, {30, 0, Fail}, {30, 22, Pass}, {0, 100, Pass}} {
+		// absentCount light viewers are left out.
+		absentCount int
+		expected    Verdict
+	}{{0, 0, 0, Pass}, {3, 0, 0, Pass}, {30, 0, 0, Fail}, {30, 0, 90, Pass}, {30, 22, 0, Pass}, {0, 100, 0, Pass}} {
 		l := newLightLesson()
 		withMiss := slices.Delete(slices.Clone(l.audio), 100, 101)
 		missingCounts := map[ViewerKind]int{ViewerSampled: test.sampledCount, ViewerLight: test.lightCount, ViewerFull: 100}
@@ -125,7 +127,7 @@ func TestRunFailsOnlyIfLightViewersLookBetterBeyondSamplingError(t *testing.T) {
 			for index := range viewerCount {
 				if index < missingCount {
 					l.addViewer(kind, withMiss)
-				} else {
+				} else if kind != ViewerLight || index >= test.absentCount {
 					l.addViewer(kind, l.audio)
 				}
 			}
