@@ -2,6 +2,7 @@ package client
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -71,5 +72,27 @@ func TestResultsReplaceProbesUntilTheLeaderIsSilent(t *testing.T) {
 	}
 	if s.runFor(leaderTimeout); len(s.probes) != 4 {
 		t.Errorf("%d probes were sent in leaderTimeout, expected one to the leader and then one to each replica", len(s.probes))
+	}
+}
+
+func TestWorkersReportTheStartOfAWaveAtDifferentTimes(t *testing.T) {
+	const workerCount, step = 100, 100 * time.Millisecond
+	random, reportCounts := rand.New(rand.NewPCG(1, 1)), map[time.Duration]int{}
+	for range workerCount {
+		s, clock, joiner := newScriptedShard(t), &timeline.Clock{}, student
+		clock.Adjust(s.now, time.Minute)
+		s.replyAsLeader(floor.Reply{})
+		joiner.SessionProof = link.Proof(random.Uint64())
+		s.StartVisit(s.now, 1, &joiner, clock)
+		var elapsed time.Duration
+		for ; s.GetStats().SentBatches == 0; elapsed += step {
+			s.runFor(step)
+		}
+		reportCounts[elapsed]++
+	}
+	for elapsed, count := range reportCounts {
+		if elapsed > visitReportDelay || count > workerCount/4 {
+			t.Errorf("%d of %d workers reported in the %v before %v", count, workerCount, step, elapsed)
+		}
 	}
 }

@@ -16,6 +16,8 @@ import (
 const (
 	// visitReportDelay gathers the changes of a wave of joins into few log entries.
 	visitReportDelay = time.Second
+	// maxVisitReportJitter shortens that delay at random. A wave begins at all workers at once, and their reports must not stay in step.
+	maxVisitReportJitter = 750 * time.Millisecond
 	// earlyChangeCount changes are reported at once. In a large wave, the reports of a whole second would arrive from all relays
 	// together, and delay every class of the shard.
 	earlyChangeCount = 48
@@ -99,6 +101,12 @@ func (c *Client) StartVisit(now timeline.Instant, conn link.ConnID, student *lin
 	c.visits.addChange(now, recorder, attendance.VisitChange{
 		Visit: uint64(conn), User: student.User, Time: timeline.ClassTime(now), Name: student.Name, Session: student.Session,
 	})
+	if len(recorder.changes) == 1 {
+		// The proof is a keyed hash, so it serves as a random number.
+		jitter := time.Duration(student.SessionProof % link.Proof(maxVisitReportJitter))
+		recorder.reportAt = min(recorder.reportAt, now.Add(visitReportDelay-jitter))
+		c.visits.reportAt = min(c.visits.reportAt, recorder.reportAt)
+	}
 	return true
 }
 

@@ -21,8 +21,6 @@ import (
 const (
 	// admissionBurst is the work that may enter the log at one instant.
 	admissionBurst = 10 * time.Millisecond
-	// roundDelayPerSender spaces the Raft rounds of numbered batches by an eighth of the interval between one client's batches.
-	roundDelayPerSender = batchInterval / 8
 	// maxUncommittedWork bounds the work that can reach the state machine at once after a delay of the commits. It exceeds a commit's
 	// round trip, so it limits the throughput only while a majority is slow.
 	maxUncommittedWork = 250 * time.Millisecond
@@ -47,8 +45,9 @@ type heldBatch struct {
 	proposal      []byte
 	credit        floor.Credit
 	receivedAt    timeline.Instant
-	// entry is the data of the batch's log entry, once it has one.
+	// entry is the data of the batch's log entry, once it has one, and index is that entry's, once it is committed.
 	entry []byte
+	index uint64
 }
 
 func (b *heldBatch) getSize() int { return len(b.proposal) + floor.BatchOverhead }
@@ -86,9 +85,8 @@ func (g *group) holdBatch(now timeline.Instant, from link.Address, roundInterval
 		a.held, a.waiting = make(map[batchKey]*heldBatch), make(map[class.ID][]*heldBatch)
 	}
 	batch.credit = a.senders.grantCredit(now, label.Class, from, g.applier.speed.getRate())
-	// A client sees only its own requests, and so takes the first ones of a storm for lone ones. The leader sees how many clients are busy.
-	sharedInterval := time.Duration(a.senders.getBusyCounts(now).senderCount) * roundDelayPerSender
-	batch.roundInterval = max(roundInterval, min(sharedInterval, tickInterval/2))
+	// With an interval above 0, numbered batches keep their order in the log.
+	batch.roundInterval = max(roundInterval, a.senders.getRoundInterval(now, label.Class))
 	a.held[batch.batchKey], a.heldSize = batch, a.heldSize+batch.getSize()
 	if label.IsBacklog {
 		a.extendBacklog(now, label.Class)
@@ -140,6 +138,7 @@ func (a *admission) takeCommitted(entries []*raftpb.Entry) []*heldBatch {
 	count := 0
 	for _, entry := range entries {
 		if count < len(a.proposed) && bytes.Equal(entry.GetData(), a.proposed[count].entry) {
+			a.proposed[count].index = entry.GetIndex()
 			count, a.proposedSize = count+1, a.proposedSize-a.proposed[count].getSize()
 		}
 	}

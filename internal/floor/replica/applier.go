@@ -110,7 +110,7 @@ func (g *group) queueEntries(now timeline.Instant, entries []*raftpb.Entry, resp
 	}
 	g.applier.queuedSize += getEntriesSize(entries) + len(entries)*floor.BatchOverhead
 	batches := g.admission.takeCommitted(entries)
-	g.runOnMachine(func(timeline.Instant) {
+	g.runOnMachine(func(now timeline.Instant) {
 		var malformedCount, remnantIndex uint64
 		// This precedes the callbacks that the entries cause.
 		g.runOnNode(func(now timeline.Instant) {
@@ -123,13 +123,22 @@ func (g *group) queueEntries(now timeline.Instant, entries []*raftpb.Entry, resp
 			g.appliedIndex, g.appliedTerm = max(g.appliedIndex, last.GetIndex()), max(g.appliedTerm, last.GetTerm())
 			g.routeMessages(now, responses)
 		})
+		unapplied := batches
 		for _, entry := range entries {
+			isNumbered := len(unapplied) > 0 && unapplied[0].index == entry.GetIndex()
+			if isNumbered && len(g.service.changedClasses) > 0 {
+				// An event does not wait for the rest of a storm's round.
+				g.service.sendReplies(now)
+			}
 			origin, proposal := parseEntry(entry)
 			if origin.Node != 0 && g.machine.Apply(entry.GetIndex(), origin, proposal, &g.service) != nil {
 				malformedCount++
 			}
+			if isNumbered {
+				g.service.acknowledgeBatch(unapplied[0])
+				unapplied = unapplied[1:]
+			}
 		}
-		g.service.acknowledgeBatches(batches)
 		remnantIndex = g.machine.GetRemnantIndex()
 		g.service.setAppliedTerm(last.GetTerm())
 		g.takeFileChanges()

@@ -36,6 +36,8 @@ type classSenders struct {
 	// sentAt holds the time of each client's last batch, and lastSentAt the latest of those.
 	sentAt     map[link.Address]timeline.Instant
 	lastSentAt timeline.Instant
+	// busyCount clients have sent in the period of lastSentAt, and previousBusyCount in the period before.
+	busyCount, previousBusyCount int
 }
 
 // busyCounts counts a client once for each class.
@@ -53,6 +55,15 @@ func (t *senderTable) grantCredit(now timeline.Instant, id class.ID, sender link
 		Interval: time.Duration(shareCount) * batchInterval,
 		Size:     max(int(rate*creditDuration.Seconds())/shareCount, floor.MinCreditSize),
 	}
+}
+
+// getRoundInterval returns the least time from a Raft round to one for a batch that recordBatch has just counted. A client sees only its
+// own requests, and so takes the first ones of a storm for lone ones. The result is an eighth of the interval at which such a class
+// would send, and is never 0.
+func (t *senderTable) getRoundInterval(now timeline.Instant, id class.ID) time.Duration {
+	busy, senders := t.getBusyCounts(now), t.classes[id]
+	shareCount := min(busy.senderCount, max(senders.busyCount, senders.previousBusyCount)*busy.classCount)
+	return min(time.Duration(shareCount)*batchInterval/8, tickInterval/2)
 }
 
 // getBusyCounts returns the higher counts of the current period and the one before.
@@ -87,11 +98,16 @@ func (t *senderTable) recordBatch(now timeline.Instant, id class.ID, sender link
 		senders = &classSenders{sentAt: make(map[link.Address]timeline.Instant)}
 		t.classes[id] = senders
 	}
-	if senders.sentAt[sender] < t.periodStart {
-		t.current.senderCount++
-	}
 	if senders.lastSentAt < t.periodStart {
 		t.current.classCount++
+		senders.busyCount, senders.previousBusyCount = 0, senders.busyCount
+	}
+	if now.Sub(senders.lastSentAt) > 2*busyPeriod {
+		senders.previousBusyCount = 0
+	}
+	if senders.sentAt[sender] < t.periodStart {
+		t.current.senderCount++
+		senders.busyCount++
 	}
 	senders.sentAt[sender], senders.lastSentAt = now, now
 	return len(senders.sentAt)

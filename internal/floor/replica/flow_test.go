@@ -271,3 +271,49 @@ func TestBacklogPostponesRevealsOnlyForALimitedTime(t *testing.T) {
 		}
 	}
 }
+
+func TestStrokePrecedesTheBatchesOfItsRoundAndItsEventDoesNotWaitForThem(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 225, 3, 0)
+	leader, relay := c.nodes[c.findLeader()], link.Address{Node: 300}
+	teacher := c.addPerson(link.RoleTeacher, "teacher", c.cores[0])
+	teacher.requireAccepted(newDraw(1))
+	propose := func(kind floor.MessageKind, from link.Address, author link.Identity, request class.Request, label floor.BatchLabel) {
+		batch, command := floor.Batch{Label: label}, floor.NewCommand(&author, &request)
+		batch.AddCommand(&command)
+		c.receivers[c.findLeader()].host.Call(func(now timeline.Instant) {
+			leader.HandleMessage(now, from, floor.EncodeMessage(kind, 0, &batch))
+			leader.groups[0].admitBatches(now)
+		})
+	}
+	stroke, student := newDraw(2), link.Identity{Class: testRoute, Role: link.RoleStudent, User: "student", Session: 1}
+	stroke.Sequence = 2
+	propose(floor.MessageDeferredProposal, relay, student, class.Request{Sequence: 1, Kind: class.RequestRaiseHand},
+		floor.BatchLabel{Class: testRoute.ID, Number: 1})
+	propose(floor.MessageProposal, link.Address{Node: c.cores[0].id}, teacher.identity, stroke, floor.BatchLabel{})
+	var handCounts []uint32
+	leader.mesh = observedMesh{leader.mesh, func(reply *floor.Reply) {
+		if len(reply.Updates) > 0 && len(reply.Updates[0].Events) > 0 {
+			handCounts = append(handCounts, reply.Updates[0].HandCount)
+		}
+	}}
+	c.kernel.RunFor(time.Second)
+	if !slices.Equal(handCounts, []uint32{0, 0}) || !slices.Equal(c.cores[0].handCounts, []uint32{1}) {
+		t.Errorf("the stroke reached the cores with the hand counts %v, and %v followed; expected it before the hand",
+			handCounts, c.cores[0].handCounts)
+	}
+}
+
+// observedMesh shows each reply to observe.
+type observedMesh struct {
+	link.Mesh
+	observe func(*floor.Reply)
+}
+
+func (m observedMesh) Send(to link.Address, data []byte) {
+	if message, _ := floor.ParseMessage(data); message.Kind == floor.MessageReply {
+		reply, _ := floor.DecodeReply(message.Body)
+		m.observe(reply)
+	}
+	m.Mesh.Send(to, data)
+}

@@ -18,8 +18,10 @@ const maxHeldSize = 32 << 10
 // proposalQueue holds the entries of a leader's next Raft round. A round costs each replica a sync and several wake-ups, however many
 // entries it has (journal/decisions/fixed-costs.md).
 type proposalQueue struct {
-	entries []*raftpb.Entry
-	size    int
+	// The first urgentCount of entries could not wait. They precede the others, so that the state machine answers them first.
+	entries     []*raftpb.Entry
+	urgentCount int
+	size        int
 	// lead is the time by which the round must precede the next heartbeat.
 	lead time.Duration
 }
@@ -69,7 +71,11 @@ func (g *group) queueProposal(from link.Address, proposal []byte) {
 func (q *proposalQueue) addEntry(from link.Address, roundInterval time.Duration, proposal []byte) []byte {
 	data := binary.BigEndian.AppendUint16(make([]byte, 0, entryHeaderSize+len(proposal)), uint16(from.Node))
 	data = append(append(data, from.Port), proposal...)
-	q.entries = append(q.entries, &raftpb.Entry{Data: data})
+	if roundInterval == 0 {
+		q.entries, q.urgentCount = slices.Insert(q.entries, q.urgentCount, &raftpb.Entry{Data: data}), q.urgentCount+1
+	} else {
+		q.entries = append(q.entries, &raftpb.Entry{Data: data})
+	}
 	q.size += len(proposal)
 	if q.size >= maxHeldSize {
 		roundInterval = 0

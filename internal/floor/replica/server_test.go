@@ -262,3 +262,14 @@ func (c *serverCluster) decodeReply(data []byte) (reply floor.Reply) {
 	}
 	return reply
 }
+
+func TestFullInboxOfClientsDisplacesNoMessageOfAReplica(t *testing.T) {
+	s := &Server{peers: []link.NodeID{1, 2}, peerInbox: make(chan inboundMessage, 2), clientInbox: make(chan inboundMessage, 1)}
+	s.Deliver(link.Address{Node: 300}, floor.NewMessageHeader(floor.MessageProposal, 0))
+	s.Deliver(link.Address{Node: 2}, floor.NewMessageHeader(floor.MessageForwarded, 0))
+	s.Deliver(link.Address{Node: 2}, floor.NewMessageHeader(floor.MessageRaft, 0))
+	if len(s.peerInbox) != 1 || s.overflowCount.Load() != 1 {
+		t.Errorf("%d messages of replicas wait, and %d were dropped; expected Raft's, and the forwarded one",
+			len(s.peerInbox), s.overflowCount.Load())
+	}
+}

@@ -117,11 +117,11 @@ func (s *service) SendResult(to link.Address, result floor.Result) {
 	}
 }
 
-// acknowledgeBatches follows the results of batches. A replica that has lost the leadership has sent none of those.
-func (s *service) acknowledgeBatches(batches []*heldBatch) {
-	for i := 0; s.encoder.isLeader && i < len(batches); i++ {
-		reply := s.getReply(batches[i].sender)
-		reply.Acknowledgements = append(reply.Acknowledgements, floor.Acknowledgement{Number: batches[i].number, Credit: batches[i].credit})
+// acknowledgeBatch follows the results of batch. A replica that has lost the leadership has sent none of those.
+func (s *service) acknowledgeBatch(batch *heldBatch) {
+	if s.encoder.isLeader {
+		reply := s.getReply(batch.sender)
+		reply.Acknowledgements = append(reply.Acknowledgements, floor.Acknowledgement{Number: batch.number, Credit: batch.credit})
 	}
 }
 

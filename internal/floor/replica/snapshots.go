@@ -20,7 +20,8 @@ const (
 	// The log is in a burst while more than burstSize bytes are applied per burstWindow, which is about
 	// 2,000 requests a second.
 	burstWindow, burstSize = 250 * time.Millisecond, 32 << 10
-	// maxDeferredLogSize bounds the log that waits for a snapshot of a large state, because the log is in memory too.
+	// maxDeferredLogSize bounds the log that waits for a snapshot of a large state, because the log is in memory too. A
+	// burst can triple it.
 	maxDeferredLogSize = 32 << 20
 	// remnantSnapshotInterval bounds the work that the people of a deleted class can cause.
 	remnantSnapshotInterval = 30 * time.Second
@@ -60,13 +61,13 @@ func (s *snapshots) runTimers(now timeline.Instant) timeline.Instant {
 	if s.detectBurst(now); s.targetIndex == 0 {
 		s.checkRemnants(now)
 		// A snapshot waits for as many log bytes as the last one wrote, so its amortized cost is constant.
-		excessSize := s.appliedSize - max(g.node.config.SnapshotLogSize, min(s.writtenSize, maxDeferredLogSize))
-		if !s.isRequired && excessSize < 0 || g.appliedIndex <= s.metadata.GetIndex() {
+		threshold := max(g.node.config.SnapshotLogSize, min(s.writtenSize, maxDeferredLogSize))
+		if !s.isRequired && s.appliedSize < threshold || g.appliedIndex <= s.metadata.GetIndex() {
 			return timeline.Never
 		}
 		// Every replica reaches the threshold at the same entry, most likely in a storm, and a large class
 		// takes the loop and the disk for long enough to delay its acknowledgements.
-		if !s.isRequired && now < s.burstEnd && excessSize/2 < g.node.config.SnapshotLogSize {
+		if !s.isRequired && now < s.burstEnd && s.appliedSize/3 < threshold {
 			return s.burstEnd
 		}
 		s.targetIndex = g.appliedIndex

@@ -54,6 +54,8 @@ func (c *cluster) addClass(ctx context.Context, name string, studentCount int, m
 			added.requestKey = proofKey.DeriveRequestKey(&added.identity)
 			w.students, members[index] = append(w.students, added), append(members[index], added)
 		}
+		// A relay does so when it hosts a class, so that no request includes the search.
+		w.client.FindLeader(udp.Now(), route)
 		w.mutex.Unlock()
 		own := members[index]
 		c.random.Shuffle(len(own), func(i, j int) { own[i], own[j] = own[j], own[i] })
