@@ -29,6 +29,8 @@ const (
 	toleratedQueueDelay = 50 * time.Millisecond
 	// minRoundTripLifetime lets the least round trip grow, as it does when a nearby follower has failed.
 	minRoundTripLifetime = 30 * time.Second
+	// A round trip beyond maxRoundTrip shows an outage, and says nothing more about the next batch.
+	maxRoundTrip = time.Second
 	// flowLifetime keeps the credit of an idle class from one report of its visits to the next.
 	flowLifetime = time.Minute
 	// requestOverhead is about the size of an encoded request or visit without its texts.
@@ -236,7 +238,7 @@ func (t *flowTable) handleAcknowledgement(now timeline.Instant, acknowledgement 
 		return
 	}
 	roundTrip := now.Sub(sent.sentAt)
-	sent.flow.credit, sent.flow.roundTrip = acknowledgement.Credit, roundTrip
+	sent.flow.credit, sent.flow.roundTrip = acknowledgement.Credit, min(roundTrip, maxRoundTrip)
 	if t.minRoundTrip == 0 || roundTrip <= t.minRoundTrip || now.Sub(t.minRoundTripAt) > minRoundTripLifetime {
 		t.minRoundTrip, t.minRoundTripAt = roundTrip, now
 	}
@@ -256,6 +258,16 @@ func (t *flowTable) handleMissingBatch(number uint32) {
 			requeued.isQueued = true
 		}
 		sent.flow.queue, sent.flow.queueDeadline = append(lost, sent.flow.queue...), 0
+	}
+}
+
+// removeFinishedCalls also forgets the batches for which no call waits. No probe would ask about those once the client is idle.
+func (t *flowTable) removeFinishedCalls() {
+	for _, f := range t.active {
+		f.queue = slices.DeleteFunc(f.queue, func(c *call) bool { return c.isFinished })
+		for len(f.inFlight) > 0 && !slices.ContainsFunc(f.inFlight[0].calls, func(c *call) bool { return !c.isFinished }) {
+			t.removeBatch(f.inFlight[0].number)
+		}
 	}
 }
 

@@ -116,3 +116,29 @@ func TestBatchesFollowTheGrantedIntervalAndSlowDownWithTheRoundTrip(t *testing.T
 		}
 	}
 }
+
+func TestOutageOrAbandonedBatchDoesNotDelayLaterHands(t *testing.T) {
+	for name, isAcknowledged := range map[string]bool{"long round trip": true, "abandoned batch": false} {
+		s, credit := newScriptedShard(t), floor.Credit{Interval: 100 * time.Millisecond, Size: 1 << 20}
+		acknowledgeLastBatch := func() {
+			batch := s.batches[len(s.batches)-1]
+			s.replyInTerm(2, floor.Reply{
+				Results:          []floor.Result{{Key: batch.Commands[0].GetKey()}},
+				Acknowledgements: []floor.Acknowledgement{{Number: batch.Label.Number, Credit: credit}},
+			})
+		}
+		s.replyAsLeader(floor.Reply{})
+		s.raiseHands(1, 1)
+		s.runFor(20 * time.Millisecond)
+		acknowledgeLastBatch()
+		s.runFor(time.Second)
+		s.raiseHands(1, 1)
+		if s.runFor(callLifetime - time.Second); isAcknowledged {
+			acknowledgeLastBatch()
+		}
+		s.runFor(2 * time.Second)
+		if s.raiseHands(1, 1); len(s.batches) != 3 {
+			t.Errorf("%s: %d of 3 hands were sent", name, len(s.batches))
+		}
+	}
+}
