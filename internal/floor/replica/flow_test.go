@@ -249,7 +249,8 @@ func TestRevealWaitsForTheAnswersThatFlowControlHolds(t *testing.T) {
 	f := newFleet(t, 224, 1, 200)
 	quiz := &class.Quiz{Text: "Question", Options: []string{"a", "b"}}
 	id := f.teacher.requireAccepted(class.Request{Kind: class.RequestOpenQuiz, Quiz: quiz, Choice: 1}).answer.Index
-	answers := f.scheduleStudents(testRoute.ID, class.Request{Kind: class.RequestAnswerQuiz, QuizID: id, Choice: 2}, answerCount, time.Second)
+	answer := class.Request{Kind: class.RequestAnswerQuiz, QuizID: id, Choice: 2}
+	answers := f.scheduleStudents(testRoute.ID, answer, answerCount, time.Second)
 	f.kernel.RunFor(time.Second)
 	f.teacher.requireAccepted(class.Request{Kind: class.RequestCloseQuiz, QuizID: id})
 	f.waitUntil(20*time.Second, "the reveal", func() bool { return !f.cores[0].state.Prompts.Quiz.IsInProgress() })
