@@ -29,7 +29,7 @@ const (
 	toleratedQueueDelay = 50 * time.Millisecond
 	// minRoundTripLifetime lets the least round trip grow, as it does when a nearby follower has failed.
 	minRoundTripLifetime = 30 * time.Second
-	// A round trip beyond maxRoundTrip shows an outage, and says nothing more about the next batch.
+	// A round trip beyond maxRoundTrip shows an outage, after which the client should resume quickly.
 	maxRoundTrip = time.Second
 	// flowLifetime keeps the credit of an idle class from one report of its visits to the next.
 	flowLifetime = time.Minute
@@ -147,13 +147,14 @@ func (t *flowTable) enqueueCall(queued *call, deadline timeline.Instant) {
 
 // getInterval returns the time between two batches of f.
 func (t *flowTable) getInterval(now timeline.Instant, f *classFlow) time.Duration {
-	interval, roundTrip := max(f.credit.Interval, handBatchInterval), f.roundTrip
+	interval, roundTrip := cmp.Or(f.credit.Interval, handBatchInterval), f.roundTrip
 	if len(f.inFlight) > 0 {
 		roundTrip = max(roundTrip, now.Sub(f.inFlight[0].sentAt))
 	}
+	roundTrip = min(roundTrip, maxRoundTrip)
 	stretched := time.Duration(float64(interval) * float64(roundTrip-cmp.Or(t.minRoundTrip, f.roundTrip)) / float64(toleratedQueueDelay))
 	// The limit keeps one long round trip, as after a stall, from leaving the leader idle.
-	return max(interval, min(stretched, roundTrip*3/2))
+	return max(interval, handBatchInterval, min(stretched, roundTrip*3/2))
 }
 
 // getReplyInterval returns the longest interval of an active flow, and so the longest time between two replies of a working leader.
@@ -238,7 +239,7 @@ func (t *flowTable) handleAcknowledgement(now timeline.Instant, acknowledgement 
 		return
 	}
 	roundTrip := now.Sub(sent.sentAt)
-	sent.flow.credit, sent.flow.roundTrip = acknowledgement.Credit, min(roundTrip, maxRoundTrip)
+	sent.flow.credit, sent.flow.roundTrip = acknowledgement.Credit, roundTrip
 	if t.minRoundTrip == 0 || roundTrip <= t.minRoundTrip || now.Sub(t.minRoundTripAt) > minRoundTripLifetime {
 		t.minRoundTrip, t.minRoundTripAt = roundTrip, now
 	}

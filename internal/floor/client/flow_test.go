@@ -142,3 +142,18 @@ func TestOutageOrAbandonedBatchDoesNotDelayLaterHands(t *testing.T) {
 		}
 	}
 }
+
+func TestClientOfASmallClassSearchesQuicklyThroughALongOutage(t *testing.T) {
+	s := newScriptedShard(t)
+	s.replyAsLeader(floor.Reply{})
+	s.raiseHands(1, 1)
+	s.runFor(20 * time.Millisecond)
+	credit := floor.Credit{Interval: time.Millisecond, Size: 1 << 20}
+	s.replyInTerm(2, floor.Reply{Acknowledgements: []floor.Acknowledgement{{Number: s.batches[0].Label.Number, Credit: credit}}})
+	s.raiseHands(1, 1)
+	s.runFor(callLifetime - 2*time.Second)
+	s.probes = nil
+	if s.runFor(time.Second); len(s.probes) < int(3*time.Second/searchInterval) {
+		t.Errorf("three replicas got %d probes in a second, expected one each in every %v", len(s.probes), searchInterval)
+	}
+}

@@ -100,7 +100,7 @@ func (g *group) holdBatch(now timeline.Instant, from link.Address, roundInterval
 // admitBatches proposes the waiting batches for which the state machine has time, and returns the next deadline.
 func (g *group) admitBatches(now timeline.Instant) timeline.Instant {
 	a := &g.admission
-	if len(a.turns) == 0 {
+	if len(a.turns) == 0 || g.applier.isFarBehind(now) {
 		return timeline.Never
 	}
 	// Work that had to wait has earned its turn, so it does not wait for the next heartbeat too.

@@ -73,7 +73,7 @@ func (t *senderTable) getBusyCounts(now timeline.Instant) busyCounts {
 }
 
 func (t *senderTable) advancePeriod(now timeline.Instant) {
-	if age := now.Sub(t.periodStart); age >= 2*busyPeriod {
+	if age := now.Sub(t.periodStart); age >= 2*busyPeriod || t.periodStart == 0 {
 		t.periodStart, t.previous, t.current = now, busyCounts{}, busyCounts{}
 	} else if age >= busyPeriod {
 		t.periodStart, t.previous, t.current = now, t.current, busyCounts{}

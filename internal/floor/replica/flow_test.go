@@ -253,7 +253,7 @@ func TestRevealWaitsForTheAnswersThatFlowControlHolds(t *testing.T) {
 	answers := f.scheduleStudents(testRoute.ID, answer, answerCount, time.Second)
 	f.kernel.RunFor(time.Second)
 	f.teacher.requireAccepted(class.Request{Kind: class.RequestCloseQuiz, QuizID: id})
-	f.waitUntil(20*time.Second, "the reveal", func() bool { return !f.cores[0].state.Prompts.Quiz.IsInProgress() })
+	f.waitUntil(maxBacklogDuration, "the reveal", func() bool { return !f.cores[0].state.Prompts.Quiz.IsInProgress() })
 	if slowest := getP99(*answers); slowest < class.RevealDelay+2*time.Second {
 		t.Fatalf("the slowest answers took only %v, so the reveal had no backlog to wait for", slowest)
 	}
@@ -317,4 +317,11 @@ func (m observedMesh) Send(to link.Address, data []byte) {
 		m.observe(reply)
 	}
 	m.Mesh.Send(to, data)
+}
+
+func TestLeaderGrantsCreditsFromTheFirstInstantOfItsProcess(t *testing.T) {
+	var senders senderTable
+	if credit := senders.grantCredit(1, 7, link.Address{Node: 300}, 1<<20); credit.Interval != batchInterval {
+		t.Errorf("the only sender's credit is %+v, expected the interval %v", credit, batchInterval)
+	}
 }

@@ -23,6 +23,8 @@ type machineSpeed struct {
 	// size and seconds are decaying sums over the batches of tasks that have ended until measuredAt.
 	size, seconds float64
 	measuredAt    timeline.Instant
+	// isOutlier is set if the last batch took far longer than expected.
+	isOutlier bool
 }
 
 // getRate returns bytes per second.
@@ -33,8 +35,13 @@ func (s *machineSpeed) getRate() float64 {
 
 // recordWork takes a batch of tasks that has applied size bytes in duration.
 func (s *machineSpeed) recordWork(now timeline.Instant, size int, duration time.Duration) {
-	// One stall of the process says little about the next batch, whereas a slow CPU confirms itself within a few.
-	seconds := min(duration.Seconds(), 4*float64(size)/s.getRate()+admissionBurst.Seconds())
+	// One stall of the process says little about the next batch, whereas a slow CPU confirms itself with that.
+	seconds, limit := duration.Seconds(), 4*float64(size)/s.getRate()+admissionBurst.Seconds()
+	wasOutlier := s.isOutlier
+	s.isOutlier = seconds > limit
+	if !wasOutlier {
+		seconds = min(seconds, limit)
+	}
 	weight := math.Exp(-now.Sub(s.measuredAt).Seconds() / speedMemory.Seconds())
 	s.size, s.seconds, s.measuredAt = s.size*weight+float64(size), s.seconds*weight+seconds, now
 }
@@ -46,4 +53,10 @@ func (a *applier) getAdmissionRate(now timeline.Instant) float64 {
 		wait = max(wait, now.Sub(a.queuedAt))
 	}
 	return a.speed.getRate() * max(1+float64(targetMachineWait-wait)/float64(waitCorrectionTime), 0.25)
+}
+
+// isFarBehind reports whether committed entries have waited so long that the measured speed must be wrong. The end of the running batch
+// of tasks then corrects it.
+func (a *applier) isFarBehind(now timeline.Instant) bool {
+	return a.isRunning && a.queuedSize > 0 && now.Sub(a.queuedAt) > waitCorrectionTime/2
 }
