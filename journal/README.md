@@ -74,6 +74,7 @@ Decisions:
 - [Spending a full, lossy link](decisions/full-lossy-links.md)
 - [What limits speech on lossy stage links](decisions/stage-repair.md)
 - [Students behind one link yield video to each other's audio](decisions/shared-links.md)
+- [A window for each connection, and a level for each shared bottleneck](decisions/congestion-control.md)
 - [A low audio layer](decisions/low-audio-layer.md)
 - [The teacher's encoder follows the uplink](decisions/teacher-uplink.md)
 - [Shared bottlenecks and recorded links in the scenarios](decisions/bottleneck-model.md)

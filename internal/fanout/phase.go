@@ -22,6 +22,8 @@ var phaseOffsets = [...]time.Duration{0, 2 * WakeInterval, WakeInterval, 3 * Wak
 // blocks, parity and cold caches of its own, so one is filled before the next is used (journal/decisions/tick-length.md#fewer-phases).
 type phaseTable struct {
 	offsetSizes [len(phaseOffsets)]int
+	// pacedCount counts the subscribers that have been given a phase of their own.
+	pacedCount int
 }
 
 // addSubscriber returns the phase of the server's addedCount-th subscriber.
@@ -34,4 +36,16 @@ func (t *phaseTable) addSubscriber(addedCount int) time.Duration {
 
 func (t *phaseTable) removeSubscriber(phase time.Duration) {
 	t.offsetSizes[slices.Index(phaseOffsets[:], phase%lossyTick)]--
+}
+
+// paceSubscriber moves a subscriber that has met a shared bottleneck out of its group, to the next wake-up in turn. The sends to one
+// group leave in a single burst, which overflows a short queue or a policer even if the mean rate fits.
+func (t *phaseTable) paceSubscriber(subscriber *Subscriber) {
+	if subscriber.isPaced || !subscriber.Session.Path.IsShared() {
+		return
+	}
+	t.removeSubscriber(subscriber.phase)
+	t.pacedCount++
+	subscriber.phase, subscriber.isPaced = time.Duration(t.pacedCount)*WakeInterval%phasePeriod, true
+	t.offsetSizes[slices.Index(phaseOffsets[:], subscriber.phase%lossyTick)]++
 }

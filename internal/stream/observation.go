@@ -20,15 +20,6 @@ func (m *transitMeter) addHeartbeat(now timeline.Instant, sentAt timeline.ClassT
 	m.transit, m.queueDelay = transit, max(m.queueDelay+transit-cmp.Or(m.transit, transit), 0)
 }
 
-// GetHopDelay returns the least round trip plus the downlink's queue, which exclude any delay before the parent. isKnown is false
-// unless a heartbeat has arrived after since.
-func (s *Source) GetHopDelay(since timeline.Instant) (delay time.Duration, isKnown bool) {
-	if s.Session == nil || s.heartbeatAt <= since || !s.Session.Path.HasSample() {
-		return 0, false
-	}
-	return s.Session.Path.GetMinRoundTripTime() + s.downlink.queueDelay, true
-}
-
 // GetSource returns the source of a parent that was dialed with Upstream.AddSource, or nil if parent is nil.
 func GetSource(parent *selection.Parent) *Source {
 	if parent == nil {
@@ -50,6 +41,10 @@ func (s *Source) Observe(now timeline.Instant) selection.Observation {
 	observation.RoundTripTime, observation.IsLossy = s.Session.Path.GetRoundTripTime(), s.Session.IsLossy()
 	if !s.policy.IsProvisioned {
 		observation.QueueDelay = s.downlink.queueDelay + s.Session.Path.GetMeasuredQueueDelay() + s.Session.Path.GetInitialQueueDelay(now)
+		if age := now.Sub(s.heartbeatAt); s.expectsMedia() && age < s.upstream.GetStallTimeout(now) {
+			// The next heartbeat is most likely waiting in a stalled link.
+			observation.QueueDelay = max(observation.QueueDelay, age)
+		}
 	}
 	if s.expectsMedia() {
 		observation.ActiveSince = s.activeSince

@@ -135,6 +135,9 @@ func (l *Loop) openConnection(c *connection, identity *link.Identity) {
 		return
 	}
 	c.state, c.lastReceived = stateOpen, l.now
+	if identity != nil {
+		identity.Prefix = link.GetPrefix(c.remote.Addr())
+	}
 	e.Schedule()
 	e.machine.HandleOpen(l.now, c.id, identity)
 }

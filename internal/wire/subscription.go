@@ -86,8 +86,8 @@ type Subscription struct {
 	// connection, or are 0.
 	LossPercent                 uint8
 	CapacityKbps, EssentialKbps uint32
-	// IsPoliced is that of the same Report.
-	IsPoliced bool
+	// IsPoliced and IsShared are those of the same Report.
+	IsPoliced, IsShared bool
 	// MinRoundTrip and MinDownlinkDelay are from the subscriber's pings, because an idle parent measures nothing. The
 	// latter includes the offset of the two local clocks. A MinRoundTrip of 0 voids both.
 	MinRoundTrip, MinDownlinkDelay time.Duration
@@ -106,13 +106,14 @@ const (
 	silentParentFlag
 	signedFlag
 	policedFlag
+	sharedFlag
 )
 
 // AppendSubscription appends a ChunkSubscription.
 func AppendSubscription(dst []byte, s *Subscription) []byte {
 	dst = codec.AppendUint(append(dst, byte(ChunkSubscription)), s.Version)
-	flags := packFlags(s.Active, s.TeacherOnly, s.IsBackup, len(s.From.Held) > 0, s.SilentParent != 0, s.IsSigned, s.IsPoliced)
-	dst = codec.AppendUint(append(dst, flags), s.Video)
+	flags := packFlags(s.Active, s.TeacherOnly, s.IsBackup, len(s.From.Held) > 0, s.SilentParent != 0, s.IsSigned, s.IsPoliced, s.IsShared)
+	dst = codec.AppendUint(codec.AppendUint(dst, flags), s.Video)
 	dst = append(appendMilliseconds(dst, s.Delay), s.LossPercent)
 	dst = codec.AppendUint(codec.AppendUint(dst, s.CapacityKbps), s.EssentialKbps)
 	dst = appendOffset(appendMilliseconds(dst, s.MinRoundTrip), s.MinDownlinkDelay)
@@ -136,7 +137,7 @@ func AppendSubscription(dst []byte, s *Subscription) []byte {
 }
 
 func readSubscription(r *codec.Reader) Subscription {
-	version, flags := uint32(r.ReadUint(math.MaxUint32)), r.ReadUint(policedFlag<<1-1)
+	version, flags := uint32(r.ReadUint(math.MaxUint32)), r.ReadUint(sharedFlag<<1-1)
 	subscription := Subscription{
 		Version:          version,
 		Active:           flags&activeFlag != 0,
@@ -144,6 +145,7 @@ func readSubscription(r *codec.Reader) Subscription {
 		IsBackup:         flags&backupFlag != 0,
 		IsSigned:         flags&signedFlag != 0,
 		IsPoliced:        flags&policedFlag != 0,
+		IsShared:         flags&sharedFlag != 0,
 		Video:            VideoSet(r.ReadUint(uint64(AllVideo))),
 		Delay:            readMilliseconds(r),
 		LossPercent:      uint8(r.ReadUint(100)),

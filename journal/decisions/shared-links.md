@@ -1,5 +1,7 @@
 # Students behind one link yield video to each other's audio
 
+This design was replaced by [congestion control in the relays](congestion-control.md).
+
 **Problem.** Each relay session takes the other students on a shared link for a competing download, and claims half of the link. Thirty of them overfill it,
 and all lose speech. Two [earlier attempts](bandwidth-estimator.md) changed the estimator, and could not reach late joiners, who never see the empty path.
 

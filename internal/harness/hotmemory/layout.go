@@ -21,7 +21,7 @@ var skippedTypeNames = []string{
 
 // lightSkippedFields are those that a light viewer rarely reads while its relay delivers.
 var lightSkippedFields = []string{
-	"Participant.handoff", "Participant.requestedMutes", "Participant.savedMutes", "Participant.downlink", "Participant.videoLimit",
+	"Participant.handoff", "Participant.requestedMutes", "Participant.savedMutes", "Participant.downlink",
 	"Participant.questions", "routes.selector", "routes.candidateState",
 	"Player.pictures", "Player.step", "audioQueue.delays", "audioQueue.frames", "gate.released", "Gate.newest",
 	"Upstream.Slides", "Upstream.Attestations", "Upstream.signedMutes", "Merger.mutes",

@@ -1,0 +1,65 @@
+package sim_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"zuhra.academy/classroom/internal/class"
+	"zuhra.academy/classroom/internal/harness/check"
+	"zuhra.academy/classroom/internal/harness/scenario"
+	"zuhra.academy/classroom/internal/harness/sim"
+	"zuhra.academy/classroom/internal/timeline"
+)
+
+func TestStudentsBehindAFullLineKeepTheTeachersAudio(t *testing.T) {
+	t.Parallel()
+	const template = `
+duration: 30s
+cluster: {regions: [west], floors: 1, cores: 1, relays_per_region: 2}
+link_classes: {school: {base: clean}, school-wifi: {base: fair, both: {cap: 20000000}}}
+links: {school: 8, school-wifi: 2, clean: 1}
+bottlenecks: [{name: school, links: [school, school-wifi], at: 7s, cap_per_student: 250000, %s}]
+classes:
+  - viewers: 55
+    joins: [{at: 1s, over: 2s, share: 0.9}, {at: 16s, over: 4s, share: 0.1}]
+    stage: {start: 4s, interval: 5s, stay: 6s..9s}
+checks: {enforce: [{target: safety}, {target: T27}, {target: T3, links: [clean]}]}
+`
+	for _, buffer := range []string{"queue: 100ms", "queue: 1s", "queue: 50ms, policer: true"} {
+		t.Run(buffer, func(t *testing.T) {
+			t.Parallel()
+			loaded, err := scenario.Parse(fmt.Appendf(nil, template, buffer))
+			if err != nil {
+				t.Fatal(err)
+			}
+			plan := scenario.Expand(loaded)
+			expectChecksPass(t, plan, runPlan(t, plan, sim.Options{}))
+		})
+	}
+}
+
+// Video once stayed off for up to 96 s after such downloads (K132).
+func TestVideoReturnsSoonAfterOtherTrafficHasLeftTheLink(t *testing.T) {
+	t.Parallel()
+	const maxFreeze = 6 * time.Second
+	plan := loadPlan(t, "testdata/short-downloads.yaml")
+	shownAt, frameCount := map[class.UserID]timeline.Instant{}, 0
+	runPlan(t, plan, sim.Options{ObserveFrame: func(frame check.FrameOutcome) {
+		if !frame.IsTeacher || !frame.IsVideo {
+			return
+		}
+		frameCount++
+		previous, isKnown := shownAt[frame.Listener]
+		isTooLong := isKnown && frame.Capture.Sub(previous) > maxFreeze
+		if isTooLong {
+			t.Errorf("the picture of %s was frozen for over %v", frame.Listener, maxFreeze)
+		}
+		if frame.IsOnTime || !isKnown || isTooLong {
+			shownAt[frame.Listener] = max(previous, frame.Capture)
+		}
+	}})
+	if frameCount < 4000 {
+		t.Errorf("%d frames were due, expected at least 4,000", frameCount)
+	}
+}

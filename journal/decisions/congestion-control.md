@@ -1,0 +1,106 @@
+# A window for each connection, and a level for each shared bottleneck
+
+All figures are simulated unless they are marked as measured.
+
+## Problem
+
+The protocol was tuned on links that drop packets at random, where the right answer to a late acknowledgement is another copy. Two other
+kinds of link are common, and there the same answer is wrong.
+
+- **A radio link stalls and queues.** On fourteen recorded links, release 35f0f1e9 played 91.8% of the teacher's audio in time and froze
+  20.3% of the video, where an oracle gets 97.9% and 5.9%. Timeouts repeated queued audio, the standby sent it a second time, and the client
+  dialed more relays, so that a viewer without video was sent up to 750 kbit/s during a stall.
+- **Many viewers share a line.** Each session took the others for a competing download and answered the loss with copies. In
+  `scenarios/shared-link.yaml` the relays offered 17 times the line, and 74.7% of the audio was on time.
+
+The client's own limit on its video ([shared-links.md](shared-links.md)) stood in for both. It could not stop the copies, and it kept video
+off for up to 96 s after a stall or a download (K132). It is deleted.
+
+## The window
+
+The window holds what was sent in one round trip plus 120 ms (`stream/in_flight.go`). A limit in time follows the sender's rate, so it needs
+no estimate of the capacity, which is exactly what a stall makes worthless. One further number describes the link: the longest recent
+queue, which fades by 10 ms a second.
+
+The rules were tuned on seven of the recorded links: `att-lte-2016`, `opennetlab-4g-3mbps`, `opennetlab-4g-500kbps`, `tmobile-umts-a`,
+`verizon-evdo-b`, `wifi-office-0` and `wifi-restaurant-8`. They are the harder half. The table gives the effect of each rule by itself, in
+points of the pooled figures of those links. Each comes from one pair of runs with 56 or 112 viewers, on the design of that moment,
+so differences under 0.2 points of audio or 0.5 of frozen time are noise.
+
+| Rule | Audio | Frozen | Kept |
+|---|---|---|---|
+| The first version: the window, a longer delay, a later standby, and no limit in the client | +2.6 | −6.4 | Yes |
+| Of that, deleting the client's limit | 0 | −3.7 | Yes |
+| Of that, the audience's delay covers the longest queue | +0.2 | −2.5 | Yes |
+| Of that, immediate acknowledgements on a stalling link | +0.4 | +0.3 | Yes |
+| Of that, a later trial of the standby | +0.3 | 0 | Yes |
+| A silence counts as a queue, so that nothing is dialed | +0.4 | 0 | Yes |
+| A backup sends no audio into a full window, and nothing is repeated after a silence | +0.4 | −0.1 | Yes |
+| The selector does not declare a silent primary down by itself | +0.2 | +0.4 | Yes |
+| An open window overrules the estimate, by 4,000 bytes a flush | −0.2 | −2.3 | Yes |
+| The same with 2,000 or 10,000 bytes, against 4,000 | −0.1, −0.4 | +0.7, −0.5 | No |
+| The lowest layer continues whatever the estimate | −0.3 | −1.3 | Above an estimate of 130 kbit/s |
+| The low audio layer after a stall of 500 ms | +0.6 | −0.4 | Yes |
+| A second limit, in bytes, from the recently delivered rate | +0.2 | −0.3 to +0.3 | No |
+| The lowest layer may be 600 ms overdue | −0.3 | −0.3 | No |
+| Video continues for 1.5 s of silence | −0.5 | +0.2 | No |
+| No top layer after a stall of a second | +0.3 | −0.6 | No: the mean layer fell by a quarter |
+| Only the lowest layer after a stall of a second | +0.4 | −2.7 | No: the mean layer fell by 45% |
+| Audio is skipped behind a queue of 700 ms | −0.6 | +0.1 | No |
+| A pause of 500 ms for video after each stall | 0 | 0 | No |
+| No long tick on a stalling link | −0.1 | +0.1 | No |
+
+Wrong guesses:
+
+- I expected the bytes of video in flight to be the main loss. With no video at all, the release still got only 93.5% of the audio. Most
+  of the waste came from the client: its trials, dials and handshakes. Four separate timeouts had to learn about stalls before those ended.
+- The first version counted packets that need no acknowledgement as in flight. A teacher's idle connection to a standby core then had a
+  full window, and its requests never left.
+- The client first measured the queue from the heartbeats and from its uplink. Both include the pauses of the parent, so a relay that had
+  been paused would have delayed the next failover. It now uses only the delay of the parent's acknowledgements, and pings the standby
+  while the primary is silent. That costs nothing on the recorded links.
+- A window on a publisher's clean uplink cost 1% of the frames at a tight cap, which every viewer sees.
+
+## The groups
+
+A rate for the whole group, with a token bucket and its own order of shedding, would have repeated what each session's scheduler already
+does on a narrow link. So the group sets only one more bound of each member's capacity (`stream/congestion/group.go`). The bounds are spread
+by a constant factor, which makes the load a smooth function of the level although the layers are far apart.
+
+The evidence is a member's *mark rate*, the share of its packets that were lost or met a standing queue, against that member's own
+baseline. Each member's excess is clipped at two standard deviations, and a cumulative sum of the group's z-scores decides. In the unit
+test's model, groups of 2 to 1,000 phones with 5 to 40% bursty loss are never limited in five minutes.
+
+These runs have 50 students behind 12.5 Mbit/s, a fifth of them with lossy Wi-Fi, on one seed. Each cell gives the audio on time and the
+offered load. Each row adds to the one above it.
+
+| Step | Queue of 20 ms | 100 ms | 300 ms | Full from the start | Egress at a third |
+|---|---|---|---|---|---|
+| Groups with a level | 99.86%, 1.28 | 99.79%, 0.93 | 73.6%, 5.95 | | |
+| The client carries its bound to the next parent, and a majority implicates the rest | 99.91%, 0.93 | 100%, 0.88 | 100%, 0.73 | 99.86%, 1.39 | 99.79%, 1.13 |
+| A baseline is at most 40% | | | | 99.89%, 1.09 | 99.83%, 1.12 |
+| Baselines fall quickly when the whole group improves, and lossy links get a higher floor | 100%, 0.92 | | | 99.93%, 1.07 | 100%, 0.88 |
+| The level returns quickly after a series of decreases | 100%, 0.88 | 99.98%, 0.84 | 100%, 0.87 | 99.91%, 1.03 | 99.96%, 0.98 |
+| A majority limits every member | 99.97%, 0.96 | | | 99.95%, 0.94 | 100%, 0.98 |
+| The low audio layer | 100%, 0.85 | | | 99.96%, 1.07 | 100%, 0.85 |
+
+What went wrong on the way:
+
+- **Every collapse came from a few members that escaped the limit.** At 70% loss a session still sent 2 Mbit/s, so five of them filled the
+  line. They escaped by failing over to the other relay, by going on stage, by joining while the line was full, or by being first in
+  each burst, which a policer spares. Exonerating single members of a mostly congested group was therefore given up.
+- **Ignoring queues under 100 ms** brought the collapse back, with 8.5 times the line. Loss alone is seen too late, because a student whose
+  batches are all dropped sends no acknowledgement.
+- **Baselines absorbed the congestion** before it was detected, and the group then tolerated a load of 1.2 to 1.4.
+- **Simultaneous downloads on separate links** looked like one bottleneck, and video returned only after 10 s. A queue of over 500 ms now
+  is no mark, because the windows have stopped the video behind it, and the level returns quickly.
+
+## What remains
+
+- A group is one worker's view. A school whose students are spread over many workers has small groups, which need stronger evidence, and
+  so take more than their share from a large one. With one student at a worker, only the window and the estimator act. The standby
+  already hears the other relay's bound in each report, so the client could pass that on continuously.
+- If most viewers of one prefix share a bottleneck, the others of that prefix are limited with them.
+- Loss that hits a whole group at once without being congestion, such as that of a faulty switch, stops its video for some seconds, until
+  the baselines have absorbed it.
+- A join during a stall still repeats its handshake every 100 ms. On `tmobile-umts-a` that loses about 4.6% of the audio.
