@@ -40,6 +40,24 @@ func (m *pathMTU) recordOutcome(sentAt timeline.Instant, isDelivered bool) {
 	}
 }
 
+// recordSizeOutcome takes the new state of a packet that was sent whole.
+func (s *Session) recordSizeOutcome(packet *sentPacket, state packetState) {
+	size, neededHalves := packet.GetDatagramSize(), s.oversize.needsHalves()
+	if state != packetOverdue {
+		s.oversize.recordOutcome(uint16(size), state == packetDelivered)
+	}
+	if s.oversize.needsHalves() != neededHalves {
+		// The probes of the next size start again at their shortest interval.
+		s.mtu = pathMTU{hasLargeBlocks: s.mtu.hasLargeBlocks}
+	}
+	if s.oversize.needsHalves() && !neededHalves {
+		s.Path.ForgetLoss(s.ackedAt)
+	}
+	if size > link.MaxDatagramSize {
+		s.mtu.recordOutcome(packet.SentAt, state == packetDelivered)
+	}
+}
+
 // UsesLargeBlocks reports whether new blocks should come from NewLargeBlock.
 func (s *Session) UsesLargeBlocks() bool { return s.mtu.isLarge && s.benefitsFromLargeBlocks() }
 
@@ -49,11 +67,15 @@ func (s *Session) benefitsFromLargeBlocks() bool {
 	return s.Policy.Tick > 0 && !s.Policy.IsUrgent && !s.IsLossy() && !s.IsNarrow() && !s.Path.IsDroppingTails()
 }
 
-// writeMTUProbe adds a large ping to a batch with video if one is due. It comes last and so has a send of its
+// writeMTUProbe adds a ping of the next larger size to the batch if one is due. It comes last and so has a send of its
 // own, which an interface with a smaller MTU refuses without dropping media.
 func (w *batchWriter) writeMTUProbe() {
 	s, m := w.session, &w.session.mtu
-	if m.isLarge || w.now < m.probeAt || len(s.host.shards) == 0 || len(s.host.batch) >= maxBatchSize || !s.benefitsFromLargeBlocks() {
+	size, isUseful := link.LargeDatagramSize, !m.isLarge && len(s.host.shards) > 0 && s.benefitsFromLargeBlocks()
+	if s.oversize.needsHalves() {
+		size, isUseful = link.MaxDatagramSize, len(s.host.batch) > 0
+	}
+	if !isUseful || w.now < m.probeAt || len(s.host.batch) >= maxBatchSize {
 		return
 	}
 	// The first interval passes without a probe, so that the path's loss and capacity are known.
@@ -64,7 +86,8 @@ func (w *batchWriter) writeMTUProbe() {
 		return
 	}
 	w.startDatagram()
-	*w.datagram = append(*w.datagram, make([]byte, link.LargeDatagramSize-len(*w.datagram))...)
+	*w.datagram = append(*w.datagram, make([]byte, size-len(*w.datagram))...)
+	w.hasMTUProbe = true
 }
 
 // replaceLargeBlocks queues the undelivered large blocks again, in shards that every path carries, once

@@ -92,3 +92,58 @@ func TestLargeBlocksReturnWhenTheMTURises(t *testing.T) {
 	m.sendFor(2 * time.Second)
 	m.checkOutcome(t, true)
 }
+
+func TestEveryFrameArrivesBehindASmallMTU(t *testing.T) {
+	for name, test := range map[string]struct {
+		mtu      int
+		lossRate float64
+	}{"VPN": {1200 - congestion.PacketOverhead, 0}, "lossy VPN": {1200 - congestion.PacketOverhead, 0.1}, "least": {maxHalfSize, 0}} {
+		t.Run(name, func(t *testing.T) {
+			m := newMTUTest(netem.Params{Delay: 20 * time.Millisecond, LossRate: test.lossRate}, test.mtu)
+			m.sendFor(5 * time.Second)
+			first := m.sequence
+			m.sendFor(15 * time.Second)
+			m.runFor(audienceDelay, nil)
+			for sequence := first; sequence < m.sequence; sequence++ {
+				if !m.onTimeAudio[sequence] || !m.onTimeVideo[sequence] {
+					t.Fatalf("frame %d: audio on time = %t, video on time = %t", sequence, m.onTimeAudio[sequence], m.onTimeVideo[sequence])
+				}
+			}
+			m.sender.mtu = 0
+			if m.sendFor(50 * time.Second); m.sender.session.oversize.needsHalves() {
+				t.Error("datagrams are still split 50 s after the MTU has risen")
+			}
+		})
+	}
+}
+
+func TestRandomLossSplitsNoDatagram(t *testing.T) {
+	for _, params := range []netem.Params{{LossRate: 0.4}, {BurstLossRate: 0.4}} {
+		m := newMTUTest(params, 0)
+		for range 600 {
+			if m.sendFor(100 * time.Millisecond); m.sender.session.oversize.needsHalves() {
+				t.Fatalf("%+v: datagrams are split at %v", params, m.now)
+			}
+		}
+	}
+}
+
+// Each byte of order delivers one half of one of eight datagrams, so halves are lost, repeated and reordered.
+func FuzzHalvesRestoreOnlyWholeDatagrams(f *testing.F) {
+	f.Add([]byte{0, 1, 3, 2, 4, 4, 12, 5, 13}, uint16(1001))
+	f.Add([]byte{0, 2, 4, 6, 1, 3, 5, 7}, uint16(2))
+	f.Fuzz(func(t *testing.T, order []byte, size uint16) {
+		var assembler halfAssembler
+		for index, step := range order {
+			number := uint32(step / 2 % 8)
+			chunks := makePayload(number, 2+int(size)%wire.MaxChunkSize)
+			half := wire.AppendHalf(nil, append(wire.AppendHeader(nil, wire.Header{PacketNumber: number}), chunks...), step%2 == 1)
+			data, isSecond, isHalf := wire.ReadHalf(half)
+			restored := assembler.addHalf(number, isSecond, data)
+			isPair := index == 1 && order[0]%16 == step%16^1
+			if !isHalf || restored != nil && !bytes.Equal(restored, chunks) || isPair && restored == nil {
+				t.Fatalf("step %d restored %x, expected %x", index, restored, chunks)
+			}
+		}
+	})
+}

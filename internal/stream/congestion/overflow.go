@@ -201,3 +201,9 @@ func (e *Estimator) handleOverflow(now timeline.Instant, packet *SendRecord) {
 	e.updateCapacity(now)
 	e.HoldUntil(now.Add(overflowHold))
 }
+
+// ForgetLoss discards all that the loss of the packets sent until now has shown, because the path's MTU has caused it.
+func (e *Estimator) ForgetLoss(now timeline.Instant) {
+	e.Loss, e.overflow, e.bursts = LossMeter{}, overflowDetector{detectedAt: now}, burstMeter{}
+	e.updateCapacity(now)
+}
