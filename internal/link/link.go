@@ -119,7 +119,7 @@ type Identity struct {
 	KeyGeneration uint32
 	// NeedsRenewal is set by that node if it seals with another key than the ticket's.
 	NeedsRenewal bool
-	// Prefix is no part of the ticket either. It is GetPrefix of the address from which the peer has connected.
+	// Prefix is no part of the ticket either. It is admission.GetPrefix of the address from which the peer has connected.
 	Prefix uint32
 }
 

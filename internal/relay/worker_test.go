@@ -18,7 +18,7 @@ import (
 // Viewers have the connections from 1 to their count.
 const parentConn link.ConnID = 1 << 32
 
-// scriptedViewer acknowledges everything at the lazy rate, without decoding it.
+// scriptedViewer acknowledges everything without decoding it, at the lazy rate unless a packet asks for an immediate acknowledgement.
 type scriptedViewer struct {
 	packetNumber, largest uint32
 	largestSentAt         timeline.Instant
@@ -37,6 +37,8 @@ type harness struct {
 
 	payload, datagram []byte
 	ack               wire.Ack
+	// immediateAcks holds the indexes of the viewers that have been asked for an immediate acknowledgement.
+	immediateAcks []int
 }
 
 // parentNetwork is the parent's side of its connection.
@@ -58,6 +60,9 @@ func (h *harness) Send(conn link.ConnID, datagrams [][]byte) {
 	if conn != parentConn {
 		header, _, _ := wire.ReadHeader(datagrams[len(datagrams)-1])
 		h.viewers[conn-1].largest, h.viewers[conn-1].largestSentAt = header.PacketNumber, h.now
+		if header.ImmediateAck {
+			h.immediateAcks = append(h.immediateAcks, int(conn-1))
+		}
 		if conn == 1 && h.observeBatch != nil {
 			h.observeBatch(datagrams)
 		}
@@ -115,12 +120,12 @@ func (h *harness) runFor(duration time.Duration) {
 			h.publishFrames(uint32(h.stepCount / 20))
 		}
 		for index := h.stepCount % ackPeriod; index < len(h.viewers); index += ackPeriod {
-			if viewer := &h.viewers[index]; viewer.largestSentAt != 0 {
-				h.ack.Largest, h.ack.SentAt, h.ack.Arrivals[0].Age = viewer.largest, h.now, h.now.Sub(viewer.largestSentAt)
-				h.datagram = wire.AppendAck(h.startDatagram(index), &h.ack)
-				h.worker.HandleDatagram(h.now, link.ConnID(index+1), h.datagram)
-			}
+			h.sendAck(index)
 		}
+		for _, index := range h.immediateAcks {
+			h.sendAck(index)
+		}
+		h.immediateAcks = h.immediateAcks[:0]
 		for deadline := h.now; deadline <= h.now; {
 			deadline = h.worker.Advance(h.now)
 		}
@@ -128,6 +133,14 @@ func (h *harness) runFor(duration time.Duration) {
 }
 
 // publishFrames sends an audio frame, and with every second one a video frame.
+func (h *harness) sendAck(index int) {
+	if viewer := &h.viewers[index]; viewer.largestSentAt != 0 {
+		h.ack.Largest, h.ack.SentAt, h.ack.Arrivals[0].Age = viewer.largest, h.now, h.now.Sub(viewer.largestSentAt)
+		h.datagram = wire.AppendAck(h.startDatagram(index), &h.ack)
+		h.worker.HandleDatagram(h.now, link.ConnID(index+1), h.datagram)
+	}
+}
+
 func (h *harness) publishFrames(sequence uint32) {
 	frame := wire.Frame{Sequence: sequence, Capture: timeline.ClassTime(h.now), Payload: h.payload[:80]}
 	h.parent.QueueChunk(stream.TeacherAudioQueue, wire.AppendFrame(nil, &frame), h.now)

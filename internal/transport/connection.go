@@ -7,6 +7,7 @@ import (
 
 	"zuhra.academy/classroom/internal/link"
 	"zuhra.academy/classroom/internal/timeline"
+	"zuhra.academy/classroom/internal/transport/admission"
 	"zuhra.academy/classroom/internal/transport/udp"
 )
 
@@ -136,7 +137,7 @@ func (l *Loop) openConnection(c *connection, identity *link.Identity) {
 	}
 	c.state, c.lastReceived = stateOpen, l.now
 	if identity != nil {
-		identity.Prefix = link.GetPrefix(c.remote.Addr())
+		identity.Prefix = admission.GetPrefix(c.remote.Addr())
 	}
 	e.Schedule()
 	e.machine.HandleOpen(l.now, c.id, identity)

@@ -12,7 +12,8 @@ import (
 	"zuhra.academy/classroom/internal/wire"
 )
 
-// smallDatagramPeer records the packets of at most 500 bytes, as a policer without tokens passes them.
+// smallDatagramPeer records the packets of at most 500 bytes, as a policer without tokens passes them. It never gets both halves
+// of a larger one.
 type smallDatagramPeer struct {
 	link.Network
 	received []uint32
@@ -20,7 +21,8 @@ type smallDatagramPeer struct {
 
 func (p *smallDatagramPeer) Send(_ link.ConnID, datagrams [][]byte) {
 	for _, datagram := range datagrams {
-		if header, _, _ := wire.ReadHeader(datagram); len(datagram) <= 500 {
+		_, _, isHalf := wire.ReadHalf(datagram)
+		if header, _, _ := wire.ReadHeader(datagram); len(datagram) <= 500 && !isHalf {
 			p.received = append(p.received, header.PacketNumber)
 		}
 	}

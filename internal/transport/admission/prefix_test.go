@@ -1,4 +1,4 @@
-package link
+package admission
 
 import (
 	"net/netip"
