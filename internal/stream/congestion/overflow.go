@@ -18,6 +18,9 @@ const (
 	maxMassLossIncrement = 5
 	massLossThreshold    = 15
 	cleanBatchPenalty    = 0.25
+	// On stage a batch has only one or two packets, so the same shows in the runs of losses between deliveries. A burst counts as one
+	// run of at most maxLossRunLength. The score rises from a loss of about 70%, which no link has at random.
+	maxLossRunLength, lossRunPenalty, lossRunThreshold = 6, 2, 30
 	// An empty token bucket passes small packets and drops their larger neighbours. The same random walk finds that in
 	// batches that are too short to have a tail. Each packet has two neighbours.
 	sizeLossThreshold = 2 * tailLossThreshold
@@ -55,8 +58,10 @@ type overflowRun struct {
 // It needs no estimate of delay or of random loss.
 type overflowDetector struct {
 	tailScore, massScore, sizeScore float32
-	previousSize                    uint32
-	wasPreviousLost                 bool
+	// lossRunLength counts the losses since the last delivery, up to maxLossRunLength.
+	lossRunScore, lossRunLength int16
+	previousSize                uint32
+	wasPreviousLost             bool
 	// The batch whose outcomes are being reported.
 	isFirstLost               bool
 	lostCount, deliveredCount int16
@@ -79,7 +84,8 @@ func (d *overflowDetector) recordDelay(delay time.Duration) {
 // recordOutcome returns true when the evidence of run suffices.
 func (d *overflowDetector) recordOutcome(packet *SendRecord, isLost bool) bool {
 	if packet.IsFirst {
-		if d.tailScore == 0 && d.massScore == 0 && d.sizeScore == 0 || packet.SentAt.Sub(d.run.start) > maxRunDuration {
+		if d.tailScore == 0 && d.massScore == 0 && d.sizeScore == 0 && d.lossRunScore == 0 ||
+			packet.SentAt.Sub(d.run.start) > maxRunDuration {
 			d.run = overflowRun{start: packet.SentAt, minDelay: time.Hour}
 		}
 		d.isFirstLost, d.lostCount, d.deliveredCount = isLost, 0, 0
@@ -88,7 +94,9 @@ func (d *overflowDetector) recordOutcome(packet *SendRecord, isLost bool) bool {
 	d.run.sentSize += uint32(packet.size)
 	if isLost {
 		d.lostCount++
+		d.lossRunLength = min(d.lossRunLength+1, maxLossRunLength)
 	} else {
+		d.lossRunScore, d.lossRunLength = min(max(d.lossRunScore+d.lossRunLength-lossRunPenalty, 0), 2*lossRunThreshold), 0
 		d.deliveredCount++
 		d.run.deliveredSize += uint32(packet.size)
 	}
@@ -119,11 +127,12 @@ func (d *overflowDetector) takeEvidence(packet *SendRecord) bool {
 		// A policer that the path has had is likely to be met again.
 		threshold /= 2
 	}
-	isRandom := d.tailScore < threshold && d.massScore < massLossThreshold && d.sizeScore < sizeLossThreshold
+	isRandom := d.tailScore < threshold && d.massScore < massLossThreshold && d.sizeScore < sizeLossThreshold &&
+		d.lossRunScore < lossRunThreshold
 	if isRandom || packet.SentAt.Sub(d.run.start) < minRunDuration {
 		return false
 	}
-	d.tailScore, d.massScore, d.sizeScore = 0, 0, 0
+	d.tailScore, d.massScore, d.sizeScore, d.lossRunScore = 0, 0, 0, 0
 	return true
 }
 

@@ -76,3 +76,25 @@ func TestAssumedPolicerBoundsAProbedPeakUntilItExpires(t *testing.T) {
 		t.Errorf("capacity = %.0f kbit/s after 15 s, expected the peak and no policer", e.GetCapacity()/Kbps)
 	}
 }
+
+func TestHeavyLossOfSingleDatagramsIsAnOverflowUnlessItComesInBursts(t *testing.T) {
+	for _, test := range []struct {
+		lossRate    float64
+		burstLength int
+		expected    bool
+	}{{0.45, 1, false}, {0.45, 8, false}, {0.85, 1, true}} {
+		var detector overflowDetector
+		random, isLost, isDetected := rand.New(rand.NewPCG(1, 0)), false, false
+		for index := range 60_000 {
+			packet := SendRecord{SentAt: timeline.Instant(1).Add(time.Duration(index) * 10 * time.Millisecond), IsFirst: true, IsLast: true}
+			packet.size = 500
+			if index%test.burstLength == 0 {
+				isLost = random.Float64() < test.lossRate
+			}
+			isDetected = detector.recordOutcome(&packet, isLost) || isDetected
+		}
+		if isDetected != test.expected {
+			t.Errorf("%+v: detected = %t", test, isDetected)
+		}
+	}
+}
