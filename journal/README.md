@@ -515,6 +515,7 @@ Decisions:
 - [The load generator's CPU time](decisions/generator-cost.md)
 - [Lag that feeds itself](decisions/generator-lag.md)
 - [Light viewers](decisions/light-viewers.md)
+- [Runs on many machines](decisions/runs-on-many-machines.md)
 - [Which calls of the client do work](decisions/client-schedule.md)
 - [A repeatable headline search](decisions/headline-search.md)
 - [The baseline](measurements/baseline.md)

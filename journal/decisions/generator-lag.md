@@ -32,3 +32,19 @@ and can notice a relay that is really dead later.
 **What remains.** Packets that are read late enter the link's queue together and overflow it. The incomplete blocks and held packets then double a viewer's live memory.
 Lengthening the queue by the lag was tried and dropped: in three pairs, the largest lag was 343, 665 and 816 ms against 409, 518 and 576.
 Teachers and volunteers are not batched, and still see a stall as silence.
+
+## Kernel receive times
+
+A packet now enters its modelled link at the time of `SO_TIMESTAMPNS`, and arrives at the later of the model's time and its read. A stall then changes neither which packets the
+link drops nor the queue that the relay measures, and it makes no packet earlier (`TestStallWithReceiveTimesOnlyDelaysPacketsUntilTheirRead`). The sockets of one link are read in turn,
+so a packet enters no earlier than the link's previous one.
+
+These runs of `relay-load.yaml` with 400 viewers stopped the whole generator for 250 ms every 1.7 s, on seeds 901 to 903 (measured, on a shared machine).
+
+| | Teacher's video frozen: fair / poor / bad, % in the mean | Failed rows over all classes, reported ones included |
+|---|---|---|
+| No stall | 0.15 / 0.43 / 1.1 | 2, 1, 1 |
+| Stalls, `35f0f1e9` | 0.94 / 3.3 / 4.4 | 13, 14, 16 |
+| Stalls, kernel receive times | 0.32 / 0.84 / 2.0 | 10, 10, 12 |
+
+Fewer rows recover than the prototype's 62 against 10, probably because these stalls also stop the teacher and the speakers, whose frames are then late for real.

@@ -26,3 +26,25 @@ git worktree add ../base 0daae61
 patch -p1 -d ../base < journal/experiments/headline-search-0daae61.patch
 make -C ../base bench
 ```
+
+## A fit replaces the search
+
+The search above usually gave no number: of twelve runs below 95% utilization, eleven failed, and all but one of their failed rows depended on the few speakers.
+`make bench` now takes the capacity from the servers' CPU time and confirms it ([the procedure](../../docs/testing.md#the-headline-number)). The comparison with other servers keeps
+a search on one seed, because T17 demands the same one for every server.
+
+A fixed starting point would extrapolate far on a slower or faster machine, or fit saturated runs, so the first two runs check it. The simulated rows come from 24 seeds, because the
+suite's 2,400 take hours. Rows of T5, T6 and T7 and those grouped by a speaker's link count as the speakers' rows, unless they are safety rows.
+
+**That three results agree within 5% is not shown.** The only full-size attempt ran on four CPUs of a machine whose other CPUs were saturated (measured). Five runs with 909 viewers
+took 1.32 to 1.79 cores without any stolen time, probably because other guests' threads shared the physical cores. The fit was 1,049 ± 80 viewers after two restarts, and I stopped
+the confirmation, whose runs were void or overloaded. The stolen time does not reveal such a machine, but the printed standard error does: it should be below 2.5%.
+A scenario of 9 s ran through the whole procedure. `make bench-dense` now has ten relays, because six single workers cannot take 82% of eight CPUs. It was not run.
+
+`experiments/headline-fit-35f0f1e9.patch` gives that commit the same procedure, and changes no server, client, workload or limit. It was built and unit-tested only.
+
+```sh
+git worktree add ../base 35f0f1e9
+git -C ../base apply "$PWD/journal/experiments/headline-fit-35f0f1e9.patch"
+make -C ../base bench
+```
