@@ -41,7 +41,7 @@ register, and stays there as `attendance/legacy_answers.go`.
 - The first `Timer` was encoded as a CBOR array. The library never omits such a struct, so every old quiz got a new field, and the sample logs no longer replayed. No other test noticed.
 - Ticks were proposed a second after the previous one's timer had fired, so each was up to 40 ms late. That did not matter while they only detected outages, but it would add up to 2 minutes to a quiz of an hour (extrapolated). They now keep their phase.
 - A leader without a wall clock, as in many tests, proposed no ticks. It now does, so four tests that counted log entries or waited for a quiet log allow for them.
-- The ticks' new phase changed the course of `board-after-lossy-reconnect.yaml`, which has no quiz. With its seed, a student on stage behind a policer of 507 kbit/s was sent up to 2.7 Mbit/s, and lacked the last 52 events (simulated). The other 15 seeds tried, and all 16 on the previous release, passed. The cause is in the repair of streams, and not here.
+- The ticks' new phase changed the course of `board-after-lossy-reconnect.yaml`, which has no quiz. With its seed, a student on stage behind a policer of 507 kbit/s was sent up to 2.7 Mbit/s, and lacked the last 52 events (simulated). The bug is older: of 32 seeds, 3 fail on the previous release, and 1 failed after this change. The fix of the congestion control under a policer has since made those seeds pass.
 
 ## Tests
 
